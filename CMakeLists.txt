@@ -1,0 +1,21 @@
+cmake_minimum_required(VERSION 3.25)
+project(tidegate VERSION 0.1.0 LANGUAGES C CXX)
+
+set(CMAKE_CXX_STANDARD 20)
+set(CMAKE_CXX_STANDARD_REQUIRED ON)
+set(CMAKE_CXX_EXTENSIONS OFF)
+set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
+set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/bin)
+if(NOT CMAKE_BUILD_TYPE)
+  set(CMAKE_BUILD_TYPE Release)
+endif()
+
+include(cmake/toolchain.cmake)
+include(cmake/components.cmake)
+
+# Each folder of src/ is one component, and declares its own dependencies.
+file(GLOB component_lists CONFIGURE_DEPENDS src/*/CMakeLists.txt)
+foreach(component_list IN LISTS component_lists)
+  cmake_path(GET component_list PARENT_PATH component_folder)
+  add_subdirectory(${component_folder})
+endforeach()

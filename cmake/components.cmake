@@ -1,0 +1,31 @@
+# The libraries that most components use, and the function that declares a component.
+include(CTest)
+find_package(absl REQUIRED)
+find_package(fmt REQUIRED)
+find_package(Protobuf REQUIRED)
+find_package(Threads REQUIRED)
+if(BUILD_TESTING)
+  find_package(GTest REQUIRED)
+endif()
+
+# tidegate_component(NAME [LINK libs...] [TEST_LINK libs...])
+#
+# Builds src/NAME/**/*.cpp as the library tidegate_NAME, and tests/NAME/**/*.cpp as the program NAME_test.
+function(tidegate_component name)
+  cmake_parse_arguments(PARSE_ARGV 1 arg "" "" "LINK;TEST_LINK")
+  file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cpp)
+  list(FILTER sources EXCLUDE REGEX "/main\\.cpp$")
+  add_library(tidegate_${name} STATIC ${sources})
+  set_target_properties(tidegate_${name} PROPERTIES POSITION_INDEPENDENT_CODE ON)
+  target_include_directories(tidegate_${name} PUBLIC $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/src>)
+  target_link_libraries(tidegate_${name} PUBLIC ${arg_LINK})
+
+  file(GLOB_RECURSE tests CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/tests/${name}/*.cpp)
+  if(BUILD_TESTING AND tests)
+    add_executable(${name}_test ${tests})
+    target_include_directories(${name}_test PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+    target_compile_definitions(${name}_test PRIVATE TIDEGATE_SOURCE_DIR="${PROJECT_SOURCE_DIR}")
+    target_link_libraries(${name}_test PRIVATE tidegate_${name} GTest::gmock GTest::gtest_main ${arg_TEST_LINK})
+    add_test(NAME ${name} COMMAND ${name}_test)
+  endif()
+endfunction()

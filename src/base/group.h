@@ -1,0 +1,46 @@
+#pragma once
+
+#include <array>
+#include <compare>
+#include <cstdint>
+
+namespace tidegate {
+
+struct Rate {
+  std::uint64_t bits_per_second = 0;
+
+  auto operator<=>(const Rate&) const = default;
+};
+
+// The range that the meters' integer arithmetic covers. A region's minimum cap lies within it.
+inline constexpr Rate kLowestCap{100'000};
+inline constexpr Rate kHighestCap{100'000'000'000'000};
+
+// A group's slot: small, dense, and reused after a deletion. Slot 0 stands for "in no group".
+using GroupId = std::uint32_t;
+inline constexpr GroupId kNoGroup = 0;
+inline constexpr GroupId kMaxGroups = 1'000'000;
+
+enum class Direction : std::uint8_t { kIngress, kEgress };
+enum class Mode : std::uint8_t { kStrict, kLoose };
+
+// One group in one direction: the unit that has a cap, slices and a meter.
+using CapId = std::uint32_t;
+
+[[nodiscard]] constexpr CapId cap_id(GroupId group, Direction direction) {
+  return group * 2 + static_cast<CapId>(direction);
+}
+[[nodiscard]] constexpr GroupId group_of(CapId id) { return id / 2; }
+[[nodiscard]] constexpr Direction direction_of(CapId id) { return static_cast<Direction>(id % 2); }
+
+// What enforcement needs to know of a group.
+struct GroupLimits {
+  std::array<Rate, 2> caps;  // By Direction. Zero in an unused slot.
+  Mode mode = Mode::kStrict;
+  bool shadow = false;  // Forward everything, and count what enforcing would drop.
+
+  bool operator==(const GroupLimits&) const = default;
+  [[nodiscard]] Rate cap(Direction direction) const { return caps[static_cast<std::size_t>(direction)]; }
+};
+
+}  // namespace tidegate

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "base/group.h"
+#include "base/node_id.h"
+
+namespace tidegate {
+
+enum class ServerState : std::uint8_t {
+  kActive,
+  kJoining,  // Counts towards N, but gets no lease until the fleet has made room for it.
+  kLeaving,  // Counts towards N, and gets no lease.
+};
+
+struct RosterEntry {
+  NodeId id;
+  std::string address;  // HOST:PORT of its control port. Messages for `id` go nowhere else.
+  ServerState state = ServerState::kActive;
+
+  bool operator==(const RosterEntry&) const = default;
+};
+
+struct ReplicaEntry {
+  NodeId id;
+  std::string address;
+
+  bool operator==(const ReplicaEntry&) const = default;
+};
+
+// The part of the configuration that describes the fleet rather than its customers.
+struct Region {
+  // Fixed when the region is created.
+  Rate min_cap{10'000'000};
+  std::uint32_t max_servers = 1024;
+  std::uint32_t tolerated_dead = 0;  // K: dead servers that do not stop the rest from going headless.
+
+  std::vector<RosterEntry> servers;  // Sorted by id. N is its size.
+  std::uint64_t roster_version = 0;  // Changes whenever a server enters or leaves `servers`.
+
+  // While `next_replicas` is not empty, leases and silence rounds need a majority of both lists.
+  std::vector<ReplicaEntry> replicas;
+  std::vector<ReplicaEntry> next_replicas;
+
+  bool operator==(const Region&) const = default;
+};
+
+}  // namespace tidegate

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "base/node_id.h"
+#include "base/time.h"
+
+namespace tidegate {
+
+inline constexpr Duration kLeaseLength = 400ms;  // L
+inline constexpr Duration kGraceLength = 400ms;  // G
+
+// Names one spell of one replica as the owner of the slices. A higher ballot wins, none is used twice, and 0
+// means none.
+using Ballot = std::uint64_t;
+
+// What a server may rely on, on its own clock. This is all that the slices know of leases.
+struct Standing {
+  std::uint64_t lease = 0;            // The newest lease's identity, never reused; 0 before the first.
+  Instant lease_until = kLongAgo;     // Once this has passed, only a lease with a new identity follows.
+  Instant vouched_until = kLongAgo;   // Nobody is headless before this: slices may pass the even share.
+  Instant headless_until = kLongAgo;  // Nobody is vouched for before this: the even share is safe.
+
+  Ballot ballot = 0;          // The highest heard of. Grants under a lower one must be ignored.
+  std::optional<NodeId> via;  // The replica to send slice messages to: the owner, or one that reaches it.
+};
+
+// A proof that a server held no lease at `proved_at`, on the owner's clock.
+struct Silence {
+  std::uint16_t server = 0;
+  Instant lease_ended_by;  // Every lease that it held before `proved_at` had run out by then.
+  Instant proved_at;
+};
+
+// What the owner may rely on, on its own clock.
+struct Mandate {
+  Ballot ballot = 0;                 // 0 unless a majority of replicas has promised this replica's ballot.
+  Instant until = kLongAgo;          // The owner does nothing from then on; if it passes, a new ballot follows.
+  Instant vouched_until = kLongAgo;  // Nobody is headless before this.
+  std::vector<Silence> silences;     // The newest proof, under this ballot, for each server that has one.
+};
+
+[[nodiscard]] constexpr NodeId owner_of(Ballot ballot) {
+  return allocator_id(static_cast<std::uint16_t>(ballot % kMaxNodeIndex));
+}
+
+}  // namespace tidegate

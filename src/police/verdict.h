@@ -1,0 +1,45 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+
+#include "base/group.h"
+
+namespace tidegate {
+
+// A packet, as policing sees it.
+struct Charge {
+  GroupId source = kNoGroup;       // Charged as egress.
+  GroupId destination = kNoGroup;  // Charged as ingress.
+  std::uint32_t length = 0;        // Of the inner IP packet.
+};
+
+enum class Verdict : std::uint8_t { kForward, kDrop, kHold };
+
+// Names a held packet until it is released. Below kMaxHeldPackets, so it can index the caller's buffers.
+using Ticket = std::uint32_t;
+inline constexpr Ticket kMaxHeldPackets = 32768;
+
+struct Decision {
+  Verdict verdict = Verdict::kDrop;
+  Ticket ticket = 0;  // For kHold, and in a release.
+};
+
+enum class DropCause : std::uint8_t {
+  kOverCap,    // The group as a whole was offered more than its cap.
+  kSliceLag,   // The group was under its cap, but this server's slice came too late or too small.
+  kBurst,      // More arrived at once than a server holds.
+  kNoLease,    // The server was on a safe share.
+};
+inline constexpr std::size_t kDropCauses = 4;
+
+// One cap's traffic on one server since the last time that it was collected.
+struct Usage {
+  CapId cap = 0;
+  std::uint64_t offered_bytes = 0;
+  std::uint64_t forwarded_bytes = 0;
+  std::array<std::uint64_t, kDropCauses> dropped_bytes{};  // By DropCause. In shadow mode, also forwarded.
+  double slice = 0;                                        // The fraction of the cap that it may use now.
+};
+
+}  // namespace tidegate

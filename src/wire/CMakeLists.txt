@@ -1,0 +1,14 @@
+tidegate_component(wire LINK tidegate_base protobuf::libprotobuf-lite)
+
+file(GLOB protos CONFIGURE_DEPENDS *.proto)
+set(generated_root ${CMAKE_BINARY_DIR}/generated)
+file(MAKE_DIRECTORY ${generated_root})
+set(generated)
+foreach(proto IN LISTS protos)
+  cmake_path(GET proto STEM stem)
+  list(APPEND generated ${generated_root}/wire/${stem}.pb.cc ${generated_root}/wire/${stem}.pb.h)
+endforeach()
+add_custom_command(OUTPUT ${generated} DEPENDS ${protos}
+  COMMAND protobuf::protoc -I${PROJECT_SOURCE_DIR}/src --cpp_out=${generated_root} ${protos})
+target_sources(tidegate_wire PRIVATE ${generated})
+target_include_directories(tidegate_wire SYSTEM PUBLIC $<BUILD_INTERFACE:${generated_root}>)
