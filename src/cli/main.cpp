@@ -1,0 +1,36 @@
+// The `tidegate` program. Each component with subcommands adds them here.
+#include <fmt/core.h>
+
+#include <CLI/CLI.hpp>
+#include <cstdio>
+#include <exception>
+
+namespace {
+
+constexpr int kBadUsage = 2;
+
+int run(int argc, char** argv) {
+  CLI::App app{"One bandwidth cap for many IP addresses, enforced across many servers.", "tidegate"};
+  app.set_version_flag("--version", "tidegate " TIDEGATE_VERSION);
+  app.require_subcommand(1);
+
+  try {
+    app.parse(argc, argv);
+  } catch (const CLI::RuntimeError& error) {
+    return error.get_exit_code();
+  } catch (const CLI::ParseError& error) {
+    return app.exit(error) == 0 ? 0 : kBadUsage;
+  }
+  return 0;
+}
+
+}  // namespace
+
+int main(int argc, char** argv) {
+  try {
+    return run(argc, argv);
+  } catch (const std::exception& error) {
+    std::fputs(fmt::format("tidegate: {}\n", error.what()).c_str(), stderr);
+    return 1;
+  }
+}
