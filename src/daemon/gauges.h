@@ -1,0 +1,34 @@
+#pragma once
+
+#include <cstdint>
+
+namespace tidegate {
+
+// Totals that only rise.
+struct NodeCounters {
+  std::uint64_t control_messages_sent = 0;
+  std::uint64_t control_bytes_sent = 0;  // With IP and UDP or TCP headers.
+  std::uint64_t control_messages_received = 0;
+  std::uint64_t control_messages_refused = 0;  // Malformed, unauthenticated or replayed.
+  std::uint64_t slice_entries = 0;             // Sent by an allocator.
+  std::uint64_t demand_entries = 0;            // Sent by a server.
+  std::uint64_t token_requests = 0;            // Sent by a server.
+  std::uint64_t leases_lost = 0;
+  std::uint64_t packets_received = 0;
+  std::uint64_t packets_forwarded = 0;
+  std::uint64_t packets_malformed = 0;
+  std::uint64_t packets_overflowed = 0;  // Dropped by the kernel because the data socket was full.
+  std::uint64_t packets_cancelled = 0;   // Admitted, but not sent in time or not accepted by the kernel.
+};
+
+// What a running node says of itself.
+struct Gauges {
+  NodeCounters counters;
+  std::uint64_t applied_version = 0;
+  std::uint64_t leader_term = 0;  // Of an allocator that leads; otherwise 0.
+  bool ready = false;             // A server that routers may use, or an allocator that answers calls.
+  bool leased = false;
+  bool vouched = false;
+};
+
+}  // namespace tidegate
