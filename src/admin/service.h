@@ -1,0 +1,43 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+
+#include "absl/status/statusor.h"
+#include "base/time.h"
+#include "http/router.h"
+#include "http/server.h"
+
+namespace tidegate {
+
+class AllocatorNode;
+
+// Work for the thread that owns the node. It must be brief, as leases wait behind it.
+using NodeTask = std::function<void(Instant now, AllocatorNode& node)>;
+
+// Queues a task from any thread. Tasks run in order, and may be dropped once the node is stopping.
+using PostToNode = std::function<void(NodeTask)>;
+
+struct AdminOptions {
+  http::ServerOptions http;  // The service supplies `authenticate`.
+
+  // Each line is `NAME read|write SECRET`, or just a secret that may write. Read again when it changes.
+  std::string token_file;
+};
+
+// One replica's HTTP API. Parsing and rendering happen on the service's threads, never on the node's.
+class AdminService {
+ public:
+  // Serves the routes already in `router` beside its own, behind the same tokens and limits.
+  [[nodiscard]] static absl::StatusOr<std::unique_ptr<AdminService>> start(AdminOptions options,
+                                                                           PostToNode post,
+                                                                           http::Router router = {});
+
+  // Tasks that were posted earlier may still run, or be dropped, afterwards.
+  virtual ~AdminService() = default;
+
+  [[nodiscard]] virtual std::string url() const = 0;
+};
+
+}  // namespace tidegate

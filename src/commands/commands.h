@@ -1,0 +1,12 @@
+#pragma once
+
+namespace CLI {  // NOLINT(readability-identifier-naming): CLI11's name.
+class App;
+}
+
+namespace tidegate {
+
+// Adds the commands that an operator runs against a region's API: group, member, status and the like.
+void add_operator_commands(CLI::App& app);
+
+}  // namespace tidegate

@@ -1,0 +1,31 @@
+#pragma once
+
+#include <chrono>
+#include <memory>
+#include <string>
+#include <string_view>
+
+#include "absl/status/statusor.h"
+#include "http/message.h"
+
+namespace tidegate::http {
+
+struct ConnectionOptions {
+  std::string ca_file;            // Trusted for https. If empty, the system's authorities are.
+  bool allow_plain_http = false;  // Beyond loopback, where it would expose the token.
+};
+
+// A blocking HTTP/1.1 client of one server. It connects when needed, and keeps the connection.
+class Connection {
+ public:
+  // `url` is http://HOST:PORT or https://HOST:PORT.
+  [[nodiscard]] static absl::StatusOr<std::unique_ptr<Connection>> create(std::string_view url,
+                                                                          const ConnectionOptions& options);
+  virtual ~Connection() = default;
+
+  // Any HTTP answer is a success. Unavailable means that none came, and the request may have been acted on.
+  [[nodiscard]] virtual absl::StatusOr<Response> send(const Request& request,
+                                                      std::chrono::milliseconds timeout) = 0;
+};
+
+}  // namespace tidegate::http

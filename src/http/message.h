@@ -1,0 +1,55 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "absl/status/status.h"
+
+namespace tidegate::http {
+
+// Headers (by lower-case name), or decoded parameters.
+using Fields = std::map<std::string, std::string, std::less<>>;
+
+struct Request {
+  std::string method;
+  std::string path;  // As sent: still percent-encoded, and without the query.
+  Fields query;
+  Fields headers;
+  std::string body;
+
+  // Filled in by the server.
+  Fields path_parameters;  // The values of the route's {placeholders}.
+  std::string caller;      // The name of the token that was presented.
+};
+
+struct Response {
+  int status = 200;
+  std::string content_type = "application/json";
+  std::string body;
+  Fields headers;
+};
+
+[[nodiscard]] std::optional<std::string> find(const Fields& fields, std::string_view name);
+
+// {"error": {"code": "invalid_argument", "message": "..."}}, under the HTTP status that suits `error`.
+[[nodiscard]] Response error_response(const absl::Status& error);
+[[nodiscard]] Response error_response(int status, const absl::Status& error);
+
+// The reverse: OK for a 2xx answer, and otherwise the error that it describes.
+[[nodiscard]] absl::Status status_of(const Response& response);
+
+[[nodiscard]] std::string percent_encode(std::string_view text);
+
+// The request line's target: the path and the encoded query.
+[[nodiscard]] std::string target_of(const Request& request);
+
+// Fills in the path and the query from a request line's target.
+[[nodiscard]] absl::Status parse_target(std::string_view target, Request& request);
+
+// Nothing if an escape is malformed.
+[[nodiscard]] std::optional<std::string> percent_decode(std::string_view text);
+
+}  // namespace tidegate::http

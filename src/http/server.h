@@ -1,0 +1,60 @@
+#pragma once
+
+#include <chrono>
+#include <cstddef>
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "absl/status/statusor.h"
+#include "http/router.h"
+
+namespace tidegate::http {
+
+struct Caller {
+  std::string name;
+  Access access = Access::kRead;
+};
+
+// Says who holds a bearer token, if anybody. Called from several threads at once.
+using Authenticator = std::function<std::optional<Caller>(std::string_view token)>;
+
+struct ServerLimits {
+  std::size_t connections = 1024;
+  std::uint32_t header_bytes = 16 * 1024;
+  std::size_t body_bytes_in_flight = std::size_t{1024} * 1024 * 1024;  // Over all requests together.
+  std::uint32_t calls_per_second = 100'000;
+  std::chrono::milliseconds idle{30'000};       // For a handshake, or the next request's headers.
+  std::chrono::milliseconds transfer{120'000};  // For one body, in either direction.
+};
+
+struct ServerOptions {
+  std::string listen = "127.0.0.1:0";  // IP:PORT, or [IPv6]:PORT.
+
+  // PEM files. They are read again when they change. Without them the server speaks plain HTTP, which it
+  // refuses to do beyond loopback unless `allow_plain_http` is set.
+  std::string tls_certificate_file;
+  std::string tls_key_file;
+  bool allow_plain_http = false;
+
+  Authenticator authenticate;  // Without one, only public routes can be called.
+  int threads = 1;
+  ServerLimits limits;
+};
+
+// An HTTP/1.1 server on threads of its own, which sleep while it is idle.
+class Server {
+ public:
+  [[nodiscard]] static absl::StatusOr<std::unique_ptr<Server>> start(ServerOptions options, Router router);
+
+  // Closes every connection and waits for running handlers. A Reply that is called later does nothing.
+  virtual ~Server() = default;
+
+  // Such as http://127.0.0.1:40001, with the port that was really bound.
+  [[nodiscard]] virtual std::string url() const = 0;
+};
+
+}  // namespace tidegate::http
