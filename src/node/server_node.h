@@ -1,0 +1,70 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <span>
+#include <vector>
+
+#include "base/region.h"
+#include "base/time.h"
+#include "lease/standing.h"
+#include "node/status.h"
+#include "police/verdict.h"
+#include "wire/outbox.h"
+
+namespace tidegate {
+
+class Policer;
+struct PacketHeader;
+
+struct ServerOptions {
+  NodeId id;
+  std::vector<NodeId> seeds;  // The allocators to ask until the first configuration arrives.
+  std::uint64_t seed = 0;     // Must differ at each start: it names this process's leases.
+};
+
+// One forwarding server without its sockets. The daemon and the simulator drive it from one thread, with a
+// `now` that never goes back. After any call that is not const, next_deadline() may have moved.
+class ServerNode {
+ public:
+  ServerNode(Instant now, const ServerOptions& options, Outbox& outbox);
+  ~ServerNode();
+
+  void receive(Instant now, NodeId from, const wire::Envelope& message);
+  void tick(Instant now);
+  [[nodiscard]] Instant next_deadline() const;
+
+  // Decides a batch, one decision for each packet. The caller keeps a held packet under its ticket.
+  void admit(Instant now, std::span<const PacketHeader> packets, std::span<Decision> decisions);
+
+  // Appends the held packets whose fate is now decided. Call it after each tick() and receive().
+  void release(Instant now, std::vector<Decision>& released);
+
+  // What admit() and release() let pass must reach the kernel by this time, or be dropped.
+  [[nodiscard]] Instant send_deadline() const;
+
+  // Says that all of it has been sent or dropped.
+  void sent(Instant now);
+
+  // Whether routers should send this server traffic.
+  [[nodiscard]] bool ready(Instant now) const;
+
+  // Begins a planned stop: the server stops forwarding and hands its slices back. Keep driving it until
+  // has_left(), which comes within a lease's length whatever the network does.
+  void leave(Instant now);
+  [[nodiscard]] bool has_left(Instant now) const;
+
+  // Has no servers and no replicas before the first configuration. The count rises whenever it changes.
+  [[nodiscard]] const Region& region() const;
+  [[nodiscard]] std::uint64_t region_changes() const;
+
+  [[nodiscard]] ServerStatus status(Instant now) const;
+  [[nodiscard]] const Standing& standing() const;
+  [[nodiscard]] const Policer& policer() const;
+
+ private:
+  class Parts;
+  std::unique_ptr<Parts> parts_;
+};
+
+}  // namespace tidegate

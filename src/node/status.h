@@ -1,0 +1,67 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string_view>
+#include <vector>
+
+#include "base/region.h"
+#include "base/time.h"
+
+namespace tidegate {
+
+// The step of the safe-share ladder that a server stands on.
+enum class Footing : std::uint8_t { kStarting, kLeased, kGrace, kAlone, kHeadless, kStopped };
+
+[[nodiscard]] std::string_view to_string(Footing footing);
+
+struct ServerCounters {
+  std::uint64_t unknown_passed_packets = 0;  // Neither address is in a group.
+  std::uint64_t unknown_passed_bytes = 0;
+  std::uint64_t unknown_dropped_packets = 0;  // The server could not be sure that an address is in no group.
+  std::uint64_t unknown_dropped_bytes = 0;
+  std::uint64_t leases_won = 0;
+  std::uint64_t leases_lost = 0;
+  std::uint64_t refused_messages = 0;  // Control messages that no component takes from their sender.
+};
+
+// A server, as it sees itself.
+struct ServerStatus {
+  NodeId id;
+  Footing footing = Footing::kStarting;
+  bool ready = false;
+  bool vouched = false;
+  std::uint64_t applied_version = 0;
+  ServerCounters counters;
+};
+
+// A server, as one replica sees it.
+struct FleetServer {
+  NodeId id;
+  ServerState state = ServerState::kActive;
+  std::optional<Duration> last_heard;  // How long ago. The fields below are as of then.
+  Footing footing = Footing::kStarting;
+  bool leased = false;  // It said so, less than a lease's length ago.
+  bool ready = false;
+  bool vouched = false;
+  std::uint64_t applied_version = 0;
+};
+
+// A replica, as one replica sees it.
+struct FleetReplica {
+  NodeId id;
+  std::optional<Duration> last_heard;
+  bool serving = false;  // It has caught up since its start, and renews leases.
+  std::uint64_t applied_version = 0;
+};
+
+struct FleetStatus {
+  NodeId self;
+  std::optional<NodeId> leader;  // Orders configuration changes.
+  std::optional<NodeId> owner;   // Holds a live mandate over the slices.
+  std::uint64_t version = 0;     // Of the configuration that this replica has applied.
+  std::vector<FleetServer> servers;
+  std::vector<FleetReplica> replicas;
+};
+
+}  // namespace tidegate
