@@ -1,0 +1,1 @@
+tidegate_component(config LINK tidegate_base tidegate_wire)

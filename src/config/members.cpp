@@ -1,0 +1,109 @@
+#include "config/members.h"
+
+#include <algorithm>
+#include <array>
+
+namespace tidegate {
+namespace {
+
+// A member's first byte is its length plus its family's base. One past the longest length marks a single
+// address that was written with its length.
+constexpr unsigned kIpv6TagBase = 64;
+
+unsigned tag_base(Family family) { return family == Family::kIpv4 ? 0 : kIpv6TagBase; }
+
+// Halves a prefix until each piece is clear of the holes or inside one. False once `kept` passes the limit.
+bool append_remainder(const Prefix& member, std::span<const Prefix> cover, std::size_t limit,
+                      std::vector<Prefix>& kept) {
+  std::vector<Prefix> pending = {member};
+  while (!pending.empty() && kept.size() <= limit) {
+    const Prefix piece = pending.back();
+    pending.pop_back();
+    const auto holes = overlapping(cover, piece);
+    if (holes.empty()) {
+      kept.push_back(piece);
+    } else if (!holes.front().contains(piece)) {
+      const Prefix lower{piece.base, static_cast<std::uint8_t>(piece.length + 1)};
+      pending.push_back({Address::of(piece.base.family, lower.last().value() + 1), lower.length});
+      pending.push_back(lower);
+    }
+  }
+  return kept.size() <= limit;
+}
+
+}  // namespace
+
+void append_member(std::string& packed, const Prefix& member) {
+  const bool spelled = member.spelled_length && member.host_bits() == 0;
+  std::array<char, 17> bytes{};
+  bytes[0] = static_cast<char>(tag_base(member.base.family) + member.length + (spelled ? 1 : 0));
+  store_address(member.base, &bytes[1]);
+  packed.append(bytes.data(), 1 + address_bits(member.base.family) / 8);
+}
+
+std::string pack_members(std::span<const Prefix> members) {
+  std::size_t size = 0;
+  for (const Prefix& member : members) size += 1 + address_bits(member.base.family) / 8;
+  std::string packed;
+  packed.reserve(size);
+  for (const Prefix& member : members) append_member(packed, member);
+  return packed;
+}
+
+std::optional<Prefix> take_member(std::string_view& packed) {
+  if (packed.empty()) return std::nullopt;
+  const unsigned tag = static_cast<unsigned char>(packed.front());
+  const Family family = tag < kIpv6TagBase ? Family::kIpv4 : Family::kIpv6;
+  const unsigned bits = address_bits(family);
+  const unsigned length = tag - tag_base(family);
+  if (length > bits + 1 || packed.size() <= bits / 8) return std::nullopt;
+  const Prefix member{load_address(family, &packed[1]), static_cast<std::uint8_t>(std::min(length, bits)),
+                      length > bits};
+  if ((member.base.value() & member.host_mask()) != 0) return std::nullopt;
+  packed.remove_prefix(1 + bits / 8);
+  return member;
+}
+
+std::optional<std::vector<Prefix>> unpack_members(std::string_view packed) {
+  std::vector<Prefix> members;
+  members.reserve(packed.size() / 5);
+  while (const auto member = take_member(packed)) members.push_back(*member);
+  if (!packed.empty()) return std::nullopt;
+  return members;
+}
+
+std::vector<Prefix> cover_of(std::vector<Prefix> members) {
+  // An edited list is mostly a sorted one with a few members appended.
+  const auto unsorted = std::is_sorted_until(members.begin(), members.end());
+  std::sort(unsorted, members.end());
+  std::inplace_merge(members.begin(), unsorted, members.end());
+
+  std::size_t kept = 0;
+  for (const Prefix& member : members) {
+    if (kept == 0 || !members[kept - 1].contains(member)) members[kept++] = member;
+  }
+  members.resize(kept);
+  return members;
+}
+
+std::span<const Prefix> overlapping(std::span<const Prefix> cover, const Prefix& prefix) {
+  const auto first = std::ranges::lower_bound(cover, prefix.base, {}, &Prefix::last);
+  return {first, std::ranges::upper_bound(first, cover.end(), prefix.last(), {}, &Prefix::base)};
+}
+
+std::optional<std::vector<Prefix>> cut_out(std::span<const Prefix> members, std::span<const Prefix> holes,
+                                           std::size_t limit) {
+  std::vector<Prefix> kept;
+  kept.reserve(members.size());
+  for (const Prefix& member : members) {
+    if (overlapping(holes, member).empty()) {
+      kept.push_back(member);
+    } else if (!append_remainder(member, holes, limit, kept)) {
+      return std::nullopt;
+    }
+  }
+  if (kept.size() > limit) return std::nullopt;
+  return kept;
+}
+
+}  // namespace tidegate
