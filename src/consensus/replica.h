@@ -1,0 +1,121 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "absl/status/statusor.h"
+#include "base/node_id.h"
+#include "base/time.h"
+#include "consensus/disk.h"
+#include "consensus/state_machine.h"
+#include "wire/outbox.h"
+
+namespace tidegate::consensus {
+
+inline constexpr std::size_t kMaxCommandBytes = std::size_t{4} << 20;
+
+// Creates a region. It is ignored unless the disk is empty, and harmless if the region exists elsewhere.
+struct Bootstrap {
+  std::vector<NodeId> replicas;
+  std::string first_command;
+};
+
+struct ReplicaOptions {
+  NodeId self;
+  std::uint64_t seed = 0;              // Must differ at every start.
+  std::vector<NodeId> peers;           // Whom to ask while the disk names nobody. It may include `self`.
+  std::optional<Bootstrap> bootstrap;  // Give it to one founding replica or to all.
+
+  // The operator's word that the replicas now running hold every acknowledged change, for when neither the
+  // missing replicas nor the servers can say so. If it is wrong, changes are lost. Never a default.
+  bool trust_disk = false;
+
+  Duration call_timeout = 3s;
+  std::size_t snapshot_after_bytes = std::size_t{2} << 20;  // Of log; more for a large state.
+  std::size_t snapshot_chunk_bytes = std::size_t{256} << 10;
+};
+
+struct MemberStatus {
+  NodeId id;
+  bool voter = false;
+  bool healthy = false;  // In touch with the leader, and keeping up.
+};
+
+struct ReplicaStatus {
+  std::string phase;    // "recovering", "follower", "candidate" or "leader".
+  std::string problem;  // What holds this replica up, in words for an operator. Empty when nothing does.
+  std::optional<NodeId> leader;
+  bool current = false;
+  Term term = 0;
+  Index last_index = 0;
+  Index applied_index = 0;
+  Index snapshot_index = 0;
+  std::size_t witnesses = 0;
+  std::uint64_t leader_changes = 0;
+  std::vector<MemberStatus> members;
+};
+
+// One allocator's part in keeping the configuration. It does no IO and reads no clock. Check next_deadline()
+// after every call and every completion of the disk: work is batched until the next tick().
+//
+// Every callback runs exactly once (unless the replica is destroyed first), never from within the call that
+// took it, and may call the replica again. Calls fail with
+//   InvalidArgument, ResourceExhausted, Unavailable: it did not and will not happen;
+//   DeadlineExceeded: the command may or may not take effect.
+class Replica {
+ public:
+  using Result = std::function<void(Instant now, absl::StatusOr<std::string> result)>;
+  using Done = std::function<void(Instant now, const absl::Status& status)>;
+
+  Replica(Instant now, ReplicaOptions options, DiskContents contents, Disk& disk, StateMachine& machine,
+          Outbox& outbox);
+  ~Replica();
+  Replica(const Replica&) = delete;
+  Replica& operator=(const Replica&) = delete;
+
+  void receive(Instant now, NodeId from, const wire::ConsensusMessage& message);
+  void tick(Instant now);
+  [[nodiscard]] Instant next_deadline() const;
+
+  // Works on any replica, and applies the command at most once. `done` gets what apply() returned here, right
+  // after it did. Commands in flight together may be applied in any order.
+  void submit(Instant now, std::string command, Result done);
+
+  // Works on any replica. When `done` gets OK, the state machine holds every command that any replica had
+  // applied before this call.
+  void read(Instant now, Done done);
+
+  // The bytes of a checksummed backup, as fresh as a read. open_backup() undoes it.
+  void backup(Instant now, Result done);
+
+  [[nodiscard]] bool is_leader() const;
+  [[nodiscard]] std::optional<NodeId> leader() const;
+
+  // The state machine has been up to date at some moment since the start, so leases may be answered.
+  [[nodiscard]] bool is_current() const;
+
+  // Whether `next` may become Region::next_replicas: it differs from the present list by one replica at most,
+  // and keeps a healthy majority. Setting it to the present list abandons a change.
+  [[nodiscard]] absl::Status check_replica_change(const std::vector<NodeId>& next) const;
+
+  // A planned stop: hands leadership over and stands for no more elections. Keep the replica running until
+  // can_stop(), which comes within half a second.
+  void retire(Instant now);
+  [[nodiscard]] bool can_stop() const;
+
+  // Not OK once the replica cannot go on, as with a snapshot that it cannot read. Report it and exit.
+  [[nodiscard]] const absl::Status& failure() const;
+
+  [[nodiscard]] ReplicaStatus status() const;
+
+ private:
+  class Core;
+  std::unique_ptr<Core> core_;
+};
+
+}  // namespace tidegate::consensus

@@ -1,0 +1,52 @@
+#pragma once
+
+#include <memory>
+#include <string>
+#include <string_view>
+
+#include "absl/status/statusor.h"
+#include "base/region.h"
+
+namespace tidegate::consensus {
+
+// The state that the replicas keep alike. A command reaches it only once it can no longer be lost, so
+// whatever it holds may be shown to clients and fed to servers. It starts empty in each process.
+class StateMachine {
+ public:
+  // The state at one moment, untouched by later commands. It is used and destroyed on another thread.
+  class Image {
+   public:
+    virtual ~Image() = default;
+    [[nodiscard]] virtual std::string serialize() const = 0;
+  };
+
+  // A state that decode() has made ready, so that restore() has little left to do.
+  class Decoded {
+   public:
+    virtual ~Decoded() = default;
+  };
+
+  virtual ~StateMachine() = default;
+
+  // Deterministic, and a few milliseconds at most. A refusal is a result like any other.
+  virtual std::string apply(std::string_view command) = 0;
+
+  // Runs on the event loop: a few milliseconds at most.
+  [[nodiscard]] virtual std::unique_ptr<Image> capture() = 0;
+
+  // Runs on another thread while commands are applied, so it must not look at the current state.
+  [[nodiscard]] virtual absl::StatusOr<std::unique_ptr<Decoded>> decode(std::string_view bytes) const = 0;
+
+  // Jumps forward to a state from decode(). `state` is destroyed on another thread afterwards, so swapping
+  // the old state into it keeps that cost off the event loop too.
+  virtual void restore(Decoded& state) = 0;
+
+  // Witnesses are drawn from `servers`. While `next_replicas` is not empty, the leader moves the voters
+  // towards it, and then submits finish_replica_change().
+  [[nodiscard]] virtual const Region& region() const = 0;
+
+  // A command that moves `next_replicas` into `replicas`, unless it has changed since this call.
+  [[nodiscard]] virtual std::string finish_replica_change() const = 0;
+};
+
+}  // namespace tidegate::consensus
