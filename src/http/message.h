@@ -30,6 +30,9 @@ struct Response {
   std::string content_type = "application/json";
   std::string body;
   Fields headers;
+
+  // If set, the server calls it on a thread of its own to make the body, which spares the thread that replies.
+  std::function<std::string()> render;
 };
 
 [[nodiscard]] std::optional<std::string> find(const Fields& fields, std::string_view name);

@@ -1,0 +1,65 @@
+#pragma once
+
+// Private to this component: it pulls in Asio and Beast.
+
+#include <boost/asio/awaitable.hpp>
+#include <boost/asio/ssl.hpp>
+#include <boost/asio/use_awaitable.hpp>
+#include <boost/beast/core.hpp>
+#include <boost/beast/http.hpp>
+#include <memory>
+#include <optional>
+#include <utility>
+
+#include "absl/strings/ascii.h"
+#include "http/message.h"
+
+namespace tidegate::http {
+
+namespace asio = boost::asio;
+namespace beast = boost::beast;
+
+// A TCP connection, under TLS if given a context. One type for both halves the code that Beast generates.
+class Stream {
+ public:
+  using executor_type = beast::tcp_stream::executor_type;  // NOLINT(readability-identifier-naming): Asio's name.
+
+  Stream(asio::ip::tcp::socket socket, std::shared_ptr<asio::ssl::context> context)
+      : tcp_(std::move(socket)), context_(std::move(context)) {
+    if (context_) tls_.emplace(tcp_, *context_);
+  }
+
+  [[nodiscard]] beast::tcp_stream& tcp() { return tcp_; }
+  [[nodiscard]] asio::ssl::stream<beast::tcp_stream&>* tls() { return tls_ ? &*tls_ : nullptr; }
+  [[nodiscard]] executor_type get_executor() { return tcp_.get_executor(); }
+
+  template <typename Buffers, typename Handler>
+  void async_read_some(const Buffers& buffers, Handler&& handler) {
+    if (tls_) return tls_->async_read_some(buffers, std::forward<Handler>(handler));
+    tcp_.async_read_some(buffers, std::forward<Handler>(handler));
+  }
+
+  template <typename Buffers, typename Handler>
+  void async_write_some(const Buffers& buffers, Handler&& handler) {
+    if (tls_) return tls_->async_write_some(buffers, std::forward<Handler>(handler));
+    tcp_.async_write_some(buffers, std::forward<Handler>(handler));
+  }
+
+ private:
+  beast::tcp_stream tcp_;
+  std::shared_ptr<asio::ssl::context> context_;
+  std::optional<asio::ssl::stream<beast::tcp_stream&>> tls_;
+};
+
+// Beast reads no more than its buffer has room for, which starts at 512 bytes.
+inline constexpr std::size_t kBodyBufferBytes = std::size_t{64} * 1024;
+
+[[nodiscard]] inline Fields headers_of(const beast::http::fields& fields) {
+  Fields headers;
+  for (const auto& field : fields) {
+    headers.emplace(absl::AsciiStrToLower(std::string(field.name_string())), std::string(field.value()));
+  }
+  return headers;
+}
+
+}  // namespace tidegate::http
