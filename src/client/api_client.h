@@ -1,0 +1,98 @@
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "absl/status/statusor.h"
+#include "csv/group_definition.h"
+#include "http/connection.h"
+
+namespace tidegate {
+
+struct ClientOptions {
+  std::vector<std::string> endpoints;  // One URL for each replica.
+  std::string token;
+  http::ConnectionOptions connection;
+  std::chrono::milliseconds patience{10'000};  // A call starts no new attempt after this long.
+  std::chrono::milliseconds attempt{3'000};    // How long one replica gets to answer an ordinary call.
+};
+
+// The endpoints and the token in DIR/cluster.json.
+[[nodiscard]] absl::StatusOr<ClientOptions> local_cluster_options(const std::string& dir);
+
+// Fields that are not set stay as they are.
+struct GroupEdit {
+  std::optional<Mode> mode;
+  std::optional<bool> shadow;
+  std::optional<Rate> ingress_cap;
+  std::optional<Rate> egress_cap;
+  std::vector<Prefix> add;
+  std::vector<Prefix> remove;
+  std::vector<Prefix> move;  // These leave whichever groups hold them, in the same change.
+};
+
+struct WriteOptions {
+  std::optional<std::uint64_t> if_version;  // Zero: the group must not exist.
+  std::string idempotency_key;              // Drawn at random if empty. Give one to retry across calls.
+};
+
+struct StoredGroup {
+  GroupDefinition definition;
+  std::uint64_t version = 0;
+};
+
+// How far a saved version has got.
+struct Rollout {
+  std::size_t servers = 0;
+  std::vector<std::string> stragglers;  // The servers that are not known to have applied it.
+};
+
+// A blocking client of a region's API, for one thread at a time. It moves on to the next replica when one does
+// not answer, and a write that it repeats is applied once. After Unavailable, a write may or may not be saved.
+class ApiClient {
+ public:
+  [[nodiscard]] static absl::StatusOr<ApiClient> create(ClientOptions options);
+
+  // Writes return the version at which they were saved.
+  absl::StatusOr<std::uint64_t> put_group(const GroupDefinition& group, const WriteOptions& options = {});
+  absl::StatusOr<std::uint64_t> edit_group(std::string_view name, const GroupEdit& edit,
+                                           const WriteOptions& options = {});
+  absl::StatusOr<std::uint64_t> delete_group(std::string_view name, const WriteOptions& options = {});
+
+  // Creates or replaces any number of groups, all or nothing.
+  absl::StatusOr<std::uint64_t> load_groups(std::span<const GroupDefinition> groups);
+
+  absl::StatusOr<StoredGroup> get_group(std::string_view name);
+  absl::StatusOr<Rollout> rollout(std::uint64_t version);
+
+  // Returns as soon as there is no straggler, or else how things stand when the time is up.
+  absl::StatusOr<Rollout> wait_until_applied(std::uint64_t version, std::chrono::milliseconds timeout);
+
+  // The body of the answer to a GET, such as the JSON of /v1/status.
+  absl::StatusOr<std::string> get(std::string path, http::Fields query = {});
+
+  // Any call. An answer that is not 2xx becomes an error. `attempt` replaces the option, for a long call.
+  absl::StatusOr<http::Response> call(http::Request request,
+                                      std::optional<std::chrono::milliseconds> attempt = std::nullopt);
+
+  // As call(), but a refusal that a retry would not mend is returned as it came.
+  absl::StatusOr<http::Response> exchange(http::Request request,
+                                          std::optional<std::chrono::milliseconds> attempt = std::nullopt);
+
+  [[nodiscard]] const ClientOptions& options() const { return options_; }
+
+ private:
+  ApiClient() = default;
+
+  ClientOptions options_;
+  std::vector<std::unique_ptr<http::Connection>> connections_;  // By endpoint.
+  std::size_t current_ = 0;                                     // The one that answered last.
+};
+
+}  // namespace tidegate

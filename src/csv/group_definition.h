@@ -1,0 +1,26 @@
+#pragma once
+
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "absl/status/statusor.h"
+#include "base/address.h"
+#include "base/group.h"
+
+namespace tidegate {
+
+// A group as its operator states it, in a file or in an API call.
+struct GroupDefinition {
+  std::string name;
+  GroupLimits limits;
+  std::vector<Prefix> members;
+
+  bool operator==(const GroupDefinition&) const = default;
+};
+
+// In any letter case. An error quotes the text and gives the cause; the caller adds the field's name.
+[[nodiscard]] absl::StatusOr<Mode> parse_mode(std::string_view text);
+[[nodiscard]] std::string_view mode_name(Mode mode);
+
+}  // namespace tidegate

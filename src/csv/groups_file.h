@@ -1,0 +1,27 @@
+#pragma once
+
+#include <cstddef>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "csv/group_definition.h"
+#include "csv/table.h"
+
+// The table `name,mode,ingress_cap,egress_cap,members`, with an optional column `shadow`.
+namespace tidegate::csv {
+
+struct GroupsFile {
+  std::vector<GroupDefinition> groups;
+  std::vector<std::size_t> lines;  // Of each group.
+  std::vector<Problem> problems;   // By line. If there are any, `groups` is incomplete.
+};
+
+// Checks all that needs no region: each cell, repeated names, and members that overlap between groups.
+[[nodiscard]] GroupsFile read_groups(std::string_view bytes);
+
+// read_groups() gives back the same groups.
+[[nodiscard]] std::string write_groups(std::span<const GroupDefinition> groups);
+
+}  // namespace tidegate::csv

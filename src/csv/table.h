@@ -1,0 +1,47 @@
+#pragma once
+
+#include <cstddef>
+#include <functional>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "absl/status/status.h"
+
+// Tables of text, as spreadsheets save them.
+namespace tidegate::csv {
+
+struct Problem {
+  std::size_t line = 0;  // From 1. Zero if it concerns the whole file.
+  std::string cause;
+};
+
+// `line 3: cause`.
+[[nodiscard]] std::string to_string(const Problem& problem);
+
+struct Column {
+  std::string_view name;  // Matched whatever the header's letter case, spaces, hyphens and underscores.
+  bool required = true;
+};
+
+struct Row {
+  std::size_t line = 0;            // Where it starts.
+  std::vector<std::string> cells;  // Trimmed, in the order of the columns asked for. Empty if absent.
+};
+
+// An error from it becomes a problem of the row's line.
+using RowReader = std::function<absl::Status(const Row&)>;
+
+inline constexpr std::size_t kMaxProblems = 100;
+
+// Reads UTF-8, or UTF-16 with a byte-order mark, separated by commas, semicolons or tabs. Skips blank rows and
+// whatever stands above the header. Stops after kMaxProblems.
+[[nodiscard]] std::vector<Problem> read_table(std::string_view bytes, std::span<const Column> columns,
+                                              const RowReader& read_row);
+
+// Appends a line of RFC 4180. A cell that a spreadsheet would run as a formula gets a leading apostrophe, which
+// read_table() takes off again.
+void append_row(std::string& text, std::span<const std::string_view> cells);
+
+}  // namespace tidegate::csv
