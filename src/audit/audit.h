@@ -1,0 +1,21 @@
+#pragma once
+
+#include <span>
+
+#include "audit/records.h"
+#include "audit/report.h"
+#include "scenario/scenario.h"
+
+namespace tidegate::audit {
+
+struct AuditOptions {
+  unsigned threads = 1;  // The report does not depend on it.
+  bool traces = false;   // Whether to trace each busy group for plots.
+};
+
+// Computes every figure and checks every promise. Does no IO. Packets may come in any order, though those
+// sorted by sending time are quickest. Every index in the records must be valid for the scenario.
+[[nodiscard]] Report audit(const scenario::Scenario& scenario, const History& history,
+                           std::span<const PacketRecord> packets, const AuditOptions& options = {});
+
+}  // namespace tidegate::audit

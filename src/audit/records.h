@@ -1,0 +1,88 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "base/address.h"
+#include "base/group.h"
+#include "base/node_id.h"
+#include "base/time.h"
+#include "scenario/fault.h"
+
+// The evidence of a run. Every time counts from the start of traffic, on one true clock.
+namespace tidegate::audit {
+
+struct PacketRecord {
+  static constexpr std::uint32_t kNotReceived = 0xffff'ffff;
+  static constexpr std::uint32_t kLostByHarness = 0xffff'fffe;  // Never sent, or lost in a full socket.
+
+  std::uint32_t sent_us = 0;
+  std::uint32_t received_us = kNotReceived;
+  std::uint32_t row = 0;  // Indexes Scenario::rows.
+  std::uint16_t server = 0;
+  std::uint16_t bytes = 0;  // The IP packet's length. 0 marks an unused record.
+
+  bool operator==(const PacketRecord&) const = default;
+  [[nodiscard]] bool received() const { return received_us < kLostByHarness; }
+};
+
+// A fault or repair took effect at some moment from `begun` to `in_force`.
+struct FaultRecord {
+  Duration begun{};
+  Duration in_force{};
+  scenario::ResolvedFault fault;
+};
+
+// A node that had been started said that it was ready.
+struct ReadyRecord {
+  Duration at{};
+  NodeId node;
+};
+
+// A change that was sent and not refused.
+struct ChangeRecord {
+  std::uint32_t event = 0;  // Indexes Scenario::events.
+  Duration sent{};
+  std::optional<Duration> acknowledged;
+};
+
+// A successful read of a group through the admin API.
+struct ReadRecord {
+  Duration asked{};
+  Duration answered{};
+  std::uint32_t group = 0;            // Indexes Scenario::groups.
+  std::optional<GroupLimits> limits;  // None if the answer was that there is no such group.
+  std::vector<Prefix> members;
+};
+
+// A spell in which a node may or may not be working, for a reason that no scenario action describes: a
+// replica stuck on its disk, a server joining or leaving. Nothing that depends on its being either is scored.
+struct DoubtRecord {
+  NodeId node;
+  Duration from{};
+  Duration until{};
+};
+
+// A spell in which a server may go by a roster smaller than Scenario::servers.
+struct RosterRecord {
+  Duration from{};
+  Duration until{};
+  std::uint32_t servers = 0;
+};
+
+// All that happened besides packets. Each list is in the order of its first time.
+struct History {
+  std::uint32_t tolerated_dead = 0;  // K.
+  std::vector<FaultRecord> faults;
+  std::vector<ReadyRecord> readies;
+  std::vector<ChangeRecord> changes;
+  std::vector<ReadRecord> reads;
+  std::vector<DoubtRecord> doubts;
+  std::vector<RosterRecord> rosters;
+
+  // How much longer one packet may take from a server to the sink than another. Zero on one machine.
+  Duration path_jitter{};
+};
+
+}  // namespace tidegate::audit

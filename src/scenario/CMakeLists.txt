@@ -1,0 +1,1 @@
+tidegate_component(scenario LINK tidegate_base)
