@@ -29,3 +29,11 @@ function(tidegate_component name)
     add_test(NAME ${name} COMMAND ${name}_test)
   endif()
 endfunction()
+
+# Gives NAME_test the path of the `tidegate` program as the macro TIDEGATE_PROGRAM, and builds the program first.
+function(tidegate_test_needs_program name)
+  if(TARGET ${name}_test)
+    add_dependencies(${name}_test tidegate)
+    target_compile_definitions(${name}_test PRIVATE TIDEGATE_PROGRAM="$<TARGET_FILE:tidegate>")
+  endif()
+endfunction()

@@ -1,0 +1,2 @@
+find_library(SODIUM sodium REQUIRED)
+tidegate_component(net LINK tidegate_wire ${SODIUM} Threads::Threads)

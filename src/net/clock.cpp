@@ -1,0 +1,23 @@
+#include "net/clock.h"
+
+#include <algorithm>
+
+#include "net/secrets.h"
+
+namespace tidegate {
+
+Instant local_now() {
+  constexpr std::uint64_t kOrigins = std::uint64_t{1}
+                                     << 57;  // 4.5 years: 7 bytes as microseconds on the wire.
+  static const Instant origin{Duration{random_seed() % kOrigins}};
+  timespec time{};
+  clock_gettime(CLOCK_BOOTTIME, &time);
+  return origin + std::chrono::seconds{time.tv_sec} + Duration{time.tv_nsec};
+}
+
+timespec to_timespec(Duration span) {
+  span = std::max(span, Duration::zero());
+  return {.tv_sec = span / 1s, .tv_nsec = (span % 1s).count()};
+}
+
+}  // namespace tidegate

@@ -1,0 +1,16 @@
+#pragma once
+
+#include <ctime>
+
+#include "base/time.h"
+
+namespace tidegate {
+
+// Reads the clock that counts through suspend. Its origin is drawn at random for each process, so that a
+// timestamp echoed from before a restart or a reboot is never taken for a recent one.
+[[nodiscard]] Instant local_now();
+
+// Negative spans become zero.
+[[nodiscard]] timespec to_timespec(Duration span);
+
+}  // namespace tidegate

@@ -1,0 +1,80 @@
+#include "net/endpoint.h"
+
+#include <fmt/core.h>
+#include <netdb.h>
+
+#include <array>
+#include <charconv>
+#include <cstring>
+
+namespace tidegate {
+namespace {
+
+bool is_port(std::string_view text) {
+  std::uint16_t port = 0;
+  const auto [stop, error] = std::from_chars(text.begin(), text.end(), port);
+  return error == std::errc{} && stop == text.end();
+}
+
+// A name such as localhost often has both kinds of address, while its service listens on IPv4 alone.
+const addrinfo& prefer_ipv4(const addrinfo& first) {
+  for (const addrinfo* entry = &first; entry != nullptr; entry = entry->ai_next) {
+    if (entry->ai_family == AF_INET) return *entry;
+  }
+  return first;
+}
+
+}  // namespace
+
+absl::StatusOr<Endpoint> Endpoint::parse(std::string_view text) { return look_up(text, AI_NUMERICHOST); }
+
+absl::StatusOr<Endpoint> Endpoint::resolve(std::string_view text) { return look_up(text, 0); }
+
+absl::StatusOr<Endpoint> Endpoint::look_up(std::string_view text, int flags) {
+  const std::size_t colon = text.rfind(':');
+  if (colon == std::string_view::npos || colon == 0 || !is_port(text.substr(colon + 1))) {
+    return absl::InvalidArgumentError(fmt::format("'{}' is not HOST:PORT", text));
+  }
+  std::string host(text.substr(0, colon));
+  if (host.starts_with('[') && host.ends_with(']')) host = host.substr(1, host.size() - 2);
+  const std::string port(text.substr(colon + 1));
+
+  const addrinfo hints{.ai_flags = flags | AI_NUMERICSERV, .ai_socktype = SOCK_DGRAM};
+  addrinfo* found = nullptr;
+  if (const int error = getaddrinfo(host.c_str(), port.c_str(), &hints, &found); error != 0) {
+    return absl::InvalidArgumentError(fmt::format("no address for '{}': {}", text, gai_strerror(error)));
+  }
+  Endpoint endpoint;
+  const addrinfo& chosen = prefer_ipv4(*found);
+  std::memcpy(&endpoint.address_, chosen.ai_addr, chosen.ai_addrlen);
+  freeaddrinfo(found);
+  return endpoint;
+}
+
+Endpoint Endpoint::loopback(std::uint16_t port) {
+  const sockaddr_in address{
+      .sin_family = AF_INET, .sin_port = htons(port), .sin_addr = {htonl(INADDR_LOOPBACK)}};
+  Endpoint endpoint;
+  std::memcpy(&endpoint.address_, &address, sizeof address);
+  return endpoint;
+}
+
+Endpoint Endpoint::of_socket(int fd) {
+  Endpoint endpoint;
+  socklen_t size = sizeof endpoint.address_;
+  getsockname(fd, reinterpret_cast<sockaddr*>(&endpoint.address_), &size);
+  return endpoint;
+}
+
+std::string Endpoint::to_string() const {
+  std::array<char, NI_MAXHOST> host{};
+  getnameinfo(data(), size(), host.data(), host.size(), nullptr, 0, NI_NUMERICHOST);
+  return family() == AF_INET ? fmt::format("{}:{}", host.data(), port())
+                             : fmt::format("[{}]:{}", host.data(), port());
+}
+
+bool Endpoint::operator==(const Endpoint& other) const {
+  return std::memcmp(data(), other.data(), sizeof address_) == 0;
+}
+
+}  // namespace tidegate

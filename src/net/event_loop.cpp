@@ -1,0 +1,103 @@
+#include "net/event_loop.h"
+
+#include <poll.h>
+#include <sys/eventfd.h>
+
+#include <array>
+#include <cerrno>
+#include <span>
+
+#include "base/check.h"
+#include "net/clock.h"
+
+namespace tidegate {
+namespace {
+
+int wait_for_events(const Fd& poller, std::span<epoll_event> events, Duration patience) {
+  const timespec timeout = to_timespec(patience);
+  const int capacity = static_cast<int>(events.size());
+  const int count = epoll_pwait2(poller.get(), events.data(), capacity, &timeout, nullptr);
+  if (count >= 0 || errno == EINTR) return count;
+
+  // Before Linux 5.11, and under some system call filters, only ppoll() has a timeout finer than 1 ms.
+  pollfd nested{.fd = poller.get(), .events = POLLIN};
+  ppoll(&nested, 1, &timeout, nullptr);
+  return epoll_wait(poller.get(), events.data(), capacity, 0);
+}
+
+}  // namespace
+
+EventLoop::EventLoop()
+    : urgent_(epoll_create1(EPOLL_CLOEXEC)),
+      bulk_(epoll_create1(EPOLL_CLOEXEC)),
+      wake_(eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC)) {
+  check(urgent_ && bulk_ && wake_, "a starting process can open three descriptors");
+  watch(bulk_, Lane::kUrgent, [this] { serve_bulk(); });
+  watch(wake_, Lane::kBulk, [this] { serve_tasks(); });
+}
+
+void EventLoop::watch(const Fd& fd, Lane lane, Handler handler, std::uint32_t events) {
+  if (fd.get() >= std::ssize(watches_)) watches_.resize(fd.get() + 1);
+  const int poller = (lane == Lane::kUrgent ? urgent_ : bulk_).get();
+  watches_[fd.get()] = {poller, std::make_shared<Handler>(std::move(handler))};
+  epoll_event event{.events = events, .data = {.fd = fd.get()}};
+  check(epoll_ctl(poller, EPOLL_CTL_ADD, fd.get(), &event) == 0, "a new descriptor can be watched");
+}
+
+void EventLoop::change(const Fd& fd, std::uint32_t events) {
+  epoll_event event{.events = events, .data = {.fd = fd.get()}};
+  epoll_ctl(watches_[fd.get()].poller, EPOLL_CTL_MOD, fd.get(), &event);
+}
+
+void EventLoop::forget(const Fd& fd) {
+  epoll_ctl(watches_[fd.get()].poller, EPOLL_CTL_DEL, fd.get(), nullptr);
+  watches_[fd.get()] = {};
+}
+
+void EventLoop::post(Handler task) {
+  const std::scoped_lock lock(tasks_mutex_);
+  if (tasks_.empty()) eventfd_write(wake_.get(), 1);
+  tasks_.push_back(std::move(task));
+}
+
+void EventLoop::run_once(Instant deadline) {
+  std::array<epoll_event, 16> events;
+  const int count = wait_for_events(urgent_, events, deadline - local_now());
+  for (int i = 0; i < count; ++i) dispatch(events[i].data.fd);
+}
+
+void EventLoop::dispatch(int fd) {
+  if (const std::shared_ptr<Handler> handler = watches_[fd].handler) (*handler)();
+}
+
+void EventLoop::serve_bulk() {
+  // Asking for one event at a time makes epoll serve the ready descriptors in rotation.
+  const Instant turn_end = local_now() + kTurnLength;
+  epoll_event event{};
+  while (epoll_wait(bulk_.get(), &event, 1, 0) == 1) {
+    dispatch(event.data.fd);
+    if (local_now() >= turn_end) return;
+  }
+}
+
+void EventLoop::serve_tasks() {
+  const Instant turn_end = local_now() + kTurnLength;
+  while (const Handler task = take_task()) {
+    task();
+    if (local_now() >= turn_end) return;
+  }
+}
+
+EventLoop::Handler EventLoop::take_task() {
+  const std::scoped_lock lock(tasks_mutex_);
+  if (tasks_.empty()) {
+    eventfd_t ignored = 0;
+    eventfd_read(wake_.get(), &ignored);
+    return nullptr;
+  }
+  Handler task = std::move(tasks_.front());
+  tasks_.pop_front();
+  return task;
+}
+
+}  // namespace tidegate

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <string_view>
+#include <utility>
+
+#include "absl/status/statusor.h"
+
+namespace tidegate {
+
+// Owns a file descriptor.
+class Fd {
+ public:
+  Fd() = default;
+  explicit Fd(int fd) : fd_(fd) {}
+  Fd(Fd&& other) noexcept : fd_(std::exchange(other.fd_, -1)) {}
+  Fd& operator=(Fd&& other) noexcept {
+    std::swap(fd_, other.fd_);
+    return *this;
+  }
+  ~Fd();
+
+  [[nodiscard]] int get() const { return fd_; }
+  explicit operator bool() const { return fd_ >= 0; }
+
+ private:
+  int fd_ = -1;
+};
+
+// "`what`: " and the description of errno.
+[[nodiscard]] absl::Status errno_status(std::string_view what);
+
+// Refuses a file of over 16 MiB.
+[[nodiscard]] absl::StatusOr<std::string> read_small_file(const std::filesystem::path& path);
+
+// Replaces the file in one step with one that only its owner can read.
+[[nodiscard]] absl::Status write_private_file(const std::filesystem::path& path, std::string_view contents);
+
+// Lets this process and its children open as many descriptors as the hard limit allows.
+void raise_descriptor_limit();
+
+}  // namespace tidegate

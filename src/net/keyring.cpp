@@ -1,0 +1,68 @@
+#include "net/keyring.h"
+
+#include <fmt/core.h>
+#include <sodium.h>
+
+#include "absl/strings/ascii.h"
+#include "absl/strings/str_split.h"
+#include "net/fd.h"
+#include "net/secrets.h"
+
+namespace tidegate {
+namespace {
+
+constexpr std::size_t kShortestKey = 32;
+constexpr std::size_t kMaxKeys = 4;
+
+const unsigned char* as_bytes(const char* text) { return reinterpret_cast<const unsigned char*>(text); }
+
+}  // namespace
+
+absl::StatusOr<Keyring> Keyring::parse(std::string_view text) {
+  static_assert(sizeof(Key) == crypto_shorthash_siphashx24_KEYBYTES);
+  static_assert(sizeof(Tag) == crypto_shorthash_siphashx24_BYTES);
+  start_sodium();
+  Keyring ring;
+  int number = 0;
+  for (absl::string_view line : absl::StrSplit(absl::string_view(text.data(), text.size()), '\n')) {
+    ++number;
+    line = absl::StripAsciiWhitespace(line);
+    if (line.empty() || line.front() == '#') continue;
+    if (line.size() < kShortestKey) {
+      return absl::InvalidArgumentError(
+          fmt::format("the key on line {} is shorter than {} characters", number, kShortestKey));
+    }
+    Key& key = ring.keys_.emplace_back();
+    crypto_generichash(key.data(), key.size(), as_bytes(line.data()), line.size(), nullptr, 0);
+  }
+  if (ring.keys_.empty() || ring.keys_.size() > kMaxKeys) {
+    return absl::InvalidArgumentError(fmt::format("it holds {} keys, not 1 to {}", ring.size(), kMaxKeys));
+  }
+  return ring;
+}
+
+absl::StatusOr<Keyring> Keyring::load(const std::filesystem::path& file) {
+  const absl::StatusOr<std::string> text = read_small_file(file);
+  if (!text.ok()) return text.status();
+  absl::StatusOr<Keyring> ring = parse(*text);
+  if (ring.ok()) return ring;
+  return absl::InvalidArgumentError(file.string() + ": " + std::string(ring.status().message()));
+}
+
+Keyring::Tag Keyring::tag_under(const Key& key, std::string_view bytes) {
+  Tag tag;
+  crypto_shorthash_siphashx24(tag.data(), as_bytes(bytes.data()), bytes.size(), key.data());
+  return tag;
+}
+
+Keyring::Tag Keyring::sign(std::string_view bytes) const { return tag_under(keys_.front(), bytes); }
+
+bool Keyring::verifies(std::string_view bytes, std::string_view tag) const {
+  if (tag.size() != kTagBytes) return false;
+  for (const Key& key : keys_) {
+    if (crypto_verify_16(tag_under(key, bytes).data(), as_bytes(tag.data())) == 0) return true;
+  }
+  return false;
+}
+
+}  // namespace tidegate

@@ -1,0 +1,26 @@
+#include "net/secrets.h"
+
+#include <sodium.h>
+
+#include "absl/strings/escaping.h"
+#include "base/check.h"
+
+namespace tidegate {
+
+void start_sodium() { check(sodium_init() >= 0, "libsodium starts"); }
+
+std::uint64_t random_seed() {
+  start_sodium();
+  std::uint64_t seed = 0;
+  randombytes_buf(&seed, sizeof seed);
+  return seed;
+}
+
+std::string random_secret() {
+  start_sodium();
+  std::string bytes(32, '\0');
+  randombytes_buf(bytes.data(), bytes.size());
+  return absl::BytesToHexString(bytes);
+}
+
+}  // namespace tidegate

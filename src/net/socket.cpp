@@ -1,0 +1,41 @@
+#include "net/socket.h"
+
+namespace tidegate {
+
+Fd open_socket(int family, int type) { return Fd(socket(family, type | SOCK_NONBLOCK | SOCK_CLOEXEC, 0)); }
+
+absl::StatusOr<Fd> bind_udp(const Endpoint& local, PortUse use) {
+  Fd socket = open_socket(local.family(), SOCK_DGRAM);
+  if (!socket || !set_option(socket, SOL_SOCKET, SO_REUSEADDR, use == PortUse::kReserved) ||
+      bind(socket.get(), local.data(), local.size()) != 0) {
+    return errno_status("cannot bind UDP " + local.to_string());
+  }
+  return socket;
+}
+
+absl::StatusOr<Fd> listen_tcp(const Endpoint& local) {
+  Fd socket = open_socket(local.family(), SOCK_STREAM);
+  if (!socket || !set_option(socket, SOL_SOCKET, SO_REUSEADDR, 1) ||
+      bind(socket.get(), local.data(), local.size()) != 0 || listen(socket.get(), SOMAXCONN) != 0) {
+    return errno_status("cannot listen on TCP " + local.to_string());
+  }
+  return socket;
+}
+
+bool set_option(const Fd& socket, int level, int name, int value) {
+  return setsockopt(socket.get(), level, name, &value, sizeof value) == 0;
+}
+
+int enlarge_buffers(const Fd& socket, int bytes) {
+  // The forcing options need CAP_NET_ADMIN. The plain ones stop silently at net.core.rmem_max and wmem_max.
+  if (!set_option(socket, SOL_SOCKET, SO_RCVBUFFORCE, bytes))
+    set_option(socket, SOL_SOCKET, SO_RCVBUF, bytes);
+  if (!set_option(socket, SOL_SOCKET, SO_SNDBUFFORCE, bytes))
+    set_option(socket, SOL_SOCKET, SO_SNDBUF, bytes);
+  int doubled = 0;
+  socklen_t size = sizeof doubled;
+  getsockopt(socket.get(), SOL_SOCKET, SO_RCVBUF, &doubled, &size);
+  return doubled / 2;
+}
+
+}  // namespace tidegate

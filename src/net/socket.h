@@ -1,0 +1,23 @@
+#pragma once
+
+#include "absl/status/statusor.h"
+#include "net/endpoint.h"
+#include "net/fd.h"
+
+namespace tidegate {
+
+// A loopback cluster keeps each node's ports bound while the node is down, and the node binds them a second
+// time. Anywhere else, a second process on a UDP port is a mistake.
+enum class PortUse : std::uint8_t { kExclusive, kReserved };
+
+// All of these sockets are non-blocking.
+[[nodiscard]] Fd open_socket(int family, int type);
+[[nodiscard]] absl::StatusOr<Fd> bind_udp(const Endpoint& local, PortUse use = PortUse::kExclusive);
+[[nodiscard]] absl::StatusOr<Fd> listen_tcp(const Endpoint& local);
+
+bool set_option(const Fd& socket, int level, int name, int value);
+
+// Asks for `bytes` each way, and returns the receive buffer that the kernel granted.
+int enlarge_buffers(const Fd& socket, int bytes);
+
+}  // namespace tidegate

@@ -1,0 +1,133 @@
+#include "net/stream_sender.h"
+
+#include <netinet/tcp.h>
+
+#include <array>
+#include <cerrno>
+
+#include "net/clock.h"
+#include "net/socket.h"
+
+namespace tidegate {
+namespace {
+
+// A queue takes no more once it is this long. Near the total, only peers that keep up are served.
+constexpr std::size_t kPeerQueueBytes = std::size_t{16} << 20;
+constexpr std::size_t kTotalQueueBytes = std::size_t{96} << 20;
+constexpr std::size_t kShortQueueBytes = std::size_t{64} << 10;
+
+// TCP's own back-off would keep a link idle for seconds after a partition has healed.
+constexpr Duration kConnectPatience = 300ms;
+constexpr int kStallPatienceMs = 1000;
+constexpr Duration kConnectSpacing = 10ms;
+
+}  // namespace
+
+StreamSender::~StreamSender() {
+  while (!streams_.empty()) drop(streams_.begin()->first);
+}
+
+bool StreamSender::queue(NodeId to, const Endpoint& address, std::string frame) {
+  Stream* const stream = stream_to(to, address);
+  if (stream == nullptr) return false;
+  if (stream->queued_bytes > (queued_bytes_ > kTotalQueueBytes ? kShortQueueBytes : kPeerQueueBytes))
+    return false;
+  if (stream->pieces.empty()) unflushed_.push_back(to);
+  append(*stream, std::move(frame));
+  return true;
+}
+
+void StreamSender::flush() {
+  for (const NodeId to : unflushed_) {
+    if (const auto found = streams_.find(to); found != streams_.end()) write(to, found->second);
+  }
+  unflushed_.clear();
+}
+
+StreamSender::Stream* StreamSender::stream_to(NodeId to, const Endpoint& address) {
+  if (const auto found = streams_.find(to); found != streams_.end()) {
+    Stream& stream = found->second;
+    const bool hopeful = stream.established || local_now() < stream.opened + kConnectPatience;
+    if (hopeful && stream.address == address) return &stream;
+    drop(to);
+  }
+  return connect_to(to, address);
+}
+
+StreamSender::Stream* StreamSender::connect_to(NodeId to, const Endpoint& address) {
+  const Instant now = local_now();
+  Instant& last_attempt = last_attempts_.try_emplace(to, kLongAgo).first->second;
+  if (now < last_attempt + kConnectSpacing) return nullptr;
+  last_attempt = now;
+
+  Fd socket = open_socket(address.family(), SOCK_STREAM);
+  if (!socket) return nullptr;
+  set_option(socket, IPPROTO_TCP, TCP_NODELAY, 1);
+  set_option(socket, IPPROTO_TCP, TCP_USER_TIMEOUT, kStallPatienceMs);
+  if (connect(socket.get(), address.data(), address.size()) != 0 && errno != EINPROGRESS) return nullptr;
+
+  Stream& stream = streams_[to] = {.socket = std::move(socket), .address = address, .opened = now};
+  loop_.watch(stream.socket, EventLoop::Lane::kBulk, [this, to] { on_ready(to); });
+  append(stream, greeter_(to));
+  unflushed_.push_back(to);
+  return &stream;
+}
+
+void StreamSender::append(Stream& stream, std::string frame) {
+  const std::uint32_t length = htonl(frame.size());
+  stream.queued_bytes += sizeof length + frame.size();
+  queued_bytes_ += sizeof length + frame.size();
+  stream.pieces.emplace_back(reinterpret_cast<const char*>(&length), sizeof length);
+  stream.pieces.push_back(std::move(frame));
+}
+
+void StreamSender::consume(Stream& stream, std::size_t bytes) {
+  stream.queued_bytes -= bytes;
+  queued_bytes_ -= bytes;
+  stream.written += bytes;
+  while (!stream.pieces.empty() && stream.written >= stream.pieces.front().size()) {
+    stream.written -= stream.pieces.front().size();
+    stream.pieces.pop_front();
+  }
+}
+
+void StreamSender::on_ready(NodeId to) {
+  // A peer never writes, so anything but "try again" means that the connection is over.
+  Stream& stream = streams_.at(to);
+  char ignored = 0;
+  if (recv(stream.socket.get(), &ignored, 1, 0) >= 0 || errno != EAGAIN) {
+    drop(to);
+  } else {
+    write(to, stream);
+  }
+}
+
+void StreamSender::write(NodeId to, Stream& stream) {
+  std::array<iovec, 256> parts;
+  const std::size_t count = std::min(parts.size(), stream.pieces.size());
+  for (std::size_t i = 0; i < count; ++i) {
+    const std::size_t skip = i == 0 ? stream.written : 0;
+    parts[i] = {.iov_base = stream.pieces[i].data() + skip, .iov_len = stream.pieces[i].size() - skip};
+  }
+  const msghdr message{.msg_iov = parts.data(), .msg_iovlen = count};
+  if (const ssize_t written = sendmsg(stream.socket.get(), &message, MSG_NOSIGNAL); written >= 0) {
+    stream.established = true;
+    consume(stream, written);
+  } else if (errno != EAGAIN) {
+    drop(to);
+    return;
+  }
+  if (const bool blocked = !stream.pieces.empty(); blocked != stream.blocked) {
+    stream.blocked = blocked;
+    loop_.change(stream.socket, blocked ? EPOLLIN | EPOLLOUT : EPOLLIN);
+  }
+}
+
+void StreamSender::drop(NodeId to) {
+  const auto found = streams_.find(to);
+  queued_bytes_ -= found->second.queued_bytes;
+  loop_.forget(found->second.socket);
+  streams_.erase(found);
+}
+
+}  // namespace tidegate
