@@ -53,8 +53,9 @@ struct Rollout {
   std::vector<std::string> stragglers;  // The servers that are not known to have applied it.
 };
 
-// A blocking client of a region's API, for one thread at a time. It moves on to the next replica when one does
-// not answer, and a write that it repeats is applied once. After Unavailable, a write may or may not be saved.
+// A blocking client of a region's API, for one thread at a time. It moves on to the next replica when one
+// does not answer, and a write that it repeats is applied once. After Unavailable, a write may or may not be
+// saved.
 class ApiClient {
  public:
   [[nodiscard]] static absl::StatusOr<ApiClient> create(ClientOptions options);

@@ -35,13 +35,13 @@ using RowReader = std::function<absl::Status(const Row&)>;
 
 inline constexpr std::size_t kMaxProblems = 100;
 
-// Reads UTF-8, or UTF-16 with a byte-order mark, separated by commas, semicolons or tabs. Skips blank rows and
-// whatever stands above the header. Stops after kMaxProblems.
+// Reads UTF-8, or UTF-16 with a byte-order mark, separated by commas, semicolons or tabs. Skips blank rows
+// and whatever stands above the header. Stops after kMaxProblems.
 [[nodiscard]] std::vector<Problem> read_table(std::string_view bytes, std::span<const Column> columns,
                                               const RowReader& read_row);
 
-// Appends a line of RFC 4180. A cell that a spreadsheet would run as a formula gets a leading apostrophe, which
-// read_table() takes off again.
+// Appends a line of RFC 4180. A cell that a spreadsheet would run as a formula gets a leading apostrophe,
+// which read_table() takes off again.
 void append_row(std::string& text, std::span<const std::string_view> cells);
 
 }  // namespace tidegate::csv

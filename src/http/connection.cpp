@@ -70,8 +70,9 @@ class BeastConnection final : public Connection {
 
   awaitable<absl::Status> connect(Deadline deadline) {
     const auto addresses = tcp::resolver(io_).resolve(origin_.host, origin_.port);
-    const bool local = std::all_of(addresses.begin(), addresses.end(),
-                                   [](const auto& entry) { return entry.endpoint().address().is_loopback(); });
+    const bool local = std::all_of(addresses.begin(), addresses.end(), [](const auto& entry) {
+      return entry.endpoint().address().is_loopback();
+    });
     if (!tls_ && !local && !allow_plain_http_) {
       co_return absl::InvalidArgumentError(
           fmt::format("{}: plain HTTP would expose the token to the network; use https", origin_.url));
@@ -96,7 +97,8 @@ class BeastConnection final : public Connection {
     return ::poll(&socket, 1, 0) == 0;
   }
 
-  [[nodiscard]] beast::http::request<beast::http::span_body<const char>> message_of(const Request& request) const {
+  [[nodiscard]] beast::http::request<beast::http::span_body<const char>> message_of(
+      const Request& request) const {
     beast::http::request<beast::http::span_body<const char>> message;
     message.method_string(request.method);
     message.target(target_of(request));
@@ -111,7 +113,8 @@ class BeastConnection final : public Connection {
     try {
       std::rethrow_exception(thrown);
     } catch (const boost::system::system_error& error) {
-      const std::string cause = error.code() == beast::error::timeout ? "no answer in time" : error.code().message();
+      const std::string cause =
+          error.code() == beast::error::timeout ? "no answer in time" : error.code().message();
       // Trying again mends a broken connection, but not a certificate.
       const bool untrusted = error.code().category() == asio::error::get_ssl_category();
       return {untrusted ? absl::StatusCode::kUnauthenticated : absl::StatusCode::kUnavailable,

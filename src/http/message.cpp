@@ -52,7 +52,8 @@ std::optional<std::string> find(const Fields& fields, std::string_view name) {
 Response error_response(const absl::Status& error) { return error_response(kind_of(error).status, error); }
 
 Response error_response(int status, const absl::Status& error) {
-  const nlohmann::json body{{"error", {{"code", kind_of(error).name}, {"message", std::string(error.message())}}}};
+  const nlohmann::json body{
+      {"error", {{"code", kind_of(error).name}, {"message", std::string(error.message())}}}};
   // Messages quote their input, which need not be UTF-8.
   Response response{.status = status,
                     .body = body.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace) + "\n"};

@@ -31,7 +31,8 @@ struct Response {
   std::string body;
   Fields headers;
 
-  // If set, the server calls it on a thread of its own to make the body, which spares the thread that replies.
+  // If set, the server calls it on a thread of its own to make the body, which spares the thread that
+  // replies.
   std::function<std::string()> render;
 };
 

@@ -125,8 +125,8 @@ class Session {
     } else {
       response = co_await answer(parser);
     }
-    const bool keep_alive = !error && parser.is_done() && parser.keep_alive() &&
-                            parser.get().method() != beast::http::verb::head;
+    const bool keep_alive =
+        !error && parser.is_done() && parser.keep_alive() && parser.get().method() != beast::http::verb::head;
     co_await write(std::move(response), keep_alive);
     co_return keep_alive;
   }
@@ -168,8 +168,8 @@ class Session {
     start_handler(route, std::move(request), waiter);
     co_await waiter->timeout.async_wait(kWithError);
     if (waiter->response) co_return *std::move(waiter->response);
-    co_return error_response(absl::DeadlineExceededError(
-        fmt::format("no result within {} ms; a change may or may not have been saved", route.timeout.count())));
+    co_return error_response(absl::DeadlineExceededError(fmt::format(
+        "no result within {} ms; a change may or may not have been saved", route.timeout.count())));
   }
 
   void start_handler(const Route& route, Request request, const std::weak_ptr<Waiter>& waiter) {
@@ -208,7 +208,8 @@ class Session {
 };
 
 // Holds `place` for as long as the connection lasts.
-awaitable<void> run_session(std::unique_ptr<Session> session, [[maybe_unused]] Budget::Share place, bool served) {
+awaitable<void> run_session(std::unique_ptr<Session> session, [[maybe_unused]] Budget::Share place,
+                            bool served) {
   if (served) {
     co_await session->serve();
   } else {
@@ -223,7 +224,8 @@ absl::StatusOr<tcp::endpoint> parse_listen(const std::string& listen) {
   beast::error_code error;
   const asio::ip::address address = asio::ip::make_address(host == "localhost" ? "127.0.0.1" : host, error);
   std::uint32_t port = 0;
-  if (error || colon == std::string::npos || !absl::SimpleAtoi(listen.substr(colon + 1), &port) || port > 65535) {
+  if (error || colon == std::string::npos || !absl::SimpleAtoi(listen.substr(colon + 1), &port) ||
+      port > 65535) {
     return absl::InvalidArgumentError(fmt::format("cannot listen on '{}': write IP:PORT", listen));
   }
   return tcp::endpoint(address, static_cast<std::uint16_t>(port));
@@ -256,12 +258,14 @@ class BeastServer final : public Server {
     try {
       acceptor_ = tcp::acceptor(io_, endpoint, /*reuse_addr=*/true);
     } catch (const boost::system::system_error& error) {
-      return absl::UnavailableError(fmt::format("cannot listen on {} port {}: {}", endpoint.address().to_string(),
-                                                endpoint.port(), error.code().message()));
+      return absl::UnavailableError(fmt::format("cannot listen on {} port {}: {}",
+                                                endpoint.address().to_string(), endpoint.port(),
+                                                error.code().message()));
     }
     const std::string host = endpoint.address().to_string();
-    url_ = fmt::format("{}://{}:{}", tls_ ? "https" : "http", endpoint.address().is_v6() ? "[" + host + "]" : host,
-                       acceptor_.local_endpoint().port());
+    url_ =
+        fmt::format("{}://{}:{}", tls_ ? "https" : "http",
+                    endpoint.address().is_v6() ? "[" + host + "]" : host, acceptor_.local_endpoint().port());
     asio::co_spawn(io_, accept(), asio::detached);
     for (int i = 0; i < threads; ++i) threads_.emplace_back([this] { io_.run(); });
     return absl::OkStatus();
@@ -293,7 +297,8 @@ class BeastServer final : public Server {
     if (!served) place = refusals_.take(1);
     if (!place) return;
     const auto strand = socket.get_executor();
-    asio::co_spawn(strand, run_session(std::make_unique<Session>(shared_, std::move(socket), tls_), place, served),
+    asio::co_spawn(strand,
+                   run_session(std::make_unique<Session>(shared_, std::move(socket), tls_), place, served),
                    asio::detached);
   }
 
@@ -308,7 +313,8 @@ class BeastServer final : public Server {
       context->use_private_key_file(key_.path(), asio::ssl::context::pem);
     } catch (const boost::system::system_error& error) {
       return absl::InvalidArgumentError(fmt::format("cannot use the TLS certificate {} with the key {}: {}",
-                                                    certificate_.path(), key_.path(), error.code().message()));
+                                                    certificate_.path(), key_.path(),
+                                                    error.code().message()));
     }
     tls_ = std::move(context);
     return absl::OkStatus();
@@ -337,8 +343,9 @@ absl::StatusOr<std::unique_ptr<Server>> Server::start(ServerOptions options, Rou
     return absl::InvalidArgumentError("TLS needs both a certificate and its key");
   }
   if (options.tls_key_file.empty() && !endpoint->address().is_loopback() && !options.allow_plain_http) {
-    return absl::InvalidArgumentError(fmt::format(
-        "plain HTTP on {} would expose tokens to the network: give a TLS certificate and key", options.listen));
+    return absl::InvalidArgumentError(
+        fmt::format("plain HTTP on {} would expose tokens to the network: give a TLS certificate and key",
+                    options.listen));
   }
   const int threads = options.threads;
   auto server = std::make_unique<BeastServer>(std::move(options), std::move(router));

@@ -1,0 +1,1 @@
+tidegate_component(client LINK tidegate_csv tidegate_http)

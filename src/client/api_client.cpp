@@ -1,0 +1,174 @@
+#include "client/api_client.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <fstream>
+#include <nlohmann/json.hpp>
+#include <random>
+#include <thread>
+#include <utility>
+
+#include "base/time.h"
+#include "client/group_json.h"
+#include "csv/groups_file.h"
+
+namespace tidegate {
+namespace {
+
+using Clock = std::chrono::steady_clock;
+
+constexpr auto kBulkAttempt = 10min;
+
+std::string random_key() {
+  std::random_device random;
+  return fmt::format("{:08x}{:08x}{:08x}{:08x}", random(), random(), random(), random());
+}
+
+http::Request group_request(std::string method, std::string_view name, const WriteOptions& options = {}) {
+  http::Request request{.method = std::move(method), .path = "/v1/groups/" + http::percent_encode(name)};
+  if (options.if_version == 0) {
+    request.headers["if-none-match"] = "*";
+  } else if (options.if_version) {
+    request.headers["if-match"] = fmt::format("\"{}\"", *options.if_version);
+  }
+  if (!options.idempotency_key.empty()) request.headers["idempotency-key"] = options.idempotency_key;
+  return request;
+}
+
+// Gives `read` the answer's JSON, and turns a missing or mistyped field into an error.
+template <typename Result>
+absl::StatusOr<Result> read_answer(const absl::StatusOr<http::Response>& response, auto read) {
+  if (!response.ok()) return response.status();
+  try {
+    return read(Json::parse(response->body));
+  } catch (const Json::exception& error) {
+    return absl::InternalError(fmt::format("the answer is not tidegate's: {}", error.what()));
+  }
+}
+
+absl::StatusOr<std::uint64_t> version_in(const absl::StatusOr<http::Response>& response) {
+  return read_answer<std::uint64_t>(response,
+                                    [](const Json& json) { return json.at("version").get<std::uint64_t>(); });
+}
+
+bool worth_retrying(const absl::StatusOr<http::Response>& response) {
+  if (!response.ok()) return absl::IsUnavailable(response.status());
+  return response->status == 429 || response->status >= 502;
+}
+
+}  // namespace
+
+absl::StatusOr<ClientOptions> local_cluster_options(const std::string& dir) {
+  const std::string path = dir + "/cluster.json";
+  std::ifstream file(path);
+  if (!file) return absl::NotFoundError(fmt::format("cannot read {}; is that cluster up?", path));
+  try {
+    const Json cluster = Json::parse(file);
+    ClientOptions options{.token = cluster.at("token")};
+    for (const Json& allocator : cluster.at("allocators")) options.endpoints.push_back(allocator.at("admin"));
+    return options;
+  } catch (const std::exception&) {  // Its text may quote the token.
+    return absl::InvalidArgumentError(fmt::format("{} does not describe a cluster", path));
+  }
+}
+
+absl::StatusOr<ApiClient> ApiClient::create(ClientOptions options) {
+  if (options.endpoints.empty()) return absl::InvalidArgumentError("no endpoint of an allocator was given");
+  ApiClient client;
+  for (const std::string& endpoint : options.endpoints) {
+    auto connection = http::Connection::create(endpoint, options.connection);
+    if (!connection.ok()) return connection.status();
+    client.connections_.push_back(*std::move(connection));
+  }
+  client.options_ = std::move(options);
+  return client;
+}
+
+absl::StatusOr<http::Response> ApiClient::exchange(http::Request request,
+                                                   std::optional<std::chrono::milliseconds> attempt) {
+  request.headers["authorization"] = "Bearer " + options_.token;
+  if (request.method != "GET") request.headers.try_emplace("idempotency-key", random_key());
+  if (!request.body.empty()) request.headers.try_emplace("content-type", "application/json");
+
+  const auto deadline = Clock::now() + options_.patience;
+  absl::StatusOr<http::Response> best;  // A replica's own account says more than a broken connection.
+  for (std::size_t tries = 1;; ++tries) {
+    auto response = connections_[current_]->send(request, attempt.value_or(options_.attempt));
+    if (!worth_retrying(response)) return response;
+    if (response.ok() || !best.ok()) best = std::move(response);
+    current_ = (current_ + 1) % connections_.size();
+    if (Clock::now() >= deadline) return best;
+    if (tries % connections_.size() == 0) std::this_thread::sleep_for(20ms * std::min<std::size_t>(tries, 5));
+  }
+}
+
+absl::StatusOr<http::Response> ApiClient::call(http::Request request,
+                                               std::optional<std::chrono::milliseconds> attempt) {
+  auto response = exchange(std::move(request), attempt);
+  if (!response.ok()) return response;
+  absl::Status status = http::status_of(*response);
+  if (absl::IsDeadlineExceeded(status)) return absl::UnavailableError(status.message());
+  if (!status.ok()) return status;
+  return response;
+}
+
+absl::StatusOr<std::string> ApiClient::get(std::string path, http::Fields query) {
+  auto response = call({.method = "GET", .path = std::move(path), .query = std::move(query)});
+  if (!response.ok()) return response.status();
+  return std::move(response->body);
+}
+
+absl::StatusOr<std::uint64_t> ApiClient::put_group(const GroupDefinition& group,
+                                                   const WriteOptions& options) {
+  http::Request request = group_request("PUT", group.name, options);
+  request.body = to_text(to_json(group));
+  return version_in(call(std::move(request)));
+}
+
+absl::StatusOr<std::uint64_t> ApiClient::edit_group(std::string_view name, const GroupEdit& edit,
+                                                    const WriteOptions& options) {
+  http::Request request = group_request("PATCH", name, options);
+  request.body = to_text(to_json(edit));
+  return version_in(call(std::move(request)));
+}
+
+absl::StatusOr<std::uint64_t> ApiClient::delete_group(std::string_view name, const WriteOptions& options) {
+  return version_in(call(group_request("DELETE", name, options)));
+}
+
+absl::StatusOr<std::uint64_t> ApiClient::load_groups(std::span<const GroupDefinition> groups) {
+  return version_in(call({.method = "POST",
+                          .path = "/v1/import",
+                          .headers = {{"content-type", "text/csv"}},
+                          .body = csv::write_groups(groups)},
+                         kBulkAttempt));
+}
+
+absl::StatusOr<StoredGroup> ApiClient::get_group(std::string_view name) {
+  return read_answer<StoredGroup>(call(group_request("GET", name)),
+                                  [&](const Json& json) -> absl::StatusOr<StoredGroup> {
+                                    auto group = group_from_json(name, json);
+                                    if (!group.ok()) return group.status();
+                                    return StoredGroup{*std::move(group), json.at("version")};
+                                  });
+}
+
+absl::StatusOr<Rollout> ApiClient::rollout(std::uint64_t version) {
+  const auto response = call({.method = "GET", .path = fmt::format("/v1/rollout/{}", version)});
+  return read_answer<Rollout>(response, [](const Json& json) {
+    return Rollout{json.at("servers"), json.at("stragglers").get<std::vector<std::string>>()};
+  });
+}
+
+absl::StatusOr<Rollout> ApiClient::wait_until_applied(std::uint64_t version,
+                                                      std::chrono::milliseconds timeout) {
+  const auto deadline = Clock::now() + timeout;
+  for (;;) {
+    auto reach = rollout(version);
+    if (!reach.ok() || reach->stragglers.empty() || Clock::now() >= deadline) return reach;
+    std::this_thread::sleep_for(10ms);
+  }
+}
+
+}  // namespace tidegate

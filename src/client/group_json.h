@@ -1,0 +1,29 @@
+#pragma once
+
+#include <nlohmann/json_fwd.hpp>
+#include <string>
+#include <string_view>
+
+#include "absl/status/statusor.h"
+#include "client/api_client.h"
+
+// The JSON form of groups, for both ends of the API. Errors name the field and the cause.
+namespace tidegate {
+
+using Json = nlohmann::ordered_json;
+
+// A request's body: an object of scalars and lists of scalars. Deeper nesting and repeated fields are refused
+// before they can cost memory or hide a value.
+[[nodiscard]] absl::StatusOr<Json> parse_json_object(std::string_view text);
+
+// One line. Bytes that are not UTF-8 are replaced.
+[[nodiscard]] std::string to_text(const Json& json);
+
+[[nodiscard]] Json to_json(const GroupDefinition& group);
+[[nodiscard]] Json to_json(const GroupEdit& edit);
+
+// Takes what a GET returned, too: `version` and `member_count` are ignored, and `name` must agree.
+[[nodiscard]] absl::StatusOr<GroupDefinition> group_from_json(std::string_view name, const Json& object);
+[[nodiscard]] absl::StatusOr<GroupEdit> edit_from_json(const Json& object);
+
+}  // namespace tidegate

@@ -1,0 +1,23 @@
+#include "csv/group_definition.h"
+
+#include <fmt/format.h>
+
+#include "absl/strings/ascii.h"
+#include "base/excerpt.h"
+
+namespace tidegate {
+
+absl::StatusOr<Mode> parse_mode(std::string_view text) {
+  const std::string word = absl::AsciiStrToLower(std::string(text));
+  if (word == "strict") return Mode::kStrict;
+  if (word == "loose") return Mode::kLoose;
+  return absl::InvalidArgumentError(fmt::format("{} is neither strict nor loose", excerpt(text)));
+}
+
+std::string_view mode_name(Mode mode) { return mode == Mode::kStrict ? "strict" : "loose"; }
+
+absl::Status in_field(std::string_view field, const absl::Status& error) {
+  return {error.code(), fmt::format("{}: {}", field, std::string(error.message()))};
+}
+
+}  // namespace tidegate

@@ -1,0 +1,121 @@
+#include "csv/groups_file.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <array>
+#include <utility>
+
+#include "absl/container/flat_hash_map.h"
+#include "absl/strings/numbers.h"
+#include "absl/strings/str_split.h"
+#include "base/excerpt.h"
+#include "base/units.h"
+
+namespace tidegate::csv {
+namespace {
+
+enum Cell : std::uint8_t { kName, kMode, kIngressCap, kEgressCap, kMembers, kShadow };
+
+constexpr std::array<Column, 6> kColumns{
+    {{"name"}, {"mode"}, {"ingress_cap"}, {"egress_cap"}, {"members"}, {"shadow", false}}};
+
+absl::StatusOr<std::vector<Prefix>> parse_members(const std::string& cell) {
+  std::vector<Prefix> members;
+  for (const auto word : absl::StrSplit(cell, absl::ByAnyChar(" \t\n,;"), absl::SkipEmpty())) {
+    const auto member = parse_prefix({word.data(), word.size()});
+    if (!member.ok()) return member.status();
+    members.push_back(*member);
+  }
+  return members;
+}
+
+absl::StatusOr<bool> parse_shadow(const std::string& cell) {
+  bool shadow = false;
+  if (cell.empty() || absl::SimpleAtob(cell, &shadow)) return shadow;
+  return absl::InvalidArgumentError(fmt::format("{} is neither true nor false", excerpt(cell)));
+}
+
+absl::StatusOr<GroupDefinition> parse_group(const Row& row) {
+  GroupDefinition group{.name = row.cells[kName]};
+  absl::Status status;
+  const auto read = [&](Cell cell, auto& into, auto parse) {
+    auto value = parse(row.cells[cell]);
+    if (value.ok()) {
+      into = *std::move(value);
+    } else {
+      status.Update(in_field(kColumns[cell].name, value.status()));
+    }
+  };
+  if (group.name.empty()) return absl::InvalidArgumentError("name: is empty");
+  read(kMode, group.limits.mode, parse_mode);
+  read(kIngressCap, group.limits.caps[0], parse_rate);
+  read(kEgressCap, group.limits.caps[1], parse_rate);
+  read(kMembers, group.members, parse_members);
+  read(kShadow, group.limits.shadow, parse_shadow);
+  if (!status.ok()) return status;
+  return group;
+}
+
+void find_overlaps(GroupsFile& file) {
+  using Holding = std::pair<Prefix, std::size_t>;  // A member and its group's index.
+  std::vector<Holding> holdings;
+  for (std::size_t group = 0; group < file.groups.size(); ++group) {
+    for (const Prefix& member : file.groups[group].members) holdings.emplace_back(member, group);
+  }
+  std::ranges::sort(holdings);
+
+  // A prefix sorts just before those that it contains.
+  const Holding* outer = nullptr;
+  for (const Holding& holding : holdings) {
+    if (outer == nullptr || !outer->first.contains(holding.first)) {
+      outer = &holding;
+    } else if (outer->second != holding.second && file.problems.size() < kMaxProblems) {
+      const auto [first, second] =
+          std::minmax(*outer, holding, [](auto& a, auto& b) { return a.second < b.second; });
+      file.problems.push_back(
+          {file.lines[second.second],
+           fmt::format("members: {} overlaps {} of group {} on line {}", to_string(second.first),
+                       to_string(first.first), excerpt(file.groups[first.second].name),
+                       file.lines[first.second])});
+    }
+  }
+}
+
+}  // namespace
+
+GroupsFile read_groups(std::string_view bytes) {
+  GroupsFile file;
+  absl::flat_hash_map<std::string, std::size_t> line_of;
+  file.problems = read_table(bytes, kColumns, [&](const Row& row) {
+    if (file.groups.size() >= kMaxGroups) {
+      return absl::InvalidArgumentError(fmt::format("a file holds at most {} groups", kMaxGroups));
+    }
+    auto group = parse_group(row);
+    if (!group.ok()) return group.status();
+    if (const auto [known, fresh] = line_of.emplace(group->name, row.line); !fresh) {
+      return absl::InvalidArgumentError(
+          fmt::format("name: {} is already on line {}", excerpt(group->name), known->second));
+    }
+    file.groups.push_back(*std::move(group));
+    file.lines.push_back(row.line);
+    return absl::OkStatus();
+  });
+  find_overlaps(file);
+  std::ranges::stable_sort(file.problems, {}, &Problem::line);
+  return file;
+}
+
+std::string write_groups(std::span<const GroupDefinition> groups) {
+  std::string text = "name,mode,ingress_cap,egress_cap,members,shadow\n";
+  for (const GroupDefinition& group : groups) {
+    std::string members;
+    for (const Prefix& member : group.members) members += (members.empty() ? "" : " ") + to_string(member);
+    append_row(text, std::array<std::string_view, kColumns.size()>{
+                         group.name, mode_name(group.limits.mode), to_string(group.limits.caps[0]),
+                         to_string(group.limits.caps[1]), members, group.limits.shadow ? "true" : "false"});
+  }
+  return text;
+}
+
+}  // namespace tidegate::csv

@@ -1,0 +1,226 @@
+#include "csv/table.h"
+
+#include <csv.h>
+#include <fmt/format.h>
+#include <iconv.h>
+
+#include <algorithm>
+#include <optional>
+#include <utility>
+
+#include "absl/strings/ascii.h"
+#include "absl/strings/str_replace.h"
+
+namespace tidegate::csv {
+namespace {
+
+constexpr std::size_t kMaxLinesAboveHeader = 100;
+constexpr std::size_t kMaxCells = 16'384;  // A spreadsheet's width.
+constexpr std::string_view kNeedsApostrophe = "=+-@\t\r'";
+
+// libcsv, fed a line at a time so that its rows can be given line numbers.
+class Splitter {
+ public:
+  Splitter(char separator, unsigned char options) {
+    csv_init(&parser_, options);
+    csv_set_delim(&parser_, static_cast<unsigned char>(separator));
+    csv_set_space_func(&parser_, [](unsigned char c) { return c == ' ' ? 1 : 0; });
+    csv_set_blk_size(&parser_, std::size_t{1} << 20);
+  }
+  Splitter(const Splitter&) = delete;
+  Splitter& operator=(const Splitter&) = delete;
+  ~Splitter() { csv_free(&parser_); }
+
+  // False if a quote is out of place.
+  [[nodiscard]] bool feed_line(std::string_view line) {
+    return csv_parse(&parser_, line.data(), line.size(), add_cell, end_row, this) == line.size() &&
+           csv_parse(&parser_, "\n", 1, add_cell, end_row, this) == 1;
+  }
+
+  // Nothing while a quoted cell runs on.
+  [[nodiscard]] std::optional<std::vector<std::string>> take_row() {
+    if (!std::exchange(row_ended_, false)) return std::nullopt;
+    return std::exchange(cells_, {});
+  }
+
+ private:
+  static void add_cell(void* bytes, std::size_t size, void* self) {
+    std::vector<std::string>& cells = static_cast<Splitter*>(self)->cells_;
+    if (cells.size() == kMaxCells) return;
+    std::string& cell = cells.emplace_back(size == 0 ? "" : static_cast<const char*>(bytes), size);
+    absl::StrReplaceAll({{"\u00a0", " "}}, &cell);
+    absl::StripAsciiWhitespace(&cell);
+    if (cell.starts_with('\'')) cell.erase(0, 1);
+  }
+  static void end_row(int /*terminator*/, void* self) { static_cast<Splitter*>(self)->row_ended_ = true; }
+
+  csv_parser parser_{};
+  std::vector<std::string> cells_;
+  bool row_ended_ = false;
+};
+
+struct Lines {
+  std::string_view rest;
+  std::size_t number = 0;  // Of the line taken last.
+
+  std::string_view take() {
+    const auto* end = std::ranges::find_if(rest, [](char c) { return c == '\n' || c == '\r'; });
+    const std::string_view line(rest.begin(), end);
+    rest.remove_prefix(line.size());
+    rest.remove_prefix(rest.starts_with("\r\n") ? 2 : std::min<std::size_t>(1, rest.size()));
+    ++number;
+    return line;
+  }
+};
+
+struct Header {
+  std::size_t line = 0;
+  char separator = ',';
+  std::vector<std::string> names;  // Folded.
+};
+
+std::optional<std::string> from_utf16(std::string_view bytes) {
+  std::string text(bytes.size() * 2, '\0');
+  char* in = const_cast<char*>(bytes.data());  // iconv() only reads it.
+  char* out = text.data();
+  std::size_t in_left = bytes.size();
+  std::size_t out_left = text.size();
+  iconv_t converter = iconv_open("UTF-8", "UTF-16");
+  iconv(converter, &in, &in_left, &out, &out_left);
+  iconv_close(converter);
+  text.resize(text.size() - out_left);
+  return in_left == 0 ? std::optional(std::move(text)) : std::nullopt;
+}
+
+std::string fold(std::string_view name) {
+  return absl::StrReplaceAll(absl::AsciiStrToLower(std::string(name)), {{" ", ""}, {"_", ""}, {"-", ""}});
+}
+
+std::vector<std::string_view> missing_from(const Header& header, std::span<const Column> columns) {
+  std::vector<std::string_view> missing;
+  for (const Column& column : columns) {
+    if (column.required && std::ranges::count(header.names, fold(column.name)) == 0)
+      missing.push_back(column.name);
+  }
+  return missing;
+}
+
+// The first line that names every required column, or failing that the one that comes closest.
+Header find_header(Lines& lines, std::span<const Column> columns) {
+  Header best;
+  while (!lines.rest.empty() && lines.number < kMaxLinesAboveHeader) {
+    const std::string_view line = lines.take().substr(0, kMaxCells * 4);
+    for (const char separator : {',', ';', '\t'}) {
+      Splitter splitter(separator, 0);
+      if (!splitter.feed_line(line)) continue;
+      Header header{lines.number, separator, splitter.take_row().value_or(std::vector<std::string>{})};
+      for (std::string& name : header.names) name = fold(name);
+      const std::size_t missing = missing_from(header, columns).size();
+      if (missing == 0) return header;
+      if (missing < missing_from(best, columns).size()) best = std::move(header);
+    }
+  }
+  return best;
+}
+
+std::optional<Problem> check_header(const Header& header, std::span<const Column> columns) {
+  if (const auto missing = missing_from(header, columns); !missing.empty()) {
+    if (header.line == 0)
+      return Problem{1, fmt::format("no header with the columns {}", fmt::join(missing, ", "))};
+    return Problem{header.line, fmt::format("the header has no column {}", fmt::join(missing, ", "))};
+  }
+  for (const Column& column : columns) {
+    if (std::ranges::count(header.names, fold(column.name)) > 1) {
+      return Problem{header.line, fmt::format("the header has two columns {}", column.name)};
+    }
+  }
+  return std::nullopt;
+}
+
+// Puts a row's cells in the order of the columns asked for.
+class RowArranger {
+ public:
+  RowArranger(const Header& header, std::span<const Column> columns) : header_(header) {
+    for (const Column& column : columns) {
+      positions_.push_back(std::ranges::find(header.names, fold(column.name)) - header.names.begin());
+    }
+    while (header_.names.back().empty()) header_.names.pop_back();
+  }
+
+  [[nodiscard]] absl::Status read(std::size_t line, std::vector<std::string> cells,
+                                  const RowReader& read_row) const {
+    while (!cells.empty() && cells.back().empty()) cells.pop_back();
+    if (cells.empty()) return absl::OkStatus();
+    if (cells.size() > header_.names.size()) {
+      return absl::InvalidArgumentError(
+          fmt::format("{} cells under a header of {}; put quotes round a cell that holds '{}'", cells.size(),
+                      header_.names.size(), header_.separator));
+    }
+    Row row{.line = line};
+    for (const std::size_t position : positions_) {
+      row.cells.push_back(position < cells.size() ? std::move(cells[position]) : "");
+    }
+    return read_row(row);
+  }
+
+ private:
+  Header header_;
+  std::vector<std::size_t> positions_;  // Past the header's end for an absent column.
+};
+
+std::vector<Problem> read_text(std::string_view text, std::span<const Column> columns,
+                               const RowReader& read_row) {
+  Lines lines{text};
+  const Header header = find_header(lines, columns);
+  if (auto problem = check_header(header, columns)) return {*std::move(problem)};
+
+  const RowArranger arranger(header, columns);
+  Splitter splitter(header.separator, CSV_STRICT | CSV_REPALL_NL);
+  std::vector<Problem> problems;
+  std::size_t row_line = lines.number + 1;
+  while (!lines.rest.empty() && problems.size() < kMaxProblems && splitter.feed_line(lines.take())) {
+    auto cells = splitter.take_row();
+    if (!cells) continue;
+    const absl::Status status = arranger.read(row_line, *std::move(cells), read_row);
+    if (!status.ok()) problems.push_back({row_line, std::string(status.message())});
+    row_line = lines.number + 1;
+  }
+  if (row_line <= lines.number) problems.push_back({row_line, "a quote is out of place, or never closed"});
+  return problems;
+}
+
+}  // namespace
+
+std::string to_string(const Problem& problem) {
+  return problem.line == 0 ? problem.cause : fmt::format("line {}: {}", problem.line, problem.cause);
+}
+
+std::vector<Problem> read_table(std::string_view bytes, std::span<const Column> columns,
+                                const RowReader& read_row) {
+  if (bytes.starts_with("PK\x03\x04"))
+    return {{0, "this is a workbook or a zip file; save the sheet as CSV"}};
+  if (bytes.starts_with("\xFF\xFE") || bytes.starts_with("\xFE\xFF")) {
+    const auto text = from_utf16(bytes);
+    if (!text) return {{0, "the file starts as UTF-16 but is cut short or damaged"}};
+    return read_text(*text, columns, read_row);
+  }
+  if (bytes.starts_with("\xEF\xBB\xBF")) bytes.remove_prefix(3);
+  return read_text(bytes, columns, read_row);
+}
+
+void append_row(std::string& text, std::span<const std::string_view> cells) {
+  for (const std::string_view& given : cells) {
+    const bool guarded = !given.empty() && kNeedsApostrophe.find(given.front()) != std::string_view::npos;
+    const std::string cell = (guarded ? "'" : "") + std::string(given);
+    if (&given != cells.data()) text += ',';
+    if (std::ranges::any_of(std::string_view(",;\t\"\r\n"),
+                            [&](char c) { return cell.find(c) != std::string::npos; })) {
+      text += '"' + absl::StrReplaceAll(cell, {{"\"", "\"\""}}) + '"';
+    } else {
+      text += cell;
+    }
+  }
+  text += '\n';
+}
+
+}  // namespace tidegate::csv
