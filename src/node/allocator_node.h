@@ -3,62 +3,59 @@
 #include <cstdint>
 #include <functional>
 #include <memory>
-#include <optional>
 
 #include "absl/status/statusor.h"
 #include "base/region.h"
 #include "base/time.h"
+#include "consensus/replica.h"
 #include "lease/standing.h"
 #include "node/status.h"
+#include "wire/config.pb.h"
 #include "wire/outbox.h"
 
 namespace tidegate {
 
-class ConfigState;
+class ConfigMachine;
 class SliceService;
-class Disk;
-struct DiskImage;
-struct DiskDone;
-namespace wire {
-class Command;
-class Result;
-}  // namespace wire
 
-struct AllocatorOptions {
-  NodeId id;
-  std::uint64_t seed = 0;          // Must differ at each start.
-  std::optional<Region> founding;  // Creates the region. Only for its first replicas, at their first start.
-};
+// What a region's first replicas pass as ReplicaOptions::bootstrap.
+[[nodiscard]] consensus::Bootstrap bootstrap_of(const Region& region);
 
 // One allocator replica without its sockets and files. The daemon and the simulator drive it from one thread,
-// with a `now` that never goes back. After any call that is not const, next_deadline() may have moved.
+// with a `now` that never goes back. After any call that is not const, and after any completion of the disk,
+// next_deadline() may have moved, even into the past.
+//
+// A callback runs once, later, from inside a call on this node. Calls fail as consensus::Replica's do.
 class AllocatorNode {
  public:
-  using SubmitCallback = std::function<void(absl::StatusOr<wire::Result>)>;
-  using ReadCallback = std::function<void(absl::Status)>;
+  using Submitted = std::function<void(Instant now, absl::StatusOr<wire::CommandResult> result)>;
+  using Done = consensus::Replica::Done;
 
-  AllocatorNode(Instant now, const AllocatorOptions& options, DiskImage stored, Disk& disk, Outbox& outbox);
+  AllocatorNode(Instant now, const consensus::ReplicaOptions& options, consensus::DiskContents contents,
+                consensus::Disk& disk, Outbox& outbox);
   ~AllocatorNode();
 
   void receive(Instant now, NodeId from, const wire::Envelope& message);
-  void disk_done(Instant now, DiskDone done);
   void tick(Instant now);
   [[nodiscard]] Instant next_deadline() const;
 
-  // `done` runs once, from inside a call on this node: when the change is saved, or with Unavailable, in
-  // which case it may yet be saved.
-  void submit(Instant now, const wire::Command& command, SubmitCallback done);
+  // `done` gets a result once the change is saved. The result may be a refusal.
+  void submit(Instant now, const wire::Command& command, Submitted done);
 
-  // Inside a successful `done`, state() holds every change acknowledged before this call.
-  void read(Instant now, ReadCallback done);
-  [[nodiscard]] const ConfigState& state() const;
+  // Inside a successful `done`, config() holds every change acknowledged before this call.
+  void read(Instant now, Done done);
+  void backup(Instant now, consensus::Replica::Result done);
+  [[nodiscard]] const ConfigMachine& config() const;
 
-  // These refuse a step that would leave no live majority. `done` runs once the new set is in force.
-  void add_replica(Instant now, const ReplicaEntry& replica, ReadCallback done);
-  void remove_replica(Instant now, NodeId replica, ReadCallback done);
+  // Whether `next` may become Region::next_replicas now. Ask before submitting a ReplicaChange.
+  [[nodiscard]] absl::Status check_replica_change(Instant now, const std::vector<NodeId>& next) const;
+
+  // Begins a planned stop. Keep driving the node until has_left(), which comes within half a second.
+  void leave(Instant now);
+  [[nodiscard]] bool has_left() const;
 
   // Whether it has caught up since its start, and so renews leases and answers calls.
-  [[nodiscard]] bool serving() const;
+  [[nodiscard]] bool serving(Instant now) const;
 
   // Its Raft term while it leads; otherwise 0.
   [[nodiscard]] std::uint64_t leader_term() const;
@@ -69,6 +66,8 @@ class AllocatorNode {
 
   [[nodiscard]] std::uint64_t applied_version() const;
   [[nodiscard]] FleetStatus status(Instant now) const;
+  [[nodiscard]] const consensus::Replica& replica() const;
+  [[nodiscard]] const Mandate& mandate() const;
   [[nodiscard]] SliceService& slices();
 
  private:

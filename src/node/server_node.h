@@ -15,6 +15,7 @@
 namespace tidegate {
 
 class Policer;
+class SliceClient;
 struct PacketHeader;
 
 struct ServerOptions {
@@ -61,6 +62,10 @@ class ServerNode {
   [[nodiscard]] ServerStatus status(Instant now) const;
   [[nodiscard]] const Standing& standing() const;
   [[nodiscard]] const Policer& policer() const;
+  [[nodiscard]] const SliceClient& slices() const;
+
+  // Appends each cap's traffic since the last call.
+  void collect_usage(Instant now, std::vector<Usage>& usage);
 
  private:
   class Parts;
