@@ -36,8 +36,8 @@ struct Silence {
 
 // What the owner may rely on, on its own clock.
 struct Mandate {
-  Ballot ballot = 0;                 // 0 unless a majority of replicas has promised this replica's ballot.
-  Instant until = kLongAgo;          // The owner does nothing from then on; if it passes, a new ballot follows.
+  Ballot ballot = 0;         // 0 unless a majority of replicas has promised this replica's ballot.
+  Instant until = kLongAgo;  // The owner does nothing from then on; if it passes, a new ballot follows.
   Instant vouched_until = kLongAgo;  // Nobody is headless before this.
   std::vector<Silence> silences;     // The newest proof, under this ballot, for each server that has one.
 };

@@ -2,18 +2,13 @@
 
 #include <cstdint>
 #include <optional>
-#include <string_view>
 #include <vector>
 
 #include "base/region.h"
 #include "base/time.h"
+#include "lease/footing.h"
 
 namespace tidegate {
-
-// The step of the safe-share ladder that a server stands on.
-enum class Footing : std::uint8_t { kStarting, kLeased, kGrace, kAlone, kHeadless, kStopped };
-
-[[nodiscard]] std::string_view to_string(Footing footing);
 
 struct ServerCounters {
   std::uint64_t unknown_passed_packets = 0;  // Neither address is in a group.

@@ -1,0 +1,1 @@
+tidegate_component(lease LINK tidegate_base tidegate_wire)

@@ -1,0 +1,56 @@
+#pragma once
+
+#include <cstdint>
+
+#include "lease/collector.h"
+#include "lease/footing.h"
+#include "lease/holder.h"
+#include "lease/loopback.h"
+#include "lease/proof_seeker.h"
+
+namespace tidegate {
+
+// A server's half of the lease protocol. Any call that is not const may change standing().
+class LeaseClient {
+ public:
+  // `seed` must differ at each start.
+  LeaseClient(Instant now, NodeId self, std::uint64_t seed, Outbox& outbox);
+  LeaseClient(const LeaseClient&) = delete;
+  LeaseClient& operator=(const LeaseClient&) = delete;
+
+  // The configuration that the server enforces. Set a version's region before the version.
+  void set_region(const Region& region);
+  void set_version(Instant now, std::uint64_t version);
+
+  // For a planned stop: the lease runs out within L.
+  void stop_renewing() { holder_.stop_renewing(); }
+
+  void receive(Instant now, NodeId from, const wire::LeaseMessage& message);
+
+  // `ready` is only passed on, for operators.
+  void tick(Instant now, bool ready);
+  [[nodiscard]] Instant next_deadline() const;
+
+  [[nodiscard]] const Standing& standing() const { return context_.standing; }
+  [[nodiscard]] Footing footing(Instant now) const;
+  [[nodiscard]] bool is_active() const { return context_.roster.is_active(context_.self); }
+  [[nodiscard]] std::uint64_t leases_won() const { return holder_.leases_won(); }
+
+ private:
+  void dispatch(Instant now, NodeId from, const wire::LeaseMessage& message);
+  void deliver_own(Instant now);
+  void pledge(Instant now, NodeId collector, const wire::PledgeRequest& request);
+  [[nodiscard]] Instant pledges_from() const;
+
+  lease::Loopback outbox_;
+  lease::ServerContext context_;
+  lease::Holder holder_;
+  lease::Collector collector_;
+  lease::ProofSeeker seeker_;
+  lease::Sender pledges_;
+};
+
+// The configuration version that the sender of `message` holds, or 0 if the message does not say.
+[[nodiscard]] std::uint64_t version_in(const wire::LeaseMessage& message);
+
+}  // namespace tidegate

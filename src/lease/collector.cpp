@@ -1,0 +1,68 @@
+#include "lease/collector.h"
+
+#include <algorithm>
+
+#include "lease/timing.h"
+
+namespace tidegate::lease {
+
+void Collector::roster_changed() {
+  pledges_.clear();
+  waiting_.clear();
+  tally_ = Tally(context_.roster.pledges_needed());
+}
+
+void Collector::version_changed(Instant now) {
+  if (now >= wanted_until_) return;
+  for (std::size_t server = 0; server < pledges_.size(); ++server) {
+    pledges_[server].advance(context_.version);
+    count(now, server);
+  }
+}
+
+void Collector::on_request(Instant now, NodeId from, const wire::PledgeRequest& request) {
+  if (now >= wanted_until_) next_poll_ = std::max(next_poll_, now);
+  wanted_until_ = now + 3 * kPledgeGap;
+  if (now >= tally_.until()) waiting_[from] = request.stamp();
+  answer(now, from, request.stamp());
+}
+
+void Collector::on_pledge(Instant now, NodeId from, const wire::Pledges& pledge) {
+  const auto asked = context_.stamper.read(now, pledge.echo());
+  if (!asked || pledge.roster_version() != context_.roster.version()) return;
+  pledges_.resize(context_.roster.index_limit());
+  pledges_[from.index].offer(pledge.version(), holds_until(*asked, pledge.hold_us()), context_.version);
+  newest_version_ = std::max(newest_version_, pledge.version());
+  count(now, from.index);
+}
+
+void Collector::count(Instant now, std::uint16_t server) {
+  tally_.add(server, pledges_[server].passed());
+  if (now >= tally_.until()) return;
+  for (const auto& [asker, stamp] : waiting_) answer(now, asker, stamp);
+  waiting_.clear();
+}
+
+void Collector::answer(Instant now, NodeId asker, std::uint64_t stamp) {
+  wire::Pledges& proof = *proofs_.message().mutable_proof();
+  proof.set_echo(stamp);
+  proof.set_hold_us(to_wire(tally_.until() - now));
+  proof.set_roster_version(context_.roster.version());
+  // No pledge that counts is for a later version than either.
+  proof.set_version(std::min(newest_version_, context_.version));
+  proofs_.send(asker);
+}
+
+void Collector::tick(Instant now) {
+  if (now < next_deadline()) return;
+  // With K servers dead, every other pledge is needed, so one lost packet in a row too many ends the proof.
+  // Stragglers are therefore asked twice as often as the rest.
+  next_poll_ = now + kPledgeGap / 2;
+  pledges_.resize(context_.roster.index_limit());
+  polls_.message().mutable_pledge_request()->set_stamp(context_.stamper.stamp(now));
+  for (const NodeId server : context_.roster.servers()) {
+    if (pledges_[server.index].passed() - now < kPledgeLength - kPledgeGap) polls_.send(server);
+  }
+}
+
+}  // namespace tidegate::lease

@@ -1,0 +1,96 @@
+#include "lease/desk.h"
+
+#include <algorithm>
+
+#include "lease/timing.h"
+
+namespace tidegate::lease {
+namespace {
+
+// Early enough for the owner to time a roll call for the moment when the silence reaches L.
+constexpr Duration kReportedSilence = kLeaseLength / 2;
+
+// Keeps a reply within one datagram, so that a mandate never waits behind a bulk transfer.
+constexpr int kSilencesPerReply = 160;
+
+}  // namespace
+
+void Desk::roster_changed() {
+  records_.resize(std::max(records_.size(), roster_.index_limit()));
+  vouches_ = Tally(roster_.vouches_needed());
+}
+
+void Desk::on_heartbeat(Instant now, NodeId from, const wire::Heartbeat& heartbeat) {
+  if (!roster_.contains(from)) return;
+  learn(heartbeat.ballot());
+  ServerRecord& record = records_[from.index];
+  const auto echoed = stamper_.read(now, heartbeat.echo());
+  const bool fresh = echoed && now - *echoed < kEchoLife;
+  const bool trusted = fresh && open_ && roster_.is_active(from);
+  const bool counts = trusted && heartbeat.renew();
+  if (fresh) note(now, *echoed, record, heartbeat);
+  if (trusted) vouches_.add(from.index, holds_until(*echoed, heartbeat.vouch_us()));
+  if (counts) record.counted = now;
+
+  wire::HeartbeatAnswer& answer = *answers_.message().mutable_answer();
+  answer.set_echo(heartbeat.stamp());
+  answer.set_stamp(stamper_.stamp(now));
+  answer.set_ballot(promised_);
+  answer.set_version(open_ ? version_ : 0);
+  answer.set_counted(counts);
+  answer.set_relays(owner(now).has_value());
+  answer.set_vouched_us(to_wire(vouches_.until() - now));
+  answers_.send(from);
+}
+
+void Desk::note(Instant now, Instant echoed, ServerRecord& record, const wire::Heartbeat& heartbeat) {
+  if (echoed < record.echoed) return;
+  record.heard = now;
+  record.echoed = echoed;
+  record.version = heartbeat.version();
+  const bool known = heartbeat.footing() <= static_cast<std::uint32_t>(Footing::kStopped);
+  record.footing = known ? static_cast<Footing>(heartbeat.footing()) : Footing::kStarting;
+  record.ready = heartbeat.ready();
+  record.vouched = heartbeat.vouched();
+}
+
+void Desk::on_roll_call(Instant now, NodeId from, const wire::RollCall& call, bool may_promise) {
+  if (!open_) return;
+  const bool confirmed = may_promise && call.ballot() >= promised_;
+  if (confirmed) promised_ = call.ballot();
+  if (confirmed && call.in_touch()) {
+    in_touch_with_ = call.ballot();
+    in_touch_until_ = now + kLately;
+  }
+
+  wire::RollCallReply& reply = *replies_.message().mutable_roll_call_reply();
+  reply.Clear();
+  reply.set_echo(call.stamp());
+  reply.set_promised(promised_);
+  reply.set_confirmed(confirmed);
+  reply.set_vouched_us(to_wire(vouches_.until() - now));
+  if (confirmed) send_silences(now, from, reply);
+  replies_.send(from);
+}
+
+// Leaves the last of them in `reply`.
+void Desk::send_silences(Instant now, NodeId to, wire::RollCallReply& reply) {
+  for (const NodeId server : roster_.servers()) {
+    const Duration silence = now - std::max(start_, records_[server.index].counted);
+    if (silence < kReportedSilence) continue;
+    if (reply.silent_servers_size() == kSilencesPerReply) {
+      replies_.send(to);
+      reply.clear_silent_servers();
+      reply.clear_silent_us();
+    }
+    reply.add_silent_servers(server.index);
+    reply.add_silent_us(to_wire(silence));
+  }
+}
+
+std::optional<NodeId> Desk::owner(Instant now) const {
+  if (in_touch_with_ != promised_ || now >= in_touch_until_) return std::nullopt;
+  return owner_of(promised_);
+}
+
+}  // namespace tidegate::lease

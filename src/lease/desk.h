@@ -1,0 +1,75 @@
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "lease/footing.h"
+#include "lease/roster.h"
+#include "lease/sender.h"
+#include "lease/stamper.h"
+#include "lease/standing.h"
+#include "lease/tally.h"
+
+namespace tidegate::lease {
+
+// What a server said in its newest heartbeat.
+struct ServerRecord {
+  Instant heard = kLongAgo;
+  Instant counted = kLongAgo;  // When the last heartbeat that counted arrived.
+  Instant echoed = kLongAgo;   // The heartbeat was sent after this.
+  std::uint64_t version = 0;
+  Footing footing = Footing::kStarting;
+  bool ready = false;
+  bool vouched = false;
+};
+
+// What every replica does: it answers heartbeats, promises ballots, and tells the owner whom it has not
+// heard from. All of it is in memory, so it claims nothing about the time before its start.
+class Desk {
+ public:
+  Desk(Instant now, const Roster& roster, const Stamper& stamper, Outbox& outbox)
+      : roster_(roster), stamper_(stamper), answers_(outbox), replies_(outbox), start_(now) {}
+
+  // Until it is open, it only hands out stamps and learns ballots.
+  void set_open(bool open) { open_ = open; }
+  void set_version(std::uint64_t version) { version_ = version; }
+  void roster_changed();
+
+  void on_heartbeat(Instant now, NodeId from, const wire::Heartbeat& heartbeat);
+
+  // `may_promise` can only withhold a promise, so safety does not rest on it.
+  void on_roll_call(Instant now, NodeId from, const wire::RollCall& call, bool may_promise);
+
+  void learn(Ballot ballot) { promised_ = std::max(promised_, ballot); }
+  [[nodiscard]] Ballot promised() const { return promised_; }
+
+  // The owner that this replica is, or talks with both ways.
+  [[nodiscard]] std::optional<NodeId> owner(Instant now) const;
+
+  [[nodiscard]] const ServerRecord& record(NodeId server) const { return records_[server.index]; }
+
+ private:
+  static void note(Instant now, Instant echoed, ServerRecord& record, const wire::Heartbeat& heartbeat);
+  void send_silences(Instant now, NodeId to, wire::RollCallReply& reply);
+
+  const Roster& roster_;
+  const Stamper& stamper_;
+  Sender answers_;
+  Sender replies_;
+  Instant start_;
+  bool open_ = false;
+  std::uint64_t version_ = 0;
+
+  // By server. It never shrinks: a server that leaves and returns must not look silent for longer than it
+  // was.
+  std::vector<ServerRecord> records_;
+  Tally vouches_;
+
+  Ballot promised_ = 0;
+  Ballot in_touch_with_ = 0;
+  Instant in_touch_until_ = kLongAgo;
+};
+
+}  // namespace tidegate::lease

@@ -1,0 +1,138 @@
+#include "lease/holder.h"
+
+#include <algorithm>
+
+#include "lease/timing.h"
+
+namespace tidegate::lease {
+
+Holder::Holder(Instant now, ServerContext& context, std::uint64_t random)
+    : context_(context),
+      sender_(context.outbox),
+      renew_from_(now + kServerStartWait),
+      // Servers that start together spread their heartbeats over the whole gap.
+      next_beat_(now + Duration{random % kHeartbeatGap.count()}),
+      first_lease_(random / 2 + 1) {}
+
+void Holder::set_region(const Region& region) {
+  Quorum next(region);
+  links_ = next.reseat(quorum_, links_);
+  quorum_ = std::move(next);
+  update_renewal();
+}
+
+void Holder::version_changed() {
+  for (Link& link : links_) link.current.advance(context_.version);
+  update_renewal();
+}
+
+void Holder::on_answer(Instant now, NodeId from, const wire::HeartbeatAnswer& answer) {
+  const auto seat = quorum_.seat_of(from);
+  const auto sent = context_.stamper.read(now, answer.echo());
+  if (!seat || !sent) return;
+  Link& link = links_[*seat];
+  if (*sent > link.answered) {
+    link.answered = *sent;
+    link.heard = now;
+    link.echo = answer.stamp();
+  }
+  if (*sent >= link.relays_as_of) {
+    link.relays = answer.relays() ? answer.ballot() : 0;
+    link.relays_as_of = *sent;
+  }
+  if (answer.relays()) owner_reached_ = std::max(owner_reached_, *sent);
+  if (answer.version() != 0) link.current.offer(answer.version(), *sent, context_.version);
+
+  Standing& standing = context_.standing;
+  standing.ballot = std::max(standing.ballot, answer.ballot());
+  standing.vouched_until = std::max(standing.vouched_until, holds_until(*sent, answer.vouched_us()));
+  if (answer.counted()) {
+    link.counted = std::max(link.counted, *sent);
+    extend_lease(now);
+  }
+  update_renewal();
+  choose_route(now);
+}
+
+void Holder::on_takeover(Instant now, NodeId from, const wire::Takeover& takeover) {
+  const auto seat = quorum_.seat_of(from);
+  Standing& standing = context_.standing;
+  if (!seat || takeover.ballot() < standing.ballot) return;
+  standing.ballot = takeover.ballot();
+  links_[*seat].relays = takeover.ballot();
+  links_[*seat].relays_as_of = now;
+  choose_route(now);
+  if (now >= renew_until_) next_beat_ = std::min(next_beat_, std::max(now, last_beat_ + kHurriedGap));
+}
+
+void Holder::extend_lease(Instant now) {
+  Standing& standing = context_.standing;
+  const Instant until =
+      quorum_.latest([&](std::size_t seat) { return links_[seat].counted; }) + at_most(kLeaseLength);
+  if (until <= std::max(now, standing.lease_until)) return;
+  if (now >= standing.lease_until) standing.lease = first_lease_ + leases_won_++;
+  standing.lease_until = until;
+}
+
+void Holder::update_renewal() {
+  const Instant current = quorum_.latest([&](std::size_t seat) { return links_[seat].current.passed(); });
+  renew_until_ = context_.roster.is_active(context_.self)
+                     ? std::min(current + at_most(kMaxConfigLag), owner_reached_ + kMaxOwnerless)
+                     : kLongAgo;
+}
+
+// The owner itself, else the relay in use, else any relay. A way that has gone quiet is kept only for want of
+// a better one.
+void Holder::choose_route(Instant now) {
+  Standing& standing = context_.standing;
+  std::optional<NodeId> best;
+  int best_rank = 0;
+  for (std::size_t seat = 0; seat < links_.size(); ++seat) {
+    const Link& link = links_[seat];
+    if (link.relays == 0 || link.relays != standing.ballot) continue;
+    const NodeId replica = quorum_.members()[seat];
+    const int rank = 1 + (now - link.heard < kLately ? 4 : 0) +
+                     (replica == owner_of(standing.ballot) ? 2 : 0) + (replica == standing.via ? 1 : 0);
+    if (rank > best_rank) {
+      best = replica;
+      best_rank = rank;
+    }
+  }
+  standing.via = best;
+}
+
+Instant Holder::next_hurry() const {
+  const Instant at =
+      std::max({context_.standing.lease_until - kLowLease, last_beat_ + kHurriedGap, renew_from_});
+  return !leaving_ && at < renew_until_ ? at : kNever;
+}
+
+Instant Holder::next_deadline() const { return std::min(next_beat_, next_hurry()); }
+
+void Holder::tick(Instant now, Footing footing, bool ready) {
+  if (now < next_deadline()) return;
+  const bool regular = now >= next_beat_;
+  if (regular) next_beat_ += ((now - next_beat_) / kHeartbeatGap + 1) * kHeartbeatGap;
+  last_beat_ = now;
+  choose_route(now);
+
+  const Standing& standing = context_.standing;
+  const bool vouches = now < standing.lease_until && now >= context_.pledged_until;
+  wire::Heartbeat& heartbeat = *sender_.message().mutable_heartbeat();
+  heartbeat.set_stamp(context_.stamper.stamp(now));
+  heartbeat.set_ballot(standing.ballot);
+  heartbeat.set_version(context_.version);
+  heartbeat.set_renew(!leaving_ && now >= renew_from_ && now < renew_until_);
+  heartbeat.set_vouch_us(vouches ? to_wire(standing.lease_until + kPledgeDelay - now) : 0);
+  heartbeat.set_footing(static_cast<std::uint32_t>(footing));
+  heartbeat.set_ready(ready);
+  heartbeat.set_vouched(now < standing.vouched_until);
+
+  for (std::size_t seat = 0; seat < links_.size(); ++seat) {
+    if (!regular && links_[seat].counted + at_most(kLeaseLength) - now > kLowLease) continue;
+    heartbeat.set_echo(links_[seat].echo);
+    sender_.send(quorum_.members()[seat]);
+  }
+}
+
+}  // namespace tidegate::lease

@@ -1,0 +1,70 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <vector>
+
+#include "lease/footing.h"
+#include "lease/quorum.h"
+#include "lease/sender.h"
+#include "lease/server_context.h"
+#include "lease/version_gate.h"
+
+namespace tidegate::lease {
+
+// Keeps a server's lease by heartbeats to every replica. It writes all of the Standing but `headless_until`.
+//
+// Invariant: the server is leased at an instant only if each replica of some majority has counted a heartbeat
+// that was sent less than L before it. Silence proofs rest on this alone.
+class Holder {
+ public:
+  Holder(Instant now, ServerContext& context, std::uint64_t random);
+
+  // Call these when the context's roster or version has changed.
+  void set_region(const Region& region);
+  void version_changed();
+
+  void stop_renewing() { leaving_ = true; }
+
+  void on_answer(Instant now, NodeId from, const wire::HeartbeatAnswer& answer);
+  void on_takeover(Instant now, NodeId from, const wire::Takeover& takeover);
+
+  // `footing` and `ready` are only passed on, for operators.
+  void tick(Instant now, Footing footing, bool ready);
+  [[nodiscard]] Instant next_deadline() const;
+
+  [[nodiscard]] std::uint64_t leases_won() const { return leases_won_; }
+
+ private:
+  struct Link {
+    std::uint64_t echo = 0;
+    Instant answered = kLongAgo;  // When the newest heartbeat that it answered was sent.
+    Instant counted = kLongAgo;   // The same for one that it counted.
+    Instant heard = kLongAgo;     // When `answered` last moved.
+    VersionGate current;          // This server has all the configuration that the replica had by then.
+    Ballot relays = 0;            // The ballot whose owner it reaches, as of `relays_as_of`.
+    Instant relays_as_of = kLongAgo;
+  };
+
+  void extend_lease(Instant now);
+  void update_renewal();
+  void choose_route(Instant now);
+  [[nodiscard]] Instant next_hurry() const;
+
+  ServerContext& context_;
+  Sender sender_;
+  Quorum quorum_;
+  std::vector<Link> links_;  // By seat.
+
+  Instant renew_from_;
+  Instant renew_until_ = kLongAgo;
+  Instant owner_reached_ = kLongAgo;
+  bool leaving_ = false;
+
+  Instant next_beat_;
+  Instant last_beat_ = kLongAgo;
+  std::uint64_t first_lease_;
+  std::uint64_t leases_won_ = 0;
+};
+
+}  // namespace tidegate::lease

@@ -1,0 +1,127 @@
+#include "lease/nominee.h"
+
+#include <algorithm>
+
+#include "lease/timing.h"
+
+namespace tidegate::lease {
+namespace {
+
+// A ballot is a counter, random bits and its owner's index. Nothing is kept on disk, so after every replica
+// has restarted, the random bits are what keeps a ballot from being used twice.
+constexpr Ballot kRandomValues = Ballot{1} << 24;
+constexpr Ballot kCounterStep = kRandomValues * kMaxNodeIndex;
+
+// When a rack dies, its servers' leases end at as many different moments.
+constexpr Duration kMinRollCallGap = 2ms;
+
+}  // namespace
+
+void Nominee::set_quorum(const Quorum& quorum) {
+  links_ = quorum.reseat(quorum_, links_);
+  quorum_ = quorum;
+  prover_.reset(quorum_);
+}
+
+void Nominee::stand(Instant now, Ballot highest) {
+  resign();
+  const Ballot counter = std::max(highest, highest_) / kCounterStep + 1;
+  ballot_ = counter * kCounterStep + random_() % kRandomValues * kMaxNodeIndex + self_.index;
+  highest_ = ballot_;
+  seconded_ = quorum_.members().size() == 1;
+  next_call_ = std::max(now, last_call_ + kMinRollCallGap);
+}
+
+void Nominee::resign() {
+  if (ballot_ == 0) return;
+  changed_ |= mandate_.ballot != 0;
+  ballot_ = 0;
+  mandate_ = {};
+  std::ranges::fill(links_, Link{});
+  prover_.reset(quorum_);
+  next_call_ = kNever;
+}
+
+bool Nominee::is_beaten(Instant now, Ballot highest) const {
+  return ballot_ == 0 || std::max(highest, highest_) > ballot_ ||
+         (mandate_.ballot != 0 && now >= mandate_.until);
+}
+
+void Nominee::tick(Instant now) {
+  if (now < next_call_) return;
+  last_call_ = now;
+  next_call_ = now + kRollCallGap;
+  for (std::size_t seat = 0; seat < links_.size(); ++seat) {
+    // Its own promise would reach the servers, and through them unseat a sound owner. So a replica that only
+    // thinks that it leads keeps its ballot to itself.
+    if (seconded_ || quorum_.members()[seat] != self_) call(now, seat);
+  }
+}
+
+void Nominee::call(Instant now, std::size_t seat) {
+  wire::RollCall& call = *calls_.message().mutable_roll_call();
+  call.set_stamp(stamper_.stamp(now));
+  call.set_ballot(ballot_);
+  call.set_in_touch(now < mandate_.until && now - links_[seat].heard < kLately);
+  calls_.send(quorum_.members()[seat]);
+}
+
+void Nominee::on_reply(Instant now, NodeId from, const wire::RollCallReply& reply) {
+  const auto seat = quorum_.seat_of(from);
+  const auto asked = stamper_.read(now, reply.echo());
+  if (!seat || !asked) return;
+  highest_ = std::max(highest_, reply.promised());
+  if (!reply.confirmed() || reply.promised() != ballot_ || is_beaten(now, 0)) return;
+
+  Link& link = links_[*seat];
+  link.confirmed = std::max(link.confirmed, *asked);
+  link.heard = now;
+  if (const auto own_seat = quorum_.seat_of(self_); own_seat && !std::exchange(seconded_, true)) {
+    call(now, *own_seat);
+  }
+  mandate_.vouched_until = std::max(mandate_.vouched_until, holds_until(*asked, reply.vouched_us()));
+  hear_silences(now, *seat, *asked, reply);
+  extend_mandate(now);
+}
+
+void Nominee::extend_mandate(Instant now) {
+  const Instant until =
+      quorum_.latest([&](std::size_t seat) { return links_[seat].confirmed; }) + at_most(kMandateLength);
+  if (until <= std::max(now, mandate_.until)) return;
+  mandate_.until = until;
+  changed_ = true;
+  if (std::exchange(mandate_.ballot, ballot_) == ballot_) return;
+
+  // The replicas hear first, so that they can relay by the time the servers ask.
+  for (std::size_t seat = 0; seat < links_.size(); ++seat) call(now, seat);
+  notices_.message().mutable_takeover()->set_ballot(ballot_);
+  for (const NodeId server : roster_.servers()) notices_.send(server);
+}
+
+void Nominee::hear_silences(Instant now, std::size_t seat, Instant asked, const wire::RollCallReply& reply) {
+  for (int i = 0; i < std::min(reply.silent_servers_size(), reply.silent_us_size()); ++i) {
+    if (reply.silent_servers(i) >= roster_.index_limit()) continue;
+    const auto server = static_cast<std::uint16_t>(reply.silent_servers(i));
+    // The replica spoke at some moment between `asked` and `now`, so only this much is certain.
+    prover_.add(seat, server, {now - at_most(micros(reply.silent_us(i))), asked});
+    if (const auto proof = prover_.proof(server)) record(*proof);
+
+    const Instant due = prover_.due(server, now - kLately) + 1us;  // A stamp rounds down.
+    if (due > last_call_) next_call_ = std::min(next_call_, std::max(due, last_call_ + kMinRollCallGap));
+  }
+}
+
+void Nominee::record(const Silence& silence) {
+  std::vector<Silence>& silences = mandate_.silences;
+  const auto place = std::ranges::lower_bound(silences, silence.server, {}, &Silence::server);
+  if (place == silences.end() || place->server != silence.server) {
+    silences.insert(place, silence);
+  } else if (silence.proved_at > place->proved_at) {
+    *place = silence;
+  } else {
+    return;
+  }
+  changed_ |= mandate_.ballot != 0;
+}
+
+}  // namespace tidegate::lease

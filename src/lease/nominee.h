@@ -1,0 +1,71 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <random>
+#include <utility>
+#include <vector>
+
+#include "lease/quorum.h"
+#include "lease/roster.h"
+#include "lease/sender.h"
+#include "lease/silence_prover.h"
+#include "lease/stamper.h"
+#include "lease/standing.h"
+
+namespace tidegate::lease {
+
+// Wins and keeps the Mandate by roll calls to every replica.
+class Nominee {
+ public:
+  Nominee(NodeId self, const Roster& roster, const Stamper& stamper, std::uint64_t seed, Outbox& outbox)
+      : self_(self), roster_(roster), stamper_(stamper), random_(seed), calls_(outbox), notices_(outbox) {}
+
+  void set_quorum(const Quorum& quorum);
+
+  // Gives up any mandate, and stands with a ballot above `highest` and above all that it has seen.
+  void stand(Instant now, Ballot highest);
+  void resign();
+
+  // Whether it must stand again: it is not standing, its mandate has lapsed, or a higher ballot is known.
+  [[nodiscard]] bool is_beaten(Instant now, Ballot highest) const;
+
+  void on_reply(Instant now, NodeId from, const wire::RollCallReply& reply);
+  void tick(Instant now);
+  [[nodiscard]] Instant next_deadline() const { return next_call_; }
+
+  [[nodiscard]] const Mandate& mandate() const { return mandate_; }
+  [[nodiscard]] bool take_change() { return std::exchange(changed_, false); }
+
+ private:
+  struct Link {
+    Instant confirmed = kLongAgo;  // When the newest roll call that it confirmed was sent.
+    Instant heard = kLongAgo;
+  };
+
+  void call(Instant now, std::size_t seat);
+  void extend_mandate(Instant now);
+  void hear_silences(Instant now, std::size_t seat, Instant asked, const wire::RollCallReply& reply);
+  void record(const Silence& silence);
+
+  NodeId self_;
+  const Roster& roster_;
+  const Stamper& stamper_;
+  std::mt19937_64 random_;
+  Sender calls_;
+  Sender notices_;
+  Quorum quorum_;
+
+  Ballot ballot_ = 0;   // Zero unless it stands.
+  Ballot highest_ = 0;  // That it has used, or been told of in a reply.
+  std::vector<Link> links_;
+  bool seconded_ = false;  // Another replica has promised `ballot_`, or there is no other.
+  SilenceProver prover_;
+  Mandate mandate_;  // Its silences are sorted by server.
+  bool changed_ = false;
+
+  Instant last_call_ = kLongAgo;
+  Instant next_call_ = kNever;
+};
+
+}  // namespace tidegate::lease

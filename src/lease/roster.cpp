@@ -1,0 +1,14 @@
+#include "lease/roster.h"
+
+namespace tidegate::lease {
+
+Roster::Roster(const Region& region)
+    : version_(region.roster_version), tolerated_dead_(region.tolerated_dead) {
+  for (const RosterEntry& entry : region.servers) {
+    servers_.push_back(entry.id);
+    if (entry.id.index >= states_.size()) states_.resize(entry.id.index + 1);
+    states_[entry.id.index] = entry.state;
+  }
+}
+
+}  // namespace tidegate::lease

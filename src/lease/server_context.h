@@ -1,0 +1,26 @@
+#pragma once
+
+#include <cstdint>
+
+#include "base/node_id.h"
+#include "lease/roster.h"
+#include "lease/stamper.h"
+#include "lease/standing.h"
+#include "wire/outbox.h"
+
+namespace tidegate::lease {
+
+// What the parts of a server's lease client share.
+struct ServerContext {
+  NodeId self;
+  Stamper stamper;
+  Outbox& outbox;
+  Roster roster;
+  std::uint64_t version = 0;  // Of the configuration in force.
+  Standing standing;
+
+  // The server does not vouch before this, because it has pledged.
+  Instant pledged_until = kLongAgo;
+};
+
+}  // namespace tidegate::lease

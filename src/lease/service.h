@@ -1,0 +1,75 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <cstdint>
+#include <optional>
+
+#include "lease/desk.h"
+#include "lease/loopback.h"
+#include "lease/nominee.h"
+
+namespace tidegate {
+
+// What another replica last said of itself.
+struct PeerRecord {
+  Instant heard = kLongAgo;
+  bool serving = false;
+  std::uint64_t version = 0;
+};
+
+// A replica's half of the lease protocol. Any call that is not const may change mandate().
+class LeaseService {
+ public:
+  // `seed` must differ at each start.
+  LeaseService(Instant now, NodeId self, std::uint64_t seed, Outbox& outbox);
+  LeaseService(const LeaseService&) = delete;
+  LeaseService& operator=(const LeaseService&) = delete;
+
+  // A change of roster ends the mandate, and a new ballot follows.
+  void set_region(Instant now, const Region& region);
+  void set_version(std::uint64_t version);
+
+  // `current` says that the configuration has been up to date since the start. `leader` is only a hint as to
+  // who should stand: a wrong one delays a mandate, and never makes two.
+  void set_consensus(Instant now, bool current, std::optional<NodeId> leader);
+
+  void receive(Instant now, NodeId from, const wire::LeaseMessage& message);
+  void tick(Instant now);
+  [[nodiscard]] Instant next_deadline() const;
+
+  [[nodiscard]] const Mandate& mandate() const { return nominee_.mandate(); }
+  [[nodiscard]] bool take_mandate_change() { return nominee_.take_change(); }
+
+  [[nodiscard]] bool serving(Instant now) const { return now >= opens_at(); }
+  [[nodiscard]] std::optional<NodeId> owner(Instant now) const { return desk_.owner(now); }
+
+  // `server` must be in the roster.
+  [[nodiscard]] const lease::ServerRecord& record(NodeId server) const { return desk_.record(server); }
+  [[nodiscard]] PeerRecord peer(NodeId replica) const;
+  [[nodiscard]] const std::vector<NodeId>& replicas() const { return quorum_.members(); }
+
+ private:
+  void dispatch(Instant now, NodeId from, const wire::LeaseMessage& message);
+  void settle(Instant now);
+  void announce(Instant now);
+  [[nodiscard]] Instant opens_at() const;
+
+  NodeId self_;
+  Instant start_;
+  lease::Loopback outbox_;
+  lease::Stamper stamper_;
+  lease::Roster roster_;
+  lease::Quorum quorum_;
+  lease::Desk desk_;
+  lease::Nominee nominee_;
+
+  bool current_ = false;
+  bool open_ = false;
+  std::optional<NodeId> leader_;
+  std::uint64_t version_ = 0;
+  absl::btree_map<NodeId, PeerRecord> peers_;
+  Instant next_presence_;
+};
+
+}  // namespace tidegate

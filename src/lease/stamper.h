@@ -1,0 +1,36 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <random>
+
+#include "base/time.h"
+
+namespace tidegate::lease {
+
+// Spreads a seed over all 64 bits, so that neighbouring seeds give unrelated stamps, leases and ballots.
+[[nodiscard]] inline std::uint64_t scramble(std::uint64_t seed) { return std::mt19937_64(seed)(); }
+
+// Turns instants into stamps for peers to echo. A restarted clock can repeat the readings of the last one, so
+// each process shifts its stamps by a random amount, and those of any other process read as nothing.
+class Stamper {
+ public:
+  Stamper(Instant start, std::uint64_t random) : start_us_(to_micros(start)), shift_(random) {}
+
+  [[nodiscard]] std::uint64_t stamp(Instant now) const {
+    return shift_ + static_cast<std::uint64_t>(to_micros(now) - start_us_);
+  }
+
+  // Rounds down, so whatever is timed from the result ends early rather than late.
+  [[nodiscard]] std::optional<Instant> read(Instant now, std::uint64_t echo) const {
+    const std::uint64_t since_start = echo - shift_;
+    if (since_start > static_cast<std::uint64_t>(to_micros(now) - start_us_)) return std::nullopt;
+    return instant_at_micros(start_us_ + static_cast<std::int64_t>(since_start));
+  }
+
+ private:
+  std::int64_t start_us_;
+  std::uint64_t shift_;
+};
+
+}  // namespace tidegate::lease

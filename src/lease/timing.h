@@ -1,0 +1,64 @@
+#pragma once
+
+#include <algorithm>
+#include <cstddef>
+#include <cstdint>
+
+#include "base/time.h"
+#include "lease/standing.h"
+
+namespace tidegate::lease {
+
+inline constexpr Duration kHeartbeatGap = kLeaseLength / 8;
+
+// With less than kLowLease left, a server repeats its heartbeats every kHurriedGap. That makes ten tries
+// before its echo goes stale, where the plain rate would make five.
+inline constexpr Duration kLowLease = kLeaseLength - 3 * kHeartbeatGap;
+inline constexpr Duration kHurriedGap = kLeaseLength / 20;
+
+// A heartbeat counts only if it echoes a stamp younger than this, so a server that sends but cannot hear
+// falls silent, and a replayed heartbeat is worthless.
+inline constexpr Duration kEchoLife = kLeaseLength * 3 / 4;
+
+// How long after its last word a peer still passes for reachable. It decides routes, never safety.
+inline constexpr Duration kLately = 3 * kHeartbeatGap + kHurriedGap;
+
+// A server renews only while its configuration is no further behind than this...
+inline constexpr Duration kMaxConfigLag = 1s;
+// ...and it has had a way to an owner within this time, which outlasts an election.
+inline constexpr Duration kMaxOwnerless = 600ms;
+
+// A server pledges from this long after its lease has ended, which leaves half the grace to gather pledges.
+inline constexpr Duration kPledgeDelay = kGraceLength / 2;
+inline constexpr Duration kPledgeLength = 400ms;
+inline constexpr Duration kPledgeGap = kPledgeLength / 8;
+
+// A server's earlier process may have vouched, pledged, and used up a second's worth of its slices.
+inline constexpr Duration kServerStartWait =
+    at_least(std::max<Duration>({1s, kLeaseLength + kPledgeDelay, kPledgeLength}));
+
+inline constexpr Duration kMandateLength = 300ms;
+inline constexpr Duration kRollCallGap = 20ms;
+
+// A replica's earlier process may have promised a ballot, so it stays out until any older mandate has lapsed.
+// Among three, the nominee refuses the older ballot from the start, so that takes one mandate's length. Among
+// more, the promises of one majority may themselves lie a mandate's length apart.
+[[nodiscard]] constexpr Duration replica_start_wait(std::size_t replicas) {
+  return at_least(replicas <= 3 ? kMandateLength : 2 * kMandateLength);
+}
+
+// By this long after a configuration is saved, no lease or grace rests on an older one.
+inline constexpr Duration kSettleTime =
+    at_least(std::max<Duration>(2s, kMaxConfigLag + kLeaseLength + kGraceLength));
+
+// A span as it travels: rounded down, never negative, and at most 71 minutes.
+[[nodiscard]] constexpr std::uint32_t to_wire(Duration span) {
+  return static_cast<std::uint32_t>(std::clamp<std::int64_t>(to_micros(span), 0, UINT32_MAX));
+}
+
+// When a peer's "for this long" surely still holds, if it spoke no earlier than `asked`.
+[[nodiscard]] constexpr Instant holds_until(Instant asked, std::uint32_t span_us) {
+  return span_us == 0 ? kLongAgo : asked + at_most(micros(span_us));
+}
+
+}  // namespace tidegate::lease
