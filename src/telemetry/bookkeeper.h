@@ -1,0 +1,33 @@
+#pragma once
+
+#include <vector>
+
+#include "telemetry/gatherer.h"
+#include "telemetry/usage_book.h"
+
+namespace tidegate::telemetry {
+
+// Asks each server in turn for its new statements, and books them. Every replica does this for itself, so a
+// change of leader means nothing to it. Throws StorageError.
+class Bookkeeper {
+ public:
+  Bookkeeper(UsageBook& book, Outbox& outbox) : book_(book), outbox_(outbox) {}
+
+  void set_servers(std::vector<NodeId> servers) { servers_ = std::move(servers); }
+  void tick(Instant now, Second second);
+  [[nodiscard]] Instant next_deadline() const { return next_question_; }
+
+  // Takes statements, whether or not they were asked for.
+  void receive(NodeId server, const wire::Answer::Statements& list);
+
+ private:
+  [[nodiscard]] Second booked_until(NodeId server) const;
+
+  UsageBook& book_;
+  Outbox& outbox_;
+  std::vector<NodeId> servers_;
+  std::size_t turn_ = 0;
+  Instant next_question_ = kLongAgo;
+};
+
+}  // namespace tidegate::telemetry

@@ -1,0 +1,69 @@
+#include "telemetry/database.h"
+
+#include <fmt/format.h>
+#include <sqlite3.h>
+
+namespace tidegate::telemetry {
+namespace {
+
+constexpr int kFormatVersion = 1;
+
+bool means_damage(const StorageError& error) {
+  return error.getErrorCode() == SQLITE_CORRUPT || error.getErrorCode() == SQLITE_NOTADB;
+}
+
+bool set_aside(const std::filesystem::path& path) {
+  std::error_code error;
+  std::filesystem::remove(path.string() + "-wal", error);
+  std::filesystem::rename(path, path.string() + ".damaged", error);
+  return !error;
+}
+
+}  // namespace
+
+bool survive(const Complain& complain, const std::function<void()>& work) {
+  try {
+    work();
+    return true;
+  } catch (const StorageError& error) {
+    complain(error.what());
+    return false;
+  }
+}
+
+absl::StatusOr<std::unique_ptr<Database>> Database::open(const std::filesystem::path& path) {
+  for (bool first = true;; first = false) {
+    try {
+      return std::make_unique<Database>(path);
+    } catch (const StorageError& error) {
+      if (first && means_damage(error) && set_aside(path)) continue;
+      return absl::FailedPreconditionError(fmt::format("cannot open {}: {}", path.string(), error.what()));
+    }
+  }
+}
+
+Database::Database(const std::filesystem::path& path)
+    : sqlite_(path.string(), SQLite::OPEN_READWRITE | SQLite::OPEN_CREATE | SQLite::OPEN_NOMUTEX) {
+  // With exclusive locking there is no shared-memory file, which could fault on a full disk.
+  sqlite_.exec(
+      "PRAGMA locking_mode = EXCLUSIVE; PRAGMA journal_mode = WAL; PRAGMA synchronous = NORMAL;"
+      "PRAGMA cache_size = -1024; PRAGMA journal_size_limit = 8000000");
+  const std::int64_t version = integer("PRAGMA user_version");
+  if (version == 0) {
+    sqlite_.exec(fmt::format("PRAGMA user_version = {}", kFormatVersion));
+  } else if (version != kFormatVersion) {
+    throw StorageError(fmt::format("it has format {}, and this program reads format {}", version, kFormatVersion));
+  }
+}
+
+std::int64_t Database::used_bytes() {
+  return (integer("PRAGMA page_count") - integer("PRAGMA freelist_count")) * integer("PRAGMA page_size");
+}
+
+SQLite::Statement& Database::prepared(const char* sql) {
+  std::unique_ptr<SQLite::Statement>& statement = statements_[sql];
+  if (!statement) statement = std::make_unique<SQLite::Statement>(sqlite_, sql);
+  return *statement;
+}
+
+}  // namespace tidegate::telemetry

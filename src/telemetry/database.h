@@ -1,0 +1,107 @@
+#pragma once
+
+#include <SQLiteCpp/SQLiteCpp.h>
+
+#include <cstdint>
+#include <filesystem>
+#include <functional>
+#include <memory>
+#include <string>
+#include <string_view>
+#include <type_traits>
+
+#include "absl/container/flat_hash_map.h"
+#include "absl/status/statusor.h"
+
+namespace tidegate::telemetry {
+
+// What everything that reads or writes a Database throws. The classes that receive messages and calls catch it.
+using StorageError = SQLite::Exception;
+
+// Told of a storage error that was survived.
+using Complain = std::function<void(std::string_view problem)>;
+
+// Returns whether `work` ran to its end.
+bool survive(const Complain& complain, const std::function<void()>& work);
+
+struct Blob {
+  std::string_view bytes;
+};
+
+// The result of one statement. Only one of these may exist at a time for the same SQL.
+class Rows {
+ public:
+  explicit Rows(SQLite::Statement& statement) : statement_(statement) {}
+  Rows(const Rows&) = delete;
+  Rows& operator=(const Rows&) = delete;
+  ~Rows() { statement_.tryReset(); }
+
+  bool next() { return statement_.executeStep(); }
+  [[nodiscard]] std::int64_t integer(int column) const { return statement_.getColumn(column).getInt64(); }
+  [[nodiscard]] std::string bytes(int column) const { return statement_.getColumn(column).getString(); }
+
+  template <typename Message>
+  [[nodiscard]] Message message(int column) const {
+    Message message;
+    if (!message.ParseFromString(bytes(column))) throw StorageError("a stored record is damaged");
+    return message;
+  }
+
+ private:
+  SQLite::Statement& statement_;
+};
+
+// A node's telemetry file. A commit survives the process at once, and a power loss after the next checkpoint;
+// other nodes hold or can rebuild what matters for longer.
+class Database {
+ public:
+  static constexpr const char* kInMemory = ":memory:";
+
+  // A damaged file is renamed to PATH.damaged, and an empty one takes its place.
+  [[nodiscard]] static absl::StatusOr<std::unique_ptr<Database>> open(const std::filesystem::path& path);
+  explicit Database(const std::filesystem::path& path);
+
+  void define(const char* schema) { sqlite_.exec(schema); }
+  [[nodiscard]] SQLite::Transaction begin() { return SQLite::Transaction(sqlite_); }
+  [[nodiscard]] std::int64_t used_bytes();
+
+  // `sql` must be a literal: its address names the prepared statement.
+  template <typename... Values>
+  [[nodiscard]] Rows query(const char* sql, const Values&... values) {
+    SQLite::Statement& statement = prepared(sql);
+    [[maybe_unused]] int index = 0;
+    (bind(statement, ++index, values), ...);
+    return Rows(statement);
+  }
+
+  template <typename... Values>
+  void run(const char* sql, const Values&... values) {
+    query(sql, values...).next();
+  }
+
+  // The first column of the first row, or 0 if that is missing or null.
+  template <typename... Values>
+  [[nodiscard]] std::int64_t integer(const char* sql, const Values&... values) {
+    Rows rows = query(sql, values...);
+    return rows.next() ? rows.integer(0) : 0;
+  }
+
+ private:
+  template <typename Value>
+  static void bind(SQLite::Statement& statement, int index, const Value& value) {
+    if constexpr (std::is_same_v<Value, Blob>) {
+      statement.bind(index, value.bytes.data(), static_cast<int>(value.bytes.size()));
+    } else if constexpr (std::is_same_v<Value, std::string>) {
+      statement.bind(index, value);
+    } else {
+      statement.bind(index, static_cast<std::int64_t>(value));
+    }
+  }
+
+  SQLite::Statement& prepared(const char* sql);
+
+  SQLite::Database sqlite_;
+  absl::flat_hash_map<const void*, std::unique_ptr<SQLite::Statement>> statements_;
+};
+
+}  // namespace tidegate::telemetry

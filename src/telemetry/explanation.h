@@ -1,0 +1,90 @@
+#pragma once
+
+#include <array>
+#include <optional>
+#include <set>
+#include <string_view>
+#include <vector>
+
+#include "node/status.h"
+#include "telemetry/gatherer.h"
+#include "telemetry/usage_book.h"
+
+namespace tidegate::telemetry {
+
+// Every cause but the first drops traffic that the cap had room for.
+enum class Cause : std::uint8_t { kOverCap, kSliceLag, kStrandedShare, kNoLease, kBurst, kFullSocket };
+inline constexpr std::array kCauses = {Cause::kOverCap, Cause::kSliceLag, Cause::kStrandedShare,
+                                       Cause::kNoLease, Cause::kBurst,    Cause::kFullSocket};
+
+[[nodiscard]] std::string_view to_string(Cause cause);
+[[nodiscard]] Cause cause_of(DropCause cause);
+
+// In bytes. In shadow mode `dropped` is what enforcing would have dropped.
+struct Traffic {
+  std::uint64_t offered = 0;
+  std::uint64_t forwarded = 0;
+  std::array<std::uint64_t, kCauses.size()> dropped{};
+
+  [[nodiscard]] std::uint64_t& dropped_by(Cause cause) { return dropped[static_cast<std::size_t>(cause)]; }
+  [[nodiscard]] std::uint64_t dropped_by(Cause cause) const { return dropped[static_cast<std::size_t>(cause)]; }
+  [[nodiscard]] std::uint64_t all_dropped() const;
+  [[nodiscard]] std::uint64_t dropped_below_cap() const { return all_dropped() - dropped_by(Cause::kOverCap); }
+  [[nodiscard]] std::optional<Cause> main_cause() const;
+  void add(const Traffic& other);
+};
+
+// Splits the drops of all servers' lines for one cap and second by cause. A server labels its drops by what it
+// knew at the time; whatever the cap turns out to have had no room for is over the cap. `socket_bytes` never
+// reached a meter, and `stranded` says that a silent server held part of the cap.
+[[nodiscard]] Traffic attribute(const Line& sum, std::uint64_t socket_bytes, bool stranded);
+
+struct ExplainedSecond {
+  Traffic traffic;
+  Rate cap;  // Zero in a second without traffic.
+  bool shadow = false;
+};
+
+// A server that saw some of a cap's traffic.
+struct Carrier {
+  std::uint16_t server = 0;
+  Line sum;
+  std::uint64_t peak_offered = 0;
+  Second last_second = 0;  // With traffic. `last` is that second's line.
+  Line last;
+  Footing footing = Footing::kLeased;  // In its last recorded second.
+  Second seconds_without_lease = 0;    // Of those with traffic.
+  std::uint64_t socket_dropped_packets = 0;  // Of all groups, in the seconds with this one's traffic.
+};
+
+struct ExplainedDirection {
+  std::vector<ExplainedSecond> seconds;  // One for each second of the span.
+  Traffic total;
+  std::vector<Carrier> carriers;
+  std::set<std::uint16_t> stranded_on;
+};
+
+// A node whose part of the picture is absent or blurred.
+struct Blank {
+  enum class Kind : std::uint8_t { kNoAnswer, kNotRecorded, kRemoved, kAveraged };
+
+  NodeId node;
+  Kind kind = Kind::kNoAnswer;
+  Second seconds = 0;
+
+  bool operator==(const Blank&) const = default;
+};
+
+[[nodiscard]] std::string_view to_string(Blank::Kind kind);
+
+struct Explanation {
+  Span span;  // What was asked for, less the time before the region's first server began.
+  std::array<ExplainedDirection, 2> directions;
+  std::vector<Blank> blanks;
+};
+
+// Puts together the answers of the nodes that were `asked` for a group's detail.
+[[nodiscard]] Explanation explain(Span span, const std::vector<NodeId>& asked, const Answers& answers,
+                                  const Accounts& accounts);
+
+}  // namespace tidegate::telemetry

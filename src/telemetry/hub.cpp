@@ -1,0 +1,227 @@
+#include "telemetry/hub.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "base/excerpt.h"
+
+namespace tidegate::telemetry {
+namespace {
+
+constexpr Duration kRecordingDelay = 200ms;
+constexpr Duration kBusiestRoundTimeout = 400ms;
+constexpr std::size_t kMaxCallsInFlight = 32;
+
+// A page of a usage report holds about this many groups times intervals, which bounds its time and memory.
+constexpr std::int64_t kUsageCells = 1'200'000;
+constexpr std::int64_t kMostGroupsPerPage = 4096;
+
+absl::Status storage_failure() {
+  return absl::UnavailableError("this replica cannot read its telemetry file; its log has the cause");
+}
+
+}  // namespace
+
+Hub::Hub(NodeId self, Database& database, Outbox& outbox, std::uint64_t seed, Complain complain)
+    : self_(self),
+      outbox_(outbox),
+      complain_(std::move(complain)),
+      gatherer_(outbox, seed),
+      clock_(self, gatherer_),
+      book_(database),
+      bookkeeper_(book_, outbox),
+      reconciler_(book_, gatherer_),
+      strandings_(database) {
+  Second until = 0;
+  for (const auto& [server, account] : book_.accounts()) until = std::max(until, account.until);
+  clock_.set_recorded_until(until);
+}
+
+void Hub::set_region(const Region& region) {
+  servers_.clear();
+  peers_.clear();
+  for (const RosterEntry& server : region.servers) servers_.push_back(server.id);
+  for (const ReplicaEntry& replica : region.replicas) {
+    if (replica.id != self_) peers_.push_back(replica.id);
+  }
+  clock_.set_region(region);
+  bookkeeper_.set_servers(servers_);
+  reconciler_.set_peers(peers_);
+}
+
+bool Hub::name_groups(std::span<const NamedGroup> groups) {
+  return groups.empty() || survive(complain_, [&] { book_.name(groups); });
+}
+
+void Hub::note_strandings(Second second, std::span<const Stranding> strandings) {
+  survive(complain_, [&] { strandings_.append(second, strandings); });
+}
+
+void Hub::receive(Instant now, NodeId from, const wire::TelemetryMessage& message) {
+  survive(complain_, [&] {
+    if (message.has_question()) {
+      if (from.role == Role::kServer && !message.question().has_time()) return;
+      send_answer(outbox_, from, message.call(), answer(now, message.question()));
+    } else if (message.call() != 0) {
+      gatherer_.receive(now, from, message);
+    } else if (from.role == Role::kServer && book_.is_whole()) {
+      bookkeeper_.receive(from, message.answer().statements());
+    }
+  });
+}
+
+wire::Answer Hub::answer(Instant now, const wire::Question& question) {
+  if (question.has_time()) return clock_.answer(now);
+  if (question.has_detail()) return strandings_.answer(question.detail());
+  return reconciler_.answer(question);
+}
+
+void Hub::tick(Instant now) {
+  survive(complain_, [&] {
+    clock_.tick(now);
+    gatherer_.tick(now);
+    if (clock_.is_set()) reconciler_.tick(now, clock_.second_at(now));
+    // An empty book copies from its peers first, which is far less to send than every server's statements.
+    if (clock_.is_set() && book_.is_whole()) bookkeeper_.tick(now, clock_.second_at(now));
+  });
+}
+
+Instant Hub::next_deadline() const {
+  return std::min({clock_.next_deadline(), gatherer_.next_deadline(),
+                   clock_.is_set() ? reconciler_.next_deadline() : kNever,
+                   clock_.is_set() && book_.is_whole() ? bookkeeper_.next_deadline() : kNever});
+}
+
+absl::StatusOr<Second> Hub::horizon(Instant now) const {
+  if (!clock_.is_set()) return absl::UnavailableError("this replica has not learnt the region's time yet");
+  if (gatherer_.calls_in_flight() >= kMaxCallsInFlight) {
+    return absl::ResourceExhaustedError(
+        fmt::format("{} telemetry calls are under way on this replica; try again", kMaxCallsInFlight));
+  }
+  return horizon_at(now);
+}
+
+Second Hub::horizon_at(Instant now) const { return clock_.second_at(now - kRecordingDelay); }
+
+Inquiry Hub::to_servers(const wire::Question& question) const {
+  Inquiry inquiry{.optional = silent_};
+  for (const NodeId server : servers_) inquiry.questions[server] = question;
+  return inquiry;
+}
+
+void Hub::explain(Instant now, Serial serial, Span span, Done<Explanation> done) {
+  wire::Question question;
+  question.mutable_detail()->set_serial(serial);
+  question.mutable_detail()->set_from(span.from);
+  question.mutable_detail()->set_until(span.until);
+  Inquiry inquiry = to_servers(question);
+  for (const NodeId peer : peers_) inquiry.questions[peer] = question;
+  std::vector<NodeId> asked;
+  for (const auto& entry : inquiry.questions) asked.push_back(entry.first);
+
+  gatherer_.ask(now, std::move(inquiry), [=, this, done = std::move(done)](Instant at, Answers answers) {
+    if (!survive(complain_, [&] { answers[self_] = {at, strandings_.answer(question.detail())}; })) {
+      return done(storage_failure());
+    }
+    done(telemetry::explain(span, asked, answers, book_.accounts()));
+  });
+}
+
+void Hub::usage(Instant now, const UsageSubject& subject, Span span, Done<UsagePage> done) {
+  if (!book_.is_whole()) {
+    return done(absl::UnavailableError("this replica is still copying usage from the others"));
+  }
+  UsageQuery query{.span = {interval_of(span.from), interval_of(span.until + kInterval - 1)},
+                   .horizon = horizon_at(now)};
+  for (const NodeId server : servers_) query.roster.insert(server.index);
+  UsagePage page;
+  absl::Status chosen = storage_failure();
+  survive(complain_, [&] { chosen = choose_groups(subject, query, page); });
+  if (!chosen.ok()) return done(chosen);
+  if (query.groups.empty()) return done(page);
+
+  Inquiry inquiry = ask_for_previews(query);
+  gatherer_.ask(now, std::move(inquiry),
+                [this, query, page, done = std::move(done)](Instant, const Answers& previews) mutable {
+                  if (!survive(complain_, [&] { page.report = report_usage(book_, query, previews); })) {
+                    return done(storage_failure());
+                  }
+                  done(std::move(page));
+                });
+}
+
+absl::Status Hub::choose_groups(const UsageSubject& subject, UsageQuery& query, UsagePage& page) {
+  if (!subject.name) {
+    Second began = query.horizon;
+    for (const auto& [server, account] : book_.accounts()) began = std::min(began, account.began);
+    const Span held{std::max({query.span.from, began, query.horizon - kBookRetention}),
+                    std::min(query.span.until, query.horizon)};
+    const std::int64_t intervals = std::max<std::int64_t>(held.length() / kInterval, 1);
+    const std::int64_t limit = std::min(kUsageCells / intervals, kMostGroupsPerPage);
+    query.groups = book_.groups_after(subject.after, limit);
+    if (std::ssize(query.groups) == limit) page.next_after = query.groups.back().serial;
+    return absl::OkStatus();
+  }
+
+  page.namesakes = book_.serials_named(*subject.name);
+  if (page.namesakes.empty()) {
+    return absl::NotFoundError(fmt::format("no group has been called {}", excerpt(*subject.name)));
+  }
+  const Serial serial = subject.serial.value_or(page.namesakes.back());
+  if (std::ranges::count(page.namesakes, serial) == 0) {
+    return absl::NotFoundError(fmt::format("serial: no group called {} has had serial {}", *subject.name, serial));
+  }
+  query.groups = {{serial, *subject.name}};
+  return absl::OkStatus();
+}
+
+Inquiry Hub::ask_for_previews(const UsageQuery& query) const {
+  const KeyRange keys = keys_of(query.groups.front().serial, query.groups.back().serial);
+  Inquiry inquiry{.optional = silent_};
+  for (const NodeId server : servers_) {
+    const auto account = book_.accounts().find(server.index);
+    const Second booked = account == book_.accounts().end() ? 0 : account->second.until;
+    if (booked >= query.span.until) continue;
+    wire::Question::Statements& question = *inquiry.questions[server].mutable_statements();
+    question.set_preview(true);
+    question.set_after(std::max(booked, query.span.from));
+    question.set_until(query.span.until);
+    question.set_first_key(keys.first);
+    question.set_last_key(keys.last);
+  }
+  return inquiry;
+}
+
+void Hub::busiest(Instant now, Done<Busiest> done) {
+  const Second second = horizon_at(now) - 1;
+  if (busiest_.second == second) return done(busiest_);
+  awaiting_busiest_.push_back(std::move(done));
+  if (awaiting_busiest_.size() > 1) return;
+
+  const auto inquiry_about = [this, second](const std::vector<Key>& keys) {
+    wire::Question question;
+    question.mutable_busiest()->set_second(second);
+    question.mutable_busiest()->mutable_keys()->Add(keys.begin(), keys.end());
+    Inquiry inquiry = to_servers(question);
+    inquiry.timeout = kBusiestRoundTimeout;
+    return inquiry;
+  };
+  gatherer_.ask(now, inquiry_about({}), [=, this](Instant at, const Answers& first_round) {
+    const std::vector<Key> keys = likeliest_keys(first_round);
+    if (keys.empty()) return finish_busiest(second, first_round);
+    gatherer_.ask(at, inquiry_about(keys),
+                  [this, second](Instant, const Answers& answers) { finish_busiest(second, answers); });
+  });
+}
+
+void Hub::finish_busiest(Second second, const Answers& answers) {
+  busiest_ = rank_busiest(second, answers);
+  for (BusyCap& cap : busiest_.caps) {
+    cap.name = fmt::format("#{}", serial_of(cap.key));
+    survive(complain_, [&] { cap.name = book_.name_of(serial_of(cap.key)).value_or(cap.name); });
+  }
+  for (const Done<Busiest>& done : std::exchange(awaiting_busiest_, {})) done(busiest_);
+}
+
+}  // namespace tidegate::telemetry

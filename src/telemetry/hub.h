@@ -1,0 +1,90 @@
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "absl/status/statusor.h"
+#include "telemetry/bookkeeper.h"
+#include "telemetry/busiest.h"
+#include "telemetry/explanation.h"
+#include "telemetry/reconciler.h"
+#include "telemetry/region_clock.h"
+#include "telemetry/stranding_log.h"
+#include "telemetry/usage_report.h"
+
+namespace tidegate::telemetry {
+
+// Which groups a usage report is about.
+struct UsageSubject {
+  std::optional<std::string> name;  // The newest group that has had this name, or else a page of all groups.
+  std::optional<Serial> serial;     // An earlier group of that name.
+  Serial after = 0;
+};
+
+struct UsagePage {
+  UsageReport report;
+  std::vector<Serial> namesakes;  // Every group that has had the name asked for.
+  std::optional<Serial> next_after;
+};
+
+// A replica's telemetry. It touches nothing but its database, and reads no clock.
+class Hub {
+ public:
+  template <typename Result>
+  using Done = std::function<void(absl::StatusOr<Result>)>;
+
+  // Throws StorageError. No other call does.
+  Hub(NodeId self, Database& database, Outbox& outbox, std::uint64_t seed, Complain complain);
+
+  void set_region(const Region& region);
+  void set_silent(std::set<NodeId> nodes) { silent_ = std::move(nodes); }
+  [[nodiscard]] RegionClock& clock() { return clock_; }
+
+  // Returns whether the names are stored.
+  bool name_groups(std::span<const NamedGroup> groups);
+  void note_strandings(Second second, std::span<const Stranding> strandings);
+
+  void receive(Instant now, NodeId from, const wire::TelemetryMessage& message);
+  void tick(Instant now);
+  [[nodiscard]] Instant next_deadline() const;
+
+  // The end of the last second that running servers have recorded. Unavailable until the clock is set, or
+  // ResourceExhausted while too many calls are under way. The calls below need it to have succeeded.
+  [[nodiscard]] absl::StatusOr<Second> horizon(Instant now) const;
+
+  // Each `done` runs once, within a second, and perhaps at once.
+  void explain(Instant now, Serial serial, Span span, Done<Explanation> done);
+  void usage(Instant now, const UsageSubject& subject, Span span, Done<UsagePage> done);
+  void busiest(Instant now, Done<Busiest> done);
+
+ private:
+  [[nodiscard]] wire::Answer answer(Instant now, const wire::Question& question);
+  [[nodiscard]] Inquiry to_servers(const wire::Question& question) const;
+  [[nodiscard]] Second horizon_at(Instant now) const;
+  [[nodiscard]] absl::Status choose_groups(const UsageSubject& subject, UsageQuery& query, UsagePage& page);
+  [[nodiscard]] Inquiry ask_for_previews(const UsageQuery& query) const;
+  void finish_busiest(Second second, const Answers& answers);
+
+  NodeId self_;
+  Outbox& outbox_;
+  Complain complain_;
+  Gatherer gatherer_;
+  RegionClock clock_;
+  UsageBook book_;
+  Bookkeeper bookkeeper_;
+  Reconciler reconciler_;
+  StrandingLog strandings_;
+
+  std::vector<NodeId> servers_;
+  std::vector<NodeId> peers_;
+  std::set<NodeId> silent_;
+
+  // However many pages and scrapers want the busiest caps, the servers are asked once a second at most.
+  Busiest busiest_;
+  std::vector<Done<Busiest>> awaiting_busiest_;
+};
+
+}  // namespace tidegate::telemetry

@@ -1,0 +1,82 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <limits>
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "absl/container/btree_map.h"
+#include "base/group.h"
+#include "police/verdict.h"
+#include "wire/telemetry.pb.h"
+
+namespace tidegate::telemetry {
+
+// A second of the region's clock, counted from the Unix epoch.
+using Second = std::int64_t;
+
+// Names a group for good, where a GroupId is reused after a deletion.
+using Serial = std::uint64_t;
+
+// One group in one direction, for good.
+using Key = std::uint64_t;
+
+[[nodiscard]] constexpr Key key_of(Serial serial, Direction direction) {
+  return serial * 2 + static_cast<Key>(direction);
+}
+[[nodiscard]] constexpr Serial serial_of(Key key) { return key / 2; }
+[[nodiscard]] constexpr Direction direction_in(Key key) { return static_cast<Direction>(key % 2); }
+
+struct KeyRange {
+  Key first = 0;
+  Key last = std::numeric_limits<std::int64_t>::max();
+
+  [[nodiscard]] bool contains(Key key) const { return first <= key && key <= last; }
+};
+
+[[nodiscard]] constexpr KeyRange keys_of(Serial first, Serial last) {
+  return {key_of(first, Direction::kIngress), key_of(last, Direction::kEgress)};
+}
+
+// The seconds from `from` up to, but not including, `until`.
+struct Span {
+  Second from = 0;
+  Second until = 0;
+
+  bool operator==(const Span&) const = default;
+  [[nodiscard]] std::int64_t length() const { return until - from; }
+  [[nodiscard]] bool contains(Second second) const { return from <= second && second < until; }
+};
+
+// One cap's bytes on one server in one second.
+struct Line {
+  Key key = 0;
+  std::uint64_t offered = 0;
+  std::uint64_t forwarded = 0;
+  std::array<std::uint64_t, kDropCauses> dropped{};  // In shadow mode, these were forwarded too.
+  std::uint32_t slice_ppm = 0;                       // Of the cap, at the second's end.
+  Rate cap;
+  bool shadow = false;
+
+  bool operator==(const Line&) const = default;
+  [[nodiscard]] std::uint64_t all_dropped() const;
+
+  // Adds the other's bytes and slice, and keeps the more generous setting.
+  void add(const Line& other);
+};
+
+// `lines` must be sorted by key.
+[[nodiscard]] std::string pack(std::span<const Line> lines);
+[[nodiscard]] std::optional<std::vector<Line>> unpack(std::string_view packed);
+
+// Forwarded bytes.
+using Tallies = absl::btree_map<Key, std::uint64_t>;
+
+[[nodiscard]] wire::Tallies to_wire(const Tallies& tallies, KeyRange keys = {});
+void add_to(Tallies& tallies, const wire::Tallies& more, KeyRange keys = {});
+
+}  // namespace tidegate::telemetry

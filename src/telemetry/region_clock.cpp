@@ -1,0 +1,131 @@
+#include "telemetry/region_clock.h"
+
+#include <algorithm>
+
+namespace tidegate::telemetry {
+namespace {
+
+constexpr Duration kRoundTimeout = 400ms;
+constexpr Duration kRoundInterval = 5s;
+constexpr Duration kRetryInterval = 100ms;
+constexpr Duration kMostCreep = kRoundInterval / 500;  // Stretches a billing interval by 0.2% at most.
+constexpr Duration kMostDisagreement = 100ms;
+
+// An offset from this node's monotonic clock.
+struct Reading {
+  Duration offset;
+  Duration error;
+};
+
+// Of two middle readings, the later: going forward leaves a gap, where going back would count twice.
+Reading median(std::vector<Reading> readings) {
+  std::ranges::sort(readings, {}, &Reading::offset);
+  return readings[readings.size() / 2];
+}
+
+bool differs(Duration offset, const Reading& reading, Duration allowance = {}) {
+  return std::chrono::abs(reading.offset - offset) > reading.error + allowance;
+}
+
+}  // namespace
+
+struct RegionClock::Round {
+  std::vector<Reading> region;
+  std::vector<Reading> wall;
+  std::size_t replicas = 0;
+  Second recorded_until = 0;
+};
+
+void RegionClock::set_region(const Region& region) {
+  replicas_.clear();
+  servers_.clear();
+  for (const ReplicaEntry& replica : region.replicas) replicas_.push_back(replica.id);
+  for (const RosterEntry& server : region.servers) servers_.push_back(server.id);
+  if (next_round_ == kNever && !replicas_.empty()) next_round_ = kLongAgo;
+}
+
+void RegionClock::tick(Instant now) {
+  if (now < next_round_) return;
+  next_round_ = now + kRoundInterval;
+
+  // A repeated question would spoil the round trip.
+  Inquiry inquiry{.timeout = kRoundTimeout, .repeat_after = kRoundInterval};
+  for (const NodeId replica : replicas_) inquiry.questions[replica].mutable_time();
+  if (self_.role == Role::kAllocator && !is_set()) {
+    for (const NodeId server : servers_) inquiry.questions[server].mutable_time();
+  }
+  inquiry.questions.erase(self_);
+
+  gatherer_.ask(now, std::move(inquiry), [this, asked = now](Instant done, const Answers& answers) {
+    const Round round = tally(asked, answers);
+    if (self_.role == Role::kServer) {
+      follow_replicas(round);
+    } else if (is_set()) {
+      steer_replica(round);
+    } else {
+      start_replica(done, round);
+    }
+    if (!is_set()) next_round_ = done + kRetryInterval;
+  });
+}
+
+RegionClock::Round RegionClock::tally(Instant asked, const Answers& answers) const {
+  Round round{.recorded_until = recorded_until_};
+  if (self_.role == Role::kAllocator) {
+    round.replicas = 1;
+    round.wall.push_back({wall_offset_, {}});
+    if (is_set()) round.region.push_back({*offset_, {}});
+  }
+  for (const auto& [node, heard] : answers) {
+    if (!heard.answer.has_time()) continue;
+    const wire::Answer::Time& time = heard.answer.time();
+    const Duration error = (heard.at - asked) / 2;
+    const Duration midway = (asked + error).time_since_epoch();
+    if (time.region_micros() != 0) round.region.push_back({micros(time.region_micros()) - midway, error});
+    round.wall.push_back({micros(time.wall_micros()) - midway, error});
+    round.replicas += node.role == Role::kAllocator ? 1 : 0;
+    round.recorded_until = std::max(round.recorded_until, time.recorded_until());
+  }
+  return round;
+}
+
+void RegionClock::follow_replicas(const Round& round) {
+  if (round.region.size() <= replicas_.size() / 2) return;
+  const Reading agreed = median(round.region);
+  if (!is_set() || differs(*offset_, agreed)) offset_ = agreed.offset;
+}
+
+void RegionClock::start_replica(Instant now, const Round& round) {
+  if (!round.region.empty()) {
+    offset_ = median(round.region).offset;
+  } else if (round.replicas > replicas_.size() / 2) {
+    const Duration earliest = std::chrono::seconds{round.recorded_until} - now.time_since_epoch();
+    offset_ = std::max(median(round.wall).offset, earliest);
+  }
+}
+
+void RegionClock::steer_replica(const Round& round) {
+  if (round.region.size() <= replicas_.size() / 2) return;
+  if (const Reading agreed = median(round.region); differs(*offset_, agreed, kMostDisagreement)) {
+    offset_ = agreed.offset;
+  } else if (const Reading wall = median(round.wall); differs(*offset_, wall)) {
+    *offset_ += std::clamp(wall.offset - *offset_, -kMostCreep, kMostCreep);
+  }
+}
+
+wire::Answer RegionClock::answer(Instant now) const {
+  wire::Answer answer;
+  wire::Answer::Time& time = *answer.mutable_time();
+  if (is_set()) time.set_region_micros(to_micros(now + *offset_));
+  time.set_wall_micros(to_micros(now + wall_offset_));
+  time.set_recorded_until(recorded_until_);
+  return answer;
+}
+
+Second RegionClock::second_at(Instant time) const {
+  return std::chrono::floor<std::chrono::seconds>(time.time_since_epoch() + *offset_).count();
+}
+
+Instant RegionClock::start_of(Second second) const { return Instant{std::chrono::seconds{second} - *offset_}; }
+
+}  // namespace tidegate::telemetry

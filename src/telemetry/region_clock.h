@@ -1,0 +1,55 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "base/region.h"
+#include "telemetry/gatherer.h"
+#include "telemetry/lines.h"
+
+namespace tidegate::telemetry {
+
+// The time of day by which a region files its traffic. No promise depends on it.
+//
+// Wall clocks will not do: seconds from different servers must line up to be added, and a step would bill one
+// interval twice or not at all. So the region's clock is each node's monotonic clock plus an offset. A starting
+// node takes the offset from those already running. Only a region that starts cold reads its wall clocks, and
+// then never goes back behind what it has recorded. From there the replicas creep towards the median of their
+// wall clocks, and the servers follow the replicas.
+class RegionClock {
+ public:
+  RegionClock(NodeId self, Gatherer& gatherer) : self_(self), gatherer_(gatherer) {}
+
+  void set_region(const Region& region);
+  void set_wall_clock(Instant now, Duration since_epoch) { wall_offset_ = since_epoch - now.time_since_epoch(); }
+  void set_recorded_until(Second second) { recorded_until_ = second; }
+
+  void tick(Instant now);
+  [[nodiscard]] Instant next_deadline() const { return next_round_; }
+  [[nodiscard]] wire::Answer answer(Instant now) const;
+
+  // The rest need is_set().
+  [[nodiscard]] bool is_set() const { return offset_.has_value(); }
+  [[nodiscard]] Second second_at(Instant time) const;
+  [[nodiscard]] Instant start_of(Second second) const;
+  [[nodiscard]] Duration ahead_of_wall_clock() const { return *offset_ - wall_offset_; }
+
+ private:
+  struct Round;
+
+  [[nodiscard]] Round tally(Instant asked, const Answers& answers) const;
+  void follow_replicas(const Round& round);
+  void start_replica(Instant now, const Round& round);
+  void steer_replica(const Round& round);
+
+  NodeId self_;
+  Gatherer& gatherer_;
+  std::vector<NodeId> replicas_;
+  std::vector<NodeId> servers_;
+  Duration wall_offset_{};
+  Second recorded_until_ = 0;
+  std::optional<Duration> offset_;
+  Instant next_round_ = kNever;
+};
+
+}  // namespace tidegate::telemetry

@@ -1,0 +1,113 @@
+#include "telemetry/server_log.h"
+
+#include <algorithm>
+
+namespace tidegate::telemetry {
+namespace {
+
+// A question about one group reads one page for each second, however many groups there are.
+constexpr std::size_t kLinesPerPage = 128;
+
+bool continues(const wire::Spell& spell, const wire::Spell& next) {
+  return spell.until() == next.from() && spell.footing() == next.footing() &&
+         spell.averaged() == next.averaged() && spell.socket_dropped_packets() == 0 &&
+         next.socket_dropped_packets() == 0;
+}
+
+}  // namespace
+
+ServerLog::ServerLog(Database& database) : database_(database) {
+  database_.define(R"(
+    CREATE TABLE IF NOT EXISTS seconds (
+      second INTEGER PRIMARY KEY, footing INTEGER, averaged INTEGER, received INTEGER, socket_dropped INTEGER);
+    CREATE TABLE IF NOT EXISTS pages (second INTEGER, last_key INTEGER, lines BLOB, PRIMARY KEY (second, last_key));
+    CREATE TABLE IF NOT EXISTS statements (until INTEGER PRIMARY KEY, statement BLOB);
+  )");
+}
+
+void ServerLog::append(Second second, const Condition& condition, std::span<const Line> lines) {
+  auto transaction = database_.begin();
+  database_.run("INSERT INTO seconds VALUES (?, ?, ?, ?, ?)", second, condition.footing, condition.averaged,
+                condition.received_packets, condition.socket_dropped_packets);
+  while (!lines.empty()) {
+    const auto page = lines.first(std::min(lines.size(), kLinesPerPage));
+    database_.run("INSERT INTO pages VALUES (?, ?, ?)", second, page.back().key, Blob{pack(page)});
+    lines = lines.subspan(page.size());
+  }
+  transaction.commit();
+}
+
+void ServerLog::append(const wire::Statement& statement) {
+  database_.run("INSERT OR REPLACE INTO statements VALUES (?, ?)", statement.until(),
+                Blob{statement.SerializeAsString()});
+}
+
+void ServerLog::prune(Second now) {
+  database_.run("DELETE FROM statements WHERE until < ?", now - kStatementRetention);
+  prune_detail(now - kDetailRetention);
+  while (database_.used_bytes() > kMaxLogBytes) {
+    const Span held = seconds_from(0);
+    if (held.length() == 0) return;
+    prune_detail(held.from + 60);
+  }
+}
+
+void ServerLog::prune_detail(Second before) {
+  // In this order, a second that is listed always has its pages.
+  database_.run("DELETE FROM seconds WHERE second < ?", before);
+  database_.run("DELETE FROM pages WHERE second < ?", before);
+}
+
+std::vector<Line> ServerLog::lines(Second second, KeyRange keys) {
+  std::vector<Line> found;
+  Rows rows = database_.query("SELECT lines FROM pages WHERE second = ? AND last_key >= ? ORDER BY last_key",
+                              second, keys.first);
+  while (rows.next()) {
+    const std::optional<std::vector<Line>> page = unpack(rows.bytes(0));
+    if (!page || page->empty()) throw StorageError("a stored second is damaged");
+    std::ranges::copy_if(*page, std::back_inserter(found), [&](const Line& line) { return keys.contains(line.key); });
+    if (page->back().key >= keys.last) break;
+  }
+  return found;
+}
+
+std::vector<wire::Spell> ServerLog::spells(Span span) {
+  std::vector<wire::Spell> spells;
+  Rows rows = database_.query("SELECT * FROM seconds WHERE second >= ? AND second < ? ORDER BY second", span.from,
+                              span.until);
+  while (rows.next()) {
+    wire::Spell spell;
+    spell.set_from(rows.integer(0));
+    spell.set_until(spell.from() + 1);
+    spell.set_footing(rows.integer(1));
+    spell.set_averaged(rows.integer(2) != 0);
+    spell.set_socket_dropped_packets(rows.integer(4));
+    if (spell.socket_dropped_packets() > 0) spell.set_received_packets(rows.integer(3));
+    if (!spells.empty() && continues(spells.back(), spell)) {
+      spells.back().set_until(spell.until());
+    } else {
+      spells.push_back(std::move(spell));
+    }
+  }
+  return spells;
+}
+
+Span ServerLog::seconds_from(Second from) {
+  const Second first = database_.integer("SELECT min(second) FROM seconds WHERE second >= ?", from);
+  if (first == 0) return {from, from};
+  return {first, database_.integer("SELECT max(second) FROM seconds") + 1};
+}
+
+void ServerLog::statements(Second after, const std::function<bool(wire::Statement)>& visit) {
+  Rows rows = database_.query("SELECT statement FROM statements WHERE until > ? ORDER BY until", after);
+  while (rows.next() && visit(rows.message<wire::Statement>(0))) {
+  }
+}
+
+std::optional<wire::Statement> ServerLog::last_statement() {
+  Rows rows = database_.query("SELECT statement FROM statements ORDER BY until DESC LIMIT 1");
+  if (!rows.next()) return std::nullopt;
+  return rows.message<wire::Statement>(0);
+}
+
+}  // namespace tidegate::telemetry

@@ -1,0 +1,55 @@
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "node/status.h"
+#include "telemetry/database.h"
+#include "telemetry/lines.h"
+
+namespace tidegate::telemetry {
+
+inline constexpr Second kDetailRetention = 6 * 3600;
+inline constexpr Second kMaxDetailSpan = 3600;  // In one question.
+inline constexpr Second kStatementRetention = 2 * 86400;
+inline constexpr std::int64_t kMaxLogBytes = std::int64_t{2} << 30;
+
+// A server's condition in one second.
+struct Condition {
+  Footing footing = Footing::kLeased;  // kGrace if a lease ran out in it, even if a new one followed.
+  bool averaged = false;               // The server stalled, so this is an even part of several seconds.
+  std::uint64_t received_packets = 0;
+  std::uint64_t socket_dropped_packets = 0;
+};
+
+// What a server keeps on its own disk: each second's traffic, and its statements. Throws StorageError.
+class ServerLog {
+ public:
+  explicit ServerLog(Database& database);
+
+  // `lines` must be sorted by key.
+  void append(Second second, const Condition& condition, std::span<const Line> lines);
+  void append(const wire::Statement& statement);
+
+  // Drops what is too old, and the oldest detail while the file is too large.
+  void prune(Second now);
+
+  [[nodiscard]] std::vector<Line> lines(Second second, KeyRange keys = {});
+  [[nodiscard]] std::vector<wire::Spell> spells(Span span);
+
+  // From the first second that is held at or after `from`, to the end of the last. Empty if there are none.
+  [[nodiscard]] Span seconds_from(Second from);
+
+  // Visits the statements that end after `after`, in order, until `visit` returns false.
+  void statements(Second after, const std::function<bool(wire::Statement)>& visit);
+  [[nodiscard]] std::optional<wire::Statement> last_statement();
+
+ private:
+  void prune_detail(Second before);
+
+  Database& database_;
+};
+
+}  // namespace tidegate::telemetry

@@ -1,0 +1,117 @@
+#include "telemetry/statement_writer.h"
+
+#include <algorithm>
+
+#include "telemetry/coverage.h"
+
+namespace tidegate::telemetry {
+namespace {
+
+// A lost disk takes the open statement with it, so statements are as short as the network allows. A key costs
+// about four bytes, which makes this 100 bytes a second to each replica.
+constexpr std::int64_t kKeysPerSecond = 25;
+constexpr Second kShortestStatement = 10;
+
+constexpr std::size_t kMaxUnsavedBytes = std::size_t{2} << 20;
+constexpr std::size_t kMaxAnswerBytes = std::size_t{128} << 10;
+
+}  // namespace
+
+StatementWriter::StatementWriter(ServerLog& log) : log_(log) {
+  if (const std::optional<wire::Statement> last = log_.last_statement()) {
+    open_ = {last->until(), last->until()};
+    first_ = false;
+    stopped_ = last->stopped();
+  }
+  for (const wire::Spell& spell : log_.spells(log_.seconds_from(until()))) {
+    skip_to(spell.from());
+    while (until() < spell.until()) add(log_.lines(until()));
+  }
+  close(false);
+}
+
+void StatementWriter::resume(Second second) {
+  if (stopped_) {
+    skip_to(std::max(until(), second - kStatementRetention));
+    while (until() < second) add({});
+    close(false);
+  }
+  skip_to(second);
+}
+
+void StatementWriter::add(std::span<const Line> lines) {
+  if (open_.until % kInterval == 0) close(false);
+  for (const Line& line : lines) {
+    if (line.forwarded > 0) tallies_[line.key] += line.forwarded;
+  }
+  ++open_.until;
+}
+
+void StatementWriter::close_if_due() {
+  const bool worthwhile =
+      !tallies_.empty() && open_.length() >= std::max(kShortestStatement, std::ssize(tallies_) / kKeysPerSecond);
+  // The first goes at once, so that the replicas can tell a later empty disk from a new server.
+  if (first_ || worthwhile || open_.until % kInterval == 0) close(false);
+}
+
+void StatementWriter::close(bool stopped) {
+  if (open_.length() == 0) return;
+  unsaved_.push_back(open_statement());
+  unsaved_.back().set_stopped(stopped);
+  open_.from = open_.until;
+  tallies_.clear();
+  first_ = false;
+  stopped_ = stopped;
+}
+
+void StatementWriter::save() {
+  std::size_t bytes = 0;
+  for (const wire::Statement& statement : unsaved_) bytes += statement.ByteSizeLong();
+  for (; bytes > kMaxUnsavedBytes && unsaved_.size() > 2; unsaved_.pop_front()) {
+    bytes -= unsaved_.front().ByteSizeLong();
+  }
+  for (; !unsaved_.empty(); unsaved_.pop_front()) log_.append(unsaved_.front());
+}
+
+wire::Answer StatementWriter::answer(const wire::Question::Statements& question) {
+  const KeyRange keys{question.first_key(), question.last_key()};
+  wire::Answer answer;
+  wire::Answer::Statements& list = *answer.mutable_statements();
+  list.set_after(question.after());
+
+  std::size_t bytes = 0;
+  bool more = true;
+  const auto take = [&](wire::Statement statement) {
+    more = more && bytes < kMaxAnswerBytes && (!question.preview() || statement.from() < question.until());
+    if (!more || statement.until() <= question.after()) return more;
+    if (question.preview()) {
+      Tallies wanted;
+      add_to(wanted, statement.tallies(), keys);
+      *statement.mutable_tallies() = to_wire(wanted);
+    }
+    bytes += statement.ByteSizeLong();
+    *list.add_statements() = std::move(statement);
+    return true;
+  };
+  log_.statements(question.after(), take);
+  for (const wire::Statement& statement : unsaved_) take(statement);
+  if (question.preview() && open_.length() > 0) take(open_statement(keys));
+  return answer;
+}
+
+wire::Statement StatementWriter::open_statement(KeyRange keys) const {
+  wire::Statement statement;
+  statement.set_from(open_.from);
+  statement.set_until(open_.until);
+  statement.set_first(first_);
+  *statement.mutable_tallies() = to_wire(tallies_, keys);
+  return statement;
+}
+
+void StatementWriter::skip_to(Second second) {
+  if (second == until()) return;
+  close(false);
+  open_ = {second, second};
+}
+
+}  // namespace tidegate::telemetry

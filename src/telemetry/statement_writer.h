@@ -1,0 +1,48 @@
+#pragma once
+
+#include <deque>
+#include <span>
+
+#include "telemetry/server_log.h"
+
+namespace tidegate::telemetry {
+
+// Sums one server's seconds into statements, and serves them to the replicas. The open statement is never
+// stored: after a crash it is summed again from the log's seconds. Throws StorageError.
+class StatementWriter {
+ public:
+  // Closes whatever the last process left open.
+  explicit StatementWriter(ServerLog& log);
+
+  // The end of the last second added, by this process or an earlier one. 0 on an empty disk.
+  [[nodiscard]] Second until() const { return open_.until; }
+
+  // Starts this process's record at `second`, which is not before until(). The time since a planned stop is
+  // recorded as empty, and the time since a crash is left as a gap.
+  void resume(Second second);
+
+  // Adds the second that starts at until().
+  void add(std::span<const Line> lines);
+
+  // Closes the open statement if it has lasted long enough to be worth its bytes on the wire.
+  void close_if_due();
+  void close(bool stopped);
+
+  // Moves closed statements to the log. Until that works they are served from memory.
+  void save();
+
+  [[nodiscard]] wire::Answer answer(const wire::Question::Statements& question);
+
+ private:
+  [[nodiscard]] wire::Statement open_statement(KeyRange keys = {}) const;
+  void skip_to(Second second);
+
+  ServerLog& log_;
+  Span open_;
+  Tallies tallies_;
+  bool first_ = true;
+  bool stopped_ = false;
+  std::deque<wire::Statement> unsaved_;
+};
+
+}  // namespace tidegate::telemetry

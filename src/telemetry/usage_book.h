@@ -1,0 +1,77 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "telemetry/coverage.h"
+#include "telemetry/database.h"
+
+namespace tidegate::telemetry {
+
+inline constexpr Second kBookRetention = 100 * 86400;
+
+struct NamedGroup {
+  Serial serial = 0;
+  std::string name;
+
+  bool operator==(const NamedGroup&) const = default;
+};
+
+// How far a server's statements have been booked.
+struct Account {
+  Second began = 0;      // Its first statement's start; before that, when it was first seen in the roster.
+  Second until = 0;      // 0 before its first statement.
+  bool stopped = false;  // As the last statement said.
+
+  // Moves past the statement, and notes it in the coverage of its interval. False if it must not be added.
+  bool admit(std::uint16_t server, const wire::Statement& statement, Coverage& coverage);
+};
+using Accounts = std::map<std::uint16_t, Account>;
+
+// One replica's sums of all servers' statements, by interval. Each change is one transaction that covers the
+// sums, their coverage and the server's account. Throws StorageError.
+class UsageBook {
+ public:
+  explicit UsageBook(Database& database);
+
+  // False from the book's creation until it has been compared with the other replicas'.
+  [[nodiscard]] bool is_whole() const { return whole_; }
+  void mark_whole();
+
+  [[nodiscard]] const Accounts& accounts() const { return accounts_; }
+  void expect(std::uint16_t server, Second now);
+
+  // Adds a server's next statement. One that was added before changes nothing.
+  void add(std::uint16_t server, const wire::Statement& statement);
+
+  // Replaces an interval with another replica's, if that includes everything here and more.
+  void adopt(Second start, const Coverage& coverage, const Tallies& tallies);
+
+  [[nodiscard]] Coverage coverage(Second start);
+  [[nodiscard]] Tallies tallies(Second start, KeyRange keys = {});
+  [[nodiscard]] wire::Answer::Inventory inventory(Second from);
+  [[nodiscard]] Second covered_seconds(Second start);
+
+  // Names outlive their groups, which must still be billed.
+  void name(std::span<const NamedGroup> groups);
+  [[nodiscard]] std::vector<NamedGroup> groups_after(Serial after, std::size_t limit);
+  [[nodiscard]] std::vector<Serial> serials_named(const std::string& name);
+  [[nodiscard]] std::optional<std::string> name_of(Serial serial);
+
+  void prune(Second now);
+
+ private:
+  void add_tallies(Second start, const Tallies& more);
+  void store(Second start, const Coverage& coverage);
+  void store(std::uint16_t server, const Account& account);
+
+  Database& database_;
+  Accounts accounts_;  // As committed.
+  bool whole_ = false;
+};
+
+}  // namespace tidegate::telemetry

@@ -1,0 +1,107 @@
+#include "telemetry/usage_report.h"
+
+#include <algorithm>
+#include <numeric>
+
+namespace tidegate::telemetry {
+namespace {
+
+struct Interval {
+  Coverage coverage;
+  Tallies unbooked;
+};
+
+// Does to copies what the book will do when it gets the same statements.
+std::map<Second, Interval> add_previews(UsageBook& book, const Answers& previews, Accounts& accounts) {
+  std::map<Second, Interval> intervals;
+  for (const auto& [server, heard] : previews) {
+    for (const wire::Statement& statement : heard.answer.statements().statements()) {
+      const Second start = interval_of(statement.from());
+      const auto [it, fresh] = intervals.try_emplace(start);
+      if (fresh) it->second.coverage = book.coverage(start);
+      if (accounts[server.index].admit(server.index, statement, it->second.coverage)) {
+        add_to(it->second.unbooked, statement.tallies());
+      }
+    }
+  }
+  return intervals;
+}
+
+// A server that left the roster without a planned stop may have forwarded after its last statement.
+bool may_have_forwarded(const Account& account, bool in_roster, Span elapsed) {
+  if (account.began >= elapsed.until) return false;
+  return in_roster || account.until > elapsed.from || (account.until == elapsed.from && !account.stopped);
+}
+
+IntervalState state_of(Second start, const Coverage& coverage, const Accounts& accounts, const UsageQuery& query) {
+  const Span elapsed{start, std::min(start + kInterval, query.horizon)};
+  IntervalState state{.start = start, .open = elapsed.length() < kInterval};
+  for (const auto& [server, account] : accounts) {
+    if (!coverage.parts().contains(server) && !may_have_forwarded(account, query.roster.contains(server), elapsed)) {
+      continue;
+    }
+    if (const Second missing = coverage.missing_seconds(server, elapsed.length()); missing > 0) {
+      state.gaps.push_back({server, missing});
+    }
+  }
+  return state;
+}
+
+void append_bytes(const Tallies& tallies, std::vector<GroupUsage>& groups) {
+  auto next = tallies.begin();
+  for (GroupUsage& usage : groups) {
+    for (const Direction direction : {Direction::kIngress, Direction::kEgress}) {
+      const Key key = key_of(usage.group.serial, direction);
+      while (next != tallies.end() && next->first < key) ++next;
+      const bool present = next != tallies.end() && next->first == key;
+      usage.directions[static_cast<std::size_t>(direction)].bytes.push_back(present ? next->second : 0);
+    }
+  }
+}
+
+void summarise(DirectionUsage& usage, std::ptrdiff_t ended_intervals) {
+  usage.total_bytes = std::reduce(usage.bytes.begin(), usage.bytes.end());
+  if (ended_intervals == 0) return;
+  const std::uint64_t bytes = percentile_95({usage.bytes.begin(), usage.bytes.begin() + ended_intervals});
+  usage.p95_bits_per_second = static_cast<double>(bytes) * 8 / kInterval;
+}
+
+}  // namespace
+
+UsageReport report_usage(UsageBook& book, const UsageQuery& query, const Answers& previews) {
+  Accounts accounts = book.accounts();
+  const std::map<Second, Interval> previewed = add_previews(book, previews, accounts);
+  const KeyRange keys = keys_of(query.groups.front().serial, query.groups.back().serial);
+
+  Second began = query.horizon;
+  for (const auto& [server, account] : accounts) began = std::min(began, account.began);
+  const Second first = std::max(query.span.from, interval_of(std::max(began, query.horizon - kBookRetention + kInterval)));
+
+  UsageReport report;
+  for (const NamedGroup& group : query.groups) report.groups.push_back({.group = group});
+  for (Second start = first; start < query.span.until && start <= query.horizon; start += kInterval) {
+    Tallies tallies = book.tallies(start, keys);
+    const auto preview = previewed.find(start);
+    if (preview == previewed.end()) {
+      report.intervals.push_back(state_of(start, book.coverage(start), accounts, query));
+    } else {
+      report.intervals.push_back(state_of(start, preview->second.coverage, accounts, query));
+      for (const auto& [key, bytes] : preview->second.unbooked) tallies[key] += bytes;
+    }
+    append_bytes(tallies, report.groups);
+  }
+
+  const auto ended = std::ranges::count(report.intervals, false, &IntervalState::open);
+  for (GroupUsage& usage : report.groups) {
+    for (DirectionUsage& direction : usage.directions) summarise(direction, ended);
+  }
+  return report;
+}
+
+std::uint64_t percentile_95(std::vector<std::uint64_t> values) {
+  const auto rank = values.end() - 1 - std::ssize(values) / 20;
+  std::ranges::nth_element(values, rank);
+  return *rank;
+}
+
+}  // namespace tidegate::telemetry
