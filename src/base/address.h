@@ -56,7 +56,9 @@ struct Prefix {
   [[nodiscard]] constexpr Uint128 host_mask() const {
     return host_bits() == 128 ? ~Uint128{0} : (Uint128{1} << host_bits()) - 1;
   }
-  [[nodiscard]] constexpr Address last() const { return Address::of(base.family, base.value() | host_mask()); }
+  [[nodiscard]] constexpr Address last() const {
+    return Address::of(base.family, base.value() | host_mask());
+  }
   [[nodiscard]] constexpr bool contains(const Address& address) const {
     return address.family == base.family && (address.value() & ~host_mask()) == base.value();
   }
@@ -67,7 +69,9 @@ struct Prefix {
     return contains(other.base) || other.contains(base);
   }
 
-  constexpr bool operator==(const Prefix& other) const { return base == other.base && length == other.length; }
+  constexpr bool operator==(const Prefix& other) const {
+    return base == other.base && length == other.length;
+  }
   constexpr std::strong_ordering operator<=>(const Prefix& other) const {
     const std::strong_ordering by_base = base <=> other.base;
     return std::is_eq(by_base) ? length <=> other.length : by_base;

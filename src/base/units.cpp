@@ -57,7 +57,8 @@ absl::StatusOr<Rate> scaled(std::string_view number, std::size_t exponent) {
 absl::StatusOr<Rate> parse_trimmed(std::string_view text) {
   if (text.starts_with('-')) return absl::InvalidArgumentError("is negative");
   if (text.find(',') != std::string_view::npos) {
-    return absl::InvalidArgumentError("is ambiguous: write numbers without commas, as in 1500Mbps or 1.5Gbps");
+    return absl::InvalidArgumentError(
+        "is ambiguous: write numbers without commas, as in 1500Mbps or 1.5Gbps");
   }
   const std::string_view number = text.substr(0, text.find_first_not_of("0123456789."));
   if (number.empty() || number == "." || std::ranges::count(number, '.') > 1) {

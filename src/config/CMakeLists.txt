@@ -1,1 +1,1 @@
-tidegate_component(config LINK tidegate_base tidegate_wire)
+tidegate_component(config LINK tidegate_base tidegate_packet tidegate_wire)

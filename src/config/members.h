@@ -20,7 +20,8 @@ void append_member(std::string& packed, const Prefix& member);
 // Empty if the bytes are not a packed list.
 [[nodiscard]] std::optional<std::vector<Prefix>> unpack_members(std::string_view packed);
 
-// Takes the first member off a packed list. Empty, with the list left alone, at its end or at malformed bytes.
+// Takes the first member off a packed list. Empty, with the list left alone, at its end or at malformed
+// bytes.
 [[nodiscard]] std::optional<Prefix> take_member(std::string_view& packed);
 
 // A cover is a sorted list of disjoint prefixes. This one drops members that lie inside others.
@@ -29,8 +30,8 @@ void append_member(std::string& packed, const Prefix& member);
 // The prefixes of a cover that overlap `prefix`.
 [[nodiscard]] std::span<const Prefix> overlapping(std::span<const Prefix> cover, const Prefix& prefix);
 
-// `members` less the addresses of the cover `holes`, in the same order. A prefix with a hole in it gives way to
-// the fewest prefixes that hold the rest. Empty if that takes more than `limit` members.
+// `members` less the addresses of the cover `holes`, in the same order. A prefix with a hole in it gives way
+// to the fewest prefixes that hold the rest. Empty if that takes more than `limit` members.
 [[nodiscard]] std::optional<std::vector<Prefix>> cut_out(std::span<const Prefix> members,
                                                          std::span<const Prefix> holes, std::size_t limit);
 

@@ -1,0 +1,73 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <cstdint>
+#include <optional>
+#include <utility>
+#include <vector>
+
+#include "base/node_id.h"
+#include "base/time.h"
+#include "config/delta_log.h"
+#include "config/server_tables.h"
+#include "wire/outbox.h"
+
+namespace tidegate {
+
+// A server's half of the feed. It loads a snapshot, then always has a request for the next deltas waiting at
+// one replica. It has no timer while nothing changes: heard_of() tells it when that request has been lost.
+class FeedClient {
+ public:
+  // `seeds` are the replicas to ask until there is a Region. The first tick() starts the load.
+  FeedClient(NodeId self, std::vector<NodeId> seeds, Outbox& outbox);
+
+  // Also answers peers that ask for deltas.
+  void receive(Instant now, NodeId from, const wire::FeedMessage& message);
+  void tick(Instant now);
+  [[nodiscard]] Instant next_deadline() const;
+
+  // Call it with every version that a replica or a peer server says that it has.
+  void heard_of(Instant now, NodeId holder, ConfigVersion version);
+
+  // Zero until the first snapshot is complete. It never goes back.
+  [[nodiscard]] ConfigVersion version() const { return log_.newest(); }
+  [[nodiscard]] bool loaded() const { return version() > 0; }
+
+  [[nodiscard]] const Region& region() const { return tables_.region(); }
+  [[nodiscard]] const AddressTable& addresses() const { return tables_.addresses(); }
+  [[nodiscard]] GroupLimits limits(GroupId id) const { return tables_.limits(id); }
+
+  // Call it after each receive(), and put it in force before the next packet and before showing version().
+  [[nodiscard]] ConfigUpdate take_update() { return std::exchange(update_, {}); }
+
+ private:
+  struct Download {
+    ConfigVersion version = 0;
+    std::uint32_t next_index = 0;
+    ServerTables tables;
+  };
+
+  void on_deltas(Instant now, NodeId from, const wire::DeltaBatch& batch);
+  void on_chunk(Instant now, NodeId from, const wire::TableChunk& chunk);
+  void answer_peer(NodeId peer, ConfigVersion after);
+  void ask(Instant now, NodeId source);
+  void forget_holders_not_ahead();
+  [[nodiscard]] NodeId next_source() const;
+  [[nodiscard]] std::vector<NodeId> replicas() const;
+
+  NodeId self_;
+  std::vector<NodeId> seeds_;
+  Outbox& outbox_;
+  ServerTables tables_;
+  DeltaLog log_;
+  ConfigUpdate update_;
+
+  std::optional<Download> download_;
+  std::optional<NodeId> source_;                  // Whom it asked last.
+  absl::btree_map<NodeId, ConfigVersion> ahead_;  // Who is known to hold a newer version.
+  Instant ask_again_ = kLongAgo;
+  int unanswered_ = 0;
+};
+
+}  // namespace tidegate

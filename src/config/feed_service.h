@@ -1,0 +1,46 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <vector>
+
+#include "base/node_id.h"
+#include "base/time.h"
+#include "config/machine.h"
+#include "config/table_snapshot.h"
+#include "wire/outbox.h"
+
+namespace tidegate {
+
+// A replica's half of the feed. Each server has one request outstanding, so a slow server is sent no more
+// than it can take and holds up nobody.
+class FeedService {
+ public:
+  FeedService(const ConfigMachine& machine, Outbox& outbox) : machine_(machine), outbox_(outbox) {}
+
+  void receive(Instant now, NodeId from, const wire::FeedMessage& message);
+  void tick(Instant now);
+
+  // It moves when the machine applies a command, and may then lie in the past.
+  [[nodiscard]] Instant next_deadline() const;
+
+ private:
+  struct Offered {
+    TableSnapshot snapshot;
+    Instant last_used;
+  };
+
+  void answer_waiting(Instant now);
+  void send_deltas(NodeId to, ConfigVersion after);
+  void send_chunk(Instant now, NodeId to, const wire::ChunkRequest& request);
+  Offered* snapshot_for(const wire::ChunkRequest& request);
+
+  const ConfigMachine& machine_;
+  Outbox& outbox_;
+  absl::btree_map<NodeId, ConfigVersion> waiting_;  // Servers that asked for what follows a version.
+  ConfigVersion answered_version_ = 0;
+  Instant next_round_ = kLongAgo;
+  std::vector<Offered> offered_;  // Oldest first.
+};
+
+}  // namespace tidegate

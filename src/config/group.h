@@ -1,0 +1,65 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/address.h"
+#include "base/group.h"
+#include "config/paged_vector.h"
+#include "config/refusal.h"
+#include "wire/config.pb.h"
+
+namespace tidegate {
+
+// Counts the commands applied, so it means the same on every replica and server.
+using ConfigVersion = std::uint64_t;
+
+// A prefix counts as one member.
+inline constexpr std::size_t kMaxGroupCount = 450'000;
+inline constexpr std::size_t kMaxRegionMembers = 25'000'000;
+inline constexpr std::size_t kMaxGroupMembers = 200'000;
+inline constexpr std::size_t kMaxNameBytes = 128;
+
+// For one command. They bound how long it holds an event loop; an import takes any size.
+inline constexpr std::size_t kMaxCommandChanges = 2'000;
+inline constexpr std::size_t kMaxCommandMembers = 2 * kMaxGroupMembers;
+
+struct Group {
+  std::string name;
+  GroupId id = kNoGroup;
+  GroupLimits limits;
+  ConfigVersion version = 0;  // Rises with each change to this group.
+  std::size_t member_count = 0;
+  std::string packed_members;  // As they were given. A group's own members may overlap.
+  std::string packed_cover;    // Empty unless they do.
+
+  [[nodiscard]] std::vector<Prefix> members() const;
+  void set_members(const std::vector<Prefix>& members);
+
+  // The same addresses as disjoint prefixes, packed, in no particular order.
+  [[nodiscard]] std::string_view disjoint() const {
+    return packed_cover.empty() ? packed_members : packed_cover;
+  }
+
+  [[nodiscard]] wire::GroupSpec spec() const;
+};
+
+using GroupPtr = std::shared_ptr<const Group>;
+
+// Groups by GroupId.
+using GroupSlots = PagedVector<Group>;
+
+[[nodiscard]] std::vector<GroupPtr> sorted_by_name(const GroupSlots& groups);
+
+[[nodiscard]] GroupLimits limits_of(const wire::GroupSpec& spec);
+
+// The checks that need no other group.
+[[nodiscard]] std::optional<Refusal> check_name(std::string_view name);
+[[nodiscard]] std::optional<Refusal> check_caps(const GroupLimits& limits, Rate min_cap);
+
+}  // namespace tidegate

@@ -1,0 +1,94 @@
+#pragma once
+
+#include <cstddef>
+#include <memory>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/address.h"
+#include "base/region.h"
+#include "config/delta_log.h"
+#include "config/group.h"
+#include "config/update.h"
+#include "consensus/state_machine.h"
+#include "wire/config.pb.h"
+
+namespace tidegate {
+
+struct ConfigState;
+
+// The configuration as of one version. Later commands leave it untouched, and any thread may read it.
+struct ConfigView {
+  ConfigVersion version = 0;
+  Region region;
+  GroupSlots groups;
+  GroupSlots staged;  // The groups that an import under way would leave.
+};
+
+struct HistoryQuery {
+  std::string group;         // Empty for all.
+  ConfigVersion before = 0;  // Unless zero, only older changes.
+  std::size_t limit = 100;   // Passed only to finish the last version.
+};
+
+// The replicated configuration: groups, the fleet, settings and the record of changes. apply() takes a
+// serialized wire::Command and returns a serialized wire::CommandResult.
+class ConfigMachine final : public consensus::StateMachine {
+ public:
+  ConfigMachine();
+  ~ConfigMachine() override;
+
+  [[nodiscard]] wire::CommandResult execute(const wire::Command& command);
+
+  std::string apply(std::string_view command) override;
+  [[nodiscard]] std::unique_ptr<Image> capture() override;
+  [[nodiscard]] absl::StatusOr<std::unique_ptr<Decoded>> decode(std::string_view bytes) const override;
+  void restore(Decoded& state) override;
+  [[nodiscard]] const Region& region() const override;
+  [[nodiscard]] std::string finish_replica_change() const override;
+
+  // Zero until the region is created.
+  [[nodiscard]] ConfigVersion version() const;
+  [[nodiscard]] ConfigVersion region_version() const;  // Of the last change to region().
+
+  // Null if there is none.
+  [[nodiscard]] GroupPtr find(std::string_view name) const;
+  [[nodiscard]] GroupPtr find(GroupId id) const;
+  [[nodiscard]] GroupPtr find(const Address& address) const;
+
+  // In order of name, starting after `after`.
+  [[nodiscard]] std::vector<GroupPtr> list(std::string_view after, std::size_t limit) const;
+
+  [[nodiscard]] std::size_t group_count() const;
+  [[nodiscard]] std::size_t member_count() const;
+
+  // Empty if it is not set.
+  [[nodiscard]] std::string setting(std::string_view key) const;
+
+  // Newest first.
+  [[nodiscard]] std::vector<wire::ChangeRecord> history(const HistoryQuery& query) const;
+
+  // Takes microseconds.
+  [[nodiscard]] ConfigView view() const;
+
+  // Call it after anything that may have applied or restored, or it grows without bound.
+  [[nodiscard]] ConfigUpdate take_update();
+
+  [[nodiscard]] const DeltaLog& deltas() const { return deltas_; }
+
+ private:
+  wire::CommandResult dispatch(const wire::Command& command, struct Effects& effects);
+
+  std::unique_ptr<ConfigState> state_;
+  DeltaLog deltas_;
+  ConfigUpdate update_;
+};
+
+// The first command of a region's log.
+[[nodiscard]] wire::Command create_region_command(const Region& region);
+
+// The configuration in what Image::serialize() wrote, such as an opened backup. Keep it off the event loop.
+[[nodiscard]] absl::StatusOr<ConfigView> read_image(std::string_view bytes);
+
+}  // namespace tidegate

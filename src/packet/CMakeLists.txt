@@ -1,0 +1,1 @@
+tidegate_component(packet LINK tidegate_base)

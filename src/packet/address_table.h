@@ -1,0 +1,45 @@
+#pragma once
+
+#include <cstddef>
+#include <memory>
+#include <span>
+
+#include "base/address.h"
+#include "base/group.h"
+#include "packet/header.h"
+#include "police/verdict.h"
+
+namespace tidegate {
+
+// Maps addresses to groups. Its prefixes must be disjoint, which the allocators see to.
+//
+// No call stalls: a table grows a little with each insertion. Any number of threads may look up at once, but
+// not during an update.
+class AddressTable {
+ public:
+  AddressTable();
+  ~AddressTable();
+  AddressTable(AddressTable&& other) noexcept;
+  AddressTable& operator=(AddressTable&& other) noexcept;
+
+  // Adds a prefix, or gives the very same prefix to another group.
+  void insert(const Prefix& prefix, GroupId group);
+
+  // Removes a prefix exactly as it was inserted.
+  void erase(const Prefix& prefix);
+
+  // kNoGroup for an address in no group.
+  [[nodiscard]] GroupId find(const Address& address) const;
+
+  // Fills charges[i] from packets[i]. Several times as fast as find() from about 16 packets a call, because
+  // the waits for memory overlap.
+  void classify(std::span<const PacketHeader> packets, std::span<Charge> charges) const;
+
+  [[nodiscard]] std::size_t memory_bytes() const;
+
+ private:
+  struct Families;
+  std::unique_ptr<Families> families_;
+};
+
+}  // namespace tidegate

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <span>
+#include <string_view>
+
+#include "packet/header.h"
+
+// VXLAN (RFC 7348): 8 bytes of header, then an Ethernet frame without its checksum.
+namespace tidegate {
+
+// Why a datagram yields no packet to police.
+enum class PacketFault : std::uint8_t {
+  kNone,
+  kTruncated,     // It ends inside a header, or before the length that its IP header gives.
+  kNotVxlan,      // The flag that marks a valid network identifier is clear.
+  kNotIp,         // The frame carries something else, such as ARP, or has more than two VLAN tags.
+  kBadIpHeader,   // The version or a length makes no sense.
+  kTrailingData,  // More follows the IP packet than Ethernet pads with. It would travel uncharged.
+};
+inline constexpr std::size_t kPacketFaults = 6;
+
+// A label for counters, such as `not_ip`.
+[[nodiscard]] std::string_view to_string(PacketFault fault);
+
+// Reads a UDP payload. `header` is meaningful only on kNone.
+[[nodiscard]] PacketFault parse_vxlan(std::span<const std::byte> datagram, PacketHeader& header);
+
+// The bytes that build_vxlan() puts before the IP packet.
+inline constexpr std::size_t kVxlanOverhead = 22;
+
+// Where the inner UDP payload starts in a datagram from build_vxlan().
+[[nodiscard]] constexpr std::size_t vxlan_payload_offset(Family family) {
+  return kVxlanOverhead + (family == Family::kIpv4 ? 20 : 40) + 8;
+}
+
+// Writes the headers of a datagram that carries a UDP packet of `header.length` IP bytes, and returns its
+// size. The payload is left as it is in `buffer`, and has no checksum. Both addresses must be of one family,
+// the length must cover the headers, and the datagram must fit.
+std::size_t build_vxlan(const PacketHeader& header, std::span<std::byte> buffer);
+
+}  // namespace tidegate
