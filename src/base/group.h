@@ -37,7 +37,8 @@ using CapId = std::uint32_t;
 struct GroupLimits {
   std::array<Rate, 2> caps;  // By Direction. Zero in an unused slot.
   Mode mode = Mode::kStrict;
-  bool shadow = false;  // Forward everything, and count what enforcing would drop.
+  bool shadow = false;       // Forward everything, and count what enforcing would drop.
+  std::uint64_t serial = 0;  // Tells this group from every other that has had or will have its slot.
 
   bool operator==(const GroupLimits&) const = default;
   [[nodiscard]] Rate cap(Direction direction) const { return caps[static_cast<std::size_t>(direction)]; }

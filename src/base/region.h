@@ -19,6 +19,7 @@ struct RosterEntry {
   NodeId id;
   std::string address;  // HOST:PORT of its control port. Messages for `id` go nowhere else.
   ServerState state = ServerState::kActive;
+  bool stopped = false;  // A leaver that has confirmed its stop, or that the operator has declared off.
 
   bool operator==(const RosterEntry&) const = default;
 };
