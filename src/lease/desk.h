@@ -23,6 +23,10 @@ struct ServerRecord {
   Footing footing = Footing::kStarting;
   bool ready = false;
   bool vouched = false;
+
+  [[nodiscard]] bool is_leased(Instant now) const {
+    return footing == Footing::kLeased && now - heard < kLeaseLength;
+  }
 };
 
 // What every replica does: it answers heartbeats, promises ballots, and tells the owner whom it has not
@@ -48,7 +52,9 @@ class Desk {
   // The owner that this replica is, or talks with both ways.
   [[nodiscard]] std::optional<NodeId> owner(Instant now) const;
 
-  [[nodiscard]] const ServerRecord& record(NodeId server) const { return records_[server.index]; }
+  [[nodiscard]] ServerRecord record(NodeId server) const {
+    return server.index < records_.size() ? records_[server.index] : ServerRecord{};
+  }
 
  private:
   static void note(Instant now, Instant echoed, ServerRecord& record, const wire::Heartbeat& heartbeat);

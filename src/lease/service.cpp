@@ -11,6 +11,8 @@ constexpr Duration kPresenceGap = 200ms;
 
 }  // namespace
 
+bool PeerRecord::is_serving(Instant now) const { return serving && now - heard < 4 * kPresenceGap; }
+
 LeaseService::LeaseService(Instant now, NodeId self, std::uint64_t seed, Outbox& outbox)
     : self_(self),
       start_(now),

@@ -16,6 +16,8 @@ struct PeerRecord {
   Instant heard = kLongAgo;
   bool serving = false;
   std::uint64_t version = 0;
+
+  [[nodiscard]] bool is_serving(Instant now) const;
 };
 
 // A replica's half of the lease protocol. Any call that is not const may change mandate().
@@ -44,8 +46,7 @@ class LeaseService {
   [[nodiscard]] bool serving(Instant now) const { return now >= opens_at(); }
   [[nodiscard]] std::optional<NodeId> owner(Instant now) const { return desk_.owner(now); }
 
-  // `server` must be in the roster.
-  [[nodiscard]] const lease::ServerRecord& record(NodeId server) const { return desk_.record(server); }
+  [[nodiscard]] lease::ServerRecord record(NodeId server) const { return desk_.record(server); }
   [[nodiscard]] PeerRecord peer(NodeId replica) const;
   [[nodiscard]] const std::vector<NodeId>& replicas() const { return quorum_.members(); }
 

@@ -25,6 +25,8 @@ struct Standing {
 
   Ballot ballot = 0;          // The highest heard of. Grants under a lower one must be ignored.
   std::optional<NodeId> via;  // The replica to send slice messages to: the owner, or one that reaches it.
+
+  bool operator==(const Standing&) const = default;
 };
 
 // A proof that a server held no lease at `proved_at`, on the owner's clock.

@@ -15,9 +15,10 @@ struct ServerCounters {
   std::uint64_t unknown_passed_bytes = 0;
   std::uint64_t unknown_dropped_packets = 0;  // The server could not be sure that an address is in no group.
   std::uint64_t unknown_dropped_bytes = 0;
+  std::uint64_t out_of_service_packets = 0;  // Dropped before the first lease, or after stopping.
   std::uint64_t leases_won = 0;
   std::uint64_t leases_lost = 0;
-  std::uint64_t refused_messages = 0;  // Control messages that no component takes from their sender.
+  std::uint64_t refused_messages = 0;  // Control messages of no known kind.
 };
 
 // A server, as it sees itself.
@@ -34,9 +35,9 @@ struct ServerStatus {
 struct FleetServer {
   NodeId id;
   ServerState state = ServerState::kActive;
-  std::optional<Duration> last_heard;  // How long ago. The fields below are as of then.
+  std::optional<Duration> last_heard;  // How long ago. Its footing and version are as of then.
   Footing footing = Footing::kStarting;
-  bool leased = false;  // It said so, less than a lease's length ago.
+  bool leased = false;  // These three are false unless it said so less than a lease's length ago.
   bool ready = false;
   bool vouched = false;
   std::uint64_t applied_version = 0;
