@@ -13,7 +13,7 @@ struct Rate {
 };
 
 // The range that the meters' integer arithmetic covers. A region's minimum cap lies within it.
-inline constexpr Rate kLowestCap{100'000};
+inline constexpr Rate kLowestCap{1'000'000};
 inline constexpr Rate kHighestCap{100'000'000'000'000};
 
 // A group's slot: small, dense, and reused after a deletion. Slot 0 stands for "in no group".

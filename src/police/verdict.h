@@ -36,6 +36,7 @@ inline constexpr std::size_t kDropCauses = 4;
 // One cap's traffic on one server since the last time that it was collected.
 struct Usage {
   CapId cap = 0;
+  GroupLimits limits;
   std::uint64_t offered_bytes = 0;
   std::uint64_t forwarded_bytes = 0;
   std::array<std::uint64_t, kDropCauses> dropped_bytes{};  // By DropCause. In shadow mode, also forwarded.

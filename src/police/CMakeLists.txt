@@ -1,0 +1,1 @@
+tidegate_component(police LINK tidegate_base absl::function_ref)

@@ -1,0 +1,143 @@
+#include "police/allowance.h"
+
+#include <algorithm>
+
+namespace tidegate {
+namespace {
+
+// No debt is longer, even where the share is held for good.
+constexpr Duration kLongestDebt = 800ms;
+
+constexpr Duration kHorizonRetry = 5ms;
+
+constexpr std::uint32_t kFullPacket = 1500;
+
+}  // namespace
+
+double Allowance::bytes_per_second() const {
+  return to_fraction(share()) * static_cast<double>(cap_.bits_per_second) / 8;
+}
+
+Holding Allowance::holding(Instant now) const {
+  Holding holding{.terms = terms_};
+  if (owed_until_ > now) {
+    holding.owed = owed_;
+    holding.owed_until = owed_until_;
+  }
+  if (tokens_used_until_ + at_least(kLongestTokenDebt) > now) {
+    holding.owed = kWholeCap;
+    holding.owed_until = std::max(holding.owed_until, tokens_used_until_ + at_least(kLongestTokenDebt));
+  }
+  return holding;
+}
+
+void Allowance::set_cap(Instant now, const Footing& footing, Rate cap) {
+  cap_ = cap;
+  area_per_byte_ = cap.bits_per_second == 0 ? 0 : area_per_byte(cap);
+  refresh(now, footing);
+}
+
+void Allowance::set_terms(Instant now, const Footing& footing, const Terms& terms, Instant since) {
+  // A granted raise on the top rung comes out of the owner's pool. Any other may be the very area that this
+  // server has just given up, and then must wait for that to be free.
+  const bool from_pool = footing.rung == Rung::kFull && terms.regime != Regime::kQuiet && terms.slice > terms_.slice;
+  terms_ = terms;
+  if (now >= terms_.overdraft_until) terms_.overdraft = 0;
+  const Share share = footing.tenure.usable(footing.rung, terms_.slice + terms_.overdraft, cap_);
+  if (share > meter_.share()) {
+    meter_.raise(now, share, from_pool ? since : std::max(since, owed_until_),
+                 footing.tenure.held_until(footing.rung, share));
+  } else if (share < meter_.share()) {
+    owed_ = std::min(kWholeCap, (owed_until_ > now ? owed_ : 0) + meter_.share() - share);
+    meter_.cut(share);
+    owed_until_ = std::max(owed_until_, meter_.free_from());
+  }
+}
+
+void Allowance::add_tokens(Instant now, std::uint32_t bytes, Instant until) {
+  // Older tokens must not outlive their own deadline, so the earlier one binds both.
+  if (token_bytes_ > 0 && now < tokens_until_ && tokens_until_ - now >= (until - now) / 2) {
+    token_bytes_ += bytes;
+    tokens_until_ = std::min(tokens_until_, until);
+  } else {
+    token_bytes_ = bytes;
+    tokens_until_ = until;
+  }
+}
+
+Instant Allowance::ready_at(Instant now, const Footing& footing, std::uint32_t length) {
+  if (terms_.overdraft > 0 && now >= terms_.overdraft_until) refresh(now, footing);
+  if (has_tokens(now, footing, length)) return now;
+  if (share() == 0 || area_per_byte_ == 0) return kNever;
+  const Instant paced = meter_.paid_until() - depth(footing, length);
+  if (paced > now) return paced;
+  const Area cost = length * area_per_byte_;
+  const Instant end = horizon(now, footing);
+  if (meter_.payable(now, end) < cost) {
+    // Renewals keep the horizon about as far off as it is now.
+    const Duration payment = time_for(length);
+    if (payment > kLongestDebt) return kNever;
+    return std::max(now + kHorizonRetry, std::max(now, meter_.paid_until()) + payment - (end - now));
+  }
+  return meter_.guard_opens(now, cost);
+}
+
+Instant Allowance::pay(Instant now, const Footing& footing, std::uint32_t length) {
+  if (!has_tokens(now, footing, length)) {
+    meter_.spend(now, length * area_per_byte_);
+    return kNever;
+  }
+  token_bytes_ -= length;
+  tokens_used_until_ = std::max(tokens_used_until_, tokens_until_);
+  return tokens_until_;
+}
+
+std::uint32_t Allowance::advance(Instant now, const Footing& footing, Instant until, Duration span) {
+  if (area_per_byte_ == 0 || until > footing.tenure.end_of(footing.rung)) return 0;
+  if (terms_.overdraft > 0 && until > terms_.overdraft_until) return 0;
+  // The debt may start as late as `until`.
+  const Instant deadline = std::min(now + depth(footing, 0), horizon(now, footing) - (until - now));
+  const Area room = std::min({area(share(), span), meter_.payable(now, deadline), meter_.unspent(now)});
+  return static_cast<std::uint32_t>(std::clamp<Area>(room / area_per_byte_, 0, 1 << 30));
+}
+
+Duration Allowance::time_for(double bytes) const {
+  const double rate = bytes_per_second();
+  return bytes >= rate * 60 ? 60s : from_seconds(bytes / rate);
+}
+
+bool Allowance::strained(Instant now, const Footing& footing, std::uint32_t length) const {
+  const Duration room = std::min(depth(footing, length), horizon(now, footing) - now);
+  return meter_.paid_until() > now + room / 2;
+}
+
+bool Allowance::at_rest(Instant now) const {
+  return std::max(meter_.free_from(), tokens_until_) + kWindow < now;
+}
+
+bool Allowance::has_tokens(Instant now, const Footing& footing, std::uint32_t length) const {
+  return token_bytes_ >= length && now < tokens_until_ && footing.rung == Rung::kFull;
+}
+
+// How far ahead of its slice a server may run. When the cap is full the guard turns any lead into a hole one
+// second later, so the lead stays small there.
+Duration Allowance::depth(const Footing& footing, std::uint32_t length) const {
+  const double packet = std::max(length, kFullPacket);
+  switch (footing.rung == Rung::kFull ? terms_.regime : Regime::kTight) {
+    case Regime::kQuiet:
+    case Regime::kRoomy:
+      return 20ms + time_for(static_cast<double>(cap_.bits_per_second) / 8 * 0.02);
+    case Regime::kTight:
+      return 5ms + time_for(8 * packet);
+    case Regime::kFull:
+    case Regime::kOver:
+      break;
+  }
+  return 4ms + time_for(2 * packet);
+}
+
+Instant Allowance::horizon(Instant now, const Footing& footing) const {
+  return std::min(now + kLongestDebt, footing.tenure.held_until(footing.rung, share()));
+}
+
+}  // namespace tidegate

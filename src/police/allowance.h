@@ -1,0 +1,78 @@
+#pragma once
+
+#include <cstdint>
+
+#include "police/meter.h"
+#include "police/tenure.h"
+#include "police/terms.h"
+
+namespace tidegate {
+
+// Where a server stands at the moment, for all its caps.
+struct Footing {
+  Tenure tenure;
+  Rung rung = Rung::kAlone;
+};
+
+// What one server may send of one cap: its slice as the ladder limits it, an overdraft, and tokens.
+class Allowance {
+ public:
+  [[nodiscard]] const Terms& terms() const { return terms_; }
+  [[nodiscard]] Share share() const { return meter_.share(); }
+  [[nodiscard]] Rate cap() const { return cap_; }
+  [[nodiscard]] double bytes_per_second() const;
+
+  // When shares given up so far are free for others.
+  [[nodiscard]] Instant free_from() const { return meter_.free_from(); }
+  [[nodiscard]] Holding holding(Instant now) const;
+
+  void set_cap(Instant now, const Footing& footing, Rate cap);
+
+  // A larger slice has been this server's since `since`.
+  void set_terms(Instant now, const Footing& footing, const Terms& terms, Instant since);
+
+  // Follows a change of footing, or the end of an overdraft.
+  void refresh(Instant now, const Footing& footing) { set_terms(now, footing, terms_, now); }
+
+  void add_tokens(Instant now, std::uint32_t bytes, Instant until);
+  void void_tokens() { token_bytes_ = 0; }
+
+  // When to try a packet again; `now` if it can be paid for now.
+  [[nodiscard]] Instant ready_at(Instant now, const Footing& footing, std::uint32_t length);
+
+  // Requires ready_at() == now. Returns when the tokens used expire, or kNever if the slice paid.
+  Instant pay(Instant now, const Footing& footing, std::uint32_t length);
+
+  // Bytes that may be sent until `until` with no further check, if they are then given to pay_advance().
+  [[nodiscard]] std::uint32_t advance(Instant now, const Footing& footing, Instant until, Duration span);
+  void pay_advance(Instant last_use, std::uint32_t bytes) { meter_.spend(last_use, bytes * area_per_byte_); }
+
+  void postpone(Instant from, Instant to) { meter_.postpone(from, to); }
+
+  // How long the slice takes to earn `bytes`, up to a minute.
+  [[nodiscard]] Duration time_for(double bytes) const;
+  [[nodiscard]] Duration debt(Instant now) const { return std::max(meter_.paid_until(), now) - now; }
+
+  // Whether over half of the burst allowance is used.
+  [[nodiscard]] bool strained(Instant now, const Footing& footing, std::uint32_t length) const;
+
+  // Whether nothing of the past is left that a fresh allowance on the same terms would lack.
+  [[nodiscard]] bool at_rest(Instant now) const;
+
+ private:
+  [[nodiscard]] bool has_tokens(Instant now, const Footing& footing, std::uint32_t length) const;
+  [[nodiscard]] Duration depth(const Footing& footing, std::uint32_t length) const;
+  [[nodiscard]] Instant horizon(Instant now, const Footing& footing) const;
+
+  Meter meter_;
+  Terms terms_;
+  Rate cap_;
+  Area area_per_byte_ = 0;
+  Share owed_ = 0;  // Given up, and still paying its debt until `owed_until_`.
+  Instant owed_until_ = kLongAgo;
+  std::uint32_t token_bytes_ = 0;
+  Instant tokens_until_ = kLongAgo;
+  Instant tokens_used_until_ = kLongAgo;
+};
+
+}  // namespace tidegate

@@ -1,0 +1,73 @@
+#include "police/demand_watch.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace tidegate {
+namespace {
+
+constexpr Duration kReviewGap = 1ms;
+constexpr Duration kReportGap = 3ms;
+constexpr double kSuspectGaps = 4;
+constexpr Duration kShortestSuspectSilence = 3ms;
+
+// The error in a reported rate that the owner's slices can absorb.
+[[nodiscard]] double dead_band(Regime regime) {
+  switch (regime) {
+    case Regime::kQuiet:
+    case Regime::kRoomy:
+      return 0.5;
+    case Regime::kTight:
+      return 0.06;
+    case Regime::kFull:
+      return 0.015;
+    case Regime::kOver:
+      break;
+  }
+  return 0.06;
+}
+
+[[nodiscard]] Duration shortest_silence(Regime regime) {
+  if (regime <= Regime::kRoomy) return 250ms;
+  return regime == Regime::kTight ? 50ms : 12ms;
+}
+
+}  // namespace
+
+Demand DemandWatch::current(Instant now, Regime regime) const {
+  Demand demand = estimator_.estimate(now);
+  if (now >= silence_due(regime)) demand.rate = 0;
+  return demand;
+}
+
+bool DemandWatch::has_news(Instant now, Regime regime, double slice_rate, bool strained) {
+  if (now < next_review_) return false;
+  next_review_ = now + kReviewGap;
+  const Demand demand = current(now, regime);
+  const double noise = 1.5 / std::sqrt(std::max(demand.arrivals, 0.25));
+  const bool outgrown = strained || (demand.arrivals >= 3 && demand.rate * (1 - noise) > slice_rate * 0.8);
+  if (outgrown && demand.rate > reported_ * 1.2) return true;
+  if (regime == Regime::kQuiet && reported_ == 0) return false;
+  if (reported_ == 0) return demand.arrivals >= 1 && regime != Regime::kRoomy;
+  const double ratio = std::max(demand.rate, reported_) / std::max(1.0, std::min(demand.rate, reported_));
+  return ratio - 1 > dead_band(regime) * (1 + noise) + noise;
+}
+
+Instant DemandWatch::silence_due(Regime regime) const {
+  if (reported_ == 0) return kNever;
+  const Instant last = estimator_.last_arrival();
+  // Suspicion lasts until traffic is seen to go on. A packet or two may have been on their way.
+  if (last < suspected_at_ + kShortestSuspectSilence) {
+    return std::max(estimator_.silent_from(reported_, kSuspectGaps), last + kShortestSuspectSilence);
+  }
+  return std::max(estimator_.silent_from(reported_, DemandEstimator::kSureGaps), last + shortest_silence(regime));
+}
+
+Demand DemandWatch::report(Instant now, Regime regime) {
+  const Demand demand = current(now, regime);
+  reported_ = demand.rate;
+  next_review_ = now + (demand.rate > 0 ? kReportGap : 0ms);
+  return demand;
+}
+
+}  // namespace tidegate

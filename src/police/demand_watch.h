@@ -1,0 +1,41 @@
+#pragma once
+
+#include <cstdint>
+
+#include "police/demand.h"
+#include "police/terms.h"
+
+namespace tidegate {
+
+// Measures one cap's demand on one server, and decides when the owner needs to hear of it.
+class DemandWatch {
+ public:
+  void add(Instant at, std::uint64_t bytes) { estimator_.add(at, bytes); }
+
+  [[nodiscard]] Demand current(Instant now, Regime regime) const;
+
+  // Whether the owner's figure is too far off. Cheap when called again within a millisecond.
+  [[nodiscard]] bool has_news(Instant now, Regime regime, double slice_rate, bool strained);
+
+  // When a silence would become news; kNever if the owner expects none.
+  [[nodiscard]] Instant silence_due(Regime regime) const;
+
+  // Returns the figure to send, and remembers it.
+  Demand report(Instant now, Regime regime);
+
+  // Someone else wants this server's share. Traffic has then often just moved, so a shorter silence will do.
+  void suspect_move(Instant now) { suspected_at_ = now; }
+
+  // The owner no longer keeps a figure.
+  void forget_report() { reported_ = 0; }
+
+  [[nodiscard]] Instant last_arrival() const { return estimator_.last_arrival(); }
+
+ private:
+  DemandEstimator estimator_;
+  double reported_ = 0;
+  Instant next_review_ = kLongAgo;
+  Instant suspected_at_ = kLongAgo;
+};
+
+}  // namespace tidegate

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+
+#include "police/allowance.h"
+#include "police/demand_watch.h"
+#include "police/ring.h"
+#include "police/verdict.h"
+
+namespace tidegate {
+
+// A place in a gate's queue. It is stale once the ticket's serial differs: the packet has left by its other gate.
+struct Waiter {
+  Ticket ticket = 0;
+  HoldSerial serial = 0;
+};
+
+// Everything that a server keeps about one cap, while the cap has traffic or terms of its own there.
+struct Gate {
+  Allowance allowance;
+  DemandWatch demand;
+
+  Ring<Waiter> queue;
+  std::uint32_t queued_bytes = 0;    // Of the waiters that are not stale.
+  std::uint32_t queued_packets = 0;
+  HoldSerial asked_through = 0;      // Tokens have been asked for packets up to this one.
+  HoldSerial refused_through = 0;
+  std::uint32_t late_bytes = 0;
+
+  Instant wake_at = kNever;  // The one timer that counts; others for this gate are stale.
+  CapId cap = 0;
+  bool shadow = false;
+  bool report_due = false;
+  bool ask_due = false;
+
+  std::uint64_t forwarded_bytes = 0;
+  std::array<std::uint64_t, kDropCauses> dropped_bytes{};
+};
+
+}  // namespace tidegate

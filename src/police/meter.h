@@ -1,0 +1,71 @@
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include "base/time.h"
+#include "police/ring.h"
+#include "police/share.h"
+
+namespace tidegate {
+
+// Keeps one holder's traffic within the area that it owns, in every window of kWindow, past and future.
+//
+// Two rules do that. The *guard*: what was spent in the trailing window never passes what the share was worth
+// over that window. The *debt*: spending is paid off at the share's rate, like a token bucket's, and must be
+// paid off while the share is still sure to be held.
+//
+// A cut splits the meter in proportion. The part given up takes its fraction of the spending with it, and is
+// free once the debt is paid. What remains therefore looks as if it had never been larger, so the worth of
+// the window never shrinks and the guard needs to look at the present window only.
+class Meter {
+ public:
+  [[nodiscard]] Share share() const { return share_; }
+
+  // When the debt is, or was, paid off.
+  [[nodiscard]] Instant paid_until() const { return paid_until_; }
+
+  // From when a share that this meter gives up, or has given up, carries none of its traffic.
+  [[nodiscard]] Instant free_from() const { return std::max(paid_until_, changed_at_); }
+
+  // The added part has been this holder's since `since`, which may be past or future.
+  void raise(Instant now, Share share, Instant since, Instant held_until);
+  void cut(Share share);
+
+  // What the guard allows now.
+  [[nodiscard]] Area unspent(Instant now);
+
+  // What can be spent now and paid off by `deadline`.
+  [[nodiscard]] Area payable(Instant now, Instant deadline) const;
+
+  // A time at which to ask unspent() again for `cost`; kNever if the share is too small for it.
+  [[nodiscard]] Instant guard_opens(Instant now, Area cost);
+
+  // Records traffic that has left, or will have, by `at`. The caller has checked both rules.
+  void spend(Instant at, Area cost);
+
+  // Traffic recorded at `from` or later really left as late as `to`.
+  void postpone(Instant from, Instant to);
+
+ private:
+  struct Spending {
+    Instant at;
+    Area cost = 0;
+  };
+  struct Raise {
+    Instant since;
+    Share amount = 0;
+  };
+
+  void forget_before(Instant start);
+  [[nodiscard]] Duration time_to_pay(Area cost) const;
+
+  Share share_ = 0;
+  Instant paid_until_ = kLongAgo;
+  Instant changed_at_ = kLongAgo;  // The latest start of a raise, or end of a cut part's debt.
+  Instant raised_at_ = kLongAgo;   // The latest start of a raise. Debt before it stays as it is.
+  Area spent_ = 0;                 // The sum of `log_`.
+  Ring<Spending> log_;             // The trailing window, oldest first.
+  absl::InlinedVector<Raise, 2> raises_;  // Parts of the share that have been held for less than a window.
+};
+
+}  // namespace tidegate

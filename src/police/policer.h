@@ -1,0 +1,117 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <queue>
+#include <span>
+#include <utility>
+#include <vector>
+
+#include "police/gate_table.h"
+#include "police/hold_pool.h"
+
+namespace tidegate {
+
+// Enforces one server's part of every cap. It has no sockets, threads or clock of its own.
+//
+// A data plane calls admit() for each batch that it receives and release() for the packets held earlier, sends
+// what those say to forward, released packets first, and then calls sent(). It makes no other call in between.
+// The rest of the interface is for the SliceClient. `now` never goes back.
+class Policer {
+ public:
+  // ---- The packet path (policer.cpp)
+
+  // Fills in one decision for each charge. A packet that either of its caps refuses is charged to neither.
+  void admit(Instant now, std::span<const Charge> charges, std::span<Decision> decisions);
+
+  // Appends kForward or kDrop for each held packet whose wait has ended. Due at next_deadline().
+  void release(Instant now, std::vector<Decision>& decisions);
+
+  // What admit() and release() said to forward has left. If that took long, it is accounted for as of now.
+  void sent(Instant now);
+
+  // Packets that have not left by then must be dropped: the share that paid for them is no longer held.
+  [[nodiscard]] Instant send_deadline() const { return gates_.footing().tenure.end_of(gates_.footing().rung); }
+
+  [[nodiscard]] Instant next_deadline() const;
+
+  // ---- Slices, tokens and reports (policer_control.cpp)
+
+  // A zero cap marks an unused slot.
+  void set_limits(Instant now, GroupId group, const GroupLimits& limits);
+  void set_tenure(Instant now, const Tenure& tenure);
+  void set_default_slice(Instant now, Share slice, Instant since);
+
+  // Returns the time from which whatever was given up is free for others.
+  Instant set_terms(Instant now, CapId cap, const Terms& terms, Instant since);
+  void add_tokens(Instant now, CapId cap, const Tokens& tokens);
+
+  // Gives up every slice, the default included.
+  void forfeit(Instant now);
+
+  // Ends all tokens and overdrafts, and lists what a new owner must know.
+  [[nodiscard]] std::vector<Holding> meet_owner(Instant now);
+
+  [[nodiscard]] bool has_reports() const { return !reports_due_.empty(); }
+  [[nodiscard]] bool has_asks() const { return !asks_due_.empty(); }
+  [[nodiscard]] Report next_report(Instant now);
+  [[nodiscard]] Report report(Instant now, CapId cap);
+
+  // With `urgent_only`, packets that the slice will send before long are not asked for. May ask for nothing.
+  [[nodiscard]] Report next_ask(Instant now, bool urgent_only);
+
+  // ---- Inspection
+
+  [[nodiscard]] Rung rung(Instant now) const { return gates_.footing().tenure.rung(now); }
+  [[nodiscard]] Share default_slice() const { return gates_.default_slice(); }
+  [[nodiscard]] const GroupLimits& limits(GroupId group) const { return gates_.limits(group); }
+
+  // The fraction of a cap that this server may use now, without tokens and overdraft.
+  [[nodiscard]] double usable_fraction(Instant now, CapId cap) const;
+
+  // Appends the caps that had traffic since the last call, and resets their counts.
+  void collect_usage(Instant now, std::vector<Usage>& usage) { gates_.collect_usage(now, usage); }
+
+ private:
+  struct TokenUse {
+    CapId cap = 0;
+    std::uint32_t length = 0;
+    Instant until;
+  };
+  using Timer = std::pair<Instant, CapId>;
+
+  void keep_up(Instant now);
+  [[nodiscard]] Decision admit_slowly(Instant now, Charge charge);
+  [[nodiscard]] Decision pass_gates(Instant now, std::span<const CapId> caps, std::uint32_t length, bool ghost);
+  Gate& arrive(Instant now, CapId cap, std::uint32_t length);
+  void pay(Instant now, Gate& gate, std::uint32_t length);
+  [[nodiscard]] Decision hold(Instant now, const Gates& gates, std::uint32_t length, bool ghost);
+  void count_drop(Gate& refuser, std::uint32_t length, bool no_room) const;
+
+  void serve(Instant now, Gate& gate);
+  [[nodiscard]] Instant drain(Instant now, Gate& gate);
+  void end_hold(Instant now, Waiter waiter, Gate* refuser);
+  void wake(Gate& gate, Instant at);
+  [[nodiscard]] Duration patience(const Gate& gate) const;
+
+  void review(Instant now, Gate& gate, bool strained);
+  void queue_report(Gate& gate);
+  void queue_ask(Instant now, Gate& gate);
+  [[nodiscard]] bool wants_tokens(Instant now, Gate& gate, bool urgent_only);
+
+  GateTable gates_;
+  HoldPool held_;
+  std::vector<Decision> released_;
+  std::priority_queue<Timer, std::vector<Timer>, std::greater<>> timers_;
+  Ring<CapId> reports_due_;
+  Ring<CapId> asks_due_;
+  Instant next_sweep_ = kLongAgo;
+  Instant full_since_ = kLongAgo;  // Others may have been headless before this.
+
+  // Approved, and not yet known to have left.
+  std::vector<Charge> in_flight_;
+  std::vector<TokenUse> tokens_in_flight_;
+  Instant in_flight_since_ = kNever;
+};
+
+}  // namespace tidegate

@@ -1,0 +1,174 @@
+#include <algorithm>
+
+#include "police/policer.h"
+
+namespace tidegate {
+namespace {
+
+constexpr std::size_t kMaxAskedPackets = 128;
+
+// A packet that its slice will send sooner than this is worth tokens only while few are asked for.
+constexpr Duration kUrgentWait = 120ms;
+
+[[nodiscard]] Duration tolerable_wait(Regime regime) { return regime == Regime::kTight ? 10ms : 3ms; }
+
+}  // namespace
+
+void Policer::set_limits(Instant now, GroupId group, const GroupLimits& limits) {
+  keep_up(now);
+  gates_.set_limits(now, group, limits);
+  for (const Direction direction : {Direction::kIngress, Direction::kEgress}) {
+    if (Gate* gate = gates_.find(now, cap_id(group, direction))) wake(*gate, now);
+  }
+}
+
+void Policer::set_tenure(Instant now, const Tenure& tenure) {
+  // A lapse must be felt even if a renewal follows at once: in between, others may have relied on it.
+  const bool lapsed = now >= send_deadline();
+  if (lapsed) gates_.set_tenure(now, gates_.footing().tenure);
+  const Rung before = gates_.footing().rung;
+  gates_.set_tenure(now, tenure);
+  if (!lapsed && gates_.footing().rung == before) return;
+  full_since_ = now;
+  gates_.for_each(now, [&](Gate& gate) {
+    if (gate.queued_packets > 0) wake(gate, now);
+  });
+}
+
+void Policer::set_default_slice(Instant now, Share slice, Instant since) {
+  keep_up(now);
+  gates_.set_default_slice(now, slice, since);
+  gates_.for_each(now, [&](Gate& gate) {
+    if (gate.queued_packets > 0) wake(gate, now);
+  });
+}
+
+Instant Policer::set_terms(Instant now, CapId cap, const Terms& terms, Instant since) {
+  keep_up(now);
+  Gate& gate = gates_.open(now, cap);
+  const Terms before = gate.allowance.terms();
+  if (terms.slice < before.slice || terms.regime > before.regime) gate.demand.suspect_move(now);
+  if (terms.regime == Regime::kQuiet) gate.demand.forget_report();
+  // Before this server was vouched for, anyone may have been using the even share.
+  since = std::max(since, full_since_);
+  gate.allowance.set_terms(now, gates_.footing(), terms, terms.overdraft > 0 ? now : since);
+  wake(gate, now);
+  return gate.allowance.free_from();
+}
+
+void Policer::add_tokens(Instant now, CapId cap, const Tokens& tokens) {
+  keep_up(now);
+  Gate& gate = gates_.open(now, cap);
+  gate.refused_through = std::max(gate.refused_through, tokens.refused_through);
+  if (now < tokens.until) {
+    gate.allowance.add_tokens(now, tokens.bytes, tokens.until);
+  } else {
+    gate.asked_through = gate.refused_through;
+  }
+  wake(gate, now);
+}
+
+void Policer::forfeit(Instant now) {
+  keep_up(now);
+  gates_.set_default_slice(now, 0, now);
+  gates_.for_each(now, [&](Gate& gate) { gate.allowance.set_terms(now, gates_.footing(), {}, now); });
+}
+
+std::vector<Holding> Policer::meet_owner(Instant now) {
+  keep_up(now);
+  std::vector<Holding> holdings;
+  gates_.for_each(now, [&](Gate& gate) {
+    Terms terms = gate.allowance.terms();
+    terms.overdraft = 0;
+    gate.allowance.set_terms(now, gates_.footing(), terms, now);
+    gate.allowance.void_tokens();
+    gate.asked_through = gate.refused_through;
+    if (gate.queued_packets > 0) wake(gate, now);
+
+    Holding holding = gate.allowance.holding(now);
+    holding.cap = gate.cap;
+    if (terms.regime == Regime::kQuiet) {
+      gate.demand.forget_report();
+      if (holding.owed == 0) return;
+    } else {
+      holding.demand = gate.demand.report(now, terms.regime);
+      wake(gate, now);
+    }
+    holdings.push_back(holding);
+  });
+  return holdings;
+}
+
+Report Policer::next_report(Instant now) {
+  const CapId cap = reports_due_.front();
+  reports_due_.pop_front();
+  gates_.open(now, cap).report_due = false;
+  return report(now, cap);
+}
+
+Report Policer::report(Instant now, CapId cap) {
+  Gate& gate = gates_.open(now, cap);
+  const Terms& terms = gate.allowance.terms();
+  Report report{.cap = cap, .demand = gate.demand.report(now, terms.regime)};
+  report.late_bytes = std::exchange(gate.late_bytes, 0);
+  if (terms.slice + terms.overdraft > 0) wake(gate, gate.demand.silence_due(terms.regime));
+  return report;
+}
+
+Report Policer::next_ask(Instant now, bool urgent_only) {
+  Gate& gate = gates_.open(now, asks_due_.front());
+  asks_due_.pop_front();
+  gate.ask_due = false;
+  if (!wants_tokens(now, gate, urgent_only)) return {};
+
+  Report asking = report(now, gate.cap);
+  for (std::uint32_t i = 0; i < gate.queue.size() && asking.ask.lengths.size() < kMaxAskedPackets; ++i) {
+    const HeldPacket* packet = held_.find(gate.queue[i]);
+    if (packet == nullptr || packet->serial <= gate.asked_through) continue;
+    if (asking.ask.lengths.empty()) asking.ask.life = packet->arrived + patience(gate) - now;
+    asking.ask.lengths.push_back(packet->length);
+    asking.ask.last = packet->serial;
+  }
+  gate.asked_through = asking.ask.lengths.empty() ? gate.queue.back().serial : asking.ask.last;
+  queue_ask(now, gate);
+  return asking;
+}
+
+double Policer::usable_fraction(Instant now, CapId cap) const {
+  const Rate limit = limits(group_of(cap)).cap(direction_of(cap));
+  return to_fraction(gates_.footing().tenure.usable(rung(now), gates_.terms(cap).slice, limit));
+}
+
+void Policer::review(Instant now, Gate& gate, bool strained) {
+  const Allowance& allowance = gate.allowance;
+  const Regime regime = allowance.terms().regime;
+  // Without a slice, demand travels with the asks.
+  if (gate.report_due || (allowance.share() == 0 && gates_.footing().rung == Rung::kFull)) return;
+  if (regime == Regime::kQuiet && !strained && allowance.debt(now) < 20ms) return;
+  if (gate.demand.has_news(now, regime, allowance.bytes_per_second(), strained)) queue_report(gate);
+}
+
+void Policer::queue_report(Gate& gate) {
+  if (!std::exchange(gate.report_due, true)) reports_due_.push_back(gate.cap);
+}
+
+void Policer::queue_ask(Instant now, Gate& gate) {
+  if (gate.ask_due || !wants_tokens(now, gate, false)) return;
+  gate.ask_due = true;
+  asks_due_.push_back(gate.cap);
+}
+
+bool Policer::wants_tokens(Instant now, Gate& gate, bool urgent_only) {
+  if (gate.queued_packets == 0 || gate.queue.back().serial <= gate.asked_through) return false;
+  if (gates_.footing().rung != Rung::kFull) return false;
+  Allowance& allowance = gate.allowance;
+  if (allowance.share() == 0) return true;
+  const Regime regime = allowance.terms().regime;
+  if (regime >= Regime::kFull) return false;
+  const std::uint32_t first = held_.oldest(gate)->length;
+  const Instant ready = allowance.ready_at(now, gates_.footing(), first);
+  const Duration wait = ready - now + allowance.time_for(gate.queued_bytes - first);
+  return wait > (urgent_only ? kUrgentWait : tolerable_wait(regime));
+}
+
+}  // namespace tidegate

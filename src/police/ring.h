@@ -1,0 +1,47 @@
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+#include <vector>
+
+namespace tidegate {
+
+// A queue with indexing that takes no memory until it is used, and allocates only to grow. A server keeps
+// tens of thousands of these, and an empty std::deque costs over 500 bytes.
+template <typename T>
+class Ring {
+ public:
+  [[nodiscard]] bool empty() const { return size_ == 0; }
+  [[nodiscard]] std::uint32_t size() const { return size_; }
+
+  T& operator[](std::uint32_t index) { return slots_[(head_ + index) & (slots_.size() - 1)]; }
+  const T& operator[](std::uint32_t index) const { return slots_[(head_ + index) & (slots_.size() - 1)]; }
+  T& front() { return (*this)[0]; }
+  T& back() { return (*this)[size_ - 1]; }
+
+  void push_back(const T& value) {
+    if (size_ == slots_.size()) grow();
+    (*this)[size_++] = value;
+  }
+
+  void pop_front() {
+    ++head_;
+    --size_;
+  }
+
+  void clear() { size_ = 0; }
+
+ private:
+  void grow() {
+    std::vector<T> larger(std::max<std::size_t>(4, slots_.size() * 2));
+    for (std::uint32_t i = 0; i < size_; ++i) larger[i] = (*this)[i];
+    slots_ = std::move(larger);
+    head_ = 0;
+  }
+
+  std::vector<T> slots_;  // Empty, or a power of two long.
+  std::uint32_t head_ = 0;
+  std::uint32_t size_ = 0;
+};
+
+}  // namespace tidegate

@@ -1,0 +1,45 @@
+#include "police/tenure.h"
+
+#include <algorithm>
+
+namespace tidegate {
+
+Rung Tenure::rung(Instant now) const {
+  for (const Rung rung : {Rung::kFull, Rung::kHeadless, Rung::kUnvouched, Rung::kGrace}) {
+    if (now < end_of(rung)) return rung;
+  }
+  return Rung::kAlone;
+}
+
+Instant Tenure::end_of(Rung rung) const {
+  switch (rung) {
+    case Rung::kFull:
+      return std::min(lease_until, vouched_until);
+    case Rung::kUnvouched:
+      return lease_until;
+    case Rung::kHeadless:
+      return headless_until;
+    case Rung::kGrace:
+      return grace_until;
+    case Rung::kAlone:
+      break;
+  }
+  return kNever;
+}
+
+Share Tenure::usable(Rung rung, Share slice, Rate cap) const {
+  if (rung == Rung::kFull) return slice;
+  if (rung == Rung::kHeadless) return even;
+  if (rung != Rung::kAlone) return std::min(slice, grace_share);
+  // A rate, not a fraction: the cap may have been cut since this server last heard of it.
+  if (cap.bits_per_second == 0) return 0;
+  const auto alone = static_cast<unsigned __int128>(alone_rate.bits_per_second) * kWholeCap / cap.bits_per_second;
+  return static_cast<Share>(std::min<unsigned __int128>(alone, std::min(slice, grace_share)));
+}
+
+Instant Tenure::held_until(Rung rung, Share share) const {
+  const bool outlasts_lease = rung != Rung::kHeadless && rung != Rung::kAlone && share <= grace_share;
+  return outlasts_lease ? grace_until : end_of(rung);
+}
+
+}  // namespace tidegate

@@ -1,0 +1,73 @@
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <cstdint>
+
+#include "base/group.h"
+#include "base/time.h"
+#include "police/demand.h"
+#include "police/share.h"
+
+namespace tidegate {
+
+// No packet waits longer than this. The promise is 300 ms; the rest is for late timers.
+inline constexpr Duration kLongestHold = 270ms;
+
+// Spending tokens leaves the owner a debt, which it has paid this long after the last of them is used.
+inline constexpr Duration kLongestTokenDebt = 250ms;
+
+// How hard a cap is pressed, as its owner sees it. It sets how deep a server lets bursts go, how exactly it
+// reports demand, and whether it asks for tokens.
+enum class Regime : std::uint8_t {
+  kQuiet,  // The default slice: the owner keeps nothing about this server and cap.
+  kRoomy,  // There is plenty for everyone.
+  kTight,  // Demand fits, without much to spare.
+  kFull,   // Demand is about the cap, where a small error in a slice is a loss.
+  kOver,   // Demand is well over the cap.
+};
+
+// What the owner tells a server about one cap.
+struct Terms {
+  Share slice = 0;
+  Regime regime = Regime::kQuiet;
+  Duration patience = kLongestHold;  // How long a packet may wait.
+  Share overdraft = 0;               // Loose mode only, outside the ledger.
+  Instant overdraft_until = kLongAgo;
+};
+
+// Numbers a server's held packets in order of arrival.
+using HoldSerial = std::uint64_t;
+
+// A request for tokens: one-off permission to send packets that wait now.
+struct Ask {
+  absl::InlinedVector<std::uint32_t, 4> lengths;  // Oldest first. Empty if nothing is asked.
+  HoldSerial last = 0;
+  Duration life{};  // How much longer the oldest will wait.
+};
+
+// The answer to one or more asks.
+struct Tokens {
+  std::uint32_t bytes = 0;
+  Instant until;                   // On the server's clock.
+  HoldSerial refused_through = 0;  // No tokens will come for this packet or older ones.
+};
+
+// What a server tells the owner about one cap.
+struct Report {
+  CapId cap = 0;
+  Demand demand;
+  Ask ask;
+  std::uint32_t late_bytes = 0;  // Paid for with tokens, but sent after those had expired.
+};
+
+// What a server tells an owner that it meets, about one cap that is not simply on the default slice.
+struct Holding {
+  CapId cap = 0;
+  Terms terms;
+  Demand demand;
+  Share owed = 0;  // Given up, or lent by an earlier owner as tokens, and not free until `owed_until`.
+  Instant owed_until = kLongAgo;
+};
+
+}  // namespace tidegate
