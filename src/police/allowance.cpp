@@ -40,7 +40,8 @@ void Allowance::set_cap(Instant now, const Footing& footing, Rate cap) {
 void Allowance::set_terms(Instant now, const Footing& footing, const Terms& terms, Instant since) {
   // A granted raise on the top rung comes out of the owner's pool. Any other may be the very area that this
   // server has just given up, and then must wait for that to be free.
-  const bool from_pool = footing.rung == Rung::kFull && terms.regime != Regime::kQuiet && terms.slice > terms_.slice;
+  const bool from_pool =
+      footing.rung == Rung::kFull && terms.regime != Regime::kQuiet && terms.slice > terms_.slice;
   terms_ = terms;
   if (now >= terms_.overdraft_until) terms_.overdraft = 0;
   const Share share = footing.tenure.usable(footing.rung, terms_.slice + terms_.overdraft, cap_);

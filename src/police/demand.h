@@ -42,7 +42,8 @@ class DemandEstimator {
 
   [[nodiscard]] double lump() const;
 
-  // Arrival number n is kept in slot countr_zero(n), so the marks' ages grow about twofold from one to the next.
+  // Arrival number n is kept in slot countr_zero(n), so the marks' ages grow about twofold from one to the
+  // next.
   std::array<Mark, 14> marks_;
   double total_ = 0;
   double open_bytes_ = 0;  // Of the newest arrival, which may still be growing.

@@ -60,7 +60,8 @@ Instant DemandWatch::silence_due(Regime regime) const {
   if (last < suspected_at_ + kShortestSuspectSilence) {
     return std::max(estimator_.silent_from(reported_, kSuspectGaps), last + kShortestSuspectSilence);
   }
-  return std::max(estimator_.silent_from(reported_, DemandEstimator::kSureGaps), last + shortest_silence(regime));
+  return std::max(estimator_.silent_from(reported_, DemandEstimator::kSureGaps),
+                  last + shortest_silence(regime));
 }
 
 Demand DemandWatch::report(Instant now, Regime regime) {

@@ -10,7 +10,8 @@
 
 namespace tidegate {
 
-// A place in a gate's queue. It is stale once the ticket's serial differs: the packet has left by its other gate.
+// A place in a gate's queue. It is stale once the ticket's serial differs: the packet has left by its other
+// gate.
 struct Waiter {
   Ticket ticket = 0;
   HoldSerial serial = 0;
@@ -22,9 +23,9 @@ struct Gate {
   DemandWatch demand;
 
   Ring<Waiter> queue;
-  std::uint32_t queued_bytes = 0;    // Of the waiters that are not stale.
+  std::uint32_t queued_bytes = 0;  // Of the waiters that are not stale.
   std::uint32_t queued_packets = 0;
-  HoldSerial asked_through = 0;      // Tokens have been asked for packets up to this one.
+  HoldSerial asked_through = 0;  // Tokens have been asked for packets up to this one.
   HoldSerial refused_through = 0;
   std::uint32_t late_bytes = 0;
 

@@ -33,7 +33,9 @@ struct CreditTerms {
 
 GateTable::GateTable() { cover(kNoGroup); }
 
-const GroupLimits& GateTable::limits(GroupId group) const { return limits_[group < limits_.size() ? group : kNoGroup]; }
+const GroupLimits& GateTable::limits(GroupId group) const {
+  return limits_[group < limits_.size() ? group : kNoGroup];
+}
 
 Gate& GateTable::open(Instant now, CapId cap) {
   if (Gate* gate = find(now, cap)) return *gate;
@@ -95,7 +97,8 @@ void GateTable::set_default_slice(Instant now, Share slice, Instant since) {
   const Terms terms{.slice = slice};
   pattern_.set_terms(now, footing_, terms, since);
   for_each(now, [&](Gate& gate) {
-    if (gate.allowance.terms().regime == Regime::kQuiet) gate.allowance.set_terms(now, footing_, terms, since);
+    if (gate.allowance.terms().regime == Regime::kQuiet)
+      gate.allowance.set_terms(now, footing_, terms, since);
   });
 }
 
@@ -104,8 +107,8 @@ void GateTable::close_idle(Instant now) {
     const Gate& gate = *find(now, cap);
     const bool counted = gate.forwarded_bytes > 0 || std::ranges::any_of(gate.dropped_bytes, std::identity{});
     const bool idle = gate.allowance.terms().regime == Regime::kQuiet && gate.allowance.at_rest(now) &&
-                      gate.queued_packets == 0 && gate.wake_at == kNever && !gate.report_due && !gate.ask_due &&
-                      !counted;
+                      gate.queued_packets == 0 && gate.wake_at == kNever && !gate.report_due &&
+                      !gate.ask_due && !counted;
     if (idle) gates_[cap].reset();
     return idle;
   });
@@ -139,7 +142,8 @@ void GateTable::settle(Instant now, Gate& gate) {
 }
 
 void GateTable::take_usage(Gate& gate, std::vector<Usage>& usage) const {
-  const std::uint64_t offered = std::accumulate(gate.dropped_bytes.begin(), gate.dropped_bytes.end(), gate.forwarded_bytes);
+  const std::uint64_t offered =
+      std::accumulate(gate.dropped_bytes.begin(), gate.dropped_bytes.end(), gate.forwarded_bytes);
   if (offered == 0) return;
   usage.push_back({.cap = gate.cap,
                    .limits = limits_[group_of(gate.cap)],

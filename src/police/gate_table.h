@@ -19,7 +19,9 @@ struct Credit {
   Tick last_use = 0;
   std::uint32_t drawn = 0;  // `bytes` when the credit was given.
 
-  [[nodiscard]] static Tick tick(Instant time) { return static_cast<Tick>(time.time_since_epoch().count() >> 10); }
+  [[nodiscard]] static Tick tick(Instant time) {
+    return static_cast<Tick>(time.time_since_epoch().count() >> 10);
+  }
   [[nodiscard]] bool covers(std::uint32_t length, Tick now) const {
     return bytes >= length && static_cast<std::int32_t>(until - now) > 0;
   }

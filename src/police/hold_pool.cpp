@@ -11,8 +11,10 @@ constexpr std::uint32_t kShortQueue = 32;
 }  // namespace
 
 std::optional<Ticket> HoldPool::add(Instant now, const Gates& gates, std::uint32_t length, bool ghost) {
-  const bool is_short = std::ranges::all_of(gates, [](const Gate* gate) { return gate->queue.size() < kShortQueue; });
-  const bool overlong = std::ranges::any_of(gates, [](const Gate* gate) { return gate->queue.size() >= kMaxHeldPackets; });
+  const bool is_short =
+      std::ranges::all_of(gates, [](const Gate* gate) { return gate->queue.size() < kShortQueue; });
+  const bool overlong =
+      std::ranges::any_of(gates, [](const Gate* gate) { return gate->queue.size() >= kMaxHeldPackets; });
   const std::uint64_t quarters = is_short ? 4 : 3;
   if (overlong || slots_.size() - free_.size() >= kMaxHeldPackets / 4 * quarters ||
       bytes_ + length > kMaxHeldBytes / 4 * quarters) {

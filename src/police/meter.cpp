@@ -16,7 +16,8 @@ constexpr std::int64_t kLogSlotNs = Duration{500us}.count();
 }
 
 [[nodiscard]] std::int64_t scale_up(std::int64_t value, Share numerator, Share denominator) {
-  return static_cast<std::int64_t>((static_cast<__int128>(value) * numerator + denominator - 1) / denominator);
+  return static_cast<std::int64_t>((static_cast<__int128>(value) * numerator + denominator - 1) /
+                                   denominator);
 }
 
 }  // namespace
@@ -112,7 +113,8 @@ void Meter::forget_before(Instant start) {
     log_.pop_front();
   }
   if (raises_.empty()) return;
-  const auto old = std::ranges::remove_if(raises_, [start](const Raise& raise) { return raise.since <= start; });
+  const auto old =
+      std::ranges::remove_if(raises_, [start](const Raise& raise) { return raise.since <= start; });
   raises_.erase(old.begin(), old.end());
 }
 

@@ -61,10 +61,10 @@ class Meter {
 
   Share share_ = 0;
   Instant paid_until_ = kLongAgo;
-  Instant changed_at_ = kLongAgo;  // The latest start of a raise, or end of a cut part's debt.
-  Instant raised_at_ = kLongAgo;   // The latest start of a raise. Debt before it stays as it is.
-  Area spent_ = 0;                 // The sum of `log_`.
-  Ring<Spending> log_;             // The trailing window, oldest first.
+  Instant changed_at_ = kLongAgo;         // The latest start of a raise, or end of a cut part's debt.
+  Instant raised_at_ = kLongAgo;          // The latest start of a raise. Debt before it stays as it is.
+  Area spent_ = 0;                        // The sum of `log_`.
+  Ring<Spending> log_;                    // The trailing window, oldest first.
   absl::InlinedVector<Raise, 2> raises_;  // Parts of the share that have been held for less than a window.
 };
 

@@ -160,9 +160,11 @@ Decision Policer::hold(Instant now, const Gates& gates, std::uint32_t length, bo
   // Where the queue already fills the wait, a new packet could only push an older one out.
   const auto full = std::ranges::find_if(gates, [&](const Gate* gate) {
     const Duration wait = patience(*gate);
-    return wait < kLongestHold && gate->queued_packets > 4 && gate->allowance.time_for(gate->queued_bytes) > wait;
+    return wait < kLongestHold && gate->queued_packets > 4 &&
+           gate->allowance.time_for(gate->queued_bytes) > wait;
   });
-  const std::optional<Ticket> ticket = full == gates.end() ? held_.add(now, gates, length, ghost) : std::nullopt;
+  const std::optional<Ticket> ticket =
+      full == gates.end() ? held_.add(now, gates, length, ghost) : std::nullopt;
   if (!ticket) count_drop(full == gates.end() ? *gates[0] : **full, length, full == gates.end());
   for (Gate* gate : gates) {
     review(now, *gate, true);
@@ -205,7 +207,8 @@ Instant Policer::drain(Instant now, Gate& gate) {
     end_hold(now, gate.queue.front(), &gate);
   }
 
-  // A packet that waits for its other gate holds up only those that share that gate, which keeps each flow in order.
+  // A packet that waits for its other gate holds up only those that share that gate, which keeps each flow in
+  // order.
   Instant next = kNever;
   absl::InlinedVector<const Gate*, 8> blocked;
   for (std::uint32_t i = 0, skipped = 0; i < gate.queue.size() && skipped < kMaxSkipped; ++i) {
@@ -215,7 +218,8 @@ Instant Policer::drain(Instant now, Gate& gate) {
     if (next > now) break;
     next = kNever;
     Gate* other = packet->gates.front() == &gate ? packet->gates.back() : packet->gates.front();
-    if (other != &gate && (std::ranges::count(blocked, other) > 0 || other->allowance.ready_at(now, gates_.footing(), packet->length) > now)) {
+    if (other != &gate && (std::ranges::count(blocked, other) > 0 ||
+                           other->allowance.ready_at(now, gates_.footing(), packet->length) > now)) {
       blocked.push_back(other);
       ++skipped;
       continue;
@@ -223,7 +227,8 @@ Instant Policer::drain(Instant now, Gate& gate) {
     end_hold(now, gate.queue[i], nullptr);
   }
   oldest = held_.oldest(gate);
-  return oldest == nullptr ? kNever : std::min(next, std::max(now, oldest->arrived + wait + kTimerGrain) + 1us);
+  return oldest == nullptr ? kNever
+                           : std::min(next, std::max(now, oldest->arrived + wait + kTimerGrain) + 1us);
 }
 
 // Forwards the packet, or drops it if a gate refuses it.

@@ -14,9 +14,9 @@ namespace tidegate {
 
 // Enforces one server's part of every cap. It has no sockets, threads or clock of its own.
 //
-// A data plane calls admit() for each batch that it receives and release() for the packets held earlier, sends
-// what those say to forward, released packets first, and then calls sent(). It makes no other call in between.
-// The rest of the interface is for the SliceClient. `now` never goes back.
+// A data plane calls admit() for each batch that it receives and release() for the packets held earlier,
+// sends what those say to forward, released packets first, and then calls sent(). It makes no other call in
+// between. The rest of the interface is for the SliceClient. `now` never goes back.
 class Policer {
  public:
   // ---- The packet path (policer.cpp)
@@ -31,7 +31,9 @@ class Policer {
   void sent(Instant now);
 
   // Packets that have not left by then must be dropped: the share that paid for them is no longer held.
-  [[nodiscard]] Instant send_deadline() const { return gates_.footing().tenure.end_of(gates_.footing().rung); }
+  [[nodiscard]] Instant send_deadline() const {
+    return gates_.footing().tenure.end_of(gates_.footing().rung);
+  }
 
   [[nodiscard]] Instant next_deadline() const;
 
@@ -82,7 +84,8 @@ class Policer {
 
   void keep_up(Instant now);
   [[nodiscard]] Decision admit_slowly(Instant now, Charge charge);
-  [[nodiscard]] Decision pass_gates(Instant now, std::span<const CapId> caps, std::uint32_t length, bool ghost);
+  [[nodiscard]] Decision pass_gates(Instant now, std::span<const CapId> caps, std::uint32_t length,
+                                    bool ghost);
   Gate& arrive(Instant now, CapId cap, std::uint32_t length);
   void pay(Instant now, Gate& gate, std::uint32_t length);
   [[nodiscard]] Decision hold(Instant now, const Gates& gates, std::uint32_t length, bool ghost);

@@ -33,7 +33,8 @@ Share Tenure::usable(Rung rung, Share slice, Rate cap) const {
   if (rung != Rung::kAlone) return std::min(slice, grace_share);
   // A rate, not a fraction: the cap may have been cut since this server last heard of it.
   if (cap.bits_per_second == 0) return 0;
-  const auto alone = static_cast<unsigned __int128>(alone_rate.bits_per_second) * kWholeCap / cap.bits_per_second;
+  const auto alone =
+      static_cast<unsigned __int128>(alone_rate.bits_per_second) * kWholeCap / cap.bits_per_second;
   return static_cast<Share>(std::min<unsigned __int128>(alone, std::min(slice, grace_share)));
 }
 

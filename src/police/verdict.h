@@ -26,10 +26,10 @@ struct Decision {
 };
 
 enum class DropCause : std::uint8_t {
-  kOverCap,    // The group as a whole was offered more than its cap.
-  kSliceLag,   // The group was under its cap, but this server's slice came too late or too small.
-  kBurst,      // More arrived at once than a server holds.
-  kNoLease,    // The server was on a safe share.
+  kOverCap,   // The group as a whole was offered more than its cap.
+  kSliceLag,  // The group was under its cap, but this server's slice came too late or too small.
+  kBurst,     // More arrived at once than a server holds.
+  kNoLease,   // The server was on a safe share.
 };
 inline constexpr std::size_t kDropCauses = 4;
 
