@@ -1,5 +1,6 @@
 #pragma once
 
+#include <chrono>
 #include <cstdint>
 #include <filesystem>
 #include <memory>
@@ -24,6 +25,7 @@ struct ClusterOptions {
   std::uint16_t servers = 3;
   std::uint16_t allocators = 3;
   std::vector<std::string> next_hops;  // HOST:PORT. Server i forwards to entry i modulo their number.
+  std::string data_ip = "127.0.0.1";   // Where the data ports listen. All other ports are on 127.0.0.1.
   Rate min_cap{10'000'000};
   std::optional<std::uint32_t> tolerated_dead;       // K. By default it follows from `servers`.
   std::filesystem::path program = "/proc/self/exe";  // The `tidegate` that the nodes run.
@@ -49,20 +51,19 @@ struct ClusterManifest {
   std::vector<Server> servers;
 };
 
-enum class ProcessState : std::uint8_t { kDown, kRunning, kPaused };
-
 struct NodeReport {
-  ProcessState state = ProcessState::kDown;
-  Gauges gauges;      // As of a few milliseconds ago. The counters are totals over all of the node's starts.
-  Duration cpu_time;  // Likewise.
+  scenario::ProcessState state = scenario::ProcessState::kDown;
+  Gauges gauges;  // As of a few milliseconds ago. The counters are totals over all of the node's starts.
+  Duration cpu_time{};  // Likewise.
   std::uint64_t peak_memory_bytes = 0;
   std::uint32_t crashes = 0;  // Exits that no fault asked for.
 };
 
-// The nodes that a fault was applied to, with the roles resolved.
 struct AppliedFault {
-  std::vector<NodeId> targets;
-  std::vector<NodeId> others;  // The far side of a partition or mute.
+  scenario::ResolvedFault fault;
+  // It took hold between these two. The second may be well before apply() returned.
+  std::chrono::system_clock::time_point before;
+  std::chrono::system_clock::time_point after;
 };
 
 // A region on loopback, each node a process of its own. Any number of threads and processes may use one at
@@ -75,6 +76,9 @@ class Cluster {
 
   // Attaches to a cluster that is up.
   [[nodiscard]] static absl::StatusOr<std::unique_ptr<Cluster>> open(const std::filesystem::path& dir);
+
+  // As down(), for whichever cluster is up in `dir`, even if it is still starting or of another version.
+  [[nodiscard]] static absl::Status down(const std::filesystem::path& dir);
 
   virtual ~Cluster() = default;
 

@@ -10,6 +10,9 @@ namespace tidegate {
 // timestamp echoed from before a restart or a reboot is never taken for a recent one.
 [[nodiscard]] Instant local_now();
 
+// The reading of CLOCK_BOOTTIME at `time`.
+[[nodiscard]] timespec to_boot_time(Instant time);
+
 // Negative spans become zero.
 [[nodiscard]] timespec to_timespec(Duration span);
 

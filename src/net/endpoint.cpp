@@ -66,6 +66,13 @@ Endpoint Endpoint::of_socket(int fd) {
   return endpoint;
 }
 
+bool Endpoint::is_loopback() const {
+  if (family() == AF_INET6) return IN6_IS_ADDR_LOOPBACK(&address_.sin6_addr);
+  sockaddr_in address{};
+  std::memcpy(&address, &address_, sizeof address);
+  return ntohl(address.sin_addr.s_addr) >> 24U == IN_LOOPBACKNET;
+}
+
 std::string Endpoint::to_string() const {
   std::array<char, NI_MAXHOST> host{};
   getnameinfo(data(), size(), host.data(), host.size(), nullptr, 0, NI_NUMERICHOST);

@@ -27,6 +27,7 @@ class Endpoint {
   [[nodiscard]] std::uint16_t port() const { return ntohs(address_.sin6_port); }
   [[nodiscard]] const sockaddr* data() const { return reinterpret_cast<const sockaddr*>(&address_); }
   [[nodiscard]] socklen_t size() const { return family() == AF_INET ? sizeof(sockaddr_in) : sizeof address_; }
+  [[nodiscard]] bool is_loopback() const;
   [[nodiscard]] std::string to_string() const;
 
   bool operator==(const Endpoint& other) const;

@@ -27,6 +27,9 @@ std::size_t stream_cost(const Endpoint& to, std::size_t frame_bytes) {
   return segments_and_acknowledgement * (ip_header_bytes(to) + 32) + 4 + frame_bytes;
 }
 
+// Whether the message is of a kind that must not wait behind a bulk transfer or a retransmission.
+bool is_urgent(const wire::Envelope& message) { return message.has_lease() || message.has_slice(); }
+
 }  // namespace
 
 absl::StatusOr<std::unique_ptr<Transport>> Transport::open(EventLoop& loop, TransportOptions options,
@@ -66,7 +69,7 @@ void Transport::send(NodeId to, const wire::Envelope& message) {
   const Endpoint& address = route->second;
   std::string frame = seal_frame(options_.keys, options_.self, to, message);
   const std::size_t size = frame.size();
-  if ((message.has_lease() || message.has_slice()) && size <= kLongestDatagramPayload + kFrameOverhead) {
+  if (is_urgent(message) && size <= kLongestDatagramPayload + kFrameOverhead) {
     counters_.bytes_sent += datagram_cost(address, size);
     outgoing_.push_back({address, std::move(frame)});
     if (outgoing_.size() == kBatchSize) flush_datagrams();

@@ -38,9 +38,9 @@ struct TransportCounters {
   std::uint64_t messages_shed = 0;     // Lost here, on the way in or out, to a full queue or a missing route.
 };
 
-// Carries one node's control messages. Short lease and slice messages are datagrams, because a late one is
-// worth less than the next; everything else goes over TCP. When messages arrive faster than they can be
-// handled, lease messages overtake the rest.
+// Carries one node's control messages. Short lease, slice and election messages are datagrams, because a late
+// one is worth less than the next; everything else goes over TCP. When messages arrive faster than they can
+// be handled, lease messages overtake the rest.
 class Transport final : public Outbox {
  public:
   using Receiver = std::function<void(Instant now, NodeId from, const wire::Envelope& message)>;

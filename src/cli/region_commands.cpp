@@ -1,0 +1,167 @@
+#include "cli/region_commands.h"
+
+#include <fmt/core.h>
+
+#include <CLI/CLI.hpp>
+#include <memory>
+#include <stdexcept>
+
+#include "base/status.h"
+#include "base/units.h"
+#include "cluster/cluster.h"
+#include "cluster/keeper.h"
+#include "cluster/layout.h"
+#include "daemon/daemons.h"
+#include "daemon/founding.h"
+
+namespace tidegate {
+namespace {
+
+// Runs `action` when the command is given. Bad input exits with 2, and any other failure with 1.
+void on_run(CLI::App& command, std::function<absl::Status()> action) {
+  command.callback([action = std::move(action)] {
+    const absl::Status status = action();
+    if (status.ok()) return;
+    fmt::print(stderr, "tidegate: {}\n", message_of(status));
+    throw CLI::RuntimeError(absl::IsInvalidArgument(status) ? 2 : 1);
+  });
+}
+
+using NodeAction = std::function<absl::Status(const RegionFile& file, NodeId self)>;
+
+CLI::App& add_node_command(CLI::App& app, const char* name, const char* purpose, Role role,
+                           NodeAction action) {
+  struct Arguments {
+    std::string config = "/etc/tidegate/region.json";
+    std::string id;
+  };
+  const auto arguments = std::make_shared<Arguments>();
+  const std::string example = to_string(NodeId{role, 0});
+  CLI::App& command = *app.add_subcommand(name, purpose);
+  command.add_option("--config", arguments->config, "The region's configuration file")->capture_default_str();
+  command.add_option("--id", arguments->id, "This node's name in that file, such as " + example)->required();
+  on_run(command, [=, action = std::move(action)]() -> absl::Status {
+    const std::optional<NodeId> self = parse_node_id(arguments->id);
+    if (!self || self->role != role)
+      return absl::InvalidArgumentError("--id must be a name such as " + example);
+    TIDEGATE_ASSIGN(const RegionFile file, load_region_file(arguments->config));
+    return action(file, *self);
+  });
+  return command;
+}
+
+absl::Status init(const RegionFile& file, NodeId self) {
+  TIDEGATE_ASSIGN(const auto created, prepare_founding(file, self));
+  for (const std::filesystem::path& secret : created) {
+    fmt::print("Created {}. Copy it to {}.\n", secret.string(),
+               secret == file.key_file ? "every node" : "every allocator");
+  }
+  fmt::print("{} will create a region of {} servers and {} allocators when it starts.\n", to_string(self),
+             file.servers.size(), file.allocators.size());
+  return absl::OkStatus();
+}
+
+void add_node_commands(CLI::App& app) {
+  add_node_command(app, "init", "Prepare one allocator to create a new region, and make the region's secrets",
+                   Role::kAllocator, init);
+  add_node_command(app, "server", "Run one forwarding server", Role::kServer, run_server);
+  const auto trust_disk = std::make_shared<bool>();
+  add_node_command(
+      app, "allocator", "Run one allocator replica", Role::kAllocator,
+      [=](const RegionFile& file, NodeId self) { return run_allocator(file, self, *trust_disk); })
+      .add_flag("--trust-disk", *trust_disk,
+                "After a disaster: serve although nobody can confirm that the running replicas hold every "
+                "acknowledged change. Any that they lack are lost");
+}
+
+void add_dir_option(CLI::App& command, std::filesystem::path& dir) {
+  command.add_option("--dir", dir, "The cluster's directory")->required()->type_name("DIR");
+}
+
+void add_up(CLI::App& parent) {
+  struct Arguments {
+    ClusterOptions options;
+    std::string next_hop;
+    std::string min_cap = to_string(options.min_cap);
+  };
+  const auto arguments = std::make_shared<Arguments>();
+  ClusterOptions& options = arguments->options;
+  CLI::App& command =
+      *parent.add_subcommand("up", "Start a region on free ports, and wait until it is ready");
+  add_dir_option(command, options.dir);
+  command.add_option("--servers", options.servers, "Forwarding servers")->capture_default_str();
+  command.add_option("--allocators", options.allocators, "Allocator replicas")->capture_default_str();
+  command.add_option("--next-hop", arguments->next_hop, "Where the servers send the packets that pass")
+      ->required()
+      ->type_name("HOST:PORT");
+  command.add_option("--min-cap", arguments->min_cap, "The lowest cap that a group may have")
+      ->capture_default_str();
+  command.add_option("--tolerated-dead", options.tolerated_dead,
+                     "How many dead servers leave the rest their even share when the allocators are lost");
+  command.add_option("--data-ip", options.data_ip, "Where the data ports listen")->capture_default_str();
+  on_run(command, [arguments]() -> absl::Status {
+    ClusterOptions& chosen = arguments->options;
+    chosen.next_hops = {arguments->next_hop};
+    TIDEGATE_ASSIGN(chosen.min_cap, parse_rate(arguments->min_cap));
+    TIDEGATE_ASSIGN(const auto cluster, Cluster::up(chosen));
+    cluster->detach();
+    fmt::print("{} servers and {} allocators are up. Their addresses and the API token are in {}\n",
+               chosen.servers, chosen.allocators, ClusterLayout{chosen.dir}.manifest().string());
+    return absl::OkStatus();
+  });
+}
+
+void add_fault(CLI::App& parent) {
+  struct Arguments {
+    std::filesystem::path dir;
+    std::string action;
+    std::string target;
+    std::string value;
+  };
+  const auto arguments = std::make_shared<Arguments>();
+  CLI::App& command =
+      *parent.add_subcommand("fault", "Apply a fault or a repair, and wait until it is in force");
+  add_dir_option(command, arguments->dir);
+  command
+      .add_option(
+          "ACTION", arguments->action,
+          "kill, start, stop, pause, resume, wipe, save_disk, rewind, partition, mute, degrade or heal")
+      ->required();
+  command.add_option("TARGET", arguments->target,
+                     "Nodes, as one argument: 's3 s10-19 a1', leader, follower, followers or all");
+  command.add_option("VALUE", arguments->value,
+                     "The far side of a partition or mute; for degrade, 'delay_ms=20 jitter_ms=5 loss=0.02'");
+  on_run(command, [arguments]() -> absl::Status {
+    TIDEGATE_ASSIGN(const scenario::Fault fault,
+                    scenario::parse_fault(arguments->action, arguments->target, arguments->value));
+    TIDEGATE_ASSIGN(const auto cluster, Cluster::open(arguments->dir));
+    TIDEGATE_ASSIGN(const AppliedFault applied, cluster->apply(fault));
+    fmt::print("{}\n", to_string(applied.fault));
+    return absl::OkStatus();
+  });
+}
+
+void add_cluster_commands(CLI::App& app) {
+  CLI::App& cluster = *app.add_subcommand("cluster", "Run a whole region on this machine, and make it fail");
+  cluster.require_subcommand(1);
+  add_up(cluster);
+  add_fault(cluster);
+
+  const auto dir = std::make_shared<std::filesystem::path>();
+  CLI::App& down = *cluster.add_subcommand("down", "End all of a cluster's processes");
+  add_dir_option(down, *dir);
+  on_run(down, [dir] { return Cluster::down(*dir); });
+
+  cluster.add_subcommand("keep", "The parent of a cluster's nodes, which `up` starts")
+      ->group("")
+      ->callback(run_keeper);
+}
+
+}  // namespace
+
+void add_region_commands(CLI::App& app) {
+  add_node_commands(app);
+  add_cluster_commands(app);
+}
+
+}  // namespace tidegate

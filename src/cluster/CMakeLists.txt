@@ -1,0 +1,2 @@
+tidegate_component(cluster LINK tidegate_daemon tidegate_scenario TEST_LINK tidegate_client)
+tidegate_test_needs_program(cluster)

@@ -1,0 +1,26 @@
+#pragma once
+
+#include <string>
+#include <string_view>
+
+#include "absl/status/statusor.h"
+#include "cluster/cluster.h"
+#include "cluster/layout.h"
+#include "cluster/ports.h"
+
+namespace tidegate {
+
+// How the options travel from `up` to the keeper.
+[[nodiscard]] std::string encode_options(const ClusterOptions& options);
+[[nodiscard]] ClusterOptions decode_options(std::string_view text);
+
+// Clears what an earlier cluster left, reserves the ports, and writes the region's file, its secrets, the
+// founding marks and cluster.json.
+[[nodiscard]] absl::Status lay_out_cluster(const ClusterOptions& options, PortReservations& ports);
+
+[[nodiscard]] absl::StatusOr<ClusterManifest> read_manifest(const ClusterLayout& layout);
+
+// The last line of a node's log, to explain why it is not running.
+[[nodiscard]] std::string last_words(const ClusterLayout& layout, NodeId node);
+
+}  // namespace tidegate

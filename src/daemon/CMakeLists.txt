@@ -1,0 +1,1 @@
+tidegate_component(daemon LINK tidegate_http tidegate_net tidegate_packet)

@@ -1,0 +1,152 @@
+#include <spdlog/spdlog.h>
+
+#include <optional>
+
+#include "admin/service.h"
+#include "base/status.h"
+#include "daemon/control_port.h"
+#include "daemon/daemons.h"
+#include "daemon/founding.h"
+#include "daemon/process.h"
+#include "net/clock.h"
+#include "net/secrets.h"
+#include "node/allocator_node.h"
+#include "store/file_disk.h"
+
+namespace tidegate {
+namespace {
+
+constexpr Duration kReviewInterval = 100ms;
+
+class AllocatorDaemon {
+ public:
+  explicit AllocatorDaemon(NodeId self) : self_(self), process_(loop_, self) {}
+
+  absl::Status start(const RegionFile& file, bool trust_disk);
+  absl::Status run();
+
+ private:
+  absl::Status open_node(const RegionFile& file, bool trust_disk);
+  absl::Status open_admin_port(const RegionFile& file, const RegionFile::Allocator& entry);
+  void receive(Instant now, NodeId from, const wire::Envelope& message);
+  void post(NodeTask task);
+  void turn(Instant latest);
+  void review(Instant now);
+
+  NodeId self_;
+  EventLoop loop_;
+  Process process_;
+  std::optional<ControlPort> control_;
+  std::unique_ptr<consensus::Disk> disk_;
+  std::optional<AllocatorNode> node_;
+  std::unique_ptr<AdminService> admin_;
+  Instant deadline_ = kLongAgo;
+
+  std::filesystem::path founding_mark_;  // Empty unless it is still to be removed.
+  Instant next_review_ = kLongAgo;
+  std::string condition_;  // As last logged.
+};
+
+absl::Status AllocatorDaemon::start(const RegionFile& file, bool trust_disk) {
+  TIDEGATE_ASSIGN(const RegionFile::Allocator entry, file.allocator(self_));
+  TIDEGATE_TRY(make_private_directory(file.directory_of(self_)));
+  TIDEGATE_ASSIGN(control_, ControlPort::open(loop_, file, self_, process_.faults(),
+                                              std::bind_front(&AllocatorDaemon::receive, this)));
+  TIDEGATE_TRY(open_node(file, trust_disk));
+  TIDEGATE_TRY(open_admin_port(file, entry));
+  spdlog::info("started: control {}, API {}", entry.control, admin_->url());
+  return absl::OkStatus();
+}
+
+absl::Status AllocatorDaemon::open_node(const RegionFile& file, bool trust_disk) {
+  consensus::ReplicaOptions options{
+      .self = self_, .seed = random_seed(), .peers = file.allocator_ids(), .trust_disk = trust_disk};
+  if (std::filesystem::exists(founding_mark(file, self_))) {
+    founding_mark_ = founding_mark(file, self_);
+    TIDEGATE_ASSIGN(const Region region, founding_region(file));
+    options.bootstrap = bootstrap_of(region);
+  }
+  const auto post_completion = [this](std::function<void(Instant)> task) {
+    loop_.post([task = std::move(task)] { task(local_now()); });
+  };
+  TIDEGATE_ASSIGN(store::OpenedDisk opened,
+                  store::open_disk(file.directory_of(self_), self_, post_completion));
+  disk_ = std::move(opened.disk);
+  node_.emplace(local_now(), options, std::move(opened.contents), *disk_, control_->transport());
+  return absl::OkStatus();
+}
+
+absl::Status AllocatorDaemon::open_admin_port(const RegionFile& file, const RegionFile::Allocator& entry) {
+  TIDEGATE_ASSIGN(const Endpoint listen, Endpoint::resolve(entry.admin));
+  AdminOptions options{.http = {.listen = listen.to_string(),
+                                .tls_certificate_file = file.tls_certificate_file,
+                                .tls_key_file = file.tls_key_file,
+                                .allow_plain_http = file.allow_plain_http,
+                                .threads = 2},
+                       .token_file = file.token_file};
+  TIDEGATE_ASSIGN(admin_,
+                  AdminService::start(std::move(options), std::bind_front(&AllocatorDaemon::post, this)));
+  return absl::OkStatus();
+}
+
+absl::Status AllocatorDaemon::run() {
+  while (!process_.stop_requested() && node_->replica().failure().ok()) turn(kNever);
+  TIDEGATE_TRY(node_->replica().failure());
+  spdlog::info("stopping: handing leadership over");
+  node_->leave(local_now());
+  deadline_ = kLongAgo;
+  while (!node_->has_left()) turn(local_now() + 1ms);
+  spdlog::info("stopped");
+  return absl::OkStatus();
+}
+
+void AllocatorDaemon::receive(Instant now, NodeId from, const wire::Envelope& message) {
+  node_->receive(now, from, message);
+}
+
+void AllocatorDaemon::post(NodeTask task) {
+  loop_.post([this, task = std::move(task)] { task(local_now(), *node_); });
+}
+
+void AllocatorDaemon::turn(Instant latest) {
+  loop_.run_once(std::min(deadline_, latest));
+  control_->drive(*node_);
+  deadline_ = control_->flush(*node_);
+  const Instant now = local_now();
+  if (now >= next_review_) review(now);
+  const Gauges gauges{.applied_version = node_->applied_version(),
+                      .leader_term = node_->leader_term(),
+                      .ready = node_->serving(now)};
+  process_.publish(gauges, control_->transport().counters());
+}
+
+void AllocatorDaemon::review(Instant now) {
+  next_review_ = now + kReviewInterval;
+  const consensus::ReplicaStatus status = node_->replica().status();
+  std::string condition = fmt::format("{} in term {}{}{}", status.phase, status.term,
+                                      status.problem.empty() ? "" : ": ", status.problem);
+  if (condition != condition_) {
+    spdlog::log(status.problem.empty() ? spdlog::level::info : spdlog::level::warn, condition);
+    condition_ = std::move(condition);
+  }
+  if (status.current && !founding_mark_.empty()) {
+    disk_->offload(
+        [mark = std::exchange(founding_mark_, {})] {
+          return std::remove(mark.c_str()) == 0 ? absl::OkStatus()
+                                                : errno_status("cannot remove " + mark.string());
+        },
+        [](Instant, const absl::Status& removal) {
+          if (!removal.ok()) spdlog::error(message_of(removal));
+        });
+  }
+}
+
+}  // namespace
+
+absl::Status run_allocator(const RegionFile& file, NodeId self, bool trust_disk) {
+  AllocatorDaemon daemon(self);
+  TIDEGATE_TRY(daemon.start(file, trust_disk));
+  return daemon.run();
+}
+
+}  // namespace tidegate

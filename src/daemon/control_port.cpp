@@ -1,0 +1,73 @@
+#include "daemon/control_port.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/status.h"
+
+namespace tidegate {
+namespace {
+
+constexpr Duration kKeyCheckInterval = 500ms;
+
+absl::StatusOr<Endpoint> control_address(const RegionFile& file, NodeId node) {
+  if (node.role == Role::kServer) {
+    TIDEGATE_ASSIGN(const RegionFile::Server server, file.server(node));
+    return Endpoint::resolve(server.control);
+  }
+  TIDEGATE_ASSIGN(const RegionFile::Allocator allocator, file.allocator(node));
+  return Endpoint::resolve(allocator.control);
+}
+
+template <typename Entry>
+void set_addresses(Transport& transport, const std::vector<Entry>& entries) {
+  for (const Entry& entry : entries) {
+    if (const absl::StatusOr<Endpoint> address = Endpoint::parse(entry.address); address.ok()) {
+      transport.set_address(entry.id, *address);
+    } else {
+      spdlog::error("{} cannot be reached: {}", to_string(entry.id), message_of(address.status()));
+    }
+  }
+}
+
+}  // namespace
+
+absl::StatusOr<ControlPort> ControlPort::open(EventLoop& loop, const RegionFile& file, NodeId self,
+                                              const LinkFaults* faults, Transport::Receiver receiver) {
+  http::WatchedFile key_file(file.key_file);
+  std::ignore = key_file.changed();
+  TIDEGATE_ASSIGN(Keyring keys, Keyring::load(file.key_file));
+  TIDEGATE_ASSIGN(const Endpoint listen, control_address(file, self));
+  const PortUse use = faults == nullptr ? PortUse::kExclusive : PortUse::kReserved;
+  TIDEGATE_ASSIGN(std::unique_ptr<Transport> transport,
+                  Transport::open(loop, {self, listen, std::move(keys), use, faults}, std::move(receiver)));
+
+  // One allocator whose name is gone must not keep a node from starting.
+  for (const NodeId seed : file.allocator_ids()) {
+    if (const absl::StatusOr<Endpoint> address = control_address(file, seed); address.ok()) {
+      transport->set_address(seed, *address);
+    } else {
+      spdlog::warn("{} cannot be reached: {}", to_string(seed), message_of(address.status()));
+    }
+  }
+  return ControlPort(std::move(transport), std::move(key_file));
+}
+
+void ControlPort::learn_addresses(const Region& region) {
+  set_addresses(*transport_, region.servers);
+  set_addresses(*transport_, region.replicas);
+  set_addresses(*transport_, region.next_replicas);
+}
+
+void ControlPort::reload_keys(Instant now) {
+  next_key_check_ = now + kKeyCheckInterval;
+  if (!key_file_.changed()) return;
+  absl::StatusOr<Keyring> keys = Keyring::load(key_file_.path());
+  if (!keys.ok()) {
+    spdlog::error("keeping the present cluster keys: {}", message_of(keys.status()));
+    return;
+  }
+  spdlog::info("loaded {} cluster key(s) from {}", keys->size(), key_file_.path());
+  transport_->set_keys(*std::move(keys));
+}
+
+}  // namespace tidegate

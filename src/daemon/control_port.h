@@ -1,0 +1,59 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+
+#include "absl/status/statusor.h"
+#include "base/region.h"
+#include "daemon/region_file.h"
+#include "http/watched_file.h"
+#include "net/clock.h"
+#include "net/transport.h"
+
+namespace tidegate {
+
+// A node's transport, kept in step with the key file and with the addresses in the region's configuration.
+class ControlPort {
+ public:
+  // `faults` is null outside a loopback cluster.
+  [[nodiscard]] static absl::StatusOr<ControlPort> open(EventLoop& loop, const RegionFile& file, NodeId self,
+                                                        const LinkFaults* faults,
+                                                        Transport::Receiver receiver);
+
+  [[nodiscard]] Transport& transport() const { return *transport_; }
+
+  // Delivers the messages that have waited, and does the node's timed work. Call it after the loop has served
+  // the sockets, so that a node that was delayed does not act on the lack of what has in fact come.
+  template <typename Node>
+  void drive(Node& node) {
+    transport_->deliver_waiting();
+    if (node.region_changes() != region_changes_) {
+      region_changes_ = node.region_changes();
+      learn_addresses(node.region());
+    }
+    const Instant now = local_now();
+    if (now >= node.next_deadline()) node.tick(now);
+    if (now >= next_key_check_) reload_keys(now);
+  }
+
+  // Sends what the node has queued, and returns when to drive it again at the latest.
+  template <typename Node>
+  [[nodiscard]] Instant flush(const Node& node) {
+    transport_->flush();
+    return std::min(node.next_deadline(), transport_->next_deadline());
+  }
+
+ private:
+  ControlPort(std::unique_ptr<Transport> transport, http::WatchedFile key_file)
+      : transport_(std::move(transport)), key_file_(std::move(key_file)) {}
+
+  void learn_addresses(const Region& region);
+  void reload_keys(Instant now);
+
+  std::unique_ptr<Transport> transport_;
+  http::WatchedFile key_file_;
+  Instant next_key_check_ = kLongAgo;
+  std::uint64_t region_changes_ = 0;
+};
+
+}  // namespace tidegate

@@ -1,0 +1,66 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "absl/status/statusor.h"
+#include "daemon/gauges.h"
+#include "net/datagram_batch.h"
+#include "net/socket.h"
+#include "net/timely_sender.h"
+#include "node/server_node.h"
+#include "packet/header.h"
+
+namespace tidegate {
+
+// A server's packet path: reads VXLAN datagrams, asks the node about each, and sends, keeps or drops them.
+class DataPort {
+ public:
+  [[nodiscard]] static absl::StatusOr<std::unique_ptr<DataPort>> open(const Endpoint& listen, PortUse use,
+                                                                      const Endpoint& next_hop,
+                                                                      ServerNode& node);
+  DataPort(Fd inlet, Fd outlet, const Endpoint& next_hop, ServerNode& node);
+
+  [[nodiscard]] const Fd& socket() const { return inlet_; }
+
+  // Handles what is waiting in the socket, for one turn at most. A packet is policed as of when it is read,
+  // however long ago it arrived.
+  void serve();
+
+  // Sends the held packets that the node has released.
+  void send_released();
+
+  // Only the counters of packets are set.
+  [[nodiscard]] const NodeCounters& counters() const { return counters_; }
+
+ private:
+  void parse(std::span<const std::string_view> datagrams);
+  void admit(Instant now);
+  void hold(Ticket ticket, std::string_view datagram);
+  void release(Instant now);
+  void send();
+
+  ServerNode& node_;
+  Fd inlet_;
+  Fd outlet_;  // Open only if the inlet cannot reach the next hop.
+  DatagramBatch batch_;
+  TimelySender sender_;
+  NodeCounters counters_;
+  std::uint32_t overflowed_ = 0;  // The kernel's count when it was last read.
+
+  std::vector<std::string> held_;  // By ticket. Empty if there was no room to keep the packet.
+  std::size_t held_bytes_ = 0;
+
+  // The batch in hand.
+  std::vector<std::string_view> datagrams_;
+  std::vector<PacketHeader> headers_;
+  std::vector<Decision> decisions_;
+  std::vector<Decision> released_;
+  std::vector<std::string> leaving_;  // Released packets, whose tickets may already be in use again.
+  std::vector<std::string_view> outgoing_;
+};
+
+}  // namespace tidegate

@@ -1,0 +1,31 @@
+#include "daemon/process.h"
+
+#include <spdlog/sinks/stdout_sinks.h>
+#include <spdlog/spdlog.h>
+
+#include <csignal>
+
+#include "net/signals.h"
+
+namespace tidegate {
+
+Process::Process(EventLoop& loop, NodeId self)
+    : self_(self), signals_(open_signals({SIGTERM, SIGINT})), harness_(Harness::inherited()) {
+  spdlog::set_default_logger(spdlog::stderr_logger_mt(to_string(self)));
+  spdlog::set_pattern("%Y-%m-%dT%H:%M:%S.%e%z %n %l: %v");
+  std::signal(SIGPIPE, SIG_IGN);
+  raise_descriptor_limit();
+  loop.watch(signals_, EventLoop::Lane::kUrgent, [this] { stop_requested_ |= take_signal(signals_) != 0; });
+  if (in_cluster()) earlier_ = harness_->gauges_of(self).load().counters;
+}
+
+void Process::publish(Gauges gauges, const TransportCounters& transport) {
+  if (!in_cluster()) return;
+  gauges.counters.control_messages_sent = transport.messages_sent;
+  gauges.counters.control_bytes_sent = transport.bytes_sent;
+  gauges.counters.control_messages_received = transport.messages_received;
+  gauges.counters.control_messages_refused = transport.messages_refused;
+  harness_->gauges_of(self_).store(gauges, earlier_);
+}
+
+}  // namespace tidegate

@@ -1,0 +1,179 @@
+#include "daemon/region_file.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+#include <set>
+#include <stdexcept>
+
+#include "base/status.h"
+#include "base/units.h"
+#include "net/endpoint.h"
+#include "net/fd.h"
+
+namespace tidegate {
+namespace {
+
+using nlohmann::json;
+
+// Reads one JSON object, and throws at the first thing that is wrong with it.
+class Fields {
+ public:
+  Fields(const json& object, std::string place, std::initializer_list<std::string_view> known)
+      : object_(object), place_(std::move(place)) {
+    if (!object.is_object()) throw std::invalid_argument(place_ + "an object is needed here");
+    for (const auto& field : object.items()) {
+      if (std::ranges::find(known, field.key()) == known.end())
+        refuse(field.key(), "there is no such setting");
+    }
+  }
+
+  [[noreturn]] void refuse(std::string_view name, std::string_view cause) const {
+    throw std::invalid_argument(fmt::format("{}{}: {}", place_, name, cause));
+  }
+
+  const json& get(const char* name, json::value_t type, std::string_view kind) const {
+    if (!object_.contains(name)) refuse(name, "it is missing");
+    if (object_[name].type() != type) refuse(name, fmt::format("it must be {}", kind));
+    return object_[name];
+  }
+
+  std::string text(const char* name) const { return get(name, json::value_t::string, "a string"); }
+  std::string text(const char* name, const std::string& fallback) const {
+    return object_.contains(name) ? text(name) : fallback;
+  }
+
+  bool flag(const char* name) const {
+    return object_.contains(name) && get(name, json::value_t::boolean, "true or false").get<bool>();
+  }
+
+  std::uint32_t number(const char* name, std::size_t fallback, std::size_t lowest,
+                       std::size_t highest) const {
+    if (!object_.contains(name)) return fallback;
+    const auto value = get(name, json::value_t::number_unsigned, "a whole number").get<std::uint64_t>();
+    if (value < lowest || value > highest) refuse(name, fmt::format("it must be {} to {}", lowest, highest));
+    return value;
+  }
+
+  NodeId id(Role role, std::set<NodeId>& taken) const {
+    const std::optional<NodeId> id = parse_node_id(text("id"));
+    if (!id || id->role != role) refuse("id", "it must be a name such as " + to_string(NodeId{role, 0}));
+    if (!taken.insert(*id).second) refuse("id", to_string(*id) + " is listed twice");
+    return *id;
+  }
+
+ private:
+  const json& object_;
+  std::string place_;
+};
+
+void read_nodes(const Fields& top, RegionFile& file) {
+  std::set<NodeId> taken;
+  for (const json& entry : top.get("allocators", json::value_t::array, "a list")) {
+    const Fields node(entry, fmt::format("allocators[{}]: ", file.allocators.size()),
+                      {"id", "control", "admin"});
+    file.allocators.push_back({node.id(Role::kAllocator, taken), node.text("control"), node.text("admin")});
+  }
+  if (file.allocators.empty()) top.refuse("allocators", "at least one is needed");
+
+  const std::string common_hop = top.text("next_hop", "");
+  for (const json& entry : top.get("servers", json::value_t::array, "a list")) {
+    const Fields node(entry, fmt::format("servers[{}]: ", file.servers.size()),
+                      {"id", "control", "data", "health", "next_hop"});
+    file.servers.push_back({node.id(Role::kServer, taken), node.text("control"), node.text("data"),
+                            node.text("health"),
+                            common_hop.empty() ? node.text("next_hop") : node.text("next_hop", common_hop)});
+  }
+  if (file.servers.empty()) top.refuse("servers", "at least one is needed");
+}
+
+void read_limits(const Fields& top, RegionFile& file) {
+  const absl::StatusOr<Rate> min_cap = parse_rate(top.text("min_cap"));
+  if (!min_cap.ok()) top.refuse("min_cap", std::string(min_cap.status().message()));
+  if (*min_cap < kLowestCap || *min_cap > kHighestCap) {
+    top.refuse("min_cap", fmt::format("it must be {} to {}", to_string(kLowestCap), to_string(kHighestCap)));
+  }
+  file.min_cap = *min_cap;
+  const std::size_t servers = file.servers.size();
+  file.max_servers =
+      top.number("max_servers", std::max<std::size_t>(Region{}.max_servers, servers), servers, kMaxNodeIndex);
+  file.tolerated_dead = top.number("tolerated_dead", servers <= 4 ? 0 : (servers + 19) / 20, 0, servers - 1);
+}
+
+RegionFile read_file(const json& document, const std::filesystem::path& folder) {
+  const Fields top(
+      document, "",
+      {"data_dir", "key_file", "token_file", "tls_certificate_file", "tls_key_file", "allow_plain_http",
+       "min_cap", "max_servers", "tolerated_dead", "next_hop", "allocators", "servers"});
+  RegionFile file;
+  file.data_dir = folder / top.text("data_dir", "/var/lib/tidegate");
+  file.key_file = folder / top.text("key_file", "cluster.key");
+  file.token_file = folder / top.text("token_file", "tokens");
+  if (document.contains("tls_certificate_file") || document.contains("tls_key_file")) {
+    file.tls_certificate_file = folder / top.text("tls_certificate_file");
+    file.tls_key_file = folder / top.text("tls_key_file");
+  }
+  file.allow_plain_http = top.flag("allow_plain_http");
+  read_nodes(top, file);
+  read_limits(top, file);
+  return file;
+}
+
+template <typename Node>
+absl::StatusOr<Node> find_node(const std::vector<Node>& nodes, NodeId id, std::string_view list) {
+  const auto found = std::ranges::find(nodes, id, &Node::id);
+  if (found != nodes.end()) return *found;
+  return absl::NotFoundError(fmt::format("{} is not among the configuration file's {}", to_string(id), list));
+}
+
+template <typename Entry, typename Node>
+absl::Status add_resolved(const std::vector<Node>& nodes, std::vector<Entry>& entries) {
+  for (const Node& node : nodes) {
+    TIDEGATE_ASSIGN(const Endpoint address, Endpoint::resolve(node.control));
+    entries.push_back({node.id, address.to_string()});
+  }
+  std::ranges::sort(entries, {}, &Entry::id);
+  return absl::OkStatus();
+}
+
+}  // namespace
+
+absl::StatusOr<RegionFile::Allocator> RegionFile::allocator(NodeId id) const {
+  return find_node(allocators, id, "allocators");
+}
+
+absl::StatusOr<RegionFile::Server> RegionFile::server(NodeId id) const {
+  return find_node(servers, id, "servers");
+}
+
+std::vector<NodeId> RegionFile::allocator_ids() const {
+  std::vector<NodeId> ids;
+  std::ranges::transform(allocators, std::back_inserter(ids), &Allocator::id);
+  return ids;
+}
+
+absl::StatusOr<RegionFile> parse_region_file(std::string_view text, const std::filesystem::path& folder) {
+  try {
+    return read_file(json::parse(text, nullptr, /*allow_exceptions=*/true, /*ignore_comments=*/true), folder);
+  } catch (const std::exception& error) {
+    return absl::InvalidArgumentError(error.what());
+  }
+}
+
+absl::StatusOr<RegionFile> load_region_file(const std::filesystem::path& path) {
+  TIDEGATE_ASSIGN(const std::string text, read_small_file(path));
+  absl::StatusOr<RegionFile> file = parse_region_file(text, path.parent_path());
+  if (!file.ok()) return in_context(path.string(), file.status());
+  return file;
+}
+
+absl::StatusOr<Region> founding_region(const RegionFile& file) {
+  Region region{
+      .min_cap = file.min_cap, .max_servers = file.max_servers, .tolerated_dead = file.tolerated_dead};
+  TIDEGATE_TRY(add_resolved(file.servers, region.servers));
+  TIDEGATE_TRY(add_resolved(file.allocators, region.replicas));
+  return region;
+}
+
+}  // namespace tidegate

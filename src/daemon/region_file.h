@@ -1,0 +1,59 @@
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "absl/status/statusor.h"
+#include "base/region.h"
+
+namespace tidegate {
+
+// The configuration file that every node of a region starts from. Addresses are HOST:PORT, still unresolved.
+struct RegionFile {
+  struct Allocator {
+    NodeId id;
+    std::string control;
+    std::string admin;
+  };
+  struct Server {
+    NodeId id;
+    std::string control;
+    std::string data;
+    std::string health;
+    std::string next_hop;
+  };
+
+  std::filesystem::path data_dir;
+  std::filesystem::path key_file;
+  std::filesystem::path token_file;
+  std::filesystem::path tls_certificate_file;  // Empty for plain HTTP.
+  std::filesystem::path tls_key_file;
+  bool allow_plain_http = false;
+
+  // These matter only when the region is created.
+  Rate min_cap;
+  std::uint32_t max_servers = 0;
+  std::uint32_t tolerated_dead = 0;
+
+  std::vector<Allocator> allocators;
+  std::vector<Server> servers;
+
+  [[nodiscard]] std::filesystem::path directory_of(NodeId node) const { return data_dir / to_string(node); }
+  [[nodiscard]] absl::StatusOr<Allocator> allocator(NodeId id) const;
+  [[nodiscard]] absl::StatusOr<Server> server(NodeId id) const;
+  [[nodiscard]] std::vector<NodeId> allocator_ids() const;
+};
+
+// Relative paths are taken from `folder`. An error names the field and the cause.
+[[nodiscard]] absl::StatusOr<RegionFile> parse_region_file(std::string_view text,
+                                                           const std::filesystem::path& folder);
+[[nodiscard]] absl::StatusOr<RegionFile> load_region_file(const std::filesystem::path& path);
+
+// The region that the file describes, with its names resolved.
+[[nodiscard]] absl::StatusOr<Region> founding_region(const RegionFile& file);
+
+}  // namespace tidegate

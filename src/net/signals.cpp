@@ -1,0 +1,27 @@
+#include "net/signals.h"
+
+#include <sys/signalfd.h>
+#include <unistd.h>
+
+#include <csignal>
+
+#include "base/check.h"
+
+namespace tidegate {
+
+Fd open_signals(std::initializer_list<int> numbers) {
+  sigset_t set;
+  sigemptyset(&set);
+  for (const int number : numbers) sigaddset(&set, number);
+  pthread_sigmask(SIG_BLOCK, &set, nullptr);
+  Fd signals(signalfd(-1, &set, SFD_NONBLOCK | SFD_CLOEXEC));
+  check(static_cast<bool>(signals), "a starting process can open a descriptor");
+  return signals;
+}
+
+int take_signal(const Fd& signals) {
+  signalfd_siginfo info{};
+  return read(signals.get(), &info, sizeof info) == sizeof info ? static_cast<int>(info.ssi_signo) : 0;
+}
+
+}  // namespace tidegate

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <sys/socket.h>
+
+#include <array>
+#include <atomic>
+#include <csignal>
+#include <ctime>
+#include <span>
+#include <string_view>
+
+#include "base/time.h"
+#include "net/endpoint.h"
+#include "net/fd.h"
+
+namespace tidegate {
+
+// Sends datagrams by a deadline or not at all, even if the process is frozen between its last look at the
+// clock and the system call. A timer is always set for no later than the deadline. A thread that wakes after
+// it runs the timer's signal handler before any instruction of its own, and the handler spoils the call's
+// arguments.
+//
+// It belongs to the thread that constructs it, and takes over SIGRTMIN.
+class TimelySender {
+ public:
+  TimelySender(const Fd& socket, const Endpoint& to);
+  TimelySender(const TimelySender&) = delete;
+  TimelySender& operator=(const TimelySender&) = delete;
+  ~TimelySender();
+
+  // Sends in order, and returns how many the kernel took.
+  std::size_t send(std::span<const std::string_view> datagrams, Instant deadline);
+
+ private:
+  static constexpr std::size_t kBatchSize = 64;
+
+  static void on_signal(int number, siginfo_t* info, void* context);
+  std::size_t send_batch(std::span<const std::string_view> datagrams, Instant deadline);
+  void enforce_deadline();
+
+  int socket_;
+  Endpoint to_;
+  timer_t timer_{};
+  std::array<iovec, kBatchSize> parts_{};
+  std::array<mmsghdr, kBatchSize> headers_{};
+
+  // Shared with the signal handler.
+  std::atomic<Instant> deadline_ = kNever;  // Of the batch in `headers_`; kNever between batches.
+  std::atomic<Instant> alarm_ = kNever;     // When the timer fires; kNever if it is not set.
+  std::atomic<bool> cancelled_ = false;
+};
+
+}  // namespace tidegate
