@@ -1,0 +1,236 @@
+#include "lease/fleet.h"
+
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <ranges>
+
+namespace tidegate::lease {
+
+class Fleet::Node final : public Outbox {
+ public:
+  Node(Fleet& fleet, NodeId id) : id(id), fleet_(fleet) {}
+
+  void send(NodeId to, const wire::Envelope& message) override { fleet_.transmit(id, to, message.lease()); }
+
+  [[nodiscard]] Instant now() const {
+    return Instant{fleet_.now_ - started + (slow ? 0s : (fleet_.now_ - started) / kDriftDivisor)};
+  }
+  [[nodiscard]] Duration true_time(Instant local) const {
+    const Duration span = local.time_since_epoch();
+    return started + (slow ? span : span - span / (kDriftDivisor + 1));
+  }
+
+  NodeId id;
+  Duration started{};
+  bool slow = false;  // Every clock is at one end of the drift allowance or the other.
+  Duration paused_until{};
+  Duration timer = Duration::max();
+  std::uint64_t version = 1;
+  std::optional<NodeId> leader;
+  std::unique_ptr<LeaseClient> client;
+  std::unique_ptr<LeaseService> service;
+
+ private:
+  Fleet& fleet_;
+};
+
+Fleet::Fleet(const FleetOptions& options) : random_(options.seed) {
+  region_.tolerated_dead = options.tolerated_dead;
+  region_.roster_version = 1;
+  for (std::uint16_t i = 0; i < options.servers; ++i) region_.servers.push_back({server_id(i)});
+  for (std::uint16_t i = 0; i < options.replicas; ++i) region_.replicas.push_back({allocator_id(i)});
+  for (const RosterEntry& entry : region_.servers) start(entry.id);
+  for (const ReplicaEntry& entry : region_.replicas) start(entry.id);
+  elect(allocator_id(0));
+}
+
+Fleet::~Fleet() = default;
+
+void Fleet::start(NodeId id) {
+  if (!nodes_.contains(id)) nodes_[id] = std::make_unique<Node>(*this, id);
+  Node& started = node(id);
+  started.started = now_;
+  started.paused_until = now_;
+  started.slow = chance(0.5);
+  const Instant now = started.now();
+  if (id.role == Role::kServer) {
+    started.client = std::make_unique<LeaseClient>(now, id, random_(), started);
+    started.client->set_region(region_);
+  } else {
+    started.service = std::make_unique<LeaseService>(now, id, random_(), started);
+    started.service->set_region(now, region_);
+    started.service->set_consensus(now, true, started.leader);
+  }
+  set_version(id, started.version);
+}
+
+void Fleet::kill(NodeId id) {
+  node(id).client.reset();
+  node(id).service.reset();
+}
+
+void Fleet::pause(NodeId id, Duration span) { node(id).paused_until = now_ + span; }
+
+void Fleet::cut(NodeId one, NodeId other) {
+  mute(one, other);
+  mute(other, one);
+}
+
+void Fleet::elect(std::optional<NodeId> leader) {
+  for (const auto& [id, each] : nodes_) {
+    if (id.role == Role::kAllocator) hint(id, leader);
+  }
+}
+
+void Fleet::hint(NodeId replica, std::optional<NodeId> leader) {
+  Node& told = node(replica);
+  told.leader = leader;
+  if (told.service) told.service->set_consensus(told.now(), true, leader);
+  after_event(told);
+}
+
+void Fleet::set_region(const Region& region) {
+  region_ = region;
+  for (const auto& [id, each] : nodes_) {
+    if (each->client) each->client->set_region(region);
+    if (each->service) each->service->set_region(each->now(), region);
+    after_event(*each);
+  }
+}
+
+void Fleet::set_version(NodeId id, std::uint64_t version) {
+  Node& told = node(id);
+  told.version = version;
+  if (told.client) told.client->set_version(told.now(), version);
+  if (told.service) told.service->set_version(version);
+  after_event(told);
+}
+
+bool Fleet::chance(double probability) {
+  return static_cast<double>(random_() % 1'000'000) < probability * 1e6;
+}
+
+Duration Fleet::up_to(Duration limit) { return Duration{random_() % (limit.count() + 1)}; }
+
+void Fleet::transmit(NodeId from, NodeId to, const wire::LeaseMessage& message) {
+  ++messages;
+  largest_message = std::max(largest_message, message.ByteSizeLong());
+  if (!nodes_.contains(to) || muted_.contains({from, to}) || chance(network.loss)) return;
+  events_.emplace(now_ + network.delay + up_to(network.jitter), Event{to, from, message});
+  if (chance(network.replay)) events_.emplace(now_ + up_to(2s), Event{to, from, message});
+}
+
+void Fleet::run(Duration span) {
+  run_until([] { return false; }, span);
+}
+
+Duration Fleet::run_until(const std::function<bool()>& done, Duration limit) {
+  const Duration began = now_;
+  while (!done()) {
+    if (events_.empty() || events_.begin()->first > began + limit || testing::Test::HasFatalFailure()) {
+      now_ = began + limit;
+      break;
+    }
+    step();
+  }
+  return now_ - began;
+}
+
+void Fleet::step() {
+  auto next = events_.extract(events_.begin());
+  now_ = next.key();
+  const Event& event = next.mapped();
+  Node& target = node(event.to);
+  if (!event.message && now_ < target.timer) return;
+  if (now_ < target.paused_until) {
+    next.key() = target.paused_until;
+    events_.insert(std::move(next));
+    return;
+  }
+  if (event.message) {
+    if (target.client) target.client->receive(target.now(), event.from, *event.message);
+    if (target.service) target.service->receive(target.now(), event.from, *event.message);
+  } else {
+    target.timer = Duration::max();
+    if (target.client) target.client->tick(target.now(), true);
+    if (target.service) target.service->tick(target.now());
+  }
+  after_event(target);
+}
+
+void Fleet::after_event(Node& node) {
+  if (!is_running(node.id)) return;
+  if (node.client) observe_server(node);
+  if (node.service && node.service->take_mandate_change()) observe_replica(node);
+  ASSERT_FALSE(now_ < vouched_until_ && now_ < headless_until_) << "vouched and headless at " << now_.count();
+
+  const Instant deadline = node.client ? node.client->next_deadline() : node.service->next_deadline();
+  const Duration timer = std::max(now_, node.true_time(deadline)) + 10ns;
+  if (timer >= node.timer) return;
+  node.timer = timer;
+  events_.emplace(timer, Event{node.id});
+}
+
+void Fleet::observe_server(const Node& node) {
+  const Standing& standing = node.client->standing();
+  vouched_until_ = std::max(vouched_until_, node.true_time(standing.vouched_until));
+  headless_until_ = std::max(headless_until_, node.true_time(standing.headless_until));
+  if (standing.lease == 0) return;
+  std::vector<Spell>& spells = spells_[node.id.index];
+  if (spells.empty() || spells.back().lease != standing.lease)
+    spells.push_back({standing.lease, now_, kNever - Instant{}});
+  const Duration until = node.true_time(standing.lease_until);
+  ASSERT_TRUE(until == spells.back().to || now_ <= spells.back().to) << "a lease that had run out resumed";
+  spells.back().to = until;
+}
+
+void Fleet::observe_replica(const Node& node) {
+  const Mandate& mandate = node.service->mandate();
+  vouched_until_ = std::max(vouched_until_, node.true_time(mandate.vouched_until));
+  for (const Silence& silence : mandate.silences) {
+    ++proofs_checked;
+    for (const Spell& spell : spells_[silence.server] | std::views::reverse | std::views::take(4)) {
+      ASSERT_TRUE(spell.from > node.true_time(silence.proved_at) ||
+                  spell.to <= node.true_time(silence.lease_ended_by))
+          << "s" << silence.server << " held a lease across a proof of its silence at " << now_.count();
+    }
+  }
+}
+
+bool Fleet::is_running(NodeId id) const { return node(id).client || node(id).service; }
+
+const LeaseClient& Fleet::server(std::uint16_t index) const { return *node(server_id(index)).client; }
+
+Footing Fleet::footing(std::uint16_t server) const {
+  const Node& asked = node(server_id(server));
+  return asked.client ? asked.client->footing(asked.now()) : Footing::kStopped;
+}
+
+std::size_t Fleet::count(Footing footing) const {
+  return std::ranges::count(region_.servers, footing,
+                            [&](const auto& entry) { return this->footing(entry.id.index); });
+}
+
+bool Fleet::is_vouched(std::uint16_t server) const {
+  return node(server_id(server)).now() < this->server(server).standing().vouched_until;
+}
+
+const Mandate& Fleet::mandate(std::uint16_t replica) const {
+  return node(allocator_id(replica)).service->mandate();
+}
+
+bool Fleet::has_mandate(std::uint16_t replica) const {
+  return mandate(replica).ballot != 0 && node(allocator_id(replica)).now() < mandate(replica).until;
+}
+
+std::optional<Duration> Fleet::proved_silent(std::uint16_t replica, std::uint16_t server) const {
+  const std::vector<Silence>& silences = mandate(replica).silences;
+  const auto proof = std::ranges::find(silences, server, &Silence::server);
+  if (proof == silences.end()) return std::nullopt;
+  const Spell& last = spells_.at(server).back();
+  if (node(allocator_id(replica)).true_time(proof->proved_at) < last.from) return std::nullopt;
+  return now_ - last.to;
+}
+
+}  // namespace tidegate::lease

@@ -1,0 +1,108 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <map>
+#include <memory>
+#include <optional>
+#include <random>
+#include <set>
+#include <vector>
+
+#include "lease/client.h"
+#include "lease/service.h"
+
+namespace tidegate::lease {
+
+struct FleetOptions {
+  std::uint16_t servers = 4;
+  std::uint16_t replicas = 3;
+  std::uint32_t tolerated_dead = 0;
+  std::uint64_t seed = 1;
+};
+
+struct Network {
+  Duration delay = 100us;  // Each way.
+  Duration jitter = 0s;
+  double loss = 0;
+  double replay = 0;  // The share of messages that arrive again, up to two seconds later.
+};
+
+// The lease protocol alone, for a whole region, on clocks that drift and start again with each process. After
+// every event it checks the protocol's two promises against true time, and fails the test if one is broken.
+class Fleet {
+ public:
+  explicit Fleet(const FleetOptions& options);
+  ~Fleet();
+
+  void run(Duration span);
+
+  // How long it took for `done` to hold, or `limit`.
+  Duration run_until(const std::function<bool()>& done, Duration limit = 10s);
+
+  void start(NodeId id);
+  void kill(NodeId id);
+  void pause(NodeId id, Duration span);
+  void mute(NodeId from, NodeId to) { muted_.emplace(from, to); }
+  void cut(NodeId one, NodeId other);
+  void heal() { muted_.clear(); }
+
+  // Tells every replica, or just one, who leads.
+  void elect(std::optional<NodeId> leader);
+  void hint(NodeId replica, std::optional<NodeId> leader);
+
+  void set_region(const Region& region);
+  void set_version(NodeId id, std::uint64_t version);
+
+  [[nodiscard]] const Region& region() const { return region_; }
+  [[nodiscard]] bool is_running(NodeId id) const;
+  [[nodiscard]] const LeaseClient& server(std::uint16_t index) const;
+  [[nodiscard]] Footing footing(std::uint16_t server) const;
+  [[nodiscard]] std::size_t count(Footing footing) const;
+  [[nodiscard]] bool is_vouched(std::uint16_t server) const;
+  [[nodiscard]] const Mandate& mandate(std::uint16_t replica) const;
+  [[nodiscard]] bool has_mandate(std::uint16_t replica) const;
+
+  // How long ago the server's last lease ended, once the replica has proof of that.
+  [[nodiscard]] std::optional<Duration> proved_silent(std::uint16_t replica, std::uint16_t server) const;
+
+  Network network;
+  std::uint64_t messages = 0;
+  std::size_t largest_message = 0;
+  std::uint64_t proofs_checked = 0;
+
+ private:
+  class Node;
+  struct Event {
+    NodeId to;
+    NodeId from;
+    std::optional<wire::LeaseMessage> message;  // Or else a timer.
+  };
+  struct Spell {
+    std::uint64_t lease = 0;
+    Duration from;
+    Duration to;
+  };
+
+  [[nodiscard]] Node& node(NodeId id) const { return *nodes_.at(id); }
+  [[nodiscard]] bool chance(double probability);
+  [[nodiscard]] Duration up_to(Duration limit);
+  void transmit(NodeId from, NodeId to, const wire::LeaseMessage& message);
+  void step();
+  void after_event(Node& node);
+  void observe_server(const Node& node);
+  void observe_replica(const Node& node);
+
+  Region region_;
+  std::mt19937_64 random_;
+  Duration now_{};
+  std::map<NodeId, std::unique_ptr<Node>> nodes_;
+  std::multimap<Duration, Event> events_;
+  std::set<std::pair<NodeId, NodeId>> muted_;
+
+  Duration vouched_until_{};
+  Duration headless_until_{};
+  std::map<std::uint16_t, std::vector<Spell>> spells_;
+};
+
+}  // namespace tidegate::lease

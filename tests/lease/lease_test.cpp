@@ -1,0 +1,172 @@
+#include <gtest/gtest.h>
+
+#include "lease/fleet.h"
+#include "lease/timing.h"
+
+namespace tidegate::lease {
+namespace {
+
+constexpr NodeId kA0 = allocator_id(0);
+constexpr NodeId kA1 = allocator_id(1);
+constexpr NodeId kA2 = allocator_id(2);
+constexpr NodeId kS0 = server_id(0);
+
+class Lease : public testing::Test {
+ protected:
+  Lease() { fleet.run(2s); }
+
+  Duration until_s0_is(Footing footing) {
+    return fleet.run_until([&] { return fleet.footing(0) == footing; });
+  }
+
+  Fleet fleet{{}};
+};
+
+TEST_F(Lease, ARestartedServerWaitsASecondAndGetsANewIdentity) {
+  const std::uint64_t before = fleet.server(0).standing().lease;
+  fleet.start(kS0);
+  const Duration wait = until_s0_is(Footing::kLeased);
+  EXPECT_GE(wait, 1s);
+  EXPECT_LT(wait, 1s + kHeartbeatGap);
+  EXPECT_NE(fleet.server(0).standing().lease, before);
+}
+
+TEST_F(Lease, ALeaseThatRanOutDuringAPauseDoesNotResume) {
+  const std::uint64_t before = fleet.server(0).standing().lease;
+  fleet.pause(kS0, kLeaseLength + 10ms);
+  fleet.run(kLeaseLength + 10ms);
+  EXPECT_LT(until_s0_is(Footing::kLeased), 2 * kHurriedGap);
+  EXPECT_NE(fleet.server(0).standing().lease, before);
+}
+
+TEST_F(Lease, SurvivesFivePercentLossAndASlowPathWithOneReplicaDead) {
+  fleet.network = {.delay = 25ms, .loss = 0.05};
+  fleet.kill(kA2);
+  const Ballot ballot = fleet.mandate(0).ballot;
+  fleet.run_until([&] { return !fleet.is_vouched(0); }, 1200s);
+  EXPECT_TRUE(fleet.is_vouched(0));
+  EXPECT_EQ(fleet.mandate(0).ballot, ballot);
+  for (std::uint16_t server = 0; server < 4; ++server) EXPECT_EQ(fleet.server(server).leases_won(), 1);
+}
+
+TEST_F(Lease, SilenceIsProvedAsSoonAsTheLeaseHasEnded) {
+  for (std::uint16_t server = 0; server < 4; ++server) {
+    fleet.kill(server_id(server));
+    fleet.run_until([&] { return fleet.proved_silent(0, server).has_value(); });
+    EXPECT_LT(fleet.proved_silent(0, server).value_or(1h), 4ms);
+  }
+}
+
+TEST_F(Lease, AServerThatSendsButCannotHearFallsSilent) {
+  for (const NodeId replica : {kA0, kA1, kA2}) fleet.mute(replica, kS0);
+  EXPECT_LT(fleet.run_until([&] { return fleet.proved_silent(0, 0).has_value(); }),
+            kEchoLife + kLeaseLength + 5ms);
+}
+
+TEST_F(Lease, AServerWhoseConfigurationLagsLosesItsLeaseUntilItCatchesUp) {
+  for (const NodeId replica : {kA0, kA1, kA2}) fleet.set_version(replica, 2);
+  const Duration lag = until_s0_is(Footing::kGrace);
+  EXPECT_GT(lag, kMaxConfigLag);
+  EXPECT_LT(lag, kMaxConfigLag + kLeaseLength + kHeartbeatGap);
+  fleet.run(5s);
+  EXPECT_NE(fleet.footing(0), Footing::kLeased);
+  fleet.set_version(kS0, 2);
+  EXPECT_LT(until_s0_is(Footing::kLeased), kHeartbeatGap);
+}
+
+TEST_F(Lease, JoiningAndLeavingServersGetNone) {
+  Region region = fleet.region();
+  region.servers[0].state = ServerState::kLeaving;
+  region.servers.push_back({server_id(4), "", ServerState::kJoining});
+  ++region.roster_version;
+  fleet.set_region(region);
+  fleet.start(server_id(4));
+  fleet.run(3s);
+  EXPECT_EQ(fleet.footing(0), Footing::kStopped);
+  EXPECT_EQ(fleet.footing(4), Footing::kStarting);
+  EXPECT_EQ(fleet.count(Footing::kLeased), 3);
+}
+
+TEST_F(Lease, NeedsBothMajoritiesWhileTheReplicasChange) {
+  Region region = fleet.region();
+  region.next_replicas = region.replicas;
+  region.next_replicas.push_back({allocator_id(3)});
+  fleet.set_region(region);
+  fleet.kill(kA2);
+  fleet.run(1s);
+  EXPECT_EQ(fleet.count(Footing::kLeased), 0);
+  EXPECT_FALSE(fleet.has_mandate(0));
+
+  fleet.start(allocator_id(3));
+  fleet.run(1s);
+  EXPECT_EQ(fleet.count(Footing::kLeased), 4);
+  EXPECT_TRUE(fleet.has_mandate(0));
+}
+
+TEST_F(Lease, AChangeOfOwnerCostsNoLeaseAndReachesServersAtOnce) {
+  fleet.kill(kA0);
+  fleet.elect(std::nullopt);
+  fleet.run(400ms);
+  fleet.elect(kA1);
+  EXPECT_LT(fleet.run_until([&] { return fleet.server(0).standing().via == kA1; }), 1ms);
+  EXPECT_EQ(fleet.server(0).standing().ballot, fleet.mandate(1).ballot);
+  fleet.run(2s);
+  EXPECT_EQ(fleet.server(0).leases_won(), 1);
+}
+
+TEST_F(Lease, AReplicaThatOnlyThinksThatItLeadsUnseatsNobody) {
+  const Ballot ballot = fleet.mandate(0).ballot;
+  fleet.hint(kA2, kA2);
+  fleet.run(2s);
+  EXPECT_EQ(fleet.mandate(0).ballot, ballot);
+  EXPECT_FALSE(fleet.has_mandate(2));
+}
+
+TEST_F(Lease, ALapsedMandateAndANewRosterEachBringAHigherBallot) {
+  const Ballot first = fleet.mandate(0).ballot;
+  fleet.pause(kA0, kMandateLength);
+  fleet.run(kMandateLength + 10ms);
+  const Ballot second = fleet.mandate(0).ballot;
+  EXPECT_GT(second, first);
+
+  Region region = fleet.region();
+  ++region.roster_version;
+  fleet.set_region(region);
+  fleet.run(10ms);
+  EXPECT_GT(fleet.mandate(0).ballot, second);
+}
+
+TEST_F(Lease, RestartedReplicasLearnTheHighestBallotFromTheServers) {
+  for (const NodeId leader : {kA1, kA2, kA0}) {
+    fleet.elect(leader);
+    fleet.run(100ms);
+  }
+  const Ballot before = fleet.mandate(0).ballot;
+  for (const NodeId replica : {kA0, kA1, kA2}) fleet.start(replica);
+  EXPECT_GE(fleet.run_until([&] { return fleet.has_mandate(0); }), kMandateLength);
+  EXPECT_GT(fleet.mandate(0).ballot, before);
+}
+
+TEST_F(Lease, SlicesGoThroughARelayThatTalksWithBothEnds) {
+  fleet.mute(kS0, kA0);
+  fleet.mute(kA1, kA0);
+  fleet.run(3 * kLately);
+  EXPECT_EQ(fleet.server(0).standing().via, kA2);
+  EXPECT_EQ(fleet.server(0).leases_won(), 1);
+  fleet.heal();
+  fleet.run(2 * kHeartbeatGap);
+  EXPECT_EQ(fleet.server(0).standing().via, kA0);
+}
+
+TEST(LeaseAtScale, NineHundredDeadServersAreProvedSilentInSingleDatagrams) {
+  Fleet fleet({.servers = 1000, .tolerated_dead = 50});
+  fleet.run(1300ms);
+  ASSERT_EQ(fleet.count(Footing::kLeased), 1000);
+  for (std::uint16_t server = 100; server < 1000; ++server) fleet.kill(server_id(server));
+  fleet.run(kLeaseLength + 5ms);
+  for (std::uint16_t server = 100; server < 1000; ++server) ASSERT_TRUE(fleet.proved_silent(0, server));
+  EXPECT_LT(fleet.largest_message, 1300);
+}
+
+}  // namespace
+}  // namespace tidegate::lease

@@ -1,0 +1,90 @@
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <array>
+#include <random>
+
+#include "lease/quorum.h"
+#include "lease/silence_prover.h"
+#include "lease/stamper.h"
+#include "lease/tally.h"
+#include "lease/version_gate.h"
+
+namespace tidegate::lease {
+namespace {
+
+Instant at(Duration since_start) { return Instant{since_start}; }
+
+Quorum quorum_of(const std::vector<std::uint16_t>& replicas, const std::vector<std::uint16_t>& next = {}) {
+  Region region;
+  for (const std::uint16_t index : replicas) region.replicas.push_back({allocator_id(index)});
+  for (const std::uint16_t index : next) region.next_replicas.push_back({allocator_id(index)});
+  return Quorum(region);
+}
+
+TEST(Stamper, ReadsOnlyItsOwnPastStamps) {
+  const Stamper stamper(at(5s), scramble(1));
+  const Stamper earlier_process(at(5s), scramble(2));
+  EXPECT_EQ(stamper.read(at(7s), stamper.stamp(at(6s + 999ns))), at(6s));
+  EXPECT_EQ(stamper.read(at(7s), stamper.stamp(at(8s))), std::nullopt);
+  EXPECT_EQ(stamper.read(at(7s), earlier_process.stamp(at(6s))), std::nullopt);
+}
+
+TEST(Quorum, NeedsAMajorityOfBothListsDuringAChange) {
+  const std::array times{at(4s), at(3s), at(2s), at(1s)};
+  const auto of = [&](std::size_t seat) { return times.at(seat); };
+  EXPECT_EQ(quorum_of({0, 1, 2}).latest(of), at(3s));
+  EXPECT_EQ(quorum_of({0, 1, 2}, {0, 1, 2, 3}).latest(of), at(2s));
+  EXPECT_EQ(quorum_of({0, 1, 2, 3}, {1, 2, 3}).earliest(of), at(3s));
+  EXPECT_EQ(Quorum().latest(of), kLongAgo);
+}
+
+TEST(Tally, AgreesWithSorting) {
+  std::mt19937_64 random(1);
+  Tally tally(3);
+  std::array<Instant, 8> words;
+  words.fill(kLongAgo);
+  for (int round = 0; round < 2000; ++round) {
+    const std::uint16_t server = random() % words.size();
+    const Instant until = at(micros(round + static_cast<std::int64_t>(random() % 20)));
+    tally.add(server, until);
+    words.at(server) = std::max(words.at(server), until);
+    auto sorted = words;
+    std::ranges::sort(sorted, std::greater{});
+    ASSERT_EQ(tally.until(), sorted[2]);
+  }
+}
+
+TEST(VersionGate, PassesAnOfferOnlyWithItsVersion) {
+  VersionGate gate;
+  gate.offer(5, at(1s), 4);
+  gate.offer(6, at(2s), 4);
+  EXPECT_EQ(gate.passed(), kLongAgo);
+  gate.advance(5);
+  EXPECT_EQ(gate.passed(), at(1s));
+}
+
+TEST(SilenceProver, NeedsOneSpanSharedByAMajority) {
+  SilenceProver prover;
+  prover.reset(quorum_of({0, 1, 2}));
+  prover.add(0, 7, {at(0s), at(kLeaseLength + 50ms)});
+  prover.add(1, 7, {at(100ms), at(kLeaseLength + 150ms)});
+  EXPECT_EQ(prover.proof(7), std::nullopt);
+
+  prover.add(0, 7, {at(20ms), at(kLeaseLength + 120ms)});
+  const auto proof = prover.proof(7);
+  ASSERT_TRUE(proof);
+  EXPECT_EQ(proof->lease_ended_by, at(100ms + at_least(kLeaseLength)));
+  EXPECT_EQ(proof->proved_at, at(kLeaseLength + 120ms));
+}
+
+TEST(SilenceProver, DoesNotJoinSilencesWithAGapBetween) {
+  SilenceProver prover;
+  prover.reset(quorum_of({0}));
+  prover.add(0, 0, {at(0s), at(kLeaseLength * 3 / 4)});
+  prover.add(0, 0, {at(kLeaseLength * 3 / 4 + 1ms), at(kLeaseLength * 3 / 2)});
+  EXPECT_EQ(prover.proof(0), std::nullopt);
+}
+
+}  // namespace
+}  // namespace tidegate::lease
