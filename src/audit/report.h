@@ -24,6 +24,10 @@ inline constexpr std::size_t kPromiseCount = 5;
 
 [[nodiscard]] std::string_view to_string(Promise promise);
 
+[[nodiscard]] constexpr std::string_view direction_name(Direction direction) {
+  return direction == Direction::kIngress ? "ingress" : "egress";
+}
+
 // A group and direction, at a moment of the run.
 struct Place {
   std::string group;
@@ -106,6 +110,8 @@ struct Quantiles {
 
 enum class Cause : std::uint8_t { kTraffic, kFault, kChange };
 
+[[nodiscard]] std::string_view to_string(Cause cause);
+
 struct Recovery {
   Place place;
   Cause cause = Cause::kTraffic;
@@ -146,7 +152,9 @@ struct Watched {
   Loss loss;
   double worst_window = 0;
   std::optional<double> floor;
-  double mean_rate = 0;  // From 2 s after its first packet to its last.
+  double floor_seconds = 0;       // Covered by the windows in which the floor was scored.
+  Duration floor_scored_until{};  // The end of the last of them.
+  double mean_rate = 0;           // From 2 s after its first packet to its last.
   Duration longest_excess{};
   Quantiles delay;
   std::vector<Recovery> recoveries;

@@ -1,0 +1,110 @@
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "audit/contract.h"
+#include "audit/fleet.h"
+#include "audit/records.h"
+#include "audit/report.h"
+#include "audit/series.h"
+
+namespace tidegate::audit {
+
+// What every part of an audit shares, and none changes.
+struct Run {
+  const scenario::Scenario& scenario;
+  const History& history;
+  const Fleet& fleet;
+  const Contract& contract;
+};
+
+// A packet, as one group and direction sees it.
+struct Sample {
+  PacketRecord packet;
+  bool reachable : 1 = false;
+  bool prompt : 1 = false;
+  bool ideal : 1 = false;      // The ideal policer passes it.
+  bool demand : 1 = false;     // Its other group's cap is not the only thing in its way.
+  bool uncertain : 1 = false;  // Its address is changing group, so it is not scored.
+  bool joined : 1 = false;  // A change brought its address into this group, and is the last that may apply.
+
+  [[nodiscard]] Duration sent() const { return micros(packet.sent_us); }
+  [[nodiscard]] Duration received() const { return micros(packet.received_us); }
+};
+
+// The time from one disturbance of a group and direction to the next, with what the rows say of it.
+struct Segment {
+  Span span;
+  Duration settled{};  // When every disturbance so far had surely taken hold.
+  Cause cause = Cause::kTraffic;
+  double cap = 0;     // Bytes a second, as are the next two.
+  double demand = 0;  // At reachable servers.
+  double prompt_demand = 0;
+  double packet_rate = 0;
+  std::uint32_t servers = 0;
+  bool even_split_fails = false;
+
+  [[nodiscard]] double load() const { return demand / cap; }
+};
+
+// A run of window starts that are held to the same settings.
+struct Phase {
+  Span starts;
+  double highest_cap = 0;  // Bytes a second.
+  double lowest_cap = 0;
+  bool loose = false;
+  bool settled = true;  // Only one setting applies.
+};
+
+// The evidence on one group in one direction.
+struct Account {
+  std::uint32_t group = 0;
+  Direction direction = Direction::kIngress;
+  std::vector<std::uint32_t> rows;  // Those whose address is ever in the group.
+  std::vector<Setting> settings;
+  std::vector<Sample> samples;  // In order of sending. None was lost by the harness.
+  std::vector<Segment> segments;
+  std::vector<Phase> phases;
+
+  [[nodiscard]] double cap(const Setting& setting) const {
+    return bytes_per_second(setting.limits.cap(direction));
+  }
+
+  [[nodiscard]] Mode mode_at(Duration time) const;  // The latest acknowledged.
+
+  // The ideal policer's cap: the latest, or while a change awaits its answer, the lower of two.
+  [[nodiscard]] double cap_at(Duration time) const;
+
+  [[nodiscard]] Place place(const Run& run, Duration at) const {
+    return {run.scenario.groups[group].name, direction, at};
+  }
+
+  // The received samples that `wanted` picks, at the time of their arrival.
+  template <typename Wanted>
+  [[nodiscard]] Series arrivals(Wanted wanted) const {
+    Series series;
+    for (const Sample& sample : samples) {
+      if (sample.packet.received() && wanted(sample)) series.add(sample.received(), sample.packet.bytes);
+    }
+    series.seal();
+    return series;
+  }
+
+  // The samples that `wanted` picks, at the time of their sending.
+  template <typename Wanted>
+  [[nodiscard]] Series departures(Wanted wanted) const {
+    Series series;
+    for (const Sample& sample : samples) {
+      if (wanted(sample)) series.add(sample.sent(), sample.packet.bytes);
+    }
+    series.seal();
+    return series;
+  }
+};
+
+[[nodiscard]] std::vector<Segment> find_segments(const Run& run, const Account& account);
+[[nodiscard]] std::vector<Phase> find_phases(const Account& account);
+
+}  // namespace tidegate::audit

@@ -1,0 +1,193 @@
+#include "audit/audit.h"
+
+#include <atomic>
+#include <numeric>
+#include <thread>
+
+#include "audit/ideal.h"
+#include "audit/summary.h"
+#include "base/check.h"
+
+namespace tidegate::audit {
+namespace {
+
+// Whole numbers only, so that it does not matter which thread counts what.
+struct Counts {
+  Shortfall shortfall;
+  Histogram delay;
+  Histogram held_delay;
+};
+
+struct TangleResult {
+  std::vector<Findings> findings;
+  std::vector<Watched> watched;
+  std::vector<Trace> traces;
+};
+
+// The numbers of the packets that count, tangle by tangle.
+class PacketIndex {
+ public:
+  PacketIndex(const std::vector<Tangle>& tangles, std::size_t rows, std::span<const PacketRecord> packets,
+              Totals& totals)
+      : packets_(packets), starts_(tangles.size() + 1) {
+    check(packets.size() <= kNone, "packets are numbered in 32 bits");
+    std::vector<std::uint32_t> tangle_of(rows);
+    for (std::uint32_t t = 0; t < tangles.size(); ++t) {
+      for (const std::uint32_t row : tangles[t].rows) tangle_of[row] = t;
+    }
+    for (const PacketRecord& packet : packets) {
+      add_to(totals, packet);
+      if (counts(packet)) ++starts_[tangle_of[packet.row] + 1];
+    }
+    std::partial_sum(starts_.begin(), starts_.end(), starts_.begin());
+    numbers_.resize(starts_.back());
+    std::vector<std::size_t> next = starts_;
+    for (std::uint32_t i = 0; i < packets.size(); ++i) {
+      if (counts(packets[i])) numbers_[next[tangle_of[packets[i].row]]++] = i;
+    }
+  }
+
+  [[nodiscard]] std::vector<PacketRecord> sorted_packets(std::size_t tangle) const {
+    std::vector<PacketRecord> result(starts_[tangle + 1] - starts_[tangle]);
+    for (std::size_t i = 0; i < result.size(); ++i) result[i] = packets_[numbers_[starts_[tangle] + i]];
+    if (!std::ranges::is_sorted(result, {}, &PacketRecord::sent_us))
+      std::ranges::stable_sort(result, {}, &PacketRecord::sent_us);
+    return result;
+  }
+
+ private:
+  static bool counts(const PacketRecord& packet) {
+    return packet.bytes > 0 && packet.received_us != PacketRecord::kLostByHarness;
+  }
+
+  static void add_to(Totals& totals, const PacketRecord& packet) {
+    if (packet.bytes == 0) return;
+    ++totals.sent;
+    totals.sent_bytes += packet.bytes;
+    if (packet.received_us == PacketRecord::kLostByHarness) ++totals.lost_by_harness;
+    if (!packet.received()) return;
+    ++totals.received;
+    totals.received_bytes += packet.bytes;
+  }
+
+  std::span<const PacketRecord> packets_;
+  std::vector<std::size_t> starts_;
+  std::vector<std::uint32_t> numbers_;
+};
+
+// None for a packet that may have waited for a paused server.
+std::optional<std::uint32_t> delay_us(const Run& run, const PacketRecord& packet) {
+  if (!packet.received()) return std::nullopt;
+  const Spans& reachable = run.fleet.servers[packet.server].reachable;
+  const std::uint32_t received_us = std::max(packet.received_us, packet.sent_us);
+  if (!reachable.covers({micros(packet.sent_us), micros(received_us)})) return std::nullopt;
+  return received_us - packet.sent_us;
+}
+
+Watched watch(const Run& run, const Account& account, const Findings& findings) {
+  Watched result{run.scenario.groups[account.group].name, account.direction, findings.loss.loss};
+  result.worst_window = std::max(findings.worst_strict.value, findings.worst_loose.value);
+  if (findings.floor) {
+    result.floor = findings.floor->value;
+    result.floor_seconds = to_seconds(findings.floor_scored.length());
+    result.floor_scored_until = std::prev(findings.floor_scored.end())->until;
+  }
+  result.longest_excess = from_seconds(findings.longest_excess.value);
+  result.recoveries = findings.recoveries;
+  const Span steady{account.samples.front().sent() + kTimeToFloor, account.samples.back().sent()};
+  Histogram delays;
+  for (const Sample& sample : account.samples) {
+    if (const auto delay = delay_us(run, sample.packet)) delays.add(*delay);
+    if (sample.packet.received() && !sample.uncertain && steady.contains(sample.received())) {
+      result.mean_rate +=
+          sample.packet.bytes / account.cap_at(sample.received()) / to_seconds(steady.length());
+    }
+  }
+  result.delay = delays.quantiles();
+  return result;
+}
+
+TangleResult audit_tangle(const Run& run, const Tangle& tangle, std::vector<PacketRecord> packets,
+                          bool traces, Counts& counts) {
+  TangleResult result;
+  for (const PacketRecord& packet : packets) {
+    const auto delay = delay_us(run, packet);
+    if (delay) counts.delay.add(*delay);
+    if (delay && micros(*delay) > kHeldAfter) counts.held_delay.add(*delay);
+  }
+  check_removals(run, tangle.rows, packets, result.findings.emplace_back());
+  for (const Account& account : open_accounts(run, tangle, std::exchange(packets, {}))) {
+    if (account.samples.empty()) continue;
+    Findings& findings = result.findings.emplace_back();
+    check_windows(run, account, findings);
+    check_unleased(run, account, findings);
+    check_floor(run, account, findings);
+    measure_recoveries(run, account, findings);
+    measure_shortfall(run, account, findings, counts.shortfall);
+    check_changes(run, account, findings);
+    const bool watched =
+        std::ranges::count(run.scenario.watched, run.scenario.groups[account.group].name) > 0;
+    if (watched) result.watched.push_back(watch(run, account, findings));
+    if (traces && (watched || findings.loss.peak_load >= kBusyLoad || !findings.breaches.empty())) {
+      result.traces.push_back(trace(run, account));
+    }
+  }
+  return result;
+}
+
+Report summarize(const Run& run, std::vector<TangleResult> results, std::span<const Counts> counts) {
+  Summary summary(run);
+  Histogram delay;
+  Histogram held_delay;
+  for (const Counts& part : counts) {
+    summary.add(part.shortfall);
+    delay.add(part.delay);
+    held_delay.add(part.held_delay);
+  }
+  check_reads(run, results.emplace_back().findings.emplace_back());
+  for (TangleResult& result : results) {
+    for (Findings& findings : result.findings) summary.add(std::move(findings));
+  }
+  Report report = std::move(summary).finish();
+  report.delay = delay.quantiles();
+  report.held_delay = held_delay.quantiles();
+  for (TangleResult& result : results) {
+    std::ranges::move(result.watched, std::back_inserter(report.watched));
+    std::ranges::move(result.traces, std::back_inserter(report.traces));
+  }
+  std::ranges::stable_sort(report.traces, std::greater{}, [](const Trace& trace) {
+    return std::accumulate(trace.offered.begin(), trace.offered.end(), 0.0);
+  });
+  return report;
+}
+
+}  // namespace
+
+Report audit(const scenario::Scenario& scenario, const History& history,
+             std::span<const PacketRecord> packets, const AuditOptions& options) {
+  const Fleet fleet = replay_fleet(scenario, history);
+  const Contract contract(scenario, history, fleet);
+  const Run run{scenario, history, fleet, contract};
+  const std::vector<Tangle> tangles = find_tangles(run);
+  Totals totals;
+  const PacketIndex index(tangles, scenario.rows.size(), packets, totals);
+
+  std::vector<TangleResult> results(tangles.size());
+  std::vector<Counts> counts(std::max(1U, options.threads));
+  std::atomic<std::size_t> next = 0;
+  const auto work = [&](Counts& own) {
+    for (std::size_t t = next++; t < tangles.size(); t = next++) {
+      results[t] = audit_tangle(run, tangles[t], index.sorted_packets(t), options.traces, own);
+    }
+  };
+  {
+    std::vector<std::jthread> helpers;
+    for (std::size_t i = 1; i < counts.size(); ++i) helpers.emplace_back(work, std::ref(counts[i]));
+    work(counts.front());
+  }
+  Report report = summarize(run, std::move(results), counts);
+  report.totals = totals;
+  return report;
+}
+
+}  // namespace tidegate::audit

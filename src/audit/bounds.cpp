@@ -1,0 +1,184 @@
+// The upper bounds, which hold for all servers at all times.
+
+#include <fmt/format.h>
+
+#include <map>
+
+#include "audit/checks.h"
+#include "audit/ideal.h"
+
+namespace tidegate::audit {
+namespace {
+
+struct Peak {
+  double value = 0;
+  Duration at{};
+
+  void offer(double candidate, Duration when) {
+    if (candidate > value) *this = {candidate, when};
+  }
+};
+
+// Bytes that reach the sink within this time of each other surely left their servers within a second.
+Duration window_width(const Run& run) { return kWindow - run.history.path_jitter; }
+
+void measure_coverage(const Run& run, const Account& account, Findings& findings) {
+  Spans doubtful;
+  for (const Phase& phase : account.phases) {
+    if (!phase.settled) doubtful.add(phase.starts);
+  }
+  for (const std::uint32_t row : account.rows) {
+    for (const Tenure& tenure : run.contract.tenures(row, account.direction)) {
+      if (tenure.made_by != nullptr)
+        doubtful.add({tenure.made_by->sent, tenure.made_by->acknowledged + kTimeToBind});
+    }
+  }
+  for (const Phase& phase : account.phases) {
+    const Span span = phase.starts.within({{}, run.scenario.duration});
+    if (span.empty()) continue;
+    Coverage& coverage = phase.loose ? findings.loose_coverage : findings.strict_coverage;
+    coverage.possible_seconds += to_seconds(span.length());
+    coverage.scored_seconds += to_seconds(doubtful.gaps(span).length());
+  }
+}
+
+// The highest cap that a server may know of during a window.
+double highest_known_cap(const Account& account, std::uint16_t server, Span window) {
+  double highest = 0;
+  for (std::size_t i = 0; i < account.settings.size(); ++i) {
+    const TimedChange* const made_by = account.settings[i].made_by;
+    const bool begun = made_by == nullptr || made_by->may_know[server] < window.until;
+    const bool over =
+        i + 1 < account.settings.size() && account.settings[i + 1].made_by->must_know[server] <= window.from;
+    if (begun && !over) highest = std::max(highest, account.cap(account.settings[i]));
+  }
+  return highest;
+}
+
+// One server's part of an account, while it had no lease.
+class LoneServer {
+ public:
+  LoneServer(const Run& run, const Account& account, std::uint16_t server, std::vector<PacketRecord> packets)
+      : run_(run), account_(account), server_(server), packets_(std::move(packets)) {
+    for (const PacketRecord& packet : packets_) {
+      if (packet.received()) forwarded_.add(micros(packet.received_us), packet.bytes);
+    }
+    forwarded_.seal();
+  }
+
+  // Windows are cut short at the end of the spell, so that a short spell is scored too.
+  [[nodiscard]] Peak worst_window(Span spell) const {
+    Peak worst;
+    const Duration width = std::min(window_width(run_), spell.length());
+    forwarded_.slide({spell.from, spell.until - width + 1ns}, width, [&](Span starts, std::uint64_t bytes) {
+      const Duration last = starts.until - 1ns;
+      if (bytes > 0) worst.offer(static_cast<double>(bytes) / even_share({last, last + width}), last);
+    });
+    return worst;
+  }
+
+  void describe(Span spell, bool majority_lost, std::vector<UnleasedSpell>& spells) const {
+    UnleasedSpell result{account_.place(run_, spell.from), server_, spell.length(), majority_lost};
+    IdealBucket bucket(largest_packet(run_, account_));
+    double allowed = 0;
+    double passed = 0;
+    auto packet = std::ranges::lower_bound(packets_, to_micros(spell.from), {}, &PacketRecord::sent_us);
+    for (; packet != packets_.end() && micros(packet->sent_us) < spell.until; ++packet) {
+      if (packet->received()) passed += packet->bytes;
+      bucket.refill(micros(packet->sent_us),
+                    account_.cap_at(micros(packet->sent_us)) / run_.scenario.servers);
+      if (!bucket.has(packet->bytes)) continue;
+      bucket.take(packet->bytes);
+      allowed += packet->bytes;
+      ++result.allowed_packets;
+    }
+    if (allowed == 0) return;
+    result.worst_window = worst_window(spell).value;
+    result.mean_share = passed / allowed;
+    spells.push_back(std::move(result));
+  }
+
+ private:
+  [[nodiscard]] double even_share(Span window) const {
+    std::uint32_t servers = run_.scenario.servers;
+    for (const RosterRecord& roster : run_.history.rosters) {
+      if (!window.within({roster.from, roster.until}).empty()) servers = std::min(servers, roster.servers);
+    }
+    return highest_known_cap(account_, server_, window) / servers;
+  }
+
+  const Run& run_;
+  const Account& account_;
+  std::uint16_t server_;
+  std::vector<PacketRecord> packets_;
+  Series forwarded_;
+};
+
+}  // namespace
+
+void check_windows(const Run& run, const Account& account, Findings& findings) {
+  const Series forwarded = account.arrivals([](const Sample& sample) { return !sample.uncertain; });
+  Peak strict;
+  Peak loose;
+  Span excess{-kForever, -kForever};
+  Span longest;
+  for (const Phase& phase : account.phases) {
+    Peak& worst = phase.loose ? loose : strict;
+    forwarded.slide(phase.starts, window_width(run), [&](Span starts, std::uint64_t bytes) {
+      const double share = static_cast<double>(bytes) / phase.highest_cap;
+      worst.offer(share, starts.until - 1ns);
+      if (!phase.loose || share <= kTolerated) return;
+      excess = {excess.until == starts.from ? excess.from : starts.from, starts.until};
+      if (excess.length() > longest.length()) longest = excess;
+    });
+  }
+  findings.worst_strict = {strict.value, account.place(run, strict.at)};
+  findings.worst_loose = {loose.value, account.place(run, loose.at)};
+  findings.longest_excess = {to_seconds(longest.length()), account.place(run, longest.from)};
+  if (strict.value > kTolerated) {
+    findings.breaches.push_back({Promise::kStrictCap, findings.worst_strict.place, strict.value, kTolerated,
+                                 fmt::format("one second held {:.2f}% of the cap", 100 * strict.value)});
+  }
+  if (longest.length() > kLongestExcess) {
+    findings.breaches.push_back({Promise::kLooseExcess, findings.longest_excess.place,
+                                 to_seconds(longest.length()), to_seconds(kLongestExcess),
+                                 fmt::format("over the cap for {:.2f} s, at up to {:.1f}% of it",
+                                             to_seconds(longest.length()), 100 * loose.value)});
+  }
+  measure_coverage(run, account, findings);
+}
+
+void check_unleased(const Run& run, const Account& account, Findings& findings) {
+  std::map<std::uint16_t, std::vector<PacketRecord>> by_server;
+  for (const Sample& sample : account.samples) {
+    // A packet sent to a reachable server may still be held, or lie in its socket, when the lease ends.
+    const bool prompt_answer = !sample.packet.received() || sample.received() - sample.sent() < kLease;
+    if (sample.uncertain || (sample.reachable && prompt_answer)) continue;
+    by_server[sample.packet.server].push_back(sample.packet);
+  }
+  Peak worst;
+  std::uint16_t culprit = 0;
+  for (auto& [server, packets] : by_server) {
+    const ServerTimeline& timeline = run.fleet.servers[server];
+    const LoneServer lone(run, account, server, std::move(packets));
+    for (const Span spell : timeline.unleased) {
+      const Peak peak = lone.worst_window(spell);
+      if (peak.value > worst.value) culprit = server;
+      worst.offer(peak.value, peak.at);
+    }
+    const Span traffic{{}, run.scenario.duration};
+    for (const Span spell : timeline.headless) lone.describe(spell.within(traffic), true, findings.unleased);
+    for (const Span spell :
+         timeline.unleased.within(timeline.running).within(timeline.headless.gaps(traffic))) {
+      lone.describe(spell, false, findings.unleased);
+    }
+  }
+  if (worst.value > 1) {
+    findings.breaches.push_back(
+        {Promise::kSafeShare, account.place(run, worst.at), worst.value, 1,
+         fmt::format("s{} had no lease and forwarded {:.1f}% of cap / N in one second", culprit,
+                     100 * worst.value)});
+  }
+}
+
+}  // namespace tidegate::audit

@@ -1,0 +1,72 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/inlined_vector.h>
+
+#include <array>
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "audit/fleet.h"
+#include "audit/records.h"
+#include "scenario/scenario.h"
+
+namespace tidegate::audit {
+
+inline constexpr std::uint32_t kNone = 0xffff'ffff;
+
+// A change, and when each server came to be bound by it.
+struct TimedChange {
+  const scenario::Change* change = nullptr;
+  Duration sent{};
+  Duration acknowledged{};          // kForever if it never was.
+  std::vector<Duration> may_know;   // By server.
+  std::vector<Duration> must_know;  // By server.
+};
+
+// A group's caps and mode from one change to the next.
+struct Setting {
+  GroupLimits limits;
+  const TimedChange* made_by = nullptr;  // Null for the first.
+  Span latest;                           // From its sending to the next one's acknowledgement.
+  Spans tolerated;                       // When servers may be going by it.
+};
+
+// An address's group from one change to the next.
+struct Tenure {
+  std::uint32_t group = kNone;
+  const TimedChange* made_by = nullptr;  // Null for the first.
+};
+using Tenures = absl::InlinedVector<Tenure, 1>;
+
+// What was promised to each group, and for each address, at each moment.
+class Contract {
+ public:
+  Contract(const scenario::Scenario& scenario, const History& history, const Fleet& fleet);
+  Contract(const Contract&) = delete;
+  Contract& operator=(const Contract&) = delete;
+
+  [[nodiscard]] std::span<const TimedChange> changes() const { return changes_; }
+  [[nodiscard]] std::vector<Setting> settings(std::uint32_t group) const;
+
+  // Those of the row's destination for ingress, and of its source for egress.
+  [[nodiscard]] const Tenures& tenures(std::uint32_t row, Direction direction) const {
+    return tenures_[row * 2 + static_cast<std::size_t>(direction)];
+  }
+
+ private:
+  void find_tenures();
+  [[nodiscard]] Spans tolerated(Duration from, const TimedChange& next) const;
+
+  const scenario::Scenario* scenario_;
+  const Fleet* fleet_;
+  std::vector<TimedChange> changes_;
+  absl::flat_hash_map<std::uint32_t, std::vector<const TimedChange*>> limit_changes_;  // By group.
+  std::vector<Tenures> tenures_;
+};
+
+// The tenures that the packet's server may have gone by.
+[[nodiscard]] std::span<const Tenure> possible_tenures(const Tenures& tenures, const PacketRecord& packet);
+
+}  // namespace tidegate::audit

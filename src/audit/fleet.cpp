@@ -1,0 +1,154 @@
+#include "audit/fleet.h"
+
+#include <functional>
+
+#include "audit/network.h"
+#include "audit/terms.h"
+
+namespace tidegate::audit {
+namespace {
+
+using scenario::FaultAction;
+
+constexpr Span kAlways{-kForever, kForever};
+
+struct Step {
+  Duration at;
+  std::function<void(Network&)> apply;
+};
+
+bool starts_nodes(const FaultRecord& record) {
+  const FaultAction action = record.fault.action;
+  return action == FaultAction::kStart || action == FaultAction::kWipe || action == FaultAction::kRewind;
+}
+
+// The optimist sees repairs at their earliest and faults at their latest; the pessimist, the other way round.
+Duration time_seen(const FaultRecord& record, bool optimist) {
+  if (starts_nodes(record)) return record.begun;  // The pessimist waits for readiness as well.
+  const bool repair =
+      record.fault.action == FaultAction::kResume || record.fault.action == FaultAction::kHeal;
+  return repair == optimist ? record.begun : record.in_force;
+}
+
+Duration time_ready(const History& history, const FaultRecord& start, NodeId node) {
+  std::size_t starts = 0;
+  for (const FaultRecord& other : history.faults) {
+    if (starts_nodes(other) && std::chrono::abs(other.begun - start.begun) <= 1s)
+      starts += other.fault.target.size();
+  }
+  const Duration latest = start.in_force + (starts >= kManyStarts ? kTimeToStartMany : kTimeToStart);
+  for (const ReadyRecord& ready : history.readies) {
+    if (ready.node == node && ready.at >= start.begun) return std::min(ready.at, latest);
+  }
+  return latest;
+}
+
+std::vector<Step> steps_of(const History& history, bool optimist, std::vector<Disturbance>& disturbances) {
+  std::vector<Step> steps;
+  for (const FaultRecord& record : history.faults) {
+    steps.push_back(
+        {time_seen(record, optimist), [&record](Network& network) { network.apply(record.fault); }});
+    if (optimist || !starts_nodes(record)) continue;
+    for (const NodeId node : record.fault.target) {
+      const Duration at = time_ready(history, record, node);
+      steps.push_back({at, [&record, &disturbances, node, at](Network& network) {
+                         if (network.process(node).started_by != &record.fault) return;
+                         network.process(node).ready = true;
+                         disturbances.push_back({at, at});
+                       }});
+    }
+  }
+  for (const DoubtRecord& doubt : history.doubts) {
+    steps.push_back({doubt.from, [&doubt](Network& network) { ++network.process(doubt.node).doubts; }});
+    steps.push_back({std::min(doubt.until, kForever),
+                     [&doubt](Network& network) { --network.process(doubt.node).doubts; }});
+  }
+  std::ranges::stable_sort(steps, {}, &Step::at);
+  return steps;
+}
+
+// Calls observe(network, span) for each stretch of time in which nothing changes.
+template <typename Observe>
+void replay(Network network, const std::vector<Step>& steps, Observe observe) {
+  Duration from = kAlways.from;
+  for (const Step& step : steps) {
+    if (step.at > from) observe(network, Span{from, step.at});
+    from = step.at;
+    step.apply(network);
+  }
+  observe(network, Span{from, kAlways.until});
+}
+
+void observe_surely(const Network& network, Span span, std::uint32_t tolerated_dead, Fleet& fleet) {
+  const std::size_t servers = fleet.servers.size();
+  std::size_t prompt = 0;
+  for (std::size_t s = 0; s < servers; ++s) {
+    if (network.works(s)) fleet.servers[s].running.add(span);
+    if (network.reaches_majority(s)) fleet.servers[s].reachable.add(span);
+    if (network.reaches_majority_promptly(s)) {
+      fleet.servers[s].prompt.add(span);
+      ++prompt;
+    }
+  }
+  if (prompt <= tolerated_dead) {
+    fleet.few_prompt.add(span);
+  } else if (network.replicas_have_majority()) {
+    fleet.floor_owed.add(span);
+  }
+  for (std::size_t s = 0; prompt == 0 && s < servers; ++s) {
+    if (network.works(s) && network.servers_reached_promptly(s) + tolerated_dead >= servers)
+      fleet.servers[s].headless.add(span);
+  }
+}
+
+void add_disturbances(const History& history, std::vector<Disturbance>& disturbances) {
+  for (const FaultRecord& record : history.faults) {
+    if (record.fault.action != FaultAction::kSaveDisk)
+      disturbances.push_back({record.begun, record.in_force});
+  }
+  const auto add_both_ends = [&](const auto& spells) {
+    for (const auto& spell : spells) {
+      disturbances.push_back({spell.from, spell.from});
+      disturbances.push_back({spell.until, spell.until});
+    }
+  };
+  add_both_ends(history.doubts);
+  add_both_ends(history.rosters);
+  std::ranges::stable_sort(disturbances, {}, &Disturbance::begun);
+}
+
+}  // namespace
+
+Fleet replay_fleet(const scenario::Scenario& scenario, const History& history) {
+  Fleet fleet;
+  fleet.servers.resize(scenario.servers);
+  replay(Network(scenario.servers, scenario.allocators, false), steps_of(history, false, fleet.disturbances),
+         [&](const Network& network, Span span) {
+           observe_surely(network, span, history.tolerated_dead, fleet);
+         });
+  add_disturbances(history, fleet.disturbances);
+
+  std::vector<Spans> may_renew(scenario.servers);
+  replay(Network(scenario.servers, scenario.allocators, true), steps_of(history, true, fleet.disturbances),
+         [&](const Network& network, Span span) {
+           for (std::size_t s = 0; s < scenario.servers; ++s) {
+             if (network.works(s)) fleet.servers[s].may_run.add(span);
+             if (network.hears_a_replica(s)) fleet.servers[s].may_hear.add(span);
+             if (network.reaches_majority(s)) may_renew[s].add(span);
+           }
+         });
+
+  Spans nobody_leased;
+  nobody_leased.add(kAlways);
+  for (std::size_t s = 0; s < scenario.servers; ++s) {
+    ServerTimeline& server = fleet.servers[s];
+    server.informed = server.prompt.lasting(kTimeToBind);
+    server.unleased = may_renew[s].gaps(kAlways).lasting(at_least(kLease) + history.path_jitter);
+    server.may_hear.add(fleet.few_prompt);  // Servers without allocators pass changes on to each other.
+    nobody_leased = nobody_leased.within(server.unleased);
+  }
+  for (ServerTimeline& server : fleet.servers) server.headless = server.headless.within(nobody_leased);
+  return fleet;
+}
+
+}  // namespace tidegate::audit

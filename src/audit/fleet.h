@@ -1,0 +1,42 @@
+#pragma once
+
+#include <vector>
+
+#include "audit/records.h"
+#include "audit/report.h"
+#include "audit/spans.h"
+#include "scenario/scenario.h"
+
+namespace tidegate::audit {
+
+// Something changed at a moment from `begun` to `settled`.
+struct Disturbance {
+  Duration begun{};
+  Duration settled{};
+  Cause cause = Cause::kFault;
+};
+
+// A fault takes a while to take hold. Whatever is owed to customers goes by when a server surely worked, and
+// whatever is forbidden by when it surely did not, so that the time in between never breaks a promise.
+struct ServerTimeline {
+  Spans running;    // Surely.
+  Spans reachable;  // It surely exchanged messages with a majority of replicas.
+  Spans prompt;     // Reachable, over paths quick enough for the promises of speed.
+  Spans informed;   // It had been prompt for as long as a change may take to bind.
+  Spans unleased;   // It had surely been unreachable for longer than a lease.
+  Spans headless;   // Every server was unleased, and this one surely reached all but K of them.
+  Spans may_run;
+  Spans may_hear;  // It may have been able to learn of a change.
+};
+
+// Who could reach whom, over the whole run.
+struct Fleet {
+  std::vector<ServerTimeline> servers;
+  Spans few_prompt;                       // K or fewer servers were prompt.
+  Spans floor_owed;                       // More were, and the replicas had a majority.
+  std::vector<Disturbance> disturbances;  // In order of beginning.
+};
+
+[[nodiscard]] Fleet replay_fleet(const scenario::Scenario& scenario, const History& history);
+
+}  // namespace tidegate::audit

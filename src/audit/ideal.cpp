@@ -1,0 +1,146 @@
+#include "audit/ideal.h"
+
+#include <boost/pending/disjoint_sets.hpp>
+#include <numeric>
+
+namespace tidegate::audit {
+namespace {
+
+constexpr std::array<Direction, 2> kDirections = {Direction::kIngress, Direction::kEgress};
+
+template <typename Visit>
+void for_each_cap(const Run& run, std::uint32_t row, Visit visit) {
+  for (const Direction direction : kDirections) {
+    for (const Tenure& tenure : run.contract.tenures(row, direction)) {
+      if (tenure.group != kNone) visit(cap_id(tenure.group, direction));
+    }
+  }
+}
+
+class Replay {
+ public:
+  Replay(const Run& run, const Tangle& tangle) : run_(run) {
+    for (const std::uint32_t row : tangle.rows)
+      for_each_cap(run, row, [&](CapId cap) { caps_.push_back(cap); });
+    std::ranges::sort(caps_);
+    caps_.erase(std::unique(caps_.begin(), caps_.end()), caps_.end());
+    for (const CapId cap : caps_)
+      accounts_.push_back({group_of(cap), direction_of(cap), {}, run.contract.settings(group_of(cap))});
+    for (const std::uint32_t row : tangle.rows) {
+      for_each_cap(run, row, [&](CapId cap) {
+        std::vector<std::uint32_t>& rows = accounts_[slot(cap)].rows;
+        if (rows.empty() || rows.back() != row) rows.push_back(row);
+      });
+    }
+    for (Account& account : accounts_) {
+      buckets_.emplace_back(largest_packet(run, account));
+      account.segments = find_segments(run, account);
+      account.phases = find_phases(account);
+    }
+    segments_.resize(accounts_.size());
+  }
+
+  void add(const PacketRecord& packet) {
+    const ServerTimeline& server = run_.fleet.servers[packet.server];
+    Sample sample{packet};
+    sample.prompt = server.prompt.contains(sample.sent());
+    sample.reachable = sample.prompt || server.reachable.contains(sample.sent());
+    const std::array<Side, 2> sides = {look_up(sample, Direction::kIngress),
+                                       look_up(sample, Direction::kEgress)};
+    sample.ideal = sample.reachable && sides[0].has_room && sides[1].has_room;
+    for (std::size_t d = 0; d < sides.size(); ++d) {
+      if (sides[d].slot == kNone) continue;
+      if (sample.ideal) buckets_[sides[d].slot].take(packet.bytes);
+      sample.demand = sides[1 - d].has_room || !sides[d].has_room;
+      sample.joined = sides[d].joined;
+      accounts_[sides[d].slot].samples.push_back(sample);
+    }
+  }
+
+  void reserve(std::size_t packets) {
+    if (accounts_.size() == 1) accounts_.front().samples.reserve(packets);
+  }
+  std::vector<Account> finish() && { return std::move(accounts_); }
+
+ private:
+  struct Side {
+    std::uint32_t slot = kNone;  // None unless the address is surely in a group.
+    bool has_room = true;
+    bool joined = false;
+  };
+
+  [[nodiscard]] std::uint32_t slot(CapId cap) const {
+    return static_cast<std::uint32_t>(std::ranges::lower_bound(caps_, cap) - caps_.begin());
+  }
+
+  Side look_up(const Sample& sample, Direction direction) {
+    const Tenures& all = run_.contract.tenures(sample.packet.row, direction);
+    const auto possible = all.size() == 1 ? std::span(all) : possible_tenures(all, sample.packet);
+    if (possible.size() > 1) {
+      add_uncertain(sample, possible, direction);
+      return {};
+    }
+    if (possible.front().group == kNone) return {};
+    const std::uint32_t at = slot(cap_id(possible.front().group, direction));
+    const std::vector<Segment>& segments = accounts_[at].segments;
+    std::size_t& segment = segments_[at];
+    while (segment + 1 < segments.size() && segments[segment].span.until <= sample.sent()) ++segment;
+    buckets_[at].refill(sample.sent(), segments[segment].cap);
+    return {at, buckets_[at].has(sample.packet.bytes), possible.front().made_by != nullptr};
+  }
+
+  void add_uncertain(Sample sample, std::span<const Tenure> possible, Direction direction) {
+    sample.uncertain = true;
+    for (std::size_t i = 0; i < possible.size(); ++i) {
+      const auto later = possible.subspan(i + 1);
+      if (possible[i].group == kNone || std::ranges::count(later, possible[i].group, &Tenure::group) > 0)
+        continue;
+      sample.joined = later.empty();
+      accounts_[slot(cap_id(possible[i].group, direction))].samples.push_back(sample);
+    }
+  }
+
+  const Run& run_;
+  std::vector<CapId> caps_;  // Sorted. The next three lists are in the same order.
+  std::vector<Account> accounts_;
+  std::vector<IdealBucket> buckets_;
+  std::vector<std::size_t> segments_;
+};
+
+}  // namespace
+
+std::vector<Tangle> find_tangles(const Run& run) {
+  const std::size_t ungrouped = run.scenario.groups.size() * 2;
+  boost::disjoint_sets_with_storage<> sets(ungrouped + 1);
+  std::vector<std::size_t> first_cap(run.scenario.rows.size(), ungrouped);
+  std::vector<std::uint32_t> rows(first_cap.size());
+  std::iota(rows.begin(), rows.end(), 0);
+  for (const std::uint32_t row : rows) {
+    for_each_cap(run, row, [&](std::size_t cap) {
+      if (first_cap[row] == ungrouped) first_cap[row] = cap;
+      sets.union_set(first_cap[row], cap);
+    });
+  }
+  std::ranges::stable_sort(rows, {}, [&](std::uint32_t row) { return run.scenario.rows[row].start; });
+  std::vector<Tangle> tangles(ungrouped + 1);
+  for (const std::uint32_t row : rows) tangles[sets.find_set(first_cap[row])].rows.push_back(row);
+  std::erase_if(tangles, [](const Tangle& tangle) { return tangle.rows.empty(); });
+  return tangles;
+}
+
+std::vector<Account> open_accounts(const Run& run, const Tangle& tangle,
+                                   std::span<const PacketRecord> packets) {
+  Replay replay(run, tangle);
+  replay.reserve(packets.size());
+  for (const PacketRecord& packet : packets) replay.add(packet);
+  return std::move(replay).finish();
+}
+
+std::uint16_t largest_packet(const Run& run, const Account& account) {
+  std::uint16_t largest = 0;
+  for (const std::uint32_t row : account.rows)
+    largest = std::max(largest, run.scenario.rows[row].largest_bytes());
+  return largest;
+}
+
+}  // namespace tidegate::audit

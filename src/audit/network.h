@@ -1,0 +1,53 @@
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "scenario/fault.h"
+
+namespace tidegate::audit {
+
+// The state of a region's processes and control paths at one moment. Nodes are numbered servers first.
+class Network {
+ public:
+  struct Process {
+    bool alive = true;
+    bool paused = false;
+    bool ready = true;
+    int doubts = 0;
+    const void* started_by = nullptr;  // Tells a late sign of readiness from one that belongs to this start.
+  };
+
+  // An optimist takes every node in doubt to be working.
+  Network(std::size_t servers, std::size_t allocators, bool optimist);
+
+  [[nodiscard]] std::size_t number(NodeId id) const {
+    return id.role == Role::kServer ? id.index : servers_ + id.index;
+  }
+  [[nodiscard]] Process& process(NodeId id) { return processes_[number(id)]; }
+  void apply(const scenario::ResolvedFault& fault);
+
+  [[nodiscard]] bool works(std::size_t node) const;
+  [[nodiscard]] bool reaches_majority(std::size_t node) const;
+  [[nodiscard]] bool reaches_majority_promptly(std::size_t node) const;
+  [[nodiscard]] bool hears_a_replica(std::size_t node) const;
+  [[nodiscard]] bool replicas_have_majority() const;
+  [[nodiscard]] std::size_t servers_reached_promptly(std::size_t node) const;  // Itself included.
+
+ private:
+  void apply_to_process(const scenario::ResolvedFault& fault, Process& process) const;
+  [[nodiscard]] bool hears(std::size_t listener, std::size_t speaker) const;
+  [[nodiscard]] bool linked(std::size_t a, std::size_t b) const { return hears(a, b) && hears(b, a); }
+  [[nodiscard]] bool linked_promptly(std::size_t a, std::size_t b) const;
+  template <typename Holds>
+  [[nodiscard]] std::size_t count_replicas(Holds holds) const;
+
+  std::size_t servers_;
+  std::size_t majority_;
+  bool optimist_;
+  std::vector<Process> processes_;
+  std::vector<scenario::Degradation> degradations_;
+  std::vector<bool> lost_;  // By speaker, then listener.
+};
+
+}  // namespace tidegate::audit

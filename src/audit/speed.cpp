@@ -1,0 +1,111 @@
+// How soon, and how fully, demand is served after a disturbance.
+
+#include <fmt/format.h>
+
+#include "audit/checks.h"
+
+namespace tidegate::audit {
+namespace {
+
+constexpr Duration kShortestWindow = 100ms;
+constexpr double kWindowPackets = 400;
+constexpr double kWindowPacketsPerServer = 20;
+constexpr Duration kLookAhead = 1s;
+constexpr Duration kRecoveryStep = 1ms;
+
+// Sums of rates are rounded, and demand exactly at the cap is not above it.
+bool owes_floor(const Run& run, const Segment& segment) {
+  return segment.prompt_demand > segment.cap * (1 + 1e-9) && run.fleet.floor_owed.contains(segment.settled);
+}
+
+Span floor_starts(const Segment& segment) {
+  return {segment.settled + kTimeToFloor - kWindow, segment.span.until - kWindow + 1ns};
+}
+
+Duration short_window(const Segment& segment, const Series& ideal) {
+  const double packet_rate =
+      static_cast<double>(ideal.count(segment.span)) / to_seconds(segment.span.length());
+  const double packets = std::max(kWindowPackets, kWindowPacketsPerServer * segment.servers);
+  return std::min(segment.span.length(), std::max(kShortestWindow, from_seconds(packets / packet_rate)));
+}
+
+// None if the next disturbance comes first. Only windows that end before it are looked at.
+std::optional<Duration> time_to_recover(const Segment& segment, const Series& ideal,
+                                        const Series& forwarded) {
+  const Duration width = short_window(segment, ideal);
+  const Duration from = segment.span.from;
+  Series::Cursor ideal_start(ideal, from);
+  Series::Cursor ideal_end(ideal, from + width);
+  Series::Cursor passed_start(forwarded, from);
+  Series::Cursor passed_end(forwarded, from + width);
+  Duration recovered = from;
+  Duration start = from;
+  for (; start + width <= segment.span.until && start <= recovered + kLookAhead; start += kRecoveryStep) {
+    const auto owed = static_cast<double>(ideal_end.before(start + width) - ideal_start.before(start));
+    const auto passed = static_cast<double>(passed_end.before(start + width) - passed_start.before(start));
+    if (passed < kFloorShare * owed) recovered = start + kRecoveryStep;
+  }
+  if (recovered == start) return std::nullopt;
+  return recovered - from;
+}
+
+}  // namespace
+
+void check_floor(const Run& run, const Account& account, Findings& findings) {
+  const auto scored = [&](const Segment& segment) {
+    return !floor_starts(segment).empty() && owes_floor(run, segment);
+  };
+  if (std::ranges::none_of(account.segments, scored)) return;
+  const Series demand =
+      account.departures([](const Sample& sample) { return sample.prompt && sample.demand; });
+  // Packets that are changing group use up the cap too, so they count here although they are not demand.
+  const Series forwarded = account.arrivals([](const Sample&) { return true; });
+  double lowest = std::numeric_limits<double>::infinity();
+  Duration lowest_at{};
+  for (const Segment& segment : account.segments) {
+    if (!scored(segment)) continue;
+    Spans over_cap;
+    demand.slide(floor_starts(segment), kWindow, [&](Span starts, std::uint64_t bytes) {
+      if (static_cast<double>(bytes) > segment.cap) over_cap.add(starts);
+    });
+    for (const Span span : over_cap) {
+      findings.floor_scored.add({span.from, span.until - 1ns + kWindow});
+      for (const Phase& phase : account.phases) {
+        if (span.within(phase.starts).empty()) continue;
+        forwarded.slide(span.within(phase.starts), kWindow, [&](Span starts, std::uint64_t bytes) {
+          const double share = static_cast<double>(bytes) / phase.lowest_cap;
+          if (share < lowest) std::tie(lowest, lowest_at) = std::pair{share, starts.from};
+        });
+      }
+    }
+  }
+  if (findings.floor_scored.empty()) return;
+  findings.floor = {lowest, account.place(run, lowest_at)};
+  if (lowest < kFloorShare) {
+    findings.breaches.push_back(
+        {Promise::kFloor, findings.floor->place, lowest, kFloorShare,
+         fmt::format("steady demand over the cap got {:.1f}% of it in one second", 100 * lowest)});
+  }
+}
+
+void measure_recoveries(const Run& run, const Account& account, Findings& findings) {
+  if (std::ranges::none_of(account.segments, &Segment::even_split_fails)) return;
+  const Series ideal = account.departures([](const Sample& sample) { return sample.ideal; });
+  const Series forwarded = account.arrivals([](const Sample& sample) { return sample.reachable; });
+  Segment before;
+  for (const Segment& segment : account.segments) {
+    const bool awaits_answer = segment.cause == Cause::kChange && segment.settled >= segment.span.until;
+    if (awaits_answer) continue;
+    if ((before.even_split_fails || segment.even_split_fails) && ideal.count(segment.span) > 0) {
+      const std::optional<Duration> took = time_to_recover(segment, ideal, forwarded);
+      findings.recoveries.push_back({account.place(run, segment.span.from), segment.cause,
+                                     took.value_or(segment.span.length()), !took, before.servers,
+                                     segment.servers, segment.load()});
+    }
+    // Traffic that moves as its servers fail makes several disturbances at almost the same moment.
+    if (segment.span.length() >= kShortestWindow) before = segment;
+    before.even_split_fails |= segment.even_split_fails;
+  }
+}
+
+}  // namespace tidegate::audit

@@ -1,0 +1,129 @@
+#include "audit/summary.h"
+
+namespace tidegate::audit {
+namespace {
+
+constexpr std::size_t kListed = 10;
+
+template <typename Item>
+void append(std::vector<Item>& to, std::vector<Item>& from) {
+  to.insert(to.end(), std::make_move_iterator(from.begin()), std::make_move_iterator(from.end()));
+}
+
+template <typename Losses>
+void add_each(Losses& to, const Losses& from) {
+  for (std::size_t i = 0; i < from.size(); ++i) to[i] += from[i];
+}
+
+template <typename Item, typename Key>
+std::vector<Item> largest(std::vector<Item> items, Key key) {
+  std::ranges::stable_sort(items, std::greater{}, key);
+  if (items.size() > kListed) items.resize(kListed);
+  return items;
+}
+
+void keep_larger(Finding& kept, Finding& other) {
+  if (other.value > kept.value) kept = std::move(other);
+}
+
+Coverage& coverage_of(Report& report, Promise promise) {
+  return report.coverage[static_cast<std::size_t>(promise)];
+}
+
+void add_coverage(Coverage& to, const Coverage& from) {
+  to.possible_seconds += from.possible_seconds;
+  to.scored_seconds += from.scored_seconds;
+}
+
+}  // namespace
+
+void Summary::add(Findings findings) {
+  append(report_.breaches, findings.breaches);
+  append(report_.unleased, findings.unleased);
+  append(recoveries_, findings.recoveries);
+  keep_larger(report_.worst_strict_window, findings.worst_strict);
+  keep_larger(report_.worst_loose_window, findings.worst_loose);
+  keep_larger(report_.longest_loose_excess, findings.longest_excess);
+  add_coverage(coverage_of(report_, Promise::kStrictCap), findings.strict_coverage);
+  add_coverage(coverage_of(report_, Promise::kLooseExcess), findings.loose_coverage);
+  if (findings.floor && (!report_.floor || findings.floor->value < report_.floor->value))
+    report_.floor = findings.floor;
+  floor_scored_.add(findings.floor_scored);
+  if (findings.loss.loss.short_bytes > 0) losses_.push_back(std::move(findings.loss));
+  for (const auto& [change, delay] : findings.change_delays)
+    change_delays_[change] = std::max(change_delays_[change], delay);
+  lost_changes_.insert(findings.lost_changes.begin(), findings.lost_changes.end());
+}
+
+void Summary::add(const Shortfall& part) {
+  Shortfall& all = report_.shortfall;
+  all.total += part.total;
+  add_each(all.by_load, part.by_load);
+  add_each(all.by_thickness, part.by_thickness);
+  add_each(all.by_age, part.by_age);
+  add_each(all.by_pacing, part.by_pacing);
+  add_each(all.by_mode, part.by_mode);
+  all.by_second.resize(std::max(all.by_second.size(), part.by_second.size()));
+  add_each(all.by_second, part.by_second);
+}
+
+void Summary::rank_losses() {
+  report_.shortfall.most_bytes =
+      largest(losses_, [](const GroupLoss& group) { return group.loss.short_bytes; });
+  std::erase_if(losses_, [](const GroupLoss& group) { return group.peak_load < kBusyLoad; });
+  report_.shortfall.worst_busy =
+      largest(std::move(losses_), [](const GroupLoss& group) { return group.loss.shortfall(); });
+}
+
+void Summary::rank_recoveries() {
+  std::vector<Duration> all;
+  std::array<std::vector<Duration>, 3> by_cause;
+  for (const Recovery& recovery : recoveries_) {
+    all.push_back(recovery.took);
+    by_cause.at(static_cast<std::size_t>(recovery.cause)).push_back(recovery.took);
+  }
+  report_.recovery = quantiles_of(std::move(all));
+  std::ranges::transform(by_cause, report_.recovery_by_cause.begin(), quantiles_of);
+  report_.slowest_recoveries = largest(std::move(recoveries_), &Recovery::took);
+}
+
+// Each change stands for the 2 s that it has to bind in, and is scored if packets or a later read bear on it.
+void Summary::count_changes() {
+  Coverage& coverage = coverage_of(report_, Promise::kChanges);
+  for (const TimedChange& change : run_.contract.changes()) {
+    const bool read_back = std::ranges::any_of(run_.history.reads, [&](const ReadRecord& read) {
+      return read.group == change.change->group && read.asked >= change.acknowledged;
+    });
+    coverage.possible_seconds += to_seconds(kTimeToBind);
+    if (read_back || change_delays_.contains(&change)) coverage.scored_seconds += to_seconds(kTimeToBind);
+    if (change.acknowledged < kForever) ++report_.changes_acknowledged;
+  }
+  std::vector<Duration> delays;
+  delays.reserve(change_delays_.size());
+  for (const auto& [change, delay] : change_delays_) delays.push_back(delay);
+  report_.change_delay = quantiles_of(std::move(delays));
+  report_.lost_changes = static_cast<std::uint32_t>(lost_changes_.size());
+}
+
+void Summary::measure_safe_share_coverage() {
+  Coverage& coverage = coverage_of(report_, Promise::kSafeShare);
+  for (const ServerTimeline& server : run_.fleet.servers) {
+    const Spans unreachable = server.reachable.gaps({{}, run_.scenario.duration});
+    add_coverage(coverage, {to_seconds(unreachable.length()),
+                            to_seconds(unreachable.within(server.unleased).length())});
+  }
+}
+
+Report Summary::finish() && {
+  rank_losses();
+  rank_recoveries();
+  count_changes();
+  measure_safe_share_coverage();
+  coverage_of(report_, Promise::kFloor) = {to_seconds(run_.scenario.duration),
+                                           to_seconds(floor_scored_.length())};
+  std::ranges::stable_sort(report_.breaches, {},
+                           [](const Breach& breach) { return std::pair{breach.promise, breach.place.at}; });
+  return std::move(report_);
+}
+
+}  // namespace tidegate::audit

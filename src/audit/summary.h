@@ -1,0 +1,36 @@
+#pragma once
+
+#include <map>
+#include <set>
+#include <vector>
+
+#include "audit/checks.h"
+#include "audit/quantiles.h"
+
+namespace tidegate::audit {
+
+// Gathers findings into a report. Given the same findings in the same order, it gives the same report.
+class Summary {
+ public:
+  explicit Summary(const Run& run) : run_(run) {}
+
+  void add(Findings findings);
+  void add(const Shortfall& part);
+  [[nodiscard]] Report finish() &&;
+
+ private:
+  void rank_losses();
+  void rank_recoveries();
+  void count_changes();
+  void measure_safe_share_coverage();
+
+  const Run& run_;
+  Report report_;
+  Spans floor_scored_;
+  std::vector<GroupLoss> losses_;
+  std::vector<Recovery> recoveries_;
+  std::map<const TimedChange*, Duration> change_delays_;
+  std::set<const TimedChange*> lost_changes_;
+};
+
+}  // namespace tidegate::audit

@@ -1,0 +1,34 @@
+#pragma once
+
+#include "base/group.h"
+#include "base/time.h"
+
+// The numbers in the promises and in the definitions of the figures. They are stated here rather than taken
+// from the servers' headers, so that a change to the product cannot loosen its audit.
+namespace tidegate::audit {
+
+inline constexpr Duration kWindow = 1s;
+inline constexpr double kTolerated = 1.01;
+inline constexpr Duration kLongestExcess = 3s;
+inline constexpr double kFloorShare = 0.9;
+inline constexpr Duration kTimeToFloor = 2s;
+inline constexpr Duration kTimeToBind = 2s;
+inline constexpr Duration kLease = 400ms;
+
+inline constexpr Duration kTimeToStart = 2s;
+inline constexpr Duration kTimeToStartMany = 10s;
+inline constexpr std::size_t kManyStarts = 8;  // Within a second of each other.
+inline constexpr Duration kSlowRoundTrip = 50ms;
+inline constexpr double kHeavyLoss = 0.05;
+
+inline constexpr double kIdealDepthSeconds = 0.01;
+inline constexpr double kBusyLoad = 0.5;
+inline constexpr Duration kHeldAfter = 1ms;
+
+inline constexpr Duration kForever = kNever.time_since_epoch();
+
+[[nodiscard]] constexpr double bytes_per_second(Rate rate) {
+  return static_cast<double>(rate.bits_per_second) / 8;
+}
+
+}  // namespace tidegate::audit
