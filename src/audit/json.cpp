@@ -2,6 +2,7 @@
 #include <nlohmann/json.hpp>
 
 #include "audit/render.h"
+#include "base/node_id.h"
 #include "scenario/words.h"
 
 namespace tidegate::audit {

@@ -5,10 +5,9 @@
 #include <algorithm>
 #include <array>
 
-#include "absl/strings/ascii.h"
-#include "absl/strings/match.h"
 #include "absl/strings/numbers.h"
 #include "absl/strings/str_join.h"
+#include "base/excerpt.h"
 #include "scenario/words.h"
 
 namespace tidegate::scenario {
@@ -32,7 +31,7 @@ absl::Status add_nodes(std::string_view word, NodeList& list) {
   const bool has_role = word.starts_with('s') || word.starts_with('a');
   const auto range = has_role ? parse_index_range(word.substr(1)) : std::nullopt;
   if (!range) {
-    return invalid("\"{}\" is not a node: write s3, s0-9, a1, leader, follower or followers", word);
+    return invalid("{} is not a node: write s3, s0-9, a1, leader, follower or followers", excerpt(word));
   }
   const Role role = word.front() == 's' ? Role::kServer : Role::kAllocator;
   for (std::uint16_t index = range->first; index <= range->last; ++index) list.nodes.push_back({role, index});
@@ -45,12 +44,12 @@ absl::StatusOr<Degradation> parse_degradation(std::string_view text) {
   for (const std::string_view word : words(text)) {
     const auto [key, digits] = split_setting(word);
     if (key != "delay_ms" && key != "jitter_ms" && key != "loss") {
-      return invalid("\"{}\" is not one of delay_ms=, jitter_ms= and loss=", word);
+      return invalid("{} is not one of delay_ms=, jitter_ms= and loss=", excerpt(word));
     }
     const double most = key == "loss" ? 1 : kLongestDelayMs;
     double number = 0;
     const bool in_range = absl::SimpleAtod(to_absl(digits), &number) && number >= 0 && number <= most;
-    if (!in_range) return invalid("{} must be a number from 0 to {}, not \"{}\"", key, most, digits);
+    if (!in_range) return invalid("{} must be a number from 0 to {}, not {}", key, most, excerpt(digits));
     if (key == "loss") {
       result.loss = number;
     } else {
@@ -141,7 +140,8 @@ absl::StatusOr<NodeList> parse_node_list(std::string_view text) {
 
 absl::StatusOr<Fault> parse_fault(std::string_view action, std::string_view target, std::string_view value) {
   const auto known = parse_fault_action(action);
-  if (!known) return invalid("unknown action \"{}\": use one of {}", action, fmt::join(kActionNames, ", "));
+  if (!known)
+    return invalid("unknown action {}: use one of {}", excerpt(action), fmt::join(kActionNames, ", "));
   auto nodes = parse_node_list(target);
   if (!nodes.ok()) return nodes.status();
   Fault fault{.action = *known, .target = *std::move(nodes)};

@@ -10,6 +10,7 @@
 #include "base/address.h"
 #include "base/group.h"
 #include "base/time.h"
+#include "csv/group_definition.h"
 #include "scenario/fault.h"
 
 namespace tidegate::scenario {
@@ -20,13 +21,7 @@ inline constexpr std::uint16_t kImix = 0;  // As a length: 64, 576 and 1500 byte
 inline constexpr double kImixMeanBytes = (7 * 64 + 4 * 576 + 1500) / 12.0;
 inline constexpr Duration kLongestRun = 1h;  // Records keep microseconds in 32 bits.
 
-struct Group {
-  std::string name;
-  GroupLimits limits;
-  std::vector<Prefix> members;
-
-  bool operator==(const Group&) const = default;
-};
+using Group = GroupDefinition;
 
 enum class Pacing : std::uint8_t { kEven, kPoisson, kBurst };
 

@@ -5,7 +5,9 @@
 #include "absl/strings/ascii.h"
 #include "absl/strings/numbers.h"
 #include "absl/strings/str_split.h"
+#include "base/excerpt.h"
 #include "base/node_id.h"
+#include "scenario/scenario.h"
 
 namespace tidegate::scenario {
 
@@ -47,6 +49,14 @@ std::string format_index_ranges(std::span<const std::uint16_t> sorted, std::stri
     first = last + 1;
   }
   return text;
+}
+
+absl::StatusOr<Duration> parse_time(std::string_view field, std::string_view text) {
+  double millis = 0;
+  if (absl::SimpleAtod(to_absl(text), &millis) && millis >= 0 && millis <= to_millis(kLongestRun))
+    return from_millis(millis);
+  return invalid("{}: {} is not a number of milliseconds from 0 to {}", field, excerpt(text),
+                 to_millis(kLongestRun));
 }
 
 Duration from_millis(double millis) { return micros(std::llround(millis * 1000)); }

@@ -12,7 +12,7 @@
 #include <utility>
 #include <vector>
 
-#include "absl/status/status.h"
+#include "absl/status/statusor.h"
 #include "base/time.h"
 
 namespace tidegate::scenario {
@@ -41,6 +41,9 @@ template <typename... Args>
 
 // {0, 1, 2, 7} with the prefix "s" gives "s0-2 s7".
 [[nodiscard]] std::string format_index_ranges(std::span<const std::uint16_t> sorted, std::string_view prefix);
+
+// Milliseconds from 0 to kLongestRun. An error names `field`.
+[[nodiscard]] absl::StatusOr<Duration> parse_time(std::string_view field, std::string_view text);
 
 // Rounds to a whole microsecond, so that a time survives being written and read.
 [[nodiscard]] Duration from_millis(double millis);
