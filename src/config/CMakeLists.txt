@@ -1,1 +1,4 @@
-tidegate_component(config LINK tidegate_base tidegate_packet tidegate_wire)
+find_package(PkgConfig REQUIRED)
+pkg_check_modules(XxHash REQUIRED IMPORTED_TARGET GLOBAL libxxhash)
+
+tidegate_component(config LINK tidegate_packet tidegate_wire PkgConfig::XxHash)

@@ -5,7 +5,7 @@
 #include <string>
 
 #include "config/group.h"
-#include "wire/feed.pb.h"
+#include "wire/envelope.pb.h"
 
 namespace tidegate {
 
@@ -19,10 +19,9 @@ class DeltaLog {
   void append(std::string delta);
 
   [[nodiscard]] ConfigVersion newest() const { return base_ + deltas_.size(); }
-  [[nodiscard]] bool reaches_back_to(ConfigVersion version) const { return version >= base_; }
 
   // The answer to a request for what follows `after`, which is below newest().
-  void fill(ConfigVersion after, wire::DeltaBatch& batch) const;
+  [[nodiscard]] wire::Envelope answer(ConfigVersion after) const;
 
  private:
   std::size_t budget_bytes_;

@@ -19,7 +19,7 @@ namespace tidegate {
 // one replica. It has no timer while nothing changes: heard_of() tells it when that request has been lost.
 class FeedClient {
  public:
-  // `seeds` are the replicas to ask until there is a Region. The first tick() starts the load.
+  // `seeds` are the replicas to ask until there is a Region: at least one. The first tick() starts the load.
   FeedClient(NodeId self, std::vector<NodeId> seeds, Outbox& outbox);
 
   // Also answers peers that ask for deltas.
@@ -50,11 +50,10 @@ class FeedClient {
 
   void on_deltas(Instant now, NodeId from, const wire::DeltaBatch& batch);
   void on_chunk(Instant now, NodeId from, const wire::TableChunk& chunk);
-  void answer_peer(NodeId peer, ConfigVersion after);
+  void on_deltas_gone(Instant now, NodeId from);
   void ask(Instant now, NodeId source);
-  void forget_holders_not_ahead();
+  void advanced(Instant now, NodeId source);
   [[nodiscard]] NodeId next_source() const;
-  [[nodiscard]] std::vector<NodeId> replicas() const;
 
   NodeId self_;
   std::vector<NodeId> seeds_;

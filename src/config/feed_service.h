@@ -27,13 +27,13 @@ class FeedService {
  private:
   struct Offered {
     TableSnapshot snapshot;
+    Instant taken;
     Instant last_used;
   };
 
   void answer_waiting(Instant now);
-  void send_deltas(NodeId to, ConfigVersion after);
   void send_chunk(Instant now, NodeId to, const wire::ChunkRequest& request);
-  Offered* snapshot_for(const wire::ChunkRequest& request);
+  Offered& recent_snapshot(Instant now, ConfigVersion at_least);
 
   const ConfigMachine& machine_;
   Outbox& outbox_;

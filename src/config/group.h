@@ -39,7 +39,7 @@ struct Group {
   std::string packed_cover;    // Empty unless they do.
 
   [[nodiscard]] std::vector<Prefix> members() const;
-  void set_members(const std::vector<Prefix>& members);
+  std::vector<Prefix> set_members(std::vector<Prefix> members);  // Returns their cover.
 
   // The same addresses as disjoint prefixes, packed, in no particular order.
   [[nodiscard]] std::string_view disjoint() const {
@@ -56,10 +56,38 @@ using GroupSlots = PagedVector<Group>;
 
 [[nodiscard]] std::vector<GroupPtr> sorted_by_name(const GroupSlots& groups);
 
-[[nodiscard]] GroupLimits limits_of(const wire::GroupSpec& spec);
+// For wire::GroupSpec and wire::GroupEdit, which name these fields alike.
+template <typename Message>
+[[nodiscard]] GroupLimits limits_of(const Message& message, std::uint64_t serial = 0) {
+  return {.caps = {Rate{message.ingress_cap()}, Rate{message.egress_cap()}},
+          .mode = message.loose() ? Mode::kLoose : Mode::kStrict,
+          .shadow = message.shadow(),
+          .serial = serial};
+}
+
+template <typename Message>
+void write_limits(const GroupLimits& limits, Message& message) {
+  message.set_ingress_cap(limits.cap(Direction::kIngress).bits_per_second);
+  message.set_egress_cap(limits.cap(Direction::kEgress).bits_per_second);
+  message.set_loose(limits.mode == Mode::kLoose);
+  message.set_shadow(limits.shadow);
+}
+
+[[nodiscard]] constexpr const char* cap_field(Direction direction) {
+  return direction == Direction::kIngress ? "ingress_cap" : "egress_cap";
+}
 
 // The checks that need no other group.
 [[nodiscard]] std::optional<Refusal> check_name(std::string_view name);
 [[nodiscard]] std::optional<Refusal> check_caps(const GroupLimits& limits, Rate min_cap);
+
+[[nodiscard]] Refusal too_many_members(const std::string& group);
+[[nodiscard]] Refusal region_full();
+[[nodiscard]] Refusal overlap(const Prefix& member, const std::string& group, const Prefix& held,
+                              const std::string& holder);
+
+// Gives a named group the caps, mode and members of `spec`, if they pass the checks above.
+[[nodiscard]] std::optional<Refusal> fill_group(const wire::GroupSpec& spec, Rate min_cap, Group& group,
+                                                std::vector<Prefix>& cover);
 
 }  // namespace tidegate

@@ -10,6 +10,7 @@
 #include "base/region.h"
 #include "config/delta_log.h"
 #include "config/group.h"
+#include "config/history.h"
 #include "config/update.h"
 #include "consensus/state_machine.h"
 #include "wire/config.pb.h"
@@ -26,13 +27,7 @@ struct ConfigView {
   GroupSlots staged;  // The groups that an import under way would leave.
 };
 
-struct HistoryQuery {
-  std::string group;         // Empty for all.
-  ConfigVersion before = 0;  // Unless zero, only older changes.
-  std::size_t limit = 100;   // Passed only to finish the last version.
-};
-
-// The replicated configuration: groups, the fleet, settings and the record of changes. apply() takes a
+// The replicated configuration: groups, the fleet and the record of changes. apply() takes a
 // serialized wire::Command and returns a serialized wire::CommandResult.
 class ConfigMachine final : public consensus::StateMachine {
  public:
@@ -63,9 +58,6 @@ class ConfigMachine final : public consensus::StateMachine {
   [[nodiscard]] std::size_t group_count() const;
   [[nodiscard]] std::size_t member_count() const;
 
-  // Empty if it is not set.
-  [[nodiscard]] std::string setting(std::string_view key) const;
-
   // Newest first.
   [[nodiscard]] std::vector<wire::ChangeRecord> history(const HistoryQuery& query) const;
 
@@ -78,8 +70,6 @@ class ConfigMachine final : public consensus::StateMachine {
   [[nodiscard]] const DeltaLog& deltas() const { return deltas_; }
 
  private:
-  wire::CommandResult dispatch(const wire::Command& command, struct Effects& effects);
-
   std::unique_ptr<ConfigState> state_;
   DeltaLog deltas_;
   ConfigUpdate update_;

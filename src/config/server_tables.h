@@ -12,8 +12,8 @@ namespace tidegate {
 // A server's copy of the configuration.
 class ServerTables {
  public:
-  // Adds what it changed to `update`.
-  void apply(const wire::Delta& delta, ConfigUpdate& update);
+  // Adds what it changed to `update`, unless that is null.
+  void apply(const wire::Delta& delta, ConfigUpdate* update);
   void replace_with(ServerTables next, ConfigUpdate& update);
 
   [[nodiscard]] const Region& region() const { return region_; }
@@ -31,7 +31,8 @@ class ServerTables {
     void edit(const wire::TableEdit& edit, ConfigUpdate* update);
   };
 
-  void switch_to(Table next, ConfigUpdate& update);
+  void set_region(Region next, ConfigUpdate* update);
+  void switch_to(Table next, ConfigUpdate* update);
 
   Region region_;
   Table live_;

@@ -1,0 +1,90 @@
+#include "config/catalog.h"
+
+#include <algorithm>
+
+namespace tidegate {
+namespace {
+
+std::size_t members_in(const GroupPtr& group) { return group ? group->member_count : 0; }
+
+}  // namespace
+
+const GroupPtr& Catalog::find(std::string_view name) const {
+  const auto found = names_.find(name);
+  return slots_[found == names_.end() ? kNoGroup : found->second];
+}
+
+std::vector<GroupPtr> Catalog::list(std::string_view after, std::size_t limit) const {
+  std::vector<GroupPtr> page;
+  for (auto entry = names_.upper_bound(after); entry != names_.end() && page.size() < limit; ++entry) {
+    page.push_back(slots_[entry->second]);
+  }
+  return page;
+}
+
+std::optional<Refusal> Catalog::revise(std::span<const Revision> revisions) {
+  if (auto refusal = check_room(revisions)) return refusal;
+  if (auto refusal = reindex(revisions)) return refusal;
+  for (const Revision& revision : revisions) {
+    const Group& group = revision.either();
+    if (!revision.before) names_.emplace(group.name, group.id);
+    if (!revision.after) names_.erase(group.name);
+    member_count_ += members_in(revision.after) - members_in(revision.before);
+    slots_.set(group.id, revision.after);
+  }
+  return std::nullopt;
+}
+
+std::optional<Refusal> Catalog::check_room(std::span<const Revision> revisions) const {
+  std::size_t groups = group_count();
+  std::size_t members = member_count_;
+  for (const Revision& revision : revisions) {
+    groups += (revision.after ? 1 : 0) - (revision.before ? 1 : 0);
+    members += members_in(revision.after) - members_in(revision.before);
+  }
+  if (groups <= kMaxGroupCount && members <= kMaxRegionMembers) return std::nullopt;
+  return region_full();
+}
+
+std::optional<Refusal> Catalog::reindex(std::span<const Revision> revisions) {
+  for (const Revision& revision : revisions) {
+    for (const Prefix& member : revision.removed) index_.erase(member);
+  }
+  std::size_t insertions = 0;
+  for (const Revision& revision : revisions) {
+    for (const Prefix& member : revision.added) {
+      if (const auto clash = index_.insert(member, revision.after->id)) {
+        undo_reindex(revisions, insertions);
+        const auto revised =
+            std::ranges::find(revisions, clash->group, [](const Revision& r) { return r.either().id; });
+        const Group& holder = revised == revisions.end() ? *slots_[clash->group] : revised->either();
+        return overlap(member, revision.after->name, clash->prefix, holder.name);
+      }
+      ++insertions;
+    }
+  }
+  return std::nullopt;
+}
+
+void Catalog::undo_reindex(std::span<const Revision> revisions, std::size_t insertions) {
+  for (const Revision& revision : revisions) {
+    const auto inserted = std::span(revision.added).first(std::min(insertions, revision.added.size()));
+    for (const Prefix& member : inserted) index_.erase(member);
+    insertions -= inserted.size();
+  }
+  for (const Revision& revision : revisions) {
+    for (const Prefix& member : revision.removed) index_.insert(member, revision.before->id);
+  }
+}
+
+bool Catalog::dismantle_some() {
+  constexpr std::size_t kMembers = 100'000;
+  constexpr std::size_t kGroups = 2'000;
+  index_.drop(kMembers);
+  for (std::size_t i = 0; i < kGroups && !names_.empty(); ++i) names_.erase(std::prev(names_.end()));
+  const std::size_t keep = slots_.extent() - std::min(slots_.extent(), kGroups);
+  while (slots_.extent() > keep) slots_.drop_last_page();
+  return !index_.empty() || !names_.empty() || slots_.extent() > 0;
+}
+
+}  // namespace tidegate

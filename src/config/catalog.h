@@ -1,0 +1,49 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <cstddef>
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "config/group.h"
+#include "config/member_index.h"
+#include "config/revision.h"
+
+namespace tidegate {
+
+// A set of groups whose members do not overlap, found by slot, name or address.
+class Catalog {
+ public:
+  // Null if there is none.
+  [[nodiscard]] const GroupPtr& find(GroupId id) const { return slots_[id]; }
+  [[nodiscard]] const GroupPtr& find(std::string_view name) const;
+
+  [[nodiscard]] std::vector<GroupPtr> list(std::string_view after, std::size_t limit) const;
+  [[nodiscard]] const GroupSlots& slots() const { return slots_; }
+  [[nodiscard]] const MemberIndex& index() const { return index_; }
+  [[nodiscard]] std::size_t group_count() const { return names_.size(); }
+  [[nodiscard]] std::size_t member_count() const { return member_count_; }
+
+  // Makes all the revisions or none. Each is of a different group, starts from that group as it stands here,
+  // and keeps its slot or takes a free one.
+  [[nodiscard]] std::optional<Refusal> revise(std::span<const Revision> revisions);
+
+  // Frees a millisecond's worth of a catalog that is no longer used. False once nothing is left.
+  bool dismantle_some();
+
+ private:
+  [[nodiscard]] std::optional<Refusal> check_room(std::span<const Revision> revisions) const;
+  [[nodiscard]] std::optional<Refusal> reindex(std::span<const Revision> revisions);
+  void undo_reindex(std::span<const Revision> revisions, std::size_t insertions);
+
+  GroupSlots slots_;
+  absl::btree_map<std::string, GroupId, std::less<>> names_;
+  MemberIndex index_;
+  std::size_t member_count_ = 0;
+};
+
+}  // namespace tidegate

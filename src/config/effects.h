@@ -1,0 +1,30 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "config/group.h"
+#include "config/update.h"
+#include "wire/config.pb.h"
+#include "wire/feed.pb.h"
+
+namespace tidegate {
+
+// One command's place in the log, and all that it gives rise to besides the new state.
+struct Effects {
+  struct Note {
+    std::string group;
+    std::string summary;
+  };
+
+  ConfigVersion version = 0;
+  std::int64_t unix_ms = 0;
+
+  wire::CommandResult result;  // For the caller.
+  wire::Delta delta;           // For servers.
+  ConfigUpdate& update;        // For this replica's slices and leases.
+  std::vector<Note> notes;     // For the record of changes.
+};
+
+}  // namespace tidegate

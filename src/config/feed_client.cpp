@@ -1,0 +1,156 @@
+#include "config/feed_client.h"
+
+#include <algorithm>
+
+namespace tidegate {
+namespace {
+
+// For headless peers, which are rarely more than a moment apart.
+constexpr std::size_t kDeltaBudgetBytes = std::size_t{1} << 20U;
+
+// How long a source has to deliver deltas that another is known to hold. It is above the replicas' gap
+// between rounds, and doubles while nobody answers.
+constexpr Duration kDeltaPatience = 30ms;
+constexpr int kMaxDoublings = 3;
+
+constexpr Duration kChunkPatience = 100ms;
+
+// Another replica may have to start a download over, so the first is given a few more chances.
+constexpr int kChunkRetries = 3;
+
+}  // namespace
+
+FeedClient::FeedClient(NodeId self, std::vector<NodeId> seeds, Outbox& outbox)
+    : self_(self),
+      seeds_(std::move(seeds)),
+      outbox_(outbox),
+      log_(kDeltaBudgetBytes),
+      download_(Download{}) {}
+
+void FeedClient::receive(Instant now, NodeId from, const wire::FeedMessage& message) {
+  if (message.has_deltas()) {
+    on_deltas(now, from, message.deltas());
+  } else if (message.has_chunk()) {
+    on_chunk(now, from, message.chunk());
+  } else if (message.has_delta_request() && message.delta_request().after() < version()) {
+    outbox_.send(from, log_.answer(message.delta_request().after()));
+  }
+}
+
+void FeedClient::tick(Instant now) {
+  if (now < ask_again_) return;
+  ++unanswered_;
+  const bool worth_waiting = download_ && download_->next_index > 0 && unanswered_ <= kChunkRetries;
+  ask(now, worth_waiting ? *source_ : next_source());
+}
+
+Instant FeedClient::next_deadline() const { return ask_again_; }
+
+void FeedClient::heard_of(Instant now, NodeId holder, ConfigVersion version) {
+  if (version <= this->version()) return;
+  ahead_[holder] = version;
+  const bool peer = holder.role == Role::kServer;
+  if (ask_again_ == kNever) {
+    ask_again_ = peer ? now : now + kDeltaPatience;
+  } else if (peer && !download_) {
+    // Its pledge is of no use until this server has caught up, and the grace is short.
+    ask_again_ = std::min(ask_again_, now + kDeltaPatience);
+  }
+}
+
+void FeedClient::on_deltas(Instant now, NodeId from, const wire::DeltaBatch& batch) {
+  if (!loaded() || batch.after() > version()) return;
+  if (batch.deltas().empty()) {
+    if (batch.after() == version() && batch.newest() > version()) on_deltas_gone(now, from);
+    return;
+  }
+  const ConfigVersion before = version();
+  wire::Delta delta;
+  for (auto i = before - batch.after(); i < static_cast<std::size_t>(batch.deltas_size()); ++i) {
+    const std::string& bytes = batch.deltas(static_cast<int>(i));
+    if (!delta.ParseFromString(bytes) || delta.version() != version() + 1) break;
+    tables_.apply(delta, &update_);
+    log_.append(bytes);
+  }
+  if (version() == before) return;
+  ahead_[from] = batch.newest();
+  advanced(now, from);
+}
+
+void FeedClient::on_deltas_gone(Instant now, NodeId from) {
+  if (from.role == Role::kServer) {
+    ahead_.erase(from);
+  } else if (!download_) {
+    download_.emplace();
+    ask(now, from);
+  }
+}
+
+void FeedClient::on_chunk(Instant now, NodeId from, const wire::TableChunk& chunk) {
+  const ConfigVersion chunk_version = chunk.delta().version();
+  if (!download_ || from.role != Role::kAllocator || chunk_version <= version()) return;
+  // Every replica cuts one version into the same chunks, so it does not matter who sent which.
+  const bool starts_over = download_->next_index == 0 || (from == source_ && unanswered_ > 0) ||
+                           chunk_version > download_->version;
+  if (chunk.index() == 0 && chunk_version != download_->version && starts_over) {
+    download_ = Download{.version = chunk_version};
+  }
+  if (chunk_version != download_->version || chunk.index() != download_->next_index) return;
+
+  download_->tables.apply(chunk.delta(), nullptr);
+  ++download_->next_index;
+  if (chunk.last()) {
+    tables_.replace_with(std::move(download_->tables), update_);
+    log_.reset(chunk_version);
+    advanced(now, from);
+  } else {
+    unanswered_ = 0;
+    ask(now, from);
+  }
+}
+
+void FeedClient::advanced(Instant now, NodeId source) {
+  download_.reset();
+  unanswered_ = 0;
+  absl::erase_if(ahead_, [&](const auto& entry) { return entry.second <= version(); });
+  // A peer keeps no requests, so once it has nothing more the next one waits at a replica.
+  const bool useful = source.role == Role::kAllocator || ahead_.contains(source);
+  ask(now, useful ? source : next_source());
+}
+
+void FeedClient::ask(Instant now, NodeId source) {
+  source_ = source;
+  wire::Envelope envelope;
+  if (download_ && source.role == Role::kAllocator) {
+    wire::ChunkRequest& request = *envelope.mutable_feed()->mutable_chunk_request();
+    request.set_version(download_->version);
+    request.set_index(download_->next_index);
+    request.set_at_least(version() + 1);
+    ask_again_ =
+        now + kChunkPatience * (download_->next_index > 0 ? 1 + std::min(unanswered_, kChunkRetries) : 1);
+  } else {
+    envelope.mutable_feed()->mutable_delta_request()->set_after(version());
+    const bool behind = !ahead_.empty() || download_;
+    ask_again_ = behind ? now + kDeltaPatience * (1 << std::min(unanswered_, kMaxDoublings)) : kNever;
+  }
+  // A holder that does not deliver is forgotten until it is heard from again.
+  if (unanswered_ > 0) ahead_.erase(source);
+  outbox_.send(source, envelope);
+}
+
+// Those known to be ahead in turn, replicas before peers. Failing that, every replica in turn, with each
+// server starting at a different one.
+NodeId FeedClient::next_source() const {
+  if (loaded() && !ahead_.empty()) {
+    const auto first_replica = ahead_.lower_bound(allocator_id(0));
+    const auto first = first_replica == ahead_.end() ? ahead_.begin() : first_replica;
+    const auto count = std::distance(first, ahead_.end());
+    return std::next(first, (self_.index + unanswered_) % count)->first;
+  }
+  std::vector<NodeId> replicas;
+  for (const ReplicaEntry& replica : region().replicas) replicas.push_back(replica.id);
+  if (replicas.empty()) replicas = seeds_;
+  return replicas.at((self_.index + unanswered_) % replicas.size());
+}
+
+}  // namespace tidegate

@@ -1,0 +1,99 @@
+#include "config/group.h"
+
+#include <absl/strings/ascii.h>
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "base/excerpt.h"
+#include "base/units.h"
+#include "config/members.h"
+
+namespace tidegate {
+
+std::vector<Prefix> Group::members() const { return unpack_members(packed_members).value(); }
+
+std::vector<Prefix> Group::set_members(std::vector<Prefix> members) {
+  member_count = members.size();
+  packed_members = pack_members(members);
+  std::vector<Prefix> cover = cover_of(std::move(members));
+  packed_cover = cover.size() == member_count ? std::string() : pack_members(cover);
+  return cover;
+}
+
+wire::GroupSpec Group::spec() const {
+  wire::GroupSpec spec;
+  write_limits(limits, spec);
+  spec.set_members(packed_members);
+  return spec;
+}
+
+std::vector<GroupPtr> sorted_by_name(const GroupSlots& groups) {
+  std::vector<GroupPtr> sorted;
+  for (std::size_t id = 0; id < groups.extent(); ++id) {
+    if (groups[id]) sorted.push_back(groups[id]);
+  }
+  std::ranges::sort(sorted, {}, &Group::name);
+  return sorted;
+}
+
+std::optional<Refusal> check_name(std::string_view name) {
+  const auto refuse = [&](std::string_view cause) {
+    return Refusal{.field = "name", .message = fmt::format("{} {}", excerpt(name), cause)};
+  };
+  const auto allowed = [](char c) {
+    return absl::ascii_isalnum(c) || std::string_view("._:@-").find(c) != std::string_view::npos;
+  };
+  if (name.empty()) return refuse("is empty");
+  if (name.size() > kMaxNameBytes) return refuse(fmt::format("is longer than {} characters", kMaxNameBytes));
+  if (!std::ranges::all_of(name, allowed)) return refuse("may hold only letters, digits and . _ : @ -");
+  if (!absl::ascii_isalnum(name.front())) return refuse("must start with a letter or a digit");
+  return std::nullopt;
+}
+
+std::optional<Refusal> check_caps(const GroupLimits& limits, Rate min_cap) {
+  for (const Direction direction : {Direction::kIngress, Direction::kEgress}) {
+    const Rate cap = limits.cap(direction);
+    if (cap >= min_cap && cap <= kHighestCap) continue;
+    const bool low = cap < min_cap;
+    return Refusal{.field = cap_field(direction),
+                   .message = fmt::format("{} is {} cap of {}", to_string(cap),
+                                          low ? "below the region's minimum" : "above the highest",
+                                          to_string(low ? min_cap : kHighestCap))};
+  }
+  return std::nullopt;
+}
+
+Refusal too_many_members(const std::string& group) {
+  return {absl::StatusCode::kResourceExhausted, "members",
+          fmt::format("a group holds at most {} members; a prefix counts as one", kMaxGroupMembers), group};
+}
+
+Refusal region_full() {
+  return {.code = absl::StatusCode::kResourceExhausted,
+          .message = fmt::format("a region holds at most {} groups and {} members", kMaxGroupCount,
+                                 kMaxRegionMembers)};
+}
+
+Refusal overlap(const Prefix& member, const std::string& group, const Prefix& held,
+                const std::string& holder) {
+  return {absl::StatusCode::kAlreadyExists, "members",
+          fmt::format("{} overlaps {} of group '{}'", to_string(member), to_string(held), holder), group};
+}
+
+std::optional<Refusal> fill_group(const wire::GroupSpec& spec, Rate min_cap, Group& group,
+                                  std::vector<Prefix>& cover) {
+  if (auto refusal = check_name(group.name)) return refusal;
+  group.limits = limits_of(spec, group.limits.serial);
+  if (auto refusal = check_caps(group.limits, min_cap)) {
+    refusal->group = group.name;
+    return refusal;
+  }
+  auto members = unpack_members(spec.members());
+  if (!members) return Refusal{.field = "members", .message = "the list is malformed", .group = group.name};
+  if (members->size() > kMaxGroupMembers) return too_many_members(group.name);
+  cover = group.set_members(*std::move(members));
+  return std::nullopt;
+}
+
+}  // namespace tidegate

@@ -1,0 +1,166 @@
+#include "config/import.h"
+
+#include <absl/container/flat_hash_map.h>
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "config/member_index.h"
+#include "config/members.h"
+#include "config/revision.h"
+
+namespace tidegate {
+namespace {
+
+// A step takes a replica a few milliseconds.
+constexpr std::size_t kStepBytes = 50'000;
+constexpr std::size_t kStepGroups = 500;
+
+// Finds every fault, where the state machine stops at the first. Each group is known by a number: its place
+// in `owners_`.
+class OverlapFinder {
+ public:
+  std::optional<Refusal> add(const std::string& name, std::span<const Prefix> cover) {
+    std::optional<Refusal> refusal;
+    for (const Prefix& member : cover) {
+      const auto clash = index_.insert(member, static_cast<GroupId>(owners_.size()));
+      if (clash && !refusal) refusal = overlap(member, name, clash->prefix, *owners_[clash->group]);
+    }
+    owners_.push_back(&name);
+    return refusal;
+  }
+
+ private:
+  MemberIndex index_;
+  std::vector<const std::string*> owners_;
+};
+
+std::optional<Refusal> preview_row(const ImportRow& row, const GroupPtr& before, Rate min_cap,
+                                   OverlapFinder& overlaps, ImportPreview& preview) {
+  auto after =
+      std::make_shared<Group>(Group{.name = row.name, .limits = before ? before->limits : GroupLimits{}});
+  std::vector<Prefix> cover;
+  if (auto refusal = fill_group(row.spec, min_cap, *after, cover)) return refusal;
+  if (auto refusal = overlaps.add(row.name, cover)) return refusal;
+  if (before && before->limits == after->limits && before->packed_members == after->packed_members) {
+    ++preview.unchanged;
+  } else {
+    (before ? preview.changed : preview.created)
+        .push_back({row.name, summarize({before, after, std::move(cover)})});
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+std::vector<ImportRow> rows_of(const GroupSlots& groups) {
+  std::vector<ImportRow> rows;
+  for (const GroupPtr& group : sorted_by_name(groups)) rows.push_back({group->name, group->spec()});
+  return rows;
+}
+
+ImportPreview preview_import(const ConfigView& current, const std::vector<ImportRow>& rows, ImportMode mode) {
+  ImportPreview preview;
+  if (rows.size() > kMaxGroupCount) {
+    preview.faults.push_back({kMaxGroupCount, region_full()});
+    return preview;
+  }
+  absl::flat_hash_map<std::string, std::size_t> first_rows;
+  for (std::size_t row = 0; row < rows.size(); ++row) first_rows.try_emplace(rows[row].name, row);
+
+  OverlapFinder overlaps;
+  std::vector<GroupPtr> befores(rows.size());
+  for (const GroupPtr& group : sorted_by_name(current.groups)) {
+    if (const auto named = first_rows.find(group->name); named != first_rows.end()) {
+      befores[named->second] = group;
+    } else if (mode == ImportMode::kReplace) {
+      preview.deleted.push_back({group->name, summarize({group, nullptr})});
+    } else {
+      overlaps.add(group->name, unpack_members(group->disjoint()).value());
+    }
+  }
+  for (std::size_t row = 0; row < rows.size(); ++row) {
+    const std::string& name = rows[row].name;
+    auto refusal =
+        first_rows.at(name) == row
+            ? preview_row(rows[row], befores[row], current.region.min_cap, overlaps, preview)
+            : Refusal{.field = "name", .message = "an earlier row has the same name", .group = name};
+    if (refusal) preview.faults.push_back({row, *std::move(refusal)});
+  }
+  return preview;
+}
+
+Import::Import(std::vector<ImportRow> rows, ImportMode mode, wire::Command stamp)
+    : rows_(std::move(rows)), mode_(mode), stamp_(std::move(stamp)) {
+  if (mode == ImportMode::kMerge && chunk_end() == rows_.size()) phase_ = Phase::kSingleBatch;
+}
+
+wire::Command Import::next_command() const {
+  wire::Command command = stamp_;
+  if (phase_ == Phase::kSingleBatch) {
+    add_chunk(*command.mutable_groups());
+    return command;
+  }
+  wire::StageStep& step = *command.mutable_stage();
+  step.set_stage(stage_);
+  if (phase_ == Phase::kBegin) step.mutable_begin()->set_replace(mode_ == ImportMode::kReplace);
+  if (phase_ == Phase::kAdd) add_chunk(*step.mutable_add());
+  if (phase_ == Phase::kCarry) step.set_carry(true);
+  if (phase_ == Phase::kCommit) step.set_commit(true);
+  return command;
+}
+
+void Import::on_result(const wire::CommandResult& result) {
+  result_ = result;
+  if (phase_ == Phase::kSingleBatch && absl::IsResourceExhausted(to_status(result))) {
+    // A few short rows can replace groups too large for one command. The key is spent on that refusal.
+    if (!stamp_.idempotency_key().empty()) stamp_.mutable_idempotency_key()->push_back('+');
+    phase_ = Phase::kBegin;
+    return;
+  }
+  if (result.code() != 0) {
+    phase_ = Phase::kDone;
+    return;
+  }
+  if (phase_ == Phase::kBegin) stage_ = result.version();
+  if (phase_ == Phase::kAdd || phase_ == Phase::kSingleBatch) next_row_ = chunk_end();
+  switch (phase_) {
+    case Phase::kBegin:
+    case Phase::kAdd:
+      phase_ = next_row_ < rows_.size() ? Phase::kAdd : Phase::kCarry;
+      break;
+    case Phase::kCarry:
+      phase_ = result.more() ? Phase::kCarry : Phase::kCommit;
+      break;
+    default:
+      phase_ = Phase::kDone;
+  }
+}
+
+wire::Command Import::abort_command() const {
+  wire::Command command = stamp_;
+  command.mutable_stage()->set_stage(stage_);
+  command.mutable_stage()->set_abort(true);
+  return command;
+}
+
+std::size_t Import::chunk_end() const {
+  std::size_t end = next_row_;
+  for (std::size_t bytes = 0; end < rows_.size() && end - next_row_ < kStepGroups; ++end) {
+    bytes += rows_[end].spec.members().size();
+    if (bytes > kStepBytes && end > next_row_) break;
+  }
+  return end;
+}
+
+void Import::add_chunk(wire::GroupChanges& changes) const {
+  const std::size_t end = chunk_end();
+  for (std::size_t row = next_row_; row < end; ++row) {
+    wire::GroupChange& change = *changes.add_changes();
+    change.set_name(rows_[row].name);
+    *change.mutable_put() = rows_[row].spec;
+  }
+}
+
+}  // namespace tidegate

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <cstdint>
+#include <optional>
+#include <utility>
+#include <vector>
+
+#include "base/address.h"
+#include "base/group.h"
+
+namespace tidegate {
+
+// Disjoint prefixes in order, each with its group. Unlike the servers' AddressTable, it can say what overlaps
+// a prefix. It takes about 12 bytes for an IPv4 member and 32 for IPv6.
+class MemberIndex {
+ public:
+  struct Entry {
+    Prefix prefix;
+    GroupId group = kNoGroup;
+  };
+
+  // Changes nothing if the prefix overlaps an entry, and returns that entry.
+  std::optional<Entry> insert(const Prefix& prefix, GroupId group);
+  void erase(const Prefix& prefix);
+
+  // The lowest entries that overlap `prefix`, up to `limit`.
+  [[nodiscard]] std::vector<Entry> overlapping(const Prefix& prefix, std::size_t limit) const;
+
+  // Frees up to `count` entries, so that a large index can be taken apart a little at a time.
+  void drop(std::size_t count);
+  [[nodiscard]] bool empty() const { return ipv4_.empty() && ipv6_.empty(); }
+
+ private:
+  struct Owner {
+    std::uint32_t group : 24;
+    std::uint32_t length : 8;
+  };
+
+  // Keyed by each prefix's last address, so that lower_bound() of an address finds what holds it.
+  absl::btree_map<std::uint32_t, Owner> ipv4_;
+  absl::btree_map<std::pair<std::uint64_t, std::uint64_t>, Owner> ipv6_;
+};
+
+}  // namespace tidegate

@@ -1,0 +1,113 @@
+#include "config/state.h"
+
+#include <fmt/core.h>
+
+#include <climits>
+
+#include "wire/image.pb.h"
+
+namespace tidegate {
+namespace {
+
+constexpr std::uint32_t kImageFormat = 1;
+
+void append_groups(const GroupSlots& groups, bool staged, std::string& bytes) {
+  wire::ConfigImage part;
+  wire::GroupImage& image = *part.add_groups();
+  image.set_staged(staged);
+  for (std::size_t id = 0; id < groups.extent(); ++id) {
+    const GroupPtr& group = groups[id];
+    if (!group) continue;
+    image.set_name(group->name);
+    image.set_id(group->id);
+    image.set_serial(group->limits.serial);
+    image.set_version(group->version);
+    *image.mutable_spec() = group->spec();
+    part.AppendToString(&bytes);
+  }
+}
+
+class StateImage final : public consensus::StateMachine::Image {
+ public:
+  explicit StateImage(const ConfigState& state)
+      : live_(state.customers.live().slots().share()),
+        staged_(state.customers.share_staged()),
+        history_(state.history.share()) {
+    head_.set_format(kImageFormat);
+    head_.set_version(state.version);
+    *head_.mutable_region() = to_spec(state.fleet.region);
+    head_.set_region_version(state.fleet.version);
+    *head_.mutable_customers() = state.customers.save();
+  }
+
+  [[nodiscard]] std::string serialize() const override {
+    std::string bytes = head_.SerializeAsString();
+    append_groups(live_, false, bytes);
+    append_groups(staged_, true, bytes);
+    wire::ConfigImage part;
+    std::string& entry = *part.add_history();
+    for (std::size_t position = history_.oldest(); position < history_.count; ++position) {
+      entry = history_[position];
+      part.AppendToString(&bytes);
+    }
+    return bytes;
+  }
+
+ private:
+  wire::ConfigImage head_;
+  GroupSlots live_;
+  GroupSlots staged_;
+  History::Entries history_;
+};
+
+std::optional<Refusal> load_group(const wire::GroupImage& image, ConfigState& state) {
+  auto group = std::make_shared<Group>(Group{.name = image.name(),
+                                             .id = image.id(),
+                                             .limits = {.serial = image.serial()},
+                                             .version = image.version()});
+  std::vector<Prefix> cover;
+  if (auto refusal = fill_group(image.spec(), state.fleet.region.min_cap, *group, cover)) return refusal;
+  return state.customers.load_group(std::move(group), std::move(cover), image.staged());
+}
+
+std::optional<Refusal> load(const wire::ConfigImage& image, ConfigState& state) {
+  state.version = image.version();
+  if (state.version == 0) return std::nullopt;
+  state.fleet = {to_region(image.region()), image.region_version()};
+  if (auto refusal = check_region(state.fleet.region)) return refusal;
+  state.customers.load(image.customers());
+  for (const wire::GroupImage& group : image.groups()) {
+    if (auto refusal = load_group(group, state)) return refusal;
+  }
+  wire::HistoryEntry entry;
+  for (const std::string& bytes : image.history()) {
+    if (!entry.ParseFromString(bytes)) return Refusal{.message = "the record of changes is malformed"};
+    state.history.append(entry);
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+std::unique_ptr<consensus::StateMachine::Image> capture_state(const ConfigState& state) {
+  return std::make_unique<StateImage>(state);
+}
+
+absl::StatusOr<std::unique_ptr<ConfigState>> decode_state(std::string_view bytes) {
+  wire::ConfigImage image;
+  if (bytes.size() > INT_MAX || !image.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {
+    return absl::DataLossError("the saved configuration is malformed");
+  }
+  if (image.format() != kImageFormat) {
+    return absl::DataLossError(fmt::format("the saved configuration has format {}, and this version reads {}",
+                                           image.format(), kImageFormat));
+  }
+  auto state = std::make_unique<ConfigState>();
+  if (const auto refusal = load(image, *state)) {
+    return absl::DataLossError("the saved configuration is inconsistent: " +
+                               std::string(to_status(to_result(*refusal)).message()));
+  }
+  return state;
+}
+
+}  // namespace tidegate

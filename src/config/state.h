@@ -1,0 +1,28 @@
+#pragma once
+
+#include <absl/status/statusor.h>
+
+#include <memory>
+#include <string_view>
+
+#include "config/customers.h"
+#include "config/fleet.h"
+#include "config/history.h"
+#include "consensus/state_machine.h"
+
+namespace tidegate {
+
+// All that the replicas keep alike.
+struct ConfigState {
+  ConfigVersion version = 0;
+  Fleet fleet;
+  Customers customers;
+  History history;
+};
+
+// Shares the groups and the history rather than copying them.
+[[nodiscard]] std::unique_ptr<consensus::StateMachine::Image> capture_state(const ConfigState& state);
+
+[[nodiscard]] absl::StatusOr<std::unique_ptr<ConfigState>> decode_state(std::string_view bytes);
+
+}  // namespace tidegate

@@ -1,0 +1,162 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <array>
+#include <cstddef>
+#include <cstdint>
+#include <utility>
+
+#include "packet/bucket.h"
+#include "packet/table_memory.h"
+
+namespace tidegate {
+
+// Exact keys to groups. A key lives in one of two buckets, so a look-up reads two cache lines whose addresses
+// it knows from the start.
+//
+// Both buckets lie in the same one of 256 shards. To grow, the table moves one shard at a time into a larger
+// array, paced by insertions, and frees the old array as it goes: it never stalls, nor holds two copies.
+template <typename Bucket>
+class CuckooTable {
+ public:
+  using Key = typename Bucket::Key;
+  using Places = std::array<Bucket*, 2>;
+
+  // The table must have had an insertion.
+  [[nodiscard]] Places places(Key key) const {
+    const std::uint64_t hash = Bucket::hash(key);
+    const std::size_t shard = hash >> 56U;
+    const Array& array = shard < moved_shards_ ? larger_ : array_;
+    const auto pick = [&](std::uint32_t bits) {
+      return array.shard(shard) + (bits * array.shard_buckets >> 32U);
+    };
+    return {pick(static_cast<std::uint32_t>(hash)), pick(static_cast<std::uint32_t>(hash >> 24U))};
+  }
+
+  [[nodiscard]] GroupId find(Key key, const Places& places) const {
+    const GroupId group = places[0]->match(key) | places[1]->match(key);
+    if (homeless_.empty()) [[likely]] {
+      return group;
+    }
+    return group | find_homeless(key);
+  }
+
+  void insert(Key key, GroupId group) {
+    if (array_.shard_buckets == 0) array_ = Array(1);
+    erase(key);
+    place(key, group);
+    ++size_;
+    grow_a_little();
+  }
+
+  void erase(Key key) {
+    if (size_ == 0) return;
+    if (!homeless_.empty()) size_ -= homeless_.erase(halves(key));
+    for (Bucket* bucket : places(key)) {
+      if (bucket->match(key) == kNoGroup) continue;
+      for (std::size_t slot = 0; slot < Bucket::kSlots; ++slot) {
+        if (bucket->keys[slot] == key) bucket->groups[slot] = kNoGroup;
+      }
+      --size_;
+    }
+  }
+
+  [[nodiscard]] std::size_t memory_bytes() const {
+    return sizeof(Bucket) *
+           (array_.shard_buckets * (kShards - moved_shards_) + larger_.shard_buckets * moved_shards_);
+  }
+
+ private:
+  static constexpr std::size_t kShards = 256;
+  static constexpr std::size_t kBucketsMovedPerInsertion = 8;
+  static constexpr unsigned kMaxEvictions = 100;
+
+  struct Array {
+    Array() = default;
+    explicit Array(std::size_t buckets)
+        : shard_buckets(buckets), memory(kShards * buckets * sizeof(Bucket)) {}
+    [[nodiscard]] Bucket* shard(std::size_t index) const {
+      return static_cast<Bucket*>(memory.data()) + index * shard_buckets;
+    }
+
+    std::uint64_t shard_buckets = 0;
+    TableMemory memory;
+  };
+
+  using Halves = std::pair<std::uint64_t, std::uint64_t>;
+  static Halves halves(Uint128 key) { return {key >> 64U, key}; }
+  static Key whole(Halves key) { return static_cast<Key>(Uint128{key.first} << 64U | key.second); }
+
+  [[nodiscard, gnu::noinline]] GroupId find_homeless(Key key) const {
+    const auto found = homeless_.find(halves(key));
+    return found == homeless_.end() ? kNoGroup : found->second;
+  }
+
+  static bool take_free_slot(Bucket& bucket, Key key, GroupId group) {
+    std::size_t free = Bucket::kSlots;
+    for (std::size_t slot = 0; slot < Bucket::kSlots; ++slot)
+      free = bucket.groups[slot] == kNoGroup ? slot : free;
+    if (free == Bucket::kSlots) return false;
+    bucket.keys[free] = key;
+    bucket.groups[free] = group;
+    return true;
+  }
+
+  // The key must be absent.
+  void place(Key key, GroupId group) {
+    const Bucket* evicted_from = nullptr;
+    for (unsigned evictions = 0; evictions < kMaxEvictions; ++evictions) {
+      const auto [first, second] = places(key);
+      if (take_free_slot(*first, key, group) || take_free_slot(*second, key, group)) return;
+      Bucket* const bucket = first == evicted_from ? second : first;
+      const std::size_t slot = (scramble(++eviction_count_) >> 32U) % Bucket::kSlots;
+      std::swap(bucket->keys[slot], key);
+      std::swap(bucket->groups[slot], group);
+      evicted_from = bucket;
+    }
+    homeless_[halves(key)] = group;
+  }
+
+  [[nodiscard]] bool crowded() const {
+    // Keys chosen to collide stay homeless rather than make a nearly empty table grow.
+    const std::size_t max_load_percent = homeless_.empty() ? Bucket::kMaxLoadPercent : 25;
+    return size_ * 100 > kShards * array_.shard_buckets * Bucket::kSlots * max_load_percent;
+  }
+
+  void grow_a_little() {
+    if (larger_.shard_buckets == 0) {
+      if (!crowded()) return;
+      larger_ = Array(array_.shard_buckets + array_.shard_buckets / 4 + 2);
+    }
+    move_credit_ += kBucketsMovedPerInsertion;
+    for (; move_credit_ >= array_.shard_buckets && moved_shards_ < kShards;
+         move_credit_ -= array_.shard_buckets) {
+      move_next_shard();
+    }
+    if (moved_shards_ < kShards) return;
+    array_ = std::exchange(larger_, {});
+    moved_shards_ = 0;
+    for (const auto& [key, group] : std::exchange(homeless_, {})) place(whole(key), group);
+  }
+
+  void move_next_shard() {
+    const Bucket* const shard = array_.shard(moved_shards_++);
+    for (const Bucket* bucket = shard; bucket != shard + array_.shard_buckets; ++bucket) {
+      for (std::size_t slot = 0; slot < Bucket::kSlots; ++slot) {
+        if (bucket->groups[slot] != kNoGroup) place(bucket->keys[slot], bucket->groups[slot]);
+      }
+    }
+    array_.memory.release_before(moved_shards_ * array_.shard_buckets * sizeof(Bucket));
+  }
+
+  Array array_;
+  Array larger_;  // While growing, it holds the shards below moved_shards_.
+  std::size_t moved_shards_ = 0;
+  absl::flat_hash_map<Halves, GroupId> homeless_;  // Keys that found no slot. Growing houses them again.
+  std::size_t size_ = 0;
+  std::size_t move_credit_ = 0;
+  std::uint64_t eviction_count_ = 0;
+};
+
+}  // namespace tidegate

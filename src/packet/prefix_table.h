@@ -1,0 +1,127 @@
+#pragma once
+
+#include <array>
+#include <bit>
+#include <cstddef>
+#include <cstdint>
+#include <span>
+#include <type_traits>
+#include <vector>
+
+#include "base/address.h"
+#include "packet/cuckoo_table.h"
+
+namespace tidegate {
+
+// Disjoint prefixes of one family.
+//
+// A prefix is stored as the one to eight aligned blocks of 16^level addresses that make it up, so a look-up
+// is one exact probe for each level. A small filter says which levels occur in each part of the address
+// space: usually one or two in the provider's own ranges, and none for the rest of the Internet.
+template <typename Bucket>
+class PrefixTable {
+ public:
+  using Key = typename Bucket::Key;
+  using Levels = std::conditional_t<sizeof(Key) == 4, std::uint8_t, std::uint32_t>;  // A bit for each.
+
+  static constexpr std::size_t kMaxQueries = 128;
+
+  struct Query {
+    Key address;
+    GroupId* answer;  // Left alone if the address is in no group.
+    Levels levels;    // Those not yet probed.
+  };
+
+  void insert(const Prefix& prefix, GroupId group) {
+    if (filter_.empty()) filter_.resize(std::size_t{1} << kFilterIndexBits);
+    for_each_block(prefix, [&](Key base, unsigned level) {
+      Levels& levels = level * kStride > kBits - kFilterKeyBits ? everywhere_ : filter_[filter_index(base)];
+      levels |= Levels{1} << level;
+      tables_[level != 0].insert(block_key(base, level), group);
+    });
+  }
+
+  // The filter keeps its bits: a stale one costs a probe, never a wrong answer.
+  void erase(const Prefix& prefix) {
+    for_each_block(prefix,
+                   [&](Key base, unsigned level) { tables_[level != 0].erase(block_key(base, level)); });
+  }
+
+  // At most kMaxQueries. Only `address` and `answer` need be set, and the queries are used up.
+  void find(std::span<Query> queries) const {
+    if (filter_.empty()) return;
+    std::size_t open = 0;
+    for (const Query& query : queries) {
+      const Levels levels = filter_[filter_index(query.address)] | everywhere_;
+      queries[open] = {query.address, query.answer, levels};
+      open += levels != 0;
+    }
+    while (open > 0) open = probe_next_level(queries.first(open));
+  }
+
+  [[nodiscard]] std::size_t memory_bytes() const {
+    return filter_.size() * sizeof(Levels) + tables_[0].memory_bytes() + tables_[1].memory_bytes();
+  }
+
+ private:
+  using Table = CuckooTable<Bucket>;
+
+  static constexpr unsigned kBits = 8 * sizeof(Key);
+  static constexpr unsigned kStride = 4;
+  static constexpr unsigned kFilterKeyBits = kBits == 32 ? 16 : 32;
+  static constexpr unsigned kFilterIndexBits = kBits == 32 ? 16 : 12;
+
+  static std::size_t filter_index(Key address) {
+    const auto top = static_cast<std::uint32_t>(address >> (kBits - kFilterKeyBits));
+    return kFilterKeyBits == kFilterIndexBits ? top : (top * 0x9e3779b1U) >> (32 - kFilterIndexBits);
+  }
+
+  // The highest host bit is set, so that blocks of different levels never share a key.
+  static Key block_key(Key address, unsigned level) {
+    const Key size = Key{1} << (level * kStride);
+    return (address & -size) | size >> 1U;
+  }
+
+  template <typename Visit>
+  static void for_each_block(const Prefix& prefix, const Visit& visit) {
+    const unsigned level = std::min(prefix.host_bits(), kBits - 1) / kStride;
+    const unsigned blocks = 1U << (prefix.host_bits() - level * kStride);
+    for (unsigned block = 0; block < blocks; ++block) {
+      visit(static_cast<Key>(prefix.base.value()) + (Key{block} << (level * kStride)), level);
+    }
+  }
+
+  // Starts every read before it uses any, and branches on no result. Moves the queries that are still open to
+  // the front, and returns their number.
+  std::size_t probe_next_level(std::span<Query> queries) const {
+    struct Probe {
+      Key key;
+      const Table* table;
+      typename Table::Places places;
+    };
+    std::array<Probe, kMaxQueries> probes;
+    for (std::size_t i = 0; i < queries.size(); ++i) {
+      const auto level = static_cast<unsigned>(std::countr_zero(queries[i].levels));
+      const Key key = block_key(queries[i].address, level);
+      const Table& table = tables_[level != 0];
+      probes[i] = {key, &table, table.places(key)};
+      __builtin_prefetch(probes[i].places[0]);
+      __builtin_prefetch(probes[i].places[1]);
+    }
+    std::size_t open = 0;
+    for (std::size_t i = 0; i < queries.size(); ++i) {
+      const GroupId group = probes[i].table->find(probes[i].key, probes[i].places);
+      const Levels rest = queries[i].levels & (queries[i].levels - 1U);
+      *queries[i].answer = group;
+      queries[open] = {queries[i].address, queries[i].answer, rest};
+      open += static_cast<std::size_t>(group == kNoGroup) & static_cast<std::size_t>(rest != 0);
+    }
+    return open;
+  }
+
+  std::array<Table, 2> tables_;  // Single addresses, then blocks.
+  std::vector<Levels> filter_;
+  Levels everywhere_ = 0;  // Levels of blocks that span several entries of the filter.
+};
+
+}  // namespace tidegate
