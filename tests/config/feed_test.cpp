@@ -1,0 +1,247 @@
+#include <gtest/gtest.h>
+
+#include <deque>
+#include <map>
+#include <set>
+
+#include "config/commands.h"
+#include "config/feed_client.h"
+#include "config/feed_service.h"
+
+namespace tidegate::test {
+namespace {
+
+// Three replicas and three servers on a network with faults, in steps of a millisecond. Every 50 ms, servers
+// hear the versions that heartbeats and pledges would tell them.
+class Feed : public testing::Test {
+ protected:
+  struct Port final : Outbox {
+    Port(Feed& feed, NodeId self) : feed(feed), self(self) {}
+    void send(NodeId to, const wire::Envelope& message) override { feed.transmit(self, to, message.feed()); }
+    Feed& feed;
+    NodeId self;
+  };
+  struct Replica {
+    Port port;
+    std::unique_ptr<ConfigMachine> machine = created_machine();
+    std::optional<FeedService> service{std::in_place, *machine, port};
+  };
+  struct Server {
+    Port port;
+    FeedClient client{port.self, {allocator_id(0), allocator_id(1), allocator_id(2)}, port};
+    std::map<GroupId, GroupLimits> limits;
+  };
+  struct Letter {
+    NodeId from;
+    NodeId to;
+    wire::FeedMessage message;
+  };
+
+  Feed() {
+    for (std::uint16_t i = 0; i < 3; ++i) {
+      replicas.emplace_back(Port(*this, allocator_id(i)));
+      servers.emplace_back(Port(*this, server_id(i)));
+    }
+  }
+
+  wire::CommandResult commit(const wire::Command& command) {
+    wire::CommandResult result;
+    for (Replica& replica : replicas) result = replica.machine->execute(command);
+    return result;
+  }
+
+  void import(std::vector<ImportRow> rows) {
+    for (Import import(std::move(rows), ImportMode::kReplace, {}); !import.done();) {
+      import.on_result(commit(import.next_command()));
+    }
+  }
+
+  // It forgets its deltas, its snapshots and who was waiting.
+  static void restart(Replica& replica) {
+    restore_from(*replica.machine, *replica.machine);
+    replica.service.emplace(*replica.machine, replica.port);
+  }
+
+  void run(Duration span) {
+    for (const Instant end = now + span; now < end; now += 1ms) {
+      while (!in_flight_.empty() && in_flight_.begin()->first <= now)
+        deliver(in_flight_.extract(in_flight_.begin()).mapped());
+      if (now.time_since_epoch() % 50ms == 0ms) announce();
+      for (Replica& replica : replicas) tick(*replica.service);
+      for (Server& server : servers) tick(server.client);
+    }
+  }
+
+  void expect_current(Server& server) {
+    const ConfigMachine& machine = *replicas[0].machine;
+    ASSERT_EQ(server.client.version(), machine.version());
+    EXPECT_EQ(server.client.region(), machine.region());
+    std::erase_if(server.limits, [](const auto& entry) { return entry.second == GroupLimits{}; });
+    EXPECT_EQ(server.limits.size(), machine.group_count());
+    std::vector<Address> addresses = RandomChanges::addresses();
+    for (const GroupPtr& group : machine.list("", kMaxGroupCount)) {
+      ASSERT_EQ(server.limits[group->id], group->limits);
+      for (const Prefix& member : group->members()) addresses.push_back(member.last());
+    }
+    for (const Address& address : addresses) {
+      const GroupPtr group = machine.find(address);
+      ASSERT_EQ(server.client.addresses().find(address), group ? group->id : kNoGroup);
+    }
+  }
+
+  void expect_all_current() {
+    for (Server& server : servers) expect_current(server);
+  }
+
+  Instant now;
+  std::deque<Replica> replicas;
+  std::deque<Server> servers;
+  RandomChanges random{1};
+  std::set<NodeId> cut_off;
+  bool faulty = false;
+  bool pledging = false;
+  std::size_t sent = 0;
+  std::size_t chunks_sent = 0;
+
+ private:
+  template <typename Node>
+  void tick(Node& node) {
+    if (node.next_deadline() > now) return;
+    node.tick(now);
+    ASSERT_GT(node.next_deadline(), now);
+  }
+
+  void transmit(NodeId from, NodeId to, const wire::FeedMessage& message) {
+    ++sent;
+    chunks_sent += message.has_chunk() ? 1 : 0;
+    if (cut_off.contains(from) || cut_off.contains(to)) return;
+    for (auto copies = faulty ? (random.below(5) + 2) / 3 : 1; copies > 0; --copies) {
+      in_flight_.emplace(now + 1ms * (faulty ? random.below(150) : 1), Letter{from, to, message});
+    }
+  }
+
+  void deliver(const Letter& letter) {
+    if (letter.to.role == Role::kAllocator) {
+      replicas[letter.to.index].service->receive(now, letter.from, letter.message);
+      return;
+    }
+    Server& server = servers[letter.to.index];
+    const ConfigVersion before = server.client.version();
+    server.client.receive(now, letter.from, letter.message);
+    ASSERT_GE(server.client.version(), before);
+    for (const auto& [id, limits] : server.client.take_update().limits) server.limits[id] = limits;
+  }
+
+  void announce() {
+    for (Server& server : servers) {
+      const auto tell = [&](NodeId holder, ConfigVersion version) {
+        if (!cut_off.contains(holder) && !cut_off.contains(server.port.self))
+          server.client.heard_of(now, holder, version);
+      };
+      for (const Replica& replica : replicas) tell(replica.port.self, replica.machine->version());
+      for (const Server& peer : servers) tell(peer.port.self, pledging ? peer.client.version() : 0);
+    }
+  }
+
+  std::multimap<Instant, Letter> in_flight_;
+};
+
+TEST_F(Feed, AChangeArrivesAtOnceAndSilenceCostsNothing) {
+  run(60ms);
+  commit(batch({put("acme", "10.0.0.1")}));
+  run(2ms);
+  expect_all_current();
+  run(10ms);
+  const std::size_t before = sent;
+  run(10s);
+  EXPECT_EQ(sent, before);
+}
+
+TEST_F(Feed, AStreamOfChangesIsBatched) {
+  run(60ms);
+  for (int i = 0; i < 5000; ++i) {
+    commit(random.command());
+    if (i % 5 == 0) run(1ms);
+  }
+  run(25ms);
+  expect_all_current();
+  EXPECT_LT(sent, servers.size() * 2 * 60);
+}
+
+TEST_F(Feed, AServerTurnsToAnotherReplica) {
+  run(60ms);
+  cut_off = {allocator_id(1)};
+  commit(batch({put("acme", "10.0.0.1")}));
+  run(90ms);
+  expect_all_current();
+}
+
+TEST_F(Feed, AHeadlessServerLearnsFromAPeer) {
+  run(60ms);
+  cut_off = {server_id(0)};
+  commit(batch({put("acme", "10.0.0.1")}));
+  run(100ms);
+  cut_off = {allocator_id(0), allocator_id(1), allocator_id(2)};
+  pledging = true;
+  run(60ms);
+  expect_all_current();
+}
+
+TEST_F(Feed, ADownloadResumesAtAnotherReplica) {
+  import(many_rows(400, 1000, 0x64400000));
+  run(8ms);
+  EXPECT_FALSE(servers[0].client.loaded());
+  cut_off = {allocator_id(0)};
+  run(1500ms);
+  expect_all_current();
+  EXPECT_LE(chunks_sent, 3 * 8 + 1);
+}
+
+TEST_F(Feed, AServerTooFarBehindKeepsItsTableUntilTheNextIsWhole) {
+  commit(batch({put("acme", "10.0.0.1")}));
+  run(60ms);
+  cut_off = {server_id(0)};
+  import(many_rows(400, 1000, 0x64400000));
+  for (Replica& replica : replicas) restart(replica);
+  cut_off.clear();
+  const FeedClient& client = servers[0].client;
+  for (int i = 0; i < 1000 && client.version() < replicas[0].machine->version(); ++i) {
+    ASSERT_NE(client.addresses().find(parse_address("10.0.0.1").value()), kNoGroup);
+    run(1ms);
+  }
+  expect_current(servers[0]);
+}
+
+TEST_F(Feed, AServerThatStartsDuringAnImportGetsTheStage) {
+  Import import(many_rows(1000, 2, 0x64400000), ImportMode::kMerge, {});
+  for (int i = 0; i < 2; ++i) import.on_result(commit(import.next_command()));
+  run(60ms);
+  expect_all_current();
+  while (!import.done()) import.on_result(commit(import.next_command()));
+  run(60ms);
+  expect_all_current();
+  EXPECT_EQ(chunks_sent, 3);
+}
+
+TEST_F(Feed, ConvergesAfterLossReorderingAndRestarts) {
+  import(many_rows(12, 10'000, 0x64400000));
+  for (int round = 0; round < 30; ++round) {
+    SCOPED_TRACE(round);
+    faulty = true;
+    pledging = round % 2 == 0;
+    for (int i = 0; i < 60; ++i) {
+      commit(random.command());
+      if (random.below(15) == 0) restart(replicas[random.below(3)]);
+      if (random.below(100) == 0) import(many_rows(20, 6000, 0x64400000 + random.below(9)));
+      if (random.below(20) == 0) cut_off = {server_id(random.below(3)), allocator_id(random.below(3))};
+      run(10ms);
+    }
+    faulty = false;
+    cut_off.clear();
+    run(1s);
+    expect_all_current();
+  }
+}
+
+}  // namespace
+}  // namespace tidegate::test

@@ -1,0 +1,114 @@
+#include "config/import.h"
+
+#include <gmock/gmock.h>
+
+#include "config/commands.h"
+
+namespace tidegate::test {
+namespace {
+
+using testing::HasSubstr;
+
+constexpr std::uint32_t kFirst = 0x64400000;  // 100.64.0.0
+
+class Importing : public testing::Test {
+ protected:
+  // Runs every step but the commit.
+  void stage(Import& import) const {
+    while (!import.next_command().stage().commit()) {
+      import.on_result(machine->execute(import.next_command()));
+      ASSERT_FALSE(import.done());
+    }
+  }
+
+  std::unique_ptr<ConfigMachine> machine = created_machine();
+};
+
+TEST_F(Importing, ShowsNothingBeforeOneSmallLastChange) {
+  ASSERT_TRUE(finish({many_rows(3000, 10, kFirst), ImportMode::kMerge, {}}, *machine).ok());
+  const GroupPtr before = machine->find("g5");
+  const GroupPtr untouched = machine->find("g2999");
+  (void)machine->take_update();
+
+  Import import(many_rows(1500, 11, kFirst - 1500), ImportMode::kMerge, {});
+  stage(import);
+  EXPECT_EQ(machine->find("g5"), before);
+  ASSERT_TRUE(finish(import, *machine).ok());
+  EXPECT_LT(machine->deltas().answer(machine->version() - 1).ByteSizeLong(), 32);
+  EXPECT_EQ(machine->find("g5")->member_count, 11);
+  EXPECT_EQ(machine->find("g5")->id, before->id);
+  EXPECT_EQ(machine->find("g2999"), untouched);
+  EXPECT_TRUE(machine->take_update().limits.empty());
+  EXPECT_EQ(machine->history({})[0].summary(), "import: 0 groups created, 1500 changed, 0 deleted");
+}
+
+TEST_F(Importing, AConflictingChangeWinsAndFailsTheImport) {
+  Import import(many_rows(1000, 2, kFirst), ImportMode::kMerge, {});
+  stage(import);
+  ASSERT_EQ(machine->execute(batch({put("acme", "100.64.0.1")})).code(), 0);
+  EXPECT_THAT(std::string(finish(import, *machine).message()),
+              HasSubstr("a change made during the import conflicts"));
+  EXPECT_EQ(machine->group_count(), 1);
+  EXPECT_EQ(machine->view().staged.extent(), 0);
+}
+
+TEST_F(Importing, AnAbandonedStageIsDiscarded) {
+  Import import(many_rows(1000, 2, kFirst), ImportMode::kMerge, {});
+  stage(import);
+  wire::Command later = batch({put("acme", "")});
+  later.set_unix_ms(600'000);
+  ASSERT_EQ(machine->execute(later).code(), 0);
+  EXPECT_EQ(machine->view().staged.extent(), 0);
+  EXPECT_TRUE(absl::IsAborted(finish(import, *machine)));
+}
+
+TEST_F(Importing, ARetriedImportUndoesNothing) {
+  const Import import(many_rows(1000, 2, kFirst), ImportMode::kMerge, batch({}, "key"));
+  ASSERT_TRUE(finish(import, *machine).ok());
+  ASSERT_EQ(machine->execute(batch({erase("g1")})).code(), 0);
+  ASSERT_TRUE(finish(import, *machine).ok());
+  EXPECT_EQ(machine->find("g1"), nullptr);
+  EXPECT_EQ(machine->view().staged.extent(), 0);
+}
+
+TEST_F(Importing, AFewRowsMayReplaceTheLargestGroups) {
+  ASSERT_TRUE(finish({many_rows(3, kMaxGroupMembers, kFirst), ImportMode::kMerge, {}}, *machine).ok());
+  EXPECT_THAT(machine->execute(batch({patch("g0", {.add = "10.0.0.1"})})).message(),
+              HasSubstr("at most 200000"));
+  ASSERT_TRUE(finish({many_rows(3, 1, kFirst), ImportMode::kMerge, batch({}, "key")}, *machine).ok());
+  EXPECT_EQ(machine->member_count(), 3);
+}
+
+TEST_F(Importing, RestoresABackupAtANewVersion) {
+  ASSERT_EQ(machine->execute(batch({put("acme", "10.0.0.1")})).code(), 0);
+  const std::string backup = machine->capture()->serialize();
+  const ConfigVersion later = machine->execute(batch({put("acme", ""), put("zeta", "10.0.0.1")})).version();
+  ASSERT_TRUE(finish({rows_of(read_image(backup).value().groups), ImportMode::kReplace, {}}, *machine).ok());
+  EXPECT_EQ(members_of(machine->find("acme")), "10.0.0.1");
+  EXPECT_GT(machine->find("acme")->version, later);
+  EXPECT_EQ(machine->find("zeta"), nullptr);
+}
+
+TEST_F(Importing, ADryRunListsDifferencesAndEveryFault) {
+  ASSERT_EQ(
+      machine->execute(batch({put("a", "10.0.0.1"), put("b", "10.0.0.2"), put("c", "10.0.0.3")})).code(), 0);
+  const std::vector<ImportRow> rows = {{"a", spec("10.0.0.1")}, {"b", spec("10.0.0.4")},
+                                       {"d", spec("10.0.0.2")}, {"e", spec("10.0.0.3")},
+                                       {"a", spec("")},         {"f", spec("", 1)}};
+  const ImportPreview merge = preview_import(machine->view(), rows, ImportMode::kMerge);
+  EXPECT_EQ(merge.unchanged, 1);
+  EXPECT_EQ(merge.changed.at(0).summary, "removed 10.0.0.2; added 10.0.0.4");
+  EXPECT_EQ(merge.created.at(0).name, "d");
+  ASSERT_EQ(merge.faults.size(), 3);
+  EXPECT_EQ(merge.faults[0].row, 3);
+  EXPECT_EQ(merge.faults[0].refusal.message, "10.0.0.3 overlaps 10.0.0.3 of group 'c'");
+  EXPECT_EQ(merge.faults[1].refusal.field, "name");
+  EXPECT_EQ(merge.faults[2].refusal.field, "ingress_cap");
+
+  const ImportPreview replace = preview_import(machine->view(), rows, ImportMode::kReplace);
+  EXPECT_EQ(replace.deleted.at(0).name, "c");
+  EXPECT_EQ(replace.faults.size(), 2);
+}
+
+}  // namespace
+}  // namespace tidegate::test

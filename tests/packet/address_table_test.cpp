@@ -1,0 +1,121 @@
+#include "packet/address_table.h"
+
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <random>
+#include <vector>
+
+#include "packet/cuckoo_table.h"
+
+namespace tidegate {
+namespace {
+
+struct SlowTable {
+  std::vector<std::pair<Prefix, GroupId>> entries;
+
+  [[nodiscard]] GroupId find(const Address& address) const {
+    for (const auto& [prefix, group] : entries) {
+      if (prefix.contains(address)) return group;
+    }
+    return kNoGroup;
+  }
+
+  [[nodiscard]] bool overlaps(const Prefix& other) const {
+    return std::ranges::any_of(entries, [&](const auto& entry) { return entry.first.overlaps(other); });
+  }
+};
+
+// Of every length, and often at the very bottom or top of the address space.
+Prefix random_prefix(std::mt19937_64& random) {
+  const Family family = random() % 2 == 0 ? Family::kIpv4 : Family::kIpv6;
+  const unsigned bits = address_bits(family);
+  Uint128 value = (Uint128{random()} << 64U | random()) >> (random() % 2 == 0 ? 0 : random() % 128);
+  if (random() % 2 == 0) value = ~value;
+  Prefix prefix{Address::of(family, value >> (128 - bits)),
+                static_cast<std::uint8_t>(random() % 3 == 0 ? bits : random() % (bits + 1))};
+  prefix.base = Address::of(family, prefix.base.value() & ~prefix.host_mask());
+  return prefix;
+}
+
+Address neighbour(const Address& address, int step) {
+  const Uint128 mask = Prefix{{address.family}, 0}.host_mask();
+  return Address::of(address.family, (address.value() + static_cast<Uint128>(step)) & mask);
+}
+
+void expect_same(const AddressTable& table, const SlowTable& slow, const std::vector<Prefix>& around) {
+  std::vector<PacketHeader> packets;
+  for (const Prefix& prefix : around) {
+    packets.push_back({prefix.base, neighbour(prefix.last(), 1), 64});
+    packets.push_back({neighbour(prefix.base, -1), prefix.last(), 1500});
+  }
+  std::vector<Charge> charges(packets.size(), {7, 7, 7});
+  table.classify(packets, charges);
+  for (std::size_t i = 0; i < packets.size(); ++i) {
+    ASSERT_EQ(charges[i].source, slow.find(packets[i].source)) << to_string(packets[i].source);
+    ASSERT_EQ(charges[i].destination, slow.find(packets[i].destination)) << to_string(packets[i].destination);
+    ASSERT_EQ(charges[i].length, packets[i].length);
+  }
+}
+
+TEST(AddressTable, AgreesWithALinearSearch) {
+  for (std::uint64_t seed = 0; seed < 100; ++seed) {
+    SCOPED_TRACE(seed);
+    std::mt19937_64 random(seed);
+    AddressTable table;
+    SlowTable slow;
+    std::vector<Prefix> seen;
+    for (int step = 1; step <= 600; ++step) {
+      seen.push_back(random_prefix(random));
+      if (!slow.overlaps(seen.back())) {
+        slow.entries.emplace_back(seen.back(), 1 + random() % (kMaxGroups - 1));
+        table.insert(seen.back(), slow.entries.back().second);
+      } else if (random() % 3 == 0) {
+        std::swap(slow.entries[random() % slow.entries.size()], slow.entries.back());
+        table.erase(slow.entries.back().first);
+        slow.entries.pop_back();
+      }
+      if (step % 150 == 0) expect_same(table, slow, seen);
+    }
+  }
+}
+
+TEST(AddressTable, KeepsEveryAddressWhileItGrows) {
+  for (const Family family : {Family::kIpv4, Family::kIpv6}) {
+    constexpr GroupId kCount = 400'000;
+    const auto nth = [&](GroupId n) { return Address::of(family, n); };
+    AddressTable table;
+    for (GroupId n = 1; n <= kCount; ++n) {
+      table.insert(Prefix::single(nth(n)), n);
+      if (n % 10 == 0) table.erase(Prefix::single(nth(n / 2)));
+      ASSERT_EQ(table.find(nth(n / 2 + 1)), n / 2 + 1);
+    }
+    for (GroupId n = 1; n <= kCount; ++n)
+      ASSERT_EQ(table.find(nth(n)), n % 5 == 0 && n <= kCount / 2 ? kNoGroup : n);
+    EXPECT_LT(table.memory_bytes(), kCount * (family == Family::kIpv4 ? 13 : 36));
+  }
+}
+
+TEST(AddressTable, GivesAPrefixToAnotherGroup) {
+  AddressTable table;
+  table.insert(parse_prefix("10.0.0.0/23").value(), 1);
+  table.insert(parse_prefix("10.0.0.0/23").value(), 2);
+  EXPECT_EQ(table.find(parse_address("10.0.1.9").value()), 2);
+  EXPECT_EQ(table.find(parse_address("::a00:109").value()), kNoGroup);
+}
+
+struct CollidingBucket : Ipv4Bucket {
+  static std::uint64_t hash(Key) { return 0; }
+};
+
+TEST(CuckooTable, HoldsKeysThatAllCollideWithoutBallooning) {
+  CuckooTable<CollidingBucket> table;
+  for (GroupId key = 1; key <= 2000; ++key) table.insert(key, key);
+  for (GroupId key = 2; key <= 2000; key += 2) table.erase(key);
+  for (GroupId key = 1; key <= 2000; ++key)
+    ASSERT_EQ(table.find(key, table.places(key)), key % 2 == 0 ? kNoGroup : key);
+  EXPECT_LT(table.memory_bytes(), 200'000);
+}
+
+}  // namespace
+}  // namespace tidegate

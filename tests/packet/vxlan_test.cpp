@@ -1,0 +1,111 @@
+#include "packet/vxlan.h"
+
+#include <absl/strings/escaping.h>
+#include <gtest/gtest.h>
+
+#include <random>
+#include <vector>
+
+namespace tidegate {
+namespace {
+
+using Datagram = std::vector<std::byte>;
+
+PacketHeader header(const char* source, const char* destination, std::uint32_t length) {
+  return {parse_address(source).value(), parse_address(destination).value(), length};
+}
+
+const PacketHeader kIpv4 = header("198.51.100.7", "100.64.0.1", 100);
+const PacketHeader kIpv6 = header("2001:db8::7", "2001:db8:1::1", 100);
+
+Datagram build(const PacketHeader& packet) {
+  Datagram datagram(10'000);
+  datagram.resize(build_vxlan(packet, datagram));
+  return datagram;
+}
+
+PacketFault fault_in(std::span<const std::byte> datagram) {
+  PacketHeader parsed;
+  return parse_vxlan(datagram, parsed);
+}
+
+PacketFault fault_with(const PacketHeader& packet, std::size_t offset, int value) {
+  Datagram datagram = build(packet);
+  datagram[offset] = static_cast<std::byte>(value);
+  return fault_in(datagram);
+}
+
+TEST(Vxlan, ReadsADatagramWrittenOutFromTheRfc) {
+  const std::string bytes = absl::HexStringToBytes(
+      "0800000000002a00"
+      "0200000000020200000000010800"
+      "4500001c0000400040010000c633640764400001"
+      "0800f7ff00000000");
+  PacketHeader parsed;
+  ASSERT_EQ(parse_vxlan(std::as_bytes(std::span(bytes)), parsed), PacketFault::kNone);
+  EXPECT_EQ(parsed, header("198.51.100.7", "100.64.0.1", 28));
+}
+
+TEST(Vxlan, ReadsWhatItBuildsBehindUpToTwoTags) {
+  for (const PacketHeader& packet : {kIpv4, kIpv6}) {
+    Datagram datagram = build(packet);
+    for (int tags = 0; tags <= 2; ++tags) {
+      PacketHeader parsed;
+      ASSERT_EQ(parse_vxlan(datagram, parsed), PacketFault::kNone);
+      EXPECT_EQ(parsed, packet);
+      const auto type = tags == 0 ? std::pair{0x81, 0x00} : std::pair{0x88, 0xa8};
+      datagram.insert(datagram.begin() + 20,
+                      {std::byte(type.first), std::byte(type.second), std::byte{0}, std::byte{7}});
+    }
+    EXPECT_EQ(fault_in(datagram), PacketFault::kNotIp);
+  }
+}
+
+TEST(Vxlan, BuildsAValidIpv4Checksum) {
+  const Datagram datagram = build(kIpv4);
+  unsigned sum = 0;
+  for (std::size_t i = 0; i < 20; ++i)
+    sum += std::to_integer<unsigned>(datagram[kVxlanOverhead + i]) << (i % 2 == 0 ? 8 : 0);
+  EXPECT_EQ(sum % 0xffff, 0);
+}
+
+TEST(Vxlan, NamesEachFault) {
+  EXPECT_EQ(fault_with(kIpv4, 0, 0xf7), PacketFault::kNotVxlan);
+  EXPECT_EQ(fault_with(kIpv4, 0, 0xff), PacketFault::kNone);
+  EXPECT_EQ(fault_with(kIpv4, 21, 0x06), PacketFault::kNotIp);
+  EXPECT_EQ(fault_with(kIpv4, 22, 0x65), PacketFault::kBadIpHeader);
+  EXPECT_EQ(fault_with(kIpv4, 22, 0x44), PacketFault::kBadIpHeader);
+  EXPECT_EQ(fault_with(kIpv4, 25, 19), PacketFault::kBadIpHeader);
+  EXPECT_EQ(fault_with(kIpv6, 22, 0x40), PacketFault::kBadIpHeader);
+}
+
+TEST(Vxlan, AllowsPaddingButNoUnchargedPayload) {
+  Datagram padded = build(header("198.51.100.7", "100.64.0.1", 28));
+  padded.resize(kVxlanOverhead + 46);
+  EXPECT_EQ(fault_in(padded), PacketFault::kNone);
+  EXPECT_EQ(fault_with(kIpv4, 25, 20), PacketFault::kTrailingData);
+  EXPECT_EQ(fault_with(kIpv6, 27, 0), PacketFault::kTrailingData);
+}
+
+TEST(Vxlan, RefusesEveryTruncation) {
+  for (const PacketHeader& packet : {kIpv4, kIpv6}) {
+    for (Datagram datagram = build(packet); !datagram.empty();) {
+      datagram = Datagram(datagram.begin(), datagram.end() - 1);
+      ASSERT_EQ(fault_in(datagram), PacketFault::kTruncated) << datagram.size();
+    }
+  }
+}
+
+TEST(Vxlan, NeverChargesMoreThanArrived) {
+  std::mt19937 random(1);
+  for (int i = 0; i < 50'000; ++i) {
+    Datagram datagram = build(i % 2 == 0 ? kIpv4 : kIpv6);
+    for (int flips = 0; flips < 3; ++flips) datagram[random() % 32] = static_cast<std::byte>(random());
+    PacketHeader parsed;
+    if (parse_vxlan(datagram, parsed) != PacketFault::kNone) continue;
+    ASSERT_LE(parsed.length + kVxlanOverhead, datagram.size());
+  }
+}
+
+}  // namespace
+}  // namespace tidegate
