@@ -18,8 +18,6 @@ namespace {
 
 using Clock = std::chrono::steady_clock;
 
-constexpr auto kBulkAttempt = 10min;
-
 std::string random_key() {
   std::random_device random;
   return fmt::format("{:08x}{:08x}{:08x}{:08x}", random(), random(), random(), random());
@@ -85,6 +83,10 @@ absl::StatusOr<ApiClient> ApiClient::create(ClientOptions options) {
   return client;
 }
 
+absl::StatusOr<ApiClient> ApiClient::pinned_to(const std::string& endpoint) const {
+  return create({{endpoint}, options_.token, options_.connection, /*patience=*/0s, /*attempt=*/1s});
+}
+
 absl::StatusOr<http::Response> ApiClient::exchange(http::Request request,
                                                    std::optional<std::chrono::milliseconds> attempt) {
   request.headers["authorization"] = "Bearer " + options_.token;
@@ -97,7 +99,7 @@ absl::StatusOr<http::Response> ApiClient::exchange(http::Request request,
     auto response = connections_[current_]->send(request, attempt.value_or(options_.attempt));
     if (!worth_retrying(response)) return response;
     if (response.ok() || !best.ok()) best = std::move(response);
-    current_ = (current_ + 1) % connections_.size();
+    prefer_next();
     if (Clock::now() >= deadline) return best;
     if (tries % connections_.size() == 0) std::this_thread::sleep_for(20ms * std::min<std::size_t>(tries, 5));
   }

@@ -15,6 +15,9 @@
 
 namespace tidegate {
 
+// How long one replica gets for an import, an export, a backup or a restore.
+inline constexpr std::chrono::minutes kBulkAttempt{10};
+
 struct ClientOptions {
   std::vector<std::string> endpoints;  // One URL for each replica.
   std::string token;
@@ -85,6 +88,12 @@ class ApiClient {
   // As call(), but a refusal that a retry would not mend is returned as it came.
   absl::StatusOr<http::Response> exchange(http::Request request,
                                           std::optional<std::chrono::milliseconds> attempt = std::nullopt);
+
+  // A client that tries one endpoint once, and briefly: for what each replica knows only of itself.
+  [[nodiscard]] absl::StatusOr<ApiClient> pinned_to(const std::string& endpoint) const;
+
+  // The next call starts at another replica than the one that answered last.
+  void prefer_next() { current_ = (current_ + 1) % connections_.size(); }
 
   [[nodiscard]] const ClientOptions& options() const { return options_; }
 

@@ -10,6 +10,7 @@
 #include <stdexcept>
 
 #include "base/excerpt.h"
+#include "base/status.h"
 #include "base/units.h"
 
 namespace tidegate {
@@ -72,12 +73,13 @@ class FieldReader {
     if (value.ok()) {
       into = *std::move(value);
     } else {
-      status_.Update(in_field(field, value.status()));
+      status_.Update(in_context(field, value.status()));
     }
   }
 
   void required(const char* field, auto& into, auto read) {
-    if (!object_.contains(field)) status_.Update(in_field(field, absl::InvalidArgumentError("is required")));
+    if (!object_.contains(field))
+      status_.Update(in_context(field, absl::InvalidArgumentError("is required")));
     optional(field, into, read);
   }
 

@@ -4,9 +4,8 @@
 
 #include <CLI/CLI.hpp>
 #include <cstdlib>
-#include <fstream>
 
-#include "absl/strings/str_split.h"
+#include "client/token_file.h"
 #include "commands/text_table.h"
 
 namespace tidegate {
@@ -18,13 +17,9 @@ absl::StatusOr<std::string> given_token(const Target& target) {
     const char* token = std::getenv("TIDEGATE_TOKEN");
     return token == nullptr || !target.dir.empty() ? "" : token;
   }
-  // The secret ends the first entry, whether it stands alone or as in an allocator's token file.
-  std::ifstream file(target.token_file);
-  for (std::string line; std::getline(file, line);) {
-    const std::vector<std::string> words = absl::StrSplit(line, absl::ByAnyChar(" \t\r"), absl::SkipEmpty());
-    if (!words.empty() && !words.front().starts_with('#')) return words.back();
-  }
-  return absl::InvalidArgumentError(fmt::format("cannot read a token from {}", target.token_file));
+  const auto tokens = load_tokens(target.token_file);
+  if (!tokens.ok()) return absl::InvalidArgumentError(tokens.status().message());
+  return tokens->front().secret;
 }
 
 }  // namespace
@@ -83,7 +78,7 @@ ApiClient connect(const Target& target) {
 void fail(const absl::Status& error) {
   fmt::print(stderr, "tidegate: {}\n", printable(std::string(error.message())));
   if (absl::IsInvalidArgument(error) || absl::IsOutOfRange(error)) throw CLI::RuntimeError(2);
-  throw CLI::RuntimeError(absl::IsUnavailable(error) ? 3 : 1);
+  throw CLI::RuntimeError(absl::IsUnavailable(error) || absl::IsDeadlineExceeded(error) ? 3 : 1);
 }
 
 }  // namespace tidegate

@@ -16,8 +16,4 @@ absl::StatusOr<Mode> parse_mode(std::string_view text) {
 
 std::string_view mode_name(Mode mode) { return mode == Mode::kStrict ? "strict" : "loose"; }
 
-absl::Status in_field(std::string_view field, const absl::Status& error) {
-  return {error.code(), fmt::format("{}: {}", field, std::string(error.message()))};
-}
-
 }  // namespace tidegate

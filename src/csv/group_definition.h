@@ -23,7 +23,4 @@ struct GroupDefinition {
 [[nodiscard]] absl::StatusOr<Mode> parse_mode(std::string_view text);
 [[nodiscard]] std::string_view mode_name(Mode mode);
 
-// The same error, with `field: ` before its message.
-[[nodiscard]] absl::Status in_field(std::string_view field, const absl::Status& error);
-
 }  // namespace tidegate

@@ -10,6 +10,7 @@
 #include "absl/strings/numbers.h"
 #include "absl/strings/str_split.h"
 #include "base/excerpt.h"
+#include "base/status.h"
 #include "base/units.h"
 
 namespace tidegate::csv {
@@ -19,16 +20,6 @@ enum Cell : std::uint8_t { kName, kMode, kIngressCap, kEgressCap, kMembers, kSha
 
 constexpr std::array<Column, 6> kColumns{
     {{"name"}, {"mode"}, {"ingress_cap"}, {"egress_cap"}, {"members"}, {"shadow", false}}};
-
-absl::StatusOr<std::vector<Prefix>> parse_members(const std::string& cell) {
-  std::vector<Prefix> members;
-  for (const auto word : absl::StrSplit(cell, absl::ByAnyChar(" \t\n,;"), absl::SkipEmpty())) {
-    const auto member = parse_prefix({word.data(), word.size()});
-    if (!member.ok()) return member.status();
-    members.push_back(*member);
-  }
-  return members;
-}
 
 absl::StatusOr<bool> parse_shadow(const std::string& cell) {
   bool shadow = false;
@@ -44,7 +35,7 @@ absl::StatusOr<GroupDefinition> parse_group(const Row& row) {
     if (value.ok()) {
       into = *std::move(value);
     } else {
-      status.Update(in_field(kColumns[cell].name, value.status()));
+      status.Update(in_context(kColumns[cell].name, value.status()));
     }
   };
   if (group.name.empty()) return absl::InvalidArgumentError("name: is empty");
@@ -84,6 +75,16 @@ void find_overlaps(GroupsFile& file) {
 
 }  // namespace
 
+absl::StatusOr<std::vector<Prefix>> parse_members(const std::string& text) {
+  std::vector<Prefix> members;
+  for (const auto word : absl::StrSplit(text, absl::ByAnyChar(" \t\r\n,;"), absl::SkipEmpty())) {
+    const auto member = parse_prefix({word.data(), word.size()});
+    if (!member.ok()) return member.status();
+    members.push_back(*member);
+  }
+  return members;
+}
+
 GroupsFile read_groups(std::string_view bytes) {
   GroupsFile file;
   absl::flat_hash_map<std::string, std::size_t> line_of;
@@ -106,15 +107,17 @@ GroupsFile read_groups(std::string_view bytes) {
   return file;
 }
 
+void append_group(std::string& text, const GroupDefinition& group) {
+  std::string members;
+  for (const Prefix& member : group.members) members += (members.empty() ? "" : " ") + to_string(member);
+  append_row(text, std::array<std::string_view, kColumns.size()>{
+                       group.name, mode_name(group.limits.mode), to_string(group.limits.caps[0]),
+                       to_string(group.limits.caps[1]), members, group.limits.shadow ? "true" : "false"});
+}
+
 std::string write_groups(std::span<const GroupDefinition> groups) {
   std::string text = "name,mode,ingress_cap,egress_cap,members,shadow\n";
-  for (const GroupDefinition& group : groups) {
-    std::string members;
-    for (const Prefix& member : group.members) members += (members.empty() ? "" : " ") + to_string(member);
-    append_row(text, std::array<std::string_view, kColumns.size()>{
-                         group.name, mode_name(group.limits.mode), to_string(group.limits.caps[0]),
-                         to_string(group.limits.caps[1]), members, group.limits.shadow ? "true" : "false"});
-  }
+  for (const GroupDefinition& group : groups) append_group(text, group);
   return text;
 }
 

@@ -18,10 +18,16 @@ struct GroupsFile {
   std::vector<Problem> problems;   // By line. If there are any, `groups` is incomplete.
 };
 
+// Addresses and prefixes, separated by white space, commas or semicolons.
+[[nodiscard]] absl::StatusOr<std::vector<Prefix>> parse_members(const std::string& text);
+
 // Checks all that needs no region: each cell, repeated names, and members that overlap between groups.
 [[nodiscard]] GroupsFile read_groups(std::string_view bytes);
 
 // read_groups() gives back the same groups.
 [[nodiscard]] std::string write_groups(std::span<const GroupDefinition> groups);
+
+// Adds a row to what write_groups() wrote.
+void append_group(std::string& text, const GroupDefinition& group);
 
 }  // namespace tidegate::csv

@@ -1,0 +1,178 @@
+#include <fmt/format.h>
+
+#include <mutex>
+#include <nlohmann/json.hpp>
+
+#include "absl/cleanup/cleanup.h"
+#include "admin/calls.h"
+#include "admin/importer.h"
+#include "admin/limits.h"
+#include "admin/routes.h"
+#include "base/status.h"
+#include "consensus/backup.h"
+#include "csv/groups_file.h"
+#include "node/allocator_node.h"
+
+namespace tidegate::admin {
+namespace {
+
+using http::Reply;
+using http::Request;
+
+// Groups that are to be loaded, from a CSV file or from a backup.
+struct Load {
+  std::vector<ImportRow> rows;
+  std::vector<std::size_t> lines;  // Of each row. A backup has none.
+  std::vector<csv::Problem> problems;
+  ImportMode mode = ImportMode::kMerge;
+  std::optional<ConfigVersion> backup_version;
+};
+
+absl::StatusOr<Load> read_csv(const Request& request) {
+  TIDEGATE_ASSIGN(const bool replace, query_flag(request, "replace"));
+  csv::GroupsFile file = csv::read_groups(request.body);
+  Load load{.lines = std::move(file.lines),
+            .problems = std::move(file.problems),
+            .mode = replace ? ImportMode::kReplace : ImportMode::kMerge};
+  for (const GroupDefinition& group : file.groups) load.rows.push_back({group.name, spec_of(group)});
+  return load;
+}
+
+absl::StatusOr<Load> read_backup(const Request& request) {
+  TIDEGATE_ASSIGN(const bool dry_run, query_flag(request, "dry_run"));
+  TIDEGATE_ASSIGN(const bool consent, query_flag(request, "discard_later_changes"));
+  if (!dry_run && !consent) {
+    return absl::InvalidArgumentError(
+        "discard_later_changes: must be true, as a restore undoes every change to groups since the backup");
+  }
+  const auto image = consensus::open_backup(request.body);
+  const auto view = image.ok() ? read_image(*image) : image.status();
+  if (!view.ok()) return in_context("backup", absl::InvalidArgumentError(view.status().message()));
+  return Load{.rows = rows_of(view->groups), .mode = ImportMode::kReplace, .backup_version = view->version};
+}
+
+void add_faults(Load& load, const ImportPreview& preview) {
+  // A line that could not be read leaves its group as it is now, which can feign overlaps with other lines.
+  const bool incomplete = !load.problems.empty();
+  for (const auto& [row, refusal] : preview.faults) {
+    if (incomplete && refusal.code == absl::StatusCode::kAlreadyExists) continue;
+    load.problems.push_back(
+        {load.lines.empty() ? 0 : load.lines[row], std::string(to_status(to_result(refusal)).message())});
+  }
+  std::ranges::stable_sort(load.problems, {}, &csv::Problem::line);
+  load.problems.resize(std::min(load.problems.size(), csv::kMaxProblems));
+}
+
+http::Response refusal_of(const std::vector<csv::Problem>& problems) {
+  http::Response response = http::error_response(absl::InvalidArgumentError(to_string(problems.front())));
+  Json body = Json::parse(response.body);
+  for (const csv::Problem& problem : problems) {
+    body["error"]["problems"].push_back({{"line", problem.line}, {"message", problem.cause}});
+  }
+  return json_response(body, response.status);
+}
+
+Json describe(const Load& load, const ImportPreview& preview, bool dry_run) {
+  Json json{{"dry_run", dry_run},
+            {"created", preview.created.size()},
+            {"changed", preview.changed.size()},
+            {"deleted", preview.deleted.size()},
+            {"unchanged", preview.unchanged}};
+  if (load.backup_version) json["backup_version"] = *load.backup_version;
+  if (!dry_run) return json;
+  Json& differences = json["differences"] = Json::array();
+  for (const auto& [action, groups] :
+       {std::pair{"delete", &preview.deleted}, {"change", &preview.changed}, {"create", &preview.created}}) {
+    for (const auto& [name, summary] : *groups) {
+      differences.push_back({{"action", action}, {"group", name}, {"summary", summary}});
+    }
+  }
+  return json;
+}
+
+// Runs one import or restore at a time, which bounds the memory that they take.
+class Loader {
+ public:
+  using Reader = absl::StatusOr<Load> (*)(const Request&);
+
+  absl::Status load(Reader read, const NodeLink& link, const Request& request, const Reply& reply) {
+    const std::unique_lock lock(busy_, std::try_to_lock);
+    if (!lock) return absl::ResourceExhaustedError("this replica is busy with another import or restore");
+    const absl::Cleanup end_progress = [this] { progress_.phase = "idle"; };
+    progress_.groups = progress_.staged = 0;
+    progress_.phase = "checking";
+    TIDEGATE_ASSIGN(Load load, read(request));
+    progress_.groups = load.rows.size();
+    TIDEGATE_ASSIGN(http::Response response, apply(std::move(load), link, request));
+    reply(std::move(response));
+    return absl::OkStatus();
+  }
+
+  [[nodiscard]] Json progress() const {
+    return {{"phase", progress_.phase.load()},
+            {"groups", progress_.groups.load()},
+            {"staged", progress_.staged.load()}};
+  }
+
+ private:
+  absl::StatusOr<http::Response> apply(Load load, const NodeLink& link, const Request& request) {
+    TIDEGATE_ASSIGN(const bool dry_run, query_flag(request, "dry_run"));
+    TIDEGATE_ASSIGN(wire::Command stamp, command_for(request));
+    TIDEGATE_ASSIGN(const ConfigView view, current_view(link));
+    const ImportPreview preview = preview_import(view, load.rows, load.mode);
+    add_faults(load, preview);
+    if (!load.problems.empty()) return refusal_of(load.problems);
+
+    Json answer = describe(load, preview, dry_run);
+    ConfigVersion version = view.version;
+    if (!dry_run && preview.created.size() + preview.changed.size() + preview.deleted.size() > 0) {
+      TIDEGATE_ASSIGN(version,
+                      run_import(link, Import(std::move(load.rows), load.mode, std::move(stamp)), progress_));
+    }
+    answer["version"] = version;
+    return json_response(answer);
+  }
+
+  std::mutex busy_;
+  ImportProgress progress_;
+};
+
+absl::Status export_groups(const NodeLink& link, const Request& /*request*/, const Reply& reply) {
+  TIDEGATE_ASSIGN(const ConfigView view, current_view(link));
+  std::string text = csv::write_groups({});
+  for (const GroupPtr& group : sorted_by_name(view.groups)) csv::append_group(text, definition_of(*group));
+  reply({.content_type = "text/csv", .body = std::move(text)});
+  return absl::OkStatus();
+}
+
+absl::Status back_up(const NodeLink& link, const Request& /*request*/, const Reply& reply) {
+  const auto start = [](Instant now, AllocatorNode& node, auto finish) {
+    node.backup(now, [finish](Instant, auto bytes) { finish(std::move(bytes)); });
+  };
+  TIDEGATE_ASSIGN(std::string bytes, link.await<std::string>(start));
+  reply({.content_type = "application/octet-stream", .body = std::move(bytes)});
+  return absl::OkStatus();
+}
+
+}  // namespace
+
+void add_bulk_routes(http::Router& router, const NodeLink& link) {
+  using enum http::Access;
+  const auto add_slow = [&router](http::Route route) {
+    route.timeout = kBulkTimeout;
+    route.slow = true;
+    router.add(std::move(route));
+  };
+  const auto loader = std::make_shared<Loader>();
+  const Action import = std::bind_front(&Loader::load, loader, &read_csv);
+  const Action restore = std::bind_front(&Loader::load, loader, &read_backup);
+  add_slow({"POST", "/v1/import", kWrite, handler(link, import, {"dry_run", "replace"}), kMaxBulkBodyBytes});
+  add_slow({"POST", "/v1/restore", kWrite, handler(link, restore, {"dry_run", "discard_later_changes"}),
+            kMaxBulkBodyBytes});
+  add_slow({"GET", "/v1/export", kRead, handler(link, export_groups)});
+  add_slow({"GET", "/v1/backup", kRead, handler(link, back_up)});
+  router.add({"GET", "/v1/import", kRead,
+              [loader](const Request&, const Reply& reply) { reply(json_response(loader->progress())); }});
+}
+
+}  // namespace tidegate::admin

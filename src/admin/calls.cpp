@@ -1,0 +1,118 @@
+#include "admin/calls.h"
+
+#include <fmt/format.h>
+#include <sodium.h>
+
+#include <algorithm>
+#include <array>
+#include <nlohmann/json.hpp>
+#include <vector>
+
+#include "absl/strings/numbers.h"
+#include "admin/limits.h"
+#include "base/excerpt.h"
+#include "config/refusal.h"
+
+namespace tidegate::admin {
+namespace {
+
+// Covers the whole request, so that a key used again for another change can never swallow that change.
+std::string fingerprint(const std::string& key, const http::Request& request) {
+  std::array<unsigned char, 16> digest{};
+  crypto_generichash_state state;
+  crypto_generichash_init(&state, nullptr, 0, digest.size());
+  const std::string head = fmt::format("{}\n{} {}\n{}\n{}\n", key, request.method, http::target_of(request),
+                                       http::find(request.headers, "if-match").value_or(""),
+                                       http::find(request.headers, "if-none-match").value_or(""));
+  for (const std::string* part : {&head, &request.body}) {
+    crypto_generichash_update(&state, reinterpret_cast<const unsigned char*>(part->data()), part->size());
+  }
+  crypto_generichash_final(&state, digest.data(), digest.size());
+  return fmt::format("{:02x}", fmt::join(digest, ""));
+}
+
+absl::Status check_parameters(const http::Request& request, const std::vector<std::string_view>& known) {
+  for (const auto& [name, value] : request.query) {
+    if (std::ranges::count(known, name) > 0) continue;
+    return absl::InvalidArgumentError(fmt::format("{}: no such parameter; this call takes {}{}",
+                                                  excerpt(name), known.empty() ? "none" : "",
+                                                  fmt::join(known, ", ")));
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace
+
+http::Handler handler(const NodeLink& link, Action action,
+                      std::initializer_list<std::string_view> parameters) {
+  return [link, action = std::move(action), known = std::vector(parameters)](const http::Request& request,
+                                                                             const http::Reply& reply) {
+    absl::Status status = check_parameters(request, known);
+    if (status.ok()) status = action(link, request, reply);
+    if (!status.ok()) reply(http::error_response(status));
+  };
+}
+
+absl::StatusOr<std::uint64_t> parse_number(std::string_view field, const std::string& text) {
+  std::uint64_t number = 0;
+  if (absl::SimpleAtoi(text, &number)) return number;
+  return absl::InvalidArgumentError(fmt::format("{}: {} is not a whole number", field, excerpt(text)));
+}
+
+absl::StatusOr<bool> query_flag(const http::Request& request, std::string_view name) {
+  const std::string text = http::find(request.query, name).value_or("false");
+  bool flag = true;
+  if (text.empty() || absl::SimpleAtob(text, &flag)) return flag;
+  return absl::InvalidArgumentError(fmt::format("{}: {} is neither true nor false", name, excerpt(text)));
+}
+
+absl::StatusOr<std::size_t> page_size(const http::Request& request) {
+  const auto text = http::find(request.query, "limit");
+  if (!text) return kUsualPage;
+  const auto limit = parse_number("limit", *text);
+  if (!limit.ok() || (*limit >= 1 && *limit <= kMaxPage)) return limit;
+  return absl::InvalidArgumentError(fmt::format("limit: must be from 1 to {}", kMaxPage));
+}
+
+absl::StatusOr<wire::Command> command_for(const http::Request& request) {
+  wire::Command command;
+  command.set_actor(request.caller);
+  const auto since_epoch = std::chrono::system_clock::now().time_since_epoch();
+  command.set_unix_ms(std::chrono::floor<std::chrono::milliseconds>(since_epoch).count());
+  if (const auto key = http::find(request.headers, "idempotency-key")) {
+    if (key->empty() || key->size() > kMaxIdempotencyKeyBytes) {
+      return absl::InvalidArgumentError(
+          fmt::format("Idempotency-Key: takes 1 to {} bytes", kMaxIdempotencyKeyBytes));
+    }
+    command.set_idempotency_key(fingerprint(*key, request));
+  }
+  return command;
+}
+
+absl::Status outcome_of(const absl::StatusOr<wire::CommandResult>& result) {
+  if (!result.ok()) return result.status();
+  absl::Status status = to_status(*result);
+  // To a caller, ResourceExhausted means "try again", which does not help against a limit of size.
+  return absl::IsResourceExhausted(status) ? absl::OutOfRangeError(status.message()) : status;
+}
+
+void save(const NodeLink& link, wire::Command command, http::Reply reply) {
+  link.submit(std::move(command),
+              [reply = std::move(reply)](const absl::StatusOr<wire::CommandResult>& result) {
+                if (const absl::Status outcome = outcome_of(result); !outcome.ok())
+                  return reply(http::error_response(outcome));
+                reply({.body = fmt::format(R"({{"version":{},"created":{},"replayed":{}}})"
+                                           "\n",
+                                           result->version(), result->created(), result->replayed())});
+              });
+}
+
+http::Response json_response(const Json& json, int status) {
+  return {.status = status, .body = to_text(json)};
+}
+
+http::Response deferred_json(std::function<Json()> make) {
+  return {.render = [make = std::move(make)] { return to_text(make()); }};
+}
+
+}  // namespace tidegate::admin

@@ -1,0 +1,45 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <initializer_list>
+#include <string>
+#include <string_view>
+
+#include "absl/status/statusor.h"
+#include "admin/node_link.h"
+#include "client/group_json.h"
+#include "http/router.h"
+#include "wire/config.pb.h"
+
+// What the API's routes have in common.
+namespace tidegate::admin {
+
+// Either answers through the Reply, now or later, or returns the error to answer with.
+using Action = std::function<absl::Status(const NodeLink&, const http::Request&, const http::Reply&)>;
+
+// Refuses any query parameter but `parameters`, so that a misspelt `dry_run` cannot pass for an absent one.
+[[nodiscard]] http::Handler handler(const NodeLink& link, Action action,
+                                    std::initializer_list<std::string_view> parameters = {});
+
+[[nodiscard]] absl::StatusOr<std::uint64_t> parse_number(std::string_view field, const std::string& text);
+[[nodiscard]] absl::StatusOr<bool> query_flag(const http::Request& request, std::string_view name);
+
+// The parameter `limit`.
+[[nodiscard]] absl::StatusOr<std::size_t> page_size(const http::Request& request);
+
+// A command with no body yet: who asks, when, and under which idempotency key.
+[[nodiscard]] absl::StatusOr<wire::Command> command_for(const http::Request& request);
+
+// OK, or why the command changed nothing or may not have been saved.
+[[nodiscard]] absl::Status outcome_of(const absl::StatusOr<wire::CommandResult>& result);
+
+// Submits the command, and answers with the version at which it was saved.
+void save(const NodeLink& link, wire::Command command, http::Reply reply);
+
+[[nodiscard]] http::Response json_response(const Json& json, int status = 200);
+
+// `make` runs later, off the node's thread.
+[[nodiscard]] http::Response deferred_json(std::function<Json()> make);
+
+}  // namespace tidegate::admin

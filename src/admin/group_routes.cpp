@@ -1,0 +1,187 @@
+#include <fmt/chrono.h>
+#include <fmt/format.h>
+
+#include <nlohmann/json.hpp>
+
+#include "absl/strings/strip.h"
+#include "admin/calls.h"
+#include "admin/limits.h"
+#include "admin/routes.h"
+#include "base/excerpt.h"
+#include "base/status.h"
+#include "config/machine.h"
+#include "config/members.h"
+#include "node/allocator_node.h"
+
+namespace tidegate::admin {
+namespace {
+
+using http::Reply;
+using http::Request;
+
+absl::StatusOr<std::optional<ConfigVersion>> precondition_of(const Request& request) {
+  const auto match = http::find(request.headers, "if-match");
+  const auto none_match = http::find(request.headers, "if-none-match");
+  if (none_match && (match || *none_match != "*")) {
+    return absl::InvalidArgumentError("If-None-Match: takes only *, and not together with If-Match");
+  }
+  if (none_match) return 0;
+  if (!match) return std::nullopt;
+  return parse_number("If-Match", std::string(absl::StripSuffix(absl::StripPrefix(*match, "\""), "\"")));
+}
+
+absl::StatusOr<std::string> name_in(const Request& request) {
+  const std::string& name = request.path_parameters.at("name");
+  if (const auto refusal = check_name(name)) return to_status(to_result(*refusal));
+  return name;
+}
+
+// Saves `change` to the group that the request names, under the request's precondition.
+absl::Status save_change(const NodeLink& link, const Request& request, wire::GroupChange change,
+                         const Reply& reply) {
+  TIDEGATE_ASSIGN(*change.mutable_name(), name_in(request));
+  TIDEGATE_ASSIGN(const auto if_version, precondition_of(request));
+  if (if_version) change.set_if_version(*if_version);
+  TIDEGATE_ASSIGN(wire::Command command, command_for(request));
+  *command.mutable_groups()->add_changes() = std::move(change);
+  save(link, std::move(command), reply);
+  return absl::OkStatus();
+}
+
+absl::Status check_member_count(std::size_t count) {
+  if (count <= kMaxGroupMembers) return absl::OkStatus();
+  return absl::OutOfRangeError(
+      fmt::format("members: a call takes at most {}, not {}", kMaxGroupMembers, count));
+}
+
+absl::Status put_group(const NodeLink& link, const Request& request, const Reply& reply) {
+  TIDEGATE_ASSIGN(const Json body, parse_json_object(request.body));
+  TIDEGATE_ASSIGN(const GroupDefinition group, group_from_json(request.path_parameters.at("name"), body));
+  TIDEGATE_TRY(check_member_count(group.members.size()));
+  wire::GroupChange change;
+  *change.mutable_put() = spec_of(group);
+  return save_change(link, request, std::move(change), reply);
+}
+
+absl::Status patch_group(const NodeLink& link, const Request& request, const Reply& reply) {
+  TIDEGATE_ASSIGN(const Json body, parse_json_object(request.body));
+  TIDEGATE_ASSIGN(const GroupEdit edit, edit_from_json(body));
+  TIDEGATE_TRY(check_member_count(edit.add.size() + edit.remove.size() + edit.move.size()));
+  wire::GroupChange change;
+  wire::GroupPatch& patch = *change.mutable_patch();
+  if (edit.mode) patch.set_loose(*edit.mode == Mode::kLoose);
+  if (edit.shadow) patch.set_shadow(*edit.shadow);
+  if (edit.ingress_cap) patch.set_ingress_cap(edit.ingress_cap->bits_per_second);
+  if (edit.egress_cap) patch.set_egress_cap(edit.egress_cap->bits_per_second);
+  patch.set_add(pack_members(edit.add));
+  patch.set_remove(pack_members(edit.remove));
+  patch.set_move(pack_members(edit.move));
+  return save_change(link, request, std::move(change), reply);
+}
+
+absl::Status delete_group(const NodeLink& link, const Request& request, const Reply& reply) {
+  wire::GroupChange change;
+  change.set_erase(true);
+  return save_change(link, request, std::move(change), reply);
+}
+
+Json describe(const Group& group, bool with_members) {
+  Json json = to_json(with_members ? definition_of(group) : GroupDefinition{group.name, group.limits});
+  if (!with_members) json.erase("members");
+  json["member_count"] = group.member_count;
+  json["version"] = group.version;
+  return json;
+}
+
+http::Response show(const GroupPtr& group, bool with_members) {
+  http::Response response = deferred_json([group, with_members] { return describe(*group, with_members); });
+  response.headers["etag"] = fmt::format("\"{}\"", group->version);
+  return response;
+}
+
+absl::Status get_group(const NodeLink& link, const Request& request, const Reply& reply) {
+  link.read(reply, [reply, name = request.path_parameters.at("name")](Instant, AllocatorNode& node) {
+    const GroupPtr group = node.config().find(name);
+    reply(group ? show(group, /*with_members=*/true)
+                : http::error_response(absl::NotFoundError("no group is named " + excerpt(name))));
+  });
+  return absl::OkStatus();
+}
+
+absl::Status find_address(const NodeLink& link, const Request& request, const Reply& reply) {
+  const auto address = parse_address(request.path_parameters.at("address"));
+  if (!address.ok()) return in_context("address", address.status());
+  link.read(reply, [reply, address = *address](Instant, AllocatorNode& node) {
+    const GroupPtr group = node.config().find(address);
+    reply(group ? show(group, /*with_members=*/false)
+                : http::error_response(absl::NotFoundError(to_string(address) + " is in no group")));
+  });
+  return absl::OkStatus();
+}
+
+// `groups` runs one past the page if there are more.
+Json group_page(const std::vector<GroupPtr>& groups, std::size_t limit, std::size_t total) {
+  Json page{{"groups", Json::array()}, {"total", total}, {"next", nullptr}};
+  for (std::size_t i = 0; i < std::min(limit, groups.size()); ++i) {
+    page["groups"].push_back(describe(*groups[i], /*with_members=*/false));
+  }
+  if (groups.size() > limit) page["next"] = groups[limit - 1]->name;
+  return page;
+}
+
+absl::Status list_groups(const NodeLink& link, const Request& request, const Reply& reply) {
+  TIDEGATE_ASSIGN(const std::size_t limit, page_size(request));
+  const std::string after = http::find(request.query, "after").value_or("");
+  link.read(reply, [reply, after, limit](Instant, AllocatorNode& node) {
+    reply(deferred_json([groups = node.config().list(after, limit + 1), total = node.config().group_count(),
+                         limit] { return group_page(groups, limit, total); }));
+  });
+  return absl::OkStatus();
+}
+
+Json change_page(const std::vector<wire::ChangeRecord>& records, std::size_t limit) {
+  Json page{{"changes", Json::array()}, {"next", nullptr}};
+  for (const wire::ChangeRecord& record : records) {
+    const std::tm time = fmt::gmtime(record.unix_ms() / 1000);
+    page["changes"].push_back({{"version", record.version()},
+                               {"time", fmt::format("{:%FT%T}.{:03}Z", time, record.unix_ms() % 1000)},
+                               {"actor", record.actor()},
+                               {"group", record.group()},
+                               {"summary", record.summary()}});
+  }
+  if (records.size() >= limit) page["next"] = records.back().version();
+  return page;
+}
+
+absl::Status list_changes(const NodeLink& link, const Request& request, const Reply& reply) {
+  HistoryQuery query{.group = http::find(request.query, "group").value_or("")};
+  TIDEGATE_ASSIGN(query.limit, page_size(request));
+  TIDEGATE_ASSIGN(query.before, parse_number("before", http::find(request.query, "before").value_or("0")));
+  link.read(reply, [reply, query](Instant, AllocatorNode& node) {
+    reply(deferred_json([records = node.config().history(query), limit = query.limit] {
+      return change_page(records, limit);
+    }));
+  });
+  return absl::OkStatus();
+}
+
+}  // namespace
+
+wire::GroupSpec spec_of(const GroupDefinition& group) {
+  return Group{.limits = group.limits, .packed_members = pack_members(group.members)}.spec();
+}
+
+GroupDefinition definition_of(const Group& group) { return {group.name, group.limits, group.members()}; }
+
+void add_group_routes(http::Router& router, const NodeLink& link) {
+  using enum http::Access;
+  router.add({"GET", "/v1/groups", kRead, handler(link, list_groups, {"after", "limit"})});
+  router.add({"GET", "/v1/groups/{name}", kRead, handler(link, get_group)});
+  router.add({"PUT", "/v1/groups/{name}", kWrite, handler(link, put_group), kMaxGroupBodyBytes});
+  router.add({"PATCH", "/v1/groups/{name}", kWrite, handler(link, patch_group), kMaxGroupBodyBytes});
+  router.add({"DELETE", "/v1/groups/{name}", kWrite, handler(link, delete_group)});
+  router.add({"GET", "/v1/addresses/{address}", kRead, handler(link, find_address)});
+  router.add({"GET", "/v1/changes", kRead, handler(link, list_changes, {"group", "before", "limit"})});
+}
+
+}  // namespace tidegate::admin

@@ -1,0 +1,78 @@
+#include "admin/importer.h"
+
+#include <algorithm>
+#include <deque>
+#include <thread>
+
+#include "admin/calls.h"
+#include "base/status.h"
+#include "config/machine.h"
+#include "node/allocator_node.h"
+
+namespace tidegate::admin {
+namespace {
+
+// Steps that a leased server may be behind. The switch then finds little queued before it.
+constexpr std::size_t kStepsAhead = 8;
+
+// A slow server gets this long at each step. One that stays behind loses its lease, and stops counting.
+constexpr auto kLongestWait = 500ms;
+
+constexpr int kTriesOfAStep = 3;
+
+absl::StatusOr<wire::CommandResult> submit_step(const NodeLink& link, const wire::Command& command) {
+  absl::StatusOr<wire::CommandResult> result;
+  for (int i = 0; i < kTriesOfAStep && !result.ok(); ++i) {
+    result = link.await<wire::CommandResult>([command](Instant now, AllocatorNode& node, auto finish) {
+      node.submit(now, command, [finish](Instant, auto outcome) { finish(std::move(outcome)); });
+    });
+  }
+  return result;
+}
+
+void wait_for_servers(const NodeLink& link, ConfigVersion version) {
+  const auto has_laggard = [version](Instant now, AllocatorNode& node, auto finish) {
+    finish(std::ranges::any_of(node.status(now).servers, [version](const FleetServer& server) {
+      return server.leased && server.applied_version < version;
+    }));
+  };
+  const auto deadline = std::chrono::steady_clock::now() + kLongestWait;
+  while (link.await<bool>(has_laggard).value_or(false) && std::chrono::steady_clock::now() < deadline) {
+    std::this_thread::sleep_for(5ms);
+  }
+}
+
+}  // namespace
+
+absl::StatusOr<ConfigView> current_view(const NodeLink& link) {
+  return link.await<ConfigView>([](Instant now, AllocatorNode& node, auto finish) {
+    node.read(now, [&node, finish](Instant, const absl::Status& status) {
+      status.ok() ? finish(node.config().view()) : finish(status);
+    });
+  });
+}
+
+absl::StatusOr<ConfigVersion> run_import(const NodeLink& link, Import import, ImportProgress& progress) {
+  std::deque<ConfigVersion> recent;  // Of the last steps. Other changes may lie between them.
+  while (!import.done()) {
+    const wire::Command command = import.next_command();
+    const bool last = command.stage().has_commit();
+    progress.phase = last ? "switching" : "staging";
+    if (!recent.empty() && (last || recent.size() == kStepsAhead)) {
+      wait_for_servers(link, last ? recent.back() : recent.front());
+      recent.pop_front();
+    }
+    const auto result = submit_step(link, command);
+    if (!result.ok()) {
+      if (command.has_stage()) link.submit(import.abort_command(), [](const auto&) {});
+      return result.status();
+    }
+    recent.push_back(result->version());
+    import.on_result(*result);
+    progress.staged = import.rows_staged();
+  }
+  TIDEGATE_TRY(outcome_of(import.result()));
+  return import.result().version();
+}
+
+}  // namespace tidegate::admin

@@ -1,0 +1,24 @@
+#include "admin/node_link.h"
+
+#include "node/allocator_node.h"
+
+namespace tidegate::admin {
+
+NodeLink::NodeLink(PostToNode post) : state_(std::make_shared<State>(std::move(post))) {}
+
+void NodeLink::read(http::Reply reply, NodeTask task) const {
+  peek([reply = std::move(reply), task = std::move(task)](Instant now, AllocatorNode& node) {
+    node.read(now, [reply, task, &node](Instant then, const absl::Status& status) {
+      status.ok() ? task(then, node) : reply(http::error_response(status));
+    });
+  });
+}
+
+void NodeLink::submit(wire::Command command, Submitted done) const {
+  peek([command = std::move(command), done = std::move(done)](Instant now, AllocatorNode& node) {
+    node.submit(now, command,
+                [done](Instant, absl::StatusOr<wire::CommandResult> result) { done(std::move(result)); });
+  });
+}
+
+}  // namespace tidegate::admin

@@ -1,0 +1,19 @@
+#pragma once
+
+#include "admin/node_link.h"
+#include "config/group.h"
+#include "csv/group_definition.h"
+#include "http/router.h"
+
+namespace tidegate::admin {
+
+void add_group_routes(http::Router& router, const NodeLink& link);   // One group at a time, and lists.
+void add_bulk_routes(http::Router& router, const NodeLink& link);    // Import, export, backup and restore.
+void add_fleet_routes(http::Router& router, const NodeLink& link);   // Adding and removing nodes.
+void add_status_routes(http::Router& router, const NodeLink& link);  // These work without a majority.
+
+// Between a group as operators state it and as the configuration keeps it.
+[[nodiscard]] wire::GroupSpec spec_of(const GroupDefinition& group);
+[[nodiscard]] GroupDefinition definition_of(const Group& group);
+
+}  // namespace tidegate::admin

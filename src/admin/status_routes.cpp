@@ -1,0 +1,190 @@
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+
+#include "admin/calls.h"
+#include "admin/routes.h"
+#include "base/status.h"
+#include "config/machine.h"
+#include "consensus/replica.h"
+#include "node/allocator_node.h"
+
+namespace tidegate::admin {
+namespace {
+
+using http::Reply;
+using http::Request;
+
+// All that one replica knows of the region's health, copied from the node.
+struct Overview {
+  FleetStatus fleet;
+  consensus::ReplicaStatus consensus;
+  Region region;
+  std::size_t groups = 0;
+  std::size_t members = 0;
+};
+
+Json name_or_null(const std::optional<NodeId>& id) { return id ? Json(to_string(*id)) : Json(); }
+
+Json millis_or_null(const std::optional<Duration>& span) { return span ? Json(*span / 1ms) : Json(); }
+
+std::string_view state_name(const RosterEntry& server) {
+  if (server.state == ServerState::kLeaving) return server.stopped ? "drained" : "draining";
+  return server.state == ServerState::kJoining ? "joining" : "active";
+}
+
+FleetServer seen(const FleetStatus& fleet, NodeId id) {
+  const auto server = std::ranges::lower_bound(fleet.servers, id, {}, &FleetServer::id);
+  return server != fleet.servers.end() && server->id == id ? *server : FleetServer{.id = id};
+}
+
+// What a server last said of itself is no longer news once it has gone quiet.
+bool is_silent(const FleetServer& server) {
+  return !server.leased && server.last_heard.value_or(1s) >= 400ms;
+}
+
+Json describe_servers(const Overview& overview) {
+  Json servers = Json::array();
+  for (const RosterEntry& entry : overview.region.servers) {
+    const FleetServer server = seen(overview.fleet, entry.id);
+    servers.push_back({{"id", to_string(entry.id)},
+                       {"address", entry.address},
+                       {"state", state_name(entry)},
+                       {"lease", is_silent(server) ? "silent" : to_string(server.footing)},
+                       {"ready", server.ready && !is_silent(server)},
+                       {"applied_version", server.applied_version},
+                       {"last_heard_ms", millis_or_null(server.last_heard)}});
+  }
+  return servers;
+}
+
+Json describe_allocator(const Overview& overview, const ReplicaEntry& entry) {
+  const auto listed = [&entry](const std::vector<ReplicaEntry>& list) {
+    return std::ranges::count(list, entry) > 0;
+  };
+  const bool leaving = !overview.region.next_replicas.empty() && !listed(overview.region.next_replicas);
+  const auto& members = overview.consensus.members;
+  const auto member = std::ranges::find(members, entry.id, &consensus::MemberStatus::id);
+  return {{"id", to_string(entry.id)},
+          {"address", entry.address},
+          {"state", leaving ? "leaving" : (listed(overview.region.replicas) ? "active" : "joining")},
+          {"healthy", member != members.end() && member->healthy}};
+}
+
+Json describe_allocators(const Overview& overview) {
+  Json allocators = Json::array();
+  for (const ReplicaEntry& entry : overview.region.replicas)
+    allocators.push_back(describe_allocator(overview, entry));
+  for (const ReplicaEntry& entry : overview.region.next_replicas) {
+    if (std::ranges::count(overview.region.replicas, entry) == 0)
+      allocators.push_back(describe_allocator(overview, entry));
+  }
+  return allocators;
+}
+
+std::vector<std::string> problems_of(const Overview& overview, const Json& allocators, const Json& servers) {
+  std::vector<std::string> problems;
+  const std::string self = to_string(overview.fleet.self);
+  if (!overview.consensus.problem.empty())
+    problems.push_back(fmt::format("{}: {}", self, overview.consensus.problem));
+  if (!overview.fleet.leader) {
+    problems.push_back(self + " knows of no leader, so it can neither save nor read groups");
+  } else if (!overview.fleet.owner) {
+    problems.emplace_back("no allocator is rebalancing slices");
+  }
+  const auto name_those = [&problems](const Json& nodes, std::string_view what, auto is_wrong) {
+    std::vector<std::string> names;
+    for (const Json& node : nodes) {
+      if (node["state"] == "active" && is_wrong(node)) names.push_back(node["id"]);
+    }
+    if (!names.empty()) problems.push_back(fmt::format("{}: {}", what, fmt::join(names, " ")));
+  };
+  if (overview.fleet.leader) {
+    name_those(allocators, "out of touch with the leader",
+               [](const Json& node) { return node["healthy"] == false; });
+  }
+  name_those(servers, "without a lease", [](const Json& node) { return node["lease"] != "leased"; });
+  return problems;
+}
+
+Json describe(const Overview& overview) {
+  const Json allocators = describe_allocators(overview);
+  const Json servers = describe_servers(overview);
+  const std::vector<std::string> problems = problems_of(overview, allocators, servers);
+  return {{"healthy", problems.empty()},
+          {"problems", problems},
+          {"replica", to_string(overview.fleet.self)},
+          {"leader", name_or_null(overview.fleet.leader)},
+          {"slice_owner", name_or_null(overview.fleet.owner)},
+          {"version", overview.fleet.version},
+          {"groups", overview.groups},
+          {"members", overview.members},
+          {"min_cap", overview.region.min_cap.bits_per_second},
+          {"max_servers", overview.region.max_servers},
+          {"tolerated_dead", overview.region.tolerated_dead},
+          {"allocators", allocators},
+          {"servers", servers}};
+}
+
+absl::Status get_status(const NodeLink& link, const Request& /*request*/, const Reply& reply) {
+  link.peek([reply](Instant now, AllocatorNode& node) {
+    Overview overview{node.status(now), node.replica().status(), node.region(), node.config().group_count(),
+                      node.config().member_count()};
+    reply(deferred_json([overview = std::move(overview)] { return describe(overview); }));
+  });
+  return absl::OkStatus();
+}
+
+Json describe_rollout(const FleetStatus& fleet, ConfigVersion version) {
+  std::size_t servers = 0;
+  std::vector<std::string> stragglers;
+  for (const FleetServer& server : fleet.servers) {
+    if (server.state != ServerState::kActive) continue;
+    ++servers;
+    if (server.applied_version < version) stragglers.push_back(to_string(server.id));
+  }
+  return {{"version", version},
+          {"applied", servers - stragglers.size()},
+          {"servers", servers},
+          {"stragglers", stragglers}};
+}
+
+absl::Status get_rollout(const NodeLink& link, const Request& request, const Reply& reply) {
+  TIDEGATE_ASSIGN(const ConfigVersion version,
+                  parse_number("version", request.path_parameters.at("version")));
+  link.peek([reply, version](Instant now, AllocatorNode& node) {
+    // A replica that has not caught up may not know the roster, and would find no straggler in an empty one.
+    if (!node.serving(now))
+      return reply(http::error_response(absl::UnavailableError("this replica is catching up")));
+    reply(deferred_json([fleet = node.status(now), version] { return describe_rollout(fleet, version); }));
+  });
+  return absl::OkStatus();
+}
+
+// Passing through the node's thread shows that it is not stuck.
+absl::Status get_health(const NodeLink& link, const Request& /*request*/, const Reply& reply) {
+  link.peek([reply](Instant, AllocatorNode&) { reply(json_response({{"ok", true}})); });
+  return absl::OkStatus();
+}
+
+absl::Status get_readiness(const NodeLink& link, const Request& /*request*/, const Reply& reply) {
+  link.peek([reply](Instant now, AllocatorNode& node) {
+    if (node.serving(now) && node.replica().leader()) return reply(json_response({{"ok", true}}));
+    reply(http::error_response(absl::UnavailableError(node.serving(now) ? "this replica knows of no leader"
+                                                                        : "this replica is catching up")));
+  });
+  return absl::OkStatus();
+}
+
+}  // namespace
+
+void add_status_routes(http::Router& router, const NodeLink& link) {
+  using enum http::Access;
+  router.add({"GET", "/v1/status", kRead, handler(link, get_status)});
+  router.add({"GET", "/v1/rollout/{version}", kRead, handler(link, get_rollout)});
+  router.add({"GET", "/healthz", kPublic, handler(link, get_health), /*max_body=*/0, /*timeout=*/1s});
+  router.add({"GET", "/readyz", kPublic, handler(link, get_readiness), /*max_body=*/0, /*timeout=*/1s});
+}
+
+}  // namespace tidegate::admin

@@ -1,0 +1,71 @@
+#include "client/token_file.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "absl/strings/ascii.h"
+#include "absl/strings/str_split.h"
+#include "base/status.h"
+#include "net/fd.h"
+
+namespace tidegate {
+namespace {
+
+constexpr std::size_t kShortestSecret = 16;
+constexpr std::size_t kLongestName = 64;
+
+absl::StatusOr<Token> parse_token(std::vector<std::string> words) {
+  if (words.size() == 1) words.insert(words.begin(), {"admin", "write"});
+  if (words.size() != 3 || (words[1] != "read" && words[1] != "write")) {
+    return absl::InvalidArgumentError("write NAME read|write SECRET");
+  }
+  if (words[0].size() > kLongestName || !std::ranges::all_of(words[0] + words[2], absl::ascii_isgraph)) {
+    return absl::InvalidArgumentError(fmt::format(
+        "names and secrets are printable ASCII, and a name has at most {} characters", kLongestName));
+  }
+  if (words[2].size() < kShortestSecret) {
+    return absl::InvalidArgumentError(fmt::format("a secret needs at least {} characters", kShortestSecret));
+  }
+  return Token{words[0], words[1] == "read" ? http::Access::kRead : http::Access::kWrite, words[2]};
+}
+
+}  // namespace
+
+absl::StatusOr<std::vector<Token>> parse_tokens(const std::string& text) {
+  std::vector<Token> tokens;
+  std::size_t number = 0;
+  for (const auto line : absl::StrSplit(text, '\n')) {
+    ++number;
+    std::vector<std::string> words = absl::StrSplit(line, absl::ByAnyChar(" \t\r"), absl::SkipEmpty());
+    if (words.empty() || words.front().starts_with('#')) continue;
+    auto token = parse_token(std::move(words));
+    if (token.ok() && std::ranges::count(tokens, token->secret, &Token::secret) > 0) {
+      token = absl::InvalidArgumentError("an earlier line has the same secret");
+    }
+    if (!token.ok()) return in_context(fmt::format("line {}", number), token.status());
+    tokens.push_back(*std::move(token));
+  }
+  return tokens;
+}
+
+absl::StatusOr<std::vector<Token>> load_tokens(const std::string& path) {
+  TIDEGATE_ASSIGN(const std::string text, read_small_file(path));
+  auto tokens = parse_tokens(text);
+  if (!tokens.ok()) return in_context(path, tokens.status());
+  if (tokens->empty()) return absl::InvalidArgumentError(path + ": holds no token");
+  return tokens;
+}
+
+std::string write_tokens(std::span<const Token> tokens) {
+  std::string text;
+  for (const Token& token : tokens)
+    text += fmt::format("{} {} {}\n", token.name, access_name(token.access), token.secret);
+  return text;
+}
+
+std::string_view access_name(http::Access access) {
+  return access == http::Access::kWrite ? "write" : "read";
+}
+
+}  // namespace tidegate

@@ -1,0 +1,30 @@
+#pragma once
+
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "absl/status/statusor.h"
+#include "http/router.h"
+
+namespace tidegate {
+
+struct Token {
+  std::string name;  // Stands in the record of changes.
+  http::Access access = http::Access::kWrite;
+  std::string secret;
+};
+
+// Each line is `NAME read|write SECRET`, or just a secret, which is named `admin` and may write. Blank lines
+// and those that start with # are skipped. Errors never quote the text.
+[[nodiscard]] absl::StatusOr<std::vector<Token>> parse_tokens(const std::string& text);
+
+// Has at least one token.
+[[nodiscard]] absl::StatusOr<std::vector<Token>> load_tokens(const std::string& path);
+
+[[nodiscard]] std::string write_tokens(std::span<const Token> tokens);
+
+[[nodiscard]] std::string_view access_name(http::Access access);
+
+}  // namespace tidegate

@@ -1,0 +1,13 @@
+#pragma once
+
+#include "commands/commands.h"
+
+namespace tidegate::commands {
+
+void add_group_commands(CLI::App& app);   // group, member
+void add_status_commands(CLI::App& app);  // status, changes, rollout
+void add_bulk_commands(CLI::App& app);    // import, export, backup, restore
+void add_fleet_commands(CLI::App& app);   // fleet
+void add_token_commands(CLI::App& app);   // token
+
+}  // namespace tidegate::commands

@@ -1,0 +1,173 @@
+#include <fmt/format.h>
+
+#include <CLI/CLI.hpp>
+#include <nlohmann/json.hpp>
+#include <thread>
+
+#include "base/excerpt.h"
+#include "base/node_id.h"
+#include "base/time.h"
+#include "commands/families.h"
+#include "commands/output.h"
+
+namespace tidegate::commands {
+namespace {
+
+constexpr std::string_view kActive = "active";
+constexpr std::string_view kRemoved = "removed";
+
+// Filled in when the command is parsed.
+struct Arguments {
+  std::string node;
+  std::string old_node;
+  std::string address;
+  bool powered_off = false;
+  double wait_s = 60;
+  std::shared_ptr<Target> target;
+};
+
+NodeId node_named(const std::string& name) {
+  const auto id = parse_node_id(name);
+  if (!id) fail(absl::InvalidArgumentError(excerpt(name) + " is not a node's name, such as s3 or a1"));
+  return *id;
+}
+
+std::string collection_of(NodeId id) { return id.role == Role::kServer ? "servers" : "allocators"; }
+
+// Null if the node is not in the region.
+Json entry_of(const Json& status, NodeId id) {
+  for (const Json& entry : status.at(collection_of(id))) {
+    if (entry.at("id") == to_string(id)) return entry;
+  }
+  return nullptr;
+}
+
+// Takes steps, and sees each through before the next.
+class FleetChange {
+ public:
+  explicit FleetChange(const Arguments& arguments)
+      : arguments_(arguments), client_(connect(*arguments.target)) {}
+
+  void add(NodeId id) {
+    step(id, {.method = "PUT", .body = to_text({{"address", arguments_.address}})}, kActive);
+  }
+
+  void remove(NodeId id) {
+    http::Request request{.method = "DELETE"};
+    if (arguments_.powered_off && id.role == Role::kServer) request.query["powered_off"] = "true";
+    step(id, std::move(request), kRemoved);
+  }
+
+  // A dead replica goes first, as it only raises the majority. A live one stays until the new one can vote.
+  void replace(NodeId old_id, NodeId new_id) {
+    if (old_id.role != Role::kAllocator || new_id.role != Role::kAllocator || old_id == new_id) {
+      fail(absl::InvalidArgumentError("name two different allocators, such as a2 and a3"));
+    }
+    const Json old_entry = entry_of(get_json(client_, "/v1/status"), old_id);
+    if (old_entry.is_null())
+      fail(absl::NotFoundError(to_string(old_id) + " is not an allocator of this region"));
+    const bool alive = old_entry.at("healthy") == true;
+    if (!alive) remove(old_id);
+    add(new_id);
+    if (alive) remove(old_id);
+  }
+
+ private:
+  void step(NodeId id, http::Request request, std::string_view goal) {
+    request.path = fmt::format("/v1/{}/{}", collection_of(id), to_string(id));
+    const std::uint64_t version = Json::parse(or_fail(client_.call(std::move(request))).body).at("version");
+    const bool json = arguments_.target->json;
+    if (!json) print(fmt::format("Saved at version {}.\n", version));
+    const std::string state = follow(id, version, goal);
+    if (json) print(to_text({{"id", to_string(id)}, {"version", version}, {"state", state}}));
+    if (state == goal) return;
+    fmt::print(stderr, "tidegate: {} is not {} yet, and the change goes on. {}\n", to_string(id), goal,
+               advice(id, goal));
+    still_pending();
+  }
+
+  // Returns the node's state once it is `goal`, or when the time is up.
+  std::string follow(NodeId id, std::uint64_t version, std::string_view goal) {
+    const auto deadline = std::chrono::steady_clock::now() + from_seconds(arguments_.wait_s);
+    std::string state = "unknown";
+    for (;; std::this_thread::sleep_for(50ms)) {
+      const Json status = Json::parse(client_.get("/v1/status").value_or(""), nullptr, false);
+      if (status.is_object() && status.at("version") >= version) {
+        const Json entry = entry_of(status, id);
+        const std::string seen = entry.is_null() ? std::string(kRemoved) : cell(entry.at("state"));
+        if (seen != state && !arguments_.target->json) print(fmt::format("{} is {}.\n", to_string(id), seen));
+        state = seen;
+      }
+      if (state == goal || std::chrono::steady_clock::now() >= deadline) return state;
+      client_.prefer_next();  // A replica that has been removed hears no more news.
+    }
+  }
+
+  static std::string advice(NodeId id, std::string_view goal) {
+    if (id.role == Role::kAllocator && goal == kActive) {
+      return fmt::format("Start it, or call the change off with `tidegate fleet remove {}`.", to_string(id));
+    }
+    if (id.role == Role::kServer && goal == kRemoved)
+      return "If its machine is off for good, repeat with --powered-off.";
+    return "`tidegate status` shows what holds it up.";
+  }
+
+  const Arguments& arguments_;
+  ApiClient client_;
+};
+
+void add_common_options(CLI::App& command, Arguments& arguments) {
+  command
+      .add_option("--wait-timeout", arguments.wait_s,
+                  "Exit with code 4 if it is not complete by then (default 60)")
+      ->type_name("SECONDS")
+      ->check(CLI::Range(0.0, 86400.0).description(""));
+  arguments.target = add_target_options(command);
+}
+
+void add_add(CLI::App& fleet) {
+  CLI::App& command = *fleet.add_subcommand("add", "Add a server or an allocator");
+  const auto arguments = std::make_shared<Arguments>();
+  command.add_option("node", arguments->node, "Its name, such as s96 or a3")->required();
+  command.add_option("address", arguments->address, "Its control port")->type_name("HOST:PORT")->required();
+  add_common_options(command, *arguments);
+  command.callback([arguments] { FleetChange(*arguments).add(node_named(arguments->node)); });
+}
+
+void add_remove(CLI::App& fleet) {
+  CLI::App& command = *fleet.add_subcommand("remove", "Drain a server and remove it, or remove an allocator");
+  command.alias("drain");
+  const auto arguments = std::make_shared<Arguments>();
+  command.add_option("node", arguments->node, "Its name")->required();
+  command.add_flag("--powered-off", arguments->powered_off,
+                   "Vouch that a silent server forwards nothing and will not return");
+  add_common_options(command, *arguments);
+  command.callback([arguments] { FleetChange(*arguments).remove(node_named(arguments->node)); });
+}
+
+void add_replace(CLI::App& fleet) {
+  CLI::App& command =
+      *fleet.add_subcommand("replace", "Replace an allocator, in the order that keeps a majority");
+  const auto arguments = std::make_shared<Arguments>();
+  command.add_option("old", arguments->old_node, "The allocator that goes")->required();
+  command.add_option("new", arguments->node, "The one that comes, already started")->required();
+  command.add_option("address", arguments->address, "The new one's control port")
+      ->type_name("HOST:PORT")
+      ->required();
+  add_common_options(command, *arguments);
+  command.callback([arguments] {
+    FleetChange(*arguments).replace(node_named(arguments->old_node), node_named(arguments->node));
+  });
+}
+
+}  // namespace
+
+void add_fleet_commands(CLI::App& app) {
+  CLI::App& fleet =
+      *app.add_subcommand("fleet", "Add, drain, remove and replace nodes")->require_subcommand(1);
+  add_add(fleet);
+  add_remove(fleet);
+  add_replace(fleet);
+}
+
+}  // namespace tidegate::commands

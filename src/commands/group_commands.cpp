@@ -1,0 +1,266 @@
+#include <fmt/format.h>
+
+#include <CLI/CLI.hpp>
+#include <nlohmann/json.hpp>
+
+#include "base/status.h"
+#include "base/units.h"
+#include "commands/families.h"
+#include "commands/output.h"
+#include "commands/text_table.h"
+#include "csv/groups_file.h"
+
+namespace tidegate::commands {
+namespace {
+
+constexpr int kTriesAgainstOtherWriters = 5;
+constexpr std::size_t kMembersShown = 50;
+constexpr std::string_view kShadowNote = "SHADOW: caps are not enforced";
+
+// A command that changes one group. Its fields are filled in when it is parsed.
+struct Write {
+  std::string group;
+  WriteOptions options;
+  std::shared_ptr<WaitOptions> wait;
+  std::shared_ptr<Target> target;
+
+  void run(std::string_view done,
+           const std::function<absl::StatusOr<std::uint64_t>(ApiClient&)>& change) const {
+    ApiClient client = connect(*target);
+    const std::uint64_t version = or_fail(change(client));
+    report_rollout(client, *target, *wait,
+                   fmt::format("{} {} at version {}.\n", done, printable(group), version),
+                   {{"name", group}, {"version", version}});
+  }
+};
+
+std::shared_ptr<Write> add_write_options(CLI::App& command) {
+  auto write = std::make_shared<Write>();
+  command.add_option("group", write->group, "The group's name")->required();
+  command.add_option("--if-version", write->options.if_version,
+                     "Only if the group is at this version; 0 if it must be new");
+  command.add_option("--idempotency-key", write->options.idempotency_key,
+                     "A repeat of this command with the same key changes nothing");
+  write->wait = add_wait_options(command);
+  write->target = add_target_options(command);
+  return write;
+}
+
+template <typename Value>
+Value valid(std::string_view option, absl::StatusOr<Value> parsed) {
+  if (!parsed.ok()) fail(in_context(option, parsed.status()));
+  return *std::move(parsed);
+}
+
+struct MemberList {
+  std::vector<std::string> words;
+  std::string file;
+
+  [[nodiscard]] bool given() const { return !words.empty() || !file.empty(); }
+
+  [[nodiscard]] std::vector<Prefix> read() const {
+    const std::string text =
+        fmt::format("{} {}", file.empty() ? "" : read_input(file), fmt::join(words, " "));
+    return valid("members", csv::parse_members(text));
+  }
+};
+
+struct Settings {
+  std::optional<std::string> mode;
+  std::optional<std::string> ingress_cap;
+  std::optional<std::string> egress_cap;
+  std::optional<std::string> cap;
+  std::optional<bool> shadow;
+  MemberList members;
+  bool replace = false;
+
+  [[nodiscard]] GroupEdit edit() const {
+    GroupEdit edit{.shadow = shadow};
+    if (mode) edit.mode = valid("--mode", parse_mode(*mode));
+    if (cap) edit.ingress_cap = edit.egress_cap = valid("--cap", parse_rate(*cap));
+    if (ingress_cap) edit.ingress_cap = valid("--ingress-cap", parse_rate(*ingress_cap));
+    if (egress_cap) edit.egress_cap = valid("--egress-cap", parse_rate(*egress_cap));
+    return edit;
+  }
+};
+
+// Lays the settings over `base`, which has no caps if the group is new.
+absl::StatusOr<std::uint64_t> put_over(ApiClient& client, GroupDefinition base, const GroupEdit& edit,
+                                       const std::optional<std::vector<Prefix>>& members,
+                                       const WriteOptions& options) {
+  if (base.limits.caps[0] == Rate{} && !(edit.ingress_cap && edit.egress_cap)) {
+    return absl::InvalidArgumentError(
+        fmt::format("creating {} needs --cap, or --ingress-cap and --egress-cap", base.name));
+  }
+  base.limits.caps = {edit.ingress_cap.value_or(base.limits.caps[0]),
+                      edit.egress_cap.value_or(base.limits.caps[1])};
+  base.limits.mode = edit.mode.value_or(base.limits.mode);
+  base.limits.shadow = edit.shadow.value_or(base.limits.shadow);
+  if (members) base.members = *members;
+  return client.put_group(base, options);
+}
+
+// Never overwrites a setting that the command did not name, even one that another writer has just changed.
+absl::StatusOr<std::uint64_t> set_group(ApiClient& client, const Write& write, const Settings& settings) {
+  const GroupEdit edit = settings.edit();
+  const auto members = settings.members.given() ? std::optional(settings.members.read()) : std::nullopt;
+  if (settings.replace || write.options.if_version == 0)
+    return put_over(client, {write.group}, edit, members, write.options);
+  if (!members) {
+    if (to_json(edit).empty())
+      return absl::InvalidArgumentError("name a setting, such as --cap or --members");
+    auto edited = client.edit_group(write.group, edit, write.options);
+    if (!absl::IsNotFound(edited.status())) return edited;
+  } else if (!write.options.idempotency_key.empty()) {
+    return absl::InvalidArgumentError("--idempotency-key with a list of members needs --replace");
+  }
+
+  for (int tries = 1;; ++tries) {
+    auto stored = client.get_group(write.group);
+    if (absl::IsNotFound(stored.status())) stored = StoredGroup{{write.group}, 0};
+    TIDEGATE_TRY(stored.status());
+    const WriteOptions unchanged_since{write.options.if_version.value_or(stored->version),
+                                       write.options.idempotency_key};
+    auto saved = put_over(client, stored->definition, edit, members, unchanged_since);
+    const bool raced = absl::IsFailedPrecondition(saved.status()) && !write.options.if_version;
+    if (!raced || tries == kTriesAgainstOtherWriters) return saved;
+  }
+}
+
+void add_set(CLI::App& parent) {
+  CLI::App& command = *parent.add_subcommand("set", "Create a group, or change the settings that are named");
+  const auto settings = std::make_shared<Settings>();
+  command.add_option("--cap", settings->cap, "The cap of each direction, such as 200Gbps")->type_name("RATE");
+  command.add_option("--ingress-cap,--ingress", settings->ingress_cap, "The cap on traffic to members")
+      ->type_name("RATE");
+  command.add_option("--egress-cap,--egress", settings->egress_cap, "The cap on traffic from members")
+      ->type_name("RATE");
+  command.add_option("--mode", settings->mode, "A new group is strict")->type_name("strict|loose");
+  command.add_flag("--shadow,!--no-shadow", settings->shadow,
+                   "Forward everything, and count what would be dropped");
+  command.add_option("--members,--member", settings->members.words, "All its addresses and prefixes")
+      ->type_name("IP");
+  command
+      .add_option("--members-file", settings->members.file, "The same from a file, or - for standard input")
+      ->type_name("FILE");
+  command.add_flag("--replace", settings->replace, "Reset whatever is not named, members included");
+  const auto write = add_write_options(command);
+  command.callback(
+      [=] { write->run("Saved", [&](ApiClient& client) { return set_group(client, *write, *settings); }); });
+}
+
+void add_delete(CLI::App& parent) {
+  CLI::App& command = *parent.add_subcommand("delete", "Delete a group; its addresses become unlimited");
+  command.callback([write = add_write_options(command)] {
+    write->run("Deleted",
+               [&](ApiClient& client) { return client.delete_group(write->group, write->options); });
+  });
+}
+
+std::string cap_cell(const Json& cap) { return to_string(Rate{cap.get<std::uint64_t>()}); }
+
+TextTable group_rows(const Json& groups) {
+  TextTable rows{{"NAME", "MODE", "INGRESS", "EGRESS", "MEMBERS", "VERSION"}};
+  for (const Json& group : groups) {
+    rows.push_back({cell(group.at("name")), cell(group.at("mode")), cap_cell(group.at("ingress_cap")),
+                    cap_cell(group.at("egress_cap")), cell(group.at("member_count")),
+                    cell(group.at("version")), std::string(group.at("shadow") == true ? kShadowNote : "")});
+  }
+  return rows;
+}
+
+void print_group(const Json& group, bool all_members) {
+  std::string text = align_columns(group_rows(Json::array({group})));
+  const Json& members = group.at("members");
+  const std::size_t shown = all_members ? members.size() : std::min(members.size(), kMembersShown);
+  for (std::size_t i = 0; i < shown; ++i)
+    text += fmt::format("{}{}\n", i == 0 ? "\n" : "", printable(cell(members[i])));
+  if (shown < members.size()) text += fmt::format("and {} more; --all shows them\n", members.size() - shown);
+  print(text);
+}
+
+void add_get(CLI::App& parent) {
+  CLI::App& command = *parent.add_subcommand("get", "Show a group and its members");
+  const auto* name = command.add_option("group", "The group's name")->required();
+  const auto* all = command.add_flag("--all")->description("Show every member");
+  command.callback([name, all, target = add_target_options(command)] {
+    ApiClient client = connect(*target);
+    const Json group = get_json(client, "/v1/groups/" + http::percent_encode(name->as<std::string>()));
+    target->json ? print(to_text(group)) : print_group(group, all->count() > 0);
+  });
+}
+
+// Follows the pages for as long as `limit` allows.
+Json list_groups(ApiClient& client, std::string after, std::size_t limit) {
+  constexpr std::size_t kPage = 5'000;
+  Json list{{"groups", Json::array()}, {"total", 0}, {"next", std::move(after)}};
+  while (!list["next"].is_null() && list["groups"].size() < limit) {
+    const std::size_t size = std::min(kPage, limit - list["groups"].size());
+    Json page = get_json(client, "/v1/groups", {{"after", list["next"]}, {"limit", std::to_string(size)}});
+    for (Json& group : page.at("groups")) list["groups"].push_back(std::move(group));
+    list["total"] = page.at("total");
+    list["next"] = page.at("next");
+  }
+  return list;
+}
+
+void add_list(CLI::App& parent) {
+  CLI::App& command = *parent.add_subcommand("list", "List groups in order of name");
+  const auto* after = command.add_option("--after", "Start after this name")->type_name("NAME");
+  const auto limit = std::make_shared<std::size_t>(SIZE_MAX);
+  command.add_option("--limit", *limit, "At most this many; by default all")->check(CLI::PositiveNumber);
+  command.callback([after, limit, target = add_target_options(command)] {
+    ApiClient client = connect(*target);
+    const Json list = list_groups(client, after->as<std::string>(), *limit);
+    if (target->json) return print(to_text(list));
+    print(align_columns(group_rows(list["groups"])));
+    if (!list["next"].is_null()) print(fmt::format("More follow: --after {}\n", printable(list["next"])));
+  });
+}
+
+void add_member_edit(CLI::App& parent, const char* name, const char* about,
+                     std::vector<Prefix> GroupEdit::* list) {
+  CLI::App& command = *parent.add_subcommand(name, about);
+  const auto write = add_write_options(command);
+  const auto members = std::make_shared<MemberList>();
+  command.add_option("members", members->words, "Addresses and prefixes")->type_name("IP");
+  command.add_option("--members-file", members->file, "More from a file, or - for standard input")
+      ->type_name("FILE");
+  command.callback([=] {
+    GroupEdit edit;
+    edit.*list = members->read();
+    if ((edit.*list).empty()) fail(absl::InvalidArgumentError("name at least one address or prefix"));
+    write->run("Saved",
+               [&](ApiClient& client) { return client.edit_group(write->group, edit, write->options); });
+  });
+}
+
+void add_member_find(CLI::App& parent) {
+  CLI::App& command = *parent.add_subcommand("find", "Show the group that holds an address");
+  const auto* address = command.add_option("address")->type_name("IP")->required();
+  command.callback([address, target = add_target_options(command)] {
+    ApiClient client = connect(*target);
+    const Json group = get_json(client, "/v1/addresses/" + http::percent_encode(address->as<std::string>()));
+    print(target->json ? to_text(group) : align_columns(group_rows(Json::array({group}))));
+  });
+}
+
+}  // namespace
+
+void add_group_commands(CLI::App& app) {
+  CLI::App& group = *app.add_subcommand("group", "Set, show, list and delete groups")->require_subcommand(1);
+  add_set(group);
+  add_get(group);
+  add_list(group);
+  add_delete(group);
+
+  CLI::App& member =
+      *app.add_subcommand("member", "Add, remove, move and find addresses")->require_subcommand(1);
+  add_member_edit(member, "add", "Add addresses that are in no other group", &GroupEdit::add);
+  add_member_edit(member, "remove", "Remove addresses, which become unlimited", &GroupEdit::remove);
+  add_member_edit(member, "move", "Move addresses into a group, so that they are never unlimited",
+                  &GroupEdit::move);
+  add_member_find(member);
+}
+
+}  // namespace tidegate::commands

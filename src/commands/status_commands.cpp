@@ -1,0 +1,126 @@
+#include <fmt/format.h>
+
+#include <CLI/CLI.hpp>
+#include <nlohmann/json.hpp>
+
+#include "commands/families.h"
+#include "commands/output.h"
+#include "commands/text_table.h"
+
+namespace tidegate::commands {
+namespace {
+
+constexpr std::size_t kServersAlwaysShown = 16;
+
+// A replica that is cut off answers too, but knows least, so one that has a leader is preferred.
+Json best_status(ApiClient& client) {
+  Json status = get_json(client, "/v1/status");
+  for (const std::string& endpoint : client.options().endpoints) {
+    if (!status.at("leader").is_null()) break;
+    const auto other = or_fail(client.pinned_to(endpoint)).get("/v1/status");
+    if (other.ok() && !Json::parse(*other).at("leader").is_null()) status = Json::parse(*other);
+  }
+  return status;
+}
+
+TextTable allocator_rows(const Json& status) {
+  TextTable rows{{"ALLOCATOR", "ADDRESS", "STATE", "HEALTHY", "ROLE"}};
+  for (const Json& allocator : status.at("allocators")) {
+    const std::string healthy = allocator.at("healthy") == true ? "yes" : "no";
+    rows.push_back({cell(allocator.at("id")), cell(allocator.at("address")), cell(allocator.at("state")),
+                    status.at("leader").is_null() ? "unknown" : healthy,
+                    allocator.at("id") == status.at("leader") ? "leader" : ""});
+  }
+  return rows;
+}
+
+std::string describe_servers(const Json& servers, bool all) {
+  TextTable rows{{"SERVER", "ADDRESS", "STATE", "LEASE", "READY", "VERSION", "LAST HEARD"}};
+  for (const Json& server : servers) {
+    const bool well =
+        server.at("state") == "active" && server.at("lease") == "leased" && server.at("ready") == true;
+    if (well && !all && servers.size() > kServersAlwaysShown) continue;
+    const Json& heard = server.at("last_heard_ms");
+    rows.push_back({cell(server.at("id")), cell(server.at("address")), cell(server.at("state")),
+                    cell(server.at("lease")), server.at("ready") == true ? "yes" : "no",
+                    cell(server.at("applied_version")), heard.is_null() ? "never" : cell(heard) + " ms ago"});
+  }
+  const std::size_t hidden = servers.size() + 1 - rows.size();
+  if (hidden == 0) return align_columns(rows);
+  if (hidden == servers.size())
+    return fmt::format("All {} servers are leased and ready; --all lists them.\n", hidden);
+  return align_columns(rows) + fmt::format("The other {} are leased and ready; --all lists them.\n", hidden);
+}
+
+void print_status(const Json& status, bool all) {
+  print(fmt::format("{}, as seen from {}: {} groups, {} members, version {}.\n",
+                    status.at("healthy") == true ? "Healthy" : "NOT HEALTHY",
+                    printable(cell(status.at("replica"))), cell(status.at("groups")),
+                    cell(status.at("members")), cell(status.at("version"))));
+  for (const Json& problem : status.at("problems")) print(fmt::format("  {}\n", printable(cell(problem))));
+  print(fmt::format("\n{}\n{}", align_columns(allocator_rows(status)),
+                    describe_servers(status.at("servers"), all)));
+}
+
+void add_status(CLI::App& app) {
+  CLI::App& command = *app.add_subcommand("status", "Show the health of a region's allocators and servers");
+  const auto* all = command.add_flag("--all")->description("List the healthy servers of a large region too");
+  const auto* check =
+      command.add_flag("--check")->description("Exit with code 1 unless the region is healthy");
+  command.callback([all, check, target = add_target_options(command)] {
+    ApiClient client = connect(*target);
+    const Json status = best_status(client);
+    target->json ? print(to_text(status)) : print_status(status, all->count() > 0);
+    if (check->count() > 0 && status.at("healthy") != true) throw CLI::RuntimeError(1);
+  });
+}
+
+void print_changes(const Json& page) {
+  TextTable rows{{"VERSION", "TIME", "BY", "GROUP", "CHANGE"}};
+  for (const Json& change : page.at("changes")) {
+    rows.push_back({cell(change.at("version")), cell(change.at("time")), cell(change.at("actor")),
+                    cell(change.at("group")), cell(change.at("summary"))});
+  }
+  print(align_columns(rows));
+  if (!page.at("next").is_null()) print(fmt::format("Older ones: --before {}\n", cell(page.at("next"))));
+}
+
+void add_changes(CLI::App& app) {
+  CLI::App& command = *app.add_subcommand("changes", "Show who changed what, newest first");
+  const auto* group = command.add_option("group", "Only this group's changes");
+  const auto* before = command.add_option("--before", "Only those before this version")
+                           ->type_name("VERSION")
+                           ->default_str("0");
+  const auto* limit = command.add_option("--limit", "About this many")->type_name("COUNT")->default_str("20");
+  command.callback([=, target = add_target_options(command)] {
+    ApiClient client = connect(*target);
+    const Json page = get_json(client, "/v1/changes",
+                               {{"group", group->as<std::string>()},
+                                {"before", before->as<std::string>()},
+                                {"limit", limit->as<std::string>()}});
+    target->json ? print(to_text(page)) : print_changes(page);
+  });
+}
+
+void add_rollout(CLI::App& app) {
+  CLI::App& command = *app.add_subcommand("rollout", "Show which servers have applied a saved change");
+  const auto version = std::make_shared<std::optional<std::uint64_t>>();
+  command.add_option("version", *version, "The change's version; by default the newest");
+  const auto wait = add_wait_options(command);
+  command.callback([version, wait, target = add_target_options(command)] {
+    ApiClient client = connect(*target);
+    const Json wanted = *version ? Json(**version) : best_status(client).at("version");
+    or_fail(client.rollout(wanted));  // With nothing saved, no answer is an error.
+    report_rollout(client, *target, *wait, fmt::format("Version {}. ", cell(wanted)), {{"version", wanted}});
+  });
+}
+
+}  // namespace
+
+void add_status_commands(CLI::App& app) {
+  add_status(app);
+  add_changes(app);
+  add_rollout(app);
+}
+
+}  // namespace tidegate::commands
