@@ -10,6 +10,7 @@ absl::StatusOr<Fd> bind_udp(const Endpoint& local, PortUse use) {
       bind(socket.get(), local.data(), local.size()) != 0) {
     return errno_status("cannot bind UDP " + local.to_string());
   }
+  set_option(socket, SOL_SOCKET, SO_REUSEADDR, 0);  // Nobody who comes later may share it.
   return socket;
 }
 

@@ -1,0 +1,103 @@
+#include "net/timely_sender.h"
+
+#include <gtest/gtest.h>
+#include <sys/ptrace.h>
+#include <sys/syscall.h>
+#include <sys/user.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <thread>
+
+#include "net/clock.h"
+#include "net/datagram_batch.h"
+#include "net/socket.h"
+
+namespace tidegate {
+namespace {
+
+class TimelySenderTest : public testing::Test {
+ protected:
+  std::vector<std::string> arrivals() {
+    DatagramBatch batch(256, 2000);
+    const auto datagrams = batch.read(sink);
+    return {datagrams.begin(), datagrams.end()};
+  }
+
+  Fd sink = bind_udp(Endpoint::loopback(0)).value();
+  Fd source = bind_udp(Endpoint::loopback(0)).value();
+  Endpoint address = Endpoint::of_socket(sink.get());
+};
+
+TEST_F(TimelySenderTest, SendsEveryDatagramWholeAndInOrder) {
+  enlarge_buffers(sink, 1 << 20);
+  std::vector<std::string> datagrams;
+  for (int i = 0; i < 150; ++i) datagrams.emplace_back(i % 40 < 30 ? 100 : 90 + i % 23, static_cast<char>(i));
+  const std::vector<std::string_view> views(datagrams.begin(), datagrams.end());
+  EXPECT_EQ(TimelySender(source, address).send(views, local_now() + 1h), datagrams.size());
+  EXPECT_EQ(arrivals(), datagrams);
+}
+
+TEST_F(TimelySenderTest, DropsALateBatchAndSendsTheNext) {
+  TimelySender sender(source, address);
+  EXPECT_EQ(sender.send({{"late"}}, local_now()), 0);
+  EXPECT_EQ(sender.send({{"prompt"}}, local_now() + 1h), 1);
+  EXPECT_EQ(arrivals(), std::vector<std::string>{"prompt"});
+}
+
+#ifdef __x86_64__
+// Single-steps a child up to the very instruction that enters sendmmsg(), and holds it there.
+class FrozenSenderTest : public TimelySenderTest {
+ protected:
+  // Returns false if this machine forbids tracing.
+  bool send_with_pause(Duration deadline, Duration pause) {
+    const pid_t child = fork();
+    if (child == 0) {
+      TimelySender sender(source, address);
+      sender.send({{"earlier"}}, local_now() + deadline / 2);  // Leaves an alarm that is too early.
+      if (ptrace(PTRACE_TRACEME, 0, nullptr, nullptr) != 0) _exit(0);
+      const Instant due = local_now() + deadline;
+      raise(SIGSTOP);
+      sender.send({{"frozen"}}, due);
+      _exit(0);
+    }
+    int status = 0;
+    waitpid(child, &status, 0);
+    if (!WIFSTOPPED(status)) return false;
+    for (int pending = 0; WIFSTOPPED(status) && !about_to_send(child);) {
+      ptrace(PTRACE_SINGLESTEP, child, nullptr, pending);
+      waitpid(child, &status, 0);
+      pending = WSTOPSIG(status) == SIGTRAP ? 0 : WSTOPSIG(status);
+    }
+    std::this_thread::sleep_for(pause);
+    ptrace(PTRACE_DETACH, child, nullptr, nullptr);
+    waitpid(child, &status, 0);
+    return true;
+  }
+
+ private:
+  static bool about_to_send(pid_t child) {
+    constexpr long kSyscallInstruction = 0x050f;
+    user_regs_struct registers{};
+    ptrace(PTRACE_GETREGS, child, nullptr, &registers);
+    return registers.rax == SYS_sendmmsg &&
+           (ptrace(PTRACE_PEEKTEXT, child, registers.rip, nullptr) & 0xffff) == kSyscallInstruction;
+  }
+};
+
+TEST_F(FrozenSenderTest, APauseJustBeforeTheSystemCallCancelsTheBatch) {
+#ifdef __SANITIZE_THREAD__
+  GTEST_SKIP() << "the thread sanitizer defers signal handlers";
+#endif
+  if (!send_with_pause(1s, 1100ms)) GTEST_SKIP() << "ptrace is not allowed here";
+  EXPECT_EQ(arrivals(), std::vector<std::string>{"earlier"});
+}
+
+TEST_F(FrozenSenderTest, APauseWithinTheDeadlineLosesNothing) {
+  if (!send_with_pause(1h, 10ms)) GTEST_SKIP() << "ptrace is not allowed here";
+  EXPECT_EQ(arrivals(), (std::vector<std::string>{"earlier", "frozen"}));
+}
+#endif
+
+}  // namespace
+}  // namespace tidegate

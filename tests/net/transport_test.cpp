@@ -1,0 +1,205 @@
+#include "net/transport.h"
+
+#include <google/protobuf/io/coded_stream.h>
+#include <gtest/gtest.h>
+
+#include <thread>
+
+#include "net/clock.h"
+#include "net/peer.h"
+
+namespace tidegate {
+namespace {
+
+constexpr NodeId kLeft = server_id(0);
+constexpr NodeId kRight = allocator_id(0);
+
+Keyring key_of(char letter) { return Keyring::parse(std::string(32, letter)).value(); }
+
+// Pads a message with a field that no version of it will have.
+void pad(google::protobuf::MessageLite& message, std::size_t bytes) {
+  std::array<std::uint8_t, 16> head{0xfa, 0xff, 0x7f};
+  std::uint8_t* const end = google::protobuf::io::CodedOutputStream::WriteVarint32ToArray(bytes, &head[3]);
+  ASSERT_TRUE(message.ParseFromString(std::string(head.data(), end) + std::string(bytes, 'x')));
+}
+
+wire::Envelope lease_message(std::size_t bytes = 0) {
+  wire::Envelope message;
+  pad(*message.mutable_lease(), bytes);
+  return message;
+}
+
+wire::Envelope feed_message(std::size_t bytes = 0) {
+  wire::Envelope message;
+  pad(*message.mutable_feed(), bytes);
+  return message;
+}
+
+class TransportTest : public testing::Test {
+ protected:
+  struct Arrival {
+    Instant time;
+    NodeId from;
+    wire::Envelope message;
+  };
+
+  TransportTest() { left->set_address(kRight, right->address()); }
+
+  // A port that is free for TCP may be taken for UDP, so this tries until both are.
+  std::unique_ptr<Transport> open(NodeId self, const Endpoint& listen = Endpoint::loopback(0)) {
+    const auto receiver = [this](Instant now, NodeId from, const wire::Envelope& message) {
+      arrivals.push_back({now, from, message});
+      std::this_thread::sleep_for(handling_time);
+    };
+    for (int attempt = 0;; ++attempt) {
+      auto opened =
+          Transport::open(loop, {self, listen, key_of('k'), PortUse::kExclusive, faults.get()}, receiver);
+      if (opened.ok() || attempt == 100) return std::move(opened).value();
+    }
+  }
+
+  template <typename Condition>
+  bool run_until(Condition done) {
+    for (const Instant end = local_now() + 20s; !done();) {
+      if (local_now() > end) return false;
+      left->flush();
+      loop.run_once(std::min(right->next_deadline(), local_now() + 5ms));
+      right->deliver_waiting();
+    }
+    return true;
+  }
+
+  bool receive(std::size_t count) {
+    return run_until([&] { return arrivals.size() >= count; });
+  }
+
+  bool refuse(std::uint64_t count) {
+    return run_until([&] { return right->counters().messages_refused >= count; });
+  }
+
+  std::unique_ptr<LinkFaults> faults = std::make_unique<LinkFaults>();
+  EventLoop loop;
+  std::vector<Arrival> arrivals;
+  Duration handling_time{};
+  std::unique_ptr<Transport> left = open(kLeft);
+  std::unique_ptr<Transport> right = open(kRight);
+};
+
+TEST_F(TransportTest, CarriesMessagesOfEverySizeWhole) {
+  for (const std::size_t size : {0, 1390, 1391, 1392, 1393, 1394, 1395, 70'000, 9'000'000}) {
+    arrivals.clear();
+    left->send(kRight, lease_message(size));
+    ASSERT_TRUE(receive(1)) << size;
+    EXPECT_EQ(arrivals[0].from, kLeft);
+    EXPECT_TRUE(arrivals[0].message.SerializeAsString() == lease_message(size).SerializeAsString()) << size;
+  }
+  EXPECT_EQ(right->counters().messages_refused, 0);
+}
+
+TEST_F(TransportTest, CountsADatagramWithItsHeaders) {
+  left->send(kRight, lease_message(10));
+  EXPECT_EQ(left->counters().bytes_sent, 28 + kFrameOverhead + lease_message(10).ByteSizeLong());
+}
+
+TEST_F(TransportTest, ReconnectsToARestartedPeer) {
+  left->send(kRight, feed_message());
+  ASSERT_TRUE(receive(1));
+  const Endpoint address = right->address();
+  right.reset();
+  right = open(kRight, address);
+  EXPECT_TRUE(run_until([&] {
+    left->send(kRight, feed_message());
+    return arrivals.size() > 1;
+  }));
+}
+
+TEST_F(TransportTest, ShedsWhatAStuckPeerCannotTake) {
+  for (int i = 0; i < 64; ++i) left->send(kRight, feed_message(1 << 20));
+  EXPECT_EQ(left->counters().messages_sent, 16);
+  EXPECT_EQ(left->counters().messages_shed, 48);
+}
+
+TEST_F(TransportTest, ALeaseMessageOvertakesABacklog) {
+  handling_time = 1ms;
+  wire::Envelope report;
+  report.mutable_slice();
+  for (int i = 0; i < 100; ++i) left->send(kRight, report);
+  left->send(kRight, lease_message());
+  ASSERT_TRUE(receive(101));
+  EXPECT_TRUE(arrivals[0].message.has_lease() || arrivals[1].message.has_lease());
+}
+
+TEST_F(TransportTest, RefusesAnotherKeyUntilItIsLoaded) {
+  left->set_keys(key_of('z'));
+  left->send(kRight, lease_message());
+  left->send(kRight, feed_message());
+  ASSERT_TRUE(refuse(2));
+  EXPECT_TRUE(arrivals.empty());
+  right->set_keys(key_of('z'));
+  left->send(kRight, lease_message());
+  EXPECT_TRUE(receive(1));
+}
+
+TEST_F(TransportTest, RefusesBrokenFramingAndGoesOn) {
+  const std::string greeting = with_length(seal_frame(key_of('k'), server_id(9), kRight, {}));
+  send_datagram(right->address(), "");
+  send_datagram(right->address(), std::string(5000, 'x'));
+  send_stream(right->address(), "GET / HTTP/1.1\r\n\r\n");
+  send_stream(right->address(), greeting.substr(0, 10));
+  send_stream(right->address(), greeting + "\xff\xff\xff\xff");
+  ASSERT_TRUE(refuse(5));
+  left->send(kRight, feed_message());
+  ASSERT_TRUE(receive(1));
+  EXPECT_EQ(arrivals[0].from, kLeft);
+}
+
+TEST_F(TransportTest, SilentConnectionsCannotCrowdOutAPeer) {
+  raise_descriptor_limit();
+  std::vector<Fd> silent;
+  for (int i = 0; i < 300; ++i) {
+    silent.push_back(send_stream(right->address(), ""));
+    loop.run_once(kLongAgo);
+  }
+  left->send(kRight, feed_message());
+  ASSERT_TRUE(receive(1));
+  char ignored = 0;
+  EXPECT_EQ(recv(silent.front().get(), &ignored, 1, 0), 0) << "the oldest is closed";
+}
+
+TEST_F(TransportTest, ACutLosesOneDirectionUntilTheHeal) {
+  right->set_address(kLeft, left->address());
+  faults->cut(kLeft, kRight);
+  left->send(kRight, lease_message());
+  left->send(kRight, feed_message());
+  right->send(kLeft, lease_message());
+  right->flush();
+  ASSERT_TRUE(receive(1));
+  faults->heal();
+  left->send(kRight, feed_message(7));
+  ASSERT_TRUE(receive(2));
+  EXPECT_EQ(arrivals[0].from, kRight);
+  EXPECT_EQ(arrivals[1].message.ByteSizeLong(), feed_message(7).ByteSizeLong());
+}
+
+TEST_F(TransportTest, DelaysAtBothEndsAddUp) {
+  faults->degrade(kLeft, 20ms, 0ms, 0);
+  faults->degrade(kRight, 30ms, 5ms, 0);
+  const Instant sent = local_now();
+  left->send(kRight, lease_message());
+  ASSERT_TRUE(receive(1));
+  EXPECT_GE(arrivals[0].time - sent, 50ms);
+}
+
+TEST(LinkFaults, LossesStack) {
+  const auto faults = std::make_unique<LinkFaults>();
+  faults->degrade(kLeft, 0ms, 0ms, 0.5);
+  faults->degrade(kLeft, 0ms, 0ms, 0.5);
+  std::mt19937_64 random(1);
+  int crossed = 0;
+  for (int i = 0; i < 10'000; ++i) crossed += faults->cross(kRight, kLeft, random).has_value();
+  EXPECT_NEAR(crossed, 2500, 200);
+  EXPECT_EQ(faults->cross(kRight, server_id(1), random), 0ms);
+}
+
+}  // namespace
+}  // namespace tidegate
