@@ -32,9 +32,9 @@ constexpr double kSigmas = 4.3;
 
 void DemandEstimator::add(Instant at, std::uint64_t bytes) {
   if (bytes == 0) return;
-  if (at - opened_at_ > kArrivalSpan) {
-    if (at - last_arrival_ > kShortestBreak && arrivals_ > 1 &&
-        at > silent_from(estimate(last_arrival_).rate, kSureGaps)) {
+  if (arrivals_ == 0 || at - opened_at_ > kArrivalSpan) {
+    if (arrivals_ == 0 || (at - last_arrival_ > kShortestBreak && arrivals_ > 1 &&
+                           at > silent_from(estimate(last_arrival_).rate, kSureGaps))) {
       *this = {};
     }
     if (arrivals_ > 0) {
@@ -99,6 +99,7 @@ Instant DemandEstimator::silent_from(double rate, double gaps) const {
 }
 
 void DemandEstimator::rescale(double factor) {
+  if (factor <= 0) arrivals_ = 0;
   const double closed = total_ - open_bytes_;
   for (Mark& mark : marks_) mark.before = closed - (closed - mark.before) * factor;
 }

@@ -26,6 +26,8 @@ class DemandWatch {
   // Someone else wants this server's share. Traffic has then often just moved, so a shorter silence will do.
   void suspect_move(Instant now) { suspected_at_ = now; }
 
+  void rescale(double factor) { estimator_.rescale(factor); }
+
   // The owner no longer keeps a figure.
   void forget_report() { reported_ = 0; }
 

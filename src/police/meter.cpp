@@ -89,6 +89,10 @@ Instant Meter::guard_opens(Instant now, Area cost) {
 void Meter::spend(Instant at, Area cost) {
   if (cost == 0) return;
   paid_until_ = std::max(paid_until_, at) + time_to_pay(cost);
+  spend_again(at, cost);
+}
+
+void Meter::spend_again(Instant at, Area cost) {
   spent_ += cost;
   if (!log_.empty() && same_slot(log_.back().at, at)) {
     log_.back() = {std::max(log_.back().at, at), log_.back().cost + cost};

@@ -43,6 +43,9 @@ class Meter {
   // Records traffic that has left, or will have, by `at`. The caller has checked both rules.
   void spend(Instant at, Area cost);
 
+  // Makes the guard count traffic whose debt has been paid already.
+  void spend_again(Instant at, Area cost);
+
   // Traffic recorded at `from` or later really left as late as `to`.
   void postpone(Instant from, Instant to);
 

@@ -1,0 +1,1 @@
+tidegate_component(slices LINK tidegate_police tidegate_wire)

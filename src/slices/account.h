@@ -1,0 +1,105 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <vector>
+
+#include "slices/fleet.h"
+#include "slices/ledger.h"
+#include "slices/plan.h"
+#include "slices/token_desk.h"
+
+namespace tidegate {
+
+// One server's part in a cap.
+struct Holder {
+  // Invariant: `charged` is at least what the server could still be using. A smaller grant can be lost in
+  // transit, so sending one frees nothing; until it is confirmed `charged` exceeds `granted`, and no other
+  // grant is sent.
+  Share granted = 0;
+  Share charged = 0;
+  Share overdraft = 0;
+  float rate = 0;  // Its Demand, as last reported.
+  float lump = 0;
+  std::uint16_t arrivals = 0;
+  std::uint16_t server = 0;
+  std::uint16_t patience_ms = 0;
+  Regime regime = Regime::kQuiet;  // As the server knows it.
+  bool thin = true;                // Its traffic is the token desk's.
+  Instant heard_at;
+
+  [[nodiscard]] bool confirming() const { return charged > granted; }
+};
+
+// Everything that the owner keeps about one busy cap. A server with no Holder here has the default slice, and
+// is charged for it whether or not it is alive.
+//
+// account.cpp keeps the books as servers come, report and go. rebalance.cpp moves shares.
+class Account {
+ public:
+  Account(CapId id, Fleet& fleet);
+
+  // The server holds what its greeting lists and nothing else. Call before adopt().
+  void forget_holding(Instant now, std::uint16_t server);
+  void adopt(Instant now, std::uint16_t server, const Holding& holding);
+
+  // Tells a server that has greeted of anything but the default slice that applies to it here.
+  void welcome(Instant now, std::uint16_t server, Instant default_since);
+
+  // Takes back the share of a server that is gone, as its lease and then its grace end.
+  void reclaim(Instant now, std::uint16_t server);
+
+  void confirm_cut(Instant now, std::uint16_t server, Instant free_from);
+  void take_report(Instant now, std::uint16_t server, const Report& report, Rate cap);
+
+  // Someone may have been headless, and so have used what the token desk has saved up.
+  void close_desk(Instant now);
+
+  [[nodiscard]] bool involves(std::uint16_t server) const;
+
+  // The server has stopped answering, or answers again.
+  void reconsider(Instant now, std::uint16_t server);
+
+  // Does what is due. Returns whether that included a rebalance.
+  bool run(Instant now, const GroupLimits& limits, Instant overdrafts_from, std::vector<Stranded>& stranded);
+
+  // Asks for a rebalance soon.
+  void touch(Instant now);
+  [[nodiscard]] Instant due_at() const { return std::min(rebalance_at_, serve_at_); }
+
+  // The bytes a second at stake in the next rebalance.
+  [[nodiscard]] double urgency() const { return urgency_; }
+
+  // Whether a fresh account would be the same.
+  [[nodiscard]] bool at_rest(Instant now) const;
+
+ private:
+  class Rebalance;
+
+  [[nodiscard]] Holder* find(std::uint16_t server);
+  Holder& hold(Instant now, std::uint16_t server);
+  void reclaim(Instant now, Holder& holder);
+  void record(Instant now, Holder& holder, const Demand& demand);
+  TokenDesk& desk();
+  void set_desk_share(Instant now, Share slice, Share overdraft);
+
+  CapId id_;
+  Fleet& fleet_;
+  Ledger ledger_;
+  std::vector<Holder> holders_;  // Sorted by server.
+  std::unique_ptr<TokenDesk> desk_;
+  Share desk_slice_ = 0;
+  Duration desk_patience_ = kLongestHold;
+
+  Regime regime_ = Regime::kRoomy;
+  Instant overloaded_since_ = kNever;  // Demand has been at the cap since then, but for brief dips.
+  Instant dip_since_ = kNever;
+  Instant overdraft_until_ = kLongAgo;  // The end of the present or last episode.
+
+  Instant rebalanced_at_ = kLongAgo;
+  Instant rebalance_at_ = kNever;
+  Instant serve_at_ = kNever;
+  double urgency_ = 0;
+};
+
+}  // namespace tidegate

@@ -1,0 +1,208 @@
+#include "slices/client.h"
+
+#include <algorithm>
+
+#include "slices/codec.h"
+#include "slices/shares.h"
+
+namespace tidegate {
+namespace {
+
+constexpr Duration kKnockGap = 15ms;
+
+// News that follows a frame this closely waits to share the next one.
+constexpr Duration kFrameGap = 1ms;
+
+// Requests for tokens: at most this many a second from a region of up to 96 servers, and as many for each
+// server in a larger one. A server may get ahead of its part by kAskBurst.
+constexpr std::int64_t kAsksPerSecond = 18'000;
+constexpr std::int64_t kAskingServers = 96;
+constexpr Duration kAskBurst = 100ms;
+
+constexpr std::size_t kEntryBytes = 64;
+
+}  // namespace
+
+void SliceClient::set_region(Instant now, const Region& region) {
+  roster_version_ = region.roster_version;
+  default_slice_ = default_slice(region);
+  ask_gap_ =
+      Duration{1s} * std::min<std::int64_t>(std::ssize(region.servers), kAskingServers) / kAsksPerSecond;
+  tenure_.even = even_share(region);
+  tenure_.grace_share = std::min(tenure_.grace_share, tenure_.even);
+  tenure_.alone_rate = alone_rate(region);
+  // A lower default is safe at once. A higher one must come from the owner.
+  if (policer_.default_slice() > default_slice_) policer_.set_default_slice(now, default_slice_, now);
+  update_tenure(now);
+}
+
+void SliceClient::set_standing(Instant now, const Standing& standing) {
+  if (standing.lease != standing_.lease || standing.ballot != standing_.ballot) end_session(now);
+  standing_ = standing;
+  update_tenure(now);
+}
+
+void SliceClient::receive(Instant now, const wire::SliceMessage& message) {
+  if (message.ballot() != standing_.ballot || message.server() != self_.index) return;
+  if (now >= standing_.lease_until) return;
+  if (message.has_invite()) accept(now, message.invite());
+  if (!message.has_frame() || !session_ || message.frame().session() != session_->number) return;
+  session_->link.receive(now, message.frame(), [&](const wire::SliceBatch& batch) { apply(now, batch); });
+}
+
+void SliceClient::tick(Instant now) {
+  if (now >= standing_.lease_until) {
+    session_.reset();
+    next_knock_ = kNever;
+  }
+  if (session_) {
+    if (now >= next_frame_) add_reports(now);
+    flush(now);
+  } else if (now >= next_knock_) {
+    first_knock_ = std::min(first_knock_, now);
+    next_knock_ = now + kKnockGap;
+    wire::Envelope envelope;
+    envelope.mutable_slice()->mutable_knock()->set_lease(standing_.lease);
+    send(envelope);
+  }
+}
+
+Instant SliceClient::next_deadline() const {
+  if (!session_) return next_knock_;
+  Instant news = kNever;
+  if (!leaving_ && !session_->link.congested()) {
+    if (policer_.has_asks()) news = std::max(next_frame_, next_ask_at());
+    if (policer_.has_reports()) news = next_frame_;
+  }
+  return std::min(news, session_->link.next_deadline());
+}
+
+bool SliceClient::ready(Instant now) const {
+  const Rung rung = policer_.rung(now);
+  return rung == Rung::kHeadless || (welcomed_ && rung != Rung::kAlone);
+}
+
+void SliceClient::leave(Instant now) {
+  if (std::exchange(leaving_, true)) return;
+  policer_.forfeit(now);
+  welcomed_ = false;
+  update_tenure(now);
+  next_knock_ = kNever;
+  if (!session_) return;
+  session_->link.close_batch();
+  greet(now);
+  flush(now);
+}
+
+bool SliceClient::has_left() const {
+  return leaving_ && (!session_ || session_->link.overdue_at() == kNever);
+}
+
+void SliceClient::update_tenure(Instant now) {
+  if (standing_.lease == held_lease_) {
+    tenure_.lease_until = standing_.lease_until;
+    tenure_.grace_until = standing_.lease_until + kGraceLength;
+  }
+  tenure_.vouched_until = standing_.vouched_until;
+  tenure_.headless_until = standing_.headless_until;
+  policer_.set_tenure(now, leaving_ ? Tenure{} : tenure_);
+}
+
+void SliceClient::end_session(Instant now) {
+  session_.reset();
+  first_knock_ = kNever;
+  next_knock_ = leaving_ ? kNever : now;
+}
+
+void SliceClient::accept(Instant now, const wire::Invite& invite) {
+  if (session_ || leaving_ || invite.lease() != standing_.lease || invite.roster_version() != roster_version_)
+    return;
+  if (held_lease_ != standing_.lease) {
+    // The owner may have taken back anything of the old lease by the time that it reads the greeting.
+    policer_.forfeit(now);
+    held_lease_ = standing_.lease;
+    welcomed_ = false;
+  }
+  tenure_.grace_share = tenure_.even;
+  update_tenure(now);
+  session_.emplace(invite.session(), Link{std::clamp<Duration>(now - first_knock_, 0s, 50ms)});
+  next_knock_ = kNever;
+  greet(now);
+}
+
+void SliceClient::greet(Instant now) {
+  for (const Holding& holding : policer_.meet_owner(now)) {
+    encode(now, holding, *session_->link.batch(kEntryBytes).add_holdings());
+    ++stats_.demand_entries;
+  }
+  wire::Greeting& greeting = *session_->link.batch(kEntryBytes).mutable_greeting();
+  greeting.set_default_slice(policer_.default_slice());
+  greeting.set_farewell(leaving_);
+}
+
+void SliceClient::apply(Instant now, const wire::SliceBatch& batch) {
+  if (leaving_) return;
+  for (const wire::SliceGrant& grant : batch.grants()) apply(now, grant);
+  if (batch.has_welcome()) {
+    // This server may know of a larger roster than the owner does.
+    const Share slice = std::min(decode_share(batch.welcome().default_slice()), default_slice_);
+    policer_.set_default_slice(now, slice, now - micros(batch.welcome().age_us()));
+    welcomed_ = true;
+  }
+  for (const wire::SliceTokens& tokens : batch.tokens()) {
+    if (!is_cap(tokens.cap())) continue;
+    policer_.add_tokens(now, tokens.cap(),
+                        {tokens.bytes(), decode_instant(tokens.until_us()), tokens.refused_through()});
+  }
+}
+
+void SliceClient::apply(Instant now, const wire::SliceGrant& grant) {
+  if (!is_cap(grant.cap())) return;
+  Terms terms = decode(grant.terms());
+  if (terms.regime == Regime::kQuiet) terms.slice = std::min(terms.slice, policer_.default_slice());
+  if (policer_.limits(group_of(grant.cap())).mode != Mode::kLoose) terms.overdraft = 0;
+  const Instant free_from = policer_.set_terms(now, grant.cap(), terms, now - micros(grant.age_us()));
+  if (grant.cut())
+    add_report(policer_.report(now, grant.cap())).set_released_in_us(encode_wait(now, free_from));
+}
+
+void SliceClient::add_reports(Instant now) {
+  if (leaving_) return;
+  while (policer_.has_asks() && now >= next_ask_at() && !session_->link.congested()) {
+    const Report report = policer_.next_ask(now, asks_paid_until_ > now + kAskBurst / 2);
+    if (report.cap == 0) continue;
+    asks_paid_until_ = std::max(asks_paid_until_, now) + ask_gap_;
+    add_report(report);
+  }
+  while (policer_.has_reports() && !session_->link.congested()) {
+    if (const Report report = policer_.next_report(now); report.cap != 0) add_report(report);
+  }
+}
+
+wire::SliceReport& SliceClient::add_report(const Report& report) {
+  ++(report.ask.lengths.empty() ? stats_.demand_entries : stats_.token_requests);
+  wire::SliceReport& entry = *session_->link.batch(kEntryBytes + 3 * report.ask.lengths.size()).add_reports();
+  encode(report, entry);
+  return entry;
+}
+
+void SliceClient::flush(Instant now) {
+  session_->link.flush(now, [&](const wire::SliceFrame& frame) {
+    wire::Envelope envelope;
+    wire::SliceFrame& copy = *envelope.mutable_slice()->mutable_frame() = frame;
+    copy.set_session(session_->number);
+    copy.set_server_clock_us(to_micros(now));
+    if (frame.sequence() != 0) next_frame_ = now + kFrameGap;
+    send(envelope);
+  });
+}
+
+void SliceClient::send(wire::Envelope& envelope) {
+  envelope.mutable_slice()->set_ballot(standing_.ballot);
+  envelope.mutable_slice()->set_server(self_.index);
+  if (standing_.ballot != 0) outbox_.send(standing_.via.value_or(owner_of(standing_.ballot)), envelope);
+}
+
+Instant SliceClient::next_ask_at() const { return asks_paid_until_ - kAskBurst; }
+
+}  // namespace tidegate

@@ -1,0 +1,86 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "base/region.h"
+#include "police/terms.h"
+#include "slices/link.h"
+#include "slices/stats.h"
+
+namespace tidegate {
+
+// What the owner knows of one server.
+struct Peer {
+  enum class State : std::uint8_t {
+    kUnknown,   // It may hold anything.
+    kGreeting,  // It is listing what it holds. Until it is done, it is charged as before.
+    kLive,
+    kGone,  // Proved to have no lease, or stopped.
+  };
+
+  State state = State::kUnknown;
+  bool in_roster = false;
+  bool overdue = false;  // Live, but not answering.
+  bool welcomed = false;
+  bool has_news = false;  // Its link is waiting to be flushed.
+  NodeId route;           // Where its last message came from.
+  Share default_slice = 0;
+
+  std::int64_t session = 0;
+  std::optional<Link> link;
+  std::vector<Holding> greeting;
+  Instant greeted_at = kLongAgo;
+  Instant lease_ended_by = kLongAgo;  // Once it is gone.
+  Instant void_through = kLongAgo;    // Sessions offered by then belong to a lease that is over.
+  Instant wake_at = kNever;
+
+  // The server's clock read at least `clock_seen` at `clock_seen_at`.
+  Instant clock_seen;
+  Instant clock_seen_at;
+
+  [[nodiscard]] bool answering() const { return state == State::kLive && welcomed && !overdue; }
+
+  // A time on the server's clock that comes no later than `time` on this one.
+  [[nodiscard]] Instant no_later_than(Instant time) const {
+    return clock_seen + at_most(time - clock_seen_at);
+  }
+};
+
+// The servers as every cap's account sees them, and its way to reach them.
+class Fleet {
+ public:
+  Fleet(const Region& region, SliceServiceStats& stats);
+
+  [[nodiscard]] const std::vector<std::uint16_t>& roster() const { return roster_; }
+  [[nodiscard]] bool knows(std::uint32_t server) const {
+    return server < peers_.size() && peers_[server].in_roster;
+  }
+  Peer& operator[](std::uint16_t server) { return peers_[server]; }
+  const Peer& operator[](std::uint16_t server) const { return peers_[server]; }
+
+  void grant(Instant now, std::uint16_t server, CapId cap, Terms terms, Instant since, bool cut);
+  void give_tokens(std::uint16_t server, CapId cap, const Tokens& tokens);
+  wire::SliceBatch& batch(std::uint16_t server);
+
+  [[nodiscard]] bool has_news() const { return !news_.empty(); }
+
+  // The servers that were given something since the last call.
+  [[nodiscard]] std::vector<std::uint16_t> take_news();
+
+  Share even = 0;
+  Share default_slice = 0;
+  Share alone = 0;
+  Instant known_since = kNever;      // Before this, shares may have been in use that the ledgers never saw.
+  Instant vouched_since = kNever;    // Nobody was headless from this time...
+  Instant vouched_until = kLongAgo;  // ...to this one.
+
+ private:
+  std::vector<Peer> peers_;  // By server index.
+  std::vector<std::uint16_t> roster_;
+  std::vector<std::uint16_t> news_;
+  SliceServiceStats& stats_;
+};
+
+}  // namespace tidegate

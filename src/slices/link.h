@@ -1,0 +1,73 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/functional/function_ref.h>
+
+#include <cstdint>
+#include <deque>
+
+#include "base/time.h"
+#include "wire/slice.pb.h"
+
+namespace tidegate {
+
+// One end of a session's stream: each batch arrives once and in order, over datagrams that may take different
+// routes. TCP cannot be relayed by a replica, and waits far too long after a loss.
+class Link {
+ public:
+  using Send = absl::FunctionRef<void(const wire::SliceFrame&)>;
+  using Deliver = absl::FunctionRef<void(const wire::SliceBatch&)>;
+
+  explicit Link(Duration round_trip) : round_trip_(round_trip), spread_(round_trip / 2) {}
+
+  // The batch to which to add an entry of at most `bytes`. Each batch fits one datagram.
+  wire::SliceBatch& batch(std::size_t bytes);
+
+  void close_batch() { batch_open_ = false; }
+  void acknowledge_soon(Instant now) { acknowledge_at_ = now; }
+
+  // Sends new batches, repeats lost ones, and acknowledges, as each is due.
+  void flush(Instant now, Send send);
+  void receive(Instant now, const wire::SliceFrame& frame, Deliver deliver);
+  [[nodiscard]] Instant next_deadline() const;
+
+  // Whether so much is unacknowledged that the sender should keep its news until later.
+  [[nodiscard]] bool congested() const { return outgoing_.size() >= kWindowFrames / 2; }
+
+  // From when the other end counts as not answering; kNever if nothing awaits an answer.
+  [[nodiscard]] Instant overdue_at() const;
+
+  // Nearly every round trip is shorter.
+  [[nodiscard]] Duration slow_round_trip() const { return round_trip_ + 3 * spread_; }
+
+ private:
+  static constexpr std::size_t kWindowFrames = 64;
+
+  struct Outgoing {
+    wire::SliceFrame frame;
+    Instant first_sent;
+    bool repeated = false;
+  };
+
+  void transmit(Instant now, wire::SliceFrame& frame, Send send);
+  void acknowledge(Instant now, const wire::SliceFrame& frame);
+  [[nodiscard]] bool can_send() const { return sent_ < std::min(outgoing_.size(), kWindowFrames); }
+  [[nodiscard]] Duration timeout() const;
+
+  std::deque<Outgoing> outgoing_;  // Unacknowledged, oldest first. The first `sent_` have been sent.
+  std::size_t sent_ = 0;
+  bool batch_open_ = false;
+  std::size_t open_bytes_ = 0;
+  std::uint64_t last_sequence_ = 0;
+  Instant repeat_at_ = kNever;
+  Duration round_trip_;
+  Duration spread_;
+  double loss_ = 0;  // Timeouts for each frame sent, lately.
+
+  absl::btree_map<std::uint64_t, wire::SliceBatch> early_;
+  std::uint64_t delivered_ = 0;
+  Instant delivered_at_;
+  Instant acknowledge_at_ = kNever;
+};
+
+}  // namespace tidegate

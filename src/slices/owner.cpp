@@ -1,0 +1,150 @@
+#include "slices/owner.h"
+
+#include <algorithm>
+
+namespace tidegate {
+namespace {
+
+// One tick runs at most this many accounts, so that a storm leaves time for the leases.
+constexpr std::size_t kAccountsPerTick = 128;
+
+// An earlier owner's overdrafts have ended, and paused, by then.
+constexpr Duration kOverdraftWait = 2500ms;
+
+constexpr std::size_t kMaxStranded = 20'000;
+
+}  // namespace
+
+Owner::Owner(Instant now, Ballot ballot, const Region& region, const std::vector<GroupLimits>& limits,
+             Outbox& outbox, SliceServiceStats& stats)
+    : ballot_(ballot),
+      roster_version_(region.roster_version),
+      limits_(limits),
+      outbox_(outbox),
+      stats_(stats),
+      fleet_(region, stats),
+      started_at_(now) {}
+
+void Owner::set_mandate(Instant now, const Mandate& mandate) {
+  if (now >= fleet_.vouched_until && now < mandate.vouched_until) {
+    fleet_.vouched_since = now;
+    for_each_account([&](Account& account) {
+      account.close_desk(now);
+      account.touch(now);
+    });
+  }
+  fleet_.vouched_until = std::max(fleet_.vouched_until, mandate.vouched_until);
+  for (const Silence& silence : mandate.silences) take_silence(now, silence);
+}
+
+void Owner::limits_changed(Instant now, GroupId group) {
+  for (const CapId cap : {cap_id(group, Direction::kIngress), cap_id(group, Direction::kEgress)}) {
+    if (cap >= slots_.size() || !slots_[cap].account) continue;
+    slots_[cap].account->touch(now);
+    schedule(cap);
+  }
+}
+
+void Owner::tick(Instant now) {
+  if (!open_ && now >= open_at_) {
+    open_ = true;
+    fleet_.known_since = open_at_;
+    for (const std::uint16_t server : fleet_.roster()) {
+      if (fleet_[server].state == Peer::State::kLive) welcome(now, server);
+    }
+    for_each_account([&](Account& account) { account.touch(now); });
+  }
+  if (open_) run_accounts(now);
+  for (const std::uint16_t server : fleet_.take_news()) attend(now, server);
+  while (!peer_timers_.empty() && peer_timers_.top().first <= now) {
+    const auto [at, server] = peer_timers_.top();
+    peer_timers_.pop();
+    if (fleet_[server].wake_at != at) continue;
+    fleet_[server].wake_at = kNever;
+    attend(now, server);
+  }
+}
+
+Instant Owner::next_deadline() const {
+  if (!backlog_.empty() || fleet_.has_news()) return kLongAgo;
+  const Instant peers = peer_timers_.empty() ? kNever : peer_timers_.top().first;
+  if (!open_) return std::min(peers, open_at_);
+  return account_timers_.empty() ? peers : std::min(peers, account_timers_.top().first);
+}
+
+void Owner::collect_stranded(std::vector<Stranded>& stranded) {
+  for (const auto& [key, fraction] : stranded_) stranded.push_back({key.first, key.second, fraction});
+  stranded_.clear();
+}
+
+Account& Owner::account(CapId cap) {
+  if (cap >= slots_.size()) slots_.resize(cap + 1);
+  Slot& slot = slots_[cap];
+  if (!slot.account) {
+    slot.account = std::make_unique<Account>(cap, fleet_);
+    slot.place = caps_.size();
+    caps_.push_back(cap);
+  }
+  return *slot.account;
+}
+
+void Owner::for_each_account(absl::FunctionRef<void(Account&)> visit) {
+  for (const CapId cap : caps_) {
+    visit(*slots_[cap].account);
+    schedule(cap);
+  }
+}
+
+void Owner::schedule(CapId cap) {
+  Slot& slot = slots_[cap];
+  const Instant due = slot.account->due_at();
+  if (due >= slot.wake_at) return;
+  slot.wake_at = due;
+  account_timers_.emplace(due, cap);
+}
+
+void Owner::run_accounts(Instant now) {
+  while (!account_timers_.empty() && account_timers_.top().first <= now) {
+    const auto [at, cap] = account_timers_.top();
+    account_timers_.pop();
+    Slot& slot = slots_[cap];
+    if (slot.wake_at != at) continue;
+    slot.wake_at = kLongAgo;
+    backlog_.emplace_back(slot.account->urgency(), cap);
+    std::ranges::push_heap(backlog_);
+  }
+  for (std::size_t count = 0; count < kAccountsPerTick && !backlog_.empty(); ++count) {
+    std::ranges::pop_heap(backlog_);
+    const CapId cap = backlog_.back().second;
+    backlog_.pop_back();
+    run_account(now, cap);
+  }
+}
+
+void Owner::run_account(Instant now, CapId cap) {
+  Slot& slot = slots_[cap];
+  slot.wake_at = kNever;
+  if (slot.account->run(now, limits(cap), started_at_ + kOverdraftWait, fresh_stranded_)) ++stats_.rebalances;
+  for (const Stranded& share : fresh_stranded_) {
+    if (stranded_.size() >= kMaxStranded) break;
+    double& fraction = stranded_[{share.cap, share.server}];
+    fraction = std::max(fraction, share.fraction);
+  }
+  fresh_stranded_.clear();
+
+  if (!slot.account->at_rest(now)) {
+    schedule(cap);
+    return;
+  }
+  slot.account.reset();
+  slots_[caps_.back()].place = slot.place;
+  caps_[slot.place] = caps_.back();
+  caps_.pop_back();
+}
+
+const GroupLimits& Owner::limits(CapId cap) const {
+  static constexpr GroupLimits kUnused{};
+  return group_of(cap) < limits_.size() ? limits_[group_of(cap)] : kUnused;
+}
+
+}  // namespace tidegate

@@ -1,0 +1,85 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/functional/function_ref.h>
+
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <queue>
+#include <vector>
+
+#include "lease/standing.h"
+#include "slices/account.h"
+#include "wire/outbox.h"
+
+namespace tidegate {
+
+// The owner of the slices, for one ballot. It starts knowing nothing, and hands nothing out until every
+// server has said what it holds or been proved to have no lease.
+class Owner {
+ public:
+  Owner(Instant now, Ballot ballot, const Region& region, const std::vector<GroupLimits>& limits,
+        Outbox& outbox, SliceServiceStats& stats);
+
+  void set_mandate(Instant now, const Mandate& mandate);
+  void limits_changed(Instant now, GroupId group);
+  void receive(Instant now, NodeId from, const wire::SliceMessage& message);
+  void tick(Instant now);
+  [[nodiscard]] Instant next_deadline() const;
+
+  [[nodiscard]] bool allocating() const { return open_; }
+  [[nodiscard]] std::size_t busy_caps() const { return caps_.size(); }
+  void collect_stranded(std::vector<Stranded>& stranded);
+
+ private:
+  template <typename Key>
+  using Timers =
+      std::priority_queue<std::pair<Instant, Key>, std::vector<std::pair<Instant, Key>>, std::greater<>>;
+
+  struct Slot {
+    std::unique_ptr<Account> account;
+    Instant wake_at = kNever;  // The one timer that counts; kLongAgo while in the backlog.
+    std::size_t place = 0;     // In `caps_`.
+  };
+
+  // ---- Sessions (owner_sessions.cpp)
+  void invite(Instant now, NodeId from, const wire::SliceMessage& knock);
+  void receive_frame(Instant now, NodeId from, std::uint16_t server, const wire::SliceFrame& frame);
+  void take_batch(Instant now, std::uint16_t server, const wire::SliceBatch& batch);
+  void take_greeting(Instant now, std::uint16_t server, const wire::Greeting& greeting);
+  void welcome(Instant now, std::uint16_t server);
+  void take_silence(Instant now, const Silence& silence);
+  void attend(Instant now, std::uint16_t server);
+  void wake_peer(std::uint16_t server, Instant at);
+  void send(NodeId route, std::uint16_t server, wire::Envelope& envelope);
+  void plan_opening(Instant now);
+
+  // ---- Accounts (owner.cpp)
+  Account& account(CapId cap);
+  void for_each_account(absl::FunctionRef<void(Account&)> visit);
+  void schedule(CapId cap);
+  void run_accounts(Instant now);
+  void run_account(Instant now, CapId cap);
+  [[nodiscard]] const GroupLimits& limits(CapId cap) const;
+
+  Ballot ballot_;
+  std::uint64_t roster_version_;
+  const std::vector<GroupLimits>& limits_;
+  Outbox& outbox_;
+  SliceServiceStats& stats_;
+  Fleet fleet_;
+  Instant started_at_;
+  Instant open_at_ = kNever;
+  bool open_ = false;
+
+  std::vector<Slot> slots_;  // By CapId.
+  std::vector<CapId> caps_;  // Those that have an account.
+  Timers<CapId> account_timers_;
+  Timers<std::uint16_t> peer_timers_;
+  std::vector<std::pair<double, CapId>> backlog_;  // Due and not yet run: a heap by urgency.
+  std::vector<Stranded> fresh_stranded_;
+  absl::btree_map<std::pair<CapId, std::uint16_t>, double> stranded_;
+};
+
+}  // namespace tidegate

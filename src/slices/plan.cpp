@@ -1,0 +1,91 @@
+#include "slices/plan.h"
+
+#include <algorithm>
+#include <cmath>
+#include <limits>
+
+namespace tidegate {
+namespace {
+
+// Of what demand leaves over, this much goes into the slices as headroom. The rest stays with the owner.
+constexpr double kHeadroomPart = 0.7;
+
+// Small demands get several times the margin that they need, which saves reports as they wander.
+constexpr double kMostMargins = 10;
+
+[[nodiscard]] double margin(const Claim& claim) {
+  if (claim.demand <= 0) return 0;
+  return claim.demand * (0.3 + claim.error) + 3 * std::sqrt(claim.demand * claim.lump) + 3 * claim.lump;
+}
+
+double divide_with_headroom(std::span<Claim> claims, Pressure pressure, double budget) {
+  const double spare = std::max(0.0, budget - pressure.demand);
+  const double margins = std::min(kMostMargins, kHeadroomPart * spare / std::max(pressure.margin, 1e-12));
+  for (Claim& claim : claims) {
+    claim.target = claim.demand + margins * margin(claim);
+    claim.low = claim.demand + std::min(1.0, 0.4 * margins) * margin(claim);
+    claim.high = std::numeric_limits<double>::infinity();
+  }
+  return spare * 0.12;
+}
+
+// Shares follow demand, so that a flow sees the same loss on whichever server it lands.
+void divide_in_proportion(std::span<Claim> claims, Pressure pressure, double budget) {
+  const double load = pressure.demand / budget;
+  const double tolerance = std::clamp((load - 1) / 3, 0.01, 0.08);
+  for (Claim& claim : claims) {
+    claim.target = claim.demand / load;
+    claim.low = claim.target * (1 - tolerance - claim.error / 2);
+    claim.high = claim.target * (1 + tolerance + claim.error / 2);
+  }
+}
+
+}  // namespace
+
+Pressure measure(std::span<const Claim> claims) {
+  Pressure pressure;
+  for (const Claim& claim : claims) {
+    pressure.demand += claim.demand;
+    pressure.margin += margin(claim);
+  }
+  return pressure;
+}
+
+bool is_roomy(Pressure pressure, double budget) {
+  return pressure.demand < 0.7 * budget && pressure.demand + 0.6 * pressure.margin < budget;
+}
+
+Regime choose_regime(Pressure pressure, double budget, Regime present) {
+  if (pressure.demand <= 0) return Regime::kRoomy;
+  const double load = pressure.demand / std::max(budget, 1e-9);
+  if (load > (present == Regime::kOver ? 1.17 : 1.25)) return Regime::kOver;
+  if (load > (present >= Regime::kFull ? 0.94 : 0.97)) return Regime::kFull;
+  return is_roomy(pressure, present >= Regime::kTight ? 0.85 * budget : budget) ? Regime::kRoomy
+                                                                                : Regime::kTight;
+}
+
+double divide(std::span<Claim> claims, Pressure pressure, double budget, Regime regime) {
+  if (regime < Regime::kFull) return divide_with_headroom(claims, pressure, budget);
+  divide_in_proportion(claims, pressure, std::max(budget, 1e-9));
+  return 0;
+}
+
+bool is_thin(const Claim& claim, double load, Regime regime, bool thin_now) {
+  if (claim.demand <= 0) return thin_now;
+  if (claim.error > 0.75) return thin_now;
+  if (regime == Regime::kRoomy) return false;
+  const double fewest = regime == Regime::kTight ? 15 : 30;
+  const double lumps = claim.demand / std::max(1.0, load) / claim.lump;
+  return thin_now ? lumps * (1 - claim.error) < fewest : lumps * (1 + claim.error) < 0.7 * fewest;
+}
+
+Duration overload_patience(double lump, double share, double load) {
+  // A queue fed `excess` too fast empties with a chance that falls exponentially with its length.
+  constexpr double kIdlePart = 0.002;
+  const double gap = lump / std::max(share, 1e-9);
+  const double excess = std::max(0.02, load - 1);
+  const double gaps = std::log(std::max(1.0, gap / (excess * kIdlePart))) / (2 * std::log1p(excess));
+  return std::min(kLongestHold, 4ms + from_seconds(std::min(1.0, gap * std::min(gaps, 40.0))));
+}
+
+}  // namespace tidegate

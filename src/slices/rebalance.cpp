@@ -1,0 +1,389 @@
+#include <algorithm>
+#include <cmath>
+#include <numeric>
+
+#include "slices/account.h"
+#include "slices/shares.h"
+
+namespace tidegate {
+namespace {
+
+// A move makes demand look doubled for a moment. Queues are shortened only for an overload that outlasts
+// that.
+constexpr double kOverloadLevel = 0.97;
+constexpr Duration kOverloadProof = 200ms;
+constexpr Duration kLongestDip = 150ms;
+
+// A share that becomes free sooner than this is planned with.
+constexpr Duration kSoon = 30ms;
+
+// Loose mode: an episode's worth, at the whole cap, keeps the worst second under 140%.
+constexpr Duration kOverdraftLength = 380ms;
+constexpr Duration kOverdraftPause = 2s;
+
+// A server that has had no demand for this long goes back to the default slice, if the cap is quiet.
+constexpr Duration kIdleLife = 12s;
+constexpr Duration kHousekeepingGap = 4s;
+
+// Less than this is not worth a message.
+constexpr double kCrumb = 0.0005;
+
+}  // namespace
+
+// One pass over a cap: measure, plan, cut what others need, hand out what is free, and tell the servers.
+class Account::Rebalance {
+ public:
+  Rebalance(Account& account, Instant now, const GroupLimits& limits)
+      : account_(account),
+        fleet_(account.fleet_),
+        now_(now),
+        cap_(limits.cap(direction_of(account.id_))),
+        cap_bytes_(std::max(1.0, static_cast<double>(cap_.bits_per_second) / 8)),
+        loose_(limits.mode == Mode::kLoose),
+        tokens_allowed_(now < fleet_.vouched_until && cap_.bits_per_second > 0) {}
+
+  // Returns when to rebalance again if no report comes.
+  Instant run(Instant overdrafts_from, std::vector<Stranded>& stranded) {
+    gather();
+    if (defaults_ > 0 && !is_roomy(pressure_, budget_)) {
+      recall_defaults();
+      gather();
+    }
+    account_.regime_ = choose_regime(pressure_, budget_, account_.regime_);
+    if (sort_out_thin()) gather();
+    track_overload();
+
+    const double reserve = divide(claims_, pressure_, budget_, account_.regime_);
+    cut(reserve);
+    set_desk(std::min(account_.desk_slice_, shares_.back().slice), 0);
+    raise();
+    if (loose_ && now_ >= overdrafts_from) overdraw();
+    publish();
+    if (pressure_.demand > budget_ && stuck_ > kCrumb) list_stranded(stranded);
+    if (account_.regime_ == Regime::kRoomy) retire_idle();
+    wake_at(account_.ledger_.next_release(now_));
+    return next_;
+  }
+
+ private:
+  // What a claim is to be given.
+  struct Outcome {
+    Holder* holder = nullptr;  // Null for the token desk, which is the last claim.
+    Share slice = 0;
+    Share overdraft = 0;
+    Instant since;
+  };
+
+  [[nodiscard]] Claim claim_of(double rate, double lump, double arrivals, Share held) const {
+    return {.demand = rate / cap_bytes_,
+            .lump = std::max(1.0, lump) / cap_bytes_,
+            .error = 1 / std::sqrt(std::max(1.0, arrivals)),
+            .held = to_fraction(held)};
+  }
+
+  [[nodiscard]] Claim claim_of(const Holder& holder) const {
+    return claim_of(cap_.bits_per_second == 0 ? 0 : holder.rate, holder.lump, holder.arrivals,
+                    holder.granted);
+  }
+
+  void gather() {
+    claims_.clear();
+    shares_.clear();
+    stuck_ = 0;
+    double idle_bytes = 0;
+    for (Holder& holder : account_.holders_) {
+      if (!fleet_[holder.server].answering()) {
+        stuck_ += to_fraction(holder.charged);
+        continue;
+      }
+      Claim& claim = claims_.emplace_back(claim_of(holder));
+      if (holder.thin) claim.demand = 0;
+      if (claim.demand > 0) idle_bytes += std::min<double>(holder.lump, 3000);
+      shares_.push_back({&holder, holder.granted, 0, now_});
+    }
+    gather_desk();
+    pressure_ = measure(claims_);
+
+    // Each slice wastes about a packet a second, and tokens the time that they spend in flight. Handing out a
+    // little more than the cap makes up for that, and for the drift allowance.
+    const double waste = 2 * idle_bytes / cap_bytes_ + 0.008 * std::min(1.0, claims_.back().demand);
+    total_ = std::min(to_fraction(kLedgerLimit), to_seconds(kWindow) + 0.0005 + waste);
+    const Ledger& ledger = account_.ledger_;
+    stuck_ += static_cast<double>(ledger.free_since(kNever) - ledger.free_since(now_ + kSoon)) / kWholeCap;
+    defaults_ = to_fraction(fleet_.default_slice) *
+                static_cast<double>(fleet_.roster().size() - account_.holders_.size());
+    budget_ = std::max(0.0, total_ - stuck_ - defaults_);
+  }
+
+  void gather_desk() {
+    Demand demand;
+    if (account_.desk_ && tokens_allowed_) {
+      DemandWatch& watch = account_.desk_->demand();
+      demand = watch.report(now_, account_.regime_);
+      wake_at(watch.silence_due(account_.regime_));
+      // A share must pay for a whole packet within the desk's horizon to be of any use.
+      if (account_.desk_->has_waiting() && demand.rate > 0)
+        demand.rate = std::max(demand.rate, 6 * std::min(demand.lump, 9000.0));
+    }
+    claims_.push_back(claim_of(demand.rate, demand.lump, demand.arrivals, account_.desk_slice_));
+    shares_.push_back({nullptr, account_.desk_slice_, 0, now_});
+  }
+
+  // Gives every server a Holder, so that its default slice can be cut like any other.
+  void recall_defaults() {
+    for (const std::uint16_t server : fleet_.roster()) {
+      if (account_.involves(server)) continue;
+      Holder& holder = account_.hold(now_, server);
+      if (fleet_[server].state == Peer::State::kGone) account_.reclaim(now_, holder);
+    }
+  }
+
+  // Moves servers between slices and the token desk. Returns whether any moved.
+  bool sort_out_thin() {
+    const double load = pressure_.demand / std::max(budget_, 0.5);
+    const double desk_demand = claims_.back().demand;
+    double moved = 0;
+    bool changed = false;
+    bool any_thin = false;
+    for (const Outcome& share : shares_) {
+      Holder* holder = share.holder;
+      if (holder == nullptr) continue;
+      Claim claim = claim_of(*holder);
+      // A server without a slice does not report silence.
+      if (holder->thin && holder->granted == 0 &&
+          to_seconds(now_ - holder->heard_at) * claim.demand > 5 * claim.lump + 0.02 * claim.demand) {
+        claim.demand = holder->rate = 0;
+      }
+      const bool thin = tokens_allowed_ && is_thin(claim, load, account_.regime_, holder->thin);
+      any_thin = any_thin || (thin && claim.demand > 0);
+      if (thin == holder->thin) continue;
+      holder->thin = thin;
+      moved += thin ? claim.demand : -claim.demand;
+      changed = true;
+    }
+    if (changed && desk_demand > 0)
+      account_.desk_->demand().rescale(any_thin ? std::max(0.05, 1 + moved / desk_demand) : 0);
+    return changed;
+  }
+
+  void track_overload() {
+    Instant& since = account_.overloaded_since_;
+    Instant& dip = account_.dip_since_;
+    if (dip != kNever && now_ >= dip + kLongestDip) since = dip = kNever;
+    if (pressure_.demand >= (since == kNever ? kOverloadLevel : kOverloadLevel - 0.03)) {
+      since = std::min(since, now_);
+      dip = kNever;
+    } else if (since != kNever) {
+      dip = std::min(dip, now_);
+      wake_at(dip + kLongestDip);
+    }
+    if (since != kNever) wake_at(since + kOverloadProof);
+    overloaded_ = since != kNever && std::min(now_, dip) >= since + kOverloadProof;
+  }
+
+  [[nodiscard]] bool may_change(std::size_t i) const {
+    return shares_[i].holder == nullptr || !shares_[i].holder->confirming();
+  }
+
+  void set(std::size_t i, Share slice) {
+    shares_[i].slice = slice;
+    claims_[i].held = to_fraction(slice);
+  }
+
+  // The claims for which `gap` is positive, widest first.
+  template <typename Gap>
+  [[nodiscard]] std::vector<std::pair<double, std::size_t>> ranked(Gap gap) const {
+    std::vector<std::pair<double, std::size_t>> order;
+    for (std::size_t i = 0; i < claims_.size(); ++i) {
+      if (const double width = gap(claims_[i]); width > 1e-7 && may_change(i)) order.emplace_back(width, i);
+    }
+    std::ranges::sort(order, std::greater{});
+    return order;
+  }
+
+  void cut(double reserve) {
+    double missing = reserve - budget_;
+    for (std::size_t i = 0; i < claims_.size(); ++i) {
+      const Claim& claim = claims_[i];
+      const Holder* holder = shares_[i].holder;
+      // A server that has a slice of a crowded cap does not ask for tokens.
+      const bool in_the_way =
+          holder != nullptr && holder->thin && holder->rate > 0 && account_.regime_ > Regime::kRoomy;
+      if (may_change(i) && (claim.held > claim.high || in_the_way))
+        set(i, std::min(shares_[i].slice, to_share(claim.target)));
+      missing += claim.held < claim.low ? claim.target : claim.held;
+    }
+    if (missing <= kCrumb) return;
+    for (const auto& [excess, i] : ranked([](const Claim& claim) { return claim.held - claim.target; })) {
+      set(i, to_share(claims_[i].target));
+      missing -= excess;
+      if (missing <= 0) break;
+    }
+  }
+
+  void raise() {
+    const auto unallotted = static_cast<std::int64_t>(kLedgerLimit - total_ * kWholeCap);
+    auto free = static_cast<Share>(
+        std::clamp<std::int64_t>(account_.ledger_.free_since(now_) - unallotted, 0, kLedgerLimit));
+    const auto give = [&](std::size_t i, Share amount) {
+      amount = std::min(amount, free);
+      if (amount <= 0) return;
+      free -= amount;
+      set(i, shares_[i].slice + amount);
+      if (shares_[i].holder == nullptr) {
+        set_desk(shares_[i].slice, 0);
+      } else {
+        shares_[i].since = account_.ledger_.take(now_, amount);
+      }
+    };
+
+    // Packets that wait at the desk come first, if there is room: their servers have nothing else.
+    const bool full = account_.regime_ >= Regime::kFull;
+    if (!full && tokens_allowed_ && account_.desk_ && account_.desk_->has_waiting()) {
+      give(claims_.size() - 1, std::min(free / 2, account_.desk_->share_wanted(cap_) - account_.desk_slice_));
+    }
+    const auto starved = [](const Claim& claim) {
+      return claim.held < claim.low ? claim.target - claim.held : 0;
+    };
+    for (const auto& [gap, i] : ranked(starved)) {
+      if (free > to_share(std::min(kCrumb, gap / 4))) give(i, to_share(gap));
+    }
+    if (!full || free < to_share(2 * kCrumb)) return;
+    for (const auto& [gap, i] : ranked([](const Claim& claim) { return claim.target - claim.held; })) {
+      if (free > to_share(kCrumb / 2) && shares_[i].since == now_) give(i, to_share(gap));
+    }
+  }
+
+  // Lends what silent servers hold, outside the ledger, for one episode.
+  void overdraw() {
+    const double amount = std::min({stuck_, 1.0, 1.15 * pressure_.demand - budget_});
+    Instant& until = account_.overdraft_until_;
+    if (amount < 0.02 || pressure_.demand < budget_) return;
+    if (now_ >= until + kOverdraftPause) until = now_ + kOverdraftLength;
+    if (now_ >= until) return;
+    wake_at(until);
+    for (std::size_t i = 0; i < claims_.size(); ++i)
+      shares_[i].overdraft = to_share(amount * claims_[i].demand / pressure_.demand);
+  }
+
+  void set_desk(Share slice, Share overdraft) {
+    if (!account_.desk_) return;
+    // Lowering an overdraft and raising it again would lose the desk's savings.
+    const Share kept = now_ < account_.overdraft_until_ ? account_.desk_->share() - account_.desk_slice_ : 0;
+    account_.set_desk_share(now_, slice, std::max(overdraft, kept));
+  }
+
+  [[nodiscard]] Duration patience(const Claim& claim) const {
+    if (!overloaded_ || claim.held <= 0 || account_.regime_ < Regime::kFull) return kLongestHold;
+    return overload_patience(claim.lump, claim.held, pressure_.demand);
+  }
+
+  void publish() {
+    if (account_.desk_) account_.set_desk_share(now_, shares_.back().slice, shares_.back().overdraft);
+    account_.desk_patience_ = patience(claims_.back());
+    for (std::size_t i = 0; i + 1 < claims_.size(); ++i) {
+      if (may_change(i)) publish(*shares_[i].holder, shares_[i], patience(claims_[i]));
+    }
+  }
+
+  void publish(Holder& holder, const Outcome& outcome, Duration patience) {
+    const auto patience_ms = static_cast<std::uint16_t>(patience / 1ms);
+    const bool new_slice = outcome.slice != holder.granted;
+    const bool new_overdraft =
+        outcome.overdraft < holder.overdraft || outcome.overdraft > holder.overdraft + holder.overdraft / 4;
+    const std::uint16_t old_ms = holder.patience_ms == 0 ? kLongestHold / 1ms : holder.patience_ms;
+    const bool new_manner =
+        holder.regime != account_.regime_ || patience_ms > 2 * old_ms || old_ms > 2 * patience_ms;
+    const bool listens = holder.granted > 0 && holder.rate > 0 && !holder.thin;
+    if (!new_slice && !new_overdraft && !(listens && new_manner)) return;
+
+    const bool is_cut = outcome.slice < holder.granted;
+    fleet_.grant(now_, holder.server, account_.id_,
+                 {outcome.slice, account_.regime_, patience, outcome.overdraft, account_.overdraft_until_},
+                 outcome.since, is_cut);
+    holder.granted = outcome.slice;
+    holder.charged = std::max(holder.charged, outcome.slice);
+    holder.overdraft = outcome.overdraft;
+    holder.regime = account_.regime_;
+    holder.patience_ms = patience_ms;
+  }
+
+  void list_stranded(std::vector<Stranded>& stranded) const {
+    for (const Holder& holder : account_.holders_) {
+      if (!fleet_[holder.server].answering() && holder.charged > fleet_.alone) {
+        stranded.push_back({account_.id_, holder.server, to_fraction(holder.charged)});
+      }
+    }
+  }
+
+  // Undoes, for a cap that has gone quiet, everything that costs memory or makes a first packet wait.
+  void retire_idle() {
+    wake_at(now_ + kHousekeepingGap);
+    if (pressure_.demand + pressure_.margin > 0.25 * (budget_ + defaults_)) return;
+    std::erase_if(account_.holders_, [&](Holder& holder) { return retire(holder); });
+    if (account_.desk_ && !account_.desk_->has_waiting() &&
+        now_ > account_.desk_->demand().last_arrival() + kIdleLife) {
+      account_.set_desk_share(now_, 0, 0);
+      account_.desk_.reset();
+    }
+  }
+
+  // Returns whether the holder is now like any server without one.
+  bool retire(Holder& holder) {
+    const Peer& peer = fleet_[holder.server];
+    const bool idle = now_ > holder.heard_at + kIdleLife && (holder.rate == 0 || holder.thin);
+    if (!idle || holder.confirming() || !(peer.answering() || peer.state == Peer::State::kGone)) return false;
+    const Share slice = fleet_.default_slice;
+    if (holder.granted < slice) {
+      // A default slice is taken to have been held for a whole window.
+      if (account_.ledger_.free_since(now_ - kWindow) < slice - holder.granted + kWholeCap / 8) return false;
+      account_.ledger_.take(now_, slice - holder.granted);
+      holder.charged = slice;
+    }
+    if (peer.answering() && holder.regime != Regime::kQuiet) {
+      fleet_.grant(now_, holder.server, account_.id_, {.slice = slice}, now_ - kWindow,
+                   holder.granted > slice);
+    }
+    holder.granted = slice;
+    holder.regime = Regime::kQuiet;
+    return !holder.confirming();
+  }
+
+  void wake_at(Instant time) {
+    if (time > now_) next_ = std::min(next_, time);
+  }
+
+  Account& account_;
+  Fleet& fleet_;
+  Instant now_;
+  Rate cap_;
+  double cap_bytes_;
+  bool loose_;
+  bool tokens_allowed_;
+
+  std::vector<Claim> claims_;    // Of the servers that answer, and last the token desk's.
+  std::vector<Outcome> shares_;  // One for each claim.
+  Pressure pressure_;
+  double total_ = 0;     // What to hand out in all.
+  double stuck_ = 0;     // Held by servers that do not answer, or in their grace.
+  double defaults_ = 0;  // Held by servers without a Holder.
+  double budget_ = 0;    // What is left for the claims.
+  bool overloaded_ = false;
+  Instant next_ = kNever;
+};
+
+bool Account::run(Instant now, const GroupLimits& limits, Instant overdrafts_from,
+                  std::vector<Stranded>& stranded) {
+  const bool due = now >= rebalance_at_;
+  if (due) {
+    rebalance_at_ = Rebalance(*this, now, limits).run(overdrafts_from, stranded);
+    rebalanced_at_ = now;
+    urgency_ = 0;
+  }
+  const Rate cap = limits.cap(direction_of(id_));
+  serve_at_ = desk_ && cap.bits_per_second > 0 ? desk_->serve(now, id_, cap, regime_, desk_patience_, fleet_)
+                                               : kNever;
+  return due;
+}
+
+}  // namespace tidegate

@@ -1,0 +1,67 @@
+#include "slices/service.h"
+
+#include "slices/owner.h"
+
+namespace tidegate {
+
+SliceService::SliceService(NodeId self, Outbox& outbox) : self_(self), outbox_(outbox) {}
+SliceService::~SliceService() = default;
+
+void SliceService::set_region(Instant /*now*/, const Region& region) {
+  if (region.roster_version != region_.roster_version || region.servers.size() != region_.servers.size())
+    owner_.reset();
+  region_ = region;
+}
+
+void SliceService::set_limits(Instant now, GroupId group, const GroupLimits& limits) {
+  if (group >= limits_.size()) limits_.resize(group + 1);
+  if (limits_[group] == limits) return;
+  limits_[group] = limits;
+  if (owner_) owner_->limits_changed(now, group);
+}
+
+void SliceService::set_mandate(Instant now, const Mandate& mandate) {
+  if (mandate.ballot != last_ballot_ || now >= mandate_until_) owner_.reset();
+  if (mandate.ballot > last_ballot_ && now < mandate.until) {
+    last_ballot_ = mandate.ballot;
+    owner_ = std::make_unique<Owner>(now, mandate.ballot, region_, limits_, outbox_, stats_);
+  }
+  mandate_until_ = mandate.until;
+  if (owner_) owner_->set_mandate(now, mandate);
+}
+
+void SliceService::receive(Instant now, NodeId from, const wire::SliceMessage& message) {
+  const bool from_server = from.role == Role::kServer;
+  if (message.server() >= kMaxNodeIndex || (from_server && from.index != message.server())) return;
+  const NodeId owner = owner_of(message.ballot());
+  if (owner == self_) {
+    if (owner_ && now < mandate_until_ && message.ballot() == last_ballot_)
+      owner_->receive(now, from, message);
+  } else if (from_server || from == owner) {
+    wire::Envelope envelope;
+    *envelope.mutable_slice() = message;
+    outbox_.send(from_server ? owner : server_id(static_cast<std::uint16_t>(message.server())), envelope);
+    ++stats_.relayed;
+  }
+}
+
+void SliceService::tick(Instant now) {
+  if (now >= mandate_until_) owner_.reset();
+  if (owner_) owner_->tick(now);
+}
+
+Instant SliceService::next_deadline() const { return owner_ ? owner_->next_deadline() : kNever; }
+
+bool SliceService::allocating() const { return owner_ && owner_->allocating(); }
+
+SliceServiceStats SliceService::stats() const {
+  SliceServiceStats stats = stats_;
+  stats.busy_caps = owner_ ? owner_->busy_caps() : 0;
+  return stats;
+}
+
+void SliceService::collect_stranded(std::vector<Stranded>& stranded) {
+  if (owner_) owner_->collect_stranded(stranded);
+}
+
+}  // namespace tidegate

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+
+#include "base/region.h"
+#include "police/share.h"
+
+namespace tidegate {
+
+// The ledger never hands out more. The rest of the promised 1% covers packets on their way out of a server.
+inline constexpr Share kLedgerLimit = to_share(1.008);
+
+// The part of every cap that is spread over the roster as default slices. The owner keeps the rest, so that
+// it can serve a group that wakes up without first asking every server for its slice back.
+inline constexpr double kDefaultPart = 0.5;
+
+// What all servers without a lease may use together, as a part of the region's minimum cap.
+inline constexpr double kAlonePart = 0.05;
+
+[[nodiscard]] inline Share even_share(const Region& region) {
+  return kWholeCap / static_cast<Share>(std::max<std::size_t>(1, region.servers.size()));
+}
+
+[[nodiscard]] inline Share default_slice(const Region& region) {
+  return static_cast<Share>(even_share(region) * kDefaultPart);
+}
+
+// The most that the alone rate is of any cap.
+[[nodiscard]] inline Share alone_share(const Region& region) {
+  return to_share(kAlonePart / region.max_servers);
+}
+
+[[nodiscard]] inline Rate alone_rate(const Region& region) {
+  return {static_cast<std::uint64_t>(static_cast<double>(region.min_cap.bits_per_second) *
+                                     to_fraction(alone_share(region)))};
+}
+
+}  // namespace tidegate

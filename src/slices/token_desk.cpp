@@ -1,0 +1,98 @@
+#include "slices/token_desk.h"
+
+#include <algorithm>
+
+namespace tidegate {
+namespace {
+
+constexpr std::uint32_t kMaxWaiting = 4096;
+constexpr Duration kRetry = 5ms;
+
+// Tokens count against the cap until they expire, so they live no longer than it takes to reach a busy
+// server.
+[[nodiscard]] Duration token_life(const Peer& peer) {
+  return std::min<Duration>(peer.link->slow_round_trip() + 5ms, 100ms);
+}
+
+[[nodiscard]] Instant horizon(Instant now, const Fleet& fleet) {
+  return std::min(now + kLongestTokenDebt, fleet.vouched_until);
+}
+
+}  // namespace
+
+Share TokenDesk::share_wanted(Rate cap) const {
+  constexpr double kPaidWithinSeconds = 0.02;
+  const double fraction = static_cast<double>(waiting_bytes_) * 8 / static_cast<double>(cap.bits_per_second);
+  return to_share(std::min(1.0, fraction / kPaidWithinSeconds));
+}
+
+Instant TokenDesk::set_share(Instant now, Share share, Instant since, const Fleet& fleet) {
+  if (share > meter_.share()) {
+    if (paced_until_ > now) paced_until_ = now + (paced_until_ - now) * meter_.share() / share;
+    meter_.raise(now, share, std::max({since, fleet.known_since, fleet.vouched_since}), horizon(now, fleet));
+  } else if (share < meter_.share()) {
+    meter_.cut(share);
+  }
+  return meter_.free_from();
+}
+
+void TokenDesk::add(Instant now, std::uint16_t server, const Ask& ask, const Fleet& fleet) {
+  const Peer& peer = fleet[server];
+  if (waiting_.size() + ask.lengths.size() > kMaxWaiting) return;
+  const Instant useless_at = now + ask.life - peer.link->slow_round_trip() - 2ms;
+  for (const std::uint32_t length : ask.lengths) {
+    waiting_.push_back({now, useless_at, 0, peer.session, length, server});
+    waiting_bytes_ += length;
+  }
+  waiting_.back().ends_ask = ask.last;
+}
+
+void TokenDesk::charge_late(Instant now, std::uint32_t bytes, Rate cap) {
+  const Area cost = std::min(area(share(), kWindow) / area_per_byte(cap), Area{bytes}) * area_per_byte(cap);
+  meter_.spend_again(now, cost);
+}
+
+Instant TokenDesk::serve(Instant now, CapId id, Rate cap, Regime regime, Duration patience, Fleet& fleet) {
+  Tokens tokens;
+  std::uint16_t receiver = 0;
+  const auto hand_over = [&] {
+    if (tokens.bytes > 0) fleet.give_tokens(receiver, id, std::exchange(tokens, {}));
+  };
+
+  Instant next = kNever;
+  for (; !waiting_.empty(); waiting_.pop_front()) {
+    const Waiting& packet = waiting_.front();
+    const Peer& peer = fleet[packet.server];
+    const Instant give_up_at = std::min(packet.useless_at, packet.asked_at + patience);
+    if (peer.answering() && peer.session == packet.session && now <= give_up_at) {
+      const Area cost = packet.length * area_per_byte(cap);
+      const Instant used_by = now + token_life(peer);
+      if (const Instant ready = ready_at(now, cost, used_by, regime, fleet); ready > now) {
+        next = std::min(ready, give_up_at + 1us);
+        break;
+      }
+      meter_.spend(used_by, cost);
+      paced_until_ = std::max(paced_until_, now) + Duration{cost / share()};
+      if (packet.server != receiver) hand_over();
+      receiver = packet.server;
+      const auto refused = refused_.find(receiver);
+      const bool known = refused != refused_.end() && refused->second.first == peer.session;
+      tokens = {tokens.bytes + packet.length, used_by, known ? refused->second.second : 0};
+    } else if (packet.ends_ask != 0) {
+      refused_[packet.server] = {packet.session, packet.ends_ask};
+    }
+    waiting_bytes_ -= packet.length;
+  }
+  hand_over();
+  return next;
+}
+
+Instant TokenDesk::ready_at(Instant now, Area cost, Instant used_by, Regime regime, const Fleet& fleet) {
+  if (share() == 0) return kNever;
+  const Duration depth = regime >= Regime::kFull ? 8ms : 50ms;
+  if (paced_until_ - depth > now) return paced_until_ - depth;
+  if (meter_.payable(used_by, horizon(now, fleet)) < cost) return now + kRetry;
+  return meter_.guard_opens(now, cost);
+}
+
+}  // namespace tidegate

@@ -1,0 +1,58 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <cstdint>
+
+#include "police/demand_watch.h"
+#include "police/meter.h"
+#include "police/ring.h"
+#include "slices/fleet.h"
+
+namespace tidegate {
+
+// A central policer for the packets of one cap that no slice covers. It holds a share like any server, and
+// spends it on tokens. Traffic too thin to slice is policed as well as if it all came through one place.
+class TokenDesk {
+ public:
+  [[nodiscard]] DemandWatch& demand() { return demand_; }
+  [[nodiscard]] Share share() const { return meter_.share(); }
+  [[nodiscard]] bool has_waiting() const { return !waiting_.empty(); }
+
+  // The share that would serve all waiting packets now, if it came with its past.
+  [[nodiscard]] Share share_wanted(Rate cap) const;
+
+  // Returns the time from which a share given up is free.
+  Instant set_share(Instant now, Share share, Instant since, const Fleet& fleet);
+
+  void add(Instant now, std::uint16_t server, const Ask& ask, const Fleet& fleet);
+
+  // Traffic that left after its tokens' time is paid for again, at the time that it really left.
+  void charge_late(Instant now, std::uint32_t bytes, Rate cap);
+
+  // Answers what can be answered, oldest first, and returns when to come back.
+  Instant serve(Instant now, CapId id, Rate cap, Regime regime, Duration patience, Fleet& fleet);
+
+ private:
+  struct Waiting {
+    Instant asked_at;
+    Instant useless_at;       // Tokens sent later would find the packet dropped.
+    HoldSerial ends_ask = 0;  // Set in an ask's last packet.
+    std::int64_t session = 0;
+    std::uint32_t length = 0;
+    std::uint16_t server = 0;
+  };
+
+  [[nodiscard]] Instant ready_at(Instant now, Area cost, Instant used_by, Regime regime, const Fleet& fleet);
+
+  Meter meter_;
+  Instant paced_until_ =
+      kLongAgo;  // Like the meter's debt, but without the time that tokens spend in flight.
+  DemandWatch demand_;
+  Ring<Waiting> waiting_;
+  std::uint64_t waiting_bytes_ = 0;
+  absl::flat_hash_map<std::uint16_t, std::pair<std::int64_t, HoldSerial>>
+      refused_;  // By server, with its session.
+};
+
+}  // namespace tidegate
