@@ -20,7 +20,16 @@ constexpr Duration kShortestBreak = 40ms;
 // What one lone arrival is taken to repeat at.
 constexpr double kLoneArrivalSeconds = 1.0;
 
+// Chance makes a run contradict another about once in 100,000 comparisons.
 constexpr double kSigmas = 4.3;
+constexpr double kWitnessSigmas = 1.8;
+
+struct Witness {
+  double bound = 0;
+  Demand run;
+
+  bool operator<(const Witness& other) const { return bound < other.bound; }
+};
 
 // Wilson and Hilferty's bound on the mean of a Poisson count; `sigmas` is negative for the lower one.
 [[nodiscard]] double poisson_bound(double count, double sigmas) {
@@ -62,8 +71,8 @@ Demand DemandEstimator::estimate(Instant now) const {
 
   // Each run goes from the start of one arrival to the start of the newest, and holds the bytes in between.
   Demand best{open_bytes_ / kLoneArrivalSeconds, size, 0};
-  Demand lowest_witness;
-  Demand highest_witness;
+  Witness fastest{0, best};
+  Witness slowest{std::numeric_limits<double>::infinity(), best};
   double low = 0;
   double high = std::numeric_limits<double>::infinity();
   for (const Mark& mark : marks) {
@@ -71,21 +80,18 @@ Demand DemandEstimator::estimate(Instant now) const {
     const double seconds = to_seconds(opened_at_ - mark.at);
     const double bytes = total_ - open_bytes_ - mark.before;
     const Demand run{bytes / seconds, size, bytes / size};
-    // Runs longer than the one that objects may already reach back past the step.
+    // The last run accepted may already reach back past the step. Take the one that shows the step best.
     if (run.rate < low || run.rate > high) {
-      best = run.rate < low ? lowest_witness : highest_witness;
+      best = (run.rate < low ? fastest : slowest).run;
       break;
     }
     best = run;
     if (seconds < kShortestWitnessSeconds || bytes <= 0) continue;
-    if (const double bound = poisson_bound(run.arrivals, -kSigmas) * size / seconds; bound > low) {
-      low = bound;
-      lowest_witness = run;
-    }
-    if (const double bound = poisson_bound(run.arrivals + 1, kSigmas) * size / seconds; bound < high) {
-      high = bound;
-      highest_witness = run;
-    }
+    const double unit = size / seconds;
+    low = std::max(low, poisson_bound(run.arrivals, -kSigmas) * unit);
+    high = std::min(high, poisson_bound(run.arrivals + 1, kSigmas) * unit);
+    fastest = std::max(fastest, Witness{poisson_bound(run.arrivals, -kWitnessSigmas) * unit, run});
+    slowest = std::min(slowest, Witness{poisson_bound(run.arrivals + 1, kWitnessSigmas) * unit, run});
   }
   // n gaps overestimate a Poisson rate by n / (n - 1), wildly so for the first few.
   if (best.arrivals > 0) best.rate *= best.arrivals / (best.arrivals + 0.5);

@@ -1,0 +1,219 @@
+#include "police/policer.h"
+
+#include <gtest/gtest.h>
+
+#include <map>
+#include <random>
+#include <vector>
+
+namespace tidegate {
+namespace {
+
+constexpr Rate kTenMegabits{10'000'000};
+
+// A policer on a fake clock, and a record of what it forwards.
+class PolicerTest : public testing::Test {
+ protected:
+  struct Forwarded {
+    Instant at;
+    int number;
+    Charge charge;
+  };
+
+  void add_group(GroupId group, Rate cap, bool shadow = false) {
+    policer_.set_limits(now_, group, {.caps = {cap, cap}, .shadow = shadow, .serial = group});
+  }
+
+  void lease_until(Instant end) {
+    policer_.set_tenure(now_, {.lease_until = end,
+                               .grace_until = end + 400ms,
+                               .vouched_until = end,
+                               .even = kWholeCap / 10,
+                               .grace_share = kWholeCap / 10,
+                               .alone_rate = Rate{500}});
+  }
+
+  void grant(CapId cap, double fraction, Duration patience = 5ms) {
+    policer_.set_terms(now_, cap, {to_share(fraction), Regime::kOver, patience}, now_);
+  }
+
+  void run_until(Instant end) {
+    while (policer_.next_deadline() <= end) {
+      now_ = std::max(now_, policer_.next_deadline());
+      std::vector<Decision> released;
+      policer_.release(now_, released);
+      for (const Decision decision : released) {
+        const Forwarded packet = held_.at(decision.ticket);
+        held_.erase(decision.ticket);
+        longest_hold_ = std::max(longest_hold_, now_ - packet.at);
+        if (decision.verdict == Verdict::kForward) record({now_, packet.number, packet.charge});
+      }
+      policer_.sent(now_);
+    }
+    now_ = end;
+  }
+
+  Verdict offer(Charge charge) {
+    Decision decision;
+    policer_.admit(now_, {&charge, 1}, {&decision, 1});
+    policer_.sent(now_);
+    if (decision.verdict == Verdict::kForward) record({now_, offered_, charge});
+    if (decision.verdict == Verdict::kHold) held_[decision.ticket] = {now_, offered_, charge};
+    ++offered_;
+    return decision.verdict;
+  }
+
+  void offer_evenly(Charge charge, double bits_per_second, Duration span) {
+    const Instant start = now_;
+    const double gap = charge.length * 8 / bits_per_second;
+    for (std::int64_t i = 0; now_ < start + span;
+         run_until(start + from_seconds(gap * static_cast<double>(++i))))
+      offer(charge);
+  }
+
+  void record(const Forwarded& packet) {
+    bytes_ += packet.charge.length;
+    if (keep_log_) log_.push_back(packet);
+  }
+
+  [[nodiscard]] double worst_second_bits(Instant from = kLongAgo) const {
+    double worst = 0;
+    double bits = 0;
+    std::size_t oldest = 0;
+    for (const Forwarded& packet : log_) {
+      bits += packet.charge.length * 8;
+      for (; log_[oldest].at <= packet.at - 1s || (log_[oldest].at < from && log_[oldest].at < packet.at);
+           ++oldest) {
+        bits -= log_[oldest].charge.length * 8;
+      }
+      if (packet.at >= from) worst = std::max(worst, bits);
+    }
+    return worst;
+  }
+
+  static constexpr CapId kIn = cap_id(1, Direction::kIngress);
+  Policer policer_;
+  Instant now_{1000s};
+  std::map<Ticket, Forwarded> held_;
+  std::vector<Forwarded> log_;
+  bool keep_log_ = true;
+  double bytes_ = 0;
+  int offered_ = 0;
+  Duration longest_hold_{};
+};
+
+// What the owner gives a cap's only server: the whole cap, and the drift allowance.
+const double kWhole = to_seconds(kWindow) + 0.0005;
+
+TEST_F(PolicerTest, EnforcesUnscaledCapsToATenthOfAPercentAlsoAfterAnIdleMonth) {
+  keep_log_ = false;
+  lease_until(now_ + 100 * 24h);
+  for (const double cap : {10e9, 400e9}) {
+    add_group(1, Rate{static_cast<std::uint64_t>(cap)});
+    grant(kIn, kWhole);
+    for (const Duration idle : {Duration{0s}, Duration{30 * 24h}}) {
+      now_ += idle;
+      const Charge charge{.destination = 1, .length = cap > 100e9 ? 65000U : 9000U};
+      offer_evenly(charge, 1.3 * cap, 1s);
+      bytes_ = 0;
+      offer_evenly(charge, 1.1 * cap, 8s);
+      EXPECT_NEAR(bytes_ * 8 / 8 / cap, 1, 0.001) << cap << " after " << to_seconds(idle);
+    }
+  }
+}
+
+TEST_F(PolicerTest, EnforcesASliceThatEarnsLessThanAByteBetweenPackets) {
+  lease_until(now_ + 1h);
+  add_group(1, kTenMegabits);
+  grant(kIn, 0.0512 * kWhole);  // 64,000 bytes a second, offered 100,000 packets a second.
+  offer_evenly({.destination = 1, .length = 64}, 51.2e6, 1s);
+  bytes_ = 0;
+  offer_evenly({.destination = 1, .length = 64}, 51.2e6, 5s);
+  EXPECT_NEAR(bytes_ / 5 / 64000, 1, 0.001);
+}
+
+TEST_F(PolicerTest, ForwardsNothingBeforeItsFirstLease) {
+  add_group(1, kTenMegabits);
+  offer_evenly({.destination = 1, .length = 100}, 1e6, 2s);
+  EXPECT_EQ(bytes_, 0);
+  EXPECT_LE(longest_hold_, 300ms);
+}
+
+TEST_F(PolicerTest, GoesDownTheLadderOnThePacketPathAlone) {
+  const Instant lease_end = now_ + 2s;
+  lease_until(lease_end);
+  add_group(1, kTenMegabits);
+  grant(kIn, 1);
+  offer_evenly({.destination = 1, .length = 500}, 20e6, 5s);
+  EXPECT_NEAR(worst_second_bits(), 10e6, 0.05e6);
+  EXPECT_LE(worst_second_bits(lease_end), 1e6 * 0.4);
+  EXPECT_GT(worst_second_bits(lease_end), 1e6 * 0.35);
+  EXPECT_EQ(worst_second_bits(lease_end + 400ms), 0);
+}
+
+TEST_F(PolicerTest, APacketThatOneCapRefusesCostsTheOtherNothing) {
+  lease_until(now_ + 1h);
+  add_group(1, kTenMegabits);
+  add_group(2, kTenMegabits);
+  grant(cap_id(1, Direction::kEgress), 1);
+  grant(cap_id(2, Direction::kIngress), 0.01);
+  for (int i = 0; i < 3000; ++i) {
+    offer({.source = 1, .destination = 2, .length = 1200});
+    offer({.source = 1, .length = 1200});
+    run_until(now_ + 1ms);
+  }
+  EXPECT_GE(std::ranges::count_if(log_, [](const Forwarded& p) { return p.charge.destination == kNoGroup; }),
+            2995);
+}
+
+TEST_F(PolicerTest, KeepsEachFlowInOrderAndHoldsNothingTooLong) {
+  lease_until(now_ + 1h);
+  std::mt19937 random(7);
+  for (GroupId group = 1; group <= 3; ++group) {
+    add_group(group, kTenMegabits);
+    grant(cap_id(group, Direction::kEgress), 0.1 * group, kLongestHold);
+    grant(cap_id(group, Direction::kIngress), 0.4 - 0.1 * group, kLongestHold);
+  }
+  for (int i = 0; i < 20000; ++i) {
+    const auto pick = [&](unsigned count) { return static_cast<std::uint32_t>(random() % count); };
+    offer({.source = pick(4), .destination = pick(4), .length = 64 + pick(1400)});
+    run_until(now_ + micros(pick(1500)));
+  }
+  std::map<std::pair<GroupId, GroupId>, int> last;
+  for (const Forwarded& packet : log_) {
+    int& previous = last.try_emplace({packet.charge.source, packet.charge.destination}, -1).first->second;
+    ASSERT_GT(packet.number, std::exchange(previous, packet.number));
+  }
+  EXPECT_GT(longest_hold_, 100ms);
+  EXPECT_LE(longest_hold_, 300ms);
+}
+
+TEST_F(PolicerTest, TokensPayOnlyUntilTheyExpire) {
+  lease_until(now_ + 1h);
+  add_group(1, kTenMegabits);
+  ASSERT_EQ(offer({.destination = 1, .length = 1000}), Verdict::kHold);
+  run_until(now_ + 1ms);
+  ASSERT_TRUE(policer_.has_asks());
+  EXPECT_EQ(policer_.next_ask(now_, true).ask.lengths.size(), 1);
+  policer_.add_tokens(now_, kIn, {.bytes = 3000, .until = now_ + 5ms});
+  run_until(now_ + 1ms);
+  EXPECT_EQ(offer({.destination = 1, .length = 1000}), Verdict::kForward);
+  run_until(now_ + 5ms);
+  EXPECT_EQ(offer({.destination = 1, .length = 1000}), Verdict::kHold);
+  EXPECT_EQ(bytes_, 2000);
+}
+
+TEST_F(PolicerTest, ShadowModeForwardsAllAndCountsWhatEnforcingWouldDrop) {
+  lease_until(now_ + 1h);
+  add_group(1, kTenMegabits, true);
+  grant(kIn, 1);
+  offer_evenly({.destination = 1, .length = 1000}, 25e6, 4s);
+  std::vector<Usage> usage;
+  policer_.collect_usage(now_, usage);
+  ASSERT_EQ(usage.size(), 1);
+  EXPECT_EQ(bytes_, offered_ * 1000.0);
+  EXPECT_NEAR(static_cast<double>(usage[0].dropped_bytes[0]) / bytes_, 0.6, 0.005);
+}
+
+}  // namespace
+}  // namespace tidegate
