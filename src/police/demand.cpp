@@ -4,6 +4,7 @@
 #include <bit>
 #include <cmath>
 #include <limits>
+#include <utility>
 
 namespace tidegate {
 namespace {
@@ -12,7 +13,7 @@ namespace {
 constexpr Duration kArrivalSpan = 300us;
 
 // Runs shorter than this say more about scheduling than about the traffic, so they contradict nothing.
-constexpr double kShortestWitnessSeconds = 0.003;
+constexpr Duration kShortestWitness = 3ms;
 
 // A pause this long, and too long for chance, ends the flow: what follows is measured afresh.
 constexpr Duration kShortestBreak = 40ms;
@@ -23,13 +24,6 @@ constexpr double kLoneArrivalSeconds = 1.0;
 // Chance makes a run contradict another about once in 100,000 comparisons.
 constexpr double kSigmas = 4.3;
 constexpr double kWitnessSigmas = 1.8;
-
-struct Witness {
-  double bound = 0;
-  Demand run;
-
-  bool operator<(const Witness& other) const { return bound < other.bound; }
-};
 
 // Wilson and Hilferty's bound on the mean of a Poisson count; `sigmas` is negative for the lower one.
 [[nodiscard]] double poisson_bound(double count, double sigmas) {
@@ -52,7 +46,7 @@ void DemandEstimator::add(Instant at, std::uint64_t bytes) {
       mean_square_ += weight * (open_bytes_ * open_bytes_ - mean_square_);
     }
     // Counting from the top slot keeps the first arrival for as long as possible.
-    const std::size_t top = marks_.size() - 1;
+    const std::size_t top = marks_.size() - 2;
     marks_[std::min<std::size_t>(std::countr_zero(arrivals_), top)] = {at, total_};
     arrivals_ = arrivals_ == std::numeric_limits<std::uint32_t>::max() ? 1U << top : arrivals_ + 1;
     opened_at_ = at;
@@ -63,40 +57,55 @@ void DemandEstimator::add(Instant at, std::uint64_t bytes) {
   last_arrival_ = std::max(last_arrival_, at);
 }
 
-Demand DemandEstimator::estimate(Instant now) const {
+Demand DemandEstimator::estimate(Instant now) {
   if (arrivals_ == 0) return {};
-  const double size = lump();
+  Demand best = run_since(longest_steady_run());
+  // n gaps overestimate a Poisson rate, wildly so for the first few.
+  if (best.arrivals > 0) best.rate *= best.arrivals / (best.arrivals + 0.5);
+  if (now > std::max(silent_from(best.rate, kSureGaps), last_arrival_ + kShortestBreak))
+    return {0, best.lump, 0};
+  return best;
+}
+
+// A run goes from the start of one arrival to the start of the newest, and holds the bytes in between.
+Demand DemandEstimator::run_since(Mark start) const {
+  if (start.at >= opened_at_) return {open_bytes_ / kLoneArrivalSeconds, lump(), 0};
+  const double bytes = total_ - open_bytes_ - start.before;
+  return {bytes / to_seconds(opened_at_ - start.at), lump(), bytes / lump()};
+}
+
+DemandEstimator::Mark DemandEstimator::longest_steady_run() {
   auto marks = marks_;
   std::ranges::sort(marks, std::ranges::greater{}, &Mark::at);
-
-  // Each run goes from the start of one arrival to the start of the newest, and holds the bytes in between.
-  Demand best{open_bytes_ / kLoneArrivalSeconds, size, 0};
-  Witness fastest{0, best};
-  Witness slowest{std::numeric_limits<double>::infinity(), best};
-  double low = 0;
-  double high = std::numeric_limits<double>::infinity();
+  Mark& last_step = marks_.back();
+  Mark longest;
+  std::pair<double, Mark> fastest{0, {}};
+  std::pair<double, Mark> slowest{std::numeric_limits<double>::infinity(), {}};
+  double low = fastest.first;
+  double high = slowest.first;
   for (const Mark& mark : marks) {
     if (mark.at >= opened_at_) continue;
-    const double seconds = to_seconds(opened_at_ - mark.at);
-    const double bytes = total_ - open_bytes_ - mark.before;
-    const Demand run{bytes / seconds, size, bytes / size};
-    // The last run accepted may already reach back past the step. Take the one that shows the step best.
+    const Demand run = run_since(mark);
     if (run.rate < low || run.rate > high) {
-      best = (run.rate < low ? fastest : slowest).run;
-      break;
+      // The longest run accepted may already reach back past the step. Take the one that shows the step best.
+      if (last_step.at == kNever || last_step.at <= mark.at)
+        last_step = (run.rate < low ? fastest : slowest).second;
+      return last_step;
     }
-    best = run;
-    if (seconds < kShortestWitnessSeconds || bytes <= 0) continue;
-    const double unit = size / seconds;
-    low = std::max(low, poisson_bound(run.arrivals, -kSigmas) * unit);
-    high = std::min(high, poisson_bound(run.arrivals + 1, kSigmas) * unit);
-    fastest = std::max(fastest, Witness{poisson_bound(run.arrivals, -kWitnessSigmas) * unit, run});
-    slowest = std::min(slowest, Witness{poisson_bound(run.arrivals + 1, kWitnessSigmas) * unit, run});
+    longest = mark;
+    if (opened_at_ - mark.at < kShortestWitness || run.arrivals <= 0) continue;
+    const auto floor = [&](double sigmas) {
+      return poisson_bound(run.arrivals, -sigmas) * run.rate / run.arrivals;
+    };
+    const auto ceiling = [&](double sigmas) {
+      return poisson_bound(run.arrivals + 1, sigmas) * run.rate / run.arrivals;
+    };
+    low = std::max(low, floor(kSigmas));
+    high = std::min(high, ceiling(kSigmas));
+    if (const double bound = floor(kWitnessSigmas); bound > fastest.first) fastest = {bound, mark};
+    if (const double bound = ceiling(kWitnessSigmas); bound < slowest.first) slowest = {bound, mark};
   }
-  // n gaps overestimate a Poisson rate by n / (n - 1), wildly so for the first few.
-  if (best.arrivals > 0) best.rate *= best.arrivals / (best.arrivals + 0.5);
-  if (now > std::max(silent_from(best.rate, kSureGaps), last_arrival_ + kShortestBreak)) return {0, size, 0};
-  return best;
+  return longest;
 }
 
 Instant DemandEstimator::silent_from(double rate, double gaps) const {

@@ -19,14 +19,13 @@ class DemandEstimator {
  public:
   void add(Instant at, std::uint64_t bytes);
 
-  // Zero once silent_from() has passed.
-  [[nodiscard]] Demand estimate(Instant now) const;
+  // Zero after a silence too long for chance.
+  [[nodiscard]] Demand estimate(Instant now);
 
   // When the silence since the last arrival is `gaps` mean gaps long, at `rate`.
   [[nodiscard]] Instant silent_from(double rate, double gaps) const;
 
   [[nodiscard]] Instant last_arrival() const { return last_arrival_; }
-  [[nodiscard]] std::uint32_t arrivals() const { return arrivals_; }
 
   // Rewrites the past as if the traffic had always been `factor` times as large.
   void rescale(double factor);
@@ -41,10 +40,13 @@ class DemandEstimator {
   };
 
   [[nodiscard]] double lump() const;
+  [[nodiscard]] Demand run_since(Mark start) const;
+  [[nodiscard]] Mark longest_steady_run();
 
   // Arrival number n is kept in slot countr_zero(n), so the marks' ages grow about twofold from one to the
   // next.
-  std::array<Mark, 14> marks_;
+  // The last slot keeps the place of the latest step in the rate.
+  std::array<Mark, 15> marks_;
   double total_ = 0;
   double open_bytes_ = 0;  // Of the newest arrival, which may still be growing.
   double mean_ = 0;        // Moving averages of the earlier arrivals' sizes, and of their squares.

@@ -34,7 +34,7 @@ constexpr Duration kShortestSuspectSilence = 3ms;
 
 }  // namespace
 
-Demand DemandWatch::current(Instant now, Regime regime) const {
+Demand DemandWatch::current(Instant now, Regime regime) {
   Demand demand = estimator_.estimate(now);
   if (now >= silence_due(regime)) demand.rate = 0;
   return demand;

@@ -12,7 +12,7 @@ class DemandWatch {
  public:
   void add(Instant at, std::uint64_t bytes) { estimator_.add(at, bytes); }
 
-  [[nodiscard]] Demand current(Instant now, Regime regime) const;
+  [[nodiscard]] Demand current(Instant now, Regime regime);
 
   // Whether the owner's figure is too far off. Cheap when called again within a millisecond.
   [[nodiscard]] bool has_news(Instant now, Regime regime, double slice_rate, bool strained);
