@@ -6,9 +6,9 @@ build_packages=(
   g++ cmake ninja-build mold pkg-config protobuf-compiler
   libabsl-dev libboost1.81-dev libcli11-dev libcsv-dev libfmt-dev libprotobuf-dev libsodium-dev libspdlog-dev
   libsqlite3-dev libsqlitecpp-dev libssl-dev libxxhash-dev libzstd-dev nlohmann-json3-dev prometheus-cpp-dev
-  libbenchmark-dev libgmock-dev libgtest-dev librapidcheck-dev
+  libbenchmark-dev libgmock-dev libgtest-dev librapidcheck-dev libvalijson-dev
 )
-test_packages=(chromium prometheus python3)
+test_packages=(chromium openssl prometheus python3)
 lint_packages=(clang-format-19 clang-tidy-19 flake8 git shellcheck)
 
 # Earlier versions can commit an entry that a majority does not hold.

@@ -32,7 +32,7 @@ Duration cpu_time_of(pid_t pid) {
   clockid_t clock{};
   timespec time{};
   if (clock_getcpuclockid(pid, &clock) == 0) clock_gettime(clock, &time);
-  return std::chrono::seconds{time.tv_sec} + Duration{time.tv_nsec};
+  return to_duration(time);
 }
 
 std::uint64_t peak_memory_of(pid_t pid) {

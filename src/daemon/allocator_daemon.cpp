@@ -114,10 +114,11 @@ void AllocatorDaemon::turn(Instant latest) {
   deadline_ = control_->flush(*node_);
   const Instant now = local_now();
   if (now >= next_review_) review(now);
-  const Gauges gauges{.applied_version = node_->applied_version(),
+  const Gauges gauges{.counters = control_->with_own_counters({}),
+                      .applied_version = node_->applied_version(),
                       .leader_term = node_->leader_term(),
                       .ready = node_->serving(now)};
-  process_.publish(gauges, control_->transport().counters());
+  process_.publish(gauges);
 }
 
 void AllocatorDaemon::review(Instant now) {

@@ -37,9 +37,9 @@ absl::StatusOr<ControlPort> ControlPort::open(EventLoop& loop, const RegionFile&
   std::ignore = key_file.changed();
   TIDEGATE_ASSIGN(Keyring keys, Keyring::load(file.key_file));
   TIDEGATE_ASSIGN(const Endpoint listen, control_address(file, self));
-  const PortUse use = faults == nullptr ? PortUse::kExclusive : PortUse::kReserved;
-  TIDEGATE_ASSIGN(std::unique_ptr<Transport> transport,
-                  Transport::open(loop, {self, listen, std::move(keys), use, faults}, std::move(receiver)));
+  TIDEGATE_ASSIGN(
+      std::unique_ptr<Transport> transport,
+      Transport::open(loop, {self, listen, std::move(keys), port_use(faults), faults}, std::move(receiver)));
 
   // One allocator whose name is gone must not keep a node from starting.
   for (const NodeId seed : file.allocator_ids()) {
@@ -50,6 +50,15 @@ absl::StatusOr<ControlPort> ControlPort::open(EventLoop& loop, const RegionFile&
     }
   }
   return ControlPort(std::move(transport), std::move(key_file));
+}
+
+NodeCounters ControlPort::with_own_counters(NodeCounters others) const {
+  const TransportCounters& own = transport_->counters();
+  others.control_messages_sent = own.messages_sent;
+  others.control_bytes_sent = own.bytes_sent;
+  others.control_messages_received = own.messages_received;
+  others.control_messages_refused = own.messages_refused;
+  return others;
 }
 
 void ControlPort::learn_addresses(const Region& region) {

@@ -5,12 +5,18 @@
 
 #include "absl/status/statusor.h"
 #include "base/region.h"
+#include "daemon/gauges.h"
 #include "daemon/region_file.h"
 #include "http/watched_file.h"
 #include "net/clock.h"
 #include "net/transport.h"
 
 namespace tidegate {
+
+// Only the nodes of a loopback cluster have link faults, and only theirs are the reserved ports.
+[[nodiscard]] inline PortUse port_use(const LinkFaults* faults) {
+  return faults == nullptr ? PortUse::kExclusive : PortUse::kReserved;
+}
 
 // A node's transport, kept in step with the key file and with the addresses in the region's configuration.
 class ControlPort {
@@ -21,6 +27,9 @@ class ControlPort {
                                                         Transport::Receiver receiver);
 
   [[nodiscard]] Transport& transport() const { return *transport_; }
+
+  // `others`, with the counters of control messages filled in.
+  [[nodiscard]] NodeCounters with_own_counters(NodeCounters others) const;
 
   // Delivers the messages that have waited, and does the node's timed work. Call it after the loop has served
   // the sockets, so that a node that was delayed does not act on the lack of what has in fact come.

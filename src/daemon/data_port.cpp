@@ -20,8 +20,11 @@ constexpr std::size_t kCrowdedBatch = 4;
 
 }  // namespace
 
-absl::StatusOr<std::unique_ptr<DataPort>> DataPort::open(const Endpoint& listen, PortUse use,
-                                                         const Endpoint& next_hop, ServerNode& node) {
+absl::StatusOr<std::unique_ptr<DataPort>> DataPort::open(const RegionFile::Server& entry, PortUse use,
+                                                         ServerHost& host) {
+  TIDEGATE_ASSIGN(const Endpoint listen, Endpoint::resolve(entry.data));
+  TIDEGATE_ASSIGN(const Endpoint next_hop, Endpoint::resolve(entry.next_hop));
+  if (listen == next_hop) return absl::InvalidArgumentError("the next hop is this server's own data port");
   TIDEGATE_ASSIGN(Fd inlet, bind_udp(listen, use));
   if (const int granted = enlarge_buffers(inlet, kSocketBufferBytes); granted < kSocketBufferBytes) {
     spdlog::warn("the data socket holds only {} bytes; raise net.core.rmem_max and wmem_max to {}", granted,
@@ -33,11 +36,13 @@ absl::StatusOr<std::unique_ptr<DataPort>> DataPort::open(const Endpoint& listen,
     if (!outlet) return errno_status("cannot open a socket for " + next_hop.to_string());
     enlarge_buffers(outlet, kSocketBufferBytes);
   }
-  return std::make_unique<DataPort>(std::move(inlet), std::move(outlet), next_hop, node);
+  spdlog::info("forwarding from {} to {}", listen.to_string(), next_hop.to_string());
+  return std::make_unique<DataPort>(std::move(inlet), std::move(outlet), next_hop, host);
 }
 
-DataPort::DataPort(Fd inlet, Fd outlet, const Endpoint& next_hop, ServerNode& node)
-    : node_(node),
+DataPort::DataPort(Fd inlet, Fd outlet, const Endpoint& next_hop, ServerHost& host)
+    : node_(host.node()),
+      counters_(host.counters()),
       inlet_(std::move(inlet)),
       outlet_(std::move(outlet)),
       batch_(kBatchSize, kLongestDatagram),

@@ -7,11 +7,10 @@
 #include <vector>
 
 #include "absl/status/statusor.h"
-#include "daemon/gauges.h"
+#include "daemon/server_host.h"
 #include "net/datagram_batch.h"
 #include "net/socket.h"
 #include "net/timely_sender.h"
-#include "node/server_node.h"
 #include "packet/header.h"
 
 namespace tidegate {
@@ -19,10 +18,9 @@ namespace tidegate {
 // A server's packet path: reads VXLAN datagrams, asks the node about each, and sends, keeps or drops them.
 class DataPort {
  public:
-  [[nodiscard]] static absl::StatusOr<std::unique_ptr<DataPort>> open(const Endpoint& listen, PortUse use,
-                                                                      const Endpoint& next_hop,
-                                                                      ServerNode& node);
-  DataPort(Fd inlet, Fd outlet, const Endpoint& next_hop, ServerNode& node);
+  [[nodiscard]] static absl::StatusOr<std::unique_ptr<DataPort>> open(const RegionFile::Server& entry,
+                                                                      PortUse use, ServerHost& host);
+  DataPort(Fd inlet, Fd outlet, const Endpoint& next_hop, ServerHost& host);
 
   [[nodiscard]] const Fd& socket() const { return inlet_; }
 
@@ -33,9 +31,6 @@ class DataPort {
   // Sends the held packets that the node has released.
   void send_released();
 
-  // Only the counters of packets are set.
-  [[nodiscard]] const NodeCounters& counters() const { return counters_; }
-
  private:
   void parse(std::span<const std::string_view> datagrams);
   void admit(Instant now);
@@ -44,11 +39,11 @@ class DataPort {
   void send();
 
   ServerNode& node_;
+  NodeCounters& counters_;
   Fd inlet_;
   Fd outlet_;  // Open only if the inlet cannot reach the next hop.
   DatagramBatch batch_;
   TimelySender sender_;
-  NodeCounters counters_;
   std::uint32_t overflowed_ = 0;  // The kernel's count when it was last read.
 
   std::vector<std::string> held_;  // By ticket. Empty if there was no room to keep the packet.

@@ -16,16 +16,11 @@ Process::Process(EventLoop& loop, NodeId self)
   std::signal(SIGPIPE, SIG_IGN);
   raise_descriptor_limit();
   loop.watch(signals_, EventLoop::Lane::kUrgent, [this] { stop_requested_ |= take_signal(signals_) != 0; });
-  if (in_cluster()) earlier_ = harness_->gauges_of(self).load().counters;
+  if (harness_ != nullptr) earlier_ = harness_->gauges_of(self).load().counters;
 }
 
-void Process::publish(Gauges gauges, const TransportCounters& transport) {
-  if (!in_cluster()) return;
-  gauges.counters.control_messages_sent = transport.messages_sent;
-  gauges.counters.control_bytes_sent = transport.bytes_sent;
-  gauges.counters.control_messages_received = transport.messages_received;
-  gauges.counters.control_messages_refused = transport.messages_refused;
-  harness_->gauges_of(self_).store(gauges, earlier_);
+void Process::publish(const Gauges& gauges) {
+  if (harness_ != nullptr) harness_->gauges_of(self_).store(gauges, earlier_);
 }
 
 }  // namespace tidegate

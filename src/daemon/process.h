@@ -4,7 +4,6 @@
 #include "daemon/gauges.h"
 #include "daemon/harness.h"
 #include "net/event_loop.h"
-#include "net/transport.h"
 
 namespace tidegate {
 
@@ -17,11 +16,11 @@ class Process {
   // Whether SIGTERM or SIGINT has come.
   [[nodiscard]] bool stop_requested() const { return stop_requested_; }
 
-  [[nodiscard]] bool in_cluster() const { return harness_ != nullptr; }
-  [[nodiscard]] const LinkFaults* faults() const { return in_cluster() ? &harness_->faults : nullptr; }
+  // Null outside a loopback cluster.
+  [[nodiscard]] const LinkFaults* faults() const { return harness_ == nullptr ? nullptr : &harness_->faults; }
 
-  // Shows the node's gauges, with the transport's counters filled in, to its loopback cluster.
-  void publish(Gauges gauges, const TransportCounters& transport);
+  // Shows the node's gauges to its loopback cluster.
+  void publish(const Gauges& gauges);
 
  private:
   NodeId self_;

@@ -19,7 +19,7 @@ Instant boot_instant() {
 Instant local_now() {
   timespec time{};
   clock_gettime(CLOCK_BOOTTIME, &time);
-  return boot_instant() + std::chrono::seconds{time.tv_sec} + Duration{time.tv_nsec};
+  return boot_instant() + to_duration(time);
 }
 
 timespec to_boot_time(Instant time) { return to_timespec(time - boot_instant()); }

@@ -13,6 +13,10 @@ namespace tidegate {
 // The reading of CLOCK_BOOTTIME at `time`.
 [[nodiscard]] timespec to_boot_time(Instant time);
 
+[[nodiscard]] constexpr Duration to_duration(const timespec& time) {
+  return std::chrono::seconds{time.tv_sec} + Duration{time.tv_nsec};
+}
+
 // Negative spans become zero.
 [[nodiscard]] timespec to_timespec(Duration span);
 

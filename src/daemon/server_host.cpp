@@ -1,0 +1,99 @@
+#include "daemon/server_host.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/status.h"
+#include "daemon/founding.h"
+#include "net/clock.h"
+#include "net/secrets.h"
+
+namespace tidegate {
+namespace {
+
+// The loop turns at every heartbeat. One that has not turned for this long is stuck, whatever it last said.
+constexpr Duration kStuckAfter = 1s;
+
+// A node that is leaving has no deadline for the moment at which it has left.
+constexpr Duration kLeavingPoll = 1ms;
+
+http::Response plain_answer(bool good, std::string_view text) {
+  return {.status = good ? 200 : 503, .content_type = "text/plain", .body = std::string(text) + "\n"};
+}
+
+}  // namespace
+
+absl::Status ServerHost::start(const RegionFile& file, const LinkFaults* faults) {
+  TIDEGATE_ASSIGN(const RegionFile::Server entry, file.server(self_));
+  TIDEGATE_TRY(make_private_directory(file.directory_of(self_)));
+  TIDEGATE_ASSIGN(control_,
+                  ControlPort::open(loop_, file, self_, faults, std::bind_front(&ServerHost::receive, this)));
+  node_.emplace(local_now(), ServerOptions{.id = self_, .seeds = file.allocator_ids(), .seed = random_seed()},
+                control_->transport());
+  TIDEGATE_TRY(open_health_port(entry.health));
+  spdlog::info("started: control {}, health {}", entry.control, health_->url());
+  return absl::OkStatus();
+}
+
+absl::Status ServerHost::open_health_port(const std::string& address) {
+  const auto alive = [this] { return local_now() < last_flush_.load() + kStuckAfter; };
+  const auto health = [alive](const http::Request&, const http::Reply& reply) {
+    reply(alive() ? plain_answer(true, "ok") : plain_answer(false, "stuck"));
+  };
+  const auto readiness = [this, alive](const http::Request&, const http::Reply& reply) {
+    reply(plain_answer(ready_ && alive(), to_string(footing_)));
+  };
+  http::Router router;
+  router.add({"GET", "/healthz", http::Access::kPublic, health});
+  router.add({"GET", "/readyz", http::Access::kPublic, readiness});
+
+  // This port takes no token and names no customer, and routers probe it in plain HTTP.
+  TIDEGATE_ASSIGN(const Endpoint listen, Endpoint::resolve(address));
+  const http::ServerOptions options{
+      .listen = listen.to_string(), .allow_plain_http = true, .limits = {.connections = 64}};
+  TIDEGATE_ASSIGN(health_, http::Server::start(options, std::move(router)));
+  return absl::OkStatus();
+}
+
+void ServerHost::receive(Instant now, NodeId from, const wire::Envelope& message) {
+  node_->receive(now, from, message);
+}
+
+void ServerHost::serve(Instant latest) {
+  loop_.run_once(std::min(deadline_, latest));
+  control_->drive(*node_);
+}
+
+Instant ServerHost::flush() {
+  deadline_ = control_->flush(*node_);
+  const Instant now = local_now();
+  if (leaving_) deadline_ = std::min(deadline_, now + kLeavingPoll);
+  status_ = node_->status(now);
+  if (status_.footing != footing_ || status_.ready != ready_) {
+    spdlog::info("{}, {}", to_string(status_.footing), status_.ready ? "ready" : "not ready");
+    footing_ = status_.footing;
+    ready_ = status_.ready;
+  }
+  last_flush_.store(now, std::memory_order_relaxed);
+  return deadline_;
+}
+
+void ServerHost::leave() {
+  if (std::exchange(leaving_, true)) return;
+  spdlog::info("stopping: handing the slices back");
+  node_->leave(local_now());
+  deadline_ = kLongAgo;
+}
+
+bool ServerHost::has_left() const { return leaving_ && node_->has_left(local_now()); }
+
+Gauges ServerHost::gauges() const {
+  Gauges gauges{.counters = control_->with_own_counters(counters_),
+                .applied_version = status_.applied_version,
+                .ready = status_.ready,
+                .leased = status_.footing == Footing::kLeased,
+                .vouched = status_.vouched};
+  gauges.counters.leases_lost = status_.counters.leases_lost;
+  return gauges;
+}
+
+}  // namespace tidegate

@@ -1,0 +1,62 @@
+#pragma once
+
+#include <atomic>
+#include <memory>
+#include <optional>
+
+#include "daemon/control_port.h"
+#include "daemon/gauges.h"
+#include "daemon/region_file.h"
+#include "http/server.h"
+#include "net/event_loop.h"
+#include "node/server_node.h"
+
+namespace tidegate {
+
+// All of a forwarding server but its packets: the node, its control port and its health port. `tidegate
+// server` adds a data port to it, and the C library lets a provider add its own.
+class ServerHost {
+ public:
+  explicit ServerHost(NodeId self) : self_(self) {}
+
+  // `faults` is null outside a loopback cluster.
+  [[nodiscard]] absl::Status start(const RegionFile& file, const LinkFaults* faults);
+
+  // Sleeps until `latest` at most, then serves the sockets and the timers. Afterwards take the node's
+  // released packets, and then call flush().
+  void serve(Instant latest);
+
+  // Sends the node's messages, and returns when serve() is next due.
+  Instant flush();
+
+  void leave();
+  [[nodiscard]] bool has_left() const;
+
+  [[nodiscard]] EventLoop& loop() { return loop_; }
+  [[nodiscard]] ServerNode& node() { return *node_; }
+
+  // The counters of packets are the data plane's to keep.
+  [[nodiscard]] NodeCounters& counters() { return counters_; }
+  [[nodiscard]] Gauges gauges() const;  // As of the last flush().
+
+ private:
+  absl::Status open_health_port(const std::string& address);
+  void receive(Instant now, NodeId from, const wire::Envelope& message);
+
+  NodeId self_;
+  EventLoop loop_;
+  std::optional<ControlPort> control_;
+  std::optional<ServerNode> node_;
+  ServerStatus status_;
+  NodeCounters counters_;
+  Instant deadline_ = kLongAgo;
+  bool leaving_ = false;
+
+  // For the HTTP thread.
+  std::atomic<Instant> last_flush_ = kLongAgo;
+  std::atomic<Footing> footing_ = Footing::kStarting;
+  std::atomic<bool> ready_ = false;
+  std::unique_ptr<http::Server> health_;
+};
+
+}  // namespace tidegate
