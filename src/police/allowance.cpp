@@ -31,23 +31,23 @@ Holding Allowance::holding(Instant now) const {
   return holding;
 }
 
-void Allowance::set_cap(Instant now, const Footing& footing, Rate cap) {
+void Allowance::set_cap(Instant now, const Stance& stance, Rate cap) {
   cap_ = cap;
   area_per_byte_ = cap.bits_per_second == 0 ? 0 : area_per_byte(cap);
-  refresh(now, footing);
+  refresh(now, stance);
 }
 
-void Allowance::set_terms(Instant now, const Footing& footing, const Terms& terms, Instant since) {
+void Allowance::set_terms(Instant now, const Stance& stance, const Terms& terms, Instant since) {
   // A granted raise on the top rung comes out of the owner's pool. Any other may be the very area that this
   // server has just given up, and then must wait for that to be free.
   const bool from_pool =
-      footing.rung == Rung::kFull && terms.regime != Regime::kQuiet && terms.slice > terms_.slice;
+      stance.rung == Rung::kFull && terms.regime != Regime::kQuiet && terms.slice > terms_.slice;
   terms_ = terms;
   if (now >= terms_.overdraft_until) terms_.overdraft = 0;
-  const Share share = footing.tenure.usable(footing.rung, terms_.slice + terms_.overdraft, cap_);
+  const Share share = stance.tenure.usable(stance.rung, terms_.slice + terms_.overdraft, cap_);
   if (share > meter_.share()) {
     meter_.raise(now, share, from_pool ? since : std::max(since, owed_until_),
-                 footing.tenure.held_until(footing.rung, share));
+                 stance.tenure.held_until(stance.rung, share));
   } else if (share < meter_.share()) {
     owed_ = std::min(kWholeCap, (owed_until_ > now ? owed_ : 0) + meter_.share() - share);
     meter_.cut(share);
@@ -66,14 +66,14 @@ void Allowance::add_tokens(Instant now, std::uint32_t bytes, Instant until) {
   }
 }
 
-Instant Allowance::ready_at(Instant now, const Footing& footing, std::uint32_t length) {
-  if (terms_.overdraft > 0 && now >= terms_.overdraft_until) refresh(now, footing);
-  if (has_tokens(now, footing, length)) return now;
+Instant Allowance::ready_at(Instant now, const Stance& stance, std::uint32_t length) {
+  if (terms_.overdraft > 0 && now >= terms_.overdraft_until) refresh(now, stance);
+  if (has_tokens(now, stance, length)) return now;
   if (share() == 0 || area_per_byte_ == 0) return kNever;
-  const Instant paced = meter_.paid_until() - depth(footing, length);
+  const Instant paced = meter_.paid_until() - depth(stance, length);
   if (paced > now) return paced;
   const Area cost = length * area_per_byte_;
-  const Instant end = horizon(now, footing);
+  const Instant end = horizon(now, stance);
   if (meter_.payable(now, end) < cost) {
     // Renewals keep the horizon about as far off as it is now.
     const Duration payment = time_for(length);
@@ -83,8 +83,8 @@ Instant Allowance::ready_at(Instant now, const Footing& footing, std::uint32_t l
   return meter_.guard_opens(now, cost);
 }
 
-Instant Allowance::pay(Instant now, const Footing& footing, std::uint32_t length) {
-  if (!has_tokens(now, footing, length)) {
+Instant Allowance::pay(Instant now, const Stance& stance, std::uint32_t length) {
+  if (!has_tokens(now, stance, length)) {
     meter_.spend(now, length * area_per_byte_);
     return kNever;
   }
@@ -93,11 +93,11 @@ Instant Allowance::pay(Instant now, const Footing& footing, std::uint32_t length
   return tokens_until_;
 }
 
-std::uint32_t Allowance::advance(Instant now, const Footing& footing, Instant until, Duration span) {
-  if (area_per_byte_ == 0 || until > footing.tenure.end_of(footing.rung)) return 0;
+std::uint32_t Allowance::advance(Instant now, const Stance& stance, Instant until, Duration span) {
+  if (area_per_byte_ == 0 || until > stance.tenure.end_of(stance.rung)) return 0;
   if (terms_.overdraft > 0 && until > terms_.overdraft_until) return 0;
   // The debt may start as late as `until`.
-  const Instant deadline = std::min(now + depth(footing, 0), horizon(now, footing) - (until - now));
+  const Instant deadline = std::min(now + depth(stance, 0), horizon(now, stance) - (until - now));
   const Area room = std::min({area(share(), span), meter_.payable(now, deadline), meter_.unspent(now)});
   return static_cast<std::uint32_t>(std::clamp<Area>(room / area_per_byte_, 0, 1 << 30));
 }
@@ -107,8 +107,8 @@ Duration Allowance::time_for(double bytes) const {
   return bytes >= rate * 60 ? 60s : from_seconds(bytes / rate);
 }
 
-bool Allowance::strained(Instant now, const Footing& footing, std::uint32_t length) const {
-  const Duration room = std::min(depth(footing, length), horizon(now, footing) - now);
+bool Allowance::strained(Instant now, const Stance& stance, std::uint32_t length) const {
+  const Duration room = std::min(depth(stance, length), horizon(now, stance) - now);
   return meter_.paid_until() > now + room / 2;
 }
 
@@ -116,15 +116,15 @@ bool Allowance::at_rest(Instant now) const {
   return std::max(meter_.free_from(), tokens_until_) + kWindow < now;
 }
 
-bool Allowance::has_tokens(Instant now, const Footing& footing, std::uint32_t length) const {
-  return token_bytes_ >= length && now < tokens_until_ && footing.rung == Rung::kFull;
+bool Allowance::has_tokens(Instant now, const Stance& stance, std::uint32_t length) const {
+  return token_bytes_ >= length && now < tokens_until_ && stance.rung == Rung::kFull;
 }
 
 // How far ahead of its slice a server may run. When the cap is full the guard turns any lead into a hole one
 // second later, so the lead stays small there.
-Duration Allowance::depth(const Footing& footing, std::uint32_t length) const {
+Duration Allowance::depth(const Stance& stance, std::uint32_t length) const {
   const double packet = std::max(length, kFullPacket);
-  switch (footing.rung == Rung::kFull ? terms_.regime : Regime::kTight) {
+  switch (stance.rung == Rung::kFull ? terms_.regime : Regime::kTight) {
     case Regime::kQuiet:
     case Regime::kRoomy:
       return 20ms + time_for(static_cast<double>(cap_.bits_per_second) / 8 * 0.02);
@@ -137,8 +137,8 @@ Duration Allowance::depth(const Footing& footing, std::uint32_t length) const {
   return 4ms + time_for(2 * packet);
 }
 
-Instant Allowance::horizon(Instant now, const Footing& footing) const {
-  return std::min(now + kLongestDebt, footing.tenure.held_until(footing.rung, share()));
+Instant Allowance::horizon(Instant now, const Stance& stance) const {
+  return std::min(now + kLongestDebt, stance.tenure.held_until(stance.rung, share()));
 }
 
 }  // namespace tidegate

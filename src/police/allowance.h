@@ -9,7 +9,7 @@
 namespace tidegate {
 
 // Where a server stands at the moment, for all its caps.
-struct Footing {
+struct Stance {
   Tenure tenure;
   Rung rung = Rung::kAlone;
 };
@@ -26,25 +26,25 @@ class Allowance {
   [[nodiscard]] Instant free_from() const { return meter_.free_from(); }
   [[nodiscard]] Holding holding(Instant now) const;
 
-  void set_cap(Instant now, const Footing& footing, Rate cap);
+  void set_cap(Instant now, const Stance& stance, Rate cap);
 
   // A larger slice has been this server's since `since`.
-  void set_terms(Instant now, const Footing& footing, const Terms& terms, Instant since);
+  void set_terms(Instant now, const Stance& stance, const Terms& terms, Instant since);
 
-  // Follows a change of footing, or the end of an overdraft.
-  void refresh(Instant now, const Footing& footing) { set_terms(now, footing, terms_, now); }
+  // Follows a change of stance, or the end of an overdraft.
+  void refresh(Instant now, const Stance& stance) { set_terms(now, stance, terms_, now); }
 
   void add_tokens(Instant now, std::uint32_t bytes, Instant until);
   void void_tokens() { token_bytes_ = 0; }
 
   // When to try a packet again; `now` if it can be paid for now.
-  [[nodiscard]] Instant ready_at(Instant now, const Footing& footing, std::uint32_t length);
+  [[nodiscard]] Instant ready_at(Instant now, const Stance& stance, std::uint32_t length);
 
   // Requires ready_at() == now. Returns when the tokens used expire, or kNever if the slice paid.
-  Instant pay(Instant now, const Footing& footing, std::uint32_t length);
+  Instant pay(Instant now, const Stance& stance, std::uint32_t length);
 
   // Bytes that may be sent until `until` with no further check, if they are then given to pay_advance().
-  [[nodiscard]] std::uint32_t advance(Instant now, const Footing& footing, Instant until, Duration span);
+  [[nodiscard]] std::uint32_t advance(Instant now, const Stance& stance, Instant until, Duration span);
   void pay_advance(Instant last_use, std::uint32_t bytes) { meter_.spend(last_use, bytes * area_per_byte_); }
 
   void postpone(Instant from, Instant to) { meter_.postpone(from, to); }
@@ -54,15 +54,15 @@ class Allowance {
   [[nodiscard]] Duration debt(Instant now) const { return std::max(meter_.paid_until(), now) - now; }
 
   // Whether over half of the burst allowance is used.
-  [[nodiscard]] bool strained(Instant now, const Footing& footing, std::uint32_t length) const;
+  [[nodiscard]] bool strained(Instant now, const Stance& stance, std::uint32_t length) const;
 
   // Whether nothing of the past is left that a fresh allowance on the same terms would lack.
   [[nodiscard]] bool at_rest(Instant now) const;
 
  private:
-  [[nodiscard]] bool has_tokens(Instant now, const Footing& footing, std::uint32_t length) const;
-  [[nodiscard]] Duration depth(const Footing& footing, std::uint32_t length) const;
-  [[nodiscard]] Instant horizon(Instant now, const Footing& footing) const;
+  [[nodiscard]] bool has_tokens(Instant now, const Stance& stance, std::uint32_t length) const;
+  [[nodiscard]] Duration depth(const Stance& stance, std::uint32_t length) const;
+  [[nodiscard]] Instant horizon(Instant now, const Stance& stance) const;
 
   Meter meter_;
   Terms terms_;

@@ -14,8 +14,8 @@ struct CreditTerms {
 };
 
 // Traffic on credit is seen late and in one lump, so the fuller the cap, the smaller the credit.
-[[nodiscard]] CreditTerms credit_terms(const Footing& footing, Regime regime) {
-  if (footing.rung != Rung::kFull) return {2ms, 500us};
+[[nodiscard]] CreditTerms credit_terms(const Stance& stance, Regime regime) {
+  if (stance.rung != Rung::kFull) return {2ms, 500us};
   switch (regime) {
     case Regime::kQuiet:
       return {100ms, 15ms};
@@ -43,7 +43,7 @@ Gate& GateTable::open(Instant now, CapId cap) {
   const GroupLimits& group = limits_[group_of(cap)];
   gates_[cap] = std::make_unique<Gate>(Gate{.allowance = pattern_, .cap = cap, .shadow = group.shadow});
   live_.push_back(cap);
-  gates_[cap]->allowance.set_cap(now, footing_, group.cap(direction_of(cap)));
+  gates_[cap]->allowance.set_cap(now, stance_, group.cap(direction_of(cap)));
   return *gates_[cap];
 }
 
@@ -62,9 +62,9 @@ const Terms& GateTable::terms(CapId cap) const {
 }
 
 void GateTable::extend_credit(Instant now, Gate& gate, std::uint32_t length) {
-  const auto [life, span] = credit_terms(footing_, gate.allowance.terms().regime);
+  const auto [life, span] = credit_terms(stance_, gate.allowance.terms().regime);
   if (gate.allowance.time_for(length) > span) return;
-  const std::uint32_t bytes = gate.allowance.advance(now, footing_, now + life, span);
+  const std::uint32_t bytes = gate.allowance.advance(now, stance_, now + life, span);
   credits_[gate.cap] = {.bytes = bytes, .until = Credit::tick(now + life), .drawn = bytes};
 }
 
@@ -77,28 +77,28 @@ void GateTable::set_limits(Instant now, GroupId group, const GroupLimits& limits
     if (limits.serial != limits_[group].serial || limits.shadow != gate->shadow) take_usage(*gate, parked_);
     gate->shadow = limits.shadow;
     if (limits.cap(direction) < gate->allowance.cap()) gate->allowance.void_tokens();
-    gate->allowance.set_cap(now, footing_, limits.cap(direction));
+    gate->allowance.set_cap(now, stance_, limits.cap(direction));
   }
   limits_[group] = limits;
 }
 
 void GateTable::set_tenure(Instant now, const Tenure& tenure) {
-  const Footing before = footing_;
-  footing_ = {tenure, tenure.rung(now)};
-  if (footing_.rung == before.rung && tenure.even == before.tenure.even &&
+  const Stance before = stance_;
+  stance_ = {tenure, tenure.rung(now)};
+  if (stance_.rung == before.rung && tenure.even == before.tenure.even &&
       tenure.grace_share == before.tenure.grace_share) {
     return;
   }
-  pattern_.refresh(now, footing_);
-  for_each(now, [&](Gate& gate) { gate.allowance.refresh(now, footing_); });
+  pattern_.refresh(now, stance_);
+  for_each(now, [&](Gate& gate) { gate.allowance.refresh(now, stance_); });
 }
 
 void GateTable::set_default_slice(Instant now, Share slice, Instant since) {
   const Terms terms{.slice = slice};
-  pattern_.set_terms(now, footing_, terms, since);
+  pattern_.set_terms(now, stance_, terms, since);
   for_each(now, [&](Gate& gate) {
     if (gate.allowance.terms().regime == Regime::kQuiet)
-      gate.allowance.set_terms(now, footing_, terms, since);
+      gate.allowance.set_terms(now, stance_, terms, since);
   });
 }
 

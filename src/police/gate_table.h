@@ -37,7 +37,7 @@ class GateTable {
  public:
   GateTable();
 
-  [[nodiscard]] const Footing& footing() const { return footing_; }
+  [[nodiscard]] const Stance& stance() const { return stance_; }
   [[nodiscard]] Share default_slice() const { return pattern_.terms().slice; }
   [[nodiscard]] const GroupLimits& limits(GroupId group) const;
   [[nodiscard]] std::size_t size() const { return live_.size(); }
@@ -69,7 +69,7 @@ class GateTable {
   void settle(Instant now, Gate& gate);
   void take_usage(Gate& gate, std::vector<Usage>& usage) const;
 
-  Footing footing_;
+  Stance stance_;
   Allowance pattern_;
   std::vector<GroupLimits> limits_;           // By GroupId.
   std::vector<Credit> credits_;               // By CapId.

@@ -100,7 +100,7 @@ Instant Policer::next_deadline() const {
 }
 
 void Policer::keep_up(Instant now) {
-  if (now >= send_deadline()) set_tenure(now, gates_.footing().tenure);
+  if (now >= send_deadline()) set_tenure(now, gates_.stance().tenure);
   if (now >= next_sweep_) {
     gates_.close_idle(now);
     next_sweep_ = now + kSweepGap;
@@ -129,7 +129,7 @@ Decision Policer::pass_gates(Instant now, std::span<const CapId> caps, std::uint
     }
     Gate& gate = arrive(now, cap, length);
     gates.push_back(&gate);
-    open = open && gate.queued_packets == 0 && gate.allowance.ready_at(now, gates_.footing(), length) <= now;
+    open = open && gate.queued_packets == 0 && gate.allowance.ready_at(now, gates_.stance(), length) <= now;
   }
   if (!open) {
     for (const CapId cap : on_credit) gates.push_back(&arrive(now, cap, length));
@@ -138,7 +138,7 @@ Decision Policer::pass_gates(Instant now, std::span<const CapId> caps, std::uint
   for (const CapId cap : on_credit) gates_.credits()[cap].use(length, tick);
   for (Gate* gate : gates) {
     pay(now, *gate, length);
-    review(now, *gate, gate->allowance.strained(now, gates_.footing(), length));
+    review(now, *gate, gate->allowance.strained(now, gates_.stance(), length));
     gates_.extend_credit(now, *gate, length);
   }
   return {Verdict::kForward};
@@ -151,7 +151,7 @@ Gate& Policer::arrive(Instant now, CapId cap, std::uint32_t length) {
 }
 
 void Policer::pay(Instant now, Gate& gate, std::uint32_t length) {
-  const Instant tokens_until = gate.allowance.pay(now, gates_.footing(), length);
+  const Instant tokens_until = gate.allowance.pay(now, gates_.stance(), length);
   if (tokens_until != kNever) tokens_in_flight_.push_back({gate.cap, length, tokens_until});
   gate.forwarded_bytes += length;
 }
@@ -182,7 +182,7 @@ Decision Policer::hold(Instant now, const Gates& gates, std::uint32_t length, bo
 void Policer::count_drop(Gate& refuser, std::uint32_t length, bool no_room) const {
   DropCause cause = no_room ? DropCause::kBurst : DropCause::kSliceLag;
   if (refuser.allowance.terms().regime >= Regime::kFull) cause = DropCause::kOverCap;
-  if (gates_.footing().rung != Rung::kFull) cause = DropCause::kNoLease;
+  if (gates_.stance().rung != Rung::kFull) cause = DropCause::kNoLease;
   refuser.dropped_bytes[static_cast<std::size_t>(cause)] += length;
 }
 
@@ -214,12 +214,12 @@ Instant Policer::drain(Instant now, Gate& gate) {
   for (std::uint32_t i = 0, skipped = 0; i < gate.queue.size() && skipped < kMaxSkipped; ++i) {
     const HeldPacket* packet = held_.find(gate.queue[i]);
     if (packet == nullptr) continue;
-    next = gate.allowance.ready_at(now, gates_.footing(), packet->length);
+    next = gate.allowance.ready_at(now, gates_.stance(), packet->length);
     if (next > now) break;
     next = kNever;
     Gate* other = packet->gates.front() == &gate ? packet->gates.back() : packet->gates.front();
     if (other != &gate && (std::ranges::count(blocked, other) > 0 ||
-                           other->allowance.ready_at(now, gates_.footing(), packet->length) > now)) {
+                           other->allowance.ready_at(now, gates_.stance(), packet->length) > now)) {
       blocked.push_back(other);
       ++skipped;
       continue;
@@ -258,7 +258,7 @@ void Policer::wake(Gate& gate, Instant at) {
 }
 
 Duration Policer::patience(const Gate& gate) const {
-  if (gates_.footing().rung == Rung::kFull) return gate.allowance.terms().patience;
+  if (gates_.stance().rung == Rung::kFull) return gate.allowance.terms().patience;
   // With no owner to say, wait just long enough for a thin slice to be used well.
   return std::min(kLongestHold, 10ms + gate.allowance.time_for(40 * 1500));
 }

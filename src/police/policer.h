@@ -32,7 +32,7 @@ class Policer {
 
   // Packets that have not left by then must be dropped: the share that paid for them is no longer held.
   [[nodiscard]] Instant send_deadline() const {
-    return gates_.footing().tenure.end_of(gates_.footing().rung);
+    return gates_.stance().tenure.end_of(gates_.stance().rung);
   }
 
   [[nodiscard]] Instant next_deadline() const;
@@ -64,7 +64,7 @@ class Policer {
 
   // ---- Inspection
 
-  [[nodiscard]] Rung rung(Instant now) const { return gates_.footing().tenure.rung(now); }
+  [[nodiscard]] Rung rung(Instant now) const { return gates_.stance().tenure.rung(now); }
   [[nodiscard]] Share default_slice() const { return gates_.default_slice(); }
   [[nodiscard]] const GroupLimits& limits(GroupId group) const { return gates_.limits(group); }
 

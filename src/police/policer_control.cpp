@@ -25,10 +25,10 @@ void Policer::set_limits(Instant now, GroupId group, const GroupLimits& limits) 
 void Policer::set_tenure(Instant now, const Tenure& tenure) {
   // A lapse must be felt even if a renewal follows at once: in between, others may have relied on it.
   const bool lapsed = now >= send_deadline();
-  if (lapsed) gates_.set_tenure(now, gates_.footing().tenure);
-  const Rung before = gates_.footing().rung;
+  if (lapsed) gates_.set_tenure(now, gates_.stance().tenure);
+  const Rung before = gates_.stance().rung;
   gates_.set_tenure(now, tenure);
-  if (!lapsed && gates_.footing().rung == before) return;
+  if (!lapsed && gates_.stance().rung == before) return;
   full_since_ = now;
   gates_.for_each(now, [&](Gate& gate) {
     if (gate.queued_packets > 0) wake(gate, now);
@@ -51,7 +51,7 @@ Instant Policer::set_terms(Instant now, CapId cap, const Terms& terms, Instant s
   if (terms.regime == Regime::kQuiet) gate.demand.forget_report();
   // Before this server was vouched for, anyone may have been using the even share.
   since = std::max(since, full_since_);
-  gate.allowance.set_terms(now, gates_.footing(), terms, terms.overdraft > 0 ? now : since);
+  gate.allowance.set_terms(now, gates_.stance(), terms, terms.overdraft > 0 ? now : since);
   wake(gate, now);
   return gate.allowance.free_from();
 }
@@ -71,7 +71,7 @@ void Policer::add_tokens(Instant now, CapId cap, const Tokens& tokens) {
 void Policer::forfeit(Instant now) {
   keep_up(now);
   gates_.set_default_slice(now, 0, now);
-  gates_.for_each(now, [&](Gate& gate) { gate.allowance.set_terms(now, gates_.footing(), {}, now); });
+  gates_.for_each(now, [&](Gate& gate) { gate.allowance.set_terms(now, gates_.stance(), {}, now); });
 }
 
 std::vector<Holding> Policer::meet_owner(Instant now) {
@@ -80,7 +80,7 @@ std::vector<Holding> Policer::meet_owner(Instant now) {
   gates_.for_each(now, [&](Gate& gate) {
     Terms terms = gate.allowance.terms();
     terms.overdraft = 0;
-    gate.allowance.set_terms(now, gates_.footing(), terms, now);
+    gate.allowance.set_terms(now, gates_.stance(), terms, now);
     gate.allowance.void_tokens();
     gate.asked_through = gate.refused_through;
     if (gate.queued_packets > 0) wake(gate, now);
@@ -136,14 +136,14 @@ Report Policer::next_ask(Instant now, bool urgent_only) {
 
 double Policer::usable_fraction(Instant now, CapId cap) const {
   const Rate limit = limits(group_of(cap)).cap(direction_of(cap));
-  return to_fraction(gates_.footing().tenure.usable(rung(now), gates_.terms(cap).slice, limit));
+  return to_fraction(gates_.stance().tenure.usable(rung(now), gates_.terms(cap).slice, limit));
 }
 
 void Policer::review(Instant now, Gate& gate, bool strained) {
   const Allowance& allowance = gate.allowance;
   const Regime regime = allowance.terms().regime;
   // Without a slice, demand travels with the asks.
-  if (gate.report_due || (allowance.share() == 0 && gates_.footing().rung == Rung::kFull)) return;
+  if (gate.report_due || (allowance.share() == 0 && gates_.stance().rung == Rung::kFull)) return;
   if (regime == Regime::kQuiet && !strained && allowance.debt(now) < 20ms) return;
   if (gate.demand.has_news(now, regime, allowance.bytes_per_second(), strained)) queue_report(gate);
 }
@@ -160,13 +160,13 @@ void Policer::queue_ask(Instant now, Gate& gate) {
 
 bool Policer::wants_tokens(Instant now, Gate& gate, bool urgent_only) {
   if (gate.queued_packets == 0 || gate.queue.back().serial <= gate.asked_through) return false;
-  if (gates_.footing().rung != Rung::kFull) return false;
+  if (gates_.stance().rung != Rung::kFull) return false;
   Allowance& allowance = gate.allowance;
   if (allowance.share() == 0) return true;
   const Regime regime = allowance.terms().regime;
   if (regime >= Regime::kFull) return false;
   const std::uint32_t first = held_.oldest(gate)->length;
-  const Instant ready = allowance.ready_at(now, gates_.footing(), first);
+  const Instant ready = allowance.ready_at(now, gates_.stance(), first);
   const Duration wait = ready - now + allowance.time_for(gate.queued_bytes - first);
   return wait > (urgent_only ? kUrgentWait : tolerable_wait(regime));
 }

@@ -16,8 +16,8 @@ constexpr Duration kLazyRebalanceGap = 25ms;
 
 }  // namespace
 
-Account::Account(CapId id, Fleet& fleet) : id_(id), fleet_(fleet) {
-  ledger_.charge(std::int64_t{fleet.default_slice} * std::ssize(fleet.roster()));
+Account::Account(CapId id, Peers& peers) : id_(id), peers_(peers) {
+  ledger_.charge(std::int64_t{peers.default_slice} * std::ssize(peers.roster()));
 }
 
 void Account::forget_holding(Instant now, std::uint16_t server) {
@@ -46,8 +46,8 @@ void Account::adopt(Instant now, std::uint16_t server, const Holding& holding) {
 }
 
 void Account::welcome(Instant now, std::uint16_t server, Instant default_since) {
-  const Share held = fleet_[server].default_slice;
-  if (held == fleet_.default_slice) return;
+  const Share held = peers_[server].default_slice;
+  if (held == peers_.default_slice) return;
   Holder* holder = find(server);
   if (holder == nullptr || holder->regime == Regime::kQuiet) {
     // An earlier owner may have given this server's default to others.
@@ -57,7 +57,7 @@ void Account::welcome(Instant now, std::uint16_t server, Instant default_since) 
     holder->granted = holder->charged = held;
     holder->regime = Regime::kRoomy;
   }
-  fleet_.grant(now, server, id_, {.slice = holder->granted, .regime = holder->regime}, now, false);
+  peers_.grant(now, server, id_, {.slice = holder->granted, .regime = holder->regime}, now, false);
   holder->patience_ms = 0;
 }
 
@@ -70,13 +70,13 @@ void Account::reclaim(Instant now, std::uint16_t server) {
 
 void Account::reconsider(Instant now, std::uint16_t server) {
   const Holder* holder = find(server);
-  if (holder != nullptr && (holder->charged > fleet_.alone || holder->rate > 0)) touch(now);
+  if (holder != nullptr && (holder->charged > peers_.alone || holder->rate > 0)) touch(now);
 }
 
 void Account::reclaim(Instant now, Holder& holder) {
-  const Instant lease_ended = fleet_[holder.server].lease_ended_by;
-  const Share in_grace = std::min(holder.charged, fleet_.even);
-  const Share alone = std::min(in_grace, fleet_.alone);
+  const Instant lease_ended = peers_[holder.server].lease_ended_by;
+  const Share in_grace = std::min(holder.charged, peers_.even);
+  const Share alone = std::min(in_grace, peers_.alone);
   ledger_.release(now, holder.charged - in_grace, lease_ended);
   ledger_.release(now, in_grace - alone, lease_ended + at_least(kGraceLength));
   holder = {
@@ -105,7 +105,7 @@ void Account::take_report(Instant now, std::uint16_t server, const Report& repor
     return;
   }
 
-  desk().add(now, server, report.ask, fleet_);
+  desk().add(now, server, report.ask, peers_);
   serve_at_ = now;
   const std::uint64_t bytes =
       std::accumulate(report.ask.lengths.begin(), report.ask.lengths.end(), std::uint64_t{0});
@@ -146,7 +146,7 @@ Holder* Account::find(std::uint16_t server) {
 Holder& Account::hold(Instant now, std::uint16_t server) {
   if (Holder* holder = find(server)) return *holder;
   const Holder fresh{
-      .granted = fleet_.default_slice, .charged = fleet_.default_slice, .server = server, .heard_at = now};
+      .granted = peers_.default_slice, .charged = peers_.default_slice, .server = server, .heard_at = now};
   return *holders_.insert(std::ranges::lower_bound(holders_, server, {}, &Holder::server), fresh);
 }
 
@@ -164,7 +164,7 @@ TokenDesk& Account::desk() {
 
 void Account::set_desk_share(Instant now, Share slice, Share overdraft) {
   const Instant since = slice > desk_slice_ ? ledger_.take(now, slice - desk_slice_) : now;
-  const Instant free_from = desk().set_share(now, slice + overdraft, overdraft > 0 ? now : since, fleet_);
+  const Instant free_from = desk().set_share(now, slice + overdraft, overdraft > 0 ? now : since, peers_);
   if (slice < desk_slice_) ledger_.release(now, desk_slice_ - slice, free_from);
   desk_slice_ = slice;
 }

@@ -4,7 +4,7 @@
 #include <memory>
 #include <vector>
 
-#include "slices/fleet.h"
+#include "slices/peers.h"
 #include "slices/ledger.h"
 #include "slices/plan.h"
 #include "slices/token_desk.h"
@@ -37,7 +37,7 @@ struct Holder {
 // account.cpp keeps the books as servers come, report and go. rebalance.cpp moves shares.
 class Account {
  public:
-  Account(CapId id, Fleet& fleet);
+  Account(CapId id, Peers& peers);
 
   // The server holds what its greeting lists and nothing else. Call before adopt().
   void forget_holding(Instant now, std::uint16_t server);
@@ -84,7 +84,7 @@ class Account {
   void set_desk_share(Instant now, Share slice, Share overdraft);
 
   CapId id_;
-  Fleet& fleet_;
+  Peers& peers_;
   Ledger ledger_;
   std::vector<Holder> holders_;  // Sorted by server.
   std::unique_ptr<TokenDesk> desk_;

@@ -22,18 +22,18 @@ Owner::Owner(Instant now, Ballot ballot, const Region& region, const std::vector
       limits_(limits),
       outbox_(outbox),
       stats_(stats),
-      fleet_(region, stats),
+      peers_(region, stats),
       started_at_(now) {}
 
 void Owner::set_mandate(Instant now, const Mandate& mandate) {
-  if (now >= fleet_.vouched_until && now < mandate.vouched_until) {
-    fleet_.vouched_since = now;
+  if (now >= peers_.vouched_until && now < mandate.vouched_until) {
+    peers_.vouched_since = now;
     for_each_account([&](Account& account) {
       account.close_desk(now);
       account.touch(now);
     });
   }
-  fleet_.vouched_until = std::max(fleet_.vouched_until, mandate.vouched_until);
+  peers_.vouched_until = std::max(peers_.vouched_until, mandate.vouched_until);
   for (const Silence& silence : mandate.silences) take_silence(now, silence);
 }
 
@@ -48,25 +48,25 @@ void Owner::limits_changed(Instant now, GroupId group) {
 void Owner::tick(Instant now) {
   if (!open_ && now >= open_at_) {
     open_ = true;
-    fleet_.known_since = open_at_;
-    for (const std::uint16_t server : fleet_.roster()) {
-      if (fleet_[server].state == Peer::State::kLive) welcome(now, server);
+    peers_.known_since = open_at_;
+    for (const std::uint16_t server : peers_.roster()) {
+      if (peers_[server].state == Peer::State::kLive) welcome(now, server);
     }
     for_each_account([&](Account& account) { account.touch(now); });
   }
   if (open_) run_accounts(now);
-  for (const std::uint16_t server : fleet_.take_news()) attend(now, server);
+  for (const std::uint16_t server : peers_.take_news()) attend(now, server);
   while (!peer_timers_.empty() && peer_timers_.top().first <= now) {
     const auto [at, server] = peer_timers_.top();
     peer_timers_.pop();
-    if (fleet_[server].wake_at != at) continue;
-    fleet_[server].wake_at = kNever;
+    if (peers_[server].wake_at != at) continue;
+    peers_[server].wake_at = kNever;
     attend(now, server);
   }
 }
 
 Instant Owner::next_deadline() const {
-  if (!backlog_.empty() || fleet_.has_news()) return kLongAgo;
+  if (!backlog_.empty() || peers_.has_news()) return kLongAgo;
   const Instant peers = peer_timers_.empty() ? kNever : peer_timers_.top().first;
   if (!open_) return std::min(peers, open_at_);
   return account_timers_.empty() ? peers : std::min(peers, account_timers_.top().first);
@@ -81,7 +81,7 @@ Account& Owner::account(CapId cap) {
   if (cap >= slots_.size()) slots_.resize(cap + 1);
   Slot& slot = slots_[cap];
   if (!slot.account) {
-    slot.account = std::make_unique<Account>(cap, fleet_);
+    slot.account = std::make_unique<Account>(cap, peers_);
     slot.place = caps_.size();
     caps_.push_back(cap);
   }

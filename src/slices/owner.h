@@ -68,7 +68,7 @@ class Owner {
   const std::vector<GroupLimits>& limits_;
   Outbox& outbox_;
   SliceServiceStats& stats_;
-  Fleet fleet_;
+  Peers peers_;
   Instant started_at_;
   Instant open_at_ = kNever;
   bool open_ = false;

@@ -6,7 +6,7 @@
 namespace tidegate {
 
 void Owner::receive(Instant now, NodeId from, const wire::SliceMessage& message) {
-  if (!fleet_.knows(message.server())) return;
+  if (!peers_.knows(message.server())) return;
   if (message.has_knock()) invite(now, from, message);
   if (message.has_frame())
     receive_frame(now, from, static_cast<std::uint16_t>(message.server()), message.frame());
@@ -24,7 +24,7 @@ void Owner::invite(Instant now, NodeId from, const wire::SliceMessage& knock) {
 }
 
 void Owner::receive_frame(Instant now, NodeId from, std::uint16_t server, const wire::SliceFrame& frame) {
-  Peer& peer = fleet_[server];
+  Peer& peer = peers_[server];
   const Instant offered_at = decode_instant(frame.session());
   const Instant server_clock = decode_instant(frame.server_clock_us());
   if (offered_at > now || (peer.link && frame.session() < peer.session)) return;
@@ -50,7 +50,7 @@ void Owner::receive_frame(Instant now, NodeId from, std::uint16_t server, const 
 }
 
 void Owner::take_batch(Instant now, std::uint16_t server, const wire::SliceBatch& batch) {
-  Peer& peer = fleet_[server];
+  Peer& peer = peers_[server];
   if (peer.state == Peer::State::kGone) return;
   for (const wire::SliceHolding& holding : batch.holdings()) {
     if (is_cap(holding.cap()) && peer.greeting.size() < 4 * std::size_t{kMaxGroups})
@@ -69,7 +69,7 @@ void Owner::take_batch(Instant now, std::uint16_t server, const wire::SliceBatch
 }
 
 void Owner::take_greeting(Instant now, std::uint16_t server, const wire::Greeting& greeting) {
-  Peer& peer = fleet_[server];
+  Peer& peer = peers_[server];
   if (peer.greeted_at != kLongAgo || open_) {
     for_each_account([&](Account& books) { books.forget_holding(now, server); });
   }
@@ -79,7 +79,7 @@ void Owner::take_greeting(Instant now, std::uint16_t server, const wire::Greetin
   }
   peer.state = Peer::State::kLive;
   peer.greeted_at = now;
-  peer.default_slice = std::min(fleet_.default_slice, decode_share(greeting.default_slice()));
+  peer.default_slice = std::min(peers_.default_slice, decode_share(greeting.default_slice()));
   if (greeting.farewell()) {
     // It holds nothing, so it needs no grace. Its link stays, to acknowledge this.
     peer.state = Peer::State::kGone;
@@ -92,21 +92,21 @@ void Owner::take_greeting(Instant now, std::uint16_t server, const wire::Greetin
 }
 
 void Owner::welcome(Instant now, std::uint16_t server) {
-  const Instant since = std::max(now - kWindow, fleet_.known_since);
-  fleet_[server].welcomed = true;
-  if (fleet_[server].default_slice < fleet_.default_slice) {
+  const Instant since = std::max(now - kWindow, peers_.known_since);
+  peers_[server].welcomed = true;
+  if (peers_[server].default_slice < peers_.default_slice) {
     for_each_account([&](Account& books) { books.welcome(now, server, since); });
   }
-  wire::Welcome& welcome = *fleet_.batch(server).mutable_welcome();
-  welcome.set_default_slice(fleet_.default_slice);
+  wire::Welcome& welcome = *peers_.batch(server).mutable_welcome();
+  welcome.set_default_slice(peers_.default_slice);
   welcome.set_age_us(encode_age(now, since));
   // A server applies a batch's grants before its welcome, so later grants must go in a later batch.
-  fleet_[server].link->close_batch();
+  peers_[server].link->close_batch();
 }
 
 void Owner::take_silence(Instant now, const Silence& silence) {
-  if (!fleet_.knows(silence.server)) return;
-  Peer& peer = fleet_[silence.server];
+  if (!peers_.knows(silence.server)) return;
+  Peer& peer = peers_[silence.server];
   // A session offered after the proof belongs to a newer lease.
   if (silence.proved_at <= peer.void_through ||
       (peer.link && instant_at_micros(peer.session) > silence.proved_at))
@@ -123,7 +123,7 @@ void Owner::take_silence(Instant now, const Silence& silence) {
 }
 
 void Owner::attend(Instant now, std::uint16_t server) {
-  Peer& peer = fleet_[server];
+  Peer& peer = peers_[server];
   if (!peer.link) return;
   peer.link->flush(now, [&](const wire::SliceFrame& frame) {
     wire::Envelope envelope;
@@ -138,8 +138,8 @@ void Owner::attend(Instant now, std::uint16_t server) {
 }
 
 void Owner::wake_peer(std::uint16_t server, Instant at) {
-  if (at >= fleet_[server].wake_at) return;
-  fleet_[server].wake_at = at;
+  if (at >= peers_[server].wake_at) return;
+  peers_[server].wake_at = at;
   peer_timers_.emplace(at, server);
 }
 
@@ -156,8 +156,8 @@ void Owner::plan_opening(Instant now) {
   static_assert(kGraceLength >= kLongestTokenDebt, "the wait must cover an earlier owner's tokens too");
   if (open_) return;
   open_at_ = now;
-  for (const std::uint16_t server : fleet_.roster()) {
-    const Peer& peer = fleet_[server];
+  for (const std::uint16_t server : peers_.roster()) {
+    const Peer& peer = peers_[server];
     if (peer.greeted_at != kLongAgo) continue;
     open_at_ = std::max(
         open_at_, peer.state == Peer::State::kGone ? peer.lease_ended_by + at_least(kGraceLength) : kNever);

@@ -35,12 +35,12 @@ class Account::Rebalance {
  public:
   Rebalance(Account& account, Instant now, const GroupLimits& limits)
       : account_(account),
-        fleet_(account.fleet_),
+        peers_(account.peers_),
         now_(now),
         cap_(limits.cap(direction_of(account.id_))),
         cap_bytes_(std::max(1.0, static_cast<double>(cap_.bits_per_second) / 8)),
         loose_(limits.mode == Mode::kLoose),
-        tokens_allowed_(now < fleet_.vouched_until && cap_.bits_per_second > 0) {}
+        tokens_allowed_(now < peers_.vouched_until && cap_.bits_per_second > 0) {}
 
   // Returns when to rebalance again if no report comes.
   Instant run(Instant overdrafts_from, std::vector<Stranded>& stranded) {
@@ -92,7 +92,7 @@ class Account::Rebalance {
     stuck_ = 0;
     double idle_bytes = 0;
     for (Holder& holder : account_.holders_) {
-      if (!fleet_[holder.server].answering()) {
+      if (!peers_[holder.server].answering()) {
         stuck_ += to_fraction(holder.charged);
         continue;
       }
@@ -110,8 +110,8 @@ class Account::Rebalance {
     total_ = std::min(to_fraction(kLedgerLimit), to_seconds(kWindow) + 0.0005 + waste);
     const Ledger& ledger = account_.ledger_;
     stuck_ += static_cast<double>(ledger.free_since(kNever) - ledger.free_since(now_ + kSoon)) / kWholeCap;
-    defaults_ = to_fraction(fleet_.default_slice) *
-                static_cast<double>(fleet_.roster().size() - account_.holders_.size());
+    defaults_ = to_fraction(peers_.default_slice) *
+                static_cast<double>(peers_.roster().size() - account_.holders_.size());
     budget_ = std::max(0.0, total_ - stuck_ - defaults_);
   }
 
@@ -131,10 +131,10 @@ class Account::Rebalance {
 
   // Gives every server a Holder, so that its default slice can be cut like any other.
   void recall_defaults() {
-    for (const std::uint16_t server : fleet_.roster()) {
+    for (const std::uint16_t server : peers_.roster()) {
       if (account_.involves(server)) continue;
       Holder& holder = account_.hold(now_, server);
-      if (fleet_[server].state == Peer::State::kGone) account_.reclaim(now_, holder);
+      if (peers_[server].state == Peer::State::kGone) account_.reclaim(now_, holder);
     }
   }
 
@@ -298,7 +298,7 @@ class Account::Rebalance {
     if (!new_slice && !new_overdraft && !(listens && new_manner)) return;
 
     const bool is_cut = outcome.slice < holder.granted;
-    fleet_.grant(now_, holder.server, account_.id_,
+    peers_.grant(now_, holder.server, account_.id_,
                  {outcome.slice, account_.regime_, patience, outcome.overdraft, account_.overdraft_until_},
                  outcome.since, is_cut);
     holder.granted = outcome.slice;
@@ -310,7 +310,7 @@ class Account::Rebalance {
 
   void list_stranded(std::vector<Stranded>& stranded) const {
     for (const Holder& holder : account_.holders_) {
-      if (!fleet_[holder.server].answering() && holder.charged > fleet_.alone) {
+      if (!peers_[holder.server].answering() && holder.charged > peers_.alone) {
         stranded.push_back({account_.id_, holder.server, to_fraction(holder.charged)});
       }
     }
@@ -330,10 +330,10 @@ class Account::Rebalance {
 
   // Returns whether the holder is now like any server without one.
   bool retire(Holder& holder) {
-    const Peer& peer = fleet_[holder.server];
+    const Peer& peer = peers_[holder.server];
     const bool idle = now_ > holder.heard_at + kIdleLife && (holder.rate == 0 || holder.thin);
     if (!idle || holder.confirming() || !(peer.answering() || peer.state == Peer::State::kGone)) return false;
-    const Share slice = fleet_.default_slice;
+    const Share slice = peers_.default_slice;
     if (holder.granted < slice) {
       // A default slice is taken to have been held for a whole window.
       if (account_.ledger_.free_since(now_ - kWindow) < slice - holder.granted + kWholeCap / 8) return false;
@@ -341,7 +341,7 @@ class Account::Rebalance {
       holder.charged = slice;
     }
     if (peer.answering() && holder.regime != Regime::kQuiet) {
-      fleet_.grant(now_, holder.server, account_.id_, {.slice = slice}, now_ - kWindow,
+      peers_.grant(now_, holder.server, account_.id_, {.slice = slice}, now_ - kWindow,
                    holder.granted > slice);
     }
     holder.granted = slice;
@@ -354,7 +354,7 @@ class Account::Rebalance {
   }
 
   Account& account_;
-  Fleet& fleet_;
+  Peers& peers_;
   Instant now_;
   Rate cap_;
   double cap_bytes_;
@@ -381,7 +381,7 @@ bool Account::run(Instant now, const GroupLimits& limits, Instant overdrafts_fro
     urgency_ = 0;
   }
   const Rate cap = limits.cap(direction_of(id_));
-  serve_at_ = desk_ && cap.bits_per_second > 0 ? desk_->serve(now, id_, cap, regime_, desk_patience_, fleet_)
+  serve_at_ = desk_ && cap.bits_per_second > 0 ? desk_->serve(now, id_, cap, regime_, desk_patience_, peers_)
                                                : kNever;
   return due;
 }

@@ -14,8 +14,8 @@ constexpr Duration kRetry = 5ms;
   return std::min<Duration>(peer.link->slow_round_trip() + 5ms, 100ms);
 }
 
-[[nodiscard]] Instant horizon(Instant now, const Fleet& fleet) {
-  return std::min(now + kLongestTokenDebt, fleet.vouched_until);
+[[nodiscard]] Instant horizon(Instant now, const Peers& peers) {
+  return std::min(now + kLongestTokenDebt, peers.vouched_until);
 }
 
 }  // namespace
@@ -26,18 +26,18 @@ Share TokenDesk::share_wanted(Rate cap) const {
   return to_share(std::min(1.0, fraction / kPaidWithinSeconds));
 }
 
-Instant TokenDesk::set_share(Instant now, Share share, Instant since, const Fleet& fleet) {
+Instant TokenDesk::set_share(Instant now, Share share, Instant since, const Peers& peers) {
   if (share > meter_.share()) {
     if (paced_until_ > now) paced_until_ = now + (paced_until_ - now) * meter_.share() / share;
-    meter_.raise(now, share, std::max({since, fleet.known_since, fleet.vouched_since}), horizon(now, fleet));
+    meter_.raise(now, share, std::max({since, peers.known_since, peers.vouched_since}), horizon(now, peers));
   } else if (share < meter_.share()) {
     meter_.cut(share);
   }
   return meter_.free_from();
 }
 
-void TokenDesk::add(Instant now, std::uint16_t server, const Ask& ask, const Fleet& fleet) {
-  const Peer& peer = fleet[server];
+void TokenDesk::add(Instant now, std::uint16_t server, const Ask& ask, const Peers& peers) {
+  const Peer& peer = peers[server];
   if (waiting_.size() + ask.lengths.size() > kMaxWaiting) return;
   const Instant useless_at = now + ask.life - peer.link->slow_round_trip() - 2ms;
   for (const std::uint32_t length : ask.lengths) {
@@ -52,22 +52,22 @@ void TokenDesk::charge_late(Instant now, std::uint32_t bytes, Rate cap) {
   meter_.spend_again(now, cost);
 }
 
-Instant TokenDesk::serve(Instant now, CapId id, Rate cap, Regime regime, Duration patience, Fleet& fleet) {
+Instant TokenDesk::serve(Instant now, CapId id, Rate cap, Regime regime, Duration patience, Peers& peers) {
   Tokens tokens;
   std::uint16_t receiver = 0;
   const auto hand_over = [&] {
-    if (tokens.bytes > 0) fleet.give_tokens(receiver, id, std::exchange(tokens, {}));
+    if (tokens.bytes > 0) peers.give_tokens(receiver, id, std::exchange(tokens, {}));
   };
 
   Instant next = kNever;
   for (; !waiting_.empty(); waiting_.pop_front()) {
     const Waiting& packet = waiting_.front();
-    const Peer& peer = fleet[packet.server];
+    const Peer& peer = peers[packet.server];
     const Instant give_up_at = std::min(packet.useless_at, packet.asked_at + patience);
     if (peer.answering() && peer.session == packet.session && now <= give_up_at) {
       const Area cost = packet.length * area_per_byte(cap);
       const Instant used_by = now + token_life(peer);
-      if (const Instant ready = ready_at(now, cost, used_by, regime, fleet); ready > now) {
+      if (const Instant ready = ready_at(now, cost, used_by, regime, peers); ready > now) {
         next = std::min(ready, give_up_at + 1us);
         break;
       }
@@ -87,11 +87,11 @@ Instant TokenDesk::serve(Instant now, CapId id, Rate cap, Regime regime, Duratio
   return next;
 }
 
-Instant TokenDesk::ready_at(Instant now, Area cost, Instant used_by, Regime regime, const Fleet& fleet) {
+Instant TokenDesk::ready_at(Instant now, Area cost, Instant used_by, Regime regime, const Peers& peers) {
   if (share() == 0) return kNever;
   const Duration depth = regime >= Regime::kFull ? 8ms : 50ms;
   if (paced_until_ - depth > now) return paced_until_ - depth;
-  if (meter_.payable(used_by, horizon(now, fleet)) < cost) return now + kRetry;
+  if (meter_.payable(used_by, horizon(now, peers)) < cost) return now + kRetry;
   return meter_.guard_opens(now, cost);
 }
 

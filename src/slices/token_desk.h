@@ -7,7 +7,7 @@
 #include "police/demand_watch.h"
 #include "police/meter.h"
 #include "police/ring.h"
-#include "slices/fleet.h"
+#include "slices/peers.h"
 
 namespace tidegate {
 
@@ -23,15 +23,15 @@ class TokenDesk {
   [[nodiscard]] Share share_wanted(Rate cap) const;
 
   // Returns the time from which a share given up is free.
-  Instant set_share(Instant now, Share share, Instant since, const Fleet& fleet);
+  Instant set_share(Instant now, Share share, Instant since, const Peers& peers);
 
-  void add(Instant now, std::uint16_t server, const Ask& ask, const Fleet& fleet);
+  void add(Instant now, std::uint16_t server, const Ask& ask, const Peers& peers);
 
   // Traffic that left after its tokens' time is paid for again, at the time that it really left.
   void charge_late(Instant now, std::uint32_t bytes, Rate cap);
 
   // Answers what can be answered, oldest first, and returns when to come back.
-  Instant serve(Instant now, CapId id, Rate cap, Regime regime, Duration patience, Fleet& fleet);
+  Instant serve(Instant now, CapId id, Rate cap, Regime regime, Duration patience, Peers& peers);
 
  private:
   struct Waiting {
@@ -43,7 +43,7 @@ class TokenDesk {
     std::uint16_t server = 0;
   };
 
-  [[nodiscard]] Instant ready_at(Instant now, Area cost, Instant used_by, Regime regime, const Fleet& fleet);
+  [[nodiscard]] Instant ready_at(Instant now, Area cost, Instant used_by, Regime regime, const Peers& peers);
 
   Meter meter_;
   Instant paced_until_ =

@@ -49,16 +49,16 @@ struct Peer {
 };
 
 // The servers as every cap's account sees them, and its way to reach them.
-class Fleet {
+class Peers {
  public:
-  Fleet(const Region& region, SliceServiceStats& stats);
+  Peers(const Region& region, SliceServiceStats& stats);
 
   [[nodiscard]] const std::vector<std::uint16_t>& roster() const { return roster_; }
   [[nodiscard]] bool knows(std::uint32_t server) const {
-    return server < peers_.size() && peers_[server].in_roster;
+    return server < by_index_.size() && by_index_[server].in_roster;
   }
-  Peer& operator[](std::uint16_t server) { return peers_[server]; }
-  const Peer& operator[](std::uint16_t server) const { return peers_[server]; }
+  Peer& operator[](std::uint16_t server) { return by_index_[server]; }
+  const Peer& operator[](std::uint16_t server) const { return by_index_[server]; }
 
   void grant(Instant now, std::uint16_t server, CapId cap, Terms terms, Instant since, bool cut);
   void give_tokens(std::uint16_t server, CapId cap, const Tokens& tokens);
@@ -77,7 +77,7 @@ class Fleet {
   Instant vouched_until = kLongAgo;  // ...to this one.
 
  private:
-  std::vector<Peer> peers_;  // By server index.
+  std::vector<Peer> by_index_;  // By server index.
   std::vector<std::uint16_t> roster_;
   std::vector<std::uint16_t> news_;
   SliceServiceStats& stats_;
