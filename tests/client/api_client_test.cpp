@@ -1,0 +1,88 @@
+#include "client/api_client.h"
+
+#include <gmock/gmock.h>
+
+#include <mutex>
+
+#include "base/time.h"
+#include "client/token_file.h"
+#include "http/server.h"
+
+namespace tidegate {
+namespace {
+
+using ::testing::HasSubstr;
+using ::testing::Not;
+using ::testing::SizeIs;
+
+// Gives every DELETE of a group the same answer, and notes its idempotency key.
+class FakeReplica {
+ public:
+  explicit FakeReplica(http::Response answer) {
+    http::Router router;
+    router.add({"DELETE", "/v1/groups/{name}", http::Access::kPublic,
+                [this, answer = std::move(answer)](const http::Request& request, const http::Reply& reply) {
+                  const std::lock_guard lock(mutex_);
+                  keys_.push_back(request.headers.at("idempotency-key"));
+                  reply(answer);
+                }});
+    server_ = http::Server::start({}, std::move(router)).value();
+  }
+
+  [[nodiscard]] std::string url() const { return server_->url(); }
+  [[nodiscard]] std::vector<std::string> keys() {
+    const std::lock_guard lock(mutex_);
+    return keys_;
+  }
+
+ private:
+  std::mutex mutex_;
+  std::vector<std::string> keys_;
+  std::unique_ptr<http::Server> server_;
+};
+
+TEST(ApiClient, RepeatsAWriteElsewhereUnderTheSameKey) {
+  FakeReplica cut_off(http::error_response(absl::DeadlineExceededError("no majority")));
+  FakeReplica well({.body = R"({"version": 7})"});
+  ApiClient client = ApiClient::create({.endpoints = {cut_off.url(), well.url()}}).value();
+  EXPECT_EQ(client.delete_group("acme").value(), 7);
+  EXPECT_EQ(cut_off.keys(), well.keys());
+
+  EXPECT_EQ(client.delete_group("acme").value(), 7);
+  EXPECT_THAT(cut_off.keys(), SizeIs(1));
+  EXPECT_NE(well.keys().at(0), well.keys().at(1));
+}
+
+TEST(ApiClient, DoesNotRepeatARefusal) {
+  FakeReplica replica(http::error_response(absl::FailedPreconditionError("if_version: it is 9")));
+  ApiClient client = ApiClient::create({.endpoints = {replica.url()}}).value();
+  EXPECT_EQ(client.delete_group("acme").status(), absl::FailedPreconditionError("if_version: it is 9"));
+  EXPECT_THAT(replica.keys(), SizeIs(1));
+}
+
+TEST(ApiClient, GivesUpWithTheReplicasReason) {
+  FakeReplica replica(http::error_response(absl::DeadlineExceededError("no majority")));
+  ApiClient client = ApiClient::create({.endpoints = {replica.url()}, .patience = 50ms}).value();
+  EXPECT_EQ(client.delete_group("acme").status(), absl::UnavailableError("no majority"));
+}
+
+TEST(ApiClient, DoesNotTakeAStrangersAnswerForSuccess) {
+  FakeReplica stranger({.body = "<html>"});
+  EXPECT_FALSE(ApiClient::create({.endpoints = {stranger.url()}})->delete_group("acme").ok());
+  EXPECT_THAT(ApiClient::create({.endpoints = {"a0:7000"}}).status().ToString(),
+              HasSubstr("https://HOST:PORT"));
+}
+
+TEST(TokenFile, ReadsBothFormsAndKeepsSecretsOutOfErrors) {
+  const auto tokens =
+      parse_tokens("# On call\r\n0123456789abcdef\r\n\r\ngrafana read fedcba9876543210\n").value();
+  EXPECT_EQ(write_tokens(tokens), "admin write 0123456789abcdef\ngrafana read fedcba9876543210\n");
+  for (const char* text :
+       {"\nme own hush-hush-hush-hush", "\nhush", "hush-hush-hush-hush\nme read hush-hush-hush-hush"}) {
+    EXPECT_THAT(parse_tokens(text).status().ToString(),
+                ::testing::AllOf(HasSubstr("line 2"), Not(HasSubstr("hush"))));
+  }
+}
+
+}  // namespace
+}  // namespace tidegate

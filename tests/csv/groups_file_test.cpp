@@ -1,0 +1,119 @@
+#include "csv/groups_file.h"
+
+#include <gmock/gmock.h>
+
+#include <array>
+#include <random>
+
+namespace tidegate::csv {
+namespace {
+
+using ::testing::ElementsAre;
+using ::testing::HasSubstr;
+using ::testing::IsEmpty;
+using ::testing::StartsWith;
+
+const std::string kHeader = "name,mode,ingress_cap,egress_cap,members\n";
+
+std::vector<GroupDefinition> sample() {
+  return {{"acme",
+           {{Rate{200'000'000}, Rate{100'000'000}}, Mode::kStrict},
+           parse_members("100.64.0.1 2001:db8::/64").value()},
+          {"zeta", {{Rate{1'500'000'000}, Rate{10'000'000}}, Mode::kLoose}, {}}};
+}
+
+std::vector<std::string> problems_in(const std::string& text) {
+  std::vector<std::string> problems;
+  for (const Problem& problem : read_groups(text).problems) problems.push_back(to_string(problem));
+  return problems;
+}
+
+std::string as_utf16(const std::string& ascii) {
+  std::string bytes = "\xFF\xFE";
+  for (const char c : ascii) bytes += {c, '\0'};
+  return bytes;
+}
+
+TEST(GroupsFile, ReadsWhatSpreadsheetsSave) {
+  const std::string clean =
+      kHeader + "acme,strict,200Mbps,100000000,100.64.0.1 2001:db8::/64\nzeta,loose,1.5Gbps,10Mbps,\n";
+  for (const std::string& text :
+       std::vector<std::string>{clean, "\xEF\xBB\xBF" + clean, as_utf16(clean),
+                                "Customers, \"Q3\",,,\r\n,,,,\r\n" + clean + ",,,,\r\n\r\n",
+                                "sep=;\r\nName;Mode;Ingress Cap;EGRESS-CAP;Members;;\r\nacme; STRICT ;200 "
+                                "Mbps;100mbps;\"100.64.0.1\r\n2001:DB8::/64\"\r\n"
+                                ";;;;\r\nzeta;Loose;1.5\u00a0Gbps;10Mbps",
+                                "members\tnotes\tname\tegress_cap\tingress_cap\tmode\r100.64.0.1, "
+                                "2001:db8::/64\tcaf\xE9\tacme\t100Mbps\t200Mbps\tstrict\r"
+                                "\t\tzeta\t10Mbps\t1500Mbps\tloose\r"}) {
+    EXPECT_THAT(problems_in(text), IsEmpty()) << text;
+    EXPECT_EQ(read_groups(text).groups, sample()) << text;
+  }
+}
+
+TEST(GroupsFile, NamesEveryBadLineAndItsColumn) {
+  EXPECT_THAT(problems_in("Title\n" + kHeader +
+                          "a,strict,10Mbps,10Mbps,\"10.0.0.0/24\n10.1.0.1\"\n"
+                          "\n"
+                          "b,tight,10Mbps,10Mbps,\n"
+                          "c,strict,,10Mbps,\n"
+                          "d,strict,10Mbps,10Mbps,10.0.0.7\n"
+                          "a,strict,10Mbps,10Mbps,\n"
+                          "e,strict,10Mbps,10Mbps,10.2.0.1,10.2.0.2\n"
+                          "f,strict,10Mbps,10Mbps,10.3.0.256\n"),
+              ElementsAre(StartsWith("line 6: mode: 'tight'"), StartsWith("line 7: ingress_cap:"),
+                          "line 8: members: 10.0.0.7 overlaps 10.0.0.0/24 of group 'a' on line 3",
+                          "line 9: name: 'a' is already on line 3", StartsWith("line 10: 6 cells"),
+                          StartsWith("line 11: members: '10.3.0.256'")));
+}
+
+TEST(GroupsFile, NeverLosesRowsToAnOpenQuote) {
+  EXPECT_THAT(problems_in("name,mode,ingress_cap,egress_cap,members,notes\n"
+                          "a,strict,10Mbps,10Mbps,,\"oops\n"
+                          "b,strict,10Mbps,10Mbps,,\n"),
+              ElementsAre(StartsWith("line 2: a quote")));
+}
+
+TEST(GroupsFile, SaysWhatIsWrongWithTheHeader) {
+  EXPECT_THAT(problems_in(""), ElementsAre(HasSubstr("no header")));
+  EXPECT_THAT(problems_in("\nname,mode,cap,egress_cap,members\n"),
+              ElementsAre("line 2: the header has no column ingress_cap"));
+  EXPECT_THAT(problems_in("Name," + kHeader), ElementsAre("line 1: the header has two columns name"));
+  EXPECT_THAT(problems_in("PK\x03\x04"), ElementsAre(HasSubstr("save the sheet as CSV")));
+}
+
+TEST(GroupsFile, ReadsBackWhatItWrote) {
+  std::vector<GroupDefinition> groups = sample();
+  groups[1].limits.shadow = true;
+  groups[1].limits.caps[0] = Rate{400'000'000'001};
+  EXPECT_EQ(read_groups(write_groups(groups)).groups, groups);
+}
+
+TEST(Table, KeepsFormulasAsText) {
+  std::string text;
+  append_row(text, std::array<std::string_view, 3>{"=1+1", "@x", "a,\"b\""});
+  EXPECT_EQ(text, "'=1+1,'@x,\"a,\"\"b\"\"\"\n");
+}
+
+TEST(Table, AnyCellSurvivesARoundTrip) {
+  constexpr std::array<Column, 2> kColumns{{{"key"}, {"value"}}};
+  constexpr std::string_view kAlphabet = "=+-@'\",;a1";
+  std::mt19937 random(1);
+  std::string text = "key,value\n";
+  std::vector<std::string> written(2000);
+  for (std::string& value : written) {
+    while (random() % 5 != 0) value += kAlphabet[random() % kAlphabet.size()];
+    append_row(text, std::array<std::string_view, 2>{"k", value});
+  }
+  std::vector<std::string> read;
+  EXPECT_THAT(read_table(text, kColumns,
+                         [&read](const Row& row) {
+                           read.push_back(row.cells[1]);
+                           return absl::OkStatus();
+                         }),
+              IsEmpty());
+  EXPECT_EQ(read, written);
+}
+
+}  // namespace
+}  // namespace tidegate::csv

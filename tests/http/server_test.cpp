@@ -1,0 +1,196 @@
+#include "http/server.h"
+
+#include <arpa/inet.h>
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+#include <sys/socket.h>
+#include <unistd.h>
+
+#include <array>
+#include <future>
+
+#include "base/time.h"
+#include "http/connection.h"
+#include "support/scratch_dir.h"
+
+namespace tidegate::http {
+namespace {
+
+using ::testing::ContainsRegex;
+using ::testing::HasSubstr;
+using ::testing::StartsWith;
+
+class HttpServer : public ::testing::Test {
+ protected:
+  HttpServer() {
+    options.authenticate = [](std::string_view token) -> std::optional<Caller> {
+      if (token == "pen") return Caller{"writer", Access::kWrite};
+      if (token == "eye") return Caller{"reader", Access::kRead};
+      return std::nullopt;
+    };
+    const Handler echo = [](const Request& request, const Reply& reply) {
+      reply({.body = fmt::format("{}|{}|{}|{}", request.caller,
+                                 find(request.path_parameters, "name").value_or(""),
+                                 find(request.query, "q").value_or(""), request.body)});
+    };
+    router.add({"PUT", "/things/{name}", Access::kWrite, echo, /*max_body=*/10});
+    router.add({"GET", "/open", Access::kPublic, echo});
+  }
+
+  void start() { server = Server::start(options, router).value(); }
+
+  [[nodiscard]] absl::StatusOr<Response> send(const Request& request,
+                                              const ConnectionOptions& trust = {}) const {
+    return Connection::create(server->url(), trust).value()->send(request, 30s);
+  }
+
+  [[nodiscard]] static Request put(const std::string& token, std::string body = "") {
+    return {.method = "PUT",
+            .path = "/things/a",
+            .headers = {{"authorization", "Bearer " + token}},
+            .body = std::move(body)};
+  }
+
+  // Sends the bytes as they are, and returns all that comes back.
+  [[nodiscard]] std::string send_raw(const std::string& bytes) const {
+    const int port = std::stoi(server->url().substr(server->url().rfind(':') + 1));
+    const sockaddr_in address{AF_INET, htons(port), {htonl(INADDR_LOOPBACK)}};
+    const int fd = ::socket(AF_INET, SOCK_STREAM, 0);
+    EXPECT_EQ(::connect(fd, reinterpret_cast<const sockaddr*>(&address), sizeof address), 0);
+    EXPECT_EQ(::send(fd, bytes.data(), bytes.size(), MSG_NOSIGNAL), std::ssize(bytes));
+    std::string answer;
+    std::array<char, 4096> block{};
+    for (ssize_t count = 0; (count = ::read(fd, block.data(), block.size())) > 0;)
+      answer.append(block.data(), count);
+    ::close(fd);
+    return answer;
+  }
+
+  ServerOptions options;
+  Router router;
+  std::unique_ptr<Server> server;
+};
+
+TEST_F(HttpServer, DecodesParametersAndNamesTheCaller) {
+  start();
+  Request request = put("pen", "body");
+  request.path = "/things/" + percent_encode("a/b c");
+  request.query["q"] = "1&2=+";
+  EXPECT_EQ(send(request)->body, "writer|a/b c|1&2=+|body");
+}
+
+TEST_F(HttpServer, RefusesByTokenPathAndMethod) {
+  start();
+  EXPECT_EQ(send(put("stranger"))->status, 401);
+  EXPECT_EQ(send({.method = "PUT", .path = "/things/a"})->status, 401);
+  EXPECT_EQ(send(put("eye"))->status, 403);
+  EXPECT_EQ(send({.method = "GET", .path = "/open"})->status, 200);
+  EXPECT_EQ(send({.method = "GET", .path = "/open/more"})->status, 404);
+  EXPECT_EQ(send({.method = "GET", .path = "/things/a"})->headers.at("allow"), "PUT");
+}
+
+TEST_F(HttpServer, LimitsBodiesHoweverTheyAreFramed) {
+  start();
+  EXPECT_EQ(send(put("pen", std::string(10, 'x')))->status, 200);
+  EXPECT_TRUE(absl::IsOutOfRange(status_of(*send(put("pen", std::string(1'000'000, 'x'))))));
+
+  const std::string head = "PUT /things/a HTTP/1.1\r\nAuthorization: Bearer pen\r\nConnection: close\r\n";
+  const std::string chunked = head + "Transfer-Encoding: chunked\r\n\r\n6\r\nabcdef\r\n";
+  EXPECT_THAT(send_raw(chunked + "0\r\n\r\n"), HasSubstr("writer|a||abcdef"));
+  EXPECT_THAT(send_raw(chunked + "6\r\nabcdef\r\n0\r\n\r\n"), StartsWith("HTTP/1.1 413"));
+  EXPECT_THAT(send_raw(head + "Content-Length: 99999999999\r\n\r\n"), StartsWith("HTTP/1.1 413"));
+}
+
+TEST_F(HttpServer, AnswersMalformedRequests) {
+  start();
+  EXPECT_THAT(send_raw("\x01\x02 nonsense\r\n\r\n"), StartsWith("HTTP/1.1 400"));
+  EXPECT_THAT(send_raw("GET /open?q=%zz HTTP/1.0\r\n\r\n"), StartsWith("HTTP/1.1 400"));
+  EXPECT_THAT(send_raw("GET /open HTTP/1.1\r\nX: " + std::string(20'000, 'x') + "\r\n\r\n"),
+              StartsWith("HTTP/1.1 431"));
+}
+
+TEST_F(HttpServer, ServesSeveralRequestsOnOneConnection) {
+  start();
+  EXPECT_THAT(
+      send_raw("GET /open?q=one HTTP/1.1\r\n\r\nGET /open?q=two HTTP/1.1\r\nConnection: close\r\n\r\n"),
+      ContainsRegex("one.*two"));
+}
+
+TEST_F(HttpServer, DropsAConnectionThatStalls) {
+  options.limits.idle = 20ms;
+  start();
+  EXPECT_EQ(send_raw("GET /open HTT"), "");
+}
+
+TEST_F(HttpServer, TurnsAwayConnectionsPastTheLimit) {
+  options.limits.connections = 1;
+  start();
+  const Request request{.method = "GET", .path = "/open"};
+  const auto first = Connection::create(server->url(), {}).value();
+  EXPECT_EQ(first->send(request, 30s)->status, 200);
+  EXPECT_EQ(send(request)->status, 429);
+  EXPECT_EQ(first->send(request, 30s)->status, 200);
+}
+
+TEST_F(HttpServer, RefusesCallsPastTheRateAndTheMemory) {
+  options.limits.body_bytes_in_flight = 4;
+  start();
+  EXPECT_EQ(send(put("pen", "1234"))->status, 200);
+  EXPECT_EQ(send(put("pen", "12345"))->status, 429);
+  options.limits.calls_per_second = 0;
+  start();
+  EXPECT_EQ(send(put("pen"))->status, 429);
+}
+
+TEST_F(HttpServer, AnswersForAHandlerThatIsLateOrThrows) {
+  std::promise<Reply> kept;
+  router.add({.method = "GET",
+              .pattern = "/late",
+              .access = Access::kPublic,
+              .handler = [&kept](const Request&, Reply reply) { kept.set_value(std::move(reply)); },
+              .timeout = 10ms});
+  router.add({.method = "GET",
+              .pattern = "/throws",
+              .access = Access::kPublic,
+              .handler = [](const Request&, const Reply&) { throw std::runtime_error("slip"); },
+              .slow = true});
+  start();
+  EXPECT_EQ(send({.method = "GET", .path = "/late"})->status, 503);
+  EXPECT_EQ(send({.method = "GET", .path = "/throws"})->status, 500);
+  server.reset();
+  kept.get_future().get()({});  // Harmless, even now.
+}
+
+TEST_F(HttpServer, RefusesPlainHttpBeyondLoopback) {
+  options.listen = "0.0.0.0:0";
+  EXPECT_THAT(Server::start(options, router).status().ToString(), HasSubstr("TLS certificate"));
+}
+
+void make_certificate(const std::string& stem, const std::string& address) {
+  const std::string command = fmt::format(
+      "openssl req -x509 -newkey ed25519 -nodes -subj /CN=test -addext subjectAltName=IP:{1} -keyout {0}.key "
+      "-out {0}.pem 2>/dev/null",
+      stem, address);
+  ASSERT_EQ(std::system(command.c_str()), 0);
+}
+
+TEST_F(HttpServer, ChecksCertificatesAndFollowsARenewal) {
+  const ScratchDir dir;
+  make_certificate(dir / "served", "127.0.0.1");
+  std::filesystem::copy(dir / "served.pem", dir / "old.pem");
+  options.tls_certificate_file = dir / "served.pem";
+  options.tls_key_file = dir / "served.key";
+  start();
+  EXPECT_EQ(send(put("pen"), {dir / "old.pem"})->status, 200);
+  EXPECT_TRUE(absl::IsUnauthenticated(send(put("pen")).status()));
+
+  make_certificate(dir / "served", "127.0.0.1");
+  EXPECT_EQ(send(put("pen"), {dir / "served.pem"})->status, 200);
+  EXPECT_FALSE(send(put("pen"), {dir / "old.pem"}).ok());
+
+  make_certificate(dir / "served", "127.0.0.2");
+  EXPECT_FALSE(send(put("pen"), {dir / "served.pem"}).ok());
+}
+
+}  // namespace
+}  // namespace tidegate::http
