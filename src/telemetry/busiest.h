@@ -26,8 +26,8 @@ struct Busiest {
   std::vector<BusyCap> caps;  // By bytes offered, most first.
 };
 
-// It takes two rounds, since no server sees all of a cap: each server names its own busiest, and then gives its
-// exact lines for the likeliest of those named.
+// It takes two rounds, since no server sees all of a cap: each server names its own busiest, and then gives
+// its exact lines for the likeliest of those named.
 [[nodiscard]] std::vector<Key> likeliest_keys(const Answers& first_round);
 [[nodiscard]] Busiest rank_busiest(Second second, const Answers& second_round);
 

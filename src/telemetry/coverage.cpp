@@ -12,8 +12,8 @@ bool is_well_formed(const wire::Statement& statement) {
 }
 
 Coverage::Coverage(const wire::Coverage& columns) {
-  const int rows =
-      std::min({columns.servers_size(), columns.reached_size(), columns.covered_size(), columns.stopped_size()});
+  const int rows = std::min(
+      {columns.servers_size(), columns.reached_size(), columns.covered_size(), columns.stopped_size()});
   for (int row = 0; row < rows; ++row) {
     if (columns.servers(row) >= kMaxNodeIndex) continue;
     parts_.emplace_hint(parts_.end(), columns.servers(row),
@@ -52,7 +52,8 @@ Second Coverage::missing_seconds(std::uint16_t server, Second elapsed) const {
 bool Coverage::exceeds(const Coverage& other) const {
   for (const auto& [server, theirs] : other.parts_) {
     const auto ours = parts_.find(server);
-    if (ours == parts_.end() || ours->second.covered < theirs.covered || ours->second.reached < theirs.reached) {
+    if (ours == parts_.end() || ours->second.covered < theirs.covered ||
+        ours->second.reached < theirs.reached) {
       return false;
     }
   }

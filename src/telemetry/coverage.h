@@ -15,8 +15,8 @@ inline constexpr Second kInterval = 300;
 // Whether a statement from outside is one that a server could have written.
 [[nodiscard]] bool is_well_formed(const wire::Statement& statement);
 
-// Which seconds of which servers one interval's sums include. It is stored with them, and is what makes adding
-// a statement safe to repeat.
+// Which seconds of which servers one interval's sums include. It is stored with them, and is what makes
+// adding a statement safe to repeat.
 class Coverage {
  public:
   Coverage() = default;

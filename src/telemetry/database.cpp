@@ -8,38 +8,28 @@ namespace {
 
 constexpr int kFormatVersion = 1;
 
+}  // namespace
+
+void throw_damaged(const char* what) { throw StorageError(what, SQLITE_CORRUPT); }
+
 bool means_damage(const StorageError& error) {
   return error.getErrorCode() == SQLITE_CORRUPT || error.getErrorCode() == SQLITE_NOTADB;
 }
-
-bool set_aside(const std::filesystem::path& path) {
-  std::error_code error;
-  std::filesystem::remove(path.string() + "-wal", error);
-  std::filesystem::rename(path, path.string() + ".damaged", error);
-  return !error;
-}
-
-}  // namespace
 
 bool survive(const Complain& complain, const std::function<void()>& work) {
   try {
     work();
     return true;
   } catch (const StorageError& error) {
-    complain(error.what());
+    complain(error);
     return false;
   }
 }
 
-absl::StatusOr<std::unique_ptr<Database>> Database::open(const std::filesystem::path& path) {
-  for (bool first = true;; first = false) {
-    try {
-      return std::make_unique<Database>(path);
-    } catch (const StorageError& error) {
-      if (first && means_damage(error) && set_aside(path)) continue;
-      return absl::FailedPreconditionError(fmt::format("cannot open {}: {}", path.string(), error.what()));
-    }
-  }
+void Database::set_aside(const std::filesystem::path& path) {
+  std::error_code ignored;  // Opening it again reports whatever is still wrong.
+  std::filesystem::rename(path.string() + "-wal", path.string() + ".damaged-wal", ignored);
+  std::filesystem::rename(path, path.string() + ".damaged", ignored);
 }
 
 Database::Database(const std::filesystem::path& path)
@@ -52,7 +42,8 @@ Database::Database(const std::filesystem::path& path)
   if (version == 0) {
     sqlite_.exec(fmt::format("PRAGMA user_version = {}", kFormatVersion));
   } else if (version != kFormatVersion) {
-    throw StorageError(fmt::format("it has format {}, and this program reads format {}", version, kFormatVersion));
+    throw StorageError(
+        fmt::format("it has format {}, and this program reads format {}", version, kFormatVersion));
   }
 }
 

@@ -11,18 +11,21 @@
 #include <type_traits>
 
 #include "absl/container/flat_hash_map.h"
-#include "absl/status/statusor.h"
 
 namespace tidegate::telemetry {
 
-// What everything that reads or writes a Database throws. The classes that receive messages and calls catch it.
+// What everything that reads or writes a Database throws. The classes that receive messages and calls catch
+// it.
 using StorageError = SQLite::Exception;
 
 // Told of a storage error that was survived.
-using Complain = std::function<void(std::string_view problem)>;
+using Complain = std::function<void(const StorageError& error)>;
 
 // Returns whether `work` ran to its end.
 bool survive(const Complain& complain, const std::function<void()>& work);
+
+[[noreturn]] void throw_damaged(const char* what);
+[[nodiscard]] bool means_damage(const StorageError& error);
 
 struct Blob {
   std::string_view bytes;
@@ -43,7 +46,7 @@ class Rows {
   template <typename Message>
   [[nodiscard]] Message message(int column) const {
     Message message;
-    if (!message.ParseFromString(bytes(column))) throw StorageError("a stored record is damaged");
+    if (!message.ParseFromString(bytes(column))) throw_damaged("a stored record is damaged");
     return message;
   }
 
@@ -57,8 +60,9 @@ class Database {
  public:
   static constexpr const char* kInMemory = ":memory:";
 
-  // A damaged file is renamed to PATH.damaged, and an empty one takes its place.
-  [[nodiscard]] static absl::StatusOr<std::unique_ptr<Database>> open(const std::filesystem::path& path);
+  // Renames a closed database to PATH.damaged, so that an empty one can take its place.
+  static void set_aside(const std::filesystem::path& path);
+
   explicit Database(const std::filesystem::path& path);
 
   void define(const char* schema) { sqlite_.exec(schema); }

@@ -89,13 +89,14 @@ void note_blanks(NodeId server, Span owed, const wire::Answer::Detail& detail, s
     recorded += spell.until() - spell.from();
     averaged += spell.averaged() ? spell.until() - spell.from() : 0;
   }
-  if (recorded < owed.length()) blanks.push_back({server, Blank::Kind::kNotRecorded, owed.length() - recorded});
+  if (recorded < owed.length())
+    blanks.push_back({server, Blank::Kind::kNotRecorded, owed.length() - recorded});
   if (averaged > 0) blanks.push_back({server, Blank::Kind::kAveraged, averaged});
 }
 
 // Lists the blanks, and returns the first second that any server existed in.
-Second find_blanks(Span span, const std::vector<NodeId>& asked, const Answers& answers, const Accounts& accounts,
-                   std::vector<Blank>& blanks) {
+Second find_blanks(Span span, const std::vector<NodeId>& asked, const Answers& answers,
+                   const Accounts& accounts, std::vector<Blank>& blanks) {
   Second earliest = span.until;
   for (const NodeId node : asked) {
     Span owed = span;
@@ -183,7 +184,8 @@ Traffic attribute(const Line& sum, std::uint64_t socket_bytes, bool stranded) {
   return traffic;
 }
 
-Explanation explain(Span span, const std::vector<NodeId>& asked, const Answers& answers, const Accounts& accounts) {
+Explanation explain(Span span, const std::vector<NodeId>& asked, const Answers& answers,
+                    const Accounts& accounts) {
   Explanation explanation;
   explanation.span = {find_blanks(span, asked, answers, accounts, explanation.blanks), span.until};
 

@@ -6,7 +6,7 @@
 #include <string_view>
 #include <vector>
 
-#include "node/status.h"
+#include "lease/footing.h"
 #include "telemetry/gatherer.h"
 #include "telemetry/usage_book.h"
 
@@ -27,16 +27,20 @@ struct Traffic {
   std::array<std::uint64_t, kCauses.size()> dropped{};
 
   [[nodiscard]] std::uint64_t& dropped_by(Cause cause) { return dropped[static_cast<std::size_t>(cause)]; }
-  [[nodiscard]] std::uint64_t dropped_by(Cause cause) const { return dropped[static_cast<std::size_t>(cause)]; }
+  [[nodiscard]] std::uint64_t dropped_by(Cause cause) const {
+    return dropped[static_cast<std::size_t>(cause)];
+  }
   [[nodiscard]] std::uint64_t all_dropped() const;
-  [[nodiscard]] std::uint64_t dropped_below_cap() const { return all_dropped() - dropped_by(Cause::kOverCap); }
+  [[nodiscard]] std::uint64_t dropped_below_cap() const {
+    return all_dropped() - dropped_by(Cause::kOverCap);
+  }
   [[nodiscard]] std::optional<Cause> main_cause() const;
   void add(const Traffic& other);
 };
 
-// Splits the drops of all servers' lines for one cap and second by cause. A server labels its drops by what it
-// knew at the time; whatever the cap turns out to have had no room for is over the cap. `socket_bytes` never
-// reached a meter, and `stranded` says that a silent server held part of the cap.
+// Splits the drops of all servers' lines for one cap and second by cause. A server labels its drops by what
+// it knew at the time; whatever the cap turns out to have had no room for is over the cap. `socket_bytes`
+// never reached a meter, and `stranded` says that a silent server held part of the cap.
 [[nodiscard]] Traffic attribute(const Line& sum, std::uint64_t socket_bytes, bool stranded);
 
 struct ExplainedSecond {
@@ -52,8 +56,8 @@ struct Carrier {
   std::uint64_t peak_offered = 0;
   Second last_second = 0;  // With traffic. `last` is that second's line.
   Line last;
-  Footing footing = Footing::kLeased;  // In its last recorded second.
-  Second seconds_without_lease = 0;    // Of those with traffic.
+  Footing footing = Footing::kLeased;        // In its last recorded second.
+  Second seconds_without_lease = 0;          // Of those with traffic.
   std::uint64_t socket_dropped_packets = 0;  // Of all groups, in the seconds with this one's traffic.
 };
 

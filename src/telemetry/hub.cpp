@@ -170,7 +170,8 @@ absl::Status Hub::choose_groups(const UsageSubject& subject, UsageQuery& query, 
   }
   const Serial serial = subject.serial.value_or(page.namesakes.back());
   if (std::ranges::count(page.namesakes, serial) == 0) {
-    return absl::NotFoundError(fmt::format("serial: no group called {} has had serial {}", *subject.name, serial));
+    return absl::NotFoundError(
+        fmt::format("serial: no group called {} has had serial {}", *subject.name, serial));
   }
   query.groups = {{serial, *subject.name}};
   return absl::OkStatus();

@@ -98,17 +98,18 @@ void Reconciler::ask(Instant now, const wire::Question& question, Take take) {
   Inquiry inquiry{.timeout = kAnswerTimeout, .repeat_after = kAnswerTimeout / 4};
   inquiry.questions[visits_.front().peer] = question;
   next_step_ = kNever;
-  gatherer_.ask(now, std::move(inquiry), [this, take = std::move(take)](Instant done, const Answers& answers) {
-    next_step_ = done + kRoundInterval;  // Stands only if `take` throws.
-    if (answers.empty()) {
-      visits_.pop_front();
-      next_step_ = done;
-      return;
-    }
-    const wire::Answer& answer = answers.begin()->second.answer;
-    take(answer);
-    next_step_ = done + kPausePerByte * static_cast<std::int64_t>(answer.ByteSizeLong());
-  });
+  gatherer_.ask(now, std::move(inquiry),
+                [this, take = std::move(take)](Instant done, const Answers& answers) {
+                  next_step_ = done + kRoundInterval;  // Stands only if `take` throws.
+                  if (answers.empty()) {
+                    visits_.pop_front();
+                    next_step_ = done;
+                    return;
+                  }
+                  const wire::Answer& answer = answers.begin()->second.answer;
+                  take(answer);
+                  next_step_ = done + kPausePerByte * static_cast<std::int64_t>(answer.ByteSizeLong());
+                });
 }
 
 wire::Answer Reconciler::answer(const wire::Question& question) {
@@ -117,7 +118,8 @@ wire::Answer Reconciler::answer(const wire::Question& question) {
     *answer.mutable_inventory() = book_.inventory(question.inventory().from());
   } else if (question.has_interval()) {
     const Second start = question.interval().start();
-    if (const Coverage coverage = book_.coverage(start); coverage.exceeds(Coverage(question.interval().held()))) {
+    if (const Coverage coverage = book_.coverage(start);
+        coverage.exceeds(Coverage(question.interval().held()))) {
       *answer.mutable_interval()->mutable_coverage() = coverage.to_wire();
       *answer.mutable_interval()->mutable_tallies() = to_wire(book_.tallies(start));
     }

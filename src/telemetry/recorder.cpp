@@ -66,7 +66,8 @@ void Recorder::set_region(const Region& region) {
 void Recorder::receive(Instant now, NodeId from, const wire::TelemetryMessage& message) {
   if (from.role != Role::kAllocator) return;
   if (message.has_question()) {
-    survive(complain_, [&] { send_answer(outbox_, from, message.call(), answer(now, from, message.question())); });
+    survive(complain_,
+            [&] { send_answer(outbox_, from, message.call(), answer(now, from, message.question())); });
   } else {
     gatherer_.receive(now, from, message);
   }
@@ -171,7 +172,8 @@ wire::Answer Recorder::busiest(const wire::Question::Busiest& question) {
     lines.erase(end, lines.end());
     for (Line& line : lines) line = {.key = line.key, .offered = line.offered};
   } else {
-    std::erase_if(lines, [&](const Line& line) { return std::ranges::count(question.keys(), line.key) == 0; });
+    std::erase_if(lines,
+                  [&](const Line& line) { return std::ranges::count(question.keys(), line.key) == 0; });
   }
   lines.push_back(total);
   std::ranges::sort(lines, {}, &Line::key);

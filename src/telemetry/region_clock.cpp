@@ -126,6 +126,8 @@ Second RegionClock::second_at(Instant time) const {
   return std::chrono::floor<std::chrono::seconds>(time.time_since_epoch() + *offset_).count();
 }
 
-Instant RegionClock::start_of(Second second) const { return Instant{std::chrono::seconds{second} - *offset_}; }
+Instant RegionClock::start_of(Second second) const {
+  return Instant{std::chrono::seconds{second} - *offset_};
+}
 
 }  // namespace tidegate::telemetry

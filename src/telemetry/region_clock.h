@@ -12,16 +12,18 @@ namespace tidegate::telemetry {
 // The time of day by which a region files its traffic. No promise depends on it.
 //
 // Wall clocks will not do: seconds from different servers must line up to be added, and a step would bill one
-// interval twice or not at all. So the region's clock is each node's monotonic clock plus an offset. A starting
-// node takes the offset from those already running. Only a region that starts cold reads its wall clocks, and
-// then never goes back behind what it has recorded. From there the replicas creep towards the median of their
-// wall clocks, and the servers follow the replicas.
+// interval twice or not at all. So the region's clock is each node's monotonic clock plus an offset. A
+// starting node takes the offset from those already running. Only a region that starts cold reads its wall
+// clocks, and then never goes back behind what it has recorded. From there the replicas creep towards the
+// median of their wall clocks, and the servers follow the replicas.
 class RegionClock {
  public:
   RegionClock(NodeId self, Gatherer& gatherer) : self_(self), gatherer_(gatherer) {}
 
   void set_region(const Region& region);
-  void set_wall_clock(Instant now, Duration since_epoch) { wall_offset_ = since_epoch - now.time_since_epoch(); }
+  void set_wall_clock(Instant now, Duration since_epoch) {
+    wall_offset_ = since_epoch - now.time_since_epoch();
+  }
   void set_recorded_until(Second second) { recorded_until_ = second; }
 
   void tick(Instant now);

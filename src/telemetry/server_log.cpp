@@ -64,8 +64,9 @@ std::vector<Line> ServerLog::lines(Second second, KeyRange keys) {
                               second, keys.first);
   while (rows.next()) {
     const std::optional<std::vector<Line>> page = unpack(rows.bytes(0));
-    if (!page || page->empty()) throw StorageError("a stored second is damaged");
-    std::ranges::copy_if(*page, std::back_inserter(found), [&](const Line& line) { return keys.contains(line.key); });
+    if (!page || page->empty()) throw_damaged("a stored second is damaged");
+    std::ranges::copy_if(*page, std::back_inserter(found),
+                         [&](const Line& line) { return keys.contains(line.key); });
     if (page->back().key >= keys.last) break;
   }
   return found;
@@ -73,8 +74,8 @@ std::vector<Line> ServerLog::lines(Second second, KeyRange keys) {
 
 std::vector<wire::Spell> ServerLog::spells(Span span) {
   std::vector<wire::Spell> spells;
-  Rows rows = database_.query("SELECT * FROM seconds WHERE second >= ? AND second < ? ORDER BY second", span.from,
-                              span.until);
+  Rows rows = database_.query("SELECT * FROM seconds WHERE second >= ? AND second < ? ORDER BY second",
+                              span.from, span.until);
   while (rows.next()) {
     wire::Spell spell;
     spell.set_from(rows.integer(0));

@@ -5,7 +5,7 @@
 #include <span>
 #include <vector>
 
-#include "node/status.h"
+#include "lease/footing.h"
 #include "telemetry/database.h"
 #include "telemetry/lines.h"
 

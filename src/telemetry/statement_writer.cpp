@@ -49,7 +49,8 @@ void StatementWriter::add(std::span<const Line> lines) {
 
 void StatementWriter::close_if_due() {
   const bool worthwhile =
-      !tallies_.empty() && open_.length() >= std::max(kShortestStatement, std::ssize(tallies_) / kKeysPerSecond);
+      !tallies_.empty() &&
+      open_.length() >= std::max(kShortestStatement, std::ssize(tallies_) / kKeysPerSecond);
   // The first goes at once, so that the replicas can tell a later empty disk from a new server.
   if (first_ || worthwhile || open_.until % kInterval == 0) close(false);
 }

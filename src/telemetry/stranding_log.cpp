@@ -35,8 +35,9 @@ void StrandingLog::append(Second second, std::span<const Stranding> strandings) 
 wire::Answer StrandingLog::answer(const wire::Question::Detail& question) {
   const KeyRange keys = keys_of(question.serial(), question.serial());
   wire::Answer answer;
-  Rows rows = database_.query("SELECT * FROM strandings WHERE key IN (?, ?) AND second >= ? AND second < ? LIMIT ?",
-                              keys.first, keys.last, question.from(), question.until(), kMaxRowsPerAnswer);
+  Rows rows =
+      database_.query("SELECT * FROM strandings WHERE key IN (?, ?) AND second >= ? AND second < ? LIMIT ?",
+                      keys.first, keys.last, question.from(), question.until(), kMaxRowsPerAnswer);
   while (rows.next()) {
     wire::Stranding& stranding = *answer.mutable_detail()->add_strandings();
     stranding.set_second(rows.integer(0));

@@ -90,16 +90,17 @@ Coverage UsageBook::coverage(Second start) {
 
 Tallies UsageBook::tallies(Second start, KeyRange keys) {
   Tallies tallies;
-  Rows rows = database_.query("SELECT tallies FROM sums WHERE start = ? AND page BETWEEN ? AND ? ORDER BY page",
-                              start, keys.first / kKeysPerPage, keys.last / kKeysPerPage);
+  Rows rows =
+      database_.query("SELECT tallies FROM sums WHERE start = ? AND page BETWEEN ? AND ? ORDER BY page",
+                      start, keys.first / kKeysPerPage, keys.last / kKeysPerPage);
   while (rows.next()) add_to(tallies, rows.message<wire::Tallies>(0), keys);
   return tallies;
 }
 
 wire::Answer::Inventory UsageBook::inventory(Second from) {
   wire::Answer::Inventory inventory;
-  Rows rows = database_.query("SELECT start, covered FROM intervals WHERE start >= ? ORDER BY start LIMIT ?", from,
-                              kInventoryLength);
+  Rows rows = database_.query("SELECT start, covered FROM intervals WHERE start >= ? ORDER BY start LIMIT ?",
+                              from, kInventoryLength);
   while (rows.next()) {
     inventory.add_starts(rows.integer(0));
     inventory.add_covered_seconds(rows.integer(1));
@@ -153,8 +154,8 @@ void UsageBook::add_tallies(Second start, const Tallies& more) {
     const KeyRange keys{page * kKeysPerPage, (page + 1) * kKeysPerPage - 1};
     Tallies sums = tallies(start, keys);
     for (; it != more.end() && keys.contains(it->first); ++it) sums[it->first] += it->second;
-    database_.run("INSERT INTO sums VALUES (?, ?, ?) ON CONFLICT DO UPDATE SET tallies = excluded.tallies", start,
-                  page, Blob{to_wire(sums).SerializeAsString()});
+    database_.run("INSERT INTO sums VALUES (?, ?, ?) ON CONFLICT DO UPDATE SET tallies = excluded.tallies",
+                  start, page, Blob{to_wire(sums).SerializeAsString()});
   }
 }
 

@@ -33,11 +33,13 @@ bool may_have_forwarded(const Account& account, bool in_roster, Span elapsed) {
   return in_roster || account.until > elapsed.from || (account.until == elapsed.from && !account.stopped);
 }
 
-IntervalState state_of(Second start, const Coverage& coverage, const Accounts& accounts, const UsageQuery& query) {
+IntervalState state_of(Second start, const Coverage& coverage, const Accounts& accounts,
+                       const UsageQuery& query) {
   const Span elapsed{start, std::min(start + kInterval, query.horizon)};
   IntervalState state{.start = start, .open = elapsed.length() < kInterval};
   for (const auto& [server, account] : accounts) {
-    if (!coverage.parts().contains(server) && !may_have_forwarded(account, query.roster.contains(server), elapsed)) {
+    if (!coverage.parts().contains(server) &&
+        !may_have_forwarded(account, query.roster.contains(server), elapsed)) {
       continue;
     }
     if (const Second missing = coverage.missing_seconds(server, elapsed.length()); missing > 0) {
@@ -75,7 +77,8 @@ UsageReport report_usage(UsageBook& book, const UsageQuery& query, const Answers
 
   Second began = query.horizon;
   for (const auto& [server, account] : accounts) began = std::min(began, account.began);
-  const Second first = std::max(query.span.from, interval_of(std::max(began, query.horizon - kBookRetention + kInterval)));
+  const Second first =
+      std::max(query.span.from, interval_of(std::max(began, query.horizon - kBookRetention + kInterval)));
 
   UsageReport report;
   for (const NamedGroup& group : query.groups) report.groups.push_back({.group = group});

@@ -47,8 +47,8 @@ struct UsageQuery {
   std::set<std::uint16_t> roster;
 };
 
-// The book's sums, and on top of them the servers' `previews` of statements that are not booked yet. Intervals
-// before the first server began, and after the horizon, are left out. Throws StorageError.
+// The book's sums, and on top of them the servers' `previews` of statements that are not booked yet.
+// Intervals before the first server began, and after the horizon, are left out. Throws StorageError.
 [[nodiscard]] UsageReport report_usage(UsageBook& book, const UsageQuery& query, const Answers& previews);
 
 // By nearest rank: the highest value that is left once the top 5% are thrown away.

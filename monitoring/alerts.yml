@@ -1,0 +1,88 @@
+# Alert rules for the scrape jobs of prometheus.yml. To watch several regions with one Prometheus, give each
+# region's targets a `region` label. Each runbook is a section of docs/monitoring.md.
+groups:
+  - name: tidegate
+    interval: 5s
+    rules:
+      # `up` makes this fire when no replica is left to say so.
+      - alert: TidegateMajorityLost
+        expr: |
+          count by (region) (up{job="tidegate-allocators"})
+            unless on (region) (tidegate_allocator_owner == 1)
+        for: 10s
+        labels:
+          severity: critical
+        annotations:
+          summary: No allocator has a majority, so servers are on safe shares and changes are refused.
+          runbook: docs/monitoring.md#tidegatemajoritylost
+
+      - alert: TidegateServerWithoutLease
+        expr: |
+          max by (region, server) (tidegate_fleet_server_leased) == 0
+            and on (region) (tidegate_allocator_owner == 1)
+        for: 10s
+        labels:
+          severity: warning
+        annotations:
+          summary: Server {{ $labels.server }} has no lease.
+          runbook: docs/monitoring.md#tidegateserverwithoutlease
+
+      - alert: TidegateDropsBelowCap
+        expr: |
+          sum by (region) (rate(tidegate_server_dropped_bytes_total{cause!="over_cap"}[1m]))
+            / sum by (region) (rate(tidegate_server_offered_bytes_total[1m])) > 0.01
+        for: 1m
+        labels:
+          severity: critical
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of customers' traffic is dropped although it is under its cap."
+          runbook: docs/monitoring.md#tidegatedropsbelowcap
+
+      - alert: TidegateChangeNotApplied
+        expr: |
+          max by (region) (tidegate_rollout_delay_seconds) > 2
+            or max by (region) (increase(tidegate_rollouts_late_total[5m])) > 0
+        labels:
+          severity: warning
+        annotations:
+          summary: A running server took more than 2 s to apply a saved change.
+          runbook: docs/monitoring.md#tidegatechangenotapplied
+
+      - alert: TidegateAllocatorDown
+        expr: up{job="tidegate-allocators"} == 0
+        for: 1m
+        labels:
+          severity: warning
+        annotations:
+          summary: Allocator {{ $labels.instance }} does not answer.
+          runbook: docs/monitoring.md#tidegateallocatordown
+
+      - alert: TidegateLeaseFlapping
+        expr: increase(tidegate_server_leases_lost_total[10m]) > 3
+        labels:
+          severity: warning
+        annotations:
+          summary: Server {{ $labels.instance }} keeps losing its lease.
+          runbook: docs/monitoring.md#tidegateleaseflapping
+
+      - alert: TidegateServerOverloaded
+        expr: |
+          sum without (cause) (rate(tidegate_server_lost_packets_total{cause=~"full_socket|not_sent"}[1m]))
+            / rate(tidegate_server_received_packets_total[1m]) > 0.001
+        for: 1m
+        labels:
+          severity: warning
+        annotations:
+          summary: Server {{ $labels.instance }} cannot keep up with its packets.
+          runbook: docs/monitoring.md#tidegateserveroverloaded
+
+      - alert: TidegateUsageAtRisk
+        expr: |
+          increase(tidegate_telemetry_storage_errors_total[5m]) > 0
+            or abs(tidegate_region_clock_offset_seconds) > 60
+        for: 1m
+        labels:
+          severity: warning
+        annotations:
+          summary: "{{ $labels.instance }} cannot store usage, or its wall clock is far from the region's."
+          runbook: docs/monitoring.md#tidegateusageatrisk

@@ -1,0 +1,13 @@
+find_package(CLI11 REQUIRED)
+find_package(nlohmann_json REQUIRED)
+find_library(PROMETHEUS_LIBRARY prometheus-cpp-core REQUIRED)  # Its CMake package would also want curl and civetweb.
+find_package(spdlog REQUIRED)
+tidegate_component(monitor
+  LINK tidegate_telemetry tidegate_node tidegate_net tidegate_commands absl::time ${PROMETHEUS_LIBRARY} spdlog::spdlog)
+
+# The status page is part of the program.
+foreach(file IN ITEMS status.html status.css status.js plots.js)
+  file(READ page/${file} ${file})
+  set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS page/${file})
+endforeach()
+configure_file(page/page_files.h.in ${CMAKE_BINARY_DIR}/generated/monitor/page_files.h @ONLY)

@@ -1,0 +1,293 @@
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <optional>
+
+#include "absl/strings/numbers.h"
+#include "base/excerpt.h"
+#include "base/status.h"
+#include "config/machine.h"
+#include "monitor/answers.h"
+#include "monitor/keeper.h"
+#include "monitor/metrics.h"
+#include "monitor/monitor.h"
+#include "monitor/rollout_watch.h"
+#include "monitor/status_page.h"
+#include "monitor/words.h"
+#include "monitor/worker.h"
+#include "node/allocator_node.h"
+#include "slices/service.h"
+#include "telemetry/hub.h"
+
+namespace tidegate::monitor {
+namespace {
+
+using telemetry::Second;
+
+constexpr Duration kLookInterval = 100ms;
+
+struct Look {
+  Instant at;
+  FleetStatus fleet;
+  NodeCounters counters;
+  std::size_t groups = 0;
+  std::size_t members = 0;
+  std::optional<ConfigView> view;  // If it changed.
+  Region region;
+  std::vector<telemetry::Stranding> strandings;
+};
+
+std::vector<telemetry::Stranding> collect_strandings(AllocatorNode& node) {
+  std::vector<Stranded> shares;
+  node.slices().collect_stranded(shares);
+  std::vector<telemetry::Stranding> strandings;
+  for (const Stranded& share : shares) {
+    if (const GroupPtr group = node.config().find(group_of(share.cap))) {
+      strandings.push_back({telemetry::key_of(group->limits.serial, direction_of(share.cap)), share.server});
+    }
+  }
+  return strandings;
+}
+
+std::set<NodeId> silent_nodes(const FleetStatus& fleet) {
+  std::set<NodeId> silent;
+  for (const FleetServer& server : fleet.servers) {
+    if (!is_heard(server.last_heard)) silent.insert(server.id);
+  }
+  for (const FleetReplica& replica : fleet.replicas) {
+    if (!is_heard(replica.last_heard)) silent.insert(replica.id);
+  }
+  return silent;
+}
+
+// Reads this replica's own copy, without a majority's confirmation: an outage is when explain is needed most.
+absl::StatusOr<ExplainedGroup> find_group(const ConfigMachine& config, const std::string& subject) {
+  const absl::StatusOr<Address> address = parse_address(subject);
+  if (const GroupPtr owner = address.ok() ? config.find(*address) : nullptr) {
+    return ExplainedGroup{owner->name, owner->limits, to_string(*address)};
+  }
+  if (const GroupPtr group = config.find(std::string_view(subject)))
+    return ExplainedGroup{group->name, group->limits};
+  return absl::NotFoundError(address.ok() ? fmt::format("{} is in no group, so no cap applies to it", subject)
+                                          : fmt::format("there is no group called {}", excerpt(subject)));
+}
+
+absl::StatusOr<std::optional<telemetry::Serial>> serial_parameter(const http::Fields& query,
+                                                                  const char* name) {
+  const std::optional<std::string> text = http::find(query, name);
+  if (!text) return std::nullopt;
+  if (std::int64_t serial = 0; absl::SimpleAtoi(*text, &serial) && serial >= 0) return serial;
+  return absl::InvalidArgumentError(fmt::format("{}: {} is not a group's serial", name, excerpt(*text)));
+}
+
+// Replies with `render` of the result, which an HTTP thread computes.
+template <typename Result>
+telemetry::Hub::Done<Result> reply_with(http::Reply reply, std::function<std::string(const Result&)> render) {
+  return [reply = std::move(reply), render = std::move(render)](absl::StatusOr<Result> result) {
+    if (!result.ok()) return reply(http::error_response(result.status()));
+    reply({.render = [render, result = *std::move(result)] { return render(result); }});
+  };
+}
+
+class AllocatorMonitor final : public Monitor {
+ public:
+  explicit AllocatorMonitor(MonitorHost<AllocatorNode> host)
+      : worker_(std::move(host)), keeper_(worker_.host().self, worker_.host().directory, worker_) {
+    worker_.start([this](Instant now) { return turn(now); });
+  }
+  ~AllocatorMonitor() override { worker_.stop(); }
+
+  void receive(NodeId from, const wire::TelemetryMessage& message) override {
+    worker_.offer([this, from, message](Instant now) {
+      if (telemetry::Hub* hub = keeper_.core()) hub->receive(now, from, message);
+    });
+  }
+
+  void add_routes(http::Router& router) override {
+    add_route(router, "/metrics", &AllocatorMonitor::metrics, {});
+    add_route(router, "/v1/overview", &AllocatorMonitor::overview, {});
+    add_route(router, "/v1/explain/{subject}", &AllocatorMonitor::explain, {"at", "window"});
+    add_route(router, "/v1/usage", &AllocatorMonitor::usage, {"month", "from", "until", "after"});
+    add_route(router, "/v1/usage/{name}", &AllocatorMonitor::usage, {"month", "from", "until", "serial"});
+    add_status_page(router);
+  }
+
+ private:
+  // Runs on the worker. It either returns an error or sees to the reply.
+  using Call = absl::Status (AllocatorMonitor::*)(Instant, const http::Request&, const http::Reply&);
+
+  void add_route(http::Router& router, const char* pattern, Call call, std::set<std::string> parameters) {
+    auto handle = [this, call, parameters = std::move(parameters)](const http::Request& request,
+                                                                   const http::Reply& reply) {
+      // A misspelt parameter would silently give another period's figures.
+      for (const auto& [name, value] : request.query) {
+        if (parameters.contains(name)) continue;
+        return reply(http::error_response(
+            absl::InvalidArgumentError(fmt::format("this call has no parameter {}", excerpt(name)))));
+      }
+      const bool taken = worker_.offer([this, call, request, reply](Instant now) {
+        if (const absl::Status status = (this->*call)(now, request, reply); !status.ok()) {
+          reply(http::error_response(status));
+        }
+      });
+      if (!taken) reply(http::error_response(absl::UnavailableError("the monitor is behind")));
+    };
+    router.add({"GET", pattern, http::Access::kRead, std::move(handle)});
+  }
+
+  absl::StatusOr<Second> horizon(Instant now) {
+    if (keeper_.core() == nullptr)
+      return absl::UnavailableError("this replica cannot open its telemetry file");
+    return keeper_.core()->horizon(now);
+  }
+
+  // The fleet's health is served even when nothing can be said of its traffic.
+  void with_busiest(Instant now, std::function<void(const telemetry::Busiest&)> use) {
+    if (!horizon(now).ok()) return use({});
+    keeper_.core()->busiest(now, [use = std::move(use)](const absl::StatusOr<telemetry::Busiest>& busiest) {
+      use(busiest.value_or(telemetry::Busiest{}));
+    });
+  }
+
+  absl::Status check_node_is_running(Instant now) const {
+    if (now - seen_.at < 2s) return absl::OkStatus();
+    return absl::UnavailableError("this replica's main thread is not running");
+  }
+
+  absl::Status metrics(Instant now, const http::Request& /*request*/, const http::Reply& reply) {
+    TIDEGATE_TRY(check_node_is_running(now));
+    with_busiest(now, [this, reply](const telemetry::Busiest& busiest) {
+      reply(render_metrics(AllocatorMetrics{seen_.fleet, seen_.counters, seen_.groups, seen_.members,
+                                            rollouts_.delay(), rollouts_.times_late(), busiest,
+                                            keeper_.health()}));
+    });
+    return absl::OkStatus();
+  }
+
+  absl::Status overview(Instant now, const http::Request& /*request*/, const http::Reply& reply) {
+    TIDEGATE_TRY(check_node_is_running(now));
+    with_busiest(now, [this, reply](const telemetry::Busiest& busiest) {
+      reply({.body = overview_json(seen_.fleet, seen_.groups, busiest)});
+    });
+    return absl::OkStatus();
+  }
+
+  absl::Status explain(Instant now, const http::Request& request, const http::Reply& reply) {
+    TIDEGATE_ASSIGN(const Second until, horizon(now));
+    TIDEGATE_ASSIGN(const telemetry::Span span, explain_span(request.query, until));
+    worker_.visit_node([subject = request.path_parameters.at("subject")](
+                           Instant, AllocatorNode& node) { return find_group(node.config(), subject); },
+                       [this, span, reply](Instant later, const absl::StatusOr<ExplainedGroup>& group) {
+                         const absl::Status status = group.ok() ? horizon(later).status() : group.status();
+                         if (!status.ok()) return reply(http::error_response(status));
+                         keeper_.core()->explain(later, group->limits.serial, span,
+                                                 reply_with<telemetry::Explanation>(
+                                                     reply, std::bind_front(explanation_json, *group)));
+                       });
+    return absl::OkStatus();
+  }
+
+  absl::Status usage(Instant now, const http::Request& request, const http::Reply& reply) {
+    TIDEGATE_ASSIGN(const Second until, horizon(now));
+    TIDEGATE_ASSIGN(const telemetry::Span span, usage_span(request.query, until));
+    TIDEGATE_ASSIGN(const auto serial, serial_parameter(request.query, "serial"));
+    TIDEGATE_ASSIGN(const auto after, serial_parameter(request.query, "after"));
+    const telemetry::UsageSubject subject{http::find(request.path_parameters, "name"), serial,
+                                          after.value_or(0)};
+    // The look brings the names of groups created a moment ago.
+    look([this, subject, span, reply](Instant later) {
+      if (const absl::Status status = horizon(later).status(); !status.ok())
+        return reply(http::error_response(status));
+      keeper_.core()->usage(
+          later, subject, span,
+          reply_with<telemetry::UsagePage>(reply, subject.name ? group_usage_json : usage_list_json));
+    });
+    return absl::OkStatus();
+  }
+
+  Instant turn(Instant now) {
+    const Instant deadline = keeper_.tick(now);
+    if (now < next_look_) return std::min(deadline, next_look_);
+    next_look_ = kNever;
+    look([this](Instant later) { next_look_ = after_look(later); });
+    return deadline;
+  }
+
+  // Looks fall on whole parts of the region's seconds, so that each stranding is filed under the right one.
+  Instant after_look(Instant now) {
+    if (keeper_.core() == nullptr || !keeper_.core()->clock().is_set()) return now + kLookInterval;
+    const telemetry::RegionClock& clock = keeper_.core()->clock();
+    return now + kLookInterval - (now - clock.start_of(clock.second_at(now))) % kLookInterval;
+  }
+
+  void look(std::function<void(Instant)> then) {
+    worker_.visit_node(
+        [this, known = named_version_](Instant now, AllocatorNode& node) {
+          Look seen{.at = now,
+                    .fleet = node.status(now),
+                    .counters = worker_.host().counters(),
+                    .groups = node.config().group_count(),
+                    .members = node.config().member_count(),
+                    .region = node.region(),
+                    .strandings = collect_strandings(node)};
+          if (node.config().version() != known) seen.view = node.config().view();
+          return seen;
+        },
+        [this, then = std::move(then)](Instant now, Look seen) {
+          absorb(std::move(seen));
+          then(now);
+        });
+  }
+
+  void absorb(Look seen) {
+    rollouts_.observe(seen.at, seen.fleet);
+    if (seen.region != seen_.region) keeper_.set_region(seen.region);
+    if (telemetry::Hub* hub = keeper_.core()) {
+      hub->set_silent(silent_nodes(seen.fleet));
+      if (hub->clock().is_set())
+        hub->note_strandings(hub->clock().second_at(seen.at - kLookInterval / 2), seen.strandings);
+      if (seen.view) name_new_groups(*hub, *std::exchange(seen.view, std::nullopt));
+    }
+    if (std::exchange(openings_, keeper_.openings()) != keeper_.openings()) {
+      named_ = {};
+      named_version_ = 0;
+    }
+    seen_ = std::move(seen);
+  }
+
+  void name_new_groups(telemetry::Hub& hub, ConfigView view) {
+    std::vector<telemetry::NamedGroup> fresh;
+    for (std::size_t slot = 0; slot < view.groups.extent(); ++slot) {
+      const GroupPtr& group = view.groups[slot];
+      if (!group || group == named_[slot]) continue;
+      if (!named_[slot] || named_[slot]->limits.serial != group->limits.serial) {
+        fresh.push_back({group->limits.serial, group->name});
+      }
+    }
+    if (!hub.name_groups(fresh)) return;
+    named_ = std::move(view.groups);
+    named_version_ = view.version;
+  }
+
+  Worker<AllocatorNode> worker_;
+  Keeper<telemetry::Hub> keeper_;
+  RolloutWatch rollouts_;
+  Look seen_{.at = kLongAgo};
+  Instant next_look_ = kLongAgo;
+
+  // The groups whose names are in the file that the keeper opened last.
+  GroupSlots named_;
+  ConfigVersion named_version_ = 0;
+  std::uint64_t openings_ = 0;
+};
+
+}  // namespace
+}  // namespace tidegate::monitor
+
+namespace tidegate {
+
+std::unique_ptr<Monitor> Monitor::start(MonitorHost<AllocatorNode> host) {
+  return std::make_unique<monitor::AllocatorMonitor>(std::move(host));
+}
+
+}  // namespace tidegate

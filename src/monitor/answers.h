@@ -1,0 +1,29 @@
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "base/group.h"
+#include "node/status.h"
+#include "telemetry/hub.h"
+
+// The JSON bodies of the telemetry calls. Rates are in bits a second.
+namespace tidegate::monitor {
+
+struct ExplainedGroup {
+  std::string name;
+  GroupLimits limits;                  // As they are now.
+  std::optional<std::string> address;  // If it was asked for by a member.
+};
+
+[[nodiscard]] std::string explanation_json(const ExplainedGroup& group,
+                                           const telemetry::Explanation& explanation);
+
+// `page` must hold one group.
+[[nodiscard]] std::string group_usage_json(const telemetry::UsagePage& page);
+[[nodiscard]] std::string usage_list_json(const telemetry::UsagePage& page);
+
+[[nodiscard]] std::string overview_json(const FleetStatus& fleet, std::size_t groups,
+                                        const telemetry::Busiest& busiest);
+
+}  // namespace tidegate::monitor

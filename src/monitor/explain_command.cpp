@@ -1,0 +1,155 @@
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <map>
+
+#include "base/units.h"
+#include "commands/text_table.h"
+#include "monitor/commands.h"
+#include "monitor/printing.h"
+#include "monitor/words.h"
+
+namespace tidegate::monitor {
+namespace {
+
+constexpr std::size_t kServersShown = 12;
+
+struct ExplainOptions {
+  std::string subject;
+  bool all_servers = false;
+};
+
+std::string text(const Json& json) { return printable(json.get<std::string>()); }
+std::string rate(const Json& json) { return format_rate(json.get<double>()); }
+std::string bytes(const Json& json) { return format_bytes(json.get<double>()); }
+
+std::string cause_in_words(std::string name) {
+  std::ranges::replace(name, '_', ' ');
+  return printable(std::move(name));
+}
+
+void print_table(TextTable rows) {
+  for (std::vector<std::string>& row : rows) row.front().insert(0, "  ");
+  fmt::print("\n{}", align_columns(rows));
+}
+
+void print_rates(const Json& direction) {
+  const std::string dropped = direction.at("shadow") ? "would drop" : "dropped";
+  TextTable rows = {{"", "MEAN", "1-S PEAK", "TOTAL"}};
+  for (const auto& [label, field] : {std::pair<std::string, const char*>{"offered", "offered"},
+                                     {"forwarded", "forwarded"},
+                                     {dropped, "dropped"},
+                                     {dropped + " below the cap", "dropped_below_cap"}}) {
+    const Json& measure = direction.at(field);
+    rows.push_back(
+        {label, rate(measure.at("mean_bps")), rate(measure.at("peak_bps")), bytes(measure.at("bytes"))});
+  }
+  for (const auto& [cause, amount] : direction.at("dropped_bytes_by_cause").items()) {
+    if (cause != "over_cap" && amount != 0)
+      rows.push_back({"  " + cause_in_words(cause), "", "", bytes(amount)});
+  }
+  print_table(std::move(rows));
+}
+
+void print_episodes(const Json& episodes) {
+  if (episodes.empty()) return;
+  TextTable rows = {{"DROPS FROM", "FOR", "MAIN CAUSE", "TOTAL"}};
+  for (const Json& episode : episodes) {
+    rows.push_back({printable(plain_time(episode.at("from"))), episode.at("seconds").dump() + " s",
+                    cause_in_words(episode.at("cause")), bytes(episode.at("dropped_bytes"))});
+  }
+  print_table(std::move(rows));
+}
+
+std::string lease_in_words(const Json& server) {
+  const Json& without = server.at("seconds_without_lease");
+  return text(server.at("lease")) + (without == 0 ? "" : fmt::format(" ({} s without)", without.dump()));
+}
+
+void print_servers(std::vector<Json> servers, bool all) {
+  const auto weight = [](const Json& server) {
+    return std::tuple{server.at("seconds_without_lease") != 0, server.at("dropped_bps").get<double>(),
+                      server.at("offered_bps").get<double>()};
+  };
+  if (!all && servers.size() > kServersShown) std::ranges::stable_sort(servers, std::greater{}, weight);
+  const std::size_t shown = all ? servers.size() : std::min(servers.size(), kServersShown);
+  TextTable rows = {{"SERVER", "LEASE", "SLICE", "OFFERED", "1-S PEAK", "FORWARDED", "DROPPED"}};
+  for (const Json& server : std::span(servers).first(shown)) {
+    rows.push_back(
+        {text(server.at("id")), lease_in_words(server),
+         fmt::format("{} ({:.1f}%)", rate(server.at("slice_bps")), 100 * server.at("slice").get<double>()),
+         rate(server.at("offered_bps")), rate(server.at("peak_offered_bps")),
+         rate(server.at("forwarded_bps")), rate(server.at("dropped_bps"))});
+  }
+  print_table(std::move(rows));
+  if (shown < servers.size())
+    fmt::print("  and {} more, which --all-servers lists\n", servers.size() - shown);
+}
+
+void print_direction(const char* name, const Json& direction, bool all_servers) {
+  const std::string now = direction.at("cap") == direction.at("current_cap")
+                              ? ""
+                              : fmt::format(" (now {})", rate(direction.at("current_cap")));
+  fmt::print("\n{}, cap {}{}\n  {}\n", name, rate(direction.at("cap")), now, text(direction.at("summary")));
+  if (direction.at("servers").empty()) return;
+  print_rates(direction);
+  print_episodes(direction.at("episodes"));
+  print_servers(direction.at("servers"), all_servers);
+}
+
+void print_missing(const Json& missing) {
+  const std::map<std::string, const char*> phrases = {
+      {"no_answer", "did not answer"},
+      {"not_recorded", "recorded nothing for part of the time"},
+      {"removed", "left the roster"},
+      {"averaged", "stalled, so some seconds are averages"}};
+  for (const auto& [reason, phrase] : phrases) {
+    std::vector<std::string> nodes;
+    for (const Json& blank : missing) {
+      if (blank.at("reason") == reason)
+        nodes.push_back(fmt::format("{} ({} s)", text(blank.at("node")), blank.at("seconds").dump()));
+    }
+    if (!nodes.empty()) fmt::print("Incomplete: {} {}.\n", fmt::join(nodes, ", "), phrase);
+  }
+}
+
+void print_explanation(const Json& answer, bool all_servers) {
+  const std::string member = answer.at("address").is_null() ? "" : text(answer.at("address")) + " is in ";
+  fmt::print("{}{} ({}{}), {} s from {} UTC\n", member, text(answer.at("group")), text(answer.at("mode")),
+             answer.at("shadow") ? ", SHADOW: the cap is not enforced" : "", answer.at("seconds").dump(),
+             printable(plain_time(answer.at("from"))));
+  print_missing(answer.at("missing"));
+  for (const char* name : kDirectionNames) print_direction(name, answer.at(name), all_servers);
+}
+
+}  // namespace
+}  // namespace tidegate::monitor
+
+namespace tidegate {
+
+void add_explain_command(CLI::App& app) {
+  CLI::App& command = *app.add_subcommand("explain", "Show why a group or an address is dropping packets");
+  const auto options = std::make_shared<monitor::ExplainOptions>();
+  const auto query = std::make_shared<http::Fields>();
+  command.add_option("subject", options->subject, "A group's name, or one of its addresses")
+      ->type_name("IP|GROUP")
+      ->required();
+  monitor::add_parameter(command, query, "at",
+                         "Look round this time: 2027-01-31T14:05:00Z, or an age such as 10m")
+      ->type_name("TIME");
+  monitor::add_parameter(command, query, "window",
+                         "Look at this long, up to 1h (default 60s, or 10s with --at)")
+      ->type_name("LENGTH");
+  command.add_flag("--all-servers", options->all_servers, "List every server that carried the group");
+  const std::shared_ptr<Target> target = add_target_options(command);
+
+  command.callback([options, query, target] {
+    const std::string body =
+        or_fail(connect(*target).get("/v1/explain/" + http::percent_encode(options->subject), *query));
+    if (target->json) return fmt::print("{}", body);
+    monitor::reading_answers(
+        [&] { monitor::print_explanation(monitor::Json::parse(body), options->all_servers); });
+  });
+}
+
+}  // namespace tidegate

@@ -1,0 +1,180 @@
+#include "monitor/metrics.h"
+
+#include <prometheus/metric_family.h>
+#include <prometheus/text_serializer.h>
+
+#include <string>
+#include <vector>
+
+#include "monitor/words.h"
+
+namespace tidegate::monitor {
+namespace {
+
+using Labels = std::vector<prometheus::ClientMetric::Label>;
+
+// The values are read from the node at each scrape, so there is no registry to keep in step.
+class Exposition {
+ public:
+  Exposition& counter(const char* name, const char* help) {
+    return open(name, help, prometheus::MetricType::Counter);
+  }
+  Exposition& gauge(const char* name, const char* help) {
+    return open(name, help, prometheus::MetricType::Gauge);
+  }
+
+  // Adds a series to the family that was opened last.
+  template <typename Number>
+  void add(Number value, Labels labels = {}) {
+    prometheus::ClientMetric& metric = families_.back().metric.emplace_back();
+    metric.label = std::move(labels);
+    metric.counter.value = metric.gauge.value = static_cast<double>(value);
+  }
+
+  [[nodiscard]] http::Response response() const {
+    return {.content_type = "text/plain; version=0.0.4; charset=utf-8",
+            .body = prometheus::TextSerializer().Serialize(families_)};
+  }
+
+ private:
+  Exposition& open(const char* name, const char* help, prometheus::MetricType type) {
+    families_.push_back({.name = std::string("tidegate_") + name, .help = help, .type = type});
+    return *this;
+  }
+
+  std::vector<prometheus::MetricFamily> families_;
+};
+
+prometheus::ClientMetric::Label direction_label(std::size_t direction) {
+  return {"direction", std::string(kDirectionNames[direction])};
+}
+
+void add_by_direction(Exposition& family, const std::array<std::uint64_t, 2>& values) {
+  for (std::size_t direction = 0; direction < 2; ++direction)
+    family.add(values[direction], {direction_label(direction)});
+}
+
+void add_common(Exposition& out, NodeId self, std::uint64_t version, const NodeCounters& counters,
+                const OwnHealth& health) {
+  out.gauge("node_info", "Names the node.").add(1, {{"node", to_string(self)}});
+  out.gauge("config_version", "The configuration version that this node has applied.").add(version);
+  out.counter("control_sent_bytes_total", "Control traffic sent, with headers.")
+      .add(counters.control_bytes_sent);
+  out.counter("control_refused_messages_total", "Control messages that were malformed or not authenticated.")
+      .add(counters.control_messages_refused);
+  out.counter("telemetry_storage_errors_total", "Failed reads and writes of the telemetry file.")
+      .add(health.storage_errors);
+  if (health.ahead_of_wall_clock) {
+    out.gauge("region_clock_offset_seconds",
+              "How far the region's clock is ahead of this machine's wall clock.")
+        .add(to_seconds(*health.ahead_of_wall_clock));
+  }
+}
+
+void add_bytes(Exposition& out, const ByteTotals& bytes) {
+  add_by_direction(out.counter("server_offered_bytes_total", "Bytes offered to groups' caps."),
+                   bytes.offered);
+  add_by_direction(out.counter("server_forwarded_bytes_total", "Bytes of groups forwarded."),
+                   bytes.forwarded);
+  add_by_direction(
+      out.counter("server_shadow_dropped_bytes_total", "Bytes that shadow groups would have lost."),
+      bytes.shadow_dropped);
+  out.counter("server_dropped_bytes_total",
+              "Bytes of groups dropped. Every cause but over_cap is the provider's.");
+  for (std::size_t direction = 0; direction < 2; ++direction) {
+    for (std::size_t cause = 0; cause < kDropCauses; ++cause) {
+      const std::string name(to_string(telemetry::cause_of(static_cast<DropCause>(cause))));
+      out.add(bytes.dropped[direction][cause], {direction_label(direction), {"cause", name}});
+    }
+  }
+}
+
+void add_packets(Exposition& out, const NodeCounters& counters, const ServerCounters& server) {
+  out.counter("server_received_packets_total", "Datagrams read from the data port.")
+      .add(counters.packets_received);
+  out.counter("server_forwarded_packets_total", "Datagrams sent to the next hop.")
+      .add(counters.packets_forwarded);
+  out.counter("server_ungrouped_packets_total", "Packets passed because neither address is in a group.")
+      .add(server.unknown_passed_packets);
+  out.counter("server_lost_packets_total", "Packets lost other than at a cap.");
+  out.add(counters.packets_overflowed, {{"cause", "full_socket"}});
+  out.add(counters.packets_cancelled, {{"cause", "not_sent"}});
+  out.add(counters.packets_malformed, {{"cause", "malformed"}});
+  out.add(server.unknown_dropped_packets, {{"cause", "unknown_address"}});
+}
+
+void add_fleet(Exposition& out, const FleetStatus& fleet) {
+  out.gauge("allocator_leader", "1 if this replica orders configuration changes.")
+      .add(fleet.leader == fleet.self);
+  out.gauge("allocator_owner", "1 if this replica owns the slices, which takes a majority.")
+      .add(fleet.owner == fleet.self);
+  out.gauge("fleet_servers", "Servers in the roster.").add(fleet.servers.size());
+  out.gauge("fleet_server_leased", "1 if an active server holds a lease, as far as this replica knows.");
+  for (const FleetServer& server : fleet.servers) {
+    if (server.state == ServerState::kActive) out.add(server.leased, {{"server", to_string(server.id)}});
+  }
+}
+
+void add_busiest(Exposition& out, const telemetry::Busiest& busiest) {
+  const auto add_each = [&](const auto& value_of) {
+    for (const telemetry::BusyCap& cap : busiest.caps) {
+      out.add(value_of(cap), {{"group", cap.name},
+                              direction_label(cap.key % 2),
+                              {"serial", std::to_string(telemetry::serial_of(cap.key))},
+                              {"shadow", cap.shadow ? "true" : "false"}});
+    }
+  };
+  out.gauge("busiest_cap_bytes_per_second", "The caps with the most traffic in the last second.");
+  add_each([](const telemetry::BusyCap& cap) { return cap.cap.bits_per_second / 8; });
+  out.gauge("busiest_offered_bytes_per_second", "What they were offered.");
+  add_each([](const telemetry::BusyCap& cap) { return cap.traffic.offered; });
+  out.gauge("busiest_forwarded_bytes_per_second", "What they forwarded.");
+  add_each([](const telemetry::BusyCap& cap) { return cap.traffic.forwarded; });
+}
+
+}  // namespace
+
+void ByteTotals::add(const Usage& usage) {
+  const auto direction = static_cast<std::size_t>(direction_of(usage.cap));
+  offered[direction] += usage.offered_bytes;
+  forwarded[direction] += usage.forwarded_bytes;
+  for (std::size_t cause = 0; cause < kDropCauses; ++cause) {
+    (usage.limits.shadow ? shadow_dropped[direction] : dropped[direction][cause]) +=
+        usage.dropped_bytes[cause];
+  }
+}
+
+http::Response render_metrics(const ServerMetrics& metrics) {
+  const ServerStatus& status = metrics.status;
+  Exposition out;
+  add_common(out, status.id, status.applied_version, metrics.counters, metrics.health);
+  out.gauge("server_ready", "1 if routers should send this server traffic.").add(status.ready);
+  out.gauge("server_footing", "1 for the step of the safe-share ladder that the server stands on.");
+  for (const Footing footing : {Footing::kLeased, Footing::kStarting, Footing::kGrace, Footing::kAlone,
+                                Footing::kHeadless, Footing::kStopped}) {
+    out.add(footing == status.footing, {{"footing", std::string(to_string(footing))}});
+  }
+  out.counter("server_leases_lost_total", "Leases that ran out.").add(status.counters.leases_lost);
+  out.counter("server_demand_entries_total", "Demand entries reported.").add(metrics.counters.demand_entries);
+  out.counter("server_token_requests_total", "Requests for tokens.").add(metrics.counters.token_requests);
+  add_bytes(out, metrics.bytes);
+  add_packets(out, metrics.counters, status.counters);
+  return out.response();
+}
+
+http::Response render_metrics(const AllocatorMetrics& metrics) {
+  Exposition out;
+  add_common(out, metrics.fleet.self, metrics.fleet.version, metrics.counters, metrics.health);
+  add_fleet(out, metrics.fleet);
+  out.gauge("groups", "Groups in the configuration.").add(metrics.groups);
+  out.gauge("members", "Addresses and prefixes in all groups.").add(metrics.members);
+  out.counter("allocator_slice_entries_total", "Slice entries sent.").add(metrics.counters.slice_entries);
+  out.gauge("rollout_delay_seconds", "The age of the oldest change that a running server has not applied.")
+      .add(to_seconds(metrics.rollout_delay));
+  out.counter("rollouts_late_total", "Times that a running server took over 2 s to apply a change.")
+      .add(metrics.late_rollouts);
+  add_busiest(out, metrics.busiest);
+  return out.response();
+}
+
+}  // namespace tidegate::monitor

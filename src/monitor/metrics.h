@@ -1,0 +1,54 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <optional>
+
+#include "daemon/gauges.h"
+#include "http/message.h"
+#include "node/status.h"
+#include "police/verdict.h"
+#include "telemetry/busiest.h"
+
+// Prometheus metrics. A server's name no group, and an allocator's name only the busiest few, so the number
+// of series does not depend on the number of groups.
+namespace tidegate::monitor {
+
+// What a monitor reports about itself.
+struct OwnHealth {
+  std::uint64_t storage_errors = 0;
+  std::optional<Duration> ahead_of_wall_clock;
+};
+
+// One server's bytes since it started, by Direction.
+struct ByteTotals {
+  std::array<std::uint64_t, 2> offered{};
+  std::array<std::uint64_t, 2> forwarded{};
+  std::array<std::array<std::uint64_t, kDropCauses>, 2> dropped{};
+  std::array<std::uint64_t, 2> shadow_dropped{};
+
+  void add(const Usage& usage);
+};
+
+struct ServerMetrics {
+  ServerStatus status;
+  NodeCounters counters;
+  ByteTotals bytes;
+  OwnHealth health;
+};
+
+struct AllocatorMetrics {
+  FleetStatus fleet;
+  NodeCounters counters;
+  std::size_t groups = 0;
+  std::size_t members = 0;
+  Duration rollout_delay{};
+  std::uint64_t late_rollouts = 0;
+  telemetry::Busiest busiest;
+  OwnHealth health;
+};
+
+[[nodiscard]] http::Response render_metrics(const ServerMetrics& metrics);
+[[nodiscard]] http::Response render_metrics(const AllocatorMetrics& metrics);
+
+}  // namespace tidegate::monitor

@@ -1,0 +1,35 @@
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <map>
+#include <utility>
+
+#include "node/status.h"
+
+namespace tidegate::monitor {
+
+// Whether a replica has heard from a node lately enough to expect an answer.
+[[nodiscard]] inline bool is_heard(const std::optional<Duration>& last_heard) {
+  return last_heard && *last_heard < 1s;
+}
+
+// Times how long running servers take to apply what one replica has applied. A silent or starting server is
+// another alert's business.
+class RolloutWatch {
+ public:
+  static constexpr Duration kPromised = 2s;
+
+  void observe(Instant now, const FleetStatus& fleet);
+
+  [[nodiscard]] Duration delay() const { return delay_; }
+  [[nodiscard]] std::uint64_t times_late() const { return times_late_; }
+
+ private:
+  std::deque<std::pair<std::uint64_t, Instant>> first_seen_;  // Of the versions that some server may lack.
+  std::map<NodeId, Instant> running_since_;
+  Duration delay_{};
+  std::uint64_t times_late_ = 0;
+};
+
+}  // namespace tidegate::monitor

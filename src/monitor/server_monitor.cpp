@@ -1,0 +1,152 @@
+#include <algorithm>
+#include <cmath>
+#include <optional>
+
+#include "monitor/keeper.h"
+#include "monitor/metrics.h"
+#include "monitor/monitor.h"
+#include "monitor/worker.h"
+#include "node/server_node.h"
+#include "telemetry/recorder.h"
+
+namespace tidegate::monitor {
+namespace {
+
+// Until the region's clock is set there are no seconds to sample, only the region to wait for.
+constexpr Duration kStartingLookInterval = 100ms;
+
+struct Look {
+  Instant at;
+  ServerStatus status;
+  NodeCounters counters;
+  std::optional<Region> region;  // If it changed.
+  std::uint64_t region_changes = 0;
+  std::optional<std::vector<Usage>> usage;
+};
+
+telemetry::Line line_of(const Usage& usage) {
+  return {.key = telemetry::key_of(usage.limits.serial, direction_of(usage.cap)),
+          .offered = usage.offered_bytes,
+          .forwarded = usage.forwarded_bytes,
+          .dropped = usage.dropped_bytes,
+          .slice_ppm = static_cast<std::uint32_t>(std::lround(usage.slice * 1e6)),
+          .cap = usage.limits.cap(direction_of(usage.cap)),
+          .shadow = usage.limits.shadow};
+}
+
+class ServerMonitor final : public Monitor {
+ public:
+  explicit ServerMonitor(MonitorHost<ServerNode> host)
+      : worker_(std::move(host)), keeper_(worker_.host().self, worker_.host().directory, worker_) {
+    worker_.start([this](Instant now) { return turn(now); });
+  }
+  ~ServerMonitor() override { worker_.stop(); }
+
+  void receive(NodeId from, const wire::TelemetryMessage& message) override {
+    worker_.offer([this, from, message](Instant now) {
+      if (telemetry::Recorder* recorder = keeper_.core()) recorder->receive(now, from, message);
+    });
+  }
+
+  void add_routes(http::Router& router) override {
+    // Public, like the health checks beside it: it names no customer.
+    router.add(
+        {"GET", "/metrics", http::Access::kPublic, [this](const http::Request&, const http::Reply& reply) {
+           const bool taken = worker_.offer([this, reply](Instant) {
+             look(false, [this, reply](const Look& seen) {
+               reply(render_metrics(ServerMetrics{seen.status, seen.counters, totals_, keeper_.health()}));
+             });
+           });
+           if (!taken) reply(http::error_response(absl::UnavailableError("the monitor is behind")));
+         }});
+  }
+
+  void finish(std::function<void()> done) override {
+    worker_.offer([this, done = std::move(done)](Instant) {
+      finished_ = true;
+      look(true, [this, done](const Look& seen) {
+        record(seen, true);
+        worker_.host().post([done](Instant, ServerNode&) { done(); });
+      });
+    });
+  }
+
+ private:
+  Instant turn(Instant now) {
+    const Instant deadline = keeper_.tick(now);
+    if (looking_ || finished_) return deadline;
+
+    // Without a recorder the totals must still be counted for /metrics.
+    const telemetry::Recorder* recorder = keeper_.core();
+    const Instant next_sample = recorder != nullptr ? recorder->next_sample() : last_sampled_.at + 1s;
+    const Instant due = next_sample != kNever ? next_sample : last_look_ + kStartingLookInterval;
+    if (now < due) return std::min(deadline, due);
+
+    looking_ = true;
+    last_look_ = now;
+    look(next_sample != kNever, [this](const Look& seen) {
+      looking_ = false;
+      // A drained server may be out of the roster before the replicas next ask for its statements.
+      if (seen.usage) record(seen, seen.status.footing == Footing::kStopped);
+    });
+    return deadline;
+  }
+
+  void look(bool collect, std::function<void(const Look&)> use) {
+    worker_.visit_node(
+        [this, collect, known = region_changes_](Instant now, ServerNode& node) {
+          Look seen{.at = now,
+                    .status = node.status(now),
+                    .counters = worker_.host().counters(),
+                    .region_changes = node.region_changes()};
+          if (seen.region_changes != known) seen.region = node.region();
+          if (collect) node.collect_usage(now, seen.usage.emplace());
+          return seen;
+        },
+        [this, use = std::move(use)](Instant, Look seen) {
+          region_changes_ = seen.region_changes;
+          if (seen.region) keeper_.set_region(*std::move(seen.region));
+          use(seen);
+        });
+  }
+
+  void record(const Look& seen, bool stopping) {
+    telemetry::Sample sample{.condition = condition_since_last_sample(seen), .stopping = stopping};
+    sample.lines.reserve(seen.usage->size());
+    for (const Usage& usage : *seen.usage) {
+      sample.lines.push_back(line_of(usage));
+      totals_.add(usage);
+    }
+    last_sampled_ = {.at = seen.at, .status = seen.status, .counters = seen.counters};
+    if (telemetry::Recorder* recorder = keeper_.core()) recorder->record(seen.at, std::move(sample));
+  }
+
+  [[nodiscard]] telemetry::Condition condition_since_last_sample(const Look& seen) const {
+    const bool lapsed = seen.status.counters.leases_lost != last_sampled_.status.counters.leases_lost;
+    return {
+        .footing = lapsed && seen.status.footing == Footing::kLeased ? Footing::kGrace : seen.status.footing,
+        .received_packets = seen.counters.packets_received - last_sampled_.counters.packets_received,
+        .socket_dropped_packets =
+            seen.counters.packets_overflowed - last_sampled_.counters.packets_overflowed};
+  }
+
+  Worker<ServerNode> worker_;
+  Keeper<telemetry::Recorder> keeper_;
+  ByteTotals totals_;
+  Look last_sampled_{.at = kLongAgo};
+  Instant last_look_ = kLongAgo;
+  std::uint64_t region_changes_ = 0;
+  bool looking_ = false;
+  bool finished_ = false;
+};
+
+}  // namespace
+}  // namespace tidegate::monitor
+
+namespace tidegate {
+
+std::unique_ptr<Monitor> Monitor::start(MonitorHost<ServerNode> host) {
+  return std::make_unique<monitor::ServerMonitor>(std::move(host));
+}
+
+}  // namespace tidegate

@@ -1,0 +1,30 @@
+#include "monitor/status_page.h"
+
+#include <string_view>
+
+#include "monitor/page_files.h"
+
+namespace tidegate::monitor {
+namespace {
+
+void add_file(http::Router& router, const char* path, const char* type, std::string_view content) {
+  router.add(
+      {"GET", path, http::Access::kPublic, [type, content](const http::Request&, const http::Reply& reply) {
+         reply({.content_type = std::string(type) + "; charset=utf-8",
+                .body = std::string(content),
+                .headers = {
+                    {"content-security-policy",
+                     "default-src 'self'; img-src data:; form-action 'none'; frame-ancestors 'none'"}}});
+       }});
+}
+
+}  // namespace
+
+void add_status_page(http::Router& router) {
+  add_file(router, "/", "text/html", kPageHtml);
+  add_file(router, "/page/status.css", "text/css", kPageStyle);
+  add_file(router, "/page/status.js", "text/javascript", kPageScript);
+  add_file(router, "/page/plots.js", "text/javascript", kPagePlots);
+}
+
+}  // namespace tidegate::monitor

@@ -1,0 +1,100 @@
+#include "monitor/summary.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <span>
+
+#include "monitor/words.h"
+
+namespace tidegate::monitor {
+namespace {
+
+using telemetry::Carrier;
+using telemetry::Cause;
+
+constexpr std::size_t kMostEpisodes = 8;
+constexpr std::size_t kMostServersNamed = 6;
+
+std::string name_servers(const std::vector<std::uint16_t>& servers) {
+  const auto named = std::span(servers).first(std::min(servers.size(), kMostServersNamed));
+  const std::size_t others = servers.size() - named.size();
+  return fmt::format("s{}{}", fmt::join(named, ", s"), others > 0 ? fmt::format(" and {} more", others) : "");
+}
+
+std::string name_carriers(const telemetry::ExplainedDirection& direction, bool (*involved)(const Carrier&)) {
+  std::vector<std::uint16_t> servers;
+  for (const Carrier& carrier : direction.carriers) {
+    if (involved(carrier)) servers.push_back(carrier.server);
+  }
+  return name_servers(servers);
+}
+
+std::string reason(Cause cause, const telemetry::ExplainedDirection& direction) {
+  switch (cause) {
+    case Cause::kOverCap:
+      return "the group was offered more than its cap";
+    case Cause::kSliceLag:
+      return "slices lagged behind traffic that rose or moved";
+    case Cause::kStrandedShare:
+      return fmt::format("part of the cap was stranded on {}, which had fallen silent",
+                         name_servers({direction.stranded_on.begin(), direction.stranded_on.end()}));
+    case Cause::kNoLease:
+      return fmt::format("{} had no lease, and kept to a safe share",
+                         name_carriers(direction, [](const Carrier& carrier) {
+                           return carrier.sum.dropped[static_cast<std::size_t>(DropCause::kNoLease)] > 0;
+                         }));
+    case Cause::kBurst:
+      return "bursts were longer than a server holds";
+    case Cause::kFullSocket:
+      break;
+  }
+  return fmt::format("the data socket of {} was full", name_carriers(direction, [](const Carrier& carrier) {
+                       return carrier.socket_dropped_packets > 0;
+                     }));
+}
+
+}  // namespace
+
+std::vector<Episode> episodes_of(const telemetry::ExplainedDirection& direction, telemetry::Second from) {
+  std::vector<Episode> episodes;
+  for (telemetry::Second second = from; const telemetry::ExplainedSecond& explained : direction.seconds) {
+    if (const std::optional<Cause> cause = explained.traffic.main_cause()) {
+      if (episodes.empty() || episodes.back().span.until != second || episodes.back().cause != *cause) {
+        episodes.push_back({{second, second}, *cause});
+      }
+      ++episodes.back().span.until;
+      episodes.back().dropped_bytes += explained.traffic.all_dropped();
+    }
+    ++second;
+  }
+  std::ranges::stable_sort(episodes, std::greater{}, &Episode::dropped_bytes);
+  episodes.resize(std::min(episodes.size(), kMostEpisodes));
+  std::ranges::sort(episodes, {}, [](const Episode& episode) { return episode.span.from; });
+  return episodes;
+}
+
+std::string summarise(const telemetry::ExplainedDirection& direction, bool shadow) {
+  const telemetry::Traffic& total = direction.total;
+  if (total.offered == 0) return "No traffic was recorded.";
+  const std::optional<Cause> cause = total.main_cause();
+  if (!cause) return shadow ? "Enforcing the cap would have dropped nothing." : "Nothing was dropped.";
+
+  const auto dropped = static_cast<double>(total.all_dropped());
+  std::string text = fmt::format("{} {} ({:.3g}% of the traffic), {}because {}.",
+                                 shadow ? "Enforcing the cap would have dropped" : "Dropped",
+                                 format_bytes(dropped), 100 * dropped / static_cast<double>(total.offered),
+                                 total.dropped_by(*cause) == total.all_dropped() ? "" : "mostly ",
+                                 reason(*cause, direction));
+  const std::string below_cap = format_bytes(static_cast<double>(total.dropped_below_cap()));
+  if (*cause != Cause::kOverCap) return fmt::format("{} The cap had room for {} of that.", text, below_cap);
+
+  telemetry::Traffic rest = total;
+  rest.dropped_by(Cause::kOverCap) = 0;
+  if (const std::optional<Cause> other = rest.main_cause()) {
+    text += fmt::format(" The cap had room for {} of that: {}.", below_cap, reason(*other, direction));
+  }
+  return text;
+}
+
+}  // namespace tidegate::monitor

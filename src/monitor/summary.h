@@ -1,0 +1,25 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "telemetry/explanation.h"
+
+namespace tidegate::monitor {
+
+// Consecutive seconds whose drops had the same main cause.
+struct Episode {
+  telemetry::Span span;
+  telemetry::Cause cause = telemetry::Cause::kOverCap;
+  std::uint64_t dropped_bytes = 0;
+};
+
+// The largest few, in order of time. `from` is the direction's first second.
+[[nodiscard]] std::vector<Episode> episodes_of(const telemetry::ExplainedDirection& direction,
+                                               telemetry::Second from);
+
+// A few sentences that say what was dropped and why.
+[[nodiscard]] std::string summarise(const telemetry::ExplainedDirection& direction, bool shadow);
+
+}  // namespace tidegate::monitor

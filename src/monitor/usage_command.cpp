@@ -1,0 +1,167 @@
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "base/units.h"
+#include "commands/text_table.h"
+#include "csv/table.h"
+#include "monitor/commands.h"
+#include "monitor/printing.h"
+#include "monitor/words.h"
+
+namespace tidegate::monitor {
+namespace {
+
+constexpr std::size_t kIntervalsShown = 12;
+
+struct UsageOptions {
+  std::string group;
+  bool csv = false;
+};
+
+std::string bytes(const Json& json) { return format_bytes(json.get<double>()); }
+std::string percentile(const Json& json) { return json.is_null() ? "-" : format_rate(json.get<double>()); }
+std::string cell(const Json& json) {
+  return json.is_null() ? "" : json.is_string() ? json.get<std::string>() : json.dump();
+}
+
+void print_csv(const TextTable& rows) {
+  std::string text;
+  for (const std::vector<std::string>& row : rows) {
+    csv::append_row(text, std::vector<std::string_view>(row.begin(), row.end()));
+  }
+  fmt::print("{}", text);
+}
+
+std::string gaps_in_words(const Json& gaps) {
+  std::vector<std::string> parts;
+  for (const Json& gap : gaps)
+    parts.push_back(fmt::format("{} {} s", cell(gap.at("server")), cell(gap.at("seconds"))));
+  return printable(fmt::format("{}", fmt::join(parts, ", ")));
+}
+
+void print_period(const Json& answer) {
+  if (answer.at("from").is_null()) return fmt::print("Nothing is on record for that period.\n");
+  fmt::print("{} to {} UTC{}\n", printable(plain_time(answer.at("from"))),
+             printable(plain_time(answer.at("until"))),
+             answer.at("open") ? ", the last interval still open" : "");
+  if (answer.at("intervals_with_gaps") != 0) {
+    fmt::print("Gaps: {} of {} intervals lack some of a server's seconds, so their bytes may be too low.\n",
+               cell(answer.at("intervals_with_gaps")), cell(answer.at("interval_count")));
+  }
+}
+
+void print_totals(const Json& groups) {
+  TextTable rows = {{"GROUP", "SERIAL", "INGRESS", "INGRESS P95", "EGRESS", "EGRESS P95"}};
+  for (const Json& group : groups) {
+    rows.push_back({printable(cell(group.at("group"))), cell(group.at("serial"))});
+    for (const char* direction : kDirectionNames) {
+      rows.back().push_back(bytes(group.at(direction).at("bytes")));
+      rows.back().push_back(percentile(group.at(direction).at("p95_bps")));
+    }
+  }
+  fmt::print("\n{}", align_columns(rows));
+}
+
+void print_group(const Json& answer) {
+  print_period(answer);
+  if (answer.at("serials").size() > 1) {
+    fmt::print("Groups with serials {} have had this name; --serial picks one.\n",
+               answer.at("serials").dump());
+  }
+  print_totals(Json::array({answer}));
+  const Json& intervals = answer.at("intervals");
+  const std::size_t skipped = intervals.size() - std::min(intervals.size(), kIntervalsShown);
+  TextTable rows = {{"INTERVAL", "INGRESS", "EGRESS", "GAPS"}};
+  for (std::size_t index = skipped; index < intervals.size(); ++index) {
+    const Json& interval = intervals.at(index);
+    rows.push_back({printable(plain_time(interval.at("start"))) + (interval.at("open") ? " (open)" : ""),
+                    bytes(interval.at("ingress_bytes")), bytes(interval.at("egress_bytes")),
+                    gaps_in_words(interval.at("gaps"))});
+  }
+  if (!intervals.empty()) fmt::print("\n{}", align_columns(rows));
+  if (skipped > 0) fmt::print("and {} earlier intervals, which --csv and --json list\n", skipped);
+}
+
+void print_group_csv(const Json& answer) {
+  TextTable rows = {{"group", "serial", "start", "ingress_bytes", "egress_bytes", "open", "gaps"}};
+  for (const Json& interval : answer.at("intervals")) {
+    rows.push_back({cell(answer.at("group")), cell(answer.at("serial")), cell(interval.at("start")),
+                    cell(interval.at("ingress_bytes")), cell(interval.at("egress_bytes")),
+                    cell(interval.at("open")), gaps_in_words(interval.at("gaps"))});
+  }
+  print_csv(rows);
+}
+
+void print_list_csv(const Json& answer) {
+  TextTable rows = {{"group", "serial", "from", "until", "ingress_bytes", "ingress_p95_bps", "egress_bytes",
+                     "egress_p95_bps", "intervals_with_gaps"}};
+  for (const Json& group : answer.at("groups")) {
+    rows.push_back({cell(group.at("group")), cell(group.at("serial")), cell(answer.at("from")),
+                    cell(answer.at("until")), cell(group.at("ingress").at("bytes")),
+                    cell(group.at("ingress").at("p95_bps")), cell(group.at("egress").at("bytes")),
+                    cell(group.at("egress").at("p95_bps")), cell(answer.at("intervals_with_gaps"))});
+  }
+  print_csv(rows);
+}
+
+Json fetch_all_groups(ApiClient& client, http::Fields query) {
+  Json all = Json::parse(or_fail(client.get("/v1/usage", query)));
+  // Later pages must cover the same intervals, though the clock has moved on.
+  if (!all.at("from").is_null()) query = {{"from", all.at("from")}, {"until", all.at("until")}};
+  while (!all.at("next_after").is_null()) {
+    query["after"] = all.at("next_after").dump();
+    Json page = Json::parse(or_fail(client.get("/v1/usage", query)));
+    for (Json& group : page.at("groups")) all.at("groups").push_back(std::move(group));
+    all["intervals_with_gaps"] = std::max(all.at("intervals_with_gaps"), page.at("intervals_with_gaps"));
+    all["next_after"] = page.at("next_after");
+  }
+  all.erase("next_after");
+  return all;
+}
+
+void run_usage(const UsageOptions& options, const http::Fields& query, const Target& target) {
+  ApiClient client = connect(target);
+  const bool one = !options.group.empty();
+  const Json answer =
+      one ? Json::parse(or_fail(client.get("/v1/usage/" + http::percent_encode(options.group), query)))
+          : fetch_all_groups(client, query);
+  if (target.json) return fmt::print("{}\n", answer.dump());
+  if (options.csv) return one ? print_group_csv(answer) : print_list_csv(answer);
+  if (one) return print_group(answer);
+  print_period(answer);
+  print_totals(answer.at("groups"));
+}
+
+}  // namespace
+}  // namespace tidegate::monitor
+
+namespace tidegate {
+
+void add_usage_command(CLI::App& app) {
+  CLI::App& command =
+      *app.add_subcommand("usage", "Show five-minute forwarded bytes and their 95th percentile");
+  const auto options = std::make_shared<monitor::UsageOptions>();
+  const auto query = std::make_shared<http::Fields>();
+  CLI::Option* group = command
+                           .add_option("group", options->group,
+                                       "One group, interval by interval (default: every group's totals)")
+                           ->type_name("GROUP");
+  monitor::add_parameter(command, query, "month", "A calendar month in UTC (default: this one)")
+      ->type_name("YYYY-MM");
+  monitor::add_parameter(command, query, "from",
+                         "The period's start: 2027-01-31T14:05:00Z, or an age such as 2d")
+      ->type_name("TIME");
+  monitor::add_parameter(command, query, "until", "The period's end (default: now)")->type_name("TIME");
+  monitor::add_parameter(command, query, "serial", "An earlier, deleted group of the same name")
+      ->type_name("NUMBER")
+      ->needs(group);
+  const std::shared_ptr<Target> target = add_target_options(command);
+  command.add_flag("--csv", options->csv, "Print CSV, for a billing system")->excludes("--json");
+
+  command.callback([options, query, target] {
+    monitor::reading_answers([&] { monitor::run_usage(*options, *query, *target); });
+  });
+}
+
+}  // namespace tidegate

@@ -1,0 +1,34 @@
+#pragma once
+
+#include <array>
+#include <string>
+#include <string_view>
+
+#include "absl/status/statusor.h"
+#include "http/message.h"
+#include "telemetry/lines.h"
+
+// Times and amounts as people write and read them.
+namespace tidegate::monitor {
+
+inline constexpr std::array<const char*, 2> kDirectionNames = {"ingress", "egress"};
+
+// Takes RFC 3339, a UTC date with or without a time, Unix seconds, `now`, or an age such as `10m` or `2d
+// ago`.
+[[nodiscard]] absl::StatusOr<telemetry::Second> parse_time(std::string_view text, telemetry::Second now);
+
+// The seconds that an `explain` call's parameters `at` and `window` ask about.
+[[nodiscard]] absl::StatusOr<telemetry::Span> explain_span(const http::Fields& query,
+                                                           telemetry::Second horizon);
+
+// Likewise for a `usage` call's `month`, or `from` and `until`.
+[[nodiscard]] absl::StatusOr<telemetry::Span> usage_span(const http::Fields& query,
+                                                         telemetry::Second horizon);
+
+// RFC 3339, in UTC.
+[[nodiscard]] std::string format_time(telemetry::Second second);
+
+// To three figures, in decimal units: `1.25 GB`.
+[[nodiscard]] std::string format_bytes(double bytes);
+
+}  // namespace tidegate::monitor

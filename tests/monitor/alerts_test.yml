@@ -1,0 +1,66 @@
+# For `promtool test rules`. Each alert fires on its fault, and none on a region that is merely busy.
+rule_files: [../../monitoring/alerts.yml]
+evaluation_interval: 5s
+
+tests:
+  - name: a healthy region that drops a lot over its caps and changes its owner
+    interval: 5s
+    input_series:
+      - {series: 'up{job="tidegate-allocators",instance="a0"}', values: 1x60}
+      - {series: 'tidegate_allocator_owner{instance="a0"}', values: 1x20 0x40}
+      - {series: 'tidegate_allocator_owner{instance="a1"}', values: 0x21 1x39}
+      - {series: 'tidegate_fleet_server_leased{instance="a0",server="s0"}', values: 0x60}
+      - {series: 'tidegate_fleet_server_leased{instance="a1",server="s0"}', values: 1x60}
+      - {series: 'tidegate_server_offered_bytes_total{instance="s0"}', values: 0+1000x60}
+      - {series: 'tidegate_server_dropped_bytes_total{instance="s0",cause="over_cap"}', values: 0+500x60}
+      - {series: 'tidegate_server_dropped_bytes_total{instance="s0",cause="slice_lag"}', values: 0+4x60}
+      - {series: 'tidegate_rollout_delay_seconds{instance="a0"}', values: 0.1x60}
+    promql_expr_test:
+      - {expr: 'count_over_time(ALERTS{alertstate="firing"}[5m])', eval_time: 5m, exp_samples: []}
+
+  - name: every allocator is down
+    interval: 5s
+    input_series:
+      - {series: 'up{job="tidegate-allocators",instance="a0",region="east"}', values: 0x20}
+      - {series: 'up{job="tidegate-allocators",instance="b0",region="west"}', values: 1x20}
+      - {series: 'tidegate_allocator_owner{instance="b0",region="west"}', values: 1x20}
+    promql_expr_test:
+      - expr: count by (alertname, region) (ALERTS{alertstate="firing"})
+        eval_time: 90s
+        exp_samples:
+          - {labels: '{alertname="TidegateMajorityLost",region="east"}', value: 1}
+          - {labels: '{alertname="TidegateAllocatorDown",region="east"}', value: 1}
+
+  - name: a lost majority does not also raise an alert for each server
+    interval: 5s
+    input_series:
+      - {series: 'up{job="tidegate-allocators",instance="a0"}', values: 1x20}
+      - {series: 'tidegate_allocator_owner{instance="a0"}', values: 0x20}
+      - {series: 'tidegate_fleet_server_leased{instance="a0",server="s0"}', values: 0x20}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 30s
+        exp_samples: [{labels: '{alertname="TidegateMajorityLost"}', value: 1}]
+
+  - name: one server in every kind of trouble
+    interval: 5s
+    input_series:
+      - {series: 'tidegate_allocator_owner{instance="a0"}', values: 1x40}
+      - {series: 'tidegate_fleet_server_leased{instance="a0",server="s7"}', values: 0x40}
+      - {series: 'tidegate_server_offered_bytes_total{instance="s7"}', values: 0+1000x40}
+      - {series: 'tidegate_server_dropped_bytes_total{instance="s7",cause="no_lease"}', values: 0+20x40}
+      - {series: 'tidegate_rollouts_late_total{instance="a0"}', values: 0x5 1x35}
+      - {series: 'tidegate_server_leases_lost_total{instance="s7"}', values: 0+1x40}
+      - {series: 'tidegate_server_received_packets_total{instance="s7"}', values: 0+1000x40}
+      - {series: 'tidegate_server_lost_packets_total{instance="s7",cause="full_socket"}', values: 0+5x40}
+      - {series: 'tidegate_telemetry_storage_errors_total{instance="s7"}', values: 0+5x40}
+    promql_expr_test:
+      - expr: count by (alertname, server) (ALERTS{alertstate="firing"})
+        eval_time: 3m
+        exp_samples:
+          - {labels: '{alertname="TidegateServerWithoutLease",server="s7"}', value: 1}
+          - {labels: '{alertname="TidegateDropsBelowCap"}', value: 1}
+          - {labels: '{alertname="TidegateChangeNotApplied"}', value: 1}
+          - {labels: '{alertname="TidegateLeaseFlapping"}', value: 1}
+          - {labels: '{alertname="TidegateServerOverloaded"}', value: 1}
+          - {labels: '{alertname="TidegateUsageAtRisk"}', value: 1}

@@ -1,0 +1,163 @@
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "telemetry/fake_region.h"
+
+namespace tidegate::telemetry {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+constexpr Key kAcme = key_of(1, Direction::kIngress);
+constexpr std::uint64_t kCapBytes = 10'000'000;
+
+Line dropping(std::uint64_t forwarded, DropCause cause, std::uint64_t dropped) {
+  Line line = passing(kAcme, forwarded);
+  line.offered += dropped;
+  line.dropped[static_cast<std::size_t>(cause)] = dropped;
+  return line;
+}
+
+TEST(AttributeTest, OnlyWhatTheCapHadRoomForIsTheProvidersFault) {
+  const Traffic traffic = attribute(dropping(kCapBytes - 100, DropCause::kNoLease, 5000), 0, false);
+  EXPECT_EQ(traffic.dropped_by(Cause::kNoLease), 100);
+  EXPECT_EQ(traffic.dropped_by(Cause::kOverCap), 4900);
+  EXPECT_EQ(traffic.main_cause(), Cause::kOverCap);
+}
+
+TEST(AttributeTest, HalfASecondOverTheCapIsNobodysFault) {
+  EXPECT_EQ(attribute(dropping(kCapBytes / 2, DropCause::kOverCap, kCapBytes), 0, false).dropped_below_cap(),
+            0);
+}
+
+TEST(AttributeTest, AStrandedShareExplainsDropsEvenOverTheCap) {
+  const Traffic traffic = attribute(dropping(kCapBytes / 2, DropCause::kOverCap, 2 * kCapBytes), 0, true);
+  EXPECT_EQ(traffic.dropped_by(Cause::kStrandedShare), kCapBytes / 2);
+  EXPECT_EQ(traffic.all_dropped(), 2 * kCapBytes);
+}
+
+TEST(AttributeTest, ShadowModeJudgesByWhatEnforcingWouldHavePassed) {
+  Line line = dropping(kCapBytes / 2, DropCause::kBurst, kCapBytes);
+  line.shadow = true;
+  line.forwarded = line.offered;
+  EXPECT_EQ(attribute(line, 0, false).dropped_by(Cause::kBurst), kCapBytes / 2);
+}
+
+TEST(AttributeTest, AFullSocketsBytesWereOfferedToo) {
+  const Traffic traffic = attribute(passing(kAcme, 1000), 300, false);
+  EXPECT_EQ(traffic.offered, 1300);
+  EXPECT_EQ(traffic.main_cause(), Cause::kFullSocket);
+}
+
+TEST(LinesTest, SurviveBeingPackedAndRefuseDamage) {
+  std::mt19937_64 random(1);
+  std::vector<Line> lines;
+  for (Key key = 0; lines.size() < 500; key += 1 + random() % 9) {
+    lines.push_back({key, random(), random(), {random(), 0, random(), 1}, 7, Rate{random()}, key % 2 == 0});
+  }
+  const std::string packed = pack(lines);
+  EXPECT_EQ(unpack(packed), lines);
+  for (std::size_t size = 0; size < packed.size(); size += 97) EXPECT_FALSE(unpack(packed.substr(0, size)));
+}
+
+class ExplainTest : public testing::Test {
+ protected:
+  // Runs for a while, and returns the seconds that passed.
+  Span run(Second seconds) {
+    const Second from = region.now();
+    region.run(seconds * 1s);
+    return {from, region.now()};
+  }
+
+  void SetUp() override { region.run(500ms); }
+
+  FakeRegion region{4, 3};
+};
+
+TEST_F(ExplainTest, LinesUpServersSecondsAnHourLater) {
+  region.step_wall_clock(server_id(1), 1h);
+  region.offer(server_id(0), passing(kAcme, 1000));
+  const Span first = run(5);
+  region.stop_traffic();
+  region.offer(server_id(1), dropping(900, DropCause::kSliceLag, 100));
+  const Span second = run(5);
+  region.stop_traffic();
+  run(3600);
+
+  const Explanation explanation = region.explain(2, 1, {first.from, second.until});
+  const ExplainedDirection& ingress = explanation.directions[0];
+  ASSERT_EQ(ingress.seconds.size(), 10);
+  for (const ExplainedSecond& each : ingress.seconds) EXPECT_EQ(each.traffic.offered, 1000);
+  EXPECT_EQ(ingress.total.dropped_by(Cause::kSliceLag), 500);
+  ASSERT_EQ(ingress.carriers.size(), 2);
+  EXPECT_EQ(ingress.carriers[1].last.slice_ppm, 250'000);
+  EXPECT_THAT(explanation.directions[1].carriers, IsEmpty());
+  EXPECT_THAT(explanation.blanks, IsEmpty());
+}
+
+TEST_F(ExplainTest, FindsBothDirectionsWhereverThePagesBreak) {
+  for (Key key = 3; key < 600; ++key) region.offer(server_id(0), passing(key, key));
+  const Span span = run(1);
+  for (Serial serial = 2; serial < 300; ++serial) {
+    const Explanation explanation = region.explain(0, serial, span);
+    ASSERT_EQ(explanation.directions[0].total.offered, serial * 2);
+    ASSERT_EQ(explanation.directions[1].total.offered, serial * 2 + 1);
+  }
+}
+
+TEST_F(ExplainTest, NamesTheServerThatAnotherReplicaSawAShareStrandedOn) {
+  region.offer(server_id(0), dropping(1000, DropCause::kSliceLag, 500));
+  const Span span = run(3);
+  const std::vector<Stranding> strandings = {{kAcme, 3}, {key_of(2, Direction::kIngress), 2}};
+  region.hub(1).note_strandings(span.from + 1, strandings);
+
+  const ExplainedDirection ingress = region.explain(0, 1, span).directions[0];
+  EXPECT_THAT(ingress.stranded_on, ElementsAre(3));
+  EXPECT_EQ(ingress.total.dropped_by(Cause::kStrandedShare), 500);
+  EXPECT_EQ(ingress.total.dropped_by(Cause::kSliceLag), 1000);
+}
+
+TEST_F(ExplainTest, SaysWhoseDataIsMissing) {
+  const Second from = run(15).from;
+  region.kill(server_id(0));
+  region.kill(server_id(1));
+  region.stop(server_id(2));
+  region.remove_server(server_id(2));
+  region.pause(server_id(3), true);
+  run(5);
+  region.start(server_id(1));
+  region.pause(server_id(3), false);
+  const Second until = run(5).until;
+
+  using Kind = Blank::Kind;
+  EXPECT_THAT(
+      region.explain(0, 1, {from, until}).blanks,
+      ElementsAre(Blank{server_id(0), Kind::kNoAnswer, 25}, Blank{server_id(1), Kind::kNotRecorded, 5},
+                  Blank{server_id(3), Kind::kAveraged, 5}, Blank{server_id(2), Kind::kRemoved, 16}));
+}
+
+TEST_F(ExplainTest, NothingIsMissingFromBeforeTheRegionBegan) {
+  const Second until = run(5).until;
+  const Explanation explanation = region.explain(0, 1, {until - 60, until});
+  EXPECT_THAT(explanation.blanks, IsEmpty());
+  EXPECT_EQ(explanation.span.from, FakeRegion::kStart);
+}
+
+TEST_F(ExplainTest, TheBusiestIncludeAGroupThatIsNoServersBusiest) {
+  region.name({1, "acme"});
+  for (std::uint16_t server = 0; server < 4; ++server) {
+    region.offer(server_id(server), passing(kAcme, 500));
+    for (Key key = 0; key < 200; ++key)
+      region.offer(server_id(server), passing(1000 * (server + 1) + key, key < 30 ? 900 : 1));
+  }
+  run(2);
+  const Busiest busiest = region.busiest(0);
+  ASSERT_EQ(busiest.caps.size(), kBusiestShown);
+  EXPECT_EQ(busiest.caps[0].name, "acme");
+  EXPECT_EQ(busiest.caps[0].traffic.offered, 2000);
+  EXPECT_EQ(busiest.total.offered, 4 * (500 + 30 * 900 + 170));
+}
+
+}  // namespace
+}  // namespace tidegate::telemetry

@@ -1,0 +1,164 @@
+#include "telemetry/fake_region.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+
+namespace tidegate::telemetry {
+
+FakeRegion::FakeRegion(std::uint16_t servers, std::uint16_t replicas, std::uint64_t seed) : random_(seed) {
+  for (std::uint16_t index = 0; index < replicas; ++index) region_.replicas.push_back({allocator_id(index)});
+  for (std::uint16_t index = 0; index < servers; ++index) region_.servers.push_back({server_id(index)});
+  for (const ReplicaEntry& replica : region_.replicas) start(replica.id);
+  for (const RosterEntry& server : region_.servers) start(server.id);
+  run(3s);
+}
+
+void FakeRegion::Node::send(NodeId to, const wire::Envelope& message) {
+  region->bytes_sent_ += message.ByteSizeLong();
+  const int copies = region->random_() % 20 == 0 ? 2 : 1;
+  for (int copy = 0; copy < copies; ++copy) {
+    if (std::bernoulli_distribution(region->loss_)(region->random_)) continue;
+    const Duration delay = 200us + 1us * static_cast<std::int64_t>(region->random_() % 2000);
+    region->in_flight_.emplace(region->now_ + delay, Delivery{id, to, message.telemetry()});
+  }
+}
+
+void FakeRegion::run(Duration span) {
+  for (const Instant end = now_ + span; now_ < end;) {
+    Instant next = in_flight_.empty() ? end : std::min(end, in_flight_.begin()->first);
+    for (const auto& [id, node] : nodes_) next = std::min(next, next_event(node));
+    now_ = std::max(now_, next);
+    while (!in_flight_.empty() && in_flight_.begin()->first <= now_) {
+      deliver(in_flight_.extract(in_flight_.begin()).mapped());
+    }
+    for (auto& [id, node] : nodes_) {
+      if (next_event(node) <= now_) drive(node);
+    }
+  }
+}
+
+Instant FakeRegion::next_event(const Node& node) const {
+  if (node.paused || !is_up(node.id)) return kNever;
+  if (node.hub) return node.hub->next_deadline() - node.origin;
+  return std::min(node.recorder->next_deadline(), node.recorder->next_sample()) - node.origin;
+}
+
+void FakeRegion::drive(Node& node) {
+  if (node.hub) return node.hub->tick(local(node));
+  node.recorder->tick(local(node));
+  if (node.recorder->next_sample() <= local(node)) sample(node, false);
+}
+
+void FakeRegion::deliver(const Delivery& delivery) {
+  Node& node = nodes_.at(delivery.to);
+  if (node.paused || !is_up(node.id)) return;
+  RegionClock& clock = node.hub ? node.hub->clock() : node.recorder->clock();
+  clock.set_wall_clock(local(node), kStart * 1s + now_.time_since_epoch() + node.wall_error);
+  if (node.hub) return node.hub->receive(local(node), delivery.from, delivery.message);
+  node.recorder->receive(local(node), delivery.from, delivery.message);
+}
+
+void FakeRegion::sample(Node& node, bool stopping) {
+  if (node.recorder->next_sample() == kNever) return;
+  Sample sample{.stopping = stopping};
+  for (const auto& [key, line] : node.traffic) {
+    sample.lines.push_back(line);
+    forwarded_[key] += line.forwarded;
+  }
+  node.recorder->record(local(node), std::move(sample));
+}
+
+void FakeRegion::start(NodeId id) {
+  Node& node = nodes_[id];
+  node.region = this;
+  node.id = id;
+  node.origin = 1ns * static_cast<std::int64_t>(random_() >> 14U);
+  if (!node.disk) node.disk = std::make_unique<Database>(Database::kInMemory);
+  const Complain complain = [this](const StorageError&) { ++complaints_; };
+  RegionClock& clock = id.role == Role::kServer
+                           ? node.recorder.emplace(id, *node.disk, node, random_(), complain).clock()
+                           : node.hub.emplace(id, *node.disk, node, random_(), complain).clock();
+  clock.set_wall_clock(local(node), kStart * 1s + now_.time_since_epoch() + node.wall_error);
+  spread_region();
+}
+
+void FakeRegion::kill(NodeId id) {
+  nodes_.at(id).recorder.reset();
+  nodes_.at(id).hub.reset();
+}
+
+void FakeRegion::stop(NodeId server) {
+  sample(nodes_.at(server), true);
+  kill(server);
+}
+
+void FakeRegion::wipe(NodeId id) {
+  kill(id);
+  nodes_.at(id).disk.reset();
+}
+
+void FakeRegion::fill_disk(NodeId id, bool full) {
+  nodes_.at(id).disk->define(full ? "PRAGMA query_only = 1" : "PRAGMA query_only = 0");
+}
+
+void FakeRegion::add_server(NodeId server) {
+  region_.servers.push_back({server});
+  start(server);
+}
+
+void FakeRegion::remove_server(NodeId server) {
+  std::erase(region_.servers, RosterEntry{server});
+  spread_region();
+}
+
+void FakeRegion::spread_region() {
+  for (auto& [id, node] : nodes_) {
+    if (node.hub) node.hub->set_region(region_);
+    if (node.recorder) node.recorder->set_region(region_);
+  }
+}
+
+void FakeRegion::stop_traffic() {
+  for (auto& [id, node] : nodes_) node.traffic.clear();
+}
+
+Second FakeRegion::clock_of(NodeId id) {
+  Node& node = nodes_.at(id);
+  return (node.hub ? node.hub->clock() : node.recorder->clock()).second_at(local(node));
+}
+
+void FakeRegion::name(const NamedGroup& group) {
+  for (auto& [id, node] : nodes_) {
+    if (node.hub) node.hub->name_groups({&group, 1});
+  }
+}
+
+template <typename Result, typename Call>
+absl::StatusOr<Result> FakeRegion::await(std::uint16_t replica, Call call) {
+  std::optional<absl::StatusOr<Result>> result;
+  const Instant now = local(nodes_.at(allocator_id(replica)));
+  if (const auto horizon = hub(replica).horizon(now); !horizon.ok()) return horizon.status();
+  call(now, [&](absl::StatusOr<Result> answer) { result = std::move(answer); });
+  for (const Instant deadline = now_ + 1s; !result && now_ < deadline;) run(10ms);
+  check(result.has_value(), "a call is answered within a second");
+  return *result;
+}
+
+absl::StatusOr<UsagePage> FakeRegion::usage(std::uint16_t replica, const UsageSubject& subject) {
+  return await<UsagePage>(replica, [&](Instant now, auto done) {
+    hub(replica).usage(now, subject, {kStart - 86400, kStart + 7 * 86400}, done);
+  });
+}
+
+Explanation FakeRegion::explain(std::uint16_t replica, Serial serial, Span span) {
+  return await<Explanation>(replica,
+                            [&](Instant now, auto done) { hub(replica).explain(now, serial, span, done); })
+      .value();
+}
+
+Busiest FakeRegion::busiest(std::uint16_t replica) {
+  return await<Busiest>(replica, [&](Instant now, auto done) { hub(replica).busiest(now, done); }).value();
+}
+
+}  // namespace tidegate::telemetry

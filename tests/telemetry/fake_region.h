@@ -1,0 +1,99 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <optional>
+#include <random>
+#include <set>
+#include <vector>
+
+#include "telemetry/hub.h"
+#include "telemetry/recorder.h"
+
+namespace tidegate::telemetry {
+
+// Recorders and hubs on a made-up network and clock, with their databases in memory.
+class FakeRegion {
+ public:
+  static constexpr Second kStart = 1'800'000'000;  // The start of an interval.
+
+  FakeRegion(std::uint16_t servers, std::uint16_t replicas, std::uint64_t seed = 1);
+
+  void run(Duration span);
+  [[nodiscard]] Second now() const { return kStart + now_.time_since_epoch() / 1s; }
+
+  void start(NodeId id);
+  void kill(NodeId id);
+  void stop(NodeId server);
+  void wipe(NodeId id);  // And leaves it down.
+  void pause(NodeId id, bool paused) { nodes_.at(id).paused = paused; }
+  void fill_disk(NodeId id, bool full);
+  void step_wall_clock(NodeId id, Duration step) { nodes_.at(id).wall_error += step; }
+  void add_server(NodeId server);
+  void remove_server(NodeId server);
+  void set_loss(double loss) { loss_ = loss; }
+
+  // Every second, the server sees this line from now on.
+  void offer(NodeId server, const Line& line) { nodes_.at(server).traffic[line.key] = line; }
+  void stop_traffic();
+  [[nodiscard]] std::uint64_t forwarded(Key key) { return forwarded_[key]; }
+
+  [[nodiscard]] bool is_up(NodeId id) const { return nodes_.at(id).hub || nodes_.at(id).recorder; }
+  [[nodiscard]] Hub& hub(std::uint16_t replica) { return *nodes_.at(allocator_id(replica)).hub; }
+  [[nodiscard]] Second clock_of(NodeId id);
+  void name(const NamedGroup& group);
+
+  [[nodiscard]] absl::StatusOr<UsagePage> usage(std::uint16_t replica, const UsageSubject& subject);
+  [[nodiscard]] Explanation explain(std::uint16_t replica, Serial serial, Span span);
+  [[nodiscard]] Busiest busiest(std::uint16_t replica);
+
+  [[nodiscard]] std::uint64_t bytes_sent() const { return bytes_sent_; }
+  [[nodiscard]] int complaints() const { return complaints_; }
+
+ private:
+  struct Node : Outbox {
+    FakeRegion* region = nullptr;
+    NodeId id;
+    Duration origin{};  // Of its monotonic clock.
+    Duration wall_error{};
+    bool paused = false;
+    std::map<Key, Line> traffic;
+    std::unique_ptr<Database> disk;
+    std::optional<Recorder> recorder;
+    std::optional<Hub> hub;
+
+    void send(NodeId to, const wire::Envelope& message) override;
+  };
+  struct Delivery {
+    NodeId from;
+    NodeId to;
+    wire::TelemetryMessage message;
+  };
+
+  [[nodiscard]] Instant local(const Node& node) const { return now_ + node.origin; }
+  [[nodiscard]] Instant next_event(const Node& node) const;
+  void drive(Node& node);
+  void deliver(const Delivery& delivery);
+  void sample(Node& node, bool stopping);
+  void spread_region();
+
+  template <typename Result, typename Call>
+  absl::StatusOr<Result> await(std::uint16_t replica, Call call);
+
+  std::mt19937_64 random_;
+  Instant now_{};
+  Region region_;
+  std::map<NodeId, Node> nodes_;
+  std::multimap<Instant, Delivery> in_flight_;
+  std::map<Key, std::uint64_t> forwarded_;
+  double loss_ = 0;
+  std::uint64_t bytes_sent_ = 0;
+  int complaints_ = 0;
+};
+
+// All of it forwarded, under a cap of 80 Mbps.
+[[nodiscard]] inline Line passing(Key key, std::uint64_t bytes) {
+  return {.key = key, .offered = bytes, .forwarded = bytes, .slice_ppm = 250'000, .cap = Rate{80'000'000}};
+}
+
+}  // namespace tidegate::telemetry
