@@ -19,3 +19,5 @@ foreach(component_list IN LISTS component_lists)
   cmake_path(GET component_list PARENT_PATH component_folder)
   add_subdirectory(${component_folder})
 endforeach()
+
+add_subdirectory(bench EXCLUDE_FROM_ALL)

@@ -1,0 +1,18 @@
+# Built on request: ninja -C build packet_path_bench config_bench
+add_executable(config_bench config_bench.cpp)
+target_link_libraries(config_bench PRIVATE tidegate_config)
+
+add_executable(packet_path_bench packet_path/main.cpp packet_path/traffic.cpp packet_path/tidegate_path.cpp
+                                 packet_path/abseil_path.cpp)
+target_link_libraries(packet_path_bench PRIVATE tidegate_packet tidegate_police)
+
+find_package(PkgConfig REQUIRED)
+pkg_check_modules(Dpdk QUIET libdpdk)
+if(Dpdk_FOUND)
+  add_library(dpdk_path OBJECT packet_path/dpdk_path.cpp)
+  target_include_directories(dpdk_path SYSTEM PRIVATE ${Dpdk_INCLUDE_DIRS})
+  target_compile_options(dpdk_path PRIVATE ${Dpdk_CFLAGS_OTHER})
+  target_link_libraries(dpdk_path PUBLIC tidegate_packet rte_eal rte_hash rte_meter)
+  target_link_libraries(packet_path_bench PRIVATE dpdk_path)
+  target_compile_definitions(packet_path_bench PRIVATE TIDEGATE_HAS_DPDK)
+endif()

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <cstdint>
+#include <utility>
+#include <vector>
+
+#include "base/address.h"
+#include "base/group.h"
+#include "base/time.h"
+#include "packet/header.h"
+
+namespace tidegate::bench {
+
+inline constexpr GroupId kGroups = 30'000;
+inline constexpr std::size_t kMembers = 1'500'000;
+inline constexpr int kServers = 96;
+
+// Meters run on a made-up clock, so that every path sees the same 20 million packets a second (54 Gbps).
+inline constexpr Duration kPacketGap = 50ns;
+
+enum class Layout : std::uint8_t {
+  kIpv4,           // Single addresses at random places in one /10.
+  kIpv4Scattered,  // Single addresses all over the address space, among those of the Internet.
+  kIpv6,           // Single addresses at random places in one /32.
+  kPrefixes,       // In one /8: 80% single addresses, 18% /28s and 2% /26s.
+};
+
+struct Shape {
+  const char* name = "";
+  Layout layout = Layout::kIpv4;
+  bool skewed = false;     // Groups by Zipf's law rather than evenly.
+  bool both_ends = false;  // Both addresses are members. Otherwise one is, at random, and the other is not.
+  bool overloaded =
+      false;  // The ten busiest groups, a quarter of the packets, are offered 1.5 times their slices.
+};
+
+// What this server may forward of a group, in each direction.
+struct Budget {
+  Rate cap;
+  double slice = 0;   // As a fraction of the cap.
+  bool busy = false;  // It has a slice of its own rather than the even share.
+  bool over = false;
+};
+
+struct Traffic {
+  std::vector<std::pair<Prefix, GroupId>> members;
+  std::vector<Budget> budgets;  // By GroupId.
+  std::vector<PacketHeader> packets;
+};
+
+[[nodiscard]] Traffic generate(const Shape& shape);
+
+}  // namespace tidegate::bench
