@@ -16,6 +16,9 @@ namespace {
 constexpr std::string_view kActive = "active";
 constexpr std::string_view kRemoved = "removed";
 
+// A replica holds a change of replicas back until the one before has settled.
+constexpr auto kStepAttempt = 8s;
+
 // Filled in when the command is parsed.
 struct Arguments {
   std::string node;
@@ -75,7 +78,8 @@ class FleetChange {
  private:
   void step(NodeId id, http::Request request, std::string_view goal) {
     request.path = fmt::format("/v1/{}/{}", collection_of(id), to_string(id));
-    const std::uint64_t version = Json::parse(or_fail(client_.call(std::move(request))).body).at("version");
+    const std::uint64_t version =
+        Json::parse(or_fail(client_.call(std::move(request), kStepAttempt)).body).at("version");
     const bool json = arguments_.target->json;
     if (!json) print(fmt::format("Saved at version {}.\n", version));
     const std::string state = follow(id, version, goal);

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <array>
+#include <regex>
 #include <utility>
 
 #include "absl/container/flat_hash_map.h"
@@ -12,6 +13,7 @@
 #include "base/excerpt.h"
 #include "base/status.h"
 #include "base/units.h"
+#include "config/group.h"
 
 namespace tidegate::csv {
 namespace {
@@ -20,6 +22,25 @@ enum Cell : std::uint8_t { kName, kMode, kIngressCap, kEgressCap, kMembers, kSha
 
 constexpr std::array<Column, 6> kColumns{
     {{"name"}, {"mode"}, {"ingress_cap"}, {"egress_cap"}, {"members"}, {"shadow", false}}};
+
+// Respells the numbers that spreadsheets write, where they can mean only one thing. `1,500` stays an error.
+std::string plain_number(const std::string& cell) {
+  static const std::regex kGrouped(R"(\d{1,3}([,. '])\d{3}(\1\d{3})+( ?[a-zA-Z/]*))");
+  static const std::regex kDecimalComma(R"(\d+,(\d{1,2}|\d{4,})( ?[a-zA-Z/]*|[eE]\+\d+))");
+  static const std::regex kExponent(R"(\d(\.\d+)?[eE]\+?\d{1,2})");
+  std::string text = cell;
+  if (std::smatch parts; std::regex_match(cell, parts, kGrouped)) std::erase(text, parts.str(1).front());
+  if (std::regex_match(cell, kDecimalComma)) std::ranges::replace(text, ',', '.');
+  return std::regex_match(text, kExponent) ? fmt::format("{:.3f}", std::stod(text)) : text;
+}
+
+absl::StatusOr<Rate> parse_cap(const std::string& cell) {
+  constexpr std::size_t kLongest = 64;  // std::regex recurses on each character.
+  auto rate = parse_rate(cell);
+  if (rate.ok() || cell.size() > kLongest) return rate;
+  const auto respelt = parse_rate(plain_number(cell));
+  return respelt.ok() ? respelt : rate;
+}
 
 absl::StatusOr<bool> parse_shadow(const std::string& cell) {
   bool shadow = false;
@@ -38,10 +59,11 @@ absl::StatusOr<GroupDefinition> parse_group(const Row& row) {
       status.Update(in_context(kColumns[cell].name, value.status()));
     }
   };
-  if (group.name.empty()) return absl::InvalidArgumentError("name: is empty");
+  if (const auto refusal = check_name(group.name))
+    return absl::InvalidArgumentError("name: " + refusal->message);
   read(kMode, group.limits.mode, parse_mode);
-  read(kIngressCap, group.limits.caps[0], parse_rate);
-  read(kEgressCap, group.limits.caps[1], parse_rate);
+  read(kIngressCap, group.limits.caps[0], parse_cap);
+  read(kEgressCap, group.limits.caps[1], parse_cap);
   read(kMembers, group.members, parse_members);
   read(kShadow, group.limits.shadow, parse_shadow);
   if (!status.ok()) return status;
@@ -89,8 +111,8 @@ GroupsFile read_groups(std::string_view bytes) {
   GroupsFile file;
   absl::flat_hash_map<std::string, std::size_t> line_of;
   file.problems = read_table(bytes, kColumns, [&](const Row& row) {
-    if (file.groups.size() >= kMaxGroups) {
-      return absl::InvalidArgumentError(fmt::format("a file holds at most {} groups", kMaxGroups));
+    if (file.groups.size() >= kMaxGroupCount) {
+      return absl::InvalidArgumentError(fmt::format("a file holds at most {} groups", kMaxGroupCount));
     }
     auto group = parse_group(row);
     if (!group.ok()) return group.status();

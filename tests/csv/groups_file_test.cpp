@@ -51,6 +51,17 @@ TEST(GroupsFile, ReadsWhatSpreadsheetsSave) {
   }
 }
 
+TEST(GroupsFile, ReadsNumbersOnlyWhereTheyAreUnambiguous) {
+  const auto row = [](const std::string& cap) { return kHeader + "a,strict,10Mbps,\"" + cap + "\",\n"; };
+  for (const char* cap :
+       {"1.5E+09", "1,5E+09", "1,500,000,000", "1.500.000.000", "1 500 000 kbps", "1,5 Gbps"}) {
+    EXPECT_EQ(read_groups(row(cap)).groups.at(0).limits.caps[1], Rate{1'500'000'000}) << cap;
+  }
+  for (const char* cap : {"1,500 Mbps", "1,500.000,000", "9E+99", "1.5E+00"}) {
+    EXPECT_THAT(problems_in(row(cap)), ElementsAre(StartsWith("line 2: egress_cap:"))) << cap;
+  }
+}
+
 TEST(GroupsFile, NamesEveryBadLineAndItsColumn) {
   EXPECT_THAT(problems_in("Title\n" + kHeader +
                           "a,strict,10Mbps,10Mbps,\"10.0.0.0/24\n10.1.0.1\"\n"
