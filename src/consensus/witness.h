@@ -20,6 +20,8 @@ class Witness {
   void receive(NodeId from, const wire::ConsensusMessage& message);
 
  private:
+  void note(const wire::WitnessClaim& claim);
+
   Outbox& outbox_;
   std::uint64_t incarnation_;
 

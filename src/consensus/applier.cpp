@@ -1,0 +1,145 @@
+#include "consensus/applier.h"
+
+#include <algorithm>
+
+#include "absl/strings/str_cat.h"
+#include "consensus/snapshot_format.h"
+
+namespace tidegate::consensus {
+namespace {
+
+// A tick stops applying after this much, counting each entry and command as a little more than its size.
+constexpr std::size_t kBytesPerTick = std::size_t{32} << 10;
+constexpr std::size_t kOverheadBytes = 64;
+
+// While changes keep coming, a snapshot waits for a log of this share of its size, which bounds the share of
+// time spent on snapshots. When they pause it is taken anyway, which keeps restarts short.
+constexpr std::size_t kStateToLogRatio = 3;
+constexpr Duration kQuietAfter = 500ms;
+
+constexpr Duration kRetryAfter = 2s;
+
+}  // namespace
+
+Applier::Applier(Blob snapshot, std::size_t snapshot_after_bytes, Log& log, RaftAdapter& raft, Calls& calls,
+                 StateMachine& machine, Disk& disk)
+    : snapshot_after_bytes_(snapshot_after_bytes),
+      log_(log),
+      raft_(raft),
+      calls_(calls),
+      machine_(machine),
+      disk_(disk),
+      to_restore_(std::move(snapshot)) {}
+
+void Applier::tick(Instant now) {
+  if (to_restore_) decode(std::exchange(to_restore_, nullptr), true);
+  apply_some(now);
+  if (now >= snapshot_due_at()) take_snapshot();
+}
+
+Instant Applier::next_deadline() const { return to_restore_ || can_apply() ? kLongAgo : snapshot_due_at(); }
+
+bool Applier::can_apply() const { return applied_ >= log_.snapshot().index && applied_ < log_.stable(); }
+
+void Applier::apply_some(Instant now) {
+  std::size_t bytes = 0;
+  while (bytes < kBytesPerTick && can_apply()) {
+    const Entry entry = log_.at(++applied_);
+    calls_.on_entry(entry.term);
+    wire::CommandBatch batch;
+    if (entry.kind == EntryKind::kCommands) batch.ParseFromString(*entry.data);
+    for (const auto& item : batch.items()) calls_.on_applied(now, item, machine_.apply(item.command()));
+    bytes += entry.data->size() + kOverheadBytes * (1 + batch.items_size());
+    applied_at_ = now;
+  }
+  bytes_since_snapshot_ += bytes;
+}
+
+Instant Applier::snapshot_due_at() const {
+  if (busy_ || bytes_since_snapshot_ < snapshot_after_bytes_ || applied_ <= log_.snapshot().index)
+    return kNever;
+  const bool worth_it = bytes_since_snapshot_ >= snapshot_bytes_ / kStateToLogRatio;
+  return std::max(retry_at_, worth_it ? kLongAgo : applied_at_ + kQuietAfter);
+}
+
+void Applier::export_state(Replica::Result done) {
+  auto sealed = std::make_shared<std::string>();
+  std::shared_ptr<const StateMachine::Image> image = machine_.capture();
+  disk_.offload(
+      [sealed, image = std::move(image), header = log_.header_at(applied_)] {
+        *sealed = seal_snapshot(header, image->serialize());
+        return absl::OkStatus();
+      },
+      [sealed, done = std::move(done)](Instant now, const absl::Status&) { done(now, std::move(*sealed)); });
+}
+
+void Applier::take_snapshot() {
+  busy_ = true;
+  export_state([this, header = log_.header_at(applied_), covered = bytes_since_snapshot_](
+                   Instant, absl::StatusOr<std::string> sealed) {
+    save(make_blob(*std::move(sealed)), header, [this, covered] { bytes_since_snapshot_ -= covered; });
+  });
+}
+
+void Applier::save(Blob snapshot, const wire::SnapshotHeader& header, std::function<void()> then) {
+  const std::size_t size = snapshot->size();
+  disk_.save_snapshot(std::move(snapshot),
+                      [this, size, header, then = std::move(then)](Instant now, const absl::Status& status) {
+                        busy_ = false;
+                        save_status_ = status;
+                        if (!status.ok()) {
+                          retry_at_ = now + kRetryAfter;
+                          return;
+                        }
+                        snapshot_bytes_ = size;
+                        raft_.adopt_snapshot(now, header);
+                        then();
+                      });
+}
+
+void Applier::install(Blob snapshot) {
+  if (!busy_ && !to_restore_) decode(std::move(snapshot), false);
+}
+
+void Applier::decode(Blob snapshot, bool from_disk) {
+  busy_ = true;
+  auto decoding = std::make_shared<Decoding>(Decoding{.bytes = std::move(snapshot)});
+  const auto job = [decoding, &machine = std::as_const(machine_)]() -> absl::Status {
+    absl::StatusOr<OpenedSnapshot> opened = open_snapshot(*decoding->bytes);
+    if (!opened.ok()) return opened.status();
+    decoding->header = std::move(opened->header);
+    auto state = machine.decode(opened->state);
+    if (state.ok()) decoding->state = *std::move(state);
+    return state.status();
+  };
+  disk_.offload(job, [this, decoding, from_disk](Instant, const absl::Status& status) {
+    const bool is_news = status.ok() && decoding->header.position().index() > log_.stable();
+    if (is_news && !from_disk) {
+      save(decoding->bytes, decoding->header, [this, decoding] { restore(decoding); });
+      return;
+    }
+    busy_ = false;
+    if (status.ok() && from_disk) {
+      snapshot_bytes_ = decoding->bytes->size();
+      restore(decoding);
+    } else if (!status.ok()) {
+      (from_disk ? failure_ : save_status_) =
+          absl::DataLossError(absl::StrCat("cannot load a snapshot: ", status.message()));
+    }
+  });
+}
+
+void Applier::restore(std::shared_ptr<Decoding> decoding) {
+  const Position position = position_of(decoding->header.position());
+  if (position.index > applied_) {
+    machine_.restore(*decoding->state);
+    applied_ = position.index;
+    bytes_since_snapshot_ = 0;
+    calls_.on_snapshot(position.term);
+  }
+  // The job takes what is large, so that it is freed on the other thread.
+  auto spent = std::make_shared<Decoding>(std::move(*decoding));
+  disk_.offload([spent = std::move(spent)] { return absl::OkStatus(); }, [](Instant, const absl::Status&) {});
+}
+
+}  // namespace tidegate::consensus

@@ -1,0 +1,70 @@
+#pragma once
+
+#include <memory>
+
+#include "consensus/calls.h"
+#include "consensus/log.h"
+#include "consensus/raft_adapter.h"
+#include "consensus/replica.h"
+#include "consensus/state_machine.h"
+
+namespace tidegate::consensus {
+
+// Keeps the state machine in step with the stable part of the log, a little at a time, and moves it to and
+// from snapshots. Work that grows with the state runs off the event loop.
+class Applier {
+ public:
+  // `snapshot` is the one on disk, or null.
+  Applier(Blob snapshot, std::size_t snapshot_after_bytes, Log& log, RaftAdapter& raft, Calls& calls,
+          StateMachine& machine, Disk& disk);
+
+  void tick(Instant now);
+  [[nodiscard]] Instant next_deadline() const;
+
+  // Saves a snapshot from another replica and jumps to it. Ignored while busy().
+  void install(Blob snapshot);
+  [[nodiscard]] bool busy() const { return busy_; }
+
+  // The present state, sealed.
+  void export_state(Replica::Result done);
+
+  [[nodiscard]] Index applied() const { return applied_; }
+
+  // A snapshot that cannot be saved is tried again. One that cannot be decoded is a failure.
+  [[nodiscard]] const absl::Status& save_status() const { return save_status_; }
+  [[nodiscard]] const absl::Status& failure() const { return failure_; }
+
+ private:
+  struct Decoding {
+    Blob bytes;
+    wire::SnapshotHeader header;
+    std::unique_ptr<StateMachine::Decoded> state;
+  };
+
+  void apply_some(Instant now);
+  void take_snapshot();
+  void decode(Blob snapshot, bool from_disk);
+  void save(Blob snapshot, const wire::SnapshotHeader& header, std::function<void()> then);
+  void restore(std::shared_ptr<Decoding> decoding);
+  [[nodiscard]] bool can_apply() const;
+  [[nodiscard]] Instant snapshot_due_at() const;
+
+  std::size_t snapshot_after_bytes_;
+  Log& log_;
+  RaftAdapter& raft_;
+  Calls& calls_;
+  StateMachine& machine_;
+  Disk& disk_;
+
+  Index applied_ = 0;
+  Instant applied_at_ = kLongAgo;
+  Blob to_restore_;    // From the disk, until the first tick.
+  bool busy_ = false;  // With a snapshot. One at a time, so an older one never replaces a newer.
+  std::size_t snapshot_bytes_ = 0;
+  std::size_t bytes_since_snapshot_ = 0;
+  Instant retry_at_ = kLongAgo;
+  absl::Status save_status_;
+  absl::Status failure_;
+};
+
+}  // namespace tidegate::consensus

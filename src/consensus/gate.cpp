@@ -1,0 +1,272 @@
+#include "consensus/gate.h"
+
+#include <algorithm>
+
+#include "absl/strings/str_cat.h"
+#include "consensus/witness_quorum.h"
+
+namespace tidegate::consensus {
+namespace {
+
+constexpr Duration kAskEvery = 25ms;
+
+// A fence costs an election, so the other proof gets a head start, and a longer one under a live leader.
+constexpr Duration kHeadStart = 100ms;
+constexpr Duration kHeadStartUnderLeader = 400ms;
+
+constexpr Duration kAnswerIsRecent = 500ms;
+
+// Fences are multiples of this. It is far more than the elections that can pass unseen by most witnesses.
+constexpr Term kEpoch = 10'000;
+
+// Each founder writes its first command in a term of its own, below that of any leader.
+static_assert(kMaxNodeIndex + 2 < kEpoch);
+
+Message gate_ask(std::uint64_t nonce, NodeIndex asker, Term fence) {
+  Message message;
+  message.mutable_gate_ask()->set_nonce(nonce);
+  message.mutable_gate_ask()->set_asker(asker);
+  message.mutable_gate_ask()->set_fence(fence);
+  return message;
+}
+
+}  // namespace
+
+Gate::Gate(Instant now, const ReplicaOptions& options, Log& log, RaftAdapter& raft, Link& link)
+    : options_(options),
+      log_(log),
+      raft_(raft),
+      link_(link),
+      started_at_(now),
+      ask_at_(now),
+      fence_after_(now + kHeadStart) {
+  for (const NodeId peer : options.peers) note_peer(peer.index);
+  if (options.bootstrap && log.last_index() == 0) {
+    for (const NodeId founder : options.bootstrap->replicas) voters_.insert(founder.index);
+  }
+  learn(describe_self());
+}
+
+wire::GateAnswer Gate::describe_self() const {
+  wire::GateAnswer answer;
+  answer.set_term(log_.term());
+  answer.set_durable_term(log_.durable_term());
+  set_position(answer.mutable_last(), log_.last());
+  answer.set_leads(raft_.is_leader());
+  *answer.mutable_members_position() = log_.members_entry(log_.last_index()).position();
+  for (const Index up_to : {log_.last_index(), log_.stable()}) {
+    const wire::MemberList members = log_.members(up_to);
+    for (const NodeIndex voter : members.voters()) {
+      if (!contains(answer.voters(), voter)) answer.add_voters(voter);
+    }
+  }
+  *answer.mutable_witnesses() = log_.witnesses_entry(log_.last_index());
+  return answer;
+}
+
+void Gate::on_ask(Instant now, NodeIndex from, const wire::GateAsk& ask) {
+  if (ask.fence() > log_.term()) raft_.abstain_through(now, ask.fence());
+  Message message;
+  *message.mutable_gate_answer() = describe_self();
+  message.mutable_gate_answer()->set_nonce(ask.nonce());
+  link_.to_replica(from, std::move(message));
+  for (const NodeIndex server : ask.relay_to())
+    link_.to_server(server, gate_ask(ask.nonce(), from, ask.relay_fence()));
+}
+
+void Gate::on_answer(Instant now, NodeIndex from, const wire::GateAnswer& answer) {
+  if (passed_ || answer.nonce() != options_.seed) return;
+  peers_[from] = {answer, now};
+  learn(answer);
+  judge(now);
+}
+
+void Gate::on_testimony(Instant now, NodeId from, const wire::Testimony& testimony) {
+  const bool direct = from.role == Role::kServer;
+  if (testimony.ask().asker() != link_.self()) {
+    if (!direct) return;
+    Message relayed;
+    *relayed.mutable_testimony() = testimony;
+    relayed.mutable_testimony()->set_relayed_from(from.index);
+    link_.to_replica(testimony.ask().asker(), std::move(relayed));
+    return;
+  }
+  if (passed_ || testimony.ask().nonce() != options_.seed || testimony.uninformed() != 0) return;
+  Evidence& evidence = testimonies_[direct ? from.index : testimony.relayed_from()];
+  evidence.term = std::max(evidence.term, testimony.term());
+  evidence.position = std::max(evidence.position, position_of(testimony.position()));
+  learn_witnesses(testimony.witnesses());
+  judge(now);
+}
+
+void Gate::note_peer(NodeIndex peer) {
+  if (!passed_ && peer != link_.self()) to_ask_.insert(peer);
+}
+
+void Gate::learn(const wire::GateAnswer& answer) {
+  // Of two replicas with one member list, the one that knows it to be stable names fewer voters.
+  const Position position = position_of(answer.members_position());
+  const bool fewer =
+      position.index != 0 && position == voters_position_ && answer.voters_size() < std::ssize(voters_);
+  if (position > voters_position_ || fewer) {
+    voters_position_ = position;
+    voters_ = {answer.voters().begin(), answer.voters().end()};
+  }
+  for (const NodeIndex voter : voters_) note_peer(voter);
+  learn_witnesses(answer.witnesses());
+}
+
+void Gate::learn_witnesses(const wire::Landmark& entry) {
+  if (position_of(entry.position()) <= witnesses_position_) return;
+  witnesses_position_ = position_of(entry.position());
+  witnesses_ = witness_set_of(entry);
+
+  // A list from before the fence may bring terms that the fence does not clear.
+  if (witnesses_position_.term < fence_) {
+    fence_ = 0;
+    replicas_fenced_ = false;
+  }
+}
+
+void Gate::tick(Instant now) {
+  if (now < next_deadline()) return;
+  judge(now);
+  ask_at_ = now + kAskEvery;
+  if (!passed_) ask();
+}
+
+void Gate::ask() {
+  const Term witness_fence = replicas_fenced_ ? fence_ : 0;
+  Message to_peers = gate_ask(options_.seed, link_.self(), fence_);
+  to_peers.mutable_gate_ask()->set_relay_fence(witness_fence);
+  std::set<NodeIndex> servers(witnesses_.current().begin(), witnesses_.current().end());
+  servers.insert(witnesses_.previous().begin(), witnesses_.previous().end());
+  for (const NodeIndex server : servers) {
+    if (has_testified(server, witness_fence)) continue;
+    link_.to_server(server, gate_ask(options_.seed, link_.self(), witness_fence));
+    if (!peers_.empty()) to_peers.mutable_gate_ask()->add_relay_to(server);
+  }
+  for (const NodeIndex peer : to_ask_) link_.to_replica(peer, to_peers);
+}
+
+void Gate::judge(Instant now) {
+  if (voters_.empty()) return;
+  if (raft_.leader(now)) fence_after_ = now + kHeadStartUnderLeader;
+  try_replicas(now);
+  if (!floor_ || log_.last() < *floor_) try_witnesses(now);
+  if (floor_ && log_.last() >= *floor_) {
+    passed_ = true;
+    raft_.admit(now, {});
+  }
+}
+
+void Gate::try_replicas(Instant now) {
+  // Witnesses are not needed here, but are worth a moment: they notice when every disk is old.
+  const bool expects_witnesses = !witnesses_.current().empty() && !leader_answered() && !witnesses_reached(0);
+  if (expects_witnesses && now < started_at_ + kHeadStart) return;
+
+  Position floor = witnessed_position();
+  for (const NodeIndex voter : voters_) {
+    if (voter == link_.self()) continue;
+    const auto peer = peers_.find(voter);
+    if (peer == peers_.end()) return;
+    floor = std::max(floor, position_of(peer->second.answer.last()));
+  }
+  if (options_.bootstrap && !floor_ && floor.index == 0 && log_.last_index() == 0) found_region();
+  admit(now, floor);
+}
+
+void Gate::try_witnesses(Instant now) {
+  const auto witnesses_agree = [&](Term term) { return options_.trust_disk || witnesses_reached(term); };
+  if (fence_ == 0) {
+    const Instant not_before =
+        std::max(fence_after_, leader_answered() ? started_at_ + kHeadStartUnderLeader : now);
+    if (now < not_before || voters_position_.index == 0 || !replicas_reached(now, 0) || !witnesses_agree(0))
+      return;
+    fence_ = (highest_term() / kEpoch + 2) * kEpoch;
+    raft_.abstain_through(now, fence_);
+    ask_at_ = now;
+  }
+  if (!replicas_fenced_) {
+    if (!replicas_reached(now, fence_)) return;
+    replicas_fenced_ = true;
+    ask_at_ = now;
+  }
+  if (witnesses_agree(fence_)) admit(now, options_.trust_disk ? Position{} : witnessed_position());
+}
+
+void Gate::admit(Instant now, Position floor) {
+  if (floor_ && *floor_ <= floor) return;
+  if (!floor_) {
+    raft_.abstain_through(now, highest_term());
+    fence_after_ = now + kHeadStartUnderLeader;
+  }
+  floor_ = floor;
+  raft_.admit(now, floor);
+}
+
+// Only once every founder has shown an empty log, so that a wiped replica cannot found the region again.
+void Gate::found_region() {
+  wire::MemberList members;
+  for (const NodeIndex voter : voters_) members.add_voters(voter);
+  wire::CommandBatch batch;
+  batch.add_items()->set_command(options_.bootstrap->first_command);
+  log_.replace(1, {{1, EntryKind::kMembers, make_blob(members.SerializeAsString())},
+                   {Term{2} + link_.self(), EntryKind::kCommands, make_blob(batch.SerializeAsString())}});
+  if (log_.term() < kEpoch) log_.set_vote(kEpoch, 0);
+}
+
+Term Gate::highest_term() const {
+  Term term = log_.term();
+  for (const auto& [index, peer] : peers_) term = std::max(term, peer.answer.term());
+  for (const auto& [index, evidence] : testimonies_) term = std::max(term, evidence.term);
+  return term;
+}
+
+Position Gate::witnessed_position() const {
+  Position position;
+  for (const auto& [index, evidence] : testimonies_) position = std::max(position, evidence.position);
+  return position;
+}
+
+bool Gate::has_testified(NodeIndex server, Term term) const {
+  const auto found = testimonies_.find(server);
+  return found != testimonies_.end() && found->second.term >= term;
+}
+
+bool Gate::witnesses_reached(Term term) const {
+  return most_of(witnesses_, [&](NodeIndex server) { return has_testified(server, term); });
+}
+
+bool Gate::replicas_reached(Instant now, Term term) const {
+  const auto reached = [&](NodeIndex voter) {
+    if (voter == link_.self()) return log_.durable_term() >= term;
+    const auto peer = peers_.find(voter);
+    return peer != peers_.end() && now < peer->second.heard_at + kAnswerIsRecent &&
+           peer->second.answer.durable_term() >= term;
+  };
+  return 2 * std::ranges::count_if(voters_, reached) > std::ssize(voters_);
+}
+
+bool Gate::leader_answered() const {
+  return std::ranges::any_of(peers_, [](const auto& peer) { return peer.second.answer.leads(); });
+}
+
+std::string Gate::problem() const {
+  if (passed_) return {};
+  if (voters_.empty()) return "the data directory is empty, and no other replica has answered with a region";
+  if (floor_) {
+    return absl::StrCat("catching up: the log ends at entry ", log_.last_index(),
+                        ", and others have seen entry ", floor_->index);
+  }
+  std::string silent;
+  for (const NodeIndex voter : voters_) {
+    if (voter != link_.self() && !peers_.contains(voter))
+      absl::StrAppend(&silent, silent.empty() ? "a" : ", a", voter);
+  }
+  if (silent.empty()) return "checking that the disk is not old";
+  return absl::StrCat("cannot rule out an old disk: waiting for ", silent,
+                      ", or for a majority of replicas and most of the servers that ran with them");
+}
+
+}  // namespace tidegate::consensus

@@ -1,0 +1,96 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <set>
+#include <string>
+
+#include "consensus/link.h"
+#include "consensus/log.h"
+#include "consensus/raft_adapter.h"
+#include "consensus/replica.h"
+
+namespace tidegate::consensus {
+
+// A starting replica cannot tell whether its disk is old. If it is, the replica has forgotten entries and
+// votes that others count on. The gate keeps it out of Raft until it has a term above any that it may have
+// voted in, and a *floor*: a log position that covers every stable entry it may have held. There are two
+// proofs, and the lower floor wins.
+//
+// By replicas: every other voter has told its term and position. Each stable entry is on one of them.
+//
+// By witnesses: a stable entry is either on every replica, so that any other voter protects it, or known to
+// half of the witnesses. A leader that is out of reach could still count this replica's forgotten
+// acknowledgements, and its term is unknown. So the gate picks a *fence* far above every term in sight, and
+// has first a majority of replicas, then most witnesses, adopt it. What those witnesses then know is the
+// floor. In that order, no leader below the fence can inform a witness that restarts and forgets it.
+class Gate {
+ public:
+  Gate(Instant now, const ReplicaOptions& options, Log& log, RaftAdapter& raft, Link& link);
+
+  // Answers another replica's gate.
+  void on_ask(Instant now, NodeIndex from, const wire::GateAsk& ask);
+  void on_answer(Instant now, NodeIndex from, const wire::GateAnswer& answer);
+  void on_testimony(Instant now, NodeId from, const wire::Testimony& testimony);
+
+  // A replica that speaks to this one is worth asking, whatever the disk says.
+  void note_peer(NodeIndex peer);
+
+  void tick(Instant now);
+  [[nodiscard]] Instant next_deadline() const { return passed_ ? kNever : ask_at_; }
+
+  // Why the gate is not passed yet. Empty once it is.
+  [[nodiscard]] std::string problem() const;
+
+ private:
+  struct Peer {
+    wire::GateAnswer answer;
+    Instant heard_at;
+  };
+  struct Evidence {
+    Term term = 0;
+    Position position;
+  };
+
+  [[nodiscard]] wire::GateAnswer describe_self() const;
+  void learn(const wire::GateAnswer& answer);
+  void learn_witnesses(const wire::Landmark& entry);
+  void ask();
+  void judge(Instant now);
+  void try_replicas(Instant now);
+  void try_witnesses(Instant now);
+  void admit(Instant now, Position floor);
+  void found_region();
+
+  [[nodiscard]] Term highest_term() const;
+  [[nodiscard]] Position witnessed_position() const;
+  [[nodiscard]] bool has_testified(NodeIndex server, Term term) const;
+  [[nodiscard]] bool witnesses_reached(Term term) const;
+  [[nodiscard]] bool replicas_reached(Instant now, Term term) const;
+  [[nodiscard]] bool leader_answered() const;
+
+  const ReplicaOptions& options_;
+  Log& log_;
+  RaftAdapter& raft_;
+  Link& link_;
+  Instant started_at_;
+  Instant ask_at_;
+  Instant fence_after_;
+
+  // The newest lists that anybody has named.
+  std::set<NodeIndex> voters_;
+  Position voters_position_;
+  wire::WitnessSet witnesses_;
+  Position witnesses_position_;
+
+  std::set<NodeIndex> to_ask_;
+  std::map<NodeIndex, Peer> peers_;
+  std::map<NodeIndex, Evidence> testimonies_;
+
+  Term fence_ = 0;
+  bool replicas_fenced_ = false;
+  std::optional<Position> floor_;
+  bool passed_ = false;  // The log has reached the floor.
+};
+
+}  // namespace tidegate::consensus

@@ -1,0 +1,277 @@
+#include "consensus/leadership.h"
+
+#include <algorithm>
+#include <vector>
+
+#include "consensus/membership.h"
+
+namespace tidegate::consensus {
+namespace {
+
+constexpr Duration kBeatEvery = 20ms;
+constexpr Duration kSteerEvery = 50ms;
+constexpr Duration kOutOfTouchAfter = 150ms;
+constexpr Duration kLaggingAfter = 2s;
+
+// How long the slowest replica may hold a change up before the witnesses are asked instead.
+constexpr Duration kWaitForAllReplicas = 10ms;
+
+constexpr Duration kDiskIsStuckAfter = 500ms;
+constexpr Duration kHandOverWithin = 300ms;
+
+// Bounds on what is appended and not yet stable, and on the work of one tick.
+constexpr Index kMaxUnstableEntries = 128;
+constexpr std::size_t kMaxUnstableBytes = std::size_t{4} << 20;
+constexpr std::size_t kMaxWaitingReads = 10'000;
+
+}  // namespace
+
+Leadership::Leadership(Instant now, bool trust_disk, Log& log, RaftAdapter& raft, Link& link)
+    : trust_disk_(trust_disk),
+      log_(log),
+      raft_(raft),
+      link_(link),
+      term_(log.term()),
+      started_at_(now),
+      panel_(now, log, link),
+      beat_at_(now),
+      steer_at_(now) {
+  if (log.last().term != term_) raft.append(now, EntryKind::kBarrier, {});
+  first_own_index_ = log.last_index();
+  for (Index index = log.stable() + 1; index < first_own_index_; ++index) {
+    if (log.at(index).kind == EntryKind::kCommands) inherited_command_ = index;
+  }
+  refresh_followers(now);
+}
+
+void Leadership::receive(Instant now, NodeId from, const Message& message) {
+  deadline_ = kLongAgo;
+  if (message.has_beat_ack()) {
+    on_beat_ack(now, from.index, message.beat_ack());
+  } else if (message.has_read_ask()) {
+    on_read_ask(from.index, message.read_ask());
+  } else if (message.has_forward() && message.forward().term() == term_) {
+    commands_.accept(message.forward());
+  } else if (message.has_testimony()) {
+    panel_.on_testimony(now, from.index, message.testimony(), round_ + 1);
+    has_new_testimony_ = true;
+    if (message.testimony().term() > term_) raft_.abstain_through(now, message.testimony().term());
+  }
+}
+
+void Leadership::on_beat_ack(Instant now, NodeIndex from, const wire::LeaderBeatAck& ack) {
+  const auto found = followers_.find(from);
+  if (!raft_.hear_follower(now, from, ack.term()) || found == followers_.end() || ack.round() > round_)
+    return;
+  Follower& follower = found->second;
+  follower.heard_at = now;
+  follower.round = std::max(follower.round, ack.round());
+  follower.can_lead = ack.can_lead();
+  if (ack.stable() <= log_.last_index()) log_.advance_stable(ack.stable());
+
+  // libraft never lowers its idea of what a follower holds, except by starting a new term.
+  if (ack.lost_entries()) raft_.stand_again(now);
+}
+
+void Leadership::on_read_ask(NodeIndex from, const wire::ReadAsk& ask) {
+  if (reads_.size() >= kMaxWaitingReads) return;
+  Read& read = reads_.emplace_back(Read{.round = round_ + 1, .asker = from});
+  *read.answer.mutable_ask() = ask;
+  read.answer.set_index(std::max(log_.stable(), inherited_command_));
+  beat_at_ = kLongAgo;
+}
+
+void Leadership::tick(Instant now, const Region& region, bool current) {
+  refresh_followers(now);
+  advance_stable(now);
+  if (now < handing_over_until_) {
+    urge_successor(now);
+  } else {
+    append_commands(now);
+    if (current && now >= steer_at_) steer(now, region);
+  }
+  watch_disk(now);
+  if (now >= beat_at_ || log_.stable() > announced_stable_) beat(now);
+  answer_reads();
+
+  deadline_ = beat_at_;
+  if (raft_.commit_index() >= first_own_index_) {
+    panel_.tick(now, region, raft_.commit_index(), witnesses_needed_at(now), confirmed_round());
+    deadline_ = std::min(deadline_, panel_.next_deadline());
+  }
+}
+
+void Leadership::refresh_followers(Instant now) {
+  members_ = log_.members(log_.last_index());
+  std::erase_if(followers_, [&](const auto& follower) {
+    return !contains(members_.voters(), follower.first) && !contains(members_.standbys(), follower.first);
+  });
+  for (const auto* list : {&members_.voters(), &members_.standbys()}) {
+    for (const NodeIndex replica : *list) {
+      if (replica != link_.self()) followers_.try_emplace(replica, Follower{.goal = log_.last_index()});
+    }
+  }
+  for (auto& [replica, follower] : followers_) {
+    const Position stored = log_.position_at(stored_by(replica));
+    if (stored.term != 0) follower.acknowledged = stored;
+    if (stored.index >= follower.goal) {
+      follower.goal = log_.last_index();
+      follower.reached_goal_at = now;
+    }
+  }
+}
+
+void Leadership::append_commands(Instant now) {
+  if (commands_.empty()) return;
+  std::size_t bytes = 0;
+  for (Index index = log_.stable() + 1; index <= log_.last_index(); ++index)
+    bytes += log_.at(index).data->size();
+  while (!commands_.empty() && bytes < kMaxUnstableBytes &&
+         log_.last_index() - log_.stable() < kMaxUnstableEntries) {
+    std::string batch = commands_.take_batch();
+    bytes += batch.size();
+    raft_.append(now, EntryKind::kCommands, std::move(batch));
+  }
+}
+
+// The acknowledgement rule: a committed entry is stable once every voter stores it, or half of the witnesses
+// know of it.
+void Leadership::advance_stable(Instant now) {
+  const Index committed = raft_.commit_index();
+  if (committed < first_own_index_ || committed <= log_.stable()) return;
+  Index on_all = committed;
+  for (const NodeIndex voter : members_.voters()) {
+    const bool excused = trust_disk_ && !in_touch(now, voter) && !panel_.has_quorum(now);
+    if (!excused) on_all = std::min(on_all, stored_by(voter));
+  }
+  if (on_all >= first_own_index_) log_.advance_stable(on_all);
+  if (std::exchange(has_new_testimony_, false)) log_.advance_stable(std::min(committed, panel_.witnessed()));
+}
+
+Instant Leadership::witnesses_needed_at(Instant now) {
+  if (raft_.commit_index() <= log_.stable()) return awaited_since_ = kNever;
+  if (awaited_commit_ <= log_.stable()) {
+    awaited_commit_ = raft_.commit_index();
+    awaited_since_ = now;
+  }
+  return all_in_touch(now) ? awaited_since_ + kWaitForAllReplicas : awaited_since_;
+}
+
+void Leadership::beat(Instant now) {
+  beat_at_ = now + kBeatEvery;
+  announced_stable_ = log_.stable();
+  Message message;
+  wire::LeaderBeat& beat = *message.mutable_beat();
+  beat.set_term(term_);
+  beat.set_round(++round_);
+  set_position(beat.mutable_stable(), log_.position_at(log_.stable()));
+  for (const NodeIndex replica : healthy(now)) beat.add_healthy(replica);
+  for (const auto& [replica, follower] : followers_) {
+    set_position(beat.mutable_acknowledged(), follower.acknowledged);
+    link_.to_replica(replica, message);
+  }
+}
+
+// The newest round that a majority has answered in this term. Nobody led in a later term when it began.
+std::uint64_t Leadership::confirmed_round() const {
+  std::vector<std::uint64_t> rounds;
+  for (const NodeIndex voter : members_.voters()) {
+    const auto follower = followers_.find(voter);
+    rounds.push_back(follower == followers_.end() ? round_ : follower->second.round);
+  }
+  std::ranges::sort(rounds, std::greater());
+  return rounds[rounds.size() / 2];
+}
+
+void Leadership::answer_reads() {
+  if (reads_.empty()) return;
+  for (const std::uint64_t confirmed = confirmed_round();
+       !reads_.empty() && reads_.front().round <= confirmed; reads_.pop_front()) {
+    Message message;
+    *message.mutable_read_answer() = std::move(reads_.front().answer);
+    link_.to_replica(reads_.front().asker, std::move(message));
+  }
+}
+
+// Each list changes one step at a time, and only from a stable one, since a step that is merely committed can
+// still be lost.
+void Leadership::steer(Instant now, const Region& region) {
+  steer_at_ = now + kSteerEvery;
+  const Index last = log_.last_index();
+  const Index must_be_stable = std::max({first_own_index_, log_.members_entry(last).position().index(),
+                                         log_.witnesses_entry(last).position().index()});
+  if (std::min(log_.stable(), raft_.commit_index()) < must_be_stable || lacks_witnesses(now)) return;
+
+  if (const auto members = next_members(members_, region, healthy(now), link_.self())) {
+    raft_.append(now, EntryKind::kMembers, members->SerializeAsString());
+    refresh_followers(now);
+  } else if (const auto witnesses = panel_.next_set(now, region)) {
+    raft_.append(now, EntryKind::kWitnesses, witnesses->SerializeAsString());
+  } else if (const auto wanted = wanted_voters(region); !wanted.empty() && !wanted.contains(link_.self())) {
+    hand_over(now);
+  }
+}
+
+// A slow disk is a reason to leave only if the others have committed without it.
+void Leadership::watch_disk(Instant now) {
+  const bool stuck = !log_.disk_status().ok() || now - kDiskIsStuckAfter > log_.waiting_since();
+  if (stuck && raft_.commit_index() > log_.durable_index()) hand_over(now);
+}
+
+void Leadership::hand_over(Instant now) {
+  // The pause lets changes through when no follower takes over.
+  if (now < handing_over_until_ + kHandOverWithin) return;
+  handing_over_until_ = now + kHandOverWithin;
+  deadline_ = kLongAgo;
+}
+
+void Leadership::urge_successor(Instant now) {
+  if (now < urge_at_) return;
+  for (const auto& [replica, follower] : followers_) {
+    if (!contains(members_.voters(), replica) || !follower.can_lead || !in_touch(now, replica) ||
+        stored_by(replica) != log_.last_index()) {
+      continue;
+    }
+    Message message;
+    message.mutable_timeout_now()->set_term(term_);
+    set_position(message.mutable_timeout_now()->mutable_last(), log_.last());
+    link_.to_replica(replica, std::move(message));
+    urge_at_ = now + kBeatEvery;
+    return;
+  }
+}
+
+Index Leadership::stored_by(NodeIndex replica) const {
+  return replica == link_.self() ? log_.durable_index() : raft_.match_index(replica);
+}
+
+bool Leadership::in_touch(Instant now, NodeIndex replica) const {
+  const auto follower = followers_.find(replica);
+  return follower == followers_.end() || now < follower->second.heard_at + kOutOfTouchAfter;
+}
+
+bool Leadership::all_in_touch(Instant now) const {
+  return std::ranges::all_of(members_.voters(), [&](NodeIndex voter) { return in_touch(now, voter); });
+}
+
+std::set<NodeIndex> Leadership::healthy(Instant now) const {
+  std::set<NodeIndex> healthy;
+  if (raft_.can_lead()) healthy.insert(link_.self());
+  for (const auto& [replica, follower] : followers_) {
+    if (in_touch(now, replica) && follower.can_lead && now < follower.reached_goal_at + kLaggingAfter)
+      healthy.insert(replica);
+  }
+  return healthy;
+}
+
+bool Leadership::has_voters_of(const Region& region) const {
+  return log_.members_entry(log_.last_index()).position().index() <= log_.stable() &&
+         std::ranges::equal(members_.voters(), wanted_voters(region));
+}
+
+bool Leadership::lacks_witnesses(Instant now) const {
+  return !trust_disk_ && now > started_at_ + kOutOfTouchAfter && !all_in_touch(now) &&
+         !panel_.has_quorum(now);
+}
+
+}  // namespace tidegate::consensus

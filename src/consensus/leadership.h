@@ -1,0 +1,101 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <optional>
+#include <set>
+
+#include "consensus/command_queue.h"
+#include "consensus/link.h"
+#include "consensus/log.h"
+#include "consensus/raft_adapter.h"
+#include "consensus/witness_panel.h"
+
+namespace tidegate::consensus {
+
+// What a leader does beyond Raft, for one term: it appends commands, decides what is stable, confirms reads,
+// and steers the lists of members and witnesses. Any call may end the term, so check raft.is_leader() after
+// it.
+class Leadership {
+ public:
+  // With `trust_disk`, replicas that are out of touch do not hold changes up, witnesses or not.
+  Leadership(Instant now, bool trust_disk, Log& log, RaftAdapter& raft, Link& link);
+
+  void receive(Instant now, NodeId from, const Message& message);
+
+  // `region` is that of the applied state. Lists change only while that state is `current`.
+  void tick(Instant now, const Region& region, bool current);
+  [[nodiscard]] Instant next_deadline() const { return deadline_; }
+
+  // Stops appending for a moment, and tells the best follower to stand.
+  void hand_over(Instant now);
+
+  [[nodiscard]] Term term() const { return term_; }
+  [[nodiscard]] std::set<NodeIndex> healthy(Instant now) const;
+
+  // The voters are those that the region wants, for good.
+  [[nodiscard]] bool has_voters_of(const Region& region) const;
+
+  // Committed entries cannot become stable, for want of both a replica and the witnesses.
+  [[nodiscard]] bool lacks_witnesses(Instant now) const;
+
+ private:
+  struct Follower {
+    Instant heard_at = kLongAgo;
+    std::uint64_t round = 0;
+    bool can_lead = false;
+    Position acknowledged;
+    Index goal = 0;  // The end of the log when it last reached its goal.
+    Instant reached_goal_at = kLongAgo;
+  };
+  struct Read {
+    std::uint64_t round = 0;
+    NodeIndex asker = 0;
+    wire::ReadAnswer answer;
+  };
+
+  void on_beat_ack(Instant now, NodeIndex from, const wire::LeaderBeatAck& ack);
+  void on_read_ask(NodeIndex from, const wire::ReadAsk& ask);
+  void refresh_followers(Instant now);
+  void append_commands(Instant now);
+  void advance_stable(Instant now);
+  void answer_reads();
+  void beat(Instant now);
+  void steer(Instant now, const Region& region);
+  void watch_disk(Instant now);
+  void urge_successor(Instant now);
+
+  [[nodiscard]] Instant witnesses_needed_at(Instant now);
+  [[nodiscard]] std::uint64_t confirmed_round() const;
+  [[nodiscard]] Index stored_by(NodeIndex replica) const;
+  [[nodiscard]] bool in_touch(Instant now, NodeIndex replica) const;
+  [[nodiscard]] bool all_in_touch(Instant now) const;
+
+  bool trust_disk_;
+  Log& log_;
+  RaftAdapter& raft_;
+  Link& link_;
+  Term term_;
+  Instant started_at_;
+  Index first_own_index_;
+  Index inherited_command_ = 0;  // The last command of earlier terms, which a replica may have applied.
+
+  wire::MemberList members_;
+  std::map<NodeIndex, Follower> followers_;
+  CommandQueue commands_;
+  std::deque<Read> reads_;
+  WitnessPanel panel_;
+  bool has_new_testimony_ = false;
+
+  std::uint64_t round_ = 0;
+  Instant beat_at_;
+  Index announced_stable_ = 0;
+  Index awaited_commit_ = 0;
+  Instant awaited_since_ = kNever;
+  Instant steer_at_;
+  Instant handing_over_until_ = kLongAgo;
+  Instant urge_at_ = kLongAgo;
+  Instant deadline_ = kLongAgo;
+};
+
+}  // namespace tidegate::consensus

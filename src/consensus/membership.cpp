@@ -1,0 +1,101 @@
+#include "consensus/membership.h"
+
+#include <algorithm>
+#include <iterator>
+
+#include "absl/strings/str_cat.h"
+
+namespace tidegate::consensus {
+namespace {
+
+using Replicas = std::set<NodeIndex>;
+
+constexpr std::size_t kMaxReplicas = 7;
+
+Replicas indexes_of(const std::vector<ReplicaEntry>& entries) {
+  Replicas replicas;
+  for (const ReplicaEntry& entry : entries) replicas.insert(entry.id.index);
+  return replicas;
+}
+
+std::ptrdiff_t count_healthy(const Replicas& replicas, const Replicas& healthy) {
+  return std::ranges::count_if(replicas, [&](NodeIndex replica) { return healthy.contains(replica); });
+}
+
+bool has_healthy_majority(const Replicas& replicas, const Replicas& healthy) {
+  return 2 * count_healthy(replicas, healthy) > std::ssize(replicas);
+}
+
+Replicas with(Replicas replicas, NodeIndex replica) {
+  replicas.insert(replica);
+  return replicas;
+}
+
+Replicas without(Replicas replicas, NodeIndex replica) {
+  replicas.erase(replica);
+  return replicas;
+}
+
+wire::MemberList member_list(const Replicas& voters, const Replicas& standbys) {
+  wire::MemberList members;
+  members.mutable_voters()->Add(voters.begin(), voters.end());
+  members.mutable_standbys()->Add(standbys.begin(), standbys.end());
+  return members;
+}
+
+}  // namespace
+
+Replicas wanted_voters(const Region& region) {
+  return indexes_of(region.next_replicas.empty() ? region.replicas : region.next_replicas);
+}
+
+std::optional<wire::MemberList> next_members(const wire::MemberList& members, const Region& region,
+                                             const Replicas& healthy, NodeIndex leader) {
+  const Replicas wanted = wanted_voters(region);
+  if (wanted.empty()) return std::nullopt;
+  const Replicas voters(members.voters().begin(), members.voters().end());
+  const Replicas standbys(members.standbys().begin(), members.standbys().end());
+
+  for (const NodeIndex replica : wanted) {
+    if (voters.contains(replica)) continue;
+    if (!standbys.contains(replica)) return member_list(voters, with(standbys, replica));
+    if (healthy.contains(replica)) return member_list(with(voters, replica), without(standbys, replica));
+  }
+  for (const NodeIndex replica : voters) {
+    if (!wanted.contains(replica) && replica != leader &&
+        has_healthy_majority(without(voters, replica), healthy)) {
+      return member_list(without(voters, replica), with(standbys, replica));
+    }
+  }
+  for (const NodeIndex replica : standbys) {
+    if (!wanted.contains(replica) && region.next_replicas.empty())
+      return member_list(voters, without(standbys, replica));
+  }
+  return std::nullopt;
+}
+
+absl::Status check_replica_change(const Region& region, const std::vector<NodeId>& next,
+                                  const Replicas& healthy) {
+  const Replicas present = indexes_of(region.replicas);
+  Replicas wanted;
+  for (const NodeId id : next) wanted.insert(id.index);
+  if (wanted == present) return absl::OkStatus();
+  if (wanted.empty() || wanted.size() > kMaxReplicas) {
+    return absl::InvalidArgumentError(absl::StrCat("a region has from 1 to ", kMaxReplicas, " replicas"));
+  }
+  std::vector<NodeIndex> changed;
+  std::ranges::set_symmetric_difference(present, wanted, std::back_inserter(changed));
+  if (changed.size() > 1) return absl::InvalidArgumentError("add or remove one replica at a time");
+  if (!region.next_replicas.empty() && wanted != wanted_voters(region)) {
+    return absl::FailedPreconditionError("another change of replicas is in progress");
+  }
+  if (has_healthy_majority(wanted, healthy)) return absl::OkStatus();
+
+  // Leases need a majority of the new list at once, but a newcomer gets its vote only when it is healthy.
+  if (wanted.size() > present.size() && has_healthy_majority(present, healthy)) return absl::OkStatus();
+  return absl::FailedPreconditionError(
+      absl::StrCat("only ", count_healthy(wanted, healthy), " of the ", wanted.size(),
+                   " replicas that would remain are healthy, which is no majority"));
+}
+
+}  // namespace tidegate::consensus

@@ -1,0 +1,351 @@
+#include "consensus/raft_adapter.h"
+
+#include <algorithm>
+#include <set>
+
+namespace tidegate::consensus {
+namespace {
+
+using State = LibRaft::State;
+
+// How often libraft repeats an append. Beats, not these, keep followers from standing.
+constexpr Duration kResendAfter = 40ms;
+
+// A leader steps down after this long without a majority, and a follower forgets a leader.
+constexpr Duration kContactTimeout = 200ms;
+
+// A follower helps to replace a leader once it has missed it for this long. It is below the election timeout
+// because the candidate may have heard the last beat a little earlier.
+constexpr Duration kLoyalty = kElectionTimeout * 3 / 4;
+
+// Slow disks or links can make an election outlast the timeout, which then grows up to this.
+constexpr Duration kLongestElectionTimeout = 1600ms;
+
+constexpr std::size_t kMaxAppendBytes = std::size_t{1} << 20;
+constexpr std::size_t kLargeAppendBytes = std::size_t{64} << 10;
+constexpr Duration kResendLargeAfter = 250ms;
+constexpr std::size_t kMaxHeldMessages = 256;
+constexpr std::uint64_t kMaxCounter = std::uint64_t{1} << 62;
+
+bool is_valid_member_list(const std::string& data) {
+  wire::MemberList members;
+  if (!members.ParseFromString(data) || members.voters().empty()) return false;
+  std::set<NodeIndex> all(members.voters().begin(), members.voters().end());
+  all.insert(members.standbys().begin(), members.standbys().end());
+  return std::ssize(all) == members.voters_size() + members.standbys_size() && *all.rbegin() < kMaxNodeIndex;
+}
+
+// libraft asserts all this rather than checking it.
+bool is_well_formed(const wire::RaftAppend& append) {
+  Position position = position_of(append.previous());
+  if ((position.index == 0) != (position.term == 0) || position.index > kMaxCounter) return false;
+  for (const auto& entry : append.entries()) {
+    const bool is_members = entry.kind() == static_cast<std::uint32_t>(EntryKind::kMembers);
+    if (entry.term() < std::max<Term>(position.term, 1) || entry.term() > append.term()) return false;
+    if (entry.kind() == 0 || entry.kind() > static_cast<std::uint32_t>(EntryKind::kWitnesses)) return false;
+    if (is_members ? !is_valid_member_list(entry.data()) : position.index == 0) return false;
+    position = {entry.term(), position.index + 1};
+  }
+  return true;
+}
+
+bool contradicts_stable_entry(const Log& log, const wire::RaftAppend& append) {
+  Position position = position_of(append.previous());
+  const auto contradicts = [&] { return position.index <= log.stable() && !log.holds(position); };
+  return contradicts() || std::ranges::any_of(append.entries(), [&](const auto& entry) {
+           position = {entry.term(), position.index + 1};
+           return contradicts();
+         });
+}
+
+Message append_result(Term term, Index last_index) {
+  Message message;
+  message.mutable_append_result()->set_term(term);
+  message.mutable_append_result()->set_last_index(last_index);
+  return message;
+}
+
+}  // namespace
+
+RaftAdapter::RaftAdapter(std::uint64_t seed, Log& log, Link& link) : log_(log), link_(link), random_(seed) {}
+
+void RaftAdapter::admit(Instant now, Position floor) {
+  floor_ = floor;
+  if (!raft_) restart(now);
+}
+
+void RaftAdapter::restart(Instant now) {
+  // A sole voter makes itself leader without a new term. It could then write one position twice.
+  if (is_sole_voter()) log_.set_vote(log_.term() + 1, LibRaft::raft_id_of(link_.self()));
+
+  // libraft will take every entry as stored.
+  if (log_.durable_index() < log_.last_index()) log_.require_sync();
+  raft_.emplace(now, link_.self(), static_cast<std::uint32_t>(random_()), kResendAfter, log_);
+  after_step(now);
+}
+
+void RaftAdapter::abstain_through(Instant now, Term term) {
+  if (term < log_.term() || (term == log_.term() && log_.voted_for() != 0) || term > kMaxCounter) return;
+  const bool led = is_leader();
+  log_.set_vote(term, term == 0 ? 0 : LibRaft::raft_id_of(link_.self()));
+  if (!raft_) return;
+  restart(now);
+  if (led) campaign(now);
+}
+
+void RaftAdapter::stand_again(Instant now) {
+  restart(now);
+  campaign(now);
+}
+
+// libraft stands without waiting only on its leader's order, so this plays that leader.
+void RaftAdapter::campaign(Instant now) {
+  if (!in_state(State::kFollower) || !can_lead()) return;
+  Message message;
+  message.mutable_append()->set_term(log_.term());
+  raft_->receive(now, link_.self(), message);
+  std::ignore = raft_->take_output();
+  message.mutable_timeout_now()->set_term(log_.term());
+  set_position(message.mutable_timeout_now()->mutable_last(), log_.last());
+  raft_->receive(now, link_.self(), message);
+  after_step(now);
+}
+
+void RaftAdapter::receive(Instant now, NodeIndex from, const Message& message) {
+  if (!raft_) return;
+  if (message.has_append()) {
+    receive_append(now, from, message);
+  } else if (message.has_append_result()) {
+    receive_append_result(now, from, message);
+  } else if (message.has_vote()) {
+    receive_vote(now, from, message);
+  } else if (message.has_vote_result()) {
+    // In any other state libraft reads the candidate's part of a union, and may take a pre-vote's term.
+    if (is_candidate() && message.vote_result().term() < kMaxCounter) raft_->receive(now, from, message);
+  } else if (message.timeout_now().term() == log_.term() && can_lead()) {
+    raft_->receive(now, from, message);
+  }
+  after_step(now);
+}
+
+bool RaftAdapter::hear_leader(Instant now, NodeIndex from, Term term) {
+  if (!raft_ || term == 0 || term > kMaxCounter) return false;
+  if (term < log_.term()) {
+    // libraft's own answer has an uninitialised index, which a later term's leader could count.
+    send(from, append_result(log_.term(), 0));
+    return false;
+  }
+  if (term == log_.term() && in_state(State::kLeader)) {
+    // Only a sole voter on an old disk gets here. A new term settles who leads.
+    restart(now);
+    return false;
+  }
+  Message empty;
+  empty.mutable_append()->set_term(term);
+  raft_->receive(now, from, empty);
+  std::ignore = raft_->take_output();
+  leader_ = from;
+  leader_term_ = term;
+  leader_heard_at_ = now;
+  election_timeout_ = kElectionTimeout;
+  after_step(now);
+  return true;
+}
+
+bool RaftAdapter::hear_follower(Instant now, NodeIndex from, Term term) {
+  receive(now, from, append_result(term, 0));
+  return is_leader() && term == log_.term();
+}
+
+void RaftAdapter::receive_append(Instant now, NodeIndex from, const Message& message) {
+  const wire::RaftAppend& append = message.append();
+  if (!is_well_formed(append) || !hear_leader(now, from, append.term())) return;
+  if (contradicts_stable_entry(log_, append)) {
+    diverged_ = true;
+    return;
+  }
+  // libraft would append these at the end of the log, or send the leader further and further back.
+  if (append.previous().index() < log_.snapshot().index) {
+    acknowledge(from, log_.snapshot().index);
+    return;
+  }
+  const bool fits = log_.holds(position_of(append.previous()));
+  const auto newest_members = [&] { return position_of(log_.members_entry(log_.last_index()).position()); };
+  const Position members_before = newest_members();
+  raft_->receive(now, from, message);
+  if (fits) log_.advance_stable(std::min(append.stable(), append.previous().index() + append.entries_size()));
+
+  // libraft files a member list under the first index of its append, and rolls back to the wrong list.
+  if (newest_members() != members_before) {
+    after_step(now);
+    restart(now);
+  }
+}
+
+void RaftAdapter::acknowledge(NodeIndex leader, Index index) {
+  const Index stored = std::max(log_.durable_index(), log_.snapshot().index);
+  send(leader, append_result(log_.term(), std::min(index, stored)));
+}
+
+void RaftAdapter::receive_append_result(Instant now, NodeIndex from, Message message) {
+  wire::RaftAppendResult& result = *message.mutable_append_result();
+  if (!in_state(State::kLeader) || result.term() > kMaxCounter) return;
+  followers_[from].heard_at = now;
+
+  // A late refusal would set libraft's next index at or below the match index.
+  const Index match = raft_->match_index(from);
+  if (result.rejected() > match) {
+    result.set_last_index(std::max(result.last_index(), match));
+  } else if (result.rejected() != 0) {
+    message = append_result(result.term(), 0);
+  }
+  raft_->receive(now, from, message);
+}
+
+void RaftAdapter::receive_vote(Instant now, NodeIndex from, Message message) {
+  wire::RaftVote& vote = *message.mutable_vote();
+  if (position_of(vote.last()) < floor_ || vote.term() > kMaxCounter) return;
+
+  // libraft stays loyal until its own timer runs out, so a failover would wait for the slowest follower.
+  if (!in_state(State::kLeader)) {
+    const bool loyal = leader_term_ == log_.term() && now < leader_heard_at_ + kLoyalty;
+    if (loyal && !vote.disrupt_leader()) return;
+    vote.set_disrupt_leader(true);
+  }
+  // libraft refuses to vote until it has read its own promotion, which may take this very vote.
+  raft_->receive_as_voter(now, from, message);
+}
+
+void RaftAdapter::append(Instant now, EntryKind kind, std::string data) {
+  raft_->submit(now, {log_.term(), kind, make_blob(std::move(data))});
+  after_step(now);
+}
+
+void RaftAdapter::adopt_snapshot(Instant now, const wire::SnapshotHeader& header) {
+  log_.adopt_snapshot(header);
+  if (!raft_) return;
+  const bool continuous = log_.first_index() <= log_.snapshot().index;
+  if (continuous) {
+    raft_->snapshot_taken(now);
+  } else {
+    restart(now);
+  }
+}
+
+void RaftAdapter::tick(Instant now) {
+  if (!raft_) return;
+  if (was_settling_ && !log_.settling()) {
+    // Time spent on this replica's disk says nothing about the others.
+    raft_->restart_election_timer(now);
+    for (auto& [to, message] : std::exchange(held_, {})) link_.to_replica(to, std::move(message));
+  }
+  if (log_.durable_index() > raft_->stored_index()) raft_->persisted(now, log_.durable_index());
+
+  if (now >= timer_deadline()) {
+    // After a stall of this process, the followers' answers may still be waiting in the socket.
+    if (in_state(State::kLeader) && now > timer_deadline() + kResendAfter) raft_->restart_election_timer(now);
+    if (in_state(State::kCandidate)) {
+      // libraft would go on raising its term without a pre-vote, and depose the leader on its return.
+      raft_->return_to_pre_vote();
+      election_timeout_ = std::min(election_timeout_ * 3 / 2, kLongestElectionTimeout);
+    }
+    timed_out_at_ = now;
+    if (in_state(State::kFollower) && is_sole_voter()) {
+      restart(now);
+    } else {
+      raft_->time_out(now);
+    }
+  }
+  after_step(now);
+}
+
+Instant RaftAdapter::timer_deadline() const {
+  const bool runs = !log_.settling() && (is_leader() || can_lead());
+  return runs ? std::max(raft_->deadline(), timed_out_at_ + 1ms) : kNever;
+}
+
+Instant RaftAdapter::next_deadline() const {
+  if (!raft_) return kNever;
+  const bool disk_has_news =
+      (was_settling_ && !log_.settling()) || log_.durable_index() > raft_->stored_index();
+  return disk_has_news ? kLongAgo : timer_deadline();
+}
+
+void RaftAdapter::after_step(Instant now) {
+  const bool leads = in_state(State::kLeader);
+  if (leads) election_timeout_ = kElectionTimeout;
+  raft_->set_election_timeout(leads ? kContactTimeout : election_timeout_);
+  was_settling_ = log_.settling() || !held_.empty();
+
+  for (RaftOutput::Send& out : raft_->take_output().sends) {
+    if (leads && log_.last() < floor_) continue;
+    if (out.message.has_append()) fill_append(now, out);
+    if (out.message.has_vote_result()) {
+      // A refused pre-vote echoes the candidate's term, which then never learns that it is behind.
+      wire::RaftVoteResult& result = *out.message.mutable_vote_result();
+      result.set_term(std::max(result.term(), log_.term()));
+    }
+    send(out.to, std::move(out.message));
+  }
+}
+
+// libraft counts entries, not bytes, and repeats them to a follower that is slow or dead.
+void RaftAdapter::fill_append(Instant now, RaftOutput::Send& send) {
+  wire::RaftAppend& append = *send.message.mutable_append();
+  append.set_stable(log_.stable());
+  Follower& follower = followers_[send.to];
+  const Index previous = append.previous().index();
+  const bool repeats =
+      previous == follower.large_append_after && now < follower.large_append_at + kResendLargeAfter;
+  const std::size_t budget = now < follower.heard_at + kContactTimeout && !repeats ? kMaxAppendBytes : 0;
+
+  std::size_t bytes = 0;
+  for (Index index = previous + 1; index <= previous + send.entry_count; ++index) {
+    const Entry& entry = log_.at(index);
+    if (bytes >= budget && bytes + entry.data->size() > 0) break;
+    bytes += entry.data->size();
+    auto* added = append.add_entries();
+    added->set_term(entry.term);
+    added->set_kind(static_cast<std::uint32_t>(entry.kind));
+    added->set_data(*entry.data);
+  }
+  if (bytes >= kLargeAppendBytes) {
+    follower.large_append_after = previous;
+    follower.large_append_at = now;
+  }
+}
+
+void RaftAdapter::send(NodeIndex to, Message message) {
+  if (!log_.settling()) {
+    link_.to_replica(to, std::move(message));
+  } else if (held_.size() < kMaxHeldMessages) {
+    held_.emplace_back(to, std::move(message));
+    was_settling_ = true;
+  }
+}
+
+bool RaftAdapter::is_sole_voter() const {
+  const wire::MemberList members = log_.members(log_.last_index());
+  return members.voters_size() == 1 && members.voters(0) == link_.self();
+}
+
+bool RaftAdapter::is_leader() const {
+  return in_state(State::kLeader) && !log_.settling() && log_.last() >= floor_;
+}
+
+bool RaftAdapter::is_candidate() const {
+  return in_state(State::kPreCandidate) || in_state(State::kCandidate);
+}
+
+bool RaftAdapter::can_lead() const {
+  return raft_ && !retired_ && log_.last() >= floor_ && log_.disk_status().ok();
+}
+
+std::optional<NodeIndex> RaftAdapter::leader(Instant now) const {
+  if (is_leader()) return link_.self();
+  const bool known =
+      in_state(State::kFollower) && leader_term_ == log_.term() && now < leader_heard_at_ + kContactTimeout;
+  return known ? std::optional(leader_) : std::nullopt;
+}
+
+}  // namespace tidegate::consensus

@@ -1,0 +1,104 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <random>
+#include <utility>
+#include <vector>
+
+#include "consensus/libraft.h"
+#include "consensus/link.h"
+#include "consensus/log.h"
+
+namespace tidegate::consensus {
+
+// A follower stands for election after between one and two of these without word from a leader.
+inline constexpr Duration kElectionTimeout = 100ms;
+
+// Elections and replication: libraft, with every workaround for its faults, and with no message leaving
+// before the term and vote behind it are on disk.
+//
+// libraft keeps only the terms of entries, so starting it afresh from the Log is cheap. That is how a
+// follower takes in a snapshot, a member list or a term, in place of libraft's own code for those.
+class RaftAdapter {
+ public:
+  RaftAdapter(std::uint64_t seed, Log& log, Link& link);
+
+  // Takes part in Raft from now on, but neither stands with nor votes for a log behind `floor`.
+  void admit(Instant now, Position floor);
+  [[nodiscard]] bool admitted() const { return raft_.has_value(); }
+
+  // Gives up the vote in `term` and all before it. A leader that this deposes stands again at once.
+  void abstain_through(Instant now, Term term);
+  void stop_standing() { retired_ = true; }
+
+  // Takes appends, votes, their results and orders to stand.
+  void receive(Instant now, NodeIndex from, const Message& message);
+
+  // Word from a leader, or from a follower, by other messages. False unless `term` is, or now becomes, ours.
+  bool hear_leader(Instant now, NodeIndex from, Term term);
+  bool hear_follower(Instant now, NodeIndex from, Term term);
+
+  void tick(Instant now);
+  [[nodiscard]] Instant next_deadline() const;
+
+  // For the leader only.
+  void append(Instant now, EntryKind kind, std::string data);
+  void stand_again(Instant now);
+  [[nodiscard]] Index commit_index() const { return raft_->commit_index(); }
+  [[nodiscard]] Index match_index(NodeIndex replica) const { return raft_->match_index(replica); }
+
+  // Call in place of Log::adopt_snapshot().
+  void adopt_snapshot(Instant now, const wire::SnapshotHeader& header);
+
+  // Tells the leader that this replica needs no snapshot at `index`.
+  void acknowledge(NodeIndex leader, Index index);
+
+  [[nodiscard]] bool is_leader() const;
+  [[nodiscard]] bool is_candidate() const;
+  [[nodiscard]] bool can_lead() const;
+  [[nodiscard]] std::optional<NodeIndex> leader(Instant now) const;
+
+  // A leader's log has contradicted a stable entry, which only a loss of acknowledged changes explains.
+  [[nodiscard]] bool diverged() const { return diverged_; }
+
+ private:
+  struct Follower {
+    Instant heard_at = kLongAgo;
+    Index large_append_after = 0;
+    Instant large_append_at = kLongAgo;
+  };
+
+  void restart(Instant now);
+  void campaign(Instant now);
+  void receive_append(Instant now, NodeIndex from, const Message& message);
+  void receive_append_result(Instant now, NodeIndex from, Message message);
+  void receive_vote(Instant now, NodeIndex from, Message message);
+  void after_step(Instant now);
+  void fill_append(Instant now, RaftOutput::Send& send);
+  void send(NodeIndex to, Message message);
+  [[nodiscard]] bool in_state(LibRaft::State state) const { return raft_ && raft_->state() == state; }
+  [[nodiscard]] bool is_sole_voter() const;
+  [[nodiscard]] Instant timer_deadline() const;
+
+  Log& log_;
+  Link& link_;
+  std::minstd_rand random_;
+  std::optional<LibRaft> raft_;
+  Position floor_;
+  bool retired_ = false;
+  bool diverged_ = false;
+
+  bool was_settling_ = false;
+  std::vector<std::pair<NodeIndex, Message>> held_;  // Until the log has settled.
+
+  NodeIndex leader_ = 0;
+  Term leader_term_ = 0;
+  Instant leader_heard_at_ = kLongAgo;
+
+  Duration election_timeout_ = kElectionTimeout;
+  Instant timed_out_at_ = kLongAgo;
+  std::map<NodeIndex, Follower> followers_;
+};
+
+}  // namespace tidegate::consensus

@@ -1,0 +1,390 @@
+#include "consensus/replica.h"
+
+#include <algorithm>
+
+#include "absl/strings/str_cat.h"
+#include "consensus/applier.h"
+#include "consensus/calls.h"
+#include "consensus/gate.h"
+#include "consensus/leadership.h"
+#include "consensus/membership.h"
+#include "consensus/snapshot_format.h"
+#include "consensus/snapshot_transfer.h"
+#include "consensus/witness_quorum.h"
+
+namespace tidegate::consensus {
+namespace {
+
+// Work that is due at once waits this long after a tick, which lets the event loop do something else.
+constexpr Duration kYield = 1us;
+constexpr Duration kRetireWithin = 400ms;
+constexpr Duration kDiskIsSlowAfter = 1s;
+
+// What was found on disk, with nothing in it if it cannot be used.
+struct Recovered {
+  DiskContents contents;
+  wire::SnapshotHeader header;
+  absl::Status status;
+};
+
+Recovered recover(DiskContents contents) {
+  wire::SnapshotHeader header;
+  if (contents.snapshot) {
+    absl::StatusOr<OpenedSnapshot> opened = open_snapshot(*contents.snapshot);
+    if (!opened.ok())
+      return {.status =
+                  absl::DataLossError(absl::StrCat("cannot load the snapshot: ", opened.status().message()))};
+    header = std::move(opened->header);
+  }
+  if (!contents.entries.empty() && contents.first_index > header.position().index() + 1) {
+    return {
+        .status = absl::DataLossError(
+            "the snapshot is missing, or older than the log; start this replica on an empty data directory")};
+  }
+  return {std::move(contents), std::move(header)};
+}
+
+}  // namespace
+
+// Owns the parts and passes messages between them.
+class Replica::Core {
+ public:
+  Core(Instant now, ReplicaOptions options, Recovered recovered, Disk& disk, StateMachine& machine,
+       Outbox& outbox)
+      : options_(std::move(options)),
+        machine_(machine),
+        failure_(recovered.status),
+        link_(options_.self, outbox),
+        log_(recovered.contents, recovered.header, disk),
+        raft_(options_.seed, log_, link_),
+        gate_(now, options_, log_, raft_, link_),
+        calls_(options_.seed, options_.call_timeout, link_, [this] { return explain_delay(); }),
+        applier_(recovered.contents.snapshot, options_.snapshot_after_bytes, log_, raft_, calls_, machine,
+                 disk),
+        sender_(options_.snapshot_chunk_bytes, disk, link_),
+        receiver_(link_),
+        now_(now),
+        ticked_at_(now - kYield) {
+    become_current(now);
+  }
+
+  void receive(Instant now, NodeId from, const Message& message) {
+    if (!failure_.ok()) return;
+    now_ = now;
+    has_news_ = true;
+    follow_leadership();
+    if (message.has_testimony() && message.testimony().has_ask()) {
+      gate_.on_testimony(now, from, message.testimony());
+    } else if ((from.role == Role::kServer) != message.has_testimony()) {
+      return;
+    } else if (message.has_testimony() || message.has_beat_ack() || message.has_forward() ||
+               message.has_read_ask()) {
+      if (leadership_) leadership_->receive(now, from, message);
+    } else {
+      receive_from_replica(now, from.index, message);
+    }
+    follow_leadership();
+  }
+
+  void tick(Instant now) {
+    now_ = ticked_at_ = now;
+    if (!failure_.ok()) return;
+    gate_.tick(now);
+    raft_.tick(now);
+    follow_leadership();
+    serve_calls(now);
+    if (leadership_) lead(now);
+    applier_.tick(now);
+    serve_calls(now);
+    sender_.tick(now);
+    receiver_.tick(now);
+    log_.flush(now);
+    note_failure();
+  }
+
+  [[nodiscard]] Instant next_deadline() const {
+    if (!failure_.ok()) return kNever;
+    const bool due = has_news_ || link_.has_own_messages() || applier_.applied() != served_through_ ||
+                     !applier_.failure().ok();
+    const Instant deadline = std::min(
+        {due ? kLongAgo : kNever, gate_.next_deadline(), raft_.next_deadline(), log_.next_deadline(),
+         calls_.next_deadline(), applier_.next_deadline(), sender_.next_deadline(), receiver_.next_deadline(),
+         leadership_ ? leadership_->next_deadline() : kNever, now_ < stop_by_ ? stop_by_ : kNever});
+    return std::max(deadline, ticked_at_ + kYield);
+  }
+
+  void submit(Instant now, std::string command, Result done) {
+    if (!log_.disk_status().ok() && raft_.leader(now).value_or(link_.self()) == link_.self()) {
+      calls_.refuse(absl::UnavailableError(absl::StrCat("the change was not made: ", problem())),
+                    std::move(done));
+    } else {
+      calls_.submit(now, std::move(command), std::move(done));
+    }
+  }
+
+  void read(Instant now, Done done) { calls_.read(now, std::move(done)); }
+
+  void backup(Instant now, Result done) {
+    read(now, [this, done = std::move(done)](Instant at, const absl::Status& status) {
+      if (status.ok()) {
+        applier_.export_state(done);
+      } else {
+        done(at, status);
+      }
+    });
+  }
+
+  void retire(Instant now) {
+    raft_.stop_standing();
+    stop_by_ = std::min(stop_by_, now + kRetireWithin);
+    has_news_ = true;
+  }
+
+  // A leader that has just stepped down stays for its vote, which its successor may need.
+  [[nodiscard]] bool can_stop() const {
+    if (stop_by_ == kNever) return false;
+    const bool nobody_could_follow = leadership_ && leadership_->healthy(now_).empty();
+    return now_ >= stop_by_ || nobody_could_follow || !raft_.admitted() || (!leadership_ && leader());
+  }
+
+  [[nodiscard]] bool is_leader() const { return raft_.is_leader(); }
+  [[nodiscard]] bool is_current() const { return current_; }
+  [[nodiscard]] const absl::Status& failure() const { return failure_; }
+
+  [[nodiscard]] std::optional<NodeId> leader() const {
+    const std::optional<NodeIndex> index = raft_.leader(now_);
+    return index ? std::optional(allocator_id(static_cast<std::uint16_t>(*index))) : std::nullopt;
+  }
+
+  [[nodiscard]] absl::Status check_change(const std::vector<NodeId>& next) const {
+    return consensus::check_replica_change(machine_.region(), next, healthy());
+  }
+
+  [[nodiscard]] ReplicaStatus status() const;
+
+ private:
+  void receive_from_replica(Instant now, NodeIndex from, const Message& message);
+  void on_beat(Instant now, NodeIndex from, const wire::LeaderBeat& beat);
+  void on_snapshot_offer(Instant now, NodeIndex from, const wire::SnapshotOffer& offer);
+  void follow_leadership();
+  void lead(Instant now);
+  void serve_calls(Instant now);
+  void become_current(Instant now);
+  void note_failure();
+  [[nodiscard]] std::set<NodeIndex> healthy() const;
+  [[nodiscard]] std::string problem() const;
+  [[nodiscard]] std::string explain_delay() const;
+
+  ReplicaOptions options_;
+  StateMachine& machine_;
+  absl::Status failure_;
+  Link link_;
+  Log log_;
+  RaftAdapter raft_;
+  Gate gate_;
+  Calls calls_;
+  Applier applier_;
+  SnapshotSender sender_;
+  SnapshotReceiver receiver_;
+  std::optional<Leadership> leadership_;
+
+  Instant now_;
+  Instant ticked_at_;
+  bool has_news_ = true;
+  Index served_through_ = 0;
+  bool current_ = false;
+  bool finishing_replica_change_ = false;
+  Instant stop_by_ = kNever;
+
+  std::set<NodeIndex> reported_healthy_;
+  Term last_led_term_ = 0;
+  std::uint64_t leader_changes_ = 0;
+};
+
+void Replica::Core::receive_from_replica(Instant now, NodeIndex from, const Message& message) {
+  gate_.note_peer(from);
+  switch (message.body_case()) {
+    case Message::kAppend:
+    case Message::kAppendResult:
+    case Message::kVote:
+    case Message::kVoteResult:
+    case Message::kTimeoutNow:
+      raft_.receive(now, from, message);
+      break;
+    case Message::kBeat:
+      on_beat(now, from, message.beat());
+      break;
+    case Message::kSnapshotOffer:
+      on_snapshot_offer(now, from, message.snapshot_offer());
+      break;
+    case Message::kSnapshotPull:
+      sender_.on_pull(now, from, message.snapshot_pull());
+      break;
+    case Message::kSnapshotChunk:
+      if (Blob snapshot = receiver_.on_chunk(now, from, message.snapshot_chunk()))
+        applier_.install(std::move(snapshot));
+      break;
+    case Message::kReadAnswer:
+      calls_.on_read_answer(message.read_answer());
+      break;
+    case Message::kGateAsk:
+      gate_.on_ask(now, from, message.gate_ask());
+      break;
+    case Message::kGateAnswer:
+      gate_.on_answer(now, from, message.gate_answer());
+      break;
+    default:
+      break;
+  }
+}
+
+void Replica::Core::on_beat(Instant now, NodeIndex from, const wire::LeaderBeat& beat) {
+  if (!raft_.hear_leader(now, from, beat.term())) return;
+  if (log_.holds(position_of(beat.stable()))) log_.advance_stable(beat.stable().index());
+  reported_healthy_ = {beat.healthy().begin(), beat.healthy().end()};
+
+  Message message;
+  wire::LeaderBeatAck& ack = *message.mutable_beat_ack();
+  ack.set_term(beat.term());
+  ack.set_round(beat.round());
+  ack.set_stable(log_.stable());
+  ack.set_lost_entries(!log_.holds(position_of(beat.acknowledged())));
+  ack.set_can_lead(raft_.can_lead());
+  link_.to_replica(from, std::move(message));
+}
+
+void Replica::Core::on_snapshot_offer(Instant now, NodeIndex from, const wire::SnapshotOffer& offer) {
+  if (!raft_.hear_leader(now, from, offer.term())) return;
+  if (log_.holds(position_of(offer.position()))) {
+    raft_.acknowledge(from, offer.position().index());
+  } else if (!applier_.busy()) {
+    receiver_.on_offer(now, from);
+  }
+}
+
+void Replica::Core::follow_leadership() {
+  if (leadership_ && (!raft_.is_leader() || leadership_->term() != log_.term())) leadership_.reset();
+  if (!leadership_ && raft_.is_leader()) leadership_.emplace(now_, options_.trust_disk, log_, raft_, link_);
+  if (raft_.leader(now_) && std::exchange(last_led_term_, log_.term()) != log_.term()) ++leader_changes_;
+}
+
+void Replica::Core::lead(Instant now) {
+  if (!leadership_) return;
+  if (stop_by_ != kNever) leadership_->hand_over(now);
+  const Region& region = machine_.region();
+  leadership_->tick(now, region, current_);
+  if (current_ && !region.next_replicas.empty() && !finishing_replica_change_ &&
+      leadership_->has_voters_of(region)) {
+    finishing_replica_change_ = true;
+    calls_.submit(now, machine_.finish_replica_change(),
+                  [this](Instant, const auto&) { finishing_replica_change_ = false; });
+  }
+}
+
+void Replica::Core::serve_calls(Instant now) {
+  const std::optional<NodeIndex> leader = raft_.leader(now);
+  served_through_ = applier_.applied();
+  calls_.tick(now, leader ? std::optional(Calls::Leader{*leader, log_.term()}) : std::nullopt,
+              served_through_);
+  has_news_ = false;
+  for (const Message& message : link_.take_own_messages()) receive(now, options_.self, message);
+}
+
+void Replica::Core::become_current(Instant now) {
+  read(now, [this](Instant at, const absl::Status& status) {
+    current_ = status.ok();
+    if (!current_) become_current(at);
+  });
+}
+
+void Replica::Core::note_failure() {
+  failure_.Update(applier_.failure());
+  if (raft_.diverged()) {
+    failure_.Update(
+        absl::DataLossError("the leader's log contradicts changes that this replica saved, so the region has "
+                            "lost them; keep this data "
+                            "directory for reference, and start the replica on an empty one"));
+  }
+}
+
+std::set<NodeIndex> Replica::Core::healthy() const {
+  if (leadership_) return leadership_->healthy(now_);
+  return leader() ? reported_healthy_ : std::set<NodeIndex>{};
+}
+
+std::string Replica::Core::problem() const {
+  for (const absl::Status* status :
+       {&failure_, &log_.disk_status(), &applier_.save_status(), &sender_.status()}) {
+    if (!status->ok()) return std::string(status->message());
+  }
+  if (now_ - kDiskIsSlowAfter > log_.waiting_since())
+    return "the disk has not finished a write for over a second";
+  if (std::string gate = gate_.problem(); !gate.empty()) return gate;
+  if (!leader()) return "no leader is in reach: a majority of replicas may be down or cut off";
+  if (leadership_ && leadership_->lacks_witnesses(now_)) {
+    return "changes wait, because a replica and more than half of the servers are out of reach";
+  }
+  return {};
+}
+
+std::string Replica::Core::explain_delay() const {
+  const std::string known = problem();
+  return known.empty() ? "the replicas are overloaded or slow, or one is down along with most of the servers"
+                       : known;
+}
+
+ReplicaStatus Replica::Core::status() const {
+  ReplicaStatus status{.phase = raft_.admitted() ? "follower" : "recovering",
+                       .problem = problem(),
+                       .leader = leader(),
+                       .current = current_,
+                       .term = log_.term(),
+                       .last_index = log_.last_index(),
+                       .applied_index = applier_.applied(),
+                       .snapshot_index = log_.snapshot().index,
+                       .leader_changes = leader_changes_};
+  if (raft_.is_candidate()) status.phase = "candidate";
+  if (raft_.is_leader()) status.phase = "leader";
+  const wire::WitnessSet witnesses = witness_set_of(log_.witnesses_entry(log_.stable()));
+  status.witnesses = witnesses.changing() ? witnesses.previous_size() : witnesses.current_size();
+
+  const wire::MemberList members = log_.members(log_.last_index());
+  const std::set<NodeIndex> well = healthy();
+  const auto add = [&](NodeIndex replica, bool voter) {
+    status.members.push_back(
+        {allocator_id(static_cast<std::uint16_t>(replica)), voter, well.contains(replica)});
+  };
+  for (const NodeIndex voter : members.voters()) add(voter, true);
+  for (const NodeIndex standby : members.standbys()) add(standby, false);
+  return status;
+}
+
+Replica::Replica(Instant now, ReplicaOptions options, DiskContents contents, Disk& disk,
+                 StateMachine& machine, Outbox& outbox)
+    : core_(std::make_unique<Core>(now, std::move(options), recover(std::move(contents)), disk, machine,
+                                   outbox)) {}
+
+Replica::~Replica() = default;
+
+void Replica::receive(Instant now, NodeId from, const wire::ConsensusMessage& message) {
+  core_->receive(now, from, message);
+}
+void Replica::tick(Instant now) { core_->tick(now); }
+Instant Replica::next_deadline() const { return core_->next_deadline(); }
+void Replica::submit(Instant now, std::string command, Result done) {
+  core_->submit(now, std::move(command), std::move(done));
+}
+void Replica::read(Instant now, Done done) { core_->read(now, std::move(done)); }
+void Replica::backup(Instant now, Result done) { core_->backup(now, std::move(done)); }
+bool Replica::is_leader() const { return core_->is_leader(); }
+std::optional<NodeId> Replica::leader() const { return core_->leader(); }
+bool Replica::is_current() const { return core_->is_current(); }
+absl::Status Replica::check_replica_change(const std::vector<NodeId>& next) const {
+  return core_->check_change(next);
+}
+void Replica::retire(Instant now) { core_->retire(now); }
+bool Replica::can_stop() const { return core_->can_stop(); }
+const absl::Status& Replica::failure() const { return core_->failure(); }
+ReplicaStatus Replica::status() const { return core_->status(); }
+
+}  // namespace tidegate::consensus

@@ -1,0 +1,114 @@
+#include "consensus/snapshot_transfer.h"
+
+#include <algorithm>
+
+#include "consensus/snapshot_format.h"
+
+namespace tidegate::consensus {
+namespace {
+
+constexpr int kChunksPerPull = 8;
+constexpr Duration kPullAgainAfter = 150ms;
+constexpr Duration kGiveUpAfter = 2s;
+constexpr std::uint64_t kMaxSnapshotBytes = std::uint64_t{8} << 30;
+constexpr std::uint64_t kMaxReservedBytes = std::uint64_t{1} << 30;
+
+}  // namespace
+
+void SnapshotSender::on_pull(Instant now, NodeIndex from, const wire::SnapshotPull& pull) {
+  const auto transfer = transfers_.find(from);
+  if (transfer != transfers_.end() && pull.checksum() == snapshot_checksum(*transfer->second.snapshot)) {
+    send_window(now, from, pull.offset());
+    return;
+  }
+  if (std::exchange(loading_, true)) return;
+  disk_.load_snapshot([this, from](Instant loaded_at, absl::StatusOr<Blob> snapshot) {
+    loading_ = false;
+    status_ = snapshot.status();
+    if (!snapshot.ok() || *snapshot == nullptr) return;
+    transfers_[from].snapshot = *std::move(snapshot);
+    send_window(loaded_at, from, 0);
+  });
+}
+
+void SnapshotSender::send_window(Instant now, NodeIndex to, std::size_t offset) {
+  Transfer& transfer = transfers_.at(to);
+  transfer.expires_at = now + kGiveUpAfter;
+  const std::string& bytes = *transfer.snapshot;
+  for (int left = kChunksPerPull; left > 0 && offset < bytes.size(); --left, offset += chunk_bytes_) {
+    Message message;
+    wire::SnapshotChunk& chunk = *message.mutable_snapshot_chunk();
+    chunk.set_checksum(snapshot_checksum(bytes));
+    chunk.set_size(bytes.size());
+    chunk.set_offset(offset);
+    chunk.set_data(bytes.substr(offset, chunk_bytes_));
+    chunk.set_ends_window(left == 1);
+    link_.to_replica(to, std::move(message));
+  }
+}
+
+void SnapshotSender::tick(Instant now) {
+  std::erase_if(transfers_, [&](const auto& transfer) { return now >= transfer.second.expires_at; });
+}
+
+Instant SnapshotSender::next_deadline() const {
+  Instant deadline = kNever;
+  for (const auto& [replica, transfer] : transfers_) deadline = std::min(deadline, transfer.expires_at);
+  return deadline;
+}
+
+void SnapshotReceiver::on_offer(Instant now, NodeIndex from) {
+  offered_at_ = now;
+  if (source_ == from) return;
+  reset();
+  source_ = from;
+  pull(now);
+}
+
+Blob SnapshotReceiver::on_chunk(Instant now, NodeIndex from, const wire::SnapshotChunk& chunk) {
+  if (source_ != from || chunk.size() > kMaxSnapshotBytes) return nullptr;
+  if (chunk.checksum() != checksum_ && chunk.offset() == 0) {
+    checksum_ = chunk.checksum();
+    bytes_.clear();
+    bytes_.reserve(std::min(chunk.size(), kMaxReservedBytes));
+  }
+  if (chunk.checksum() != checksum_) return nullptr;
+  const bool fits = chunk.offset() == bytes_.size();
+  if (fits) {
+    bytes_ += chunk.data();
+    pull_at_ = now + kPullAgainAfter;
+  }
+  if (bytes_.size() < chunk.size()) {
+    if (fits && chunk.ends_window()) pull(now);
+    return nullptr;
+  }
+  Blob snapshot = make_blob(std::move(bytes_));
+  reset();
+  return snapshot;
+}
+
+void SnapshotReceiver::tick(Instant now) {
+  if (now < next_deadline()) return;
+  if (now > offered_at_ + kGiveUpAfter) {
+    reset();
+  } else {
+    pull(now);
+  }
+}
+
+void SnapshotReceiver::pull(Instant now) {
+  if (!source_) return;
+  pull_at_ = now + kPullAgainAfter;
+  Message message;
+  message.mutable_snapshot_pull()->set_checksum(checksum_);
+  message.mutable_snapshot_pull()->set_offset(bytes_.size());
+  link_.to_replica(*source_, std::move(message));
+}
+
+void SnapshotReceiver::reset() {
+  source_.reset();
+  checksum_ = 0;
+  std::string().swap(bytes_);
+}
+
+}  // namespace tidegate::consensus

@@ -1,0 +1,67 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+
+#include "consensus/disk.h"
+#include "consensus/link.h"
+
+namespace tidegate::consensus {
+
+// Serves this replica's snapshot in chunks. It keeps the bytes in memory while somebody pulls them, so a
+// transfer survives a newer snapshot.
+class SnapshotSender {
+ public:
+  SnapshotSender(std::size_t chunk_bytes, Disk& disk, Link& link)
+      : chunk_bytes_(chunk_bytes), disk_(disk), link_(link) {}
+
+  void on_pull(Instant now, NodeIndex from, const wire::SnapshotPull& pull);
+  void tick(Instant now);
+  [[nodiscard]] Instant next_deadline() const;
+
+  // Why the snapshot could not be read the last time.
+  [[nodiscard]] const absl::Status& status() const { return status_; }
+
+ private:
+  struct Transfer {
+    Blob snapshot;
+    Instant expires_at;
+  };
+
+  void send_window(Instant now, NodeIndex to, std::size_t offset);
+
+  std::size_t chunk_bytes_;
+  Disk& disk_;
+  Link& link_;
+  std::map<NodeIndex, Transfer> transfers_;
+  bool loading_ = false;
+  absl::Status status_;
+};
+
+// Pulls a snapshot from whoever offers one, and gives up when the offers stop.
+class SnapshotReceiver {
+ public:
+  explicit SnapshotReceiver(Link& link) : link_(link) {}
+
+  void on_offer(Instant now, NodeIndex from);
+
+  // Returns the snapshot, not yet checked, when this was its last chunk.
+  [[nodiscard]] Blob on_chunk(Instant now, NodeIndex from, const wire::SnapshotChunk& chunk);
+
+  void tick(Instant now);
+  [[nodiscard]] Instant next_deadline() const { return source_ ? pull_at_ : kNever; }
+
+ private:
+  void pull(Instant now);
+  void reset();
+
+  Link& link_;
+  std::optional<NodeIndex> source_;
+  std::uint64_t checksum_ = 0;
+  std::string bytes_;
+  Instant offered_at_;
+  Instant pull_at_;
+};
+
+}  // namespace tidegate::consensus
