@@ -19,24 +19,31 @@ class Saboteur {
   void strike() {
     switch (below(11)) {
       case 0:
-        return fleet_.kill(any_node());
+        fleet_.kill(any_node());
+        break;
       case 1:
-        return fleet_.start(any_node());
+        fleet_.start(any_node());
+        break;
       case 2:
-        return fleet_.pause(any_node(), below(900) * 1ms);
+        fleet_.pause(any_node(), below(900) * 1ms);
+        break;
       case 3:
-        return fleet_.mute(any_node(), any_node());
+        fleet_.mute(any_node(), any_node());
+        break;
       case 4:
-        return fleet_.hint(any_replica(), any_replica());
+        fleet_.hint(any_replica(), any_replica());
+        break;
       case 5:
         fleet_.network = {below(3) * below(60) * 1ms, below(2) * below(200) * 1ms, below(3) * 0.1,
                           below(2) * 0.1};
-        return;
+        break;
       case 6:
       case 7:
-        return cut_servers_from_replicas();
+        cut_servers_from_replicas();
+        break;
       default:
-        return repair();
+        repair();
+        break;
     }
   }
 
