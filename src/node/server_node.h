@@ -38,13 +38,14 @@ class ServerNode {
   // Decides a batch, one decision for each packet. The caller keeps a held packet under its ticket.
   void admit(Instant now, std::span<const PacketHeader> packets, std::span<Decision> decisions);
 
-  // Appends the held packets whose fate is now decided. Call it after each tick() and receive().
+  // Appends the held packets whose fate is now decided. Call it after each tick(), admit() and receive():
+  // while any are due, next_deadline() stays in the past.
   void release(Instant now, std::vector<Decision>& released);
 
   // What admit() and release() let pass must reach the kernel by this time, or be dropped.
   [[nodiscard]] Instant send_deadline() const;
 
-  // Says that all of it has been sent or dropped.
+  // Says that all of it has been sent or dropped. Neither tick() nor receive() may come before this.
   void sent(Instant now);
 
   // Whether routers should send this server traffic.

@@ -18,6 +18,8 @@ struct ServerCounters {
   std::uint64_t out_of_service_packets = 0;  // Dropped before the first lease, or after stopping.
   std::uint64_t leases_won = 0;
   std::uint64_t leases_lost = 0;
+  std::uint64_t demand_entries = 0;
+  std::uint64_t token_requests = 0;
   std::uint64_t refused_messages = 0;  // Control messages of no known kind.
 };
 

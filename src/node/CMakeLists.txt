@@ -1,0 +1,1 @@
+tidegate_component(node LINK tidegate_config tidegate_consensus tidegate_lease tidegate_packet tidegate_police tidegate_slices)

@@ -1,0 +1,248 @@
+#include "node/allocator_node.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/check.h"
+#include "config/feed_service.h"
+#include "config/machine.h"
+#include "lease/service.h"
+#include "lease/timing.h"
+#include "node/roster_keeper.h"
+#include "slices/service.h"
+
+namespace tidegate {
+namespace {
+
+constexpr Duration kRosterCheckGap = 50ms;
+
+std::optional<Duration> age(Instant now, Instant then) {
+  return then == kLongAgo ? std::nullopt : std::optional(now - then);
+}
+
+absl::StatusOr<wire::CommandResult> parse_result(const absl::StatusOr<std::string>& bytes) {
+  if (!bytes.ok()) return bytes.status();
+  wire::CommandResult result;
+  check(result.ParseFromString(*bytes), "the state machine's results parse");
+  return result;
+}
+
+}  // namespace
+
+class AllocatorNode::Parts {
+ public:
+  Parts(Instant now, const consensus::ReplicaOptions& options, consensus::DiskContents contents,
+        consensus::Disk& disk, Outbox& outbox)
+      : id(options.self),
+        replica(now, options, std::move(contents), disk, config, outbox),
+        feed(config, outbox),
+        lease(now, options.self, options.seed, outbox),
+        slices(options.self, outbox) {}
+
+  // Consensus also moves on disk completions, which do not pass through this node.
+  [[nodiscard]] bool is_behind_consensus() const {
+    return config.version() != applied_version || replica.leader() != leader ||
+           replica.is_current() != current;
+  }
+
+  void follow_consensus(Instant now) {
+    if (!is_behind_consensus()) return;
+    if (config.version() != applied_version) apply_config(now);
+    const bool led = leader == id;
+    leader = replica.leader();
+    current = replica.is_current();
+    lease.set_consensus(now, current, leader);
+    if (led != (leader == id)) {
+      roster_keeper.forget();
+      brief_roster_keeper(now);
+    }
+    share_mandate(now);
+  }
+
+  void apply_config(Instant now) {
+    const ConfigUpdate update = config.take_update();
+    for (const auto& [group, limits] : update.limits) slices.set_limits(now, group, limits);
+    if (update.region_changed) apply_region(now);
+    applied_version = config.version();
+    lease.set_version(applied_version);
+  }
+
+  void apply_region(Instant now) {
+    const Region& region = config.region();
+    if (std::exchange(replicas, region.replicas) != region.replicas)
+      replicas_settle = now + lease::kSettleTime;
+    slices.set_region(now, region);
+    lease.set_region(now, region);
+    brief_roster_keeper(now);
+  }
+
+  void brief_roster_keeper(Instant now) {
+    if (leader != id) return;
+    roster_keeper.set_region(now, config.region(), config.region_version());
+    next_roster_check = now;
+  }
+
+  void share_mandate(Instant now) {
+    if (lease.take_mandate_change()) slices.set_mandate(now, lease.mandate());
+  }
+
+  void submit(Instant now, const wire::Command& command, Submitted done) {
+    replica.submit(
+        now, command.SerializeAsString(),
+        [done = std::move(done)](Instant then, const auto& bytes) { done(then, parse_result(bytes)); });
+  }
+
+  [[nodiscard]] Instant roster_deadline() const {
+    return roster_keeper.has_work() && !roster_step_in_flight ? next_roster_check : kNever;
+  }
+
+  void keep_roster(Instant now) {
+    next_roster_check = now + kRosterCheckGap;
+    const auto step = roster_keeper.next_step(now, lease);
+    if (!step) return;
+    wire::Command command;
+    command.set_actor(to_string(id));
+    *command.mutable_server() = *step;
+    roster_step_in_flight = true;
+    // A step that failed is still due at the next check.
+    submit(now, command, [this](Instant, const auto&) { roster_step_in_flight = false; });
+  }
+
+  NodeId id;
+  ConfigMachine config;
+  consensus::Replica replica;
+  FeedService feed;
+  LeaseService lease;
+  SliceService slices;
+
+  // What the other parts have been told of consensus.
+  std::uint64_t applied_version = 0;
+  std::optional<NodeId> leader;
+  bool current = false;
+
+  RosterKeeper roster_keeper;
+  Instant next_roster_check = kNever;
+  bool roster_step_in_flight = false;
+
+  // Majorities of two lists of replicas need not meet if the lists are two changes apart. So one change waits
+  // until no lease can rest on the list from before the previous one.
+  std::vector<ReplicaEntry> replicas;
+  Instant replicas_settle = kLongAgo;
+  std::vector<std::pair<wire::Command, Submitted>> held_changes;
+};
+
+consensus::Bootstrap bootstrap_of(const Region& region) {
+  consensus::Bootstrap bootstrap{.first_command = create_region_command(region).SerializeAsString()};
+  for (const ReplicaEntry& replica : region.replicas) bootstrap.replicas.push_back(replica.id);
+  return bootstrap;
+}
+
+AllocatorNode::AllocatorNode(Instant now, const consensus::ReplicaOptions& options,
+                             consensus::DiskContents contents, consensus::Disk& disk, Outbox& outbox)
+    : parts_(std::make_unique<Parts>(now, options, std::move(contents), disk, outbox)) {
+  parts_->follow_consensus(now);
+}
+
+AllocatorNode::~AllocatorNode() = default;
+
+void AllocatorNode::receive(Instant now, NodeId from, const wire::Envelope& message) {
+  Parts& parts = *parts_;
+  if (message.has_consensus()) parts.replica.receive(now, from, message.consensus());
+  parts.follow_consensus(now);
+  if (message.has_lease()) parts.lease.receive(now, from, message.lease());
+  parts.share_mandate(now);
+  if (message.has_slice()) parts.slices.receive(now, from, message.slice());
+  if (message.has_feed()) parts.feed.receive(now, from, message.feed());
+}
+
+void AllocatorNode::tick(Instant now) {
+  Parts& parts = *parts_;
+  parts.follow_consensus(now);
+  if (now >= parts.roster_deadline()) parts.keep_roster(now);
+  if (now >= parts.replicas_settle) {
+    for (auto& [command, done] : std::exchange(parts.held_changes, {}))
+      parts.submit(now, command, std::move(done));
+  }
+  if (now >= parts.replica.next_deadline()) parts.replica.tick(now);
+  parts.follow_consensus(now);
+  if (now >= parts.lease.next_deadline()) parts.lease.tick(now);
+  parts.share_mandate(now);
+  if (now >= parts.feed.next_deadline()) parts.feed.tick(now);
+  if (now >= parts.slices.next_deadline()) parts.slices.tick(now);
+}
+
+Instant AllocatorNode::next_deadline() const {
+  const Parts& parts = *parts_;
+  if (parts.is_behind_consensus()) return kLongAgo;
+  return std::min({parts.replica.next_deadline(), parts.lease.next_deadline(), parts.feed.next_deadline(),
+                   parts.slices.next_deadline(), parts.roster_deadline(),
+                   parts.held_changes.empty() ? kNever : parts.replicas_settle});
+}
+
+void AllocatorNode::submit(Instant now, const wire::Command& command, Submitted done) {
+  parts_->follow_consensus(now);
+  if (command.has_replicas() && now < parts_->replicas_settle) {
+    parts_->held_changes.emplace_back(command, std::move(done));
+  } else {
+    parts_->submit(now, command, std::move(done));
+  }
+}
+
+void AllocatorNode::read(Instant now, Done done) { parts_->replica.read(now, std::move(done)); }
+
+void AllocatorNode::backup(Instant now, consensus::Replica::Result done) {
+  parts_->replica.backup(now, std::move(done));
+}
+
+const ConfigMachine& AllocatorNode::config() const { return parts_->config; }
+
+absl::Status AllocatorNode::check_replica_change(Instant /*now*/, const std::vector<NodeId>& next) const {
+  return parts_->replica.check_replica_change(next);
+}
+
+void AllocatorNode::leave(Instant now) { parts_->replica.retire(now); }
+
+bool AllocatorNode::has_left() const { return parts_->replica.can_stop(); }
+
+bool AllocatorNode::serving(Instant now) const { return parts_->lease.serving(now); }
+
+std::uint64_t AllocatorNode::leader_term() const {
+  return parts_->replica.is_leader() ? parts_->replica.status().term : 0;
+}
+
+const Region& AllocatorNode::region() const { return parts_->config.region(); }
+
+std::uint64_t AllocatorNode::region_changes() const { return parts_->config.region_version(); }
+
+std::uint64_t AllocatorNode::applied_version() const { return parts_->config.version(); }
+
+FleetStatus AllocatorNode::status(Instant now) const {
+  const Parts& parts = *parts_;
+  FleetStatus fleet{parts.id, parts.replica.leader(), parts.lease.owner(now), applied_version()};
+  for (const RosterEntry& entry : region().servers) {
+    const lease::ServerRecord record = parts.lease.record(entry.id);
+    const bool fresh = now - record.heard < kLeaseLength;
+    fleet.servers.push_back({.id = entry.id,
+                             .state = entry.state,
+                             .last_heard = age(now, record.heard),
+                             .footing = record.footing,
+                             .leased = record.is_leased(now),
+                             .ready = fresh && record.ready,
+                             .vouched = fresh && record.vouched,
+                             .applied_version = record.version});
+  }
+  for (const NodeId replica : parts.lease.replicas()) {
+    const PeerRecord peer =
+        replica == parts.id ? PeerRecord{now, serving(now), applied_version()} : parts.lease.peer(replica);
+    fleet.replicas.push_back({replica, age(now, peer.heard), peer.is_serving(now), peer.version});
+  }
+  return fleet;
+}
+
+const consensus::Replica& AllocatorNode::replica() const { return parts_->replica; }
+
+const Mandate& AllocatorNode::mandate() const { return parts_->lease.mandate(); }
+
+SliceService& AllocatorNode::slices() { return parts_->slices; }
+
+}  // namespace tidegate

@@ -1,0 +1,194 @@
+#include "node/server_node.h"
+
+#include <algorithm>
+
+#include "config/feed_client.h"
+#include "consensus/witness.h"
+#include "lease/client.h"
+#include "police/policer.h"
+#include "slices/client.h"
+
+namespace tidegate {
+
+class ServerNode::Parts {
+ public:
+  Parts(Instant now, const ServerOptions& options, Outbox& outbox)
+      : id(options.id),
+        feed(options.id, options.seeds, outbox),
+        witness(options.seed, outbox),
+        lease(now, options.id, options.seed, outbox),
+        slices(options.id, policer, outbox) {}
+
+  // The version goes last, because the lease client tells others that it is in force.
+  void apply_config(Instant now) {
+    if (feed.version() == applied_version) return;
+    const ConfigUpdate update = feed.take_update();
+    for (const auto& [group, limits] : update.limits) policer.set_limits(now, group, limits);
+    if (update.region_changed) {
+      ++region_changes;
+      slices.set_region(now, feed.region());
+      lease.set_region(feed.region());
+    }
+    applied_version = feed.version();
+    lease.set_version(now, applied_version);
+  }
+
+  void share_standing(Instant now) {
+    if (lease.standing() == shared_standing) return;
+    shared_standing = lease.standing();
+    slices.set_standing(now, shared_standing);
+  }
+
+  [[nodiscard]] Footing footing(Instant now) const {
+    return leaving ? Footing::kStopped : lease.footing(now);
+  }
+
+  [[nodiscard]] bool forwards(Instant now) const {
+    const Footing step = footing(now);
+    return step != Footing::kStarting && step != Footing::kStopped;
+  }
+
+  // An address that a server on its own knows nothing of may have joined a group since.
+  void decide_unknown(Instant now, std::span<Decision> decisions) {
+    const bool passes = footing(now) != Footing::kAlone;
+    std::uint64_t& packets = passes ? counters.unknown_passed_packets : counters.unknown_dropped_packets;
+    std::uint64_t& bytes = passes ? counters.unknown_passed_bytes : counters.unknown_dropped_bytes;
+    for (std::size_t i = 0; i < charges.size(); ++i) {
+      if (charges[i].source != kNoGroup || charges[i].destination != kNoGroup) continue;
+      decisions[i] = {passes ? Verdict::kForward : Verdict::kDrop};
+      ++packets;
+      bytes += charges[i].length;
+    }
+  }
+
+  NodeId id;
+  FeedClient feed;
+  consensus::Witness witness;
+  LeaseClient lease;
+  Policer policer;
+  SliceClient slices;
+
+  std::uint64_t applied_version = 0;
+  std::uint64_t region_changes = 0;
+  Standing shared_standing;
+  bool leaving = false;
+  std::vector<Charge> charges;  // Of the batch being admitted.
+  ServerCounters counters;
+};
+
+ServerNode::ServerNode(Instant now, const ServerOptions& options, Outbox& outbox)
+    : parts_(std::make_unique<Parts>(now, options, outbox)) {}
+
+ServerNode::~ServerNode() = default;
+
+void ServerNode::receive(Instant now, NodeId from, const wire::Envelope& message) {
+  Parts& parts = *parts_;
+  switch (message.body_case()) {
+    case wire::Envelope::kLease:
+      parts.lease.receive(now, from, message.lease());
+      if (const auto version = version_in(message.lease()); version != 0)
+        parts.feed.heard_of(now, from, version);
+      break;
+    case wire::Envelope::kSlice:
+      if (from.role == Role::kAllocator) parts.slices.receive(now, message.slice());
+      break;
+    case wire::Envelope::kFeed:
+      parts.feed.receive(now, from, message.feed());
+      parts.apply_config(now);
+      break;
+    case wire::Envelope::kConsensus:
+      parts.witness.receive(from, message.consensus());
+      break;
+    default:
+      ++parts.counters.refused_messages;
+  }
+  parts.share_standing(now);
+}
+
+void ServerNode::tick(Instant now) {
+  Parts& parts = *parts_;
+  if (now >= parts.lease.next_deadline()) {
+    parts.lease.tick(now, ready(now));
+    parts.share_standing(now);
+  }
+  if (now >= parts.feed.next_deadline()) {
+    parts.feed.tick(now);
+    parts.apply_config(now);
+  }
+  if (now >= parts.slices.next_deadline()) parts.slices.tick(now);
+}
+
+Instant ServerNode::next_deadline() const {
+  const Parts& parts = *parts_;
+  return std::min({parts.lease.next_deadline(), parts.feed.next_deadline(), parts.slices.next_deadline(),
+                   parts.policer.next_deadline()});
+}
+
+void ServerNode::admit(Instant now, std::span<const PacketHeader> packets, std::span<Decision> decisions) {
+  Parts& parts = *parts_;
+  if (!parts.forwards(now)) {
+    std::ranges::fill(decisions.first(packets.size()), Decision{Verdict::kDrop});
+    parts.counters.out_of_service_packets += packets.size();
+    return;
+  }
+  parts.charges.resize(packets.size());
+  parts.feed.addresses().classify(packets, parts.charges);
+  parts.policer.admit(now, parts.charges, decisions);
+  parts.decide_unknown(now, decisions);
+}
+
+void ServerNode::release(Instant now, std::vector<Decision>& released) {
+  const std::size_t before = released.size();
+  parts_->policer.release(now, released);
+  if (released.size() == before || parts_->forwards(now)) return;
+  for (Decision& decision : std::span(released).subspan(before)) decision.verdict = Verdict::kDrop;
+}
+
+Instant ServerNode::send_deadline() const { return parts_->policer.send_deadline(); }
+
+void ServerNode::sent(Instant now) { parts_->policer.sent(now); }
+
+bool ServerNode::ready(Instant now) const {
+  return parts_->lease.is_active() && parts_->forwards(now) && parts_->slices.ready(now);
+}
+
+void ServerNode::leave(Instant now) {
+  if (std::exchange(parts_->leaving, true)) return;
+  parts_->lease.stop_renewing();
+  parts_->slices.leave(now);
+}
+
+bool ServerNode::has_left(Instant now) const {
+  return parts_->leaving && (now >= standing().lease_until || parts_->slices.has_left());
+}
+
+const Region& ServerNode::region() const { return parts_->feed.region(); }
+
+std::uint64_t ServerNode::region_changes() const { return parts_->region_changes; }
+
+ServerStatus ServerNode::status(Instant now) const {
+  ServerStatus status{.id = parts_->id,
+                      .footing = parts_->footing(now),
+                      .ready = ready(now),
+                      .vouched = now < standing().vouched_until,
+                      .applied_version = parts_->applied_version,
+                      .counters = parts_->counters};
+  const std::uint64_t won = parts_->lease.leases_won();
+  status.counters.demand_entries = parts_->slices.stats().demand_entries;
+  status.counters.token_requests = parts_->slices.stats().token_requests;
+  status.counters.leases_won = won;
+  status.counters.leases_lost = won - (now < standing().lease_until ? 1 : 0);
+  return status;
+}
+
+const Standing& ServerNode::standing() const { return parts_->lease.standing(); }
+
+const Policer& ServerNode::policer() const { return parts_->policer; }
+
+const SliceClient& ServerNode::slices() const { return parts_->slices; }
+
+void ServerNode::collect_usage(Instant now, std::vector<Usage>& usage) {
+  parts_->policer.collect_usage(now, usage);
+}
+
+}  // namespace tidegate
