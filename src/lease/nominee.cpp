@@ -102,11 +102,12 @@ void Nominee::hear_silences(Instant now, std::size_t seat, Instant asked, const 
   for (int i = 0; i < std::min(reply.silent_servers_size(), reply.silent_us_size()); ++i) {
     if (reply.silent_servers(i) >= roster_.index_limit()) continue;
     const auto server = static_cast<std::uint16_t>(reply.silent_servers(i));
-    // The replica spoke at some moment between `asked` and `now`, so only this much is certain.
-    prover_.add(seat, server, {now - at_most(micros(reply.silent_us(i))), asked});
+    // The replica spoke at some moment between `asked` and `now`, and may have counted a heartbeat within the
+    // same tick of the clock, so only this much is certain.
+    prover_.add(seat, server, {now - at_most(micros(reply.silent_us(i))), asked - 1us});
     if (const auto proof = prover_.proof(server)) record(*proof);
 
-    const Instant due = prover_.due(server, now - kLately) + 1us;  // A stamp rounds down.
+    const Instant due = prover_.due(server, now - kLately) + 2us;  // A stamp also rounds down.
     if (due > last_call_) next_call_ = std::min(next_call_, std::max(due, last_call_ + kMinRollCallGap));
   }
 }
