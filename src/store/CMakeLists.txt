@@ -1,0 +1,6 @@
+find_package(SQLite3 REQUIRED)
+find_package(SQLiteCpp REQUIRED)
+find_package(PkgConfig REQUIRED)
+pkg_check_modules(XxHash REQUIRED IMPORTED_TARGET libxxhash)
+
+tidegate_component(store LINK tidegate_consensus tidegate_net SQLiteCpp SQLite::SQLite3 PkgConfig::XxHash)

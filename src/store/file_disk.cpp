@@ -1,0 +1,118 @@
+#include "store/file_disk.h"
+
+#include <fcntl.h>
+#include <sys/file.h>
+#include <sys/stat.h>
+
+#include <boost/asio/post.hpp>
+#include <boost/asio/thread_pool.hpp>
+#include <cerrno>
+#include <utility>
+
+#include "base/status.h"
+#include "net/fd.h"
+#include "store/damage.h"
+#include "store/log_file.h"
+#include "store/snapshot_file.h"
+
+namespace tidegate::store {
+namespace {
+
+namespace fs = std::filesystem;
+using consensus::Blob;
+
+constexpr const char* kLogName = "log.sqlite";
+constexpr const char* kSnapshotName = "snapshot";
+constexpr const char* kLockName = "lock";
+
+// The log, the snapshot file and plain computing each have a thread, so none waits for another.
+class FileDisk final : public consensus::Disk {
+ public:
+  FileDisk(Fd lock, std::unique_ptr<LogFile> log, fs::path snapshot, Post post)
+      : lock_(std::move(lock)),
+        log_(std::move(log)),
+        snapshot_(std::move(snapshot)),
+        post_(std::move(post)) {}
+
+  void write(consensus::DiskWrite write, Done done) override {
+    run(log_thread_, [this, write = std::move(write)] { return log_->write(write); }, std::move(done));
+  }
+
+  void save_snapshot(Blob snapshot, Done done) override {
+    run(
+        snapshot_thread_,
+        [this, snapshot = std::move(snapshot)] { return write_snapshot(snapshot_, *snapshot); },
+        std::move(done));
+  }
+
+  void load_snapshot(Loaded done) override {
+    run(snapshot_thread_, [this] { return read_snapshot(snapshot_); }, std::move(done));
+  }
+
+  void offload(std::function<absl::Status()> job, Done done) override {
+    run(compute_thread_, std::move(job), std::move(done));
+  }
+
+ private:
+  // The job and all that it holds are gone before `done` runs.
+  template <typename Job, typename Callback>
+  void run(boost::asio::thread_pool& thread, Job job, Callback done) {
+    boost::asio::post(thread, [this, job = std::move(job), done = std::move(done)]() mutable {
+      auto result = Job(std::move(job))();
+      post_([alive = std::weak_ptr(alive_), result = std::move(result), done = std::move(done)](Instant now) {
+        if (!alive.expired()) done(now, result);
+      });
+    });
+  }
+
+  Fd lock_;
+  std::unique_ptr<LogFile> log_;
+  fs::path snapshot_;
+  Post post_;
+  std::shared_ptr<bool> alive_ = std::make_shared<bool>();
+
+  // Last, so that they are joined first.
+  boost::asio::thread_pool log_thread_{1};
+  boost::asio::thread_pool snapshot_thread_{1};
+  boost::asio::thread_pool compute_thread_{1};
+};
+
+// The log holds customers' addresses and hashes of tokens, so a new directory is private.
+absl::Status create_private_directory(const fs::path& directory) {
+  std::error_code error;
+  const bool created = fs::create_directories(directory, error);
+  if (created) fs::permissions(directory, fs::perms::owner_all, error);
+  if (error)
+    return absl::FailedPreconditionError("cannot create " + directory.string() + ": " + error.message());
+  return created ? sync_directory(directory / "..") : absl::OkStatus();
+}
+
+absl::StatusOr<Fd> lock_directory(const fs::path& directory) {
+  const fs::path path = directory / kLockName;
+  Fd lock(::open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, S_IRUSR | S_IWUSR));
+  if (lock && ::flock(lock.get(), LOCK_EX | LOCK_NB) == 0) return lock;
+  if (errno == EWOULDBLOCK)
+    return absl::FailedPreconditionError(directory.string() + " is in use by another process");
+  return errno_status("cannot lock " + path.string());
+}
+
+}  // namespace
+
+absl::StatusOr<OpenedDisk> open_disk(const fs::path& directory, NodeId self, Post post) {
+  TIDEGATE_TRY(create_private_directory(directory));
+  TIDEGATE_ASSIGN(Fd lock, lock_directory(directory));
+  TIDEGATE_ASSIGN(std::unique_ptr<LogFile> log, LogFile::open(directory / kLogName, self));
+  TIDEGATE_TRY(sync_directory(directory));
+
+  OpenedDisk opened;
+  TIDEGATE_ASSIGN(opened.contents, log->read());
+  TIDEGATE_ASSIGN(opened.contents.snapshot, read_snapshot(directory / kSnapshotName));
+  if (opened.contents.first_index > 1 && !opened.contents.snapshot) {
+    return damaged(directory / kSnapshotName, "it is missing, and the log needs it");
+  }
+  opened.disk =
+      std::make_unique<FileDisk>(std::move(lock), std::move(log), directory / kSnapshotName, std::move(post));
+  return opened;
+}
+
+}  // namespace tidegate::store

@@ -1,0 +1,67 @@
+#include "store/snapshot_file.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <cerrno>
+#include <fstream>
+
+#include "base/status.h"
+#include "consensus/snapshot_format.h"
+#include "net/fd.h"
+#include "store/damage.h"
+
+namespace tidegate::store {
+namespace {
+
+// A sync of the log can wait for every dirty page of the file system, so few are left dirty at a time.
+constexpr std::size_t kSyncEveryBytes = std::size_t{4} << 20;
+
+absl::Status write_synced(const std::filesystem::path& path, std::string_view bytes) {
+  const Fd file(::open(path.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, S_IRUSR | S_IWUSR));
+  if (!file) return errno_status("cannot create " + path.string());
+  while (!bytes.empty()) {
+    const ssize_t written = ::write(file.get(), bytes.data(), std::min(bytes.size(), kSyncEveryBytes));
+    if (written < 0 && errno == EINTR) continue;
+    if (written < 0 || ::fdatasync(file.get()) != 0) return errno_status("cannot write " + path.string());
+    bytes.remove_prefix(static_cast<std::size_t>(written));
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace
+
+absl::StatusOr<consensus::Blob> read_snapshot(const std::filesystem::path& path) {
+  std::ifstream file(path, std::ios::binary | std::ios::ate);
+  if (!file && errno == ENOENT) return nullptr;
+  if (!file) return errno_status("cannot open " + path.string());
+  if (!std::filesystem::is_regular_file(path)) return damaged(path, "it is not a file");
+  std::string bytes(static_cast<std::size_t>(file.tellg()), '\0');
+  if (!file.seekg(0).read(bytes.data(), std::ssize(bytes)))
+    return errno_status("cannot read " + path.string());
+
+  const absl::Status status = consensus::open_snapshot(bytes).status();
+  if (absl::IsDataLoss(status)) return damaged(path, message_of(status));
+  if (!status.ok()) return in_context(path.string(), status);
+  return consensus::make_blob(std::move(bytes));
+}
+
+absl::Status write_snapshot(const std::filesystem::path& path, std::string_view bytes) {
+  const std::filesystem::path draft = path.string() + ".new";
+  absl::Status status = write_synced(draft, bytes);
+  if (status.ok() && ::rename(draft.c_str(), path.c_str()) != 0)
+    status = errno_status("cannot replace " + path.string());
+  if (status.ok()) return sync_directory(path.parent_path());
+  ::unlink(draft.c_str());
+  return status;
+}
+
+absl::Status sync_directory(const std::filesystem::path& directory) {
+  const Fd handle(::open(directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (!handle || ::fsync(handle.get()) != 0) return errno_status("cannot sync " + directory.string());
+  return absl::OkStatus();
+}
+
+}  // namespace tidegate::store

@@ -1,0 +1,20 @@
+#pragma once
+
+#include <filesystem>
+#include <string_view>
+
+#include "absl/status/statusor.h"
+#include "consensus/disk.h"
+
+namespace tidegate::store {
+
+// Checks the snapshot's version and checksum. Null if there is no such file.
+[[nodiscard]] absl::StatusOr<consensus::Blob> read_snapshot(const std::filesystem::path& path);
+
+// Replaces the file in one step that survives a loss of power. A failure leaves nothing behind.
+[[nodiscard]] absl::Status write_snapshot(const std::filesystem::path& path, std::string_view bytes);
+
+// Makes the names in a directory survive a loss of power.
+[[nodiscard]] absl::Status sync_directory(const std::filesystem::path& directory);
+
+}  // namespace tidegate::store
