@@ -6,9 +6,9 @@
 #include "base/check.h"
 #include "config/feed_service.h"
 #include "config/machine.h"
+#include "lease/roster_keeper.h"
 #include "lease/service.h"
 #include "lease/timing.h"
-#include "node/roster_keeper.h"
 #include "slices/service.h"
 
 namespace tidegate {

@@ -216,6 +216,10 @@ bool Fleet::is_vouched(std::uint16_t server) const {
   return node(server_id(server)).now() < this->server(server).standing().vouched_until;
 }
 
+const LeaseService& Fleet::replica(std::uint16_t index) const { return *node(allocator_id(index)).service; }
+
+Instant Fleet::clock_of(NodeId id) const { return node(id).now(); }
+
 const Mandate& Fleet::mandate(std::uint16_t replica) const {
   return node(allocator_id(replica)).service->mandate();
 }

@@ -60,6 +60,8 @@ class Fleet {
   [[nodiscard]] Footing footing(std::uint16_t server) const;
   [[nodiscard]] std::size_t count(Footing footing) const;
   [[nodiscard]] bool is_vouched(std::uint16_t server) const;
+  [[nodiscard]] const LeaseService& replica(std::uint16_t index) const;
+  [[nodiscard]] Instant clock_of(NodeId id) const;
   [[nodiscard]] const Mandate& mandate(std::uint16_t replica) const;
   [[nodiscard]] bool has_mandate(std::uint16_t replica) const;
 

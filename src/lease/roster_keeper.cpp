@@ -1,4 +1,4 @@
-#include "node/roster_keeper.h"
+#include "lease/roster_keeper.h"
 
 #include <algorithm>
 

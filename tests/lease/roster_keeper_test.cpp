@@ -1,0 +1,74 @@
+#include "lease/roster_keeper.h"
+
+#include <gtest/gtest.h>
+
+#include "lease/fleet.h"
+#include "lease/timing.h"
+
+namespace tidegate::lease {
+namespace {
+
+constexpr std::uint64_t kChangeVersion = 2;
+
+class RosterSteps : public testing::Test {
+ protected:
+  RosterSteps() { fleet.run(2s); }
+
+  void change(const Region& next) {
+    fleet.set_region(next);
+    keeper.set_region(fleet.clock_of(allocator_id(0)), next, kChangeVersion);
+  }
+
+  Duration until_step() {
+    return fleet.run_until([&] {
+      step = keeper.next_step(fleet.clock_of(allocator_id(0)), fleet.replica(0));
+      return step.has_value();
+    });
+  }
+
+  Fleet fleet{{.servers = 5, .tolerated_dead = 1}};
+  Region region = fleet.region();
+  RosterKeeper keeper;
+  std::optional<wire::ServerChange> step;
+};
+
+TEST_F(RosterSteps, ANewcomerWaitsForKPlusOneServersAndThenTwoSeconds) {
+  region.servers.push_back({server_id(5), "", ServerState::kJoining});
+  change(region);
+  fleet.set_version(server_id(0), kChangeVersion);
+  until_step();
+  EXPECT_FALSE(step);
+
+  fleet.set_version(server_id(1), kChangeVersion);
+  EXPECT_GE(until_step(), 2s);
+  ASSERT_TRUE(step);
+  EXPECT_EQ(step->step(), wire::ServerChange::ADMIT);
+  EXPECT_EQ(step->index(), 5);
+  EXPECT_EQ(step->if_region_version(), kChangeVersion);
+}
+
+TEST_F(RosterSteps, ALeaverIsRemovedTwoSecondsAfterItHasConfirmed) {
+  region.servers[3].state = ServerState::kLeaving;
+  change(region);
+  fleet.set_version(server_id(3), kChangeVersion);
+  EXPECT_GT(until_step(), kLowLease);
+  ASSERT_TRUE(step);
+  EXPECT_EQ(step->step(), wire::ServerChange::MARK_STOPPED);
+
+  region.servers[3].stopped = true;
+  change(region);
+  EXPECT_GE(until_step(), 2s);
+  ASSERT_TRUE(step);
+  EXPECT_EQ(step->step(), wire::ServerChange::REMOVE);
+}
+
+TEST_F(RosterSteps, ASilentLeaverIsNeverTakenForStopped) {
+  fleet.kill(server_id(3));
+  region.servers[3].state = ServerState::kLeaving;
+  change(region);
+  until_step();
+  EXPECT_FALSE(step);
+}
+
+}  // namespace
+}  // namespace tidegate::lease
