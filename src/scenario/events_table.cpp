@@ -5,6 +5,7 @@
 #include "absl/container/flat_hash_map.h"
 #include "absl/strings/str_join.h"
 #include "base/excerpt.h"
+#include "base/status.h"
 #include "base/units.h"
 #include "scenario/tables.h"
 #include "scenario/words.h"
@@ -70,7 +71,7 @@ class EventReader {
     if (group == groups_.end())
       return invalid("target: groups.csv has no group {}", excerpt(line.cells[kTarget]));
     Change change{static_cast<ChangeAction>(action - kChangeNames.begin()), group->second};
-    if (auto status = read_value(line.cells[kValue], change); !status.ok()) return in_field("value", status);
+    if (auto status = read_value(line.cells[kValue], change); !status.ok()) return in_context("value", status);
     return Event{*at, std::move(change)};
   }
 

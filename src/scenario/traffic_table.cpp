@@ -3,6 +3,7 @@
 
 #include "absl/strings/numbers.h"
 #include "base/excerpt.h"
+#include "base/status.h"
 #include "base/units.h"
 #include "scenario/tables.h"
 #include "scenario/words.h"
@@ -27,9 +28,9 @@ absl::Status read_times(const csv::Row& line, Row& row) {
 
 absl::Status read_addresses(const csv::Row& line, Row& row) {
   const auto source = parse_address(line.cells[kSource]);
-  if (!source.ok()) return in_field("src", source.status());
+  if (!source.ok()) return in_context("src", source.status());
   const auto destination = parse_address(line.cells[kDestination]);
-  if (!destination.ok()) return in_field("dst", destination.status());
+  if (!destination.ok()) return in_context("dst", destination.status());
   row.source = *source;
   row.destination = *destination;
   return source->family == destination->family ? absl::OkStatus()
@@ -38,7 +39,7 @@ absl::Status read_addresses(const csv::Row& line, Row& row) {
 
 absl::Status read_rate(const csv::Row& line, Row& row) {
   const auto rate = parse_rate(line.cells[kBps]);
-  if (!rate.ok()) return in_field("bps", rate.status());
+  if (!rate.ok()) return in_context("bps", rate.status());
   row.rate = *rate;
   return absl::OkStatus();
 }

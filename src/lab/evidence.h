@@ -1,0 +1,55 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "audit/records.h"
+
+namespace tidegate::lab {
+
+// Packets that the kernel dropped, between two looks at a socket's counter.
+struct Overflow {
+  static constexpr std::int32_t kAnyServer = -1;
+
+  std::int32_t server = kAnyServer;  // Whose packets they were.
+  bool at_sink = false;
+  Duration from{};
+  Duration until{};
+  std::uint64_t packets = 0;
+};
+
+// What the region spent during the traffic, by its own counters and the kernel's. No promise rests on it.
+struct Costs {
+  double control_bytes_per_second = 0;
+  double control_messages_per_second = 0;
+  double entries_per_second = 0;  // Of slices and of demand.
+  double most_entries_in_a_second = 0;
+  double token_requests_per_second = 0;
+  double server_cpu_seconds = 0;
+  double allocator_cpu_seconds = 0;
+  double busiest_allocator_cores = 0;
+  double lab_cpu_seconds = 0;
+  std::uint64_t largest_server_bytes = 0;
+  std::uint64_t largest_allocator_bytes = 0;
+  std::uint64_t leases_lost = 0;
+  std::uint64_t packets_cancelled = 0;
+  std::uint64_t crashes = 0;
+};
+
+// All that a run records besides its scenario and its packets.
+struct Evidence {
+  std::int64_t started_unix_ns = 0;
+  double startup_seconds = 0;  // To start the region and load its groups.
+  bool probed = false;  // The scenario's last row is the probes of path_jitter.h.
+  audit::History history;
+  std::vector<Overflow> overflows;
+  std::vector<std::string> complaints;  // Each makes the run invalid.
+  double lateness_p99_ms = 0;           // Of the generators.
+  double lateness_max_ms = 0;
+  std::uint64_t foreign_packets = 0;
+  std::optional<Costs> costs;  // Only for a region that the lab started.
+};
+
+}  // namespace tidegate::lab

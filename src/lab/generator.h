@@ -1,0 +1,53 @@
+#pragma once
+
+#include <sys/socket.h>
+
+#include <array>
+#include <atomic>
+#include <span>
+#include <stop_token>
+#include <vector>
+
+#include "audit/quantiles.h"
+#include "lab/packet_log.h"
+#include "lab/run_clock.h"
+#include "net/endpoint.h"
+#include "net/fd.h"
+#include "scenario/schedule.h"
+
+namespace tidegate::lab {
+
+// Sends one part of a scenario's schedule, each packet at its time. One thread runs it.
+class Generator {
+ public:
+  // A packet that is later than this is not sent, and counts as lost by the harness.
+  static constexpr Duration kTooLate = 50ms;
+
+  Generator(const scenario::Scenario& scenario, std::uint32_t part, std::uint32_t parts, std::span<const Endpoint> servers, PacketLog& log);
+
+  void run(const RunClock& clock, const std::stop_token& stop);
+
+  [[nodiscard]] std::uint64_t bytes_sent() const { return bytes_sent_; }  // From any thread.
+  [[nodiscard]] const audit::Histogram& lateness() const { return lateness_; }
+
+ private:
+  static constexpr std::size_t kBatch = 32;
+
+  [[nodiscard]] std::size_t fill_batch(Duration now);
+  void send_batch(std::size_t count);
+
+  const scenario::Scenario& scenario_;
+  std::span<const Endpoint> servers_;
+  PacketLog& log_;
+  scenario::Schedule schedule_;
+  Fd socket_;
+  std::uint32_t next_number_ = 0;  // A multiple of the chunk size when a new chunk is needed.
+  std::vector<std::byte> buffers_;
+  std::array<iovec, kBatch> pieces_{};
+  std::array<mmsghdr, kBatch> messages_{};
+  std::array<std::uint32_t, kBatch> numbers_{};
+  std::atomic<std::uint64_t> bytes_sent_ = 0;
+  audit::Histogram lateness_;
+};
+
+}  // namespace tidegate::lab

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "lab/evidence.h"
+#include "lab/site.h"
+
+namespace tidegate::lab {
+
+// Follows the counters of the nodes and the sinks during the traffic.
+class Observer {
+ public:
+  static constexpr Duration kPeriod = 100ms;
+
+  Observer(const scenario::Scenario& scenario, const Site& site, Duration now);
+
+  void look(Duration now);
+
+  [[nodiscard]] const std::vector<Overflow>& overflows() const { return overflows_; }
+  [[nodiscard]] std::optional<Costs> costs() const;  // From the first look to the last.
+
+ private:
+  struct Look {
+    Duration at{};
+    Duration lab_cpu{};
+    std::vector<NodeReport> nodes;  // Servers, then allocators. Empty if the site cannot see into them.
+    std::vector<std::uint32_t> sink_overflows;
+  };
+
+  [[nodiscard]] Look take_look(Duration now) const;
+
+  const scenario::Scenario& scenario_;
+  const Site& site_;
+  Look first_;
+  Look last_;
+  std::vector<Overflow> overflows_;
+  std::vector<std::uint64_t> entries_;  // The total at each look.
+};
+
+}  // namespace tidegate::lab
