@@ -5,6 +5,8 @@
 #include <cstdio>
 #include <exception>
 
+#include "lab/commands.h"
+
 namespace {
 
 constexpr int kBadUsage = 2;
@@ -13,6 +15,7 @@ int run(int argc, char** argv) {
   CLI::App app{"One bandwidth cap for many IP addresses, enforced across many servers.", "tidegate"};
   app.set_version_flag("--version", "tidegate " TIDEGATE_VERSION);
   app.require_subcommand(1);
+  tidegate::add_lab_commands(app);
 
   try {
     app.parse(argc, argv);

@@ -40,31 +40,42 @@ bool worth_repeating(const absl::Status& status) {
 
 }  // namespace
 
-ChangePlayer::ChangePlayer(const scenario::Scenario& scenario, ClientOptions api, const RunClock& clock, Notebook& notebook)
-    : scenario_(scenario), api_(std::move(api)), clock_(clock), notebook_(notebook), key_prefix_(random_seed()) {
+ChangePlayer::ChangePlayer(const scenario::Scenario& scenario, ClientOptions api, const RunClock& clock,
+                           Notebook& notebook)
+    : scenario_(scenario),
+      api_(std::move(api)),
+      clock_(clock),
+      notebook_(notebook),
+      key_prefix_(random_seed()) {
   api_.attempt = kAttempt;
   api_.patience = kAttempt * api_.endpoints.size();
   for (std::uint32_t event = 0; event < scenario.events.size(); ++event) {
     if (std::holds_alternative<Change>(scenario.events[event].what)) queue_.push_back({event});
   }
   const std::size_t workers = std::min(kMostWorkers, queue_.size());
-  while (workers_.size() < workers) workers_.emplace_back([this](const std::stop_token& stop) { work(stop); });
+  while (workers_.size() < workers)
+    workers_.emplace_back([this](const std::stop_token& stop) { work(stop); });
 }
 
-const Change& ChangePlayer::change_of(const Pending& pending) const { return std::get<Change>(scenario_.events[pending.event].what); }
+const Change& ChangePlayer::change_of(const Pending& pending) const {
+  return std::get<Change>(scenario_.events[pending.event].what);
+}
 
 std::optional<ChangePlayer::Queue::iterator> ChangePlayer::take(const std::stop_token& stop) {
   std::unique_lock lock(mutex_);
   while (!stop.stop_requested()) {
     auto next = queue_.begin();
     for (; next != queue_.end() && scenario_.events[next->event].at <= clock_.now(); ++next) {
-      const auto in_the_way = [&](const Pending& earlier) { return conflict(change_of(earlier), change_of(*next)); };
+      const auto in_the_way = [&](const Pending& earlier) {
+        return conflict(change_of(earlier), change_of(*next));
+      };
       if (next->taken || std::any_of(queue_.begin(), next, in_the_way)) continue;
       next->taken = true;
       return next;
     }
     const Duration due = next == queue_.end() ? 2 * scenario::kLongestRun : scenario_.events[next->event].at;
-    queue_changed_.wait_until(lock, stop, clock_.steady(due), [&, seen = answered_] { return answered_ != seen; });
+    queue_changed_.wait_until(lock, stop, clock_.steady(due),
+                              [&, seen = answered_] { return answered_ != seen; });
   }
   return std::nullopt;
 }
@@ -100,7 +111,8 @@ bool ChangePlayer::send(ApiClient& client, std::uint32_t event, const std::stop_
     return false;
   }
   notebook_.edit_history([&](audit::History& history) { history.changes.push_back(record); });
-  notebook_.announce(fmt::format("{:7.1f} s  {}, {} after {} ms", to_seconds(record.sent), text, status.ok() ? "saved" : "unanswered", (clock_.now() - record.sent) / 1ms));
+  notebook_.announce(fmt::format("{:7.1f} s  {}, {} after {} ms", to_seconds(record.sent), text,
+                                 status.ok() ? "saved" : "unanswered", (clock_.now() - record.sent) / 1ms));
   return status.ok();
 }
 

@@ -15,11 +15,12 @@
 
 namespace tidegate::lab {
 
-// Sends the scenario's changes through the admin API, and reads each back. A call that gets no answer is repeated,
-// and holds up only later changes to the same group or addresses.
+// Sends the scenario's changes through the admin API, and reads each back. A call that gets no answer is
+// repeated, and holds up only later changes to the same group or addresses.
 class ChangePlayer {
  public:
-  ChangePlayer(const scenario::Scenario& scenario, ClientOptions api, const RunClock& clock, Notebook& notebook);
+  ChangePlayer(const scenario::Scenario& scenario, ClientOptions api, const RunClock& clock,
+               Notebook& notebook);
 
   // Gives up on changes that are still unanswered, and reads every changed or watched group once more.
   void finish();

@@ -36,7 +36,8 @@ void exit_with(Command command) {
     outcome = absl::InternalError(error.what());
   }
   if (!outcome.ok()) fmt::print(stderr, "tidegate lab: {}\n", message_of(outcome.status()));
-  if (const Outcome code = outcome.value_or(Outcome::kInvalid); code != Outcome::kHeld) throw CLI::RuntimeError(static_cast<int>(code));
+  if (const Outcome code = outcome.value_or(Outcome::kInvalid); code != Outcome::kHeld)
+    throw CLI::RuntimeError(static_cast<int>(code));
 }
 
 absl::StatusOr<Outcome> generate(GenerateOptions options) {
@@ -51,34 +52,53 @@ absl::StatusOr<Outcome> generate(GenerateOptions options) {
     TIDEGATE_TRY(add_case(made, name));
   }
   TIDEGATE_TRY(write_scenario(made, options.folder));
-  fmt::print("{}: {} groups, {} rows and {} events; {:.0f} packets a second for {} s\n", options.folder, made.groups.size(), made.rows.size(),
-             made.events.size(), expected_packets(made) / options.seconds, options.seconds);
+  fmt::print("{}: {} groups, {} rows and {} events; {:.0f} packets a second for {} s\n", options.folder,
+             made.groups.size(), made.rows.size(), made.events.size(),
+             expected_packets(made) / options.seconds, options.seconds);
   return Outcome::kHeld;
 }
 
 void add_run(CLI::App& parent) {
   auto options = std::make_shared<lab::RunOptions>();
-  CLI::App& app = *parent.add_subcommand("run", "Start a region, play a scenario on it, and audit the packets");
-  app.footer("Exits with 0 if every promise held, 1 if one broke, and 2 if the input or the run was invalid.");
-  app.add_option("scenario", options->scenario, "A folder with scenario.json, groups.csv, traffic.csv and events.csv")->required();
-  app.add_option("--out", options->out, "The folder for report.json, report.html and the raw records")->required();
+  CLI::App& app =
+      *parent.add_subcommand("run", "Start a region, play a scenario on it, and audit the packets");
+  app.footer(
+      "Exits with 0 if every promise held, 1 if one broke, and 2 if the input or the run was invalid.");
+  app.add_option("scenario", options->scenario,
+                 "A folder with scenario.json, groups.csv, traffic.csv and events.csv")
+      ->required();
+  app.add_option("--out", options->out, "The folder for report.json, report.html and the raw records")
+      ->required();
   app.add_flag("--breakdown", options->breakdown, "Also print where the shortfall lies");
   app.add_flag("--quiet", options->quiet, "Show no progress");
   CLI::Option* const region = app.add_option("--region", options->remote.manifest,
-      "Use the running test region that this cluster.json describes. The scenario's groups are written to it");
-  region->needs(app.add_option("--sink", options->remote.sink, "The IP:PORT on this host that is its servers' next hop")->needs(region));
-  app.add_option("--hook", options->remote.hook, "A program that applies each fault, given ACTION TARGET VALUE")->needs(region);
-  app.add_option("--ca-file", options->remote.connection.ca_file, "The certificates that its API's must be signed by")->needs(region);
-  app.add_flag("--allow-plain-http", options->remote.connection.allow_plain_http, "Send its token unencrypted, even beyond loopback")->needs(region);
-  app.add_option("--start-at", options->start_unix_ms, "When traffic starts, in Unix milliseconds")->check(CLI::Range(0.0, 9e12).description(""));
+                                             "Use the running test region that this cluster.json describes. "
+                                             "The scenario's groups are written to it");
+  region->needs(
+      app.add_option("--sink", options->remote.sink, "The IP:PORT on this host that is its servers' next hop")
+          ->needs(region));
+  app.add_option("--hook", options->remote.hook,
+                 "A program that applies each fault, given ACTION TARGET VALUE")
+      ->needs(region);
+  app.add_option("--ca-file", options->remote.connection.ca_file,
+                 "The certificates that its API's must be signed by")
+      ->needs(region);
+  app.add_flag("--allow-plain-http", options->remote.connection.allow_plain_http,
+               "Send its token unencrypted, even beyond loopback")
+      ->needs(region);
+  app.add_option("--start-at", options->start_unix_ms, "When traffic starts, in Unix milliseconds")
+      ->check(CLI::Range(0.0, 9e12).description(""));
   app.callback([options] { exit_with([&] { return lab::run(*options); }); });
 }
 
 void add_audit(CLI::App& parent) {
   auto options = std::make_shared<lab::ReauditOptions>();
-  CLI::App& app = *parent.add_subcommand("audit", "Audit the raw records of a run again, and rewrite its reports");
+  CLI::App& app =
+      *parent.add_subcommand("audit", "Audit the raw records of a run again, and rewrite its reports");
   app.add_option("dir", options->dir, "The --out folder of the run")->required();
-  app.add_option("--faults", options->faults, "Faults applied by other means: a CSV file of begun_unix_ms,in_force_unix_ms,action,target,value");
+  app.add_option(
+      "--faults", options->faults,
+      "Faults applied by other means: a CSV file of begun_unix_ms,in_force_unix_ms,action,target,value");
   app.add_flag("--breakdown", options->breakdown, "Also print where the shortfall lies");
   app.callback([options] { exit_with([&] { return lab::reaudit(*options); }); });
 }
@@ -86,18 +106,26 @@ void add_audit(CLI::App& parent) {
 void add_generate(CLI::App& parent) {
   auto options = std::make_shared<GenerateOptions>();
   scenario::WorkloadOptions& workload = options->workload;
-  CLI::App& app = *parent.add_subcommand("generate", "Write the scenario of a realistic region; by default, the peak workload");
+  CLI::App& app = *parent.add_subcommand(
+      "generate", "Write the scenario of a realistic region; by default, the peak workload");
   app.option_defaults()->always_capture_default();
   app.add_option("folder", options->folder, "Where to write its four files")->required();
   app.add_option("--seed", workload.seed, "Equal options and seeds give equal files");
-  app.add_option("--seconds", options->seconds, "Its length")->check(CLI::Range(1, static_cast<int>(scenario::kLongestRun / 1s)));
-  app.add_option("--servers", workload.servers, "Forwarding servers")->check(CLI::Range(1, int{kMaxClusterServers}));
-  app.add_option("--allocators", workload.allocators, "Allocator replicas")->check(CLI::Range(1, int{kMaxClusterAllocators}));
-  app.add_option("--groups", workload.groups, "Groups, besides those that cases add")->check(CLI::Range(0, 900'000));
-  app.add_option("--members", options->members, "Addresses and prefixes in all; by default 50 for each group")->check(CLI::Range(0, 50'000'000));
+  app.add_option("--seconds", options->seconds, "Its length")
+      ->check(CLI::Range(1, static_cast<int>(scenario::kLongestRun / 1s)));
+  app.add_option("--servers", workload.servers, "Forwarding servers")
+      ->check(CLI::Range(1, int{kMaxClusterServers}));
+  app.add_option("--allocators", workload.allocators, "Allocator replicas")
+      ->check(CLI::Range(1, int{kMaxClusterAllocators}));
+  app.add_option("--groups", workload.groups, "Groups, besides those that cases add")
+      ->check(CLI::Range(0, 900'000));
+  app.add_option("--members", options->members, "Addresses and prefixes in all; by default 50 for each group")
+      ->check(CLI::Range(0, 50'000'000));
   app.add_option("--rate", options->rate, "What those groups are offered in all");
   app.add_flag("--steady", options->steady, "Keep each group on the same servers throughout");
-  app.add_option("--case", options->cases, "Lay a case over the workload; `tidegate lab cases` lists them")->allow_extra_args(false)->default_str("");
+  app.add_option("--case", options->cases, "Lay a case over the workload; `tidegate lab cases` lists them")
+      ->allow_extra_args(false)
+      ->default_str("");
   app.callback([options] { exit_with([&] { return generate(*options); }); });
 }
 
@@ -110,7 +138,8 @@ void add_lab_commands(CLI::App& app) {
   add_audit(lab);
   add_generate(lab);
   lab.add_subcommand("cases", "List the cases that `lab generate --case` knows")->callback([] {
-    for (const scenario::Case& known : scenario::all_cases()) fmt::print("{:<33} {}\n", known.name, known.description);
+    for (const scenario::Case& known : scenario::all_cases())
+      fmt::print("{:<33} {}\n", known.name, known.description);
   });
 }
 

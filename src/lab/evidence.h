@@ -42,7 +42,7 @@ struct Costs {
 struct Evidence {
   std::int64_t started_unix_ns = 0;
   double startup_seconds = 0;  // To start the region and load its groups.
-  bool probed = false;  // The scenario's last row is the probes of path_jitter.h.
+  bool probed = false;         // The scenario's last row is the probes of path_jitter.h.
   audit::History history;
   std::vector<Overflow> overflows;
   std::vector<std::string> complaints;  // Each makes the run invalid.

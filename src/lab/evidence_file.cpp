@@ -24,7 +24,8 @@ struct nlohmann::adl_serializer<tidegate::Duration> {
   static void to_json(json& to, tidegate::Duration span) { to = span.count(); }
   static void from_json(const json& from, tidegate::Duration& span) {
     span = tidegate::Duration{from.get<std::int64_t>()};
-    if (span < -std::chrono::hours{24} || span > std::chrono::hours{24}) throw std::invalid_argument("a time is out of range");
+    if (span < -std::chrono::hours{24} || span > std::chrono::hours{24})
+      throw std::invalid_argument("a time is out of range");
   }
 };
 
@@ -39,7 +40,9 @@ struct nlohmann::adl_serializer<std::optional<Value>> {
 template <>
 struct nlohmann::adl_serializer<tidegate::Prefix> {
   static void to_json(json& to, const tidegate::Prefix& prefix) { to = tidegate::to_string(prefix); }
-  static void from_json(const json& from, tidegate::Prefix& prefix) { prefix = or_throw(tidegate::parse_prefix(from.get<std::string>())); }
+  static void from_json(const json& from, tidegate::Prefix& prefix) {
+    prefix = or_throw(tidegate::parse_prefix(from.get<std::string>()));
+  }
 };
 
 template <>
@@ -64,7 +67,8 @@ struct nlohmann::adl_serializer<tidegate::scenario::FaultAction> {
 
 namespace tidegate {
 
-NLOHMANN_JSON_SERIALIZE_ENUM(Mode, {{Mode::kStrict, "strict"}, {Mode::kLoose, "loose"}})  // NOLINT: a library's macro.
+NLOHMANN_JSON_SERIALIZE_ENUM(Mode, {{Mode::kStrict, "strict"},
+                                    {Mode::kLoose, "loose"}})  // NOLINT: a library's macro.
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Rate, bits_per_second)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(GroupLimits, caps, mode)
 
@@ -85,8 +89,13 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(History, tolerated_dead, faults, readies, cha
 namespace lab {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Overflow, server, at_sink, from, until, packets)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Costs, control_bytes_per_second, control_messages_per_second, entries_per_second, most_entries_in_a_second, token_requests_per_second, server_cpu_seconds, allocator_cpu_seconds, busiest_allocator_cores, lab_cpu_seconds, largest_server_bytes, largest_allocator_bytes, leases_lost, packets_cancelled, crashes)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Evidence, started_unix_ns, startup_seconds, probed, history, overflows, complaints, lateness_p99_ms, lateness_max_ms, foreign_packets, costs)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Costs, control_bytes_per_second, control_messages_per_second,
+                                   entries_per_second, most_entries_in_a_second, token_requests_per_second,
+                                   server_cpu_seconds, allocator_cpu_seconds, busiest_allocator_cores,
+                                   lab_cpu_seconds, largest_server_bytes, largest_allocator_bytes,
+                                   leases_lost, packets_cancelled, crashes)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Evidence, started_unix_ns, startup_seconds, probed, history, overflows,
+                                   complaints, lateness_p99_ms, lateness_max_ms, foreign_packets, costs)
 
 namespace {
 
@@ -103,8 +112,10 @@ absl::Status check_indexes(const scenario::Scenario& scenario, const audit::Hist
   for (const audit::DoubtRecord& doubt : history.doubts) named.target.nodes.push_back(doubt.node);
   TIDEGATE_TRY(check_nodes_exist(named, scenario.servers, scenario.allocators));
   for (const audit::ChangeRecord& change : history.changes) {
-    const bool is_change = change.event < scenario.events.size() && std::holds_alternative<scenario::Change>(scenario.events[change.event].what);
-    if (!is_change || change.acknowledged.value_or(change.sent) < change.sent) return invalid("a change does not match the scenario");
+    const bool is_change = change.event < scenario.events.size() &&
+                           std::holds_alternative<scenario::Change>(scenario.events[change.event].what);
+    if (!is_change || change.acknowledged.value_or(change.sent) < change.sent)
+      return invalid("a change does not match the scenario");
   }
   for (const audit::ReadRecord& read : history.reads) {
     if (read.group >= scenario.groups.size()) return invalid("a read names a group that the scenario lacks");
@@ -122,17 +133,22 @@ absl::StatusOr<Evidence> parse_evidence(const scenario::Scenario& scenario, std:
   return invalid("{}", error.what());
 }
 
-absl::StatusOr<audit::FaultRecord> parse_outside_fault(const scenario::Scenario& scenario, const csv::Row& row, double start_ms) {
+absl::StatusOr<audit::FaultRecord> parse_outside_fault(const scenario::Scenario& scenario,
+                                                       const csv::Row& row, double start_ms) {
   std::array<Duration, 2> times{};
   for (std::size_t i = 0; i < times.size(); ++i) {
     double unix_ms = 0;
-    const bool near = absl::SimpleAtod(row.cells[i], &unix_ms) && std::abs(unix_ms - start_ms) <= 2 * scenario::to_millis(scenario::kLongestRun);
-    if (!near) return invalid("each time must be in Unix milliseconds, near the run's start at {:.0f}", start_ms);
+    const bool near = absl::SimpleAtod(row.cells[i], &unix_ms) &&
+                      std::abs(unix_ms - start_ms) <= 2 * scenario::to_millis(scenario::kLongestRun);
+    if (!near)
+      return invalid("each time must be in Unix milliseconds, near the run's start at {:.0f}", start_ms);
     times[i] = scenario::from_millis(unix_ms - start_ms);
   }
   if (times[1] < times[0]) return invalid("in_force_unix_ms is before begun_unix_ms");
-  TIDEGATE_ASSIGN(const scenario::Fault fault, scenario::parse_fault(row.cells[2], row.cells[3], row.cells[4]));
-  if (fault.target.names_a_role() || fault.others.names_a_role() || fault.target.all) return invalid("name the nodes themselves, such as a1");
+  TIDEGATE_ASSIGN(const scenario::Fault fault,
+                  scenario::parse_fault(row.cells[2], row.cells[3], row.cells[4]));
+  if (fault.target.names_a_role() || fault.others.names_a_role() || fault.target.all)
+    return invalid("name the nodes themselves, such as a1");
   scenario::FleetState fleet;
   fleet.servers.resize(scenario.servers);
   fleet.allocators.resize(scenario.allocators);
@@ -145,17 +161,21 @@ absl::StatusOr<audit::FaultRecord> parse_outside_fault(const scenario::Scenario&
 absl::Status write_evidence(const Evidence& evidence, const std::filesystem::path& folder) {
   nlohmann::json json = evidence;
   json["format"] = kFormat;
-  return scenario::write_file(folder / kFileName, json.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace) + "\n");
+  return scenario::write_file(folder / kFileName,
+                              json.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace) + "\n");
 }
 
-absl::StatusOr<Evidence> read_evidence(const scenario::Scenario& scenario, const std::filesystem::path& folder) {
+absl::StatusOr<Evidence> read_evidence(const scenario::Scenario& scenario,
+                                       const std::filesystem::path& folder) {
   TIDEGATE_ASSIGN(const std::string text, scenario::read_file(folder / kFileName));
   auto evidence = parse_evidence(scenario, text);
   return evidence.ok() ? evidence : in_context((folder / kFileName).string(), evidence.status());
 }
 
-absl::Status add_outside_faults(const scenario::Scenario& scenario, const std::filesystem::path& table, Evidence& evidence) {
-  constexpr std::array<csv::Column, 5> kColumns = {{{"begun_unix_ms"}, {"in_force_unix_ms"}, {"action"}, {"target"}, {"value"}}};
+absl::Status add_outside_faults(const scenario::Scenario& scenario, const std::filesystem::path& table,
+                                Evidence& evidence) {
+  constexpr std::array<csv::Column, 5> kColumns = {
+      {{"begun_unix_ms"}, {"in_force_unix_ms"}, {"action"}, {"target"}, {"value"}}};
   TIDEGATE_ASSIGN(const std::string text, scenario::read_file(table));
   std::vector<audit::FaultRecord>& faults = evidence.history.faults;
   const auto problems = csv::read_table(text, kColumns, [&](const csv::Row& row) {
@@ -163,7 +183,8 @@ absl::Status add_outside_faults(const scenario::Scenario& scenario, const std::f
     if (record.ok()) faults.push_back(*std::move(record));
     return record.status();
   });
-  if (!problems.empty()) return invalid("{}:{}: {}", table.string(), problems.front().line, problems.front().cause);
+  if (!problems.empty())
+    return invalid("{}:{}: {}", table.string(), problems.front().line, problems.front().cause);
   std::ranges::stable_sort(faults, {}, &audit::FaultRecord::begun);
   return absl::OkStatus();
 }

@@ -23,7 +23,8 @@ static_assert(kBufferBytes >= kVxlanOverhead + scenario::kLargestPacket);
 
 }  // namespace
 
-Generator::Generator(const scenario::Scenario& scenario, std::uint32_t part, std::uint32_t parts, std::span<const Endpoint> servers, PacketLog& log)
+Generator::Generator(const scenario::Scenario& scenario, std::uint32_t part, std::uint32_t parts,
+                     std::span<const Endpoint> servers, PacketLog& log)
     : scenario_(scenario),
       servers_(servers),
       log_(log),

@@ -23,7 +23,8 @@ class Generator {
   // A packet that is later than this is not sent, and counts as lost by the harness.
   static constexpr Duration kTooLate = 50ms;
 
-  Generator(const scenario::Scenario& scenario, std::uint32_t part, std::uint32_t parts, std::span<const Endpoint> servers, PacketLog& log);
+  Generator(const scenario::Scenario& scenario, std::uint32_t part, std::uint32_t parts,
+            std::span<const Endpoint> servers, PacketLog& log);
 
   void run(const RunClock& clock, const std::stop_token& stop);
 

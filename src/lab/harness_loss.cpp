@@ -41,7 +41,8 @@ struct Spell {
 
 }  // namespace
 
-void mark_overflows(const scenario::Scenario& scenario, const Evidence& evidence, std::span<PacketRecord> packets) {
+void mark_overflows(const scenario::Scenario& scenario, const Evidence& evidence,
+                    std::span<PacketRecord> packets) {
   const audit::Fleet fleet = audit::replay_fleet(scenario, evidence.history);
   std::map<std::int32_t, std::vector<Spell>> by_server;
   for (const Overflow& overflow : evidence.overflows) {
@@ -58,7 +59,8 @@ void mark_overflows(const scenario::Scenario& scenario, const Evidence& evidence
     if (found == by_server.end()) found = by_server.find(Overflow::kAnyServer);
     if (packet.bytes == 0 || found == by_server.end()) continue;
     const Duration sent = micros(packet.sent_us);
-    const auto spell = std::ranges::upper_bound(found->second, sent, {}, [](const Spell& s) { return s.sent.until; });
+    const auto spell =
+        std::ranges::upper_bound(found->second, sent, {}, [](const Spell& s) { return s.sent.until; });
     if (spell != found->second.end() && spell->sent.contains(sent)) spell->see(packet);
   }
   for (auto& [server, spells] : by_server) std::ranges::for_each(spells, &Spell::mark);

@@ -7,9 +7,11 @@
 
 namespace tidegate::lab {
 
-// Marks the packets that full sockets lost, at a sink or at a server that was running. A socket that fills while
-// its server is paused or starting is part of the fault. The kernel says only how many it dropped, so this picks
-// the longest unbroken runs of that server's missing packets at that time. It never marks one that arrived.
-void mark_overflows(const scenario::Scenario& scenario, const Evidence& evidence, std::span<audit::PacketRecord> packets);
+// Marks the packets that full sockets lost, at a sink or at a server that was running. A socket that fills
+// while its server is paused or starting is part of the fault. The kernel says only how many it dropped, so
+// this picks the longest unbroken runs of that server's missing packets at that time. It never marks one that
+// arrived.
+void mark_overflows(const scenario::Scenario& scenario, const Evidence& evidence,
+                    std::span<audit::PacketRecord> packets);
 
 }  // namespace tidegate::lab

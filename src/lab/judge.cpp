@@ -19,34 +19,46 @@ namespace {
 constexpr double kMostHarnessLoss = 0.001;
 
 double harness_loss(const audit::Totals& totals) {
-  return static_cast<double>(totals.lost_by_harness) / static_cast<double>(std::max<std::uint64_t>(1, totals.sent));
+  return static_cast<double>(totals.lost_by_harness) /
+         static_cast<double>(std::max<std::uint64_t>(1, totals.sent));
 }
 
 std::vector<std::string> reasons_invalid(const Evidence& evidence, const audit::Totals& totals) {
   std::vector<std::string> reasons = evidence.complaints;
   if (harness_loss(totals) > kMostHarnessLoss) {
-    reasons.push_back(fmt::format("the harness lost or failed to send {:.2f}% of the packets, and the limit is {}%: the machine is too small or too busy for this load",
-                                  100 * harness_loss(totals), 100 * kMostHarnessLoss));
+    reasons.push_back(
+        fmt::format("the harness lost or failed to send {:.2f}% of the packets, and the limit is {}%: the "
+                    "machine is too small or too busy for this load",
+                    100 * harness_loss(totals), 100 * kMostHarnessLoss));
   }
   return reasons;
 }
 
 std::string harness_text(const Evidence& evidence, const audit::Totals& totals) {
-  std::string text = fmt::format("Harness       {} packets sent, {} lost; sent {:.2f} ms late at p99, {:.1f} at worst\n", totals.sent, totals.lost_by_harness,
-                                 evidence.lateness_p99_ms, evidence.lateness_max_ms);
+  std::string text =
+      fmt::format("Harness       {} packets sent, {} lost; sent {:.2f} ms late at p99, {:.1f} at worst\n",
+                  totals.sent, totals.lost_by_harness, evidence.lateness_p99_ms, evidence.lateness_max_ms);
   if (evidence.history.path_jitter > 0s) {
-    text += fmt::format("Path jitter   {:.2f} ms, by which the windows of the upper bounds are shortened\n", scenario::to_millis(evidence.history.path_jitter));
+    text += fmt::format("Path jitter   {:.2f} ms, by which the windows of the upper bounds are shortened\n",
+                        scenario::to_millis(evidence.history.path_jitter));
   }
   return text;
 }
 
 std::string costs_text(const Costs& costs) {
-  std::string text = fmt::format("Control       {:.3f} MB, {:.0f} slice and demand entries (at most {:.0f}) and {:.0f} token requests a second; {} leases lost\n",
-      costs.control_bytes_per_second / 1e6, costs.entries_per_second, costs.most_entries_in_a_second, costs.token_requests_per_second, costs.leases_lost);
-  text += fmt::format("CPU           servers {:.1f} s, allocators {:.1f} s (the busiest {:.2f} cores), the lab {:.1f} s\n", costs.server_cpu_seconds,
-                      costs.allocator_cpu_seconds, costs.busiest_allocator_cores, costs.lab_cpu_seconds);
-  text += fmt::format("Memory        largest server {} MB, largest allocator {} MB\n", costs.largest_server_bytes / 1'000'000, costs.largest_allocator_bytes / 1'000'000);
-  if (costs.crashes > 0) text += fmt::format("CRASHES       {} nodes ended by themselves; see cluster/logs\n", costs.crashes);
+  std::string text = fmt::format(
+      "Control       {:.3f} MB, {:.0f} slice and demand entries (at most {:.0f}) and {:.0f} token requests a "
+      "second; {} leases lost\n",
+      costs.control_bytes_per_second / 1e6, costs.entries_per_second, costs.most_entries_in_a_second,
+      costs.token_requests_per_second, costs.leases_lost);
+  text += fmt::format(
+      "CPU           servers {:.1f} s, allocators {:.1f} s (the busiest {:.2f} cores), the lab {:.1f} s\n",
+      costs.server_cpu_seconds, costs.allocator_cpu_seconds, costs.busiest_allocator_cores,
+      costs.lab_cpu_seconds);
+  text += fmt::format("Memory        largest server {} MB, largest allocator {} MB\n",
+                      costs.largest_server_bytes / 1'000'000, costs.largest_allocator_bytes / 1'000'000);
+  if (costs.crashes > 0)
+    text += fmt::format("CRASHES       {} nodes ended by themselves; see cluster/logs\n", costs.crashes);
   return text;
 }
 
@@ -55,7 +67,8 @@ std::string conclusion(Outcome outcome, const std::vector<std::string>& invalid)
   return outcome == Outcome::kHeld ? "Every promise held.\n" : "A PROMISE WAS BROKEN.\n";
 }
 
-std::string report_json(const audit::Report& report, const Evidence& evidence, const std::vector<std::string>& invalid) {
+std::string report_json(const audit::Report& report, const Evidence& evidence,
+                        const std::vector<std::string>& invalid) {
   nlohmann::ordered_json json = {{"valid", invalid.empty()}, {"invalid_because", invalid}};
   json.update(audit::to_json(report));
   json["harness"] = {{"started_unix_ms", evidence.started_unix_ns / 1'000'000},
@@ -70,13 +83,18 @@ std::string report_json(const audit::Report& report, const Evidence& evidence, c
 
 }  // namespace
 
-absl::StatusOr<Outcome> judge(const scenario::Scenario& scenario, const Evidence& evidence, std::span<const audit::PacketRecord> packets,
-                              const std::filesystem::path& out, bool print_breakdown) {
-  const audit::Report report = audit::audit(scenario, evidence.history, packets, {.threads = usable_cores(), .traces = true});
+absl::StatusOr<Outcome> judge(const scenario::Scenario& scenario, const Evidence& evidence,
+                              std::span<const audit::PacketRecord> packets, const std::filesystem::path& out,
+                              bool print_breakdown) {
+  const audit::Report report =
+      audit::audit(scenario, evidence.history, packets, {.threads = usable_cores(), .traces = true});
   const std::vector<std::string> invalid = reasons_invalid(evidence, report.totals);
-  const Outcome outcome = !invalid.empty() ? Outcome::kInvalid : report.breaches.empty() ? Outcome::kHeld : Outcome::kBroken;
+  const Outcome outcome = !invalid.empty()          ? Outcome::kInvalid
+                          : report.breaches.empty() ? Outcome::kHeld
+                                                    : Outcome::kBroken;
   const PageText text{conclusion(outcome, invalid),
-                      verdict_text(report) + harness_text(evidence, report.totals) + (evidence.costs ? costs_text(*evidence.costs) : ""),
+                      verdict_text(report) + harness_text(evidence, report.totals) +
+                          (evidence.costs ? costs_text(*evidence.costs) : ""),
                       breakdown_text(report)};
   fmt::print("\n{}{}\n{}", print_breakdown ? text.breakdown + "\n" : "", text.verdicts, text.conclusion);
 

@@ -8,7 +8,8 @@ namespace {
 constexpr Duration kSettlePatience = 120s;
 
 Rate lowest_cap(const scenario::Scenario& scenario, Rate lowest) {
-  for (const scenario::Group& group : scenario.groups) lowest = std::min(lowest, std::ranges::min(group.limits.caps));
+  for (const scenario::Group& group : scenario.groups)
+    lowest = std::min(lowest, std::ranges::min(group.limits.caps));
   for (const scenario::Event& event : scenario.events) {
     if (const auto* const change = std::get_if<scenario::Change>(&event.what)) {
       for (const std::optional<Rate>& cap : change->caps) lowest = std::min(lowest, cap.value_or(lowest));
@@ -30,7 +31,9 @@ class LocalSite final : public Site {
     std::filesystem::remove_all(layout_.saved_disks(), ignored);
   }
 
-  absl::Status settle(std::uint64_t version) override { return cluster_->wait_until_settled(version, kSettlePatience); }
+  absl::Status settle(std::uint64_t version) override {
+    return cluster_->wait_until_settled(version, kSettlePatience);
+  }
   absl::StatusOr<AppliedFault> apply(const scenario::Fault& fault) override { return cluster_->apply(fault); }
   bool is_ready(NodeId node) const override { return cluster_->is_ready(node); }
   std::optional<NodeReport> report(NodeId node) const override { return cluster_->report(node); }
@@ -42,12 +45,14 @@ class LocalSite final : public Site {
 
 }  // namespace
 
-absl::StatusOr<std::unique_ptr<Site>> start_local_site(const scenario::Scenario& scenario, const std::filesystem::path& dir) {
+absl::StatusOr<std::unique_ptr<Site>> start_local_site(const scenario::Scenario& scenario,
+                                                       const std::filesystem::path& dir) {
   Site::Access access{.sink_for_each_server = true};
   TIDEGATE_ASSIGN(access.sinks, Sinks::open(Endpoint::loopback(0), scenario.servers));
   ClusterOptions options{.dir = dir, .servers = scenario.servers, .allocators = scenario.allocators};
   options.min_cap = lowest_cap(scenario, options.min_cap);
-  for (std::size_t i = 0; i < access.sinks->size(); ++i) options.next_hops.push_back(access.sinks->address(i));
+  for (std::size_t i = 0; i < access.sinks->size(); ++i)
+    options.next_hops.push_back(access.sinks->address(i));
   TIDEGATE_ASSIGN(std::unique_ptr<Cluster> cluster, Cluster::up(options));
   TIDEGATE_ASSIGN(access.api, local_cluster_options(dir));
   access.tolerated_dead = cluster->manifest().tolerated_dead;

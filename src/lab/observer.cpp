@@ -5,7 +5,7 @@
 namespace tidegate::lab {
 namespace {
 
-std::uint64_t total(const std::vector<NodeReport>& nodes, std::uint64_t NodeCounters::*counter) {
+std::uint64_t total(const std::vector<NodeReport>& nodes, std::uint64_t NodeCounters::* counter) {
   std::uint64_t sum = 0;
   for (const NodeReport& node : nodes) sum += node.gauges.counters.*counter;
   return sum;
@@ -21,12 +21,17 @@ std::uint64_t rise(std::uint64_t before, std::uint64_t after) { return std::max(
 }  // namespace
 
 Observer::Observer(const scenario::Scenario& scenario, const Site& site, Duration now)
-    : scenario_(scenario), site_(site), first_(take_look(now)), last_(first_), entries_{entries(first_.nodes)} {}
+    : scenario_(scenario),
+      site_(site),
+      first_(take_look(now)),
+      last_(first_),
+      entries_{entries(first_.nodes)} {}
 
 Observer::Look Observer::take_look(Duration now) const {
   Look look{now, from_seconds(static_cast<double>(std::clock()) / CLOCKS_PER_SEC)};
   for (std::uint16_t i = 0; i < scenario_.servers + scenario_.allocators; ++i) {
-    const auto report = site_.report(i < scenario_.servers ? server_id(i) : allocator_id(i - scenario_.servers));
+    const auto report =
+        site_.report(i < scenario_.servers ? server_id(i) : allocator_id(i - scenario_.servers));
     if (report) look.nodes.push_back(*report);
   }
   const Sinks& sinks = *site_.access().sinks;
@@ -40,10 +45,12 @@ void Observer::look(Duration now) {
     const std::uint64_t before = last_.nodes[s].gauges.counters.packets_overflowed;
     std::uint64_t& after = next.nodes[s].gauges.counters.packets_overflowed;
     after = std::max(before, after);
-    if (after > before) overflows_.push_back({static_cast<std::int32_t>(s), false, last_.at, now, after - before});
+    if (after > before)
+      overflows_.push_back({static_cast<std::int32_t>(s), false, last_.at, now, after - before});
   }
   for (std::size_t i = 0; i < next.sink_overflows.size(); ++i) {
-    const std::int32_t server = site_.access().sink_for_each_server ? static_cast<std::int32_t>(i) : Overflow::kAnyServer;
+    const std::int32_t server =
+        site_.access().sink_for_each_server ? static_cast<std::int32_t>(i) : Overflow::kAnyServer;
     const std::uint32_t packets = next.sink_overflows[i] - last_.sink_overflows[i];
     if (packets > 0) overflows_.push_back({server, true, last_.at, now, packets});
   }
@@ -54,18 +61,23 @@ void Observer::look(Duration now) {
 std::optional<Costs> Observer::costs() const {
   if (last_.nodes.empty()) return std::nullopt;
   const double seconds = to_seconds(last_.at - first_.at);
-  const auto added = [&](std::uint64_t NodeCounters::*counter) { return rise(total(first_.nodes, counter), total(last_.nodes, counter)); };
-  Costs costs{.control_bytes_per_second = static_cast<double>(added(&NodeCounters::control_bytes_sent)) / seconds,
-              .control_messages_per_second = static_cast<double>(added(&NodeCounters::control_messages_sent)) / seconds,
-              .entries_per_second = static_cast<double>(entries_.back() - entries_.front()) / seconds,
-              .token_requests_per_second = static_cast<double>(added(&NodeCounters::token_requests)) / seconds,
-              .lab_cpu_seconds = to_seconds(last_.lab_cpu - first_.lab_cpu),
-              .leases_lost = added(&NodeCounters::leases_lost),
-              .packets_cancelled = added(&NodeCounters::packets_cancelled)};
+  const auto added = [&](std::uint64_t NodeCounters::* counter) {
+    return rise(total(first_.nodes, counter), total(last_.nodes, counter));
+  };
+  Costs costs{
+      .control_bytes_per_second = static_cast<double>(added(&NodeCounters::control_bytes_sent)) / seconds,
+      .control_messages_per_second =
+          static_cast<double>(added(&NodeCounters::control_messages_sent)) / seconds,
+      .entries_per_second = static_cast<double>(entries_.back() - entries_.front()) / seconds,
+      .token_requests_per_second = static_cast<double>(added(&NodeCounters::token_requests)) / seconds,
+      .lab_cpu_seconds = to_seconds(last_.lab_cpu - first_.lab_cpu),
+      .leases_lost = added(&NodeCounters::leases_lost),
+      .packets_cancelled = added(&NodeCounters::packets_cancelled)};
   constexpr std::size_t kLooksInASecond = 1s / kPeriod;
   for (std::size_t i = 1; i < entries_.size(); ++i) {
     const std::uint64_t in_a_second = entries_[i] - entries_[i - std::min(i, kLooksInASecond)];
-    costs.most_entries_in_a_second = std::max(costs.most_entries_in_a_second, static_cast<double>(in_a_second));
+    costs.most_entries_in_a_second =
+        std::max(costs.most_entries_in_a_second, static_cast<double>(in_a_second));
   }
   for (std::size_t i = 0; i < last_.nodes.size(); ++i) {
     const NodeReport& node = last_.nodes[i];

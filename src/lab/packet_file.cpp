@@ -1,5 +1,6 @@
-// packets.zst: a header, then blocks of records, each a length and a checksummed Zstandard frame. Within a block,
-// times are differences and the records' bytes are sorted by position, which is what makes them compress.
+// packets.zst: a header, then blocks of records, each a length and a checksummed Zstandard frame. Within a
+// block, times are differences and the records' bytes are sorted by position, which is what makes them
+// compress.
 
 #include <zstd.h>
 
@@ -23,15 +24,19 @@ constexpr std::size_t kRecordBytes = sizeof(PacketRecord);
 constexpr std::string_view kFileName = "packets.zst";
 
 struct Header {
-  std::array<char, 8> magic = {'t', 'g', 'p', 'a', 'c', 'k', '0', '1'};  // The digits are the format's version.
+  std::array<char, 8> magic = {'t', 'g', 'p', 'a',
+                               'c', 'k', '0', '1'};  // The digits are the format's version.
   std::uint64_t records = 0;
 };
 
 // The two values that mean "not received" become 0 and 1, and so do not depend on the sending time.
 std::uint32_t pack_arrival(const PacketRecord& packet) {
-  return packet.received() ? std::max(packet.received_us, packet.sent_us) - packet.sent_us + 2 : ~packet.received_us;
+  return packet.received() ? std::max(packet.received_us, packet.sent_us) - packet.sent_us + 2
+                           : ~packet.received_us;
 }
-std::uint32_t unpack_arrival(std::uint32_t packed, std::uint32_t sent_us) { return packed < 2 ? ~packed : sent_us + packed - 2; }
+std::uint32_t unpack_arrival(std::uint32_t packed, std::uint32_t sent_us) {
+  return packed < 2 ? ~packed : sent_us + packed - 2;
+}
 
 void pack(std::span<const PacketRecord> block, std::vector<char>& planes) {
   planes.resize(block.size_bytes());
@@ -80,19 +85,22 @@ absl::Status write_packets(std::span<const PacketRecord> packets, const std::fil
   std::vector<char> frame(ZSTD_compressBound(kBlockRecords * kRecordBytes));
   for (std::size_t first = 0; first < packets.size() && file; first += kBlockRecords) {
     pack(packets.subspan(first, std::min(kBlockRecords, packets.size() - first)), planes);
-    std::uint64_t size = ZSTD_compress2(context.get(), frame.data(), frame.size(), planes.data(), planes.size());
+    std::uint64_t size =
+        ZSTD_compress2(context.get(), frame.data(), frame.size(), planes.data(), planes.size());
     if (ZSTD_isError(size) != 0) return absl::InternalError(ZSTD_getErrorName(size));
     file.write(bytes_of(size), sizeof size).write(frame.data(), static_cast<std::streamsize>(size));
   }
   return file.flush() ? absl::OkStatus() : errno_status((folder / kFileName).string());
 }
 
-absl::StatusOr<std::vector<PacketRecord>> read_packets(const scenario::Scenario& scenario, const std::filesystem::path& folder) {
+absl::StatusOr<std::vector<PacketRecord>> read_packets(const scenario::Scenario& scenario,
+                                                       const std::filesystem::path& folder) {
   const std::string path = folder / kFileName;
   std::ifstream file(path, std::ios::binary);
   if (!file) return errno_status(path);
   Header header;
-  if (!file.read(bytes_of(header), sizeof header) || header.magic != Header{}.magic || header.records > PacketRecord::kLostByHarness) {
+  if (!file.read(bytes_of(header), sizeof header) || header.magic != Header{}.magic ||
+      header.records > PacketRecord::kLostByHarness) {
     return scenario::invalid("{}: this version of tidegate did not write it", path);
   }
   std::vector<PacketRecord> packets;

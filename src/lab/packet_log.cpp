@@ -11,13 +11,16 @@ namespace {
 using audit::PacketRecord;
 
 std::uint32_t recorded(Duration at) {
-  return static_cast<std::uint32_t>(std::clamp<std::int64_t>(to_micros(at), 0, PacketRecord::kLostByHarness - 1));
+  return static_cast<std::uint32_t>(
+      std::clamp<std::int64_t>(to_micros(at), 0, PacketRecord::kLostByHarness - 1));
 }
 
 }  // namespace
 
 PacketLog::PacketLog(std::size_t capacity)
-    : run_(random_seed()), capacity_(capacity), records_(static_cast<PacketRecord*>(std::calloc(capacity, sizeof(PacketRecord)))) {
+    : run_(random_seed()),
+      capacity_(capacity),
+      records_(static_cast<PacketRecord*>(std::calloc(capacity, sizeof(PacketRecord)))) {
   if (records_ == nullptr) throw std::bad_alloc();
 }
 
@@ -35,12 +38,15 @@ void PacketLog::note_sent(const Identity& identity, std::uint32_t row, Duration 
   record.bytes = identity.bytes;
 }
 
-void PacketLog::note_unsent(std::uint32_t number) { records_[number].received_us = ~PacketRecord::kLostByHarness; }
+void PacketLog::note_unsent(std::uint32_t number) {
+  records_[number].received_us = ~PacketRecord::kLostByHarness;
+}
 
 PacketLog::Arrival PacketLog::note_received(const Identity& identity, Duration at) {
   if (identity.run != run_ || identity.number >= capacity_) return Arrival::kForeign;
   std::uint32_t nothing = 0;
-  const bool first = std::atomic_ref(records_[identity.number].received_us).compare_exchange_strong(nothing, ~recorded(at), std::memory_order_relaxed);
+  const bool first = std::atomic_ref(records_[identity.number].received_us)
+                         .compare_exchange_strong(nothing, ~recorded(at), std::memory_order_relaxed);
   return first ? Arrival::kFirst : Arrival::kRepeat;
 }
 

@@ -47,8 +47,8 @@ class PacketLog {
   std::uint64_t run_;
   std::size_t capacity_;
   std::atomic<std::size_t> claimed_ = 0;
-  // Zeroed pages that take memory only once used. Until finish(), `received_us` is kept inverted, so that zero
-  // means "not received" without a generator's writing it.
+  // Zeroed pages that take memory only once used. Until finish(), `received_us` is kept inverted, so that
+  // zero means "not received" without a generator's writing it.
   std::unique_ptr<audit::PacketRecord[], Free> records_;
 };
 

@@ -6,7 +6,7 @@
 namespace tidegate::lab {
 namespace {
 
-constexpr std::uint64_t kProbesPerSecond = 100;  // Through each server.
+constexpr std::uint64_t kProbesPerSecond = 100;      // Through each server.
 constexpr std::uint32_t kProbeSource = 0xc000'02fd;  // 192.0.2.253, and the next address is the destination.
 
 }  // namespace
@@ -20,7 +20,8 @@ void add_probes(scenario::Scenario& scenario) {
                            .servers = scenario::server_range(0, scenario.servers)});
 }
 
-std::optional<Duration> measure_path_jitter(const scenario::Scenario& scenario, const audit::History& history, std::span<const audit::PacketRecord> packets) {
+std::optional<Duration> measure_path_jitter(const scenario::Scenario& scenario, const audit::History& history,
+                                            std::span<const audit::PacketRecord> packets) {
   const audit::Fleet fleet = audit::replay_fleet(scenario, history);
   std::vector<Duration> delays;
   for (const audit::PacketRecord& packet : packets) {

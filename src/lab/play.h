@@ -17,6 +17,7 @@ namespace tidegate::lab {
 [[nodiscard]] absl::StatusOr<std::size_t> records_needed(const scenario::Scenario& scenario);
 
 // Plays the traffic and events on a site that has the groups already: at `start`, or as soon as it can.
-[[nodiscard]] Evidence play(const scenario::Scenario& scenario, Site& site, PacketLog& log, Notebook& notebook, std::optional<RunClock::Wall::time_point> start);
+[[nodiscard]] Evidence play(const scenario::Scenario& scenario, Site& site, PacketLog& log,
+                            Notebook& notebook, std::optional<RunClock::Wall::time_point> start);
 
 }  // namespace tidegate::lab

@@ -52,7 +52,8 @@ class RemoteSite final : public Site {
 
   absl::Status settle(std::uint64_t version) override {
     TIDEGATE_ASSIGN(const Rollout rollout, client_.wait_until_applied(version, kSettlePatience));
-    if (!rollout.stragglers.empty()) return absl::UnavailableError(rollout.stragglers.front() + " has not applied the groups");
+    if (!rollout.stragglers.empty())
+      return absl::UnavailableError(rollout.stragglers.front() + " has not applied the groups");
     std::this_thread::sleep_for(kTimeToLease);
     return absl::OkStatus();
   }
@@ -85,16 +86,19 @@ class RemoteSite final : public Site {
   static void follow(FaultAction action, ProcessState& state) {
     const bool starts = action == FaultAction::kStart && state == ProcessState::kDown;
     const bool resumes = action == FaultAction::kResume && state == ProcessState::kPaused;
-    if (starts || resumes || action == FaultAction::kWipe || action == FaultAction::kRewind) state = ProcessState::kRunning;
+    if (starts || resumes || action == FaultAction::kWipe || action == FaultAction::kRewind)
+      state = ProcessState::kRunning;
     if (action == FaultAction::kKill || action == FaultAction::kStop) state = ProcessState::kDown;
     if (action == FaultAction::kPause && state == ProcessState::kRunning) state = ProcessState::kPaused;
   }
 
   void find_leader() {
     fleet_.leader.reset();
-    for (const auto deadline = Wall::now() + kElectionPatience; Wall::now() < deadline; std::this_thread::sleep_for(50ms)) {
+    for (const auto deadline = Wall::now() + kElectionPatience; Wall::now() < deadline;
+         std::this_thread::sleep_for(50ms)) {
       auto status = region_status(client_);
-      if (status.ok() && (*status)["leader"].is_string()) fleet_.leader = parse_node_id((*status)["leader"].get<std::string>());
+      if (status.ok() && (*status)["leader"].is_string())
+        fleet_.leader = parse_node_id((*status)["leader"].get<std::string>());
       if (fleet_.leader && fleet_.leader->index < fleet_.allocators.size()) return;
     }
     fleet_.leader.reset();
@@ -105,7 +109,8 @@ class RemoteSite final : public Site {
   scenario::FleetState fleet_;
 };
 
-absl::Status read_manifest(const scenario::Scenario& scenario, const std::filesystem::path& path, Site::Access& access) try {
+absl::Status read_manifest(const scenario::Scenario& scenario, const std::filesystem::path& path,
+                           Site::Access& access) try {
   TIDEGATE_ASSIGN(const std::string text, read_small_file(path));
   const nlohmann::json json = nlohmann::json::parse(text);
   if (json.at("servers").size() != scenario.servers || json.at("allocators").size() != scenario.allocators) {
@@ -114,32 +119,42 @@ absl::Status read_manifest(const scenario::Scenario& scenario, const std::filesy
   access.api.token = json.at("token");
   for (const auto& allocator : json.at("allocators")) access.api.endpoints.push_back(allocator.at("admin"));
   for (const auto& server : json.at("servers")) {
-    if (server.at("id") != fmt::format("s{}", access.servers.size())) return invalid("the servers must be s0, s1, ... in order");
+    if (server.at("id") != fmt::format("s{}", access.servers.size()))
+      return invalid("the servers must be s0, s1, ... in order");
     TIDEGATE_ASSIGN(access.servers.emplace_back(), Endpoint::resolve(server.at("data").get<std::string>()));
-    if (access.servers.back().family() != access.servers.front().family()) return invalid("the data ports must all be IPv4 or all IPv6");
+    if (access.servers.back().family() != access.servers.front().family())
+      return invalid("the data ports must all be IPv4 or all IPv6");
   }
   return absl::OkStatus();
 } catch (const nlohmann::json::parse_error&) {
-  return invalid("this is not valid JSON");  // The library's message would quote the text, which holds the token.
+  return invalid(
+      "this is not valid JSON");  // The library's message would quote the text, which holds the token.
 } catch (const nlohmann::json::exception& error) {
   return invalid("{}", error.what());
 }
 
 }  // namespace
 
-absl::StatusOr<std::unique_ptr<Site>> open_remote_site(const scenario::Scenario& scenario, const RemoteOptions& options) {
-  const auto is_fault = [](const scenario::Event& event) { return std::holds_alternative<scenario::Fault>(event.what); };
-  if (options.hook.empty() && std::ranges::any_of(scenario.events, is_fault)) return invalid("the scenario has faults, so it needs --hook");
+absl::StatusOr<std::unique_ptr<Site>> open_remote_site(const scenario::Scenario& scenario,
+                                                       const RemoteOptions& options) {
+  const auto is_fault = [](const scenario::Event& event) {
+    return std::holds_alternative<scenario::Fault>(event.what);
+  };
+  if (options.hook.empty() && std::ranges::any_of(scenario.events, is_fault))
+    return invalid("the scenario has faults, so it needs --hook");
   Site::Access access;
-  if (auto status = read_manifest(scenario, options.manifest, access); !status.ok()) return in_context(options.manifest.string(), status);
+  if (auto status = read_manifest(scenario, options.manifest, access); !status.ok())
+    return in_context(options.manifest.string(), status);
   access.api.connection = options.connection;
   TIDEGATE_ASSIGN(const Endpoint sink, Endpoint::resolve(options.sink));
   TIDEGATE_ASSIGN(access.sinks, Sinks::open(sink, kSinkSockets));
   TIDEGATE_ASSIGN(ApiClient client, ApiClient::create(access.api));
   TIDEGATE_ASSIGN(nlohmann::json status, region_status(client));
-  if (status["servers"].size() != scenario.servers) return invalid("the region's roster has {} servers, not {}", status["servers"].size(), scenario.servers);
+  if (status["servers"].size() != scenario.servers)
+    return invalid("the region's roster has {} servers, not {}", status["servers"].size(), scenario.servers);
   access.tolerated_dead = status.value("tolerated_dead", 0U);
-  return std::make_unique<RemoteSite>(std::move(access), std::move(client), options.hook, scenario.allocators);
+  return std::make_unique<RemoteSite>(std::move(access), std::move(client), options.hook,
+                                      scenario.allocators);
 }
 
 }  // namespace tidegate::lab

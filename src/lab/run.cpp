@@ -22,29 +22,38 @@ constexpr Duration kLargestPathJitter = 10ms;  // As much again as strict mode t
 // No report of an earlier run may be taken for this one's.
 absl::Status prepare_folder(const Scenario& scenario, const fs::path& out) {
   std::error_code ignored;
-  for (const char* name : {"report.json", "report.html", "plot.svg", "records/evidence.json", "records/packets.zst"}) fs::remove(out / name, ignored);
+  for (const char* name :
+       {"report.json", "report.html", "plot.svg", "records/evidence.json", "records/packets.zst"})
+    fs::remove(out / name, ignored);
   return write_scenario(scenario, out / "records");
 }
 
 absl::Status load_groups(const Scenario& scenario, Site& site) {
   TIDEGATE_ASSIGN(ApiClient client, ApiClient::create(site.access().api));
-  const auto version = scenario.groups.empty() ? absl::StatusOr<std::uint64_t>(0) : client.load_groups(scenario.groups);
+  const auto version =
+      scenario.groups.empty() ? absl::StatusOr<std::uint64_t>(0) : client.load_groups(scenario.groups);
   return version.ok() ? site.settle(*version) : in_context("cannot load the groups", version.status());
 }
 
 absl::StatusOr<Evidence> play_on_site(const Scenario& scenario, const RunOptions& options, PacketLog& log) {
   Notebook notebook(options.quiet);
   const bool local = options.remote.manifest.empty();
-  notebook.announce(fmt::format("{} {} servers and {} allocators, and loading {} groups", local ? "Starting" : "Attaching to", scenario.servers, scenario.allocators, scenario.groups.size()));
+  notebook.announce(fmt::format("{} {} servers and {} allocators, and loading {} groups",
+                                local ? "Starting" : "Attaching to", scenario.servers, scenario.allocators,
+                                scenario.groups.size()));
   const auto begun = RunClock::Steady::now();
-  TIDEGATE_ASSIGN(const std::unique_ptr<Site> site, local ? start_local_site(scenario, options.out / "cluster") : open_remote_site(scenario, options.remote));
+  TIDEGATE_ASSIGN(const std::unique_ptr<Site> site, local
+                                                        ? start_local_site(scenario, options.out / "cluster")
+                                                        : open_remote_site(scenario, options.remote));
   TIDEGATE_TRY(load_groups(scenario, *site));
   const double startup_seconds = to_seconds(RunClock::Steady::now() - begun);
 
   std::optional<Wall::time_point> start;
   if (options.start_unix_ms) start = Wall::time_point{std::chrono::milliseconds{*options.start_unix_ms}};
-  if (start && *start < Wall::now()) return absl::DeadlineExceededError("the time of --start-at passed before the region was ready");
-  notebook.announce(fmt::format("Ready after {:.1f} s; playing {:g} s of traffic", startup_seconds, to_seconds(scenario.duration)));
+  if (start && *start < Wall::now())
+    return absl::DeadlineExceededError("the time of --start-at passed before the region was ready");
+  notebook.announce(fmt::format("Ready after {:.1f} s; playing {:g} s of traffic", startup_seconds,
+                                to_seconds(scenario.duration)));
   Evidence evidence = play(scenario, *site, log, notebook, start);
   evidence.startup_seconds = startup_seconds;
   evidence.probed = !local;
@@ -52,12 +61,16 @@ absl::StatusOr<Evidence> play_on_site(const Scenario& scenario, const RunOptions
   return evidence;
 }
 
-void allow_for_paths(const Scenario& scenario, std::span<const audit::PacketRecord> packets, Evidence& evidence) {
+void allow_for_paths(const Scenario& scenario, std::span<const audit::PacketRecord> packets,
+                     Evidence& evidence) {
   const std::optional<Duration> jitter = measure_path_jitter(scenario, evidence.history, packets);
   evidence.history.path_jitter = std::min(jitter.value_or(0s), kLargestPathJitter);
-  if (!jitter) evidence.complaints.emplace_back("no probe reached the sink; is --sink every server's next hop?");
+  if (!jitter)
+    evidence.complaints.emplace_back("no probe reached the sink; is --sink every server's next hop?");
   if (jitter > kLargestPathJitter) {
-    evidence.complaints.push_back(fmt::format("the delay on the way to the sink varied by {} ms, and the limit is {}", *jitter / 1ms, kLargestPathJitter / 1ms));
+    evidence.complaints.push_back(
+        fmt::format("the delay on the way to the sink varied by {} ms, and the limit is {}", *jitter / 1ms,
+                    kLargestPathJitter / 1ms));
   }
 }
 
@@ -75,7 +88,8 @@ absl::StatusOr<Outcome> run(const RunOptions& options) {
   const std::span<audit::PacketRecord> packets = log.finish();
   mark_overflows(scenario, evidence, packets);
   TIDEGATE_TRY(write_evidence(evidence, options.out / "records"));
-  auto saved = std::async(std::launch::async, [&] { return write_packets(packets, options.out / "records"); });
+  auto saved =
+      std::async(std::launch::async, [&] { return write_packets(packets, options.out / "records"); });
   if (evidence.probed) allow_for_paths(scenario, packets, evidence);
   auto outcome = judge(scenario, evidence, packets, options.out, options.breakdown);
   TIDEGATE_TRY(saved.get());

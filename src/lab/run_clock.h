@@ -15,7 +15,8 @@ class RunClock {
   using Wall = std::chrono::system_clock;
   using Steady = std::chrono::steady_clock;
 
-  explicit RunClock(Wall::time_point start) : wall_start_(start), start_(Steady::now() + (start - Wall::now())) {}
+  explicit RunClock(Wall::time_point start)
+      : wall_start_(start), start_(Steady::now() + (start - Wall::now())) {}
 
   [[nodiscard]] Duration now() const { return Steady::now() - start_; }
   [[nodiscard]] Duration of(Wall::time_point time) const { return time - wall_start_; }

@@ -26,7 +26,8 @@ class Sinks::Reader {
   Reader(Sinks& sinks, const RunClock& clock, PacketLog& log) : sinks_(sinks), clock_(clock), log_(log) {
     for (std::size_t i = 0; i < kBatch; ++i) {
       slots_[i].piece = {slots_[i].start.data(), slots_[i].start.size()};
-      messages_[i].msg_hdr = {nullptr, 0, &slots_[i].piece, 1, slots_[i].control.data(), slots_[i].control.size()};
+      messages_[i].msg_hdr = {
+          nullptr, 0, &slots_[i].piece, 1, slots_[i].control.data(), slots_[i].control.size()};
     }
   }
 
@@ -66,7 +67,8 @@ class Sinks::Reader {
       ++sinks_.foreign_;
       return 0;
     }
-    if (arrival == PacketLog::Arrival::kRepeat || message.msg_len != kVxlanOverhead + identity.bytes) ++sinks_.spoilt_;
+    if (arrival == PacketLog::Arrival::kRepeat || message.msg_len != kVxlanOverhead + identity.bytes)
+      ++sinks_.spoilt_;
     return identity.bytes;
   }
 
@@ -82,7 +84,8 @@ absl::StatusOr<std::unique_ptr<Sinks>> Sinks::open(const Endpoint& local, std::s
   while (sinks->size() < sockets) {
     Fd socket = open_socket(local.family(), SOCK_DGRAM);
     if (!socket || !set_option(socket, SOL_SOCKET, SO_REUSEPORT, local.port() != 0) ||
-        !set_option(socket, SOL_SOCKET, SO_TIMESTAMPNS, 1) || bind(socket.get(), local.data(), local.size()) != 0) {
+        !set_option(socket, SOL_SOCKET, SO_TIMESTAMPNS, 1) ||
+        bind(socket.get(), local.data(), local.size()) != 0) {
       return errno_status("cannot open a sink on " + local.to_string());
     }
     sinks->roomy_ &= enlarge_buffers(socket, kSocketBytes) >= kRoomyBytes;
@@ -91,11 +94,14 @@ absl::StatusOr<std::unique_ptr<Sinks>> Sinks::open(const Endpoint& local, std::s
   return sinks;
 }
 
-std::string Sinks::address(std::size_t socket) const { return Endpoint::of_socket(sockets_[socket].get()).to_string(); }
+std::string Sinks::address(std::size_t socket) const {
+  return Endpoint::of_socket(sockets_[socket].get()).to_string();
+}
 
 std::uint32_t Sinks::overflowed(std::size_t socket) const { return datagrams_overflowed(sockets_[socket]); }
 
-void Sinks::run(std::uint32_t part, std::uint32_t parts, const RunClock& clock, PacketLog& log, const std::stop_token& stop) {
+void Sinks::run(std::uint32_t part, std::uint32_t parts, const RunClock& clock, PacketLog& log,
+                const std::stop_token& stop) {
   std::vector<pollfd> watched;
   for (std::size_t i = part; i < size(); i += parts) watched.push_back({sockets_[i].get(), POLLIN, 0});
   Reader reader(*this, clock, log);

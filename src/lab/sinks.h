@@ -14,17 +14,20 @@
 
 namespace tidegate::lab {
 
-// The sockets that servers forward to. Packets are timed by the kernel as they arrive, so reading them can wait.
+// The sockets that servers forward to. Packets are timed by the kernel as they arrive, so reading them can
+// wait.
 class Sinks {
  public:
   // With port 0, each socket takes a port of its own. Otherwise they share the port, and the kernel picks.
-  [[nodiscard]] static absl::StatusOr<std::unique_ptr<Sinks>> open(const Endpoint& local, std::size_t sockets);
+  [[nodiscard]] static absl::StatusOr<std::unique_ptr<Sinks>> open(const Endpoint& local,
+                                                                   std::size_t sockets);
 
   [[nodiscard]] std::size_t size() const { return sockets_.size(); }
   [[nodiscard]] std::string address(std::size_t socket) const;
 
   // Reads the sockets whose number is `part` modulo `parts` until told to stop, and then empties them.
-  void run(std::uint32_t part, std::uint32_t parts, const RunClock& clock, PacketLog& log, const std::stop_token& stop);
+  void run(std::uint32_t part, std::uint32_t parts, const RunClock& clock, PacketLog& log,
+           const std::stop_token& stop);
 
   [[nodiscard]] std::uint32_t overflowed(std::size_t socket) const;
   [[nodiscard]] std::uint64_t bytes_received() const { return bytes_received_; }

@@ -48,7 +48,8 @@ class Site {
 };
 
 // Starts a region on loopback. It ends with the site, or with this process however that ends.
-[[nodiscard]] absl::StatusOr<std::unique_ptr<Site>> start_local_site(const scenario::Scenario& scenario, const std::filesystem::path& dir);
+[[nodiscard]] absl::StatusOr<std::unique_ptr<Site>> start_local_site(const scenario::Scenario& scenario,
+                                                                     const std::filesystem::path& dir);
 
 struct RemoteOptions {
   std::filesystem::path manifest;  // A cluster.json.
@@ -58,6 +59,7 @@ struct RemoteOptions {
 };
 
 // Attaches to a region that is running on the operator's own hosts.
-[[nodiscard]] absl::StatusOr<std::unique_ptr<Site>> open_remote_site(const scenario::Scenario& scenario, const RemoteOptions& options);
+[[nodiscard]] absl::StatusOr<std::unique_ptr<Site>> open_remote_site(const scenario::Scenario& scenario,
+                                                                     const RemoteOptions& options);
 
 }  // namespace tidegate::lab

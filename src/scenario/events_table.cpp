@@ -71,7 +71,8 @@ class EventReader {
     if (group == groups_.end())
       return invalid("target: groups.csv has no group {}", excerpt(line.cells[kTarget]));
     Change change{static_cast<ChangeAction>(action - kChangeNames.begin()), group->second};
-    if (auto status = read_value(line.cells[kValue], change); !status.ok()) return in_context("value", status);
+    if (auto status = read_value(line.cells[kValue], change); !status.ok())
+      return in_context("value", status);
     return Event{*at, std::move(change)};
   }
 
