@@ -21,3 +21,5 @@ foreach(component_list IN LISTS component_lists)
 endforeach()
 
 add_subdirectory(bench EXCLUDE_FROM_ALL)
+
+include(cmake/install.cmake)

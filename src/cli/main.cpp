@@ -5,6 +5,9 @@
 #include <cstdio>
 #include <exception>
 
+#include "cli/reference.h"
+#include "cli/region_commands.h"
+#include "commands/commands.h"
 #include "lab/commands.h"
 
 namespace {
@@ -15,7 +18,10 @@ int run(int argc, char** argv) {
   CLI::App app{"One bandwidth cap for many IP addresses, enforced across many servers.", "tidegate"};
   app.set_version_flag("--version", "tidegate " TIDEGATE_VERSION);
   app.require_subcommand(1);
+  tidegate::add_region_commands(app);
+  tidegate::add_operator_commands(app);
   tidegate::add_lab_commands(app);
+  tidegate::add_reference_commands(app);
 
   try {
     app.parse(argc, argv);

@@ -1,1 +1,1 @@
-tidegate_component(daemon LINK tidegate_http tidegate_net tidegate_packet)
+tidegate_component(daemon LINK tidegate_admin tidegate_http tidegate_net tidegate_node tidegate_packet tidegate_store)

@@ -11,6 +11,7 @@
 #include "net/clock.h"
 #include "net/secrets.h"
 #include "node/allocator_node.h"
+#include "slices/service.h"
 #include "store/file_disk.h"
 
 namespace tidegate {
@@ -114,10 +115,11 @@ void AllocatorDaemon::turn(Instant latest) {
   deadline_ = control_->flush(*node_);
   const Instant now = local_now();
   if (now >= next_review_) review(now);
-  const Gauges gauges{.counters = control_->with_own_counters({}),
-                      .applied_version = node_->applied_version(),
-                      .leader_term = node_->leader_term(),
-                      .ready = node_->serving(now)};
+  const Gauges gauges{
+      .counters = control_->with_own_counters({.slice_entries = node_->slices().stats().slice_entries}),
+      .applied_version = node_->applied_version(),
+      .leader_term = node_->leader_term(),
+      .ready = node_->serving(now)};
   process_.publish(gauges);
 }
 

@@ -93,6 +93,8 @@ Gauges ServerHost::gauges() const {
                 .leased = status_.footing == Footing::kLeased,
                 .vouched = status_.vouched};
   gauges.counters.leases_lost = status_.counters.leases_lost;
+  gauges.counters.demand_entries = status_.counters.demand_entries;
+  gauges.counters.token_requests = status_.counters.token_requests;
   return gauges;
 }
 

@@ -28,7 +28,11 @@ std::size_t stream_cost(const Endpoint& to, std::size_t frame_bytes) {
 }
 
 // Whether the message is of a kind that must not wait behind a bulk transfer or a retransmission.
-bool is_urgent(const wire::Envelope& message) { return message.has_lease() || message.has_slice(); }
+bool is_urgent(const wire::Envelope& message) {
+  if (!message.has_consensus()) return message.has_lease() || message.has_slice();
+  const wire::ConsensusMessage& body = message.consensus();
+  return !body.has_append() && !body.has_snapshot_chunk() && !body.has_forward();
+}
 
 }  // namespace
 

@@ -1,0 +1,43 @@
+# What `cmake --install` puts in place, and the Debian package that `cpack` makes of it.
+include(CMakePackageConfigHelpers)
+include(GNUInstallDirs)
+
+set(made ${CMAKE_BINARY_DIR}/packaging)
+file(MAKE_DIRECTORY ${made})
+add_custom_command(OUTPUT ${made}/tidegate.1.gz ${made}/tidegate.bash DEPENDS tidegate
+  COMMAND tidegate manual > ${made}/tidegate.1
+  COMMAND gzip -9nf ${made}/tidegate.1
+  COMMAND tidegate completion > ${made}/tidegate.bash)
+add_custom_target(installable ALL DEPENDS tidegate_library ${made}/tidegate.1.gz ${made}/tidegate.bash)
+
+install(TARGETS tidegate)
+install(PROGRAMS packaging/tidegate-demo TYPE BIN)
+install(DIRECTORY examples/ DESTINATION ${CMAKE_INSTALL_DATADIR}/tidegate)
+install(FILES ${made}/tidegate.1.gz DESTINATION ${CMAKE_INSTALL_MANDIR}/man1)
+install(FILES ${made}/tidegate.bash DESTINATION ${CMAKE_INSTALL_DATADIR}/bash-completion/completions RENAME tidegate)
+install(FILES packaging/tidegate-server@.service packaging/tidegate-allocator@.service DESTINATION lib/systemd/system)
+install(FILES packaging/sysctl.conf DESTINATION lib/sysctl.d RENAME 30-tidegate.conf)
+install(DIRECTORY docs TYPE DOC)
+install(FILES README.md TYPE DOC OPTIONAL)
+
+install(TARGETS tidegate_library EXPORT tidegate)
+install(DIRECTORY include/ TYPE INCLUDE)
+set(package_folder ${CMAKE_INSTALL_LIBDIR}/cmake/tidegate)
+install(EXPORT tidegate NAMESPACE tidegate:: FILE tidegate-config.cmake DESTINATION ${package_folder})
+write_basic_package_version_file(${made}/tidegate-config-version.cmake COMPATIBILITY SameMinorVersion)
+install(FILES ${made}/tidegate-config-version.cmake DESTINATION ${package_folder})
+
+set(CPACK_GENERATOR DEB)
+set(CPACK_PACKAGE_CONTACT "The tidegate project")
+set(CPACK_PACKAGE_DESCRIPTION_SUMMARY "distributed bandwidth limiter")
+set(CPACK_PACKAGE_DESCRIPTION "One bandwidth cap for many IP addresses, enforced across many servers.")
+set(CPACK_PACKAGE_DIRECTORY ${CMAKE_BINARY_DIR})
+set(CPACK_STRIP_FILES ON)
+set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
+set(CPACK_DEBIAN_PACKAGE_SECTION net)
+set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
+set(CPACK_DEBIAN_PACKAGE_GENERATE_SHLIBS ON)
+set(CPACK_DEBIAN_PACKAGE_DEPENDS passwd)
+set(CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA ${PROJECT_SOURCE_DIR}/packaging/postinst)
+set(CPACK_DEBIAN_PACKAGE_CONTROL_STRICT_PERMISSION ON)
+include(CPack)

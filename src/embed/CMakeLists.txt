@@ -1,0 +1,15 @@
+# libtidegate exports the C interface alone, so its users need none of its dependencies' headers.
+add_library(tidegate_library SHARED library.cpp)
+target_link_libraries(tidegate_library PRIVATE tidegate_daemon)
+target_link_options(tidegate_library PRIVATE LINKER:--exclude-libs,ALL LINKER:--as-needed)
+target_include_directories(tidegate_library PUBLIC
+  $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include> $<INSTALL_INTERFACE:include>)
+set_target_properties(tidegate_library PROPERTIES
+  OUTPUT_NAME tidegate EXPORT_NAME tidegate VERSION ${PROJECT_VERSION} SOVERSION 0
+  CXX_VISIBILITY_PRESET hidden VISIBILITY_INLINES_HIDDEN ON)
+
+if(BUILD_TESTING)
+  # A test also builds it the way a user would, against an installed copy.
+  add_executable(example_forwarder ${PROJECT_SOURCE_DIR}/examples/forwarder/forwarder.c)
+  target_link_libraries(example_forwarder PRIVATE tidegate_library)
+endif()
