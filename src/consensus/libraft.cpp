@@ -1,5 +1,6 @@
 #include "consensus/libraft.h"
 
+#include <algorithm>
 #include <cstring>
 #include <string>
 
@@ -166,6 +167,9 @@ LibRaft::LibRaft(Instant now, NodeIndex self, std::uint32_t seed, Duration heart
   raft_seed(raft_.get(), seed);
   raft_set_pre_vote(raft_.get(), true);
   raft_set_heartbeat_timeout(raft_.get(), static_cast<unsigned>(heartbeat / 1ms));
+
+  // libraft offers a snapshot once. After a newer one it ignores the follower's refusals until this has passed.
+  raft_set_install_snapshot_timeout(raft_.get(), static_cast<unsigned>(4 * heartbeat / 1ms));
   raft_set_max_inflight_entries(raft_.get(), kMaxEntriesInFlight);
   start(now);
 }
@@ -296,6 +300,8 @@ void LibRaft::return_to_pre_vote() {
   raft_->candidate_state.in_pre_vote = true;
   raft_->candidate_state.disrupt_leader = false;
 }
+
+void LibRaft::lower_commit_index(Index at_most) { raft_->commit_index = std::min<Index>(raft_->commit_index, at_most); }
 
 LibRaft::State LibRaft::state() const {
   if (raft_->state == RAFT_LEADER) return State::kLeader;

@@ -52,6 +52,7 @@ class LibRaft {
   void set_election_timeout(Duration timeout);
   void restart_election_timer(Instant now);
   void return_to_pre_vote();
+  void lower_commit_index(Index at_most);
 
   [[nodiscard]] State state() const;
   [[nodiscard]] Instant deadline() const;

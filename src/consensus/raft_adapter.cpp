@@ -144,6 +144,9 @@ bool RaftAdapter::hear_leader(Instant now, NodeIndex from, Term term) {
   empty.mutable_append()->set_term(term);
   raft_->receive(now, from, empty);
   std::ignore = raft_->take_output();
+
+  // What this replica committed as leader may have gone with another's old disk, and libraft would shut down.
+  raft_->lower_commit_index(log_.stable());
   leader_ = from;
   leader_term_ = term;
   leader_heard_at_ = now;

@@ -1,0 +1,112 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <optional>
+#include <random>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "consensus/list_machine.h"
+#include "consensus/replica.h"
+#include "consensus/witness.h"
+
+namespace tidegate::consensus {
+
+struct WorldOptions {
+  std::uint64_t seed = 1;
+  int replicas = 3;
+  int servers = 5;
+  Duration delay = 200us;  // One way, and up to `jitter` more.
+  Duration jitter = 200us;
+  double loss = 0;
+  double duplication = 0;
+  Duration disk_time = 1ms;  // Up to twice this.
+  std::size_t snapshot_after_bytes = std::size_t{2} << 20;
+};
+
+// Replicas and witnesses on a simulated network, clock and disks. Whatever a test does, it checks that all
+// replicas apply one sequence, that no command is applied twice or after its refusal, and that reads are
+// fresh.
+class World {
+ public:
+  static constexpr int kReplicaSlots = 8;
+
+  enum class DiskFault : std::uint8_t { kNone, kFull, kStuck };
+
+  // Filled in when the call ends.
+  using Outcome = std::shared_ptr<std::optional<absl::Status>>;
+
+  // Starts every node, each founder with the order to bootstrap.
+  explicit World(WorldOptions options);
+  ~World();
+  World(const World&) = delete;
+  World& operator=(const World&) = delete;
+
+  void run_for(Duration span);
+  bool run_until(const std::function<bool()>& done, Duration limit);
+  [[nodiscard]] Instant now() const { return now_; }
+
+  void start(NodeId node, bool trust_disk = false);
+  void kill(NodeId node);
+  void pause(NodeId node, Duration span);
+  [[nodiscard]] bool running(NodeId node) const;
+
+  void cut(NodeId from, NodeId to) { cuts_.insert({from, to}); }
+  void isolate(NodeId node);
+  void heal() { cuts_.clear(); }
+
+  [[nodiscard]] DiskContents& disk(int replica);
+  void set_disk_fault(int replica, DiskFault fault);
+
+  // Sees every message that is sent, and drops it by returning false.
+  std::function<bool(NodeId from, NodeId to, const wire::ConsensusMessage&)> filter;
+
+  Outcome submit(int replica, std::string command = {});
+  Outcome read(int replica);
+
+  // Whether the call succeeds within its timeout.
+  bool succeeds(const Outcome& outcome);
+
+  [[nodiscard]] Replica& replica(int index);
+  [[nodiscard]] const ListMachine& machine(int index) const;
+  [[nodiscard]] std::optional<int> leader();
+
+  // Runs until the running replicas are current under one leader, with every running server as a witness.
+  // Returns the leader, or -1.
+  int settle();
+
+  [[nodiscard]] const std::vector<std::string>& history() const { return history_; }
+  [[nodiscard]] const std::vector<std::string>& violations() const { return violations_; }
+  [[nodiscard]] std::string describe();
+  [[nodiscard]] std::mt19937_64& random() { return random_; }
+  [[nodiscard]] WorldOptions& options() { return options_; }
+
+ private:
+  class Host;
+  using Task = std::function<void()>;
+
+  [[nodiscard]] Host& host(NodeId node) const { return *hosts_.at(node); }
+  [[nodiscard]] Duration up_to(Duration span);
+  [[nodiscard]] bool chance(double probability);
+  void at(Instant time, Task task) { events_.emplace(time, std::move(task)); }
+  void transmit(NodeId from, NodeId to, const wire::ConsensusMessage& message);
+  void on_apply(std::size_t position, const std::string& command);
+
+  WorldOptions options_;
+  std::mt19937_64 random_;
+  Instant now_{1h};
+  std::multimap<Instant, Task> events_;
+  std::map<NodeId, std::unique_ptr<Host>> hosts_;
+  std::set<std::pair<NodeId, NodeId>> cuts_;
+
+  std::uint64_t submitted_ = 0;
+  std::vector<std::string> history_;
+  std::set<std::string> applied_;
+  std::set<std::string> refused_;
+  std::vector<std::string> violations_;
+};
+
+}  // namespace tidegate::consensus
