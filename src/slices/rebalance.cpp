@@ -50,7 +50,10 @@ class Account::Rebalance {
       gather();
     }
     account_.regime_ = choose_regime(pressure_, budget_, account_.regime_);
-    if (sort_out_thin()) gather();
+    if (sort_out_thin()) {
+      gather();
+      if (pressure_.demand <= 0) account_.regime_ = Regime::kTight;
+    }
     track_overload();
 
     const double reserve = divide(claims_, pressure_, budget_, account_.regime_);
