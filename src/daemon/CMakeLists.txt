@@ -1,1 +1,1 @@
-tidegate_component(daemon LINK tidegate_admin tidegate_http tidegate_net tidegate_node tidegate_packet tidegate_store)
+tidegate_component(daemon LINK tidegate_admin tidegate_http tidegate_monitor tidegate_net tidegate_node tidegate_packet tidegate_store)

@@ -8,6 +8,7 @@
 #include "daemon/daemons.h"
 #include "daemon/founding.h"
 #include "daemon/process.h"
+#include "monitor/monitor.h"
 #include "net/clock.h"
 #include "net/secrets.h"
 #include "node/allocator_node.h"
@@ -33,6 +34,7 @@ class AllocatorDaemon {
   void post(NodeTask task);
   void turn(Instant latest);
   void review(Instant now);
+  [[nodiscard]] NodeCounters counters();
 
   NodeId self_;
   EventLoop loop_;
@@ -40,6 +42,7 @@ class AllocatorDaemon {
   std::optional<ControlPort> control_;
   std::unique_ptr<consensus::Disk> disk_;
   std::optional<AllocatorNode> node_;
+  std::unique_ptr<Monitor> monitor_;
   std::unique_ptr<AdminService> admin_;
   Instant deadline_ = kLongAgo;
 
@@ -54,6 +57,9 @@ absl::Status AllocatorDaemon::start(const RegionFile& file, bool trust_disk) {
   TIDEGATE_ASSIGN(control_, ControlPort::open(loop_, file, self_, process_.faults(),
                                               std::bind_front(&AllocatorDaemon::receive, this)));
   TIDEGATE_TRY(open_node(file, trust_disk));
+  monitor_ = Monitor::start(MonitorHost<AllocatorNode>{
+      self_, file.directory_of(self_), std::bind_front(&AllocatorDaemon::post, this), &control_->transport(),
+      [this] { return counters(); }});
   TIDEGATE_TRY(open_admin_port(file, entry));
   spdlog::info("started: control {}, API {}", entry.control, admin_->url());
   return absl::OkStatus();
@@ -85,8 +91,11 @@ absl::Status AllocatorDaemon::open_admin_port(const RegionFile& file, const Regi
                                 .allow_plain_http = file.allow_plain_http,
                                 .threads = 2},
                        .token_file = file.token_file};
+  http::Router router;
+  monitor_->add_routes(router);
   TIDEGATE_ASSIGN(admin_,
-                  AdminService::start(std::move(options), std::bind_front(&AllocatorDaemon::post, this)));
+                  AdminService::start(std::move(options), std::bind_front(&AllocatorDaemon::post, this),
+                                      std::move(router)));
   return absl::OkStatus();
 }
 
@@ -102,6 +111,7 @@ absl::Status AllocatorDaemon::run() {
 }
 
 void AllocatorDaemon::receive(Instant now, NodeId from, const wire::Envelope& message) {
+  if (message.has_telemetry()) return monitor_->receive(from, message.telemetry());
   node_->receive(now, from, message);
 }
 
@@ -115,12 +125,15 @@ void AllocatorDaemon::turn(Instant latest) {
   deadline_ = control_->flush(*node_);
   const Instant now = local_now();
   if (now >= next_review_) review(now);
-  const Gauges gauges{
-      .counters = control_->with_own_counters({.slice_entries = node_->slices().stats().slice_entries}),
-      .applied_version = node_->applied_version(),
-      .leader_term = node_->leader_term(),
-      .ready = node_->serving(now)};
+  const Gauges gauges{.counters = counters(),
+                      .applied_version = node_->applied_version(),
+                      .leader_term = node_->leader_term(),
+                      .ready = node_->serving(now)};
   process_.publish(gauges);
+}
+
+NodeCounters AllocatorDaemon::counters() {
+  return control_->with_own_counters({.slice_entries = node_->slices().stats().slice_entries});
 }
 
 void AllocatorDaemon::review(Instant now) {

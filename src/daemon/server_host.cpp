@@ -16,6 +16,8 @@ constexpr Duration kStuckAfter = 1s;
 // A node that is leaving has no deadline for the moment at which it has left.
 constexpr Duration kLeavingPoll = 1ms;
 
+constexpr Duration kUsagePatience = 1s;
+
 http::Response plain_answer(bool good, std::string_view text) {
   return {.status = good ? 200 : 503, .content_type = "text/plain", .body = std::string(text) + "\n"};
 }
@@ -29,9 +31,18 @@ absl::Status ServerHost::start(const RegionFile& file, const LinkFaults* faults)
                   ControlPort::open(loop_, file, self_, faults, std::bind_front(&ServerHost::receive, this)));
   node_.emplace(local_now(), ServerOptions{.id = self_, .seeds = file.allocator_ids(), .seed = random_seed()},
                 control_->transport());
+  start_monitor(file);
   TIDEGATE_TRY(open_health_port(entry.health));
   spdlog::info("started: control {}, health {}", entry.control, health_->url());
   return absl::OkStatus();
+}
+
+void ServerHost::start_monitor(const RegionFile& file) {
+  const auto post = [this](std::function<void(Instant, ServerNode&)> task) {
+    loop_.post([this, task = std::move(task)] { task(local_now(), *node_); });
+  };
+  monitor_ = Monitor::start(MonitorHost<ServerNode>{
+      self_, file.directory_of(self_), post, &control_->transport(), [this] { return gauges().counters; }});
 }
 
 absl::Status ServerHost::open_health_port(const std::string& address) {
@@ -45,6 +56,7 @@ absl::Status ServerHost::open_health_port(const std::string& address) {
   http::Router router;
   router.add({"GET", "/healthz", http::Access::kPublic, health});
   router.add({"GET", "/readyz", http::Access::kPublic, readiness});
+  monitor_->add_routes(router);
 
   // This port takes no token and names no customer, and routers probe it in plain HTTP.
   TIDEGATE_ASSIGN(const Endpoint listen, Endpoint::resolve(address));
@@ -55,6 +67,7 @@ absl::Status ServerHost::open_health_port(const std::string& address) {
 }
 
 void ServerHost::receive(Instant now, NodeId from, const wire::Envelope& message) {
+  if (message.has_telemetry()) return monitor_->receive(from, message.telemetry());
   node_->receive(now, from, message);
 }
 
@@ -67,6 +80,10 @@ Instant ServerHost::flush() {
   deadline_ = control_->flush(*node_);
   const Instant now = local_now();
   if (leaving_) deadline_ = std::min(deadline_, now + kLeavingPoll);
+  if (leaving_ && exit_at_ == kNever && node_->has_left(now)) {
+    exit_at_ = now + kUsagePatience;
+    monitor_->finish([this] { exit_at_ = kLongAgo; });
+  }
   status_ = node_->status(now);
   if (status_.footing != footing_ || status_.ready != ready_) {
     spdlog::info("{}, {}", to_string(status_.footing), status_.ready ? "ready" : "not ready");
@@ -84,7 +101,7 @@ void ServerHost::leave() {
   deadline_ = kLongAgo;
 }
 
-bool ServerHost::has_left() const { return leaving_ && node_->has_left(local_now()); }
+bool ServerHost::has_left() const { return leaving_ && local_now() >= exit_at_; }
 
 Gauges ServerHost::gauges() const {
   Gauges gauges{.counters = control_->with_own_counters(counters_),

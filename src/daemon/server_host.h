@@ -8,6 +8,7 @@
 #include "daemon/gauges.h"
 #include "daemon/region_file.h"
 #include "http/server.h"
+#include "monitor/monitor.h"
 #include "net/event_loop.h"
 #include "node/server_node.h"
 
@@ -40,6 +41,7 @@ class ServerHost {
   [[nodiscard]] Gauges gauges() const;  // As of the last flush().
 
  private:
+  void start_monitor(const RegionFile& file);
   absl::Status open_health_port(const std::string& address);
   void receive(Instant now, NodeId from, const wire::Envelope& message);
 
@@ -51,6 +53,8 @@ class ServerHost {
   NodeCounters counters_;
   Instant deadline_ = kLongAgo;
   bool leaving_ = false;
+  Instant exit_at_ = kNever;  // Once the node has left: when its usage is handed in, or given up on.
+  std::unique_ptr<Monitor> monitor_;
 
   // For the HTTP thread.
   std::atomic<Instant> last_flush_ = kLongAgo;

@@ -5,6 +5,7 @@
 #include <functional>
 #include <nlohmann/json.hpp>
 
+#include "client/group_json.h"
 #include "monitor/rollout_watch.h"
 #include "monitor/summary.h"
 #include "monitor/words.h"
@@ -12,14 +13,9 @@
 namespace tidegate::monitor {
 namespace {
 
-using Json = nlohmann::ordered_json;
 using telemetry::ExplainedDirection;
 using telemetry::ExplainedSecond;
 using telemetry::Traffic;
-
-std::string text_of(const Json& json) {
-  return json.dump(-1, ' ', false, Json::error_handler_t::replace) + "\n";
-}
 
 Json cause_json(const Traffic& traffic) {
   const std::optional<telemetry::Cause> cause = traffic.main_cause();
@@ -170,7 +166,7 @@ std::string explanation_json(const ExplainedGroup& group, const telemetry::Expla
   Json json = {{"group", group.name},
                {"serial", group.limits.serial},
                {"address", group.address ? Json(*group.address) : Json()},
-               {"mode", group.limits.mode == Mode::kStrict ? "strict" : "loose"},
+               {"mode", mode_name(group.limits.mode)},
                {"shadow", group.limits.shadow},
                {"from", format_time(explanation.span.from)},
                {"until", format_time(explanation.span.until)},
@@ -185,7 +181,7 @@ std::string explanation_json(const ExplainedGroup& group, const telemetry::Expla
     json[kDirectionNames[direction]] =
         direction_json(explanation.directions[direction], explanation.span, group.limits.caps[direction]);
   }
-  return text_of(json);
+  return to_text(json);
 }
 
 std::string group_usage_json(const telemetry::UsagePage& page) {
@@ -206,7 +202,7 @@ std::string group_usage_json(const telemetry::UsagePage& page) {
                     {"gaps", std::move(gaps)}});
     ++index;
   }
-  return text_of(json);
+  return to_text(json);
 }
 
 std::string usage_list_json(const telemetry::UsagePage& page) {
@@ -214,7 +210,7 @@ std::string usage_list_json(const telemetry::UsagePage& page) {
   json["next_after"] = page.next_after ? Json(*page.next_after) : Json();
   Json& groups = json["groups"] = Json::array();
   for (const telemetry::GroupUsage& usage : page.report.groups) groups.push_back(totals_json(usage));
-  return text_of(json);
+  return to_text(json);
 }
 
 std::string overview_json(const FleetStatus& fleet, std::size_t groups, const telemetry::Busiest& busiest) {
@@ -239,7 +235,7 @@ std::string overview_json(const FleetStatus& fleet, std::size_t groups, const te
                                {"dropped_bps", cap.traffic.all_dropped() * 8},
                                {"cause", cause_json(cap.traffic)}});
   }
-  return text_of(json);
+  return to_text(json);
 }
 
 }  // namespace tidegate::monitor

@@ -3,11 +3,8 @@
 #include <algorithm>
 #include <map>
 
-#include "base/units.h"
-#include "commands/text_table.h"
 #include "monitor/commands.h"
 #include "monitor/printing.h"
-#include "monitor/words.h"
 
 namespace tidegate::monitor {
 namespace {
@@ -19,10 +16,6 @@ struct ExplainOptions {
   bool all_servers = false;
 };
 
-std::string text(const Json& json) { return printable(json.get<std::string>()); }
-std::string rate(const Json& json) { return format_rate(json.get<double>()); }
-std::string bytes(const Json& json) { return format_bytes(json.get<double>()); }
-
 std::string cause_in_words(std::string name) {
   std::ranges::replace(name, '_', ' ');
   return printable(std::move(name));
@@ -30,7 +23,7 @@ std::string cause_in_words(std::string name) {
 
 void print_table(TextTable rows) {
   for (std::vector<std::string>& row : rows) row.front().insert(0, "  ");
-  fmt::print("\n{}", align_columns(rows));
+  say("\n{}", align_columns(rows));
 }
 
 void print_rates(const Json& direction) {
@@ -55,7 +48,7 @@ void print_episodes(const Json& episodes) {
   if (episodes.empty()) return;
   TextTable rows = {{"DROPS FROM", "FOR", "MAIN CAUSE", "TOTAL"}};
   for (const Json& episode : episodes) {
-    rows.push_back({printable(plain_time(episode.at("from"))), episode.at("seconds").dump() + " s",
+    rows.push_back({plain_time(episode.at("from")), episode.at("seconds").dump() + " s",
                     cause_in_words(episode.at("cause")), bytes(episode.at("dropped_bytes"))});
   }
   print_table(std::move(rows));
@@ -82,15 +75,14 @@ void print_servers(std::vector<Json> servers, bool all) {
          rate(server.at("forwarded_bps")), rate(server.at("dropped_bps"))});
   }
   print_table(std::move(rows));
-  if (shown < servers.size())
-    fmt::print("  and {} more, which --all-servers lists\n", servers.size() - shown);
+  if (shown < servers.size()) say("  and {} more, which --all-servers lists\n", servers.size() - shown);
 }
 
 void print_direction(const char* name, const Json& direction, bool all_servers) {
   const std::string now = direction.at("cap") == direction.at("current_cap")
                               ? ""
                               : fmt::format(" (now {})", rate(direction.at("current_cap")));
-  fmt::print("\n{}, cap {}{}\n  {}\n", name, rate(direction.at("cap")), now, text(direction.at("summary")));
+  say("\n{}, cap {}{}\n  {}\n", name, rate(direction.at("cap")), now, text(direction.at("summary")));
   if (direction.at("servers").empty()) return;
   print_rates(direction);
   print_episodes(direction.at("episodes"));
@@ -109,15 +101,15 @@ void print_missing(const Json& missing) {
       if (blank.at("reason") == reason)
         nodes.push_back(fmt::format("{} ({} s)", text(blank.at("node")), blank.at("seconds").dump()));
     }
-    if (!nodes.empty()) fmt::print("Incomplete: {} {}.\n", fmt::join(nodes, ", "), phrase);
+    if (!nodes.empty()) say("Incomplete: {} {}.\n", fmt::join(nodes, ", "), phrase);
   }
 }
 
 void print_explanation(const Json& answer, bool all_servers) {
   const std::string member = answer.at("address").is_null() ? "" : text(answer.at("address")) + " is in ";
-  fmt::print("{}{} ({}{}), {} s from {} UTC\n", member, text(answer.at("group")), text(answer.at("mode")),
-             answer.at("shadow") ? ", SHADOW: the cap is not enforced" : "", answer.at("seconds").dump(),
-             printable(plain_time(answer.at("from"))));
+  say("{}{} ({}{}), {} s from {} UTC\n", member, text(answer.at("group")), text(answer.at("mode")),
+      answer.at("shadow") ? ", SHADOW: the cap is not enforced" : "", answer.at("seconds").dump(),
+      plain_time(answer.at("from")));
   print_missing(answer.at("missing"));
   for (const char* name : kDirectionNames) print_direction(name, answer.at(name), all_servers);
 }
@@ -146,9 +138,8 @@ void add_explain_command(CLI::App& app) {
   command.callback([options, query, target] {
     const std::string body =
         or_fail(connect(*target).get("/v1/explain/" + http::percent_encode(options->subject), *query));
-    if (target->json) return fmt::print("{}", body);
-    monitor::reading_answers(
-        [&] { monitor::print_explanation(monitor::Json::parse(body), options->all_servers); });
+    if (target->json) return commands::print(body);
+    monitor::print_explanation(Json::parse(body), options->all_servers);
   });
 }
 

@@ -1,17 +1,29 @@
 #pragma once
 
+#include <fmt/format.h>
+
 #include <CLI/CLI.hpp>
-#include <functional>
+#include <algorithm>
 #include <memory>
 #include <nlohmann/json.hpp>
 #include <string>
 
-#include "commands/target.h"
+#include "base/units.h"
+#include "commands/output.h"
+#include "commands/text_table.h"
+#include "monitor/words.h"
 
 // What the `explain` and `usage` commands share.
 namespace tidegate::monitor {
 
-using Json = nlohmann::ordered_json;
+template <typename... Values>
+void say(fmt::format_string<Values...> format, Values&&... values) {
+  commands::print(fmt::format(format, std::forward<Values>(values)...));
+}
+
+inline std::string text(const Json& json) { return printable(commands::cell(json)); }
+inline std::string rate(const Json& json) { return json.is_null() ? "-" : format_rate(json.get<double>()); }
+inline std::string bytes(const Json& json) { return format_bytes(json.get<double>()); }
 
 // An option that becomes the query parameter of the same name, which the API checks.
 inline CLI::Option* add_parameter(CLI::App& command, const std::shared_ptr<http::Fields>& query,
@@ -20,21 +32,12 @@ inline CLI::Option* add_parameter(CLI::App& command, const std::shared_ptr<http:
       "--" + name, [query, name](const std::string& value) { (*query)[name] = value; }, help);
 }
 
-// Runs a command that reads JSON answers, and ends it cleanly if one has another shape.
-inline void reading_answers(const std::function<void()>& command) {
-  try {
-    command();
-  } catch (const Json::exception& error) {
-    fail(absl::InternalError(std::string("the answer is not what this version expects: ") + error.what()));
-  }
-}
-
 // `2027-01-31 14:05:00` for `2027-01-31T14:05:00Z`.
 inline std::string plain_time(const Json& time) {
-  std::string text = time.get<std::string>();
-  std::ranges::replace(text, 'T', ' ');
-  std::erase(text, 'Z');
-  return text;
+  std::string plain = text(time);
+  std::ranges::replace(plain, 'T', ' ');
+  std::erase(plain, 'Z');
+  return plain;
 }
 
 }  // namespace tidegate::monitor

@@ -2,12 +2,9 @@
 
 #include <algorithm>
 
-#include "base/units.h"
-#include "commands/text_table.h"
 #include "csv/table.h"
 #include "monitor/commands.h"
 #include "monitor/printing.h"
-#include "monitor/words.h"
 
 namespace tidegate::monitor {
 namespace {
@@ -19,18 +16,14 @@ struct UsageOptions {
   bool csv = false;
 };
 
-std::string bytes(const Json& json) { return format_bytes(json.get<double>()); }
-std::string percentile(const Json& json) { return json.is_null() ? "-" : format_rate(json.get<double>()); }
-std::string cell(const Json& json) {
-  return json.is_null() ? "" : json.is_string() ? json.get<std::string>() : json.dump();
-}
+std::string cell(const Json& json) { return json.is_null() ? "" : commands::cell(json); }
 
 void print_csv(const TextTable& rows) {
   std::string text;
   for (const std::vector<std::string>& row : rows) {
     csv::append_row(text, std::vector<std::string_view>(row.begin(), row.end()));
   }
-  fmt::print("{}", text);
+  commands::print(text);
 }
 
 std::string gaps_in_words(const Json& gaps) {
@@ -41,33 +34,31 @@ std::string gaps_in_words(const Json& gaps) {
 }
 
 void print_period(const Json& answer) {
-  if (answer.at("from").is_null()) return fmt::print("Nothing is on record for that period.\n");
-  fmt::print("{} to {} UTC{}\n", printable(plain_time(answer.at("from"))),
-             printable(plain_time(answer.at("until"))),
-             answer.at("open") ? ", the last interval still open" : "");
+  if (answer.at("from").is_null()) return say("Nothing is on record for that period.\n");
+  say("{} to {} UTC{}\n", plain_time(answer.at("from")), plain_time(answer.at("until")),
+      answer.at("open") ? ", the last interval still open" : "");
   if (answer.at("intervals_with_gaps") != 0) {
-    fmt::print("Gaps: {} of {} intervals lack some of a server's seconds, so their bytes may be too low.\n",
-               cell(answer.at("intervals_with_gaps")), cell(answer.at("interval_count")));
+    say("Gaps: {} of {} intervals lack some of a server's seconds, so their bytes may be too low.\n",
+        cell(answer.at("intervals_with_gaps")), cell(answer.at("interval_count")));
   }
 }
 
 void print_totals(const Json& groups) {
   TextTable rows = {{"GROUP", "SERIAL", "INGRESS", "INGRESS P95", "EGRESS", "EGRESS P95"}};
   for (const Json& group : groups) {
-    rows.push_back({printable(cell(group.at("group"))), cell(group.at("serial"))});
+    rows.push_back({text(group.at("group")), cell(group.at("serial"))});
     for (const char* direction : kDirectionNames) {
       rows.back().push_back(bytes(group.at(direction).at("bytes")));
-      rows.back().push_back(percentile(group.at(direction).at("p95_bps")));
+      rows.back().push_back(rate(group.at(direction).at("p95_bps")));
     }
   }
-  fmt::print("\n{}", align_columns(rows));
+  say("\n{}", align_columns(rows));
 }
 
 void print_group(const Json& answer) {
   print_period(answer);
   if (answer.at("serials").size() > 1) {
-    fmt::print("Groups with serials {} have had this name; --serial picks one.\n",
-               answer.at("serials").dump());
+    say("Groups with serials {} have had this name; --serial picks one.\n", answer.at("serials").dump());
   }
   print_totals(Json::array({answer}));
   const Json& intervals = answer.at("intervals");
@@ -75,12 +66,12 @@ void print_group(const Json& answer) {
   TextTable rows = {{"INTERVAL", "INGRESS", "EGRESS", "GAPS"}};
   for (std::size_t index = skipped; index < intervals.size(); ++index) {
     const Json& interval = intervals.at(index);
-    rows.push_back({printable(plain_time(interval.at("start"))) + (interval.at("open") ? " (open)" : ""),
+    rows.push_back({plain_time(interval.at("start")) + (interval.at("open") ? " (open)" : ""),
                     bytes(interval.at("ingress_bytes")), bytes(interval.at("egress_bytes")),
                     gaps_in_words(interval.at("gaps"))});
   }
-  if (!intervals.empty()) fmt::print("\n{}", align_columns(rows));
-  if (skipped > 0) fmt::print("and {} earlier intervals, which --csv and --json list\n", skipped);
+  if (!intervals.empty()) say("\n{}", align_columns(rows));
+  if (skipped > 0) say("and {} earlier intervals, which --csv and --json list\n", skipped);
 }
 
 void print_group_csv(const Json& answer) {
@@ -106,12 +97,12 @@ void print_list_csv(const Json& answer) {
 }
 
 Json fetch_all_groups(ApiClient& client, http::Fields query) {
-  Json all = Json::parse(or_fail(client.get("/v1/usage", query)));
+  Json all = commands::get_json(client, "/v1/usage", query);
   // Later pages must cover the same intervals, though the clock has moved on.
   if (!all.at("from").is_null()) query = {{"from", all.at("from")}, {"until", all.at("until")}};
   while (!all.at("next_after").is_null()) {
     query["after"] = all.at("next_after").dump();
-    Json page = Json::parse(or_fail(client.get("/v1/usage", query)));
+    Json page = commands::get_json(client, "/v1/usage", query);
     for (Json& group : page.at("groups")) all.at("groups").push_back(std::move(group));
     all["intervals_with_gaps"] = std::max(all.at("intervals_with_gaps"), page.at("intervals_with_gaps"));
     all["next_after"] = page.at("next_after");
@@ -124,9 +115,9 @@ void run_usage(const UsageOptions& options, const http::Fields& query, const Tar
   ApiClient client = connect(target);
   const bool one = !options.group.empty();
   const Json answer =
-      one ? Json::parse(or_fail(client.get("/v1/usage/" + http::percent_encode(options.group), query)))
+      one ? commands::get_json(client, "/v1/usage/" + http::percent_encode(options.group), query)
           : fetch_all_groups(client, query);
-  if (target.json) return fmt::print("{}\n", answer.dump());
+  if (target.json) return commands::print(to_text(answer));
   if (options.csv) return one ? print_group_csv(answer) : print_list_csv(answer);
   if (one) return print_group(answer);
   print_period(answer);
@@ -159,9 +150,7 @@ void add_usage_command(CLI::App& app) {
   const std::shared_ptr<Target> target = add_target_options(command);
   command.add_flag("--csv", options->csv, "Print CSV, for a billing system")->excludes("--json");
 
-  command.callback([options, query, target] {
-    monitor::reading_answers([&] { monitor::run_usage(*options, *query, *target); });
-  });
+  command.callback([options, query, target] { monitor::run_usage(*options, *query, *target); });
 }
 
 }  // namespace tidegate
