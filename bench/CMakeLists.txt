@@ -16,3 +16,6 @@ if(Dpdk_FOUND)
   target_link_libraries(packet_path_bench PRIVATE dpdk_path)
   target_compile_definitions(packet_path_bench PRIVATE TIDEGATE_HAS_DPDK)
 endif()
+
+add_executable(socket_bench socket_bench.cpp)
+target_link_libraries(socket_bench PRIVATE tidegate_cluster tidegate_client)

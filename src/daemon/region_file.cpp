@@ -98,7 +98,7 @@ void read_limits(const Fields& top, RegionFile& file) {
   const std::size_t servers = file.servers.size();
   file.max_servers =
       top.number("max_servers", std::max<std::size_t>(Region{}.max_servers, servers), servers, kMaxNodeIndex);
-  file.tolerated_dead = top.number("tolerated_dead", servers <= 4 ? 0 : (servers + 19) / 20, 0, servers - 1);
+  file.tolerated_dead = top.number("tolerated_dead", default_tolerated_dead(servers), 0, servers - 1);
 }
 
 RegionFile read_file(const json& document, const std::filesystem::path& folder) {

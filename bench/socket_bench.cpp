@@ -1,0 +1,142 @@
+// Packets a second through one server's data port, beside a forwarder that uses the same socket calls but
+// neither parses nor polices. Both are flooded with more than they can take.
+//
+//   socket_bench TIDEGATE_PROGRAM [ROUNDS]
+#include <fmt/core.h>
+#include <poll.h>
+
+#include <algorithm>
+#include <cstdlib>
+#include <random>
+#include <thread>
+
+#include "client/api_client.h"
+#include "cluster/cluster.h"
+#include "net/clock.h"
+#include "net/datagram_batch.h"
+#include "net/socket.h"
+#include "net/timely_sender.h"
+#include "packet/vxlan.h"
+
+namespace tidegate {
+namespace {
+
+constexpr std::uint32_t kGroups = 30'000;
+constexpr std::uint32_t kMembersEach = 50;
+constexpr std::uint32_t kBusyGroups = 700;
+constexpr std::uint32_t kFirstMember = 0x64400000;
+constexpr int kFloodThreads = 4;
+constexpr Duration kWarmUp = 500ms;
+constexpr Duration kMeasured = 1s;
+
+// The caps are unscaled, so that every packet is policed and passes.
+std::vector<GroupDefinition> make_groups() {
+  constexpr Rate kCap{400'000'000'000};
+  std::vector<GroupDefinition> groups(kGroups);
+  for (std::uint32_t i = 0; i < kGroups * kMembersEach; ++i) {
+    groups[i % kGroups].members.push_back(Prefix::single(Address::ipv4(kFirstMember + i)));
+  }
+  for (std::uint32_t i = 0; i < kGroups; ++i) {
+    groups[i].name = fmt::format("g{}", i);
+    groups[i].limits.caps = {kCap, kCap};
+  }
+  return groups;
+}
+
+void flood(const std::stop_token& stop, const Endpoint& to, const std::vector<std::uint32_t>& lengths,
+           int seed) {
+  std::mt19937 random(seed);
+  const auto busy_member = [&] {
+    return Address::ipv4(kFirstMember + random() % kBusyGroups + random() % kMembersEach * kGroups);
+  };
+  std::vector<std::string> datagrams(4096);
+  for (std::string& datagram : datagrams) {
+    const PacketHeader header{busy_member(), busy_member(), lengths[random() % lengths.size()]};
+    datagram.resize(kVxlanOverhead + header.length);
+    build_vxlan(header, std::as_writable_bytes(std::span(datagram)));
+  }
+  const std::vector<std::string_view> views(datagrams.begin(), datagrams.end());
+  const Fd socket = open_socket(to.family(), SOCK_DGRAM);
+  enlarge_buffers(socket, 4 << 20);
+  TimelySender sender(socket, to);
+  while (!stop.stop_requested()) sender.send(views, local_now() + 1h);
+}
+
+void forward_bare(const std::stop_token& stop, const Fd& socket, const Endpoint& next_hop) {
+  DatagramBatch batch(64, 9216);
+  TimelySender sender(socket, next_hop);
+  while (!stop.stop_requested()) {
+    pollfd input{.fd = socket.get(), .events = POLLIN};
+    if (!batch.was_full()) poll(&input, 1, 100);
+    sender.send(batch.read(socket), local_now() + 1h);
+  }
+}
+
+// Nobody reads the sink, so its count of drops is the count of arrivals.
+double packets_per_second(const Endpoint& forwarder, const Fd& sink,
+                          const std::vector<std::uint32_t>& lengths) {
+  std::vector<std::jthread> senders;
+  senders.reserve(kFloodThreads);
+  for (int i = 0; i < kFloodThreads; ++i) senders.emplace_back(flood, forwarder, lengths, i);
+  std::this_thread::sleep_for(kWarmUp);
+  const Instant start = local_now();
+  const std::uint32_t before = datagrams_overflowed(sink);
+  std::this_thread::sleep_for(kMeasured);
+  return (datagrams_overflowed(sink) - before) / to_seconds(local_now() - start);
+}
+
+std::string summary(std::vector<double>& rates) {
+  std::ranges::sort(rates);
+  return fmt::format("{:.0f}k ({:.0f}-{:.0f})", rates[rates.size() / 2] / 1e3, rates.front() / 1e3,
+                     rates.back() / 1e3);
+}
+
+void compare(const std::filesystem::path& program, const std::filesystem::path& dir, int rounds) {
+  const Fd sink = bind_udp(Endpoint::loopback(0)).value();
+  const Endpoint next_hop = Endpoint::of_socket(sink.get());
+  const auto cluster =
+      Cluster::up({.dir = dir, .servers = 1, .next_hops = {next_hop.to_string()}, .program = program})
+          .value();
+  const std::uint64_t version =
+      ApiClient::create(local_cluster_options(dir).value())->load_groups(make_groups()).value();
+  if (const absl::Status settled = cluster->wait_until_settled(version, 60s); !settled.ok()) {
+    throw std::runtime_error(settled.ToString());
+  }
+  const Endpoint policed = Endpoint::parse(cluster->manifest().servers[0].data).value();
+
+  const Fd bare_socket = bind_udp(Endpoint::loopback(0)).value();
+  enlarge_buffers(bare_socket, 4 << 20);
+  const std::jthread bare(forward_bare, std::cref(bare_socket), next_hop);
+
+  const std::vector<std::pair<std::string, std::vector<std::uint32_t>>> mixes = {
+      {"64 bytes", {64}},
+      {"1,500 bytes", {1500}},
+      {"imix", {64, 64, 64, 64, 64, 64, 64, 576, 576, 576, 576, 1500}}};
+  fmt::print("{:<12} {:<20} {:<20} ratio of medians\n", "packets", "bare, a second", "tidegate, a second");
+  for (const auto& [name, lengths] : mixes) {
+    std::vector<double> bare_rates;
+    std::vector<double> policed_rates;
+    for (int round = 0; round < rounds; ++round) {
+      bare_rates.push_back(packets_per_second(Endpoint::of_socket(bare_socket.get()), sink, lengths));
+      policed_rates.push_back(packets_per_second(policed, sink, lengths));
+    }
+    fmt::print("{:<12} {:<20} {:<20} ", name, summary(bare_rates), summary(policed_rates));
+    fmt::print("{:.0f}%\n", 100 * policed_rates[rounds / 2] / bare_rates[rounds / 2]);
+  }
+  fmt::print("leases lost: {}\n", cluster->report(server_id(0)).gauges.counters.leases_lost);
+}
+
+}  // namespace
+}  // namespace tidegate
+
+int main(int argc, char** argv) try {
+  if (argc < 2) throw std::runtime_error("usage: socket_bench TIDEGATE_PROGRAM [ROUNDS]");
+  std::string dir = std::filesystem::temp_directory_path() / "tidegate-bench-XXXXXX";
+  if (mkdtemp(dir.data()) == nullptr) throw std::runtime_error("cannot create " + dir);
+  tidegate::compare(argv[1], dir, argc > 2 ? std::max(std::stoi(argv[2]), 1) : 5);
+  std::filesystem::remove_all(dir);
+  return 0;
+} catch (const std::exception& error) {
+  std::fprintf(stderr, "%s\n", error.what());
+  return 1;
+}

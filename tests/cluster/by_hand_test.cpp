@@ -1,0 +1,39 @@
+// A region started the way an operator starts one: a configuration file, `init`, and one command for each
+// node.
+#include "cluster/by_hand.h"
+
+#include <gmock/gmock.h>
+
+namespace tidegate {
+namespace {
+
+using testing::HasSubstr;
+
+TEST_F(ByHand, ARegionIsCreatedOnceAndOnlyOnRequest) {
+  EXPECT_THAT(run_tidegate(command("server", "s0")).output, HasSubstr("cluster.key"));
+  ASSERT_EQ(run_tidegate(command("init", "a0")).exit_code, 0);
+  Program allocator(command("allocator", "a0"));
+  Program server(command("server", "s0"));
+  EXPECT_EQ(api(30s).put_group(group_with_cap(Rate{10'000'000})).status(), absl::OkStatus());
+  EXPECT_TRUE(sink.gets_packet_via(ports[3]));
+
+  EXPECT_THAT(run_tidegate(command("server", "s0")).output, HasSubstr("Address already in use"));
+  for (Program* node : {&server, &allocator}) {
+    node->signal(SIGTERM);
+    const Program::Outcome outcome = node->finish();
+    EXPECT_EQ(outcome.exit_code, 0) << outcome.output;
+  }
+  EXPECT_THAT(run_tidegate(command("init", "a0")).output, HasSubstr("has run before"));
+
+  std::filesystem::remove_all(scratch.path() / "disks");
+  const Program amnesiac(command("allocator", "a0"));
+  EXPECT_FALSE(api(2s).put_group(group_with_cap(Rate{10'000'000})).ok());
+}
+
+TEST_F(ByHand, ANodeMustBeInTheFile) {
+  EXPECT_THAT(run_tidegate(command("server", "s7")).output, HasSubstr("s7 is not among"));
+  EXPECT_EQ(run_tidegate(command("server", "a0")).exit_code, 2);
+}
+
+}  // namespace
+}  // namespace tidegate

@@ -1,0 +1,75 @@
+#include "daemon/region_file.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <nlohmann/json.hpp>
+
+#include "base/status.h"
+
+namespace tidegate {
+namespace {
+
+using nlohmann::json;
+
+json region_with(int servers) {
+  json file = {{"min_cap", "10Gbps"}, {"next_hop", "192.0.2.1:4789"}};
+  file["allocators"].push_back({{"id", "a0"}, {"control", "[2001:db8::1]:7400"}, {"admin", "[::1]:7443"}});
+  for (int i = servers - 1; i >= 0; --i) {
+    const std::string host = "198.51.100." + std::to_string(i);
+    file["servers"].push_back({{"id", "s" + std::to_string(i)},
+                               {"control", host + ":7400"},
+                               {"data", host + ":4789"},
+                               {"health", host + ":7480"}});
+  }
+  return file;
+}
+
+RegionFile parsed(const json& file) { return parse_region_file(file.dump(), "/etc/tidegate").value(); }
+
+TEST(RegionFile, FillsInTheDefaults) {
+  json text = region_with(2);
+  text["servers"][0]["next_hop"] = "192.0.2.2:4789";
+  const RegionFile file = parsed(text);
+  EXPECT_EQ(file.key_file, "/etc/tidegate/cluster.key");
+  EXPECT_EQ(file.directory_of(server_id(1)), "/var/lib/tidegate/s1");
+  EXPECT_EQ(file.server(server_id(0))->next_hop, "192.0.2.1:4789");
+  EXPECT_EQ(file.server(server_id(1))->next_hop, "192.0.2.2:4789");
+}
+
+TEST(RegionFile, ToleratesOneDeadServerInTwenty) {
+  for (const auto& [servers, dead] : {std::pair{4, 0}, {5, 1}, {20, 1}, {21, 2}, {96, 5}}) {
+    EXPECT_EQ(parsed(region_with(servers)).tolerated_dead, dead) << servers;
+  }
+}
+
+TEST(RegionFile, FoundsASortedRoster) {
+  const Region region = founding_region(parsed(region_with(2))).value();
+  EXPECT_THAT(region.servers, testing::ElementsAre(RosterEntry{server_id(0), "198.51.100.0:7400"},
+                                                   RosterEntry{server_id(1), "198.51.100.1:7400"}));
+  EXPECT_EQ(region.replicas.at(0).address, "[2001:db8::1]:7400");
+  EXPECT_EQ(region.min_cap, Rate{10'000'000'000});
+}
+
+TEST(RegionFile, NamesTheFieldAndTheCause) {
+  const std::vector<std::tuple<std::string, json, std::string>> mistakes = {
+      {"/nexthop", "x", "nexthop: there is no such setting"},
+      {"/min_cap", "1kbps", "min_cap: it must be"},
+      {"/tolerated_dead", 2, "tolerated_dead: it must be 0 to 1"},
+      {"/max_servers", -1, "max_servers: it must be a whole number"},
+      {"/tls_key_file", "key.pem", "tls_certificate_file: it is missing"},
+      {"/servers/1/id", "s1", "servers[1]: id: s1 is listed twice"},
+      {"/servers/0/id", "a1", "servers[0]: id: it must be a name such as s0"},
+      {"/servers/0/data", 4789, "servers[0]: data: it must be a string"},
+      {"/allocators", json::array(), "allocators: at least one is needed"},
+  };
+  for (const auto& [place, value, expected] : mistakes) {
+    json file = region_with(2);
+    file[json::json_pointer(place)] = value;
+    EXPECT_THAT(message_of(parse_region_file(file.dump(), "").status()), testing::StartsWith(expected));
+  }
+  EXPECT_THAT(message_of(parse_region_file("{\n\"min_cap\" 1}", "").status()), testing::HasSubstr("line 2"));
+}
+
+}  // namespace
+}  // namespace tidegate
