@@ -23,3 +23,6 @@ endforeach()
 add_subdirectory(bench EXCLUDE_FROM_ALL)
 
 include(cmake/install.cmake)
+if(BUILD_TESTING)
+  add_subdirectory(tests/fuzz)
+endif()

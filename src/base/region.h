@@ -31,6 +31,10 @@ struct ReplicaEntry {
   bool operator==(const ReplicaEntry&) const = default;
 };
 
+[[nodiscard]] constexpr std::uint32_t default_tolerated_dead(std::size_t servers) {
+  return servers <= 4 ? 0 : static_cast<std::uint32_t>((servers + 19) / 20);
+}
+
 // The part of the configuration that describes the fleet rather than its customers.
 struct Region {
   // Fixed when the region is created.

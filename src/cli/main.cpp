@@ -10,6 +10,7 @@
 #include "commands/commands.h"
 #include "lab/commands.h"
 #include "monitor/commands.h"
+#include "sim/commands.h"
 
 namespace {
 
@@ -24,6 +25,7 @@ int run(int argc, char** argv) {
   tidegate::add_explain_command(app);
   tidegate::add_usage_command(app);
   tidegate::add_lab_commands(app);
+  tidegate::add_sim_commands(app);
   tidegate::add_reference_commands(app);
 
   try {

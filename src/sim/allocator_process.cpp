@@ -1,0 +1,52 @@
+#include "sim/allocator_process.h"
+
+#include <utility>
+
+namespace tidegate::sim {
+
+AllocatorProcess::AllocatorProcess(World& world, Network& network, Identity identity,
+                                   std::vector<ReplicaEntry> seeds, consensus::ReplicaOptions options)
+    : Process(world, network, std::move(identity), std::move(seeds)),
+      disk(world, [this](Step step) { post(std::move(step)); }),
+      options_(std::move(options)) {}
+
+void AllocatorProcess::boot(Instant now, std::uint64_t seed) {
+  options_.self = identity().name;
+  options_.seed = seed;
+  options_.peers = seed_names();
+  node_.emplace(now, options_, disk.contents, disk, static_cast<Outbox&>(*this));
+  options_.bootstrap.reset();
+}
+
+void AllocatorProcess::crash() {
+  disk.crash();
+  node_.reset();
+  reported_ready_ = false;
+}
+
+void AllocatorProcess::observe(Instant now) {
+  if (!reported_ready_ && node_->serving(now)) {
+    reported_ready_ = true;
+    lost_disk = false;
+    report_ready();
+  }
+  if (!node_->replica().failure().ok()) {
+    world().report({"replica failure", identity().address + ": " + node_->replica().failure().ToString(),
+                    world().now()});
+  }
+  if (world().tracing()) trace_standing(now);
+}
+
+void AllocatorProcess::trace_standing(Instant now) {
+  const consensus::ReplicaStatus status = node_->replica().status();
+  std::string text = fmt::format(
+      "{} in term {}{}{}{}{}", status.phase, status.term, node_->serving(now) ? "" : ", not serving",
+      node_->mandate().until > now ? fmt::format(", the owner under {:x}", node_->mandate().ballot) : "",
+      status.problem.empty() ? "" : ": ", status.problem);
+  if (text == traced_standing_) return;
+  world().trace("{} is {} (log {}, applied {})", identity().address, text, status.last_index,
+                status.applied_index);
+  traced_standing_ = std::move(text);
+}
+
+}  // namespace tidegate::sim

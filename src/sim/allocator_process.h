@@ -1,0 +1,51 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "node/allocator_node.h"
+#include "sim/disk.h"
+#include "sim/process.h"
+
+namespace tidegate::sim {
+
+// An allocator replica with its disk.
+class AllocatorProcess final : public Process {
+ public:
+  // `options.bootstrap` is used at the first start only.
+  AllocatorProcess(World& world, Network& network, Identity identity, std::vector<ReplicaEntry> seeds,
+                   consensus::ReplicaOptions options);
+
+  // Null while it is down. Call what is not const only from a step given to post().
+  [[nodiscard]] AllocatorNode* node() { return node_ ? &*node_ : nullptr; }
+  [[nodiscard]] bool serving() const { return node_ && node_->serving(now()); }
+  [[nodiscard]] std::uint64_t leader_term() const { return node_ ? node_->leader_term() : 0; }
+
+  Disk disk;
+  std::optional<consensus::DiskContents> saved_disk;
+  bool lost_disk = false;  // It was wiped or rewound, and has not served since.
+
+ private:
+  void boot(Instant now, std::uint64_t seed) override;
+  void crash() override;
+  void receive(Instant now, NodeId from, const wire::Envelope& message) override {
+    node_->receive(now, from, message);
+  }
+  void tick(Instant now) override { node_->tick(now); }
+  [[nodiscard]] Instant next_deadline() const override { return node_->next_deadline(); }
+  void begin_stop(Instant now) override { node_->leave(now); }
+  [[nodiscard]] bool has_stopped(Instant) const override { return node_->has_left(); }
+  [[nodiscard]] const Region& region() const override { return node_->region(); }
+  [[nodiscard]] std::uint64_t region_changes() const override { return node_->region_changes(); }
+  void observe(Instant now) override;
+
+  void trace_standing(Instant now);
+
+  consensus::ReplicaOptions options_;
+  std::optional<AllocatorNode> node_;
+  bool reported_ready_ = false;
+  std::string traced_standing_;
+};
+
+}  // namespace tidegate::sim

@@ -1,0 +1,212 @@
+#include "sim/commands.h"
+
+#include <unistd.h>
+
+#include <CLI/CLI.hpp>
+#include <cstdio>
+#include <filesystem>
+#include <fstream>
+#include <map>
+#include <memory>
+#include <nlohmann/json.hpp>
+#include <thread>
+
+#include "audit/render.h"
+#include "scenario/files.h"
+#include "scenario/words.h"
+#include "sim/random_plan.h"
+#include "sim/render.h"
+#include "sim/rival.h"
+#include "sim/seed_farm.h"
+
+namespace tidegate::sim {
+namespace {
+
+using scenario::from_millis;
+using scenario::to_millis;
+
+constexpr int kFailedCheck = 1;
+constexpr int kBadInput = 2;
+constexpr double kLongestDelayMs = 1000;
+
+struct RunArguments {
+  std::filesystem::path scenario;
+  std::filesystem::path out;
+  Conditions conditions{.meter_cpu = true};
+  std::string rival_name;
+  Rival rival;
+  bool trace = false;
+};
+
+struct FuzzArguments {
+  SeedRange seeds{.first = 0, .count = 1000};
+  unsigned jobs = std::max(1U, std::thread::hardware_concurrency());
+};
+
+struct ReplayArguments {
+  std::uint64_t seed = 0;
+  std::vector<double> detail;
+};
+
+[[noreturn]] void refuse(const absl::Status& status) {
+  fmt::print(stderr, "tidegate: {}\n", std::string(status.message()));
+  throw CLI::RuntimeError(kBadInput);
+}
+
+// Flushed, so that a trace is whole up to a broken invariant.
+void print_line(std::string_view line) {
+  fmt::print("{}\n", line);
+  std::fflush(stdout);
+}
+
+void conclude(const std::vector<Violation>& violations) {
+  for (const Violation& violation : violations) print_line("FAILED " + to_string(violation));
+  if (!violations.empty()) throw CLI::RuntimeError(kFailedCheck);
+}
+
+absl::StatusOr<Outcome> play(const RunArguments& arguments, const Plan& plan) {
+  const audit::AuditOptions audit_options{.threads = std::clamp(std::thread::hardware_concurrency(), 1U, 8U)};
+  if (arguments.rival_name.empty()) {
+    return simulate(plan, audit_options, {.write = arguments.trace ? print_line : nullptr});
+  }
+  Rival rival = arguments.rival;
+  if (arguments.rival_name != "even") rival.poll_interval = arguments.rival_name == "poll-1s" ? 1s : 100ms;
+  return simulate_rival(rival, plan.scenario, audit_options);
+}
+
+void run(const RunArguments& arguments) {
+  absl::StatusOr<scenario::Scenario> scenario = scenario::read_scenario(arguments.scenario);
+  if (!scenario.ok()) refuse(scenario.status());
+  std::error_code ignored;
+  std::filesystem::create_directories(arguments.out, ignored);
+  const std::filesystem::path path = arguments.out / "report.json";
+  const absl::Status unwritable = absl::PermissionDeniedError("cannot write " + path.string());
+  if (!std::ofstream(path, std::ios::app)) refuse(unwritable);
+
+  Plan plan = plan_for(*std::move(scenario));
+  plan.conditions = arguments.conditions;
+  const absl::StatusOr<Outcome> outcome = play(arguments, plan);
+  if (!outcome.ok()) refuse(outcome.status());
+  if (!(std::ofstream(path) << to_json(*outcome, plan.scenario.duration).dump(2) << '\n' << std::flush))
+    refuse(unwritable);
+  fmt::print("{}\n{}\n{}", audit::verdict_text(outcome->report), audit::breakdown_text(outcome->report),
+             costs_text(*outcome, plan.scenario.duration));
+  conclude(outcome->violations);
+}
+
+void fuzz(const FuzzArguments& arguments) {
+  Tally tally;
+  std::uint64_t failed = 0;
+  std::map<std::string, std::uint64_t> failures;
+  const auto count = [&](std::uint64_t seed, const Trial& trial) {
+    tally += trial.tally;
+    failed += trial.violations.empty() ? 0 : 1;
+    for (const Violation& violation : trial.violations) {
+      ++failures[violation.check];
+      print_line(fmt::format("seed {}: {}", seed, to_string(violation)));
+    }
+    if (isatty(STDERR_FILENO) != 0) fmt::print(stderr, "{} of {}\r", tally.schedules, arguments.seeds.count);
+  };
+  const SeedFarm farm{
+      .play = [](std::uint64_t seed) { return encode(run_trial(random_plan(seed))); },
+      .played = [&](std::uint64_t seed, const std::string& result) { count(seed, decode_trial(result)); },
+      .crashed =
+          [&](std::uint64_t seed, const std::string& cause) {
+            count(seed, {.tally = {.schedules = 1}, .violations = {{"crash", cause}}});
+          }};
+  farm.run(arguments.seeds, arguments.jobs);
+
+  fmt::print("{}{} failed\n", to_string(tally), failed);
+  for (const auto& [check, seeds] : failures) fmt::print("{:>8} {}\n", seeds, check);
+  if (failed == 0) return;
+  fmt::print("To see one again: tidegate sim replay SEED\n");
+  throw CLI::RuntimeError(kFailedCheck);
+}
+
+void replay(const ReplayArguments& arguments) {
+  const Plan plan = random_plan(arguments.seed);
+  print_line(to_string(plan));
+  TraceOptions trace{.write = print_line};
+  if (!arguments.detail.empty()) {
+    trace.messages_from = from_seconds(arguments.detail.front());
+    trace.messages_until = from_seconds(arguments.detail.back());
+  }
+  const Trial trial = run_trial(plan, trace);
+  fmt::print("\n{}", to_string(trial.tally));
+  conclude(trial.violations);
+}
+
+CLI::Option* add_millis(CLI::App& command, const std::string& name, Duration& target,
+                        const std::string& help) {
+  const auto store = [&target](double millis) { target = from_millis(millis); };
+  return command.add_option_function<double>(name, store, help)
+      ->default_str(fmt::format("{}", to_millis(target)))
+      ->check(CLI::Range(0.0, kLongestDelayMs));
+}
+
+void add_run(CLI::App& sim) {
+  const auto arguments = std::make_shared<RunArguments>();
+  CLI::App& command =
+      *sim.add_subcommand("run", "Play a scenario folder on a simulated region, and audit it");
+  command.add_option("scenario", arguments->scenario, "The scenario's folder")->required();
+  command.add_option("--out", arguments->out, "The folder for report.json")->required();
+  add_millis(command, "--delay-ms", arguments->conditions.delay, "Of a control message, one way");
+  add_millis(command, "--jitter-ms", arguments->conditions.jitter, "Up to this much more");
+  add_millis(command, "--timer-ms", arguments->conditions.timer_lateness, "A timer fires up to this late");
+  command.add_option("--loss", arguments->conditions.loss, "The share of control messages lost")
+      ->check(CLI::Range(0.0, 1.0));
+  command.add_flag("--trace", arguments->trace, "Print each fault, and each change in a node's standing");
+  CLI::Option* const rival = command
+                                 .add_option("--rival", arguments->rival_name,
+                                             "Play another kind of limiter on the same packets instead")
+                                 ->check(CLI::IsMember({"even", "poll-100ms", "poll-1s"}));
+  add_millis(command, "--rival-depth-ms", arguments->rival.depth, "Of its buckets")->needs(rival);
+  add_millis(command, "--rival-memory-ms", arguments->rival.memory, "It averages demand over this long")
+      ->needs(rival);
+  command
+      .add_option("--rival-headroom", arguments->rival.headroom, "It grants up to this many times the demand")
+      ->capture_default_str()
+      ->check(CLI::Range(1.0, 1000.0))
+      ->needs(rival);
+  command.callback([arguments] { run(*arguments); });
+}
+
+void add_fuzz(CLI::App& sim) {
+  const auto arguments = std::make_shared<FuzzArguments>();
+  CLI::App& command =
+      *sim.add_subcommand("fuzz", "Play random schedules of faults, and check every promise in each");
+  command.add_option("--from", arguments->seeds.first, "The first seed")->capture_default_str();
+  command.add_option("--seeds", arguments->seeds.count, "How many")
+      ->capture_default_str()
+      ->check(CLI::PositiveNumber);
+  command.add_option("-j,--jobs", arguments->jobs, "How many at a time; by default, one for each core")
+      ->check(CLI::Range(1, 512));
+  command.callback([arguments] { fuzz(*arguments); });
+}
+
+void add_replay(CLI::App& sim) {
+  const auto arguments = std::make_shared<ReplayArguments>();
+  CLI::App& command = *sim.add_subcommand("replay", "Play one random schedule again, with a trace");
+  command.add_option("seed", arguments->seed)->required();
+  command
+      .add_option("--detail", arguments->detail,
+                  "Also trace each message, slice and admin call between two times, in seconds")
+      ->expected(2)
+      ->check(CLI::Range(-3600.0, 3600.0));
+  command.callback([arguments] { replay(*arguments); });
+}
+
+}  // namespace
+}  // namespace tidegate::sim
+
+namespace tidegate {
+
+void add_sim_commands(CLI::App& app) {
+  CLI::App& sim = *app.add_subcommand("sim", "Run a whole region in one process, on a simulated clock");
+  sim.require_subcommand(1);
+  sim::add_run(sim);
+  sim::add_fuzz(sim);
+  sim::add_replay(sim);
+}
+
+}  // namespace tidegate

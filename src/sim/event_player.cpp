@@ -1,0 +1,134 @@
+#include "sim/event_player.h"
+
+#include <memory>
+#include <utility>
+
+#include "config/import.h"
+#include "config/members.h"
+#include "scenario/tables.h"
+
+namespace tidegate::sim {
+namespace {
+
+using scenario::Change;
+using scenario::ChangeAction;
+
+constexpr Duration kRolePatience = 1s;
+constexpr Duration kRolePollInterval = 5ms;
+constexpr Duration kLatestReadBack = 3s;
+
+ImportRow row_of(const scenario::Group& group) {
+  ImportRow row{.name = group.name};
+  row.spec.set_ingress_cap(group.limits.cap(Direction::kIngress).bits_per_second);
+  row.spec.set_egress_cap(group.limits.cap(Direction::kEgress).bits_per_second);
+  row.spec.set_loose(group.limits.mode == Mode::kLoose);
+  row.spec.set_members(pack_members(group.members));
+  return row;
+}
+
+wire::Command command_of(const Change& change, const std::string& group) {
+  wire::Command command;
+  wire::GroupChange& named = *command.mutable_groups()->add_changes();
+  named.set_name(group);
+  wire::GroupPatch& patch = *named.mutable_patch();
+  if (const auto& cap = change.caps[0]) patch.set_ingress_cap(cap->bits_per_second);
+  if (const auto& cap = change.caps[1]) patch.set_egress_cap(cap->bits_per_second);
+  if (change.action == ChangeAction::kSetMode) patch.set_loose(change.mode == Mode::kLoose);
+  if (change.action == ChangeAction::kAddMember) patch.set_add(pack_members(change.members));
+  if (change.action == ChangeAction::kRemoveMember) patch.set_remove(pack_members(change.members));
+  if (change.action == ChangeAction::kMoveMember) patch.set_move(pack_members(change.members));
+  return command;
+}
+
+void continue_import(World& world, Admin& admin, const std::shared_ptr<Import>& import,
+                     const std::function<void()>& loaded) {
+  if (import->done()) {
+    const absl::Status status = to_status(import->result());
+    if (!status.ok()) world.report({"refused call", status.ToString(), world.now()});
+    return loaded();
+  }
+  admin.submit(import->next_command(), [&world, &admin, import, loaded](const wire::CommandResult& result) {
+    import->on_result(result);
+    continue_import(world, admin, import, loaded);
+  });
+}
+
+}  // namespace
+
+void resolve_soon(World& world, const Fleet& fleet, const scenario::Fault& fault,
+                  const std::function<void(std::optional<scenario::ResolvedFault>)>& act, TrueTime due) {
+  absl::StatusOr<scenario::ResolvedFault> resolved = resolve(fault, fleet.state());
+  if (resolved.ok()) return act(*std::move(resolved));
+  if (world.now() >= due + kRolePatience) {
+    world.trace("skipped a fault: {}", resolved.status().ToString());
+    return act(std::nullopt);
+  }
+  world.events.call_after(kRolePollInterval,
+                          [=, &world, &fleet] { resolve_soon(world, fleet, fault, act, due); });
+}
+
+void EventPlayer::load_groups(const std::function<void()>& loaded) {
+  std::vector<ImportRow> rows(scenario_.groups.size());
+  std::ranges::transform(scenario_.groups, rows.begin(), row_of);
+  continue_import(world_, admin_,
+                  std::make_shared<Import>(std::move(rows), ImportMode::kMerge, wire::Command{}), loaded);
+}
+
+void EventPlayer::await(std::uint32_t event) {
+  if (event == scenario_.events.size()) return;
+  world_.events.call_at(scenario_.events[event].at, [this, event] { fire(event); });
+}
+
+void EventPlayer::fire(std::uint32_t event) {
+  const scenario::Event& next = scenario_.events[event];
+  if (const auto* const change = std::get_if<Change>(&next.what)) {
+    unanswered_[change->group].push_back(event);
+    if (unanswered_[change->group].size() == 1) send_next_change(change->group);
+    return await(event + 1);
+  }
+  const auto act = [this, event](std::optional<scenario::ResolvedFault> fault) {
+    if (!fault) return await(event + 1);
+    fleet_.apply(*std::move(fault), [this, event] { await(event + 1); });
+  };
+  resolve_soon(world_, fleet_, std::get<scenario::Fault>(next.what), act, next.at);
+}
+
+void EventPlayer::send_next_change(std::uint32_t group) {
+  const std::uint32_t event = unanswered_[group].front();
+  const Change& change = std::get<Change>(scenario_.events[event].what);
+  world_.trace("CHANGE {} sent: {}", event, describe(scenario_, change));
+  world_.history.changes.push_back({.event = event, .sent = world_.now()});
+  admin_.submit(
+      command_of(change, scenario_.groups[group].name), [=, this](const wire::CommandResult& result) {
+        std::vector<audit::ChangeRecord>& records = world_.history.changes;
+        const auto record = std::ranges::find(records, event, &audit::ChangeRecord::event);
+        const absl::Status status = to_status(result);
+        world_.trace("CHANGE {} answered at version {}: {}", event, result.version(), status.ToString());
+        if (status.ok()) {
+          record->acknowledged = world_.now();
+        } else {
+          records.erase(record);
+        }
+        world_.events.call_after(world_.up_to(kLatestReadBack), [this, group] { read_group(group); });
+        unanswered_[group].pop_front();
+        if (!unanswered_[group].empty()) send_next_change(group);
+      });
+}
+
+void EventPlayer::read_changed_groups() {
+  for (const auto& [group, events] : unanswered_) read_group(group);
+}
+
+void EventPlayer::read_group(std::uint32_t group) {
+  admin_.read([this, group, asked = world_.now()](const ConfigMachine& state) {
+    audit::ReadRecord record{.asked = asked, .answered = world_.now(), .group = group};
+    if (const GroupPtr found = state.find(scenario_.groups[group].name)) {
+      record.limits = GroupLimits{.caps = found->limits.caps, .mode = found->limits.mode};
+      record.members = found->members();
+    }
+    std::vector<audit::ReadRecord>& reads = world_.history.reads;
+    reads.insert(std::ranges::upper_bound(reads, asked, {}, &audit::ReadRecord::asked), std::move(record));
+  });
+}
+
+}  // namespace tidegate::sim

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <functional>
+#include <map>
+
+#include "sim/admin.h"
+#include "sim/fleet.h"
+
+namespace tidegate::sim {
+
+// Calls `act` with the fault's roles resolved, as soon as replicas hold them. It gives up after a second, and
+// passes nothing.
+void resolve_soon(World& world, const Fleet& fleet, const scenario::Fault& fault,
+                  const std::function<void(std::optional<scenario::ResolvedFault>)>& act, TrueTime due);
+
+// Loads a scenario's groups and plays its events, recording changes and reads for the auditor.
+class EventPlayer {
+ public:
+  EventPlayer(World& world, Fleet& fleet, Admin& admin, const scenario::Scenario& scenario)
+      : world_(world), fleet_(fleet), admin_(admin), scenario_(scenario) {}
+
+  void load_groups(const std::function<void()>& loaded);
+  void start() { await(0); }
+
+  // Reads each group that a change has named.
+  void read_changed_groups();
+
+ private:
+  void await(std::uint32_t event);
+  void fire(std::uint32_t event);
+  void send_next_change(std::uint32_t group);
+  void read_group(std::uint32_t group);
+
+  World& world_;
+  Fleet& fleet_;
+  Admin& admin_;
+  const scenario::Scenario& scenario_;
+  std::map<std::uint32_t, std::deque<std::uint32_t>>
+      unanswered_;  // Events, by group. The first is in flight.
+};
+
+}  // namespace tidegate::sim

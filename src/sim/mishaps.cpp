@@ -1,0 +1,205 @@
+#include "sim/mishaps.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "sim/event_player.h"
+
+namespace tidegate::sim {
+namespace {
+
+using scenario::FaultAction;
+
+constexpr Duration kPollInterval = 100ms;
+
+void set_nodes(const std::vector<ReplicaEntry>& replicas,
+               google::protobuf::RepeatedPtrField<wire::NodeSpec>& out) {
+  for (const ReplicaEntry& replica : replicas) {
+    wire::NodeSpec& spec = *out.Add();
+    spec.set_index(replica.id.index);
+    spec.set_address(replica.address);
+  }
+}
+
+}  // namespace
+
+void Mishaps::start() {
+  for (const Mishap& mishap : plan_.mishaps) {
+    const auto act = [this, &mishap](std::optional<scenario::ResolvedFault> resolved) {
+      if (resolved) begin(mishap, resolved->target);
+    };
+    world_.events.call_at(mishap.at, [this, &mishap, act] {
+      resolve_soon(world_, fleet_, {.action = FaultAction::kKill, .target = mishap.target}, act, mishap.at);
+    });
+  }
+}
+
+void Mishaps::begin(const Mishap& mishap, const std::vector<NodeId>& seats) {
+  world_.trace("MISHAP {} {} for {:.3f} s", to_string(mishap.kind),
+               to_string(scenario::NodeList{.nodes = seats}), to_seconds(mishap.length));
+  using enum Mishap::Kind;
+  for (const NodeId seat : seats) {
+    if (mishap.kind == kSlowDisk) trouble_disk(seat, Disk::Trouble::kSlow, mishap.length);
+    if (mishap.kind == kStuckDisk) trouble_disk(seat, Disk::Trouble::kStuck, mishap.length);
+    if (mishap.kind == kFullDisk) trouble_disk(seat, Disk::Trouble::kFull, mishap.length);
+    if (mishap.kind == kTwin) start_twin(seat, mishap.length);
+    if (mishap.kind == kDrainServers || mishap.kind == kDeclareOff) remove_server(seat, mishap);
+    if (mishap.kind == kReplaceReplica) replace_replica(seat);
+  }
+  if (mishap.kind == kDrainServers || mishap.kind == kDeclareOff) {
+    const auto smallest = static_cast<std::uint32_t>(plan_.scenario.servers - seats.size());
+    world_.history.rosters.push_back({world_.now(), plan_.scenario.duration, smallest});
+  }
+}
+
+void Mishaps::trouble_disk(NodeId seat, Disk::Trouble trouble, Duration length) {
+  fleet_.allocator(seat.index).disk.suffer(trouble, world_.now() + length);
+  world_.events.call_after(length, doubt({seat}));
+}
+
+// The twin of a replica starts on a copy of its disk, as a cloned machine would.
+void Mishaps::start_twin(NodeId seat, Duration length) {
+  Process* twin = nullptr;
+  if (seat.role == Role::kServer) {
+    twin = &fleet_.add_server(seat);
+  } else {
+    const AllocatorProcess& original = fleet_.allocator(seat.index);
+    AllocatorProcess& replica = fleet_.add_allocator(original.identity().name, seat);
+    replica.disk.contents = original.disk.contents;
+    twin = &replica;
+  }
+  twin->start();
+  world_.events.call_after(length, [twin] { twin->kill(); });
+}
+
+// A drained server is left running after its removal, and must stay harmless.
+void Mishaps::remove_server(NodeId seat, const Mishap& mishap) {
+  ++unfinished_;
+  const bool declared_off = mishap.kind == Mishap::Kind::kDeclareOff;
+  if (declared_off) {
+    fleet_.apply({.action = FaultAction::kKill, .target = {seat}});
+    fleet_.shut_seat(seat, true);
+  }
+  const Then removed = [this, seat, end_doubt = doubt({seat}), length = mishap.length] {
+    world_.trace("{} is out of the roster", to_string(seat));
+    fleet_.give_seat(fleet_.add_server(seat));
+    fleet_.shut_seat(seat, true);
+    record(FaultAction::kKill, seat);
+    end_doubt();
+    world_.events.call_after(length, [this, seat] { rejoin_server(seat); });
+  };
+  const auto absent = [seat](const Region& region) {
+    return std::ranges::count(region.servers, seat, &RosterEntry::id) == 0;
+  };
+  change_server(seat, declared_off ? wire::ServerChange::MARK_STOPPED : wire::ServerChange::DRAIN,
+                [=, this] { when_region(absent, removed); });
+}
+
+void Mishaps::rejoin_server(NodeId seat) {
+  const Then joined = [this, end_doubt = doubt({seat})] {
+    end_doubt();
+    --unfinished_;
+  };
+  fleet_.shut_seat(seat, false);
+  fleet_.apply({.action = FaultAction::kStart, .target = {seat}});
+  const auto ready = [&server = fleet_.server(seat.index)] {
+    return server.node() != nullptr && server.node()->ready(server.now());
+  };
+  change_server(seat, wire::ServerChange::ADD, [=, this] { when(ready, joined); });
+}
+
+void Mishaps::change_server(NodeId seat, wire::ServerChange::Step step, Then then) {
+  wire::Command command;
+  command.mutable_server()->set_step(step);
+  command.mutable_server()->set_index(seat.index);
+  if (step == wire::ServerChange::ADD)
+    command.mutable_server()->set_address(fleet_.server(seat.index).identity().address);
+  admin_.submit(std::move(command), [this, then = std::move(then)](const wire::CommandResult& result) {
+    const absl::Status status = to_status(result);
+    if (!status.ok()) world_.report({"refused call", status.ToString(), world_.now()});
+    then();
+  });
+}
+
+// The auditor knows only the founding number of replicas, so all are in doubt until it is that number again.
+// The old replica is left running after its removal.
+void Mishaps::replace_replica(NodeId seat) {
+  ++unfinished_;
+  std::vector<NodeId> seats;
+  for (const AllocatorProcess* replica : fleet_.allocators()) seats.push_back(replica->identity().seat);
+  const NodeId old_name = fleet_.allocator(seat.index).identity().name;
+  const auto new_name = allocator_id(static_cast<std::uint16_t>(fleet_.every_allocator().size()));
+  AllocatorProcess& newcomer = fleet_.add_allocator(new_name, seat);
+  newcomer.start();
+
+  const Then replaced = [this, seat, &newcomer, end_doubt = doubt(seats)] {
+    world_.trace("{} has the seat of {}", newcomer.identity().address, to_string(seat));
+    fleet_.process(seat).resume();
+    fleet_.give_seat(newcomer);
+    record(FaultAction::kKill, seat);
+    record(FaultAction::kStart, seat);
+    if (newcomer.serving()) world_.history.readies.push_back({world_.now(), seat});
+    end_doubt();
+    --unfinished_;
+  };
+  const auto add = [entry = ReplicaEntry{new_name, newcomer.identity().address}](Replicas& replicas) {
+    if (std::ranges::count(replicas, entry) == 0) replicas.push_back(entry);
+  };
+  const auto remove = [old_name](Replicas& replicas) {
+    std::erase_if(replicas, [&](const ReplicaEntry& replica) { return replica.id == old_name; });
+  };
+  change_replicas(add, [=, this] { change_replicas(remove, replaced); });
+}
+
+// Does what the admin API does, over and over, until `edit` has nothing left to change.
+void Mishaps::change_replicas(const std::function<void(Replicas&)>& edit, const Then& then) {
+  const Then again = [=, this] {
+    world_.events.call_after(kPollInterval, [=, this] { change_replicas(edit, then); });
+  };
+  admin_.call([=, this](AllocatorNode& node, Instant start, const Admin::Outcome& accept) {
+    node.read(start, [=, this, &node](Instant now, const absl::Status& status) {
+      if (!accept(status)) return;
+      const Region& region = node.region();
+      if (!region.next_replicas.empty()) return again();
+      Replicas next = region.replicas;
+      edit(next);
+      if (next == region.replicas) return world_.events.call_after(0ns, then);
+      std::vector<NodeId> names(next.size());
+      std::ranges::transform(next, names.begin(), &ReplicaEntry::id);
+      if (!node.check_replica_change(now, names).ok()) return again();
+
+      wire::Command command;
+      set_nodes(region.replicas, *command.mutable_replicas()->mutable_replicas());
+      set_nodes(next, *command.mutable_replicas()->mutable_next_replicas());
+      command.mutable_replicas()->set_if_region_version(node.config().region_version());
+      admin_.submit(std::move(command), [again](const wire::CommandResult&) { again(); });
+    });
+  });
+}
+
+void Mishaps::when_region(const std::function<bool(const Region&)>& holds, const Then& then) {
+  admin_.read([=, this](const ConfigMachine& state) {
+    if (holds(state.region())) return world_.events.call_after(0ns, then);
+    world_.events.call_after(kPollInterval, [=, this] { when_region(holds, then); });
+  });
+}
+
+void Mishaps::when(const std::function<bool()>& holds, const Then& then) {
+  if (holds()) return then();
+  world_.events.call_after(kPollInterval, [=, this] { when(holds, then); });
+}
+
+void Mishaps::record(FaultAction action, NodeId seat) {
+  world_.history.faults.push_back({world_.now(), world_.now(), {.action = action, .target = {seat}}});
+}
+
+Mishaps::Then Mishaps::doubt(const std::vector<NodeId>& seats) {
+  std::vector<audit::DoubtRecord>& doubts = world_.history.doubts;
+  const std::size_t first = doubts.size();
+  for (const NodeId seat : seats) doubts.push_back({seat, world_.now(), scenario::kLongestRun});
+  return [this, &doubts, first, last = doubts.size()] {
+    for (std::size_t i = first; i < last; ++i) doubts[i].until = world_.now();
+  };
+}
+
+}  // namespace tidegate::sim

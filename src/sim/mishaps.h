@@ -1,0 +1,53 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+
+#include "sim/admin.h"
+#include "sim/fleet.h"
+#include "sim/plan.h"
+
+namespace tidegate::sim {
+
+// Plays a plan's mishaps, taking the operator's part in those that change the fleet. It tells the auditor of
+// the spells in which a node cannot be counted on.
+class Mishaps {
+ public:
+  Mishaps(World& world, Fleet& fleet, Admin& admin, const Plan& plan)
+      : world_(world), fleet_(fleet), admin_(admin), plan_(plan) {}
+
+  void start();
+
+  // How many changes to the fleet have not finished.
+  [[nodiscard]] std::size_t unfinished() const { return unfinished_; }
+
+ private:
+  using Then = std::function<void()>;
+  using Replicas = std::vector<ReplicaEntry>;
+
+  void begin(const Mishap& mishap, const std::vector<NodeId>& seats);
+  void trouble_disk(NodeId seat, Disk::Trouble trouble, Duration length);
+  void start_twin(NodeId seat, Duration length);
+
+  void remove_server(NodeId seat, const Mishap& mishap);
+  void rejoin_server(NodeId seat);
+  void change_server(NodeId seat, wire::ServerChange::Step step, Then then);
+
+  void replace_replica(NodeId seat);
+  void change_replicas(const std::function<void(Replicas&)>& edit, const Then& then);
+
+  void when_region(const std::function<bool(const Region&)>& holds, const Then& then);
+  void when(const std::function<bool()>& holds, const Then& then);
+  void record(scenario::FaultAction action, NodeId seat);
+
+  // Opens a spell of doubt, and returns what closes it.
+  [[nodiscard]] Then doubt(const std::vector<NodeId>& seats);
+
+  World& world_;
+  Fleet& fleet_;
+  Admin& admin_;
+  const Plan& plan_;
+  std::size_t unfinished_ = 0;
+};
+
+}  // namespace tidegate::sim

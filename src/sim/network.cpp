@@ -1,0 +1,89 @@
+#include "sim/network.h"
+
+#include <algorithm>
+
+namespace tidegate::sim {
+namespace {
+
+constexpr std::int64_t kBytesPerNanosecond = 1;
+constexpr double kSoonestRepeatSeconds = 10e-6;
+constexpr double kLatestRepeatSeconds = 3;
+
+}  // namespace
+
+Network::Network(World& world, std::size_t servers, std::size_t allocators)
+    : world_(world),
+      servers_(servers),
+      degradations_(servers + allocators),
+      cuts_(degradations_.size() * degradations_.size()) {}
+
+void Network::attach(Station& station) { stations_[station.identity().address] = &station; }
+
+Station* Network::find(const std::string& address) const {
+  const auto found = stations_.find(address);
+  return found == stations_.end() ? nullptr : found->second;
+}
+
+void Network::send(const Station& from, Station& to, const std::string& bytes) {
+  const NodeId sender = from.identity().seat;
+  const NodeId receiver = to.identity().seat;
+  if (is_cut(sender, receiver)) return;
+  const Conditions& usual = world_.conditions;
+  Duration delay = Duration{std::ssize(bytes) / kBytesPerNanosecond};
+  if (&from != &to) {
+    if (usual.loss > 0 && world_.random.chance(usual.loss)) return;
+    delay += usual.delay + world_.up_to(usual.jitter);
+    for (const scenario::Degradation* link : {&degradation(sender), &degradation(receiver)}) {
+      if (link->loss > 0 && world_.random.chance(link->loss)) return;
+      delay += link->delay + (link->jitter > 0ns ? world_.up_to(link->jitter) : 0ns);
+    }
+  }
+  carry(from, to, bytes, delay);
+  if (usual.duplicates > 0 && world_.random.chance(usual.duplicates)) {
+    const double later = world_.random.log_between(kSoonestRepeatSeconds, kLatestRepeatSeconds);
+    carry(from, to, bytes, delay + from_seconds(later));
+  }
+}
+
+void Network::carry(const Station& from, Station& to, const std::string& bytes, Duration delay) {
+  const std::uint32_t slot = in_flight_.take();
+  Message& message = in_flight_[slot];
+  message.from = &from;
+  message.to = &to;
+  message.bytes = bytes;
+  if (world_.conditions.damage && world_.now() >= 0ns) world_.conditions.damage(message.bytes);
+  world_.events.wake_at(world_.now() + delay, *this, slot);
+}
+
+void Network::wake(std::uint32_t tag) {
+  const Message& message = in_flight_[tag];
+  const Identity& sender = message.from->identity();
+  if (!is_cut(sender.seat, message.to->identity().seat)) message.to->deliver(sender.name, message.bytes);
+  in_flight_.free(tag);
+}
+
+void Network::cut(const std::vector<NodeId>& from, const std::vector<NodeId>& to) {
+  for (const NodeId sender : from) {
+    for (const NodeId receiver : to) cuts_[position(sender) * degradations_.size() + position(receiver)] = 1;
+  }
+}
+
+void Network::apply(const scenario::ResolvedFault& fault) {
+  using enum scenario::FaultAction;
+  if (fault.action == kPartition || fault.action == kMute) cut(fault.target, fault.others);
+  if (fault.action == kPartition) cut(fault.others, fault.target);
+  if (fault.action == kDegrade) {
+    for (const NodeId seat : fault.target) {
+      scenario::Degradation& link = degradations_[position(seat)];
+      link.delay += fault.degradation.delay;
+      link.jitter += fault.degradation.jitter;
+      link.loss = 1 - (1 - link.loss) * (1 - fault.degradation.loss);
+    }
+  }
+  if (fault.action == kHeal) {
+    std::ranges::fill(cuts_, 0);
+    std::ranges::fill(degradations_, scenario::Degradation{});
+  }
+}
+
+}  // namespace tidegate::sim

@@ -1,0 +1,74 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/node_id.h"
+#include "scenario/fault.h"
+#include "sim/slots.h"
+#include "sim/world.h"
+
+namespace tidegate::sim {
+
+// Who a process is. They differ for a replacement, which takes the seat of another node under a new name and
+// address, and for a second process that claims a name in use.
+struct Identity {
+  NodeId name;          // What it calls itself.
+  NodeId seat;          // What faults and the auditor call it.
+  std::string address;  // Where messages reach it.
+};
+
+class Station {
+ public:
+  virtual ~Station() = default;
+  [[nodiscard]] virtual const Identity& identity() const = 0;
+  virtual void deliver(NodeId from, const std::string& bytes) = 0;
+};
+
+// The control network. It delays, loses, reorders and repeats messages.
+class Network final : private Sleeper {
+ public:
+  Network(World& world, std::size_t servers, std::size_t allocators);
+
+  // The station must outlive the network's last delivery.
+  void attach(Station& station);
+  [[nodiscard]] Station* find(const std::string& address) const;
+
+  void send(const Station& from, Station& to, const std::string& bytes);
+
+  // Takes partition, mute, degrade and heal. Faults stack until a heal.
+  void apply(const scenario::ResolvedFault& fault);
+  [[nodiscard]] bool is_cut(NodeId from_seat, NodeId to_seat) const {
+    return cuts_[position(from_seat) * degradations_.size() + position(to_seat)] != 0;
+  }
+  [[nodiscard]] const scenario::Degradation& degradation(NodeId seat) const {
+    return degradations_[position(seat)];
+  }
+
+ private:
+  struct Message {
+    const Station* from = nullptr;
+    Station* to = nullptr;
+    std::string bytes;
+  };
+
+  [[nodiscard]] std::size_t position(NodeId seat) const {
+    return seat.role == Role::kServer ? seat.index : servers_ + seat.index;
+  }
+  void cut(const std::vector<NodeId>& from, const std::vector<NodeId>& to);
+  void carry(const Station& from, Station& to, const std::string& bytes, Duration delay);
+  void wake(std::uint32_t tag) override;
+
+  World& world_;
+  std::size_t servers_;
+  std::vector<scenario::Degradation> degradations_;  // By position.
+  std::vector<std::uint8_t> cuts_;                   // By the sender's position, then the receiver's.
+  absl::flat_hash_map<std::string, Station*> stations_;
+  Slots<Message> in_flight_;
+};
+
+}  // namespace tidegate::sim

@@ -1,0 +1,27 @@
+#include "sim/plan.h"
+
+#include <algorithm>
+#include <array>
+#include <utility>
+
+namespace tidegate::sim {
+
+std::string_view to_string(Mishap::Kind kind) {
+  constexpr std::array kNames{"slow disk on",     "stuck disk on",          "full disk on", "twin of",
+                              "drain and re-add", "declare off and re-add", "replace"};
+  return kNames.at(static_cast<std::size_t>(kind));
+}
+
+bool is_repair(scenario::FaultAction action) {
+  using enum scenario::FaultAction;
+  return action == kStart || action == kResume || action == kHeal || action == kSaveDisk;
+}
+
+Plan plan_for(scenario::Scenario scenario) {
+  Plan plan{.scenario = std::move(scenario)};
+  plan.tolerated_dead = default_tolerated_dead(plan.scenario.servers);
+  plan.max_servers = std::max<std::uint32_t>(plan.max_servers, plan.scenario.servers);
+  return plan;
+}
+
+}  // namespace tidegate::sim

@@ -1,0 +1,57 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string_view>
+#include <vector>
+
+#include "base/region.h"
+#include "scenario/scenario.h"
+#include "sim/world.h"
+
+namespace tidegate::sim {
+
+// A fault that scenario files cannot express.
+struct Mishap {
+  enum class Kind : std::uint8_t {
+    kSlowDisk,
+    kStuckDisk,
+    kFullDisk,
+    kTwin,            // A second process claims the node's name, from another address.
+    kDrainServers,    // They are drained and removed, and join again from new addresses after `length`.
+    kDeclareOff,      // The same, but they are killed and declared off.
+    kReplaceReplica,  // A replica with a new name is added, and this one removed.
+  };
+
+  Kind kind = Kind::kSlowDisk;
+  TrueTime at{};
+  Duration length{};
+  scenario::NodeList target;
+};
+
+[[nodiscard]] std::string_view to_string(Mishap::Kind kind);
+
+[[nodiscard]] bool is_repair(scenario::FaultAction action);
+
+// Everything that decides a simulation.
+struct Plan {
+  scenario::Scenario scenario;
+  std::vector<Mishap> mishaps;
+  Conditions conditions;
+
+  std::uint32_t tolerated_dead = 0;
+  std::uint32_t max_servers = Region{}.max_servers;
+  std::optional<std::size_t>
+      snapshot_bytes;  // The replicas snapshot this often, and ship pieces of this size.
+
+  unsigned callers = 0;  // Concurrent admin clients, whose history must be linearizable.
+  Duration time_between_calls{};
+
+  // Whether the plan ends by repairing everything, so that the region must come back in full.
+  bool heals = false;
+};
+
+// The plan that `tidegate lab run` would follow.
+[[nodiscard]] Plan plan_for(scenario::Scenario scenario);
+
+}  // namespace tidegate::sim

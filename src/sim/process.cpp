@@ -1,0 +1,194 @@
+#include "sim/process.h"
+
+#include <absl/strings/escaping.h>
+#include <google/protobuf/arena.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "base/check.h"
+#include "net/frame.h"
+
+namespace tidegate::sim {
+namespace {
+
+constexpr std::size_t kIpAndUdpBytes = 28;
+constexpr std::size_t kSocketMessages = 4096;
+constexpr std::uint32_t kMostIdleTicks = 10'000;
+constexpr std::size_t kLongestTracedMessage = 2048;
+constexpr Duration kLatestOrigin = 1000h;
+
+Clock draw_clock(World& world) {
+  const std::int64_t slowest = world.conditions.slowest_clock_ppm;
+  const std::int64_t fastest = world.conditions.fastest_clock_ppm;
+  const std::array<std::int64_t, 3> drifts{slowest, fastest,
+                                           slowest + world.random.below(fastest - slowest + 1)};
+  const Instant origin{1h + world.up_to(kLatestOrigin)};
+  return {origin, drifts[world.random.below(drifts.size())]};
+}
+
+void count_entries(const wire::SliceBatch& batch, SliceTraffic& traffic) {
+  traffic.grants += batch.grants_size();
+  traffic.reports += batch.holdings_size();
+  for (const wire::SliceReport& report : batch.reports()) {
+    ++(report.ask_lengths().empty() ? traffic.reports : traffic.token_requests);
+  }
+}
+
+}  // namespace
+
+Process::Process(World& world, Network& network, Identity identity, std::vector<ReplicaEntry> seeds)
+    : world_(world), network_(network), identity_(std::move(identity)), seeds_(std::move(seeds)) {
+  network_.attach(*this);
+}
+
+void Process::start() {
+  if (stopping_) kill();
+  if (state_ != State::kDown) return;
+  state_ = State::kRunning;
+  clock_ = draw_clock(world_);
+  routes_ = {};
+  routes_changes_ = 0;
+  for (const ReplicaEntry& seed : seeds_) add_route(seed.id, seed.address);
+  boot(now(), world_.random.next());
+  booted_ = true;
+  finish_step(now());
+}
+
+void Process::kill() {
+  if (state_ == State::kDown) return;
+  state_ = State::kDown;
+  stopping_ = false;
+  booted_ = false;
+  backlog_.clear();
+  backlog_messages_ = 0;
+  armed_for_ = kNever;
+  ++timer_;
+  crash();
+}
+
+void Process::stop() {
+  resume();
+  post([this](Instant now) {
+    if (!std::exchange(stopping_, true)) begin_stop(now);
+  });
+}
+
+void Process::pause() {
+  if (state_ == State::kRunning) state_ = State::kPaused;
+}
+
+void Process::resume() {
+  if (state_ != State::kPaused) return;
+  state_ = State::kRunning;
+  backlog_messages_ = 0;
+  std::vector<Step> backlog = std::exchange(backlog_, {});
+  thaw();
+  for (Step& step : backlog) post(std::move(step));
+}
+
+void Process::post(Step step) {
+  if (state_ == State::kPaused) backlog_.push_back(std::move(step));
+  if (state_ != State::kRunning) return;
+  const Instant time = now();
+  {
+    const Stopwatch stopwatch = meter(costs.control_cpu);
+    step(time);
+  }
+  finish_step(time);
+}
+
+void Process::deliver(NodeId from, const std::string& bytes) {
+  if (state_ == State::kRunning) {
+    post([this, message = std::pair(from, &bytes)](Instant now) {
+      handle_message(now, message.first, *message.second);
+    });
+  } else if (state_ == State::kPaused && backlog_messages_++ < kSocketMessages) {
+    post([this, from, bytes](Instant now) { handle_message(now, from, bytes); });
+  }
+}
+
+void Process::handle_message(Instant now, NodeId from, const std::string& bytes) {
+  alignas(std::max_align_t) std::array<char, 4096> room;
+  google::protobuf::Arena arena(room.data(), room.size());
+  auto* const message = google::protobuf::Arena::CreateMessage<wire::Envelope>(&arena);
+  if (message->ParseFromString(bytes)) receive(now, from, *message);
+}
+
+void Process::send(NodeId to, const wire::Envelope& message) {
+  if (booted_) learn_routes();
+  Station* const station = route(to);
+  if (station == nullptr) return;
+  message.SerializeToString(&outgoing_);
+  const auto kind = static_cast<std::size_t>(message.body_case()) - 1;
+  ++costs.messages.at(kind);
+  costs.bytes.at(kind) += kIpAndUdpBytes + kFrameOverhead + outgoing_.size();
+  if (message.has_slice()) count_entries(message.slice().frame().batch(), world_.slice_traffic);
+  if (world_.tracing_messages()) {
+    world_.trace("{} -> {} {} {}", identity_.address, station->identity().address, kMessageKinds.at(kind),
+                 outgoing_.size() > kLongestTracedMessage ? "(long)" : absl::BytesToHexString(outgoing_));
+  }
+  network_.send(*this, *station, outgoing_);
+}
+
+void Process::wake(std::uint32_t tag) {
+  if (tag != timer_) return;
+  armed_for_ = kNever;
+  post([this](Instant now) { handle_timer(now); });
+}
+
+void Process::handle_timer(Instant now) {
+  if (next_deadline() > now) return;
+  tick(now);
+  idle_ticks_ = next_deadline() > now ? 0 : idle_ticks_ + 1;
+  check(idle_ticks_ < kMostIdleTicks, "tick() moves a node's deadline into the future");
+}
+
+void Process::finish_step(Instant now) {
+  observe(now);
+  if (stopping_ && has_stopped(now)) {
+    world_.trace("{} has stopped", identity_.address);
+    kill();
+  } else {
+    arm_timer();
+  }
+}
+
+void Process::arm_timer() {
+  const Instant deadline = next_deadline();
+  if (deadline >= armed_for_) return;
+  armed_for_ = deadline;
+  const TrueTime due = clock_.when(deadline);
+  const Duration lateness = due > world_.now() ? world_.up_to(world_.conditions.timer_lateness) : 0ns;
+  world_.events.wake_at(due + lateness, *this, ++timer_);
+}
+
+void Process::report_ready() {
+  if (seated && world_.now() >= 0ns) world_.history.readies.push_back({world_.now(), identity_.seat});
+}
+
+void Process::learn_routes() {
+  if (std::exchange(routes_changes_, region_changes()) == region_changes()) return;
+  for (const RosterEntry& server : region().servers) add_route(server.id, server.address);
+  for (const ReplicaEntry& replica : region().replicas) add_route(replica.id, replica.address);
+  for (const ReplicaEntry& replica : region().next_replicas) add_route(replica.id, replica.address);
+}
+
+void Process::add_route(NodeId node, const std::string& address) {
+  std::vector<Station*>& routes = routes_[static_cast<std::size_t>(node.role)];
+  routes.resize(std::max<std::size_t>(routes.size(), node.index + 1));
+  routes[node.index] = network_.find(address);
+}
+
+Station* Process::route(NodeId node) const {
+  const std::vector<Station*>& routes = routes_[static_cast<std::size_t>(node.role)];
+  return node.index < routes.size() ? routes[node.index] : nullptr;
+}
+
+std::vector<NodeId> Process::seed_names() const {
+  std::vector<NodeId> names(seeds_.size());
+  std::ranges::transform(seeds_, names.begin(), &ReplicaEntry::id);
+  return names;
+}
+
+}  // namespace tidegate::sim

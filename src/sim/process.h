@@ -1,0 +1,104 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <functional>
+#include <string>
+#include <vector>
+
+#include "base/region.h"
+#include "scenario/fault.h"
+#include "sim/costs.h"
+#include "sim/network.h"
+#include "sim/world.h"
+#include "wire/outbox.h"
+
+namespace tidegate::sim {
+
+// Stands in for a daemon and its machine: the clock, the control socket, the timer and the signals. A
+// subclass holds the shipped node.
+class Process : public Station, protected Outbox, private Sleeper {
+ public:
+  using State = scenario::ProcessState;
+  using Step = std::function<void(Instant now)>;
+
+  // `seeds` are the replicas that its command line names.
+  Process(World& world, Network& network, Identity identity, std::vector<ReplicaEntry> seeds);
+
+  [[nodiscard]] const Identity& identity() const final { return identity_; }
+  [[nodiscard]] State state() const { return state_; }
+  [[nodiscard]] bool stopping() const { return stopping_; }
+  [[nodiscard]] Instant now() const { return clock_.read(world_.now()); }
+
+  // Each does nothing in a state to which it does not apply.
+  void start();
+  void kill();
+  void stop();
+  void pause();
+  virtual void resume();
+
+  // Runs `step` on the node's event loop: now, at the end of a pause, or never if it is down by then.
+  void post(Step step);
+
+  void deliver(NodeId from, const std::string& bytes) final;
+
+  Costs costs;
+  bool seated = false;  // Whether the auditor means this process when it names the seat.
+
+ protected:
+  virtual void boot(Instant now, std::uint64_t seed) = 0;
+  virtual void crash() = 0;
+  virtual void receive(Instant now, NodeId from, const wire::Envelope& message) = 0;
+  virtual void tick(Instant now) = 0;
+  [[nodiscard]] virtual Instant next_deadline() const = 0;
+  virtual void begin_stop(Instant now) = 0;
+  [[nodiscard]] virtual bool has_stopped(Instant now) const = 0;
+  [[nodiscard]] virtual const Region& region() const = 0;
+  [[nodiscard]] virtual std::uint64_t region_changes() const = 0;
+
+  // Follows each step of the event loop. It only looks.
+  virtual void observe(Instant now) = 0;
+
+  // Comes first at the end of a pause, as it carries on from the instruction at which the process froze.
+  virtual void thaw() {}
+
+  void arm_timer();
+  void report_ready();
+  [[nodiscard]] Stopwatch meter(Duration& total) const {
+    return Stopwatch(world_.conditions.meter_cpu ? &total : nullptr);
+  }
+  [[nodiscard]] World& world() const { return world_; }
+  [[nodiscard]] std::vector<NodeId> seed_names() const;
+
+ private:
+  void send(NodeId to, const wire::Envelope& message) final;
+  void wake(std::uint32_t tag) final;
+  void handle_message(Instant now, NodeId from, const std::string& bytes);
+  void handle_timer(Instant now);
+  void finish_step(Instant now);
+  void learn_routes();
+  void add_route(NodeId node, const std::string& address);
+  [[nodiscard]] Station* route(NodeId node) const;
+
+  World& world_;
+  Network& network_;
+  Identity identity_;
+  std::vector<ReplicaEntry> seeds_;
+  Clock clock_;
+  State state_ = State::kDown;
+  bool stopping_ = false;
+  bool booted_ = false;
+
+  std::vector<Step> backlog_;  // What came during a pause.
+  std::size_t backlog_messages_ = 0;
+
+  Instant armed_for_ = kNever;
+  std::uint32_t timer_ = 0;       // The tag of the one timer event that still counts.
+  std::uint32_t idle_ticks_ = 0;  // In a row, that left the deadline in the past.
+
+  std::array<std::vector<Station*>, 2> routes_;  // By Role, then index. Like the daemon's, they never lapse.
+  std::uint64_t routes_changes_ = 0;
+  std::string outgoing_;
+};
+
+}  // namespace tidegate::sim

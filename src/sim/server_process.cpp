@@ -1,0 +1,145 @@
+#include "sim/server_process.h"
+
+#include <algorithm>
+#include <span>
+#include <utility>
+
+namespace tidegate::sim {
+namespace {
+
+constexpr std::size_t kSocketPackets = 2048;
+constexpr std::size_t kBatchPackets = 64;
+
+}  // namespace
+
+ServerProcess::ServerProcess(World& world, Network& network, Identity identity,
+                             std::vector<ReplicaEntry> seeds, Observer stepped)
+    : Process(world, network, std::move(identity), std::move(seeds)), stepped_(std::move(stepped)) {}
+
+void ServerProcess::boot(Instant now, std::uint64_t seed) {
+  node_.emplace(now, ServerOptions{.id = identity().name, .seeds = seed_names(), .seed = seed},
+                static_cast<Outbox&>(*this));
+}
+
+void ServerProcess::crash() {
+  node_.reset();
+  reported_ready_ = false;
+  pause_in_batch_ = false;
+  socket_headers_.clear();
+  socket_records_.clear();
+  batch_.clear();
+}
+
+void ServerProcess::receive(Instant now, NodeId from, const wire::Envelope& message) {
+  node_->receive(now, from, message);
+  release(now);
+  send_batch(now);
+}
+
+void ServerProcess::tick(Instant now) {
+  node_->tick(now);
+  release(now);
+  send_batch(now);
+}
+
+void ServerProcess::offer(std::uint32_t record, const PacketHeader& header) {
+  if (state() == State::kDown || socket_records_.size() == kSocketPackets) return;
+  socket_headers_.push_back(header);
+  socket_records_.push_back(record);
+}
+
+void ServerProcess::read_socket() {
+  if (state() != State::kRunning) return;
+  const Stopwatch stopwatch = meter(costs.packet_cpu);
+  const Instant time = now();
+  std::size_t taken = 0;
+  while (taken < socket_records_.size() && state() == State::kRunning) {
+    const std::size_t count = std::min(kBatchPackets, socket_records_.size() - taken);
+    release(time);
+    admit(time, taken, count);
+    send_batch(time);
+    taken += count;
+  }
+  socket_headers_.erase(socket_headers_.begin(),
+                        socket_headers_.begin() + static_cast<std::ptrdiff_t>(taken));
+  socket_records_.erase(socket_records_.begin(),
+                        socket_records_.begin() + static_cast<std::ptrdiff_t>(taken));
+  arm_timer();
+}
+
+void ServerProcess::admit(Instant now, std::size_t first, std::size_t count) {
+  decisions_.resize(count);
+  node_->admit(now, std::span(socket_headers_).subspan(first, count), decisions_);
+  for (std::size_t i = 0; i < count; ++i) {
+    const Decision decision = decisions_[i];
+    if (decision.verdict == Verdict::kForward) batch_.push_back(socket_records_[first + i]);
+    if (decision.verdict != Verdict::kHold) continue;
+    if (decision.ticket >= held_.size()) held_.resize(decision.ticket + 1);
+    held_[decision.ticket] = socket_records_[first + i];
+  }
+}
+
+void ServerProcess::release(Instant now) {
+  decisions_.clear();
+  node_->release(now, decisions_);
+  for (const Decision decision : decisions_) {
+    if (decision.verdict == Verdict::kForward) batch_.push_back(held_[decision.ticket]);
+  }
+}
+
+void ServerProcess::send_batch(Instant now) {
+  if (batch_.empty()) return;
+  if (std::exchange(pause_in_batch_, false)) {
+    world().trace("{} freezes with {} packets admitted", identity().address, batch_.size());
+    pause();
+    return;
+  }
+  if (now <= node_->send_deadline()) {
+    const auto received_us = static_cast<std::uint32_t>(to_micros(world().now()));
+    for (const std::uint32_t record : batch_) world().packets[record].received_us = received_us;
+  }
+  batch_.clear();
+  node_->sent(now);
+}
+
+void ServerProcess::pause_in_next_batch(Duration patience) {
+  pause_in_batch_ = state() == State::kRunning;
+  world().events.call_after(patience, [this] {
+    if (std::exchange(pause_in_batch_, false)) pause();
+  });
+}
+
+void ServerProcess::resume() {
+  pause_in_batch_ = false;
+  Process::resume();
+}
+
+// The daemon may come to either socket first.
+void ServerProcess::thaw() {
+  send_batch(now());
+  if (world().random.chance(0.5)) read_socket();
+  world().events.call_after(0ns, [this] { read_socket(); });
+}
+
+void ServerProcess::observe(Instant now) {
+  if (!reported_ready_ && node_->ready(now)) {
+    reported_ready_ = true;
+    report_ready();
+  }
+  if (world().tracing()) trace_standing(now);
+  stepped_(*this);
+}
+
+void ServerProcess::trace_standing(Instant now) {
+  const ServerStatus status = node_->status(now);
+  const Standing& standing = node_->standing();
+  std::string text = fmt::format("{}{}{}, lease {:04x}, ballot {:x} of {}, N={}", to_string(status.footing),
+                                 status.vouched ? ", vouched for" : "", status.ready ? "" : ", not ready",
+                                 standing.lease & 0xffffU, standing.ballot,
+                                 to_string(owner_of(standing.ballot)), region().servers.size());
+  if (text == traced_standing_) return;
+  world().trace("{} is {}, at version {}", identity().address, text, status.applied_version);
+  traced_standing_ = std::move(text);
+}
+
+}  // namespace tidegate::sim

@@ -1,0 +1,201 @@
+#include "sim/simulation.h"
+
+#include <algorithm>
+#include <map>
+#include <utility>
+
+#include "scenario/schedule.h"
+#include "sim/admin.h"
+#include "sim/callers.h"
+#include "sim/event_player.h"
+#include "sim/fleet.h"
+#include "sim/ledger_check.h"
+#include "sim/mishaps.h"
+
+namespace tidegate::sim {
+namespace {
+
+constexpr std::size_t kLedgerCaps = 8;
+constexpr Duration kLongestHold = 400ms;
+constexpr Duration kSettleStep = 100ms;
+
+// A server that is drained and added again waits 2 s twice, and may be absent for some seconds in between.
+constexpr Duration kLongestSettling = 15s;
+
+// Long enough for a cold start, the loading of the groups, and a new owner's wait before any overdraft.
+Duration warm_up(const Plan& plan) {
+  const Duration round_trip =
+      2 * (plan.conditions.delay + plan.conditions.jitter + plan.conditions.disk_latency);
+  const auto rounds = static_cast<std::int64_t>(30 + plan.scenario.groups.size() / 100);
+  return (plan.heals ? 2s : 4s) + rounds * round_trip;
+}
+
+class Simulation {
+ public:
+  Simulation(const Plan& plan, TraceOptions trace)
+      : plan_(plan),
+        world_(-warm_up(plan), plan.scenario.seed, plan.conditions, std::move(trace)),
+        ledger_(world_),
+        fleet_(world_, plan, [this](const ServerProcess& server) { ledger_.stepped(server); }),
+        admin_(world_, fleet_),
+        player_(world_, fleet_, admin_, plan.scenario),
+        mishaps_(world_, fleet_, admin_, plan),
+        callers_(world_, admin_) {}
+
+  Outcome run(const audit::AuditOptions& audit_options);
+
+ private:
+  [[nodiscard]] bool come_up();
+  void watch_busiest_caps(const ConfigMachine& state);
+  void play_traffic();
+  void sample_slice_traffic();
+  void collect_costs();
+  void settle();
+  [[nodiscard]] std::optional<std::string> what_is_unsettled() const;
+  [[nodiscard]] std::uint64_t count_faults() const;
+
+  const Plan& plan_;
+  World world_;
+  LedgerCheck ledger_;
+  Fleet fleet_;
+  Admin admin_;
+  EventPlayer player_;
+  Mishaps mishaps_;
+  Callers callers_;
+  Outcome outcome_;
+};
+
+Outcome Simulation::run(const audit::AuditOptions& audit_options) {
+  if (come_up()) {
+    player_.start();
+    mishaps_.start();
+    callers_.start(plan_.callers, plan_.time_between_calls, plan_.scenario.duration);
+    sample_slice_traffic();
+    play_traffic();
+    collect_costs();
+    settle();
+    callers_.check();
+    outcome_.report = audit::audit(plan_.scenario, world_.history, world_.packets, audit_options);
+    for (Violation& violation : broken_promises(outcome_.report)) world_.report(std::move(violation));
+  }
+  outcome_.violations = world_.violations();
+  outcome_.steps = world_.events.steps();
+  outcome_.faults = count_faults();
+  outcome_.admin_calls = callers_.calls();
+  outcome_.highest_ledger_sum = ledger_.highest_sum();
+  return std::move(outcome_);
+}
+
+bool Simulation::come_up() {
+  player_.load_groups(
+      [this] { admin_.read([this](const ConfigMachine& state) { watch_busiest_caps(state); }); });
+  world_.events.run_until(0ns);
+  if (const std::optional<std::string> cause = what_is_unsettled()) {
+    world_.report({"start", "the region did not come up: " + *cause, world_.now()});
+  }
+  for (Process* server : fleet_.servers()) server->costs = {};
+  for (Process* allocator : fleet_.allocators()) allocator->costs = {};
+  return world_.violations().empty();
+}
+
+void Simulation::watch_busiest_caps(const ConfigMachine& state) {
+  std::map<CapId, double> loads;
+  for (const scenario::Row& row : plan_.scenario.rows) {
+    for (const auto& [address, direction] :
+         {std::pair(row.source, Direction::kEgress), std::pair(row.destination, Direction::kIngress)}) {
+      const GroupPtr group = state.find(address);
+      if (!group) continue;
+      loads[cap_id(group->id, direction)] +=
+          static_cast<double>(row.rate.bits_per_second) * to_seconds(row.end - row.start) /
+          static_cast<double>(group->limits.cap(direction).bits_per_second);
+    }
+  }
+  std::vector<std::pair<CapId, double>> caps(loads.begin(), loads.end());
+  std::ranges::stable_sort(caps, std::greater{}, &std::pair<CapId, double>::second);
+  caps.resize(std::min(caps.size(), kLedgerCaps));
+  for (const auto& [cap, load] : caps) {
+    ledger_.watch(cap, describe({state.find(group_of(cap))->name, direction_of(cap)}));
+  }
+}
+
+// Packets that reach a server at one instant make one batch.
+void Simulation::play_traffic() {
+  const scenario::Scenario& scenario = plan_.scenario;
+  world_.packets.reserve(static_cast<std::size_t>(scenario::expected_packets(scenario) * 1.05));
+  for (scenario::Schedule schedule(scenario); !schedule.done();) {
+    const scenario::TimedPacket packet = schedule.packet();
+    schedule.advance();
+    world_.events.run_until(packet.at);
+    const scenario::Row& row = scenario.rows[packet.row];
+    ServerProcess& server = fleet_.server(packet.server);
+    server.offer(static_cast<std::uint32_t>(world_.packets.size()),
+                 {row.source, row.destination, packet.bytes});
+    world_.packets.push_back(record_of(packet));
+    if (schedule.done() || schedule.packet().at != packet.at || schedule.packet().server != packet.server) {
+      server.read_socket();
+    }
+  }
+  world_.events.run_until(scenario.duration);
+}
+
+void Simulation::sample_slice_traffic() {
+  world_.slice_traffic = {};
+  if (world_.now() + 1s > plan_.scenario.duration) return;
+  world_.events.call_after(1s, [this] {
+    outcome_.slice_traffic.push_back(world_.slice_traffic);
+    sample_slice_traffic();
+  });
+}
+
+void Simulation::collect_costs() {
+  for (const Process* server : fleet_.servers()) outcome_.servers.push_back(server->costs);
+  for (const Process* allocator : fleet_.allocators()) outcome_.allocators.push_back(allocator->costs);
+}
+
+// Lets held packets leave and open calls end, and reads back what was changed.
+void Simulation::settle() {
+  player_.read_changed_groups();
+  if (plan_.callers > 0) callers_.read_all();
+  world_.events.run_until(world_.now() + kLongestHold);
+  if (!plan_.heals) return;
+  const TrueTime limit = world_.now() + kLongestSettling;
+  while (what_is_unsettled() && world_.now() < limit) world_.events.run_until(world_.now() + kSettleStep);
+  if (const std::optional<std::string> cause = what_is_unsettled()) {
+    world_.report({"recovery", "long after every repair, " + *cause, world_.now()});
+  }
+}
+
+std::optional<std::string> Simulation::what_is_unsettled() const {
+  if (std::optional<std::string> cause = fleet_.what_is_unsettled(admin_.newest_version())) return cause;
+  if (mishaps_.unfinished() > 0) return "a change to the fleet has not finished";
+  if (admin_.open_calls() > 0) return "an admin call has no answer";
+  return std::nullopt;
+}
+
+std::uint64_t Simulation::count_faults() const {
+  const auto breaks = [](const audit::FaultRecord& record) { return !is_repair(record.fault.action); };
+  return plan_.mishaps.size() +
+         static_cast<std::uint64_t>(std::ranges::count_if(world_.history.faults, breaks));
+}
+
+}  // namespace
+
+Outcome simulate(const Plan& plan, const audit::AuditOptions& audit_options, TraceOptions trace) {
+  return Simulation(plan, std::move(trace)).run(audit_options);
+}
+
+std::string describe(const audit::Place& place) {
+  return place.group + (place.direction == Direction::kIngress ? " in" : " out");
+}
+
+std::vector<Violation> broken_promises(const audit::Report& report) {
+  std::vector<Violation> violations;
+  violations.reserve(report.breaches.size());
+  for (const audit::Breach& breach : report.breaches) {
+    violations.push_back({std::string(to_string(breach.promise)),
+                          describe(breach.place) + ": " + breach.detail, breach.place.at});
+  }
+  return violations;
+}
+
+}  // namespace tidegate::sim

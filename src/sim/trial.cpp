@@ -1,0 +1,67 @@
+#include "sim/trial.h"
+
+#include <algorithm>
+
+#include "audit/terms.h"
+#include "sim/random_plan.h"
+
+namespace tidegate::sim {
+namespace {
+
+constexpr Duration kShortestHeadlessSpell = 1s;
+
+// Without allocators, each connected server gets 90% of cap / N, less one packet a second. Only the probe is
+// scored: another group's packets may be refused by a second cap, or be changing group.
+void check_headless_floor(const audit::Report& report, Trial& trial) {
+  const audit::UnleasedSpell* worst = nullptr;
+  double worst_margin = 0;
+  for (const audit::UnleasedSpell& spell : report.unleased) {
+    if (!spell.majority_lost || spell.length < kShortestHeadlessSpell || spell.place.group != kProbeGroup)
+      continue;
+    ++trial.tally.headless_spells;
+    const double margin =
+        spell.mean_share - (audit::kFloorShare - to_seconds(spell.length) / spell.allowed_packets);
+    if (margin < worst_margin) std::tie(worst, worst_margin) = std::pair(&spell, margin);
+  }
+  if (worst == nullptr) return;
+  trial.violations.push_back(
+      {"headless floor",
+       fmt::format("s{} forwarded {:.1f}% of the {} packets that cap / N allows in {:.2f} s", worst->server,
+                   100 * worst->mean_share, worst->allowed_packets, to_seconds(worst->length)),
+       worst->place.at});
+}
+
+}  // namespace
+
+void Tally::operator+=(const Tally& other) {
+  schedules += other.schedules;
+  faults += other.faults;
+  packets += other.packets;
+  steps += other.steps;
+  admin_calls += other.admin_calls;
+  headless_spells += other.headless_spells;
+  scored_at_end += other.scored_at_end;
+  seconds += other.seconds;
+  floor_seconds += other.floor_seconds;
+  worst_strict_window = std::max(worst_strict_window, other.worst_strict_window);
+}
+
+Trial run_trial(const Plan& plan, TraceOptions trace) {
+  Outcome outcome = simulate(plan, {}, std::move(trace));
+  Trial trial{.tally = {.schedules = 1,
+                        .faults = outcome.faults,
+                        .packets = outcome.report.totals.sent,
+                        .steps = outcome.steps,
+                        .admin_calls = outcome.admin_calls,
+                        .seconds = to_seconds(plan.scenario.duration),
+                        .worst_strict_window = outcome.report.worst_strict_window.value},
+              .violations = std::move(outcome.violations)};
+  for (const audit::Watched& probe : outcome.report.watched) {
+    trial.tally.floor_seconds += probe.floor_seconds;
+    trial.tally.scored_at_end += probe.floor_scored_until > plan.scenario.events.back().at ? 1 : 0;
+  }
+  check_headless_floor(outcome.report, trial);
+  return trial;
+}
+
+}  // namespace tidegate::sim

@@ -1,0 +1,95 @@
+#pragma once
+
+#include <fmt/core.h>
+
+#include <cstdint>
+#include <functional>
+#include <string>
+#include <string_view>
+#include <utility>
+#include <vector>
+
+#include "audit/records.h"
+#include "scenario/random.h"
+#include "sim/costs.h"
+#include "sim/event_queue.h"
+
+namespace tidegate::sim {
+
+// How the machines and the network behave while nothing is broken. The defaults resemble loopback.
+struct Conditions {
+  Duration delay = 50us;   // Of a control message, one way.
+  Duration jitter = 50us;  // Up to this much more, which reorders messages.
+  double loss = 0;
+  double duplicates = 0;            // The share of messages that arrive again, up to three seconds later.
+  Duration timer_lateness = 100us;  // A timer fires up to this late.
+  Duration disk_latency = 1ms;      // A synced write takes from half to one and a half times this.
+  double lost_answers = 0;          // The share of admin calls that succeed unknown to the caller.
+
+  // Clocks drift within this range. It must hold zero, and be under 1,000 ppm wide.
+  std::int64_t slowest_clock_ppm = 0;
+  std::int64_t fastest_clock_ppm = 0;
+
+  // May alter each message sent after the start of traffic, as a faulty node that holds the key would.
+  std::function<void(std::string& message)> damage;
+
+  bool meter_cpu = false;  // Whether to time each node's code, which slows the simulation.
+};
+
+struct TraceOptions {
+  std::function<void(std::string_view line)> write;  // No trace without it.
+  TrueTime messages_from = kForever;                 // Every control message in this span is traced too.
+  TrueTime messages_until = kForever;
+};
+
+// A check that failed.
+struct Violation {
+  std::string check;
+  std::string detail;
+  TrueTime at{};
+};
+
+// What every part of one simulation shares: time, chance, the trace, the evidence and the verdict.
+class World {
+ public:
+  World(TrueTime start, std::uint64_t seed, const Conditions& conditions, TraceOptions trace)
+      : events(start), random(seed), conditions(conditions), trace_(std::move(trace)) {}
+
+  [[nodiscard]] TrueTime now() const { return events.now(); }
+  [[nodiscard]] Duration up_to(Duration most) {
+    return Duration{static_cast<std::int64_t>(random.unit() * static_cast<double>(most.count()))};
+  }
+
+  [[nodiscard]] bool tracing() const { return static_cast<bool>(trace_.write); }
+  [[nodiscard]] bool tracing_messages() const {
+    return now() >= trace_.messages_from && now() <= trace_.messages_until;
+  }
+
+  // Tracing must never change what happens, so it draws no random number and sets no timer.
+  template <typename... Args>
+  void trace(fmt::format_string<Args...> format, Args&&... args) const {
+    if (!tracing()) return;
+    trace_.write(
+        fmt::format("{:10.6f} {}", to_seconds(now()), fmt::format(format, std::forward<Args>(args)...)));
+  }
+
+  // Keeps the first violation of each check.
+  void report(Violation violation);
+  [[nodiscard]] const std::vector<Violation>& violations() const { return violations_; }
+
+  EventQueue events;
+  scenario::Random random;
+  const Conditions conditions;
+
+  // The evidence for the auditor.
+  audit::History history;
+  std::vector<audit::PacketRecord> packets;
+
+  SliceTraffic slice_traffic;
+
+ private:
+  TraceOptions trace_;
+  std::vector<Violation> violations_;
+};
+
+}  // namespace tidegate::sim

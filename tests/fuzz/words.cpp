@@ -1,0 +1,33 @@
+// Rates, addresses, node names and the other small pieces of text.
+#include <string>
+
+#include "base/address.h"
+#include "base/check.h"
+#include "base/node_id.h"
+#include "base/units.h"
+#include "http/message.h"
+#include "input.h"
+#include "net/endpoint.h"
+#include "scenario/fault.h"
+
+void tidegate::fuzz(std::string_view input) {
+  if (const auto rate = parse_rate(input); rate.ok()) {
+    check(*parse_rate(to_string(*rate)) == *rate, "a rate survives being written");
+  }
+  if (const auto prefix = parse_prefix(input); prefix.ok()) {
+    check(*parse_prefix(to_string(*prefix)) == *prefix, "a prefix survives being written");
+    check(prefix->contains(prefix->last()), "a prefix holds its last address");
+  }
+  if (const auto node = parse_node_id(input)) {
+    check(node->index < kMaxNodeIndex && parse_node_id(to_string(*node)) == node,
+          "a name survives being written");
+  }
+  if (const auto nodes = scenario::parse_node_list(input); nodes.ok()) {
+    check(*scenario::parse_node_list(to_string(*nodes)) == *nodes, "a node list survives being written");
+  }
+  std::ignore = Endpoint::parse(input);
+
+  check(http::percent_decode(http::percent_encode(input)) == input, "text survives a URL");
+  http::Request request;
+  std::ignore = http::parse_target(input, request);
+}

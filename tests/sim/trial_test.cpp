@@ -1,0 +1,58 @@
+#include "sim/trial.h"
+
+#include <gtest/gtest.h>
+
+#include <set>
+
+#include "sim/random_plan.h"
+#include "sim/render.h"
+
+namespace tidegate::sim {
+namespace {
+
+std::string trace_of(std::uint64_t seed) {
+  std::string text;
+  const Trial trial = run_trial(
+      random_plan(seed),
+      {.write = [&](std::string_view line) { text += line; }, .messages_from = 10s, .messages_until = 12s});
+  return text + encode(trial);
+}
+
+TEST(Trial, ReplaysExactly) {
+  for (const std::uint64_t seed : {1, 2, 3}) EXPECT_TRUE(trace_of(seed) == trace_of(seed)) << "seed " << seed;
+  EXPECT_FALSE(trace_of(1) == trace_of(2));
+}
+
+TEST(Trial, TracingChangesNothing) { EXPECT_TRUE(trace_of(4).ends_with(encode(run_trial(random_plan(4))))); }
+
+TEST(RandomPlan, IsLongAndStormyEnough) {
+  for (std::uint64_t seed = 0; seed < 2000; ++seed) {
+    const Plan plan = random_plan(seed);
+    std::size_t faults = plan.mishaps.size();
+    for (const scenario::Event& event : plan.scenario.events) {
+      const auto* const fault = std::get_if<scenario::Fault>(&event.what);
+      faults += fault != nullptr && !is_repair(fault->action) ? 1 : 0;
+    }
+    ASSERT_GE(faults, 5) << seed;
+    ASSERT_GE(plan.scenario.duration, 30s) << seed;
+    ASSERT_TRUE(seed % 1000 == 999 ? plan.scenario.servers == 96 : plan.scenario.servers <= 24) << seed;
+    ASSERT_GE(plan.scenario.servers, 4) << seed;
+  }
+}
+
+TEST(RandomPlan, UsesEveryKindOfFault) {
+  std::set<scenario::FaultAction> actions;
+  std::set<Mishap::Kind> mishaps;
+  for (std::uint64_t seed = 0; seed < 100; ++seed) {
+    const Plan plan = random_plan(seed);
+    for (const Mishap& mishap : plan.mishaps) mishaps.insert(mishap.kind);
+    for (const scenario::Event& event : plan.scenario.events) {
+      if (const auto* const fault = std::get_if<scenario::Fault>(&event.what)) actions.insert(fault->action);
+    }
+  }
+  EXPECT_EQ(actions.size(), static_cast<std::size_t>(scenario::FaultAction::kHeal) + 1);
+  EXPECT_EQ(mishaps.size(), static_cast<std::size_t>(Mishap::Kind::kReplaceReplica) + 1);
+}
+
+}  // namespace
+}  // namespace tidegate::sim
