@@ -135,6 +135,20 @@ void change_groups(ConfigMachine& machine, std::uint32_t groups, std::uint32_t m
     apply(machine, move_member(groups - 1, nth_member(1 + i)), phase);
 }
 
+void put_largest_group(ConfigMachine& machine) {
+  wire::Command command;
+  wire::GroupChange& change = *command.mutable_groups()->add_changes();
+  change.set_name("customer-0");
+  *change.mutable_put() = generate_rows(1, kMaxGroupMembers - 1, 1U << 27U).front().spec;
+  Phase put("replica: put a group of the largest size");
+  apply(machine, command, put);
+}
+
+void add_to_largest_group(ConfigMachine& machine) {
+  Phase phase("replica: add an address to it");
+  apply(machine, move_member(0, nth_member((1U << 27U) - 1)), phase);
+}
+
 void save_and_decode(ConfigMachine& machine) {
   std::unique_ptr<ConfigMachine::Image> image;
   std::string bytes;
@@ -158,6 +172,8 @@ void run(std::uint32_t groups, std::uint32_t members) {
   });
   import("replica: import that moves every member", rows, machine);
   change_groups(machine, groups, members);
+  put_largest_group(machine);
+  add_to_largest_group(machine);
   save_and_decode(machine);
 }
 

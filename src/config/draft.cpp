@@ -10,6 +10,9 @@
 namespace tidegate {
 namespace {
 
+// A member that enters or leaves the index costs at least this many that an edit only passes over.
+constexpr std::size_t kRewriteWeight = 2;
+
 Refusal too_large(std::size_t limit, const char* what) {
   return {
       .code = absl::StatusCode::kResourceExhausted,
@@ -68,12 +71,12 @@ std::optional<Refusal> Draft::change(const wire::GroupChange& change) {
   const std::size_t members_before = sketch.group ? sketch.group->member_count : 0;
   if (change.erase()) {
     sketch = {};
-    return count_work(members_before);
+    return count_work(kRewriteWeight * members_before);
   }
   if (!change.has_put()) return Refusal{.message = "the change says nothing to do"};
   if (!sketch.group) sketch.group = Group{.name = change.name()};
   if (auto refusal = fill_group(change.put(), min_cap_, *sketch.group, sketch.cover)) return refusal;
-  return count_work(std::max(members_before, sketch.group->member_count));
+  return count_work(kRewriteWeight * std::max(members_before, sketch.group->member_count));
 }
 
 std::optional<Refusal> Draft::check_version(const wire::GroupChange& change) const {
@@ -106,8 +109,8 @@ std::optional<Refusal> Draft::patch(const wire::GroupPatch& patch, Sketch& sketc
   added->insert(added->end(), moved->begin(), moved->end());
   if (removed->empty() && added->empty()) return std::nullopt;
 
-  if (auto refusal = count_work(sketch.group->member_count + added->size())) return refusal;
-  if (sketch.cover.empty()) sketch.cover = cover_of(sketch.group->members());
+  if (auto refusal = count_work(sketch.group->member_count + kRewriteWeight * added->size())) return refusal;
+  if (sketch.cover.empty()) sketch.cover = sketch.group->cover();
   if (auto refusal = remove(*std::move(removed), sketch)) return refusal;
   if (auto refusal = take_from_others(*moved, sketch)) return refusal;
   return add(*added, sketch);
@@ -132,7 +135,10 @@ std::optional<Refusal> Draft::add(const std::vector<Prefix>& members, Sketch& sk
       all.push_back(member);
   }
   if (all.size() > kMaxGroupMembers) return too_many_members(sketch.group->name);
-  sketch.cover = sketch.group->set_members(std::move(all));
+  const auto added = std::span(all).subspan(sketch.group->member_count);
+  sketch.cover.insert(sketch.cover.end(), added.begin(), added.end());
+  sketch.cover = cover_of(std::move(sketch.cover));
+  sketch.group->set_members(all, sketch.cover);
   return std::nullopt;
 }
 
@@ -149,7 +155,7 @@ std::optional<Refusal> Draft::take_from_others(std::vector<Prefix> members, cons
       Sketch& sketch = sketch_of(catalog_.find(entry.group)->name);
       if (sketch.group && sketch.cover.empty()) {
         if (auto refusal = count_work(sketch.group->member_count)) return refusal;
-        sketch.cover = cover_of(sketch.group->members());
+        sketch.cover = sketch.group->cover();
       }
     }
   }
@@ -162,17 +168,19 @@ std::optional<Refusal> Draft::take_from_others(std::vector<Prefix> members, cons
 }
 
 std::optional<Refusal> Draft::cut(std::span<const Prefix> holes, Sketch& sketch) {
-  auto rest = cut_out(sketch.group->members(), holes, kMaxGroupMembers);
+  const auto rest = cut_out(sketch.group->members(), holes, kMaxGroupMembers);
   if (!rest) return too_many_members(sketch.group->name);
   const std::size_t pieces_gained = rest->size() - std::min(rest->size(), sketch.group->member_count);
-  sketch.cover = sketch.group->set_members(*std::move(rest));
+  sketch.cover = cut_out(sketch.cover, holes, kMaxGroupMembers).value();
+  sketch.group->set_members(*rest, sketch.cover);
   return count_work(pieces_gained);
 }
 
 std::optional<Refusal> Draft::count_work(std::size_t members) {
   members_handled_ += members;
   if (members_handled_ <= kMaxCommandMembers) return std::nullopt;
-  return too_large(kMaxCommandMembers, "members, counting all those of each group whose members it edits");
+  return too_large(kMaxCommandMembers / kRewriteWeight,
+                   "members, and one that stays in an edited group counts as half");
 }
 
 }  // namespace tidegate

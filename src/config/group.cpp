@@ -13,12 +13,12 @@ namespace tidegate {
 
 std::vector<Prefix> Group::members() const { return unpack_members(packed_members).value(); }
 
-std::vector<Prefix> Group::set_members(std::vector<Prefix> members) {
+std::vector<Prefix> Group::cover() const { return unpack_members(disjoint()).value(); }
+
+void Group::set_members(std::span<const Prefix> members, std::span<const Prefix> cover) {
   member_count = members.size();
   packed_members = pack_members(members);
-  std::vector<Prefix> cover = cover_of(std::move(members));
-  packed_cover = cover.size() == member_count ? std::string() : pack_members(cover);
-  return cover;
+  packed_cover = std::ranges::equal(members, cover) ? std::string() : pack_members(cover);
 }
 
 wire::GroupSpec Group::spec() const {
@@ -89,10 +89,11 @@ std::optional<Refusal> fill_group(const wire::GroupSpec& spec, Rate min_cap, Gro
     refusal->group = group.name;
     return refusal;
   }
-  auto members = unpack_members(spec.members());
+  const auto members = unpack_members(spec.members());
   if (!members) return Refusal{.field = "members", .message = "the list is malformed", .group = group.name};
   if (members->size() > kMaxGroupMembers) return too_many_members(group.name);
-  cover = group.set_members(*std::move(members));
+  cover = cover_of(*members);
+  group.set_members(*members, cover);
   return std::nullopt;
 }
 

@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <memory>
 #include <optional>
+#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -36,12 +37,13 @@ struct Group {
   ConfigVersion version = 0;  // Rises with each change to this group.
   std::size_t member_count = 0;
   std::string packed_members;  // As they were given. A group's own members may overlap.
-  std::string packed_cover;    // Empty unless they do.
+  std::string packed_cover;  // Empty if the members are their own cover. Kept so that an edit need not sort.
 
   [[nodiscard]] std::vector<Prefix> members() const;
-  std::vector<Prefix> set_members(std::vector<Prefix> members);  // Returns their cover.
+  [[nodiscard]] std::vector<Prefix> cover() const;
+  void set_members(std::span<const Prefix> members, std::span<const Prefix> cover);
 
-  // The same addresses as disjoint prefixes, packed, in no particular order.
+  // The same addresses as a packed cover.
   [[nodiscard]] std::string_view disjoint() const {
     return packed_cover.empty() ? packed_members : packed_cover;
   }

@@ -7,7 +7,6 @@
 #include <utility>
 
 #include "config/member_index.h"
-#include "config/members.h"
 #include "config/revision.h"
 
 namespace tidegate {
@@ -77,7 +76,7 @@ ImportPreview preview_import(const ConfigView& current, const std::vector<Import
     } else if (mode == ImportMode::kReplace) {
       preview.deleted.push_back({group->name, summarize({group, nullptr})});
     } else {
-      overlaps.add(group->name, unpack_members(group->disjoint()).value());
+      overlaps.add(group->name, group->cover());
     }
   }
   for (std::size_t row = 0; row < rows.size(); ++row) {

@@ -19,6 +19,7 @@ constexpr std::size_t kMaxLabelBytes = 256;  // Idempotency keys and actors.
 
 struct DecodedState final : consensus::StateMachine::Decoded {
   std::unique_ptr<ConfigState> state;
+  DeltaLog deltas{kDeltaBudgetBytes};
 };
 
 // The steps before an import's last change nothing that a client can see, and may be repeated.
@@ -140,7 +141,9 @@ absl::StatusOr<std::unique_ptr<ConfigMachine::Decoded>> ConfigMachine::decode(st
 }
 
 void ConfigMachine::restore(Decoded& state) {
-  std::unique_ptr<ConfigState>& other = dynamic_cast<DecodedState&>(state).state;
+  auto& decoded = dynamic_cast<DecodedState&>(state);
+  std::unique_ptr<ConfigState>& other = decoded.state;
+  std::swap(deltas_, decoded.deltas);
   std::swap(state_, other);
   deltas_.reset(version());
   update_.region_changed |= region() != other->fleet.region;

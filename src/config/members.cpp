@@ -12,6 +12,32 @@ constexpr unsigned kIpv6TagBase = 64;
 
 unsigned tag_base(Family family) { return family == Family::kIpv4 ? 0 : kIpv6TagBase; }
 
+std::size_t packed_size(const Prefix& member) { return 1 + address_bits(member.base.family) / 8; }
+
+// Returns the end of what it wrote.
+char* write_member(const Prefix& member, char* out) {
+  const bool spelled = member.spelled_length && member.host_bits() == 0;
+  *out = static_cast<char>(tag_base(member.base.family) + member.length + (spelled ? 1 : 0));
+  store_address(member.base, out + 1);
+  return out + packed_size(member);
+}
+
+// False at the end of the list or at malformed bytes.
+inline bool read_member(std::string_view& packed, Prefix& member) {
+  if (packed.empty()) return false;
+  const unsigned tag = static_cast<unsigned char>(packed.front());
+  const Family family = tag < kIpv6TagBase ? Family::kIpv4 : Family::kIpv6;
+  const unsigned bits = address_bits(family);
+  const unsigned length = tag - tag_base(family);
+  if (length > bits + 1 || packed.size() <= bits / 8) return false;
+  member.base = load_address(family, &packed[1]);
+  member.length = static_cast<std::uint8_t>(std::min(length, bits));
+  member.spelled_length = length > bits;
+  if (length < bits && (member.base.value() & member.host_mask()) != 0) return false;
+  packed.remove_prefix(1 + bits / 8);
+  return true;
+}
+
 // Halves a prefix until each piece is clear of the holes or inside one. False once `kept` passes the limit.
 bool append_remainder(const Prefix& member, std::span<const Prefix> cover, std::size_t limit,
                       std::vector<Prefix>& kept) {
@@ -34,41 +60,30 @@ bool append_remainder(const Prefix& member, std::span<const Prefix> cover, std::
 }  // namespace
 
 void append_member(std::string& packed, const Prefix& member) {
-  const bool spelled = member.spelled_length && member.host_bits() == 0;
   std::array<char, 17> bytes{};
-  bytes[0] = static_cast<char>(tag_base(member.base.family) + member.length + (spelled ? 1 : 0));
-  store_address(member.base, &bytes[1]);
-  packed.append(bytes.data(), 1 + address_bits(member.base.family) / 8);
+  packed.append(bytes.data(), write_member(member, bytes.data()));
 }
 
 std::string pack_members(std::span<const Prefix> members) {
   std::size_t size = 0;
-  for (const Prefix& member : members) size += 1 + address_bits(member.base.family) / 8;
-  std::string packed;
-  packed.reserve(size);
-  for (const Prefix& member : members) append_member(packed, member);
+  for (const Prefix& member : members) size += packed_size(member);
+  std::string packed(size, '\0');
+  char* out = packed.data();
+  for (const Prefix& member : members) out = write_member(member, out);
   return packed;
 }
 
 std::optional<Prefix> take_member(std::string_view& packed) {
-  if (packed.empty()) return std::nullopt;
-  const unsigned tag = static_cast<unsigned char>(packed.front());
-  const Family family = tag < kIpv6TagBase ? Family::kIpv4 : Family::kIpv6;
-  const unsigned bits = address_bits(family);
-  const unsigned length = tag - tag_base(family);
-  if (length > bits + 1 || packed.size() <= bits / 8) return std::nullopt;
-  const Prefix member{load_address(family, &packed[1]), static_cast<std::uint8_t>(std::min(length, bits)),
-                      length > bits};
-  if ((member.base.value() & member.host_mask()) != 0) return std::nullopt;
-  packed.remove_prefix(1 + bits / 8);
-  return member;
+  Prefix member;
+  return read_member(packed, member) ? std::optional(member) : std::nullopt;
 }
 
 std::optional<std::vector<Prefix>> unpack_members(std::string_view packed) {
   std::vector<Prefix> members;
   members.reserve(packed.size() / 5);
-  while (const auto member = take_member(packed)) members.push_back(*member);
-  if (!packed.empty()) return std::nullopt;
+  while (!packed.empty()) {
+    if (!read_member(packed, members.emplace_back())) return std::nullopt;
+  }
   return members;
 }
 

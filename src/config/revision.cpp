@@ -13,7 +13,7 @@ namespace tidegate {
 namespace {
 
 std::vector<Prefix> cover_of_group(const GroupPtr& group) {
-  return group ? cover_of(unpack_members(group->disjoint()).value()) : std::vector<Prefix>();
+  return group ? group->cover() : std::vector<Prefix>();
 }
 
 GroupLimits limits_in(const GroupPtr& group) { return group ? group->limits : GroupLimits{}; }
@@ -24,7 +24,7 @@ std::string name_a_few(const std::vector<Prefix>& members) {
   constexpr std::size_t kNamed = 3;
   std::string text;
   for (std::size_t i = 0; i < std::min(members.size(), kNamed); ++i) {
-    text += (i == 0 ? "" : " ") + to_string(members[i]);
+    text += (i == 0 ? "" : " ") + to_string(Prefix{members[i].base, members[i].length});
   }
   return members.size() > kNamed ? fmt::format("{} and {} more", text, members.size() - kNamed) : text;
 }

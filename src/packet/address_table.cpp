@@ -14,29 +14,6 @@ using Ipv6Table = PrefixTable<Ipv6Bucket>;
 
 constexpr std::size_t kPacketsPerPass = Ipv4Table::kMaxQueries / 2;
 
-// Sorts addresses by family without a branch: each goes to the end of both lists, and only one list grows.
-class Queries {
- public:
-  void add(const Address& address, GroupId& answer) {
-    answer = kNoGroup;
-    ipv4_[ipv4_count_] = {static_cast<std::uint32_t>(address.low), &answer};
-    ipv6_[ipv6_count_] = {address.value(), &answer};
-    ipv4_count_ += address.family == Family::kIpv4;
-    ipv6_count_ += address.family == Family::kIpv6;
-  }
-
-  void answer(const Ipv4Table& ipv4, const Ipv6Table& ipv6) {
-    ipv4.find({ipv4_.data(), ipv4_count_});
-    ipv6.find({ipv6_.data(), ipv6_count_});
-  }
-
- private:
-  std::array<Ipv4Table::Query, Ipv4Table::kMaxQueries> ipv4_;
-  std::array<Ipv6Table::Query, Ipv6Table::kMaxQueries> ipv6_;
-  std::size_t ipv4_count_ = 0;
-  std::size_t ipv6_count_ = 0;
-};
-
 }  // namespace
 
 struct AddressTable::Families {
@@ -67,23 +44,35 @@ void AddressTable::erase(const Prefix& prefix) {
 }
 
 GroupId AddressTable::find(const Address& address) const {
-  GroupId group = kNoGroup;
-  Queries queries;
-  queries.add(address, group);
-  queries.answer(families_->ipv4, families_->ipv6);
-  return group;
+  const PacketHeader packet{.source = address, .destination = address};
+  Charge charge;
+  classify({&packet, 1}, {&charge, 1});
+  return charge.source;
 }
 
 void AddressTable::classify(std::span<const PacketHeader> packets, std::span<Charge> charges) const {
   check(charges.size() >= packets.size(), "there is a charge for each packet");
+  const Ipv4Table& ipv4 = families_->ipv4;
+  const Ipv6Table& ipv6 = families_->ipv6;
+  std::array<Ipv4Table::Query, Ipv4Table::kMaxQueries> ipv4_queries;
+  std::array<Ipv6Table::Query, Ipv6Table::kMaxQueries> ipv6_queries;
   for (std::size_t first = 0; first < packets.size(); first += kPacketsPerPass) {
-    Queries queries;
+    Ipv4Table::Query* ipv4_end = ipv4_queries.data();
+    Ipv6Table::Query* ipv6_end = ipv6_queries.data();
+    const auto start = [&](const Address& address, GroupId& answer) {
+      if (address.family == Family::kIpv4) {
+        ipv4.start(static_cast<std::uint32_t>(address.low), answer, ipv4_end);
+      } else {
+        ipv6.start(address.value(), answer, ipv6_end);
+      }
+    };
     for (std::size_t i = first; i < std::min(first + kPacketsPerPass, packets.size()); ++i) {
-      queries.add(packets[i].source, charges[i].source);
-      queries.add(packets[i].destination, charges[i].destination);
+      start(packets[i].source, charges[i].source);
+      start(packets[i].destination, charges[i].destination);
       charges[i].length = packets[i].length;
     }
-    queries.answer(families_->ipv4, families_->ipv6);
+    ipv4.finish({ipv4_queries.data(), ipv4_end});
+    ipv6.finish({ipv6_queries.data(), ipv6_end});
   }
 }
 

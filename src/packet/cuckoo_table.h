@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <algorithm>
 #include <array>
 #include <cstddef>
 #include <cstdint>
@@ -55,9 +56,11 @@ class CuckooTable {
     if (!homeless_.empty()) size_ -= homeless_.erase(halves(key));
     for (Bucket* bucket : places(key)) {
       if (bucket->match(key) == kNoGroup) continue;
-      for (std::size_t slot = 0; slot < Bucket::kSlots; ++slot) {
-        if (bucket->keys[slot] == key) bucket->groups[slot] = kNoGroup;
-      }
+      const std::size_t slot = std::ranges::find(bucket->keys, key) - bucket->keys.begin();
+      const std::size_t last = used_slots(*bucket) - 1;
+      bucket->keys[slot] = bucket->keys[last];
+      bucket->groups[slot] = bucket->groups[last];
+      bucket->groups[last] = kNoGroup;
       --size_;
     }
   }
@@ -93,14 +96,11 @@ class CuckooTable {
     return found == homeless_.end() ? kNoGroup : found->second;
   }
 
-  static bool take_free_slot(Bucket& bucket, Key key, GroupId group) {
-    std::size_t free = Bucket::kSlots;
-    for (std::size_t slot = 0; slot < Bucket::kSlots; ++slot)
-      free = bucket.groups[slot] == kNoGroup ? slot : free;
-    if (free == Bucket::kSlots) return false;
-    bucket.keys[free] = key;
-    bucket.groups[free] = group;
-    return true;
+  // The slots in use come first.
+  static std::size_t used_slots(const Bucket& bucket) {
+    unsigned used = 0;
+    for (const GroupId group : bucket.groups) used += group != kNoGroup;
+    return used;
   }
 
   // The key must be absent.
@@ -108,7 +108,13 @@ class CuckooTable {
     const Bucket* evicted_from = nullptr;
     for (unsigned evictions = 0; evictions < kMaxEvictions; ++evictions) {
       const auto [first, second] = places(key);
-      if (take_free_slot(*first, key, group) || take_free_slot(*second, key, group)) return;
+      const std::array<std::size_t, 2> used = {used_slots(*first), used_slots(*second)};
+      if (const std::size_t slot = std::min(used[0], used[1]); slot < Bucket::kSlots) {
+        Bucket* const emptier = used[0] <= used[1] ? first : second;
+        emptier->keys[slot] = key;
+        emptier->groups[slot] = group;
+        return;
+      }
       Bucket* const bucket = first == evicted_from ? second : first;
       const std::size_t slot = (scramble(++eviction_count_) >> 32U) % Bucket::kSlots;
       std::swap(bucket->keys[slot], key);
@@ -143,9 +149,8 @@ class CuckooTable {
   void move_next_shard() {
     const Bucket* const shard = array_.shard(moved_shards_++);
     for (const Bucket* bucket = shard; bucket != shard + array_.shard_buckets; ++bucket) {
-      for (std::size_t slot = 0; slot < Bucket::kSlots; ++slot) {
-        if (bucket->groups[slot] != kNoGroup) place(bucket->keys[slot], bucket->groups[slot]);
-      }
+      for (std::size_t slot = used_slots(*bucket); slot-- > 0;)
+        place(bucket->keys[slot], bucket->groups[slot]);
     }
     array_.memory.release_before(moved_shards_ * array_.shard_buckets * sizeof(Bucket));
   }

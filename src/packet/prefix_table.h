@@ -28,8 +28,8 @@ class PrefixTable {
 
   struct Query {
     Key address;
-    GroupId* answer;  // Left alone if the address is in no group.
-    Levels levels;    // Those not yet probed.
+    GroupId* answer;
+    Levels levels;  // Those not yet probed.
   };
 
   void insert(const Prefix& prefix, GroupId group) {
@@ -47,16 +47,18 @@ class PrefixTable {
                    [&](Key base, unsigned level) { tables_[level != 0].erase(block_key(base, level)); });
   }
 
-  // At most kMaxQueries. Only `address` and `answer` need be set, and the queries are used up.
-  void find(std::span<Query> queries) const {
+  // Adds a look-up to a batch, unless the filter settles it. `answer` is final once finish() returns.
+  void start(Key address, GroupId& answer, Query*& end) const {
+    answer = kNoGroup;
     if (filter_.empty()) return;
-    std::size_t open = 0;
-    for (const Query& query : queries) {
-      const Levels levels = filter_[filter_index(query.address)] | everywhere_;
-      queries[open] = {query.address, query.answer, levels};
-      open += levels != 0;
-    }
-    while (open > 0) open = probe_next_level(queries.first(open));
+    const Levels levels = filter_[filter_index(address)] | everywhere_;
+    *end = {address, &answer, levels};
+    end += levels != 0;
+  }
+
+  // Takes at most kMaxQueries.
+  void finish(std::span<Query> queries) const {
+    while (!queries.empty()) queries = queries.first(probe_next_level(queries));
   }
 
   [[nodiscard]] std::size_t memory_bytes() const {
