@@ -1,0 +1,175 @@
+#include <gmock/gmock.h>
+
+#include <nlohmann/json.hpp>
+
+#include "audit/planted_run.h"
+#include "audit/render.h"
+
+namespace tidegate::audit {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+double unscored(const Report& report, Promise promise) {
+  return report.coverage[static_cast<std::size_t>(promise)].unscored();
+}
+
+TEST(Promises, AnExactLimiterHoldsThemAll) {
+  PlantedRun run;
+  run.add_busy_group();
+  const Report report = run.limit([](Duration) { return 20; });
+  EXPECT_THAT(broken(report), IsEmpty());
+  EXPECT_NEAR(report.worst_strict_window.value, 1, 0.001);
+  EXPECT_NEAR(report.floor->value, 1, 0.001);
+  EXPECT_LT(report.shortfall.total.shortfall(), 0.001);
+  EXPECT_NEAR(unscored(report, Promise::kFloor), 1.0 / 12, 0.001);
+  EXPECT_EQ(report.delay.max, 50us);
+}
+
+TEST(Promises, ALeakOfOnePointOnePercentForOneSecondIsCaught) {
+  PlantedRun run;
+  run.add_busy_group();
+  const auto leak = [](double factor) {
+    return [=](Duration at) { return at >= 5500ms && at < 6500ms ? 20 * factor : 20; };
+  };
+  EXPECT_THAT(broken(run.limit(leak(1.009))), IsEmpty());
+  const Report report = run.limit(leak(1.011));
+  ASSERT_THAT(broken(report), ElementsAre(Promise::kStrictCap));
+  EXPECT_NEAR(to_seconds(report.breaches[0].place.at), 5.5, 0.05);
+  EXPECT_THAT(verdict_text(report), HasSubstr("acme ingress at 5."));
+  EXPECT_EQ(to_json(report)["broken_promises"][0]["promise"], "strict_cap");
+}
+
+TEST(Promises, AStarvedGroupIsCaught) {
+  PlantedRun run;
+  run.add_busy_group();
+  const Report report = run.limit([](Duration at) { return at >= 5s && at < 5110ms ? 0 : 20; });
+  ASSERT_THAT(broken(report), ElementsAre(Promise::kFloor));
+  EXPECT_NEAR(report.floor->value, 0.89, 0.001);
+  EXPECT_NEAR(report.shortfall.by_second[5].shortfall(), 0.11, 0.001);
+}
+
+TEST(Promises, TheFloorIsOwedFromTheSecondThatEndsTwoSecondsAfterAFault) {
+  PlantedRun run;
+  run.add_busy_group();
+  run.fault(5s, "kill", "a0");
+  EXPECT_THAT(broken(run.limit([](Duration at) { return at >= 5s && at < 6090ms ? 0 : 20; })), IsEmpty());
+  EXPECT_THAT(broken(run.limit([](Duration at) { return at >= 5s && at < 6110ms ? 0 : 20; })),
+              ElementsAre(Promise::kFloor));
+}
+
+TEST(Promises, TheFloorIsNotOwedWithoutAMajorityOrOnBadPaths) {
+  for (const auto& [action, target, value] : {std::tuple{"kill", "a0-1", ""},
+                                              {"degrade", "s0-3", "delay_ms=30"},
+                                              {"degrade", "s1-3", "loss=0.05"}}) {
+    PlantedRun run;
+    run.add_busy_group();
+    run.fault(5s, action, target, value);
+    const Report report = run.limit([](Duration at) { return at < 5s ? 20 : 2; });
+    EXPECT_THAT(broken(report), IsEmpty()) << action << value;
+    EXPECT_NEAR(unscored(report, Promise::kFloor), 8.0 / 12, 0.001);
+  }
+}
+
+TEST(Promises, LooseExcessMayLastThreeSecondsOfWindowStarts) {
+  PlantedRun run;
+  run.add_busy_group(Mode::kLoose);
+  const auto excess = [](Duration length) {
+    return [=](Duration at) { return at >= 4s && at < 4s + length ? 40 : 20; };
+  };
+  const Report within = run.limit(excess(2s));
+  EXPECT_THAT(broken(within), IsEmpty());
+  EXPECT_NEAR(within.longest_loose_excess.value, 2.98, 0.002);
+  EXPECT_NEAR(within.worst_loose_window.value, 2, 0.002);
+  EXPECT_THAT(broken(run.limit(excess(2100ms))), ElementsAre(Promise::kLooseExcess));
+}
+
+TEST(Promises, ACutOffServerIsHeldToTheEvenShareOnceItsLeaseIsOver) {
+  PlantedRun run;
+  run.add_busy_group(Mode::kStrict, {3});
+  run.fault(4s, "mute", "s3");
+  const Report within = run.limit([](Duration at) { return at < 4400ms ? 20 : 4; });
+  EXPECT_THAT(broken(within), IsEmpty());
+  ASSERT_EQ(within.unleased.size(), 1);
+  EXPECT_NEAR(within.unleased[0].mean_share, 0.8, 0.005);
+  EXPECT_FALSE(within.unleased[0].majority_lost);
+  EXPECT_THAT(broken(run.limit([](Duration at) { return at < 4400ms ? 20 : 5.02; })),
+              ElementsAre(Promise::kSafeShare));
+  EXPECT_THAT(broken(run.limit([](Duration at) { return at < 4500ms ? 20 : 4; })),
+              ElementsAre(Promise::kSafeShare));
+}
+
+TEST(Promises, AServerThatReachesAMajorityKeepsItsLease) {
+  PlantedRun run;
+  run.add_busy_group(Mode::kStrict, {3});
+  run.fault(4s, "partition", "s3", "a0");
+  const Report report = run.limit([](Duration) { return 20; });
+  EXPECT_THAT(broken(report), IsEmpty());
+  EXPECT_THAT(report.unleased, IsEmpty());
+}
+
+TEST(Promises, ABatchThatLeavesAfterAPauseCountsWhenItArrives) {
+  PlantedRun run;
+  run.add_busy_group();
+  std::ignore = run.limit([](Duration) { return 20; });
+  for (PacketRecord& packet : run.packets) {
+    if (packet.received() && packet.sent_us / 20'000 == 200) packet.received_us += 3'000'000;
+  }
+  EXPECT_THAT(broken(audit(run.scenario, run.history, run.packets)), ElementsAre(Promise::kStrictCap));
+}
+
+TEST(Promises, AStartingServerCountsFromReadinessOrAfterTwoSeconds) {
+  PlantedRun run;
+  run.add_busy_group(Mode::kStrict, {0});
+  run.fault(2s, "kill", "s0");
+  run.fault(4s, "start", "s0");
+  const auto silent_until_6s = [](Duration at) { return at >= 2s && at < 6s ? 0 : 20; };
+  EXPECT_LT(run.limit(silent_until_6s).shortfall.total.shortfall(), 0.003);
+  run.history.readies.push_back({5s, server_id(0)});
+  EXPECT_NEAR(run.limit(silent_until_6s).shortfall.total.shortfall(), 1.0 / 9, 0.003);
+}
+
+TEST(Figures, RecoveryEndsWhenAShortWindowIsFullAgain) {
+  PlantedRun run;
+  const std::uint32_t group = run.script.add_group("acme", mbps(20));
+  run.script.offer(group, {.end = 6s, .rate = mbps(60), .bytes = 500, .servers = {0}});
+  run.script.offer(group, {.start = 6s, .end = 12s, .rate = mbps(60), .bytes = 500, .servers = {1, 2, 3}});
+  const Report report = run.limit([](Duration at) { return at >= 6s && at < 6300ms ? 0 : 20; });
+  EXPECT_EQ(report.recovery.count, 2);
+  EXPECT_NEAR(to_seconds(report.recovery.max), 0.29, 0.002);
+  EXPECT_EQ(report.slowest_recoveries[0].servers_after, 3);
+  EXPECT_NEAR(report.shortfall.by_age[1].shortfall(), 0.5, 0.01);
+}
+
+TEST(Figures, RecoveryIsNotCountedWhereAnEvenSplitWouldDo) {
+  PlantedRun run;
+  run.add_busy_group();
+  EXPECT_EQ(run.limit([](Duration) { return 20; }).recovery.count, 0);
+}
+
+TEST(Figures, APacketBetweenTwoGroupsIsOwedOnlyWhatBothCapsAllow) {
+  PlantedRun run;
+  run.add_busy_group();
+  run.scenario.rows[0].source = run.script.member(run.script.add_group("small", mbps(10)), 0).base;
+  const Report report = run.limit([](Duration) { return 10; });
+  EXPECT_THAT(broken(report), IsEmpty());
+  EXPECT_LT(report.shortfall.total.shortfall(), 0.002);
+  EXPECT_EQ(run.limit([](Duration) { return 8; }).breaches.at(0).place.group, "small");
+}
+
+TEST(Figures, PacketsThatTheHarnessLostAreNotOwed) {
+  PlantedRun run;
+  run.add_busy_group();
+  std::ignore = run.limit([](Duration) { return 20; });
+  for (PacketRecord& packet : run.packets) {
+    if (packet.sent_us / 1'000'000 == 0) packet.received_us = PacketRecord::kLostByHarness;
+  }
+  const Report report = audit(run.scenario, run.history, run.packets);
+  EXPECT_LT(report.shortfall.total.shortfall(), 0.002);
+  EXPECT_EQ(report.totals.lost_by_harness, 15'000);
+}
+
+}  // namespace
+}  // namespace tidegate::audit
