@@ -55,14 +55,9 @@ void Collector::answer(Instant now, NodeId asker, std::uint64_t stamp) {
 
 void Collector::tick(Instant now) {
   if (now < next_deadline()) return;
-  // With K servers dead, every other pledge is needed, so one lost packet in a row too many ends the proof.
-  // Stragglers are therefore asked twice as often as the rest.
-  next_poll_ = now + kPledgeGap / 2;
-  pledges_.resize(context_.roster.index_limit());
+  next_poll_ = now + kPledgeGap;
   polls_.message().mutable_pledge_request()->set_stamp(context_.stamper.stamp(now));
-  for (const NodeId server : context_.roster.servers()) {
-    if (pledges_[server.index].passed() - now < kPledgeLength - kPledgeGap) polls_.send(server);
-  }
+  for (const NodeId server : context_.roster.servers()) polls_.send(server);
 }
 
 }  // namespace tidegate::lease

@@ -112,11 +112,14 @@ Instant Holder::next_deadline() const { return std::min(next_beat_, next_hurry()
 void Holder::tick(Instant now, Footing footing, bool ready) {
   if (now < next_deadline()) return;
   const bool regular = now >= next_beat_;
-  if (regular) next_beat_ += ((now - next_beat_) / kHeartbeatGap + 1) * kHeartbeatGap;
+  const Standing& standing = context_.standing;
+  if (regular) {
+    const bool steady = ready && standing.via && now < std::min(standing.lease_until, standing.vouched_until);
+    next_beat_ += ((now - next_beat_) / kHeartbeatGap + (steady ? 2 : 1)) * kHeartbeatGap;
+  }
   last_beat_ = now;
   choose_route(now);
 
-  const Standing& standing = context_.standing;
   const bool vouches = now < standing.lease_until && now >= context_.pledged_until;
   wire::Heartbeat& heartbeat = *sender_.message().mutable_heartbeat();
   heartbeat.set_stamp(context_.stamper.stamp(now));

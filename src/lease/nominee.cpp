@@ -15,6 +15,9 @@ constexpr Ballot kCounterStep = kRandomValues * kMaxNodeIndex;
 // When a rack dies, its servers' leases end at as many different moments.
 constexpr Duration kMinRollCallGap = 2ms;
 
+// A new owner waits for the last server, so one lost notice would hold up the region for a heartbeat.
+constexpr int kNotices = 3;
+
 }  // namespace
 
 void Nominee::set_quorum(const Quorum& quorum) {
@@ -37,6 +40,7 @@ void Nominee::resign() {
   changed_ |= mandate_.ballot != 0;
   ballot_ = 0;
   mandate_ = {};
+  notices_left_ = 0;
   std::ranges::fill(links_, Link{});
   prover_.reset(quorum_);
   next_call_ = kNever;
@@ -56,6 +60,7 @@ void Nominee::tick(Instant now) {
     // thinks that it leads keeps its ballot to itself.
     if (seconded_ || quorum_.members()[seat] != self_) call(now, seat);
   }
+  if (notices_left_ > 0) notify_servers();
 }
 
 void Nominee::call(Instant now, std::size_t seat) {
@@ -94,6 +99,12 @@ void Nominee::extend_mandate(Instant now) {
 
   // The replicas hear first, so that they can relay by the time the servers ask.
   for (std::size_t seat = 0; seat < links_.size(); ++seat) call(now, seat);
+  notices_left_ = kNotices;
+  notify_servers();
+}
+
+void Nominee::notify_servers() {
+  --notices_left_;
   notices_.message().mutable_takeover()->set_ballot(ballot_);
   for (const NodeId server : roster_.servers()) notices_.send(server);
 }

@@ -45,6 +45,7 @@ class Nominee {
 
   void call(Instant now, std::size_t seat);
   void extend_mandate(Instant now);
+  void notify_servers();
   void hear_silences(Instant now, std::size_t seat, Instant asked, const wire::RollCallReply& reply);
   void record(const Silence& silence);
 
@@ -63,6 +64,7 @@ class Nominee {
   SilenceProver prover_;
   Mandate mandate_;  // Its silences are sorted by server.
   bool changed_ = false;
+  int notices_left_ = 0;
 
   Instant last_call_ = kLongAgo;
   Instant next_call_ = kNever;

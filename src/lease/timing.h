@@ -9,10 +9,11 @@
 
 namespace tidegate::lease {
 
+// A server that is leased, vouched for and in touch with an owner leaves out every other heartbeat.
 inline constexpr Duration kHeartbeatGap = kLeaseLength / 8;
 
-// With less than kLowLease left, a server repeats its heartbeats every kHurriedGap. That makes ten tries
-// before its echo goes stale, where the plain rate would make five.
+// With less than kLowLease left, a server repeats its heartbeats every kHurriedGap. That makes nine tries
+// before its echo goes stale, where the plain rate would make two.
 inline constexpr Duration kLowLease = kLeaseLength - 3 * kHeartbeatGap;
 inline constexpr Duration kHurriedGap = kLeaseLength / 20;
 
