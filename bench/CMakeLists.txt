@@ -19,3 +19,9 @@ endif()
 
 add_executable(socket_bench socket_bench.cpp)
 target_link_libraries(socket_bench PRIVATE tidegate_cluster tidegate_client)
+
+add_executable(admin_bench admin_bench.cpp)
+add_dependencies(admin_bench tidegate)
+target_compile_definitions(admin_bench PRIVATE TIDEGATE_PROGRAM="$<TARGET_FILE:tidegate>")
+target_include_directories(admin_bench PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+target_link_libraries(admin_bench PRIVATE tidegate_client tidegate_cluster)

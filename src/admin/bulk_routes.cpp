@@ -59,7 +59,7 @@ void add_faults(Load& load, const ImportPreview& preview) {
     load.problems.push_back(
         {load.lines.empty() ? 0 : load.lines[row], std::string(to_status(to_result(refusal)).message())});
   }
-  std::ranges::stable_sort(load.problems, {}, &csv::Problem::line);
+  std::ranges::sort(load.problems);
   load.problems.resize(std::min(load.problems.size(), csv::kMaxProblems));
 }
 
@@ -146,7 +146,7 @@ absl::Status export_groups(const NodeLink& link, const Request& /*request*/, con
 }
 
 absl::Status back_up(const NodeLink& link, const Request& /*request*/, const Reply& reply) {
-  const auto start = [](Instant now, AllocatorNode& node, auto finish) {
+  const auto start = [](Instant now, AllocatorNode& node, const auto& finish) {
     node.backup(now, [finish](Instant, auto bytes) { finish(std::move(bytes)); });
   };
   TIDEGATE_ASSIGN(std::string bytes, link.await<std::string>(start));

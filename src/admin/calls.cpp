@@ -69,7 +69,7 @@ absl::StatusOr<bool> query_flag(const http::Request& request, std::string_view n
 absl::StatusOr<std::size_t> page_size(const http::Request& request) {
   const auto text = http::find(request.query, "limit");
   if (!text) return kUsualPage;
-  const auto limit = parse_number("limit", *text);
+  auto limit = parse_number("limit", *text);
   if (!limit.ok() || (*limit >= 1 && *limit <= kMaxPage)) return limit;
   return absl::InvalidArgumentError(fmt::format("limit: must be from 1 to {}", kMaxPage));
 }
@@ -99,8 +99,10 @@ absl::Status outcome_of(const absl::StatusOr<wire::CommandResult>& result) {
 void save(const NodeLink& link, wire::Command command, http::Reply reply) {
   link.submit(std::move(command),
               [reply = std::move(reply)](const absl::StatusOr<wire::CommandResult>& result) {
-                if (const absl::Status outcome = outcome_of(result); !outcome.ok())
-                  return reply(http::error_response(outcome));
+                if (const absl::Status outcome = outcome_of(result); !outcome.ok()) {
+                  reply(http::error_response(outcome));
+                  return;
+                }
                 reply({.body = fmt::format(R"({{"version":{},"created":{},"replayed":{}}})"
                                            "\n",
                                            result->version(), result->created(), result->replayed())});

@@ -139,12 +139,17 @@ absl::Status list_groups(const NodeLink& link, const Request& request, const Rep
   return absl::OkStatus();
 }
 
+// Steps that the region takes by itself have no time, as its protocols read no wall clock.
+Json time_of(const wire::ChangeRecord& record) {
+  if (record.unix_ms() == 0) return nullptr;
+  return fmt::format("{:%FT%T}.{:03}Z", fmt::gmtime(record.unix_ms() / 1000), record.unix_ms() % 1000);
+}
+
 Json change_page(const std::vector<wire::ChangeRecord>& records, std::size_t limit) {
   Json page{{"changes", Json::array()}, {"next", nullptr}};
   for (const wire::ChangeRecord& record : records) {
-    const std::tm time = fmt::gmtime(record.unix_ms() / 1000);
     page["changes"].push_back({{"version", record.version()},
-                               {"time", fmt::format("{:%FT%T}.{:03}Z", time, record.unix_ms() % 1000)},
+                               {"time", time_of(record)},
                                {"actor", record.actor()},
                                {"group", record.group()},
                                {"summary", record.summary()}});

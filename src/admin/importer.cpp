@@ -23,7 +23,7 @@ constexpr int kTriesOfAStep = 3;
 absl::StatusOr<wire::CommandResult> submit_step(const NodeLink& link, const wire::Command& command) {
   absl::StatusOr<wire::CommandResult> result;
   for (int i = 0; i < kTriesOfAStep && !result.ok(); ++i) {
-    result = link.await<wire::CommandResult>([command](Instant now, AllocatorNode& node, auto finish) {
+    result = link.await<wire::CommandResult>([command](Instant now, AllocatorNode& node, const auto& finish) {
       node.submit(now, command, [finish](Instant, auto outcome) { finish(std::move(outcome)); });
     });
   }
@@ -31,7 +31,7 @@ absl::StatusOr<wire::CommandResult> submit_step(const NodeLink& link, const wire
 }
 
 void wait_for_servers(const NodeLink& link, ConfigVersion version) {
-  const auto has_laggard = [version](Instant now, AllocatorNode& node, auto finish) {
+  const auto has_laggard = [version](Instant now, AllocatorNode& node, const auto& finish) {
     finish(std::ranges::any_of(node.status(now).servers, [version](const FleetServer& server) {
       return server.leased && server.applied_version < version;
     }));
@@ -45,7 +45,7 @@ void wait_for_servers(const NodeLink& link, ConfigVersion version) {
 }  // namespace
 
 absl::StatusOr<ConfigView> current_view(const NodeLink& link) {
-  return link.await<ConfigView>([](Instant now, AllocatorNode& node, auto finish) {
+  return link.await<ConfigView>([](Instant now, AllocatorNode& node, const auto& finish) {
     node.read(now, [&node, finish](Instant, const absl::Status& status) {
       status.ok() ? finish(node.config().view()) : finish(status);
     });

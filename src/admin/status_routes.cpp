@@ -155,8 +155,10 @@ absl::Status get_rollout(const NodeLink& link, const Request& request, const Rep
                   parse_number("version", request.path_parameters.at("version")));
   link.peek([reply, version](Instant now, AllocatorNode& node) {
     // A replica that has not caught up may not know the roster, and would find no straggler in an empty one.
-    if (!node.serving(now))
-      return reply(http::error_response(absl::UnavailableError("this replica is catching up")));
+    if (!node.serving(now)) {
+      reply(http::error_response(absl::UnavailableError("this replica is catching up")));
+      return;
+    }
     reply(deferred_json([fleet = node.status(now), version] { return describe_rollout(fleet, version); }));
   });
   return absl::OkStatus();
@@ -170,7 +172,10 @@ absl::Status get_health(const NodeLink& link, const Request& /*request*/, const 
 
 absl::Status get_readiness(const NodeLink& link, const Request& /*request*/, const Reply& reply) {
   link.peek([reply](Instant now, AllocatorNode& node) {
-    if (node.serving(now) && node.replica().leader()) return reply(json_response({{"ok", true}}));
+    if (node.serving(now) && node.replica().leader()) {
+      reply(json_response({{"ok", true}}));
+      return;
+    }
     reply(http::error_response(absl::UnavailableError(node.serving(now) ? "this replica knows of no leader"
                                                                         : "this replica is catching up")));
   });

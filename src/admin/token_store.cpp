@@ -27,6 +27,7 @@ std::vector<http::Caller> TokenStore::callers() {
   const std::lock_guard lock(mutex_);
   follow_file();
   std::vector<http::Caller> callers;
+  callers.reserve(callers_.size());
   for (const auto& [digest, caller] : callers_) callers.push_back(caller);
   std::ranges::sort(callers, {}, &http::Caller::name);
   return callers;

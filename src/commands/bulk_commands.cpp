@@ -102,7 +102,10 @@ void run_load(const Load& load, http::Request request) {
   if (!http::status_of(response).ok()) report_refusal(load, response);
 
   const Json answer = Json::parse(response.body);
-  if (load.dry_run) return load.target->json ? print(response.body) : print_differences(answer, load.all);
+  if (load.dry_run) {
+    load.target->json ? print(response.body) : print_differences(answer, load.all);
+    return;
+  }
   report_rollout(client, *load.target, *load.wait,
                  fmt::format("Saved at version {}: {}.\n", cell(answer.at("version")), counts_of(answer)),
                  answer);
@@ -141,7 +144,10 @@ void add_restore(CLI::App& app) {
 void download(const Target& target, const std::string& path, const std::string& file) {
   ApiClient client = connect(target);
   const std::string bytes = or_fail(client.call({.method = "GET", .path = path}, kBulkAttempt)).body;
-  if (file == "-") return print(bytes);
+  if (file == "-") {
+    print(bytes);
+    return;
+  }
   if (const absl::Status written = write_private_file(file, bytes); !written.ok())
     fail(absl::DataLossError(written.message()));
   print(target.json ? to_text({{"file", file}, {"bytes", bytes.size()}})

@@ -136,8 +136,12 @@ void add_set(CLI::App& parent) {
   command.add_option("--egress-cap,--egress", settings->egress_cap, "The cap on traffic from members")
       ->type_name("RATE");
   command.add_option("--mode", settings->mode, "A new group is strict")->type_name("strict|loose");
-  command.add_flag("--shadow,!--no-shadow", settings->shadow,
-                   "Forward everything, and count what would be dropped");
+  auto* shadow = command.add_flag_callback(
+      "--shadow", [settings] { settings->shadow = true; },
+      "Forward everything, and count what would be dropped");
+  command.add_flag_callback(
+             "--no-shadow", [settings] { settings->shadow = false; }, "Enforce the caps")
+      ->excludes(shadow);
   command.add_option("--members,--member", settings->members.words, "All its addresses and prefixes")
       ->type_name("IP");
   command
@@ -212,7 +216,10 @@ void add_list(CLI::App& parent) {
   command.callback([after, limit, target = add_target_options(command)] {
     ApiClient client = connect(*target);
     const Json list = list_groups(client, after->as<std::string>(), *limit);
-    if (target->json) return print(to_text(list));
+    if (target->json) {
+      print(to_text(list));
+      return;
+    }
     print(align_columns(group_rows(list["groups"])));
     if (!list["next"].is_null()) print(fmt::format("More follow: --after {}\n", printable(list["next"])));
   });

@@ -5,20 +5,36 @@
 #include <CLI/CLI.hpp>
 #include <cstdlib>
 
+#include "absl/strings/str_split.h"
 #include "client/token_file.h"
 #include "commands/text_table.h"
 
 namespace tidegate {
 namespace {
 
-// Empty if neither a file nor the environment gives one.
-absl::StatusOr<std::string> given_token(const Target& target) {
-  if (target.token_file.empty()) {
-    const char* token = std::getenv("TIDEGATE_TOKEN");
-    return token == nullptr || !target.dir.empty() ? "" : token;
+std::string from_environment(const char* name) {
+  const char* value = std::getenv(name);
+  return value == nullptr ? "" : value;
+}
+
+// The environment counts only where the arguments are silent. Otherwise a command typed for a local cluster
+// could reach the region that the shell is set up for.
+Target with_environment(Target target) {
+  if (target.dir.empty() && target.endpoints.empty()) {
+    target.endpoints = absl::StrSplit(from_environment("TIDEGATE_ENDPOINT"), ',', absl::SkipEmpty());
+    target.dir = from_environment("TIDEGATE_DIR");
+    if (!target.dir.empty() && !target.endpoints.empty()) {
+      fail(absl::InvalidArgumentError("TIDEGATE_DIR and TIDEGATE_ENDPOINT are both set; unset one"));
+    }
   }
-  const auto tokens = load_tokens(target.token_file);
-  if (!tokens.ok()) return absl::InvalidArgumentError(tokens.status().message());
+  if (target.dir.empty() && target.token_file.empty())
+    target.token_file = from_environment("TIDEGATE_TOKEN_FILE");
+  return target;
+}
+
+std::string first_token_in(const std::string& file) {
+  const auto tokens = load_tokens(file);
+  if (!tokens.ok()) fail(absl::InvalidArgumentError(tokens.status().message()));
   return tokens->front().secret;
 }
 
@@ -28,21 +44,20 @@ std::shared_ptr<Target> add_target_options(CLI::App& command) {
   auto target = std::make_shared<Target>();
   command.add_flag("--json", target->json, "Print JSON, for scripts");
   const std::string group = "Region";
-  command.add_option("--dir", target->dir, "A local cluster's folder, which gives its endpoints and token")
+  command.add_option("--dir", target->dir, "A local cluster's folder (or TIDEGATE_DIR)")
       ->type_name("DIR")
-      ->envname("TIDEGATE_DIR")
       ->group(group);
-  command.add_option("--endpoint", target->endpoints, "The allocators' URLs, separated by commas")
+  command
+      .add_option("--endpoint", target->endpoints,
+                  "The allocators' URLs, separated by commas (or TIDEGATE_ENDPOINT)")
       ->type_name("URL")
       ->delimiter(',')
       ->allow_extra_args(false)
-      ->envname("TIDEGATE_ENDPOINT")
       ->group(group);
   command
       .add_option("--token-file", target->token_file,
-                  "Holds the API token; TIDEGATE_TOKEN may hold it instead")
+                  "Holds the API token (or TIDEGATE_TOKEN_FILE, or TIDEGATE_TOKEN)")
       ->type_name("FILE")
-      ->envname("TIDEGATE_TOKEN_FILE")
       ->group(group);
   command
       .add_option("--ca-file", target->connection.ca_file,
@@ -61,10 +76,12 @@ std::shared_ptr<Target> add_target_options(CLI::App& command) {
   return target;
 }
 
-ApiClient connect(const Target& target) {
-  ClientOptions options = target.dir.empty() ? ClientOptions{} : or_fail(local_cluster_options(target.dir));
+ApiClient connect(const Target& given) {
+  const Target target = with_environment(given);
+  ClientOptions options = target.dir.empty() ? ClientOptions{.token = from_environment("TIDEGATE_TOKEN")}
+                                             : or_fail(local_cluster_options(target.dir));
   if (!target.endpoints.empty()) options.endpoints = target.endpoints;
-  if (std::string token = or_fail(given_token(target)); !token.empty()) options.token = std::move(token);
+  if (!target.token_file.empty()) options.token = first_token_in(target.token_file);
   if (options.endpoints.empty()) {
     fail(absl::InvalidArgumentError("name the region: --dir for a local cluster, or --endpoint"));
   }

@@ -30,7 +30,7 @@ struct Target {
 [[nodiscard]] std::shared_ptr<Target> add_target_options(CLI::App& command);
 
 // Ends the command if it cannot.
-[[nodiscard]] ApiClient connect(const Target& target);
+[[nodiscard]] ApiClient connect(const Target& given);
 
 // Prints the error and ends the command. The exit code is 2 for bad input, 3 if the region gave no answer,
 // and otherwise 1.

@@ -125,7 +125,7 @@ GroupsFile read_groups(std::string_view bytes) {
     return absl::OkStatus();
   });
   find_overlaps(file);
-  std::ranges::stable_sort(file.problems, {}, &Problem::line);
+  std::ranges::sort(file.problems);
   return file;
 }
 

@@ -15,6 +15,8 @@ namespace tidegate::csv {
 struct Problem {
   std::size_t line = 0;  // From 1. Zero if it concerns the whole file.
   std::string cause;
+
+  auto operator<=>(const Problem&) const = default;
 };
 
 // `line 3: cause`.

@@ -70,9 +70,8 @@ class BeastConnection final : public Connection {
 
   awaitable<absl::Status> connect(Deadline deadline) {
     const auto addresses = tcp::resolver(io_).resolve(origin_.host, origin_.port);
-    const bool local = std::all_of(addresses.begin(), addresses.end(), [](const auto& entry) {
-      return entry.endpoint().address().is_loopback();
-    });
+    const bool local = std::ranges::all_of(
+        addresses, [](const auto& entry) { return entry.endpoint().address().is_loopback(); });
     if (!tls_ && !local && !allow_plain_http_) {
       co_return absl::InvalidArgumentError(
           fmt::format("{}: plain HTTP would expose the token to the network; use https", origin_.url));

@@ -172,9 +172,12 @@ class Session {
         "no result within {} ms; a change may or may not have been saved", route.timeout.count())));
   }
 
-  void start_handler(const Route& route, Request request, const std::weak_ptr<Waiter>& waiter) {
+  void start_handler(const Route& route, Request request, const std::weak_ptr<Waiter>& waiter) const {
     Reply reply = reply_to(shared_.door, waiter);
-    if (!route.slow) return run_handler(route, std::move(request), reply);
+    if (!route.slow) {
+      run_handler(route, std::move(request), reply);
+      return;
+    }
     asio::post(*shared_.slow_threads, [&route, waiter, request = std::move(request), reply]() mutable {
       if (!waiter.expired()) run_handler(route, std::move(request), reply);
     });

@@ -22,8 +22,8 @@ namespace beast = boost::beast;
 // A TCP connection, under TLS if given a context. One type for both halves the code that Beast generates.
 class Stream {
  public:
-  using executor_type =
-      beast::tcp_stream::executor_type;  // NOLINT(readability-identifier-naming): Asio's name.
+  // NOLINTNEXTLINE(readability-identifier-naming): Asio's name.
+  using executor_type = beast::tcp_stream::executor_type;
 
   Stream(asio::ip::tcp::socket socket, std::shared_ptr<asio::ssl::context> context)
       : tcp_(std::move(socket)), context_(std::move(context)) {

@@ -1,0 +1,156 @@
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+
+#include <fstream>
+
+#include "admin/live_region.h"
+
+namespace tidegate {
+namespace {
+
+using nlohmann::json;
+using ::testing::AllOf;
+using ::testing::ContainsRegex;
+using ::testing::HasSubstr;
+using ::testing::Not;
+
+class Commands : public LiveRegion {
+ protected:
+  std::string succeed(const std::string& command) {
+    const Outcome outcome = run(command);
+    EXPECT_EQ(outcome.exit_code, 0) << command << ": " << outcome.output;
+    return outcome.output;
+  }
+
+  std::string refuse(const std::string& command, int exit_code) {
+    const Outcome outcome = run(command);
+    EXPECT_EQ(outcome.exit_code, exit_code) << command << ": " << outcome.output;
+    return outcome.output;
+  }
+
+  // Enough groups to be staged in several steps.
+  void write_large_file(const std::string& name, const std::string& last_line = "") {
+    std::ofstream file(scratch / name);
+    file << "name,mode,ingress_cap,egress_cap,members\n";
+    for (int i = 0; i < 5000; ++i)
+      file << fmt::format("g{},strict,10Mbps,20Mbps,10.{}.{}.0/24\n", i, i / 256, i % 256);
+    file << last_line;
+  }
+};
+
+TEST_F(Commands, SetKeepsWhatItDoesNotName) {
+  EXPECT_THAT(refuse("tidegate group set acme --egress-cap 1Gbps", 2), HasSubstr("--ingress-cap"));
+  EXPECT_THAT(
+      succeed("tidegate group set acme --cap 200Mbps --mode loose --members 10.0.0.1,10.0.0.2 --wait"),
+      HasSubstr("Applied on all 3 servers"));
+  succeed("tidegate group set acme --egress-cap 1Gbps --shadow");
+  succeed("tidegate group set acme --members 10.0.0.3 10.0.0.4");
+  succeed(
+      "echo 10.0.1.0/24 | tidegate member add acme --members-file - && tidegate member remove acme 10.0.0.3");
+  const json group = json::parse(succeed("tidegate group get acme --json"));
+  EXPECT_EQ(group["members"], json({"10.0.0.4", "10.0.1.0/24"}));
+  for (const char* command : {"group get acme", "group list", "member find 10.0.1.9"}) {
+    EXPECT_THAT(succeed(fmt::format("tidegate {}", command)),
+                ContainsRegex("acme +loose +200Mbps +1Gbps +2 .*SHADOW"));
+  }
+  succeed("tidegate group set acme --no-shadow");
+  EXPECT_THAT(succeed("tidegate group list"), Not(HasSubstr("SHADOW")));
+  EXPECT_THAT(succeed("tidegate changes acme"), HasSubstr("200Mbps -> 1Gbps"));
+
+  refuse(fmt::format("tidegate group delete acme --if-version {}", group["version"].dump()), 1);
+  succeed("tidegate group delete acme");
+  refuse("tidegate group get acme", 1);
+}
+
+TEST_F(Commands, ArgumentsOutrankTheEnvironment) {
+  const std::string endpoint = cluster->manifest().allocators[1].admin;
+  succeed("TIDEGATE_ENDPOINT=nonsense TIDEGATE_TOKEN_FILE=missing tidegate status --dir cluster");
+  succeed("unset TIDEGATE_DIR; TIDEGATE_TOKEN_FILE=cluster/tokens TIDEGATE_ENDPOINT=" + endpoint +
+          " tidegate status");
+  EXPECT_THAT(refuse("tidegate status --endpoint " + endpoint, 2), HasSubstr("give a token"));
+  succeed("tidegate group set acme --cap 10Mbps --if-version 0");
+  refuse("tidegate group set acme --cap 10Mbps --if-version 0", 1);
+}
+
+TEST_F(Commands, NameTheStragglerAndOutliveTheLeader) {
+  fault("kill", "leader");
+  fault("pause", "s1");
+  EXPECT_THAT(refuse("tidegate group set acme --cap 10Mbps --wait --wait-timeout 2 --timeout 30", 4),
+              AllOf(HasSubstr("Saved acme"), HasSubstr("Applied on 2 of 3 servers; not yet on s1.")));
+  EXPECT_THAT(refuse("tidegate status --check", 1), HasSubstr("without a lease: s1"));
+  fault("resume", "s1");
+  EXPECT_THAT(succeed("tidegate rollout --wait"), HasSubstr("Applied on all 3"));
+
+  fault("kill", "follower");
+  refuse("tidegate group get acme --timeout 0.1", 3);
+}
+
+TEST_F(Commands, ImportIsAllOrNothing) {
+  succeed("tidegate group set old --cap 10Mbps --members 192.0.2.1");
+  write_large_file("bad.csv", "late,strict,10Mbps,10Mbps,192.0.2.0/24\nlow,strict,1Mbps,10Mbps,\n");
+  EXPECT_THAT(refuse("tidegate import bad.csv", 2),
+              AllOf(ContainsRegex("bad.csv:5002: .*old"), ContainsRegex("bad.csv:5003: .*ingress_cap")));
+  write_large_file("good.csv");
+  EXPECT_THAT(succeed("tidegate import good.csv --replace --dry-run"),
+              AllOf(ContainsRegex("delete +old"), HasSubstr("5000 created")));
+  EXPECT_EQ(call("GET", "/v1/groups?limit=1").json["total"], 1);
+
+  EXPECT_THAT(succeed("tidegate import good.csv --wait"), HasSubstr("5000 created, 0 changed, 0 deleted"));
+  EXPECT_EQ(json::parse(succeed("tidegate group list --json"))["groups"].size(), 5001);
+  const Answer again = call("POST", "/v1/import?replace=true&dry_run=true", succeed("tidegate export"));
+  EXPECT_EQ(again.json["unchanged"], 5001);
+  EXPECT_EQ(again.json["differences"], json::array());
+}
+
+TEST_F(Commands, RestoreNeedsConsentAndAWholeBackup) {
+  write_large_file("groups.csv");
+  succeed("tidegate import groups.csv && tidegate backup saved && tidegate export then.csv");
+  succeed(
+      "tidegate group set new --cap 10Mbps && tidegate member move new 10.0.0.1 && tidegate group delete g7");
+
+  EXPECT_THAT(refuse("tidegate restore saved", 2), HasSubstr("--discard-later-changes"));
+  EXPECT_EQ(call("POST", "/v1/restore", succeed("cat saved")).status, 400);
+  EXPECT_THAT(refuse("head -c 5000 saved | tidegate restore - --discard-later-changes", 2),
+              HasSubstr("backup"));
+  EXPECT_THAT(succeed("tidegate restore saved --dry-run"), HasSubstr("1 created, 1 changed, 1 deleted"));
+  succeed("tidegate restore saved --discard-later-changes --wait && tidegate export | cmp - then.csv");
+}
+
+// Every later version must open this file.
+TEST_F(Commands, RestoreOpensABackupOfTheFirstFormat) {
+  const std::string stem = TIDEGATE_SOURCE_DIR "/tests/admin/fixtures/format-1";
+  succeed(fmt::format(
+      "tidegate restore '{0}.backup' --discard-later-changes && tidegate export | cmp - '{0}.csv'", stem));
+}
+
+TEST_F(Commands, ChangeTheRoster) {
+  const std::string address = cluster->manifest().servers[2].control;
+  EXPECT_THAT(refuse("tidegate fleet remove s2 --powered-off", 1), HasSubstr("s2 is running"));
+  EXPECT_THAT(succeed("tidegate fleet drain s2"), HasSubstr("s2 is removed"));
+  EXPECT_EQ(call("GET", "/v1/status").json["servers"].size(), 2);
+  EXPECT_THAT(succeed("tidegate fleet add s2 " + address), HasSubstr("s2 is active"));
+  EXPECT_TRUE(eventually([&] { return call("GET", "/v1/status").json["healthy"] == true; }));
+
+  fault("kill", "s1");
+  EXPECT_THAT(refuse("tidegate fleet drain s1 --wait-timeout 2", 4), HasSubstr("--powered-off"));
+  EXPECT_THAT(succeed("tidegate fleet remove s1 --powered-off"), HasSubstr("s1 is removed"));
+}
+
+TEST_F(Commands, RefuseToLoseTheMajority) {
+  fault("kill", "a2");
+  ASSERT_TRUE(eventually([&] {
+    const json status = call("GET", "/v1/status").json;
+    return !status["leader"].is_null() && status["allocators"][0]["healthy"] == true &&
+           status["allocators"][2]["healthy"] == false;
+  }));
+  EXPECT_THAT(refuse("tidegate fleet remove a1", 1), HasSubstr("majority"));
+  EXPECT_THAT(succeed("tidegate fleet remove a2"), HasSubstr("a2 is removed"));
+  fault("wipe", "a2");
+  EXPECT_THAT(succeed("tidegate fleet add a2 " + cluster->manifest().allocators[2].control),
+              HasSubstr("a2 is active"));
+  fault("kill", "a0");
+  succeed("tidegate group set acme --cap 10Mbps --wait --timeout 30");
+}
+
+}  // namespace
+}  // namespace tidegate
