@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstring>
+#include <map>
 #include <string>
 
 #include "base/check.h"
@@ -31,12 +32,14 @@ NodeIndex replica_of(raft_id id) { return static_cast<NodeIndex>(id - 1); }
 raft_configuration configuration_of(const wire::MemberList& members) {
   raft_configuration configuration;
   raft_configuration_init(&configuration);
-  const auto add = [&](NodeIndex replica, int role) {
+  // In order of id: when a list keeps its length, a leader keeps each follower's progress by its place in it.
+  std::map<NodeIndex, int> roles;
+  for (const NodeIndex voter : members.voters()) roles[voter] = RAFT_VOTER;
+  for (const NodeIndex standby : members.standbys()) roles[standby] = RAFT_STANDBY;
+  for (const auto& [replica, role] : roles) {
     const std::string name = std::to_string(replica);
     expect_success(raft_configuration_add(&configuration, LibRaft::raft_id_of(replica), name.c_str(), role));
-  };
-  for (const NodeIndex voter : members.voters()) add(voter, RAFT_VOTER);
-  for (const NodeIndex standby : members.standbys()) add(standby, RAFT_STANDBY);
+  }
   return configuration;
 }
 
@@ -168,7 +171,8 @@ LibRaft::LibRaft(Instant now, NodeIndex self, std::uint32_t seed, Duration heart
   raft_set_pre_vote(raft_.get(), true);
   raft_set_heartbeat_timeout(raft_.get(), static_cast<unsigned>(heartbeat / 1ms));
 
-  // libraft offers a snapshot once. After a newer one it ignores the follower's refusals until this has passed.
+  // libraft offers a snapshot once. After a newer one it ignores the follower's refusals until this has
+  // passed.
   raft_set_install_snapshot_timeout(raft_.get(), static_cast<unsigned>(4 * heartbeat / 1ms));
   raft_set_max_inflight_entries(raft_.get(), kMaxEntriesInFlight);
   start(now);
@@ -186,7 +190,10 @@ void LibRaft::start(Instant now) {
     metadata = snapshot_metadata(log_);
     event.start.metadata = &metadata;
   }
+  // Under its own id, a sole voter would make itself leader here.
+  const raft_id id = std::exchange(raft_->id, raft_id_of(kMaxNodeIndex));
   step(now, event);
+  raft_->id = id;
 }
 
 bool LibRaft::step(Instant now, raft_event& event, std::span<const Entry> offered, Index offered_from) {
@@ -294,6 +301,10 @@ void LibRaft::set_election_timeout(Duration timeout) {
   if (milliseconds != raft_->election_timeout) raft_set_election_timeout(raft_.get(), milliseconds);
 }
 
+void LibRaft::set_follower_timeout(Duration timeout) {
+  raft_->follower_state.randomized_election_timeout = static_cast<unsigned>(timeout / 1ms);
+}
+
 void LibRaft::restart_election_timer(Instant now) { raft_->election_timer_start = millis(now); }
 
 void LibRaft::return_to_pre_vote() {
@@ -301,7 +312,9 @@ void LibRaft::return_to_pre_vote() {
   raft_->candidate_state.disrupt_leader = false;
 }
 
-void LibRaft::lower_commit_index(Index at_most) { raft_->commit_index = std::min<Index>(raft_->commit_index, at_most); }
+void LibRaft::lower_commit_index(Index at_most) {
+  raft_->commit_index = std::min<Index>(raft_->commit_index, at_most);
+}
 
 LibRaft::State LibRaft::state() const {
   if (raft_->state == RAFT_LEADER) return State::kLeader;

@@ -25,12 +25,13 @@ struct RaftOutput {
 };
 
 // One run of libraft's core over a Log, in C++ types. It hides the C interface and its rules of ownership,
-// and corrects nothing: RaftAdapter does that.
+// and leaves it to RaftAdapter to decide what libraft sees.
 class LibRaft {
  public:
   enum class State : std::uint8_t { kFollower, kPreCandidate, kCandidate, kLeader };
 
-  // Takes every entry of `log` as stored, and writes new entries, terms and votes to it.
+  // Starts as a follower. Takes every entry of `log` as stored, and writes new entries, terms and votes to
+  // it.
   LibRaft(Instant now, NodeIndex self, std::uint32_t seed, Duration heartbeat, Log& log);
   ~LibRaft();
   LibRaft(const LibRaft&) = delete;
@@ -50,6 +51,7 @@ class LibRaft {
   void receive_as_voter(Instant now, NodeIndex from, const Message& message);
 
   void set_election_timeout(Duration timeout);
+  void set_follower_timeout(Duration timeout);
   void restart_election_timer(Instant now);
   void return_to_pre_vote();
   void lower_commit_index(Index at_most);

@@ -14,9 +14,13 @@ constexpr Duration kResendAfter = 40ms;
 // A leader steps down after this long without a majority, and a follower forgets a leader.
 constexpr Duration kContactTimeout = 200ms;
 
-// A follower helps to replace a leader once it has missed it for this long. It is below the election timeout
-// because the candidate may have heard the last beat a little earlier.
-constexpr Duration kLoyalty = kElectionTimeout * 3 / 4;
+// The followers of a silent leader stand in turn, not at random times, so they do not split the vote.
+constexpr Duration kFirstStandsAfter = 120ms;
+constexpr Duration kNextStandsAfter = 50ms;
+
+// A follower helps to replace a leader once it has missed it for this long. The first candidate may have
+// heard one beat fewer.
+constexpr Duration kLoyalty = 85ms;
 
 // Slow disks or links can make an election outlast the timeout, which then grows up to this.
 constexpr Duration kLongestElectionTimeout = 1600ms;
@@ -71,13 +75,12 @@ RaftAdapter::RaftAdapter(std::uint64_t seed, Log& log, Link& link) : log_(log), 
 
 void RaftAdapter::admit(Instant now, Position floor) {
   floor_ = floor;
-  if (!raft_) restart(now);
+  if (raft_) return;
+  restart(now);
+  if (is_sole_voter()) campaign(now);
 }
 
 void RaftAdapter::restart(Instant now) {
-  // A sole voter makes itself leader without a new term. It could then write one position twice.
-  if (is_sole_voter()) log_.set_vote(log_.term() + 1, LibRaft::raft_id_of(link_.self()));
-
   // libraft will take every entry as stored.
   if (log_.durable_index() < log_.last_index()) log_.require_sync();
   raft_.emplace(now, link_.self(), static_cast<std::uint32_t>(random_()), kResendAfter, log_);
@@ -101,6 +104,11 @@ void RaftAdapter::stand_again(Instant now) {
 // libraft stands without waiting only on its leader's order, so this plays that leader.
 void RaftAdapter::campaign(Instant now) {
   if (!in_state(State::kFollower) || !can_lead()) return;
+  if (is_sole_voter()) {
+    // libraft would lead without a new term, and could then write one position twice.
+    log_.set_vote(log_.term() + 1, LibRaft::raft_id_of(link_.self()));
+    restart(now);
+  }
   Message message;
   message.mutable_append()->set_term(log_.term());
   raft_->receive(now, link_.self(), message);
@@ -137,7 +145,7 @@ bool RaftAdapter::hear_leader(Instant now, NodeIndex from, Term term) {
   }
   if (term == log_.term() && in_state(State::kLeader)) {
     // Only a sole voter on an old disk gets here. A new term settles who leads.
-    restart(now);
+    stand_again(now);
     return false;
   }
   Message empty;
@@ -152,7 +160,17 @@ bool RaftAdapter::hear_leader(Instant now, NodeIndex from, Term term) {
   leader_heard_at_ = now;
   election_timeout_ = kElectionTimeout;
   after_step(now);
+  raft_->set_follower_timeout(patience_with(from));
   return true;
+}
+
+Duration RaftAdapter::patience_with(NodeIndex leader) const {
+  // Unsigned differences wrap, so the order starts just after the leader.
+  const auto is_ahead = [&](NodeIndex voter) {
+    return voter != leader && voter - leader < link_.self() - leader;
+  };
+  return kFirstStandsAfter +
+         kNextStandsAfter * std::ranges::count_if(log_.members(log_.last_index()).voters(), is_ahead);
 }
 
 bool RaftAdapter::hear_follower(Instant now, NodeIndex from, Term term) {
@@ -254,7 +272,7 @@ void RaftAdapter::tick(Instant now) {
     }
     timed_out_at_ = now;
     if (in_state(State::kFollower) && is_sole_voter()) {
-      restart(now);
+      campaign(now);
     } else {
       raft_->time_out(now);
     }
@@ -281,7 +299,6 @@ void RaftAdapter::after_step(Instant now) {
   was_settling_ = log_.settling() || !held_.empty();
 
   for (RaftOutput::Send& out : raft_->take_output().sends) {
-    if (leads && log_.last() < floor_) continue;
     if (out.message.has_append()) fill_append(now, out);
     if (out.message.has_vote_result()) {
       // A refused pre-vote echoes the candidate's term, which then never learns that it is behind.
@@ -332,9 +349,7 @@ bool RaftAdapter::is_sole_voter() const {
   return members.voters_size() == 1 && members.voters(0) == link_.self();
 }
 
-bool RaftAdapter::is_leader() const {
-  return in_state(State::kLeader) && !log_.settling() && log_.last() >= floor_;
-}
+bool RaftAdapter::is_leader() const { return in_state(State::kLeader) && !log_.settling(); }
 
 bool RaftAdapter::is_candidate() const {
   return in_state(State::kPreCandidate) || in_state(State::kCandidate);

@@ -12,7 +12,7 @@
 
 namespace tidegate::consensus {
 
-// A follower stands for election after between one and two of these without word from a leader.
+// A replica that knows of no leader stands for election after between one and two of these.
 inline constexpr Duration kElectionTimeout = 100ms;
 
 // Elections and replication: libraft, with every workaround for its faults, and with no message leaving
@@ -79,6 +79,7 @@ class RaftAdapter {
   void send(NodeIndex to, Message message);
   [[nodiscard]] bool in_state(LibRaft::State state) const { return raft_ && raft_->state() == state; }
   [[nodiscard]] bool is_sole_voter() const;
+  [[nodiscard]] Duration patience_with(NodeIndex leader) const;
   [[nodiscard]] Instant timer_deadline() const;
 
   Log& log_;

@@ -7,7 +7,7 @@
 namespace tidegate::consensus {
 namespace {
 
-constexpr int kChunksPerPull = 8;
+constexpr std::size_t kChunksPerPull = 8;
 constexpr Duration kPullAgainAfter = 150ms;
 constexpr Duration kGiveUpAfter = 2s;
 constexpr std::uint64_t kMaxSnapshotBytes = std::uint64_t{8} << 30;
@@ -35,7 +35,7 @@ void SnapshotSender::send_window(Instant now, NodeIndex to, std::size_t offset) 
   Transfer& transfer = transfers_.at(to);
   transfer.expires_at = now + kGiveUpAfter;
   const std::string& bytes = *transfer.snapshot;
-  for (int left = kChunksPerPull; left > 0 && offset < bytes.size(); --left, offset += chunk_bytes_) {
+  for (std::size_t left = kChunksPerPull; left > 0 && offset < bytes.size(); --left, offset += chunk_bytes_) {
     Message message;
     wire::SnapshotChunk& chunk = *message.mutable_snapshot_chunk();
     chunk.set_checksum(snapshot_checksum(bytes));
@@ -67,19 +67,24 @@ void SnapshotReceiver::on_offer(Instant now, NodeIndex from) {
 
 Blob SnapshotReceiver::on_chunk(Instant now, NodeIndex from, const wire::SnapshotChunk& chunk) {
   if (source_ != from || chunk.size() > kMaxSnapshotBytes) return nullptr;
-  if (chunk.checksum() != checksum_ && chunk.offset() == 0) {
+  if (chunk.checksum() != checksum_) {
+    // Only a transfer from the start may change to another snapshot.
+    if (checksum_ != 0 && chunk.offset() != 0) return nullptr;
     checksum_ = chunk.checksum();
+    early_.clear();
     bytes_.clear();
     bytes_.reserve(std::min(chunk.size(), kMaxReservedBytes));
   }
-  if (chunk.checksum() != checksum_) return nullptr;
-  const bool fits = chunk.offset() == bytes_.size();
-  if (fits) {
-    bytes_ += chunk.data();
+  if (early_.size() >= 2 * kChunksPerPull) early_.erase(std::prev(early_.end()));
+  if (chunk.offset() >= bytes_.size()) early_.emplace(chunk.offset(), chunk);
+  bool window_ended = false;
+  while (const auto next = early_.extract(bytes_.size())) {
+    bytes_ += next.mapped().data();
+    window_ended = next.mapped().ends_window();
     pull_at_ = now + kPullAgainAfter;
   }
   if (bytes_.size() < chunk.size()) {
-    if (fits && chunk.ends_window()) pull(now);
+    if (window_ended) pull(now);
     return nullptr;
   }
   Blob snapshot = make_blob(std::move(bytes_));
@@ -108,6 +113,7 @@ void SnapshotReceiver::pull(Instant now) {
 void SnapshotReceiver::reset() {
   source_.reset();
   checksum_ = 0;
+  early_.clear();
   std::string().swap(bytes_);
 }
 

@@ -60,6 +60,7 @@ class SnapshotReceiver {
   std::optional<NodeIndex> source_;
   std::uint64_t checksum_ = 0;
   std::string bytes_;
+  std::map<std::uint64_t, wire::SnapshotChunk> early_;  // By offset: chunks that have overtaken others.
   Instant offered_at_;
   Instant pull_at_;
 };

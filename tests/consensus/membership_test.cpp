@@ -1,0 +1,97 @@
+#include "consensus/fixture.h"
+
+namespace tidegate::consensus {
+namespace {
+
+class MembershipTest : public WorldTest {
+ protected:
+  // Changes to the replicas in `digits` through `via`, with writes going on.
+  testing::AssertionResult changes_to(const std::string& digits, int via) {
+    std::vector<NodeId> next;
+    for (const char digit : digits) next.push_back(a(digit - '0'));
+    if (const absl::Status status = world_->replica(via).check_replica_change(next); !status.ok()) {
+      return testing::AssertionFailure() << status;
+    }
+    testing::AssertionResult result = writes(via, 1, "next " + digits);
+    for (int i = 0; result && i < 100 && !world_->machine(via).region().next_replicas.empty(); ++i) {
+      result = writes(via);
+      world_->run_for(20ms);
+    }
+    world_->run_for(200ms);
+    if (result && voters(via) != digits) return testing::AssertionFailure() << world_->describe();
+    return result;
+  }
+
+  std::string voters(int replica) {
+    std::string digits;
+    for (const MemberStatus& member : world_->replica(replica).status().members) {
+      digits += std::to_string(member.id.index) + (member.voter ? "" : "?");
+    }
+    return digits;
+  }
+
+  static std::string without(std::string digits, int replica) {
+    std::erase(digits, '0' + replica);
+    return digits;
+  }
+};
+
+TEST_F(MembershipTest, ReplacesADeadReplicaInEitherOrder) {
+  for (const bool add_first : {true, false}) {
+    World& world = begin({.snapshot_after_bytes = 4000});
+    world.kill(a(second_));
+    ASSERT_TRUE(writes(leader_, 100));
+    world.start(a(3));
+    EXPECT_TRUE(changes_to(add_first ? "0123" : without("012", second_), first_));
+    EXPECT_TRUE(changes_to(without("0123", second_), first_));
+
+    world.kill(a(leader_));
+    EXPECT_TRUE(writes(3));
+  }
+}
+
+TEST_F(MembershipTest, RemovesTheLeaderAndTellsIt) {
+  World& world = begin();
+  world.start(a(3));
+  ASSERT_TRUE(changes_to("0123", first_));
+  ASSERT_TRUE(changes_to(without("0123", leader_), first_));
+  EXPECT_EQ(world.machine(leader_).region().replicas.size(), 3);
+  EXPECT_NE(world.leader(), leader_);
+}
+
+TEST_F(MembershipTest, GrowsFromOneAndShrinksBack) {
+  World& world = begin({.replicas = 1});
+  world.start(a(1));
+  world.start(a(2));
+  for (const char* digits : {"01", "012"}) ASSERT_TRUE(changes_to(digits, 0));
+  for (const char* digits : {"12", "2"}) ASSERT_TRUE(changes_to(digits, 2));
+  world.kill(a(0));
+  world.kill(a(1));
+  restart_on(2, world.disk(2));
+  EXPECT_TRUE(writes(2));
+}
+
+TEST_F(MembershipTest, ANewcomerThatNeverComesGetsNoVote) {
+  World& world = begin();
+  ASSERT_TRUE(writes(first_, 1, "next 0123"));
+  world.run_for(2s);
+  EXPECT_EQ(voters(first_), "0123?");
+  EXPECT_FALSE(world.replica(first_).check_replica_change({a(0), a(1)}).ok());
+  EXPECT_TRUE(changes_to("012", first_));
+}
+
+TEST_F(MembershipTest, RefusesAStepThatWouldLoseTheMajority) {
+  World& world = begin();
+  world.kill(a(second_));
+  world.run_for(300ms);
+  for (const int asked : {leader_, first_}) {
+    const Replica& replica = world.replica(asked);
+    EXPECT_THAT(replica.check_replica_change({a(leader_), a(second_)}).ToString(),
+                testing::HasSubstr("only 1 of the 2"));
+    EXPECT_TRUE(absl::IsInvalidArgument(replica.check_replica_change({a(leader_), a(first_), a(3)})));
+    EXPECT_TRUE(absl::IsInvalidArgument(replica.check_replica_change({})));
+  }
+}
+
+}  // namespace
+}  // namespace tidegate::consensus
