@@ -14,8 +14,15 @@ static_assert(to_fraction(kLedgerLimit) < audit::kTolerated, "the ledger must st
 constexpr double kRounding = 1e-9;
 constexpr double kTracedChange = 0.002;
 
-double fraction_of(const ServerProcess& server, Instant now, CapId cap) {
-  return server.node() == nullptr ? 0 : server.node()->policer().usable_fraction(now, cap);
+// Null for a server that drops everything, whatever its policer would allow.
+const Policer* policer_of(const ServerProcess& server, Instant now) {
+  if (server.node() == nullptr) return nullptr;
+  const Footing footing = server.node()->status(now).footing;
+  return footing == Footing::kStarting || footing == Footing::kStopped ? nullptr : &server.node()->policer();
+}
+
+double fraction_of(const Policer* policer, Instant now, CapId cap) {
+  return policer == nullptr ? 0 : policer->usable_fraction(now, cap);
 }
 
 }  // namespace
@@ -24,9 +31,10 @@ void LedgerCheck::stepped(const ServerProcess& server) {
   const auto [entry, is_new] = positions_.try_emplace(&server, servers_.size());
   if (is_new) servers_.push_back(&server);
   const Instant now = server.now();
+  const Policer* const policer = policer_of(server, now);
   for (Cap& cap : caps_) {
     cap.fractions.resize(servers_.size());
-    const double fraction = fraction_of(server, now, cap.id);
+    const double fraction = fraction_of(policer, now, cap.id);
     const double before = std::exchange(cap.fractions[entry->second], fraction);
     if (fraction == before) continue;
     if (world_.tracing_messages() && std::abs(fraction - before) > kTracedChange) {
@@ -40,7 +48,8 @@ void LedgerCheck::stepped(const ServerProcess& server) {
 void LedgerCheck::recount(Cap& cap) {
   cap.sum = 0;
   for (std::size_t i = 0; i < servers_.size(); ++i) {
-    cap.fractions[i] = fraction_of(*servers_[i], servers_[i]->now(), cap.id);
+    const Instant now = servers_[i]->now();
+    cap.fractions[i] = fraction_of(policer_of(*servers_[i], now), now, cap.id);
     cap.sum += cap.fractions[i];
   }
   highest_sum_ = std::max(highest_sum_, cap.sum);
