@@ -21,12 +21,10 @@ void AllocatorProcess::boot(Instant now, std::uint64_t seed) {
 void AllocatorProcess::crash() {
   disk.crash();
   node_.reset();
-  reported_ready_ = false;
 }
 
 void AllocatorProcess::observe(Instant now) {
-  if (!reported_ready_ && node_->serving(now)) {
-    reported_ready_ = true;
+  if (!has_been_ready() && node_->serving(now)) {
     lost_disk = false;
     report_ready();
   }

@@ -20,6 +20,7 @@ class AllocatorProcess final : public Process {
   // Null while it is down. Call what is not const only from a step given to post().
   [[nodiscard]] AllocatorNode* node() { return node_ ? &*node_ : nullptr; }
   [[nodiscard]] bool serving() const { return node_ && node_->serving(now()); }
+  [[nodiscard]] bool leads() const { return node_ && node_->replica().is_leader(); }
   [[nodiscard]] std::uint64_t leader_term() const { return node_ ? node_->leader_term() : 0; }
 
   Disk disk;
@@ -44,7 +45,6 @@ class AllocatorProcess final : public Process {
 
   consensus::ReplicaOptions options_;
   std::optional<AllocatorNode> node_;
-  bool reported_ready_ = false;
   std::string traced_standing_;
 };
 

@@ -82,8 +82,9 @@ void EventPlayer::await(std::uint32_t event) {
 void EventPlayer::fire(std::uint32_t event) {
   const scenario::Event& next = scenario_.events[event];
   if (const auto* const change = std::get_if<Change>(&next.what)) {
-    unanswered_[change->group].push_back(event);
-    if (unanswered_[change->group].size() == 1) send_next_change(change->group);
+    unanswered_[event] = false;
+    changed_groups_.insert(change->group);
+    send_due_changes();
     return await(event + 1);
   }
   const auto act = [this, event](std::optional<scenario::ResolvedFault> fault) {
@@ -93,9 +94,25 @@ void EventPlayer::fire(std::uint32_t event) {
   resolve_soon(world_, fleet_, std::get<scenario::Fault>(next.what), act, next.at);
 }
 
-void EventPlayer::send_next_change(std::uint32_t group) {
-  const std::uint32_t event = unanswered_[group].front();
-  const Change& change = std::get<Change>(scenario_.events[event].what);
+// Changes to one group go in order. So do changes of members, each of which may take them from another group.
+void EventPlayer::send_due_changes() {
+  std::set<std::uint32_t> busy_groups;
+  bool members_busy = false;
+  for (auto& [event, sent] : unanswered_) {
+    const Change& change = change_of(event);
+    const bool group_waits = !busy_groups.insert(change.group).second;
+    const bool members_wait = !change.members.empty() && std::exchange(members_busy, true);
+    if (!group_waits && !members_wait && !std::exchange(sent, true)) send_change(event);
+  }
+}
+
+const Change& EventPlayer::change_of(std::uint32_t event) const {
+  return std::get<Change>(scenario_.events[event].what);
+}
+
+void EventPlayer::send_change(std::uint32_t event) {
+  const Change& change = change_of(event);
+  const std::uint32_t group = change.group;
   world_.trace("CHANGE {} sent: {}", event, describe(scenario_, change));
   world_.history.changes.push_back({.event = event, .sent = world_.now()});
   admin_.submit(
@@ -110,13 +127,13 @@ void EventPlayer::send_next_change(std::uint32_t group) {
           records.erase(record);
         }
         world_.events.call_after(world_.up_to(kLatestReadBack), [this, group] { read_group(group); });
-        unanswered_[group].pop_front();
-        if (!unanswered_[group].empty()) send_next_change(group);
+        unanswered_.erase(event);
+        send_due_changes();
       });
 }
 
 void EventPlayer::read_changed_groups() {
-  for (const auto& [group, events] : unanswered_) read_group(group);
+  for (const std::uint32_t group : changed_groups_) read_group(group);
 }
 
 void EventPlayer::read_group(std::uint32_t group) {

@@ -1,9 +1,9 @@
 #pragma once
 
 #include <cstdint>
-#include <deque>
 #include <functional>
 #include <map>
+#include <set>
 
 #include "sim/admin.h"
 #include "sim/fleet.h"
@@ -30,15 +30,17 @@ class EventPlayer {
  private:
   void await(std::uint32_t event);
   void fire(std::uint32_t event);
-  void send_next_change(std::uint32_t group);
+  void send_due_changes();
+  void send_change(std::uint32_t event);
+  [[nodiscard]] const scenario::Change& change_of(std::uint32_t event) const;
   void read_group(std::uint32_t group);
 
   World& world_;
   Fleet& fleet_;
   Admin& admin_;
   const scenario::Scenario& scenario_;
-  std::map<std::uint32_t, std::deque<std::uint32_t>>
-      unanswered_;  // Events, by group. The first is in flight.
+  std::map<std::uint32_t, bool> unanswered_;  // Events that have fired, and whether each has been sent.
+  std::set<std::uint32_t> changed_groups_;
 };
 
 }  // namespace tidegate::sim

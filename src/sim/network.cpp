@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "audit/terms.h"
+
 namespace tidegate::sim {
 namespace {
 
@@ -60,6 +62,15 @@ void Network::wake(std::uint32_t tag) {
   const Identity& sender = message.from->identity();
   if (!is_cut(sender.seat, message.to->identity().seat)) message.to->deliver(sender.name, message.bytes);
   in_flight_.free(tag);
+}
+
+bool Network::is_prompt(NodeId one_seat, NodeId other_seat) const {
+  if (one_seat == other_seat) return true;
+  const scenario::Degradation& one = degradation(one_seat);
+  const scenario::Degradation& other = degradation(other_seat);
+  return !is_cut(one_seat, other_seat) && !is_cut(other_seat, one_seat) &&
+         one.loss + other.loss < audit::kHeavyLoss &&
+         2 * (one.delay + other.delay) + one.jitter + other.jitter < audit::kSlowRoundTrip;
 }
 
 void Network::cut(const std::vector<NodeId>& from, const std::vector<NodeId>& to) {

@@ -42,12 +42,9 @@ class Network final : private Sleeper {
 
   // Takes partition, mute, degrade and heal. Faults stack until a heal.
   void apply(const scenario::ResolvedFault& fault);
-  [[nodiscard]] bool is_cut(NodeId from_seat, NodeId to_seat) const {
-    return cuts_[position(from_seat) * degradations_.size() + position(to_seat)] != 0;
-  }
-  [[nodiscard]] const scenario::Degradation& degradation(NodeId seat) const {
-    return degradations_[position(seat)];
-  }
+
+  // Whether messages pass both ways, as quickly and surely as the promises of speed assume.
+  [[nodiscard]] bool is_prompt(NodeId one_seat, NodeId other_seat) const;
 
  private:
   struct Message {
@@ -58,6 +55,12 @@ class Network final : private Sleeper {
 
   [[nodiscard]] std::size_t position(NodeId seat) const {
     return seat.role == Role::kServer ? seat.index : servers_ + seat.index;
+  }
+  [[nodiscard]] bool is_cut(NodeId from_seat, NodeId to_seat) const {
+    return cuts_[position(from_seat) * degradations_.size() + position(to_seat)] != 0;
+  }
+  [[nodiscard]] const scenario::Degradation& degradation(NodeId seat) const {
+    return degradations_[position(seat)];
   }
   void cut(const std::vector<NodeId>& from, const std::vector<NodeId>& to);
   void carry(const Station& from, Station& to, const std::string& bytes, Duration delay);

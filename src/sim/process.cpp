@@ -60,6 +60,7 @@ void Process::kill() {
   state_ = State::kDown;
   stopping_ = false;
   booted_ = false;
+  has_been_ready_ = false;
   backlog_.clear();
   backlog_messages_ = 0;
   armed_for_ = kNever;
@@ -164,6 +165,7 @@ void Process::arm_timer() {
 }
 
 void Process::report_ready() {
+  has_been_ready_ = true;
   if (seated && world_.now() >= 0ns) world_.history.readies.push_back({world_.now(), identity_.seat});
 }
 

@@ -28,6 +28,7 @@ class Process : public Station, protected Outbox, private Sleeper {
   [[nodiscard]] const Identity& identity() const final { return identity_; }
   [[nodiscard]] State state() const { return state_; }
   [[nodiscard]] bool stopping() const { return stopping_; }
+  [[nodiscard]] bool has_been_ready() const { return has_been_ready_; }  // Since its last start.
   [[nodiscard]] Instant now() const { return clock_.read(world_.now()); }
 
   // Each does nothing in a state to which it does not apply.
@@ -88,6 +89,7 @@ class Process : public Station, protected Outbox, private Sleeper {
   State state_ = State::kDown;
   bool stopping_ = false;
   bool booted_ = false;
+  bool has_been_ready_ = false;
 
   std::vector<Step> backlog_;  // What came during a pause.
   std::size_t backlog_messages_ = 0;

@@ -23,7 +23,6 @@ void ServerProcess::boot(Instant now, std::uint64_t seed) {
 
 void ServerProcess::crash() {
   node_.reset();
-  reported_ready_ = false;
   pause_in_batch_ = false;
   socket_headers_.clear();
   socket_records_.clear();
@@ -122,10 +121,7 @@ void ServerProcess::thaw() {
 }
 
 void ServerProcess::observe(Instant now) {
-  if (!reported_ready_ && node_->ready(now)) {
-    reported_ready_ = true;
-    report_ready();
-  }
+  if (!has_been_ready() && node_->ready(now)) report_ready();
   if (world().tracing()) trace_standing(now);
   stepped_(*this);
 }

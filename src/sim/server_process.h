@@ -51,7 +51,6 @@ class ServerProcess final : public Process {
 
   Observer stepped_;
   std::optional<ServerNode> node_;
-  bool reported_ready_ = false;
   bool pause_in_batch_ = false;
   std::string traced_standing_;
 

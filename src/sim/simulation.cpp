@@ -8,6 +8,7 @@
 #include "sim/admin.h"
 #include "sim/callers.h"
 #include "sim/event_player.h"
+#include "sim/excuses.h"
 #include "sim/fleet.h"
 #include "sim/ledger_check.h"
 #include "sim/mishaps.h"
@@ -40,6 +41,7 @@ class Simulation {
         admin_(world_, fleet_),
         player_(world_, fleet_, admin_, plan.scenario),
         mishaps_(world_, fleet_, admin_, plan),
+        excuses_(world_, fleet_),
         callers_(world_, admin_) {}
 
   Outcome run(const audit::AuditOptions& audit_options);
@@ -61,6 +63,7 @@ class Simulation {
   Admin admin_;
   EventPlayer player_;
   Mishaps mishaps_;
+  Excuses excuses_;
   Callers callers_;
   Outcome outcome_;
 };
@@ -69,6 +72,7 @@ Outcome Simulation::run(const audit::AuditOptions& audit_options) {
   if (come_up()) {
     player_.start();
     mishaps_.start();
+    excuses_.start();
     callers_.start(plan_.callers, plan_.time_between_calls, plan_.scenario.duration);
     sample_slice_traffic();
     play_traffic();

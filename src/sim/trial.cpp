@@ -31,6 +31,24 @@ void check_headless_floor(const audit::Report& report, Trial& trial) {
        worst->place.at});
 }
 
+// What each busy cap was offered and forwarded around the first failure, in percent of the cap.
+void trace_rates(const Outcome& outcome, const TraceOptions& trace) {
+  if (outcome.violations.empty()) return;
+  const TrueTime from = std::max<TrueTime>(0s, outcome.violations.front().at - 1s);
+  for (const audit::Trace& rates : outcome.report.traces) {
+    const auto first = static_cast<std::size_t>(from / rates.step);
+    std::string offered;
+    std::string forwarded;
+    for (std::size_t i = first; i < std::min<std::size_t>(rates.cap.size(), first + 3s / rates.step); ++i) {
+      offered += fmt::format("{:4.0f}", 100 * rates.offered[i] / rates.cap[i]);
+      forwarded += fmt::format("{:4.0f}", 100 * rates.forwarded[i] / rates.cap[i]);
+    }
+    trace.write(fmt::format("\n{}, each {} ms from {:.2f} s\n  offered   {}\n  forwarded {}",
+                            describe({rates.group, rates.direction}), rates.step / 1ms,
+                            to_seconds(rates.step) * static_cast<double>(first), offered, forwarded));
+  }
+}
+
 }  // namespace
 
 void Tally::operator+=(const Tally& other) {
@@ -46,8 +64,9 @@ void Tally::operator+=(const Tally& other) {
   worst_strict_window = std::max(worst_strict_window, other.worst_strict_window);
 }
 
-Trial run_trial(const Plan& plan, TraceOptions trace) {
-  Outcome outcome = simulate(plan, {}, std::move(trace));
+Trial run_trial(const Plan& plan, const TraceOptions& trace) {
+  Outcome outcome = simulate(plan, {.traces = static_cast<bool>(trace.write)}, trace);
+  if (trace.write) trace_rates(outcome, trace);
   Trial trial{.tally = {.schedules = 1,
                         .faults = outcome.faults,
                         .packets = outcome.report.totals.sent,

@@ -30,6 +30,6 @@ struct Trial {
 };
 
 // Plays a plan from random_plan(), and makes the checks that only such a plan allows.
-[[nodiscard]] Trial run_trial(const Plan& plan, TraceOptions trace = {});
+[[nodiscard]] Trial run_trial(const Plan& plan, const TraceOptions& trace = {});
 
 }  // namespace tidegate::sim

@@ -1,0 +1,88 @@
+#include "sim/excuses.h"
+
+#include <algorithm>
+
+namespace tidegate::sim {
+namespace {
+
+constexpr Duration kPollInterval = 20ms;
+
+// How long a leader may take to enlist a server as a witness.
+constexpr Duration kTimeToEnlist = 1s;
+
+}  // namespace
+
+Excuses::Excuses(World& world, const Fleet& fleet)
+    : world_(world),
+      fleet_(fleet),
+      in_touch_since_(fleet.servers().size(), world.now()),
+      server_doubts_(fleet.servers().size()),
+      replica_doubts_(fleet.allocators().size()) {}
+
+void Excuses::wake(std::uint32_t /*tag*/) {
+  const std::vector<AllocatorProcess*>& replicas = fleet_.allocators();
+  for (const AllocatorProcess* leader : replicas) {
+    if (!leader->leads()) continue;
+    const auto follows = [&](const AllocatorProcess* replica) {
+      return replica->serving() && linked(*leader, *replica);
+    };
+    if (is_majority(std::ranges::count_if(replicas, follows))) last_led_ = world_.now();
+  }
+  for (std::size_t seat = 0; seat < fleet_.servers().size(); ++seat) {
+    const ServerProcess& server = *fleet_.servers()[seat];
+    const auto is_cut_off = [&](const AllocatorProcess* replica) {
+      return !fleet_.network().is_prompt(server.identity().seat, replica->identity().seat);
+    };
+    if (server.state() != Process::State::kRunning || !server.has_been_ready() ||
+        std::ranges::any_of(replicas, is_cut_off)) {
+      in_touch_since_[seat] = world_.now();
+    }
+    set(server_doubts_[seat], server, is_excused(server));
+  }
+  for (std::size_t seat = 0; seat < replicas.size(); ++seat) {
+    set(replica_doubts_[seat], *replicas[seat], is_excused(*replicas[seat]));
+  }
+  world_.events.wake_at(world_.now() + kPollInterval, *this);
+}
+
+void Excuses::set(std::optional<std::size_t>& doubt, const Process& process, bool excused) {
+  if (excused == doubt.has_value()) return;
+  world_.trace("{} is {}", process.identity().address, excused ? "excused" : "no longer excused");
+  std::vector<audit::DoubtRecord>& doubts = world_.history.doubts;
+  if (excused) {
+    doubt = doubts.size();
+    doubts.push_back({process.identity().seat, world_.now(), scenario::kLongestRun});
+  } else {
+    doubts[*std::exchange(doubt, std::nullopt)].until = world_.now();
+  }
+}
+
+bool Excuses::is_excused(const ServerProcess& server) const {
+  if (server.state() != Process::State::kRunning || server.has_been_ready()) return false;
+  const auto renews = [&](const AllocatorProcess* replica) {
+    return replica->serving() && linked(server, *replica);
+  };
+  return !is_majority(std::ranges::count_if(fleet_.allocators(), renews));
+}
+
+bool Excuses::is_excused(const AllocatorProcess& replica) const {
+  if (replica.state() != Process::State::kRunning || replica.has_been_ready()) return false;
+  const std::vector<AllocatorProcess*>& replicas = fleet_.allocators();
+  if (std::ranges::all_of(replicas, [&](const AllocatorProcess* other) { return linked(replica, *other); }))
+    return false;
+  const auto witnesses = std::ranges::count_if(
+      in_touch_since_, [&](TrueTime since) { return since + kTimeToEnlist < last_led_; });
+  return 2 * witnesses <= std::ssize(in_touch_since_) ||
+         std::ranges::any_of(replicas, &AllocatorProcess::lost_disk);
+}
+
+bool Excuses::linked(const Process& one, const Process& other) const {
+  return one.state() == Process::State::kRunning && other.state() == Process::State::kRunning &&
+         fleet_.network().is_prompt(one.identity().seat, other.identity().seat);
+}
+
+bool Excuses::is_majority(std::ptrdiff_t replicas) const {
+  return 2 * replicas > std::ssize(fleet_.allocators());
+}
+
+}  // namespace tidegate::sim
