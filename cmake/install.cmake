@@ -13,6 +13,7 @@ add_custom_target(installable ALL DEPENDS tidegate_library ${made}/tidegate.1.gz
 install(TARGETS tidegate)
 install(PROGRAMS packaging/tidegate-demo TYPE BIN)
 install(DIRECTORY examples/ DESTINATION ${CMAKE_INSTALL_DATADIR}/tidegate)
+install(DIRECTORY monitoring DESTINATION ${CMAKE_INSTALL_DATADIR}/tidegate)
 install(FILES ${made}/tidegate.1.gz DESTINATION ${CMAKE_INSTALL_MANDIR}/man1)
 install(FILES ${made}/tidegate.bash DESTINATION ${CMAKE_INSTALL_DATADIR}/bash-completion/completions RENAME tidegate)
 install(FILES packaging/tidegate-server@.service packaging/tidegate-allocator@.service DESTINATION lib/systemd/system)

@@ -1,15 +1,31 @@
 #include "net/timely_sender.h"
 
+#include <netinet/udp.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <cerrno>
 #include <climits>
+#include <cstring>
 
 #include "base/check.h"
 #include "net/clock.h"
 
 namespace tidegate {
+namespace {
+
+constexpr std::size_t kLongestMessage = 65'000;
+
+std::size_t run_length(std::span<const std::string_view> datagrams, std::size_t longest_segment) {
+  const std::size_t size = datagrams.front().size();
+  if (size == 0 || size > longest_segment) return 1;
+  std::size_t run = 1;
+  while (run < datagrams.size() && datagrams[run].size() == size && (run + 1) * size <= kLongestMessage)
+    ++run;
+  return run;
+}
+
+}  // namespace
 
 TimelySender::TimelySender(const Fd& socket, const Endpoint& to) : socket_(socket.get()), to_(to) {
   std::ignore = local_now();  // Its first call is not safe in a signal handler.
@@ -32,34 +48,55 @@ TimelySender::~TimelySender() { timer_delete(timer_); }
 
 std::size_t TimelySender::send(std::span<const std::string_view> datagrams, Instant deadline) {
   std::size_t taken = 0;
-  for (std::size_t first = 0; first < datagrams.size(); first += kBatchSize) {
-    taken += send_batch(datagrams.subspan(first, std::min(kBatchSize, datagrams.size() - first)), deadline);
+  while (!datagrams.empty()) {
+    const std::size_t messages = prepare(datagrams.first(std::min(kBatchSize, datagrams.size())));
+    const int sent = send_prepared(messages, deadline);
+    if (sent < 0 && (cancelled_ || errno == EAGAIN)) break;
+    if (sent < 0 && run_lengths_[0] > 1 && (errno == EMSGSIZE || errno == EINVAL || errno == EIO)) {
+      // The path's MTU is too small for such segments, or its device cannot segment at all.
+      longest_segment_ = datagrams.front().size() - 1;
+      continue;
+    }
+    std::size_t passed = 0;
+    for (int i = 0; i < sent; ++i) passed += run_lengths_[i];
+    taken += passed;
+    datagrams = datagrams.subspan(std::max<std::size_t>(passed, 1));
   }
   return taken;
 }
 
-std::size_t TimelySender::send_batch(std::span<const std::string_view> datagrams, Instant deadline) {
+// A run of datagrams of one size becomes one message, which the kernel or the device cuts up again (UDP GSO).
+std::size_t TimelySender::prepare(std::span<const std::string_view> datagrams) {
   for (std::size_t i = 0; i < datagrams.size(); ++i) {
     parts_[i] = {.iov_base = const_cast<char*>(datagrams[i].data()), .iov_len = datagrams[i].size()};
-    headers_[i].msg_hdr = {.msg_name = const_cast<sockaddr*>(to_.data()),
-                           .msg_namelen = to_.size(),
-                           .msg_iov = &parts_[i],
-                           .msg_iovlen = 1};
   }
+  std::size_t messages = 0;
+  for (std::size_t first = 0; first < datagrams.size(); first += run_lengths_[messages++]) {
+    const std::size_t run = run_lengths_[messages] = run_length(datagrams.subspan(first), longest_segment_);
+    msghdr& header = headers_[messages].msg_hdr;
+    header = {.msg_name = const_cast<sockaddr*>(to_.data()),
+              .msg_namelen = to_.size(),
+              .msg_iov = &parts_[first],
+              .msg_iovlen = run};
+    if (run == 1) continue;
+    header.msg_control = segment_sizes_[messages].bytes.data();
+    header.msg_controllen = sizeof(SegmentSize);
+    const auto size = static_cast<std::uint16_t>(datagrams[first].size());
+    *CMSG_FIRSTHDR(&header) = {
+        .cmsg_len = CMSG_LEN(sizeof size), .cmsg_level = SOL_UDP, .cmsg_type = UDP_SEGMENT};
+    std::memcpy(CMSG_DATA(CMSG_FIRSTHDR(&header)), &size, sizeof size);
+  }
+  return messages;
+}
+
+int TimelySender::send_prepared(std::size_t messages, Instant deadline) {
   cancelled_ = false;
   deadline_ = deadline;
   // An alarm left from an earlier batch will do, as its handler sets the timer again.
   if (alarm_.load() > deadline || local_now() >= deadline) enforce_deadline();
-
-  std::size_t taken = 0;
-  for (std::size_t next = 0; next < datagrams.size() && !cancelled_;) {
-    const int sent = sendmmsg(socket_, &headers_[next], datagrams.size() - next, MSG_DONTWAIT);
-    if (sent < 0 && errno == EAGAIN) break;
-    taken += std::max(sent, 0);
-    next += std::max(sent, 1);
-  }
+  const int sent = sendmmsg(socket_, headers_.data(), messages, MSG_DONTWAIT);
   deadline_ = kNever;
-  return taken;
+  return sent;
 }
 
 void TimelySender::on_signal(int /*number*/, siginfo_t* info, void* /*context*/) {
@@ -75,8 +112,7 @@ void TimelySender::enforce_deadline() {
   const Instant deadline = deadline_;
   if (local_now() >= deadline) {
     cancelled_ = true;
-    for (mmsghdr& header : headers_)
-      header.msg_hdr.msg_iovlen = IOV_MAX + 1;  // sendmmsg() fails with EMSGSIZE.
+    headers_[0].msg_hdr.msg_iovlen = IOV_MAX + 1;  // sendmmsg() stops at a message that it cannot send.
     return;
   }
   // The time is absolute, so a pause before this call cannot push the alarm back.

@@ -5,6 +5,7 @@
 #include <array>
 #include <atomic>
 #include <csignal>
+#include <cstdint>
 #include <ctime>
 #include <span>
 #include <string_view>
@@ -34,15 +35,23 @@ class TimelySender {
  private:
   static constexpr std::size_t kBatchSize = 64;
 
+  struct alignas(cmsghdr) SegmentSize {
+    std::array<char, CMSG_SPACE(sizeof(std::uint16_t))> bytes;
+  };
+
   static void on_signal(int number, siginfo_t* info, void* context);
-  std::size_t send_batch(std::span<const std::string_view> datagrams, Instant deadline);
+  [[nodiscard]] std::size_t prepare(std::span<const std::string_view> datagrams);
+  [[nodiscard]] int send_prepared(std::size_t messages, Instant deadline);
   void enforce_deadline();
 
   int socket_;
   Endpoint to_;
   timer_t timer_{};
+  std::size_t longest_segment_ = SIZE_MAX;
   std::array<iovec, kBatchSize> parts_{};
   std::array<mmsghdr, kBatchSize> headers_{};
+  std::array<std::size_t, kBatchSize> run_lengths_{};  // The datagrams in each message.
+  std::array<SegmentSize, kBatchSize> segment_sizes_{};
 
   // Shared with the signal handler.
   std::atomic<Instant> deadline_ = kNever;  // Of the batch in `headers_`; kNever between batches.

@@ -38,6 +38,18 @@ TEST_F(TimelySenderTest, SendsEveryDatagramWholeAndInOrder) {
   EXPECT_EQ(arrivals(), datagrams);
 }
 
+TEST_F(TimelySenderTest, SendsOneByOneWhereTheKernelWillNotSegment) {
+  set_option(source, SOL_SOCKET, SO_NO_CHECK, 1);  // Segmentation needs checksums.
+  EXPECT_EQ(TimelySender(source, address).send({{"one", "two", "six"}}, local_now() + 1h), 3);
+  EXPECT_EQ(arrivals(), (std::vector<std::string>{"one", "two", "six"}));
+}
+
+TEST_F(TimelySenderTest, SkipsADatagramThatTheKernelRefuses) {
+  const std::string too_long(70'000, 'x');
+  EXPECT_EQ(TimelySender(source, address).send({{"before", too_long, "after"}}, local_now() + 1h), 2);
+  EXPECT_EQ(arrivals(), (std::vector<std::string>{"before", "after"}));
+}
+
 TEST_F(TimelySenderTest, DropsALateBatchAndSendsTheNext) {
   TimelySender sender(source, address);
   EXPECT_EQ(sender.send({{"late"}}, local_now()), 0);
