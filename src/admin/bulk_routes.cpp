@@ -1,4 +1,5 @@
 #include <fmt/format.h>
+#include <malloc.h>
 
 #include <mutex>
 #include <nlohmann/json.hpp>
@@ -30,11 +31,11 @@ struct Load {
 
 absl::StatusOr<Load> read_csv(const Request& request) {
   TIDEGATE_ASSIGN(const bool replace, query_flag(request, "replace"));
-  csv::GroupsFile file = csv::read_groups(request.body);
-  Load load{.lines = std::move(file.lines),
-            .problems = std::move(file.problems),
-            .mode = replace ? ImportMode::kReplace : ImportMode::kMerge};
-  for (const GroupDefinition& group : file.groups) load.rows.push_back({group.name, spec_of(group)});
+  Load load{.mode = replace ? ImportMode::kReplace : ImportMode::kMerge};
+  load.problems = csv::for_each_group(request.body, [&load](std::size_t line, const GroupDefinition& group) {
+    load.rows.push_back({group.name, spec_of(group)});
+    load.lines.push_back(line);
+  });
   return load;
 }
 
@@ -52,10 +53,7 @@ absl::StatusOr<Load> read_backup(const Request& request) {
 }
 
 void add_faults(Load& load, const ImportPreview& preview) {
-  // A line that could not be read leaves its group as it is now, which can feign overlaps with other lines.
-  const bool incomplete = !load.problems.empty();
   for (const auto& [row, refusal] : preview.faults) {
-    if (incomplete && refusal.code == absl::StatusCode::kAlreadyExists) continue;
     load.problems.push_back(
         {load.lines.empty() ? 0 : load.lines[row], std::string(to_status(to_result(refusal)).message())});
   }
@@ -98,7 +96,10 @@ class Loader {
   absl::Status load(Reader read, const NodeLink& link, const Request& request, const Reply& reply) {
     const std::unique_lock lock(busy_, std::try_to_lock);
     if (!lock) return absl::ResourceExhaustedError("this replica is busy with another import or restore");
-    const absl::Cleanup end_progress = [this] { progress_.phase = "idle"; };
+    const absl::Cleanup end_progress = [this] {
+      progress_.phase = "idle";
+      ::malloc_trim(0);  // Or each of the threads that take turns here would keep what it once needed.
+    };
     progress_.groups = progress_.staged = 0;
     progress_.phase = "checking";
     TIDEGATE_ASSIGN(Load load, read(request));
@@ -119,7 +120,9 @@ class Loader {
     TIDEGATE_ASSIGN(const bool dry_run, query_flag(request, "dry_run"));
     TIDEGATE_ASSIGN(wire::Command stamp, command_for(request));
     TIDEGATE_ASSIGN(const ConfigView view, current_view(link));
-    const ImportPreview preview = preview_import(view, load.rows, load.mode);
+    // The group of an unreadable line would keep its present members, and feign overlaps with other lines.
+    const ImportMode mode = load.problems.empty() ? load.mode : ImportMode::kReplace;
+    const ImportPreview preview = preview_import(view, load.rows, mode);
     add_faults(load, preview);
     if (!load.problems.empty()) return refusal_of(load.problems);
 

@@ -100,6 +100,9 @@ void find_overlaps(GroupsFile& file) {
 absl::StatusOr<std::vector<Prefix>> parse_members(const std::string& text) {
   std::vector<Prefix> members;
   for (const auto word : absl::StrSplit(text, absl::ByAnyChar(" \t\r\n,;"), absl::SkipEmpty())) {
+    if (members.size() == kMaxGroupMembers) {
+      return absl::OutOfRangeError(fmt::format("a group holds at most {}", kMaxGroupMembers));
+    }
     const auto member = parse_prefix({word.data(), word.size()});
     if (!member.ok()) return member.status();
     members.push_back(*member);
@@ -107,22 +110,30 @@ absl::StatusOr<std::vector<Prefix>> parse_members(const std::string& text) {
   return members;
 }
 
+std::vector<Problem> for_each_group(std::string_view bytes, const GroupReader& read_group) {
+  absl::flat_hash_map<std::string, std::size_t> line_of;
+  std::size_t members = 0;
+  return read_table(bytes, kColumns, [&](const Row& row) -> absl::Status {
+    if (line_of.size() >= kMaxGroupCount || members > kMaxRegionMembers) {
+      return absl::InvalidArgumentError(
+          fmt::format("a region holds at most {} groups and {} members", kMaxGroupCount, kMaxRegionMembers));
+    }
+    TIDEGATE_ASSIGN(GroupDefinition group, parse_group(row));
+    if (const auto [known, fresh] = line_of.emplace(group.name, row.line); !fresh) {
+      return absl::InvalidArgumentError(
+          fmt::format("name: {} is already on line {}", excerpt(group.name), known->second));
+    }
+    members += group.members.size();
+    read_group(row.line, std::move(group));
+    return absl::OkStatus();
+  });
+}
+
 GroupsFile read_groups(std::string_view bytes) {
   GroupsFile file;
-  absl::flat_hash_map<std::string, std::size_t> line_of;
-  file.problems = read_table(bytes, kColumns, [&](const Row& row) {
-    if (file.groups.size() >= kMaxGroupCount) {
-      return absl::InvalidArgumentError(fmt::format("a file holds at most {} groups", kMaxGroupCount));
-    }
-    auto group = parse_group(row);
-    if (!group.ok()) return group.status();
-    if (const auto [known, fresh] = line_of.emplace(group->name, row.line); !fresh) {
-      return absl::InvalidArgumentError(
-          fmt::format("name: {} is already on line {}", excerpt(group->name), known->second));
-    }
-    file.groups.push_back(*std::move(group));
-    file.lines.push_back(row.line);
-    return absl::OkStatus();
+  file.problems = for_each_group(bytes, [&file](std::size_t line, GroupDefinition group) {
+    file.groups.push_back(std::move(group));
+    file.lines.push_back(line);
   });
   find_overlaps(file);
   std::ranges::sort(file.problems);

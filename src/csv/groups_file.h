@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstddef>
+#include <functional>
 #include <span>
 #include <string>
 #include <string_view>
@@ -21,7 +22,13 @@ struct GroupsFile {
 // Addresses and prefixes, separated by white space, commas or semicolons.
 [[nodiscard]] absl::StatusOr<std::vector<Prefix>> parse_members(const std::string& text);
 
-// Checks all that needs no region: each cell, repeated names, and members that overlap between groups.
+using GroupReader = std::function<void(std::size_t line, GroupDefinition group)>;
+
+// Hands over one group at a time, so that a large file need not be held parsed. Checks cells and repeated
+// names.
+[[nodiscard]] std::vector<Problem> for_each_group(std::string_view bytes, const GroupReader& read_group);
+
+// The whole file, also checked for members that overlap between its groups.
 [[nodiscard]] GroupsFile read_groups(std::string_view bytes);
 
 // read_groups() gives back the same groups.
