@@ -123,8 +123,8 @@ class DpdkPath final : public Path {
 }  // namespace
 
 std::unique_ptr<Path> dpdk_path(const Traffic& traffic) {
-  static const bool kStarted = start_dpdk();
-  if (!kStarted) return nullptr;
+  static const bool started = start_dpdk();
+  if (!started) return nullptr;
   if (is_ipv6(traffic)) return std::make_unique<DpdkPath<Uint128>>(traffic);
   return std::make_unique<DpdkPath<std::uint32_t>>(traffic);
 }

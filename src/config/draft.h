@@ -33,7 +33,7 @@ class Draft {
   std::optional<Refusal> check_version(const wire::GroupChange& change) const;
   std::optional<Refusal> patch(const wire::GroupPatch& patch, Sketch& sketch);
   std::optional<Refusal> remove(std::vector<Prefix> members, Sketch& sketch);
-  std::optional<Refusal> add(const std::vector<Prefix>& members, Sketch& sketch);
+  static std::optional<Refusal> add(const std::vector<Prefix>& members, Sketch& sketch);
   std::optional<Refusal> take_from_others(std::vector<Prefix> members, const Sketch& taker);
   std::optional<Refusal> cut(std::span<const Prefix> holes, Sketch& sketch);
   std::optional<Refusal> count_work(std::size_t members);

@@ -81,7 +81,7 @@ void FeedClient::on_deltas_gone(Instant now, NodeId from) {
   if (from.role == Role::kServer) {
     ahead_.erase(from);
   } else if (!download_) {
-    download_.emplace();
+    download_ = Download{};
     ask(now, from);
   }
 }

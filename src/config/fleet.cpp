@@ -156,7 +156,7 @@ Region to_region(const wire::RegionSpec& spec) {
     region.servers.push_back({node_id(Role::kServer, node.index()), node.address(),
                               static_cast<ServerState>(state), node.stopped()});
   }
-  std::ranges::stable_sort(region.servers, {}, &RosterEntry::id);
+  std::ranges::sort(region.servers, {}, &RosterEntry::id);
   return region;
 }
 

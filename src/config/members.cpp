@@ -89,16 +89,17 @@ std::optional<std::vector<Prefix>> unpack_members(std::string_view packed) {
 
 std::vector<Prefix> cover_of(std::vector<Prefix> members) {
   // An edited list is mostly a sorted one with a few members appended.
-  const auto unsorted = std::is_sorted_until(members.begin(), members.end());
+  const auto unsorted = std::ranges::is_sorted_until(members);
   std::sort(unsorted, members.end());
-  std::inplace_merge(members.begin(), unsorted, members.end());
+  std::vector<Prefix> cover(members.size());
+  std::merge(members.begin(), unsorted, unsorted, members.end(), cover.begin());
 
   std::size_t kept = 0;
-  for (const Prefix& member : members) {
-    if (kept == 0 || !members[kept - 1].contains(member)) members[kept++] = member;
+  for (const Prefix& member : cover) {
+    if (kept == 0 || !cover[kept - 1].contains(member)) cover[kept++] = member;
   }
-  members.resize(kept);
-  return members;
+  cover.resize(kept);
+  return cover;
 }
 
 std::span<const Prefix> overlapping(std::span<const Prefix> cover, const Prefix& prefix) {

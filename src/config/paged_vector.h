@@ -26,8 +26,8 @@ class PagedVector {
 
   // Null wherever nothing was set.
   [[nodiscard]] const Pointer& operator[](std::size_t index) const {
-    static const Pointer kNothing;
-    return index < extent() ? (*pages_[index / kPageItems].items)[index % kPageItems] : kNothing;
+    static const Pointer nothing;
+    return index < extent() ? (*pages_[index / kPageItems].items)[index % kPageItems] : nothing;
   }
 
   void set(std::size_t index, Pointer item) {

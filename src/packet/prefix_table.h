@@ -80,7 +80,7 @@ class PrefixTable {
 
   // The highest host bit is set, so that blocks of different levels never share a key.
   static Key block_key(Key address, unsigned level) {
-    const Key size = Key{1} << (level * kStride);
+    const Key size = Key{1} << (level * kStride % kBits);
     return (address & -size) | size >> 1U;
   }
 
