@@ -45,7 +45,7 @@ groups:
         labels:
           severity: warning
         annotations:
-          summary: A running server took more than 2 s to apply a saved change.
+          summary: A server took more than 2 s to apply a saved change.
           runbook: docs/monitoring.md#tidegatechangenotapplied
 
       - alert: TidegateAllocatorDown

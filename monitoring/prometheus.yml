@@ -15,4 +15,4 @@ scrape_configs:
 
   - job_name: tidegate-servers
     static_configs:
-      - targets: [s0.example.net:7080, s1.example.net:7080]
+      - targets: [s0.example.net:7480, s1.example.net:7480]

@@ -3,7 +3,12 @@ find_package(nlohmann_json REQUIRED)
 find_library(PROMETHEUS_LIBRARY prometheus-cpp-core REQUIRED)  # Its CMake package would also want curl and civetweb.
 find_package(spdlog REQUIRED)
 tidegate_component(monitor
-  LINK tidegate_telemetry tidegate_node tidegate_net tidegate_commands absl::time ${PROMETHEUS_LIBRARY} spdlog::spdlog)
+  LINK tidegate_telemetry tidegate_node tidegate_net tidegate_commands absl::time ${PROMETHEUS_LIBRARY} spdlog::spdlog
+  TEST_LINK tidegate_cluster)
+tidegate_test_needs_program(monitor)
+if(TARGET monitor_test)
+  target_sources(monitor_test PRIVATE ${PROJECT_SOURCE_DIR}/tests/admin/description.cpp)
+endif()
 
 # The status page is part of the program.
 foreach(file IN ITEMS status.html status.css status.js plots.js)

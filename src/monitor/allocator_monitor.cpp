@@ -243,7 +243,8 @@ class AllocatorMonitor final : public Monitor {
     rollouts_.observe(seen.at, seen.fleet);
     if (seen.region != seen_.region) keeper_.set_region(seen.region);
     if (telemetry::Hub* hub = keeper_.core()) {
-      hub->set_silent(silent_nodes(seen.fleet));
+      // A replica that has just started has heard from nobody yet.
+      if (seen.at - started_ > 3s) hub->set_silent(silent_nodes(seen.fleet));
       if (hub->clock().is_set())
         hub->note_strandings(hub->clock().second_at(seen.at - kLookInterval / 2), seen.strandings);
       if (seen.view) name_new_groups(*hub, *std::exchange(seen.view, std::nullopt));
@@ -273,6 +274,7 @@ class AllocatorMonitor final : public Monitor {
   Keeper<telemetry::Hub> keeper_;
   RolloutWatch rollouts_;
   Look seen_{.at = kLongAgo};
+  Instant started_ = local_now();
   Instant next_look_ = kLongAgo;
 
   // The groups whose names are in the file that the keeper opened last.

@@ -169,9 +169,9 @@ http::Response render_metrics(const AllocatorMetrics& metrics) {
   out.gauge("groups", "Groups in the configuration.").add(metrics.groups);
   out.gauge("members", "Addresses and prefixes in all groups.").add(metrics.members);
   out.counter("allocator_slice_entries_total", "Slice entries sent.").add(metrics.counters.slice_entries);
-  out.gauge("rollout_delay_seconds", "The age of the oldest change that a running server has not applied.")
+  out.gauge("rollout_delay_seconds", "The age of the oldest change that an active server has not applied.")
       .add(to_seconds(metrics.rollout_delay));
-  out.counter("rollouts_late_total", "Times that a running server took over 2 s to apply a change.")
+  out.counter("rollouts_late_total", "Times that an active server took over 2 s to apply a change.")
       .add(metrics.late_rollouts);
   add_busiest(out, metrics.busiest);
   return out.response();

@@ -17,19 +17,13 @@ void RolloutWatch::observe(Instant now, const FleetStatus& fleet) {
 
   Duration delay{};
   std::uint64_t oldest = fleet.version;
-  std::map<NodeId, Instant> running;
   for (const FleetServer& server : fleet.servers) {
-    if (!is_heard(server.last_heard) || server.footing == Footing::kStarting ||
-        server.state != ServerState::kActive) {
-      continue;
-    }
-    const Instant since = running[server.id] = running_since_.try_emplace(server.id, now).first->second;
+    if (!server.last_heard || server.footing == Footing::kStarting || server.state != ServerState::kActive) continue;
     oldest = std::min(oldest, server.applied_version);
     const auto lacking = std::ranges::upper_bound(first_seen_, server.applied_version, {},
                                                   [](const auto& entry) { return entry.first; });
-    if (lacking != first_seen_.end()) delay = std::max(delay, now - std::max(lacking->second, since));
+    if (lacking != first_seen_.end()) delay = std::max(delay, now - lacking->second);
   }
-  running_since_ = std::move(running);
   while (first_seen_.size() > 1 && first_seen_.front().first <= oldest) first_seen_.pop_front();
 
   times_late_ += delay > kPromised && delay_ <= kPromised ? 1 : 0;

@@ -2,7 +2,6 @@
 
 #include <cstdint>
 #include <deque>
-#include <map>
 #include <utility>
 
 #include "node/status.h"
@@ -14,8 +13,8 @@ namespace tidegate::monitor {
   return last_heard && *last_heard < 1s;
 }
 
-// Times how long running servers take to apply what one replica has applied. A silent or starting server is
-// another alert's business.
+// Times how long the active servers take to apply what one replica has applied. A server that is starting, or
+// that this replica has never heard from, has no version to judge.
 class RolloutWatch {
  public:
   static constexpr Duration kPromised = 2s;
@@ -27,7 +26,6 @@ class RolloutWatch {
 
  private:
   std::deque<std::pair<std::uint64_t, Instant>> first_seen_;  // Of the versions that some server may lack.
-  std::map<NodeId, Instant> running_since_;
   Duration delay_{};
   std::uint64_t times_late_ = 0;
 };

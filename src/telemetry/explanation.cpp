@@ -14,6 +14,8 @@ struct Evidence {
 };
 using Timeline = std::vector<Evidence>;
 
+Second second_of(const Line& line) { return static_cast<Second>(line.key / 2); }
+
 const wire::Spell* spell_at(const wire::Answer::Detail& detail, Second second) {
   const auto spell = std::ranges::upper_bound(detail.spells(), second, {}, &wire::Spell::until);
   return spell != detail.spells().end() && spell->from() <= second ? &*spell : nullptr;
@@ -23,40 +25,61 @@ Footing footing_in(const wire::Spell& spell) {
   return static_cast<Footing>(std::min(spell.footing(), static_cast<std::uint32_t>(Footing::kStopped)));
 }
 
-// The kernel does not say whose packets it dropped, so a group is taken to lose the same part as the server.
-std::uint64_t estimate_socket_bytes(const Line& line, const wire::Spell& spell) {
-  if (spell.received_packets() == 0) return 0;
-  return static_cast<std::uint64_t>(static_cast<double>(line.offered) *
-                                    static_cast<double>(spell.socket_dropped_packets()) /
-                                    static_cast<double>(spell.received_packets()));
+// The kernel does not say whose packets it dropped, so a cap is taken to have had the same part in them as in
+// the packets that were read. Those come from a whole run of overflowing seconds and the second after it, since
+// a server that stalled reads its backlog only then. Returns the packets of the runs that the cap had a part in.
+std::uint64_t add_socket_drops(const wire::Answer::Detail& detail, const std::vector<Line>& lines, Span span,
+                               Timeline& timeline) {
+  const auto overflowed = [](const wire::Spell& spell) { return spell.socket_dropped_packets() > 0; };
+  const auto end = detail.spells().end();
+  std::uint64_t packets = 0;
+  for (auto first = detail.spells().begin(); (first = std::find_if(first, end, overflowed)) != end;) {
+    const auto after = std::find_if_not(first, end, overflowed);
+    Line read;
+    std::uint64_t received = 0;
+    for (const wire::Spell& spell : std::ranges::subrange(first, after == end ? end : after + 1)) {
+      received += spell.received_packets();
+      const auto line = std::ranges::lower_bound(lines, spell.from(), {}, second_of);
+      if (line != lines.end() && second_of(*line) == spell.from()) read.add(*line);
+    }
+    for (; first != after; ++first) {
+      if (read.offered == 0 || received == 0 || !span.contains(first->from())) continue;
+      Evidence& evidence = timeline[first->from() - span.from];
+      evidence.sum.add({.cap = read.cap});
+      evidence.socket_bytes += first->socket_dropped_packets() * (static_cast<double>(read.offered) / received);
+      packets += first->socket_dropped_packets();
+    }
+  }
+  return packets;
 }
 
-void add_server(std::uint16_t server, const wire::Answer::Detail& detail, std::array<Timeline, 2>& timelines,
-                Explanation& explanation) {
-  std::array<Carrier, 2> carriers;
-  for (const Line& line : unpack(detail.lines()).value_or(std::vector<Line>{})) {
-    const auto second = static_cast<Second>(line.key / 2);
-    const wire::Spell* spell = spell_at(detail, second);
-    if (spell == nullptr || !explanation.span.contains(second)) continue;
+void add_server(std::uint16_t server, const wire::Answer::Detail& detail, Direction direction, Span span,
+                Timeline& timeline, std::vector<Carrier>& carriers) {
+  std::vector<Line> lines = unpack(detail.lines()).value_or(std::vector<Line>{});
+  std::erase_if(lines, [&](const Line& line) {
+    return direction_in(line.key) != direction || !span.contains(second_of(line)) ||
+           spell_at(detail, second_of(line)) == nullptr;
+  });
+  if (lines.empty()) return;
 
-    Evidence& evidence = timelines[line.key % 2][second - explanation.span.from];
-    evidence.sum.add(line);
-    evidence.socket_bytes += estimate_socket_bytes(line, *spell);
-
-    Carrier& carrier = carriers[line.key % 2];
+  Carrier carrier{.server = server,
+                  .last_second = second_of(lines.back()),
+                  .last = lines.back(),
+                  .footing = footing_in(*detail.spells().rbegin()),
+                  .socket_dropped_packets = add_socket_drops(detail, lines, span, timeline)};
+  for (const Line& line : lines) {
+    timeline[second_of(line) - span.from].sum.add(line);
     carrier.sum.add(line);
     carrier.peak_offered = std::max(carrier.peak_offered, line.offered);
-    carrier.last_second = second;
-    carrier.last = line;
-    carrier.seconds_without_lease += footing_in(*spell) == Footing::kLeased ? 0 : 1;
-    carrier.socket_dropped_packets += spell->socket_dropped_packets();
+    carrier.seconds_without_lease += footing_in(*spell_at(detail, second_of(line))) == Footing::kLeased ? 0 : 1;
   }
-  for (std::size_t direction = 0; direction < 2; ++direction) {
-    Carrier& carrier = carriers[direction];
-    if (carrier.last_second == 0) continue;
-    carrier.server = server;
-    carrier.footing = footing_in(*detail.spells().rbegin());
-    explanation.directions[direction].carriers.push_back(carrier);
+  carriers.push_back(carrier);
+}
+
+void add_strandings(const wire::Answer::Detail& detail, Direction direction, Span span, Timeline& timeline) {
+  for (const wire::Stranding& stranding : detail.strandings()) {
+    if (direction_in(stranding.key()) != direction || !span.contains(stranding.second())) continue;
+    timeline[stranding.second() - span.from].stranded_on.push_back(stranding.server());
   }
 }
 
@@ -189,19 +212,17 @@ Explanation explain(Span span, const std::vector<NodeId>& asked, const Answers& 
   Explanation explanation;
   explanation.span = {find_blanks(span, asked, answers, accounts, explanation.blanks), span.until};
 
-  std::array<Timeline, 2> timelines;
-  timelines.fill(Timeline(explanation.span.length()));
-  for (const auto& [node, heard] : answers) {
-    const wire::Answer::Detail& detail = heard.answer.detail();
-    if (node.role == Role::kServer) add_server(node.index, detail, timelines, explanation);
-    for (const wire::Stranding& stranding : detail.strandings()) {
-      if (!explanation.span.contains(stranding.second())) continue;
-      timelines[stranding.key() % 2][stranding.second() - explanation.span.from].stranded_on.push_back(
-          stranding.server());
+  for (const Direction direction : {Direction::kIngress, Direction::kEgress}) {
+    ExplainedDirection& explained = explanation.directions[static_cast<std::size_t>(direction)];
+    Timeline timeline(explanation.span.length());
+    for (const auto& [node, heard] : answers) {
+      if (node.role == Role::kServer) {
+        add_server(node.index, heard.answer.detail(), direction, explanation.span, timeline, explained.carriers);
+      } else {
+        add_strandings(heard.answer.detail(), direction, explanation.span, timeline);
+      }
     }
-  }
-  for (std::size_t direction = 0; direction < 2; ++direction) {
-    conclude(timelines[direction], explanation.directions[direction]);
+    conclude(timeline, explained);
   }
   return explanation;
 }

@@ -9,9 +9,9 @@ namespace {
 constexpr std::size_t kLinesPerPage = 128;
 
 bool continues(const wire::Spell& spell, const wire::Spell& next) {
-  return spell.until() == next.from() && spell.footing() == next.footing() &&
-         spell.averaged() == next.averaged() && spell.socket_dropped_packets() == 0 &&
-         next.socket_dropped_packets() == 0;
+  const auto counts = [](const wire::Spell& one) { return one.received_packets() + one.socket_dropped_packets() > 0; };
+  return spell.until() == next.from() && spell.footing() == next.footing() && spell.averaged() == next.averaged() &&
+         !counts(spell) && !counts(next);
 }
 
 }  // namespace
@@ -83,7 +83,8 @@ std::vector<wire::Spell> ServerLog::spells(Span span) {
     spell.set_footing(rows.integer(1));
     spell.set_averaged(rows.integer(2) != 0);
     spell.set_socket_dropped_packets(rows.integer(4));
-    if (spell.socket_dropped_packets() > 0) spell.set_received_packets(rows.integer(3));
+    const bool after_drops = !spells.empty() && spells.back().socket_dropped_packets() > 0;
+    if (spell.socket_dropped_packets() > 0 || after_drops) spell.set_received_packets(rows.integer(3));
     if (!spells.empty() && continues(spells.back(), spell)) {
       spells.back().set_until(spell.until());
     } else {

@@ -1,0 +1,122 @@
+#include "monitor/watched_cluster.h"
+
+namespace tidegate::monitor {
+namespace {
+
+using nlohmann::json;
+using std::this_thread::sleep_for;
+using testing::AllOf;
+using testing::HasSubstr;
+
+class Explain : public WatchedCluster {
+ protected:
+  json ingress(std::size_t replica = 0) { return get("/v1/explain/acme", {}, replica).at("ingress"); }
+};
+
+TEST_F(Explain, AGroupOverItsCapOnEveryReplicaAndByAddress) {
+  {
+    const std::array flows = {flow(0, 10), flow(1, 10)};
+    sleep_for(4s);
+  }
+  let_seconds_end();
+  for (std::size_t replica = 0; replica < 3; ++replica) {
+    const json answer = ingress(replica);
+    EXPECT_EQ(answer["cause"], "over_cap");
+    EXPECT_EQ(answer["cap"], 10'000'000);
+    EXPECT_EQ(answer["forwarded"]["bytes"], sunk_bytes.load());
+    EXPECT_EQ(answer["servers"].size(), 2);
+    EXPECT_LT(answer["dropped_below_cap"]["bytes"].get<double>(),
+              0.2 * answer["dropped"]["bytes"].get<double>());
+  }
+  EXPECT_THAT(run({"explain", "100.64.0.1"}),
+              AllOf(HasSubstr("100.64.0.1 is in acme"), HasSubstr("more than its cap"), HasSubstr("leased")));
+  EXPECT_EQ(json::parse(run({"explain", "acme", "--at", "4s", "--window", "1s", "--json"}))["seconds"], 1);
+  EXPECT_EQ(get("/v1/overview")["servers_heard"], 3);
+}
+
+TEST_F(Explain, AShareStrandedOnASilentServerWhoseDataIsMissing) {
+  auto traffic = flow(0, 9);
+  sleep_for(2s);
+  fault({"pause", "s0"});
+  traffic = flow(1, 9);
+  sleep_for(2s);
+  let_seconds_end();
+  const json answer = get("/v1/explain/acme", {}, (cluster->leader()->index + 1) % 3);
+  EXPECT_EQ(answer["ingress"]["cause"], "stranded_share") << answer;
+  EXPECT_EQ(answer["ingress"]["stranded_on"], json({"s0"}));
+  EXPECT_THAT(run({"explain", "acme"}), AllOf(HasSubstr("stranded on s0"), HasSubstr("did not answer")));
+}
+
+TEST_F(Explain, AServerThatHadNoLease) {
+  const auto traffic = flow(2, 2);
+  fault({"partition", "s2"});
+  sleep_for(3s);
+  fault({"heal"});
+  ASSERT_TRUE(settles());
+  let_seconds_end();
+  const json answer = ingress();
+  EXPECT_EQ(answer["cause"], "no_lease");
+  EXPECT_GE(answer["servers"][0]["seconds_without_lease"], 2);
+  EXPECT_EQ(answer["dropped_below_cap"]["bytes"], answer["dropped"]["bytes"]);
+}
+
+TEST_F(Explain, WithoutAMajority) {
+  const auto traffic = flow(0, 8);
+  fault({"kill", "a1 a2"});
+  sleep_for(4s);
+  EXPECT_EQ(ingress()["cause"], "no_lease");
+  EXPECT_EQ(ingress()["servers"][0]["lease"], "headless");
+}
+
+TEST_F(Explain, AFullSocket) {
+  ASSERT_TRUE(set_cap(Rate{10'000'000'000}));
+  fault({"pause", "s0"});
+  {
+    const auto flood = flow(0, 400);
+    sleep_for(2s);
+  }
+  fault({"resume", "s0"});
+  ASSERT_TRUE(settles());
+  let_seconds_end();
+  EXPECT_GT(ingress()["dropped_bytes_by_cause"]["full_socket"], 0);
+  EXPECT_GT(ingress()["servers"][0]["socket_dropped_packets"], 0);
+}
+
+TEST_F(Explain, ShadowModeForwardsAllAndPredictsTheDropsWithinTwoPercent) {
+  const auto loss_under = [&](bool shadow) {
+    EXPECT_TRUE(
+        cluster->wait_until_settled(api->edit_group("acme", {.shadow = shadow}).value(), kPatience).ok());
+    const std::uint64_t sunk_before = sunk_bytes;
+    {
+      const std::array flows = {flow(0, 14), flow(1, 5), flow(2, 1)};
+      sleep_for(6s);
+    }
+    let_seconds_end();
+    const json answer = get("/v1/explain/acme", {{"window", "8"}})["ingress"];
+    const double offered = answer["offered"]["bytes"];
+    const double dropped = answer["dropped"]["bytes"];
+    EXPECT_EQ(sunk_bytes - sunk_before, shadow ? offered : offered - dropped);
+    sleep_for(2s);
+    return dropped / offered;
+  };
+  const double predicted = loss_under(true);
+  EXPECT_THAT(run({"explain", "acme"}), AllOf(HasSubstr("SHADOW"), HasSubstr("would have dropped")));
+  const double enforced = loss_under(false);
+  EXPECT_NEAR(predicted, enforced, 0.02 * enforced);
+  RecordProperty("predicted", std::to_string(predicted));
+  RecordProperty("enforced", std::to_string(enforced));
+}
+
+TEST_F(Explain, BadInputGetsItsCause) {
+  EXPECT_THAT(run({"explain", "nobody"}, 1), HasSubstr("no group called 'nobody'"));
+  EXPECT_THAT(run({"explain", "2001:db8::1"}, 1), HasSubstr("in no group"));
+  EXPECT_THAT(run({"explain", "acme", "--at", "teatime"}, 2), HasSubstr("at: 'teatime'"));
+  EXPECT_THAT(run({"usage", "acme", "--month", "May"}, 2), HasSubstr("month: 'May'"));
+  EXPECT_THAT(get("/v1/usage", {{"mnoth", "2027-01"}}).dump(), HasSubstr("no parameter 'mnoth'"));
+  for (const char* path : {"/v1/explain/acme", "/v1/usage", "/v1/usage/acme", "/v1/overview", "/metrics"}) {
+    EXPECT_EQ(http_status(cluster->manifest().allocators[0].admin, path), 401) << path;
+  }
+}
+
+}  // namespace
+}  // namespace tidegate::monitor

@@ -1,0 +1,59 @@
+#include "monitor/metrics.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "monitor/rollout_watch.h"
+
+namespace tidegate::monitor {
+namespace {
+
+using testing::HasSubstr;
+
+TEST(MetricsTest, AGroupsNameCannotLeaveItsLabel) {
+  AllocatorMetrics metrics;
+  metrics.busiest.caps.push_back({.key = 2, .name = "a\"} 1\nb\\"});
+  EXPECT_THAT(render_metrics(metrics).body, HasSubstr(R"({group="a\"} 1\nb\\",direction="ingress")"));
+}
+
+TEST(MetricsTest, ShadowDropsAreNoDrops) {
+  ServerMetrics metrics;
+  metrics.bytes.add(
+      {.cap = cap_id(1, Direction::kEgress), .limits = {.shadow = true}, .dropped_bytes = {0, 7}});
+  const std::string text = render_metrics(metrics).body;
+  EXPECT_THAT(text, HasSubstr("tidegate_server_shadow_dropped_bytes_total{direction=\"egress\"} 7\n"));
+  EXPECT_THAT(text,
+              HasSubstr("tidegate_server_dropped_bytes_total{direction=\"egress\",cause=\"slice_lag\"} 0\n"));
+}
+
+FleetStatus fleet(std::uint64_t version, std::uint64_t applied, Duration silent_for = {}) {
+  return {.version = version,
+          .servers = {{.last_heard = silent_for, .footing = Footing::kLeased, .applied_version = applied}}};
+}
+
+TEST(RolloutWatchTest, TimesTheOldestChangeThatAServerLacks) {
+  RolloutWatch watch;
+  watch.observe(Instant{0s}, fleet(1, 1));
+  watch.observe(Instant{1s}, fleet(2, 1));
+  watch.observe(Instant{2s}, fleet(3, 1));
+  watch.observe(Instant{4s}, fleet(3, 1));
+  EXPECT_EQ(watch.delay(), 3s);
+  watch.observe(Instant{5s}, fleet(3, 2));
+  EXPECT_EQ(watch.delay(), 3s);
+  watch.observe(Instant{6s}, fleet(3, 3));
+  EXPECT_EQ(watch.delay(), 0s);
+  EXPECT_EQ(watch.times_late(), 1);
+}
+
+TEST(RolloutWatchTest, ASilentServerIsLateOnlyOnceThereIsAChange) {
+  RolloutWatch watch;
+  for (int second = 0; second < 10; ++second) watch.observe(Instant{second * 1s}, fleet(second + 1, second));
+  watch.observe(Instant{20s}, fleet(10, 10, 10s));
+  watch.observe(Instant{21s}, fleet(11, 10, 11s));
+  EXPECT_EQ(watch.times_late(), 0);
+  watch.observe(Instant{24s}, fleet(11, 10, 14s));
+  EXPECT_EQ(watch.times_late(), 1);
+}
+
+}  // namespace
+}  // namespace tidegate::monitor

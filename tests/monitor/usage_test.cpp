@@ -1,0 +1,104 @@
+#include <fstream>
+
+#include "monitor/watched_cluster.h"
+
+namespace tidegate::monitor {
+namespace {
+
+using nlohmann::json;
+using std::this_thread::sleep_for;
+using testing::HasSubstr;
+
+class Billing : public WatchedCluster {
+ protected:
+  // Waits for a replica that is still copying its book.
+  json usage(std::size_t replica, http::Fields query = {}) {
+    query["from"] = "1h";
+    json answer;
+    EXPECT_TRUE(wait_until(kPatience, [&] {
+      answer = get("/v1/usage/acme", query, replica);
+      return answer.contains("ingress");
+    })) << answer;
+    return answer;
+  }
+
+  void send_for(Duration span) {
+    {
+      const std::array flows = {flow(0, 5), flow(1, 5), flow(2, 5)};
+      sleep_for(span);
+    }
+    let_seconds_end();
+  }
+};
+
+TEST_F(Billing, MatchesTheSinkThroughRestartsANewLeaderAndLostReplicaDisks) {
+  {
+    const std::array flows = {flow(0, 5), flow(1, 5), flow(2, 5)};
+    for (const auto& [action, target] :
+         {std::pair{"stop", "s1"}, {"kill", "leader"}, {"stop", "s0"}, {"wipe", "a0"}, {"stop", "a1"}}) {
+      sleep_for(1500ms);
+      fault({action, target});
+      fault({"start", "all"});
+      ASSERT_TRUE(settles());
+    }
+  }
+  let_seconds_end();
+  for (std::size_t replica = 0; replica < 3; ++replica) {
+    const json answer = usage(replica);
+    EXPECT_EQ(answer["ingress"]["bytes"], sunk_bytes.load());
+    EXPECT_EQ(answer["egress"]["bytes"], 0);
+    EXPECT_EQ(answer["intervals_with_gaps"], 0) << answer;
+  }
+  EXPECT_THAT(run({"usage", "--from", "1h", "--csv"}), HasSubstr("," + std::to_string(sunk_bytes) + ","));
+  EXPECT_EQ(get("/v1/usage", {{"from", "1h"}})["groups"][0]["ingress"]["bytes"], sunk_bytes.load());
+}
+
+TEST_F(Billing, ACrashIsAGapAndAnOldDiskCountsNothingTwice) {
+  send_for(2s);
+  fault({"save_disk", "s1"});
+  send_for(2s);
+  fault({"kill", "s0"});
+  fault({"rewind", "s1"});
+  sleep_for(2s);
+  fault({"start", "s0"});
+  ASSERT_TRUE(settles());
+  send_for(1s);
+  const json answer = usage(0);
+  EXPECT_LE(answer["ingress"]["bytes"], sunk_bytes.load());
+  EXPECT_GT(answer["ingress"]["bytes"], 0.7 * static_cast<double>(sunk_bytes));
+  EXPECT_THAT(run({"usage", "acme", "--from", "1h"}), testing::AllOf(HasSubstr("Gaps:"), HasSubstr("s0 ")));
+}
+
+TEST_F(Billing, ARemovedServersBytesStay) {
+  send_for(2s);
+  run({"fleet", "remove", "s2"});
+  ASSERT_TRUE(wait_until(kPatience, [&] { return get("/v1/overview")["servers"].size() == 2; }));
+  sleep_for(2s);
+  const json answer = usage(0);
+  EXPECT_EQ(answer["ingress"]["bytes"], sunk_bytes.load());
+  EXPECT_EQ(answer["intervals_with_gaps"], 0) << answer;
+}
+
+TEST_F(Billing, ANewGroupInheritsNothingFromADeletedOne) {
+  send_for(1s);
+  const std::uint64_t first_bytes = sunk_bytes;
+  const json first = usage(0);
+  ASSERT_TRUE(api->delete_group("acme").ok());
+  ASSERT_TRUE(set_cap(Rate{10'000'000}));
+  send_for(2s);
+  EXPECT_EQ(usage(1)["ingress"]["bytes"], sunk_bytes - first_bytes);
+  EXPECT_EQ(usage(1, {{"serial", first["serial"].dump()}})["ingress"]["bytes"], first_bytes);
+}
+
+TEST_F(Billing, ADamagedFileIsSetAsideAndRebuilt) {
+  send_for(1s);
+  fault({"stop", "a0"});
+  const std::filesystem::path file = layout.disk(allocator_id(0)) / "telemetry.db";
+  std::ofstream(file) << std::string(8192, 'x');
+  fault({"start", "a0"});
+  EXPECT_EQ(usage(0)["ingress"]["bytes"], sunk_bytes.load());
+  EXPECT_TRUE(std::filesystem::exists(file.string() + ".damaged"));
+}
+
+}  // namespace
+}  // namespace tidegate::monitor
