@@ -209,15 +209,8 @@ class AllocatorMonitor final : public Monitor {
     const Instant deadline = keeper_.tick(now);
     if (now < next_look_) return std::min(deadline, next_look_);
     next_look_ = kNever;
-    look([this](Instant later) { next_look_ = after_look(later); });
+    look([this](Instant later) { next_look_ = later + kLookInterval; });
     return deadline;
-  }
-
-  // Looks fall on whole parts of the region's seconds, so that each stranding is filed under the right one.
-  Instant after_look(Instant now) {
-    if (keeper_.core() == nullptr || !keeper_.core()->clock().is_set()) return now + kLookInterval;
-    const telemetry::RegionClock& clock = keeper_.core()->clock();
-    return now + kLookInterval - (now - clock.start_of(clock.second_at(now))) % kLookInterval;
   }
 
   void look(std::function<void(Instant)> then) {
@@ -245,8 +238,7 @@ class AllocatorMonitor final : public Monitor {
     if (telemetry::Hub* hub = keeper_.core()) {
       // A replica that has just started has heard from nobody yet.
       if (seen.at - started_ > 3s) hub->set_silent(silent_nodes(seen.fleet));
-      if (hub->clock().is_set())
-        hub->note_strandings(hub->clock().second_at(seen.at - kLookInterval / 2), seen.strandings);
+      hub->note_strandings(seen.at, seen.strandings);
       if (seen.view) name_new_groups(*hub, *std::exchange(seen.view, std::nullopt));
     }
     if (std::exchange(openings_, keeper_.openings()) != keeper_.openings()) {

@@ -26,8 +26,9 @@ Footing footing_in(const wire::Spell& spell) {
 }
 
 // The kernel does not say whose packets it dropped, so a cap is taken to have had the same part in them as in
-// the packets that were read. Those come from a whole run of overflowing seconds and the second after it, since
-// a server that stalled reads its backlog only then. Returns the packets of the runs that the cap had a part in.
+// the packets that were read. Those come from a whole run of overflowing seconds and the second after it,
+// since a server that stalled reads its backlog only then. Returns the packets of the runs that the cap had a
+// part in.
 std::uint64_t add_socket_drops(const wire::Answer::Detail& detail, const std::vector<Line>& lines, Span span,
                                Timeline& timeline) {
   const auto overflowed = [](const wire::Spell& spell) { return spell.socket_dropped_packets() > 0; };
@@ -46,7 +47,8 @@ std::uint64_t add_socket_drops(const wire::Answer::Detail& detail, const std::ve
       if (read.offered == 0 || received == 0 || !span.contains(first->from())) continue;
       Evidence& evidence = timeline[first->from() - span.from];
       evidence.sum.add({.cap = read.cap});
-      evidence.socket_bytes += first->socket_dropped_packets() * (static_cast<double>(read.offered) / received);
+      evidence.socket_bytes +=
+          first->socket_dropped_packets() * (static_cast<double>(read.offered) / received);
       packets += first->socket_dropped_packets();
     }
   }
@@ -71,7 +73,8 @@ void add_server(std::uint16_t server, const wire::Answer::Detail& detail, Direct
     timeline[second_of(line) - span.from].sum.add(line);
     carrier.sum.add(line);
     carrier.peak_offered = std::max(carrier.peak_offered, line.offered);
-    carrier.seconds_without_lease += footing_in(*spell_at(detail, second_of(line))) == Footing::kLeased ? 0 : 1;
+    carrier.seconds_without_lease +=
+        footing_in(*spell_at(detail, second_of(line))) == Footing::kLeased ? 0 : 1;
   }
   carriers.push_back(carrier);
 }
@@ -217,7 +220,8 @@ Explanation explain(Span span, const std::vector<NodeId>& asked, const Answers& 
     Timeline timeline(explanation.span.length());
     for (const auto& [node, heard] : answers) {
       if (node.role == Role::kServer) {
-        add_server(node.index, heard.answer.detail(), direction, explanation.span, timeline, explained.carriers);
+        add_server(node.index, heard.answer.detail(), direction, explanation.span, timeline,
+                   explained.carriers);
       } else {
         add_strandings(heard.answer.detail(), direction, explanation.span, timeline);
       }

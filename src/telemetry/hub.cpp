@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/excerpt.h"
+#include "lease/standing.h"
 
 namespace tidegate::telemetry {
 namespace {
@@ -54,8 +55,14 @@ bool Hub::name_groups(std::span<const NamedGroup> groups) {
   return groups.empty() || survive(complain_, [&] { book_.name(groups); });
 }
 
-void Hub::note_strandings(Second second, std::span<const Stranding> strandings) {
-  survive(complain_, [&] { strandings_.append(second, strandings); });
+// The owner sees a stranding only when it rebalances: after the server has been silent for a while, and not
+// again until the lease or its grace ends. So each sighting stands for a lease's length either side of it.
+void Hub::note_strandings(Instant now, std::span<const Stranding> strandings) {
+  if (!clock_.is_set()) return;
+  for (Second second = clock_.second_at(now - kLeaseLength); second <= clock_.second_at(now + kLeaseLength);
+       ++second) {
+    survive(complain_, [&] { strandings_.append(second, strandings); });
+  }
 }
 
 void Hub::receive(Instant now, NodeId from, const wire::TelemetryMessage& message) {

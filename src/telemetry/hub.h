@@ -45,7 +45,9 @@ class Hub {
 
   // Returns whether the names are stored.
   bool name_groups(std::span<const NamedGroup> groups);
-  void note_strandings(Second second, std::span<const Stranding> strandings);
+
+  // Takes what the owner of the slices has just seen.
+  void note_strandings(Instant now, std::span<const Stranding> strandings);
 
   void receive(Instant now, NodeId from, const wire::TelemetryMessage& message);
   void tick(Instant now);

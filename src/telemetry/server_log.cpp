@@ -9,9 +9,11 @@ namespace {
 constexpr std::size_t kLinesPerPage = 128;
 
 bool continues(const wire::Spell& spell, const wire::Spell& next) {
-  const auto counts = [](const wire::Spell& one) { return one.received_packets() + one.socket_dropped_packets() > 0; };
-  return spell.until() == next.from() && spell.footing() == next.footing() && spell.averaged() == next.averaged() &&
-         !counts(spell) && !counts(next);
+  const auto counts = [](const wire::Spell& one) {
+    return one.received_packets() + one.socket_dropped_packets() > 0;
+  };
+  return spell.until() == next.from() && spell.footing() == next.footing() &&
+         spell.averaged() == next.averaged() && !counts(spell) && !counts(next);
 }
 
 }  // namespace

@@ -108,14 +108,32 @@ TEST_F(ExplainTest, FindsBothDirectionsWhereverThePagesBreak) {
 
 TEST_F(ExplainTest, NamesTheServerThatAnotherReplicaSawAShareStrandedOn) {
   region.offer(server_id(0), dropping(1000, DropCause::kSliceLag, 500));
-  const Span span = run(3);
+  const Second from = run(1).from;
   const std::vector<Stranding> strandings = {{kAcme, 3}, {key_of(2, Direction::kIngress), 2}};
-  region.hub(1).note_strandings(span.from + 1, strandings);
+  region.hub(1).note_strandings(region.time_at(allocator_id(1)), strandings);
+  const Span span{from, run(2).until};
 
   const ExplainedDirection ingress = region.explain(0, 1, span).directions[0];
   EXPECT_THAT(ingress.stranded_on, ElementsAre(3));
   EXPECT_EQ(ingress.total.dropped_by(Cause::kStrandedShare), 500);
   EXPECT_EQ(ingress.total.dropped_by(Cause::kSliceLag), 1000);
+}
+
+TEST(SocketDropsTest, AreSharedOutByTheBacklogThatIsReadAfterThem) {
+  Database database(Database::kInMemory);
+  ServerLog log(database);
+  const std::vector<Line> backlog = {passing(key_of(101, Direction::kIngress), 25'000)};
+  log.append(100, {.socket_dropped_packets = 1000}, {});
+  log.append(101, {.received_packets = 100}, backlog);
+  log.append(102, {.received_packets = 5000}, {});
+  Answers answers;
+  wire::Answer::Detail& detail = *answers[server_id(0)].answer.mutable_detail();
+  detail.set_lines(pack(backlog));
+  for (const wire::Spell& spell : log.spells({100, 103})) *detail.add_spells() = spell;
+
+  const ExplainedDirection ingress = explain({100, 103}, {server_id(0)}, answers, {}).directions[0];
+  EXPECT_EQ(ingress.seconds.at(0).traffic.dropped_by(Cause::kFullSocket), 250'000);
+  EXPECT_EQ(ingress.carriers.at(0).socket_dropped_packets, 1000);
 }
 
 TEST_F(ExplainTest, SaysWhoseDataIsMissing) {
