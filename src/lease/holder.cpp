@@ -36,6 +36,7 @@ void Holder::on_answer(Instant now, NodeId from, const wire::HeartbeatAnswer& an
     link.heard = now;
     link.echo = answer.stamp();
   }
+  if (now - *sent <= kMaxRoundTrip) link.prompt = std::max(link.prompt, *sent);
   if (*sent >= link.relays_as_of) {
     link.relays = answer.relays() ? answer.ballot() : 0;
     link.relays_as_of = *sent;
@@ -76,9 +77,11 @@ void Holder::extend_lease(Instant now) {
 
 void Holder::update_renewal() {
   const Instant current = quorum_.latest([&](std::size_t seat) { return links_[seat].current.passed(); });
-  renew_until_ = context_.roster.is_active(context_.self)
-                     ? std::min(current + at_most(kMaxConfigLag), owner_reached_ + kMaxOwnerless)
-                     : kLongAgo;
+  const Instant prompt = quorum_.latest([&](std::size_t seat) { return links_[seat].prompt; });
+  renew_until_ =
+      context_.roster.is_active(context_.self)
+          ? std::min({prompt + kEchoLife, current + at_most(kMaxConfigLag), owner_reached_ + kMaxOwnerless})
+          : kLongAgo;
 }
 
 // The owner itself, else the relay in use, else any relay. A way that has gone quiet is kept only for want of

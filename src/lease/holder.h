@@ -39,6 +39,7 @@ class Holder {
   struct Link {
     std::uint64_t echo = 0;
     Instant answered = kLongAgo;  // When the newest heartbeat that it answered was sent.
+    Instant prompt = kLongAgo;    // The same for one that it answered within kMaxRoundTrip.
     Instant counted = kLongAgo;   // The same for one that it counted.
     Instant heard = kLongAgo;     // When `answered` last moved.
     VersionGate current;          // This server has all the configuration that the replica had by then.

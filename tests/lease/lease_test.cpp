@@ -63,6 +63,22 @@ TEST_F(Lease, AServerThatSendsButCannotHearFallsSilent) {
             kEchoLife + kLeaseLength + 5ms);
 }
 
+TEST_F(Lease, AServerThatReachesOnlyTheOwnerFallsSilent) {
+  fleet.kill(kA2);
+  fleet.cut(kS0, kA1);
+  EXPECT_LT(fleet.run_until([&] { return fleet.proved_silent(0, 0).has_value(); }),
+            kEchoLife + kLeaseLength + 5ms);
+}
+
+TEST_F(Lease, AServerOnAPathTooSlowForALastingLeaseStopsAsking) {
+  fleet.network.delay = kEchoLife / 2 - kHurriedGap / 2;
+  fleet.run(2s);
+  const std::uint64_t won = fleet.server(0).leases_won();
+  fleet.run(5s);
+  EXPECT_EQ(fleet.server(0).leases_won(), won);
+  EXPECT_NE(fleet.footing(0), Footing::kLeased);
+}
+
 TEST_F(Lease, AServerWhoseConfigurationLagsLosesItsLeaseUntilItCatchesUp) {
   for (const NodeId replica : {kA0, kA1, kA2}) fleet.set_version(replica, 2);
   const Duration lag = until_s0_is(Footing::kGrace);
