@@ -10,7 +10,8 @@
 namespace tidegate {
 
 // One node's gauges, written by the node and read by anyone. Each is read whole, but not all at one instant.
-class SharedGauges {
+// The alignment keeps different nodes off one cache line.
+class alignas(64) SharedGauges {
  public:
   // The counters are stored as those of `gauges` plus `earlier`.
   void store(const Gauges& gauges, const NodeCounters& earlier = {});
@@ -29,7 +30,7 @@ class SharedGauges {
   std::atomic<bool> ready_;
   std::atomic<bool> leased_;
   std::atomic<bool> vouched_;
-  alignas(64) std::atomic<bool> live_;  // The alignment keeps different nodes' gauges off one cache line.
+  std::atomic<bool> live_;
 };
 
 // The memory that a loopback cluster shares with its nodes. It is the only way to inject a fault into a node,

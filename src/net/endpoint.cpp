@@ -17,9 +17,9 @@ bool is_port(std::string_view text) {
 }
 
 // A name such as localhost often has both kinds of address, while its service listens on IPv4 alone.
-const addrinfo& prefer_ipv4(const addrinfo& first) {
-  for (const addrinfo* entry = &first; entry != nullptr; entry = entry->ai_next) {
-    if (entry->ai_family == AF_INET) return *entry;
+const addrinfo* prefer_ipv4(const addrinfo* first) {
+  for (const addrinfo* entry = first; entry != nullptr; entry = entry->ai_next) {
+    if (entry->ai_family == AF_INET) return entry;
   }
   return first;
 }
@@ -45,7 +45,7 @@ absl::StatusOr<Endpoint> Endpoint::look_up(std::string_view text, int flags) {
     return absl::InvalidArgumentError(fmt::format("no address for '{}': {}", text, gai_strerror(error)));
   }
   Endpoint endpoint;
-  const addrinfo& chosen = prefer_ipv4(*found);
+  const addrinfo& chosen = *prefer_ipv4(found);
   std::memcpy(&endpoint.address_, chosen.ai_addr, chosen.ai_addrlen);
   freeaddrinfo(found);
   return endpoint;

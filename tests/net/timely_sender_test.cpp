@@ -32,6 +32,7 @@ class TimelySenderTest : public testing::Test {
 TEST_F(TimelySenderTest, SendsEveryDatagramWholeAndInOrder) {
   enlarge_buffers(sink, 1 << 20);
   std::vector<std::string> datagrams;
+  datagrams.reserve(150);
   for (int i = 0; i < 150; ++i) datagrams.emplace_back(i % 40 < 30 ? 100 : 90 + i % 23, static_cast<char>(i));
   const std::vector<std::string_view> views(datagrams.begin(), datagrams.end());
   EXPECT_EQ(TimelySender(source, address).send(views, local_now() + 1h), datagrams.size());
