@@ -1,6 +1,7 @@
 #include "audit/audit.h"
 
 #include <atomic>
+#include <map>
 #include <numeric>
 #include <thread>
 
@@ -84,6 +85,20 @@ std::optional<std::uint32_t> delay_us(const Run& run, const PacketRecord& packet
   return received_us - packet.sent_us;
 }
 
+std::vector<MoveTimes> time_moves(const std::vector<Recovery>& recoveries) {
+  std::map<std::pair<std::uint32_t, std::uint32_t>, std::vector<Duration>> times;
+  for (const Recovery& recovery : recoveries) {
+    const bool moved = recovery.servers_before != recovery.servers_after && recovery.servers_before > 0;
+    const bool step = recovery.interrupted && recovery.took < kShortestWindow;
+    if (moved && !step) times[{recovery.servers_before, recovery.servers_after}].push_back(recovery.took);
+  }
+  std::vector<MoveTimes> moves;
+  moves.reserve(times.size());
+  for (const auto& [servers, took] : times)
+    moves.push_back({servers.first, servers.second, quantiles_of(took)});
+  return moves;
+}
+
 Watched watch(const Run& run, const Account& account, const Findings& findings) {
   Watched result{run.scenario.groups[account.group].name, account.direction, findings.loss.loss};
   result.worst_window = std::max(findings.worst_strict.value, findings.worst_loose.value);
@@ -94,6 +109,7 @@ Watched watch(const Run& run, const Account& account, const Findings& findings) 
   }
   result.longest_excess = from_seconds(findings.longest_excess.value);
   result.recoveries = findings.recoveries;
+  result.moves = time_moves(findings.recoveries);
   const Span steady{account.samples.front().sent() + kTimeToFloor, account.samples.back().sent()};
   Histogram delays;
   for (const Sample& sample : account.samples) {

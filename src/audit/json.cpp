@@ -54,6 +54,12 @@ Json json_of(const Recovery& recovery) {
                                   {"load", recovery.load}});
 }
 
+Json json_of(const MoveTimes& move) {
+  return {{"servers_before", move.servers_before},
+          {"servers_after", move.servers_after},
+          {"recovery_ms", json_of(move.took)}};
+}
+
 Json json_of(const Breach& breach) {
   return json_of(breach.place, {{"promise", to_string(breach.promise)},
                                 {"measured", breach.measured},
@@ -100,6 +106,7 @@ Json watched_json(const std::vector<Watched>& all) {
                     {"mean_rate", watched.mean_rate},
                     {"longest_excess_ms", to_millis(watched.longest_excess)},
                     {"delay_ms", json_of(watched.delay)},
+                    {"moves", list_of(watched.moves)},
                     {"recoveries", list_of(watched.recoveries)}});
   }
   return json;

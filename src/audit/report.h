@@ -145,6 +145,14 @@ struct Trace {
   std::vector<float> cap;
 };
 
+// A group's recoveries from one number of carrying servers to another. Those cut short before the shortest
+// window had passed are steps of a single move, and are left out.
+struct MoveTimes {
+  std::uint32_t servers_before = 0;
+  std::uint32_t servers_after = 0;
+  Quantiles took;
+};
+
 // The figures of a group that Scenario::watched names, for one direction that had traffic.
 struct Watched {
   std::string group;
@@ -158,6 +166,7 @@ struct Watched {
   Duration longest_excess{};
   Quantiles delay;
   std::vector<Recovery> recoveries;
+  std::vector<MoveTimes> moves;
 };
 
 struct Totals {

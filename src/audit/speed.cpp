@@ -7,7 +7,6 @@
 namespace tidegate::audit {
 namespace {
 
-constexpr Duration kShortestWindow = 100ms;
 constexpr double kWindowPackets = 400;
 constexpr double kWindowPacketsPerServer = 20;
 constexpr Duration kLookAhead = 1s;
@@ -32,6 +31,7 @@ Duration short_window(const Segment& segment, const Series& ideal) {
 // None if the next disturbance comes first. Only windows that end before it are looked at.
 std::optional<Duration> time_to_recover(const Segment& segment, const Series& ideal,
                                         const Series& forwarded) {
+  if (segment.span.length() < kShortestWindow) return std::nullopt;
   const Duration width = short_window(segment, ideal);
   const Duration from = segment.span.from;
   Series::Cursor ideal_start(ideal, from);

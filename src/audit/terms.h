@@ -22,6 +22,7 @@ inline constexpr Duration kSlowRoundTrip = 50ms;
 inline constexpr double kHeavyLoss = 0.05;
 
 inline constexpr double kIdealDepthSeconds = 0.01;
+inline constexpr Duration kShortestWindow = 100ms;  // For recovery.
 inline constexpr double kBusyLoad = 0.5;
 inline constexpr Duration kHeldAfter = 1ms;
 

@@ -1,8 +1,5 @@
 #include <fmt/format.h>
 
-#include <map>
-
-#include "audit/quantiles.h"
 #include "audit/render.h"
 #include "base/units.h"
 #include "scenario/words.h"
@@ -39,15 +36,9 @@ std::string text_of(const Watched& watched) {
       watched.group, direction_name(watched.direction), percent(watched.mean_rate),
       watched.floor ? percent(*watched.floor) : "unscored", percent(watched.worst_window),
       fine_percent(watched.loss.shortfall()), to_millis(watched.delay.p99), to_millis(watched.delay.max));
-  std::map<std::pair<std::uint32_t, std::uint32_t>, std::vector<Duration>> moves;
-  for (const Recovery& recovery : watched.recoveries) {
-    const bool moved = recovery.servers_before != recovery.servers_after && recovery.servers_before > 0;
-    if (moved && !recovery.interrupted)
-      moves[{recovery.servers_before, recovery.servers_after}].push_back(recovery.took);
-  }
-  for (const auto& [move, times] : moves) {
-    text += fmt::format("    recovery from {} servers to {}: {}\n", move.first, move.second,
-                        text_of(quantiles_of(times)));
+  for (const MoveTimes& move : watched.moves) {
+    text += fmt::format("    recovery from {} servers to {}: {}\n", move.servers_before, move.servers_after,
+                        text_of(move.took));
   }
   return text;
 }
@@ -95,7 +86,7 @@ std::string verdict_text(const Report& report) {
   for (std::size_t i = 0; i < kPromiseCount; ++i) {
     const auto promise = static_cast<Promise>(i);
     if (report.held(promise) && report.coverage[i].scored_seconds == 0) {
-      text += fmt::format("{:<9} {}\n", "untested", kTitles[i]);
+      text += fmt::format("{:<9} {}\n", "unscored", kTitles[i]);
       continue;
     }
     text += fmt::format("{:<9} {:<36} {}; {:.0f}% unscored\n", report.held(promise) ? "held" : "BROKEN",

@@ -48,7 +48,7 @@ std::string harness_text(const Evidence& evidence, const audit::Totals& totals) 
 std::string costs_text(const Costs& costs) {
   std::string text = fmt::format(
       "Control       {:.3f} MB, {:.0f} slice and demand entries (at most {:.0f}) and {:.0f} token requests a "
-      "second; {} leases lost\n",
+      "second; leases lost: {}\n",
       costs.control_bytes_per_second / 1e6, costs.entries_per_second, costs.most_entries_in_a_second,
       costs.token_requests_per_second, costs.leases_lost);
   text += fmt::format(
@@ -67,9 +67,13 @@ std::string conclusion(Outcome outcome, const std::vector<std::string>& invalid)
   return outcome == Outcome::kHeld ? "Every promise held.\n" : "A PROMISE WAS BROKEN.\n";
 }
 
-std::string report_json(const audit::Report& report, const Evidence& evidence,
-                        const std::vector<std::string>& invalid) {
-  nlohmann::ordered_json json = {{"valid", invalid.empty()}, {"invalid_because", invalid}};
+std::string report_json(const scenario::Scenario& scenario, const audit::Report& report,
+                        const Evidence& evidence, const std::vector<std::string>& invalid) {
+  nlohmann::ordered_json json = {{"valid", invalid.empty()},
+                                 {"invalid_because", invalid},
+                                 {"servers", scenario.servers},
+                                 {"duration_ms", scenario.duration / 1ms},
+                                 {"seed", scenario.seed}};
   json.update(audit::to_json(report));
   json["harness"] = {{"started_unix_ms", evidence.started_unix_ns / 1'000'000},
                      {"startup_seconds", evidence.startup_seconds},
@@ -99,7 +103,7 @@ absl::StatusOr<Outcome> judge(const scenario::Scenario& scenario, const Evidence
   fmt::print("\n{}{}\n{}", print_breakdown ? text.breakdown + "\n" : "", text.verdicts, text.conclusion);
 
   const Page page(scenario, evidence.history, report);
-  TIDEGATE_TRY(scenario::write_file(out / "report.json", report_json(report, evidence, invalid)));
+  TIDEGATE_TRY(scenario::write_file(out / "report.json", report_json(scenario, report, evidence, invalid)));
   TIDEGATE_TRY(scenario::write_file(out / "report.html", page.html(text)));
   TIDEGATE_TRY(scenario::write_file(out / "plot.svg", page.picture()));
   fmt::print("Plots: {}\n", (out / "report.html").string());
