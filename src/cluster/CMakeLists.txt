@@ -4,5 +4,5 @@ if(TARGET cluster_test)
   add_dependencies(cluster_test installable)
   target_compile_definitions(cluster_test PRIVATE
     TIDEGATE_CMAKE="${CMAKE_COMMAND}" TIDEGATE_BUILD_DIR="${CMAKE_BINARY_DIR}"
-    TIDEGATE_C_FLAGS="$<$<BOOL:${TIDEGATE_SANITIZE}>:-fsanitize=${TIDEGATE_SANITIZE}>")
+    TIDEGATE_C_FLAGS="$<$<BOOL:$<1:${TIDEGATE_SANITIZE}>>:-fsanitize=${TIDEGATE_SANITIZE}>")
 endif()

@@ -14,7 +14,7 @@ struct Rival {
   // bucket keeps the even share.
   std::optional<Duration> poll_interval;
 
-  Duration depth = 100ms;   // Of a bucket, at its rate. It holds two of the cap's largest packets at least.
+  Duration depth = 300ms;   // Of a bucket, at its rate. It holds two of the cap's largest packets at least.
   Duration memory = 300ms;  // Demand is averaged over about this long, and at least over one interval.
   double headroom =
       1.5;  // A server is given up to this many times its demand, before the rest is split evenly.
