@@ -10,8 +10,6 @@ namespace {
 
 using Replicas = std::set<NodeIndex>;
 
-constexpr std::size_t kMaxReplicas = 7;
-
 Replicas indexes_of(const std::vector<ReplicaEntry>& entries) {
   Replicas replicas;
   for (const ReplicaEntry& entry : entries) replicas.insert(entry.id.index);
@@ -80,9 +78,7 @@ absl::Status check_replica_change(const Region& region, const std::vector<NodeId
   Replicas wanted;
   for (const NodeId id : next) wanted.insert(id.index);
   if (wanted == present) return absl::OkStatus();
-  if (wanted.empty() || wanted.size() > kMaxReplicas) {
-    return absl::InvalidArgumentError(absl::StrCat("a region has from 1 to ", kMaxReplicas, " replicas"));
-  }
+  if (wanted.empty()) return absl::InvalidArgumentError("the last replica cannot be removed");
   std::vector<NodeIndex> changed;
   std::ranges::set_symmetric_difference(present, wanted, std::back_inserter(changed));
   if (changed.size() > 1) return absl::InvalidArgumentError("add or remove one replica at a time");
@@ -91,11 +87,13 @@ absl::Status check_replica_change(const Region& region, const std::vector<NodeId
   }
   if (has_healthy_majority(wanted, healthy)) return absl::OkStatus();
 
-  // Leases need a majority of the new list at once, but a newcomer gets its vote only when it is healthy.
-  if (wanted.size() > present.size() && has_healthy_majority(present, healthy)) return absl::OkStatus();
+  // Leases need a majority of the new list at once, and a newcomer may never start. A lone replica has no
+  // other way to grow.
+  if (present.size() == 1 && has_healthy_majority(present, healthy)) return absl::OkStatus();
   return absl::FailedPreconditionError(
       absl::StrCat("only ", count_healthy(wanted, healthy), " of the ", wanted.size(),
-                   " replicas that would remain are healthy, which is no majority"));
+                   " replicas would be healthy, which is no majority",
+                   wanted.size() > present.size() ? "; remove a dead replica first" : ""));
 }
 
 }  // namespace tidegate::consensus

@@ -36,18 +36,19 @@ class MembershipTest : public WorldTest {
   }
 };
 
-TEST_F(MembershipTest, ReplacesADeadReplicaInEitherOrder) {
-  for (const bool add_first : {true, false}) {
-    World& world = begin({.snapshot_after_bytes = 4000});
-    world.kill(a(second_));
-    ASSERT_TRUE(writes(leader_, 100));
-    world.start(a(3));
-    EXPECT_TRUE(changes_to(add_first ? "0123" : without("012", second_), first_));
-    EXPECT_TRUE(changes_to(without("0123", second_), first_));
+TEST_F(MembershipTest, ReplacesADeadReplicaByRemovingItFirst) {
+  World& world = begin({.snapshot_after_bytes = 4000});
+  world.kill(a(second_));
+  ASSERT_TRUE(writes(leader_, 100));
+  world.run_for(300ms);
+  EXPECT_THAT(world.replica(first_).check_replica_change({a(0), a(1), a(2), a(3)}).ToString(),
+              testing::HasSubstr("remove a dead replica first"));
+  EXPECT_TRUE(changes_to(without("012", second_), first_));
+  world.start(a(3));
+  EXPECT_TRUE(changes_to(without("0123", second_), first_));
 
-    world.kill(a(leader_));
-    EXPECT_TRUE(writes(3));
-  }
+  world.kill(a(leader_));
+  EXPECT_TRUE(writes(3));
 }
 
 TEST_F(MembershipTest, RemovesTheLeaderAndTellsIt) {

@@ -1,0 +1,127 @@
+// Every later version must open the files under tests/fixtures. Add a folder for a new format; never rewrite
+// one.
+#include <gtest/gtest.h>
+
+#include "config/machine.h"
+#include "config/members.h"
+#include "consensus/backup.h"
+#include "consensus/replica.h"
+#include "store/test_disk.h"
+#include "support/scratch_dir.h"
+
+namespace tidegate::store {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr int kGroups = 60;
+
+// The only replica of a region, on a real disk.
+class Solo : Outbox {
+ public:
+  Solo(const fs::path& directory, std::optional<consensus::Bootstrap> bootstrap) {
+    EXPECT_EQ(disk_.open(directory), absl::OkStatus());
+    const consensus::ReplicaOptions options{.self = allocator_id(0),
+                                            .seed = 1,
+                                            .bootstrap = std::move(bootstrap),
+                                            .call_timeout = 60s,
+                                            .snapshot_after_bytes = 5000};
+    replica.emplace(local_now(), options, disk_.opened.contents, *disk_.opened.disk, machine,
+                    static_cast<Outbox&>(*this));
+    run_until([&] { return replica->is_current(); });
+  }
+
+  template <typename Call>
+  std::string await(Call call) {
+    std::optional<absl::StatusOr<std::string>> result;
+    call([&](Instant, absl::StatusOr<std::string> outcome) { result = std::move(outcome); });
+    run_until([&] { return result.has_value(); });
+    return result.value().value();
+  }
+
+  int execute(const wire::Command& command) {
+    wire::CommandResult result;
+    result.ParseFromString(
+        await([&](auto done) { replica->submit(local_now(), command.SerializeAsString(), done); }));
+    return result.code();
+  }
+
+ private:
+  void send(NodeId, const wire::Envelope&) override {}
+
+  void run_until(const std::function<bool()>& done) {
+    while (!done() && replica->failure().ok()) {
+      disk_.loop.run_once(replica->next_deadline());
+      replica->tick(local_now());
+    }
+    EXPECT_EQ(replica->failure(), absl::OkStatus());
+  }
+
+ public:
+  ConfigMachine machine;
+  std::optional<consensus::Replica> replica;
+
+ private:
+  TestDisk disk_;  // Last, so that its threads end before what they use.
+};
+
+std::string name_of(int number) { return "group-" + std::to_string(number); }
+
+std::vector<Prefix> members_of(int number) {
+  const std::string part = std::to_string(number);
+  return {parse_prefix("100.64.0." + part).value(), parse_prefix("100.65." + part + ".0/24").value(),
+          parse_prefix("2001:db8:" + part + "::/48").value()};
+}
+
+wire::Command put_group(int number) {
+  wire::Command command;
+  wire::GroupChange& change = *command.mutable_groups()->add_changes();
+  change.set_name(name_of(number));
+  change.mutable_put()->set_ingress_cap(10'000'000 + number);
+  change.mutable_put()->set_egress_cap(400'000'000'000);
+  change.mutable_put()->set_loose(number % 2 == 1);
+  change.mutable_put()->set_members(pack_members(members_of(number)));
+  return command;
+}
+
+void expect_fixture_groups(const ConfigView& view) {
+  EXPECT_EQ(view.region.servers.at(0).address, "127.0.0.1:7401");
+  const std::vector<GroupPtr> groups = sorted_by_name(view.groups);
+  EXPECT_EQ(groups.size(), kGroups);
+  for (const GroupPtr& group : groups) {
+    const int number = std::stoi(group->name.substr(6));
+    EXPECT_EQ(group->spec().SerializeAsString(),
+              put_group(number).groups().changes(0).put().SerializeAsString());
+    EXPECT_EQ(group->members(), members_of(number));
+  }
+}
+
+fs::path fixtures() { return fs::path(TIDEGATE_SOURCE_DIR) / "tests/fixtures"; }
+
+TEST(Fixtures, ADataDirectoryOfFormat1OpensAndTakesChanges) {
+  const ScratchDir scratch;
+  fs::copy(fixtures() / "data-v1", scratch.path());
+  Solo solo(scratch.path(), std::nullopt);
+  expect_fixture_groups(solo.machine.view());
+  EXPECT_GT(solo.replica->status().snapshot_index, 0);
+  EXPECT_EQ(solo.execute(put_group(kGroups)), 0);
+}
+
+TEST(Fixtures, ABackupOfFormat1Opens) {
+  const std::string backup = contents_of(fixtures() / "backup-v1");
+  expect_fixture_groups(read_image(consensus::open_backup(backup).value()).value());
+}
+
+// Run with --gtest_also_run_disabled_tests to write the fixtures of this version into the current directory.
+TEST(Fixtures, DISABLED_Write) {
+  const Region region{.servers = {{server_id(0), "127.0.0.1:7401"}},
+                      .replicas = {{allocator_id(0), "127.0.0.1:7400"}}};
+  Solo solo("data",
+            consensus::Bootstrap{{allocator_id(0)}, create_region_command(region).SerializeAsString()});
+  for (int number = 0; number < kGroups; ++number) ASSERT_EQ(solo.execute(put_group(number)), 0);
+  overwrite("backup", solo.await([&](auto done) { solo.replica->backup(local_now(), done); }));
+  EXPECT_GT(solo.replica->status().last_index, solo.replica->status().snapshot_index);
+}
+
+}  // namespace
+}  // namespace tidegate::store
