@@ -17,6 +17,9 @@ constexpr std::size_t kDeltaBudgetBytes = std::size_t{16} << 20U;
 
 constexpr std::size_t kMaxLabelBytes = 256;  // Idempotency keys and actors.
 
+// Over two days of changes at the highest rate.
+constexpr ConfigVersion kForkLeap = 1'000'000'000;
+
 struct DecodedState final : consensus::StateMachine::Decoded {
   std::unique_ptr<ConfigState> state;
   DeltaLog deltas{kDeltaBudgetBytes};
@@ -49,6 +52,11 @@ std::optional<Refusal> dispatch(const wire::Command& command, ConfigState& state
       return state.customers.change(command.groups(), min_cap, effects);
     case wire::Command::kStage:
       return state.customers.step(command.stage(), min_cap, effects);
+    case wire::Command::kFork:
+      effects.version += kForkLeap;
+      effects.notes.push_back(
+          {"", "resumed from a disk that may lack the last changes; servers load the groups anew"});
+      return std::nullopt;
     case wire::Command::BODY_NOT_SET:
       break;
   }
@@ -118,7 +126,11 @@ wire::CommandResult ConfigMachine::execute(const wire::Command& command) {
   state_->customers.tidy(effects);
   state_->version = effects.version;
   effects.delta.set_version(effects.version);
-  deltas_.append(effects.delta.SerializeAsString());
+  if (effects.version == deltas_.newest() + 1) {
+    deltas_.append(effects.delta.SerializeAsString());
+  } else {
+    deltas_.reset(effects.version);
+  }
   return effects.result;
 }
 
@@ -193,6 +205,13 @@ wire::Command create_region_command(const Region& region) {
   wire::Command command;
   command.set_actor("tidegate");
   *command.mutable_create_region() = to_spec(region);
+  return command;
+}
+
+wire::Command fork_command() {
+  wire::Command command;
+  command.set_actor("tidegate");
+  command.set_fork(true);
   return command;
 }
 

@@ -78,6 +78,11 @@ class ConfigMachine final : public consensus::StateMachine {
 // The first command of a region's log.
 [[nodiscard]] wire::Command create_region_command(const Region& region);
 
+// For a log that may have lost its end, as when an operator trusts an old disk. Servers may then hold
+// versions that the replicas will number again, and would skip those changes for good. This command leaps
+// past any such version, so that every server loads a snapshot. It changes nothing else, and may be repeated.
+[[nodiscard]] wire::Command fork_command();
+
 // The configuration in what Image::serialize() wrote, such as an opened backup. Keep it off the event loop.
 [[nodiscard]] absl::StatusOr<ConfigView> read_image(std::string_view bytes);
 

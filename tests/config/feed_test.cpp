@@ -223,6 +223,17 @@ TEST_F(Feed, AServerThatStartsDuringAnImportGetsTheStage) {
   EXPECT_EQ(chunks_sent, 3);
 }
 
+TEST_F(Feed, ServersFollowReplicasThatLostTheEndOfTheLog) {
+  const auto old_disk = created_machine();
+  commit(batch({put("lost", "10.0.0.1")}));
+  run(60ms);
+  for (Replica& replica : replicas) restore_from(*old_disk, *replica.machine);
+  commit(batch({put("acme", "10.0.0.2")}));
+  commit(fork_command());
+  run(100ms);
+  expect_all_current();
+}
+
 TEST_F(Feed, ConvergesAfterLossReorderingAndRestarts) {
   import(many_rows(12, 10'000, 0x64400000));
   for (int round = 0; round < 30; ++round) {
