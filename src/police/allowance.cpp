@@ -24,9 +24,9 @@ Holding Allowance::holding(Instant now) const {
     holding.owed = owed_;
     holding.owed_until = owed_until_;
   }
-  if (tokens_used_until_ + at_least(kLongestTokenDebt) > now) {
+  if (tokens_used_at_ + at_least(kLongestTokenDebt) > now) {
     holding.owed = kWholeCap;
-    holding.owed_until = std::max(holding.owed_until, tokens_used_until_ + at_least(kLongestTokenDebt));
+    holding.owed_until = std::max(holding.owed_until, tokens_used_at_ + at_least(kLongestTokenDebt));
   }
   return holding;
 }
@@ -55,15 +55,12 @@ void Allowance::set_terms(Instant now, const Stance& stance, const Terms& terms,
   }
 }
 
-void Allowance::add_tokens(Instant now, std::uint32_t bytes, Instant until) {
-  // Older tokens must not outlive their own deadline, so the earlier one binds both.
-  if (token_bytes_ > 0 && now < tokens_until_ && tokens_until_ - now >= (until - now) / 2) {
-    token_bytes_ += bytes;
-    tokens_until_ = std::min(tokens_until_, until);
-  } else {
-    token_bytes_ = bytes;
-    tokens_until_ = until;
-  }
+void Allowance::add_tokens(std::uint32_t bytes, Instant until) {
+  if (bytes > 0) tokens_.insert(std::ranges::upper_bound(tokens_, until, {}, &Lot::until), {until, bytes});
+}
+
+bool Allowance::expire_tokens(Instant now) {
+  return std::erase_if(tokens_, [now](const Lot& lot) { return lot.until <= now; }) > 0;
 }
 
 Instant Allowance::ready_at(Instant now, const Stance& stance, std::uint32_t length) {
@@ -88,9 +85,17 @@ Instant Allowance::pay(Instant now, const Stance& stance, std::uint32_t length) 
     meter_.spend(now, length * area_per_byte_);
     return kNever;
   }
-  token_bytes_ -= length;
-  tokens_used_until_ = std::max(tokens_used_until_, tokens_until_);
-  return tokens_until_;
+  Instant until = kNever;
+  for (Lot& lot : tokens_) {
+    if (lot.until <= now || length == 0) continue;
+    const std::uint32_t part = std::min(length, lot.bytes);
+    lot.bytes -= part;
+    length -= part;
+    until = std::min(until, lot.until);
+  }
+  std::erase_if(tokens_, [](const Lot& lot) { return lot.bytes == 0; });
+  tokens_used_at_ = now;
+  return until;
 }
 
 std::uint32_t Allowance::advance(Instant now, const Stance& stance, Instant until, Duration span) {
@@ -113,11 +118,13 @@ bool Allowance::strained(Instant now, const Stance& stance, std::uint32_t length
 }
 
 bool Allowance::at_rest(Instant now) const {
-  return std::max(meter_.free_from(), tokens_until_) + kWindow < now;
+  return std::max(meter_.free_from(), tokens_used_at_) + kWindow < now;
 }
 
 bool Allowance::has_tokens(Instant now, const Stance& stance, std::uint32_t length) const {
-  return token_bytes_ >= length && now < tokens_until_ && stance.rung == Rung::kFull;
+  std::uint64_t bytes = 0;
+  for (const Lot& lot : tokens_) bytes += now < lot.until ? lot.bytes : 0;
+  return bytes >= length && stance.rung == Rung::kFull;
 }
 
 // How far ahead of its slice a server may run. When the cap is full the guard turns any lead into a hole one

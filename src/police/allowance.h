@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <vector>
 
 #include "police/meter.h"
 #include "police/tenure.h"
@@ -34,8 +35,12 @@ class Allowance {
   // Follows a change of stance, or the end of an overdraft.
   void refresh(Instant now, const Stance& stance) { set_terms(now, stance, terms_, now); }
 
-  void add_tokens(Instant now, std::uint32_t bytes, Instant until);
-  void void_tokens() { token_bytes_ = 0; }
+  void add_tokens(std::uint32_t bytes, Instant until);
+  void void_tokens() { tokens_.clear(); }
+
+  // Returns whether any ran out unused.
+  bool expire_tokens(Instant now);
+  [[nodiscard]] Instant tokens_expire_at() const { return tokens_.empty() ? kNever : tokens_.front().until; }
 
   // When to try a packet again; `now` if it can be paid for now.
   [[nodiscard]] Instant ready_at(Instant now, const Stance& stance, std::uint32_t length);
@@ -60,6 +65,11 @@ class Allowance {
   [[nodiscard]] bool at_rest(Instant now) const;
 
  private:
+  struct Lot {
+    Instant until;
+    std::uint32_t bytes = 0;
+  };
+
   [[nodiscard]] bool has_tokens(Instant now, const Stance& stance, std::uint32_t length) const;
   [[nodiscard]] Duration depth(const Stance& stance, std::uint32_t length) const;
   [[nodiscard]] Instant horizon(Instant now, const Stance& stance) const;
@@ -70,9 +80,8 @@ class Allowance {
   Area area_per_byte_ = 0;
   Share owed_ = 0;  // Given up, and still paying its debt until `owed_until_`.
   Instant owed_until_ = kLongAgo;
-  std::uint32_t token_bytes_ = 0;
-  Instant tokens_until_ = kLongAgo;
-  Instant tokens_used_until_ = kLongAgo;
+  std::vector<Lot> tokens_;  // Soonest to expire first.
+  Instant tokens_used_at_ = kLongAgo;
 };
 
 }  // namespace tidegate

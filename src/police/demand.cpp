@@ -18,6 +18,10 @@ constexpr Duration kShortestWitness = 3ms;
 // A pause this long, and too long for chance, ends the flow: what follows is measured afresh.
 constexpr Duration kShortestBreak = 40ms;
 
+// A server that wakes from a stall reads its whole socket at once, which says nothing of the traffic to come.
+// An arrival counts up to this many packets, or twice as many as recent ones had.
+constexpr std::uint32_t kLongestTrain = 32;
+
 // What one lone arrival is taken to repeat at.
 constexpr double kLoneArrivalSeconds = 1.0;
 
@@ -51,10 +55,14 @@ void DemandEstimator::add(Instant at, std::uint64_t bytes) {
     arrivals_ = arrivals_ == std::numeric_limits<std::uint32_t>::max() ? 1U << top : arrivals_ + 1;
     opened_at_ = at;
     open_bytes_ = 0;
+    most_parts_ = std::max({kLongestTrain, 2 * open_parts_, most_parts_ - most_parts_ / 16});
+    open_parts_ = 0;
   }
+  last_arrival_ = std::max(last_arrival_, at);
+  if (open_parts_ == most_parts_) return;
+  ++open_parts_;
   open_bytes_ += static_cast<double>(bytes);
   total_ += static_cast<double>(bytes);
-  last_arrival_ = std::max(last_arrival_, at);
 }
 
 Demand DemandEstimator::estimate(Instant now) {

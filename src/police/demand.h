@@ -54,6 +54,8 @@ class DemandEstimator {
   Instant opened_at_ = kLongAgo;
   Instant last_arrival_ = kLongAgo;
   std::uint32_t arrivals_ = 0;
+  std::uint32_t open_parts_ = 0;
+  std::uint32_t most_parts_ = 0;
 };
 
 }  // namespace tidegate

@@ -8,6 +8,8 @@ namespace {
 
 constexpr Duration kReviewGap = 1ms;
 constexpr Duration kReportGap = 3ms;
+constexpr Duration kLongestFullSilence = 300ms;
+constexpr double kThickLumps = 60;
 constexpr double kSuspectGaps = 4;
 constexpr Duration kShortestSuspectSilence = 3ms;
 
@@ -53,14 +55,22 @@ bool DemandWatch::has_news(Instant now, Regime regime, double slice_rate, bool s
   return ratio - 1 > dead_band(regime) * (1 + noise) + noise;
 }
 
+bool DemandWatch::has_surged(Instant now) {
+  if (now < next_review_) return false;
+  const Demand demand = estimator_.estimate(now);
+  return demand.arrivals >= 1.5 && demand.rate > kThickLumps * demand.lump && demand.rate > 3 * reported_;
+}
+
 Instant DemandWatch::silence_due(Regime regime) const {
   if (reported_ == 0) return kNever;
   const Instant last = estimator_.last_arrival();
+  const Instant latest = regime >= Regime::kFull ? last + kLongestFullSilence : kNever;
   // Suspicion lasts until traffic is seen to go on. A packet or two may have been on their way.
   if (last < suspected_at_ + kShortestSuspectSilence) {
-    return std::max(estimator_.silent_from(reported_, kSuspectGaps), last + kShortestSuspectSilence);
+    return std::max(std::min(latest, estimator_.silent_from(reported_, kSuspectGaps)),
+                    last + kShortestSuspectSilence);
   }
-  return std::max(estimator_.silent_from(reported_, DemandEstimator::kSureGaps),
+  return std::max(std::min(latest, estimator_.silent_from(reported_, DemandEstimator::kSureGaps)),
                   last + shortest_silence(regime));
 }
 

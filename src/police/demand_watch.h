@@ -17,6 +17,9 @@ class DemandWatch {
   // Whether the owner's figure is too far off. Cheap when called again within a millisecond.
   [[nodiscard]] bool has_news(Instant now, Regime regime, double slice_rate, bool strained);
 
+  // Whether demand is thick, and several times the owner's figure.
+  [[nodiscard]] bool has_surged(Instant now);
+
   // When a silence would become news; kNever if the owner expects none.
   [[nodiscard]] Instant silence_due(Regime regime) const;
 
@@ -31,6 +34,7 @@ class DemandWatch {
   // The owner no longer keeps a figure.
   void forget_report() { reported_ = 0; }
 
+  [[nodiscard]] double reported() const { return reported_; }
   [[nodiscard]] Instant last_arrival() const { return estimator_.last_arrival(); }
 
  private:

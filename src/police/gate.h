@@ -14,7 +14,8 @@ namespace tidegate {
 // gate.
 struct Waiter {
   Ticket ticket = 0;
-  HoldSerial serial = 0;
+  HoldSerial serial = 0;  // The packet's.
+  HoldSerial place = 0;   // Rises along the queue. Asks and refusals name packets by it.
 };
 
 // Everything that a server keeps about one cap, while the cap has traffic or terms of its own there.
@@ -32,8 +33,10 @@ struct Gate {
   Instant wake_at = kNever;  // The one timer that counts; others for this gate are stale.
   CapId cap = 0;
   bool shadow = false;
+  bool full = false;  // The owner's last word on whether the cap is.
   bool report_due = false;
   bool ask_due = false;
+  bool skipping = false;  // The first packets wait for their other gates, so later ones may pass.
 
   std::uint64_t forwarded_bytes = 0;
   std::array<std::uint64_t, kDropCauses> dropped_bytes{};

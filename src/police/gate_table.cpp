@@ -18,7 +18,7 @@ struct CreditTerms {
   if (stance.rung != Rung::kFull) return {2ms, 500us};
   switch (regime) {
     case Regime::kQuiet:
-      return {100ms, 15ms};
+      return {250ms, 15ms};
     case Regime::kRoomy:
       return {20ms, 2ms};
     case Regime::kTight:
@@ -97,8 +97,7 @@ void GateTable::set_default_slice(Instant now, Share slice, Instant since) {
   const Terms terms{.slice = slice};
   pattern_.set_terms(now, stance_, terms, since);
   for_each(now, [&](Gate& gate) {
-    if (gate.allowance.terms().regime == Regime::kQuiet)
-      gate.allowance.set_terms(now, stance_, terms, since);
+    if (gate.allowance.terms().regime == Regime::kQuiet) gate.allowance.set_terms(now, stance_, terms, since);
   });
 }
 

@@ -1,22 +1,28 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
 #include <absl/container/inlined_vector.h>
 
 #include <cstdint>
 #include <optional>
+#include <utility>
 #include <vector>
 
 #include "police/gate.h"
 
 namespace tidegate {
 
-// The one or two gates that a packet must pass.
-using Gates = absl::InlinedVector<Gate*, 2>;
+// The one or two caps that a packet is charged to.
+using Caps = absl::InlinedVector<CapId, 2>;
 
+// A packet waits only at the gates that have been short for it, so it costs the other nothing: no place in
+// its queue, and no demand. It leaves when both can pay at once.
 struct HeldPacket {
-  Gates gates;  // It waits in the queue of each, and leaves only when all can pay for it.
+  Caps caps;
+  absl::InlinedVector<Gate*, 2> queued_at;
   Instant arrived;
   HoldSerial serial = 0;  // 0 in a free slot.
+  Waiter follows;         // With two caps: the packet before it between the same two, which must leave first.
   std::uint32_t length = 0;
   bool ghost = false;  // Stands for a packet of a shadow group, which has gone on already.
 };
@@ -24,22 +30,28 @@ struct HeldPacket {
 // The packets that a server holds, within fixed bounds.
 class HoldPool {
  public:
-  // Queues a packet at its gates; nothing if there is no room. Long queues leave room for short ones.
-  [[nodiscard]] std::optional<Ticket> add(Instant now, const Gates& gates, std::uint32_t length, bool ghost);
+  // Nothing if there is no room. A packet that would join a long queue must leave some for short ones.
+  [[nodiscard]] std::optional<Ticket> add(Instant now, const Caps& caps, std::uint32_t length, bool ghost,
+                                          std::uint32_t queue_length);
+  void enqueue(Ticket ticket, Gate& gate);
   void remove(Ticket ticket);
-
-  // Null for a stale waiter.
-  [[nodiscard]] const HeldPacket* find(Waiter waiter) const;
-
-  // The oldest packet in the gate's queue, which is then at its front; null if there is none.
-  [[nodiscard]] const HeldPacket* oldest(Gate& gate) const;
 
   // A removed packet's ticket stays taken until the caller has heard of it.
   void reuse(Ticket ticket) { free_.push_back(ticket); }
 
+  // Null for a stale waiter.
+  [[nodiscard]] const HeldPacket* find(Waiter waiter) const {
+    return waiter.serial != 0 && slots_[waiter.ticket].serial == waiter.serial ? &slots_[waiter.ticket]
+                                                                               : nullptr;
+  }
+
+  // The first packet in the gate's queue, which is then at its front; null if there is none.
+  [[nodiscard]] const HeldPacket* first(Gate& gate) const;
+
  private:
   std::vector<HeldPacket> slots_;
   std::vector<Ticket> free_;
+  absl::flat_hash_map<std::pair<CapId, CapId>, Waiter> newest_between_;
   std::uint64_t bytes_ = 0;
   HoldSerial last_serial_ = 0;
 };

@@ -31,9 +31,7 @@ class Policer {
   void sent(Instant now);
 
   // Packets that have not left by then must be dropped: the share that paid for them is no longer held.
-  [[nodiscard]] Instant send_deadline() const {
-    return gates_.stance().tenure.end_of(gates_.stance().rung);
-  }
+  [[nodiscard]] Instant send_deadline() const { return gates_.stance().tenure.end_of(gates_.stance().rung); }
 
   [[nodiscard]] Instant next_deadline() const;
 
@@ -55,7 +53,9 @@ class Policer {
   [[nodiscard]] std::vector<Holding> meet_owner(Instant now);
 
   [[nodiscard]] bool has_reports() const { return !reports_due_.empty(); }
-  [[nodiscard]] bool has_asks() const { return !asks_due_.empty(); }
+
+  // Since when the next ask has been wanted; kNever if none is.
+  [[nodiscard]] Instant asking_since() const { return asks_due_.empty() ? kNever : asks_due_[0].first; }
   [[nodiscard]] Report next_report(Instant now);
   [[nodiscard]] Report report(Instant now, CapId cap);
 
@@ -65,6 +65,7 @@ class Policer {
   // ---- Inspection
 
   [[nodiscard]] Rung rung(Instant now) const { return gates_.stance().tenure.rung(now); }
+  [[nodiscard]] const Terms& terms(CapId cap) const { return gates_.terms(cap); }
   [[nodiscard]] Share default_slice() const { return gates_.default_slice(); }
   [[nodiscard]] const GroupLimits& limits(GroupId group) const { return gates_.limits(group); }
 
@@ -80,20 +81,27 @@ class Policer {
     std::uint32_t length = 0;
     Instant until;
   };
+  using Gates = absl::InlinedVector<Gate*, 2>;
   using Timer = std::pair<Instant, CapId>;
 
   void keep_up(Instant now);
   [[nodiscard]] Decision admit_slowly(Instant now, Charge charge);
-  [[nodiscard]] Decision pass_gates(Instant now, std::span<const CapId> caps, std::uint32_t length,
-                                    bool ghost);
-  Gate& arrive(Instant now, CapId cap, std::uint32_t length);
+  [[nodiscard]] Decision pass_gates(Instant now, const Caps& caps, std::uint32_t length, bool ghost);
+  [[nodiscard]] bool can_pay(Instant now, Gate& gate, std::uint32_t length);
+  void pay_on_arrival(Instant now, Gate& gate, std::uint32_t length);
   void pay(Instant now, Gate& gate, std::uint32_t length);
-  [[nodiscard]] Decision hold(Instant now, const Gates& gates, std::uint32_t length, bool ghost);
-  void count_drop(Gate& refuser, std::uint32_t length, bool no_room) const;
 
+  // ---- Held packets (policer_queues.cpp)
+  [[nodiscard]] Decision hold(Instant now, const Caps& caps, const Gates& closed, std::uint32_t length,
+                              bool ghost);
+  [[nodiscard]] Decision refuse(Instant now, Gate& gate, std::uint32_t length, bool no_room);
+  void join_queue(Instant now, Gate& gate, Ticket ticket, std::uint32_t length, bool paired);
+  void count_drop(Gate& refuser, std::uint32_t length, bool no_room) const;
   void serve(Instant now, Gate& gate);
-  [[nodiscard]] Instant drain(Instant now, Gate& gate);
-  void end_hold(Instant now, Waiter waiter, Gate* refuser);
+  void drop_expired(Instant now, Gate& gate);
+  [[nodiscard]] Instant forward_paid(Instant now, Gate& gate);
+  [[nodiscard]] bool pay_other_gate(Instant now, const Gate& gate, Waiter waiter);
+  void end_hold(Instant now, const Gate& gate, Waiter waiter, Verdict verdict);
   void wake(Gate& gate, Instant at);
   [[nodiscard]] Duration patience(const Gate& gate) const;
 
@@ -107,7 +115,7 @@ class Policer {
   std::vector<Decision> released_;
   std::priority_queue<Timer, std::vector<Timer>, std::greater<>> timers_;
   Ring<CapId> reports_due_;
-  Ring<CapId> asks_due_;
+  Ring<Timer> asks_due_;
   Instant next_sweep_ = kLongAgo;
   Instant full_since_ = kLongAgo;  // Others may have been headless before this.
 

@@ -49,6 +49,7 @@ Instant Policer::set_terms(Instant now, CapId cap, const Terms& terms, Instant s
   const Terms before = gate.allowance.terms();
   if (terms.slice < before.slice || terms.regime > before.regime) gate.demand.suspect_move(now);
   if (terms.regime == Regime::kQuiet) gate.demand.forget_report();
+  gate.full = terms.regime >= Regime::kFull;
   // Before this server was vouched for, anyone may have been using the even share.
   since = std::max(since, full_since_);
   gate.allowance.set_terms(now, gates_.stance(), terms, terms.overdraft > 0 ? now : since);
@@ -60,11 +61,8 @@ void Policer::add_tokens(Instant now, CapId cap, const Tokens& tokens) {
   keep_up(now);
   Gate& gate = gates_.open(now, cap);
   gate.refused_through = std::max(gate.refused_through, tokens.refused_through);
-  if (now < tokens.until) {
-    gate.allowance.add_tokens(now, tokens.bytes, tokens.until);
-  } else {
-    gate.asked_through = gate.refused_through;
-  }
+  gate.full = tokens.full;
+  gate.allowance.add_tokens(tokens.bytes, tokens.until);
   wake(gate, now);
 }
 
@@ -109,27 +107,32 @@ Report Policer::next_report(Instant now) {
 Report Policer::report(Instant now, CapId cap) {
   Gate& gate = gates_.open(now, cap);
   const Terms& terms = gate.allowance.terms();
+  const double before = gate.demand.reported();
   Report report{.cap = cap, .demand = gate.demand.report(now, terms.regime)};
+  report.change = report.demand.rate - before;
   report.late_bytes = std::exchange(gate.late_bytes, 0);
   if (terms.slice + terms.overdraft > 0) wake(gate, gate.demand.silence_due(terms.regime));
   return report;
 }
 
 Report Policer::next_ask(Instant now, bool urgent_only) {
-  Gate& gate = gates_.open(now, asks_due_.front());
+  Gate& gate = gates_.open(now, asks_due_.front().second);
   asks_due_.pop_front();
   gate.ask_due = false;
   if (!wants_tokens(now, gate, urgent_only)) return {};
 
   Report asking = report(now, gate.cap);
   for (std::uint32_t i = 0; i < gate.queue.size() && asking.ask.lengths.size() < kMaxAskedPackets; ++i) {
-    const HeldPacket* packet = held_.find(gate.queue[i]);
-    if (packet == nullptr || packet->serial <= gate.asked_through) continue;
+    const Waiter waiter = gate.queue[i];
+    if (waiter.place <= gate.asked_through) continue;
+    gate.asked_through = waiter.place;
+    const HeldPacket* packet = held_.find(waiter);
+    if (packet == nullptr) continue;
     if (asking.ask.lengths.empty()) asking.ask.life = packet->arrived + patience(gate) - now;
     asking.ask.lengths.push_back(packet->length);
-    asking.ask.last = packet->serial;
+    asking.ask.last = waiter.place;
+    asking.ask.paired = asking.ask.paired || packet->queued_at.size() > 1;
   }
-  gate.asked_through = asking.ask.lengths.empty() ? gate.queue.back().serial : asking.ask.last;
   queue_ask(now, gate);
   return asking;
 }
@@ -142,8 +145,12 @@ double Policer::usable_fraction(Instant now, CapId cap) const {
 void Policer::review(Instant now, Gate& gate, bool strained) {
   const Allowance& allowance = gate.allowance;
   const Regime regime = allowance.terms().regime;
-  // Without a slice, demand travels with the asks.
-  if (gate.report_due || (allowance.share() == 0 && gates_.stance().rung == Rung::kFull)) return;
+  if (gate.report_due) return;
+  if (allowance.share() == 0 && gates_.stance().rung == Rung::kFull) {
+    // Without a slice, demand travels with the asks, unless it is too much to wait for one.
+    if (gate.demand.has_surged(now)) queue_report(gate);
+    return;
+  }
   if (regime == Regime::kQuiet && !strained && allowance.debt(now) < 20ms) return;
   if (gate.demand.has_news(now, regime, allowance.bytes_per_second(), strained)) queue_report(gate);
 }
@@ -155,17 +162,17 @@ void Policer::queue_report(Gate& gate) {
 void Policer::queue_ask(Instant now, Gate& gate) {
   if (gate.ask_due || !wants_tokens(now, gate, false)) return;
   gate.ask_due = true;
-  asks_due_.push_back(gate.cap);
+  asks_due_.push_back({now, gate.cap});
 }
 
 bool Policer::wants_tokens(Instant now, Gate& gate, bool urgent_only) {
-  if (gate.queued_packets == 0 || gate.queue.back().serial <= gate.asked_through) return false;
+  if (gate.queued_packets == 0 || gate.queue.back().place <= gate.asked_through) return false;
   if (gates_.stance().rung != Rung::kFull) return false;
   Allowance& allowance = gate.allowance;
   if (allowance.share() == 0) return true;
   const Regime regime = allowance.terms().regime;
   if (regime >= Regime::kFull) return false;
-  const std::uint32_t first = held_.oldest(gate)->length;
+  const std::uint32_t first = held_.first(gate)->length;
   const Instant ready = allowance.ready_at(now, gates_.stance(), first);
   const Duration wait = ready - now + allowance.time_for(gate.queued_bytes - first);
   return wait > (urgent_only ? kUrgentWait : tolerable_wait(regime));

@@ -15,7 +15,7 @@ namespace tidegate {
 inline constexpr Duration kLongestHold = 270ms;
 
 // Spending tokens leaves the owner a debt, which it has paid this long after the last of them is used.
-inline constexpr Duration kLongestTokenDebt = 250ms;
+inline constexpr Duration kLongestTokenDebt = 350ms;
 
 // How hard a cap is pressed, as its owner sees it. It sets how deep a server lets bursts go, how exactly it
 // reports demand, and whether it asks for tokens.
@@ -43,13 +43,15 @@ using HoldSerial = std::uint64_t;
 struct Ask {
   absl::InlinedVector<std::uint32_t, 4> lengths;  // Oldest first. Empty if nothing is asked.
   HoldSerial last = 0;
-  Duration life{};  // How much longer the oldest will wait.
+  bool paired = false;  // Some also wait for another cap, so their tokens must keep.
+  Duration life{};      // How much longer the oldest will wait.
 };
 
 // The answer to one or more asks.
 struct Tokens {
   std::uint32_t bytes = 0;
   Instant until;                   // On the server's clock.
+  bool full = false;               // Demand is at the cap or over it.
   HoldSerial refused_through = 0;  // No tokens will come for this packet or older ones.
 };
 
@@ -57,6 +59,7 @@ struct Tokens {
 struct Report {
   CapId cap = 0;
   Demand demand;
+  double change = 0;  // In the rate, since the last report. It tells the sender how long the news can wait.
   Ask ask;
   std::uint32_t late_bytes = 0;  // Paid for with tokens, but sent after those had expired.
 };

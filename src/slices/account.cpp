@@ -109,7 +109,8 @@ void Account::take_report(Instant now, std::uint16_t server, const Report& repor
   serve_at_ = now;
   const std::uint64_t bytes =
       std::accumulate(report.ask.lengths.begin(), report.ask.lengths.end(), std::uint64_t{0});
-  if (holder.thin) desk_->demand().add(now, bytes);
+  if (holder.thin || (regime_ < Regime::kFull && holder.rate < 100 * holder.lump))
+    desk_->demand().add(now, bytes);
   const double desk_rate = to_fraction(desk_->share()) * static_cast<double>(cap.bits_per_second) / 8;
   const bool settled = holder.thin && holder.arrivals > 32 && holder.charged == 0 &&
                        regime_ >= Regime::kFull && !desk_->demand().has_news(now, regime_, desk_rate, false);

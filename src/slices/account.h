@@ -4,8 +4,8 @@
 #include <memory>
 #include <vector>
 
-#include "slices/peers.h"
 #include "slices/ledger.h"
+#include "slices/peers.h"
 #include "slices/plan.h"
 #include "slices/token_desk.h"
 
@@ -92,6 +92,8 @@ class Account {
   Duration desk_patience_ = kLongestHold;
 
   Regime regime_ = Regime::kRoomy;
+  int thin_level_ = 0;
+  Instant thin_level_since_ = kLongAgo;
   Instant overloaded_since_ = kNever;  // Demand has been at the cap since then, but for brief dips.
   Instant dip_since_ = kNever;
   Instant overdraft_until_ = kLongAgo;  // The end of the present or last episode.

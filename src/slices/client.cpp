@@ -10,14 +10,16 @@ namespace {
 
 constexpr Duration kKnockGap = 15ms;
 
-// News that follows a frame this closely waits to share the next one.
-constexpr Duration kFrameGap = 1ms;
-
 // Requests for tokens: at most this many a second from a region of up to 96 servers, and as many for each
 // server in a larger one. A server may get ahead of its part by kAskBurst.
 constexpr std::int64_t kAsksPerSecond = 18'000;
 constexpr std::int64_t kAskingServers = 96;
 constexpr Duration kAskBurst = 100ms;
+
+// Rather than let packets be dropped, an ask that has waited this long goes beyond that rate, up to three
+// times it.
+constexpr Duration kUrgentAsk = 130ms;
+constexpr int kUrgentAskFactor = 3;
 
 constexpr std::size_t kEntryBytes = 64;
 
@@ -38,6 +40,8 @@ void SliceClient::set_region(Instant now, const Region& region) {
 
 void SliceClient::set_standing(Instant now, const Standing& standing) {
   if (standing.lease != standing_.lease || standing.ballot != standing_.ballot) end_session(now);
+  // The owner answers along the route that it last heard from.
+  if (session_ && standing.via != standing_.via) session_->link.batch(0);
   standing_ = standing;
   update_tenure(now);
 }
@@ -56,7 +60,7 @@ void SliceClient::tick(Instant now) {
     next_knock_ = kNever;
   }
   if (session_) {
-    if (now >= next_frame_) add_reports(now);
+    add_reports(now);
     flush(now);
   } else if (now >= next_knock_) {
     first_knock_ = std::min(first_knock_, now);
@@ -71,8 +75,7 @@ Instant SliceClient::next_deadline() const {
   if (!session_) return next_knock_;
   Instant news = kNever;
   if (!leaving_ && !session_->link.congested()) {
-    if (policer_.has_asks()) news = std::max(next_frame_, next_ask_at());
-    if (policer_.has_reports()) news = next_frame_;
+    news = policer_.has_reports() ? kLongAgo : next_ask_at();
   }
   return std::min(news, session_->link.next_deadline());
 }
@@ -94,9 +97,7 @@ void SliceClient::leave(Instant now) {
   flush(now);
 }
 
-bool SliceClient::has_left() const {
-  return leaving_ && (!session_ || session_->link.overdue_at() == kNever);
-}
+bool SliceClient::has_left() const { return leaving_ && (!session_ || session_->link.drained()); }
 
 void SliceClient::update_tenure(Instant now) {
   if (standing_.lease == held_lease_) {
@@ -151,8 +152,9 @@ void SliceClient::apply(Instant now, const wire::SliceBatch& batch) {
   }
   for (const wire::SliceTokens& tokens : batch.tokens()) {
     if (!is_cap(tokens.cap())) continue;
-    policer_.add_tokens(now, tokens.cap(),
-                        {tokens.bytes(), decode_instant(tokens.until_us()), tokens.refused_through()});
+    policer_.add_tokens(
+        now, tokens.cap(),
+        {tokens.bytes(), decode_instant(tokens.until_us()), tokens.full(), tokens.refused_through()});
   }
 }
 
@@ -161,27 +163,37 @@ void SliceClient::apply(Instant now, const wire::SliceGrant& grant) {
   Terms terms = decode(grant.terms());
   if (terms.regime == Regime::kQuiet) terms.slice = std::min(terms.slice, policer_.default_slice());
   if (policer_.limits(group_of(grant.cap())).mode != Mode::kLoose) terms.overdraft = 0;
+  const double before = policer_.usable_fraction(now, grant.cap());
   const Instant free_from = policer_.set_terms(now, grant.cap(), terms, now - micros(grant.age_us()));
-  if (grant.cut())
-    add_report(policer_.report(now, grant.cap())).set_released_in_us(encode_wait(now, free_from));
+  if (!grant.cut()) return;
+  const Rate cap = policer_.limits(group_of(grant.cap())).cap(direction_of(grant.cap()));
+  const double released = (before - to_fraction(terms.slice)) * static_cast<double>(cap.bits_per_second) / 8;
+  add_report(policer_.report(now, grant.cap()), news_due(now, released, terms.regime >= Regime::kFull))
+      .set_released_in_us(encode_wait(now, free_from));
 }
 
 void SliceClient::add_reports(Instant now) {
   if (leaving_) return;
-  while (policer_.has_asks() && now >= next_ask_at() && !session_->link.congested()) {
-    const Report report = policer_.next_ask(now, asks_paid_until_ > now + kAskBurst / 2);
-    if (report.cap == 0) continue;
-    asks_paid_until_ = std::max(asks_paid_until_, now) + ask_gap_;
-    add_report(report);
-  }
   while (policer_.has_reports() && !session_->link.congested()) {
-    if (const Report report = policer_.next_report(now); report.cap != 0) add_report(report);
+    const Report report = policer_.next_report(now);
+    // Without a slice of its own, a server does not hear when the cap fills.
+    const Terms& terms = policer_.terms(report.cap);
+    const bool full = terms.slice == 0 || terms.regime == Regime::kQuiet || terms.regime >= Regime::kFull;
+    add_report(report, report.late_bytes > 0 ? now : news_due(now, report.change, full));
+  }
+  while (now >= next_ask_at() && !session_->link.congested()) {
+    const Report report = policer_.next_ask(now, asks_paid_until_ > now + kAskBurst / int(4));
+    if (report.cap == 0) continue;
+    asks_paid_until_ = std::clamp(asks_paid_until_ + ask_gap_, now + ask_gap_, now + 2 * kAskBurst);
+    urgent_asks_paid_until_ = std::max(urgent_asks_paid_until_, now) + ask_gap_ / kUrgentAskFactor;
+    add_report(report, now);
   }
 }
 
-wire::SliceReport& SliceClient::add_report(const Report& report) {
+wire::SliceReport& SliceClient::add_report(const Report& report, Instant due) {
   ++(report.ask.lengths.empty() ? stats_.demand_entries : stats_.token_requests);
-  wire::SliceReport& entry = *session_->link.batch(kEntryBytes + 3 * report.ask.lengths.size()).add_reports();
+  wire::SliceReport& entry =
+      *session_->link.batch(kEntryBytes + 3 * report.ask.lengths.size(), due).add_reports();
   encode(report, entry);
   return entry;
 }
@@ -192,7 +204,6 @@ void SliceClient::flush(Instant now) {
     wire::SliceFrame& copy = *envelope.mutable_slice()->mutable_frame() = frame;
     copy.set_session(session_->number);
     copy.set_server_clock_us(to_micros(now));
-    if (frame.sequence() != 0) next_frame_ = now + kFrameGap;
     send(envelope);
   });
 }
@@ -203,6 +214,13 @@ void SliceClient::send(wire::Envelope& envelope) {
   if (standing_.ballot != 0) outbox_.send(standing_.via.value_or(owner_of(standing_.ballot)), envelope);
 }
 
-Instant SliceClient::next_ask_at() const { return asks_paid_until_ - kAskBurst; }
+// An ask is made as late as it can leave, so that it covers as many packets as possible.
+Instant SliceClient::next_ask_at() const {
+  const Instant since = policer_.asking_since();
+  if (since == kNever) return kNever;
+  const Instant allowed = std::min(asks_paid_until_ - kAskBurst,
+                                   std::max(since + kUrgentAsk, urgent_asks_paid_until_ - kAskBurst));
+  return std::max(allowed, session_->link.next_departure());
+}
 
 }  // namespace tidegate

@@ -53,7 +53,7 @@ class SliceClient {
   void apply(Instant now, const wire::SliceBatch& batch);
   void apply(Instant now, const wire::SliceGrant& grant);
   void add_reports(Instant now);
-  wire::SliceReport& add_report(const Report& report);
+  wire::SliceReport& add_report(const Report& report, Instant due);
   void flush(Instant now);
   void send(wire::Envelope& envelope);
   [[nodiscard]] Instant next_ask_at() const;
@@ -74,8 +74,8 @@ class SliceClient {
   std::optional<Session> session_;
   Instant first_knock_ = kNever;
   Instant next_knock_ = kNever;
-  Instant next_frame_ = kLongAgo;
   Instant asks_paid_until_ = kLongAgo;
+  Instant urgent_asks_paid_until_ = kLongAgo;
   SliceClientStats stats_;
 };
 

@@ -40,6 +40,7 @@ void encode(const Report& report, wire::SliceReport& out) {
   out.set_cap(report.cap);
   if (report.demand.rate > 0) encode(report.demand, *out.mutable_demand());
   out.mutable_ask_lengths()->Add(report.ask.lengths.begin(), report.ask.lengths.end());
+  out.set_ask_paired(report.ask.paired);
   out.set_ask_last(report.ask.last);
   out.set_ask_life_ms(whole_ms(report.ask.life));
   out.set_late_bytes(report.late_bytes);
@@ -69,7 +70,9 @@ Terms decode(const wire::SliceTerms& terms) {
 Report decode(const wire::SliceReport& report) {
   Report out{.cap = report.cap(),
              .demand = decode(report.demand()),
-             .ask = {.last = report.ask_last(), .life = decode_hold(report.ask_life_ms())},
+             .ask = {.last = report.ask_last(),
+                     .paired = report.ask_paired(),
+                     .life = decode_hold(report.ask_life_ms())},
              .late_bytes = report.late_bytes()};
   for (const std::uint32_t length : report.ask_lengths())
     out.ask.lengths.push_back(std::min(length, kLongestPacket));

@@ -1,6 +1,7 @@
 #include "slices/link.h"
 
 #include <algorithm>
+#include <cmath>
 
 namespace tidegate {
 namespace {
@@ -8,7 +9,11 @@ namespace {
 constexpr std::size_t kBatchBytes = 1250;
 
 // Most acknowledgements find a frame to ride on within this.
-constexpr Duration kAcknowledgementDelay = 20ms;
+constexpr Duration kAcknowledgementDelay = 30ms;
+
+// Frames that nothing hurries leave at most this often, after a burst.
+constexpr auto kFrameGap = from_seconds(0.030);
+constexpr Duration kFrameBurst = 300ms;
 
 constexpr std::size_t kMaxRepeatedFrames = 8;
 
@@ -18,7 +23,13 @@ constexpr double kLossMemory = 1.0 / 128;
 
 }  // namespace
 
-wire::SliceBatch& Link::batch(std::size_t bytes) {
+Instant news_due(Instant now, double bytes_per_second, bool full) {
+  const double affordable_bytes = full ? 300 : 3000;
+  return now + from_seconds(std::min(1.0, affordable_bytes / std::max(1.0, std::abs(bytes_per_second))));
+}
+
+wire::SliceBatch& Link::batch(std::size_t bytes, Instant due) {
+  due_ = std::min(due_, due);
   // Entries are usually far smaller than their bound, so measure before starting another batch.
   if (outgoing_.size() > sent_ && open_bytes_ + bytes > kBatchBytes) {
     open_bytes_ = outgoing_.back().frame.batch().ByteSizeLong();
@@ -41,13 +52,16 @@ void Link::flush(Instant now, Send send) {
     }
     repeat_at_ = now + timeout();
   }
-  for (; can_send(); ++sent_) {
+  const bool departs = now >= next_departure();
+  for (; departs && can_send(); ++sent_) {
+    paced_until_ = std::clamp(paced_until_ + kFrameGap, now + kFrameGap, now + kFrameGap + kFrameBurst);
     outgoing_[sent_].first_sent = now;
     transmit(now, outgoing_[sent_].frame, send);
     if (loss_ > kLossy) send(outgoing_[sent_].frame);
     loss_ *= 1 - kLossMemory / (loss_ > kLossy ? 8 : 1);
     repeat_at_ = std::min(repeat_at_, now + timeout());
   }
+  if (sent_ == outgoing_.size()) due_ = kNever;
   if (now >= acknowledge_at_) {
     wire::SliceFrame bare;
     transmit(now, bare, send);
@@ -73,10 +87,14 @@ void Link::receive(Instant now, const wire::SliceFrame& frame, Deliver deliver) 
   if (delivered_ % (kWindowFrames / 4) == 0) acknowledge_at_ = now;
 }
 
-Instant Link::next_deadline() const { return can_send() ? kLongAgo : std::min(repeat_at_, acknowledge_at_); }
+Instant Link::next_departure() const { return std::min({due_, acknowledge_at_, paced_until_ - kFrameBurst}); }
+
+Instant Link::next_deadline() const {
+  return std::min(repeat_at_, can_send() ? next_departure() : acknowledge_at_);
+}
 
 Instant Link::overdue_at() const {
-  return sent_ == 0 ? kNever : outgoing_.front().first_sent + timeout() + 15ms;
+  return sent_ == 0 ? kNever : outgoing_.front().first_sent + timeout() + 10ms;
 }
 
 void Link::transmit(Instant now, wire::SliceFrame& frame, Send send) {
@@ -96,9 +114,10 @@ void Link::acknowledge(Instant now, const wire::SliceFrame& frame) {
     outgoing_.pop_front();
   }
   if (newest_sent == kNever) return;
-  // After a repeat the sample may include the loss, so it may only raise the estimate, and not by much.
+  // One stall says little about the path. After a repeat, the sample may include the loss or belong to either
+  // copy.
   Duration sample = std::max<Duration>(0s, now - newest_sent - micros(frame.acknowledgement_delay_us()));
-  if (!clean) sample = std::clamp<Duration>(sample, round_trip_, 2 * round_trip_ + 2ms);
+  sample = std::min<Duration>(sample, clean ? 2 * round_trip_ + 20ms : round_trip_ * 3 / 2 + 2ms);
   spread_ += (std::chrono::abs(sample - round_trip_) - spread_) / 8;
   round_trip_ += (sample - round_trip_) / 8;
   repeat_at_ = sent_ == 0 ? kNever : std::max(now, outgoing_.front().first_sent + timeout());

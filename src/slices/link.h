@@ -11,6 +11,10 @@
 
 namespace tidegate {
 
+// When news of a change of `bytes_per_second` in a share or a demand is due. On a full cap, what is late is
+// lost; otherwise it only waits.
+[[nodiscard]] Instant news_due(Instant now, double bytes_per_second, bool full);
+
 // One end of a session's stream: each batch arrives once and in order, over datagrams that may take different
 // routes. TCP cannot be relayed by a replica, and waits far too long after a loss.
 class Link {
@@ -20,8 +24,13 @@ class Link {
 
   explicit Link(Duration round_trip) : round_trip_(round_trip), spread_(round_trip / 2) {}
 
-  // The batch to which to add an entry of at most `bytes`. Each batch fits one datagram.
-  wire::SliceBatch& batch(std::size_t bytes);
+  // The batch to which to add an entry of at most `bytes`. Each batch fits one datagram. A quiet link sends
+  // it at once. A busy one gathers entries until one of them is due, because a datagram costs more than ten
+  // entries.
+  wire::SliceBatch& batch(std::size_t bytes, Instant due = kLongAgo);
+
+  // When a batch started now would leave.
+  [[nodiscard]] Instant next_departure() const;
 
   void close_batch() { batch_open_ = false; }
   void acknowledge_soon(Instant now) { acknowledge_at_ = now; }
@@ -33,6 +42,8 @@ class Link {
 
   // Whether so much is unacknowledged that the sender should keep its news until later.
   [[nodiscard]] bool congested() const { return outgoing_.size() >= kWindowFrames / 2; }
+
+  [[nodiscard]] bool drained() const { return outgoing_.empty(); }
 
   // From when the other end counts as not answering; kNever if nothing awaits an answer.
   [[nodiscard]] Instant overdue_at() const;
@@ -59,6 +70,8 @@ class Link {
   bool batch_open_ = false;
   std::size_t open_bytes_ = 0;
   std::uint64_t last_sequence_ = 0;
+  Instant due_ = kNever;  // Of the batches not yet sent.
+  Instant paced_until_ = kLongAgo;
   Instant repeat_at_ = kNever;
   Duration round_trip_;
   Duration spread_;

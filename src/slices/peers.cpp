@@ -19,9 +19,10 @@ Peers::Peers(const Region& region, SliceServiceStats& stats)
   }
 }
 
-void Peers::grant(Instant now, std::uint16_t server, CapId cap, Terms terms, Instant since, bool cut) {
+void Peers::grant(Instant now, std::uint16_t server, CapId cap, Terms terms, Instant since, bool cut,
+                  Instant due) {
   if (terms.overdraft > 0) terms.overdraft_until = by_index_[server].no_later_than(terms.overdraft_until);
-  wire::SliceGrant& grant = *batch(server).add_grants();
+  wire::SliceGrant& grant = *batch(server, due).add_grants();
   grant.set_cap(cap);
   encode(terms, *grant.mutable_terms());
   grant.set_age_us(encode_age(now, std::max(since, known_since)));
@@ -34,14 +35,15 @@ void Peers::give_tokens(std::uint16_t server, CapId cap, const Tokens& tokens) {
   entry.set_cap(cap);
   entry.set_bytes(tokens.bytes);
   entry.set_until_us(to_micros(by_index_[server].no_later_than(tokens.until)));
+  entry.set_full(tokens.full);
   entry.set_refused_through(tokens.refused_through);
   ++stats_.token_entries;
 }
 
-wire::SliceBatch& Peers::batch(std::uint16_t server) {
+wire::SliceBatch& Peers::batch(std::uint16_t server, Instant due) {
   constexpr std::size_t kEntryBytes = 48;
   if (!std::exchange(by_index_[server].has_news, true)) news_.push_back(server);
-  return by_index_[server].link->batch(kEntryBytes);
+  return by_index_[server].link->batch(kEntryBytes, due);
 }
 
 std::vector<std::uint16_t> Peers::take_news() {

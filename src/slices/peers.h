@@ -42,6 +42,9 @@ struct Peer {
 
   [[nodiscard]] bool answering() const { return state == State::kLive && welcomed && !overdue; }
 
+  // Whether tokens reach it soon enough to be worth their cost.
+  [[nodiscard]] bool prompt() const { return link->slow_round_trip() < 90ms; }
+
   // A time on the server's clock that comes no later than `time` on this one.
   [[nodiscard]] Instant no_later_than(Instant time) const {
     return clock_seen + at_most(time - clock_seen_at);
@@ -60,9 +63,10 @@ class Peers {
   Peer& operator[](std::uint16_t server) { return by_index_[server]; }
   const Peer& operator[](std::uint16_t server) const { return by_index_[server]; }
 
-  void grant(Instant now, std::uint16_t server, CapId cap, Terms terms, Instant since, bool cut);
+  void grant(Instant now, std::uint16_t server, CapId cap, Terms terms, Instant since, bool cut,
+             Instant due = kLongAgo);
   void give_tokens(std::uint16_t server, CapId cap, const Tokens& tokens);
-  wire::SliceBatch& batch(std::uint16_t server);
+  wire::SliceBatch& batch(std::uint16_t server, Instant due = kLongAgo);
 
   [[nodiscard]] bool has_news() const { return !news_.empty(); }
 

@@ -1,6 +1,7 @@
 #include "slices/plan.h"
 
 #include <algorithm>
+#include <array>
 #include <cmath>
 #include <limits>
 
@@ -18,6 +19,8 @@ constexpr double kMostMargins = 10;
   return claim.demand * (0.3 + claim.error) + 3 * std::sqrt(claim.demand * claim.lump) + 3 * claim.lump;
 }
 
+[[nodiscard]] double fewest_lumps(int level) { return level == 0 ? 0 : 30 / (1 << (kTopThinLevel - level)); }
+
 double divide_with_headroom(std::span<Claim> claims, Pressure pressure, double budget) {
   const double spare = std::max(0.0, budget - pressure.demand);
   const double margins = std::min(kMostMargins, kHeadroomPart * spare / std::max(pressure.margin, 1e-12));
@@ -31,7 +34,7 @@ double divide_with_headroom(std::span<Claim> claims, Pressure pressure, double b
 
 // Shares follow demand, so that a flow sees the same loss on whichever server it lands.
 void divide_in_proportion(std::span<Claim> claims, Pressure pressure, double budget) {
-  const double load = pressure.demand / budget;
+  const double load = std::max(pressure.demand, 1e-9) / budget;
   const double tolerance = std::clamp((load - 1) / 3, 0.01, 0.08);
   for (Claim& claim : claims) {
     claim.target = claim.demand / load;
@@ -60,8 +63,7 @@ Regime choose_regime(Pressure pressure, double budget, Regime present) {
   const double load = pressure.demand / std::max(budget, 1e-9);
   if (load > (present == Regime::kOver ? 1.17 : 1.25)) return Regime::kOver;
   if (load > (present >= Regime::kFull ? 0.94 : 0.97)) return Regime::kFull;
-  return is_roomy(pressure, present >= Regime::kTight ? 0.85 * budget : budget) ? Regime::kRoomy
-                                                                                : Regime::kTight;
+  return load > (present >= Regime::kTight ? 0.55 : 0.7) ? Regime::kTight : Regime::kRoomy;
 }
 
 double divide(std::span<Claim> claims, Pressure pressure, double budget, Regime regime) {
@@ -70,13 +72,25 @@ double divide(std::span<Claim> claims, Pressure pressure, double budget, Regime 
   return 0;
 }
 
-bool is_thin(const Claim& claim, double load, Regime regime, bool thin_now) {
-  if (claim.demand <= 0) return thin_now;
-  if (claim.error > 0.75) return thin_now;
-  if (regime == Regime::kRoomy) return false;
-  const double fewest = regime == Regime::kTight ? 15 : 30;
+int thin_level(std::span<const Claim> claims, double spare) {
+  std::array<double, kTopThinLevel + 1> margins{};  // Of the claims that are thick up to each level.
+  for (const Claim& claim : claims) {
+    int level = 0;
+    while (level < kTopThinLevel && claim.demand >= fewest_lumps(level + 1) * claim.lump) ++level;
+    margins.at(level) += margin(claim);
+  }
+  double sum = margins.back();
+  int level = kTopThinLevel;
+  for (; level > 0 && (sum += margins.at(level - 1)) * 0.45 <= spare; --level) {
+  }
+  return level;
+}
+
+bool is_thin(const Claim& claim, double load, int level, bool thin_now) {
+  if (claim.demand <= 0 || (thin_now && claim.error > 0.75)) return thin_now;
   const double lumps = claim.demand / std::max(1.0, load) / claim.lump;
-  return thin_now ? lumps * (1 - claim.error) < fewest : lumps * (1 + claim.error) < 0.7 * fewest;
+  const double fewest = fewest_lumps(level);
+  return thin_now ? lumps * (1 - claim.error) < fewest : lumps * (1 + claim.error / 2) < 0.8 * fewest;
 }
 
 Duration overload_patience(double lump, double share, double load) {

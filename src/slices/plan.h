@@ -37,9 +37,16 @@ struct Pressure {
 // Returns what should stay unallotted, for newcomers and bursts.
 double divide(std::span<Claim> claims, Pressure pressure, double budget, Regime regime);
 
-// Whether a claim gets so few lumps a second that a slice would waste much of itself, and tokens serve it
-// better.
-[[nodiscard]] bool is_thin(const Claim& claim, double load, Regime regime, bool thin_now);
+// A slice that gets only a few lumps a second wastes much of itself, while tokens cost a message for each
+// lump. So the thinnest claims go to the token desk, as many as the cap's spare room requires. A level says
+// how thin: 0 is none, and each further level doubles the lumps a second that a slice needs.
+inline constexpr int kTopThinLevel = 5;
+
+// The lowest level at which the margins of the remaining slices fit into `spare`. Includes thin claims.
+[[nodiscard]] int thin_level(std::span<const Claim> claims, double spare);
+
+// Changes from `thin_now` only on a clear difference.
+[[nodiscard]] bool is_thin(const Claim& claim, double load, int level, bool thin_now);
 
 // How long packets must be able to wait, on a cap at `load`, for a share of `share` to be almost never idle.
 [[nodiscard]] Duration overload_patience(double lump, double share, double load);

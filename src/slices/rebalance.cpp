@@ -14,6 +14,8 @@ constexpr double kOverloadLevel = 0.97;
 constexpr Duration kOverloadProof = 200ms;
 constexpr Duration kLongestDip = 150ms;
 
+constexpr auto kThinLevelDwell = from_seconds(0.2);
+
 // A share that becomes free sooner than this is planned with.
 constexpr Duration kSoon = 30ms;
 
@@ -50,10 +52,8 @@ class Account::Rebalance {
       gather();
     }
     account_.regime_ = choose_regime(pressure_, budget_, account_.regime_);
-    if (sort_out_thin()) {
-      gather();
-      if (pressure_.demand <= 0) account_.regime_ = Regime::kTight;
-    }
+    choose_thin_level();
+    if (sort_out_thin()) gather();
     track_overload();
 
     const double reserve = divide(claims_, pressure_, budget_, account_.regime_);
@@ -141,6 +141,27 @@ class Account::Rebalance {
     }
   }
 
+  void choose_thin_level() {
+    std::vector<Claim> all;
+    all.reserve(shares_.size());
+    for (const Outcome& share : shares_) {
+      if (share.holder != nullptr && share.holder->rate > 0) all.push_back(claim_of(*share.holder));
+    }
+    const double spare = account_.regime_ >= Regime::kFull ? 0 : budget_ + defaults_ - pressure_.demand;
+    int& level = account_.thin_level_;
+    Instant& since = account_.thin_level_since_;
+    if (const int needed = thin_level(all, spare); needed > level) {
+      level = needed;
+      since = now_;
+    } else if (const int enough = thin_level(all, 0.6 * spare); enough >= level) {
+      since = now_;
+    } else if (now_ >= since + kThinLevelDwell) {
+      level = enough;
+    } else {
+      wake_at(since + kThinLevelDwell);
+    }
+  }
+
   // Moves servers between slices and the token desk. Returns whether any moved.
   bool sort_out_thin() {
     const double load = pressure_.demand / std::max(budget_, 0.5);
@@ -157,7 +178,8 @@ class Account::Rebalance {
           to_seconds(now_ - holder->heard_at) * claim.demand > 5 * claim.lump + 0.02 * claim.demand) {
         claim.demand = holder->rate = 0;
       }
-      const bool thin = tokens_allowed_ && is_thin(claim, load, account_.regime_, holder->thin);
+      const bool thin = tokens_allowed_ && peers_[holder->server].prompt() &&
+                        is_thin(claim, load, account_.thin_level_, holder->thin);
       any_thin = any_thin || (thin && claim.demand > 0);
       if (thin == holder->thin) continue;
       holder->thin = thin;
@@ -211,7 +233,7 @@ class Account::Rebalance {
       const Holder* holder = shares_[i].holder;
       // A server that has a slice of a crowded cap does not ask for tokens.
       const bool in_the_way =
-          holder != nullptr && holder->thin && holder->rate > 0 && account_.regime_ > Regime::kRoomy;
+          holder != nullptr && holder->thin && holder->rate > 0 && account_.regime_ >= Regime::kFull;
       if (may_change(i) && (claim.held > claim.high || in_the_way))
         set(i, std::min(shares_[i].slice, to_share(claim.target)));
       missing += claim.held < claim.low ? claim.target : claim.held;
@@ -295,15 +317,21 @@ class Account::Rebalance {
     const bool new_overdraft =
         outcome.overdraft < holder.overdraft || outcome.overdraft > holder.overdraft + holder.overdraft / 4;
     const std::uint16_t old_ms = holder.patience_ms == 0 ? kLongestHold / 1ms : holder.patience_ms;
-    const bool new_manner =
-        holder.regime != account_.regime_ || patience_ms > 2 * old_ms || old_ms > 2 * patience_ms;
+    const bool new_manner = (holder.regime != account_.regime_ &&
+                             (holder.rate > 100 * holder.lump ||
+                              (holder.regime >= Regime::kFull) != (account_.regime_ >= Regime::kFull))) ||
+                            patience_ms > 2 * old_ms || old_ms > 2 * patience_ms;
     const bool listens = holder.granted > 0 && holder.rate > 0 && !holder.thin;
     if (!new_slice && !new_overdraft && !(listens && new_manner)) return;
 
     const bool is_cut = outcome.slice < holder.granted;
     peers_.grant(now_, holder.server, account_.id_,
                  {outcome.slice, account_.regime_, patience, outcome.overdraft, account_.overdraft_until_},
-                 outcome.since, is_cut);
+                 outcome.since, is_cut,
+                 news_due(now_,
+                          to_fraction(outcome.slice + outcome.overdraft - holder.granted - holder.overdraft) *
+                              cap_bytes_,
+                          account_.regime_ >= Regime::kFull));
     holder.granted = outcome.slice;
     holder.charged = std::max(holder.charged, outcome.slice);
     holder.overdraft = outcome.overdraft;

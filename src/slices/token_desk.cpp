@@ -9,9 +9,10 @@ constexpr std::uint32_t kMaxWaiting = 4096;
 constexpr Duration kRetry = 5ms;
 
 // Tokens count against the cap until they expire, so they live no longer than it takes to reach a busy
-// server.
-[[nodiscard]] Duration token_life(const Peer& peer) {
-  return std::min<Duration>(peer.link->slow_round_trip() + 5ms, 100ms);
+// server, unless their packets must wait for another cap too.
+[[nodiscard]] Duration token_life(const Peer& peer, bool paired, bool full) {
+  const Duration keep = !paired ? 5ms : full ? 40ms : 140ms;
+  return peer.link->slow_round_trip() + keep;
 }
 
 [[nodiscard]] Instant horizon(Instant now, const Peers& peers) {
@@ -41,7 +42,7 @@ void TokenDesk::add(Instant now, std::uint16_t server, const Ask& ask, const Pee
   if (waiting_.size() + ask.lengths.size() > kMaxWaiting) return;
   const Instant useless_at = now + ask.life - peer.link->slow_round_trip() - 2ms;
   for (const std::uint32_t length : ask.lengths) {
-    waiting_.push_back({now, useless_at, 0, peer.session, length, server});
+    waiting_.push_back({now, useless_at, 0, peer.session, length, server, ask.paired});
     waiting_bytes_ += length;
   }
   waiting_.back().ends_ask = ask.last;
@@ -64,9 +65,9 @@ Instant TokenDesk::serve(Instant now, CapId id, Rate cap, Regime regime, Duratio
     const Waiting& packet = waiting_.front();
     const Peer& peer = peers[packet.server];
     const Instant give_up_at = std::min(packet.useless_at, packet.asked_at + patience);
-    if (peer.answering() && peer.session == packet.session && now <= give_up_at) {
+    if (peer.answering() && peer.prompt() && peer.session == packet.session && now <= give_up_at) {
       const Area cost = packet.length * area_per_byte(cap);
-      const Instant used_by = now + token_life(peer);
+      const Instant used_by = now + token_life(peer, packet.paired, regime >= Regime::kFull);
       if (const Instant ready = ready_at(now, cost, used_by, regime, peers); ready > now) {
         next = std::min(ready, give_up_at + 1us);
         break;
@@ -77,7 +78,8 @@ Instant TokenDesk::serve(Instant now, CapId id, Rate cap, Regime regime, Duratio
       receiver = packet.server;
       const auto refused = refused_.find(receiver);
       const bool known = refused != refused_.end() && refused->second.first == peer.session;
-      tokens = {tokens.bytes + packet.length, used_by, known ? refused->second.second : 0};
+      tokens = {tokens.bytes + packet.length, used_by, regime >= Regime::kFull,
+                known ? refused->second.second : 0};
     } else if (packet.ends_ask != 0) {
       refused_[packet.server] = {packet.session, packet.ends_ask};
     }

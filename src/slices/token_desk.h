@@ -41,6 +41,7 @@ class TokenDesk {
     std::int64_t session = 0;
     std::uint32_t length = 0;
     std::uint16_t server = 0;
+    bool paired = false;
   };
 
   [[nodiscard]] Instant ready_at(Instant now, Area cost, Instant used_by, Regime regime, const Peers& peers);

@@ -25,9 +25,9 @@ TEST(Demand, FollowsAStepEitherWay) {
     std::mt19937_64 random(seed);
     DemandEstimator estimator;
     const auto add = [&](Instant now) {
- estimator.add(now, 1000);
- std::ignore = estimator.estimate(now);  // As a server does.
- };
+      estimator.add(now, 1000);
+      std::ignore = estimator.estimate(now);  // As a server does.
+    };
     Instant now = poisson(random, kStart, 5s, 500, add);
     EXPECT_NEAR(estimator.estimate(now).rate, 500e3, 50e3) << seed;
     now = poisson(random, now, 100ms, 5000, add);

@@ -193,7 +193,7 @@ TEST_F(PolicerTest, TokensPayOnlyUntilTheyExpire) {
   add_group(1, kTenMegabits);
   ASSERT_EQ(offer({.destination = 1, .length = 1000}), Verdict::kHold);
   run_until(now_ + 1ms);
-  ASSERT_TRUE(policer_.has_asks());
+  ASSERT_LE(policer_.asking_since(), now_);
   EXPECT_EQ(policer_.next_ask(now_, true).ask.lengths.size(), 1);
   policer_.add_tokens(now_, kIn, {.bytes = 3000, .until = now_ + 5ms});
   run_until(now_ + 1ms);

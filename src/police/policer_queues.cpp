@@ -1,0 +1,168 @@
+#include <algorithm>
+
+#include "police/policer.h"
+
+namespace tidegate {
+namespace {
+
+// How many packets that wait for their other gate one pass looks past.
+constexpr std::uint32_t kMaxSkipped = 256;
+
+// Timers are rounded up to this, so that a server with many queues wakes for several at once.
+constexpr Duration kTimerGrain = 500us;
+
+[[nodiscard]] Charge charge_of(CapId cap, std::uint32_t length) {
+  if (direction_of(cap) == Direction::kEgress) return {.source = group_of(cap), .length = length};
+  return {.destination = group_of(cap), .length = length};
+}
+
+}  // namespace
+
+Decision Policer::hold(Instant now, const Caps& caps, const Gates& closed, std::uint32_t length, bool ghost) {
+  std::uint32_t longest = 0;
+  for (Gate* gate : closed) {
+    // Where the queue already fills the wait, a new packet could only push an older one out.
+    const Duration wait = patience(*gate);
+    if (wait < kLongestHold && gate->queued_packets > 4 &&
+        gate->allowance.time_for(gate->queued_bytes) > wait) {
+      return refuse(now, *gate, length, false);
+    }
+    longest = std::max(longest, gate->queue.size());
+  }
+  const std::optional<Ticket> ticket = held_.add(now, caps, length, ghost, longest);
+  if (!ticket) return refuse(now, *closed.front(), length, true);
+  for (Gate* gate : closed) join_queue(now, *gate, *ticket, length, caps.size() > 1);
+  return ghost ? Decision{Verdict::kDrop} : Decision{Verdict::kHold, *ticket};
+}
+
+Decision Policer::refuse(Instant now, Gate& gate, std::uint32_t length, bool no_room) {
+  gate.demand.add(now, length);
+  review(now, gate, true);
+  count_drop(gate, length, no_room);
+  return {Verdict::kDrop};
+}
+
+void Policer::join_queue(Instant now, Gate& gate, Ticket ticket, std::uint32_t length, bool paired) {
+  held_.enqueue(ticket, gate);
+  gate.demand.add(now, length);
+  review(now, gate, true);
+  if (gate.queued_packets == 1 || gate.skipping || paired) {
+    wake(gate, now);
+  } else {
+    queue_ask(now, gate);
+  }
+}
+
+// Only the cap that refuses a packet counts it: the other was neither charged for it nor short.
+void Policer::count_drop(Gate& refuser, std::uint32_t length, bool no_room) const {
+  DropCause cause = no_room ? DropCause::kBurst : DropCause::kSliceLag;
+  if (refuser.full) cause = DropCause::kOverCap;
+  if (gates_.stance().rung != Rung::kFull) cause = DropCause::kNoLease;
+  refuser.dropped_bytes[static_cast<std::size_t>(cause)] += length;
+}
+
+void Policer::serve(Instant now, Gate& gate) {
+  drop_expired(now, gate);
+  const Instant ready = forward_paid(now, gate);
+  if (const HeldPacket* first = held_.first(gate)) {
+    const Instant expiry = std::max(now, first->arrived + patience(gate) + kTimerGrain) + 1us;
+    const Instant next = std::min({ready, expiry, gate.allowance.tokens_expire_at()});
+    wake(gate, next + (kTimerGrain - next.time_since_epoch() % kTimerGrain) % kTimerGrain);
+  }
+  queue_ask(now, gate);
+
+  const Terms& terms = gate.allowance.terms();
+  const Instant silence = gate.demand.silence_due(terms.regime);
+  if (terms.slice + terms.overdraft == 0) return;
+  if (silence <= now) {
+    queue_report(gate);
+  } else {
+    wake(gate, silence);
+  }
+}
+
+void Policer::drop_expired(Instant now, Gate& gate) {
+  // Tokens that ran out unused were for packets that may still be waiting.
+  if (gate.allowance.expire_tokens(now) && !gate.full) gate.asked_through = gate.refused_through;
+  const Duration wait = patience(gate) + kTimerGrain;
+  while (const HeldPacket* packet = held_.first(gate)) {
+    if (now <= packet->arrived + wait && gate.queue.front().place > gate.refused_through) break;
+    Gate* refuser = &gate;
+    if (packet->queued_at.size() > 1 && !gate.full)
+      refuser = packet->queued_at[packet->queued_at[0] == &gate ? 1 : 0];
+    count_drop(*refuser, packet->length, false);
+    end_hold(now, gate, gate.queue.front(), Verdict::kDrop);
+  }
+}
+
+// Returns when the gate can pay for the next packet.
+Instant Policer::forward_paid(Instant now, Gate& gate) {
+  gate.skipping = false;
+  for (std::uint32_t i = 0, skipped = 0; i < gate.queue.size() && skipped < kMaxSkipped; ++i) {
+    const Waiter waiter = gate.queue[i];
+    const HeldPacket* packet = held_.find(waiter);
+    if (packet == nullptr) continue;
+    if (const Instant ready = gate.allowance.ready_at(now, gates_.stance(), packet->length); ready > now)
+      return ready;
+    if (packet->caps.size() == 1 || pay_other_gate(now, gate, waiter)) {
+      pay(now, gate, packet->length);
+      end_hold(now, gate, waiter, Verdict::kForward);
+    } else {
+      gate.skipping = true;
+      ++skipped;
+    }
+  }
+  return kNever;
+}
+
+// If the other gate is short, the packet joins its queue too, and holds up only its own flows meanwhile.
+bool Policer::pay_other_gate(Instant now, const Gate& gate, Waiter waiter) {
+  const HeldPacket& packet = *held_.find(waiter);
+  if (held_.find(packet.follows) != nullptr || now > packet.arrived + kLongestHold + kTimerGrain)
+    return false;
+  Gate& other = gates_.open(now, packet.caps[packet.caps[0] == gate.cap ? 1 : 0]);
+  const bool queued = packet.queued_at.size() > 1;
+  if (!can_pay(now, other, packet.length)) {
+    if (!queued) join_queue(now, other, waiter.ticket, packet.length, true);
+    return false;
+  }
+  if (queued) {
+    pay(now, other, packet.length);
+  } else {
+    pay_on_arrival(now, other, packet.length);
+  }
+  return true;
+}
+
+void Policer::end_hold(Instant now, const Gate& gate, Waiter waiter, Verdict verdict) {
+  const HeldPacket& packet = *held_.find(waiter);
+  for (const CapId cap : packet.caps) {
+    if (verdict == Verdict::kForward) {
+      in_flight_since_ = std::min(in_flight_since_, now);
+      in_flight_.push_back(charge_of(cap, packet.length));
+    }
+    // Packets at the other gate may have been waiting behind this one.
+    Gate* other = cap == gate.cap ? nullptr : gates_.find(now, cap);
+    if (other != nullptr && other->queued_packets > 0) wake(*other, now);
+  }
+  if (packet.ghost) {
+    held_.reuse(waiter.ticket);
+  } else {
+    released_.push_back({verdict, waiter.ticket});
+  }
+  held_.remove(waiter.ticket);
+}
+
+void Policer::wake(Gate& gate, Instant at) {
+  if (at >= gate.wake_at) return;
+  gate.wake_at = at;
+  timers_.emplace(at, gate.cap);
+}
+
+Duration Policer::patience(const Gate& gate) const {
+  if (gates_.stance().rung == Rung::kFull) return gate.allowance.terms().patience;
+  // With no owner to say, wait just long enough for a thin slice to be used well.
+  return std::min(kLongestHold, 10ms + gate.allowance.time_for(40 * 1500));
+}
+
+}  // namespace tidegate
