@@ -14,7 +14,7 @@ namespace tidegate::sim {
 class AllocatorProcess final : public Process {
  public:
   // `options.bootstrap` is used at the first start only.
-  AllocatorProcess(World& world, Network& network, Identity identity, std::vector<ReplicaEntry> seeds,
+  AllocatorProcess(World& world, Network& network, Identity identity, const std::vector<ReplicaEntry>& seeds,
                    consensus::ReplicaOptions options);
 
   // Null while it is down. Call what is not const only from a step given to post().

@@ -24,6 +24,9 @@ Fleet::Fleet(World& world, const Plan& plan, ServerProcess::Observer server_step
       seated_allocators_(plan.scenario.allocators),
       shut_(plan.scenario.servers) {
   world_.history.tolerated_dead = plan.tolerated_dead;
+  for (std::uint16_t i = 0; i < plan.scenario.allocators; ++i) {
+    seeds_.push_back({allocator_id(i), to_string(allocator_id(i))});
+  }
   const Region region = founding_region();
   for (const ReplicaEntry& entry : region.replicas) {
     give_seat(add_allocator({entry.id, entry.id, entry.address}, region));
@@ -40,17 +43,8 @@ Region Fleet::founding_region() const {
   for (std::uint16_t i = 0; i < plan_.scenario.servers; ++i) {
     region.servers.push_back({.id = server_id(i), .address = to_string(server_id(i))});
   }
-  region.replicas = seeds();
+  region.replicas = seeds_;
   return region;
-}
-
-// The operator keeps every command line up to date.
-std::vector<ReplicaEntry> Fleet::seeds() const {
-  std::vector<ReplicaEntry> seeds;
-  for (std::uint16_t i = 0; i < plan_.scenario.allocators; ++i) {
-    seeds.push_back({allocator_id(i), to_string(allocator_id(i))});
-  }
-  return seeds;
 }
 
 // An address is the node's name, with a mark for each earlier process that had it.
@@ -62,12 +56,14 @@ Identity Fleet::new_identity(NodeId name, NodeId seat) const {
 
 ServerProcess& Fleet::add_server(NodeId seat) {
   servers_.push_back(
-      std::make_unique<ServerProcess>(world_, network_, new_identity(seat, seat), seeds(), server_stepped_));
+      std::make_unique<ServerProcess>(world_, network_, new_identity(seat, seat), seeds_, server_stepped_));
   return *servers_.back();
 }
 
 AllocatorProcess& Fleet::add_allocator(NodeId name, NodeId seat) {
-  return add_allocator(new_identity(name, seat), std::nullopt);
+  Identity identity = new_identity(name, seat);
+  if (std::ranges::count(seeds_, name, &ReplicaEntry::id) == 0) seeds_.push_back({name, identity.address});
+  return add_allocator(std::move(identity), std::nullopt);
 }
 
 AllocatorProcess& Fleet::add_allocator(Identity identity, const std::optional<Region>& founding) {
@@ -76,7 +72,7 @@ AllocatorProcess& Fleet::add_allocator(Identity identity, const std::optional<Re
   options.snapshot_after_bytes = plan_.snapshot_bytes.value_or(options.snapshot_after_bytes);
   options.snapshot_chunk_bytes = plan_.snapshot_bytes.value_or(options.snapshot_chunk_bytes);
   allocators_.push_back(
-      std::make_unique<AllocatorProcess>(world_, network_, std::move(identity), seeds(), std::move(options)));
+      std::make_unique<AllocatorProcess>(world_, network_, std::move(identity), seeds_, std::move(options)));
   return *allocators_.back();
 }
 

@@ -52,7 +52,6 @@ class Fleet {
  private:
   [[nodiscard]] Identity new_identity(NodeId name, NodeId seat) const;
   [[nodiscard]] Region founding_region() const;
-  [[nodiscard]] std::vector<ReplicaEntry> seeds() const;
   AllocatorProcess& add_allocator(Identity identity, const std::optional<Region>& founding);
   void apply_to(NodeId seat, scenario::FaultAction action);
   void pause(NodeId seat);
@@ -63,6 +62,7 @@ class Fleet {
   const Plan& plan_;
   ServerProcess::Observer server_stepped_;
   Network network_;
+  std::vector<ReplicaEntry> seeds_;  // The operator adds each new replica to every configuration file.
   std::vector<std::unique_ptr<ServerProcess>> servers_;
   std::vector<std::unique_ptr<AllocatorProcess>> allocators_;
   std::vector<ServerProcess*> seated_servers_;

@@ -37,8 +37,8 @@ void count_entries(const wire::SliceBatch& batch, SliceTraffic& traffic) {
 
 }  // namespace
 
-Process::Process(World& world, Network& network, Identity identity, std::vector<ReplicaEntry> seeds)
-    : world_(world), network_(network), identity_(std::move(identity)), seeds_(std::move(seeds)) {
+Process::Process(World& world, Network& network, Identity identity, const std::vector<ReplicaEntry>& seeds)
+    : world_(world), network_(network), identity_(std::move(identity)), seeds_(seeds) {
   network_.attach(*this);
 }
 

@@ -22,8 +22,8 @@ class Process : public Station, protected Outbox, private Sleeper {
   using State = scenario::ProcessState;
   using Step = std::function<void(Instant now)>;
 
-  // `seeds` are the replicas that its command line names.
-  Process(World& world, Network& network, Identity identity, std::vector<ReplicaEntry> seeds);
+  // `seeds` are the replicas that its configuration file names, as of each start.
+  Process(World& world, Network& network, Identity identity, const std::vector<ReplicaEntry>& seeds);
 
   [[nodiscard]] const Identity& identity() const final { return identity_; }
   [[nodiscard]] State state() const { return state_; }
@@ -84,7 +84,7 @@ class Process : public Station, protected Outbox, private Sleeper {
   World& world_;
   Network& network_;
   Identity identity_;
-  std::vector<ReplicaEntry> seeds_;
+  const std::vector<ReplicaEntry>& seeds_;
   Clock clock_;
   State state_ = State::kDown;
   bool stopping_ = false;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "audit/terms.h"
+#include "lease/standing.h"
 #include "sim/random_plan.h"
 
 namespace tidegate::sim {
@@ -10,8 +11,9 @@ namespace {
 
 constexpr Duration kShortestHeadlessSpell = 1s;
 
-// Without allocators, each connected server gets 90% of cap / N, less one packet a second. Only the probe is
-// scored: another group's packets may be refused by a second cap, or be changing group.
+// Without allocators, each connected server gets 90% of cap / N, less one packet a second, from the end of
+// its grace: until then it keeps its own slice, which may be nothing. Only the probe is scored, because
+// another group's packets may be refused by a second cap, or be changing group.
 void check_headless_floor(const audit::Report& report, Trial& trial) {
   const audit::UnleasedSpell* worst = nullptr;
   double worst_margin = 0;
@@ -19,8 +21,8 @@ void check_headless_floor(const audit::Report& report, Trial& trial) {
     if (!spell.majority_lost || spell.length < kShortestHeadlessSpell || spell.place.group != kProbeGroup)
       continue;
     ++trial.tally.headless_spells;
-    const double margin =
-        spell.mean_share - (audit::kFloorShare - to_seconds(spell.length) / spell.allowed_packets);
+    const double owed = audit::kFloorShare * (1 - to_seconds(kGraceLength) / to_seconds(spell.length));
+    const double margin = spell.mean_share - owed + to_seconds(spell.length) / spell.allowed_packets;
     if (margin < worst_margin) std::tie(worst, worst_margin) = std::pair(&spell, margin);
   }
   if (worst == nullptr) return;
