@@ -20,7 +20,7 @@ std::vector<const TimedChange*> joins(const Run& run, const Account& account) {
     }
   }
   std::ranges::sort(result);
-  result.erase(std::unique(result.begin(), result.end()), result.end());
+  result.erase(std::ranges::unique(result).begin(), result.end());
   return result;
 }
 

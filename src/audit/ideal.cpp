@@ -23,7 +23,7 @@ class Replay {
     for (const std::uint32_t row : tangle.rows)
       for_each_cap(run, row, [&](CapId cap) { caps_.push_back(cap); });
     std::ranges::sort(caps_);
-    caps_.erase(std::unique(caps_.begin(), caps_.end()), caps_.end());
+    caps_.erase(std::ranges::unique(caps_).begin(), caps_.end());
     for (const CapId cap : caps_)
       accounts_.push_back({group_of(cap), direction_of(cap), {}, run.contract.settings(group_of(cap))});
     for (const std::uint32_t row : tangle.rows) {

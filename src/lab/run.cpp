@@ -1,5 +1,6 @@
 #include "lab/run.h"
 
+#include <csignal>
 #include <future>
 
 #include "base/status.h"
@@ -82,6 +83,8 @@ absl::StatusOr<Outcome> run(const RunOptions& options) {
   TIDEGATE_ASSIGN(const std::size_t capacity, records_needed(scenario));
   TIDEGATE_TRY(prepare_folder(scenario, options.out));
   raise_descriptor_limit();
+  // A shell starts background jobs with SIGINT ignored. A local region ends whenever this process does.
+  std::signal(SIGINT, SIG_DFL);
 
   PacketLog log(capacity);
   TIDEGATE_ASSIGN(Evidence evidence, play_on_site(scenario, options, log));

@@ -24,7 +24,7 @@ bool cuts_network(FaultAction action) {
 
 void sort_unique(std::vector<NodeId>& nodes) {
   std::ranges::sort(nodes);
-  nodes.erase(std::unique(nodes.begin(), nodes.end()), nodes.end());
+  nodes.erase(std::ranges::unique(nodes).begin(), nodes.end());
 }
 
 absl::Status add_nodes(std::string_view word, NodeList& list) {

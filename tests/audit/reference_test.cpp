@@ -4,6 +4,7 @@
 
 #include <map>
 #include <nlohmann/json.hpp>
+#include <set>
 
 #include "audit/planted_run.h"
 #include "audit/quantiles.h"
@@ -44,13 +45,19 @@ double slow_floor(const std::vector<PacketRecord>& packets, std::int64_t first_s
 }
 
 double slow_excess_seconds(const std::vector<PacketRecord>& packets) {
-  int longest = 0;
-  int streak = 0;
-  for (std::int64_t start = -kSecond; start < 7 * kSecond; start += 1000) {
-    streak = received_from(packets, start) > 1.01 * kCap ? streak + 1 : 0;
-    longest = std::max(longest, streak);
+  std::set<std::int64_t> starts;  // A window's bytes change only at these.
+  for (const PacketRecord& packet : packets) {
+    if (packet.received()) starts.insert({packet.received_us - kSecond + 1, packet.received_us + 1});
   }
-  return longest / 1000.0;
+  std::int64_t longest = 0;
+  std::int64_t since = 0;
+  bool in_excess = false;
+  for (const std::int64_t start : starts) {
+    if (!in_excess) since = start;
+    longest = std::max(longest, start - since);
+    in_excess = received_from(packets, start) > 1.01 * kCap;
+  }
+  return static_cast<double>(longest) / kSecond;
 }
 
 double slow_shortfall(const std::vector<PacketRecord>& packets, std::uint16_t dead_server,
@@ -107,9 +114,7 @@ TEST_P(RandomRecords, GiveTheSameFiguresAsTheDefinitions) {
   EXPECT_DOUBLE_EQ(report.worst_loose_window.value, slow_worst_window(run.packets));
   EXPECT_DOUBLE_EQ(report.floor->value, slow_floor(run.packets, 2'500'000, 5 * kSecond));
   EXPECT_NEAR(report.shortfall.total.shortfall(), slow_shortfall(run.packets, 0, 1'500'000), 1e-3);
-  // A grid of starts can step over a brief break in an excess, so it never finds a shorter one.
-  EXPECT_LE(report.longest_loose_excess.value, slow_excess_seconds(run.packets) + 0.001);
-  EXPECT_GE(report.longest_loose_excess.value, slow_excess_seconds(run.packets) / 3);
+  EXPECT_NEAR(report.longest_loose_excess.value, slow_excess_seconds(run.packets), 1e-7);
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, RandomRecords, testing::Range(1, 11));
