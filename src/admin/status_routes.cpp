@@ -86,9 +86,12 @@ Json describe_allocators(const Overview& overview) {
 std::vector<std::string> problems_of(const Overview& overview, const Json& allocators, const Json& servers) {
   std::vector<std::string> problems;
   const std::string self = to_string(overview.fleet.self);
-  if (!overview.consensus.problem.empty())
+  const auto is_self = [&self](const Json& allocator) { return allocator["id"] == self; };
+  if (!allocators.empty() && std::ranges::none_of(allocators, is_self)) {
+    problems.push_back(self + " is not one of the region's allocators, so what it shows is out of date");
+  } else if (!overview.consensus.problem.empty()) {
     problems.push_back(fmt::format("{}: {}", self, overview.consensus.problem));
-  if (!overview.fleet.leader) {
+  } else if (!overview.fleet.leader) {
     problems.push_back(self + " knows of no leader, so it can neither save nor read groups");
   } else if (!overview.fleet.owner) {
     problems.emplace_back("no allocator is rebalancing slices");

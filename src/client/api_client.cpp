@@ -9,6 +9,7 @@
 #include <thread>
 #include <utility>
 
+#include "base/status.h"
 #include "base/time.h"
 #include "client/group_json.h"
 #include "csv/groups_file.h"
@@ -17,6 +18,8 @@ namespace tidegate {
 namespace {
 
 using Clock = std::chrono::steady_clock;
+
+constexpr auto kProbeTimeout = 300ms;
 
 std::string random_key() {
   std::random_device random;
@@ -50,8 +53,31 @@ absl::StatusOr<std::uint64_t> version_in(const absl::StatusOr<http::Response>& r
                                     [](const Json& json) { return json.at("version").get<std::uint64_t>(); });
 }
 
+// What to tell the caller of several failed attempts. That one replica surely did not make a change must
+// never hide that another may have.
+class Failures {
+ public:
+  void add(const absl::StatusOr<http::Response>& response) {
+    const absl::Status error = response.ok() ? http::status_of(*response) : response.status();
+    const int weight = (absl::IsDeadlineExceeded(error) ? 2 : 0) + (response.ok() ? 1 : 0);
+    if (weight < weight_) return;
+    weight_ = weight;
+    message_ = (response.ok() ? "" : "no allocator answered: ") + message_of(error);
+  }
+
+  [[nodiscard]] absl::Status summary(bool write) const {
+    return absl::UnavailableError(message_ +
+                                  (write && weight_ == 2 ? "; the change may or may not be saved" : ""));
+  }
+
+ private:
+  int weight_ = 0;
+  std::string message_;
+};
+
 bool worth_retrying(const absl::StatusOr<http::Response>& response) {
-  if (!response.ok()) return absl::IsUnavailable(response.status());
+  if (!response.ok())
+    return absl::IsUnavailable(response.status()) || absl::IsDeadlineExceeded(response.status());
   return response->status == 429 || response->status >= 502;
 }
 
@@ -87,6 +113,13 @@ absl::StatusOr<ApiClient> ApiClient::pinned_to(const std::string& endpoint) cons
   return create({{endpoint}, options_.token, options_.connection, /*patience=*/0s, /*attempt=*/1s});
 }
 
+void ApiClient::prefer_ready() {
+  for (std::size_t left = connections_.size(); left > 0; --left, prefer_next()) {
+    const auto response = connections_[current_]->send({.method = "GET", .path = "/readyz"}, kProbeTimeout);
+    if (response.ok() && response->status == 200) return;
+  }
+}
+
 absl::StatusOr<http::Response> ApiClient::exchange(http::Request request,
                                                    std::optional<std::chrono::milliseconds> attempt) {
   request.headers["authorization"] = "Bearer " + options_.token;
@@ -94,13 +127,14 @@ absl::StatusOr<http::Response> ApiClient::exchange(http::Request request,
   if (!request.body.empty()) request.headers.try_emplace("content-type", "application/json");
 
   const auto deadline = Clock::now() + options_.patience;
-  absl::StatusOr<http::Response> best;  // A replica's own account says more than a broken connection.
+  Failures failures;
   for (std::size_t tries = 1;; ++tries) {
+    if (attempt) prefer_ready();
     auto response = connections_[current_]->send(request, attempt.value_or(options_.attempt));
     if (!worth_retrying(response)) return response;
-    if (response.ok() || !best.ok()) best = std::move(response);
+    failures.add(response);
     prefer_next();
-    if (Clock::now() >= deadline) return best;
+    if (Clock::now() >= deadline) return failures.summary(request.method != "GET");
     if (tries % connections_.size() == 0) std::this_thread::sleep_for(20ms * std::min<std::size_t>(tries, 5));
   }
 }
@@ -109,9 +143,7 @@ absl::StatusOr<http::Response> ApiClient::call(http::Request request,
                                                std::optional<std::chrono::milliseconds> attempt) {
   auto response = exchange(std::move(request), attempt);
   if (!response.ok()) return response;
-  absl::Status status = http::status_of(*response);
-  if (absl::IsDeadlineExceeded(status)) return absl::UnavailableError(status.message());
-  if (!status.ok()) return status;
+  TIDEGATE_TRY(http::status_of(*response));
   return response;
 }
 

@@ -92,6 +92,10 @@ class ApiClient {
   // A client that tries one endpoint once, and briefly: for what each replica knows only of itself.
   [[nodiscard]] absl::StatusOr<ApiClient> pinned_to(const std::string& endpoint) const;
 
+  // Moves on to a replica that says at once that it is ready, if there is one. A frozen or cut-off replica
+  // otherwise costs the next call a whole attempt.
+  void prefer_ready();
+
   // The next call starts at another replica than the one that answered last.
   void prefer_next() { current_ = (current_ + 1) % connections_.size(); }
 

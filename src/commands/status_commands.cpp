@@ -12,17 +12,6 @@ namespace {
 
 constexpr std::size_t kServersAlwaysShown = 16;
 
-// A replica that is cut off answers too, but knows least, so one that has a leader is preferred.
-Json best_status(ApiClient& client) {
-  Json status = get_json(client, "/v1/status");
-  for (const std::string& endpoint : client.options().endpoints) {
-    if (!status.at("leader").is_null()) break;
-    const auto other = or_fail(client.pinned_to(endpoint)).get("/v1/status");
-    if (other.ok() && !Json::parse(*other).at("leader").is_null()) status = Json::parse(*other);
-  }
-  return status;
-}
-
 TextTable allocator_rows(const Json& status) {
   TextTable rows{{"ALLOCATOR", "ADDRESS", "STATE", "HEALTHY", "ROLE"}};
   for (const Json& allocator : status.at("allocators")) {
@@ -69,7 +58,7 @@ void add_status(CLI::App& app) {
       command.add_flag("--check")->description("Exit with code 1 unless the region is healthy");
   command.callback([all, check, target = add_target_options(command)] {
     ApiClient client = connect(*target);
-    const Json status = best_status(client);
+    const Json status = get_json(client, "/v1/status");
     target->json ? print(to_text(status)) : print_status(status, all->count() > 0);
     if (check->count() > 0 && status.at("healthy") != true) throw CLI::RuntimeError(1);
   });
@@ -109,7 +98,7 @@ void add_rollout(CLI::App& app) {
   const auto wait = add_wait_options(command);
   command.callback([version, wait, target = add_target_options(command)] {
     ApiClient client = connect(*target);
-    const Json wanted = *version ? Json(**version) : best_status(client).at("version");
+    const Json wanted = *version ? Json(**version) : get_json(client, "/v1/status").at("version");
     or_fail(client.rollout(wanted));  // With nothing saved, no answer is an error.
     report_rollout(client, *target, *wait, fmt::format("Version {}. ", cell(wanted)), {{"version", wanted}});
   });

@@ -12,6 +12,9 @@
 namespace tidegate {
 namespace {
 
+// Longer than a replica waits for a majority, so that its reason for failing gets through.
+constexpr std::chrono::milliseconds kAttempt{3500};
+
 std::string from_environment(const char* name) {
   const char* value = std::getenv(name);
   return value == nullptr ? "" : value;
@@ -89,13 +92,16 @@ ApiClient connect(const Target& given) {
     fail(absl::InvalidArgumentError("give a token: --token-file, or TIDEGATE_TOKEN"));
   options.connection = target.connection;
   options.patience = std::chrono::milliseconds(static_cast<std::int64_t>(target.timeout_s * 1000));
-  return or_fail(ApiClient::create(std::move(options)));
+  options.attempt = kAttempt;
+  ApiClient client = or_fail(ApiClient::create(std::move(options)));
+  client.prefer_ready();
+  return client;
 }
 
 void fail(const absl::Status& error) {
   fmt::print(stderr, "tidegate: {}\n", printable(std::string(error.message())));
   if (absl::IsInvalidArgument(error) || absl::IsOutOfRange(error)) throw CLI::RuntimeError(2);
-  throw CLI::RuntimeError(absl::IsUnavailable(error) || absl::IsDeadlineExceeded(error) ? 3 : 1);
+  throw CLI::RuntimeError(absl::IsUnavailable(error) ? 3 : 1);
 }
 
 }  // namespace tidegate

@@ -35,6 +35,7 @@ class BeastConnection final : public Connection {
 
   absl::StatusOr<Response> send(const Request& request, std::chrono::milliseconds timeout) override {
     absl::StatusOr<Response> result;
+    sent_ = false;
     asio::co_spawn(io_, exchange(request, std::chrono::steady_clock::now() + timeout),
                    [&](const std::exception_ptr& thrown, absl::StatusOr<Response> answer) {
                      result = thrown ? failure(thrown) : std::move(answer);
@@ -54,6 +55,7 @@ class BeastConnection final : public Connection {
     }
     stream_->tcp().expires_at(deadline);
     const auto message = message_of(request);
+    sent_ = true;
     co_await beast::http::async_write(*stream_, message, use_awaitable);
 
     beast::http::response_parser<beast::http::string_body> parser;
@@ -114,10 +116,11 @@ class BeastConnection final : public Connection {
     } catch (const boost::system::system_error& error) {
       const std::string cause =
           error.code() == beast::error::timeout ? "no answer in time" : error.code().message();
+      const std::string message = fmt::format("{}: {}", origin_.url, cause);
+      if (sent_) return absl::DeadlineExceededError(message);
       // Trying again mends a broken connection, but not a certificate.
       const bool untrusted = error.code().category() == asio::error::get_ssl_category();
-      return {untrusted ? absl::StatusCode::kUnauthenticated : absl::StatusCode::kUnavailable,
-              fmt::format("{}: {}", origin_.url, cause)};
+      return untrusted ? absl::UnauthenticatedError(message) : absl::UnavailableError(message);
     } catch (const std::exception& error) {
       return absl::InvalidArgumentError(fmt::format("{}: {}", origin_.url, error.what()));
     }
@@ -126,6 +129,7 @@ class BeastConnection final : public Connection {
   Origin origin_;
   std::shared_ptr<asio::ssl::context> tls_;
   bool allow_plain_http_;
+  bool sent_ = false;  // Whether the server may have the present request.
   asio::io_context io_{1};
   std::unique_ptr<Stream> stream_;
   beast::flat_buffer buffer_;

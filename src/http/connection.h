@@ -23,7 +23,8 @@ class Connection {
                                                                           const ConnectionOptions& options);
   virtual ~Connection() = default;
 
-  // Any HTTP answer is a success. Unavailable means that none came, and the request may have been acted on.
+  // Any HTTP answer is a success. Unavailable means that the request was not sent; DeadlineExceeded, that no
+  // answer came, though it may have been acted on.
   [[nodiscard]] virtual absl::StatusOr<Response> send(const Request& request,
                                                       std::chrono::milliseconds timeout) = 0;
 };

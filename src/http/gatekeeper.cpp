@@ -34,8 +34,9 @@ Admission Gatekeeper::admit(Request& request, std::optional<std::uint64_t> body_
   if (verdict.ok() && route->access != Access::kPublic) verdict = count_call();
   if (verdict.ok() && body_bytes.value_or(0) > route->max_body) verdict = body_too_large(*route);
   if (verdict.ok()) {
-    admission.memory = body_memory_.take(body_bytes.value_or(route->max_body));
-    if (!admission.memory) verdict = absl::ResourceExhaustedError("too many large requests are in progress");
+    const auto memory = take_memory(body_bytes.value_or(route->max_body));
+    admission.memory = memory.value_or(nullptr);
+    verdict = memory.status();
   }
 
   if (verdict.ok()) {
@@ -44,6 +45,11 @@ Admission Gatekeeper::admit(Request& request, std::optional<std::uint64_t> body_
     admission.refusal = error_response(verdict);
   }
   return admission;
+}
+
+absl::StatusOr<Budget::Share> Gatekeeper::take_memory(std::size_t bytes) {
+  if (Budget::Share share = body_memory_.take(bytes)) return share;
+  return absl::ResourceExhaustedError("too many large calls are in progress");
 }
 
 absl::Status Gatekeeper::authorize(const Route& route, Request& request) const {

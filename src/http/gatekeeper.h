@@ -42,6 +42,9 @@ class Gatekeeper {
   // `body_bytes` is unknown for a chunked body. Fills in the request's parameters and caller.
   [[nodiscard]] Admission admit(Request& request, std::optional<std::uint64_t> body_bytes);
 
+  // Bodies of requests and of answers share one budget, so that slow readers cannot pile up exports.
+  [[nodiscard]] absl::StatusOr<Budget::Share> take_memory(std::size_t bytes);
+
  private:
   [[nodiscard]] absl::Status authorize(const Route& route, Request& request) const;
   [[nodiscard]] absl::Status count_call();

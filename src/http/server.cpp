@@ -125,6 +125,13 @@ class Session {
     } else {
       response = co_await answer(parser);
     }
+    if (response.render) response.body = response.render();
+    // Only a read may be refused this late: the answer to a write must tell what happened.
+    absl::StatusOr<Budget::Share> memory;
+    if (parser.get().method() == beast::http::verb::get && response.body.size() > kBodyBufferBytes) {
+      memory = shared_.gatekeeper.take_memory(response.body.size());
+      if (!memory.ok()) response = error_response(memory.status());
+    }
     const bool keep_alive =
         !error && parser.is_done() && parser.keep_alive() && parser.get().method() != beast::http::verb::head;
     co_await write(std::move(response), keep_alive);
@@ -191,7 +198,7 @@ class Session {
     message.set(beast::http::field::cache_control, "no-store");
     message.set("X-Content-Type-Options", "nosniff");
     for (const auto& [name, value] : response.headers) message.set(name, value);
-    message.body() = response.render ? response.render() : std::move(response.body);
+    message.body() = std::move(response.body);
     message.prepare_payload();
     stream_.tcp().expires_after(shared_.limits.transfer);
     co_await beast::http::async_write(stream_, message, use_awaitable);

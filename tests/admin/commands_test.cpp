@@ -4,6 +4,7 @@
 #include <fstream>
 
 #include "admin/live_region.h"
+#include "net/socket.h"
 
 namespace tidegate {
 namespace {
@@ -85,6 +86,11 @@ TEST_F(Commands, NameTheStragglerAndOutliveTheLeader) {
   refuse("tidegate group get acme --timeout 0.1", 3);
 }
 
+TEST_F(Commands, PassOverAFrozenReplica) {
+  fault("pause", "a0");
+  EXPECT_THAT(succeed("timeout 60 tidegate export --timeout 30"), HasSubstr("ingress_cap"));
+}
+
 TEST_F(Commands, ImportIsAllOrNothing) {
   succeed("tidegate group set old --cap 10Mbps --members 192.0.2.1");
   write_large_file("bad.csv", "late,strict,10Mbps,10Mbps,192.0.2.0/24\nlow,strict,1Mbps,10Mbps,\n");
@@ -144,6 +150,8 @@ TEST_F(Commands, RefuseToLoseTheMajority) {
            status["allocators"][2]["healthy"] == false;
   }));
   EXPECT_THAT(refuse("tidegate fleet remove a1", 1), HasSubstr("majority"));
+  const Fd unanswered = bind_udp(Endpoint::loopback(0)).value();
+  refuse("tidegate fleet add a3 --wait-timeout 0 " + Endpoint::of_socket(unanswered.get()).to_string(), 1);
   EXPECT_THAT(succeed("tidegate fleet remove a2"), HasSubstr("a2 is removed"));
   fault("wipe", "a2");
   EXPECT_THAT(succeed("tidegate fleet add a2 " + cluster->manifest().allocators[2].control),

@@ -60,10 +60,14 @@ TEST(ApiClient, DoesNotRepeatARefusal) {
   EXPECT_THAT(replica.keys(), SizeIs(1));
 }
 
-TEST(ApiClient, GivesUpWithTheReplicasReason) {
-  FakeReplica replica(http::error_response(absl::DeadlineExceededError("no majority")));
-  ApiClient client = ApiClient::create({.endpoints = {replica.url()}, .patience = 50ms}).value();
-  EXPECT_EQ(client.delete_group("acme").status(), absl::UnavailableError("no majority"));
+TEST(ApiClient, NeverDeniesAChangeThatMayBeSaved) {
+  FakeReplica unsure(http::error_response(absl::DeadlineExceededError("it may be saved")));
+  FakeReplica sure(http::error_response(absl::UnavailableError("it was not made")));
+  for (const std::vector<std::string>& endpoints :
+       {std::vector{unsure.url(), sure.url()}, {sure.url(), unsure.url()}}) {
+    ApiClient client = ApiClient::create({.endpoints = endpoints, .patience = 500ms}).value();
+    EXPECT_EQ(client.delete_group("acme").status(), absl::UnavailableError("it may be saved"));
+  }
 }
 
 TEST(ApiClient, DoesNotTakeAStrangersAnswerForSuccess) {

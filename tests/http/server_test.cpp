@@ -134,7 +134,11 @@ TEST_F(HttpServer, TurnsAwayConnectionsPastTheLimit) {
 
 TEST_F(HttpServer, RefusesCallsPastTheRateAndTheMemory) {
   options.limits.body_bytes_in_flight = 4;
+  router.add({"GET", "/large", Access::kPublic, [](const Request&, const Reply& reply) {
+                reply({.render = [] { return std::string(1'000'000, 'x'); }});
+              }});
   start();
+  EXPECT_EQ(send({.method = "GET", .path = "/large"})->status, 429);
   EXPECT_EQ(send(put("pen", "1234"))->status, 200);
   EXPECT_EQ(send(put("pen", "12345"))->status, 429);
   options.limits.calls_per_second = 0;
