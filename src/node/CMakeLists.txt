@@ -1,1 +1,4 @@
-tidegate_component(node LINK tidegate_config tidegate_consensus tidegate_lease tidegate_packet tidegate_police tidegate_slices)
+tidegate_component(node
+  LINK tidegate_config tidegate_consensus tidegate_lease tidegate_packet tidegate_police tidegate_slices
+  TEST_LINK tidegate_client tidegate_cluster)
+tidegate_test_needs_program(node)

@@ -15,6 +15,7 @@ namespace tidegate {
 namespace {
 
 constexpr Duration kRosterCheckGap = 50ms;
+constexpr Duration kForkRetryGap = 50ms;
 
 std::optional<Duration> age(Instant now, Instant then) {
   return then == kLongAgo ? std::nullopt : std::optional(now - then);
@@ -37,7 +38,8 @@ class AllocatorNode::Parts {
         replica(now, options, std::move(contents), disk, config, outbox),
         feed(config, outbox),
         lease(now, options.self, options.seed, outbox),
-        slices(options.self, outbox) {}
+        slices(options.self, outbox),
+        next_fork(options.trust_disk ? now : kNever) {}
 
   // Consensus also moves on disk completions, which do not pass through this node.
   [[nodiscard]] bool is_behind_consensus() const {
@@ -108,12 +110,24 @@ class AllocatorNode::Parts {
     submit(now, command, [this](Instant, const auto&) { roster_step_in_flight = false; });
   }
 
+  [[nodiscard]] Instant fork_deadline() const { return current ? next_fork : kNever; }
+
+  void fork(Instant now) {
+    next_fork = kNever;
+    submit(now, fork_command(), [this](Instant then, const auto& result) {
+      if (!result.ok()) next_fork = then + kForkRetryGap;
+    });
+  }
+
   NodeId id;
   ConfigMachine config;
   consensus::Replica replica;
   FeedService feed;
   LeaseService lease;
   SliceService slices;
+
+  // After a start on a trusted disk, servers may be ahead of the log, and must be made to load it afresh.
+  Instant next_fork;
 
   // What the other parts have been told of consensus.
   std::uint64_t applied_version = 0;
@@ -158,6 +172,7 @@ void AllocatorNode::receive(Instant now, NodeId from, const wire::Envelope& mess
 void AllocatorNode::tick(Instant now) {
   Parts& parts = *parts_;
   parts.follow_consensus(now);
+  if (now >= parts.fork_deadline()) parts.fork(now);
   if (now >= parts.roster_deadline()) parts.keep_roster(now);
   if (now >= parts.replicas_settle) {
     for (auto& [command, done] : std::exchange(parts.held_changes, {}))
@@ -175,7 +190,7 @@ Instant AllocatorNode::next_deadline() const {
   const Parts& parts = *parts_;
   if (parts.is_behind_consensus()) return kLongAgo;
   return std::min({parts.replica.next_deadline(), parts.lease.next_deadline(), parts.feed.next_deadline(),
-                   parts.slices.next_deadline(), parts.roster_deadline(),
+                   parts.slices.next_deadline(), parts.roster_deadline(), parts.fork_deadline(),
                    parts.held_changes.empty() ? kNever : parts.replicas_settle});
 }
 
