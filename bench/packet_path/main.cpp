@@ -7,7 +7,7 @@
 
 #include <algorithm>
 #include <array>
-#include <chrono>
+#include <ctime>
 #include <set>
 #include <string>
 #include <vector>
@@ -17,8 +17,6 @@
 
 namespace tidegate::bench {
 namespace {
-
-using Clock = std::chrono::steady_clock;
 
 constexpr std::array kShapes = {
     Shape{.name = "ipv4-uniform"},
@@ -37,6 +35,14 @@ constexpr int kWarmUpRounds = 1;
 constexpr int kRounds = 5;
 constexpr std::size_t kBlock = 8 * kBatch;
 
+// Leaves out the time that other programs have the core. Reading it adds about a nanosecond a packet to each
+// column.
+Duration cpu_time() {
+  timespec time{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
+}
+
 struct Contender {
   const char* name;
   std::unique_ptr<Path> path;
@@ -52,15 +58,15 @@ struct Contender {
     std::array<Charge, kBlock> charges;
     for (std::size_t first = 0; first < packets.size(); first += kBlock) {
       std::ranges::copy(packets.subspan(first, kBlock), headers.begin());
-      const auto start = Clock::now();
+      const auto start = cpu_time();
       for (std::size_t i = 0; i < kBlock; i += kBatch) {
         path->classify(std::span(headers).subspan(i, kBatch), std::span(charges).subspan(i, kBatch));
       }
-      const auto middle = Clock::now();
+      const auto middle = cpu_time();
       for (std::size_t i = 0; i < kBlock; i += kBatch) {
         forwarded += path->police(now += kBatch * kPacketGap, std::span(charges).subspan(i, kBatch));
       }
-      policing += Clock::now() - middle;
+      policing += cpu_time() - middle;
       classifying += middle - start;
       for (const Charge charge : charges)
         checksum = (checksum * 31 + charge.source) * 31 + charge.destination;
