@@ -43,7 +43,7 @@ class PolicedPath : public Path {
     }
     policer_.sent(now);
     while (policer_.has_reports()) std::ignore = policer_.next_report(now);
-    while (policer_.has_asks()) std::ignore = policer_.next_ask(now, false);
+    while (policer_.asking_since() != kNever) std::ignore = policer_.next_ask(now, false);
     return static_cast<std::size_t>(forwarded);
   }
 
