@@ -58,7 +58,12 @@ class DemandMeter {
     std::erase_if(active_, [&](std::uint32_t row) { return rows[row].end <= segment.span.from; });
     for (const std::uint32_t row : active_) {
       const Tenures& tenures = run_.contract.tenures(row, account_.direction);
-      if (acknowledged_group(tenures, segment.span.from) == account_.group) add(rows[row], segment);
+      if (acknowledged_group(tenures, segment.span.from) != account_.group) continue;
+      const double before = segment.demand;
+      add(rows[row], segment);
+      const std::uint32_t other =
+          acknowledged_group(run_.contract.tenures(row, opposite(account_.direction)), segment.span.from);
+      if (other != kNone) segment.shared[other] += segment.demand - before;
     }
     double even_split = 0;
     for (const std::uint16_t server : carrying_) {
@@ -119,6 +124,18 @@ std::vector<Segment> find_segments(const Run& run, const Account& account) {
     meter.measure(segments.back());
   }
   return segments;
+}
+
+Spans find_hampered(const Segment& segment, const Account& other) {
+  const double shared = segment.shared.at(other.group);
+  Spans hampered;
+  for (const Segment& theirs : other.segments) {
+    if (theirs.span.within(segment.span).empty()) continue;
+    const bool room = !exceeds(theirs.demand - shared + std::min(shared, segment.cap), theirs.cap);
+    hampered.add({theirs.span.from, (room ? theirs.settled : std::max(theirs.settled, theirs.span.until)) +
+                                        kTimeToFloor - kWindow});
+  }
+  return hampered;
 }
 
 std::vector<Phase> find_phases(const Account& account) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <span>
 #include <vector>
 
@@ -26,7 +27,7 @@ struct Sample {
   bool reachable : 1 = false;
   bool prompt : 1 = false;
   bool ideal : 1 = false;      // The ideal policer passes it.
-  bool demand : 1 = false;     // Its other group's cap is not the only thing in its way.
+  bool shared : 1 = false;     // Its other address is in a group too, or may be.
   bool uncertain : 1 = false;  // Its address is changing group, so it is not scored.
   bool joined : 1 = false;  // A change brought its address into this group, and is the last that may apply.
 
@@ -45,6 +46,7 @@ struct Segment {
   double packet_rate = 0;
   std::uint32_t servers = 0;
   bool even_split_fails = false;
+  std::map<std::uint32_t, double> shared;  // The demand that has its other address in a group, by that group.
 
   [[nodiscard]] double load() const { return demand / cap; }
 };
@@ -67,6 +69,8 @@ struct Account {
   std::vector<Sample> samples;  // In order of sending. None was lost by the harness.
   std::vector<Segment> segments;
   std::vector<Phase> phases;
+  Spans
+      hampered;  // When another group's cap may be what holds back the packets that it shares with this one.
 
   [[nodiscard]] double cap(const Setting& setting) const {
     return bytes_per_second(setting.limits.cap(direction));
@@ -106,5 +110,9 @@ struct Account {
 
 [[nodiscard]] std::vector<Segment> find_segments(const Run& run, const Account& account);
 [[nodiscard]] std::vector<Phase> find_phases(const Account& account);
+
+// When, during `segment`, the cap of `other` has no room for all that the segment's own cap would pass of
+// their shared demand, or has not had time to recover from a disturbance.
+[[nodiscard]] Spans find_hampered(const Segment& segment, const Account& other);
 
 }  // namespace tidegate::audit

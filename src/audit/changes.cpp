@@ -152,10 +152,9 @@ void check_removals(const Run& run, std::span<const std::uint32_t> rows,
   if (std::ranges::none_of(rows, changes_group)) return;
   std::map<const TimedChange*, Released> by_change;
   for (const PacketRecord& packet : packets) {
-    for (const auto& [direction, opposite] : {std::pair{Direction::kIngress, Direction::kEgress},
-                                              std::pair{Direction::kEgress, Direction::kIngress}}) {
+    for (const Direction direction : kDirections) {
       const Tenures& tenures = run.contract.tenures(packet.row, direction);
-      const Tenures& far_end = run.contract.tenures(packet.row, opposite);
+      const Tenures& far_end = run.contract.tenures(packet.row, opposite(direction));
       if (far_end.size() > 1 || far_end.front().group != kNone) continue;
       for (std::size_t i = 1; i < tenures.size(); ++i) {
         if (tenures[i].group != kNone) continue;

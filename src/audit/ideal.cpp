@@ -6,8 +6,6 @@
 namespace tidegate::audit {
 namespace {
 
-constexpr std::array<Direction, 2> kDirections = {Direction::kIngress, Direction::kEgress};
-
 template <typename Visit>
 void for_each_cap(const Run& run, std::uint32_t row, Visit visit) {
   for (const Direction direction : kDirections) {
@@ -37,6 +35,7 @@ class Replay {
       account.segments = find_segments(run, account);
       account.phases = find_phases(account);
     }
+    for (Account& account : accounts_) note_hampered(account);
     segments_.resize(accounts_.size());
   }
 
@@ -51,7 +50,7 @@ class Replay {
     for (std::size_t d = 0; d < sides.size(); ++d) {
       if (sides[d].slot == kNone) continue;
       if (sample.ideal) buckets_[sides[d].slot].take(packet.bytes);
-      sample.demand = sides[1 - d].has_room || !sides[d].has_room;
+      sample.shared = sides[1 - d].capped;
       sample.joined = sides[d].joined;
       accounts_[sides[d].slot].samples.push_back(sample);
     }
@@ -67,10 +66,20 @@ class Replay {
     std::uint32_t slot = kNone;  // None unless the address is surely in a group.
     bool has_room = true;
     bool joined = false;
+    bool capped = false;  // It is in a group, or may be.
   };
 
   [[nodiscard]] std::uint32_t slot(CapId cap) const {
     return static_cast<std::uint32_t>(std::ranges::lower_bound(caps_, cap) - caps_.begin());
+  }
+
+  void note_hampered(Account& account) const {
+    for (const Segment& segment : account.segments) {
+      for (const auto& [group, demand] : segment.shared) {
+        account.hampered.add(
+            find_hampered(segment, accounts_[slot(cap_id(group, opposite(account.direction)))]));
+      }
+    }
   }
 
   Side look_up(const Sample& sample, Direction direction) {
@@ -78,7 +87,7 @@ class Replay {
     const auto possible = all.size() == 1 ? std::span(all) : possible_tenures(all, sample.packet);
     if (possible.size() > 1) {
       add_uncertain(sample, possible, direction);
-      return {};
+      return {.capped = true};
     }
     if (possible.front().group == kNone) return {};
     const std::uint32_t at = slot(cap_id(possible.front().group, direction));
@@ -86,7 +95,7 @@ class Replay {
     std::size_t& segment = segments_[at];
     while (segment + 1 < segments.size() && segments[segment].span.until <= sample.sent()) ++segment;
     buckets_[at].refill(sample.sent(), segments[segment].cap);
-    return {at, buckets_[at].has(sample.packet.bytes), possible.front().made_by != nullptr};
+    return {at, buckets_[at].has(sample.packet.bytes), possible.front().made_by != nullptr, true};
   }
 
   void add_uncertain(Sample sample, std::span<const Tenure> possible, Direction direction) {

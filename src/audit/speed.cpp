@@ -12,13 +12,21 @@ constexpr double kWindowPacketsPerServer = 20;
 constexpr Duration kLookAhead = 1s;
 constexpr Duration kRecoveryStep = 1ms;
 
-// Sums of rates are rounded, and demand exactly at the cap is not above it.
 bool owes_floor(const Run& run, const Segment& segment) {
-  return segment.prompt_demand > segment.cap * (1 + 1e-9) && run.fleet.floor_owed.contains(segment.settled);
+  return exceeds(segment.prompt_demand, segment.cap) && run.fleet.floor_owed.contains(segment.settled);
 }
 
 Span floor_starts(const Segment& segment) {
   return {segment.settled + kTimeToFloor - kWindow, segment.span.until - kWindow + 1ns};
+}
+
+// The starts of the seconds in which the packets really sent were over the cap.
+Spans starts_over_cap(const Series& demand, const Segment& segment) {
+  Spans over_cap;
+  demand.slide(floor_starts(segment), kWindow, [&](Span starts, std::uint64_t bytes) {
+    if (static_cast<double>(bytes) > segment.cap) over_cap.add(starts);
+  });
+  return over_cap;
 }
 
 Duration short_window(const Segment& segment, const Series& ideal) {
@@ -57,17 +65,20 @@ void check_floor(const Run& run, const Account& account, Findings& findings) {
   };
   if (std::ranges::none_of(account.segments, scored)) return;
   const Series demand =
-      account.departures([](const Sample& sample) { return sample.prompt && sample.demand; });
+      account.departures([](const Sample& sample) { return sample.prompt && !sample.uncertain; });
+  const Series own_demand = account.departures([&](const Sample& sample) {
+    return !account.hampered.empty() && sample.prompt && !sample.uncertain && !sample.shared;
+  });
+  Spans hampered_starts;
+  for (const Span span : account.hampered) hampered_starts.add({span.from - kWindow + 1ns, span.until});
   // Packets that are changing group use up the cap too, so they count here although they are not demand.
   const Series forwarded = account.arrivals([](const Sample&) { return true; });
   double lowest = std::numeric_limits<double>::infinity();
   Duration lowest_at{};
   for (const Segment& segment : account.segments) {
     if (!scored(segment)) continue;
-    Spans over_cap;
-    demand.slide(floor_starts(segment), kWindow, [&](Span starts, std::uint64_t bytes) {
-      if (static_cast<double>(bytes) > segment.cap) over_cap.add(starts);
-    });
+    Spans over_cap = starts_over_cap(demand, segment).within(hampered_starts.gaps(segment.span));
+    over_cap.add(starts_over_cap(own_demand, segment));
     for (const Span span : over_cap) {
       findings.floor_scored.add({span.from, span.until - 1ns + kWindow});
       for (const Phase& phase : account.phases) {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <array>
+
 #include "base/group.h"
 #include "base/time.h"
 
@@ -31,5 +33,14 @@ inline constexpr Duration kForever = kNever.time_since_epoch();
 [[nodiscard]] constexpr double bytes_per_second(Rate rate) {
   return static_cast<double>(rate.bits_per_second) / 8;
 }
+
+// Sums of rates are rounded, and a rate exactly at a cap is not above it.
+[[nodiscard]] constexpr bool exceeds(double rate, double cap) { return rate > cap * (1 + 1e-9); }
+
+[[nodiscard]] constexpr Direction opposite(Direction direction) {
+  return direction == Direction::kIngress ? Direction::kEgress : Direction::kIngress;
+}
+
+inline constexpr std::array<Direction, 2> kDirections = {Direction::kIngress, Direction::kEgress};
 
 }  // namespace tidegate::audit

@@ -180,7 +180,7 @@ absl::Status add_outside_faults(const scenario::Scenario& scenario, const std::f
   std::vector<audit::FaultRecord>& faults = evidence.history.faults;
   const auto problems = csv::read_table(text, kColumns, [&](const csv::Row& row) {
     auto record = parse_outside_fault(scenario, row, scenario::to_millis(Duration{evidence.started_unix_ns}));
-    if (record.ok()) faults.push_back(*std::move(record));
+    if (record.ok()) faults.push_back(*record);
     return record.status();
   });
   if (!problems.empty())

@@ -20,7 +20,7 @@ void Notebook::complain(std::string reason) {
   complaints_.push_back(std::move(reason));
 }
 
-void Notebook::announce(std::string_view line) {
+void Notebook::announce(std::string_view line) const {
   if (!quiet_) std::fputs(fmt::format("{}{}\n", terminal_ ? kEraseLine : "", line).c_str(), stderr);
 }
 

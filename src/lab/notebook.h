@@ -23,7 +23,7 @@ class Notebook {
   // Notes a reason why the run is invalid.
   void complain(std::string reason);
 
-  void announce(std::string_view line);
+  void announce(std::string_view line) const;
 
   // A line that the next one replaces. Unless it goes to a terminal, only every fifth is shown.
   void show_status(std::string_view line);

@@ -159,6 +159,25 @@ TEST(Figures, APacketBetweenTwoGroupsIsOwedOnlyWhatBothCapsAllow) {
   EXPECT_EQ(run.limit([](Duration) { return 8; }).breaches.at(0).place.group, "small");
 }
 
+TEST(Promises, NoFloorIsOwedOnPacketsThatAnotherBusyCapMayHoldBack) {
+  PlantedRun run;
+  run.add_busy_group();
+  const std::uint32_t sender = run.script.add_group("sender", mbps(30));
+  run.scenario.rows[0].source = run.script.member(sender, 0).base;
+  scenario::Row rival = run.scenario.rows[0];
+  rival.destination = Address::ipv4(1);
+  rival.end = 6s;
+  run.scenario.rows.push_back(rival);
+  const auto share_equally_until = [&](Duration until) {
+    std::array<Limiter, 2> rows;
+    return run.forward([&](const TimedPacket& packet) {
+      return rows.at(packet.row).pass(packet, packet.at < until ? 15e6 : 20e6);
+    });
+  };
+  EXPECT_THAT(broken(share_equally_until(7s)), IsEmpty());
+  EXPECT_THAT(broken(share_equally_until(8s)), ElementsAre(Promise::kFloor));
+}
+
 TEST(Figures, PacketsThatTheHarnessLostAreNotOwed) {
   PlantedRun run;
   run.add_busy_group();
