@@ -123,6 +123,9 @@ void Keeper::start_requested() {
 void Keeper::become(NodeId node) const {
   prctl(PR_SET_PDEATHSIG, SIGKILL);
   if (getppid() != claim_.memory->keeper) _exit(1);
+  // Linux divides the processors among sessions first, where it can. With a session of its own, an allocator
+  // is not one thread among a hundred servers'.
+  if (node.role == Role::kAllocator) setsid();
   fcntl(claim_.descriptor.get(), F_SETFD, 0);
   dup2(STDOUT_FILENO, STDIN_FILENO);  // /dev/null in place of the lifeline.
   const int log = open(layout_.log(node).c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0600);

@@ -1,4 +1,5 @@
 #include <spdlog/spdlog.h>
+#include <sys/resource.h>
 
 #include <optional>
 
@@ -19,6 +20,7 @@ namespace tidegate {
 namespace {
 
 constexpr Duration kReviewInterval = 100ms;
+constexpr int kLoopNiceness = -15;
 
 class AllocatorDaemon {
  public:
@@ -100,6 +102,8 @@ absl::Status AllocatorDaemon::open_admin_port(const RegionFile& file, const Regi
 }
 
 absl::Status AllocatorDaemon::run() {
+  // Every lease in the region waits on this thread. On Linux this raises it alone, if the process may.
+  setpriority(PRIO_PROCESS, 0, kLoopNiceness);
   while (!process_.stop_requested() && node_->replica().failure().ok()) turn(kNever);
   TIDEGATE_TRY(node_->replica().failure());
   spdlog::info("stopping: handing leadership over");
