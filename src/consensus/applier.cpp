@@ -97,8 +97,8 @@ void Applier::save(Blob snapshot, const wire::SnapshotHeader& header, std::funct
                       });
 }
 
-void Applier::install(Blob snapshot) {
-  if (!busy_ && !to_restore_) decode(std::move(snapshot), false);
+void Applier::install(Instant now, Blob snapshot) {
+  if (can_install(now)) decode(std::move(snapshot), false);
 }
 
 void Applier::decode(Blob snapshot, bool from_disk) {

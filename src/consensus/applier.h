@@ -21,9 +21,9 @@ class Applier {
   void tick(Instant now);
   [[nodiscard]] Instant next_deadline() const;
 
-  // Saves a snapshot from another replica and jumps to it. Ignored while busy().
-  void install(Blob snapshot);
-  [[nodiscard]] bool busy() const { return busy_; }
+  // Saves a snapshot from another replica and jumps to it. Ignored unless can_install().
+  void install(Instant now, Blob snapshot);
+  [[nodiscard]] bool can_install(Instant now) const { return !busy_ && !to_restore_ && now >= retry_at_; }
 
   // The present state, sealed.
   void export_state(Replica::Result done);

@@ -245,8 +245,9 @@ void RaftAdapter::append(Instant now, EntryKind kind, std::string data) {
 void RaftAdapter::adopt_snapshot(Instant now, const wire::SnapshotHeader& header) {
   log_.adopt_snapshot(header);
   if (!raft_) return;
-  const bool continuous = log_.first_index() <= log_.snapshot().index;
-  if (continuous) {
+  // libraft cannot drop entries that it does not have, or has not been told are stored.
+  const Index first = log_.first_index();
+  if (first <= log_.snapshot().index && first <= raft_->stored_index() + 1) {
     raft_->snapshot_taken(now);
   } else {
     restart(now);

@@ -222,7 +222,7 @@ void Replica::Core::receive_from_replica(Instant now, NodeIndex from, const Mess
       break;
     case Message::kSnapshotChunk:
       if (Blob snapshot = receiver_.on_chunk(now, from, message.snapshot_chunk()))
-        applier_.install(std::move(snapshot));
+        applier_.install(now, std::move(snapshot));
       break;
     case Message::kReadAnswer:
       calls_.on_read_answer(message.read_answer());
@@ -257,7 +257,7 @@ void Replica::Core::on_snapshot_offer(Instant now, NodeIndex from, const wire::S
   if (!raft_.hear_leader(now, from, offer.term())) return;
   if (log_.holds(position_of(offer.position()))) {
     raft_.acknowledge(from, offer.position().index());
-  } else if (!applier_.busy()) {
+  } else if (applier_.can_install(now)) {
     receiver_.on_offer(now, from);
   }
 }
@@ -343,6 +343,9 @@ ReplicaStatus Replica::Core::status() const {
                        .applied_index = applier_.applied(),
                        .snapshot_index = log_.snapshot().index,
                        .leader_changes = leader_changes_};
+  if (status.problem.empty() && options_.trust_disk) {
+    status.problem = "old disks go unchecked; restart without --trust-disk once every replica is back";
+  }
   if (raft_.is_candidate()) status.phase = "candidate";
   if (raft_.is_leader()) status.phase = "leader";
   const wire::WitnessSet witnesses = witness_set_of(log_.witnesses_entry(log_.stable()));
