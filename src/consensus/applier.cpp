@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "absl/strings/str_cat.h"
+#include "base/status.h"
 #include "consensus/snapshot_format.h"
 
 namespace tidegate::consensus {
@@ -105,23 +106,21 @@ void Applier::decode(Blob snapshot, bool from_disk) {
   busy_ = true;
   auto decoding = std::make_shared<Decoding>(Decoding{.bytes = std::move(snapshot)});
   const auto job = [decoding, &machine = std::as_const(machine_)]() -> absl::Status {
-    absl::StatusOr<OpenedSnapshot> opened = open_snapshot(*decoding->bytes);
-    if (!opened.ok()) return opened.status();
-    decoding->header = std::move(opened->header);
-    auto state = machine.decode(opened->state);
-    if (state.ok()) decoding->state = *std::move(state);
-    return state.status();
+    TIDEGATE_ASSIGN(OpenedSnapshot opened, open_snapshot(*decoding->bytes));
+    decoding->header = std::move(opened.header);
+    TIDEGATE_ASSIGN(decoding->state, machine.decode(opened.state));
+    return absl::OkStatus();
   };
   disk_.offload(job, [this, decoding, from_disk](Instant, const absl::Status& status) {
     const bool is_news = status.ok() && decoding->header.position().index() > log_.stable();
     if (is_news && !from_disk) {
-      save(decoding->bytes, decoding->header, [this, decoding] { restore(decoding); });
+      save(decoding->bytes, decoding->header, [this, decoding] { restore(std::move(*decoding)); });
       return;
     }
     busy_ = false;
     if (status.ok() && from_disk) {
       snapshot_bytes_ = decoding->bytes->size();
-      restore(decoding);
+      restore(std::move(*decoding));
     } else if (!status.ok()) {
       (from_disk ? failure_ : save_status_) =
           absl::DataLossError(absl::StrCat("cannot load a snapshot: ", status.message()));
@@ -129,16 +128,16 @@ void Applier::decode(Blob snapshot, bool from_disk) {
   });
 }
 
-void Applier::restore(std::shared_ptr<Decoding> decoding) {
-  const Position position = position_of(decoding->header.position());
+void Applier::restore(Decoding decoding) {
+  const Position position = position_of(decoding.header.position());
   if (position.index > applied_) {
-    machine_.restore(*decoding->state);
+    machine_.restore(*decoding.state);
     applied_ = position.index;
     bytes_since_snapshot_ = 0;
     calls_.on_snapshot(position.term);
   }
   // The job takes what is large, so that it is freed on the other thread.
-  auto spent = std::make_shared<Decoding>(std::move(*decoding));
+  auto spent = std::make_shared<Decoding>(std::move(decoding));
   disk_.offload([spent = std::move(spent)] { return absl::OkStatus(); }, [](Instant, const absl::Status&) {});
 }
 

@@ -45,7 +45,7 @@ class Applier {
   void take_snapshot();
   void decode(Blob snapshot, bool from_disk);
   void save(Blob snapshot, const wire::SnapshotHeader& header, std::function<void()> then);
-  void restore(std::shared_ptr<Decoding> decoding);
+  void restore(Decoding decoding);
   [[nodiscard]] bool can_apply() const;
   [[nodiscard]] Instant snapshot_due_at() const;
 

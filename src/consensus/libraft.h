@@ -9,8 +9,10 @@
 #include "consensus/link.h"
 #include "consensus/log.h"
 
+// NOLINTBEGIN(readability-identifier-naming)
 struct raft;
 struct raft_event;
+// NOLINTEND(readability-identifier-naming)
 
 namespace tidegate::consensus {
 

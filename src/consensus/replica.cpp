@@ -49,7 +49,7 @@ Recovered recover(DiskContents contents) {
 // Owns the parts and passes messages between them.
 class Replica::Core {
  public:
-  Core(Instant now, ReplicaOptions options, Recovered recovered, Disk& disk, StateMachine& machine,
+  Core(Instant now, ReplicaOptions options, const Recovered& recovered, Disk& disk, StateMachine& machine,
        Outbox& outbox)
       : options_(std::move(options)),
         machine_(machine),

@@ -37,9 +37,7 @@ std::uint64_t hash(const std::array<std::uint64_t, 3>& numbers, std::string_view
   return XXH3_64bits_withSeed(data.data(), data.size(), XXH3_64bits(numbers.data(), sizeof numbers));
 }
 
-std::uint64_t checksum(const HardState& state) {
-  return hash({state.term, state.voted_for, state.stable});
-}
+std::uint64_t checksum(const HardState& state) { return hash({state.term, state.voted_for, state.stable}); }
 
 std::uint64_t checksum(Index index, const Entry& entry) {
   return hash({index, entry.term, static_cast<std::uint64_t>(entry.kind)}, *entry.data);

@@ -17,47 +17,47 @@ class WorldTest : public testing::Test {
 
   World& begin(WorldOptions options = {}) {
     TearDown();
-    world_ = std::make_unique<World>(options);
-    leader_ = world_->settle();
-    EXPECT_GE(leader_, 0) << world_->describe();
-    first_ = (leader_ + 1) % options.replicas;
-    second_ = (leader_ + 2) % options.replicas;
-    return *world_;
+    subject = std::make_unique<World>(options);
+    leader = subject->settle();
+    EXPECT_GE(leader, 0) << subject->describe();
+    first = (leader + 1) % options.replicas;
+    second = (leader + 2) % options.replicas;
+    return *subject;
   }
 
   void TearDown() override {
-    if (world_) {
-      EXPECT_THAT(world_->violations(), testing::IsEmpty());
+    if (subject) {
+      EXPECT_THAT(subject->violations(), testing::IsEmpty());
     }
   }
 
   testing::AssertionResult writes(int replica, int count = 1, const std::string& command = {}) {
     for (int i = 0; i < count; ++i) {
-      const World::Outcome outcome = world_->submit(replica, command);
-      if (!world_->succeeds(outcome)) {
+      const World::Outcome outcome = subject->submit(replica, command);
+      if (!subject->succeeds(outcome)) {
         return testing::AssertionFailure() << outcome->value_or(absl::UnknownError("no answer")) << "\n"
-                                           << world_->describe();
+                                           << subject->describe();
       }
     }
     return testing::AssertionSuccess();
   }
 
   testing::AssertionResult becomes_current(int replica, Duration limit) {
-    if (world_->run_until([&] { return world_->replica(replica).is_current(); }, limit))
+    if (subject->run_until([&] { return subject->replica(replica).is_current(); }, limit))
       return testing::AssertionSuccess();
-    return testing::AssertionFailure() << world_->describe();
+    return testing::AssertionFailure() << subject->describe();
   }
 
   void restart_on(int replica, DiskContents contents) {
-    world_->kill(a(replica));
-    world_->disk(replica) = std::move(contents);
-    world_->start(a(replica));
+    subject->kill(a(replica));
+    subject->disk(replica) = std::move(contents);
+    subject->start(a(replica));
   }
 
-  std::unique_ptr<World> world_;
-  int leader_ = 0;
-  int first_ = 0;  // Followers.
-  int second_ = 0;
+  std::unique_ptr<World> subject;
+  int leader = 0;
+  int first = 0;  // Followers.
+  int second = 0;
 };
 
 }  // namespace tidegate::consensus

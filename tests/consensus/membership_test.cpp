@@ -9,22 +9,22 @@ class MembershipTest : public WorldTest {
   testing::AssertionResult changes_to(const std::string& digits, int via) {
     std::vector<NodeId> next;
     for (const char digit : digits) next.push_back(a(digit - '0'));
-    if (const absl::Status status = world_->replica(via).check_replica_change(next); !status.ok()) {
+    if (const absl::Status status = subject->replica(via).check_replica_change(next); !status.ok()) {
       return testing::AssertionFailure() << status;
     }
     testing::AssertionResult result = writes(via, 1, "next " + digits);
-    for (int i = 0; result && i < 100 && !world_->machine(via).region().next_replicas.empty(); ++i) {
+    for (int i = 0; result && i < 100 && !subject->machine(via).region().next_replicas.empty(); ++i) {
       result = writes(via);
-      world_->run_for(20ms);
+      subject->run_for(20ms);
     }
-    world_->run_for(200ms);
-    if (result && voters(via) != digits) return testing::AssertionFailure() << world_->describe();
+    subject->run_for(200ms);
+    if (result && voters(via) != digits) return testing::AssertionFailure() << subject->describe();
     return result;
   }
 
   std::string voters(int replica) {
     std::string digits;
-    for (const MemberStatus& member : world_->replica(replica).status().members) {
+    for (const MemberStatus& member : subject->replica(replica).status().members) {
       digits += std::to_string(member.id.index) + (member.voter ? "" : "?");
     }
     return digits;
@@ -38,26 +38,26 @@ class MembershipTest : public WorldTest {
 
 TEST_F(MembershipTest, ReplacesADeadReplicaByRemovingItFirst) {
   World& world = begin({.snapshot_after_bytes = 4000});
-  world.kill(a(second_));
-  ASSERT_TRUE(writes(leader_, 100));
+  world.kill(a(second));
+  ASSERT_TRUE(writes(leader, 100));
   world.run_for(300ms);
-  EXPECT_THAT(world.replica(first_).check_replica_change({a(0), a(1), a(2), a(3)}).ToString(),
+  EXPECT_THAT(world.replica(first).check_replica_change({a(0), a(1), a(2), a(3)}).ToString(),
               testing::HasSubstr("remove a dead replica first"));
-  EXPECT_TRUE(changes_to(without("012", second_), first_));
+  EXPECT_TRUE(changes_to(without("012", second), first));
   world.start(a(3));
-  EXPECT_TRUE(changes_to(without("0123", second_), first_));
+  EXPECT_TRUE(changes_to(without("0123", second), first));
 
-  world.kill(a(leader_));
+  world.kill(a(leader));
   EXPECT_TRUE(writes(3));
 }
 
 TEST_F(MembershipTest, RemovesTheLeaderAndTellsIt) {
   World& world = begin();
   world.start(a(3));
-  ASSERT_TRUE(changes_to("0123", first_));
-  ASSERT_TRUE(changes_to(without("0123", leader_), first_));
-  EXPECT_EQ(world.machine(leader_).region().replicas.size(), 3);
-  EXPECT_NE(world.leader(), leader_);
+  ASSERT_TRUE(changes_to("0123", first));
+  ASSERT_TRUE(changes_to(without("0123", leader), first));
+  EXPECT_EQ(world.machine(leader).region().replicas.size(), 3);
+  EXPECT_NE(world.leader(), leader);
 }
 
 TEST_F(MembershipTest, GrowsFromOneAndShrinksBack) {
@@ -74,22 +74,22 @@ TEST_F(MembershipTest, GrowsFromOneAndShrinksBack) {
 
 TEST_F(MembershipTest, ANewcomerThatNeverComesGetsNoVote) {
   World& world = begin();
-  ASSERT_TRUE(writes(first_, 1, "next 0123"));
+  ASSERT_TRUE(writes(first, 1, "next 0123"));
   world.run_for(2s);
-  EXPECT_EQ(voters(first_), "0123?");
-  EXPECT_FALSE(world.replica(first_).check_replica_change({a(0), a(1)}).ok());
-  EXPECT_TRUE(changes_to("012", first_));
+  EXPECT_EQ(voters(first), "0123?");
+  EXPECT_FALSE(world.replica(first).check_replica_change({a(0), a(1)}).ok());
+  EXPECT_TRUE(changes_to("012", first));
 }
 
 TEST_F(MembershipTest, RefusesAStepThatWouldLoseTheMajority) {
   World& world = begin();
-  world.kill(a(second_));
+  world.kill(a(second));
   world.run_for(300ms);
-  for (const int asked : {leader_, first_}) {
+  for (const int asked : {leader, first}) {
     const Replica& replica = world.replica(asked);
-    EXPECT_THAT(replica.check_replica_change({a(leader_), a(second_)}).ToString(),
+    EXPECT_THAT(replica.check_replica_change({a(leader), a(second)}).ToString(),
                 testing::HasSubstr("only 1 of the 2"));
-    EXPECT_TRUE(absl::IsInvalidArgument(replica.check_replica_change({a(leader_), a(first_), a(3)})));
+    EXPECT_TRUE(absl::IsInvalidArgument(replica.check_replica_change({a(leader), a(first), a(3)})));
     EXPECT_TRUE(absl::IsInvalidArgument(replica.check_replica_change({})));
   }
 }

@@ -64,50 +64,50 @@ Message grant(Term term, bool pre_vote) {
 class RaftAdapterTest : public testing::Test, Outbox, Disk {
  protected:
   void begin(std::vector<Entry> entries, Position floor = {}) {
-    log_ = std::make_unique<Log>(DiskContents{.state = {.term = kTerm}, .entries = std::move(entries)},
-                                 wire::SnapshotHeader{}, static_cast<Disk&>(*this));
-    raft_ = std::make_unique<RaftAdapter>(1, *log_, link_);
-    raft_->admit(now_, floor);
+    log = std::make_unique<Log>(DiskContents{.state = {.term = kTerm}, .entries = std::move(entries)},
+                                wire::SnapshotHeader{}, static_cast<Disk&>(*this));
+    raft = std::make_unique<RaftAdapter>(1, *log, link);
+    raft->admit(now, floor);
     sync();
   }
 
   void sync() {
-    log_->flush(now_);
-    if (written_) std::exchange(written_, nullptr)(now_, absl::OkStatus());
-    raft_->tick(now_);
+    log->flush(now);
+    if (written_) std::exchange(written_, nullptr)(now, absl::OkStatus());
+    raft->tick(now);
   }
 
   void wait(Duration span) {
-    for (const Instant end = now_ + span; now_ < end; now_ += 1ms) sync();
+    for (const Instant end = now + span; now < end; now += 1ms) sync();
   }
 
   // Returns the last message that this causes, if any.
   Message deliver(NodeIndex from, const Message& message) {
-    sent_.clear();
-    raft_->receive(now_, from, message);
+    sent.clear();
+    raft->receive(now, from, message);
     sync();
-    return sent_.empty() ? Message{} : sent_.back();
+    return sent.empty() ? Message{} : sent.back();
   }
 
   void stand() {
-    while (!raft_->is_candidate()) wait(1ms);
-    deliver(1, grant(log_->term() + 1, true));
+    while (!raft->is_candidate()) wait(1ms);
+    deliver(1, grant(log->term() + 1, true));
   }
 
   void lead() {
     stand();
-    deliver(1, grant(log_->term(), false));
-    ASSERT_TRUE(raft_->is_leader());
+    deliver(1, grant(log->term(), false));
+    ASSERT_TRUE(raft->is_leader());
   }
 
-  Instant now_{1h};
-  Link link_{allocator_id(0), *this};
-  std::unique_ptr<Log> log_;
-  std::unique_ptr<RaftAdapter> raft_;
-  std::deque<Message> sent_;
+  Instant now{1h};
+  Link link{allocator_id(0), *this};
+  std::unique_ptr<Log> log;
+  std::unique_ptr<RaftAdapter> raft;
+  std::deque<Message> sent;
 
  private:
-  void send(NodeId, const wire::Envelope& message) override { sent_.push_back(message.consensus()); }
+  void send(NodeId, const wire::Envelope& message) override { sent.push_back(message.consensus()); }
   void write(DiskWrite, Done done) override { written_ = std::move(done); }
   void save_snapshot(Blob, Done) override { ADD_FAILURE(); }
   void load_snapshot(Loaded) override { ADD_FAILURE(); }
@@ -135,16 +135,16 @@ TEST_F(RaftAdapterTest, ALateAppendDoesNotLowerWhatIsStable) {
   begin({members({0, 1, 2}), command(2), command(2)});
   deliver(1, append(kTerm, {2, 3}, {}, 3));
   deliver(1, append(kTerm, {1, 1}, {}, 4));
-  EXPECT_EQ(log_->stable(), 3);
+  EXPECT_EQ(log->stable(), 3);
 }
 
 TEST_F(RaftAdapterTest, AVoteLeavesOnlyOnceItIsOnDisk) {
   begin({members({0, 1, 2})});
-  raft_->receive(now_, 1, vote(kTerm + 1, {1, 1}, false));
-  EXPECT_TRUE(sent_.empty());
+  raft->receive(now, 1, vote(kTerm + 1, {1, 1}, false));
+  EXPECT_TRUE(sent.empty());
   sync();
-  ASSERT_EQ(sent_.size(), 1);
-  EXPECT_TRUE(sent_[0].vote_result().granted());
+  ASSERT_EQ(sent.size(), 1);
+  EXPECT_TRUE(sent[0].vote_result().granted());
 }
 
 TEST_F(RaftAdapterTest, HelpsToReplaceASilentLeaderBeforeItsOwnTimeout) {
@@ -165,31 +165,31 @@ TEST_F(RaftAdapterTest, NeitherVotesNorStandsBehindItsFloor) {
   begin({members({0, 1, 2})}, {3, 7});
   EXPECT_FALSE(deliver(1, vote(kTerm + 1, {3, 6}, false)).vote_result().granted());
   wait(1s);
-  EXPECT_FALSE(raft_->is_candidate());
+  EXPECT_FALSE(raft->is_candidate());
   EXPECT_TRUE(deliver(1, vote(kTerm + 1, {3, 7}, false)).vote_result().granted());
 }
 
 TEST_F(RaftAdapterTest, ALatePreVoteDoesNotRaiseAFollowersTerm) {
   begin({members({0, 1, 2})});
   deliver(1, grant(kTerm + 1, true));
-  EXPECT_EQ(log_->term(), kTerm);
+  EXPECT_EQ(log->term(), kTerm);
 }
 
 TEST_F(RaftAdapterTest, ACutOffCandidateStopsRaisingItsTerm) {
   begin({members({0, 1, 2})});
   stand();
   wait(5s);
-  EXPECT_EQ(log_->term(), kTerm + 1);
+  EXPECT_EQ(log->term(), kTerm + 1);
 }
 
 TEST_F(RaftAdapterTest, ASoleVoterLeadsInANewTermAndNotBehindItsFloor) {
   begin({members({0})});
-  EXPECT_TRUE(raft_->is_leader());
-  EXPECT_GT(log_->term(), kTerm);
+  EXPECT_TRUE(raft->is_leader());
+  EXPECT_GT(log->term(), kTerm);
 
   begin({members({0})}, {3, 7});
   wait(1s);
-  EXPECT_FALSE(raft_->is_leader());
+  EXPECT_FALSE(raft->is_leader());
   EXPECT_TRUE(deliver(1, vote(kTerm + 1, {3, 7}, false)).vote_result().granted());
 }
 
@@ -198,44 +198,44 @@ TEST_F(RaftAdapterTest, ForgetsAMemberListThatWasNotFirstInItsAppend) {
   deliver(1, append(kTerm, {1, 1}, {command(kTerm), members({1, 2}, {0}, kTerm)}));
   deliver(2, append(kTerm + 1, {kTerm, 2}, {command(kTerm + 1)}));
   wait(2 * kElectionTimeout + 1ms);
-  EXPECT_TRUE(raft_->is_candidate());
+  EXPECT_TRUE(raft->is_candidate());
 }
 
 TEST_F(RaftAdapterTest, KeepsEachFollowersProgressWhenRolesChange) {
   begin({members({0, 1, 2}), command(2)});
   lead();
-  deliver(1, result(log_->term(), 3));
-  raft_->append(now_, EntryKind::kMembers, *members({0, 2}, {1}).data);
-  EXPECT_EQ(raft_->match_index(1), 3);
-  EXPECT_EQ(raft_->match_index(2), 0);
+  deliver(1, result(log->term(), 3));
+  raft->append(now, EntryKind::kMembers, *members({0, 2}, {1}).data);
+  EXPECT_EQ(raft->match_index(1), 3);
+  EXPECT_EQ(raft->match_index(2), 0);
 }
 
 TEST_F(RaftAdapterTest, ALateRefusalDoesNotSendTheLeaderBelowAMatch) {
   begin({members({0, 1, 2}), command(2), command(2)});
   lead();
-  deliver(1, result(log_->term(), 3));
-  deliver(1, result(log_->term(), 1, 4));
-  deliver(1, result(log_->term(), 1, 3));
+  deliver(1, result(log->term(), 3));
+  deliver(1, result(log->term(), 1, 4));
+  deliver(1, result(log->term(), 1, 3));
   wait(100ms);
-  for (const Message& message : sent_) EXPECT_GE(message.append().previous().index(), 3);
+  for (const Message& message : sent) EXPECT_GE(message.append().previous().index(), 3);
 }
 
 TEST_F(RaftAdapterTest, ADeposedLeaderGivesUpWhatWasCommittedButNotStable) {
   begin({members({0, 1, 2}), command(2)});
   lead();
-  deliver(1, result(log_->term(), 3));
-  ASSERT_EQ(raft_->commit_index(), 3);
+  deliver(1, result(log->term(), 3));
+  ASSERT_EQ(raft->commit_index(), 3);
   deliver(1, append(20, {2, 2}, {command(20)}));
-  EXPECT_EQ(log_->last(), (Position{20, 3}));
-  EXPECT_FALSE(raft_->diverged());
+  EXPECT_EQ(log->last(), (Position{20, 3}));
+  EXPECT_FALSE(raft->diverged());
 }
 
 TEST_F(RaftAdapterTest, ReportsALeaderThatContradictsAStableEntry) {
   begin({members({0, 1, 2}), command(2)});
   deliver(1, append(kTerm, {2, 2}, {}, 2));
   deliver(2, append(20, {1, 1}, {command(20)}));
-  EXPECT_TRUE(raft_->diverged());
-  EXPECT_EQ(log_->last(), (Position{2, 2}));
+  EXPECT_TRUE(raft->diverged());
+  EXPECT_EQ(log->last(), (Position{2, 2}));
 }
 
 TEST_F(RaftAdapterTest, AppendsNothingBeforeItsSnapshot) {
@@ -244,9 +244,9 @@ TEST_F(RaftAdapterTest, AppendsNothingBeforeItsSnapshot) {
   set_position(header.mutable_position(), {2, 9});
   set_position(header.mutable_members()->mutable_position(), {1, 1});
   header.mutable_members()->set_data(*members({0, 1, 2}).data);
-  raft_->adopt_snapshot(now_, header);
+  raft->adopt_snapshot(now, header);
   EXPECT_EQ(deliver(1, append(kTerm, {}, {members({0, 1, 2})})).append_result().last_index(), 9);
-  EXPECT_EQ(log_->last(), (Position{2, 9}));
+  EXPECT_EQ(log->last(), (Position{2, 9}));
 }
 
 TEST_F(RaftAdapterTest, BoundsTheBytesOfAnAppend) {
@@ -254,7 +254,7 @@ TEST_F(RaftAdapterTest, BoundsTheBytesOfAnAppend) {
   entries[0] = members({0, 1, 2});
   begin(entries);
   lead();
-  EXPECT_EQ(deliver(1, result(log_->term(), 1, 20)).append().entries_size(), 3);
+  EXPECT_EQ(deliver(1, result(log->term(), 1, 20)).append().entries_size(), 3);
 }
 
 TEST_F(RaftAdapterTest, IgnoresMalformedAppends) {
@@ -265,7 +265,7 @@ TEST_F(RaftAdapterTest, IgnoresMalformedAppends) {
     deliver(1, append(kTerm, {2, 2}, {entry}));
   }
   deliver(1, append(kTerm, {0, 2}, {command(2)}));
-  EXPECT_EQ(log_->last_index(), 2);
+  EXPECT_EQ(log->last_index(), 2);
 }
 
 }  // namespace

@@ -32,10 +32,10 @@ TEST_F(ReplicaTest, WaitsForAnOrderToBootstrap) {
 
 TEST_F(ReplicaTest, EveryReplicaAppliesAChangeWithoutWaitingForABeat) {
   World& world = begin();
-  ASSERT_TRUE(writes(leader_));
+  ASSERT_TRUE(writes(leader));
   world.run_for(1ms);
-  EXPECT_EQ(world.machine(first_).commands(), world.history());
-  EXPECT_EQ(world.machine(second_).commands(), world.history());
+  EXPECT_EQ(world.machine(first).commands(), world.history());
+  EXPECT_EQ(world.machine(second).commands(), world.history());
 }
 
 TEST_F(ReplicaTest, SharesSyncsAmongManyChanges) {
@@ -55,11 +55,11 @@ TEST_F(ReplicaTest, FailsOverQuickly) {
   for (std::uint64_t seed = 1; seed <= 200; ++seed) {
     World& world = begin({.seed = seed});
     world.run_for(Duration(world.random()() % 20'000'000));
-    world.kill(a(leader_));
+    world.kill(a(leader));
     const Instant killed_at = world.now();
     ASSERT_TRUE(world.run_until([&] { return world.leader().has_value(); }, 2s));
     times.push_back(world.now() - killed_at);
-    EXPECT_TRUE(writes(first_));
+    EXPECT_TRUE(writes(first));
   }
   std::ranges::sort(times);
   std::cout << "failover: median " << times[100] / 1ms << " ms, 99th percentile " << times[197] / 1ms
@@ -70,60 +70,60 @@ TEST_F(ReplicaTest, FailsOverQuickly) {
 
 TEST_F(ReplicaTest, KeepsItsLeaderOverDistanceAndThroughShortStalls) {
   World& world = begin({.delay = 25ms, .jitter = 5ms, .loss = 0.01});
-  const Term term = world.replica(leader_).status().term;
+  const Term term = world.replica(leader).status().term;
   for (int i = 0; i < 300; ++i) {
     world.pause(a(i % 3), 50ms);
     world.submit(i % 3);
     world.run_for(200ms);
   }
-  EXPECT_EQ(world.replica(leader_).status().term, term);
+  EXPECT_EQ(world.replica(leader).status().term, term);
 }
 
 TEST_F(ReplicaTest, AFollowerThatReturnsDoesNotDeposeTheLeader) {
   World& world = begin();
-  const Term term = world.replica(leader_).status().term;
-  world.isolate(a(first_));
+  const Term term = world.replica(leader).status().term;
+  world.isolate(a(first));
   world.run_for(3s);
   world.heal();
-  EXPECT_TRUE(writes(first_));
-  restart_on(second_, world.disk(second_));
-  EXPECT_TRUE(becomes_current(second_, 100ms));
-  EXPECT_EQ(world.replica(leader_).status().term, term);
+  EXPECT_TRUE(writes(first));
+  restart_on(second, world.disk(second));
+  EXPECT_TRUE(becomes_current(second, 100ms));
+  EXPECT_EQ(world.replica(leader).status().term, term);
 }
 
 TEST_F(ReplicaTest, ElectsAndWritesWhenEveryDiskIsSlow) {
   World& world = begin();
   world.options().disk_time = 250ms;
-  EXPECT_TRUE(writes(first_, 3));
-  EXPECT_EQ(world.leader(), leader_);
-  world.kill(a(leader_));
+  EXPECT_TRUE(writes(first, 3));
+  EXPECT_EQ(world.leader(), leader);
+  world.kill(a(leader));
   ASSERT_TRUE(world.run_until([&] { return world.leader().has_value(); }, 20s));
-  EXPECT_TRUE(writes(first_));
+  EXPECT_TRUE(writes(first));
 }
 
 TEST_F(ReplicaTest, ALeaderWithABadDiskStepsDownAndRecovers) {
   for (const auto fault : {World::DiskFault::kStuck, World::DiskFault::kFull}) {
     World& world = begin();
-    world.set_disk_fault(leader_, fault);
-    EXPECT_TRUE(writes(first_));
-    EXPECT_TRUE(world.run_until([&] { return world.leader().value_or(leader_) != leader_; }, 600ms));
-    EXPECT_TRUE(writes(first_));
+    world.set_disk_fault(leader, fault);
+    EXPECT_TRUE(writes(first));
+    EXPECT_TRUE(world.run_until([&] { return world.leader().value_or(leader) != leader; }, 600ms));
+    EXPECT_TRUE(writes(first));
     world.run_for(1s);
-    EXPECT_THAT(world.replica(leader_).status().problem, HasSubstr("the disk"));
+    EXPECT_THAT(world.replica(leader).status().problem, HasSubstr("the disk"));
 
-    world.set_disk_fault(leader_, World::DiskFault::kNone);
+    world.set_disk_fault(leader, World::DiskFault::kNone);
     world.run_for(500ms);
-    EXPECT_EQ(world.replica(leader_).status().problem, "");
-    world.kill(a(first_));
-    EXPECT_TRUE(writes(leader_));
+    EXPECT_EQ(world.replica(leader).status().problem, "");
+    world.kill(a(first));
+    EXPECT_TRUE(writes(leader));
   }
 }
 
 TEST_F(ReplicaTest, AcknowledgesNothingWhileMostDisksAreFull) {
   World& world = begin();
-  world.set_disk_fault(leader_, World::DiskFault::kFull);
-  world.set_disk_fault(first_, World::DiskFault::kFull);
-  const World::Outcome outcome = world.submit(leader_);
+  world.set_disk_fault(leader, World::DiskFault::kFull);
+  world.set_disk_fault(first, World::DiskFault::kFull);
+  const World::Outcome outcome = world.submit(leader);
   EXPECT_FALSE(world.succeeds(outcome));
   EXPECT_THAT(outcome->value().ToString(), HasSubstr("the disk is full"));
   EXPECT_EQ(world.history().size(), 1);
@@ -131,11 +131,11 @@ TEST_F(ReplicaTest, AcknowledgesNothingWhileMostDisksAreFull) {
 
 TEST_F(ReplicaTest, HandsOverOnAPlannedStop) {
   World& world = begin();
-  const World::Outcome in_flight = world.submit(first_);
-  world.replica(leader_).retire(world.now());
-  world.read(leader_);
-  ASSERT_TRUE(world.run_until([&] { return world.replica(leader_).can_stop(); }, 20ms));
-  world.kill(a(leader_));
+  const World::Outcome in_flight = world.submit(first);
+  world.replica(leader).retire(world.now());
+  world.read(leader);
+  ASSERT_TRUE(world.run_until([&] { return world.replica(leader).can_stop(); }, 20ms));
+  world.kill(a(leader));
   EXPECT_TRUE(world.leader().has_value());
   EXPECT_TRUE(world.succeeds(in_flight));
 }
@@ -145,12 +145,12 @@ TEST_F(ReplicaTest, AppliesOnceWhatItForwardsManyTimes) {
   int forwards = 0;
   world.filter = [&](NodeId, NodeId to, const Message& message) {
     forwards += static_cast<int>(message.has_forward());
-    return to != a(first_) || !message.has_append();
+    return to != a(first) || !message.has_append();
   };
-  const World::Outcome outcome = world.submit(first_);
+  const World::Outcome outcome = world.submit(first);
   world.run_for(500ms);
   EXPECT_GT(forwards, 2);
-  world.kill(a(leader_));
+  world.kill(a(leader));
   world.run_for(500ms);
   world.filter = nullptr;
   EXPECT_TRUE(world.succeeds(outcome));
@@ -159,49 +159,49 @@ TEST_F(ReplicaTest, AppliesOnceWhatItForwardsManyTimes) {
 
 TEST_F(ReplicaTest, SendsTheNextLeaderWhatTheLastOneLost) {
   World& world = begin();
-  world.kill(a(leader_));
-  EXPECT_TRUE(writes(first_));
+  world.kill(a(leader));
+  EXPECT_TRUE(writes(first));
 }
 
 TEST_F(ReplicaTest, ACutOffLeaderServesNoRead) {
   World& world = begin();
-  world.isolate(a(leader_));
-  const World::Outcome outcome = world.read(leader_);
-  EXPECT_TRUE(writes(first_));
+  world.isolate(a(leader));
+  const World::Outcome outcome = world.read(leader);
+  EXPECT_TRUE(writes(first));
   EXPECT_FALSE(world.succeeds(outcome));
   EXPECT_THAT(outcome->value().ToString(), HasSubstr("no leader is in reach"));
 }
 
 TEST_F(ReplicaTest, TakesLargeCommandsUpToItsLimit) {
   World& world = begin();
-  EXPECT_TRUE(writes(first_, 3, std::string(kMaxCommandBytes - 8, '#')));
-  const World::Outcome outcome = world.submit(first_, std::string(kMaxCommandBytes, '#'));
+  EXPECT_TRUE(writes(first, 3, std::string(kMaxCommandBytes - 8, '#')));
+  const World::Outcome outcome = world.submit(first, std::string(kMaxCommandBytes, '#'));
   EXPECT_FALSE(world.succeeds(outcome));
   EXPECT_TRUE(absl::IsInvalidArgument(outcome->value()));
 }
 
 TEST_F(ReplicaTest, CompactsItsLogAndSendsASnapshotInChunks) {
   World& world = begin({.snapshot_after_bytes = 4000});
-  world.kill(a(first_));
-  ASSERT_TRUE(writes(leader_, 500, std::string(20, '#')));
-  EXPECT_LT(world.disk(leader_).entries.size(), 150);
+  world.kill(a(first));
+  ASSERT_TRUE(writes(leader, 500, std::string(20, '#')));
+  EXPECT_LT(world.disk(leader).entries.size(), 150);
 
   int chunks = 0;
   world.filter = [&](NodeId, NodeId, const Message& message) {
     return !message.has_snapshot_chunk() || ++chunks != 5;
   };
-  world.start(a(first_));
-  ASSERT_TRUE(becomes_current(first_, 1s));
+  world.start(a(first));
+  ASSERT_TRUE(becomes_current(first, 1s));
   EXPECT_GT(chunks, 20);
-  EXPECT_EQ(world.machine(first_).commands(), world.history());
+  EXPECT_EQ(world.machine(first).commands(), world.history());
 }
 
 TEST_F(ReplicaTest, MakesAFreshBackupThatShowsAnyDamage) {
   World& world = begin();
-  ASSERT_TRUE(writes(leader_, 3));
+  ASSERT_TRUE(writes(leader, 3));
   std::optional<absl::StatusOr<std::string>> backup;
-  world.replica(first_).backup(world.now(), [&](Instant, auto bytes) { backup = std::move(bytes); });
-  world.read(first_);
+  world.replica(first).backup(world.now(), [&](Instant, auto bytes) { backup = std::move(bytes); });
+  world.read(first);
   ASSERT_TRUE(world.run_until([&] { return backup.has_value(); }, 1s));
 
   const std::string bytes = backup->value();
