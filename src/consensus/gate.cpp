@@ -60,6 +60,7 @@ wire::GateAnswer Gate::describe_self() const {
       if (!contains(answer.voters(), voter)) answer.add_voters(voter);
     }
   }
+  answer.set_is_voter(contains(log_.members(log_.last_index()).voters(), link_.self()));
   *answer.mutable_witnesses() = log_.witnesses_entry(log_.last_index());
   return answer;
 }
@@ -170,9 +171,12 @@ void Gate::try_replicas(Instant now) {
     if (voter == link_.self()) continue;
     const auto peer = peers_.find(voter);
     if (peer == peers_.end()) return;
-    floor = std::max(floor, position_of(peer->second.answer.last()));
+    // One that does not stand may have a log that no candidate matches. Voters change only when enough of
+    // those that remain hold everything, so its log is not needed.
+    if (peer->second.answer.is_voter()) floor = std::max(floor, position_of(peer->second.answer.last()));
   }
-  if (options_.bootstrap && !floor_ && floor.index == 0 && log_.last_index() == 0) found_region();
+  const bool all_empty = log_.last_index() == 0 && voters_position_.index == 0;
+  if (options_.bootstrap && !floor_ && all_empty) found_region();
   admit(now, floor);
 }
 

@@ -87,8 +87,8 @@ void Leadership::tick(Instant now, const Region& region, bool current) {
   if (now < handing_over_until_) {
     urge_successor(now);
   } else {
-    append_commands(now);
-    if (current && now >= steer_at_) steer(now, region);
+    if (current && (draining_ || now >= steer_at_)) steer(now, region);
+    if (!draining_) append_commands(now);
   }
   watch_disk(now);
   if (now >= beat_at_ || log_.stable() > announced_stable_) beat(now);
@@ -197,12 +197,18 @@ void Leadership::answer_reads() {
 // still be lost.
 void Leadership::steer(Instant now, const Region& region) {
   steer_at_ = now + kSteerEvery;
+  draining_ = false;
   const Index last = log_.last_index();
   const Index must_be_stable = std::max({first_own_index_, log_.members_entry(last).position().index(),
                                          log_.witnesses_entry(last).position().index()});
   if (std::min(log_.stable(), raft_.commit_index()) < must_be_stable || lacks_witnesses(now)) return;
 
   if (const auto members = next_members(members_, region, healthy(now), link_.self())) {
+    // So every committed entry is on a majority of the voters of both lists, as the gate assumes.
+    const auto has_all = [&](NodeIndex voter) { return stored_by(voter) == last; };
+    draining_ = raft_.commit_index() < last ||
+                2 * std::ranges::count_if(members->voters(), has_all) <= members->voters_size();
+    if (draining_) return;
     raft_.append(now, EntryKind::kMembers, members->SerializeAsString());
     refresh_followers(now);
   } else if (const auto witnesses = panel_.next_set(now, region)) {

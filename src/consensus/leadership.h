@@ -93,6 +93,7 @@ class Leadership {
   Index awaited_commit_ = 0;
   Instant awaited_since_ = kNever;
   Instant steer_at_;
+  bool draining_ = false;  // No commands are appended, because the member list is about to change.
   Instant handing_over_until_ = kLongAgo;
   Instant urge_at_ = kLongAgo;
   Instant deadline_ = kLongAgo;

@@ -10,6 +10,7 @@
 
 #include "absl/status/statusor.h"
 #include "base/node_id.h"
+#include "base/region.h"
 #include "base/time.h"
 #include "consensus/disk.h"
 #include "consensus/state_machine.h"
@@ -102,6 +103,12 @@ class Replica {
   // Whether `next` may become Region::next_replicas: it differs from the present list by one replica at most,
   // and keeps a healthy majority. Setting it to the present list abandons a change.
   [[nodiscard]] absl::Status check_replica_change(const std::vector<NodeId>& next) const;
+
+  // Replicas that others know and this one's Region lacks, or has at another address. Route by the Region
+  // first and then by these, whenever either changes: a replica that is behind may have no other way to catch
+  // up.
+  [[nodiscard]] const std::vector<ReplicaEntry>& introduced() const;
+  [[nodiscard]] std::uint64_t introduced_changes() const;
 
   // A planned stop: hands leadership over and stands for no more elections. Keep the replica running until
   // can_stop(), which comes within half a second.

@@ -209,6 +209,58 @@ TEST_F(GateTest, FencesOffALeaderThatCountsAForgottenAcknowledgement) {
   EXPECT_TRUE(world.succeeds(forgotten));
 }
 
+TEST_F(GateTest, FencesReplicasBeforeWitnesses) {
+  World& world = begin();
+  bool witness_fenced = false;
+  world.filter = [&](NodeId, NodeId to, const Message& message) {
+    witness_fenced |= to.role == Role::kServer && message.gate_ask().fence() != 0;
+    return true;
+  };
+  world.set_disk_fault(second, World::DiskFault::kStuck);
+  world.kill(a(leader));
+  restart_on(first, {});
+  world.run_for(2s);
+  EXPECT_FALSE(witness_fenced);
+  world.set_disk_fault(second, World::DiskFault::kNone);
+  EXPECT_TRUE(becomes_current(first, 1s));
+  EXPECT_TRUE(witness_fenced);
+}
+
+TEST_F(GateTest, DoesNotVoteInATermWhoseVoteItMayHaveForgotten) {
+  World& world = begin();
+  const Term term = world.replica(leader).status().term;
+  bool granted = false;
+  world.filter = [&](NodeId, NodeId, const Message& message) {
+    granted |= message.vote_result().granted() && message.vote_result().term() == term;
+    return true;
+  };
+  Message request;
+  request.mutable_vote()->set_term(term);
+  request.mutable_vote()->mutable_last()->set_term(term);
+  request.mutable_vote()->mutable_last()->set_index(1000);
+  request.mutable_vote()->set_disrupt_leader(true);
+  restart_on(first, {});
+  ASSERT_TRUE(world.run_until([&] { return world.replica(first).status().phase == "follower"; }, 1s));
+  world.replica(first).receive(world.now(), a(second), request);
+  world.run_for(50ms);
+  EXPECT_FALSE(granted);
+}
+
+// A gate that knows only the old witnesses would not hear of what the new ones alone had seen.
+TEST_F(GateTest, NewWitnessesCountOnlyOnceTheOldKnowOfThem) {
+  World& world = begin({.servers = 10});
+  kill_servers(3, 10);
+  ASSERT_EQ(world.settle(), leader);
+  world.run_for(100ms);
+  world.kill(a(second));
+  for (int i = 0; i < 3; ++i) world.cut(a(leader), s(i));
+  start_servers(3, 10);
+  world.run_for(500ms);
+  EXPECT_FALSE(writes(leader));
+  world.heal();
+  EXPECT_TRUE(writes(leader));
+}
+
 TEST_F(GateTest, FiveReplicasSurviveTwoOldDisks) {
   World& world = begin({.replicas = 5});
   const std::array<DiskContents, 2> old = {world.disk(first), world.disk(second)};

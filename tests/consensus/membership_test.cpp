@@ -72,6 +72,32 @@ TEST_F(MembershipTest, GrowsFromOneAndShrinksBack) {
   EXPECT_TRUE(writes(2));
 }
 
+TEST_F(MembershipTest, AWipedReplicaFindsPeersThatItWasNeverToldOf) {
+  World& world = begin();
+  world.start(a(3));
+  world.start(a(4));
+  for (const char* digits : {"0123", "023", "0234", "034"}) ASSERT_TRUE(changes_to(digits, 0));
+  world.kill(a(1));
+  world.kill(a(2));
+  restart_on(0, {});
+  EXPECT_TRUE(becomes_current(0, 1s));
+  EXPECT_TRUE(writes(0));
+  EXPECT_THAT(world.replica(0).introduced(), testing::IsEmpty());
+}
+
+// The leaver can never be elected, so the others must not wait for a candidate with its log.
+TEST_F(MembershipTest, ALeaverWithTheLongestLogHoldsNobodyUp) {
+  World& world = begin({.servers = 0});
+  world.filter = [&](NodeId, NodeId to, const wire::ConsensusMessage& message) {
+    return to != a(first) || !message.has_append() || voters(leader) == "012";
+  };
+  ASSERT_TRUE(writes(leader, 1, "next " + without("012", second)));
+  ASSERT_TRUE(world.run_until([&] { return voters(second) != "012"; }, 1s));
+  restart_on(leader, {});
+  world.filter = nullptr;
+  EXPECT_TRUE(becomes_current(leader, 2s));
+}
+
 TEST_F(MembershipTest, ANewcomerThatNeverComesGetsNoVote) {
   World& world = begin();
   ASSERT_TRUE(writes(first, 1, "next 0123"));

@@ -154,6 +154,7 @@ TEST_F(ReplicaTest, AppliesOnceWhatItForwardsManyTimes) {
   world.run_for(500ms);
   world.filter = nullptr;
   EXPECT_TRUE(world.succeeds(outcome));
+  world.run_for(1s);
   EXPECT_EQ(world.history().size(), 2);
 }
 

@@ -23,11 +23,12 @@ class World::Host final : public Outbox, public Disk {
         .trust_disk = trust_disk,
         .snapshot_after_bytes = world.snapshot_after_bytes,
         .snapshot_chunk_bytes = std::min<std::size_t>(world.snapshot_after_bytes / 8, 256 << 10)};
-    for (std::uint16_t i = 0; i < kReplicaSlots; ++i) options.peers.push_back(allocator_id(i));
+    for (int i = 0; i < world.replicas; ++i)
+      options.peers.push_back(allocator_id(static_cast<std::uint16_t>(i)));
+    routes_ = {options.peers.begin(), options.peers.end()};
     if (id_.index < world.replicas && world_.history_.empty()) {
-      const std::vector<NodeId> founders(options.peers.begin(), options.peers.begin() + world.replicas);
       options.bootstrap = {
-          founders, fmt::format("create {} {}", std::string("01234567", world.replicas), world.servers)};
+          options.peers, fmt::format("create {} {}", std::string("01234567", world.replicas), world.servers)};
     }
     machine.emplace(
         [this](std::size_t position, const std::string& command) { world_.on_apply(position, command); });
@@ -76,7 +77,16 @@ class World::Host final : public Outbox, public Disk {
     });
   }
 
+  // A replica starts out knowing where the founders are, and nobody else.
   void send(NodeId to, const wire::Envelope& message) override {
+    if (replica && machine && !routes_.contains(to)) {
+      const Region& region = machine->region();
+      for (const RosterEntry& server : region.servers) routes_.insert(server.id);
+      for (const auto* list : {&region.replicas, &region.next_replicas, &replica->introduced()}) {
+        for (const ReplicaEntry& entry : *list) routes_.insert(entry.id);
+      }
+      if (!routes_.contains(to)) return;
+    }
     world_.transmit(id_, to, message.consensus());
   }
 
@@ -127,6 +137,7 @@ class World::Host final : public Outbox, public Disk {
 
   World& world_;
   NodeId id_;
+  std::set<NodeId> routes_;
   std::uint64_t life_ = 0;
   Instant tick_at_ = kNever;
   std::uint64_t writes_ = 0;

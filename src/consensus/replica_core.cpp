@@ -1,0 +1,291 @@
+#include "consensus/replica_core.h"
+
+#include <algorithm>
+
+#include "absl/strings/str_cat.h"
+#include "consensus/membership.h"
+#include "consensus/witness_quorum.h"
+
+namespace tidegate::consensus {
+namespace {
+
+// Work that is due at once waits this long after a tick, which lets the event loop do something else.
+constexpr Duration kYield = 1us;
+constexpr Duration kRetireWithin = 400ms;
+constexpr Duration kDiskIsSlowAfter = 1s;
+
+}  // namespace
+
+Replica::Core::Core(Instant now, ReplicaOptions options, const Recovered& recovered, Disk& disk,
+                    StateMachine& machine, Outbox& outbox)
+    : options_(std::move(options)),
+      machine_(machine),
+      failure_(recovered.status),
+      link_(options_.self, outbox),
+      log_(recovered.contents, recovered.header, disk),
+      raft_(options_.seed, log_, link_),
+      gate_(now, options_, log_, raft_, link_),
+      calls_(options_.seed, options_.call_timeout, link_, [this] { return explain_delay(); }),
+      applier_(recovered.contents.snapshot, options_.snapshot_after_bytes, log_, raft_, calls_, machine,
+               disk),
+      sender_(options_.snapshot_chunk_bytes, disk, link_),
+      receiver_(link_),
+      directory_(link_),
+      now_(now),
+      ticked_at_(now - kYield) {
+  become_current(now);
+}
+
+void Replica::Core::receive(Instant now, NodeId from, const Message& message) {
+  if (!failure_.ok()) return;
+  now_ = now;
+  has_news_ = true;
+  follow_leadership();
+  if (message.has_testimony() && message.testimony().has_ask()) {
+    gate_.on_testimony(now, from, message.testimony());
+  } else if ((from.role == Role::kServer) != message.has_testimony()) {
+    return;
+  } else if (message.has_testimony() || message.has_beat_ack() || message.has_forward() ||
+             message.has_read_ask()) {
+    if (leadership_) leadership_->receive(now, from, message);
+  } else {
+    receive_from_replica(now, from.index, message);
+  }
+  follow_leadership();
+}
+
+void Replica::Core::tick(Instant now) {
+  now_ = ticked_at_ = now;
+  if (!failure_.ok()) return;
+  gate_.tick(now);
+  raft_.tick(now);
+  follow_leadership();
+  serve_calls(now);
+  if (leadership_) lead(now);
+  applier_.tick(now);
+  serve_calls(now);
+  sender_.tick(now);
+  receiver_.tick(now);
+  directory_.tick(now, machine_.region(), applier_.applied());
+  log_.flush(now);
+  note_failure();
+}
+
+Instant Replica::Core::next_deadline() const {
+  if (!failure_.ok()) return kNever;
+  const bool due = has_news_ || link_.has_own_messages() || applier_.applied() != served_through_ ||
+                   !applier_.failure().ok();
+  const Instant deadline =
+      std::min({due ? kLongAgo : kNever, gate_.next_deadline(), raft_.next_deadline(), log_.next_deadline(),
+                calls_.next_deadline(), applier_.next_deadline(), sender_.next_deadline(),
+                receiver_.next_deadline(), directory_.next_deadline(),
+                leadership_ ? leadership_->next_deadline() : kNever, now_ < stop_by_ ? stop_by_ : kNever});
+  return std::max(deadline, ticked_at_ + kYield);
+}
+
+void Replica::Core::submit(Instant now, std::string command, Result done) {
+  if (!log_.disk_status().ok() && raft_.leader(now).value_or(link_.self()) == link_.self()) {
+    calls_.refuse(absl::UnavailableError(absl::StrCat("the change was not made: ", problem())),
+                  std::move(done));
+  } else {
+    calls_.submit(now, std::move(command), std::move(done));
+  }
+}
+
+void Replica::Core::backup(Instant now, Result done) {
+  read(now, [this, done = std::move(done)](Instant at, const absl::Status& status) {
+    if (status.ok()) {
+      applier_.export_state(done);
+    } else {
+      done(at, status);
+    }
+  });
+}
+
+void Replica::Core::retire(Instant now) {
+  raft_.stop_standing();
+  stop_by_ = std::min(stop_by_, now + kRetireWithin);
+  has_news_ = true;
+}
+
+// A leader that has just stepped down stays for its vote, which its successor may need.
+bool Replica::Core::can_stop() const {
+  if (stop_by_ == kNever) return false;
+  const bool nobody_could_follow = leadership_ && leadership_->healthy(now_).empty();
+  return now_ >= stop_by_ || nobody_could_follow || !raft_.admitted() || (!leadership_ && leader());
+}
+
+std::optional<NodeId> Replica::Core::leader() const {
+  const std::optional<NodeIndex> index = raft_.leader(now_);
+  return index ? std::optional(allocator_id(static_cast<std::uint16_t>(*index))) : std::nullopt;
+}
+
+absl::Status Replica::Core::check_change(const std::vector<NodeId>& next) const {
+  return consensus::check_replica_change(machine_.region(), next, healthy());
+}
+
+void Replica::Core::receive_from_replica(Instant now, NodeIndex from, const Message& message) {
+  gate_.note_peer(from);
+  switch (message.body_case()) {
+    case Message::kAppend:
+    case Message::kAppendResult:
+    case Message::kVote:
+    case Message::kVoteResult:
+    case Message::kTimeoutNow:
+      raft_.receive(now, from, message);
+      break;
+    case Message::kBeat:
+      on_beat(now, from, message.beat());
+      break;
+    case Message::kSnapshotOffer:
+      on_snapshot_offer(now, from, message.snapshot_offer());
+      break;
+    case Message::kSnapshotPull:
+      sender_.on_pull(now, from, message.snapshot_pull());
+      break;
+    case Message::kSnapshotChunk:
+      if (Blob snapshot = receiver_.on_chunk(now, from, message.snapshot_chunk()))
+        applier_.install(now, std::move(snapshot));
+      break;
+    case Message::kReadAnswer:
+      calls_.on_read_answer(message.read_answer());
+      break;
+    case Message::kGateAsk:
+      gate_.on_ask(now, from, message.gate_ask());
+      break;
+    case Message::kGateAnswer:
+      gate_.on_answer(now, from, message.gate_answer());
+      break;
+    case Message::kListing:
+      directory_.on_listing(message.listing(), machine_.region(), applier_.applied());
+      break;
+    default:
+      break;
+  }
+}
+
+void Replica::Core::on_beat(Instant now, NodeIndex from, const wire::LeaderBeat& beat) {
+  if (!raft_.hear_leader(now, from, beat.term())) return;
+  if (log_.holds(position_of(beat.stable()))) log_.advance_stable(beat.stable().index());
+  reported_healthy_ = {beat.healthy().begin(), beat.healthy().end()};
+
+  Message message;
+  wire::LeaderBeatAck& ack = *message.mutable_beat_ack();
+  ack.set_term(beat.term());
+  ack.set_round(beat.round());
+  ack.set_stable(log_.stable());
+  ack.set_lost_entries(!log_.holds(position_of(beat.acknowledged())));
+  ack.set_can_lead(raft_.can_lead());
+  link_.to_replica(from, std::move(message));
+}
+
+void Replica::Core::on_snapshot_offer(Instant now, NodeIndex from, const wire::SnapshotOffer& offer) {
+  if (!raft_.hear_leader(now, from, offer.term())) return;
+  if (log_.holds(position_of(offer.position()))) {
+    raft_.acknowledge(from, offer.position().index());
+  } else if (applier_.can_install(now)) {
+    receiver_.on_offer(now, from);
+  }
+}
+
+void Replica::Core::follow_leadership() {
+  if (leadership_ && (!raft_.is_leader() || leadership_->term() != log_.term())) leadership_.reset();
+  if (!leadership_ && raft_.is_leader()) leadership_.emplace(now_, options_.trust_disk, log_, raft_, link_);
+  if (raft_.leader(now_) && std::exchange(last_led_term_, log_.term()) != log_.term()) ++leader_changes_;
+}
+
+void Replica::Core::lead(Instant now) {
+  if (!leadership_) return;
+  if (stop_by_ != kNever) leadership_->hand_over(now);
+  const Region& region = machine_.region();
+  leadership_->tick(now, region, current_);
+  if (current_ && !region.next_replicas.empty() && !finishing_replica_change_ &&
+      leadership_->has_voters_of(region)) {
+    finishing_replica_change_ = true;
+    calls_.submit(now, machine_.finish_replica_change(),
+                  [this](Instant, const auto&) { finishing_replica_change_ = false; });
+  }
+}
+
+void Replica::Core::serve_calls(Instant now) {
+  const std::optional<NodeIndex> leader = raft_.leader(now);
+  served_through_ = applier_.applied();
+  calls_.tick(now, leader ? std::optional(Calls::Leader{*leader, log_.term()}) : std::nullopt,
+              served_through_);
+  has_news_ = false;
+  for (const Message& message : link_.take_own_messages()) receive(now, options_.self, message);
+}
+
+void Replica::Core::become_current(Instant now) {
+  read(now, [this](Instant at, const absl::Status& status) {
+    current_ = status.ok();
+    if (!current_) become_current(at);
+  });
+}
+
+void Replica::Core::note_failure() {
+  failure_.Update(applier_.failure());
+  if (raft_.diverged()) {
+    failure_.Update(
+        absl::DataLossError("the leader's log contradicts changes that this replica saved, so the region has "
+                            "lost them; keep this data "
+                            "directory for reference, and start the replica on an empty one"));
+  }
+}
+
+std::set<NodeIndex> Replica::Core::healthy() const {
+  if (leadership_) return leadership_->healthy(now_);
+  return leader() ? reported_healthy_ : std::set<NodeIndex>{};
+}
+
+std::string Replica::Core::problem() const {
+  for (const absl::Status* status :
+       {&failure_, &log_.disk_status(), &applier_.save_status(), &sender_.status()}) {
+    if (!status->ok()) return std::string(status->message());
+  }
+  if (now_ - kDiskIsSlowAfter > log_.waiting_since())
+    return "the disk has not finished a write for over a second";
+  if (std::string gate = gate_.problem(); !gate.empty()) return gate;
+  if (!leader()) return "no leader is in reach: a majority of replicas may be down or cut off";
+  if (leadership_ && leadership_->lacks_witnesses(now_)) {
+    return "changes wait, because a replica and more than half of the servers are out of reach";
+  }
+  return {};
+}
+
+std::string Replica::Core::explain_delay() const {
+  const std::string known = problem();
+  return known.empty() ? "the replicas are overloaded or slow, or one is down along with most of the servers"
+                       : known;
+}
+
+ReplicaStatus Replica::Core::status() const {
+  ReplicaStatus status{.phase = raft_.admitted() ? "follower" : "recovering",
+                       .problem = problem(),
+                       .leader = leader(),
+                       .current = current_,
+                       .term = log_.term(),
+                       .last_index = log_.last_index(),
+                       .applied_index = applier_.applied(),
+                       .snapshot_index = log_.snapshot().index,
+                       .leader_changes = leader_changes_};
+  if (status.problem.empty() && options_.trust_disk) {
+    status.problem = "old disks go unchecked; restart without --trust-disk once every replica is back";
+  }
+  if (raft_.is_candidate()) status.phase = "candidate";
+  if (raft_.is_leader()) status.phase = "leader";
+  const wire::WitnessSet witnesses = witness_set_of(log_.witnesses_entry(log_.stable()));
+  status.witnesses = witnesses.changing() ? witnesses.previous_size() : witnesses.current_size();
+
+  const wire::MemberList members = log_.members(log_.last_index());
+  const std::set<NodeIndex> well = healthy();
+  const auto add = [&](NodeIndex replica, bool voter) {
+    status.members.push_back(
+        {allocator_id(static_cast<std::uint16_t>(replica)), voter, well.contains(replica)});
+  };
+  for (const NodeIndex voter : members.voters()) add(voter, true);
+  for (const NodeIndex standby : members.standbys()) add(standby, false);
+  return status;
+}
+
+}  // namespace tidegate::consensus

@@ -1,0 +1,88 @@
+#pragma once
+
+#include <optional>
+#include <set>
+#include <string>
+
+#include "consensus/applier.h"
+#include "consensus/calls.h"
+#include "consensus/directory.h"
+#include "consensus/gate.h"
+#include "consensus/leadership.h"
+#include "consensus/replica.h"
+#include "consensus/snapshot_transfer.h"
+
+namespace tidegate::consensus {
+
+// What was found on disk, with nothing in it if it cannot be used.
+struct Recovered {
+  DiskContents contents;
+  wire::SnapshotHeader header;
+  absl::Status status;
+};
+
+// Owns the parts and passes messages between them.
+class Replica::Core {
+ public:
+  Core(Instant now, ReplicaOptions options, const Recovered& recovered, Disk& disk, StateMachine& machine,
+       Outbox& outbox);
+
+  void receive(Instant now, NodeId from, const Message& message);
+  void tick(Instant now);
+  [[nodiscard]] Instant next_deadline() const;
+  void submit(Instant now, std::string command, Result done);
+  void read(Instant now, Done done) { calls_.read(now, std::move(done)); }
+
+  void backup(Instant now, Result done);
+  void retire(Instant now);
+  [[nodiscard]] bool can_stop() const;
+  [[nodiscard]] bool is_leader() const { return raft_.is_leader(); }
+  [[nodiscard]] bool is_current() const { return current_; }
+  [[nodiscard]] const Directory& directory() const { return directory_; }
+  [[nodiscard]] const absl::Status& failure() const { return failure_; }
+
+  [[nodiscard]] std::optional<NodeId> leader() const;
+  [[nodiscard]] absl::Status check_change(const std::vector<NodeId>& next) const;
+  [[nodiscard]] ReplicaStatus status() const;
+
+ private:
+  void receive_from_replica(Instant now, NodeIndex from, const Message& message);
+  void on_beat(Instant now, NodeIndex from, const wire::LeaderBeat& beat);
+  void on_snapshot_offer(Instant now, NodeIndex from, const wire::SnapshotOffer& offer);
+  void follow_leadership();
+  void lead(Instant now);
+  void serve_calls(Instant now);
+  void become_current(Instant now);
+  void note_failure();
+  [[nodiscard]] std::set<NodeIndex> healthy() const;
+  [[nodiscard]] std::string problem() const;
+  [[nodiscard]] std::string explain_delay() const;
+
+  ReplicaOptions options_;
+  StateMachine& machine_;
+  absl::Status failure_;
+  Link link_;
+  Log log_;
+  RaftAdapter raft_;
+  Gate gate_;
+  Calls calls_;
+  Applier applier_;
+  SnapshotSender sender_;
+  SnapshotReceiver receiver_;
+  Directory directory_;
+  std::optional<Leadership> leadership_;
+
+  Instant now_;
+  Instant ticked_at_;
+  bool has_news_ = true;
+  Index served_through_ = 0;
+  bool current_ = false;
+  bool finishing_replica_change_ = false;
+  Instant stop_by_ = kNever;
+
+  std::set<NodeIndex> reported_healthy_;
+  Term last_led_term_ = 0;
+  std::uint64_t leader_changes_ = 0;
+};
+
+}  // namespace tidegate::consensus
