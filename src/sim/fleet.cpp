@@ -169,7 +169,7 @@ void Fleet::pause(NodeId seat) {
 }
 
 // A server keeps nothing on its disk that enforcement depends on.
-void Fleet::replace_disk(NodeId seat, bool with_saved_copy) {
+void Fleet::replace_disk(NodeId seat, bool with_saved_copy) const {
   process(seat).kill();
   if (seat.role == Role::kAllocator) {
     AllocatorProcess& replica = allocator(seat.index);

@@ -55,7 +55,7 @@ class Fleet {
   AllocatorProcess& add_allocator(Identity identity, const std::optional<Region>& founding);
   void apply_to(NodeId seat, scenario::FaultAction action);
   void pause(NodeId seat);
-  void replace_disk(NodeId seat, bool with_saved_copy);
+  void replace_disk(NodeId seat, bool with_saved_copy) const;
   void await_force(std::size_t record, const std::function<void()>& in_force);
 
   World& world_;

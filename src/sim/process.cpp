@@ -89,8 +89,8 @@ void Process::resume() {
 }
 
 void Process::post(Step step) {
-  if (state_ == State::kPaused) backlog_.push_back(std::move(step));
-  if (state_ != State::kRunning) return;
+  if (state_ == State::kDown) return;
+  if (state_ == State::kPaused) return backlog_.push_back(std::move(step));
   const Instant time = now();
   {
     const Stopwatch stopwatch = meter(costs.control_cpu);

@@ -28,7 +28,7 @@ NodeList named(Role role, const std::vector<std::uint16_t>& indexes) {
 NodeList operator+(NodeList left, const NodeList& right) {
   left.nodes.insert(left.nodes.end(), right.nodes.begin(), right.nodes.end());
   std::ranges::sort(left.nodes);
-  left.nodes.erase(std::unique(left.nodes.begin(), left.nodes.end()), left.nodes.end());
+  left.nodes.erase(std::ranges::unique(left.nodes).begin(), left.nodes.end());
   left.leader |= right.leader;
   left.follower |= right.follower;
   left.followers |= right.followers;

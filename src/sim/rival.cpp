@@ -188,7 +188,7 @@ absl::StatusOr<Outcome> RivalRun::run(const audit::AuditOptions& audit_options) 
 
 absl::Status RivalRun::fire(std::uint32_t event) {
   const auto& [at, what] = scenario_.events[event];
-  const absl::Status refusal = absl::InvalidArgumentError(fmt::format(
+  absl::Status refusal = absl::InvalidArgumentError(fmt::format(
       "the event at {} ms: the rivals model only kill, stop, pause, start, resume and set_cap", at / 1ms));
   for (Limiter& limiter : limiters_) limiter.catch_up(at);
   if (const auto* const change = std::get_if<scenario::Change>(&what)) {

@@ -52,8 +52,8 @@ struct Violation {
 // What every part of one simulation shares: time, chance, the trace, the evidence and the verdict.
 class World {
  public:
-  World(TrueTime start, std::uint64_t seed, const Conditions& conditions, TraceOptions trace)
-      : events(start), random(seed), conditions(conditions), trace_(std::move(trace)) {}
+  World(TrueTime start, std::uint64_t seed, Conditions conditions, TraceOptions trace)
+      : events(start), random(seed), conditions(std::move(conditions)), trace_(std::move(trace)) {}
 
   [[nodiscard]] TrueTime now() const { return events.now(); }
   [[nodiscard]] Duration up_to(Duration most) {
