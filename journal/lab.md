@@ -13,6 +13,10 @@ paused packet can arrive seconds late, and records that are kept can be audited 
 For 20 s at peak (12.6 million packets), reading the records and auditing them took 3.5 s and 401 MB on one core. The
 packets took 54 MB on disk, 4.3 bytes each, as differences in byte planes under Zstandard.
 
+With a thread on each of 32 cores, the audit of a minute at peak (35 million packets) brought the lab to 1.67 GB, because the
+largest groups were all in hand at once. Threads now share a budget of a twentieth of the packets. Auditing the same records
+then took 1.09 GB and 4.5 s.
+
 The auditor states the promises' numbers itself (`audit/terms.h`), so that a longer lease in the servers cannot loosen
 the check on leases.
 

@@ -1,7 +1,8 @@
 #include "audit/audit.h"
 
-#include <atomic>
+#include <condition_variable>
 #include <map>
+#include <mutex>
 #include <numeric>
 #include <thread>
 
@@ -48,8 +49,12 @@ class PacketIndex {
     }
   }
 
+  [[nodiscard]] std::size_t tangles() const { return starts_.size() - 1; }
+  [[nodiscard]] std::size_t size() const { return numbers_.size(); }
+  [[nodiscard]] std::size_t size(std::size_t tangle) const { return starts_[tangle + 1] - starts_[tangle]; }
+
   [[nodiscard]] std::vector<PacketRecord> sorted_packets(std::size_t tangle) const {
-    std::vector<PacketRecord> result(starts_[tangle + 1] - starts_[tangle]);
+    std::vector<PacketRecord> result(size(tangle));
     for (std::size_t i = 0; i < result.size(); ++i) result[i] = packets_[numbers_[starts_[tangle] + i]];
     if (!std::ranges::is_sorted(result, {}, &PacketRecord::sent_us))
       std::ranges::stable_sort(result, {}, &PacketRecord::sent_us);
@@ -74,6 +79,41 @@ class PacketIndex {
   std::span<const PacketRecord> packets_;
   std::vector<std::size_t> starts_;
   std::vector<std::uint32_t> numbers_;
+};
+
+// Hands tangles to threads. Auditing a packet takes several times the memory of its record, so the tangles in
+// hand hold only a small part of all packets, or else there is just one.
+class Dispatcher {
+ public:
+  explicit Dispatcher(const PacketIndex& index) : index_(index) {}
+
+  template <typename Audit>
+  void work(Audit audit) {
+    std::unique_lock lock(mutex_);
+    while (true) {
+      room_.wait(lock, [&] {
+        return next_ == index_.tangles() || in_hand_ == 0 ||
+               in_hand_ + index_.size(next_) <= index_.size() / kParts;
+      });
+      if (next_ == index_.tangles()) return;
+      const std::size_t tangle = next_++;
+      in_hand_ += index_.size(tangle);
+      lock.unlock();
+      audit(tangle);
+      lock.lock();
+      in_hand_ -= index_.size(tangle);
+      room_.notify_all();
+    }
+  }
+
+ private:
+  static constexpr std::size_t kParts = 20;
+
+  const PacketIndex& index_;
+  std::mutex mutex_;
+  std::condition_variable room_;
+  std::size_t next_ = 0;
+  std::size_t in_hand_ = 0;
 };
 
 // None for a packet that may have waited for a paused server.
@@ -190,11 +230,11 @@ Report audit(const scenario::Scenario& scenario, const History& history,
 
   std::vector<TangleResult> results(tangles.size());
   std::vector<Counts> counts(std::max(1U, options.threads));
-  std::atomic<std::size_t> next = 0;
+  Dispatcher dispatcher(index);
   const auto work = [&](Counts& own) {
-    for (std::size_t t = next++; t < tangles.size(); t = next++) {
+    dispatcher.work([&](std::size_t t) {
       results[t] = audit_tangle(run, tangles[t], index.sorted_packets(t), options.traces, own);
-    }
+    });
   };
   {
     std::vector<std::jthread> helpers;

@@ -17,6 +17,7 @@ namespace tidegate::lab {
 namespace {
 
 constexpr double kMostHarnessLoss = 0.001;
+constexpr unsigned kMostAuditThreads = 8;  // Each keeps the memory that it has once used.
 
 double harness_loss(const audit::Totals& totals) {
   return static_cast<double>(totals.lost_by_harness) /
@@ -91,7 +92,8 @@ absl::StatusOr<Outcome> judge(const scenario::Scenario& scenario, const Evidence
                               std::span<const audit::PacketRecord> packets, const std::filesystem::path& out,
                               bool print_breakdown) {
   const audit::Report report =
-      audit::audit(scenario, evidence.history, packets, {.threads = usable_cores(), .traces = true});
+      audit::audit(scenario, evidence.history, packets,
+                   {.threads = std::min(kMostAuditThreads, usable_cores()), .traces = true});
   const std::vector<std::string> invalid = reasons_invalid(evidence, report.totals);
   const Outcome outcome = !invalid.empty()          ? Outcome::kInvalid
                           : report.breaches.empty() ? Outcome::kHeld
