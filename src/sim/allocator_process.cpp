@@ -5,8 +5,8 @@
 namespace tidegate::sim {
 
 AllocatorProcess::AllocatorProcess(World& world, Network& network, Identity identity,
-                                   const std::vector<ReplicaEntry>& seeds, consensus::ReplicaOptions options)
-    : Process(world, network, std::move(identity), seeds),
+                                   std::vector<ReplicaEntry> seeds, consensus::ReplicaOptions options)
+    : Process(world, network, std::move(identity), std::move(seeds)),
       disk(world, [this](Step step) { post(std::move(step)); }),
       options_(std::move(options)) {}
 

@@ -14,7 +14,7 @@ namespace tidegate::sim {
 class AllocatorProcess final : public Process {
  public:
   // `options.bootstrap` is used at the first start only.
-  AllocatorProcess(World& world, Network& network, Identity identity, const std::vector<ReplicaEntry>& seeds,
+  AllocatorProcess(World& world, Network& network, Identity identity, std::vector<ReplicaEntry> seeds,
                    consensus::ReplicaOptions options);
 
   // Null while it is down. Call what is not const only from a step given to post().
@@ -38,7 +38,12 @@ class AllocatorProcess final : public Process {
   void begin_stop(Instant now) override { node_->leave(now); }
   [[nodiscard]] bool has_stopped(Instant) const override { return node_->has_left(); }
   [[nodiscard]] const Region& region() const override { return node_->region(); }
-  [[nodiscard]] std::uint64_t region_changes() const override { return node_->region_changes(); }
+  [[nodiscard]] std::uint64_t region_changes() const override {
+    return node_->region_changes() + node_->replica().introduced_changes();
+  }
+  [[nodiscard]] std::vector<ReplicaEntry> introduced() const override {
+    return node_->replica().introduced();
+  }
   void observe(Instant now) override;
 
   void trace_standing(Instant now);

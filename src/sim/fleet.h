@@ -62,7 +62,7 @@ class Fleet {
   const Plan& plan_;
   ServerProcess::Observer server_stepped_;
   Network network_;
-  std::vector<ReplicaEntry> seeds_;  // The operator adds each new replica to every configuration file.
+  std::vector<ReplicaEntry> seeds_;  // For new processes. The others' configuration files go out of date.
   std::vector<std::unique_ptr<ServerProcess>> servers_;
   std::vector<std::unique_ptr<AllocatorProcess>> allocators_;
   std::vector<ServerProcess*> seated_servers_;

@@ -37,8 +37,8 @@ void count_entries(const wire::SliceBatch& batch, SliceTraffic& traffic) {
 
 }  // namespace
 
-Process::Process(World& world, Network& network, Identity identity, const std::vector<ReplicaEntry>& seeds)
-    : world_(world), network_(network), identity_(std::move(identity)), seeds_(seeds) {
+Process::Process(World& world, Network& network, Identity identity, std::vector<ReplicaEntry> seeds)
+    : world_(world), network_(network), identity_(std::move(identity)), seeds_(std::move(seeds)) {
   network_.attach(*this);
 }
 
@@ -174,6 +174,7 @@ void Process::learn_routes() {
   for (const RosterEntry& server : region().servers) add_route(server.id, server.address);
   for (const ReplicaEntry& replica : region().replicas) add_route(replica.id, replica.address);
   for (const ReplicaEntry& replica : region().next_replicas) add_route(replica.id, replica.address);
+  for (const ReplicaEntry& replica : introduced()) add_route(replica.id, replica.address);
 }
 
 void Process::add_route(NodeId node, const std::string& address) {

@@ -22,8 +22,8 @@ class Process : public Station, protected Outbox, private Sleeper {
   using State = scenario::ProcessState;
   using Step = std::function<void(Instant now)>;
 
-  // `seeds` are the replicas that its configuration file names, as of each start.
-  Process(World& world, Network& network, Identity identity, const std::vector<ReplicaEntry>& seeds);
+  // `seeds` are the replicas that its configuration file names.
+  Process(World& world, Network& network, Identity identity, std::vector<ReplicaEntry> seeds);
 
   [[nodiscard]] const Identity& identity() const final { return identity_; }
   [[nodiscard]] State state() const { return state_; }
@@ -57,6 +57,9 @@ class Process : public Station, protected Outbox, private Sleeper {
   [[nodiscard]] virtual const Region& region() const = 0;
   [[nodiscard]] virtual std::uint64_t region_changes() const = 0;
 
+  // Replicas that it has heard of from its peers, and whose addresses override the region's.
+  [[nodiscard]] virtual std::vector<ReplicaEntry> introduced() const { return {}; }
+
   // Follows each step of the event loop. It only looks.
   virtual void observe(Instant now) = 0;
 
@@ -84,7 +87,7 @@ class Process : public Station, protected Outbox, private Sleeper {
   World& world_;
   Network& network_;
   Identity identity_;
-  const std::vector<ReplicaEntry>& seeds_;
+  std::vector<ReplicaEntry> seeds_;
   Clock clock_;
   State state_ = State::kDown;
   bool stopping_ = false;

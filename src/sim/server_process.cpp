@@ -13,8 +13,8 @@ constexpr std::size_t kBatchPackets = 64;
 }  // namespace
 
 ServerProcess::ServerProcess(World& world, Network& network, Identity identity,
-                             const std::vector<ReplicaEntry>& seeds, Observer stepped)
-    : Process(world, network, std::move(identity), seeds), stepped_(std::move(stepped)) {}
+                             std::vector<ReplicaEntry> seeds, Observer stepped)
+    : Process(world, network, std::move(identity), std::move(seeds)), stepped_(std::move(stepped)) {}
 
 void ServerProcess::boot(Instant now, std::uint64_t seed) {
   node_.emplace(now, ServerOptions{.id = identity().name, .seeds = seed_names(), .seed = seed},

@@ -17,7 +17,7 @@ class ServerProcess final : public Process {
   using Observer = std::function<void(const ServerProcess& server)>;
 
   // `stepped` follows every message and timer.
-  ServerProcess(World& world, Network& network, Identity identity, const std::vector<ReplicaEntry>& seeds,
+  ServerProcess(World& world, Network& network, Identity identity, std::vector<ReplicaEntry> seeds,
                 Observer stepped);
 
   // Puts a packet in the socket, unless that is full. read_socket() then polices all that is there.
