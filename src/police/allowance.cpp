@@ -24,9 +24,9 @@ Holding Allowance::holding(Instant now) const {
     holding.owed = owed_;
     holding.owed_until = owed_until_;
   }
-  if (tokens_used_at_ + at_least(kLongestTokenDebt) > now) {
+  if (tokens_paid_at_ > now) {
     holding.owed = kWholeCap;
-    holding.owed_until = std::max(holding.owed_until, tokens_used_at_ + at_least(kLongestTokenDebt));
+    holding.owed_until = std::max(holding.owed_until, tokens_paid_at_);
   }
   return holding;
 }
@@ -55,8 +55,10 @@ void Allowance::set_terms(Instant now, const Stance& stance, const Terms& terms,
   }
 }
 
-void Allowance::add_tokens(std::uint32_t bytes, Instant until) {
-  if (bytes > 0) tokens_.insert(std::ranges::upper_bound(tokens_, until, {}, &Lot::until), {until, bytes});
+void Allowance::add_tokens(Instant now, const Tokens& tokens) {
+  tokens_.insert(std::ranges::upper_bound(tokens_, tokens.until, {}, &Lot::until),
+                 {tokens.until, tokens.bytes});
+  tokens_paid_at_ = std::max(tokens_paid_at_, now + tokens.debt);
 }
 
 bool Allowance::expire_tokens(Instant now) {
@@ -94,7 +96,6 @@ Instant Allowance::pay(Instant now, const Stance& stance, std::uint32_t length) 
     until = std::min(until, lot.until);
   }
   std::erase_if(tokens_, [](const Lot& lot) { return lot.bytes == 0; });
-  tokens_used_at_ = now;
   return until;
 }
 
@@ -118,7 +119,7 @@ bool Allowance::strained(Instant now, const Stance& stance, std::uint32_t length
 }
 
 bool Allowance::at_rest(Instant now) const {
-  return std::max(meter_.free_from(), tokens_used_at_) + kWindow < now;
+  return std::max(meter_.free_from(), tokens_paid_at_) + kWindow < now;
 }
 
 bool Allowance::has_tokens(Instant now, const Stance& stance, std::uint32_t length) const {

@@ -35,8 +35,10 @@ class Allowance {
   // Follows a change of stance, or the end of an overdraft.
   void refresh(Instant now, const Stance& stance) { set_terms(now, stance, terms_, now); }
 
-  void add_tokens(std::uint32_t bytes, Instant until);
+  void add_tokens(Instant now, const Tokens& tokens);
   void void_tokens() { tokens_.clear(); }
+
+  [[nodiscard]] bool has_tokens(Instant now, const Stance& stance, std::uint32_t length) const;
 
   // Returns whether any ran out unused.
   bool expire_tokens(Instant now);
@@ -70,7 +72,6 @@ class Allowance {
     std::uint32_t bytes = 0;
   };
 
-  [[nodiscard]] bool has_tokens(Instant now, const Stance& stance, std::uint32_t length) const;
   [[nodiscard]] Duration depth(const Stance& stance, std::uint32_t length) const;
   [[nodiscard]] Instant horizon(Instant now, const Stance& stance) const;
 
@@ -80,8 +81,8 @@ class Allowance {
   Area area_per_byte_ = 0;
   Share owed_ = 0;  // Given up, and still paying its debt until `owed_until_`.
   Instant owed_until_ = kLongAgo;
-  std::vector<Lot> tokens_;  // Soonest to expire first.
-  Instant tokens_used_at_ = kLongAgo;
+  std::vector<Lot> tokens_;            // Soonest to expire first.
+  Instant tokens_paid_at_ = kLongAgo;  // By the owner.
 };
 
 }  // namespace tidegate

@@ -38,7 +38,7 @@ constexpr Duration kShortestSuspectSilence = 3ms;
 
 Demand DemandWatch::current(Instant now, Regime regime) {
   Demand demand = estimator_.estimate(now);
-  if (now >= silence_due(regime)) demand.rate = 0;
+  if (now >= silence_due(regime) || estimator_.last_arrival() < silent_since_) demand.rate = 0;
   return demand;
 }
 
@@ -77,6 +77,7 @@ Instant DemandWatch::silence_due(Regime regime) const {
 Demand DemandWatch::report(Instant now, Regime regime) {
   const Demand demand = current(now, regime);
   reported_ = demand.rate;
+  if (demand.rate == 0) silent_since_ = now;
   next_review_ = now + (demand.rate > 0 ? kReportGap : 0ms);
   return demand;
 }

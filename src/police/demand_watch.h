@@ -42,6 +42,7 @@ class DemandWatch {
   double reported_ = 0;
   Instant next_review_ = kLongAgo;
   Instant suspected_at_ = kLongAgo;
+  Instant silent_since_ = kLongAgo;  // A reported silence stands until the next arrival.
 };
 
 }  // namespace tidegate

@@ -1,5 +1,7 @@
 #include "police/hold_pool.h"
 
+#include <algorithm>
+
 namespace tidegate {
 namespace {
 
@@ -35,6 +37,15 @@ void HoldPool::enqueue(Ticket ticket, Gate& gate) {
   gate.queue.push_back({ticket, packet.serial, ++last_serial_});
   gate.queued_bytes += packet.length;
   ++gate.queued_packets;
+}
+
+void HoldPool::prepay(Gate& gate, std::uint32_t position, Prepayment prepayment) {
+  HeldPacket& packet = slots_[gate.queue[position].ticket];
+  packet.prepaid = prepayment;
+  packet.queued_at.erase(std::ranges::find(packet.queued_at, &gate));
+  gate.queue[position].serial = 0;
+  gate.queued_bytes -= packet.length;
+  --gate.queued_packets;
 }
 
 void HoldPool::remove(Ticket ticket) {

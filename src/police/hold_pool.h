@@ -15,6 +15,12 @@ namespace tidegate {
 // The one or two caps that a packet is charged to.
 using Caps = absl::InlinedVector<CapId, 2>;
 
+// Tokens of one cap, set aside for a packet while it waits for its other cap.
+struct Prepayment {
+  Instant until = kLongAgo;
+  std::uint32_t epoch = 0;  // They are void once the Policer's differs.
+};
+
 // A packet waits only at the gates that have been short for it, so it costs the other nothing: no place in
 // its queue, and no demand. It leaves when both can pay at once.
 struct HeldPacket {
@@ -23,6 +29,7 @@ struct HeldPacket {
   Instant arrived;
   HoldSerial serial = 0;  // 0 in a free slot.
   Waiter follows;         // With two caps: the packet before it between the same two, which must leave first.
+  Prepayment prepaid;
   std::uint32_t length = 0;
   bool ghost = false;  // Stands for a packet of a shadow group, which has gone on already.
 };
@@ -34,6 +41,9 @@ class HoldPool {
   [[nodiscard]] std::optional<Ticket> add(Instant now, const Caps& caps, std::uint32_t length, bool ghost,
                                           std::uint32_t queue_length);
   void enqueue(Ticket ticket, Gate& gate);
+
+  // Takes the packet at `position` out of this gate's queue alone.
+  void prepay(Gate& gate, std::uint32_t position, Prepayment prepayment);
   void remove(Ticket ticket);
 
   // A removed packet's ticket stays taken until the caller has heard of it.

@@ -95,12 +95,14 @@ class Policer {
   [[nodiscard]] Decision hold(Instant now, const Caps& caps, const Gates& closed, std::uint32_t length,
                               bool ghost);
   [[nodiscard]] Decision refuse(Instant now, Gate& gate, std::uint32_t length, bool no_room);
-  void join_queue(Instant now, Gate& gate, Ticket ticket, std::uint32_t length, bool paired);
+  void join_queue(Instant now, Gate& gate, Ticket ticket, std::uint32_t length);
   void count_drop(Gate& refuser, std::uint32_t length, bool no_room) const;
   void serve(Instant now, Gate& gate);
   void drop_expired(Instant now, Gate& gate);
   [[nodiscard]] Instant forward_paid(Instant now, Gate& gate);
   [[nodiscard]] bool pay_other_gate(Instant now, const Gate& gate, Waiter waiter);
+  [[nodiscard]] bool is_prepaid(Instant now, const HeldPacket& packet) const;
+  [[nodiscard]] Instant expiry(const Gate& gate, const HeldPacket& packet) const;
   void end_hold(Instant now, const Gate& gate, Waiter waiter, Verdict verdict);
   void wake(Gate& gate, Instant at);
   [[nodiscard]] Duration patience(const Gate& gate) const;
@@ -108,6 +110,7 @@ class Policer {
   void review(Instant now, Gate& gate, bool strained);
   void queue_report(Gate& gate);
   void queue_ask(Instant now, Gate& gate);
+  [[nodiscard]] bool awaits_other_cap(Instant now, const Gate& gate, const HeldPacket& packet);
   [[nodiscard]] bool wants_tokens(Instant now, Gate& gate, bool urgent_only);
 
   GateTable gates_;
@@ -116,6 +119,7 @@ class Policer {
   std::priority_queue<Timer, std::vector<Timer>, std::greater<>> timers_;
   Ring<CapId> reports_due_;
   Ring<Timer> asks_due_;
+  std::uint32_t token_epoch_ = 0;
   Instant next_sweep_ = kLongAgo;
   Instant full_since_ = kLongAgo;  // Others may have been headless before this.
 

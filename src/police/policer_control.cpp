@@ -62,7 +62,7 @@ void Policer::add_tokens(Instant now, CapId cap, const Tokens& tokens) {
   Gate& gate = gates_.open(now, cap);
   gate.refused_through = std::max(gate.refused_through, tokens.refused_through);
   gate.full = tokens.full;
-  gate.allowance.add_tokens(tokens.bytes, tokens.until);
+  gate.allowance.add_tokens(now, tokens);
   wake(gate, now);
 }
 
@@ -74,6 +74,7 @@ void Policer::forfeit(Instant now) {
 
 std::vector<Holding> Policer::meet_owner(Instant now) {
   keep_up(now);
+  ++token_epoch_;
   std::vector<Holding> holdings;
   gates_.for_each(now, [&](Gate& gate) {
     Terms terms = gate.allowance.terms();
@@ -128,10 +129,10 @@ Report Policer::next_ask(Instant now, bool urgent_only) {
     gate.asked_through = waiter.place;
     const HeldPacket* packet = held_.find(waiter);
     if (packet == nullptr) continue;
-    if (asking.ask.lengths.empty()) asking.ask.life = packet->arrived + patience(gate) - now;
+    if (asking.ask.lengths.empty()) asking.ask.life = expiry(gate, *packet) - now;
     asking.ask.lengths.push_back(packet->length);
     asking.ask.last = waiter.place;
-    asking.ask.paired = asking.ask.paired || packet->queued_at.size() > 1;
+    asking.ask.paired = asking.ask.paired || awaits_other_cap(now, gate, *packet);
   }
   queue_ask(now, gate);
   return asking;
@@ -163,6 +164,12 @@ void Policer::queue_ask(Instant now, Gate& gate) {
   if (gate.ask_due || !wants_tokens(now, gate, false)) return;
   gate.ask_due = true;
   asks_due_.push_back({now, gate.cap});
+}
+
+bool Policer::awaits_other_cap(Instant now, const Gate& gate, const HeldPacket& packet) {
+  if (packet.caps.size() == 1 || is_prepaid(now, packet)) return false;
+  Gate& other = gates_.open(now, packet.caps[packet.caps[0] == gate.cap ? 1 : 0]);
+  return other.full || other.queued_packets > 0 || !can_pay(now, other, packet.length);
 }
 
 bool Policer::wants_tokens(Instant now, Gate& gate, bool urgent_only) {

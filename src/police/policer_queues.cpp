@@ -18,20 +18,18 @@ constexpr Duration kTimerGrain = 500us;
 
 }  // namespace
 
+// A packet that both its gates are short for waits at the fuller one first. What that one refuses, the other
+// never sees.
 Decision Policer::hold(Instant now, const Caps& caps, const Gates& closed, std::uint32_t length, bool ghost) {
-  std::uint32_t longest = 0;
-  for (Gate* gate : closed) {
-    // Where the queue already fills the wait, a new packet could only push an older one out.
-    const Duration wait = patience(*gate);
-    if (wait < kLongestHold && gate->queued_packets > 4 &&
-        gate->allowance.time_for(gate->queued_bytes) > wait) {
-      return refuse(now, *gate, length, false);
-    }
-    longest = std::max(longest, gate->queue.size());
+  Gate& gate = *(closed.back()->full && !closed.front()->full ? closed.back() : closed.front());
+  // Where the queue already fills the wait, a new packet could only push an older one out.
+  const Duration wait = patience(gate);
+  if (wait < kLongestHold && gate.queued_packets > 4 && gate.allowance.time_for(gate.queued_bytes) > wait) {
+    return refuse(now, gate, length, false);
   }
-  const std::optional<Ticket> ticket = held_.add(now, caps, length, ghost, longest);
-  if (!ticket) return refuse(now, *closed.front(), length, true);
-  for (Gate* gate : closed) join_queue(now, *gate, *ticket, length, caps.size() > 1);
+  const std::optional<Ticket> ticket = held_.add(now, caps, length, ghost, gate.queue.size());
+  if (!ticket) return refuse(now, gate, length, true);
+  join_queue(now, gate, *ticket, length);
   return ghost ? Decision{Verdict::kDrop} : Decision{Verdict::kHold, *ticket};
 }
 
@@ -42,11 +40,11 @@ Decision Policer::refuse(Instant now, Gate& gate, std::uint32_t length, bool no_
   return {Verdict::kDrop};
 }
 
-void Policer::join_queue(Instant now, Gate& gate, Ticket ticket, std::uint32_t length, bool paired) {
+void Policer::join_queue(Instant now, Gate& gate, Ticket ticket, std::uint32_t length) {
   held_.enqueue(ticket, gate);
   gate.demand.add(now, length);
   review(now, gate, true);
-  if (gate.queued_packets == 1 || gate.skipping || paired) {
+  if (gate.queued_packets == 1 || gate.skipping) {
     wake(gate, now);
   } else {
     queue_ask(now, gate);
@@ -65,8 +63,8 @@ void Policer::serve(Instant now, Gate& gate) {
   drop_expired(now, gate);
   const Instant ready = forward_paid(now, gate);
   if (const HeldPacket* first = held_.first(gate)) {
-    const Instant expiry = std::max(now, first->arrived + patience(gate) + kTimerGrain) + 1us;
-    const Instant next = std::min({ready, expiry, gate.allowance.tokens_expire_at()});
+    const Instant next =
+        std::min({ready, std::max(now, expiry(gate, *first)) + 1us, gate.allowance.tokens_expire_at()});
     wake(gate, next + (kTimerGrain - next.time_since_epoch() % kTimerGrain) % kTimerGrain);
   }
   queue_ask(now, gate);
@@ -84,9 +82,8 @@ void Policer::serve(Instant now, Gate& gate) {
 void Policer::drop_expired(Instant now, Gate& gate) {
   // Tokens that ran out unused were for packets that may still be waiting.
   if (gate.allowance.expire_tokens(now) && !gate.full) gate.asked_through = gate.refused_through;
-  const Duration wait = patience(gate) + kTimerGrain;
   while (const HeldPacket* packet = held_.first(gate)) {
-    if (now <= packet->arrived + wait && gate.queue.front().place > gate.refused_through) break;
+    if (now <= expiry(gate, *packet) && gate.queue.front().place > gate.refused_through) break;
     Gate* refuser = &gate;
     if (packet->queued_at.size() > 1 && !gate.full)
       refuser = packet->queued_at[packet->queued_at[0] == &gate ? 1 : 0];
@@ -107,6 +104,10 @@ Instant Policer::forward_paid(Instant now, Gate& gate) {
     if (packet->caps.size() == 1 || pay_other_gate(now, gate, waiter)) {
       pay(now, gate, packet->length);
       end_hold(now, gate, waiter, Verdict::kForward);
+    } else if (held_.find(waiter) == nullptr) {
+      continue;
+    } else if (gate.allowance.has_tokens(now, gates_.stance(), packet->length) && !is_prepaid(now, *packet)) {
+      held_.prepay(gate, i, {gate.allowance.pay(now, gates_.stance(), packet->length), token_epoch_});
     } else {
       gate.skipping = true;
       ++skipped;
@@ -118,20 +119,33 @@ Instant Policer::forward_paid(Instant now, Gate& gate) {
 // If the other gate is short, the packet joins its queue too, and holds up only its own flows meanwhile.
 bool Policer::pay_other_gate(Instant now, const Gate& gate, Waiter waiter) {
   const HeldPacket& packet = *held_.find(waiter);
-  if (held_.find(packet.follows) != nullptr || now > packet.arrived + kLongestHold + kTimerGrain)
-    return false;
   Gate& other = gates_.open(now, packet.caps[packet.caps[0] == gate.cap ? 1 : 0]);
   const bool queued = packet.queued_at.size() > 1;
-  if (!can_pay(now, other, packet.length)) {
-    if (!queued) join_queue(now, other, waiter.ticket, packet.length, true);
-    return false;
+  const bool in_turn = held_.find(packet.follows) == nullptr;
+  const bool stale = now > packet.arrived + kLongestHold + kTimerGrain;
+  if (!stale && !queued && is_prepaid(now, packet)) {
+    if (!in_turn) return false;
+    tokens_in_flight_.push_back({other.cap, packet.length, packet.prepaid.until});
+    other.forwarded_bytes += packet.length;
+    return true;
   }
-  if (queued) {
-    pay(now, other, packet.length);
-  } else {
-    pay_on_arrival(now, other, packet.length);
+  if (!stale && in_turn && can_pay(now, other, packet.length)) {
+    queued ? pay(now, other, packet.length) : pay_on_arrival(now, other, packet.length);
+    return true;
   }
-  return true;
+  // A full cap's tokens are not spent twice on one packet.
+  if (stale || (other.full && !queued && packet.prepaid.until != kLongAgo)) {
+    count_drop(other, packet.length, false);
+    end_hold(now, gate, waiter, Verdict::kDrop);
+  } else if (!queued) {
+    join_queue(now, other, waiter.ticket, packet.length);
+  }
+  return false;
+}
+
+bool Policer::is_prepaid(Instant now, const HeldPacket& packet) const {
+  return now < packet.prepaid.until && packet.prepaid.epoch == token_epoch_ &&
+         gates_.stance().rung == Rung::kFull;
 }
 
 void Policer::end_hold(Instant now, const Gate& gate, Waiter waiter, Verdict verdict) {
@@ -157,6 +171,12 @@ void Policer::wake(Gate& gate, Instant at) {
   if (at >= gate.wake_at) return;
   gate.wake_at = at;
   timers_.emplace(at, gate.cap);
+}
+
+Instant Policer::expiry(const Gate& gate, const HeldPacket& packet) const {
+  // A packet that another cap has paid for is worth more than the wait.
+  const Instant due = std::max(packet.arrived + patience(gate), packet.prepaid.until);
+  return std::min(due, packet.arrived + kLongestHold) + kTimerGrain;
 }
 
 Duration Policer::patience(const Gate& gate) const {

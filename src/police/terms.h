@@ -51,6 +51,7 @@ struct Ask {
 struct Tokens {
   std::uint32_t bytes = 0;
   Instant until;                   // On the server's clock.
+  Duration debt{};                 // For how long the owner is paying for them, which a new owner must know.
   bool full = false;               // Demand is at the cap or over it.
   HoldSerial refused_through = 0;  // No tokens will come for this packet or older ones.
 };

@@ -42,6 +42,7 @@ void Account::adopt(Instant now, std::uint16_t server, const Holding& holding) {
   holder.thin = holder.granted == 0;
   record(now, holder, holding.demand);
   regime_ = std::max(regime_, holder.regime);
+  thin_level_since_ = now;
   if (holding.terms.patience < kLongestHold) overloaded_since_ = kLongAgo;
 }
 

@@ -17,9 +17,16 @@ constexpr Duration kFrameBurst = 300ms;
 
 constexpr std::size_t kMaxRepeatedFrames = 8;
 
-// On a path that loses more, every frame is sent twice: a repeat would come too late for waiting packets.
-constexpr double kLossy = 0.012;
-constexpr double kLossMemory = 1.0 / 128;
+// For this long after a loss, every frame is sent twice: a repeat comes too late for waiting packets.
+constexpr Duration kLossMemory = 5s;
+
+// Stamps fit two bytes on the wire, and wrap after two seconds.
+constexpr Duration kStampTick = 128us;
+constexpr std::uint32_t kStamps = 1 << 14;
+
+[[nodiscard]] std::uint32_t stamp_of(Instant time) {
+  return static_cast<std::uint32_t>(time.time_since_epoch() / kStampTick) % kStamps;
+}
 
 }  // namespace
 
@@ -45,9 +52,8 @@ wire::SliceBatch& Link::batch(std::size_t bytes, Instant due) {
 
 void Link::flush(Instant now, Send send) {
   if (now >= repeat_at_) {
-    if (!outgoing_.front().repeated) loss_ += kLossMemory;
     for (std::size_t i = 0; i < std::min(sent_, kMaxRepeatedFrames); ++i) {
-      outgoing_[i].repeated = true;
+      outgoing_[i].frame.set_repeated(true);
       transmit(now, outgoing_[i].frame, send);
     }
     repeat_at_ = now + timeout();
@@ -57,8 +63,7 @@ void Link::flush(Instant now, Send send) {
     paced_until_ = std::clamp(paced_until_ + kFrameGap, now + kFrameGap, now + kFrameGap + kFrameBurst);
     outgoing_[sent_].first_sent = now;
     transmit(now, outgoing_[sent_].frame, send);
-    if (loss_ > kLossy) send(outgoing_[sent_].frame);
-    loss_ *= 1 - kLossMemory / (loss_ > kLossy ? 8 : 1);
+    if (now < double_until_) send(outgoing_[sent_].frame);
     repeat_at_ = std::min(repeat_at_, now + timeout());
   }
   if (sent_ == outgoing_.size()) due_ = kNever;
@@ -69,16 +74,29 @@ void Link::flush(Instant now, Send send) {
 }
 
 void Link::receive(Instant now, const wire::SliceFrame& frame, Deliver deliver) {
+  stamp_offset_ = frame.stamp() - stamp_of(now);
   acknowledge(now, frame);
+  if (frame.lossy()) double_until_ = now + kLossMemory / 5;
+  if (frame.gap() && sent_ > 0 && !outgoing_.front().frame.repeated() &&
+      outgoing_.front().frame.sequence() == frame.acknowledged() + 1) {
+    repeat_at_ = std::min(repeat_at_, std::max(now, outgoing_.front().first_sent + slow_round_trip()));
+  }
   if (frame.sequence() == 0) return;
-  acknowledge_at_ = std::min(acknowledge_at_, now + kAcknowledgementDelay);
+  acknowledge_at_ = std::min(acknowledge_at_, frame.repeated() ? now : now + kAcknowledgementDelay);
   if (frame.sequence() <= delivered_ || frame.sequence() > delivered_ + kWindowFrames) return;
   if (frame.sequence() > delivered_ + 1) {
-    early_.try_emplace(frame.sequence(), frame.batch());
+    if (early_.empty()) acknowledge_at_ = now;
+    const auto [kept, is_new] = early_.try_emplace(frame.sequence(), frame.batch());
+    // Tokens would expire waiting for their turn, and need none.
+    if (is_new && kept->second.tokens_size() > 0) {
+      wire::SliceBatch tokens;
+      tokens.mutable_tokens()->Swap(kept->second.mutable_tokens());
+      deliver(tokens);
+    }
     return;
   }
+  if (frame.repeated()) lossy_until_ = now + kLossMemory;
   ++delivered_;
-  delivered_at_ = now;
   deliver(frame.batch());
   for (; !early_.empty() && early_.begin()->first == delivered_ + 1; early_.erase(early_.begin())) {
     ++delivered_;
@@ -99,28 +117,28 @@ Instant Link::overdue_at() const {
 
 void Link::transmit(Instant now, wire::SliceFrame& frame, Send send) {
   frame.set_acknowledged(delivered_);
-  const Duration delay = delivered_ == 0 ? 0s : std::min<Duration>(now - delivered_at_, 1s);
-  frame.set_acknowledgement_delay_us(static_cast<std::uint32_t>(to_micros(delay)));
+  frame.set_gap(!early_.empty());
+  frame.set_lossy(now < lossy_until_);
+  frame.set_stamp(stamp_of(now));
+  if (stamp_offset_) frame.set_echo((stamp_of(now) + *stamp_offset_) % kStamps);
   acknowledge_at_ = kNever;
   send(frame);
 }
 
 void Link::acknowledge(Instant now, const wire::SliceFrame& frame) {
-  bool clean = true;
-  Instant newest_sent = kNever;
-  for (; sent_ > 0 && outgoing_.front().frame.sequence() <= frame.acknowledged(); --sent_) {
-    clean = clean && !outgoing_.front().repeated;
-    newest_sent = outgoing_.front().first_sent;
+  const std::size_t before = sent_;
+  for (; sent_ > 0 && outgoing_.front().frame.sequence() <= frame.acknowledged(); --sent_)
     outgoing_.pop_front();
-  }
-  if (newest_sent == kNever) return;
-  // One stall says little about the path. After a repeat, the sample may include the loss or belong to either
-  // copy.
-  Duration sample = std::max<Duration>(0s, now - newest_sent - micros(frame.acknowledgement_delay_us()));
-  sample = std::min<Duration>(sample, clean ? 2 * round_trip_ + 20ms : round_trip_ * 3 / 2 + 2ms);
+  if (sent_ == before) return;
+  repeat_at_ = sent_ == 0 ? kNever : std::max(now, outgoing_.front().first_sent + timeout());
+
+  // Clocks drift, so only an answer to something recent times the path. And one stall says little about it.
+  const std::uint32_t ticks = (stamp_of(now) - frame.echo()) % kStamps;
+  if (!frame.has_echo()) return;
+  const Duration sample =
+      std::min<Duration>(ticks > kStamps - 64 ? 0s : ticks * kStampTick, 2 * round_trip_ + 20ms);
   spread_ += (std::chrono::abs(sample - round_trip_) - spread_) / 8;
   round_trip_ += (sample - round_trip_) / 8;
-  repeat_at_ = sent_ == 0 ? kNever : std::max(now, outgoing_.front().first_sent + timeout());
 }
 
 Duration Link::timeout() const {

@@ -5,6 +5,7 @@
 
 #include <cstdint>
 #include <deque>
+#include <optional>
 
 #include "base/time.h"
 #include "wire/slice.pb.h"
@@ -15,8 +16,8 @@ namespace tidegate {
 // lost; otherwise it only waits.
 [[nodiscard]] Instant news_due(Instant now, double bytes_per_second, bool full);
 
-// One end of a session's stream: each batch arrives once and in order, over datagrams that may take different
-// routes. TCP cannot be relayed by a replica, and waits far too long after a loss.
+// One end of a session's stream: each batch arrives once and, but for its tokens, in order, over datagrams
+// that may take different routes. TCP cannot be relayed by a replica, and waits far too long after a loss.
 class Link {
  public:
   using Send = absl::FunctionRef<void(const wire::SliceFrame&)>;
@@ -57,7 +58,6 @@ class Link {
   struct Outgoing {
     wire::SliceFrame frame;
     Instant first_sent;
-    bool repeated = false;
   };
 
   void transmit(Instant now, wire::SliceFrame& frame, Send send);
@@ -75,12 +75,13 @@ class Link {
   Instant repeat_at_ = kNever;
   Duration round_trip_;
   Duration spread_;
-  double loss_ = 0;  // Timeouts for each frame sent, lately.
+  Instant double_until_ = kLongAgo;
 
   absl::btree_map<std::uint64_t, wire::SliceBatch> early_;
   std::uint64_t delivered_ = 0;
-  Instant delivered_at_;
+  std::optional<std::uint32_t> stamp_offset_;  // From this clock to the other, less the time on the way.
   Instant acknowledge_at_ = kNever;
+  Instant lossy_until_ = kLongAgo;
 };
 
 }  // namespace tidegate

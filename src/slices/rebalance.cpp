@@ -125,8 +125,12 @@ class Account::Rebalance {
       demand = watch.report(now_, account_.regime_);
       wake_at(watch.silence_due(account_.regime_));
       // A share must pay for a whole packet within the desk's horizon to be of any use.
-      if (account_.desk_->has_waiting() && demand.rate > 0)
-        demand.rate = std::max(demand.rate, 6 * std::min(demand.lump, 9000.0));
+      // The first few asks can suggest any rate at all.
+      if (demand.arrivals < 8) demand.rate = std::min(demand.rate, 2 * cap_bytes_);
+      if (const double least = account_.desk_->least_rate(); least > demand.rate) {
+        demand.rate = least;
+        wake_at(now_ + 10ms);
+      }
     }
     claims_.push_back(claim_of(demand.rate, demand.lump, demand.arrivals, account_.desk_slice_));
     shares_.push_back({nullptr, account_.desk_slice_, 0, now_});
@@ -164,7 +168,9 @@ class Account::Rebalance {
 
   // Moves servers between slices and the token desk. Returns whether any moved.
   bool sort_out_thin() {
-    const double load = pressure_.demand / std::max(budget_, 0.5);
+    double reported = 0;
+    for (const Holder& holder : account_.holders_) reported += holder.rate / cap_bytes_;
+    const double load = std::min(pressure_.demand, reported);
     const double desk_demand = claims_.back().demand;
     double moved = 0;
     bool changed = false;

@@ -11,7 +11,7 @@ constexpr Duration kRetry = 5ms;
 // Tokens count against the cap until they expire, so they live no longer than it takes to reach a busy
 // server, unless their packets must wait for another cap too.
 [[nodiscard]] Duration token_life(const Peer& peer, bool paired, bool full) {
-  const Duration keep = !paired ? 5ms : full ? 40ms : 140ms;
+  const Duration keep = !paired ? 5ms : full ? from_seconds(0.05) : 140ms;
   return peer.link->slow_round_trip() + keep;
 }
 
@@ -20,6 +20,10 @@ constexpr Duration kRetry = 5ms;
 }
 
 }  // namespace
+
+double TokenDesk::least_rate() const {
+  return waiting_.empty() ? 0 : static_cast<double>(waiting_bytes_) / to_seconds(kLongestHold);
+}
 
 Share TokenDesk::share_wanted(Rate cap) const {
   constexpr double kPaidWithinSeconds = 0.02;
@@ -78,7 +82,7 @@ Instant TokenDesk::serve(Instant now, CapId id, Rate cap, Regime regime, Duratio
       receiver = packet.server;
       const auto refused = refused_.find(receiver);
       const bool known = refused != refused_.end() && refused->second.first == peer.session;
-      tokens = {tokens.bytes + packet.length, used_by, regime >= Regime::kFull,
+      tokens = {tokens.bytes + packet.length, used_by, meter_.paid_until() - now, regime >= Regime::kFull,
                 known ? refused->second.second : 0};
     } else if (packet.ends_ask != 0) {
       refused_[packet.server] = {packet.session, packet.ends_ask};
@@ -92,7 +96,8 @@ Instant TokenDesk::serve(Instant now, CapId id, Rate cap, Regime regime, Duratio
 Instant TokenDesk::ready_at(Instant now, Area cost, Instant used_by, Regime regime, const Peers& peers) {
   if (share() == 0) return kNever;
   const Duration depth = regime >= Regime::kFull ? 8ms : 50ms;
-  if (paced_until_ - depth > now) return paced_until_ - depth;
+  // Coming back a little later lets one message answer several packets.
+  if (paced_until_ - depth > now) return paced_until_ - depth + 3ms;
   if (meter_.payable(used_by, horizon(now, peers)) < cost) return now + kRetry;
   return meter_.guard_opens(now, cost);
 }

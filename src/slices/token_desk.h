@@ -19,6 +19,10 @@ class TokenDesk {
   [[nodiscard]] Share share() const { return meter_.share(); }
   [[nodiscard]] bool has_waiting() const { return !waiting_.empty(); }
 
+  // The bytes a second that send all waiting packets before they are dropped, and pay for each within the
+  // horizon.
+  [[nodiscard]] double least_rate() const;
+
   // The share that would serve all waiting packets now, if it came with its past.
   [[nodiscard]] Share share_wanted(Rate cap) const;
 
