@@ -227,7 +227,9 @@ std::uint64_t AllocatorNode::leader_term() const {
 
 const Region& AllocatorNode::region() const { return parts_->config.region(); }
 
-std::uint64_t AllocatorNode::region_changes() const { return parts_->config.region_version(); }
+std::uint64_t AllocatorNode::region_changes() const {
+  return parts_->config.region_version() + parts_->replica.introduced_changes();
+}
 
 std::uint64_t AllocatorNode::applied_version() const { return parts_->config.version(); }
 

@@ -60,7 +60,8 @@ class AllocatorNode {
   // Its Raft term while it leads; otherwise 0.
   [[nodiscard]] std::uint64_t leader_term() const;
 
-  // Has no servers and no replicas before the first configuration. The count rises whenever it changes.
+  // Has no servers and no replicas before the first configuration. The count rises whenever it changes,
+  // or replica().introduced() does.
   [[nodiscard]] const Region& region() const;
   [[nodiscard]] std::uint64_t region_changes() const;
 
