@@ -63,8 +63,12 @@ NodeCounters ControlPort::with_own_counters(NodeCounters others) const {
 
 void ControlPort::learn_addresses(const Region& region) {
   set_addresses(*transport_, region.servers);
-  set_addresses(*transport_, region.replicas);
-  set_addresses(*transport_, region.next_replicas);
+  learn_addresses(region.replicas);
+  learn_addresses(region.next_replicas);
+}
+
+void ControlPort::learn_addresses(const std::vector<ReplicaEntry>& replicas) {
+  set_addresses(*transport_, replicas);
 }
 
 void ControlPort::reload_keys(Instant now) {

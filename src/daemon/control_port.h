@@ -39,6 +39,7 @@ class ControlPort {
     if (node.region_changes() != region_changes_) {
       region_changes_ = node.region_changes();
       learn_addresses(node.region());
+      if constexpr (requires { node.replica(); }) learn_addresses(node.replica().introduced());
     }
     const Instant now = local_now();
     if (now >= node.next_deadline()) node.tick(now);
@@ -57,6 +58,7 @@ class ControlPort {
       : transport_(std::move(transport)), key_file_(std::move(key_file)) {}
 
   void learn_addresses(const Region& region);
+  void learn_addresses(const std::vector<ReplicaEntry>& replicas);
   void reload_keys(Instant now);
 
   std::unique_ptr<Transport> transport_;
