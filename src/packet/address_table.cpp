@@ -1,9 +1,12 @@
 #include "packet/address_table.h"
 
+#include <absl/container/flat_hash_map.h>
+
 #include <algorithm>
 #include <array>
 
 #include "base/check.h"
+#include "packet/dense_table.h"
 #include "packet/prefix_table.h"
 
 namespace tidegate {
@@ -14,11 +17,49 @@ using Ipv6Table = PrefixTable<Ipv6Bucket>;
 
 constexpr std::size_t kPacketsPerPass = Ipv4Table::kMaxQueries / 2;
 
+// From this many members, a /16 takes about as much memory as an array as it does hashed.
+constexpr std::uint32_t kDenseMembers = 12'288;
+
+// Moving a /16 to an array takes a few milliseconds, so it is done at most once in this many insertions.
+constexpr std::size_t kInsertionsPerMove = 4'096;
+
 }  // namespace
 
+// Each IPv4 member is in either `dense` or `ipv4`.
 struct AddressTable::Families {
+  DenseTable dense;
   Ipv4Table ipv4;
   Ipv6Table ipv6;
+  absl::flat_hash_map<std::uint32_t, std::uint32_t> hashed_members;  // By /16.
+  std::size_t insertions_since_move = 0;
+
+  void insert_ipv4(const Prefix& prefix, GroupId group) {
+    ++insertions_since_move;
+    if (dense.holds(prefix)) {
+      dense.set(prefix, group);
+      return;
+    }
+    ipv4.insert(prefix, group);
+    std::uint32_t& members = hashed_members[prefix.base.low >> 16U];
+    if (++members < kDenseMembers || insertions_since_move < kInsertionsPerMove ||
+        prefix.length < DenseTable::kPageLength)
+      return;
+    members = 0;
+    insertions_since_move = 0;
+    const Prefix range{Address::ipv4(prefix.base.low & 0xffff0000U), DenseTable::kPageLength};
+    dense.add_page(range);
+    ipv4.extract(range, [&](const Prefix& block, GroupId holder) { dense.set(block, holder); });
+  }
+
+  void erase_ipv4(const Prefix& prefix) {
+    if (dense.holds(prefix)) {
+      dense.set(prefix, kNoGroup);
+      return;
+    }
+    ipv4.erase(prefix);
+    std::uint32_t& members = hashed_members[prefix.base.low >> 16U];
+    members -= std::min(members, 1U);
+  }
 };
 
 AddressTable::AddressTable() : families_(std::make_unique<Families>()) {}
@@ -29,7 +70,7 @@ AddressTable& AddressTable::operator=(AddressTable&& other) noexcept = default;
 void AddressTable::insert(const Prefix& prefix, GroupId group) {
   check(group != kNoGroup, "a member belongs to a group");
   if (prefix.base.family == Family::kIpv4) {
-    families_->ipv4.insert(prefix, group);
+    families_->insert_ipv4(prefix, group);
   } else {
     families_->ipv6.insert(prefix, group);
   }
@@ -37,7 +78,7 @@ void AddressTable::insert(const Prefix& prefix, GroupId group) {
 
 void AddressTable::erase(const Prefix& prefix) {
   if (prefix.base.family == Family::kIpv4) {
-    families_->ipv4.erase(prefix);
+    families_->erase_ipv4(prefix);
   } else {
     families_->ipv6.erase(prefix);
   }
@@ -52,16 +93,20 @@ GroupId AddressTable::find(const Address& address) const {
 
 void AddressTable::classify(std::span<const PacketHeader> packets, std::span<Charge> charges) const {
   check(charges.size() >= packets.size(), "there is a charge for each packet");
+  const DenseTable& dense = families_->dense;
   const Ipv4Table& ipv4 = families_->ipv4;
   const Ipv6Table& ipv6 = families_->ipv6;
+  std::array<DenseTable::Query, Ipv4Table::kMaxQueries> dense_queries;
   std::array<Ipv4Table::Query, Ipv4Table::kMaxQueries> ipv4_queries;
   std::array<Ipv6Table::Query, Ipv6Table::kMaxQueries> ipv6_queries;
   for (std::size_t first = 0; first < packets.size(); first += kPacketsPerPass) {
+    DenseTable::Query* dense_end = dense_queries.data();
     Ipv4Table::Query* ipv4_end = ipv4_queries.data();
     Ipv6Table::Query* ipv6_end = ipv6_queries.data();
     const auto start = [&](const Address& address, GroupId& answer) {
       if (address.family == Family::kIpv4) {
         ipv4.start(static_cast<std::uint32_t>(address.low), answer, ipv4_end);
+        dense.start(static_cast<std::uint32_t>(address.low), answer, dense_end);
       } else {
         ipv6.start(address.value(), answer, ipv6_end);
       }
@@ -73,11 +118,13 @@ void AddressTable::classify(std::span<const PacketHeader> packets, std::span<Cha
     }
     ipv4.finish({ipv4_queries.data(), ipv4_end});
     ipv6.finish({ipv6_queries.data(), ipv6_end});
+    // Last, as a stale bit of the filter may have had the hash table answer for the same address.
+    DenseTable::finish({dense_queries.data(), dense_end});
   }
 }
 
 std::size_t AddressTable::memory_bytes() const {
-  return families_->ipv4.memory_bytes() + families_->ipv6.memory_bytes();
+  return families_->dense.memory_bytes() + families_->ipv4.memory_bytes() + families_->ipv6.memory_bytes();
 }
 
 }  // namespace tidegate

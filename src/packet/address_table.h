@@ -13,8 +13,8 @@ namespace tidegate {
 
 // Maps addresses to groups. Its prefixes must be disjoint, which the allocators see to.
 //
-// No call stalls: a table grows a little with each insertion. Any number of threads may look up at once, but
-// not during an update.
+// No call stalls: tables are resized a little with each update. Any number of threads may look up at once,
+// but not during an update.
 class AddressTable {
  public:
   AddressTable();

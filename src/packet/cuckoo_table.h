@@ -16,8 +16,8 @@ namespace tidegate {
 // Exact keys to groups. A key lives in one of two buckets, so a look-up reads two cache lines whose addresses
 // it knows from the start.
 //
-// Both buckets lie in the same one of 256 shards. To grow, the table moves one shard at a time into a larger
-// array, paced by insertions, and frees the old array as it goes: it never stalls, nor holds two copies.
+// Both buckets lie in the same one of 256 shards. To grow or shrink, the table moves one shard at a time into
+// a new array, paced by updates, and frees the old array as it goes: it never stalls, nor holds two copies.
 template <typename Bucket>
 class CuckooTable {
  public:
@@ -28,7 +28,7 @@ class CuckooTable {
   [[nodiscard]] Places places(Key key) const {
     const std::uint64_t hash = Bucket::hash(key);
     const std::size_t shard = hash >> 56U;
-    const Array& array = shard < moved_shards_ ? larger_ : array_;
+    const Array& array = shard < moved_shards_ ? next_ : array_;
     const auto pick = [&](std::uint32_t bits) {
       return array.shard(shard) + (bits * array.shard_buckets >> 32U);
     };
@@ -45,34 +45,26 @@ class CuckooTable {
 
   void insert(Key key, GroupId group) {
     if (array_.shard_buckets == 0) array_ = Array(1);
-    erase(key);
+    remove(key);
     place(key, group);
     ++size_;
-    grow_a_little();
+    resize_a_little();
   }
 
   void erase(Key key) {
     if (size_ == 0) return;
-    if (!homeless_.empty()) size_ -= homeless_.erase(halves(key));
-    for (Bucket* bucket : places(key)) {
-      if (bucket->match(key) == kNoGroup) continue;
-      const std::size_t slot = std::ranges::find(bucket->keys, key) - bucket->keys.begin();
-      const std::size_t last = used_slots(*bucket) - 1;
-      bucket->keys[slot] = bucket->keys[last];
-      bucket->groups[slot] = bucket->groups[last];
-      bucket->groups[last] = kNoGroup;
-      --size_;
-    }
+    remove(key);
+    resize_a_little();
   }
 
   [[nodiscard]] std::size_t memory_bytes() const {
     return sizeof(Bucket) *
-           (array_.shard_buckets * (kShards - moved_shards_) + larger_.shard_buckets * moved_shards_);
+           (array_.shard_buckets * (kShards - moved_shards_) + next_.shard_buckets * moved_shards_);
   }
 
  private:
   static constexpr std::size_t kShards = 256;
-  static constexpr std::size_t kBucketsMovedPerInsertion = 8;
+  static constexpr std::size_t kBucketsMovedPerUpdate = 8;
   static constexpr unsigned kMaxEvictions = 100;
 
   struct Array {
@@ -103,6 +95,19 @@ class CuckooTable {
     return used;
   }
 
+  void remove(Key key) {
+    if (!homeless_.empty()) size_ -= homeless_.erase(halves(key));
+    for (Bucket* bucket : places(key)) {
+      if (bucket->match(key) == kNoGroup) continue;
+      const std::size_t slot = std::ranges::find(bucket->keys, key) - bucket->keys.begin();
+      const std::size_t last = used_slots(*bucket) - 1;
+      bucket->keys[slot] = bucket->keys[last];
+      bucket->groups[slot] = bucket->groups[last];
+      bucket->groups[last] = kNoGroup;
+      --size_;
+    }
+  }
+
   // The key must be absent.
   void place(Key key, GroupId group) {
     const Bucket* evicted_from = nullptr;
@@ -124,24 +129,27 @@ class CuckooTable {
     homeless_[halves(key)] = group;
   }
 
-  [[nodiscard]] bool crowded() const {
+  [[nodiscard]] std::size_t fitting_shard_buckets() const {
+    const std::size_t buckets = array_.shard_buckets;
+    const std::size_t load_percent = size_ * 100 / (kShards * buckets * Bucket::kSlots);
     // Keys chosen to collide stay homeless rather than make a nearly empty table grow.
-    const std::size_t max_load_percent = homeless_.empty() ? Bucket::kMaxLoadPercent : 25;
-    return size_ * 100 > kShards * array_.shard_buckets * Bucket::kSlots * max_load_percent;
+    if (load_percent >= (homeless_.empty() ? Bucket::kMaxLoadPercent : 25)) return buckets + buckets / 4 + 2;
+    return load_percent < 20 && buckets > 32 ? buckets / 3 : buckets;
   }
 
-  void grow_a_little() {
-    if (larger_.shard_buckets == 0) {
-      if (!crowded()) return;
-      larger_ = Array(array_.shard_buckets + array_.shard_buckets / 4 + 2);
+  void resize_a_little() {
+    if (next_.shard_buckets == 0) {
+      const std::size_t buckets = fitting_shard_buckets();
+      if (buckets == array_.shard_buckets) return;
+      next_ = Array(buckets);
     }
-    move_credit_ += kBucketsMovedPerInsertion;
+    move_credit_ += kBucketsMovedPerUpdate;
     for (; move_credit_ >= array_.shard_buckets && moved_shards_ < kShards;
          move_credit_ -= array_.shard_buckets) {
       move_next_shard();
     }
     if (moved_shards_ < kShards) return;
-    array_ = std::exchange(larger_, {});
+    array_ = std::exchange(next_, {});
     moved_shards_ = 0;
     for (const auto& [key, group] : std::exchange(homeless_, {})) place(whole(key), group);
   }
@@ -156,9 +164,9 @@ class CuckooTable {
   }
 
   Array array_;
-  Array larger_;  // While growing, it holds the shards below moved_shards_.
+  Array next_;  // While resizing, it holds the shards below moved_shards_.
   std::size_t moved_shards_ = 0;
-  absl::flat_hash_map<Halves, GroupId> homeless_;  // Keys that found no slot. Growing houses them again.
+  absl::flat_hash_map<Halves, GroupId> homeless_;  // Keys that found no slot. Resizing houses them again.
   std::size_t size_ = 0;
   std::size_t move_credit_ = 0;
   std::uint64_t eviction_count_ = 0;

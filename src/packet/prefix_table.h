@@ -6,6 +6,7 @@
 #include <cstdint>
 #include <span>
 #include <type_traits>
+#include <utility>
 #include <vector>
 
 #include "base/address.h"
@@ -47,6 +48,25 @@ class PrefixTable {
                    [&](Key base, unsigned level) { tables_[level != 0].erase(block_key(base, level)); });
   }
 
+  // Removes every block within one entry of the IPv4 filter, and passes each to `take` with its group.
+  template <typename Take>
+  void extract(const Prefix& range, const Take& take) {
+    static_assert(kFilterKeyBits == kFilterIndexBits);
+    const auto first = static_cast<Key>(range.base.low);
+    for (Levels levels = std::exchange(filter_[filter_index(first)], 0); levels != 0; levels &= levels - 1U) {
+      const auto level = static_cast<unsigned>(std::countr_zero(levels));
+      Table& table = tables_[level != 0];
+      for (Key offset = 0; offset <= range.host_mask(); offset += Key{1} << (level * kStride)) {
+        const Key key = block_key(first + offset, level);
+        const GroupId group = table.find(key, table.places(key));
+        if (group == kNoGroup) continue;
+        table.erase(key);
+        take(Prefix{Address::ipv4(first + offset), static_cast<std::uint8_t>(kBits - level * kStride)},
+             group);
+      }
+    }
+  }
+
   // Adds a look-up to a batch, unless the filter settles it. `answer` is final once finish() returns.
   void start(Key address, GroupId& answer, Query*& end) const {
     answer = kNoGroup;
@@ -80,7 +100,7 @@ class PrefixTable {
 
   // The highest host bit is set, so that blocks of different levels never share a key.
   static Key block_key(Key address, unsigned level) {
-    const Key size = Key{1} << (level * kStride % kBits);
+    const Key size = Key{1} << (level * kStride);
     return (address & -size) | size >> 1U;
   }
 

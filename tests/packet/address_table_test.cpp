@@ -80,10 +80,10 @@ TEST(AddressTable, AgreesWithALinearSearch) {
   }
 }
 
-TEST(AddressTable, KeepsEveryAddressWhileItGrows) {
+TEST(AddressTable, KeepsEveryAddressWhileItGrowsAndShrinks) {
   for (const Family family : {Family::kIpv4, Family::kIpv6}) {
     constexpr GroupId kCount = 400'000;
-    const auto nth = [&](GroupId n) { return Address::of(family, n); };
+    const auto nth = [&](GroupId n) { return Address::of(family, Uint128{n} * 64); };
     AddressTable table;
     for (GroupId n = 1; n <= kCount; ++n) {
       table.insert(Prefix::single(nth(n)), n);
@@ -93,6 +93,47 @@ TEST(AddressTable, KeepsEveryAddressWhileItGrows) {
     for (GroupId n = 1; n <= kCount; ++n)
       ASSERT_EQ(table.find(nth(n)), n % 5 == 0 && n <= kCount / 2 ? kNoGroup : n);
     EXPECT_LT(table.memory_bytes(), kCount * (family == Family::kIpv4 ? 13 : 36));
+    for (GroupId n = 100; n <= kCount; ++n) table.erase(Prefix::single(nth(n)));
+    EXPECT_EQ(table.find(nth(99)), 99);
+    EXPECT_LT(table.memory_bytes(), 1'000'000);
+  }
+}
+
+// Fills four /16s far enough for them to become arrays, empties them, and covers them with one wide prefix.
+TEST(AddressTable, AgreesWithAnArrayAsRangesFillAndEmpty) {
+  constexpr std::uint32_t kFirst = 0xfffc0000;
+  const Prefix whole{Address::ipv4(kFirst), 14};
+  std::vector<GroupId> expected(1U << 18U);
+  const auto part = [&](const Prefix& prefix) {
+    return std::span(expected).subspan(prefix.base.low - kFirst, std::size_t{1} << prefix.host_bits());
+  };
+  AddressTable table;
+  const auto set = [&](const Prefix& prefix, GroupId group) {
+    group == kNoGroup ? table.erase(prefix) : table.insert(prefix, group);
+    std::ranges::fill(part(prefix), group);
+  };
+  const auto expect_agreement = [&] {
+    for (std::uint32_t i = 0; i < expected.size(); ++i)
+      ASSERT_EQ(table.find(Address::ipv4(kFirst + i)), expected[i]) << i;
+  };
+  std::mt19937 random(1);
+  for (int round = 0; round < 2; ++round) {
+    std::vector<Prefix> members;
+    while (members.size() < 70'000) {
+      const unsigned host_bits = random() % 50 == 0 ? random() % 7 : 0;
+      const Prefix prefix{Address::ipv4((kFirst | random()) >> host_bits << host_bits),
+                          static_cast<std::uint8_t>(32 - host_bits)};
+      if (std::ranges::any_of(part(prefix), std::identity{})) continue;
+      set(members.emplace_back(prefix), 1 + random() % (kMaxGroups - 1));
+      if (members.size() % 10'000 == 0) expect_agreement();
+    }
+    for (; !members.empty(); members.pop_back()) {
+      if (members.size() % 30'000 == 0) expect_agreement();
+      set(members.back(), kNoGroup);
+    }
+    set(whole, 7);
+    expect_agreement();
+    set(whole, kNoGroup);
   }
 }
 

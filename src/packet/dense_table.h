@@ -1,0 +1,80 @@
+#pragma once
+
+#include <endian.h>
+
+#include <cstddef>
+#include <cstdint>
+#include <cstring>
+#include <span>
+#include <vector>
+
+#include "base/address.h"
+#include "base/group.h"
+#include "packet/table_memory.h"
+
+namespace tidegate {
+
+// Those IPv4 /16s that are full enough to be plain arrays, of three bytes for each address. A look-up in one
+// is a single read, with no hashing.
+class DenseTable {
+ public:
+  static constexpr std::uint8_t kPageLength = 16;
+  static constexpr std::size_t kPageAddresses = std::size_t{1} << 16U;
+
+  struct Query {
+    const std::byte* entry;
+    GroupId* answer;
+  };
+
+  // Whether the prefix lies within a page.
+  [[nodiscard]] bool holds(const Prefix& prefix) const {
+    return !directory_.empty() && prefix.length >= kPageLength && directory_[prefix.base.low >> 16U] != 0;
+  }
+
+  // Gives a /16 an empty page.
+  void add_page(const Prefix& range);
+
+  // The table must hold the prefix. A page goes once its last address is set to kNoGroup, so none is ever in
+  // the way of a wider prefix.
+  void set(const Prefix& prefix, GroupId group);
+
+  // Adds a look-up to a batch, if the address lies in a page.
+  void start(std::uint32_t address, GroupId& answer, Query*& end) const {
+    if (directory_.empty()) return;
+    const std::uint16_t page = directory_[address >> 16U];
+    const std::size_t offset = (address & 0xffffU) * kEntryBytes & -static_cast<std::size_t>(page != 0);
+    *end = {pages_[page].entries + offset, &answer};
+    __builtin_prefetch(end->entry);
+    end += page != 0;
+  }
+
+  static void finish(std::span<const Query> queries) {
+    for (const Query& query : queries) *query.answer = read(query.entry);
+  }
+
+  [[nodiscard]] std::size_t memory_bytes() const { return slabs_.size() * kSlabBytes; }
+
+ private:
+  static constexpr std::size_t kEntryBytes = 3;
+  static constexpr std::size_t kSlabBytes = std::size_t{2} << 20U;  // A huge page.
+  static_assert(kMaxGroups < 1U << (8 * kEntryBytes));
+
+  struct Page {
+    std::byte* entries = nullptr;
+    std::size_t members = 0;  // Its addresses that are in a group.
+  };
+
+  // Reads one byte too many, for which every slab has room.
+  static GroupId read(const std::byte* entry) {
+    std::uint32_t word = 0;
+    std::memcpy(&word, entry, sizeof word);
+    return le32toh(word) & 0xffffffU;
+  }
+
+  std::vector<std::uint16_t> directory_;  // By an address's top half: an index into pages_, or 0 for none.
+  std::vector<Page> pages_ = {{}};
+  std::vector<std::uint16_t> unused_pages_;  // All zero.
+  std::vector<TableMemory> slabs_;
+};
+
+}  // namespace tidegate
