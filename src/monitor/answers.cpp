@@ -199,6 +199,7 @@ std::string group_usage_json(const telemetry::UsagePage& page) {
                     {"ingress_bytes", usage.directions[0].bytes[index]},
                     {"egress_bytes", usage.directions[1].bytes[index]},
                     {"open", interval.open},
+                    {"servers_with_gaps", interval.servers_with_gaps},
                     {"gaps", std::move(gaps)}});
     ++index;
   }

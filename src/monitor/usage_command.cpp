@@ -26,10 +26,12 @@ void print_csv(const TextTable& rows) {
   commands::print(text);
 }
 
-std::string gaps_in_words(const Json& gaps) {
+std::string gaps_in_words(const Json& interval) {
   std::vector<std::string> parts;
-  for (const Json& gap : gaps)
+  for (const Json& gap : interval.at("gaps"))
     parts.push_back(fmt::format("{} {} s", cell(gap.at("server")), cell(gap.at("seconds"))));
+  const std::size_t unlisted = interval.at("servers_with_gaps").get<std::size_t>() - parts.size();
+  if (unlisted > 0) parts.push_back(fmt::format("and {} more", unlisted));
   return printable(fmt::format("{}", fmt::join(parts, ", ")));
 }
 
@@ -68,7 +70,7 @@ void print_group(const Json& answer) {
     const Json& interval = intervals.at(index);
     rows.push_back({plain_time(interval.at("start")) + (interval.at("open") ? " (open)" : ""),
                     bytes(interval.at("ingress_bytes")), bytes(interval.at("egress_bytes")),
-                    gaps_in_words(interval.at("gaps"))});
+                    gaps_in_words(interval)});
   }
   if (!intervals.empty()) say("\n{}", align_columns(rows));
   if (skipped > 0) say("and {} earlier intervals, which --csv and --json list\n", skipped);
@@ -79,7 +81,7 @@ void print_group_csv(const Json& answer) {
   for (const Json& interval : answer.at("intervals")) {
     rows.push_back({cell(answer.at("group")), cell(answer.at("serial")), cell(interval.at("start")),
                     cell(interval.at("ingress_bytes")), cell(interval.at("egress_bytes")),
-                    cell(interval.at("open")), gaps_in_words(interval.at("gaps"))});
+                    cell(interval.at("open")), gaps_in_words(interval)});
   }
   print_csv(rows);
 }

@@ -6,6 +6,9 @@
 namespace tidegate::telemetry {
 namespace {
 
+// Servers end their seconds a few milliseconds apart, and more when they are busy.
+constexpr double kSamplingError = 0.03;
+
 // What the servers and the owner said of one cap in one second.
 struct Evidence {
   Line sum;
@@ -13,6 +16,14 @@ struct Evidence {
   std::vector<std::uint16_t> stranded_on;
 };
 using Timeline = std::vector<Evidence>;
+
+std::uint64_t minus(std::uint64_t from, std::uint64_t amount) { return from - std::min(from, amount); }
+std::uint64_t cap_bytes(const Line& line) { return line.cap.bits_per_second / 8; }
+
+// What enforcing lets through, in shadow mode too.
+std::uint64_t passed_bytes(const Line& line) {
+  return minus(line.forwarded, line.shadow ? line.all_dropped() : 0);
+}
 
 Second second_of(const Line& line) { return static_cast<Second>(line.key / 2); }
 
@@ -64,9 +75,12 @@ void add_server(std::uint16_t server, const wire::Answer::Detail& detail, Direct
   });
   if (lines.empty()) return;
 
+  // By the end of the second that traffic left in, the slice has followed it.
+  const bool left = lines.size() > 1 && second_of(lines.back()) + 1 < span.until;
+  const Line& last = lines[lines.size() - (left ? 2 : 1)];
   Carrier carrier{.server = server,
-                  .last_second = second_of(lines.back()),
-                  .last = lines.back(),
+                  .last_second = second_of(last),
+                  .last = last,
                   .footing = footing_in(*detail.spells().rbegin()),
                   .socket_dropped_packets = add_socket_drops(detail, lines, span, timeline)};
   for (const Line& line : lines) {
@@ -86,9 +100,30 @@ void add_strandings(const wire::Answer::Detail& detail, Direction direction, Spa
   }
 }
 
-void conclude(const Timeline& timeline, ExplainedDirection& direction) {
-  for (const Evidence& evidence : timeline) {
-    const Traffic traffic = attribute(evidence.sum, evidence.socket_bytes, !evidence.stranded_on.empty());
+// A server that knows a group to be over its cap blames every drop on that, even while the slices leave part
+// of the cap unused. That shows only in the middle of three such seconds, since one that the traffic starts
+// or ends in is rightly not full. Without every server's lines, only the slices that were seen can be judged.
+std::uint64_t unused_under_overload(const Timeline& timeline, std::size_t index, bool complete) {
+  if (index == 0 || index + 1 == timeline.size()) return 0;
+  const Line& sum = timeline[index].sum;
+  for (const Evidence& each : std::span(timeline).subspan(index - 1, 3)) {
+    if (each.sum.cap != sum.cap || each.sum.offered <= cap_bytes(sum)) return 0;
+  }
+  const double seen = complete ? 1 : std::min(1.0, sum.slice_ppm / 1e6);
+  const double unused = seen * cap_bytes(sum) - passed_bytes(sum);
+  return unused > kSamplingError * cap_bytes(sum) ? static_cast<std::uint64_t>(unused) : 0;
+}
+
+void conclude(const Timeline& timeline, bool complete, ExplainedDirection& direction) {
+  for (std::size_t index = 0; index < timeline.size(); ++index) {
+    const Evidence& evidence = timeline[index];
+    Traffic traffic = attribute(evidence.sum, evidence.socket_bytes, !evidence.stranded_on.empty());
+    const std::uint64_t unused = unused_under_overload(timeline, index, complete);
+    const std::uint64_t lagged =
+        std::min(minus(unused, traffic.dropped_below_cap()), traffic.dropped_by(Cause::kOverCap));
+    traffic.dropped_by(Cause::kOverCap) -= lagged;
+    traffic.dropped_by(Cause::kSliceLag) += lagged;
+
     direction.seconds.push_back({traffic, evidence.sum.cap, evidence.sum.shadow});
     direction.total.add(traffic);
     if (traffic.dropped_by(Cause::kStrandedShare) > 0) {
@@ -196,10 +231,7 @@ Traffic attribute(const Line& sum, std::uint64_t socket_bytes, bool stranded) {
                                                  std::exchange(labelled.dropped_by(Cause::kOverCap), 0);
   }
 
-  const std::uint64_t passed = sum.forwarded - (sum.shadow ? std::min(sum.forwarded, sum.all_dropped()) : 0);
-  const std::uint64_t allowed = sum.cap.bits_per_second / 8;
-  std::uint64_t room = allowed - std::min(allowed, passed);
-
+  std::uint64_t room = minus(cap_bytes(sum), passed_bytes(sum));
   Traffic traffic{.offered = sum.offered + socket_bytes, .forwarded = sum.forwarded};
   for (const Cause cause :
        {Cause::kNoLease, Cause::kFullSocket, Cause::kStrandedShare, Cause::kSliceLag, Cause::kBurst}) {
@@ -215,6 +247,8 @@ Explanation explain(Span span, const std::vector<NodeId>& asked, const Answers& 
   Explanation explanation;
   explanation.span = {find_blanks(span, asked, answers, accounts, explanation.blanks), span.until};
 
+  const bool complete = std::ranges::none_of(
+      explanation.blanks, [](const Blank& blank) { return blank.node.role == Role::kServer; });
   for (const Direction direction : {Direction::kIngress, Direction::kEgress}) {
     ExplainedDirection& explained = explanation.directions[static_cast<std::size_t>(direction)];
     Timeline timeline(explanation.span.length());
@@ -226,7 +260,7 @@ Explanation explain(Span span, const std::vector<NodeId>& asked, const Answers& 
         add_strandings(heard.answer.detail(), direction, explanation.span, timeline);
       }
     }
-    conclude(timeline, explained);
+    conclude(timeline, complete, explained);
   }
   return explanation;
 }

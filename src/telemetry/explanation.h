@@ -54,7 +54,7 @@ struct Carrier {
   std::uint16_t server = 0;
   Line sum;
   std::uint64_t peak_offered = 0;
-  Second last_second = 0;  // With traffic. `last` is that second's line.
+  Second last_second = 0;  // With traffic all through. `last` is that second's line.
   Line last;
   Footing footing = Footing::kLeased;        // In its last recorded second.
   Second seconds_without_lease = 0;          // Of those with traffic.

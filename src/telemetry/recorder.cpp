@@ -65,12 +65,15 @@ void Recorder::set_region(const Region& region) {
 
 void Recorder::receive(Instant now, NodeId from, const wire::TelemetryMessage& message) {
   if (from.role != Role::kAllocator) return;
-  if (message.has_question()) {
-    survive(complain_,
-            [&] { send_answer(outbox_, from, message.call(), answer(now, from, message.question())); });
-  } else {
-    gatherer_.receive(now, from, message);
-  }
+  if (!message.has_question()) return gatherer_.receive(now, from, message);
+
+  survive(complain_, [&] {
+    // A question is repeated when its answer is slow, and working that out again would only slow the next.
+    auto& [call, reply] = last_answers_[from];
+    if (call == 0 || call != message.call()) reply = answer(now, from, message.question());
+    call = message.call();
+    send_answer(outbox_, from, call, reply);
+  });
 }
 
 void Recorder::tick(Instant now) {

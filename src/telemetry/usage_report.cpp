@@ -6,6 +6,8 @@
 namespace tidegate::telemetry {
 namespace {
 
+constexpr std::size_t kMostGapsListed = 8;
+
 struct Interval {
   Coverage coverage;
   Tallies unbooked;
@@ -43,7 +45,7 @@ IntervalState state_of(Second start, const Coverage& coverage, const Accounts& a
       continue;
     }
     if (const Second missing = coverage.missing_seconds(server, elapsed.length()); missing > 0) {
-      state.gaps.push_back({server, missing});
+      if (++state.servers_with_gaps <= kMostGapsListed) state.gaps.push_back({server, missing});
     }
   }
   return state;

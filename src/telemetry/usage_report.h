@@ -21,7 +21,8 @@ struct Gap {
 struct IntervalState {
   Second start = 0;
   bool open = false;  // It has not ended yet.
-  std::vector<Gap> gaps;
+  std::size_t servers_with_gaps = 0;
+  std::vector<Gap> gaps;  // The first few, so that a long outage of a large fleet cannot swell a report.
 };
 
 struct DirectionUsage {

@@ -136,6 +136,17 @@ TEST(SocketDropsTest, AreSharedOutByTheBacklogThatIsReadAfterThem) {
   EXPECT_EQ(ingress.carriers.at(0).socket_dropped_packets, 1000);
 }
 
+TEST_F(ExplainTest, AnOverloadedGroupThatGetsTooLittleIsTheProvidersFault) {
+  region.offer(server_id(0), dropping(kCapBytes * 7 / 10, DropCause::kOverCap, kCapBytes));
+  const Span span = run(5);
+  EXPECT_EQ(region.explain(0, 1, span).directions[0].total.dropped_by(Cause::kSliceLag),
+            3 * kCapBytes * 3 / 10);
+
+  // The rest may have gone through a server that cannot say so.
+  region.kill(server_id(1));
+  EXPECT_EQ(region.explain(0, 1, span).directions[0].total.dropped_below_cap(), 0);
+}
+
 TEST_F(ExplainTest, SaysWhoseDataIsMissing) {
   const Second from = run(15).from;
   region.kill(server_id(0));
