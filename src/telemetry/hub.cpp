@@ -124,8 +124,8 @@ void Hub::explain(Instant now, Serial serial, Span span, Done<Explanation> done)
   question.mutable_detail()->set_until(span.until);
   Inquiry inquiry = to_servers(question);
   for (const NodeId peer : peers_) inquiry.questions[peer] = question;
-  std::vector<NodeId> asked;
-  for (const auto& entry : inquiry.questions) asked.push_back(entry.first);
+  std::vector<NodeId> asked = servers_;
+  asked.insert(asked.end(), peers_.begin(), peers_.end());
 
   gatherer_.ask(now, std::move(inquiry), [=, this, done = std::move(done)](Instant at, Answers answers) {
     if (!survive(complain_, [&] { answers[self_] = {at, strandings_.answer(question.detail())}; })) {

@@ -36,7 +36,7 @@ void Reconciler::begin_round(Instant now, Second second) {
   for (const NodeId peer : peers_) {
     // Intervals that are about to expire are left, lest two books hand them to and fro.
     Visit visit{.peer = peer, .inventory_from = second - (thorough_ ? kBookRetention - 3600 : kRecent)};
-    if (thorough_) visit.names_after = 0;
+    if (next_thorough_round_ == kLongAgo) visit.names_after = 0;
     visits_.push_back(visit);
   }
   if (thorough_) book_.prune(second);
@@ -72,6 +72,7 @@ void Reconciler::ask_inventory(Instant now, Visit& visit) {
   ask(now, question, [this, &visit](const wire::Answer& answer) {
     const wire::Answer::Inventory& inventory = answer.inventory();
     visit.inventory_from.reset();
+    if (inventory.names() > book_.name_count()) visit.names_after = 0;
     for (int row = 0; row < std::min(inventory.starts_size(), inventory.covered_seconds_size()); ++row) {
       const Second start = inventory.starts(row);
       if (std::cmp_greater(inventory.covered_seconds(row), book_.covered_seconds(start))) {

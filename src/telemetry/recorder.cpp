@@ -9,6 +9,8 @@ namespace {
 // A cap with more than one part in this many of the region's traffic is among some server's busiest.
 constexpr std::ptrdiff_t kBusiestOffered = 48;
 
+constexpr std::int64_t kHandIns = 5;
+
 std::vector<Line> sorted_and_merged(std::vector<Line> lines) {
   std::ranges::stable_sort(lines, {}, &Line::key);
   std::size_t kept = 0;
@@ -113,7 +115,8 @@ void Recorder::record(Instant taken, Sample sample) {
   }
   clock_.set_recorded_until(statements_.until());
   survive(complain_, [&] { statements_.save(); });
-  if (sample.stopping) survive(complain_, [&] { hand_in_statements(); });
+  stopped_samples_ = sample.stopping ? stopped_samples_ + 1 : 0;
+  if (sample.stopping && stopped_samples_ <= kHandIns) survive(complain_, [&] { hand_in_statements(); });
 }
 
 void Recorder::record_second(const Condition& condition, std::span<const Line> lines) {

@@ -46,6 +46,7 @@ class Recorder {
   ServerLog log_;
   StatementWriter statements_;
   bool resumed_ = false;
+  std::int64_t stopped_samples_ = 0;
   std::map<NodeId, std::pair<std::uint64_t, wire::Answer>> last_answers_;  // To each replica, with the call.
   std::map<NodeId, Second> booked_until_;  // By each replica, as of its last question.
 };

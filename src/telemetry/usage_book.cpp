@@ -105,6 +105,7 @@ wire::Answer::Inventory UsageBook::inventory(Second from) {
     inventory.add_starts(rows.integer(0));
     inventory.add_covered_seconds(rows.integer(1));
   }
+  inventory.set_names(name_count());
   inventory.set_more(inventory.starts_size() == kInventoryLength);
   return inventory;
 }
@@ -120,6 +121,8 @@ void UsageBook::name(std::span<const NamedGroup> groups) {
   }
   transaction.commit();
 }
+
+std::int64_t UsageBook::name_count() { return database_.integer("SELECT count(*) FROM names"); }
 
 std::vector<NamedGroup> UsageBook::groups_after(Serial after, std::size_t limit) {
   std::vector<NamedGroup> groups;

@@ -58,6 +58,7 @@ class UsageBook {
 
   // Names outlive their groups, which must still be billed.
   void name(std::span<const NamedGroup> groups);
+  [[nodiscard]] std::int64_t name_count();
   [[nodiscard]] std::vector<NamedGroup> groups_after(Serial after, std::size_t limit);
   [[nodiscard]] std::vector<Serial> serials_named(const std::string& name);
   [[nodiscard]] std::optional<std::string> name_of(Serial serial);

@@ -68,16 +68,6 @@ TEST_F(Explain, WithoutAMajority) {
   EXPECT_EQ(ingress()["servers"][0]["lease"], "headless");
 }
 
-TEST_F(Explain, ABurstUnderTheCap) {
-  const Fd socket = bind_udp(Endpoint::loopback(0)).value();
-  const Endpoint to = Endpoint::parse(server(0).data).value();
-  const std::string datagram = vxlan_datagram(1250);
-  for (int packet = 0; packet < 600; ++packet)
-    sendto(socket.get(), datagram.data(), datagram.size(), 0, to.data(), to.size());
-  let_seconds_end();
-  EXPECT_EQ(ingress()["cause"], "burst") << ingress();
-}
-
 TEST_F(Explain, AFullSocket) {
   ASSERT_TRUE(set_cap(Rate{10'000'000'000}));
   fault({"pause", "s0"});

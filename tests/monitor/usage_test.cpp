@@ -90,6 +90,18 @@ TEST_F(Billing, ANewGroupInheritsNothingFromADeletedOne) {
   EXPECT_EQ(usage(1, {{"serial", first["serial"].dump()}})["ingress"]["bytes"], first_bytes);
 }
 
+TEST_F(Billing, AGroupKeepsItsBytesThroughAnImportAndARestore) {
+  send_for(1s);
+  const std::string backup = scratch.path() / "backup";
+  run({"backup", backup});
+  const std::vector<GroupDefinition> groups = {group_with_cap(Rate{20'000'000})};
+  ASSERT_TRUE(api->load_groups(groups).ok());
+  send_for(1s);
+  run({"restore", backup, "--discard-later-changes"});
+  send_for(1s);
+  EXPECT_EQ(usage(0)["ingress"]["bytes"], sunk_bytes.load());
+}
+
 TEST_F(Billing, ADamagedFileIsSetAsideAndRebuilt) {
   send_for(1s);
   fault({"stop", "a0"});

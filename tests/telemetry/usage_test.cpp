@@ -179,6 +179,13 @@ TEST_F(UsageTest, ADeletedGroupStaysApartFromItsNamesake) {
   EXPECT_EQ(region.usage(0, {.name = "acme", .serial = 3}).status().code(), absl::StatusCode::kNotFound);
 }
 
+TEST_F(UsageTest, AReplicaLearnsTheNameOfAGroupThatItNeverSaw) {
+  const std::vector<NamedGroup> brief = {{2, "brief"}};
+  region.hub(1).name_groups(brief);
+  region.run(35s);
+  EXPECT_TRUE(region.usage(0, {.name = "brief"}).ok());
+}
+
 TEST_F(UsageTest, ListsEveryGroupOnceOverItsPages) {
   for (Serial serial = 2; serial <= 5000; ++serial) {
     region.name({serial, "g" + std::to_string(serial)});
@@ -285,14 +292,14 @@ TEST(PercentileTest, ThrowsAwayTheTopTwentieth) {
 }
 
 TEST(IdleRegionTest, IdleGroupsSendNothing) {
-  const auto bytes_in_ten_minutes = [](Serial groups) {
+  const auto bytes_in_two_hours = [](Serial groups) {
     FakeRegion region(4, 3);
     for (Serial serial = 1; serial <= groups; ++serial) region.name({serial, "g" + std::to_string(serial)});
     const std::uint64_t before = region.bytes_sent();
-    region.run(600s);
+    region.run(2h);
     return region.bytes_sent() - before;
   };
-  EXPECT_EQ(bytes_in_ten_minutes(1), bytes_in_ten_minutes(3000));
+  EXPECT_EQ(bytes_in_two_hours(1), bytes_in_two_hours(3000));
 }
 
 }  // namespace
