@@ -19,6 +19,13 @@ constexpr Duration kWaitForAllReplicas = 10ms;
 constexpr Duration kDiskIsStuckAfter = 500ms;
 constexpr Duration kHandOverWithin = 300ms;
 
+// A link is poor if it answers under 40% of the beats of a window. Every link may be, so a new leader stays a
+// while regardless.
+constexpr Duration kLinkWindow = 300ms;
+constexpr std::uint64_t kFewestBeatsInWindow = 12;
+constexpr double kPoorShare = 0.4;
+constexpr Duration kShortestTenure = 1s;
+
 // Bounds on what is appended and not yet stable, and on the work of one tick.
 constexpr Index kMaxUnstableEntries = 128;
 constexpr std::size_t kMaxUnstableBytes = std::size_t{4} << 20;
@@ -35,6 +42,7 @@ Leadership::Leadership(Instant now, bool trust_disk, Log& log, RaftAdapter& raft
       started_at_(now),
       panel_(now, log, link),
       beat_at_(now),
+      judged_at_(now),
       steer_at_(now) {
   if (log.last().term != term_) raft.append(now, EntryKind::kBarrier, {});
   first_own_index_ = log.last_index();
@@ -65,6 +73,7 @@ void Leadership::on_beat_ack(Instant now, NodeIndex from, const wire::LeaderBeat
     return;
   Follower& follower = found->second;
   follower.heard_at = now;
+  ++follower.acks;
   follower.round = std::max(follower.round, ack.round());
   follower.can_lead = ack.can_lead();
   if (ack.stable() <= log_.last_index()) log_.advance_stable(ack.stable());
@@ -91,6 +100,7 @@ void Leadership::tick(Instant now, const Region& region, bool current) {
     if (!draining_) append_commands(now);
   }
   watch_disk(now);
+  watch_links(now);
   if (now >= beat_at_ || log_.stable() > announced_stable_) beat(now);
   answer_reads();
 
@@ -222,6 +232,21 @@ void Leadership::steer(Instant now, const Region& region) {
 void Leadership::watch_disk(Instant now) {
   const bool stuck = !log_.disk_status().ok() || now - kDiskIsStuckAfter > log_.waiting_since();
   if (stuck && raft_.commit_index() > log_.durable_index()) hand_over(now);
+}
+
+// One beat in six keeps the followers loyal, but is far too little for the leader's other work. It leaves if
+// its links to a majority are poor, for then that majority is alive and may do better.
+void Leadership::watch_links(Instant now) {
+  const std::uint64_t beats = round_ - judged_round_;
+  if (now < judged_at_ + kLinkWindow || beats < kFewestBeatsInWindow) return;
+  judged_at_ = now;
+  judged_round_ = round_;
+  int poor = 0;
+  for (auto& [replica, follower] : followers_) {
+    const double share = static_cast<double>(std::exchange(follower.acks, 0)) / static_cast<double>(beats);
+    if (share > 0 && share < kPoorShare && contains(members_.voters(), replica)) ++poor;
+  }
+  if (2 * poor > members_.voters_size() && now >= started_at_ + kShortestTenure) hand_over(now);
 }
 
 void Leadership::hand_over(Instant now) {

@@ -43,6 +43,7 @@ class Leadership {
   struct Follower {
     Instant heard_at = kLongAgo;
     std::uint64_t round = 0;
+    std::uint64_t acks = 0;  // Since the links were last judged.
     bool can_lead = false;
     Position acknowledged;
     Index goal = 0;  // The end of the log when it last reached its goal.
@@ -63,6 +64,7 @@ class Leadership {
   void beat(Instant now);
   void steer(Instant now, const Region& region);
   void watch_disk(Instant now);
+  void watch_links(Instant now);
   void urge_successor(Instant now);
 
   [[nodiscard]] Instant witnesses_needed_at(Instant now);
@@ -89,6 +91,8 @@ class Leadership {
 
   std::uint64_t round_ = 0;
   Instant beat_at_;
+  std::uint64_t judged_round_ = 0;
+  Instant judged_at_;
   Index announced_stable_ = 0;
   Index awaited_commit_ = 0;
   Instant awaited_since_ = kNever;

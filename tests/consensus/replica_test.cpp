@@ -79,6 +79,21 @@ TEST_F(ReplicaTest, KeepsItsLeaderOverDistanceAndThroughShortStalls) {
   EXPECT_EQ(world.replica(leader).status().term, term);
 }
 
+TEST_F(ReplicaTest, ALeaderOnALossyLinkGivesWayButNotToALossyFollower) {
+  for (std::uint64_t seed = 1; seed <= 20; ++seed) {
+    World& world = begin({.seed = seed});
+    world.run_for(1s);
+    int lossy = first;
+    world.filter = [&](NodeId from, NodeId to, const Message&) {
+      return (from != a(lossy) && to != a(lossy)) || world.random()() % 2 == 0;
+    };
+    world.run_for(2s);
+    EXPECT_EQ(world.leader(), leader) << seed;
+    lossy = leader;
+    EXPECT_TRUE(world.run_until([&] { return world.leader().value_or(leader) != leader; }, 1500ms)) << seed;
+  }
+}
+
 TEST_F(ReplicaTest, AFollowerThatReturnsDoesNotDeposeTheLeader) {
   World& world = begin();
   const Term term = world.replica(leader).status().term;
