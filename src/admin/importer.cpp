@@ -12,8 +12,12 @@
 namespace tidegate::admin {
 namespace {
 
+// A server forwards nothing while it applies a step. Spaced out, each is a pause that its buckets ride out;
+// back to back, they would cost a group at its cap a quarter of its rate.
+constexpr auto kStepGap = 13ms;
+
 // Steps that a leased server may be behind. The switch then finds little queued before it.
-constexpr std::size_t kStepsAhead = 8;
+constexpr std::size_t kStepsAhead = 16;
 
 // A slow server gets this long at each step. One that stays behind loses its lease, and stops counting.
 constexpr auto kLongestWait = 500ms;
@@ -54,6 +58,7 @@ absl::StatusOr<ConfigView> current_view(const NodeLink& link) {
 
 absl::StatusOr<ConfigVersion> run_import(const NodeLink& link, Import import, ImportProgress& progress) {
   std::deque<ConfigVersion> recent;  // Of the last steps. Other changes may lie between them.
+  auto due = std::chrono::steady_clock::now();
   while (!import.done()) {
     const wire::Command command = import.next_command();
     const bool last = command.stage().has_commit();
@@ -62,6 +67,8 @@ absl::StatusOr<ConfigVersion> run_import(const NodeLink& link, Import import, Im
       wait_for_servers(link, last ? recent.back() : recent.front());
       recent.pop_front();
     }
+    std::this_thread::sleep_until(due);
+    due = std::chrono::steady_clock::now() + kStepGap;
     const auto result = submit_step(link, command);
     if (!result.ok()) {
       if (command.has_stage()) link.submit(import.abort_command(), [](const auto&) {});
