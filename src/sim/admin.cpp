@@ -25,6 +25,18 @@ void Admin::submit(wire::Command command, Answered answered) {
   });
 }
 
+void Admin::import(std::vector<ImportRow> rows, const Answered& answered) {
+  continue_import(std::make_shared<Import>(std::move(rows), ImportMode::kMerge, wire::Command{}), answered);
+}
+
+void Admin::continue_import(const std::shared_ptr<Import>& import, const Answered& answered) {
+  if (import->done()) return answered(import->result());
+  submit(import->next_command(), [this, import, answered](const wire::CommandResult& result) {
+    import->on_result(result);
+    continue_import(import, answered);
+  });
+}
+
 void Admin::read(Reader reader) {
   call([reader = std::move(reader)](AllocatorNode& node, Instant now, const Outcome& accept) {
     node.read(now, [&node, reader, accept](Instant, const absl::Status& status) {

@@ -4,6 +4,7 @@
 #include <functional>
 #include <memory>
 
+#include "config/import.h"
 #include "config/machine.h"
 #include "sim/fleet.h"
 #include "wire/config.pb.h"
@@ -26,6 +27,7 @@ class Admin {
 
   // Every try carries the same idempotency key, which this makes up unless the command has one.
   void submit(wire::Command command, Answered answered);
+  void import(std::vector<ImportRow> rows, const Answered& answered);  // Merges them in.
   void read(Reader reader);
   void call(Try attempt);
 
@@ -38,6 +40,7 @@ class Admin {
     std::uint32_t current_try = 0;  // The answers to earlier ones find their connection closed.
   };
 
+  void continue_import(const std::shared_ptr<Import>& import, const Answered& answered);
   void try_after(Duration delay, const std::shared_ptr<Call>& call);
   void make_try(const std::shared_ptr<Call>& call);
   bool accept(const std::shared_ptr<Call>& call, std::uint32_t number, const absl::Status& status);

@@ -2,11 +2,15 @@
 
 #include <utility>
 
+#include "config/members.h"
+
 namespace tidegate::sim {
 namespace {
 
 // A register's value is its cap less this. Zero stands for "no such group".
 constexpr std::uint64_t kBaseCap = 1'000'000'000;
+
+constexpr std::uint32_t kFirstBystander = 0x0a00'0000;  // 10.0.0.0
 
 std::string name_of(std::size_t index) { return fmt::format("register-{}", index); }
 
@@ -24,9 +28,25 @@ void Callers::think() {
     const std::size_t index = world_.random.below(registers_.size());
     if (world_.random.chance(0.5)) {
       read(index, [this] { think(); });
+    } else if (world_.random.chance(0.1)) {
+      erase(index, [this] { think(); });
     } else {
       write(index, world_.random.chance(0.4), [this] { think(); });
     }
+  });
+}
+
+void Callers::import_bystanders() {
+  std::vector<ImportRow> rows(kMaxCommandChanges + 1);
+  for (std::uint32_t i = 0; i < rows.size(); ++i) {
+    rows[i].name = fmt::format("bystander-{}", i);
+    rows[i].spec.set_ingress_cap(kBaseCap);
+    rows[i].spec.set_egress_cap(kBaseCap);
+    append_member(*rows[i].spec.mutable_members(), Prefix::single(Address::ipv4(kFirstBystander + i)));
+  }
+  world_.trace("IMPORT begun");
+  admin_.import(std::move(rows), [this](const wire::CommandResult& result) {
+    world_.trace("IMPORT answered at version {}: {}", result.version(), to_status(result).ToString());
   });
 }
 
@@ -69,6 +89,20 @@ void Callers::write(std::size_t index, bool conditional, Then then) {
     } else {
       world_.report({"refused call", status.ToString(), world_.now()});
     }
+    close(index, call);
+    then();
+  });
+}
+
+// A refusal says that there was no such group, as a read would.
+void Callers::erase(std::size_t index, Then then) {
+  const std::size_t call = open(index, {.kind = Call::Kind::kWrite});
+  wire::Command command;
+  wire::GroupChange& change = *command.mutable_groups()->add_changes();
+  change.set_name(name_of(index));
+  change.set_erase(true);
+  admin_.submit(std::move(command), [=, this, then = std::move(then)](const wire::CommandResult& result) {
+    if (!to_status(result).ok()) registers_[index].history[call].kind = Call::Kind::kRead;
     close(index, call);
     then();
   });

@@ -9,14 +9,17 @@
 
 namespace tidegate::sim {
 
-// Admin clients that race to read, write and conditionally write a few groups. Each group serves as a
-// register, whose value is its ingress cap. No value is written twice.
+// Admin clients that race to read, write, conditionally write and delete a few groups. Each group serves as a
+// register, whose value is its ingress cap. No cap is written twice.
 class Callers {
  public:
   Callers(World& world, Admin& admin) : world_(world), admin_(admin) {}
 
   // Keeps `count` callers going until `until`.
   void start(unsigned count, Duration time_between_calls, TrueTime until);
+
+  // Imports enough other groups to need staging. The calls that overlap it must be none the worse.
+  void import_bystanders();
 
   // Reads each register once more, so that no loss goes unseen.
   void read_all();
@@ -37,6 +40,7 @@ class Callers {
   void think();
   void read(std::size_t index, Then then);
   void write(std::size_t index, bool conditional, Then then);
+  void erase(std::size_t index, Then then);
   std::size_t open(std::size_t index, Call call);
   void close(std::size_t index, std::size_t call);
 

@@ -1,9 +1,7 @@
 #include "sim/event_player.h"
 
-#include <memory>
 #include <utility>
 
-#include "config/import.h"
 #include "config/members.h"
 #include "scenario/tables.h"
 
@@ -40,19 +38,6 @@ wire::Command command_of(const Change& change, const std::string& group) {
   return command;
 }
 
-void continue_import(World& world, Admin& admin, const std::shared_ptr<Import>& import,
-                     const std::function<void()>& loaded) {
-  if (import->done()) {
-    const absl::Status status = to_status(import->result());
-    if (!status.ok()) world.report({"refused call", status.ToString(), world.now()});
-    return loaded();
-  }
-  admin.submit(import->next_command(), [&world, &admin, import, loaded](const wire::CommandResult& result) {
-    import->on_result(result);
-    continue_import(world, admin, import, loaded);
-  });
-}
-
 }  // namespace
 
 void resolve_soon(World& world, const Fleet& fleet, const scenario::Fault& fault,
@@ -70,8 +55,11 @@ void resolve_soon(World& world, const Fleet& fleet, const scenario::Fault& fault
 void EventPlayer::load_groups(const std::function<void()>& loaded) {
   std::vector<ImportRow> rows(scenario_.groups.size());
   std::ranges::transform(scenario_.groups, rows.begin(), row_of);
-  continue_import(world_, admin_,
-                  std::make_shared<Import>(std::move(rows), ImportMode::kMerge, wire::Command{}), loaded);
+  admin_.import(std::move(rows), [this, loaded](const wire::CommandResult& result) {
+    const absl::Status status = to_status(result);
+    if (!status.ok()) world_.report({"refused call", status.ToString(), world_.now()});
+    loaded();
+  });
 }
 
 void EventPlayer::await(std::uint32_t event) {

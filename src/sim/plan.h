@@ -46,6 +46,7 @@ struct Plan {
 
   unsigned callers = 0;  // Concurrent admin clients, whose history must be linearizable.
   Duration time_between_calls{};
+  std::optional<TrueTime> import_at;
 
   // Whether the plan ends by repairing everything, so that the region must come back in full.
   bool heals = false;

@@ -46,6 +46,11 @@ Plan random_plan(std::uint64_t seed) {
   add_random_changes(random, plan.scenario);
   std::ranges::stable_sort(plan.scenario.events, {}, &scenario::Event::at);
   add_random_traffic(random, plan.scenario);
+  if (random.chance(0.1)) {
+    plan.import_at = plan.scenario.events[random.below(plan.scenario.events.size())].at;
+    plan.snapshot_bytes =
+        64 << 10;  // In smaller pieces, a snapshot of its groups would take seconds to send.
+  }
   return plan;
 }
 

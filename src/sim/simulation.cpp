@@ -74,6 +74,7 @@ Outcome Simulation::run(const audit::AuditOptions& audit_options) {
     mishaps_.start();
     excuses_.start();
     callers_.start(plan_.callers, plan_.time_between_calls, plan_.scenario.duration);
+    if (plan_.import_at) world_.events.call_at(*plan_.import_at, [this] { callers_.import_bystanders(); });
     sample_slice_traffic();
     play_traffic();
     collect_costs();
