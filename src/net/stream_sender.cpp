@@ -21,6 +21,12 @@ constexpr Duration kConnectPatience = 300ms;
 constexpr int kStallPatienceMs = 1000;
 constexpr Duration kConnectSpacing = 10ms;
 
+bool is_connected(const Fd& socket) {
+  sockaddr_storage peer{};
+  socklen_t size = sizeof peer;
+  return getpeername(socket.get(), reinterpret_cast<sockaddr*>(&peer), &size) == 0;
+}
+
 }  // namespace
 
 StreamSender::~StreamSender() {
@@ -47,6 +53,7 @@ void StreamSender::flush() {
 StreamSender::Stream* StreamSender::stream_to(NodeId to, const Endpoint& address) {
   if (const auto found = streams_.find(to); found != streams_.end()) {
     Stream& stream = found->second;
+    if (!stream.established) stream.established = is_connected(stream.socket);
     const bool hopeful = stream.established || local_now() < stream.opened + kConnectPatience;
     if (hopeful && stream.address == address) return &stream;
     drop(to);
@@ -111,7 +118,6 @@ void StreamSender::write(NodeId to, Stream& stream) {
   }
   const msghdr message{.msg_iov = parts.data(), .msg_iovlen = count};
   if (const ssize_t written = sendmsg(stream.socket.get(), &message, MSG_NOSIGNAL); written >= 0) {
-    stream.established = true;
     consume(stream, written);
   } else if (errno != EAGAIN) {
     drop(to);
