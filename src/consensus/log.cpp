@@ -53,7 +53,8 @@ Position Log::position_at(Index index) const {
 }
 
 bool Log::holds(Position position) const {
-  return position.index <= snapshot_.index || (position.term != 0 && position_at(position.index) == position);
+  if (position.index < snapshot_.index) return position.term <= snapshot_.term;
+  return position.index == 0 || (position.term != 0 && position_at(position.index) == position);
 }
 
 void Log::replace(Index from, std::vector<Entry> entries) {

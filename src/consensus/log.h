@@ -31,8 +31,13 @@ class Log {
   // The term is zero if the entry is not there.
   [[nodiscard]] Position position_at(Index index) const;
 
-  // Takes whatever the snapshot covers as held: stable entries are the same everywhere.
+  // Takes whatever the snapshot can cover as held: stable entries are the same everywhere.
   [[nodiscard]] bool holds(Position position) const;
+
+  // Whether a leader's entry differs from a stable one, which only a loss of acknowledged changes explains.
+  [[nodiscard]] bool contradicts(Position position) const {
+    return position.index <= stable() && !holds(position);
+  }
 
   void replace(Index from, std::vector<Entry> entries);
 

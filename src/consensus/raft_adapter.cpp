@@ -55,10 +55,9 @@ bool is_well_formed(const wire::RaftAppend& append) {
 
 bool contradicts_stable_entry(const Log& log, const wire::RaftAppend& append) {
   Position position = position_of(append.previous());
-  const auto contradicts = [&] { return position.index <= log.stable() && !log.holds(position); };
-  return contradicts() || std::ranges::any_of(append.entries(), [&](const auto& entry) {
+  return log.contradicts(position) || std::ranges::any_of(append.entries(), [&](const auto& entry) {
            position = {entry.term(), position.index + 1};
-           return contradicts();
+           return log.contradicts(position);
          });
 }
 
@@ -171,6 +170,12 @@ Duration RaftAdapter::patience_with(NodeIndex leader) const {
   };
   return kFirstStandsAfter +
          kNextStandsAfter * std::ranges::count_if(log_.members(log_.last_index()).voters(), is_ahead);
+}
+
+bool RaftAdapter::learn_stable(Position stable) {
+  diverged_ |= log_.contradicts(stable);
+  if (log_.holds(stable)) log_.advance_stable(stable.index);
+  return !diverged_;
 }
 
 bool RaftAdapter::hear_follower(Instant now, NodeIndex from, Term term) {

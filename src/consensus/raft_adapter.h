@@ -39,6 +39,9 @@ class RaftAdapter {
   bool hear_leader(Instant now, NodeIndex from, Term term);
   bool hear_follower(Instant now, NodeIndex from, Term term);
 
+  // Takes the leader's stable position. False if this replica has diverged().
+  bool learn_stable(Position stable);
+
   void tick(Instant now);
   [[nodiscard]] Instant next_deadline() const;
 
@@ -59,7 +62,7 @@ class RaftAdapter {
   [[nodiscard]] bool can_lead() const;
   [[nodiscard]] std::optional<NodeIndex> leader(Instant now) const;
 
-  // A leader's log has contradicted a stable entry, which only a loss of acknowledged changes explains.
+  // A leader's log has contradicted a stable entry.
   [[nodiscard]] bool diverged() const { return diverged_; }
 
  private:

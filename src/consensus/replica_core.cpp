@@ -56,6 +56,7 @@ void Replica::Core::receive(Instant now, NodeId from, const Message& message) {
 
 void Replica::Core::tick(Instant now) {
   now_ = ticked_at_ = now;
+  note_failure();
   if (!failure_.ok()) return;
   gate_.tick(now);
   raft_.tick(now);
@@ -68,7 +69,6 @@ void Replica::Core::tick(Instant now) {
   receiver_.tick(now);
   directory_.tick(now, machine_.region(), applier_.applied());
   log_.flush(now);
-  note_failure();
 }
 
 Instant Replica::Core::next_deadline() const {
@@ -165,8 +165,7 @@ void Replica::Core::receive_from_replica(Instant now, NodeIndex from, const Mess
 }
 
 void Replica::Core::on_beat(Instant now, NodeIndex from, const wire::LeaderBeat& beat) {
-  if (!raft_.hear_leader(now, from, beat.term())) return;
-  if (log_.holds(position_of(beat.stable()))) log_.advance_stable(beat.stable().index());
+  if (!raft_.hear_leader(now, from, beat.term()) || !raft_.learn_stable(position_of(beat.stable()))) return;
   reported_healthy_ = {beat.healthy().begin(), beat.healthy().end()};
 
   Message message;

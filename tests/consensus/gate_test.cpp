@@ -114,6 +114,27 @@ TEST_F(GateTest, TheOperatorCanVouchForAColdStartWithoutOneReplica) {
   EXPECT_TRUE(writes(first));
 }
 
+TEST_F(GateTest, AReplicaThatHoldsWhatTheOperatorGaveUpStopsAndSaysSo) {
+  for (const std::size_t snapshot_after_bytes : {2'000, 1'000'000}) {
+    World& world = begin({.snapshot_after_bytes = snapshot_after_bytes});
+    const DiskContents old = write_without_second(100);
+    world.run_for(300ms);
+    world.kill(a(leader));
+    world.kill(a(first));
+    world.disk(first) = old;
+    world.start(a(first), true);
+    world.start(a(second), true);
+    ASSERT_TRUE(becomes_current(first, 1s));
+
+    world.start(a(leader));
+    world.run_for(1s);
+    EXPECT_THAT(world.replica(leader).failure().ToString(),
+                HasSubstr("contradicts changes that this replica saved"));
+    EXPECT_FALSE(world.replica(leader).is_current());
+    subject.reset();  // Its checks would report the loss.
+  }
+}
+
 TEST_F(GateTest, WitnessesNoticeThatEveryDiskIsOld) {
   for (const int replicas : {1, 3}) {
     World& world = begin({.replicas = replicas});
