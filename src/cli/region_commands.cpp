@@ -6,6 +6,7 @@
 #include <memory>
 #include <stdexcept>
 
+#include "absl/strings/str_join.h"
 #include "base/status.h"
 #include "base/units.h"
 #include "cluster/cluster.h"
@@ -116,7 +117,7 @@ void add_fault(CLI::App& parent) {
     std::filesystem::path dir;
     std::string action;
     std::string target;
-    std::string value;
+    std::vector<std::string> value;
   };
   const auto arguments = std::make_shared<Arguments>();
   CLI::App& command =
@@ -132,8 +133,8 @@ void add_fault(CLI::App& parent) {
   command.add_option("VALUE", arguments->value,
                      "The far side of a partition or mute; for degrade, 'delay_ms=20 jitter_ms=5 loss=0.02'");
   on_run(command, [arguments]() -> absl::Status {
-    TIDEGATE_ASSIGN(const scenario::Fault fault,
-                    scenario::parse_fault(arguments->action, arguments->target, arguments->value));
+    TIDEGATE_ASSIGN(const scenario::Fault fault, scenario::parse_fault(arguments->action, arguments->target,
+                                                                       absl::StrJoin(arguments->value, " ")));
     TIDEGATE_ASSIGN(const auto cluster, Cluster::open(arguments->dir));
     TIDEGATE_ASSIGN(const AppliedFault applied, cluster->apply(fault));
     fmt::print("{}\n", to_string(applied.fault));

@@ -35,7 +35,7 @@ class ByHand : public testing::Test {
         .value();
   }
 
-  ScratchDirectory scratch;
+  ScratchDir scratch;
   std::string config = scratch.path() / "region.json";
   std::array<std::string, 5> ports;
   Sink sink;

@@ -56,7 +56,7 @@ class RunningCluster : public testing::Test {
   }
   [[nodiscard]] Gauges gauges(NodeId node) const { return cluster->report(node).gauges; }
 
-  ScratchDirectory scratch;
+  ScratchDir scratch;
   ClusterLayout layout{scratch.path()};
   Sink sink;
   std::unique_ptr<Cluster> cluster;

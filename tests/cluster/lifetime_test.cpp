@@ -38,7 +38,7 @@ class ClusterLifetime : public testing::Test {
     return wait_until(kPatience, [&] { return nodes_alive() == 0 && !keeper_lives(layout); });
   }
 
-  ScratchDirectory scratch;
+  ScratchDir scratch;
   ClusterLayout layout{scratch.path() / "a region"};
   Sink sink;
 };

@@ -8,30 +8,13 @@
 
 #include <array>
 #include <csignal>
-#include <filesystem>
 #include <string>
 #include <vector>
 
 #include "net/fd.h"
+#include "support/scratch_dir.h"
 
 namespace tidegate {
-
-// A directory that is removed with all that it holds.
-class ScratchDirectory {
- public:
-  ScratchDirectory() {
-    std::string name = testing::TempDir() + "tidegate-XXXXXX";
-    path_ = mkdtemp(name.data());
-  }
-  ScratchDirectory(const ScratchDirectory&) = delete;
-  ScratchDirectory& operator=(const ScratchDirectory&) = delete;
-  ~ScratchDirectory() { std::filesystem::remove_all(path_); }
-
-  [[nodiscard]] const std::filesystem::path& path() const { return path_; }
-
- private:
-  std::filesystem::path path_;
-};
 
 // A child process, by default of `tidegate`. It is killed if it still runs when this ends.
 class Program {

@@ -18,7 +18,7 @@ class StatusPage : public WatchedCluster {
     return holds("document.body.innerText.includes(" + nlohmann::json(text).dump() + ")");
   }
 
-  ScratchDirectory profile;
+  ScratchDir profile;
   Browser browser{profile.path()};
 };
 

@@ -1,0 +1,62 @@
+# The control transport and the loopback cluster
+
+All figures are from one 32-core virtual machine that was busy with other work.
+
+## Datagrams or streams
+
+A lease lasts 400 ms, and TCP waits at least 200 ms to repeat a lost segment, with everything behind it waiting too. A late
+heartbeat is also worth less than the next one. But snapshots and tables run to megabytes, and need congestion control.
+
+| option | verdict |
+| --- | --- |
+| TCP for everything | Not built: two losses in a row on one connection take longer than a lease. |
+| UDP for everything | Not built: it means writing fragmentation and congestion control. |
+| QUIC | Not built: Debian 12's libraries leave the event loop and TLS glue to the caller, and it adds a handshake to every pair. |
+| **UDP for short lease, slice and election messages; TCP for the rest** | Chosen. The protocol sees one unreliable `send` and cannot tell which was used. |
+
+Because every message may be lost anyway, a connection that stalls for 1 s or takes 300 ms to open is simply dropped. That keeps
+TCP's exponential back-off from outliving a partition. With all control ports of an 8-server region blocked by nftables for 0.9, 1.9,
+4.4 and 7.4 s, a change made at the heal was on every server after 219, 368, 167 and 27 ms.
+
+The first version counted a connection as open only once it had been written to. Under the thread sanitizer a test took more than
+300 ms between queueing and flushing, and a healthy connection was dropped with its queue. It now asks the kernel.
+
+## Authentication
+
+Each frame has 21 bytes of overhead: version, sender, receiver and a 128-bit SipHash tag. A nonce and encryption would add 12 to 24
+bytes to each of 11,500 heartbeats and answers a second, to hide addresses and rates that the same network carries in the clear as
+customer packets.
+
+The transport does not stop replays. A window of sequence numbers needs an order among a sender's restarts, and a server has no disk to
+trust and a wall clock that may step back. The protocol already takes repeated and late messages. The one new danger was a
+timestamp recorded before a reboot: `CLOCK_BOOTTIME` passes through the same values again, so an old echo would one day look
+fresh. Each process therefore adds a random offset of up to 4.5 years to its clock.
+
+## Leases first
+
+One thread serves a node. Datagram sockets are read in every round; all TCP connections and posted tasks share 1 ms a round. Within the
+datagrams, lease messages are handled at once and the rest queue once their 1 ms is used.
+
+That was not enough on a machine with four times more work than cores: the allocators were one thread each among a hundred, stalled
+for over 400 ms, and all 96 leases lapsed together. The allocator's loop now asks for niceness -15, and in a loopback cluster each allocator has a session, and so a
+scheduling group, of its own.
+
+## The data port
+
+| sending | 64 bytes | 1,500 bytes | imix |
+| --- | --- | --- | --- |
+| `sendmmsg` (commit 79fb31d), two runs | 365k, 449k | 348k, 368k | 363k, 467k |
+| with runs of one size as one UDP GSO message (commit 626ec3a) | 694k | 695k | 544k |
+
+These are packets a second through one flooded server, from `socket_bench`, whose senders gained GSO in the same commit. In a profile of the first row, 94% of the
+server's time was in the kernel. UDP GRO on receive was not built: the kernel then counts a dropped
+bundle as one drop, which would spoil the count of packets lost to a full socket.
+
+## Faults without root
+
+| need | options | choice |
+| --- | --- | --- |
+| cut links | nftables needs root; a proxy between each pair adds a hop and a process that can stall; a command to each node misses one that is paused | a bit matrix in shared memory, checked by sender and receiver |
+| share that memory | writing to a mapped file can wait for the disk, and nodes write their gauges in every round | a `memfd`, which commands reach through `/proc` |
+| keep a dead node's ports | passing it listening sockets would make a dead node accept connections | the keeper holds a bound TCP socket that never listens, and a UDP socket connected to itself |
+| leave no process behind | a list of process ids goes stale, and a killed `up` cleans nothing | nodes are children of a keeper with `PR_SET_PDEATHSIG`, and the keeper ends when `up`'s socket closes early |
