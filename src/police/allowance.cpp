@@ -8,15 +8,14 @@ namespace {
 // No debt is longer, even where the share is held for good.
 constexpr Duration kLongestDebt = 800ms;
 
+constexpr Duration kPrepaidDepth = 150ms;
 constexpr Duration kHorizonRetry = 5ms;
 
 constexpr std::uint32_t kFullPacket = 1500;
 
 }  // namespace
 
-double Allowance::bytes_per_second() const {
-  return to_fraction(share()) * static_cast<double>(cap_.bits_per_second) / 8;
-}
+double Allowance::bytes_per_second() const { return tidegate::bytes_per_second(share(), cap_); }
 
 Holding Allowance::holding(Instant now) const {
   Holding holding{.terms = terms_};
@@ -65,12 +64,12 @@ bool Allowance::expire_tokens(Instant now) {
   return std::erase_if(tokens_, [now](const Lot& lot) { return lot.until <= now; }) > 0;
 }
 
-Instant Allowance::ready_at(Instant now, const Stance& stance, std::uint32_t length) {
+Instant Allowance::ready_at(Instant now, const Stance& stance, std::uint32_t length, bool paced) {
   if (terms_.overdraft > 0 && now >= terms_.overdraft_until) refresh(now, stance);
   if (has_tokens(now, stance, length)) return now;
   if (share() == 0 || area_per_byte_ == 0) return kNever;
-  const Instant paced = meter_.paid_until() - depth(stance, length);
-  if (paced > now) return paced;
+  const Instant turn = meter_.paid_until() - (paced ? depth(stance, length) : kPrepaidDepth);
+  if (turn > now) return turn;
   const Area cost = length * area_per_byte_;
   const Instant end = horizon(now, stance);
   if (meter_.payable(now, end) < cost) {

@@ -44,8 +44,9 @@ class Allowance {
   bool expire_tokens(Instant now);
   [[nodiscard]] Instant tokens_expire_at() const { return tokens_.empty() ? kNever : tokens_.front().until; }
 
-  // When to try a packet again; `now` if it can be paid for now.
-  [[nodiscard]] Instant ready_at(Instant now, const Stance& stance, std::uint32_t length);
+  // When to try a packet again; `now` if it can be paid for now. One that another cap has paced need not be
+  // again.
+  [[nodiscard]] Instant ready_at(Instant now, const Stance& stance, std::uint32_t length, bool paced = true);
 
   // Requires ready_at() == now. Returns when the tokens used expire, or kNever if the slice paid.
   Instant pay(Instant now, const Stance& stance, std::uint32_t length);

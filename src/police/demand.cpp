@@ -19,8 +19,10 @@ constexpr Duration kShortestWitness = 3ms;
 constexpr Duration kShortestBreak = 40ms;
 
 // A server that wakes from a stall reads its whole socket at once, which says nothing of the traffic to come.
-// An arrival counts up to this many packets, or twice as many as recent ones had.
-constexpr std::uint32_t kLongestTrain = 32;
+// So an arrival counts only up to a few times the largest recent one.
+constexpr double kLowestCeiling = 8000;
+constexpr double kCeilingGrowth = 3;
+constexpr double kCeilingDecay = 0.97;
 
 // What one lone arrival is taken to repeat at.
 constexpr double kLoneArrivalSeconds = 1.0;
@@ -39,30 +41,32 @@ constexpr double kWitnessSigmas = 1.8;
 
 void DemandEstimator::add(Instant at, std::uint64_t bytes) {
   if (bytes == 0) return;
-  if (arrivals_ == 0 || at - opened_at_ > kArrivalSpan) {
-    if (arrivals_ == 0 || (at - last_arrival_ > kShortestBreak && arrivals_ > 1 &&
-                           at > silent_from(estimate(last_arrival_).rate, kSureGaps))) {
-      *this = {};
-    }
-    if (arrivals_ > 0) {
-      const double weight = 1.0 / std::min(arrivals_, 32U);
-      mean_ += weight * (open_bytes_ - mean_);
-      mean_square_ += weight * (open_bytes_ * open_bytes_ - mean_square_);
-    }
-    // Counting from the top slot keeps the first arrival for as long as possible.
-    const std::size_t top = marks_.size() - 2;
-    marks_[std::min<std::size_t>(std::countr_zero(arrivals_), top)] = {at, total_};
-    arrivals_ = arrivals_ == std::numeric_limits<std::uint32_t>::max() ? 1U << top : arrivals_ + 1;
-    opened_at_ = at;
-    open_bytes_ = 0;
-    most_parts_ = std::max({kLongestTrain, 2 * open_parts_, most_parts_ - most_parts_ / 16});
-    open_parts_ = 0;
-  }
+  if (arrivals_ == 0 || at - opened_at_ > kArrivalSpan) open_arrival(at);
   last_arrival_ = std::max(last_arrival_, at);
-  if (open_parts_ == most_parts_) return;
-  ++open_parts_;
-  open_bytes_ += static_cast<double>(bytes);
-  total_ += static_cast<double>(bytes);
+  const double counted = open_bytes_ < ceiling_ ? static_cast<double>(bytes) : 0;
+  open_bytes_ += counted;
+  total_ += counted;
+}
+
+void DemandEstimator::open_arrival(Instant at) {
+  if (open_bytes_ > 0) {
+    const double weight = 1.0 / std::clamp(arrivals_, 1U, 24U);
+    mean_ += weight * (open_bytes_ - mean_);
+    mean_square_ += weight * (open_bytes_ * open_bytes_ - mean_square_);
+    ceiling_ = std::max({kLowestCeiling, kCeilingGrowth * open_bytes_, ceiling_ * kCeilingDecay});
+  }
+  if (arrivals_ > 1 && at - last_arrival_ > std::max(kShortestBreak, 3 * last_gap_) &&
+      at > silent_from(estimate(last_arrival_).rate, kSureGaps)) {
+    arrivals_ = 0;
+  }
+  if (arrivals_ == 0) marks_ = {};
+  last_gap_ = arrivals_ == 0 ? 0s : at - opened_at_;
+  // Counting from the top slot keeps the first arrival for as long as possible.
+  const std::size_t top = marks_.size() - 2;
+  marks_[std::min<std::size_t>(std::countr_zero(arrivals_), top)] = {at, total_};
+  arrivals_ = arrivals_ == std::numeric_limits<std::uint32_t>::max() ? 1U << top : arrivals_ + 1;
+  opened_at_ = at;
+  open_bytes_ = 0;
 }
 
 Demand DemandEstimator::estimate(Instant now) {
@@ -127,6 +131,6 @@ void DemandEstimator::rescale(double factor) {
   for (Mark& mark : marks_) mark.before = closed - (closed - mark.before) * factor;
 }
 
-double DemandEstimator::lump() const { return mean_ > 0 ? mean_square_ / mean_ : open_bytes_; }
+double DemandEstimator::lump() const { return arrivals_ > 1 ? mean_square_ / mean_ : open_bytes_; }
 
 }  // namespace tidegate

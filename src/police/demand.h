@@ -39,6 +39,7 @@ class DemandEstimator {
     double before = 0;    // `total_` just before it.
   };
 
+  void open_arrival(Instant at);
   [[nodiscard]] double lump() const;
   [[nodiscard]] Demand run_since(Mark start) const;
   [[nodiscard]] Mark longest_steady_run();
@@ -51,11 +52,11 @@ class DemandEstimator {
   double open_bytes_ = 0;  // Of the newest arrival, which may still be growing.
   double mean_ = 0;        // Moving averages of the earlier arrivals' sizes, and of their squares.
   double mean_square_ = 0;
+  double ceiling_ = 48000;
+  Duration last_gap_{};
   Instant opened_at_ = kLongAgo;
   Instant last_arrival_ = kLongAgo;
   std::uint32_t arrivals_ = 0;
-  std::uint32_t open_parts_ = 0;
-  std::uint32_t most_parts_ = 0;
 };
 
 }  // namespace tidegate

@@ -18,6 +18,9 @@ struct Waiter {
   HoldSerial place = 0;   // Rises along the queue. Asks and refusals name packets by it.
 };
 
+// The weight of one packet in a gate's moving averages.
+inline constexpr float kGateMemory = 1.0F / 32;
+
 // Everything that a server keeps about one cap, while the cap has traffic or terms of its own there.
 struct Gate {
   Allowance allowance;
@@ -32,6 +35,9 @@ struct Gate {
 
   Instant wake_at = kNever;  // The one timer that counts; others for this gate are stale.
   CapId cap = 0;
+  float pass_rate = 1;  // Of the packets that met this gate lately, the part that it did not refuse.
+  float coupling = 0;   // The part whose other cap is full and refuses some.
+  bool reported_coupled = false;
   bool shadow = false;
   bool full = false;  // The owner's last word on whether the cap is.
   bool report_due = false;

@@ -122,7 +122,9 @@ Decision Policer::pass_gates(Instant now, const Caps& caps, std::uint32_t length
   if (!closed.empty()) return hold(now, caps, closed, length, ghost);
   for (const CapId cap : on_credit) gates_.credits()[cap].use(length, tick);
   for (Gate* gate : open) {
-    pay_on_arrival(now, *gate, length);
+    gate->demand.add(now, length);
+    pay(now, *gate, length);
+    review(now, *gate, gate->allowance.strained(now, gates_.stance(), length));
     gates_.extend_credit(now, *gate, length);
   }
   return {Verdict::kForward};
@@ -132,16 +134,11 @@ bool Policer::can_pay(Instant now, Gate& gate, std::uint32_t length) {
   return gate.allowance.ready_at(now, gates_.stance(), length) <= now;
 }
 
-void Policer::pay_on_arrival(Instant now, Gate& gate, std::uint32_t length) {
-  gate.demand.add(now, length);
-  pay(now, gate, length);
-  review(now, gate, gate.allowance.strained(now, gates_.stance(), length));
-}
-
 void Policer::pay(Instant now, Gate& gate, std::uint32_t length) {
   const Instant tokens_until = gate.allowance.pay(now, gates_.stance(), length);
   if (tokens_until != kNever) tokens_in_flight_.push_back({gate.cap, length, tokens_until});
   gate.forwarded_bytes += length;
+  gate.pass_rate += kGateMemory * (1 - gate.pass_rate);
 }
 
 }  // namespace tidegate

@@ -44,6 +44,7 @@ class Policer {
 
   // Returns the time from which whatever was given up is free for others.
   Instant set_terms(Instant now, CapId cap, const Terms& terms, Instant since);
+  void suspect_move(Instant now, CapId cap) { gates_.open(now, cap).demand.suspect_move(now); }
   void add_tokens(Instant now, CapId cap, const Tokens& tokens);
 
   // Gives up every slice, the default included.
@@ -88,14 +89,13 @@ class Policer {
   [[nodiscard]] Decision admit_slowly(Instant now, Charge charge);
   [[nodiscard]] Decision pass_gates(Instant now, const Caps& caps, std::uint32_t length, bool ghost);
   [[nodiscard]] bool can_pay(Instant now, Gate& gate, std::uint32_t length);
-  void pay_on_arrival(Instant now, Gate& gate, std::uint32_t length);
   void pay(Instant now, Gate& gate, std::uint32_t length);
 
   // ---- Held packets (policer_queues.cpp)
   [[nodiscard]] Decision hold(Instant now, const Caps& caps, const Gates& closed, std::uint32_t length,
                               bool ghost);
-  [[nodiscard]] Decision refuse(Instant now, Gate& gate, std::uint32_t length, bool no_room);
-  void join_queue(Instant now, Gate& gate, Ticket ticket, std::uint32_t length);
+  void count_demand(Instant now, const Caps& caps, std::uint32_t length);
+  void join_queue(Instant now, Gate& gate, Ticket ticket);
   void count_drop(Gate& refuser, std::uint32_t length, bool no_room) const;
   void serve(Instant now, Gate& gate);
   void drop_expired(Instant now, Gate& gate);

@@ -111,6 +111,7 @@ Report Policer::report(Instant now, CapId cap) {
   const double before = gate.demand.reported();
   Report report{.cap = cap, .demand = gate.demand.report(now, terms.regime)};
   report.change = report.demand.rate - before;
+  report.coupled = gate.reported_coupled = gate.coupling > (gate.reported_coupled ? 0.1 : 0.4);
   report.late_bytes = std::exchange(gate.late_bytes, 0);
   if (terms.slice + terms.overdraft > 0) wake(gate, gate.demand.silence_due(terms.regime));
   return report;

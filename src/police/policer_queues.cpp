@@ -8,6 +8,10 @@ namespace {
 // How many packets that wait for their other gate one pass looks past.
 constexpr std::uint32_t kMaxSkipped = 256;
 
+// Each of two full caps reckons with a little more than the other passes now, so that neither holds the other
+// down.
+constexpr float kPassMargin = 1.25F;
+
 // Timers are rounded up to this, so that a server with many queues wakes for several at once.
 constexpr Duration kTimerGrain = 500us;
 
@@ -18,32 +22,46 @@ constexpr Duration kTimerGrain = 500us;
 
 }  // namespace
 
-// A packet that both its gates are short for waits at the fuller one first. What that one refuses, the other
-// never sees.
+// A packet that both its gates are short for waits at the fuller one first.
 Decision Policer::hold(Instant now, const Caps& caps, const Gates& closed, std::uint32_t length, bool ghost) {
-  Gate& gate = *(closed.back()->full && !closed.front()->full ? closed.back() : closed.front());
+  const auto room = [](const Gate* gate) {
+    return std::pair{!gate->full, gate->allowance.bytes_per_second()};
+  };
+  Gate& gate = closed.size() == 1 ? *closed.front() : *std::ranges::min(closed, {}, room);
+  count_demand(now, caps, length);
+
   // Where the queue already fills the wait, a new packet could only push an older one out.
   const Duration wait = patience(gate);
-  if (wait < kLongestHold && gate.queued_packets > 4 && gate.allowance.time_for(gate.queued_bytes) > wait) {
-    return refuse(now, gate, length, false);
+  const bool overfull =
+      wait < kLongestHold && gate.queued_packets > 4 && gate.allowance.time_for(gate.queued_bytes) > wait;
+  const std::optional<Ticket> ticket =
+      overfull ? std::nullopt : held_.add(now, caps, length, ghost, gate.queue.size());
+  if (ticket) {
+    join_queue(now, gate, *ticket);
+  } else {
+    count_drop(gate, length, !overfull);
   }
-  const std::optional<Ticket> ticket = held_.add(now, caps, length, ghost, gate.queue.size());
-  if (!ticket) return refuse(now, gate, length, true);
-  join_queue(now, gate, *ticket, length);
-  return ghost ? Decision{Verdict::kDrop} : Decision{Verdict::kHold, *ticket};
+  return ticket && !ghost ? Decision{Verdict::kHold, *ticket} : Decision{Verdict::kDrop};
 }
 
-Decision Policer::refuse(Instant now, Gate& gate, std::uint32_t length, bool no_room) {
-  gate.demand.add(now, length);
-  review(now, gate, true);
-  count_drop(gate, length, no_room);
-  return {Verdict::kDrop};
+// A cap needs no share for what the packet's other cap will refuse.
+void Policer::count_demand(Instant now, const Caps& caps, std::uint32_t length) {
+  for (std::size_t i = 0; i < caps.size(); ++i) {
+    Gate& gate = gates_.open(now, caps[i]);
+    const Gate* other = caps.size() == 1 ? nullptr : &gates_.open(now, caps[1 - i]);
+    const bool coupled = other != nullptr && other->full;
+    gate.coupling += kGateMemory * ((coupled ? 1.0F : 0.0F) - gate.coupling);
+    gate.demand.add(now, coupled
+                             ? static_cast<std::uint32_t>(static_cast<float>(length) *
+                                                          std::min(1.0F, kPassMargin * other->pass_rate)) +
+                                   1
+                             : length);
+    review(now, gate, other == nullptr || !coupled || gate.queued_packets > 0);
+  }
 }
 
-void Policer::join_queue(Instant now, Gate& gate, Ticket ticket, std::uint32_t length) {
+void Policer::join_queue(Instant now, Gate& gate, Ticket ticket) {
   held_.enqueue(ticket, gate);
-  gate.demand.add(now, length);
-  review(now, gate, true);
   if (gate.queued_packets == 1 || gate.skipping) {
     wake(gate, now);
   } else {
@@ -53,6 +71,7 @@ void Policer::join_queue(Instant now, Gate& gate, Ticket ticket, std::uint32_t l
 
 // Only the cap that refuses a packet counts it: the other was neither charged for it nor short.
 void Policer::count_drop(Gate& refuser, std::uint32_t length, bool no_room) const {
+  refuser.pass_rate -= kGateMemory * refuser.pass_rate;
   DropCause cause = no_room ? DropCause::kBurst : DropCause::kSliceLag;
   if (refuser.full) cause = DropCause::kOverCap;
   if (gates_.stance().rung != Rung::kFull) cause = DropCause::kNoLease;
@@ -99,7 +118,9 @@ Instant Policer::forward_paid(Instant now, Gate& gate) {
     const Waiter waiter = gate.queue[i];
     const HeldPacket* packet = held_.find(waiter);
     if (packet == nullptr) continue;
-    if (const Instant ready = gate.allowance.ready_at(now, gates_.stance(), packet->length); ready > now)
+    if (const Instant ready =
+            gate.allowance.ready_at(now, gates_.stance(), packet->length, !is_prepaid(now, *packet));
+        ready > now)
       return ready;
     if (packet->caps.size() == 1 || pay_other_gate(now, gate, waiter)) {
       pay(now, gate, packet->length);
@@ -130,7 +151,7 @@ bool Policer::pay_other_gate(Instant now, const Gate& gate, Waiter waiter) {
     return true;
   }
   if (!stale && in_turn && can_pay(now, other, packet.length)) {
-    queued ? pay(now, other, packet.length) : pay_on_arrival(now, other, packet.length);
+    pay(now, other, packet.length);
     return true;
   }
   // A full cap's tokens are not spent twice on one packet.
@@ -138,7 +159,7 @@ bool Policer::pay_other_gate(Instant now, const Gate& gate, Waiter waiter) {
     count_drop(other, packet.length, false);
     end_hold(now, gate, waiter, Verdict::kDrop);
   } else if (!queued) {
-    join_queue(now, other, waiter.ticket, packet.length);
+    join_queue(now, other, waiter.ticket);
   }
   return false;
 }

@@ -14,6 +14,10 @@ inline constexpr Share kWholeCap = 100'000'000;
 [[nodiscard]] constexpr Share to_share(double fraction) { return static_cast<Share>(fraction * kWholeCap); }
 [[nodiscard]] constexpr double to_fraction(Share share) { return static_cast<double>(share) / kWholeCap; }
 
+[[nodiscard]] constexpr double bytes_per_second(Share share, Rate cap) {
+  return to_fraction(share) * static_cast<double>(cap.bits_per_second) / 8;
+}
+
 // A share held for a time: share x nanoseconds. Traffic is paid for in area, and no two parties ever own the
 // same area.
 using Area = std::int64_t;

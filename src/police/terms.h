@@ -63,6 +63,7 @@ struct Report {
   double change = 0;  // In the rate, since the last report. It tells the sender how long the news can wait.
   Ask ask;
   std::uint32_t late_bytes = 0;  // Paid for with tokens, but sent after those had expired.
+  bool coupled = false;          // Much of this traffic is short at another full cap as well.
 };
 
 // What a server tells an owner that it meets, about one cap that is not simply on the default slice.

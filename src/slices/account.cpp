@@ -1,18 +1,19 @@
 #include "slices/account.h"
 
 #include <algorithm>
-#include <numeric>
+#include <cmath>
 
 #include "lease/standing.h"
 
 namespace tidegate {
 namespace {
 
-// Reports that come closer together than this share a rebalance.
+// News shares a rebalance with what follows it: for at least this long, and the smaller it is the longer.
 constexpr Duration kRebalanceGap = 1ms;
+constexpr auto kLazyRebalanceGap = from_seconds(0.04);
 
-// The same, for asks that bring no news.
-constexpr Duration kLazyRebalanceGap = 25ms;
+// Asks that the token desk serves as it is can wait longer still.
+constexpr Duration kSettledRebalanceGap = 150ms;
 
 }  // namespace
 
@@ -58,7 +59,7 @@ void Account::welcome(Instant now, std::uint16_t server, Instant default_since) 
     holder->granted = holder->charged = held;
     holder->regime = Regime::kRoomy;
   }
-  peers_.grant(now, server, id_, {.slice = holder->granted, .regime = holder->regime}, now, false);
+  peers_.grant(now, server, id_, {.slice = holder->granted, .regime = holder->regime}, now, Reply::kNone);
   holder->patience_ms = 0;
 }
 
@@ -84,42 +85,50 @@ void Account::reclaim(Instant now, Holder& holder) {
       .granted = alone, .charged = alone, .server = holder.server, .regime = Regime::kRoomy, .heard_at = now};
 }
 
-void Account::confirm_cut(Instant now, std::uint16_t server, Instant free_from) {
+void Account::confirm_cut(Instant now, std::uint16_t server, Instant free_from, Rate cap) {
   Holder* holder = find(server);
   if (holder == nullptr || !holder->confirming()) return;
   ledger_.release(now, holder->charged - holder->granted, free_from);
+  note_change(now, bytes_per_second(holder->charged - holder->granted, cap));
   holder->charged = holder->granted;
-  touch(now);
 }
 
 void Account::take_report(Instant now, std::uint16_t server, const Report& report, Rate cap) {
   if (report.late_bytes > 0 && cap.bits_per_second > 0) desk().charge_late(now, report.late_bytes, cap);
-  if (report.demand.rate == 0 && report.ask.lengths.empty() && find(server) == nullptr) {
-    touch(now);
-    return;
-  }
+  rebalance_within(now, kSettledRebalanceGap);
+  if (report.demand.rate == 0 && report.ask.lengths.empty() && find(server) == nullptr) return;
   Holder& holder = hold(now, server);
-  urgency_ += std::abs(report.demand.rate - holder.rate);
+  const double change = report.demand.rate - holder.rate;
+  if (holder.granted == 0 && holder.rate == 0) holder.thin = true;
+  holder.coupled = report.coupled;
   record(now, holder, report.demand);
-  if (report.ask.lengths.empty()) {
-    touch(now);
-    return;
-  }
+  const bool stays_thin = holder.thin && !holder.coupled && holder.granted == 0 &&
+                          (holder.arrivals < 2 || holder.rate < holder.lump * thin_below_);
+  if (!stays_thin) note_change(now, holder.thin ? holder.rate : change);
+  if (report.ask.lengths.empty()) return;
 
   desk().add(now, server, report.ask, peers_);
   serve_at_ = now;
-  const std::uint64_t bytes =
-      std::accumulate(report.ask.lengths.begin(), report.ask.lengths.end(), std::uint64_t{0});
-  if (holder.thin || (regime_ < Regime::kFull && holder.rate < 100 * holder.lump))
-    desk_->demand().add(now, bytes);
-  const double desk_rate = to_fraction(desk_->share()) * static_cast<double>(cap.bits_per_second) / 8;
-  const bool settled = holder.thin && holder.arrivals > 32 && holder.charged == 0 &&
-                       regime_ >= Regime::kFull && !desk_->demand().has_news(now, regime_, desk_rate, false);
-  if (settled) {
-    rebalance_at_ = std::min(rebalance_at_, std::max(now, rebalanced_at_ + kLazyRebalanceGap));
-  } else {
-    touch(now);
+  // A thick slice overflows only until it is raised, and its demand is known already.
+  if (holder.thin || (regime_ < Regime::kFull && holder.rate < 100 * holder.lump)) {
+    for (const std::uint32_t length : report.ask.lengths) desk_->demand().add(now, length);
   }
+  const double desk_rate = bytes_per_second(desk_->share(), cap);
+  if (desk_->share() == 0) {
+    touch(now);
+  } else if (desk_->demand().has_news(now, regime_, desk_rate, false)) {
+    note_change(now, desk_->demand().current(now, regime_).rate - desk_->demand().reported());
+  }
+}
+
+void Account::note_change(Instant now, double bytes_per_second) {
+  urgency_ += std::abs(bytes_per_second);
+  const Duration wait = news_due(now, urgency_, regime_ >= Regime::kFull) - now;
+  rebalance_within(now, std::clamp<Duration>(wait, kRebalanceGap, kLazyRebalanceGap));
+}
+
+void Account::rebalance_within(Instant now, Duration gap) {
+  rebalance_at_ = std::min(rebalance_at_, std::max(now, rebalanced_at_ + gap));
 }
 
 void Account::close_desk(Instant now) {
@@ -130,9 +139,7 @@ bool Account::involves(std::uint16_t server) const {
   return std::ranges::binary_search(holders_, server, {}, &Holder::server);
 }
 
-void Account::touch(Instant now) {
-  rebalance_at_ = std::min(rebalance_at_, std::max(now, rebalanced_at_ + kRebalanceGap));
-}
+void Account::touch(Instant now) { rebalance_within(now, kRebalanceGap); }
 
 bool Account::at_rest(Instant now) const {
   constexpr Duration kOverdraftMemory = 3s;

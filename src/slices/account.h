@@ -26,6 +26,7 @@ struct Holder {
   std::uint16_t patience_ms = 0;
   Regime regime = Regime::kQuiet;  // As the server knows it.
   bool thin = true;                // Its traffic is the token desk's.
+  bool coupled = false;            // Much of its traffic also waits for another full cap.
   Instant heard_at;
 
   [[nodiscard]] bool confirming() const { return charged > granted; }
@@ -49,7 +50,7 @@ class Account {
   // Takes back the share of a server that is gone, as its lease and then its grace end.
   void reclaim(Instant now, std::uint16_t server);
 
-  void confirm_cut(Instant now, std::uint16_t server, Instant free_from);
+  void confirm_cut(Instant now, std::uint16_t server, Instant free_from, Rate cap);
   void take_report(Instant now, std::uint16_t server, const Report& report, Rate cap);
 
   // Someone may have been headless, and so have used what the token desk has saved up.
@@ -80,6 +81,8 @@ class Account {
   Holder& hold(Instant now, std::uint16_t server);
   void reclaim(Instant now, Holder& holder);
   void record(Instant now, Holder& holder, const Demand& demand);
+  void note_change(Instant now, double bytes_per_second);
+  void rebalance_within(Instant now, Duration gap);
   TokenDesk& desk();
   void set_desk_share(Instant now, Share slice, Share overdraft);
 
@@ -93,9 +96,13 @@ class Account {
 
   Regime regime_ = Regime::kRoomy;
   int thin_level_ = 0;
+  double thin_below_ =
+      0;  // The lumps a second offered, below which a server is sure to stay at the token desk.
   Instant thin_level_since_ = kLongAgo;
   Instant overloaded_since_ = kNever;  // Demand has been at the cap since then, but for brief dips.
   Instant dip_since_ = kNever;
+  Instant unfair_since_ = kNever;
+  Instant probed_at_ = kLongAgo;
   Instant overdraft_until_ = kLongAgo;  // The end of the present or last episode.
 
   Instant rebalanced_at_ = kLongAgo;

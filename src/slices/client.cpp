@@ -165,6 +165,7 @@ void SliceClient::apply(Instant now, const wire::SliceGrant& grant) {
   if (policer_.limits(group_of(grant.cap())).mode != Mode::kLoose) terms.overdraft = 0;
   const double before = policer_.usable_fraction(now, grant.cap());
   const Instant free_from = policer_.set_terms(now, grant.cap(), terms, now - micros(grant.age_us()));
+  if (grant.probe()) policer_.suspect_move(now, grant.cap());
   if (!grant.cut()) return;
   const Rate cap = policer_.limits(group_of(grant.cap())).cap(direction_of(grant.cap()));
   const double released = (before - to_fraction(terms.slice)) * static_cast<double>(cap.bits_per_second) / 8;

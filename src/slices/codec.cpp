@@ -43,6 +43,7 @@ void encode(const Report& report, wire::SliceReport& out) {
   out.set_ask_paired(report.ask.paired);
   out.set_ask_last(report.ask.last);
   out.set_ask_life_ms(whole_ms(report.ask.life));
+  out.set_coupled(report.coupled);
   out.set_late_bytes(report.late_bytes);
 }
 
@@ -73,7 +74,8 @@ Report decode(const wire::SliceReport& report) {
              .ask = {.last = report.ask_last(),
                      .paired = report.ask_paired(),
                      .life = decode_hold(report.ask_life_ms())},
-             .late_bytes = report.late_bytes()};
+             .late_bytes = report.late_bytes(),
+             .coupled = report.coupled()};
   for (const std::uint32_t length : report.ask_lengths())
     out.ask.lengths.push_back(std::min(length, kLongestPacket));
   return out;

@@ -62,7 +62,9 @@ void Owner::take_batch(Instant now, std::uint16_t server, const wire::SliceBatch
     const CapId cap = report.cap();
     if (!is_cap(cap)) continue;
     Account& books = account(cap);
-    if (report.has_released_in_us()) books.confirm_cut(now, server, now + micros(report.released_in_us()));
+    if (report.has_released_in_us())
+      books.confirm_cut(now, server, now + micros(report.released_in_us()),
+                        limits(cap).cap(direction_of(cap)));
     books.take_report(now, server, decode(report), limits(cap).cap(direction_of(cap)));
     schedule(cap);
   }

@@ -19,14 +19,15 @@ Peers::Peers(const Region& region, SliceServiceStats& stats)
   }
 }
 
-void Peers::grant(Instant now, std::uint16_t server, CapId cap, Terms terms, Instant since, bool cut,
+void Peers::grant(Instant now, std::uint16_t server, CapId cap, Terms terms, Instant since, Reply reply,
                   Instant due) {
   if (terms.overdraft > 0) terms.overdraft_until = by_index_[server].no_later_than(terms.overdraft_until);
   wire::SliceGrant& grant = *batch(server, due).add_grants();
   grant.set_cap(cap);
   encode(terms, *grant.mutable_terms());
   grant.set_age_us(encode_age(now, std::max(since, known_since)));
-  grant.set_cut(cut);
+  grant.set_cut(reply == Reply::kRelease);
+  grant.set_probe(reply == Reply::kIfSilent);
   ++stats_.slice_entries;
 }
 

@@ -51,6 +51,9 @@ struct Peer {
   }
 };
 
+// What a grant wants back.
+enum class Reply : std::uint8_t { kNone, kRelease, kIfSilent };
+
 // The servers as every cap's account sees them, and its way to reach them.
 class Peers {
  public:
@@ -63,7 +66,7 @@ class Peers {
   Peer& operator[](std::uint16_t server) { return by_index_[server]; }
   const Peer& operator[](std::uint16_t server) const { return by_index_[server]; }
 
-  void grant(Instant now, std::uint16_t server, CapId cap, Terms terms, Instant since, bool cut,
+  void grant(Instant now, std::uint16_t server, CapId cap, Terms terms, Instant since, Reply reply,
              Instant due = kLongAgo);
   void give_tokens(std::uint16_t server, CapId cap, const Tokens& tokens);
   wire::SliceBatch& batch(std::uint16_t server, Instant due = kLongAgo);

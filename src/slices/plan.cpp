@@ -19,8 +19,6 @@ constexpr double kMostMargins = 10;
   return claim.demand * (0.3 + claim.error) + 3 * std::sqrt(claim.demand * claim.lump) + 3 * claim.lump;
 }
 
-[[nodiscard]] double fewest_lumps(int level) { return level == 0 ? 0 : 30 / (1 << (kTopThinLevel - level)); }
-
 double divide_with_headroom(std::span<Claim> claims, Pressure pressure, double budget) {
   const double spare = std::max(0.0, budget - pressure.demand);
   const double margins = std::min(kMostMargins, kHeadroomPart * spare / std::max(pressure.margin, 1e-12));
@@ -72,13 +70,19 @@ double divide(std::span<Claim> claims, Pressure pressure, double budget, Regime 
   return 0;
 }
 
-int thin_level(std::span<const Claim> claims, double spare) {
-  std::array<double, kTopThinLevel + 1> margins{};  // Of the claims that are thick up to each level.
+double fewest_lumps(int level) { return level == 0 ? 0 : 30 / (1 << (kTopThinLevel - level)); }
+
+ThinMargins thin_margins(std::span<const Claim> claims) {
+  ThinMargins margins{};
   for (const Claim& claim : claims) {
-    int level = 0;
-    while (level < kTopThinLevel && claim.demand >= fewest_lumps(level + 1) * claim.lump) ++level;
+    int level = kTopThinLevel;
+    while (claim.demand < fewest_lumps(level) * claim.lump) --level;
     margins.at(level) += margin(claim);
   }
+  return margins;
+}
+
+int thin_level(const ThinMargins& margins, double spare) {
   double sum = margins.back();
   int level = kTopThinLevel;
   for (; level > 0 && (sum += margins.at(level - 1)) * 0.45 <= spare; --level) {

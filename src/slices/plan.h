@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <span>
 
 #include "police/terms.h"
@@ -42,8 +43,14 @@ double divide(std::span<Claim> claims, Pressure pressure, double budget, Regime 
 // how thin: 0 is none, and each further level doubles the lumps a second that a slice needs.
 inline constexpr int kTopThinLevel = 5;
 
-// The lowest level at which the margins of the remaining slices fit into `spare`. Includes thin claims.
-[[nodiscard]] int thin_level(std::span<const Claim> claims, double spare);
+[[nodiscard]] double fewest_lumps(int level);
+
+// The margins that claims would want as slices, by the highest level at which each would get one.
+using ThinMargins = std::array<double, kTopThinLevel + 1>;
+[[nodiscard]] ThinMargins thin_margins(std::span<const Claim> claims);
+
+// The lowest level at which the margins of the remaining slices fit into `spare`.
+[[nodiscard]] int thin_level(const ThinMargins& margins, double spare);
 
 // Changes from `thin_now` only on a clear difference.
 [[nodiscard]] bool is_thin(const Claim& claim, double load, int level, bool thin_now);

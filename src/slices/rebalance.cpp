@@ -27,6 +27,10 @@ constexpr Duration kOverdraftPause = 2s;
 constexpr Duration kIdleLife = 12s;
 constexpr Duration kHousekeepingGap = 4s;
 
+constexpr auto kUnfairnessProof = from_seconds(0.2);
+constexpr auto kProbeGap = from_seconds(0.06);
+constexpr double kProbeWorth = 0.04;
+
 // Less than this is not worth a message.
 constexpr double kCrumb = 0.0005;
 
@@ -92,6 +96,8 @@ class Account::Rebalance {
   void gather() {
     claims_.clear();
     shares_.clear();
+    claims_.reserve(account_.holders_.size() + 1);
+    shares_.reserve(account_.holders_.size() + 1);
     stuck_ = 0;
     double idle_bytes = 0;
     for (Holder& holder : account_.holders_) {
@@ -99,8 +105,9 @@ class Account::Rebalance {
         stuck_ += to_fraction(holder.charged);
         continue;
       }
-      Claim& claim = claims_.emplace_back(claim_of(holder));
-      if (holder.thin) claim.demand = 0;
+      if (holder.rate == 0 && holder.charged == 0 && holder.overdraft == 0) continue;
+      const Claim& claim =
+          claims_.emplace_back(holder.thin ? Claim{.held = to_fraction(holder.granted)} : claim_of(holder));
       if (claim.demand > 0) idle_bytes += std::min<double>(holder.lump, 3000);
       shares_.push_back({&holder, holder.granted, 0, now_});
     }
@@ -151,13 +158,14 @@ class Account::Rebalance {
     for (const Outcome& share : shares_) {
       if (share.holder != nullptr && share.holder->rate > 0) all.push_back(claim_of(*share.holder));
     }
+    const ThinMargins margins = thin_margins(all);
     const double spare = account_.regime_ >= Regime::kFull ? 0 : budget_ + defaults_ - pressure_.demand;
     int& level = account_.thin_level_;
     Instant& since = account_.thin_level_since_;
-    if (const int needed = thin_level(all, spare); needed > level) {
+    if (const int needed = thin_level(margins, spare); needed > level) {
       level = needed;
       since = now_;
-    } else if (const int enough = thin_level(all, 0.6 * spare); enough >= level) {
+    } else if (const int enough = thin_level(margins, 0.6 * spare); enough >= level) {
       since = now_;
     } else if (now_ >= since + kThinLevelDwell) {
       level = enough;
@@ -171,6 +179,7 @@ class Account::Rebalance {
     double reported = 0;
     for (const Holder& holder : account_.holders_) reported += holder.rate / cap_bytes_;
     const double load = std::min(pressure_.demand, reported);
+    account_.thin_below_ = fewest_lumps(account_.thin_level_) * std::max(1.0, load);
     const double desk_demand = claims_.back().demand;
     double moved = 0;
     bool changed = false;
@@ -185,6 +194,7 @@ class Account::Rebalance {
         claim.demand = holder->rate = 0;
       }
       const bool thin = tokens_allowed_ && peers_[holder->server].prompt() &&
+                        !(holder->coupled && account_.regime_ >= Regime::kFull) &&
                         is_thin(claim, load, account_.thin_level_, holder->thin);
       any_thin = any_thin || (thin && claim.demand > 0);
       if (thin == holder->thin) continue;
@@ -232,24 +242,54 @@ class Account::Rebalance {
     return order;
   }
 
+  // On a full cap, a share that is all in use is moved only for fairness. Each move wastes a little, and more
+  // if the demand that called for it was a flicker, so that waits until the imbalance has lasted. Meanwhile
+  // the holders are asked whether they really still have their traffic.
+  [[nodiscard]] bool fairness_due() {
+    if (account_.regime_ < Regime::kFull) return true;
+    const bool fair = std::ranges::none_of(
+        claims_, [](const Claim& claim) { return claim.held < claim.low || claim.held > claim.high; });
+    Instant& since = account_.unfair_since_;
+    if (fair) since = kNever;
+    if (fair || now_ >= since + kUnfairnessProof) return !fair;
+    since = std::min(since, now_);
+    wake_at(since + kUnfairnessProof);
+    return false;
+  }
+
   void cut(double reserve) {
+    const bool fairness = fairness_due();
+    const auto spares = [&](const Claim& claim) {
+      return fairness || claim.held > claim.demand * (1 - claim.error / 2);
+    };
     double missing = reserve - budget_;
+    double starved = 0;
     for (std::size_t i = 0; i < claims_.size(); ++i) {
       const Claim& claim = claims_[i];
       const Holder* holder = shares_[i].holder;
-      // A server that has a slice of a crowded cap does not ask for tokens.
+      // A server that has a slice of a full cap does not ask for tokens.
       const bool in_the_way =
           holder != nullptr && holder->thin && holder->rate > 0 && account_.regime_ >= Regime::kFull;
-      if (may_change(i) && (claim.held > claim.high || in_the_way))
+      if (may_change(i) && ((claim.held > claim.high && spares(claim)) || in_the_way)) {
         set(i, std::min(shares_[i].slice, to_share(claim.target)));
+      }
       missing += claim.held < claim.low ? claim.target : claim.held;
+      if (claim.held < claim.target / 2) starved += claim.target - claim.held;
     }
     if (missing <= kCrumb) return;
-    for (const auto& [excess, i] : ranked([](const Claim& claim) { return claim.held - claim.target; })) {
+    for (const auto& [excess, i] :
+         ranked([&](const Claim& claim) { return spares(claim) ? claim.held - claim.target : 0; })) {
       set(i, to_share(claims_[i].target));
       missing -= excess;
       if (missing <= 0) break;
     }
+    if (fairness && account_.regime_ >= Regime::kFull) account_.unfair_since_ = kNever;
+    probing_ =
+        !fairness && std::min(missing, starved) > kProbeWorth && now_ >= account_.probed_at_ + kProbeGap;
+    if (!probing_) return;
+    account_.probed_at_ = now_;
+    if (account_.desk_) account_.desk_->demand().suspect_move(now_);
+    if (account_.desk_) wake_at(std::max(now_ + 1ms, account_.desk_->demand().silence_due(account_.regime_)));
   }
 
   void raise() {
@@ -313,7 +353,9 @@ class Account::Rebalance {
     if (account_.desk_) account_.set_desk_share(now_, shares_.back().slice, shares_.back().overdraft);
     account_.desk_patience_ = patience(claims_.back());
     for (std::size_t i = 0; i + 1 < claims_.size(); ++i) {
-      if (may_change(i)) publish(*shares_[i].holder, shares_[i], patience(claims_[i]));
+      if (may_change(i))
+        publish(*shares_[i].holder, shares_[i],
+                shares_[i].holder->coupled ? kLongestHold : patience(claims_[i]));
     }
   }
 
@@ -328,14 +370,18 @@ class Account::Rebalance {
                               (holder.regime >= Regime::kFull) != (account_.regime_ >= Regime::kFull))) ||
                             patience_ms > 2 * old_ms || old_ms > 2 * patience_ms;
     const bool listens = holder.granted > 0 && holder.rate > 0 && !holder.thin;
-    if (!new_slice && !new_overdraft && !(listens && new_manner)) return;
+    if (!new_slice && !new_overdraft && !(listens && (new_manner || probing_))) return;
 
     const bool is_cut = outcome.slice < holder.granted;
     peers_.grant(now_, holder.server, account_.id_,
                  {outcome.slice, account_.regime_, patience, outcome.overdraft, account_.overdraft_until_},
-                 outcome.since, is_cut,
+                 outcome.since,
+                 is_cut                   ? Reply::kRelease
+                 : probing_ && !new_slice ? Reply::kIfSilent
+                                          : Reply::kNone,
                  news_due(now_,
-                          to_fraction(outcome.slice + outcome.overdraft - holder.granted - holder.overdraft) *
+                          to_fraction((probing_ ? holder.granted : 0) + outcome.slice + outcome.overdraft -
+                                      holder.granted - holder.overdraft) *
                               cap_bytes_,
                           account_.regime_ >= Regime::kFull));
     holder.granted = outcome.slice;
@@ -379,7 +425,7 @@ class Account::Rebalance {
     }
     if (peer.answering() && holder.regime != Regime::kQuiet) {
       peers_.grant(now_, holder.server, account_.id_, {.slice = slice}, now_ - kWindow,
-                   holder.granted > slice);
+                   holder.granted > slice ? Reply::kRelease : Reply::kNone);
     }
     holder.granted = slice;
     holder.regime = Regime::kQuiet;
@@ -406,6 +452,7 @@ class Account::Rebalance {
   double defaults_ = 0;  // Held by servers without a Holder.
   double budget_ = 0;    // What is left for the claims.
   bool overloaded_ = false;
+  bool probing_ = false;
   Instant next_ = kNever;
 };
 
@@ -420,6 +467,8 @@ bool Account::run(Instant now, const GroupLimits& limits, Instant overdrafts_fro
   const Rate cap = limits.cap(direction_of(id_));
   serve_at_ = desk_ && cap.bits_per_second > 0 ? desk_->serve(now, id_, cap, regime_, desk_patience_, peers_)
                                                : kNever;
+  // Packets that wait at the desk of a cap with room are waiting for the desk's share to be raised.
+  if (regime_ < Regime::kFull && desk_ && desk_->has_waiting()) rebalance_within(now, 4ms);
   return due;
 }
 
