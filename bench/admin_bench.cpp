@@ -1,4 +1,5 @@
-// Times the operator's commands, and a storm of writes, on a region of real processes that carries no packets.
+// Times the operator's commands, and a storm of writes, on a region of real processes that carries no
+// packets.
 //
 //   admin_bench [SERVERS GROUPS MEMBERS]
 #include <fmt/format.h>
@@ -40,8 +41,8 @@ void time_commands(const ScratchDir& dir, const GroupDefinition& sample) {
            "group list", "group set extra --cap 1Gbps --json", "group set extra --cap 2Gbps --wait",
            "backup saved", "member move extra " + address + " --wait", "member find " + address, "changes",
            "export out.csv", "restore saved --discard-later-changes --wait", "group delete extra --wait"}) {
-    const std::string line =
-        fmt::format("cd '{}' && '{}' {} --dir cluster >/dev/null", dir.path().string(), TIDEGATE_PROGRAM, command);
+    const std::string line = fmt::format("cd '{}' && '{}' {} --dir cluster >/dev/null", dir.path().string(),
+                                         TIDEGATE_PROGRAM, command);
     const auto start = Clock::now();
     check(std::system(line.c_str()) == 0, "the command succeeds");
     fmt::print("{:8.0f} ms  {}\n", millis_since(start), command);
@@ -49,13 +50,14 @@ void time_commands(const ScratchDir& dir, const GroupDefinition& sample) {
 }
 
 // Changes one group's cap after another until `end`, and returns how long each change took.
-std::vector<double> write_until(Clock::time_point end, ApiClient client, std::span<const GroupDefinition> groups,
-                                std::atomic<std::uint64_t>& turn) {
+std::vector<double> write_until(Clock::time_point end, ApiClient client,
+                                std::span<const GroupDefinition> groups, std::atomic<std::uint64_t>& turn) {
   std::vector<double> millis;
   while (Clock::now() < end) {
     const std::uint64_t mine = turn++;
     const auto start = Clock::now();
-    check(client.edit_group(groups[mine % groups.size()].name, {.egress_cap = Rate{20'000'000 + mine}}).ok(), "a write succeeds");
+    check(client.edit_group(groups[mine % groups.size()].name, {.egress_cap = Rate{20'000'000 + mine}}).ok(),
+          "a write succeeds");
     millis.push_back(millis_since(start));
   }
   return millis;
@@ -67,7 +69,8 @@ std::vector<double> probe_until(Clock::time_point end, ApiClient client) {
   for (std::uint64_t cap = 20'000'000; Clock::now() < end; ++cap) {
     const std::uint64_t version = client.put_group({"probe", {{Rate{cap}, Rate{cap}}}}).value();
     const auto start = Clock::now();
-    check(client.wait_until_applied(version, 30s).value().stragglers.empty(), "every server applies a change");
+    check(client.wait_until_applied(version, 30s).value().stragglers.empty(),
+          "every server applies a change");
     millis.push_back(millis_since(start));
   }
   return millis;
@@ -80,21 +83,25 @@ void storm(const ClientOptions& options, std::span<const GroupDefinition> groups
   for (std::size_t i = 0; i < writers; ++i) {
     ApiClient client = ApiClient::create(options).value();
     for (std::size_t skip = i % options.endpoints.size(); skip > 0; --skip) client.prefer_next();
-    results.push_back(std::async(std::launch::async, write_until, start + kStormLength, std::move(client), groups, std::ref(turn)));
+    results.push_back(std::async(std::launch::async, write_until, start + kStormLength, std::move(client),
+                                 groups, std::ref(turn)));
   }
-  auto applied = std::async(std::launch::async, probe_until, start + kStormLength, ApiClient::create(options).value());
+  auto applied =
+      std::async(std::launch::async, probe_until, start + kStormLength, ApiClient::create(options).value());
   std::vector<double> saved;
   for (auto& result : results) std::ranges::copy(result.get(), std::back_inserter(saved));
   const double rate = static_cast<double>(saved.size()) / millis_since(start) * 1e3;
-  fmt::print("{} writers: {:.0f} changes a second\n  saved:   {}\n  applied: {}\n", writers, rate, spread_of(saved),
-             spread_of(applied.get()));
+  fmt::print("{} writers: {:.0f} changes a second\n  saved:   {}\n  applied: {}\n", writers, rate,
+             spread_of(saved), spread_of(applied.get()));
 }
 
 void report_costs(const Cluster& cluster) {
   std::uint64_t leases_lost = 0;
-  for (const auto& server : cluster.manifest().servers) leases_lost += cluster.report(server.id).gauges.counters.leases_lost;
+  for (const auto& server : cluster.manifest().servers)
+    leases_lost += cluster.report(server.id).gauges.counters.leases_lost;
   fmt::print("leases lost: {}; allocators' peak memory:", leases_lost);
-  for (const auto& allocator : cluster.manifest().allocators) fmt::print(" {} MB", cluster.report(allocator.id).peak_memory_bytes / 1'000'000);
+  for (const auto& allocator : cluster.manifest().allocators)
+    fmt::print(" {} MB", cluster.report(allocator.id).peak_memory_bytes / 1'000'000);
   fmt::print("\n");
 }
 
@@ -110,7 +117,11 @@ void run(const scenario::WorkloadOptions& size) {
                            .value();
   time_commands(dir, groups.front());
   report_costs(*cluster);
-  for (const std::size_t writers : {1, 128}) storm(local_cluster_options(dir / "cluster").value(), groups, writers);
+  for (const std::size_t writers : {1, 128})
+    storm(local_cluster_options(dir / "cluster").value(), groups, writers);
+  check(cluster->apply(scenario::parse_fault("kill", "follower", "").value()).ok(), "a follower is killed");
+  fmt::print("With a follower dead, ");
+  storm(local_cluster_options(dir / "cluster").value(), groups, 128);
   report_costs(*cluster);
 }
 

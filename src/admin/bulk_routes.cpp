@@ -36,6 +36,9 @@ absl::StatusOr<Load> read_csv(const Request& request) {
     load.rows.push_back({group.name, spec_of(group)});
     load.lines.push_back(line);
   });
+  if (replace && load.rows.empty() && load.problems.empty()) {
+    load.problems.push_back({0, "the file has no groups, so replacing with it would delete every one"});
+  }
   return load;
 }
 

@@ -48,16 +48,9 @@ absl::Status save_change(const NodeLink& link, const Request& request, wire::Gro
   return absl::OkStatus();
 }
 
-absl::Status check_member_count(std::size_t count) {
-  if (count <= kMaxGroupMembers) return absl::OkStatus();
-  return absl::OutOfRangeError(
-      fmt::format("members: a call takes at most {}, not {}", kMaxGroupMembers, count));
-}
-
 absl::Status put_group(const NodeLink& link, const Request& request, const Reply& reply) {
   TIDEGATE_ASSIGN(const Json body, parse_json_object(request.body));
   TIDEGATE_ASSIGN(const GroupDefinition group, group_from_json(request.path_parameters.at("name"), body));
-  TIDEGATE_TRY(check_member_count(group.members.size()));
   wire::GroupChange change;
   *change.mutable_put() = spec_of(group);
   return save_change(link, request, std::move(change), reply);
@@ -66,7 +59,6 @@ absl::Status put_group(const NodeLink& link, const Request& request, const Reply
 absl::Status patch_group(const NodeLink& link, const Request& request, const Reply& reply) {
   TIDEGATE_ASSIGN(const Json body, parse_json_object(request.body));
   TIDEGATE_ASSIGN(const GroupEdit edit, edit_from_json(body));
-  TIDEGATE_TRY(check_member_count(edit.add.size() + edit.remove.size() + edit.move.size()));
   wire::GroupChange change;
   wire::GroupPatch& patch = *change.mutable_patch();
   if (edit.mode) patch.set_loose(*edit.mode == Mode::kLoose);

@@ -12,6 +12,7 @@
 #include "base/excerpt.h"
 #include "base/status.h"
 #include "base/units.h"
+#include "config/group.h"
 
 namespace tidegate {
 namespace {
@@ -105,10 +106,14 @@ class FieldReader {
 absl::StatusOr<Json> parse_json_object(std::string_view text) {
   std::set<std::string> fields;
   std::string field = "body";
+  std::size_t items = 0;
   const auto guard = [&](int depth, Json::parse_event_t event, const Json& value) {
     if ((depth > 0 && event == Json::parse_event_t::object_start) ||
         (depth > 1 && event == Json::parse_event_t::array_start)) {
       throw std::invalid_argument(field + ": is nested too deeply");
+    }
+    if (depth > 1 && ++items > kMaxGroupMembers) {
+      throw std::length_error(fmt::format("{}: a call takes at most {} members", field, kMaxGroupMembers));
     }
     if (event != Json::parse_event_t::key) return true;
     field = excerpt(value.get<std::string>());
@@ -124,6 +129,8 @@ absl::StatusOr<Json> parse_json_object(std::string_view text) {
     return absl::InvalidArgumentError(fmt::format("body: is not valid JSON at byte {}", error.byte));
   } catch (const Json::exception&) {
     return absl::InvalidArgumentError(field + ": holds a number that is out of range");
+  } catch (const std::length_error& error) {
+    return absl::OutOfRangeError(error.what());
   } catch (const std::invalid_argument& error) {
     return absl::InvalidArgumentError(error.what());
   }

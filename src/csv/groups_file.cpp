@@ -25,13 +25,13 @@ constexpr std::array<Column, 6> kColumns{
 
 // Respells the numbers that spreadsheets write, where they can mean only one thing. `1,500` stays an error.
 std::string plain_number(const std::string& cell) {
-  static const std::regex kGrouped(R"(\d{1,3}([,. '])\d{3}(\1\d{3})+( ?[a-zA-Z/]*))");
-  static const std::regex kDecimalComma(R"(\d+,(\d{1,2}|\d{4,})( ?[a-zA-Z/]*|[eE]\+\d+))");
-  static const std::regex kExponent(R"(\d(\.\d+)?[eE]\+?\d{1,2})");
+  static const std::regex grouped(R"(\d{1,3}([,. '])\d{3}(\1\d{3})+( ?[a-zA-Z/]*))");
+  static const std::regex decimal_comma(R"(\d+,(\d{1,2}|\d{4,})( ?[a-zA-Z/]*|[eE]\+\d+))");
+  static const std::regex exponent(R"(\d(\.\d+)?[eE]\+?\d{1,2})");
   std::string text = cell;
-  if (std::smatch parts; std::regex_match(cell, parts, kGrouped)) std::erase(text, parts.str(1).front());
-  if (std::regex_match(cell, kDecimalComma)) std::ranges::replace(text, ',', '.');
-  return std::regex_match(text, kExponent) ? fmt::format("{:.3f}", std::stod(text)) : text;
+  if (std::smatch parts; std::regex_match(cell, parts, grouped)) std::erase(text, parts.str(1).front());
+  if (std::regex_match(cell, decimal_comma)) std::ranges::replace(text, ',', '.');
+  return std::regex_match(text, exponent) ? fmt::format("{:.3f}", std::stod(text)) : text;
 }
 
 absl::StatusOr<Rate> parse_cap(const std::string& cell) {

@@ -152,10 +152,10 @@ absl::StatusOr<std::shared_ptr<asio::ssl::context>> client_tls(const std::string
 
 absl::StatusOr<std::unique_ptr<Connection>> Connection::create(std::string_view url,
                                                                const ConnectionOptions& options) {
-  static const std::regex kUrl(R"(http(s?)://((?:\[([0-9a-fA-F:.]+)\]|([\w.-]+))(?::(\d{1,5}))?)/?)");
+  static const std::regex url_form(R"(http(s?)://((?:\[([0-9a-fA-F:.]+)\]|([\w.-]+))(?::(\d{1,5}))?)/?)");
   const std::string text(url);
   std::smatch parts;
-  if (text.size() > 512 || !std::regex_match(text, parts, kUrl)) {
+  if (text.size() > 512 || !std::regex_match(text, parts, url_form)) {
     return absl::InvalidArgumentError(fmt::format("'{}' is no endpoint: write https://HOST:PORT", url));
   }
   const bool secure = parts[1] == "s";

@@ -96,6 +96,7 @@ TEST_F(Commands, ImportIsAllOrNothing) {
   write_large_file("bad.csv", "late,strict,10Mbps,10Mbps,192.0.2.0/24\nlow,strict,1Mbps,10Mbps,\n");
   EXPECT_THAT(refuse("tidegate import bad.csv", 2),
               AllOf(ContainsRegex("bad.csv:5002: .*old"), ContainsRegex("bad.csv:5003: .*ingress_cap")));
+  EXPECT_THAT(refuse("head -n 1 bad.csv | tidegate import - --replace", 2), HasSubstr("no groups"));
   write_large_file("good.csv");
   EXPECT_THAT(succeed("tidegate import good.csv --replace --dry-run"),
               AllOf(ContainsRegex("delete +old"), HasSubstr("5000 created")));

@@ -16,16 +16,16 @@ namespace {
 
 using nlohmann::json;
 
-const json& follow(const json& item) {
+json follow(const json& item) {
   if (!item.contains("$ref")) return item;
   return api_description().at(json::json_pointer(item["$ref"].get<std::string>().substr(1)));
 }
 
 const json* operation_of(const http::Request& request) {
-  static const std::regex kPlaceholder(R"(\{\w+\})");
+  static const std::regex placeholder(R"(\{\w+\})");
   const std::string method = absl::AsciiStrToLower(request.method);
   for (const auto& [pattern, operations] : api_description().at("paths").items()) {
-    const std::regex path(std::regex_replace(pattern, kPlaceholder, "[^/]+"));
+    const std::regex path(std::regex_replace(pattern, placeholder, "[^/]+"));
     if (std::regex_match(request.path, path) && operations.contains(method)) return &operations[method];
   }
   return nullptr;
@@ -56,15 +56,15 @@ std::string departure_of_request(const json& operation, const http::Request& req
 }  // namespace
 
 const json& api_description() {
-  static const json kDescription = json::parse(std::ifstream(TIDEGATE_SOURCE_DIR "/src/admin/openapi.json"));
-  return kDescription;
+  static const json description = json::parse(std::ifstream(TIDEGATE_SOURCE_DIR "/src/admin/openapi.json"));
+  return description;
 }
 
 std::string departure_from_description(const http::Request& request, const http::Response& response) {
   const json* operation = operation_of(request);
   if (operation == nullptr) return "no such operation";
   const bool success = response.status < 400;
-  const json& content =
+  const json content =
       follow(operation->at("responses").at(success ? std::to_string(response.status) : "default"))
           .at("content");
   if (!content.contains(response.content_type.substr(0, response.content_type.find(';')))) {

@@ -69,6 +69,17 @@ TEST_F(Api, BadInputNamesItsFieldAndChangesNothing) {
   EXPECT_EQ(call("GET", "/v1/export").body, before);
 }
 
+TEST_F(Api, TakesTheLargestGroupAndNoLarger) {
+  json body = json::parse(kEmpty);
+  for (int i = 0; i < 200'000; ++i)
+    body["members"].push_back(fmt::format("10.{}.{}.{}", i >> 16, i >> 8 & 255, i & 255));
+  EXPECT_EQ(call("PUT", "/v1/groups/large", body.dump()).status, 200);
+  EXPECT_EQ(call("PATCH", "/v1/groups/large", R"({"add_members": ["192.0.2.1"]})").status, 413);
+  body["members"].push_back("192.0.2.1");
+  EXPECT_EQ(call("PUT", "/v1/groups/large", body.dump()).status, 413);
+  EXPECT_EQ(call("GET", "/v1/addresses/10.3.0.0").json["member_count"], 200'000);
+}
+
 TEST_F(Api, PreconditionsAndKeysMakeWritesSafe) {
   EXPECT_EQ(call("PUT", "/v1/groups/acme", kAcme, {{"if-none-match", "*"}}).status, 200);
   EXPECT_EQ(call("PUT", "/v1/groups/acme", kAcme, {{"if-none-match", "*"}}).status, 412);
