@@ -42,6 +42,7 @@ void Mishaps::begin(const Mishap& mishap, const std::vector<NodeId>& seats) {
     if (mishap.kind == kSlowDisk) trouble_disk(seat, Disk::Trouble::kSlow, mishap.length);
     if (mishap.kind == kStuckDisk) trouble_disk(seat, Disk::Trouble::kStuck, mishap.length);
     if (mishap.kind == kFullDisk) trouble_disk(seat, Disk::Trouble::kFull, mishap.length);
+    if (mishap.kind == kLostFeed) lose_feed(seat, mishap.length);
     if (mishap.kind == kTwin) start_twin(seat, mishap.length);
     if (mishap.kind == kDrainServers || mishap.kind == kDeclareOff) remove_server(seat, mishap);
     if (mishap.kind == kReplaceReplica) replace_replica(seat);
@@ -55,6 +56,16 @@ void Mishaps::begin(const Mishap& mishap, const std::vector<NodeId>& seats) {
 void Mishaps::trouble_disk(NodeId seat, Disk::Trouble trouble, Duration length) {
   fleet_.allocator(seat.index).disk.suffer(trouble, world_.now() + length);
   world_.events.call_after(length, doubt({seat}));
+}
+
+// The server drops out whenever the next change comes, so each second of the spell counts as a disturbance.
+void Mishaps::lose_feed(NodeId seat, Duration length) {
+  Process& server = fleet_.process(seat);
+  server.feed_lost_until = std::max(server.feed_lost_until, world_.now() + length);
+  for (Duration from = 0s; from < length; from += 1s) {
+    world_.events.call_after(
+        from, [=, this] { world_.events.call_after(std::min<Duration>(1s, length - from), doubt({seat})); });
+  }
 }
 
 // The twin of a replica starts on a copy of its disk, as a cloned machine would.

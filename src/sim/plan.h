@@ -17,9 +17,10 @@ struct Mishap {
     kSlowDisk,
     kStuckDisk,
     kFullDisk,
-    kTwin,            // A second process claims the node's name, from another address.
-    kDrainServers,    // They are drained and removed, and join again from new addresses after `length`.
-    kDeclareOff,      // The same, but they are killed and declared off.
+    kLostFeed,      // A server hears no configuration, as when its TCP connections hang and UDP still works.
+    kTwin,          // A second process claims the node's name, from another address.
+    kDrainServers,  // They are drained and removed, and join again from new addresses after `length`.
+    kDeclareOff,    // The same, but they are killed and declared off.
     kReplaceReplica,  // A replica with a new name is added, and this one removed.
   };
 

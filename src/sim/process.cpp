@@ -113,7 +113,8 @@ void Process::handle_message(Instant now, NodeId from, const std::string& bytes)
   alignas(std::max_align_t) std::array<char, 4096> room;
   google::protobuf::Arena arena(room.data(), room.size());
   auto* const message = google::protobuf::Arena::CreateMessage<wire::Envelope>(&arena);
-  if (message->ParseFromString(bytes)) receive(now, from, *message);
+  if (!message->ParseFromString(bytes) || (message->has_feed() && world_.now() < feed_lost_until)) return;
+  receive(now, from, *message);
 }
 
 void Process::send(NodeId to, const wire::Envelope& message) {

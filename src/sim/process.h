@@ -44,6 +44,7 @@ class Process : public Station, protected Outbox, private Sleeper {
   void deliver(NodeId from, const std::string& bytes) final;
 
   Costs costs;
+  TrueTime feed_lost_until = -kForever;
   bool seated = false;  // Whether the auditor means this process when it names the seat.
 
  protected:

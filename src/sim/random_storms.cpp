@@ -58,6 +58,7 @@ class Weather {
   void restart_everything();
   void lose_disk();
   void trouble_disk();
+  void lose_feed();
   void start_twin();
   void change_roster();
   void replace_replica();
@@ -114,7 +115,7 @@ void Weather::blow(bool long_outage) {
 void Weather::storm() {
   using Recipe = void (Weather::*)();
   // A recipe is as likely as it is often listed.
-  constexpr std::array<Recipe, 22> kRecipes{&Weather::break_servers,
+  constexpr std::array<Recipe, 23> kRecipes{&Weather::break_servers,
                                             &Weather::break_servers,
                                             &Weather::break_servers,
                                             &Weather::break_replica,
@@ -133,6 +134,7 @@ void Weather::storm() {
                                             &Weather::restart_everything,
                                             &Weather::lose_disk,
                                             &Weather::trouble_disk,
+                                            &Weather::lose_feed,
                                             &Weather::start_twin,
                                             &Weather::change_roster,
                                             &Weather::replace_replica};
@@ -268,6 +270,14 @@ void Weather::trouble_disk() {
   const auto kind =
       one_of(random_, {Mishap::Kind::kSlowDisk, Mishap::Kind::kStuckDisk, Mishap::Kind::kFullDisk});
   add(kind, random_.chance(0.85) ? a_replica() : all_replicas());
+}
+
+// Half the time the allocators go next, so that the servers must bring one another up to date.
+void Weather::lose_feed() {
+  add(Mishap::Kind::kLostFeed, servers(1 + random_.below(2)));
+  if (random_.chance(0.5)) return;
+  wait(100ms, 1s);
+  lose_majority();
 }
 
 void Weather::start_twin() { add(Mishap::Kind::kTwin, random_.chance(0.5) ? servers(1) : a_replica()); }

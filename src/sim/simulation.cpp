@@ -12,6 +12,7 @@
 #include "sim/fleet.h"
 #include "sim/ledger_check.h"
 #include "sim/mishaps.h"
+#include "sim/version_check.h"
 
 namespace tidegate::sim {
 namespace {
@@ -41,6 +42,7 @@ class Simulation {
         admin_(world_, fleet_),
         player_(world_, fleet_, admin_, plan.scenario),
         mishaps_(world_, fleet_, admin_, plan),
+        versions_(world_, fleet_, admin_),
         excuses_(world_, fleet_),
         callers_(world_, admin_) {}
 
@@ -63,6 +65,7 @@ class Simulation {
   Admin admin_;
   EventPlayer player_;
   Mishaps mishaps_;
+  VersionCheck versions_;
   Excuses excuses_;
   Callers callers_;
   Outcome outcome_;
@@ -73,6 +76,7 @@ Outcome Simulation::run(const audit::AuditOptions& audit_options) {
     player_.start();
     mishaps_.start();
     excuses_.start();
+    versions_.start();
     callers_.start(plan_.callers, plan_.time_between_calls, plan_.scenario.duration);
     if (plan_.import_at) world_.events.call_at(*plan_.import_at, [this] { callers_.import_bystanders(); });
     sample_slice_traffic();

@@ -1,0 +1,51 @@
+#include "sim/version_check.h"
+
+#include <algorithm>
+
+#include "audit/terms.h"
+
+namespace tidegate::sim {
+namespace {
+
+constexpr Duration kSampleGap = 100ms;
+constexpr std::size_t kLeasedLag = audit::kTimeToBind / kSampleGap;
+constexpr std::size_t kHeadlessLag = 1s / kSampleGap;
+
+}  // namespace
+
+void VersionCheck::wake(std::uint32_t /*tag*/) {
+  Sample& sample = samples_.emplace_front(Sample{.acknowledged = admin_.newest_version()});
+  for (const ServerProcess* server : fleet_.servers()) {
+    sample.applied.push_back(server->has_been_ready() ? server->node()->status(server->now()).applied_version
+                                                      : 0);
+  }
+  if (samples_.size() > kLeasedLag) {
+    for (const ServerProcess* server : fleet_.servers()) {
+      if (server->node() != nullptr) check(*server);
+    }
+    samples_.pop_back();
+  }
+  world_.events.wake_at(world_.now() + kSampleGap, *this);
+}
+
+void VersionCheck::check(const ServerProcess& server) {
+  const ServerStatus status = server.node()->status(server.now());
+  const auto complain = [&](const std::string& cause) {
+    world_.report({"stale server",
+                   fmt::format("{} is {} at version {}, but {}", server.identity().address,
+                               to_string(status.footing), status.applied_version, cause),
+                   world_.now()});
+  };
+  const std::uint64_t due = samples_[kLeasedLag].acknowledged;
+  if (status.footing == Footing::kLeased && status.applied_version < due) {
+    complain(fmt::format("version {} was acknowledged 2 s ago", due));
+  }
+  if (status.footing != Footing::kHeadless) return;
+  const Region& region = server.node()->region();
+  const auto ahead = std::ranges::count_if(region.servers, [&](const RosterEntry& entry) {
+    return samples_[kHeadlessLag].applied[entry.id.index] > status.applied_version;
+  });
+  if (ahead > region.tolerated_dead) complain(fmt::format("{} servers had a later one a second ago", ahead));
+}
+
+}  // namespace tidegate::sim

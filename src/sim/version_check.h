@@ -1,0 +1,39 @@
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <vector>
+
+#include "sim/admin.h"
+#include "sim/fleet.h"
+
+namespace tidegate::sim {
+
+// Packets show a stale configuration only where traffic presses on what changed. This checks every change:
+//
+// A server that holds a lease has applied all that was acknowledged two seconds ago.
+//
+// A headless server has applied all that K + 1 servers of its roster had applied a second ago.
+class VersionCheck final : private Sleeper {
+ public:
+  VersionCheck(World& world, const Fleet& fleet, const Admin& admin)
+      : world_(world), fleet_(fleet), admin_(admin) {}
+
+  void start() { wake(0); }
+
+ private:
+  struct Sample {
+    std::uint64_t acknowledged = 0;
+    std::vector<std::uint64_t> applied;  // By seat. Zero for a server that has had no lease since its start.
+  };
+
+  void wake(std::uint32_t tag) override;
+  void check(const ServerProcess& server);
+
+  World& world_;
+  const Fleet& fleet_;
+  const Admin& admin_;
+  std::deque<Sample> samples_;  // Of the last two seconds, newest first.
+};
+
+}  // namespace tidegate::sim
