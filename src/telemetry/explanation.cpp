@@ -136,11 +136,12 @@ void conclude(const Timeline& timeline, bool complete, ExplainedDirection& direc
 // lost its disk.
 Second began(NodeId server, Span span, const Answers& answers, const Accounts& accounts) {
   const auto account = accounts.find(server.index);
-  if (account != accounts.end() && account->second.until != 0) return account->second.began;
   const auto heard = answers.find(server);
   if (heard == answers.end()) return account == accounts.end() ? span.from : account->second.began;
   const auto& spells = heard->second.answer.detail().spells();
-  return spells.empty() ? span.until : spells[0].from();
+  const Second recorded = spells.empty() ? span.until : spells[0].from();
+  return account != accounts.end() && account->second.until != 0 ? std::min(account->second.began, recorded)
+                                                                 : recorded;
 }
 
 void note_blanks(NodeId server, Span owed, const wire::Answer::Detail& detail, std::vector<Blank>& blanks) {

@@ -11,6 +11,7 @@ namespace tidegate::telemetry {
 namespace {
 
 constexpr Duration kRecordingDelay = 200ms;
+constexpr Duration kTimePerSecondAsked = 500us;  // For servers that are short of CPU.
 constexpr Duration kBusiestRoundTimeout = 400ms;
 constexpr std::size_t kMaxCallsInFlight = 32;
 
@@ -123,6 +124,7 @@ void Hub::explain(Instant now, Serial serial, Span span, Done<Explanation> done)
   question.mutable_detail()->set_from(span.from);
   question.mutable_detail()->set_until(span.until);
   Inquiry inquiry = to_servers(question);
+  inquiry.timeout += kTimePerSecondAsked * span.length();
   for (const NodeId peer : peers_) inquiry.questions[peer] = question;
   std::vector<NodeId> asked = servers_;
   asked.insert(asked.end(), peers_.begin(), peers_.end());

@@ -57,7 +57,7 @@ class Hub {
   // ResourceExhausted while too many calls are under way. The calls below need it to have succeeded.
   [[nodiscard]] absl::StatusOr<Second> horizon(Instant now) const;
 
-  // Each `done` runs once, within a second, and perhaps at once.
+  // Each `done` runs once, perhaps at once, and does not wait long for a node that fails to answer.
   void explain(Instant now, Serial serial, Span span, Done<Explanation> done);
   void usage(Instant now, const UsageSubject& subject, Span span, Done<UsagePage> done);
   void busiest(Instant now, Done<Busiest> done);

@@ -1,0 +1,62 @@
+# Telemetry: where the data lives, and how billing stays exact
+
+`explain` needs one-second detail for each cap and server for an hour or more. Billing needs five-minute sums that no
+fault can inflate. Both had to fit in about 0.25 MB/s of control traffic and stay off the nodes' event loops. Current
+figures and their methods are in `docs/explain.md` and `docs/usage.md`. Only the chosen designs were built; the others
+were ruled out by arithmetic.
+
+## Detail stays on the servers
+
+| option | cost in a region of 96 servers at peak |
+| --- | --- |
+| push every second to all three replicas | 620 kB/s: 96 × 3 × the 2.16 kB/s that a server was measured to store |
+| push to the leader alone | 207 kB/s, and the history is lost or split at each change of leader |
+| **keep it on each server's disk, and gather on demand** | nothing until somebody asks; then 13 ms for a minute of a group on all 96 servers |
+
+The choice was made on a guess of 1,500 active caps a server each second. The lab's peak workload has about 400, so
+pushing to the leader would just have fitted. Unscaled, though, most of the 60,000 caps can be active on every server,
+which is over a hundred times as much, and only keeping it in place survives that. The price is that a dead server's
+history is away until it returns, so `explain` names it. Lines are stored in compressed pages of 128, so that one group's
+second costs 14 µs to read however many groups there are.
+
+## A statement is named by its time
+
+Cumulative counters for each process would have to be kept on the replicas for each server and cap, up to 5.8 million of
+them. Numbered deltas break when a server returns on an old disk and uses a number again. A server's seconds never
+overlap, so the span `[from, until)` is itself the identity of a statement, and the spans that an interval lacks are
+exactly its gaps. Each replica pulls for itself, which takes the leader and the Raft log out of billing altogether.
+
+Books hold sums, not statements, so two books cannot be merged. One takes over the other's interval only if that covers
+strictly more. If each holds something that the other lacks, from servers that are both gone for good, they stay
+different, and each marks its own gap.
+
+## The region keeps its own clock
+
+Asking servers by age ("the second 300 s ago") needs no shared clock, but their seconds would not line up, and a strict
+group that moves would seem to pass its cap. Wall clocks line up, but a step bills an interval twice. The region's clock
+is monotonic time plus an offset that starting nodes take from running ones. Creeping at 1% would mend an hour's error
+in four days but bend intervals by as much; 0.2% was chosen.
+
+## What the tests on real processes found
+
+The protocol's unit tests passed at once. These faults were all in how it met the rest of the system.
+
+- **A stranded share was called a lagging slice in 6 runs of 12.** The owner notices a stranding only when it
+  rebalances, and the drops often fell in the neighbouring second. A sighting now stands for a lease's length either
+  side: 20 runs of 20.
+- **A paused server's socket drops belonged to no group.** It reads its backlog after the second in which the drops are
+  counted. They are now shared out by the traffic of the whole run of overflowing seconds and the one after.
+- **A restarted replica reported a third of the usage.** It had heard from no server yet, so it waited for none.
+- **"A change not applied" did not fire for a server that could not hear.** The first rule counted only servers that the
+  replica heard well, and one that falls behind soon stops being such a server. It now counts every active server.
+- **A month in which every interval lacked all 96 servers made a 26 MB answer,** and took the allocator to 558 MB. An
+  interval now lists eight gaps and counts the rest.
+
+## Whose fault a drop is
+
+The sum over a second alone cannot say: traffic that starts at three times the cap in mid-second leaves half of that
+second's cap unused, through nobody's fault. The servers' labels alone cannot either: a server that knows a group to be
+over its cap blames everything on that, even while the group gets 70% of it. So the labels decide, the cap's room in that
+second bounds the provider's part, and a shortfall in the middle of a sustained overload is the provider's whatever the
+labels say. A sender that is over its cap every second but silent for part of each is therefore counted against the
+provider too.
