@@ -16,7 +16,7 @@ constexpr std::size_t kSpareSlots = 64;
 static_assert(2 * (kMaxGroupCount + kMaxCommandChanges) + kSpareSlots < kMaxGroups);
 
 constexpr std::int64_t kStageLifetimeMs = 120'000;  // Since its last step.
-constexpr std::size_t kMembersPerCarry = 10'000;
+constexpr std::size_t kMembersPerCarry = 4'000;
 constexpr std::size_t kGroupsPerCarry = 1'000;
 
 Refusal out_of_order(const char* cause) { return {.code = absl::StatusCode::kAborted, .message = cause}; }

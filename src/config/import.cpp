@@ -13,7 +13,7 @@ namespace tidegate {
 namespace {
 
 // A step takes a replica a few milliseconds.
-constexpr std::size_t kStepBytes = 50'000;
+constexpr std::size_t kStepBytes = 20'000;
 constexpr std::size_t kStepGroups = 500;
 
 // Finds every fault, where the state machine stops at the first. Each group is known by a number: its place

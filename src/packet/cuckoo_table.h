@@ -64,7 +64,9 @@ class CuckooTable {
 
  private:
   static constexpr std::size_t kShards = 256;
-  static constexpr std::size_t kBucketsMovedPerUpdate = 8;
+  // About 14 keys. The last shard then gets 7% fuller before its turn; a faster pace would pack a whole move
+  // into the few thousand insertions of one message, and stall packets for tens of milliseconds.
+  static constexpr std::size_t kBucketsMovedPerUpdate = (16 + Bucket::kSlots - 1) / Bucket::kSlots;
   static constexpr unsigned kMaxEvictions = 100;
 
   struct Array {
