@@ -39,7 +39,7 @@ struct Move {
 };
 
 // Each tenth of the traffic moves at its own moment, to its own tenth of the servers.
-void offer_move(Script& script, std::uint32_t group, Row before, const Servers& to, Duration spread,
+void offer_move(Script& script, std::uint32_t group, const Row& before, const Servers& to, Duration spread,
                 Duration end) {
   const auto steps = spread == Duration{} ? 1 : std::min<std::size_t>(kSpreadSteps, to.size());
   const Duration moved = before.end;

@@ -158,7 +158,7 @@ std::vector<csv::Problem> read_events(std::string_view bytes, Scenario& scenario
   std::vector<NumberedEvent> events;
   std::vector<csv::Problem> problems = csv::read_table(bytes, kColumns, [&](const csv::Row& line) {
     auto event = reader.read(line);
-    if (event.ok()) events.push_back({*std::move(event), line.line});
+    if (event.ok()) events.push_back({*event, line.line});
     return event.status();
   });
   if (!problems.empty()) return problems;
