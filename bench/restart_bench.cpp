@@ -69,7 +69,7 @@ class Bench {
   }
 
   static void await(const std::function<bool()>& done) {
-    check(wait_until(30s, done), "the region recovers");
+    check(wait_until(30s, std::cref(done)), "the region recovers");
   }
 
   Duration time_to_serve(std::string_view action, const std::string& replicas) {

@@ -168,8 +168,10 @@ Duration RaftAdapter::patience_with(NodeIndex leader) const {
   const auto is_ahead = [&](NodeIndex voter) {
     return voter != leader && voter - leader < link_.self() - leader;
   };
-  return kFirstStandsAfter +
-         kNextStandsAfter * std::ranges::count_if(log_.members(log_.last_index()).voters(), is_ahead);
+  const wire::MemberList members = log_.members(log_.last_index());
+  const auto turn =
+      std::ranges::count_if(members.voters(), is_ahead) + (loading_ ? members.voters_size() - 1 : 0);
+  return kFirstStandsAfter + kNextStandsAfter * turn;
 }
 
 bool RaftAdapter::learn_stable(Position stable) {

@@ -32,6 +32,9 @@ class RaftAdapter {
   void abstain_through(Instant now, Term term);
   void stop_standing() { retired_ = true; }
 
+  // While its state is still loading, a replica could not do a leader's other work. It stands last.
+  void set_loading(bool loading) { loading_ = loading; }
+
   // Takes appends, votes, their results and orders to stand.
   void receive(Instant now, NodeIndex from, const Message& message);
 
@@ -91,6 +94,7 @@ class RaftAdapter {
   std::optional<LibRaft> raft_;
   Position floor_;
   bool retired_ = false;
+  bool loading_ = false;
   bool diverged_ = false;
 
   bool was_settling_ = false;

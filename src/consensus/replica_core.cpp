@@ -174,7 +174,7 @@ void Replica::Core::on_beat(Instant now, NodeIndex from, const wire::LeaderBeat&
   ack.set_round(beat.round());
   ack.set_stable(log_.stable());
   ack.set_lost_entries(!log_.holds(position_of(beat.acknowledged())));
-  ack.set_can_lead(raft_.can_lead());
+  ack.set_can_lead(current_ && raft_.can_lead());
   link_.to_replica(from, std::move(message));
 }
 
@@ -216,8 +216,10 @@ void Replica::Core::serve_calls(Instant now) {
 }
 
 void Replica::Core::become_current(Instant now) {
+  raft_.set_loading(true);
   read(now, [this](Instant at, const absl::Status& status) {
     current_ = status.ok();
+    raft_.set_loading(false);
     if (!current_) become_current(at);
   });
 }

@@ -155,6 +155,27 @@ TEST_F(ReplicaTest, HandsOverOnAPlannedStop) {
   EXPECT_TRUE(world.succeeds(in_flight));
 }
 
+TEST_F(ReplicaTest, PrefersASuccessorWhoseStateIsCurrent) {
+  for (const bool planned : {false, true}) {
+    for (const int offset : {1, 2}) {
+      World& world = begin();
+      const int loading = (leader + offset) % 3;
+      world.filter = [&](NodeId, NodeId to, const Message& message) {
+        return to != a(loading) || !message.has_read_answer();
+      };
+      restart_on(loading, world.disk(loading));
+      world.run_for(200ms);
+      if (planned) {
+        world.replica(leader).retire(world.now());
+        world.run_for(50ms);
+      }
+      world.kill(a(leader));
+      world.run_for(200ms);
+      EXPECT_EQ(world.leader(), 3 - leader - loading);
+    }
+  }
+}
+
 TEST_F(ReplicaTest, AppliesOnceWhatItForwardsManyTimes) {
   World& world = begin();
   int forwards = 0;
