@@ -36,7 +36,8 @@ void Holder::on_answer(Instant now, NodeId from, const wire::HeartbeatAnswer& an
     link.heard = now;
     link.echo = answer.stamp();
   }
-  if (now - *sent <= kMaxRoundTrip) link.prompt = std::max(link.prompt, *sent);
+  const bool lasting = now < context_.standing.lease_until && now - lease_won_ > kLeaseLength;
+  if (lasting || now - *sent <= kMaxRoundTrip) link.prompt = std::max(link.prompt, *sent);
   if (*sent >= link.relays_as_of) {
     link.relays = answer.relays() ? answer.ballot() : 0;
     link.relays_as_of = *sent;
@@ -71,8 +72,13 @@ void Holder::extend_lease(Instant now) {
   const Instant until =
       quorum_.latest([&](std::size_t seat) { return links_[seat].counted; }) + at_most(kLeaseLength);
   if (until <= std::max(now, standing.lease_until)) return;
-  if (now >= standing.lease_until) standing.lease = first_lease_ + leases_won_++;
+  if (now >= standing.lease_until) standing.lease = begin_lease(now);
   standing.lease_until = until;
+}
+
+std::uint64_t Holder::begin_lease(Instant now) {
+  lease_won_ = now;
+  return first_lease_ + leases_won_++;
 }
 
 void Holder::update_renewal() {

@@ -39,7 +39,7 @@ class Holder {
   struct Link {
     std::uint64_t echo = 0;
     Instant answered = kLongAgo;  // When the newest heartbeat that it answered was sent.
-    Instant prompt = kLongAgo;    // The same for one that it answered within kMaxRoundTrip.
+    Instant prompt = kLongAgo;    // The same for one that it answered soon enough; see kMaxRoundTrip.
     Instant counted = kLongAgo;   // The same for one that it counted.
     Instant heard = kLongAgo;     // When `answered` last moved.
     VersionGate current;          // This server has all the configuration that the replica had by then.
@@ -48,6 +48,7 @@ class Holder {
   };
 
   void extend_lease(Instant now);
+  [[nodiscard]] std::uint64_t begin_lease(Instant now);
   void update_renewal();
   void choose_route(Instant now);
   [[nodiscard]] Instant next_hurry() const;
@@ -64,6 +65,7 @@ class Holder {
 
   Instant next_beat_;
   Instant last_beat_ = kLongAgo;
+  Instant lease_won_ = kLongAgo;
   std::uint64_t first_lease_;
   std::uint64_t leases_won_ = 0;
 };

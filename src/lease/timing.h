@@ -24,9 +24,9 @@ inline constexpr Duration kEchoLife = kLeaseLength * 3 / 4;
 // How long after its last word a peer still passes for reachable. It decides routes, never safety.
 inline constexpr Duration kLately = 3 * kHeartbeatGap + kHurriedGap;
 
-// A server renews only while a majority answers within this round trip. On a slower path, or with only a
-// minority in reach, it would keep from falling silent without having a lease that lasts, and the owner could
-// neither talk to it nor take its share back.
+// A server renews only while a majority answers, and until its lease has lasted for L, only if they answer
+// within this round trip. Otherwise it would keep from falling silent without having a lease that lasts, and
+// the owner could neither talk to it nor take its share back.
 inline constexpr Duration kMaxRoundTrip = kLeaseLength * 3 / 8;
 
 // It also renews only while its configuration is no further behind than this...

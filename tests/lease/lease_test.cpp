@@ -79,6 +79,23 @@ TEST_F(Lease, AServerOnAPathTooSlowForALastingLeaseStopsAsking) {
   EXPECT_NE(fleet.footing(0), Footing::kLeased);
 }
 
+TEST_F(Lease, ALeaseThatHasLastedSurvivesASlowSpell) {
+  fleet.network.delay = kMaxRoundTrip / 2 + 10ms;
+  fleet.run(5s);
+  EXPECT_EQ(fleet.footing(0), Footing::kLeased);
+  EXPECT_EQ(fleet.server(0).leases_won(), 1);
+}
+
+TEST_F(Lease, SurvivesAStallOfAQuarterSecondAtAnyMoment) {
+  for (int round = 0; round < 100; ++round) {
+    fleet.pause(kS0, 250ms);
+    fleet.run(1001ms);
+    for (const NodeId replica : {kA0, kA1, kA2}) fleet.pause(replica, 250ms);
+    fleet.run(1s);
+  }
+  EXPECT_EQ(fleet.server(0).leases_won(), 1);
+}
+
 TEST_F(Lease, AServerWhoseConfigurationLagsLosesItsLeaseUntilItCatchesUp) {
   for (const NodeId replica : {kA0, kA1, kA2}) fleet.set_version(replica, 2);
   const Duration lag = until_s0_is(Footing::kGrace);
