@@ -9,8 +9,6 @@ namespace {
 using scenario::FaultAction;
 using scenario::ProcessState;
 
-// How long a pause waits for a batch to fall into.
-constexpr Duration kPauseDelay = 5ms;
 constexpr Duration kPollInterval = 1ms;
 
 }  // namespace
@@ -165,7 +163,7 @@ void Fleet::apply_to(NodeId seat, FaultAction action) {
 
 void Fleet::pause(NodeId seat) {
   if (seat.role == Role::kAllocator || world_.random.chance(0.25)) return process(seat).pause();
-  server(seat.index).pause_in_next_batch(kPauseDelay);
+  server(seat.index).pause_in_next_batch(plan_.pause_patience);
 }
 
 // A server keeps nothing on its disk that enforcement depends on.
@@ -185,7 +183,7 @@ void Fleet::await_force(std::size_t record, const std::function<void()>& in_forc
   entry.in_force = world_.now();
   const auto lingers = [&](NodeId seat) {
     if (entry.fault.action == FaultAction::kStop) return process(seat).stopping();
-    return entry.fault.action == FaultAction::kPause && world_.now() <= entry.begun + kPauseDelay &&
+    return entry.fault.action == FaultAction::kPause && world_.now() <= entry.begun + plan_.pause_patience &&
            process(seat).state() == ProcessState::kRunning;
   };
   if (std::ranges::none_of(entry.fault.target, lingers)) return in_force();

@@ -45,6 +45,8 @@ struct Plan {
   std::optional<std::size_t>
       snapshot_bytes;  // The replicas snapshot this often, and ship pieces of this size.
 
+  Duration pause_patience = 5ms;  // How long a server's pause waits for a batch to fall into.
+
   unsigned callers = 0;  // Concurrent admin clients, whose history must be linearizable.
   Duration time_between_calls{};
   std::optional<TrueTime> import_at;

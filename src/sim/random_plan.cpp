@@ -46,6 +46,7 @@ Plan random_plan(std::uint64_t seed) {
   add_random_changes(random, plan.scenario);
   std::ranges::stable_sort(plan.scenario.events, {}, &scenario::Event::at);
   add_random_traffic(random, plan.scenario);
+  plan.pause_patience = one_of<Duration>(random, {5ms, 200ms, 200ms});
   if (random.chance(0.1)) {
     plan.import_at = plan.scenario.events[random.below(plan.scenario.events.size())].at;
     plan.snapshot_bytes =
