@@ -51,6 +51,13 @@ tidegate_decision for_c(const Decision& decision) {
   return {static_cast<tidegate_verdict>(decision.verdict), decision.ticket};
 }
 
+// Copies out the decisions in hand. The library cannot see what the data plane then does, so it counts them.
+void hand_over(tidegate_server& server, tidegate_decision* out) {
+  std::ranges::transform(server.decisions, out, for_c);
+  server.host.counters().packets_forwarded +=
+      std::ranges::count(server.decisions, Verdict::kForward, &Decision::verdict);
+}
+
 }  // namespace
 
 tidegate_server* tidegate_open(const char* region_file, const char* id, char* error, size_t error_size) {
@@ -90,7 +97,7 @@ void tidegate_admit(tidegate_server* server, const tidegate_packet* packets, siz
   server->decisions.resize(count);
   std::ranges::transform(std::span(packets, count), server->headers.begin(), header_of);
   server->host.node().admit(local_now(), server->headers, server->decisions);
-  std::ranges::transform(server->decisions, decisions, for_c);
+  hand_over(*server, decisions);
   server->host.counters().packets_received += count;
 }
 
@@ -99,7 +106,7 @@ const tidegate_decision* tidegate_release(tidegate_server* server, size_t* count
   server->host.node().release(local_now(), server->decisions);
   *count = server->decisions.size();
   server->released.resize(*count);
-  std::ranges::transform(server->decisions, server->released.begin(), for_c);
+  hand_over(*server, server->released.data());
   return server->released.data();
 }
 
