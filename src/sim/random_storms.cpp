@@ -47,6 +47,7 @@ class Weather {
 
   // Each adds one fault, or one short history of them, from `now_` on.
   void break_servers();
+  void wake_out_of_touch();
   void break_replica();
   void cut_servers();
   void cut_replicas();
@@ -115,7 +116,7 @@ void Weather::blow(bool long_outage) {
 void Weather::storm() {
   using Recipe = void (Weather::*)();
   // A recipe is as likely as it is often listed.
-  constexpr std::array<Recipe, 23> kRecipes{&Weather::break_servers,
+  constexpr std::array<Recipe, 24> kRecipes{&Weather::break_servers,
                                             &Weather::break_servers,
                                             &Weather::break_servers,
                                             &Weather::break_replica,
@@ -134,6 +135,7 @@ void Weather::storm() {
                                             &Weather::restart_everything,
                                             &Weather::lose_disk,
                                             &Weather::trouble_disk,
+                                            &Weather::wake_out_of_touch,
                                             &Weather::lose_feed,
                                             &Weather::start_twin,
                                             &Weather::change_roster,
@@ -174,6 +176,15 @@ void Weather::break_servers() {
   if (action != kPause || random_.chance(0.5)) return;
   wait(100us, 100ms);
   add(kPause, target);
+}
+
+// Servers send a late batch within their leases, and cannot tell the owner that they did.
+void Weather::wake_out_of_touch() {
+  const NodeList target = some_servers();
+  add(kPause, target);
+  wait(50ms, 400ms);
+  random_.chance(0.7) ? cut(target, all_replicas()) : add(kKill, kLeader);
+  add(kResume, target);
 }
 
 void Weather::break_replica() {
