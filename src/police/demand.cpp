@@ -22,7 +22,9 @@ constexpr Duration kShortestBreak = 40ms;
 // So an arrival counts only up to a few times the largest recent one.
 constexpr double kLowestCeiling = 8000;
 constexpr double kCeilingGrowth = 3;
-constexpr double kCeilingDecay = 0.97;
+constexpr double kCeilingMemorySeconds = 4;
+
+constexpr double kLumpMemorySeconds = 0.7;
 
 // What one lone arrival is taken to repeat at.
 constexpr double kLoneArrivalSeconds = 1.0;
@@ -50,10 +52,13 @@ void DemandEstimator::add(Instant at, std::uint64_t bytes) {
 
 void DemandEstimator::open_arrival(Instant at) {
   if (open_bytes_ > 0) {
-    const double weight = 1.0 / std::clamp(arrivals_, 1U, 24U);
+    const double gap = to_seconds(std::min<Duration>(at - opened_at_, 1s));
+    const double weight =
+        std::max(1.0 / std::max(arrivals_, 1U), std::min(1.0 / 16, gap / kLumpMemorySeconds));
     mean_ += weight * (open_bytes_ - mean_);
     mean_square_ += weight * (open_bytes_ * open_bytes_ - mean_square_);
-    ceiling_ = std::max({kLowestCeiling, kCeilingGrowth * open_bytes_, ceiling_ * kCeilingDecay});
+    ceiling_ = std::max(
+        {kLowestCeiling, kCeilingGrowth * open_bytes_, ceiling_ * (1 - gap / kCeilingMemorySeconds)});
   }
   if (arrivals_ > 1 && at - last_arrival_ > std::max(kShortestBreak, 3 * last_gap_) &&
       at > silent_from(estimate(last_arrival_).rate, kSureGaps)) {

@@ -5,6 +5,7 @@
 
 #include "police/allowance.h"
 #include "police/demand_watch.h"
+#include "police/regret.h"
 #include "police/ring.h"
 #include "police/verdict.h"
 
@@ -25,6 +26,7 @@ inline constexpr float kGateMemory = 1.0F / 32;
 struct Gate {
   Allowance allowance;
   DemandWatch demand;
+  Regret regret;
 
   Ring<Waiter> queue;
   std::uint32_t queued_bytes = 0;  // Of the waiters that are not stale.

@@ -71,7 +71,7 @@ void Policer::sent(Instant now) {
       }
     }
     for (const TokenUse use : tokens_in_flight_) {
-      if (now <= use.until + kSendSlack) continue;
+      if (now <= use.until + kTokenSendTime) continue;
       Gate& gate = gates_.open(now, use.cap);
       gate.late_bytes += use.length;
       queue_report(gate);
@@ -82,14 +82,20 @@ void Policer::sent(Instant now) {
   in_flight_since_ = kNever;
 }
 
+Instant Policer::send_deadline() const {
+  Instant deadline = rung_end();
+  for (const TokenUse use : tokens_in_flight_) deadline = std::min(deadline, use.until + kTokenSendTime);
+  return deadline;
+}
+
 Instant Policer::next_deadline() const {
   if (!released_.empty()) return kLongAgo;
   const Instant timer = timers_.empty() ? kNever : timers_.top().first;
-  return gates_.size() == 0 ? timer : std::min({timer, next_sweep_, send_deadline()});
+  return gates_.size() == 0 ? timer : std::min({timer, next_sweep_, rung_end()});
 }
 
 void Policer::keep_up(Instant now) {
-  if (now >= send_deadline()) set_tenure(now, gates_.stance().tenure);
+  if (now >= rung_end()) set_tenure(now, gates_.stance().tenure);
   if (now >= next_sweep_) {
     gates_.close_idle(now);
     next_sweep_ = now + kSweepGap;
@@ -122,6 +128,7 @@ Decision Policer::pass_gates(Instant now, const Caps& caps, std::uint32_t length
   if (!closed.empty()) return hold(now, caps, closed, length, ghost);
   for (const CapId cap : on_credit) gates_.credits()[cap].use(length, tick);
   for (Gate* gate : open) {
+    gate->regret.idled(now, gate->allowance.idle(now));
     gate->demand.add(now, length);
     pay(now, *gate, length);
     review(now, *gate, gate->allowance.strained(now, gates_.stance(), length));

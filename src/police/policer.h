@@ -30,8 +30,9 @@ class Policer {
   // What admit() and release() said to forward has left. If that took long, it is accounted for as of now.
   void sent(Instant now);
 
-  // Packets that have not left by then must be dropped: the share that paid for them is no longer held.
-  [[nodiscard]] Instant send_deadline() const { return gates_.stance().tenure.end_of(gates_.stance().rung); }
+  // Packets that have not left by then must be dropped: the share or the tokens that paid for them have run
+  // out.
+  [[nodiscard]] Instant send_deadline() const;
 
   [[nodiscard]] Instant next_deadline() const;
 
@@ -57,6 +58,7 @@ class Policer {
 
   // Since when the next ask has been wanted; kNever if none is.
   [[nodiscard]] Instant asking_since() const { return asks_due_.empty() ? kNever : asks_due_[0].first; }
+  [[nodiscard]] bool asks_hurried() const { return asks_hurried_; }
   [[nodiscard]] Report next_report(Instant now);
   [[nodiscard]] Report report(Instant now, CapId cap);
 
@@ -85,6 +87,7 @@ class Policer {
   using Gates = absl::InlinedVector<Gate*, 2>;
   using Timer = std::pair<Instant, CapId>;
 
+  [[nodiscard]] Instant rung_end() const { return gates_.stance().tenure.end_of(gates_.stance().rung); }
   void keep_up(Instant now);
   [[nodiscard]] Decision admit_slowly(Instant now, Charge charge);
   [[nodiscard]] Decision pass_gates(Instant now, const Caps& caps, std::uint32_t length, bool ghost);
@@ -96,16 +99,16 @@ class Policer {
                               bool ghost);
   void count_demand(Instant now, const Caps& caps, std::uint32_t length);
   void join_queue(Instant now, Gate& gate, Ticket ticket);
-  void count_drop(Gate& refuser, std::uint32_t length, bool no_room) const;
+  void count_drop(Instant now, Gate& refuser, std::uint32_t length, bool no_room) const;
   void serve(Instant now, Gate& gate);
   void drop_expired(Instant now, Gate& gate);
   [[nodiscard]] Instant forward_paid(Instant now, Gate& gate);
   [[nodiscard]] bool pay_other_gate(Instant now, const Gate& gate, Waiter waiter);
   [[nodiscard]] bool is_prepaid(Instant now, const HeldPacket& packet) const;
-  [[nodiscard]] Instant expiry(const Gate& gate, const HeldPacket& packet) const;
+  [[nodiscard]] Instant expiry(Instant now, const Gate& gate, const HeldPacket& packet) const;
   void end_hold(Instant now, const Gate& gate, Waiter waiter, Verdict verdict);
   void wake(Gate& gate, Instant at);
-  [[nodiscard]] Duration patience(const Gate& gate) const;
+  [[nodiscard]] Duration patience(Instant now, const Gate& gate) const;
 
   void review(Instant now, Gate& gate, bool strained);
   void queue_report(Gate& gate);
@@ -120,6 +123,7 @@ class Policer {
   Ring<CapId> reports_due_;
   Ring<Timer> asks_due_;
   std::uint32_t token_epoch_ = 0;
+  bool asks_hurried_ = false;  // Among them are packets whose other tokens are running out.
   Instant next_sweep_ = kLongAgo;
   Instant full_since_ = kLongAgo;  // Others may have been headless before this.
 

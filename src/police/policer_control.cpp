@@ -24,7 +24,7 @@ void Policer::set_limits(Instant now, GroupId group, const GroupLimits& limits) 
 
 void Policer::set_tenure(Instant now, const Tenure& tenure) {
   // A lapse must be felt even if a renewal follows at once: in between, others may have relied on it.
-  const bool lapsed = now >= send_deadline();
+  const bool lapsed = now >= rung_end();
   if (lapsed) gates_.set_tenure(now, gates_.stance().tenure);
   const Rung before = gates_.stance().rung;
   gates_.set_tenure(now, tenure);
@@ -121,6 +121,7 @@ Report Policer::next_ask(Instant now, bool urgent_only) {
   Gate& gate = gates_.open(now, asks_due_.front().second);
   asks_due_.pop_front();
   gate.ask_due = false;
+  if (asks_due_.empty()) asks_hurried_ = false;
   if (!wants_tokens(now, gate, urgent_only)) return {};
 
   Report asking = report(now, gate.cap);
@@ -130,9 +131,10 @@ Report Policer::next_ask(Instant now, bool urgent_only) {
     gate.asked_through = waiter.place;
     const HeldPacket* packet = held_.find(waiter);
     if (packet == nullptr) continue;
-    if (asking.ask.lengths.empty()) asking.ask.life = expiry(gate, *packet) - now;
+    if (asking.ask.lengths.empty()) asking.ask.life = expiry(now, gate, *packet) - now;
     asking.ask.lengths.push_back(packet->length);
     asking.ask.last = waiter.place;
+    asking.ask.prepaid = asking.ask.prepaid || is_prepaid(now, *packet);
     asking.ask.paired = asking.ask.paired || awaits_other_cap(now, gate, *packet);
   }
   queue_ask(now, gate);

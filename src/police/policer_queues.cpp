@@ -1,4 +1,5 @@
 #include <algorithm>
+#include <tuple>
 
 #include "police/policer.h"
 
@@ -25,13 +26,13 @@ constexpr Duration kTimerGrain = 500us;
 // A packet that both its gates are short for waits at the fuller one first.
 Decision Policer::hold(Instant now, const Caps& caps, const Gates& closed, std::uint32_t length, bool ghost) {
   const auto room = [](const Gate* gate) {
-    return std::pair{!gate->full, gate->allowance.bytes_per_second()};
+    return std::tuple{!gate->full, gate->allowance.bytes_per_second(), gate->allowance.cap()};
   };
   Gate& gate = closed.size() == 1 ? *closed.front() : *std::ranges::min(closed, {}, room);
   count_demand(now, caps, length);
 
   // Where the queue already fills the wait, a new packet could only push an older one out.
-  const Duration wait = patience(gate);
+  const Duration wait = patience(now, gate);
   const bool overfull =
       wait < kLongestHold && gate.queued_packets > 4 && gate.allowance.time_for(gate.queued_bytes) > wait;
   const std::optional<Ticket> ticket =
@@ -39,7 +40,7 @@ Decision Policer::hold(Instant now, const Caps& caps, const Gates& closed, std::
   if (ticket) {
     join_queue(now, gate, *ticket);
   } else {
-    count_drop(gate, length, !overfull);
+    count_drop(now, gate, length, !overfull);
   }
   return ticket && !ghost ? Decision{Verdict::kHold, *ticket} : Decision{Verdict::kDrop};
 }
@@ -70,8 +71,9 @@ void Policer::join_queue(Instant now, Gate& gate, Ticket ticket) {
 }
 
 // Only the cap that refuses a packet counts it: the other was neither charged for it nor short.
-void Policer::count_drop(Gate& refuser, std::uint32_t length, bool no_room) const {
+void Policer::count_drop(Instant now, Gate& refuser, std::uint32_t length, bool no_room) const {
   refuser.pass_rate -= kGateMemory * refuser.pass_rate;
+  refuser.regret.dropped(now);
   DropCause cause = no_room ? DropCause::kBurst : DropCause::kSliceLag;
   if (refuser.full) cause = DropCause::kOverCap;
   if (gates_.stance().rung != Rung::kFull) cause = DropCause::kNoLease;
@@ -83,7 +85,7 @@ void Policer::serve(Instant now, Gate& gate) {
   const Instant ready = forward_paid(now, gate);
   if (const HeldPacket* first = held_.first(gate)) {
     const Instant next =
-        std::min({ready, std::max(now, expiry(gate, *first)) + 1us, gate.allowance.tokens_expire_at()});
+        std::min({ready, std::max(now, expiry(now, gate, *first)) + 1us, gate.allowance.tokens_expire_at()});
     wake(gate, next + (kTimerGrain - next.time_since_epoch() % kTimerGrain) % kTimerGrain);
   }
   queue_ask(now, gate);
@@ -102,11 +104,11 @@ void Policer::drop_expired(Instant now, Gate& gate) {
   // Tokens that ran out unused were for packets that may still be waiting.
   if (gate.allowance.expire_tokens(now) && !gate.full) gate.asked_through = gate.refused_through;
   while (const HeldPacket* packet = held_.first(gate)) {
-    if (now <= expiry(gate, *packet) && gate.queue.front().place > gate.refused_through) break;
+    if (now <= expiry(now, gate, *packet) && gate.queue.front().place > gate.refused_through) break;
     Gate* refuser = &gate;
     if (packet->queued_at.size() > 1 && !gate.full)
       refuser = packet->queued_at[packet->queued_at[0] == &gate ? 1 : 0];
-    count_drop(*refuser, packet->length, false);
+    count_drop(now, *refuser, packet->length, false);
     end_hold(now, gate, gate.queue.front(), Verdict::kDrop);
   }
 }
@@ -129,6 +131,7 @@ Instant Policer::forward_paid(Instant now, Gate& gate) {
       continue;
     } else if (gate.allowance.has_tokens(now, gates_.stance(), packet->length) && !is_prepaid(now, *packet)) {
       held_.prepay(gate, i, {gate.allowance.pay(now, gates_.stance(), packet->length), token_epoch_});
+      asks_hurried_ = true;
     } else {
       gate.skipping = true;
       ++skipped;
@@ -154,9 +157,8 @@ bool Policer::pay_other_gate(Instant now, const Gate& gate, Waiter waiter) {
     pay(now, other, packet.length);
     return true;
   }
-  // A full cap's tokens are not spent twice on one packet.
-  if (stale || (other.full && !queued && packet.prepaid.until != kLongAgo)) {
-    count_drop(other, packet.length, false);
+  if (stale || packet.prepaid.until != kLongAgo) {
+    count_drop(now, other, packet.length, false);
     end_hold(now, gate, waiter, Verdict::kDrop);
   } else if (!queued) {
     join_queue(now, other, waiter.ticket);
@@ -194,14 +196,16 @@ void Policer::wake(Gate& gate, Instant at) {
   timers_.emplace(at, gate.cap);
 }
 
-Instant Policer::expiry(const Gate& gate, const HeldPacket& packet) const {
-  // A packet that another cap has paid for is worth more than the wait.
-  const Instant due = std::max(packet.arrived + patience(gate), packet.prepaid.until);
+Instant Policer::expiry(Instant now, const Gate& gate, const HeldPacket& packet) const {
+  const Instant due =
+      packet.prepaid.until == kLongAgo ? packet.arrived + patience(now, gate) : packet.prepaid.until;
   return std::min(due, packet.arrived + kLongestHold) + kTimerGrain;
 }
 
-Duration Policer::patience(const Gate& gate) const {
-  if (gates_.stance().rung == Rung::kFull) return gate.allowance.terms().patience;
+Duration Policer::patience(Instant now, const Gate& gate) const {
+  if (gates_.stance().rung == Rung::kFull) {
+    return std::min(kLongestHold, gate.allowance.terms().patience + gate.regret.extra(now));
+  }
   // With no owner to say, wait just long enough for a thin slice to be used well.
   return std::min(kLongestHold, 10ms + gate.allowance.time_for(40 * 1500));
 }

@@ -14,6 +14,9 @@ namespace tidegate {
 // No packet waits longer than this. The promise is 300 ms; the rest is for late timers.
 inline constexpr Duration kLongestHold = 270ms;
 
+// A packet paid for with a token leaves within this of the token's expiry, or is cancelled.
+inline constexpr Duration kTokenSendTime = 2ms;
+
 // Spending tokens leaves the owner a debt, which it has paid this long after the last of them is used.
 inline constexpr Duration kLongestTokenDebt = 350ms;
 
@@ -43,8 +46,9 @@ using HoldSerial = std::uint64_t;
 struct Ask {
   absl::InlinedVector<std::uint32_t, 4> lengths;  // Oldest first. Empty if nothing is asked.
   HoldSerial last = 0;
-  bool paired = false;  // Some also wait for another cap, so their tokens must keep.
-  Duration life{};      // How much longer the oldest will wait.
+  bool paired = false;   // Some also wait for another cap, so their tokens must keep.
+  bool prepaid = false;  // Another cap has paid for them, with tokens that are running out.
+  Duration life{};       // How much longer the oldest will wait.
 };
 
 // The answer to one or more asks.

@@ -102,7 +102,7 @@ void Account::take_report(Instant now, std::uint16_t server, const Report& repor
   if (holder.granted == 0 && holder.rate == 0) holder.thin = true;
   holder.coupled = report.coupled;
   record(now, holder, report.demand);
-  const bool stays_thin = holder.thin && !holder.coupled && holder.granted == 0 &&
+  const bool stays_thin = holder.thin && holders_.size() > 1 && holder.granted == 0 &&
                           (holder.arrivals < 2 || holder.rate < holder.lump * thin_below_);
   if (!stays_thin) note_change(now, holder.thin ? holder.rate : change);
   if (report.ask.lengths.empty()) return;

@@ -219,6 +219,7 @@ void SliceClient::send(wire::Envelope& envelope) {
 Instant SliceClient::next_ask_at() const {
   const Instant since = policer_.asking_since();
   if (since == kNever) return kNever;
+  if (policer_.asks_hurried()) return urgent_asks_paid_until_ - kAskBurst;
   const Instant allowed = std::min(asks_paid_until_ - kAskBurst,
                                    std::max(since + kUrgentAsk, urgent_asks_paid_until_ - kAskBurst));
   return std::max(allowed, session_->link.next_departure());

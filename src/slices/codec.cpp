@@ -41,6 +41,7 @@ void encode(const Report& report, wire::SliceReport& out) {
   if (report.demand.rate > 0) encode(report.demand, *out.mutable_demand());
   out.mutable_ask_lengths()->Add(report.ask.lengths.begin(), report.ask.lengths.end());
   out.set_ask_paired(report.ask.paired);
+  out.set_ask_prepaid(report.ask.prepaid);
   out.set_ask_last(report.ask.last);
   out.set_ask_life_ms(whole_ms(report.ask.life));
   out.set_coupled(report.coupled);
@@ -73,6 +74,7 @@ Report decode(const wire::SliceReport& report) {
              .demand = decode(report.demand()),
              .ask = {.last = report.ask_last(),
                      .paired = report.ask_paired(),
+                     .prepaid = report.ask_prepaid(),
                      .life = decode_hold(report.ask_life_ms())},
              .late_bytes = report.late_bytes(),
              .coupled = report.coupled()};

@@ -137,8 +137,8 @@ void Link::acknowledge(Instant now, const wire::SliceFrame& frame) {
   if (!frame.has_echo()) return;
   const Duration sample =
       std::min<Duration>(ticks > kStamps - 64 ? 0s : ticks * kStampTick, 2 * round_trip_ + 20ms);
-  spread_ += (std::chrono::abs(sample - round_trip_) - spread_) / 8;
-  round_trip_ += (sample - round_trip_) / 8;
+  spread_ += (std::max<Duration>(0s, sample - round_trip_) - spread_) / (sample < round_trip_ / 2 ? 4 : 8);
+  round_trip_ += (sample - round_trip_) / (sample < round_trip_ / 2 ? 2 : 8);
 }
 
 Duration Link::timeout() const {

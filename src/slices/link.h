@@ -50,7 +50,7 @@ class Link {
   [[nodiscard]] Instant overdue_at() const;
 
   // Nearly every round trip is shorter.
-  [[nodiscard]] Duration slow_round_trip() const { return round_trip_ + 3 * spread_; }
+  [[nodiscard]] Duration slow_round_trip() const { return round_trip_ + 5 * spread_; }
 
  private:
   static constexpr std::size_t kWindowFrames = 64;

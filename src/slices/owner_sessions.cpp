@@ -4,6 +4,13 @@
 #include "slices/owner.h"
 
 namespace tidegate {
+namespace {
+
+// A server that was this late to answer, or lost its lease, is shaky for a while.
+constexpr Duration kLongOverdue = 120ms;
+constexpr Duration kShakyLife = 1500ms;
+
+}  // namespace
 
 void Owner::receive(Instant now, NodeId from, const wire::SliceMessage& message) {
   if (!peers_.knows(message.server())) return;
@@ -45,7 +52,8 @@ void Owner::receive_frame(Instant now, NodeId from, std::uint16_t server, const 
     peer.clock_seen_at = now;
   }
   peer.link->receive(now, frame, [&](const wire::SliceBatch& batch) { take_batch(now, server, batch); });
-  const bool answers_again = peer.overdue && peer.link->overdue_at() > now;
+  const bool answers_again =
+      (peer.overdue && peer.link->overdue_at() > now) || (!peer.prompt() && peer.link->drained());
   wake_peer(server, answers_again ? now : peer.link->next_deadline());
 }
 
@@ -119,6 +127,7 @@ void Owner::take_silence(Instant now, const Silence& silence) {
   if (peer.state == Peer::State::kGone) return;
   peer.state = Peer::State::kGone;
   peer.overdue = false;
+  peer.shaky_until = now + kShakyLife;
   peer.lease_ended_by = silence.lease_ended_by;
   for_each_account([&](Account& books) { books.reclaim(now, silence.server); });
   plan_opening(now);
@@ -127,6 +136,8 @@ void Owner::take_silence(Instant now, const Silence& silence) {
 void Owner::attend(Instant now, std::uint16_t server) {
   Peer& peer = peers_[server];
   if (!peer.link) return;
+  // Only traffic shows that a slow path has recovered.
+  if (!peer.prompt() && peer.link->drained()) peer.link->batch(0);
   peer.link->flush(now, [&](const wire::SliceFrame& frame) {
     wire::Envelope envelope;
     (*envelope.mutable_slice()->mutable_frame() = frame).set_session(peer.session);
@@ -134,6 +145,8 @@ void Owner::attend(Instant now, std::uint16_t server) {
   });
   const Instant overdue_at = peer.link->overdue_at();
   if (const bool overdue = now >= overdue_at; std::exchange(peer.overdue, overdue) != overdue) {
+    if (overdue) peer.overdue_since = now;
+    if (now - peer.overdue_since > kLongOverdue) peer.shaky_until = now + kShakyLife;
     for_each_account([&](Account& books) { books.reconsider(now, server); });
   }
   wake_peer(server, std::min(peer.link->next_deadline(), peer.overdue ? kNever : overdue_at));

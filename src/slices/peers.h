@@ -35,6 +35,8 @@ struct Peer {
   Instant lease_ended_by = kLongAgo;  // Once it is gone.
   Instant void_through = kLongAgo;    // Sessions offered by then belong to a lease that is over.
   Instant wake_at = kNever;
+  Instant overdue_since = kNever;
+  Instant shaky_until = kLongAgo;
 
   // The server's clock read at least `clock_seen` at `clock_seen_at`.
   Instant clock_seen;
@@ -44,6 +46,9 @@ struct Peer {
 
   // Whether tokens reach it soon enough to be worth their cost.
   [[nodiscard]] bool prompt() const { return link->slow_round_trip() < 90ms; }
+
+  // Whether a share given to it may well be stranded.
+  [[nodiscard]] bool shaky(Instant now) const { return now < shaky_until || !prompt(); }
 
   // A time on the server's clock that comes no later than `time` on this one.
   [[nodiscard]] Instant no_later_than(Instant time) const {

@@ -94,7 +94,7 @@ bool is_thin(const Claim& claim, double load, int level, bool thin_now) {
   if (claim.demand <= 0 || (thin_now && claim.error > 0.75)) return thin_now;
   const double lumps = claim.demand / std::max(1.0, load) / claim.lump;
   const double fewest = fewest_lumps(level);
-  return thin_now ? lumps * (1 - claim.error) < fewest : lumps * (1 + claim.error / 2) < 0.8 * fewest;
+  return thin_now ? lumps * (1 - claim.error) < fewest : lumps * (1 + claim.error / 2) < 0.7 * fewest;
 }
 
 Duration overload_patience(double lump, double share, double load) {

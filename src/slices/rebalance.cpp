@@ -31,6 +31,8 @@ constexpr auto kUnfairnessProof = from_seconds(0.2);
 constexpr auto kProbeGap = from_seconds(0.06);
 constexpr double kProbeWorth = 0.04;
 
+constexpr double kShakyPart = 0.03;
+
 // Less than this is not worth a message.
 constexpr double kCrumb = 0.0005;
 
@@ -112,6 +114,7 @@ class Account::Rebalance {
       shares_.push_back({&holder, holder.granted, 0, now_});
     }
     gather_desk();
+    discount_shaky();
     pressure_ = measure(claims_);
 
     // Each slice wastes about a packet a second, and tokens the time that they spend in flight. Handing out a
@@ -125,6 +128,33 @@ class Account::Rebalance {
     budget_ = std::max(0.0, total_ - stuck_ - defaults_);
   }
 
+  // Where the others could fill the cap, servers on a bad path get only a little: it would be stuck with
+  // them.
+  void discount_shaky() {
+    double sound = claims_.back().demand;
+    double shaky = 0;
+    const auto is_shaky = [&](std::size_t i) { return peers_[shares_[i].holder->server].shaky(now_); };
+    for (std::size_t i = 0; i + 1 < claims_.size(); ++i) (is_shaky(i) ? shaky : sound) += claims_[i].demand;
+    const double allowed = std::max(1.15 - sound, kShakyPart * sound);
+    for (std::size_t i = 0; i + 1 < claims_.size() && shaky > allowed; ++i) {
+      if (!is_shaky(i)) continue;
+      claims_[i].demand *= allowed / shaky;
+      wake_at(std::max(now_ + 100ms, peers_[shares_[i].holder->server].shaky_until));
+    }
+  }
+
+  // The desk sees a stop sooner than any one server does, but clumped asks can mislead it for long.
+  [[nodiscard]] double most_thin_rate() const {
+    constexpr double kNewcomerLumps = 60;
+    double rate = 0;
+    for (const Holder& holder : account_.holders_) {
+      if (!holder.thin || holder.rate == 0) continue;
+      rate += holder.arrivals < 3 ? std::max<double>(holder.rate, kNewcomerLumps * holder.lump)
+                                  : holder.rate * (1 + 1 / std::sqrt(holder.arrivals));
+    }
+    return std::min(rate, 8 * cap_bytes_);
+  }
+
   void gather_desk() {
     Demand demand;
     if (account_.desk_ && tokens_allowed_) {
@@ -132,8 +162,7 @@ class Account::Rebalance {
       demand = watch.report(now_, account_.regime_);
       wake_at(watch.silence_due(account_.regime_));
       // A share must pay for a whole packet within the desk's horizon to be of any use.
-      // The first few asks can suggest any rate at all.
-      if (demand.arrivals < 8) demand.rate = std::min(demand.rate, 2 * cap_bytes_);
+      if (account_.regime_ >= Regime::kFull) demand.rate = std::min(demand.rate, most_thin_rate());
       if (const double least = account_.desk_->least_rate(); least > demand.rate) {
         demand.rate = least;
         wake_at(now_ + 10ms);
@@ -178,7 +207,7 @@ class Account::Rebalance {
   bool sort_out_thin() {
     double reported = 0;
     for (const Holder& holder : account_.holders_) reported += holder.rate / cap_bytes_;
-    const double load = std::min(pressure_.demand, reported);
+    const double load = reported;
     account_.thin_below_ = fewest_lumps(account_.thin_level_) * std::max(1.0, load);
     const double desk_demand = claims_.back().demand;
     double moved = 0;
@@ -193,8 +222,9 @@ class Account::Rebalance {
           to_seconds(now_ - holder->heard_at) * claim.demand > 5 * claim.lump + 0.02 * claim.demand) {
         claim.demand = holder->rate = 0;
       }
-      const bool thin = tokens_allowed_ && peers_[holder->server].prompt() &&
-                        !(holder->coupled && account_.regime_ >= Regime::kFull) &&
+      // One server that carries it all is a central policer already.
+      const bool sole = holder->arrivals >= 3 && claim.demand > (holder->thin ? 0.97 : 0.85) * reported;
+      const bool thin = tokens_allowed_ && peers_[holder->server].prompt() && !sole &&
                         is_thin(claim, load, account_.thin_level_, holder->thin);
       any_thin = any_thin || (thin && claim.demand > 0);
       if (thin == holder->thin) continue;

@@ -11,7 +11,7 @@ constexpr Duration kRetry = 5ms;
 // Tokens count against the cap until they expire, so they live no longer than it takes to reach a busy
 // server, unless their packets must wait for another cap too.
 [[nodiscard]] Duration token_life(const Peer& peer, bool paired, bool full) {
-  const Duration keep = !paired ? 5ms : full ? from_seconds(0.05) : 140ms;
+  const Duration keep = !paired ? 6ms : full ? from_seconds(0.03) : 140ms;
   return peer.link->slow_round_trip() + keep;
 }
 
@@ -45,8 +45,9 @@ void TokenDesk::add(Instant now, std::uint16_t server, const Ask& ask, const Pee
   const Peer& peer = peers[server];
   if (waiting_.size() + ask.lengths.size() > kMaxWaiting) return;
   const Instant useless_at = now + ask.life - peer.link->slow_round_trip() - 2ms;
+  if (waiting_.empty()) regret_.idled(now, now - paced_until_);
   for (const std::uint32_t length : ask.lengths) {
-    waiting_.push_back({now, useless_at, 0, peer.session, length, server, ask.paired});
+    waiting_.push_back({now, useless_at, 0, peer.session, length, server, ask.paired, ask.prepaid});
     waiting_bytes_ += length;
   }
   waiting_.back().ends_ask = ask.last;
@@ -68,11 +69,12 @@ Instant TokenDesk::serve(Instant now, CapId id, Rate cap, Regime regime, Duratio
   for (; !waiting_.empty(); waiting_.pop_front()) {
     const Waiting& packet = waiting_.front();
     const Peer& peer = peers[packet.server];
-    const Instant give_up_at = std::min(packet.useless_at, packet.asked_at + patience);
+    const Instant give_up_at = std::min(packet.useless_at, packet.asked_at + patience + regret_.extra(now));
     if (peer.answering() && peer.prompt() && peer.session == packet.session && now <= give_up_at) {
       const Area cost = packet.length * area_per_byte(cap);
       const Instant used_by = now + token_life(peer, packet.paired, regime >= Regime::kFull);
-      if (const Instant ready = ready_at(now, cost, used_by, regime, peers); ready > now) {
+      const Duration depth = packet.prepaid ? 200ms : regime >= Regime::kFull ? 8ms : 50ms;
+      if (const Instant ready = ready_at(now, cost, used_by, depth, peers); ready > now) {
         next = std::min(ready, give_up_at + 1us);
         break;
       }
@@ -82,10 +84,11 @@ Instant TokenDesk::serve(Instant now, CapId id, Rate cap, Regime regime, Duratio
       receiver = packet.server;
       const auto refused = refused_.find(receiver);
       const bool known = refused != refused_.end() && refused->second.first == peer.session;
-      tokens = {tokens.bytes + packet.length, used_by, meter_.paid_until() - now, regime >= Regime::kFull,
-                known ? refused->second.second : 0};
-    } else if (packet.ends_ask != 0) {
-      refused_[packet.server] = {packet.session, packet.ends_ask};
+      tokens = {tokens.bytes + packet.length, used_by - at_least(kTokenSendTime), meter_.paid_until() - now,
+                regime >= Regime::kFull, known ? refused->second.second : 0};
+    } else {
+      regret_.dropped(now);
+      if (packet.ends_ask != 0) refused_[packet.server] = {packet.session, packet.ends_ask};
     }
     waiting_bytes_ -= packet.length;
   }
@@ -93,9 +96,8 @@ Instant TokenDesk::serve(Instant now, CapId id, Rate cap, Regime regime, Duratio
   return next;
 }
 
-Instant TokenDesk::ready_at(Instant now, Area cost, Instant used_by, Regime regime, const Peers& peers) {
+Instant TokenDesk::ready_at(Instant now, Area cost, Instant used_by, Duration depth, const Peers& peers) {
   if (share() == 0) return kNever;
-  const Duration depth = regime >= Regime::kFull ? 8ms : 50ms;
   // Coming back a little later lets one message answer several packets.
   if (paced_until_ - depth > now) return paced_until_ - depth + 3ms;
   if (meter_.payable(used_by, horizon(now, peers)) < cost) return now + kRetry;

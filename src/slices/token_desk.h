@@ -6,6 +6,7 @@
 
 #include "police/demand_watch.h"
 #include "police/meter.h"
+#include "police/regret.h"
 #include "police/ring.h"
 #include "slices/peers.h"
 
@@ -46,14 +47,16 @@ class TokenDesk {
     std::uint32_t length = 0;
     std::uint16_t server = 0;
     bool paired = false;
+    bool prepaid = false;
   };
 
-  [[nodiscard]] Instant ready_at(Instant now, Area cost, Instant used_by, Regime regime, const Peers& peers);
+  [[nodiscard]] Instant ready_at(Instant now, Area cost, Instant used_by, Duration depth, const Peers& peers);
 
   Meter meter_;
   Instant paced_until_ =
       kLongAgo;  // Like the meter's debt, but without the time that tokens spend in flight.
   DemandWatch demand_;
+  Regret regret_;
   Ring<Waiting> waiting_;
   std::uint64_t waiting_bytes_ = 0;
   absl::flat_hash_map<std::uint16_t, std::pair<std::int64_t, HoldSerial>>
