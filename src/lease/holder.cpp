@@ -36,8 +36,7 @@ void Holder::on_answer(Instant now, NodeId from, const wire::HeartbeatAnswer& an
     link.heard = now;
     link.echo = answer.stamp();
   }
-  const bool lasting = now < context_.standing.lease_until && now - lease_won_ > kLeaseLength;
-  if (lasting || now - *sent <= kMaxRoundTrip) link.prompt = std::max(link.prompt, *sent);
+  judge_path(now, *sent, link);
   if (*sent >= link.relays_as_of) {
     link.relays = answer.relays() ? answer.ballot() : 0;
     link.relays_as_of = *sent;
@@ -54,6 +53,20 @@ void Holder::on_answer(Instant now, NodeId from, const wire::HeartbeatAnswer& an
   }
   update_renewal();
   choose_route(now);
+}
+
+// A lease that will not last does harm: the owner can neither talk to the server nor take its share back. So
+// a new lease needs quick answers, and after a brief one, it needs nearly all of them too.
+void Holder::judge_path(Instant now, Instant sent, Link& link) const {
+  const Instant lease_until = context_.standing.lease_until;
+  const bool lasting = now < lease_until && now - lease_won_ > kLeaseLength;
+  if (sent <= link.recent.front() || (!lasting && now - sent > kMaxRoundTrip)) return;
+  std::shift_right(link.recent.begin(), link.recent.end(), 1);
+  link.recent.front() = sent;
+
+  const bool wary = leases_won_ > 0 && now >= lease_until && lease_until - lease_won_ < kBriefLease;
+  const bool one_lost_at_most = sent - link.recent.back() < kHeartbeatGap * 9 / 2;
+  if (!wary || one_lost_at_most) link.sound = sent;
 }
 
 void Holder::on_takeover(Instant now, NodeId from, const wire::Takeover& takeover) {
@@ -83,10 +96,10 @@ std::uint64_t Holder::begin_lease(Instant now) {
 
 void Holder::update_renewal() {
   const Instant current = quorum_.latest([&](std::size_t seat) { return links_[seat].current.passed(); });
-  const Instant prompt = quorum_.latest([&](std::size_t seat) { return links_[seat].prompt; });
+  const Instant sound = quorum_.latest([&](std::size_t seat) { return links_[seat].sound; });
   renew_until_ =
       context_.roster.is_active(context_.self)
-          ? std::min({prompt + kEchoLife, current + at_most(kMaxConfigLag), owner_reached_ + kMaxOwnerless})
+          ? std::min({sound + kEchoLife, current + at_most(kMaxConfigLag), owner_reached_ + kMaxOwnerless})
           : kLongAgo;
 }
 
@@ -126,6 +139,8 @@ void Holder::tick(Instant now, Footing footing, bool ready) {
     const bool steady = ready && standing.via && now < std::min(standing.lease_until, standing.vouched_until);
     next_beat_ += ((now - next_beat_) / kHeartbeatGap + (steady ? 2 : 1)) * kHeartbeatGap;
   }
+  // A lease that this process's own stall cut short says nothing about its paths.
+  if (now - last_beat_ > kLowLease) lease_won_ = kLongAgo;
   last_beat_ = now;
   choose_route(now);
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <cstddef>
 #include <cstdint>
 #include <vector>
@@ -39,14 +40,16 @@ class Holder {
   struct Link {
     std::uint64_t echo = 0;
     Instant answered = kLongAgo;  // When the newest heartbeat that it answered was sent.
-    Instant prompt = kLongAgo;    // The same for one that it answered soon enough; see kMaxRoundTrip.
     Instant counted = kLongAgo;   // The same for one that it counted.
     Instant heard = kLongAgo;     // When `answered` last moved.
-    VersionGate current;          // This server has all the configuration that the replica had by then.
-    Ballot relays = 0;            // The ballot whose owner it reaches, as of `relays_as_of`.
+    std::array<Instant, 4> recent{kLongAgo, kLongAgo, kLongAgo, kLongAgo};  // Answered in time; newest first.
+    Instant sound = kLongAgo;  // The path was good enough for a lease then.
+    VersionGate current;       // This server has all the configuration that the replica had by then.
+    Ballot relays = 0;         // The ballot whose owner it reaches, as of `relays_as_of`.
     Instant relays_as_of = kLongAgo;
   };
 
+  void judge_path(Instant now, Instant sent, Link& link) const;
   void extend_lease(Instant now);
   [[nodiscard]] std::uint64_t begin_lease(Instant now);
   void update_renewal();

@@ -24,12 +24,11 @@ inline constexpr Duration kEchoLife = kLeaseLength * 3 / 4;
 // How long after its last word a peer still passes for reachable. It decides routes, never safety.
 inline constexpr Duration kLately = 3 * kHeartbeatGap + kHurriedGap;
 
-// A server renews only while a majority answers, and until its lease has lasted for L, only if they answer
-// within this round trip. Otherwise it would keep from falling silent without having a lease that lasts, and
-// the owner could neither talk to it nor take its share back.
+// What a server asks of its paths to a majority before it renews; see Holder::judge_path().
 inline constexpr Duration kMaxRoundTrip = kLeaseLength * 3 / 8;
+inline constexpr Duration kBriefLease = 5 * kLeaseLength;
 
-// It also renews only while its configuration is no further behind than this...
+// A server renews only while its configuration is no further behind than this...
 inline constexpr Duration kMaxConfigLag = 1s;
 // ...and it has had a way to an owner within this time, which outlasts an election.
 inline constexpr Duration kMaxOwnerless = 600ms;

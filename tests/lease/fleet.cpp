@@ -24,6 +24,7 @@ class Fleet::Node final : public Outbox {
   NodeId id;
   Duration started{};
   bool slow = false;  // Every clock is at one end of the drift allowance or the other.
+  double loss = 0;
   Duration paused_until{};
   Duration timer = Duration::max();
   std::uint64_t version = 1;
@@ -72,6 +73,8 @@ void Fleet::kill(NodeId id) {
 
 void Fleet::pause(NodeId id, Duration span) { node(id).paused_until = now_ + span; }
 
+void Fleet::set_loss_of(NodeId id, double loss) { node(id).loss = loss; }
+
 void Fleet::cut(NodeId one, NodeId other) {
   mute(one, other);
   mute(other, one);
@@ -117,6 +120,7 @@ void Fleet::transmit(NodeId from, NodeId to, const wire::LeaseMessage& message) 
   ++messages;
   largest_message = std::max(largest_message, message.ByteSizeLong());
   if (!nodes_.contains(to) || muted_.contains({from, to}) || chance(network.loss)) return;
+  if (const double loss = std::max(node(from).loss, node(to).loss); loss > 0 && chance(loss)) return;
   events_.emplace(now_ + network.delay + up_to(network.jitter), Event{to, from, message});
   if (chance(network.replay)) events_.emplace(now_ + up_to(2s), Event{to, from, message});
 }

@@ -45,6 +45,7 @@ class Fleet {
   void pause(NodeId id, Duration span);
   void mute(NodeId from, NodeId to) { muted_.emplace(from, to); }
   void cut(NodeId one, NodeId other);
+  void set_loss_of(NodeId id, double loss);  // Each way, on top of the network's.
   void heal() { muted_.clear(); }
 
   // Tells every replica, or just one, who leads.

@@ -96,6 +96,14 @@ TEST_F(Lease, SurvivesAStallOfAQuarterSecondAtAnyMoment) {
   EXPECT_EQ(fleet.server(0).leases_won(), 1);
 }
 
+TEST_F(Lease, AServerOnAVeryLossyPathStopsAskingUntilItHeals) {
+  fleet.set_loss_of(kS0, 0.6);
+  fleet.run(60s);
+  EXPECT_LT(fleet.server(0).leases_won(), 5);
+  fleet.set_loss_of(kS0, 0);
+  EXPECT_LT(until_s0_is(Footing::kLeased), 5 * kHeartbeatGap);
+}
+
 TEST_F(Lease, AServerWhoseConfigurationLagsLosesItsLeaseUntilItCatchesUp) {
   for (const NodeId replica : {kA0, kA1, kA2}) fleet.set_version(replica, 2);
   const Duration lag = until_s0_is(Footing::kGrace);
