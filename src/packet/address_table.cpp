@@ -17,7 +17,7 @@ using Ipv6Table = PrefixTable<Ipv6Bucket>;
 
 constexpr std::size_t kPacketsPerPass = Ipv4Table::kMaxQueries / 2;
 
-// From this many members, a /16 takes about as much memory as an array as it does hashed.
+// From this many members, a /16 as an array takes at most 16 bytes a member, against about 10 hashed.
 constexpr std::uint32_t kDenseMembers = 12'288;
 
 // Moving a /16 to an array takes a few milliseconds, so it is done at most once in this many insertions.

@@ -1,0 +1,54 @@
+# The address table
+
+## The problem
+
+Each packet needs two look-ups among 1.5 million members, some of them prefixes. A whole server has 64 MB, an update
+must not stall packets, and the look-up and the policer together should take half the time of DPDK's `rte_hash` and
+`rte_meter`. Those take about 68 ns, which leaves 34.
+
+## Options
+
+Look-up time for a packet in `packet_path_bench`, on a busy 32-core Xeon. Only figures within one block were taken
+side by side; between runs the same build moved by up to a third.
+
+| Design | IPv4, uniform | Prefixes, uniform | Verdict |
+| --- | ---: | ---: | --- |
+| *Throwaway variants of bda1efd* | | | |
+| Cuckoo table of cache-line buckets, filter, prefetch, huge pages | 14.2 ns | 17.0 ns | Kept |
+| The same on small pages | 18.7 | 22.6 | |
+| The same without prefetching | 21.1 | 25.9 | |
+| The same without the filter | 24.3 | 36.9 | |
+| An array for every /16 in use | 7.2 | 8.6 | 256 KB for each /16, however empty: 64 MB for a thinly used /8 |
+| *bdc7d8a* | | | |
+| Abseil's map with prefetch, one for each prefix length | 44.2 | 91.3 | Also rehashes all at once |
+| `rte_hash`, bulk | 55.6 | 109.7 | |
+| **Arrays for full /16s, the cuckoo table for the rest** | 10.7 | 21.5 | Shipped |
+
+Two more were rejected on paper. DIR-24-8 needs 64 MB for its first level at four bytes an entry. Linear probing
+needs a low load for misses to end in one cache line, and 1.5 million IPv6 keys at half load take 64 MB.
+
+The cuckoo table alone gave 18.0 ns beside a policer of 21.3, which is 1.7 times DPDK's speed (39fe561). The arrays
+took that to 2.1-2.4 (464f5c5). Their entries have three bytes, so that a /16 is no larger as an array than hashed
+from about 20,000 members; it moves at 12,288, before the hash table has grown to hold them all.
+
+## What went wrong
+
+- **The first rival was too slow.** `rte_hash` compares four-byte keys by calling `memcmp`. With that, DPDK's total
+  measured 88.6 ns. With a comparison function of its own it measured 66-69, and that is the figure used.
+- **The policer cost more than the look-up.** At 40 ns it hid any gain in the table. Nearly all of it was the renewal
+  of credit: 60,000 quiet caps, ten times a second, each touching a cold gate. A credit life of 280 ms instead of 100
+  gave 15 ns; 250 ms shipped. Prefetching credits seemed to save 7 ns in one noisy run, but three alternating runs
+  later showed about 1. Prefetching gates showed nothing.
+- **Other prefetch hints.** Into the second-level cache made no difference that the noise did not hide. The
+  non-temporal hint was worse: 27.7 ns against 18.8.
+- **Incremental growth was not incremental enough.** Moving 54 keys for each insertion finishes a resize within one or
+  two import steps. Under load that stalled servers for 40-60 ms, and the emptiest second fell to 64-76% of the cap in
+  six runs of six. With 14 keys an insertion and steps of 20 KB, 13 ms apart, stalls were at most 16 ms and the floor
+  95-97% while servers got their CPU; at a load of 90 it was 86-93% (bdc7d8a).
+- **Filling the first bucket first** causes evictions. Choosing the emptier bucket cut a server's load of 1.5 million
+  members from 314 to 221 ms (038311b).
+
+## Left open
+
+IPv6 is 1.6-1.7 times DPDK's speed, and an overloaded policer only matches it. Look-ups may run on many threads, but
+not during an update, and the policer runs on one.

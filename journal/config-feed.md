@@ -1,0 +1,56 @@
+# Getting configuration to the servers
+
+## The problem
+
+A change should be on every server in 100 ms, at 5,000 changes a second. A new server needs all 1.5 million members
+within 1.5 s, and 96 may start at once. Leases share the event loops with all of this, and an idle region should be silent.
+
+## Who starts a transfer
+
+Only the last option was built; the others were weighed on paper.
+
+| Option | For | Against |
+| --- | --- | --- |
+| The leader pushes to everyone | One message a change | Needs a pull as well, for loss and for servers that cannot reach the leader. It keeps filling a slow server's queue |
+| Every replica pushes | No failover | Three to five times the traffic |
+| Servers poll | Simple | 96 servers at 50 ms are 1,920 requests a second, while nothing changes |
+| **A request waits at one replica** | One mechanism for pushing, catching up and peers. One request a server is flow control | A lost request is silent |
+
+Heartbeat answers already carry each replica's version, so they reveal a lost request, and the feed needs no timer of its own.
+
+With 96 servers and three allocators on one 32-core machine, carrying no packets:
+
+| Measure | Result | Load | Commit |
+| --- | --- | --- | --- |
+| From the acknowledgement until a random server's metrics show the version, 400 changes | p50 0.9 ms, p99 18.1, worst 18.8 | 39 | just after bda1efd |
+| One server, from start to ready; it must wait 1 s in any case | 1.06 s | 22-37 | bda1efd |
+| All 96 at once | 2.4 s | 22-37 | bda1efd |
+| The same | 5.2 s | 101-117 | 464f5c5 |
+| Peak memory of an allocator: first import, then one that replaces every group | 143, 212 MiB | | bda1efd |
+| The same for a server, hash tables only | 36, 56 MiB | | bda1efd |
+| The same with arrays for full /16s | 43, 64 MiB | | bdc7d8a |
+
+No lease was lost during two imports at a load of 22-37. At 70 and above, many were. Each server then ran for 0.58 s
+and waited 2.9-4.8 s for a core. Huge pages were the first suspect, but turning them off changed nothing beyond the noise.
+
+## Imports
+
+One command with 1.5 million members would hold each replica for 0.6 s, which is longer than a lease.
+
+| Option | Verdict |
+| --- | --- |
+| Many ordinary batches | Not all or nothing |
+| An overlay of the staged groups, merged after the switch | Every look-up, on the packet path too, would consult two tables until the merge ends |
+| A second set of groups; fail if anything else changed meanwhile | Never succeeds in a region that changes all the time |
+| **A second set of groups, to which other changes are mirrored** | Shipped. The switch swaps two pointers. It costs twice the memory for a few seconds, even for a modest import |
+
+## What went wrong
+
+- **Sorting on every edit.** Moving a random address took 0.83 ms, because random addresses mostly belong to large
+  groups, and each edit sorted the group three times. Keeping the sorted cover beside the members as given took that
+  to 0.13 ms, for 10 MB more (038311b).
+- **Freeing on the event loop.** Switching to a decoded snapshot took 37 ms, nearly all in freeing 200,000 old deltas.
+  They now leave with the old state, on another thread: 2.3 ms.
+- **Versions that repeat.** A replica told to trust an old disk would number versions again, and a server that was
+  ahead would skip those changes for good. A digest of the history would detect that only once the replicas had caught
+  up with the server. A leap in the version makes every server load a snapshot at once (e4285dc).
