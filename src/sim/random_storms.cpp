@@ -51,6 +51,8 @@ class Weather {
   void break_replica();
   void cut_servers();
   void cut_replicas();
+  void unseat_leaders();
+  void take_turns();
   void split();
   void flap();
   void degrade();
@@ -116,7 +118,7 @@ void Weather::blow(bool long_outage) {
 void Weather::storm() {
   using Recipe = void (Weather::*)();
   // A recipe is as likely as it is often listed.
-  constexpr std::array<Recipe, 24> kRecipes{&Weather::break_servers,
+  constexpr std::array<Recipe, 26> kRecipes{&Weather::break_servers,
                                             &Weather::break_servers,
                                             &Weather::break_servers,
                                             &Weather::break_replica,
@@ -136,13 +138,15 @@ void Weather::storm() {
                                             &Weather::lose_disk,
                                             &Weather::trouble_disk,
                                             &Weather::wake_out_of_touch,
+                                            &Weather::unseat_leaders,
+                                            &Weather::take_turns,
                                             &Weather::lose_feed,
                                             &Weather::start_twin,
                                             &Weather::change_roster,
                                             &Weather::replace_replica};
   for (std::uint32_t count = 1 + random_.below(4); count > 0; --count) {
     (this->*kRecipes[random_.below(kRecipes.size())])();
-    wait(2ms, 1s);
+    wait(random_.chance(0.2) ? 10us : 5ms, 1s);
   }
   random_.chance(0.5) ? wait(50ms, 2s) : wait(3s, 5s);
 }
@@ -205,6 +209,27 @@ void Weather::cut_replicas() {
   const NodeList target = a_replica();
   cut(target, one_of(random_, {all_servers() + all_replicas(), all_servers(), all_replicas(), replicas(1),
                                replicas(1) + some_servers()}));
+}
+
+// Each owner goes before it has settled in.
+void Weather::unseat_leaders() {
+  for (std::uint32_t count = 2 + random_.below(3); count > 0; --count) {
+    const scenario::FaultAction action = one_of(random_, {kKill, kPause, kPause, kStop});
+    add(action, kLeader);
+    wait(100ms, 500ms);
+    add(action == kPause ? kResume : kStart, kAll);
+    wait(10ms, 500ms);
+  }
+}
+
+// Servers reach one replica after another, and never a majority at once.
+void Weather::take_turns() {
+  const NodeList target = some_servers();
+  for (std::uint32_t count = 3 + random_.below(4); count > 0; --count) {
+    add(kHeal);
+    add(kPartition, target, replicas(majority()));
+    wait(50ms, 400ms);
+  }
 }
 
 // Two sides, each with servers and replicas.
