@@ -61,7 +61,7 @@ void Holder::judge_path(Instant now, Instant sent, Link& link) const {
   const Instant lease_until = context_.standing.lease_until;
   const bool lasting = now < lease_until && now - lease_won_ > kLeaseLength;
   if (sent <= link.recent.front() || (!lasting && now - sent > kMaxRoundTrip)) return;
-  std::shift_right(link.recent.begin(), link.recent.end(), 1);
+  std::ranges::rotate(link.recent, link.recent.end() - 1);
   link.recent.front() = sent;
 
   const bool wary = leases_won_ > 0 && now >= lease_until && lease_until - lease_won_ < kBriefLease;
