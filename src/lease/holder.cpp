@@ -17,6 +17,7 @@ Holder::Holder(Instant now, ServerContext& context, std::uint64_t random)
 void Holder::set_region(const Region& region) {
   Quorum next(region);
   links_ = next.reseat(quorum_, links_);
+  if (next.members() != quorum_.members()) counts_.clear();
   quorum_ = std::move(next);
   update_renewal();
 }
@@ -47,10 +48,7 @@ void Holder::on_answer(Instant now, NodeId from, const wire::HeartbeatAnswer& an
   Standing& standing = context_.standing;
   standing.ballot = std::max(standing.ballot, answer.ballot());
   standing.vouched_until = std::max(standing.vouched_until, holds_until(*sent, answer.vouched_us()));
-  if (answer.counted()) {
-    link.counted = std::max(link.counted, *sent);
-    extend_lease(now);
-  }
+  if (answer.counted()) extend_lease(now, *seat, *sent);
   update_renewal();
   choose_route(now);
 }
@@ -80,11 +78,17 @@ void Holder::on_takeover(Instant now, NodeId from, const wire::Takeover& takeove
   if (now >= renew_until_) next_beat_ = std::min(next_beat_, std::max(now, last_beat_ + kHurriedGap));
 }
 
-void Holder::extend_lease(Instant now) {
+void Holder::extend_lease(Instant now, std::size_t counter, Instant sent) {
   Standing& standing = context_.standing;
-  const Instant until =
-      quorum_.latest([&](std::size_t seat) { return links_[seat].counted; }) + at_most(kLeaseLength);
-  if (until <= std::max(now, standing.lease_until)) return;
+  const Instant until = sent + at_most(kLeaseLength);
+  const Instant to_beat = std::max(now, standing.lease_until);
+  if (until <= to_beat) return;
+  std::erase_if(counts_, [&](const Count& count) { return count.until <= to_beat; });
+  counts_.push_back({counter, until});
+  const auto counted = [&](std::size_t seat) {
+    return std::ranges::find(counts_, Count{seat, until}) == counts_.end() ? kLongAgo : until;
+  };
+  if (quorum_.latest(counted) != until) return;
   if (now >= standing.lease_until) standing.lease = begin_lease(now);
   standing.lease_until = until;
 }
@@ -133,9 +137,8 @@ Instant Holder::next_deadline() const { return std::min(next_beat_, next_hurry()
 
 void Holder::tick(Instant now, Footing footing, bool ready) {
   if (now < next_deadline()) return;
-  const bool regular = now >= next_beat_;
   const Standing& standing = context_.standing;
-  if (regular) {
+  if (now >= next_beat_) {
     const bool steady = ready && standing.via && now < std::min(standing.lease_until, standing.vouched_until);
     next_beat_ += ((now - next_beat_) / kHeartbeatGap + (steady ? 2 : 1)) * kHeartbeatGap;
   }
@@ -156,7 +159,6 @@ void Holder::tick(Instant now, Footing footing, bool ready) {
   heartbeat.set_vouched(now < standing.vouched_until);
 
   for (std::size_t seat = 0; seat < links_.size(); ++seat) {
-    if (!regular && links_[seat].counted + at_most(kLeaseLength) - now > kLowLease) continue;
     heartbeat.set_echo(links_[seat].echo);
     sender_.send(quorum_.members()[seat]);
   }

@@ -15,8 +15,9 @@ namespace tidegate::lease {
 
 // Keeps a server's lease by heartbeats to every replica. It writes all of the Standing but `headless_until`.
 //
-// Invariant: the server is leased at an instant only if each replica of some majority has counted a heartbeat
-// that was sent less than L before it. Silence proofs rest on this alone.
+// Invariant: the server is leased at an instant only if a majority has counted one and the same heartbeat,
+// sent less than L before it. Silence proofs rest on this. Different heartbeats would do for them, but would
+// leave a server leased for longer than L after it last had a majority in reach.
 class Holder {
  public:
   Holder(Instant now, ServerContext& context, std::uint64_t random);
@@ -40,7 +41,6 @@ class Holder {
   struct Link {
     std::uint64_t echo = 0;
     Instant answered = kLongAgo;  // When the newest heartbeat that it answered was sent.
-    Instant counted = kLongAgo;   // The same for one that it counted.
     Instant heard = kLongAgo;     // When `answered` last moved.
     std::array<Instant, 4> recent{kLongAgo, kLongAgo, kLongAgo, kLongAgo};  // Answered in time; newest first.
     Instant sound = kLongAgo;  // The path was good enough for a lease then.
@@ -49,8 +49,16 @@ class Holder {
     Instant relays_as_of = kLongAgo;
   };
 
+  // One replica has counted the heartbeat that would make the lease last `until`.
+  struct Count {
+    std::size_t seat = 0;
+    Instant until;
+
+    bool operator==(const Count&) const = default;
+  };
+
   void judge_path(Instant now, Instant sent, Link& link) const;
-  void extend_lease(Instant now);
+  void extend_lease(Instant now, std::size_t counter, Instant sent);
   [[nodiscard]] std::uint64_t begin_lease(Instant now);
   void update_renewal();
   void choose_route(Instant now);
@@ -60,6 +68,7 @@ class Holder {
   Sender sender_;
   Quorum quorum_;
   std::vector<Link> links_;  // By seat.
+  std::vector<Count> counts_;
 
   Instant renew_from_;
   Instant renew_until_ = kLongAgo;

@@ -104,6 +104,16 @@ TEST_F(Lease, AServerOnAVeryLossyPathStopsAskingUntilItHeals) {
   EXPECT_LT(until_s0_is(Footing::kLeased), 5 * kHeartbeatGap);
 }
 
+TEST_F(Lease, ReachingOneReplicaAfterAnotherKeepsNoLease) {
+  for (int turn = 0; turn * 100ms < kLeaseLength; ++turn) {
+    fleet.heal();
+    fleet.cut(kS0, turn % 2 == 0 ? kA0 : kA1);
+    fleet.cut(kS0, kA2);
+    fleet.run(100ms);
+  }
+  EXPECT_EQ(fleet.footing(0), Footing::kGrace);
+}
+
 TEST_F(Lease, AServerWhoseConfigurationLagsLosesItsLeaseUntilItCatchesUp) {
   for (const NodeId replica : {kA0, kA1, kA2}) fleet.set_version(replica, 2);
   const Duration lag = until_s0_is(Footing::kGrace);
