@@ -3,6 +3,7 @@
 #include <sys/prctl.h>
 #include <sys/resource.h>
 
+#include <algorithm>
 #include <thread>
 
 #include "net/socket.h"
@@ -63,24 +64,29 @@ std::size_t Generator::fill_batch(Duration now) {
     }
     const scenario::Row& row = scenario_.rows[packet.row];
     const std::span buffer = std::span(buffers_).subspan(count * kBufferBytes, kBufferBytes);
-    pieces_[count] = {buffer.data(), build_vxlan({row.source, row.destination, packet.bytes}, buffer)};
+    const std::size_t length = build_vxlan({row.source, row.destination, packet.bytes}, buffer);
     std::memcpy(&buffer[vxlan_payload_offset(row.source.family)], &identity, sizeof identity);
-    const Endpoint& server = servers_[packet.server];
-    messages_[count].msg_hdr = {const_cast<sockaddr*>(server.data()), server.size(), &pieces_[count], 1};
-    numbers_[count++] = identity.number;
+    batch_[count++] = {packet.server, identity.number, {buffer.data(), length}};
     bytes += packet.bytes;
   }
   bytes_sent_.fetch_add(bytes, std::memory_order_relaxed);
   return count;
 }
 
+// Waking a server costs several times as much as sending it a packet. With each server's packets together, a
+// generator that falls behind pays for fewer wakings, and so catches up.
 void Generator::send_batch(std::size_t count) {
+  std::ranges::stable_sort(std::span(batch_).first(count), {}, &Outgoing::server);
+  for (std::size_t i = 0; i < count; ++i) {
+    const Endpoint& server = servers_[batch_[i].server];
+    messages_[i].msg_hdr = {const_cast<sockaddr*>(server.data()), server.size(), &batch_[i].piece, 1};
+  }
   for (std::size_t next = 0; next < count;) {
     const int sent = sendmmsg(socket_.get(), &messages_[next], static_cast<unsigned>(count - next), 0);
     if (sent > 0) {
       next += static_cast<std::size_t>(sent);
     } else if (errno != EINTR) {
-      log_.note_unsent(numbers_[next++]);
+      log_.note_unsent(batch_[next++].number);
     }
   }
 }

@@ -32,7 +32,13 @@ class Generator {
   [[nodiscard]] const audit::Histogram& lateness() const { return lateness_; }
 
  private:
-  static constexpr std::size_t kBatch = 32;
+  static constexpr std::size_t kBatch = 256;
+
+  struct Outgoing {
+    std::uint16_t server = 0;
+    std::uint32_t number = 0;
+    iovec piece{};
+  };
 
   [[nodiscard]] std::size_t fill_batch(Duration now);
   void send_batch(std::size_t count);
@@ -44,9 +50,8 @@ class Generator {
   Fd socket_;
   std::uint32_t next_number_ = 0;  // A multiple of the chunk size when a new chunk is needed.
   std::vector<std::byte> buffers_;
-  std::array<iovec, kBatch> pieces_{};
+  std::array<Outgoing, kBatch> batch_{};
   std::array<mmsghdr, kBatch> messages_{};
-  std::array<std::uint32_t, kBatch> numbers_{};
   std::atomic<std::uint64_t> bytes_sent_ = 0;
   audit::Histogram lateness_;
 };

@@ -16,7 +16,7 @@
 namespace tidegate::lab {
 namespace {
 
-constexpr double kPacketsPerGenerator = 60'000;  // A second. It pays for the kernel's delivery too.
+constexpr double kPacketsPerGenerator = 45'000;  // A second. It pays for the kernel's delivery too.
 constexpr double kPacketsPerSink = 200'000;
 constexpr std::uint32_t kMostGenerators = 64;
 constexpr double kBytesPerPacket = 24;  // Its record, and its share of the audit.
