@@ -118,7 +118,7 @@ bool Allowance::strained(Instant now, const Stance& stance, std::uint32_t length
 }
 
 bool Allowance::at_rest(Instant now) const {
-  return std::max(meter_.free_from(), tokens_paid_at_) + kWindow < now;
+  return std::max({meter_.free_from(), owed_until_, tokens_paid_at_}) + kWindow < now;
 }
 
 bool Allowance::has_tokens(Instant now, const Stance& stance, std::uint32_t length) const {

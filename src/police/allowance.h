@@ -59,7 +59,7 @@ class Allowance {
 
   // How long the slice takes to earn `bytes`, up to a minute.
   [[nodiscard]] Duration time_for(double bytes) const;
-  [[nodiscard]] Duration idle(Instant now) const { return now - std::min(now, meter_.paid_until()); }
+  [[nodiscard]] Duration idle(Instant now) { return meter_.idle(now, meter_.paid_until()); }
   [[nodiscard]] Duration debt(Instant now) const { return std::max(meter_.paid_until(), now) - now; }
 
   // Whether over half of the burst allowance is used.

@@ -24,8 +24,6 @@ constexpr double kLowestCeiling = 8000;
 constexpr double kCeilingGrowth = 3;
 constexpr double kCeilingMemorySeconds = 4;
 
-constexpr double kLumpMemorySeconds = 0.7;
-
 // What one lone arrival is taken to repeat at.
 constexpr double kLoneArrivalSeconds = 1.0;
 
@@ -53,10 +51,7 @@ void DemandEstimator::add(Instant at, std::uint64_t bytes) {
 void DemandEstimator::open_arrival(Instant at) {
   if (open_bytes_ > 0) {
     const double gap = to_seconds(std::min<Duration>(at - opened_at_, 1s));
-    const double weight =
-        std::max(1.0 / std::max(arrivals_, 1U), std::min(1.0 / 16, gap / kLumpMemorySeconds));
-    mean_ += weight * (open_bytes_ - mean_);
-    mean_square_ += weight * (open_bytes_ * open_bytes_ - mean_square_);
+    squares_ += open_bytes_ * open_bytes_;
     ceiling_ = std::max(
         {kLowestCeiling, kCeilingGrowth * open_bytes_, ceiling_ * (1 - gap / kCeilingMemorySeconds)});
   }
@@ -64,11 +59,14 @@ void DemandEstimator::open_arrival(Instant at) {
       at > silent_from(estimate(last_arrival_).rate, kSureGaps)) {
     arrivals_ = 0;
   }
-  if (arrivals_ == 0) marks_ = {};
+  if (arrivals_ == 0) {
+    marks_ = {};
+    total_ = squares_ = lump_ = 0;
+  }
   last_gap_ = arrivals_ == 0 ? 0s : at - opened_at_;
   // Counting from the top slot keeps the first arrival for as long as possible.
   const std::size_t top = marks_.size() - 2;
-  marks_[std::min<std::size_t>(std::countr_zero(arrivals_), top)] = {at, total_};
+  marks_[std::min<std::size_t>(std::countr_zero(arrivals_), top)] = {at, total_, squares_};
   arrivals_ = arrivals_ == std::numeric_limits<std::uint32_t>::max() ? 1U << top : arrivals_ + 1;
   opened_at_ = at;
   open_bytes_ = 0;
@@ -77,6 +75,7 @@ void DemandEstimator::open_arrival(Instant at) {
 Demand DemandEstimator::estimate(Instant now) {
   if (arrivals_ == 0) return {};
   Demand best = run_since(longest_steady_run());
+  lump_ = best.lump;
   // n gaps overestimate a Poisson rate, wildly so for the first few.
   if (best.arrivals > 0) best.rate *= best.arrivals / (best.arrivals + 0.5);
   if (now > std::max(silent_from(best.rate, kSureGaps), last_arrival_ + kShortestBreak))
@@ -86,9 +85,10 @@ Demand DemandEstimator::estimate(Instant now) {
 
 // A run goes from the start of one arrival to the start of the newest, and holds the bytes in between.
 Demand DemandEstimator::run_since(Mark start) const {
-  if (start.at >= opened_at_) return {open_bytes_ / kLoneArrivalSeconds, lump(), 0};
+  if (start.at >= opened_at_) return {open_bytes_ / kLoneArrivalSeconds, open_bytes_, 0};
   const double bytes = total_ - open_bytes_ - start.before;
-  return {bytes / to_seconds(opened_at_ - start.at), lump(), bytes / lump()};
+  const double size = std::max(1.0, (squares_ - start.squares_before) / std::max(1.0, bytes));
+  return {bytes / to_seconds(opened_at_ - start.at), size, bytes / size};
 }
 
 DemandEstimator::Mark DemandEstimator::longest_steady_run() {
@@ -114,9 +114,10 @@ DemandEstimator::Mark DemandEstimator::longest_steady_run() {
     const auto floor = [&](double sigmas) {
       return poisson_bound(run.arrivals, -sigmas) * run.rate / run.arrivals;
     };
-    const auto ceiling = [&](double sigmas) {
-      return poisson_bound(run.arrivals + 1, sigmas) * run.rate / run.arrivals;
-    };
+    // A run that falls between two trains must not pass for a step down.
+    const double size = std::max(run.lump, lump_);
+    const double lumps = run.arrivals * run.lump / size;
+    const auto ceiling = [&](double sigmas) { return poisson_bound(lumps + 1, sigmas) * run.rate / lumps; };
     low = std::max(low, floor(kSigmas));
     high = std::min(high, ceiling(kSigmas));
     if (const double bound = floor(kWitnessSigmas); bound > fastest.first) fastest = {bound, mark};
@@ -133,9 +134,12 @@ Instant DemandEstimator::silent_from(double rate, double gaps) const {
 void DemandEstimator::rescale(double factor) {
   if (factor <= 0) arrivals_ = 0;
   const double closed = total_ - open_bytes_;
-  for (Mark& mark : marks_) mark.before = closed - (closed - mark.before) * factor;
+  for (Mark& mark : marks_) {
+    mark.before = closed - (closed - mark.before) * factor;
+    mark.squares_before = squares_ - (squares_ - mark.squares_before) * factor;
+  }
 }
 
-double DemandEstimator::lump() const { return arrivals_ > 1 ? mean_square_ / mean_ : open_bytes_; }
+double DemandEstimator::lump() const { return lump_ > 0 ? lump_ : open_bytes_; }
 
 }  // namespace tidegate

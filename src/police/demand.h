@@ -36,7 +36,8 @@ class DemandEstimator {
  private:
   struct Mark {
     Instant at = kNever;  // The start of an arrival.
-    double before = 0;    // `total_` just before it.
+    double before = 0;    // `total_` and `squares_` just before it.
+    double squares_before = 0;
   };
 
   void open_arrival(Instant at);
@@ -50,8 +51,8 @@ class DemandEstimator {
   std::array<Mark, 15> marks_;
   double total_ = 0;
   double open_bytes_ = 0;  // Of the newest arrival, which may still be growing.
-  double mean_ = 0;        // Moving averages of the earlier arrivals' sizes, and of their squares.
-  double mean_square_ = 0;
+  double squares_ = 0;     // Of the sizes of the earlier arrivals.
+  double lump_ = 0;        // Of the last estimate.
   double ceiling_ = 48000;
   Duration last_gap_{};
   Instant opened_at_ = kLongAgo;

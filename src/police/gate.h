@@ -19,9 +19,6 @@ struct Waiter {
   HoldSerial place = 0;   // Rises along the queue. Asks and refusals name packets by it.
 };
 
-// The weight of one packet in a gate's moving averages.
-inline constexpr float kGateMemory = 1.0F / 32;
-
 // Everything that a server keeps about one cap, while the cap has traffic or terms of its own there.
 struct Gate {
   Allowance allowance;
@@ -37,17 +34,19 @@ struct Gate {
 
   Instant wake_at = kNever;  // The one timer that counts; others for this gate are stale.
   CapId cap = 0;
-  float pass_rate = 1;  // Of the packets that met this gate lately, the part that it did not refuse.
-  float coupling = 0;   // The part whose other cap is full and refuses some.
+  float load = 0;       // The owner's last word on it, if the cap is full.
+  float coupling = 0;   // The part of recent packets whose other cap is full.
+  float uncounted = 0;  // Of such packets, the part of one that is due to be counted as demand.
   bool reported_coupled = false;
   bool shadow = false;
-  bool full = false;  // The owner's last word on whether the cap is.
   bool report_due = false;
   bool ask_due = false;
   bool skipping = false;  // The first packets wait for their other gates, so later ones may pass.
 
   std::uint64_t forwarded_bytes = 0;
   std::array<std::uint64_t, kDropCauses> dropped_bytes{};
+
+  [[nodiscard]] bool full() const { return load > 0; }
 };
 
 }  // namespace tidegate

@@ -34,13 +34,11 @@ void Meter::raise(Instant now, Share share, Instant since, Instant held_until) {
   }
   if (since > now - kWindow) raises_.push_back({since, share - share_});
   raised_at_ = std::max(raised_at_, since);
-  changed_at_ = std::max(changed_at_, since);
   share_ = share;
 }
 
 void Meter::cut(Share share) {
   check(share >= 0 && share < share_, "a cut takes from the share");
-  changed_at_ = free_from();
   spent_ = 0;
   if (share == 0) {
     log_.clear();
@@ -60,6 +58,12 @@ Area Meter::unspent(Instant now) {
   Area worth = area(share_, kWindow);
   for (const Raise& raise : raises_) worth -= area(raise.amount, std::min(raise.since, now) - start);
   return worth - spent_;
+}
+
+Duration Meter::idle(Instant now, Instant busy_until) {
+  constexpr Duration kHarmless = 12ms;
+  if (share_ == 0 || now <= busy_until) return 0s;
+  return std::min(now - busy_until, Duration{unspent(now) / share_} - kHarmless);
 }
 
 Area Meter::payable(Instant now, Instant deadline) const {

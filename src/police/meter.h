@@ -24,8 +24,8 @@ class Meter {
   // When the debt is, or was, paid off.
   [[nodiscard]] Instant paid_until() const { return paid_until_; }
 
-  // From when a share that this meter gives up, or has given up, carries none of its traffic.
-  [[nodiscard]] Instant free_from() const { return std::max(paid_until_, changed_at_); }
+  // From when a share that this meter gives up carries none of its traffic.
+  [[nodiscard]] Instant free_from() const { return std::max(paid_until_, raised_at_); }
 
   // The added part has been this holder's since `since`, which may be past or future.
   void raise(Instant now, Share share, Instant since, Instant held_until);
@@ -33,6 +33,10 @@ class Meter {
 
   // What the guard allows now.
   [[nodiscard]] Area unspent(Instant now);
+
+  // For how long the share has lain unused since `busy_until`, if that shows in the window as a whole. A
+  // meter that its guard holds back is out of debt now and then, and loses nothing by it.
+  [[nodiscard]] Duration idle(Instant now, Instant busy_until);
 
   // What can be spent now and paid off by `deadline`.
   [[nodiscard]] Area payable(Instant now, Instant deadline) const;
@@ -64,7 +68,6 @@ class Meter {
 
   Share share_ = 0;
   Instant paid_until_ = kLongAgo;
-  Instant changed_at_ = kLongAgo;         // The latest start of a raise, or end of a cut part's debt.
   Instant raised_at_ = kLongAgo;          // The latest start of a raise. Debt before it stays as it is.
   Area spent_ = 0;                        // The sum of `log_`.
   Ring<Spending> log_;                    // The trailing window, oldest first.

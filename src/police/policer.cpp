@@ -128,7 +128,7 @@ Decision Policer::pass_gates(Instant now, const Caps& caps, std::uint32_t length
   if (!closed.empty()) return hold(now, caps, closed, length, ghost);
   for (const CapId cap : on_credit) gates_.credits()[cap].use(length, tick);
   for (Gate* gate : open) {
-    gate->regret.idled(now, gate->allowance.idle(now));
+    if (gate->full()) gate->regret.idled(now, gate->allowance.idle(now));
     gate->demand.add(now, length);
     pay(now, *gate, length);
     review(now, *gate, gate->allowance.strained(now, gates_.stance(), length));
@@ -145,7 +145,6 @@ void Policer::pay(Instant now, Gate& gate, std::uint32_t length) {
   const Instant tokens_until = gate.allowance.pay(now, gates_.stance(), length);
   if (tokens_until != kNever) tokens_in_flight_.push_back({gate.cap, length, tokens_until});
   gate.forwarded_bytes += length;
-  gate.pass_rate += kGateMemory * (1 - gate.pass_rate);
 }
 
 }  // namespace tidegate

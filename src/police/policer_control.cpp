@@ -49,7 +49,7 @@ Instant Policer::set_terms(Instant now, CapId cap, const Terms& terms, Instant s
   const Terms before = gate.allowance.terms();
   if (terms.slice < before.slice || terms.regime > before.regime) gate.demand.suspect_move(now);
   if (terms.regime == Regime::kQuiet) gate.demand.forget_report();
-  gate.full = terms.regime >= Regime::kFull;
+  gate.load = terms.load;
   // Before this server was vouched for, anyone may have been using the even share.
   since = std::max(since, full_since_);
   gate.allowance.set_terms(now, gates_.stance(), terms, terms.overdraft > 0 ? now : since);
@@ -61,7 +61,7 @@ void Policer::add_tokens(Instant now, CapId cap, const Tokens& tokens) {
   keep_up(now);
   Gate& gate = gates_.open(now, cap);
   gate.refused_through = std::max(gate.refused_through, tokens.refused_through);
-  gate.full = tokens.full;
+  gate.load = tokens.load;
   gate.allowance.add_tokens(now, tokens);
   wake(gate, now);
 }
@@ -172,7 +172,7 @@ void Policer::queue_ask(Instant now, Gate& gate) {
 bool Policer::awaits_other_cap(Instant now, const Gate& gate, const HeldPacket& packet) {
   if (packet.caps.size() == 1 || is_prepaid(now, packet)) return false;
   Gate& other = gates_.open(now, packet.caps[packet.caps[0] == gate.cap ? 1 : 0]);
-  return other.full || other.queued_packets > 0 || !can_pay(now, other, packet.length);
+  return other.full() || other.queued_packets > 0 || !can_pay(now, other, packet.length);
 }
 
 bool Policer::wants_tokens(Instant now, Gate& gate, bool urgent_only) {

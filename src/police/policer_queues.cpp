@@ -11,7 +11,8 @@ constexpr std::uint32_t kMaxSkipped = 256;
 
 // Each of two full caps reckons with a little more than the other passes now, so that neither holds the other
 // down.
-constexpr float kPassMargin = 1.25F;
+constexpr float kPassMargin = 1.4F;
+constexpr float kCouplingMemory = 1.0F / 16;
 
 // Timers are rounded up to this, so that a server with many queues wakes for several at once.
 constexpr Duration kTimerGrain = 500us;
@@ -26,7 +27,7 @@ constexpr Duration kTimerGrain = 500us;
 // A packet that both its gates are short for waits at the fuller one first.
 Decision Policer::hold(Instant now, const Caps& caps, const Gates& closed, std::uint32_t length, bool ghost) {
   const auto room = [](const Gate* gate) {
-    return std::tuple{!gate->full, gate->allowance.bytes_per_second(), gate->allowance.cap()};
+    return std::tuple{!gate->full(), gate->allowance.bytes_per_second(), gate->allowance.cap()};
   };
   Gate& gate = closed.size() == 1 ? *closed.front() : *std::ranges::min(closed, {}, room);
   count_demand(now, caps, length);
@@ -50,13 +51,12 @@ void Policer::count_demand(Instant now, const Caps& caps, std::uint32_t length) 
   for (std::size_t i = 0; i < caps.size(); ++i) {
     Gate& gate = gates_.open(now, caps[i]);
     const Gate* other = caps.size() == 1 ? nullptr : &gates_.open(now, caps[1 - i]);
-    const bool coupled = other != nullptr && other->full;
-    gate.coupling += kGateMemory * ((coupled ? 1.0F : 0.0F) - gate.coupling);
-    gate.demand.add(now, coupled
-                             ? static_cast<std::uint32_t>(static_cast<float>(length) *
-                                                          std::min(1.0F, kPassMargin * other->pass_rate)) +
-                                   1
-                             : length);
+    const bool coupled = other != nullptr && other->full();
+    gate.coupling += ((coupled ? 1.0F : 0.0F) - gate.coupling) * kCouplingMemory;
+    gate.uncounted += coupled ? std::min(1.0F, kPassMargin / other->load) : 1;
+    if (gate.uncounted < 1) continue;
+    gate.uncounted -= 1;
+    gate.demand.add(now, length);
     review(now, gate, other == nullptr || !coupled || gate.queued_packets > 0);
   }
 }
@@ -72,10 +72,9 @@ void Policer::join_queue(Instant now, Gate& gate, Ticket ticket) {
 
 // Only the cap that refuses a packet counts it: the other was neither charged for it nor short.
 void Policer::count_drop(Instant now, Gate& refuser, std::uint32_t length, bool no_room) const {
-  refuser.pass_rate -= kGateMemory * refuser.pass_rate;
   refuser.regret.dropped(now);
   DropCause cause = no_room ? DropCause::kBurst : DropCause::kSliceLag;
-  if (refuser.full) cause = DropCause::kOverCap;
+  if (refuser.full()) cause = DropCause::kOverCap;
   if (gates_.stance().rung != Rung::kFull) cause = DropCause::kNoLease;
   refuser.dropped_bytes[static_cast<std::size_t>(cause)] += length;
 }
@@ -102,11 +101,11 @@ void Policer::serve(Instant now, Gate& gate) {
 
 void Policer::drop_expired(Instant now, Gate& gate) {
   // Tokens that ran out unused were for packets that may still be waiting.
-  if (gate.allowance.expire_tokens(now) && !gate.full) gate.asked_through = gate.refused_through;
+  if (gate.allowance.expire_tokens(now) && !gate.full()) gate.asked_through = gate.refused_through;
   while (const HeldPacket* packet = held_.first(gate)) {
     if (now <= expiry(now, gate, *packet) && gate.queue.front().place > gate.refused_through) break;
     Gate* refuser = &gate;
-    if (packet->queued_at.size() > 1 && !gate.full)
+    if (packet->queued_at.size() > 1 && !gate.full())
       refuser = packet->queued_at[packet->queued_at[0] == &gate ? 1 : 0];
     count_drop(now, *refuser, packet->length, false);
     end_hold(now, gate, gate.queue.front(), Verdict::kDrop);

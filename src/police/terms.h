@@ -35,6 +35,7 @@ struct Terms {
   Share slice = 0;
   Regime regime = Regime::kQuiet;
   Duration patience = kLongestHold;  // How long a packet may wait.
+  float load = 0;                    // Demand over the cap, on a full one.
   Share overdraft = 0;               // Loose mode only, outside the ledger.
   Instant overdraft_until = kLongAgo;
 };
@@ -56,7 +57,7 @@ struct Tokens {
   std::uint32_t bytes = 0;
   Instant until;                   // On the server's clock.
   Duration debt{};                 // For how long the owner is paying for them, which a new owner must know.
-  bool full = false;               // Demand is at the cap or over it.
+  float load = 0;                  // As in Terms.
   HoldSerial refused_through = 0;  // No tokens will come for this packet or older ones.
 };
 

@@ -26,7 +26,8 @@ struct Holder {
   std::uint16_t patience_ms = 0;
   Regime regime = Regime::kQuiet;  // As the server knows it.
   bool thin = true;                // Its traffic is the token desk's.
-  bool coupled = false;            // Much of its traffic also waits for another full cap.
+  std::uint8_t load_tenths = 0;
+  bool coupled = false;  // Much of its traffic also waits for another full cap.
   Instant heard_at;
 
   [[nodiscard]] bool confirming() const { return charged > granted; }
@@ -92,7 +93,7 @@ class Account {
   std::vector<Holder> holders_;  // Sorted by server.
   std::unique_ptr<TokenDesk> desk_;
   Share desk_slice_ = 0;
-  Duration desk_patience_ = kLongestHold;
+  TokenDesk::Manner desk_manner_;
 
   Regime regime_ = Regime::kRoomy;
   int thin_level_ = 0;

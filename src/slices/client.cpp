@@ -154,7 +154,7 @@ void SliceClient::apply(Instant now, const wire::SliceBatch& batch) {
     if (!is_cap(tokens.cap())) continue;
     policer_.add_tokens(now, tokens.cap(),
                         {tokens.bytes(), decode_instant(tokens.until_us()), micros(tokens.debt_us()),
-                         tokens.full(), tokens.refused_through()});
+                         decode_load(tokens.load_tenths()), tokens.refused_through()});
   }
 }
 

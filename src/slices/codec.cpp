@@ -30,6 +30,7 @@ void encode(const Terms& terms, wire::SliceTerms& out) {
   out.set_slice(terms.slice);
   out.set_regime(static_cast<std::uint32_t>(terms.regime));
   if (terms.patience < kLongestHold) out.set_patience_ms(std::max(1U, whole_ms(terms.patience)));
+  out.set_load_tenths(encode_load(terms.load));
   if (terms.overdraft > 0) {
     out.set_overdraft(terms.overdraft);
     out.set_overdraft_until_us(to_micros(terms.overdraft_until));
@@ -65,6 +66,7 @@ Terms decode(const wire::SliceTerms& terms) {
   return {.slice = decode_share(terms.slice()),
           .regime = static_cast<Regime>(std::min(terms.regime(), static_cast<std::uint32_t>(Regime::kOver))),
           .patience = terms.patience_ms() == 0 ? kLongestHold : decode_hold(terms.patience_ms()),
+          .load = decode_load(terms.load_tenths()),
           .overdraft = decode_share(terms.overdraft()),
           .overdraft_until = decode_instant(terms.overdraft_until_us())};
 }
@@ -90,6 +92,12 @@ Holding decode(Instant now, const wire::SliceHolding& holding) {
           .owed = decode_share(holding.owed()),
           .owed_until = now + micros(holding.owed_for_us())};
 }
+
+std::uint32_t encode_load(float load) {
+  return static_cast<std::uint32_t>(std::ceil(std::min(load, 1000.0F) * 10));
+}
+
+float decode_load(std::uint32_t tenths) { return static_cast<float>(tenths) / 10; }
 
 Share decode_share(std::uint32_t share) {
   return static_cast<Share>(std::min<std::uint32_t>(share, kLedgerLimit));

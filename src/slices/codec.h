@@ -17,6 +17,8 @@ void encode(Instant now, const Holding& holding, wire::SliceHolding& out);
 [[nodiscard]] Terms decode(const wire::SliceTerms& terms);
 [[nodiscard]] Report decode(const wire::SliceReport& report);
 [[nodiscard]] Holding decode(Instant now, const wire::SliceHolding& holding);
+[[nodiscard]] std::uint32_t encode_load(float load);
+[[nodiscard]] float decode_load(std::uint32_t tenths);
 [[nodiscard]] Share decode_share(std::uint32_t share);
 [[nodiscard]] Instant decode_instant(std::int64_t count_us);
 

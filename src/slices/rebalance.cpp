@@ -53,13 +53,13 @@ class Account::Rebalance {
   // Returns when to rebalance again if no report comes.
   Instant run(Instant overdrafts_from, std::vector<Stranded>& stranded) {
     gather();
+    choose_thin_level();
+    if (sort_out_thin()) gather();
     if (defaults_ > 0 && !is_roomy(pressure_, budget_)) {
       recall_defaults();
       gather();
     }
     account_.regime_ = choose_regime(pressure_, budget_, account_.regime_);
-    choose_thin_level();
-    if (sort_out_thin()) gather();
     track_overload();
 
     const double reserve = divide(claims_, pressure_, budget_, account_.regime_);
@@ -162,7 +162,8 @@ class Account::Rebalance {
       demand = watch.report(now_, account_.regime_);
       wake_at(watch.silence_due(account_.regime_));
       // A share must pay for a whole packet within the desk's horizon to be of any use.
-      if (account_.regime_ >= Regime::kFull) demand.rate = std::min(demand.rate, most_thin_rate());
+      const bool doubted = account_.regime_ >= Regime::kFull && !account_.desk_->has_waiting();
+      demand.rate = std::min(demand.rate, doubted ? most_thin_rate() : 8 * cap_bytes_);
       if (const double least = account_.desk_->least_rate(); least > demand.rate) {
         demand.rate = least;
         wake_at(now_ + 10ms);
@@ -188,7 +189,7 @@ class Account::Rebalance {
       if (share.holder != nullptr && share.holder->rate > 0) all.push_back(claim_of(*share.holder));
     }
     const ThinMargins margins = thin_margins(all);
-    const double spare = account_.regime_ >= Regime::kFull ? 0 : budget_ + defaults_ - pressure_.demand;
+    const double spare = budget_ + defaults_ - pressure_.demand - 0.04;
     int& level = account_.thin_level_;
     Instant& since = account_.thin_level_since_;
     if (const int needed = thin_level(margins, spare); needed > level) {
@@ -309,7 +310,8 @@ class Account::Rebalance {
     if (missing <= kCrumb) return;
     for (const auto& [excess, i] :
          ranked([&](const Claim& claim) { return spares(claim) ? claim.held - claim.target : 0; })) {
-      set(i, to_share(claims_[i].target));
+      // What the desk holds is as good as kept in reserve.
+      if (shares_[i].holder != nullptr || missing > reserve + kCrumb) set(i, to_share(claims_[i].target));
       missing -= excess;
       if (missing <= 0) break;
     }
@@ -379,9 +381,13 @@ class Account::Rebalance {
     return overload_patience(claim.lump, claim.held, pressure_.demand);
   }
 
+  [[nodiscard]] float load() const {
+    return account_.regime_ < Regime::kFull ? 0 : static_cast<float>(std::max(1.0, pressure_.demand));
+  }
+
   void publish() {
     if (account_.desk_) account_.set_desk_share(now_, shares_.back().slice, shares_.back().overdraft);
-    account_.desk_patience_ = patience(claims_.back());
+    account_.desk_manner_ = {patience(claims_.back()), load()};
     for (std::size_t i = 0; i + 1 < claims_.size(); ++i) {
       if (may_change(i))
         publish(*shares_[i].holder, shares_[i],
@@ -399,26 +405,30 @@ class Account::Rebalance {
                              (holder.rate > 100 * holder.lump ||
                               (holder.regime >= Regime::kFull) != (account_.regime_ >= Regime::kFull))) ||
                             patience_ms > 2 * old_ms || old_ms > 2 * patience_ms;
+    const auto load_tenths = static_cast<std::uint8_t>(std::min(255.0F, load() * 10));
+    const bool new_load = holder.coupled && std::abs(load_tenths - holder.load_tenths) > 2 + load_tenths / 5;
     const bool listens = holder.granted > 0 && holder.rate > 0 && !holder.thin;
-    if (!new_slice && !new_overdraft && !(listens && (new_manner || probing_))) return;
+    if (!new_slice && !new_overdraft && !(listens && (new_manner || new_load || probing_))) return;
 
     const bool is_cut = outcome.slice < holder.granted;
-    peers_.grant(now_, holder.server, account_.id_,
-                 {outcome.slice, account_.regime_, patience, outcome.overdraft, account_.overdraft_until_},
-                 outcome.since,
-                 is_cut                   ? Reply::kRelease
-                 : probing_ && !new_slice ? Reply::kIfSilent
-                                          : Reply::kNone,
-                 news_due(now_,
-                          to_fraction((probing_ ? holder.granted : 0) + outcome.slice + outcome.overdraft -
-                                      holder.granted - holder.overdraft) *
-                              cap_bytes_,
-                          account_.regime_ >= Regime::kFull));
+    peers_.grant(
+        now_, holder.server, account_.id_,
+        {outcome.slice, account_.regime_, patience, load(), outcome.overdraft, account_.overdraft_until_},
+        outcome.since,
+        is_cut                   ? Reply::kRelease
+        : probing_ && !new_slice ? Reply::kIfSilent
+                                 : Reply::kNone,
+        news_due(now_,
+                 to_fraction((probing_ ? holder.granted : 0) + outcome.slice + outcome.overdraft -
+                             holder.granted - holder.overdraft) *
+                     cap_bytes_,
+                 account_.regime_ >= Regime::kFull));
     holder.granted = outcome.slice;
     holder.charged = std::max(holder.charged, outcome.slice);
     holder.overdraft = outcome.overdraft;
     holder.regime = account_.regime_;
     holder.patience_ms = patience_ms;
+    holder.load_tenths = load_tenths;
   }
 
   void list_stranded(std::vector<Stranded>& stranded) const {
@@ -495,8 +505,7 @@ bool Account::run(Instant now, const GroupLimits& limits, Instant overdrafts_fro
     urgency_ = 0;
   }
   const Rate cap = limits.cap(direction_of(id_));
-  serve_at_ = desk_ && cap.bits_per_second > 0 ? desk_->serve(now, id_, cap, regime_, desk_patience_, peers_)
-                                               : kNever;
+  serve_at_ = desk_ && cap.bits_per_second > 0 ? desk_->serve(now, id_, cap, desk_manner_, peers_) : kNever;
   // Packets that wait at the desk of a cap with room are waiting for the desk's share to be raised.
   if (regime_ < Regime::kFull && desk_ && desk_->has_waiting()) rebalance_within(now, 4ms);
   return due;

@@ -8,6 +8,11 @@ namespace {
 constexpr std::uint32_t kMaxWaiting = 4096;
 constexpr Duration kRetry = 5ms;
 
+// How far ahead of its share the desk may run.
+constexpr auto kFullDepth = from_seconds(0.008);
+constexpr Duration kRoomyDepth = 50ms;
+constexpr Duration kHurriedDepth = 150ms;
+
 // Tokens count against the cap until they expire, so they live no longer than it takes to reach a busy
 // server, unless their packets must wait for another cap too.
 [[nodiscard]] Duration token_life(const Peer& peer, bool paired, bool full) {
@@ -22,7 +27,7 @@ constexpr Duration kRetry = 5ms;
 }  // namespace
 
 double TokenDesk::least_rate() const {
-  return waiting_.empty() ? 0 : static_cast<double>(waiting_bytes_) / to_seconds(kLongestHold);
+  return static_cast<double>(waiting_bytes_) / to_seconds(kLongestHold);
 }
 
 Share TokenDesk::share_wanted(Rate cap) const {
@@ -43,14 +48,16 @@ Instant TokenDesk::set_share(Instant now, Share share, Instant since, const Peer
 
 void TokenDesk::add(Instant now, std::uint16_t server, const Ask& ask, const Peers& peers) {
   const Peer& peer = peers[server];
-  if (waiting_.size() + ask.lengths.size() > kMaxWaiting) return;
+  Ring<Waiting>& queue = ask.prepaid ? hurried_ : waiting_;
+  if (queue.size() + ask.lengths.size() > kMaxWaiting) return;
   const Instant useless_at = now + ask.life - peer.link->slow_round_trip() - 2ms;
-  if (waiting_.empty()) regret_.idled(now, now - paced_until_);
+  if (!has_waiting()) regret_.idled(now, meter_.idle(now, paced_until_));
   for (const std::uint32_t length : ask.lengths) {
-    waiting_.push_back({now, useless_at, 0, peer.session, length, server, ask.paired, ask.prepaid});
+    queue.push_back({now, useless_at, 0, peer.session, length, server, ask.paired});
     waiting_bytes_ += length;
   }
-  waiting_.back().ends_ask = ask.last;
+  // A refusal drops everything older too, so only the main queue, which is in order, gives one.
+  if (!ask.prepaid) queue.back().ends_ask = ask.last;
 }
 
 void TokenDesk::charge_late(Instant now, std::uint32_t bytes, Rate cap) {
@@ -58,7 +65,15 @@ void TokenDesk::charge_late(Instant now, std::uint32_t bytes, Rate cap) {
   meter_.spend_again(now, cost);
 }
 
-Instant TokenDesk::serve(Instant now, CapId id, Rate cap, Regime regime, Duration patience, Peers& peers) {
+Instant TokenDesk::serve(Instant now, CapId id, Rate cap, const Manner& manner, Peers& peers) {
+  const Instant hurried = serve(now, hurried_, kHurriedDepth, id, cap, manner, peers);
+  return hurried != kNever
+             ? hurried
+             : serve(now, waiting_, manner.load > 0 ? kFullDepth : kRoomyDepth, id, cap, manner, peers);
+}
+
+Instant TokenDesk::serve(Instant now, Ring<Waiting>& queue, Duration depth, CapId id, Rate cap,
+                         const Manner& manner, Peers& peers) {
   Tokens tokens;
   std::uint16_t receiver = 0;
   const auto hand_over = [&] {
@@ -66,14 +81,14 @@ Instant TokenDesk::serve(Instant now, CapId id, Rate cap, Regime regime, Duratio
   };
 
   Instant next = kNever;
-  for (; !waiting_.empty(); waiting_.pop_front()) {
-    const Waiting& packet = waiting_.front();
+  for (; !queue.empty(); queue.pop_front()) {
+    const Waiting& packet = queue.front();
     const Peer& peer = peers[packet.server];
-    const Instant give_up_at = std::min(packet.useless_at, packet.asked_at + patience + regret_.extra(now));
+    const Instant give_up_at =
+        std::min(packet.useless_at, packet.asked_at + manner.patience + regret_.extra(now));
     if (peer.answering() && peer.prompt() && peer.session == packet.session && now <= give_up_at) {
       const Area cost = packet.length * area_per_byte(cap);
-      const Instant used_by = now + token_life(peer, packet.paired, regime >= Regime::kFull);
-      const Duration depth = packet.prepaid ? 200ms : regime >= Regime::kFull ? 8ms : 50ms;
+      const Instant used_by = now + token_life(peer, packet.paired, manner.load > 0);
       if (const Instant ready = ready_at(now, cost, used_by, depth, peers); ready > now) {
         next = std::min(ready, give_up_at + 1us);
         break;
@@ -85,7 +100,7 @@ Instant TokenDesk::serve(Instant now, CapId id, Rate cap, Regime regime, Duratio
       const auto refused = refused_.find(receiver);
       const bool known = refused != refused_.end() && refused->second.first == peer.session;
       tokens = {tokens.bytes + packet.length, used_by - at_least(kTokenSendTime), meter_.paid_until() - now,
-                regime >= Regime::kFull, known ? refused->second.second : 0};
+                manner.load, known ? refused->second.second : 0};
     } else {
       regret_.dropped(now);
       if (packet.ends_ask != 0) refused_[packet.server] = {packet.session, packet.ends_ask};

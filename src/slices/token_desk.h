@@ -16,9 +16,15 @@ namespace tidegate {
 // spends it on tokens. Traffic too thin to slice is policed as well as if it all came through one place.
 class TokenDesk {
  public:
+  // How the last rebalance wants the desk to serve.
+  struct Manner {
+    Duration patience = kLongestHold;
+    float load = 0;  // As in Terms.
+  };
+
   [[nodiscard]] DemandWatch& demand() { return demand_; }
   [[nodiscard]] Share share() const { return meter_.share(); }
-  [[nodiscard]] bool has_waiting() const { return !waiting_.empty(); }
+  [[nodiscard]] bool has_waiting() const { return waiting_bytes_ > 0; }
 
   // The bytes a second that send all waiting packets before they are dropped, and pay for each within the
   // horizon.
@@ -36,7 +42,7 @@ class TokenDesk {
   void charge_late(Instant now, std::uint32_t bytes, Rate cap);
 
   // Answers what can be answered, oldest first, and returns when to come back.
-  Instant serve(Instant now, CapId id, Rate cap, Regime regime, Duration patience, Peers& peers);
+  Instant serve(Instant now, CapId id, Rate cap, const Manner& manner, Peers& peers);
 
  private:
   struct Waiting {
@@ -47,9 +53,10 @@ class TokenDesk {
     std::uint32_t length = 0;
     std::uint16_t server = 0;
     bool paired = false;
-    bool prepaid = false;
   };
 
+  Instant serve(Instant now, Ring<Waiting>& queue, Duration depth, CapId id, Rate cap, const Manner& manner,
+                Peers& peers);
   [[nodiscard]] Instant ready_at(Instant now, Area cost, Instant used_by, Duration depth, const Peers& peers);
 
   Meter meter_;
@@ -58,6 +65,7 @@ class TokenDesk {
   DemandWatch demand_;
   Regret regret_;
   Ring<Waiting> waiting_;
+  Ring<Waiting> hurried_;  // Paid for at another cap, whose tokens are running out. They go first.
   std::uint64_t waiting_bytes_ = 0;
   absl::flat_hash_map<std::uint16_t, std::pair<std::int64_t, HoldSerial>>
       refused_;  // By server, with its session.

@@ -34,7 +34,7 @@ class PolicerTest : public testing::Test {
   }
 
   void grant(CapId cap, double fraction, Duration patience = 5ms) {
-    policer_.set_terms(now_, cap, {to_share(fraction), Regime::kOver, patience}, now_);
+    policer_.set_terms(now_, cap, {to_share(fraction), Regime::kOver, patience, 2}, now_);
   }
 
   void run_until(Instant end) {
