@@ -50,6 +50,14 @@ A fixed gap of 50 ms looks like seven tries for each lease. It is five, because 
 
 The last is shipped. It gives up 50 ms of the stall that a lease survives.
 
+## One heartbeat, one majority
+
+At first a lease ran from the newest time that a majority had each counted *some* heartbeat, which loses fewer leases to packet loss.
+Silence proofs hold under that rule, and the rig found nothing. But a server that reaches one replica after another stays leased
+without ever having a majority in reach. In the whole-region simulator, 22 of 300 schedules had such a server above cap ÷ N, at up to
+four times it. A majority must now count the same heartbeat (2ffb2cf), and none of those schedules does. The lossy run above
+still lost no lease in 240 server-hours.
+
 ## Ownership by ballots
 
 Raft's terms could name the owner, but the owner also needs silence reports and a time limit on its authority, and terms
