@@ -1,0 +1,131 @@
+"""Checks tidegate's promises from outside. Exits 0 if all held, 1 if one broke, 2 if the run was invalid."""
+
+import argparse
+import json
+import random
+import socket
+import subprocess
+import sys
+import threading
+import time
+from pathlib import Path
+
+import admin
+import faults
+import record as records
+import traffic
+import workload
+from judge import judge
+
+
+def address(text: str) -> traffic.Address:
+    host, port = text.rsplit(':', 1)
+    return socket.gethostbyname(host), int(port)
+
+
+def play(options: argparse.Namespace, region: dict, sink: socket.socket, fault_command: list[str]) -> None:
+    rng = random.Random(options.seed)
+    servers = [address(server['data']) for server in region['servers']]
+    first = admin.Client(region, 'first', time.time() + admin.PATIENCE)
+    status, fleet, _ = first.call('GET', '/v1/status')
+    if status != 200:
+        raise OSError(f'the region did not answer: {status} {fleet}')
+    record = records.Record(len(servers), len(region['allocators']), fleet['tolerated_dead'], 0, 0,
+                            one_host=bool(fault_command))
+    admin.create_groups(first, record)
+    record.start = time.time() + 2
+    record.end = record.start + options.seconds
+    record.flows = workload.flows(len(servers), record.start, options.seconds, rng)
+    skew = time.time() - time.monotonic()
+
+    def client(name: str) -> admin.Client:
+        return admin.Client(region, f'{options.seed}/{name}', record.end + admin.PATIENCE)
+
+    steps, moments = [], list(range(5, int(options.seconds) - 3, 6))
+    if fault_command:
+        episodes = faults.scripted(len(servers)) if options.scripted else faults.drawn(len(servers), rng)
+        steps, beginnings = faults.plan(episodes, options.seconds)
+        moments = [at + rng.choice([-0.02, 0.1, 0.6, 1.5]) for at in beginnings]
+    load = traffic.Traffic(record, sink, servers, options.seed)
+    threads = [threading.Thread(target=admin.race, args=(client(str(i)), record, i), daemon=True)
+               for i in range(6)]
+    threads.append(threading.Thread(target=admin.change_groups, daemon=True,
+                                    args=(client('changes'), record, [record.start + at for at in moments])))
+    for thread in threads:
+        thread.start()
+    injector = faults.Injector(fault_command, client('faults'), record)
+    for at, step in steps:
+        time.sleep(max(0, record.start + at - time.time()))
+        injector.apply(*step)
+    packets = load.finish()
+    for thread in threads:
+        thread.join()
+    first.give_up = time.time() + admin.PATIENCE
+    record.listings = [first.listing(replica) for replica in range(record.allocators)]
+    if abs(time.time() - time.monotonic() - skew) > 0.005:
+        record.errors.append("the checker's wall clock was stepped")
+    records.save(options.out, record, packets)
+
+
+def run_here(options: argparse.Namespace) -> None:
+    sink = traffic.open_sink(('127.0.0.1', 0))
+    folder = options.out / 'cluster'
+
+    def cluster(verb: str) -> list[str]:
+        return [options.program, 'cluster', verb, '--dir', str(folder)]
+
+    subprocess.run(cluster('up') + ['--servers', str(options.servers), '--allocators', '3', '--next-hop',
+                                    f'127.0.0.1:{sink.getsockname()[1]}'], check=True, stdout=sys.stderr)
+    try:
+        play(options, json.loads((folder / 'cluster.json').read_text()), sink, cluster('fault'))
+    finally:
+        subprocess.run(cluster('down'), stdout=sys.stderr)
+
+
+def parse() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(prog='tests/promises', description=__doc__)
+    parser.add_argument('out', type=Path, help='the folder for the record')
+    parser.add_argument('--seed', type=int, default=1)
+    parser.add_argument('--seconds', type=float, help='of traffic; 60, or 210 with --scripted')
+    parser.add_argument('--scripted', action='store_true', help='every kind of fault in turn, not at random')
+    parser.add_argument('--servers', type=int, default=8, choices=range(3, 129), metavar='3..128')
+    parser.add_argument('--program', default=str(Path(__file__).resolve().parents[2] / 'build/bin/tidegate'))
+    parser.add_argument('--region', type=Path, help='the cluster.json of a test region that already runs')
+    parser.add_argument('--sink', type=address, help="with --region: HOST:PORT, the servers' next hop")
+    parser.add_argument('--again', action='store_true', help='check the record in the folder; run nothing')
+    parser.add_argument('--faults', type=Path, help='a JSON list of the faults that something else applied')
+    options = parser.parse_args()
+    if bool(options.region) != bool(options.sink):
+        parser.error('--region and --sink go together')
+    options.seconds = options.seconds or (210 if options.scripted else 60)
+    return options
+
+
+def main() -> int:
+    options = parse()
+    try:
+        if not options.again:
+            options.out.mkdir(parents=True, exist_ok=True)
+            if options.region:
+                play(options, json.loads(options.region.read_text()), traffic.open_sink(options.sink), [])
+            else:
+                run_here(options)
+        record, packets = records.load(options.out)
+        if options.faults:
+            record.faults += [records.Fault(**fault) for fault in json.loads(options.faults.read_text())]
+    except (OSError, EOFError, ValueError, TypeError, subprocess.CalledProcessError) as error:
+        print(f'invalid: {error}')
+        return 2
+    verdict = judge(record, packets)
+    for name, figure in sorted(verdict.figures.items()):
+        print(f'{name}: {round(figure, 4)}')
+    for promise, findings in verdict.broken.items():
+        print(f'BROKEN, {promise}, {len(findings)} times', *findings[:8], sep='\n  ')
+    for reason in verdict.invalid:
+        print(f'invalid: {reason}')
+    print(['every promise held', 'a promise broke', 'the run was invalid'][verdict.exit_code()])
+    return verdict.exit_code()
+
+
+if __name__ == '__main__':
+    sys.exit(main())

@@ -1,0 +1,139 @@
+"""Fault schedules, and their application through `tidegate cluster fault`."""
+
+import random
+import subprocess
+import time
+from typing import Iterable, Iterator
+
+from admin import Client
+from record import Fault, Record
+
+# A step is an action, a target and a value. An episode's steps run in order, a number being a wait.
+Step = tuple[str, ...] | float
+Episode = list[Step]
+HOLD = 4.5
+HEAL: Episode = [('heal',)]
+START: Episode = [('start', 'all')]
+RESUME: Episode = [('resume', 'all')]
+
+
+def scripted(servers: int) -> list[Episode]:
+    third = ' '.join(f's{i}' for i in range(max(1, servers // 3)))
+    return [
+        [('kill', third), HOLD, *START],
+        [('pause', third), HOLD, *RESUME],
+        [('partition', third), HOLD, *HEAL],
+        [('kill', 'leader'), HOLD, *START],
+        [('mute', third), HOLD, *HEAL],
+        [('pause', 'leader'), HOLD, *RESUME],
+        [('stop', 's1 leader'), HOLD, *START],
+        [('partition', f'{third} leader'), HOLD, *HEAL],
+        [('kill', 'a0 a1'), HOLD, ('start', 'a0'), HOLD, *START],
+        [('mute', 'allocators', third), HOLD, *HEAL],
+        [('wipe', 's2 leader'), HOLD],
+        [('partition', 'leader', 'servers'), HOLD, *HEAL],
+        [('degrade', 'servers', 'delay_ms=10 jitter_ms=5 loss=0.02'), HOLD, *HEAL],
+        [('partition', 'leader', 'followers'), HOLD, *HEAL],
+        [('kill', 's0'), 1.5, ('pause', 'leader follower'), HOLD, *RESUME, *START],
+        [('save_disk', 'a0'), ('kill', 'a2'), 2.0, ('kill', 'a1'), ('rewind', 'a0'), ('start', 'a2'), HOLD,
+         *START],
+        [('degrade', 's0 leader', 'delay_ms=100 jitter_ms=100 loss=0.3'), HOLD, *HEAL],
+        [('kill', 'allocators'), HOLD, *START],
+        [step for _ in range(6) for step in (('pause', third), 0.25, *RESUME, 0.3)],
+        [step for _ in range(5) for step in (('partition', f'{third} leader'), 0.55, *HEAL, 0.35)],
+        [('kill', 'allocators servers'), 1.0, *START],
+    ]
+
+
+def drawn(servers: int, rng: random.Random) -> Iterator[Episode]:
+    """Episodes of one to three overlapping faults. At most one replica loses its disk in each."""
+    def some() -> str:
+        names = rng.sample([f's{i}' for i in range(servers)], rng.choice([0, 1, 1, 2, servers // 2]))
+        return ' '.join(names + rng.sample(['a0', 'a1', 'a2'], rng.choice([0, 1, 1, 2] if names else [1, 2])))
+
+    while True:
+        episode: Episode = []
+        actions = ['kill', 'stop', 'pause', 'partition', 'partition', 'mute', 'degrade', 'wipe', 'rewind']
+        disk = rng.choice(['a0', 'a1', 'a2'])
+        for action in rng.sample(actions, rng.choice([1, 2, 3])):
+            step = (action, rng.choice([some(), some(), 'leader']))
+            if action in ('wipe', 'rewind'):
+                step = (action, f'{disk} s{rng.randrange(servers)}')
+            if action == 'rewind':
+                episode[:0] = [('save_disk', step[1]), 1.0]
+            if action in ('partition', 'mute'):
+                step += (rng.choice(['', '', 'servers', 'allocators']),)
+            if action == 'degrade':
+                step += (f'delay_ms={rng.choice([2, 8, 150])} jitter_ms=4 loss={rng.choice([0.01, 0.4])}',)
+            episode += [step, rng.choice([0.1, 0.5, 1.2, 3.0])]
+        yield episode + [3.0] + rng.sample(HEAL + RESUME + START, 3)
+
+
+def plan(episodes: Iterable[Episode], seconds: float) -> tuple[list[tuple[float, Step]], list[float]]:
+    """The steps that fit, each with its time from the start, and the time of each episode's beginning."""
+    steps, beginnings, at = [], [], HOLD
+    for episode in episodes:
+        if at + sum(step for step in episode if isinstance(step, float)) + HOLD > seconds:
+            break
+        beginnings.append(at)
+        for step in episode:
+            if isinstance(step, float):
+                at += step
+            else:
+                steps.append((at, step))
+        at += HOLD
+    return steps, beginnings
+
+
+class Injector:
+    def __init__(self, command: list[str], client: Client, record: Record) -> None:
+        self.command, self.client, self.record = command, client, record
+        self.allocators = [f'a{i}' for i in range(record.allocators)]
+        self.servers = [f's{i}' for i in range(record.servers)]
+        self.down: set[str] = set()
+        self.paused: set[str] = set()
+
+    def leader(self) -> str:
+        """The leader by the first running replica that knows one, or else a0."""
+        for index, name in enumerate(self.allocators):
+            if name not in self.down | self.paused:
+                self.client.give_up = time.time() + 0.3
+                leader = self.client.call('GET', '/v1/status', replica=index)[1].get('leader')
+                if leader:
+                    return leader
+        return 'a0'
+
+    def apply(self, action: str, target: str = '', value: str = '') -> None:
+        leader = self.leader() if 'leader' in target else ''
+        followers = [name for name in self.allocators if name != leader]
+        roles = {'leader': [leader], 'followers': followers, 'follower': followers[:1],
+                 'servers': self.servers, 'allocators': self.allocators,
+                 'all': sorted(self.down if action == 'start' else self.paused)}
+
+        def resolve(names: str) -> list[str]:
+            return [node for name in names.split() for node in roles.get(name, [name])]
+
+        nodes, others = resolve(target), []
+        if action in ('stop', 'pause'):
+            nodes = [node for node in nodes if node not in self.down | self.paused]
+        if action in ('partition', 'mute'):
+            others = [node for node in resolve(value or 'allocators servers') if node not in nodes]
+            value = ' '.join(others)
+            if not others:
+                return
+        if not nodes and action != 'heal':
+            return
+        begun = time.time()
+        result = subprocess.run(self.command + [word for word in (action, ' '.join(nodes), value) if word],
+                                capture_output=True, text=True)
+        if result.returncode:
+            self.record.errors.append(f'{action} {nodes} failed: {result.stderr.strip()}')
+        self.record.faults.append(Fault(begun, time.time(), action, nodes, others, '' if others else value))
+        if action in ('kill', 'stop'):
+            self.down.update(nodes)
+        if action in ('start', 'wipe', 'rewind'):
+            self.down.difference_update(nodes)
+        if action in ('kill', 'wipe', 'rewind', 'resume'):
+            self.paused.difference_update(nodes)
+        if action == 'pause':
+            self.paused.update(nodes)

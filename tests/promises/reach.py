@@ -1,0 +1,134 @@
+"""Who could talk to whom, and when, worked out from the faults alone."""
+
+import itertools
+from dataclasses import dataclass, field
+from typing import Callable
+
+from record import NEVER, Fault, Record
+
+START_UP = 2.0
+Span = tuple[float, float]
+
+
+@dataclass
+class World:
+    down: set[str] = field(default_factory=set)
+    paused: set[str] = field(default_factory=set)
+    starting: set[str] = field(default_factory=set)
+    # Replicas on an old or empty disk that have not yet had a whole region to catch up from.
+    stale: set[str] = field(default_factory=set)
+    lost: set[tuple[str, str]] = field(default_factory=set)
+    slow: list[tuple[str, float, float]] = field(default_factory=list)
+
+    def apply(self, fault: Fault) -> None:
+        action, nodes = fault.action, set(fault.nodes)
+        if action in ('kill', 'stop'):
+            self.down |= nodes
+        if action in ('start', 'wipe', 'rewind'):
+            self.down -= nodes
+            self.starting |= {node for node in nodes if node[0] == 's'}
+        if action in ('wipe', 'rewind'):
+            self.stale |= {node for node in nodes if node[0] == 'a'}
+        if action in ('kill', 'wipe', 'rewind', 'resume'):
+            self.paused -= nodes
+        if action == 'ready':
+            self.starting -= nodes
+        if action == 'pause':
+            self.paused |= nodes
+        if action in ('partition', 'mute'):
+            self.lost |= set(itertools.product(nodes, fault.others))
+        if action == 'partition':
+            self.lost |= set(itertools.product(fault.others, nodes))
+        if action == 'degrade':
+            value = {k: float(v) for k, v in (item.split('=') for item in fault.value.split())}
+            round_trip = 2 * (value.get('delay_ms', 0) + value.get('jitter_ms', 0))
+            self.slow += [(node, round_trip, value.get('loss', 0)) for node in nodes]
+        if action == 'heal':
+            self.lost, self.slow = set(), []
+
+    def runs(self, node: str) -> bool:
+        return node not in self.down and node not in self.paused
+
+    def hears(self, listener: str, speaker: str) -> bool:
+        return self.runs(listener) and self.runs(speaker) and (speaker, listener) not in self.lost
+
+    def linked(self, one: str, other: str) -> bool:
+        return self.hears(one, other) and self.hears(other, one)
+
+    def prompt(self, one: str, other: str) -> bool:
+        """A path on which the promises of speed are owed."""
+        slow = [entry for entry in self.slow if entry[0] in (one, other)]
+        return (self.linked(one, other) and not {one, other} & (self.starting | self.stale)
+                and sum(entry[1] for entry in slow) < 50 and sum(entry[2] for entry in slow) < 0.05)
+
+
+@dataclass
+class Period:
+    """A time in which no fault began or ended. While one was taking hold, only what held on both sides."""
+    begin: float
+    end: float
+    calm: bool
+    majority: bool
+    reachable: set[int]
+    cut_off: set[int]
+    deaf: set[int]
+    headless: set[int]
+
+
+def describe(world: World, record: Record, begin: float, end: float) -> Period:
+    allocators = [f'a{i}' for i in range(record.allocators)]
+    servers = {i: f's{i}' for i in range(record.servers)}
+    quorum = record.allocators // 2 + 1
+
+    def reaching(link: Callable[[str, str], bool]) -> set[int]:
+        return {i for i, name in servers.items() if sum(link(name, a) for a in allocators) >= quorum}
+
+    majority = any(all(world.prompt(a, b) for a, b in itertools.combinations_with_replacement(some, 2))
+                   for some in itertools.combinations(allocators, quorum))
+    informed = set(allocators)
+    while more := {s for s in servers.values()
+                   if s not in informed and any(world.hears(s, node) for node in informed)}:
+        informed |= more
+    cut_off = set(servers) - reaching(world.linked)
+    running = {i for i, name in servers.items() if world.runs(name)}
+    headless = (len(cut_off) == record.servers and len(running) >= record.servers - record.tolerated_dead
+                and all(world.prompt(servers[a], servers[b]) for a, b in itertools.combinations(running, 2)))
+    return Period(begin, end, True, majority, reaching(world.prompt), cut_off,
+                  {i for i, name in servers.items() if name not in informed}, running if headless else set())
+
+
+def periods(record: Record, first_packet: Callable[[int, float], float]) -> list[Period]:
+    """`first_packet(server, t)` is the first arrival of a packet sent after t; it shows a server ready."""
+    faults = list(record.faults)
+    for fault in record.faults:
+        if fault.action in ('start', 'wipe', 'rewind'):
+            for node in (node for node in fault.nodes if node[0] == 's'):
+                at = min(first_packet(int(node[1:]), fault.done), fault.done + START_UP)
+                faults.append(Fault(at, at, 'ready', [node]))
+    world, result, at = World(), [], -NEVER
+    for fault in sorted(faults, key=lambda fault: fault.begun):
+        before = describe(world, record, at, max(at, fault.begun))
+        if before.end - at > START_UP and not (world.down or world.paused or world.lost or world.slow):
+            world.stale = set()
+            before = describe(world, record, at, before.end)
+        world.apply(fault)
+        at = max(at, fault.done)
+        after = describe(world, record, at, NEVER)
+        result += [before, Period(before.end, at, False, before.majority and after.majority,
+                                  before.reachable & after.reachable, before.cut_off & after.cut_off,
+                                  before.deaf & after.deaf, set())]
+    if not (world.down or world.paused or world.lost or world.slow):
+        world.stale = set()
+    return result + [describe(world, record, at, NEVER)]
+
+
+def spans(timeline: list[Period], holds: Callable[[Period], bool]) -> list[Span]:
+    """The longest unbroken times for which `holds` was true."""
+    runs = (list(run) for held, run in itertools.groupby(timeline, holds) if held)
+    return [(run[0].begin, run[-1].end) for run in runs]
+
+
+def after_lasting(times: list[Span], since: float, length: float) -> float:
+    """When one of the spans has first lasted for `length` since `since`."""
+    return next((max(begin, since) + length for begin, end in times if max(begin, since) + length <= end),
+                NEVER)

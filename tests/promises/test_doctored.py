@@ -1,0 +1,127 @@
+"""The checker passes a faultless record, and names the right promise for each way of spoiling it."""
+
+import unittest
+from typing import Callable
+
+from judge import judge
+from record import NEVER, Call, Change, Fault, Flow, Packets, Record
+
+CAP, SIZE, SERVERS, SECONDS = 4_000_000, 1000, 4, 12
+PER_SECOND = CAP // (8 * SIZE)
+NODES = ['a0', 'a1', 'a2', 's0', 's1', 's2', 's3']
+
+
+def cut(at: float, node: str) -> Fault:
+    return Fault(at, at + 0.01, 'partition', [node], [other for other in NODES if other != node])
+
+
+class Doctored(unittest.TestCase):
+    def setUp(self) -> None:
+        self.record = Record(SERVERS, 3, 0, 0, SECONDS, True)
+        self.record.flows = [Flow('198.51.100.7', '100.64.0.1', SIZE, 2 * CAP, False, [(0, [0, 1, 2, 3])])]
+        self.record.changes = [Change(-3, -3, 'g', CAP, 'strict'), Change(-3, -3, 'g', address='100.64.0.1')]
+
+    def expect(self, promises: set[str], rate: Callable[[float, int], float] = lambda at, server: 0.98,
+               delay: Callable[[float], float] = lambda at: 1e-4) -> int:
+        """Offers twice the cap, and lets each server pass `rate` times its even share."""
+        packets, credit = Packets(), [0.0, 0.25, 0.5, 0.75]
+        for number in range(2 * PER_SECOND * SECONDS):
+            at, server = number / (2 * PER_SECOND), number % SERVERS
+            passes, credit[server] = divmod(credit[server] + rate(at, server) / 2, 1)
+            packets.server.append(server)
+            packets.sent.append(at)
+            packets.arrived.append(at + delay(at) if passes else NEVER)
+        verdict = judge(self.record, [packets])
+        self.assertEqual(set(verdict.broken), promises, dict(verdict.broken))
+        return verdict.exit_code()
+
+    def test_faultless(self) -> None:
+        self.assertEqual(self.expect(set()), 0)
+
+    def test_one_second_two_percent_over(self) -> None:
+        self.assertEqual(self.expect({'strict cap'}, lambda at, _: 1.02 if 4.5 < at < 5.5 else 0.98), 1)
+        self.record.one_host = False
+        self.expect({'strict cap'}, lambda at, _: 1.02 if 4.5 < at < 5.5 else 0.98)
+
+    def test_delay_between_hosts_is_no_breach(self) -> None:
+        def delay(at: float) -> float:
+            return 1e-4 + (5.05 - at if 5 < at < 5.05 else 0)
+        self.expect({'strict cap'}, delay=lambda at: delay(at) + 1e-6 * (at - 5))
+        self.record.one_host = False
+        self.expect(set(), delay=lambda at: delay(at) + 1e-6 * (at - 5))
+
+    def test_loose_excess(self) -> None:
+        self.record.changes[0].mode = 'loose'
+        self.expect(set(), lambda at, _: 1.5 if 4 < at < 5.5 else 0.98)
+        self.expect({'loose excess'}, lambda at, _: 1.5 if 4 < at < 6.5 else 0.98)
+
+    def test_slow_recovery(self) -> None:
+        self.record.faults = [Fault(4, 4.01, 'kill', ['a0'])]
+        self.expect(set(), lambda at, _: 0 if 4 < at < 5.05 else 0.98)
+        self.expect({'floor'}, lambda at, _: 0 if 4 < at < 5.15 else 0.98)
+
+    def test_cut_off_server(self) -> None:
+        self.record.faults = [cut(4, 's0')]
+        self.expect(set(), lambda at, server: 0.98 if at < 4.4 else 1.3 * (server > 0))
+        self.expect({'safe share'}, lambda at, server: 0.94 if server else 1.05)
+
+    def test_lost_majority(self) -> None:
+        self.record.faults = [Fault(4, 4.01, 'kill', ['a0', 'a1'])]
+        self.expect(set())
+        self.expect({'safe share floor'}, lambda at, server: 0.85 if at > 4 and server == 2 else 0.98)
+
+    def test_late_cap_cut(self) -> None:
+        self.record.changes.append(Change(3.9, 4, 'g', CAP // 2, 'strict'))
+        self.expect(set(), lambda at, _: 0.98 if at < 5.9 else 0.49)
+        self.expect({'strict cap'}, lambda at, _: 0.98 if at < 6.1 else 0.49)
+
+    def test_late_move(self) -> None:
+        self.record.changes += [Change(-3, -3, 'h', CAP // 2, 'strict'),
+                                Change(3.9, 4, 'h', address='100.64.0.1')]
+        self.expect(set(), lambda at, _: 0.98 if at < 5.9 else 0.49)
+        self.expect({'strict cap'}, lambda at, _: 0.98 if at < 6.1 else 0.49)
+
+    def test_spoilt_packets(self) -> None:
+        self.expect({'packets'}, lambda at, _: 0.95, lambda at: 0.03 if 5 < at < 5.01 else 1e-4)
+        self.record.oddities = {'duplicated': 1}
+        self.expect({'packets'})
+
+    def test_own_losses_void_a_floor_but_not_a_leak(self) -> None:
+        self.record.overflowed = 100
+        self.assertEqual(self.expect(set()), 2)
+        self.assertEqual(self.expect({'floor'}, lambda at, _: 0.8), 2)
+        self.assertEqual(self.expect({'strict cap'}, lambda at, _: 1.1 if at < 1 else 0.98), 1)
+
+    def test_histories(self) -> None:
+        good = [Call(0, 1, 'k', True, 201, 'a', 5), Call(2, 6, 'k', True, 200, 'b', 7),
+                Call(2.5, 3, 'k', False, 200, 'a', 5), Call(3.5, 4, 'k', False, 200, 'b', 7),
+                Call(4.5, 5, 'k', True, 412, 'x', expected=5)]
+        self.record.calls = good
+        self.expect(set())
+        for name, call in {
+            'a stale read': Call(7, 8, 'k', False, 200, 'a', 5),
+            'a read that goes back during a write': Call(4.1, 4.2, 'k', False, 200, 'a', 5),
+            'a read from the future': Call(1.1, 1.2, 'k', False, 200, 'b', 7),
+            'a vanished group': Call(7, 8, 'k', False, 404),
+            'a retry applied twice': Call(7, 8, 'k', False, 200, 'b', 8),
+            'a refused write that shows': Call(7, 8, 'k', False, 200, 'x', 7),
+            'a write ordered into the past': Call(7, 8, 'k', True, 200, 'c', 6),
+            'a version used twice': Call(2, 6, 'k', True, 200, 'c', 7),
+            'an ignored precondition': Call(7, 8, 'k', True, 200, 'c', 9, expected=5),
+            'a false refusal': Call(7, 8, 'k', True, 412, 'c', expected=7),
+            'no answer': Call(7, NEVER, 'k', False, 0),
+        }.items():
+            with self.subTest(name):
+                self.record.calls = good + [call]
+                self.expect({'linearizable'})
+
+    def test_lost_change(self) -> None:
+        self.record.calls = [Call(0, 1, 'k', True, 201, 'a', 5)]
+        self.record.listings = [{'g': f'strict {CAP} {CAP}', 'k': 'a'} for _ in range(3)]
+        self.expect(set())
+        del self.record.listings[2]['k']
+        self.expect({'saved changes'})
+
+
+if __name__ == '__main__':
+    unittest.main()

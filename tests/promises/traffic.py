@@ -1,0 +1,138 @@
+"""Generators and the sink, each in a process of its own."""
+
+import contextlib
+import gc
+import ipaddress
+import multiprocessing
+import os
+import random
+import socket
+import struct
+import time
+from array import array
+from collections import Counter
+from multiprocessing.connection import Connection
+from typing import Any, Callable
+
+from record import NEVER, Flow, Packets, Record
+
+TAG = struct.Struct('!HI')
+TIMESPEC = struct.Struct('ll')
+SO_RCVBUFFORCE, SO_TIMESTAMPNS, SO_MEMINFO = 33, 35, 55
+TOO_LATE = 0.05
+DRAIN = 1.5
+
+Address = tuple[str, int]
+
+
+def datagram(flow: Flow) -> bytes:
+    """The flow's VXLAN datagram, less the tag that ends it."""
+    src, dst = ipaddress.ip_address(flow.src), ipaddress.ip_address(flow.dst)
+    if src.version == 4:
+        ip = struct.pack('!BBHIBBH', 0x45, 0, flow.size, 0, 64, 17, 0) + src.packed + dst.packed
+        checksum = 0xffff - sum(struct.unpack('!10H', ip)) % 0xffff
+        ip = ip[:10] + struct.pack('!H', checksum) + ip[12:]
+    else:
+        ip = struct.pack('!IHBB', 6 << 28, flow.size - 40, 17, 64) + src.packed + dst.packed
+    inner = ip + struct.pack('!4H', 9, 9, flow.size - len(ip), 0)
+    ethernet = bytes.fromhex('020000000001' '020000000002' + ('0800' if src.version == 4 else '86dd'))
+    return struct.pack('!II', 8 << 24, 1 << 8) + ethernet + inner.ljust(flow.size - TAG.size, b'\xa5')
+
+
+def generate(index: int, flow: Flow, servers: list[Address], end: float, seed: int) -> tuple[Packets, int]:
+    rng = random.Random(f'{seed}/{index}')
+    out = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
+    head, gap = datagram(flow), flow.size * 8 / flow.bps
+    packets, unsent, due = Packets(), 0, flow.routes[0][0]
+    for (_, carriers), until in zip(flow.routes, [at for at, _ in flow.routes[1:]] + [end]):
+        while due < min(until, end):
+            late = time.time() - due
+            if late < 0:
+                time.sleep(-late)
+            due += rng.expovariate(1 / gap) if flow.poisson else gap
+            if late > TOO_LATE:
+                unsent += 1
+                continue
+            number = len(packets.sent)
+            server = rng.choice(carriers) if flow.poisson else carriers[number % len(carriers)]
+            packets.server.append(server)
+            packets.sent.append(time.time())
+            try:
+                out.sendto(head + TAG.pack(index, number), servers[server])
+            except OSError:
+                unsent += 1
+    return packets, unsent
+
+
+def open_sink(address: Address) -> socket.socket:
+    sink = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
+    sink.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 1 << 28)
+    with contextlib.suppress(PermissionError):
+        sink.setsockopt(socket.SOL_SOCKET, SO_RCVBUFFORCE, 1 << 28)
+    sink.setsockopt(socket.SOL_SOCKET, SO_TIMESTAMPNS, 1)
+    sink.bind(address)
+    sink.settimeout(0.2)
+    return sink
+
+
+def capture(sink: socket.socket, flows: list[Flow], end: float) -> tuple[list[tuple[array, array]], int, int]:
+    """Each flow's sequence numbers and kernel times, the altered datagrams, and the socket's drops."""
+    heads = [datagram(flow) for flow in flows]
+    seen = [(array('I'), array('d')) for _ in flows]
+    altered, at = 0, 0.0
+    while at < end:
+        try:
+            data, stamps, _, _ = sink.recvmsg(2048, 64)
+        except TimeoutError:
+            at = time.time()
+            continue
+        seconds, nanoseconds = TIMESPEC.unpack(stamps[0][2])
+        at = seconds + nanoseconds * 1e-9
+        index, number = TAG.unpack(data[-TAG.size:].rjust(TAG.size))
+        if index < len(heads) and data[:-TAG.size] == heads[index]:
+            seen[index][0].append(number)
+            seen[index][1].append(at)
+        else:
+            altered += 1
+    return seen, altered, struct.unpack('9I', sink.getsockopt(socket.SOL_SOCKET, SO_MEMINFO, 36))[8]
+
+
+def spawn(work: Callable[..., Any], *arguments: Any) -> Connection:
+    reader, writer = multiprocessing.Pipe(duplex=False)
+
+    def child() -> None:
+        gc.disable()
+        with contextlib.suppress(PermissionError):
+            os.nice(-10)
+        writer.send(work(*arguments))
+
+    multiprocessing.get_context('fork').Process(target=child, daemon=True).start()
+    writer.close()
+    return reader
+
+
+class Traffic:
+    def __init__(self, record: Record, sink: socket.socket, servers: list[Address], seed: int) -> None:
+        self.record = record
+        self.sink = spawn(capture, sink, record.flows, record.end + DRAIN)
+        self.generators = [spawn(generate, index, flow, servers, record.end, seed)
+                           for index, flow in enumerate(record.flows)]
+
+    def finish(self) -> list[Packets]:
+        seen, altered, self.record.overflowed = self.sink.recv()
+        oddities = Counter(altered=altered)
+        result = []
+        for generator, (numbers, times) in zip(self.generators, seen):
+            packets, unsent = generator.recv()
+            self.record.unsent += unsent
+            packets.arrived = array('d', [NEVER]) * len(packets.sent)
+            for number, at in zip(numbers, times):
+                if number >= len(packets.sent):
+                    oddities['never sent'] += 1
+                elif packets.arrived[number] != NEVER:
+                    oddities['duplicated'] += 1
+                else:
+                    packets.arrived[number] = at
+            result.append(packets)
+        self.record.oddities = dict(+oddities)
+        return result

@@ -1,0 +1,53 @@
+"""The groups and the traffic of every run."""
+
+import random
+
+from record import Flow
+
+MBPS = 1_000_000
+OUTSIDE, OUTSIDE6 = '198.51.100.7', '2001:db8:ffff::7'
+ROAMER = '100.64.9.9'
+PROBE = '192.0.2.1'
+
+# name: cap in each direction, mode, members
+GROUPS = {
+    'thin': (10 * MBPS, 'strict', ['100.64.1.0/24']),
+    'thick': (40 * MBPS, 'strict', ['2001:db8:1::/64']),
+    'loose': (10 * MBPS, 'loose', ['100.64.2.1', '2001:db8:2::1']),
+    'left': (10 * MBPS, 'strict', ['100.64.3.1']),
+    'right': (25 * MBPS, 'strict', ['100.64.4.1']),
+    'cut': (20 * MBPS, 'strict', ['100.64.5.1']),
+    'narrow': (10 * MBPS, 'strict', ['100.64.6.1', ROAMER]),
+    'wide': (400_000 * MBPS, 'strict', ['100.64.7.1']),
+}
+
+
+def flows(servers: int, start: float, seconds: float, rng: random.Random) -> list[Flow]:
+    everyone = list(range(servers))
+    spread = [(start, everyone)]
+
+    def moving() -> list[tuple[float, list[int]]]:
+        """Alternates between a few servers and nearly all of the others."""
+        routes, at = [], start
+        while at < start + seconds:
+            order = rng.sample(everyone, servers)
+            few = max(2, servers // 24)
+            for carriers in (order[:few], order[few:] or order):
+                routes.append((at, sorted(carriers)))
+                at += rng.uniform(7, 13)
+        return routes
+
+    loose = moving()
+    return [
+        Flow(OUTSIDE, '100.64.1.77', 1400, 15 * MBPS, True, spread),
+        Flow('100.64.1.78', OUTSIDE, 1400, 12 * MBPS, False, spread),
+        Flow('100.64.1.79', OUTSIDE, 200, 2 * MBPS, True, spread),
+        Flow('2001:db8:1::5', OUTSIDE6, 1400, 56 * MBPS, False, moving()),
+        Flow(OUTSIDE, '100.64.2.1', 1250, 10 * MBPS, True, loose),
+        Flow(OUTSIDE6, '2001:db8:2::1', 1400, 8 * MBPS, False, loose),
+        Flow('100.64.3.1', '100.64.4.1', 1250, 18 * MBPS, False, spread),
+        Flow(OUTSIDE, '100.64.5.1', 1400, 40 * MBPS, True, spread),
+        Flow('100.64.6.1', OUTSIDE, 1400, 12 * MBPS, False, spread),
+        Flow(ROAMER, OUTSIDE, 1400, 12 * MBPS, False, spread),
+        Flow(PROBE, OUTSIDE, 100, 100 * 8 * max(2000, 100 * servers), False, spread),
+    ]
