@@ -6,7 +6,9 @@
 
 namespace tidegate {
 
-std::string to_string(NodeId id) { return fmt::format("{}{}", id.role == Role::kServer ? 's' : 'a', id.index); }
+std::string to_string(NodeId id) {
+  return fmt::format("{}{}", id.role == Role::kServer ? 's' : 'a', id.index);
+}
 
 std::optional<NodeId> parse_node_id(std::string_view text) {
   if (!text.starts_with('s') && !text.starts_with('a')) return std::nullopt;

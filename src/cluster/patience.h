@@ -9,7 +9,7 @@ namespace tidegate {
 
 // Polls `done` until it holds or `patience` has run out, and says whether it held.
 template <typename Condition>
-bool wait_until(Duration patience, Condition done) {
+bool wait_until(Duration patience, const Condition& done) {
   const Instant start = local_now();
   while (!done()) {
     const Duration waited = local_now() - start;
