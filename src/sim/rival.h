@@ -16,8 +16,9 @@ struct Rival {
 
   Duration depth = 300ms;   // Of a bucket, at its rate. It holds two of the cap's largest packets at least.
   Duration memory = 300ms;  // Demand is averaged over about this long, and at least over one interval.
-  double headroom =
-      1.5;  // A server is given up to this many times its demand, before the rest is split evenly.
+
+  // A server is given up to this many times its demand, before the rest is split evenly.
+  double headroom = 3;
 };
 
 // Plays the scenario's own packets through the rival. It models servers going down and coming back, and cap
