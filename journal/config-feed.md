@@ -25,13 +25,16 @@ With 96 servers and three allocators on one 32-core machine, carrying no packets
 | From the acknowledgement until a random server's metrics show the version, 400 changes | p50 0.9 ms, p99 18.1, worst 18.8 | 39 | just after bda1efd |
 | One server, from start to ready; it must wait 1 s in any case | 1.06 s | 22-37 | bda1efd |
 | All 96 at once | 2.4 s | 22-37 | bda1efd |
-| The same | 5.2 s | 101-117 | 464f5c5 |
+| The same | 2.0 s | 25-30 | de66c30 |
+| `tidegate import --wait`, in steps 13 ms apart: the first, then one that replaces every group | 8.3, 7.7 s | 25-30 | de66c30 |
+| All 96 at once, starved of CPU | 5.2 s | 101-117 | 464f5c5 |
 | Peak memory of an allocator: first import, then one that replaces every group | 143, 212 MiB | | bda1efd |
 | The same for a server, hash tables only | 36, 56 MiB | | bda1efd |
 | The same with arrays for full /16s | 43, 64 MiB | | bdc7d8a |
 
-No lease was lost during two imports at a load of 22-37. At 70 and above, many were. Each server then ran for 0.58 s
+No lease was lost during four imports at a load of 22-37. At 70 and above, many were. Each server then ran for 0.58 s
 and waited 2.9-4.8 s for a core. Huge pages were the first suspect, but turning them off changed nothing beyond the noise.
+Most losses came when every server moved its /16s to arrays at the same time; 96 then want about 15 cores.
 
 ## Imports
 

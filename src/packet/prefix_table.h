@@ -57,6 +57,11 @@ class PrefixTable {
       const auto level = static_cast<unsigned>(std::countr_zero(levels));
       Table& table = tables_[level != 0];
       for (Key offset = 0; offset <= range.host_mask(); offset += Key{1} << (level * kStride)) {
+        constexpr Key kLookAhead = 16;
+        for (const Bucket* bucket :
+             table.places(block_key(first + offset + (kLookAhead << (level * kStride)), level))) {
+          __builtin_prefetch(bucket);
+        }
         const Key key = block_key(first + offset, level);
         const GroupId group = table.find(key, table.places(key));
         if (group == kNoGroup) continue;
