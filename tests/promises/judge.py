@@ -228,12 +228,14 @@ class Judge:
 
     def check_order(self) -> None:
         for flow, packets in zip(self.record.flows, self.packets):
-            latest = [0.0] * self.record.servers
+            latest, early = [0.0] * self.record.servers, []
             for server, arrived in zip(packets.server, packets.arrived):
                 if arrived < latest[server]:
-                    self.report('packets', (flow.src, flow.dst), arrived, f'out of order through s{server}')
+                    early.append(arrived)
                 elif arrived != NEVER:
                     latest[server] = arrived
+            if early:
+                self.report('packets', (flow.src, flow.dst), early[0], f'first of {len(early)} out of order')
 
     def check_validity(self) -> None:
         record, verdict = self.record, self.verdict

@@ -15,6 +15,8 @@ class World:
     down: set[str] = field(default_factory=set)
     paused: set[str] = field(default_factory=set)
     starting: set[str] = field(default_factory=set)
+    # Servers that may have had no lease since their start. They forward nothing, and count against K.
+    unleased: set[str] = field(default_factory=set)
     # Replicas on an old or empty disk that have not yet had a whole region to catch up from.
     stale: set[str] = field(default_factory=set)
     lost: set[tuple[str, str]] = field(default_factory=set)
@@ -27,6 +29,7 @@ class World:
         if action in ('start', 'wipe', 'rewind'):
             self.down -= nodes
             self.starting |= {node for node in nodes if node[0] == 's'}
+            self.unleased |= {node for node in nodes if node[0] == 's'}
         if action in ('wipe', 'rewind'):
             self.stale |= {node for node in nodes if node[0] == 'a'}
         if action in ('kill', 'wipe', 'rewind', 'resume'):
@@ -90,7 +93,7 @@ def describe(world: World, record: Record, begin: float, end: float) -> Period:
                    if s not in informed and any(world.hears(s, node) for node in informed)}:
         informed |= more
     cut_off = set(servers) - reaching(world.linked)
-    running = {i for i, name in servers.items() if world.runs(name)}
+    running = {i for i, name in servers.items() if world.runs(name) and name not in world.unleased}
     headless = (len(cut_off) == record.servers and len(running) >= record.servers - record.tolerated_dead
                 and all(world.prompt(servers[a], servers[b]) for a, b in itertools.combinations(running, 2)))
     return Period(begin, end, True, majority, reaching(world.prompt), cut_off,
@@ -111,6 +114,8 @@ def periods(record: Record, first_packet: Callable[[int, float], float]) -> list
         if before.end - at > START_UP and not (world.down or world.paused or world.lost or world.slow):
             world.stale = set()
             before = describe(world, record, at, before.end)
+        if before.majority and before.end - at > START_UP:
+            world.unleased -= {f's{i}' for i in before.reachable}
         world.apply(fault)
         at = max(at, fault.done)
         after = describe(world, record, at, NEVER)
