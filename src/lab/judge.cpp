@@ -68,6 +68,21 @@ std::string conclusion(Outcome outcome, const std::vector<std::string>& invalid)
   return outcome == Outcome::kHeld ? "Every promise held.\n" : "A PROMISE WAS BROKEN.\n";
 }
 
+// For each server that a fault started, the milliseconds until it was ready.
+std::vector<double> server_start_times(const audit::History& history) {
+  std::vector<double> times;
+  for (const audit::ReadyRecord& ready : history.readies) {
+    const auto started_it = [&](const audit::FaultRecord& record) {
+      return record.fault.action == scenario::FaultAction::kStart && record.begun < ready.at &&
+             std::ranges::count(record.fault.target, ready.node) > 0;
+    };
+    const auto start = std::find_if(history.faults.rbegin(), history.faults.rend(), started_it);
+    if (ready.node.role == Role::kServer && start != history.faults.rend())
+      times.push_back(scenario::to_millis(ready.at - start->begun));
+  }
+  return times;
+}
+
 std::string report_json(const scenario::Scenario& scenario, const audit::Report& report,
                         const Evidence& evidence, const std::vector<std::string>& invalid) {
   nlohmann::ordered_json json = {{"valid", invalid.empty()},
@@ -76,6 +91,7 @@ std::string report_json(const scenario::Scenario& scenario, const audit::Report&
                                  {"duration_ms", scenario.duration / 1ms},
                                  {"seed", scenario.seed}};
   json.update(audit::to_json(report));
+  json["server_start_ms"] = server_start_times(evidence.history);
   json["harness"] = {{"started_unix_ms", evidence.started_unix_ns / 1'000'000},
                      {"startup_seconds", evidence.startup_seconds},
                      {"loss", harness_loss(report.totals)},

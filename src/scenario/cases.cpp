@@ -181,6 +181,32 @@ void add_rehashes(Script& script) {
     script.rehash_everything(at);
 }
 
+void add_restart_of_all(Script& script) {
+  script.fault(1s, "kill", server_names(everywhere(script)));
+  script.fault(2s, "start", "all");
+}
+
+// Until 5 s from the end, each group so far has the lowest cap and a packet too large for a server's even
+// share of it every 100 ms, on a half of the servers that changes every 2 s.
+void add_all_busy(Script& script) {
+  constexpr Duration kHop = 2s;
+  const Duration end = script.duration() - 5s;
+  const std::uint32_t half = script.servers() / 2;
+  for (std::uint32_t group = 0; group < script.scenario().groups.size(); ++group) {
+    script.set_cap(group, mbps(1));
+    std::uint32_t side = group;
+    for (Duration start = 1s + 1ms * script.random().below(kHop / 1ms); start < end; start += kHop) {
+      script.offer(group, {.start = start,
+                           .end = std::min(start + kHop, end),
+                           .rate = {120'000},
+                           .bytes = 1500,
+                           .pacing = Pacing::kPoisson,
+                           .servers = server_range(++side % 2 * half, half)});
+    }
+  }
+  add_busy(script, "steady", everywhere(script));
+}
+
 std::vector<Case> list_cases() {
   const auto move = [](Move how) { return [how](Script& script) { add_moves(script, how); }; };
   const auto thin = [](const std::string& name, const std::string& description, const Row& row) {
@@ -213,6 +239,8 @@ std::vector<Case> list_cases() {
       {"machine-failure", "a server falls silent, and its flows move 50 ms later",
        [](Script& script) { add_server_failures(script, Fate::kDead, 50ms); }},
       {"rehash", "every flow moves at once", add_rehashes},
+      {"restart-all", "every server is killed, and all start at once", add_restart_of_all},
+      {"all-busy", "every group sends on all servers and moves, against a 1 Mbps cap", add_all_busy},
       {"leader-kill", "the leader is killed under steady load", add_leader_kills},
       {"changes", "a cap is cut and raised, and a member leaves and returns", add_changes},
       {"everyday-faults", "those changes, while the leader is killed and a server is cut off",

@@ -47,8 +47,8 @@ std::uint32_t Script::add_group(std::string name, Rate cap, Mode mode) {
 }
 
 void Script::offer(std::uint32_t group, Row row, std::size_t which_member) {
-  row.source = outside_address(Family::kIpv4);
   row.destination = member(group, which_member).base;
+  row.source = outside_address(row.destination.family);
   row.end = std::min(row.end, duration());
   if (row.start < row.end && !row.servers.empty()) scenario_->rows.push_back(std::move(row));
 }

@@ -35,6 +35,7 @@ class Script {
   [[nodiscard]] Prefix member(std::uint32_t group, std::size_t which) const {
     return scenario_->groups[group].members[which];
   }
+  void set_cap(std::uint32_t group, Rate cap) { scenario_->groups[group].limits.caps = {cap, cap}; }
 
   // Adds `row`, addressed from outside to one of the group's members.
   void offer(std::uint32_t group, Row row, std::size_t which_member = 0);
