@@ -56,8 +56,14 @@ void Allowance::set_terms(Instant now, const Stance& stance, const Terms& terms,
 
 void Allowance::add_tokens(Instant now, const Tokens& tokens) {
   tokens_.insert(std::ranges::upper_bound(tokens_, tokens.until, {}, &Lot::until),
-                 {tokens.until, tokens.bytes});
+                 {now + tokens.wait, tokens.until, tokens.bytes, tokens.refused_through});
   tokens_paid_at_ = std::max(tokens_paid_at_, now + tokens.debt);
+}
+
+Instant Allowance::tokens_change_at(Instant now) const {
+  Instant next = kNever;
+  for (const Lot& lot : tokens_) next = std::min(next, now < lot.from ? lot.from : lot.until);
+  return next;
 }
 
 bool Allowance::expire_tokens(Instant now) {
@@ -88,7 +94,7 @@ Instant Allowance::pay(Instant now, const Stance& stance, std::uint32_t length) 
   }
   Instant until = kNever;
   for (Lot& lot : tokens_) {
-    if (lot.until <= now || length == 0) continue;
+    if (now < lot.from || lot.until <= now || length == 0) continue;
     const std::uint32_t part = std::min(length, lot.bytes);
     lot.bytes -= part;
     length -= part;
@@ -123,7 +129,7 @@ bool Allowance::at_rest(Instant now) const {
 
 bool Allowance::has_tokens(Instant now, const Stance& stance, std::uint32_t length) const {
   std::uint64_t bytes = 0;
-  for (const Lot& lot : tokens_) bytes += now < lot.until ? lot.bytes : 0;
+  for (const Lot& lot : tokens_) bytes += lot.from <= now && now < lot.until ? lot.bytes : 0;
   return bytes >= length && stance.rung == Rung::kFull;
 }
 

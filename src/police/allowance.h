@@ -42,7 +42,14 @@ class Allowance {
 
   // Returns whether any ran out unused.
   bool expire_tokens(Instant now);
-  [[nodiscard]] Instant tokens_expire_at() const { return tokens_.empty() ? kNever : tokens_.front().until; }
+
+  // The packets that the tokens next in line are not for, and no others will be.
+  [[nodiscard]] HoldSerial refused_through() const {
+    return tokens_.empty() ? 0 : tokens_.front().refused_through;
+  }
+
+  // The next time that tokens become usable or run out.
+  [[nodiscard]] Instant tokens_change_at(Instant now) const;
 
   // When to try a packet again; `now` if it can be paid for now. One that another cap has paced need not be
   // again.
@@ -70,8 +77,10 @@ class Allowance {
 
  private:
   struct Lot {
+    Instant from;
     Instant until;
     std::uint32_t bytes = 0;
+    HoldSerial refused_through = 0;
   };
 
   [[nodiscard]] Duration depth(const Stance& stance, std::uint32_t length) const;

@@ -27,7 +27,10 @@ class DemandWatch {
   Demand report(Instant now, Regime regime);
 
   // Someone else wants this server's share. Traffic has then often just moved, so a shorter silence will do.
-  void suspect_move(Instant now) { suspected_at_ = now; }
+  void suspect_move(Instant now) {
+    suspected_at_ = now;
+    estimator_.expect_fall(now);
+  }
 
   void rescale(double factor) { estimator_.rescale(factor); }
 

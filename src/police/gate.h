@@ -29,7 +29,6 @@ struct Gate {
   std::uint32_t queued_bytes = 0;  // Of the waiters that are not stale.
   std::uint32_t queued_packets = 0;
   HoldSerial asked_through = 0;  // Tokens have been asked for packets up to this one.
-  HoldSerial refused_through = 0;
   std::uint32_t late_bytes = 0;
 
   Instant wake_at = kNever;  // The one timer that counts; others for this gate are stale.

@@ -25,14 +25,18 @@ std::optional<Ticket> HoldPool::add(Instant now, const Caps& caps, std::uint32_t
   free_.pop_back();
   HeldPacket& packet = slots_[ticket];
   packet = {.caps = caps, .arrived = now, .serial = ++last_serial_, .length = length, .ghost = ghost};
-  if (caps.size() == 2)
-    packet.follows = std::exchange(newest_between_[{caps[0], caps[1]}], {ticket, packet.serial});
+  if (caps.size() == 2) {
+    const Waiter self{ticket, packet.serial};
+    packet.follows = std::exchange(newest_between_[{caps[0], caps[1]}], self);
+    if (find(packet.follows) != nullptr) slots_[packet.follows.ticket].precedes = self;
+  }
   bytes_ += length;
   return ticket;
 }
 
-void HoldPool::enqueue(Ticket ticket, Gate& gate) {
+void HoldPool::enqueue(Ticket ticket, Gate& gate, bool in_burst) {
   HeldPacket& packet = slots_[ticket];
+  packet.in_burst = in_burst;
   packet.queued_at.push_back(&gate);
   gate.queue.push_back({ticket, packet.serial, ++last_serial_});
   gate.queued_bytes += packet.length;
@@ -55,9 +59,15 @@ void HoldPool::remove(Ticket ticket) {
     --gate->queued_packets;
   }
   if (packet.caps.size() == 2) {
-    const auto newest = newest_between_.find({packet.caps[0], packet.caps[1]});
-    if (newest != newest_between_.end() && newest->second.serial == packet.serial)
-      newest_between_.erase(newest);
+    const bool is_first = find(packet.follows) == nullptr;
+    if (!is_first) slots_[packet.follows.ticket].precedes = packet.precedes;
+    if (find(packet.precedes) != nullptr) {
+      slots_[packet.precedes.ticket].follows = packet.follows;
+    } else if (is_first) {
+      newest_between_.erase({packet.caps[0], packet.caps[1]});
+    } else {
+      newest_between_[{packet.caps[0], packet.caps[1]}] = packet.follows;
+    }
   }
   bytes_ -= packet.length;
   packet.serial = 0;

@@ -29,9 +29,11 @@ struct HeldPacket {
   Instant arrived;
   HoldSerial serial = 0;  // 0 in a free slot.
   Waiter follows;         // With two caps: the packet before it between the same two, which must leave first.
+  Waiter precedes;        // And the one after it.
   Prepayment prepaid;
   std::uint32_t length = 0;
-  bool ghost = false;  // Stands for a packet of a shadow group, which has gone on already.
+  bool in_burst = false;  // Came with more than the whole cap could send in the time.
+  bool ghost = false;     // Stands for a packet of a shadow group, which has gone on already.
 };
 
 // The packets that a server holds, within fixed bounds.
@@ -40,7 +42,7 @@ class HoldPool {
   // Nothing if there is no room. A packet that would join a long queue must leave some for short ones.
   [[nodiscard]] std::optional<Ticket> add(Instant now, const Caps& caps, std::uint32_t length, bool ghost,
                                           std::uint32_t queue_length);
-  void enqueue(Ticket ticket, Gate& gate);
+  void enqueue(Ticket ticket, Gate& gate, bool in_burst);
 
   // Takes the packet at `position` out of this gate's queue alone.
   void prepay(Gate& gate, std::uint32_t position, Prepayment prepayment);

@@ -24,7 +24,7 @@ constexpr std::int64_t kLogSlotNs = Duration{500us}.count();
 
 void Meter::raise(Instant now, Share share, Instant since, Instant held_until) {
   check(share > share_, "a raise adds to the share");
-  const Instant start = std::max({now, since, raised_at_});
+  const Instant start = std::max({now, since, raised_at_, spent_until_});
   if (paid_until_ > start) {
     // The larger share pays the debt sooner, but only if it is held for that long.
     const Instant sooner = start + Duration{scale_up((paid_until_ - start).count(), share_, share)};
@@ -53,11 +53,16 @@ void Meter::cut(Share share) {
 }
 
 Area Meter::unspent(Instant now) {
-  const Instant start = now - kWindow;
-  forget_before(start);
-  Area worth = area(share_, kWindow);
-  for (const Raise& raise : raises_) worth -= area(raise.amount, std::min(raise.since, now) - start);
-  return worth - spent_;
+  forget_before(now - kWindow);
+  return unspent_at(now);
+}
+
+Area Meter::unspent_at(Instant time) const {
+  const Instant start = time - kWindow;
+  Area left = area(share_, kWindow) - spent_;
+  for (const Raise& raise : raises_) left -= area(raise.amount, std::clamp(raise.since, start, time) - start);
+  for (std::uint32_t i = 0; i < log_.size() && log_[i].at <= start; ++i) left += log_[i].cost;
+  return left;
 }
 
 Duration Meter::idle(Instant now, Instant busy_until) {
@@ -97,6 +102,7 @@ void Meter::spend(Instant at, Area cost) {
 }
 
 void Meter::spend_again(Instant at, Area cost) {
+  spent_until_ = std::max(spent_until_, at);
   spent_ += cost;
   if (!log_.empty() && same_slot(log_.back().at, at)) {
     log_.back() = {std::max(log_.back().at, at), log_.back().cost + cost};

@@ -34,6 +34,9 @@ class Meter {
   // What the guard allows now.
   [[nodiscard]] Area unspent(Instant now);
 
+  // What the guard will allow at a later time, if nothing more is spent.
+  [[nodiscard]] Area unspent_at(Instant time) const;
+
   // For how long the share has lain unused since `busy_until`, if that shows in the window as a whole. A
   // meter that its guard holds back is out of debt now and then, and loses nothing by it.
   [[nodiscard]] Duration idle(Instant now, Instant busy_until);
@@ -68,9 +71,11 @@ class Meter {
 
   Share share_ = 0;
   Instant paid_until_ = kLongAgo;
-  Instant raised_at_ = kLongAgo;          // The latest start of a raise. Debt before it stays as it is.
-  Area spent_ = 0;                        // The sum of `log_`.
-  Ring<Spending> log_;                    // The trailing window, oldest first.
+  Instant raised_at_ = kLongAgo;  // The latest start of a raise. Debt before it stays as it is.
+  Instant spent_until_ =
+      kLongAgo;         // The latest spending, which for tokens lies ahead. No raise hastens that.
+  Area spent_ = 0;      // The sum of `log_`.
+  Ring<Spending> log_;  // The trailing window, oldest first.
   absl::InlinedVector<Raise, 2> raises_;  // Parts of the share that have been held for less than a window.
 };
 

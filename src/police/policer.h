@@ -99,7 +99,7 @@ class Policer {
                               bool ghost);
   void count_demand(Instant now, const Caps& caps, std::uint32_t length);
   void join_queue(Instant now, Gate& gate, Ticket ticket);
-  void count_drop(Instant now, Gate& refuser, std::uint32_t length, bool no_room) const;
+  void count_drop(Instant now, Gate& refuser, std::uint32_t length, bool burst) const;
   void serve(Instant now, Gate& gate);
   void drop_expired(Instant now, Gate& gate);
   [[nodiscard]] Instant forward_paid(Instant now, Gate& gate);

@@ -60,7 +60,6 @@ Instant Policer::set_terms(Instant now, CapId cap, const Terms& terms, Instant s
 void Policer::add_tokens(Instant now, CapId cap, const Tokens& tokens) {
   keep_up(now);
   Gate& gate = gates_.open(now, cap);
-  gate.refused_through = std::max(gate.refused_through, tokens.refused_through);
   gate.load = tokens.load;
   gate.allowance.add_tokens(now, tokens);
   wake(gate, now);
@@ -81,7 +80,7 @@ std::vector<Holding> Policer::meet_owner(Instant now) {
     terms.overdraft = 0;
     gate.allowance.set_terms(now, gates_.stance(), terms, now);
     gate.allowance.void_tokens();
-    gate.asked_through = gate.refused_through;
+    gate.asked_through = 0;
     if (gate.queued_packets > 0) wake(gate, now);
 
     Holding holding = gate.allowance.holding(now);

@@ -14,6 +14,9 @@ constexpr std::uint32_t kMaxSkipped = 256;
 constexpr float kPassMargin = 1.4F;
 constexpr float kCouplingMemory = 1.0F / 16;
 
+// A queue that holds this much more than the whole cap could have sent meanwhile is a burst.
+constexpr Duration kBurstSpan = 20ms;
+
 // Timers are rounded up to this, so that a server with many queues wakes for several at once.
 constexpr Duration kTimerGrain = 500us;
 
@@ -62,7 +65,11 @@ void Policer::count_demand(Instant now, const Caps& caps, std::uint32_t length) 
 }
 
 void Policer::join_queue(Instant now, Gate& gate, Ticket ticket) {
-  held_.enqueue(ticket, gate);
+  const HeldPacket* first = held_.first(gate);
+  const Duration span = first == nullptr ? 0s : now - first->arrived;
+  held_.enqueue(
+      ticket, gate,
+      gate.queued_bytes > bytes_per_second(kWholeCap, gate.allowance.cap()) * to_seconds(span + kBurstSpan));
   if (gate.queued_packets == 1 || gate.skipping) {
     wake(gate, now);
   } else {
@@ -71,10 +78,11 @@ void Policer::join_queue(Instant now, Gate& gate, Ticket ticket) {
 }
 
 // Only the cap that refuses a packet counts it: the other was neither charged for it nor short.
-void Policer::count_drop(Instant now, Gate& refuser, std::uint32_t length, bool no_room) const {
+void Policer::count_drop(Instant now, Gate& refuser, std::uint32_t length, bool burst) const {
   refuser.regret.dropped(now);
-  DropCause cause = no_room ? DropCause::kBurst : DropCause::kSliceLag;
-  if (refuser.full()) cause = DropCause::kOverCap;
+  DropCause cause = burst ? DropCause::kBurst : DropCause::kSliceLag;
+  if (refuser.full() && (!burst || refuser.allowance.terms().patience < kLongestHold))
+    cause = DropCause::kOverCap;
   if (gates_.stance().rung != Rung::kFull) cause = DropCause::kNoLease;
   refuser.dropped_bytes[static_cast<std::size_t>(cause)] += length;
 }
@@ -83,8 +91,8 @@ void Policer::serve(Instant now, Gate& gate) {
   drop_expired(now, gate);
   const Instant ready = forward_paid(now, gate);
   if (const HeldPacket* first = held_.first(gate)) {
-    const Instant next =
-        std::min({ready, std::max(now, expiry(now, gate, *first)) + 1us, gate.allowance.tokens_expire_at()});
+    const Instant next = std::min(
+        {ready, std::max(now, expiry(now, gate, *first)) + 1us, gate.allowance.tokens_change_at(now)});
     wake(gate, next + (kTimerGrain - next.time_since_epoch() % kTimerGrain) % kTimerGrain);
   }
   queue_ask(now, gate);
@@ -101,13 +109,13 @@ void Policer::serve(Instant now, Gate& gate) {
 
 void Policer::drop_expired(Instant now, Gate& gate) {
   // Tokens that ran out unused were for packets that may still be waiting.
-  if (gate.allowance.expire_tokens(now) && !gate.full()) gate.asked_through = gate.refused_through;
+  if (gate.allowance.expire_tokens(now) && !gate.full()) gate.asked_through = 0;
   while (const HeldPacket* packet = held_.first(gate)) {
-    if (now <= expiry(now, gate, *packet) && gate.queue.front().place > gate.refused_through) break;
+    if (now <= expiry(now, gate, *packet)) break;
     Gate* refuser = &gate;
     if (packet->queued_at.size() > 1 && !gate.full())
       refuser = packet->queued_at[packet->queued_at[0] == &gate ? 1 : 0];
-    count_drop(now, *refuser, packet->length, false);
+    count_drop(now, *refuser, packet->length, packet->in_burst);
     end_hold(now, gate, gate.queue.front(), Verdict::kDrop);
   }
 }
@@ -119,6 +127,11 @@ Instant Policer::forward_paid(Instant now, Gate& gate) {
     const Waiter waiter = gate.queue[i];
     const HeldPacket* packet = held_.find(waiter);
     if (packet == nullptr) continue;
+    if (waiter.place <= gate.allowance.refused_through()) {
+      count_drop(now, gate, packet->length, packet->in_burst);
+      end_hold(now, gate, waiter, Verdict::kDrop);
+      continue;
+    }
     if (const Instant ready =
             gate.allowance.ready_at(now, gates_.stance(), packet->length, !is_prepaid(now, *packet));
         ready > now)
@@ -157,7 +170,7 @@ bool Policer::pay_other_gate(Instant now, const Gate& gate, Waiter waiter) {
     return true;
   }
   if (stale || packet.prepaid.until != kLongAgo) {
-    count_drop(now, other, packet.length, false);
+    count_drop(now, other, packet.length, packet.in_burst);
     end_hold(now, gate, waiter, Verdict::kDrop);
   } else if (!queued) {
     join_queue(now, other, waiter.ticket);

@@ -55,6 +55,7 @@ struct Ask {
 // The answer to one or more asks.
 struct Tokens {
   std::uint32_t bytes = 0;
+  Duration wait{};                 // Not to be used sooner.
   Instant until;                   // On the server's clock.
   Duration debt{};                 // For how long the owner is paying for them, which a new owner must know.
   float load = 0;                  // As in Terms.

@@ -103,6 +103,7 @@ class Account {
   Instant overloaded_since_ = kNever;  // Demand has been at the cap since then, but for brief dips.
   Instant dip_since_ = kNever;
   Instant unfair_since_ = kNever;
+  double fair_load_ = 0;  // Demand when the shares last matched it.
   Instant probed_at_ = kLongAgo;
   Instant overdraft_until_ = kLongAgo;  // The end of the present or last episode.
 

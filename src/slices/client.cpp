@@ -152,9 +152,10 @@ void SliceClient::apply(Instant now, const wire::SliceBatch& batch) {
   }
   for (const wire::SliceTokens& tokens : batch.tokens()) {
     if (!is_cap(tokens.cap())) continue;
-    policer_.add_tokens(now, tokens.cap(),
-                        {tokens.bytes(), decode_instant(tokens.until_us()), micros(tokens.debt_us()),
-                         decode_load(tokens.load_tenths()), tokens.refused_through()});
+    policer_.add_tokens(
+        now, tokens.cap(),
+        {tokens.bytes(), micros(tokens.wait_us()), decode_instant(tokens.until_us()),
+         micros(tokens.debt_us()), decode_load(tokens.load_tenths()), tokens.refused_through()});
   }
 }
 

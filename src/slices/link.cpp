@@ -15,6 +15,9 @@ constexpr Duration kAcknowledgementDelay = 30ms;
 constexpr auto kFrameGap = from_seconds(0.030);
 constexpr Duration kFrameBurst = 300ms;
 
+// A gap that stays open this long is a loss, and is reported at once.
+constexpr Duration kReorderWait = 4ms;
+
 constexpr std::size_t kMaxRepeatedFrames = 8;
 
 // For this long after a loss, every frame is sent twice: a repeat comes too late for waiting packets.
@@ -85,7 +88,7 @@ void Link::receive(Instant now, const wire::SliceFrame& frame, Deliver deliver) 
   acknowledge_at_ = std::min(acknowledge_at_, frame.repeated() ? now : now + kAcknowledgementDelay);
   if (frame.sequence() <= delivered_ || frame.sequence() > delivered_ + kWindowFrames) return;
   if (frame.sequence() > delivered_ + 1) {
-    if (early_.empty()) acknowledge_at_ = now;
+    acknowledge_at_ = std::min(acknowledge_at_, now + kReorderWait);
     const auto [kept, is_new] = early_.try_emplace(frame.sequence(), frame.batch());
     // Tokens would expire waiting for their turn, and need none.
     if (is_new && kept->second.tokens_size() > 0) {

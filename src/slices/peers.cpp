@@ -36,6 +36,7 @@ void Peers::give_tokens(std::uint16_t server, CapId cap, const Tokens& tokens) {
   entry.set_cap(cap);
   entry.set_bytes(tokens.bytes);
   entry.set_until_us(to_micros(by_index_[server].no_later_than(tokens.until)));
+  if (tokens.wait > 0s) entry.set_wait_us(static_cast<std::uint32_t>(to_micros(at_least(tokens.wait))));
   entry.set_debt_us(static_cast<std::uint32_t>(to_micros(at_least(tokens.debt))));
   entry.set_load_tenths(encode_load(tokens.load));
   entry.set_refused_through(tokens.refused_through);

@@ -70,7 +70,7 @@ double divide(std::span<Claim> claims, Pressure pressure, double budget, Regime 
   return 0;
 }
 
-double fewest_lumps(int level) { return level == 0 ? 0 : 30 / (1 << (kTopThinLevel - level)); }
+double fewest_lumps(int level) { return level == 0 ? 0 : 45 / (1 << (kTopThinLevel - level)); }
 
 ThinMargins thin_margins(std::span<const Claim> claims) {
   ThinMargins margins{};
@@ -85,7 +85,7 @@ ThinMargins thin_margins(std::span<const Claim> claims) {
 int thin_level(const ThinMargins& margins, double spare) {
   double sum = margins.back();
   int level = kTopThinLevel;
-  for (; level > 0 && (sum += margins.at(level - 1)) * 0.45 <= spare; --level) {
+  for (; level > 0 && (sum += margins.at(level - 1)) * 0.3 <= spare; --level) {
   }
   return level;
 }

@@ -282,6 +282,7 @@ class Account::Rebalance {
         claims_, [](const Claim& claim) { return claim.held < claim.low || claim.held > claim.high; });
     Instant& since = account_.unfair_since_;
     if (fair) since = kNever;
+    if (fair) account_.fair_load_ = pressure_.demand;
     if (fair || now_ >= since + kUnfairnessProof) return !fair;
     since = std::min(since, now_);
     wake_at(since + kUnfairnessProof);
@@ -320,6 +321,12 @@ class Account::Rebalance {
         !fairness && std::min(missing, starved) > kProbeWorth && now_ >= account_.probed_at_ + kProbeGap;
     if (!probing_) return;
     account_.probed_at_ = now_;
+    // A cap that was only just full can catch up on what waits through a move.
+    if (account_.fair_load_ < 1.03) {
+      account_.overloaded_since_ = now_;
+      overloaded_ = false;
+      wake_at(now_ + kOverloadProof);
+    }
     if (account_.desk_) account_.desk_->demand().suspect_move(now_);
     if (account_.desk_) wake_at(std::max(now_ + 1ms, account_.desk_->demand().silence_due(account_.regime_)));
   }

@@ -6,7 +6,13 @@ namespace tidegate {
 namespace {
 
 constexpr std::uint32_t kMaxWaiting = 4096;
-constexpr Duration kRetry = 5ms;
+constexpr Duration kRetry = 4ms;
+
+// A packet's turn is booked up to this far ahead, so that one message answers all that a server has asked.
+constexpr auto kBookAhead = from_seconds(0.06);
+
+// Packets whose turns are this close share their tokens.
+constexpr Duration kSharedTurn = 1500us;
 
 // How far ahead of its share the desk may run.
 constexpr auto kFullDepth = from_seconds(0.008);
@@ -80,29 +86,42 @@ Instant TokenDesk::serve(Instant now, Ring<Waiting>& queue, Duration depth, CapI
     if (tokens.bytes > 0) peers.give_tokens(receiver, id, std::exchange(tokens, {}));
   };
 
+  // Tokens pay for a server's oldest packets, so the rest of an ask goes the way of its first refused packet.
+  bool refusing = false;
   Instant next = kNever;
   for (; !queue.empty(); queue.pop_front()) {
     const Waiting& packet = queue.front();
     const Peer& peer = peers[packet.server];
     const Instant give_up_at =
         std::min(packet.useless_at, packet.asked_at + manner.patience + regret_.extra(now));
-    if (peer.answering() && peer.prompt() && peer.session == packet.session && now <= give_up_at) {
-      const Area cost = packet.length * area_per_byte(cap);
-      const Instant used_by = now + token_life(peer, packet.paired, manner.load > 0);
-      if (const Instant ready = ready_at(now, cost, used_by, depth, peers); ready > now) {
-        next = std::min(ready, give_up_at + 1us);
-        break;
-      }
-      meter_.spend(used_by, cost);
-      paced_until_ = std::max(paced_until_, now) + Duration{cost / share()};
-      if (packet.server != receiver) hand_over();
+    const bool wanted =
+        !refusing && peer.answering() && peer.prompt() && peer.session == packet.session && now <= give_up_at;
+    const Area cost = packet.length * area_per_byte(cap);
+    const Duration life = wanted ? token_life(peer, packet.paired, manner.load > 0) : 0s;
+    const Instant turn = wanted ? next_turn(now, cost, life, depth, peers) : kNever;
+    if (turn <= std::min(give_up_at, now + kBookAhead)) {
+      meter_.spend(turn + life, cost);
+      paced_until_ = std::max(paced_until_, turn) + Duration{cost / share()};
+      const Instant until = turn + life - at_least(kTokenSendTime);
+      if (packet.server != receiver || until > tokens.until + kSharedTurn) hand_over();
       receiver = packet.server;
       const auto refused = refused_.find(receiver);
-      const bool known = refused != refused_.end() && refused->second.first == peer.session;
-      tokens = {tokens.bytes + packet.length, used_by - at_least(kTokenSendTime), meter_.paid_until() - now,
-                manner.load, known ? refused->second.second : 0};
+      tokens = {.bytes = tokens.bytes + packet.length,
+                .wait = turn - now,
+                .until = tokens.bytes > 0 ? std::min(tokens.until, until) : until,
+                .debt = meter_.paid_until() - now,
+                .load = manner.load,
+                .refused_through = refused != refused_.end() && refused->second.first == peer.session
+                                       ? refused->second.second
+                                       : 0};
+    } else if (wanted && (turn <= give_up_at || manner.patience == kLongestHold || turn == kNever)) {
+      next = std::min(turn == kNever ? now + kRetry : std::max(turn - kBookAhead / 2, now + kRetry),
+                      give_up_at + 1us);
+      break;
     } else {
+      hand_over();
       regret_.dropped(now);
+      refusing = &queue == &waiting_ && packet.ends_ask == 0;
       if (packet.ends_ask != 0) refused_[packet.server] = {packet.session, packet.ends_ask};
     }
     waiting_bytes_ -= packet.length;
@@ -111,12 +130,13 @@ Instant TokenDesk::serve(Instant now, Ring<Waiting>& queue, Duration depth, CapI
   return next;
 }
 
-Instant TokenDesk::ready_at(Instant now, Area cost, Instant used_by, Duration depth, const Peers& peers) {
+// The first time at which tokens for `cost` may be used; kNever if that is not in sight.
+Instant TokenDesk::next_turn(Instant now, Area cost, Duration life, Duration depth, const Peers& peers) {
   if (share() == 0) return kNever;
-  // Coming back a little later lets one message answer several packets.
-  if (paced_until_ - depth > now) return paced_until_ - depth + 3ms;
-  if (meter_.payable(used_by, horizon(now, peers)) < cost) return now + kRetry;
-  return meter_.guard_opens(now, cost);
+  const Instant turn = std::max({now, paced_until_ - depth, meter_.guard_opens(now, cost)});
+  if (turn > now + kBookAhead) return turn;
+  return meter_.unspent_at(turn) >= cost && meter_.payable(turn + life, horizon(now, peers)) >= cost ? turn
+                                                                                                     : kNever;
 }
 
 }  // namespace tidegate

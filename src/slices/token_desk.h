@@ -57,7 +57,7 @@ class TokenDesk {
 
   Instant serve(Instant now, Ring<Waiting>& queue, Duration depth, CapId id, Rate cap, const Manner& manner,
                 Peers& peers);
-  [[nodiscard]] Instant ready_at(Instant now, Area cost, Instant used_by, Duration depth, const Peers& peers);
+  [[nodiscard]] Instant next_turn(Instant now, Area cost, Duration life, Duration depth, const Peers& peers);
 
   Meter meter_;
   Instant paced_until_ =

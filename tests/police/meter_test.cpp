@@ -54,9 +54,11 @@ TEST(Meter, NoWindowPassesTheAreaOwned) {
         }
       }
       const Area cost = between(1, area(kWholeCap, 5ms));
-      if (std::min(meter.unspent(now), meter.payable(now, now + 400ms)) >= cost) {
-        meter.spend(now, cost);
-        spent.push_back({now, cost});
+      const Instant at = now + micros(seed % 2 == 0 ? 0 : between(0, 100'000));  // Tokens are spent ahead.
+      if (std::min(meter.unspent_at(at), meter.payable(at, now + 400ms)) >= cost &&
+          (spent.empty() || at >= spent.back().at)) {
+        meter.spend(at, cost);
+        spent.push_back({at, cost});
         total += cost;
       }
     }
