@@ -41,12 +41,19 @@ absl::StatusOr<std::unique_ptr<DataPort>> DataPort::open(const RegionFile::Serve
 }
 
 DataPort::DataPort(Fd inlet, Fd outlet, const Endpoint& next_hop, ServerHost& host)
-    : node_(host.node()),
+    : loop_(host.loop()),
+      node_(host.node()),
       counters_(host.counters()),
       inlet_(std::move(inlet)),
       outlet_(std::move(outlet)),
       batch_(kBatchSize, kLongestDatagram),
-      sender_(outlet_ ? outlet_ : inlet_, next_hop) {}
+      sender_(outlet_ ? outlet_ : inlet_, next_hop) {
+  watch();
+}
+
+void DataPort::watch() {
+  loop_.watch(inlet_, EventLoop::Lane::kUrgent, [this] { serve(); });
+}
 
 void DataPort::serve() {
   Instant turn_end = kNever;
@@ -59,6 +66,14 @@ void DataPort::serve() {
     admit(now);
     send();
   } while (batch_.was_full() && now < turn_end);
+
+  if (backlogged_ == batch_.was_full()) return;
+  backlogged_ = batch_.was_full();
+  if (backlogged_) {
+    loop_.forget(inlet_);
+  } else {
+    watch();
+  }
 }
 
 void DataPort::send_released() {

@@ -22,7 +22,9 @@ class DataPort {
                                                                       PortUse use, ServerHost& host);
   DataPort(Fd inlet, Fd outlet, const Endpoint& next_hop, ServerHost& host);
 
-  [[nodiscard]] const Fd& socket() const { return inlet_; }
+  // The host's loop calls serve() unless the port is backlogged. Then the caller must, in every round: a
+  // socket that epoll watches takes a contended lock for each packet in and out.
+  [[nodiscard]] bool backlogged() const { return backlogged_; }
 
   // Handles what is waiting in the socket, for one turn at most. A packet is policed as of when it is read,
   // however long ago it arrived.
@@ -32,18 +34,21 @@ class DataPort {
   void send_released();
 
  private:
+  void watch();
   void parse(std::span<const std::string_view> datagrams);
   void admit(Instant now);
   void hold(Ticket ticket, std::string_view datagram);
   void release(Instant now);
   void send();
 
+  EventLoop& loop_;
   ServerNode& node_;
   NodeCounters& counters_;
   Fd inlet_;
   Fd outlet_;  // Open only if the inlet cannot reach the next hop.
   DatagramBatch batch_;
   TimelySender sender_;
+  bool backlogged_ = false;
   std::uint32_t overflowed_ = 0;  // The kernel's count when it was last read.
 
   std::vector<std::string> held_;  // By ticket. Empty if there was no room to keep the packet.

@@ -13,11 +13,11 @@ absl::Status run_server(const RegionFile& file, NodeId self) {
   Process process(host.loop(), self);
   TIDEGATE_TRY(host.start(file, process.faults()));
   TIDEGATE_ASSIGN(const auto data, DataPort::open(*file.server(self), port_use(process.faults()), host));
-  host.loop().watch(data->socket(), EventLoop::Lane::kUrgent, [&data] { data->serve(); });
 
   while (!host.has_left()) {
     if (process.stop_requested()) host.leave();
-    host.serve(kNever);
+    if (data->backlogged()) data->serve();
+    host.serve(data->backlogged() ? kLongAgo : kNever);
     data->send_released();
     host.flush();
     process.publish(host.gauges());
