@@ -129,6 +129,7 @@ void Fleet::apply(scenario::ResolvedFault fault, const std::function<void()>& in
     std::erase_if(fault.target, [&](NodeId seat) { return seat.role == Role::kServer && shut_[seat.index]; });
     if (fault.target.empty()) return in_force();
   }
+  if (fault.action == FaultAction::kStop) resume_paused(fault.target);
   world_.trace("FAULT {}", to_string(fault));
   world_.history.faults.push_back({world_.now(), world_.now(), fault});
   if (of_network) {
@@ -137,6 +138,12 @@ void Fleet::apply(scenario::ResolvedFault fault, const std::function<void()>& in
     for (const NodeId seat : fault.target) apply_to(seat, fault.action);
   }
   await_force(world_.history.faults.size() - 1, in_force);
+}
+
+// A process must wake to stop, and may answer heartbeats meanwhile, so the auditor must know.
+void Fleet::resume_paused(std::vector<NodeId> seats) {
+  std::erase_if(seats, [&](NodeId seat) { return process(seat).state() != ProcessState::kPaused; });
+  apply({.action = FaultAction::kResume, .target = std::move(seats)});
 }
 
 void Fleet::apply_to(NodeId seat, FaultAction action) {

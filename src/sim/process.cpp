@@ -69,7 +69,6 @@ void Process::kill() {
 }
 
 void Process::stop() {
-  resume();
   post([this](Instant now) {
     if (!std::exchange(stopping_, true)) begin_stop(now);
   });
