@@ -1,0 +1,150 @@
+# The simulator
+
+Measured on a 32-core virtual machine that other builds were using. A seed means the same schedule only at one commit.
+
+## Choices
+
+**One process for each seed.** A broken invariant aborts, and in the first run three seeds in four did. With threads,
+that would have ended the run; with a child for each seed it costs one line of output.
+
+**The ledger after every step.** Summing over all servers at each step would cost N times the step. A fraction rises only
+in a step of its own server, so the check keeps an upper bound for each server, and recounts only when the bounds sum to a
+new high. Its limit is the owner's 100.8%, not 100%: the owner hands out part of the promised 1%.
+
+**Speed.** A schedule takes about 0.32 s of CPU (3,000 took 970 s at 7c60619), so 100,000 need about 17 minutes of 32 cores,
+against an aim of 15. The profile is flat. Its top entries were the demand estimator (9%) and the event queue (6%).
+
+**Messages travel as bytes.** That tests the wire format, gives true sizes, and lets the fuzzer damage live messages.
+Random bytes would never name a current ballot or session.
+
+**Rivals.** The polling model was tuned on 10 s of the peak workload (`lab generate --seconds 10 --seed 5`), over bucket
+depth (100 or 300 ms), demand memory (0, 300 or 1,000 ms) and headroom (1.2, 1.5 or 3). Polling every 100 ms lost from 4.0% to
+11.5%, and the best setting is the default. At 7c60619, on the same packets:
+
+| limiter | shortfall | worst strict second |
+| --- | --- | --- |
+| even split | 56.6% | 112.4% |
+| polling every second | 19.0% | 108.3% |
+| polling every 100 ms | 4.04% | 129.5% |
+| tidegate | 0.134% | 100.7% |
+
+## What it found
+
+| fault | effect |
+| --- | --- |
+| a cap was divided by zero demand | the owner aborted, in 298 of 400 seeds (fixed in 157b4eb) |
+| a frozen server sent a packet after its tokens had expired, and could not report it | 101.44% of a strict cap (9e32b85) |
+| a lease rested on answers to different heartbeats | up to 297% of cap ÷ N on a server that never reached a majority at once (2ffb2cf) |
+| a leader acknowledged a change and was cut off, with most servers, before its followers knew the change to be stable | reachable servers lacked it after 2 s, in 2 of 3,000 seeds at 7c60619 |
+| a replica that was behind had no address for a replacement | it never rejoined (dd76720) |
+| snapshot chunks that came early were thrown away | 19 KB took 6.5 s under reordering |
+| a server kept renewing with the owner alone; a slow one won a string of brief leases | shares stranded for 1.7 s; a new owner never began (02ca771) |
+| a leader with 60% loss kept its place | 63% of the cap (15fd17f) |
+| stale demand came back after a silence; the owner kept a dead route; tokens expired while a packet waited for its other cap | from 0% to 84% of the cap |
+
+The breach of the strict cap did not appear in the first several thousand seeds. Rule removal showed that sending a late
+batch went unnoticed, so pauses were made to wait longer for a batch, and to end just as the server is cut off. It then appeared
+within 1,000. The lease fault showed in 1 of 1,000 seeds by luck, and in 151 of 2,000 once a storm aimed at it. Faults that must
+coincide need a storm of their own.
+
+At 7c60619, 150 of 3,000 seeds failed. In 148 it was the 90% floor: 82 with packets between two groups, 25 with trains of
+18 KB or more, and 41 others. The median such second held 85%. The worst held nothing, while a new owner waited for two servers with 60% loss.
+
+## Wrong guesses
+
+These failures lay in the simulator or the auditor.
+
+- The floor was demanded of a replica that could not yet rule out an old disk, and the headless floor of servers that had never
+  had a lease. Both wait by design. `Excuses` now tells the auditor, from the faults in force.
+- The headless floor was scored from the end of the lease. Through its grace a server keeps its own slice, which may be nothing,
+  so 11 of 1,200 seeds failed on a short spell. The grace is now left out.
+- Two moves of one address could overtake each other, and the auditor took them in the order sent. They now go in order.
+- The auditor owed the floor to packets whose other cap was the limit.
+- A paused replica that was told to stop woke and renewed a lease, while the auditor took it for paused.
+
+## Taking out each safety rule
+
+`scripts/remove-rules` applies the edits of `tests/sim/safety_rules.toml` one at a time, and plays seeds in doubling batches
+until a check fails. Since the floor fails with every rule in place, it is left out here. Unmarked rows are from 64d0aa9; those
+marked * were run again at 2443227 or 60dc19e, after the schedules were sharpened.
+
+| rule taken out | caught by (seeds) | seeds played |
+| --- | --- | --- |
+| lease runs from sending * | ledger (2), strict cap (1) | 200 |
+| lease needs a majority * | ledger (17), safe share (14), strict cap (7) | 50 |
+| heartbeat needs a fresh echo | **nothing** | 200 |
+| no renewal on an old configuration * | stale server (7) | 50 |
+| expired lease never resumes | ledger (30), strict cap (22), loose excess (8), recovery (4), changes (2) | 50 |
+| new lease holds nothing * | ledger (22), strict cap (12), changes (1) | 50 |
+| silence lasts a whole lease | ledger (22), strict cap (7), changes (1) | 50 |
+| silence allows for the round trip * | ledger (1) | 400 |
+| silence counts from a replicas start | ledger (3), strict cap (1) | 100 |
+| starting replica waits * | **nothing** that it caused | 800 |
+| starting server waits | ledger (1) | 100 |
+| clocks may drift | safe share (9), strict cap (7), changes (3) | 50 |
+| cut is free only once confirmed | ledger (50), strict cap (33), changes (3) | 50 |
+| replica refuses an older ballot * | **nothing** | 800 |
+| server ignores an older ballot * | ledger (1) | 400 |
+| frames apply in order | ledger (23), strict cap (10), changes (2) | 50 |
+| new owner waits for every server | ledger (27), strict cap (3) | 50 |
+| new owner waits for the grace | ledger (7), strict cap (2) | 50 |
+| overdrafts end * | loose excess (1) | 1200 |
+| grace is charged | ledger (19), strict cap (7), changes (1) | 50 |
+| grace is at most the even share | ledger (32), safe share (23), strict cap (5), changes (1) | 50 |
+| alone rate is charged | ledger (17), strict cap (5) | 50 |
+| alone server drops unknown addresses | **nothing** | 200 |
+| large slice needs vouches | ledger (15) | 50 |
+| vouches number k plus one | ledger (2) | 100 |
+| pledges number n less k | ledger (7), strict cap (2) | 50 |
+| no vouch during a pledge | ledger (17) | 50 |
+| no pledge during a vouch | ledger (1) | 50 |
+| pledge needs the pledgers configuration * | stale server (9) | 50 |
+| joining server waits | ledger (1) | 50 |
+| leaving server confirms | ledger (2) | 100 |
+| pledges count within one roster * | **nothing** | 800 |
+| replica change needs both majorities * | **nothing** | 800 |
+| restarted replica catches up first | linearizability (4), replica failure (2), recovery (1), crash (1), changes (1) | 50 |
+| witnesses or all replicas before acknowledging | changes (2), replica failure (1), recovery (1) | 200 |
+| read confirms the leader | linearizability (1) | 50 |
+| read waits for its index | linearizability (16), changes (1) | 50 |
+| retry is applied once | linearizability (39), changes (5), strict cap (1) | 50 |
+| guard on the trailing second | strict cap (45), safe share (16), changes (9) | 50 |
+| raise brings no savings | strict cap (38), changes (5) | 50 |
+| debt ends within the tenure * | strict cap (1) | 50 |
+| cut waits for the debt | strict cap (28) | 50 |
+| cut scales the past | strict cap (41), changes (7) | 50 |
+| late batch is cancelled * | safe share (1) | 50 |
+| late batch is accounted for * | strict cap (1) | 50 |
+
+The first pass missed the two rules against a stale configuration, because packets show a change only where traffic
+presses on it. That led to the check of every server's version, which caught both within 50 seeds, and found the fault in the
+acknowledgement rule. A rule that was caught in a single seed is weak evidence: the one such failure that was traced, under "starting replica waits", was
+that fault and not the missing rule.
+
+The six that nothing caught:
+
+| rule | likely reason | does a unit test fail without it? |
+| --- | --- | --- |
+| heartbeat needs a fresh echo | a server that hears nothing stops asking by itself | yes |
+| starting replica waits; replica refuses an older ballot | a deposed Raft leader also resigns as owner, so two owners hardly ever overlap | yes, for each |
+| replica change needs both majorities | majorities of two lists that differ by one replica meet anyway | yes |
+| pledges count within one roster | a pledge also needs the pledger's configuration, which holds the roster | no: it is untested, and may be needless |
+| alone server drops unknown addresses | the promises count an unreachable server's packets under the membership that it knew | not tried |
+
+## Fuzzing the parsers
+
+At 64d0aa9, with the address and undefined-behaviour sanitizers, no target failed. The runs were short, and at the lowest priority.
+
+| target | seconds | inputs |
+| --- | --- | --- |
+| `vxlan` | 40 | 17,127,536 |
+| `frame` | 40 | 694,246 |
+| `words` | 40 | 260,452 |
+| `node_files` | 40 | 142,384 |
+| `api_body` | 40 | 142,224 |
+| `config_state` | 240 | 934,532 |
+| `groups_csv` | 240 | 63,094 |
+| `scenario_tables` | 240 | 52,989 |
+| `live_messages` | 240 | 1,971 |
+
+`live_messages` leaves consensus messages alone, as Raft assumes that its peers do not lie.
