@@ -82,10 +82,13 @@ def describe(group: dict[str, Any]) -> str:
 
 
 def create_groups(client: Client, record: Record) -> None:
-    for name, (cap, mode, members) in GROUPS.items():
+    # An earlier run may have left the roaming address in another group, which must let go of it first.
+    for name, (cap, mode, members) in sorted(GROUPS.items(), key=lambda item: ROAMER in item[1][2]):
         client.change('PUT', record, Change(time.time(), NEVER, name, cap, mode),
                       settings(cap, mode) | {'members': members})
         record.changes += [Change(0, 0, name, address=member) for member in members]
+    if any(change.acked == NEVER for change in record.changes):
+        raise OSError(f'the groups could not be created: {record.errors}')
 
 
 def change_groups(client: Client, record: Record, moments: list[float]) -> None:
