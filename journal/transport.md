@@ -52,6 +52,12 @@ These are packets a second through one flooded server, from `socket_bench`, whos
 server's time was in the kernel. UDP GRO on receive was not built: the kernel then counts a dropped
 bundle as one drop, which would spoil the count of packets lost to a full socket.
 
+Against the bare forwarder, imix then stayed low (91%, 84% and 77% in three runs) although only 4% of the server's time was outside the
+kernel. The difference between the two was epoll: while it watches a socket, every packet queued to it and every packet freed after
+sending runs its callback under one lock. Sending from a second socket would halve that, but changes the source port. Instead a server that
+ends its turn with a full batch takes the socket out of epoll until it has caught up (commit 13067eb). The next run gave 97%; the machine's
+load had also fallen from about 27 to 15, and the two effects were not separated.
+
 ## Faults without root
 
 | need | options | choice |
