@@ -29,8 +29,6 @@ constexpr double kLoneArrivalSeconds = 1.0;
 
 // Chance makes a run contradict another about once in 100,000 comparisons.
 constexpr double kSigmas = 4.3;
-constexpr auto kExpectedSigmas = 2;
-constexpr Duration kExpectationLife = 1200ms;
 constexpr double kWitnessSigmas = 1.8;
 
 // Wilson and Hilferty's bound on the mean of a Poisson count; `sigmas` is negative for the lower one.
@@ -63,7 +61,6 @@ void DemandEstimator::open_arrival(Instant at) {
   }
   if (arrivals_ == 0) {
     marks_ = {};
-    expected_fall_ = {};
     total_ = squares_ = lump_ = 0;
   }
   last_gap_ = arrivals_ == 0 ? 0s : at - opened_at_;
@@ -78,32 +75,12 @@ void DemandEstimator::open_arrival(Instant at) {
 Demand DemandEstimator::estimate(Instant now) {
   if (arrivals_ == 0) return {};
   Demand best = run_since(longest_steady_run());
-  if (fell_as_expected(best)) {
-    // Without the marks from before, nothing argues for the old rate.
-    std::ranges::replace_if(marks_, [&](const Mark& mark) { return mark.at < expected_fall_.at; }, Mark{});
-    marks_.back() = std::exchange(expected_fall_, {});
-    best = run_since(marks_.back());
-  }
   lump_ = best.lump;
   // n gaps overestimate a Poisson rate, wildly so for the first few.
   if (best.arrivals > 0) best.rate *= best.arrivals / (best.arrivals + 0.5);
   if (now > std::max(silent_from(best.rate, kSureGaps), last_arrival_ + kShortestBreak))
     return {0, best.lump, 0};
   return best;
-}
-
-void DemandEstimator::expect_fall(Instant now) {
-  if (arrivals_ == 0 || (expected_fall_.at != kNever && now < expected_fall_.at + kExpectationLife / 4))
-    return;
-  expected_fall_ = {opened_at_, total_ - open_bytes_, squares_};
-}
-
-bool DemandEstimator::fell_as_expected(const Demand& steady) const {
-  if (expected_fall_.at >= opened_at_ - kShortestWitness || opened_at_ > expected_fall_.at + kExpectationLife)
-    return false;
-  const Demand run = run_since(expected_fall_);
-  const double lumps = run.arrivals * run.lump / std::max(run.lump, steady.lump);
-  return lumps >= 1 && poisson_bound(lumps + 1, kExpectedSigmas) / lumps * run.rate < steady.rate;
 }
 
 // A run goes from the start of one arrival to the start of the newest, and holds the bytes in between.

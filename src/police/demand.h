@@ -27,9 +27,6 @@ class DemandEstimator {
 
   [[nodiscard]] Instant last_arrival() const { return last_arrival_; }
 
-  // There is outside reason to think that the rate fell about now, so less evidence of that will do.
-  void expect_fall(Instant now);
-
   // Rewrites the past as if the traffic had always been `factor` times as large.
   void rescale(double factor);
 
@@ -47,13 +44,11 @@ class DemandEstimator {
   [[nodiscard]] double lump() const;
   [[nodiscard]] Demand run_since(Mark start) const;
   [[nodiscard]] Mark longest_steady_run();
-  [[nodiscard]] bool fell_as_expected(const Demand& steady) const;
 
   // Arrival number n is kept in slot countr_zero(n), so the marks' ages grow about twofold from one to the
   // next.
   // The last slot keeps the place of the latest step in the rate.
   std::array<Mark, 15> marks_;
-  Mark expected_fall_;
   double total_ = 0;
   double open_bytes_ = 0;  // Of the newest arrival, which may still be growing.
   double squares_ = 0;     // Of the sizes of the earlier arrivals.

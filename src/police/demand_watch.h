@@ -27,10 +27,7 @@ class DemandWatch {
   Demand report(Instant now, Regime regime);
 
   // Someone else wants this server's share. Traffic has then often just moved, so a shorter silence will do.
-  void suspect_move(Instant now) {
-    suspected_at_ = now;
-    estimator_.expect_fall(now);
-  }
+  void suspect_move(Instant now) { suspected_at_ = now; }
 
   void rescale(double factor) { estimator_.rescale(factor); }
 

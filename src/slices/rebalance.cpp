@@ -135,7 +135,7 @@ class Account::Rebalance {
     double shaky = 0;
     const auto is_shaky = [&](std::size_t i) { return peers_[shares_[i].holder->server].shaky(now_); };
     for (std::size_t i = 0; i + 1 < claims_.size(); ++i) (is_shaky(i) ? shaky : sound) += claims_[i].demand;
-    const double allowed = std::max(1.15 - sound, kShakyPart * sound);
+    const double allowed = sound > 1.1 ? kShakyPart * sound : shaky;
     for (std::size_t i = 0; i + 1 < claims_.size() && shaky > allowed; ++i) {
       if (!is_shaky(i)) continue;
       claims_[i].demand *= allowed / shaky;
@@ -152,7 +152,7 @@ class Account::Rebalance {
       rate += holder.arrivals < 3 ? std::max<double>(holder.rate, kNewcomerLumps * holder.lump)
                                   : holder.rate * (1 + 1 / std::sqrt(holder.arrivals));
     }
-    return std::min(rate, 8 * cap_bytes_);
+    return std::min(1.1 * rate, 8 * cap_bytes_);
   }
 
   void gather_desk() {
@@ -162,8 +162,8 @@ class Account::Rebalance {
       demand = watch.report(now_, account_.regime_);
       wake_at(watch.silence_due(account_.regime_));
       // A share must pay for a whole packet within the desk's horizon to be of any use.
-      const bool doubted = account_.regime_ >= Regime::kFull && !account_.desk_->has_waiting();
-      demand.rate = std::min(demand.rate, doubted ? most_thin_rate() : 8 * cap_bytes_);
+      demand.rate =
+          std::min(demand.rate, account_.regime_ >= Regime::kFull ? most_thin_rate() : 8 * cap_bytes_);
       if (const double least = account_.desk_->least_rate(); least > demand.rate) {
         demand.rate = least;
         wake_at(now_ + 10ms);
