@@ -133,7 +133,7 @@ The six that nothing caught:
 
 ## Fuzzing the parsers
 
-At 64d0aa9, with the address and undefined-behaviour sanitizers, no target failed. The runs were short, and at the lowest priority.
+With the address and undefined-behaviour sanitizers, no target failed at 64d0aa9 (below), or in another 60 s each at 7c60619. The runs were short, and at the lowest priority.
 
 | target | seconds | inputs |
 | --- | --- | --- |
