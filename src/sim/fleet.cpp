@@ -141,9 +141,12 @@ void Fleet::apply(scenario::ResolvedFault fault, const std::function<void()>& in
 }
 
 // A process must wake to stop, and may answer heartbeats meanwhile, so the auditor must know.
-void Fleet::resume_paused(std::vector<NodeId> seats) {
-  std::erase_if(seats, [&](NodeId seat) { return process(seat).state() != ProcessState::kPaused; });
-  apply({.action = FaultAction::kResume, .target = std::move(seats)});
+void Fleet::resume_paused(const std::vector<NodeId>& seats) {
+  scenario::ResolvedFault resume{.action = FaultAction::kResume};
+  for (const NodeId seat : seats) {
+    if (process(seat).state() == ProcessState::kPaused) resume.target.push_back(seat);
+  }
+  apply(std::move(resume));
 }
 
 void Fleet::apply_to(NodeId seat, FaultAction action) {
