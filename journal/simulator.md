@@ -119,7 +119,8 @@ marked * were run again at 2443227 or 60dc19e, after the schedules were sharpene
 The first pass missed the two rules against a stale configuration, because packets show a change only where traffic
 presses on it. That led to the check of every server's version, which caught both within 50 seeds, and found the fault in the
 acknowledgement rule. A rule that was caught in a single seed is weak evidence: the one such failure that was traced, under "starting replica waits", was
-that fault and not the missing rule.
+that fault and not the missing rule. "Late batch is cancelled" was therefore tried again after 63a62e4: 3 of 300 seeds broke the
+strict cap, against none of 2,000 with the rule.
 
 The six that nothing caught:
 
