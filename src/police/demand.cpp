@@ -22,6 +22,7 @@ constexpr Duration kShortestBreak = 40ms;
 // So an arrival counts only up to a few times the largest recent one.
 constexpr double kLowestCeiling = 8000;
 constexpr double kCeilingGrowth = 3;
+constexpr double kCeilingGrowthSeconds = 0.015;
 constexpr double kCeilingMemorySeconds = 4;
 
 // What one lone arrival is taken to repeat at.
@@ -29,6 +30,7 @@ constexpr double kLoneArrivalSeconds = 1.0;
 
 // Chance makes a run contradict another about once in 100,000 comparisons.
 constexpr double kSigmas = 4.3;
+constexpr auto kLongestTrainGap = from_seconds(0.35);
 constexpr double kWitnessSigmas = 1.8;
 
 // Wilson and Hilferty's bound on the mean of a Poisson count; `sigmas` is negative for the lower one.
@@ -52,8 +54,9 @@ void DemandEstimator::open_arrival(Instant at) {
   if (open_bytes_ > 0) {
     const double gap = to_seconds(std::min<Duration>(at - opened_at_, 1s));
     squares_ += open_bytes_ * open_bytes_;
-    ceiling_ = std::max(
-        {kLowestCeiling, kCeilingGrowth * open_bytes_, ceiling_ * (1 - gap / kCeilingMemorySeconds)});
+    const double most = ceiling_ * (1 + (kCeilingGrowth - 1) * std::min(1.0, gap / kCeilingGrowthSeconds));
+    ceiling_ = std::max({kLowestCeiling, std::min(most, kCeilingGrowth * open_bytes_),
+                         ceiling_ * (1 - gap / kCeilingMemorySeconds)});
   }
   if (arrivals_ > 1 && at - last_arrival_ > std::max(kShortestBreak, 3 * last_gap_) &&
       at > silent_from(estimate(last_arrival_).rate, kSureGaps)) {
@@ -115,7 +118,7 @@ DemandEstimator::Mark DemandEstimator::longest_steady_run() {
       return poisson_bound(run.arrivals, -sigmas) * run.rate / run.arrivals;
     };
     // A run that falls between two trains must not pass for a step down.
-    const double size = std::max(run.lump, lump_);
+    const double size = opened_at_ - mark.at < kLongestTrainGap ? std::max(run.lump, lump_) : run.lump;
     const double lumps = run.arrivals * run.lump / size;
     const auto ceiling = [&](double sigmas) { return poisson_bound(lumps + 1, sigmas) * run.rate / lumps; };
     low = std::max(low, floor(kSigmas));

@@ -85,7 +85,7 @@ ThinMargins thin_margins(std::span<const Claim> claims) {
 int thin_level(const ThinMargins& margins, double spare) {
   double sum = margins.back();
   int level = kTopThinLevel;
-  for (; level > 0 && (sum += margins.at(level - 1)) * 0.3 <= spare; --level) {
+  for (; level > 0 && (sum += margins.at(level - 1)) * 0.12 <= spare; --level) {
   }
   return level;
 }

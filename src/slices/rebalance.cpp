@@ -155,6 +155,14 @@ class Account::Rebalance {
     return std::min(1.1 * rate, 8 * cap_bytes_);
   }
 
+  [[nodiscard]] double least_thin_rate() const {
+    double rate = 0;
+    for (const Holder& holder : account_.holders_) {
+      if (holder.thin && holder.arrivals >= 3 && now_ < holder.heard_at + kLongestHold) rate += holder.rate;
+    }
+    return rate;
+  }
+
   void gather_desk() {
     Demand demand;
     if (account_.desk_ && tokens_allowed_) {
@@ -164,6 +172,12 @@ class Account::Rebalance {
       // A share must pay for a whole packet within the desk's horizon to be of any use.
       demand.rate =
           std::min(demand.rate, account_.regime_ >= Regime::kFull ? most_thin_rate() : 8 * cap_bytes_);
+      // Asks come in waves, so a fall is believed only once the desk has run out of work.
+      if (account_.regime_ >= Regime::kFull && account_.desk_->busy(now_)) {
+        const double steady = 0.8 * least_thin_rate();
+        if (steady > demand.rate) wake_at(now_ + 15ms);
+        demand.rate = std::max(demand.rate, steady);
+      }
       if (const double least = account_.desk_->least_rate(); least > demand.rate) {
         demand.rate = least;
         wake_at(now_ + 10ms);

@@ -26,6 +26,8 @@ class TokenDesk {
   [[nodiscard]] Share share() const { return meter_.share(); }
   [[nodiscard]] bool has_waiting() const { return waiting_bytes_ > 0; }
 
+  [[nodiscard]] bool busy(Instant now) const { return has_waiting() || now < paced_until_ + 15ms; }
+
   // The bytes a second that send all waiting packets before they are dropped, and pay for each within the
   // horizon.
   [[nodiscard]] double least_rate() const;
