@@ -30,7 +30,11 @@ constexpr double kLoneArrivalSeconds = 1.0;
 
 // Chance makes a run contradict another about once in 100,000 comparisons.
 constexpr double kSigmas = 4.3;
-constexpr auto kLongestTrainGap = from_seconds(0.35);
+
+// A run this long without a large arrival no longer counts as the gap between two trains.
+constexpr Duration kLongestTrainGap = 350ms;
+
+// For choosing among the runs that show a step.
 constexpr double kWitnessSigmas = 1.8;
 
 // Wilson and Hilferty's bound on the mean of a Poisson count; `sigmas` is negative for the lower one.

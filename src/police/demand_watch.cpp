@@ -10,7 +10,9 @@ constexpr Duration kReviewGap = 1ms;
 constexpr Duration kReportGap = 3ms;
 constexpr Duration kLongestFullSilence = 300ms;
 constexpr double kThickLumps = 60;
-constexpr auto kSuspectGaps = 5;
+
+// A silence that chance gives once in 150 arrivals is enough while others want the share.
+constexpr double kSuspectGaps = 5;
 constexpr Duration kShortestSuspectSilence = 3ms;
 
 // The error in a reported rate that the owner's slices can absorb.

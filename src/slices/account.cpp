@@ -4,13 +4,15 @@
 #include <cmath>
 
 #include "lease/standing.h"
+#include "slices/rebalance.h"
 
 namespace tidegate {
 namespace {
 
 // News shares a rebalance with what follows it: for at least this long, and the smaller it is the longer.
 constexpr Duration kRebalanceGap = 1ms;
-constexpr auto kLazyRebalanceGap = from_seconds(0.04);
+constexpr Duration kLazyRebalanceGap = 40ms;
+constexpr Duration kDeskRebalanceGap = 4ms;
 
 // Asks that the token desk serves as it is can wait longer still.
 constexpr Duration kSettledRebalanceGap = 150ms;
@@ -43,8 +45,7 @@ void Account::adopt(Instant now, std::uint16_t server, const Holding& holding) {
   holder.thin = holder.granted == 0;
   record(now, holder, holding.demand);
   regime_ = std::max(regime_, holder.regime);
-  thin_level_since_ = now;
-  if (holding.terms.patience < kLongestHold) overloaded_since_ = kLongAgo;
+  if (holding.terms.patience < kLongestHold) overload_.assume_overloaded();
 }
 
 void Account::welcome(Instant now, std::uint16_t server, Instant default_since) {
@@ -60,7 +61,7 @@ void Account::welcome(Instant now, std::uint16_t server, Instant default_since) 
     holder->regime = Regime::kRoomy;
   }
   peers_.grant(now, server, id_, {.slice = holder->granted, .regime = holder->regime}, now, Reply::kNone);
-  holder->patience_ms = 0;
+  holder->patience_ms = kLongestHold / 1ms;
 }
 
 void Account::reclaim(Instant now, std::uint16_t server) {
@@ -110,7 +111,7 @@ void Account::take_report(Instant now, std::uint16_t server, const Report& repor
   desk().add(now, server, report.ask, peers_);
   serve_at_ = now;
   // A thick slice overflows only until it is raised, and its demand is known already.
-  if (holder.thin || (regime_ < Regime::kFull && holder.rate < 100 * holder.lump)) {
+  if (holder.thin || (regime_ < Regime::kFull && !holder.thick())) {
     for (const std::uint32_t length : report.ask.lengths) desk_->demand().add(now, length);
   }
   const double desk_rate = bytes_per_second(desk_->share(), cap);
@@ -135,8 +136,27 @@ void Account::close_desk(Instant now) {
   if (desk_) set_desk_share(now, 0, 0);
 }
 
-bool Account::involves(std::uint16_t server) const {
-  return std::ranges::binary_search(holders_, server, {}, &Holder::server);
+bool Account::run(Instant now, const GroupLimits& limits, Instant overdrafts_from,
+                  std::vector<Stranded>& stranded) {
+  const bool due = now >= rebalance_at_;
+  if (due) {
+    rebalance_at_ = Rebalance(*this, now, limits).run(overdrafts_from, stranded);
+    rebalanced_at_ = now;
+    urgency_ = 0;
+  }
+  const Rate cap = limits.cap(direction_of(id_));
+  serve_at_ = desk_ && cap.bits_per_second > 0 ? desk_->serve(now, id_, cap, desk_manner_, peers_) : kNever;
+  // Packets that wait at the desk of a cap with room are waiting for the desk's share to be raised.
+  if (regime_ < Regime::kFull && desk_ && desk_->has_waiting()) rebalance_within(now, kDeskRebalanceGap);
+  return due;
+}
+
+void Account::list_stranded(std::vector<Stranded>& stranded) const {
+  for (const Holder& holder : holders_) {
+    if (!peers_[holder.server].answering() && holder.charged > peers_.alone) {
+      stranded.push_back({id_, holder.server, to_fraction(holder.charged)});
+    }
+  }
 }
 
 void Account::touch(Instant now) { rebalance_within(now, kRebalanceGap); }

@@ -8,6 +8,7 @@
 #include "slices/peers.h"
 #include "slices/plan.h"
 #include "slices/token_desk.h"
+#include "slices/trends.h"
 
 namespace tidegate {
 
@@ -23,20 +24,21 @@ struct Holder {
   float lump = 0;
   std::uint16_t arrivals = 0;
   std::uint16_t server = 0;
-  std::uint16_t patience_ms = 0;
+  std::uint16_t patience_ms = kLongestHold / 1ms;
   Regime regime = Regime::kQuiet;  // As the server knows it.
   bool thin = true;                // Its traffic is the token desk's.
   std::uint8_t load_tenths = 0;
   bool coupled = false;  // Much of its traffic also waits for another full cap.
   Instant heard_at;
 
+  [[nodiscard]] bool thick() const { return rate >= 100 * lump; }
   [[nodiscard]] bool confirming() const { return charged > granted; }
 };
 
 // Everything that the owner keeps about one busy cap. A server with no Holder here has the default slice, and
 // is charged for it whether or not it is alive.
 //
-// account.cpp keeps the books as servers come, report and go. rebalance.cpp moves shares.
+// account.cpp keeps the books as servers come, report and go. A Rebalance moves shares.
 class Account {
  public:
   Account(CapId id, Peers& peers);
@@ -56,8 +58,6 @@ class Account {
 
   // Someone may have been headless, and so have used what the token desk has saved up.
   void close_desk(Instant now);
-
-  [[nodiscard]] bool involves(std::uint16_t server) const;
 
   // The server has stopped answering, or answers again.
   void reconsider(Instant now, std::uint16_t server);
@@ -84,6 +84,10 @@ class Account {
   void record(Instant now, Holder& holder, const Demand& demand);
   void note_change(Instant now, double bytes_per_second);
   void rebalance_within(Instant now, Duration gap);
+  void list_stranded(std::vector<Stranded>& stranded) const;
+  void recall_defaults(Instant now);
+  void retire_idle(Instant now);
+  bool retire(Instant now, Holder& holder);
   TokenDesk& desk();
   void set_desk_share(Instant now, Share slice, Share overdraft);
 
@@ -96,14 +100,10 @@ class Account {
   TokenDesk::Manner desk_manner_;
 
   Regime regime_ = Regime::kRoomy;
-  int thin_level_ = 0;
-  double thin_below_ =
-      0;  // The lumps a second offered, below which a server is sure to stay at the token desk.
-  Instant thin_level_since_ = kLongAgo;
-  Instant overloaded_since_ = kNever;  // Demand has been at the cap since then, but for brief dips.
-  Instant dip_since_ = kNever;
-  Instant unfair_since_ = kNever;
-  double fair_load_ = 0;  // Demand when the shares last matched it.
+  OverloadTrend overload_;
+  FairnessTrend fairness_;
+  ThinTrend thin_;
+  double thin_below_ = 0;  // Offered fewer lumps a second, a server is sure to stay at the token desk.
   Instant probed_at_ = kLongAgo;
   Instant overdraft_until_ = kLongAgo;  // The end of the present or last episode.
 

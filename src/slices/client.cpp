@@ -184,7 +184,7 @@ void SliceClient::add_reports(Instant now) {
     add_report(report, report.late_bytes > 0 ? now : news_due(now, report.change, full));
   }
   while (now >= next_ask_at() && !session_->link.congested()) {
-    const Report report = policer_.next_ask(now, asks_paid_until_ > now + kAskBurst / int(4));
+    const Report report = policer_.next_ask(now, asks_paid_until_ > now + kAskBurst / 4);
     if (report.cap == 0) continue;
     asks_paid_until_ = std::clamp(asks_paid_until_ + ask_gap_, now + ask_gap_, now + 2 * kAskBurst);
     urgent_asks_paid_until_ = std::max(urgent_asks_paid_until_, now) + ask_gap_ / kUrgentAskFactor;

@@ -12,7 +12,7 @@ constexpr std::size_t kBatchBytes = 1250;
 constexpr Duration kAcknowledgementDelay = 30ms;
 
 // Frames that nothing hurries leave at most this often, after a burst.
-constexpr auto kFrameGap = from_seconds(0.030);
+constexpr Duration kFrameGap = 30ms;
 constexpr Duration kFrameBurst = 300ms;
 
 // A gap that stays open this long is a loss, and is reported at once.

@@ -14,6 +14,12 @@ constexpr double kHeadroomPart = 0.7;
 // Small demands get several times the margin that they need, which saves reports as they wander.
 constexpr double kMostMargins = 10;
 
+// A slice with less than this part of its margin overflows so often that tokens serve it better.
+constexpr double kLeastMargins = 0.12;
+
+// Lumps a second, above which a slice of a full cap is used well.
+constexpr double kThickLumps = 45;
+
 [[nodiscard]] double margin(const Claim& claim) {
   if (claim.demand <= 0) return 0;
   return claim.demand * (0.3 + claim.error) + 3 * std::sqrt(claim.demand * claim.lump) + 3 * claim.lump;
@@ -70,24 +76,21 @@ double divide(std::span<Claim> claims, Pressure pressure, double budget, Regime 
   return 0;
 }
 
-double fewest_lumps(int level) { return level == 0 ? 0 : 45 / (1 << (kTopThinLevel - level)); }
+double fewest_lumps(int level) { return level == 0 ? 0 : std::ldexp(kThickLumps, level - kTopThinLevel); }
 
-ThinMargins thin_margins(std::span<const Claim> claims) {
-  ThinMargins margins{};
-  for (const Claim& claim : claims) {
-    int level = kTopThinLevel;
-    while (claim.demand < fewest_lumps(level) * claim.lump) --level;
-    margins.at(level) += margin(claim);
-  }
-  return margins;
+void add_margin(const Claim& claim, ThinMargins& margins) {
+  int level = kTopThinLevel;
+  while (claim.demand < fewest_lumps(level) * claim.lump) --level;
+  margins.at(level) += margin(claim);
 }
 
 int thin_level(const ThinMargins& margins, double spare) {
   double sum = margins.back();
-  int level = kTopThinLevel;
-  for (; level > 0 && (sum += margins.at(level - 1)) * 0.12 <= spare; --level) {
+  for (int level = kTopThinLevel; level > 0; --level) {
+    sum += margins.at(level - 1);
+    if (sum * kLeastMargins > spare) return level;
   }
-  return level;
+  return 0;
 }
 
 bool is_thin(const Claim& claim, double load, int level, bool thin_now) {

@@ -47,7 +47,7 @@ inline constexpr int kTopThinLevel = 5;
 
 // The margins that claims would want as slices, by the highest level at which each would get one.
 using ThinMargins = std::array<double, kTopThinLevel + 1>;
-[[nodiscard]] ThinMargins thin_margins(std::span<const Claim> claims);
+void add_margin(const Claim& claim, ThinMargins& margins);
 
 // The lowest level at which the margins of the remaining slices fit into `spare`.
 [[nodiscard]] int thin_level(const ThinMargins& margins, double spare);

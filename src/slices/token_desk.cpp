@@ -9,21 +9,21 @@ constexpr std::uint32_t kMaxWaiting = 4096;
 constexpr Duration kRetry = 4ms;
 
 // A packet's turn is booked up to this far ahead, so that one message answers all that a server has asked.
-constexpr auto kBookAhead = from_seconds(0.06);
+constexpr Duration kBookAhead = 60ms;
 
 // Packets whose turns are this close share their tokens.
 constexpr Duration kSharedTurn = 1500us;
 
 // How far ahead of its share the desk may run.
-constexpr auto kFullDepth = from_seconds(0.008);
+constexpr Duration kFullDepth = 8ms;
 constexpr Duration kRoomyDepth = 50ms;
 constexpr Duration kHurriedDepth = 150ms;
 
 // Tokens count against the cap until they expire, so they live no longer than it takes to reach a busy
 // server, unless their packets must wait for another cap too.
 [[nodiscard]] Duration token_life(const Peer& peer, bool paired, bool full) {
-  const Duration keep = !paired ? 6ms : full ? from_seconds(0.03) : 140ms;
-  return peer.link->slow_round_trip() + keep;
+  const Duration for_pair = full ? 30ms : 140ms;
+  return peer.link->slow_round_trip() + (paired ? for_pair : 6ms);
 }
 
 [[nodiscard]] Instant horizon(Instant now, const Peers& peers) {
@@ -72,20 +72,17 @@ void TokenDesk::charge_late(Instant now, std::uint32_t bytes, Rate cap) {
 }
 
 Instant TokenDesk::serve(Instant now, CapId id, Rate cap, const Manner& manner, Peers& peers) {
-  const Instant hurried = serve(now, hurried_, kHurriedDepth, id, cap, manner, peers);
-  return hurried != kNever
-             ? hurried
-             : serve(now, waiting_, manner.load > 0 ? kFullDepth : kRoomyDepth, id, cap, manner, peers);
+  Answers answers;
+  Instant next = book(now, hurried_, kHurriedDepth, cap, manner, peers, answers);
+  if (next == kNever)
+    next = book(now, waiting_, manner.load > 0 ? kFullDepth : kRoomyDepth, cap, manner, peers, answers);
+  for (const auto& [server, tokens] : answers) peers.give_tokens(server, id, tokens);
+  return next;
 }
 
-Instant TokenDesk::serve(Instant now, Ring<Waiting>& queue, Duration depth, CapId id, Rate cap,
-                         const Manner& manner, Peers& peers) {
-  Tokens tokens;
-  std::uint16_t receiver = 0;
-  const auto hand_over = [&] {
-    if (tokens.bytes > 0) peers.give_tokens(receiver, id, std::exchange(tokens, {}));
-  };
-
+// Gives each packet its turn or refuses it, until one must wait. Returns when to look at that one again.
+Instant TokenDesk::book(Instant now, Ring<Waiting>& queue, Duration depth, Rate cap, const Manner& manner,
+                        const Peers& peers, Answers& answers) {
   // Tokens pay for a server's oldest packets, so the rest of an ask goes the way of its first refused packet.
   bool refusing = false;
   Instant next = kNever;
@@ -102,32 +99,43 @@ Instant TokenDesk::serve(Instant now, Ring<Waiting>& queue, Duration depth, CapI
     if (turn <= std::min(give_up_at, now + kBookAhead)) {
       meter_.spend(turn + life, cost);
       paced_until_ = std::max(paced_until_, turn) + Duration{cost / share()};
-      const Instant until = turn + life - at_least(kTokenSendTime);
-      if (packet.server != receiver || until > tokens.until + kSharedTurn) hand_over();
-      receiver = packet.server;
-      const auto refused = refused_.find(receiver);
-      tokens = {.bytes = tokens.bytes + packet.length,
-                .wait = turn - now,
-                .until = tokens.bytes > 0 ? std::min(tokens.until, until) : until,
-                .debt = meter_.paid_until() - now,
-                .load = manner.load,
-                .refused_through = refused != refused_.end() && refused->second.first == peer.session
-                                       ? refused->second.second
-                                       : 0};
-    } else if (wanted && (turn <= give_up_at || manner.patience == kLongestHold || turn == kNever)) {
-      next = std::min(turn == kNever ? now + kRetry : std::max(turn - kBookAhead / 2, now + kRetry),
-                      give_up_at + 1us);
+      answer(packet,
+             {.bytes = packet.length,
+              .wait = turn - now,
+              .until = turn + life - at_least(kTokenSendTime),
+              .debt = meter_.paid_until() - now,
+              .load = manner.load},
+             answers);
+    } else if (wanted && (turn <= give_up_at || turn == kNever || manner.patience == kLongestHold)) {
+      // Its turn is far off, or depends on the desk's share being raised.
+      next = std::min(std::max(turn == kNever ? now : turn - kBookAhead / 2, now + kRetry), give_up_at + 1us);
       break;
     } else {
-      hand_over();
       regret_.dropped(now);
       refusing = &queue == &waiting_ && packet.ends_ask == 0;
       if (packet.ends_ask != 0) refused_[packet.server] = {packet.session, packet.ends_ask};
     }
     waiting_bytes_ -= packet.length;
   }
-  hand_over();
   return next;
+}
+
+// Adds a packet's tokens to the last answer, if they can share it.
+void TokenDesk::answer(const Waiting& packet, Tokens tokens, Answers& answers) const {
+  const auto refused = refused_.find(packet.server);
+  if (refused != refused_.end() && refused->second.first == packet.session)
+    tokens.refused_through = refused->second.second;
+  if (!answers.empty()) {
+    const auto& [server, last] = answers.back();
+    if (server == packet.server && last.refused_through == tokens.refused_through &&
+        std::chrono::abs(tokens.until - last.until) <= kSharedTurn) {
+      tokens.bytes += last.bytes;
+      tokens.wait = std::max(tokens.wait, last.wait);
+      tokens.until = std::min(tokens.until, last.until);
+      answers.pop_back();
+    }
+  }
+  answers.emplace_back(packet.server, tokens);
 }
 
 // The first time at which tokens for `cost` may be used; kNever if that is not in sight.

@@ -57,8 +57,11 @@ class TokenDesk {
     bool paired = false;
   };
 
-  Instant serve(Instant now, Ring<Waiting>& queue, Duration depth, CapId id, Rate cap, const Manner& manner,
-                Peers& peers);
+  using Answers = absl::InlinedVector<std::pair<std::uint16_t, Tokens>, 4>;
+
+  Instant book(Instant now, Ring<Waiting>& queue, Duration depth, Rate cap, const Manner& manner,
+               const Peers& peers, Answers& answers);
+  void answer(const Waiting& packet, Tokens tokens, Answers& answers) const;
   [[nodiscard]] Instant next_turn(Instant now, Area cost, Duration life, Duration depth, const Peers& peers);
 
   Meter meter_;

@@ -118,5 +118,15 @@ TEST_F(Explain, BadInputGetsItsCause) {
   }
 }
 
+TEST_F(Explain, ABurstUnderTheCap) {
+  const Fd socket = bind_udp(Endpoint::loopback(0)).value();
+  const Endpoint to = Endpoint::parse(server(0).data).value();
+  const std::string datagram = vxlan_datagram(1250);
+  for (int packet = 0; packet < 600; ++packet)
+    sendto(socket.get(), datagram.data(), datagram.size(), 0, to.data(), to.size());
+  let_seconds_end();
+  EXPECT_EQ(ingress()["cause"], "burst") << ingress();
+}
+
 }  // namespace
 }  // namespace tidegate::monitor

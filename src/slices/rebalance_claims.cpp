@@ -1,0 +1,171 @@
+#include <algorithm>
+#include <cmath>
+
+#include "slices/rebalance.h"
+#include "slices/shares.h"
+
+namespace tidegate {
+namespace {
+
+// A share that becomes free sooner than this is planned with.
+constexpr Duration kSoon = 30ms;
+
+// Each slice wastes about two packets a second, and tokens the time that they spend in flight. Handing out
+// that much more than the cap makes up for it, as far as the ledger's limit allows.
+constexpr double kWastedLumps = 2;
+constexpr double kLargestWastedLump = 3000;
+constexpr double kTokenWaste = 0.008;
+constexpr double kGuardWaste = 0.0005;
+
+// Where sound servers alone offer this much of the cap, those on a bad path count for only a part of that.
+constexpr double kSoundLoad = 1.1;
+constexpr double kShakyPart = 0.03;
+
+// Too few arrivals say little. Such a server is taken to get up to this many lumps a second.
+constexpr std::uint16_t kFewArrivals = 3;
+constexpr double kNewcomerLumps = 60;
+constexpr double kHighestDeskLoad = 8;
+
+// Kept back from the spare room when deciding who is thin.
+constexpr double kThinReserve = 0.04;
+
+// A server without a slice does not report silence. It is forgotten after this many of its gaps.
+constexpr double kForgottenGaps = 5;
+constexpr double kForgottenSeconds = 0.02;
+
+}  // namespace
+
+void Account::Rebalance::gather() {
+  claims_.clear();
+  outcomes_.clear();
+  claims_.reserve(account_.holders_.size() + 1);
+  outcomes_.reserve(account_.holders_.size() + 1);
+  stuck_ = 0;
+  double lump_bytes = 0;
+  for (Holder& holder : account_.holders_) {
+    if (!peers_[holder.server].answering()) {
+      stuck_ += to_fraction(holder.charged);
+    } else if (holder.rate > 0 || holder.charged > 0 || holder.overdraft > 0) {
+      claims_.push_back(holder.thin ? Claim{.held = to_fraction(holder.granted)} : claim_of(holder));
+      outcomes_.push_back({&holder, holder.granted, 0, now_});
+      if (claims_.back().demand > 0) lump_bytes += std::min<double>(holder.lump, kLargestWastedLump);
+    }
+  }
+  gather_desk();
+  discount_shaky();
+  pressure_ = measure(claims_);
+
+  const double waste =
+      kWastedLumps * lump_bytes / cap_bytes_ + kTokenWaste * std::min(1.0, claims_.back().demand);
+  total_ = std::min(to_fraction(kLedgerLimit), to_seconds(kWindow) + kGuardWaste + waste);
+  const Ledger& ledger = account_.ledger_;
+  stuck_ += static_cast<double>(ledger.free_since(kNever) - ledger.free_since(now_ + kSoon)) / kWholeCap;
+  defaults_ = to_fraction(peers_.default_slice) *
+              static_cast<double>(peers_.roster().size() - account_.holders_.size());
+  budget_ = std::max(0.0, total_ - stuck_ - defaults_);
+}
+
+void Account::Rebalance::gather_desk() {
+  Demand demand;
+  if (account_.desk_ && tokens_allowed_) {
+    DemandWatch& watch = account_.desk_->demand();
+    demand = watch.report(now_, account_.regime_);
+    wake_at(watch.silence_due(account_.regime_));
+    demand.rate = desk_rate(demand.rate);
+  }
+  claims_.push_back(claim_of(demand, account_.desk_slice_));
+  outcomes_.push_back({nullptr, account_.desk_slice_, 0, now_});
+}
+
+// The desk sees its traffic start and stop sooner than any one server does. But asks come in waves, so on a
+// full cap its figure is kept near the sum of its servers' own, and a fall is believed only once it is out of
+// work.
+double Account::Rebalance::desk_rate(double measured) {
+  double least = account_.desk_->least_rate();
+  double most = kHighestDeskLoad * cap_bytes_;
+  if (full()) {
+    double sure = 0;
+    double possible = 0;
+    for (const Holder& holder : account_.holders_) {
+      if (!holder.thin || holder.rate == 0) continue;
+      const bool known = holder.arrivals >= kFewArrivals;
+      if (known && now_ < holder.heard_at + kLongestHold) sure += holder.rate;
+      possible += known ? holder.rate * (1 + 1 / std::sqrt(holder.arrivals))
+                        : std::max<double>(holder.rate, kNewcomerLumps * holder.lump);
+    }
+    most = std::min(most, 1.1 * possible);
+    if (account_.desk_->busy(now_)) least = std::max(least, 0.8 * sure);
+  }
+  const double rate = std::min(measured, most);
+  if (least > rate) wake_at(now_ + 12ms);
+  return std::max(rate, least);
+}
+
+// A share given to a server on a bad path may well be stuck there, so it gets little while others can fill
+// the cap.
+void Account::Rebalance::discount_shaky() {
+  double sound = claims_.back().demand;
+  double shaky = 0;
+  const auto peer = [&](std::size_t claim) -> const Peer& { return peers_[outcomes_[claim].holder->server]; };
+  for (std::size_t i = 0; i < desk_claim(); ++i) (peer(i).shaky(now_) ? shaky : sound) += claims_[i].demand;
+  if (sound <= kSoundLoad || shaky <= kShakyPart * sound) return;
+  for (std::size_t i = 0; i < desk_claim(); ++i) {
+    if (!peer(i).shaky(now_)) continue;
+    claims_[i].demand *= kShakyPart * sound / shaky;
+    wake_at(std::max(now_ + 100ms, peer(i).shaky_until));
+  }
+}
+
+Claim Account::Rebalance::claim_of(const Demand& demand, Share held) const {
+  return {.demand = cap_.bits_per_second == 0 ? 0 : demand.rate / cap_bytes_,
+          .lump = std::max(1.0, demand.lump) / cap_bytes_,
+          .error = 1 / std::sqrt(std::max(1.0, demand.arrivals)),
+          .held = to_fraction(held)};
+}
+
+Claim Account::Rebalance::claim_of(const Holder& holder) const {
+  return claim_of({holder.rate, holder.lump, static_cast<double>(holder.arrivals)}, holder.granted);
+}
+
+void Account::Rebalance::choose_thin_level() {
+  ThinMargins margins{};
+  for (std::size_t i = 0; i < desk_claim(); ++i) add_margin(claim_of(*outcomes_[i].holder), margins);
+  account_.thin_.observe(now_, margins, budget_ + defaults_ - pressure_.demand - kThinReserve);
+  wake_at(account_.thin_.review_at());
+}
+
+// Moves servers between slices and the token desk. Returns whether any moved.
+bool Account::Rebalance::sort_out_thin() {
+  double reported = 0;
+  for (const Holder& holder : account_.holders_) reported += holder.rate / cap_bytes_;
+  account_.thin_below_ = fewest_lumps(account_.thin_.level()) * std::max(1.0, reported);
+
+  double moved = 0;
+  bool changed = false;
+  bool any_thin = false;
+  for (std::size_t i = 0; i < desk_claim(); ++i) {
+    Holder& holder = *outcomes_[i].holder;
+    const double silence = to_seconds(now_ - holder.heard_at) - kForgottenSeconds;
+    if (holder.thin && holder.granted == 0 && silence * holder.rate > kForgottenGaps * holder.lump)
+      holder.rate = 0;
+    const bool thin = belongs_at_desk(holder, reported);
+    any_thin = any_thin || (thin && holder.rate > 0);
+    if (std::exchange(holder.thin, thin) == thin) continue;
+    moved += (thin ? holder.rate : -holder.rate) / cap_bytes_;
+    changed = true;
+  }
+  if (const double before = claims_.back().demand; changed && before > 0) {
+    account_.desk_->demand().rescale(any_thin ? std::max(0.05, 1 + moved / before) : 0);
+  }
+  return changed;
+}
+
+bool Account::Rebalance::belongs_at_desk(const Holder& holder, double reported) const {
+  if (!tokens_allowed_ || !peers_[holder.server].prompt()) return false;
+  const Claim claim = claim_of(holder);
+  // One server that carries it all is a central policer already.
+  if (holder.arrivals >= kFewArrivals && claim.demand > (holder.thin ? 0.97 : 0.85) * reported) return false;
+  return is_thin(claim, reported, account_.thin_.level(), holder.thin);
+}
+
+}  // namespace tidegate
