@@ -49,7 +49,7 @@ void Applier::apply_some(Instant now) {
     calls_.on_entry(entry.term);
     wire::CommandBatch batch;
     if (entry.kind == EntryKind::kCommands) batch.ParseFromString(*entry.data);
-    for (const auto& item : batch.items()) calls_.on_applied(now, item, machine_.apply(item.command()));
+    for (const auto& item : batch.items()) calls_.on_applied(applied_, item, machine_.apply(item.command()));
     bytes += entry.data->size() + kOverheadBytes * (1 + batch.items_size());
     applied_at_ = now;
   }

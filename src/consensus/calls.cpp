@@ -72,10 +72,12 @@ void Calls::on_entry(Term term) {
   }
 }
 
-void Calls::on_applied(Instant now, const wire::CommandBatch::Item& item, std::string result) {
+void Calls::on_applied(Index index, const wire::CommandBatch::Item& item, std::string result) {
   if (item.session() != session_) return;
-  if (const auto command = commands_.find(item.sequence()); command != commands_.end())
-    finish(now, command, std::move(result));
+  const auto found = commands_.find(item.sequence());
+  if (found == commands_.end()) return;
+  Command command = take(found);
+  answers_.push_back({index, std::move(result), std::move(command.done), command.expires_at});
 }
 
 void Calls::on_snapshot(Term term) {
@@ -83,16 +85,31 @@ void Calls::on_snapshot(Term term) {
     command.may_be_in_snapshot |= command.sent_in != 0 && command.sent_in <= term;
 }
 
-void Calls::finish(Instant now, std::map<std::uint64_t, Command>::iterator command,
-                   absl::StatusOr<std::string> result) {
-  const Replica::Result done = std::move(command->second.done);
+Calls::Command Calls::take(std::map<std::uint64_t, Command>::iterator command) {
   command_bytes_ -= command->second.bytes.size();
-  commands_.erase(command);
-  done(now, std::move(result));
+  return std::move(commands_.extract(command).mapped());
+}
+
+absl::Status Calls::undecided() const {
+  return absl::DeadlineExceededError(
+      absl::StrCat("the change is not saved yet, and may still be made: ", explain_()));
+}
+
+void Calls::give_answers(Instant now) {
+  while (!answers_.empty() && (answers_.front().index <= settled_ || now >= answers_.front().expires_at)) {
+    Answer answer = std::move(answers_.front());
+    answers_.pop_front();
+    if (answer.index <= settled_) {
+      answer.done(now, std::move(answer.result));
+    } else {
+      answer.done(now, undecided());
+    }
+  }
 }
 
 void Calls::tick(Instant now, std::optional<Leader> leader, Index applied) {
   for (auto& [status, done] : std::exchange(refused_, {})) done(now, std::move(status));
+  give_answers(now);
   finish_reads(now, applied);
   expire(now);
 
@@ -104,6 +121,7 @@ void Calls::tick(Instant now, std::optional<Leader> leader, Index applied) {
     deadline_ = std::min({deadline_, rescan_at_, reads_.empty() ? kNever : ask_again_at_});
   }
   if (!commands_.empty()) deadline_ = std::min(deadline_, commands_.begin()->second.expires_at);
+  if (!answers_.empty()) deadline_ = std::min(deadline_, answers_.front().expires_at);
   if (!reads_.empty()) deadline_ = std::min(deadline_, reads_.front().expires_at);
 }
 
@@ -122,12 +140,10 @@ void Calls::finish_reads(Instant now, Index applied) {
 
 void Calls::expire(Instant now) {
   while (!commands_.empty() && now >= commands_.begin()->second.expires_at) {
-    const auto command = commands_.begin();
-    finish(now, command,
-           command->second.sent_in == 0
-               ? absl::UnavailableError(absl::StrCat("the change was not made: ", explain_()))
-               : absl::DeadlineExceededError(
-                     absl::StrCat("the change is not saved yet, and may still be made: ", explain_())));
+    const Command command = take(commands_.begin());
+    command.done(now, command.sent_in == 0
+                          ? absl::UnavailableError(absl::StrCat("the change was not made: ", explain_()))
+                          : undecided());
   }
 }
 

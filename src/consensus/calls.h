@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <deque>
 #include <functional>
 #include <map>
@@ -17,6 +18,9 @@ namespace tidegate::consensus {
 // A command is sent to the leader of one term, again and again if need be, as that leader ignores repeats. It
 // goes to a later leader only once an entry of a later term has been applied without it, for then it is in no
 // log that can ever be applied.
+//
+// Its result is held back until its entry is settled: a majority knows that it is stable. A later leader may
+// lack the witnesses to find that out again, and could then never send the change to its servers.
 class Calls {
  public:
   struct Leader {
@@ -37,8 +41,10 @@ class Calls {
 
   // Call before applying an entry, after each of its commands, and after jumping to a snapshot.
   void on_entry(Term term);
-  void on_applied(Instant now, const wire::CommandBatch::Item& item, std::string result);
+  void on_applied(Index index, const wire::CommandBatch::Item& item, std::string result);
   void on_snapshot(Term term);
+
+  void on_settled(Index index) { settled_ = std::max(settled_, index); }
 
   void tick(Instant now, std::optional<Leader> leader, Index applied);
   [[nodiscard]] Instant next_deadline() const { return deadline_; }
@@ -52,6 +58,12 @@ class Calls {
     bool may_be_in_snapshot = false;
     Instant resend_at = kLongAgo;
   };
+  struct Answer {
+    Index index = 0;
+    std::string result;
+    Replica::Result done;
+    Instant expires_at;
+  };
   struct Read {
     std::uint64_t sequence = 0;
     Replica::Done done;
@@ -59,8 +71,9 @@ class Calls {
     std::optional<Index> index;
   };
 
-  void finish(Instant now, std::map<std::uint64_t, Command>::iterator command,
-              absl::StatusOr<std::string> result);
+  [[nodiscard]] Command take(std::map<std::uint64_t, Command>::iterator command);
+  [[nodiscard]] absl::Status undecided() const;
+  void give_answers(Instant now);
   void expire(Instant now);
   void finish_reads(Instant now, Index applied);
   void forward(Instant now, Leader leader);
@@ -77,6 +90,9 @@ class Calls {
   std::uint64_t forwarded_through_ = 0;
   Instant rescan_at_ = kNever;
   Term applied_term_ = 0;
+
+  std::deque<Answer> answers_;
+  Index settled_ = 0;
 
   std::deque<Read> reads_;
   std::uint64_t asked_through_ = 0;

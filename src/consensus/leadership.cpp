@@ -26,6 +26,9 @@ constexpr std::uint64_t kFewestBeatsInWindow = 12;
 constexpr double kPoorShare = 0.4;
 constexpr Duration kShortestTenure = 1s;
 
+// After a repair, one replica may hear of the servers a heartbeat or two before another.
+constexpr Duration kOutdoneFor = 250ms;
+
 // Bounds on what is appended and not yet stable, and on the work of one tick.
 constexpr Index kMaxUnstableEntries = 128;
 constexpr std::size_t kMaxUnstableBytes = std::size_t{4} << 20;
@@ -76,6 +79,8 @@ void Leadership::on_beat_ack(Instant now, NodeIndex from, const wire::LeaderBeat
   ++follower.acks;
   follower.round = std::max(follower.round, ack.round());
   follower.can_lead = ack.can_lead();
+  follower.well_placed = ack.well_placed();
+  follower.stable = ack.stable();
   if (ack.stable() <= log_.last_index()) log_.advance_stable(ack.stable());
 
   // libraft never lowers its idea of what a follower holds, except by starting a new term.
@@ -101,7 +106,9 @@ void Leadership::tick(Instant now, const Region& region, bool current) {
   }
   watch_disk(now);
   watch_links(now);
-  if (now >= beat_at_ || log_.stable() > announced_stable_) beat(now);
+  // Among three, a follower and the leader are a majority, so one beat tells it all.
+  const bool newly_settled = members_.voters_size() > 3 && settled_for(link_.self()) > announced_settled_;
+  if (now >= beat_at_ || log_.stable() > announced_stable_ || newly_settled) beat(now);
   answer_reads();
 
   deadline_ = beat_at_;
@@ -170,6 +177,7 @@ Instant Leadership::witnesses_needed_at(Instant now) {
 void Leadership::beat(Instant now) {
   beat_at_ = now + kBeatEvery;
   announced_stable_ = log_.stable();
+  announced_settled_ = settled_for(link_.self());
   Message message;
   wire::LeaderBeat& beat = *message.mutable_beat();
   beat.set_term(term_);
@@ -178,19 +186,32 @@ void Leadership::beat(Instant now) {
   for (const NodeIndex replica : healthy(now)) beat.add_healthy(replica);
   for (const auto& [replica, follower] : followers_) {
     set_position(beat.mutable_acknowledged(), follower.acknowledged);
+    beat.set_settled(settled_for(replica));
     link_.to_replica(replica, message);
   }
 }
 
+template <typename Value>
+std::uint64_t Leadership::reached_by_majority(Value value) const {
+  std::vector<std::uint64_t> values;
+  for (const NodeIndex voter : members_.voters()) values.push_back(value(voter));
+  std::ranges::sort(values, std::greater());
+  return values[values.size() / 2];
+}
+
 // The newest round that a majority has answered in this term. Nobody led in a later term when it began.
 std::uint64_t Leadership::confirmed_round() const {
-  std::vector<std::uint64_t> rounds;
-  for (const NodeIndex voter : members_.voters()) {
+  return reached_by_majority([&](NodeIndex voter) {
     const auto follower = followers_.find(voter);
-    rounds.push_back(follower == followers_.end() ? round_ : follower->second.round);
-  }
-  std::ranges::sort(rounds, std::greater());
-  return rounds[rounds.size() / 2];
+    return follower == followers_.end() ? round_ : follower->second.round;
+  });
+}
+
+Index Leadership::settled_for(NodeIndex replica) const {
+  return reached_by_majority([&](NodeIndex voter) {
+    const auto follower = followers_.find(voter);
+    return voter == replica || follower == followers_.end() ? log_.stable() : follower->second.stable;
+  });
 }
 
 void Leadership::answer_reads() {
@@ -256,20 +277,36 @@ void Leadership::hand_over(Instant now) {
   deadline_ = kLongAgo;
 }
 
+bool Leadership::watch_placement(Instant now, bool well_placed) {
+  const auto does_better = [&](const auto& entry) {
+    return entry.second.well_placed && contains(members_.voters(), entry.first) && in_touch(now, entry.first);
+  };
+  const bool outdone = !well_placed && std::ranges::any_of(followers_, does_better);
+  make_way_at_ = outdone ? std::min(make_way_at_, now + kOutdoneFor) : kNever;
+  if (now >= make_way_at_) hand_over(now);
+  return now >= make_way_at_;
+}
+
+std::optional<NodeIndex> Leadership::successor(Instant now, bool Follower::* fit) const {
+  for (const auto& [replica, follower] : followers_) {
+    if (follower.*fit && contains(members_.voters(), replica) && in_touch(now, replica) &&
+        stored_by(replica) == log_.last_index()) {
+      return replica;
+    }
+  }
+  return std::nullopt;
+}
+
 void Leadership::urge_successor(Instant now) {
   if (now < urge_at_) return;
-  for (const auto& [replica, follower] : followers_) {
-    if (!contains(members_.voters(), replica) || !follower.can_lead || !in_touch(now, replica) ||
-        stored_by(replica) != log_.last_index()) {
-      continue;
-    }
-    Message message;
-    message.mutable_timeout_now()->set_term(term_);
-    set_position(message.mutable_timeout_now()->mutable_last(), log_.last());
-    link_.to_replica(replica, std::move(message));
-    urge_at_ = now + kBeatEvery;
-    return;
-  }
+  std::optional<NodeIndex> next = successor(now, &Follower::well_placed);
+  if (!next) next = successor(now, &Follower::can_lead);
+  if (!next) return;
+  Message message;
+  message.mutable_timeout_now()->set_term(term_);
+  set_position(message.mutable_timeout_now()->mutable_last(), log_.last());
+  link_.to_replica(*next, std::move(message));
+  urge_at_ = now + kBeatEvery;
 }
 
 Index Leadership::stored_by(NodeIndex replica) const {

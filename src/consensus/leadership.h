@@ -30,6 +30,12 @@ class Leadership {
   // Stops appending for a moment, and tells the best follower to stand.
   void hand_over(Instant now);
 
+  // Hands over, and says so, once a follower has been well placed for a while and this replica has not.
+  [[nodiscard]] bool watch_placement(Instant now, bool well_placed);
+
+  // What a majority of the voters knows to be stable, once `replica` knows as much as the leader.
+  [[nodiscard]] Index settled_for(NodeIndex replica) const;
+
   [[nodiscard]] Term term() const { return term_; }
   [[nodiscard]] std::set<NodeIndex> healthy(Instant now) const;
 
@@ -45,6 +51,8 @@ class Leadership {
     std::uint64_t round = 0;
     std::uint64_t acks = 0;  // Since the links were last judged.
     bool can_lead = false;
+    bool well_placed = false;
+    Index stable = 0;
     Position acknowledged;
     Index goal = 0;  // The end of the log when it last reached its goal.
     Instant reached_goal_at = kLongAgo;
@@ -68,6 +76,9 @@ class Leadership {
   void urge_successor(Instant now);
 
   [[nodiscard]] Instant witnesses_needed_at(Instant now);
+  template <typename Value>
+  [[nodiscard]] std::uint64_t reached_by_majority(Value value) const;
+  [[nodiscard]] std::optional<NodeIndex> successor(Instant now, bool Follower::* fit) const;
   [[nodiscard]] std::uint64_t confirmed_round() const;
   [[nodiscard]] Index stored_by(NodeIndex replica) const;
   [[nodiscard]] bool in_touch(Instant now, NodeIndex replica) const;
@@ -94,11 +105,13 @@ class Leadership {
   std::uint64_t judged_round_ = 0;
   Instant judged_at_;
   Index announced_stable_ = 0;
+  Index announced_settled_ = 0;
   Index awaited_commit_ = 0;
   Instant awaited_since_ = kNever;
   Instant steer_at_;
   bool draining_ = false;  // No commands are appended, because the member list is about to change.
   Instant handing_over_until_ = kLongAgo;
+  Instant make_way_at_ = kNever;
   Instant urge_at_ = kLongAgo;
   Instant deadline_ = kLongAgo;
 };

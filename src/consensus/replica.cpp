@@ -51,6 +51,7 @@ absl::Status Replica::check_replica_change(const std::vector<NodeId>& next) cons
 }
 const std::vector<ReplicaEntry>& Replica::introduced() const { return core_->directory().introduced(); }
 std::uint64_t Replica::introduced_changes() const { return core_->directory().changes(); }
+void Replica::set_well_placed(bool well_placed) { core_->set_well_placed(well_placed); }
 void Replica::retire(Instant now) { core_->retire(now); }
 bool Replica::can_stop() const { return core_->can_stop(); }
 const absl::Status& Replica::failure() const { return core_->failure(); }

@@ -110,6 +110,9 @@ class Replica {
   [[nodiscard]] const std::vector<ReplicaEntry>& introduced() const;
   [[nodiscard]] std::uint64_t introduced_changes() const;
 
+  // Whether this replica has quick paths to most servers. A leader that has not makes way for one that has.
+  void set_well_placed(bool well_placed);
+
   // A planned stop: hands leadership over and stands for no more elections. Keep the replica running until
   // can_stop(), which comes within half a second.
   void retire(Instant now);

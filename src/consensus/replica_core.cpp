@@ -14,6 +14,10 @@ constexpr Duration kYield = 1us;
 constexpr Duration kRetireWithin = 400ms;
 constexpr Duration kDiskIsSlowAfter = 1s;
 
+// An overloaded leader looks ill placed too, and its load would follow the lead, so a replica seldom makes
+// way.
+constexpr Duration kMakeWayEvery = 10s;
+
 }  // namespace
 
 Replica::Core::Core(Instant now, ReplicaOptions options, const Recovered& recovered, Disk& disk,
@@ -166,6 +170,7 @@ void Replica::Core::receive_from_replica(Instant now, NodeIndex from, const Mess
 
 void Replica::Core::on_beat(Instant now, NodeIndex from, const wire::LeaderBeat& beat) {
   if (!raft_.hear_leader(now, from, beat.term()) || !raft_.learn_stable(position_of(beat.stable()))) return;
+  calls_.on_settled(beat.settled());
   reported_healthy_ = {beat.healthy().begin(), beat.healthy().end()};
 
   Message message;
@@ -175,6 +180,7 @@ void Replica::Core::on_beat(Instant now, NodeIndex from, const wire::LeaderBeat&
   ack.set_stable(log_.stable());
   ack.set_lost_entries(!log_.holds(position_of(beat.acknowledged())));
   ack.set_can_lead(current_ && raft_.can_lead());
+  ack.set_well_placed(well_placed_ && raft_.can_lead() && applier_.applied() >= log_.stable());
   link_.to_replica(from, std::move(message));
 }
 
@@ -197,7 +203,14 @@ void Replica::Core::lead(Instant now) {
   if (!leadership_) return;
   if (stop_by_ != kNever) leadership_->hand_over(now);
   const Region& region = machine_.region();
+  if (now >= made_way_at_ + kMakeWayEvery || made_way_in_ == log_.term()) {
+    if (leadership_->watch_placement(now, well_placed_)) {
+      made_way_at_ = now;
+      made_way_in_ = log_.term();
+    }
+  }
   leadership_->tick(now, region, current_);
+  calls_.on_settled(leadership_->settled_for(link_.self()));
   if (current_ && !region.next_replicas.empty() && !finishing_replica_change_ &&
       leadership_->has_voters_of(region)) {
     finishing_replica_change_ = true;

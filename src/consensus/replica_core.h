@@ -34,6 +34,7 @@ class Replica::Core {
   void read(Instant now, Done done) { calls_.read(now, std::move(done)); }
 
   void backup(Instant now, Result done);
+  void set_well_placed(bool well_placed) { well_placed_ = well_placed; }
   void retire(Instant now);
   [[nodiscard]] bool can_stop() const;
   [[nodiscard]] bool is_leader() const { return raft_.is_leader(); }
@@ -79,6 +80,10 @@ class Replica::Core {
   bool current_ = false;
   bool finishing_replica_change_ = false;
   Instant stop_by_ = kNever;
+
+  bool well_placed_ = false;
+  Instant made_way_at_ = kLongAgo;
+  Term made_way_in_ = 0;
 
   std::set<NodeIndex> reported_healthy_;
   Term last_led_term_ = 0;

@@ -25,6 +25,9 @@ class LeaseClient {
   // For a planned stop: the lease runs out within L.
   void stop_renewing() { holder_.stop_renewing(); }
 
+  // Whether the owner under the Standing's ballot has heard what this server holds.
+  void set_greeted(Instant now, bool greeted) { holder_.set_greeted(now, greeted); }
+
   void receive(Instant now, NodeId from, const wire::LeaseMessage& message);
 
   // `ready` is only passed on, for operators.

@@ -46,6 +46,7 @@ void Desk::on_heartbeat(Instant now, NodeId from, const wire::Heartbeat& heartbe
 void Desk::note(Instant now, Instant echoed, ServerRecord& record, const wire::Heartbeat& heartbeat) {
   if (echoed < record.echoed) return;
   record.heard = now;
+  if (!heartbeat.distant()) record.near = now;
   record.echoed = echoed;
   record.version = heartbeat.version();
   const bool known = heartbeat.footing() <= static_cast<std::uint32_t>(Footing::kStopped);
@@ -86,6 +87,11 @@ void Desk::send_silences(Instant now, NodeId to, wire::RollCallReply& reply) {
     reply.add_silent_servers(server.index);
     reply.add_silent_us(to_wire(silence));
   }
+}
+
+bool Desk::is_near_most_servers(Instant now) const {
+  const auto is_near = [&](NodeId server) { return now - records_[server.index].near < kLately; };
+  return 2 * std::ranges::count_if(roster_.servers(), is_near) > std::ssize(roster_.servers());
 }
 
 std::optional<NodeId> Desk::owner(Instant now) const {

@@ -17,6 +17,7 @@ namespace tidegate::lease {
 // What a server said in its newest heartbeat.
 struct ServerRecord {
   Instant heard = kLongAgo;
+  Instant near = kLongAgo;     // When it was last heard over a quick path.
   Instant counted = kLongAgo;  // When the last heartbeat that counted arrived.
   Instant echoed = kLongAgo;   // The heartbeat was sent after this.
   std::uint64_t version = 0;
@@ -51,6 +52,8 @@ class Desk {
 
   // The owner that this replica is, or talks with both ways.
   [[nodiscard]] std::optional<NodeId> owner(Instant now) const;
+
+  [[nodiscard]] bool is_near_most_servers(Instant now) const;
 
   [[nodiscard]] ServerRecord record(NodeId server) const {
     return server.index < records_.size() ? records_[server.index] : ServerRecord{};

@@ -1,10 +1,16 @@
 #include "lease/holder.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "lease/timing.h"
 
 namespace tidegate::lease {
+namespace {
+
+constexpr std::size_t kRememberedBeats = kLeaseLength / kHurriedGap;
+
+}  // namespace
 
 Holder::Holder(Instant now, ServerContext& context, std::uint64_t random)
     : context_(context),
@@ -63,7 +69,11 @@ void Holder::judge_path(Instant now, Instant sent, Link& link) const {
   link.recent.front() = sent;
 
   const bool wary = leases_won_ > 0 && now >= lease_until && lease_until - lease_won_ < kBriefLease;
-  const bool one_lost_at_most = sent - link.recent.back() < kHeartbeatGap * 9 / 2;
+  // Stamps round down, so this counts the beats from the oldest of `recent` to the one before `sent`.
+  const auto tries =
+      std::ranges::lower_bound(beats_, sent) - std::ranges::lower_bound(beats_, link.recent.back());
+  const bool one_lost_at_most = link.recent.back() != kLongAgo && tries <= std::ssize(link.recent);
+  if (one_lost_at_most) link.clean = now;
   if (!wary || one_lost_at_most) link.sound = sent;
 }
 
@@ -98,6 +108,20 @@ std::uint64_t Holder::begin_lease(Instant now) {
   return first_lease_ + leases_won_++;
 }
 
+void Holder::set_greeted(Instant now, bool greeted) {
+  if (std::exchange(greeted_, greeted) != greeted) note_progress(now);
+}
+
+void Holder::note_progress(Instant now) {
+  if (greeted_ && now < context_.standing.lease_until) {
+    adrift_since_ = kNever;
+  } else if (asks(now)) {
+    adrift_since_ = std::min(adrift_since_, now);
+  }
+  update_renewal();
+}
+
+// A new owner waits for each server's greeting or silence, and on a lossy path a server may give neither.
 void Holder::update_renewal() {
   const Instant current = quorum_.latest([&](std::size_t seat) { return links_[seat].current.passed(); });
   const Instant sound = quorum_.latest([&](std::size_t seat) { return links_[seat].sound; });
@@ -105,6 +129,9 @@ void Holder::update_renewal() {
       context_.roster.is_active(context_.self)
           ? std::min({sound + kEchoLife, current + at_most(kMaxConfigLag), owner_reached_ + kMaxOwnerless})
           : kLongAgo;
+  if (adrift_since_ == kNever) return;
+  const Instant clean = quorum_.latest([&](std::size_t seat) { return links_[seat].clean; });
+  renew_until_ = std::min(renew_until_, std::max(adrift_since_ + kMaxAdrift, clean + kLately));
 }
 
 // The owner itself, else the relay in use, else any relay. A way that has gone quiet is kept only for want of
@@ -145,6 +172,9 @@ void Holder::tick(Instant now, Footing footing, bool ready) {
   // A lease that this process's own stall cut short says nothing about its paths.
   if (now - last_beat_ > kLowLease) lease_won_ = kLongAgo;
   last_beat_ = now;
+  if (beats_.size() == kRememberedBeats) beats_.pop_front();
+  beats_.push_back(now);
+  note_progress(now);
   choose_route(now);
 
   const bool vouches = now < standing.lease_until && now >= context_.pledged_until;
@@ -152,7 +182,7 @@ void Holder::tick(Instant now, Footing footing, bool ready) {
   heartbeat.set_stamp(context_.stamper.stamp(now));
   heartbeat.set_ballot(standing.ballot);
   heartbeat.set_version(context_.version);
-  heartbeat.set_renew(!leaving_ && now >= renew_from_ && now < renew_until_);
+  heartbeat.set_renew(asks(now));
   heartbeat.set_vouch_us(vouches ? to_wire(standing.lease_until + kPledgeDelay - now) : 0);
   heartbeat.set_footing(static_cast<std::uint32_t>(footing));
   heartbeat.set_ready(ready);
@@ -160,6 +190,7 @@ void Holder::tick(Instant now, Footing footing, bool ready) {
 
   for (std::size_t seat = 0; seat < links_.size(); ++seat) {
     heartbeat.set_echo(links_[seat].echo);
+    heartbeat.set_distant(links_[seat].heard - links_[seat].answered > kQuickRoundTrip);
     sender_.send(quorum_.members()[seat]);
   }
 }

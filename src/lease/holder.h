@@ -3,6 +3,7 @@
 #include <array>
 #include <cstddef>
 #include <cstdint>
+#include <deque>
 #include <vector>
 
 #include "lease/footing.h"
@@ -27,6 +28,7 @@ class Holder {
   void version_changed();
 
   void stop_renewing() { leaving_ = true; }
+  void set_greeted(Instant now, bool greeted);
 
   void on_answer(Instant now, NodeId from, const wire::HeartbeatAnswer& answer);
   void on_takeover(Instant now, NodeId from, const wire::Takeover& takeover);
@@ -44,6 +46,7 @@ class Holder {
     Instant heard = kLongAgo;     // When `answered` last moved.
     std::array<Instant, 4> recent{kLongAgo, kLongAgo, kLongAgo, kLongAgo};  // Answered in time; newest first.
     Instant sound = kLongAgo;  // The path was good enough for a lease then.
+    Instant clean = kLongAgo;  // It had answered four heartbeats of five then.
     VersionGate current;       // This server has all the configuration that the replica had by then.
     Ballot relays = 0;         // The ballot whose owner it reaches, as of `relays_as_of`.
     Instant relays_as_of = kLongAgo;
@@ -60,6 +63,8 @@ class Holder {
   void judge_path(Instant now, Instant sent, Link& link) const;
   void extend_lease(Instant now, std::size_t counter, Instant sent);
   [[nodiscard]] std::uint64_t begin_lease(Instant now);
+  [[nodiscard]] bool asks(Instant now) const { return !leaving_ && now >= renew_from_ && now < renew_until_; }
+  void note_progress(Instant now);
   void update_renewal();
   void choose_route(Instant now);
   [[nodiscard]] Instant next_hurry() const;
@@ -73,8 +78,11 @@ class Holder {
   Instant renew_from_;
   Instant renew_until_ = kLongAgo;
   Instant owner_reached_ = kLongAgo;
+  Instant adrift_since_ = kNever;  // It has asked since then, and lacks a lease that the owner knows of.
+  bool greeted_ = true;
   bool leaving_ = false;
 
+  std::deque<Instant> beats_;  // The last few, oldest first.
   Instant next_beat_;
   Instant last_beat_ = kLongAgo;
   Instant lease_won_ = kLongAgo;

@@ -45,6 +45,7 @@ class LeaseService {
 
   [[nodiscard]] bool serving(Instant now) const { return now >= opens_at(); }
   [[nodiscard]] std::optional<NodeId> owner(Instant now) const { return desk_.owner(now); }
+  [[nodiscard]] bool is_near_most_servers(Instant now) const { return desk_.is_near_most_servers(now); }
 
   [[nodiscard]] lease::ServerRecord record(NodeId server) const { return desk_.record(server); }
   [[nodiscard]] PeerRecord peer(NodeId replica) const;

@@ -28,6 +28,12 @@ inline constexpr Duration kLately = 3 * kHeartbeatGap + kHurriedGap;
 inline constexpr Duration kMaxRoundTrip = kLeaseLength * 3 / 8;
 inline constexpr Duration kBriefLease = 5 * kLeaseLength;
 
+// On a lossy path, a server gives up this soon unless it has a lease and has greeted the owner.
+inline constexpr Duration kMaxAdrift = 2 * kHeartbeatGap;
+
+// An owner does its work well over round trips up to this.
+inline constexpr Duration kQuickRoundTrip = 50ms;
+
 // A server renews only while its configuration is no further behind than this...
 inline constexpr Duration kMaxConfigLag = 1s;
 // ...and it has had a way to an owner within this time, which outlasts an election.

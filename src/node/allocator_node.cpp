@@ -16,6 +16,7 @@ namespace {
 
 constexpr Duration kRosterCheckGap = 50ms;
 constexpr Duration kForkRetryGap = 50ms;
+constexpr Duration kPlacementCheckGap = 30ms;
 
 std::optional<Duration> age(Instant now, Instant then) {
   return then == kLongAgo ? std::nullopt : std::optional(now - then);
@@ -88,6 +89,13 @@ class AllocatorNode::Parts {
     if (lease.take_mandate_change()) slices.set_mandate(now, lease.mandate());
   }
 
+  // It needs no timer, because it matters only while a leader's beats bring ticks.
+  void share_placement(Instant now) {
+    if (now < next_placement_check) return;
+    next_placement_check = now + kPlacementCheckGap;
+    replica.set_well_placed(lease.is_near_most_servers(now));
+  }
+
   void submit(Instant now, const wire::Command& command, Submitted done) {
     replica.submit(
         now, command.SerializeAsString(),
@@ -128,6 +136,7 @@ class AllocatorNode::Parts {
 
   // After a start on a trusted disk, servers may be ahead of the log, and must be made to load it afresh.
   Instant next_fork;
+  Instant next_placement_check = kLongAgo;
 
   // What the other parts have been told of consensus.
   std::uint64_t applied_version = 0;
@@ -178,6 +187,7 @@ void AllocatorNode::tick(Instant now) {
     for (auto& [command, done] : std::exchange(parts.held_changes, {}))
       parts.submit(now, command, std::move(done));
   }
+  parts.share_placement(now);
   if (now >= parts.replica.next_deadline()) parts.replica.tick(now);
   parts.follow_consensus(now);
   if (now >= parts.lease.next_deadline()) parts.lease.tick(now);

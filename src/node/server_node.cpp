@@ -103,6 +103,7 @@ void ServerNode::receive(Instant now, NodeId from, const wire::Envelope& message
       ++parts.counters.refused_messages;
   }
   parts.share_standing(now);
+  parts.lease.set_greeted(now, parts.slices.greeted());
 }
 
 void ServerNode::tick(Instant now) {

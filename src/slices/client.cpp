@@ -51,6 +51,7 @@ void SliceClient::receive(Instant now, const wire::SliceMessage& message) {
   if (now >= standing_.lease_until) return;
   if (message.has_invite()) accept(now, message.invite());
   if (!message.has_frame() || !session_ || message.frame().session() != session_->number) return;
+  if (message.frame().acknowledged() >= session_->greeting) session_->greeting = 0;
   session_->link.receive(now, message.frame(), [&](const wire::SliceBatch& batch) { apply(now, batch); });
 }
 
@@ -139,6 +140,7 @@ void SliceClient::greet(Instant now) {
   wire::Greeting& greeting = *session_->link.batch(kEntryBytes).mutable_greeting();
   greeting.set_default_slice(policer_.default_slice());
   greeting.set_farewell(leaving_);
+  session_->greeting = session_->link.last_sequence();
 }
 
 void SliceClient::apply(Instant now, const wire::SliceBatch& batch) {

@@ -34,6 +34,9 @@ class SliceClient {
   // Whether the server holds the default slice under a lease, or the even share without one.
   [[nodiscard]] bool ready(Instant now) const;
 
+  // Whether the owner has acknowledged this lease's greeting.
+  [[nodiscard]] bool greeted() const { return session_ && session_->greeting == 0; }
+
   // Gives up everything for good, and tells the owner, which reuses it at once.
   void leave(Instant now);
   [[nodiscard]] bool has_left() const;
@@ -44,6 +47,7 @@ class SliceClient {
   struct Session {
     std::int64_t number = 0;
     Link link;
+    std::uint64_t greeting = 0;  // Its last frame, until that is acknowledged.
   };
 
   void update_tenure(Instant now);

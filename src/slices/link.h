@@ -44,6 +44,7 @@ class Link {
   // Whether so much is unacknowledged that the sender should keep its news until later.
   [[nodiscard]] bool congested() const { return outgoing_.size() >= kWindowFrames / 2; }
 
+  [[nodiscard]] std::uint64_t last_sequence() const { return last_sequence_; }
   [[nodiscard]] bool drained() const { return outgoing_.empty(); }
 
   // From when the other end counts as not answering; kNever if nothing awaits an answer.

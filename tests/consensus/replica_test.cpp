@@ -233,6 +233,46 @@ TEST_F(ReplicaTest, CompactsItsLogAndSendsASnapshotInChunks) {
   EXPECT_EQ(world.machine(first).commands(), world.history());
 }
 
+TEST_F(ReplicaTest, AMajorityHasAppliedAChangeByTheTimeThatItIsAcknowledged) {
+  for (const int replicas : {3, 5}) {
+    for (const bool through_follower : {false, true}) {
+      World& world = begin({.replicas = replicas, .jitter = 5ms});
+      world.kill(a(second));
+      const int asked = through_follower ? first : leader;
+      // Only the replica that was asked hears that the change is stable, until a beat says so again.
+      const std::uint64_t before = world.replica(leader).status().applied_index;
+      const Instant deaf_until = world.now() + 80ms;
+      world.filter = [&](NodeId, NodeId to, const Message& message) {
+        const std::uint64_t stable = std::max(message.beat().stable().index(), message.append().stable());
+        return to == a(asked) || stable <= before || world.now() >= deaf_until;
+      };
+      ASSERT_TRUE(writes(asked));
+      world.filter = nullptr;
+      int knowing = 0;
+      for (int i = 0; i < replicas; ++i) {
+        if (i != second && world.machine(i).commands() == world.history()) ++knowing;
+      }
+      EXPECT_GT(2 * knowing, replicas) << world.describe();
+    }
+  }
+}
+
+TEST_F(ReplicaTest, AnIllPlacedLeaderMakesWayButSeldom) {
+  World& world = begin();
+  world.run_for(2s);
+  ASSERT_EQ(world.leader(), leader);
+  world.replica(second).set_well_placed(true);
+  ASSERT_TRUE(world.run_until([&] { return world.leader() == second; }, 400ms));
+
+  // As under a load that follows the lead.
+  const std::uint64_t before = world.replica(first).status().leader_changes;
+  for (Duration passed = 0s; passed < 9s; passed += 10ms) {
+    for (int i = 0; i < 3; ++i) world.replica(i).set_well_placed(!world.replica(i).is_leader());
+    world.run_for(10ms);
+  }
+  EXPECT_LE(world.replica(first).status().leader_changes - before, 2);
+}
+
 TEST_F(ReplicaTest, MakesAFreshBackupThatShowsAnyDamage) {
   World& world = begin();
   ASSERT_TRUE(writes(leader, 3));

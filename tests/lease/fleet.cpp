@@ -102,6 +102,12 @@ void Fleet::set_region(const Region& region) {
   }
 }
 
+void Fleet::set_greeted(NodeId server, bool greeted) {
+  Node& told = node(server);
+  told.client->set_greeted(told.now(), greeted);
+  after_event(told);
+}
+
 void Fleet::set_version(NodeId id, std::uint64_t version) {
   Node& told = node(id);
   told.version = version;

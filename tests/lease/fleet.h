@@ -54,6 +54,7 @@ class Fleet {
 
   void set_region(const Region& region);
   void set_version(NodeId id, std::uint64_t version);
+  void set_greeted(NodeId server, bool greeted);
 
   [[nodiscard]] const Region& region() const { return region_; }
   [[nodiscard]] bool is_running(NodeId id) const;

@@ -104,6 +104,45 @@ TEST_F(Lease, AServerOnAVeryLossyPathStopsAskingUntilItHeals) {
   EXPECT_LT(until_s0_is(Footing::kLeased), 5 * kHeartbeatGap);
 }
 
+TEST(LeaseOnALossyPath, AServerThatCannotGreetTheOwnerFallsSilent) {
+  int slow = 0;
+  for (std::uint64_t seed = 1; seed <= 100; ++seed) {
+    Fleet fleet({.seed = seed});
+    fleet.run(4s);
+    fleet.set_loss_of(kS0, 0.5);
+    fleet.run(200ms);
+    fleet.set_greeted(kS0, false);
+    const Duration wait = fleet.run_until([&] { return fleet.proved_silent(0, 0).has_value(); });
+    slow += wait > kMaxAdrift + kLeaseLength + kHeartbeatGap ? 1 : 0;
+  }
+  // Now and then, a lossy path answers four heartbeats of five.
+  EXPECT_LE(slow, 10);
+}
+
+TEST_F(Lease, AServerOnAGoodPathKeepsItsLeaseWhileTheOwnerIsSlowToHearItsGreeting) {
+  fleet.network = {.delay = 25ms, .loss = 0.02};
+  fleet.set_greeted(kS0, false);
+  fleet.run(20s);
+  EXPECT_EQ(fleet.footing(0), Footing::kLeased);
+  EXPECT_EQ(fleet.server(0).leases_won(), 1);
+}
+
+TEST_F(Lease, AReplicaKnowsWhetherItIsNearMostServers) {
+  const auto is_near = [&] { return fleet.replica(0).is_near_most_servers(fleet.clock_of(kA0)); };
+  fleet.mute(kS0, kA0);
+  fleet.run(1s);
+  EXPECT_TRUE(is_near());
+  fleet.mute(server_id(1), kA0);
+  fleet.run(1s);
+  EXPECT_FALSE(is_near());
+  fleet.heal();
+  fleet.run(1s);
+  EXPECT_TRUE(is_near());
+  fleet.network.delay = kQuickRoundTrip;
+  fleet.run(1s);
+  EXPECT_FALSE(is_near());
+}
+
 TEST_F(Lease, ReachingOneReplicaAfterAnotherKeepsNoLease) {
   for (int turn = 0; turn * 100ms < kLeaseLength; ++turn) {
     fleet.heal();
