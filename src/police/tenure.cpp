@@ -30,12 +30,13 @@ Instant Tenure::end_of(Rung rung) const {
 Share Tenure::usable(Rung rung, Share slice, Rate cap) const {
   if (rung == Rung::kFull) return slice;
   if (rung == Rung::kHeadless) return even;
-  if (rung != Rung::kAlone) return std::min(slice, grace_share);
+  const Share most = std::min(slice, grace_share);
+  if (rung != Rung::kAlone) return most;
   // A rate, not a fraction: the cap may have been cut since this server last heard of it.
   if (cap.bits_per_second == 0) return 0;
   const auto alone =
       static_cast<unsigned __int128>(alone_rate.bits_per_second) * kWholeCap / cap.bits_per_second;
-  return static_cast<Share>(std::min<unsigned __int128>(alone, std::min(slice, grace_share)));
+  return static_cast<Share>(std::min(alone, static_cast<unsigned __int128>(most)));
 }
 
 Instant Tenure::held_until(Rung rung, Share share) const {

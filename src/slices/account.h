@@ -81,7 +81,7 @@ class Account {
   [[nodiscard]] Holder* find(std::uint16_t server);
   Holder& hold(Instant now, std::uint16_t server);
   void reclaim(Instant now, Holder& holder);
-  void record(Instant now, Holder& holder, const Demand& demand);
+  static void record(Instant now, Holder& holder, const Demand& demand);
   void note_change(Instant now, double bytes_per_second);
   void rebalance_within(Instant now, Duration gap);
   void list_stranded(std::vector<Stranded>& stranded) const;

@@ -21,7 +21,7 @@ void Ledger::release(Instant now, Share amount, Instant free_from) {
   releases_.erase(releases_.begin(),
                   std::ranges::upper_bound(releases_, now - kWindow, {}, &Release::free_from));
   if (amount == 0 || free_from <= now - kWindow) return;
-  const auto place =
+  auto* const place =
       std::ranges::find_if(releases_, [&](const Release& r) { return slot(r.free_from) >= slot(free_from); });
   if (place != releases_.end() && slot(place->free_from) == slot(free_from)) {
     *place = {std::max(place->free_from, free_from), place->amount + amount};
@@ -54,7 +54,7 @@ Instant Ledger::take(Instant now, Share amount) {
 }
 
 Instant Ledger::next_release(Instant now) const {
-  const auto next = std::ranges::upper_bound(releases_, now, {}, &Release::free_from);
+  const auto* const next = std::ranges::upper_bound(releases_, now, {}, &Release::free_from);
   return next == releases_.end() ? kNever : next->free_from;
 }
 
