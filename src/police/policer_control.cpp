@@ -151,7 +151,7 @@ void Policer::review(Instant now, Gate& gate, bool strained) {
   if (gate.report_due) return;
   if (allowance.share() == 0 && gates_.stance().rung == Rung::kFull) {
     // Without a slice, demand travels with the asks, unless it is too much to wait for one.
-    if (gate.demand.has_news(now, Regime::kOver, 0, true)) queue_report(gate);
+    if (gate.demand.has_surged(now)) queue_report(gate);
     return;
   }
   if (regime == Regime::kQuiet && !strained && allowance.debt(now) < 20ms) return;
@@ -176,7 +176,7 @@ bool Policer::awaits_other_cap(Instant now, const Gate& gate, const HeldPacket& 
 
 bool Policer::wants_tokens(Instant now, Gate& gate, bool urgent_only) {
   if (gate.queued_packets == 0 || gate.queue.back().place <= gate.asked_through) return false;
-  if (now != kNever) return false;
+  if (gates_.stance().rung != Rung::kFull) return false;
   Allowance& allowance = gate.allowance;
   if (allowance.share() == 0) return true;
   const Regime regime = allowance.terms().regime;

@@ -36,7 +36,7 @@ Account::Rebalance::Rebalance(Account& account, Instant now, const GroupLimits& 
       cap_(limits.cap(direction_of(account.id_))),
       cap_bytes_(std::max(1.0, bytes_per_second(kWholeCap, cap_))),
       loose_(limits.mode == Mode::kLoose),
-      tokens_allowed_(false) {}
+      tokens_allowed_(now < peers_.vouched_until && cap_.bits_per_second > 0) {}
 
 Instant Account::Rebalance::run(Instant overdrafts_from, std::vector<Stranded>& stranded) {
   gather();
