@@ -62,6 +62,10 @@ and raises the shortest timeout as well.
   receiver kept one or two chunks in 150 ms. It now keeps those that come early.
 - *A leader that holds its followers is good enough.* With 60% loss it kept them, and the region's simulator saw a group
   at 63% of its cap for 3 s. The leader now counts answers to its beats.
+- *A leader that holds a majority of replicas is well enough placed.* One that could hear neither a replica nor most servers
+  had no witnesses. The restarted replicas could not catch up, and the region stayed headless for 7 s, until the cut ended.
+  Handing over whenever witnesses are lacking would pass the lead round for ever when the servers are simply down. So
+  followers say whether they are near most servers, and the leader makes way only for one that is (89cb5e5).
 - *A replica can find its peers in the log.* One that had missed a newcomer's arrival could not answer it, and so could
   not get that log. Replicas now send each other their list (dd76720).
 - *A replica may be added while another is dead.* Raft is safe, as the newcomer has no vote yet, but leases need three

@@ -82,9 +82,17 @@ server from being proved silent.
 | A server with a round trip of 250-300 ms won one 20 ms lease after another. A new owner could neither greet it nor write it off, and the region forwarded nothing for over 1.3 s | Count only answers within 150 ms | 02ca771 |
 | That rule also ended sound leases of starved servers, which read their answers late | Apply it only until a lease has lasted for L | 850652e |
 | A server with 60% loss won a stray lease about every second, and took its share from the others each time: 82% | After a lease of under 2 s, need four answers of five | 4ce5051 |
+| Servers with 60% loss kept asking under a new owner, and neither greeted it nor fell silent. A group got nothing for 2.5 s | Without a lease and a greeting, need four answers of five after 100 ms | 89cb5e5 |
+| A replica that was still starting answered heartbeats, so servers that reached only one other kept asking for 1 s. A group got nothing for 0.8 s | Only a serving replica's answers count | after 89cb5e5 |
 
 The third change took the overload run above from 807 lost leases to 137, in one pair of runs on a busy machine. The fourth at
 first made a server wait 160 ms after a mere pause, which a unit test caught. A stall no longer counts against the path.
+
+Stopping on any greeting that is late by 300 ms was considered for the fifth, and not tried: a busy new owner would
+then cost every server its lease. The rule looks at loss on the server's own paths instead.
+
+A removal from the roster brings a new ballot. In one schedule it came just after two other servers were drained, and the
+owner sat out their grace with a group at 58% of its cap. Removals now wait for such a grace, for up to 2 s.
 
 ## Can the test fail?
 

@@ -29,6 +29,17 @@ These were found by argument while writing it, and then checked by taking each m
 4. **Committed is not safe.** An entry that Raft has committed can still be lost, so nothing is applied before it is
    *stable*. Reads and the feed to servers then need no rule of their own.
 
+## Stable, but known only to the leader
+
+The region's simulator found a fifth hole, in 2 of 3,000 schedules at 7c60619. A leader made a change stable through its
+witnesses, acknowledged it, and was cut off with most of the servers before any follower had heard that it was stable. The
+next leader held the entry but had too few witnesses to apply it. Nothing was lost, yet leased servers went without the
+change for as long as the cut lasted.
+
+An acknowledgement now waits until a majority knows that the entry is stable (89cb5e5), so every later majority has a replica
+that can apply it. That costs a call on the leader one more round trip between replicas, and no sync. A replica saves that
+knowledge lazily, so a restart right after it can still forget it; the change then waits for witnesses as before.
+
 ## Why it holds
 
 Take a stable entry and a replica X that has forgotten it. Within the fault model, every majority has a replica that has

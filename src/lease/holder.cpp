@@ -43,7 +43,7 @@ void Holder::on_answer(Instant now, NodeId from, const wire::HeartbeatAnswer& an
     link.heard = now;
     link.echo = answer.stamp();
   }
-  judge_path(now, *sent, link);
+  judge_path(now, *sent, answer.version() != 0, link);
   if (*sent >= link.relays_as_of) {
     link.relays = answer.relays() ? answer.ballot() : 0;
     link.relays_as_of = *sent;
@@ -61,12 +61,13 @@ void Holder::on_answer(Instant now, NodeId from, const wire::HeartbeatAnswer& an
 
 // A lease that will not last does harm: the owner can neither talk to the server nor take its share back. So
 // a new lease needs quick answers, and after a brief one, it needs nearly all of them too.
-void Holder::judge_path(Instant now, Instant sent, Link& link) const {
+void Holder::judge_path(Instant now, Instant sent, bool serving, Link& link) const {
   const Instant lease_until = context_.standing.lease_until;
   const bool lasting = now < lease_until && now - lease_won_ > kLeaseLength;
   if (sent <= link.recent.front() || (!lasting && now - sent > kMaxRoundTrip)) return;
   std::ranges::rotate(link.recent, link.recent.end() - 1);
   link.recent.front() = sent;
+  if (!serving) return;
 
   const bool wary = leases_won_ > 0 && now >= lease_until && lease_until - lease_won_ < kBriefLease;
   // Stamps round down, so this counts the beats from the oldest of `recent` to the one before `sent`.

@@ -60,7 +60,7 @@ class Holder {
     bool operator==(const Count&) const = default;
   };
 
-  void judge_path(Instant now, Instant sent, Link& link) const;
+  void judge_path(Instant now, Instant sent, bool serving, Link& link) const;
   void extend_lease(Instant now, std::size_t counter, Instant sent);
   [[nodiscard]] std::uint64_t begin_lease(Instant now);
   [[nodiscard]] bool asks(Instant now) const { return !leaving_ && now >= renew_from_ && now < renew_until_; }

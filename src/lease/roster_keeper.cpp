@@ -9,6 +9,7 @@ namespace tidegate {
 void RosterKeeper::set_region(Instant now, const Region& region, std::uint64_t region_version) {
   tolerated_dead_ = region.tolerated_dead;
   region_version_ = region_version;
+  servers_ = region.servers;
   incumbents_.clear();
   absl::btree_map<NodeId, Mover> movers;
   for (const RosterEntry& entry : region.servers) {
@@ -44,10 +45,23 @@ std::optional<wire::ServerChange::Step> RosterKeeper::step_for(Instant now, cons
     }
     return now >= mover.due ? std::optional(wire::ServerChange::ADMIT) : std::nullopt;
   }
-  if (mover.entry.stopped) return now >= mover.due ? std::optional(wire::ServerChange::REMOVE) : std::nullopt;
+  if (mover.entry.stopped) {
+    const bool waits =
+        now < mover.due || (now < mover.due + lease::kSettleTime && a_lease_is_ending(now, leases));
+    return waits ? std::nullopt : std::optional(wire::ServerChange::REMOVE);
+  }
   const lease::ServerRecord record = leases.record(mover.entry.id);
   const bool confirmed = record.footing == Footing::kStopped && record.version >= mover.since_version;
   return confirmed ? std::optional(wire::ServerChange::MARK_STOPPED) : std::nullopt;
+}
+
+// A removal brings a new ballot, whose owner would have to sit out that lease and its grace.
+bool RosterKeeper::a_lease_is_ending(Instant now, const LeaseService& leases) const {
+  return std::ranges::any_of(servers_, [&](const RosterEntry& entry) {
+    const Duration silence = now - leases.record(entry.id).counted;
+    return silence < at_least(kLeaseLength + kGraceLength) &&
+           (silence > lease::kLately || entry.state == ServerState::kLeaving);
+  });
 }
 
 bool RosterKeeper::fleet_has_applied(Instant now, const LeaseService& leases, std::uint64_t version) const {

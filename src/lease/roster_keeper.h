@@ -35,9 +35,11 @@ class RosterKeeper {
   };
 
   [[nodiscard]] bool fleet_has_applied(Instant now, const LeaseService& leases, std::uint64_t version) const;
+  [[nodiscard]] bool a_lease_is_ending(Instant now, const LeaseService& leases) const;
   [[nodiscard]] std::optional<wire::ServerChange::Step> step_for(Instant now, const LeaseService& leases,
                                                                  Mover& mover) const;
 
+  std::vector<RosterEntry> servers_;
   std::vector<NodeId> incumbents_;  // The servers that may be forwarding.
   std::uint32_t tolerated_dead_ = 0;
   std::uint64_t region_version_ = 0;

@@ -102,6 +102,12 @@ void Fleet::set_region(const Region& region) {
   }
 }
 
+void Fleet::hold_back(NodeId replica) {
+  Node& told = node(replica);
+  told.service->set_consensus(told.now(), false, std::nullopt);
+  after_event(told);
+}
+
 void Fleet::set_greeted(NodeId server, bool greeted) {
   Node& told = node(server);
   told.client->set_greeted(told.now(), greeted);

@@ -52,6 +52,9 @@ class Fleet {
   void elect(std::optional<NodeId> leader);
   void hint(NodeId replica, std::optional<NodeId> leader);
 
+  // Tells a replica that its configuration is not current.
+  void hold_back(NodeId replica);
+
   void set_region(const Region& region);
   void set_version(NodeId id, std::uint64_t version);
   void set_greeted(NodeId server, bool greeted);

@@ -70,6 +70,13 @@ TEST_F(Lease, AServerThatReachesOnlyTheOwnerFallsSilent) {
             kEchoLife + kLeaseLength + 5ms);
 }
 
+TEST_F(Lease, AnswersFromAReplicaThatIsNotServingDoNotKeepAServerAsking) {
+  fleet.cut(kS0, kA1);
+  const auto is_silent = [&] { return fleet.proved_silent(0, 0).has_value(); };
+  fleet.hold_back(kA2);
+  EXPECT_LT(fleet.run_until(is_silent), kEchoLife + kLeaseLength + 5ms);
+}
+
 TEST_F(Lease, AServerOnAPathTooSlowForALastingLeaseStopsAsking) {
   fleet.network.delay = kEchoLife / 2 - kHurriedGap / 2;
   fleet.run(2s);

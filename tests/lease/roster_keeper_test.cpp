@@ -62,6 +62,17 @@ TEST_F(RosterSteps, ALeaverIsRemovedTwoSecondsAfterItHasConfirmed) {
   EXPECT_EQ(step->step(), wire::ServerChange::REMOVE);
 }
 
+TEST_F(RosterSteps, ARemovalWaitsForAnotherServersGraceToEnd) {
+  region.servers[3].state = ServerState::kLeaving;
+  region.servers[3].stopped = true;
+  change(region);
+  fleet.run(kSettleTime - 300ms);
+  fleet.kill(server_id(1));
+  const Duration wait = until_step();
+  EXPECT_GT(wait, kLeaseLength + kGraceLength - 2 * kHeartbeatGap);
+  EXPECT_LT(wait, kLeaseLength + kGraceLength + kHeartbeatGap);
+}
+
 TEST_F(RosterSteps, ASilentLeaverIsNeverTakenForStopped) {
   fleet.kill(server_id(3));
   region.servers[3].state = ServerState::kLeaving;
