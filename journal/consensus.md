@@ -66,6 +66,10 @@ and raises the shortest timeout as well.
   had no witnesses. The restarted replicas could not catch up, and the region stayed headless for 7 s, until the cut ended.
   Handing over whenever witnesses are lacking would pass the lead round for ever when the servers are simply down. So
   followers say whether they are near most servers, and the leader makes way only for one that is (89cb5e5).
+- *A bad leader can be trusted to hand over.* With 60% loss and 200 ms of jitter its orders were lost or out of date, its
+  mandate came and went, and a group got nothing for 2.2 s. It now also falls silent, which any path delivers. A leader that
+  is only slow (140 ms round trip, 24 servers, `sim run`, three seeds) goes after 0.5 s, and the 12 s run's shortfall falls
+  from 5.1-6.3% to 3.9-4.6%.
 - *A replica can find its peers in the log.* One that had missed a newcomer's arrival could not answer it, and so could
   not get that log. Replicas now send each other their list (dd76720).
 - *A replica may be added while another is dead.* Raft is safe, as the newcomer has no vote yet, but leases need three

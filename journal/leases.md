@@ -83,7 +83,7 @@ server from being proved silent.
 | That rule also ended sound leases of starved servers, which read their answers late | Apply it only until a lease has lasted for L | 850652e |
 | A server with 60% loss won a stray lease about every second, and took its share from the others each time: 82% | After a lease of under 2 s, need four answers of five | 4ce5051 |
 | Servers with 60% loss kept asking under a new owner, and neither greeted it nor fell silent. A group got nothing for 2.5 s | Without a lease and a greeting, need four answers of five after 100 ms | 89cb5e5 |
-| A replica that was still starting answered heartbeats, so servers that reached only one other kept asking for 1 s. A group got nothing for 0.8 s | Only a serving replica's answers count | after 89cb5e5 |
+| A replica that was still starting answered heartbeats, so servers that reached only one other kept asking for 1 s. A group got nothing for 0.8 s | Only a serving replica's answers count | 97f7851 |
 
 The third change took the overload run above from 807 lost leases to 137, in one pair of runs on a busy machine. The fourth at
 first made a server wait 160 ms after a mere pause, which a unit test caught. A stall no longer counts against the path.

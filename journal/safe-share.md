@@ -54,3 +54,11 @@ and none was ever alone.
 The same run at a load average of 87 (850652e) gave no collector more than 9% of a core. Proofs came late, servers went on to wake more
 collectors, and they fell to the alone rate four times each on average. That is safe, but a collector needs its
 half core. Carrying the request for a proof in the pledge, and the proof in the next poll, would halve the cost. It has not been built.
+
+## A dip that was no lapse
+
+On real processes, headless servers with mixed packet sizes fell to 89% of the even share in their worst second. A brief lapse
+of the proof, as when a server changes collector, was the suspect, because a lapse costs a server its savings. It was not the
+cause. In `tests/promises --scripted --servers 24 --seed 2` at 89cb5e5, the logs show 95 headless spells, and each ended only
+with a new lease. The worst second of that run held 90.6%. What is missing is lost in the meter, to packets that are large
+beside the share.

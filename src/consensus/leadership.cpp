@@ -27,7 +27,9 @@ constexpr double kPoorShare = 0.4;
 constexpr Duration kShortestTenure = 1s;
 
 // After a repair, one replica may hear of the servers a heartbeat or two before another.
-constexpr Duration kOutdoneFor = 250ms;
+constexpr Duration kOutdoneFor = 150ms;
+constexpr Duration kOldNewsAfter = 600ms;
+constexpr Duration kStepDownAfter = 100ms;
 
 // Bounds on what is appended and not yet stable, and on the work of one tick.
 constexpr Index kMaxUnstableEntries = 128;
@@ -278,13 +280,19 @@ void Leadership::hand_over(Instant now) {
 }
 
 bool Leadership::watch_placement(Instant now, bool well_placed) {
-  const auto does_better = [&](const auto& entry) {
-    return entry.second.well_placed && contains(members_.voters(), entry.first) && in_touch(now, entry.first);
-  };
-  const bool outdone = !well_placed && std::ranges::any_of(followers_, does_better);
+  int able = 0;
+  bool outdone = false;
+  for (const auto& [replica, follower] : followers_) {
+    if (!contains(members_.voters(), replica) || now >= follower.heard_at + kOldNewsAfter) continue;
+    able += follower.can_lead || follower.well_placed ? 1 : 0;
+    outdone |= follower.well_placed && !well_placed;
+  }
   make_way_at_ = outdone ? std::min(make_way_at_, now + kOutdoneFor) : kNever;
-  if (now >= make_way_at_) hand_over(now);
-  return now >= make_way_at_;
+  if (now < make_way_at_) return false;
+  hand_over(now);
+  // A path that is bad enough also defeats the hand-over. Silence gets through any.
+  if (now >= make_way_at_ + kStepDownAfter && 2 * able > members_.voters_size()) raft_.step_down(now);
+  return true;
 }
 
 std::optional<NodeIndex> Leadership::successor(Instant now, bool Follower::* fit) const {

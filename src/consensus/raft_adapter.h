@@ -51,6 +51,9 @@ class RaftAdapter {
   // For the leader only.
   void append(Instant now, EntryKind kind, std::string data);
   void stand_again(Instant now);
+
+  // Stops leading, and leaves it to the followers to notice.
+  void step_down(Instant now) { restart(now); }
   [[nodiscard]] Index commit_index() const { return raft_->commit_index(); }
   [[nodiscard]] Index match_index(NodeIndex replica) const { return raft_->match_index(replica); }
 

@@ -67,6 +67,7 @@ void Replica::Core::tick(Instant now) {
   follow_leadership();
   serve_calls(now);
   if (leadership_) lead(now);
+  follow_leadership();
   applier_.tick(now);
   serve_calls(now);
   sender_.tick(now);
@@ -209,6 +210,7 @@ void Replica::Core::lead(Instant now) {
       made_way_in_ = log_.term();
     }
   }
+  if (!raft_.is_leader()) return;
   leadership_->tick(now, region, current_);
   calls_.on_settled(leadership_->settled_for(link_.self()));
   if (current_ && !region.next_replicas.empty() && !finishing_replica_change_ &&

@@ -46,7 +46,7 @@ void Desk::on_heartbeat(Instant now, NodeId from, const wire::Heartbeat& heartbe
 void Desk::note(Instant now, Instant echoed, ServerRecord& record, const wire::Heartbeat& heartbeat) {
   if (echoed < record.echoed) return;
   record.heard = now;
-  if (!heartbeat.distant()) record.near = now;
+  if (!heartbeat.distant()) record.near = echoed;
   record.echoed = echoed;
   record.version = heartbeat.version();
   const bool known = heartbeat.footing() <= static_cast<std::uint32_t>(Footing::kStopped);
@@ -90,7 +90,7 @@ void Desk::send_silences(Instant now, NodeId to, wire::RollCallReply& reply) {
 }
 
 bool Desk::is_near_most_servers(Instant now) const {
-  const auto is_near = [&](NodeId server) { return now - records_[server.index].near < kLately; };
+  const auto is_near = [&](NodeId server) { return now - records_[server.index].near < kEchoLife; };
   return 2 * std::ranges::count_if(roster_.servers(), is_near) > std::ssize(roster_.servers());
 }
 

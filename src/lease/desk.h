@@ -17,7 +17,7 @@ namespace tidegate::lease {
 // What a server said in its newest heartbeat.
 struct ServerRecord {
   Instant heard = kLongAgo;
-  Instant near = kLongAgo;     // When it was last heard over a quick path.
+  Instant near = kLongAgo;     // The newest stamp that came back over a quick path.
   Instant counted = kLongAgo;  // When the last heartbeat that counted arrived.
   Instant echoed = kLongAgo;   // The heartbeat was sent after this.
   std::uint64_t version = 0;

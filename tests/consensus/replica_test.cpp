@@ -273,6 +273,15 @@ TEST_F(ReplicaTest, AnIllPlacedLeaderMakesWayButSeldom) {
   EXPECT_LE(world.replica(first).status().leader_changes - before, 2);
 }
 
+TEST_F(ReplicaTest, AnIllPlacedLeaderStepsDownIfItsHandOverIsLost) {
+  World& world = begin();
+  world.filter = [](NodeId, NodeId, const Message& message) { return !message.has_timeout_now(); };
+  world.replica(first).set_well_placed(true);
+  world.replica(second).set_well_placed(true);
+  EXPECT_TRUE(world.run_until([&] { return world.leader().value_or(leader) != leader; }, 500ms));
+  EXPECT_TRUE(writes(leader));
+}
+
 TEST_F(ReplicaTest, MakesAFreshBackupThatShowsAnyDamage) {
   World& world = begin();
   ASSERT_TRUE(writes(leader, 3));
