@@ -10,6 +10,7 @@ constexpr Duration kReviewGap = 1ms;
 constexpr Duration kReportGap = 3ms;
 constexpr Duration kLongestFullSilence = 300ms;
 constexpr double kThickLumps = 60;
+constexpr double kKnownArrivals = 12;
 
 // A silence that chance gives once in 150 arrivals is enough while others want the share.
 constexpr double kSuspectGaps = 5;
@@ -60,7 +61,9 @@ bool DemandWatch::has_news(Instant now, Regime regime, double slice_rate, bool s
 bool DemandWatch::has_surged(Instant now) {
   if (now < next_review_) return false;
   const Demand demand = estimator_.estimate(now);
-  return demand.arrivals >= 1.5 && demand.rate > kThickLumps * demand.lump && demand.rate > 3 * reported_;
+  return demand.arrivals >= 1.5 && demand.rate > kThickLumps * demand.lump &&
+         (demand.rate > 3 * reported_ ||
+          (reported_arrivals_ < kKnownArrivals && demand.arrivals >= 2 * reported_arrivals_));
 }
 
 Instant DemandWatch::silence_due(Regime regime) const {
@@ -79,6 +82,7 @@ Instant DemandWatch::silence_due(Regime regime) const {
 Demand DemandWatch::report(Instant now, Regime regime) {
   const Demand demand = current(now, regime);
   reported_ = demand.rate;
+  reported_arrivals_ = demand.arrivals;
   if (demand.rate == 0) silent_since_ = now;
   next_review_ = now + (demand.rate > 0 ? kReportGap : 0ms);
   return demand;

@@ -17,7 +17,7 @@ class DemandWatch {
   // Whether the owner's figure is too far off. Cheap when called again within a millisecond.
   [[nodiscard]] bool has_news(Instant now, Regime regime, double slice_rate, bool strained);
 
-  // Whether demand is thick, and several times the owner's figure.
+  // Whether demand is thick, and several times the owner's figure or much better known by now.
   [[nodiscard]] bool has_surged(Instant now);
 
   // When a silence would become news; kNever if the owner expects none.
@@ -40,6 +40,7 @@ class DemandWatch {
  private:
   DemandEstimator estimator_;
   double reported_ = 0;
+  double reported_arrivals_ = 0;
   Instant next_review_ = kLongAgo;
   Instant suspected_at_ = kLongAgo;
   Instant silent_since_ = kLongAgo;  // A reported silence stands until the next arrival.

@@ -7,6 +7,9 @@ namespace {
 
 constexpr std::size_t kMaxAskedPackets = 128;
 
+// The owner judges an ask by its oldest packet, so one that is about to be dropped is left out.
+constexpr Duration kShortestAskLife = 8ms;
+
 // A packet that its slice will send sooner than this is worth tokens only while few are asked for.
 constexpr Duration kUrgentWait = 120ms;
 
@@ -129,7 +132,7 @@ Report Policer::next_ask(Instant now, bool urgent_only) {
     if (waiter.place <= gate.asked_through) continue;
     gate.asked_through = waiter.place;
     const HeldPacket* packet = held_.find(waiter);
-    if (packet == nullptr) continue;
+    if (packet == nullptr || expiry(now, gate, *packet) < now + kShortestAskLife) continue;
     if (asking.ask.lengths.empty()) asking.ask.life = expiry(now, gate, *packet) - now;
     asking.ask.lengths.push_back(packet->length);
     asking.ask.last = waiter.place;
@@ -180,7 +183,8 @@ bool Policer::wants_tokens(Instant now, Gate& gate, bool urgent_only) {
   Allowance& allowance = gate.allowance;
   if (allowance.share() == 0) return true;
   const Regime regime = allowance.terms().regime;
-  if (regime >= Regime::kFull) return false;
+  // On a full cap a slice is all that a server is due, unless most of it is still on its way.
+  if (regime >= Regime::kFull) return 2 * allowance.bytes_per_second() * gate.load < gate.demand.reported();
   const std::uint32_t first = held_.first(gate)->length;
   const Instant ready = allowance.ready_at(now, gates_.stance(), first);
   const Duration wait = ready - now + allowance.time_for(gate.queued_bytes - first);

@@ -16,10 +16,10 @@ constexpr std::int64_t kAsksPerSecond = 18'000;
 constexpr std::int64_t kAskingServers = 96;
 constexpr Duration kAskBurst = 100ms;
 
-// Rather than let packets be dropped, an ask that has waited this long goes beyond that rate, up to three
+// Rather than let packets be dropped, an ask that has waited this long goes beyond that rate, up to eight
 // times it.
-constexpr Duration kUrgentAsk = 130ms;
-constexpr int kUrgentAskFactor = 3;
+constexpr Duration kUrgentAsk = 25ms;
+constexpr int kUrgentAskFactor = 8;
 
 constexpr std::size_t kEntryBytes = 64;
 

@@ -17,6 +17,9 @@ constexpr double kMostMargins = 10;
 // A slice with less than this part of its margin overflows so often that tokens serve it better.
 constexpr double kLeastMargins = 0.12;
 
+// Leaving the desk costs a little of the cap, so a claim must be thick by at least this much.
+constexpr double kPromotionMargin = 0.3;
+
 // Lumps a second, above which a slice of a full cap is used well.
 constexpr double kThickLumps = 45;
 
@@ -97,7 +100,8 @@ bool is_thin(const Claim& claim, double load, int level, bool thin_now) {
   if (claim.demand <= 0 || (thin_now && claim.error > 0.75)) return thin_now;
   const double lumps = claim.demand / std::max(1.0, load) / claim.lump;
   const double fewest = fewest_lumps(level);
-  return thin_now ? lumps * (1 - claim.error) < fewest : lumps * (1 + claim.error / 2) < 0.7 * fewest;
+  return thin_now ? lumps * (1 - std::max(kPromotionMargin, claim.error)) < fewest
+                  : lumps * (1 + claim.error / 2) < 0.7 * fewest;
 }
 
 Duration overload_patience(double lump, double share, double load) {
