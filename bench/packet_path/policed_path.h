@@ -24,7 +24,8 @@ class PolicedPath : public Path {
       if (!budget.busy) continue;
       const Terms terms{.slice = to_share(budget.slice),
                         .regime = budget.over ? Regime::kOver : Regime::kRoomy,
-                        .patience = 5ms};
+                        .patience = 5ms,
+                        .load = budget.over ? 1.5F : 0};
       for (const Direction direction : {Direction::kIngress, Direction::kEgress}) {
         policer_.set_terms(start, cap_id(group, direction), terms, start);
       }

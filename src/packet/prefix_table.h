@@ -83,6 +83,8 @@ class PrefixTable {
 
   // Takes at most kMaxQueries.
   void finish(std::span<Query> queries) const {
+    if (std::ranges::all_of(queries, [](const Query& query) { return query.levels == 1; }))
+      return probe_singles(queries);
     while (!queries.empty()) queries = queries.first(probe_next_level(queries));
   }
 
@@ -116,6 +118,18 @@ class PrefixTable {
     for (unsigned block = 0; block < blocks; ++block) {
       visit(static_cast<Key>(prefix.base.value()) + (Key{block} << (level * kStride)), level);
     }
+  }
+
+  // The usual batch needs no masks and no second round.
+  void probe_singles(std::span<const Query> queries) const {
+    std::array<typename Table::Places, kMaxQueries> places;
+    for (std::size_t i = 0; i < queries.size(); ++i) {
+      places[i] = tables_[0].places(queries[i].address);
+      __builtin_prefetch(places[i][0]);
+      __builtin_prefetch(places[i][1]);
+    }
+    for (std::size_t i = 0; i < queries.size(); ++i)
+      *queries[i].answer = tables_[0].find(queries[i].address, places[i]);
   }
 
   // Starts every read before it uses any, and branches on no result. Moves the queries that are still open to

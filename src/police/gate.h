@@ -33,9 +33,10 @@ struct Gate {
 
   Instant wake_at = kNever;  // The one timer that counts; others for this gate are stale.
   CapId cap = 0;
-  float load = 0;       // The owner's last word on it, if the cap is full.
-  float coupling = 0;   // The part of recent packets whose other cap is full.
-  float uncounted = 0;  // Of such packets, the part of one that is due to be counted as demand.
+  float load = 0;            // The owner's last word on it, if the cap is full.
+  float coupling = 0;        // The part of recent packets whose other cap is full.
+  float uncounted = 0;       // Of such packets, the part of one that is due to be counted as demand.
+  float held_length = 1500;  // The mean length of the packets held lately.
   bool reported_coupled = false;
   bool shadow = false;
   bool report_due = false;

@@ -8,6 +8,11 @@
 namespace tidegate {
 namespace {
 
+constexpr std::size_t kCacheLine = 64;
+
+// A walk over all gates starts reading each this many places early.
+constexpr std::size_t kWalkAhead = 4;
+
 struct CreditTerms {
   Duration life;  // How long it may be used.
   Duration span;  // How much of the slice's time it is worth.
@@ -54,7 +59,10 @@ Gate* GateTable::find(Instant now, CapId cap) {
 }
 
 void GateTable::for_each(Instant now, absl::FunctionRef<void(Gate&)> visit) {
-  for (const CapId cap : live_) visit(*find(now, cap));
+  for (std::size_t i = 0; i < live_.size(); ++i) {
+    if (i + kWalkAhead < live_.size()) prefetch(live_[i + kWalkAhead]);
+    visit(*find(now, live_[i]));
+  }
 }
 
 const Terms& GateTable::terms(CapId cap) const {
@@ -66,6 +74,17 @@ void GateTable::extend_credit(Instant now, Gate& gate, std::uint32_t length) {
   if (gate.allowance.time_for(length) > span) return;
   const std::uint32_t bytes = gate.allowance.advance(now, stance_, now + life, span);
   credits_[gate.cap] = {.bytes = bytes, .until = Credit::tick(now + life), .drawn = bytes};
+}
+
+void GateTable::refuse_until(const Gate& gate, Instant until) {
+  credits_[gate.cap] = {.until = Credit::tick(until), .refusal = 1};
+}
+
+void GateTable::prefetch(CapId cap) const {
+  __builtin_prefetch(&limits_[group_of(cap)]);
+  const auto* const gate = reinterpret_cast<const char*>(gates_[cap].get());
+  if (gate == nullptr) return;
+  for (std::size_t offset = 0; offset < sizeof(Gate); offset += kCacheLine) __builtin_prefetch(gate + offset);
 }
 
 void GateTable::set_limits(Instant now, GroupId group, const GroupLimits& limits) {
@@ -102,7 +121,9 @@ void GateTable::set_default_slice(Instant now, Share slice, Instant since) {
 }
 
 void GateTable::close_idle(Instant now) {
+  std::size_t ahead = kWalkAhead;
   std::erase_if(live_, [&](CapId cap) {
+    if (ahead < live_.size()) prefetch(live_[ahead++]);
     const Gate& gate = *find(now, cap);
     const bool counted = gate.forwarded_bytes > 0 || std::ranges::any_of(gate.dropped_bytes, std::identity{});
     const bool idle = gate.allowance.terms().regime == Regime::kQuiet && gate.allowance.at_rest(now) &&
@@ -129,13 +150,18 @@ void GateTable::cover(GroupId group) {
 
 void GateTable::settle(Instant now, Gate& gate) {
   Credit& credit = credits_[gate.cap];
-  if (credit.drawn == 0) return;
+  if (credit.drawn == 0 && credit.refusal == 0) return;
   if (const std::uint32_t used = credit.drawn - credit.bytes; used > 0) {
     const std::int64_t age = Credit::Tick{Credit::tick(now) - credit.last_use};
     const Instant last_use = now - Duration{std::max<std::int64_t>(0, age - 1) << 10};
-    gate.allowance.pay_advance(last_use, used);
     gate.demand.add(last_use, used);
-    gate.forwarded_bytes += used;
+    if (credit.refusal != 0) {
+      gate.regret.dropped(last_use);
+      gate.dropped_bytes[static_cast<std::size_t>(DropCause::kOverCap)] += used;
+    } else {
+      gate.allowance.pay_advance(last_use, used);
+      gate.forwarded_bytes += used;
+    }
   }
   credit = {};
 }

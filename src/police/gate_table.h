@@ -10,24 +10,31 @@
 
 namespace tidegate {
 
-// Bytes of a cap that the packet path may forward without consulting the gate.
+// Bytes of a cap that the packet path may forward without consulting the gate. Or else a refusal: a span in
+// which it drops the cap's packets, and only counts them.
 struct Credit {
   using Tick = std::uint32_t;  // About a microsecond; wraps after an hour, and is cleared every second.
 
   std::uint32_t bytes = 0;
   Tick until = 0;
   Tick last_use = 0;
-  std::uint32_t drawn = 0;  // `bytes` when the credit was given.
+  std::uint32_t drawn : 31 = 0;  // `bytes` when the credit was given, plus what a refusal has dropped.
+  std::uint32_t refusal : 1 = 0;
 
   [[nodiscard]] static Tick tick(Instant time) {
     return static_cast<Tick>(time.time_since_epoch().count() >> 10);
   }
-  [[nodiscard]] bool covers(std::uint32_t length, Tick now) const {
-    return bytes >= length && static_cast<std::int32_t>(until - now) > 0;
-  }
+  [[nodiscard]] bool covers(std::uint32_t length, Tick now) const { return bytes >= length && lasts(now); }
+  [[nodiscard]] bool lasts(Tick now) const { return static_cast<std::int32_t>(until - now) > 0; }
   void use(std::uint32_t length, Tick now) {
     bytes -= length;
     last_use = now;
+  }
+  [[nodiscard]] bool refuse(std::uint32_t length, Tick now) {
+    if (refusal == 0 || !lasts(now) || (drawn | length) >= 1U << 30U) return false;
+    drawn += length;
+    last_use = now;
+    return true;
   }
 };
 
@@ -54,6 +61,12 @@ class GateTable {
 
   // Lets the packet path go on for a while without the gate, if the slice has room.
   void extend_credit(Instant now, Gate& gate, std::uint32_t length);
+
+  // Lets it drop without the gate, which must have no credit out.
+  void refuse_until(const Gate& gate, Instant until);
+
+  // Starts reading what open() and a packet will need.
+  void prefetch(CapId cap) const;
 
   void set_limits(Instant now, GroupId group, const GroupLimits& limits);
   void set_tenure(Instant now, const Tenure& tenure);

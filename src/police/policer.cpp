@@ -1,6 +1,7 @@
 #include "police/policer.h"
 
 #include <algorithm>
+#include <bit>
 #include <limits>
 
 #include "base/check.h"
@@ -9,6 +10,8 @@ namespace tidegate {
 namespace {
 
 constexpr Duration kSweepGap = 1s;
+
+constexpr std::size_t kPass = std::numeric_limits<std::uint64_t>::digits;
 
 // A caller that sends this much without calling sent() is taken to have sent it at once.
 constexpr std::size_t kMaxInFlight = 1 << 16;
@@ -27,25 +30,51 @@ void Policer::admit(Instant now, std::span<const Charge> charges, std::span<Deci
   keep_up(now);
   if (in_flight_.size() > kMaxInFlight) sent(in_flight_since_);
   in_flight_since_ = std::min(in_flight_since_, now);
-  in_flight_.insert(in_flight_.end(), charges.begin(), charges.end());
-
-  // Credit never outlasts the lease, so this loop is also the lease check.
-  const Credit::Tick tick = Credit::tick(now);
-  const std::span<Credit> credits = gates_.credits();
-  credits[0] = credits[1] = {.bytes = std::numeric_limits<std::uint32_t>::max(), .until = tick + 1};
-  for (std::size_t i = 0; i < charges.size(); ++i) {
-    const Charge charge = charges[i];
-    check(std::max(charge.source, charge.destination) < credits.size() / 2, "charged groups have limits");
-    Credit& egress = credits[cap_id(charge.source, Direction::kEgress)];
-    Credit& ingress = credits[cap_id(charge.destination, Direction::kIngress)];
-    if (egress.covers(charge.length, tick) && ingress.covers(charge.length, tick)) [[likely]] {
-      egress.use(charge.length, tick);
-      ingress.use(charge.length, tick);
-      decisions[i] = {Verdict::kForward};
-    } else {
-      decisions[i] = admit_slowly(now, charge);
+  for (std::size_t first = 0; first < charges.size(); first += kPass) {
+    const auto part = charges.subspan(first, std::min(kPass, charges.size() - first));
+    in_flight_.insert(in_flight_.end(), part.begin(), part.end());
+    for (std::uint64_t missed = spend_credit(now, part, decisions.subspan(first)); missed != 0;
+         missed &= missed - 1) {
+      const std::size_t i = first + std::countr_zero(missed);
+      decisions[i] = admit_slowly(now, charges[i]);
     }
   }
+}
+
+// Decides the packets that need no gate, and returns a bit for each of the others. Credit never outlasts the
+// lease, so this is also the lease check.
+std::uint64_t Policer::spend_credit(Instant now, std::span<const Charge> charges,
+                                    std::span<Decision> decisions) {
+  const Credit::Tick tick = Credit::tick(now);
+  const std::span<Credit> credits = gates_.credits();
+  for (const Charge charge : charges) {
+    check(std::max(charge.source, charge.destination) < credits.size() / 2, "charged groups have limits");
+    __builtin_prefetch(&credits[cap_id(charge.source, Direction::kEgress)]);
+    __builtin_prefetch(&credits[cap_id(charge.destination, Direction::kIngress)]);
+  }
+  credits[0] = credits[1] = {.bytes = std::numeric_limits<std::uint32_t>::max(), .until = tick + 1};
+  std::uint64_t missed = 0;
+  for (std::size_t i = 0; i < charges.size(); ++i) {
+    const Charge charge = charges[i];
+    const CapId out = cap_id(charge.source, Direction::kEgress);
+    const CapId in = cap_id(charge.destination, Direction::kIngress);
+    if (credits[out].covers(charge.length, tick) && credits[in].covers(charge.length, tick)) [[likely]] {
+      credits[out].use(charge.length, tick);
+      credits[in].use(charge.length, tick);
+      decisions[i] = {Verdict::kForward};
+    } else if (std::min(charge.source, charge.destination) == kNoGroup &&
+               credits[std::max(out, in)].refuse(charge.length, tick)) {
+      decisions[i] = {Verdict::kDrop};
+    } else {
+      missed |= std::uint64_t{1} << i;
+      for (const CapId cap : {out, in}) {
+        if (credits[cap].covers(charge.length, tick)) continue;
+        credits[cap].until = tick;  // A shorter packet must not overtake this one on what is left.
+        gates_.prefetch(cap);
+      }
+    }
+  }
+  return missed;
 }
 
 void Policer::release(Instant now, std::vector<Decision>& decisions) {

@@ -89,6 +89,8 @@ class Policer {
 
   [[nodiscard]] Instant rung_end() const { return gates_.stance().tenure.end_of(gates_.stance().rung); }
   void keep_up(Instant now);
+  [[nodiscard]] std::uint64_t spend_credit(Instant now, std::span<const Charge> charges,
+                                           std::span<Decision> decisions);
   [[nodiscard]] Decision admit_slowly(Instant now, Charge charge);
   [[nodiscard]] Decision pass_gates(Instant now, const Caps& caps, std::uint32_t length, bool ghost);
   [[nodiscard]] bool can_pay(Instant now, Gate& gate, std::uint32_t length);
@@ -97,6 +99,7 @@ class Policer {
   // ---- Held packets (policer_queues.cpp)
   [[nodiscard]] Decision hold(Instant now, const Caps& caps, const Gates& closed, std::uint32_t length,
                               bool ghost);
+  [[nodiscard]] bool is_torrent(const Gate& gate, Duration patience) const;
   void count_demand(Instant now, const Caps& caps, std::uint32_t length);
   void join_queue(Instant now, Gate& gate, Ticket ticket);
   void count_drop(Instant now, Gate& refuser, std::uint32_t length, bool burst) const;

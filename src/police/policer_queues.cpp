@@ -20,6 +20,13 @@ constexpr Duration kBurstSpan = 20ms;
 // Timers are rounded up to this, so that a server with many queues wakes for several at once.
 constexpr Duration kTimerGrain = 500us;
 
+constexpr double kTorrentPacketsPerSecond = 40'000;
+constexpr Duration kTorrentPatience = 8ms;
+constexpr float kLengthMemory = 1.0F / 128;
+
+// A torrent's gate stays shut this much longer than it must, so that it opens with a credit worth giving.
+constexpr Duration kRefusalSpan = 300us;
+
 [[nodiscard]] Charge charge_of(CapId cap, std::uint32_t length) {
   if (direction_of(cap) == Direction::kEgress) return {.source = group_of(cap), .length = length};
   return {.destination = group_of(cap), .length = length};
@@ -37,16 +44,31 @@ Decision Policer::hold(Instant now, const Caps& caps, const Gates& closed, std::
 
   // Where the queue already fills the wait, a new packet could only push an older one out.
   const Duration wait = patience(now, gate);
+  if (!ghost && is_torrent(gate, wait)) {
+    count_drop(now, gate, length, false);
+    const Instant ready = std::min(gate.allowance.ready_at(now, gates_.stance(), length), now + kRefusalSpan);
+    gates_.refuse_until(gate, ready + kRefusalSpan);
+    return {Verdict::kDrop};
+  }
   const bool overfull =
       wait < kLongestHold && gate.queued_packets > 4 && gate.allowance.time_for(gate.queued_bytes) > wait;
   const std::optional<Ticket> ticket =
       overfull ? std::nullopt : held_.add(now, caps, length, ghost, gate.queue.size());
   if (ticket) {
+    gate.held_length += (static_cast<float>(length) - gate.held_length) * kLengthMemory;
     join_queue(now, gate, *ticket);
   } else {
     count_drop(now, gate, length, !overfull);
   }
   return ticket && !ghost ? Decision{Verdict::kHold, *ticket} : Decision{Verdict::kDrop};
+}
+
+// Where a slice carries hundreds of packets within its burst allowance, and the next is never far off, a
+// queue adds delay and work but no throughput. Should the slice idle after all, Regret brings the queue back.
+bool Policer::is_torrent(const Gate& gate, Duration patience) const {
+  return gate.allowance.terms().regime == Regime::kOver && gates_.stance().rung == Rung::kFull &&
+         patience <= kTorrentPatience &&
+         gate.allowance.bytes_per_second() >= kTorrentPacketsPerSecond * gate.held_length;
 }
 
 // A cap needs no share for what the packet's other cap will refuse.

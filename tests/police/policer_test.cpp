@@ -132,6 +132,37 @@ TEST_F(PolicerTest, EnforcesASliceThatEarnsLessThanAByteBetweenPackets) {
   EXPECT_NEAR(bytes_ / 5 / 64000, 1, 0.001);
 }
 
+TEST_F(PolicerTest, DropsATorrentWithoutAQueueAndCountsEveryByte) {
+  lease_until(now_ + 1h);
+  add_group(1, Rate{1'000'000'000});
+  grant(kIn, kWhole);
+  offer_evenly({.destination = 1, .length = 1000}, 2.5e9, 3s);
+  EXPECT_EQ(longest_hold_, 0s);
+  EXPECT_NEAR(worst_second_bits(), 1e9, 0.001e9);
+  EXPECT_NEAR(bytes_ * 8 / 3, 1e9, 0.005e9);
+  EXPECT_NEAR(policer_.report(now_, kIn).demand.rate * 8, 2.5e9, 0.025e9);
+  std::vector<Usage> usage;
+  policer_.collect_usage(now_, usage);
+  ASSERT_EQ(usage.size(), 1);
+  EXPECT_EQ(usage[0].forwarded_bytes, bytes_);
+  EXPECT_EQ(usage[0].dropped_bytes[0], offered_ * 1000.0 - bytes_);
+}
+
+TEST_F(PolicerTest, AShortPacketDoesNotOvertakeAHeldOneOfItsBatch) {
+  lease_until(now_ + 1h);
+  add_group(1, Rate{100'000'000});
+  grant(kIn, 1);
+  run_until(now_ + 1s);
+  ASSERT_EQ(offer({.destination = 1, .length = 100}), Verdict::kForward);
+  std::vector<Charge> charges(100, {.destination = 1, .length = 9000});
+  for (std::size_t i = 1; i < charges.size(); i += 2) charges[i].length = 64;
+  std::vector<Decision> decisions(charges.size());
+  policer_.admit(now_, charges, decisions);
+  EXPECT_NE(decisions.back().verdict, Verdict::kForward);
+  EXPECT_TRUE(
+      std::ranges::is_partitioned(decisions, [](Decision d) { return d.verdict == Verdict::kForward; }));
+}
+
 TEST_F(PolicerTest, ForwardsNothingBeforeItsFirstLease) {
   add_group(1, kTenMegabits);
   offer_evenly({.destination = 1, .length = 100}, 1e6, 2s);
