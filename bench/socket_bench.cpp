@@ -1,17 +1,19 @@
 // Packets a second through one server's data port, beside a forwarder that uses the same socket calls but
 // neither parses nor polices. Both are flooded with more than they can take.
 //
-//   socket_bench TIDEGATE_PROGRAM [ROUNDS]
+//   socket_bench TIDEGATE_PROGRAM [ROUNDS [THREADS]]
 #include <fmt/core.h>
 #include <poll.h>
 
 #include <algorithm>
 #include <cstdlib>
+#include <deque>
 #include <random>
 #include <thread>
 
 #include "client/api_client.h"
 #include "cluster/cluster.h"
+#include "daemon/data_socket.h"
 #include "net/clock.h"
 #include "net/datagram_batch.h"
 #include "net/socket.h"
@@ -25,7 +27,8 @@ constexpr std::uint32_t kGroups = 30'000;
 constexpr std::uint32_t kMembersEach = 50;
 constexpr std::uint32_t kBusyGroups = 700;
 constexpr std::uint32_t kFirstMember = 0x64400000;
-constexpr int kFloodThreads = 4;
+constexpr std::uint32_t kSpareFloodThreads = 3;
+constexpr std::size_t kFlowsPerFlood = 16;
 constexpr Duration kWarmUp = 500ms;
 constexpr Duration kMeasured = 1s;
 
@@ -56,10 +59,15 @@ void flood(const std::stop_token& stop, const Endpoint& to, const std::vector<st
     build_vxlan(header, std::as_writable_bytes(std::span(datagram)));
   }
   const std::vector<std::string_view> views(datagrams.begin(), datagrams.end());
-  const Fd socket = open_socket(to.family(), SOCK_DGRAM);
-  enlarge_buffers(socket, 4 << 20);
-  TimelySender sender(socket, to);
-  while (!stop.stop_requested()) sender.send(views, local_now() + 1h);
+  std::deque<Fd> sockets;
+  std::deque<TimelySender> flows;
+  while (flows.size() < kFlowsPerFlood)
+    flows.emplace_back(sockets.emplace_back(open_socket(to.family(), SOCK_DGRAM)), to);
+  const std::size_t each = views.size() / flows.size();
+  while (!stop.stop_requested()) {
+    for (std::size_t i = 0; i < flows.size(); ++i)
+      flows[i].send(std::span(views).subspan(i * each, each), local_now() + 1h);
+  }
 }
 
 void forward_bare(const std::stop_token& stop, const Fd& socket, const Endpoint& next_hop) {
@@ -74,10 +82,10 @@ void forward_bare(const std::stop_token& stop, const Fd& socket, const Endpoint&
 
 // Nobody reads the sink, so its count of drops is the count of arrivals.
 double packets_per_second(const Endpoint& forwarder, const Fd& sink,
-                          const std::vector<std::uint32_t>& lengths) {
-  std::vector<std::jthread> senders;
-  senders.reserve(kFloodThreads);
-  for (int i = 0; i < kFloodThreads; ++i) senders.emplace_back(flood, forwarder, lengths, i);
+                          const std::vector<std::uint32_t>& lengths, std::uint32_t threads) {
+  std::vector<std::jthread> senders(threads + kSpareFloodThreads);
+  for (int seed = 0; std::jthread & sender : senders)
+    sender = std::jthread(flood, forwarder, lengths, seed++);
   std::this_thread::sleep_for(kWarmUp);
   const Instant start = local_now();
   const std::uint32_t before = datagrams_overflowed(sink);
@@ -91,12 +99,16 @@ std::string summary(std::vector<double>& rates) {
                      rates.back() / 1e3);
 }
 
-void compare(const std::filesystem::path& program, const std::filesystem::path& dir, int rounds) {
+void compare(const std::filesystem::path& program, const std::filesystem::path& dir, int rounds,
+             std::uint32_t threads) {
   const Fd sink = bind_udp(Endpoint::loopback(0)).value();
   const Endpoint next_hop = Endpoint::of_socket(sink.get());
-  const auto cluster =
-      Cluster::up({.dir = dir, .servers = 1, .next_hops = {next_hop.to_string()}, .program = program})
-          .value();
+  const auto cluster = Cluster::up({.dir = dir,
+                                    .servers = 1,
+                                    .next_hops = {next_hop.to_string()},
+                                    .threads = threads,
+                                    .program = program})
+                           .value();
   const std::uint64_t version =
       ApiClient::create(local_cluster_options(dir).value())->load_groups(make_groups()).value();
   if (const absl::Status settled = cluster->wait_until_settled(version, 60s); !settled.ok()) {
@@ -104,9 +116,14 @@ void compare(const std::filesystem::path& program, const std::filesystem::path& 
   }
   const Endpoint policed = Endpoint::parse(cluster->manifest().servers[0].data).value();
 
-  const Fd bare_socket = bind_udp(Endpoint::loopback(0)).value();
-  enlarge_buffers(bare_socket, 4 << 20);
-  const std::jthread bare(forward_bare, std::cref(bare_socket), next_hop);
+  const Endpoint bare = Endpoint::of_socket(bind_udp(Endpoint::loopback(0))->get());
+  const auto bare_sockets =
+      open_data_sockets({.data = bare.to_string(), .next_hop = next_hop.to_string(), .threads = threads},
+                        PortUse::kExclusive)
+          .value();
+  std::deque<std::jthread> bare_threads;
+  for (const DataSocket& socket : bare_sockets)
+    bare_threads.emplace_back(forward_bare, std::cref(socket.inlet), next_hop);
 
   const std::vector<std::pair<std::string, std::vector<std::uint32_t>>> mixes = {
       {"64 bytes", {64}},
@@ -117,8 +134,8 @@ void compare(const std::filesystem::path& program, const std::filesystem::path& 
     std::vector<double> bare_rates;
     std::vector<double> policed_rates;
     for (int round = 0; round < rounds; ++round) {
-      bare_rates.push_back(packets_per_second(Endpoint::of_socket(bare_socket.get()), sink, lengths));
-      policed_rates.push_back(packets_per_second(policed, sink, lengths));
+      bare_rates.push_back(packets_per_second(bare, sink, lengths, threads));
+      policed_rates.push_back(packets_per_second(policed, sink, lengths, threads));
     }
     fmt::print("{:<12} {:<20} {:<20} ", name, summary(bare_rates), summary(policed_rates));
     fmt::print("{:.0f}%\n", 100 * policed_rates[rounds / 2] / bare_rates[rounds / 2]);
@@ -130,10 +147,11 @@ void compare(const std::filesystem::path& program, const std::filesystem::path& 
 }  // namespace tidegate
 
 int main(int argc, char** argv) try {
-  if (argc < 2) throw std::runtime_error("usage: socket_bench TIDEGATE_PROGRAM [ROUNDS]");
+  if (argc < 2) throw std::runtime_error("usage: socket_bench TIDEGATE_PROGRAM [ROUNDS [THREADS]]");
   std::string dir = std::filesystem::temp_directory_path() / "tidegate-bench-XXXXXX";
   if (mkdtemp(dir.data()) == nullptr) throw std::runtime_error("cannot create " + dir);
-  tidegate::compare(argv[1], dir, argc > 2 ? std::max(std::stoi(argv[2]), 1) : 5);
+  tidegate::compare(argv[1], dir, argc > 2 ? std::max(std::stoi(argv[2]), 1) : 5,
+                    argc > 3 ? std::max(std::stoi(argv[3]), 1) : 1);
   std::filesystem::remove_all(dir);
   return 0;
 } catch (const std::exception& error) {

@@ -95,6 +95,9 @@ void add_up(CLI::App& parent) {
   command.add_option("--next-hop", arguments->next_hop, "Where the servers send the packets that pass")
       ->required()
       ->type_name("HOST:PORT");
+  command.add_option("--threads", arguments->options.threads, "Threads that forward packets in each server")
+      ->check(CLI::Range(1U, kMaxThreads))
+      ->capture_default_str();
   command.add_option("--min-cap", arguments->min_cap, "The lowest cap that a group may have")
       ->capture_default_str();
   command.add_option("--tolerated-dead", options.tolerated_dead,

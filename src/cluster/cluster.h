@@ -26,6 +26,7 @@ struct ClusterOptions {
   std::uint16_t allocators = 3;
   std::vector<std::string> next_hops;  // HOST:PORT. Server i forwards to entry i modulo their number.
   std::string data_ip = "127.0.0.1";   // Where the data ports listen. All other ports are on 127.0.0.1.
+  std::uint32_t threads = 1;           // That forward packets in each server.
   Rate min_cap{10'000'000};
   std::optional<std::uint32_t> tolerated_dead;       // K. By default it follows from `servers`.
   std::filesystem::path program = "/proc/self/exe";  // The `tidegate` that the nodes run.

@@ -32,6 +32,7 @@ absl::StatusOr<Json> describe_region(const ClusterOptions& options, PortReservat
     TIDEGATE_ASSIGN(node["control"], ports.reserve(kLoopback));
     TIDEGATE_ASSIGN(node["data"], ports.reserve(options.data_ip));
     TIDEGATE_ASSIGN(node["health"], ports.reserve(kLoopback));
+    node["threads"] = options.threads;
     node["next_hop"] = options.next_hops.at(i % options.next_hops.size());
     region["servers"].push_back(std::move(node));
   }
@@ -76,6 +77,7 @@ std::string encode_options(const ClusterOptions& options) {
                  {"allocators", options.allocators},
                  {"next_hops", options.next_hops},
                  {"data_ip", options.data_ip},
+                 {"threads", options.threads},
                  {"min_cap", options.min_cap.bits_per_second}};
   if (options.tolerated_dead) fields["tolerated_dead"] = *options.tolerated_dead;
   return fields.dump();
@@ -88,6 +90,7 @@ ClusterOptions decode_options(std::string_view text) {
                          .allocators = fields.at("allocators"),
                          .next_hops = fields.at("next_hops"),
                          .data_ip = fields.at("data_ip"),
+                         .threads = fields.at("threads"),
                          .min_cap = {fields.at("min_cap")}};
   if (fields.contains("tolerated_dead"))
     options.tolerated_dead = fields["tolerated_dead"].get<std::uint32_t>();

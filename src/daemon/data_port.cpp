@@ -1,18 +1,15 @@
 #include "daemon/data_port.h"
 
-#include <spdlog/spdlog.h>
-
-#include "base/status.h"
 #include "net/clock.h"
 #include "net/event_loop.h"
 #include "packet/vxlan.h"
+#include "police/policer.h"
 
 namespace tidegate {
 namespace {
 
 constexpr std::size_t kBatchSize = 64;
 constexpr std::size_t kLongestDatagram = 9216;  // A 9,000-byte packet and its headers.
-constexpr int kSocketBufferBytes = 4 << 20;
 constexpr std::size_t kMaxHeldBytes = std::size_t{32} << 20;
 
 // Even the smallest socket buffer holds more than this, so a shorter batch rules out an overflow.
@@ -20,60 +17,25 @@ constexpr std::size_t kCrowdedBatch = 4;
 
 }  // namespace
 
-absl::StatusOr<std::unique_ptr<DataPort>> DataPort::open(const RegionFile::Server& entry, PortUse use,
-                                                         ServerHost& host) {
-  TIDEGATE_ASSIGN(const Endpoint listen, Endpoint::resolve(entry.data));
-  TIDEGATE_ASSIGN(const Endpoint next_hop, Endpoint::resolve(entry.next_hop));
-  if (listen == next_hop) return absl::InvalidArgumentError("the next hop is this server's own data port");
-  TIDEGATE_ASSIGN(Fd inlet, bind_udp(listen, use));
-  if (const int granted = enlarge_buffers(inlet, kSocketBufferBytes); granted < kSocketBufferBytes) {
-    spdlog::warn("the data socket holds only {} bytes; raise net.core.rmem_max and wmem_max to {}", granted,
-                 kSocketBufferBytes);
-  }
-  Fd outlet;
-  if (listen.family() != next_hop.family() || (listen.is_loopback() && !next_hop.is_loopback())) {
-    outlet = open_socket(next_hop.family(), SOCK_DGRAM);
-    if (!outlet) return errno_status("cannot open a socket for " + next_hop.to_string());
-    enlarge_buffers(outlet, kSocketBufferBytes);
-  }
-  spdlog::info("forwarding from {} to {}", listen.to_string(), next_hop.to_string());
-  return std::make_unique<DataPort>(std::move(inlet), std::move(outlet), next_hop, host);
-}
-
-DataPort::DataPort(Fd inlet, Fd outlet, const Endpoint& next_hop, ServerHost& host)
-    : loop_(host.loop()),
-      node_(host.node()),
+DataPort::DataPort(const DataSocket& socket, HeldDatagrams& held, ServerHost& host)
+    : node_(host.node()),
       counters_(host.counters()),
-      inlet_(std::move(inlet)),
-      outlet_(std::move(outlet)),
+      held_(held),
+      inlet_(socket.inlet),
       batch_(kBatchSize, kLongestDatagram),
-      sender_(outlet_ ? outlet_ : inlet_, next_hop) {
-  watch();
-}
-
-void DataPort::watch() {
-  loop_.watch(inlet_, EventLoop::Lane::kUrgent, [this] { serve(); });
-}
+      sender_(socket.outlet ? socket.outlet : socket.inlet, socket.next_hop) {}
 
 void DataPort::serve() {
   Instant turn_end = kNever;
   Instant now;
   do {
-    parse(batch_.read(inlet_));
+    read();
     now = local_now();
     turn_end = std::min(turn_end, now + kTurnLength);
     release(now);
     admit(now);
     send();
-  } while (batch_.was_full() && now < turn_end);
-
-  if (backlogged_ == batch_.was_full()) return;
-  backlogged_ = batch_.was_full();
-  if (backlogged_) {
-    loop_.forget(inlet_);
-  } else {
-    watch();
-  }
+  } while (backlogged() && now < turn_end);
 }
 
 void DataPort::send_released() {
@@ -81,7 +43,33 @@ void DataPort::send_released() {
   send();
 }
 
-void DataPort::parse(std::span<const std::string_view> datagrams) {
+void DataPort::serve_batch(NodeTurns& turns, const std::function<void()>& changed) {
+  read();
+  if (received_ == 0) return;
+  NodeTurns::Turn turn = turns.begin_batch();
+  admit(turn.now);
+  if (!outgoing_.empty()) {
+    const Instant deadline = node_.policer().overlapping_send_deadline();
+    const Instant fence = std::min(deadline, turn.now + kFlightOverlap);
+    node_.swap_flight(flight_);
+    turns.take_off(fence);
+    turn.lock.unlock();
+
+    const std::size_t taken = sender_.send(outgoing_, deadline);
+
+    turn = turns.end_batch();
+    node_.swap_flight(flight_);
+    turns.land(fence);
+    finish(turn.now, taken);
+  } else {
+    finish(turn.now, 0);
+  }
+  changed();
+}
+
+void DataPort::read() {
+  const std::span<const std::string_view> datagrams = batch_.read(inlet_);
+  received_ = datagrams.size();
   datagrams_.clear();
   headers_.clear();
   for (const std::string_view datagram : datagrams) {
@@ -90,15 +78,13 @@ void DataPort::parse(std::span<const std::string_view> datagrams) {
     datagrams_.push_back(datagram);
     headers_.push_back(header);
   }
-  counters_.packets_received += datagrams.size();
-  counters_.packets_malformed += datagrams.size() - datagrams_.size();
-  if (datagrams.size() >= kCrowdedBatch) {
-    const std::uint32_t before = std::exchange(overflowed_, datagrams_overflowed(inlet_));
-    counters_.packets_overflowed += overflowed_ - before;
-  }
+  if (received_ >= kCrowdedBatch) overflowed_ = datagrams_overflowed(inlet_);
 }
 
 void DataPort::admit(Instant now) {
+  counters_.packets_received += received_;
+  counters_.packets_malformed += received_ - datagrams_.size();
+  counters_.packets_overflowed += overflowed_ - std::exchange(overflowed_counted_, overflowed_);
   decisions_.resize(headers_.size());
   node_.admit(now, headers_, decisions_);
   for (std::size_t i = 0; i < decisions_.size(); ++i) {
@@ -108,18 +94,18 @@ void DataPort::admit(Instant now) {
 }
 
 void DataPort::hold(Ticket ticket, std::string_view datagram) {
-  if (ticket >= held_.size()) held_.resize(ticket + 1);
-  if (held_bytes_ + datagram.size() > kMaxHeldBytes) return;
-  held_[ticket] = datagram;
-  held_bytes_ += datagram.size();
+  if (ticket >= held_.by_ticket.size()) held_.by_ticket.resize(ticket + 1);
+  if (held_.bytes + datagram.size() > kMaxHeldBytes) return;
+  held_.by_ticket[ticket] = datagram;
+  held_.bytes += datagram.size();
 }
 
 void DataPort::release(Instant now) {
   released_.clear();
   node_.release(now, released_);
   for (const Decision& decision : released_) {
-    std::string datagram = std::exchange(held_[decision.ticket], {});
-    held_bytes_ -= datagram.size();
+    std::string datagram = std::exchange(held_.by_ticket[decision.ticket], {});
+    held_.bytes -= datagram.size();
     if (decision.verdict != Verdict::kForward) continue;
     if (datagram.empty()) {
       ++counters_.packets_cancelled;
@@ -130,12 +116,17 @@ void DataPort::release(Instant now) {
   outgoing_.assign(leaving_.begin(), leaving_.end());
 }
 
+// The node hears of a batch with nothing to send as well, or it would take the next for a late one.
 void DataPort::send() {
-  if (outgoing_.empty() && released_.empty()) return;
   const std::size_t taken = sender_.send(outgoing_, node_.send_deadline());
-  node_.sent(local_now());
+  finish(local_now(), taken);
+}
+
+void DataPort::finish(Instant now, std::size_t taken) {
+  node_.sent(now);
   counters_.packets_forwarded += taken;
   counters_.packets_cancelled += outgoing_.size() - taken;
+  outgoing_.clear();
   leaving_.clear();
 }
 

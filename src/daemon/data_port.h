@@ -1,66 +1,73 @@
 #pragma once
 
 #include <cstdint>
-#include <memory>
+#include <functional>
 #include <string>
 #include <string_view>
 #include <vector>
 
-#include "absl/status/statusor.h"
+#include "daemon/data_socket.h"
+#include "daemon/node_turns.h"
 #include "daemon/server_host.h"
 #include "net/datagram_batch.h"
-#include "net/socket.h"
 #include "net/timely_sender.h"
 #include "packet/header.h"
+#include "police/flight.h"
 
 namespace tidegate {
 
-// A server's packet path: reads VXLAN datagrams, asks the node about each, and sends, keeps or drops them.
+// The packets that a node holds. Whoever has the node may use them.
+struct HeldDatagrams {
+  std::vector<std::string> by_ticket;  // Empty if there was no room to keep the packet.
+  std::size_t bytes = 0;
+};
+
+// One thread's packet path: reads VXLAN datagrams, asks the node about each, and sends, keeps or drops them.
+// A packet is policed as of when it is read, however long ago it arrived. It belongs to the thread that
+// constructs it.
 class DataPort {
  public:
-  [[nodiscard]] static absl::StatusOr<std::unique_ptr<DataPort>> open(const RegionFile::Server& entry,
-                                                                      PortUse use, ServerHost& host);
-  DataPort(Fd inlet, Fd outlet, const Endpoint& next_hop, ServerHost& host);
+  DataPort(const DataSocket& socket, HeldDatagrams& held, ServerHost& host);
 
-  // The host's loop calls serve() unless the port is backlogged. Then the caller must, in every round: a
-  // socket that epoll watches takes a contended lock for each packet in and out.
-  [[nodiscard]] bool backlogged() const { return backlogged_; }
+  // Whether the last batch may have left something in the socket.
+  [[nodiscard]] bool backlogged() const { return batch_.was_full(); }
 
-  // Handles what is waiting in the socket, for one turn at most. A packet is policed as of when it is read,
-  // however long ago it arrived.
+  // For the thread that has the node to itself: handles what is waiting in the socket, for kTurnLength at
+  // most.
   void serve();
 
-  // Sends the held packets that the node has released.
+  // Likewise: sends the held packets that the node has released.
   void send_released();
 
+  // For a thread that shares the node: handles one batch. It calls `changed` at the end of each turn.
+  void serve_batch(NodeTurns& turns, const std::function<void()>& changed);
+
  private:
-  void watch();
-  void parse(std::span<const std::string_view> datagrams);
+  void read();
   void admit(Instant now);
   void hold(Ticket ticket, std::string_view datagram);
   void release(Instant now);
   void send();
+  void finish(Instant now, std::size_t taken);
 
-  EventLoop& loop_;
   ServerNode& node_;
   NodeCounters& counters_;
-  Fd inlet_;
-  Fd outlet_;  // Open only if the inlet cannot reach the next hop.
+  HeldDatagrams& held_;
+  const Fd& inlet_;
   DatagramBatch batch_;
   TimelySender sender_;
-  bool backlogged_ = false;
-  std::uint32_t overflowed_ = 0;  // The kernel's count when it was last read.
-
-  std::vector<std::string> held_;  // By ticket. Empty if there was no room to keep the packet.
-  std::size_t held_bytes_ = 0;
+  std::uint32_t overflowed_ = 0;          // The kernel's count when it was last read.
+  std::uint32_t overflowed_counted_ = 0;  // And when it was last added to the counters.
 
   // The batch in hand.
+  std::size_t received_ = 0;  // With the malformed.
   std::vector<std::string_view> datagrams_;
   std::vector<PacketHeader> headers_;
   std::vector<Decision> decisions_;
   std::vector<Decision> released_;
   std::vector<std::string> leaving_;  // Released packets, whose tickets may already be in use again.
   std::vector<std::string_view> outgoing_;
+  Flight flight_;
 };
 
 }  // namespace tidegate

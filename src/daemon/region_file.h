@@ -12,6 +12,8 @@
 
 namespace tidegate {
 
+inline constexpr std::uint32_t kMaxThreads = 64;
+
 // The configuration file that every node of a region starts from. Addresses are HOST:PORT, still unresolved.
 struct RegionFile {
   struct Allocator {
@@ -25,6 +27,7 @@ struct RegionFile {
     std::string data;
     std::string health;
     std::string next_hop;
+    std::uint32_t threads = 1;  // That forward packets.
   };
 
   std::filesystem::path data_dir;

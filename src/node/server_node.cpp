@@ -149,6 +149,8 @@ Instant ServerNode::send_deadline() const { return parts_->policer.send_deadline
 
 void ServerNode::sent(Instant now) { parts_->policer.sent(now); }
 
+void ServerNode::swap_flight(Flight& flight) { parts_->policer.swap_flight(flight); }
+
 bool ServerNode::ready(Instant now) const {
   return parts_->lease.is_active() && parts_->forwards(now) && parts_->slices.ready(now);
 }

@@ -16,6 +16,7 @@ namespace tidegate {
 
 class Policer;
 class SliceClient;
+struct Flight;
 struct PacketHeader;
 
 struct ServerOptions {
@@ -47,6 +48,9 @@ class ServerNode {
 
   // Says that all of it has been sent or dropped. Neither tick() nor receive() may come before this.
   void sent(Instant now);
+
+  // For threads that take turns at the node and send at the same time: see Policer::swap_flight().
+  void swap_flight(Flight& flight);
 
   // Whether routers should send this server traffic.
   [[nodiscard]] bool ready(Instant now) const;

@@ -62,7 +62,9 @@ class Allowance {
   [[nodiscard]] std::uint32_t advance(Instant now, const Stance& stance, Instant until, Duration span);
   void pay_advance(Instant last_use, std::uint32_t bytes) { meter_.spend(last_use, bytes * area_per_byte_); }
 
-  void postpone(Instant from, Instant to) { meter_.postpone(from, to); }
+  void postpone(Instant from, Instant to, std::uint32_t bytes) {
+    meter_.postpone(from, to, bytes * area_per_byte_);
+  }
 
   // How long the slice takes to earn `bytes`, up to a minute.
   [[nodiscard]] Duration time_for(double bytes) const;

@@ -112,13 +112,26 @@ void Meter::spend_again(Instant at, Area cost) {
   for (std::uint32_t i = log_.size() - 1; i > 0 && log_[i - 1].at > at; --i) std::swap(log_[i - 1], log_[i]);
 }
 
-void Meter::postpone(Instant from, Instant to) {
+// The log does not say whose spending is whose. Moving the oldest leaves the rest on record no earlier than
+// it happened.
+void Meter::postpone(Instant from, Instant to, Area cost) {
+  std::uint32_t first = log_.size();
+  while (first > 0 && log_[first - 1].at >= from) --first;
   Area moved = 0;
-  for (std::uint32_t i = log_.size(); i > 0 && log_[i - 1].at >= from; --i) {
-    log_[i - 1].at = std::max(log_[i - 1].at, to);
-    moved += log_[i - 1].cost;
+  for (std::uint32_t i = first; i < log_.size() && log_[i].at < to; ++i) {
+    const Area part = std::min(cost - moved, log_[i].cost);
+    log_[i].cost -= part;
+    moved += part;
   }
-  if (moved > 0) paid_until_ = std::max(paid_until_, to + time_to_pay(moved));
+  if (moved > 0) {
+    spent_ -= moved;
+    spend_again(to, moved);
+  }
+  Area since = 0;
+  for (std::uint32_t i = log_.size(); i > first; --i) {
+    since += log_[i - 1].cost;
+    if (since > 0) paid_until_ = std::max(paid_until_, log_[i - 1].at + time_to_pay(since));
+  }
 }
 
 void Meter::forget_before(Instant start) {

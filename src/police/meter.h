@@ -53,8 +53,8 @@ class Meter {
   // Makes the guard count traffic whose debt has been paid already.
   void spend_again(Instant at, Area cost);
 
-  // Traffic recorded at `from` or later really left as late as `to`.
-  void postpone(Instant from, Instant to);
+  // Of the traffic recorded at `from` or later, `cost` really left as late as `to`.
+  void postpone(Instant from, Instant to, Area cost);
 
  private:
   struct Spending {

@@ -28,23 +28,24 @@ constexpr std::size_t kMaxInFlight = 1 << 16;
 void Policer::admit(Instant now, std::span<const Charge> charges, std::span<Decision> decisions) {
   check(decisions.size() >= charges.size(), "each charge gets a decision");
   keep_up(now);
-  if (in_flight_.size() > kMaxInFlight) sent(in_flight_since_);
-  in_flight_since_ = std::min(in_flight_since_, now);
+  if (flight_.charges.size() > kMaxInFlight) sent(flight_.since);
+  flight_.since = std::min(flight_.since, now);
+  flight_.charges.insert(flight_.charges.end(), charges.begin(), charges.end());
+  const std::span<Charge> flying = std::span(flight_.charges).last(charges.size());
   for (std::size_t first = 0; first < charges.size(); first += kPass) {
-    const auto part = charges.subspan(first, std::min(kPass, charges.size() - first));
-    in_flight_.insert(in_flight_.end(), part.begin(), part.end());
+    const auto part = flying.subspan(first, std::min(kPass, charges.size() - first));
     for (std::uint64_t missed = spend_credit(now, part, decisions.subspan(first)); missed != 0;
          missed &= missed - 1) {
       const std::size_t i = first + std::countr_zero(missed);
       decisions[i] = admit_slowly(now, charges[i]);
+      if (decisions[i].verdict != Verdict::kForward) flying[i].length = 0;
     }
   }
 }
 
 // Decides the packets that need no gate, and returns a bit for each of the others. Credit never outlasts the
 // lease, so this is also the lease check.
-std::uint64_t Policer::spend_credit(Instant now, std::span<const Charge> charges,
-                                    std::span<Decision> decisions) {
+std::uint64_t Policer::spend_credit(Instant now, std::span<Charge> charges, std::span<Decision> decisions) {
   const Credit::Tick tick = Credit::tick(now);
   const std::span<Credit> credits = gates_.credits();
   for (const Charge charge : charges) {
@@ -65,6 +66,7 @@ std::uint64_t Policer::spend_credit(Instant now, std::span<const Charge> charges
     } else if (std::min(charge.source, charge.destination) == kNoGroup &&
                credits[std::max(out, in)].refuse(charge.length, tick)) {
       decisions[i] = {Verdict::kDrop};
+      charges[i].length = 0;
     } else {
       missed |= std::uint64_t{1} << i;
       for (const CapId cap : {out, in}) {
@@ -93,27 +95,28 @@ void Policer::release(Instant now, std::vector<Decision>& decisions) {
 }
 
 void Policer::sent(Instant now) {
-  if (now - in_flight_since_ > kSendSlack) {
-    for (const Charge charge : in_flight_) {
+  if (now - flight_.since > kSendSlack) {
+    for (const Charge charge : flight_.charges) {
+      if (charge.length == 0) continue;
       for (const CapId cap : caps_of(charge)) {
-        if (Gate* gate = gates_.find(now, cap)) gate->allowance.postpone(in_flight_since_, now);
+        if (Gate* gate = gates_.find(now, cap)) gate->allowance.postpone(flight_.since, now, charge.length);
       }
     }
-    for (const TokenUse use : tokens_in_flight_) {
+    for (const Flight::TokenUse use : flight_.tokens) {
       if (now <= use.until + kTokenSendTime) continue;
       Gate& gate = gates_.open(now, use.cap);
       gate.late_bytes += use.length;
       queue_report(gate);
     }
   }
-  in_flight_.clear();
-  tokens_in_flight_.clear();
-  in_flight_since_ = kNever;
+  flight_.charges.clear();
+  flight_.tokens.clear();
+  flight_.since = kNever;
 }
 
 Instant Policer::send_deadline() const {
   Instant deadline = rung_end();
-  for (const TokenUse use : tokens_in_flight_) deadline = std::min(deadline, use.until + kTokenSendTime);
+  for (const Flight::TokenUse use : flight_.tokens) deadline = std::min(deadline, use.until + kTokenSendTime);
   return deadline;
 }
 
@@ -172,7 +175,7 @@ bool Policer::can_pay(Instant now, Gate& gate, std::uint32_t length) {
 
 void Policer::pay(Instant now, Gate& gate, std::uint32_t length) {
   const Instant tokens_until = gate.allowance.pay(now, gates_.stance(), length);
-  if (tokens_until != kNever) tokens_in_flight_.push_back({gate.cap, length, tokens_until});
+  if (tokens_until != kNever) flight_.tokens.push_back({gate.cap, length, tokens_until});
   gate.forwarded_bytes += length;
 }
 

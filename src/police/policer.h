@@ -7,6 +7,7 @@
 #include <utility>
 #include <vector>
 
+#include "police/flight.h"
 #include "police/gate_table.h"
 #include "police/hold_pool.h"
 
@@ -35,6 +36,17 @@ class Policer {
   [[nodiscard]] Instant send_deadline() const;
 
   [[nodiscard]] Instant next_deadline() const;
+
+  // Lets threads that take turns at the Policer send at the same time. One takes its batch away after
+  // admit(), and puts it back for sent(). Meanwhile others may call admit() and sent() alone, and admit()
+  // only until the batch is kFlightOverlap old or past its deadline.
+  void swap_flight(Flight& flight) { std::swap(flight_, flight); }
+
+  // send_deadline() for such a batch. Those in the air together may all leave at the last moment, so the
+  // share must be held for as much longer as they took to earn.
+  [[nodiscard]] Instant overlapping_send_deadline() const {
+    return std::min(send_deadline(), rung_end() - kFlightOverlap);
+  }
 
   // ---- Slices, tokens and reports (policer_control.cpp)
 
@@ -79,17 +91,12 @@ class Policer {
   void collect_usage(Instant now, std::vector<Usage>& usage) { gates_.collect_usage(now, usage); }
 
  private:
-  struct TokenUse {
-    CapId cap = 0;
-    std::uint32_t length = 0;
-    Instant until;
-  };
   using Gates = absl::InlinedVector<Gate*, 2>;
   using Timer = std::pair<Instant, CapId>;
 
   [[nodiscard]] Instant rung_end() const { return gates_.stance().tenure.end_of(gates_.stance().rung); }
   void keep_up(Instant now);
-  [[nodiscard]] std::uint64_t spend_credit(Instant now, std::span<const Charge> charges,
+  [[nodiscard]] std::uint64_t spend_credit(Instant now, std::span<Charge> charges,
                                            std::span<Decision> decisions);
   [[nodiscard]] Decision admit_slowly(Instant now, Charge charge);
   [[nodiscard]] Decision pass_gates(Instant now, const Caps& caps, std::uint32_t length, bool ghost);
@@ -129,11 +136,7 @@ class Policer {
   bool asks_hurried_ = false;  // Among them are packets whose other tokens are running out.
   Instant next_sweep_ = kLongAgo;
   Instant full_since_ = kLongAgo;  // Others may have been headless before this.
-
-  // Approved, and not yet known to have left.
-  std::vector<Charge> in_flight_;
-  std::vector<TokenUse> tokens_in_flight_;
-  Instant in_flight_since_ = kNever;
+  Flight flight_;
 };
 
 }  // namespace tidegate

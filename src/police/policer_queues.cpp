@@ -183,7 +183,7 @@ bool Policer::pay_other_gate(Instant now, const Gate& gate, Waiter waiter) {
   const bool stale = now > packet.arrived + kLongestHold + kTimerGrain;
   if (!stale && !queued && is_prepaid(now, packet)) {
     if (!in_turn) return false;
-    tokens_in_flight_.push_back({other.cap, packet.length, packet.prepaid.until});
+    flight_.tokens.push_back({other.cap, packet.length, packet.prepaid.until});
     other.forwarded_bytes += packet.length;
     return true;
   }
@@ -209,8 +209,8 @@ void Policer::end_hold(Instant now, const Gate& gate, Waiter waiter, Verdict ver
   const HeldPacket& packet = *held_.find(waiter);
   for (const CapId cap : packet.caps) {
     if (verdict == Verdict::kForward) {
-      in_flight_since_ = std::min(in_flight_since_, now);
-      in_flight_.push_back(charge_of(cap, packet.length));
+      flight_.since = std::min(flight_.since, now);
+      flight_.charges.push_back(charge_of(cap, packet.length));
     }
     // Packets at the other gate may have been waiting behind this one.
     Gate* other = cap == gate.cap ? nullptr : gates_.find(now, cap);

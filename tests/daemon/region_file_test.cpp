@@ -57,6 +57,7 @@ TEST(RegionFile, NamesTheFieldAndTheCause) {
       {"/min_cap", "1kbps", "min_cap: it must be"},
       {"/tolerated_dead", 2, "tolerated_dead: it must be 0 to 1"},
       {"/max_servers", -1, "max_servers: it must be a whole number"},
+      {"/servers/0/threads", 0U, "servers[0]: threads: it must be 1 to 64"},
       {"/tls_key_file", "key.pem", "tls_certificate_file: it is missing"},
       {"/servers/1/id", "s1", "servers[1]: id: s1 is listed twice"},
       {"/servers/0/id", "a1", "servers[0]: id: it must be a name such as s0"},

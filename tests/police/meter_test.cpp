@@ -98,11 +98,21 @@ TEST(Meter, ACutShareIsFreeOnceItsDebtIsPaid) {
   EXPECT_EQ(meter.free_from(), kStart + 50ms);
 }
 
+TEST(Meter, BatchesThatAreLateTogetherOweTogetherAndMoveNoOthers) {
+  Meter meter;
+  meter.raise(kStart, kWholeCap, kLongAgo, kNever);
+  for (const Duration at : {0ms, 10ms, 20ms}) meter.spend(kStart + at, area(kWholeCap, 10ms));
+  meter.postpone(kStart, kStart + 200ms, area(kWholeCap, 10ms));
+  meter.postpone(kStart + 10ms, kStart + 201ms, area(kWholeCap, 10ms));
+  EXPECT_EQ(meter.paid_until(), kStart + 220ms);
+  EXPECT_EQ(meter.unspent(kStart + kWindow + 100ms), area(kWholeCap, kWindow - 20ms));
+}
+
 TEST(Meter, LateTrafficStaysInTheWindowLonger) {
   Meter meter;
   meter.raise(kStart, kWholeCap, kLongAgo, kNever);
   meter.spend(kStart, area(kWholeCap, 100ms));
-  meter.postpone(kStart, kStart + 200ms);
+  meter.postpone(kStart, kStart + 200ms, area(kWholeCap, 100ms));
   EXPECT_EQ(meter.paid_until(), kStart + 300ms);
   EXPECT_EQ(meter.unspent(kStart + kWindow + 100ms), area(kWholeCap, kWindow - 100ms));
 }

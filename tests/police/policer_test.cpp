@@ -163,6 +163,46 @@ TEST_F(PolicerTest, AShortPacketDoesNotOvertakeAHeldOneOfItsBatch) {
       std::ranges::is_partitioned(decisions, [](Decision d) { return d.verdict == Verdict::kForward; }));
 }
 
+TEST_F(PolicerTest, FlightsThatOverlapAndLeaveLateKeepTheCapAndUseIt) {
+  struct Sender {
+    Flight flight;
+    Instant leaves = kNever;
+    std::ptrdiff_t packets = 0;
+  };
+  lease_until(now_ + 1h);
+  add_group(1, Rate{1'000'000'000});
+  grant(kIn, kWhole);
+  std::mt19937 random(3);
+  std::array<Sender, 8> senders;
+  const std::vector<Charge> charges(8, {.destination = 1, .length = 1000});
+  std::vector<Decision> decisions(charges.size());
+  const auto too_old = [&](const Sender& other) { return now_ >= other.flight.since + kFlightOverlap; };
+  for (const Instant end = now_ + 10s; now_ < end; now_ += 10us) {
+    for (Sender& sender : senders) {
+      if (now_ < sender.leaves) continue;
+      for (; sender.packets > 0; --sender.packets) record({now_, 0, charges[0]});
+      policer_.swap_flight(sender.flight);
+      policer_.sent(now_);
+      sender.leaves = kNever;
+    }
+    if (policer_.next_deadline() <= now_) {
+      if (std::ranges::any_of(senders, [](const Sender& other) { return other.leaves != kNever; })) continue;
+      run_until(now_);
+    }
+    Sender& sender = senders.at(random() % senders.size());
+    if (sender.leaves != kNever || std::ranges::any_of(senders, too_old)) continue;
+    policer_.admit(now_, charges, decisions);
+    for (const Decision decision : decisions) {
+      if (decision.verdict == Verdict::kHold) held_[decision.ticket] = {now_, 0, charges[0]};
+    }
+    policer_.swap_flight(sender.flight);
+    sender.packets = std::ranges::count(decisions, Verdict::kForward, &Decision::verdict);
+    sender.leaves = now_ + (random() % 50'000 == 0 ? 30ms : micros(random() % 500));
+  }
+  EXPECT_LE(worst_second_bits(), kWhole * 1e9);
+  EXPECT_GT(bytes_ * 8 / 10, 0.95e9);
+}
+
 TEST_F(PolicerTest, ForwardsNothingBeforeItsFirstLease) {
   add_group(1, kTenMegabits);
   offer_evenly({.destination = 1, .length = 100}, 1e6, 2s);
