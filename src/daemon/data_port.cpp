@@ -30,9 +30,10 @@ void DataPort::serve() {
   Instant now;
   do {
     read();
+    // A batch of their own, so that new packets do not share the short deadline of their tokens.
+    send_released();
     now = local_now();
     turn_end = std::min(turn_end, now + kTurnLength);
-    release(now);
     admit(now);
     send();
   } while (backlogged() && now < turn_end);

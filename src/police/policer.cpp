@@ -162,7 +162,7 @@ Decision Policer::pass_gates(Instant now, const Caps& caps, std::uint32_t length
   for (Gate* gate : open) {
     if (gate->full()) gate->regret.idled(now, gate->allowance.idle(now));
     gate->demand.add(now, length);
-    pay(now, *gate, length);
+    pay(now, *gate, length, ghost);
     review(now, *gate, gate->allowance.strained(now, gates_.stance(), length));
     gates_.extend_credit(now, *gate, length);
   }
@@ -173,9 +173,10 @@ bool Policer::can_pay(Instant now, Gate& gate, std::uint32_t length) {
   return gate.allowance.ready_at(now, gates_.stance(), length) <= now;
 }
 
-void Policer::pay(Instant now, Gate& gate, std::uint32_t length) {
+// Nothing is sent on a ghost's tokens, so they set no deadline.
+void Policer::pay(Instant now, Gate& gate, std::uint32_t length, bool ghost) {
   const Instant tokens_until = gate.allowance.pay(now, gates_.stance(), length);
-  if (tokens_until != kNever) flight_.tokens.push_back({gate.cap, length, tokens_until});
+  if (tokens_until != kNever && !ghost) flight_.tokens.push_back({gate.cap, length, tokens_until});
   gate.forwarded_bytes += length;
 }
 

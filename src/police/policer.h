@@ -101,7 +101,7 @@ class Policer {
   [[nodiscard]] Decision admit_slowly(Instant now, Charge charge);
   [[nodiscard]] Decision pass_gates(Instant now, const Caps& caps, std::uint32_t length, bool ghost);
   [[nodiscard]] bool can_pay(Instant now, Gate& gate, std::uint32_t length);
-  void pay(Instant now, Gate& gate, std::uint32_t length);
+  void pay(Instant now, Gate& gate, std::uint32_t length, bool ghost);
 
   // ---- Held packets (policer_queues.cpp)
   [[nodiscard]] Decision hold(Instant now, const Caps& caps, const Gates& closed, std::uint32_t length,

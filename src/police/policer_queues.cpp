@@ -159,7 +159,7 @@ Instant Policer::forward_paid(Instant now, Gate& gate) {
         ready > now)
       return ready;
     if (packet->caps.size() == 1 || pay_other_gate(now, gate, waiter)) {
-      pay(now, gate, packet->length);
+      pay(now, gate, packet->length, packet->ghost);
       end_hold(now, gate, waiter, Verdict::kForward);
     } else if (held_.find(waiter) == nullptr) {
       continue;
@@ -188,7 +188,7 @@ bool Policer::pay_other_gate(Instant now, const Gate& gate, Waiter waiter) {
     return true;
   }
   if (!stale && in_turn && can_pay(now, other, packet.length)) {
-    pay(now, other, packet.length);
+    pay(now, other, packet.length, packet.ghost);
     return true;
   }
   if (stale || packet.prepaid.until != kLongAgo) {

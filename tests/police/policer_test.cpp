@@ -274,6 +274,17 @@ TEST_F(PolicerTest, TokensPayOnlyUntilTheyExpire) {
   EXPECT_EQ(bytes_, 2000);
 }
 
+TEST_F(PolicerTest, TheTokensOfAShadowGroupSetNoDeadline) {
+  const Instant lease_end = now_ + 1h;
+  lease_until(lease_end);
+  add_group(1, kTenMegabits, true);
+  policer_.add_tokens(now_, kIn, {.bytes = 3000, .until = now_ + 5ms});
+  const Charge charge{.destination = 1, .length = 1000};
+  Decision decision;
+  policer_.admit(now_, {&charge, 1}, {&decision, 1});
+  EXPECT_EQ(policer_.send_deadline(), lease_end);
+}
+
 TEST_F(PolicerTest, ShadowModeForwardsAllAndCountsWhatEnforcingWouldDrop) {
   lease_until(now_ + 1h);
   add_group(1, kTenMegabits, true);
