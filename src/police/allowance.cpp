@@ -56,8 +56,7 @@ void Allowance::set_terms(Instant now, const Stance& stance, const Terms& terms,
 
 void Allowance::add_tokens(Instant now, const Tokens& tokens) {
   tokens_.insert(std::ranges::upper_bound(tokens_, tokens.until, {}, &Lot::until),
-                 {now + tokens.wait, tokens.until, tokens.bytes, tokens.refused_through});
-  tokens_paid_at_ = std::max(tokens_paid_at_, now + tokens.debt);
+                 {now + tokens.wait, tokens.until, tokens.bytes, tokens.refused_through, now + tokens.debt});
 }
 
 Instant Allowance::tokens_change_at(Instant now) const {
@@ -99,6 +98,7 @@ Instant Allowance::pay(Instant now, const Stance& stance, std::uint32_t length) 
     lot.bytes -= part;
     length -= part;
     until = std::min(until, lot.until);
+    tokens_paid_at_ = std::max(tokens_paid_at_, lot.paid_at);
   }
   std::erase_if(tokens_, [](const Lot& lot) { return lot.bytes == 0; });
   return until;

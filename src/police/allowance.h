@@ -83,6 +83,7 @@ class Allowance {
     Instant until;
     std::uint32_t bytes = 0;
     HoldSerial refused_through = 0;
+    Instant paid_at;  // By the owner.
   };
 
   [[nodiscard]] Duration depth(const Stance& stance, std::uint32_t length) const;
@@ -95,7 +96,7 @@ class Allowance {
   Share owed_ = 0;  // Given up, and still paying its debt until `owed_until_`.
   Instant owed_until_ = kLongAgo;
   std::vector<Lot> tokens_;            // Soonest to expire first.
-  Instant tokens_paid_at_ = kLongAgo;  // By the owner.
+  Instant tokens_paid_at_ = kLongAgo;  // The latest of the lots that were used.
 };
 
 }  // namespace tidegate
