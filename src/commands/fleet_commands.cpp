@@ -53,6 +53,7 @@ class FleetChange {
 
   void add(NodeId id) {
     step(id, {.method = "PUT", .body = to_text({{"address", arguments_.address}})}, kActive);
+    if (id.role == Role::kServer) check_heard(id);
   }
 
   void remove(NodeId id) {
@@ -87,6 +88,17 @@ class FleetChange {
     if (state == goal) return;
     fmt::print(stderr, "tidegate: {} is not {} yet, and the change goes on. {}\n", to_string(id), goal,
                advice(id, goal));
+    still_pending();
+  }
+
+  // A server becomes active on the others' word, whether or not it runs.
+  void check_heard(NodeId id) {
+    const Json entry = entry_of(get_json(client_, "/v1/status"), id);
+    if (entry.is_null() || !entry.at("last_heard_ms").is_null()) return;
+    fmt::print(stderr,
+               "tidegate: {0} has not been heard from, and counts as dead. Start it, or take it out with "
+               "`tidegate fleet remove {0} --powered-off`.\n",
+               to_string(id));
     still_pending();
   }
 

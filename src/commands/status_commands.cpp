@@ -41,11 +41,15 @@ std::string describe_servers(const Json& servers, bool all) {
   return align_columns(rows) + fmt::format("The other {} are leased and ready; --all lists them.\n", hidden);
 }
 
+std::string counted(const Json& count, std::string_view noun) {
+  return fmt::format("{} {}{}", cell(count), noun, count == 1 ? "" : "s");
+}
+
 void print_status(const Json& status, bool all) {
-  print(fmt::format("{}, as seen from {}: {} groups, {} members, version {}.\n",
+  print(fmt::format("{}, as seen from {}: {}, {}, version {}.\n",
                     status.at("healthy") == true ? "Healthy" : "NOT HEALTHY",
-                    printable(cell(status.at("replica"))), cell(status.at("groups")),
-                    cell(status.at("members")), cell(status.at("version"))));
+                    printable(cell(status.at("replica"))), counted(status.at("groups"), "group"),
+                    counted(status.at("members"), "member"), cell(status.at("version"))));
   for (const Json& problem : status.at("problems")) print(fmt::format("  {}\n", printable(cell(problem))));
   print(fmt::format("\n{}\n{}", align_columns(allocator_rows(status)),
                     describe_servers(status.at("servers"), all)));

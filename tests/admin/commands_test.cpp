@@ -143,6 +143,13 @@ TEST_F(Commands, ChangeTheRoster) {
   EXPECT_THAT(succeed("tidegate fleet remove s1 --powered-off"), HasSubstr("s1 is removed"));
 }
 
+TEST_F(Commands, AddingAServerThatDoesNotRunSaysSo) {
+  const Fd unanswered = bind_udp(Endpoint::loopback(0)).value();
+  EXPECT_THAT(refuse("tidegate fleet add s9 " + Endpoint::of_socket(unanswered.get()).to_string(), 4),
+              HasSubstr("s9 has not been heard from"));
+  EXPECT_THAT(succeed("tidegate fleet remove s9 --powered-off"), HasSubstr("s9 is removed"));
+}
+
 TEST_F(Commands, RefuseToLoseTheMajority) {
   fault("kill", "a2");
   ASSERT_TRUE(eventually([&] {
