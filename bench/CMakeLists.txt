@@ -1,4 +1,4 @@
-# Built on request: ninja -C build packet_path_bench config_bench
+# Each is built on request: ninja -C build NAME_bench
 add_executable(config_bench config_bench.cpp)
 target_link_libraries(config_bench PRIVATE tidegate_config)
 

@@ -16,6 +16,7 @@
 #include "cluster/cluster.h"
 #include "csv/groups_file.h"
 #include "net/socket.h"
+#include "region_size.h"
 #include "scenario/workload.h"
 #include "support/scratch_dir.h"
 
@@ -128,12 +129,4 @@ void run(const scenario::WorkloadOptions& size) {
 }  // namespace
 }  // namespace tidegate
 
-int main(int argc, char** argv) {
-  tidegate::scenario::WorkloadOptions size{.duration = std::chrono::seconds(1)};
-  if (argc == 4) {
-    size.servers = std::stoi(argv[1]);
-    size.groups = std::stoul(argv[2]);
-    size.members = std::stoull(argv[3]);
-  }
-  tidegate::run(size);
-}
+int main(int argc, char** argv) { tidegate::run(tidegate::region_size(argc, argv)); }

@@ -11,6 +11,7 @@
 #include "cluster/cluster.h"
 #include "cluster/patience.h"
 #include "net/socket.h"
+#include "region_size.h"
 #include "scenario/workload.h"
 #include "support/scratch_dir.h"
 
@@ -101,13 +102,7 @@ class Bench {
 }  // namespace tidegate
 
 int main(int argc, char** argv) {
-  tidegate::scenario::WorkloadOptions size{.duration = std::chrono::seconds(1)};
-  if (argc == 4) {
-    size.servers = std::stoi(argv[1]);
-    size.groups = std::stoul(argv[2]);
-    size.members = std::stoull(argv[3]);
-  }
-  tidegate::Bench bench(size);
+  tidegate::Bench bench(tidegate::region_size(argc, argv));
   bench.report("leader killed, until the next leads", 11, [&] { return bench.fail_over(); });
   bench.report("two killed and one restarted, until full service", 5,
                [&] { return bench.regain_majority(false); });
