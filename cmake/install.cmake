@@ -19,7 +19,7 @@ install(FILES ${made}/tidegate.bash DESTINATION ${CMAKE_INSTALL_DATADIR}/bash-co
 install(FILES packaging/tidegate-server@.service packaging/tidegate-allocator@.service DESTINATION lib/systemd/system)
 install(FILES packaging/sysctl.conf DESTINATION lib/sysctl.d RENAME 30-tidegate.conf)
 install(DIRECTORY docs TYPE DOC)
-install(FILES README.md TYPE DOC OPTIONAL)
+install(FILES README.md CHANGELOG.md TYPE DOC)
 
 install(TARGETS tidegate_library EXPORT tidegate)
 install(DIRECTORY include/ TYPE INCLUDE)

@@ -1,6 +1,6 @@
 # The admin API and the operator's commands
 
-Figures are from one shared 32-core machine, whose load average from other work was between 12 and 130.
+Figures are from one 32-core machine, whose load average from other work was between 12 and 130.
 
 ## Keeping the API off the allocator's loop
 

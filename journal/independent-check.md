@@ -34,7 +34,7 @@ outside interface. [The docs](../docs/checking.md) say how to run it.
 | 4 | Packets between two groups were reordered, mostly just after a repair | 4ea5478 | Addressed by 63a62e4; seen in no valid run after 4ea5478 |
 | 5 | An address's packets overtake its own held ones when it changes group: up to 1,686 in a run | 4ea5478 on | Kept by design |
 
-Two checks were narrowed after they failed, each to what was already specified:
+Two checks were narrowed after they failed, each to what was already promised:
 
 - Packets of an address that changes group are unscored until the move binds. Finding 5 is now printed as a figure.
 - A server that starts while the majority is lost forwards nothing until its first lease, and counts against K. The

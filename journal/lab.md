@@ -1,6 +1,6 @@
 # The lab and its auditor
 
-Measured on a 32-core virtual machine that other builds and tests were using, with load averages of 18 to over 100. The
+Measured on a 32-core virtual machine that was busy with other work, with load averages of 18 to over 100. The
 timings are therefore upper bounds.
 
 ## One auditor, with no IO

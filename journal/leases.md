@@ -4,7 +4,7 @@ A dead server's share is stranded for one lease, so the lease should be short. A
 drops to the even share, so it should be long. These are the choices between the two.
 
 "The rig" is `tests/lease/fleet.h`: the lease code alone, on simulated clocks at both ends of the drift allowance.
-Real processes ran on one 32-core Xeon that other work shared; its load average is given where it matters.
+Real processes ran on one 32-core Xeon that was busy with other work; its load average is given where it matters.
 
 ## The length
 

@@ -1,6 +1,6 @@
 # The simulator
 
-Measured on a 32-core virtual machine that other builds were using. A seed means the same schedule only at one commit.
+Measured on a 32-core virtual machine that was busy with other work. A seed means the same schedule only at one commit.
 
 ## Choices
 
@@ -11,8 +11,7 @@ that would have ended the run; with a child for each seed it costs one line of o
 in a step of its own server, so the check keeps an upper bound for each server, and recounts only when the bounds sum to a
 new high. Its limit is the owner's 100.8%, not 100%: the owner hands out part of the promised 1%.
 
-**Speed.** A schedule takes about 0.32 s of CPU (3,000 took 970 s at 7c60619), so 100,000 need about 17 minutes of 32 cores,
-against an aim of 15. The profile is flat. Its top entries were the demand estimator (9%) and the event queue (6%).
+**Speed.** A schedule takes about 0.32 s of CPU (3,000 took 970 s at 7c60619), so 100,000 need about 17 minutes of 32 cores. The profile is flat. Its top entries were the demand estimator (9%) and the event queue (6%).
 
 **Messages travel as bytes.** That tests the wire format, gives true sizes, and lets the fuzzer damage live messages.
 Random bytes would never name a current ballot or session.
@@ -78,7 +77,7 @@ marked * were run again at 2443227 or 60dc19e, after the schedules were sharpene
 | new lease holds nothing * | ledger (22), strict cap (12), changes (1) | 50 |
 | silence lasts a whole lease | ledger (22), strict cap (7), changes (1) | 50 |
 | silence allows for the round trip * | ledger (1) | 400 |
-| silence counts from a replicas start | ledger (3), strict cap (1) | 100 |
+| silence counts from a replica's start | ledger (3), strict cap (1) | 100 |
 | starting replica waits * | **nothing** that it caused | 800 |
 | starting server waits | ledger (1) | 100 |
 | clocks may drift | safe share (9), strict cap (7), changes (3) | 50 |
@@ -98,7 +97,7 @@ marked * were run again at 2443227 or 60dc19e, after the schedules were sharpene
 | pledges number n less k | ledger (7), strict cap (2) | 50 |
 | no vouch during a pledge | ledger (17) | 50 |
 | no pledge during a vouch | ledger (1) | 50 |
-| pledge needs the pledgers configuration * | stale server (9) | 50 |
+| pledge needs the pledger's configuration * | stale server (9) | 50 |
 | joining server waits | ledger (1) | 50 |
 | leaving server confirms | ledger (2) | 100 |
 | pledges count within one roster * | **nothing** | 800 |
