@@ -68,8 +68,8 @@ bool Network::works(std::size_t node) const {
   return process.alive && !process.paused && process.ready;
 }
 
-bool Network::hears(std::size_t listener, std::size_t speaker) const {
-  return works(listener) && works(speaker) && !lost_[speaker * processes_.size() + listener];
+bool Network::reaches(std::size_t speaker, std::size_t listener) const {
+  return works(speaker) && !lost_[speaker * processes_.size() + listener];
 }
 
 bool Network::linked_promptly(std::size_t a, std::size_t b) const {
@@ -95,8 +95,10 @@ bool Network::reaches_majority_promptly(std::size_t node) const {
   return count_replicas([&](std::size_t replica) { return linked_promptly(node, replica); }) >= majority_;
 }
 
+// A paused process reads on waking what reached its sockets meanwhile, even if it is cut off by then.
 bool Network::hears_a_replica(std::size_t node) const {
-  return count_replicas([&](std::size_t replica) { return hears(node, replica); }) > 0;
+  const bool receives = works(node) || (processes_[node].alive && processes_[node].paused);
+  return receives && count_replicas([&](std::size_t replica) { return reaches(replica, node); }) > 0;
 }
 
 bool Network::replicas_have_majority() const {

@@ -36,8 +36,8 @@ class Network {
 
  private:
   void apply_to_process(const scenario::ResolvedFault& fault, Process& process) const;
-  [[nodiscard]] bool hears(std::size_t listener, std::size_t speaker) const;
-  [[nodiscard]] bool linked(std::size_t a, std::size_t b) const { return hears(a, b) && hears(b, a); }
+  [[nodiscard]] bool reaches(std::size_t speaker, std::size_t listener) const;
+  [[nodiscard]] bool linked(std::size_t a, std::size_t b) const { return reaches(a, b) && reaches(b, a); }
   [[nodiscard]] bool linked_promptly(std::size_t a, std::size_t b) const;
   template <typename Holds>
   [[nodiscard]] std::size_t count_replicas(Holds holds) const;

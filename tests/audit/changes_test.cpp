@@ -107,6 +107,19 @@ TEST(Changes, ACutOffServerCountsUnderTheMembershipThatItLastKnew) {
   EXPECT_THAT(broken(run.pass_second_address()), Contains(Promise::kStrictCap));
 }
 
+TEST(Changes, APausedServerMayReadAChangeOnWakingUnlessItWasCutOffFirst) {
+  const auto broken_if_cut_at = [](Duration cut) {
+    TwoAddresses run;
+    run.fault(1s, "pause", "s3");
+    run.change(2s, {.action = ChangeAction::kRemoveMember, .group = run.group, .members = {run.second}});
+    run.fault(cut, "partition", "s3");
+    run.fault(3s, "resume", "s3");
+    return broken(run.pass_second_address());
+  };
+  EXPECT_THAT(broken_if_cut_at(2500ms), IsEmpty());
+  EXPECT_THAT(broken_if_cut_at(1500ms), Contains(Promise::kStrictCap));
+}
+
 TEST(Changes, AnAddressThatLeftAndIsStillLimitedIsALostChange) {
   TwoAddresses run;
   run.change(5s, {.action = ChangeAction::kRemoveMember, .group = run.group, .members = {run.second}});

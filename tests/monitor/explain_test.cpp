@@ -78,8 +78,9 @@ TEST_F(Explain, AFullSocket) {
   fault({"resume", "s0"});
   ASSERT_TRUE(settles());
   let_seconds_end();
-  EXPECT_GT(ingress()["dropped_bytes_by_cause"]["full_socket"], 0);
-  EXPECT_GT(ingress()["servers"][0]["socket_dropped_packets"], 0);
+  json answer = ingress();
+  EXPECT_GT(answer["dropped_bytes_by_cause"]["full_socket"], 0) << answer;
+  EXPECT_GT(answer["servers"][0]["socket_dropped_packets"], 0);
 }
 
 TEST_F(Explain, ShadowModeForwardsAllAndPredictsTheDropsWithinTwoPercent) {
