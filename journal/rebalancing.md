@@ -34,6 +34,14 @@ The rate is taken over the longest run of arrivals that no shorter run contradic
 | After a probe, accept a fall in demand at 2σ | 0.144% and 0.113% on two seeds, against 0.142% and 0.120% without. Its false alarms cost the floor at loads just over 1. Built in 63a62e4, removed in 58b9f98 |
 | After a probe, call a server silent after 2.8 / 4 / **5** gaps | 2.8 gave 0.176% against 0.152% for 4, and broke the floor. 5 gave 0.135% against 0.144% for 4. We had expected sooner to be better |
 
+## Tried last, in the simulator
+
+| change | result | kept |
+| --- | --- | --- |
+| A starving server may ask again after 25 ms, not 130 | the worst second of an 8 Gbps cap rose from 64% to 97% | yes |
+| Tokens live 6 ms, not 12 | shortfall 0.116% against 0.137% | yes |
+| No cut while a holder's estimate is young | no gain | no |
+
 ## What is left
 
 Nine tenths of the remaining shortfall is on caps at or over their limit, most of it in the 250 ms after a move, while old servers with few packets a second are found silent one by one. Inferring the move for all of them from the first few was not tried.

@@ -43,7 +43,8 @@ class Account {
  public:
   Account(CapId id, Peers& peers);
 
-  // The server holds what its greeting lists and nothing else. Call before adopt().
+  // The server holds what its greeting lists and nothing else. Call before adopt(). Its old share is free at
+  // once, since a server forfeits everything before it greets the same owner again.
   void forget_holding(Instant now, std::uint16_t server);
   void adopt(Instant now, std::uint16_t server, const Holding& holding);
 
