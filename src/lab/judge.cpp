@@ -76,7 +76,7 @@ std::vector<double> server_start_times(const audit::History& history) {
       return record.fault.action == scenario::FaultAction::kStart && record.begun < ready.at &&
              std::ranges::count(record.fault.target, ready.node) > 0;
     };
-    const auto start = std::find_if(history.faults.rbegin(), history.faults.rend(), started_it);
+    const auto start = std::ranges::find_if(history.faults.rbegin(), history.faults.rend(), started_it);
     if (ready.node.role == Role::kServer && start != history.faults.rend())
       times.push_back(scenario::to_millis(ready.at - start->begun));
   }
