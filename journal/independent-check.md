@@ -54,6 +54,7 @@ Each run had an otherwise idle 8-core virtual machine, and all were valid. The l
 | a7d7766 | 2 scripted, 2 random | 8 to 96 | 11.5 min | 100.80% | 1.24 s | 0% | 78.3% | 1, 3 |
 | eb5817e | 4 random | 12 to 96 | 8 min | 100.80% | 1.09 s | 91.0% | 76.8% | 3 |
 | c1d5e7a | 3 scripted, 5 random | 8 and 96 | 15 min | 100.80% | 1.22 s | 92.4% | 78.3% | 3 |
+| 421db18, on a shared 32-core machine | 1 scripted, 1 random | 8 | 7.5 min | 100.72% | 1.23 s | 90.5% | 96.1% | |
 
 ## Three allocators and eight servers on separate machines
 

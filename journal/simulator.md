@@ -68,7 +68,9 @@ Seeds 1,000,000 to 1,099,999 ran at 62be5eb, on 160 cores, in about six minutes.
 Twelve of them reported a broken strict cap (up to 131%) or safe share (up to 685%). The six that were traced shared a pattern: a server is paused, an address
 is removed or moved, the server is cut off, and it wakes. It reads the change from its socket, and rightly stops counting the address. The auditor took a paused
 process to hear nothing, and so still counted those packets against the old group. At 421db18 a paused server may know whatever could reach its sockets.
-All twelve then pass, with no change to the nodes. The other seeds were not played again.
+All twelve then pass, with no change to the nodes. The other seeds were not played again. A review traced all twelve, and held each woken server to the membership
+in its trace: the worst strict second was 100.80%. It also found the new rule too lenient with a server that is killed while paused, so a pause now counts only if the
+same process wakes from it.
 
 Three fail the check of changes, because an address that had left its group still lost packets. Each has a server that stayed alone, and an alone server drops
 addresses that it does not know. In 1000612 and 1020638 that server reached a majority of replicas, but not the owner, and one of that majority could not reach

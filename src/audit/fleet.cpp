@@ -1,6 +1,7 @@
 #include "audit/fleet.h"
 
 #include <functional>
+#include <utility>
 
 #include "audit/network.h"
 #include "audit/terms.h"
@@ -101,6 +102,23 @@ void observe_surely(const Network& network, Span span, std::uint32_t tolerated_d
   }
 }
 
+// A paused process reads on waking what reached its sockets meanwhile, even if it is cut off by then. If it
+// is killed first, that is lost with it.
+class Inbox {
+ public:
+  void observe(const Network& network, std::size_t server, Span span, Spans& may_hear) {
+    const auto& process = network.process(server);
+    if (std::exchange(started_by_, process.started_by) != process.started_by || !process.alive) unread_ = {};
+    const bool works = network.works(server);
+    if ((works || process.alive) && network.reached_by_a_replica(server)) unread_.add(span);
+    if (works) may_hear.add(std::exchange(unread_, {}));
+  }
+
+ private:
+  const void* started_by_ = nullptr;
+  Spans unread_;
+};
+
 void add_disturbances(const History& history, std::vector<Disturbance>& disturbances) {
   for (const FaultRecord& record : history.faults) {
     if (record.fault.action != FaultAction::kSaveDisk)
@@ -129,11 +147,12 @@ Fleet replay_fleet(const scenario::Scenario& scenario, const History& history) {
   add_disturbances(history, fleet.disturbances);
 
   std::vector<Spans> may_renew(scenario.servers);
+  std::vector<Inbox> inboxes(scenario.servers);
   replay(Network(scenario.servers, scenario.allocators, true), steps_of(history, true, fleet.disturbances),
          [&](const Network& network, Span span) {
            for (std::size_t s = 0; s < scenario.servers; ++s) {
              if (network.works(s)) fleet.servers[s].may_run.add(span);
-             if (network.hears_a_replica(s)) fleet.servers[s].may_hear.add(span);
+             inboxes[s].observe(network, s, span, fleet.servers[s].may_hear);
              if (network.reaches_majority(s)) may_renew[s].add(span);
            }
          });

@@ -95,10 +95,8 @@ bool Network::reaches_majority_promptly(std::size_t node) const {
   return count_replicas([&](std::size_t replica) { return linked_promptly(node, replica); }) >= majority_;
 }
 
-// A paused process reads on waking what reached its sockets meanwhile, even if it is cut off by then.
-bool Network::hears_a_replica(std::size_t node) const {
-  const bool receives = works(node) || (processes_[node].alive && processes_[node].paused);
-  return receives && count_replicas([&](std::size_t replica) { return reaches(replica, node); }) > 0;
+bool Network::reached_by_a_replica(std::size_t node) const {
+  return count_replicas([&](std::size_t replica) { return reaches(replica, node); }) > 0;
 }
 
 bool Network::replicas_have_majority() const {

@@ -25,12 +25,13 @@ class Network {
     return id.role == Role::kServer ? id.index : servers_ + id.index;
   }
   [[nodiscard]] Process& process(NodeId id) { return processes_[number(id)]; }
+  [[nodiscard]] const Process& process(std::size_t node) const { return processes_[node]; }
   void apply(const scenario::ResolvedFault& fault);
 
   [[nodiscard]] bool works(std::size_t node) const;
   [[nodiscard]] bool reaches_majority(std::size_t node) const;
   [[nodiscard]] bool reaches_majority_promptly(std::size_t node) const;
-  [[nodiscard]] bool hears_a_replica(std::size_t node) const;
+  [[nodiscard]] bool reached_by_a_replica(std::size_t node) const;  // Whether or not the node runs.
   [[nodiscard]] bool replicas_have_majority() const;
   [[nodiscard]] std::size_t servers_reached_promptly(std::size_t node) const;  // Itself included.
 
