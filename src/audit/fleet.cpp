@@ -109,9 +109,10 @@ class Inbox {
   void observe(const Network& network, std::size_t server, Span span, Spans& may_hear) {
     const auto& process = network.process(server);
     if (std::exchange(started_by_, process.started_by) != process.started_by || !process.alive) unread_ = {};
-    const bool works = network.works(server);
-    if ((works || process.alive) && network.reached_by_a_replica(server)) unread_.add(span);
-    if (works) may_hear.add(std::exchange(unread_, {}));
+    if (!process.paused) may_hear.add(std::exchange(unread_, {}));
+    if (!network.reached_by_a_replica(server)) return;
+    if (network.works(server)) may_hear.add(span);
+    if (process.paused) unread_.add(span);
   }
 
  private:

@@ -120,11 +120,14 @@ TEST(Changes, APausedServerMayReadAChangeOnWakingUnlessItWasCutOffFirst) {
   EXPECT_THAT(broken_if_cut_at(1500ms), Contains(Promise::kStrictCap));
 }
 
-TEST(Changes, AServerThatIsKilledWhilePausedHasReadNothing) {
+TEST(Changes, AServerThatIsReplacedWhilePausedHasReadNothing) {
   TwoAddresses run;
   run.fault(1s, "pause", "s3");
   run.change(2s, {.action = ChangeAction::kRemoveMember, .group = run.group, .members = {run.second}});
   run.fault(2500ms, "partition", "s3");
+  TwoAddresses wiped = run;
+  wiped.fault(3s, "wipe", "s3");
+  EXPECT_THAT(broken(wiped.pass_second_address()), Contains(Promise::kStrictCap));
   run.fault(2700ms, "kill", "s3");
   run.fault(3s, "start", "s3");
   EXPECT_THAT(broken(run.pass_second_address()), Contains(Promise::kStrictCap));
