@@ -174,6 +174,9 @@ Holder* Account::find(std::uint16_t server) {
 
 Holder& Account::hold(Instant now, std::uint16_t server) {
   if (Holder* holder = find(server)) return *holder;
+  std::vector<bool>& may_hold = peers_[server].may_hold;
+  if (id_ >= may_hold.size()) may_hold.resize(id_ + 1);
+  may_hold[id_] = true;
   const Holder fresh{
       .granted = peers_.default_slice, .charged = peers_.default_slice, .server = server, .heard_at = now};
   return *holders_.insert(std::ranges::lower_bound(holders_, server, {}, &Holder::server), fresh);

@@ -43,6 +43,8 @@ class Account {
  public:
   Account(CapId id, Peers& peers);
 
+  [[nodiscard]] bool has_holder(std::uint16_t server) { return find(server) != nullptr; }
+
   // The server holds what its greeting lists and nothing else. Call before adopt(). Its old share is free at
   // once, since a server forfeits everything before it greets the same owner again.
   void forget_holding(Instant now, std::uint16_t server);

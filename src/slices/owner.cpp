@@ -95,6 +95,19 @@ void Owner::for_each_account(absl::FunctionRef<void(Account&)> visit) {
   }
 }
 
+// Most of a region's servers can go or return in one turn. Searching every account for each of them would
+// keep the owner from answering anybody meanwhile.
+void Owner::for_each_account_held_by(std::uint16_t server, absl::FunctionRef<void(Account&)> visit) {
+  std::vector<bool>& may_hold = peers_[server].may_hold;
+  for (const CapId cap : caps_) {
+    if (cap >= may_hold.size() || !may_hold[cap]) continue;
+    Account& books = *slots_[cap].account;
+    may_hold[cap] = books.has_holder(server);
+    visit(books);
+    schedule(cap);
+  }
+}
+
 void Owner::schedule(CapId cap) {
   Slot& slot = slots_[cap];
   const Instant due = slot.account->due_at();

@@ -58,6 +58,7 @@ class Owner {
   // ---- Accounts (owner.cpp)
   Account& account(CapId cap);
   void for_each_account(absl::FunctionRef<void(Account&)> visit);
+  void for_each_account_held_by(std::uint16_t server, absl::FunctionRef<void(Account&)> visit);
   void schedule(CapId cap);
   void run_accounts(Instant now);
   void run_account(Instant now, CapId cap);

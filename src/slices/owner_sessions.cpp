@@ -81,7 +81,7 @@ void Owner::take_batch(Instant now, std::uint16_t server, const wire::SliceBatch
 void Owner::take_greeting(Instant now, std::uint16_t server, const wire::Greeting& greeting) {
   Peer& peer = peers_[server];
   if (peer.greeted_at != kLongAgo || open_) {
-    for_each_account([&](Account& books) { books.forget_holding(now, server); });
+    for_each_account_held_by(server, [&](Account& books) { books.forget_holding(now, server); });
   }
   for (const Holding& holding : std::exchange(peer.greeting, {})) {
     account(holding.cap).adopt(now, server, holding);
@@ -129,7 +129,7 @@ void Owner::take_silence(Instant now, const Silence& silence) {
   peer.overdue = false;
   peer.shaky_until = now + kShakyLife;
   peer.lease_ended_by = silence.lease_ended_by;
-  for_each_account([&](Account& books) { books.reclaim(now, silence.server); });
+  for_each_account_held_by(silence.server, [&](Account& books) { books.reclaim(now, silence.server); });
   plan_opening(now);
 }
 
@@ -147,7 +147,7 @@ void Owner::attend(Instant now, std::uint16_t server) {
   if (const bool overdue = now >= overdue_at; std::exchange(peer.overdue, overdue) != overdue) {
     if (overdue) peer.overdue_since = now;
     if (now - peer.overdue_since > kLongOverdue) peer.shaky_until = now + kShakyLife;
-    for_each_account([&](Account& books) { books.reconsider(now, server); });
+    for_each_account_held_by(server, [&](Account& books) { books.reconsider(now, server); });
   }
   wake_peer(server, std::min(peer.link->next_deadline(), peer.overdue ? kNever : overdue_at));
 }

@@ -31,6 +31,7 @@ struct Peer {
   std::int64_t session = 0;
   std::optional<Link> link;
   std::vector<Holding> greeting;
+  std::vector<bool> may_hold;  // By CapId. True at least where the cap's account lists it as a holder.
   Instant greeted_at = kLongAgo;
   Instant lease_ended_by = kLongAgo;  // Once it is gone.
   Instant void_through = kLongAgo;    // Sessions offered by then belong to a lease that is over.
