@@ -3,7 +3,7 @@
 ## The problem
 
 `scripts/bench faults --only random-faults --seed 41 --seconds 120` cuts 90 of 96 servers off from the allocators for 500 ms, at 45.7 s.
-With the allocation code of 62be5eb, three of five runs of that schedule had groups at 0% of their cap afterwards. In the one that was examined, every
+Before 60745cd, three of five runs of that schedule had groups at 0% of their cap afterwards. In the one that was examined, every
 server was leased and ready again about 300 ms after the heal, and there was no election. Yet the region's shortfall stayed at 55-73% for over four
 seconds, until the next fault happened to replace the leader. The simulator does not show it, since code there takes no time.
 
