@@ -40,6 +40,7 @@ struct Gate {
   bool reported_coupled = false;
   bool shadow = false;
   bool report_due = false;
+  bool reviewed_without_slice = false;
   bool ask_due = false;
   bool skipping = false;  // The first packets wait for their other gates, so later ones may pass.
 

@@ -103,7 +103,14 @@ std::vector<Holding> Policer::meet_owner(Instant now) {
 Report Policer::next_report(Instant now) {
   const CapId cap = reports_due_.front();
   reports_due_.pop_front();
-  gates_.open(now, cap).report_due = false;
+  Gate& gate = gates_.open(now, cap);
+  gate.report_due = false;
+  // A default slice may have come since the report was called for, and be enough.
+  const Allowance& allowance = gate.allowance;
+  if (allowance.terms().regime == Regime::kQuiet && gate.demand.reported() == 0 && gate.late_bytes == 0 &&
+      std::exchange(gate.reviewed_without_slice, false) &&
+      gate.demand.current(now, Regime::kQuiet).rate < allowance.bytes_per_second() / 2)
+    return {};
   return report(now, cap);
 }
 
@@ -152,6 +159,7 @@ void Policer::review(Instant now, Gate& gate, bool strained) {
   const Allowance& allowance = gate.allowance;
   const Regime regime = allowance.terms().regime;
   if (gate.report_due) return;
+  gate.reviewed_without_slice = gates_.stance().rung != Rung::kFull || allowance.share() == 0;
   if (allowance.share() == 0 && gates_.stance().rung == Rung::kFull) {
     // Without a slice, demand travels with the asks, unless it is too much to wait for one.
     if (gate.demand.has_surged(now)) queue_report(gate);

@@ -155,6 +155,10 @@ void add_run(CLI::App& sim) {
   add_millis(command, "--timer-ms", arguments->conditions.timer_lateness, "A timer fires up to this late");
   command.add_option("--loss", arguments->conditions.loss, "The share of control messages lost")
       ->check(CLI::Range(0.0, 1.0));
+  command
+      .add_option("--allocator-slowdown", arguments->conditions.allocator_slowdown,
+                  "Let the allocators' code take time, this many times as much as it does here")
+      ->check(CLI::Range(0.0, 1000.0));
   command.add_flag("--trace", arguments->trace, "Print each fault, and each change in a node's standing");
   CLI::Option* const rival = command
                                  .add_option("--rival", arguments->rival_name,

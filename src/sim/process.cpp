@@ -40,6 +40,8 @@ void count_entries(const wire::SliceBatch& batch, SliceTraffic& traffic) {
 Process::Process(World& world, Network& network, Identity identity, std::vector<ReplicaEntry> seeds)
     : world_(world), network_(network), identity_(std::move(identity)), seeds_(std::move(seeds)) {
   network_.attach(*this);
+  if (identity_.name.role == Role::kAllocator && world.conditions.allocator_slowdown > 0)
+    processor_.emplace(world, world.conditions.allocator_slowdown);
 }
 
 void Process::start() {
@@ -61,6 +63,7 @@ void Process::kill() {
   stopping_ = false;
   booted_ = false;
   has_been_ready_ = false;
+  if (processor_) processor_->clear();
   backlog_.clear();
   backlog_messages_ = 0;
   armed_for_ = kNever;
@@ -99,7 +102,14 @@ void Process::post(Step step) {
 }
 
 void Process::deliver(NodeId from, const std::string& bytes) {
-  if (state_ == State::kRunning) {
+  if (state_ == State::kRunning && processor_) {
+    wire::Envelope message;
+    const bool urgent = message.ParseFromString(bytes) && message.has_lease();
+    processor_->add(urgent ? Processor::Lane::kUrgent : Processor::Lane::kOrdinary, [this, from, bytes] {
+      processor_->count_message();
+      post([this, from, bytes](Instant now) { handle_message(now, from, bytes); });
+    });
+  } else if (state_ == State::kRunning) {
     post([this, message = std::pair(from, &bytes)](Instant now) {
       handle_message(now, message.first, *message.second);
     });
@@ -122,6 +132,7 @@ void Process::send(NodeId to, const wire::Envelope& message) {
   if (station == nullptr) return;
   message.SerializeToString(&outgoing_);
   const auto kind = static_cast<std::size_t>(message.body_case()) - 1;
+  if (processor_) processor_->count_message();
   ++costs.messages.at(kind);
   costs.bytes.at(kind) += kIpAndUdpBytes + kFrameOverhead + outgoing_.size();
   if (message.has_slice()) count_entries(message.slice().frame().batch(), world_.slice_traffic);
@@ -134,15 +145,20 @@ void Process::send(NodeId to, const wire::Envelope& message) {
 
 void Process::wake(std::uint32_t tag) {
   if (tag != timer_) return;
-  armed_for_ = kNever;
-  post([this](Instant now) { handle_timer(now); });
+  const auto fire = [this] {
+    armed_for_ = kNever;
+    post([this](Instant now) { handle_timer(now); });
+  };
+  if (!processor_) return fire();
+  armed_for_ = kLongAgo;  // It is not set again while it waits for its turn.
+  processor_->add(Processor::Lane::kTimer, fire);
 }
 
 void Process::handle_timer(Instant now) {
   if (next_deadline() > now) return;
   tick(now);
   idle_ticks_ = next_deadline() > now ? 0 : idle_ticks_ + 1;
-  check(idle_ticks_ < kMostIdleTicks, "tick() moves a node's deadline into the future");
+  check(idle_ticks_ < kMostIdleTicks || processor_, "tick() moves a node's deadline into the future");
 }
 
 void Process::finish_step(Instant now) {

@@ -3,6 +3,7 @@
 #include <array>
 #include <cstdint>
 #include <functional>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -10,6 +11,7 @@
 #include "scenario/fault.h"
 #include "sim/costs.h"
 #include "sim/network.h"
+#include "sim/processor.h"
 #include "sim/world.h"
 #include "wire/outbox.h"
 
@@ -95,7 +97,8 @@ class Process : public Station, protected Outbox, private Sleeper {
   bool booted_ = false;
   bool has_been_ready_ = false;
 
-  std::vector<Step> backlog_;  // What came during a pause.
+  std::optional<Processor> processor_;  // Without one, code takes no time.
+  std::vector<Step> backlog_;           // What came during a pause.
   std::size_t backlog_messages_ = 0;
 
   Instant armed_for_ = kNever;

@@ -33,6 +33,9 @@ struct Conditions {
   // May alter each message sent after the start of traffic, as a faulty node that holds the key would.
   std::function<void(std::string& message)> damage;
 
+  // Above 0, allocators run on a Processor this many times slower than this one. No run then repeats exactly.
+  double allocator_slowdown = 0;
+
   bool meter_cpu = false;  // Whether to time each node's code, which slows the simulation.
 };
 

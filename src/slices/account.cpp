@@ -17,6 +17,10 @@ constexpr Duration kDeskRebalanceGap = 4ms;
 // Asks that the token desk serves as it is can wait longer still.
 constexpr Duration kSettledRebalanceGap = 150ms;
 
+// An overloaded owner lets a rebalance wait until this many bytes are lost, but no longer than that.
+constexpr double kTurnBytes = 3000;
+constexpr Duration kLongestTurn = 400ms;
+
 }  // namespace
 
 Account::Account(CapId id, Peers& peers) : id_(id), peers_(peers) {
@@ -26,7 +30,7 @@ Account::Account(CapId id, Peers& peers) : id_(id), peers_(peers) {
 void Account::forget_holding(Instant now, std::uint16_t server) {
   Holder* holder = find(server);
   if (holder == nullptr) return;
-  reconsider(now, server);
+  if (matters(*holder)) touch(now);
   ledger_.release(now, holder->charged, now);
   *holder = {.server = server, .regime = Regime::kRoomy, .heard_at = now};
 }
@@ -67,14 +71,18 @@ void Account::welcome(Instant now, std::uint16_t server, Instant default_since) 
 void Account::reclaim(Instant now, std::uint16_t server) {
   Holder* holder = find(server);
   if (holder == nullptr) return;
-  reconsider(now, server);
+  if (matters(*holder)) touch(now);
   reclaim(now, *holder);
 }
 
 void Account::reconsider(Instant now, std::uint16_t server) {
+  // A cap with room loses nothing by a silent server, until other news comes.
+  if (peers_[server].answering() ? !passed_over_ : regime_ == Regime::kRoomy) return;
   const Holder* holder = find(server);
-  if (holder != nullptr && (holder->charged > peers_.alone || holder->rate > 0)) touch(now);
+  if (holder != nullptr && matters(*holder)) touch(now);
 }
+
+bool Account::matters(const Holder& holder) const { return holder.charged > peers_.alone || holder.rate > 0; }
 
 void Account::reclaim(Instant now, Holder& holder) {
   const Instant lease_ended = peers_[holder.server].lease_ended_by;
@@ -136,19 +144,25 @@ void Account::close_desk(Instant now) {
   if (desk_) set_desk_share(now, 0, 0);
 }
 
-bool Account::run(Instant now, const GroupLimits& limits, Instant overdrafts_from,
-                  std::vector<Stranded>& stranded) {
-  const bool due = now >= rebalance_at_;
-  if (due) {
-    rebalance_at_ = Rebalance(*this, now, limits).run(overdrafts_from, stranded);
-    rebalanced_at_ = now;
-    urgency_ = 0;
-  }
+void Account::rebalance(Instant now, const GroupLimits& limits, Instant overdrafts_from,
+                        std::vector<Stranded>& stranded) {
+  rebalance_at_ = Rebalance(*this, now, limits).run(overdrafts_from, stranded);
+  rebalanced_at_ = now;
+  urgency_ = 0;
+  serve(now, limits);
+}
+
+void Account::serve(Instant now, const GroupLimits& limits) {
   const Rate cap = limits.cap(direction_of(id_));
   serve_at_ = desk_ && cap.bits_per_second > 0 ? desk_->serve(now, id_, cap, desk_manner_, peers_) : kNever;
   // Packets that wait at the desk of a cap with room are waiting for the desk's share to be raised.
   if (regime_ < Regime::kFull && desk_ && desk_->has_waiting()) rebalance_within(now, kDeskRebalanceGap);
-  return due;
+}
+
+Instant Account::turn() const {
+  const double at_stake = urgency_ + (desk_ ? desk_->least_rate() : 0);
+  return rebalance_at_ +
+         from_seconds(std::min(to_seconds(kLongestTurn), kTurnBytes / std::max(1.0, at_stake)));
 }
 
 void Account::list_stranded(std::vector<Stranded>& stranded) const {

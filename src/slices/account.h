@@ -65,15 +65,19 @@ class Account {
   // The server has stopped answering, or answers again.
   void reconsider(Instant now, std::uint16_t server);
 
-  // Does what is due. Returns whether that included a rebalance.
-  bool run(Instant now, const GroupLimits& limits, Instant overdrafts_from, std::vector<Stranded>& stranded);
+  void rebalance(Instant now, const GroupLimits& limits, Instant overdrafts_from,
+                 std::vector<Stranded>& stranded);
+
+  // Answers the asks for tokens that can be answered.
+  void serve(Instant now, const GroupLimits& limits);
 
   // Asks for a rebalance soon.
   void touch(Instant now);
-  [[nodiscard]] Instant due_at() const { return std::min(rebalance_at_, serve_at_); }
+  [[nodiscard]] Instant rebalance_at() const { return rebalance_at_; }
+  [[nodiscard]] Instant serve_at() const { return serve_at_; }
 
-  // The bytes a second at stake in the next rebalance.
-  [[nodiscard]] double urgency() const { return urgency_; }
+  // Its place in line when more rebalances are due than the owner can run. The more is at stake, the sooner.
+  [[nodiscard]] Instant turn() const;
 
   // Whether a fresh account would be the same.
   [[nodiscard]] bool at_rest(Instant now) const;
@@ -84,6 +88,7 @@ class Account {
   [[nodiscard]] Holder* find(std::uint16_t server);
   Holder& hold(Instant now, std::uint16_t server);
   void reclaim(Instant now, Holder& holder);
+  [[nodiscard]] bool matters(const Holder& holder) const;
   static void record(Instant now, Holder& holder, const Demand& demand);
   void note_change(Instant now, double bytes_per_second);
   void rebalance_within(Instant now, Duration gap);
@@ -103,6 +108,7 @@ class Account {
   TokenDesk::Manner desk_manner_;
 
   Regime regime_ = Regime::kRoomy;
+  bool passed_over_ = false;  // The last rebalance left out a server that was not answering.
   OverloadTrend overload_;
   FairnessTrend fairness_;
   ThinTrend thin_;
@@ -113,7 +119,7 @@ class Account {
   Instant rebalanced_at_ = kLongAgo;
   Instant rebalance_at_ = kNever;
   Instant serve_at_ = kNever;
-  double urgency_ = 0;
+  double urgency_ = 0;  // The bytes a second at stake in the next rebalance.
 };
 
 }  // namespace tidegate

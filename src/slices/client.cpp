@@ -75,7 +75,7 @@ void SliceClient::tick(Instant now) {
 Instant SliceClient::next_deadline() const {
   if (!session_) return next_knock_;
   Instant news = kNever;
-  if (!leaving_ && !session_->link.congested()) {
+  if (may_report()) {
     news = policer_.has_reports() ? kLongAgo : next_ask_at();
   }
   return std::min(news, session_->link.next_deadline());
@@ -176,16 +176,19 @@ void SliceClient::apply(Instant now, const wire::SliceGrant& grant) {
       .set_released_in_us(encode_wait(now, free_from));
 }
 
+// Before the welcome brings the default slice, every cap with traffic looks short.
+bool SliceClient::may_report() const { return welcomed_ && !session_->link.congested(); }
+
 void SliceClient::add_reports(Instant now) {
-  if (leaving_) return;
-  while (policer_.has_reports() && !session_->link.congested()) {
+  while (policer_.has_reports() && may_report()) {
     const Report report = policer_.next_report(now);
+    if (report.cap == 0) continue;
     // Without a slice of its own, a server does not hear when the cap fills.
     const Terms& terms = policer_.terms(report.cap);
     const bool full = terms.slice == 0 || terms.regime == Regime::kQuiet || terms.regime >= Regime::kFull;
     add_report(report, report.late_bytes > 0 ? now : news_due(now, report.change, full));
   }
-  while (now >= next_ask_at() && !session_->link.congested()) {
+  while (now >= next_ask_at() && may_report()) {
     const Report report = policer_.next_ask(now, asks_paid_until_ > now + kAskBurst / 4);
     if (report.cap == 0) continue;
     asks_paid_until_ = std::clamp(asks_paid_until_ + ask_gap_, now + ask_gap_, now + 2 * kAskBurst);

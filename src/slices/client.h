@@ -56,6 +56,7 @@ class SliceClient {
   void greet(Instant now);
   void apply(Instant now, const wire::SliceBatch& batch);
   void apply(Instant now, const wire::SliceGrant& grant);
+  [[nodiscard]] bool may_report() const;
   void add_reports(Instant now);
   wire::SliceReport& add_report(const Report& report, Instant due);
   void flush(Instant now);

@@ -18,7 +18,19 @@ constexpr Duration kFrameBurst = 300ms;
 // A gap that stays open this long is a loss, and is reported at once.
 constexpr Duration kReorderWait = 4ms;
 
+// A path that is slower than this is more likely queued than lossy, and repeats would only add to the queue.
 constexpr std::size_t kMaxRepeatedFrames = 8;
+constexpr Duration kSlowPath = 60ms;
+
+// What the other end spends on a frame, counted in entries.
+constexpr std::int64_t kFrameWork = 4;
+
+// The work in flight times the round trip stays under this, down to a least amount.
+constexpr Duration kWorkTime = 1500ms;
+constexpr std::int64_t kLeastWork = 24;
+
+// This much is acknowledged at once.
+constexpr std::int64_t kAcknowledgedWork = 80;
 
 // For this long after a loss, every frame is sent twice: a repeat comes too late for waiting packets.
 constexpr Duration kLossMemory = 5s;
@@ -46,16 +58,20 @@ wire::SliceBatch& Link::batch(std::size_t bytes, Instant due) {
   }
   if (outgoing_.size() == sent_ || !batch_open_ || open_bytes_ + bytes > kBatchBytes) {
     outgoing_.emplace_back().frame.set_sequence(++last_sequence_);
+    outgoing_.back().work = kFrameWork;
+    outgoing_work_ += kFrameWork;
     open_bytes_ = 0;
     batch_open_ = true;
   }
   open_bytes_ += bytes;
+  ++outgoing_.back().work;
+  ++outgoing_work_;
   return *outgoing_.back().frame.mutable_batch();
 }
 
 void Link::flush(Instant now, Send send) {
   if (now >= repeat_at_) {
-    for (std::size_t i = 0; i < std::min(sent_, kMaxRepeatedFrames); ++i) {
+    for (std::size_t i = 0; i < std::min(sent_, round_trip_ > kSlowPath ? 1 : kMaxRepeatedFrames); ++i) {
       outgoing_[i].frame.set_repeated(true);
       transmit(now, outgoing_[i].frame, send);
     }
@@ -99,13 +115,21 @@ void Link::receive(Instant now, const wire::SliceFrame& frame, Deliver deliver) 
     return;
   }
   if (frame.repeated()) lossy_until_ = now + kLossMemory;
-  ++delivered_;
-  deliver(frame.batch());
-  for (; !early_.empty() && early_.begin()->first == delivered_ + 1; early_.erase(early_.begin())) {
+  const auto deliver_next = [&](const wire::SliceBatch& batch) {
     ++delivered_;
-    deliver(early_.begin()->second);
-  }
-  if (delivered_ % (kWindowFrames / 4) == 0) acknowledge_at_ = now;
+    unacknowledged_work_ += kFrameWork + batch.reports_size() + batch.holdings_size() + batch.grants_size();
+    deliver(batch);
+  };
+  deliver_next(frame.batch());
+  for (; !early_.empty() && early_.begin()->first == delivered_ + 1; early_.erase(early_.begin()))
+    deliver_next(early_.begin()->second);
+  if (unacknowledged_work_ >= kAcknowledgedWork) acknowledge_at_ = now;
+}
+
+// The owner's queue is what all servers have in flight. Each allows itself less as that queue lengthens the
+// round trip, which keeps it short however much they have to say.
+bool Link::congested() const {
+  return outgoing_work_ >= std::max(kLeastWork, kWorkTime / (round_trip_ + 2ms));
 }
 
 Instant Link::next_departure() const { return std::min({due_, acknowledge_at_, paced_until_ - kFrameBurst}); }
@@ -120,6 +144,7 @@ Instant Link::overdue_at() const {
 
 void Link::transmit(Instant now, wire::SliceFrame& frame, Send send) {
   frame.set_acknowledged(delivered_);
+  unacknowledged_work_ = 0;
   frame.set_gap(!early_.empty());
   frame.set_lossy(now < lossy_until_);
   frame.set_stamp(stamp_of(now));
@@ -130,8 +155,10 @@ void Link::transmit(Instant now, wire::SliceFrame& frame, Send send) {
 
 void Link::acknowledge(Instant now, const wire::SliceFrame& frame) {
   const std::size_t before = sent_;
-  for (; sent_ > 0 && outgoing_.front().frame.sequence() <= frame.acknowledged(); --sent_)
+  for (; sent_ > 0 && outgoing_.front().frame.sequence() <= frame.acknowledged(); --sent_) {
+    outgoing_work_ -= outgoing_.front().work;
     outgoing_.pop_front();
+  }
   if (sent_ == before) return;
   repeat_at_ = sent_ == 0 ? kNever : std::max(now, outgoing_.front().first_sent + timeout());
 

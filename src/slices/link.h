@@ -23,7 +23,8 @@ class Link {
   using Send = absl::FunctionRef<void(const wire::SliceFrame&)>;
   using Deliver = absl::FunctionRef<void(const wire::SliceBatch&)>;
 
-  explicit Link(Duration round_trip) : round_trip_(round_trip), spread_(round_trip / 2) {}
+  explicit Link(Duration round_trip)
+      : round_trip_(round_trip), spread_(std::min<Duration>(round_trip / 2, 6ms)) {}
 
   // The batch to which to add an entry of at most `bytes`. Each batch fits one datagram. A quiet link sends
   // it at once. A busy one gathers entries until one of them is due, because a datagram costs more than ten
@@ -42,7 +43,7 @@ class Link {
   [[nodiscard]] Instant next_deadline() const;
 
   // Whether so much is unacknowledged that the sender should keep its news until later.
-  [[nodiscard]] bool congested() const { return outgoing_.size() >= kWindowFrames / 2; }
+  [[nodiscard]] bool congested() const;
 
   [[nodiscard]] std::uint64_t last_sequence() const { return last_sequence_; }
   [[nodiscard]] bool drained() const { return outgoing_.empty(); }
@@ -59,6 +60,7 @@ class Link {
   struct Outgoing {
     wire::SliceFrame frame;
     Instant first_sent;
+    std::int64_t work = 0;
   };
 
   void transmit(Instant now, wire::SliceFrame& frame, Send send);
@@ -68,6 +70,7 @@ class Link {
 
   std::deque<Outgoing> outgoing_;  // Unacknowledged, oldest first. The first `sent_` have been sent.
   std::size_t sent_ = 0;
+  std::int64_t outgoing_work_ = 0;
   bool batch_open_ = false;
   std::size_t open_bytes_ = 0;
   std::uint64_t last_sequence_ = 0;
@@ -80,6 +83,7 @@ class Link {
 
   absl::btree_map<std::uint64_t, wire::SliceBatch> early_;
   std::uint64_t delivered_ = 0;
+  std::int64_t unacknowledged_work_ = 0;       // Of the frames delivered.
   std::optional<std::uint32_t> stamp_offset_;  // From this clock to the other, less the time on the way.
   Instant acknowledge_at_ = kNever;
   Instant lossy_until_ = kLongAgo;

@@ -6,7 +6,10 @@ namespace tidegate {
 namespace {
 
 // One tick runs at most this many accounts, so that a storm leaves time for the leases.
-constexpr std::size_t kAccountsPerTick = 128;
+constexpr std::size_t kAccountsPerTick = 64;
+
+// A rebalance moves up the line when news has made it this much more pressing.
+constexpr Duration kTurnGrain = 10ms;
 
 // An earlier owner's overdrafts have ended, and paused, by then.
 constexpr Duration kOverdraftWait = 2500ms;
@@ -110,34 +113,47 @@ void Owner::for_each_account_held_by(std::uint16_t server, absl::FunctionRef<voi
 
 void Owner::schedule(CapId cap) {
   Slot& slot = slots_[cap];
-  const Instant due = slot.account->due_at();
-  if (due >= slot.wake_at) return;
-  slot.wake_at = due;
-  account_timers_.emplace(due, cap);
+  Instant due = slot.account->serve_at();
+  if (slot.turn == kNever) {
+    due = std::min(due, slot.account->rebalance_at());
+  } else if (const Instant turn = slot.account->turn(); turn < slot.turn - kTurnGrain) {
+    backlog_.emplace(slot.turn = turn, cap);
+  }
+  if (due < slot.wake_at) account_timers_.emplace(slot.wake_at = due, cap);
 }
 
+// Rebalances can wait, and then cover more news each. Tokens cannot, so every desk that is due is served.
 void Owner::run_accounts(Instant now) {
-  while (!account_timers_.empty() && account_timers_.top().first <= now) {
+  for (; !account_timers_.empty() && account_timers_.top().first <= now; account_timers_.pop()) {
     const auto [at, cap] = account_timers_.top();
-    account_timers_.pop();
     Slot& slot = slots_[cap];
     if (slot.wake_at != at) continue;
-    slot.wake_at = kLongAgo;
-    backlog_.emplace_back(slot.account->urgency(), cap);
-    std::ranges::push_heap(backlog_);
+    slot.wake_at = kNever;
+    woken_.push_back(cap);
+    if (slot.turn == kNever && slot.account->rebalance_at() <= now)
+      backlog_.emplace(slot.turn = slot.account->turn(), cap);
   }
-  for (std::size_t count = 0; count < kAccountsPerTick && !backlog_.empty(); ++count) {
-    std::ranges::pop_heap(backlog_);
-    const CapId cap = backlog_.back().second;
-    backlog_.pop_back();
-    run_account(now, cap);
+  for (std::size_t count = 0; count < kAccountsPerTick && !backlog_.empty();) {
+    const auto [turn, cap] = backlog_.top();
+    backlog_.pop();
+    if (slots_[cap].turn != turn) continue;
+    rebalance(now, cap);
+    ++count;
   }
+  for (const CapId cap : woken_) {
+    Account* const books = slots_[cap].account.get();
+    if (books == nullptr) continue;
+    if (books->serve_at() <= now) books->serve(now, limits(cap));
+    schedule(cap);
+  }
+  woken_.clear();
 }
 
-void Owner::run_account(Instant now, CapId cap) {
+void Owner::rebalance(Instant now, CapId cap) {
   Slot& slot = slots_[cap];
-  slot.wake_at = kNever;
-  if (slot.account->run(now, limits(cap), started_at_ + kOverdraftWait, fresh_stranded_)) ++stats_.rebalances;
+  slot.turn = kNever;
+  slot.account->rebalance(now, limits(cap), started_at_ + kOverdraftWait, fresh_stranded_);
+  ++stats_.rebalances;
   for (const Stranded& share : fresh_stranded_) {
     if (stranded_.size() >= kMaxStranded) break;
     double& fraction = stranded_[{share.cap, share.server}];
@@ -150,6 +166,7 @@ void Owner::run_account(Instant now, CapId cap) {
     return;
   }
   slot.account.reset();
+  slot.wake_at = kNever;
   slots_[caps_.back()].place = slot.place;
   caps_[slot.place] = caps_.back();
   caps_.pop_back();

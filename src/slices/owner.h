@@ -39,7 +39,8 @@ class Owner {
 
   struct Slot {
     std::unique_ptr<Account> account;
-    Instant wake_at = kNever;  // The one timer that counts; kLongAgo while in the backlog.
+    Instant wake_at = kNever;  // Its one entry in `account_timers_` that counts...
+    Instant turn = kNever;     // ...and in `backlog_`.
     std::size_t place = 0;     // In `caps_`.
   };
 
@@ -61,7 +62,7 @@ class Owner {
   void for_each_account_held_by(std::uint16_t server, absl::FunctionRef<void(Account&)> visit);
   void schedule(CapId cap);
   void run_accounts(Instant now);
-  void run_account(Instant now, CapId cap);
+  void rebalance(Instant now, CapId cap);
   [[nodiscard]] const GroupLimits& limits(CapId cap) const;
 
   Ballot ballot_;
@@ -78,7 +79,8 @@ class Owner {
   std::vector<CapId> caps_;  // Those that have an account.
   Timers<CapId> account_timers_;
   Timers<std::uint16_t> peer_timers_;
-  std::vector<std::pair<double, CapId>> backlog_;  // Due and not yet run: a heap by urgency.
+  Timers<CapId> backlog_;  // Rebalances that are due, by their turn.
+  std::vector<CapId> woken_;
   std::vector<Stranded> fresh_stranded_;
   absl::btree_map<std::pair<CapId, std::uint16_t>, double> stranded_;
 };

@@ -41,10 +41,12 @@ void Account::Rebalance::gather() {
   claims_.reserve(account_.holders_.size() + 1);
   outcomes_.reserve(account_.holders_.size() + 1);
   stuck_ = 0;
+  account_.passed_over_ = false;
   double lump_bytes = 0;
   for (Holder& holder : account_.holders_) {
     if (!peers_[holder.server].answering()) {
       stuck_ += to_fraction(holder.charged);
+      account_.passed_over_ = true;
     } else if (holder.rate > 0 || holder.charged > 0 || holder.overdraft > 0) {
       claims_.push_back(holder.thin ? Claim{.held = to_fraction(holder.granted)} : claim_of(holder));
       outcomes_.push_back({&holder, holder.granted, 0, now_});
