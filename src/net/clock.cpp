@@ -7,22 +7,40 @@
 namespace tidegate {
 namespace {
 
-Instant boot_instant() {
-  constexpr std::uint64_t kOrigins = std::uint64_t{1}
-                                     << 57;  // 4.5 years: 7 bytes as microseconds on the wire.
+Instant origin() {
+  constexpr std::uint64_t kOrigins = std::uint64_t{1} << 57;  // 4.5 years: 7 bytes of microseconds.
   static const Instant origin{Duration{random_seed() % kOrigins}};
   return origin;
 }
 
-}  // namespace
-
-Instant local_now() {
+Duration read(clockid_t clock) {
   timespec time{};
-  clock_gettime(CLOCK_BOOTTIME, &time);
-  return boot_instant() + to_duration(time);
+  clock_gettime(clock, &time);
+  return to_duration(time);
 }
 
-timespec to_boot_time(Instant time) { return to_timespec(time - boot_instant()); }
+}  // namespace
+
+Duration UnslewedClock::combine(Duration boot, Duration monotonic, Duration raw) {
+  const Duration seen = boot - monotonic;
+  Duration known = suspended_.load(std::memory_order_relaxed);
+  while (known < seen && !suspended_.compare_exchange_weak(known, seen, std::memory_order_relaxed)) {
+  }
+  return raw + std::max(known, seen);
+}
+
+Instant local_now() {
+  constinit static UnslewedClock clock;
+  const Duration boot = read(CLOCK_BOOTTIME);
+  const Duration monotonic = read(CLOCK_MONOTONIC);
+  return origin() + clock.combine(boot, monotonic, read(CLOCK_MONOTONIC_RAW));
+}
+
+timespec to_boot_time(Instant time) {
+  const Duration boot = read(CLOCK_BOOTTIME);  // First, so that a pause can only make the result earlier.
+  const Duration ahead = time - local_now();
+  return to_timespec(boot + std::min(ahead, ahead - ahead / 8));  // adjtimex(2) slows it by a tenth at most.
+}
 
 timespec to_timespec(Duration span) {
   span = std::max(span, Duration::zero());

@@ -115,7 +115,7 @@ void TimelySender::enforce_deadline() {
     headers_[0].msg_hdr.msg_iovlen = IOV_MAX + 1;  // sendmmsg() stops at a message that it cannot send.
     return;
   }
-  // The time is absolute, so a pause before this call cannot push the alarm back.
+  // The time is absolute, so a pause before this call cannot push the alarm back. It may come early.
   alarm_ = deadline;
   const itimerspec setting{.it_value = to_boot_time(deadline)};
   timer_settime(timer_, TIMER_ABSTIME, &setting, nullptr);

@@ -55,7 +55,7 @@ class TimelySender {
 
   // Shared with the signal handler.
   std::atomic<Instant> deadline_ = kNever;  // Of the batch in `headers_`; kNever between batches.
-  std::atomic<Instant> alarm_ = kNever;     // When the timer fires; kNever if it is not set.
+  std::atomic<Instant> alarm_ = kNever;     // The timer fires by then; kNever if it is not set.
   std::atomic<bool> cancelled_ = false;
 };
 
