@@ -31,11 +31,4 @@ absl::StatusOr<std::vector<fs::path>> prepare_founding(const RegionFile& file, N
   return created;
 }
 
-absl::Status make_private_directory(const fs::path& directory) {
-  std::error_code error;
-  if (fs::create_directories(directory, error)) fs::permissions(directory, fs::perms::owner_all, error);
-  if (!error) return absl::OkStatus();
-  return absl::FailedPreconditionError("cannot create " + directory.string() + ": " + error.message());
-}
-
 }  // namespace tidegate

@@ -17,7 +17,4 @@ namespace tidegate {
 [[nodiscard]] absl::StatusOr<std::vector<std::filesystem::path>> prepare_founding(const RegionFile& file,
                                                                                   NodeId allocator);
 
-// Creates `directory`, for its owner alone, unless it exists.
-[[nodiscard]] absl::Status make_private_directory(const std::filesystem::path& directory);
-
 }  // namespace tidegate

@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include "base/status.h"
-#include "daemon/founding.h"
 #include "net/clock.h"
 #include "net/secrets.h"
 

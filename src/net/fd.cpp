@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <sys/resource.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <array>
@@ -9,7 +10,70 @@
 #include <cstdlib>
 #include <system_error>
 
+#include "base/status.h"
+
 namespace tidegate {
+namespace {
+
+namespace fs = std::filesystem;
+
+// A short write sets no errno. The next one says what is wrong.
+bool write_all(const Fd& file, std::string_view bytes) {
+  while (!bytes.empty()) {
+    const ssize_t written = write(file.get(), bytes.data(), bytes.size());
+    if (written < 0) return false;
+    bytes.remove_prefix(written);
+  }
+  return true;
+}
+
+fs::path folder_of(const fs::path& path) { return path.has_parent_path() ? path.parent_path() : "."; }
+
+// A folder that may be written but not read cannot be synced, nor can one on some network file systems.
+bool sync_folder_of(const fs::path& path) {
+  const Fd folder(open(folder_of(path).c_str(), O_RDONLY | O_CLOEXEC));
+  return (folder && fsync(folder.get()) == 0) || errno == EACCES || errno == EINVAL;
+}
+
+// Only root may give a file away. Anybody else's stays theirs.
+void give_to_owner_of_folder(const Fd& file, const fs::path& path) {
+  struct stat folder{};
+  if (stat(folder_of(path).c_str(), &folder) == 0)
+    std::ignore = fchown(file.get(), folder.st_uid, folder.st_gid);
+}
+
+absl::Status replace_file(const fs::path& path, std::string_view contents, const struct stat* old) {
+  std::string draft = path.string() + ".XXXXXX";
+  const Fd file(mkostemp(draft.data(), O_CLOEXEC));
+  if (!file) return errno_status("cannot create " + path.string());
+  if (old == nullptr) {
+    give_to_owner_of_folder(file, path);
+  } else if (fchown(file.get(), old->st_uid, old->st_gid) == 0) {
+    fchmod(file.get(), S_IRUSR | S_IWUSR | (old->st_mode & S_IRGRP));
+  }
+  if (write_all(file, contents) && fsync(file.get()) == 0 && rename(draft.c_str(), path.c_str()) == 0 &&
+      sync_folder_of(path)) {
+    return absl::OkStatus();
+  }
+  absl::Status failure = errno_status("cannot write " + path.string());
+  unlink(draft.c_str());
+  return failure;
+}
+
+absl::Status make_directory(const fs::path& directory, mode_t mode) {
+  std::error_code error;
+  if (directory.empty() || fs::is_directory(directory, error)) return absl::OkStatus();
+  TIDEGATE_TRY(make_directory(directory.parent_path(), ACCESSPERMS));
+  if (mkdir(directory.c_str(), mode) == 0) {
+    give_to_owner_of_folder(Fd(open(directory.c_str(), O_RDONLY | O_NOFOLLOW | O_CLOEXEC)), directory);
+    if (sync_folder_of(directory)) return absl::OkStatus();
+  }
+  absl::Status failure = errno_status("cannot create " + directory.string());
+  // Another node may have made a shared parent meanwhile.
+  return fs::is_directory(directory, error) && absl::IsAlreadyExists(failure) ? absl::OkStatus() : failure;
+}
+
+}  // namespace
 
 Fd::~Fd() {
   if (fd_ >= 0) close(fd_);
@@ -35,17 +99,24 @@ absl::StatusOr<std::string> read_small_file(const std::filesystem::path& path) {
   return absl::InvalidArgumentError(path.string() + " is larger than 16 MiB");
 }
 
-absl::Status write_private_file(const std::filesystem::path& path, std::string_view contents) {
-  std::string draft = path.string() + ".XXXXXX";
-  const Fd file(mkostemp(draft.data(), O_CLOEXEC));
-  if (!file) return errno_status("cannot create " + path.string());
-  if (write(file.get(), contents.data(), contents.size()) == std::ssize(contents) &&
-      rename(draft.c_str(), path.c_str()) == 0) {
-    return absl::OkStatus();
+absl::Status write_private_file(const fs::path& path, std::string_view contents) {
+  struct stat old{};
+  if (stat(path.c_str(), &old) != 0) {
+    return errno == ENOENT ? replace_file(path, contents, nullptr)
+                           : errno_status("cannot create " + path.string());
   }
-  absl::Status failure = errno_status("cannot write " + path.string());
-  unlink(draft.c_str());
-  return failure;
+  if (S_ISREG(old.st_mode)) {
+    std::error_code error;
+    const fs::path target = fs::canonical(path, error);
+    return replace_file(error ? path : target, contents, &old);
+  }
+  const Fd device(open(path.c_str(), O_WRONLY | O_CLOEXEC));
+  return device && write_all(device, contents) ? absl::OkStatus()
+                                               : errno_status("cannot write " + path.string());
+}
+
+absl::Status make_private_directory(const fs::path& directory) {
+  return make_directory(directory.has_filename() ? directory : directory.parent_path(), S_IRWXU);
 }
 
 void raise_descriptor_limit() {

@@ -34,8 +34,15 @@ class Fd {
 // Refuses a file of over 16 MiB.
 [[nodiscard]] absl::StatusOr<std::string> read_small_file(const std::filesystem::path& path);
 
-// Replaces the file in one step with one that only its owner can read.
+// Replaces the file, or a link's target, in one step, and waits for the disk. The file keeps its owner, and
+// its group's right to read. Nobody else may read it. A device or a pipe is just written to.
+//
+// What root creates here or below goes to the owner of its folder, so that a service can read what sudo
+// wrote.
 [[nodiscard]] absl::Status write_private_file(const std::filesystem::path& path, std::string_view contents);
+
+// Creates `directory`, for its owner alone, unless it exists.
+[[nodiscard]] absl::Status make_private_directory(const std::filesystem::path& directory);
 
 // Lets this process and its children open as many descriptors as the hard limit allows.
 void raise_descriptor_limit();
