@@ -1,5 +1,6 @@
 #include "daemon/data_socket.h"
 
+#include <netinet/udp.h>
 #include <spdlog/spdlog.h>
 
 #include "base/status.h"
@@ -22,16 +23,34 @@ absl::StatusOr<Fd> bind_beside(const Fd& first, const Endpoint& listen, PortUse 
   return socket;
 }
 
+// The kernel reaches an address of this machine from that same address. Connecting sends nothing.
+bool is_this_machine(const Endpoint& address) {
+  if (address.is_loopback() || address.is_wildcard()) return true;
+  const Fd probe = open_socket(address.family(), SOCK_DGRAM);
+  return connect(probe.get(), address.data(), address.size()) == 0 &&
+         Endpoint::of_socket(probe.get()).has_host_of(address);
+}
+
+// A datagram goes on unchanged, so one that came back would circle for ever.
+bool comes_back(const Endpoint& listen, const Endpoint& next_hop) {
+  const bool hears_family = listen.family() == AF_INET6 || next_hop.family() == AF_INET;
+  return listen == next_hop || (listen.port() == next_hop.port() && listen.is_wildcard() && hears_family &&
+                                is_this_machine(next_hop));
+}
+
 }  // namespace
 
 absl::StatusOr<std::vector<DataSocket>> open_data_sockets(const RegionFile::Server& entry, PortUse use) {
   TIDEGATE_ASSIGN(const Endpoint listen, Endpoint::resolve(entry.data));
   TIDEGATE_ASSIGN(const Endpoint next_hop, Endpoint::resolve(entry.next_hop));
-  if (listen == next_hop) return absl::InvalidArgumentError("the next hop is this server's own data port");
+  if (comes_back(listen, next_hop))
+    return absl::InvalidArgumentError("the next hop is this server's own data port");
   std::vector<DataSocket> sockets;
   while (sockets.size() < entry.threads) {
     TIDEGATE_ASSIGN(Fd inlet,
                     sockets.empty() ? bind_udp(listen, use) : bind_beside(sockets[0].inlet, listen, use));
+    // RFC 7348 has senders leave the checksum zero, which Linux otherwise drops over IPv6.
+    if (listen.family() == AF_INET6) set_option(inlet, SOL_UDP, UDP_NO_CHECK6_RX, 1);
     const int granted = enlarge_buffers(inlet, kSocketBufferBytes);
     if (granted < kSocketBufferBytes && sockets.empty()) {
       spdlog::warn("the data socket holds only {} bytes; raise net.core.rmem_max and wmem_max to {}", granted,

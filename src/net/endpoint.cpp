@@ -42,7 +42,10 @@ absl::StatusOr<Endpoint> Endpoint::look_up(std::string_view text, int flags) {
   const addrinfo hints{.ai_flags = flags | AI_NUMERICSERV, .ai_socktype = SOCK_DGRAM};
   addrinfo* found = nullptr;
   if (const int error = getaddrinfo(host.c_str(), port.c_str(), &hints, &found); error != 0) {
-    return absl::InvalidArgumentError(fmt::format("no address for '{}': {}", text, gai_strerror(error)));
+    const bool may_pass =
+        error == EAI_AGAIN || error == EAI_FAIL || error == EAI_MEMORY || error == EAI_SYSTEM;
+    return absl::Status(may_pass ? absl::StatusCode::kUnavailable : absl::StatusCode::kInvalidArgument,
+                        fmt::format("no address for '{}': {}", text, gai_strerror(error)));
   }
   Endpoint endpoint;
   const addrinfo& chosen = *prefer_ipv4(found);
@@ -71,6 +74,18 @@ bool Endpoint::is_loopback() const {
   sockaddr_in address{};
   std::memcpy(&address, &address_, sizeof address);
   return ntohl(address.sin_addr.s_addr) >> 24U == IN_LOOPBACKNET;
+}
+
+bool Endpoint::is_wildcard() const {
+  Endpoint wildcard;
+  wildcard.address_.sin6_family = address_.sin6_family;
+  return has_host_of(wildcard);
+}
+
+bool Endpoint::has_host_of(const Endpoint& other) const {
+  Endpoint moved = other;
+  moved.address_.sin6_port = address_.sin6_port;
+  return moved == *this;
 }
 
 std::string Endpoint::to_string() const {

@@ -17,7 +17,7 @@ class Endpoint {
   // Takes IP:PORT or [IPv6]:PORT. It never blocks.
   [[nodiscard]] static absl::StatusOr<Endpoint> parse(std::string_view text);
 
-  // Also takes NAME:PORT, so it may wait for DNS.
+  // Also takes NAME:PORT, so it may wait for DNS. If DNS gives no answer, the error is Unavailable.
   [[nodiscard]] static absl::StatusOr<Endpoint> resolve(std::string_view text);
 
   [[nodiscard]] static Endpoint loopback(std::uint16_t port);
@@ -28,6 +28,8 @@ class Endpoint {
   [[nodiscard]] const sockaddr* data() const { return reinterpret_cast<const sockaddr*>(&address_); }
   [[nodiscard]] socklen_t size() const { return family() == AF_INET ? sizeof(sockaddr_in) : sizeof address_; }
   [[nodiscard]] bool is_loopback() const;
+  [[nodiscard]] bool is_wildcard() const;
+  [[nodiscard]] bool has_host_of(const Endpoint& other) const;
   [[nodiscard]] std::string to_string() const;
 
   bool operator==(const Endpoint& other) const;

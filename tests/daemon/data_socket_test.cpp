@@ -1,0 +1,34 @@
+#include "daemon/data_socket.h"
+
+#include <gtest/gtest.h>
+#include <netinet/udp.h>
+#include <poll.h>
+
+namespace tidegate {
+namespace {
+
+absl::StatusOr<std::vector<DataSocket>> open(const std::string& data, const std::string& next_hop) {
+  return open_data_sockets({.data = data, .next_hop = next_hop}, PortUse::kExclusive);
+}
+
+TEST(DataSocket, TakesAZeroChecksumOverIpv6) {
+  const auto sockets = open("[::1]:0", "[::1]:9");
+  if (!sockets.ok()) GTEST_SKIP() << sockets.status();
+  const Endpoint address = Endpoint::of_socket(sockets->front().inlet.get());
+  const Fd sender = open_socket(AF_INET6, SOCK_DGRAM);
+  ASSERT_TRUE(set_option(sender, SOL_UDP, UDP_NO_CHECK6_TX, 1));
+  ASSERT_EQ(sendto(sender.get(), "x", 1, 0, address.data(), address.size()), 1);
+  pollfd input{.fd = sockets->front().inlet.get(), .events = POLLIN};
+  EXPECT_EQ(poll(&input, 1, 5000), 1);
+}
+
+TEST(DataSocket, RefusesANextHopThatIsItself) {
+  for (const char* data : {"127.0.0.1:4789", "0.0.0.0:4789", "[::]:4789"}) {
+    EXPECT_EQ(open(data, "127.0.0.1:4789").status().message(), "the next hop is this server's own data port")
+        << data;
+  }
+  EXPECT_TRUE(open("127.0.0.1:0", "127.0.0.2:0").ok());
+}
+
+}  // namespace
+}  // namespace tidegate
