@@ -2,6 +2,7 @@
 #include <sys/resource.h>
 
 #include <optional>
+#include <thread>
 
 #include "admin/service.h"
 #include "base/status.h"
@@ -9,6 +10,7 @@
 #include "daemon/daemons.h"
 #include "daemon/founding.h"
 #include "daemon/process.h"
+#include "daemon/round_pacer.h"
 #include "monitor/monitor.h"
 #include "net/clock.h"
 #include "net/secrets.h"
@@ -21,6 +23,12 @@ namespace {
 
 constexpr Duration kReviewInterval = 100ms;
 constexpr int kLoopNiceness = -15;
+
+// At peak this saves a third of the leader's CPU time. A message waits for half of it on average.
+constexpr Duration kRoundGap = 750us;
+
+// An owner that rebalances while reports wait acts on old news, and takes its own backlog for slow servers.
+constexpr Duration kLongestDelivery = 10ms;
 
 class AllocatorDaemon {
  public:
@@ -47,6 +55,7 @@ class AllocatorDaemon {
   std::unique_ptr<Monitor> monitor_;
   std::unique_ptr<AdminService> admin_;
   Instant deadline_ = kLongAgo;
+  RoundPacer pacer_{kRoundGap};
 
   std::filesystem::path founding_mark_;  // Empty unless it is still to be removed.
   Instant next_review_ = kLongAgo;
@@ -124,8 +133,8 @@ void AllocatorDaemon::post(NodeTask task) {
 }
 
 void AllocatorDaemon::turn(Instant latest) {
-  loop_.run_once(std::min(deadline_, latest));
-  control_->drive(*node_);
+  const Instant start = loop_.run_once(std::min(deadline_, latest));
+  control_->drive(*node_, kLongestDelivery);
   deadline_ = control_->flush(*node_);
   const Instant now = local_now();
   if (now >= next_review_) review(now);
@@ -134,6 +143,7 @@ void AllocatorDaemon::turn(Instant latest) {
                       .leader_term = node_->leader_term(),
                       .ready = node_->serving(now)};
   process_.publish(gauges);
+  std::this_thread::sleep_for(pacer_.next_round(start, deadline_) - now);
 }
 
 NodeCounters AllocatorDaemon::counters() {

@@ -58,6 +58,7 @@ NodeCounters ControlPort::with_own_counters(NodeCounters others) const {
   others.control_bytes_sent = own.bytes_sent;
   others.control_messages_received = own.messages_received;
   others.control_messages_refused = own.messages_refused;
+  others.control_messages_shed = own.messages_shed;
   return others;
 }
 

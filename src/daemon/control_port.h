@@ -34,8 +34,8 @@ class ControlPort {
   // Delivers the messages that have waited, and does the node's timed work. Call it after the loop has served
   // the sockets, so that a node that was delayed does not act on the lack of what has in fact come.
   template <typename Node>
-  void drive(Node& node) {
-    transport_->deliver_waiting();
+  void drive(Node& node, Duration longest_delivery = kTurnLength) {
+    transport_->deliver_waiting(longest_delivery);
     if (node.region_changes() != region_changes_) {
       region_changes_ = node.region_changes();
       learn_addresses(node.region());

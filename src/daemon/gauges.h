@@ -9,7 +9,8 @@ struct NodeCounters {
   std::uint64_t control_messages_sent = 0;
   std::uint64_t control_bytes_sent = 0;  // With IP and UDP or TCP headers.
   std::uint64_t control_messages_received = 0;
-  std::uint64_t control_messages_refused = 0;  // Malformed, unauthenticated or replayed.
+  std::uint64_t control_messages_refused = 0;  // Malformed or unauthenticated.
+  std::uint64_t control_messages_shed = 0;     // Lost in this node, to overload or a missing route.
   std::uint64_t slice_entries = 0;             // Sent by an allocator.
   std::uint64_t demand_entries = 0;            // Sent by a server.
   std::uint64_t token_requests = 0;            // Sent by a server.

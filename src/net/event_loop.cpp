@@ -17,11 +17,13 @@ int wait_for_events(const Fd& poller, std::span<epoll_event> events, Duration pa
   const timespec timeout = to_timespec(patience);
   const int capacity = static_cast<int>(events.size());
   const int count = epoll_pwait2(poller.get(), events.data(), capacity, &timeout, nullptr);
-  if (count >= 0 || errno == EINTR) return count;
+  if (count >= 0) return count;
 
   // Before Linux 5.11, and under some system call filters, only ppoll() has a timeout finer than 1 ms.
   pollfd nested{.fd = poller.get(), .events = POLLIN};
-  ppoll(&nested, 1, &timeout, nullptr);
+  if (errno != EINTR) ppoll(&nested, 1, &timeout, nullptr);
+
+  // A wait that a pause interrupted reports nothing, however much came meanwhile: see signal(7).
   return epoll_wait(poller.get(), events.data(), capacity, 0);
 }
 
@@ -60,10 +62,12 @@ void EventLoop::post(Handler task) {
   tasks_.push_back(std::move(task));
 }
 
-void EventLoop::run_once(Instant deadline) {
+Instant EventLoop::run_once(Instant deadline) {
   std::array<epoll_event, 16> events;
   const int count = wait_for_events(urgent_, events, deadline - local_now());
+  const Instant woke = local_now();
   for (int i = 0; i < count; ++i) dispatch(events[i].data.fd);
+  return woke;
 }
 
 void EventLoop::dispatch(int fd) {

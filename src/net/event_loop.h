@@ -34,8 +34,8 @@ class EventLoop {
   // Queues a task for the loop's thread. This alone may be called from other threads.
   void post(Handler task);
 
-  // Sleeps until something is ready or `deadline` has come, and serves one round.
-  void run_once(Instant deadline);
+  // Sleeps until something is ready or `deadline` has come, and serves one round. Returns when it woke.
+  Instant run_once(Instant deadline);
 
   // Readable whenever run_once() has something to serve, for a caller that sleeps in a loop of its own.
   [[nodiscard]] int descriptor() const { return urgent_.get(); }

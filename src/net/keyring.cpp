@@ -58,9 +58,9 @@ Keyring::Tag Keyring::tag_under(const Key& key, std::string_view bytes) {
 Keyring::Tag Keyring::sign(std::string_view bytes) const { return tag_under(keys_.front(), bytes); }
 
 bool Keyring::verifies(std::string_view bytes, std::string_view tag) const {
-  if (tag.size() != kTagBytes) return false;
+  if (tag.size() != kTagBytes && tag.size() != kShortTagBytes) return false;
   for (const Key& key : keys_) {
-    if (crypto_verify_16(tag_under(key, bytes).data(), as_bytes(tag.data())) == 0) return true;
+    if (sodium_memcmp(tag_under(key, bytes).data(), tag.data(), tag.size()) == 0) return true;
   }
   return false;
 }

@@ -13,6 +13,10 @@ namespace tidegate {
 class Keyring {
  public:
   static constexpr std::size_t kTagBytes = 16;
+
+  // The start of a tag is a tag too. A guess at this much can be tried only by sending it: at ten million a
+  // second, one succeeds in 58,000 years for each key.
+  static constexpr std::size_t kShortTagBytes = 8;
   using Tag = std::array<unsigned char, kTagBytes>;
 
   // One to four keys of at least 32 characters, one a line. Blank lines and lines that start with # are

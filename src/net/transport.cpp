@@ -1,5 +1,7 @@
 #include "net/transport.h"
 
+#include <google/protobuf/arena.h>
+
 #include <array>
 
 #include "net/clock.h"
@@ -8,12 +10,18 @@
 namespace tidegate {
 namespace {
 
-constexpr std::size_t kLongestDatagramPayload = 1400;  // With the frame, UDP and IPv6, it fits 1,500 bytes.
+constexpr std::size_t kLongestDatagram = kLongestDatagramPayload + kLongFrameOverhead;
 constexpr std::size_t kBatchSize = 64;
 constexpr int kBatchesPerRound = 32;
 constexpr int kSocketBufferBytes = 4 << 20;
-constexpr std::size_t kMaxWaitingBytes = std::size_t{32} << 20;
-constexpr std::size_t kMaxWaitingMessages = 65536;
+constexpr std::size_t kMostDelayedFrames = 65536;
+
+// By this age a slice message's sender has repeated it, and the packets that it asks tokens for are gone.
+constexpr Duration kStaleAfter = 250ms;
+constexpr std::size_t kMostSliceFrames = 16384;
+
+// A peer that has not shown for this long that it reads short frames may have been rolled back to 0.1.0.
+constexpr Duration kShortFramesMemory = 500ms;
 
 std::size_t ip_header_bytes(const Endpoint& to) { return to.family() == AF_INET ? 20 : 40; }
 
@@ -52,10 +60,12 @@ Transport::Transport(EventLoop& loop, TransportOptions options, Receiver receive
       options_(std::move(options)),
       receiver_(std::move(receiver)),
       socket_(std::move(datagrams)),
-      incoming_(kBatchSize, kLongestDatagramPayload + kFrameOverhead),
+      incoming_(kBatchSize, kLongestDatagram),
       stream_sender_(loop, [this](NodeId to) { return seal_frame(options_.keys, options_.self, to, {}); }),
       stream_listener_(loop, std::move(listener),
-                       [this](std::string_view bytes) { return take_frame(bytes, kNever); }),
+                       [this](std::string_view bytes) { return take_frame(bytes, local_now()); }),
+      slices_(kMostSliceFrames),
+      delayed_(kMostDelayedFrames),
       random_(random_seed()) {
   loop_.watch(socket_, EventLoop::Lane::kUrgent, [this] { read_datagrams(); });
 }
@@ -64,19 +74,21 @@ Transport::~Transport() { loop_.forget(socket_); }
 
 void Transport::send(NodeId to, const wire::Envelope& message) {
   // Cuts are checked at both ends, so that nothing sent during one waits in a socket for the heal.
-  if (options_.faults != nullptr && options_.faults->is_cut(options_.self, to)) return;
-  const auto route = addresses_.find(to);
-  if (route == addresses_.end()) {
+  if (is_cut(options_.self, to)) return;
+  const auto route = routes_.find(to);
+  if (route == routes_.end()) {
     ++counters_.messages_shed;
     return;
   }
-  const Endpoint& address = route->second;
-  std::string frame = seal_frame(options_.keys, options_.self, to, message);
+  const Endpoint& address = route->second.address;
+  const bool urgent = is_urgent(message);
+  const bool brief = urgent && local_now() < route->second.short_frames_until;
+  std::string frame =
+      seal_frame(options_.keys, options_.self, to, message, brief ? FrameForm::kShort : FrameForm::kLong);
   const std::size_t size = frame.size();
-  if (is_urgent(message) && size <= kLongestDatagramPayload + kFrameOverhead) {
+  if (urgent && size <= kLongestDatagram) {
     counters_.bytes_sent += datagram_cost(address, size);
-    outgoing_.push_back({address, std::move(frame)});
-    if (outgoing_.size() == kBatchSize) flush_datagrams();
+    queue_datagram(address, std::move(frame));
   } else if (size <= kLongestStreamFrame && stream_sender_.queue(to, address, std::move(frame))) {
     counters_.bytes_sent += stream_cost(address, size);
   } else {
@@ -86,8 +98,19 @@ void Transport::send(NodeId to, const wire::Envelope& message) {
   ++counters_.messages_sent;
 }
 
+void Transport::queue_datagram(const Endpoint& to, std::string frame) {
+  if (to.family() == options_.listen.family()) {
+    outgoing_.push_back({to, std::move(frame)});
+    if (outgoing_.size() == kBatchSize) flush_datagrams();
+    return;
+  }
+  if (!other_family_) other_family_ = open_socket(to.family(), SOCK_DGRAM);
+  if (sendto(other_family_.get(), frame.data(), frame.size(), 0, to.data(), to.size()) < 0)
+    ++counters_.messages_shed;
+}
+
 void Transport::flush() {
-  if (!outgoing_.empty()) flush_datagrams();
+  flush_datagrams();
   stream_sender_.flush();
 }
 
@@ -111,16 +134,16 @@ void Transport::flush_datagrams() {
 }
 
 void Transport::read_datagrams() {
-  const Instant turn_end = local_now() + kTurnLength;
   for (int batch = 0; batch < kBatchesPerRound; ++batch) {
-    for (const std::string_view datagram : incoming_.read(socket_)) {
-      take_frame(datagram, waiting_.empty() ? turn_end : kLongAgo);
-    }
-    if (!incoming_.was_full()) return;
+    const std::span<const std::string_view> datagrams = incoming_.read(socket_);
+    const Instant now = local_now();
+    for (const std::string_view datagram : datagrams) take_frame(datagram, now);
+    if (!incoming_.was_full()) break;
   }
+  flush_datagrams();
 }
 
-std::optional<NodeId> Transport::take_frame(std::string_view bytes, Instant turn_end) {
+std::optional<NodeId> Transport::take_frame(std::string_view bytes, Instant now) {
   const std::optional<Frame> frame = open_frame(options_.keys, options_.self, bytes);
   if (!frame) {
     ++counters_.messages_refused;
@@ -129,43 +152,67 @@ std::optional<NodeId> Transport::take_frame(std::string_view bytes, Instant turn
   const std::optional<Duration> delay =
       options_.faults == nullptr ? 0ns : options_.faults->cross(frame->sender, options_.self, random_);
   if (!delay || frame->payload.empty()) return frame->sender;
-  if (*delay == 0ns && (frame->is_lease_message() || local_now() < turn_end)) {
-    deliver(frame->sender, frame->payload);
-  } else {
-    keep_waiting(*frame, local_now() + *delay);
+  if (*delay == 0ns) {
+    arrive(*frame, now);
+  } else if (!delayed_.push(now + *delay, *frame)) {
+    ++counters_.messages_shed;
   }
   return frame->sender;
 }
 
-void Transport::keep_waiting(const Frame& frame, Instant until) {
-  if (waiting_bytes_ > kMaxWaitingBytes || waiting_.size() >= kMaxWaitingMessages) {
+void Transport::arrive(const Frame& frame, Instant now) {
+  if (!frame.is_slice_message()) {
+    deliver(frame);
+  } else if (!slices_.push(now, frame)) {
     ++counters_.messages_shed;
-    return;
   }
-  waiting_bytes_ += frame.payload.size();
-  waiting_.emplace(until, Waiting{frame.sender, std::string(frame.payload)});
 }
 
-void Transport::deliver_waiting() {
-  if (waiting_.empty()) return;
+void Transport::deliver_waiting(Duration longest) {
+  if (next_deadline() == kNever) return;
+  const Instant end = local_now() + longest;
+  deliver_for_a_turn();
+  for (Instant now = local_now(); now < end && next_deadline() <= now; now = local_now()) {
+    read_datagrams();
+    deliver_for_a_turn();
+  }
+}
+
+void Transport::deliver_for_a_turn() {
   const Instant start = local_now();
-  while (next_deadline() <= start && local_now() < start + kTurnLength) {
-    const Waiting message = std::move(waiting_.extract(waiting_.begin()).mapped());
-    waiting_bytes_ -= message.payload.size();
-    if (options_.faults == nullptr || !options_.faults->is_cut(message.sender, options_.self)) {
-      deliver(message.sender, message.payload);
-    }
+  while (delayed_.first_time() <= start && local_now() < start + kTurnLength) {
+    const FrameQueue::Entry due = delayed_.pop();
+    if (!is_cut(due.sender, options_.self)) arrive(due.frame(), start);
+  }
+  for (; slices_.first_time() < start - kStaleAfter; slices_.pop()) ++counters_.messages_shed;
+  const Instant turn_end = local_now() + kTurnLength;
+  while (slices_.first_time() != kNever) {
+    deliver(slices_.pop().frame());
+    if (local_now() >= turn_end) return;
   }
 }
 
-void Transport::deliver(NodeId sender, std::string_view payload) {
-  wire::Envelope message;
-  if (!message.ParseFromArray(payload.data(), static_cast<int>(payload.size()))) {
+void Transport::deliver(const Frame& frame) {
+  // Room for nearly any datagram's message, which then takes nothing from the heap.
+  alignas(std::max_align_t) std::array<char, 16384> room;
+  google::protobuf::Arena arena(room.data(), room.size());
+  wire::Envelope& message = *google::protobuf::Arena::CreateMessage<wire::Envelope>(&arena);
+  if (!message.ParseFromArray(frame.payload.data(), static_cast<int>(frame.payload.size()))) {
     ++counters_.messages_refused;
     return;
   }
   ++counters_.messages_received;
-  receiver_(local_now(), sender, message);
+  const Instant now = local_now();
+  if (const auto route = routes_.find(frame.sender); route != routes_.end()) {
+    const bool reads_short = frame.form == FrameForm::kShort || message.reads_short_frames();
+    route->second.short_frames_until = reads_short ? now + kShortFramesMemory : kLongAgo;
+  }
+  message.clear_reads_short_frames();
+  receiver_(now, frame.sender, message);
+}
+
+bool Transport::is_cut(NodeId from, NodeId to) const {
+  return options_.faults != nullptr && options_.faults->is_cut(from, to);
 }
 
 }  // namespace tidegate

@@ -2,7 +2,6 @@
 
 #include <cstdint>
 #include <functional>
-#include <map>
 #include <memory>
 #include <optional>
 #include <random>
@@ -13,7 +12,7 @@
 #include "absl/status/statusor.h"
 #include "net/datagram_batch.h"
 #include "net/event_loop.h"
-#include "net/frame.h"
+#include "net/frame_queue.h"
 #include "net/link_faults.h"
 #include "net/socket.h"
 #include "net/stream_listener.h"
@@ -35,12 +34,16 @@ struct TransportCounters {
   std::uint64_t bytes_sent = 0;  // With IP and UDP or TCP headers, and an acknowledgement for each TCP frame.
   std::uint64_t messages_received = 0;
   std::uint64_t messages_refused = 0;  // Malformed or unauthenticated.
-  std::uint64_t messages_shed = 0;     // Lost here, on the way in or out, to a full queue or a missing route.
+  std::uint64_t messages_shed =
+      0;  // Lost here, on the way in or out, to a full or stale queue or a missing route.
 };
 
 // Carries one node's control messages. Short lease, slice and election messages are datagrams, because a late
-// one is worth less than the next; everything else goes over TCP. When messages arrive faster than they can
-// be handled, lease messages overtake the rest.
+// one is worth less than the next; everything else goes over TCP.
+//
+// Only slice messages can come faster than a node handles them. So all others are delivered, and their
+// answers sent, as soon as they are read. Slice messages wait for deliver_waiting(), and are dropped once
+// stale.
 class Transport final : public Outbox {
  public:
   using Receiver = std::function<void(Instant now, NodeId from, const wire::Envelope& message)>;
@@ -52,7 +55,7 @@ class Transport final : public Outbox {
   ~Transport() override;
 
   // Messages go to this address only, never back to where one came from.
-  void set_address(NodeId node, const Endpoint& address) { addresses_[node] = address; }
+  void set_address(NodeId node, const Endpoint& address) { routes_[node].address = address; }
   void set_keys(Keyring keys) { options_.keys = std::move(keys); }
 
   void send(NodeId to, const wire::Envelope& message) override;
@@ -60,9 +63,12 @@ class Transport final : public Outbox {
   // Hands what send() has queued to the kernel. Call it before the loop sleeps.
   void flush();
 
-  // Delivers messages that have been kept waiting, for one turn at most.
-  void deliver_waiting();
-  [[nodiscard]] Instant next_deadline() const { return waiting_.empty() ? kNever : waiting_.begin()->first; }
+  // Delivers messages that have been kept waiting, for `longest` at most. After each turn of that, it sends
+  // what is queued and reads the socket again. Call it after each round of the loop.
+  void deliver_waiting(Duration longest = kTurnLength);
+  [[nodiscard]] Instant next_deadline() const {
+    return std::min(slices_.first_time(), delayed_.first_time());
+  }
 
   [[nodiscard]] const TransportCounters& counters() const { return counters_; }
   [[nodiscard]] Endpoint address() const { return Endpoint::of_socket(socket_.get()); }
@@ -72,31 +78,35 @@ class Transport final : public Outbox {
     Endpoint to;
     std::string frame;
   };
-  struct Waiting {
-    NodeId sender;
-    std::string payload;
+  struct Route {
+    Endpoint address;
+    Instant short_frames_until = kLongAgo;
   };
 
   void read_datagrams();
-  std::optional<NodeId> take_frame(std::string_view bytes, Instant turn_end);
-  void keep_waiting(const Frame& frame, Instant until);
-  void deliver(NodeId sender, std::string_view payload);
+  std::optional<NodeId> take_frame(std::string_view bytes, Instant now);
+  void arrive(const Frame& frame, Instant now);
+  void deliver_for_a_turn();
+  void deliver(const Frame& frame);
+  [[nodiscard]] bool is_cut(NodeId from, NodeId to) const;
+  void queue_datagram(const Endpoint& to, std::string frame);
   void flush_datagrams();
 
   EventLoop& loop_;
   TransportOptions options_;
   Receiver receiver_;
-  absl::flat_hash_map<NodeId, Endpoint> addresses_;
+  absl::flat_hash_map<NodeId, Route> routes_;
   TransportCounters counters_;
 
   Fd socket_;
+  Fd other_family_;  // A socket that is bound to an IPv4 address cannot send to IPv6, nor the reverse.
   DatagramBatch incoming_;
   std::vector<Datagram> outgoing_;
   StreamSender stream_sender_;
   StreamListener stream_listener_;
 
-  std::multimap<Instant, Waiting> waiting_;  // By when each is due.
-  std::size_t waiting_bytes_ = 0;
+  FrameQueue slices_;   // By when each arrived.
+  FrameQueue delayed_;  // By when each is due. Only link faults put any here.
   std::mt19937_64 random_;
 };
 

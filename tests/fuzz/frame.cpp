@@ -16,6 +16,6 @@ void tidegate::fuzz(std::string_view input) {
   const std::optional<Frame> frame = open_frame(keys, server_id(0), sealed);
   if (!frame) return;
   check(frame->sender.index < kMaxNodeIndex, "a sender's number can index a vector");
-  std::ignore = frame->is_lease_message();
+  std::ignore = frame->is_slice_message();
   wire::Envelope().ParseFromArray(frame->payload.data(), static_cast<int>(frame->payload.size()));
 }

@@ -35,6 +35,12 @@ wire::Envelope feed_message(std::size_t bytes = 0) {
   return message;
 }
 
+wire::Envelope slice_message() {
+  wire::Envelope message;
+  message.mutable_slice();
+  return message;
+}
+
 class TransportTest : public testing::Test {
  protected:
   struct Arrival {
@@ -86,7 +92,7 @@ class TransportTest : public testing::Test {
 };
 
 TEST_F(TransportTest, CarriesMessagesOfEverySizeWhole) {
-  for (const std::size_t size : {0, 1390, 1391, 1392, 1393, 1394, 1395, 70'000, 9'000'000}) {
+  for (const std::size_t size : {0, 1388, 1389, 1390, 1391, 1392, 1393, 1394, 1395, 70'000, 9'000'000}) {
     arrivals.clear();
     left->send(kRight, lease_message(size));
     ASSERT_TRUE(receive(1)) << size;
@@ -98,7 +104,61 @@ TEST_F(TransportTest, CarriesMessagesOfEverySizeWhole) {
 
 TEST_F(TransportTest, CountsADatagramWithItsHeaders) {
   left->send(kRight, lease_message(10));
-  EXPECT_EQ(left->counters().bytes_sent, 28 + kFrameOverhead + lease_message(10).ByteSizeLong());
+  EXPECT_EQ(left->counters().bytes_sent, 28 + kLongFrameOverhead + 2 + lease_message(10).ByteSizeLong());
+}
+
+TEST_F(TransportTest, CarriesShortFramesOfEverySizeWhole) {
+  right->set_address(kLeft, left->address());
+  for (std::size_t size = 1385; size < 1410; ++size) {
+    arrivals.clear();
+    right->send(kLeft, lease_message());
+    right->flush();
+    ASSERT_TRUE(receive(1));
+    left->send(kRight, lease_message(size));
+    ASSERT_TRUE(receive(2)) << size;
+    EXPECT_TRUE(arrivals[1].message.SerializeAsString() == lease_message(size).SerializeAsString()) << size;
+  }
+}
+
+TEST_F(TransportTest, SendsShortFramesOnlyToAPeerThatLatelySaidItReadsThem) {
+  const Fd peer = bind_udp(Endpoint::loopback(0)).value();
+  right->set_address(kLeft, Endpoint::of_socket(peer.get()));
+  DatagramBatch inbox(1, 100);
+  const auto form_sent = [&] {
+    right->send(kLeft, lease_message());
+    right->flush();
+    std::span<const std::string_view> read;
+    EXPECT_TRUE(run_until([&] { return !(read = inbox.read(peer)).empty(); }));
+    return open_frame(key_of('k'), kLeft, read[0]).value().form;
+  };
+  const auto form_after = [&](const std::string& frame) {
+    send_datagram(right->address(), frame);
+    EXPECT_TRUE(receive(arrivals.size() + 1));
+    return form_sent();
+  };
+  std::string of_first_release("\x01\x00\x00\x80\x00\x0a\x00", 7);
+  const Keyring::Tag tag = key_of('k').sign(of_first_release);
+  of_first_release.append(tag.begin(), tag.end());
+
+  EXPECT_EQ(form_sent(), FrameForm::kLong);
+  EXPECT_EQ(form_after(seal_frame(key_of('k'), kLeft, kRight, lease_message())), FrameForm::kShort);
+  EXPECT_EQ(form_after(of_first_release), FrameForm::kLong);
+  EXPECT_EQ(form_after(seal_frame(key_of('k'), kLeft, kRight, lease_message(), FrameForm::kShort)),
+            FrameForm::kShort);
+  std::this_thread::sleep_for(600ms);
+  EXPECT_EQ(form_sent(), FrameForm::kLong);
+}
+
+TEST_F(TransportTest, ReachesAPeerOfTheOtherFamily) {
+  const Endpoint ipv6 = Endpoint::parse("[::1]:0").value();
+  if (!bind_udp(ipv6).ok()) GTEST_SKIP() << "this machine has no IPv6";
+  right = open(kRight, ipv6);
+  left->set_address(kRight, right->address());
+  right->set_address(kLeft, left->address());
+  left->send(kRight, lease_message());
+  right->send(kLeft, lease_message());
+  right->flush();
+  EXPECT_TRUE(receive(2));
 }
 
 TEST_F(TransportTest, ReconnectsToARestartedPeer) {
@@ -121,12 +181,53 @@ TEST_F(TransportTest, ShedsWhatAStuckPeerCannotTake) {
 
 TEST_F(TransportTest, ALeaseMessageOvertakesABacklog) {
   handling_time = 1ms;
-  wire::Envelope report;
-  report.mutable_slice();
-  for (int i = 0; i < 100; ++i) left->send(kRight, report);
+  for (int i = 0; i < 100; ++i) left->send(kRight, slice_message());
   left->send(kRight, lease_message());
   ASSERT_TRUE(receive(101));
   EXPECT_TRUE(arrivals[0].message.has_lease() || arrivals[1].message.has_lease());
+}
+
+TEST_F(TransportTest, LeasesAndElectionsAreServedBeforeAnySliceMessage) {
+  wire::Envelope vote;
+  vote.mutable_consensus();
+  for (int i = 0; i < 100; ++i) left->send(kRight, slice_message());
+  left->send(kRight, vote);
+  left->send(kRight, lease_message());
+  ASSERT_TRUE(receive(3));
+  EXPECT_TRUE(arrivals[0].message.has_consensus());
+  EXPECT_TRUE(arrivals[1].message.has_lease());
+}
+
+TEST_F(TransportTest, ALongDeliveryBreaksOffForALeaseMessage) {
+  handling_time = kTurnLength;
+  for (int i = 0; i < 10; ++i) left->send(kRight, slice_message());
+  left->flush();
+  loop.run_once(local_now() + 20s);
+  left->send(kRight, lease_message());
+  left->flush();
+  right->deliver_waiting(1h);
+  ASSERT_EQ(arrivals.size() + right->counters().messages_shed, 11);
+  EXPECT_TRUE(arrivals[0].message.has_lease() || arrivals[1].message.has_lease());
+}
+
+TEST_F(TransportTest, DropsSliceMessagesThatHaveGoneStale) {
+  handling_time = 100ms;
+  for (int i = 0; i < 100; ++i) left->send(kRight, slice_message());
+  ASSERT_TRUE(run_until([&] { return arrivals.size() + right->counters().messages_shed == 100; }));
+  EXPECT_LE(arrivals.size(), 3);
+}
+
+TEST_F(TransportTest, KeepsABoundedBacklogAndStillServesLeases) {
+  for (int i = 0; i < 20'000; ++i) {
+    left->send(kRight, slice_message());
+    if (i % 64 == 63) loop.run_once(kLongAgo);
+  }
+  left->send(kRight, lease_message());
+  left->flush();
+  loop.run_once(local_now() + 20s);
+  EXPECT_EQ(right->counters().messages_shed, 20'000 - 16'384);
+  ASSERT_EQ(arrivals.size(), 1);
+  EXPECT_TRUE(arrivals[0].message.has_lease());
 }
 
 TEST_F(TransportTest, RefusesAnotherKeyUntilItIsLoaded) {
