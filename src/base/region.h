@@ -45,7 +45,7 @@ struct Region {
   std::vector<RosterEntry> servers;  // Sorted by id. N is its size.
   std::uint64_t roster_version = 0;  // Changes whenever a server enters or leaves `servers`.
 
-  // While `next_replicas` is not empty, leases and silence rounds need a majority of both lists.
+  // `next_replicas` is empty unless a change is under way, and then differs by one replica at most.
   std::vector<ReplicaEntry> replicas;
   std::vector<ReplicaEntry> next_replicas;
 

@@ -87,8 +87,7 @@ absl::Status check_replica_change(const Region& region, const std::vector<NodeId
   }
   if (has_healthy_majority(wanted, healthy)) return absl::OkStatus();
 
-  // Leases need a majority of the new list at once, and a newcomer may never start. A lone replica has no
-  // other way to grow.
+  // A lone replica has no other way to grow.
   if (present.size() == 1 && has_healthy_majority(present, healthy)) return absl::OkStatus();
   return absl::FailedPreconditionError(
       absl::StrCat("only ", count_healthy(wanted, healthy), " of the ", wanted.size(),

@@ -39,7 +39,7 @@ class ControlPort {
     if (node.region_changes() != region_changes_) {
       region_changes_ = node.region_changes();
       learn_addresses(node.region());
-      if constexpr (requires { node.replica(); }) learn_addresses(node.replica().introduced());
+      if constexpr (requires { node.introduced(); }) learn_addresses(node.introduced());
     }
     const Instant now = local_now();
     if (now >= node.next_deadline()) node.tick(now);

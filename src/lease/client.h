@@ -36,6 +36,7 @@ class LeaseClient {
 
   [[nodiscard]] const Standing& standing() const { return context_.standing; }
   [[nodiscard]] Footing footing(Instant now) const;
+  [[nodiscard]] bool has_current_config(Instant now) const { return now < holder_.current_until(); }
   [[nodiscard]] bool is_active() const { return context_.roster.is_active(context_.self); }
   [[nodiscard]] std::uint64_t leases_won() const { return holder_.leases_won(); }
 

@@ -18,7 +18,8 @@ class Collector {
   explicit Collector(ServerContext& context)
       : context_(context), polls_(context.outbox), proofs_(context.outbox) {}
 
-  // Pledges count only within one roster.
+  // A pledge counts only once this server has the pledger's configuration, roster included. So N - K pledges
+  // of a roster mean that too few servers have left it for a newcomer to have been admitted.
   void roster_changed();
   void version_changed(Instant now);
 

@@ -21,15 +21,20 @@ void Desk::roster_changed() {
 }
 
 void Desk::on_heartbeat(Instant now, NodeId from, const wire::Heartbeat& heartbeat) {
-  if (!roster_.contains(from)) return;
+  // A server asks for renewal only while its own roster has it active, so a replica that is behind takes its
+  // word.
+  const bool behind = version_ < heartbeat.version();
+  if (!behind && !roster_.contains(from)) return;
   learn(heartbeat.ballot());
+  records_.resize(std::max<std::size_t>(records_.size(), from.index + 1));
   ServerRecord& record = records_[from.index];
   const auto echoed = stamper_.read(now, heartbeat.echo());
   const bool fresh = echoed && now - *echoed < kEchoLife;
-  const bool trusted = fresh && open_ && roster_.is_active(from);
-  const bool counts = trusted && heartbeat.renew();
+  const bool eligible = (open_ || now >= start_ + kLongestStartWait) && (behind || roster_.is_active(from));
+  const bool counts = fresh && eligible && heartbeat.renew();
   if (fresh) note(now, *echoed, record, heartbeat);
-  if (trusted) vouches_.add(from.index, holds_until(*echoed, heartbeat.vouch_us()));
+  if (fresh && open_ && roster_.is_active(from))
+    vouches_.add(from.index, holds_until(*echoed, heartbeat.vouch_us()));
   if (counts) record.counted = now;
 
   wire::HeartbeatAnswer& answer = *answers_.message().mutable_answer();
@@ -40,6 +45,8 @@ void Desk::on_heartbeat(Instant now, NodeId from, const wire::Heartbeat& heartbe
   answer.set_counted(counts);
   answer.set_relays(owner(now).has_value());
   answer.set_vouched_us(to_wire(vouches_.until() - now));
+  answer.set_counts_early(!open_ && eligible);
+  bound_.write(now, *answer.mutable_bound());
   answers_.send(from);
 }
 
@@ -57,6 +64,10 @@ void Desk::note(Instant now, Instant echoed, ServerRecord& record, const wire::H
 
 void Desk::on_roll_call(Instant now, NodeId from, const wire::RollCall& call, bool may_promise) {
   if (!open_) return;
+  if (const auto echoed = stamper_.read(now, call.echo())) {
+    const VersionBound bound = VersionBound::read(*echoed, call.bound());
+    if (bound.as_of > bound_.as_of) bound_ = bound;
+  }
   const bool confirmed = may_promise && call.ballot() >= promised_;
   if (confirmed) promised_ = call.ballot();
   if (confirmed && call.in_touch()) {
@@ -67,6 +78,8 @@ void Desk::on_roll_call(Instant now, NodeId from, const wire::RollCall& call, bo
   wire::RollCallReply& reply = *replies_.message().mutable_roll_call_reply();
   reply.Clear();
   reply.set_echo(call.stamp());
+  reply.set_stamp(stamper_.stamp(now));
+  reply.set_version(version_);
   reply.set_promised(promised_);
   reply.set_confirmed(confirmed);
   reply.set_vouched_us(to_wire(vouches_.until() - now));

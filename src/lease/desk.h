@@ -11,6 +11,7 @@
 #include "lease/stamper.h"
 #include "lease/standing.h"
 #include "lease/tally.h"
+#include "lease/version_bound.h"
 
 namespace tidegate::lease {
 
@@ -37,7 +38,9 @@ class Desk {
   Desk(Instant now, const Roster& roster, const Stamper& stamper, Outbox& outbox)
       : roster_(roster), stamper_(stamper), answers_(outbox), replies_(outbox), start_(now) {}
 
-  // Until it is open, it only hands out stamps and learns ballots.
+  // Until it is open, it promises no ballot, and speaks for neither the configuration nor the vouches. It
+  // counts heartbeats all the same after kLongestStartWait, since a server may have no other majority in
+  // reach.
   void set_open(bool open) { open_ = open; }
   void set_version(std::uint64_t version) { version_ = version; }
   void roster_changed();
@@ -70,6 +73,7 @@ class Desk {
   Instant start_;
   bool open_ = false;
   std::uint64_t version_ = 0;
+  VersionBound bound_;
 
   // By server. It never shrinks: a server that leaves and returns must not look silent for longer than it
   // was.

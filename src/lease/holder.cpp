@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "lease/timing.h"
+#include "lease/version_bound.h"
 
 namespace tidegate::lease {
 namespace {
@@ -25,11 +26,14 @@ void Holder::set_region(const Region& region) {
   links_ = next.reseat(quorum_, links_);
   if (next.members() != quorum_.members()) counts_.clear();
   quorum_ = std::move(next);
+  const auto own = std::ranges::find(region.servers, context_.self, &RosterEntry::id);
+  address_ = own == region.servers.end() ? "" : own->address;
   update_renewal();
 }
 
 void Holder::version_changed() {
   for (Link& link : links_) link.current.advance(context_.version);
+  bound_.advance(context_.version);
   update_renewal();
 }
 
@@ -43,13 +47,15 @@ void Holder::on_answer(Instant now, NodeId from, const wire::HeartbeatAnswer& an
     link.heard = now;
     link.echo = answer.stamp();
   }
-  judge_path(now, *sent, answer.version() != 0, link);
+  judge_path(now, *sent, answer.version() != 0 || answer.counts_early(), link);
   if (*sent >= link.relays_as_of) {
     link.relays = answer.relays() ? answer.ballot() : 0;
     link.relays_as_of = *sent;
   }
   if (answer.relays()) owner_reached_ = std::max(owner_reached_, *sent);
   if (answer.version() != 0) link.current.offer(answer.version(), *sent, context_.version);
+  const VersionBound bound = VersionBound::read(*sent, answer.bound());
+  bound_.offer(bound.version, bound.as_of, context_.version);
 
   Standing& standing = context_.standing;
   standing.ballot = std::max(standing.ballot, answer.ballot());
@@ -61,13 +67,13 @@ void Holder::on_answer(Instant now, NodeId from, const wire::HeartbeatAnswer& an
 
 // A lease that will not last does harm: the owner can neither talk to the server nor take its share back. So
 // a new lease needs quick answers, and after a brief one, it needs nearly all of them too.
-void Holder::judge_path(Instant now, Instant sent, bool serving, Link& link) const {
+void Holder::judge_path(Instant now, Instant sent, bool counts, Link& link) const {
   const Instant lease_until = context_.standing.lease_until;
   const bool lasting = now < lease_until && now - lease_won_ > kLeaseLength;
   if (sent <= link.recent.front() || (!lasting && now - sent > kMaxRoundTrip)) return;
   std::ranges::rotate(link.recent, link.recent.end() - 1);
   link.recent.front() = sent;
-  if (!serving) return;
+  if (!counts) return;
 
   const bool wary = leases_won_ > 0 && now >= lease_until && lease_until - lease_won_ < kBriefLease;
   // Stamps round down, so this counts the beats from the oldest of `recent` to the one before `sent`.
@@ -125,11 +131,11 @@ void Holder::note_progress(Instant now) {
 // A new owner waits for each server's greeting or silence, and on a lossy path a server may give neither.
 void Holder::update_renewal() {
   const Instant current = quorum_.latest([&](std::size_t seat) { return links_[seat].current.passed(); });
+  current_until_ = std::max(current, bound_.passed()) + at_most(kMaxConfigLag);
   const Instant sound = quorum_.latest([&](std::size_t seat) { return links_[seat].sound; });
-  renew_until_ =
-      context_.roster.is_active(context_.self)
-          ? std::min({sound + kEchoLife, current + at_most(kMaxConfigLag), owner_reached_ + kMaxOwnerless})
-          : kLongAgo;
+  renew_until_ = context_.roster.is_active(context_.self)
+                     ? std::min({sound + kEchoLife, current_until_, owner_reached_ + kMaxOwnerless})
+                     : kLongAgo;
   if (adrift_since_ == kNever) return;
   const Instant clean = quorum_.latest([&](std::size_t seat) { return links_[seat].clean; });
   renew_until_ = std::min(renew_until_, std::max(adrift_since_ + kMaxAdrift, clean + kLately));
@@ -192,6 +198,7 @@ void Holder::tick(Instant now, Footing footing, bool ready) {
   for (std::size_t seat = 0; seat < links_.size(); ++seat) {
     heartbeat.set_echo(links_[seat].echo);
     heartbeat.set_distant(links_[seat].heard - links_[seat].answered > kQuickRoundTrip);
+    heartbeat.set_address(now - links_[seat].heard > kLately ? address_ : "");
     sender_.send(quorum_.members()[seat]);
   }
 }

@@ -4,6 +4,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <deque>
+#include <string>
 #include <vector>
 
 #include "lease/footing.h"
@@ -37,6 +38,9 @@ class Holder {
   void tick(Instant now, Footing footing, bool ready);
   [[nodiscard]] Instant next_deadline() const;
 
+  // Until then, the configuration in force lacks no change that was acknowledged over kMaxConfigLag ago.
+  [[nodiscard]] Instant current_until() const { return current_until_; }
+
   [[nodiscard]] std::uint64_t leases_won() const { return leases_won_; }
 
  private:
@@ -60,7 +64,7 @@ class Holder {
     bool operator==(const Count&) const = default;
   };
 
-  void judge_path(Instant now, Instant sent, bool serving, Link& link) const;
+  void judge_path(Instant now, Instant sent, bool counts, Link& link) const;
   void extend_lease(Instant now, std::size_t counter, Instant sent);
   [[nodiscard]] std::uint64_t begin_lease(Instant now);
   [[nodiscard]] bool asks(Instant now) const { return !leaving_ && now >= renew_from_ && now < renew_until_; }
@@ -74,7 +78,10 @@ class Holder {
   Quorum quorum_;
   std::vector<Link> links_;  // By seat.
   std::vector<Count> counts_;
+  std::string address_;
 
+  VersionGate bound_;  // This server has every change that was acknowledged by then.
+  Instant current_until_ = kLongAgo;
   Instant renew_from_;
   Instant renew_until_ = kLongAgo;
   Instant owner_reached_ = kLongAgo;

@@ -31,7 +31,7 @@ void Nominee::stand(Instant now, Ballot highest) {
   const Ballot counter = std::max(highest, highest_) / kCounterStep + 1;
   ballot_ = counter * kCounterStep + random_() % kRandomValues * kMaxNodeIndex + self_.index;
   highest_ = ballot_;
-  seconded_ = quorum_.members().size() == 1;
+  seconded_ = quorum_.is_sole_voter(self_);
   next_call_ = std::max(now, last_call_ + kMinRollCallGap);
 }
 
@@ -68,6 +68,8 @@ void Nominee::call(Instant now, std::size_t seat) {
   call.set_stamp(stamper_.stamp(now));
   call.set_ballot(ballot_);
   call.set_in_touch(now < mandate_.until && now - links_[seat].heard < kLately);
+  call.set_echo(links_[seat].echo);
+  bound_.write(now, *call.mutable_bound());
   calls_.send(quorum_.members()[seat]);
 }
 
@@ -79,14 +81,24 @@ void Nominee::on_reply(Instant now, NodeId from, const wire::RollCallReply& repl
   if (!reply.confirmed() || reply.promised() != ballot_ || is_beaten(now, 0)) return;
 
   Link& link = links_[*seat];
+  if (*asked >= link.confirmed) link.echo = reply.stamp();
   link.confirmed = std::max(link.confirmed, *asked);
   link.heard = now;
+  hear_version(link, *asked, reply.version());
   if (const auto own_seat = quorum_.seat_of(self_); own_seat && !std::exchange(seconded_, true)) {
     call(now, *own_seat);
   }
   mandate_.vouched_until = std::max(mandate_.vouched_until, holds_until(*asked, reply.vouched_us()));
   hear_silences(now, *seat, *asked, reply);
   extend_mandate(now);
+}
+
+// An acknowledged change is known to a majority, and so to one replica of any other majority.
+void Nominee::hear_version(Link& link, Instant asked, std::uint64_t version) {
+  if (version == 0) return;
+  link.versioned = std::max(link.versioned, asked);
+  bound_ = {std::max(bound_.version, version),
+            quorum_.latest([&](std::size_t seat) { return links_[seat].versioned; })};
 }
 
 void Nominee::extend_mandate(Instant now) {

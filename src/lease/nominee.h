@@ -12,6 +12,7 @@
 #include "lease/silence_prover.h"
 #include "lease/stamper.h"
 #include "lease/standing.h"
+#include "lease/version_bound.h"
 
 namespace tidegate::lease {
 
@@ -41,9 +42,12 @@ class Nominee {
   struct Link {
     Instant confirmed = kLongAgo;  // When the newest roll call that it confirmed was sent.
     Instant heard = kLongAgo;
+    Instant versioned = kLongAgo;  // Like `confirmed`, but a replica of release 0.1 names no version.
+    std::uint64_t echo = 0;
   };
 
   void call(Instant now, std::size_t seat);
+  void hear_version(Link& link, Instant asked, std::uint64_t version);
   void extend_mandate(Instant now);
   void notify_servers();
   void hear_silences(Instant now, std::size_t seat, Instant asked, const wire::RollCallReply& reply);
@@ -61,6 +65,7 @@ class Nominee {
   Ballot highest_ = 0;  // That it has used, or been told of in a reply.
   std::vector<Link> links_;
   bool seconded_ = false;  // Another replica has promised `ballot_`, or there is no other.
+  VersionBound bound_;
   SilenceProver prover_;
   Mandate mandate_;  // Its silences are sorted by server.
   bool changed_ = false;

@@ -2,16 +2,11 @@
 
 namespace tidegate::lease {
 
-Quorum::Quorum(const Region& region) {
-  const auto seat_all = [this](const std::vector<ReplicaEntry>& replicas) {
-    std::vector<std::size_t> seats;
-    for (const ReplicaEntry& replica : replicas) {
-      if (!seat_of(replica.id)) members_.push_back(replica.id);
-      seats.push_back(*seat_of(replica.id));
-    }
-    return seats;
-  };
-  lists_ = {seat_all(region.replicas), seat_all(region.next_replicas)};
+Quorum::Quorum(const Region& region) : voters_(region.replicas.size()) {
+  for (const ReplicaEntry& replica : region.replicas) members_.push_back(replica.id);
+  for (const ReplicaEntry& replica : region.next_replicas) {
+    if (!seat_of(replica.id)) members_.push_back(replica.id);
+  }
 }
 
 std::optional<std::size_t> Quorum::seat_of(NodeId replica) const {

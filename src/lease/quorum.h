@@ -3,7 +3,6 @@
 #include <absl/container/inlined_vector.h>
 
 #include <algorithm>
-#include <array>
 #include <cstddef>
 #include <optional>
 #include <vector>
@@ -13,7 +12,9 @@
 
 namespace tidegate::lease {
 
-// The replicas, and what makes a majority of them: during a change, a majority of both lists.
+// The replicas, and what makes a majority of them. One that is being added has a seat, so that it can take
+// over at once, but no vote. Lists change by one replica at a time, so a majority of one meets any majority
+// of the next, and AllocatorNode keeps changes far enough apart that no older list is in use.
 class Quorum {
  public:
   Quorum() = default;
@@ -22,6 +23,9 @@ class Quorum {
   // A replica's place in this list is its seat.
   [[nodiscard]] const std::vector<NodeId>& members() const { return members_; }
   [[nodiscard]] std::optional<std::size_t> seat_of(NodeId replica) const;
+  [[nodiscard]] bool is_sole_voter(NodeId replica) const {
+    return voters_ == 1 && members_.front() == replica;
+  }
 
   // The latest instant that `of(seat)` reaches for a majority.
   template <typename Of>
@@ -48,20 +52,15 @@ class Quorum {
  private:
   template <typename Of, typename Better>
   [[nodiscard]] Instant agreed(Of of, Better better, Instant worst) const {
-    std::optional<Instant> result;
-    for (const std::vector<std::size_t>& seats : lists_) {
-      if (seats.empty()) continue;
-      absl::InlinedVector<Instant, 9> values;
-      for (const std::size_t seat : seats) values.push_back(of(seat));
-      std::ranges::sort(values, better);
-      const Instant median = values[values.size() / 2];
-      if (!result || better(*result, median)) result = median;
-    }
-    return result.value_or(worst);
+    if (voters_ == 0) return worst;
+    absl::InlinedVector<Instant, 9> values;
+    for (std::size_t seat = 0; seat < voters_; ++seat) values.push_back(of(seat));
+    std::ranges::sort(values, better);
+    return values[values.size() / 2];
   }
 
   std::vector<NodeId> members_;
-  std::array<std::vector<std::size_t>, 2> lists_;
+  std::size_t voters_ = 0;  // The first seats.
 };
 
 }  // namespace tidegate::lease

@@ -37,6 +37,7 @@ void LeaseService::set_region(Instant now, const Region& region) {
 void LeaseService::set_version(std::uint64_t version) {
   version_ = version;
   desk_.set_version(version);
+  introductions_.set_version(version);
 }
 
 void LeaseService::set_consensus(Instant now, bool current, std::optional<NodeId> leader) {
@@ -58,6 +59,8 @@ void LeaseService::receive(Instant now, NodeId from, const wire::LeaseMessage& m
 
 void LeaseService::dispatch(Instant now, NodeId from, const wire::LeaseMessage& message) {
   if (message.has_heartbeat()) {
+    if (from.role != Role::kServer) return;
+    introductions_.on_heartbeat(from, message.heartbeat());
     desk_.on_heartbeat(now, from, message.heartbeat());
     return;
   }

@@ -6,6 +6,7 @@
 #include <optional>
 
 #include "lease/desk.h"
+#include "lease/introductions.h"
 #include "lease/loopback.h"
 #include "lease/nominee.h"
 
@@ -50,6 +51,7 @@ class LeaseService {
   [[nodiscard]] lease::ServerRecord record(NodeId server) const { return desk_.record(server); }
   [[nodiscard]] PeerRecord peer(NodeId replica) const;
   [[nodiscard]] const std::vector<NodeId>& replicas() const { return quorum_.members(); }
+  [[nodiscard]] const lease::Introductions& introductions() const { return introductions_; }
 
  private:
   void dispatch(Instant now, NodeId from, const wire::LeaseMessage& message);
@@ -65,6 +67,7 @@ class LeaseService {
   lease::Quorum quorum_;
   lease::Desk desk_;
   lease::Nominee nominee_;
+  lease::Introductions introductions_;
 
   bool current_ = false;
   bool open_ = false;

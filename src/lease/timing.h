@@ -58,6 +58,9 @@ inline constexpr Duration kRollCallGap = 20ms;
   return at_least(replicas <= 3 ? kMandateLength : 2 * kMandateLength);
 }
 
+// For a replica that cannot yet be sure how many there are.
+inline constexpr Duration kLongestStartWait = replica_start_wait(SIZE_MAX);
+
 // By this long after a configuration is saved, no lease or grace rests on an older one.
 inline constexpr Duration kSettleTime =
     at_least(std::max<Duration>(2s, kMaxConfigLag + kLeaseLength + kGraceLength));

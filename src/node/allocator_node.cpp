@@ -238,7 +238,14 @@ std::uint64_t AllocatorNode::leader_term() const {
 const Region& AllocatorNode::region() const { return parts_->config.region(); }
 
 std::uint64_t AllocatorNode::region_changes() const {
-  return parts_->config.region_version() + parts_->replica.introduced_changes();
+  return parts_->config.region_version() + parts_->replica.introduced_changes() +
+         parts_->lease.introductions().changes();
+}
+
+std::vector<ReplicaEntry> AllocatorNode::introduced() const {
+  std::vector<ReplicaEntry> nodes = parts_->replica.introduced();
+  parts_->lease.introductions().append_to(nodes);
+  return nodes;
 }
 
 std::uint64_t AllocatorNode::applied_version() const { return parts_->config.version(); }

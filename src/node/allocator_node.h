@@ -61,9 +61,12 @@ class AllocatorNode {
   [[nodiscard]] std::uint64_t leader_term() const;
 
   // Has no servers and no replicas before the first configuration. The count rises whenever it changes,
-  // or replica().introduced() does.
+  // or introduced() does.
   [[nodiscard]] const Region& region() const;
   [[nodiscard]] std::uint64_t region_changes() const;
+
+  // Nodes whose addresses come from a newer configuration than region(). Route by these first.
+  [[nodiscard]] std::vector<ReplicaEntry> introduced() const;
 
   [[nodiscard]] std::uint64_t applied_version() const;
   [[nodiscard]] FleetStatus status(Instant now) const;

@@ -48,9 +48,9 @@ class ServerNode::Parts {
     return step != Footing::kStarting && step != Footing::kStopped;
   }
 
-  // An address that a server on its own knows nothing of may have joined a group since.
+  // An address that a server on its own knows nothing of may have joined a group since it last heard.
   void decide_unknown(Instant now, std::span<Decision> decisions) {
-    const bool passes = footing(now) != Footing::kAlone;
+    const bool passes = footing(now) != Footing::kAlone || lease.has_current_config(now);
     std::uint64_t& packets = passes ? counters.unknown_passed_packets : counters.unknown_dropped_packets;
     std::uint64_t& bytes = passes ? counters.unknown_passed_bytes : counters.unknown_dropped_bytes;
     for (std::size_t i = 0; i < charges.size(); ++i) {

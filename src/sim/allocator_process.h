@@ -38,12 +38,8 @@ class AllocatorProcess final : public Process {
   void begin_stop(Instant now) override { node_->leave(now); }
   [[nodiscard]] bool has_stopped(Instant) const override { return node_->has_left(); }
   [[nodiscard]] const Region& region() const override { return node_->region(); }
-  [[nodiscard]] std::uint64_t region_changes() const override {
-    return node_->region_changes() + node_->replica().introduced_changes();
-  }
-  [[nodiscard]] std::vector<ReplicaEntry> introduced() const override {
-    return node_->replica().introduced();
-  }
+  [[nodiscard]] std::uint64_t region_changes() const override { return node_->region_changes(); }
+  [[nodiscard]] std::vector<ReplicaEntry> introduced() const override { return node_->introduced(); }
   void observe(Instant now) override;
 
   void trace_standing(Instant now);

@@ -73,8 +73,35 @@ TEST_F(Lease, AServerThatReachesOnlyTheOwnerFallsSilent) {
 TEST_F(Lease, AnswersFromAReplicaThatIsNotServingDoNotKeepAServerAsking) {
   fleet.cut(kS0, kA1);
   const auto is_silent = [&] { return fleet.proved_silent(0, 0).has_value(); };
+  Duration took{};
+  while (!is_silent() && took < 10s) {
+    fleet.start(kA2);
+    fleet.hold_back(kA2);
+    took += fleet.run_until(is_silent, kLongestStartWait - 10ms);
+  }
+  EXPECT_LT(took, kEchoLife + kLeaseLength + 5ms);
+}
+
+TEST_F(Lease, AReplicaThatCannotCatchUpCountsHeartbeatsAfterItsWait) {
+  fleet.cut(kS0, kA0);
+  fleet.start(kA2);
   fleet.hold_back(kA2);
-  EXPECT_LT(fleet.run_until(is_silent), kEchoLife + kLeaseLength + 5ms);
+  const Duration lost = until_s0_is(Footing::kGrace);
+  EXPECT_GT(lost + until_s0_is(Footing::kLeased), kLongestStartWait);
+  fleet.run(5s);
+  EXPECT_EQ(fleet.server(0).leases_won(), 2);
+  EXPECT_EQ(fleet.footing(0), Footing::kLeased);
+  EXPECT_EQ(fleet.server(0).standing().via, kA1);
+}
+
+TEST_F(Lease, AServerThatReliesOnSuchAReplicaMustStillHaveTheOwnersConfiguration) {
+  fleet.cut(kS0, kA0);
+  fleet.hold_back(kA2);
+  fleet.run(2s);
+  fleet.set_version(kA0, 2);
+  EXPECT_LT(until_s0_is(Footing::kGrace), kMaxConfigLag + kLeaseLength + kRollCallGap);
+  fleet.set_version(kS0, 2);
+  EXPECT_LT(until_s0_is(Footing::kLeased), kHeartbeatGap);
 }
 
 TEST_F(Lease, AServerOnAPathTooSlowForALastingLeaseStopsAsking) {
@@ -184,12 +211,24 @@ TEST_F(Lease, JoiningAndLeavingServersGetNone) {
   EXPECT_EQ(fleet.count(Footing::kLeased), 3);
 }
 
-TEST_F(Lease, NeedsBothMajoritiesWhileTheReplicasChange) {
+TEST_F(Lease, ANewReplicaCountsOnlyOnceItsChangeHasFinished) {
   Region region = fleet.region();
   region.next_replicas = region.replicas;
   region.next_replicas.push_back({allocator_id(3)});
   fleet.set_region(region);
+  fleet.start(allocator_id(3));
+  fleet.kill(kA1);
   fleet.kill(kA2);
+  fleet.run(1s);
+  EXPECT_EQ(fleet.count(Footing::kLeased), 0);
+
+  fleet.start(kA1);
+  fleet.kill(allocator_id(3));
+  fleet.run(1s);
+  EXPECT_EQ(fleet.count(Footing::kLeased), 4);
+
+  region.replicas = std::exchange(region.next_replicas, {});
+  fleet.set_region(region);
   fleet.run(1s);
   EXPECT_EQ(fleet.count(Footing::kLeased), 0);
   EXPECT_FALSE(fleet.has_mandate(0));

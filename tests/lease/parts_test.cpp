@@ -30,11 +30,12 @@ TEST(Stamper, ReadsOnlyItsOwnPastStamps) {
   EXPECT_EQ(stamper.read(at(7s), earlier_process.stamp(at(6s))), std::nullopt);
 }
 
-TEST(Quorum, NeedsAMajorityOfBothListsDuringAChange) {
+TEST(Quorum, NeedsAMajorityOfThePresentListDuringAChange) {
   const std::array times{at(4s), at(3s), at(2s), at(1s)};
   const auto of = [&](std::size_t seat) { return times.at(seat); };
   EXPECT_EQ(quorum_of({0, 1, 2}).latest(of), at(3s));
-  EXPECT_EQ(quorum_of({0, 1, 2}, {0, 1, 2, 3}).latest(of), at(2s));
+  EXPECT_EQ(quorum_of({0, 1, 2}, {0, 1, 2, 3}).latest(of), at(3s));
+  EXPECT_EQ(quorum_of({0, 1, 2, 3}, {0, 1, 2}).latest(of), at(2s));
   EXPECT_EQ(quorum_of({0, 1, 2, 3}, {1, 2, 3}).earliest(of), at(3s));
   EXPECT_EQ(Quorum().latest(of), kLongAgo);
 }

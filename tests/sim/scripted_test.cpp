@@ -1,0 +1,166 @@
+// Histories that random schedules seldom or never produce. scripts/remove-rules plays these too.
+#include <gtest/gtest.h>
+
+#include "scenario/script.h"
+#include "sim/simulation.h"
+
+namespace tidegate::sim {
+namespace {
+
+using scenario::mbps;
+
+// Four servers with K = 0, three replicas, and one group.
+struct Story {
+  explicit Story(Duration length, std::uint64_t seed = 1)
+      : plan(plan_for({.servers = 4, .allocators = 3, .duration = length, .seed = seed})),
+        script(plan.scenario, "story"),
+        group(script.add_group("acme", mbps(40))) {}
+
+  // Twice the cap, to the end.
+  void flood(std::vector<std::uint16_t> servers, Duration from = 0s) {
+    script.offer(
+        group,
+        {.start = from, .end = kForever, .rate = mbps(80), .bytes = 1500, .servers = std::move(servers)});
+  }
+
+  void mishap(Duration at, Mishap::Kind kind, std::string_view target, Duration length) {
+    plan.mishaps.push_back({kind, at, length, *scenario::parse_node_list(target)});
+  }
+
+  // Makes a0 the leader within a second, whoever was.
+  void seat_a0() {
+    script.fault(0s, "partition", "a1 a2", "s0-3");
+    script.fault(700ms, "heal");
+  }
+
+  audit::Report play() const {
+    Outcome outcome = simulate(plan, {});
+    for (const Violation& violation : outcome.violations) {
+      ADD_FAILURE() << violation.check << " at " << to_seconds(violation.at) << " s: " << violation.detail;
+    }
+    return std::move(outcome.report);
+  }
+
+  void expect_floor_owed_and_kept_to_the_end() const {
+    const audit::Report report = play();
+    ASSERT_FALSE(report.watched.empty());
+    EXPECT_GT(report.watched.front().floor_scored_until, plan.scenario.duration - 100ms);
+  }
+
+  Plan plan;
+  scenario::Script script;
+  std::uint32_t group;
+};
+
+// s0 carries the group, and reaches a1 and a2 but not the owner. a2 is cut off from both other replicas.
+class ScriptedSplit : public testing::Test, protected Story {
+ protected:
+  ScriptedSplit() : Story(16s) {
+    seat_a0();
+    flood({0});
+    script.fault(1s, "partition", "a2", "a0 a1");
+  }
+
+  void expect_s0_to_carry_the_cap_from(Duration from) {
+    script.fault(from - 3s, "partition", "s0", "a0");
+    plan.scenario.rows.front().start = from;
+    const audit::Totals totals = play().totals;
+    EXPECT_GT(totals.received, totals.sent / 2 * 0.95);
+  }
+};
+
+TEST_F(ScriptedSplit, AServerIsLeasedThroughARestartedReplica) {
+  script.fault(2s, "kill", "a2");
+  script.fault(3s, "start", "a2");
+  expect_s0_to_carry_the_cap_from(10s);
+}
+
+TEST_F(ScriptedSplit, AServerIsLeasedThroughAWipedReplica) {
+  script.fault(2s, "wipe", "a2");
+  expect_s0_to_carry_the_cap_from(10s);
+}
+
+TEST_F(ScriptedSplit, AServerIsLeasedThroughAReplicaThatMissedItsJoining) {
+  mishap(2s, Mishap::Kind::kDrainServers, "s0", 200ms);
+  expect_s0_to_carry_the_cap_from(12s);
+}
+
+// The address is in no group until it joins at 2 s, and then floods s0.
+class ScriptedNewMember : public testing::Test, protected Story {
+ protected:
+  ScriptedNewMember() : Story(6s) {
+    seat_a0();
+    flood({0}, 4s);
+    plan.scenario.rows.front().destination = address.base;
+  }
+
+  const Prefix address = Prefix::single(Address::ipv4(0x6441'0001));
+};
+
+TEST_F(ScriptedNewMember, DoesNotEscapeItsCapOnAServerThatCannotHearOfIt) {
+  script.fault(1s, "partition", "s0");
+  script.change(2s, {.action = scenario::ChangeAction::kAddMember, .group = group, .members = {address}});
+  const audit::Totals totals = play().totals;
+  EXPECT_GT(totals.sent, 10'000);
+  EXPECT_EQ(totals.received, 0);
+}
+
+TEST_F(ScriptedNewMember, PassesWhileInNoGroupOnAServerThatHasNoLeaseButHearsEveryChange) {
+  script.fault(1s, "partition", "s0", "a1 a2");
+  const audit::Totals totals = play().totals;
+  EXPECT_GT(totals.sent, 10'000);
+  EXPECT_EQ(totals.received, totals.sent);
+}
+
+TEST(Scripted, HeartbeatsThatLingerInTheNetworkStrandNoShare) {
+  for (std::uint64_t seed = 0; seed < 10; ++seed) {
+    Story story(6s, seed);
+    story.flood({0});
+    story.plan.scenario.rows.front().end = 2s;
+    story.flood({1}, 2s);
+    story.script.fault(2s, "degrade", "s0", "jitter_ms=2000");
+    story.expect_floor_owed_and_kept_to_the_end();
+  }
+}
+
+// a1 succeeds a0, and gives the whole cap to s1. Before a0 knows that it is deposed, s0 comes to reach a2 as
+// well as a0. If a2 let it believe in a0's ballot, a0 would give it a share as well.
+void play_return_to_a_deposed_owner(std::uint64_t seed, Duration after, bool a2_restarts) {
+  Story story(6s, seed);
+  scenario::Script& script = story.script;
+  story.seat_a0();
+  script.fault(3s, "partition", "s0", "a1 a2");
+  script.fault(5s, "partition", "a0", "a1 a2 s1-3");
+  story.flood({1}, 5s);
+  script.fault(5s + after, "heal");
+  script.fault(5s + after, "partition", "a1 s1-3", "a0 a2 s0");
+  script.fault(5s + after, "mute", "a2", "a0");
+  if (a2_restarts) {
+    script.fault(5s + after, "mute", "a0", "a2");
+    script.fault(5s + after, "kill", "a2");
+    script.fault(5s + after, "start", "a2");
+  }
+  story.play();
+}
+
+TEST(Scripted, ADeposedOwnerGainsNoServer) {
+  for (std::uint64_t seed = 0; seed < 20; ++seed) {
+    for (const bool a2_restarts : {false, true})
+      play_return_to_a_deposed_owner(seed, 120ms + 10ms * (seed % 4), a2_restarts);
+  }
+}
+
+// s0 never hears that a3 has replaced a2, and renews with a0 and a2, while a1 and a3 find it silent.
+TEST(Scripted, AReplacedReplicaProvesNoServerSilentThatStillRenews) {
+  Story story(10s);
+  story.seat_a0();
+  story.flood({0});
+  story.flood({1});
+  story.script.fault(1s, "partition", "s0", "a1");
+  story.mishap(3s, Mishap::Kind::kLostFeed, "s0", 6s);
+  story.mishap(3s, Mishap::Kind::kReplaceReplica, "a2", 0s);
+  story.play();
+}
+
+}  // namespace
+}  // namespace tidegate::sim
