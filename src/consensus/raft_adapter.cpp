@@ -22,7 +22,8 @@ constexpr Duration kNextStandsAfter = 50ms;
 // heard one beat fewer.
 constexpr Duration kLoyalty = 85ms;
 
-// Slow disks or links can make an election outlast the timeout, which then grows up to this.
+// Slow disks or links can make a vote outlast the timeout, which then grows up to this. Only a candidate
+// waits that long: its repeated requests keep its voters waiting, and a late pre-vote still counts.
 constexpr Duration kLongestElectionTimeout = 1600ms;
 
 constexpr std::size_t kMaxAppendBytes = std::size_t{1} << 20;
@@ -127,8 +128,7 @@ void RaftAdapter::receive(Instant now, NodeIndex from, const Message& message) {
   } else if (message.has_vote()) {
     receive_vote(now, from, message);
   } else if (message.has_vote_result()) {
-    // In any other state libraft reads the candidate's part of a union, and may take a pre-vote's term.
-    if (is_candidate() && message.vote_result().term() < kMaxCounter) raft_->receive(now, from, message);
+    receive_vote_result(now, from, message);
   } else if (message.timeout_now().term() == log_.term() && can_lead()) {
     raft_->receive(now, from, message);
   }
@@ -244,6 +244,18 @@ void RaftAdapter::receive_vote(Instant now, NodeIndex from, Message message) {
   raft_->receive_as_voter(now, from, message);
 }
 
+void RaftAdapter::receive_vote_result(Instant now, NodeIndex from, const Message& message) {
+  const wire::RaftVoteResult& result = message.vote_result();
+  // In any other state libraft reads the candidate's part of a union, and may take a pre-vote's term.
+  if (!is_candidate() || result.term() >= kMaxCounter) return;
+  // The vote may be split, so the other answers get only the plain timeout more.
+  const bool refused = !result.pre_vote() && !result.granted() && result.term() == log_.term();
+  if (in_state(State::kCandidate) && refused && std::exchange(refused_in_, log_.term()) != log_.term()) {
+    raft_->restart_election_timer(now);
+  }
+  raft_->receive(now, from, message);
+}
+
 void RaftAdapter::append(Instant now, EntryKind kind, std::string data) {
   raft_->submit(now, {log_.term(), kind, make_blob(std::move(data))});
   after_step(now);
@@ -266,10 +278,15 @@ void RaftAdapter::tick(Instant now) {
   if (was_settling_ && !log_.settling()) {
     // Time spent on this replica's disk says nothing about the others.
     raft_->restart_election_timer(now);
+    asked_at_ = now;
     for (auto& [to, message] : std::exchange(held_, {})) link_.to_replica(to, std::move(message));
   }
   if (log_.durable_index() > raft_->stored_index()) raft_->persisted(now, log_.durable_index());
 
+  if (now >= repeat_deadline()) {
+    asked_at_ = now;
+    for (const auto& [to, request] : vote_requests_) send(to, request);
+  }
   if (now >= timer_deadline()) {
     // After a stall of this process, the followers' answers may still be waiting in the socket.
     if (in_state(State::kLeader) && now > timer_deadline() + kResendAfter) raft_->restart_election_timer(now);
@@ -293,21 +310,33 @@ Instant RaftAdapter::timer_deadline() const {
   return runs ? std::max(raft_->deadline(), timed_out_at_ + 1ms) : kNever;
 }
 
+// libraft asks for each vote once.
+Instant RaftAdapter::repeat_deadline() const {
+  return in_state(State::kCandidate) && !log_.settling() ? asked_at_ + kResendAfter : kNever;
+}
+
 Instant RaftAdapter::next_deadline() const {
   if (!raft_) return kNever;
   const bool disk_has_news =
       (was_settling_ && !log_.settling()) || log_.durable_index() > raft_->stored_index();
-  return disk_has_news ? kLongAgo : timer_deadline();
+  return disk_has_news ? kLongAgo : std::min(timer_deadline(), repeat_deadline());
 }
 
 void RaftAdapter::after_step(Instant now) {
   const bool leads = in_state(State::kLeader);
   if (leads) election_timeout_ = kElectionTimeout;
-  raft_->set_election_timeout(leads ? kContactTimeout : election_timeout_);
+  const bool stands = in_state(State::kCandidate);
+  if (!stands) vote_requests_.clear();
+  const Duration patience = stands && refused_in_ != log_.term() ? election_timeout_ : kElectionTimeout;
+  raft_->set_election_timeout(leads ? kContactTimeout : patience);
   was_settling_ = log_.settling() || !held_.empty();
 
   for (RaftOutput::Send& out : raft_->take_output().sends) {
     if (out.message.has_append()) fill_append(now, out);
+    if (stands && out.message.has_vote()) {
+      vote_requests_.emplace_back(out.to, out.message);
+      asked_at_ = now;
+    }
     if (out.message.has_vote_result()) {
       // A refused pre-vote echoes the candidate's term, which then never learns that it is behind.
       wire::RaftVoteResult& result = *out.message.mutable_vote_result();

@@ -83,6 +83,7 @@ class RaftAdapter {
   void receive_append(Instant now, NodeIndex from, const Message& message);
   void receive_append_result(Instant now, NodeIndex from, Message message);
   void receive_vote(Instant now, NodeIndex from, Message message);
+  void receive_vote_result(Instant now, NodeIndex from, const Message& message);
   void after_step(Instant now);
   void fill_append(Instant now, RaftOutput::Send& send);
   void send(NodeIndex to, Message message);
@@ -90,6 +91,7 @@ class RaftAdapter {
   [[nodiscard]] bool is_sole_voter() const;
   [[nodiscard]] Duration patience_with(NodeIndex leader) const;
   [[nodiscard]] Instant timer_deadline() const;
+  [[nodiscard]] Instant repeat_deadline() const;
 
   Log& log_;
   Link& link_;
@@ -107,7 +109,12 @@ class RaftAdapter {
   Term leader_term_ = 0;
   Instant leader_heard_at_ = kLongAgo;
 
+  // Of a candidate that is past the pre-vote.
+  std::vector<std::pair<NodeIndex, Message>> vote_requests_;
+  Term refused_in_ = 0;
+  Instant asked_at_ = kLongAgo;
   Duration election_timeout_ = kElectionTimeout;
+
   Instant timed_out_at_ = kLongAgo;
   std::map<NodeIndex, Follower> followers_;
 };

@@ -116,6 +116,33 @@ TEST_F(ReplicaTest, ElectsAndWritesWhenEveryDiskIsSlow) {
   EXPECT_TRUE(writes(first));
 }
 
+TEST_F(ReplicaTest, ElectsSoonAfterASpellOfFailedVotes) {
+  Duration worst{};
+  for (std::uint64_t seed = 1; seed <= 100; ++seed) {
+    World& world = begin({.seed = seed});
+    world.filter = [](NodeId, NodeId, const Message& message) {
+      return !message.has_vote() || message.vote().pre_vote();
+    };
+    world.kill(a(leader));
+    world.run_for(10s);
+    world.filter = nullptr;
+    const Instant healed_at = world.now();
+    ASSERT_TRUE(world.run_until([&] { return world.leader().has_value(); }, 10s));
+    worst = std::max(worst, world.now() - healed_at);
+  }
+  std::cout << "worst: " << worst / 1ms << " ms\n";
+  EXPECT_LT(worst, 500ms);
+}
+
+TEST_F(ReplicaTest, ElectsOverSlowLinks) {
+  for (std::uint64_t seed = 1; seed <= 40; ++seed) {
+    World& world = begin({.seed = seed, .replicas = seed % 2 == 0 ? 3 : 5});
+    world.options().delay = 300ms;
+    world.kill(a(leader));
+    ASSERT_TRUE(world.run_until([&] { return world.leader().has_value(); }, 20s)) << seed;
+  }
+}
+
 TEST_F(ReplicaTest, ALeaderWithABadDiskStepsDownAndRecovers) {
   for (const auto fault : {World::DiskFault::kStuck, World::DiskFault::kFull}) {
     World& world = begin();
