@@ -109,7 +109,8 @@ void load_server(const ConfigMachine& machine) {
   Phase phase("server: load a snapshot");
   wire::TableChunk chunk;
   for (std::size_t index = 0; snapshot.fill(index, chunk); ++index, chunk.Clear()) {
-    phase.step([&] { tables.apply(chunk.delta(), nullptr); });
+    tables.load(chunk.delta());
+    while (tables.backlog()) phase.step([&] { tables.work(); });
   }
 }
 

@@ -19,8 +19,10 @@ constexpr auto kStepGap = 13ms;
 // Steps that a leased server may be behind. The switch then finds little queued before it.
 constexpr std::size_t kStepsAhead = 16;
 
-// A slow server gets this long at each step. One that stays behind loses its lease, and stops counting.
+// A slow server gets this long at each step, and longer before the switch, which it must follow within a
+// second.
 constexpr auto kLongestWait = 500ms;
+constexpr auto kLongestLastWait = 10s;
 
 constexpr int kTriesOfAStep = 3;
 
@@ -34,13 +36,13 @@ absl::StatusOr<wire::CommandResult> submit_step(const NodeLink& link, const wire
   return result;
 }
 
-void wait_for_servers(const NodeLink& link, ConfigVersion version) {
+void wait_for_servers(const NodeLink& link, ConfigVersion version, Duration patience) {
   const auto has_laggard = [version](Instant now, AllocatorNode& node, const auto& finish) {
     finish(std::ranges::any_of(node.status(now).servers, [version](const FleetServer& server) {
-      return server.leased && server.applied_version < version;
+      return server.leased && server.prepared_version < version;
     }));
   };
-  const auto deadline = std::chrono::steady_clock::now() + kLongestWait;
+  const auto deadline = std::chrono::steady_clock::now() + patience;
   while (link.await<bool>(has_laggard).value_or(false) && std::chrono::steady_clock::now() < deadline) {
     std::this_thread::sleep_for(5ms);
   }
@@ -64,7 +66,7 @@ absl::StatusOr<ConfigVersion> run_import(const NodeLink& link, Import import, Im
     const bool last = command.stage().has_commit();
     progress.phase = last ? "switching" : "staging";
     if (!recent.empty() && (last || recent.size() == kStepsAhead)) {
-      wait_for_servers(link, last ? recent.back() : recent.front());
+      wait_for_servers(link, last ? recent.back() : recent.front(), last ? kLongestLastWait : kLongestWait);
       recent.pop_front();
     }
     std::this_thread::sleep_until(due);

@@ -18,6 +18,12 @@ constexpr Duration kChunkPatience = 100ms;
 // Another replica may have to start a download over, so the first is given a few more chances.
 constexpr int kChunkRetries = 3;
 
+// After each turn at a backlog, the server rests for several times as long as that turn came late. One that
+// stayed runnable on a crowded machine would wait its turn behind all the others, and its heartbeats with it.
+constexpr Duration kShortestRest = 1ms;
+constexpr Duration kLongestRest = 200ms;
+constexpr int kRestPerLateness = 8;
+
 }  // namespace
 
 FeedClient::FeedClient(NodeId self, std::vector<NodeId> seeds, Outbox& outbox)
@@ -38,13 +44,38 @@ void FeedClient::receive(Instant now, NodeId from, const wire::FeedMessage& mess
 }
 
 void FeedClient::tick(Instant now) {
-  if (now < ask_again_) return;
+  if (now >= work_at_) work(now);
+  if (resume_from_ || now < ask_again_) return;
   ++unanswered_;
   const bool worth_waiting = download_ && download_->next_index > 0 && unanswered_ <= kChunkRetries;
   ask(now, worth_waiting ? *source_ : next_source());
 }
 
-Instant FeedClient::next_deadline() const { return ask_again_; }
+Instant FeedClient::next_deadline() const { return resume_from_ ? work_at_ : std::min(work_at_, ask_again_); }
+
+void FeedClient::work(Instant now) {
+  work_at_ = std::min(work_at_, std::max(now, rest_until_));
+  if (has_backlog()) {
+    if (now < work_at_) return;
+    rest_until_ = now + std::clamp(kRestPerLateness * (now - work_at_), kShortestRest, kLongestRest);
+    ServerTables& tables = download_ && download_->tables.backlog() ? download_->tables : tables_;
+    tables.work();
+  }
+  work_at_ = has_backlog() ? rest_until_ : kNever;
+  if (!has_backlog() && resume_from_) resume(now, *std::exchange(resume_from_, std::nullopt));
+}
+
+bool FeedClient::has_backlog() const {
+  return tables_.backlog() || (download_ && download_->tables.backlog());
+}
+
+void FeedClient::resume(Instant now, NodeId source) {
+  unanswered_ = 0;
+  if (!download_ || !download_->has_last) return ask(now, source);
+  tables_.replace_with(std::move(download_->tables), update_);
+  log_.reset(download_->version);
+  advanced(now, source);
+}
 
 void FeedClient::heard_of(Instant now, NodeId holder, ConfigVersion version) {
   if (version <= this->version()) return;
@@ -65,16 +96,28 @@ void FeedClient::on_deltas(Instant now, NodeId from, const wire::DeltaBatch& bat
     return;
   }
   const ConfigVersion before = version();
-  wire::Delta delta;
+  bool postponed = false;
   for (auto i = before - batch.after(); i < static_cast<std::size_t>(batch.deltas_size()); ++i) {
     const std::string& bytes = batch.deltas(static_cast<int>(i));
+    wire::Delta delta;
     if (!delta.ParseFromString(bytes) || delta.version() != version() + 1) break;
-    tables_.apply(delta, &update_);
+    // The switch to an import is fetched again once its table is ready.
+    const bool switches = delta.stage_end() == wire::Delta::COMMIT;
+    if (switches) tables_.work();
+    postponed = switches && tables_.backlog();
+    if (postponed) break;
+    tables_.apply(std::move(delta), update_);
     log_.append(bytes);
   }
-  if (version() == before) return;
+  if (version() == before && !postponed) return;
   ahead_[from] = batch.newest();
-  advanced(now, from);
+  if (postponed) {
+    download_.reset();
+    resume_from_ = from;
+  } else {
+    advanced(now, from);
+  }
+  work(now);
 }
 
 void FeedClient::on_deltas_gone(Instant now, NodeId from) {
@@ -97,20 +140,16 @@ void FeedClient::on_chunk(Instant now, NodeId from, const wire::TableChunk& chun
   }
   if (chunk_version != download_->version || chunk.index() != download_->next_index) return;
 
-  download_->tables.apply(chunk.delta(), nullptr);
+  download_->tables.load(chunk.delta());
   ++download_->next_index;
-  if (chunk.last()) {
-    tables_.replace_with(std::move(download_->tables), update_);
-    log_.reset(chunk_version);
-    advanced(now, from);
-  } else {
-    unanswered_ = 0;
-    ask(now, from);
-  }
+  download_->has_last = chunk.last();
+  source_ = resume_from_ = from;
+  work(now);
 }
 
 void FeedClient::advanced(Instant now, NodeId source) {
   download_.reset();
+  resume_from_.reset();
   unanswered_ = 0;
   absl::erase_if(ahead_, [&](const auto& entry) { return entry.second <= version(); });
   // A peer keeps no requests, so once it has nothing more the next one waits at a replica.

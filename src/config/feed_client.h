@@ -34,25 +34,35 @@ class FeedClient {
   [[nodiscard]] ConfigVersion version() const { return log_.newest(); }
   [[nodiscard]] bool loaded() const { return version() > 0; }
 
+  // Like version(), but an import's steps count only once they are in the staged table.
+  [[nodiscard]] ConfigVersion prepared_version() const {
+    return tables_.backlog().value_or(version() + 1) - 1;
+  }
+
   [[nodiscard]] const Region& region() const { return tables_.region(); }
   [[nodiscard]] const AddressTable& addresses() const { return tables_.addresses(); }
   [[nodiscard]] GroupLimits limits(GroupId id) const { return tables_.limits(id); }
 
-  // Call it after each receive(), and put it in force before the next packet and before showing version().
+  // Call it after each receive() and tick(), and put it in force before the next packet and before showing
+  // version().
   [[nodiscard]] ConfigUpdate take_update() { return std::exchange(update_, {}); }
 
  private:
   struct Download {
     ConfigVersion version = 0;
     std::uint32_t next_index = 0;
+    bool has_last = false;
     ServerTables tables;
   };
 
   void on_deltas(Instant now, NodeId from, const wire::DeltaBatch& batch);
   void on_chunk(Instant now, NodeId from, const wire::TableChunk& chunk);
   void on_deltas_gone(Instant now, NodeId from);
+  void work(Instant now);
+  void resume(Instant now, NodeId source);
   void ask(Instant now, NodeId source);
   void advanced(Instant now, NodeId source);
+  [[nodiscard]] bool has_backlog() const;
   [[nodiscard]] NodeId next_source() const;
 
   NodeId self_;
@@ -67,6 +77,11 @@ class FeedClient {
   absl::btree_map<NodeId, ConfigVersion> ahead_;  // Who is known to hold a newer version.
   Instant ask_again_ = kLongAgo;
   int unanswered_ = 0;
+
+  Instant work_at_ = kNever;
+  Instant rest_until_ = kLongAgo;
+  std::optional<NodeId>
+      resume_from_;  // Nothing is asked for until the backlog is gone, and then of this node.
 };
 
 }  // namespace tidegate

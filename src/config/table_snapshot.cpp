@@ -6,7 +6,7 @@
 namespace tidegate {
 namespace {
 
-// A chunk takes a server a few milliseconds to apply.
+// A chunk takes a replica under a millisecond to fill.
 constexpr std::size_t kChunkBytes = std::size_t{256} << 10U;
 constexpr std::size_t kBytesPerGroup = 32;
 

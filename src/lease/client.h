@@ -22,6 +22,11 @@ class LeaseClient {
   void set_region(const Region& region);
   void set_version(Instant now, std::uint64_t version);
 
+  // Only passed on, to pace imports.
+  void set_prepared_version(std::uint64_t version) {
+    context_.unprepared = static_cast<std::uint32_t>(context_.version - version);
+  }
+
   // For a planned stop: the lease runs out within L.
   void stop_renewing() { holder_.stop_renewing(); }
 

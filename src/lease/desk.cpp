@@ -56,6 +56,7 @@ void Desk::note(Instant now, Instant echoed, ServerRecord& record, const wire::H
   if (!heartbeat.distant()) record.near = echoed;
   record.echoed = echoed;
   record.version = heartbeat.version();
+  record.prepared_version = record.version - std::min<std::uint64_t>(record.version, heartbeat.unprepared());
   const bool known = heartbeat.footing() <= static_cast<std::uint32_t>(Footing::kStopped);
   record.footing = known ? static_cast<Footing>(heartbeat.footing()) : Footing::kStarting;
   record.ready = heartbeat.ready();

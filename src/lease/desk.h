@@ -22,6 +22,7 @@ struct ServerRecord {
   Instant counted = kLongAgo;  // When the last heartbeat that counted arrived.
   Instant echoed = kLongAgo;   // The heartbeat was sent after this.
   std::uint64_t version = 0;
+  std::uint64_t prepared_version = 0;
   Footing footing = Footing::kStarting;
   bool ready = false;
   bool vouched = false;

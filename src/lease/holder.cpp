@@ -189,6 +189,7 @@ void Holder::tick(Instant now, Footing footing, bool ready) {
   heartbeat.set_stamp(context_.stamper.stamp(now));
   heartbeat.set_ballot(standing.ballot);
   heartbeat.set_version(context_.version);
+  heartbeat.set_unprepared(context_.unprepared);
   heartbeat.set_renew(asks(now));
   heartbeat.set_vouch_us(vouches ? to_wire(standing.lease_until + kPledgeDelay - now) : 0);
   heartbeat.set_footing(static_cast<std::uint32_t>(footing));

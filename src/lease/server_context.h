@@ -16,7 +16,8 @@ struct ServerContext {
   Stamper stamper;
   Outbox& outbox;
   Roster roster;
-  std::uint64_t version = 0;  // Of the configuration in force.
+  std::uint64_t version = 0;     // Of the configuration in force.
+  std::uint32_t unprepared = 0;  // See wire::Heartbeat.
   Standing standing;
 
   // The server does not vouch before this, because it has pledged.

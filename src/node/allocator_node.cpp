@@ -263,7 +263,8 @@ FleetStatus AllocatorNode::status(Instant now) const {
                              .leased = record.is_leased(now),
                              .ready = fresh && record.ready,
                              .vouched = fresh && record.vouched,
-                             .applied_version = record.version});
+                             .applied_version = record.version,
+                             .prepared_version = record.prepared_version});
   }
   for (const NodeId replica : parts.lease.replicas()) {
     const PeerRecord peer =

@@ -109,6 +109,7 @@ void ServerNode::receive(Instant now, NodeId from, const wire::Envelope& message
 void ServerNode::tick(Instant now) {
   Parts& parts = *parts_;
   if (now >= parts.lease.next_deadline()) {
+    parts.lease.set_prepared_version(parts.feed.prepared_version());
     parts.lease.tick(now, ready(now));
     parts.share_standing(now);
   }

@@ -43,6 +43,7 @@ struct FleetServer {
   bool ready = false;
   bool vouched = false;
   std::uint64_t applied_version = 0;
+  std::uint64_t prepared_version = 0;  // Lower while it is still building an import's table.
 };
 
 // A replica, as one replica sees it.

@@ -68,7 +68,10 @@ class Feed : public testing::Test {
         deliver(in_flight_.extract(in_flight_.begin()).mapped());
       if (now.time_since_epoch() % 50ms == 0ms) announce();
       for (Replica& replica : replicas) tick(*replica.service);
-      for (Server& server : servers) tick(server.client);
+      for (Server& server : servers) {
+        tick(server.client);
+        take_update(server);
+      }
     }
   }
 
@@ -129,6 +132,10 @@ class Feed : public testing::Test {
     const ConfigVersion before = server.client.version();
     server.client.receive(now, letter.from, letter.message);
     ASSERT_GE(server.client.version(), before);
+    take_update(server);
+  }
+
+  static void take_update(Server& server) {
     for (const auto& [id, limits] : server.client.take_update().limits) server.limits[id] = limits;
   }
 
@@ -221,6 +228,24 @@ TEST_F(Feed, AServerThatStartsDuringAnImportGetsTheStage) {
   run(60ms);
   expect_all_current();
   EXPECT_EQ(chunks_sent, 3);
+}
+
+TEST_F(Feed, AChangeOvertakesTheStepsOfAnImportButItsSwitchDoesNot) {
+  run(60ms);
+  const FeedClient& client = servers[0].client;
+  Import import(many_rows(400, 1000, 0x64400000), ImportMode::kMerge, {});
+  while (!import.next_command().stage().has_commit()) import.on_result(commit(import.next_command()));
+  const ConfigVersion change = commit(batch({put("acme", "10.0.0.1")})).version();
+  import.on_result(commit(import.next_command()));
+
+  run(30ms);
+  EXPECT_EQ(client.version(), change);
+  EXPECT_LT(client.prepared_version(), change);
+  EXPECT_NE(client.addresses().find(parse_address("10.0.0.1").value()), kNoGroup);
+  EXPECT_EQ(client.addresses().find(Address::ipv4(0x64400000)), kNoGroup);
+  run(100ms);
+  expect_all_current();
+  EXPECT_EQ(client.prepared_version(), client.version());
 }
 
 TEST_F(Feed, ServersFollowReplicasThatLostTheEndOfTheLog) {

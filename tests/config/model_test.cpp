@@ -88,7 +88,7 @@ class Run {
     wire::Delta delta;
     delta.ParseFromString(machine_->deltas().answer(machine_->version() - 1).feed().deltas().deltas(0));
     ConfigUpdate on_server;
-    server_.apply(delta, &on_server);
+    server_.apply(delta, on_server);
     EXPECT_EQ(on_server.limits, machine_->take_update().limits);
     return result;
   }
