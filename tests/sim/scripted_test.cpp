@@ -65,7 +65,7 @@ class ScriptedSplit : public testing::Test, protected Story {
     script.fault(from - 3s, "partition", "s0", "a0");
     plan.scenario.rows.front().start = from;
     const audit::Totals totals = play().totals;
-    EXPECT_GT(totals.received, totals.sent / 2 * 0.95);
+    EXPECT_GT(totals.received, totals.sent / 2 * 95 / 100);
   }
 };
 
