@@ -2,6 +2,9 @@
 
 #include <algorithm>
 #include <numeric>
+#include <span>
+
+#include "telemetry/server_log.h"
 
 namespace tidegate::telemetry {
 namespace {
@@ -27,6 +30,11 @@ std::uint64_t passed_bytes(const Line& line) {
 
 Second second_of(const Line& line) { return static_cast<Second>(line.key / 2); }
 
+std::span<const Line> lines_in(const std::vector<Line>& lines, Span span) {
+  const auto first = std::ranges::lower_bound(lines, span.from, {}, second_of);
+  return {first, std::ranges::lower_bound(first, lines.end(), span.until, {}, second_of)};
+}
+
 const wire::Spell* spell_at(const wire::Answer::Detail& detail, Second second) {
   const auto spell = std::ranges::upper_bound(detail.spells(), second, {}, &wire::Spell::until);
   return spell != detail.spells().end() && spell->from() <= second ? &*spell : nullptr;
@@ -37,9 +45,8 @@ Footing footing_in(const wire::Spell& spell) {
 }
 
 // The kernel does not say whose packets it dropped, so a cap is taken to have had the same part in them as in
-// the packets that were read. Those come from a whole run of overflowing seconds and the second after it,
-// since a server that stalled reads its backlog only then. Returns the packets of the runs that the cap had a
-// part in.
+// the packets that were read. Those come from a whole run of overflowing seconds and its backlog, since a
+// server that stalled reads nothing until then. Returns the packets of the runs that the cap had a part in.
 std::uint64_t add_socket_drops(const wire::Answer::Detail& detail, const std::vector<Line>& lines, Span span,
                                Timeline& timeline) {
   const auto overflowed = [](const wire::Spell& spell) { return spell.socket_dropped_packets() > 0; };
@@ -47,13 +54,13 @@ std::uint64_t add_socket_drops(const wire::Answer::Detail& detail, const std::ve
   std::uint64_t packets = 0;
   for (auto first = detail.spells().begin(); (first = std::find_if(first, end, overflowed)) != end;) {
     const auto after = std::find_if_not(first, end, overflowed);
-    Line read;
+    const Span reading{first->from(), std::prev(after)->until() + kBacklogSeconds};
     std::uint64_t received = 0;
-    for (const wire::Spell& spell : std::ranges::subrange(first, after == end ? end : after + 1)) {
-      received += spell.received_packets();
-      const auto line = std::ranges::lower_bound(lines, spell.from(), {}, second_of);
-      if (line != lines.end() && second_of(*line) == spell.from()) read.add(*line);
+    for (auto spell = first; spell != end && spell->from() < reading.until; ++spell) {
+      received += spell->received_packets();
     }
+    Line read;
+    for (const Line& line : lines_in(lines, reading)) read.add(line);
     for (; first != after; ++first) {
       if (read.offered == 0 || received == 0 || !span.contains(first->from())) continue;
       Evidence& evidence = timeline[first->from() - span.from];
@@ -68,21 +75,23 @@ std::uint64_t add_socket_drops(const wire::Answer::Detail& detail, const std::ve
 
 void add_server(std::uint16_t server, const wire::Answer::Detail& detail, Direction direction, Span span,
                 Timeline& timeline, std::vector<Carrier>& carriers) {
-  std::vector<Line> lines = unpack(detail.lines()).value_or(std::vector<Line>{});
-  std::erase_if(lines, [&](const Line& line) {
-    return direction_in(line.key) != direction || !span.contains(second_of(line)) ||
-           spell_at(detail, second_of(line)) == nullptr;
+  std::vector<Line> all = unpack(detail.lines()).value_or(std::vector<Line>{});
+  std::erase_if(all, [&](const Line& line) {
+    return direction_in(line.key) != direction || spell_at(detail, second_of(line)) == nullptr;
   });
-  if (lines.empty()) return;
+  const std::uint64_t socket_dropped_packets = add_socket_drops(detail, all, span, timeline);
+  const std::span<const Line> lines = lines_in(all, span);
+  if (lines.empty() && socket_dropped_packets == 0) return;
 
   // By the end of the second that traffic left in, the slice has followed it.
   const bool left = lines.size() > 1 && second_of(lines.back()) + 1 < span.until;
-  const Line& last = lines[lines.size() - (left ? 2 : 1)];
+  const Line& last = lines.empty() ? all.front() : lines[lines.size() - (left ? 2 : 1)];
+  const auto beyond = std::ranges::lower_bound(detail.spells(), span.until, {}, &wire::Spell::from);
   Carrier carrier{.server = server,
                   .last_second = second_of(last),
                   .last = last,
-                  .footing = footing_in(*detail.spells().rbegin()),
-                  .socket_dropped_packets = add_socket_drops(detail, lines, span, timeline)};
+                  .footing = footing_in(*std::prev(beyond)),
+                  .socket_dropped_packets = socket_dropped_packets};
   for (const Line& line : lines) {
     timeline[second_of(line) - span.from].sum.add(line);
     carrier.sum.add(line);
@@ -148,8 +157,9 @@ void note_blanks(NodeId server, Span owed, const wire::Answer::Detail& detail, s
   Second recorded = 0;
   Second averaged = 0;
   for (const wire::Spell& spell : detail.spells()) {
-    recorded += spell.until() - spell.from();
-    averaged += spell.averaged() ? spell.until() - spell.from() : 0;
+    const Second seconds = std::max<Second>(std::min(spell.until(), owed.until) - spell.from(), 0);
+    recorded += seconds;
+    averaged += spell.averaged() ? seconds : 0;
   }
   if (recorded < owed.length())
     blanks.push_back({server, Blank::Kind::kNotRecorded, owed.length() - recorded});

@@ -76,17 +76,19 @@ std::vector<Line> ServerLog::lines(Second second, KeyRange keys) {
 
 std::vector<wire::Spell> ServerLog::spells(Span span) {
   std::vector<wire::Spell> spells;
-  Rows rows = database_.query("SELECT * FROM seconds WHERE second >= ? AND second < ? ORDER BY second",
-                              span.from, span.until);
-  while (rows.next()) {
+  Rows rows = database_.query("SELECT * FROM seconds WHERE second >= ? ORDER BY second", span.from);
+  Second backlog_until = 0;
+  while (rows.next() && rows.integer(0) < std::max(span.until, backlog_until)) {
     wire::Spell spell;
     spell.set_from(rows.integer(0));
     spell.set_until(spell.from() + 1);
     spell.set_footing(rows.integer(1));
     spell.set_averaged(rows.integer(2) != 0);
     spell.set_socket_dropped_packets(rows.integer(4));
-    const bool after_drops = !spells.empty() && spells.back().socket_dropped_packets() > 0;
-    if (spell.socket_dropped_packets() > 0 || after_drops) spell.set_received_packets(rows.integer(3));
+    if (spell.socket_dropped_packets() > 0 && (span.contains(spell.from()) || spell.averaged())) {
+      backlog_until = spell.until() + kBacklogSeconds;
+    }
+    if (spell.from() < backlog_until) spell.set_received_packets(rows.integer(3));
     if (!spells.empty() && continues(spells.back(), spell)) {
       spells.back().set_until(spell.until());
     } else {

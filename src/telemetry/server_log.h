@@ -16,6 +16,10 @@ inline constexpr Second kMaxDetailSpan = 3600;  // In one question.
 inline constexpr Second kStatementRetention = 2 * 86400;
 inline constexpr std::int64_t kMaxLogBytes = std::int64_t{2} << 30;
 
+// A full socket's backlog shows in the lines within this long of its last overflow. One second is too few: a
+// packet counts only when it leaves the hold queue, and the second in which a stall ends may be all but over.
+inline constexpr Second kBacklogSeconds = 2;
+
 // A server's condition in one second.
 struct Condition {
   Footing footing = Footing::kLeased;  // kGrace if a lease ran out in it, even if a new one followed.
@@ -37,6 +41,8 @@ class ServerLog {
   void prune(Second now);
 
   [[nodiscard]] std::vector<Line> lines(Second second, KeyRange keys = {});
+
+  // Runs on past the span as far as the backlog of a socket that overflowed in it.
   [[nodiscard]] std::vector<wire::Spell> spells(Span span);
 
   // From the first second that is held at or after `from`, to the end of the last. Empty if there are none.

@@ -119,21 +119,36 @@ TEST_F(ExplainTest, NamesTheServerThatAnotherReplicaSawAShareStrandedOn) {
   EXPECT_EQ(ingress.total.dropped_by(Cause::kSliceLag), 1000);
 }
 
-TEST(SocketDropsTest, AreSharedOutByTheBacklogThatIsReadAfterThem) {
+// A server stalls for seconds 100 and 101, and wakes just before the end of 102. It reads 100 packets at
+// once, and holds them into 103.
+ExplainedDirection explain_a_stall(Span span) {
   Database database(Database::kInMemory);
   ServerLog log(database);
-  const std::vector<Line> backlog = {passing(key_of(101, Direction::kIngress), 25'000)};
-  log.append(100, {.socket_dropped_packets = 1000}, {});
-  log.append(101, {.received_packets = 100}, backlog);
-  log.append(102, {.received_packets = 5000}, {});
+  const std::vector<Line> backlog = {passing(key_of(103, Direction::kIngress), 25'000)};
+  log.append(100, {.averaged = true, .received_packets = 32, .socket_dropped_packets = 500}, {});
+  log.append(101, {.averaged = true, .received_packets = 32, .socket_dropped_packets = 500}, {});
+  log.append(102, {.received_packets = 36}, {});
+  log.append(103, {}, backlog);
+  log.append(104, {.received_packets = 5000}, {});
   Answers answers;
   wire::Answer::Detail& detail = *answers[server_id(0)].answer.mutable_detail();
   detail.set_lines(pack(backlog));
-  for (const wire::Spell& spell : log.spells({100, 103})) *detail.add_spells() = spell;
+  for (const wire::Spell& spell : log.spells(span)) *detail.add_spells() = spell;
+  return explain(span, {server_id(0)}, answers, {}).directions[0];
+}
 
-  const ExplainedDirection ingress = explain({100, 103}, {server_id(0)}, answers, {}).directions[0];
-  EXPECT_EQ(ingress.seconds.at(0).traffic.dropped_by(Cause::kFullSocket), 250'000);
+TEST(SocketDropsTest, AreSharedOutByTheBacklogThatIsReadAfterThem) {
+  const ExplainedDirection ingress = explain_a_stall({100, 105});
+  EXPECT_EQ(ingress.seconds.at(0).traffic.dropped_by(Cause::kFullSocket), 125'000);
+  EXPECT_EQ(ingress.total.dropped_by(Cause::kFullSocket), 250'000);
   EXPECT_EQ(ingress.carriers.at(0).socket_dropped_packets, 1000);
+}
+
+TEST(SocketDropsTest, ShowInAWindowThatEndsBeforeTheStallDoes) {
+  const ExplainedDirection ingress = explain_a_stall({100, 101});
+  EXPECT_EQ(ingress.total.offered, 125'000);
+  EXPECT_EQ(ingress.total.dropped_by(Cause::kFullSocket), 125'000);
+  EXPECT_EQ(ingress.carriers.at(0).socket_dropped_packets, 500);
 }
 
 TEST_F(ExplainTest, AnOverloadedGroupThatGetsTooLittleIsTheProvidersFault) {
