@@ -53,33 +53,50 @@ absl::StatusOr<std::uint64_t> version_in(const absl::StatusOr<http::Response>& r
                                     [](const Json& json) { return json.at("version").get<std::uint64_t>(); });
 }
 
+// Why an attempt is worth making again elsewhere. Nothing if it has its result.
+std::optional<absl::Status> setback_in(const absl::StatusOr<http::Response>& response) {
+  if (!response.ok()) {
+    return absl::IsInvalidArgument(response.status()) ? std::nullopt : std::optional(response.status());
+  }
+  const bool passing = response->status == 401 || response->status == 429 || response->status >= 502;
+  return passing ? std::optional(http::status_of(*response)) : std::nullopt;
+}
+
 // What to tell the caller of several failed attempts. That one replica surely did not make a change must
 // never hide that another may have.
 class Failures {
  public:
-  void add(const absl::StatusOr<http::Response>& response) {
-    const absl::Status error = response.ok() ? http::status_of(*response) : response.status();
-    const int weight = (absl::IsDeadlineExceeded(error) ? 2 : 0) + (response.ok() ? 1 : 0);
+  explicit Failures(bool write) : write_(write) {}
+
+  void add(const absl::Status& error, bool answered) {
+    const Weight weight = weigh(error, answered);
     if (weight < weight_) return;
     weight_ = weight;
-    message_ = (response.ok() ? "" : "no allocator answered: ") + message_of(error);
+    message_ = (answered || weight == kDistrust ? "" : "no allocator answered: ") + message_of(error);
   }
 
-  [[nodiscard]] absl::Status summary(bool write) const {
+  // Each replica has its own certificate and tokens, so another may do, but waiting mends neither.
+  [[nodiscard]] bool only_distrust() const { return weight_ == kDistrust; }
+
+  [[nodiscard]] absl::Status summary() const {
+    if (only_distrust()) return absl::UnauthenticatedError(message_);
     return absl::UnavailableError(message_ +
-                                  (write && weight_ == 2 ? "; the change may or may not be saved" : ""));
+                                  (weight_ == kLostWrite ? "; the change may or may not be saved" : ""));
   }
 
  private:
-  int weight_ = 0;
+  enum Weight : std::uint8_t { kNoAnswer, kDistrust, kRefusal, kLostWrite, kUndecidedWrite };
+
+  [[nodiscard]] Weight weigh(const absl::Status& error, bool answered) const {
+    if (absl::IsUnauthenticated(error)) return kDistrust;
+    if (write_ && absl::IsDeadlineExceeded(error)) return answered ? kUndecidedWrite : kLostWrite;
+    return answered ? kRefusal : kNoAnswer;
+  }
+
+  bool write_;
+  Weight weight_ = kNoAnswer;
   std::string message_;
 };
-
-bool worth_retrying(const absl::StatusOr<http::Response>& response) {
-  if (!response.ok())
-    return absl::IsUnavailable(response.status()) || absl::IsDeadlineExceeded(response.status());
-  return response->status == 429 || response->status >= 502;
-}
 
 }  // namespace
 
@@ -127,15 +144,17 @@ absl::StatusOr<http::Response> ApiClient::exchange(http::Request request,
   if (!request.body.empty()) request.headers.try_emplace("content-type", "application/json");
 
   const auto deadline = Clock::now() + options_.patience;
-  Failures failures;
+  Failures failures(request.method != "GET");
   for (std::size_t tries = 1;; ++tries) {
     if (attempt) prefer_ready();
     auto response = connections_[current_]->send(request, attempt.value_or(options_.attempt));
-    if (!worth_retrying(response)) return response;
-    failures.add(response);
+    const std::optional<absl::Status> setback = setback_in(response);
+    if (!setback) return response;
+    failures.add(*setback, response.ok());
     prefer_next();
-    if (Clock::now() >= deadline) return failures.summary(request.method != "GET");
-    if (tries % connections_.size() == 0) std::this_thread::sleep_for(20ms * std::min<std::size_t>(tries, 5));
+    const bool tried_all = tries % connections_.size() == 0;
+    if (Clock::now() >= deadline || (tried_all && failures.only_distrust())) return failures.summary();
+    if (tried_all) std::this_thread::sleep_for(20ms * std::min<std::size_t>(tries, 5));
   }
 }
 

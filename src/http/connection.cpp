@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <boost/asio/co_spawn.hpp>
 #include <regex>
+#include <stdexcept>
 
 #include "http/stream.h"
 
@@ -27,6 +28,13 @@ struct Origin {
   std::string host;
   std::string port;
 };
+
+// RFC 6066 lets a client announce a name, but not an address.
+void expect_host(SSL* tls, const std::string& host) {
+  if (X509_VERIFY_PARAM_set1_ip_asc(SSL_get0_param(tls), host.c_str()) == 1) return;
+  SSL_set_tlsext_host_name(tls, host.c_str());
+  if (SSL_set1_host(tls, host.c_str()) != 1) throw std::invalid_argument("no certificate can name this host");
+}
 
 class BeastConnection final : public Connection {
  public:
@@ -85,8 +93,7 @@ class BeastConnection final : public Connection {
     co_await stream_->tcp().async_connect(addresses, use_awaitable);
     stream_->tcp().socket().set_option(tcp::no_delay(true));
     if (auto* tls = stream_->tls()) {
-      SSL_set_tlsext_host_name(tls->native_handle(), origin_.host.c_str());
-      tls->set_verify_callback(asio::ssl::host_name_verification(origin_.host));
+      expect_host(tls->native_handle(), origin_.host);
       co_await tls->async_handshake(asio::ssl::stream_base::client, use_awaitable);
     }
     co_return absl::OkStatus();
@@ -119,8 +126,11 @@ class BeastConnection final : public Connection {
       const std::string message = fmt::format("{}: {}", origin_.url, cause);
       if (sent_) return absl::DeadlineExceededError(message);
       // Trying again mends a broken connection, but not a certificate.
-      const bool untrusted = error.code().category() == asio::error::get_ssl_category();
-      return untrusted ? absl::UnauthenticatedError(message) : absl::UnavailableError(message);
+      if (error.code().category() != asio::error::get_ssl_category()) return absl::UnavailableError(message);
+      const auto verdict = SSL_get_verify_result(stream_->tls()->native_handle());
+      if (verdict == X509_V_OK) return absl::UnauthenticatedError(message);
+      return absl::UnauthenticatedError(fmt::format("{}: its certificate is not trusted: {}", origin_.url,
+                                                    X509_verify_cert_error_string(verdict)));
     } catch (const std::exception& error) {
       return absl::InvalidArgumentError(fmt::format("{}: {}", origin_.url, error.what()));
     }

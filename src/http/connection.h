@@ -23,8 +23,8 @@ class Connection {
                                                                           const ConnectionOptions& options);
   virtual ~Connection() = default;
 
-  // Any HTTP answer is a success. Unavailable means that the request was not sent; DeadlineExceeded, that no
-  // answer came, though it may have been acted on.
+  // Any HTTP answer is a success. DeadlineExceeded means that no answer came, though the request may have
+  // been acted on. After any other error it was not sent; Unauthenticated is for a failure of TLS.
   [[nodiscard]] virtual absl::StatusOr<Response> send(const Request& request,
                                                       std::chrono::milliseconds timeout) = 0;
 };

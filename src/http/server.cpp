@@ -326,6 +326,12 @@ class BeastServer final : public Server {
                                                     certificate_.path(), key_.path(),
                                                     error.code().message()));
     }
+    // OpenSSL has compared the two only if they are of one kind.
+    if (SSL_CTX_check_private_key(context->native_handle()) != 1) {
+      ERR_clear_error();
+      return absl::InvalidArgumentError(
+          fmt::format("{} is not the key of the TLS certificate {}", key_.path(), certificate_.path()));
+    }
     tls_ = std::move(context);
     return absl::OkStatus();
   }

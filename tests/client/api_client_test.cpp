@@ -70,6 +70,20 @@ TEST(ApiClient, NeverDeniesAChangeThatMayBeSaved) {
   }
 }
 
+TEST(ApiClient, AsksEachReplicaOnceAboutATokenThatOneDoesNotKnow) {
+  FakeReplica behind(http::error_response(absl::UnauthenticatedError("who?")));
+  FakeReplica well({.body = R"({"version": 7})"});
+  FakeReplica unsure(http::error_response(absl::DeadlineExceededError("it may be saved")));
+  const auto delete_at = [](std::vector<std::string> endpoints, std::chrono::milliseconds patience) {
+    return ApiClient::create({.endpoints = std::move(endpoints), .patience = patience})->delete_group("acme");
+  };
+  EXPECT_EQ(delete_at({behind.url(), behind.url()}, 60s).status(), absl::UnauthenticatedError("who?"));
+  EXPECT_THAT(behind.keys(), SizeIs(2));
+  EXPECT_EQ(delete_at({behind.url(), well.url()}, 60s).value(), 7);
+  EXPECT_EQ(delete_at({unsure.url(), behind.url()}, 500ms).status(),
+            absl::UnavailableError("it may be saved"));
+}
+
 TEST(ApiClient, DoesNotTakeAStrangersAnswerForSuccess) {
   FakeReplica stranger({.body = "<html>"});
   EXPECT_FALSE(ApiClient::create({.endpoints = {stranger.url()}})->delete_group("acme").ok());

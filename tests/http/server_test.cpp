@@ -170,11 +170,11 @@ TEST_F(HttpServer, RefusesPlainHttpBeyondLoopback) {
   EXPECT_THAT(Server::start(options, router).status().ToString(), HasSubstr("TLS certificate"));
 }
 
-void make_certificate(const std::string& stem, const std::string& address) {
+void make_certificate(const std::string& stem, const std::string& address, const char* kind = "ed25519") {
   const std::string command = fmt::format(
-      "openssl req -x509 -newkey ed25519 -nodes -subj /CN=test -addext subjectAltName=IP:{1} -keyout {0}.key "
+      "openssl req -x509 -newkey {2} -nodes -subj /CN=test -addext subjectAltName=IP:{1} -keyout {0}.key "
       "-out {0}.pem 2>/dev/null",
-      stem, address);
+      stem, address, kind);
   ASSERT_EQ(std::system(command.c_str()), 0);
 }
 
@@ -193,7 +193,18 @@ TEST_F(HttpServer, ChecksCertificatesAndFollowsARenewal) {
   EXPECT_FALSE(send(put("pen"), {dir / "old.pem"}).ok());
 
   make_certificate(dir / "served", "127.0.0.2");
-  EXPECT_FALSE(send(put("pen"), {dir / "served.pem"}).ok());
+  EXPECT_THAT(send(put("pen"), {dir / "served.pem"}).status().ToString(), HasSubstr("IP address mismatch"));
+}
+
+TEST_F(HttpServer, KeepsItsCertificateWhileOnlyTheKeyIsNew) {
+  const ScratchDir dir;
+  make_certificate(dir / "served", "127.0.0.1");
+  options.tls_certificate_file = dir / "served.pem";
+  options.tls_key_file = dir / "served.key";
+  start();
+  make_certificate(dir / "next", "127.0.0.1", "rsa:2048");
+  std::filesystem::rename(dir / "next.key", dir / "served.key");
+  EXPECT_TRUE(send(put("pen"), {dir / "served.pem"}).ok());
 }
 
 }  // namespace
