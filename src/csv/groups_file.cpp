@@ -34,14 +34,6 @@ std::string plain_number(const std::string& cell) {
   return std::regex_match(text, exponent) ? fmt::format("{:.3f}", std::stod(text)) : text;
 }
 
-absl::StatusOr<Rate> parse_cap(const std::string& cell) {
-  constexpr std::size_t kLongest = 64;  // std::regex recurses on each character.
-  auto rate = parse_rate(cell);
-  if (rate.ok() || cell.size() > kLongest) return rate;
-  const auto respelt = parse_rate(plain_number(cell));
-  return respelt.ok() ? respelt : rate;
-}
-
 absl::StatusOr<bool> parse_shadow(const std::string& cell) {
   bool shadow = false;
   if (cell.empty() || absl::SimpleAtob(cell, &shadow)) return shadow;
@@ -61,6 +53,7 @@ absl::StatusOr<GroupDefinition> parse_group(const Row& row) {
   };
   if (const auto refusal = check_name(group.name))
     return absl::InvalidArgumentError("name: " + refusal->message);
+  const auto parse_cap = [&row](const std::string& cell) { return parse_rate_cell(cell, row.separator); };
   read(kMode, group.limits.mode, parse_mode);
   read(kIngressCap, group.limits.caps[0], parse_cap);
   read(kEgressCap, group.limits.caps[1], parse_cap);
@@ -96,6 +89,23 @@ void find_overlaps(GroupsFile& file) {
 }
 
 }  // namespace
+
+absl::StatusOr<Rate> parse_rate_cell(const std::string& cell, char separator) {
+  constexpr std::size_t kLongest = 64;  // std::regex recurses on each character.
+  static const std::regex one_point(R"([1-9]\d{0,2}\.\d{3} ?[a-zA-Z/]*)");
+  auto rate = parse_rate(cell);
+  if (cell.size() > kLongest) return rate;
+  if (!rate.ok()) {
+    const auto respelt = parse_rate(plain_number(cell));
+    return respelt.ok() ? respelt : rate;
+  }
+  // Semicolons come from where a point separates thousands. A cell that is as we export it was left alone.
+  if (separator == ';' && std::regex_match(cell, one_point) && cell != to_string(*rate)) {
+    return absl::InvalidArgumentError(fmt::format(
+        "{} is ambiguous: its point can separate thousands. Write it without one", excerpt(cell)));
+  }
+  return rate;
+}
 
 absl::StatusOr<std::vector<Prefix>> parse_members(const std::string& text) {
   std::vector<Prefix> members;

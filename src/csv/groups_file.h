@@ -37,4 +37,7 @@ using GroupReader = std::function<void(std::size_t line, GroupDefinition group)>
 // Adds a row to what write_groups() wrote.
 void append_group(std::string& text, const GroupDefinition& group);
 
+// A rate as a spreadsheet may write it, in a table with that separator.
+[[nodiscard]] absl::StatusOr<Rate> parse_rate_cell(const std::string& cell, char separator);
+
 }  // namespace tidegate::csv

@@ -156,7 +156,7 @@ class RowArranger {
           fmt::format("{} cells under a header of {}; put quotes round a cell that holds '{}'", cells.size(),
                       header_.names.size(), header_.separator));
     }
-    Row row{.line = line};
+    Row row{.line = line, .separator = header_.separator};
     for (const std::size_t position : positions_) {
       row.cells.push_back(position < cells.size() ? std::move(cells[position]) : "");
     }

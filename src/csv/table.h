@@ -30,6 +30,7 @@ struct Column {
 struct Row {
   std::size_t line = 0;            // Where it starts.
   std::vector<std::string> cells;  // Trimmed, in the order of the columns asked for. Empty if absent.
+  char separator = ',';
 };
 
 // An error from it becomes a problem of the row's line.

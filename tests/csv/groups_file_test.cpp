@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include "base/units.h"
+
 #include <array>
 #include <random>
 
@@ -59,6 +61,15 @@ TEST(GroupsFile, ReadsNumbersOnlyWhereTheyAreUnambiguous) {
   }
   for (const char* cap : {"1,500 Mbps", "1,500.000,000", "9E+99", "1.5E+00"}) {
     EXPECT_THAT(problems_in(row(cap)), ElementsAre(StartsWith("line 2: egress_cap:"))) << cap;
+  }
+}
+
+TEST(GroupsFile, APointMayMeanThousandsAmongSemicolons) {
+  EXPECT_THAT(problems_in("name;mode;ingress_cap;egress_cap;members\na;strict;10Mbps;2.500 Gbps;\n"),
+              ElementsAre(StartsWith("line 2: egress_cap: '2.500 Gbps' is ambiguous")));
+  EXPECT_EQ(parse_rate_cell("2.500 Gbps", ',').value(), Rate{2'500'000'000});
+  for (const Rate rate : {Rate{1'234'000'000}, Rate{2'500'000'000}}) {
+    EXPECT_EQ(parse_rate_cell(tidegate::to_string(rate), ';').value(), rate);
   }
 }
 
