@@ -108,6 +108,8 @@ std::vector<std::string> problems_of(const Overview& overview, const Json& alloc
                [](const Json& node) { return node["healthy"] == false; });
   }
   name_those(servers, "without a lease", [](const Json& node) { return node["lease"] != "leased"; });
+  name_those(servers, "leased but not ready",
+             [](const Json& node) { return node["lease"] == "leased" && node["ready"] == false; });
   return problems;
 }
 

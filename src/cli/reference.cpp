@@ -1,10 +1,11 @@
 #include "cli/reference.h"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <CLI/CLI.hpp>
 
 #include "absl/strings/str_replace.h"
+#include "base/excerpt.h"
 
 namespace tidegate {
 namespace {
@@ -18,11 +19,21 @@ std::vector<const CLI::App*> visible_subcommands(const CLI::App& app) {
   return app.get_subcommands([](const CLI::App* command) { return !command->get_group().empty(); });
 }
 
+// With their other names.
+std::vector<std::string> subcommand_names(const CLI::App& app) {
+  std::vector<std::string> names;
+  for (const CLI::App* child : visible_subcommands(app)) {
+    names.push_back(child->get_name());
+    names.insert(names.end(), child->get_aliases().begin(), child->get_aliases().end());
+  }
+  return names;
+}
+
 // Each command comes before its subcommands.
 void list_commands(const Command& command, std::vector<Command>& commands) {
   commands.push_back(command);
-  for (const CLI::App* child : visible_subcommands(*command.app)) {
-    list_commands({command.words + " " + child->get_name(), child}, commands);
+  for (const std::string& name : subcommand_names(*command.app)) {
+    list_commands({command.words + " " + name, command.app->get_subcommand(name)}, commands);
   }
 }
 
@@ -36,7 +47,7 @@ void print_completion(const CLI::App& app) {
   fmt::print("_tidegate() {{\n  local -A next=(\n");
   for (const Command& command : all_commands(app)) {
     std::string choices;
-    for (const CLI::App* child : visible_subcommands(*command.app)) choices += child->get_name() + " ";
+    for (const std::string& name : subcommand_names(*command.app)) choices += name + " ";
     for (const CLI::Option* option : command.app->get_options()) {
       for (const std::string& name : option->get_lnames()) choices += "--" + name + " ";
     }
@@ -86,9 +97,22 @@ void print_manual(const CLI::App& app) {
       ".TP\n/var/lib/tidegate\nEach node's data.\n.TP\n/usr/share/doc/tidegate\nThe full documentation.\n");
 }
 
+// CLI11 says only that a subcommand is required, even when it was given a misspelt one.
+std::string describe_failure(const CLI::App* app, const CLI::Error& error) {
+  const CLI::App* reached = app;
+  while (!reached->get_subcommands().empty()) reached = reached->get_subcommands().front();
+  const std::vector<std::string> names = subcommand_names(*reached);
+  if (names.empty()) return CLI::FailureMessage::simple(app, error);
+  const std::vector<std::string> rest = app->remaining(/*recurse=*/true);
+  return fmt::format("tidegate: {}use one of {}\n",
+                     rest.empty() ? "" : fmt::format("there is no command {}; ", excerpt(rest.front())),
+                     fmt::join(names, ", "));
+}
+
 }  // namespace
 
 void add_reference_commands(CLI::App& app) {
+  app.failure_message(describe_failure);
   app.add_subcommand("completion", "Print the completion script for bash")->callback([&app] {
     print_completion(app);
   });

@@ -6,7 +6,8 @@ class App;
 
 namespace tidegate {
 
-// Adds `completion` and `manual`. Both describe whatever commands `app` has, so neither can fall behind it.
+// Adds `completion`, `manual` and the message for an unknown command. They describe whatever commands `app`
+// has, so none can fall behind it.
 void add_reference_commands(CLI::App& app);
 
 }  // namespace tidegate

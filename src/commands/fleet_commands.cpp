@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 
 #include <CLI/CLI.hpp>
+#include <functional>
 #include <nlohmann/json.hpp>
 #include <thread>
 
@@ -53,7 +54,7 @@ class FleetChange {
 
   void add(NodeId id) {
     step(id, {.method = "PUT", .body = to_text({{"address", arguments_.address}})}, kActive);
-    if (id.role == Role::kServer) check_heard(id);
+    if (id.role == Role::kServer) await_ready(id);
   }
 
   void remove(NodeId id) {
@@ -92,29 +93,48 @@ class FleetChange {
   }
 
   // A server becomes active on the others' word, whether or not it runs.
-  void check_heard(NodeId id) {
-    const Json entry = entry_of(get_json(client_, "/v1/status"), id);
-    if (entry.is_null() || !entry.at("last_heard_ms").is_null()) return;
-    fmt::print(stderr,
-               "tidegate: {0} has not been heard from, and counts as dead. Start it, or take it out with "
-               "`tidegate fleet remove {0} --powered-off`.\n",
-               to_string(id));
+  void await_ready(NodeId id) {
+    Json entry;
+    watch_status([&](const Json& status) {
+      entry = entry_of(status, id);
+      return entry.is_object() && (entry.at("ready") == true || entry.at("last_heard_ms").is_null());
+    });
+    if (entry.is_object() && entry.at("ready") == true) {
+      if (!arguments_.target->json) print(fmt::format("{} is ready for traffic.\n", to_string(id)));
+      return;
+    }
+    if (entry.is_object() && entry.at("last_heard_ms").is_null()) {
+      fmt::print(stderr,
+                 "tidegate: {0} has not been heard from, and counts as dead. Start it, or take it out with "
+                 "`tidegate fleet remove {0} --powered-off`.\n",
+                 to_string(id));
+    } else {
+      fmt::print(stderr, "tidegate: {} is not ready for traffic yet. {}\n", to_string(id),
+                 advice(id, kActive));
+    }
     still_pending();
   }
 
   // Returns the node's state once it is `goal`, or when the time is up.
   std::string follow(NodeId id, std::uint64_t version, std::string_view goal) {
-    const auto deadline = std::chrono::steady_clock::now() + from_seconds(arguments_.wait_s);
     std::string state = "unknown";
+    watch_status([&](const Json& status) {
+      if (status.at("version") < version) return false;
+      const Json entry = entry_of(status, id);
+      const std::string seen = entry.is_null() ? std::string(kRemoved) : cell(entry.at("state"));
+      if (seen != state && !arguments_.target->json) print(fmt::format("{} is {}.\n", to_string(id), seen));
+      state = seen;
+      return state == goal;
+    });
+    return state;
+  }
+
+  // Until `enough` says so, or the time is up.
+  void watch_status(const std::function<bool(const Json&)>& enough) {
+    const auto deadline = std::chrono::steady_clock::now() + from_seconds(arguments_.wait_s);
     for (;; std::this_thread::sleep_for(50ms)) {
       const Json status = Json::parse(client_.get("/v1/status").value_or(""), nullptr, false);
-      if (status.is_object() && status.at("version") >= version) {
-        const Json entry = entry_of(status, id);
-        const std::string seen = entry.is_null() ? std::string(kRemoved) : cell(entry.at("state"));
-        if (seen != state && !arguments_.target->json) print(fmt::format("{} is {}.\n", to_string(id), seen));
-        state = seen;
-      }
-      if (state == goal || std::chrono::steady_clock::now() >= deadline) return state;
+      if ((status.is_object() && enough(status)) || std::chrono::steady_clock::now() >= deadline) return;
       client_.prefer_next();  // A replica that has been removed hears no more news.
     }
   }

@@ -73,6 +73,13 @@ TEST_F(Commands, ArgumentsOutrankTheEnvironment) {
   refuse("tidegate group set acme --cap 10Mbps --if-version 0", 1);
 }
 
+TEST_F(Commands, AMisspeltCommandIsNamed) {
+  EXPECT_THAT(refuse("tidegate stats", 2), AllOf(HasSubstr("no command 'stats'"), HasSubstr("status")));
+  EXPECT_THAT(refuse("tidegate group lst --json", 2),
+              AllOf(HasSubstr("no command 'lst'"), HasSubstr("list")));
+  EXPECT_THAT(refuse("tidegate fleet", 2), HasSubstr("add, remove, drain, replace"));
+}
+
 TEST_F(Commands, NameTheStragglerAndOutliveTheLeader) {
   fault("kill", "leader");
   fault("pause", "s1");
@@ -135,7 +142,7 @@ TEST_F(Commands, ChangeTheRoster) {
   EXPECT_THAT(refuse("tidegate fleet remove s2 --powered-off", 1), HasSubstr("s2 is running"));
   EXPECT_THAT(succeed("tidegate fleet drain s2"), HasSubstr("s2 is removed"));
   EXPECT_EQ(call("GET", "/v1/status").json["servers"].size(), 2);
-  EXPECT_THAT(succeed("tidegate fleet add s2 " + address), HasSubstr("s2 is active"));
+  EXPECT_THAT(succeed("tidegate fleet add s2 " + address), HasSubstr("s2 is ready for traffic"));
   EXPECT_TRUE(eventually([&] { return call("GET", "/v1/status").json["healthy"] == true; }));
 
   fault("kill", "s1");
