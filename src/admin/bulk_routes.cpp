@@ -177,8 +177,11 @@ void add_bulk_routes(http::Router& router, const NodeLink& link) {
             kMaxBulkBodyBytes});
   add_slow({"GET", "/v1/export", kRead, handler(link, export_groups)});
   add_slow({"GET", "/v1/backup", kRead, handler(link, back_up)});
-  router.add({"GET", "/v1/import", kRead,
-              [loader](const Request&, const Reply& reply) { reply(json_response(loader->progress())); }});
+  const Action progress = [loader](const NodeLink&, const Request&, const Reply& reply) {
+    reply(json_response(loader->progress()));
+    return absl::OkStatus();
+  };
+  router.add({"GET", "/v1/import", kRead, handler(link, progress)});
 }
 
 }  // namespace tidegate::admin

@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 #include <sodium.h>
 
-#include <algorithm>
 #include <array>
 #include <nlohmann/json.hpp>
 #include <vector>
@@ -31,23 +30,13 @@ std::string fingerprint(const std::string& key, const http::Request& request) {
   return fmt::format("{:02x}", fmt::join(digest, ""));
 }
 
-absl::Status check_parameters(const http::Request& request, const std::vector<std::string_view>& known) {
-  for (const auto& [name, value] : request.query) {
-    if (std::ranges::count(known, name) > 0) continue;
-    return absl::InvalidArgumentError(fmt::format("{}: no such parameter; this call takes {}{}",
-                                                  excerpt(name), known.empty() ? "none" : "",
-                                                  fmt::join(known, ", ")));
-  }
-  return absl::OkStatus();
-}
-
 }  // namespace
 
 http::Handler handler(const NodeLink& link, Action action,
                       std::initializer_list<std::string_view> parameters) {
   return [link, action = std::move(action), known = std::vector(parameters)](const http::Request& request,
                                                                              const http::Reply& reply) {
-    absl::Status status = check_parameters(request, known);
+    absl::Status status = http::check_parameters(request, known);
     if (status.ok()) status = action(link, request, reply);
     if (!status.ok()) reply(http::error_response(status));
   };

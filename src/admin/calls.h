@@ -18,7 +18,7 @@ namespace tidegate::admin {
 // Either answers through the Reply, now or later, or returns the error to answer with.
 using Action = std::function<absl::Status(const NodeLink&, const http::Request&, const http::Reply&)>;
 
-// Refuses any query parameter but `parameters`, so that a misspelt `dry_run` cannot pass for an absent one.
+// Refuses any query parameter but `parameters`.
 [[nodiscard]] http::Handler handler(const NodeLink& link, Action action,
                                     std::initializer_list<std::string_view> parameters = {});
 

@@ -51,10 +51,12 @@ class RunningService final : public AdminService {
     admin::add_bulk_routes(router, link_);
     admin::add_fleet_routes(router, link_);
     admin::add_status_routes(router, link_);
-    router.add(
-        {"GET", "/v1/tokens", http::Access::kRead, [this](const http::Request&, const http::Reply& reply) {
-           reply(admin::json_response(describe_tokens(tokens_)));
-         }});
+    const admin::Action tokens = [this](const admin::NodeLink&, const http::Request&,
+                                        const http::Reply& reply) {
+      reply(admin::json_response(describe_tokens(tokens_)));
+      return absl::OkStatus();
+    };
+    router.add({"GET", "/v1/tokens", http::Access::kRead, admin::handler(link_, tokens)});
     router.add({"GET", "/v1/openapi.json", http::Access::kPublic,
                 [](const http::Request&, const http::Reply& reply) { reply({.body = kOpenApi}); }});
   }

@@ -15,7 +15,6 @@ namespace {
 
 constexpr int kTriesAgainstOtherWriters = 5;
 constexpr std::size_t kMembersShown = 50;
-constexpr std::string_view kShadowNote = "SHADOW: caps are not enforced";
 
 // A command that changes one group. Its fields are filled in when it is parsed.
 struct Write {

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <memory>
 #include <string>
+#include <string_view>
 
 #include "client/api_client.h"
 #include "client/group_json.h"
@@ -10,6 +11,8 @@
 
 // What the commands print, and the files that they read.
 namespace tidegate::commands {
+
+inline constexpr std::string_view kShadowNote = "SHADOW: caps are not enforced";
 
 struct WaitOptions {
   bool wait = false;

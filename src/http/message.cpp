@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <array>
 #include <nlohmann/json.hpp>
 
@@ -9,6 +10,7 @@
 #include "absl/strings/escaping.h"
 #include "absl/strings/str_replace.h"
 #include "absl/strings/str_split.h"
+#include "base/excerpt.h"
 
 namespace tidegate::http {
 namespace {
@@ -47,6 +49,16 @@ const ErrorKind& kind_of(const absl::Status& error) {
 std::optional<std::string> find(const Fields& fields, std::string_view name) {
   const auto found = fields.find(name);
   return found == fields.end() ? std::nullopt : std::optional(found->second);
+}
+
+absl::Status check_parameters(const Request& request, std::span<const std::string_view> known) {
+  for (const auto& [name, value] : request.query) {
+    if (std::ranges::count(known, name) > 0) continue;
+    return absl::InvalidArgumentError(fmt::format("this call has no parameter {}; it takes {}{}",
+                                                  excerpt(name), known.empty() ? "none" : "",
+                                                  fmt::join(known, ", ")));
+  }
+  return absl::OkStatus();
 }
 
 Response error_response(const absl::Status& error) { return error_response(kind_of(error).status, error); }

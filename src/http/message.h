@@ -3,6 +3,7 @@
 #include <functional>
 #include <map>
 #include <optional>
+#include <span>
 #include <string>
 #include <string_view>
 
@@ -37,6 +38,9 @@ struct Response {
 };
 
 [[nodiscard]] std::optional<std::string> find(const Fields& fields, std::string_view name);
+
+// Refuses any query parameter but the `known`, so that a misspelt one cannot pass for an absent one.
+[[nodiscard]] absl::Status check_parameters(const Request& request, std::span<const std::string_view> known);
 
 // {"error": {"code": "invalid_argument", "message": "..."}}, under the HTTP status that suits `error`.
 [[nodiscard]] Response error_response(const absl::Status& error);

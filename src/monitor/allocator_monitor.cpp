@@ -116,14 +116,12 @@ class AllocatorMonitor final : public Monitor {
   // Runs on the worker. It either returns an error or sees to the reply.
   using Call = absl::Status (AllocatorMonitor::*)(Instant, const http::Request&, const http::Reply&);
 
-  void add_route(http::Router& router, const char* pattern, Call call, std::set<std::string> parameters) {
+  void add_route(http::Router& router, const char* pattern, Call call,
+                 std::vector<std::string_view> parameters) {
     auto handle = [this, call, parameters = std::move(parameters)](const http::Request& request,
                                                                    const http::Reply& reply) {
-      // A misspelt parameter would silently give another period's figures.
-      for (const auto& [name, value] : request.query) {
-        if (parameters.contains(name)) continue;
-        return reply(http::error_response(
-            absl::InvalidArgumentError(fmt::format("this call has no parameter {}", excerpt(name)))));
+      if (const absl::Status known = http::check_parameters(request, parameters); !known.ok()) {
+        return reply(http::error_response(known));
       }
       const bool taken = worker_.offer([this, call, request, reply](Instant now) {
         if (const absl::Status status = (this->*call)(now, request, reply); !status.ok()) {
@@ -200,9 +198,18 @@ class AllocatorMonitor final : public Monitor {
         return reply(http::error_response(status));
       keeper_.core()->usage(
           later, subject, span,
-          reply_with<telemetry::UsagePage>(reply, subject.name ? group_usage_json : usage_list_json));
+          reply_with<telemetry::UsagePage>(
+              reply, std::bind_front(subject.name ? group_usage_json : usage_list_json, groups_in_shadow())));
     });
     return absl::OkStatus();
+  }
+
+  [[nodiscard]] Serials groups_in_shadow() const {
+    Serials serials;
+    for (std::size_t slot = 0; slot < named_.extent(); ++slot) {
+      if (named_[slot] && named_[slot]->limits.shadow) serials.insert(named_[slot]->limits.serial);
+    }
+    return serials;
   }
 
   Instant turn(Instant now) {

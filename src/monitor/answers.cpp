@@ -127,8 +127,10 @@ Json period_json(const std::vector<telemetry::IntervalState>& intervals) {
           {"open", !intervals.empty() && intervals.back().open}};
 }
 
-Json totals_json(const telemetry::GroupUsage& usage) {
-  Json json = {{"group", usage.group.name}, {"serial", usage.group.serial}};
+Json totals_json(const telemetry::GroupUsage& usage, const Serials& in_shadow) {
+  Json json = {{"group", usage.group.name},
+               {"serial", usage.group.serial},
+               {"shadow", in_shadow.contains(usage.group.serial)}};
   for (std::size_t direction = 0; direction < 2; ++direction) {
     const telemetry::DirectionUsage& totals = usage.directions[direction];
     json[kDirectionNames[direction]] = {
@@ -184,9 +186,9 @@ std::string explanation_json(const ExplainedGroup& group, const telemetry::Expla
   return to_text(json);
 }
 
-std::string group_usage_json(const telemetry::UsagePage& page) {
+std::string group_usage_json(const Serials& in_shadow, const telemetry::UsagePage& page) {
   const telemetry::GroupUsage& usage = page.report.groups.front();
-  Json json = totals_json(usage);
+  Json json = totals_json(usage, in_shadow);
   json["serials"] = page.namesakes;
   json.update(period_json(page.report.intervals));
   Json& rows = json["intervals"] = Json::array();
@@ -206,11 +208,12 @@ std::string group_usage_json(const telemetry::UsagePage& page) {
   return to_text(json);
 }
 
-std::string usage_list_json(const telemetry::UsagePage& page) {
+std::string usage_list_json(const Serials& in_shadow, const telemetry::UsagePage& page) {
   Json json = period_json(page.report.intervals);
   json["next_after"] = page.next_after ? Json(*page.next_after) : Json();
   Json& groups = json["groups"] = Json::array();
-  for (const telemetry::GroupUsage& usage : page.report.groups) groups.push_back(totals_json(usage));
+  for (const telemetry::GroupUsage& usage : page.report.groups)
+    groups.push_back(totals_json(usage, in_shadow));
   return to_text(json);
 }
 

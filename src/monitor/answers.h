@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <set>
 #include <string>
 
 #include "base/group.h"
@@ -19,9 +20,11 @@ struct ExplainedGroup {
 [[nodiscard]] std::string explanation_json(const ExplainedGroup& group,
                                            const telemetry::Explanation& explanation);
 
+using Serials = std::set<telemetry::Serial>;
+
 // `page` must hold one group.
-[[nodiscard]] std::string group_usage_json(const telemetry::UsagePage& page);
-[[nodiscard]] std::string usage_list_json(const telemetry::UsagePage& page);
+[[nodiscard]] std::string group_usage_json(const Serials& in_shadow, const telemetry::UsagePage& page);
+[[nodiscard]] std::string usage_list_json(const Serials& in_shadow, const telemetry::UsagePage& page);
 
 [[nodiscard]] std::string overview_json(const FleetStatus& fleet, std::size_t groups,
                                         const telemetry::Busiest& busiest);

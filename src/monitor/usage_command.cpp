@@ -53,6 +53,7 @@ void print_totals(const Json& groups) {
       rows.back().push_back(bytes(group.at(direction).at("bytes")));
       rows.back().push_back(rate(group.at(direction).at("p95_bps")));
     }
+    if (group.value("shadow", false)) rows.back().emplace_back(commands::kShadowNote);
   }
   say("\n{}", align_columns(rows));
 }

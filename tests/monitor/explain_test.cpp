@@ -102,7 +102,9 @@ TEST_F(Explain, ShadowModeForwardsAllAndPredictsTheDropsWithinTwoPercent) {
   };
   const double predicted = loss_under(true);
   EXPECT_THAT(run({"explain", "acme"}), AllOf(HasSubstr("SHADOW"), HasSubstr("would have dropped")));
+  EXPECT_THAT(run({"usage"}), HasSubstr("SHADOW"));
   const double enforced = loss_under(false);
+  EXPECT_EQ(get("/v1/usage/acme")["shadow"], false);
   EXPECT_NEAR(predicted, enforced, 0.02 * enforced);
   RecordProperty("predicted", std::to_string(predicted));
   RecordProperty("enforced", std::to_string(enforced));
