@@ -62,6 +62,9 @@ void add_common(Exposition& out, NodeId self, std::uint64_t version, const NodeC
       .add(counters.control_bytes_sent);
   out.counter("control_refused_messages_total", "Control messages that were malformed or not authenticated.")
       .add(counters.control_messages_refused);
+  out.counter("control_shed_messages_total",
+              "Control messages lost in this node, to overload or a missing route.")
+      .add(counters.control_messages_shed);
   out.counter("telemetry_storage_errors_total", "Failed reads and writes of the telemetry file.")
       .add(health.storage_errors);
   if (health.ahead_of_wall_clock) {
