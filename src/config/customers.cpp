@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <span>
 #include <utility>
 
 #include "config/draft.h"
@@ -19,7 +20,36 @@ constexpr std::int64_t kStageLifetimeMs = 120'000;  // Since its last step.
 constexpr std::size_t kMembersPerCarry = 4'000;
 constexpr std::size_t kGroupsPerCarry = 1'000;
 
+// An import is recorded group by group only as far as that keeps its last step brief.
+constexpr std::size_t kMostGroupsNoted = 1'000;
+constexpr std::size_t kMostMembersCompared = 40'000;
+
 Refusal out_of_order(const char* cause) { return {.code = absl::StatusCode::kAborted, .message = cause}; }
+
+// A slot of the live groups and of the staged ones.
+struct Difference {
+  const GroupPtr* before;
+  const GroupPtr* after;
+};
+
+void note_import(std::string_view kind, const std::vector<Difference>& differences, Effects& effects) {
+  std::size_t created = 0;
+  std::size_t deleted = 0;
+  std::size_t members = 0;
+  for (const auto& [before, after] : differences) {
+    created += *before ? 0 : 1;
+    deleted += *after ? 0 : 1;
+    members += (*before ? (*before)->member_count : 0) + (*after ? (*after)->member_count : 0);
+  }
+  const bool itemized = differences.size() <= kMostGroupsNoted && members <= kMostMembersCompared;
+  for (const auto& [before, after] : std::span(differences).first(itemized ? differences.size() : 0)) {
+    const Revision revision(*before, *after);
+    effects.notes.push_back({revision.either().name, summarize(revision)});
+  }
+  effects.notes.push_back({.summary = fmt::format("{}: {} groups created, {} changed, {} deleted", kind,
+                                                  created, differences.size() - created - deleted, deleted),
+                           .any_group = !itemized});
+}
 
 }  // namespace
 
@@ -160,19 +190,15 @@ std::optional<Refusal> Customers::commit(Effects& effects) {
     return out_of_order("the other groups have not all been carried over");
   }
   const Catalog& next = stage_->catalog;
-  std::size_t created = 0;
-  std::size_t changed = 0;
-  std::size_t deleted = 0;
+  std::vector<Difference> differences;
   for (GroupId id = 1; id < std::max(live_.slots().extent(), next.slots().extent()); ++id) {
     const GroupPtr& before = live_.find(id);
     const GroupPtr& after = next.find(id);
     if (before == after || (before && after && before->version == after->version)) continue;
-    ++(!before ? created : (after ? changed : deleted));
+    differences.push_back({&before, &after});
     note_limits(before, after, effects.update);
   }
-  effects.notes.push_back(
-      {"", fmt::format("{}: {} groups created, {} changed, {} deleted",
-                       stage_->replace ? "replaced all groups" : "import", created, changed, deleted)});
+  note_import(stage_->replace ? "replaced all groups" : "import", differences, effects);
   effects.delta.set_stage_end(wire::Delta::COMMIT);
   retired_.push_back(std::exchange(live_, std::move(stage_->catalog)));
   stage_.reset();

@@ -16,6 +16,7 @@ struct Effects {
   struct Note {
     std::string group;
     std::string summary;
+    bool any_group = false;
   };
 
   ConfigVersion version = 0;

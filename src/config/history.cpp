@@ -24,7 +24,8 @@ void History::append(const wire::HistoryEntry& entry) {
     labels_.emplace_back();
   }
   if (!entry.key().empty()) positions_[hash_key(entry.key())] = place;
-  labels_[place] = {entry.record().version(), hash_group(entry.record().group())};
+  labels_[place] = {entry.record().version(),
+                    entry.record().any_group() ? 0 : hash_group(entry.record().group())};
   entries_.ring.set(place, std::make_shared<const std::string>(entry.SerializeAsString()));
   ++entries_.count;
 }
@@ -43,9 +44,11 @@ std::vector<wire::ChangeRecord> History::query(const HistoryQuery& query) const 
     if (label.version == 0 || (query.before != 0 && label.version >= query.before)) continue;
     if (records.size() >= query.limit && (records.empty() || label.version != records.back().version()))
       break;
-    if (!query.group.empty() && label.group_hash != group_hash) continue;
+    if (!query.group.empty() && label.group_hash != group_hash && label.group_hash != 0) continue;
     wire::HistoryEntry entry = entry_at(position);
-    if (query.group.empty() || entry.record().group() == query.group) records.push_back(entry.record());
+    if (query.group.empty() || entry.record().any_group() || entry.record().group() == query.group) {
+      records.push_back(entry.record());
+    }
   }
   return records;
 }

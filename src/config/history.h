@@ -16,7 +16,7 @@
 namespace tidegate {
 
 struct HistoryQuery {
-  std::string group;         // Empty for all.
+  std::string group;         // Empty for all. Else its own, and the imports that may have changed it.
   ConfigVersion before = 0;  // Unless zero, only older changes.
   std::size_t limit = 100;   // Passed only to finish the last version.
 };
@@ -46,8 +46,8 @@ class History {
  private:
   // What searches need of an entry, so that they do not touch the others.
   struct Label {
-    ConfigVersion version = 0;  // Zero if it has no record.
-    std::size_t group_hash = 0;
+    ConfigVersion version = 0;   // Zero if it has no record.
+    std::size_t group_hash = 0;  // Zero if it may concern any group.
   };
 
   [[nodiscard]] wire::HistoryEntry entry_at(std::size_t position) const;

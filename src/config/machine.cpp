@@ -75,6 +75,7 @@ void remember(const wire::Command& command, Effects& effects, History& history) 
     record.set_actor(command.actor());
     record.set_group(std::move(note.group));
     record.set_summary(std::move(note.summary));
+    record.set_any_group(note.any_group);
   }
   if (uses_key(command)) {
     entry.set_key(command.idempotency_key());

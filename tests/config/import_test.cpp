@@ -42,6 +42,18 @@ TEST_F(Importing, ShowsNothingBeforeOneSmallLastChange) {
   EXPECT_EQ(machine->history({})[0].summary(), "import: 0 groups created, 1500 changed, 0 deleted");
 }
 
+TEST_F(Importing, ShowsInTheRecordOfEachGroupThatItMayHaveChanged) {
+  std::vector<ImportRow> rows = many_rows(3000, 2, kFirst);
+  ASSERT_TRUE(finish({rows, ImportMode::kMerge, {}}, *machine).ok());
+  rows[5].spec.set_shadow(true);
+  ASSERT_TRUE(finish({rows, ImportMode::kReplace, {}}, *machine).ok());
+
+  const auto says = [](const char* text) { return testing::Property(&wire::ChangeRecord::summary, text); };
+  const auto first = says("import: 3000 groups created, 0 changed, 0 deleted");
+  EXPECT_THAT(machine->history({.group = "g5"}), testing::ElementsAre(says("shadow on"), first));
+  EXPECT_THAT(machine->history({.group = "g6"}), testing::ElementsAre(first));
+}
+
 TEST_F(Importing, AConflictingChangeWinsAndFailsTheImport) {
   Import import(many_rows(1000, 2, kFirst), ImportMode::kMerge, {});
   stage(import);
