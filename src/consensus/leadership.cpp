@@ -280,12 +280,14 @@ void Leadership::hand_over(Instant now) {
 }
 
 bool Leadership::watch_placement(Instant now, bool well_placed) {
+  if (well_placed) well_placed_at_ = now;
   int able = 0;
   bool outdone = false;
   for (const auto& [replica, follower] : followers_) {
     if (!contains(members_.voters(), replica) || now >= follower.heard_at + kOldNewsAfter) continue;
     able += follower.can_lead || follower.well_placed ? 1 : 0;
-    outdone |= follower.well_placed && !well_placed;
+    // What a follower said while the leader was well placed too shows no difference between them.
+    outdone |= follower.well_placed && follower.heard_at > well_placed_at_ && !well_placed;
   }
   make_way_at_ = outdone ? std::min(make_way_at_, now + kOutdoneFor) : kNever;
   if (now < make_way_at_) return false;

@@ -111,6 +111,7 @@ class Leadership {
   Instant steer_at_;
   bool draining_ = false;  // No commands are appended, because the member list is about to change.
   Instant handing_over_until_ = kLongAgo;
+  Instant well_placed_at_ = kLongAgo;
   Instant make_way_at_ = kNever;
   Instant urge_at_ = kLongAgo;
   Instant deadline_ = kLongAgo;

@@ -300,6 +300,16 @@ TEST_F(ReplicaTest, AnIllPlacedLeaderMakesWayButSeldom) {
   EXPECT_LE(world.replica(first).status().leader_changes - before, 2);
 }
 
+TEST_F(ReplicaTest, ALeaderDoesNotMakeWayOnOldNewsOfAFollower) {
+  World& world = begin();
+  for (int i = 0; i < 3; ++i) world.replica(i).set_well_placed(true);
+  world.run_for(2s);
+  world.isolate(a(second));
+  world.run_for(100ms);
+  for (const int replica : {leader, first}) world.replica(replica).set_well_placed(false);
+  EXPECT_FALSE(world.run_until([&] { return world.leader() != leader; }, 2s));
+}
+
 TEST_F(ReplicaTest, AnIllPlacedLeaderStepsDownIfItsHandOverIsLost) {
   World& world = begin();
   world.filter = [](NodeId, NodeId, const Message& message) { return !message.has_timeout_now(); };

@@ -1,7 +1,10 @@
 // Every later version must open the files under tests/fixtures. Add a folder for a new format; never rewrite
 // one.
+#include <fmt/core.h>
+#include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "base/units.h"
 #include "config/machine.h"
 #include "config/members.h"
 #include "consensus/backup.h"
@@ -110,6 +113,37 @@ TEST(Fixtures, ADataDirectoryOfFormat1OpensAndTakesChanges) {
 TEST(Fixtures, ABackupOfFormat1Opens) {
   const std::string backup = contents_of(fixtures() / "backup-v1");
   expect_fixture_groups(read_image(consensus::open_backup(backup).value()).value());
+}
+
+// Release 0.1.0 wrote these as real processes, and its allocator was killed. The README beside them says how.
+void expect_released_groups(const ConfigView& view) {
+  std::vector<std::string> lines;
+  for (const GroupPtr& group : sorted_by_name(view.groups)) {
+    const GroupLimits& limits = group->limits;
+    std::string& line = lines.emplace_back(
+        fmt::format("{} {}{} {} {}", group->name, limits.mode == Mode::kLoose ? "loose" : "strict",
+                    limits.shadow ? " shadow" : "", to_string(limits.cap(Direction::kIngress)),
+                    to_string(limits.cap(Direction::kEgress))));
+    for (const Prefix& member : group->members()) line += " " + to_string(member);
+  }
+  EXPECT_THAT(lines, testing::ElementsAre("acme strict 200Mbps 50Mbps 100.64.0.1 2001:db8:1::/48",
+                                          "bolt loose shadow 400Gbps 400Gbps 100.65.0.0/24 100.64.0.2",
+                                          "cove strict 10Mbps 20Mbps 100.66.0.1"));
+  ASSERT_EQ(view.region.servers.size(), 3);
+  EXPECT_EQ(view.region.servers[2].address, "127.0.0.1:7401");
+}
+
+TEST(Fixtures, TheDataDirectoryOfTheFirstReleaseOpensWholeAndTakesChanges) {
+  const ScratchDir scratch;
+  fs::copy(fixtures() / "release-0.1.0/a0", scratch.path());
+  Solo solo(scratch.path(), std::nullopt);
+  expect_released_groups(solo.machine.view());
+  EXPECT_EQ(solo.execute(put_group(kGroups)), 0);
+}
+
+TEST(Fixtures, TheBackupOfTheFirstReleaseOpens) {
+  const std::string backup = contents_of(fixtures() / "release-0.1.0/backup");
+  expect_released_groups(read_image(consensus::open_backup(backup).value()).value());
 }
 
 // Run with --gtest_also_run_disabled_tests to write the fixtures of this version into the current directory.
