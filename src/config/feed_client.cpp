@@ -13,7 +13,10 @@ constexpr std::size_t kDeltaBudgetBytes = std::size_t{1} << 20U;
 constexpr Duration kDeltaPatience = 30ms;
 constexpr int kMaxDoublings = 3;
 
+// A chunk may be queued behind those of a thousand other servers, and asking again would only lengthen that
+// queue. So it also gets twice as long as the last one took, up to a limit.
 constexpr Duration kChunkPatience = 100ms;
+constexpr Duration kLongestChunkTime = 2s;
 
 // Another replica may have to start a download over, so the first is given a few more chances.
 constexpr int kChunkRetries = 3;
@@ -142,6 +145,7 @@ void FeedClient::on_chunk(Instant now, NodeId from, const wire::TableChunk& chun
 
   download_->tables.load(chunk.delta());
   ++download_->next_index;
+  chunk_time_ = std::clamp<Duration>(now - std::exchange(chunk_asked_at_, kNever), 0s, kLongestChunkTime);
   download_->has_last = chunk.last();
   source_ = resume_from_ = from;
   work(now);
@@ -150,6 +154,7 @@ void FeedClient::on_chunk(Instant now, NodeId from, const wire::TableChunk& chun
 void FeedClient::advanced(Instant now, NodeId source) {
   download_.reset();
   resume_from_.reset();
+  chunk_asked_at_ = kNever;
   unanswered_ = 0;
   absl::erase_if(ahead_, [&](const auto& entry) { return entry.second <= version(); });
   // A peer keeps no requests, so once it has nothing more the next one waits at a replica.
@@ -165,8 +170,10 @@ void FeedClient::ask(Instant now, NodeId source) {
     request.set_version(download_->version);
     request.set_index(download_->next_index);
     request.set_at_least(version() + 1);
-    ask_again_ =
-        now + kChunkPatience * (download_->next_index > 0 ? 1 + std::min(unanswered_, kChunkRetries) : 1);
+    chunk_asked_at_ = std::min(chunk_asked_at_, now);
+    const bool begun = download_->next_index > 0;
+    ask_again_ = now + kChunkPatience +
+                 (begun ? kChunkPatience * std::min(unanswered_, kChunkRetries) + 2 * chunk_time_ : 0s);
   } else {
     envelope.mutable_feed()->mutable_delta_request()->set_after(version());
     const bool behind = !ahead_.empty() || download_;
@@ -189,7 +196,9 @@ NodeId FeedClient::next_source() const {
   std::vector<NodeId> replicas;
   for (const ReplicaEntry& replica : region().replicas) replicas.push_back(replica.id);
   if (replicas.empty()) replicas = seeds_;
-  return replicas.at((self_.index + unanswered_) % replicas.size());
+  const auto last = std::ranges::find(replicas, source_.value_or(self_));
+  const bool failed = unanswered_ > 0 && last != replicas.end();
+  return replicas.at((failed ? last - replicas.begin() + 1 : self_.index + unanswered_) % replicas.size());
 }
 
 }  // namespace tidegate

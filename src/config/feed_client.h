@@ -77,6 +77,8 @@ class FeedClient {
   absl::btree_map<NodeId, ConfigVersion> ahead_;  // Who is known to hold a newer version.
   Instant ask_again_ = kLongAgo;
   int unanswered_ = 0;
+  Instant chunk_asked_at_ = kNever;  // When the chunk that it lacks was first asked for.
+  Duration chunk_time_{};
 
   Instant work_at_ = kNever;
   Instant rest_until_ = kLongAgo;

@@ -101,6 +101,7 @@ class Feed : public testing::Test {
   std::deque<Server> servers;
   RandomChanges random{1};
   std::set<NodeId> cut_off;
+  Duration latency = 1ms;
   bool faulty = false;
   bool pledging = false;
   std::size_t sent = 0;
@@ -119,7 +120,7 @@ class Feed : public testing::Test {
     chunks_sent += message.has_chunk() ? 1 : 0;
     if (cut_off.contains(from) || cut_off.contains(to)) return;
     for (auto copies = faulty ? (random.below(5) + 2) / 3 : 1; copies > 0; --copies) {
-      in_flight_.emplace(now + 1ms * (faulty ? random.below(150) : 1), Letter{from, to, message});
+      in_flight_.emplace(now + (faulty ? 1ms * random.below(150) : latency), Letter{from, to, message});
     }
   }
 
@@ -202,6 +203,15 @@ TEST_F(Feed, ADownloadResumesAtAnotherReplica) {
   run(1500ms);
   expect_all_current();
   EXPECT_LE(chunks_sent, 3 * 8 + 1);
+}
+
+TEST_F(Feed, ChunksThatAreSlowToComeAreNotAskedForAgain) {
+  import(many_rows(1000, 1000, 0x64400000));
+  latency = 300ms;
+  run(20s);
+  expect_all_current();
+  // Twenty chunks each, and the first from each replica twice, before anything is known of the delay.
+  EXPECT_LE(chunks_sent, servers.size() * (20 + 6));
 }
 
 TEST_F(Feed, AServerTooFarBehindKeepsItsTableUntilTheNextIsWhole) {
