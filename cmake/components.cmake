@@ -37,3 +37,12 @@ function(tidegate_test_needs_program name)
     target_compile_definitions(${name}_test PRIVATE TIDEGATE_PROGRAM="$<TARGET_FILE:tidegate>")
   endif()
 endfunction()
+
+# Builds tests/NAME/LIBRARY.c, for tests/support/preloaded_cluster.h.
+function(tidegate_test_preloads name library)
+  if(TARGET ${name}_test)
+    add_library(${library} MODULE ${PROJECT_SOURCE_DIR}/tests/${name}/${library}.c)
+    add_dependencies(${name}_test ${library})
+    target_compile_definitions(${name}_test PRIVATE TIDEGATE_PRELOAD="$<TARGET_FILE:${library}>")
+  endif()
+endfunction()

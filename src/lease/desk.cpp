@@ -23,7 +23,7 @@ void Desk::roster_changed() {
 void Desk::on_heartbeat(Instant now, NodeId from, const wire::Heartbeat& heartbeat) {
   // A server asks for renewal only while its own roster has it active, so a replica that is behind takes its
   // word.
-  const bool behind = version_ < heartbeat.version();
+  const bool behind = version_ < heartbeat.version() && !is_current(now);
   if (!behind && !roster_.contains(from)) return;
   learn(heartbeat.ballot());
   records_.resize(std::max<std::size_t>(records_.size(), from.index + 1));
@@ -101,6 +101,10 @@ void Desk::send_silences(Instant now, NodeId to, wire::RollCallReply& reply) {
     reply.add_silent_servers(server.index);
     reply.add_silent_us(to_wire(silence));
   }
+}
+
+bool Desk::is_current(Instant now) const {
+  return version_ >= bound_.version && now < bound_.as_of + kLeaseLength;
 }
 
 bool Desk::is_near_most_servers(Instant now) const {

@@ -57,6 +57,9 @@ class Desk {
   // The owner that this replica is, or talks with both ways.
   [[nodiscard]] std::optional<NodeId> owner(Instant now) const;
 
+  // The owner has lately shown that this replica lacks no change, whatever version a server claims.
+  [[nodiscard]] bool is_current(Instant now) const;
+
   [[nodiscard]] bool is_near_most_servers(Instant now) const;
 
   [[nodiscard]] ServerRecord record(NodeId server) const {

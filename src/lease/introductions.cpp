@@ -17,6 +17,12 @@ void Introductions::set_version(std::uint64_t version) {
   absl::erase_if(listings_, [&](const auto& entry) { return entry.second.version <= version; });
 }
 
+void Introductions::forget() {
+  if (listings_.empty()) return;
+  listings_.clear();
+  ++changes_;
+}
+
 void Introductions::append_to(std::vector<ReplicaEntry>& nodes) const {
   for (const auto& [server, listing] : listings_) nodes.push_back({server, listing.address});
 }

@@ -18,6 +18,7 @@ class Introductions {
  public:
   void on_heartbeat(NodeId from, const wire::Heartbeat& heartbeat);
   void set_version(std::uint64_t version);
+  void forget();
 
   void append_to(std::vector<ReplicaEntry>& nodes) const;
   [[nodiscard]] std::uint64_t changes() const { return changes_; }

@@ -60,7 +60,7 @@ void LeaseService::receive(Instant now, NodeId from, const wire::LeaseMessage& m
 void LeaseService::dispatch(Instant now, NodeId from, const wire::LeaseMessage& message) {
   if (message.has_heartbeat()) {
     if (from.role != Role::kServer) return;
-    introductions_.on_heartbeat(from, message.heartbeat());
+    desk_.is_current(now) ? introductions_.forget() : introductions_.on_heartbeat(from, message.heartbeat());
     desk_.on_heartbeat(now, from, message.heartbeat());
     return;
   }

@@ -77,16 +77,6 @@ class FileDisk final : public consensus::Disk {
   boost::asio::thread_pool compute_thread_{1};
 };
 
-// The log holds customers' addresses and hashes of tokens, so a new directory is private.
-absl::Status create_private_directory(const fs::path& directory) {
-  std::error_code error;
-  const bool created = fs::create_directories(directory, error);
-  if (created) fs::permissions(directory, fs::perms::owner_all, error);
-  if (error)
-    return absl::FailedPreconditionError("cannot create " + directory.string() + ": " + error.message());
-  return created ? sync_directory(directory / "..") : absl::OkStatus();
-}
-
 absl::StatusOr<Fd> lock_directory(const fs::path& directory) {
   const fs::path path = directory / kLockName;
   Fd lock(::open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, S_IRUSR | S_IWUSR));
@@ -99,7 +89,10 @@ absl::StatusOr<Fd> lock_directory(const fs::path& directory) {
 }  // namespace
 
 absl::StatusOr<OpenedDisk> open_disk(const fs::path& directory, NodeId self, Post post) {
-  TIDEGATE_TRY(create_private_directory(directory));
+  TIDEGATE_TRY(make_private_directory(directory));
+  // Whoever made the directory may not have synced its name. This process need not be able to read the
+  // parent.
+  sync_directory(directory / "..").IgnoreError();
   TIDEGATE_ASSIGN(Fd lock, lock_directory(directory));
   TIDEGATE_ASSIGN(std::unique_ptr<LogFile> log, LogFile::open(directory / kLogName, self));
   TIDEGATE_TRY(sync_directory(directory));

@@ -97,6 +97,12 @@ void Fleet::set_region(const Region& region) {
   region_ = region;
   for (const auto& [id, each] : nodes_) {
     if (each->client) each->client->set_region(region);
+  }
+  set_region_of_replicas(region);
+}
+
+void Fleet::set_region_of_replicas(const Region& region) {
+  for (const auto& [id, each] : nodes_) {
     if (each->service) each->service->set_region(each->now(), region);
     after_event(*each);
   }

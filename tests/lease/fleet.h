@@ -56,6 +56,7 @@ class Fleet {
   void hold_back(NodeId replica);
 
   void set_region(const Region& region);
+  void set_region_of_replicas(const Region& region);
   void set_version(NodeId id, std::uint64_t version);
   void set_greeted(NodeId server, bool greeted);
 

@@ -104,6 +104,22 @@ TEST_F(Lease, AServerThatReliesOnSuchAReplicaMustStillHaveTheOwnersConfiguration
   EXPECT_LT(until_s0_is(Footing::kLeased), kHeartbeatGap);
 }
 
+// As a server left over from an earlier region would, with the same key.
+TEST_F(Lease, AServerThatClaimsANewerRosterGetsNoLeaseFromCurrentReplicas) {
+  const Region region = fleet.region();
+  Region other = region;
+  other.servers.push_back({server_id(4), "elsewhere"});
+  fleet.set_region(other);
+  fleet.start(server_id(4));
+  fleet.set_version(server_id(4), 1000);
+  fleet.set_region_of_replicas(region);
+  fleet.run(3s);
+  EXPECT_EQ(fleet.footing(4), Footing::kStarting);
+  std::vector<ReplicaEntry> introduced;
+  fleet.replica(0).introductions().append_to(introduced);
+  EXPECT_TRUE(introduced.empty());
+}
+
 TEST_F(Lease, AServerOnAPathTooSlowForALastingLeaseStopsAsking) {
   fleet.network.delay = kEchoLife / 2 - kHurriedGap / 2;
   fleet.run(2s);

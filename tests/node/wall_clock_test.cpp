@@ -1,21 +1,9 @@
-#include <cstdlib>
-
-#include "cluster/fixture.h"
+#include "support/preloaded_cluster.h"
 
 namespace tidegate {
 namespace {
 
-class SteppedWallClock : public RunningCluster {
- protected:
-  // NOLINTBEGIN(concurrency-mt-unsafe): no other thread runs yet.
-  void SetUp() override {
-    setenv("LD_PRELOAD", TIDEGATE_STEPPED_CLOCK, 1);
-    setenv("ASAN_OPTIONS", "verify_asan_link_order=0", 0);
-    RunningCluster::SetUp();
-    unsetenv("LD_PRELOAD");
-  }
-  // NOLINTEND(concurrency-mt-unsafe)
-};
+using SteppedWallClock = PreloadedCluster;
 
 TEST_F(SteppedWallClock, LeaksNoCapAndStopsNoChange) {
   expect_flood_is_cut_to_10_mbps(server(0).data, sink);

@@ -1,10 +1,8 @@
 // Disk faults against real processes.
-#include <cstdlib>
-
 #include "absl/strings/str_replace.h"
-#include "cluster/fixture.h"
 #include "cluster/patience.h"
 #include "store/test_disk.h"
+#include "support/preloaded_cluster.h"
 
 namespace tidegate::store {
 namespace {
@@ -12,20 +10,15 @@ namespace {
 namespace fs = std::filesystem;
 using testing::HasSubstr;
 
-class DiskFault : public RunningCluster {
+class DiskFault : public PreloadedCluster {
  protected:
-  // NOLINTBEGIN(concurrency-mt-unsafe): no other thread runs yet.
   void SetUp() override {
-    setenv("LD_PRELOAD", TIDEGATE_BAD_DISK, 1);
-    setenv("ASAN_OPTIONS", "verify_asan_link_order=0", 0);
-    RunningCluster::SetUp();
-    unsetenv("LD_PRELOAD");
+    PreloadedCluster::SetUp();
     ASSERT_TRUE(wait_until(kPatience, [&] { return cluster->leader().has_value(); }));
     leader = cluster->leader().value_or(NodeId{});
     first = allocator_id((leader.index + 1) % 3);
     second = allocator_id((leader.index + 2) % 3);
   }
-  // NOLINTEND(concurrency-mt-unsafe)
 
   void act(const std::string& action, NodeId node) { fault({action, to_string(node)}); }
   [[nodiscard]] fs::path mark(NodeId node, const std::string& kind) const {
