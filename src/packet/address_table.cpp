@@ -3,7 +3,6 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <algorithm>
-#include <array>
 
 #include "base/check.h"
 #include "packet/dense_table.h"
@@ -14,8 +13,6 @@ namespace {
 
 using Ipv4Table = PrefixTable<Ipv4Bucket>;
 using Ipv6Table = PrefixTable<Ipv6Bucket>;
-
-constexpr std::size_t kPacketsPerPass = Ipv4Table::kMaxQueries / 2;
 
 // From this many members, a /16 as an array takes at most 16 bytes a member, against about 10 hashed.
 constexpr std::uint32_t kDenseMembers = 12'288;
@@ -93,33 +90,12 @@ GroupId AddressTable::find(const Address& address) const {
 
 void AddressTable::classify(std::span<const PacketHeader> packets, std::span<Charge> charges) const {
   check(charges.size() >= packets.size(), "there is a charge for each packet");
-  const DenseTable& dense = families_->dense;
-  const Ipv4Table& ipv4 = families_->ipv4;
-  const Ipv6Table& ipv6 = families_->ipv6;
-  std::array<DenseTable::Query, Ipv4Table::kMaxQueries> dense_queries;
-  std::array<Ipv4Table::Query, Ipv4Table::kMaxQueries> ipv4_queries;
-  std::array<Ipv6Table::Query, Ipv6Table::kMaxQueries> ipv6_queries;
   for (std::size_t first = 0; first < packets.size(); first += kPacketsPerPass) {
-    DenseTable::Query* dense_end = dense_queries.data();
-    Ipv4Table::Query* ipv4_end = ipv4_queries.data();
-    Ipv6Table::Query* ipv6_end = ipv6_queries.data();
-    const auto start = [&](const Address& address, GroupId& answer) {
-      if (address.family == Family::kIpv4) {
-        ipv4.start(static_cast<std::uint32_t>(address.low), answer, ipv4_end);
-        dense.start(static_cast<std::uint32_t>(address.low), answer, dense_end);
-      } else {
-        ipv6.start(address.value(), answer, ipv6_end);
-      }
-    };
-    for (std::size_t i = first; i < std::min(first + kPacketsPerPass, packets.size()); ++i) {
-      start(packets[i].source, charges[i].source);
-      start(packets[i].destination, charges[i].destination);
-      charges[i].length = packets[i].length;
-    }
-    ipv4.finish({ipv4_queries.data(), ipv4_end});
-    ipv6.finish({ipv6_queries.data(), ipv6_end});
-    // Last, as a stale bit of the filter may have had the hash table answer for the same address.
-    DenseTable::finish({dense_queries.data(), dense_end});
+    const auto pass = packets.subspan(first, std::min(kPacketsPerPass, packets.size() - first));
+    for (std::size_t i = 0; i < pass.size(); ++i) charges[first + i] = {.length = pass[i].length};
+    families_->dense.look_up(pass, &charges[first]);
+    families_->ipv4.look_up(pass, &charges[first]);
+    families_->ipv6.look_up(pass, &charges[first]);
   }
 }
 

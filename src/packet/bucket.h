@@ -4,12 +4,13 @@
 #include <bit>
 #include <cstddef>
 #include <cstdint>
+#include <cstring>
 
 #include "base/address.h"
 #include "base/group.h"
 
 // One cache line of keys and their groups, for each family. A free slot has kNoGroup, which is zero, so
-// match() can OR together every slot whose key is equal and needs no branch.
+// match() can keep the group of every slot whose key is equal, zero the rest, and needs no branch.
 namespace tidegate {
 
 [[nodiscard]] constexpr std::uint64_t scramble(std::uint64_t value) {
@@ -17,8 +18,24 @@ namespace tidegate {
   return (value ^ value >> 32U) * 0xd6e8feb86659fd93;
 }
 
+using Lanes = std::uint32_t __attribute__((vector_size(16)));
+
+[[nodiscard]] inline Lanes load_lanes(const std::uint32_t* words) {
+  Lanes lanes;
+  std::memcpy(&lanes, words, sizeof lanes);
+  return lanes;
+}
+
+// The group among the results of match(), of which at most one lane is not zero.
+[[nodiscard]] inline GroupId group_in(Lanes found) {
+  found |= __builtin_shufflevector(found, found, 2, 3, 0, 1);
+  found |= __builtin_shufflevector(found, found, 1, 0, 3, 2);
+  return found[0];
+}
+
 struct alignas(64) Ipv4Bucket {
   using Key = std::uint32_t;
+  static constexpr Family kFamily = Family::kIpv4;
   static constexpr std::size_t kSlots = 8;
   static constexpr std::size_t kMaxLoadPercent = 85;
 
@@ -27,35 +44,47 @@ struct alignas(64) Ipv4Bucket {
 
   [[nodiscard]] static std::uint64_t hash(Key key) { return scramble(key); }
 
-  [[nodiscard]] GroupId match(Key key) const {
-    using Lanes = std::int32_t __attribute__((vector_size(16)));
-    const auto key_lanes = std::bit_cast<std::array<Lanes, 2>>(keys);
-    const auto group_lanes = std::bit_cast<std::array<Lanes, 2>>(groups);
-    const auto wanted = static_cast<std::int32_t>(key);
-    Lanes found = ((key_lanes[0] == wanted) & group_lanes[0]) | ((key_lanes[1] == wanted) & group_lanes[1]);
-    found |= __builtin_shufflevector(found, found, 2, 3, 0, 1);
-    found |= __builtin_shufflevector(found, found, 1, 0, 3, 2);
-    return static_cast<GroupId>(found[0]);
+  [[nodiscard]] Key key(std::size_t slot) const { return keys[slot]; }
+  void set_key(std::size_t slot, Key key) { keys[slot] = key; }
+
+  [[nodiscard]] Lanes match(Key key) const {
+    const auto half = [&](std::size_t first) {
+      return (load_lanes(&keys[first]) == key) & load_lanes(&groups[first]);
+    };
+    return half(0) | half(4);
   }
 };
 
 struct alignas(64) Ipv6Bucket {
   using Key = Uint128;
+  static constexpr Family kFamily = Family::kIpv6;
   static constexpr std::size_t kSlots = 3;
   static constexpr std::size_t kMaxLoadPercent = 82;
 
-  std::array<Key, kSlots> keys;
-  std::array<GroupId, kSlots> groups;
+  // The first word of each key, then the second of each, and so on, so that one comparison serves all slots.
+  // Its fourth lane is rubbish, which the last of `groups`, always zero, masks.
+  std::array<std::uint32_t, 4 * kSlots> words;
+  std::array<GroupId, kSlots + 1> groups;
 
   [[nodiscard]] static std::uint64_t hash(Key key) {
     return scramble(scramble(static_cast<std::uint64_t>(key >> 64U)) ^ static_cast<std::uint64_t>(key));
   }
 
-  [[nodiscard]] GroupId match(Key key) const {
-    const auto in_slot = [&](std::size_t slot) {
-      return groups[slot] & -static_cast<GroupId>(keys[slot] == key);
-    };
-    return in_slot(0) | in_slot(1) | in_slot(2);
+  [[nodiscard]] Key key(std::size_t slot) const {
+    return std::bit_cast<Key>(
+        std::array{words[slot], words[kSlots + slot], words[2 * kSlots + slot], words[3 * kSlots + slot]});
+  }
+  void set_key(std::size_t slot, Key key) {
+    for (std::size_t word = 0; word < 4; ++word)
+      words[word * kSlots + slot] = std::bit_cast<Lanes>(key)[word];
+  }
+
+  [[nodiscard]] Lanes match(Key key) const {
+    const auto wanted = std::bit_cast<Lanes>(key);
+    const Lanes last = load_lanes(&words[3 * kSlots - 1]);
+    return (load_lanes(&words[0]) == wanted[0]) & (load_lanes(&words[kSlots]) == wanted[1]) &
+           (load_lanes(&words[2 * kSlots]) == wanted[2]) &
+           (__builtin_shufflevector(last, last, 1, 2, 3, 0) == wanted[3]) & load_lanes(groups.data());
   }
 };
 

@@ -29,19 +29,28 @@ class CuckooTable {
     const std::uint64_t hash = Bucket::hash(key);
     const std::size_t shard = hash >> 56U;
     const Array& array = shard < moved_shards_ ? next_ : array_;
-    const auto pick = [&](std::uint32_t bits) {
-      return array.shard(shard) + (bits * array.shard_buckets >> 32U);
+    const auto pick = [&](std::uint64_t shard_and_fraction) {
+      return array.shard(0) + (shard_and_fraction * array.shard_buckets >> 32U);
     };
-    return {pick(static_cast<std::uint32_t>(hash)), pick(static_cast<std::uint32_t>(hash >> 24U))};
+    return {pick(shard << 32U | static_cast<std::uint32_t>(hash)), pick(hash >> 24U)};
+  }
+
+  // Likewise, and starts reading them.
+  [[nodiscard]] Places fetch(Key key) const {
+    const Places both = places(key);
+    for (const Bucket* bucket : both) __builtin_prefetch(bucket);
+    return both;
   }
 
   [[nodiscard]] GroupId find(Key key, const Places& places) const {
-    const GroupId group = places[0]->match(key) | places[1]->match(key);
+    const GroupId group = group_in(places[0]->match(key) | places[1]->match(key));
     if (homeless_.empty()) [[likely]] {
       return group;
     }
     return group | find_homeless(key);
   }
+
+  [[nodiscard]] bool empty() const { return size_ == 0; }
 
   void insert(Key key, GroupId group) {
     if (array_.shard_buckets == 0) array_ = Array(1);
@@ -100,10 +109,11 @@ class CuckooTable {
   void remove(Key key) {
     if (!homeless_.empty()) size_ -= homeless_.erase(halves(key));
     for (Bucket* bucket : places(key)) {
-      if (bucket->match(key) == kNoGroup) continue;
-      const std::size_t slot = std::ranges::find(bucket->keys, key) - bucket->keys.begin();
+      if (group_in(bucket->match(key)) == kNoGroup) continue;
+      std::size_t slot = 0;
+      while (bucket->key(slot) != key) ++slot;
       const std::size_t last = used_slots(*bucket) - 1;
-      bucket->keys[slot] = bucket->keys[last];
+      bucket->set_key(slot, bucket->key(last));
       bucket->groups[slot] = bucket->groups[last];
       bucket->groups[last] = kNoGroup;
       --size_;
@@ -118,13 +128,13 @@ class CuckooTable {
       const std::array<std::size_t, 2> used = {used_slots(*first), used_slots(*second)};
       if (const std::size_t slot = std::min(used[0], used[1]); slot < Bucket::kSlots) {
         Bucket* const emptier = used[0] <= used[1] ? first : second;
-        emptier->keys[slot] = key;
+        emptier->set_key(slot, key);
         emptier->groups[slot] = group;
         return;
       }
       Bucket* const bucket = first == evicted_from ? second : first;
       const std::size_t slot = (scramble(++eviction_count_) >> 32U) % Bucket::kSlots;
-      std::swap(bucket->keys[slot], key);
+      bucket->set_key(slot, std::exchange(key, bucket->key(slot)));
       std::swap(bucket->groups[slot], group);
       evicted_from = bucket;
     }
@@ -160,7 +170,7 @@ class CuckooTable {
     const Bucket* const shard = array_.shard(moved_shards_++);
     for (const Bucket* bucket = shard; bucket != shard + array_.shard_buckets; ++bucket) {
       for (std::size_t slot = used_slots(*bucket); slot-- > 0;)
-        place(bucket->keys[slot], bucket->groups[slot]);
+        place(bucket->key(slot), bucket->groups[slot]);
     }
     array_.memory.release_before(moved_shards_ * array_.shard_buckets * sizeof(Bucket));
   }

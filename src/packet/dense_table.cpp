@@ -1,5 +1,7 @@
 #include "packet/dense_table.h"
 
+#include <array>
+
 #include "base/check.h"
 
 namespace tidegate {
@@ -31,6 +33,25 @@ void DenseTable::set(const Prefix& prefix, GroupId group) {
   if (page.members > 0) return;
   unused_pages_.push_back(index);
   index = 0;
+}
+
+void DenseTable::look_up(std::span<const PacketHeader> packets, Charge* charges) const {
+  if (directory_.empty()) return;
+  struct Query {
+    const std::byte* entry;
+    GroupId* answer;
+  };
+  std::array<Query, 2 * kPacketsPerPass> queries;
+  Query* end = queries.data();
+  for_each_end(packets, charges, [&](const Address& address, GroupId& answer) {
+    const std::size_t page =
+        directory_[address.low >> 16U & 0xffffU] & -static_cast<std::size_t>(address.family == Family::kIpv4);
+    const std::size_t offset = (address.low & 0xffffU) * kEntryBytes & -static_cast<std::size_t>(page != 0);
+    *end = {pages_[page].entries + offset, &answer};
+    __builtin_prefetch(end->entry);
+    end += page != 0;
+  });
+  for (const Query& query : std::span(queries.data(), end)) *query.answer |= read(query.entry);
 }
 
 }  // namespace tidegate

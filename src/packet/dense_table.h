@@ -10,6 +10,7 @@
 
 #include "base/address.h"
 #include "base/group.h"
+#include "packet/pass.h"
 #include "packet/table_memory.h"
 
 namespace tidegate {
@@ -21,11 +22,6 @@ class DenseTable {
   static constexpr std::uint8_t kPageLength = 16;
   static constexpr std::size_t kPageAddresses = std::size_t{1} << 16U;
 
-  struct Query {
-    const std::byte* entry;
-    GroupId* answer;
-  };
-
   // Whether the prefix lies within a page.
   [[nodiscard]] bool holds(const Prefix& prefix) const {
     return !directory_.empty() && prefix.length >= kPageLength && directory_[prefix.base.low >> 16U] != 0;
@@ -34,23 +30,11 @@ class DenseTable {
   // Gives a /16 an empty page.
   void add_page(const Prefix& range);
 
-  // The table must hold the prefix. A page goes once its last address is set to kNoGroup, so none is ever in
-  // the way of a wider prefix.
+  // The table must hold the prefix. A page goes once its last address is set to kNoGroup.
   void set(const Prefix& prefix, GroupId group);
 
-  // Adds a look-up to a batch, if the address lies in a page.
-  void start(std::uint32_t address, GroupId& answer, Query*& end) const {
-    if (directory_.empty()) return;
-    const std::uint16_t page = directory_[address >> 16U];
-    const std::size_t offset = (address & 0xffffU) * kEntryBytes & -static_cast<std::size_t>(page != 0);
-    *end = {pages_[page].entries + offset, &answer};
-    __builtin_prefetch(end->entry);
-    end += page != 0;
-  }
-
-  static void finish(std::span<const Query> queries) {
-    for (const Query& query : queries) *query.answer = read(query.entry);
-  }
+  // ORs the group of each address that it holds into its charge. Takes at most kPacketsPerPass.
+  void look_up(std::span<const PacketHeader> packets, Charge* charges) const;
 
   [[nodiscard]] std::size_t memory_bytes() const { return slabs_.size() * kSlabBytes; }
 

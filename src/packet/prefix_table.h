@@ -11,6 +11,7 @@
 
 #include "base/address.h"
 #include "packet/cuckoo_table.h"
+#include "packet/pass.h"
 
 namespace tidegate {
 
@@ -24,14 +25,6 @@ class PrefixTable {
  public:
   using Key = typename Bucket::Key;
   using Levels = std::conditional_t<sizeof(Key) == 4, std::uint8_t, std::uint32_t>;  // A bit for each.
-
-  static constexpr std::size_t kMaxQueries = 128;
-
-  struct Query {
-    Key address;
-    GroupId* answer;
-    Levels levels;  // Those not yet probed.
-  };
 
   void insert(const Prefix& prefix, GroupId group) {
     if (filter_.empty()) filter_.resize(std::size_t{1} << kFilterIndexBits);
@@ -58,10 +51,7 @@ class PrefixTable {
       Table& table = tables_[level != 0];
       for (Key offset = 0; offset <= range.host_mask(); offset += Key{1} << (level * kStride)) {
         constexpr Key kLookAhead = 16;
-        for (const Bucket* bucket :
-             table.places(block_key(first + offset + (kLookAhead << (level * kStride)), level))) {
-          __builtin_prefetch(bucket);
-        }
+        std::ignore = table.fetch(block_key(first + offset + (kLookAhead << (level * kStride)), level));
         const Key key = block_key(first + offset, level);
         const GroupId group = table.find(key, table.places(key));
         if (group == kNoGroup) continue;
@@ -72,20 +62,25 @@ class PrefixTable {
     }
   }
 
-  // Adds a look-up to a batch, unless the filter settles it. `answer` is final once finish() returns.
-  void start(Key address, GroupId& answer, Query*& end) const {
-    answer = kNoGroup;
-    if (filter_.empty()) return;
-    const Levels levels = filter_[filter_index(address)] | everywhere_;
-    *end = {address, &answer, levels};
-    end += levels != 0;
-  }
-
-  // Takes at most kMaxQueries.
-  void finish(std::span<Query> queries) const {
-    if (std::ranges::all_of(queries, [](const Query& query) { return query.levels == 1; }))
-      return probe_singles(queries);
-    while (!queries.empty()) queries = queries.first(probe_next_level(queries));
+  // ORs the group of each address that it holds into its charge. Takes at most kPacketsPerPass.
+  [[gnu::flatten]] void look_up(std::span<const PacketHeader> packets, Charge* charges) const {
+    if (tables_[0].empty() && tables_[1].empty()) return;
+    std::array<Query, kMaxQueries> queries;
+    Query* end = queries.data();
+    std::uint32_t all_levels = 0;
+    for_each_end(
+        packets, charges,
+        [&, filter = filter_.data(), everywhere = everywhere_](const Address& address, GroupId& answer) {
+          const auto key = static_cast<Key>(address.value());
+          const std::uint32_t levels = (filter[filter_index(key)] | everywhere) &
+                                       -static_cast<std::uint32_t>(address.family == Bucket::kFamily);
+          *end = {key, &answer, levels};
+          end += levels != 0;
+          all_levels |= levels;
+        });
+    std::span<Query> open(queries.data(), end);
+    if (all_levels == 1) return probe_singles(open);
+    while (!open.empty()) open = open.first(probe_next_level(open));
   }
 
   [[nodiscard]] std::size_t memory_bytes() const {
@@ -95,6 +90,14 @@ class PrefixTable {
  private:
   using Table = CuckooTable<Bucket>;
 
+  struct Query {
+    Key address;
+    GroupId* answer;
+    std::uint32_t levels;  // Those not yet probed.
+  };
+
+  static constexpr std::size_t kMaxQueries = 2 * kPacketsPerPass;
+  static constexpr std::size_t kLead = 16;
   static constexpr unsigned kBits = 8 * sizeof(Key);
   static constexpr unsigned kStride = 4;
   static constexpr unsigned kFilterKeyBits = kBits == 32 ? 16 : 32;
@@ -120,43 +123,51 @@ class PrefixTable {
     }
   }
 
-  // The usual batch needs no masks and no second round.
-  void probe_singles(std::span<const Query> queries) const {
-    std::array<typename Table::Places, kMaxQueries> places;
-    for (std::size_t i = 0; i < queries.size(); ++i) {
-      places[i] = tables_[0].places(queries[i].address);
-      __builtin_prefetch(places[i][0]);
-      __builtin_prefetch(places[i][1]);
+  // Calls `begin` for each index, and `end` for each some way behind. A core has room for only so many
+  // reads from memory. Starting them all first would stall it, and then leave the memory idle while it
+  // compares.
+  template <typename Begin, typename End>
+  [[gnu::always_inline]] static void staggered(std::size_t count, const Begin& begin, const End& end) {
+    const std::size_t lead = std::min<std::size_t>(count, kLead);
+    for (std::size_t i = 0; i < lead; ++i) begin(i);
+    for (std::size_t i = lead; i < count; ++i) {
+      begin(i);
+      end(i - lead);
     }
-    for (std::size_t i = 0; i < queries.size(); ++i)
-      *queries[i].answer = tables_[0].find(queries[i].address, places[i]);
+    for (std::size_t i = count - lead; i < count; ++i) end(i);
   }
 
-  // Starts every read before it uses any, and branches on no result. Moves the queries that are still open to
-  // the front, and returns their number.
-  std::size_t probe_next_level(std::span<Query> queries) const {
+  // The usual batch needs no masks and no second round.
+  [[gnu::flatten]] void probe_singles(std::span<const Query> queries) const {
+    std::array<typename Table::Places, kMaxQueries> places;
+    staggered(
+        queries.size(), [&](std::size_t i) { places[i] = tables_[0].fetch(queries[i].address); },
+        [&](std::size_t i) { *queries[i].answer |= tables_[0].find(queries[i].address, places[i]); });
+  }
+
+  // Branches on no result. Moves the queries that are still open to the front, and returns their number.
+  [[gnu::flatten]] std::size_t probe_next_level(std::span<Query> queries) const {
     struct Probe {
       Key key;
       const Table* table;
       typename Table::Places places;
     };
     std::array<Probe, kMaxQueries> probes;
-    for (std::size_t i = 0; i < queries.size(); ++i) {
+    const auto begin = [&](std::size_t i) {
       const auto level = static_cast<unsigned>(std::countr_zero(queries[i].levels));
       const Key key = block_key(queries[i].address, level);
       const Table& table = tables_[level != 0];
-      probes[i] = {key, &table, table.places(key)};
-      __builtin_prefetch(probes[i].places[0]);
-      __builtin_prefetch(probes[i].places[1]);
-    }
+      probes[i] = {key, &table, table.fetch(key)};
+    };
     std::size_t open = 0;
-    for (std::size_t i = 0; i < queries.size(); ++i) {
+    const auto end = [&](std::size_t i) {
       const GroupId group = probes[i].table->find(probes[i].key, probes[i].places);
-      const Levels rest = queries[i].levels & (queries[i].levels - 1U);
-      *queries[i].answer = group;
+      const std::uint32_t rest = queries[i].levels & (queries[i].levels - 1U);
+      *queries[i].answer |= group;
       queries[open] = {queries[i].address, queries[i].answer, rest};
       open += static_cast<std::size_t>(group == kNoGroup) & static_cast<std::size_t>(rest != 0);
-    }
+    };
+    staggered(queries.size(), begin, end);
     return open;
   }
 

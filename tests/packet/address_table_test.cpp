@@ -145,6 +145,20 @@ TEST(AddressTable, GivesAPrefixToAnotherGroup) {
   EXPECT_EQ(table.find(parse_address("::a00:109").value()), kNoGroup);
 }
 
+// The tables of each family see the other's addresses too.
+TEST(AddressTable, AnIpv6AddressNeverMatchesTheIpv4OneThatItEndsIn) {
+  constexpr std::uint32_t kDense = 0x0a000001;
+  constexpr std::uint32_t kHashed = 0x0b000001;
+  AddressTable table;
+  for (std::uint32_t n = 0; n < 20'000; ++n) table.insert(Prefix::single(Address::ipv4(kDense + n)), 1);
+  table.insert(Prefix::single(Address::ipv4(kHashed)), 2);
+  table.insert(Prefix::single(Address::ipv6(0, kHashed + 1)), 4);
+  EXPECT_EQ(table.find(Address::ipv4(kDense)), 1);
+  EXPECT_EQ(table.find(Address::ipv6(0, kDense)), kNoGroup);
+  EXPECT_EQ(table.find(Address::ipv6(0, kHashed)), kNoGroup);
+  EXPECT_EQ(table.find(Address::ipv4(kHashed + 1)), kNoGroup);
+}
+
 struct CollidingBucket : Ipv4Bucket {
   static std::uint64_t hash(Key) { return 0; }
 };
