@@ -8,7 +8,7 @@ namespace {
 // No debt is longer, even where the share is held for good.
 constexpr Duration kLongestDebt = 800ms;
 
-constexpr Duration kPrepaidDepth = 150ms;
+constexpr Duration kUnpacedDepth = 150ms;
 constexpr Duration kHorizonRetry = 5ms;
 
 constexpr std::uint32_t kFullPacket = 1500;
@@ -73,7 +73,7 @@ Instant Allowance::ready_at(Instant now, const Stance& stance, std::uint32_t len
   if (terms_.overdraft > 0 && now >= terms_.overdraft_until) refresh(now, stance);
   if (has_tokens(now, stance, length)) return now;
   if (share() == 0 || area_per_byte_ == 0) return kNever;
-  const Instant turn = meter_.paid_until() - (paced ? depth(stance, length) : kPrepaidDepth);
+  const Instant turn = meter_.paid_until() - (paced ? depth(stance, length) : kUnpacedDepth);
   if (turn > now) return turn;
   const Area cost = length * area_per_byte_;
   const Instant end = horizon(now, stance);
@@ -98,7 +98,7 @@ Instant Allowance::pay(Instant now, const Stance& stance, std::uint32_t length) 
     lot.bytes -= part;
     length -= part;
     until = std::min(until, lot.until);
-    tokens_paid_at_ = std::max(tokens_paid_at_, lot.paid_at);
+    note_tokens_used(lot.paid_at);
   }
   std::erase_if(tokens_, [](const Lot& lot) { return lot.bytes == 0; });
   return until;

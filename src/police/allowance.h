@@ -36,6 +36,7 @@ class Allowance {
   void refresh(Instant now, const Stance& stance) { set_terms(now, stance, terms_, now); }
 
   void add_tokens(Instant now, const Tokens& tokens);
+  void note_tokens_used(Instant paid_at) { tokens_paid_at_ = std::max(tokens_paid_at_, paid_at); }
   void void_tokens() { tokens_.clear(); }
 
   [[nodiscard]] bool has_tokens(Instant now, const Stance& stance, std::uint32_t length) const;

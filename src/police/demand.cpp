@@ -138,6 +138,12 @@ Instant DemandEstimator::silent_from(double rate, double gaps) const {
   return last_arrival_ + from_seconds(rate > 0 ? std::min(kLongestSeconds, gaps * lump() / rate) : 0);
 }
 
+void DemandEstimator::forget_before(Instant time) {
+  Instant kept = kLongAgo;
+  for (const Mark& mark : marks_) kept = mark.at <= time ? std::max(kept, mark.at) : kept;
+  for (Mark& mark : marks_) mark = mark.at < kept ? Mark{} : mark;
+}
+
 void DemandEstimator::rescale(double factor) {
   if (factor <= 0) arrivals_ = 0;
   const double closed = total_ - open_bytes_;

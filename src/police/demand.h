@@ -25,7 +25,11 @@ class DemandEstimator {
   // When the silence since the last arrival is `gaps` mean gaps long, at `rate`.
   [[nodiscard]] Instant silent_from(double rate, double gaps) const;
 
+  [[nodiscard]] double lump() const;
   [[nodiscard]] Instant last_arrival() const { return last_arrival_; }
+
+  // Measures from the last arrival on record before `time`.
+  void forget_before(Instant time);
 
   // Rewrites the past as if the traffic had always been `factor` times as large.
   void rescale(double factor);
@@ -41,7 +45,6 @@ class DemandEstimator {
   };
 
   void open_arrival(Instant at);
-  [[nodiscard]] double lump() const;
   [[nodiscard]] Demand run_since(Mark start) const;
   [[nodiscard]] Mark longest_steady_run();
 

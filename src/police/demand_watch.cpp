@@ -39,6 +39,14 @@ constexpr Duration kShortestSuspectSilence = 3ms;
 
 }  // namespace
 
+bool DemandWatch::add_part(Instant at, std::uint64_t bytes, float part) {
+  uncounted_ += part;
+  if (uncounted_ < 1) return false;
+  uncounted_ -= 1;
+  add(at, bytes);
+  return true;
+}
+
 Demand DemandWatch::current(Instant now, Regime regime) {
   Demand demand = estimator_.estimate(now);
   if (now >= silence_due(regime) || estimator_.last_arrival() < silent_since_) demand.rate = 0;

@@ -7,10 +7,17 @@
 
 namespace tidegate {
 
+// The part of a packet that counts as demand, if its other cap is at `load`. Each of two full caps reckons
+// with `margin` times what the other passes now, so that neither holds the other down.
+[[nodiscard]] inline float part_passed(float load, float margin) { return load > margin ? margin / load : 1; }
+
 // Measures one cap's demand on one server, and decides when the owner needs to hear of it.
 class DemandWatch {
  public:
   void add(Instant at, std::uint64_t bytes) { estimator_.add(at, bytes); }
+
+  // Counts one in 1 / `part` of such packets, and returns whether it counted this one.
+  bool add_part(Instant at, std::uint64_t bytes, float part);
 
   [[nodiscard]] Demand current(Instant now, Regime regime);
 
@@ -29,16 +36,23 @@ class DemandWatch {
   // Someone else wants this server's share. Traffic has then often just moved, so a shorter silence will do.
   void suspect_move(Instant now) { suspected_at_ = now; }
 
+  // Packets have been piling up since `since`, so a figure below the slice is out of date.
+  void note_backlog(Instant since, double slice_rate) {
+    if (reported_ < slice_rate) estimator_.forget_before(since);
+  }
+
   void rescale(double factor) { estimator_.rescale(factor); }
 
   // The owner no longer keeps a figure.
   void forget_report() { reported_ = 0; }
 
   [[nodiscard]] double reported() const { return reported_; }
+  [[nodiscard]] double lump() const { return estimator_.lump(); }
   [[nodiscard]] Instant last_arrival() const { return estimator_.last_arrival(); }
 
  private:
   DemandEstimator estimator_;
+  float uncounted_ = 0;  // The part of a packet that is due to be counted.
   double reported_ = 0;
   double reported_arrivals_ = 0;
   Instant next_review_ = kLongAgo;

@@ -28,14 +28,14 @@ struct Gate {
   Ring<Waiter> queue;
   std::uint32_t queued_bytes = 0;  // Of the waiters that are not stale.
   std::uint32_t queued_packets = 0;
-  HoldSerial asked_through = 0;  // Tokens have been asked for packets up to this one.
+  std::uint32_t bridged_packets = 0;  // Of this cap, that wait on a Bridge.
+  HoldSerial asked_through = 0;       // Tokens have been asked for packets up to this one.
   std::uint32_t late_bytes = 0;
 
   Instant wake_at = kNever;  // The one timer that counts; others for this gate are stale.
   CapId cap = 0;
   float load = 0;            // The owner's last word on it, if the cap is full.
   float coupling = 0;        // The part of recent packets whose other cap is full.
-  float uncounted = 0;       // Of such packets, the part of one that is due to be counted as demand.
   float held_length = 1500;  // The mean length of the packets held lately.
   bool reported_coupled = false;
   bool shadow = false;

@@ -71,7 +71,8 @@ const Terms& GateTable::terms(CapId cap) const {
 
 void GateTable::extend_credit(Instant now, Gate& gate, std::uint32_t length) {
   const auto [life, span] = credit_terms(stance_, gate.allowance.terms().regime);
-  if (gate.allowance.time_for(length) > span) return;
+  // On credit, a packet could overtake those on a bridge.
+  if (gate.allowance.time_for(length) > span || gate.bridged_packets > 0) return;
   const std::uint32_t bytes = gate.allowance.advance(now, stance_, now + life, span);
   credits_[gate.cap] = {.bytes = bytes, .until = Credit::tick(now + life), .drawn = bytes};
 }
@@ -127,8 +128,8 @@ void GateTable::close_idle(Instant now) {
     const Gate& gate = *find(now, cap);
     const bool counted = gate.forwarded_bytes > 0 || std::ranges::any_of(gate.dropped_bytes, std::identity{});
     const bool idle = gate.allowance.terms().regime == Regime::kQuiet && gate.allowance.at_rest(now) &&
-                      gate.queued_packets == 0 && gate.wake_at == kNever && !gate.report_due &&
-                      !gate.ask_due && !counted;
+                      gate.queued_packets + gate.bridged_packets == 0 && gate.wake_at == kNever &&
+                      !gate.report_due && !gate.ask_due && !counted;
     if (idle) gates_[cap].reset();
     return idle;
   });

@@ -43,15 +43,6 @@ void HoldPool::enqueue(Ticket ticket, Gate& gate, bool in_burst) {
   ++gate.queued_packets;
 }
 
-void HoldPool::prepay(Gate& gate, std::uint32_t position, Prepayment prepayment) {
-  HeldPacket& packet = slots_[gate.queue[position].ticket];
-  packet.prepaid = prepayment;
-  packet.queued_at.erase(std::ranges::find(packet.queued_at, &gate));
-  gate.queue[position].serial = 0;
-  gate.queued_bytes -= packet.length;
-  --gate.queued_packets;
-}
-
 void HoldPool::remove(Ticket ticket) {
   HeldPacket& packet = slots_[ticket];
   for (Gate* gate : packet.queued_at) {

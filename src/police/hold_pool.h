@@ -15,9 +15,11 @@ namespace tidegate {
 // The one or two caps that a packet is charged to.
 using Caps = absl::InlinedVector<CapId, 2>;
 
-// Tokens of one cap, set aside for a packet while it waits for its other cap.
-struct Prepayment {
+// Tokens of both its caps, for one packet.
+struct JointTokens {
+  Instant from;
   Instant until = kLongAgo;
+  Instant paid_at;          // By the owner.
   std::uint32_t epoch = 0;  // They are void once the Policer's differs.
 };
 
@@ -30,10 +32,15 @@ struct HeldPacket {
   HoldSerial serial = 0;  // 0 in a free slot.
   Waiter follows;         // With two caps: the packet before it between the same two, which must leave first.
   Waiter precedes;        // And the one after it.
-  Prepayment prepaid;
+  JointTokens tokens;
   std::uint32_t length = 0;
   bool in_burst = false;  // Came with more than the whole cap could send in the time.
   bool ghost = false;     // Stands for a packet of a shadow group, which has gone on already.
+
+  // 0 if it has none.
+  [[nodiscard]] CapId other_than(CapId cap) const {
+    return caps.size() == 1 ? 0 : caps[caps[0] == cap ? 1 : 0];
+  }
 };
 
 // The packets that a server holds, within fixed bounds.
@@ -43,18 +50,24 @@ class HoldPool {
   [[nodiscard]] std::optional<Ticket> add(Instant now, const Caps& caps, std::uint32_t length, bool ghost,
                                           std::uint32_t queue_length);
   void enqueue(Ticket ticket, Gate& gate, bool in_burst);
-
-  // Takes the packet at `position` out of this gate's queue alone.
-  void prepay(Gate& gate, std::uint32_t position, Prepayment prepayment);
   void remove(Ticket ticket);
 
   // A removed packet's ticket stays taken until the caller has heard of it.
   void reuse(Ticket ticket) { free_.push_back(ticket); }
 
+  // For a queue of its own, in which its place is its serial.
+  [[nodiscard]] Waiter waiter(Ticket ticket) const {
+    return {ticket, slots_[ticket].serial, slots_[ticket].serial};
+  }
+
   // Null for a stale waiter.
   [[nodiscard]] const HeldPacket* find(Waiter waiter) const {
     return waiter.serial != 0 && slots_[waiter.ticket].serial == waiter.serial ? &slots_[waiter.ticket]
                                                                                : nullptr;
+  }
+
+  [[nodiscard]] HeldPacket* find(Waiter waiter) {
+    return std::as_const(*this).find(waiter) == nullptr ? nullptr : &slots_[waiter.ticket];
   }
 
   // The first packet in the gate's queue, which is then at its front; null if there is none.

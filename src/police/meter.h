@@ -73,9 +73,10 @@ class Meter {
   Instant paid_until_ = kLongAgo;
   Instant raised_at_ = kLongAgo;  // The latest start of a raise. Debt before it stays as it is.
   Instant spent_until_ =
-      kLongAgo;         // The latest spending, which for tokens lies ahead. No raise hastens that.
-  Area spent_ = 0;      // The sum of `log_`.
-  Ring<Spending> log_;  // The trailing window, oldest first.
+      kLongAgo;     // The latest spending, which for tokens lies ahead. No raise hastens that.
+  Area spent_ = 0;  // The sum of `log_`.
+  // The trailing window, oldest first. That of a quiet cap fits in place, and is read with its gate.
+  Ring<Spending, absl::InlinedVector<Spending, 8>> log_;
   absl::InlinedVector<Raise, 2> raises_;  // Parts of the share that have been held for less than a window.
 };
 

@@ -81,6 +81,7 @@ std::uint64_t Policer::spend_credit(Instant now, std::span<Charge> charges, std:
 
 void Policer::release(Instant now, std::vector<Decision>& decisions) {
   keep_up(now);
+  serve_bridges(now);
   while (!timers_.empty() && timers_.top().first <= now) {
     const auto [at, cap] = timers_.top();
     timers_.pop();
@@ -122,13 +123,15 @@ Instant Policer::send_deadline() const {
 
 Instant Policer::next_deadline() const {
   if (!released_.empty()) return kLongAgo;
-  const Instant timer = timers_.empty() ? kNever : timers_.top().first;
+  const Instant timer = std::min(timers_.empty() ? kNever : timers_.top().first,
+                                 bridge_timers_.empty() ? kNever : bridge_timers_.top().first);
   return gates_.size() == 0 ? timer : std::min({timer, next_sweep_, rung_end()});
 }
 
 void Policer::keep_up(Instant now) {
   if (now >= rung_end()) set_tenure(now, gates_.stance().tenure);
   if (now >= next_sweep_) {
+    close_idle_bridges(now);
     gates_.close_idle(now);
     next_sweep_ = now + kSweepGap;
   }
@@ -145,6 +148,7 @@ Decision Policer::admit_slowly(Instant now, Charge charge) {
 }
 
 Decision Policer::pass_gates(Instant now, const Caps& caps, std::uint32_t length, bool ghost) {
+  if (is_bridged(caps)) return hold_on_bridge(now, caps, length);
   const Credit::Tick tick = Credit::tick(now);
   Caps on_credit;
   Gates open;

@@ -1,12 +1,15 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <functional>
+#include <map>
 #include <queue>
 #include <span>
 #include <utility>
 #include <vector>
 
+#include "police/bridge.h"
 #include "police/flight.h"
 #include "police/gate_table.h"
 #include "police/hold_pool.h"
@@ -27,6 +30,9 @@ class Policer {
 
   // Appends kForward or kDrop for each held packet whose wait has ended. Due at next_deadline().
   void release(Instant now, std::vector<Decision>& decisions);
+
+  // Drops a held packet: the next release() says so. Does nothing if its wait has ended.
+  void evict(Instant now, Ticket ticket);
 
   // What admit() and release() said to forward has left. If that took long, it is accounted for as of now.
   void sent(Instant now);
@@ -69,8 +75,7 @@ class Policer {
   [[nodiscard]] bool has_reports() const { return !reports_due_.empty(); }
 
   // Since when the next ask has been wanted; kNever if none is.
-  [[nodiscard]] Instant asking_since() const { return asks_due_.empty() ? kNever : asks_due_[0].first; }
-  [[nodiscard]] bool asks_hurried() const { return asks_hurried_; }
+  [[nodiscard]] Instant asking_since() const;
   [[nodiscard]] Report next_report(Instant now);
   [[nodiscard]] Report report(Instant now, CapId cap);
 
@@ -92,6 +97,8 @@ class Policer {
 
  private:
   using Gates = absl::InlinedVector<Gate*, 2>;
+  using GatePair = std::array<Gate*, 2>;
+  using BridgeTimer = std::pair<Instant, CapPair>;
   using Timer = std::pair<Instant, CapId>;
 
   [[nodiscard]] Instant rung_end() const { return gates_.stance().tenure.end_of(gates_.stance().rung); }
@@ -113,17 +120,38 @@ class Policer {
   void serve(Instant now, Gate& gate);
   void drop_expired(Instant now, Gate& gate);
   [[nodiscard]] Instant forward_paid(Instant now, Gate& gate);
-  [[nodiscard]] bool pay_other_gate(Instant now, const Gate& gate, Waiter waiter);
-  [[nodiscard]] bool is_prepaid(Instant now, const HeldPacket& packet) const;
   [[nodiscard]] Instant expiry(Instant now, const Gate& gate, const HeldPacket& packet) const;
-  void end_hold(Instant now, const Gate& gate, Waiter waiter, Verdict verdict);
+  [[nodiscard]] bool pay_other_gate(Instant now, const Gate& gate, Waiter waiter);
+  void drop_older(Instant now, const HeldPacket& packet);
+  [[nodiscard]] static Gate& first_to_wait_at(std::span<Gate* const> gates);
+  [[nodiscard]] static Gate& fuller(GatePair gates) {
+    return *gates[gates[1]->load > gates[0]->load ? 1 : 0];
+  }
+  void end_hold(Instant now, CapId served, Waiter waiter, Verdict verdict);
   void wake(Gate& gate, Instant at);
   [[nodiscard]] Duration patience(Instant now, const Gate& gate) const;
+
+  // ---- Packets between two caps that are both short (policer_bridges.cpp)
+  [[nodiscard]] GatePair open_both(Instant now, CapPair caps);
+  [[nodiscard]] bool needs_bridge(GatePair gates) const;
+  [[nodiscard]] bool is_bridged(const Caps& caps) const;
+  [[nodiscard]] Decision hold_on_bridge(Instant now, const Caps& caps, std::uint32_t length);
+  void serve(Instant now, CapPair pair, Bridge& bridge);
+  [[nodiscard]] Instant serve_first(Instant now, Bridge& bridge, GatePair gates);
+  void leave_bridge(Instant now, Bridge& bridge, GatePair gates);
+  void take_off_bridge(Instant now, const HeldPacket& packet);
+  static Waiter take_first(Bridge& bridge, GatePair gates);
+  [[nodiscard]] bool has_joint_tokens(Instant now, const HeldPacket& packet) const;
+  void add_joint_tokens(Instant now, CapId cap, const Tokens& tokens);
+  [[nodiscard]] Report next_joint_ask(Instant now);
+  void wake(CapPair pair, Bridge& bridge, Instant at);
+  void wake_bridges(Instant now);
+  void serve_bridges(Instant now);
+  void close_idle_bridges(Instant now);
 
   void review(Instant now, Gate& gate, bool strained);
   void queue_report(Gate& gate);
   void queue_ask(Instant now, Gate& gate);
-  [[nodiscard]] bool awaits_other_cap(Instant now, const Gate& gate, const HeldPacket& packet);
   [[nodiscard]] bool wants_tokens(Instant now, Gate& gate, bool urgent_only);
 
   GateTable gates_;
@@ -132,8 +160,10 @@ class Policer {
   std::priority_queue<Timer, std::vector<Timer>, std::greater<>> timers_;
   Ring<CapId> reports_due_;
   Ring<Timer> asks_due_;
+  std::map<CapPair, Bridge> bridges_;
+  std::priority_queue<BridgeTimer, std::vector<BridgeTimer>, std::greater<>> bridge_timers_;
+  Ring<BridgeTimer> joint_asks_due_;
   std::uint32_t token_epoch_ = 0;
-  bool asks_hurried_ = false;  // Among them are packets whose other tokens are running out.
   Instant next_sweep_ = kLongAgo;
   Instant full_since_ = kLongAgo;  // Others may have been headless before this.
   Flight flight_;

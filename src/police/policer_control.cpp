@@ -5,11 +5,6 @@
 namespace tidegate {
 namespace {
 
-constexpr std::size_t kMaxAskedPackets = 128;
-
-// The owner judges an ask by its oldest packet, so one that is about to be dropped is left out.
-constexpr Duration kShortestAskLife = 8ms;
-
 // A packet that its slice will send sooner than this is worth tokens only while few are asked for.
 constexpr Duration kUrgentWait = 120ms;
 
@@ -33,6 +28,7 @@ void Policer::set_tenure(Instant now, const Tenure& tenure) {
   gates_.set_tenure(now, tenure);
   if (!lapsed && gates_.stance().rung == before) return;
   full_since_ = now;
+  wake_bridges(now);
   gates_.for_each(now, [&](Gate& gate) {
     if (gate.queued_packets > 0) wake(gate, now);
   });
@@ -62,6 +58,7 @@ Instant Policer::set_terms(Instant now, CapId cap, const Terms& terms, Instant s
 
 void Policer::add_tokens(Instant now, CapId cap, const Tokens& tokens) {
   keep_up(now);
+  if (tokens.with != 0) return add_joint_tokens(now, cap, tokens);
   Gate& gate = gates_.open(now, cap);
   gate.load = tokens.load;
   gate.allowance.add_tokens(now, tokens);
@@ -77,6 +74,8 @@ void Policer::forfeit(Instant now) {
 std::vector<Holding> Policer::meet_owner(Instant now) {
   keep_up(now);
   ++token_epoch_;
+  for (auto& [pair, bridge] : bridges_) bridge.asked_through = bridge.cleared_through = 0;
+  wake_bridges(now);
   std::vector<Holding> holdings;
   gates_.for_each(now, [&](Gate& gate) {
     Terms terms = gate.allowance.terms();
@@ -126,25 +125,25 @@ Report Policer::report(Instant now, CapId cap) {
   return report;
 }
 
+Instant Policer::asking_since() const {
+  return std::min(asks_due_.empty() ? kNever : asks_due_[0].first,
+                  joint_asks_due_.empty() ? kNever : joint_asks_due_[0].first);
+}
+
 Report Policer::next_ask(Instant now, bool urgent_only) {
+  if (asks_due_.empty() || asks_due_.front().first > asking_since()) return next_joint_ask(now);
   Gate& gate = gates_.open(now, asks_due_.front().second);
   asks_due_.pop_front();
   gate.ask_due = false;
-  if (asks_due_.empty()) asks_hurried_ = false;
   if (!wants_tokens(now, gate, urgent_only)) return {};
 
   Report asking = report(now, gate.cap);
-  for (std::uint32_t i = 0; i < gate.queue.size() && asking.ask.lengths.size() < kMaxAskedPackets; ++i) {
+  for (std::uint32_t i = 0; i < gate.queue.size() && !asking.ask.is_full(); ++i) {
     const Waiter waiter = gate.queue[i];
     if (waiter.place <= gate.asked_through) continue;
     gate.asked_through = waiter.place;
-    const HeldPacket* packet = held_.find(waiter);
-    if (packet == nullptr || expiry(now, gate, *packet) < now + kShortestAskLife) continue;
-    if (asking.ask.lengths.empty()) asking.ask.life = expiry(now, gate, *packet) - now;
-    asking.ask.lengths.push_back(packet->length);
-    asking.ask.last = waiter.place;
-    asking.ask.prepaid = asking.ask.prepaid || is_prepaid(now, *packet);
-    asking.ask.paired = asking.ask.paired || awaits_other_cap(now, gate, *packet);
+    if (const HeldPacket* packet = held_.find(waiter))
+      asking.ask.add(waiter.place, packet->length, expiry(now, gate, *packet) - now);
   }
   queue_ask(now, gate);
   return asking;
@@ -177,12 +176,6 @@ void Policer::queue_ask(Instant now, Gate& gate) {
   if (gate.ask_due || !wants_tokens(now, gate, false)) return;
   gate.ask_due = true;
   asks_due_.push_back({now, gate.cap});
-}
-
-bool Policer::awaits_other_cap(Instant now, const Gate& gate, const HeldPacket& packet) {
-  if (packet.caps.size() == 1 || is_prepaid(now, packet)) return false;
-  Gate& other = gates_.open(now, packet.caps[packet.caps[0] == gate.cap ? 1 : 0]);
-  return other.full() || other.queued_packets > 0 || !can_pay(now, other, packet.length);
 }
 
 bool Policer::wants_tokens(Instant now, Gate& gate, bool urgent_only) {

@@ -9,13 +9,15 @@ namespace {
 // How many packets that wait for their other gate one pass looks past.
 constexpr std::uint32_t kMaxSkipped = 256;
 
-// Each of two full caps reckons with a little more than the other passes now, so that neither holds the other
-// down.
 constexpr float kPassMargin = 1.4F;
 constexpr float kCouplingMemory = 1.0F / 16;
 
 // A queue that holds this much more than the whole cap could have sent meanwhile is a burst.
 constexpr Duration kBurstSpan = 20ms;
+
+// A queue this long shows that demand is above the slice, and has been since a little before the queue began.
+constexpr Duration kLongBacklog = 150ms;
+constexpr Duration kBacklogLead = 100ms;
 
 // Timers are rounded up to this, so that a server with many queues wakes for several at once.
 constexpr Duration kTimerGrain = 500us;
@@ -35,11 +37,18 @@ constexpr Duration kRefusalSpan = 300us;
 }  // namespace
 
 // A packet that both its gates are short for waits at the fuller one first.
-Decision Policer::hold(Instant now, const Caps& caps, const Gates& closed, std::uint32_t length, bool ghost) {
+Gate& Policer::first_to_wait_at(std::span<Gate* const> gates) {
   const auto room = [](const Gate* gate) {
-    return std::tuple{!gate->full(), gate->allowance.bytes_per_second(), gate->allowance.cap()};
+    const double rate = gate->allowance.bytes_per_second();
+    return std::tuple{!gate->full(), rate, gate->allowance.cap()};
   };
-  Gate& gate = closed.size() == 1 ? *closed.front() : *std::ranges::min(closed, {}, room);
+  return gates.size() == 1 ? *gates.front() : *std::ranges::min(gates, {}, room);
+}
+
+Decision Policer::hold(Instant now, const Caps& caps, const Gates& closed, std::uint32_t length, bool ghost) {
+  if (caps.size() == 2 && needs_bridge(open_both(now, {caps[0], caps[1]})))
+    return hold_on_bridge(now, caps, length);
+  Gate& gate = first_to_wait_at(closed);
   count_demand(now, caps, length);
 
   // Where the queue already fills the wait, a new packet could only push an older one out.
@@ -78,10 +87,7 @@ void Policer::count_demand(Instant now, const Caps& caps, std::uint32_t length) 
     const Gate* other = caps.size() == 1 ? nullptr : &gates_.open(now, caps[1 - i]);
     const bool coupled = other != nullptr && other->full();
     gate.coupling += ((coupled ? 1.0F : 0.0F) - gate.coupling) * kCouplingMemory;
-    gate.uncounted += coupled ? std::min(1.0F, kPassMargin / other->load) : 1;
-    if (gate.uncounted < 1) continue;
-    gate.uncounted -= 1;
-    gate.demand.add(now, length);
+    if (!gate.demand.add_part(now, length, part_passed(coupled ? other->load : 0, kPassMargin))) continue;
     review(now, gate, other == nullptr || !coupled || gate.queued_packets > 0);
   }
 }
@@ -92,6 +98,8 @@ void Policer::join_queue(Instant now, Gate& gate, Ticket ticket) {
   held_.enqueue(
       ticket, gate,
       gate.queued_bytes > bytes_per_second(kWholeCap, gate.allowance.cap()) * to_seconds(span + kBurstSpan));
+  if (gate.allowance.share() > 0 && gate.allowance.time_for(gate.queued_bytes) > kLongBacklog)
+    gate.demand.note_backlog(now - span - kBacklogLead, gate.allowance.bytes_per_second());
   if (gate.queued_packets == 1 || gate.skipping) {
     wake(gate, now);
   } else {
@@ -138,7 +146,7 @@ void Policer::drop_expired(Instant now, Gate& gate) {
     if (packet->queued_at.size() > 1 && !gate.full())
       refuser = packet->queued_at[packet->queued_at[0] == &gate ? 1 : 0];
     count_drop(now, *refuser, packet->length, packet->in_burst);
-    end_hold(now, gate, gate.queue.front(), Verdict::kDrop);
+    end_hold(now, gate.cap, gate.queue.front(), Verdict::kDrop);
   }
 }
 
@@ -151,21 +159,14 @@ Instant Policer::forward_paid(Instant now, Gate& gate) {
     if (packet == nullptr) continue;
     if (waiter.place <= gate.allowance.refused_through()) {
       count_drop(now, gate, packet->length, packet->in_burst);
-      end_hold(now, gate, waiter, Verdict::kDrop);
+      end_hold(now, gate.cap, waiter, Verdict::kDrop);
       continue;
     }
-    if (const Instant ready =
-            gate.allowance.ready_at(now, gates_.stance(), packet->length, !is_prepaid(now, *packet));
-        ready > now)
+    if (const Instant ready = gate.allowance.ready_at(now, gates_.stance(), packet->length); ready > now)
       return ready;
     if (packet->caps.size() == 1 || pay_other_gate(now, gate, waiter)) {
       pay(now, gate, packet->length, packet->ghost);
-      end_hold(now, gate, waiter, Verdict::kForward);
-    } else if (held_.find(waiter) == nullptr) {
-      continue;
-    } else if (gate.allowance.has_tokens(now, gates_.stance(), packet->length) && !is_prepaid(now, *packet)) {
-      held_.prepay(gate, i, {gate.allowance.pay(now, gates_.stance(), packet->length), token_epoch_});
-      asks_hurried_ = true;
+      end_hold(now, gate.cap, waiter, Verdict::kForward);
     } else {
       gate.skipping = true;
       ++skipped;
@@ -177,35 +178,27 @@ Instant Policer::forward_paid(Instant now, Gate& gate) {
 // If the other gate is short, the packet joins its queue too, and holds up only its own flows meanwhile.
 bool Policer::pay_other_gate(Instant now, const Gate& gate, Waiter waiter) {
   const HeldPacket& packet = *held_.find(waiter);
-  Gate& other = gates_.open(now, packet.caps[packet.caps[0] == gate.cap ? 1 : 0]);
-  const bool queued = packet.queued_at.size() > 1;
-  const bool in_turn = held_.find(packet.follows) == nullptr;
-  const bool stale = now > packet.arrived + kLongestHold + kTimerGrain;
-  if (!stale && !queued && is_prepaid(now, packet)) {
-    if (!in_turn) return false;
-    flight_.tokens.push_back({other.cap, packet.length, packet.prepaid.until});
-    other.forwarded_bytes += packet.length;
-    return true;
-  }
-  if (!stale && in_turn && can_pay(now, other, packet.length)) {
+  Gate& other = gates_.open(now, packet.other_than(gate.cap));
+  // Tokens do not keep, so the other slice pays for their packet ahead of its pace.
+  const bool paced = !gate.allowance.has_tokens(now, gates_.stance(), packet.length);
+  if (held_.find(packet.follows) == nullptr &&
+      other.allowance.ready_at(now, gates_.stance(), packet.length, paced) <= now) {
     pay(now, other, packet.length, packet.ghost);
     return true;
   }
-  if (stale || packet.prepaid.until != kLongAgo) {
-    count_drop(now, other, packet.length, packet.in_burst);
-    end_hold(now, gate, waiter, Verdict::kDrop);
-  } else if (!queued) {
-    join_queue(now, other, waiter.ticket);
-  }
+  if (packet.queued_at.size() == 1) join_queue(now, other, waiter.ticket);
   return false;
 }
 
-bool Policer::is_prepaid(Instant now, const HeldPacket& packet) const {
-  return now < packet.prepaid.until && packet.prepaid.epoch == token_epoch_ &&
-         gates_.stance().rung == Rung::kFull;
+// Packets between the same caps that still wait at a gate would be overtaken by this one.
+void Policer::drop_older(Instant now, const HeldPacket& packet) {
+  while (const HeldPacket* const older = held_.find(packet.follows)) {
+    count_drop(now, *older->queued_at.front(), older->length, older->in_burst);
+    end_hold(now, 0, packet.follows, Verdict::kDrop);
+  }
 }
 
-void Policer::end_hold(Instant now, const Gate& gate, Waiter waiter, Verdict verdict) {
+void Policer::end_hold(Instant now, CapId served, Waiter waiter, Verdict verdict) {
   const HeldPacket& packet = *held_.find(waiter);
   for (const CapId cap : packet.caps) {
     if (verdict == Verdict::kForward) {
@@ -213,7 +206,7 @@ void Policer::end_hold(Instant now, const Gate& gate, Waiter waiter, Verdict ver
       flight_.charges.push_back(charge_of(cap, packet.length));
     }
     // Packets at the other gate may have been waiting behind this one.
-    Gate* other = cap == gate.cap ? nullptr : gates_.find(now, cap);
+    Gate* other = cap == served ? nullptr : gates_.find(now, cap);
     if (other != nullptr && other->queued_packets > 0) wake(*other, now);
   }
   if (packet.ghost) {
@@ -224,6 +217,16 @@ void Policer::end_hold(Instant now, const Gate& gate, Waiter waiter, Verdict ver
   held_.remove(waiter.ticket);
 }
 
+void Policer::evict(Instant now, Ticket ticket) {
+  keep_up(now);
+  const Waiter waiter = held_.waiter(ticket);
+  const HeldPacket* const packet = held_.find(waiter);
+  if (packet == nullptr) return;
+  if (packet->queued_at.empty()) take_off_bridge(now, *packet);
+  count_drop(now, gates_.open(now, packet->caps.front()), packet->length, false);
+  end_hold(now, 0, waiter, Verdict::kDrop);
+}
+
 void Policer::wake(Gate& gate, Instant at) {
   if (at >= gate.wake_at) return;
   gate.wake_at = at;
@@ -231,9 +234,7 @@ void Policer::wake(Gate& gate, Instant at) {
 }
 
 Instant Policer::expiry(Instant now, const Gate& gate, const HeldPacket& packet) const {
-  const Instant due =
-      packet.prepaid.until == kLongAgo ? packet.arrived + patience(now, gate) : packet.prepaid.until;
-  return std::min(due, packet.arrived + kLongestHold) + kTimerGrain;
+  return packet.arrived + patience(now, gate) + kTimerGrain;
 }
 
 Duration Policer::patience(Instant now, const Gate& gate) const {

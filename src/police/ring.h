@@ -8,7 +8,7 @@ namespace tidegate {
 
 // A queue with indexing that takes no memory until it is used, and allocates only to grow. A server keeps
 // tens of thousands of these, and an empty std::deque costs over 500 bytes.
-template <typename T>
+template <typename T, typename Slots = std::vector<T>>
 class Ring {
  public:
   [[nodiscard]] bool empty() const { return size_ == 0; }
@@ -33,13 +33,13 @@ class Ring {
 
  private:
   void grow() {
-    std::vector<T> larger(std::max<std::size_t>(4, slots_.size() * 2));
+    Slots larger(std::max<std::size_t>({4, Slots().capacity(), slots_.size() * 2}));
     for (std::uint32_t i = 0; i < size_; ++i) larger[i] = (*this)[i];
     slots_ = std::move(larger);
     head_ = 0;
   }
 
-  std::vector<T> slots_;  // Empty, or a power of two long.
+  Slots slots_;  // Empty, or a power of two long.
   std::uint32_t head_ = 0;
   std::uint32_t size_ = 0;
 };

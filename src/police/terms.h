@@ -47,9 +47,22 @@ using HoldSerial = std::uint64_t;
 struct Ask {
   absl::InlinedVector<std::uint32_t, 4> lengths;  // Oldest first. Empty if nothing is asked.
   HoldSerial last = 0;
-  bool paired = false;   // Some also wait for another cap, so their tokens must keep.
-  bool prepaid = false;  // Another cap has paid for them, with tokens that are running out.
-  Duration life{};       // How much longer the oldest will wait.
+  Duration life{};  // How much longer the oldest will wait.
+
+  // A joint ask is for packets between two caps, neither of which can pay for them here.
+  CapId with = 0;
+  absl::InlinedVector<HoldSerial, 1> places;  // Of each of its packets.
+
+  [[nodiscard]] bool is_full() const { return lengths.size() >= 128; }
+
+  // The owner judges an ask by its oldest packet, so one that is about to be dropped is left out.
+  void add(HoldSerial place, std::uint32_t length, Duration life_left) {
+    if (life_left < 8ms) return;
+    if (lengths.empty()) life = life_left;
+    lengths.push_back(length);
+    last = place;
+    if (with != 0) places.push_back(place);
+  }
 };
 
 // The answer to one or more asks.
@@ -60,6 +73,11 @@ struct Tokens {
   Duration debt{};                 // For how long the owner is paying for them, which a new owner must know.
   float load = 0;                  // As in Terms.
   HoldSerial refused_through = 0;  // No tokens will come for this packet or older ones.
+
+  // Joint tokens pay this other cap too, for the one packet at `place`.
+  CapId with = 0;
+  HoldSerial place = 0;
+  float other_load = 0;
 };
 
 // What a server tells the owner about one cap.

@@ -17,13 +17,16 @@ constexpr Duration kDeskRebalanceGap = 4ms;
 // Asks that the token desk serves as it is can wait longer still.
 constexpr Duration kSettledRebalanceGap = 150ms;
 
+// The second desk sees all that the first offers it, so its load says closely what it will pass.
+constexpr float kJointMargin = 1.05F;
+
 // An overloaded owner lets a rebalance wait until this many bytes are lost, but no longer than that.
 constexpr double kTurnBytes = 3000;
 constexpr Duration kLongestTurn = 400ms;
 
 }  // namespace
 
-Account::Account(CapId id, Peers& peers) : id_(id), peers_(peers) {
+Account::Account(CapId id, Peers& peers, Desks& desks) : id_(id), peers_(peers), desks_(desks) {
   ledger_.charge(std::int64_t{peers.default_slice} * std::ssize(peers.roster()));
 }
 
@@ -116,12 +119,30 @@ void Account::take_report(Instant now, std::uint16_t server, const Report& repor
   if (!stays_thin) note_change(now, holder.thin ? holder.rate : change);
   if (report.ask.lengths.empty()) return;
 
-  desk().add(now, server, report.ask, peers_);
-  serve_at_ = now;
-  // A thick slice overflows only until it is raised, and its demand is known already.
-  if (holder.thin || (regime_ < Regime::kFull && !holder.thick())) {
-    for (const std::uint32_t length : report.ask.lengths) desk_->demand().add(now, length);
+  const bool joint = report.ask.with != 0;
+  // A slice overflows only until it is raised, and its demand is known already.
+  const bool overflow = !holder.thin && !joint;
+  desk().add(now, server, report.ask, overflow);
+  if (joint) joint_at_ = now;
+  if (!overflow) {
+    const TokenDesk* const other = joint ? desks_.find_desk(report.ask.with) : nullptr;
+    const float part = part_passed(other == nullptr ? 0 : other->load(), kJointMargin);
+    for (const std::uint32_t length : report.ask.lengths) desk_->demand().add_part(now, length, part);
   }
+  note_asked(now, cap);
+}
+
+bool Account::take_handed(Instant now, const AskedPacket& packet, Rate cap) {
+  joint_at_ = now;
+  const bool taken = desk().take_handed(now, packet);
+  desk_->demand().add(now, packet.length);
+  rebalance_within(now, kSettledRebalanceGap);
+  note_asked(now, cap);
+  return taken;
+}
+
+void Account::note_asked(Instant now, Rate cap) {
+  serve_at_ = now;
   const double desk_rate = bytes_per_second(desk_->share(), cap);
   if (desk_->share() == 0) {
     touch(now);
@@ -149,12 +170,11 @@ void Account::rebalance(Instant now, const GroupLimits& limits, Instant overdraf
   rebalance_at_ = Rebalance(*this, now, limits).run(overdrafts_from, stranded);
   rebalanced_at_ = now;
   urgency_ = 0;
-  serve(now, limits);
+  serve(now);
 }
 
-void Account::serve(Instant now, const GroupLimits& limits) {
-  const Rate cap = limits.cap(direction_of(id_));
-  serve_at_ = desk_ && cap.bits_per_second > 0 ? desk_->serve(now, id_, cap, desk_manner_, peers_) : kNever;
+void Account::serve(Instant now) {
+  serve_at_ = desk_ ? desk_->serve(now, desks_) : kNever;
   // Packets that wait at the desk of a cap with room are waiting for the desk's share to be raised.
   if (regime_ < Regime::kFull && desk_ && desk_->has_waiting()) rebalance_within(now, kDeskRebalanceGap);
 }
@@ -204,13 +224,13 @@ void Account::record(Instant now, Holder& holder, const Demand& demand) {
 }
 
 TokenDesk& Account::desk() {
-  if (!desk_) desk_ = std::make_unique<TokenDesk>();
+  if (!desk_) desk_ = std::make_unique<TokenDesk>(id_, peers_);
   return *desk_;
 }
 
 void Account::set_desk_share(Instant now, Share slice, Share overdraft) {
   const Instant since = slice > desk_slice_ ? ledger_.take(now, slice - desk_slice_) : now;
-  const Instant free_from = desk().set_share(now, slice + overdraft, overdraft > 0 ? now : since, peers_);
+  const Instant free_from = desk().set_share(now, slice + overdraft, overdraft > 0 ? now : since);
   if (slice < desk_slice_) ledger_.release(now, desk_slice_ - slice, free_from);
   desk_slice_ = slice;
 }

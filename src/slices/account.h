@@ -41,7 +41,7 @@ struct Holder {
 // account.cpp keeps the books as servers come, report and go. A Rebalance moves shares.
 class Account {
  public:
-  Account(CapId id, Peers& peers);
+  Account(CapId id, Peers& peers, Desks& desks);
 
   [[nodiscard]] bool has_holder(std::uint16_t server) { return find(server) != nullptr; }
 
@@ -59,6 +59,10 @@ class Account {
   void confirm_cut(Instant now, std::uint16_t server, Instant free_from, Rate cap);
   void take_report(Instant now, std::uint16_t server, const Report& report, Rate cap);
 
+  // A packet that has had its turn at the desk of its other cap.
+  [[nodiscard]] bool take_handed(Instant now, const AskedPacket& packet, Rate cap);
+  [[nodiscard]] TokenDesk* find_desk() const { return desk_.get(); }
+
   // Someone may have been headless, and so have used what the token desk has saved up.
   void close_desk(Instant now);
 
@@ -69,7 +73,7 @@ class Account {
                  std::vector<Stranded>& stranded);
 
   // Answers the asks for tokens that can be answered.
-  void serve(Instant now, const GroupLimits& limits);
+  void serve(Instant now);
 
   // Asks for a rebalance soon.
   void touch(Instant now);
@@ -90,6 +94,7 @@ class Account {
   void reclaim(Instant now, Holder& holder);
   [[nodiscard]] bool matters(const Holder& holder) const;
   static void record(Instant now, Holder& holder, const Demand& demand);
+  void note_asked(Instant now, Rate cap);
   void note_change(Instant now, double bytes_per_second);
   void rebalance_within(Instant now, Duration gap);
   void list_stranded(std::vector<Stranded>& stranded) const;
@@ -101,18 +106,19 @@ class Account {
 
   CapId id_;
   Peers& peers_;
+  Desks& desks_;
   Ledger ledger_;
   std::vector<Holder> holders_;  // Sorted by server.
   std::unique_ptr<TokenDesk> desk_;
   Share desk_slice_ = 0;
-  TokenDesk::Manner desk_manner_;
 
   Regime regime_ = Regime::kRoomy;
   bool passed_over_ = false;  // The last rebalance left out a server that was not answering.
   OverloadTrend overload_;
   FairnessTrend fairness_;
   ThinTrend thin_;
-  double thin_below_ = 0;  // Offered fewer lumps a second, a server is sure to stay at the token desk.
+  double thin_below_ = 0;        // Offered fewer lumps a second, a server is sure to stay at the token desk.
+  Instant joint_at_ = kLongAgo;  // When the desk last got a packet between two caps, which no server reports.
   Instant probed_at_ = kLongAgo;
   Instant overdraft_until_ = kLongAgo;  // The end of the present or last episode.
 

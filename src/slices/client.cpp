@@ -157,7 +157,8 @@ void SliceClient::apply(Instant now, const wire::SliceBatch& batch) {
     policer_.add_tokens(
         now, tokens.cap(),
         {tokens.bytes(), micros(tokens.wait_us()), decode_instant(tokens.until_us()),
-         micros(tokens.debt_us()), decode_load(tokens.load_tenths()), tokens.refused_through()});
+         micros(tokens.debt_us()), decode_load(tokens.load_tenths()), tokens.refused_through(), tokens.with(),
+         tokens.place(), decode_load(tokens.other_load_tenths())});
   }
 }
 
@@ -200,7 +201,8 @@ void SliceClient::add_reports(Instant now) {
 wire::SliceReport& SliceClient::add_report(const Report& report, Instant due) {
   ++(report.ask.lengths.empty() ? stats_.demand_entries : stats_.token_requests);
   wire::SliceReport& entry =
-      *session_->link.batch(kEntryBytes + 3 * report.ask.lengths.size(), due).add_reports();
+      *session_->link.batch(kEntryBytes + 3 * (report.ask.lengths.size() + report.ask.places.size()), due)
+           .add_reports();
   encode(report, entry);
   return entry;
 }
@@ -225,7 +227,6 @@ void SliceClient::send(wire::Envelope& envelope) {
 Instant SliceClient::next_ask_at() const {
   const Instant since = policer_.asking_since();
   if (since == kNever) return kNever;
-  if (policer_.asks_hurried()) return urgent_asks_paid_until_ - kAskBurst;
   const Instant allowed = std::min(asks_paid_until_ - kAskBurst,
                                    std::max(since + kUrgentAsk, urgent_asks_paid_until_ - kAskBurst));
   return std::max(allowed, session_->link.next_departure());

@@ -41,8 +41,9 @@ void encode(const Report& report, wire::SliceReport& out) {
   out.set_cap(report.cap);
   if (report.demand.rate > 0) encode(report.demand, *out.mutable_demand());
   out.mutable_ask_lengths()->Add(report.ask.lengths.begin(), report.ask.lengths.end());
-  out.set_ask_paired(report.ask.paired);
-  out.set_ask_prepaid(report.ask.prepaid);
+  out.set_ask_with(report.ask.with);
+  for (const HoldSerial place : report.ask.places)
+    out.add_ask_before(static_cast<std::uint32_t>(report.ask.last - place));
   out.set_ask_last(report.ask.last);
   out.set_ask_life_ms(whole_ms(report.ask.life));
   out.set_coupled(report.coupled);
@@ -74,14 +75,16 @@ Terms decode(const wire::SliceTerms& terms) {
 Report decode(const wire::SliceReport& report) {
   Report out{.cap = report.cap(),
              .demand = decode(report.demand()),
-             .ask = {.last = report.ask_last(),
-                     .paired = report.ask_paired(),
-                     .prepaid = report.ask_prepaid(),
-                     .life = decode_hold(report.ask_life_ms())},
+             .ask = {.last = report.ask_last(), .life = decode_hold(report.ask_life_ms())},
              .late_bytes = report.late_bytes(),
              .coupled = report.coupled()};
   for (const std::uint32_t length : report.ask_lengths())
     out.ask.lengths.push_back(std::min(length, kLongestPacket));
+  if (is_cap(report.ask_with()) && report.ask_with() != report.cap() &&
+      report.ask_before_size() == report.ask_lengths_size()) {
+    out.ask.with = report.ask_with();
+    for (const std::uint32_t before : report.ask_before()) out.ask.places.push_back(out.ask.last - before);
+  }
   return out;
 }
 

@@ -84,7 +84,7 @@ Account& Owner::account(CapId cap) {
   if (cap >= slots_.size()) slots_.resize(cap + 1);
   Slot& slot = slots_[cap];
   if (!slot.account) {
-    slot.account = std::make_unique<Account>(cap, peers_);
+    slot.account = std::make_unique<Account>(cap, peers_, static_cast<Desks&>(*this));
     slot.place = caps_.size();
     caps_.push_back(cap);
   }
@@ -109,6 +109,16 @@ void Owner::for_each_account_held_by(std::uint16_t server, absl::FunctionRef<voi
     visit(books);
     schedule(cap);
   }
+}
+
+TokenDesk* Owner::find_desk(CapId cap) {
+  return cap < slots_.size() && slots_[cap].account ? slots_[cap].account->find_desk() : nullptr;
+}
+
+bool Owner::hand_over(Instant now, CapId cap, const AskedPacket& packet) {
+  const bool taken = account(cap).take_handed(now, packet, limits(cap).cap(direction_of(cap)));
+  schedule(cap);
+  return taken;
 }
 
 void Owner::schedule(CapId cap) {
@@ -143,7 +153,7 @@ void Owner::run_accounts(Instant now) {
   for (const CapId cap : woken_) {
     Account* const books = slots_[cap].account.get();
     if (books == nullptr) continue;
-    if (books->serve_at() <= now) books->serve(now, limits(cap));
+    if (books->serve_at() <= now) books->serve(now);
     schedule(cap);
   }
   woken_.clear();

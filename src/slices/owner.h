@@ -4,6 +4,7 @@
 #include <absl/functional/function_ref.h>
 
 #include <cstdint>
+#include <deque>
 #include <functional>
 #include <memory>
 #include <queue>
@@ -17,7 +18,7 @@ namespace tidegate {
 
 // The owner of the slices, for one ballot. It starts knowing nothing, and hands nothing out until every
 // server has said what it holds or been proved to have no lease.
-class Owner {
+class Owner final : private Desks {
  public:
   Owner(Instant now, Ballot ballot, const Region& region, const std::vector<GroupLimits>& limits,
         Outbox& outbox, SliceServiceStats& stats);
@@ -60,6 +61,8 @@ class Owner {
   Account& account(CapId cap);
   void for_each_account(absl::FunctionRef<void(Account&)> visit);
   void for_each_account_held_by(std::uint16_t server, absl::FunctionRef<void(Account&)> visit);
+  [[nodiscard]] TokenDesk* find_desk(CapId cap) override;
+  [[nodiscard]] bool hand_over(Instant now, CapId cap, const AskedPacket& packet) override;
   void schedule(CapId cap);
   void run_accounts(Instant now);
   void rebalance(Instant now, CapId cap);
@@ -75,7 +78,7 @@ class Owner {
   Instant open_at_ = kNever;
   bool open_ = false;
 
-  std::vector<Slot> slots_;  // By CapId.
+  std::deque<Slot> slots_;   // By CapId.
   std::vector<CapId> caps_;  // Those that have an account.
   Timers<CapId> account_timers_;
   Timers<std::uint16_t> peer_timers_;

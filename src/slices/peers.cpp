@@ -40,6 +40,9 @@ void Peers::give_tokens(std::uint16_t server, CapId cap, const Tokens& tokens) {
   entry.set_debt_us(static_cast<std::uint32_t>(to_micros(at_least(tokens.debt))));
   entry.set_load_tenths(encode_load(tokens.load));
   entry.set_refused_through(tokens.refused_through);
+  entry.set_with(tokens.with);
+  entry.set_place(tokens.place);
+  entry.set_other_load_tenths(encode_load(tokens.other_load));
   ++stats_.token_entries;
 }
 

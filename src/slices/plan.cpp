@@ -23,6 +23,14 @@ constexpr double kPromotionMargin = 0.3;
 // Lumps a second, above which a slice of a full cap is used well.
 constexpr double kThickLumps = 45;
 
+// A cap that carries fewer lumps a second than this needs more of them in a slice. What one slice idles by
+// chance is then a large part of the cap, and asking for all of them costs little.
+constexpr double kSmoothCapLumps = 2500;
+
+[[nodiscard]] double weighed_lump(const Claim& claim) {
+  return claim.lump * std::max(1.0, kSmoothCapLumps * claim.lump);
+}
+
 [[nodiscard]] double margin(const Claim& claim) {
   if (claim.demand <= 0) return 0;
   return claim.demand * (0.3 + claim.error) + 3 * std::sqrt(claim.demand * claim.lump) + 3 * claim.lump;
@@ -83,7 +91,7 @@ double fewest_lumps(int level) { return level == 0 ? 0 : std::ldexp(kThickLumps,
 
 void add_margin(const Claim& claim, ThinMargins& margins) {
   int level = kTopThinLevel;
-  while (claim.demand < fewest_lumps(level) * claim.lump) --level;
+  while (claim.demand < fewest_lumps(level) * weighed_lump(claim)) --level;
   margins.at(level) += margin(claim);
 }
 
@@ -98,7 +106,7 @@ int thin_level(const ThinMargins& margins, double spare) {
 
 bool is_thin(const Claim& claim, double load, int level, bool thin_now) {
   if (claim.demand <= 0 || (thin_now && claim.error > 0.75)) return thin_now;
-  const double lumps = claim.demand / std::max(1.0, load) / claim.lump;
+  const double lumps = claim.demand / std::max(1.0, load) / weighed_lump(claim);
   const double fewest = fewest_lumps(level);
   return thin_now ? lumps * (1 - std::max(kPromotionMargin, claim.error)) < fewest
                   : lumps * (1 + claim.error / 2) < 0.7 * fewest;

@@ -17,8 +17,8 @@ constexpr double kLargestWastedLump = 3000;
 constexpr double kTokenWaste = 0.008;
 constexpr double kGuardWaste = 0.0005;
 
-// Where sound servers alone offer this much of the cap, those on a bad path count for only a part of that.
-constexpr double kSoundLoad = 1.1;
+// Servers on a bad path count only as far as sound ones fall short of this load, or else for a small part.
+constexpr double kSoundLoad = 1.25;
 constexpr double kShakyPart = 0.03;
 
 // Too few arrivals say little. Such a server is taken to get up to this many lumps a second.
@@ -95,7 +95,7 @@ double Account::Rebalance::desk_rate(double measured) {
       possible += known ? holder.rate * (1 + 1 / std::sqrt(holder.arrivals))
                         : std::max<double>(holder.rate, kNewcomerLumps * holder.lump);
     }
-    most = std::min(most, 1.1 * possible);
+    if (now_ > account_.joint_at_ + kLongestHold) most = std::min(most, 1.1 * possible);
     if (account_.desk_->busy(now_)) least = std::max(least, 0.8 * sure);
   }
   const double rate = std::min(measured, most);
@@ -110,10 +110,11 @@ void Account::Rebalance::discount_shaky() {
   double shaky = 0;
   const auto peer = [&](std::size_t claim) -> const Peer& { return peers_[outcomes_[claim].holder->server]; };
   for (std::size_t i = 0; i < desk_claim(); ++i) (peer(i).shaky(now_) ? shaky : sound) += claims_[i].demand;
-  if (sound <= kSoundLoad || shaky <= kShakyPart * sound) return;
+  const double counted = std::max(kShakyPart * sound, kSoundLoad - sound);
+  if (shaky <= counted) return;
   for (std::size_t i = 0; i < desk_claim(); ++i) {
     if (!peer(i).shaky(now_)) continue;
-    claims_[i].demand *= kShakyPart * sound / shaky;
+    claims_[i].demand *= counted / shaky;
     wake_at(std::max(now_ + 100ms, peer(i).shaky_until));
   }
 }

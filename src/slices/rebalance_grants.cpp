@@ -15,8 +15,10 @@ namespace {
 }  // namespace
 
 void Account::Rebalance::publish() {
-  if (account_.desk_) account_.set_desk_share(now_, outcomes_.back().slice, outcomes_.back().overdraft);
-  account_.desk_manner_ = {patience(claims_.back()), load()};
+  if (account_.desk_) {
+    account_.set_desk_share(now_, outcomes_.back().slice, outcomes_.back().overdraft);
+    account_.desk_->set_manner({cap_, patience(claims_.back()), load()});
+  }
   for (std::size_t i = 0; i < desk_claim(); ++i) {
     Holder& holder = *outcomes_[i].holder;
     if (may_change(i)) publish(holder, outcomes_[i], holder.coupled ? kLongestHold : patience(claims_[i]));

@@ -12,66 +12,97 @@
 
 namespace tidegate {
 
+class TokenDesk;
+
+// A packet that a server has asked tokens for.
+struct AskedPacket {
+  // A packet between two caps takes its turn at the first one's desk, and then at the second's, which pays
+  // for it from both. So each cap serves it in order among its own packets, and neither pays unless both do.
+  enum class Stage : std::uint8_t { kOnly, kFirst, kSecond };
+
+  Instant asked_at;      // At this desk.
+  Instant useless_at;    // Tokens sent later would find the packet dropped.
+  HoldSerial place = 0;  // With one cap, it is known only of an ask's last packet.
+  std::int64_t session = 0;
+  std::uint32_t length = 0;
+  CapId other = 0;
+  std::uint16_t server = 0;
+  Stage stage = Stage::kOnly;
+  bool overflow = false;  // The server has a slice, which counts it as demand already.
+};
+
+// The desks of all caps.
+class Desks {
+ public:
+  virtual ~Desks() = default;
+
+  [[nodiscard]] virtual TokenDesk* find_desk(CapId cap) = 0;
+  [[nodiscard]] virtual bool hand_over(Instant now, CapId cap, const AskedPacket& packet) = 0;
+};
+
 // A central policer for the packets of one cap that no slice covers. It holds a share like any server, and
 // spends it on tokens. Traffic too thin to slice is policed as well as if it all came through one place.
 class TokenDesk {
  public:
   // How the last rebalance wants the desk to serve.
   struct Manner {
+    Rate cap;
     Duration patience = kLongestHold;
     float load = 0;  // As in Terms.
   };
 
+  TokenDesk(CapId id, Peers& peers) : id_(id), peers_(peers) {}
+
   [[nodiscard]] DemandWatch& demand() { return demand_; }
   [[nodiscard]] Share share() const { return meter_.share(); }
-  [[nodiscard]] bool has_waiting() const { return waiting_bytes_ > 0; }
+  [[nodiscard]] float load() const { return manner_.load; }
+  [[nodiscard]] bool has_waiting() const { return !waiting_.empty() || !handed_.empty(); }
 
   [[nodiscard]] bool busy(Instant now) const { return has_waiting() || now < paced_until_ + 15ms; }
 
-  // The bytes a second that send all waiting packets before they are dropped, and pay for each within the
-  // horizon.
+  // The bytes a second that send the waiting packets of servers without slices before they are dropped.
   [[nodiscard]] double least_rate() const;
 
   // The share that would serve all waiting packets now, if it came with its past.
   [[nodiscard]] Share share_wanted(Rate cap) const;
 
   // Returns the time from which a share given up is free.
-  Instant set_share(Instant now, Share share, Instant since, const Peers& peers);
+  Instant set_share(Instant now, Share share, Instant since);
+  void set_manner(const Manner& manner) { manner_ = manner; }
 
-  void add(Instant now, std::uint16_t server, const Ask& ask, const Peers& peers);
+  void add(Instant now, std::uint16_t server, const Ask& ask, bool overflow);
+
+  // Returns false if it refuses the packet, as it does an equal part of its own.
+  [[nodiscard]] bool take_handed(Instant now, const AskedPacket& packet);
 
   // Traffic that left after its tokens' time is paid for again, at the time that it really left.
   void charge_late(Instant now, std::uint32_t bytes, Rate cap);
 
   // Answers what can be answered, oldest first, and returns when to come back.
-  Instant serve(Instant now, CapId id, Rate cap, const Manner& manner, Peers& peers);
+  Instant serve(Instant now, Desks& desks);
 
  private:
-  struct Waiting {
-    Instant asked_at;
-    Instant useless_at;       // Tokens sent later would find the packet dropped.
-    HoldSerial ends_ask = 0;  // Set in an ask's last packet.
-    std::int64_t session = 0;
-    std::uint32_t length = 0;
-    std::uint16_t server = 0;
-    bool paired = false;
-  };
+  class Sitting;
 
-  using Answers = absl::InlinedVector<std::pair<std::uint16_t, Tokens>, 4>;
+  void enqueue(Instant now, Ring<AskedPacket>& queue, const AskedPacket& packet);
+  [[nodiscard]] Area cost_of(const AskedPacket& packet) const;
+  [[nodiscard]] Duration time_of(const AskedPacket& packet) const;
+  [[nodiscard]] Instant paced_turn(Instant now) const;
+  [[nodiscard]] Instant first_payable(Instant now, Instant from, const AskedPacket& packet, Duration life);
 
-  Instant book(Instant now, Ring<Waiting>& queue, Duration depth, Rate cap, const Manner& manner,
-               const Peers& peers, Answers& answers);
-  void answer(const Waiting& packet, Tokens tokens, Answers& answers) const;
-  [[nodiscard]] Instant next_turn(Instant now, Area cost, Duration life, Duration depth, const Peers& peers);
-
+  CapId id_;
+  Peers& peers_;
+  Manner manner_;
   Meter meter_;
   Instant paced_until_ =
       kLongAgo;  // Like the meter's debt, but without the time that tokens spend in flight.
   DemandWatch demand_;
   Regret regret_;
-  Ring<Waiting> waiting_;
-  Ring<Waiting> hurried_;  // Paid for at another cap, whose tokens are running out. They go first.
+  Ring<AskedPacket> waiting_;
+  Ring<AskedPacket> handed_;  // These have waited at their first desk, so they go first.
+  float handed_credit_ = 0;
   std::uint64_t waiting_bytes_ = 0;
+  std::uint64_t overflow_bytes_ = 0;  // Among them.
   absl::flat_hash_map<std::uint16_t, std::pair<std::int64_t, HoldSerial>>
       refused_;  // By server, with its session.
 };

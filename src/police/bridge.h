@@ -1,0 +1,27 @@
+#pragma once
+
+#include <utility>
+
+#include "police/demand.h"
+#include "police/gate.h"
+
+namespace tidegate {
+
+// The egress and the ingress cap of packets between two groups.
+using CapPair = std::pair<CapId, CapId>;
+
+// Where such packets wait while both caps are short here. Small slices of two caps, or tokens asked of each
+// apart, would seldom be ready at the same moment. So the owner books both caps at once, and its joint tokens
+// name a packet.
+struct Bridge {
+  Ring<Waiter> queue;  // None is stale.
+  HoldSerial asked_through = 0;
+  HoldSerial cleared_through = 0;  // The last packet that got tokens. Older ones without any were refused.
+  DemandEstimator demand;
+  float load = 0;  // The highest of either cap lately; 0 if neither has been full.
+  Instant load_at = kLongAgo;
+  Instant wake_at = kNever;
+  bool ask_due = false;
+};
+
+}  // namespace tidegate

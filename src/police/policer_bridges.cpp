@@ -1,0 +1,207 @@
+#include <algorithm>
+#include <ranges>
+
+#include "police/policer.h"
+
+namespace tidegate {
+namespace {
+
+// Slices of two full caps work well together if each passes this many lumps a second. A bridge that passes
+// well over that calls for them.
+constexpr double kSliceLumps = 200;
+constexpr double kThickLumps = 500;
+
+constexpr Duration kIdleLife = 1s;
+
+// Each change between slices and joint tokens wastes some of both.
+constexpr Duration kLoadMemory = 5000ms;
+
+[[nodiscard]] bool is_slim(const Gate& gate) {
+  return gate.allowance.bytes_per_second() <
+         kSliceLumps * std::max<double>(gate.held_length, gate.demand.lump());
+}
+
+}  // namespace
+
+Policer::GatePair Policer::open_both(Instant now, CapPair caps) {
+  return {&gates_.open(now, caps.first), &gates_.open(now, caps.second)};
+}
+
+bool Policer::needs_bridge(GatePair gates) const {
+  return gates_.stance().rung == Rung::kFull && (is_slim(*gates[0]) || is_slim(*gates[1]));
+}
+
+bool Policer::is_bridged(const Caps& caps) const {
+  if (caps.size() < 2 || bridges_.empty()) return false;
+  const auto bridge = bridges_.find({caps[0], caps[1]});
+  return bridge != bridges_.end() && !bridge->second.queue.empty();
+}
+
+// Such traffic is demand at the owner's desks. It is demand for slices only where those would serve it well.
+Decision Policer::hold_on_bridge(Instant now, const Caps& caps, std::uint32_t length) {
+  const CapPair pair{caps[0], caps[1]};
+  const GatePair gates = open_both(now, pair);
+  Bridge& bridge = bridges_[pair];
+  bridge.demand.add(now, length);
+  const Demand demand = bridge.demand.estimate(now);
+  if (const float now_load = fuller(gates).load;
+      now_load > 0.8F * bridge.load || now > bridge.load_at + kLoadMemory) {
+    bridge.load = now_load;
+    bridge.load_at = now;
+  }
+  const float load = bridge.load;
+  if (load == 0 || (demand.arrivals >= 8 && demand.rate > kThickLumps * demand.lump * load))
+    count_demand(now, caps, length);
+
+  const std::optional<Ticket> ticket = held_.add(now, caps, length, false, bridge.queue.size());
+  if (!ticket) {
+    count_drop(now, fuller(gates), length, true);
+    return {Verdict::kDrop};
+  }
+  bridge.queue.push_back(held_.waiter(*ticket));
+  for (Gate* gate : gates) ++gate->bridged_packets;
+  wake(pair, bridge, now);
+  return {Verdict::kHold, *ticket};
+}
+
+void Policer::serve(Instant now, CapPair pair, Bridge& bridge) {
+  const GatePair gates = open_both(now, pair);
+  if (!needs_bridge(gates)) return leave_bridge(now, bridge, gates);
+  Instant next = kNever;
+  while (!bridge.queue.empty() && next == kNever) next = serve_first(now, bridge, gates);
+  if (bridge.queue.empty()) return;
+  wake(pair, bridge, next);
+  const bool slices_suffice = bridge.queue.size() == 1 && next < now + 3ms;
+  if (bridge.queue.back().place > bridge.asked_through && !slices_suffice &&
+      !std::exchange(bridge.ask_due, true))
+    joint_asks_due_.push_back({now, pair});
+}
+
+// Ends the first packet's wait, or returns when to look at it again.
+Instant Policer::serve_first(Instant now, Bridge& bridge, GatePair gates) {
+  const HeldPacket& packet = *held_.find(bridge.queue.front());
+  const Instant expiry = packet.arrived + kLongestHold;
+  const bool paid = has_joint_tokens(now, packet);
+  Verdict verdict = Verdict::kForward;
+  if (now > expiry || (!paid && packet.serial < bridge.cleared_through)) {
+    count_drop(now, fuller(gates), packet.length, false);
+    verdict = Verdict::kDrop;
+  } else if (paid) {
+    if (now < packet.tokens.from) return packet.tokens.from;
+    drop_older(now, packet);
+    for (Gate* gate : gates) {
+      gate->allowance.note_tokens_used(packet.tokens.paid_at);
+      gate->forwarded_bytes += packet.length;
+      flight_.tokens.push_back({gate->cap, packet.length, packet.tokens.until});
+    }
+  } else {
+    // What is left of the slices is used, where nothing else wants it.
+    Instant ready = held_.find(packet.follows) == nullptr ? now : kNever;
+    for (Gate* gate : gates) {
+      ready = std::max(ready, gate->queued_packets > 0
+                                  ? kNever
+                                  : gate->allowance.ready_at(now, gates_.stance(), packet.length));
+    }
+    if (ready > now) return std::min(ready, expiry + 1us);
+    for (Gate* gate : gates) pay(now, *gate, packet.length, false);
+  }
+  end_hold(now, 0, take_first(bridge, gates), verdict);
+  return kNever;
+}
+
+void Policer::leave_bridge(Instant now, Bridge& bridge, GatePair gates) {
+  Gate& gate = first_to_wait_at(gates);
+  while (!bridge.queue.empty()) join_queue(now, gate, take_first(bridge, gates).ticket);
+}
+
+void Policer::take_off_bridge(Instant now, const HeldPacket& packet) {
+  const CapPair pair{packet.caps[0], packet.caps[1]};
+  Bridge& bridge = bridges_[pair];
+  std::uint32_t position = 0;
+  while (bridge.queue[position].serial != packet.serial) ++position;
+  for (; position > 0; --position) bridge.queue[position] = bridge.queue[position - 1];
+  take_first(bridge, open_both(now, pair));
+  wake(pair, bridge, now);
+}
+
+Waiter Policer::take_first(Bridge& bridge, GatePair gates) {
+  const Waiter first = bridge.queue.front();
+  bridge.queue.pop_front();
+  for (Gate* gate : gates) --gate->bridged_packets;
+  return first;
+}
+
+bool Policer::has_joint_tokens(Instant now, const HeldPacket& packet) const {
+  return now < packet.tokens.until && packet.tokens.epoch == token_epoch_;
+}
+
+// Tokens whose packet has gone pass to the next, if they cover it.
+void Policer::add_joint_tokens(Instant now, CapId cap, const Tokens& tokens) {
+  const CapPair pair =
+      direction_of(cap) == Direction::kEgress ? CapPair{cap, tokens.with} : CapPair{tokens.with, cap};
+  const auto found = bridges_.find(pair);
+  if (found == bridges_.end()) return;
+  gates_.open(now, cap).load = tokens.load;
+  gates_.open(now, tokens.with).load = tokens.other_load;
+  Bridge& bridge = found->second;
+  const auto positions = std::views::iota(0U, bridge.queue.size());
+  const auto position =
+      std::ranges::lower_bound(positions, std::max(tokens.place, bridge.cleared_through + 1), {},
+                               [&](std::uint32_t i) { return bridge.queue[i].place; });
+  if (position == positions.end()) return;
+  HeldPacket& packet = *held_.find(bridge.queue[*position]);
+  if (packet.length > tokens.bytes) return;
+  packet.tokens = {now + tokens.wait, tokens.until, now + tokens.debt, token_epoch_};
+  bridge.cleared_through = packet.serial;
+  wake(pair, bridge, now);
+}
+
+// The smaller cap is asked first, as it is the likelier to refuse.
+Report Policer::next_joint_ask(Instant now) {
+  const CapPair pair = joint_asks_due_.front().second;
+  joint_asks_due_.pop_front();
+  Bridge& bridge = bridges_[pair];
+  bridge.ask_due = false;
+  if (bridge.queue.empty()) return {};
+  GatePair gates = open_both(now, pair);
+  if (gates[1]->allowance.cap() < gates[0]->allowance.cap()) std::swap(gates[0], gates[1]);
+  Report asking = report(now, gates[0]->cap);
+  asking.ask.with = gates[1]->cap;
+  for (std::uint32_t i = 0; i < bridge.queue.size() && !asking.ask.is_full(); ++i) {
+    const Waiter waiter = bridge.queue[i];
+    if (waiter.place <= bridge.asked_through) continue;
+    bridge.asked_through = waiter.place;
+    const HeldPacket& packet = *held_.find(waiter);
+    asking.ask.add(waiter.place, packet.length, packet.arrived + kLongestHold - now);
+  }
+  wake(pair, bridge, now);
+  return asking;
+}
+
+void Policer::wake(CapPair pair, Bridge& bridge, Instant at) {
+  if (at < bridge.wake_at) bridge_timers_.emplace(bridge.wake_at = at, pair);
+}
+
+void Policer::wake_bridges(Instant now) {
+  for (auto& [pair, bridge] : bridges_) wake(pair, bridge, now);
+}
+
+void Policer::serve_bridges(Instant now) {
+  while (!bridge_timers_.empty() && bridge_timers_.top().first <= now) {
+    const auto [at, pair] = bridge_timers_.top();
+    bridge_timers_.pop();
+    const auto bridge = bridges_.find(pair);
+    if (bridge == bridges_.end() || bridge->second.wake_at != at) continue;
+    bridge->second.wake_at = kNever;
+    serve(now, pair, bridge->second);
+  }
+}
+
+void Policer::close_idle_bridges(Instant now) {
+  std::erase_if(bridges_, [&](const auto& entry) {
+    const Bridge& bridge = entry.second;
+    return bridge.queue.empty() && !bridge.ask_due && now > bridge.demand.last_arrival() + kIdleLife;
+  });
+}
+
+}  // namespace tidegate

@@ -1,0 +1,152 @@
+#include "slices/sitting.h"
+
+#include <algorithm>
+
+namespace tidegate {
+namespace {
+
+using Stage = AskedPacket::Stage;
+
+constexpr Duration kRetry = 4ms;
+
+// Packets whose turns are this close share their tokens.
+constexpr Duration kSharedTurn = 1500us;
+
+// Of the time that a packet between two caps can wait, this much is kept for the second desk.
+constexpr Duration kSecondDeskTime = 70ms;
+
+// A desk waits at most this long for the other cap's meter, since its own packets wait too.
+constexpr Duration kLongestPartnerWait = 60ms;
+
+}  // namespace
+
+Instant TokenDesk::Sitting::run() {
+  Instant next = serve(desk_.handed_);
+  if (next == kNever) next = serve(desk_.waiting_);
+  for (const auto& [server, tokens] : answers_) peers_.give_tokens(server, desk_.id_, tokens);
+  return next;
+}
+
+Instant TokenDesk::Sitting::serve(Ring<AskedPacket>& queue) {
+  for (; !queue.empty(); queue.pop_front()) {
+    const AskedPacket packet = queue.front();
+    const Duration patience = (packet.stage == Stage::kSecond ? kBookAhead : 0s) + desk_.manner_.patience +
+                              desk_.regret_.extra(now_);
+    give_up_at_ = std::min(packet.useless_at - (packet.stage == Stage::kFirst ? kSecondDeskTime : 0s),
+                           packet.asked_at + patience);
+    if (!is_wanted(packet)) {
+      refuse(packet);
+    } else if (!(packet.stage == Stage::kOnly    ? book(packet)
+                 : packet.stage == Stage::kFirst ? hand_over(packet)
+                                                 : book_both(packet))) {
+      // Its turn is far off, or depends on the desk's share being raised.
+      if (turn_ <= give_up_at_ || turn_ == kNever || desk_.manner_.patience == kLongestHold) {
+        const Instant due = turn_ - (packet.stage == Stage::kFirst ? 0s : kBookAhead / 2);
+        return std::min(std::max(turn_ == kNever ? now_ : due, now_ + kRetry), give_up_at_ + 1us);
+      }
+      refuse(packet);
+    }
+    desk_.waiting_bytes_ -= packet.length;
+    if (packet.overflow) desk_.overflow_bytes_ -= packet.length;
+  }
+  return kNever;
+}
+
+bool TokenDesk::Sitting::book(const AskedPacket& packet) {
+  const Duration life = token_life(packet);
+  turn_ = desk_.first_payable(now_, desk_.paced_turn(now_), packet, life);
+  if (!is_bookable(turn_)) return false;
+  desk_.meter_.spend(turn_ + life, desk_.cost_of(packet));
+  desk_.paced_until_ = std::max(desk_.paced_until_, turn_) + desk_.time_of(packet);
+  answer(packet, tokens_for(packet, life));
+  return true;
+}
+
+// The packet uses up a turn here, but costs the meter nothing yet.
+bool TokenDesk::Sitting::hand_over(const AskedPacket& packet) {
+  turn_ = desk_.paced_turn(now_);
+  if (turn_ > now_ + kRetry) return false;
+  AskedPacket second = packet;
+  second.asked_at = now_;
+  second.other = desk_.id_;
+  second.stage = Stage::kSecond;
+  if (desks_.hand_over(now_, packet.other, second))
+    desk_.paced_until_ = std::max(desk_.paced_until_, turn_) + desk_.time_of(packet);
+  return true;
+}
+
+bool TokenDesk::Sitting::book_both(const AskedPacket& packet) {
+  const Duration life = token_life(packet);
+  const Instant own_turn = turn_ = desk_.first_payable(now_, desk_.paced_turn(now_), packet, life);
+  if (!is_bookable(turn_)) return false;
+  TokenDesk* const first = desks_.find_desk(packet.other);
+  turn_ = first == nullptr ? kNever : first->first_payable(now_, own_turn, packet, life);
+  // Each meter must allow the very moment that the tokens are for.
+  if (!is_bookable(turn_) || turn_ > own_turn + kLongestPartnerWait ||
+      desk_.first_payable(now_, turn_, packet, life) != turn_) {
+    refuse(packet);
+    return true;
+  }
+  for (TokenDesk* const payer : {&desk_, first}) payer->meter_.spend(turn_ + life, payer->cost_of(packet));
+  desk_.paced_until_ = std::max(desk_.paced_until_, own_turn) + desk_.time_of(packet);
+
+  Tokens tokens = tokens_for(packet, life);
+  tokens.debt = std::max(tokens.debt, first->meter_.paid_until() - now_);
+  tokens.other_load = std::exchange(tokens.load, first->manner_.load);
+  tokens.with = desk_.id_;
+  tokens.place = packet.place;
+  peers_.give_tokens(packet.server, packet.other, tokens);
+  return true;
+}
+
+bool TokenDesk::Sitting::is_wanted(const AskedPacket& packet) const {
+  const Peer& peer = peers_[packet.server];
+  return !refusing_ && peer.answering() && peer.prompt() && peer.session == packet.session &&
+         now_ <= give_up_at_;
+}
+
+// Tokens count against the cap until they expire, so they live no longer than it takes to reach a busy
+// server.
+Duration TokenDesk::Sitting::token_life(const AskedPacket& packet) const {
+  return peers_[packet.server].link->slow_round_trip() + 6ms;
+}
+
+Tokens TokenDesk::Sitting::tokens_for(const AskedPacket& packet, Duration life) const {
+  return {.bytes = packet.length,
+          .wait = turn_ - now_,
+          .until = turn_ + life - at_least(kTokenSendTime),
+          .debt = desk_.meter_.paid_until() - now_,
+          .load = desk_.manner_.load};
+}
+
+// Adds a packet's tokens to the last answer, if they can share it.
+void TokenDesk::Sitting::answer(const AskedPacket& packet, Tokens tokens) {
+  const auto refused = desk_.refused_.find(packet.server);
+  if (refused != desk_.refused_.end() && refused->second.first == packet.session)
+    tokens.refused_through = refused->second.second;
+  if (!answers_.empty()) {
+    const auto& [server, last] = answers_.back();
+    if (server == packet.server && last.refused_through == tokens.refused_through &&
+        std::chrono::abs(tokens.until - last.until) <= kSharedTurn) {
+      tokens.bytes += last.bytes;
+      tokens.wait = std::max(tokens.wait, last.wait);
+      tokens.until = std::min(tokens.until, last.until);
+      answers_.pop_back();
+    }
+  }
+  answers_.emplace_back(packet.server, tokens);
+}
+
+void TokenDesk::Sitting::refuse(const AskedPacket& packet) {
+  desk_.regret_.dropped(now_);
+  if (packet.stage == Stage::kOnly) {
+    refusing_ = packet.place == 0;
+    if (!refusing_) desk_.refused_[packet.server] = {packet.session, packet.place};
+  } else if (packet.stage == Stage::kSecond) {
+    // The first desk gets its turn back.
+    TokenDesk* const first = desks_.find_desk(packet.other);
+    if (first != nullptr && first->paced_turn(now_) != kNever) first->paced_until_ -= first->time_of(packet);
+  }
+}
+
+}  // namespace tidegate
