@@ -82,7 +82,7 @@ struct alignas(64) Ipv6Bucket {
   [[nodiscard]] Lanes match(Key key) const {
     const auto wanted = std::bit_cast<Lanes>(key);
     const Lanes last = load_lanes(&words[3 * kSlots - 1]);
-    return (load_lanes(&words[0]) == wanted[0]) & (load_lanes(&words[kSlots]) == wanted[1]) &
+    return (load_lanes(words.data()) == wanted[0]) & (load_lanes(&words[kSlots]) == wanted[1]) &
            (load_lanes(&words[2 * kSlots]) == wanted[2]) &
            (__builtin_shufflevector(last, last, 1, 2, 3, 0) == wanted[3]) & load_lanes(groups.data());
   }
