@@ -22,6 +22,17 @@ struct Peak {
 // Bytes that reach the sink within this time of each other surely left their servers within a second.
 Duration window_width(const Run& run) { return kWindow - run.history.path_jitter; }
 
+double worst_strict_share(const Account& account, const Series& forwarded, Duration width) {
+  double worst = 0;
+  for (const Phase& phase : account.phases) {
+    if (phase.loose) continue;
+    forwarded.slide(phase.starts, width, [&](Span /*starts*/, std::uint64_t bytes) {
+      worst = std::max(worst, static_cast<double>(bytes) / phase.highest_cap);
+    });
+  }
+  return worst;
+}
+
 void measure_coverage(const Run& run, const Account& account, Findings& findings) {
   Spans doubtful;
   for (const Phase& phase : account.phases) {
@@ -133,6 +144,11 @@ void check_windows(const Run& run, const Account& account, Findings& findings) {
     });
   }
   findings.worst_strict = {strict.value, account.place(run, strict.at)};
+  findings.worst_strict_range = {strict.value, strict.value};
+  if (const Duration error = run.history.clock_error; error > 0s) {
+    findings.worst_strict_range = {worst_strict_share(account, forwarded, kWindow - error),
+                                   worst_strict_share(account, forwarded, kWindow + error)};
+  }
   findings.worst_loose = {loose.value, account.place(run, loose.at)};
   findings.longest_excess = {to_seconds(longest.length()), account.place(run, longest.from)};
   if (strict.value > kTolerated) {

@@ -15,6 +15,7 @@ struct Findings {
   std::vector<Breach> breaches;
 
   Finding worst_strict;
+  Range worst_strict_range;
   Finding worst_loose;
   Finding longest_excess;
   Coverage strict_coverage;

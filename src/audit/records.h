@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <optional>
 #include <vector>
@@ -22,6 +23,10 @@ struct PacketRecord {
   std::uint32_t row = 0;  // Indexes Scenario::rows.
   std::uint16_t server = 0;
   std::uint16_t bytes = 0;  // The IP packet's length. 0 marks an unused record.
+
+  [[nodiscard]] static std::uint32_t time_of(Duration at) {
+    return static_cast<std::uint32_t>(std::clamp<std::int64_t>(to_micros(at), 0, kLostByHarness - 1));
+  }
 
   bool operator==(const PacketRecord&) const = default;
   [[nodiscard]] bool received() const { return received_us < kLostByHarness; }
@@ -83,6 +88,10 @@ struct History {
 
   // How much longer one packet may take from a server to the sink than another. Zero on one machine.
   Duration path_jitter{};
+
+  // How far apart two packets' times may be that are really the same, if several hosts took them. No verdict
+  // allows for it.
+  Duration clock_error{};
 };
 
 }  // namespace tidegate::audit

@@ -40,6 +40,11 @@ struct Finding {
   Place place;
 };
 
+struct Range {
+  double lowest = 0;
+  double highest = 0;
+};
+
 // The worst breach of one promise by one group and direction.
 struct Breach {
   Promise promise = Promise::kStrictCap;
@@ -188,6 +193,7 @@ struct Report {
   std::vector<Recovery> slowest_recoveries;
 
   Finding worst_strict_window;
+  Range worst_strict_range;  // Where that truly lies, given History::clock_error.
   Finding worst_loose_window;
   Finding longest_loose_excess;  // In seconds.
   std::optional<Finding> floor;

@@ -42,6 +42,9 @@ void Summary::add(Findings findings) {
   append(report_.unleased, findings.unleased);
   append(recoveries_, findings.recoveries);
   keep_larger(report_.worst_strict_window, findings.worst_strict);
+  Range& range = report_.worst_strict_range;
+  range = {std::max(range.lowest, findings.worst_strict_range.lowest),
+           std::max(range.highest, findings.worst_strict_range.highest)};
   keep_larger(report_.worst_loose_window, findings.worst_loose);
   keep_larger(report_.longest_loose_excess, findings.longest_excess);
   add_coverage(coverage_of(report_, Promise::kStrictCap), findings.strict_coverage);

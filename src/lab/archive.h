@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <iosfwd>
 #include <nlohmann/json_fwd.hpp>
 #include <span>
 #include <vector>
@@ -21,6 +22,14 @@ namespace tidegate::lab {
                                          const std::filesystem::path& folder);
 [[nodiscard]] absl::StatusOr<std::vector<audit::PacketRecord>> read_packets(
     const scenario::Scenario& scenario, const std::filesystem::path& folder);
+
+// The same contents, as a tap sends them.
+[[nodiscard]] nlohmann::json evidence_json(const Evidence& evidence);
+[[nodiscard]] absl::StatusOr<Evidence> parse_evidence(const scenario::Scenario& scenario,
+                                                      const nlohmann::json& json);
+[[nodiscard]] absl::Status write_packets(std::span<const audit::PacketRecord> packets, std::ostream& stream);
+[[nodiscard]] absl::StatusOr<std::vector<audit::PacketRecord>> read_packets(
+    const scenario::Scenario& scenario, std::istream& stream, std::uint64_t stream_bytes);
 
 // Adds the faults in a table `begun_unix_ms,in_force_unix_ms,action,target,value`, which something other than
 // the lab applied.

@@ -5,6 +5,7 @@
 #include "base/status.h"
 #include "base/units.h"
 #include "lab/run.h"
+#include "lab/tap.h"
 #include "scenario/cases.h"
 #include "scenario/files.h"
 #include "scenario/schedule.h"
@@ -74,9 +75,13 @@ void add_run(CLI::App& parent) {
   CLI::Option* const region = app.add_option("--region", options->remote.manifest,
                                              "Use the running test region that this cluster.json describes. "
                                              "The scenario's groups are written to it");
-  region->needs(
+  CLI::Option* const sink =
       app.add_option("--sink", options->remote.sink, "The IP:PORT on this host that is its servers' next hop")
-          ->needs(region));
+          ->needs(region);
+  app.add_option("--taps", options->remote.taps,
+                 "Leave the traffic to a `lab tap` on each server's host. They connect to this IP:PORT")
+      ->needs(region)
+      ->excludes(sink);
   app.add_option("--hook", options->remote.hook,
                  "A program that applies each fault, given ACTION TARGET VALUE")
       ->needs(region);
@@ -89,6 +94,21 @@ void add_run(CLI::App& parent) {
   app.add_option("--start-at", options->start_unix_ms, "When traffic starts, in Unix milliseconds")
       ->check(CLI::Range(0.0, 9e12).description(""));
   app.callback([options] { exit_with([&] { return lab::run(*options); }); });
+}
+
+void add_tap(CLI::App& parent) {
+  auto options = std::make_shared<lab::TapOptions>();
+  CLI::App& app = *parent.add_subcommand(
+      "tap", "Send and record the traffic of this host's servers, for one `lab run --taps`");
+  app.add_option("--lab", options->lab, "The HOST:PORT that was given to --taps")->required();
+  app.add_option("--servers", options->servers, "The servers on this host, such as s3 or s0-9")->required();
+  app.add_option("--sink", options->sink, "The IP:PORT on this host that is their next hop")->required();
+  app.callback([options] {
+    exit_with([&]() -> absl::StatusOr<Outcome> {
+      TIDEGATE_TRY(lab::run_tap(*options));
+      return Outcome::kHeld;
+    });
+  });
 }
 
 void add_audit(CLI::App& parent) {
@@ -135,6 +155,7 @@ void add_lab_commands(CLI::App& app) {
   CLI::App& lab = *app.add_subcommand("lab", "Check the promises from real packets");
   lab.require_subcommand(1);
   add_run(lab);
+  add_tap(lab);
   add_audit(lab);
   add_generate(lab);
   lab.add_subcommand("cases", "List the cases that `lab generate --case` knows")->callback([] {

@@ -38,6 +38,14 @@ struct Costs {
   std::uint64_t crashes = 0;
 };
 
+// The clock of a host whose tap took part, against the lab's.
+struct TapClock {
+  std::string servers;
+  Duration ahead{};  // At the start of traffic.
+  double gain_ppm = 0;
+  Duration error{};  // The most that is left of the difference in its records.
+};
+
 // All that a run records besides its scenario and its packets.
 struct Evidence {
   std::int64_t started_unix_ns = 0;
@@ -46,10 +54,11 @@ struct Evidence {
   audit::History history;
   std::vector<Overflow> overflows;
   std::vector<std::string> complaints;  // Each makes the run invalid.
-  double lateness_p99_ms = 0;           // Of the generators.
+  double lateness_p99_ms = 0;           // Of the generators; with taps, of the worst host's.
   double lateness_max_ms = 0;
   std::uint64_t foreign_packets = 0;
   std::optional<Costs> costs;  // Only for a region that the lab started.
+  std::vector<TapClock> taps;
 };
 
 }  // namespace tidegate::lab

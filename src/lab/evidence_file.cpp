@@ -94,6 +94,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Costs, control_bytes_per_second, control_mess
                                    server_cpu_seconds, allocator_cpu_seconds, busiest_allocator_cores,
                                    lab_cpu_seconds, largest_server_bytes, largest_allocator_bytes,
                                    leases_lost, packets_cancelled, crashes)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(TapClock, servers, ahead, gain_ppm, error)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Evidence, started_unix_ns, startup_seconds, probed, history, overflows,
                                    complaints, lateness_p99_ms, lateness_max_ms, foreign_packets, costs)
 
@@ -123,16 +124,6 @@ absl::Status check_indexes(const scenario::Scenario& scenario, const audit::Hist
   return absl::OkStatus();
 }
 
-absl::StatusOr<Evidence> parse_evidence(const scenario::Scenario& scenario, std::string_view text) try {
-  const nlohmann::json json = nlohmann::json::parse(text);
-  if (json.at("format") != kFormat) return invalid("this version of tidegate did not write it");
-  auto evidence = json.get<Evidence>();
-  TIDEGATE_TRY(check_indexes(scenario, evidence.history));
-  return evidence;
-} catch (const std::exception& error) {
-  return invalid("{}", error.what());
-}
-
 absl::StatusOr<audit::FaultRecord> parse_outside_fault(const scenario::Scenario& scenario,
                                                        const csv::Row& row, double start_ms) {
   std::array<Duration, 2> times{};
@@ -158,17 +149,34 @@ absl::StatusOr<audit::FaultRecord> parse_outside_fault(const scenario::Scenario&
 
 }  // namespace
 
-absl::Status write_evidence(const Evidence& evidence, const std::filesystem::path& folder) {
+nlohmann::json evidence_json(const Evidence& evidence) {
   nlohmann::json json = evidence;
   json["format"] = kFormat;
-  return scenario::write_file(folder / kFileName,
-                              json.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace) + "\n");
+  if (!evidence.taps.empty()) json["taps"] = evidence.taps;
+  return json;
+}
+
+absl::StatusOr<Evidence> parse_evidence(const scenario::Scenario& scenario, const nlohmann::json& json) try {
+  if (json.is_discarded()) return invalid("this is not valid JSON");
+  if (json.at("format") != kFormat) return invalid("this version of tidegate did not write it");
+  auto evidence = json.get<Evidence>();
+  if (json.contains("taps")) json["taps"].get_to(evidence.taps);
+  TIDEGATE_TRY(check_indexes(scenario, evidence.history));
+  return evidence;
+} catch (const std::exception& error) {
+  return invalid("{}", error.what());
+}
+
+absl::Status write_evidence(const Evidence& evidence, const std::filesystem::path& folder) {
+  return scenario::write_file(
+      folder / kFileName,
+      evidence_json(evidence).dump(-1, ' ', false, nlohmann::json::error_handler_t::replace) + "\n");
 }
 
 absl::StatusOr<Evidence> read_evidence(const scenario::Scenario& scenario,
                                        const std::filesystem::path& folder) {
   TIDEGATE_ASSIGN(const std::string text, scenario::read_file(folder / kFileName));
-  auto evidence = parse_evidence(scenario, text);
+  auto evidence = parse_evidence(scenario, nlohmann::json::parse(text, nullptr, false));
   return evidence.ok() ? evidence : in_context((folder / kFileName).string(), evidence.status());
 }
 

@@ -24,12 +24,12 @@ static_assert(kBufferBytes >= kVxlanOverhead + scenario::kLargestPacket);
 
 }  // namespace
 
-Generator::Generator(const scenario::Scenario& scenario, std::uint32_t part, std::uint32_t parts,
+Generator::Generator(const scenario::Scenario& scenario, std::span<const std::uint16_t> part,
                      std::span<const Endpoint> servers, PacketLog& log)
     : scenario_(scenario),
       servers_(servers),
       log_(log),
-      schedule_(scenario, part, parts),
+      schedule_(scenario, part),
       socket_(open_socket(servers.front().family(), SOCK_DGRAM)),
       buffers_(kBatch * kBufferBytes) {
   enlarge_buffers(socket_, kSocketBytes);

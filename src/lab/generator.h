@@ -17,13 +17,13 @@
 
 namespace tidegate::lab {
 
-// Sends one part of a scenario's schedule, each packet at its time. One thread runs it.
+// Sends the packets for a part of a scenario's servers, each at its time. One thread runs it.
 class Generator {
  public:
   // A packet that is later than this is not sent, and counts as lost by the harness.
   static constexpr Duration kTooLate = 50ms;
 
-  Generator(const scenario::Scenario& scenario, std::uint32_t part, std::uint32_t parts,
+  Generator(const scenario::Scenario& scenario, std::span<const std::uint16_t> part,
             std::span<const Endpoint> servers, PacketLog& log);
 
   void run(const RunClock& clock, const std::stop_token& stop);

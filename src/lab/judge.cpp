@@ -9,7 +9,7 @@
 #include "base/status.h"
 #include "lab/archive.h"
 #include "lab/page.h"
-#include "lab/play.h"
+#include "lab/traffic.h"
 #include "scenario/files.h"
 #include "scenario/words.h"
 
@@ -17,6 +17,7 @@ namespace tidegate::lab {
 namespace {
 
 constexpr double kMostHarnessLoss = 0.001;
+constexpr std::size_t kReasonsShown = 3;
 constexpr unsigned kMostAuditThreads = 8;  // Each keeps the memory that it has once used.
 
 double harness_loss(const audit::Totals& totals) {
@@ -35,7 +36,8 @@ std::vector<std::string> reasons_invalid(const Evidence& evidence, const audit::
   return reasons;
 }
 
-std::string harness_text(const Evidence& evidence, const audit::Totals& totals) {
+std::string harness_text(const Evidence& evidence, const audit::Report& report) {
+  const audit::Totals& totals = report.totals;
   std::string text =
       fmt::format("Harness       {} packets sent, {} lost; sent {:.2f} ms late at p99, {:.1f} at worst\n",
                   totals.sent, totals.lost_by_harness, evidence.lateness_p99_ms, evidence.lateness_max_ms);
@@ -43,7 +45,27 @@ std::string harness_text(const Evidence& evidence, const audit::Totals& totals) 
     text += fmt::format("Path jitter   {:.2f} ms, by which the windows of the upper bounds are shortened\n",
                         scenario::to_millis(evidence.history.path_jitter));
   }
+  if (!evidence.taps.empty()) {
+    text += fmt::format(
+        "Clocks        {} taps agree within {:.2f} ms, so the worst strict second is truly {:.2f}% to "
+        "{:.2f}%\n",
+        evidence.taps.size(), scenario::to_millis(evidence.history.clock_error),
+        100 * report.worst_strict_range.lowest, 100 * report.worst_strict_range.highest);
+  }
   return text;
+}
+
+nlohmann::ordered_json taps_json(const Evidence& evidence, const audit::Report& report) {
+  nlohmann::ordered_json json = {
+      {"clock_error_ms", scenario::to_millis(evidence.history.clock_error)},
+      {"worst_strict_window", {report.worst_strict_range.lowest, report.worst_strict_range.highest}}};
+  for (const TapClock& tap : evidence.taps) {
+    json["clocks"].push_back({{"servers", tap.servers},
+                              {"ahead_ms", scenario::to_millis(tap.ahead)},
+                              {"gain_ppm", tap.gain_ppm},
+                              {"error_ms", scenario::to_millis(tap.error)}});
+  }
+  return json;
 }
 
 std::string costs_text(const Costs& costs) {
@@ -64,7 +86,12 @@ std::string costs_text(const Costs& costs) {
 }
 
 std::string conclusion(Outcome outcome, const std::vector<std::string>& invalid) {
-  if (outcome == Outcome::kInvalid) return fmt::format("INVALID RUN: {}.\n", fmt::join(invalid, "; "));
+  if (outcome == Outcome::kInvalid) {
+    const auto shown = std::span(invalid).first(std::min(invalid.size(), kReasonsShown));
+    const std::size_t more = invalid.size() - shown.size();
+    return fmt::format("INVALID RUN: {}{}.\n", fmt::join(shown, "; "),
+                       more == 0 ? "" : fmt::format("; and {} more in report.json", more));
+  }
   return outcome == Outcome::kHeld ? "Every promise held.\n" : "A PROMISE WAS BROKEN.\n";
 }
 
@@ -98,6 +125,7 @@ std::string report_json(const scenario::Scenario& scenario, const audit::Report&
                      {"lateness_ms", {{"p99", evidence.lateness_p99_ms}, {"max", evidence.lateness_max_ms}}},
                      {"foreign_packets", evidence.foreign_packets},
                      {"path_jitter_ms", scenario::to_millis(evidence.history.path_jitter)}};
+  if (!evidence.taps.empty()) json["harness"]["taps"] = taps_json(evidence, report);
   json["costs"] = evidence.costs ? costs_json(*evidence.costs) : nlohmann::ordered_json();
   return json.dump(1, ' ', false, nlohmann::json::error_handler_t::replace) + "\n";
 }
@@ -115,7 +143,7 @@ absl::StatusOr<Outcome> judge(const scenario::Scenario& scenario, const Evidence
                           : report.breaches.empty() ? Outcome::kHeld
                                                     : Outcome::kBroken;
   const PageText text{conclusion(outcome, invalid),
-                      verdict_text(report) + harness_text(evidence, report.totals) +
+                      verdict_text(report) + harness_text(evidence, report) +
                           (evidence.costs ? costs_text(*evidence.costs) : ""),
                       breakdown_text(report)};
   fmt::print("\n{}{}\n{}", print_breakdown ? text.breakdown + "\n" : "", text.verdicts, text.conclusion);

@@ -34,8 +34,6 @@ Observer::Look Observer::take_look(Duration now) const {
         site_.report(i < scenario_.servers ? server_id(i) : allocator_id(i - scenario_.servers));
     if (report) look.nodes.push_back(*report);
   }
-  const Sinks& sinks = *site_.access().sinks;
-  for (std::size_t i = 0; i < sinks.size(); ++i) look.sink_overflows.push_back(sinks.overflowed(i));
   return look;
 }
 
@@ -47,12 +45,6 @@ void Observer::look(Duration now) {
     after = std::max(before, after);
     if (after > before)
       overflows_.push_back({static_cast<std::int32_t>(s), false, last_.at, now, after - before});
-  }
-  for (std::size_t i = 0; i < next.sink_overflows.size(); ++i) {
-    const std::int32_t server =
-        site_.access().sink_for_each_server ? static_cast<std::int32_t>(i) : Overflow::kAnyServer;
-    const std::uint32_t packets = next.sink_overflows[i] - last_.sink_overflows[i];
-    if (packets > 0) overflows_.push_back({server, true, last_.at, now, packets});
   }
   entries_.push_back(std::max(entries_.back(), entries(next.nodes)));
   last_ = std::move(next);

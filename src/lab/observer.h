@@ -8,7 +8,7 @@
 
 namespace tidegate::lab {
 
-// Follows the counters of the nodes and the sinks during the traffic.
+// Follows the counters of the nodes during the traffic.
 class Observer {
  public:
   static constexpr Duration kPeriod = 100ms;
@@ -25,7 +25,6 @@ class Observer {
     Duration at{};
     Duration lab_cpu{};
     std::vector<NodeReport> nodes;  // Servers, then allocators. Empty if the site cannot see into them.
-    std::vector<std::uint32_t> sink_overflows;
   };
 
   [[nodiscard]] Look take_look(Duration now) const;

@@ -8,6 +8,7 @@
 #include <cstring>
 #include <fstream>
 
+#include "base/status.h"
 #include "lab/archive.h"
 #include "net/fd.h"
 #include "scenario/words.h"
@@ -74,23 +75,52 @@ char* bytes_of(Value& value) {
 
 }  // namespace
 
-absl::Status write_packets(std::span<const PacketRecord> packets, const std::filesystem::path& folder) {
+absl::Status write_packets(std::span<const PacketRecord> packets, std::ostream& stream) {
   const std::unique_ptr<ZSTD_CCtx, decltype(&ZSTD_freeCCtx)> context(ZSTD_createCCtx(), ZSTD_freeCCtx);
   ZSTD_CCtx_setParameter(context.get(), ZSTD_c_compressionLevel, 1);
   ZSTD_CCtx_setParameter(context.get(), ZSTD_c_checksumFlag, 1);
-  std::ofstream file(folder / kFileName, std::ios::binary);
   Header header{.records = packets.size()};
-  file.write(bytes_of(header), sizeof header);
+  stream.write(bytes_of(header), sizeof header);
   std::vector<char> planes;
   std::vector<char> frame(ZSTD_compressBound(kBlockRecords * kRecordBytes));
-  for (std::size_t first = 0; first < packets.size() && file; first += kBlockRecords) {
+  for (std::size_t first = 0; first < packets.size() && stream; first += kBlockRecords) {
     pack(packets.subspan(first, std::min(kBlockRecords, packets.size() - first)), planes);
     std::uint64_t size =
         ZSTD_compress2(context.get(), frame.data(), frame.size(), planes.data(), planes.size());
     if (ZSTD_isError(size) != 0) return absl::InternalError(ZSTD_getErrorName(size));
-    file.write(bytes_of(size), sizeof size).write(frame.data(), static_cast<std::streamsize>(size));
+    stream.write(bytes_of(size), sizeof size).write(frame.data(), static_cast<std::streamsize>(size));
   }
-  return file.flush() ? absl::OkStatus() : errno_status((folder / kFileName).string());
+  return stream.flush() ? absl::OkStatus() : errno_status("cannot write the packets");
+}
+
+absl::Status write_packets(std::span<const PacketRecord> packets, const std::filesystem::path& folder) {
+  std::ofstream file(folder / kFileName, std::ios::binary);
+  const absl::Status written = write_packets(packets, file);
+  return written.ok() ? written : in_context((folder / kFileName).string(), written);
+}
+
+absl::StatusOr<std::vector<PacketRecord>> read_packets(const scenario::Scenario& scenario,
+                                                       std::istream& stream, std::uint64_t stream_bytes) {
+  Header header;
+  if (!stream.read(bytes_of(header), sizeof header) || header.magic != Header{}.magic ||
+      header.records > PacketRecord::kLostByHarness) {
+    return scenario::invalid("this version of tidegate did not write it");
+  }
+  std::vector<PacketRecord> packets;
+  packets.reserve(std::min<std::uint64_t>(header.records, stream_bytes));
+  std::vector<char> planes(kBlockRecords * kRecordBytes);
+  std::vector<char> frame(ZSTD_compressBound(planes.size()));
+  for (std::uint64_t size = 0; stream.read(bytes_of(size), sizeof size);) {
+    if (size > frame.size() || !stream.read(frame.data(), static_cast<std::streamsize>(size))) break;
+    const std::size_t unpacked = ZSTD_decompress(planes.data(), planes.size(), frame.data(), size);
+    if (ZSTD_isError(unpacked) != 0) break;
+    unpack(std::span(planes).first(unpacked), packets);
+  }
+  if (packets.size() != header.records) return scenario::invalid("it is cut short or damaged");
+  if (!std::ranges::all_of(packets, [&](const PacketRecord& packet) { return fits(scenario, packet); })) {
+    return scenario::invalid("it names a row or server that the scenario lacks");
+  }
+  return packets;
 }
 
 absl::StatusOr<std::vector<PacketRecord>> read_packets(const scenario::Scenario& scenario,
@@ -98,25 +128,8 @@ absl::StatusOr<std::vector<PacketRecord>> read_packets(const scenario::Scenario&
   const std::string path = folder / kFileName;
   std::ifstream file(path, std::ios::binary);
   if (!file) return errno_status(path);
-  Header header;
-  if (!file.read(bytes_of(header), sizeof header) || header.magic != Header{}.magic ||
-      header.records > PacketRecord::kLostByHarness) {
-    return scenario::invalid("{}: this version of tidegate did not write it", path);
-  }
-  std::vector<PacketRecord> packets;
-  packets.reserve(std::min<std::uint64_t>(header.records, std::filesystem::file_size(path)));
-  std::vector<char> planes(kBlockRecords * kRecordBytes);
-  std::vector<char> frame(ZSTD_compressBound(planes.size()));
-  for (std::uint64_t size = 0; file.read(bytes_of(size), sizeof size);) {
-    if (size > frame.size() || !file.read(frame.data(), static_cast<std::streamsize>(size))) break;
-    const std::size_t unpacked = ZSTD_decompress(planes.data(), planes.size(), frame.data(), size);
-    if (ZSTD_isError(unpacked) != 0) break;
-    unpack(std::span(planes).first(unpacked), packets);
-  }
-  if (packets.size() != header.records) return scenario::invalid("{}: it is cut short or damaged", path);
-  if (!std::ranges::all_of(packets, [&](const PacketRecord& packet) { return fits(scenario, packet); })) {
-    return scenario::invalid("{}: it names a row or server that the scenario lacks", path);
-  }
+  auto packets = read_packets(scenario, file, std::filesystem::file_size(path));
+  if (!packets.ok()) return in_context(path, packets.status());
   return packets;
 }
 

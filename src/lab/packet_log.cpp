@@ -1,21 +1,11 @@
 #include "lab/packet_log.h"
 
-#include <algorithm>
-
 #include "base/check.h"
 #include "net/secrets.h"
 
 namespace tidegate::lab {
-namespace {
 
 using audit::PacketRecord;
-
-std::uint32_t recorded(Duration at) {
-  return static_cast<std::uint32_t>(
-      std::clamp<std::int64_t>(to_micros(at), 0, PacketRecord::kLostByHarness - 1));
-}
-
-}  // namespace
 
 PacketLog::PacketLog(std::size_t capacity)
     : run_(random_seed()),
@@ -32,7 +22,7 @@ std::uint32_t PacketLog::claim_chunk() {
 
 void PacketLog::note_sent(const Identity& identity, std::uint32_t row, Duration at) {
   PacketRecord& record = records_[identity.number];
-  record.sent_us = recorded(at);
+  record.sent_us = PacketRecord::time_of(at);
   record.row = row;
   record.server = identity.server;
   record.bytes = identity.bytes;
@@ -45,9 +35,20 @@ void PacketLog::note_unsent(std::uint32_t number) {
 PacketLog::Arrival PacketLog::note_received(const Identity& identity, Duration at) {
   if (identity.run != run_ || identity.number >= capacity_) return Arrival::kForeign;
   std::uint32_t nothing = 0;
-  const bool first = std::atomic_ref(records_[identity.number].received_us)
-                         .compare_exchange_strong(nothing, ~recorded(at), std::memory_order_relaxed);
+  const bool first =
+      std::atomic_ref(records_[identity.number].received_us)
+          .compare_exchange_strong(nothing, ~PacketRecord::time_of(at), std::memory_order_relaxed);
   return first ? Arrival::kFirst : Arrival::kRepeat;
+}
+
+bool PacketLog::append(std::span<const PacketRecord> packets) {
+  if (claimed_ + packets.size() > capacity_) return false;
+  PacketRecord* next = &records_[claimed_.fetch_add(packets.size())];
+  for (PacketRecord packet : packets) {
+    packet.received_us = ~packet.received_us;
+    *next++ = packet;
+  }
+  return true;
 }
 
 std::span<PacketRecord> PacketLog::finish() {

@@ -36,6 +36,9 @@ class PacketLog {
   enum class Arrival : std::uint8_t { kFirst, kRepeat, kForeign };
   [[nodiscard]] Arrival note_received(const Identity& identity, Duration at);
 
+  // Adds another log's finished records to one that no generator writes. False if there is no room.
+  [[nodiscard]] bool append(std::span<const audit::PacketRecord> packets);
+
   // Call it once, after all writers have ended.
   [[nodiscard]] std::span<audit::PacketRecord> finish();
 

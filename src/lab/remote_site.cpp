@@ -146,8 +146,11 @@ absl::StatusOr<std::unique_ptr<Site>> open_remote_site(const scenario::Scenario&
   if (auto status = read_manifest(scenario, options.manifest, access); !status.ok())
     return in_context(options.manifest.string(), status);
   access.api.connection = options.connection;
-  TIDEGATE_ASSIGN(const Endpoint sink, Endpoint::resolve(options.sink));
-  TIDEGATE_ASSIGN(access.sinks, Sinks::open(sink, kSinkSockets));
+  if (options.taps.empty()) {
+    if (options.sink.empty()) return invalid("--region needs --sink or --taps");
+    TIDEGATE_ASSIGN(const Endpoint sink, Endpoint::resolve(options.sink));
+    TIDEGATE_ASSIGN(access.sinks, Sinks::open(sink, kSinkSockets));
+  }
   TIDEGATE_ASSIGN(ApiClient client, ApiClient::create(access.api));
   TIDEGATE_ASSIGN(nlohmann::json status, region_status(client));
   if (status["servers"].size() != scenario.servers)

@@ -2,13 +2,17 @@
 
 #include <csignal>
 #include <future>
+#include <unordered_map>
 
 #include "base/status.h"
+#include "csv/groups_file.h"
 #include "lab/archive.h"
 #include "lab/harness_loss.h"
 #include "lab/path_jitter.h"
 #include "lab/play.h"
+#include "lab/tapped_traffic.h"
 #include "scenario/files.h"
+#include "scenario/script.h"
 #include "scenario/words.h"
 
 namespace tidegate::lab {
@@ -20,6 +24,10 @@ using Wall = RunClock::Wall;
 
 constexpr Duration kLargestPathJitter = 10ms;  // As much again as strict mode tolerates.
 
+std::vector<std::uint16_t> all_servers(const Scenario& scenario) {
+  return scenario::server_range(0, scenario.servers);
+}
+
 // No report of an earlier run may be taken for this one's.
 absl::Status prepare_folder(const Scenario& scenario, const fs::path& out) {
   std::error_code ignored;
@@ -29,11 +37,37 @@ absl::Status prepare_folder(const Scenario& scenario, const fs::path& out) {
   return write_scenario(scenario, out / "records");
 }
 
+// A region of an operator's may have most of them from an earlier run.
+absl::StatusOr<std::vector<GroupDefinition>> groups_to_load(const Scenario& scenario, ApiClient& client) {
+  TIDEGATE_ASSIGN(const http::Response answer,
+                  client.call({.method = "GET", .path = "/v1/export"}, kBulkAttempt));
+  std::unordered_map<std::string_view, const GroupDefinition*> wanted;
+  for (const GroupDefinition& group : scenario.groups) wanted[group.name] = &group;
+  const auto problems =
+      csv::for_each_group(answer.body, [&](std::size_t /*line*/, const GroupDefinition& group) {
+        if (const auto found = wanted.find(group.name); found != wanted.end() && *found->second == group)
+          wanted.erase(found);
+      });
+  if (!problems.empty()) return absl::InternalError("the region's export: " + problems.front().cause);
+  std::vector<GroupDefinition> groups;
+  std::ranges::copy_if(scenario.groups, std::back_inserter(groups),
+                       [&](const GroupDefinition& group) { return wanted.contains(group.name); });
+  return groups;
+}
+
 absl::Status load_groups(const Scenario& scenario, Site& site) {
   TIDEGATE_ASSIGN(ApiClient client, ApiClient::create(site.access().api));
-  const auto version =
-      scenario.groups.empty() ? absl::StatusOr<std::uint64_t>(0) : client.load_groups(scenario.groups);
+  TIDEGATE_ASSIGN(const std::vector<GroupDefinition> groups, groups_to_load(scenario, client));
+  const auto version = groups.empty() ? absl::StatusOr<std::uint64_t>(0) : client.load_groups(groups);
   return version.ok() ? site.settle(*version) : in_context("cannot load the groups", version.status());
+}
+
+absl::StatusOr<std::unique_ptr<Traffic>> open_traffic(const Scenario& scenario, const Site& site,
+                                                      const std::string& taps, PacketLog& log) {
+  const Site::Access& access = site.access();
+  if (!taps.empty()) return tapped_traffic(scenario, access.servers, taps, log);
+  return local_traffic(
+      scenario, {access.servers, all_servers(scenario), *access.sinks, access.sink_for_each_server}, log);
 }
 
 absl::StatusOr<Evidence> play_on_site(const Scenario& scenario, const RunOptions& options, PacketLog& log) {
@@ -48,6 +82,8 @@ absl::StatusOr<Evidence> play_on_site(const Scenario& scenario, const RunOptions
                                                         : open_remote_site(scenario, options.remote));
   TIDEGATE_TRY(load_groups(scenario, *site));
   const double startup_seconds = to_seconds(RunClock::Steady::now() - begun);
+  TIDEGATE_ASSIGN(const std::unique_ptr<Traffic> traffic,
+                  open_traffic(scenario, *site, options.remote.taps, log));
 
   std::optional<Wall::time_point> start;
   if (options.start_unix_ms) start = Wall::time_point{std::chrono::milliseconds{*options.start_unix_ms}};
@@ -55,9 +91,9 @@ absl::StatusOr<Evidence> play_on_site(const Scenario& scenario, const RunOptions
     return absl::DeadlineExceededError("the time of --start-at passed before the region was ready");
   notebook.announce(fmt::format("Ready after {:.1f} s; playing {:g} s of traffic", startup_seconds,
                                 to_seconds(scenario.duration)));
-  Evidence evidence = play(scenario, *site, log, notebook, start);
+  Evidence evidence = play(scenario, *site, *traffic, notebook, start);
   evidence.startup_seconds = startup_seconds;
-  evidence.probed = !local;
+  evidence.probed = !options.remote.sink.empty();
   notebook.announce("Auditing");
   return evidence;
 }
@@ -75,12 +111,26 @@ void allow_for_paths(const Scenario& scenario, std::span<const audit::PacketReco
   }
 }
 
+// Two hosts' records can be wrong in opposite directions.
+void note_clock_error(Evidence& evidence) {
+  std::array<Duration, 2> largest{};
+  for (const TapClock& tap : evidence.taps) {
+    Duration& smaller = *std::ranges::min_element(largest);
+    smaller = std::max(smaller, tap.error);
+  }
+  evidence.history.clock_error = largest[0] + largest[1];
+  if (evidence.history.clock_error > kLargestPathJitter) {
+    evidence.complaints.push_back(fmt::format("the taps' clocks are known only to {} ms, and the limit is {}",
+                                              evidence.history.clock_error / 1ms, kLargestPathJitter / 1ms));
+  }
+}
+
 }  // namespace
 
 absl::StatusOr<Outcome> run(const RunOptions& options) {
   TIDEGATE_ASSIGN(Scenario scenario, scenario::read_scenario(options.scenario));
-  if (!options.remote.manifest.empty()) add_probes(scenario);
-  TIDEGATE_ASSIGN(const std::size_t capacity, records_needed(scenario));
+  if (!options.remote.sink.empty()) add_probes(scenario);
+  TIDEGATE_ASSIGN(const std::size_t capacity, records_needed(scenario, all_servers(scenario)));
   TIDEGATE_TRY(prepare_folder(scenario, options.out));
   raise_descriptor_limit();
   // A shell starts background jobs with SIGINT ignored. A local region ends whenever this process does.
@@ -94,6 +144,7 @@ absl::StatusOr<Outcome> run(const RunOptions& options) {
   auto saved =
       std::async(std::launch::async, [&] { return write_packets(packets, options.out / "records"); });
   if (evidence.probed) allow_for_paths(scenario, packets, evidence);
+  note_clock_error(evidence);
   auto outcome = judge(scenario, evidence, packets, options.out, options.breakdown);
   TIDEGATE_TRY(saved.get());
   return outcome;
@@ -108,6 +159,7 @@ absl::StatusOr<Outcome> reaudit(const ReauditOptions& options) {
   }
   TIDEGATE_ASSIGN(const std::vector<audit::PacketRecord> packets, read_packets(scenario, records));
   if (evidence.probed) allow_for_paths(scenario, packets, evidence);
+  note_clock_error(evidence);
   return judge(scenario, evidence, packets, options.dir, options.breakdown);
 }
 

@@ -23,7 +23,7 @@ class Site {
     ClientOptions api;
     std::uint32_t tolerated_dead = 0;
     bool sink_for_each_server = false;  // Sink socket i hears from server i alone.
-    std::unique_ptr<Sinks> sinks;
+    std::unique_ptr<Sinks> sinks;       // Null if taps take the packets.
   };
 
   virtual ~Site() = default;
@@ -54,6 +54,7 @@ class Site {
 struct RemoteOptions {
   std::filesystem::path manifest;  // A cluster.json.
   std::string sink;                // The local IP:PORT that is every server's next hop.
+  std::string taps;                // Or else the local IP:PORT that taps connect to.
   std::string hook;                // A program that applies faults, given ACTION TARGET VALUE.
   http::ConnectionOptions connection;
 };

@@ -111,6 +111,17 @@ void add_server_failures(Script& script, Fate fate, Duration noticed_after) {
   }
 }
 
+// The last twelfth of the servers fall silent together. Their flows move 50 ms later.
+void add_rack_failures(Script& script) {
+  add_busy(script, "steady", everywhere(script));
+  const std::uint32_t count = std::max(1U, script.servers() / 12);
+  const Servers rack = server_range(script.servers() - count, count);
+  for (Duration at = kStay; at + kStay <= script.duration(); at += 4 * kStay) {
+    fail(script, Fate::kDead, rack, at, at + 2 * kStay);
+    script.rehash(rack, at + 50ms, at + 3 * kStay);
+  }
+}
+
 void add_leader_kills(Script& script) {
   add_busy(script, "steady", server_range(0, std::max(1U, script.servers() / 8)));
   for (Duration at = kStay; at + kStay <= script.duration(); at += 2 * kStay) {
@@ -238,6 +249,7 @@ std::vector<Case> list_cases() {
       {"loose-partition", "a loose group's servers are cut off as its traffic doubles", add_loose_partitions},
       {"machine-failure", "a server falls silent, and its flows move 50 ms later",
        [](Script& script) { add_server_failures(script, Fate::kDead, 50ms); }},
+      {"rack-failure", "the same for a twelfth of the servers at once", add_rack_failures},
       {"rehash", "every flow moves at once", add_rehashes},
       {"restart-all", "every server is killed, and all start at once", add_restart_of_all},
       {"all-busy", "every group sends on all servers and moves, against a 1 Mbps cap", add_all_busy},

@@ -4,6 +4,8 @@
 #include <array>
 #include <numeric>
 
+#include "scenario/script.h"
+
 namespace tidegate::scenario {
 namespace {
 
@@ -41,8 +43,11 @@ void Lane::settle() {
   if (imix_) packet_.bytes = kImixLengths[random_.below(kImixLengths.size())];
 }
 
-Schedule::Schedule(const Scenario& scenario, std::uint32_t part, std::uint32_t parts)
-    : scenario_(&scenario), part_(part), parts_(parts), waiting_rows_(scenario.rows.size()) {
+Schedule::Schedule(const Scenario& scenario) : Schedule(scenario, server_range(0, scenario.servers)) {}
+
+Schedule::Schedule(const Scenario& scenario, std::span<const std::uint16_t> servers)
+    : scenario_(&scenario), carried_(scenario.servers), waiting_rows_(scenario.rows.size()) {
+  for (const std::uint16_t server : servers) carried_.at(server) = true;
   std::iota(waiting_rows_.begin(), waiting_rows_.end(), 0);
   std::ranges::stable_sort(waiting_rows_, std::greater{},
                            [&](std::uint32_t row) { return scenario.rows[row].start; });
@@ -69,7 +74,7 @@ void Schedule::open_started_rows() {
     next_start_ = scenario_->rows[row].start;
     if (!due_.empty() && next_start_ > due_.front().at) return;
     for (const std::uint16_t server : scenario_->rows[row].servers) {
-      if (server % parts_ == part_) open(Lane(*scenario_, row, server));
+      if (carried_[server]) open(Lane(*scenario_, row, server));
     }
   }
   next_start_ = Duration::max();

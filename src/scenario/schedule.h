@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <span>
 #include <vector>
 
 #include "base/time.h"
@@ -44,8 +45,10 @@ class Lane {
 // A scenario's packets in order of time. The scenario must outlive it.
 class Schedule {
  public:
-  // Only the packets for servers whose number is `part` modulo `parts`, so that threads can share the work.
-  explicit Schedule(const Scenario& scenario, std::uint32_t part = 0, std::uint32_t parts = 1);
+  explicit Schedule(const Scenario& scenario);
+
+  // Only the packets for these servers, so that threads and hosts can share the work.
+  Schedule(const Scenario& scenario, std::span<const std::uint16_t> servers);
 
   [[nodiscard]] bool done() const { return due_.empty(); }
   [[nodiscard]] const TimedPacket& packet() const { return lanes_[due_.front().lane].packet(); }
@@ -62,8 +65,7 @@ class Schedule {
   void sink_front();
 
   const Scenario* scenario_;
-  std::uint32_t part_;
-  std::uint32_t parts_;
+  std::vector<bool> carried_;                // By server.
   std::vector<std::uint32_t> waiting_rows_;  // The next to start is last.
   Duration next_start_{};
   std::vector<Lane> lanes_;

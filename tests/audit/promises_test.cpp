@@ -42,6 +42,16 @@ TEST(Promises, ALeakOfOnePointOnePercentForOneSecondIsCaught) {
   EXPECT_EQ(to_json(report)["broken_promises"][0]["promise"], "strict_cap");
 }
 
+TEST(Promises, DoubtAboutClocksIsStatedAndExcusesNoLeak) {
+  PlantedRun run;
+  run.add_busy_group();
+  run.history.clock_error = 5ms;
+  const Report report = run.limit([](Duration) { return 20 * 1.011; });
+  EXPECT_THAT(broken(report), ElementsAre(Promise::kStrictCap));
+  EXPECT_NEAR(report.worst_strict_range.lowest, 1.006, 0.001);
+  EXPECT_NEAR(report.worst_strict_range.highest, 1.016, 0.001);
+}
+
 TEST(Promises, AStarvedGroupIsCaught) {
   PlantedRun run;
   run.add_busy_group();

@@ -131,6 +131,19 @@ TEST_F(OwnRegion, TakesFaultsThroughAHook) {
   EXPECT_GT(run.report()["harness"]["path_jitter_ms"], 0);
 }
 
+TEST_F(OwnRegion, IsSentOnlyTheGroupsThatDiffer) {
+  scenario::Scenario made = small_scenario(100ms);
+  const auto play_and_read = [&] {
+    play(LabRun(made), "exit 1");
+    return run_tidegate({"group", "get", "acme", "--json", "--dir", region.path()}).output;
+  };
+  const std::string first = play_and_read();
+  ASSERT_THAT(first, HasSubstr("strict"));
+  EXPECT_EQ(play_and_read(), first);
+  made.groups[0].limits.mode = Mode::kLoose;
+  EXPECT_THAT(play_and_read(), HasSubstr("loose"));
+}
+
 TEST_F(OwnRegion, IsCaughtForwardingThroughACutThatIsSaidToBeInForce) {
   const LabRun run(small_scenario(4s));
   const Program::Outcome outcome = play(run, "exit 1");

@@ -12,11 +12,10 @@ namespace {
 
 auto between(double low, double high) { return testing::AllOf(testing::Ge(low), testing::Le(high)); }
 
-std::vector<TimedPacket> packets_of(const Scenario& scenario, std::uint32_t part = 0,
-                                    std::uint32_t parts = 1) {
+std::vector<TimedPacket> packets_of(const Scenario& scenario, const std::vector<std::uint16_t>& part = {}) {
   std::vector<TimedPacket> packets;
-  for (Schedule schedule(scenario, part, parts); !schedule.done(); schedule.advance())
-    packets.push_back(schedule.packet());
+  Schedule schedule = part.empty() ? Schedule(scenario) : Schedule(scenario, part);
+  for (; !schedule.done(); schedule.advance()) packets.push_back(schedule.packet());
   return packets;
 }
 
@@ -27,8 +26,8 @@ TEST(Schedule, IsInOrderAndTheSameHoweverItIsShared) {
   EXPECT_TRUE(std::ranges::is_sorted(whole, {}, &TimedPacket::at));
   EXPECT_NEAR(static_cast<double>(whole.size()) / expected_packets(scenario), 1, 0.01);
   std::vector<TimedPacket> shared;
-  for (std::uint32_t part = 0; part < 3; ++part)
-    std::ranges::copy(packets_of(scenario, part, 3), std::back_inserter(shared));
+  for (const std::vector<std::uint16_t>& part : {std::vector<std::uint16_t>{0, 3, 6}, {1, 4, 7}, {2, 5}})
+    std::ranges::copy(packets_of(scenario, part), std::back_inserter(shared));
   const auto key = [](const TimedPacket& packet) {
     return std::tuple{packet.at, packet.row, packet.server, packet.bytes};
   };
