@@ -35,7 +35,7 @@ absl::StatusOr<Servers> parse_servers(std::string_view text) {
     for (std::uint16_t server = range->first; server <= range->last; ++server) servers.push_back(server);
   }
   std::ranges::sort(servers);
-  servers.erase(std::unique(servers.begin(), servers.end()), servers.end());
+  servers.erase(std::ranges::unique(servers).begin(), servers.end());
   if (servers.empty()) return invalid("--servers: the list is empty");
   return servers;
 }

@@ -62,7 +62,7 @@ class EventReader {
   }
 
   [[nodiscard]] absl::StatusOr<Event> read(const csv::Row& line) const {
-    const auto at = parse_time("at_ms", line.cells[kAt]);
+    const auto at = parse_time("at_ms", line.cells[kAt], line.separator);
     if (!at.ok()) return at.status();
     if (*at > scenario_.duration) return invalid("at_ms: the run ends at {}", to_millis(scenario_.duration));
     const auto* const action = std::ranges::find(kChangeNames, lowered(line.cells[kAction]));

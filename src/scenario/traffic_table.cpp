@@ -5,6 +5,7 @@
 #include "base/excerpt.h"
 #include "base/status.h"
 #include "base/units.h"
+#include "csv/groups_file.h"
 #include "scenario/tables.h"
 #include "scenario/words.h"
 
@@ -17,9 +18,9 @@ constexpr std::array<csv::Column, 8> kColumns = {
 constexpr std::uint32_t kLongestBurst = 100'000;
 
 absl::Status read_times(const csv::Row& line, Row& row) {
-  const auto start = parse_time("start_ms", line.cells[kStart]);
+  const auto start = parse_time("start_ms", line.cells[kStart], line.separator);
   if (!start.ok()) return start.status();
-  const auto end = parse_time("end_ms", line.cells[kEnd]);
+  const auto end = parse_time("end_ms", line.cells[kEnd], line.separator);
   if (!end.ok()) return end.status();
   row.start = *start;
   row.end = *end;
@@ -38,7 +39,7 @@ absl::Status read_addresses(const csv::Row& line, Row& row) {
 }
 
 absl::Status read_rate(const csv::Row& line, Row& row) {
-  const auto rate = parse_rate(line.cells[kBps]);
+  const auto rate = csv::parse_rate_cell(line.cells[kBps], line.separator);
   if (!rate.ok()) return in_context("bps", rate.status());
   row.rate = *rate;
   return absl::OkStatus();

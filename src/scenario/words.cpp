@@ -51,7 +51,12 @@ std::string format_index_ranges(std::span<const std::uint16_t> sorted, std::stri
   return text;
 }
 
-absl::StatusOr<Duration> parse_time(std::string_view field, std::string_view text) {
+absl::StatusOr<Duration> parse_time(std::string_view field, std::string_view text, char separator) {
+  // A spreadsheet that separates cells with anything but commas may write 2500 as 2.500.
+  if (const std::size_t point = text.find('.');
+      separator != ',' && point != std::string_view::npos && point + 4 == text.size())
+    return invalid("{}: the point in {} may separate thousands; write the time without it", field,
+                   excerpt(text));
   double millis = 0;
   if (absl::SimpleAtod(to_absl(text), &millis) && millis >= 0 && millis <= to_millis(kLongestRun))
     return from_millis(millis);

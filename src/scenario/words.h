@@ -42,8 +42,9 @@ template <typename... Args>
 // {0, 1, 2, 7} with the prefix "s" gives "s0-2 s7".
 [[nodiscard]] std::string format_index_ranges(std::span<const std::uint16_t> sorted, std::string_view prefix);
 
-// Milliseconds from 0 to kLongestRun. An error names `field`.
-[[nodiscard]] absl::StatusOr<Duration> parse_time(std::string_view field, std::string_view text);
+// Milliseconds from 0 to kLongestRun. An error names `field`. `separator` is that of its table.
+[[nodiscard]] absl::StatusOr<Duration> parse_time(std::string_view field, std::string_view text,
+                                                  char separator);
 
 // Rounds to a whole microsecond, so that a time survives being written and read.
 [[nodiscard]] Duration from_millis(double millis);

@@ -45,6 +45,21 @@ TEST(Files, AByteOrderMarkAndCarriageReturnsChangeNothing) {
   EXPECT_TRUE(read_scenario(folder.path()).value() == read_scenario(kExamples / "demo").value());
 }
 
+TEST(Files, APointThatMaySeparateThousandsIsNotTakenForAFraction) {
+  const ScratchDir folder;
+  std::filesystem::copy(kExamples / "demo", folder.path());
+  const auto with_row = [&](const std::string& end_ms, const std::string& bps, const std::string& separator) {
+    const std::string table = "start_ms;end_ms;src;dst;bps;bytes;pacing;servers\n0;" + end_ms +
+                              ";198.51.100.7;100.64.0.1;" + bps + ";imix;even;0\n";
+    EXPECT_TRUE(
+        write_file(folder.path() / "traffic.csv", absl::StrReplaceAll(table, {{";", separator}})).ok());
+    return read_scenario(folder.path());
+  };
+  EXPECT_THAT(message_of(with_row("2.500", "1Mbps", ";").status()), HasSubstr("may separate thousands"));
+  EXPECT_EQ(with_row("2.500", "1Mbps", ",").value().rows[0].end, 2500us);
+  EXPECT_EQ(with_row("2500", "40.000.000", ";").value().rows[0].rate, mbps(40));
+}
+
 TEST(Files, AnErrorGivesTheFileTheLineAndTheCause) {
   struct Mistake {
     std::string file, right, wrong, message;
