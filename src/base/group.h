@@ -3,6 +3,7 @@
 #include <array>
 #include <compare>
 #include <cstdint>
+#include <string_view>
 
 namespace tidegate {
 
@@ -23,6 +24,10 @@ inline constexpr GroupId kMaxGroups = 1'000'000;
 
 enum class Direction : std::uint8_t { kIngress, kEgress };
 enum class Mode : std::uint8_t { kStrict, kLoose };
+
+[[nodiscard]] constexpr std::string_view to_string(Mode mode) {
+  return mode == Mode::kStrict ? "strict" : "loose";
+}
 
 // One group in one direction: the unit that has a cap, slices and a meter.
 using CapId = std::uint32_t;

@@ -1,7 +1,6 @@
 #include "packet/vxlan.h"
 
 #include <algorithm>
-#include <array>
 
 #include "base/check.h"
 
@@ -84,12 +83,6 @@ void build_ipv6(const PacketHeader& header, std::span<std::byte> ip) {
 }
 
 }  // namespace
-
-std::string_view to_string(PacketFault fault) {
-  constexpr std::array<std::string_view, kPacketFaults> kLabels = {
-      "none", "truncated", "not_vxlan", "not_ip", "bad_ip_header", "trailing_data"};
-  return kLabels.at(static_cast<std::size_t>(fault));
-}
 
 PacketFault parse_vxlan(Bytes datagram, PacketHeader& header) {
   if (datagram.size() < kVxlanOverhead) return PacketFault::kTruncated;

@@ -3,7 +3,6 @@
 #include <cstddef>
 #include <cstdint>
 #include <span>
-#include <string_view>
 
 #include "packet/header.h"
 
@@ -19,10 +18,6 @@ enum class PacketFault : std::uint8_t {
   kBadIpHeader,   // The version or a length makes no sense.
   kTrailingData,  // More follows the IP packet than Ethernet pads with. It would travel uncharged.
 };
-inline constexpr std::size_t kPacketFaults = 6;
-
-// A label for counters, such as `not_ip`.
-[[nodiscard]] std::string_view to_string(PacketFault fault);
 
 // Reads a UDP payload. `header` is meaningful only on kNone.
 [[nodiscard]] PacketFault parse_vxlan(std::span<const std::byte> datagram, PacketHeader& header);

@@ -1,0 +1,25 @@
+#pragma once
+
+#include <cstdint>
+
+namespace tidegate {
+
+// Totals that only rise.
+struct NodeCounters {
+  std::uint64_t control_messages_sent = 0;
+  std::uint64_t control_bytes_sent = 0;  // With IP and UDP or TCP headers.
+  std::uint64_t control_messages_received = 0;
+  std::uint64_t control_messages_refused = 0;  // Malformed or unauthenticated.
+  std::uint64_t control_messages_shed = 0;     // Lost in this node, to overload or a missing route.
+  std::uint64_t slice_entries = 0;             // Sent by an allocator.
+  std::uint64_t demand_entries = 0;            // Sent by a server.
+  std::uint64_t token_requests = 0;            // Sent by a server.
+  std::uint64_t leases_lost = 0;
+  std::uint64_t packets_received = 0;
+  std::uint64_t packets_forwarded = 0;
+  std::uint64_t packets_malformed = 0;
+  std::uint64_t packets_overflowed = 0;  // Dropped by the kernel because the data socket was full.
+  std::uint64_t packets_cancelled = 0;   // Admitted, but not sent in time or not accepted by the kernel.
+};
+
+}  // namespace tidegate
