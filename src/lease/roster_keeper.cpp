@@ -55,7 +55,7 @@ std::optional<wire::ServerChange::Step> RosterKeeper::step_for(Instant now, cons
   return confirmed ? std::optional(wire::ServerChange::MARK_STOPPED) : std::nullopt;
 }
 
-// A removal brings a new ballot, whose owner would have to sit out that lease and its grace.
+// A removal then takes a new ballot, whose owner would have to sit out that lease and its grace.
 bool RosterKeeper::a_lease_is_ending(Instant now, const LeaseService& leases) const {
   return std::ranges::any_of(servers_, [&](const RosterEntry& entry) {
     const Duration silence = now - leases.record(entry.id).counted;

@@ -27,10 +27,12 @@ void LeaseService::set_region(Instant now, const Region& region) {
   roster_ = lease::Roster(region);
   quorum_ = lease::Quorum(region);
   nominee_.set_quorum(quorum_);
-  if (!same_roster) {
-    desk_.roster_changed();
-    nominee_.resign();
-  }
+  if (!same_roster) desk_.roster_changed();
+  settle(now);
+}
+
+void LeaseService::resign(Instant now) {
+  nominee_.resign();
   settle(now);
 }
 

@@ -29,8 +29,10 @@ class LeaseService {
   LeaseService(const LeaseService&) = delete;
   LeaseService& operator=(const LeaseService&) = delete;
 
-  // A change of roster ends the mandate, and a new ballot follows.
   void set_region(Instant now, const Region& region);
+
+  // Ends the mandate, and a new ballot follows.
+  void resign(Instant now);
   void set_version(std::uint64_t version);
 
   // `current` says that the configuration has been up to date since the start. `leader` is only a hint as to

@@ -74,8 +74,8 @@ class AllocatorNode::Parts {
     const Region& region = config.region();
     if (std::exchange(replicas, region.replicas) != region.replicas)
       replicas_settle = now + lease::kSettleTime;
-    slices.set_region(now, region);
     lease.set_region(now, region);
+    if (!slices.set_region(now, region)) lease.resign(now);
     brief_roster_keeper(now);
   }
 

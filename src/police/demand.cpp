@@ -139,9 +139,9 @@ Instant DemandEstimator::silent_from(double rate, double gaps) const {
 }
 
 void DemandEstimator::forget_before(Instant time) {
-  Instant kept = kLongAgo;
-  for (const Mark& mark : marks_) kept = mark.at <= time ? std::max(kept, mark.at) : kept;
-  for (Mark& mark : marks_) mark = mark.at < kept ? Mark{} : mark;
+  const auto is_recent = [&](const Mark& mark) { return mark.at >= time && mark.at < opened_at_; };
+  if (std::ranges::none_of(marks_, is_recent)) return;
+  for (Mark& mark : marks_) mark = mark.at < time ? Mark{} : mark;
 }
 
 void DemandEstimator::rescale(double factor) {

@@ -28,7 +28,7 @@ class DemandEstimator {
   [[nodiscard]] double lump() const;
   [[nodiscard]] Instant last_arrival() const { return last_arrival_; }
 
-  // Measures from the last arrival on record before `time`.
+  // Leaves out earlier arrivals, if there are later ones to measure by.
   void forget_before(Instant time);
 
   // Rewrites the past as if the traffic had always been `factor` times as large.

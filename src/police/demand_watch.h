@@ -36,9 +36,9 @@ class DemandWatch {
   // Someone else wants this server's share. Traffic has then often just moved, so a shorter silence will do.
   void suspect_move(Instant now) { suspected_at_ = now; }
 
-  // Packets have been piling up since `since`, so a figure below the slice is out of date.
-  void note_backlog(Instant since, double slice_rate) {
-    if (reported_ < slice_rate) estimator_.forget_before(since);
+  // Packets have been piling up since `since`. A figure that says they should not is out of date.
+  void note_backlog(Instant since, double share_rate) {
+    if (reported_ < share_rate) estimator_.forget_before(since);
   }
 
   void rescale(double factor) { estimator_.rescale(factor); }

@@ -32,7 +32,8 @@ struct Gate {
   HoldSerial asked_through = 0;       // Tokens have been asked for packets up to this one.
   std::uint32_t late_bytes = 0;
 
-  Instant wake_at = kNever;  // The one timer that counts; others for this gate are stale.
+  Instant newest_arrival = kLongAgo;  // Of the packets that have joined the queue.
+  Instant wake_at = kNever;           // The one timer that counts; others for this gate are stale.
   CapId cap = 0;
   float load = 0;            // The owner's last word on it, if the cap is full.
   float coupling = 0;        // The part of recent packets whose other cap is full.

@@ -39,6 +39,7 @@ void HoldPool::enqueue(Ticket ticket, Gate& gate, bool in_burst) {
   packet.in_burst = in_burst;
   packet.queued_at.push_back(&gate);
   gate.queue.push_back({ticket, packet.serial, ++last_serial_});
+  gate.newest_arrival = std::max(gate.newest_arrival, packet.arrived);
   gate.queued_bytes += packet.length;
   ++gate.queued_packets;
 }

@@ -134,6 +134,7 @@ class Policer {
   // ---- Packets between two caps that are both short (policer_bridges.cpp)
   [[nodiscard]] GatePair open_both(Instant now, CapPair caps);
   [[nodiscard]] bool needs_bridge(GatePair gates) const;
+  [[nodiscard]] bool takes_bridge(Instant now, const Caps& caps);
   [[nodiscard]] bool is_bridged(const Caps& caps) const;
   [[nodiscard]] Decision hold_on_bridge(Instant now, const Caps& caps, std::uint32_t length);
   void serve(Instant now, CapPair pair, Bridge& bridge);
@@ -145,7 +146,7 @@ class Policer {
   void add_joint_tokens(Instant now, CapId cap, const Tokens& tokens);
   [[nodiscard]] Report next_joint_ask(Instant now);
   void wake(CapPair pair, Bridge& bridge, Instant at);
-  void wake_bridges(Instant now);
+  void wake_bridges(Instant now, CapId cap = 0);
   void serve_bridges(Instant now);
   void close_idle_bridges(Instant now);
 

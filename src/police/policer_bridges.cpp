@@ -9,9 +9,12 @@ namespace {
 // Slices of two full caps work well together if each passes this many lumps a second. A bridge that passes
 // well over that calls for them.
 constexpr double kSliceLumps = 200;
-constexpr double kThickLumps = 500;
+constexpr double kBusyBridgeLumps = 500;
 
 constexpr Duration kIdleLife = 1s;
+
+// Past this many, packets between two caps wait at the gates.
+constexpr std::size_t kMaxBridges = 4096;
 
 // Each change between slices and joint tokens wastes some of both.
 constexpr Duration kLoadMemory = 5000ms;
@@ -29,6 +32,11 @@ Policer::GatePair Policer::open_both(Instant now, CapPair caps) {
 
 bool Policer::needs_bridge(GatePair gates) const {
   return gates_.stance().rung == Rung::kFull && (is_slim(*gates[0]) || is_slim(*gates[1]));
+}
+
+bool Policer::takes_bridge(Instant now, const Caps& caps) {
+  return caps.size() == 2 && needs_bridge(open_both(now, {caps[0], caps[1]})) &&
+         (bridges_.size() < kMaxBridges || bridges_.contains({caps[0], caps[1]}));
 }
 
 bool Policer::is_bridged(const Caps& caps) const {
@@ -50,7 +58,7 @@ Decision Policer::hold_on_bridge(Instant now, const Caps& caps, std::uint32_t le
     bridge.load_at = now;
   }
   const float load = bridge.load;
-  if (load == 0 || (demand.arrivals >= 8 && demand.rate > kThickLumps * demand.lump * load))
+  if (load == 0 || (demand.arrivals >= 8 && demand.rate > kBusyBridgeLumps * demand.lump * load))
     count_demand(now, caps, length);
 
   const std::optional<Ticket> ticket = held_.add(now, caps, length, false, bridge.queue.size());
@@ -111,7 +119,17 @@ Instant Policer::serve_first(Instant now, Bridge& bridge, GatePair gates) {
 
 void Policer::leave_bridge(Instant now, Bridge& bridge, GatePair gates) {
   Gate& gate = first_to_wait_at(gates);
-  while (!bridge.queue.empty()) join_queue(now, gate, take_first(bridge, gates).ticket);
+  while (!bridge.queue.empty()) {
+    const Waiter waiter = take_first(bridge, gates);
+    const HeldPacket& packet = *held_.find(waiter);
+    // A queue is in order of age, since only its front is watched for expiry.
+    if (gate.queued_packets == 0 || gate.newest_arrival <= packet.arrived) {
+      join_queue(now, gate, waiter.ticket);
+    } else {
+      count_drop(now, gate, packet.length, false);
+      end_hold(now, 0, waiter, Verdict::kDrop);
+    }
+  }
 }
 
 void Policer::take_off_bridge(Instant now, const HeldPacket& packet) {
@@ -182,8 +200,11 @@ void Policer::wake(CapPair pair, Bridge& bridge, Instant at) {
   if (at < bridge.wake_at) bridge_timers_.emplace(bridge.wake_at = at, pair);
 }
 
-void Policer::wake_bridges(Instant now) {
-  for (auto& [pair, bridge] : bridges_) wake(pair, bridge, now);
+// Those of one cap, or of all for 0.
+void Policer::wake_bridges(Instant now, CapId cap) {
+  for (auto& [pair, bridge] : bridges_) {
+    if (cap == 0 || cap == pair.first || cap == pair.second) wake(pair, bridge, now);
+  }
 }
 
 void Policer::serve_bridges(Instant now) {

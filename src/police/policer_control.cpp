@@ -16,7 +16,11 @@ void Policer::set_limits(Instant now, GroupId group, const GroupLimits& limits) 
   keep_up(now);
   gates_.set_limits(now, group, limits);
   for (const Direction direction : {Direction::kIngress, Direction::kEgress}) {
-    if (Gate* gate = gates_.find(now, cap_id(group, direction))) wake(*gate, now);
+    Gate* const gate = gates_.find(now, cap_id(group, direction));
+    if (gate == nullptr) continue;
+    wake(*gate, now);
+    // Joint tokens were bought at the old cap.
+    if (gate->bridged_packets > 0) ++token_epoch_;
   }
 }
 
@@ -53,6 +57,7 @@ Instant Policer::set_terms(Instant now, CapId cap, const Terms& terms, Instant s
   since = std::max(since, full_since_);
   gate.allowance.set_terms(now, gates_.stance(), terms, terms.overdraft > 0 ? now : since);
   wake(gate, now);
+  if (gate.bridged_packets > 0) wake_bridges(now, cap);
   return gate.allowance.free_from();
 }
 

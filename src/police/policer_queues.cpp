@@ -9,6 +9,7 @@ namespace {
 // How many packets that wait for their other gate one pass looks past.
 constexpr std::uint32_t kMaxSkipped = 256;
 
+// A server learns the other cap's load late and roughly, so it counts well over what that will pass.
 constexpr float kPassMargin = 1.4F;
 constexpr float kCouplingMemory = 1.0F / 16;
 
@@ -46,8 +47,7 @@ Gate& Policer::first_to_wait_at(std::span<Gate* const> gates) {
 }
 
 Decision Policer::hold(Instant now, const Caps& caps, const Gates& closed, std::uint32_t length, bool ghost) {
-  if (caps.size() == 2 && needs_bridge(open_both(now, {caps[0], caps[1]})))
-    return hold_on_bridge(now, caps, length);
+  if (takes_bridge(now, caps)) return hold_on_bridge(now, caps, length);
   Gate& gate = first_to_wait_at(closed);
   count_demand(now, caps, length);
 

@@ -78,11 +78,9 @@ void Account::reclaim(Instant now, std::uint16_t server) {
   reclaim(now, *holder);
 }
 
-void Account::reconsider(Instant now, std::uint16_t server) {
+void Account::reconsider(Instant now) {
   // A cap with room loses nothing by a silent server, until other news comes.
-  if (peers_[server].answering() ? !passed_over_ : regime_ == Regime::kRoomy) return;
-  const Holder* holder = find(server);
-  if (holder != nullptr && matters(*holder)) touch(now);
+  if (passed_over_ || regime_ != Regime::kRoomy) touch(now);
 }
 
 bool Account::matters(const Holder& holder) const { return holder.charged > peers_.alone || holder.rate > 0; }
@@ -208,7 +206,7 @@ Holder* Account::find(std::uint16_t server) {
 
 Holder& Account::hold(Instant now, std::uint16_t server) {
   if (Holder* holder = find(server)) return *holder;
-  std::vector<bool>& may_hold = peers_[server].may_hold;
+  CapSet& may_hold = peers_[server].may_hold;
   if (id_ >= may_hold.size()) may_hold.resize(id_ + 1);
   may_hold[id_] = true;
   const Holder fresh{

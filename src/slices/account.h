@@ -32,6 +32,8 @@ struct Holder {
   Instant heard_at;
 
   [[nodiscard]] bool thick() const { return rate >= 100 * lump; }
+  // It belongs at the desk, but does not ask yet: it takes its slice for all that it is due of a full cap.
+  [[nodiscard]] bool is_muted() const { return thin && granted > 0 && regime >= Regime::kFull; }
   [[nodiscard]] bool confirming() const { return charged > granted; }
 };
 
@@ -66,8 +68,12 @@ class Account {
   // Someone may have been headless, and so have used what the token desk has saved up.
   void close_desk(Instant now);
 
-  // The server has stopped answering, or answers again.
-  void reconsider(Instant now, std::uint16_t server);
+  // Some of its holders have stopped answering, or answer again.
+  void reconsider(Instant now);
+
+  // The server has joined the roster, or has left it and is gone.
+  void admit(Instant now, std::uint16_t server);
+  void dismiss(Instant now, std::uint16_t server);
 
   void rebalance(Instant now, const GroupLimits& limits, Instant overdrafts_from,
                  std::vector<Stranded>& stranded);

@@ -22,6 +22,19 @@ void Account::recall_defaults(Instant now) {
   }
 }
 
+// The newcomer gets the default slice, if that has been free for a window.
+void Account::admit(Instant now, std::uint16_t server) {
+  ledger_.charge(peers_.default_slice);
+  if (ledger_.free_since(now - kWindow) >= kKeptFree) return;
+  reclaim(now, hold(now, server));
+}
+
+void Account::dismiss(Instant now, std::uint16_t server) {
+  const Holder* const holder = find(server);
+  ledger_.release(now, holder == nullptr ? peers_.default_slice : holder->charged, now);
+  std::erase_if(holders_, [&](const Holder& other) { return other.server == server; });
+}
+
 void Account::retire_idle(Instant now) {
   std::erase_if(holders_, [&](Holder& holder) { return retire(now, holder); });
   if (desk_ && !desk_->has_waiting() && now > desk_->demand().last_arrival() + kIdleLife) {

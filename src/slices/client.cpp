@@ -208,11 +208,10 @@ wire::SliceReport& SliceClient::add_report(const Report& report, Instant due) {
 }
 
 void SliceClient::flush(Instant now) {
-  session_->link.flush(now, [&](const wire::SliceFrame& frame) {
-    wire::Envelope envelope;
-    wire::SliceFrame& copy = *envelope.mutable_slice()->mutable_frame() = frame;
-    copy.set_session(session_->number);
-    copy.set_server_clock_us(to_micros(now));
+  session_->link.flush(now, [&](wire::Envelope& envelope) {
+    wire::SliceFrame& frame = *envelope.mutable_slice()->mutable_frame();
+    frame.set_session(session_->number);
+    frame.set_server_clock_us(to_micros(now));
     send(envelope);
   });
 }

@@ -43,6 +43,14 @@ constexpr std::uint32_t kStamps = 1 << 14;
   return static_cast<std::uint32_t>(time.time_since_epoch() / kStampTick) % kStamps;
 }
 
+// Copying a frame into its envelope would cost as much as building it.
+void lend(wire::SliceFrame& frame, Link::Send send) {
+  wire::Envelope envelope;
+  envelope.mutable_slice()->mutable_frame()->Swap(&frame);
+  send(envelope);
+  envelope.mutable_slice()->mutable_frame()->Swap(&frame);
+}
+
 }  // namespace
 
 Instant news_due(Instant now, double bytes_per_second, bool full) {
@@ -82,7 +90,7 @@ void Link::flush(Instant now, Send send) {
     paced_until_ = std::clamp(paced_until_ + kFrameGap, now + kFrameGap, now + kFrameGap + kFrameBurst);
     outgoing_[sent_].first_sent = now;
     transmit(now, outgoing_[sent_].frame, send);
-    if (now < double_until_) send(outgoing_[sent_].frame);
+    if (now < double_until_) lend(outgoing_[sent_].frame, send);
     repeat_at_ = std::min(repeat_at_, now + timeout());
   }
   if (sent_ == outgoing_.size()) due_ = kNever;
@@ -150,7 +158,7 @@ void Link::transmit(Instant now, wire::SliceFrame& frame, Send send) {
   frame.set_stamp(stamp_of(now));
   if (stamp_offset_) frame.set_echo((stamp_of(now) + *stamp_offset_) % kStamps);
   acknowledge_at_ = kNever;
-  send(frame);
+  lend(frame, send);
 }
 
 void Link::acknowledge(Instant now, const wire::SliceFrame& frame) {

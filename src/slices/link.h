@@ -8,7 +8,7 @@
 #include <optional>
 
 #include "base/time.h"
-#include "wire/slice.pb.h"
+#include "wire/envelope.pb.h"
 
 namespace tidegate {
 
@@ -20,7 +20,8 @@ namespace tidegate {
 // that may take different routes. TCP cannot be relayed by a replica, and waits far too long after a loss.
 class Link {
  public:
-  using Send = absl::FunctionRef<void(const wire::SliceFrame&)>;
+  using Send =
+      absl::FunctionRef<void(wire::Envelope&)>;  // It holds one frame, and is for the caller to address.
   using Deliver = absl::FunctionRef<void(const wire::SliceBatch&)>;
 
   explicit Link(Duration round_trip)

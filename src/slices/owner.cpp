@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "slices/shares.h"
+
 namespace tidegate {
 namespace {
 
@@ -13,6 +15,11 @@ constexpr Duration kTurnGrain = 10ms;
 
 // An earlier owner's overdrafts have ended, and paused, by then.
 constexpr Duration kOverdraftWait = 2500ms;
+
+constexpr Duration kReconsiderGap = 10ms;
+
+// A roster may grow until the default slices add up to this.
+constexpr double kMostDefaultPart = 0.65;
 
 constexpr std::size_t kMaxStranded = 20'000;
 
@@ -40,6 +47,40 @@ void Owner::set_mandate(Instant now, const Mandate& mandate) {
   for (const Silence& silence : mandate.silences) take_silence(now, silence);
 }
 
+// The default slice stays as it is, and servers use the smaller of that and the new roster's. A server
+// without a lease may go by either roster, so it is charged the larger even share.
+bool Owner::follow_roster(Instant now, const Region& region) {
+  const double defaults = to_fraction(peers_.default_slice) * static_cast<double>(region.servers.size());
+  if (!open_ || defaults > kMostDefaultPart) return false;
+  std::vector<std::uint16_t> leavers = peers_.roster();
+  for (const RosterEntry& entry : region.servers) std::erase(leavers, entry.id.index);
+  const auto may_still_send = [&](std::uint16_t server) {
+    return peers_[server].state != Peer::State::kGone ||
+           now < peers_[server].lease_ended_by + at_least(kGraceLength);
+  };
+  const auto is_unsafe_newcomer = [&](const RosterEntry& entry) {
+    return !peers_.knows(entry.id.index) && entry.state != ServerState::kJoining;
+  };
+  if (std::ranges::any_of(leavers, may_still_send) || std::ranges::any_of(region.servers, is_unsafe_newcomer))
+    return false;
+
+  roster_version_ = region.roster_version;
+  peers_.even = std::max(peers_.even, even_share(region));
+  for (const std::uint16_t server : leavers) {
+    peers_.remove(server);
+    for_each_account([&](Account& books) { books.dismiss(now, server); });
+  }
+  for (const RosterEntry& entry : region.servers) {
+    const std::uint16_t server = entry.id.index;
+    if (peers_.knows(server)) continue;
+    peers_.add(server);
+    peers_[server].state = Peer::State::kGone;
+    peers_[server].lease_ended_by = kLongAgo;
+    for_each_account([&](Account& books) { books.admit(now, server); });
+  }
+  return true;
+}
+
 void Owner::limits_changed(Instant now, GroupId group) {
   for (const CapId cap : {cap_id(group, Direction::kIngress), cap_id(group, Direction::kEgress)}) {
     if (cap >= slots_.size() || !slots_[cap].account) continue;
@@ -57,6 +98,7 @@ void Owner::tick(Instant now) {
     }
     for_each_account([&](Account& account) { account.touch(now); });
   }
+  if (now >= reconsider_at_) reconsider(now);
   if (open_) run_accounts(now);
   for (const std::uint16_t server : peers_.take_news()) attend(now, server);
   while (!peer_timers_.empty() && peer_timers_.top().first <= now) {
@@ -70,7 +112,7 @@ void Owner::tick(Instant now) {
 
 Instant Owner::next_deadline() const {
   if (!backlog_.empty() || peers_.has_news()) return kLongAgo;
-  const Instant peers = peer_timers_.empty() ? kNever : peer_timers_.top().first;
+  const Instant peers = std::min(reconsider_at_, peer_timers_.empty() ? kNever : peer_timers_.top().first);
   if (!open_) return std::min(peers, open_at_);
   return account_timers_.empty() ? peers : std::min(peers, account_timers_.top().first);
 }
@@ -98,17 +140,40 @@ void Owner::for_each_account(absl::FunctionRef<void(Account&)> visit) {
   }
 }
 
-// Most of a region's servers can go or return in one turn. Searching every account for each of them would
-// keep the owner from answering anybody meanwhile.
-void Owner::for_each_account_held_by(std::uint16_t server, absl::FunctionRef<void(Account&)> visit) {
-  std::vector<bool>& may_hold = peers_[server].may_hold;
-  for (const CapId cap : caps_) {
-    if (cap >= may_hold.size() || !may_hold[cap]) continue;
-    Account& books = *slots_[cap].account;
-    may_hold[cap] = books.has_holder(server);
-    visit(books);
+void Owner::for_each_account_in(const CapSet& caps, absl::FunctionRef<void(CapId, Account&)> visit) {
+  for (std::size_t bit = caps.find_first(); bit != CapSet::npos; bit = caps.find_next(bit)) {
+    const auto cap = static_cast<CapId>(bit);
+    if (!slots_[cap].account) continue;
+    visit(cap, *slots_[cap].account);
     schedule(cap);
   }
+}
+
+void Owner::for_each_account_held_by(std::uint16_t server, absl::FunctionRef<void(Account&)> visit) {
+  CapSet& may_hold = peers_[server].may_hold;
+  CapSet held(may_hold.size());
+  for_each_account_in(may_hold, [&](CapId cap, Account& books) {
+    held[cap] = books.has_holder(server);
+    visit(books);
+  });
+  may_hold = std::move(held);
+}
+
+// Most of a region's servers can fall silent or return in one turn, so one pass covers them all.
+void Owner::reconsider_soon(Instant now, std::uint16_t server) {
+  CapSet& may_hold = peers_[server].may_hold;
+  const std::size_t size = std::max(may_hold.size(), unsettled_.size());
+  may_hold.resize(size);
+  unsettled_.resize(size);
+  unsettled_ |= may_hold;
+  reconsider_at_ = std::min(reconsider_at_, std::max(now, reconsidered_at_ + kReconsiderGap));
+}
+
+void Owner::reconsider(Instant now) {
+  for_each_account_in(unsettled_, [&](CapId, Account& books) { books.reconsider(now); });
+  unsettled_.reset();
+  reconsidered_at_ = now;
+  reconsider_at_ = kNever;
 }
 
 TokenDesk* Owner::find_desk(CapId cap) {

@@ -24,6 +24,9 @@ class Owner final : private Desks {
         Outbox& outbox, SliceServiceStats& stats);
 
   void set_mandate(Instant now, const Mandate& mandate);
+
+  // Returns false, having changed nothing, if the change needs a new owner.
+  [[nodiscard]] bool follow_roster(Instant now, const Region& region);
   void limits_changed(Instant now, GroupId group);
   void receive(Instant now, NodeId from, const wire::SliceMessage& message);
   void tick(Instant now);
@@ -60,6 +63,9 @@ class Owner final : private Desks {
   // ---- Accounts (owner.cpp)
   Account& account(CapId cap);
   void for_each_account(absl::FunctionRef<void(Account&)> visit);
+  void for_each_account_in(const CapSet& caps, absl::FunctionRef<void(CapId, Account&)> visit);
+  void reconsider_soon(Instant now, std::uint16_t server);
+  void reconsider(Instant now);
   void for_each_account_held_by(std::uint16_t server, absl::FunctionRef<void(Account&)> visit);
   [[nodiscard]] TokenDesk* find_desk(CapId cap) override;
   [[nodiscard]] bool hand_over(Instant now, CapId cap, const AskedPacket& packet) override;
@@ -84,6 +90,9 @@ class Owner final : private Desks {
   Timers<std::uint16_t> peer_timers_;
   Timers<CapId> backlog_;  // Rebalances that are due, by their turn.
   std::vector<CapId> woken_;
+  CapSet unsettled_;  // Held by servers that have fallen silent or returned since `reconsidered_at_`.
+  Instant reconsidered_at_ = kLongAgo;
+  Instant reconsider_at_ = kNever;
   std::vector<Stranded> fresh_stranded_;
   absl::btree_map<std::pair<CapId, std::uint16_t>, double> stranded_;
 };

@@ -138,16 +138,15 @@ void Owner::attend(Instant now, std::uint16_t server) {
   if (!peer.link) return;
   // Only traffic shows that a slow path has recovered.
   if (!peer.prompt() && peer.link->drained()) peer.link->batch(0);
-  peer.link->flush(now, [&](const wire::SliceFrame& frame) {
-    wire::Envelope envelope;
-    (*envelope.mutable_slice()->mutable_frame() = frame).set_session(peer.session);
+  peer.link->flush(now, [&](wire::Envelope& envelope) {
+    envelope.mutable_slice()->mutable_frame()->set_session(peer.session);
     send(peer.route, server, envelope);
   });
   const Instant overdue_at = peer.link->overdue_at();
   if (const bool overdue = now >= overdue_at; std::exchange(peer.overdue, overdue) != overdue) {
     if (overdue) peer.overdue_since = now;
     if (now - peer.overdue_since > kLongOverdue) peer.shaky_until = now + kShakyLife;
-    for_each_account_held_by(server, [&](Account& books) { books.reconsider(now, server); });
+    reconsider_soon(now, server);
   }
   wake_peer(server, std::min(peer.link->next_deadline(), peer.overdue ? kNever : overdue_at));
 }

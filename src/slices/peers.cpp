@@ -12,11 +12,19 @@ Peers::Peers(const Region& region, SliceServiceStats& stats)
       default_slice(tidegate::default_slice(region)),
       alone(alone_share(region)),
       stats_(stats) {
-  for (const RosterEntry& entry : region.servers) {
-    if (entry.id.index >= by_index_.size()) by_index_.resize(entry.id.index + 1);
-    by_index_[entry.id.index].in_roster = true;
-    roster_.push_back(entry.id.index);
-  }
+  for (const RosterEntry& entry : region.servers) add(entry.id.index);
+}
+
+void Peers::add(std::uint16_t server) {
+  if (server >= by_index_.size()) by_index_.resize(server + 1);
+  by_index_[server].in_roster = true;
+  roster_.push_back(server);
+}
+
+void Peers::remove(std::uint16_t server) {
+  by_index_[server].in_roster = false;
+  by_index_[server].link.reset();
+  std::erase(roster_, server);
 }
 
 void Peers::grant(Instant now, std::uint16_t server, CapId cap, Terms terms, Instant since, Reply reply,

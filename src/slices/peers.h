@@ -1,5 +1,6 @@
 #pragma once
 
+#include <boost/dynamic_bitset.hpp>
 #include <cstdint>
 #include <optional>
 #include <vector>
@@ -10,6 +11,8 @@
 #include "slices/stats.h"
 
 namespace tidegate {
+
+using CapSet = boost::dynamic_bitset<>;
 
 // What the owner knows of one server.
 struct Peer {
@@ -31,7 +34,7 @@ struct Peer {
   std::int64_t session = 0;
   std::optional<Link> link;
   std::vector<Holding> greeting;
-  std::vector<bool> may_hold;  // By CapId. True at least where the cap's account lists it as a holder.
+  CapSet may_hold;  // True at least where the cap's account lists it as a holder.
   Instant greeted_at = kLongAgo;
   Instant lease_ended_by = kLongAgo;  // Once it is gone.
   Instant void_through = kLongAgo;    // Sessions offered by then belong to a lease that is over.
@@ -69,6 +72,9 @@ class Peers {
   [[nodiscard]] bool knows(std::uint32_t server) const {
     return server < by_index_.size() && by_index_[server].in_roster;
   }
+  void add(std::uint16_t server);
+  void remove(std::uint16_t server);
+
   Peer& operator[](std::uint16_t server) { return by_index_[server]; }
   const Peer& operator[](std::uint16_t server) const { return by_index_[server]; }
 

@@ -87,7 +87,7 @@ double divide(std::span<Claim> claims, Pressure pressure, double budget, Regime 
   return 0;
 }
 
-double fewest_lumps(int level) { return level == 0 ? 0 : std::ldexp(kThickLumps, level - kTopThinLevel); }
+double fewest_lumps(int level) { return level == 0 ? 0 : kThickLumps / (1 << (kTopThinLevel - level)); }
 
 void add_margin(const Claim& claim, ThinMargins& margins) {
   int level = kTopThinLevel;

@@ -68,12 +68,16 @@ void Account::Rebalance::gather() {
 }
 
 void Account::Rebalance::gather_desk() {
+  double muted = 0;
+  for (const Holder& holder : account_.holders_) {
+    if (holder.is_muted() && peers_[holder.server].answering()) muted += holder.rate;
+  }
   Demand demand;
-  if (account_.desk_ && tokens_allowed_) {
-    DemandWatch& watch = account_.desk_->demand();
+  if ((account_.desk_ || muted > 0) && tokens_allowed_) {
+    DemandWatch& watch = account_.desk().demand();
     demand = watch.report(now_, account_.regime_);
     wake_at(watch.silence_due(account_.regime_));
-    demand.rate = desk_rate(demand.rate);
+    demand.rate = std::max(muted, desk_rate(demand.rate));
   }
   claims_.push_back(claim_of(demand, account_.desk_slice_));
   outcomes_.push_back({nullptr, account_.desk_slice_, 0, now_});
@@ -133,7 +137,12 @@ Claim Account::Rebalance::claim_of(const Holder& holder) const {
 void Account::Rebalance::choose_thin_level() {
   ThinMargins margins{};
   for (std::size_t i = 0; i < desk_claim(); ++i) add_margin(claim_of(*outcomes_[i].holder), margins);
-  account_.thin_.observe(now_, margins, budget_ + defaults_ - pressure_.demand - kThinReserve);
+  // Moving servers between slices and the desk leaves debts, which must not undo the move.
+  const Ledger& ledger = account_.ledger_;
+  const double in_debt =
+      static_cast<double>(ledger.free_since(now_ + kLongestTokenDebt) - ledger.free_since(now_ + kSoon)) /
+      kWholeCap;
+  account_.thin_.observe(now_, margins, budget_ + in_debt + defaults_ - pressure_.demand - kThinReserve);
   wake_at(account_.thin_.review_at());
 }
 

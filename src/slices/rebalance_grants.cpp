@@ -30,7 +30,7 @@ void Account::Rebalance::publish(Holder& holder, const Outcome& outcome, Duratio
   const bool new_slice = outcome.slice != holder.granted;
   const bool new_overdraft =
       outcome.overdraft < holder.overdraft || outcome.overdraft > holder.overdraft + holder.overdraft / 4;
-  const bool listens = holder.granted > 0 && holder.rate > 0 && !holder.thin;
+  const bool listens = holder.granted > 0 && holder.rate > 0 && (!holder.thin || holder.is_muted());
   if (!new_slice && !new_overdraft && !(listens && (probing_ || manner_changed(holder, patience)))) return;
 
   Reply reply = probing_ && !new_slice ? Reply::kIfSilent : Reply::kNone;

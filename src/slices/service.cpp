@@ -7,10 +7,13 @@ namespace tidegate {
 SliceService::SliceService(NodeId self, Outbox& outbox) : self_(self), outbox_(outbox) {}
 SliceService::~SliceService() = default;
 
-void SliceService::set_region(Instant /*now*/, const Region& region) {
-  if (region.roster_version != region_.roster_version || region.servers.size() != region_.servers.size())
-    owner_.reset();
+bool SliceService::set_region(Instant now, const Region& region) {
+  const bool same_roster =
+      region.roster_version == region_.roster_version && region.servers.size() == region_.servers.size();
   region_ = region;
+  if (same_roster || (owner_ && owner_->follow_roster(now, region))) return true;
+  owner_.reset();
+  return false;
 }
 
 void SliceService::set_limits(Instant now, GroupId group, const GroupLimits& limits) {

@@ -21,9 +21,8 @@ class SliceService {
   SliceService(const SliceService&) = delete;
   SliceService& operator=(const SliceService&) = delete;
 
-  // An owner serves one roster. After a change of roster, only a new ballot makes this replica the owner
-  // again.
-  void set_region(Instant now, const Region& region);
+  // Returns false if the owner could not follow a change of roster. Only a new ballot then brings another.
+  [[nodiscard]] bool set_region(Instant now, const Region& region);
   void set_limits(Instant now, GroupId group, const GroupLimits& limits);
   void set_mandate(Instant now, const Mandate& mandate);
 

@@ -274,7 +274,7 @@ TEST_F(Lease, AReplicaThatOnlyThinksThatItLeadsUnseatsNobody) {
   EXPECT_FALSE(fleet.has_mandate(2));
 }
 
-TEST_F(Lease, ALapsedMandateAndANewRosterEachBringAHigherBallot) {
+TEST_F(Lease, ALapsedMandateBringsAHigherBallotAndANewRosterDoesNot) {
   const Ballot first = fleet.mandate(0).ballot;
   fleet.pause(kA0, kMandateLength);
   fleet.run(kMandateLength + 10ms);
@@ -285,7 +285,7 @@ TEST_F(Lease, ALapsedMandateAndANewRosterEachBringAHigherBallot) {
   ++region.roster_version;
   fleet.set_region(region);
   fleet.run(10ms);
-  EXPECT_GT(fleet.mandate(0).ballot, second);
+  EXPECT_EQ(fleet.mandate(0).ballot, second);
 }
 
 TEST_F(Lease, RestartedReplicasLearnTheHighestBallotFromTheServers) {

@@ -297,5 +297,22 @@ TEST_F(PolicerTest, ShadowModeForwardsAllAndCountsWhatEnforcingWouldDrop) {
   EXPECT_NEAR(static_cast<double>(usage[0].dropped_bytes[0]) / bytes_, 0.6, 0.005);
 }
 
+TEST_F(PolicerTest, APacketThatLeavesABridgeIsNotHeldAfresh) {
+  lease_until(now_ + 1h);
+  add_group(1, kTenMegabits);
+  add_group(2, kTenMegabits);
+  grant(cap_id(1, Direction::kEgress), 0.3, kLongestHold);
+  run_until(now_ + 2s);
+  ASSERT_EQ(offer({1, 2, 1500}), Verdict::kHold);
+  run_until(now_ + 250ms);
+  for (int i = 0; i < 60; ++i) offer({1, kNoGroup, 1500});
+  grant(cap_id(2, Direction::kIngress), 0.9, kLongestHold);
+  offer({1, 2, 1500});
+  run_until(now_ + 1s);
+  for (const Forwarded& packet : log_)
+    EXPECT_NE(packet.number, 0) << "forwarded after " << to_seconds(longest_hold_) << " s";
+  EXPECT_LE(longest_hold_, 300ms);
+}
+
 }  // namespace
 }  // namespace tidegate

@@ -23,7 +23,8 @@ TEST(Link, DeliversEverythingOnceAndInOrderOverABadPath) {
         ends[0].batch(48).add_grants()->set_cap(written++);
       }
       for (const int end : {0, 1}) {
-        ends[end].flush(now, [&](const wire::SliceFrame& frame) {
+        ends[end].flush(now, [&](const wire::Envelope& envelope) {
+          const wire::SliceFrame& frame = envelope.slice().frame();
           ASSERT_LE(frame.ByteSizeLong(), 1320);
           for (unsigned copies = random() % 4 == 0 ? 0 : 1 + random() % 2; copies > 0; --copies) {
             path.emplace(now + micros(random() % 30'000), std::pair{1 - end, frame});
