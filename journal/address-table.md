@@ -48,7 +48,26 @@ from about 20,000 members; it moves at 12,288, before the hash table has grown t
 - **Filling the first bucket first** causes evictions. Choosing the emptier bucket cut a server's load of 1.5 million
   members from 314 to 221 ms (038311b).
 
+## IPv6 and scattered addresses
+
+These two stayed at 1.8 and 1.5 times DPDK's speed. The rows are look-up times in a throwaway loop over the benchmark's packets,
+which reads about 3 ns lower than the benchmark. They start from ae73a8f.
+
+| Design | Scattered | IPv6 | Verdict |
+| --- | ---: | ---: | --- |
+| Start all of a batch's reads, then compare | 21.2 ns | 17.1-18.8 ns | |
+| Compare 12 to 24 probes behind the reads | 18.5 | 17.5-21.2 | |
+| **The same at 16, with a pass for each table, and IPv6 keys compared in vector lanes** | 17.4 | 15.0-17.4 | Shipped (d92d86e) |
+| That, with the pending look-ups as a set of bits instead of a list | 21.2 | 17.0-17.7 | More instructions |
+| That, prefetching into the second-level cache | 19.3 | 15.4 | |
+| That, compiled for AVX2 | 17.5 | 15.3-16.4 | No gain |
+| That, with seven keys in eight having both buckets in one kilobyte | 18.5 | 22.1 | Buckets of three overflow, and the table grew from 39 to 74 MB |
+| Read one bucket only, and give wrong answers | 14.6 | 13.3 | A bound on any design that prefers the first bucket. A second round would take part of that gain; not built |
+
+The rest came from the policer. Renewing a quiet cap's credit missed the cache once for its gate and again for the meter's log. With the
+first eight entries of the log inside the gate, policing fell from 18.7 to 15.9 ns. Sparing gates with live credit from the sweep, and
+skipping the demand estimate of a quiet cap, each gained under 0.5 ns and were dropped.
+
 ## Left open
 
-IPv6 is 1.6-1.7 times DPDK's speed, and an overloaded policer only matches it. Look-ups may run on many threads, but
-not during an update, and the policer runs on one.
+Look-ups may run on many threads, but not during an update, and the policer runs on one.

@@ -21,8 +21,7 @@ packets in three still pass through the queue. Without the queue the benchmark f
 Letting the sweep skip gates with live credit was undone before it was committed. A credit's clock wraps after 72 minutes, and the sweep is
 what stops a stale one from looking fresh after a long suspend.
 
-IPv6 (1.8 to 1.9) and scattered IPv4 (1.6) still miss. The largest cost left in the IPv6 look-up is its two prefetches, at about a
-third of the probe's samples.
+That left IPv6 at 1.8 to 1.9, and scattered IPv4 at 1.6. [The address table](address-table.md#ipv6-and-scattered-addresses) has the next step.
 
 ## Several threads
 

@@ -23,23 +23,70 @@ The first version counted a connection as open only once it had been written to.
 
 ## Authentication
 
-Each frame has 21 bytes of overhead: version, sender, receiver and a 128-bit SipHash tag. A nonce and encryption would add 12 to 24
-bytes to each of 11,500 heartbeats and answers a second, to hide addresses and rates that the same network carries in the clear as
-customer packets.
+A frame names its sender and carries a SipHash tag. A nonce and encryption would add 12 to 24 bytes to each, to hide addresses and
+rates that the same network carries in the clear as customer packets.
+
+At peak a region sends over 20,000 frames a second, and most hold under 60 bytes of message.
+
+| framing | overhead | control traffic at peak | verdict |
+| --- | --- | --- | --- |
+| Version, sender, receiver and a 128-bit tag (ae73a8f) | 21 bytes | 2.72 MB/s | Kept for TCP, and for peers of 0.1.0 |
+| **Version and sender in two bytes, the receiver only under the tag, and 64 bits of tag** (3ec50d8) | 10 bytes | 2.50-2.53 MB/s | Chosen. A forgery can be tried only by sending it |
+| A heartbeat shares a datagram with a slice frame | | | Not built: by estimate, one heartbeat in ten to the leader has a frame within 1 ms |
+
+Release 0.1.0 refuses a short frame. Probing with one would be counted as a refused message, so a long frame offers them in a field that
+0.1.0 skips. An offer lapses after 500 ms, which allows a rollback. Three allocators and four servers were upgraded one at a time, rolled back and upgraded again,
+with a change saved after each step.
 
 The transport does not stop replays. A window of sequence numbers needs an order among a sender's restarts, and a server has no disk to
 trust and a wall clock that may step back. The protocol already takes repeated and late messages. The one new danger was a
-timestamp recorded before a reboot: `CLOCK_BOOTTIME` passes through the same values again, so an old echo would one day look
+timestamp recorded before a reboot: the clock passes through the same values again, so an old echo would one day look
 fresh. Each process therefore adds a random offset of up to 4.5 years to its clock.
 
 ## Leases first
 
-One thread serves a node. Datagram sockets are read in every round; all TCP connections and posted tasks share 1 ms a round. Within the
-datagrams, lease messages are handled at once and the rest queue once their 1 ms is used.
+One thread serves a node. Datagram sockets are read in every round; all TCP connections and posted tasks share 1 ms a round.
 
-That was not enough on a machine with four times more work than cores: the allocators were one thread each among a hundred, stalled
+| design | under overload |
+| --- | --- |
+| Lease messages at once; all else queues once 1 ms is used, up to 65,536 messages (ae73a8f) | Votes and Raft heartbeats wait behind slice frames. The queue gets 1 ms a round against 3 ms of rebalancing, and in the simulator grew over a second old. Answers to heartbeats wait for the end of the round |
+| **All but slice messages at once, and their answers sent. Slice messages queue, up to 16,384 and 250 ms** (3ec50d8) | An allocator works on that queue for up to 10 ms before it rebalances, and reads its socket again after each 1 ms |
+
+Order within the process was not enough on a machine with four times more work than cores: the allocators were one thread each among a hundred, stalled
 for over 400 ms, and all 96 leases lapsed together. The allocator's loop now asks for niceness -15, and in a loopback cluster each allocator has a session, and so a
 scheduling group, of its own.
+
+## The cost of waking
+
+The leader handles about 11,000 frames a second each way, and woke for nearly every other one. These are single runs of
+`scripts/bench peak --seconds 12 --seed 7301`, with the protocol of ae73a8f.
+
+| design | leader's wake-ups a second | cores | shortfall |
+| --- | --- | --- | --- |
+| Wake for each datagram and timer (ae73a8f) | 5,400 | 0.44 | 0.146% |
+| Parse into an arena on the stack, and use short frames | 5,400 | 0.45 | 0.134% |
+| And start a busy loop's rounds 500 us apart | 2,600 | 0.32 | 0.174% |
+| 700 us | 2,000 | 0.27 | 0.206% |
+| 1 ms | 1,500 | 0.30 | 0.129% |
+
+The gap is 750 us. A quiet loop may take 32 rounds without it, and a loop that is behind never waits. The worst busy group lost
+1.7% and 2.0% without the gap, and 2.2% to 2.3% in three runs with it; runs of ae73a8f range from 1.4% to 2.7%.
+
+At 700 us, 42% of the leader's time is in tidegate's own code, 28% in `sendmmsg`, 15% in the C library and Protocol Buffers, and 2% in `recvmmsg`. Two
+thirds of `sendmmsg` is waking the servers, which the sender pays for only on loopback. Authentication is 0.6%, so a cheaper tag would gain nothing.
+
+A profile of the one process had put 19% in `finish_task_switch`. Some of that is the profiler, which starts a timer at each wake-up; these
+shares are from a profile of the whole machine.
+
+## The clock
+
+| clock | fault |
+| --- | --- |
+| `CLOCK_BOOTTIME` (ae73a8f) | A time daemon slews it. adjtimex(2) allows a tenth, and chrony by default uses a twelfth, where leases allow for a thousandth |
+| `CLOCK_MONOTONIC_RAW` | It stops in a suspend |
+| **`CLOCK_MONOTONIC_RAW`, plus the most that `CLOCK_BOOTTIME` has been seen ahead of `CLOCK_MONOTONIC`** | Three readings instead of one. No timer runs on it, so alarms are set an eighth early on `CLOCK_BOOTTIME`, and again when they fire |
+
+The tests feed it made-up readings. No run has slewed a real clock.
 
 ## The data port
 
