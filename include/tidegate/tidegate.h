@@ -27,7 +27,7 @@ typedef struct tidegate_server tidegate_server;
 typedef struct tidegate_packet {
   uint8_t source[16]; /* In network order. An IPv4 address takes the first four bytes. */
   uint8_t destination[16];
-  uint32_t length; /* Of the IP packet, its header included. */
+  uint32_t length; /* Of the IP packet, its header included. One over 128 KiB is dropped. */
   bool is_ipv6;
 } tidegate_packet;
 

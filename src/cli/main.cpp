@@ -9,7 +9,6 @@
 #include "cli/region_commands.h"
 #include "commands/commands.h"
 #include "lab/commands.h"
-#include "monitor/commands.h"
 #include "sim/commands.h"
 
 namespace {
@@ -22,8 +21,6 @@ int run(int argc, char** argv) {
   app.require_subcommand(1);
   tidegate::add_region_commands(app);
   tidegate::add_operator_commands(app);
-  tidegate::add_explain_command(app);
-  tidegate::add_usage_command(app);
   tidegate::add_lab_commands(app);
   tidegate::add_sim_commands(app);
   tidegate::add_reference_commands(app);

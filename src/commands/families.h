@@ -9,5 +9,7 @@ void add_status_commands(CLI::App& app);  // status, changes, rollout
 void add_bulk_commands(CLI::App& app);    // import, export, backup, restore
 void add_fleet_commands(CLI::App& app);   // fleet
 void add_token_commands(CLI::App& app);   // token
+void add_explain_command(CLI::App& app);
+void add_usage_command(CLI::App& app);
 
 }  // namespace tidegate::commands

@@ -31,6 +31,9 @@ struct tidegate_server {  // NOLINT(readability-identifier-naming): C's name.
 
 namespace {
 
+// Far more would overflow the meters' arithmetic on a small cap.
+constexpr std::uint32_t kLongestPacket = 1 << 17;
+
 absl::StatusOr<std::unique_ptr<tidegate_server>> open_server(const char* region_file, const char* id) try {
   const std::optional<NodeId> self = parse_node_id(id);
   if (!self) return absl::InvalidArgumentError("the id must be a name such as s0");
@@ -93,10 +96,18 @@ bool tidegate_parse_vxlan(const void* datagram, size_t size, tidegate_packet* pa
 
 void tidegate_admit(tidegate_server* server, const tidegate_packet* packets, size_t count,
                     tidegate_decision* decisions) {
-  server->headers.resize(count);
-  server->decisions.resize(count);
-  std::ranges::transform(std::span(packets, count), server->headers.begin(), header_of);
+  const std::span given(packets, count);
+  const auto fits = [](const tidegate_packet& packet) { return packet.length <= kLongestPacket; };
+  server->headers.clear();
+  for (const tidegate_packet& packet : given) {
+    if (fits(packet)) server->headers.push_back(header_of(packet));
+  }
+  server->decisions.resize(server->headers.size());
   server->host.node().admit(local_now(), server->headers, server->decisions);
+  server->host.counters().packets_malformed += count - server->decisions.size();
+  for (std::size_t i = 0; server->decisions.size() < count; ++i) {
+    if (!fits(given[i])) server->decisions.insert(server->decisions.begin() + i, Decision{Verdict::kDrop});
+  }
   hand_over(*server, decisions);
   server->host.counters().packets_received += count;
 }

@@ -3,21 +3,20 @@
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
-#include <boost/asio/as_tuple.hpp>
 #include <boost/asio/co_spawn.hpp>
 #include <boost/asio/detached.hpp>
+#include <boost/asio/redirect_error.hpp>
 #include <boost/asio/steady_timer.hpp>
 #include <boost/asio/strand.hpp>
-#include <boost/asio/thread_pool.hpp>
-#include <boost/asio/write.hpp>
-#include <limits>
+#include <boost/asio/use_awaitable.hpp>
+#include <cstring>
 #include <thread>
 #include <vector>
 
-#include "absl/strings/numbers.h"
-#include "http/gatekeeper.h"
-#include "http/stream.h"
+#include "base/status.h"
+#include "http/session.h"
 #include "http/watched_file.h"
+#include "net/endpoint.h"
 
 namespace tidegate::http {
 namespace {
@@ -25,220 +24,14 @@ namespace {
 using asio::awaitable;
 using asio::use_awaitable;
 using asio::ip::tcp;
-using Parser = beast::http::request_parser<beast::http::string_body>;
 
 constexpr std::size_t kSlowThreads = 4;
-constexpr std::chrono::seconds kLinger{2};
 constexpr std::size_t kRefusalsAtOnce = 64;
 
-// Completes with an error code instead of throwing it.
-constexpr asio::as_tuple_t<asio::use_awaitable_t<>> kWithError;
-
-// Replies may outlive the server. They reach into it only while this is open.
-struct Door {
-  std::mutex mutex;
-  bool open = true;
-};
-
-// A request that its handler has yet to answer. Touched only on its connection's strand.
-struct Waiter {
-  asio::steady_timer timeout;
-  std::optional<Response> response;
-};
-
-// What every connection shares.
-struct Shared {
-  ServerLimits limits;
-  Gatekeeper gatekeeper;
-  std::shared_ptr<Door> door = std::make_shared<Door>();
-  asio::thread_pool* slow_threads = nullptr;
-};
-
-Reply reply_to(std::shared_ptr<Door> door, std::weak_ptr<Waiter> weak) {
-  return [door = std::move(door), weak = std::move(weak)](Response response) {
-    const std::lock_guard lock(door->mutex);
-    const auto waiter = door->open ? weak.lock() : nullptr;
-    if (!waiter) return;
-    asio::post(waiter->timeout.get_executor(), [waiter, response = std::move(response)]() mutable {
-      if (!waiter->response) waiter->response = std::move(response);
-      waiter->timeout.cancel();
-    });
-  };
-}
-
-void run_handler(const Route& route, Request request, const Reply& reply) {
-  try {
-    route.handler(std::move(request), reply);
-  } catch (const std::exception& error) {
-    spdlog::error("{} {} failed: {}", route.method, route.pattern, error.what());
-    reply(error_response(absl::InternalError("the call failed inside the server, whose log has the cause")));
-  }
-}
-
-Response unreadable(beast::error_code error) {
-  if (error == beast::http::error::header_limit) {
-    return error_response(431, absl::OutOfRangeError("the request's headers are too long"));
-  }
-  return error_response(absl::InvalidArgumentError("malformed HTTP: " + error.message()));
-}
-
-// One connection. Its coroutines throw when it breaks or times out, which ends it.
-class Session {
- public:
-  Session(Shared& shared, tcp::socket socket, std::shared_ptr<asio::ssl::context> tls)
-      : shared_(shared), stream_(std::move(socket), std::move(tls)) {}
-
-  awaitable<void> serve() {
-    co_await shake_hands(shared_.limits.idle);
-    for (bool more = true; more;) more = co_await serve_request();
-    co_await linger();
-  }
-
-  awaitable<void> turn_away() {
-    co_await shake_hands(kLinger);
-    Response response = error_response(absl::ResourceExhaustedError(
-        fmt::format("a replica takes {} connections at once", shared_.limits.connections)));
-    co_await write(std::move(response), /*keep_alive=*/false);
-    co_await linger();
-  }
-
- private:
-  awaitable<void> shake_hands(std::chrono::milliseconds timeout) {
-    stream_.tcp().socket().set_option(tcp::no_delay(true));
-    if (stream_.tls() == nullptr) co_return;
-    stream_.tcp().expires_after(timeout);
-    co_await stream_.tls()->async_handshake(asio::ssl::stream_base::server, use_awaitable);
-  }
-
-  // Returns whether the connection can carry another request.
-  awaitable<bool> serve_request() {
-    Parser parser;
-    parser.header_limit(shared_.limits.header_bytes);
-    parser.body_limit(std::numeric_limits<std::uint64_t>::max());  // Until the route is known.
-    stream_.tcp().expires_after(shared_.limits.idle);
-    const auto [error, bytes] = co_await beast::http::async_read_header(stream_, buffer_, parser, kWithError);
-    if (error == beast::http::error::end_of_stream || error == beast::error::timeout) co_return false;
-
-    Response response;
-    if (error) {
-      response = unreadable(error);
-    } else {
-      response = co_await answer(parser);
-    }
-    if (response.render) response.body = response.render();
-    // Only a read may be refused this late: the answer to a write must tell what happened.
-    absl::StatusOr<Budget::Share> memory;
-    if (parser.get().method() == beast::http::verb::get && response.body.size() > kBodyBufferBytes) {
-      memory = shared_.gatekeeper.take_memory(response.body.size());
-      if (!memory.ok()) response = error_response(memory.status());
-    }
-    const bool keep_alive =
-        !error && parser.is_done() && parser.keep_alive() && parser.get().method() != beast::http::verb::head;
-    co_await write(std::move(response), keep_alive);
-    co_return keep_alive;
-  }
-
-  awaitable<Response> answer(Parser& parser) {
-    Request request;
-    request.method = parser.get().method_string();
-    request.headers = headers_of(parser.get());
-    if (const absl::Status parsed = parse_target(parser.get().target(), request); !parsed.ok()) {
-      co_return error_response(parsed);
-    }
-    Admission admission = shared_.gatekeeper.admit(
-        request, parser.chunked() ? std::nullopt : std::optional(parser.content_length().value_or(0)));
-    if (admission.route == nullptr) co_return std::move(admission.refusal);
-
-    if (!parser.is_done()) {
-      const beast::error_code error = co_await read_body(parser, admission.route->max_body);
-      if (error == beast::http::error::body_limit) co_return error_response(body_too_large(*admission.route));
-      if (error) co_return unreadable(error);
-      request.body = std::move(parser.get().body());
-    }
-    co_return co_await call(*admission.route, std::move(request));
-  }
-
-  awaitable<beast::error_code> read_body(Parser& parser, std::size_t limit) {
-    stream_.tcp().expires_after(shared_.limits.transfer);
-    if (beast::iequals(parser.get()[beast::http::field::expect], "100-continue")) {
-      constexpr std::string_view kGoOn = "HTTP/1.1 100 Continue\r\n\r\n";
-      co_await asio::async_write(stream_, asio::buffer(kGoOn), use_awaitable);
-    }
-    parser.body_limit(limit);
-    buffer_.reserve(std::min(parser.content_length().value_or(kBodyBufferBytes), kBodyBufferBytes));
-    const auto [error, bytes] = co_await beast::http::async_read(stream_, buffer_, parser, kWithError);
-    co_return error;
-  }
-
-  awaitable<Response> call(const Route& route, Request request) {
-    const auto waiter = std::make_shared<Waiter>(asio::steady_timer(stream_.get_executor(), route.timeout));
-    start_handler(route, std::move(request), waiter);
-    co_await waiter->timeout.async_wait(kWithError);
-    if (waiter->response) co_return *std::move(waiter->response);
-    co_return error_response(absl::DeadlineExceededError(fmt::format(
-        "no result within {} ms; a change may or may not have been saved", route.timeout.count())));
-  }
-
-  void start_handler(const Route& route, Request request, const std::weak_ptr<Waiter>& waiter) const {
-    Reply reply = reply_to(shared_.door, waiter);
-    if (!route.slow) {
-      run_handler(route, std::move(request), reply);
-      return;
-    }
-    asio::post(*shared_.slow_threads, [&route, waiter, request = std::move(request), reply]() mutable {
-      if (!waiter.expired()) run_handler(route, std::move(request), reply);
-    });
-  }
-
-  awaitable<void> write(Response response, bool keep_alive) {
-    beast::http::response<beast::http::string_body> message;
-    message.result(static_cast<unsigned>(response.status));
-    message.keep_alive(keep_alive);
-    message.set(beast::http::field::content_type, response.content_type);
-    message.set(beast::http::field::cache_control, "no-store");
-    message.set("X-Content-Type-Options", "nosniff");
-    for (const auto& [name, value] : response.headers) message.set(name, value);
-    message.body() = std::move(response.body);
-    message.prepare_payload();
-    stream_.tcp().expires_after(shared_.limits.transfer);
-    co_await beast::http::async_write(stream_, message, use_awaitable);
-  }
-
-  // Closing with unread input would reset the connection, and the peer could lose the answer that says why.
-  awaitable<void> linger() {
-    stream_.tcp().socket().shutdown(tcp::socket::shutdown_send);
-    stream_.tcp().expires_after(kLinger);
-    buffer_.clear();
-    for (;;) co_await stream_.tcp().async_read_some(buffer_.prepare(buffer_.max_size()), use_awaitable);
-  }
-
-  Shared& shared_;
-  Stream stream_;
-  beast::flat_buffer buffer_{kBodyBufferBytes};
-};
-
-// Holds `place` for as long as the connection lasts.
-awaitable<void> run_session(std::unique_ptr<Session> session, [[maybe_unused]] Budget::Share place,
-                            bool served) {
-  if (served) {
-    co_await session->serve();
-  } else {
-    co_await session->turn_away();
-  }
-}
-
-absl::StatusOr<tcp::endpoint> parse_listen(const std::string& listen) {
-  const std::size_t colon = listen.rfind(':');
-  std::string host = listen.substr(0, colon);
-  if (host.starts_with('[') && host.ends_with(']')) host = host.substr(1, host.size() - 2);
-  beast::error_code error;
-  const asio::ip::address address = asio::ip::make_address(host == "localhost" ? "127.0.0.1" : host, error);
-  std::uint32_t port = 0;
-  if (error || colon == std::string::npos || !absl::SimpleAtoi(listen.substr(colon + 1), &port) ||
-      port > 65535) {
-    return absl::InvalidArgumentError(fmt::format("cannot listen on '{}': write IP:PORT", listen));
-  }
-  return tcp::endpoint(address, static_cast<std::uint16_t>(port));
+tcp::endpoint for_asio(const Endpoint& endpoint) {
+  tcp::endpoint converted;
+  std::memcpy(converted.data(), endpoint.data(), endpoint.size());
+  return converted;
 }
 
 class BeastServer final : public Server {
@@ -260,22 +53,18 @@ class BeastServer final : public Server {
     threads_.clear();
   }
 
-  absl::Status listen(const tcp::endpoint& endpoint, int threads) {
-    if (absl::Status loaded = reload_tls(); !loaded.ok()) return loaded;
+  absl::Status listen(const Endpoint& endpoint, int threads) {
+    TIDEGATE_TRY(reload_tls());
     if (!certificate_.path().empty() && !tls_) {
       return absl::NotFoundError(fmt::format("cannot read the TLS certificate {}", certificate_.path()));
     }
     try {
-      acceptor_ = tcp::acceptor(io_, endpoint, /*reuse_addr=*/true);
+      acceptor_ = tcp::acceptor(io_, for_asio(endpoint), /*reuse_addr=*/true);
     } catch (const boost::system::system_error& error) {
-      return absl::UnavailableError(fmt::format("cannot listen on {} port {}: {}",
-                                                endpoint.address().to_string(), endpoint.port(),
-                                                error.code().message()));
+      return absl::UnavailableError(
+          fmt::format("cannot listen on {}: {}", endpoint.to_string(), error.code().message()));
     }
-    const std::string host = endpoint.address().to_string();
-    url_ =
-        fmt::format("{}://{}:{}", tls_ ? "https" : "http",
-                    endpoint.address().is_v6() ? "[" + host + "]" : host, acceptor_.local_endpoint().port());
+    url_ = (tls_ ? "https://" : "http://") + Endpoint::of_socket(acceptor_.native_handle()).to_string();
     asio::co_spawn(io_, accept(), asio::detached);
     for (int i = 0; i < threads; ++i) threads_.emplace_back([this] { io_.run(); });
     return absl::OkStatus();
@@ -288,13 +77,14 @@ class BeastServer final : public Server {
     asio::steady_timer pause(io_);
     for (;;) {
       tcp::socket socket(asio::make_strand(io_));
-      const auto [error] = co_await acceptor_.async_accept(socket, kWithError);
+      boost::system::error_code error;
+      co_await acceptor_.async_accept(socket, asio::redirect_error(use_awaitable, error));
       if (!error) {
         open_session(std::move(socket));
         continue;
       }
       pause.expires_after(std::chrono::milliseconds(100));  // Out of descriptors, most likely.
-      co_await pause.async_wait(kWithError);
+      co_await pause.async_wait(use_awaitable);
     }
   }
 
@@ -305,11 +95,7 @@ class BeastServer final : public Server {
     Budget::Share place = connections_.take(1);
     const bool served = place != nullptr;
     if (!served) place = refusals_.take(1);
-    if (!place) return;
-    const auto strand = socket.get_executor();
-    asio::co_spawn(strand,
-                   run_session(std::make_unique<Session>(shared_, std::move(socket), tls_), place, served),
-                   asio::detached);
+    if (place) start_session(shared_, std::move(socket), tls_, std::move(place), served);
   }
 
   absl::Status reload_tls() {
@@ -353,19 +139,18 @@ class BeastServer final : public Server {
 }  // namespace
 
 absl::StatusOr<std::unique_ptr<Server>> Server::start(ServerOptions options, Router router) {
-  const auto endpoint = parse_listen(options.listen);
-  if (!endpoint.ok()) return endpoint.status();
+  TIDEGATE_ASSIGN(const Endpoint endpoint, Endpoint::parse(options.listen));
   if (options.tls_certificate_file.empty() != options.tls_key_file.empty()) {
     return absl::InvalidArgumentError("TLS needs both a certificate and its key");
   }
-  if (options.tls_key_file.empty() && !endpoint->address().is_loopback() && !options.allow_plain_http) {
+  if (options.tls_key_file.empty() && !endpoint.is_loopback() && !options.allow_plain_http) {
     return absl::InvalidArgumentError(
         fmt::format("plain HTTP on {} would expose tokens to the network: give a TLS certificate and key",
                     options.listen));
   }
   const int threads = options.threads;
   auto server = std::make_unique<BeastServer>(std::move(options), std::move(router));
-  if (absl::Status listening = server->listen(*endpoint, threads); !listening.ok()) return listening;
+  TIDEGATE_TRY(server->listen(endpoint, threads));
   return server;
 }
 

@@ -6,6 +6,7 @@
 #include <nlohmann/json.hpp>
 
 #include "client/group_json.h"
+#include "client/words.h"
 #include "monitor/rollout_watch.h"
 #include "monitor/summary.h"
 #include "monitor/words.h"

@@ -6,7 +6,7 @@
 #include <string>
 #include <vector>
 
-#include "monitor/words.h"
+#include "client/words.h"
 
 namespace tidegate::monitor {
 namespace {

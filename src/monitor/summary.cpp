@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <span>
 
-#include "monitor/words.h"
+#include "client/words.h"
 
 namespace tidegate::monitor {
 namespace {

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <array>
 #include <string>
 #include <string_view>
 
@@ -8,10 +7,8 @@
 #include "http/message.h"
 #include "telemetry/lines.h"
 
-// Times and amounts as people write and read them.
+// Times as people write and read them.
 namespace tidegate::monitor {
-
-inline constexpr std::array<const char*, 2> kDirectionNames = {"ingress", "egress"};
 
 // Takes RFC 3339, a UTC date with or without a time, Unix seconds, `now`, or an age such as `10m` or `2d
 // ago`.
@@ -27,8 +24,5 @@ inline constexpr std::array<const char*, 2> kDirectionNames = {"ingress", "egres
 
 // RFC 3339, in UTC.
 [[nodiscard]] std::string format_time(telemetry::Second second);
-
-// To three figures, in decimal units: `1.25 GB`.
-[[nodiscard]] std::string format_bytes(double bytes);
 
 }  // namespace tidegate::monitor

@@ -58,8 +58,6 @@ class Rows {
 // other nodes hold or can rebuild what matters for longer.
 class Database {
  public:
-  static constexpr const char* kInMemory = ":memory:";
-
   // Renames a closed database to PATH.damaged, so that an empty one can take its place.
   static void set_aside(const std::filesystem::path& path);
 

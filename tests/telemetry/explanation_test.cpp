@@ -122,7 +122,7 @@ TEST_F(ExplainTest, NamesTheServerThatAnotherReplicaSawAShareStrandedOn) {
 // A server stalls for seconds 100 and 101, and wakes just before the end of 102. It reads 100 packets at
 // once, and holds them into 103.
 ExplainedDirection explain_a_stall(Span span) {
-  Database database(Database::kInMemory);
+  Database database(":memory:");
   ServerLog log(database);
   const std::vector<Line> backlog = {passing(key_of(103, Direction::kIngress), 25'000)};
   log.append(100, {.averaged = true, .received_packets = 32, .socket_dropped_packets = 500}, {});

@@ -74,7 +74,7 @@ void FakeRegion::start(NodeId id) {
   node.region = this;
   node.id = id;
   node.origin = 1ns * static_cast<std::int64_t>(random_() >> 14U);
-  if (!node.disk) node.disk = std::make_unique<Database>(Database::kInMemory);
+  if (!node.disk) node.disk = std::make_unique<Database>(":memory:");
   const Complain complain = [this](const StorageError&) { ++complaints_; };
   RegionClock& clock = id.role == Role::kServer
                            ? node.recorder.emplace(id, *node.disk, node, random_(), complain).clock()

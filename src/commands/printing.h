@@ -9,19 +9,19 @@
 #include <string>
 
 #include "base/units.h"
+#include "client/words.h"
 #include "commands/output.h"
 #include "commands/text_table.h"
-#include "monitor/words.h"
 
 // What the `explain` and `usage` commands share.
-namespace tidegate::monitor {
+namespace tidegate::commands {
 
 template <typename... Values>
 void say(fmt::format_string<Values...> format, Values&&... values) {
-  commands::print(fmt::format(format, std::forward<Values>(values)...));
+  print(fmt::format(format, std::forward<Values>(values)...));
 }
 
-inline std::string text(const Json& json) { return printable(commands::cell(json)); }
+inline std::string text(const Json& json) { return printable(cell(json)); }
 inline std::string rate(const Json& json) { return json.is_null() ? "-" : format_rate(json.get<double>()); }
 inline std::string bytes(const Json& json) { return format_bytes(json.get<double>()); }
 
@@ -40,4 +40,4 @@ inline std::string plain_time(const Json& time) {
   return plain;
 }
 
-}  // namespace tidegate::monitor
+}  // namespace tidegate::commands

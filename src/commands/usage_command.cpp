@@ -2,11 +2,11 @@
 
 #include <algorithm>
 
+#include "commands/families.h"
+#include "commands/printing.h"
 #include "csv/table.h"
-#include "monitor/commands.h"
-#include "monitor/printing.h"
 
-namespace tidegate::monitor {
+namespace tidegate::commands {
 namespace {
 
 constexpr std::size_t kIntervalsShown = 12;
@@ -16,14 +16,14 @@ struct UsageOptions {
   bool csv = false;
 };
 
-std::string cell(const Json& json) { return json.is_null() ? "" : commands::cell(json); }
+std::string csv_cell(const Json& json) { return json.is_null() ? "" : cell(json); }
 
 void print_csv(const TextTable& rows) {
   std::string text;
   for (const std::vector<std::string>& row : rows) {
     csv::append_row(text, std::vector<std::string_view>(row.begin(), row.end()));
   }
-  commands::print(text);
+  print(text);
 }
 
 std::string gaps_in_words(const Json& interval) {
@@ -53,7 +53,7 @@ void print_totals(const Json& groups) {
       rows.back().push_back(bytes(group.at(direction).at("bytes")));
       rows.back().push_back(rate(group.at(direction).at("p95_bps")));
     }
-    if (group.value("shadow", false)) rows.back().emplace_back(commands::kShadowNote);
+    if (group.value("shadow", false)) rows.back().emplace_back(kShadowNote);
   }
   say("\n{}", align_columns(rows));
 }
@@ -91,21 +91,21 @@ void print_list_csv(const Json& answer) {
   TextTable rows = {{"group", "serial", "from", "until", "ingress_bytes", "ingress_p95_bps", "egress_bytes",
                      "egress_p95_bps", "intervals_with_gaps"}};
   for (const Json& group : answer.at("groups")) {
-    rows.push_back({cell(group.at("group")), cell(group.at("serial")), cell(answer.at("from")),
-                    cell(answer.at("until")), cell(group.at("ingress").at("bytes")),
-                    cell(group.at("ingress").at("p95_bps")), cell(group.at("egress").at("bytes")),
-                    cell(group.at("egress").at("p95_bps")), cell(answer.at("intervals_with_gaps"))});
+    rows.push_back({cell(group.at("group")), cell(group.at("serial")), csv_cell(answer.at("from")),
+                    csv_cell(answer.at("until")), cell(group.at("ingress").at("bytes")),
+                    csv_cell(group.at("ingress").at("p95_bps")), cell(group.at("egress").at("bytes")),
+                    csv_cell(group.at("egress").at("p95_bps")), cell(answer.at("intervals_with_gaps"))});
   }
   print_csv(rows);
 }
 
 Json fetch_all_groups(ApiClient& client, http::Fields query) {
-  Json all = commands::get_json(client, "/v1/usage", query);
+  Json all = get_json(client, "/v1/usage", query);
   // Later pages must cover the same intervals, though the clock has moved on.
   if (!all.at("from").is_null()) query = {{"from", all.at("from")}, {"until", all.at("until")}};
   while (!all.at("next_after").is_null()) {
     query["after"] = all.at("next_after").dump();
-    Json page = commands::get_json(client, "/v1/usage", query);
+    Json page = get_json(client, "/v1/usage", query);
     for (Json& group : page.at("groups")) all.at("groups").push_back(std::move(group));
     all["intervals_with_gaps"] = std::max(all.at("intervals_with_gaps"), page.at("intervals_with_gaps"));
     all["next_after"] = page.at("next_after");
@@ -117,10 +117,9 @@ Json fetch_all_groups(ApiClient& client, http::Fields query) {
 void run_usage(const UsageOptions& options, const http::Fields& query, const Target& target) {
   ApiClient client = connect(target);
   const bool one = !options.group.empty();
-  const Json answer =
-      one ? commands::get_json(client, "/v1/usage/" + http::percent_encode(options.group), query)
-          : fetch_all_groups(client, query);
-  if (target.json) return commands::print(to_text(answer));
+  const Json answer = one ? get_json(client, "/v1/usage/" + http::percent_encode(options.group), query)
+                          : fetch_all_groups(client, query);
+  if (target.json) return print(to_text(answer));
   if (options.csv) return one ? print_group_csv(answer) : print_list_csv(answer);
   if (one) return print_group(answer);
   print_period(answer);
@@ -128,32 +127,27 @@ void run_usage(const UsageOptions& options, const http::Fields& query, const Tar
 }
 
 }  // namespace
-}  // namespace tidegate::monitor
-
-namespace tidegate {
 
 void add_usage_command(CLI::App& app) {
   CLI::App& command =
       *app.add_subcommand("usage", "Show five-minute forwarded bytes and their 95th percentile");
-  const auto options = std::make_shared<monitor::UsageOptions>();
+  const auto options = std::make_shared<UsageOptions>();
   const auto query = std::make_shared<http::Fields>();
   CLI::Option* group = command
                            .add_option("group", options->group,
                                        "One group, interval by interval (default: every group's totals)")
                            ->type_name("GROUP");
-  monitor::add_parameter(command, query, "month", "A calendar month in UTC (default: this one)")
-      ->type_name("YYYY-MM");
-  monitor::add_parameter(command, query, "from",
-                         "The period's start: 2027-01-31T14:05:00Z, or an age such as 2d")
+  add_parameter(command, query, "month", "A calendar month in UTC (default: this one)")->type_name("YYYY-MM");
+  add_parameter(command, query, "from", "The period's start: 2027-01-31T14:05:00Z, or an age such as 2d")
       ->type_name("TIME");
-  monitor::add_parameter(command, query, "until", "The period's end (default: now)")->type_name("TIME");
-  monitor::add_parameter(command, query, "serial", "An earlier, deleted group of the same name")
+  add_parameter(command, query, "until", "The period's end (default: now)")->type_name("TIME");
+  add_parameter(command, query, "serial", "An earlier, deleted group of the same name")
       ->type_name("NUMBER")
       ->needs(group);
   const std::shared_ptr<Target> target = add_target_options(command);
   command.add_flag("--csv", options->csv, "Print CSV, for a billing system")->excludes("--json");
 
-  command.callback([options, query, target] { monitor::run_usage(*options, *query, *target); });
+  command.callback([options, query, target] { run_usage(*options, *query, *target); });
 }
 
-}  // namespace tidegate
+}  // namespace tidegate::commands

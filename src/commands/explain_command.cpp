@@ -3,10 +3,10 @@
 #include <algorithm>
 #include <map>
 
-#include "monitor/commands.h"
-#include "monitor/printing.h"
+#include "commands/families.h"
+#include "commands/printing.h"
 
-namespace tidegate::monitor {
+namespace tidegate::commands {
 namespace {
 
 constexpr std::size_t kServersShown = 12;
@@ -115,22 +115,17 @@ void print_explanation(const Json& answer, bool all_servers) {
 }
 
 }  // namespace
-}  // namespace tidegate::monitor
-
-namespace tidegate {
 
 void add_explain_command(CLI::App& app) {
   CLI::App& command = *app.add_subcommand("explain", "Show why a group or an address is dropping packets");
-  const auto options = std::make_shared<monitor::ExplainOptions>();
+  const auto options = std::make_shared<ExplainOptions>();
   const auto query = std::make_shared<http::Fields>();
   command.add_option("subject", options->subject, "A group's name, or one of its addresses")
       ->type_name("IP|GROUP")
       ->required();
-  monitor::add_parameter(command, query, "at",
-                         "Look round this time: 2027-01-31T14:05:00Z, or an age such as 10m")
+  add_parameter(command, query, "at", "Look round this time: 2027-01-31T14:05:00Z, or an age such as 10m")
       ->type_name("TIME");
-  monitor::add_parameter(command, query, "window",
-                         "Look at this long, up to 1h (default 60s, or 10s with --at)")
+  add_parameter(command, query, "window", "Look at this long, up to 1h (default 60s, or 10s with --at)")
       ->type_name("LENGTH");
   command.add_flag("--all-servers", options->all_servers, "List every server that carried the group");
   const std::shared_ptr<Target> target = add_target_options(command);
@@ -138,9 +133,9 @@ void add_explain_command(CLI::App& app) {
   command.callback([options, query, target] {
     const std::string body =
         or_fail(connect(*target).get("/v1/explain/" + http::percent_encode(options->subject), *query));
-    if (target->json) return commands::print(body);
-    monitor::print_explanation(Json::parse(body), options->all_servers);
+    if (target->json) return print(body);
+    print_explanation(Json::parse(body), options->all_servers);
   });
 }
 
-}  // namespace tidegate
+}  // namespace tidegate::commands

@@ -1,0 +1,215 @@
+#include "http/session.h"
+
+#include <fmt/format.h>
+#include <spdlog/spdlog.h>
+
+#include <boost/asio/as_tuple.hpp>
+#include <boost/asio/co_spawn.hpp>
+#include <boost/asio/detached.hpp>
+#include <boost/asio/steady_timer.hpp>
+#include <boost/asio/write.hpp>
+#include <limits>
+
+#include "http/stream.h"
+
+namespace tidegate::http {
+namespace {
+
+using asio::awaitable;
+using asio::use_awaitable;
+using asio::ip::tcp;
+using Parser = beast::http::request_parser<beast::http::string_body>;
+
+constexpr std::chrono::seconds kLinger{2};
+
+// Completes with an error code instead of throwing it.
+constexpr asio::as_tuple_t<asio::use_awaitable_t<>> kWithError;
+
+// A request that its handler has yet to answer. Touched only on its connection's strand.
+struct Waiter {
+  asio::steady_timer timeout;
+  std::optional<Response> response;
+};
+
+Reply reply_to(std::shared_ptr<Door> door, std::weak_ptr<Waiter> weak) {
+  return [door = std::move(door), weak = std::move(weak)](Response response) {
+    const std::lock_guard lock(door->mutex);
+    const auto waiter = door->open ? weak.lock() : nullptr;
+    if (!waiter) return;
+    asio::post(waiter->timeout.get_executor(), [waiter, response = std::move(response)]() mutable {
+      if (!waiter->response) waiter->response = std::move(response);
+      waiter->timeout.cancel();
+    });
+  };
+}
+
+void run_handler(const Route& route, Request request, const Reply& reply) {
+  try {
+    route.handler(std::move(request), reply);
+  } catch (const std::exception& error) {
+    spdlog::error("{} {} failed: {}", route.method, route.pattern, error.what());
+    reply(error_response(absl::InternalError("the call failed inside the server, whose log has the cause")));
+  }
+}
+
+Response unreadable(beast::error_code error) {
+  if (error == beast::http::error::header_limit) {
+    return error_response(431, absl::OutOfRangeError("the request's headers are too long"));
+  }
+  return error_response(absl::InvalidArgumentError("malformed HTTP: " + error.message()));
+}
+
+// One connection. Its coroutines throw when it breaks or times out, which ends it.
+class Session {
+ public:
+  Session(Shared& shared, tcp::socket socket, std::shared_ptr<asio::ssl::context> tls)
+      : shared_(shared), stream_(std::move(socket), std::move(tls)) {}
+
+  awaitable<void> serve() {
+    co_await shake_hands(shared_.limits.idle);
+    for (bool more = true; more;) more = co_await serve_request();
+    co_await linger();
+  }
+
+  awaitable<void> turn_away() {
+    co_await shake_hands(kLinger);
+    Response response = error_response(absl::ResourceExhaustedError(
+        fmt::format("a replica takes {} connections at once", shared_.limits.connections)));
+    co_await write(std::move(response), /*keep_alive=*/false);
+    co_await linger();
+  }
+
+ private:
+  awaitable<void> shake_hands(std::chrono::milliseconds timeout) {
+    stream_.tcp().socket().set_option(tcp::no_delay(true));
+    if (stream_.tls() == nullptr) co_return;
+    stream_.tcp().expires_after(timeout);
+    co_await stream_.tls()->async_handshake(asio::ssl::stream_base::server, use_awaitable);
+  }
+
+  // Returns whether the connection can carry another request.
+  awaitable<bool> serve_request() {
+    Parser parser;
+    parser.header_limit(shared_.limits.header_bytes);
+    parser.body_limit(std::numeric_limits<std::uint64_t>::max());  // Until the route is known.
+    stream_.tcp().expires_after(shared_.limits.idle);
+    const auto [error, bytes] = co_await beast::http::async_read_header(stream_, buffer_, parser, kWithError);
+    if (error == beast::http::error::end_of_stream || error == beast::error::timeout) co_return false;
+
+    Response response;
+    if (error) {
+      response = unreadable(error);
+    } else {
+      response = co_await answer(parser);
+    }
+    if (response.render) response.body = response.render();
+    // Only a read may be refused this late: the answer to a write must tell what happened.
+    absl::StatusOr<Budget::Share> memory;
+    if (parser.get().method() == beast::http::verb::get && response.body.size() > kBodyBufferBytes) {
+      memory = shared_.gatekeeper.take_memory(response.body.size());
+      if (!memory.ok()) response = error_response(memory.status());
+    }
+    const bool keep_alive =
+        !error && parser.is_done() && parser.keep_alive() && parser.get().method() != beast::http::verb::head;
+    co_await write(std::move(response), keep_alive);
+    co_return keep_alive;
+  }
+
+  awaitable<Response> answer(Parser& parser) {
+    Request request;
+    request.method = parser.get().method_string();
+    request.headers = headers_of(parser.get());
+    if (const absl::Status parsed = parse_target(parser.get().target(), request); !parsed.ok()) {
+      co_return error_response(parsed);
+    }
+    Admission admission = shared_.gatekeeper.admit(
+        request, parser.chunked() ? std::nullopt : std::optional(parser.content_length().value_or(0)));
+    if (admission.route == nullptr) co_return std::move(admission.refusal);
+
+    if (!parser.is_done()) {
+      const beast::error_code error = co_await read_body(parser, admission.route->max_body);
+      if (error == beast::http::error::body_limit) co_return error_response(body_too_large(*admission.route));
+      if (error) co_return unreadable(error);
+      request.body = std::move(parser.get().body());
+    }
+    co_return co_await call(*admission.route, std::move(request));
+  }
+
+  awaitable<beast::error_code> read_body(Parser& parser, std::size_t limit) {
+    stream_.tcp().expires_after(shared_.limits.transfer);
+    if (beast::iequals(parser.get()[beast::http::field::expect], "100-continue")) {
+      constexpr std::string_view kGoOn = "HTTP/1.1 100 Continue\r\n\r\n";
+      co_await asio::async_write(stream_, asio::buffer(kGoOn), use_awaitable);
+    }
+    parser.body_limit(limit);
+    buffer_.reserve(std::min(parser.content_length().value_or(kBodyBufferBytes), kBodyBufferBytes));
+    const auto [error, bytes] = co_await beast::http::async_read(stream_, buffer_, parser, kWithError);
+    co_return error;
+  }
+
+  awaitable<Response> call(const Route& route, Request request) {
+    const auto waiter = std::make_shared<Waiter>(asio::steady_timer(stream_.get_executor(), route.timeout));
+    start_handler(route, std::move(request), waiter);
+    co_await waiter->timeout.async_wait(kWithError);
+    if (waiter->response) co_return *std::move(waiter->response);
+    co_return error_response(absl::DeadlineExceededError(fmt::format(
+        "no result within {} ms; a change may or may not have been saved", route.timeout.count())));
+  }
+
+  void start_handler(const Route& route, Request request, const std::weak_ptr<Waiter>& waiter) const {
+    Reply reply = reply_to(shared_.door, waiter);
+    if (!route.slow) {
+      run_handler(route, std::move(request), reply);
+      return;
+    }
+    asio::post(*shared_.slow_threads, [&route, waiter, request = std::move(request), reply]() mutable {
+      if (!waiter.expired()) run_handler(route, std::move(request), reply);
+    });
+  }
+
+  awaitable<void> write(Response response, bool keep_alive) {
+    beast::http::response<beast::http::string_body> message;
+    message.result(static_cast<unsigned>(response.status));
+    message.keep_alive(keep_alive);
+    message.set(beast::http::field::content_type, response.content_type);
+    message.set(beast::http::field::cache_control, "no-store");
+    message.set("X-Content-Type-Options", "nosniff");
+    for (const auto& [name, value] : response.headers) message.set(name, value);
+    message.body() = std::move(response.body);
+    message.prepare_payload();
+    stream_.tcp().expires_after(shared_.limits.transfer);
+    co_await beast::http::async_write(stream_, message, use_awaitable);
+  }
+
+  // Closing with unread input would reset the connection, and the peer could lose the answer that says why.
+  awaitable<void> linger() {
+    stream_.tcp().socket().shutdown(tcp::socket::shutdown_send);
+    stream_.tcp().expires_after(kLinger);
+    buffer_.clear();
+    for (;;) co_await stream_.tcp().async_read_some(buffer_.prepare(buffer_.max_size()), use_awaitable);
+  }
+
+  Shared& shared_;
+  Stream stream_;
+  beast::flat_buffer buffer_{kBodyBufferBytes};
+};
+
+awaitable<void> run_session(std::unique_ptr<Session> session, [[maybe_unused]] Budget::Share place,
+                            bool served) {
+  if (served) {
+    co_await session->serve();
+  } else {
+    co_await session->turn_away();
+  }
+}
+
+}  // namespace
+
+void start_session(Shared& shared, tcp::socket socket, std::shared_ptr<asio::ssl::context> tls,
+                   Budget::Share place, bool served) {
+  const auto strand = socket.get_executor();
+  auto session = std::make_unique<Session>(shared, std::move(socket), std::move(tls));
+  asio::co_spawn(strand, run_session(std::move(session), std::move(place), served), asio::detached);
+}
+
+}  // namespace tidegate::http
