@@ -142,7 +142,7 @@ std::string to_text(const Json& json) {
 
 Json to_json(const GroupDefinition& group) {
   Json json{{"name", group.name},
-            {"mode", mode_name(group.limits.mode)},
+            {"mode", to_string(group.limits.mode)},
             {"shadow", group.limits.shadow},
             {"ingress_cap", group.limits.cap(Direction::kIngress).bits_per_second},
             {"egress_cap", group.limits.cap(Direction::kEgress).bits_per_second}};
@@ -152,7 +152,7 @@ Json to_json(const GroupDefinition& group) {
 
 Json to_json(const GroupEdit& edit) {
   Json json = Json::object();
-  if (edit.mode) json["mode"] = mode_name(*edit.mode);
+  if (edit.mode) json["mode"] = to_string(*edit.mode);
   if (edit.shadow) json["shadow"] = *edit.shadow;
   if (edit.ingress_cap) json["ingress_cap"] = edit.ingress_cap->bits_per_second;
   if (edit.egress_cap) json["egress_cap"] = edit.egress_cap->bits_per_second;

@@ -14,6 +14,4 @@ absl::StatusOr<Mode> parse_mode(std::string_view text) {
   return absl::InvalidArgumentError(fmt::format("{} is neither strict nor loose", excerpt(text)));
 }
 
-std::string_view mode_name(Mode mode) { return mode == Mode::kStrict ? "strict" : "loose"; }
-
 }  // namespace tidegate

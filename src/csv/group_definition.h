@@ -21,6 +21,5 @@ struct GroupDefinition {
 
 // In any letter case. An error quotes the text and gives the cause; the caller adds the field's name.
 [[nodiscard]] absl::StatusOr<Mode> parse_mode(std::string_view text);
-[[nodiscard]] std::string_view mode_name(Mode mode);
 
 }  // namespace tidegate

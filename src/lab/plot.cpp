@@ -101,7 +101,7 @@ class Canvas {
 std::string heading(const audit::Trace& trace) {
   return fmt::format(R"(<text class="name" x="{}" y="18">{} <tspan>{}, {}, in steps of {} ms</tspan></text>)",
                      kLeft, escaped(trace.group), audit::direction_name(trace.direction),
-                     mode_name(trace.mode), trace.step / 1ms) +
+                     to_string(trace.mode), trace.step / 1ms) +
          R"(<path class="offered" d="M650 9h14v10h-14z"/><text x="669" y="18">offered</text>)"
          R"(<path class="forwarded" d="M728 9h14v10h-14z"/><text x="747" y="18">forwarded</text>)"
          R"(<path class="cap" d="M822 14h26"/><text x="853" y="18">cap</text>)";

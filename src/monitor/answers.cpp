@@ -169,7 +169,7 @@ std::string explanation_json(const ExplainedGroup& group, const telemetry::Expla
   Json json = {{"group", group.name},
                {"serial", group.limits.serial},
                {"address", group.address ? Json(*group.address) : Json()},
-               {"mode", mode_name(group.limits.mode)},
+               {"mode", to_string(group.limits.mode)},
                {"shadow", group.limits.shadow},
                {"from", format_time(explanation.span.from)},
                {"until", format_time(explanation.span.until)},

@@ -4,7 +4,7 @@
 #include <cstdint>
 #include <optional>
 
-#include "daemon/gauges.h"
+#include "base/counters.h"
 #include "http/message.h"
 #include "node/status.h"
 #include "police/verdict.h"

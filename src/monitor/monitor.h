@@ -4,9 +4,9 @@
 #include <functional>
 #include <memory>
 
+#include "base/counters.h"
 #include "base/node_id.h"
 #include "base/time.h"
-#include "daemon/gauges.h"
 #include "http/router.h"
 #include "wire/outbox.h"
 

@@ -138,7 +138,7 @@ class MemberCheck {
 };
 
 std::string value_text(const Change& change) {
-  if (change.action == ChangeAction::kSetMode) return std::string(mode_name(change.mode));
+  if (change.action == ChangeAction::kSetMode) return std::string(to_string(change.mode));
   std::vector<std::string> parts;
   for (std::size_t d = 0; d < change.caps.size(); ++d) {
     if (change.caps[d]) parts.push_back(fmt::format("{}={}", kDirectionNames[d], to_string(*change.caps[d])));
