@@ -94,6 +94,21 @@ then cost every server its lease. The rule looks at loss on the server's own pat
 A removal from the roster brings a new ballot. In one schedule it came just after two other servers were drained, and the
 owner sat out their grace with a group at 58% of its cap. Removals now wait for such a grace, for up to 2 s.
 
+## A majority with a replica that is behind
+
+Four simulated schedules of about 100,000 had a server that reached two replicas of three, and stayed without a lease. The relay was not at fault. The
+second replica was cut off from the leader, and so counted nothing: in two it had restarted and could not catch up, and in two it had missed the server's joining.
+
+| option | verdict |
+| --- | --- |
+| Relay Raft's messages through the third replica | Mends one of the four. In the others the replica reached no peer that could help |
+| Let an alone server pass unknown addresses while its configuration is current | Keeps the promise on changes, but leaves the server's groups at the alone rate. Shipped as well |
+| **Let any running replica count heartbeats** | Shipped. Counting binds a replica only not to report that server silent |
+
+Such a replica cannot say how current a server is, so the owner's roll calls carry that. It must still sit out its start wait, or it could give a
+server a lease under an owner that has just been deposed. The first draft forgot this; a scripted history now checks it. It also believed any server that claimed
+a newer roster, which a process left from an earlier region could have used to draw a name's answers to itself.
+
 ## Can the test fail?
 
 Each rule was taken out of 4b78080 in turn. The rig's random faults caught all of these:

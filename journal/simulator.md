@@ -72,13 +72,12 @@ All twelve then pass, with no change to the nodes. The other seeds were not play
 in its trace: the worst strict second was 100.80%. It also found the new rule too lenient with a server that is killed while paused, so a pause now counts only if the
 same process wakes from it.
 
-Three fail the check of changes, because an address that had left its group still lost packets. Each has a server that stayed alone, and an alone server drops
-addresses that it does not know. In 1000612 and 1020638 that server reached a majority of replicas, but not the owner, and one of that majority could not reach
-the owner either. 1073139 was not traced further. These are open.
+Three failed the check of changes, as did seed 600974, because an address that had left its group still lost packets. In each, a server stayed alone
+although it reached a majority. [The leases' journal](leases.md#a-majority-with-a-replica-that-is-behind) has the cause and the remedy.
 
 ## Taking out each safety rule
 
-`scripts/remove-rules` applies the edits of `tests/sim/safety_rules.toml` one at a time, and plays seeds in doubling batches
+`scripts/remove-rules` applies the edits of `tests/sim/safety_rules.toml` one at a time, and plays the scripted histories, and then seeds in doubling batches,
 until a check fails. Since the floor fails with every rule in place, it is left out here. Unmarked rows are from 64d0aa9; those
 marked * were run again at 2443227 or 60dc19e, after the schedules were sharpened.
 
@@ -86,18 +85,18 @@ marked * were run again at 2443227 or 60dc19e, after the schedules were sharpene
 | --- | --- | --- |
 | lease runs from sending * | ledger (2), strict cap (1) | 200 |
 | lease needs a majority * | ledger (17), safe share (14), strict cap (7) | 50 |
-| heartbeat needs a fresh echo | **nothing** | 200 |
+| heartbeat needs a fresh echo | floor, in a script | |
 | no renewal on an old configuration * | stale server (7) | 50 |
 | expired lease never resumes | ledger (30), strict cap (22), loose excess (8), recovery (4), changes (2) | 50 |
 | new lease holds nothing * | ledger (22), strict cap (12), changes (1) | 50 |
 | silence lasts a whole lease | ledger (22), strict cap (7), changes (1) | 50 |
 | silence allows for the round trip * | ledger (1) | 400 |
 | silence counts from a replica's start | ledger (3), strict cap (1) | 100 |
-| starting replica waits * | **nothing** that it caused | 800 |
+| starting replica waits | ledger, in a script | |
 | starting server waits | ledger (1) | 100 |
 | clocks may drift | safe share (9), strict cap (7), changes (3) | 50 |
 | cut is free only once confirmed | ledger (50), strict cap (33), changes (3) | 50 |
-| replica refuses an older ballot * | **nothing** | 800 |
+| replica refuses an older ballot | ledger, in a script | |
 | server ignores an older ballot * | ledger (1) | 400 |
 | frames apply in order | ledger (23), strict cap (10), changes (2) | 50 |
 | new owner waits for every server | ledger (27), strict cap (3) | 50 |
@@ -106,7 +105,7 @@ marked * were run again at 2443227 or 60dc19e, after the schedules were sharpene
 | grace is charged | ledger (19), strict cap (7), changes (1) | 50 |
 | grace is at most the even share | ledger (32), safe share (23), strict cap (5), changes (1) | 50 |
 | alone rate is charged | ledger (17), strict cap (5) | 50 |
-| alone server drops unknown addresses | **nothing** | 200 |
+| alone server drops unknown addresses | the packets of a script | |
 | large slice needs vouches | ledger (15) | 50 |
 | vouches number k plus one | ledger (2) | 100 |
 | pledges number n less k | ledger (7), strict cap (2) | 50 |
@@ -115,8 +114,7 @@ marked * were run again at 2443227 or 60dc19e, after the schedules were sharpene
 | pledge needs the pledger's configuration * | stale server (9) | 50 |
 | joining server waits | ledger (1) | 50 |
 | leaving server confirms | ledger (2) | 100 |
-| pledges count within one roster * | **nothing** | 800 |
-| replica change needs both majorities * | **nothing** | 800 |
+| replica changes lie apart | ledger, in a script | |
 | restarted replica catches up first | linearizability (4), replica failure (2), recovery (1), crash (1), changes (1) | 50 |
 | witnesses or all replicas before acknowledging | changes (2), replica failure (1), recovery (1) | 200 |
 | read confirms the leader | linearizability (1) | 50 |
@@ -136,15 +134,20 @@ acknowledgement rule. A rule that was caught in a single seed is weak evidence: 
 that fault and not the missing rule. "Late batch is cancelled" was therefore tried again after 63a62e4: 3 of 300 seeds broke the
 strict cap, against none of 2,000 with the rule.
 
-The six that nothing caught:
+Random schedules caught nothing for six rules, in 200 to 800 seeds. Four are needed, and `tests/sim/scripted_test.cpp` now has a history for each:
 
-| rule | likely reason | does a unit test fail without it? |
+| rule | history | without the rule |
 | --- | --- | --- |
-| heartbeat needs a fresh echo | a server that hears nothing stops asking by itself | yes |
-| starting replica waits; replica refuses an older ballot | a deposed Raft leader also resigns as owner, so two owners hardly ever overlap | yes, for each |
-| replica change needs both majorities | majorities of two lists that differ by one replica meet anyway | yes |
-| pledges count within one roster | a pledge also needs the pledger's configuration, which holds the roster | no: it is untested, and may be needless |
-| alone server drops unknown addresses | the promises count an unreachable server's packets under the membership that it knew | not tried |
+| heartbeat needs a fresh echo | A server's heartbeats are scattered over 2 s, and its traffic moves | 2% of the cap, as its share stays stranded |
+| starting replica waits; replica refuses an older ballot | In the 100 ms before a deposed owner notices, a server that was written off reaches it and the third replica | the servers may use 113% of the cap |
+| alone server drops unknown addresses | An address joins a group, and floods a server that is cut off | every packet passes. The auditor allows that, as it counts by the membership that the server knew, so the script counts packets |
+
+Two were needless, and are gone:
+
+- **Majorities of both lists while the replicas change.** Lists differ by one replica, so their majorities meet anyway. What matters is that lists two
+  changes apart are never in use together. That rule was there but unlisted; without it a script reaches 150% of the cap.
+- **Pledges count within one roster.** A pledge counts only once its receiver has the pledger's configuration. So N − K pledges for a roster come from servers on
+  that roster or an older one, and then K + 1 cannot have applied a later one, which a newcomer's admission needs. A leaver has stopped before the roster shrinks.
 
 ## Fuzzing the parsers
 
