@@ -4,6 +4,8 @@
 
 #include <functional>
 
+#include "base/check.h"
+
 namespace tidegate {
 namespace {
 
@@ -55,7 +57,7 @@ std::vector<wire::ChangeRecord> History::query(const HistoryQuery& query) const 
 
 wire::HistoryEntry History::entry_at(std::size_t position) const {
   wire::HistoryEntry entry;
-  entry.ParseFromString(entries_[position]);
+  check(entry.ParseFromString(entries_[position]), "the history holds only what it serialized");
   return entry;
 }
 

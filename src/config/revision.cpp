@@ -18,8 +18,6 @@ std::vector<Prefix> cover_of_group(const GroupPtr& group) {
 
 GroupLimits limits_in(const GroupPtr& group) { return group ? group->limits : GroupLimits{}; }
 
-const char* mode_name(Mode mode) { return mode == Mode::kLoose ? "loose" : "strict"; }
-
 std::string name_a_few(const std::vector<Prefix>& members) {
   constexpr std::size_t kNamed = 3;
   std::string text;
@@ -30,7 +28,7 @@ std::string name_a_few(const std::vector<Prefix>& members) {
 }
 
 std::string describe(const Group& group) {
-  return fmt::format("{}{}, ingress_cap {}, egress_cap {}, {} member{}", mode_name(group.limits.mode),
+  return fmt::format("{}{}, ingress_cap {}, egress_cap {}, {} member{}", to_string(group.limits.mode),
                      group.limits.shadow ? ", shadow" : "", to_string(group.limits.cap(Direction::kIngress)),
                      to_string(group.limits.cap(Direction::kEgress)), group.member_count,
                      group.member_count == 1 ? "" : "s");
@@ -59,7 +57,7 @@ std::string summarize(const Revision& revision) {
                                 to_string(is.cap(direction))));
   }
   if (was.mode != is.mode)
-    parts.push_back(fmt::format("mode {} -> {}", mode_name(was.mode), mode_name(is.mode)));
+    parts.push_back(fmt::format("mode {} -> {}", to_string(was.mode), to_string(is.mode)));
   if (was.shadow != is.shadow) parts.emplace_back(is.shadow ? "shadow on" : "shadow off");
   if (!revision.removed.empty()) parts.push_back("removed " + name_a_few(revision.removed));
   if (!revision.added.empty()) parts.push_back("added " + name_a_few(revision.added));

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "absl/strings/str_cat.h"
+#include "base/check.h"
 #include "base/status.h"
 #include "consensus/snapshot_format.h"
 
@@ -48,7 +49,8 @@ void Applier::apply_some(Instant now) {
     const Entry entry = log_.at(++applied_);
     calls_.on_entry(entry.term);
     wire::CommandBatch batch;
-    if (entry.kind == EntryKind::kCommands) batch.ParseFromString(*entry.data);
+    check(entry.kind != EntryKind::kCommands || batch.ParseFromString(*entry.data),
+          "a batch of commands in the log parses");
     for (const auto& item : batch.items()) calls_.on_applied(applied_, item, machine_.apply(item.command()));
     bytes += entry.data->size() + kOverheadBytes * (1 + batch.items_size());
     applied_at_ = now;

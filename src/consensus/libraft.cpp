@@ -69,7 +69,7 @@ class RaftEntries {
     raft_entry& added = entries_.emplace_back(raft_entry{entry.term, RAFT_COMMAND, {}, batch_});
     if (entry.kind != EntryKind::kMembers) return;
     wire::MemberList members;
-    members.ParseFromString(*entry.data);
+    check(members.ParseFromString(*entry.data), "a member list in the log parses");
     raft_configuration configuration = configuration_of(members);
     added.type = RAFT_CHANGE;
     expect_success(raft_configuration_encode(&configuration, &added.buf));

@@ -89,7 +89,7 @@ void Log::note_landmark(Index index, const Entry& entry) {
 
 wire::MemberList Log::members(Index up_to) const {
   wire::MemberList members;
-  members.ParseFromString(members_entry(up_to).data());
+  check(members.ParseFromString(members_entry(up_to).data()), "a member list in the log parses");
   return members;
 }
 

@@ -7,9 +7,9 @@
 #include "consensus/applier.h"
 #include "consensus/calls.h"
 #include "consensus/directory.h"
-#include "consensus/gate.h"
 #include "consensus/leadership.h"
 #include "consensus/replica.h"
+#include "consensus/restart_gate.h"
 #include "consensus/snapshot_transfer.h"
 
 namespace tidegate::consensus {
@@ -65,7 +65,7 @@ class Replica::Core {
   Link link_;
   Log log_;
   RaftAdapter raft_;
-  Gate gate_;
+  RestartGate gate_;
   Calls calls_;
   Applier applier_;
   SnapshotSender sender_;

@@ -5,6 +5,7 @@
 #include "config/feed_client.h"
 #include "consensus/witness.h"
 #include "lease/client.h"
+#include "node/held_addresses.h"
 #include "police/policer.h"
 #include "slices/client.h"
 
@@ -24,6 +25,7 @@ class ServerNode::Parts {
     if (feed.version() == applied_version) return;
     const ConfigUpdate update = feed.take_update();
     for (const auto& [group, limits] : update.limits) policer.set_limits(now, group, limits);
+    for (const Ticket ticket : held.regrouped(feed.addresses())) policer.evict(now, ticket);
     if (update.region_changed) {
       ++region_changes;
       slices.set_region(now, feed.region());
@@ -73,6 +75,7 @@ class ServerNode::Parts {
   Standing shared_standing;
   bool leaving = false;
   std::vector<Charge> charges;  // Of the batch being admitted.
+  HeldAddresses held;
   ServerCounters counters;
 };
 
@@ -137,13 +140,21 @@ void ServerNode::admit(Instant now, std::span<const PacketHeader> packets, std::
   parts.feed.addresses().classify(packets, parts.charges);
   parts.policer.admit(now, parts.charges, decisions);
   parts.decide_unknown(now, decisions);
+  for (std::size_t i = 0; i < packets.size(); ++i) {
+    if (decisions[i].verdict == Verdict::kHold)
+      parts.held.add(decisions[i].ticket, packets[i], parts.charges[i]);
+  }
 }
 
 void ServerNode::release(Instant now, std::vector<Decision>& released) {
   const std::size_t before = released.size();
   parts_->policer.release(now, released);
-  if (released.size() == before || parts_->forwards(now)) return;
-  for (Decision& decision : std::span(released).subspan(before)) decision.verdict = Verdict::kDrop;
+  if (released.size() == before) return;
+  const bool forwards = parts_->forwards(now);
+  for (Decision& decision : std::span(released).subspan(before)) {
+    parts_->held.remove(decision.ticket);
+    if (!forwards) decision.verdict = Verdict::kDrop;
+  }
 }
 
 Instant ServerNode::send_deadline() const { return parts_->policer.send_deadline(); }

@@ -104,7 +104,7 @@ void Process::post(Step step) {
 void Process::deliver(NodeId from, const std::string& bytes) {
   if (state_ == State::kRunning && processor_) {
     wire::Envelope message;
-    const bool urgent = message.ParseFromString(bytes) && message.has_lease();
+    const bool urgent = message.ParseFromString(bytes) && !message.has_slice();
     processor_->add(urgent ? Processor::Lane::kUrgent : Processor::Lane::kOrdinary, [this, from, bytes] {
       processor_->count_message();
       post([this, from, bytes](Instant now) { handle_message(now, from, bytes); });

@@ -9,6 +9,7 @@ namespace {
 constexpr Duration kMessageCost = 5us;
 constexpr Duration kTurnLength = 10ms;
 constexpr std::size_t kMostWaiting = 65536;
+constexpr Duration kStaleAfter = 250ms;
 
 [[nodiscard]] Duration thread_time() {
   timespec time{};
@@ -20,7 +21,13 @@ constexpr std::size_t kMostWaiting = 65536;
 
 void Processor::add(Lane lane, Work work) {
   std::deque<Work>& waiting = lanes_.at(static_cast<std::size_t>(lane));
-  if (lane != Lane::kOrdinary || waiting.size() < kMostWaiting) waiting.push_back(std::move(work));
+  if (lane != Lane::kOrdinary) {
+    waiting.push_back(std::move(work));
+  } else if (waiting.size() < kMostWaiting) {
+    waiting.emplace_back([this, stale_at = world_.now() + kStaleAfter, work = std::move(work)] {
+      if (world_.now() <= stale_at) work();
+    });
+  }
   if (!std::exchange(running_, true)) world_.events.wake_at(world_.now(), *this);
 }
 

@@ -19,7 +19,7 @@ class Processor final : private Sleeper {
 
   Processor(World& world, double slowdown) : world_(world), slowdown_(slowdown) {}
 
-  // Ordinary work is lost if too much of it waits.
+  // Ordinary work is lost if too much of it waits, or for too long.
   void add(Lane lane, Work work);
   void count_message() { ++messages_; }
   void clear() { lanes_ = {}; }

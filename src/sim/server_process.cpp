@@ -95,10 +95,22 @@ void ServerProcess::send_batch(Instant now) {
   }
   if (now <= node_->send_deadline()) {
     const auto received_us = static_cast<std::uint32_t>(to_micros(world().now()));
-    for (const std::uint32_t record : batch_) world().packets[record].received_us = received_us;
+    for (const std::uint32_t record : batch_) {
+      world().packets[record].received_us = received_us;
+      check_order(record);
+    }
   }
   batch_.clear();
   node_->sent(now);
+}
+
+void ServerProcess::check_order(std::uint32_t record) {
+  const std::uint32_t row = world().packets[record].row;
+  if (row >= last_sent_.size()) last_sent_.resize(row + 1);
+  if (std::exchange(last_sent_[row], record) <= record) return;
+  world().report(
+      {"order", fmt::format("{} sent a packet of traffic row {} after a later one", identity().address, row),
+       world().now()});
 }
 
 void ServerProcess::pause_in_next_batch(Duration patience) {

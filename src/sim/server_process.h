@@ -47,6 +47,7 @@ class ServerProcess final : public Process {
   void admit(Instant now, std::size_t first, std::size_t count);
   void release(Instant now);
   void send_batch(Instant now);
+  void check_order(std::uint32_t record);
   void trace_standing(Instant now);
 
   Observer stepped_;
@@ -57,8 +58,9 @@ class ServerProcess final : public Process {
   // Packets are known by their index in World::packets.
   std::vector<PacketHeader> socket_headers_;
   std::vector<std::uint32_t> socket_records_;
-  std::vector<std::uint32_t> held_;   // By ticket.
-  std::vector<std::uint32_t> batch_;  // Admitted, and not yet sent.
+  std::vector<std::uint32_t> held_;       // By ticket.
+  std::vector<std::uint32_t> batch_;      // Admitted, and not yet sent.
+  std::vector<std::uint32_t> last_sent_;  // By row of the scenario.
   std::vector<Decision> decisions_;
 };
 

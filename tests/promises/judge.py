@@ -9,7 +9,7 @@ from typing import Iterable, Iterator
 
 import history
 import reach
-from record import NEVER, Change, Flow, Packets, Record
+from record import NEVER, Change, Packets, Record
 
 LEASE = 0.4
 BINDS = 2.0
@@ -226,17 +226,11 @@ class Judge:
                     shares = (((got.bits(t, t + 1) + packet) / share, t) for t in starts)
                     self.check_least('safe share floor', lane, shares, f'of cap / N on s{server}')
 
-    def changing_group(self, flow: Flow, server: int, at: float) -> bool:
-        return any(sum(begin <= at <= end for _, begin, end in self.homes(address, server)) > 1
-                   for address in (flow.src, flow.dst))
-
     def check_order(self) -> None:
         for flow, packets in zip(self.record.flows, self.packets):
             latest, early = [0.0] * self.record.servers, []
             for server, arrived in zip(packets.server, packets.arrived):
-                if arrived < latest[server] and self.changing_group(flow, server, arrived):
-                    self.verdict.figures['packets reordered while their address changed group'] += 1
-                elif arrived < latest[server]:
+                if arrived < latest[server]:
                     early.append(arrived)
                 elif arrived != NEVER:
                     latest[server] = arrived

@@ -112,6 +112,18 @@ TEST_F(ScriptedNewMember, PassesWhileInNoGroupOnAServerThatHasNoLeaseButHearsEve
   EXPECT_EQ(totals.received, totals.sent);
 }
 
+TEST(Scripted, AnAddressThatChangesGroupOvertakesNoneOfItsHeldPackets) {
+  Story story(3s);
+  story.flood({0, 1, 2, 3});
+  const std::uint32_t roomy = story.script.add_group("roomy", mbps(400));
+  for (int move = 0; move < 6; ++move) {
+    story.script.change(500ms + move * 400ms, {.action = scenario::ChangeAction::kMoveMember,
+                                               .group = move % 2 == 0 ? roomy : story.group,
+                                               .members = {story.script.member(story.group, 0)}});
+  }
+  EXPECT_GT(story.play().totals.received, 0);
+}
+
 TEST(Scripted, HeartbeatsThatLingerInTheNetworkStrandNoShare) {
   for (std::uint64_t seed = 0; seed < 10; ++seed) {
     Story story(6s, seed);

@@ -1,4 +1,4 @@
-#include "consensus/gate.h"
+#include "consensus/restart_gate.h"
 
 #include <algorithm>
 
@@ -32,7 +32,7 @@ Message gate_ask(std::uint64_t nonce, NodeIndex asker, Term fence) {
 
 }  // namespace
 
-Gate::Gate(Instant now, const ReplicaOptions& options, Log& log, RaftAdapter& raft, Link& link)
+RestartGate::RestartGate(Instant now, const ReplicaOptions& options, Log& log, RaftAdapter& raft, Link& link)
     : options_(options),
       log_(log),
       raft_(raft),
@@ -47,7 +47,7 @@ Gate::Gate(Instant now, const ReplicaOptions& options, Log& log, RaftAdapter& ra
   learn(describe_self());
 }
 
-wire::GateAnswer Gate::describe_self() const {
+wire::GateAnswer RestartGate::describe_self() const {
   wire::GateAnswer answer;
   answer.set_term(log_.term());
   answer.set_durable_term(log_.durable_term());
@@ -65,7 +65,7 @@ wire::GateAnswer Gate::describe_self() const {
   return answer;
 }
 
-void Gate::on_ask(Instant now, NodeIndex from, const wire::GateAsk& ask) {
+void RestartGate::on_ask(Instant now, NodeIndex from, const wire::GateAsk& ask) {
   if (ask.fence() > log_.term()) raft_.abstain_through(now, ask.fence());
   Message message;
   *message.mutable_gate_answer() = describe_self();
@@ -75,14 +75,14 @@ void Gate::on_ask(Instant now, NodeIndex from, const wire::GateAsk& ask) {
     link_.to_server(server, gate_ask(ask.nonce(), from, ask.relay_fence()));
 }
 
-void Gate::on_answer(Instant now, NodeIndex from, const wire::GateAnswer& answer) {
+void RestartGate::on_answer(Instant now, NodeIndex from, const wire::GateAnswer& answer) {
   if (passed_ || answer.nonce() != options_.seed) return;
   peers_[from] = {answer, now};
   learn(answer);
   judge(now);
 }
 
-void Gate::on_testimony(Instant now, NodeId from, const wire::Testimony& testimony) {
+void RestartGate::on_testimony(Instant now, NodeId from, const wire::Testimony& testimony) {
   const bool direct = from.role == Role::kServer;
   if (testimony.ask().asker() != link_.self()) {
     if (!direct) return;
@@ -100,11 +100,11 @@ void Gate::on_testimony(Instant now, NodeId from, const wire::Testimony& testimo
   judge(now);
 }
 
-void Gate::note_peer(NodeIndex peer) {
+void RestartGate::note_peer(NodeIndex peer) {
   if (!passed_ && peer != link_.self()) to_ask_.insert(peer);
 }
 
-void Gate::learn(const wire::GateAnswer& answer) {
+void RestartGate::learn(const wire::GateAnswer& answer) {
   // Of two replicas with one member list, the one that knows it to be stable names fewer voters.
   const Position position = position_of(answer.members_position());
   const bool fewer =
@@ -117,7 +117,7 @@ void Gate::learn(const wire::GateAnswer& answer) {
   learn_witnesses(answer.witnesses());
 }
 
-void Gate::learn_witnesses(const wire::Landmark& entry) {
+void RestartGate::learn_witnesses(const wire::Landmark& entry) {
   if (position_of(entry.position()) <= witnesses_position_) return;
   witnesses_position_ = position_of(entry.position());
   witnesses_ = witness_set_of(entry);
@@ -129,14 +129,14 @@ void Gate::learn_witnesses(const wire::Landmark& entry) {
   }
 }
 
-void Gate::tick(Instant now) {
+void RestartGate::tick(Instant now) {
   if (now < next_deadline()) return;
   judge(now);
   ask_at_ = now + kAskEvery;
   if (!passed_) ask();
 }
 
-void Gate::ask() {
+void RestartGate::ask() {
   const Term witness_fence = replicas_fenced_ ? fence_ : 0;
   Message to_peers = gate_ask(options_.seed, link_.self(), fence_);
   to_peers.mutable_gate_ask()->set_relay_fence(witness_fence);
@@ -150,7 +150,7 @@ void Gate::ask() {
   for (const NodeIndex peer : to_ask_) link_.to_replica(peer, to_peers);
 }
 
-void Gate::judge(Instant now) {
+void RestartGate::judge(Instant now) {
   if (voters_.empty()) return;
   if (raft_.leader(now)) fence_after_ = now + kHeadStartUnderLeader;
   try_replicas(now);
@@ -161,7 +161,7 @@ void Gate::judge(Instant now) {
   }
 }
 
-void Gate::try_replicas(Instant now) {
+void RestartGate::try_replicas(Instant now) {
   // Witnesses are not needed here, but are worth a moment: they notice when every disk is old.
   const bool expects_witnesses = !witnesses_.current().empty() && !leader_answered() && !witnesses_reached(0);
   if (expects_witnesses && now < started_at_ + kHeadStart) return;
@@ -180,7 +180,7 @@ void Gate::try_replicas(Instant now) {
   admit(now, floor);
 }
 
-void Gate::try_witnesses(Instant now) {
+void RestartGate::try_witnesses(Instant now) {
   const auto witnesses_agree = [&](Term term) { return options_.trust_disk || witnesses_reached(term); };
   if (fence_ == 0) {
     const Instant not_before =
@@ -199,7 +199,7 @@ void Gate::try_witnesses(Instant now) {
   if (witnesses_agree(fence_)) admit(now, options_.trust_disk ? Position{} : witnessed_position());
 }
 
-void Gate::admit(Instant now, Position floor) {
+void RestartGate::admit(Instant now, Position floor) {
   if (floor_ && *floor_ <= floor) return;
   if (!floor_) {
     raft_.abstain_through(now, highest_term());
@@ -210,7 +210,7 @@ void Gate::admit(Instant now, Position floor) {
 }
 
 // Only once every founder has shown an empty log, so that a wiped replica cannot found the region again.
-void Gate::found_region() {
+void RestartGate::found_region() {
   wire::MemberList members;
   for (const NodeIndex voter : voters_) members.add_voters(voter);
   wire::CommandBatch batch;
@@ -220,29 +220,29 @@ void Gate::found_region() {
   if (log_.term() < kEpoch) log_.set_vote(kEpoch, 0);
 }
 
-Term Gate::highest_term() const {
+Term RestartGate::highest_term() const {
   Term term = log_.term();
   for (const auto& [index, peer] : peers_) term = std::max(term, peer.answer.term());
   for (const auto& [index, evidence] : testimonies_) term = std::max(term, evidence.term);
   return term;
 }
 
-Position Gate::witnessed_position() const {
+Position RestartGate::witnessed_position() const {
   Position position;
   for (const auto& [index, evidence] : testimonies_) position = std::max(position, evidence.position);
   return position;
 }
 
-bool Gate::has_testified(NodeIndex server, Term term) const {
+bool RestartGate::has_testified(NodeIndex server, Term term) const {
   const auto found = testimonies_.find(server);
   return found != testimonies_.end() && found->second.term >= term;
 }
 
-bool Gate::witnesses_reached(Term term) const {
+bool RestartGate::witnesses_reached(Term term) const {
   return most_of(witnesses_, [&](NodeIndex server) { return has_testified(server, term); });
 }
 
-bool Gate::replicas_reached(Instant now, Term term) const {
+bool RestartGate::replicas_reached(Instant now, Term term) const {
   const auto reached = [&](NodeIndex voter) {
     if (voter == link_.self()) return log_.durable_term() >= term;
     const auto peer = peers_.find(voter);
@@ -252,11 +252,11 @@ bool Gate::replicas_reached(Instant now, Term term) const {
   return 2 * std::ranges::count_if(voters_, reached) > std::ssize(voters_);
 }
 
-bool Gate::leader_answered() const {
+bool RestartGate::leader_answered() const {
   return std::ranges::any_of(peers_, [](const auto& peer) { return peer.second.answer.leads(); });
 }
 
-std::string Gate::problem() const {
+std::string RestartGate::problem() const {
   if (passed_) return {};
   if (voters_.empty()) return "the data directory is empty, and no other replica has answered with a region";
   if (floor_) {

@@ -24,9 +24,9 @@ namespace tidegate::consensus {
 // acknowledgements, and its term is unknown. So the gate picks a *fence* far above every term in sight, and
 // has first a majority of replicas, then most witnesses, adopt it. What those witnesses then know is the
 // floor. In that order, no leader below the fence can inform a witness that restarts and forgets it.
-class Gate {
+class RestartGate {
  public:
-  Gate(Instant now, const ReplicaOptions& options, Log& log, RaftAdapter& raft, Link& link);
+  RestartGate(Instant now, const ReplicaOptions& options, Log& log, RaftAdapter& raft, Link& link);
 
   // Answers another replica's gate.
   void on_ask(Instant now, NodeIndex from, const wire::GateAsk& ask);
