@@ -6,7 +6,7 @@
 #include "cluster/files.h"
 #include "cluster/keeper.h"
 #include "cluster/patience.h"
-#include "daemon/founding.h"
+#include "net/fd.h"
 
 namespace tidegate {
 namespace {

@@ -17,7 +17,7 @@
 #include "base/status.h"
 #include "cluster/files.h"
 #include "cluster/memory.h"
-#include "daemon/founding.h"
+#include "net/fd.h"
 #include "net/signals.h"
 
 namespace tidegate {

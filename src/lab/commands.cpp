@@ -142,6 +142,9 @@ void add_generate(CLI::App& parent) {
   app.add_option("--members", options->members, "Addresses and prefixes in all; by default 50 for each group")
       ->check(CLI::Range(0, 50'000'000));
   app.add_option("--rate", options->rate, "What those groups are offered in all");
+  app.add_option("--cap-scale", workload.cap_scale,
+                 "Multiply their caps, which otherwise run from 10 to 400 Mbps")
+      ->check(CLI::Range(1, 1000));
   app.add_flag("--steady", options->steady, "Keep each group on the same servers throughout");
   app.add_option("--case", options->cases, "Lay a case over the workload; `tidegate lab cases` lists them")
       ->allow_extra_args(false)

@@ -97,6 +97,7 @@ class Generator {
 
  private:
   [[nodiscard]] double offered() const { return static_cast<double>(options_.offered.bits_per_second); }
+  [[nodiscard]] double scaled(double cap) const { return cap * options_.cap_scale; }
   [[nodiscard]] double active_bits() const {
     double share = 0;
     for (const LoadClass& load : kLoadClasses) share += load.share;
@@ -113,7 +114,7 @@ class Generator {
 
   void add_groups() {
     Dealer caps(kCaps, 1);
-    const auto draw_cap = [&] { return Rate{static_cast<std::uint64_t>(caps.deal(random_, 0))}; };
+    const auto draw_cap = [&] { return Rate{static_cast<std::uint64_t>(scaled(caps.deal(random_, 0)))}; };
     double members_due = 0.5;
     for (const double share : heavy_tailed_shares(options_.groups)) {
       Group group{.name = fmt::format("g{:05}", scenario_.groups.size())};
@@ -155,11 +156,11 @@ class Generator {
       budget += load.share * offered();
       const std::size_t most = flows.size() + std::max(1U, options_.groups / 6);
       while (flows.size() < most && active_groups_ < options_.groups &&
-             budget >= load.lowest * kCaps.front().value) {
+             budget >= load.lowest * scaled(kCaps.front().value)) {
         const auto direction = static_cast<Direction>(random_.below(2));
         flows.push_back(choose_flow(load, direction, budget));
         budget -= flows.back().bits_per_second;
-        if (budget >= load.lowest * kCaps.front().value && random_.chance(0.2)) {
+        if (budget >= load.lowest * scaled(kCaps.front().value) && random_.chance(0.2)) {
           flows.push_back(choose_flow(load, static_cast<Direction>(1 - static_cast<int>(direction)), budget));
           budget -= flows.back().bits_per_second;
         }
@@ -173,11 +174,12 @@ class Generator {
   Flow choose_flow(const LoadClass& load, Direction direction, double budget) {
     Rate& cap = scenario_.groups[active_groups_].limits.caps[static_cast<std::size_t>(direction)];
     const double factor = random_.log_between(load.lowest, load.highest);
-    double fitting = kCaps.front().value;
+    double fitting = scaled(kCaps.front().value);
     for (const auto& choice : kCaps) {
-      if (choice.value <= static_cast<double>(cap.bits_per_second) &&
-          choice.value * factor <= std::min(budget, offered() / 8)) {
-        fitting = choice.value;
+      const double size = scaled(choice.value);
+      if (size <= static_cast<double>(cap.bits_per_second) &&
+          size * factor <= std::min(budget, offered() / 8)) {
+        fitting = size;
       }
     }
     cap.bits_per_second = static_cast<std::uint64_t>(fitting);

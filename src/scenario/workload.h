@@ -13,6 +13,7 @@ struct WorkloadOptions {
   std::uint32_t groups = 30'000;
   std::uint64_t members = 1'500'000;  // Addresses and prefixes, in all groups together.
   Rate offered{4'000'000'000};
+  std::uint32_t cap_scale = 1;  // Caps run from 10 to 400 Mbps times this.
   Duration duration = 60s;
   std::uint64_t seed = 1;
   bool moving = true;  // Whether busy groups change servers every 2 to 10 s.

@@ -63,7 +63,7 @@ struct Mix {
   std::size_t nearly_idle_groups = 0;
   std::map<Pacing, double> by_pacing;
 
-  explicit Mix(const Scenario& scenario) {
+  explicit Mix(const Scenario& scenario, double offered = 4e9) {
     std::map<Prefix, std::uint32_t> owners;
     for (std::uint32_t group = 0; group < scenario.groups.size(); ++group) {
       for (const Prefix& member : scenario.groups[group].members) owners[member] = group;
@@ -71,7 +71,7 @@ struct Mix {
     std::map<CapId, double> demand;
     for (const Row& row : scenario.rows) {
       const auto rate = static_cast<double>(row.rate.bits_per_second);
-      by_pacing[row.pacing] += rate / 4e9 * to_seconds(row.end - row.start) / to_seconds(scenario.duration);
+      by_pacing[row.pacing] += rate / offered * to_seconds(row.end - row.start) / to_seconds(scenario.duration);
       const bool ingress = row.source == outside_address(row.source.family);
       const auto owner =
           std::prev(owners.upper_bound(Prefix::single(ingress ? row.destination : row.source)));
@@ -83,7 +83,7 @@ struct Mix {
           rate /
           static_cast<double>(scenario.groups[group_of(id)].limits.cap(direction_of(id)).bits_per_second);
       bits_per_second += rate;
-      if (load >= 0.5) (load > 1 ? over_cap : near_cap) += rate / 4e9;
+      if (load >= 0.5) (load > 1 ? over_cap : near_cap) += rate / offered;
       if (load <= 0.01) ++nearly_idle_groups;
     }
   }
@@ -101,6 +101,16 @@ TEST(Workload, ThePeakHasTheStatedMixForEverySeed) {
     EXPECT_GE(mix.by_pacing[Pacing::kPoisson], 0.5);
     EXPECT_GE(mix.by_pacing[Pacing::kBurst], 0.1);
   }
+}
+
+TEST(Workload, ScaledCapsKeepThatMix) {
+  const Scenario scenario =
+      generate_workload({.members = 60'000, .offered = mbps(40'000), .cap_scale = 10, .duration = 20s});
+  for (const Group& group : scenario.groups) ASSERT_GE(std::ranges::min(group.limits.caps), mbps(100));
+  const Mix mix(scenario, 40e9);
+  EXPECT_THAT(mix.bits_per_second, between(39.5e9, 40e9));
+  EXPECT_THAT(mix.over_cap, between(0.2, 0.4));
+  EXPECT_THAT(mix.near_cap, between(0.2, 0.4));
 }
 
 }  // namespace
