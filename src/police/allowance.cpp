@@ -37,10 +37,10 @@ void Allowance::set_cap(Instant now, const Stance& stance, Rate cap) {
 }
 
 void Allowance::set_terms(Instant now, const Stance& stance, const Terms& terms, Instant since) {
-  // A granted raise on the top rung comes out of the owner's pool. Any other may be the very area that this
-  // server has just given up, and then must wait for that to be free.
-  const bool from_pool =
-      stance.rung == Rung::kFull && terms.regime != Regime::kQuiet && terms.slice > terms_.slice;
+  // A granted raise on the top rung comes out of the owner's pool, or is an overdraft. Any other may be the
+  // very area that this server has just given up, and then must wait for that to be free.
+  const bool from_pool = stance.rung == Rung::kFull && terms.regime != Regime::kQuiet &&
+                         terms.slice + terms.overdraft > terms_.slice + terms_.overdraft;
   terms_ = terms;
   if (now >= terms_.overdraft_until) terms_.overdraft = 0;
   const Share share = stance.tenure.usable(stance.rung, terms_.slice + terms_.overdraft, cap_);

@@ -61,7 +61,7 @@ void Account::welcome(Instant now, std::uint16_t server, Instant default_since) 
   Holder* holder = find(server);
   if (holder == nullptr || holder->regime == Regime::kQuiet) {
     // An earlier owner may have given this server's default to others.
-    if (ledger_.free_since(default_since) >= 0) return;
+    if (fits_since(default_since)) return;
     holder = &hold(now, server);
     ledger_.release(now, holder->charged - held, now);
     holder->granted = holder->charged = held;
@@ -206,9 +206,7 @@ Holder* Account::find(std::uint16_t server) {
 
 Holder& Account::hold(Instant now, std::uint16_t server) {
   if (Holder* holder = find(server)) return *holder;
-  CapSet& may_hold = peers_[server].may_hold;
-  if (id_ >= may_hold.size()) may_hold.resize(id_ + 1);
-  may_hold[id_] = true;
+  insert(peers_[server].may_hold, id_);
   const Holder fresh{
       .granted = peers_.default_slice, .charged = peers_.default_slice, .server = server, .heard_at = now};
   return *holders_.insert(std::ranges::lower_bound(holders_, server, {}, &Holder::server), fresh);

@@ -55,6 +55,9 @@ class Account {
   // Tells a server that has greeted of anything but the default slice that applies to it here.
   void welcome(Instant now, std::uint16_t server, Instant default_since);
 
+  // Whether all that is charged, default slices included, has fitted the cap since then.
+  [[nodiscard]] bool fits_since(Instant since) const { return ledger_.free_since(since) >= 0; }
+
   // Takes back the share of a server that is gone, as its lease and then its grace end.
   void reclaim(Instant now, std::uint16_t server);
 

@@ -12,7 +12,7 @@ constexpr Duration kKnockGap = 15ms;
 
 // Requests for tokens: at most this many a second from a region of up to 96 servers, and as many for each
 // server in a larger one. A server may get ahead of its part by kAskBurst.
-constexpr std::int64_t kAsksPerSecond = 18'000;
+constexpr std::int64_t kAsksPerSecond = 16'000;
 constexpr std::int64_t kAskingServers = 96;
 constexpr Duration kAskBurst = 100ms;
 

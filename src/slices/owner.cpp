@@ -161,11 +161,7 @@ void Owner::for_each_account_held_by(std::uint16_t server, absl::FunctionRef<voi
 
 // Most of a region's servers can fall silent or return in one turn, so one pass covers them all.
 void Owner::reconsider_soon(Instant now, std::uint16_t server) {
-  CapSet& may_hold = peers_[server].may_hold;
-  const std::size_t size = std::max(may_hold.size(), unsettled_.size());
-  may_hold.resize(size);
-  unsettled_.resize(size);
-  unsettled_ |= may_hold;
+  merge(unsettled_, peers_[server].may_hold);
   reconsider_at_ = std::min(reconsider_at_, std::max(now, reconsidered_at_ + kReconsiderGap));
 }
 

@@ -90,6 +90,7 @@ class Owner final : private Desks {
   Timers<std::uint16_t> peer_timers_;
   Timers<CapId> backlog_;  // Rebalances that are due, by their turn.
   std::vector<CapId> woken_;
+  CapSet adopted_;    // Those of which an earlier owner may have given default slices to others.
   CapSet unsettled_;  // Held by servers that have fallen silent or returned since `reconsidered_at_`.
   Instant reconsidered_at_ = kLongAgo;
   Instant reconsider_at_ = kNever;

@@ -85,6 +85,7 @@ void Owner::take_greeting(Instant now, std::uint16_t server, const wire::Greetin
   }
   for (const Holding& holding : std::exchange(peer.greeting, {})) {
     account(holding.cap).adopt(now, server, holding);
+    insert(adopted_, holding.cap);
     schedule(holding.cap);
   }
   peer.state = Peer::State::kLive;
@@ -105,7 +106,12 @@ void Owner::welcome(Instant now, std::uint16_t server) {
   const Instant since = std::max(now - kWindow, peers_.known_since);
   peers_[server].welcomed = true;
   if (peers_[server].default_slice < peers_.default_slice) {
-    for_each_account([&](Account& books) { books.welcome(now, server, since); });
+    CapSet caps = adopted_;
+    merge(caps, peers_[server].may_hold);
+    for_each_account_in(caps, [&](CapId cap, Account& books) {
+      books.welcome(now, server, since);
+      if (cap < adopted_.size() && books.fits_since(since)) adopted_.reset(cap);
+    });
   }
   wire::Welcome& welcome = *peers_.batch(server).mutable_welcome();
   welcome.set_default_slice(peers_.default_slice);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <boost/dynamic_bitset.hpp>
 #include <cstdint>
 #include <optional>
@@ -13,6 +14,18 @@
 namespace tidegate {
 
 using CapSet = boost::dynamic_bitset<>;
+
+inline void insert(CapSet& caps, CapId cap) {
+  if (cap >= caps.size()) caps.resize(cap + 1);
+  caps.set(cap);
+}
+
+inline void merge(CapSet& caps, CapSet more) {
+  const std::size_t size = std::max(caps.size(), more.size());
+  caps.resize(size);
+  more.resize(size);
+  caps |= more;
+}
 
 // What the owner knows of one server.
 struct Peer {

@@ -21,11 +21,11 @@ constexpr double kLeastMargins = 0.12;
 constexpr double kPromotionMargin = 0.3;
 
 // Lumps a second, above which a slice of a full cap is used well.
-constexpr double kThickLumps = 45;
+constexpr double kThickLumps = 140;
 
 // A cap that carries fewer lumps a second than this needs more of them in a slice. What one slice idles by
 // chance is then a large part of the cap, and asking for all of them costs little.
-constexpr double kSmoothCapLumps = 2500;
+constexpr double kSmoothCapLumps = 1200;
 
 [[nodiscard]] double weighed_lump(const Claim& claim) {
   return claim.lump * std::max(1.0, kSmoothCapLumps * claim.lump);
@@ -115,10 +115,14 @@ bool is_thin(const Claim& claim, double load, int level, bool thin_now) {
 Duration overload_patience(double lump, double share, double load) {
   // A queue fed `excess` too fast empties with a chance that falls exponentially with its length.
   constexpr double kIdlePart = 0.002;
+  // Asks and grants come in waves, and a few more packets in hand fill the pauses between them.
+  constexpr double kCushionGaps = 60;
+  constexpr double kLongestCushion = 0.025;
   const double gap = lump / std::max(share, 1e-9);
   const double excess = std::max(0.02, load - 1);
   const double gaps = std::log(std::max(1.0, gap / (excess * kIdlePart))) / (2 * std::log1p(excess));
-  return std::min(kLongestHold, 4ms + from_seconds(std::min(1.0, gap * std::min(gaps, 40.0))));
+  return std::min(kLongestHold, 4ms + from_seconds(std::min(kLongestCushion, kCushionGaps * gap)) +
+                                    from_seconds(std::min(1.0, gap * std::min(gaps, 40.0))));
 }
 
 }  // namespace tidegate

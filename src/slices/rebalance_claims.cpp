@@ -137,12 +137,7 @@ Claim Account::Rebalance::claim_of(const Holder& holder) const {
 void Account::Rebalance::choose_thin_level() {
   ThinMargins margins{};
   for (std::size_t i = 0; i < desk_claim(); ++i) add_margin(claim_of(*outcomes_[i].holder), margins);
-  // Moving servers between slices and the desk leaves debts, which must not undo the move.
-  const Ledger& ledger = account_.ledger_;
-  const double in_debt =
-      static_cast<double>(ledger.free_since(now_ + kLongestTokenDebt) - ledger.free_since(now_ + kSoon)) /
-      kWholeCap;
-  account_.thin_.observe(now_, margins, budget_ + in_debt + defaults_ - pressure_.demand - kThinReserve);
+  account_.thin_.observe(now_, margins, budget_ + defaults_ - pressure_.demand - kThinReserve);
   wake_at(account_.thin_.review_at());
 }
 

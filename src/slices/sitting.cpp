@@ -16,7 +16,7 @@ constexpr Duration kSharedTurn = 1500us;
 constexpr Duration kSecondDeskTime = 70ms;
 
 // A desk waits at most this long for the other cap's meter, since its own packets wait too.
-constexpr Duration kLongestPartnerWait = 60ms;
+constexpr Duration kLongestPartnerWait = kBookAhead;
 
 }  // namespace
 

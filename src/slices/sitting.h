@@ -10,7 +10,7 @@
 namespace tidegate {
 
 // A packet's turn is booked up to this far ahead, so that one message answers all that a server has asked.
-inline constexpr Duration kBookAhead = 60ms;
+inline constexpr Duration kBookAhead = 45ms;
 
 // One pass over a desk's queue. It gives each packet its turn or refuses it, until one must wait.
 class TokenDesk::Sitting {
