@@ -36,7 +36,7 @@ At peak a region sends over 20,000 frames a second, and most hold under 60 bytes
 
 Release 0.1.0 refuses a short frame. Probing with one would be counted as a refused message, so a long frame offers them in a field that
 0.1.0 skips. An offer lapses after 500 ms, which allows a rollback. Three allocators and four servers were upgraded one at a time, rolled back and upgraded again,
-with a change saved after each step.
+with a change saved after each step and no lease lost. An allocator that was rolled back within those 500 ms refused three frames.
 
 The transport does not stop replays. A window of sequence numbers needs an order among a sender's restarts, and a server has no disk to
 trust and a wall clock that may step back. The protocol already takes repeated and late messages. The one new danger was a
