@@ -58,7 +58,8 @@ absl::StatusOr<ConfigView> current_view(const NodeLink& link) {
   });
 }
 
-absl::StatusOr<ConfigVersion> run_import(const NodeLink& link, Import import, ImportProgress& progress) {
+absl::StatusOr<ConfigVersion> run_import(const NodeLink& link, Import import, ImportProgress& progress,
+                                         const std::stop_token& abandoned) {
   std::deque<ConfigVersion> recent;  // Of the last steps. Other changes may lie between them.
   auto due = std::chrono::steady_clock::now();
   while (!import.done()) {
@@ -71,7 +72,9 @@ absl::StatusOr<ConfigVersion> run_import(const NodeLink& link, Import import, Im
     }
     std::this_thread::sleep_until(due);
     due = std::chrono::steady_clock::now() + kStepGap;
-    const auto result = submit_step(link, command);
+    const auto result = abandoned.stop_requested()
+                            ? absl::AbortedError("the caller hung up, so nothing was changed")
+                            : submit_step(link, command);
     if (!result.ok()) {
       if (command.has_stage()) link.submit(import.abort_command(), [](const auto&) {});
       return result.status();

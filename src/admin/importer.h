@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <cstddef>
+#include <stop_token>
 
 #include "absl/status/statusor.h"
 #include "admin/node_link.h"
@@ -22,6 +23,7 @@ struct ImportProgress {
 // Stages the rows no faster than the servers follow, then switches them on. It blocks, and returns the
 // version at which they were saved.
 [[nodiscard]] absl::StatusOr<ConfigVersion> run_import(const NodeLink& link, Import import,
-                                                       ImportProgress& progress);
+                                                       ImportProgress& progress,
+                                                       const std::stop_token& abandoned);
 
 }  // namespace tidegate::admin

@@ -4,6 +4,7 @@
 #include <map>
 #include <optional>
 #include <span>
+#include <stop_token>
 #include <string>
 #include <string_view>
 
@@ -22,8 +23,9 @@ struct Request {
   std::string body;
 
   // Filled in by the server.
-  Fields path_parameters;  // The values of the route's {placeholders}.
-  std::string caller;      // The name of the token that was presented.
+  Fields path_parameters;     // The values of the route's {placeholders}.
+  std::string caller;         // The name of the token that was presented.
+  std::stop_token abandoned;  // On a slow route: the caller has hung up, or the call has timed out.
 };
 
 struct Response {

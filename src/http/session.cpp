@@ -1,6 +1,7 @@
 #include "http/session.h"
 
 #include <fmt/format.h>
+#include <poll.h>
 #include <spdlog/spdlog.h>
 
 #include <boost/asio/as_tuple.hpp>
@@ -21,6 +22,7 @@ using asio::ip::tcp;
 using Parser = beast::http::request_parser<beast::http::string_body>;
 
 constexpr std::chrono::seconds kLinger{2};
+constexpr std::chrono::milliseconds kHangUpCheck{20};
 
 // Completes with an error code instead of throwing it.
 constexpr asio::as_tuple_t<asio::use_awaitable_t<>> kWithError;
@@ -148,12 +150,26 @@ class Session {
   }
 
   awaitable<Response> call(const Route& route, Request request) {
-    const auto waiter = std::make_shared<Waiter>(asio::steady_timer(stream_.get_executor(), route.timeout));
+    const auto deadline = std::chrono::steady_clock::now() + route.timeout;
+    const auto waiter = std::make_shared<Waiter>(asio::steady_timer(stream_.get_executor()));
+    std::stop_source abandon;
+    request.abandoned = abandon.get_token();
     start_handler(route, std::move(request), waiter);
-    co_await waiter->timeout.async_wait(kWithError);
-    if (waiter->response) co_return *std::move(waiter->response);
+    for (auto now = std::chrono::steady_clock::now(); now < deadline;
+         now = std::chrono::steady_clock::now()) {
+      waiter->timeout.expires_at(route.slow ? std::min(deadline, now + kHangUpCheck) : deadline);
+      co_await waiter->timeout.async_wait(kWithError);
+      if (waiter->response) co_return *std::move(waiter->response);
+      if (has_hung_up()) abandon.request_stop();
+    }
+    abandon.request_stop();
     co_return error_response(absl::DeadlineExceededError(fmt::format(
         "no result within {} ms; a change may or may not have been saved", route.timeout.count())));
+  }
+
+  bool has_hung_up() {
+    pollfd socket{stream_.tcp().socket().native_handle(), POLLRDHUP, 0};
+    return ::poll(&socket, 1, 0) > 0;
   }
 
   void start_handler(const Route& route, Request request, const std::weak_ptr<Waiter>& waiter) const {

@@ -116,6 +116,21 @@ TEST_F(Commands, ImportIsAllOrNothing) {
   EXPECT_EQ(again.json["differences"], json::array());
 }
 
+TEST_F(Commands, AnInterruptedImportChangesNothing) {
+  std::ofstream file(scratch / "slow.csv");
+  file << "name,mode,ingress_cap,egress_cap,members\n";
+  for (int i = 0; i < 200'000; ++i) file << fmt::format("g{},strict,10Mbps,10Mbps,\n", i);
+  file.close();
+  succeed(
+      "tidegate import slow.csv 2> progress & until grep -q Staged progress || ! kill -0 $!; do sleep 0.05; "
+      "done; kill $!");
+  for (std::size_t replica = 0; replica < 3; ++replica) {
+    ASSERT_TRUE(
+        eventually([&] { return call("GET", "/v1/import", "", {}, replica).json["phase"] == "idle"; }));
+  }
+  EXPECT_EQ(call("GET", "/v1/groups?limit=1").json["total"], 0);
+}
+
 TEST_F(Commands, RestoreNeedsConsentAndAWholeBackup) {
   write_large_file("groups.csv");
   succeed("tidegate import groups.csv && tidegate backup saved && tidegate export then.csv");
