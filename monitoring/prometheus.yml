@@ -8,6 +8,7 @@ rule_files:
 scrape_configs:
   - job_name: tidegate-allocators
     scheme: https
+    # tls_config: {ca_file: ca.crt}  # If the allocators' certificates are from an authority of your own.
     authorization:
       credentials_file: tidegate-read-token  # Holds only the secret.
     static_configs:
