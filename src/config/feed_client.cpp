@@ -24,8 +24,8 @@ constexpr int kChunkRetries = 3;
 // After each turn at a backlog, the server rests for several times as long as that turn came late. One that
 // stayed runnable on a crowded machine would wait its turn behind all the others, and its heartbeats with it.
 constexpr Duration kShortestRest = 1ms;
-constexpr Duration kLongestRest = 200ms;
-constexpr int kRestPerLateness = 8;
+constexpr Duration kLongestRest = 500ms;
+constexpr int kRestPerLateness = 16;
 
 }  // namespace
 
@@ -60,7 +60,9 @@ void FeedClient::work(Instant now) {
   work_at_ = std::min(work_at_, std::max(now, rest_until_));
   if (has_backlog()) {
     if (now < work_at_) return;
-    rest_until_ = now + std::clamp(kRestPerLateness * (now - work_at_), kShortestRest, kLongestRest);
+    // Before its first table a server has no lease to keep, and no packet to forward.
+    rest_until_ =
+        now + (loaded() ? std::clamp(kRestPerLateness * (now - work_at_), kShortestRest, kLongestRest) : 1us);
     ServerTables& tables = download_ && download_->tables.backlog() ? download_->tables : tables_;
     tables.work();
   }

@@ -11,7 +11,7 @@
 namespace tidegate {
 namespace {
 
-constexpr std::size_t kMembersPerTurn = 4096;
+constexpr std::size_t kMembersPerTurn = 2048;
 
 }  // namespace
 
