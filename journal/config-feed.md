@@ -32,9 +32,23 @@ With 96 servers and three allocators on one 32-core machine, carrying no packets
 | The same for a server, hash tables only | 36, 56 MiB | | bda1efd |
 | The same with arrays for full /16s | 43, 64 MiB | | bdc7d8a |
 
-No lease was lost during four imports at a load of 22-37. At 70 and above, many were. Each server then ran for 0.58 s
-and waited 2.9-4.8 s for a core. Huge pages were the first suspect, but turning them off changed nothing beyond the noise.
-Most losses came when every server moved its /16s to arrays at the same time; 96 then want about 15 cores.
+## Imports on a crowded machine
+
+An import costs each server 0.6 s of CPU. The first version applied each step as it came, and lost leases once the machine's load passed 70. Huge pages were the
+first suspect, but turning them off changed nothing.
+
+These runs put 48 servers and three allocators on two cores, beside other work (load averages of 33 to 81 on 32 cores), and imported the peak workload's groups.
+
+| | import | leases lost | server-seconds without a lease | of those, alone |
+| --- | --- | --- | --- | --- |
+| Each step at once (ae73a8f) | 24, 22 s | 234, 239 | 859, 708 | 779, 625 |
+| A backlog; 4,096 members a turn; rests of 8 times the lateness, up to 200 ms | 36, 34 s | 510, 475 | 266, 128 | 149, 43 |
+| **2,048 members; 16 times, up to 500 ms** | 44, 50 s | 0, 6 | 0, 0.1 | 0, 0 |
+
+Short turns without rests did not help: a process that stays runnable waits behind all the others, and the scheduler makes it repay each long turn many times over.
+The longest turn left is about 4 ms, when a /16 moves to an array. With three servers and cores to spare, the import takes 7.0 to 7.5 s where it took 6.9.
+
+The switch itself is still one step. With 300,000 groups it takes a replica 36 to 50 ms of CPU, and a server up to 66 ms.
 
 ## Imports
 

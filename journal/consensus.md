@@ -70,10 +70,14 @@ and raises the shortest timeout as well.
   mandate came and went, and a group got nothing for 2.2 s. It now also falls silent, which any path delivers. A leader that
   is only slow (140 ms round trip, 24 servers, `sim run`, three seeds) goes after 0.5 s, and the 12 s run's shortfall falls
   from 5.1-6.3% to 3.9-4.6%.
+- *A timeout that has grown may as well hold for everyone.* After 10 s of lost votes, a healed region took up to 3.1 s to elect. Only a candidate now waits
+  long, it repeats its requests, and a refusal ends its wait: 0.2 s at worst, in 100 seeds of `ElectsSoonAfterASpellOfFailedVotes`.
+- *Making way once in 10 s is enough.* A replica that stayed cut off from the servers won the next election, and kept the lead for those 10 s. The
+  limit is meant for a load that follows the lead, so it now holds only for a replica that was well placed in between.
 - *A replica can find its peers in the log.* One that had missed a newcomer's arrival could not answer it, and so could
   not get that log. Replicas now send each other their list (dd76720).
 - *A replica may be added while another is dead.* Raft is safe, as the newcomer has no vote yet, but leases need three
-  of four at once and every server went headless. It is refused.
+  of four once it has one, and every server went headless. It is refused.
 
 ## The disk
 

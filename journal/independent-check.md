@@ -32,13 +32,13 @@ outside interface. [The docs](../docs/checking.md) say how to run it.
 | 2 | **The floor, 83.7%.** Four of eight servers woke from a 6 s pause. One of them kept an outsize share for over 2 s. `--seed 15 --seconds 240`, at 28.7 s | dc334c6 | Since e973906 a stall's backlog is forgotten. Four runs of those faults at c1d5e7a gave 98.8% or more |
 | 3 | **90% of cap ÷ N without a majority, on thin shares.** A 10 Mbps cap gave 89.1% on 24 servers, 89.9% on 48 and 76.8% on 96, with the one packet allowed for. Mixed sizes are worst; Poisson arrivals gave 86.0%. At 96 servers a share is 9 packets a second, so the longest hold, about 270 ms, is under three packets | 4ea5478 on | **Open** at c1d5e7a: `--scripted --servers 96 --seed 2` |
 | 4 | Packets between two groups were reordered, mostly just after a repair | 4ea5478 | Addressed by 63a62e4; seen in no valid run after 4ea5478 |
-| 5 | An address's packets overtake its own held ones when it changes group: up to 1,686 in a run | 4ea5478 on | Kept by design |
+| 5 | An address's packets overtake its own held ones when it changes group: up to 1,686 in a run | 4ea5478 on | Fixed: those held packets are dropped at the change |
 
-Two checks were narrowed after they failed, each to what was already promised:
+Two checks were narrowed after they failed:
 
-- Packets of an address that changes group are unscored until the move binds. Finding 5 is now printed as a figure.
-- A server that starts while the majority is lost forwards nothing until its first lease, and counts against K. The
-  checker at first owed it the safe share, and two runs at 4ea5478 failed for that.
+- **Order while an address changes group.** That was wrong: a server may hold packets only in order. The check is whole again, and a scripted run of 4.2 million packets passed it.
+- **A server that starts while the majority is lost** forwards nothing until its first lease, and counts against K. That stands. The promise is an upper
+  bound, and such a server cannot be trusted with more: it has no configuration on disk, and may have been counted as knowing of a cap cut that its peers lack.
 
 No run broke the strict cap, the loose limit, the limit of cap ÷ N, linearizability or a saved change.
 

@@ -127,6 +127,7 @@ marked * were run again at 2443227 or 60dc19e, after the schedules were sharpene
 | cut scales the past | strict cap (41), changes (7) | 50 |
 | late batch is cancelled * | safe share (1) | 50 |
 | late batch is accounted for * | strict cap (1) | 50 |
+| held packets do not outlive a move | order, in a script | |
 
 The first pass missed the two rules against a stale configuration, because packets show a change only where traffic
 presses on it. That led to the check of every server's version, which caught both within 50 seeds, and found the fault in the

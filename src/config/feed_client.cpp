@@ -21,6 +21,8 @@ constexpr Duration kLongestChunkTime = 2s;
 // Another replica may have to start a download over, so the first is given a few more chances.
 constexpr int kChunkRetries = 3;
 
+constexpr std::uint32_t kChunksPerTry = 16;
+
 // After each turn at a backlog, the server rests for several times as long as that turn came late. One that
 // stayed runnable on a crowded machine would wait its turn behind all the others, and its heartbeats with it.
 constexpr Duration kShortestRest = 1ms;
@@ -184,6 +186,23 @@ void FeedClient::ask(Instant now, NodeId source) {
   // A holder that does not deliver is forgotten until it is heard from again.
   if (unanswered_ > 0) ahead_.erase(source);
   outbox_.send(source, envelope);
+  if (envelope.feed().has_chunk_request()) try_own_replica(source, envelope);
+}
+
+// After a cold start every server begins with whichever replica is ready first. So now and then it asks its
+// own replica for the same chunk, and goes on with the one that answers first.
+void FeedClient::try_own_replica(NodeId source, wire::Envelope& request) {
+  const std::vector<NodeId> all = replicas();
+  const NodeId own = all.at(self_.index % all.size());
+  if (own == source || request.feed().chunk_request().index() % kChunksPerTry != kChunksPerTry - 1) return;
+  request.mutable_feed()->mutable_chunk_request()->set_or_nothing(true);
+  outbox_.send(own, request);
+}
+
+std::vector<NodeId> FeedClient::replicas() const {
+  std::vector<NodeId> replicas;
+  for (const ReplicaEntry& replica : region().replicas) replicas.push_back(replica.id);
+  return replicas.empty() ? seeds_ : replicas;
 }
 
 // Those known to be ahead in turn, replicas before peers. Failing that, every replica in turn, with each
@@ -195,9 +214,7 @@ NodeId FeedClient::next_source() const {
     const auto count = std::distance(first, ahead_.end());
     return std::next(first, (self_.index + unanswered_) % count)->first;
   }
-  std::vector<NodeId> replicas;
-  for (const ReplicaEntry& replica : region().replicas) replicas.push_back(replica.id);
-  if (replicas.empty()) replicas = seeds_;
+  const std::vector<NodeId> replicas = this->replicas();
   const auto last = std::ranges::find(replicas, source_.value_or(self_));
   const bool failed = unanswered_ > 0 && last != replicas.end();
   return replicas.at((failed ? last - replicas.begin() + 1 : self_.index + unanswered_) % replicas.size());

@@ -61,7 +61,9 @@ class FeedClient {
   void work(Instant now);
   void resume(Instant now, NodeId source);
   void ask(Instant now, NodeId source);
+  void try_own_replica(NodeId source, wire::Envelope& request);
   void advanced(Instant now, NodeId source);
+  [[nodiscard]] std::vector<NodeId> replicas() const;
   [[nodiscard]] bool has_backlog() const;
   [[nodiscard]] NodeId next_source() const;
 

@@ -66,7 +66,10 @@ void FeedService::send_chunk(Instant now, NodeId to, const wire::ChunkRequest& r
   if (machine_.version() < request.at_least()) return;
   const auto resumed = std::ranges::find(offered_, request.version(),
                                          [](const Offered& offered) { return offered.snapshot.version(); });
-  Offered& offered = resumed == offered_.end() ? recent_snapshot(now, request.at_least()) : *resumed;
+  if (request.or_nothing() && resumed == offered_.end() && machine_.version() != request.version()) return;
+  Offered& offered = resumed == offered_.end()
+                         ? recent_snapshot(now, request.or_nothing() ? request.version() : request.at_least())
+                         : *resumed;
   offered.last_used = now;
   const std::size_t index = offered.snapshot.version() == request.version() ? request.index() : 0;
   wire::Envelope envelope;

@@ -312,10 +312,7 @@ void Leadership::urge_successor(Instant now) {
   std::optional<NodeIndex> next = successor(now, &Follower::well_placed);
   if (!next) next = successor(now, &Follower::can_lead);
   if (!next) return;
-  Message message;
-  message.mutable_timeout_now()->set_term(term_);
-  set_position(message.mutable_timeout_now()->mutable_last(), log_.last());
-  link_.to_replica(*next, std::move(message));
+  raft_.urge_to_stand(*next);
   urge_at_ = now + kBeatEvery;
 }
 

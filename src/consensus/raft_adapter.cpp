@@ -299,10 +299,30 @@ void RaftAdapter::tick(Instant now) {
     if (in_state(State::kFollower) && is_sole_voter()) {
       campaign(now);
     } else {
+      const std::optional<NodeIndex> heir = best_follower();
       raft_->time_out(now);
+      // A leader that hears no majority may still be heard, and its beats have kept the others from standing.
+      if (heir && !in_state(State::kLeader)) urge_to_stand(*heir);
     }
   }
   after_step(now);
+}
+
+std::optional<NodeIndex> RaftAdapter::best_follower() const {
+  std::optional<NodeIndex> best;
+  if (!in_state(State::kLeader)) return best;
+  const wire::MemberList members = log_.members(log_.last_index());
+  for (const NodeIndex voter : members.voters()) {
+    if (voter != link_.self() && (!best || match_index(voter) > match_index(*best))) best = voter;
+  }
+  return best;
+}
+
+void RaftAdapter::urge_to_stand(NodeIndex follower) {
+  Message message;
+  message.mutable_timeout_now()->set_term(log_.term());
+  set_position(message.mutable_timeout_now()->mutable_last(), log_.last());
+  send(follower, std::move(message));
 }
 
 Instant RaftAdapter::timer_deadline() const {

@@ -51,6 +51,7 @@ class RaftAdapter {
   // For the leader only.
   void append(Instant now, EntryKind kind, std::string data);
   void stand_again(Instant now);
+  void urge_to_stand(NodeIndex follower);
 
   // Stops leading, and leaves it to the followers to notice.
   void step_down(Instant now) { restart(now); }
@@ -89,6 +90,7 @@ class RaftAdapter {
   void send(NodeIndex to, Message message);
   [[nodiscard]] bool in_state(LibRaft::State state) const { return raft_ && raft_->state() == state; }
   [[nodiscard]] bool is_sole_voter() const;
+  [[nodiscard]] std::optional<NodeIndex> best_follower() const;
   [[nodiscard]] Duration patience_with(NodeIndex leader) const;
   [[nodiscard]] Instant timer_deadline() const;
   [[nodiscard]] Instant repeat_deadline() const;

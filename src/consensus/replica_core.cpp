@@ -15,7 +15,7 @@ constexpr Duration kRetireWithin = 400ms;
 constexpr Duration kDiskIsSlowAfter = 1s;
 
 // An overloaded leader looks ill placed too, and its load would follow the lead, so a replica seldom makes
-// way.
+// way, unless it stayed ill placed as a follower.
 constexpr Duration kMakeWayEvery = 10s;
 
 }  // namespace
@@ -204,10 +204,11 @@ void Replica::Core::lead(Instant now) {
   if (!leadership_) return;
   if (stop_by_ != kNever) leadership_->hand_over(now);
   const Region& region = machine_.region();
-  if (now >= made_way_at_ + kMakeWayEvery || made_way_in_ == log_.term()) {
+  if (now >= made_way_at_ + kMakeWayEvery || !placed_well_since_making_way_ || made_way_in_ == log_.term()) {
     if (leadership_->watch_placement(now, well_placed_)) {
       made_way_at_ = now;
       made_way_in_ = log_.term();
+      placed_well_since_making_way_ = false;
     }
   }
   if (!raft_.is_leader()) return;

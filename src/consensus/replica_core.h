@@ -34,7 +34,10 @@ class Replica::Core {
   void read(Instant now, Done done) { calls_.read(now, std::move(done)); }
 
   void backup(Instant now, Result done);
-  void set_well_placed(bool well_placed) { well_placed_ = well_placed; }
+  void set_well_placed(bool well_placed) {
+    well_placed_ = well_placed;
+    placed_well_since_making_way_ |= well_placed;
+  }
   void retire(Instant now);
   [[nodiscard]] bool can_stop() const;
   [[nodiscard]] bool is_leader() const { return raft_.is_leader(); }
@@ -84,6 +87,7 @@ class Replica::Core {
   bool well_placed_ = false;
   Instant made_way_at_ = kLongAgo;
   Term made_way_in_ = 0;
+  bool placed_well_since_making_way_ = false;
 
   std::set<NodeIndex> reported_healthy_;
   Term last_led_term_ = 0;

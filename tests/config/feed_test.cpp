@@ -106,6 +106,8 @@ class Feed : public testing::Test {
   bool pledging = false;
   std::size_t sent = 0;
   std::size_t chunks_sent = 0;
+  std::map<NodeId, std::size_t> chunks_from;
+  std::optional<NodeId> overloaded;  // What it sends takes 20 ms more.
 
  private:
   template <typename Node>
@@ -118,9 +120,12 @@ class Feed : public testing::Test {
   void transmit(NodeId from, NodeId to, const wire::FeedMessage& message) {
     ++sent;
     chunks_sent += message.has_chunk() ? 1 : 0;
+    chunks_from[from] += message.has_chunk() ? 1 : 0;
     if (cut_off.contains(from) || cut_off.contains(to)) return;
     for (auto copies = faulty ? (random.below(5) + 2) / 3 : 1; copies > 0; --copies) {
-      in_flight_.emplace(now + (faulty ? 1ms * random.below(150) : latency), Letter{from, to, message});
+      in_flight_.emplace(
+          now + (from == overloaded ? 20ms : 0ms) + (faulty ? 1ms * random.below(150) : latency),
+          Letter{from, to, message});
     }
   }
 
@@ -212,6 +217,18 @@ TEST_F(Feed, ChunksThatAreSlowToComeAreNotAskedForAgain) {
   expect_all_current();
   // Twenty chunks each, and the first from each replica twice, before anything is known of the delay.
   EXPECT_LE(chunks_sent, servers.size() * (20 + 6));
+}
+
+TEST_F(Feed, DownloadsSpreadToReplicasThatCameUpLater) {
+  import(many_rows(1300, 1000, 0x64400000));
+  cut_off = {allocator_id(1), allocator_id(2)};
+  overloaded = allocator_id(0);
+  run(400ms);
+  cut_off.clear();
+  run(3s);
+  expect_all_current();
+  EXPECT_GT(chunks_from[allocator_id(1)], 8);
+  EXPECT_GT(chunks_from[allocator_id(2)], 8);
 }
 
 TEST_F(Feed, AServerTooFarBehindKeepsItsTableUntilTheNextIsWhole) {

@@ -300,6 +300,26 @@ TEST_F(ReplicaTest, AnIllPlacedLeaderMakesWayButSeldom) {
   EXPECT_LE(world.replica(first).status().leader_changes - before, 2);
 }
 
+TEST_F(ReplicaTest, AReplicaThatStaysIllPlacedMakesWayEachTime) {
+  World& world = begin();
+  world.replica(second).set_well_placed(true);
+  ASSERT_TRUE(world.run_until([&] { return world.leader() == second; }, 400ms));
+  world.filter = [&](NodeId from, NodeId, const Message& message) {
+    return from != a(first) || !message.has_vote();
+  };
+  world.pause(a(second), 1s);
+  ASSERT_TRUE(world.run_until([&] { return world.replica(leader).is_leader(); }, 900ms));
+  EXPECT_TRUE(world.run_until([&] { return !world.replica(leader).is_leader(); }, 2s));
+}
+
+TEST_F(ReplicaTest, ADeafLeaderIsReplacedAsSoonAsItStepsDown) {
+  World& world = begin();
+  world.run_for(1s);
+  for (const int follower : {first, second}) world.cut(a(follower), a(leader));
+  ASSERT_TRUE(world.run_until([&] { return !world.replica(leader).is_leader(); }, 1s));
+  EXPECT_TRUE(world.run_until([&] { return world.leader().has_value(); }, 20ms));
+}
+
 TEST_F(ReplicaTest, ALeaderDoesNotMakeWayOnOldNewsOfAFollower) {
   World& world = begin();
   for (int i = 0; i < 3; ++i) world.replica(i).set_well_placed(true);
