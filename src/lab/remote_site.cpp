@@ -42,6 +42,14 @@ absl::StatusOr<nlohmann::json> region_status(ApiClient& client) {
   return status;
 }
 
+// A region that has just been started has no roster until its first election.
+absl::StatusOr<nlohmann::json> status_once_founded(ApiClient& client) {
+  for (const auto deadline = Wall::now() + kElectionPatience;; std::this_thread::sleep_for(100ms)) {
+    TIDEGATE_ASSIGN(nlohmann::json status, region_status(client));
+    if (!status["servers"].empty() || Wall::now() >= deadline) return status;
+  }
+}
+
 class RemoteSite final : public Site {
  public:
   RemoteSite(Access access, ApiClient client, std::string hook, std::size_t allocators)
@@ -152,7 +160,7 @@ absl::StatusOr<std::unique_ptr<Site>> open_remote_site(const scenario::Scenario&
     TIDEGATE_ASSIGN(access.sinks, Sinks::open(sink, kSinkSockets));
   }
   TIDEGATE_ASSIGN(ApiClient client, ApiClient::create(access.api));
-  TIDEGATE_ASSIGN(nlohmann::json status, region_status(client));
+  TIDEGATE_ASSIGN(nlohmann::json status, status_once_founded(client));
   if (status["servers"].size() != scenario.servers)
     return invalid("the region's roster has {} servers, not {}", status["servers"].size(), scenario.servers);
   access.tolerated_dead = status.value("tolerated_dead", 0U);
