@@ -17,9 +17,9 @@ struct Bridge {
   Ring<Waiter> queue;  // None is stale.
   HoldSerial asked_through = 0;
   HoldSerial cleared_through = 0;  // The last packet that got tokens. Older ones without any were refused.
-  DemandEstimator demand;
-  float load = 0;  // The highest of either cap lately; 0 if neither has been full.
-  Instant load_at = kLongAgo;
+  DemandEstimator packets;         // Counted as a byte each.
+  Instant full_at = kLongAgo;      // When either cap was last seen to be full.
+  bool busy = false;               // With too many packets.
   Instant wake_at = kNever;
   bool ask_due = false;
 };

@@ -25,7 +25,6 @@ class DemandEstimator {
   // When the silence since the last arrival is `gaps` mean gaps long, at `rate`.
   [[nodiscard]] Instant silent_from(double rate, double gaps) const;
 
-  [[nodiscard]] double lump() const;
   [[nodiscard]] Instant last_arrival() const { return last_arrival_; }
 
   // Leaves out earlier arrivals, if there are later ones to measure by.
@@ -45,6 +44,7 @@ class DemandEstimator {
   };
 
   void open_arrival(Instant at);
+  [[nodiscard]] double lump() const;
   [[nodiscard]] Demand run_since(Mark start) const;
   [[nodiscard]] Mark longest_steady_run();
 

@@ -39,16 +39,9 @@ constexpr Duration kShortestSuspectSilence = 3ms;
 
 }  // namespace
 
-bool DemandWatch::add_part(Instant at, std::uint64_t bytes, float part) {
-  uncounted_ += part;
-  if (uncounted_ < 1) return false;
-  uncounted_ -= 1;
-  add(at, bytes);
-  return true;
-}
-
 Demand DemandWatch::current(Instant now, Regime regime) {
   Demand demand = estimator_.estimate(now);
+  demand.rate *= part_;
   if (now >= silence_due(regime) || estimator_.last_arrival() < silent_since_) demand.rate = 0;
   return demand;
 }
@@ -70,7 +63,7 @@ bool DemandWatch::has_surged(Instant now) {
   if (now < next_review_) return false;
   const Demand demand = estimator_.estimate(now);
   return demand.arrivals >= 1.5 && demand.rate > kThickLumps * demand.lump &&
-         (demand.rate > 3 * reported_ ||
+         (demand.rate * part_ > 3 * reported_ ||
           (reported_arrivals_ < kKnownArrivals && demand.arrivals >= 2 * reported_arrivals_));
 }
 

@@ -8,16 +8,20 @@
 namespace tidegate {
 
 // The part of a packet that counts as demand, if its other cap is at `load`. Each of two full caps reckons
-// with `margin` times what the other passes now, so that neither holds the other down.
-[[nodiscard]] inline float part_passed(float load, float margin) { return load > margin ? margin / load : 1; }
+// with a little more than the other passes now, so that neither holds the other down.
+[[nodiscard]] inline float part_passed(float load) {
+  constexpr float kMargin = 1.15F;
+  return load > kMargin ? kMargin / load : 1;
+}
 
 // Measures one cap's demand on one server, and decides when the owner needs to hear of it.
 class DemandWatch {
  public:
-  void add(Instant at, std::uint64_t bytes) { estimator_.add(at, bytes); }
-
-  // Counts one in 1 / `part` of such packets, and returns whether it counted this one.
-  bool add_part(Instant at, std::uint64_t bytes, float part);
+  // Only `part` of such packets is demand, as their other cap refuses the rest.
+  void add(Instant at, std::uint64_t bytes, float part = 1) {
+    estimator_.add(at, bytes);
+    part_ += (part - part_) / 64;
+  }
 
   [[nodiscard]] Demand current(Instant now, Regime regime);
 
@@ -47,12 +51,12 @@ class DemandWatch {
   void forget_report() { reported_ = 0; }
 
   [[nodiscard]] double reported() const { return reported_; }
-  [[nodiscard]] double lump() const { return estimator_.lump(); }
+  [[nodiscard]] double reported_in_full() const { return reported_ / part_; }
   [[nodiscard]] Instant last_arrival() const { return estimator_.last_arrival(); }
 
  private:
   DemandEstimator estimator_;
-  float uncounted_ = 0;  // The part of a packet that is due to be counted.
+  float part_ = 1;  // Of recent packets. It is applied afterwards, so that two caps measure one stream alike.
   double reported_ = 0;
   double reported_arrivals_ = 0;
   Instant next_review_ = kLongAgo;

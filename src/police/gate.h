@@ -48,6 +48,7 @@ struct Gate {
   std::uint64_t forwarded_bytes = 0;
   std::array<std::uint64_t, kDropCauses> dropped_bytes{};
 
+  void note_held(std::uint32_t length) { held_length += (static_cast<float>(length) - held_length) / 32; }
   [[nodiscard]] bool full() const { return load > 0; }
 };
 

@@ -1,4 +1,5 @@
 #include <algorithm>
+#include <cmath>
 #include <ranges>
 
 #include "police/policer.h"
@@ -6,10 +7,10 @@
 namespace tidegate {
 namespace {
 
-// Slices of two full caps work well together if each passes this many lumps a second. A bridge that passes
-// well over that calls for them.
-constexpr double kSliceLumps = 200;
-constexpr double kBusyBridgeLumps = 500;
+// In packets a second. More than the first are too many to book one by one, and call for slices. Those are
+// used down to the second.
+constexpr double kMostJointPackets = 6000;
+constexpr double kFewestSlicedPackets = 3600;
 
 constexpr Duration kIdleLife = 1s;
 
@@ -17,11 +18,18 @@ constexpr Duration kIdleLife = 1s;
 constexpr std::size_t kMaxBridges = 4096;
 
 // Each change between slices and joint tokens wastes some of both.
-constexpr Duration kLoadMemory = 5000ms;
+constexpr Duration kMemory = 5s;
 
 [[nodiscard]] bool is_slim(const Gate& gate) {
-  return gate.allowance.bytes_per_second() <
-         kSliceLumps * std::max<double>(gate.held_length, gate.demand.lump());
+  return gate.allowance.share() == 0 ||
+         gate.demand.reported_in_full() < kFewestSlicedPackets * gate.held_length;
+}
+
+// Changes from `busy` only on a clear difference, and ends before slices would be left for the bridge.
+[[nodiscard]] bool is_busy(const Demand& packets, bool busy) {
+  constexpr double kSigmas = 2.5;
+  if (busy) return packets.rate > (kMostJointPackets + kFewestSlicedPackets) / 2;
+  return packets.rate * (1 - kSigmas / std::sqrt(std::max(1.0, packets.arrivals))) > kMostJointPackets;
 }
 
 }  // namespace
@@ -50,16 +58,10 @@ Decision Policer::hold_on_bridge(Instant now, const Caps& caps, std::uint32_t le
   const CapPair pair{caps[0], caps[1]};
   const GatePair gates = open_both(now, pair);
   Bridge& bridge = bridges_[pair];
-  bridge.demand.add(now, length);
-  const Demand demand = bridge.demand.estimate(now);
-  if (const float now_load = fuller(gates).load;
-      now_load > 0.8F * bridge.load || now > bridge.load_at + kLoadMemory) {
-    bridge.load = now_load;
-    bridge.load_at = now;
-  }
-  const float load = bridge.load;
-  if (load == 0 || (demand.arrivals >= 8 && demand.rate > kBusyBridgeLumps * demand.lump * load))
-    count_demand(now, caps, length);
+  bridge.packets.add(now, 1);
+  if (fuller(gates).full()) bridge.full_at = now;
+  bridge.busy = is_busy(bridge.packets.estimate(now), bridge.busy);
+  if (bridge.busy || now > bridge.full_at + kMemory) count_demand(now, caps, length);
 
   const std::optional<Ticket> ticket = held_.add(now, caps, length, false, bridge.queue.size());
   if (!ticket) {
@@ -67,7 +69,10 @@ Decision Policer::hold_on_bridge(Instant now, const Caps& caps, std::uint32_t le
     return {Verdict::kDrop};
   }
   bridge.queue.push_back(held_.waiter(*ticket));
-  for (Gate* gate : gates) ++gate->bridged_packets;
+  for (Gate* gate : gates) {
+    ++gate->bridged_packets;
+    gate->note_held(length);
+  }
   wake(pair, bridge, now);
   return {Verdict::kHold, *ticket};
 }
@@ -185,14 +190,13 @@ Report Policer::next_joint_ask(Instant now) {
   if (gates[1]->allowance.cap() < gates[0]->allowance.cap()) std::swap(gates[0], gates[1]);
   Report asking = report(now, gates[0]->cap);
   asking.ask.with = gates[1]->cap;
-  for (std::uint32_t i = 0; i < bridge.queue.size() && !asking.ask.is_full(); ++i) {
+  for (std::uint32_t i = asking.ask.first_of(bridge.queue.size()); i < bridge.queue.size(); ++i) {
     const Waiter waiter = bridge.queue[i];
     if (waiter.place <= bridge.asked_through) continue;
     bridge.asked_through = waiter.place;
     const HeldPacket& packet = *held_.find(waiter);
     asking.ask.add(waiter.place, packet.length, packet.arrived + kLongestHold - now);
   }
-  wake(pair, bridge, now);
   return asking;
 }
 
@@ -221,7 +225,7 @@ void Policer::serve_bridges(Instant now) {
 void Policer::close_idle_bridges(Instant now) {
   std::erase_if(bridges_, [&](const auto& entry) {
     const Bridge& bridge = entry.second;
-    return bridge.queue.empty() && !bridge.ask_due && now > bridge.demand.last_arrival() + kIdleLife;
+    return bridge.queue.empty() && !bridge.ask_due && now > bridge.packets.last_arrival() + kIdleLife;
   });
 }
 

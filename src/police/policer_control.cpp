@@ -143,14 +143,13 @@ Report Policer::next_ask(Instant now, bool urgent_only) {
   if (!wants_tokens(now, gate, urgent_only)) return {};
 
   Report asking = report(now, gate.cap);
-  for (std::uint32_t i = 0; i < gate.queue.size() && !asking.ask.is_full(); ++i) {
+  for (std::uint32_t i = asking.ask.first_of(gate.queue.size()); i < gate.queue.size(); ++i) {
     const Waiter waiter = gate.queue[i];
     if (waiter.place <= gate.asked_through) continue;
     gate.asked_through = waiter.place;
     if (const HeldPacket* packet = held_.find(waiter))
       asking.ask.add(waiter.place, packet->length, expiry(now, gate, *packet) - now);
   }
-  queue_ask(now, gate);
   return asking;
 }
 

@@ -9,8 +9,6 @@ namespace {
 // How many packets that wait for their other gate one pass looks past.
 constexpr std::uint32_t kMaxSkipped = 256;
 
-// A server learns the other cap's load late and roughly, so it counts well over what that will pass.
-constexpr float kPassMargin = 1.4F;
 constexpr float kCouplingMemory = 1.0F / 16;
 
 // A queue that holds this much more than the whole cap could have sent meanwhile is a burst.
@@ -25,7 +23,6 @@ constexpr Duration kTimerGrain = 500us;
 
 constexpr double kTorrentPacketsPerSecond = 40'000;
 constexpr Duration kTorrentPatience = 8ms;
-constexpr float kLengthMemory = 1.0F / 128;
 
 // A torrent's gate stays shut this much longer than it must, so that it opens with a credit worth giving.
 constexpr Duration kRefusalSpan = 300us;
@@ -64,7 +61,7 @@ Decision Policer::hold(Instant now, const Caps& caps, const Gates& closed, std::
   const std::optional<Ticket> ticket =
       overfull ? std::nullopt : held_.add(now, caps, length, ghost, gate.queue.size());
   if (ticket) {
-    gate.held_length += (static_cast<float>(length) - gate.held_length) * kLengthMemory;
+    gate.note_held(length);
     join_queue(now, gate, *ticket);
   } else {
     count_drop(now, gate, length, !overfull);
@@ -87,7 +84,7 @@ void Policer::count_demand(Instant now, const Caps& caps, std::uint32_t length) 
     const Gate* other = caps.size() == 1 ? nullptr : &gates_.open(now, caps[1 - i]);
     const bool coupled = other != nullptr && other->full();
     gate.coupling += ((coupled ? 1.0F : 0.0F) - gate.coupling) * kCouplingMemory;
-    if (!gate.demand.add_part(now, length, part_passed(coupled ? other->load : 0, kPassMargin))) continue;
+    gate.demand.add(now, length, part_passed(coupled ? other->load : 0));
     review(now, gate, other == nullptr || !coupled || gate.queued_packets > 0);
   }
 }

@@ -2,6 +2,7 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include <algorithm>
 #include <cstdint>
 
 #include "base/group.h"
@@ -53,7 +54,11 @@ struct Ask {
   CapId with = 0;
   absl::InlinedVector<HoldSerial, 1> places;  // Of each of its packets.
 
-  [[nodiscard]] bool is_full() const { return lengths.size() >= 128; }
+  // An ask fits a datagram. If more packets wait, it is for the newest: one that always went on from the
+  // oldest would fall behind, until it named only packets about to be dropped.
+  [[nodiscard]] std::uint32_t first_of(std::uint32_t waiting) const {
+    return waiting - std::min(waiting, with == 0 ? 320U : 160U);
+  }
 
   // The owner judges an ask by its oldest packet, so one that is about to be dropped is left out.
   void add(HoldSerial place, std::uint32_t length, Duration life_left) {

@@ -14,11 +14,11 @@ constexpr Duration kRebalanceGap = 1ms;
 constexpr Duration kLazyRebalanceGap = 40ms;
 constexpr Duration kDeskRebalanceGap = 4ms;
 
+// A rebalance passes over every holder, and more holders bring more news.
+constexpr Duration kGapForEachHolder = 40us;
+
 // Asks that the token desk serves as it is can wait longer still.
 constexpr Duration kSettledRebalanceGap = 150ms;
-
-// The second desk sees all that the first offers it, so its load says closely what it will pass.
-constexpr float kJointMargin = 1.05F;
 
 // An overloaded owner lets a rebalance wait until this many bytes are lost, but no longer than that.
 constexpr double kTurnBytes = 3000;
@@ -122,21 +122,26 @@ void Account::take_report(Instant now, std::uint16_t server, const Report& repor
   const bool overflow = !holder.thin && !joint;
   desk().add(now, server, report.ask, overflow);
   if (joint) joint_at_ = now;
-  if (!overflow) {
-    const TokenDesk* const other = joint ? desks_.find_desk(report.ask.with) : nullptr;
-    const float part = part_passed(other == nullptr ? 0 : other->load(), kJointMargin);
-    for (const std::uint32_t length : report.ask.lengths) desk_->demand().add_part(now, length, part);
-  }
+  if (!overflow) count_asked(now, report.ask, report.ask.with);
   note_asked(now, cap);
 }
 
-bool Account::take_handed(Instant now, const AskedPacket& packet, Rate cap) {
+void Account::expect_handed(Instant now, const Ask& ask, CapId first, Rate cap) {
+  count_asked(now, ask, first);
   joint_at_ = now;
-  const bool taken = desk().take_handed(now, packet);
-  desk_->demand().add(now, packet.length);
   rebalance_within(now, kSettledRebalanceGap);
   note_asked(now, cap);
-  return taken;
+}
+
+void Account::count_asked(Instant now, const Ask& ask, CapId other_cap) {
+  const TokenDesk* const other = other_cap == 0 ? nullptr : desks_.find_desk(other_cap);
+  const float part = part_passed(other == nullptr ? 0 : other->load());
+  for (const std::uint32_t length : ask.lengths) desk().demand().add(now, length, part);
+}
+
+bool Account::take_handed(Instant now, const AskedPacket& packet) {
+  serve_at_ = now;
+  return desk().take_handed(now, packet);
 }
 
 void Account::note_asked(Instant now, Rate cap) {
@@ -156,6 +161,7 @@ void Account::note_change(Instant now, double bytes_per_second) {
 }
 
 void Account::rebalance_within(Instant now, Duration gap) {
+  gap = std::max(gap, std::ssize(holders_) * kGapForEachHolder);
   rebalance_at_ = std::min(rebalance_at_, std::max(now, rebalanced_at_ + gap));
 }
 

@@ -64,8 +64,11 @@ class Account {
   void confirm_cut(Instant now, std::uint16_t server, Instant free_from, Rate cap);
   void take_report(Instant now, std::uint16_t server, const Report& report, Rate cap);
 
+  // The ask is at the desk of `first`, and its packets will come here next.
+  void expect_handed(Instant now, const Ask& ask, CapId first, Rate cap);
+
   // A packet that has had its turn at the desk of its other cap.
-  [[nodiscard]] bool take_handed(Instant now, const AskedPacket& packet, Rate cap);
+  [[nodiscard]] bool take_handed(Instant now, const AskedPacket& packet);
   [[nodiscard]] TokenDesk* find_desk() const { return desk_.get(); }
 
   // Someone may have been headless, and so have used what the token desk has saved up.
@@ -103,6 +106,7 @@ class Account {
   void reclaim(Instant now, Holder& holder);
   [[nodiscard]] bool matters(const Holder& holder) const;
   static void record(Instant now, Holder& holder, const Demand& demand);
+  void count_asked(Instant now, const Ask& ask, CapId other_cap);
   void note_asked(Instant now, Rate cap);
   void note_change(Instant now, double bytes_per_second);
   void rebalance_within(Instant now, Duration gap);

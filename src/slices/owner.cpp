@@ -54,9 +54,10 @@ bool Owner::follow_roster(Instant now, const Region& region) {
   if (!open_ || defaults > kMostDefaultPart) return false;
   std::vector<std::uint16_t> leavers = peers_.roster();
   for (const RosterEntry& entry : region.servers) std::erase(leavers, entry.id.index);
+  // A fresh account would hand out the last window of a leaver's default slice.
   const auto may_still_send = [&](std::uint16_t server) {
     return peers_[server].state != Peer::State::kGone ||
-           now < peers_[server].lease_ended_by + at_least(kGraceLength);
+           now < peers_[server].lease_ended_by + at_least(kGraceLength) + kWindow;
   };
   const auto is_unsafe_newcomer = [&](const RosterEntry& entry) {
     return !peers_.knows(entry.id.index) && entry.state != ServerState::kJoining;
@@ -177,7 +178,7 @@ TokenDesk* Owner::find_desk(CapId cap) {
 }
 
 bool Owner::hand_over(Instant now, CapId cap, const AskedPacket& packet) {
-  const bool taken = account(cap).take_handed(now, packet, limits(cap).cap(direction_of(cap)));
+  const bool taken = account(cap).take_handed(now, packet);
   schedule(cap);
   return taken;
 }

@@ -73,8 +73,13 @@ void Owner::take_batch(Instant now, std::uint16_t server, const wire::SliceBatch
     if (report.has_released_in_us())
       books.confirm_cut(now, server, now + micros(report.released_in_us()),
                         limits(cap).cap(direction_of(cap)));
-    books.take_report(now, server, decode(report), limits(cap).cap(direction_of(cap)));
+    const Report decoded = decode(report);
+    books.take_report(now, server, decoded, limits(cap).cap(direction_of(cap)));
     schedule(cap);
+    if (const CapId other = decoded.ask.with; other != 0 && !decoded.ask.lengths.empty()) {
+      account(other).expect_handed(now, decoded.ask, cap, limits(other).cap(direction_of(other)));
+      schedule(other);
+    }
   }
 }
 

@@ -49,12 +49,14 @@ double divide_with_headroom(std::span<Claim> claims, Pressure pressure, double b
 
 // Shares follow demand, so that a flow sees the same loss on whichever server it lands.
 void divide_in_proportion(std::span<Claim> claims, Pressure pressure, double budget) {
+  constexpr double kLeastTolerance = 0.01;
   const double load = std::max(pressure.demand, 1e-9) / budget;
-  const double tolerance = std::clamp((load - 1) / 3, 0.01, 0.08);
+  const double tolerance = std::clamp((load - 1) / 3, kLeastTolerance, 0.08);
   for (Claim& claim : claims) {
     claim.target = claim.demand / load;
-    claim.low = claim.target * (1 - tolerance - claim.error / 2);
-    claim.high = claim.target * (1 + tolerance + claim.error / 2);
+    const double band = (claim.coupled ? kLeastTolerance : tolerance) + claim.error / 2;
+    claim.low = claim.target * (1 - band);
+    claim.high = claim.target * (1 + band);
   }
 }
 

@@ -26,6 +26,9 @@ constexpr std::uint16_t kFewArrivals = 3;
 constexpr double kNewcomerLumps = 60;
 constexpr double kHighestDeskLoad = 8;
 
+// Bytes a second. However few lumps they come in, they are too many packets to ask for one by one.
+constexpr double kMostAskedRate = 3e6;
+
 // Kept back from the spare room when deciding who is thin.
 constexpr double kThinReserve = 0.04;
 
@@ -131,7 +134,9 @@ Claim Account::Rebalance::claim_of(const Demand& demand, Share held) const {
 }
 
 Claim Account::Rebalance::claim_of(const Holder& holder) const {
-  return claim_of({holder.rate, holder.lump, static_cast<double>(holder.arrivals)}, holder.granted);
+  Claim claim = claim_of({holder.rate, holder.lump, static_cast<double>(holder.arrivals)}, holder.granted);
+  claim.coupled = holder.coupled;
+  return claim;
 }
 
 void Account::Rebalance::choose_thin_level() {
@@ -169,6 +174,7 @@ bool Account::Rebalance::sort_out_thin() {
 
 bool Account::Rebalance::belongs_at_desk(const Holder& holder, double reported) const {
   if (!tokens_allowed_ || !peers_[holder.server].prompt()) return false;
+  if (holder.arrivals >= kFewArrivals && holder.rate > kMostAskedRate * (holder.thin ? 1 : 0.7)) return false;
   const Claim claim = claim_of(holder);
   // One server that carries it all is a central policer already.
   if (holder.arrivals >= kFewArrivals && claim.demand > (holder.thin ? 0.97 : 0.85) * reported) return false;

@@ -30,8 +30,8 @@ Instant TokenDesk::Sitting::run() {
 Instant TokenDesk::Sitting::serve(Ring<AskedPacket>& queue) {
   for (; !queue.empty(); queue.pop_front()) {
     const AskedPacket packet = queue.front();
-    const Duration patience = (packet.stage == Stage::kSecond ? kBookAhead : 0s) + desk_.manner_.patience +
-                              desk_.regret_.extra(now_);
+    const Duration patience =
+        (packet.stage == Stage::kOnly ? 0s : kBookAhead) + desk_.manner_.patience + desk_.regret_.extra(now_);
     give_up_at_ = std::min(packet.useless_at - (packet.stage == Stage::kFirst ? kSecondDeskTime : 0s),
                            packet.asked_at + patience);
     if (!is_wanted(packet)) {
@@ -64,7 +64,8 @@ bool TokenDesk::Sitting::book(const AskedPacket& packet) {
 
 // The packet uses up a turn here, but costs the meter nothing yet.
 bool TokenDesk::Sitting::hand_over(const AskedPacket& packet) {
-  turn_ = desk_.paced_turn(now_);
+  // A lead would reach the second desk as a burst.
+  turn_ = std::max(desk_.paced_turn(now_), desk_.paced_until_ - kRetry);
   if (turn_ > now_ + kRetry) return false;
   AskedPacket second = packet;
   second.asked_at = now_;

@@ -8,6 +8,7 @@ namespace tidegate {
 namespace {
 
 constexpr std::uint32_t kMaxWaiting = 4096;
+constexpr Duration kLongestHandedQueue = 25ms;
 
 // How far ahead of its share the desk may run.
 constexpr Duration kFullDepth = 8ms;
@@ -64,7 +65,9 @@ bool TokenDesk::take_handed(Instant now, const AskedPacket& packet) {
     if (handed_credit_ < 1) return false;
     handed_credit_ -= 1;
   }
-  const bool overfull = manner_.load > 0 && handed_.size() >= 2 && paced_turn(now) > now + kBookAhead / 2;
+  // A later refusal would give the first desk its turn back too late to use it.
+  const bool overfull = manner_.load > 0 && handed_.size() >= 2 &&
+                        (paced_turn(now) == kNever || handed_.size() * time_of(packet) > kLongestHandedQueue);
   if (overfull || handed_.size() >= kMaxWaiting) return false;
   enqueue(now, handed_, packet);
   return true;

@@ -16,7 +16,7 @@ constexpr Duration kUnfairnessProof = 200ms;
 
 // A lower thin level must fit into this part of the spare room, for this long.
 constexpr double kRoomForLowerLevel = 0.6;
-constexpr Duration kLowerLevelProof = 1000ms;
+constexpr Duration kLowerLevelProof = 1s;
 
 }  // namespace
 

@@ -297,6 +297,47 @@ TEST_F(PolicerTest, ShadowModeForwardsAllAndCountsWhatEnforcingWouldDrop) {
   EXPECT_NEAR(static_cast<double>(usage[0].dropped_bytes[0]) / bytes_, 0.6, 0.005);
 }
 
+TEST_F(PolicerTest, JointTokensSendTheirPacketAndDropOlderOnes) {
+  lease_until(now_ + 1h);
+  add_group(1, kTenMegabits);
+  add_group(2, kTenMegabits);
+  for (int i = 0; i < 3; ++i) ASSERT_EQ(offer({1, 2, 1500}), Verdict::kHold);
+  run_until(now_ + 1ms);
+  const Report asking = policer_.next_ask(now_, false);
+  EXPECT_EQ(asking.cap, cap_id(1, Direction::kEgress));
+  EXPECT_EQ(asking.ask.with, cap_id(2, Direction::kIngress));
+  ASSERT_EQ(asking.ask.places.size(), 3);
+
+  const Instant turn = now_ + 5ms;
+  policer_.add_tokens(now_, asking.cap,
+                      {.bytes = 1500,
+                       .wait = 5ms,
+                       .until = turn + 5ms,
+                       .with = asking.ask.with,
+                       .place = asking.ask.places[1]});
+  run_until(now_ + 20ms);
+  ASSERT_EQ(log_.size(), 1);
+  EXPECT_EQ(log_[0].number, 1);
+  EXPECT_EQ(log_[0].at, turn);
+  EXPECT_EQ(held_.size(), 1);
+}
+
+TEST_F(PolicerTest, ANewOwnerVoidsJointTokens) {
+  lease_until(now_ + 1h);
+  add_group(1, kTenMegabits);
+  add_group(2, kTenMegabits);
+  ASSERT_EQ(offer({1, 2, 1500}), Verdict::kHold);
+  run_until(now_ + 1ms);
+  const Report asking = policer_.next_ask(now_, false);
+  policer_.add_tokens(
+      now_, asking.cap,
+      {.bytes = 1500, .wait = 5ms, .until = now_ + 10ms, .with = asking.ask.with, .place = asking.ask.last});
+  std::ignore = policer_.meet_owner(now_);
+  run_until(now_ + 1s);
+  EXPECT_TRUE(log_.empty());
+  EXPECT_TRUE(held_.empty());
+}
+
 TEST_F(PolicerTest, APacketThatLeavesABridgeIsNotHeldAfresh) {
   lease_until(now_ + 1h);
   add_group(1, kTenMegabits);

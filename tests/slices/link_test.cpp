@@ -45,5 +45,17 @@ TEST(Link, DeliversEverythingOnceAndInOrderOverABadPath) {
   }
 }
 
+TEST(Link, KeepsLessInFlightAsTheRoundTripGrows) {
+  const auto entries_until_congested = [](Duration round_trip) {
+    Link link(round_trip);
+    int entries = 0;
+    for (; !link.congested(); ++entries) link.batch(48).add_reports();
+    return entries;
+  };
+  EXPECT_GT(entries_until_congested(1ms), 400);
+  EXPECT_LT(entries_until_congested(40ms), 40);
+  EXPECT_GT(entries_until_congested(1s), 0);
+}
+
 }  // namespace
 }  // namespace tidegate

@@ -1,0 +1,101 @@
+// How well a cap is shared, on traffic that is hard to share.
+#include <gtest/gtest.h>
+
+#include "scenario/script.h"
+#include "sim/simulation.h"
+
+namespace tidegate::sim {
+namespace {
+
+using scenario::mbps;
+using scenario::Pacing;
+using scenario::server_range;
+
+struct Region {
+  Region(std::uint32_t servers, Duration length)
+      : plan(plan_for({.servers = servers, .allocators = 3, .duration = length, .seed = 1})),
+        script(plan.scenario, "sharing") {}
+
+  void offer(std::uint32_t group, Rate rate, std::uint16_t bytes, std::vector<std::uint16_t> servers) {
+    script.offer(group, {.end = kForever,
+                         .rate = rate,
+                         .bytes = bytes,
+                         .pacing = Pacing::kPoisson,
+                         .servers = std::move(servers)});
+  }
+
+  void send_last_row_from(std::uint32_t group) {
+    plan.scenario.rows.back().source = script.member(group, 0).base;
+  }
+
+  [[nodiscard]] audit::Report play() const {
+    Outcome outcome = simulate(plan, {});
+    for (const Violation& violation : outcome.violations) {
+      ADD_FAILURE() << violation.check << " at " << to_seconds(violation.at) << " s: " << violation.detail;
+    }
+    return std::move(outcome.report);
+  }
+
+  Plan plan;
+  scenario::Script script;
+};
+
+struct Between {
+  std::uint64_t offered_mbps;
+  std::uint16_t bytes;
+  std::uint32_t servers;
+};
+
+class SharingBetweenTwoGroups : public testing::TestWithParam<Between> {};
+
+TEST_P(SharingBetweenTwoGroups, BothFullCapsKeepTheFloor) {
+  Region region(24, 8s);
+  const std::uint32_t sender = region.script.add_group("sender", mbps(10));
+  region.offer(region.script.add_group("receiver", mbps(10)), mbps(GetParam().offered_mbps), GetParam().bytes,
+               server_range(0, GetParam().servers));
+  region.send_last_row_from(sender);
+  const audit::Report report = region.play();
+  ASSERT_TRUE(report.floor);
+  EXPECT_GT(report.floor->value, 0.93);
+}
+
+INSTANTIATE_TEST_SUITE_P(Sharing, SharingBetweenTwoGroups,
+                         testing::Values(Between{13, 1500, 8}, Between{20, 1500, 24}, Between{30, 4000, 3},
+                                         Between{30, 9000, 13}, Between{30, 576, 2}));
+
+TEST(Sharing, PacketsFromAnotherGroupDoNotCrowdOutACapsOwn) {
+  Region region(12, 8s);
+  const std::uint32_t sender = region.script.add_group("sender", mbps(10));
+  const std::uint32_t receiver = region.script.add_group("receiver", mbps(10));
+  region.offer(receiver, mbps(15), 1500, server_range(0, 12));
+  region.offer(receiver, mbps(15), 1500, server_range(0, 12));
+  region.send_last_row_from(sender);
+  const audit::Report report = region.play();
+  const auto from_sender = std::ranges::find(report.watched, "sender", &audit::Watched::group);
+  ASSERT_NE(from_sender, report.watched.end());
+  EXPECT_NEAR(from_sender->mean_rate, 0.5, 0.1);
+}
+
+TEST(Sharing, ThinTrafficDoesNotNoticeAChangeOfRoster) {
+  Region region(16, 12s);
+  region.offer(region.script.add_group("acme", mbps(10)), mbps(30), 1500, server_range(1, 15));
+  region.plan.mishaps.push_back({Mishap::Kind::kDrainServers, 2s, 200ms, *scenario::parse_node_list("s0")});
+  const audit::Report report = region.play();
+  ASSERT_TRUE(report.floor);
+  EXPECT_GT(report.floor->value, 0.98);
+}
+
+// Recalled default slices leave debts, and a loose group gets an overdraft for those.
+TEST(Sharing, ALooseGroupThatWakesIsNoSlowerThanAStrictOne) {
+  const auto first_second = [](Mode mode) {
+    Region region(96, 2s);
+    const std::uint32_t group = region.script.add_group("acme", mbps(100), mode);
+    region.offer(group, mbps(35), 1250, {15, 90, 94});
+    region.offer(group, mbps(91), scenario::kImix, {63, 87});
+    return region.play().shortfall.by_second.front().shortfall();
+  };
+  EXPECT_LT(first_second(Mode::kLoose), first_second(Mode::kStrict) + 0.01);
+}
+
+}  // namespace
+}  // namespace tidegate::sim
