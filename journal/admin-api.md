@@ -51,10 +51,10 @@ ever further apart: the address table moved 54 keys for each insertion, so each 
 A fourth run with raised priority is left out of its row: every process stalled for about a second at a time, from
 before the import began. The paced variant shipped. It doubles an import's time, which matters less than the promise.
 
-With 96 servers on the one busy machine, an import still loses leases (44-152 in three runs; none in the first run, at
-load 13 and before the pacing). Servers then wait for a core up to 70% of the time, most of all while many /16s turn
-into dense arrays together. A window of unconfirmed steps that halves when the servers are slow did not help: with the
-servers confined to three cores it lost 457 leases against 251, and was dropped.
+With 96 servers on the one busy machine, an import still lost leases (44-152 in three runs). Servers waited for a core up to
+70% of the time. A window of unconfirmed steps that halves when the servers are slow did not help: with the servers confined to
+three cores it lost 457 leases against 251, and was dropped. Since 4c2f5a9 a server builds the table from a backlog and rests
+when its turns come late; three imports and three restores into 96 servers then lost no lease.
 
 ## An import's memory
 
