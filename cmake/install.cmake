@@ -10,6 +10,9 @@ add_custom_command(OUTPUT ${made}/tidegate.1.gz ${made}/tidegate.bash DEPENDS ti
   COMMAND tidegate completion > ${made}/tidegate.bash)
 add_custom_target(installable ALL DEPENDS tidegate_library ${made}/tidegate.1.gz ${made}/tidegate.bash)
 
+# Left to `sudo cmake --install`, it would be root's, and stop the next package or test.
+file(TOUCH ${CMAKE_BINARY_DIR}/install_manifest.txt)
+
 install(TARGETS tidegate)
 install(PROGRAMS packaging/tidegate-demo TYPE BIN)
 install(DIRECTORY examples/ DESTINATION ${CMAKE_INSTALL_DATADIR}/tidegate)
