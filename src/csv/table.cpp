@@ -15,7 +15,8 @@ namespace tidegate::csv {
 namespace {
 
 constexpr std::size_t kMaxLinesAboveHeader = 100;
-constexpr std::size_t kMaxCells = 16'384;  // A spreadsheet's width.
+constexpr std::size_t kMaxCells = 16'384;          // A spreadsheet's width.
+constexpr std::ptrdiff_t kMaxRowBytes = 16 << 20;  // A row is copied several times over.
 constexpr std::string_view kNeedsApostrophe = "=+-@\t\r'";
 
 // libcsv, fed a line at a time so that its rows can be given line numbers.
@@ -178,12 +179,20 @@ std::vector<Problem> read_text(std::string_view text, std::span<const Column> co
   Splitter splitter(header.separator, CSV_STRICT | CSV_REPALL_NL);
   std::vector<Problem> problems;
   std::size_t row_line = lines.number + 1;
-  while (!lines.rest.empty() && problems.size() < kMaxProblems && splitter.feed_line(lines.take())) {
+  const char* row_start = lines.rest.data();
+  while (!lines.rest.empty() && problems.size() < kMaxProblems) {
+    const std::string_view line = lines.take();
+    if (line.data() + line.size() - row_start > kMaxRowBytes) {
+      problems.push_back({row_line, "the row is over 16 MiB long, or a quote in it is never closed"});
+      return problems;
+    }
+    if (!splitter.feed_line(line)) break;
     auto cells = splitter.take_row();
     if (!cells) continue;
     const absl::Status status = arranger.read(row_line, *std::move(cells), read_row);
     if (!status.ok()) problems.push_back({row_line, std::string(status.message())});
     row_line = lines.number + 1;
+    row_start = lines.rest.data();
   }
   if (row_line <= lines.number) problems.push_back({row_line, "a quote is out of place, or never closed"});
   return problems;

@@ -89,6 +89,14 @@ TEST(GroupsFile, NamesEveryBadLineAndItsColumn) {
                           StartsWith("line 11: members: '10.3.0.256'")));
 }
 
+TEST(GroupsFile, StopsAtAnEndlessRow) {
+  const std::string padding(9 << 20, ' ');
+  const std::string rows =
+      kHeader + "a,strict,10Mbps,10Mbps," + padding + "\nb,strict,10Mbps,10Mbps," + padding;
+  EXPECT_THAT(problems_in(rows), ElementsAre());
+  EXPECT_THAT(problems_in(rows + padding), ElementsAre(StartsWith("line 3: the row is over 16 MiB")));
+}
+
 TEST(GroupsFile, NeverLosesRowsToAnOpenQuote) {
   EXPECT_THAT(problems_in("name,mode,ingress_cap,egress_cap,members,notes\n"
                           "a,strict,10Mbps,10Mbps,,\"oops\n"
