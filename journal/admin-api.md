@@ -54,7 +54,8 @@ before the import began. The paced variant shipped. It doubles an import's time,
 With 96 servers on the one busy machine, an import still lost leases (44-152 in three runs). Servers waited for a core up to
 70% of the time. A window of unconfirmed steps that halves when the servers are slow did not help: with the servers confined to
 three cores it lost 457 leases against 251, and was dropped. Since 4c2f5a9 a server builds the table from a backlog and rests
-when its turns come late; three imports and three restores into 96 servers then lost no lease.
+when its turns come late; three imports and three restores into 96 servers then lost no lease. At 1,000 servers on 20 hosts, the switch of a
+300,000-group import still cost two elections and nearly every lease, once (d2c518a).
 
 ## An import's memory
 

@@ -45,7 +45,8 @@ The protocol's unit tests passed at once. These faults were all in how it met th
   rebalances, and the drops often fell in the neighbouring second. A sighting now stands for a lease's length either
   side: 20 runs of 20.
 - **A paused server's socket drops belonged to no group.** It reads its backlog after the second in which the drops are
-  counted. They are now shared out by the traffic of the whole run of overflowing seconds and the one after.
+  counted. They are now shared out by the traffic of the whole run of overflowing seconds and the two after. One was too few: a
+  server that woke in the last 20 ms of a second still held its backlog when the next was sampled.
 - **A restarted replica reported a third of the usage.** It had heard from no server yet, so it waited for none.
 - **"A change not applied" did not fire for a server that could not hear.** The first rule counted only servers that the
   replica heard well, and one that falls behind soon stops being such a server. It now counts every active server.

@@ -10,6 +10,7 @@
 #include "admin/limits.h"
 #include "admin/routes.h"
 #include "base/status.h"
+#include "client/api_client.h"
 #include "consensus/backup.h"
 #include "csv/groups_file.h"
 #include "node/allocator_node.h"
@@ -165,7 +166,7 @@ absl::Status back_up(const NodeLink& link, const Request& /*request*/, const Rep
 void add_bulk_routes(http::Router& router, const NodeLink& link) {
   using enum http::Access;
   const auto add_slow = [&router](http::Route route) {
-    route.timeout = kBulkTimeout;
+    route.timeout = kBulkAttempt;
     route.slow = true;
     router.add(std::move(route));
   };

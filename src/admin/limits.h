@@ -1,6 +1,5 @@
 #pragma once
 
-#include <chrono>
 #include <cstddef>
 
 // The API's own limits. Those of the configuration are in config/group.h, and those of HTTP in http/server.h.
@@ -11,6 +10,5 @@ inline constexpr std::size_t kMaxBulkBodyBytes = std::size_t{768} << 20;
 inline constexpr std::size_t kMaxIdempotencyKeyBytes = 256;
 inline constexpr std::size_t kUsualPage = 1'000;
 inline constexpr std::size_t kMaxPage = 10'000;
-inline constexpr std::chrono::minutes kBulkTimeout{10};
 
 }  // namespace tidegate::admin

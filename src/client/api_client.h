@@ -15,8 +15,8 @@
 
 namespace tidegate {
 
-// How long one replica gets for an import, an export, a backup or a restore.
-inline constexpr std::chrono::minutes kBulkAttempt{10};
+// How long one replica gets for an import, an export, a backup or a restore. Crowded servers slow an import.
+inline constexpr std::chrono::minutes kBulkAttempt{60};
 
 struct ClientOptions {
   std::vector<std::string> endpoints;  // One URL for each replica.
