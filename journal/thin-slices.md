@@ -43,14 +43,45 @@ The desk is shipped. It costs 1 MB/s of control traffic, and thin traffic stops 
   That gave a floor of 86.8% on the peak workload. It is now kept near that sum (e973906).
 - **Refusing one packet of an ask and granting the next is harmless.** Tokens pay for a server's oldest packets, so with mixed sizes they paid for the wrong ones, and the floor fell to 88%.
 
-## Packets between two full caps
+## More of the desk
 
-Two thin caps in series lose at each stage. Schedules of 400 that missed the floor, most of them on such packets; the generator of schedules changed along the way, so compare neighbours only:
+Asks are rationed, so sending more servers to the desk makes asks longer rather than more frequent. Simulator, peak workload, means of six seeds of 12 s. Each row includes those above it.
 
-| step | before | after |
-| --- | --- | --- |
-| Count a packet as demand at the second cap only when the first has passed it | the second cap saw clumps, took them for trains, and 1,500-byte flows got 66% | dropped |
-| Discount it by the other gate's own pass rate | the two caps gave their shares to different servers, and stayed there | replaced by the other cap's load, which is the same on every server |
-| Set the first cap's tokens aside, and serve such packets first at the second desk | 0% on one seed: every answer came just after the first tokens had expired | mended by giving the ask the first tokens' deadline |
+| step | shortfall | worst busy group | asks a second | commit |
+| --- | --- | --- | --- | --- |
+| Slices from 45 arrivals a second, more on caps with few | 0.138% | 2.3% | 17,200 | 8bc4d22 |
+| From 120 | 0.112% | 2.1% | 19,000 | |
+| An overdraft no longer waits for an old debt | 0.089% | 1.6% | 19,200 | |
+| Up to 20 ms more patience | 0.070% | 1.5% | 19,200 | |
+| From 140; book 45 ms ahead, not 60; a thin level falls after 1 s | 0.061% | 1.7% | 19,300 | 8f19e9a |
+| Ask for the newest packets; a slice from 3 MB/s | 0.057% | 1.4% | 19,100 | ccdd063 |
 
-What remains is in `docs/promises.md`. A desk that books both caps at once was not built, and is the next thing to try.
+Twenty more seeds then broke the floor twice with no fault, at 83.9% and 87.5%. The desk's estimate had stayed high after a move, so it idled on a share that others lacked. It now forgets all
+but the last half second when it idles on a full cap. On 36 seeds of 20 s the floor was then at least 94.0%. Dividing a full cap by each claim's noise, rather than in proportion, was built for the same
+misses, and gained nothing (96.5% against 96.7% on average). A longer patience for noisy estimates cost a tenth more shortfall, and by chance exposed a lost timer, with which a desk kept 15% of a cap for good.
+
+The overdraft was a plain bug, found by tracing the largest single loss: a loose group's whole slice stood still for 250 ms. Loose groups had three times the shortfall of strict ones, and we had not asked why.
+
+| tried | result |
+| --- | --- |
+| Slices only from 400 or 1,500 arrivals a second, with the old asks | 0.155% and 0.230%, with floors of 58% and 65%. We put that down to the idea and moved on. It was a bug, which real processes then hit at the shipped setting with 54%: asks went on from the oldest packet, fell behind, and named only packets about to be dropped |
+| From 400, with the new asks | no less shortfall, 22,200 asks a second, and slower recovery |
+| Hand out 100.6% of a full cap | 0.107% against 0.112%. Losses come in lumps of over 1% of a second, so this would only leak |
+| Three times the burst depth | 0.104% against 0.112%, but recovery p99 rose from 860 to 1,400 ms |
+| On paths of 40 ms or more, slices from a quarter of the usual rate | kept: with 90 servers on such paths, the floor rose from 90.5% to 91.9%. A token may be used at any time within a round trip, so the guard loses that much of each second |
+| Patience that follows how long servers gather their asks | worse (0.097% against 0.085%), with 60% more messages |
+
+## Trains that nothing carries
+
+Most of the floor's remaining misses have trains of twenty 9,000-byte packets on a 10 Mbps cap. One train is a seventh of a second's worth, and there are pauses of 400 ms with no packet at all.
+A model of one central shaper, with the same strict cap and no network, shows how often 5 s of such traffic has a second under 90%:
+
+| load | holds 262 ms, 8 ms of burst | 50 ms of burst | 100 ms or more |
+| --- | --- | --- | --- |
+| 1.3 | 58% | 51% | 99% |
+| 2 | 7% | 7% | 100% |
+| 3 | 0.2% | 0.3% | 100% |
+
+So these misses do not come from sharing the cap, and a deeper burst makes them worse. A longer hold would mend them, and is ruled out at 300 ms. We have no proof that no policy could do better.
+
+Packets between two groups have [their own page](two-caps.md).

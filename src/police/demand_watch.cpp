@@ -9,7 +9,7 @@ namespace {
 constexpr Duration kReviewGap = 1ms;
 constexpr Duration kReportGap = 3ms;
 constexpr Duration kLongestFullSilence = 300ms;
-constexpr double kThickLumps = 60;
+constexpr double kSurgeLumps = 60;
 constexpr double kKnownArrivals = 12;
 
 // A silence that chance gives once in 150 arrivals is enough while others want the share.
@@ -62,7 +62,7 @@ bool DemandWatch::has_news(Instant now, Regime regime, double slice_rate, bool s
 bool DemandWatch::has_surged(Instant now) {
   if (now < next_review_) return false;
   const Demand demand = estimator_.estimate(now);
-  return demand.arrivals >= 1.5 && demand.rate > kThickLumps * demand.lump &&
+  return demand.arrivals >= 1.5 && demand.rate > kSurgeLumps * demand.lump &&
          (demand.rate * part_ > 3 * reported_ ||
           (reported_arrivals_ < kKnownArrivals && demand.arrivals >= 2 * reported_arrivals_));
 }

@@ -45,6 +45,7 @@ class DemandWatch {
     if (reported_ < share_rate) estimator_.forget_before(since);
   }
 
+  void forget_before(Instant time) { estimator_.forget_before(time); }
   void rescale(double factor) { estimator_.rescale(factor); }
 
   // The owner no longer keeps a figure.

@@ -25,6 +25,9 @@ constexpr double kSmallestOverdraft = 0.02;
 constexpr double kOverdraftHeadroom = 1.15;
 
 constexpr Duration kHousekeepingGap = 4s;
+
+// Thin servers are forgotten by time alone, and on a crowded cap their share is wanted.
+constexpr Duration kCrowdedReviewGap = 300ms;
 constexpr double kQuietLoad = 0.25;
 
 }  // namespace
@@ -58,6 +61,8 @@ Instant Account::Rebalance::run(Instant overdrafts_from, std::vector<Stranded>& 
   if (account_.regime_ == Regime::kRoomy) {
     if (pressure_.demand + pressure_.margin <= kQuietLoad * (budget_ + defaults_)) account_.retire_idle(now_);
     wake_at(now_ + kHousekeepingGap);
+  } else {
+    wake_at(now_ + kCrowdedReviewGap);
   }
   wake_at(account_.overload_.review_at(now_));
   wake_at(account_.ledger_.next_release(now_));

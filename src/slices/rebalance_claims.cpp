@@ -24,7 +24,21 @@ constexpr double kShakyPart = 0.03;
 // Too few arrivals say little. Such a server is taken to get up to this many lumps a second.
 constexpr std::uint16_t kFewArrivals = 3;
 constexpr double kNewcomerLumps = 60;
+constexpr double kNewcomerGaps = 2;  // Its silence since has been no more gaps than this.
 constexpr double kHighestDeskLoad = 8;
+
+// The desk's demand stays within these parts of what its servers report.
+constexpr double kLeastOfReported = 0.8;
+constexpr double kMostOfReported = 1.1;
+
+// Asks come in waves, which hide a step down from the estimate. A desk that idles on a full cap shows one.
+constexpr Duration kTellingIdleness = 50ms;
+constexpr Duration kIdleDeskMemory = 500ms;
+
+// Tokens cost the cap their whole life. Past this round trip, slices that are so many times thinner waste
+// less.
+constexpr Duration kLongPath = 40ms;
+constexpr double kLongPathFactor = 4;
 
 // Bytes a second. However few lumps they come in, they are too many packets to ask for one by one.
 constexpr double kMostAskedRate = 3e6;
@@ -32,9 +46,10 @@ constexpr double kMostAskedRate = 3e6;
 // Kept back from the spare room when deciding who is thin.
 constexpr double kThinReserve = 0.04;
 
-// A server without a slice does not report silence. It is forgotten after this many of its gaps.
+// A server without a slice does not report silence. It is forgotten after this many of its gaps, and the
+// time that an ask may wait.
 constexpr double kForgottenGaps = 5;
-constexpr double kForgottenSeconds = 0.02;
+constexpr double kForgottenSeconds = 0.05;
 
 }  // namespace
 
@@ -78,8 +93,10 @@ void Account::Rebalance::gather_desk() {
   Demand demand;
   if ((account_.desk_ || muted > 0) && tokens_allowed_) {
     DemandWatch& watch = account_.desk().demand();
+    if (full() && account_.desk_->idled(now_) > kTellingIdleness) watch.forget_before(now_ - kIdleDeskMemory);
     demand = watch.report(now_, account_.regime_);
-    wake_at(watch.silence_due(account_.regime_));
+    // A figure that has just risen can make the silence so far long enough already.
+    wake_at(std::max(now_ + 1ms, watch.silence_due(account_.regime_)));
     demand.rate = std::max(muted, desk_rate(demand.rate));
   }
   claims_.push_back(claim_of(demand, account_.desk_slice_));
@@ -90,21 +107,22 @@ void Account::Rebalance::gather_desk() {
 // full cap its figure is kept near the sum of its servers' own, and a fall is believed only once it is out of
 // work.
 double Account::Rebalance::desk_rate(double measured) {
-  double least = account_.desk_->least_rate();
-  double most = kHighestDeskLoad * cap_bytes_;
-  if (full()) {
-    double sure = 0;
-    double possible = 0;
-    for (const Holder& holder : account_.holders_) {
-      if (!holder.thin || holder.rate == 0) continue;
-      const bool known = holder.arrivals >= kFewArrivals;
-      if (known && now_ < holder.heard_at + kLongestHold) sure += holder.rate;
-      possible += known ? holder.rate * (1 + 1 / std::sqrt(holder.arrivals))
-                        : std::max<double>(holder.rate, kNewcomerLumps * holder.lump);
-    }
-    if (now_ > account_.joint_at_ + kLongestHold) most = std::min(most, 1.1 * possible);
-    if (account_.desk_->busy(now_)) least = std::max(least, 0.8 * sure);
+  double sure = 0;
+  double possible = 0;
+  for (const Holder& holder : account_.holders_) {
+    if (!holder.thin || holder.rate == 0) continue;
+    const bool known = holder.arrivals >= kFewArrivals;
+    const double silence = to_seconds(now_ - holder.heard_at);
+    if (known && silence < to_seconds(kLongestHold)) sure += holder.rate;
+    const double lumps = std::min(kNewcomerLumps, kNewcomerGaps / std::max(silence, 1e-3));
+    possible += known ? holder.rate * (1 + 1 / std::sqrt(holder.arrivals))
+                      : std::max<double>(holder.rate, lumps * holder.lump);
   }
+  const TokenDesk& desk = *account_.desk_;
+  double most = kHighestDeskLoad * cap_bytes_;
+  if (full() && now_ > account_.joint_at_ + kLongestHold) most = std::min(most, kMostOfReported * possible);
+  double least = desk.least_rate();
+  if (full() ? desk.busy(now_) : desk.has_waiting()) least = std::max(least, kLeastOfReported * sure);
   const double rate = std::min(measured, most);
   if (least > rate) wake_at(now_ + 12ms);
   return std::max(rate, least);
@@ -175,7 +193,8 @@ bool Account::Rebalance::sort_out_thin() {
 bool Account::Rebalance::belongs_at_desk(const Holder& holder, double reported) const {
   if (!tokens_allowed_ || !peers_[holder.server].prompt()) return false;
   if (holder.arrivals >= kFewArrivals && holder.rate > kMostAskedRate * (holder.thin ? 1 : 0.7)) return false;
-  const Claim claim = claim_of(holder);
+  Claim claim = claim_of(holder);
+  if (peers_[holder.server].link->slow_round_trip() > kLongPath) claim.lump /= kLongPathFactor;
   // One server that carries it all is a central policer already.
   if (holder.arrivals >= kFewArrivals && claim.demand > (holder.thin ? 0.97 : 0.85) * reported) return false;
   return is_thin(claim, reported, account_.thin_.level(), holder.thin);

@@ -1,15 +1,14 @@
 #include <algorithm>
 #include <cmath>
 
+#include "slices/codec.h"
 #include "slices/rebalance.h"
 
 namespace tidegate {
 namespace {
 
-[[nodiscard]] std::uint16_t whole_ms(Duration span) { return static_cast<std::uint16_t>(span / 1ms); }
-
 [[nodiscard]] std::uint8_t tenths(float load) {
-  return static_cast<std::uint8_t>(std::min(255.0F, load * 10));
+  return static_cast<std::uint8_t>(std::min(255U, encode_load(load)));
 }
 
 }  // namespace
@@ -46,7 +45,7 @@ void Account::Rebalance::publish(Holder& holder, const Outcome& outcome, Duratio
   holder.charged = std::max(holder.charged, outcome.slice);
   holder.overdraft = outcome.overdraft;
   holder.regime = account_.regime_;
-  holder.patience_ms = whole_ms(patience);
+  holder.patience_ms = static_cast<std::uint16_t>(patience / 1ms);
   holder.load_tenths = tenths(load());
 }
 
@@ -55,7 +54,7 @@ bool Account::Rebalance::manner_changed(const Holder& holder, Duration patience)
   const bool new_regime =
       holder.thick() ? holder.regime != account_.regime_ : (holder.regime >= Regime::kFull) != full();
   const bool new_patience =
-      whole_ms(patience) > 2 * holder.patience_ms || holder.patience_ms > 2 * whole_ms(patience);
+      patience / 1ms > 2L * holder.patience_ms || holder.patience_ms > 2 * (patience / 1ms);
   const bool new_load =
       holder.coupled && std::abs(tenths(load()) - holder.load_tenths) > 2 + tenths(load()) / 5;
   return new_regime || new_patience || new_load;

@@ -12,7 +12,7 @@ constexpr Duration kLongestHandedQueue = 25ms;
 
 // How far ahead of its share the desk may run.
 constexpr Duration kFullDepth = 8ms;
-constexpr Duration kRoomyDepth = 50ms;
+constexpr Duration kRoomyDepth = 25ms;
 
 [[nodiscard]] Instant horizon(Instant now, const Peers& peers) {
   return std::min(now + kLongestTokenDebt, peers.vouched_until);

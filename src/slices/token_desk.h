@@ -60,6 +60,11 @@ class TokenDesk {
 
   [[nodiscard]] bool busy(Instant now) const { return has_waiting() || now < paced_until_ + 15ms; }
 
+  // For how much of the last window its share went unused.
+  [[nodiscard]] Duration idled(Instant now) {
+    return share() == 0 ? 0s : Duration{meter_.unspent(now) / share()};
+  }
+
   // The bytes a second that send the waiting packets of servers without slices before they are dropped.
   [[nodiscard]] double least_rate() const;
 
