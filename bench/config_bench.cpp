@@ -110,7 +110,7 @@ void load_server(const ConfigMachine& machine) {
   wire::TableChunk chunk;
   for (std::size_t index = 0; snapshot.fill(index, chunk); ++index, chunk.Clear()) {
     tables.load(chunk.delta());
-    while (tables.backlog()) phase.step([&] { tables.work(); });
+    while (tables.backlog()) phase.step([&] { tables.work(4096); });
   }
 }
 

@@ -43,7 +43,10 @@ These runs put 48 servers and three allocators on two cores, beside other work (
 | --- | --- | --- | --- | --- |
 | Each step at once (ae73a8f) | 24, 22 s | 234, 239 | 859, 708 | 779, 625 |
 | A backlog; 4,096 members a turn; rests of 8 times the lateness, up to 200 ms | 36, 34 s | 510, 475 | 266, 128 | 149, 43 |
-| **2,048 members; 16 times, up to 500 ms** | 44, 50 s | 0, 6 | 0, 0.1 | 0, 0 |
+| 2,048 members; 16 times, up to 500 ms | 44, 50 s | 0, 6 | 0, 0.1 | 0, 0 |
+| **512 members; 8 times, up to 500 ms** (load of 15 to 20) | 38, 34 s | 0, 0 | 0, 0 | 0, 0 |
+
+On 96 servers under load, the last kept the floor through an import and a restore at 90.4% and 93.2%, where the one before gave 85.7% to 88.5%.
 
 Short turns without rests did not help: a process that stays runnable waits behind all the others, and the scheduler makes it repay each long turn many times over.
 The longest turn left is about 4 ms, when a /16 moves to an array. With three servers and cores to spare, the import takes 7.0 to 7.5 s where it took 6.9.

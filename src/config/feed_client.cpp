@@ -27,7 +27,11 @@ constexpr std::uint32_t kChunksPerTry = 16;
 // stayed runnable on a crowded machine would wait its turn behind all the others, and its heartbeats with it.
 constexpr Duration kShortestRest = 1ms;
 constexpr Duration kLongestRest = 500ms;
-constexpr int kRestPerLateness = 16;
+constexpr int kRestPerLateness = 8;
+constexpr std::size_t kMembersPerTurn = 512;
+
+// Before its first table a server has no lease to keep, and no packet to forward.
+constexpr std::size_t kMembersPerFirstTurn = 4096;
 
 }  // namespace
 
@@ -62,11 +66,10 @@ void FeedClient::work(Instant now) {
   work_at_ = std::min(work_at_, std::max(now, rest_until_));
   if (has_backlog()) {
     if (now < work_at_) return;
-    // Before its first table a server has no lease to keep, and no packet to forward.
     rest_until_ =
         now + (loaded() ? std::clamp(kRestPerLateness * (now - work_at_), kShortestRest, kLongestRest) : 1us);
     ServerTables& tables = download_ && download_->tables.backlog() ? download_->tables : tables_;
-    tables.work();
+    tables.work(loaded() ? kMembersPerTurn : kMembersPerFirstTurn);
   }
   work_at_ = has_backlog() ? rest_until_ : kNever;
   if (!has_backlog() && resume_from_) resume(now, *std::exchange(resume_from_, std::nullopt));
@@ -110,7 +113,7 @@ void FeedClient::on_deltas(Instant now, NodeId from, const wire::DeltaBatch& bat
     if (!delta.ParseFromString(bytes) || delta.version() != version() + 1) break;
     // The switch to an import is fetched again once its table is ready.
     const bool switches = delta.stage_end() == wire::Delta::COMMIT;
-    if (switches) tables_.work();
+    if (switches) tables_.work(kMembersPerTurn);
     postponed = switches && tables_.backlog();
     if (postponed) break;
     tables_.apply(std::move(delta), update_);

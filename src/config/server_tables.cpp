@@ -9,11 +9,6 @@
 #include "config/members.h"
 
 namespace tidegate {
-namespace {
-
-constexpr std::size_t kMembersPerTurn = 2048;
-
-}  // namespace
 
 bool ServerTables::Table::edit(const wire::TableEdit& edit, Progress& progress, std::size_t& budget,
                                ConfigUpdate* update) {
@@ -44,7 +39,7 @@ void ServerTables::apply(wire::Delta delta, ConfigUpdate& update) {
   if (delta.has_staged()) defer(delta.version(), &ServerTables::staged_, *delta.mutable_staged());
   if (delta.stage_end() == wire::Delta::NONE) return;
   if (delta.stage_end() == wire::Delta::COMMIT) {
-    while (backlog()) work();
+    work(SIZE_MAX);
     switch_to(std::move(staged_), update);
   }
   backlog_.clear();
@@ -61,8 +56,8 @@ void ServerTables::defer(ConfigVersion version, Table ServerTables::* table, wir
   backlog_.push_back({version, table, std::move(edit)});
 }
 
-void ServerTables::work() {
-  for (std::size_t budget = kMembersPerTurn; !backlog_.empty(); backlog_.pop_front()) {
+void ServerTables::work(std::size_t budget) {
+  for (; !backlog_.empty(); backlog_.pop_front()) {
     Deferred& next = backlog_.front();
     if (!next.progress) next.progress = {next.edit.removed()};
     if (!(this->*next.table).edit(next.edit, *next.progress, budget, nullptr)) return;

@@ -33,8 +33,8 @@ class ServerTables {
     return backlog_.empty() ? std::nullopt : std::optional(backlog_.front().version);
   }
 
-  // Takes about a millisecond off it.
-  void work();
+  // Takes up to this many members and groups off it.
+  void work(std::size_t budget);
 
   [[nodiscard]] const Region& region() const { return region_; }
   [[nodiscard]] const AddressTable& addresses() const { return live_.addresses; }

@@ -260,7 +260,7 @@ TEST_F(Feed, AServerThatStartsDuringAnImportGetsTheStage) {
 TEST_F(Feed, AChangeOvertakesTheStepsOfAnImportButItsSwitchDoesNot) {
   run(60ms);
   const FeedClient& client = servers[0].client;
-  Import import(many_rows(200, 1000, 0x64400000), ImportMode::kMerge, {});
+  Import import(many_rows(50, 1000, 0x64400000), ImportMode::kMerge, {});
   while (!import.next_command().stage().has_commit()) import.on_result(commit(import.next_command()));
   const ConfigVersion change = commit(batch({put("acme", "10.0.0.1")})).version();
   import.on_result(commit(import.next_command()));

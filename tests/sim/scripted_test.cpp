@@ -162,6 +162,55 @@ TEST(Scripted, ADeposedOwnerGainsNoServer) {
   }
 }
 
+TEST(Scripted, ALateAnswerDoesNotLengthenALease) {
+  for (std::uint64_t seed = 0; seed < 5; ++seed) {
+    Story story(5s, seed);
+    story.flood({0});
+    story.flood({1});
+    story.script.fault(2s, "degrade", "s0", "delay_ms=80");
+    story.script.fault(3s, "mute", "s0");
+    story.play();
+  }
+}
+
+// Each server in turn is cut off, and goes on using a share that the others borrow.
+TEST(Scripted, OverdraftsDoNotFollowOneAnother) {
+  Story story(10s);
+  story.plan.scenario.groups[story.group].limits.mode = Mode::kLoose;
+  story.flood({0, 1, 2, 3});
+  for (int turn = 0; turn < 12; ++turn) {
+    story.script.fault(1s + turn * 700ms, "heal");
+    story.script.fault(1s + turn * 700ms, "partition", fmt::format("s{}", turn % 4));
+  }
+  EXPECT_GT(story.play().watched.at(0).worst_window, 1.01);
+}
+
+TEST(Scripted, AServerThatCannotConfirmItsStopKeepsItsPlace) {
+  Story story(8s);
+  story.plan.max_servers = 4;
+  story.script.set_cap(story.group, mbps(10));  // The alone rate is then the largest share that it can be.
+  story.flood({0});
+  story.flood({1});
+  story.script.fault(1s, "partition", "s0");
+  story.mishap(2s, Mishap::Kind::kDrainServers, "s0", 1h);
+  story.play();
+}
+
+TEST(Scripted, AChangeSurvivesAnOldDiskWhileItsOtherHolderIsDown) {
+  Story story(10s);
+  scenario::Script& script = story.script;
+  story.seat_a0();
+  story.flood({0});
+  script.fault(2s, "save_disk", "a1");
+  script.fault(2s, "kill", "a2");
+  script.change(3s, {.group = story.group, .caps = {mbps(20), mbps(20)}});
+  script.fault(3100ms, "kill", "a0");
+  script.fault(3100ms, "rewind", "a1");
+  script.fault(3100ms, "start", "a2");
+  script.fault(4s, "start", "a0");
+  story.expect_floor_owed_and_kept_to_the_end();
+}
+
 // s0 never hears that a3 has replaced a2, and renews with a0 and a2, while a1 and a3 find it silent.
 TEST(Scripted, AReplacedReplicaProvesNoServerSilentThatStillRenews) {
   Story story(10s);
