@@ -12,7 +12,7 @@ using scenario::Pacing;
 using scenario::server_range;
 
 struct Region {
-  Region(std::uint32_t servers, Duration length)
+  Region(std::uint16_t servers, Duration length)
       : plan(plan_for({.servers = servers, .allocators = 3, .duration = length, .seed = 1})),
         script(plan.scenario, "sharing") {}
 
