@@ -59,7 +59,8 @@ These failures lay in the simulator or the auditor.
   so 11 of 1,200 seeds failed on a short spell. The grace is now left out.
 - Two moves of one address could overtake each other, and the auditor took them in the order sent. They now go in order.
 - The auditor owed the floor to packets whose other cap was the limit.
-- A paused replica that was told to stop woke and renewed a lease, while the auditor took it for paused.
+- A paused replica that was told to stop woke and renewed a lease, while the auditor took it for paused. Seed 3004831 showed the same once more: the replica woke and
+  stopped in one instant, which the auditor skipped. Its waking is now recorded as 1 ns long.
 
 ## 100,000 new seeds
 
