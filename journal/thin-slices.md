@@ -60,6 +60,15 @@ Twenty more seeds then broke the floor twice with no fault, at 83.9% and 87.5%. 
 but the last half second when it idles on a full cap. On 36 seeds of 20 s the floor was then at least 94.0%. Dividing a full cap by each claim's noise, rather than in proportion, was built for the same
 misses, and gained nothing (96.5% against 96.7% on average). A longer patience for noisy estimates cost a tenth more shortfall, and by chance exposed a lost timer, with which a desk kept 15% of a cap for good.
 
+More of the desk cost recovery time, which only real machines showed. After 200 Mbps moved from 4 dead servers to 90, half of those stayed at the desk, and its first burst came back as a hole every second. Recovery
+rose from 350 to 2,357 ms. In the simulator, with 1.4-3.4 ms round trips:
+
+| step | the four dead | the four alive | shortfall at peak |
+| --- | --- | --- | --- |
+| ad4ceb5 | 2,281 and 1,255 ms | 88 and 17 ms | 0.056% |
+| Pace the desk slower by its tokens' life | 594 and 542 ms | 34 and 18 ms | |
+| Also, slices from 45 arrivals a second on dense caps | 331 and 327 ms | 14 and 12 ms | 0.059-0.060% |
+
 The overdraft was a plain bug, found by tracing the largest single loss: a loose group's whole slice stood still for 250 ms. Loose groups had three times the shortfall of strict ones, and we had not asked why.
 
 | tried | result |

@@ -23,12 +23,16 @@ constexpr double kPromotionMargin = 0.3;
 // Lumps a second, above which a slice of a full cap is used well.
 constexpr double kThickLumps = 140;
 
-// A cap that carries fewer lumps a second than this needs more of them in a slice. What one slice idles by
-// chance is then a large part of the cap, and asking for all of them costs little.
+// A cap that carries fewer lumps a second than the first needs more of them in a slice. What one slice idles
+// by chance is then a large part of the cap, and asking for all of them costs little. Above the second, the
+// reverse holds, down to a least weight.
 constexpr double kSmoothCapLumps = 1200;
+constexpr double kDenseCapLumps = 6000;
+constexpr double kLeastWeight = 0.32;
 
 [[nodiscard]] double weighed_lump(const Claim& claim) {
-  return claim.lump * std::max(1.0, kSmoothCapLumps * claim.lump);
+  return claim.lump *
+         std::max(kSmoothCapLumps * claim.lump, std::clamp(kDenseCapLumps * claim.lump, kLeastWeight, 1.0));
 }
 
 [[nodiscard]] double margin(const Claim& claim) {

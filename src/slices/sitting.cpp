@@ -53,7 +53,7 @@ Instant TokenDesk::Sitting::serve(Ring<AskedPacket>& queue) {
 }
 
 bool TokenDesk::Sitting::book(const AskedPacket& packet) {
-  const Duration life = token_life(packet);
+  const Duration life = desk_.token_life(packet);
   turn_ = desk_.first_payable(now_, desk_.paced_turn(now_), packet, life);
   if (!is_bookable(turn_)) return false;
   desk_.meter_.spend(turn_ + life, desk_.cost_of(packet));
@@ -77,7 +77,7 @@ bool TokenDesk::Sitting::hand_over(const AskedPacket& packet) {
 }
 
 bool TokenDesk::Sitting::book_both(const AskedPacket& packet) {
-  const Duration life = token_life(packet);
+  const Duration life = desk_.token_life(packet);
   const Instant own_turn = turn_ = desk_.first_payable(now_, desk_.paced_turn(now_), packet, life);
   if (!is_bookable(turn_)) return false;
   TokenDesk* const first = desks_.find_desk(packet.other);
@@ -104,12 +104,6 @@ bool TokenDesk::Sitting::is_wanted(const AskedPacket& packet) const {
   const Peer& peer = peers_[packet.server];
   return !refusing_ && peer.answering() && peer.prompt() && peer.session == packet.session &&
          now_ <= give_up_at_;
-}
-
-// Tokens count against the cap until they expire, so they live no longer than it takes to reach a busy
-// server.
-Duration TokenDesk::Sitting::token_life(const AskedPacket& packet) const {
-  return peers_[packet.server].link->slow_round_trip() + 6ms;
 }
 
 Tokens TokenDesk::Sitting::tokens_for(const AskedPacket& packet, Duration life) const {

@@ -33,7 +33,6 @@ class TokenDesk::Sitting {
   [[nodiscard]] bool is_bookable(Instant turn) const {
     return turn <= std::min(give_up_at_, now_ + kBookAhead);
   }
-  [[nodiscard]] Duration token_life(const AskedPacket& packet) const;
   [[nodiscard]] Tokens tokens_for(const AskedPacket& packet, Duration life) const;
   void answer(const AskedPacket& packet, Tokens tokens);
   void refuse(const AskedPacket& packet);

@@ -11,7 +11,7 @@ constexpr std::uint32_t kMaxWaiting = 4096;
 constexpr Duration kLongestHandedQueue = 25ms;
 
 // How far ahead of its share the desk may run.
-constexpr Duration kFullDepth = 8ms;
+constexpr Duration kFullDepth = 6ms;
 constexpr Duration kRoomyDepth = 25ms;
 
 [[nodiscard]] Instant horizon(Instant now, const Peers& peers) {
@@ -93,7 +93,19 @@ Area TokenDesk::cost_of(const AskedPacket& packet) const {
   return packet.length * area_per_byte(manner_.cap);
 }
 
-Duration TokenDesk::time_of(const AskedPacket& packet) const { return Duration{cost_of(packet) / share()}; }
+// Tokens count against the cap until they expire, so they live no longer than it takes to reach a busy
+// server.
+Duration TokenDesk::token_life(const AskedPacket& packet) const {
+  const Peer& peer = peers_[packet.server];
+  return (peer.link ? peer.link->slow_round_trip() : 0s) + 6ms;
+}
+
+// The guard loses a token's life of each second. Pacing takes most of that evenly, or it would be one hole.
+Duration TokenDesk::time_of(const AskedPacket& packet) const {
+  constexpr double kPacedPart = 0.7;
+  const double stretch = 1 + kPacedPart * to_seconds(token_life(packet));
+  return from_seconds(to_seconds(Duration{cost_of(packet) / share()}) * stretch);
+}
 
 // When the next packet is due; kNever if the desk has no share.
 Instant TokenDesk::paced_turn(Instant now) const {

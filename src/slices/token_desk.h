@@ -91,6 +91,7 @@ class TokenDesk {
 
   void enqueue(Instant now, Ring<AskedPacket>& queue, const AskedPacket& packet);
   [[nodiscard]] Area cost_of(const AskedPacket& packet) const;
+  [[nodiscard]] Duration token_life(const AskedPacket& packet) const;
   [[nodiscard]] Duration time_of(const AskedPacket& packet) const;
   [[nodiscard]] Instant paced_turn(Instant now) const;
   [[nodiscard]] Instant first_payable(Instant now, Instant from, const AskedPacket& packet, Duration life);
