@@ -32,8 +32,16 @@ The packet takes a turn at the first desk, which charges only its pace, and is h
 | Refuse at once when 12 / **25** / 45 ms of them wait; or never | floor 74.7 / 93.4 / 88.9%; 77.5%. A late refusal gives the first desk its turn back too late |
 | Count demand at the second desk as packets are handed over; or when they are asked for, as servers do | floor 87.3%; 93.4% |
 
-Those floors are the worst of four scenarios with 14 pairs of groups each, of random caps, loads and spreads. On them shortfall fell from 3.5% at ae73a8f to 2.1%, and the
-worst floor rose from 90.8% to 93.4%. In the cases traced, what remains is a different split between two flows of a full cap than the ideal policer's, which favours small packets.
+Those floors are the worst of four scenarios with 14 pairs of groups each, of random caps, loads and spreads. Twelve new ones then broke the floor in five, down to 54%:
+
+| cause | remedy |
+| --- | --- |
+| Moving the last thin server off a desk wiped its estimate, joint traffic included | keep it |
+| Joint packets had more patience than the desk's own, and starved them from the head of the queue | equal patience |
+| The second desk's limit counted packets, so it took only small ones | count bytes |
+| Tokens that were overtaken passed to the next packet, and with mixed sizes each one after that missed too | tokens pay only for the packet that they name |
+
+All sixteen now keep 93.7% or more. Their shortfall is 2.5%. In the cases traced, that is a different split between two flows of a full cap than the ideal policer's, which favours small packets.
 
 ## Where slices take over
 

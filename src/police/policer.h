@@ -139,6 +139,7 @@ class Policer {
   [[nodiscard]] Decision hold_on_bridge(Instant now, const Caps& caps, std::uint32_t length);
   void serve(Instant now, CapPair pair, Bridge& bridge);
   [[nodiscard]] Instant serve_first(Instant now, Bridge& bridge, GatePair gates);
+  [[nodiscard]] Instant first_turn(Instant now, const Bridge& bridge) const;
   void leave_bridge(Instant now, Bridge& bridge, GatePair gates);
   void take_off_bridge(Instant now, const HeldPacket& packet);
   static Waiter take_first(Bridge& bridge, GatePair gates);

@@ -95,8 +95,12 @@ Instant Policer::serve_first(Instant now, Bridge& bridge, GatePair gates) {
   const HeldPacket& packet = *held_.find(bridge.queue.front());
   const Instant expiry = packet.arrived + kLongestHold;
   const bool paid = has_joint_tokens(now, packet);
+  const bool passed_over = !paid && packet.serial < bridge.cleared_through;
+  // Its own tokens may only have been overtaken on their way, so it stays until it is in the way.
+  if (const Instant turn = passed_over ? first_turn(now, bridge) : now; turn > now && now <= expiry)
+    return std::min(turn, expiry + 1us);
   Verdict verdict = Verdict::kForward;
-  if (now > expiry || (!paid && packet.serial < bridge.cleared_through)) {
+  if (now > expiry || passed_over) {
     count_drop(now, fuller(gates), packet.length, false);
     verdict = Verdict::kDrop;
   } else if (paid) {
@@ -120,6 +124,15 @@ Instant Policer::serve_first(Instant now, Bridge& bridge, GatePair gates) {
   }
   end_hold(now, 0, take_first(bridge, gates), verdict);
   return kNever;
+}
+
+// Of the oldest packet that has tokens; `now` if none has.
+Instant Policer::first_turn(Instant now, const Bridge& bridge) const {
+  for (std::uint32_t i = 0; i < bridge.queue.size() && bridge.queue[i].place <= bridge.cleared_through; ++i) {
+    const HeldPacket& packet = *held_.find(bridge.queue[i]);
+    if (has_joint_tokens(now, packet)) return packet.tokens.from;
+  }
+  return now;
 }
 
 void Policer::leave_bridge(Instant now, Bridge& bridge, GatePair gates) {
@@ -158,7 +171,6 @@ bool Policer::has_joint_tokens(Instant now, const HeldPacket& packet) const {
   return now < packet.tokens.until && packet.tokens.epoch == token_epoch_;
 }
 
-// Tokens whose packet has gone pass to the next, if they cover it.
 void Policer::add_joint_tokens(Instant now, CapId cap, const Tokens& tokens) {
   const CapPair pair =
       direction_of(cap) == Direction::kEgress ? CapPair{cap, tokens.with} : CapPair{tokens.with, cap};
@@ -168,14 +180,13 @@ void Policer::add_joint_tokens(Instant now, CapId cap, const Tokens& tokens) {
   gates_.open(now, tokens.with).load = tokens.other_load;
   Bridge& bridge = found->second;
   const auto positions = std::views::iota(0U, bridge.queue.size());
-  const auto position =
-      std::ranges::lower_bound(positions, std::max(tokens.place, bridge.cleared_through + 1), {},
-                               [&](std::uint32_t i) { return bridge.queue[i].place; });
-  if (position == positions.end()) return;
+  const auto position = std::ranges::lower_bound(positions, tokens.place, {},
+                                                 [&](std::uint32_t i) { return bridge.queue[i].place; });
+  if (position == positions.end() || bridge.queue[*position].place != tokens.place) return;
   HeldPacket& packet = *held_.find(bridge.queue[*position]);
   if (packet.length > tokens.bytes) return;
   packet.tokens = {now + tokens.wait, tokens.until, now + tokens.debt, token_epoch_};
-  bridge.cleared_through = packet.serial;
+  bridge.cleared_through = std::max(bridge.cleared_through, packet.serial);
   wake(pair, bridge, now);
 }
 

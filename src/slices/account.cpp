@@ -121,20 +121,19 @@ void Account::take_report(Instant now, std::uint16_t server, const Report& repor
   // A slice overflows only until it is raised, and its demand is known already.
   const bool overflow = !holder.thin && !joint;
   desk().add(now, server, report.ask, overflow);
-  if (joint) joint_at_ = now;
   if (!overflow) count_asked(now, report.ask, report.ask.with);
   note_asked(now, cap);
 }
 
 void Account::expect_handed(Instant now, const Ask& ask, CapId first, Rate cap) {
   count_asked(now, ask, first);
-  joint_at_ = now;
   rebalance_within(now, kSettledRebalanceGap);
   note_asked(now, cap);
 }
 
 void Account::count_asked(Instant now, const Ask& ask, CapId other_cap) {
   const TokenDesk* const other = other_cap == 0 ? nullptr : desks_.find_desk(other_cap);
+  if (other_cap != 0) desk().expect_joint_traffic(now);
   const float part = part_passed(other == nullptr ? 0 : other->load());
   for (const std::uint32_t length : ask.lengths) desk().demand().add(now, length, part);
 }

@@ -130,8 +130,7 @@ class Account {
   OverloadTrend overload_;
   FairnessTrend fairness_;
   ThinTrend thin_;
-  double thin_below_ = 0;        // Offered fewer lumps a second, a server is sure to stay at the token desk.
-  Instant joint_at_ = kLongAgo;  // When the desk last got a packet between two caps, which no server reports.
+  double thin_below_ = 0;  // Offered fewer lumps a second, a server is sure to stay at the token desk.
   Instant probed_at_ = kLongAgo;
   Instant overdraft_until_ = kLongAgo;  // The end of the present or last episode.
 

@@ -55,6 +55,9 @@ class Account::Rebalance {
   [[nodiscard]] float load() const;
 
   [[nodiscard]] bool full() const { return account_.regime_ >= Regime::kFull; }
+  [[nodiscard]] bool has_joint_traffic() const {
+    return account_.desk_ && account_.desk_->has_joint_traffic(now_);
+  }
   [[nodiscard]] std::size_t desk_claim() const { return claims_.size() - 1; }
   [[nodiscard]] bool may_change(std::size_t claim) const {
     return claim == desk_claim() || !outcomes_[claim].holder->confirming();

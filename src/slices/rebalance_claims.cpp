@@ -120,7 +120,7 @@ double Account::Rebalance::desk_rate(double measured) {
   }
   const TokenDesk& desk = *account_.desk_;
   double most = kHighestDeskLoad * cap_bytes_;
-  if (full() && now_ > account_.joint_at_ + kLongestHold) most = std::min(most, kMostOfReported * possible);
+  if (full() && !has_joint_traffic()) most = std::min(most, kMostOfReported * possible);
   double least = desk.least_rate();
   if (full() ? desk.busy(now_) : desk.has_waiting()) least = std::max(least, kLeastOfReported * sure);
   const double rate = std::min(measured, most);
@@ -172,7 +172,7 @@ bool Account::Rebalance::sort_out_thin() {
 
   double moved = 0;
   bool changed = false;
-  bool any_thin = false;
+  bool any_thin = has_joint_traffic();
   for (std::size_t i = 0; i < desk_claim(); ++i) {
     Holder& holder = *outcomes_[i].holder;
     const double silence = to_seconds(now_ - holder.heard_at) - kForgottenSeconds;

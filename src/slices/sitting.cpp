@@ -13,7 +13,7 @@ constexpr Duration kRetry = 4ms;
 constexpr Duration kSharedTurn = 1500us;
 
 // Of the time that a packet between two caps can wait, this much is kept for the second desk.
-constexpr Duration kSecondDeskTime = 70ms;
+constexpr Duration kSecondDeskTime = 100ms;
 
 // A desk waits at most this long for the other cap's meter, since its own packets wait too.
 constexpr Duration kLongestPartnerWait = kBookAhead;
@@ -30,8 +30,8 @@ Instant TokenDesk::Sitting::run() {
 Instant TokenDesk::Sitting::serve(Ring<AskedPacket>& queue) {
   for (; !queue.empty(); queue.pop_front()) {
     const AskedPacket packet = queue.front();
-    const Duration patience =
-        (packet.stage == Stage::kOnly ? 0s : kBookAhead) + desk_.manner_.patience + desk_.regret_.extra(now_);
+    const Duration patience = (packet.stage == Stage::kSecond ? kBookAhead : 0s) + desk_.manner_.patience +
+                              desk_.regret_.extra(now_);
     give_up_at_ = std::min(packet.useless_at - (packet.stage == Stage::kFirst ? kSecondDeskTime : 0s),
                            packet.asked_at + patience);
     if (!is_wanted(packet)) {
@@ -48,6 +48,7 @@ Instant TokenDesk::Sitting::serve(Ring<AskedPacket>& queue) {
     }
     desk_.waiting_bytes_ -= packet.length;
     if (packet.overflow) desk_.overflow_bytes_ -= packet.length;
+    if (packet.stage == Stage::kSecond) desk_.handed_bytes_ -= packet.length;
   }
   return kNever;
 }

@@ -66,10 +66,12 @@ bool TokenDesk::take_handed(Instant now, const AskedPacket& packet) {
     handed_credit_ -= 1;
   }
   // A later refusal would give the first desk its turn back too late to use it.
-  const bool overfull = manner_.load > 0 && handed_.size() >= 2 &&
-                        (paced_turn(now) == kNever || handed_.size() * time_of(packet) > kLongestHandedQueue);
+  const double room = bytes_per_second(share(), manner_.cap) * to_seconds(kLongestHandedQueue);
+  const bool awaits_share = share() == 0 && manner_.load == 0;
+  const bool overfull = handed_.size() >= 2 && static_cast<double>(handed_bytes_) > room && !awaits_share;
   if (overfull || handed_.size() >= kMaxWaiting) return false;
   enqueue(now, handed_, packet);
+  handed_bytes_ += packet.length;
   return true;
 }
 

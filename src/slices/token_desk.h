@@ -58,6 +58,10 @@ class TokenDesk {
   [[nodiscard]] float load() const { return manner_.load; }
   [[nodiscard]] bool has_waiting() const { return !waiting_.empty() || !handed_.empty(); }
 
+  // No server reports packets between two caps as demand.
+  void expect_joint_traffic(Instant now) { joint_at_ = now; }
+  [[nodiscard]] bool has_joint_traffic(Instant now) const { return now <= joint_at_ + kLongestHold; }
+
   [[nodiscard]] bool busy(Instant now) const { return has_waiting() || now < paced_until_ + 15ms; }
 
   // For how much of the last window its share went unused.
@@ -104,11 +108,13 @@ class TokenDesk {
       kLongAgo;  // Like the meter's debt, but without the time that tokens spend in flight.
   DemandWatch demand_;
   Regret regret_;
+  Instant joint_at_ = kLongAgo;
   Ring<AskedPacket> waiting_;
   Ring<AskedPacket> handed_;  // These have waited at their first desk, so they go first.
   float handed_credit_ = 0;
   std::uint64_t waiting_bytes_ = 0;
-  std::uint64_t overflow_bytes_ = 0;  // Among them.
+  std::uint64_t overflow_bytes_ = 0;  // Among them, as are the next.
+  std::uint64_t handed_bytes_ = 0;
   absl::flat_hash_map<std::uint16_t, std::pair<std::int64_t, HoldSerial>>
       refused_;  // By server, with its session.
 };

@@ -322,6 +322,28 @@ TEST_F(PolicerTest, JointTokensSendTheirPacketAndDropOlderOnes) {
   EXPECT_EQ(held_.size(), 1);
 }
 
+TEST_F(PolicerTest, JointTokensMayArriveOutOfOrder) {
+  lease_until(now_ + 1h);
+  add_group(1, kTenMegabits);
+  add_group(2, kTenMegabits);
+  const std::array<std::uint32_t, 2> lengths{1500, 64};
+  for (const std::uint32_t length : lengths) ASSERT_EQ(offer({1, 2, length}), Verdict::kHold);
+  run_until(now_ + 1ms);
+  const Report asking = policer_.next_ask(now_, false);
+  for (const int i : {1, 0}) {
+    policer_.add_tokens(now_, asking.cap,
+                        {.bytes = lengths[i],
+                         .wait = 5ms,
+                         .until = now_ + 10ms,
+                         .with = asking.ask.with,
+                         .place = asking.ask.places[i]});
+    run_until(now_ + 1ms);
+  }
+  run_until(now_ + 20ms);
+  ASSERT_EQ(log_.size(), 2);
+  EXPECT_EQ(log_[0].number, 0);
+}
+
 TEST_F(PolicerTest, ANewOwnerVoidsJointTokens) {
   lease_until(now_ + 1h);
   add_group(1, kTenMegabits);

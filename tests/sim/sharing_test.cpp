@@ -61,7 +61,8 @@ TEST_P(SharingBetweenTwoGroups, BothFullCapsKeepTheFloor) {
 
 INSTANTIATE_TEST_SUITE_P(Sharing, SharingBetweenTwoGroups,
                          testing::Values(Between{13, 1500, 8}, Between{20, 1500, 24}, Between{30, 4000, 3},
-                                         Between{30, 9000, 13}, Between{30, 576, 2}));
+                                         Between{30, 9000, 13}, Between{30, 576, 2},
+                                         Between{20, scenario::kImix, 4}));
 
 TEST(Sharing, PacketsFromAnotherGroupDoNotCrowdOutACapsOwn) {
   Region region(12, 8s);
