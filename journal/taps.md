@@ -35,7 +35,10 @@ A tap takes no faults from the lab. It would have had to run programs on the wor
 
 ## Wrong guesses
 
-- Sizing for 1,000 servers by traffic. Ten hosts of 8 cores carry the peak workload at under 60% CPU, but not the import of 15
-  million members into 100 processes each: that starved the servers of enough CPU to lose 10 to 40 leases apiece.
-- Reloading the groups for each run. At 300,000 groups that took two minutes, against a run of 12 s. The lab now compares with
+- Sizing for 1,000 servers by traffic. Ten hosts of 8 cores carry the peak workload at under 70% CPU. While 15 million members were imported
+  into their 100 processes each, servers lost 10 to 40 leases apiece. On twenty hosts they lost one.
+- Asking less often to relieve the leader. With 500 servers and 150,000 groups it was saturated either way. Shortfall in one run each was
+  10.7% as it stood, 4.5% with a gap between a cap's rebalances of 100 µs for each holder past 96, and 3.3% if the ration of token requests also did not grow with
+  the fleet. The floor broke in all three.
+- Reloading the groups for each run. At 300,000 groups that took two to six minutes, against a run of 12 s. The lab now compares with
   an export first.
