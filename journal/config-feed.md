@@ -49,7 +49,7 @@ These runs put 48 servers and three allocators on two cores, beside other work (
 On 96 servers under load, the last kept the floor through an import and a restore at 90.4% and 93.2%, where the one before gave 85.7% to 88.5%.
 
 Short turns without rests did not help: a process that stays runnable waits behind all the others, and the scheduler makes it repay each long turn many times over.
-The longest turn left is about 4 ms, when a /16 moves to an array. With three servers and cores to spare, the import takes 7.0 to 7.5 s where it took 6.9.
+The longest turn left is about 4 ms, when a /16 moves to an array. The price is time: with 48 servers on twelve cores, the import takes 9.0 to 9.4 s where it took 7.2. A shortest rest of 0.4 ms gained nothing.
 
 The switch itself is still one step. With 300,000 groups it takes a replica 36 to 50 ms of CPU, and a server up to 66 ms.
 
