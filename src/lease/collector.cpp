@@ -29,7 +29,7 @@ void Collector::on_request(Instant now, NodeId from, const wire::PledgeRequest& 
 
 void Collector::on_pledge(Instant now, NodeId from, const wire::Pledges& pledge) {
   const auto asked = context_.stamper.read(now, pledge.echo());
-  if (!asked) return;
+  if (!asked || pledge.roster_version() != context_.roster.version()) return;
   pledges_.resize(context_.roster.index_limit());
   pledges_[from.index].offer(pledge.version(), holds_until(*asked, pledge.hold_us()), context_.version);
   newest_version_ = std::max(newest_version_, pledge.version());

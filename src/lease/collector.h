@@ -18,8 +18,7 @@ class Collector {
   explicit Collector(ServerContext& context)
       : context_(context), polls_(context.outbox), proofs_(context.outbox) {}
 
-  // A pledge counts only once this server has the pledger's configuration, roster included. So N - K pledges
-  // of a roster mean that too few servers have left it for a newcomer to have been admitted.
+  // Pledges count only within one roster: in another, the same name may be another process, which vouches.
   void roster_changed();
   void version_changed(Instant now);
 

@@ -38,7 +38,7 @@ void ProofSeeker::version_changed() {
 
 void ProofSeeker::on_proof(Instant now, NodeId from, const wire::Pledges& proof) {
   const auto asked = context_.stamper.read(now, proof.echo());
-  if (!asked) return;
+  if (!asked || proof.roster_version() != context_.roster.version()) return;
   last_answer_ = now;
   const Instant until = holds_until(*asked, proof.hold_us());
   if (until <= proof_.passed()) return;
