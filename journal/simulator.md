@@ -76,6 +76,15 @@ same process wakes from it.
 Three failed the check of changes, as did seed 600974, because an address that had left its group still lost packets. In each, a server stayed alone
 although it reached a majority. [The leases' journal](leases.md#a-majority-with-a-replica-that-is-behind) has the cause and the remedy.
 
+## A second 100,000
+
+Seeds 3,000,000 to 3,099,999 ran at 44e1f37. Besides the floors, two failed:
+
+- **3024413, the ledger at 128%.** The rule that pledges count within one roster had been removed; see below. It is back, and the seed then passes at the commit
+  that broke it. The other seeds were not played again.
+- **3023202, the safe share.** A false alarm, which is open. A headless server that is cut off from the replicas fetches an address's removal from a peer, just after the
+  majority has returned, and rightly stops counting it. The auditor takes it to hear nothing by then.
+
 ## Taking out each safety rule
 
 `scripts/remove-rules` applies the edits of `tests/sim/safety_rules.toml` one at a time, and plays the scripted histories, and then seeds in doubling batches,
@@ -115,6 +124,7 @@ marked * were run again at 2443227 or 60dc19e, after the schedules were sharpene
 | pledge needs the pledger's configuration * | stale server (9) | 50 |
 | joining server waits | ledger (1) | 50 |
 | leaving server confirms | ledger (2) | 100 |
+| pledges count within one roster | ledger, in a script | |
 | replica changes lie apart | ledger, in a script | |
 | restarted replica catches up first | linearizability (4), replica failure (2), recovery (1), crash (1), changes (1) | 50 |
 | witnesses or all replicas before acknowledging | changes (2), replica failure (1), recovery (1) | 200 |
@@ -136,20 +146,22 @@ acknowledgement rule. A rule that was caught in a single seed is weak evidence: 
 that fault and not the missing rule. "Late batch is cancelled" was therefore tried again after 63a62e4: 3 of 300 seeds broke the
 strict cap, against none of 2,000 with the rule.
 
-Random schedules caught nothing for six rules, in 200 to 800 seeds. Four are needed, and `tests/sim/scripted_test.cpp` now has a history for each:
+Random schedules caught nothing for six rules, in 200 to 800 seeds. Five are needed, and `tests/sim/scripted_test.cpp` now has a history for each:
 
 | rule | history | without the rule |
 | --- | --- | --- |
 | heartbeat needs a fresh echo | A server's heartbeats are scattered over 2 s, and its traffic moves | 2% of the cap, as its share stays stranded |
 | starting replica waits; replica refuses an older ballot | In the 100 ms before a deposed owner notices, a server that was written off reaches it and the third replica | the servers may use 113% of the cap |
+| pledges count within one roster | A removed server's pledge arrives just after its asker has learnt that a new process has the name | the servers may use over 120% of the cap |
 | alone server drops unknown addresses | An address joins a group, and floods a server that is cut off | every packet passes. The auditor allows that, as it counts by the membership that the server knew, so the script counts packets |
 
-Two were needless, and are gone:
+One was needless, and is gone: majorities of both lists while the replicas change. Lists differ by one replica, so their majorities meet anyway. What matters is that lists two
+changes apart are never in use together. That rule was there but unlisted; without it a script reaches 150% of the cap.
 
-- **Majorities of both lists while the replicas change.** Lists differ by one replica, so their majorities meet anyway. What matters is that lists two
-  changes apart are never in use together. That rule was there but unlisted; without it a script reaches 150% of the cap.
-- **Pledges count within one roster.** A pledge counts only once its receiver has the pledger's configuration. So N − K pledges for a roster come from servers on
-  that roster or an older one, and then K + 1 cannot have applied a later one, which a newcomer's admission needs. A leaver has stopped before the roster shrinks.
+The rule on rosters was removed too at first (8e80920), on a proof that took a name for a process. 16,000 seeds agreed. Seed 3024413, one of 100,000, did not.
+
+Four more rules had been caught by luck, and escaped 800 seeds once the slices had changed: a lease runs from its sending, overdrafts end, a leaver confirms, and witnesses before acknowledging.
+Each now has a script.
 
 ## Fuzzing the parsers
 

@@ -196,6 +196,22 @@ TEST(Scripted, AServerThatCannotConfirmItsStopKeepsItsPlace) {
   story.play();
 }
 
+// Neither s1 nor the old s0 hears that a new process has that name. When s1 does, a pledge of the old one is
+// on its way, while the new one vouches for itself and holds the whole cap.
+TEST(Scripted, APledgeOfARemovedServerDoesNotCountForItsNamesake) {
+  Story story(12s);
+  scenario::Script& script = story.script;
+  story.flood({0}, 8s);
+  story.mishap(1s, Mishap::Kind::kDrainServers, "s0", 200ms);
+  story.mishap(2s, Mishap::Kind::kLostFeed, "s0", 10s);
+  script.fault(2s, "partition", "s1", "a0-2 s2 s3");
+  script.fault(8s, "partition", "s2 s3", "a0-2");
+  script.fault(10s, "heal");
+  script.fault(10s, "partition", "s1-3", "a0-2");
+  script.fault(10s, "degrade", "s0", "delay_ms=20");
+  story.play();
+}
+
 TEST(Scripted, AChangeSurvivesAnOldDiskWhileItsOtherHolderIsDown) {
   Story story(10s);
   scenario::Script& script = story.script;
