@@ -64,7 +64,7 @@ These failures lay in the simulator or the auditor.
 
 ## 100,000 new seeds
 
-Seeds 1,000,000 to 1,099,999 ran at 62be5eb, on 160 cores, in about six minutes. The [manual](../docs/simulator.md#results) has the counts.
+Seeds 1,000,000 to 1,099,999 ran at 62be5eb, on 160 cores, in about six minutes. The floor was missed in 4,943, and the headless floor in 20.
 
 Twelve of them reported a broken strict cap (up to 131%) or safe share (up to 685%). The six that were traced shared a pattern: a server is paused, an address
 is removed or moved, the server is cut off, and it wakes. It reads the change from its socket, and rightly stops counting the address. The auditor took a paused
