@@ -71,7 +71,8 @@ struct Mix {
     std::map<CapId, double> demand;
     for (const Row& row : scenario.rows) {
       const auto rate = static_cast<double>(row.rate.bits_per_second);
-      by_pacing[row.pacing] += rate / offered * to_seconds(row.end - row.start) / to_seconds(scenario.duration);
+      by_pacing[row.pacing] +=
+          rate / offered * to_seconds(row.end - row.start) / to_seconds(scenario.duration);
       const bool ingress = row.source == outside_address(row.source.family);
       const auto owner =
           std::prev(owners.upper_bound(Prefix::single(ingress ? row.destination : row.source)));
