@@ -44,6 +44,16 @@ The rate is taken over the longest run of arrivals that no shorter run contradic
 
 ## What is left
 
-Nine tenths of the remaining shortfall is on caps at or over their limit, most of it in the 250 ms after a move, while old servers with few packets a second are found silent one by one. Inferring the move for all of them from the first few was not tried.
+Later steps are in [thin-slices.md](thin-slices.md#more-of-the-desk). Nearly all of the remaining shortfall is on caps at or over their limit, and over a third of it falls in the 250 ms after a move: each costs such a cap 10 to 25 ms of its rate.
+Inferring a move for all old servers from the first few was not tried.
 
-Shards on several threads or replicas were not built: the leader owns every cap.
+Shards on several threads or replicas were not built: the leader owns every cap. At 1,000 servers on the usual caps the simulator needs 1.4 cores of the owner's own code, and 100,000 messages a second. A default
+slice is then 625 bytes a second, so every idle group's packet asks for tokens. Smaller remedies at 500 servers, simulated with an owner that takes time, left the floor broken:
+
+| remedy | shortfall of the first two seconds | of the next four |
+| --- | --- | --- |
+| none | 28%, 18% | 2.1-4.0% |
+| a ration of asks that does not grow with the region | 28%, 16% | 0.8-1.8% |
+| that, and rebalances 2.5 times further apart | 29%, 17% | 1.0-2.3% |
+
+Neither is shipped, since they were not tried on real machines at the size that holds today.
