@@ -82,8 +82,8 @@ Seeds 3,000,000 to 3,099,999 ran at 44e1f37. Besides the floors, two failed:
 
 - **3024413, the ledger at 128%.** The rule that pledges count within one roster had been removed; see below. It is back, and the seed then passes at the commit
   that broke it. The other seeds were not played again.
-- **3023202, the safe share.** A false alarm, which is open. A headless server that is cut off from the replicas fetches an address's removal from a peer, just after the
-  majority has returned, and rightly stops counting it. The auditor takes it to hear nothing by then.
+- **3023202, the safe share.** A false alarm. A headless server that is cut off from the replicas fetches an address's removal from a peer, just after the
+  majority has returned, and rightly stops counting it. The auditor took it to hear nothing by then, and now allows for a peer that has no majority either but hears a replica.
 
 ## Taking out each safety rule
 

@@ -156,6 +156,8 @@ Fleet replay_fleet(const scenario::Scenario& scenario, const History& history) {
              inboxes[s].observe(network, s, span, fleet.servers[s].may_hear);
              if (network.reaches_majority(s)) may_renew[s].add(span);
            }
+           for (const std::size_t s : network.servers_informed_by_peers())
+             fleet.servers[s].may_hear.add(span);
          });
 
   Spans nobody_leased;

@@ -32,6 +32,9 @@ class Network {
   [[nodiscard]] bool reaches_majority(std::size_t node) const;
   [[nodiscard]] bool reaches_majority_promptly(std::size_t node) const;
   [[nodiscard]] bool reached_by_a_replica(std::size_t node) const;  // Whether or not the node runs.
+
+  // Those without a majority that talk with another such server, which hears a replica and passes changes on.
+  [[nodiscard]] std::vector<std::size_t> servers_informed_by_peers() const;
   [[nodiscard]] bool replicas_have_majority() const;
   [[nodiscard]] std::size_t servers_reached_promptly(std::size_t node) const;  // Itself included.
 
