@@ -53,7 +53,7 @@ def play(options: argparse.Namespace, region: dict, sink: socket.socket, fault_c
                                     args=(client('changes'), record, [record.start + at for at in moments])))
     for thread in threads:
         thread.start()
-    injector = faults.Injector(fault_command, client('faults'), record)
+    injector = faults.Injector(fault_command, client('faults'), record, fleet)
     for at, step in steps:
         time.sleep(max(0, record.start + at - time.time()))
         injector.apply(*step)
@@ -86,7 +86,7 @@ def parse() -> argparse.Namespace:
     parser = argparse.ArgumentParser(prog='tests/promises', description=__doc__)
     parser.add_argument('out', type=Path, help='the folder for the record')
     parser.add_argument('--seed', type=int, default=1)
-    parser.add_argument('--seconds', type=float, help='of traffic; 60, or 210 with --scripted')
+    parser.add_argument('--seconds', type=float, help='of traffic; 60, or 280 with --scripted')
     parser.add_argument('--scripted', action='store_true', help='every kind of fault in turn, not at random')
     parser.add_argument('--servers', type=int, default=8, choices=range(3, 129), metavar='3..128')
     parser.add_argument('--program', default=str(Path(__file__).resolve().parents[2] / 'build/bin/tidegate'))
@@ -97,7 +97,7 @@ def parse() -> argparse.Namespace:
     options = parser.parse_args()
     if bool(options.region) != bool(options.sink):
         parser.error('--region and --sink go together')
-    options.seconds = options.seconds or (210 if options.scripted else 60)
+    options.seconds = options.seconds or (280 if options.scripted else 60)
     return options
 
 

@@ -33,7 +33,7 @@ class Client:
              replica: int | None = None) -> tuple[int, Any, int]:
         """The status, the body and the version."""
         headers = {'Authorization': f'Bearer {self.token}'}
-        if body is not None:
+        if method != 'GET':
             headers['Idempotency-Key'] = uuid.uuid4().hex
         if expected:
             headers['If-Match'] = f'"{expected}"'

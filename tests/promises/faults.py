@@ -1,11 +1,11 @@
-"""Fault schedules, and their application through `tidegate cluster fault`."""
+"""Fault schedules, and their application through `tidegate cluster fault` and the admin API."""
 
 import random
 import subprocess
 import time
 from typing import Iterable, Iterator
 
-from admin import Client
+from admin import PATIENCE, Client
 from record import Fault, Record
 
 # A step is an action, a target and a value. An episode's steps run in order, a number being a wait.
@@ -19,6 +19,7 @@ RESUME: Episode = [('resume', 'all')]
 
 def scripted(servers: int) -> list[Episode]:
     third = ' '.join(f's{i}' for i in range(max(1, servers // 3)))
+    last = f's{servers - 1}'
     return [
         [('kill', third), HOLD, *START],
         [('pause', third), HOLD, *RESUME],
@@ -42,15 +43,25 @@ def scripted(servers: int) -> list[Episode]:
         [step for _ in range(6) for step in (('pause', third), 0.25, *RESUME, 0.3)],
         [step for _ in range(5) for step in (('partition', f'{third} leader'), 0.55, *HEAL, 0.35)],
         [('kill', 'allocators servers'), 1.0, *START],
+        [('drain', last), 0.3, ('kill', 'leader'), ('pause', 's0'), HOLD, *START, *RESUME],
+        [('partition', third), 1.0, ('add', last), HOLD, *HEAL],
+        [('mute', third), 1.0, ('drain', last), HOLD, *HEAL],
+        [('add', last), 1.0, ('kill', 'a0 a1'), HOLD, *START],
+        [('drain', last), 2.1, ('kill', 'a1 a2'), HOLD, *START],
+        [('kill', 'leader'), 0.5, ('add', last), 2.0, ('pause', last), 1.0, *RESUME, HOLD, *START],
     ]
 
 
 def drawn(servers: int, rng: random.Random) -> Iterator[Episode]:
-    """Episodes of one to three overlapping faults. At most one replica loses its disk in each."""
+    """Episodes of one to three overlapping faults. At most one replica loses its disk in each.
+
+    Half of them begin by draining a server, or by adding the drained one again.
+    """
     def some() -> str:
         names = rng.sample([f's{i}' for i in range(servers)], rng.choice([0, 1, 1, 2, servers // 2]))
         return ' '.join(names + rng.sample(['a0', 'a1', 'a2'], rng.choice([0, 1, 1, 2] if names else [1, 2])))
 
+    drained = ''
     while True:
         episode: Episode = []
         actions = ['kill', 'stop', 'pause', 'partition', 'partition', 'mute', 'degrade', 'wipe', 'rewind']
@@ -66,6 +77,10 @@ def drawn(servers: int, rng: random.Random) -> Iterator[Episode]:
             if action == 'degrade':
                 step += (f'delay_ms={rng.choice([2, 8, 150])} jitter_ms=4 loss={rng.choice([0.01, 0.4])}',)
             episode += [step, rng.choice([0.1, 0.5, 1.2, 3.0])]
+        if rng.random() < 0.5:
+            step = ('add', drained) if drained else ('drain', f's{rng.randrange(servers)}')
+            drained = '' if drained else step[1]
+            episode[:0] = [step, rng.choice([0.1, 0.5, 2.0])]
         yield episode + [3.0] + rng.sample(HEAL + RESUME + START, 3)
 
 
@@ -86,8 +101,9 @@ def plan(episodes: Iterable[Episode], seconds: float) -> tuple[list[tuple[float,
 
 
 class Injector:
-    def __init__(self, command: list[str], client: Client, record: Record) -> None:
+    def __init__(self, command: list[str], client: Client, record: Record, fleet: dict) -> None:
         self.command, self.client, self.record = command, client, record
+        self.addresses = {server['id']: server['address'] for server in fleet['servers']}
         self.allocators = [f'a{i}' for i in range(record.allocators)]
         self.servers = [f's{i}' for i in range(record.servers)]
         self.down: set[str] = set()
@@ -103,7 +119,19 @@ class Injector:
                     return leader
         return 'a0'
 
+    def change_roster(self, action: str, server: str) -> None:
+        begun = time.time()
+        self.client.give_up = begun + PATIENCE
+        method, body = ('PUT', {'address': self.addresses[server]}) if action == 'add' else ('DELETE', None)
+        status, answer, _ = self.client.call(method, f'/v1/servers/{server}', body)
+        if status // 100 != 2:
+            self.record.errors.append(f'{action} {server} failed: {status} {answer}')
+        self.record.faults.append(Fault(begun, time.time(), action, [server]))
+
     def apply(self, action: str, target: str = '', value: str = '') -> None:
+        if action in ('drain', 'add'):
+            self.change_roster(action, target)
+            return
         leader = self.leader() if 'leader' in target else ''
         followers = [name for name in self.allocators if name != leader]
         roles = {'leader': [leader], 'followers': followers, 'follower': followers[:1],

@@ -13,6 +13,9 @@ from record import NEVER, Change, Packets, Record
 
 LEASE = 0.4
 BINDS = 2.0
+# An added server is ready "about 2 s later". It is given that, and the time for the change to bind.
+JOINS = 2.0 + BINDS
+LONGEST_HOLD = 0.3
 STEP = 0.002
 # The checker's own losses can fake a breach of these. They can only hide a breach of the others.
 LOWER_BOUNDS = {'floor', 'safe share floor', 'room under the cap'}
@@ -134,6 +137,10 @@ class Judge:
             self.verdict.figures['doubt about departures, p50 ms'] = 1e3 * doubt[len(doubt) // 2]
             self.verdict.figures['doubt about departures, p99 ms'] = 1e3 * doubt[len(doubt) * 99 // 100]
 
+    def least_roster(self, begin: float, end: float) -> int:
+        absent = (len(p.absent) for p in self.timeline if p.begin <= end and begin <= p.end)
+        return self.record.servers - max(absent, default=0)
+
     def report(self, promise: str, lane: Lane, at: float, text: str) -> None:
         self.verdict.broken[promise].append(f'{" ".join(lane)} at {at - self.record.start:.3f} s: {text}')
 
@@ -166,7 +173,7 @@ class Judge:
                 cap = max(setting.cap for setting in self.in_force(lane[0], max(lasted, default=0), end))
                 late = [arrival for arrival in arrivals if begin + LEASE < arrival[0] and arrival[1] < end]
                 bits, at = max(((bits, at) for at, bits in windows(late)), default=(0, 0))
-                ratio = bits * self.record.servers / cap
+                ratio = bits * self.least_roster(max(lasted, default=0) - BINDS, at + 1) / cap
                 self.verdict.most('worst share without a lease', ratio)
                 if ratio > 1:
                     self.report('safe share', lane, at, f's{server} forwarded {ratio:.2%} of cap / N')
@@ -226,6 +233,31 @@ class Judge:
                     shares = (((got.bits(t, t + 1) + packet) / share, t) for t in starts)
                     self.check_least('safe share floor', lane, shares, f'of cap / N on s{server}')
 
+    def check_roster(self) -> None:
+        for server in range(self.record.servers):
+            who = (f's{server}', 'roster')
+            for begin, end in reach.spans(self.timeline, lambda period: server in period.leaving):
+                if (at := self.first_packet(server, begin + BINDS)) < end:
+                    self.report('roster', who, at, 'forwarded although drained')
+            for begin, end in reach.spans(self.timeline, lambda period: server in period.joining):
+                wait = min(end, self.record.end) - begin
+                self.verdict.most('longest wait to join, s', wait)
+                if wait > JOINS:
+                    self.report('roster', who, begin, f'forwarded nothing for {wait:.2f} s although added')
+
+    def check_holds(self) -> None:
+        """Between hosts, the paths' own delay is unknown, so this is for one host."""
+        for server, arrivals in enumerate(self.by_server):
+            frozen = reach.spans(self.timeline, lambda period: server in period.paused)
+            frozen += [(fault.begun, fault.done) for fault in self.record.faults
+                       if fault.action == 'save_disk' and f's{server}' in fault.nodes]
+            holds = ((arrived - sent, sent) for arrived, sent in arrivals
+                     if not any(begin <= arrived and sent <= end for begin, end in frozen))
+            hold, at = max(holds, default=(0, 0))
+            self.verdict.most('longest hold, s', hold)
+            if hold > LONGEST_HOLD:
+                self.report('hold', (f's{server}', 'packet'), at, f'held for {hold:.3f} s')
+
     def check_order(self) -> None:
         for flow, packets in zip(self.record.flows, self.packets):
             latest, early = [0.0] * self.record.servers, []
@@ -256,6 +288,9 @@ def judge(record: Record, packets: list[Packets]) -> Verdict:
     checks = Judge(record, packets)
     checks.check_validity()
     checks.check_order()
+    checks.check_roster()
+    if record.one_host:
+        checks.check_holds()
     for lane in list(checks.offered):
         checks.check_caps(lane)
         checks.check_safe_share(lane)

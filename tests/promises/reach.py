@@ -19,6 +19,9 @@ class World:
     unleased: set[str] = field(default_factory=set)
     # Replicas on an old or empty disk that have not yet had a whole region to catch up from.
     stale: set[str] = field(default_factory=set)
+    # Servers that were told to leave the roster, and those that were added and have not yet forwarded.
+    drained: set[str] = field(default_factory=set)
+    joining: set[str] = field(default_factory=set)
     lost: set[tuple[str, str]] = field(default_factory=set)
     slow: list[tuple[str, float, float]] = field(default_factory=list)
 
@@ -36,6 +39,14 @@ class World:
             self.paused -= nodes
         if action == 'ready':
             self.starting -= nodes
+        if action == 'drain':
+            self.drained |= nodes
+            self.joining -= nodes
+        if action == 'add':
+            self.drained -= nodes
+            self.joining |= nodes
+        if action == 'joined':
+            self.joining -= nodes
         if action == 'pause':
             self.paused |= nodes
         if action in ('partition', 'mute'):
@@ -75,7 +86,12 @@ class Period:
     reachable: set[int]
     cut_off: set[int]
     deaf: set[int]
+    paused: set[int]
     headless: set[int]
+    # Servers that may be outside the roster. `leaving` and `joining` are those that can act on the change.
+    absent: set[int]
+    leaving: set[int]
+    joining: set[int]
 
 
 def describe(world: World, record: Record, begin: float, end: float) -> Period:
@@ -93,17 +109,26 @@ def describe(world: World, record: Record, begin: float, end: float) -> Period:
                    if s not in informed and any(world.hears(s, node) for node in informed)}:
         informed |= more
     cut_off = set(servers) - reaching(world.linked)
-    running = {i for i, name in servers.items() if world.runs(name) and name not in world.unleased}
+    drained, joining = ({int(name[1:]) for name in names} for names in (world.drained, world.joining))
+    absent, prompt = drained | joining, reaching(world.prompt)
+    served = prompt if majority and len(prompt - absent) > record.tolerated_dead else set()
+    running = {i for i, name in servers.items() if world.runs(name) and name not in world.unleased} - absent
     headless = (len(cut_off) == record.servers and len(running) >= record.servers - record.tolerated_dead
                 and all(world.prompt(servers[a], servers[b]) for a, b in itertools.combinations(running, 2)))
-    return Period(begin, end, True, majority, reaching(world.prompt), cut_off,
-                  {i for i, name in servers.items() if name not in informed}, running if headless else set())
+    return Period(begin, end, True, majority, prompt - absent, cut_off,
+                  {i for i, name in servers.items() if name not in informed},
+                  {i for i, name in servers.items() if name in world.paused}, running if headless else set(),
+                  absent, drained & served, joining & served)
 
 
 def periods(record: Record, first_packet: Callable[[int, float], float]) -> list[Period]:
     """`first_packet(server, t)` is the first arrival of a packet sent after t; it shows a server ready."""
     faults = list(record.faults)
     for fault in record.faults:
+        if fault.action == 'add':
+            for node in fault.nodes:
+                if (at := first_packet(int(node[1:]), fault.done)) != NEVER:
+                    faults.append(Fault(at, at, 'joined', [node]))
         if fault.action in ('start', 'wipe', 'rewind'):
             for node in (node for node in fault.nodes if node[0] == 's'):
                 at = min(first_packet(int(node[1:]), fault.done), fault.done + START_UP)
@@ -121,7 +146,9 @@ def periods(record: Record, first_packet: Callable[[int, float], float]) -> list
         after = describe(world, record, at, NEVER)
         result += [before, Period(before.end, at, False, before.majority and after.majority,
                                   before.reachable & after.reachable, before.cut_off & after.cut_off,
-                                  before.deaf & after.deaf, set())]
+                                  before.deaf & after.deaf, before.paused | after.paused, set(),
+                                  before.absent | after.absent, before.leaving & after.leaving,
+                                  before.joining & after.joining)]
     if not (world.down or world.paused or world.lost or world.slow):
         world.stale = set()
     return result + [describe(world, record, at, NEVER)]

@@ -70,6 +70,21 @@ class Doctored(unittest.TestCase):
         self.expect(set())
         self.expect({'safe share floor'}, lambda at, server: 0.85 if at > 4 and server == 2 else 0.98)
 
+    def test_drained_server(self) -> None:
+        self.record.faults = [Fault(4, 4.01, 'drain', ['s3'])]
+        self.expect(set(), lambda at, server: 0.98 if at < 5.9 else 1.3 * (server < 3))
+        self.expect({'roster'}, lambda at, server: 0.98 if at < 6.1 else 1.3 * (server < 3))
+
+    def test_added_server(self) -> None:
+        self.record.faults = [Fault(-9, -9, 'drain', ['s3']), Fault(4, 4.01, 'add', ['s3'])]
+        self.expect(set(), lambda at, server: 0.98 if at > 7.9 else 1.3 * (server < 3))
+        self.expect({'roster'}, lambda at, server: 0.98 if at > 8.1 else 1.3 * (server < 3))
+
+    def test_safe_share_follows_the_roster(self) -> None:
+        self.record.faults = [Fault(-9, -9, 'drain', ['s3']), cut(4, 's0')]
+        self.expect(set(), lambda at, server: 1.3 * (server < 3))
+        self.expect({'safe share'}, lambda at, server: [1.4, 1.25, 1.25, 0][server])
+
     def test_late_cap_cut(self) -> None:
         self.record.changes.append(Change(3.9, 4, 'g', CAP // 2, 'strict'))
         self.expect(set(), lambda at, _: 0.98 if at < 5.9 else 0.49)
@@ -85,6 +100,10 @@ class Doctored(unittest.TestCase):
         self.expect({'packets'}, lambda at, _: 0.95, lambda at: 0.03 if 5 < at < 5.01 else 1e-4)
         self.record.oddities = {'duplicated': 1}
         self.expect({'packets'})
+
+    def test_long_hold(self) -> None:
+        self.expect(set(), delay=lambda at: 0.29)
+        self.expect({'hold'}, delay=lambda at: 0.31)
 
     def test_own_losses_void_a_floor_but_not_a_leak(self) -> None:
         self.record.overflowed = 100

@@ -16,6 +16,8 @@ GROUPS = {
     'loose': (10 * MBPS, 'loose', ['100.64.2.1', '2001:db8:2::1']),
     'left': (10 * MBPS, 'strict', ['100.64.3.1']),
     'right': (25 * MBPS, 'strict', ['100.64.4.1']),
+    'giver': (10 * MBPS, 'strict', ['100.64.10.1']),
+    'taker': (12 * MBPS, 'strict', ['100.64.11.1']),
     'cut': (20 * MBPS, 'strict', ['100.64.5.1']),
     'narrow': (10 * MBPS, 'strict', ['100.64.6.1', ROAMER]),
     'wide': (400_000 * MBPS, 'strict', ['100.64.7.1']),
@@ -49,5 +51,9 @@ def flows(servers: int, start: float, seconds: float, rng: random.Random) -> lis
         Flow(OUTSIDE, '100.64.5.1', 1400, 40 * MBPS, True, spread),
         Flow('100.64.6.1', OUTSIDE, 1400, 12 * MBPS, False, spread),
         Flow(ROAMER, OUTSIDE, 1400, 12 * MBPS, False, spread),
+        # Both caps are overloaded, and neither reaches its floor without the packets that they share.
+        Flow('100.64.10.1', '100.64.11.1', 1250, 8 * MBPS, True, moving()),
+        Flow('100.64.10.1', OUTSIDE, 1400, 7 * MBPS, False, spread),
+        Flow(OUTSIDE, '100.64.11.1', 1400, 10 * MBPS, True, spread),
         Flow(PROBE, OUTSIDE, 100, 100 * 8 * max(2000, 100 * servers), False, spread),
     ]
