@@ -38,6 +38,19 @@ A window that shrinks as 1 ÷ round trip settles where the queue is about 30 ms.
 
 On real processes at 8f19e9a, the second after the heal of that schedule lost 0.7%.
 
+## Many tiny caps at once
+
+In `all-busy`, 30,000 caps of 1 Mbps swamp the owner, while one 100 Mbps group should keep its cap. At ae73a8f that group had slices, and needed no owner. Once [more traffic went to the desk](thin-slices.md#more-of-the-desk)
+its asks queued behind everyone's, and it got 2% on real processes. Its shortfall and floor in the simulator, at a factor of 1.5:
+
+| step | shortfall | floor |
+| --- | --- | --- |
+| Asks in order | 24.8% | 35% |
+| Dense traffic asks first, once asks are overdue | 12.6% | 37% |
+| Also before sparse reports; the owner's turns count from the head of its line, not from the clock | 1.1% | 90% |
+
+Deadlines stop being priorities once everything is seconds overdue. The second that is left is the one in which round trips grow too long for tokens, and the group moves to slices.
+
 ## Wrong guesses
 
 - That the searches were the cause. They were a sixth of the owner's time in the storm.

@@ -1,22 +1,12 @@
 #include "base/status.h"
 #include "cluster/layout.h"
 #include "lab/site.h"
+#include "scenario/lowest_cap.h"
 
 namespace tidegate::lab {
 namespace {
 
 constexpr Duration kSettlePatience = 120s;
-
-Rate lowest_cap(const scenario::Scenario& scenario, Rate lowest) {
-  for (const scenario::Group& group : scenario.groups)
-    lowest = std::min(lowest, std::ranges::min(group.limits.caps));
-  for (const scenario::Event& event : scenario.events) {
-    if (const auto* const change = std::get_if<scenario::Change>(&event.what)) {
-      for (const std::optional<Rate>& cap : change->caps) lowest = std::min(lowest, cap.value_or(lowest));
-    }
-  }
-  return lowest;
-}
 
 class LocalSite final : public Site {
  public:

@@ -10,6 +10,7 @@ constexpr Duration kReviewGap = 1ms;
 constexpr Duration kReportGap = 3ms;
 constexpr Duration kLongestFullSilence = 300ms;
 constexpr double kSurgeLumps = 60;
+constexpr double kDenseRate = 30'000;  // Bytes a second.
 constexpr double kKnownArrivals = 12;
 
 // A silence that chance gives once in 150 arrivals is enough while others want the share.
@@ -66,6 +67,8 @@ bool DemandWatch::has_surged(Instant now) {
          (demand.rate * part_ > 3 * reported_ ||
           (reported_arrivals_ < kKnownArrivals && demand.arrivals >= 2 * reported_arrivals_));
 }
+
+bool DemandWatch::is_dense() const { return reported_arrivals_ >= 2 && reported_ > kDenseRate; }
 
 Instant DemandWatch::silence_due(Regime regime) const {
   if (reported_ == 0) return kNever;

@@ -31,6 +31,9 @@ class DemandWatch {
   // Whether demand is thick, and several times the owner's figure or much better known by now.
   [[nodiscard]] bool has_surged(Instant now);
 
+  // Whether packets come so often that one ask covers several, as of the last report.
+  [[nodiscard]] bool is_dense() const;
+
   // When a silence would become news; kNever if the owner expects none.
   [[nodiscard]] Instant silence_due(Regime regime) const;
 

@@ -107,7 +107,7 @@ void Policer::sent(Instant now) {
       if (now <= use.until + kTokenSendTime) continue;
       Gate& gate = gates_.open(now, use.cap);
       gate.late_bytes += use.length;
-      queue_report(gate);
+      queue_report(now, gate);
     }
   }
   flight_.charges.clear();

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "police/bridge.h"
+#include "police/due_list.h"
 #include "police/flight.h"
 #include "police/gate_table.h"
 #include "police/hold_pool.h"
@@ -76,6 +77,9 @@ class Policer {
 
   // Since when the next ask has been wanted; kNever if none is.
   [[nodiscard]] Instant asking_since() const;
+
+  // Whether an ask has more at stake than the reports that are due.
+  [[nodiscard]] bool asks_come_first() const { return asks_due_.has_dense() && !reports_due_.has_dense(); }
   [[nodiscard]] Report next_report(Instant now);
   [[nodiscard]] Report report(Instant now, CapId cap);
 
@@ -152,7 +156,7 @@ class Policer {
   void close_idle_bridges(Instant now);
 
   void review(Instant now, Gate& gate, bool strained);
-  void queue_report(Gate& gate);
+  void queue_report(Instant now, Gate& gate);
   void queue_ask(Instant now, Gate& gate);
   [[nodiscard]] bool wants_tokens(Instant now, Gate& gate, bool urgent_only);
 
@@ -160,8 +164,8 @@ class Policer {
   HoldPool held_;
   std::vector<Decision> released_;
   std::priority_queue<Timer, std::vector<Timer>, std::greater<>> timers_;
-  Ring<CapId> reports_due_;
-  Ring<Timer> asks_due_;
+  DueList reports_due_;
+  DueList asks_due_;
   std::map<CapPair, Bridge> bridges_;
   std::priority_queue<BridgeTimer, std::vector<BridgeTimer>, std::greater<>> bridge_timers_;
   Ring<BridgeTimer> joint_asks_due_;

@@ -105,8 +105,7 @@ std::vector<Holding> Policer::meet_owner(Instant now) {
 }
 
 Report Policer::next_report(Instant now) {
-  const CapId cap = reports_due_.front();
-  reports_due_.pop_front();
+  const CapId cap = reports_due_.take(now);
   Gate& gate = gates_.open(now, cap);
   gate.report_due = false;
   // A default slice may have come since the report was called for, and be enough.
@@ -131,14 +130,12 @@ Report Policer::report(Instant now, CapId cap) {
 }
 
 Instant Policer::asking_since() const {
-  return std::min(asks_due_.empty() ? kNever : asks_due_[0].first,
-                  joint_asks_due_.empty() ? kNever : joint_asks_due_[0].first);
+  return std::min(asks_due_.since(), joint_asks_due_.empty() ? kNever : joint_asks_due_[0].first);
 }
 
 Report Policer::next_ask(Instant now, bool urgent_only) {
-  if (asks_due_.empty() || asks_due_.front().first > asking_since()) return next_joint_ask(now);
-  Gate& gate = gates_.open(now, asks_due_.front().second);
-  asks_due_.pop_front();
+  if (asks_due_.since() > asking_since()) return next_joint_ask(now);
+  Gate& gate = gates_.open(now, asks_due_.take(now));
   gate.ask_due = false;
   if (!wants_tokens(now, gate, urgent_only)) return {};
 
@@ -165,21 +162,21 @@ void Policer::review(Instant now, Gate& gate, bool strained) {
   gate.reviewed_without_slice = gates_.stance().rung != Rung::kFull || allowance.share() == 0;
   if (allowance.share() == 0 && gates_.stance().rung == Rung::kFull) {
     // Without a slice, demand travels with the asks, unless it is too much to wait for one.
-    if (gate.demand.has_surged(now)) queue_report(gate);
+    if (gate.demand.has_surged(now)) queue_report(now, gate);
     return;
   }
   if (regime == Regime::kQuiet && !strained && allowance.debt(now) < 20ms) return;
-  if (gate.demand.has_news(now, regime, allowance.bytes_per_second(), strained)) queue_report(gate);
+  if (gate.demand.has_news(now, regime, allowance.bytes_per_second(), strained)) queue_report(now, gate);
 }
 
-void Policer::queue_report(Gate& gate) {
-  if (!std::exchange(gate.report_due, true)) reports_due_.push_back(gate.cap);
+void Policer::queue_report(Instant now, Gate& gate) {
+  if (!std::exchange(gate.report_due, true)) reports_due_.add(now, gate.cap, gate.demand.is_dense());
 }
 
 void Policer::queue_ask(Instant now, Gate& gate) {
   if (gate.ask_due || !wants_tokens(now, gate, false)) return;
   gate.ask_due = true;
-  asks_due_.push_back({now, gate.cap});
+  asks_due_.add(now, gate.cap, gate.demand.is_dense());
 }
 
 bool Policer::wants_tokens(Instant now, Gate& gate, bool urgent_only) {

@@ -128,7 +128,7 @@ void Policer::serve(Instant now, Gate& gate) {
   const Instant silence = gate.demand.silence_due(terms.regime);
   if (terms.slice + terms.overdraft == 0) return;
   if (silence <= now) {
-    queue_report(gate);
+    queue_report(now, gate);
   } else {
     wake(gate, silence);
   }

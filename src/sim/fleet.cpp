@@ -1,4 +1,5 @@
 #include "sim/fleet.h"
+#include "scenario/lowest_cap.h"
 
 #include <algorithm>
 #include <utility>
@@ -38,6 +39,7 @@ Fleet::Fleet(World& world, const Plan& plan, ServerProcess::Observer server_step
 
 Region Fleet::founding_region() const {
   Region region{.max_servers = plan_.max_servers, .tolerated_dead = plan_.tolerated_dead};
+  region.min_cap = lowest_cap(plan_.scenario, region.min_cap);
   for (std::uint16_t i = 0; i < plan_.scenario.servers; ++i) {
     region.servers.push_back({.id = server_id(i), .address = to_string(server_id(i))});
   }

@@ -182,10 +182,9 @@ void Account::serve(Instant now) {
   if (regime_ < Regime::kFull && desk_ && desk_->has_waiting()) rebalance_within(now, kDeskRebalanceGap);
 }
 
-Instant Account::turn() const {
+Duration Account::handicap() const {
   const double at_stake = urgency_ + (desk_ ? desk_->least_rate() : 0);
-  return rebalance_at_ +
-         from_seconds(std::min(to_seconds(kLongestTurn), kTurnBytes / std::max(1.0, at_stake)));
+  return from_seconds(std::min(to_seconds(kLongestTurn), kTurnBytes / std::max(1.0, at_stake)));
 }
 
 void Account::list_stranded(std::vector<Stranded>& stranded) const {

@@ -92,8 +92,9 @@ class Account {
   [[nodiscard]] Instant rebalance_at() const { return rebalance_at_; }
   [[nodiscard]] Instant serve_at() const { return serve_at_; }
 
-  // Its place in line when more rebalances are due than the owner can run. The more is at stake, the sooner.
-  [[nodiscard]] Instant turn() const;
+  // How far back in line it starts, when more rebalances are due than the owner can run. The more is at
+  // stake, the less.
+  [[nodiscard]] Duration handicap() const;
 
   // Whether a fresh account would be the same.
   [[nodiscard]] bool at_rest(Instant now) const;

@@ -181,21 +181,32 @@ void SliceClient::apply(Instant now, const wire::SliceGrant& grant) {
 bool SliceClient::may_report() const { return welcomed_ && !session_->link.congested(); }
 
 void SliceClient::add_reports(Instant now) {
-  while (policer_.has_reports() && may_report()) {
-    const Report report = policer_.next_report(now);
-    if (report.cap == 0) continue;
-    // Without a slice of its own, a server does not hear when the cap fills.
-    const Terms& terms = policer_.terms(report.cap);
-    const bool full = terms.slice == 0 || terms.regime == Regime::kQuiet || terms.regime >= Regime::kFull;
-    add_report(report, report.late_bytes > 0 ? now : news_due(now, report.change, full));
+  while (may_report()) {
+    if (now >= next_ask_at() && (!policer_.has_reports() || policer_.asks_come_first())) {
+      add_ask(now);
+    } else if (policer_.has_reports()) {
+      add_news(now);
+    } else {
+      return;
+    }
   }
-  while (now >= next_ask_at() && may_report()) {
-    const Report report = policer_.next_ask(now, asks_paid_until_ > now + kAskBurst / 4);
-    if (report.cap == 0) continue;
-    asks_paid_until_ = std::clamp(asks_paid_until_ + ask_gap_, now + ask_gap_, now + 2 * kAskBurst);
-    urgent_asks_paid_until_ = std::max(urgent_asks_paid_until_, now) + ask_gap_ / kUrgentAskFactor;
-    add_report(report, now);
-  }
+}
+
+void SliceClient::add_news(Instant now) {
+  const Report report = policer_.next_report(now);
+  if (report.cap == 0) return;
+  // Without a slice of its own, a server does not hear when the cap fills.
+  const Terms& terms = policer_.terms(report.cap);
+  const bool full = terms.slice == 0 || terms.regime == Regime::kQuiet || terms.regime >= Regime::kFull;
+  add_report(report, report.late_bytes > 0 ? now : news_due(now, report.change, full));
+}
+
+void SliceClient::add_ask(Instant now) {
+  const Report report = policer_.next_ask(now, asks_paid_until_ > now + kAskBurst / 4);
+  if (report.cap == 0) return;
+  asks_paid_until_ = std::clamp(asks_paid_until_ + ask_gap_, now + ask_gap_, now + 2 * kAskBurst);
+  urgent_asks_paid_until_ = std::max(urgent_asks_paid_until_, now) + ask_gap_ / kUrgentAskFactor;
+  add_report(report, now);
 }
 
 wire::SliceReport& SliceClient::add_report(const Report& report, Instant due) {

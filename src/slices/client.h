@@ -58,6 +58,8 @@ class SliceClient {
   void apply(Instant now, const wire::SliceGrant& grant);
   [[nodiscard]] bool may_report() const;
   void add_reports(Instant now);
+  void add_news(Instant now);
+  void add_ask(Instant now);
   wire::SliceReport& add_report(const Report& report, Instant due);
   void flush(Instant now);
   void send(wire::Envelope& envelope);

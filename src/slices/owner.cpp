@@ -188,7 +188,7 @@ void Owner::schedule(CapId cap) {
   Instant due = slot.account->serve_at();
   if (slot.turn == kNever) {
     due = std::min(due, slot.account->rebalance_at());
-  } else if (const Instant turn = slot.account->turn(); turn < slot.turn - kTurnGrain) {
+  } else if (const Instant turn = line_time_ + slot.account->handicap(); turn < slot.turn - kTurnGrain) {
     backlog_.emplace(slot.turn = turn, cap);
   }
   if (due < slot.wake_at) account_timers_.emplace(slot.wake_at = due, cap);
@@ -203,12 +203,13 @@ void Owner::run_accounts(Instant now) {
     slot.wake_at = kNever;
     woken_.push_back(cap);
     if (slot.turn == kNever && slot.account->rebalance_at() <= now)
-      backlog_.emplace(slot.turn = slot.account->turn(), cap);
+      backlog_.emplace(slot.turn = line_time_ + slot.account->handicap(), cap);
   }
   for (std::size_t count = 0; count < kAccountsPerTick && !backlog_.empty();) {
     const auto [turn, cap] = backlog_.top();
     backlog_.pop();
     if (slots_[cap].turn != turn) continue;
+    line_time_ = turn;
     rebalance(now, cap);
     ++count;
   }

@@ -89,6 +89,8 @@ class Owner final : private Desks {
   Timers<CapId> account_timers_;
   Timers<std::uint16_t> peer_timers_;
   Timers<CapId> backlog_;  // Rebalances that are due, by their turn.
+  Instant line_time_;  // The last turn taken. Turns count from it, so a long line does not hold up what is
+                       // urgent.
   std::vector<CapId> woken_;
   CapSet adopted_;    // Those of which an earlier owner may have given default slices to others.
   CapSet unsettled_;  // Held by servers that have fallen silent or returned since `reconsidered_at_`.
