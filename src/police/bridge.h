@@ -10,7 +10,7 @@ namespace tidegate {
 // The egress and the ingress cap of packets between two groups.
 using CapPair = std::pair<CapId, CapId>;
 
-// Where such packets wait while both caps are short here. Small slices of two caps, or tokens asked of each
+// Where such packets wait, unless they are very many. Small slices of two caps, or tokens asked of each
 // apart, would seldom be ready at the same moment. So the owner books both caps at once, and its joint tokens
 // name a packet.
 struct Bridge {

@@ -135,7 +135,7 @@ class Policer {
   void wake(Gate& gate, Instant at);
   [[nodiscard]] Duration patience(Instant now, const Gate& gate) const;
 
-  // ---- Packets between two caps that are both short (policer_bridges.cpp)
+  // ---- Packets between two caps (policer_bridges.cpp)
   [[nodiscard]] GatePair open_both(Instant now, CapPair caps);
   [[nodiscard]] bool needs_bridge(GatePair gates) const;
   [[nodiscard]] bool takes_bridge(Instant now, const Caps& caps);

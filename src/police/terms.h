@@ -50,7 +50,7 @@ struct Ask {
   HoldSerial last = 0;
   Duration life{};  // How much longer the oldest will wait.
 
-  // A joint ask is for packets between two caps, neither of which can pay for them here.
+  // A joint ask is for packets between two caps, and its tokens pay both.
   CapId with = 0;
   absl::InlinedVector<HoldSerial, 1> places;  // Of each of its packets.
 
