@@ -1,8 +1,61 @@
 # The baseline, and the comparison with it
 
-The baseline is commit `9ece5ab`. The candidate is `62be5eb`, which books tokens ahead and asks for them sooner.
+The baseline is commit `9ece5ab`.
 
-Each was built from its own checkout and ran `scripts/bench peak --seconds 20 --seed S`, in turn, on an otherwise idle
+## Against `ccbc8e5` and `4d5089b`
+
+Each commit was built from its own checkout and ran `scripts/bench peak --seed S` for 60 s, in turn with the baseline, on a 32-core AMD EPYC
+virtual machine that ran nothing else. The seeds were new, and no run was repeated. Each cell is the baseline's figure, then the candidate's.
+
+| candidate | seed | shortfall, % | worst busy group, % | floor, % | recovery p99, ms | held delay p50, ms | control, MB/s | token requests, 1,000/s | busiest allocator, cores | CPU time, s |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `ccbc8e5` | 8801 | 0.150, 0.079 | 2.59, 0.92 | held, held | 1,262, 1,687 | 12, 32 | 3.56, 3.24 | 17.9, 24.5 | 0.75, 0.50 | 920, 902 |
+| | 8802 | 0.258, 0.121 | 2.37, 1.09 | **89.5**, held | 612, 1,015 | 13, 37 | 3.61, 3.11 | 17.5, 21.8 | 0.74, 0.50 | 914, 908 |
+| | 8803 | 0.120, 0.051 | 1.98, 0.58 | held, held | 426, 1,557 | 7, 29 | 3.28, 2.76 | 16.8, 19.3 | 0.71, 0.46 | 906, 895 |
+| `4d5089b` | 8821, invalid | 0.159, 0.082 | 3.32, 0.80 | **85.5**, **87.1** | 521, 1,090 | 8, 30 | 3.32, 2.85 | 15.8, 19.6 | 0.72, 0.45 | 891, 883 |
+| | 8822 | 0.192, 0.092 | 2.06, 0.85 | **89.4**, 97.0 | 527, 994 | 17, 39 | 3.88, 3.51 | 17.9, 25.8 | 0.78, 0.53 | 933, 923 |
+| | 8823 | 0.192, 0.082 | 1.95, 0.99 | **84.7**, 97.4 | 687, 1,022 | 16, 35 | 3.81, 3.35 | 18.0, 25.5 | 0.77, 0.51 | 908, 908 |
+
+With seed 8821 the harness lost 0.28% and 0.29% of the packets. Why was not traced.
+
+| gain, on every seed | what got worse beside it |
+| --- | --- |
+| Shortfall halved, and the worst busy group's fell by about half or more. The baseline broke the floor in three of five valid runs, and the candidates in none | Held packets wait two to four times as long at the median; p99 is about the same. Recovery's p99 is 1.5 to 2.1 times as long at `4d5089b`. Loose mode's worst second is 102.5-104.9%, from 100.8-104.2% |
+| The busiest allocator uses a third less CPU, and control traffic is 9-16% less | Token requests rose by 15-44%, and now miss their target on four seeds of six. All nodes together save 0-2% of their CPU time, as the servers use 96% of it |
+| | Starting and loading takes 10.7-11.1 s, from 8.4-8.7, and misses its 10 s. Imports now yield to traffic |
+
+The changes were not measured apart, so a row does not prove a cause. Moves hardly changed, with two or three samples each:
+
+| recovery, median and worst | baseline | `4d5089b` |
+| --- | --- | --- |
+| `move` | 12, 19 ms | 10, 12 ms |
+| `move-dead` | 376, 381 ms | 366, 369 ms |
+| `move-stopped` | 9, 13 ms | 12, 15 ms |
+| `gather-dead` | 744, 748 ms | 758, 759 ms |
+
+## The release `ae73a8f` against `44e1f37`
+
+One run of each in turn, with the seeds and lengths of [Performance](../docs/performance.md#failures-and-hard-cases), which also gives the host's load.
+Every promise held for the release. Its cores waited 30 s for the host with seed 8810, 1 s with 8811 and 112 s with 8812.
+
+| run | figure | `ae73a8f` | `44e1f37` |
+| --- | --- | --- | --- |
+| `machine-failure` | shortfall; worst busy group | 0.250%; 2.1% | 0.084%; 1.3% |
+| `leader-kill` | shortfall of the worst second | 0.62% | 0.86% |
+| `loose-partition` | worst second | 130% | 136% |
+| `thin` | added delay, p50; p99 | 30-56 ms; 61-119 ms | 66-86 ms; 88-109 ms |
+| `rehash` | entries in the busiest second; recovery p99 | 35,300; 794 ms | 31,500; 1,019 ms |
+| `restart-all` | the slowest start | 3.4 s | 5.0 s |
+| `no-moves` | control; allocator; floor | 2.04 MB/s; 0.44 cores; 99.0% | 2.15 MB/s; 0.37 cores; **81.1%** |
+| `all-busy` | shortfall; another group's floor; token requests | 94%; 97.4%; 12,900 | 91%; **2.0%**; 30,900 |
+
+At `4d5089b`, on a quiet host, the floor of `no-moves` was 98.9%, but that of `all-busy` was still **67.8%**. That regression led to `11085f8`.
+
+## Against `62be5eb`
+
+That candidate books tokens ahead and asks for them sooner.
+
+It and the baseline were each built from their own checkout and ran `scripts/bench peak --seconds 20 --seed S`, in turn, on an otherwise idle
 32-core AMD EPYC virtual machine. The seeds were new, every run was valid, and none was repeated.
 
 | seed | commit | shortfall | worst busy group | floor | recovery p99, worst | control | busiest allocator | CPU time |
@@ -36,6 +89,6 @@ Despite its subject, the baseline broke the floor on one seed.
   | 60 ms | 97.5% | 96.0% | 28,700 | 17,200 |
   | 30 ms | 95.7% | 98.1% | 38,700 | 17,400 |
 
-  The candidate uses 25 ms.
+  `62be5eb` uses 25 ms.
 - **The simulator flatters the floor.** At `fefeed4`, seed 11 of the peak workload gave 89.98% on real processes. The simulator,
   a few commits later, gave 97.6% for that seed.
