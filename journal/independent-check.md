@@ -2,7 +2,9 @@
 
 The simulator and the lab share one auditor, so one misreading of a promise would pass both. `tests/promises` was written
 afresh by a model that wrote none of the product and read none of its code, the auditor's included. It uses only the
-outside interface. [The docs](../docs/checking.md) say how to run it.
+outside interface. [The docs](../docs/checking.md) say how to run it. A second model, which also wrote none of the product,
+listed the promises again at eea6527, and added roster changes, holds and two full caps that share packets (bb68d2b). A seed means other
+traffic and faults from that commit on.
 
 ## What is promised
 
@@ -19,8 +21,12 @@ outside interface. [The docs](../docs/checking.md) say how to run it.
 | Any replica answers any call; reads are never stale; `If-Match` and `Idempotency-Key` work | yes |
 | Datagrams go on unchanged, once and in order | yes |
 | A wall clock's step changes nothing | yes |
-| A packet that one of its two buckets refuses is charged to neither | no: only the tighter group's floor and both caps |
-| Fleet changes, imports, backups, shadow mode, full and corrupt disks, two processes with one identity, hostile bytes, a majority lost for ten minutes | no |
+| Two groups that share packets, and are both over their caps, each get their floor and keep their cap | yes. Over 6,000 such packets a second on one server: in one run with altered traffic |
+| A packet that one of its two buckets refuses is charged to neither | only through those floors |
+| A drained server stops, an added one starts, and the bounds and floors hold meanwhile | yes, under faults |
+| No packet is held for over 300 ms | on one machine |
+| A dead server's share is reused after 400 and 800 ms; a cut-off one falls to next to nothing; thin traffic waits about 150 ms for a new owner | no: only the brief's 2 s and cap ÷ N |
+| Five replicas, changes of replica, removal of a dead server, imports, backups, shadow mode, full and corrupt disks, two processes with one identity, hostile bytes, a majority lost for ten minutes | no |
 
 `test_doctored.py` shows each check failing on a spoilt record (all but *room under the cap*), and passing on a sound one.
 
@@ -30,9 +36,11 @@ outside interface. [The docs](../docs/checking.md) say how to run it.
 | --- | --- | --- | --- |
 | 1 | **The floor, 0% for about 4 s in the whole region.** The leader's paths had 100 to 200 ms of delay each way and 30% loss. It kept its leadership, and the servers stayed leased and ready. `--scripted --servers 96 --seed 2`, at 156.5 s | a7d7766 | Since 89cb5e5 a slow leader hands over. Two runs of that fault on 96 servers at c1d5e7a held |
 | 2 | **The floor, 83.7%.** Four of eight servers woke from a 6 s pause. One of them kept an outsize share for over 2 s. `--seed 15 --seconds 240`, at 28.7 s | dc334c6 | Since e973906 a stall's backlog is forgotten. Four runs of those faults at c1d5e7a gave 98.8% or more |
-| 3 | **90% of cap ÷ N without a majority, on thin shares.** A 10 Mbps cap gave 89.1% on 24 servers, 89.9% on 48 and 76.8% on 96, with the one packet allowed for. Mixed sizes are worst; Poisson arrivals gave 86.0%. At 96 servers a share is 9 packets a second, so the longest hold, about 270 ms, is under three packets | 4ea5478 on | **Open** at c1d5e7a: `--scripted --servers 96 --seed 2` |
+| 3 | **90% of cap ÷ N without a majority, on thin shares.** A 10 Mbps cap gave 89.1% on 24 servers, 89.9% on 48 and 76.8% on 96, with the one packet allowed for. Mixed sizes are worst; Poisson arrivals gave 86.0%. At 96 servers a share is 9 packets a second, so the longest hold, about 270 ms, is under three packets | 4ea5478 on | **Open** at 11085f8: `--scripted --servers 96 --seed 2`. It gives 76.8% on mixed sizes, 75.3% on Poisson arrivals, and 67.8% on a cap that shares packets with another full one |
 | 4 | Packets between two groups were reordered, mostly just after a repair | 4ea5478 | Addressed by 63a62e4; seen in no valid run after 4ea5478 |
 | 5 | An address's packets overtake its own held ones when it changes group: up to 1,686 in a run | 4ea5478 on | Fixed: those held packets are dropped at the change |
+| 6 | **The floor, 87.0 to 89.3%,** three times on 10 Mbps caps, in the same 96-server run. The region and the checker shared 8 cores, and packets in no group took up to 46 ms in those seconds | eea6527 | Cause not found. One run at 11085f8 gave 92.1%, which does not show a fix |
+| 7 | Two servers took 318 and 326 ms over a packet, just as 32 servers woke from a pause. Packets in no group then took up to 288 ms, so the wait was probably in the socket | eea6527 | 279 ms in the run at 11085f8 |
 
 Two checks were narrowed after they failed:
 
@@ -42,7 +50,45 @@ Two checks were narrowed after they failed:
 
 No run broke the strict cap, the loose limit, the limit of cap ÷ N, linearizability or a saved change.
 
-## On one machine
+## The latest check
+
+All runs were valid. The 8-server runs shared a busy 32-core
+machine. Those marked † had an 8-core virtual machine to themselves. "Separate" is 13 virtual machines with an MTU of 1,500: three allocators, eight
+servers, a ninth that joins, and the checker. It had five partitions (one of them one-way), a pause, and eleven losses of power during writes, up to every
+node at once. Departures were known to 5 ms at the median and 12 ms at p99.
+
+| commit | run | packets | writes acknowledged | worst strict second | longest excess | floor | lost-majority floor | longest hold | findings |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| eea6527 | `--scripted --seed 9104` | 6.2 million | 40,406 | 100.80% | 1.32 s | 93.0% | 97.2% | 275 ms | |
+| eea6527 | `--seed 9102 --seconds 150` | 3.3 million | 17,642 | 100.80% | 1.00 s | 95.0% | 98.6% | 278 ms | |
+| eea6527 | `--seed 9106 --seconds 300` | 6.7 million | 43,303 | 100.80% | 1.06 s | 94.9% | over 100% | 282 ms | |
+| eea6527 | `--seed 9105 --seconds 150`, the shared packets at 10,000 a second on one server † | 4.7 million | 19,390 | 100.80% | 1.18 s | 92.9% | 97.5% | | |
+| eea6527 | separate, 215 s | 4.8 million | 19,598 | 100.70% | 1.17 s | 93.9% | 95.9% | | |
+| eea6527 | `--scripted --servers 96 --seed 2` † | 8.3 million | 31,743 | 100.80% | none | **87.0%** | **68.8%** | **326 ms** | 3, 6, 7 |
+| 11085f8 | `--scripted --seed 9107` | 6.2 million | 43,688 | 100.80% | 1.19 s | 91.9% | 96.9% | 276 ms | |
+| 11085f8 | `--seed 9108 --seconds 240` | 5.3 million | 33,001 | 100.80% | 1.00 s | 95.0% | 97.0% | 275 ms | |
+| 11085f8 | separate, 215 s | 4.8 million | 20,770 | 100.70% | 0.01 s | 90.4% | 96.4% | | |
+| 11085f8 | `--scripted --servers 96 --seed 2` † | 8.3 million | 35,442 | 100.80% | 0.01 s | 92.1% | **67.8%** | 279 ms | 3 |
+
+No write was lost, every history was linearizable, and no server without a lease passed cap ÷ N. An added server forwarded within 3.2 s.
+
+### 100,000 new schedules
+
+`tidegate sim fuzz --from 5000000 --seeds 100000` at 11085f8 played 3.3 million simulated seconds, 1.45 million faults and 14 billion packets. The floor was scored in
+48.1% of those seconds, and the worst strict second held 100.80%.
+
+| check | schedules that fail | |
+| --- | --- | --- |
+| floor | 1,310 | The failing second holds 82.8% of the cap at the median, under 66% in a tenth of them, and under half in 17 |
+| headless floor | 17 | In 16, the share allows under 20 packets in the whole spell. Seed 5093132 got 55% of 38 packets |
+| safe share | 1 | Seed 5022435, by its trace a false alarm. The cut-off server learnt from a drained peer that an address had left the group, and rightly let its packets through. The auditor does not expect that peer to pass changes on |
+| every other | 0 | |
+
+Two of the floors are at 0%: **the whole region forwarded next to nothing until the network was healed,** over 4 s later (seeds 5002125 and 5075431). Each has five
+replicas with two dead, a cut between two of the other three, and a restart of one of those two. The third replica reaches both, so the auditor counts a majority.
+But the restarted one must hear from a majority before it votes, and cannot. K was 0 with a server dead or restarted, so the servers had no even shares either.
+
+## Earlier, on one machine
 
 Each run had an otherwise idle 8-core virtual machine, and all were valid. The last column leaves out finding 5.
 
@@ -56,7 +102,7 @@ Each run had an otherwise idle 8-core virtual machine, and all were valid. The l
 | c1d5e7a | 3 scripted, 5 random | 8 and 96 | 15 min | 100.80% | 1.22 s | 92.4% | 78.3% | 3 |
 | 421db18, on a shared 32-core machine | 1 scripted, 1 random | 8 | 7.5 min | 100.72% | 1.23 s | 90.5% | 96.1% | |
 
-## Three allocators and eight servers on separate machines
+## Earlier, three allocators and eight servers on separate machines
 
 Two-core virtual machines, joined by tunnels with an MTU of 1,500. A loss of power drops unsynced writes, and hit one
 allocator, all three, or all eleven nodes. Departures were known to within 2.5 ms at the median and 5.6 ms at p99.
