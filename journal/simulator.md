@@ -87,8 +87,8 @@ Seeds 3,000,000 to 3,099,999 ran at 44e1f37. Besides the floors, two failed:
 
 ## A third 100,000
 
-Seeds 5,000,000 to 5,099,999 ran at 11085f8. 1,310 missed the floor, against 1,179 of the second run's seeds. Seeds 5002125 and 5075431 have an empty second, and
-are not traced. 17 missed the headless floor; 5093132, with 55% of 38 packets, is not a share of one or two packets like the rest.
+Seeds 5,000,000 to 5,099,999 ran at 11085f8. 1,310 missed the floor, against 1,179 of the second run's seeds. Seeds 5002125 and 5075431 have an empty second,
+for want of [a leader](independent-check.md). 17 missed the headless floor; 5093132, with 55% of 38 packets, is not a share of one or two packets like the rest.
 
 **5022435, the safe share at 124%,** is a false alarm by its trace (`--detail 3.9 4.0`), and the auditor still raises it. Muted s0 fetches an address's removal from
 s3, and rightly stops counting it. s3 is drained, so it has no lease although it reaches a majority, which `Network::servers_informed_by_peers` leaves out.
