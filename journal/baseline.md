@@ -16,7 +16,8 @@ virtual machine that ran nothing else. The seeds were new, and no run was repeat
 | | 8822 | 0.192, 0.092 | 2.06, 0.85 | **89.4**, 97.0 | 527, 994 | 17, 39 | 3.88, 3.51 | 17.9, 25.8 | 0.78, 0.53 | 933, 923 |
 | | 8823 | 0.192, 0.082 | 1.95, 0.99 | **84.7**, 97.4 | 687, 1,022 | 16, 35 | 3.81, 3.35 | 18.0, 25.5 | 0.77, 0.51 | 908, 908 |
 
-With seed 8821 the harness lost 0.28% and 0.29% of the packets. Why was not traced.
+With seed 8821 the harness lost 0.28% and 0.29% of the packets. [Performance](../docs/performance.md#the-peak-workload) has the last three seeds at `11085f8`,
+played without the baseline and on a busier host. Seed 8821 was invalid there too, as the generators fell behind.
 
 | gain, on every seed | what got worse beside it |
 | --- | --- |
