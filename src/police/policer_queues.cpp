@@ -37,8 +37,7 @@ constexpr Duration kRefusalSpan = 300us;
 // A packet that both its gates are short for waits at the fuller one first.
 Gate& Policer::first_to_wait_at(std::span<Gate* const> gates) {
   const auto room = [](const Gate* gate) {
-    const double rate = gate->allowance.bytes_per_second();
-    return std::tuple{!gate->full(), rate, gate->allowance.cap()};
+    return std::tuple{!gate->full(), gate->allowance.bytes_per_second(), gate->allowance.cap()};
   };
   return gates.size() == 1 ? *gates.front() : *std::ranges::min(gates, {}, room);
 }

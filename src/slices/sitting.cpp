@@ -58,7 +58,7 @@ bool TokenDesk::Sitting::book(const AskedPacket& packet) {
   turn_ = desk_.first_payable(now_, desk_.paced_turn(now_), packet, life);
   if (!is_bookable(turn_)) return false;
   desk_.meter_.spend(turn_ + life, desk_.cost_of(packet));
-  desk_.paced_until_ = std::max(desk_.paced_until_, turn_) + desk_.time_of(packet);
+  desk_.use_turn(turn_, packet);
   answer(packet, tokens_for(packet, life));
   return true;
 }
@@ -72,8 +72,7 @@ bool TokenDesk::Sitting::hand_over(const AskedPacket& packet) {
   second.asked_at = now_;
   second.other = desk_.id_;
   second.stage = Stage::kSecond;
-  if (desks_.hand_over(now_, packet.other, second))
-    desk_.paced_until_ = std::max(desk_.paced_until_, turn_) + desk_.time_of(packet);
+  if (desks_.hand_over(now_, packet.other, second)) desk_.use_turn(turn_, packet);
   return true;
 }
 
@@ -90,7 +89,7 @@ bool TokenDesk::Sitting::book_both(const AskedPacket& packet) {
     return true;
   }
   for (TokenDesk* const payer : {&desk_, first}) payer->meter_.spend(turn_ + life, payer->cost_of(packet));
-  desk_.paced_until_ = std::max(desk_.paced_until_, own_turn) + desk_.time_of(packet);
+  desk_.use_turn(own_turn, packet);
 
   Tokens tokens = tokens_for(packet, life);
   tokens.debt = std::max(tokens.debt, first->meter_.paid_until() - now_);

@@ -2,7 +2,6 @@
 
 #include <absl/container/inlined_vector.h>
 
-#include <optional>
 #include <utility>
 
 #include "slices/token_desk.h"

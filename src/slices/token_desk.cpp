@@ -115,6 +115,10 @@ Instant TokenDesk::paced_turn(Instant now) const {
   return std::max(now, paced_until_ - (manner_.load > 0 ? kFullDepth : kRoomyDepth));
 }
 
+void TokenDesk::use_turn(Instant turn, const AskedPacket& packet) {
+  paced_until_ = std::max(paced_until_, turn) + time_of(packet);
+}
+
 // The first time from `from` on at which the meter allows tokens for the packet; kNever if that is not in
 // sight.
 Instant TokenDesk::first_payable(Instant now, Instant from, const AskedPacket& packet, Duration life) {

@@ -98,6 +98,7 @@ class TokenDesk {
   [[nodiscard]] Duration token_life(const AskedPacket& packet) const;
   [[nodiscard]] Duration time_of(const AskedPacket& packet) const;
   [[nodiscard]] Instant paced_turn(Instant now) const;
+  void use_turn(Instant turn, const AskedPacket& packet);
   [[nodiscard]] Instant first_payable(Instant now, Instant from, const AskedPacket& packet, Duration life);
 
   CapId id_;
