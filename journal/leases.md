@@ -91,8 +91,11 @@ first made a server wait 160 ms after a mere pause, which a unit test caught. A 
 Stopping on any greeting that is late by 300 ms was considered for the fifth, and not tried: a busy new owner would
 then cost every server its lease. The rule looks at loss on the server's own paths instead.
 
-A removal from the roster brings a new ballot. In one schedule it came just after two other servers were drained, and the
+At first every change of roster brought a new ballot. In one schedule a removal came just after two other servers were drained, and the
 owner sat out their grace with a group at 58% of its cap. Removals now wait for such a grace, for up to 2 s.
+
+A new owner also costs thin caps 100 ms or more, so since 8bc4d22 the owner follows a change of roster. It gives way only if a leaver may still
+send, a newcomer is past joining, or the default slices would pass 65% of a cap. That commit has other changes too, so there is no figure for this one alone.
 
 ## A majority with a replica that is behind
 

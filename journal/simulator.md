@@ -93,6 +93,12 @@ for want of [a leader](independent-check.md). 17 missed the headless floor; 5093
 **5022435, the safe share at 124%,** is a false alarm by its trace (`--detail 3.9 4.0`), and the auditor still raises it. Muted s0 fetches an address's removal from
 s3, and rightly stops counting it. s3 is drained, so it has no lease although it reaches a majority, which `Network::servers_informed_by_peers` leaves out.
 
+## The seeds that CI tolerates
+
+`tests/sim/floor_misses.txt` lets listed seeds miss a floor, which is a weaker test than the promise. It began with 197 of 4,000 (62be5eb). At 36a66ac 167 left it,
+and **ten that had passed were added so that CI would pass:** 94, 356, 699, 1483, 1616, 2368, 2560, 2617, 2944 and 3308. The commit puts that down to timing, but
+does not trace them. They are regressions until shown otherwise, and the system still has to be fixed for them.
+
 ## Taking out each safety rule
 
 `scripts/remove-rules` applies the edits of `tests/sim/safety_rules.toml` one at a time, and plays the scripted histories, and then seeds in doubling batches,
