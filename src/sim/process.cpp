@@ -8,6 +8,7 @@
 
 #include "base/check.h"
 #include "net/frame.h"
+#include "slices/codec.h"
 
 namespace tidegate::sim {
 namespace {
@@ -27,11 +28,20 @@ Clock draw_clock(World& world) {
   return {origin, drifts[world.random.below(drifts.size())]};
 }
 
-void count_entries(const wire::SliceBatch& batch, SliceTraffic& traffic) {
-  traffic.grants += batch.grants_size();
-  traffic.reports += batch.holdings_size();
-  for (const wire::SliceReport& report : batch.reports()) {
-    ++(report.ask_lengths().empty() ? traffic.reports : traffic.token_requests);
+// Returns the message as a trace shows it, with named fields.
+std::string spell_out(wire::Envelope message) {
+  if (SliceFrame frame; message.slice().has_packed_frame() && unpack(message.slice().packed_frame(), frame))
+    encode(frame, *message.mutable_slice()->mutable_frame());
+  return message.SerializeAsString();
+}
+
+void count_entries(const wire::SliceMessage& message, SliceTraffic& traffic) {
+  thread_local SliceFrame frame;
+  if (!message.has_packed_frame() || !unpack(message.packed_frame(), frame)) return;
+  traffic.grants += frame.batch.grants.size();
+  traffic.reports += frame.batch.holdings.size();
+  for (const ReportEntry& entry : frame.batch.reports) {
+    ++(entry.report.ask.lengths.empty() ? traffic.reports : traffic.token_requests);
   }
 }
 
@@ -135,10 +145,11 @@ void Process::send(NodeId to, const wire::Envelope& message) {
   if (processor_) processor_->count_message();
   ++costs.messages.at(kind);
   costs.bytes.at(kind) += kIpAndUdpBytes + kShortFrameOverhead + outgoing_.size();
-  if (message.has_slice()) count_entries(message.slice().frame().batch(), world_.slice_traffic);
+  if (message.has_slice()) count_entries(message.slice(), world_.slice_traffic);
   if (world_.tracing_messages()) {
-    world_.trace("{} -> {} {} {}", identity_.address, station->identity().address, kMessageKinds.at(kind),
-                 outgoing_.size() > kLongestTracedMessage ? "(long)" : absl::BytesToHexString(outgoing_));
+    world_.trace(
+        "{} -> {} {} {}", identity_.address, station->identity().address, kMessageKinds.at(kind),
+        outgoing_.size() > kLongestTracedMessage ? "(long)" : absl::BytesToHexString(spell_out(message)));
   }
   network_.send(*this, *station, outgoing_);
 }

@@ -47,12 +47,13 @@ void SliceClient::set_standing(Instant now, const Standing& standing) {
 }
 
 void SliceClient::receive(Instant now, const wire::SliceMessage& message) {
-  if (message.ballot() != standing_.ballot || message.server() != self_.index) return;
-  if (now >= standing_.lease_until) return;
-  if (message.has_invite()) accept(now, message.invite());
-  if (!message.has_frame() || !session_ || message.frame().session() != session_->number) return;
-  if (message.frame().acknowledged() >= session_->greeting) session_->greeting = 0;
-  session_->link.receive(now, message.frame(), [&](const wire::SliceBatch& batch) { apply(now, batch); });
+  if (message.server() != self_.index || now >= standing_.lease_until) return;
+  if (message.has_invite() && message.ballot() == standing_.ballot) accept(now, message.invite());
+  if (!session_ || !read_frame(message, standing_.ballot, session_->number, incoming_) ||
+      incoming_.session != session_->number)
+    return;
+  if (incoming_.acknowledged >= session_->greeting) session_->greeting = 0;
+  session_->link.receive(now, incoming_, [&](const SliceBatch& batch) { apply(now, batch); });
 }
 
 void SliceClient::tick(Instant now) {
@@ -66,9 +67,7 @@ void SliceClient::tick(Instant now) {
   } else if (now >= next_knock_) {
     first_knock_ = std::min(first_knock_, now);
     next_knock_ = now + kKnockGap;
-    wire::Envelope envelope;
-    envelope.mutable_slice()->mutable_knock()->set_lease(standing_.lease);
-    send(envelope);
+    knock();
   }
 }
 
@@ -127,54 +126,49 @@ void SliceClient::accept(Instant now, const wire::Invite& invite) {
   }
   tenure_.grace_share = tenure_.even;
   update_tenure(now);
-  session_.emplace(invite.session(), Link{std::clamp<Duration>(now - first_knock_, 0s, 50ms)});
+  session_.emplace(invite.session(), Link{std::clamp<Duration>(now - first_knock_, 0s, 50ms),
+                                          invite.packed() ? Spelling::kPacked : Spelling::kPlain});
   next_knock_ = kNever;
   greet(now);
 }
 
 void SliceClient::greet(Instant now) {
   for (const Holding& holding : policer_.meet_owner(now)) {
-    encode(now, holding, *session_->link.batch(kEntryBytes).add_holdings());
+    const Duration owed_for = std::max<Duration>(0s, wait_for(now, holding.owed_until));
+    session_->link.batch(kEntryBytes).holdings.push_back({holding, owed_for});
     ++stats_.demand_entries;
   }
-  wire::Greeting& greeting = *session_->link.batch(kEntryBytes).mutable_greeting();
-  greeting.set_default_slice(policer_.default_slice());
-  greeting.set_farewell(leaving_);
+  session_->link.batch(kEntryBytes).greeting = {policer_.default_slice(), leaving_};
   session_->greeting = session_->link.last_sequence();
 }
 
-void SliceClient::apply(Instant now, const wire::SliceBatch& batch) {
+void SliceClient::apply(Instant now, const SliceBatch& batch) {
   if (leaving_) return;
-  for (const wire::SliceGrant& grant : batch.grants()) apply(now, grant);
-  if (batch.has_welcome()) {
+  for (const GrantEntry& grant : batch.grants) apply(now, grant);
+  if (batch.welcome) {
     // This server may know of a larger roster than the owner does.
-    const Share slice = std::min(decode_share(batch.welcome().default_slice()), default_slice_);
-    policer_.set_default_slice(now, slice, now - micros(batch.welcome().age_us()));
+    const Share slice = std::min(batch.welcome->default_slice, default_slice_);
+    policer_.set_default_slice(now, slice, now - batch.welcome->age);
     welcomed_ = true;
   }
-  for (const wire::SliceTokens& tokens : batch.tokens()) {
-    if (!is_cap(tokens.cap())) continue;
-    policer_.add_tokens(
-        now, tokens.cap(),
-        {tokens.bytes(), micros(tokens.wait_us()), decode_instant(tokens.until_us()),
-         micros(tokens.debt_us()), decode_load(tokens.load_tenths()), tokens.refused_through(), tokens.with(),
-         tokens.place(), decode_load(tokens.other_load_tenths())});
+  for (const TokensEntry& entry : batch.tokens) {
+    if (is_cap(entry.cap)) policer_.add_tokens(now, entry.cap, entry.tokens);
   }
 }
 
-void SliceClient::apply(Instant now, const wire::SliceGrant& grant) {
-  if (!is_cap(grant.cap())) return;
-  Terms terms = decode(grant.terms());
+void SliceClient::apply(Instant now, const GrantEntry& grant) {
+  if (!is_cap(grant.cap)) return;
+  Terms terms = grant.terms;
   if (terms.regime == Regime::kQuiet) terms.slice = std::min(terms.slice, policer_.default_slice());
-  if (policer_.limits(group_of(grant.cap())).mode != Mode::kLoose) terms.overdraft = 0;
-  const double before = policer_.usable_fraction(now, grant.cap());
-  const Instant free_from = policer_.set_terms(now, grant.cap(), terms, now - micros(grant.age_us()));
-  if (grant.probe()) policer_.suspect_move(now, grant.cap());
-  if (!grant.cut()) return;
-  const Rate cap = policer_.limits(group_of(grant.cap())).cap(direction_of(grant.cap()));
+  if (policer_.limits(group_of(grant.cap)).mode != Mode::kLoose) terms.overdraft = 0;
+  const double before = policer_.usable_fraction(now, grant.cap);
+  const Instant free_from = policer_.set_terms(now, grant.cap, terms, now - grant.age);
+  if (grant.reply == Reply::kIfSilent) policer_.suspect_move(now, grant.cap);
+  if (grant.reply != Reply::kRelease) return;
+  const Rate cap = policer_.limits(group_of(grant.cap)).cap(direction_of(grant.cap));
   const double released = (before - to_fraction(terms.slice)) * static_cast<double>(cap.bits_per_second) / 8;
-  add_report(policer_.report(now, grant.cap()), news_due(now, released, terms.regime >= Regime::kFull))
-      .set_released_in_us(encode_wait(now, free_from));
+  add_report(policer_.report(now, grant.cap), news_due(now, released, terms.regime >= Regime::kFull))
+      .released_in = wait_for(now, free_from);
 }
 
 // Before the welcome brings the default slice, every cap with traffic looks short.
@@ -209,28 +203,33 @@ void SliceClient::add_ask(Instant now) {
   add_report(report, now);
 }
 
-wire::SliceReport& SliceClient::add_report(const Report& report, Instant due) {
+ReportEntry& SliceClient::add_report(const Report& report, Instant due) {
   ++(report.ask.lengths.empty() ? stats_.demand_entries : stats_.token_requests);
-  wire::SliceReport& entry =
-      *session_->link.batch(kEntryBytes + 3 * (report.ask.lengths.size() + report.ask.places.size()), due)
-           .add_reports();
-  encode(report, entry);
-  return entry;
+  return session_->link.batch(kEntryBytes + 3 * (report.ask.lengths.size() + report.ask.places.size()), due)
+      .reports.emplace_back(report);
 }
 
 void SliceClient::flush(Instant now) {
-  session_->link.flush(now, [&](wire::Envelope& envelope) {
-    wire::SliceFrame& frame = *envelope.mutable_slice()->mutable_frame();
-    frame.set_session(session_->number);
-    frame.set_server_clock_us(to_micros(now));
-    send(envelope);
+  session_->link.flush(now, [&](SliceFrame& frame) {
+    frame.session = session_->number;
+    frame.names_session = !greeted();
+    frame.server_clock = now;
+    write_frame(frame, session_->link.spelling(), standing_.ballot, *outgoing_.mutable_slice());
+    send();
   });
 }
 
-void SliceClient::send(wire::Envelope& envelope) {
-  envelope.mutable_slice()->set_ballot(standing_.ballot);
-  envelope.mutable_slice()->set_server(self_.index);
-  if (standing_.ballot != 0) outbox_.send(standing_.via.value_or(owner_of(standing_.ballot)), envelope);
+void SliceClient::knock() {
+  wire::SliceMessage& message = *outgoing_.mutable_slice();
+  message.set_ballot(standing_.ballot);
+  message.mutable_knock()->set_lease(standing_.lease);
+  message.mutable_knock()->set_reads_packed(true);
+  send();
+}
+
+void SliceClient::send() {
+  outgoing_.mutable_slice()->set_server(self_.index);
+  if (standing_.ballot != 0) outbox_.send(standing_.via.value_or(owner_of(standing_.ballot)), outgoing_);
 }
 
 // An ask is made as late as it can leave, so that it covers as many packets as possible.

@@ -54,15 +54,16 @@ class SliceClient {
   void end_session(Instant now);
   void accept(Instant now, const wire::Invite& invite);
   void greet(Instant now);
-  void apply(Instant now, const wire::SliceBatch& batch);
-  void apply(Instant now, const wire::SliceGrant& grant);
+  void apply(Instant now, const SliceBatch& batch);
+  void apply(Instant now, const GrantEntry& grant);
   [[nodiscard]] bool may_report() const;
   void add_reports(Instant now);
   void add_news(Instant now);
   void add_ask(Instant now);
-  wire::SliceReport& add_report(const Report& report, Instant due);
+  ReportEntry& add_report(const Report& report, Instant due);
   void flush(Instant now);
-  void send(wire::Envelope& envelope);
+  void knock();
+  void send();
   [[nodiscard]] Instant next_ask_at() const;
 
   NodeId self_;
@@ -79,6 +80,8 @@ class SliceClient {
   bool leaving_ = false;
 
   std::optional<Session> session_;
+  SliceFrame incoming_;  // These two are kept for their memory.
+  wire::Envelope outgoing_;
   Instant first_knock_ = kNever;
   Instant next_knock_ = kNever;
   Instant asks_paid_until_ = kLongAgo;

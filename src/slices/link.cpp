@@ -3,10 +3,13 @@
 #include <algorithm>
 #include <cmath>
 
+#include "slices/codec.h"
+
 namespace tidegate {
 namespace {
 
 constexpr std::size_t kBatchBytes = 1250;
+constexpr std::size_t kFullBatchBytes = 900;
 
 // Most acknowledgements find a frame to ride on within this.
 constexpr Duration kAcknowledgementDelay = 30ms;
@@ -43,12 +46,11 @@ constexpr std::uint32_t kStamps = 1 << 14;
   return static_cast<std::uint32_t>(time.time_since_epoch() / kStampTick) % kStamps;
 }
 
-// Copying a frame into its envelope would cost as much as building it.
-void lend(wire::SliceFrame& frame, Link::Send send) {
-  wire::Envelope envelope;
-  envelope.mutable_slice()->mutable_frame()->Swap(&frame);
-  send(envelope);
-  envelope.mutable_slice()->mutable_frame()->Swap(&frame);
+// Tokens may have waited for their frame.
+void update_spans(Instant now, TokensEntry& entry) {
+  const Duration waited = age_of(now, std::exchange(entry.as_of, now));
+  entry.tokens.wait -= std::min(entry.tokens.wait, waited);
+  entry.tokens.debt -= std::min(entry.tokens.debt, waited);
 }
 
 }  // namespace
@@ -58,14 +60,16 @@ Instant news_due(Instant now, double bytes_per_second, bool full) {
   return now + from_seconds(std::min(1.0, affordable_bytes / std::max(1.0, std::abs(bytes_per_second))));
 }
 
-wire::SliceBatch& Link::batch(std::size_t bytes, Instant due) {
+SliceBatch& Link::batch(std::size_t bytes, Instant due) {
   due_ = std::min(due_, due);
   // Entries are usually far smaller than their bound, so measure before starting another batch.
-  if (outgoing_.size() > sent_ && open_bytes_ + bytes > kBatchBytes) {
-    open_bytes_ = outgoing_.back().frame.batch().ByteSizeLong();
+  if (outgoing_.size() > sent_ && batch_open_ && open_bytes_ + bytes > kBatchBytes) {
+    open_bytes_ = written_bytes(outgoing_.back().frame, spelling_);
+    batch_open_ = open_bytes_ < kFullBatchBytes;
   }
   if (outgoing_.size() == sent_ || !batch_open_ || open_bytes_ + bytes > kBatchBytes) {
-    outgoing_.emplace_back().frame.set_sequence(++last_sequence_);
+    outgoing_.emplace_back().frame.sequence = ++last_sequence_;
+    std::swap(outgoing_.back().frame.batch, spare_);
     outgoing_.back().work = kFrameWork;
     outgoing_work_ += kFrameWork;
     open_bytes_ = 0;
@@ -74,13 +78,13 @@ wire::SliceBatch& Link::batch(std::size_t bytes, Instant due) {
   open_bytes_ += bytes;
   ++outgoing_.back().work;
   ++outgoing_work_;
-  return *outgoing_.back().frame.mutable_batch();
+  return outgoing_.back().frame.batch;
 }
 
 void Link::flush(Instant now, Send send) {
   if (now >= repeat_at_) {
     for (std::size_t i = 0; i < std::min(sent_, round_trip_ > kSlowPath ? 1 : kMaxRepeatedFrames); ++i) {
-      outgoing_[i].frame.set_repeated(true);
+      outgoing_[i].frame.repeated = true;
       transmit(now, outgoing_[i].frame, send);
     }
     repeat_at_ = now + timeout();
@@ -90,45 +94,42 @@ void Link::flush(Instant now, Send send) {
     paced_until_ = std::clamp(paced_until_ + kFrameGap, now + kFrameGap, now + kFrameGap + kFrameBurst);
     outgoing_[sent_].first_sent = now;
     transmit(now, outgoing_[sent_].frame, send);
-    if (now < double_until_) lend(outgoing_[sent_].frame, send);
+    if (now < double_until_) send(outgoing_[sent_].frame);
     repeat_at_ = std::min(repeat_at_, now + timeout());
   }
   if (sent_ == outgoing_.size()) due_ = kNever;
   if (now >= acknowledge_at_) {
-    wire::SliceFrame bare;
+    SliceFrame bare;
     transmit(now, bare, send);
   }
 }
 
-void Link::receive(Instant now, const wire::SliceFrame& frame, Deliver deliver) {
-  stamp_offset_ = frame.stamp() - stamp_of(now);
+void Link::receive(Instant now, const SliceFrame& frame, Deliver deliver) {
+  stamp_offset_ = frame.stamp - stamp_of(now);
   acknowledge(now, frame);
-  if (frame.lossy()) double_until_ = now + kLossMemory / 5;
-  if (frame.gap() && sent_ > 0 && !outgoing_.front().frame.repeated() &&
-      outgoing_.front().frame.sequence() == frame.acknowledged() + 1) {
+  if (frame.lossy) double_until_ = now + kLossMemory / 5;
+  if (frame.gap && sent_ > 0 && !outgoing_.front().frame.repeated &&
+      outgoing_.front().frame.sequence == frame.acknowledged + 1) {
     repeat_at_ = std::min(repeat_at_, std::max(now, outgoing_.front().first_sent + slow_round_trip()));
   }
-  if (frame.sequence() == 0) return;
-  acknowledge_at_ = std::min(acknowledge_at_, frame.repeated() ? now : now + kAcknowledgementDelay);
-  if (frame.sequence() <= delivered_ || frame.sequence() > delivered_ + kWindowFrames) return;
-  if (frame.sequence() > delivered_ + 1) {
+  if (frame.sequence == 0) return;
+  acknowledge_at_ = std::min(acknowledge_at_, frame.repeated ? now : now + kAcknowledgementDelay);
+  if (frame.sequence <= delivered_ || frame.sequence > delivered_ + kWindowFrames) return;
+  if (frame.sequence > delivered_ + 1) {
     acknowledge_at_ = std::min(acknowledge_at_, now + kReorderWait);
-    const auto [kept, is_new] = early_.try_emplace(frame.sequence(), frame.batch());
+    const auto [kept, is_new] = early_.try_emplace(frame.sequence, frame.batch);
     // Tokens would expire waiting for their turn, and need none.
-    if (is_new && kept->second.tokens_size() > 0) {
-      wire::SliceBatch tokens;
-      tokens.mutable_tokens()->Swap(kept->second.mutable_tokens());
-      deliver(tokens);
-    }
+    if (is_new && !kept->second.tokens.empty()) deliver({.tokens = std::exchange(kept->second.tokens, {})});
     return;
   }
-  if (frame.repeated()) lossy_until_ = now + kLossMemory;
-  const auto deliver_next = [&](const wire::SliceBatch& batch) {
+  if (frame.repeated) lossy_until_ = now + kLossMemory;
+  const auto deliver_next = [&](const SliceBatch& batch) {
     ++delivered_;
-    unacknowledged_work_ += kFrameWork + batch.reports_size() + batch.holdings_size() + batch.grants_size();
+    unacknowledged_work_ +=
+        kFrameWork + std::ssize(batch.reports) + std::ssize(batch.holdings) + std::ssize(batch.grants);
     deliver(batch);
   };
-  deliver_next(frame.batch());
+  deliver_next(frame.batch);
   for (; !early_.empty() && early_.begin()->first == delivered_ + 1; early_.erase(early_.begin()))
     deliver_next(early_.begin()->second);
   if (unacknowledged_work_ >= kAcknowledgedWork) acknowledge_at_ = now;
@@ -150,29 +151,32 @@ Instant Link::overdue_at() const {
   return sent_ == 0 ? kNever : outgoing_.front().first_sent + timeout() + 10ms;
 }
 
-void Link::transmit(Instant now, wire::SliceFrame& frame, Send send) {
-  frame.set_acknowledged(delivered_);
+void Link::transmit(Instant now, SliceFrame& frame, Send send) {
+  frame.acknowledged = delivered_;
   unacknowledged_work_ = 0;
-  frame.set_gap(!early_.empty());
-  frame.set_lossy(now < lossy_until_);
-  frame.set_stamp(stamp_of(now));
-  if (stamp_offset_) frame.set_echo((stamp_of(now) + *stamp_offset_) % kStamps);
+  frame.gap = !early_.empty();
+  frame.lossy = now < lossy_until_;
+  frame.stamp = stamp_of(now);
+  if (stamp_offset_) frame.echo = (stamp_of(now) + *stamp_offset_) % kStamps;
   acknowledge_at_ = kNever;
-  lend(frame, send);
+  for (TokensEntry& entry : frame.batch.tokens) update_spans(now, entry);
+  send(frame);
 }
 
-void Link::acknowledge(Instant now, const wire::SliceFrame& frame) {
+void Link::acknowledge(Instant now, const SliceFrame& frame) {
   const std::size_t before = sent_;
-  for (; sent_ > 0 && outgoing_.front().frame.sequence() <= frame.acknowledged(); --sent_) {
+  for (; sent_ > 0 && outgoing_.front().frame.sequence <= frame.acknowledged; --sent_) {
     outgoing_work_ -= outgoing_.front().work;
+    spare_ = std::move(outgoing_.front().frame.batch);
+    spare_.clear();
     outgoing_.pop_front();
   }
   if (sent_ == before) return;
   repeat_at_ = sent_ == 0 ? kNever : std::max(now, outgoing_.front().first_sent + timeout());
 
   // Clocks drift, so only an answer to something recent times the path. And one stall says little about it.
-  const std::uint32_t ticks = (stamp_of(now) - frame.echo()) % kStamps;
-  if (!frame.has_echo()) return;
+  if (!frame.echo) return;
+  const std::uint32_t ticks = (stamp_of(now) - *frame.echo) % kStamps;
   const Duration sample =
       std::min<Duration>(ticks > kStamps - 64 ? 0s : ticks * kStampTick, 2 * round_trip_ + 20ms);
   spread_ += (std::max<Duration>(0s, sample - round_trip_) - spread_) / (sample < round_trip_ / 2 ? 4 : 8);

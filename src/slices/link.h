@@ -8,7 +8,7 @@
 #include <optional>
 
 #include "base/time.h"
-#include "wire/envelope.pb.h"
+#include "slices/batch.h"
 
 namespace tidegate {
 
@@ -20,17 +20,18 @@ namespace tidegate {
 // that may take different routes. TCP cannot be relayed by a replica, and waits far too long after a loss.
 class Link {
  public:
-  using Send =
-      absl::FunctionRef<void(wire::Envelope&)>;  // It holds one frame, and is for the caller to address.
-  using Deliver = absl::FunctionRef<void(const wire::SliceBatch&)>;
+  using Send = absl::FunctionRef<void(SliceFrame&)>;  // The caller fills in the session.
+  using Deliver = absl::FunctionRef<void(const SliceBatch&)>;
 
-  explicit Link(Duration round_trip)
-      : round_trip_(round_trip), spread_(std::min<Duration>(round_trip / 2, 6ms)) {}
+  Link(Duration round_trip, Spelling spelling)
+      : spelling_(spelling), round_trip_(round_trip), spread_(std::min<Duration>(round_trip / 2, 6ms)) {}
+
+  [[nodiscard]] Spelling spelling() const { return spelling_; }
 
   // The batch to which to add an entry of at most `bytes`. Each batch fits one datagram. A quiet link sends
   // it at once. A busy one gathers entries until one of them is due, because a datagram costs more than ten
   // entries.
-  wire::SliceBatch& batch(std::size_t bytes, Instant due = kLongAgo);
+  SliceBatch& batch(std::size_t bytes, Instant due = kLongAgo);
 
   // When a batch started now would leave.
   [[nodiscard]] Instant next_departure() const;
@@ -40,7 +41,7 @@ class Link {
 
   // Sends new batches, repeats lost ones, and acknowledges, as each is due.
   void flush(Instant now, Send send);
-  void receive(Instant now, const wire::SliceFrame& frame, Deliver deliver);
+  void receive(Instant now, const SliceFrame& frame, Deliver deliver);
   [[nodiscard]] Instant next_deadline() const;
 
   // Whether so much is unacknowledged that the sender should keep its news until later.
@@ -59,16 +60,18 @@ class Link {
   static constexpr std::size_t kWindowFrames = 64;
 
   struct Outgoing {
-    wire::SliceFrame frame;
+    SliceFrame frame;
     Instant first_sent;
     std::int64_t work = 0;
   };
 
-  void transmit(Instant now, wire::SliceFrame& frame, Send send);
-  void acknowledge(Instant now, const wire::SliceFrame& frame);
+  void transmit(Instant now, SliceFrame& frame, Send send);
+  void acknowledge(Instant now, const SliceFrame& frame);
   [[nodiscard]] bool can_send() const { return sent_ < std::min(outgoing_.size(), kWindowFrames); }
   [[nodiscard]] Duration timeout() const;
 
+  Spelling spelling_;
+  SliceBatch spare_;               // The memory of an acknowledged batch.
   std::deque<Outgoing> outgoing_;  // Unacknowledged, oldest first. The first `sent_` have been sent.
   std::size_t sent_ = 0;
   std::int64_t outgoing_work_ = 0;
@@ -82,7 +85,7 @@ class Link {
   Duration spread_;
   Instant double_until_ = kLongAgo;
 
-  absl::btree_map<std::uint64_t, wire::SliceBatch> early_;
+  absl::btree_map<std::uint64_t, SliceBatch> early_;
   std::uint64_t delivered_ = 0;
   std::int64_t unacknowledged_work_ = 0;       // Of the frames delivered.
   std::optional<std::uint32_t> stamp_offset_;  // From this clock to the other, less the time on the way.

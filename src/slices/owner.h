@@ -50,14 +50,14 @@ class Owner final : private Desks {
 
   // ---- Sessions (owner_sessions.cpp)
   void invite(Instant now, NodeId from, const wire::SliceMessage& knock);
-  void receive_frame(Instant now, NodeId from, std::uint16_t server, const wire::SliceFrame& frame);
-  void take_batch(Instant now, std::uint16_t server, const wire::SliceBatch& batch);
-  void take_greeting(Instant now, std::uint16_t server, const wire::Greeting& greeting);
+  void receive_frame(Instant now, NodeId from, std::uint16_t server, const SliceFrame& frame,
+                     Spelling spelling);
+  void take_batch(Instant now, std::uint16_t server, const SliceBatch& batch);
+  void take_greeting(Instant now, std::uint16_t server, const Greeting& greeting);
   void welcome(Instant now, std::uint16_t server);
   void take_silence(Instant now, const Silence& silence);
   void attend(Instant now, std::uint16_t server);
   void wake_peer(std::uint16_t server, Instant at);
-  void send(NodeId route, std::uint16_t server, wire::Envelope& envelope);
   void plan_opening(Instant now);
 
   // ---- Accounts (owner.cpp)
@@ -80,6 +80,8 @@ class Owner final : private Desks {
   Outbox& outbox_;
   SliceServiceStats& stats_;
   Peers peers_;
+  SliceFrame incoming_;  // These two are kept for their memory.
+  wire::Envelope outgoing_;
   Instant started_at_;
   Instant open_at_ = kNever;
   bool open_ = false;

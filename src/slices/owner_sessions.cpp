@@ -14,9 +14,10 @@ constexpr Duration kShakyLife = 1500ms;
 
 void Owner::receive(Instant now, NodeId from, const wire::SliceMessage& message) {
   if (!peers_.knows(message.server())) return;
-  if (message.has_knock()) invite(now, from, message);
-  if (message.has_frame())
-    receive_frame(now, from, static_cast<std::uint16_t>(message.server()), message.frame());
+  const auto server = static_cast<std::uint16_t>(message.server());
+  if (message.has_knock() && message.ballot() == ballot_) invite(now, from, message);
+  if (read_frame(message, ballot_, peers_[server].session, incoming_))
+    receive_frame(now, from, server, incoming_, message.has_frame() ? Spelling::kPlain : Spelling::kPacked);
 }
 
 // An invitation changes nothing here. Only a server that holds the named lease now takes it up, so an old or
@@ -27,19 +28,22 @@ void Owner::invite(Instant now, NodeId from, const wire::SliceMessage& knock) {
   invite.set_lease(knock.knock().lease());
   invite.set_session(to_micros(now));
   invite.set_roster_version(roster_version_);
-  send(from, static_cast<std::uint16_t>(knock.server()), envelope);
+  invite.set_packed(knock.knock().reads_packed());
+  envelope.mutable_slice()->set_ballot(ballot_);
+  envelope.mutable_slice()->set_server(knock.server());
+  outbox_.send(from, envelope);
 }
 
-void Owner::receive_frame(Instant now, NodeId from, std::uint16_t server, const wire::SliceFrame& frame) {
+void Owner::receive_frame(Instant now, NodeId from, std::uint16_t server, const SliceFrame& frame,
+                          Spelling spelling) {
   Peer& peer = peers_[server];
-  const Instant offered_at = decode_instant(frame.session());
-  const Instant server_clock = decode_instant(frame.server_clock_us());
-  if (offered_at > now || (peer.link && frame.session() < peer.session)) return;
-  if (!peer.link || frame.session() > peer.session) {
+  const Instant offered_at = decode_instant(frame.session);
+  if (offered_at > now || (peer.link && frame.session < peer.session)) return;
+  if (!peer.link || frame.session > peer.session) {
     if (offered_at <= peer.void_through) return;
     peer.state = Peer::State::kGreeting;
-    peer.session = frame.session();
-    peer.link.emplace(std::min<Duration>(now - offered_at, 50ms));
+    peer.session = frame.session;
+    peer.link.emplace(std::min<Duration>(now - offered_at, 50ms), spelling);
     peer.greeting.clear();
     peer.welcomed = false;
     peer.clock_seen = kLongAgo;
@@ -47,43 +51,40 @@ void Owner::receive_frame(Instant now, NodeId from, std::uint16_t server, const 
     plan_opening(now);
   }
   peer.route = from;
-  if (server_clock > peer.no_later_than(now)) {
-    peer.clock_seen = server_clock;
+  if (frame.server_clock > peer.no_later_than(now)) {
+    peer.clock_seen = frame.server_clock;
     peer.clock_seen_at = now;
   }
-  peer.link->receive(now, frame, [&](const wire::SliceBatch& batch) { take_batch(now, server, batch); });
+  peer.link->receive(now, frame, [&](const SliceBatch& batch) { take_batch(now, server, batch); });
   const bool answers_again =
       (peer.overdue && peer.link->overdue_at() > now) || (!peer.prompt() && peer.link->drained());
   wake_peer(server, answers_again ? now : peer.link->next_deadline());
 }
 
-void Owner::take_batch(Instant now, std::uint16_t server, const wire::SliceBatch& batch) {
+void Owner::take_batch(Instant now, std::uint16_t server, const SliceBatch& batch) {
   Peer& peer = peers_[server];
   if (peer.state == Peer::State::kGone) return;
-  for (const wire::SliceHolding& holding : batch.holdings()) {
-    if (is_cap(holding.cap()) && peer.greeting.size() < 4 * std::size_t{kMaxGroups})
-      peer.greeting.push_back(decode(now, holding));
+  for (const auto& [holding, owed_for] : batch.holdings) {
+    if (is_cap(holding.cap) && peer.greeting.size() < 4 * std::size_t{kMaxGroups})
+      peer.greeting.emplace_back(holding).owed_until = now + owed_for;
   }
-  if (batch.has_greeting()) take_greeting(now, server, batch.greeting());
+  if (batch.greeting) take_greeting(now, server, *batch.greeting);
   if (peer.state != Peer::State::kLive) return;
-  for (const wire::SliceReport& report : batch.reports()) {
-    const CapId cap = report.cap();
+  for (const auto& [report, released_in] : batch.reports) {
+    const CapId cap = report.cap;
     if (!is_cap(cap)) continue;
     Account& books = account(cap);
-    if (report.has_released_in_us())
-      books.confirm_cut(now, server, now + micros(report.released_in_us()),
-                        limits(cap).cap(direction_of(cap)));
-    const Report decoded = decode(report);
-    books.take_report(now, server, decoded, limits(cap).cap(direction_of(cap)));
+    if (released_in) books.confirm_cut(now, server, now + *released_in, limits(cap).cap(direction_of(cap)));
+    books.take_report(now, server, report, limits(cap).cap(direction_of(cap)));
     schedule(cap);
-    if (const CapId other = decoded.ask.with; other != 0 && !decoded.ask.lengths.empty()) {
-      account(other).expect_handed(now, decoded.ask, cap, limits(other).cap(direction_of(other)));
+    if (const CapId other = report.ask.with; other != 0 && !report.ask.lengths.empty()) {
+      account(other).expect_handed(now, report.ask, cap, limits(other).cap(direction_of(other)));
       schedule(other);
     }
   }
 }
 
-void Owner::take_greeting(Instant now, std::uint16_t server, const wire::Greeting& greeting) {
+void Owner::take_greeting(Instant now, std::uint16_t server, const Greeting& greeting) {
   Peer& peer = peers_[server];
   if (peer.greeted_at != kLongAgo || open_) {
     for_each_account_held_by(server, [&](Account& books) { books.forget_holding(now, server); });
@@ -95,8 +96,8 @@ void Owner::take_greeting(Instant now, std::uint16_t server, const wire::Greetin
   }
   peer.state = Peer::State::kLive;
   peer.greeted_at = now;
-  peer.default_slice = std::min(peers_.default_slice, decode_share(greeting.default_slice()));
-  if (greeting.farewell()) {
+  peer.default_slice = std::min(peers_.default_slice, greeting.default_slice);
+  if (greeting.farewell) {
     // It holds nothing, so it needs no grace. Its link stays, to acknowledge this.
     peer.state = Peer::State::kGone;
     peer.lease_ended_by = now - at_least(kGraceLength);
@@ -118,9 +119,7 @@ void Owner::welcome(Instant now, std::uint16_t server) {
       if (cap < adopted_.size() && books.fits_since(since)) adopted_.reset(cap);
     });
   }
-  wire::Welcome& welcome = *peers_.batch(server).mutable_welcome();
-  welcome.set_default_slice(peers_.default_slice);
-  welcome.set_age_us(encode_age(now, since));
+  peers_.batch(server).welcome = {peers_.default_slice, age_of(now, since)};
   // A server applies a batch's grants before its welcome, so later grants must go in a later batch.
   peers_[server].link->close_batch();
 }
@@ -149,9 +148,11 @@ void Owner::attend(Instant now, std::uint16_t server) {
   if (!peer.link) return;
   // Only traffic shows that a slow path has recovered.
   if (!peer.prompt() && peer.link->drained()) peer.link->batch(0);
-  peer.link->flush(now, [&](wire::Envelope& envelope) {
-    envelope.mutable_slice()->mutable_frame()->set_session(peer.session);
-    send(peer.route, server, envelope);
+  peer.link->flush(now, [&](SliceFrame& frame) {
+    frame.session = peer.session;
+    write_frame(frame, peer.link->spelling(), ballot_, *outgoing_.mutable_slice());
+    outgoing_.mutable_slice()->set_server(server);
+    outbox_.send(peer.route, outgoing_);
   });
   const Instant overdue_at = peer.link->overdue_at();
   if (const bool overdue = now >= overdue_at; std::exchange(peer.overdue, overdue) != overdue) {
@@ -166,12 +167,6 @@ void Owner::wake_peer(std::uint16_t server, Instant at) {
   if (at >= peers_[server].wake_at) return;
   peers_[server].wake_at = at;
   peer_timers_.emplace(at, server);
-}
-
-void Owner::send(NodeId route, std::uint16_t server, wire::Envelope& envelope) {
-  envelope.mutable_slice()->set_ballot(ballot_);
-  envelope.mutable_slice()->set_server(server);
-  outbox_.send(route, envelope);
 }
 
 // A server that never greeted may have held anything until its lease ended, and the even share through its

@@ -6,6 +6,12 @@
 #include "slices/shares.h"
 
 namespace tidegate {
+namespace {
+
+// Tokens that are booked ahead wait for a frame to ride on, until this long before their turn.
+constexpr Duration kTokenLead = 4ms;
+
+}  // namespace
 
 Peers::Peers(const Region& region, SliceServiceStats& stats)
     : even(even_share(region)),
@@ -30,31 +36,19 @@ void Peers::remove(std::uint16_t server) {
 void Peers::grant(Instant now, std::uint16_t server, CapId cap, Terms terms, Instant since, Reply reply,
                   Instant due) {
   if (terms.overdraft > 0) terms.overdraft_until = by_index_[server].no_later_than(terms.overdraft_until);
-  wire::SliceGrant& grant = *batch(server, due).add_grants();
-  grant.set_cap(cap);
-  encode(terms, *grant.mutable_terms());
-  grant.set_age_us(encode_age(now, std::max(since, known_since)));
-  grant.set_cut(reply == Reply::kRelease);
-  grant.set_probe(reply == Reply::kIfSilent);
+  batch(server, due).grants.push_back({cap, terms, age_of(now, std::max(since, known_since)), reply});
   ++stats_.slice_entries;
 }
 
-void Peers::give_tokens(std::uint16_t server, CapId cap, const Tokens& tokens) {
-  wire::SliceTokens& entry = *batch(server).add_tokens();
-  entry.set_cap(cap);
-  entry.set_bytes(tokens.bytes);
-  entry.set_until_us(to_micros(by_index_[server].no_later_than(tokens.until)));
-  if (tokens.wait > 0s) entry.set_wait_us(static_cast<std::uint32_t>(to_micros(at_least(tokens.wait))));
-  entry.set_debt_us(static_cast<std::uint32_t>(to_micros(at_least(tokens.debt))));
-  entry.set_load_tenths(encode_load(tokens.load));
-  entry.set_refused_through(tokens.refused_through);
-  entry.set_with(tokens.with);
-  entry.set_place(tokens.place);
-  entry.set_other_load_tenths(encode_load(tokens.other_load));
+void Peers::give_tokens(Instant now, std::uint16_t server, CapId cap, const Tokens& tokens) {
+  TokensEntry& entry = batch(server, now + tokens.wait - kTokenLead).tokens.emplace_back(cap, tokens, now);
+  entry.tokens.until = by_index_[server].no_later_than(tokens.until);
+  entry.tokens.wait = tokens.wait > 0s ? at_least(tokens.wait) : 0s;
+  entry.tokens.debt = at_least(tokens.debt);
   ++stats_.token_entries;
 }
 
-wire::SliceBatch& Peers::batch(std::uint16_t server, Instant due) {
+SliceBatch& Peers::batch(std::uint16_t server, Instant due) {
   constexpr std::size_t kEntryBytes = 48;
   if (!std::exchange(by_index_[server].has_news, true)) news_.push_back(server);
   return by_index_[server].link->batch(kEntryBytes, due);

@@ -73,9 +73,6 @@ struct Peer {
   }
 };
 
-// What a grant wants back.
-enum class Reply : std::uint8_t { kNone, kRelease, kIfSilent };
-
 // The servers as every cap's account sees them, and its way to reach them.
 class Peers {
  public:
@@ -93,8 +90,8 @@ class Peers {
 
   void grant(Instant now, std::uint16_t server, CapId cap, Terms terms, Instant since, Reply reply,
              Instant due = kLongAgo);
-  void give_tokens(std::uint16_t server, CapId cap, const Tokens& tokens);
-  wire::SliceBatch& batch(std::uint16_t server, Instant due = kLongAgo);
+  void give_tokens(Instant now, std::uint16_t server, CapId cap, const Tokens& tokens);
+  SliceBatch& batch(std::uint16_t server, Instant due = kLongAgo);
 
   [[nodiscard]] bool has_news() const { return !news_.empty(); }
 

@@ -38,8 +38,7 @@ void SliceService::receive(Instant now, NodeId from, const wire::SliceMessage& m
   if (message.server() >= kMaxNodeIndex || (from_server && from.index != message.server())) return;
   const NodeId owner = owner_of(message.ballot());
   if (owner == self_) {
-    if (owner_ && now < mandate_until_ && message.ballot() == last_ballot_)
-      owner_->receive(now, from, message);
+    if (owner_ && now < mandate_until_) owner_->receive(now, from, message);
   } else if (from_server || from == owner) {
     wire::Envelope envelope;
     *envelope.mutable_slice() = message;

@@ -23,7 +23,7 @@ constexpr Duration kLongestPartnerWait = kBookAhead;
 Instant TokenDesk::Sitting::run() {
   Instant next = serve(desk_.handed_);
   if (next == kNever) next = serve(desk_.waiting_);
-  for (const auto& [server, tokens] : answers_) peers_.give_tokens(server, desk_.id_, tokens);
+  for (const auto& [server, tokens] : answers_) peers_.give_tokens(now_, server, desk_.id_, tokens);
   return next;
 }
 
@@ -96,7 +96,7 @@ bool TokenDesk::Sitting::book_both(const AskedPacket& packet) {
   tokens.other_load = std::exchange(tokens.load, first->manner_.load);
   tokens.with = desk_.id_;
   tokens.place = packet.place;
-  peers_.give_tokens(packet.server, packet.other, tokens);
+  peers_.give_tokens(now_, packet.server, packet.other, tokens);
   return true;
 }
 

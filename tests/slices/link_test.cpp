@@ -7,25 +7,27 @@
 #include <random>
 #include <vector>
 
+#include "slices/codec.h"
+
 namespace tidegate {
 namespace {
 
 TEST(Link, DeliversEverythingOnceAndInOrderOverABadPath) {
   for (unsigned seed = 0; seed < 20; ++seed) {
     std::mt19937 random(seed);
-    std::array<Link, 2> ends{Link{1ms}, Link{1ms}};
-    std::multimap<Instant, std::pair<int, wire::SliceFrame>> path;
+    const Spelling spelling = seed % 2 == 0 ? Spelling::kPacked : Spelling::kPlain;
+    std::array<Link, 2> ends{Link{1ms, spelling}, Link{1ms, spelling}};
+    std::multimap<Instant, std::pair<int, SliceFrame>> path;
     std::vector<std::uint32_t> received;
     std::uint32_t written = 0;
     for (Instant now{1s}; now < Instant{30s}; now += 1ms) {
       for (unsigned count = random() % 50 == 0 ? 400 : random() % 2; count > 0 && now < Instant{3s};
            --count) {
-        ends[0].batch(48).add_grants()->set_cap(written++);
+        ends[0].batch(48).grants.push_back({.cap = written++});
       }
       for (const int end : {0, 1}) {
-        ends[end].flush(now, [&](const wire::Envelope& envelope) {
-          const wire::SliceFrame& frame = envelope.slice().frame();
-          ASSERT_LE(frame.ByteSizeLong(), 1320);
+        ends[end].flush(now, [&](const SliceFrame& frame) {
+          ASSERT_LE(written_bytes(frame, spelling), 1320);
           for (unsigned copies = random() % 4 == 0 ? 0 : 1 + random() % 2; copies > 0; --copies) {
             path.emplace(now + micros(random() % 30'000), std::pair{1 - end, frame});
           }
@@ -33,8 +35,8 @@ TEST(Link, DeliversEverythingOnceAndInOrderOverABadPath) {
       }
       for (; !path.empty() && path.begin()->first <= now; path.erase(path.begin())) {
         const auto& [end, frame] = path.begin()->second;
-        ends[end].receive(now, frame, [&](const wire::SliceBatch& batch) {
-          for (const auto& grant : batch.grants()) received.push_back(grant.cap());
+        ends[end].receive(now, frame, [&](const SliceBatch& batch) {
+          for (const auto& grant : batch.grants) received.push_back(grant.cap);
         });
       }
     }
@@ -47,9 +49,9 @@ TEST(Link, DeliversEverythingOnceAndInOrderOverABadPath) {
 
 TEST(Link, KeepsLessInFlightAsTheRoundTripGrows) {
   const auto entries_until_congested = [](Duration round_trip) {
-    Link link(round_trip);
+    Link link(round_trip, Spelling::kPacked);
     int entries = 0;
-    for (; !link.congested(); ++entries) link.batch(48).add_reports();
+    for (; !link.congested(); ++entries) link.batch(48).reports.emplace_back();
     return entries;
   };
   EXPECT_GT(entries_until_congested(1ms), 400);
