@@ -9,10 +9,9 @@ using scenario::ChangeAction;
 
 TimedChange time_change(const scenario::Change& change, const ChangeRecord& record, const Fleet& fleet) {
   TimedChange timed{&change, record.sent, record.acknowledged.value_or(kForever)};
-  for (const ServerTimeline& server : fleet.servers) {
-    timed.may_know.push_back(server.may_hear.first_from(timed.sent));
+  timed.may_know = earliest_news(fleet, timed.sent);
+  for (const ServerTimeline& server : fleet.servers)
     timed.must_know.push_back(server.informed.first_from(timed.acknowledged + kTimeToBind));
-  }
   return timed;
 }
 

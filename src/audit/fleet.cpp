@@ -102,6 +102,31 @@ void observe_surely(const Network& network, Span span, std::uint32_t tolerated_d
   }
 }
 
+// A server that has had a lease may lose it if it is in doubt, as one that is being drained is, or has no
+// prompt majority, or if that majority has no owner. It may then take a while to win the next.
+void observe_lapses(const Network& network, Span span, Fleet& fleet) {
+  const bool owned = network.replicas_have_majority();
+  for (std::size_t s = 0; s < fleet.servers.size(); ++s) {
+    const Network::Process& process = network.process(s);
+    const bool lapses = process.alive && process.ready && !(owned && network.reaches_majority_promptly(s));
+    if (lapses || process.doubts > 0)
+      fleet.servers[s].may_pledge.add({span.from, std::min(span.until + kTimeToBind, kForever)});
+  }
+}
+
+void observe_peers(const Network& network, Span span, Fleet& fleet) {
+  for (std::size_t s = 0; s < fleet.servers.size(); ++s) {
+    if (network.reached_by_a_replica(s)) continue;
+    for (std::size_t peer = 0; peer < fleet.servers.size(); ++peer) {
+      ServerTimeline& teller = fleet.servers[peer];
+      if (peer == s || !network.linked(s, peer)) continue;
+      for (const Span lapse : teller.may_pledge) {
+        if (!lapse.within(span).empty()) teller.may_tell[s].add(lapse.within(span));
+      }
+    }
+  }
+}
+
 // A paused process reads on waking what reached its sockets meanwhile, even if it is cut off by then. If it
 // is killed first, that is lost with it.
 class Inbox {
@@ -138,12 +163,29 @@ void add_disturbances(const History& history, std::vector<Disturbance>& disturba
 
 }  // namespace
 
+std::vector<Duration> earliest_news(const Fleet& fleet, Duration sent) {
+  std::vector<Duration> knows;
+  knows.reserve(fleet.servers.size());
+  for (const ServerTimeline& server : fleet.servers) knows.push_back(server.may_hear.first_from(sent));
+  for (bool spreads = true; std::exchange(spreads, false);) {
+    for (std::size_t peer = 0; peer < knows.size(); ++peer) {
+      for (const auto& [server, spans] : fleet.servers[peer].may_tell) {
+        const Duration told = spans.first_from(knows[peer]);
+        spreads |= told < knows[server];
+        knows[server] = std::min(knows[server], told);
+      }
+    }
+  }
+  return knows;
+}
+
 Fleet replay_fleet(const scenario::Scenario& scenario, const History& history) {
   Fleet fleet;
   fleet.servers.resize(scenario.servers);
   replay(Network(scenario.servers, scenario.allocators, false), steps_of(history, false, fleet.disturbances),
          [&](const Network& network, Span span) {
            observe_surely(network, span, history.tolerated_dead, fleet);
+           observe_lapses(network, span, fleet);
          });
   add_disturbances(history, fleet.disturbances);
 
@@ -156,8 +198,7 @@ Fleet replay_fleet(const scenario::Scenario& scenario, const History& history) {
              inboxes[s].observe(network, s, span, fleet.servers[s].may_hear);
              if (network.reaches_majority(s)) may_renew[s].add(span);
            }
-           for (const std::size_t s : network.servers_informed_by_peers())
-             fleet.servers[s].may_hear.add(span);
+           observe_peers(network, span, fleet);
          });
 
   Spans nobody_leased;
@@ -166,7 +207,6 @@ Fleet replay_fleet(const scenario::Scenario& scenario, const History& history) {
     ServerTimeline& server = fleet.servers[s];
     server.informed = server.prompt.lasting(kTimeToBind);
     server.unleased = may_renew[s].gaps(kAlways).lasting(at_least(kLease) + history.path_jitter);
-    server.may_hear.add(fleet.few_prompt);  // Servers without allocators pass changes on to each other.
     nobody_leased = nobody_leased.within(server.unleased);
   }
   for (ServerTimeline& server : fleet.servers) server.headless = server.headless.within(nobody_leased);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <vector>
 
 #include "audit/records.h"
@@ -26,7 +27,10 @@ struct ServerTimeline {
   Spans unleased;   // It had surely been unreachable for longer than a lease.
   Spans headless;   // Every server was unleased, and this one surely reached all but K of them.
   Spans may_run;
-  Spans may_hear;  // It may have been able to learn of a change.
+  Spans may_hear;    // It may have been able to learn of a change from a replica.
+  Spans may_pledge;  // It may have been between leases, and only then does a server pass changes on.
+  std::map<std::size_t, Spans>
+      may_tell;  // It may have passed changes to that server, which heard no replica.
 };
 
 // Who could reach whom, over the whole run.
@@ -36,6 +40,9 @@ struct Fleet {
   Spans floor_owed;                       // More were, and the replicas had a majority.
   std::vector<Disturbance> disturbances;  // In order of beginning.
 };
+
+// By server, the earliest that it may know of a change that was sent at `sent`.
+[[nodiscard]] std::vector<Duration> earliest_news(const Fleet& fleet, Duration sent);
 
 [[nodiscard]] Fleet replay_fleet(const scenario::Scenario& scenario, const History& history);
 

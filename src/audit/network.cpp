@@ -99,22 +99,6 @@ bool Network::reached_by_a_replica(std::size_t node) const {
   return count_replicas([&](std::size_t replica) { return reaches(replica, node); }) > 0;
 }
 
-std::vector<std::size_t> Network::servers_informed_by_peers() const {
-  std::vector<std::size_t> unleased;
-  for (std::size_t server = 0; server < servers_; ++server) {
-    if (!reaches_majority(server)) unleased.push_back(server);
-  }
-  std::vector<std::size_t> informed;
-  for (const std::size_t peer : unleased) {
-    if (!reached_by_a_replica(peer)) continue;
-    for (const std::size_t server : unleased) {
-      if (server != peer && linked(server, peer) && std::ranges::count(informed, server) == 0)
-        informed.push_back(server);
-    }
-  }
-  return informed;
-}
-
 bool Network::replicas_have_majority() const {
   return count_replicas([&](std::size_t replica) { return reaches_majority_promptly(replica); }) > 0;
 }

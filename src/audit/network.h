@@ -32,16 +32,13 @@ class Network {
   [[nodiscard]] bool reaches_majority(std::size_t node) const;
   [[nodiscard]] bool reaches_majority_promptly(std::size_t node) const;
   [[nodiscard]] bool reached_by_a_replica(std::size_t node) const;  // Whether or not the node runs.
-
-  // Those without a majority that talk with another such server, which hears a replica and passes changes on.
-  [[nodiscard]] std::vector<std::size_t> servers_informed_by_peers() const;
+  [[nodiscard]] bool linked(std::size_t a, std::size_t b) const { return reaches(a, b) && reaches(b, a); }
   [[nodiscard]] bool replicas_have_majority() const;
   [[nodiscard]] std::size_t servers_reached_promptly(std::size_t node) const;  // Itself included.
 
  private:
   void apply_to_process(const scenario::ResolvedFault& fault, Process& process) const;
   [[nodiscard]] bool reaches(std::size_t speaker, std::size_t listener) const;
-  [[nodiscard]] bool linked(std::size_t a, std::size_t b) const { return reaches(a, b) && reaches(b, a); }
   [[nodiscard]] bool linked_promptly(std::size_t a, std::size_t b) const;
   template <typename Holds>
   [[nodiscard]] std::size_t count_replicas(Holds holds) const;

@@ -107,6 +107,54 @@ TEST(Changes, ACutOffServerCountsUnderTheMembershipThatItLastKnew) {
   EXPECT_THAT(broken(run.pass_second_address()), Contains(Promise::kStrictCap));
 }
 
+// s3 hears no replica, and from 3 s passes more than cap / N of an address that has left its group.
+class ChangesFromPeers : public testing::Test, protected TwoAddresses {
+ protected:
+  ChangesFromPeers() {
+    scenario.rows[1].rate = mbps(6);
+    fault(1s, "partition", "s3", "a0-2");
+    change(2s, {.action = ChangeAction::kRemoveMember, .group = group, .members = {second}});
+  }
+
+  bool is_excused() {
+    return forward([](const TimedPacket& packet) { return packet.row == 1; }).held(Promise::kSafeShare);
+  }
+};
+
+TEST_F(ChangesFromPeers, ALeasedPeerPassesNothingOn) { EXPECT_FALSE(is_excused()); }
+
+TEST_F(ChangesFromPeers, NorDoesOneThatIsStarting) {
+  fault(2200ms, "wipe", "s2");
+  EXPECT_FALSE(is_excused());
+}
+
+TEST_F(ChangesFromPeers, ADrainedPeerDoesIfTheyAreInTouch) {
+  history.doubts.push_back({server_id(2), 1s, 3s});
+  EXPECT_TRUE(is_excused());
+  fault(1500ms, "mute", "s3", "s2");
+  EXPECT_FALSE(is_excused());
+}
+
+TEST_F(ChangesFromPeers, APeerDoesWhileItsMajorityOfReplicasCannotElectAnOwner) {
+  fault(2500ms, "kill", "a0");
+  EXPECT_FALSE(is_excused());
+  fault(2500ms, "mute", "a2", "a1");
+  EXPECT_TRUE(is_excused());
+}
+
+TEST_F(ChangesFromPeers, APeerThatIsCutOffPassesOnWhatItHeardBefore) {
+  fault(2500ms, "partition", "s2", "a0-2");
+  EXPECT_TRUE(is_excused());
+  history.faults.back().begun = history.faults.back().in_force = 1500ms;
+  EXPECT_FALSE(is_excused());
+}
+
+TEST_F(ChangesFromPeers, TheLossOfTheReplicasTellsAnIsolatedServerNothing) {
+  fault(1s, "partition", "s3");
+  fault(2500ms, "kill", "a0-2");
+  EXPECT_FALSE(is_excused());
+}
+
 TEST(Changes, APausedServerMayReadAChangeOnWakingUnlessItWasCutOffFirst) {
   const auto broken_if_cut_at = [](Duration cut) {
     TwoAddresses run;
