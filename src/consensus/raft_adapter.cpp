@@ -240,14 +240,25 @@ void RaftAdapter::receive_vote(Instant now, NodeIndex from, Message message) {
     if (loyal && !vote.disrupt_leader()) return;
     vote.set_disrupt_leader(true);
   }
+  if (vote.pre_vote()) yield_to_better(now, from, position_of(vote.last()));
   // libraft refuses to vote until it has read its own promotion, which may take this very vote.
   raft_->receive_as_voter(now, from, message);
+}
+
+// On slow links everybody wins the pre-vote at once, and then splits the vote. So one that has lost a vote
+// lets a better rival go first. That rival may be deaf, so the wait is bounded in each term.
+void RaftAdapter::yield_to_better(Instant now, NodeIndex rival, Position last) {
+  const bool better = last > log_.last() || (last == log_.last() && rival < link_.self());
+  if (!better || election_timeout_ == kElectionTimeout) return;
+  if (std::exchange(yielded_in_, log_.term()) != log_.term()) yielded_at_ = now;
+  yield_until_ = std::min(yielded_at_ + 2 * election_timeout_, now + 3 * kElectionTimeout);
 }
 
 void RaftAdapter::receive_vote_result(Instant now, NodeIndex from, const Message& message) {
   const wire::RaftVoteResult& result = message.vote_result();
   // In any other state libraft reads the candidate's part of a union, and may take a pre-vote's term.
   if (!is_candidate() || result.term() >= kMaxCounter) return;
+  if (result.pre_vote() && result.granted() && now < yield_until_) return;
   // The vote may be split, so the other answers get only the plain timeout more.
   const bool refused = !result.pre_vote() && !result.granted() && result.term() == log_.term();
   if (in_state(State::kCandidate) && refused && std::exchange(refused_in_, log_.term()) != log_.term()) {

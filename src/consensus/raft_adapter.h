@@ -84,6 +84,7 @@ class RaftAdapter {
   void receive_append(Instant now, NodeIndex from, const Message& message);
   void receive_append_result(Instant now, NodeIndex from, Message message);
   void receive_vote(Instant now, NodeIndex from, Message message);
+  void yield_to_better(Instant now, NodeIndex rival, Position last);
   void receive_vote_result(Instant now, NodeIndex from, const Message& message);
   void after_step(Instant now);
   void fill_append(Instant now, RaftOutput::Send& send);
@@ -116,6 +117,10 @@ class RaftAdapter {
   Term refused_in_ = 0;
   Instant asked_at_ = kLongAgo;
   Duration election_timeout_ = kElectionTimeout;
+
+  Term yielded_in_ = 0;
+  Instant yielded_at_ = kLongAgo;
+  Instant yield_until_ = kLongAgo;
 
   Instant timed_out_at_ = kLongAgo;
   std::map<NodeIndex, Follower> followers_;
