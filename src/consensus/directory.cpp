@@ -48,6 +48,15 @@ void Directory::tick(Instant now, const Region& region, Index applied) {
   }
 }
 
+std::string Directory::address_of(NodeIndex replica, const Region& region) const {
+  for (const auto* list : {&introduced_, &region.next_replicas, &region.replicas}) {
+    for (const ReplicaEntry& entry : *list) {
+      if (entry.id.index == replica) return entry.address;
+    }
+  }
+  return {};
+}
+
 void Directory::set_introduced(std::vector<ReplicaEntry> replicas) {
   if (replicas == introduced_) return;
   introduced_ = std::move(replicas);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <string>
 #include <vector>
 
 #include "base/region.h"
@@ -18,6 +19,9 @@ class Directory {
   void on_listing(const wire::ReplicaListing& listing, const Region& region, Index applied);
   void tick(Instant now, const Region& region, Index applied);
   [[nodiscard]] Instant next_deadline() const { return send_at_; }
+
+  // Empty if it is unknown.
+  [[nodiscard]] std::string address_of(NodeIndex replica, const Region& region) const;
 
   [[nodiscard]] const std::vector<ReplicaEntry>& introduced() const { return introduced_; }
   [[nodiscard]] std::uint64_t changes() const { return changes_; }

@@ -38,11 +38,13 @@ constexpr std::size_t kMaxWaitingReads = 10'000;
 
 }  // namespace
 
-Leadership::Leadership(Instant now, bool trust_disk, Log& log, RaftAdapter& raft, Link& link)
+Leadership::Leadership(Instant now, bool trust_disk, Log& log, RaftAdapter& raft, Link& link,
+                       const Detours& detours)
     : trust_disk_(trust_disk),
       log_(log),
       raft_(raft),
       link_(link),
+      detours_(detours),
       term_(log.term()),
       started_at_(now),
       panel_(now, log, link),
@@ -108,6 +110,7 @@ void Leadership::tick(Instant now, const Region& region, bool current) {
   }
   watch_disk(now);
   watch_links(now);
+  watch_detours(now);
   // Among three, a follower and the leader are a majority, so one beat tells it all.
   const bool newly_settled = members_.voters_size() > 3 && settled_for(link_.self()) > announced_settled_;
   if (now >= beat_at_ || log_.stable() > announced_stable_ || newly_settled) beat(now);
@@ -272,6 +275,17 @@ void Leadership::watch_links(Instant now) {
   if (2 * poor > members_.voters_size() && now >= started_at_ + kShortestTenure) hand_over(now);
 }
 
+// The owner's roll calls take no detours. The replica that carries them has the majority that this one lacks.
+void Leadership::watch_detours(Instant now) {
+  const auto is_majority = [&](auto counts) {
+    return 2 * std::ranges::count_if(members_.voters(), counts) > members_.voters_size();
+  };
+  const auto reached = [&](NodeIndex voter) { return in_touch(now, voter); };
+  const auto reached_directly = [&](NodeIndex voter) { return reached(voter) && !detours_.in_use(voter); };
+  if (is_majority(reached) && !is_majority(reached_directly) && successor(now, &Follower::can_lead))
+    hand_over(now);
+}
+
 void Leadership::hand_over(Instant now) {
   // The pause lets changes through when no follower takes over.
   if (now < handing_over_until_ + kHandOverWithin) return;
@@ -300,7 +314,7 @@ bool Leadership::watch_placement(Instant now, bool well_placed) {
 std::optional<NodeIndex> Leadership::successor(Instant now, bool Follower::* fit) const {
   for (const auto& [replica, follower] : followers_) {
     if (follower.*fit && contains(members_.voters(), replica) && in_touch(now, replica) &&
-        stored_by(replica) == log_.last_index()) {
+        !detours_.in_use(replica) && stored_by(replica) == log_.last_index()) {
       return replica;
     }
   }

@@ -6,6 +6,7 @@
 #include <set>
 
 #include "consensus/command_queue.h"
+#include "consensus/detours.h"
 #include "consensus/link.h"
 #include "consensus/log.h"
 #include "consensus/raft_adapter.h"
@@ -19,7 +20,7 @@ namespace tidegate::consensus {
 class Leadership {
  public:
   // With `trust_disk`, replicas that are out of touch do not hold changes up, witnesses or not.
-  Leadership(Instant now, bool trust_disk, Log& log, RaftAdapter& raft, Link& link);
+  Leadership(Instant now, bool trust_disk, Log& log, RaftAdapter& raft, Link& link, const Detours& detours);
 
   void receive(Instant now, NodeId from, const Message& message);
 
@@ -73,6 +74,7 @@ class Leadership {
   void steer(Instant now, const Region& region);
   void watch_disk(Instant now);
   void watch_links(Instant now);
+  void watch_detours(Instant now);
   void urge_successor(Instant now);
 
   [[nodiscard]] Instant witnesses_needed_at(Instant now);
@@ -88,6 +90,7 @@ class Leadership {
   Log& log_;
   RaftAdapter& raft_;
   Link& link_;
+  const Detours& detours_;
   Term term_;
   Instant started_at_;
   Index first_own_index_;

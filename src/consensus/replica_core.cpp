@@ -25,7 +25,10 @@ Replica::Core::Core(Instant now, ReplicaOptions options, const Recovered& recove
     : options_(std::move(options)),
       machine_(machine),
       failure_(recovered.status),
-      link_(options_.self, outbox),
+      detours_(
+          now, options_.self.index,
+          [this](NodeIndex replica) { return directory_.address_of(replica, machine_.region()); }, outbox),
+      link_(options_.self, detours_),
       log_(recovered.contents, recovered.header, disk),
       raft_(options_.seed, log_, link_),
       gate_(now, options_, log_, raft_, link_),
@@ -43,6 +46,15 @@ Replica::Core::Core(Instant now, ReplicaOptions options, const Recovered& recove
 void Replica::Core::receive(Instant now, NodeId from, const Message& message) {
   if (!failure_.ok()) return;
   now_ = now;
+  detours_.advance(now, leader().has_value());
+  if (from.role == Role::kAllocator && from != options_.self) {
+    if (const std::optional<Message> inner = detours_.receive(from.index, message))
+      dispatch(now, allocator_id(static_cast<std::uint16_t>(message.detour().from())), *inner);
+  }
+  if (!message.has_detour()) dispatch(now, from, message);
+}
+
+void Replica::Core::dispatch(Instant now, NodeId from, const Message& message) {
   has_news_ = true;
   follow_leadership();
   if (message.has_testimony() && message.testimony().has_ask()) {
@@ -62,6 +74,7 @@ void Replica::Core::tick(Instant now) {
   now_ = ticked_at_ = now;
   note_failure();
   if (!failure_.ok()) return;
+  detours_.advance(now, leader().has_value());
   gate_.tick(now);
   raft_.tick(now);
   follow_leadership();
@@ -196,7 +209,8 @@ void Replica::Core::on_snapshot_offer(Instant now, NodeIndex from, const wire::S
 
 void Replica::Core::follow_leadership() {
   if (leadership_ && (!raft_.is_leader() || leadership_->term() != log_.term())) leadership_.reset();
-  if (!leadership_ && raft_.is_leader()) leadership_.emplace(now_, options_.trust_disk, log_, raft_, link_);
+  if (!leadership_ && raft_.is_leader())
+    leadership_.emplace(now_, options_.trust_disk, log_, raft_, link_, detours_);
   if (raft_.leader(now_) && std::exchange(last_led_term_, log_.term()) != log_.term()) ++leader_changes_;
 }
 

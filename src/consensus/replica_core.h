@@ -6,6 +6,7 @@
 
 #include "consensus/applier.h"
 #include "consensus/calls.h"
+#include "consensus/detours.h"
 #include "consensus/directory.h"
 #include "consensus/leadership.h"
 #include "consensus/replica.h"
@@ -50,6 +51,7 @@ class Replica::Core {
   [[nodiscard]] ReplicaStatus status() const;
 
  private:
+  void dispatch(Instant now, NodeId from, const Message& message);
   void receive_from_replica(Instant now, NodeIndex from, const Message& message);
   void on_beat(Instant now, NodeIndex from, const wire::LeaderBeat& beat);
   void on_snapshot_offer(Instant now, NodeIndex from, const wire::SnapshotOffer& offer);
@@ -65,6 +67,7 @@ class Replica::Core {
   ReplicaOptions options_;
   StateMachine& machine_;
   absl::Status failure_;
+  Detours detours_;
   Link link_;
   Log log_;
   RaftAdapter raft_;

@@ -9,10 +9,10 @@ namespace {
 
 using scenario::mbps;
 
-// Four servers with K = 0, three replicas, and one group.
+// Four servers with K = 0, and one group.
 struct Story {
-  explicit Story(Duration length, std::uint64_t seed = 1)
-      : plan(plan_for({.servers = 4, .allocators = 3, .duration = length, .seed = seed})),
+  explicit Story(Duration length, std::uint64_t seed = 1, std::uint16_t replicas = 3)
+      : plan(plan_for({.servers = 4, .allocators = replicas, .duration = length, .seed = seed})),
         script(plan.scenario, "story"),
         group(script.add_group("acme", mbps(40))) {}
 
@@ -83,6 +83,36 @@ TEST_F(ScriptedSplit, AServerIsLeasedThroughAWipedReplica) {
 TEST_F(ScriptedSplit, AServerIsLeasedThroughAReplicaThatMissedItsJoining) {
   mishap(2s, Mishap::Kind::kDrainServers, "s0", 200ms);
   expect_s0_to_carry_the_cap_from(12s);
+}
+
+// a3 and a4 are dead, and only a1 joins a0 to a2. A dead server rules out even shares.
+void play_chain_of_three(const std::function<void(Story&)>& before_5s) {
+  for (std::uint64_t seed = 0; seed < 12; ++seed) {
+    SCOPED_TRACE(seed);
+    Story story(9s, seed, 5);
+    story.flood({0});
+    story.script.fault(2s, "kill", "s3");
+    before_5s(story);
+    story.script.fault(5s, "heal");
+    story.script.fault(5s, "kill", "a3-4");
+    if (seed % 3 != 0) story.script.fault(5s, "mute", "a0", "a2");
+    if (seed % 3 != 1) story.script.fault(5s, "mute", "a2", "a0");
+    story.expect_floor_owed_and_kept_to_the_end();
+  }
+}
+
+TEST(ScriptedChain, AReplicaAtOneEndRestarts) {
+  play_chain_of_three([](Story& story) {
+    story.script.fault(4s, "kill", "a0");
+    story.script.fault(5s, "start", "a0");
+  });
+}
+
+TEST(ScriptedChain, TheReplicaInTheMiddleIsBehind) {
+  play_chain_of_three([](Story& story) {
+    story.script.fault(3s, "partition", "a1");
+    story.script.change(4s, {.group = story.group, .caps = {mbps(20), mbps(20)}});
+  });
 }
 
 // The address is in no group until it joins at 2 s, and then floods s0.
