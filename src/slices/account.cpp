@@ -210,7 +210,7 @@ Holder* Account::find(std::uint16_t server) {
 
 Holder& Account::hold(Instant now, std::uint16_t server) {
   if (Holder* holder = find(server)) return *holder;
-  insert(peers_[server].may_hold, id_);
+  peers_.note_holder(server, id_);
   const Holder fresh{
       .granted = peers_.default_slice, .charged = peers_.default_slice, .server = server, .heard_at = now};
   return *holders_.insert(std::ranges::lower_bound(holders_, server, {}, &Holder::server), fresh);

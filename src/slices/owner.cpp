@@ -7,36 +7,30 @@
 namespace tidegate {
 namespace {
 
-// One tick runs at most this many accounts, so that a storm leaves time for the leases.
-constexpr std::size_t kAccountsPerTick = 64;
-
-// A rebalance moves up the line when news has made it this much more pressing.
-constexpr Duration kTurnGrain = 10ms;
-
 // An earlier owner's overdrafts have ended, and paused, by then.
 constexpr Duration kOverdraftWait = 2500ms;
 
 constexpr Duration kReconsiderGap = 10ms;
-
-// A roster may grow until the default slices add up to this.
-constexpr double kMostDefaultPart = 0.65;
 
 constexpr std::size_t kMaxStranded = 20'000;
 
 }  // namespace
 
 Owner::Owner(Instant now, Ballot ballot, const Region& region, const std::vector<GroupLimits>& limits,
-             Outbox& outbox, SliceServiceStats& stats)
-    : ballot_(ballot),
+             Outbox& outbox, Crew& crew, SliceServiceStats& stats)
+    : peers_(region, stats),
+      ballot_(ballot),
       roster_version_(region.roster_version),
-      limits_(limits),
       outbox_(outbox),
-      stats_(stats),
-      peers_(region, stats),
-      started_at_(now) {}
+      crew_(crew),
+      stats_(stats) {
+  while (shards_.size() < kShards)
+    shards_.emplace_back(peers_, static_cast<Desks&>(*this), limits, now + kOverdraftWait);
+}
 
 void Owner::set_mandate(Instant now, const Mandate& mandate) {
   if (now >= peers_.vouched_until && now < mandate.vouched_until) {
+    catch_up();
     peers_.vouched_since = now;
     for_each_account([&](Account& account) {
       account.close_desk(now);
@@ -65,6 +59,7 @@ bool Owner::follow_roster(Instant now, const Region& region) {
   if (std::ranges::any_of(leavers, may_still_send) || std::ranges::any_of(region.servers, is_unsafe_newcomer))
     return false;
 
+  catch_up();
   roster_version_ = region.roster_version;
   peers_.even = std::max(peers_.even, even_share(region));
   for (const std::uint16_t server : leavers) {
@@ -84,9 +79,10 @@ bool Owner::follow_roster(Instant now, const Region& region) {
 
 void Owner::limits_changed(Instant now, GroupId group) {
   for (const CapId cap : {cap_id(group, Direction::kIngress), cap_id(group, Direction::kEgress)}) {
-    if (cap >= slots_.size() || !slots_[cap].account) continue;
-    slots_[cap].account->touch(now);
-    schedule(cap);
+    Account* const books = shard(cap).find(cap);
+    if (books == nullptr) continue;
+    books->touch(now);
+    shard(cap).schedule(cap);
   }
 }
 
@@ -100,7 +96,7 @@ void Owner::tick(Instant now) {
     for_each_account([&](Account& account) { account.touch(now); });
   }
   if (now >= reconsider_at_) reconsider(now);
-  if (open_) run_accounts(now);
+  open_ ? run_shards(now) : catch_up();
   for (const std::uint16_t server : peers_.take_news()) attend(now, server);
   while (!peer_timers_.empty() && peer_timers_.top().first <= now) {
     const auto [at, server] = peer_timers_.top();
@@ -112,10 +108,17 @@ void Owner::tick(Instant now) {
 }
 
 Instant Owner::next_deadline() const {
-  if (!backlog_.empty() || peers_.has_news()) return kLongAgo;
-  const Instant peers = std::min(reconsider_at_, peer_timers_.empty() ? kNever : peer_timers_.top().first);
-  if (!open_) return std::min(peers, open_at_);
-  return account_timers_.empty() ? peers : std::min(peers, account_timers_.top().first);
+  if (peers_.has_news()) return kLongAgo;
+  Instant next = std::min(reconsider_at_, peer_timers_.empty() ? kNever : peer_timers_.top().first);
+  for (const Shard& shard : shards_)
+    next = std::min(next, shard.has_reports() ? kLongAgo : open_ ? shard.next_run() : open_at_);
+  return next;
+}
+
+std::size_t Owner::busy_caps() const {
+  std::size_t count = 0;
+  for (const Shard& shard : shards_) count += shard.size();
+  return count;
 }
 
 void Owner::collect_stranded(std::vector<Stranded>& stranded) {
@@ -123,31 +126,26 @@ void Owner::collect_stranded(std::vector<Stranded>& stranded) {
   stranded_.clear();
 }
 
-Account& Owner::account(CapId cap) {
-  if (cap >= slots_.size()) slots_.resize(cap + 1);
-  Slot& slot = slots_[cap];
-  if (!slot.account) {
-    slot.account = std::make_unique<Account>(cap, peers_, static_cast<Desks&>(*this));
-    slot.place = caps_.size();
-    caps_.push_back(cap);
-  }
-  return *slot.account;
+// Reports wait for the next tick. This applies them now, and must come before a change to a server's state.
+void Owner::catch_up() {
+  for (Shard& shard : shards_) shard.take_reports();
+  peers_.post();
 }
 
 void Owner::for_each_account(absl::FunctionRef<void(Account&)> visit) {
-  for (const CapId cap : caps_) {
-    visit(*slots_[cap].account);
-    schedule(cap);
-  }
+  for (Shard& shard : shards_) shard.for_each(visit);
+  peers_.post();
 }
 
 void Owner::for_each_account_in(const CapSet& caps, absl::FunctionRef<void(CapId, Account&)> visit) {
   for (std::size_t bit = caps.find_first(); bit != CapSet::npos; bit = caps.find_next(bit)) {
     const auto cap = static_cast<CapId>(bit);
-    if (!slots_[cap].account) continue;
-    visit(cap, *slots_[cap].account);
-    schedule(cap);
+    Account* const books = shard(cap).find(cap);
+    if (books == nullptr) continue;
+    visit(cap, *books);
+    shard(cap).schedule(cap);
   }
+  peers_.post();
 }
 
 void Owner::for_each_account_held_by(std::uint16_t server, absl::FunctionRef<void(Account&)> visit) {
@@ -174,80 +172,32 @@ void Owner::reconsider(Instant now) {
 }
 
 TokenDesk* Owner::find_desk(CapId cap) {
-  return cap < slots_.size() && slots_[cap].account ? slots_[cap].account->find_desk() : nullptr;
+  const Account* const books = shard(cap).find(cap);
+  return books == nullptr ? nullptr : books->find_desk();
 }
 
 bool Owner::hand_over(Instant now, CapId cap, const AskedPacket& packet) {
-  const bool taken = account(cap).take_handed(now, packet);
-  schedule(cap);
+  const bool taken = shard(cap).open_joint(now, cap).take_handed(now, packet);
+  shard(cap).schedule(cap);
   return taken;
 }
 
-void Owner::schedule(CapId cap) {
-  Slot& slot = slots_[cap];
-  Instant due = slot.account->serve_at();
-  if (slot.turn == kNever) {
-    due = std::min(due, slot.account->rebalance_at());
-  } else if (const Instant turn = line_time_ + slot.account->handicap(); turn < slot.turn - kTurnGrain) {
-    backlog_.emplace(slot.turn = turn, cap);
+void Owner::run_shards(Instant now) {
+  crew_.run(kShards, [&](std::size_t i) {
+    shards_[i].take_reports();
+    shards_[i].run_apart(now);
+  });
+  for (Shard& shard : shards_) {
+    shard.run_joint(now);
+    stats_.rebalances += std::exchange(shard.rebalances, 0);
+    for (const Stranded& share : shard.stranded) {
+      if (stranded_.size() >= kMaxStranded) break;
+      double& fraction = stranded_[{share.cap, share.server}];
+      fraction = std::max(fraction, share.fraction);
+    }
+    shard.stranded.clear();
   }
-  if (due < slot.wake_at) account_timers_.emplace(slot.wake_at = due, cap);
-}
-
-// Rebalances can wait, and then cover more news each. Tokens cannot, so every desk that is due is served.
-void Owner::run_accounts(Instant now) {
-  for (; !account_timers_.empty() && account_timers_.top().first <= now; account_timers_.pop()) {
-    const auto [at, cap] = account_timers_.top();
-    Slot& slot = slots_[cap];
-    if (slot.wake_at != at) continue;
-    slot.wake_at = kNever;
-    woken_.push_back(cap);
-    if (slot.turn == kNever && slot.account->rebalance_at() <= now)
-      backlog_.emplace(slot.turn = line_time_ + slot.account->handicap(), cap);
-  }
-  for (std::size_t count = 0; count < kAccountsPerTick && !backlog_.empty();) {
-    const auto [turn, cap] = backlog_.top();
-    backlog_.pop();
-    if (slots_[cap].turn != turn) continue;
-    line_time_ = turn;
-    rebalance(now, cap);
-    ++count;
-  }
-  for (const CapId cap : woken_) {
-    Account* const books = slots_[cap].account.get();
-    if (books == nullptr) continue;
-    if (books->serve_at() <= now) books->serve(now);
-    schedule(cap);
-  }
-  woken_.clear();
-}
-
-void Owner::rebalance(Instant now, CapId cap) {
-  Slot& slot = slots_[cap];
-  slot.turn = kNever;
-  slot.account->rebalance(now, limits(cap), started_at_ + kOverdraftWait, fresh_stranded_);
-  ++stats_.rebalances;
-  for (const Stranded& share : fresh_stranded_) {
-    if (stranded_.size() >= kMaxStranded) break;
-    double& fraction = stranded_[{share.cap, share.server}];
-    fraction = std::max(fraction, share.fraction);
-  }
-  fresh_stranded_.clear();
-
-  if (!slot.account->at_rest(now)) {
-    schedule(cap);
-    return;
-  }
-  slot.account.reset();
-  slot.wake_at = kNever;
-  slots_[caps_.back()].place = slot.place;
-  caps_[slot.place] = caps_.back();
-  caps_.pop_back();
-}
-
-const GroupLimits& Owner::limits(CapId cap) const {
-  static constexpr GroupLimits kUnused{};
-  return group_of(cap) < limits_.size() ? limits_[group_of(cap)] : kUnused;
+  peers_.post();
 }
 
 }  // namespace tidegate

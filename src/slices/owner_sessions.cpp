@@ -41,6 +41,7 @@ void Owner::receive_frame(Instant now, NodeId from, std::uint16_t server, const 
   if (offered_at > now || (peer.link && frame.session < peer.session)) return;
   if (!peer.link || frame.session > peer.session) {
     if (offered_at <= peer.void_through) return;
+    catch_up();
     peer.state = Peer::State::kGreeting;
     peer.session = frame.session;
     peer.link.emplace(std::min<Duration>(now - offered_at, 50ms), spelling);
@@ -70,30 +71,37 @@ void Owner::take_batch(Instant now, std::uint16_t server, const SliceBatch& batc
   }
   if (batch.greeting) take_greeting(now, server, *batch.greeting);
   if (peer.state != Peer::State::kLive) return;
-  for (const auto& [report, released_in] : batch.reports) {
-    const CapId cap = report.cap;
-    if (!is_cap(cap)) continue;
-    Account& books = account(cap);
-    if (released_in) books.confirm_cut(now, server, now + *released_in, limits(cap).cap(direction_of(cap)));
-    books.take_report(now, server, report, limits(cap).cap(direction_of(cap)));
-    schedule(cap);
-    if (const CapId other = report.ask.with; other != 0 && !report.ask.lengths.empty()) {
-      account(other).expect_handed(now, report.ask, cap, limits(other).cap(direction_of(other)));
-      schedule(other);
-    }
+  for (const ReportEntry& entry : batch.reports) {
+    if (is_cap(entry.report.cap)) take_report(now, server, entry);
   }
 }
 
+void Owner::take_report(Instant now, std::uint16_t server, const ReportEntry& entry) {
+  const CapId cap = entry.report.cap;
+  const Ask& ask = entry.report.ask;
+  if (ask.with == 0) return shard(cap).queue(now, server, entry);
+  catch_up();
+  shard(cap).open_joint(now, cap);
+  shard(cap).queue(now, server, entry);
+  catch_up();
+  if (ask.lengths.empty()) return;
+  Shard& other = shard(ask.with);
+  other.open_joint(now, ask.with).expect_handed(now, ask, cap, other.rate_of(ask.with));
+  other.schedule(ask.with);
+}
+
 void Owner::take_greeting(Instant now, std::uint16_t server, const Greeting& greeting) {
+  catch_up();
   Peer& peer = peers_[server];
   if (peer.greeted_at != kLongAgo || open_) {
     for_each_account_held_by(server, [&](Account& books) { books.forget_holding(now, server); });
   }
   for (const Holding& holding : std::exchange(peer.greeting, {})) {
-    account(holding.cap).adopt(now, server, holding);
+    shard(holding.cap).open(now, holding.cap).adopt(now, server, holding);
     insert(adopted_, holding.cap);
-    schedule(holding.cap);
+    shard(holding.cap).schedule(holding.cap);
   }
+  peers_.post();
   peer.state = Peer::State::kLive;
   peer.greeted_at = now;
   peer.default_slice = std::min(peers_.default_slice, greeting.default_slice);
@@ -131,6 +139,7 @@ void Owner::take_silence(Instant now, const Silence& silence) {
   if (silence.proved_at <= peer.void_through ||
       (peer.link && instant_at_micros(peer.session) > silence.proved_at))
     return;
+  catch_up();
   peer.void_through = silence.proved_at;
   peer.link.reset();
   peer.greeting.clear();

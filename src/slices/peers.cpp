@@ -36,16 +36,29 @@ void Peers::remove(std::uint16_t server) {
 void Peers::grant(Instant now, std::uint16_t server, CapId cap, Terms terms, Instant since, Reply reply,
                   Instant due) {
   if (terms.overdraft > 0) terms.overdraft_until = by_index_[server].no_later_than(terms.overdraft_until);
-  batch(server, due).grants.push_back({cap, terms, age_of(now, std::max(since, known_since)), reply});
-  ++stats_.slice_entries;
+  mail_[shard_of(cap)].grants.push_back(
+      {server, due, {cap, terms, age_of(now, std::max(since, known_since)), reply}});
 }
 
 void Peers::give_tokens(Instant now, std::uint16_t server, CapId cap, const Tokens& tokens) {
-  TokensEntry& entry = batch(server, now + tokens.wait - kTokenLead).tokens.emplace_back(cap, tokens, now);
+  TokensEntry entry{cap, tokens, now};
   entry.tokens.until = by_index_[server].no_later_than(tokens.until);
   entry.tokens.wait = tokens.wait > 0s ? at_least(tokens.wait) : 0s;
   entry.tokens.debt = at_least(tokens.debt);
-  ++stats_.token_entries;
+  mail_[shard_of(cap)].tokens.push_back({server, now + tokens.wait - kTokenLead, entry});
+}
+
+void Peers::post() {
+  for (Mail& mail : mail_) {
+    for (const auto& [server, due, entry] : mail.grants) batch(server, due).grants.push_back(entry);
+    for (const auto& [server, due, entry] : mail.tokens) batch(server, due).tokens.push_back(entry);
+    for (const auto& [server, cap] : mail.holders) insert(by_index_[server].may_hold, cap);
+    stats_.slice_entries += mail.grants.size();
+    stats_.token_entries += mail.tokens.size();
+    mail.grants.clear();
+    mail.tokens.clear();
+    mail.holders.clear();
+  }
 }
 
 SliceBatch& Peers::batch(std::uint16_t server, Instant due) {

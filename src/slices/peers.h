@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <array>
 #include <boost/dynamic_bitset.hpp>
 #include <cstdint>
 #include <optional>
@@ -13,6 +14,12 @@
 
 namespace tidegate {
 
+inline constexpr std::size_t kShards = 8;
+[[nodiscard]] constexpr std::size_t shard_of(CapId cap) { return cap % kShards; }
+
+// What different threads write lies this far apart.
+inline constexpr std::size_t kCacheLinePair = 128;
+
 using CapSet = boost::dynamic_bitset<>;
 
 inline void insert(CapSet& caps, CapId cap) {
@@ -20,7 +27,7 @@ inline void insert(CapSet& caps, CapId cap) {
   caps.set(cap);
 }
 
-inline void merge(CapSet& caps, CapSet more) {
+inline void merge(CapSet& caps, CapSet& more) {
   const std::size_t size = std::max(caps.size(), more.size());
   caps.resize(size);
   more.resize(size);
@@ -64,6 +71,10 @@ struct Peer {
   // Whether tokens reach it soon enough to be worth their cost.
   [[nodiscard]] bool prompt() const { return link->slow_round_trip() < 90ms; }
 
+  // Tokens count against the cap until they expire, so they live no longer than it takes to reach a busy
+  // server.
+  [[nodiscard]] Duration token_life() const { return (link ? link->slow_round_trip() : 0s) + 6ms; }
+
   // Whether a share given to it may well be stranded.
   [[nodiscard]] bool shaky(Instant now) const { return now < shaky_until || !prompt(); }
 
@@ -88,9 +99,15 @@ class Peers {
   Peer& operator[](std::uint16_t server) { return by_index_[server]; }
   const Peer& operator[](std::uint16_t server) const { return by_index_[server]; }
 
+  // These three write only to the mail of the cap's shard. Call post() before any session changes.
   void grant(Instant now, std::uint16_t server, CapId cap, Terms terms, Instant since, Reply reply,
              Instant due = kLongAgo);
   void give_tokens(Instant now, std::uint16_t server, CapId cap, const Tokens& tokens);
+  void note_holder(std::uint16_t server, CapId cap) {
+    mail_[shard_of(cap)].holders.emplace_back(server, cap);
+  }
+  void post();
+
   SliceBatch& batch(std::uint16_t server, Instant due = kLongAgo);
 
   [[nodiscard]] bool has_news() const { return !news_.empty(); }
@@ -106,6 +123,19 @@ class Peers {
   Instant vouched_until = kLongAgo;  // ...to this one.
 
  private:
+  template <typename Entry>
+  struct Letter {
+    std::uint16_t server = 0;
+    Instant due;
+    Entry entry;
+  };
+  struct alignas(kCacheLinePair) Mail {
+    std::vector<Letter<GrantEntry>> grants;
+    std::vector<Letter<TokensEntry>> tokens;
+    std::vector<std::pair<std::uint16_t, CapId>> holders;
+  };
+
+  std::array<Mail, kShards> mail_;
   std::vector<Peer> by_index_;  // By server index.
   std::vector<std::uint16_t> roster_;
   std::vector<std::uint16_t> news_;

@@ -27,7 +27,7 @@ void SliceService::set_mandate(Instant now, const Mandate& mandate) {
   if (mandate.ballot != last_ballot_ || now >= mandate_until_) owner_.reset();
   if (mandate.ballot > last_ballot_ && now < mandate.until) {
     last_ballot_ = mandate.ballot;
-    owner_ = std::make_unique<Owner>(now, mandate.ballot, region_, limits_, outbox_, stats_);
+    owner_ = std::make_unique<Owner>(now, mandate.ballot, region_, limits_, outbox_, *crew_, stats_);
   }
   mandate_until_ = mandate.until;
   if (owner_) owner_->set_mandate(now, mandate);

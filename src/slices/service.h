@@ -6,6 +6,7 @@
 
 #include "base/region.h"
 #include "lease/standing.h"
+#include "slices/crew.h"
 #include "slices/stats.h"
 #include "wire/outbox.h"
 
@@ -20,6 +21,9 @@ class SliceService {
   ~SliceService();
   SliceService(const SliceService&) = delete;
   SliceService& operator=(const SliceService&) = delete;
+
+  // For the owners that start from now on. It must outlive this.
+  void set_crew(Crew& crew) { crew_ = &crew; }
 
   // Returns false if the owner could not follow a change of roster. Only a new ballot then brings another.
   [[nodiscard]] bool set_region(Instant now, const Region& region);
@@ -40,6 +44,8 @@ class SliceService {
  private:
   NodeId self_;
   Outbox& outbox_;
+  Crew lone_crew_;
+  Crew* crew_ = &lone_crew_;
   Region region_;
   std::vector<GroupLimits> limits_;  // By GroupId.
   Ballot last_ballot_ = 0;

@@ -15,6 +15,9 @@ inline constexpr Share kLedgerLimit = to_share(1.008);
 // it can serve a group that wakes up without first asking every server for its slice back.
 inline constexpr double kDefaultPart = 0.5;
 
+// A roster may grow until the default slices add up to this.
+inline constexpr double kMostDefaultPart = 0.65;
+
 // What all servers without a lease may use together, as a part of the region's minimum cap.
 inline constexpr double kAlonePart = 0.05;
 

@@ -95,12 +95,7 @@ Area TokenDesk::cost_of(const AskedPacket& packet) const {
   return packet.length * area_per_byte(manner_.cap);
 }
 
-// Tokens count against the cap until they expire, so they live no longer than it takes to reach a busy
-// server.
-Duration TokenDesk::token_life(const AskedPacket& packet) const {
-  const Peer& peer = peers_[packet.server];
-  return (peer.link ? peer.link->slow_round_trip() : 0s) + 6ms;
-}
+Duration TokenDesk::token_life(const AskedPacket& packet) const { return peers_[packet.server].token_life(); }
 
 // The guard loses a token's life of each second. Pacing takes most of that evenly, or it would be one hole.
 Duration TokenDesk::time_of(const AskedPacket& packet) const {

@@ -1,0 +1,94 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <cstdint>
+#include <deque>
+#include <functional>
+#include <memory>
+#include <queue>
+#include <vector>
+
+#include "slices/account.h"
+#include "slices/till.h"
+
+namespace tidegate {
+
+template <typename Key>
+using Timers =
+    std::priority_queue<std::pair<Instant, Key>, std::vector<std::pair<Instant, Key>>, std::greater<>>;
+
+// The accounts of the caps that shard_of() sends here, and the order in which they are worked on.
+//
+// take_reports() and run_apart() may run in all shards at once. They read the Peers and the limits, and write
+// only to this shard and its mail. A joint account, which has had packets between two caps, reaches into
+// other shards, so its work is left to run_joint().
+class alignas(kCacheLinePair) Shard {
+ public:
+  Shard(Peers& peers, Desks& desks, const std::vector<GroupLimits>& limits, Instant overdrafts_from)
+      : peers_(peers), desks_(desks), limits_(limits), overdrafts_from_(overdrafts_from) {}
+
+  // The server's session must stay as it is until take_reports(), which must come next after a joint ask.
+  void queue(Instant now, std::uint16_t server, const ReportEntry& entry) {
+    reports_.push_back({now, server, entry});
+  }
+  void take_reports();
+  void run_apart(Instant now);
+  void run_joint(Instant now);
+  [[nodiscard]] bool has_reports() const { return !reports_.empty(); }
+  [[nodiscard]] Instant next_run() const;
+
+  // Call schedule() after changing an account.
+  [[nodiscard]] Account* find(CapId cap) const;
+  Account& open(Instant now, CapId cap);
+  Account& open_joint(Instant now, CapId cap);
+  void schedule(CapId cap);
+  void for_each(absl::FunctionRef<void(Account&)> visit);
+
+  [[nodiscard]] Rate rate_of(CapId cap) const { return limits(cap).cap(direction_of(cap)); }
+  [[nodiscard]] std::size_t size() const { return caps_.size(); }
+
+  // These two gather until the caller empties them.
+  std::uint64_t rebalances = 0;
+  std::vector<Stranded> stranded;
+
+ private:
+  struct Slot {
+    std::unique_ptr<Account> account;
+    Till till;                 // In use while there is no account.
+    Instant wake_at = kNever;  // Its one entry in `timers_` that counts...
+    Instant turn = kNever;     // ...and in `backlog_`.
+    std::uint32_t place = 0;   // In `caps_`.
+    bool joint = false;
+  };
+
+  struct Queued {
+    Instant at;
+    std::uint16_t server = 0;
+    ReportEntry entry;
+  };
+
+  [[nodiscard]] Slot& slot(CapId cap);
+  void take_report(Instant now, std::uint16_t server, const ReportEntry& entry);
+  void rebalance(Instant now, CapId cap);
+  void serve(Instant now, CapId cap);
+  [[nodiscard]] const GroupLimits& limits(CapId cap) const;
+
+  Peers& peers_;
+  Desks& desks_;
+  const std::vector<GroupLimits>& limits_;
+  Instant overdrafts_from_;
+
+  std::vector<Queued> reports_;
+  std::deque<Slot> slots_;   // By CapId / kShards.
+  std::vector<CapId> caps_;  // Those that have an account.
+  Timers<CapId> timers_;
+  Timers<CapId> backlog_;  // Rebalances that are due, by their turn.
+  Instant line_time_;  // The last turn taken. Turns count from it, so a long line does not hold up what is
+                       // urgent.
+  std::vector<CapId> woken_;
+  std::vector<CapId> joint_rebalances_;
+  std::vector<CapId> joint_woken_;
+};
+
+}  // namespace tidegate
