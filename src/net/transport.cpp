@@ -61,6 +61,8 @@ Transport::Transport(EventLoop& loop, TransportOptions options, Receiver receive
       receiver_(std::move(receiver)),
       socket_(std::move(datagrams)),
       incoming_(kBatchSize, kLongestDatagram),
+      sender_(socket_, false),
+      slice_sender_(socket_, options_.self.role == Role::kAllocator),
       stream_sender_(loop, [this](NodeId to) { return seal_frame(options_.keys, options_.self, to, {}); }),
       stream_listener_(loop, std::move(listener),
                        [this](std::string_view bytes) { return take_frame(bytes, local_now()); }),
@@ -88,7 +90,7 @@ void Transport::send(NodeId to, const wire::Envelope& message) {
   const std::size_t size = frame.size();
   if (urgent && size <= kLongestDatagram) {
     counters_.bytes_sent += datagram_cost(address, size);
-    queue_datagram(address, std::move(frame));
+    queue_datagram(message.has_slice() ? slice_sender_ : sender_, address, std::move(frame));
   } else if (size <= kLongestStreamFrame && stream_sender_.queue(to, address, std::move(frame))) {
     counters_.bytes_sent += stream_cost(address, size);
   } else {
@@ -98,12 +100,8 @@ void Transport::send(NodeId to, const wire::Envelope& message) {
   ++counters_.messages_sent;
 }
 
-void Transport::queue_datagram(const Endpoint& to, std::string frame) {
-  if (to.family() == options_.listen.family()) {
-    outgoing_.push_back({to, std::move(frame)});
-    if (outgoing_.size() == kBatchSize) flush_datagrams();
-    return;
-  }
+void Transport::queue_datagram(DatagramSender& sender, const Endpoint& to, std::string frame) {
+  if (to.family() == options_.listen.family()) return sender.add(to, std::move(frame));
   if (!other_family_) other_family_ = open_socket(to.family(), SOCK_DGRAM);
   if (sendto(other_family_.get(), frame.data(), frame.size(), 0, to.data(), to.size()) < 0)
     ++counters_.messages_shed;
@@ -115,22 +113,10 @@ void Transport::flush() {
 }
 
 void Transport::flush_datagrams() {
-  std::array<iovec, kBatchSize> parts;
-  std::array<mmsghdr, kBatchSize> headers;
-  for (std::size_t i = 0; i < outgoing_.size(); ++i) {
-    Datagram& datagram = outgoing_[i];
-    parts[i] = {.iov_base = datagram.frame.data(), .iov_len = datagram.frame.size()};
-    headers[i].msg_hdr = {.msg_name = const_cast<sockaddr*>(datagram.to.data()),
-                          .msg_namelen = datagram.to.size(),
-                          .msg_iov = &parts[i],
-                          .msg_iovlen = 1};
+  for (DatagramSender* const sender : {&sender_, &slice_sender_}) {
+    sender->flush();
+    counters_.messages_shed += sender->take_lost();
   }
-  for (std::size_t next = 0; next < outgoing_.size();) {
-    const int sent = sendmmsg(socket_.get(), &headers[next], outgoing_.size() - next, 0);
-    if (sent <= 0) ++counters_.messages_shed;
-    next += std::max(sent, 1);
-  }
-  outgoing_.clear();
 }
 
 void Transport::read_datagrams() {

@@ -11,6 +11,7 @@
 #include "absl/container/flat_hash_map.h"
 #include "absl/status/statusor.h"
 #include "net/datagram_batch.h"
+#include "net/datagram_sender.h"
 #include "net/event_loop.h"
 #include "net/frame_queue.h"
 #include "net/link_faults.h"
@@ -74,10 +75,6 @@ class Transport final : public Outbox {
   [[nodiscard]] Endpoint address() const { return Endpoint::of_socket(socket_.get()); }
 
  private:
-  struct Datagram {
-    Endpoint to;
-    std::string frame;
-  };
   struct Route {
     Endpoint address;
     Instant short_frames_until = kLongAgo;
@@ -89,7 +86,7 @@ class Transport final : public Outbox {
   void deliver_for_a_turn();
   void deliver(const Frame& frame);
   [[nodiscard]] bool is_cut(NodeId from, NodeId to) const;
-  void queue_datagram(const Endpoint& to, std::string frame);
+  void queue_datagram(DatagramSender& sender, const Endpoint& to, std::string frame);
   void flush_datagrams();
 
   EventLoop& loop_;
@@ -101,7 +98,8 @@ class Transport final : public Outbox {
   Fd socket_;
   Fd other_family_;  // A socket that is bound to an IPv4 address cannot send to IPv6, nor the reverse.
   DatagramBatch incoming_;
-  std::vector<Datagram> outgoing_;
+  DatagramSender sender_;
+  DatagramSender slice_sender_;  // Apart, so that no lease waits behind its backlog.
   StreamSender stream_sender_;
   StreamListener stream_listener_;
 

@@ -1,0 +1,54 @@
+#include "net/datagram_sender.h"
+
+#include <gtest/gtest.h>
+#include <poll.h>
+
+#include "net/datagram_batch.h"
+#include "net/socket.h"
+
+namespace tidegate {
+namespace {
+
+class DatagramSenderTest : public testing::TestWithParam<bool> {
+ protected:
+  std::vector<std::string> receive(std::size_t count) {
+    std::vector<std::string> received;
+    DatagramBatch batch(64, 100);
+    pollfd readable{.fd = sink_.get(), .events = POLLIN};
+    while (received.size() < count && poll(&readable, 1, 5000) == 1) {
+      for (const std::string_view datagram : batch.read(sink_)) received.emplace_back(datagram);
+    }
+    return received;
+  }
+
+  Fd source_ = *bind_udp(*Endpoint::parse("127.0.0.1:0"));
+  Fd sink_ = *bind_udp(*Endpoint::parse("127.0.0.1:0"));
+  Endpoint to_ = Endpoint::of_socket(sink_.get());
+};
+
+TEST_P(DatagramSenderTest, ASmallBatchDoesNotOvertakeALargeOne) {
+  DatagramSender sender(source_, GetParam());
+  for (int round = 0; round < 50; ++round) {
+    std::vector<std::string> sent;
+    for (const int batch : {70, 1, 25, 2}) {
+      for (int i = 0; i < batch; ++i) sender.add(to_, sent.emplace_back(std::to_string(sent.size())));
+      sender.flush();
+    }
+    ASSERT_EQ(receive(sent.size()), sent);
+  }
+  EXPECT_EQ(sender.take_lost(), 0);
+}
+
+TEST_P(DatagramSenderTest, CountsWhatTheKernelRefusesAndSendsTheRest) {
+  DatagramSender sender(source_, GetParam());
+  sender.add(to_, std::string(70'000, 'x'));
+  for (int i = 0; i < 30; ++i) sender.add(to_, "fits");
+  sender.flush();
+  EXPECT_EQ(receive(30).size(), 30);
+  EXPECT_EQ(sender.take_lost(), 1);
+}
+
+INSTANTIATE_TEST_SUITE_P(WithAndWithoutAThread, DatagramSenderTest, testing::Bool());
+
+}  // namespace
+}  // namespace tidegate
