@@ -14,9 +14,6 @@ namespace {
 using Ipv4Table = PrefixTable<Ipv4Bucket>;
 using Ipv6Table = PrefixTable<Ipv6Bucket>;
 
-// From this many members, a /16 as an array takes at most 16 bytes a member, against about 10 hashed.
-constexpr std::uint32_t kDenseMembers = 12'288;
-
 // Moving a /16 to an array takes a few milliseconds, so it is done at most once in this many insertions.
 constexpr std::size_t kInsertionsPerMove = 4'096;
 
@@ -63,6 +60,22 @@ AddressTable::AddressTable() : families_(std::make_unique<Families>()) {}
 AddressTable::~AddressTable() = default;
 AddressTable::AddressTable(AddressTable&& other) noexcept = default;
 AddressTable& AddressTable::operator=(AddressTable&& other) noexcept = default;
+
+bool AddressTable::prepare_some(TablePlan& plan) {
+  for (; !plan.dense_ranges.empty(); plan.dense_ranges.pop_back()) {
+    const std::uint32_t top = plan.dense_ranges.back();
+    const Prefix range{Address::ipv4(top << 16U), DenseTable::kPageLength};
+    if (families_->dense.holds(range) || families_->hashed_members.contains(top)) continue;
+    families_->dense.add_page(range);
+    if (families_->dense.populate_some()) return true;
+  }
+  return families_->ipv4.reserve_some(plan.hashed_ipv4) || families_->ipv6.reserve_some(plan.hashed_ipv6);
+}
+
+void AddressTable::prefetch(const Prefix& prefix) const {
+  if (prefix.base.family == Family::kIpv6) return families_->ipv6.prefetch(prefix);
+  families_->dense.holds(prefix) ? families_->dense.prefetch(prefix) : families_->ipv4.prefetch(prefix);
+}
 
 void AddressTable::insert(const Prefix& prefix, GroupId group) {
   check(group != kNoGroup, "a member belongs to a group");

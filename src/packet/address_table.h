@@ -7,6 +7,7 @@
 #include "base/address.h"
 #include "base/group.h"
 #include "packet/header.h"
+#include "packet/table_plan.h"
 #include "police/verdict.h"
 
 namespace tidegate {
@@ -21,6 +22,13 @@ class AddressTable {
   ~AddressTable();
   AddressTable(AddressTable&& other) noexcept;
   AddressTable& operator=(AddressTable&& other) noexcept;
+
+  // Gives an empty table its final shape, which saves most of the work of filling it. Each call takes up to
+  // one huge page of memory, and uses up some of the plan. False once nothing is left to do.
+  bool prepare_some(TablePlan& plan);
+
+  // Starts reading what insert() or erase() will need. Call it a few dozen updates ahead.
+  void prefetch(const Prefix& prefix) const;
 
   // Adds a prefix, or gives the very same prefix to another group.
   void insert(const Prefix& prefix, GroupId group);

@@ -52,18 +52,26 @@ class CuckooTable {
 
   [[nodiscard]] bool empty() const { return size_ == 0; }
 
+  // Sizes a table that has had no insertion for this many keys, then goes on as TableMemory::populate_some().
+  bool reserve_some(std::size_t keys) {
+    if (keys == 0 || size_ > 0) return false;
+    if (array_.shard_buckets == 0)
+      array_ = Array(1 + keys * 100 / (kShards * Bucket::kSlots * (Bucket::kMaxLoadPercent - kSparePercent)));
+    return array_.memory.populate_some();
+  }
+
   void insert(Key key, GroupId group) {
     if (array_.shard_buckets == 0) array_ = Array(1);
     remove(key);
     place(key, group);
     ++size_;
-    resize_a_little();
+    resize_a_little(/*may_shrink=*/false);
   }
 
   void erase(Key key) {
     if (size_ == 0) return;
     remove(key);
-    resize_a_little();
+    resize_a_little(/*may_shrink=*/true);
   }
 
   [[nodiscard]] std::size_t memory_bytes() const {
@@ -77,6 +85,7 @@ class CuckooTable {
   // into the few thousand insertions of one message, and stall packets for tens of milliseconds.
   static constexpr std::size_t kBucketsMovedPerUpdate = (16 + Bucket::kSlots - 1) / Bucket::kSlots;
   static constexpr unsigned kMaxEvictions = 100;
+  static constexpr std::size_t kSparePercent = 8;  // Of a reserved table, before it must grow.
 
   struct Array {
     Array() = default;
@@ -149,10 +158,10 @@ class CuckooTable {
     return load_percent < 20 && buckets > 32 ? buckets / 3 : buckets;
   }
 
-  void resize_a_little() {
+  void resize_a_little(bool may_shrink) {
     if (next_.shard_buckets == 0) {
       const std::size_t buckets = fitting_shard_buckets();
-      if (buckets == array_.shard_buckets) return;
+      if (buckets == array_.shard_buckets || (buckets < array_.shard_buckets && !may_shrink)) return;
       next_ = Array(buckets);
     }
     move_credit_ += kBucketsMovedPerUpdate;

@@ -35,6 +35,17 @@ class PrefixTable {
     });
   }
 
+  // As CuckooTable::reserve_some(), for single addresses.
+  bool reserve_some(std::size_t singles) { return tables_[0].reserve_some(singles); }
+
+  // Starts reading what an update of a single address will need. GCC drops a call that only prefetches,
+  // unless it is inlined first.
+  [[gnu::always_inline]] void prefetch(const Prefix& prefix) const {
+    if (tables_[0].empty()) return;
+    for (const Bucket* bucket : tables_[0].places(static_cast<Key>(prefix.base.value())))
+      __builtin_prefetch(bucket);
+  }
+
   // The filter keeps its bits: a stale one costs a probe, never a wrong answer.
   void erase(const Prefix& prefix) {
     for_each_block(prefix,

@@ -137,6 +137,35 @@ TEST(AddressTable, AgreesWithAnArrayAsRangesFillAndEmpty) {
   }
 }
 
+TEST(AddressTable, APlannedTableNeverGrows) {
+  std::vector<Prefix> members;
+  for (std::uint32_t n = 0; n < 40'000; ++n) {
+    for (const Address& address :
+         {Address::ipv4(0x0a000000 + n), Address::ipv4(0x0b000000 + n * 64), Address::ipv6(n, 1)})
+      members.push_back(Prefix::single(address));
+  }
+  TableCensus census;
+  for (const Prefix& member : members) census.add(member);
+  AddressTable table;
+  for (TablePlan plan = census.plan(); table.prepare_some(plan);) {
+  }
+  for (GroupId n = 0; n < 3; ++n) table.insert(members[n], n + 1);  // Each family's first brings its filter.
+  const std::size_t planned_bytes = table.memory_bytes();
+  for (GroupId n = 0; n < members.size(); ++n) {
+    table.insert(members[n], n + 1);
+    ASSERT_EQ(table.memory_bytes(), planned_bytes);
+  }
+  for (GroupId n = 0; n < members.size(); ++n) ASSERT_EQ(table.find(members[n].base), n + 1);
+}
+
+TEST(AddressTable, AnArrayThatWasPlannedInVainHidesNoWiderPrefix) {
+  AddressTable table;
+  for (TablePlan plan{.dense_ranges = {0x0a01}}; table.prepare_some(plan);) {
+  }
+  table.insert(parse_prefix("10.0.0.0/8").value(), 3);
+  EXPECT_EQ(table.find(parse_address("10.1.2.3").value()), 3);
+}
+
 TEST(AddressTable, GivesAPrefixToAnotherGroup) {
   AddressTable table;
   table.insert(parse_prefix("10.0.0.0/23").value(), 1);

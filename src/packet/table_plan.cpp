@@ -1,0 +1,25 @@
+#include "packet/table_plan.h"
+
+#include <algorithm>
+
+namespace tidegate {
+
+void TableCensus::count(const Prefix& member, int change) {
+  if (member.host_bits() != 0) return;
+  (member.base.family == Family::kIpv4 ? ipv4_[member.base.low >> 16U] : ipv6_) += change;
+}
+
+TablePlan TableCensus::plan() const {
+  TablePlan plan{.hashed_ipv6 = ipv6_};
+  for (const auto& [range, members] : ipv4_) {
+    if (members >= kDenseMembers) {
+      plan.dense_ranges.push_back(range);
+    } else {
+      plan.hashed_ipv4 += members;
+    }
+  }
+  std::ranges::sort(plan.dense_ranges);
+  return plan;
+}
+
+}  // namespace tidegate

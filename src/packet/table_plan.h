@@ -1,0 +1,38 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <cstdint>
+#include <vector>
+
+#include "base/address.h"
+
+namespace tidegate {
+
+// From this many members, a /16 as an array takes at most 16 bytes a member, against about 10 hashed.
+inline constexpr std::uint32_t kDenseMembers = 12'288;
+
+// The shape that an AddressTable will have once it is filled. It is only advice: a wrong plan costs time or
+// memory, never a wrong answer.
+struct TablePlan {
+  std::vector<std::uint16_t> dense_ranges;  // The top halves of the /16s that are to be arrays.
+  std::uint32_t hashed_ipv4 = 0;            // Single addresses outside those.
+  std::uint32_t hashed_ipv6 = 0;
+};
+
+// Counts the single addresses among a table's members. Wider prefixes are left to find room as they come.
+class TableCensus {
+ public:
+  void add(const Prefix& member) { count(member, 1); }
+  void remove(const Prefix& member) { count(member, -1); }
+
+  [[nodiscard]] TablePlan plan() const;
+
+ private:
+  void count(const Prefix& member, int change);
+
+  absl::flat_hash_map<std::uint16_t, std::uint32_t> ipv4_;  // By /16.
+  std::uint32_t ipv6_ = 0;
+};
+
+}  // namespace tidegate
