@@ -1,6 +1,7 @@
 #include "base/address.h"
 
 #include <arpa/inet.h>
+#include <fmt/compile.h>
 #include <fmt/core.h>
 
 #include <charconv>
@@ -57,6 +58,10 @@ absl::StatusOr<Prefix> parse_prefix(std::string_view text) {
 }
 
 std::string to_string(const Address& address) {
+  if (address.family == Family::kIpv4) {  // Several times as fast as inet_ntop(), which calls sprintf().
+    const auto byte = [&](unsigned shift) { return static_cast<unsigned>(address.low >> shift & 0xffU); };
+    return fmt::format(FMT_COMPILE("{}.{}.{}.{}"), byte(24), byte(16), byte(8), byte(0));
+  }
   in6_addr bytes{};
   store_address(address, &bytes);
   std::array<char, INET6_ADDRSTRLEN> text{};

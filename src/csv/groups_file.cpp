@@ -152,7 +152,8 @@ GroupsFile read_groups(std::string_view bytes) {
 
 void append_group(std::string& text, const GroupDefinition& group) {
   std::string members;
-  for (const Prefix& member : group.members) members += (members.empty() ? "" : " ") + to_string(member);
+  for (const Prefix& member : group.members)
+    members.append(members.empty() ? "" : " ").append(to_string(member));
   append_row(text, std::array<std::string_view, kColumns.size()>{
                        group.name, to_string(group.limits.mode), to_string(group.limits.caps[0]),
                        to_string(group.limits.caps[1]), members, group.limits.shadow ? "true" : "false"});
