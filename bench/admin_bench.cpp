@@ -77,15 +77,21 @@ std::vector<double> probe_until(Clock::time_point end, ApiClient client) {
   return millis;
 }
 
+// Writers are spread evenly over the replicas.
+ApiClient client_for(const ClientOptions& options, std::size_t writer) {
+  ApiClient client = ApiClient::create(options).value();
+  for (std::size_t skip = writer % options.endpoints.size(); skip > 0; --skip) client.prefer_next();
+  return client;
+}
+
 void storm(const ClientOptions& options, std::span<const GroupDefinition> groups, std::size_t writers) {
   std::atomic<std::uint64_t> turn = 0;
   const auto start = Clock::now();
   std::vector<std::future<std::vector<double>>> results;
+  results.reserve(writers);
   for (std::size_t i = 0; i < writers; ++i) {
-    ApiClient client = ApiClient::create(options).value();
-    for (std::size_t skip = i % options.endpoints.size(); skip > 0; --skip) client.prefer_next();
-    results.push_back(std::async(std::launch::async, write_until, start + kStormLength, std::move(client),
-                                 groups, std::ref(turn)));
+    results.push_back(std::async(std::launch::async, write_until, start + kStormLength,
+                                 client_for(options, i), groups, std::ref(turn)));
   }
   auto applied =
       std::async(std::launch::async, probe_until, start + kStormLength, ApiClient::create(options).value());
@@ -106,16 +112,38 @@ void report_costs(const Cluster& cluster) {
   fmt::print("\n");
 }
 
-void run(const scenario::WorkloadOptions& size) {
+// Returns once every server has all the groups.
+void put_each(const ClientOptions& options, std::span<const GroupDefinition> groups, std::size_t writers) {
+  std::atomic<std::size_t> turn = 0;
+  const auto put_some = [&](ApiClient client) {
+    std::uint64_t version = 0;
+    for (std::size_t mine = turn++; mine < groups.size(); mine = turn++)
+      version = client.put_group(groups[mine]).value();
+    check(client.wait_until_applied(version, 30s).value().stragglers.empty(), "every server has the groups");
+  };
+  const auto start = Clock::now();
+  std::vector<std::jthread> threads;
+  threads.reserve(writers);
+  for (std::size_t i = 0; i < writers; ++i) threads.emplace_back(put_some, client_for(options, i));
+  threads.clear();
+  fmt::print("{:8.0f} ms  a PUT for each group, {} at a time\n", millis_since(start), writers);
+}
+
+std::unique_ptr<Cluster> start_region(const std::filesystem::path& dir, std::uint16_t servers,
+                                      const Fd& next_hop) {
+  const auto start = Clock::now();
+  auto cluster = Cluster::up({.dir = dir,
+                              .servers = servers,
+                              .next_hops = {Endpoint::of_socket(next_hop.get()).to_string()},
+                              .program = TIDEGATE_PROGRAM});
+  fmt::print("{:8.0f} ms  cluster up\n", millis_since(start));
+  return std::move(cluster).value();
+}
+
+void operate(std::span<const GroupDefinition> groups, std::uint16_t servers, const Fd& next_hop) {
   const ScratchDir dir;
-  const std::vector<GroupDefinition> groups = scenario::generate_workload(size).groups;
   std::ofstream(dir / "groups.csv") << csv::write_groups(groups);
-  const Fd next_hop = bind_udp(Endpoint::loopback(0)).value();
-  const auto cluster = Cluster::up({.dir = dir / "cluster",
-                                    .servers = size.servers,
-                                    .next_hops = {Endpoint::of_socket(next_hop.get()).to_string()},
-                                    .program = TIDEGATE_PROGRAM})
-                           .value();
+  const auto cluster = start_region(dir / "cluster", servers, next_hop);
   time_commands(dir, groups.front());
   report_costs(*cluster);
   for (const std::size_t writers : {1, 128})
@@ -124,6 +152,18 @@ void run(const scenario::WorkloadOptions& size) {
   fmt::print("With a follower dead, ");
   storm(local_cluster_options(dir / "cluster").value(), groups, 128);
   report_costs(*cluster);
+}
+
+void run(const scenario::WorkloadOptions& size) {
+  const std::vector<GroupDefinition> groups = scenario::generate_workload(size).groups;
+  const Fd next_hop = bind_udp(Endpoint::loopback(0)).value();
+  operate(groups, size.servers, next_hop);
+  for (const std::size_t writers : {16, 1}) {
+    const ScratchDir dir;
+    const auto cluster = start_region(dir / "cluster", size.servers, next_hop);
+    put_each(local_cluster_options(dir / "cluster").value(), groups, writers);
+    report_costs(*cluster);
+  }
 }
 
 }  // namespace
