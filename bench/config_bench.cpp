@@ -104,13 +104,23 @@ void import(const char* name, const std::vector<ImportRow>& rows, ConfigMachine&
 }
 
 void load_server(const ConfigMachine& machine) {
-  TableSnapshot snapshot(machine.view());
+  TableSnapshot snapshot(machine);
   ServerTables tables;
-  Phase phase("server: load a snapshot");
-  wire::TableChunk chunk;
-  for (std::size_t index = 0; snapshot.fill(index, chunk); ++index, chunk.Clear()) {
-    tables.load(chunk.delta());
-    while (tables.backlog()) phase.step([&] { tables.work(4096); });
+  std::size_t chunks = 0;
+  {
+    Phase phase("replica: build the chunks of a snapshot");
+    for (bool more = true; more; chunks += more ? 1 : 0)
+      phase.step([&] { more = snapshot.chunk(chunks, true) != nullptr; });
+  }
+  Phase phase("server: load them");
+  ConfigUpdate update;
+  for (std::size_t index = 0; index < chunks; ++index) {
+    phase.step([&] {
+      wire::Delta delta;
+      check(delta.ParseFromString(snapshot.chunk(index, true)->feed().chunk().delta()), "a chunk parses");
+      tables.load(std::move(delta));
+    });
+    while (tables.backlog()) phase.step([&] { tables.work(4096, update); });
   }
 }
 

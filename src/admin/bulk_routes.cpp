@@ -133,8 +133,9 @@ class Loader {
     Json answer = describe(load, preview, dry_run);
     ConfigVersion version = view.version;
     if (!dry_run && preview.created.size() + preview.changed.size() + preview.deleted.size() > 0) {
-      TIDEGATE_ASSIGN(version, run_import(link, Import(std::move(load.rows), load.mode, std::move(stamp)),
-                                          progress_, request.abandoned));
+      TIDEGATE_ASSIGN(
+          version, run_import(link, Import(std::move(load.rows), load.mode, std::move(stamp), preview.plan),
+                              progress_, request.abandoned));
     }
     answer["version"] = version;
     return json_response(answer);

@@ -12,12 +12,8 @@
 namespace tidegate::admin {
 namespace {
 
-// A server forwards nothing while it applies a step. Spaced out, each is a pause that its buckets ride out;
-// back to back, they would cost a group at its cap a quarter of its rate.
-constexpr auto kStepGap = 13ms;
-
-// Steps that a leased server may be behind. The switch then finds little queued before it.
-constexpr std::size_t kStepsAhead = 16;
+// Steps that a leased server may be behind. Word of its progress takes a heartbeat or two.
+constexpr std::size_t kStepsAhead = 128;
 
 // A slow server gets this long at each step, and longer before the switch, which it must follow within a
 // second.
@@ -61,7 +57,8 @@ absl::StatusOr<ConfigView> current_view(const NodeLink& link) {
 absl::StatusOr<ConfigVersion> run_import(const NodeLink& link, Import import, ImportProgress& progress,
                                          const std::stop_token& abandoned) {
   std::deque<ConfigVersion> recent;  // Of the last steps. Other changes may lie between them.
-  auto due = std::chrono::steady_clock::now();
+  // One step at a time leaves the replicas' event loops free while it is saved, and slows down when they are
+  // busy.
   while (!import.done()) {
     const wire::Command command = import.next_command();
     const bool last = command.stage().has_commit();
@@ -70,8 +67,6 @@ absl::StatusOr<ConfigVersion> run_import(const NodeLink& link, Import import, Im
       wait_for_servers(link, last ? recent.back() : recent.front(), last ? kLongestLastWait : kLongestWait);
       recent.pop_front();
     }
-    std::this_thread::sleep_until(due);
-    due = std::chrono::steady_clock::now() + kStepGap;
     const auto result = abandoned.stop_requested()
                             ? absl::AbortedError("the caller hung up, so nothing was changed")
                             : submit_step(link, command);

@@ -2,12 +2,9 @@
 
 #include <algorithm>
 
+#include "base/slots.h"
+
 namespace tidegate {
-namespace {
-
-std::size_t members_in(const GroupPtr& group) { return group ? group->member_count : 0; }
-
-}  // namespace
 
 const GroupPtr& Catalog::find(std::string_view name) const {
   const auto found = names_.find(name);
@@ -25,14 +22,18 @@ std::vector<GroupPtr> Catalog::list(std::string_view after, std::size_t limit) c
 std::optional<Refusal> Catalog::revise(std::span<const Revision> revisions) {
   if (auto refusal = check_room(revisions)) return refusal;
   if (auto refusal = reindex(revisions)) return refusal;
-  for (const Revision& revision : revisions) {
-    const Group& group = revision.either();
-    if (!revision.before) names_.emplace(group.name, group.id);
-    if (!revision.after) names_.erase(group.name);
-    member_count_ += members_in(revision.after) - members_in(revision.before);
-    slots_.set(group.id, revision.after);
-  }
+  for (const Revision& revision : revisions) put(revision.either().id, revision.after);
   return std::nullopt;
+}
+
+void Catalog::put(GroupId id, GroupPtr group) {
+  const GroupPtr& before = slots_[id];
+  if (!before) names_.emplace(group->name, id);
+  if (!group) names_.erase(before->name);
+  member_count_ += members_in(group) - members_in(before);
+  cover_slot(outlines_, id);
+  outlines_[id] = group ? Outline{group->limits, group->version} : Outline{};
+  slots_.set(id, std::move(group));
 }
 
 std::optional<Refusal> Catalog::check_room(std::span<const Revision> revisions) const {
@@ -85,6 +86,26 @@ bool Catalog::dismantle_some() {
   const std::size_t keep = slots_.extent() - std::min(slots_.extent(), kGroups);
   while (slots_.extent() > keep) slots_.drop_last_page();
   return !index_.empty() || !names_.empty() || slots_.extent() > 0;
+}
+
+std::optional<Refusal> Catalog::Loader::add(GroupPtr group, std::span<const Prefix> cover) {
+  const GroupId id = group->id;
+  if (id == kNoGroup || id >= kMaxGroups || catalog_.find(id) || catalog_.find(group->name))
+    return Refusal{.message = "its slot or name is not its own", .group = group->name};
+  catalog_.put(id, std::move(group));
+  index_.add(cover, id);
+  return catalog_.check_room({});
+}
+
+std::optional<Refusal> Catalog::Loader::finish(Catalog& into) && {
+  if (const auto clash = index_.sort()) {
+    const auto& [held, member] = *clash;
+    return overlap(member.prefix, catalog_.find(member.group)->name, held.prefix,
+                   catalog_.find(held.group)->name);
+  }
+  catalog_.index_ = std::move(index_).build();
+  into = std::move(catalog_);
+  return std::nullopt;
 }
 
 }  // namespace tidegate

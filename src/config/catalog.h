@@ -18,6 +18,18 @@ namespace tidegate {
 // A set of groups whose members do not overlap, found by slot, name or address.
 class Catalog {
  public:
+  class Loader;
+
+  // What a comparison of two catalogs needs of a slot, kept in one array so that it visits no group.
+  struct Outline {
+    GroupLimits limits;
+    ConfigVersion version = 0;  // Zero if the slot is free.
+  };
+
+  [[nodiscard]] Outline outline(GroupId id) const {
+    return id < outlines_.size() ? outlines_[id] : Outline{};
+  }
+
   // Null if there is none.
   [[nodiscard]] const GroupPtr& find(GroupId id) const { return slots_[id]; }
   [[nodiscard]] const GroupPtr& find(std::string_view name) const;
@@ -36,14 +48,27 @@ class Catalog {
   bool dismantle_some();
 
  private:
+  void put(GroupId id, GroupPtr group);
   [[nodiscard]] std::optional<Refusal> check_room(std::span<const Revision> revisions) const;
   [[nodiscard]] std::optional<Refusal> reindex(std::span<const Revision> revisions);
   void undo_reindex(std::span<const Revision> revisions, std::size_t insertions);
 
   GroupSlots slots_;
+  std::vector<Outline> outlines_;  // By GroupId.
   absl::btree_map<std::string, GroupId, std::less<>> names_;
   MemberIndex index_;
   std::size_t member_count_ = 0;
+};
+
+// Builds a catalog from saved groups.
+class Catalog::Loader {
+ public:
+  [[nodiscard]] std::optional<Refusal> add(GroupPtr group, std::span<const Prefix> cover);
+  [[nodiscard]] std::optional<Refusal> finish(Catalog& into) &&;
+
+ private:
+  Catalog catalog_;
+  MemberIndex::Builder index_;
 };
 
 }  // namespace tidegate

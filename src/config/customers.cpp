@@ -26,34 +26,50 @@ constexpr std::size_t kMostMembersCompared = 40'000;
 
 Refusal out_of_order(const char* cause) { return {.code = absl::StatusCode::kAborted, .message = cause}; }
 
-// A slot of the live groups and of the staged ones.
-struct Difference {
-  const GroupPtr* before;
-  const GroupPtr* after;
+// What an import does to the live groups.
+struct Differences {
+  std::size_t created = 0;
+  std::size_t changed = 0;
+  std::size_t deleted = 0;
+  std::vector<GroupId> first;  // Up to one more than can be noted.
 };
 
-void note_import(std::string_view kind, const std::vector<Difference>& differences, Effects& effects) {
-  std::size_t created = 0;
-  std::size_t deleted = 0;
-  std::size_t members = 0;
-  for (const auto& [before, after] : differences) {
-    created += *before ? 0 : 1;
-    deleted += *after ? 0 : 1;
-    members += (*before ? (*before)->member_count : 0) + (*after ? (*after)->member_count : 0);
+Differences compare(const Catalog& live, const Catalog& next, ConfigUpdate& update) {
+  Differences differences;
+  for (GroupId id = 1; id < std::max(live.slots().extent(), next.slots().extent()); ++id) {
+    const Catalog::Outline before = live.outline(id);
+    const Catalog::Outline after = next.outline(id);
+    if (before.version == after.version) continue;
+    ++(before.version == 0  ? differences.created
+       : after.version == 0 ? differences.deleted
+                            : differences.changed);
+    if (differences.first.size() <= kMostGroupsNoted) differences.first.push_back(id);
+    if (before.limits != after.limits) update.mark_switched(id);
   }
-  const bool itemized = differences.size() <= kMostGroupsNoted && members <= kMostMembersCompared;
-  for (const auto& [before, after] : std::span(differences).first(itemized ? differences.size() : 0)) {
-    const Revision revision(*before, *after);
+  return differences;
+}
+
+void note_import(std::string_view kind, const Catalog& live, const Catalog& next, Effects& effects) {
+  const auto [created, changed, deleted, slots] = compare(live, next, effects.update);
+  std::size_t members = 0;
+  for (const GroupId id : slots) members += members_in(live.find(id)) + members_in(next.find(id));
+  const bool itemized = slots.size() <= kMostGroupsNoted && members <= kMostMembersCompared;
+  for (const GroupId id : std::span(slots).first(itemized ? slots.size() : 0)) {
+    const Revision revision(live.find(id), next.find(id));
     effects.notes.push_back({revision.either().name, summarize(revision)});
   }
   effects.notes.push_back({.summary = fmt::format("{}: {} groups created, {} changed, {} deleted", kind,
-                                                  created, differences.size() - created - deleted, deleted),
+                                                  created, changed, deleted),
                            .any_group = !itemized});
 }
 
 }  // namespace
 
 GroupSlots Customers::share_staged() const { return stage_ ? stage_->catalog.slots().share() : GroupSlots(); }
+
+TablePlan Customers::staged_plan() const {
+  return stage_ ? stage_->catalog.index().census().plan() : TablePlan();
+}
 
 std::optional<Refusal> Customers::change(const wire::GroupChanges& changes, Rate min_cap, Effects& effects) {
   Draft draft(live_, min_cap);
@@ -120,6 +136,7 @@ std::optional<Refusal> Customers::step(const wire::StageStep& step, Rate min_cap
     if (stage_) discard_stage(stage_->id, effects);
     stage_ =
         Stage{.id = effects.version, .replace = step.begin().replace(), .last_step_unix_ms = effects.unix_ms};
+    if (step.begin().has_shape()) *effects.delta.mutable_next_stage() = step.begin().shape();
     return std::nullopt;
   }
   if (step.abort()) {
@@ -189,16 +206,7 @@ std::optional<Refusal> Customers::commit(Effects& effects) {
   if (!stage_->replace && stage_->carried_below != kMaxGroups) {
     return out_of_order("the other groups have not all been carried over");
   }
-  const Catalog& next = stage_->catalog;
-  std::vector<Difference> differences;
-  for (GroupId id = 1; id < std::max(live_.slots().extent(), next.slots().extent()); ++id) {
-    const GroupPtr& before = live_.find(id);
-    const GroupPtr& after = next.find(id);
-    if (before == after || (before && after && before->version == after->version)) continue;
-    differences.push_back({&before, &after});
-    note_limits(before, after, effects.update);
-  }
-  note_import(stage_->replace ? "replaced all groups" : "import", differences, effects);
+  note_import(stage_->replace ? "replaced all groups" : "import", live_, stage_->catalog, effects);
   effects.delta.set_stage_end(wire::Delta::COMMIT);
   retired_.push_back(std::exchange(live_, std::move(stage_->catalog)));
   stage_.reset();
@@ -207,7 +215,10 @@ std::optional<Refusal> Customers::commit(Effects& effects) {
 
 std::optional<Refusal> Customers::revise_stage(std::span<const Revision> revisions, Effects& effects) {
   if (auto refusal = stage_->catalog.revise(revisions)) return refusal;
-  for (const Revision& revision : revisions) append_edit(revision, *effects.delta.mutable_staged());
+  for (const Revision& revision : revisions) {
+    append_edit(revision, *effects.delta.mutable_staged());
+    effects.update.expect_slot(revision.either().id);
+  }
   return std::nullopt;
 }
 
@@ -240,28 +251,22 @@ wire::CustomersImage Customers::save() const {
   return image;
 }
 
-void Customers::load(const wire::CustomersImage& image) {
+std::optional<Refusal> Customers::load(const wire::CustomersImage& image, Catalog live, Catalog staged) {
+  live_ = std::move(live);
   last_slot_ = image.last_slot();
   last_serial_ = image.last_serial();
   stage_failure_ = image.stage_failure();
-  if (image.stage() == 0) return;
-  stage_ = Stage{image.stage(),
-                 image.replace(),
-                 image.last_step_unix_ms(),
-                 image.carried_below(),
-                 {image.imported().begin(), image.imported().end()}};
-}
-
-std::optional<Refusal> Customers::load_group(GroupPtr group, std::vector<Prefix> cover, bool staged) {
-  if (staged && !stage_)
-    return Refusal{.message = "it is staged, but there is no stage", .group = group->name};
-  Catalog& catalog = staged ? stage_->catalog : live_;
-  if (group->id == kNoGroup || group->id >= kMaxGroups || catalog.find(group->id) ||
-      catalog.find(group->name)) {
-    return Refusal{.message = "its slot or name is not its own", .group = group->name};
+  if (image.stage() != 0) {
+    stage_ = Stage{image.stage(),
+                   image.replace(),
+                   image.last_step_unix_ms(),
+                   image.carried_below(),
+                   {image.imported().begin(), image.imported().end()},
+                   std::move(staged)};
+  } else if (staged.group_count() > 0) {
+    return Refusal{.message = "groups are staged, but there is no stage"};
   }
-  const Revision revision(nullptr, std::move(group), std::move(cover));
-  return catalog.revise({&revision, 1});
+  return std::nullopt;
 }
 
 }  // namespace tidegate

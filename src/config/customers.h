@@ -22,6 +22,7 @@ class Customers {
  public:
   [[nodiscard]] const Catalog& live() const { return live_; }
   [[nodiscard]] GroupSlots share_staged() const;
+  [[nodiscard]] TablePlan staged_plan() const;
 
   [[nodiscard]] std::optional<Refusal> change(const wire::GroupChanges& changes, Rate min_cap,
                                               Effects& effects);
@@ -31,10 +32,9 @@ class Customers {
   void tidy(Effects& effects);
   void discard_stage(ConfigVersion stage, Effects& effects);
 
-  // Everything but the groups themselves.
+  // The image has everything but the groups themselves.
   [[nodiscard]] wire::CustomersImage save() const;
-  void load(const wire::CustomersImage& image);
-  [[nodiscard]] std::optional<Refusal> load_group(GroupPtr group, std::vector<Prefix> cover, bool staged);
+  [[nodiscard]] std::optional<Refusal> load(const wire::CustomersImage& image, Catalog live, Catalog staged);
 
  private:
   struct Stage {

@@ -28,10 +28,17 @@ constexpr std::uint32_t kChunksPerTry = 16;
 constexpr Duration kShortestRest = 1ms;
 constexpr Duration kLongestRest = 500ms;
 constexpr int kRestPerLateness = 8;
-constexpr std::size_t kMembersPerTurn = 512;
+constexpr std::size_t kMembersPerTurn = 4096;
+
+// A huge page can take a virtual machine 5 ms, and far longer if its neighbours want theirs at the same
+// moment. So after each, a server rests for many times as long as it took, and servers begin one after
+// another.
+constexpr int kRestPerMemoryTime = 24;
+constexpr Duration kLongestMemoryRest = 2s;
+constexpr Duration kMemoryStagger = 1ms;
 
 // Before its first table a server has no lease to keep, and no packet to forward.
-constexpr std::size_t kMembersPerFirstTurn = 4096;
+constexpr std::size_t kMembersPerFirstTurn = 16384;
 
 }  // namespace
 
@@ -48,7 +55,7 @@ void FeedClient::receive(Instant now, NodeId from, const wire::FeedMessage& mess
   } else if (message.has_chunk()) {
     on_chunk(now, from, message.chunk());
   } else if (message.has_delta_request() && message.delta_request().after() < version()) {
-    outbox_.send(from, log_.answer(message.delta_request().after()));
+    outbox_.send(from, log_.answer(message.delta_request().after(), message.delta_request().reads_gaps()));
   }
 }
 
@@ -63,13 +70,18 @@ void FeedClient::tick(Instant now) {
 Instant FeedClient::next_deadline() const { return resume_from_ ? work_at_ : std::min(work_at_, ask_again_); }
 
 void FeedClient::work(Instant now) {
+  if (const auto begun = std::exchange(took_memory_at_, std::nullopt))
+    work_at_ = rest_until_ =
+        now + std::clamp(kRestPerMemoryTime * (now - *begun), kShortestRest, kLongestMemoryRest);
   work_at_ = std::min(work_at_, std::max(now, rest_until_));
   if (has_backlog()) {
     if (now < work_at_) return;
-    rest_until_ =
-        now + (loaded() ? std::clamp(kRestPerLateness * (now - work_at_), kShortestRest, kLongestRest) : 1us);
     ServerTables& tables = download_ && download_->tables.backlog() ? download_->tables : tables_;
-    tables.work(loaded() ? kMembersPerTurn : kMembersPerFirstTurn);
+    if (tables.work(loaded() ? kMembersPerTurn : kMembersPerFirstTurn, update_) && loaded())
+      took_memory_at_ = now;
+    const bool rests = loaded() && !took_memory_at_;
+    rest_until_ =
+        now + (rests ? std::clamp(kRestPerLateness * (now - work_at_), kShortestRest, kLongestRest) : 1us);
   }
   work_at_ = has_backlog() ? rest_until_ : kNever;
   if (!has_backlog() && resume_from_) resume(now, *std::exchange(resume_from_, std::nullopt));
@@ -113,9 +125,10 @@ void FeedClient::on_deltas(Instant now, NodeId from, const wire::DeltaBatch& bat
     if (!delta.ParseFromString(bytes) || delta.version() != version() + 1) break;
     // The switch to an import is fetched again once its table is ready.
     const bool switches = delta.stage_end() == wire::Delta::COMMIT;
-    if (switches) tables_.work(kMembersPerTurn);
+    if (switches) tables_.work(kMembersPerTurn, update_);
     postponed = switches && tables_.backlog();
     if (postponed) break;
+    if (delta.next_stage().ByteSizeLong() > 0) rest_until_ = now + kMemoryStagger * place_in_roster();
     tables_.apply(std::move(delta), update_);
     log_.append(bytes);
   }
@@ -140,8 +153,10 @@ void FeedClient::on_deltas_gone(Instant now, NodeId from) {
 }
 
 void FeedClient::on_chunk(Instant now, NodeId from, const wire::TableChunk& chunk) {
-  const ConfigVersion chunk_version = chunk.delta().version();
-  if (!download_ || from.role != Role::kAllocator || chunk_version <= version()) return;
+  wire::Delta delta;
+  if (!download_ || from.role != Role::kAllocator || !delta.ParseFromString(chunk.delta())) return;
+  const ConfigVersion chunk_version = delta.version();
+  if (chunk_version <= version()) return;
   // Every replica cuts one version into the same chunks, so it does not matter who sent which.
   const bool starts_over = download_->next_index == 0 || (from == source_ && unanswered_ > 0) ||
                            chunk_version > download_->version;
@@ -150,7 +165,7 @@ void FeedClient::on_chunk(Instant now, NodeId from, const wire::TableChunk& chun
   }
   if (chunk_version != download_->version || chunk.index() != download_->next_index) return;
 
-  download_->tables.load(chunk.delta());
+  download_->tables.load(std::move(delta));
   ++download_->next_index;
   chunk_time_ = std::clamp<Duration>(now - std::exchange(chunk_asked_at_, kNever), 0s, kLongestChunkTime);
   download_->has_last = chunk.last();
@@ -177,12 +192,15 @@ void FeedClient::ask(Instant now, NodeId source) {
     request.set_version(download_->version);
     request.set_index(download_->next_index);
     request.set_at_least(version() + 1);
+    request.set_reads_gaps(true);
     chunk_asked_at_ = std::min(chunk_asked_at_, now);
     const bool begun = download_->next_index > 0;
     ask_again_ = now + kChunkPatience +
                  (begun ? kChunkPatience * std::min(unanswered_, kChunkRetries) + 2 * chunk_time_ : 0s);
   } else {
-    envelope.mutable_feed()->mutable_delta_request()->set_after(version());
+    wire::DeltaRequest& request = *envelope.mutable_feed()->mutable_delta_request();
+    request.set_after(version());
+    request.set_reads_gaps(true);
     const bool behind = !ahead_.empty() || download_;
     ask_again_ = behind ? now + kDeltaPatience * (1 << std::min(unanswered_, kMaxDoublings)) : kNever;
   }
@@ -200,6 +218,10 @@ void FeedClient::try_own_replica(NodeId source, wire::Envelope& request) {
   if (own == source || request.feed().chunk_request().index() % kChunksPerTry != kChunksPerTry - 1) return;
   request.mutable_feed()->mutable_chunk_request()->set_or_nothing(true);
   outbox_.send(own, request);
+}
+
+std::int64_t FeedClient::place_in_roster() const {
+  return std::ranges::find(region().servers, self_, &RosterEntry::id) - region().servers.begin();
 }
 
 std::vector<NodeId> FeedClient::replicas() const {

@@ -64,6 +64,7 @@ class FeedClient {
   void try_own_replica(NodeId source, wire::Envelope& request);
   void advanced(Instant now, NodeId source);
   [[nodiscard]] std::vector<NodeId> replicas() const;
+  [[nodiscard]] std::int64_t place_in_roster() const;
   [[nodiscard]] bool has_backlog() const;
   [[nodiscard]] NodeId next_source() const;
 
@@ -84,6 +85,7 @@ class FeedClient {
 
   Instant work_at_ = kNever;
   Instant rest_until_ = kLongAgo;
+  std::optional<Instant> took_memory_at_;  // The next call shows how long that took.
   std::optional<NodeId>
       resume_from_;  // Nothing is asked for until the backlog is gone, and then of this node.
 };

@@ -2,16 +2,25 @@
 
 #include <algorithm>
 
+#include "config/gap_code.h"
+
 namespace tidegate {
 namespace {
 
 // A change after a quiet spell leaves at once; a stream of them leaves in rounds this far apart.
 constexpr Duration kRoundGap = 20ms;
 
+// A round of an import to hundreds of servers is sent in parts of a millisecond or two.
+constexpr std::size_t kBytesPerTurn = std::size_t{1} << 20U;
+constexpr Duration kPauseInRound = 500us;
+
 // A snapshot pins the groups that have changed since, so few are kept, and not for long.
 constexpr Duration kSnapshotIdleLifetime = 5s;
 constexpr Duration kSnapshotSharedFor = 1s;
 constexpr std::size_t kMaxSnapshots = 32;
+
+// Of chunks, in all. Past it they are built for each server that asks.
+constexpr std::size_t kMostKeptBytes = std::size_t{128} << 20U;
 
 }  // namespace
 
@@ -21,45 +30,53 @@ void FeedService::receive(Instant now, NodeId from, const wire::FeedMessage& mes
     waiting_.erase(from);
     send_chunk(now, from, message.chunk_request());
   } else if (message.has_delta_request()) {
-    const ConfigVersion after = message.delta_request().after();
+    const wire::DeltaRequest& request = message.delta_request();
     // One that has missed only what the coming round holds can wait for it.
-    if (after < std::min(answered_version_, machine_.version())) {
+    if (request.after() < std::min(answered_version_, machine_.version())) {
       waiting_.erase(from);
-      outbox_.send(from, machine_.deltas().answer(after));
+      outbox_.send(from, machine_.deltas().answer(request.after(), request.reads_gaps()));
     } else {
-      waiting_[from] = after;
+      waiting_[from] = request;
     }
   }
 }
 
 void FeedService::tick(Instant now) {
-  if (answered_version_ != machine_.version() && now >= next_round_) answer_waiting(now);
+  if (answered_version_ != machine_.version() && now >= next_round_ && go_on_at_ == kNever) {
+    answered_version_ = machine_.version();
+    next_round_ = now + kRoundGap;
+    go_on_at_ = now;
+  }
+  if (now >= go_on_at_) go_on_at_ = answer_some() ? now + kPauseInRound : kNever;
   std::erase_if(offered_,
                 [&](const Offered& offered) { return now >= offered.last_used + kSnapshotIdleLifetime; });
 }
 
 Instant FeedService::next_deadline() const {
-  Instant deadline = answered_version_ != machine_.version() ? next_round_ : kNever;
+  Instant deadline = go_on_at_ == kNever && answered_version_ != machine_.version() ? next_round_ : go_on_at_;
   for (const Offered& offered : offered_)
     deadline = std::min(deadline, offered.last_used + kSnapshotIdleLifetime);
   return deadline;
 }
 
-void FeedService::answer_waiting(Instant now) {
-  answered_version_ = machine_.version();
-  next_round_ = now + kRoundGap;
-  wire::Envelope answer;
+// Says whether the round has more to send.
+bool FeedService::answer_some() {
+  std::size_t bytes = 0;
+  absl::btree_map<std::pair<ConfigVersion, bool>, wire::Envelope> answers;
   for (auto entry = waiting_.begin(); entry != waiting_.end();) {
-    const auto [server, after] = *entry;
-    if (after >= answered_version_) {
+    const auto& [server, request] = *entry;
+    if (request.after() >= answered_version_) {
       ++entry;
       continue;
     }
-    if (!answer.has_feed() || answer.feed().deltas().after() != after)
-      answer = machine_.deltas().answer(after);
+    if (bytes >= kBytesPerTurn) return true;
+    wire::Envelope& answer = answers[{request.after(), request.reads_gaps()}];
+    if (!answer.has_feed()) answer = machine_.deltas().answer(request.after(), request.reads_gaps());
     outbox_.send(server, answer);
+    bytes += answer.ByteSizeLong();
     entry = waiting_.erase(entry);
   }
+  return false;
 }
 
 void FeedService::send_chunk(Instant now, NodeId to, const wire::ChunkRequest& request) {
@@ -72,8 +89,18 @@ void FeedService::send_chunk(Instant now, NodeId to, const wire::ChunkRequest& r
                          : *resumed;
   offered.last_used = now;
   const std::size_t index = offered.snapshot.version() == request.version() ? request.index() : 0;
-  wire::Envelope envelope;
-  if (offered.snapshot.fill(index, *envelope.mutable_feed()->mutable_chunk())) outbox_.send(to, envelope);
+  const auto chunk = offered.snapshot.chunk(index, kept_bytes() < kMostKeptBytes);
+  if (!chunk) return;
+  if (request.reads_gaps()) return outbox_.send(to, *chunk);
+  wire::Envelope spelled = *chunk;
+  spelled.mutable_feed()->mutable_chunk()->set_delta(without_gaps(chunk->feed().chunk().delta()));
+  outbox_.send(to, spelled);
+}
+
+std::size_t FeedService::kept_bytes() const {
+  std::size_t bytes = 0;
+  for (const Offered& offered : offered_) bytes += offered.snapshot.kept_bytes();
+  return bytes;
 }
 
 FeedService::Offered& FeedService::recent_snapshot(Instant now, ConfigVersion at_least) {
@@ -85,7 +112,7 @@ FeedService::Offered& FeedService::recent_snapshot(Instant now, ConfigVersion at
   }
   if (offered_.size() == kMaxSnapshots)
     offered_.erase(std::ranges::min_element(offered_, {}, &Offered::last_used));
-  return offered_.emplace_back(Offered{TableSnapshot(machine_.view()), now, now});
+  return offered_.emplace_back(Offered{TableSnapshot(machine_), now, now});
 }
 
 }  // namespace tidegate

@@ -31,15 +31,17 @@ class FeedService {
     Instant last_used;
   };
 
-  void answer_waiting(Instant now);
+  [[nodiscard]] bool answer_some();
   void send_chunk(Instant now, NodeId to, const wire::ChunkRequest& request);
+  [[nodiscard]] std::size_t kept_bytes() const;
   Offered& recent_snapshot(Instant now, ConfigVersion at_least);
 
   const ConfigMachine& machine_;
   Outbox& outbox_;
-  absl::btree_map<NodeId, ConfigVersion> waiting_;  // Servers that asked for what follows a version.
+  absl::btree_map<NodeId, wire::DeltaRequest> waiting_;
   ConfigVersion answered_version_ = 0;
   Instant next_round_ = kLongAgo;
+  Instant go_on_at_ = kNever;     // With a round that is partly sent.
   std::vector<Offered> offered_;  // Oldest first.
 };
 

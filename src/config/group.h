@@ -53,6 +53,8 @@ struct Group {
 
 using GroupPtr = std::shared_ptr<const Group>;
 
+[[nodiscard]] inline std::size_t members_in(const GroupPtr& group) { return group ? group->member_count : 0; }
+
 // Groups by GroupId.
 using GroupSlots = PagedVector<Group>;
 

@@ -4,10 +4,12 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <functional>
 #include <utility>
 
 #include "config/member_index.h"
 #include "config/revision.h"
+#include "config/table_shape.h"
 
 namespace tidegate {
 namespace {
@@ -35,13 +37,16 @@ class OverlapFinder {
   std::vector<const std::string*> owners_;
 };
 
+// Is given each group of the outcome, with its cover.
+using Claim = std::function<std::optional<Refusal>(const std::string& name, std::span<const Prefix> cover)>;
+
 std::optional<Refusal> preview_row(const ImportRow& row, const GroupPtr& before, Rate min_cap,
-                                   OverlapFinder& overlaps, ImportPreview& preview) {
+                                   const Claim& claim, ImportPreview& preview) {
   auto after =
       std::make_shared<Group>(Group{.name = row.name, .limits = before ? before->limits : GroupLimits{}});
   std::vector<Prefix> cover;
   if (auto refusal = fill_group(row.spec, min_cap, *after, cover)) return refusal;
-  if (auto refusal = overlaps.add(row.name, cover)) return refusal;
+  if (auto refusal = claim(row.name, cover)) return refusal;
   if (before && before->limits == after->limits && before->packed_members == after->packed_members) {
     ++preview.unchanged;
   } else {
@@ -49,6 +54,37 @@ std::optional<Refusal> preview_row(const ImportRow& row, const GroupPtr& before,
         .push_back({row.name, summarize({before, after, std::move(cover)})});
   }
   return std::nullopt;
+}
+
+ImportPreview preview_rows(const ConfigView& current, const std::vector<ImportRow>& rows, ImportMode mode,
+                           const Claim& claim) {
+  ImportPreview preview;
+  if (rows.size() > kMaxGroupCount) {
+    preview.faults.push_back({kMaxGroupCount, region_full()});
+    return preview;
+  }
+  absl::flat_hash_map<std::string, std::size_t> first_rows;
+  for (std::size_t row = 0; row < rows.size(); ++row) first_rows.try_emplace(rows[row].name, row);
+
+  std::vector<GroupPtr> befores(rows.size());
+  for (const GroupPtr& group : sorted_by_name(current.groups)) {
+    if (const auto named = first_rows.find(group->name); named != first_rows.end()) {
+      befores[named->second] = group;
+    } else if (mode == ImportMode::kReplace) {
+      preview.deleted.push_back({group->name, summarize({group, nullptr})});
+    } else {
+      claim(group->name, group->cover());
+    }
+  }
+  for (std::size_t row = 0; row < rows.size(); ++row) {
+    const std::string& name = rows[row].name;
+    auto refusal =
+        first_rows.at(name) == row
+            ? preview_row(rows[row], befores[row], current.region.min_cap, claim, preview)
+            : Refusal{.field = "name", .message = "an earlier row has the same name", .group = name};
+    if (refusal) preview.faults.push_back({row, *std::move(refusal)});
+  }
+  return preview;
 }
 
 }  // namespace
@@ -60,38 +96,20 @@ std::vector<ImportRow> rows_of(const GroupSlots& groups) {
 }
 
 ImportPreview preview_import(const ConfigView& current, const std::vector<ImportRow>& rows, ImportMode mode) {
-  ImportPreview preview;
-  if (rows.size() > kMaxGroupCount) {
-    preview.faults.push_back({kMaxGroupCount, region_full()});
-    return preview;
-  }
-  absl::flat_hash_map<std::string, std::size_t> first_rows;
-  for (std::size_t row = 0; row < rows.size(); ++row) first_rows.try_emplace(rows[row].name, row);
-
-  OverlapFinder overlaps;
-  std::vector<GroupPtr> befores(rows.size());
-  for (const GroupPtr& group : sorted_by_name(current.groups)) {
-    if (const auto named = first_rows.find(group->name); named != first_rows.end()) {
-      befores[named->second] = group;
-    } else if (mode == ImportMode::kReplace) {
-      preview.deleted.push_back({group->name, summarize({group, nullptr})});
-    } else {
-      overlaps.add(group->name, group->cover());
-    }
-  }
-  for (std::size_t row = 0; row < rows.size(); ++row) {
-    const std::string& name = rows[row].name;
-    auto refusal =
-        first_rows.at(name) == row
-            ? preview_row(rows[row], befores[row], current.region.min_cap, overlaps, preview)
-            : Refusal{.field = "name", .message = "an earlier row has the same name", .group = name};
-    if (refusal) preview.faults.push_back({row, *std::move(refusal)});
-  }
-  return preview;
+  MemberIndex::Builder members;
+  ImportPreview preview =
+      preview_rows(current, rows, mode, [&](const std::string&, std::span<const Prefix> cover) {
+        members.add(cover, kNoGroup);
+        return std::nullopt;
+      });
+  preview.plan = members.census().plan();
+  if (!members.sort()) return preview;
+  members = {};
+  return preview_rows(current, rows, mode, std::bind_front(&OverlapFinder::add, OverlapFinder()));
 }
 
-Import::Import(std::vector<ImportRow> rows, ImportMode mode, wire::Command stamp)
-    : rows_(std::move(rows)), mode_(mode), stamp_(std::move(stamp)) {
+Import::Import(std::vector<ImportRow> rows, ImportMode mode, wire::Command stamp, TablePlan plan)
+    : rows_(std::move(rows)), mode_(mode), stamp_(std::move(stamp)), plan_(std::move(plan)) {
   if (mode == ImportMode::kMerge && chunk_end() == rows_.size()) phase_ = Phase::kSingleBatch;
 }
 
@@ -103,7 +121,10 @@ wire::Command Import::next_command() const {
   }
   wire::StageStep& step = *command.mutable_stage();
   step.set_stage(stage_);
-  if (phase_ == Phase::kBegin) step.mutable_begin()->set_replace(mode_ == ImportMode::kReplace);
+  if (phase_ == Phase::kBegin) {
+    step.mutable_begin()->set_replace(mode_ == ImportMode::kReplace);
+    *step.mutable_begin()->mutable_shape() = to_shape(plan_);
+  }
   if (phase_ == Phase::kAdd) add_chunk(*step.mutable_add());
   if (phase_ == Phase::kCarry) step.set_carry(true);
   if (phase_ == Phase::kCommit) step.set_commit(true);

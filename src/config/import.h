@@ -39,6 +39,7 @@ struct ImportPreview {
   std::vector<Difference> changed;
   std::vector<Difference> deleted;
   std::size_t unchanged = 0;
+  TablePlan plan;  // Of the outcome.
 };
 
 // A dry run. It reads every member, so keep it off the event loop.
@@ -54,8 +55,9 @@ struct ImportPreview {
 // whose outcome is unknown may be submitted again.
 class Import {
  public:
-  // `stamp` gives the actor, the time and the idempotency key.
-  Import(std::vector<ImportRow> rows, ImportMode mode, wire::Command stamp);
+  // `stamp` gives the actor, the time and the idempotency key. The preview's `plan` saves the servers most of
+  // their work.
+  Import(std::vector<ImportRow> rows, ImportMode mode, wire::Command stamp, TablePlan plan = {});
 
   [[nodiscard]] wire::Command next_command() const;
   void on_result(const wire::CommandResult& result);
@@ -76,6 +78,7 @@ class Import {
   std::vector<ImportRow> rows_;
   ImportMode mode_;
   wire::Command stamp_;
+  TablePlan plan_;
   Phase phase_ = Phase::kBegin;
   std::size_t next_row_ = 0;
   ConfigVersion stage_ = 0;

@@ -160,10 +160,10 @@ void ConfigMachine::restore(Decoded& state) {
   std::swap(state_, other);
   deltas_.reset(version());
   update_.region_changed |= region() != other->fleet.region;
-  const GroupSlots& before = other->customers.live().slots();
-  const GroupSlots& after = state_->customers.live().slots();
-  for (GroupId id = 1; id < std::max(before.extent(), after.extent()); ++id) {
-    note_limits(before[id], after[id], update_);
+  const Catalog& before = other->customers.live();
+  const Catalog& after = state_->customers.live();
+  for (GroupId id = 1; id < std::max(before.slots().extent(), after.slots().extent()); ++id) {
+    if (before.outline(id).limits != after.outline(id).limits) update_.mark_switched(id);
   }
 }
 
@@ -183,6 +183,8 @@ std::size_t ConfigMachine::member_count() const { return state_->customers.live(
 GroupPtr ConfigMachine::find(std::string_view name) const { return state_->customers.live().find(name); }
 GroupPtr ConfigMachine::find(GroupId id) const { return state_->customers.live().find(id); }
 
+GroupLimits ConfigMachine::limits(GroupId id) const { return state_->customers.live().outline(id).limits; }
+
 GroupPtr ConfigMachine::find(const Address& address) const {
   const auto entries = state_->customers.live().index().overlapping(Prefix::single(address), 1);
   return entries.empty() ? nullptr : find(entries.front().group);
@@ -198,6 +200,10 @@ std::vector<wire::ChangeRecord> ConfigMachine::history(const HistoryQuery& query
 
 ConfigView ConfigMachine::view() const {
   return {version(), region(), state_->customers.live().slots().share(), state_->customers.share_staged()};
+}
+
+TablePlans ConfigMachine::table_plans() const {
+  return {state_->customers.live().index().census().plan(), state_->customers.staged_plan()};
 }
 
 ConfigUpdate ConfigMachine::take_update() { return std::exchange(update_, {}); }

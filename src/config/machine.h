@@ -13,6 +13,7 @@
 #include "config/history.h"
 #include "config/update.h"
 #include "consensus/state_machine.h"
+#include "packet/table_plan.h"
 #include "wire/config.pb.h"
 
 namespace tidegate {
@@ -25,6 +26,11 @@ struct ConfigView {
   Region region;
   GroupSlots groups;
   GroupSlots staged;  // The groups that an import under way would leave.
+};
+
+struct TablePlans {
+  TablePlan live;
+  TablePlan staged;
 };
 
 // The replicated configuration: groups, the fleet and the record of changes. apply() takes a
@@ -52,6 +58,9 @@ class ConfigMachine final : public consensus::StateMachine {
   [[nodiscard]] GroupPtr find(GroupId id) const;
   [[nodiscard]] GroupPtr find(const Address& address) const;
 
+  // Caps of zero if there is none.
+  [[nodiscard]] GroupLimits limits(GroupId id) const;
+
   // In order of name, starting after `after`.
   [[nodiscard]] std::vector<GroupPtr> list(std::string_view after, std::size_t limit) const;
 
@@ -63,6 +72,9 @@ class ConfigMachine final : public consensus::StateMachine {
 
   // Takes microseconds.
   [[nodiscard]] ConfigView view() const;
+
+  // For a server that is to load that view.
+  [[nodiscard]] TablePlans table_plans() const;
 
   // Call it after anything that may have applied or restored, or it grows without bound.
   [[nodiscard]] ConfigUpdate take_update();

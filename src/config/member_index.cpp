@@ -1,6 +1,7 @@
 #include "config/member_index.h"
 
 #include <algorithm>
+#include <boost/sort/pdqsort/pdqsort.hpp>
 #include <iterator>
 
 namespace tidegate {
@@ -34,12 +35,14 @@ std::optional<MemberIndex::Entry> MemberIndex::insert(const Prefix& prefix, Grou
     const auto next = map.lower_bound(key_in(map, prefix.base));
     if (next != map.end() && entry_of(*next).prefix.overlaps(prefix)) return entry_of(*next);
     map.try_emplace(next, key_in(map, prefix.last()), Owner{group, prefix.length});
+    census_.add(prefix);
     return std::nullopt;
   };
   return prefix.base.family == Family::kIpv4 ? insert_into(ipv4_) : insert_into(ipv6_);
 }
 
 void MemberIndex::erase(const Prefix& prefix) {
+  census_.remove(prefix);
   if (prefix.base.family == Family::kIpv4) {
     ipv4_.erase(key_in(ipv4_, prefix.last()));
   } else {
@@ -68,6 +71,42 @@ void MemberIndex::drop(std::size_t count) {
   };
   drop_from(ipv4_);
   drop_from(ipv6_);
+}
+
+void MemberIndex::Builder::add(std::span<const Prefix> prefixes, GroupId group) {
+  for (const Prefix& prefix : prefixes) {
+    census_.add(prefix);
+    const Address last = prefix.last();
+    if (last.family == Family::kIpv4) {
+      ipv4_.emplace_back(static_cast<std::uint32_t>(last.low), Owner{group, prefix.length});
+    } else {
+      ipv6_.emplace_back(Ipv6Key{last.high, last.low}, Owner{group, prefix.length});
+    }
+  }
+}
+
+std::optional<std::pair<MemberIndex::Entry, MemberIndex::Entry>> MemberIndex::Builder::sort() {
+  // In order of last address, a prefix that holds others has one of them next to it.
+  const auto sort_items = [](auto& items) -> std::optional<std::pair<Entry, Entry>> {
+    boost::sort::pdqsort_branchless(items.begin(), items.end(),
+                                    [](const auto& a, const auto& b) { return a.first < b.first; });
+    const auto clash = std::ranges::adjacent_find(
+        items, [](const auto& a, const auto& b) { return entry_of(b).prefix.base <= address_of(a.first); });
+    if (clash == items.end()) return std::nullopt;
+    return std::pair(entry_of(clash[0]), entry_of(clash[1]));
+  };
+  const auto clash = sort_items(ipv4_);
+  return clash ? clash : sort_items(ipv6_);
+}
+
+MemberIndex MemberIndex::Builder::build() && {
+  MemberIndex index;
+  for (const auto& [key, owner] : std::exchange(ipv4_, {}))
+    index.ipv4_.try_emplace(index.ipv4_.end(), key, owner);
+  for (const auto& [key, owner] : std::exchange(ipv6_, {}))
+    index.ipv6_.try_emplace(index.ipv6_.end(), key, owner);
+  index.census_ = std::move(census_);
+  return index;
 }
 
 }  // namespace tidegate

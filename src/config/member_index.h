@@ -4,11 +4,13 @@
 
 #include <cstdint>
 #include <optional>
+#include <span>
 #include <utility>
 #include <vector>
 
 #include "base/address.h"
 #include "base/group.h"
+#include "packet/table_plan.h"
 
 namespace tidegate {
 
@@ -21,12 +23,16 @@ class MemberIndex {
     GroupId group = kNoGroup;
   };
 
+  class Builder;
+
   // Changes nothing if the prefix overlaps an entry, and returns that entry.
   std::optional<Entry> insert(const Prefix& prefix, GroupId group);
   void erase(const Prefix& prefix);
 
   // The lowest entries that overlap `prefix`, up to `limit`.
   [[nodiscard]] std::vector<Entry> overlapping(const Prefix& prefix, std::size_t limit) const;
+
+  [[nodiscard]] const TableCensus& census() const { return census_; }
 
   // Frees up to `count` entries, so that a large index can be taken apart a little at a time.
   void drop(std::size_t count);
@@ -41,6 +47,25 @@ class MemberIndex {
   // Keyed by each prefix's last address, so that lower_bound() of an address finds what holds it.
   absl::btree_map<std::uint32_t, Owner> ipv4_;
   absl::btree_map<std::pair<std::uint64_t, std::uint64_t>, Owner> ipv6_;
+  TableCensus census_;
+};
+
+// Takes all the entries first and sorts them, which is several times as fast as inserting them in no order.
+class MemberIndex::Builder {
+ public:
+  void add(std::span<const Prefix> prefixes, GroupId group);
+  [[nodiscard]] const TableCensus& census() const { return census_; }
+
+  // Two entries that overlap, if there are any.
+  [[nodiscard]] std::optional<std::pair<Entry, Entry>> sort();
+
+  // Once sort() has found none.
+  [[nodiscard]] MemberIndex build() &&;
+
+ private:
+  std::vector<std::pair<std::uint32_t, Owner>> ipv4_;
+  std::vector<std::pair<std::pair<std::uint64_t, std::uint64_t>, Owner>> ipv6_;
+  TableCensus census_;
 };
 
 }  // namespace tidegate

@@ -7,6 +7,7 @@
 #include <iterator>
 
 #include "base/units.h"
+#include "config/gap_code.h"
 #include "config/members.h"
 
 namespace tidegate {
@@ -69,7 +70,7 @@ std::string summarize(const Revision& revision) {
 
 void note_limits(const GroupPtr& before, const GroupPtr& after, ConfigUpdate& update) {
   if (limits_in(before) != limits_in(after))
-    update.limits.emplace_back((after ? after : before)->id, limits_in(after));
+    update.set_limits((after ? after : before)->id, limits_in(after));
 }
 
 wire::GroupEdit& append_limits(GroupId id, const GroupLimits& limits, wire::TableEdit& edit) {
@@ -83,7 +84,7 @@ wire::GroupEdit& append_limits(GroupId id, const GroupLimits& limits, wire::Tabl
 void append_edit(const Revision& revision, wire::TableEdit& edit) {
   edit.mutable_removed()->append(pack_members(revision.removed));
   append_limits(revision.either().id, limits_in(revision.after), edit)
-      .set_added(pack_members(revision.added));
+      .set_added_gaps(to_gaps(pack_members(revision.added)));
 }
 
 }  // namespace tidegate

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/region.h"
+#include "config/gap_code.h"
 #include "config/group.h"
 #include "config/update.h"
 #include "packet/address_table.h"
@@ -33,19 +34,26 @@ class ServerTables {
     return backlog_.empty() ? std::nullopt : std::optional(backlog_.front().version);
   }
 
-  // Takes up to this many members and groups off it.
-  void work(std::size_t budget);
+  // Takes up to this many members and groups off it. Returns early, and true, once it has taken a huge page
+  // of memory for a planned table.
+  bool work(std::size_t budget, ConfigUpdate& update);
 
   [[nodiscard]] const Region& region() const { return region_; }
   [[nodiscard]] const AddressTable& addresses() const { return live_.addresses; }
   [[nodiscard]] GroupLimits limits(GroupId id) const { return live_.limits_at(id); }
 
  private:
-  // What is left of an edit: some packed members, and then the groups from `next_group` on.
+  // What is left of an edit: a plan, some members in either form, and then the groups from `next_group` on.
   struct Progress {
+    explicit Progress(const wire::TableEdit& edit);
+
+    TablePlan plan;
     std::string_view members;
+    GapReader gaps;
     GroupId holder = kNoGroup;  // Of those members. With none, they are to be removed.
     int next_group = 0;
+
+    [[nodiscard]] bool take(Prefix& member);
   };
 
   struct Table {
@@ -58,6 +66,7 @@ class ServerTables {
 
     // Spends one of `budget` on each member and group, and says whether the edit is finished.
     bool edit(const wire::TableEdit& edit, Progress& progress, std::size_t& budget, ConfigUpdate* update);
+    void start_group(const wire::GroupEdit& group, Progress& progress, ConfigUpdate* update);
   };
 
   struct Deferred {

@@ -60,14 +60,28 @@ class StateImage final : public consensus::StateMachine::Image {
   History::Entries history_;
 };
 
-std::optional<Refusal> load_group(const wire::GroupImage& image, ConfigState& state) {
+std::optional<Refusal> load_group(const wire::GroupImage& image, Rate min_cap, Catalog::Loader& loader) {
   auto group = std::make_shared<Group>(Group{.name = image.name(),
                                              .id = image.id(),
                                              .limits = {.serial = image.serial()},
                                              .version = image.version()});
   std::vector<Prefix> cover;
-  if (auto refusal = fill_group(image.spec(), state.fleet.region.min_cap, *group, cover)) return refusal;
-  return state.customers.load_group(std::move(group), std::move(cover), image.staged());
+  if (auto refusal = fill_group(image.spec(), min_cap, *group, cover)) return refusal;
+  return loader.add(std::move(group), cover);
+}
+
+std::optional<Refusal> load_customers(const wire::ConfigImage& image, ConfigState& state) {
+  Catalog live;
+  Catalog staged;
+  for (Catalog* catalog : {&live, &staged}) {
+    Catalog::Loader loader;
+    for (const wire::GroupImage& group : image.groups()) {
+      if (group.staged() != (catalog == &staged)) continue;
+      if (auto refusal = load_group(group, state.fleet.region.min_cap, loader)) return refusal;
+    }
+    if (auto refusal = std::move(loader).finish(*catalog)) return refusal;
+  }
+  return state.customers.load(image.customers(), std::move(live), std::move(staged));
 }
 
 std::optional<Refusal> load(const wire::ConfigImage& image, ConfigState& state) {
@@ -75,10 +89,7 @@ std::optional<Refusal> load(const wire::ConfigImage& image, ConfigState& state) 
   if (state.version == 0) return std::nullopt;
   state.fleet = {to_region(image.region()), image.region_version()};
   if (auto refusal = check_region(state.fleet.region)) return refusal;
-  state.customers.load(image.customers());
-  for (const wire::GroupImage& group : image.groups()) {
-    if (auto refusal = load_group(group, state)) return refusal;
-  }
+  if (auto refusal = load_customers(image, state)) return refusal;
   wire::HistoryEntry entry;
   for (const std::string& bytes : image.history()) {
     if (!entry.ParseFromString(bytes)) return Refusal{.message = "the record of changes is malformed"};

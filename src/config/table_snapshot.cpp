@@ -1,12 +1,14 @@
 #include "config/table_snapshot.h"
 
 #include "config/fleet.h"
+#include "config/gap_code.h"
 #include "config/revision.h"
+#include "config/table_shape.h"
 
 namespace tidegate {
 namespace {
 
-// A chunk takes a replica under a millisecond to fill.
+// Counted as packed members. A chunk takes a replica about a millisecond to build.
 constexpr std::size_t kChunkBytes = std::size_t{256} << 10U;
 constexpr std::size_t kBytesPerGroup = 32;
 
@@ -23,23 +25,40 @@ std::size_t TableSnapshot::cut_after(std::size_t position) const {
   return position;
 }
 
-bool TableSnapshot::fill(std::size_t index, wire::TableChunk& chunk) {
-  while (cuts_.size() <= index + 1) {
-    if (cuts_.size() > 1 && cuts_.back() == end()) return false;
-    cuts_.push_back(cut_after(cuts_.back()));
-  }
-  chunk.set_index(static_cast<std::uint32_t>(index));
-  chunk.set_last(cuts_[index + 1] == end());
-  wire::Delta& delta = *chunk.mutable_delta();
+wire::Delta TableSnapshot::delta_of(std::size_t index) const {
+  wire::Delta delta;
   delta.set_version(view_.version);
-  if (index == 0) *delta.mutable_region() = to_spec(view_.region);
+  if (index == 0) {
+    *delta.mutable_region() = to_spec(view_.region);
+    *delta.mutable_live()->mutable_shape() = to_shape(plans_.live);
+    if (view_.staged.extent() > 0) *delta.mutable_staged()->mutable_shape() = to_shape(plans_.staged);
+  }
   for (std::size_t position = cuts_[index]; position < cuts_[index + 1]; ++position) {
     const GroupPtr& group = group_at(position);
     if (!group) continue;
     wire::TableEdit& edit = is_live(position) ? *delta.mutable_live() : *delta.mutable_staged();
-    append_limits(group->id, group->limits, edit).set_added(std::string(group->disjoint()));
+    append_limits(group->id, group->limits, edit).set_added_gaps(to_gaps(group->disjoint()));
   }
-  return true;
+  return delta;
+}
+
+std::shared_ptr<const wire::Envelope> TableSnapshot::chunk(std::size_t index, bool keep) {
+  while (cuts_.size() - 1 <= index) {
+    if (cuts_.size() > 1 && cuts_.back() == end()) return nullptr;
+    cuts_.push_back(cut_after(cuts_.back()));
+  }
+  kept_.resize(cuts_.size());
+  if (kept_[index]) return kept_[index];
+  auto envelope = std::make_shared<wire::Envelope>();
+  wire::TableChunk& chunk = *envelope->mutable_feed()->mutable_chunk();
+  chunk.set_index(static_cast<std::uint32_t>(index));
+  chunk.set_last(cuts_[index + 1] == end());
+  chunk.set_delta(delta_of(index).SerializeAsString());
+  if (keep) {
+    kept_[index] = envelope;
+    kept_bytes_ += chunk.delta().size();
+  }
+  return envelope;
 }
 
 }  // namespace tidegate

@@ -1,10 +1,11 @@
 #pragma once
 
 #include <cstddef>
+#include <memory>
 #include <vector>
 
 #include "config/machine.h"
-#include "wire/feed.pb.h"
+#include "wire/envelope.pb.h"
 
 namespace tidegate {
 
@@ -12,12 +13,14 @@ namespace tidegate {
 // configuration alone.
 class TableSnapshot {
  public:
-  explicit TableSnapshot(ConfigView view) : view_(std::move(view)) {}
+  explicit TableSnapshot(const ConfigMachine& machine)
+      : view_(machine.view()), plans_(machine.table_plans()) {}
 
   [[nodiscard]] ConfigVersion version() const { return view_.version; }
 
-  // False if there is no such chunk.
-  [[nodiscard]] bool fill(std::size_t index, wire::TableChunk& chunk);
+  // Null if there is no such chunk. One that is kept is not built again.
+  [[nodiscard]] std::shared_ptr<const wire::Envelope> chunk(std::size_t index, bool keep);
+  [[nodiscard]] std::size_t kept_bytes() const { return kept_bytes_; }
 
  private:
   // Positions run through the live slots, then the staged.
@@ -25,8 +28,12 @@ class TableSnapshot {
   [[nodiscard]] bool is_live(std::size_t position) const { return position < view_.groups.extent(); }
   [[nodiscard]] const GroupPtr& group_at(std::size_t position) const;
   [[nodiscard]] std::size_t cut_after(std::size_t position) const;
+  [[nodiscard]] wire::Delta delta_of(std::size_t index) const;
 
   ConfigView view_;
+  TablePlans plans_;
+  std::vector<std::shared_ptr<const wire::Envelope>> kept_;  // By index.
+  std::size_t kept_bytes_ = 0;
   std::vector<std::size_t> cuts_ = {
       0};  // Chunk i runs from cuts_[i] to cuts_[i + 1]. Found as they are needed.
 };

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <algorithm>
+#include <cstddef>
 #include <utility>
 #include <vector>
 
@@ -8,9 +10,38 @@
 namespace tidegate {
 
 // What has changed for enforcement since it was last taken.
-struct ConfigUpdate {
-  std::vector<std::pair<GroupId, GroupLimits>> limits;  // In order. A deleted group has caps of zero.
+class ConfigUpdate {
+ public:
   bool region_changed = false;
+
+  // A deleted group has caps of zero.
+  void set_limits(GroupId id, const GroupLimits& limits) { limits_.emplace_back(id, limits); }
+
+  // For a switch of all groups, whose limits would take too long to copy: they are looked up afterwards.
+  void mark_switched(GroupId id) {
+    if (id >= switched_.size()) switched_.resize(2 * std::size_t{id});
+    switched_[id] = true;
+  }
+
+  // Says that a switch will use the slots up to this one, so that room can be made for them a little at a
+  // time.
+  void expect_slot(GroupId id) { expected_slot_ = std::max(expected_slot_, id); }
+
+  // Calls `set(id, limits)` for each change, in order. It may also repeat a slot's present limits.
+  // `source.limits(id)` must give those.
+  void apply(const auto& source, const auto& set) const {
+    for (const auto& [id, limits] : limits_) set(id, limits);
+    for (GroupId id = 1; id < switched_.size(); ++id) {
+      if (switched_[id]) set(id, source.limits(id));
+    }
+    if (expected_slot_ != kNoGroup && source.limits(expected_slot_) == GroupLimits{})
+      set(expected_slot_, GroupLimits{});
+  }
+
+ private:
+  std::vector<std::pair<GroupId, GroupLimits>> limits_;
+  std::vector<bool> switched_;  // By GroupId.
+  GroupId expected_slot_ = kNoGroup;
 };
 
 }  // namespace tidegate

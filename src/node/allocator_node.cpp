@@ -64,7 +64,8 @@ class AllocatorNode::Parts {
 
   void apply_config(Instant now) {
     const ConfigUpdate update = config.take_update();
-    for (const auto& [group, limits] : update.limits) slices.set_limits(now, group, limits);
+    update.apply(config,
+                 [&](GroupId group, const GroupLimits& limits) { slices.set_limits(now, group, limits); });
     if (update.region_changed) apply_region(now);
     applied_version = config.version();
     lease.set_version(applied_version);

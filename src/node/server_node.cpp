@@ -22,9 +22,10 @@ class ServerNode::Parts {
 
   // The version goes last, because the lease client tells others that it is in force.
   void apply_config(Instant now) {
-    if (feed.version() == applied_version) return;
     const ConfigUpdate update = feed.take_update();
-    for (const auto& [group, limits] : update.limits) policer.set_limits(now, group, limits);
+    update.apply(feed,
+                 [&](GroupId group, const GroupLimits& limits) { policer.set_limits(now, group, limits); });
+    if (feed.version() == applied_version) return;
     for (const Ticket ticket : held.regrouped(feed.addresses())) policer.evict(now, ticket);
     if (update.region_changed) {
       ++region_changes;

@@ -4,6 +4,7 @@
 #include <numeric>
 
 #include "base/check.h"
+#include "base/slots.h"
 
 namespace tidegate {
 namespace {
@@ -144,9 +145,9 @@ void GateTable::collect_usage(Instant now, std::vector<Usage>& usage) {
 void GateTable::cover(GroupId group) {
   check(group <= kMaxGroups, "group slots are bounded");
   if (group < limits_.size()) return;
-  limits_.resize(group + 1);
-  credits_.resize(limits_.size() * 2);
-  gates_.resize(limits_.size() * 2);
+  cover_slot(limits_, group);
+  cover_slot(credits_, group, 2);
+  cover_slot(gates_, group, 2);
 }
 
 void GateTable::settle(Instant now, Gate& gate) {

@@ -1,5 +1,6 @@
 #include "slices/service.h"
 
+#include "base/slots.h"
 #include "slices/owner.h"
 
 namespace tidegate {
@@ -17,7 +18,7 @@ bool SliceService::set_region(Instant now, const Region& region) {
 }
 
 void SliceService::set_limits(Instant now, GroupId group, const GroupLimits& limits) {
-  if (group >= limits_.size()) limits_.resize(group + 1);
+  cover_slot(limits_, group);
   if (limits_[group] == limits) return;
   limits_[group] = limits;
   if (owner_) owner_->limits_changed(now, group);

@@ -4,6 +4,7 @@
 #include <absl/strings/str_split.h>
 #include <fmt/core.h>
 
+#include <map>
 #include <memory>
 #include <optional>
 #include <random>
@@ -93,6 +94,13 @@ inline std::unique_ptr<ConfigMachine> created_machine() {
   auto machine = std::make_unique<ConfigMachine>();
   machine->apply(create_region_command(small_region()).SerializeAsString());
   return machine;
+}
+
+// What an update tells enforcement, if the limits of a switch come from `source`.
+inline std::map<GroupId, GroupLimits> limits_in(const ConfigUpdate& update, const auto& source) {
+  std::map<GroupId, GroupLimits> told;
+  update.apply(source, [&](GroupId id, const GroupLimits& limits) { told[id] = limits; });
+  return told;
 }
 
 inline void restore_from(ConfigMachine& from, ConfigMachine& into) {

@@ -142,7 +142,8 @@ class Feed : public testing::Test {
   }
 
   static void take_update(Server& server) {
-    for (const auto& [id, limits] : server.client.take_update().limits) server.limits[id] = limits;
+    for (const auto& [id, limits] : limits_in(server.client.take_update(), server.client))
+      server.limits[id] = limits;
   }
 
   void announce() {
@@ -223,7 +224,7 @@ TEST_F(Feed, DownloadsSpreadToReplicasThatCameUpLater) {
   import(many_rows(1300, 1000, 0x64400000));
   cut_off = {allocator_id(1), allocator_id(2)};
   overloaded = allocator_id(0);
-  run(400ms);
+  while (chunks_from[allocator_id(0)] < 20) run(1ms);
   cut_off.clear();
   run(3s);
   expect_all_current();
@@ -260,7 +261,7 @@ TEST_F(Feed, AServerThatStartsDuringAnImportGetsTheStage) {
 TEST_F(Feed, AChangeOvertakesTheStepsOfAnImportButItsSwitchDoesNot) {
   run(60ms);
   const FeedClient& client = servers[0].client;
-  Import import(many_rows(50, 1000, 0x64400000), ImportMode::kMerge, {});
+  Import import(many_rows(400, 1000, 0x64400000), ImportMode::kMerge, {});
   while (!import.next_command().stage().has_commit()) import.on_result(commit(import.next_command()));
   const ConfigVersion change = commit(batch({put("acme", "10.0.0.1")})).version();
   import.on_result(commit(import.next_command()));
@@ -273,6 +274,65 @@ TEST_F(Feed, AChangeOvertakesTheStepsOfAnImportButItsSwitchDoesNot) {
   run(100ms);
   expect_all_current();
   EXPECT_EQ(client.prepared_version(), client.version());
+}
+
+TEST_F(Feed, AServerThatDoesNotReadGapsIsSentPackedMembers) {
+  struct : Outbox {
+    void send(NodeId /*to*/, const wire::Envelope& message) override {
+      const wire::FeedMessage& feed = message.feed();
+      wire::Delta delta;
+      ASSERT_TRUE(delta.ParseFromString(feed.has_chunk() ? feed.chunk().delta() : feed.deltas().deltas(0)));
+      EXPECT_EQ(delta.live().groups(0).added_gaps(), "");
+      members.push_back(delta.live().groups(0).added());
+    }
+    std::vector<std::string> members;
+  } old;
+  FeedService service(*replicas[0].machine, old);
+  wire::FeedMessage request;
+  request.mutable_delta_request()->set_after(replicas[0].machine->version());
+  service.receive(now, server_id(0), request);
+  const std::string members = "10.0.0.1 10.0.1.0/24 2001:db8::/64";
+  commit(batch({put("acme", members)}));
+  service.tick(now);
+  service.receive(now, server_id(1), request);
+  request.mutable_chunk_request();
+  service.receive(now, server_id(2), request);
+  EXPECT_EQ(old.members, std::vector(3, packed(members)));
+}
+
+TEST_F(Feed, ALargeRoundIsSentInPartsAndReachesEveryone) {
+  struct : Outbox {
+    void send(NodeId to, const wire::Envelope& /*message*/) override { answered.insert(to); }
+    std::multiset<NodeId> answered;
+  } fleet;
+  FeedService service(*replicas[0].machine, fleet);
+  wire::FeedMessage request;
+  request.mutable_delta_request()->set_after(replicas[0].machine->version());
+  for (std::uint16_t i = 0; i < 300; ++i) service.receive(now, server_id(i), request);
+  import(many_rows(20, 1000, 0x64400000));
+  service.tick(now);
+  EXPECT_LT(fleet.answered.size(), 20);
+  while (service.next_deadline() != kNever) service.tick(service.next_deadline());
+  for (std::uint16_t i = 0; i < 300; ++i) EXPECT_EQ(fleet.answered.count(server_id(i)), 1);
+}
+
+TEST_F(Feed, ServersPrepareForWhatAnImportWillHoldAndSurviveAWrongPlan) {
+  const std::vector<ImportRow> rows = many_rows(70, 1000, 0x64400000);
+  const TablePlan right = preview_import(replicas[0].machine->view(), rows, ImportMode::kReplace).plan;
+  EXPECT_EQ(right.dense_ranges, std::vector<std::uint16_t>{0x6440});
+  EXPECT_EQ(right.hashed_ipv4, 70'000 - 65'536);
+  for (const TablePlan& plan : {right, TablePlan{{0x6441, 7, 7}, 10, 100'000}}) {
+    for (Import import(rows, ImportMode::kReplace, {}, plan); !import.done();) {
+      import.on_result(commit(import.next_command()));
+      run(5ms);
+    }
+    run(200ms);
+    expect_all_current();
+    EXPECT_EQ(replicas[0].machine->table_plans().live.hashed_ipv4, right.hashed_ipv4);
+    commit(batch({erase("g3"), erase("g69"), put("acme", "0.7.0.1")}));
+    run(50ms);
+    expect_all_current();
+  }
 }
 
 TEST_F(Feed, ServersFollowReplicasThatLostTheEndOfTheLog) {

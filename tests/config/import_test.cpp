@@ -38,7 +38,7 @@ TEST_F(Importing, ShowsNothingBeforeOneSmallLastChange) {
   EXPECT_EQ(machine->find("g5")->member_count, 11);
   EXPECT_EQ(machine->find("g5")->id, before->id);
   EXPECT_EQ(machine->find("g2999"), untouched);
-  EXPECT_TRUE(machine->take_update().limits.empty());
+  EXPECT_TRUE(limits_in(machine->take_update(), *machine).empty());
   EXPECT_EQ(machine->history({})[0].summary(), "import: 0 groups created, 1500 changed, 0 deleted");
 }
 

@@ -89,7 +89,13 @@ class Run {
     delta.ParseFromString(machine_->deltas().answer(machine_->version() - 1).feed().deltas().deltas(0));
     ConfigUpdate on_server;
     server_.apply(delta, on_server);
-    EXPECT_EQ(on_server.limits, machine_->take_update().limits);
+    for (const auto& [id, limits] : limits_in(on_server, server_)) policed_[id] = limits;
+    for (const auto& [id, limits] : limits_in(machine_->take_update(), *machine_)) allocated_[id] = limits;
+    for (GroupId id = 1; id < machine_->view().groups.extent(); ++id) {
+      const GroupPtr group = machine_->find(id);
+      EXPECT_EQ(policed_[id], group ? group->limits : GroupLimits{});
+      EXPECT_EQ(allocated_[id], policed_[id]);
+    }
     return result;
   }
 
@@ -158,6 +164,8 @@ class Run {
   std::unique_ptr<ConfigMachine> machine_ = created_machine();
   ConfigMachine twin_;
   ServerTables server_;
+  std::map<GroupId, GroupLimits> policed_;  // As the updates have it.
+  std::map<GroupId, GroupLimits> allocated_;
   Model model_;
   std::map<std::string, GroupPtr> last_groups_;
   std::optional<std::vector<wire::Command>> import_;  // The steps left, the next one last.
