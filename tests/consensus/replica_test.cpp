@@ -135,11 +135,11 @@ TEST_F(ReplicaTest, ElectsSoonAfterASpellOfFailedVotes) {
 }
 
 TEST_F(ReplicaTest, ElectsOverSlowLinks) {
-  for (std::uint64_t seed = 1; seed <= 40; ++seed) {
+  for (std::uint64_t seed = 1; seed <= 400; ++seed) {
     World& world = begin({.seed = seed, .replicas = seed % 2 == 0 ? 3 : 5});
     world.options().delay = 300ms;
     world.kill(a(leader));
-    ASSERT_TRUE(world.run_until([&] { return world.leader().has_value(); }, 20s)) << seed;
+    ASSERT_TRUE(world.run_until([&] { return world.leader().has_value(); }, 12s)) << seed;
   }
 }
 
