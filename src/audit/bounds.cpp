@@ -72,8 +72,10 @@ class LoneServer {
   LoneServer(const Run& run, const Account& account, std::uint16_t server, std::vector<PacketRecord> packets)
       : run_(run), account_(account), server_(server), packets_(std::move(packets)) {
     for (const PacketRecord& packet : packets_) {
+      offered_.add(micros(packet.sent_us), packet.bytes);
       if (packet.received()) forwarded_.add(micros(packet.received_us), packet.bytes);
     }
+    offered_.seal();
     forwarded_.seal();
   }
 
@@ -89,27 +91,59 @@ class LoneServer {
   }
 
   void describe(Span spell, bool majority_lost, std::vector<UnleasedSpell>& spells) const {
-    UnleasedSpell result{account_.place(run_, spell.from), server_, spell.length(), majority_lost};
+    const Sums sums = add_up(spell);
+    if (sums.allowed_bytes == 0) return;
+    const Span after_grace{spell.from + kGrace, spell.until};
+    spells.push_back({.place = account_.place(run_, spell.from),
+                      .server = server_,
+                      .length = spell.length(),
+                      .majority_lost = majority_lost,
+                      .worst_window = worst_window(spell).value,
+                      .mean_share = sums.passed_bytes / sums.allowed_bytes,
+                      .allowed_packets = sums.allowed_packets,
+                      .after_grace = add_up(after_grace).allowed_bytes / sums.allowed_bytes,
+                      .poorest_second = poorest_second(after_grace)});
+  }
+
+ private:
+  struct Sums {
+    double passed_bytes = 0;
+    double allowed_bytes = 0;  // By an ideal bucket at cap / N.
+    double allowed_packets = 0;
+  };
+
+  [[nodiscard]] Sums add_up(Span sent) const {
+    Sums sums;
     IdealBucket bucket(largest_packet(run_, account_));
-    double allowed = 0;
-    double passed = 0;
-    auto packet = std::ranges::lower_bound(packets_, to_micros(spell.from), {}, &PacketRecord::sent_us);
-    for (; packet != packets_.end() && micros(packet->sent_us) < spell.until; ++packet) {
-      if (packet->received()) passed += packet->bytes;
+    auto packet = std::ranges::lower_bound(packets_, to_micros(sent.from), {}, &PacketRecord::sent_us);
+    for (; packet != packets_.end() && micros(packet->sent_us) < sent.until; ++packet) {
+      if (packet->received()) sums.passed_bytes += packet->bytes;
       bucket.refill(micros(packet->sent_us),
                     account_.cap_at(micros(packet->sent_us)) / run_.scenario.servers);
       if (!bucket.has(packet->bytes)) continue;
       bucket.take(packet->bytes);
-      allowed += packet->bytes;
-      ++result.allowed_packets;
+      sums.allowed_bytes += packet->bytes;
+      ++sums.allowed_packets;
     }
-    if (allowed == 0) return;
-    result.worst_window = worst_window(spell).value;
-    result.mean_share = passed / allowed;
-    spells.push_back(std::move(result));
+    return sums;
   }
 
- private:
+  // A full second has room for the next packet only once an old one has surely left it. In between, one of
+  // exactly a second lacks both, so these are a little longer.
+  [[nodiscard]] std::optional<double> poorest_second(Span span) const {
+    constexpr Duration kWidth = kWindow + 10ms;
+    const Span starts{span.from, span.until - kWidth};
+    if (starts.empty()) return std::nullopt;
+    const auto least = [&](const Series& series) {
+      std::uint64_t bytes = UINT64_MAX;
+      series.slide(starts, kWidth, [&](Span, std::uint64_t held) { bytes = std::min(bytes, held); });
+      return static_cast<double>(bytes);
+    };
+    const double share = even_share(span) * to_seconds(kWidth);
+    if (least(offered_) <= share) return std::nullopt;
+    return (least(forwarded_) + largest_packet(run_, account_)) / share;
+  }
+
   [[nodiscard]] double even_share(Span window) const {
     std::uint32_t servers = run_.scenario.servers;
     for (const RosterRecord& roster : run_.history.rosters) {
@@ -122,6 +156,7 @@ class LoneServer {
   const Account& account_;
   std::uint16_t server_;
   std::vector<PacketRecord> packets_;
+  Series offered_;
   Series forwarded_;
 };
 

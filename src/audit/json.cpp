@@ -121,6 +121,9 @@ Json unleased_json(const std::vector<UnleasedSpell>& spells) {
     sum.worst_window = std::max(sum.worst_window, spell.worst_window);
     sum.mean_share += spell.mean_share * spell.allowed_packets;
     sum.allowed_packets += spell.allowed_packets;
+    if (spell.poorest_second)
+      sum.poorest_second =
+          std::min(*spell.poorest_second, sum.poorest_second.value_or(*spell.poorest_second));
   }
   Json json = Json::array();
   for (const auto& [key, sum] : by_server) {
@@ -128,6 +131,7 @@ Json unleased_json(const std::vector<UnleasedSpell>& spells) {
                     {"majority_lost", key.second},
                     {"worst_window", sum.worst_window},
                     {"mean_share", sum.mean_share / sum.allowed_packets}});
+    if (sum.poorest_second) json.back()["poorest_second"] = *sum.poorest_second;
   }
   return json;
 }

@@ -137,6 +137,10 @@ struct UnleasedSpell {
   double worst_window = 0;
   double mean_share = 0;       // Its bytes over those that cap / N would have passed.
   double allowed_packets = 0;  // The number that cap / N would have passed.
+  double after_grace = 0;      // What it would have passed from the end of the grace, over all of that.
+
+  // After the grace, and with one packet allowed for. None unless every second was offered over cap / N.
+  std::optional<double> poorest_second;
 };
 
 // Offered and forwarded rates in bits a second, and the cap, for each step of a run.

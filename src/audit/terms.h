@@ -16,6 +16,7 @@ inline constexpr double kFloorShare = 0.9;
 inline constexpr Duration kTimeToFloor = 2s;
 inline constexpr Duration kTimeToBind = 2s;
 inline constexpr Duration kLease = 400ms;
+inline constexpr Duration kGrace = 400ms;
 
 inline constexpr Duration kTimeToStart = 2s;
 inline constexpr Duration kTimeToStartMany = 10s;

@@ -21,7 +21,8 @@ void check_headless_floor(const audit::Report& report, Trial& trial) {
     if (!spell.majority_lost || spell.length < kShortestHeadlessSpell || spell.place.group != kProbeGroup)
       continue;
     ++trial.tally.headless_spells;
-    const double owed = audit::kFloorShare * (1 - to_seconds(kGraceLength) / to_seconds(spell.length));
+    const double owed = audit::kFloorShare *
+                        std::min(spell.after_grace, 1 - to_seconds(kGraceLength) / to_seconds(spell.length));
     const double margin = spell.mean_share - owed + to_seconds(spell.length) / spell.allowed_packets;
     if (margin < worst_margin) std::tie(worst, worst_margin) = std::pair(&spell, margin);
   }

@@ -111,6 +111,23 @@ TEST(Promises, ACutOffServerIsHeldToTheEvenShareOnceItsLeaseIsOver) {
               ElementsAre(Promise::kSafeShare));
 }
 
+TEST(Promises, WithoutAllocatorsAServersPoorestSecondIsMeasuredAfterItsGrace) {
+  PlantedRun run;
+  run.add_busy_group(Mode::kStrict, {3});
+  run.fault(4s, "kill", "a0-2");
+  const auto dip = [](Duration at) { return at < 4s ? 20 : at < 4790ms || (at > 8s && at < 8500ms) ? 0 : 4; };
+  const Report report = run.limit(dip);
+  ASSERT_EQ(report.unleased.size(), 1);
+  EXPECT_TRUE(report.unleased[0].majority_lost);
+  EXPECT_NEAR(report.unleased[0].poorest_second.value_or(0), 0.4, 0.01);
+  EXPECT_NEAR(report.unleased[0].after_grace, 7.2 / 7.6, 0.001);
+
+  run.scenario.rows[0].end = 4700ms;
+  const UnleasedSpell brief = run.limit(dip).unleased.at(0);
+  EXPECT_EQ(brief.after_grace, 0);
+  EXPECT_EQ(brief.poorest_second, std::nullopt);
+}
+
 TEST(Promises, AServerThatReachesAMajorityKeepsItsLease) {
   PlantedRun run;
   run.add_busy_group(Mode::kStrict, {3});
