@@ -62,3 +62,33 @@ of the proof, as when a server changes collector, was the suspect, because a lap
 cause. In `tests/promises --scripted --servers 24 --seed 2` at 89cb5e5, the logs show 95 headless spells, and each ended only
 with a new lease. The worst second of that run held 90.6%. What is missing is lost in the meter, to packets that are large
 beside the share.
+
+## Thin even shares
+
+On 96 servers a 10 Mbps cap is 13 kB/s each. At f351fb6 three things were lost there:
+
+| loss | cause | change |
+| --- | --- | --- |
+| every 9,000-byte packet | Its debt of 691 ms had to end within a pledge of 400 ms | Pledges of up to 900 ms, on request |
+| holes in later seconds | The burst allowance was eight packets, or nearly a second, and the guard repeats a burst's hole each second | At most 40 ms |
+| packets between two groups | Two paces that shallow seldom meet | Only one of the two caps paces them |
+
+Savings cannot stand in for the longer pledge. The second that follows the packet counts too, and a successor may own most of it.
+
+**Long pledges broke the floor at first.** Vouches return only as pledges end, about 0.9 s after a cut heals. In the moments before, every server bought one more jumbo packet on
+its interim slice, and the owner waited 691 ms for those debts. With 0.1 and 20 ms each way, two simulated runs each, the poorest scored second held 76 to 84% of the cap.
+Debts are now kept to 100 ms for 400 ms after a headless spell. With 50 or 150 ms, the same runs held 94 to 99%.
+
+**What no policer can give.** The [second checker](../docs/checking.md) asks for 90% less one packet in every sliding second. When a second is full, the next packet may leave only
+after an old one has surely left the window, so for a millisecond or two the window lacks both. With packets over a tenth of the share, that is under the bar. Gaps in Poisson
+arrivals that outlast the longest hold cost another packet. On 96 real servers (seed 2, three outages in 40 s, load average 43), its emptiest seconds were these. "Before" is from a longer run at 11085f8.
+
+| traffic | of cap ÷ N, with one packet allowed for |
+| --- | --- |
+| 1,400 bytes, evenly, with 200 bytes at random | over 90%; 76.8% before |
+| 1,250 and 1,400 bytes | 89.9% |
+| 1,400 bytes at random | 86.0%; 75.3% before |
+| two full caps that share packets | 76.8%; 67.8% before |
+
+**Seed 3378 was a false alarm.** Its server's only train came during the grace, when nothing is owed, and the check spread what it owed evenly over the spell. It now owes no
+more than cap ÷ N would have passed from the grace's end, which changes nothing for steady traffic.

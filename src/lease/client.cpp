@@ -59,10 +59,13 @@ Instant LeaseClient::pledges_from() const {
 }
 
 void LeaseClient::pledge(Instant now, NodeId collector, const wire::PledgeRequest& request) {
-  context_.pledged_until = now + lease::kPledgeLength;
+  // Replicas answer before they can lease, so a long pledge runs down while they elect an owner.
+  const Duration wanted = holder_.hears_majority(now) ? 0s : micros(request.wanted_us());
+  const Duration length = std::clamp(wanted, lease::kPledgeLength, lease::kLongestPledge);
+  context_.pledged_until = std::max(context_.pledged_until, now + length);
   wire::Pledges& pledge = *pledges_.message().mutable_pledge();
   pledge.set_echo(request.stamp());
-  pledge.set_hold_us(lease::to_wire(lease::kPledgeLength));
+  pledge.set_hold_us(lease::to_wire(length));
   pledge.set_roster_version(context_.roster.version());
   pledge.set_version(context_.version);
   pledges_.send(collector);

@@ -33,6 +33,9 @@ class LeaseClient {
   // Whether the owner under the Standing's ballot has heard what this server holds.
   void set_greeted(Instant now, bool greeted) { holder_.set_greeted(now, greeted); }
 
+  // A packet is waiting that the even share takes this long to pay for.
+  void want_to_owe(Instant now, Duration debt) { seeker_.want_to_owe(now, debt); }
+
   void receive(Instant now, NodeId from, const wire::LeaseMessage& message);
 
   // `ready` is only passed on, for operators.

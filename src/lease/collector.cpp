@@ -23,6 +23,7 @@ void Collector::version_changed(Instant now) {
 void Collector::on_request(Instant now, NodeId from, const wire::PledgeRequest& request) {
   if (now >= wanted_until_) next_poll_ = std::max(next_poll_, now);
   wanted_until_ = now + 3 * kPledgeGap;
+  wanted_length_.note(now, micros(request.wanted_us()));
   if (now >= tally_.until()) waiting_[from] = request.stamp();
   answer(now, from, request.stamp());
 }
@@ -56,7 +57,9 @@ void Collector::answer(Instant now, NodeId asker, std::uint64_t stamp) {
 void Collector::tick(Instant now) {
   if (now < next_deadline()) return;
   next_poll_ = now + kPledgeGap;
-  polls_.message().mutable_pledge_request()->set_stamp(context_.stamper.stamp(now));
+  wire::PledgeRequest& request = *polls_.message().mutable_pledge_request();
+  request.set_stamp(context_.stamper.stamp(now));
+  request.set_wanted_us(to_wire(wanted_length_.at(now)));
   for (const NodeId server : context_.roster.servers()) polls_.send(server);
 }
 

@@ -5,9 +5,11 @@
 #include <cstdint>
 #include <vector>
 
+#include "lease/peak.h"
 #include "lease/sender.h"
 #include "lease/server_context.h"
 #include "lease/tally.h"
+#include "lease/timing.h"
 #include "lease/version_gate.h"
 
 namespace tidegate::lease {
@@ -39,6 +41,7 @@ class Collector {
   std::uint64_t newest_version_ = 0;  // Among the pledges.
   Tally tally_;
   absl::btree_map<NodeId, std::uint64_t> waiting_;  // The stamps of askers that were told "not yet".
+  Peak wanted_length_{3 * kPledgeGap};
   Instant wanted_until_ = kLongAgo;
   Instant next_poll_ = kLongAgo;
 };

@@ -161,6 +161,10 @@ void Holder::choose_route(Instant now) {
   standing.via = best;
 }
 
+bool Holder::hears_majority(Instant now) const {
+  return now < quorum_.latest([&](std::size_t seat) { return links_[seat].heard; }) + kLately;
+}
+
 Instant Holder::next_hurry() const {
   const Instant at =
       std::max({context_.standing.lease_until - kLowLease, last_beat_ + kHurriedGap, renew_from_});

@@ -41,6 +41,9 @@ class Holder {
   // Until then, the configuration in force lacks no change that was acknowledged over kMaxConfigLag ago.
   [[nodiscard]] Instant current_until() const { return current_until_; }
 
+  // Whether or not they count its heartbeats.
+  [[nodiscard]] bool hears_majority(Instant now) const;
+
   [[nodiscard]] std::uint64_t leases_won() const { return leases_won_; }
 
  private:

@@ -13,6 +13,10 @@ constexpr std::size_t kMinCandidates = 9;
 // Leaves time to wake another collector, and for it to poll, before the proof runs out.
 constexpr Duration kLowProof = kPledgeLength / 2;
 
+// A pledge loses up to a poll's gap at the collector, and a round trip on each of its two ways. What is left
+// must cover a debt for a part of each gap between proofs.
+constexpr Duration kAging = kPledgeGap * 3 / 2;
+
 }  // namespace
 
 // There are more candidates than servers that may be dead. Those of one window lie far apart in the roster,
@@ -36,12 +40,20 @@ void ProofSeeker::version_changed() {
   publish();
 }
 
+void ProofSeeker::want_to_owe(Instant now, Duration debt) {
+  if (debt + kAging <= kLongestPledge) debt_.note(now, debt);
+}
+
 void ProofSeeker::on_proof(Instant now, NodeId from, const wire::Pledges& proof) {
   const auto asked = context_.stamper.read(now, proof.echo());
   if (!asked || proof.roster_version() != context_.roster.version()) return;
   last_answer_ = now;
+  round_trip_.note(now, std::min(now - *asked, kQuickRoundTrip));
   const Instant until = holds_until(*asked, proof.hold_us());
   if (until <= proof_.passed()) return;
+  // The even share takes over a debt from the alone rate only if it is held long enough to pay it.
+  const bool alone = now >= std::max(proof_.passed(), context_.standing.lease_until + kGraceLength);
+  if (alone && until < now + kPledgeGap) return;
   if (proof_.passed() - now < kLowProof) favourite_ = from;
   proof_.offer(proof.version(), until, context_.version);
   publish();
@@ -56,7 +68,10 @@ void ProofSeeker::tick(Instant now) {
   const Duration left = proof_.passed() - now;
   const bool running_out = left > 0s && left < kLowProof;
   next_request_ = now + (running_out ? kPledgeGap / 2 : kPledgeGap);
-  sender_.message().mutable_proof_request()->set_stamp(context_.stamper.stamp(now));
+  wire::PledgeRequest& request = *sender_.message().mutable_proof_request();
+  request.set_stamp(context_.stamper.stamp(now));
+  const Duration wanted = debt_.at(now) + kAging + 2 * round_trip_.at(now);
+  request.set_wanted_us(wanted > kPledgeLength ? to_wire(wanted) : 0);
   if (left <= 0s) favourite_.reset();
   if (favourite_) sender_.send(*favourite_);
   if (left < kLowProof) search(now);

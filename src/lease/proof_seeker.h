@@ -4,8 +4,10 @@
 #include <optional>
 #include <vector>
 
+#include "lease/peak.h"
 #include "lease/sender.h"
 #include "lease/server_context.h"
+#include "lease/timing.h"
 #include "lease/version_gate.h"
 
 namespace tidegate::lease {
@@ -21,6 +23,7 @@ class ProofSeeker {
   void roster_changed();
   void version_changed();
 
+  void want_to_owe(Instant now, Duration debt);
   void on_proof(Instant now, NodeId from, const wire::Pledges& proof);
 
   // Call it only while the server pledges.
@@ -36,6 +39,8 @@ class ProofSeeker {
   VersionGate proof_;
   std::vector<NodeId> candidates_;
   std::optional<NodeId> favourite_;  // The source of the proof.
+  Peak debt_{2s};                    // Outlasts the gaps in any traffic that is owed a packet.
+  Peak round_trip_{kPledgeLength};
 
   std::size_t window_ = 0;  // The first of the candidates that a search is asking.
   Instant window_opened_ = kLongAgo;

@@ -44,9 +44,13 @@ inline constexpr Duration kPledgeDelay = kGraceLength / 2;
 inline constexpr Duration kPledgeLength = 400ms;
 inline constexpr Duration kPledgeGap = kPledgeLength / 8;
 
+// A packet must be paid for while the pledges last, so a server whose even share is thin may ask for longer
+// ones. Nobody vouches meanwhile, and full service is owed from one second after the allocators' return.
+inline constexpr Duration kLongestPledge = 900ms;
+
 // A server's earlier process may have vouched, pledged, and used up a second's worth of its slices.
 inline constexpr Duration kServerStartWait =
-    at_least(std::max<Duration>({1s, kLeaseLength + kPledgeDelay, kPledgeLength}));
+    at_least(std::max<Duration>({1s, kLeaseLength + kPledgeDelay, kLongestPledge}));
 
 inline constexpr Duration kMandateLength = 300ms;
 inline constexpr Duration kRollCallGap = 20ms;

@@ -64,6 +64,16 @@ class ServerNode::Parts {
     }
   }
 
+  // Without a lease, a packet may leave only if the even share will pay for it before the pledges end.
+  void ask_for_time(Instant now, Charge charge) {
+    const double bits = 8.0 * charge.length * static_cast<double>(feed.region().servers.size());
+    for (const Rate cap : {policer.limits(charge.source).cap(Direction::kEgress),
+                           policer.limits(charge.destination).cap(Direction::kIngress)}) {
+      const auto rate = static_cast<double>(cap.bits_per_second);
+      if (bits < rate) lease.want_to_owe(now, from_seconds(bits / rate));
+    }
+  }
+
   NodeId id;
   FeedClient feed;
   consensus::Witness witness;
@@ -142,8 +152,9 @@ void ServerNode::admit(Instant now, std::span<const PacketHeader> packets, std::
   parts.policer.admit(now, parts.charges, decisions);
   parts.decide_unknown(now, decisions);
   for (std::size_t i = 0; i < packets.size(); ++i) {
-    if (decisions[i].verdict == Verdict::kHold)
-      parts.held.add(decisions[i].ticket, packets[i], parts.charges[i]);
+    if (decisions[i].verdict != Verdict::kHold) continue;
+    parts.held.add(decisions[i].ticket, packets[i], parts.charges[i]);
+    if (now >= standing().lease_until) parts.ask_for_time(now, parts.charges[i]);
   }
 }
 

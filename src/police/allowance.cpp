@@ -8,6 +8,11 @@ namespace {
 // No debt is longer, even where the share is held for good.
 constexpr Duration kLongestDebt = 800ms;
 
+// The slices that follow a headless spell are about to be cut, and a long debt would keep them from others.
+constexpr Duration kReturnTime = 400ms;
+constexpr Duration kReturningDebt = 100ms;
+
+constexpr Duration kHeadlessDepth = 40ms;
 constexpr Duration kUnpacedDepth = 150ms;
 constexpr Duration kHorizonRetry = 5ms;
 
@@ -137,6 +142,7 @@ bool Allowance::has_tokens(Instant now, const Stance& stance, std::uint32_t leng
 // second later, so the lead stays small there.
 Duration Allowance::depth(const Stance& stance, std::uint32_t length) const {
   const double packet = std::max(length, kFullPacket);
+  if (stance.rung == Rung::kHeadless) return std::min(kHeadlessDepth, 5ms + time_for(8 * packet));
   switch (stance.rung == Rung::kFull ? terms_.regime : Regime::kTight) {
     case Regime::kQuiet:
     case Regime::kRoomy:
@@ -151,7 +157,9 @@ Duration Allowance::depth(const Stance& stance, std::uint32_t length) const {
 }
 
 Instant Allowance::horizon(Instant now, const Stance& stance) const {
-  return std::min(now + kLongestDebt, stance.tenure.held_until(stance.rung, share()));
+  const bool returning = now < stance.tenure.headless_until + kReturnTime && stance.rung > Rung::kHeadless;
+  const Duration longest = returning ? kReturningDebt : kLongestDebt;
+  return std::min(now + longest, stance.tenure.held_until(stance.rung, share()));
 }
 
 }  // namespace tidegate

@@ -176,7 +176,9 @@ bool Policer::pay_other_gate(Instant now, const Gate& gate, Waiter waiter) {
   const HeldPacket& packet = *held_.find(waiter);
   Gate& other = gates_.open(now, packet.other_than(gate.cap));
   // Tokens do not keep, so the other slice pays for their packet ahead of its pace.
-  const bool paced = !gate.allowance.has_tokens(now, gates_.stance(), packet.length);
+  // Even shares have too little depth for two paces to meet.
+  const bool paced = gates_.stance().rung != Rung::kHeadless &&
+                     !gate.allowance.has_tokens(now, gates_.stance(), packet.length);
   if (held_.find(packet.follows) == nullptr &&
       other.allowance.ready_at(now, gates_.stance(), packet.length, paced) <= now) {
     pay(now, other, packet.length, packet.ghost);

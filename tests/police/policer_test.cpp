@@ -102,6 +102,26 @@ class PolicerTest : public testing::Test {
   Duration longest_hold_{};
 };
 
+// A tenth of a megabit a second, of which a burst would leave a hole in every later second.
+TEST_F(PolicerTest, AThinHeadlessShareOfMixedSizesIsUsedInEverySecond) {
+  add_group(1, kTenMegabits);
+  std::mt19937 random(1);
+  const Instant start = now_;
+  for (int ms = 0; ms < 20'000; ++ms, run_until(now_ + 1ms)) {
+    if (ms % 50 == 0) policer_.set_tenure(now_, {.headless_until = now_ + 790ms, .even = kWholeCap / 96});
+    if (ms % 90 == 0) offer({.destination = 1, .length = 1400});
+    if (random() % 77 == 0) offer({.destination = 1, .length = 200});
+  }
+  const double share = 10e6 / 8 / 96;
+  EXPECT_LE(worst_second_bits() / 8, share);
+  for (Instant from = start + 2s; from + 1s < now_; from += 2ms) {
+    double bytes = 0;
+    for (const Forwarded& packet : log_)
+      bytes += packet.at >= from && packet.at < from + 1s ? packet.charge.length : 0;
+    ASSERT_GE(bytes, 0.9 * share - 1400) << to_seconds(from - start);
+  }
+}
+
 // What the owner gives a cap's only server: the whole cap, and the drift allowance.
 const double kWhole = to_seconds(kWindow) + 0.0005;
 

@@ -142,6 +142,84 @@ TEST_F(ScriptedNewMember, PassesWhileInNoGroupOnAServerThatHasNoLeaseButHearsEve
   EXPECT_EQ(totals.received, totals.sent);
 }
 
+// 96 servers, on each of which a 9,000-byte packet is worth 691 ms of the even share of a 10 Mbps cap.
+struct ThinStory : Story {
+  explicit ThinStory(std::uint64_t seed) : Story(9s, seed) {
+    plan.scenario.servers = 96;
+    plan.tolerated_dead = default_tolerated_dead(96);
+    plan.conditions.delay = seed % 2 == 0 ? 100us : 20ms;
+    flood({7});
+    for (const std::uint16_t bytes : {9000, 4000})
+      spread(script.add_group(fmt::format("b{}", bytes), mbps(10)), {.rate = mbps(40), .bytes = bytes});
+  }
+
+  void spread(std::uint32_t to, scenario::Row row) {
+    row.end = kForever;
+    row.servers = scenario::server_range(0, 96);
+    script.offer(to, std::move(row));
+  }
+
+  // The allocators are away until 6 s, so the even share has room for about five jumbo packets.
+  void expect_a_packet_a_second_and_then_full_service() const {
+    const audit::Report report = play();
+    int spells = 0;
+    for (const audit::UnleasedSpell& spell : report.unleased) {
+      if (spell.place.group != "b9000" || !spell.majority_lost) continue;
+      ++spells;
+      EXPECT_GE(spell.mean_share * spell.allowed_packets, 3.99) << spell.server;
+    }
+    EXPECT_GE(spells, 91);
+    for (const audit::Watched& cap : report.watched) {
+      if (cap.direction != Direction::kIngress) continue;
+      EXPECT_GT(cap.floor_scored_until, plan.scenario.duration - 100ms) << cap.group;
+    }
+  }
+};
+
+TEST(ScriptedThinShares, CarryMixedSizesInEverySecond) {
+  ThinStory story(0);
+  const std::uint32_t mixed = story.script.add_group("mixed", mbps(10));
+  story.spread(mixed, {.rate = mbps(12), .bytes = 1400});
+  story.spread(mixed, {.rate = mbps(2), .bytes = 200, .pacing = scenario::Pacing::kPoisson});
+  story.script.fault(0s, "kill", "a0-1");
+  int spells = 0;
+  for (const audit::UnleasedSpell& spell : story.play().unleased) {
+    if (spell.place.group != "mixed" || !spell.majority_lost) continue;
+    ++spells;
+    EXPECT_GE(spell.poorest_second.value_or(0), 0.9) << spell.server;
+  }
+  EXPECT_EQ(spells, 96);
+}
+
+TEST(ScriptedThinShares, PassJumboPacketsUntilAReplicaRestarts) {
+  for (std::uint64_t seed = 0; seed < 2; ++seed) {
+    ThinStory story(seed);
+    story.script.fault(0s, "kill", "s91-95 a0-1");
+    story.script.fault(6s, "start", "a0");
+    story.expect_a_packet_a_second_and_then_full_service();
+  }
+}
+
+// The replicas have an owner throughout, so leases return at once, and vouches only as the pledges end.
+TEST(ScriptedThinShares, PassJumboPacketsUntilACutHeals) {
+  for (std::uint64_t seed = 0; seed < 2; ++seed) {
+    ThinStory story(seed);
+    story.script.fault(0s, "partition", "a0-2", "s0-95");
+    story.script.fault(6s, "heal");
+    story.expect_a_packet_a_second_and_then_full_service();
+  }
+}
+
+// Half of the servers never hear the replicas again, and stay headless on the long pledges of the others, who
+// meanwhile give short ones.
+TEST(ScriptedThinShares, AShortPledgeDoesNotEndALongOne) {
+  ThinStory story(0);
+  story.script.fault(0s, "partition", "a0-2", "s0-95");
+  story.script.fault(6s, "heal");
+  story.script.fault(6s, "partition", "a0-2", "s48-95");
+  story.play();
+}
+
 TEST(Scripted, AnAddressThatChangesGroupOvertakesNoneOfItsHeldPackets) {
   Story story(3s);
   story.flood({0, 1, 2, 3});
