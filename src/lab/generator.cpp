@@ -1,7 +1,7 @@
 #include "lab/generator.h"
 
+#include <netinet/in.h>
 #include <sys/prctl.h>
-#include <sys/resource.h>
 
 #include <algorithm>
 #include <thread>
@@ -14,49 +14,42 @@ namespace {
 
 constexpr std::size_t kBufferBytes = 9216;
 constexpr int kSocketBytes = 8 << 20;
-constexpr int kNiceness = -10;
-
-// Waking for each packet would cost more than sending it.
-constexpr Duration kShortestSleep = 100us;
-constexpr Duration kLongestSleep = 50ms;
 
 static_assert(kBufferBytes >= kVxlanOverhead + scenario::kLargestPacket);
 
 }  // namespace
 
-Generator::Generator(const scenario::Scenario& scenario, std::span<const std::uint16_t> part,
+Generator::Generator(const scenario::Scenario& scenario, Dispatcher& dispatcher,
                      std::span<const Endpoint> servers, PacketLog& log)
     : scenario_(scenario),
       servers_(servers),
       log_(log),
-      schedule_(scenario, part),
+      dispatcher_(dispatcher),
       socket_(open_socket(servers.front().family(), SOCK_DGRAM)),
       buffers_(kBatch * kBufferBytes) {
   enlarge_buffers(socket_, kSocketBytes);
+  // A datagram that may be fragmented takes a number from a counter that all threads share.
+  if (std::ranges::all_of(servers, &Endpoint::is_loopback))
+    set_option(socket_, IPPROTO_IP, IP_MTU_DISCOVER, IP_PMTUDISC_DO);
 }
 
 void Generator::run(const RunClock& clock, const std::stop_token& stop) {
-  // Both apply to this thread alone. The second needs privileges, and lateness is measured either way.
-  prctl(PR_SET_TIMERSLACK, 1);
-  setpriority(PRIO_PROCESS, 0, kNiceness);
-  while (!schedule_.done() && !stop.stop_requested()) {
+  prctl(PR_SET_TIMERSLACK, 1);  // For this thread alone.
+  while (!stop.stop_requested()) {
     const Duration now = clock.now();
-    if (schedule_.packet().at > now) {
-      std::this_thread::sleep_for(std::clamp(schedule_.packet().at - now, kShortestSleep, kLongestSleep));
-    } else {
-      send_batch(fill_batch(now));
-    }
+    const std::optional<Dispatcher::Batch> dealt = dispatcher_.deal(now);
+    if (!dealt) return;
+    send_batch(fill_batch(*dealt, now));
+    std::this_thread::sleep_until(clock.steady(dealt->come_back_at));
   }
 }
 
-std::size_t Generator::fill_batch(Duration now) {
+std::size_t Generator::fill_batch(const Dispatcher::Batch& dealt, Duration now) {
   std::size_t count = 0;
   std::uint64_t bytes = 0;
-  for (; count < kBatch && !schedule_.done() && schedule_.packet().at <= now; schedule_.advance()) {
-    const scenario::TimedPacket& packet = schedule_.packet();
-    if (next_number_ % PacketLog::kChunk == 0) next_number_ = log_.claim_chunk();
-    const Identity identity{log_.run(), next_number_++, packet.bytes, packet.server};
-    log_.note_sent(identity, packet.row, now);
+  for (std::uint32_t number = dealt.first; number < dealt.end; ++number) {
+    const scenario::TimedPacket packet = log_.note_sent(number, now);
+    const Identity identity{log_.run(), number, packet.bytes, packet.server};
     lateness_.add(static_cast<std::uint32_t>(to_micros(now - packet.at)));
     if (now - packet.at > kTooLate) {
       log_.note_unsent(identity.number);

@@ -9,22 +9,22 @@
 #include <vector>
 
 #include "audit/quantiles.h"
+#include "lab/dispatcher.h"
 #include "lab/packet_log.h"
 #include "lab/run_clock.h"
 #include "net/endpoint.h"
 #include "net/fd.h"
-#include "scenario/schedule.h"
 
 namespace tidegate::lab {
 
-// Sends the packets for a part of a scenario's servers, each at its time. One thread runs it.
+// Sends the packets that a dispatcher deals it. One thread runs it.
 class Generator {
  public:
   // A packet that is later than this is not sent, and counts as lost by the harness.
   static constexpr Duration kTooLate = 50ms;
 
-  Generator(const scenario::Scenario& scenario, std::span<const std::uint16_t> part,
-            std::span<const Endpoint> servers, PacketLog& log);
+  Generator(const scenario::Scenario& scenario, Dispatcher& dispatcher, std::span<const Endpoint> servers,
+            PacketLog& log);
 
   void run(const RunClock& clock, const std::stop_token& stop);
 
@@ -32,7 +32,7 @@ class Generator {
   [[nodiscard]] const audit::Histogram& lateness() const { return lateness_; }
 
  private:
-  static constexpr std::size_t kBatch = 256;
+  static constexpr std::size_t kBatch = Dispatcher::kLargestBatch;
 
   struct Outgoing {
     std::uint16_t server = 0;
@@ -40,15 +40,14 @@ class Generator {
     iovec piece{};
   };
 
-  [[nodiscard]] std::size_t fill_batch(Duration now);
+  [[nodiscard]] std::size_t fill_batch(const Dispatcher::Batch& dealt, Duration now);
   void send_batch(std::size_t count);
 
   const scenario::Scenario& scenario_;
   std::span<const Endpoint> servers_;
   PacketLog& log_;
-  scenario::Schedule schedule_;
+  Dispatcher& dispatcher_;
   Fd socket_;
-  std::uint32_t next_number_ = 0;  // A multiple of the chunk size when a new chunk is needed.
   std::vector<std::byte> buffers_;
   std::array<Outgoing, kBatch> batch_{};
   std::array<mmsghdr, kBatch> messages_{};

@@ -14,18 +14,24 @@ PacketLog::PacketLog(std::size_t capacity)
   if (records_ == nullptr) throw std::bad_alloc();
 }
 
-std::uint32_t PacketLog::claim_chunk() {
-  const std::size_t first = claimed_.fetch_add(kChunk);
-  check(first + kChunk <= capacity_, "the log has room for the whole schedule");
-  return static_cast<std::uint32_t>(first);
+void PacketLog::note_due(const scenario::TimedPacket& packet) {
+  check(size_ < capacity_, "the log has room for the whole schedule");
+  PacketRecord& record = records_[size_++];
+  record.sent_us = PacketRecord::time_of(packet.at);
+  record.row = packet.row;
+  record.server = packet.server;
+  record.bytes = packet.bytes;
 }
 
-void PacketLog::note_sent(const Identity& identity, std::uint32_t row, Duration at) {
-  PacketRecord& record = records_[identity.number];
-  record.sent_us = PacketRecord::time_of(at);
-  record.row = row;
-  record.server = identity.server;
-  record.bytes = identity.bytes;
+Duration PacketLog::time_of(std::uint32_t number) const {
+  return micros(std::atomic_ref(records_[number].sent_us).load(std::memory_order_relaxed));
+}
+
+scenario::TimedPacket PacketLog::note_sent(std::uint32_t number, Duration at) {
+  PacketRecord& record = records_[number];
+  const Duration due = time_of(number);
+  std::atomic_ref(record.sent_us).store(PacketRecord::time_of(at), std::memory_order_relaxed);
+  return {due, record.row, record.server, record.bytes};
 }
 
 void PacketLog::note_unsent(std::uint32_t number) {
@@ -42,17 +48,16 @@ PacketLog::Arrival PacketLog::note_received(const Identity& identity, Duration a
 }
 
 bool PacketLog::append(std::span<const PacketRecord> packets) {
-  if (claimed_ + packets.size() > capacity_) return false;
-  PacketRecord* next = &records_[claimed_.fetch_add(packets.size())];
+  if (size_ + packets.size() > capacity_) return false;
   for (PacketRecord packet : packets) {
     packet.received_us = ~packet.received_us;
-    *next++ = packet;
+    records_[size_++] = packet;
   }
   return true;
 }
 
 std::span<PacketRecord> PacketLog::finish() {
-  const std::span records(records_.get(), claimed_.load());
+  const std::span records(records_.get(), size_);
   for (PacketRecord& record : records) record.received_us = ~record.received_us;
   return records;
 }

@@ -7,6 +7,7 @@
 #include <span>
 
 #include "audit/records.h"
+#include "scenario/schedule.h"
 
 namespace tidegate::lab {
 
@@ -22,15 +23,18 @@ static_assert(sizeof(Identity) == 16);
 // A record of every packet of a run. Generators and sinks write to it at once, never to the same field.
 class PacketLog {
  public:
-  static constexpr std::uint32_t kChunk = 4096;
-
   explicit PacketLog(std::size_t capacity);
 
   [[nodiscard]] std::uint64_t run() const { return run_; }
 
-  // The number of the first of kChunk records that are the caller's to fill.
-  [[nodiscard]] std::uint32_t claim_chunk();
-  void note_sent(const Identity& identity, std::uint32_t row, Duration at);
+  // Adds a record. They are numbered from 0, and one thread adds them all.
+  void note_due(const scenario::TimedPacket& packet);
+
+  // When the packet is due, until note_sent(). Any thread may ask.
+  [[nodiscard]] Duration time_of(std::uint32_t number) const;
+
+  // Returns the packet as it was due.
+  scenario::TimedPacket note_sent(std::uint32_t number, Duration at);
   void note_unsent(std::uint32_t number);
 
   enum class Arrival : std::uint8_t { kFirst, kRepeat, kForeign };
@@ -49,7 +53,7 @@ class PacketLog {
 
   std::uint64_t run_;
   std::size_t capacity_;
-  std::atomic<std::size_t> claimed_ = 0;
+  std::size_t size_ = 0;
   // Zeroed pages that take memory only once used. Until finish(), `received_us` is kept inverted, so that
   // zero means "not received" without a generator's writing it.
   std::unique_ptr<audit::PacketRecord[], Free> records_;

@@ -1,9 +1,11 @@
 #include "lab/traffic.h"
 
 #include <sched.h>
+#include <sys/resource.h>
 #include <unistd.h>
 
 #include <deque>
+#include <functional>
 #include <map>
 #include <thread>
 
@@ -20,6 +22,10 @@ constexpr double kPacketsPerGenerator = 45'000;  // A second. It pays for the ke
 constexpr double kPacketsPerSink = 200'000;
 constexpr std::uint32_t kMostGenerators = 64;
 constexpr double kBytesPerPacket = 24;  // Its record, and its share of the audit.
+constexpr int kNiceness = -10;
+constexpr double kSpareRecords = 1 << 19;
+constexpr Duration kPlanAhead = 1s;
+constexpr Duration kPlanStep = 50ms;
 constexpr Duration kLargestClockStep = 2ms;
 
 double lanes_on(const scenario::Row& row, Servers servers) {
@@ -55,13 +61,13 @@ class LocalTraffic final : public Traffic {
       : sinks_(outlet.sinks),
         sink_for_each_server_(outlet.sink_for_each_server),
         log_(log),
+        dispatcher_(scenario, outlet.servers, log),
         overflowed_(sinks_.size()) {
     const double peak = peak_packet_rate(scenario, outlet.servers);
-    std::vector<std::vector<std::uint16_t>> parts(threads_for(
-        peak, kPacketsPerGenerator, std::min<std::size_t>(kMostGenerators, outlet.servers.size())));
-    for (std::size_t i = 0; i < outlet.servers.size(); ++i)
-      parts[i % parts.size()].push_back(outlet.servers[i]);
-    for (const auto& part : parts) generators_.emplace_back(scenario, part, outlet.data_ports, log);
+    const std::uint32_t generators = threads_for(peak, kPacketsPerGenerator, kMostGenerators);
+    while (generators_.size() < generators)
+      generators_.emplace_back(scenario, dispatcher_, outlet.data_ports, log);
+    dispatcher_.plan(kPlanAhead);
     sink_parts_ = threads_for(peak, kPacketsPerSink, sinks_.size());
   }
 
@@ -71,12 +77,15 @@ class LocalTraffic final : public Traffic {
     clock_ = clock;
     for (std::size_t i = 0; i < sinks_.size(); ++i) overflowed_[i] = sinks_.overflowed(i);
     for (std::uint32_t part = 0; part < sink_parts_; ++part) {
-      threads_.emplace_back([this, part, clock](const std::stop_token& stop) {
+      spawn([this, part, clock](const std::stop_token& stop) {
         sinks_.run(part, sink_parts_, clock, log_, stop);
       });
     }
+    spawn([this, clock](const std::stop_token& stop) {
+      for (Duration at{}; clock.sleep_until(at, stop); at += kPlanStep) dispatcher_.plan(at + kPlanAhead);
+    });
     for (Generator& generator : generators_) {
-      threads_.emplace_back([&generator, clock](const std::stop_token& stop) { generator.run(clock, stop); });
+      spawn([&generator, clock](const std::stop_token& stop) { generator.run(clock, stop); });
     }
   }
 
@@ -102,6 +111,7 @@ class LocalTraffic final : public Traffic {
 
   void finish(Notebook& notebook, Evidence& evidence) override {
     threads_.clear();
+    dispatcher_.abandon();
     audit::Histogram lateness;
     for (const Generator& generator : generators_) lateness.add(generator.lateness());
     evidence.lateness_p99_ms = scenario::to_millis(lateness.quantiles().p99);
@@ -118,9 +128,18 @@ class LocalTraffic final : public Traffic {
   }
 
  private:
+  void spawn(std::function<void(const std::stop_token&)> work) {
+    threads_.emplace_back([work = std::move(work)](const std::stop_token& stop) {
+      // For this thread alone. It needs privileges, and lateness and losses are measured either way.
+      setpriority(PRIO_PROCESS, 0, kNiceness);
+      work(stop);
+    });
+  }
+
   Sinks& sinks_;
   bool sink_for_each_server_;
   PacketLog& log_;
+  Dispatcher dispatcher_;
   RunClock clock_{RunClock::Wall::now()};
   std::uint32_t sink_parts_ = 1;
   std::deque<Generator> generators_;
@@ -147,7 +166,7 @@ unsigned usable_cores() {
 
 absl::StatusOr<std::size_t> records_needed(const scenario::Scenario& scenario, Servers servers) {
   // Chance adds a little to Poisson rows, and any row's last burst may begin just before its end.
-  double packets = (kMostGenerators + 64) * PacketLog::kChunk;
+  double packets = kSpareRecords;
   for (const scenario::Row& row : scenario.rows) {
     const Duration length = std::max(Duration{}, std::min(row.end, scenario.duration) - row.start);
     packets += 1.01 * packet_rate_on(row, servers) * to_seconds(length) + lanes_on(row, servers) * row.burst;
