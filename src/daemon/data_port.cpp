@@ -12,8 +12,8 @@ constexpr std::size_t kBatchSize = 64;
 constexpr std::size_t kLongestDatagram = 9216;  // A 9,000-byte packet and its headers.
 constexpr std::size_t kMaxHeldBytes = std::size_t{32} << 20;
 
-// Even the smallest socket buffer holds more than this, so a shorter batch rules out an overflow.
-constexpr std::size_t kCrowdedBatch = 4;
+// Linux's default socket buffer holds this many of the longest, so a shorter batch rules out an overflow.
+constexpr std::size_t kCrowdedBatch = 12;
 
 }  // namespace
 
@@ -29,19 +29,17 @@ void DataPort::serve() {
   Instant turn_end = kNever;
   Instant now;
   do {
-    read();
     // A batch of their own, so that new packets do not share the short deadline of their tokens.
-    send_released();
-    now = local_now();
+    now = send_released(read());
     turn_end = std::min(turn_end, now + kTurnLength);
     admit(now);
-    send();
-  } while (backlogged() && now < turn_end);
+    now = send(now);
+  } while (batch_.was_full() && now < turn_end);
 }
 
-void DataPort::send_released() {
-  release(local_now());
-  send();
+Instant DataPort::send_released(Instant now) {
+  release(now);
+  return send(now);
 }
 
 void DataPort::serve_batch(NodeTurns& turns, const std::function<void()>& changed) {
@@ -68,7 +66,7 @@ void DataPort::serve_batch(NodeTurns& turns, const std::function<void()>& change
   changed();
 }
 
-void DataPort::read() {
+Instant DataPort::read() {
   const std::span<const std::string_view> datagrams = batch_.read(inlet_);
   received_ = datagrams.size();
   datagrams_.clear();
@@ -80,6 +78,9 @@ void DataPort::read() {
     headers_.push_back(header);
   }
   if (received_ >= kCrowdedBatch) overflowed_ = datagrams_overflowed(inlet_);
+  const Instant now = local_now();
+  pacer_.note_read(now, received_);
+  return now;
 }
 
 void DataPort::admit(Instant now) {
@@ -118,9 +119,14 @@ void DataPort::release(Instant now) {
 }
 
 // The node hears of a batch with nothing to send as well, or it would take the next for a late one.
-void DataPort::send() {
-  const std::size_t taken = sender_.send(outgoing_, node_.send_deadline());
-  finish(local_now(), taken);
+Instant DataPort::send(Instant now) {
+  std::size_t taken = 0;
+  if (!outgoing_.empty()) {
+    taken = sender_.send(outgoing_, node_.send_deadline());
+    now = local_now();
+  }
+  finish(now, taken);
+  return now;
 }
 
 void DataPort::finish(Instant now, std::size_t taken) {

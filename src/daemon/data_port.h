@@ -8,6 +8,7 @@
 
 #include "daemon/data_socket.h"
 #include "daemon/node_turns.h"
+#include "daemon/read_pacer.h"
 #include "daemon/server_host.h"
 #include "net/datagram_batch.h"
 #include "net/timely_sender.h"
@@ -29,25 +30,26 @@ class DataPort {
  public:
   DataPort(const DataSocket& socket, HeldDatagrams& held, ServerHost& host);
 
-  // Whether the last batch may have left something in the socket.
-  [[nodiscard]] bool backlogged() const { return batch_.was_full(); }
+  // When to serve the socket again; kNever if that should wait until it is readable.
+  [[nodiscard]] Instant next_read() const { return batch_.was_full() ? kLongAgo : pacer_.next_read(); }
+  void note_oversleep(Duration by) { pacer_.note_oversleep(by); }
 
   // For the thread that has the node to itself: handles what is waiting in the socket, for kTurnLength at
   // most.
   void serve();
 
-  // Likewise: sends the held packets that the node has released.
-  void send_released();
+  // Likewise: sends the held packets that the node has released. Returns the time afterwards.
+  Instant send_released(Instant now);
 
   // For a thread that shares the node: handles one batch. It calls `changed` at the end of each turn.
   void serve_batch(NodeTurns& turns, const std::function<void()>& changed);
 
  private:
-  void read();
+  Instant read();  // Returns the time afterwards, as does send().
   void admit(Instant now);
   void hold(Ticket ticket, std::string_view datagram);
   void release(Instant now);
-  void send();
+  Instant send(Instant now);
   void finish(Instant now, std::size_t taken);
 
   ServerNode& node_;
@@ -55,6 +57,7 @@ class DataPort {
   HeldDatagrams& held_;
   const Fd& inlet_;
   DatagramBatch batch_;
+  ReadPacer pacer_;
   TimelySender sender_;
   std::uint32_t overflowed_ = 0;          // The kernel's count when it was last read.
   std::uint32_t overflowed_counted_ = 0;  // And when it was last added to the counters.

@@ -49,7 +49,12 @@ void DataThreads::forward(const std::stop_token& stop, const DataSocket& socket,
   while (!stop.stop_requested()) {
     std::array inputs = {pollfd{.fd = socket.inlet.get(), .events = POLLIN},
                          pollfd{.fd = stopped_.get(), .events = POLLIN}};
-    if (!port.backlogged()) poll(inputs.data(), inputs.size(), -1);
+    if (const Instant due = port.next_read(); due == kNever) {
+      poll(inputs.data(), inputs.size(), -1);
+    } else if (const Instant now = local_now(); due > now) {
+      std::this_thread::sleep_for(due - now);
+      port.note_oversleep(local_now() - due);
+    }
     port.serve_batch(turns_, changed);
   }
 }

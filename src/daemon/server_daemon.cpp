@@ -6,27 +6,29 @@
 #include "daemon/data_threads.h"
 #include "daemon/process.h"
 #include "daemon/server_host.h"
+#include "net/clock.h"
 
 namespace tidegate {
 namespace {
 
-// Sleeps until `latest` at most, and returns when the next round is due.
-Instant serve_round(Process& process, ServerHost& host, DataPort& port, Instant latest) {
-  host.serve(latest);
+// Follows a turn of the loop, and returns when the next is due.
+Instant end_round(Process& process, ServerHost& host, DataPort& port) {
+  host.drive();
   if (process.stop_requested()) host.leave();
-  port.send_released();
+  port.send_released(local_now());
   const Instant due = host.flush();
   process.publish(host.gauges());
   return due;
 }
 
-// A socket that epoll watches takes a contended lock for each packet in and out, so a backlogged one is
-// served in every round instead.
+// A socket that epoll watches takes a contended lock for each packet in and out, so a busy one is served in
+// every round instead. Those rounds come often enough for the timers too.
 void run_on_one_thread(Process& process, ServerHost& host, DataPort& port, const Fd& inlet) {
   bool watched = false;
+  Instant due = kLongAgo;
   while (!host.has_left()) {
-    if (port.backlogged()) port.serve();
-    if (watched == port.backlogged()) {
+    const Instant next_read = port.next_read();
+    if (watched != (next_read == kNever)) {
       watched = !watched;
       if (watched) {
         host.loop().watch(inlet, EventLoop::Lane::kUrgent, [&port] { port.serve(); });
@@ -34,7 +36,12 @@ void run_on_one_thread(Process& process, ServerHost& host, DataPort& port, const
         host.loop().forget(inlet);
       }
     }
-    serve_round(process, host, port, watched ? kNever : kLongAgo);
+    const Instant now = local_now();
+    const Instant alarm = watched || due <= now ? due : next_read;
+    const Instant woke = host.loop().run_once(alarm);
+    if (now < alarm && alarm <= woke) port.note_oversleep(woke - alarm);
+    if (!watched) port.serve();
+    due = end_round(process, host, port);
   }
 }
 
@@ -53,7 +60,12 @@ absl::Status run_server(const RegionFile& file, NodeId self) {
     run_on_one_thread(process, host, port, sockets[0].inlet);
   } else {
     DataThreads threads(sockets, held, host);
-    while (!host.has_left()) threads.run_control([&] { return serve_round(process, host, port, kLongAgo); });
+    while (!host.has_left()) {
+      threads.run_control([&] {
+        host.loop().run_once(kLongAgo);
+        return end_round(process, host, port);
+      });
+    }
   }
   spdlog::info("stopped");
   return absl::OkStatus();

@@ -72,7 +72,7 @@ void ServerHost::receive(Instant now, NodeId from, const wire::Envelope& message
 
 void ServerHost::serve(Instant latest) {
   loop_.run_once(std::min(deadline_, latest));
-  control_->drive(*node_);
+  drive();
 }
 
 Instant ServerHost::flush() {

@@ -27,6 +27,9 @@ class ServerHost {
   // released packets, and then call flush().
   void serve(Instant latest);
 
+  // serve() for a caller that has run the loop itself.
+  void drive() { control_->drive(*node_); }
+
   // Sends the node's messages, and returns when serve() is next due.
   Instant flush();
 

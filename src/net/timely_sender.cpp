@@ -15,6 +15,7 @@ namespace tidegate {
 namespace {
 
 constexpr std::size_t kLongestMessage = 65'000;
+constexpr Duration kNearAlarm = 50ms;
 
 std::size_t run_length(std::span<const std::string_view> datagrams, std::size_t longest_segment) {
   const std::size_t size = datagrams.front().size();
@@ -22,7 +23,10 @@ std::size_t run_length(std::span<const std::string_view> datagrams, std::size_t 
   std::size_t run = 1;
   while (run < datagrams.size() && datagrams[run].size() == size && (run + 1) * size <= kLongestMessage)
     ++run;
-  return run;
+  // The last segment may be shorter.
+  const bool tail = run < datagrams.size() && !datagrams[run].empty() && datagrams[run].size() < size &&
+                    (run + 1) * size <= kLongestMessage;
+  return run + (tail ? 1 : 0);
 }
 
 }  // namespace
@@ -92,8 +96,12 @@ std::size_t TimelySender::prepare(std::span<const std::string_view> datagrams) {
 int TimelySender::send_prepared(std::size_t messages, Instant deadline) {
   cancelled_ = false;
   deadline_ = deadline;
-  // An alarm left from an earlier batch will do, as its handler sets the timer again.
-  if (alarm_.load() > deadline || local_now() >= deadline) enforce_deadline();
+  // An alarm left from an earlier batch will do, as its handler sets the timer again. But putting off one
+  // that is near costs less than being woken by it.
+  const Instant alarm = alarm_;
+  const Instant now = local_now();
+  const bool worth_putting_off = alarm < now + kNearAlarm && deadline > now + kNearAlarm;
+  if (alarm > deadline || now >= deadline || worth_putting_off) enforce_deadline();
   const int sent = sendmmsg(socket_, headers_.data(), messages, MSG_DONTWAIT);
   deadline_ = kNever;
   return sent;

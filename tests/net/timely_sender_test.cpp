@@ -39,6 +39,13 @@ TEST_F(TimelySenderTest, SendsEveryDatagramWholeAndInOrder) {
   EXPECT_EQ(arrivals(), datagrams);
 }
 
+TEST_F(TimelySenderTest, KeepsTheBoundsOfShorterDatagramsAfterARun) {
+  const std::vector<std::string> datagrams = {"four", "five", "six", "ten", "a", "", "seven", "b", "c"};
+  const std::vector<std::string_view> views(datagrams.begin(), datagrams.end());
+  EXPECT_EQ(TimelySender(source, address).send(views, local_now() + 1h), datagrams.size());
+  EXPECT_EQ(arrivals(), datagrams);
+}
+
 TEST_F(TimelySenderTest, SendsOneByOneWhereTheKernelWillNotSegment) {
   set_option(source, SOL_SOCKET, SO_NO_CHECK, 1);  // Segmentation needs checksums.
   EXPECT_EQ(TimelySender(source, address).send({{"one", "two", "six"}}, local_now() + 1h), 3);

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+
+#include "base/time.h"
+
+namespace tidegate {
+
+// Says when to read a socket of packets. Being woken costs several times as much as forwarding a packet, so a
+// busy socket is read by the clock, like a network card that moderates its interrupts. A quiet one is read
+// as soon as a packet comes.
+//
+// Where threads wait for a core, packets are delayed anyway, and every wake-up adds to the wait. The reads
+// are then spaced further apart.
+class ReadPacer {
+ public:
+  static constexpr Duration kUsualGap = 500us;
+  static constexpr Duration kLongestGap = 3ms;
+
+  void note_read(Instant now, std::size_t packets);
+
+  // The thread slept until a time, and had a core this much later.
+  void note_oversleep(Duration by);
+
+  // kNever while the socket should be watched instead.
+  [[nodiscard]] Instant next_read() const { return paced() ? last_read_ + gap_ : kNever; }
+
+ private:
+  [[nodiscard]] bool paced() const { return gap_ > 0s; }
+  void review(Duration span);
+
+  Duration gap_{};
+  Duration oversleep_{};  // A moving average.
+  Instant last_read_;
+
+  // Since the last review.
+  Instant reviewed_at_ = kLongAgo;
+  std::int64_t packets_ = 0;
+  std::int64_t reads_ = 0;
+  std::int64_t fruitful_reads_ = 0;
+};
+
+}  // namespace tidegate

@@ -1,0 +1,52 @@
+#include "daemon/read_pacer.h"
+
+#include <gtest/gtest.h>
+
+namespace tidegate {
+namespace {
+
+class ReadPacerTest : public testing::Test {
+ protected:
+  // For `span`, a train arrives every `spacing`, and is read as the pacer says. Returns the gap at the end,
+  // which is zero if the socket is watched.
+  Duration play(Duration span, Duration spacing, std::size_t train = 1, Duration oversleep = 0s) {
+    Instant arrival = now_ + spacing;
+    for (const Instant end = now_ + span; now_ < end;) {
+      now_ = (pacer_.next_read() == kNever ? arrival : pacer_.next_read()) + oversleep;
+      pacer_.note_oversleep(oversleep);
+      std::size_t packets = 0;
+      for (; arrival <= now_; arrival += spacing) packets += train;
+      pacer_.note_read(now_, packets);
+    }
+    return pacer_.next_read() == kNever ? 0s : pacer_.next_read() - now_;
+  }
+
+  ReadPacer pacer_;
+  Instant now_;
+};
+
+TEST_F(ReadPacerTest, WatchesASocketThatWakesItSeldom) {
+  EXPECT_EQ(play(1s, 1ms), 0s);
+  EXPECT_EQ(play(1s, 5ms, 100), 0s);
+}
+
+TEST_F(ReadPacerTest, ReadsABusySocketByTheClockUntilItFallsQuiet) {
+  EXPECT_EQ(play(30ms, 100us), ReadPacer::kUsualGap);
+  EXPECT_EQ(play(30ms, 10ms), 0s);
+}
+
+TEST_F(ReadPacerTest, ShortensTheGapSoonAfterAFloodBegins) {
+  play(30ms, 100us);
+  const Duration gap = play(2ms, 2us);
+  EXPECT_GT(gap, 0s);
+  EXPECT_LT(gap, 50us);
+}
+
+TEST_F(ReadPacerTest, LengthensTheGapOnlyWhileCoresAreScarce) {
+  EXPECT_EQ(play(1s, 200us, 1, 1ms), ReadPacer::kLongestGap);
+  EXPECT_EQ(play(1s, 200us, 1, 5ms), ReadPacer::kLongestGap);
+  EXPECT_EQ(play(200ms, 200us, 1, 50us), ReadPacer::kUsualGap);
+}
+
+}  // namespace
+}  // namespace tidegate
