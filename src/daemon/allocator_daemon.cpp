@@ -139,6 +139,7 @@ void AllocatorDaemon::post(NodeTask task) {
 }
 
 void AllocatorDaemon::turn(Instant latest) {
+  const std::uint64_t version = node_->applied_version();
   const Instant start = loop_.run_once(std::min(deadline_, latest));
   control_->drive(*node_, kLongestDelivery);
   deadline_ = control_->flush(*node_);
@@ -149,6 +150,8 @@ void AllocatorDaemon::turn(Instant latest) {
                       .leader_term = node_->leader_term(),
                       .ready = node_->serving(now)};
   process_.publish(gauges);
+  // A change takes four rounds or more, and its caller may be waiting to send the next.
+  if (gauges.applied_version != version) pacer_.hurry(now);
   std::this_thread::sleep_for(pacer_.next_round(start, deadline_) - now);
 }
 

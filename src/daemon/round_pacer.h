@@ -15,14 +15,19 @@ class RoundPacer {
   // A round began at `start`, and left work that is due at `due`. Returns when the next may begin.
   [[nodiscard]] Instant next_round(Instant start, Instant due) {
     paid_until_ = std::clamp(paid_until_, start - kBurstRounds * gap_, start) + gap_;
-    return due <= start ? kLongAgo : paid_until_;
+    return due <= start || start < hurry_until_ ? kLongAgo : paid_until_;
   }
+
+  // For a few gaps, no round waits.
+  void hurry(Instant now) { hurry_until_ = now + kHurriedGaps * gap_; }
 
  private:
   static constexpr int kBurstRounds = 32;
+  static constexpr int kHurriedGaps = 4;
 
   Duration gap_;
   Instant paid_until_ = kLongAgo;
+  Instant hurry_until_ = kLongAgo;
 };
 
 }  // namespace tidegate

@@ -28,5 +28,13 @@ TEST(RoundPacer, NeverHoldsBackALoopThatIsBehindNorMakesItPayLater) {
   EXPECT_LE(pacer.next_round(now, kNever), now + 1ms);
 }
 
+TEST(RoundPacer, HurriesOnlyForAMoment) {
+  RoundPacer pacer(1ms);
+  Instant now;
+  rounds_in_a_second(pacer, now, kNever);
+  pacer.hurry(now);
+  EXPECT_NEAR(rounds_in_a_second(pacer, now, kNever), 400 + 996, 2);
+}
+
 }  // namespace
 }  // namespace tidegate
