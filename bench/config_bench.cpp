@@ -105,7 +105,7 @@ void import(const char* name, const std::vector<ImportRow>& rows, ConfigMachine&
 
 void load_server(const ConfigMachine& machine) {
   TableSnapshot snapshot(machine);
-  ServerTables tables;
+  SnapshotLoad tables(run_at_once, run_at_once);
   std::size_t chunks = 0;
   {
     Phase phase("replica: build the chunks of a snapshot");
@@ -118,9 +118,8 @@ void load_server(const ConfigMachine& machine) {
     phase.step([&] {
       wire::Delta delta;
       check(delta.ParseFromString(snapshot.chunk(index, true)->feed().chunk().delta()), "a chunk parses");
-      tables.load(std::move(delta));
+      tables.add(std::move(delta), update);
     });
-    while (tables.backlog()) phase.step([&] { tables.work(4096, update); });
   }
 }
 

@@ -23,31 +23,19 @@ constexpr int kChunkRetries = 3;
 
 constexpr std::uint32_t kChunksPerTry = 16;
 
-// After each turn at a backlog, the server rests for several times as long as that turn came late. One that
-// stayed runnable on a crowded machine would wait its turn behind all the others, and its heartbeats with it.
-constexpr Duration kShortestRest = 1ms;
-constexpr Duration kLongestRest = 500ms;
-constexpr int kRestPerLateness = 8;
-constexpr std::size_t kMembersPerTurn = 4096;
-
-// A huge page can take a virtual machine 5 ms, and far longer if its neighbours want theirs at the same
-// moment. So after each, a server rests for many times as long as it took, and servers begin one after
-// another.
-constexpr int kRestPerMemoryTime = 24;
-constexpr Duration kLongestMemoryRest = 2s;
-constexpr Duration kMemoryStagger = 1ms;
-
-// Before its first table a server has no lease to keep, and no packet to forward.
-constexpr std::size_t kMembersPerFirstTurn = 16384;
+constexpr Duration kBuiltCheckGap = 1ms;
 
 }  // namespace
 
-FeedClient::FeedClient(NodeId self, std::vector<NodeId> seeds, Outbox& outbox)
+FeedClient::FeedClient(NodeId self, std::vector<NodeId> seeds, Outbox& outbox, Offload offload)
     : self_(self),
       seeds_(std::move(seeds)),
       outbox_(outbox),
-      log_(kDeltaBudgetBytes),
-      download_(Download{}) {}
+      offload_(std::move(offload)),
+      tables_(offload_),
+      log_(kDeltaBudgetBytes) {
+  start_download(0);
+}
 
 void FeedClient::receive(Instant now, NodeId from, const wire::FeedMessage& message) {
   if (message.has_deltas()) {
@@ -60,35 +48,25 @@ void FeedClient::receive(Instant now, NodeId from, const wire::FeedMessage& mess
 }
 
 void FeedClient::tick(Instant now) {
-  if (now >= work_at_) work(now);
+  resume_if_built(now);
   if (resume_from_ || now < ask_again_) return;
   ++unanswered_;
   const bool worth_waiting = download_ && download_->next_index > 0 && unanswered_ <= kChunkRetries;
   ask(now, worth_waiting ? *source_ : next_source());
 }
 
-Instant FeedClient::next_deadline() const { return resume_from_ ? work_at_ : std::min(work_at_, ask_again_); }
+Instant FeedClient::next_deadline() const { return resume_from_ ? check_built_at_ : ask_again_; }
 
-void FeedClient::work(Instant now) {
-  if (const auto begun = std::exchange(took_memory_at_, std::nullopt))
-    work_at_ = rest_until_ =
-        now + std::clamp(kRestPerMemoryTime * (now - *begun), kShortestRest, kLongestMemoryRest);
-  work_at_ = std::min(work_at_, std::max(now, rest_until_));
-  if (has_backlog()) {
-    if (now < work_at_) return;
-    ServerTables& tables = download_ && download_->tables.backlog() ? download_->tables : tables_;
-    if (tables.work(loaded() ? kMembersPerTurn : kMembersPerFirstTurn, update_) && loaded())
-      took_memory_at_ = now;
-    const bool rests = loaded() && !took_memory_at_;
-    rest_until_ =
-        now + (rests ? std::clamp(kRestPerLateness * (now - work_at_), kShortestRest, kLongestRest) : 1us);
-  }
-  work_at_ = has_backlog() ? rest_until_ : kNever;
-  if (!has_backlog() && resume_from_) resume(now, *std::exchange(resume_from_, std::nullopt));
+// Before its first table a server has no lease to keep and no packet to forward, so it builds that itself.
+void FeedClient::start_download(ConfigVersion version) {
+  download_ =
+      Download{.version = version, .tables = SnapshotLoad(loaded() ? offload_ : run_at_once, offload_)};
 }
 
-bool FeedClient::has_backlog() const {
-  return tables_.backlog() || (download_ && download_->tables.backlog());
+void FeedClient::resume_if_built(Instant now) {
+  check_built_at_ = now + kBuiltCheckGap;
+  if (resume_from_ && !(download_ ? download_->tables.busy() : tables_.backlog().has_value()))
+    resume(now, *std::exchange(resume_from_, std::nullopt));
 }
 
 void FeedClient::resume(Instant now, NodeId source) {
@@ -124,11 +102,8 @@ void FeedClient::on_deltas(Instant now, NodeId from, const wire::DeltaBatch& bat
     wire::Delta delta;
     if (!delta.ParseFromString(bytes) || delta.version() != version() + 1) break;
     // The switch to an import is fetched again once its table is ready.
-    const bool switches = delta.stage_end() == wire::Delta::COMMIT;
-    if (switches) tables_.work(kMembersPerTurn, update_);
-    postponed = switches && tables_.backlog();
+    postponed = delta.stage_end() == wire::Delta::COMMIT && tables_.backlog();
     if (postponed) break;
-    if (delta.next_stage().ByteSizeLong() > 0) rest_until_ = now + kMemoryStagger * place_in_roster();
     tables_.apply(std::move(delta), update_);
     log_.append(bytes);
   }
@@ -137,17 +112,17 @@ void FeedClient::on_deltas(Instant now, NodeId from, const wire::DeltaBatch& bat
   if (postponed) {
     download_.reset();
     resume_from_ = from;
+    resume_if_built(now);
   } else {
     advanced(now, from);
   }
-  work(now);
 }
 
 void FeedClient::on_deltas_gone(Instant now, NodeId from) {
   if (from.role == Role::kServer) {
     ahead_.erase(from);
   } else if (!download_) {
-    download_ = Download{};
+    start_download(0);
     ask(now, from);
   }
 }
@@ -161,16 +136,16 @@ void FeedClient::on_chunk(Instant now, NodeId from, const wire::TableChunk& chun
   const bool starts_over = download_->next_index == 0 || (from == source_ && unanswered_ > 0) ||
                            chunk_version > download_->version;
   if (chunk.index() == 0 && chunk_version != download_->version && starts_over) {
-    download_ = Download{.version = chunk_version};
+    start_download(chunk_version);
   }
   if (chunk_version != download_->version || chunk.index() != download_->next_index) return;
 
-  download_->tables.load(std::move(delta));
+  download_->tables.add(std::move(delta), update_);
   ++download_->next_index;
   chunk_time_ = std::clamp<Duration>(now - std::exchange(chunk_asked_at_, kNever), 0s, kLongestChunkTime);
   download_->has_last = chunk.last();
   source_ = resume_from_ = from;
-  work(now);
+  resume_if_built(now);
 }
 
 void FeedClient::advanced(Instant now, NodeId source) {
@@ -218,10 +193,6 @@ void FeedClient::try_own_replica(NodeId source, wire::Envelope& request) {
   if (own == source || request.feed().chunk_request().index() % kChunksPerTry != kChunksPerTry - 1) return;
   request.mutable_feed()->mutable_chunk_request()->set_or_nothing(true);
   outbox_.send(own, request);
-}
-
-std::int64_t FeedClient::place_in_roster() const {
-  return std::ranges::find(region().servers, self_, &RosterEntry::id) - region().servers.begin();
 }
 
 std::vector<NodeId> FeedClient::replicas() const {

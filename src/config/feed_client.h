@@ -20,7 +20,8 @@ namespace tidegate {
 class FeedClient {
  public:
   // `seeds` are the replicas to ask until there is a Region: at least one. The first tick() starts the load.
-  FeedClient(NodeId self, std::vector<NodeId> seeds, Outbox& outbox);
+  // Tables that packets cannot see yet are built through `offload`.
+  FeedClient(NodeId self, std::vector<NodeId> seeds, Outbox& outbox, Offload offload);
 
   // Also answers peers that ask for deltas.
   void receive(Instant now, NodeId from, const wire::FeedMessage& message);
@@ -52,25 +53,25 @@ class FeedClient {
     ConfigVersion version = 0;
     std::uint32_t next_index = 0;
     bool has_last = false;
-    ServerTables tables;
+    SnapshotLoad tables;
   };
 
   void on_deltas(Instant now, NodeId from, const wire::DeltaBatch& batch);
   void on_chunk(Instant now, NodeId from, const wire::TableChunk& chunk);
   void on_deltas_gone(Instant now, NodeId from);
-  void work(Instant now);
+  void start_download(ConfigVersion version);
+  void resume_if_built(Instant now);
   void resume(Instant now, NodeId source);
   void ask(Instant now, NodeId source);
   void try_own_replica(NodeId source, wire::Envelope& request);
   void advanced(Instant now, NodeId source);
   [[nodiscard]] std::vector<NodeId> replicas() const;
-  [[nodiscard]] std::int64_t place_in_roster() const;
-  [[nodiscard]] bool has_backlog() const;
   [[nodiscard]] NodeId next_source() const;
 
   NodeId self_;
   std::vector<NodeId> seeds_;
   Outbox& outbox_;
+  Offload offload_;
   ServerTables tables_;
   DeltaLog log_;
   ConfigUpdate update_;
@@ -83,11 +84,9 @@ class FeedClient {
   Instant chunk_asked_at_ = kNever;  // When the chunk that it lacks was first asked for.
   Duration chunk_time_{};
 
-  Instant work_at_ = kNever;
-  Instant rest_until_ = kLongAgo;
-  std::optional<Instant> took_memory_at_;  // The next call shows how long that took.
-  std::optional<NodeId>
-      resume_from_;  // Nothing is asked for until the backlog is gone, and then of this node.
+  // Nothing is asked for until the tables being built have caught up, and then of this node.
+  std::optional<NodeId> resume_from_;
+  Instant check_built_at_ = kNever;
 };
 
 }  // namespace tidegate

@@ -28,7 +28,11 @@ absl::Status ServerHost::start(const RegionFile& file, const LinkFaults* faults)
   TIDEGATE_TRY(make_private_directory(file.directory_of(self_)));
   TIDEGATE_ASSIGN(control_,
                   ControlPort::open(loop_, file, self_, faults, std::bind_front(&ServerHost::receive, this)));
-  node_.emplace(local_now(), ServerOptions{.id = self_, .seeds = file.allocator_ids(), .seed = random_seed()},
+  node_.emplace(local_now(),
+                ServerOptions{.id = self_,
+                              .seeds = file.allocator_ids(),
+                              .seed = random_seed(),
+                              .offload = table_thread_.emplace().offload()},
                 control_->transport());
   start_monitor(file);
   TIDEGATE_TRY(open_health_port(entry.health));

@@ -4,6 +4,7 @@
 #include <memory>
 #include <optional>
 
+#include "daemon/background_thread.h"
 #include "daemon/control_port.h"
 #include "daemon/gauges.h"
 #include "daemon/region_file.h"
@@ -51,6 +52,7 @@ class ServerHost {
   NodeId self_;
   EventLoop loop_;
   std::optional<ControlPort> control_;
+  std::optional<BackgroundThread> table_thread_;
   std::optional<ServerNode> node_;
   ServerStatus status_;
   NodeCounters counters_;

@@ -15,7 +15,7 @@ class ServerNode::Parts {
  public:
   Parts(Instant now, const ServerOptions& options, Outbox& outbox)
       : id(options.id),
-        feed(options.id, options.seeds, outbox),
+        feed(options.id, options.seeds, outbox, options.offload),
         witness(options.seed, outbox),
         lease(now, options.id, options.seed, outbox),
         slices(options.id, policer, outbox) {}

@@ -5,6 +5,7 @@
 #include <span>
 #include <vector>
 
+#include "base/offload.h"
 #include "base/region.h"
 #include "base/time.h"
 #include "lease/standing.h"
@@ -21,8 +22,9 @@ struct PacketHeader;
 
 struct ServerOptions {
   NodeId id;
-  std::vector<NodeId> seeds;  // The allocators to ask until the first configuration arrives.
-  std::uint64_t seed = 0;     // Must differ at each start: it names this process's leases.
+  std::vector<NodeId> seeds;      // The allocators to ask until the first configuration arrives.
+  std::uint64_t seed = 0;         // Must differ at each start: it names this process's leases.
+  Offload offload = run_at_once;  // For building the tables of imports and snapshots.
 };
 
 // One forwarding server without its sockets. The daemon and the simulator drive it from one thread, with a

@@ -61,15 +61,14 @@ AddressTable::~AddressTable() = default;
 AddressTable::AddressTable(AddressTable&& other) noexcept = default;
 AddressTable& AddressTable::operator=(AddressTable&& other) noexcept = default;
 
-bool AddressTable::prepare_some(TablePlan& plan) {
-  for (; !plan.dense_ranges.empty(); plan.dense_ranges.pop_back()) {
-    const std::uint32_t top = plan.dense_ranges.back();
+void AddressTable::prepare(const TablePlan& plan) {
+  for (const std::uint32_t top : plan.dense_ranges) {
     const Prefix range{Address::ipv4(top << 16U), DenseTable::kPageLength};
-    if (families_->dense.holds(range) || families_->hashed_members.contains(top)) continue;
-    families_->dense.add_page(range);
-    if (families_->dense.populate_some()) return true;
+    if (!families_->dense.holds(range) && !families_->hashed_members.contains(top))
+      families_->dense.add_page(range);
   }
-  return families_->ipv4.reserve_some(plan.hashed_ipv4) || families_->ipv6.reserve_some(plan.hashed_ipv6);
+  families_->ipv4.reserve(plan.hashed_ipv4);
+  families_->ipv6.reserve(plan.hashed_ipv6);
 }
 
 void AddressTable::prefetch(const Prefix& prefix) const {

@@ -23,9 +23,8 @@ class AddressTable {
   AddressTable(AddressTable&& other) noexcept;
   AddressTable& operator=(AddressTable&& other) noexcept;
 
-  // Gives an empty table its final shape, which saves most of the work of filling it. Each call takes up to
-  // one huge page of memory, and uses up some of the plan. False once nothing is left to do.
-  bool prepare_some(TablePlan& plan);
+  // Gives an empty table its final shape, which saves most of the work of filling it.
+  void prepare(const TablePlan& plan);
 
   // Starts reading what insert() or erase() will need. Call it a few dozen updates ahead.
   void prefetch(const Prefix& prefix) const;

@@ -52,12 +52,10 @@ class CuckooTable {
 
   [[nodiscard]] bool empty() const { return size_ == 0; }
 
-  // Sizes a table that has had no insertion for this many keys, then goes on as TableMemory::populate_some().
-  bool reserve_some(std::size_t keys) {
-    if (keys == 0 || size_ > 0) return false;
-    if (array_.shard_buckets == 0)
-      array_ = Array(1 + keys * 100 / (kShards * Bucket::kSlots * (Bucket::kMaxLoadPercent - kSparePercent)));
-    return array_.memory.populate_some();
+  // Sizes a table that has had no insertion for this many keys.
+  void reserve(std::size_t keys) {
+    if (keys == 0 || array_.shard_buckets > 0) return;
+    array_ = Array(1 + keys * 100 / (kShards * Bucket::kSlots * (Bucket::kMaxLoadPercent - kSparePercent)));
   }
 
   void insert(Key key, GroupId group) {

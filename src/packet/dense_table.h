@@ -30,9 +30,6 @@ class DenseTable {
   // Gives a /16 an empty page.
   void add_page(const Prefix& range);
 
-  // As TableMemory::populate_some(), for the newest pages.
-  bool populate_some() { return !slabs_.empty() && slabs_.back().populate_some(); }
-
   // Starts reading what set() will need. The table must hold the prefix.
   [[gnu::always_inline]] void prefetch(const Prefix& prefix) const {
     __builtin_prefetch(pages_[directory_[prefix.base.low >> 16U]].entries +

@@ -35,8 +35,8 @@ class PrefixTable {
     });
   }
 
-  // As CuckooTable::reserve_some(), for single addresses.
-  bool reserve_some(std::size_t singles) { return tables_[0].reserve_some(singles); }
+  // As CuckooTable::reserve(), for single addresses.
+  void reserve(std::size_t singles) { tables_[0].reserve(singles); }
 
   // Starts reading what an update of a single address will need. GCC drops a call that only prefetches,
   // unless it is inlined first.

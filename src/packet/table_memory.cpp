@@ -2,7 +2,6 @@
 
 #include <sys/mman.h>
 
-#include <algorithm>
 #include <cstdlib>
 #include <new>
 
@@ -15,7 +14,7 @@ constexpr std::size_t kSmallestMapping = std::size_t{256} << 10U;
 
 }  // namespace
 
-TableMemory::TableMemory(std::size_t bytes) : bytes_(bytes) {
+TableMemory::TableMemory(std::size_t bytes) {
   const bool mapped = bytes >= kSmallestMapping;
   const std::size_t alignment = mapped ? kHugePage : kCacheLine;
   std::size_t space = bytes + alignment;
@@ -26,14 +25,6 @@ TableMemory::TableMemory(std::size_t bytes) : bytes_(bytes) {
   std::align(alignment, bytes, data_, space);
   // Only advice: the table works the same where the kernel declines.
   if (mapped) madvise(data_, bytes, MADV_HUGEPAGE);
-}
-
-bool TableMemory::populate_some() {
-  if (bytes_ < kSmallestMapping || populated_ == bytes_) return false;
-  const std::size_t length = std::min(kHugePage, bytes_ - populated_);
-  madvise(static_cast<std::byte*>(data_) + populated_, length, MADV_POPULATE_WRITE);
-  populated_ += length;
-  return true;
 }
 
 void TableMemory::release_before(std::size_t offset) {

@@ -14,9 +14,6 @@ class TableMemory {
 
   [[nodiscard]] void* data() const { return data_; }
 
-  // Makes the next huge page's worth resident, which can take milliseconds. False once all of it is.
-  bool populate_some();
-
   // Returns pages that lie wholly before `offset` to the system. They must not be used again.
   void release_before(std::size_t offset);
 
@@ -28,8 +25,6 @@ class TableMemory {
 
   std::unique_ptr<void, Free> block_{nullptr, Free{0}};
   void* data_ = nullptr;
-  std::size_t bytes_ = 0;
-  std::size_t populated_ = 0;
   std::size_t released_ = 0;
 };
 

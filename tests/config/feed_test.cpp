@@ -28,7 +28,11 @@ class Feed : public testing::Test {
   };
   struct Server {
     Port port;
-    FeedClient client{port.self, {allocator_id(0), allocator_id(1), allocator_id(2)}, port};
+    std::deque<std::function<void()>> jobs;  // Its other thread does one a millisecond.
+    FeedClient client{port.self,
+                      {allocator_id(0), allocator_id(1), allocator_id(2)},
+                      port,
+                      [this](const std::function<void()>& job) { jobs.push_back(job); }};
     std::map<GroupId, GroupLimits> limits;
   };
   struct Letter {
@@ -69,6 +73,10 @@ class Feed : public testing::Test {
       if (now.time_since_epoch() % 50ms == 0ms) announce();
       for (Replica& replica : replicas) tick(*replica.service);
       for (Server& server : servers) {
+        if (!server.jobs.empty()) {
+          server.jobs.front()();
+          server.jobs.pop_front();
+        }
         tick(server.client);
         take_update(server);
       }

@@ -163,7 +163,7 @@ class Run {
   RandomChanges random_;
   std::unique_ptr<ConfigMachine> machine_ = created_machine();
   ConfigMachine twin_;
-  ServerTables server_;
+  ServerTables server_{run_at_once};
   std::map<GroupId, GroupLimits> policed_;  // As the updates have it.
   std::map<GroupId, GroupLimits> allocated_;
   Model model_;

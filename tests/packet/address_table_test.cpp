@@ -147,8 +147,7 @@ TEST(AddressTable, APlannedTableNeverGrows) {
   TableCensus census;
   for (const Prefix& member : members) census.add(member);
   AddressTable table;
-  for (TablePlan plan = census.plan(); table.prepare_some(plan);) {
-  }
+  table.prepare(census.plan());
   for (GroupId n = 0; n < 3; ++n) table.insert(members[n], n + 1);  // Each family's first brings its filter.
   const std::size_t planned_bytes = table.memory_bytes();
   for (GroupId n = 0; n < members.size(); ++n) {
@@ -160,8 +159,7 @@ TEST(AddressTable, APlannedTableNeverGrows) {
 
 TEST(AddressTable, AnArrayThatWasPlannedInVainHidesNoWiderPrefix) {
   AddressTable table;
-  for (TablePlan plan{.dense_ranges = {0x0a01}}; table.prepare_some(plan);) {
-  }
+  table.prepare({.dense_ranges = {0x0a01}});
   table.insert(parse_prefix("10.0.0.0/8").value(), 3);
   EXPECT_EQ(table.find(parse_address("10.1.2.3").value()), 3);
 }

@@ -1,0 +1,75 @@
+#include "config/group_table.h"
+
+#include <algorithm>
+#include <array>
+#include <span>
+#include <utility>
+
+#include "base/slots.h"
+#include "config/gap_code.h"
+#include "config/group.h"
+#include "config/members.h"
+#include "config/table_shape.h"
+
+namespace tidegate {
+namespace {
+
+// Makes its updates in order, but a few dozen late, so that their waits for memory overlap.
+class TableWriter {
+ public:
+  explicit TableWriter(AddressTable& table) : table_(table) {}
+  TableWriter(const TableWriter&) = delete;
+  TableWriter& operator=(const TableWriter&) = delete;
+  ~TableWriter() { flush(); }
+
+  // With no holder, the members are removed.
+  void write_packed(std::string_view packed, GroupId holder) {
+    while (const auto member = take_member(packed)) write(*member, holder);
+  }
+
+  void write_gaps(std::string_view gaps, GroupId holder) {
+    GapReader reader(gaps);
+    for (Prefix member; reader.read(member);) write(member, holder);
+  }
+
+ private:
+  void write(const Prefix& member, GroupId holder) {
+    table_.prefetch(member);
+    waiting_[count_++] = {member, holder};
+    if (count_ == waiting_.size()) flush();
+  }
+
+  void flush() {
+    for (const auto& [member, holder] : std::span(waiting_).first(std::exchange(count_, 0)))
+      holder == kNoGroup ? table_.erase(member) : table_.insert(member, holder);
+  }
+
+  AddressTable& table_;
+  std::array<std::pair<Prefix, GroupId>, 48> waiting_;
+  std::size_t count_ = 0;
+};
+
+}  // namespace
+
+void GroupTable::edit(const wire::TableEdit& edit, ConfigUpdate* update) {
+  if (edit.has_shape()) addresses_.prepare(to_plan(edit.shape()));
+  TableWriter writer(addresses_);
+  writer.write_packed(edit.removed(), kNoGroup);
+  for (const wire::GroupEdit& group : edit.groups()) {
+    const GroupId id = group.id();
+    if (id == kNoGroup || id >= kMaxGroups) continue;
+    cover_slot(limits_, id);
+    const GroupLimits next = limits_of(group, group.serial());
+    if (std::exchange(limits_[id], next) != next && update != nullptr) update->set_limits(id, next);
+    writer.write_gaps(group.added_gaps(), id);
+    writer.write_packed(group.added(), id);
+  }
+}
+
+void GroupTable::compare(const GroupTable& next, ConfigUpdate& update) const {
+  for (GroupId id = 1; id < std::max(limits_.size(), next.limits_.size()); ++id) {
+    if (limits(id) != next.limits(id)) update.mark_switched(id);
+  }
+}
+
+}  // namespace tidegate

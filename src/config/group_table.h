@@ -1,0 +1,30 @@
+#pragma once
+
+#include <vector>
+
+#include "config/update.h"
+#include "packet/address_table.h"
+#include "wire/feed.pb.h"
+
+namespace tidegate {
+
+// What a server knows of a set of groups: whose each address is, and their limits.
+class GroupTable {
+ public:
+  // Adds the limits that it changed to `update`, if there is one.
+  void edit(const wire::TableEdit& edit, ConfigUpdate* update = nullptr);
+
+  // Marks the slots whose limits differ in `next`.
+  void compare(const GroupTable& next, ConfigUpdate& update) const;
+
+  [[nodiscard]] const AddressTable& addresses() const { return addresses_; }
+  [[nodiscard]] GroupLimits limits(GroupId id) const {
+    return id < limits_.size() ? limits_[id] : GroupLimits{};
+  }
+
+ private:
+  AddressTable addresses_;
+  std::vector<GroupLimits> limits_;  // By GroupId.
+};
+
+}  // namespace tidegate
