@@ -1,5 +1,7 @@
 #include "sim/allocator_process.h"
 
+#include "slices/service.h"
+
 #include <utility>
 
 namespace tidegate::sim {
@@ -37,10 +39,11 @@ void AllocatorProcess::observe(Instant now) {
 
 void AllocatorProcess::trace_standing(Instant now) {
   const consensus::ReplicaStatus status = node_->replica().status();
+  const std::string owning = fmt::format(", the owner under {:x}{}", node_->mandate().ballot,
+                                         node_->slices().allocating() ? "" : ", waiting for servers");
   std::string text = fmt::format(
       "{} in term {}{}{}{}{}", status.phase, status.term, node_->serving(now) ? "" : ", not serving",
-      node_->mandate().until > now ? fmt::format(", the owner under {:x}", node_->mandate().ballot) : "",
-      status.problem.empty() ? "" : ": ", status.problem);
+      node_->mandate().until > now ? owning : "", status.problem.empty() ? "" : ": ", status.problem);
   if (text == traced_standing_) return;
   world().trace("{} is {} (log {}, applied {})", identity().address, text, status.last_index,
                 status.applied_index);
