@@ -112,6 +112,21 @@ Such a replica cannot say how current a server is, so the owner's roll calls car
 server a lease under an owner that has just been deposed. The first draft forgot this; a scripted history now checks it. It also believed any server that claimed
 a newer roster, which a process left from an earlier region could have used to draw a name's answers to itself.
 
+## What a new owner waits for
+
+A new owner hands out nothing until each server has greeted it or been silent for L + G, and traffic at the token desk stops meanwhile. At 435a8a9, seeds 7,000,000 to about 7,008,000 had 89
+misses of the floor, and an owner opened within a second of six of them for one of two reasons:
+
+| cause | seeds | change |
+| --- | --- | --- |
+| Servers that were left with a minority asked in vain for 300 ms more, and the replicas that counted them delayed the proof by as much | 7001840, 7002314, 7005075, 7007051; also 1670 and 2560 | The server waives those heartbeats. In the rig, the proof follows the lease's end by under 75 ms, where it took 281 |
+| A server that was cut from the new owner heard of it only with its next heartbeat, up to 100 ms later | 7000615; 7006080 is a slow greeter | Every replica announces the owner |
+
+All of those pass now, though 7002314 and 7006080 only as their timing has changed. Over seeds 1 to 600, about 2,070 owners waited 10 ms at the median both before and after. Those that waited over 0.8 s fell from 21 to 7.
+
+Opening at the lease's end, and charging each silent server the even share through its grace, was not built. By arithmetic it would not have saved 1670, where half of the
+servers were silent. The wait also covers the debts of tokens that a deposed owner gave to such a server, which no greeting reports, so most of it would have had to stay.
+
 ## Can the test fail?
 
 Each rule was taken out of 4b78080 in turn. The rig's random faults caught all of these:

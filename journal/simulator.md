@@ -90,8 +90,8 @@ Seeds 3,000,000 to 3,099,999 ran at 44e1f37. Besides the floors, two failed:
 Seeds 5,000,000 to 5,099,999 ran at 11085f8. 1,310 missed the floor, against 1,179 of the second run's seeds. Seeds 5002125 and 5075431 have an empty second,
 for want of [a leader](independent-check.md). 17 missed the headless floor; 5093132, with 55% of 38 packets, is not a share of one or two packets like the rest.
 
-**5022435, the safe share at 124%,** is a false alarm by its trace (`--detail 3.9 4.0`), and the auditor still raises it. Muted s0 fetches an address's removal from
-s3, and rightly stops counting it. s3 is drained, so it has no lease although it reaches a majority, which `Network::servers_informed_by_peers` leaves out.
+**5022435, the safe share at 124%,** is a false alarm by its trace (`--detail 3.9 4.0`), which the auditor raised until 08d1b7a. Muted s0 fetches an address's removal from
+s3, and rightly stops counting it. s3 is drained, so it has no lease although it reaches a majority, which the auditor had left out.
 
 ## The seeds that CI tolerates
 
@@ -102,13 +102,16 @@ does not trace them. They are regressions until shown otherwise, and the system 
 ## Taking out each safety rule
 
 `scripts/remove-rules` applies the edits of `tests/sim/safety_rules.toml` one at a time, and plays the scripted histories, and then seeds in doubling batches,
-until a check fails. Since the floor fails with every rule in place, it is left out here. Unmarked rows are from 64d0aa9; those
+until a check fails. Since the floor fails with every rule in place, it is left out here. Rows on waivers and long pledges date from those changes. Other unmarked rows are from 64d0aa9; those
 marked * were run again at 2443227 or 60dc19e, after the schedules were sharpened.
 
 | rule taken out | caught by (seeds) | seeds played |
 | --- | --- | --- |
 | lease runs from sending * | ledger (2), strict cap (1) | 200 |
 | lease needs a majority * | ledger (17), safe share (14), strict cap (7) | 50 |
+| waived heartbeat wins no lease | strict cap (1), loose excess (1) | 200 |
+| waiver covers only earlier heartbeats | ledger (25), strict cap (21), loose excess (4), changes (3), recovery (1) | 200 |
+| short pledge does not end a long one | a script | |
 | heartbeat needs a fresh echo | floor, in a script | |
 | no renewal on an old configuration * | stale server (7) | 50 |
 | expired lease never resumes | ledger (30), strict cap (22), loose excess (8), recovery (4), changes (2) | 50 |

@@ -1,6 +1,7 @@
 #include "lease/desk.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "lease/timing.h"
 
@@ -12,6 +13,9 @@ constexpr Duration kReportedSilence = kLeaseLength / 2;
 
 // Keeps a reply within one datagram, so that a mandate never waits behind a bulk transfer.
 constexpr int kSilencesPerReply = 160;
+
+// A new owner waits for the last server, so one lost notice would hold up the region for a heartbeat.
+constexpr int kNotices = 3;
 
 }  // namespace
 
@@ -35,7 +39,7 @@ void Desk::on_heartbeat(Instant now, NodeId from, const wire::Heartbeat& heartbe
   if (fresh) note(now, *echoed, record, heartbeat);
   if (fresh && open_ && roster_.is_active(from))
     vouches_.add(from.index, holds_until(*echoed, heartbeat.vouch_us()));
-  if (counts) record.counted = now;
+  counts ? count(now, record, heartbeat) : uncount(now, record, heartbeat);
 
   wire::HeartbeatAnswer& answer = *answers_.message().mutable_answer();
   answer.set_echo(heartbeat.stamp());
@@ -48,6 +52,18 @@ void Desk::on_heartbeat(Instant now, NodeId from, const wire::Heartbeat& heartbe
   answer.set_counts_early(!open_ && eligible);
   bound_.write(now, *answer.mutable_bound());
   answers_.send(from);
+}
+
+void Desk::count(Instant now, ServerRecord& record, const wire::Heartbeat& heartbeat) {
+  record.counted = now;
+  if (!Stamper::follows(record.newest_counted, heartbeat.stamp())) record.newest_counted = heartbeat.stamp();
+}
+
+// A server that has lost its majority goes on asking for most of a lease's length, in vain. Its word for that
+// frees its shares so much sooner. The word says nothing of the heartbeats that it has sent since.
+void Desk::uncount(Instant now, ServerRecord& record, const wire::Heartbeat& heartbeat) {
+  if (!Stamper::follows(heartbeat.stamp(), record.newest_counted)) return;
+  record.counted = std::min(record.counted, now - at_most(micros(heartbeat.waived_us())));
 }
 
 void Desk::note(Instant now, Instant echoed, ServerRecord& record, const wire::Heartbeat& heartbeat) {
@@ -72,8 +88,9 @@ void Desk::on_roll_call(Instant now, NodeId from, const wire::RollCall& call, bo
   const bool confirmed = may_promise && call.ballot() >= promised_;
   if (confirmed) promised_ = call.ballot();
   if (confirmed && call.in_touch()) {
-    in_touch_with_ = call.ballot();
+    if (std::exchange(in_touch_with_, call.ballot()) != call.ballot()) notices_left_ = kNotices;
     in_touch_until_ = now + kLately;
+    if (notices_left_ > 0) notify_servers();
   }
 
   wire::RollCallReply& reply = *replies_.message().mutable_roll_call_reply();
@@ -86,6 +103,13 @@ void Desk::on_roll_call(Instant now, NodeId from, const wire::RollCall& call, bo
   reply.set_vouched_us(to_wire(vouches_.until() - now));
   if (confirmed) send_silences(now, from, reply);
   replies_.send(from);
+}
+
+// Not only the owner does this, since some servers may reach it only through this replica.
+void Desk::notify_servers() {
+  --notices_left_;
+  notices_.message().mutable_takeover()->set_ballot(in_touch_with_);
+  for (const NodeId server : roster_.servers()) notices_.send(server);
 }
 
 // Leaves the last of them in `reply`.

@@ -18,9 +18,10 @@ namespace tidegate::lease {
 // What a server said in its newest heartbeat.
 struct ServerRecord {
   Instant heard = kLongAgo;
-  Instant near = kLongAgo;     // The newest stamp that came back over a quick path.
-  Instant counted = kLongAgo;  // When the last heartbeat that counted arrived.
-  Instant echoed = kLongAgo;   // The heartbeat was sent after this.
+  Instant near = kLongAgo;           // The newest stamp that came back over a quick path.
+  Instant counted = kLongAgo;        // When the last heartbeat that counted arrived, unless it is waived.
+  Instant echoed = kLongAgo;         // The heartbeat was sent after this.
+  std::uint64_t newest_counted = 0;  // The server's stamp.
   std::uint64_t version = 0;
   std::uint64_t prepared_version = 0;
   Footing footing = Footing::kStarting;
@@ -37,7 +38,12 @@ struct ServerRecord {
 class Desk {
  public:
   Desk(Instant now, const Roster& roster, const Stamper& stamper, Outbox& outbox)
-      : roster_(roster), stamper_(stamper), answers_(outbox), replies_(outbox), start_(now) {}
+      : roster_(roster),
+        stamper_(stamper),
+        answers_(outbox),
+        replies_(outbox),
+        notices_(outbox),
+        start_(now) {}
 
   // Until it is open, it promises no ballot, and speaks for neither the configuration nor the vouches. It
   // counts heartbeats all the same after kLongestStartWait, since a server may have no other majority in
@@ -68,12 +74,16 @@ class Desk {
 
  private:
   static void note(Instant now, Instant echoed, ServerRecord& record, const wire::Heartbeat& heartbeat);
+  static void count(Instant now, ServerRecord& record, const wire::Heartbeat& heartbeat);
+  static void uncount(Instant now, ServerRecord& record, const wire::Heartbeat& heartbeat);
+  void notify_servers();
   void send_silences(Instant now, NodeId to, wire::RollCallReply& reply);
 
   const Roster& roster_;
   const Stamper& stamper_;
   Sender answers_;
   Sender replies_;
+  Sender notices_;
   Instant start_;
   bool open_ = false;
   std::uint64_t version_ = 0;
@@ -87,6 +97,7 @@ class Desk {
   Ballot promised_ = 0;
   Ballot in_touch_with_ = 0;
   Instant in_touch_until_ = kLongAgo;
+  int notices_left_ = 0;
 };
 
 }  // namespace tidegate::lease

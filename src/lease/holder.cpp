@@ -99,7 +99,7 @@ void Holder::extend_lease(Instant now, std::size_t counter, Instant sent) {
   Standing& standing = context_.standing;
   const Instant until = sent + at_most(kLeaseLength);
   const Instant to_beat = std::max(now, standing.lease_until);
-  if (until <= to_beat) return;
+  if (until <= to_beat || sent <= waived_through_) return;
   std::erase_if(counts_, [&](const Count& count) { return count.until <= to_beat; });
   counts_.push_back({counter, until});
   const auto counted = [&](std::size_t seat) {
@@ -108,6 +108,7 @@ void Holder::extend_lease(Instant now, std::size_t counter, Instant sent) {
   if (quorum_.latest(counted) != until) return;
   if (now >= standing.lease_until) standing.lease = begin_lease(now);
   standing.lease_until = until;
+  renewed_at_ = now;
 }
 
 std::uint64_t Holder::begin_lease(Instant now) {
@@ -189,6 +190,8 @@ void Holder::tick(Instant now, Footing footing, bool ready) {
   choose_route(now);
 
   const bool vouches = now < standing.lease_until && now >= context_.pledged_until;
+  const bool waives = now >= standing.lease_until && !asks(now);
+  if (waives) waived_through_ = now;
   wire::Heartbeat& heartbeat = *sender_.message().mutable_heartbeat();
   heartbeat.set_stamp(context_.stamper.stamp(now));
   heartbeat.set_ballot(standing.ballot);
@@ -196,6 +199,7 @@ void Holder::tick(Instant now, Footing footing, bool ready) {
   heartbeat.set_unprepared(context_.unprepared);
   heartbeat.set_renew(asks(now));
   heartbeat.set_vouch_us(vouches ? to_wire(standing.lease_until + kPledgeDelay - now) : 0);
+  heartbeat.set_waived_us(waives ? to_wire(now - renewed_at_) : 0);
   heartbeat.set_footing(static_cast<std::uint32_t>(footing));
   heartbeat.set_ready(ready);
   heartbeat.set_vouched(now < standing.vouched_until);

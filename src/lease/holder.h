@@ -96,6 +96,8 @@ class Holder {
   Instant next_beat_;
   Instant last_beat_ = kLongAgo;
   Instant lease_won_ = kLongAgo;
+  Instant renewed_at_ = kNever;
+  Instant waived_through_ = kLongAgo;  // Heartbeats sent by then win nothing any more.
   std::uint64_t first_lease_;
   std::uint64_t leases_won_ = 0;
 };

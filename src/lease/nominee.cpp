@@ -15,9 +15,6 @@ constexpr Ballot kCounterStep = kRandomValues * kMaxNodeIndex;
 // When a rack dies, its servers' leases end at as many different moments.
 constexpr Duration kMinRollCallGap = 2ms;
 
-// A new owner waits for the last server, so one lost notice would hold up the region for a heartbeat.
-constexpr int kNotices = 3;
-
 }  // namespace
 
 void Nominee::set_quorum(const Quorum& quorum) {
@@ -40,7 +37,6 @@ void Nominee::resign() {
   changed_ |= mandate_.ballot != 0;
   ballot_ = 0;
   mandate_ = {};
-  notices_left_ = 0;
   std::ranges::fill(links_, Link{});
   prover_.reset(quorum_);
   next_call_ = kNever;
@@ -60,7 +56,6 @@ void Nominee::tick(Instant now) {
     // thinks that it leads keeps its ballot to itself.
     if (seconded_ || quorum_.members()[seat] != self_) call(now, seat);
   }
-  if (notices_left_ > 0) notify_servers();
 }
 
 void Nominee::call(Instant now, std::size_t seat) {
@@ -109,16 +104,8 @@ void Nominee::extend_mandate(Instant now) {
   changed_ = true;
   if (std::exchange(mandate_.ballot, ballot_) == ballot_) return;
 
-  // The replicas hear first, so that they can relay by the time the servers ask.
+  // Each replica passes the news on to the servers.
   for (std::size_t seat = 0; seat < links_.size(); ++seat) call(now, seat);
-  notices_left_ = kNotices;
-  notify_servers();
-}
-
-void Nominee::notify_servers() {
-  --notices_left_;
-  notices_.message().mutable_takeover()->set_ballot(ballot_);
-  for (const NodeId server : roster_.servers()) notices_.send(server);
 }
 
 void Nominee::hear_silences(Instant now, std::size_t seat, Instant asked, const wire::RollCallReply& reply) {

@@ -20,7 +20,7 @@ namespace tidegate::lease {
 class Nominee {
  public:
   Nominee(NodeId self, const Roster& roster, const Stamper& stamper, std::uint64_t seed, Outbox& outbox)
-      : self_(self), roster_(roster), stamper_(stamper), random_(seed), calls_(outbox), notices_(outbox) {}
+      : self_(self), roster_(roster), stamper_(stamper), random_(seed), calls_(outbox) {}
 
   void set_quorum(const Quorum& quorum);
 
@@ -49,7 +49,6 @@ class Nominee {
   void call(Instant now, std::size_t seat);
   void hear_version(Link& link, Instant asked, std::uint64_t version);
   void extend_mandate(Instant now);
-  void notify_servers();
   void hear_silences(Instant now, std::size_t seat, Instant asked, const wire::RollCallReply& reply);
   void record(const Silence& silence);
 
@@ -58,7 +57,6 @@ class Nominee {
   const Stamper& stamper_;
   std::mt19937_64 random_;
   Sender calls_;
-  Sender notices_;
   Quorum quorum_;
 
   Ballot ballot_ = 0;   // Zero unless it stands.
@@ -69,7 +67,6 @@ class Nominee {
   SilenceProver prover_;
   Mandate mandate_;  // Its silences are sorted by server.
   bool changed_ = false;
-  int notices_left_ = 0;
 
   Instant last_call_ = kLongAgo;
   Instant next_call_ = kNever;

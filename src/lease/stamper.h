@@ -28,6 +28,12 @@ class Stamper {
     return instant_at_micros(start_us_ + static_cast<std::int64_t>(since_start));
   }
 
+  // Whether one process made both stamps, `stamp` after `other`.
+  [[nodiscard]] static bool follows(std::uint64_t stamp, std::uint64_t other) {
+    constexpr auto kLongestGap = static_cast<std::uint64_t>(to_micros(Duration{1h}));
+    return stamp != other && stamp - other < kLongestGap;
+  }
+
  private:
   std::int64_t start_us_;
   std::uint64_t shift_;

@@ -70,6 +70,16 @@ TEST_F(Lease, AServerThatReachesOnlyTheOwnerFallsSilent) {
             kEchoLife + kLeaseLength + 5ms);
 }
 
+TEST_F(Lease, AServerWaivesTheHeartbeatsThatWonItNothing) {
+  fleet.kill(kA2);
+  fleet.cut(kS0, kA1);
+  for (const NodeId replica : {kA0, kA1}) fleet.mute(replica, server_id(1));
+  for (std::uint16_t server = 0; server < 2; ++server) {
+    fleet.run_until([&] { return fleet.proved_silent(0, server).has_value(); });
+    EXPECT_LT(fleet.proved_silent(0, server).value_or(1h), kHeartbeatGap + kRollCallGap + 5ms);
+  }
+}
+
 TEST_F(Lease, AnswersFromAReplicaThatIsNotServingDoNotKeepAServerAsking) {
   fleet.cut(kS0, kA1);
   const auto is_silent = [&] { return fleet.proved_silent(0, 0).has_value(); };
@@ -308,6 +318,14 @@ TEST_F(Lease, SlicesGoThroughARelayThatTalksWithBothEnds) {
   fleet.heal();
   fleet.run(2 * kHeartbeatGap);
   EXPECT_EQ(fleet.server(0).standing().via, kA0);
+}
+
+TEST_F(Lease, AServerThatIsCutFromANewOwnerHearsOfItAtOnce) {
+  fleet.cut(kS0, kA1);
+  fleet.run(1s);
+  fleet.elect(kA1);
+  const Standing& standing = fleet.server(0).standing();
+  EXPECT_LT(fleet.run_until([&] { return owner_of(standing.ballot) == kA1 && standing.via; }), 1ms);
 }
 
 TEST(LeaseAtScale, NineHundredDeadServersAreProvedSilentInSingleDatagrams) {

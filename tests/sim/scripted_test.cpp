@@ -243,6 +243,25 @@ TEST(Scripted, HeartbeatsThatLingerInTheNetworkStrandNoShare) {
   }
 }
 
+// Tokens carry the group. The leader dies, and half of the servers are left with one replica, which goes on
+// counting their heartbeats. The next owner must wait them out.
+TEST(Scripted, ServersThatKeepAMinorityDoNotHoldUpANewOwner) {
+  for (std::uint64_t seed = 0; seed < 8; ++seed) {
+    SCOPED_TRACE(seed);
+    Story story(6s, seed);
+    story.plan.scenario.servers = 16;
+    story.script.set_cap(story.group, mbps(10));
+    story.script.offer(
+        story.group,
+        {.end = kForever, .rate = mbps(40), .bytes = 9000, .servers = scenario::server_range(0, 16)});
+    story.script.fault(0s, "partition", "a1 a2", "s0-15");
+    story.script.fault(700ms, "heal");
+    story.script.fault(3s, "kill", "a0");
+    story.script.fault(3100ms, "mute", "s0-7", seed % 2 == 0 ? "a1" : "a2");
+    EXPECT_GT(story.play().watched.at(0).floor.value_or(0), 0.96);
+  }
+}
+
 // a1 succeeds a0, and gives the whole cap to s1. Before a0 knows that it is deposed, s0 comes to reach a2 as
 // well as a0. If a2 let it believe in a0's ballot, a0 would give it a share as well.
 void play_return_to_a_deposed_owner(std::uint64_t seed, Duration after, bool a2_restarts) {
