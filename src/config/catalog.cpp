@@ -78,16 +78,6 @@ void Catalog::undo_reindex(std::span<const Revision> revisions, std::size_t inse
   }
 }
 
-bool Catalog::dismantle_some() {
-  constexpr std::size_t kMembers = 100'000;
-  constexpr std::size_t kGroups = 2'000;
-  index_.drop(kMembers);
-  for (std::size_t i = 0; i < kGroups && !names_.empty(); ++i) names_.erase(std::prev(names_.end()));
-  const std::size_t keep = slots_.extent() - std::min(slots_.extent(), kGroups);
-  while (slots_.extent() > keep) slots_.drop_last_page();
-  return !index_.empty() || !names_.empty() || slots_.extent() > 0;
-}
-
 std::optional<Refusal> Catalog::Loader::add(GroupPtr group, std::span<const Prefix> cover) {
   const GroupId id = group->id;
   if (id == kNoGroup || id >= kMaxGroups || catalog_.find(id) || catalog_.find(group->name))

@@ -44,9 +44,6 @@ class Catalog {
   // and keeps its slot or takes a free one.
   [[nodiscard]] std::optional<Refusal> revise(std::span<const Revision> revisions);
 
-  // Frees a millisecond's worth of a catalog that is no longer used. False once nothing is left.
-  bool dismantle_some();
-
  private:
   void put(GroupId id, GroupPtr group);
   [[nodiscard]] std::optional<Refusal> check_room(std::span<const Revision> revisions) const;

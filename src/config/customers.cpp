@@ -26,6 +26,12 @@ constexpr std::size_t kMostMembersCompared = 40'000;
 
 Refusal out_of_order(const char* cause) { return {.code = absl::StatusCode::kAborted, .message = cause}; }
 
+void retire(Catalog catalog, Effects& effects) {
+  constexpr std::size_t kMostFreedAtOnce = 1'000;
+  if (catalog.group_count() + catalog.member_count() > kMostFreedAtOnce)
+    effects.update.spent.push_back(std::make_shared<Catalog>(std::move(catalog)));
+}
+
 // What an import does to the live groups.
 struct Differences {
   std::size_t created = 0;
@@ -208,7 +214,7 @@ std::optional<Refusal> Customers::commit(Effects& effects) {
   }
   note_import(stage_->replace ? "replaced all groups" : "import", live_, stage_->catalog, effects);
   effects.delta.set_stage_end(wire::Delta::COMMIT);
-  retired_.push_back(std::exchange(live_, std::move(stage_->catalog)));
+  retire(std::exchange(live_, std::move(stage_->catalog)), effects);
   stage_.reset();
   return std::nullopt;
 }
@@ -224,13 +230,12 @@ std::optional<Refusal> Customers::revise_stage(std::span<const Revision> revisio
 
 void Customers::discard_stage(ConfigVersion stage, Effects& effects) {
   if (!stage_ || stage_->id != stage) return;
-  retired_.push_back(std::move(stage_->catalog));
+  retire(std::move(stage_->catalog), effects);
   stage_.reset();
   effects.delta.set_stage_end(wire::Delta::DISCARD);
 }
 
-void Customers::tidy(Effects& effects) {
-  if (!retired_.empty() && !retired_.back().dismantle_some()) retired_.pop_back();
+void Customers::expire_stage(Effects& effects) {
   if (stage_ && effects.unix_ms > kStageLifetimeMs &&
       effects.unix_ms - kStageLifetimeMs > stage_->last_step_unix_ms) {
     discard_stage(stage_->id, effects);

@@ -28,8 +28,8 @@ class Customers {
                                               Effects& effects);
   [[nodiscard]] std::optional<Refusal> step(const wire::StageStep& step, Rate min_cap, Effects& effects);
 
-  // Run with every command: discards a stage whose importer has gone, and frees catalogs that are out of use.
-  void tidy(Effects& effects);
+  // Run with every command: discards a stage whose importer has gone.
+  void expire_stage(Effects& effects);
   void discard_stage(ConfigVersion stage, Effects& effects);
 
   // The image has everything but the groups themselves.
@@ -63,7 +63,6 @@ class Customers {
   GroupId last_slot_ = kNoGroup;
   std::uint64_t last_serial_ = 0;
   wire::CommandResult stage_failure_;  // Why a live change ended the last stage.
-  std::vector<Catalog> retired_;
 };
 
 }  // namespace tidegate

@@ -124,7 +124,7 @@ wire::CommandResult ConfigMachine::execute(const wire::Command& command) {
   Effects effects{.version = version() + 1, .unix_ms = command.unix_ms(), .update = update_};
   run(command, *state_, effects);
   if (region_version() == 0) return effects.result;
-  state_->customers.tidy(effects);
+  state_->customers.expire_stage(effects);
   state_->version = effects.version;
   effects.delta.set_version(effects.version);
   if (effects.version == deltas_.newest() + 1) {

@@ -64,15 +64,6 @@ std::vector<MemberIndex::Entry> MemberIndex::overlapping(const Prefix& prefix, s
   return prefix.base.family == Family::kIpv4 ? search(ipv4_) : search(ipv6_);
 }
 
-void MemberIndex::drop(std::size_t count) {
-  const auto drop_from = [&](auto& map) {
-    const auto dropped = static_cast<std::ptrdiff_t>(std::min<std::size_t>(count, map.size()));
-    map.erase(std::prev(map.end(), dropped), map.end());
-  };
-  drop_from(ipv4_);
-  drop_from(ipv6_);
-}
-
 void MemberIndex::Builder::add(std::span<const Prefix> prefixes, GroupId group) {
   for (const Prefix& prefix : prefixes) {
     census_.add(prefix);

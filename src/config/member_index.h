@@ -34,10 +34,6 @@ class MemberIndex {
 
   [[nodiscard]] const TableCensus& census() const { return census_; }
 
-  // Frees up to `count` entries, so that a large index can be taken apart a little at a time.
-  void drop(std::size_t count);
-  [[nodiscard]] bool empty() const { return ipv4_.empty() && ipv6_.empty(); }
-
  private:
   struct Owner {
     std::uint32_t group : 24;

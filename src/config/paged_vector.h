@@ -44,9 +44,6 @@ class PagedVector {
     return copy;
   }
 
-  // Frees the last page, so that a large vector can be taken apart a little at a time.
-  void drop_last_page() { pages_.pop_back(); }
-
  private:
   static constexpr std::size_t kPageItems = 128;
   using Items = std::array<Pointer, kPageItems>;

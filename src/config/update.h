@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstddef>
+#include <memory>
 #include <utility>
 #include <vector>
 
@@ -13,6 +14,9 @@ namespace tidegate {
 class ConfigUpdate {
  public:
   bool region_changed = false;
+
+  // What is no longer needed, and would take an event loop too long to free.
+  std::vector<std::shared_ptr<const void>> spent;
 
   // A deleted group has caps of zero.
   void set_limits(GroupId id, const GroupLimits& limits) { limits_.emplace_back(id, limits); }

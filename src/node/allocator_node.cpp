@@ -36,6 +36,7 @@ class AllocatorNode::Parts {
   Parts(Instant now, const consensus::ReplicaOptions& options, consensus::DiskContents contents,
         consensus::Disk& disk, Outbox& outbox)
       : id(options.self),
+        disk(disk),
         replica(now, options, std::move(contents), disk, config, outbox),
         feed(config, outbox),
         lease(now, options.self, options.seed, outbox),
@@ -63,10 +64,14 @@ class AllocatorNode::Parts {
   }
 
   void apply_config(Instant now) {
-    const ConfigUpdate update = config.take_update();
+    ConfigUpdate update = config.take_update();
     update.apply(config,
                  [&](GroupId group, const GroupLimits& limits) { slices.set_limits(now, group, limits); });
     if (update.region_changed) apply_region(now);
+    if (!update.spent.empty()) {
+      disk.offload([spent = std::move(update.spent)] { return absl::OkStatus(); },
+                   [](Instant, const absl::Status&) {});
+    }
     applied_version = config.version();
     lease.set_version(applied_version);
   }
@@ -129,6 +134,7 @@ class AllocatorNode::Parts {
   }
 
   NodeId id;
+  consensus::Disk& disk;
   ConfigMachine config;
   consensus::Replica replica;
   FeedService feed;

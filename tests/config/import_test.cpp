@@ -24,6 +24,20 @@ class Importing : public testing::Test {
   std::unique_ptr<ConfigMachine> machine = created_machine();
 };
 
+TEST_F(Importing, LeavesTheOldGroupsForAnotherThreadToFree) {
+  const auto replace_all = [&](std::uint32_t first_address) {
+    for (Import import(many_rows(20, 100, first_address), ImportMode::kReplace, {}); !import.done();)
+      import.on_result(machine->execute(import.next_command()));
+  };
+  replace_all(0x64400000);
+  const std::weak_ptr<const Group> old = machine->find("g5");
+  replace_all(0x64500000);
+  ConfigUpdate update = machine->take_update();
+  EXPECT_FALSE(old.expired());
+  update.spent.clear();
+  EXPECT_TRUE(old.expired());
+}
+
 TEST_F(Importing, ShowsNothingBeforeOneSmallLastChange) {
   ASSERT_TRUE(finish({many_rows(3000, 10, kFirst), ImportMode::kMerge, {}}, *machine).ok());
   const GroupPtr before = machine->find("g5");
