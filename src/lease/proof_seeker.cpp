@@ -17,6 +17,9 @@ constexpr Duration kLowProof = kPledgeLength / 2;
 // must cover a debt for a part of each gap between proofs.
 constexpr Duration kAging = kPledgeGap * 3 / 2;
 
+// Where nearly every pledge is needed, nearly every poll loses one.
+constexpr Duration kLostPoll = kPledgeGap;
+
 }  // namespace
 
 // There are more candidates than servers that may be dead. Those of one window lie far apart in the roster,
@@ -70,7 +73,7 @@ void ProofSeeker::tick(Instant now) {
   next_request_ = now + (running_out ? kPledgeGap / 2 : kPledgeGap);
   wire::PledgeRequest& request = *sender_.message().mutable_proof_request();
   request.set_stamp(context_.stamper.stamp(now));
-  const Duration wanted = debt_.at(now) + kAging + 2 * round_trip_.at(now);
+  const Duration wanted = debt_.at(now) + kAging + kLostPoll + 2 * round_trip_.at(now);
   request.set_wanted_us(wanted > kPledgeLength ? to_wire(wanted) : 0);
   if (left <= 0s) favourite_.reset();
   if (favourite_) sender_.send(*favourite_);

@@ -200,6 +200,15 @@ TEST(ScriptedThinShares, PassJumboPacketsUntilAReplicaRestarts) {
   }
 }
 
+TEST(ScriptedThinShares, PassJumboPacketsWhenEveryPledgeIsNeededAndSomeAreLost) {
+  ThinStory story(0);
+  story.plan.tolerated_dead = 0;
+  story.plan.conditions.loss = 0.01;
+  story.script.fault(0s, "kill", "a0-1");
+  story.script.fault(6s, "start", "a0");
+  story.expect_a_packet_a_second_and_then_full_service();
+}
+
 // The replicas have an owner throughout, so leases return at once, and vouches only as the pledges end.
 TEST(ScriptedThinShares, PassJumboPacketsUntilACutHeals) {
   for (std::uint64_t seed = 0; seed < 2; ++seed) {
