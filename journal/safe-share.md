@@ -77,7 +77,18 @@ Savings cannot stand in for the longer pledge. The second that follows the packe
 
 **Long pledges broke the floor at first.** Vouches return only as pledges end, about 0.9 s after a cut heals. In the moments before, every server bought one more jumbo packet on
 its interim slice, and the owner waited 691 ms for those debts. With 0.1 and 20 ms each way, two simulated runs each, the poorest scored second held 76 to 84% of the cap.
-Debts are now kept to 100 ms for 400 ms after a headless spell. With 50 or 150 ms, the same runs held 94 to 99%.
+Debts are now kept to 100 ms until 400 ms after a pledge ends. With 50 or 150 ms, the same runs held 94 to 99%.
+
+Only one random schedule in a thousand has 96 servers. Playing 401 of those alone (`8000999`, `8001999` and so on) found three more faults:
+
+| seed | fault | change |
+| --- | --- | --- |
+| 8112999 | With K = 0 and 1% loss, nearly every poll loses a pledge, so the proof was 50 ms shorter than planned: 1 packet in 4 s | The request allows for a lost poll |
+| 8030999 | Servers that had no proof asked for long pledges too, and delayed the vouches for nothing: 66% of the cap | Only a headless server asks |
+| 8245999 | An unvouched server ran eight packets ahead of its even share, which tied up its 16% slice for 490 ms: 80% | The same 40 ms as when headless |
+
+Two of the 401 still fail the headless floor, against seven before. Each passed one jumbo packet in about 1.6 s. The check wants two, because its reference bucket starts with two
+packets, which is more than cap ÷ N allows in a second. The check was left as it is.
 
 **What no policer can give.** The [second checker](../docs/checking.md) asks for 90% less one packet in every sliding second. When a second is full, the next packet may leave only
 after an old one has surely left the window, so for a millisecond or two the window lacks both. With packets over a tenth of the share, that is under the bar. Gaps in Poisson

@@ -62,7 +62,7 @@ void LeaseClient::pledge(Instant now, NodeId collector, const wire::PledgeReques
   // Replicas answer before they can lease, so a long pledge runs down while they elect an owner.
   const Duration wanted = holder_.hears_majority(now) ? 0s : micros(request.wanted_us());
   const Duration length = std::clamp(wanted, lease::kPledgeLength, lease::kLongestPledge);
-  context_.pledged_until = std::max(context_.pledged_until, now + length);
+  context_.standing.pledged_until = std::max(context_.standing.pledged_until, now + length);
   wire::Pledges& pledge = *pledges_.message().mutable_pledge();
   pledge.set_echo(request.stamp());
   pledge.set_hold_us(lease::to_wire(length));

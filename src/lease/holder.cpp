@@ -189,7 +189,7 @@ void Holder::tick(Instant now, Footing footing, bool ready) {
   note_progress(now);
   choose_route(now);
 
-  const bool vouches = now < standing.lease_until && now >= context_.pledged_until;
+  const bool vouches = now < standing.lease_until && now >= standing.pledged_until;
   const bool waives = now >= standing.lease_until && !asks(now);
   if (waives) waived_through_ = now;
   wire::Heartbeat& heartbeat = *sender_.message().mutable_heartbeat();

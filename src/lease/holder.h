@@ -15,7 +15,7 @@
 
 namespace tidegate::lease {
 
-// Keeps a server's lease by heartbeats to every replica. It writes all of the Standing but `headless_until`.
+// Keeps a server's lease by heartbeats to every replica. It writes all of the Standing but for the pledges.
 //
 // Invariant: the server is leased at an instant only if a majority has counted one and the same heartbeat,
 // sent less than L before it. Silence proofs rest on this. Different heartbeats would do for them, but would

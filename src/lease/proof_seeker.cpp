@@ -74,7 +74,8 @@ void ProofSeeker::tick(Instant now) {
   wire::PledgeRequest& request = *sender_.message().mutable_proof_request();
   request.set_stamp(context_.stamper.stamp(now));
   const Duration wanted = debt_.at(now) + kAging + kLostPoll + 2 * round_trip_.at(now);
-  request.set_wanted_us(wanted > kPledgeLength ? to_wire(wanted) : 0);
+  // Where no proof is to be had, longer pledges would only delay the vouches.
+  request.set_wanted_us(left > 0s && wanted > kPledgeLength ? to_wire(wanted) : 0);
   if (left <= 0s) favourite_.reset();
   if (favourite_) sender_.send(*favourite_);
   if (left < kLowProof) search(now);

@@ -19,9 +19,6 @@ struct ServerContext {
   std::uint64_t version = 0;     // Of the configuration in force.
   std::uint32_t unprepared = 0;  // See wire::Heartbeat.
   Standing standing;
-
-  // The server does not vouch before this, because it has pledged.
-  Instant pledged_until = kLongAgo;
 };
 
 }  // namespace tidegate::lease

@@ -22,6 +22,7 @@ struct Standing {
   Instant lease_until = kLongAgo;     // Once this has passed, only a lease with a new identity follows.
   Instant vouched_until = kLongAgo;   // Nobody is headless before this: slices may pass the even share.
   Instant headless_until = kLongAgo;  // Nobody is vouched for before this: the even share is safe.
+  Instant pledged_until = kLongAgo;   // This server does not vouch before this.
 
   Ballot ballot = 0;          // The highest heard of. Grants under a lower one must be ignored.
   std::optional<NodeId> via;  // The replica to send slice messages to: the owner, or one that reaches it.

@@ -8,11 +8,12 @@ namespace {
 // No debt is longer, even where the share is held for good.
 constexpr Duration kLongestDebt = 800ms;
 
-// The slices that follow a headless spell are about to be cut, and a long debt would keep them from others.
+// The slices that a server holds as its pledge ends are about to be cut, and a long debt would keep them from
+// others.
 constexpr Duration kReturnTime = 400ms;
 constexpr Duration kReturningDebt = 100ms;
 
-constexpr Duration kHeadlessDepth = 40ms;
+constexpr Duration kEvenShareDepth = 40ms;
 constexpr Duration kUnpacedDepth = 150ms;
 constexpr Duration kHorizonRetry = 5ms;
 
@@ -142,7 +143,8 @@ bool Allowance::has_tokens(Instant now, const Stance& stance, std::uint32_t leng
 // second later, so the lead stays small there.
 Duration Allowance::depth(const Stance& stance, std::uint32_t length) const {
   const double packet = std::max(length, kFullPacket);
-  if (stance.rung == Rung::kHeadless) return std::min(kHeadlessDepth, 5ms + time_for(8 * packet));
+  if (stance.rung == Rung::kHeadless || stance.rung == Rung::kUnvouched)
+    return std::min(kEvenShareDepth, 5ms + time_for(8 * packet));
   switch (stance.rung == Rung::kFull ? terms_.regime : Regime::kTight) {
     case Regime::kQuiet:
     case Regime::kRoomy:
@@ -157,7 +159,7 @@ Duration Allowance::depth(const Stance& stance, std::uint32_t length) const {
 }
 
 Instant Allowance::horizon(Instant now, const Stance& stance) const {
-  const bool returning = now < stance.tenure.headless_until + kReturnTime && stance.rung > Rung::kHeadless;
+  const bool returning = now < stance.tenure.pledged_until + kReturnTime && stance.rung > Rung::kHeadless;
   const Duration longest = returning ? kReturningDebt : kLongestDebt;
   return std::min(now + longest, stance.tenure.held_until(stance.rung, share()));
 }

@@ -23,7 +23,8 @@ struct Tenure {
   Instant grace_until = kLongAgo;
   Instant vouched_until = kLongAgo;
   Instant headless_until = kLongAgo;
-  Share even = 0;         // 1 / N, for the newest roster that the server knows.
+  Instant pledged_until = kLongAgo;  // Vouches, and so the top rung, return about then.
+  Share even = 0;                    // 1 / N, for the newest roster that the server knows.
   Share grace_share = 0;  // No more than `even`, nor than the even share that the slices' owner knows.
   Rate alone_rate;
 

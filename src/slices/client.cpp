@@ -106,6 +106,7 @@ void SliceClient::update_tenure(Instant now) {
   }
   tenure_.vouched_until = standing_.vouched_until;
   tenure_.headless_until = standing_.headless_until;
+  tenure_.pledged_until = standing_.pledged_until;
   policer_.set_tenure(now, leaving_ ? Tenure{} : tenure_);
 }
 

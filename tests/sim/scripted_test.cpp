@@ -219,6 +219,15 @@ TEST(ScriptedThinShares, PassJumboPacketsUntilACutHeals) {
   }
 }
 
+// With over K servers dead, the others pledge in vain.
+TEST(ScriptedThinShares, AreRestoredSoonAfterASpellAlone) {
+  ThinStory story(0);
+  story.script.fault(0s, "kill", "s80-95");
+  story.script.fault(0s, "partition", "a0-2", "s0-95");
+  story.script.fault(6s, "heal");
+  story.expect_floor_owed_and_kept_to_the_end();
+}
+
 // Half of the servers never hear the replicas again, and stay headless on the long pledges of the others, who
 // meanwhile give short ones.
 TEST(ScriptedThinShares, AShortPledgeDoesNotEndALongOne) {
