@@ -46,7 +46,7 @@ std::optional<Refusal> check_name(std::string_view name) {
   };
   if (name.empty()) return refuse("is empty");
   if (name.size() > kMaxNameBytes) return refuse(fmt::format("is longer than {} characters", kMaxNameBytes));
-  if (!std::ranges::all_of(name, allowed)) return refuse("may hold only letters, digits and . _ : @ -");
+  if (!std::ranges::all_of(name, allowed)) return refuse("may hold only A-Z a-z 0-9 . _ : @ -");
   if (!absl::ascii_isalnum(name.front())) return refuse("must start with a letter or a digit");
   return std::nullopt;
 }
