@@ -150,7 +150,7 @@ Duration Allowance::depth(const Stance& stance, std::uint32_t length) const {
     case Regime::kRoomy:
       return 20ms + time_for(static_cast<double>(cap_.bits_per_second) / 8 * 0.02);
     case Regime::kTight:
-      return 5ms + time_for(8 * packet);
+      return 5ms + time_for(std::max<double>(packet, 24 * kFullPacket));
     case Regime::kFull:
     case Regime::kOver:
       break;

@@ -19,6 +19,7 @@ struct Bridge {
   HoldSerial cleared_through = 0;  // The last packet that got tokens. Older ones without any were refused.
   DemandEstimator packets;         // Counted as a byte each.
   Instant full_at = kLongAgo;      // When either cap was last seen to be full.
+  Instant next_plea = kLongAgo;    // When to tell the owner again that it is busy.
   bool busy = false;               // With too many packets.
   Instant wake_at = kNever;
   bool ask_due = false;

@@ -44,6 +44,7 @@ Demand DemandWatch::current(Instant now, Regime regime) {
   Demand demand = estimator_.estimate(now);
   demand.rate *= part_;
   if (now >= silence_due(regime) || estimator_.last_arrival() < silent_since_) demand.rate = 0;
+  if (demand.rate == 0 && now < busy_until_) demand = {reported_, demand.lump, reported_arrivals_};
   return demand;
 }
 
@@ -71,7 +72,10 @@ bool DemandWatch::has_surged(Instant now) {
 bool DemandWatch::is_dense() const { return reported_arrivals_ >= 2 && reported_ > kDenseRate; }
 
 Instant DemandWatch::silence_due(Regime regime) const {
-  if (reported_ == 0) return kNever;
+  return reported_ == 0 ? kNever : std::max(busy_until_, silence_shows(regime));
+}
+
+Instant DemandWatch::silence_shows(Regime regime) const {
   const Instant last = estimator_.last_arrival();
   const Instant latest = regime >= Regime::kFull ? last + kLongestFullSilence : kNever;
   // Suspicion lasts until traffic is seen to go on. A packet or two may have been on their way.

@@ -48,6 +48,9 @@ class DemandWatch {
     if (reported_ < share_rate) estimator_.forget_before(since);
   }
 
+  // Packets that came earlier keep the share busy until then, so a silence is no news sooner.
+  void note_busy(Instant until) { busy_until_ = until; }
+
   void forget_before(Instant time) { estimator_.forget_before(time); }
   void rescale(double factor) { estimator_.rescale(factor); }
 
@@ -59,10 +62,13 @@ class DemandWatch {
   [[nodiscard]] Instant last_arrival() const { return estimator_.last_arrival(); }
 
  private:
+  [[nodiscard]] Instant silence_shows(Regime regime) const;
+
   DemandEstimator estimator_;
   float part_ = 1;  // Of recent packets. It is applied afterwards, so that two caps measure one stream alike.
   double reported_ = 0;
   double reported_arrivals_ = 0;
+  Instant busy_until_ = kLongAgo;
   Instant next_review_ = kLongAgo;
   Instant suspected_at_ = kLongAgo;
   Instant silent_since_ = kLongAgo;  // A reported silence stands until the next arrival.

@@ -34,6 +34,7 @@ struct Gate {
 
   Instant newest_arrival = kLongAgo;  // Of the packets that have joined the queue.
   Instant wake_at = kNever;           // The one timer that counts; others for this gate are stale.
+  Instant bridged_until = kLongAgo;   // Its reports plead for a slice until then, for a busy Bridge.
   CapId cap = 0;
   float load = 0;            // The owner's last word on it, if the cap is full.
   float coupling = 0;        // The part of recent packets whose other cap is full.
@@ -43,6 +44,7 @@ struct Gate {
   bool report_due = false;
   bool reviewed_without_slice = false;
   bool ask_due = false;
+  bool train_due = false;
   bool skipping = false;  // The first packets wait for their other gates, so later ones may pass.
 
   std::uint64_t forwarded_bytes = 0;

@@ -130,7 +130,7 @@ void GateTable::close_idle(Instant now) {
     const bool counted = gate.forwarded_bytes > 0 || std::ranges::any_of(gate.dropped_bytes, std::identity{});
     const bool idle = gate.allowance.terms().regime == Regime::kQuiet && gate.allowance.at_rest(now) &&
                       gate.queued_packets + gate.bridged_packets == 0 && gate.wake_at == kNever &&
-                      !gate.report_due && !gate.ask_due && !counted;
+                      !gate.report_due && !gate.ask_due && !gate.train_due && !counted;
     if (idle) gates_[cap].reset();
     return idle;
   });

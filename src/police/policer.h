@@ -133,6 +133,7 @@ class Policer {
   }
   void end_hold(Instant now, CapId served, Waiter waiter, Verdict verdict);
   void wake(Gate& gate, Instant at);
+  [[nodiscard]] Instant busy_until(Instant now, const Gate& gate) const;
   [[nodiscard]] Duration patience(Instant now, const Gate& gate) const;
 
   // ---- Packets between two caps (policer_bridges.cpp)
@@ -149,6 +150,7 @@ class Policer {
   static Waiter take_first(Bridge& bridge, GatePair gates);
   [[nodiscard]] bool has_joint_tokens(Instant now, const HeldPacket& packet) const;
   void add_joint_tokens(Instant now, CapId cap, const Tokens& tokens);
+  void plead_for_slices(Instant now, Bridge& bridge, GatePair gates);
   [[nodiscard]] Report next_joint_ask(Instant now);
   void wake(CapPair pair, Bridge& bridge, Instant at);
   void wake_bridges(Instant now, CapId cap = 0);
@@ -158,6 +160,8 @@ class Policer {
   void review(Instant now, Gate& gate, bool strained);
   void queue_report(Instant now, Gate& gate);
   void queue_ask(Instant now, Gate& gate);
+  [[nodiscard]] bool holds_new_train(Instant now, const Gate& gate) const;
+  [[nodiscard]] Report ask_for(Instant now, Gate& gate, bool urgent_only);
   [[nodiscard]] bool wants_tokens(Instant now, Gate& gate, bool urgent_only);
 
   GateTable gates_;
@@ -166,6 +170,7 @@ class Policer {
   std::priority_queue<Timer, std::vector<Timer>, std::greater<>> timers_;
   DueList reports_due_;
   DueList asks_due_;
+  Ring<CapId> trains_due_;  // These asks go before all others.
   std::map<CapPair, Bridge> bridges_;
   std::priority_queue<BridgeTimer, std::vector<BridgeTimer>, std::greater<>> bridge_timers_;
   Ring<BridgeTimer> joint_asks_due_;

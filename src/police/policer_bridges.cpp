@@ -12,6 +12,13 @@ namespace {
 constexpr double kMostJointPackets = 6000;
 constexpr double kFewestSlicedPackets = 3600;
 
+// A flow that joint tokens have carried for this long changes to slices only if it is this much denser.
+constexpr double kSettledSeconds = 0.4;
+constexpr double kSettledFactor = 1.4;
+
+constexpr Duration kPleaGap = 20ms;
+constexpr Duration kPleaLife = 1s;
+
 constexpr Duration kIdleLife = 1s;
 
 // Past this many, packets between two caps wait at the gates.
@@ -29,7 +36,9 @@ constexpr Duration kMemory = 5s;
 [[nodiscard]] bool is_busy(const Demand& packets, bool busy) {
   constexpr double kSigmas = 2.5;
   if (busy) return packets.rate > (kMostJointPackets + kFewestSlicedPackets) / 2;
-  return packets.rate * (1 - kSigmas / std::sqrt(std::max(1.0, packets.arrivals))) > kMostJointPackets;
+  const bool settled = packets.arrivals * packets.lump > packets.rate * kSettledSeconds;
+  return packets.rate * (1 - kSigmas / std::sqrt(std::max(1.0, packets.arrivals))) >
+         kMostJointPackets * (settled ? kSettledFactor : 1);
 }
 
 }  // namespace
@@ -62,6 +71,7 @@ Decision Policer::hold_on_bridge(Instant now, const Caps& caps, std::uint32_t le
   if (fuller(gates).full()) bridge.full_at = now;
   bridge.busy = is_busy(bridge.packets.estimate(now), bridge.busy);
   if (bridge.busy || now > bridge.full_at + kMemory) count_demand(now, caps, length);
+  if (bridge.busy) plead_for_slices(now, bridge, gates);
 
   const std::optional<Ticket> ticket = held_.add(now, caps, length, false, bridge.queue.size());
   if (!ticket) {
@@ -77,6 +87,16 @@ Decision Policer::hold_on_bridge(Instant now, const Caps& caps, std::uint32_t le
   return {Verdict::kHold, *ticket};
 }
 
+// The bridge is left only when both caps have given a slice, so neither may take this server for thin.
+void Policer::plead_for_slices(Instant now, Bridge& bridge, GatePair gates) {
+  if (now < bridge.next_plea) return;
+  bridge.next_plea = now + kPleaGap;
+  for (Gate* gate : gates) {
+    gate->bridged_until = now + kPleaLife;
+    queue_report(now, *gate);
+  }
+}
+
 void Policer::serve(Instant now, CapPair pair, Bridge& bridge) {
   const GatePair gates = open_both(now, pair);
   if (!needs_bridge(gates)) return leave_bridge(now, bridge, gates);
@@ -85,7 +105,7 @@ void Policer::serve(Instant now, CapPair pair, Bridge& bridge) {
   if (bridge.queue.empty()) return;
   wake(pair, bridge, next);
   const bool slices_suffice = bridge.queue.size() == 1 && next < now + 3ms;
-  if (bridge.queue.back().place > bridge.asked_through && !slices_suffice &&
+  if (bridge.queue.back().place > bridge.asked_through && !slices_suffice && !bridge.busy &&
       !std::exchange(bridge.ask_due, true))
     joint_asks_due_.push_back({now, pair});
 }
@@ -93,7 +113,7 @@ void Policer::serve(Instant now, CapPair pair, Bridge& bridge) {
 // Ends the first packet's wait, or returns when to look at it again.
 Instant Policer::serve_first(Instant now, Bridge& bridge, GatePair gates) {
   const HeldPacket& packet = *held_.find(bridge.queue.front());
-  const Instant expiry = packet.arrived + kLongestHold;
+  const Instant expiry = packet.arrived + kLongestTokenHold;
   const bool paid = has_joint_tokens(now, packet);
   const bool passed_over = !paid && packet.serial < bridge.cleared_through;
   // Its own tokens may only have been overtaken on their way, so it stays until it is in the way.
@@ -206,7 +226,7 @@ Report Policer::next_joint_ask(Instant now) {
     if (waiter.place <= bridge.asked_through) continue;
     bridge.asked_through = waiter.place;
     const HeldPacket& packet = *held_.find(waiter);
-    asking.ask.add(waiter.place, packet.length, packet.arrived + kLongestHold - now);
+    asking.ask.add(waiter.place, packet.length, packet.arrived + kLongestTokenHold - now);
   }
   return asking;
 }

@@ -8,6 +8,12 @@ namespace {
 // A packet that its slice will send sooner than this is worth tokens only while few are asked for.
 constexpr Duration kUrgentWait = 120ms;
 
+// The wait for a ration of asks would leave a dip in the flow of a cap with room, if so many packets came so
+// close together, and are worth that much of the cap.
+constexpr std::uint32_t kTrainPackets = 5;
+constexpr Duration kTrainSpan = 300us;
+constexpr Duration kLeastTrain = 1ms;
+
 [[nodiscard]] Duration tolerable_wait(Regime regime) { return regime == Regime::kTight ? 10ms : 3ms; }
 
 }  // namespace
@@ -53,6 +59,7 @@ Instant Policer::set_terms(Instant now, CapId cap, const Terms& terms, Instant s
   if (terms.slice < before.slice || terms.regime > before.regime) gate.demand.suspect_move(now);
   if (terms.regime == Regime::kQuiet) gate.demand.forget_report();
   gate.load = terms.load;
+  gate.regret.follow(now, before, terms);
   // Before this server was vouched for, anyone may have been using the even share.
   since = std::max(since, full_since_);
   gate.allowance.set_terms(now, gates_.stance(), terms, terms.overdraft > 0 ? now : since);
@@ -124,19 +131,31 @@ Report Policer::report(Instant now, CapId cap) {
   Report report{.cap = cap, .demand = gate.demand.report(now, terms.regime)};
   report.change = report.demand.rate - before;
   report.coupled = gate.reported_coupled = gate.coupling > (gate.reported_coupled ? 0.1 : 0.4);
+  report.bridged = now < gate.bridged_until;
   report.late_bytes = std::exchange(gate.late_bytes, 0);
   if (terms.slice + terms.overdraft > 0) wake(gate, gate.demand.silence_due(terms.regime));
   return report;
 }
 
 Instant Policer::asking_since() const {
+  if (!trains_due_.empty()) return kLongAgo;
   return std::min(asks_due_.since(), joint_asks_due_.empty() ? kNever : joint_asks_due_[0].first);
 }
 
 Report Policer::next_ask(Instant now, bool urgent_only) {
+  if (!trains_due_.empty()) {
+    Gate& gate = gates_.open(now, trains_due_.front());
+    trains_due_.pop_front();
+    gate.train_due = false;
+    return ask_for(now, gate, false);
+  }
   if (asks_due_.since() > asking_since()) return next_joint_ask(now);
   Gate& gate = gates_.open(now, asks_due_.take(now));
   gate.ask_due = false;
+  return ask_for(now, gate, urgent_only);
+}
+
+Report Policer::ask_for(Instant now, Gate& gate, bool urgent_only) {
   if (!wants_tokens(now, gate, urgent_only)) return {};
 
   Report asking = report(now, gate.cap);
@@ -174,9 +193,21 @@ void Policer::queue_report(Instant now, Gate& gate) {
 }
 
 void Policer::queue_ask(Instant now, Gate& gate) {
+  if (!gate.train_due && holds_new_train(now, gate) && wants_tokens(now, gate, false)) {
+    gate.train_due = true;
+    trains_due_.push_back(gate.cap);
+  }
   if (gate.ask_due || !wants_tokens(now, gate, false)) return;
   gate.ask_due = true;
   asks_due_.add(now, gate.cap, gate.demand.is_dense());
+}
+
+bool Policer::holds_new_train(Instant now, const Gate& gate) const {
+  if (gate.full() || gate.queue.size() < kTrainPackets) return false;
+  const Waiter first = gate.queue[gate.queue.size() - kTrainPackets];
+  const HeldPacket* const packet = first.place > gate.asked_through ? held_.find(first) : nullptr;
+  return packet != nullptr && now <= packet->arrived + kTrainSpan &&
+         gate.queued_bytes > bytes_per_second(kWholeCap, gate.allowance.cap()) * to_seconds(kLeastTrain);
 }
 
 bool Policer::wants_tokens(Instant now, Gate& gate, bool urgent_only) {

@@ -18,6 +18,12 @@ constexpr Duration kBurstSpan = 20ms;
 constexpr Duration kLongBacklog = 150ms;
 constexpr Duration kBacklogLead = 100ms;
 
+// A shorter queue is left to lose its oldest packets, so that a burst on a thin slice is not cut short.
+constexpr std::uint32_t kLongQueue = 512;
+
+// A slice is given up this long before its queue runs dry, which is about what moving it takes.
+constexpr Duration kHandOverTime = 3ms;
+
 // Timers are rounded up to this, so that a server with many queues wakes for several at once.
 constexpr Duration kTimerGrain = 500us;
 
@@ -55,8 +61,8 @@ Decision Policer::hold(Instant now, const Caps& caps, const Gates& closed, std::
     gates_.refuse_until(gate, ready + kRefusalSpan);
     return {Verdict::kDrop};
   }
-  const bool overfull =
-      wait < kLongestHold && gate.queued_packets > 4 && gate.allowance.time_for(gate.queued_bytes) > wait;
+  const bool overfull = wait < kLongestHold && gate.queued_packets > kLongQueue &&
+                        gate.allowance.time_for(gate.queued_bytes) > wait;
   const std::optional<Ticket> ticket =
       overfull ? std::nullopt : held_.add(now, caps, length, ghost, gate.queue.size());
   if (ticket) {
@@ -124,6 +130,7 @@ void Policer::serve(Instant now, Gate& gate) {
   queue_ask(now, gate);
 
   const Terms& terms = gate.allowance.terms();
+  gate.demand.note_busy(busy_until(now, gate) - kHandOverTime);
   const Instant silence = gate.demand.silence_due(terms.regime);
   if (terms.slice + terms.overdraft == 0) return;
   if (silence <= now) {
@@ -131,6 +138,15 @@ void Policer::serve(Instant now, Gate& gate) {
   } else {
     wake(gate, silence);
   }
+}
+
+// For how long its queue keeps a slice of a full cap in use.
+Instant Policer::busy_until(Instant now, const Gate& gate) const {
+  const Allowance& allowance = gate.allowance;
+  if (allowance.terms().regime < Regime::kFull || allowance.terms().slice == 0 || gate.queued_packets == 0)
+    return kLongAgo;
+  return std::min(gate.newest_arrival + patience(now, gate),
+                  now + allowance.debt(now) + allowance.time_for(gate.queued_bytes));
 }
 
 void Policer::drop_expired(Instant now, Gate& gate) {
@@ -237,6 +253,7 @@ Instant Policer::expiry(Instant now, const Gate& gate, const HeldPacket& packet)
 
 Duration Policer::patience(Instant now, const Gate& gate) const {
   if (gates_.stance().rung == Rung::kFull) {
+    if (gate.allowance.share() == 0) return kLongestTokenHold;  // The token desk decides.
     return std::min(kLongestHold, gate.allowance.terms().patience + gate.regret.extra(now));
   }
   // With no owner to say, wait just long enough for a thin slice to be used well.

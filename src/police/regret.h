@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/time.h"
+#include "police/lag.h"
 #include "police/terms.h"
 
 namespace tidegate {
@@ -14,23 +15,21 @@ class Regret {
   void dropped(Instant now) { dropped_at_ = now; }
 
   void idled(Instant now, Duration span) {
-    if (span <= 0s || now > dropped_at_ + kLongestHold) return;
-    extra_ = std::min(kLongestHold, extra(now) + std::min(span, now - dropped_at_));
-    idled_at_ = now;
+    if (span > 0s && now <= dropped_at_ + kLongestHold) extra_.add(now, std::min(span, now - dropped_at_));
   }
 
-  // Fades, so that it settles where about 1 / kMemory of it is idled each second.
-  [[nodiscard]] Duration extra(Instant now) const {
-    const Duration age = std::min(now - idled_at_, kMemory);
-    return from_seconds(to_seconds(extra_) * (1 - to_seconds(age) / to_seconds(kMemory)));
+  // New terms do not shorten the whole wait at once, unless they are the first of an overload.
+  void follow(Instant now, const Terms& before, const Terms& terms) {
+    Duration extra = extra_.at(now);
+    if (std::max(before.patience, terms.patience) < kLongestHold) extra += before.patience - terms.patience;
+    extra_.set(now, terms.slice == 0 ? 0s : std::max(extra, terms.lag));
   }
+
+  [[nodiscard]] Duration extra(Instant now) const { return extra_.at(now); }
 
  private:
-  static constexpr Duration kMemory = 5s;
-
   Instant dropped_at_ = kLongAgo;
-  Instant idled_at_ = kLongAgo;
-  Duration extra_{};
+  Lag extra_;
 };
 
 }  // namespace tidegate

@@ -12,8 +12,11 @@
 
 namespace tidegate {
 
-// No packet waits longer than this. The promise is 300 ms; the rest is for late timers.
+// No packet waits longer than this, unless a token desk lets it wait that much more, to bridge the pauses
+// between large trains. The promise is 300 ms; the rest is for late timers.
 inline constexpr Duration kLongestHold = 270ms;
+inline constexpr Duration kTrainHold = 20ms;
+inline constexpr Duration kLongestTokenHold = kLongestHold + kTrainHold;
 
 // A packet paid for with a token leaves within this of the token's expiry, or is cancelled.
 inline constexpr Duration kTokenSendTime = 2ms;
@@ -39,6 +42,7 @@ struct Terms {
   float load = 0;                    // Demand over the cap, on a full one.
   Share overdraft = 0;               // Loose mode only, outside the ledger.
   Instant overdraft_until = kLongAgo;
+  Duration lag{};  // How much longer than `patience` the cap's queues have lately been.
 };
 
 // Numbers a server's held packets in order of arrival.
@@ -92,6 +96,7 @@ struct Report {
   double change = 0;  // In the rate, since the last report. It tells the sender how long the news can wait.
   Ask ask;
   std::uint32_t late_bytes = 0;  // Paid for with tokens, but sent after those had expired.
+  bool bridged = false;          // It is too dense for the joint tokens that pay for it meanwhile.
   bool coupled = false;          // Much of this traffic is short at another full cap as well.
 };
 

@@ -111,8 +111,9 @@ void Account::take_report(Instant now, std::uint16_t server, const Report& repor
   const double change = report.demand.rate - holder.rate;
   if (holder.granted == 0 && holder.rate == 0) holder.thin = true;
   holder.coupled = report.coupled;
+  note_bridged(now, holder, report);
   record(now, holder, report.demand);
-  const bool stays_thin = holder.thin && holders_.size() > 1 && holder.granted == 0 &&
+  const bool stays_thin = holder.thin && !holder.bridged && holders_.size() > 1 && holder.granted == 0 &&
                           (holder.arrivals < 2 || holder.rate < holder.lump * thin_below_);
   if (!stays_thin) note_change(now, holder.thin ? holder.rate : change);
   if (report.ask.lengths.empty()) return;
@@ -125,6 +126,17 @@ void Account::take_report(Instant now, std::uint16_t server, const Report& repor
   note_asked(now, cap);
 }
 
+// The packets that such a server has asked for are about to be demand for its slice, and must not count
+// twice.
+void Account::note_bridged(Instant now, Holder& holder, const Report& report) {
+  if (report.bridged && !holder.bridged && desk_) {
+    desk_->forget_joint(holder.server);
+    touch(now);
+  }
+  const bool goes_on = holder.bridged && report.demand.rate > holder.rate / 2;
+  holder.bridged = report.demand.rate > 0 && (report.bridged || goes_on);
+}
+
 void Account::expect_handed(Instant now, const Ask& ask, CapId first, Rate cap) {
   count_asked(now, ask, first);
   rebalance_within(now, kSettledRebalanceGap);
@@ -134,7 +146,8 @@ void Account::expect_handed(Instant now, const Ask& ask, CapId first, Rate cap) 
 void Account::count_asked(Instant now, const Ask& ask, CapId other_cap) {
   const TokenDesk* const other = other_cap == 0 ? nullptr : desks_.find_desk(other_cap);
   if (other_cap != 0) desk().expect_joint_traffic(now);
-  const float part = part_passed(other == nullptr ? 0 : other->load());
+  float part = part_passed(other == nullptr ? 0 : other->load());
+  if (other_cap != 0 && ask.with == id_) part *= desk().yield().part(now);
   for (const std::uint32_t length : ask.lengths) desk().demand().add(now, length, part);
 }
 

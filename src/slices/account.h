@@ -25,9 +25,11 @@ struct Holder {
   std::uint16_t arrivals = 0;
   std::uint16_t server = 0;
   std::uint16_t patience_ms = kLongestHold / 1ms;
+  std::uint16_t wait_ms = 0;       // The same, with the lag.
   Regime regime = Regime::kQuiet;  // As the server knows it.
   bool thin = true;                // Its traffic is the token desk's.
   std::uint8_t load_tenths = 0;
+  bool bridged = false;  // It needs a slice, however thin it looks here.
   bool coupled = false;  // Much of its traffic also waits for another full cap.
   Instant heard_at;
 
@@ -107,6 +109,7 @@ class Account {
   void reclaim(Instant now, Holder& holder);
   [[nodiscard]] bool matters(const Holder& holder) const;
   static void record(Instant now, Holder& holder, const Demand& demand);
+  void note_bridged(Instant now, Holder& holder, const Report& report);
   void count_asked(Instant now, const Ask& ask, CapId other_cap);
   void note_asked(Instant now, Rate cap);
   void note_change(Instant now, double bytes_per_second);
@@ -131,6 +134,7 @@ class Account {
   OverloadTrend overload_;
   FairnessTrend fairness_;
   ThinTrend thin_;
+  DelayTrend delay_;
   double thin_below_ = 0;  // Offered fewer lumps a second, a server is sure to stay at the token desk.
   Instant probed_at_ = kLongAgo;
   Instant overdraft_until_ = kLongAgo;  // The end of the present or last episode.

@@ -55,7 +55,7 @@ std::uint32_t encode_life(Duration life) {
 }
 
 Duration decode_life(std::uint64_t count_ms) {
-  return std::chrono::milliseconds{std::min<std::uint64_t>(count_ms, kLongestHold / 1ms)};
+  return std::chrono::milliseconds{std::min<std::uint64_t>(count_ms, kLongestTokenHold / 1ms)};
 }
 
 std::uint32_t encode_patience(Duration patience) {
@@ -63,7 +63,7 @@ std::uint32_t encode_patience(Duration patience) {
 }
 
 Duration decode_patience(std::uint64_t count_ms) {
-  return count_ms == 0 ? kLongestHold : decode_life(count_ms);
+  return count_ms == 0 ? kLongestHold : std::min(kLongestHold, decode_life(count_ms));
 }
 
 Regime decode_regime(std::uint64_t regime) {

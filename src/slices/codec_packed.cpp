@@ -118,7 +118,7 @@ enum ReportColumn : std::uint8_t {
   kLast,
   kLife,
   kReleasedIn,
-  kCoupled,
+  kFlags,  // 1 for coupled, 2 for bridged.
   kLateBytes,
   kWith,
 };
@@ -134,7 +134,7 @@ void put(const ReportEntry& entry, Row& row) {
     row[kWith] = report.ask.with;
   }
   row[kReleasedIn] = entry.released_in ? zigzag(ticks_up(*entry.released_in)) + 1 : 0;
-  row[kCoupled] = report.coupled ? 1 : 0;
+  row[kFlags] = (report.coupled ? 1 : 0) | (report.bridged ? 2 : 0);
   row[kLateBytes] = report.late_bytes;
 }
 
@@ -148,7 +148,8 @@ void get(const Row& row, ReportEntry& entry) {
     report.ask.with = low(row[kWith]);
   }
   if (row[kReleasedIn] != 0) entry.released_in = span_of(unzigzag(row[kReleasedIn] - 1));
-  report.coupled = row[kCoupled] != 0;
+  report.coupled = (row[kFlags] & 1U) != 0;
+  report.bridged = (row[kFlags] & 2U) != 0;
   report.late_bytes = low(row[kLateBytes]);
 }
 
@@ -179,11 +180,13 @@ void put(const GrantEntry& grant, Row& row) {
   row[1] = ticks_down(grant.age);
   row[2] = static_cast<std::uint64_t>(grant.reply);
   put(grant.terms, row, 3);
+  row[9] = grant.terms.lag / 1ms;
 }
 
 void get(const Row& row, GrantEntry& grant) {
   const std::uint64_t reply = std::min(row[2], static_cast<std::uint64_t>(Reply::kIfSilent));
   grant = {low(row[0]), terms_at(row, 3), span_of(row[1]), static_cast<Reply>(reply)};
+  grant.terms.lag = decode_life(row[9]);
 }
 
 void put(const Welcome& welcome, Row& row) {

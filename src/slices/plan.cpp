@@ -17,6 +17,12 @@ constexpr double kMostMargins = 10;
 // A slice with less than this part of its margin overflows so often that tokens serve it better.
 constexpr double kLeastMargins = 0.12;
 
+// Each halving of a slice's lumps makes it need this much more of that.
+constexpr double kThinnerNeedsMore = 1.35;
+
+// Spare room goes first to a queue that is about to drop.
+constexpr double kBacklogMargins = 10;
+
 // Leaving the desk costs a little of the cap, so a claim must be thick by at least this much.
 constexpr double kPromotionMargin = 0.3;
 
@@ -37,7 +43,8 @@ constexpr double kLeastWeight = 0.32;
 
 [[nodiscard]] double margin(const Claim& claim) {
   if (claim.demand <= 0) return 0;
-  return claim.demand * (0.3 + claim.error) + 3 * std::sqrt(claim.demand * claim.lump) + 3 * claim.lump;
+  return claim.demand * (0.3 + claim.error) + 3 * std::sqrt(claim.demand * claim.lump) + 3 * claim.lump +
+         kBacklogMargins * claim.backlog;
 }
 
 double divide_with_headroom(std::span<Claim> claims, Pressure pressure, double budget) {
@@ -98,7 +105,7 @@ double fewest_lumps(int level) { return level == 0 ? 0 : kThickLumps / (1 << (kT
 void add_margin(const Claim& claim, ThinMargins& margins) {
   int level = kTopThinLevel;
   while (claim.demand < fewest_lumps(level) * weighed_lump(claim)) --level;
-  margins.at(level) += margin(claim);
+  margins.at(level) += margin(claim) * std::pow(kThinnerNeedsMore, std::max(0, kTopThinLevel - 1 - level));
 }
 
 int thin_level(const ThinMargins& margins, double spare) {
@@ -127,8 +134,12 @@ Duration overload_patience(double lump, double share, double load) {
   const double gap = lump / std::max(share, 1e-9);
   const double excess = std::max(0.02, load - 1);
   const double gaps = std::log(std::max(1.0, gap / (excess * kIdlePart))) / (2 * std::log1p(excess));
-  return std::min(kLongestHold, 4ms + from_seconds(std::min(kLongestCushion, kCushionGaps * gap)) +
-                                    from_seconds(std::min(1.0, gap * std::min(gaps, 40.0))));
+  // A move loses most of a long queue. Only where single lumps are a large part of the cap is one worth that.
+  constexpr double kLongestUsual = 0.1;
+  constexpr double kLongestLumps = 30;
+  const double wait = 0.004 + std::min(kLongestCushion, kCushionGaps * gap) + gap * std::min(gaps, 40.0);
+  return std::min(kLongestHold,
+                  from_seconds(std::min({1.0, wait, std::max(kLongestUsual, kLongestLumps * lump)})));
 }
 
 }  // namespace tidegate

@@ -15,8 +15,8 @@ struct Claim {
   double lump = 0;
   double error = 0;  // The standard error of `demand`, relative to it.
   double held = 0;
-  bool coupled =
-      false;  // Its traffic passes another full cap too, so any difference between the two is lost.
+  double backlog = 0;    // What would send its waiting packets before they are dropped, where that is known.
+  bool coupled = false;  // Its traffic passes another full cap too, so any difference is lost.
 
   // Filled in by divide(). Between `low` and `high`, a share is left alone unless another needs it.
   double target = 0;

@@ -14,6 +14,9 @@ constexpr double kCrumb = 0.0005;
 constexpr double kProbeWorth = 0.04;
 constexpr Duration kProbeGap = 60ms;
 
+// A claim with less than this part of its due has had traffic move to it.
+constexpr double kStarvedBelow = 0.7;
+
 // A cap whose load was below this can catch up on what waits through a move.
 constexpr double kCatchesUpBelow = 1.03;
 
@@ -136,9 +139,8 @@ void Account::Rebalance::probe() {
 }
 
 void Account::Rebalance::raise() {
-  const auto unallotted = static_cast<std::int64_t>(kLedgerLimit - total_ * kWholeCap);
-  auto free = static_cast<Share>(
-      std::clamp<std::int64_t>(account_.ledger_.free_since(now_) - unallotted, 0, kLedgerLimit));
+  auto free =
+      static_cast<Share>(std::clamp<std::int64_t>(account_.ledger_.free_since(now_), 0, kLedgerLimit));
 
   // Packets that wait at the desk come first, if there is room: their servers have nothing else.
   if (!full() && tokens_allowed_ && account_.desk_ && account_.desk_->has_waiting()) {
@@ -162,6 +164,7 @@ void Account::Rebalance::give(std::size_t claim, Share amount, Share& free) {
   amount = std::min(amount, free);
   if (amount <= 0) return;
   free -= amount;
+  if (claims_[claim].held < claims_[claim].target * kStarvedBelow) refilled_ += to_fraction(amount);
   set(claim, outcomes_[claim].slice + amount);
   if (claim == desk_claim()) {
     set_desk(outcomes_[claim].slice);

@@ -52,6 +52,8 @@ class Account::Rebalance {
   void publish(Holder& holder, const Outcome& outcome, Duration patience);
   [[nodiscard]] bool manner_changed(const Holder& holder, Duration patience) const;
   [[nodiscard]] Duration patience(const Claim& claim) const;
+  [[nodiscard]] Duration find_lag();
+  [[nodiscard]] bool is_desk_lumpy() const;
   [[nodiscard]] float load() const;
 
   [[nodiscard]] bool full() const { return account_.regime_ >= Regime::kFull; }
@@ -77,11 +79,13 @@ class Account::Rebalance {
   std::vector<Claim> claims_;      // Of the servers that answer, and last the token desk's.
   std::vector<Outcome> outcomes_;  // One for each claim.
   Pressure pressure_;
-  double total_ = 0;     // What to hand out in all.
   double stuck_ = 0;     // Held by servers that do not answer, or in their grace.
+  double owed_ = 0;      // The part of that which only waits for a debt or a grace to end.
   double defaults_ = 0;  // Held by servers without a Holder.
   double budget_ = 0;    // What is left for the claims.
   bool probing_ = false;
+  double refilled_ = 0;  // Given to claims that were starved.
+  Duration lag_{};
   Instant next_ = kNever;
 };
 

@@ -10,16 +10,10 @@ namespace {
 // A share that becomes free sooner than this is planned with.
 constexpr Duration kSoon = 30ms;
 
-// Each slice wastes about two packets a second, and tokens the time that they spend in flight. Handing out
-// that much more than the cap makes up for it, as far as the ledger's limit allows.
-constexpr double kWastedLumps = 2;
-constexpr double kLargestWastedLump = 3000;
-constexpr double kTokenWaste = 0.008;
-constexpr double kGuardWaste = 0.0005;
-
 // Servers on a bad path count only as far as sound ones fall short of this load, or else for a small part.
-constexpr double kSoundLoad = 1.25;
+constexpr double kSoundLoad = 1.1;
 constexpr double kShakyPart = 0.03;
+constexpr double kFewestShakyLumps = 4;  // A second. A smaller slice would be mostly wasted.
 
 // Too few arrivals say little. Such a server is taken to get up to this many lumps a second.
 constexpr std::uint16_t kFewArrivals = 3;
@@ -34,6 +28,12 @@ constexpr double kMostOfReported = 1.1;
 // Asks come in waves, which hide a step down from the estimate. A desk that idles on a full cap shows one.
 constexpr Duration kTellingIdleness = 50ms;
 constexpr Duration kIdleDeskMemory = 500ms;
+
+// The desk's share is given up this long before its queue runs dry.
+constexpr Duration kDeskHandOverTime = 25ms;
+
+// No slice carries lumps well that are this part of a second's cap.
+constexpr double kLargestSlicedLump = 0.01;
 
 // Tokens cost the cap their whole life. Past this round trip, slices that are so many times thinner waste
 // less.
@@ -60,7 +60,6 @@ void Account::Rebalance::gather() {
   outcomes_.reserve(account_.holders_.size() + 1);
   stuck_ = 0;
   account_.passed_over_ = false;
-  double lump_bytes = 0;
   for (Holder& holder : account_.holders_) {
     if (!peers_[holder.server].answering()) {
       stuck_ += to_fraction(holder.charged);
@@ -68,21 +67,18 @@ void Account::Rebalance::gather() {
     } else if (holder.rate > 0 || holder.charged > 0 || holder.overdraft > 0) {
       claims_.push_back(holder.thin ? Claim{.held = to_fraction(holder.granted)} : claim_of(holder));
       outcomes_.push_back({&holder, holder.granted, 0, now_});
-      if (claims_.back().demand > 0) lump_bytes += std::min<double>(holder.lump, kLargestWastedLump);
     }
   }
   gather_desk();
   discount_shaky();
   pressure_ = measure(claims_);
 
-  const double waste =
-      kWastedLumps * lump_bytes / cap_bytes_ + kTokenWaste * std::min(1.0, claims_.back().demand);
-  total_ = std::min(to_fraction(kLedgerLimit), to_seconds(kWindow) + kGuardWaste + waste);
   const Ledger& ledger = account_.ledger_;
-  stuck_ += static_cast<double>(ledger.free_since(kNever) - ledger.free_since(now_ + kSoon)) / kWholeCap;
+  owed_ = static_cast<double>(ledger.free_since(kNever) - ledger.free_since(now_ + kSoon)) / kWholeCap;
+  stuck_ += owed_;
   defaults_ = to_fraction(peers_.default_slice) *
               static_cast<double>(peers_.roster().size() - account_.holders_.size());
-  budget_ = std::max(0.0, total_ - stuck_ - defaults_);
+  budget_ = std::max(0.0, to_fraction(kLedgerLimit) - stuck_ - defaults_);
 }
 
 void Account::Rebalance::gather_desk() {
@@ -94,12 +90,14 @@ void Account::Rebalance::gather_desk() {
   if ((account_.desk_ || muted > 0) && tokens_allowed_) {
     DemandWatch& watch = account_.desk().demand();
     if (full() && account_.desk_->idled(now_) > kTellingIdleness) watch.forget_before(now_ - kIdleDeskMemory);
+    watch.note_busy(full() ? account_.desk_->busy_until() - kDeskHandOverTime : kLongAgo);
     demand = watch.report(now_, account_.regime_);
     // A figure that has just risen can make the silence so far long enough already.
     wake_at(std::max(now_ + 1ms, watch.silence_due(account_.regime_)));
     demand.rate = std::max(muted, desk_rate(demand.rate));
   }
   claims_.push_back(claim_of(demand, account_.desk_slice_));
+  if (account_.desk_) claims_.back().backlog = account_.desk_->least_rate() / cap_bytes_;
   outcomes_.push_back({nullptr, account_.desk_slice_, 0, now_});
 }
 
@@ -140,6 +138,7 @@ void Account::Rebalance::discount_shaky() {
   for (std::size_t i = 0; i < desk_claim(); ++i) {
     if (!peer(i).shaky(now_)) continue;
     claims_[i].demand *= counted / shaky;
+    if (sound > 1 && claims_[i].demand < kFewestShakyLumps * claims_[i].lump) claims_[i].demand = 0;
     wake_at(std::max(now_ + 100ms, peer(i).shaky_until));
   }
 }
@@ -160,7 +159,7 @@ Claim Account::Rebalance::claim_of(const Holder& holder) const {
 void Account::Rebalance::choose_thin_level() {
   ThinMargins margins{};
   for (std::size_t i = 0; i < desk_claim(); ++i) add_margin(claim_of(*outcomes_[i].holder), margins);
-  account_.thin_.observe(now_, margins, budget_ + defaults_ - pressure_.demand - kThinReserve);
+  account_.thin_.observe(now_, margins, budget_ + defaults_ + owed_ - pressure_.demand - kThinReserve);
   wake_at(account_.thin_.review_at());
 }
 
@@ -172,7 +171,7 @@ bool Account::Rebalance::sort_out_thin() {
 
   double moved = 0;
   bool changed = false;
-  bool any_thin = has_joint_traffic();
+  bool any_thin = false;
   for (std::size_t i = 0; i < desk_claim(); ++i) {
     Holder& holder = *outcomes_[i].holder;
     const double silence = to_seconds(now_ - holder.heard_at) - kForgottenSeconds;
@@ -184,17 +183,18 @@ bool Account::Rebalance::sort_out_thin() {
     moved += (thin ? holder.rate : -holder.rate) / cap_bytes_;
     changed = true;
   }
-  if (const double before = claims_.back().demand; changed && before > 0) {
+  if (const double before = claims_.back().demand; changed && before > 0 && !has_joint_traffic()) {
     account_.desk_->demand().rescale(any_thin ? std::max(0.05, 1 + moved / before) : 0);
   }
   return changed;
 }
 
 bool Account::Rebalance::belongs_at_desk(const Holder& holder, double reported) const {
-  if (!tokens_allowed_ || !peers_[holder.server].prompt()) return false;
+  if (!tokens_allowed_ || !peers_[holder.server].prompt() || holder.bridged) return false;
   if (holder.arrivals >= kFewArrivals && holder.rate > kMostAskedRate * (holder.thin ? 1 : 0.7)) return false;
   Claim claim = claim_of(holder);
   if (peers_[holder.server].link->slow_round_trip() > kLongPath) claim.lump /= kLongPathFactor;
+  if (claim.lump > kLargestSlicedLump * (holder.thin ? 0.8 : 1) && claim.demand > 0) return true;
   // One server that carries it all is a central policer already.
   if (holder.arrivals >= kFewArrivals && claim.demand > (holder.thin ? 0.97 : 0.85) * reported) return false;
   return is_thin(claim, reported, account_.thin_.level(), holder.thin);

@@ -12,8 +12,18 @@ constexpr Duration kRetry = 4ms;
 // Packets whose turns are this close share their tokens.
 constexpr Duration kSharedTurn = 1500us;
 
-// Of the time that a packet between two caps can wait, this much is kept for the second desk.
-constexpr Duration kSecondDeskTime = 100ms;
+// Of the time that a packet between two caps can wait, what the second desk needs is kept for it: up to the
+// first, or the second if it has no share yet.
+constexpr Duration kLongestSecondDeskTime = 100ms;
+constexpr Duration kNewDeskTime = 30ms;
+constexpr Duration kSecondDeskSlack = 5ms;
+
+// Far servers get only the turns that near ones leave nearly unused.
+constexpr int kFarPatienceFactor = 4;
+
+// Servers without slices have nothing else, so a slice's overflow gets no later turn while their packets
+// wait.
+constexpr Duration kOverflowPatience = 20ms;
 
 // A desk waits at most this long for the other cap's meter, since its own packets wait too.
 constexpr Duration kLongestPartnerWait = kBookAhead;
@@ -30,11 +40,12 @@ Instant TokenDesk::Sitting::run() {
 Instant TokenDesk::Sitting::serve(Ring<AskedPacket>& queue) {
   for (; !queue.empty(); queue.pop_front()) {
     const AskedPacket packet = queue.front();
-    const Duration patience = (packet.stage == Stage::kSecond ? kBookAhead : 0s) + desk_.manner_.patience +
-                              desk_.regret_.extra(now_);
-    give_up_at_ = std::min(packet.useless_at - (packet.stage == Stage::kFirst ? kSecondDeskTime : 0s),
-                           packet.asked_at + patience);
-    if (!is_wanted(packet)) {
+    give_up_at_ = latest_turn(packet);
+    // A packet is handed over only as its turn comes, which a timer may overshoot.
+    const Instant gone_at = give_up_at_ + (packet.stage == Stage::kFirst ? kRetry : 0s);
+    if (yields_to_thin(packet)) {
+      // Its slice will send it.
+    } else if (now_ > gone_at || !is_wanted(packet)) {
       refuse(packet);
     } else if (!(packet.stage == Stage::kOnly    ? book(packet)
                  : packet.stage == Stage::kFirst ? hand_over(packet)
@@ -42,15 +53,32 @@ Instant TokenDesk::Sitting::serve(Ring<AskedPacket>& queue) {
       // Its turn is far off, or depends on the desk's share being raised.
       if (turn_ <= give_up_at_ || turn_ == kNever || desk_.manner_.patience == kLongestHold) {
         const Instant due = turn_ - (packet.stage == Stage::kFirst ? 0s : kBookAhead / 2);
-        return std::min(std::max(turn_ == kNever ? now_ : due, now_ + kRetry), give_up_at_ + 1us);
+        return std::min(std::max(turn_ == kNever ? now_ : due, now_ + kRetry), gone_at + 1us);
       }
       refuse(packet);
     }
-    desk_.waiting_bytes_ -= packet.length;
-    if (packet.overflow) desk_.overflow_bytes_ -= packet.length;
-    if (packet.stage == Stage::kSecond) desk_.handed_bytes_ -= packet.length;
+    desk_.count_out(packet);
   }
   return kNever;
+}
+
+Instant TokenDesk::Sitting::latest_turn(const AskedPacket& packet) const {
+  const Manner& manner = desk_.manner_;
+  Duration patience = manner.patience + std::max(manner.lag, desk_.regret_.extra(now_));
+  if (packet.stage == Stage::kSecond) patience += kBookAhead;
+  if (manner.load > 1 && now_ < desk_.near_ask_at_ + kLongestHold && desk_.is_far(now_, packet.server))
+    patience = std::min(patience, kLongestHold) / kFarPatienceFactor;
+  const Instant useless_at =
+      packet.useless_at - (packet.stage == Stage::kFirst ? second_desk_time(packet) : 0s);
+  return manner.lumpy ? std::min(useless_at, packet.asked_at + patience + kTrainHold)
+                      : std::min(useless_at - (packet.stage == Stage::kSecond ? 0s : kTrainHold),
+                                 packet.asked_at + patience);
+}
+
+bool TokenDesk::Sitting::yields_to_thin(const AskedPacket& packet) const {
+  if (!packet.overflow || desk_.least_rate() <= 0) return false;
+  const Instant turn = desk_.paced_turn(now_);
+  return turn != kNever && turn > packet.asked_at + kOverflowPatience;
 }
 
 bool TokenDesk::Sitting::book(const AskedPacket& packet) {
@@ -66,12 +94,13 @@ bool TokenDesk::Sitting::book(const AskedPacket& packet) {
 // The packet uses up a turn here, but costs the meter nothing yet.
 bool TokenDesk::Sitting::hand_over(const AskedPacket& packet) {
   // A lead would reach the second desk as a burst.
-  turn_ = std::max(desk_.paced_turn(now_), desk_.paced_until_ - kRetry);
-  if (turn_ > now_ + kRetry) return false;
+  turn_ = desk_.paced_turn(now_);
+  if (turn_ == kNever || desk_.paced_until_ > now_ + 2 * kRetry) return false;
   AskedPacket second = packet;
   second.asked_at = now_;
   second.other = desk_.id_;
   second.stage = Stage::kSecond;
+  note_yield(packet, packet.length);
   if (desks_.hand_over(now_, packet.other, second)) desk_.use_turn(turn_, packet);
   return true;
 }
@@ -100,10 +129,23 @@ bool TokenDesk::Sitting::book_both(const AskedPacket& packet) {
   return true;
 }
 
+Duration TokenDesk::Sitting::second_desk_time(const AskedPacket& packet) const {
+  const TokenDesk* const second = desks_.find_desk(packet.other);
+  const Instant turn = second == nullptr ? kNever : second->paced_turn(now_);
+  if (turn == kNever) return kNewDeskTime;
+  return std::min<Duration>(
+      kLongestSecondDeskTime,
+      (turn - now_) + second->time_of(packet) * (second->handed_.size() + 1) + kSecondDeskSlack);
+}
+
+void TokenDesk::Sitting::note_yield(const AskedPacket& packet, std::uint32_t handed_bytes) {
+  if (TokenDesk* const second = desks_.find_desk(packet.other))
+    second->yield_.observe(now_, part_passed(desk_.load()) * static_cast<float>(packet.length), handed_bytes);
+}
+
 bool TokenDesk::Sitting::is_wanted(const AskedPacket& packet) const {
   const Peer& peer = peers_[packet.server];
-  return !refusing_ && peer.answering() && peer.prompt() && peer.session == packet.session &&
-         now_ <= give_up_at_;
+  return !refusing_ && peer.answering() && peer.prompt() && peer.session == packet.session;
 }
 
 Tokens TokenDesk::Sitting::tokens_for(const AskedPacket& packet, Duration life) const {
@@ -137,7 +179,9 @@ void TokenDesk::Sitting::refuse(const AskedPacket& packet) {
   if (packet.stage == Stage::kOnly) {
     refusing_ = packet.place == 0;
     if (!refusing_) desk_.refused_[packet.server] = {packet.session, packet.place};
-  } else if (packet.stage == Stage::kSecond) {
+  } else if (packet.stage == Stage::kFirst) {
+    note_yield(packet, 0);
+  } else {
     // The first desk gets its turn back.
     TokenDesk* const first = desks_.find_desk(packet.other);
     if (first != nullptr && first->paced_turn(now_) != kNever) first->paced_until_ -= first->time_of(packet);

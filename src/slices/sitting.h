@@ -28,12 +28,16 @@ class TokenDesk::Sitting {
   [[nodiscard]] bool hand_over(const AskedPacket& packet);
   [[nodiscard]] bool book_both(const AskedPacket& packet);
 
+  [[nodiscard]] Instant latest_turn(const AskedPacket& packet) const;
+  [[nodiscard]] bool yields_to_thin(const AskedPacket& packet) const;
+  [[nodiscard]] Duration second_desk_time(const AskedPacket& packet) const;
   [[nodiscard]] bool is_wanted(const AskedPacket& packet) const;
   [[nodiscard]] bool is_bookable(Instant turn) const {
     return turn <= std::min(give_up_at_, now_ + kBookAhead);
   }
   [[nodiscard]] Tokens tokens_for(const AskedPacket& packet, Duration life) const;
   void answer(const AskedPacket& packet, Tokens tokens);
+  void note_yield(const AskedPacket& packet, std::uint32_t handed_bytes);
   void refuse(const AskedPacket& packet);
 
   TokenDesk& desk_;

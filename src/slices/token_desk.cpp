@@ -9,6 +9,16 @@ namespace {
 
 constexpr std::uint32_t kMaxWaiting = 4096;
 constexpr Duration kLongestHandedQueue = 25ms;
+constexpr Duration kLongestRoomyHandedQueue = 100ms;  // The share may yet be raised.
+
+constexpr Duration kFarTokenLife = 50ms;
+
+// Under this load, large trains leave pauses that no queue bridges. The desk makes up for them at that pace.
+constexpr float kPausesBelowLoad = 1.6F;
+constexpr double kCatchUpPace = 1.05;
+
+// A cap that trains have filled is not taken to have room in each of their pauses.
+constexpr Duration kTrainMemory = 1500ms;
 
 // How far ahead of its share the desk may run.
 constexpr Duration kFullDepth = 6ms;
@@ -22,6 +32,13 @@ constexpr Duration kRoomyDepth = 25ms;
 
 double TokenDesk::least_rate() const {
   return static_cast<double>(waiting_bytes_ - overflow_bytes_) / to_seconds(kLongestHold);
+}
+
+Instant TokenDesk::busy_until() const {
+  if (share() == 0) return kLongAgo;
+  const double seconds =
+      static_cast<double>(waiting_bytes_) / std::max(1.0, bytes_per_second(share(), manner_.cap));
+  return paced_until_ + std::min(manner_.patience + manner_.lag, from_seconds(seconds));
 }
 
 Share TokenDesk::share_wanted(Rate cap) const {
@@ -41,9 +58,15 @@ Instant TokenDesk::set_share(Instant now, Share share, Instant since) {
   return meter_.free_from();
 }
 
+void TokenDesk::set_manner(Instant now, const Manner& manner) {
+  manner_ = manner;
+  if (manner.lumpy && manner.load > 0) trains_at_ = now;
+}
+
 void TokenDesk::add(Instant now, std::uint16_t server, const Ask& ask, bool overflow) {
   const Peer& peer = peers_[server];
   if (waiting_.size() + ask.lengths.size() > kMaxWaiting) return;
+  if (!is_far(now, server)) near_ask_at_ = now;
   AskedPacket packet{.asked_at = now,
                      .useless_at = now + ask.life - peer.link->slow_round_trip() - 2ms,
                      .session = peer.session,
@@ -59,6 +82,12 @@ void TokenDesk::add(Instant now, std::uint16_t server, const Ask& ask, bool over
   waiting_.back().place = ask.last;
 }
 
+// Its tokens cost the cap much time, and may well be lost.
+bool TokenDesk::is_far(Instant now, std::uint16_t server) const {
+  const Peer& peer = peers_[server];
+  return peer.link && (peer.shaky(now) || peer.token_life() > kFarTokenLife);
+}
+
 bool TokenDesk::take_handed(Instant now, const AskedPacket& packet) {
   if (!waiting_.empty() && manner_.load > 1) {
     handed_credit_ += 1 / manner_.load;
@@ -66,13 +95,38 @@ bool TokenDesk::take_handed(Instant now, const AskedPacket& packet) {
     handed_credit_ -= 1;
   }
   // A later refusal would give the first desk its turn back too late to use it.
-  const double room = bytes_per_second(share(), manner_.cap) * to_seconds(kLongestHandedQueue);
+  const double room = bytes_per_second(share(), manner_.cap) *
+                      to_seconds(manner_.load > 0 ? kLongestHandedQueue : kLongestRoomyHandedQueue);
   const bool awaits_share = share() == 0 && manner_.load == 0;
   const bool overfull = handed_.size() >= 2 && static_cast<double>(handed_bytes_) > room && !awaits_share;
+  // On a cap with room, that shows demand to have outgrown its estimate.
+  if (overfull && manner_.load == 0) demand_.forget_before(now - kLongestHold);
   if (overfull || handed_.size() >= kMaxWaiting) return false;
   enqueue(now, handed_, packet);
   handed_bytes_ += packet.length;
   return true;
+}
+
+void TokenDesk::forget_joint(std::uint16_t server) {
+  const auto before = static_cast<double>(waiting_bytes_);
+  for (Ring<AskedPacket>* queue : {&waiting_, &handed_}) {
+    for (std::uint32_t left = queue->size(); left > 0; --left) {
+      const AskedPacket packet = queue->front();
+      queue->pop_front();
+      if (packet.server == server && packet.other != 0) {
+        count_out(packet);
+      } else {
+        queue->push_back(packet);
+      }
+    }
+  }
+  demand_.rescale(before > 0 ? static_cast<double>(waiting_bytes_) / before : 0);
+}
+
+void TokenDesk::count_out(const AskedPacket& packet) {
+  waiting_bytes_ -= packet.length;
+  if (packet.overflow) overflow_bytes_ -= packet.length;
+  if (packet.stage == AskedPacket::Stage::kSecond) handed_bytes_ -= packet.length;
 }
 
 void TokenDesk::enqueue(Instant now, Ring<AskedPacket>& queue, const AskedPacket& packet) {
@@ -97,17 +151,18 @@ Area TokenDesk::cost_of(const AskedPacket& packet) const {
 
 Duration TokenDesk::token_life(const AskedPacket& packet) const { return peers_[packet.server].token_life(); }
 
-// The guard loses a token's life of each second. Pacing takes most of that evenly, or it would be one hole.
+// The guard loses a token's life of each second. Pacing takes that evenly, or it would be one hole.
 Duration TokenDesk::time_of(const AskedPacket& packet) const {
-  constexpr double kPacedPart = 0.7;
-  const double stretch = 1 + kPacedPart * to_seconds(token_life(packet));
+  const bool catches_up = manner_.lumpy && manner_.load < kPausesBelowLoad;
+  const double stretch = catches_up ? 1 / kCatchUpPace : 1 + to_seconds(token_life(packet));
   return from_seconds(to_seconds(Duration{cost_of(packet) / share()}) * stretch);
 }
 
 // When the next packet is due; kNever if the desk has no share.
 Instant TokenDesk::paced_turn(Instant now) const {
   if (share() == 0 || manner_.cap.bits_per_second == 0) return kNever;
-  return std::max(now, paced_until_ - (manner_.load > 0 ? kFullDepth : kRoomyDepth));
+  return std::max(
+      now, paced_until_ - (manner_.load > 0 || now < trains_at_ + kTrainMemory ? kFullDepth : kRoomyDepth));
 }
 
 void TokenDesk::use_turn(Instant turn, const AskedPacket& packet) {

@@ -9,6 +9,7 @@
 #include "police/regret.h"
 #include "police/ring.h"
 #include "slices/peers.h"
+#include "slices/yield.h"
 
 namespace tidegate {
 
@@ -48,12 +49,15 @@ class TokenDesk {
   struct Manner {
     Rate cap;
     Duration patience = kLongestHold;
-    float load = 0;  // As in Terms.
+    Duration lag{};  // As in Terms, like the next.
+    float load = 0;
+    bool lumpy = false;  // Its traffic comes in trains that are a large part of a second's cap.
   };
 
   TokenDesk(CapId id, Peers& peers) : id_(id), peers_(peers) {}
 
   [[nodiscard]] DemandWatch& demand() { return demand_; }
+  [[nodiscard]] const Yield& yield() const { return yield_; }
   [[nodiscard]] Share share() const { return meter_.share(); }
   [[nodiscard]] float load() const { return manner_.load; }
   [[nodiscard]] bool has_waiting() const { return !waiting_.empty() || !handed_.empty(); }
@@ -63,6 +67,9 @@ class TokenDesk {
   [[nodiscard]] bool has_joint_traffic(Instant now) const { return now <= joint_at_ + kLongestHold; }
 
   [[nodiscard]] bool busy(Instant now) const { return has_waiting() || now < paced_until_ + 15ms; }
+
+  // When its share will have served all that waits.
+  [[nodiscard]] Instant busy_until() const;
 
   // For how much of the last window its share went unused.
   [[nodiscard]] Duration idled(Instant now) {
@@ -77,9 +84,12 @@ class TokenDesk {
 
   // Returns the time from which a share given up is free.
   Instant set_share(Instant now, Share share, Instant since);
-  void set_manner(const Manner& manner) { manner_ = manner; }
+  void set_manner(Instant now, const Manner& manner);
 
   void add(Instant now, std::uint16_t server, const Ask& ask, bool overflow);
+
+  // Drops the server's asks for packets between two caps, and their part of the demand.
+  void forget_joint(std::uint16_t server);
 
   // Returns false if it refuses the packet, as it does an equal part of its own.
   [[nodiscard]] bool take_handed(Instant now, const AskedPacket& packet);
@@ -94,6 +104,8 @@ class TokenDesk {
   class Sitting;
 
   void enqueue(Instant now, Ring<AskedPacket>& queue, const AskedPacket& packet);
+  [[nodiscard]] bool is_far(Instant now, std::uint16_t server) const;
+  void count_out(const AskedPacket& packet);
   [[nodiscard]] Area cost_of(const AskedPacket& packet) const;
   [[nodiscard]] Duration token_life(const AskedPacket& packet) const;
   [[nodiscard]] Duration time_of(const AskedPacket& packet) const;
@@ -109,7 +121,10 @@ class TokenDesk {
       kLongAgo;  // Like the meter's debt, but without the time that tokens spend in flight.
   DemandWatch demand_;
   Regret regret_;
+  Yield yield_;
+  Instant near_ask_at_ = kLongAgo;  // The last from a server that is not far.
   Instant joint_at_ = kLongAgo;
+  Instant trains_at_ = kLongAgo;  // When trains last filled the cap.
   Ring<AskedPacket> waiting_;
   Ring<AskedPacket> handed_;  // These have waited at their first desk, so they go first.
   float handed_credit_ = 0;

@@ -14,6 +14,8 @@ constexpr Duration kLongestDip = 150ms;
 
 constexpr Duration kUnfairnessProof = 200ms;
 
+constexpr double kDelayMemorySeconds = 0.5;
+
 // A lower thin level must fit into this part of the spare room, for this long.
 constexpr double kRoomForLowerLevel = 0.6;
 constexpr Duration kLowerLevelProof = 1s;
@@ -45,6 +47,14 @@ void FairnessTrend::observe(Instant now, bool fair, double load) {
 }
 
 Instant FairnessTrend::review_at() const { return std::min(kNever, unfair_since_ + kUnfairnessProof); }
+
+Duration DelayTrend::observe(Instant now, Duration needed, Duration idled, Duration longest) {
+  const double weight = std::min(1.0, to_seconds(now - observed_at_) / kDelayMemorySeconds);
+  observed_at_ = now;
+  usual_seconds_ += (to_seconds(needed) - usual_seconds_) * weight;
+  delay_.set(now, std::min(longest, std::max(delay_.at(now), from_seconds(usual_seconds_)) + idled));
+  return std::max<Duration>(0s, delay_.at(now) - needed);
+}
 
 void ThinTrend::observe(Instant now, const ThinMargins& margins, double spare) {
   level_ = std::max(level_, thin_level(margins, spare));

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/time.h"
+#include "police/lag.h"
 #include "slices/plan.h"
 
 // What a cap's rebalances remember from one to the next, so that they act on what lasts and not on flickers.
@@ -37,6 +38,20 @@ class FairnessTrend {
  private:
   Instant unfair_since_ = kNever;
   double fair_load_ = 0;
+};
+
+// How long the packets of an overloaded cap wait, on average over its queues. Traffic that moves takes this
+// with it, and adds the time for which the move left shares idle, so that a move delays packets but drops no
+// more.
+class DelayTrend {
+ public:
+  // `needed` is what keeps the present shares busy. Returns how much longer the queues are to be.
+  Duration observe(Instant now, Duration needed, Duration idled, Duration longest);
+
+ private:
+  Instant observed_at_ = kLongAgo;
+  double usual_seconds_ = 0;
+  Lag delay_;
 };
 
 // The thin level of plan.h. It rises at once, and falls only after there has been room for a while.

@@ -86,6 +86,41 @@ TEST(Sharing, ThinTrafficDoesNotNoticeAChangeOfRoster) {
   EXPECT_GT(report.floor->value, 0.98);
 }
 
+TEST(Sharing, TwoCapsThatAreEachFullOfTheirOwnTrafficTooKeepTheFloor) {
+  Region region(24, 8s);
+  const std::uint32_t sender = region.script.add_group("sender", mbps(20));
+  const std::uint32_t receiver = region.script.add_group("receiver", mbps(20));
+  region.offer(receiver, mbps(28), scenario::kImix, {4});
+  region.offer(receiver, mbps(40), 576, server_range(0, 24));
+  region.send_last_row_from(sender);
+  region.offer(region.script.add_group("others", mbps(400)), mbps(35), 576, server_range(0, 24));
+  region.plan.scenario.rows.back().pacing = Pacing::kEven;
+  region.send_last_row_from(sender);
+  const audit::Report report = region.play();
+  ASSERT_TRUE(report.floor);
+  EXPECT_GT(report.floor->value, 0.93);
+}
+
+// Each second, the traffic moves to servers that carried none.
+TEST(Sharing, MovesOfAFullCapDelayPacketsRatherThanDropThem) {
+  Region region(48, 6s);
+  const std::uint32_t group = region.script.add_group("acme", mbps(100));
+  for (std::uint32_t second = 0; second < 6; ++second) {
+    region.offer(group, mbps(150), 1250, server_range(8 * second, 8));
+    region.plan.scenario.rows.back().start = second * 1s + 500ms;
+    region.plan.scenario.rows.back().end = second * 1s + 1500ms;
+  }
+  EXPECT_LT(region.play().shortfall.total.shortfall(), 0.002);
+}
+
+TEST(Sharing, ANearlyFullCapOfSlicesAndTokensLosesNextToNothing) {
+  Region region(64, 8s);
+  const std::uint32_t group = region.script.add_group("acme", mbps(100));
+  region.offer(group, mbps(80), 1500, server_range(0, 32));
+  region.offer(group, mbps(14), 1500, server_range(32, 32));
+  EXPECT_LT(region.play().shortfall.total.shortfall(), 0.002);
+}
+
 // Recalled default slices leave debts, and a loose group gets an overdraft for those.
 TEST(Sharing, ALooseGroupThatWakesIsNoSlowerThanAStrictOne) {
   const auto first_second = [](Mode mode) {

@@ -39,7 +39,8 @@ TEST(Plan, TheLessRoomThereIsTheMoreClaimsAreThin) {
   ThinMargins margins{};
   for (int server = 0; server < 96; ++server)
     add_margin({.demand = 0.005, .lump = 0.0012, .error = 0.2}, margins);
-  EXPECT_EQ(thin_level(margins, 0.5), 0);
+  EXPECT_EQ(thin_level(margins, 1), 0);
+  EXPECT_EQ(thin_level(margins, 0.5), 1);  // Four packets a second need most of their margin.
   const int level = thin_level(margins, 0.05);
   EXPECT_TRUE(is_thin({.demand = 0.005, .lump = 0.0012, .error = 0.2}, 1, level, true));
   EXPECT_FALSE(is_thin({.demand = 0.3, .lump = 0.0012, .error = 0.2}, 1, level, true));
