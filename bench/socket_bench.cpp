@@ -32,6 +32,12 @@ constexpr std::size_t kFlowsPerFlood = 16;
 constexpr Duration kWarmUp = 500ms;
 constexpr Duration kMeasured = 1s;
 
+struct Mix {
+  std::string name;
+  std::vector<std::uint32_t> lengths;
+  std::uint32_t groups = kBusyGroups;
+};
+
 // The caps are unscaled, so that every packet is policed and passes.
 std::vector<GroupDefinition> make_groups() {
   constexpr Rate kCap{400'000'000'000};
@@ -46,15 +52,14 @@ std::vector<GroupDefinition> make_groups() {
   return groups;
 }
 
-void flood(const std::stop_token& stop, const Endpoint& to, const std::vector<std::uint32_t>& lengths,
-           int seed) {
+void flood(const std::stop_token& stop, const Endpoint& to, const Mix& mix, int seed) {
   std::mt19937 random(seed);
   const auto busy_member = [&] {
-    return Address::ipv4(kFirstMember + random() % kBusyGroups + random() % kMembersEach * kGroups);
+    return Address::ipv4(kFirstMember + random() % mix.groups + random() % kMembersEach * kGroups);
   };
   std::vector<std::string> datagrams(4096);
   for (std::string& datagram : datagrams) {
-    const PacketHeader header{busy_member(), busy_member(), lengths[random() % lengths.size()]};
+    const PacketHeader header{busy_member(), busy_member(), mix.lengths[random() % mix.lengths.size()]};
     datagram.resize(kVxlanOverhead + header.length);
     build_vxlan(header, std::as_writable_bytes(std::span(datagram)));
   }
@@ -81,11 +86,9 @@ void forward_bare(const std::stop_token& stop, const Fd& socket, const Endpoint&
 }
 
 // Nobody reads the sink, so its count of drops is the count of arrivals.
-double packets_per_second(const Endpoint& forwarder, const Fd& sink,
-                          const std::vector<std::uint32_t>& lengths, std::uint32_t threads) {
+double packets_per_second(const Endpoint& forwarder, const Fd& sink, const Mix& mix, std::uint32_t threads) {
   std::vector<std::jthread> senders(threads + kSpareFloodThreads);
-  for (int seed = 0; std::jthread & sender : senders)
-    sender = std::jthread(flood, forwarder, lengths, seed++);
+  for (int seed = 0; std::jthread & sender : senders) sender = std::jthread(flood, forwarder, mix, seed++);
   std::this_thread::sleep_for(kWarmUp);
   const Instant start = local_now();
   const std::uint32_t before = datagrams_overflowed(sink);
@@ -125,19 +128,19 @@ void compare(const std::filesystem::path& program, const std::filesystem::path& 
   for (const DataSocket& socket : bare_sockets)
     bare_threads.emplace_back(forward_bare, std::cref(socket.inlet), next_hop);
 
-  const std::vector<std::pair<std::string, std::vector<std::uint32_t>>> mixes = {
-      {"64 bytes", {64}},
-      {"1,500 bytes", {1500}},
-      {"imix", {64, 64, 64, 64, 64, 64, 64, 576, 576, 576, 576, 1500}}};
+  const std::vector<Mix> mixes = {{"64 bytes", {64}},
+                                  {"1,500 bytes", {1500}},
+                                  {"imix", {64, 64, 64, 64, 64, 64, 64, 576, 576, 576, 576, 1500}},
+                                  {"one group", {64}, 1}};
   fmt::print("{:<12} {:<20} {:<20} ratio of medians\n", "packets", "bare, a second", "tidegate, a second");
-  for (const auto& [name, lengths] : mixes) {
+  for (const Mix& mix : mixes) {
     std::vector<double> bare_rates;
     std::vector<double> policed_rates;
     for (int round = 0; round < rounds; ++round) {
-      bare_rates.push_back(packets_per_second(bare, sink, lengths, threads));
-      policed_rates.push_back(packets_per_second(policed, sink, lengths, threads));
+      bare_rates.push_back(packets_per_second(bare, sink, mix, threads));
+      policed_rates.push_back(packets_per_second(policed, sink, mix, threads));
     }
-    fmt::print("{:<12} {:<20} {:<20} ", name, summary(bare_rates), summary(policed_rates));
+    fmt::print("{:<12} {:<20} {:<20} ", mix.name, summary(bare_rates), summary(policed_rates));
     fmt::print("{:.0f}%\n", 100 * policed_rates[rounds / 2] / bare_rates[rounds / 2]);
   }
   fmt::print("leases lost: {}\n", cluster->report(server_id(0)).gauges.counters.leases_lost);
