@@ -35,8 +35,7 @@ constexpr int kWarmUpRounds = 1;
 constexpr int kRounds = 5;
 constexpr std::size_t kBlock = 8 * kBatch;
 
-// Leaves out the time that other programs have the core. Reading it adds about a nanosecond a packet to each
-// column.
+// Leaves out the time that other programs have the core.
 Duration cpu_time() {
   timespec time{};
   clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
@@ -58,7 +57,10 @@ struct Contender {
     std::array<Charge, kBlock> charges;
     for (std::size_t first = 0; first < packets.size(); first += kBlock) {
       std::ranges::copy(packets.subspan(first, kBlock), headers.begin());
+      // Reading this clock is a system call, of one or two nanoseconds a packet, which each span leaves out.
+      const auto before = cpu_time();
       const auto start = cpu_time();
+      const Duration reading = start - before;
       for (std::size_t i = 0; i < kBlock; i += kBatch) {
         path->classify(std::span(headers).subspan(i, kBatch), std::span(charges).subspan(i, kBatch));
       }
@@ -66,8 +68,8 @@ struct Contender {
       for (std::size_t i = 0; i < kBlock; i += kBatch) {
         forwarded += path->police(now += kBatch * kPacketGap, std::span(charges).subspan(i, kBatch));
       }
-      policing += cpu_time() - middle;
-      classifying += middle - start;
+      policing += cpu_time() - middle - reading;
+      classifying += middle - start - reading;
       for (const Charge charge : charges)
         checksum = (checksum * 31 + charge.source) * 31 + charge.destination;
     }
