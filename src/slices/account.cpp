@@ -26,7 +26,8 @@ constexpr Duration kLongestTurn = 400ms;
 
 }  // namespace
 
-Account::Account(CapId id, Peers& peers, Desks& desks) : id_(id), peers_(peers), desks_(desks) {
+Account::Account(CapId id, AccountNumber number, Peers& peers, Desks& desks)
+    : id_(id), number_(number), peers_(peers), desks_(desks) {
   ledger_.charge(std::int64_t{peers.default_slice} * std::ssize(peers.roster()));
 }
 
@@ -223,7 +224,7 @@ Holder* Account::find(std::uint16_t server) {
 
 Holder& Account::hold(Instant now, std::uint16_t server) {
   if (Holder* holder = find(server)) return *holder;
-  peers_.note_holder(server, id_);
+  peers_.note_holder(server, number_);
   const Holder fresh{
       .granted = peers_.default_slice, .charged = peers_.default_slice, .server = server, .heard_at = now};
   return *holders_.insert(std::ranges::lower_bound(holders_, server, {}, &Holder::server), fresh);

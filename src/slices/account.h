@@ -45,8 +45,10 @@ struct Holder {
 // account.cpp keeps the books as servers come, report and go. A Rebalance moves shares.
 class Account {
  public:
-  Account(CapId id, Peers& peers, Desks& desks);
+  Account(CapId id, AccountNumber number, Peers& peers, Desks& desks);
 
+  [[nodiscard]] CapId cap() const { return id_; }
+  [[nodiscard]] AccountNumber number() const { return number_; }
   [[nodiscard]] bool has_holder(std::uint16_t server) { return find(server) != nullptr; }
 
   // The server holds what its greeting lists and nothing else. Call before adopt(). Its old share is free at
@@ -122,6 +124,7 @@ class Account {
   void set_desk_share(Instant now, Share slice, Share overdraft);
 
   CapId id_;
+  AccountNumber number_;
   Peers& peers_;
   Desks& desks_;
   Ledger ledger_;

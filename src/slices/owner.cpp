@@ -25,7 +25,7 @@ Owner::Owner(Instant now, Ballot ballot, const Region& region, const std::vector
       crew_(crew),
       stats_(stats) {
   while (shards_.size() < kShards)
-    shards_.emplace_back(peers_, static_cast<Desks&>(*this), limits, now + kOverdraftWait);
+    shards_.emplace_back(shards_.size(), peers_, static_cast<Desks&>(*this), limits, now + kOverdraftWait);
 }
 
 void Owner::set_mandate(Instant now, const Mandate& mandate) {
@@ -137,22 +137,19 @@ void Owner::for_each_account(absl::FunctionRef<void(Account&)> visit) {
   peers_.post();
 }
 
-void Owner::for_each_account_in(const CapSet& caps, absl::FunctionRef<void(CapId, Account&)> visit) {
-  for (std::size_t bit = caps.find_first(); bit != CapSet::npos; bit = caps.find_next(bit)) {
-    const auto cap = static_cast<CapId>(bit);
-    Account* const books = shard(cap).find(cap);
-    if (books == nullptr) continue;
-    visit(cap, *books);
-    shard(cap).schedule(cap);
+void Owner::for_each_account_in(const AccountSet& accounts, absl::FunctionRef<void(Account&)> visit) {
+  for (std::size_t bit = accounts.find_first(); bit != AccountSet::npos; bit = accounts.find_next(bit)) {
+    const auto number = static_cast<AccountNumber>(bit);
+    shards_[shard_of(number)].visit(number, visit);
   }
   peers_.post();
 }
 
 void Owner::for_each_account_held_by(std::uint16_t server, absl::FunctionRef<void(Account&)> visit) {
-  CapSet& may_hold = peers_[server].may_hold;
-  CapSet held(may_hold.size());
-  for_each_account_in(may_hold, [&](CapId cap, Account& books) {
-    held[cap] = books.has_holder(server);
+  AccountSet& may_hold = peers_[server].may_hold;
+  AccountSet held(may_hold.size());
+  for_each_account_in(may_hold, [&](Account& books) {
+    held[books.number()] = books.has_holder(server);
     visit(books);
   });
   may_hold = std::move(held);
@@ -165,7 +162,7 @@ void Owner::reconsider_soon(Instant now, std::uint16_t server) {
 }
 
 void Owner::reconsider(Instant now) {
-  for_each_account_in(unsettled_, [&](CapId, Account& books) { books.reconsider(now); });
+  for_each_account_in(unsettled_, [&](Account& books) { books.reconsider(now); });
   unsettled_.reset();
   reconsidered_at_ = now;
   reconsider_at_ = kNever;

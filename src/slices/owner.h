@@ -52,7 +52,7 @@ class Owner final : private Desks {
   [[nodiscard]] Shard& shard(CapId cap) { return shards_[shard_of(cap)]; }
   void catch_up();
   void for_each_account(absl::FunctionRef<void(Account&)> visit);
-  void for_each_account_in(const CapSet& caps, absl::FunctionRef<void(CapId, Account&)> visit);
+  void for_each_account_in(const AccountSet& accounts, absl::FunctionRef<void(Account&)> visit);
   void reconsider_soon(Instant now, std::uint16_t server);
   void reconsider(Instant now);
   void for_each_account_held_by(std::uint16_t server, absl::FunctionRef<void(Account&)> visit);
@@ -73,8 +73,8 @@ class Owner final : private Desks {
 
   std::deque<Shard> shards_;
   Timers<std::uint16_t> peer_timers_;
-  CapSet adopted_;    // Those of which an earlier owner may have given default slices to others.
-  CapSet unsettled_;  // Held by servers that have fallen silent or returned since `reconsidered_at_`.
+  AccountSet adopted_;    // Those of which an earlier owner may have given default slices to others.
+  AccountSet unsettled_;  // Held by servers that have fallen silent or returned since `reconsidered_at_`.
   Instant reconsidered_at_ = kLongAgo;
   Instant reconsider_at_ = kNever;
   absl::btree_map<std::pair<CapId, std::uint16_t>, double> stranded_;

@@ -98,8 +98,9 @@ void Owner::take_greeting(Instant now, std::uint16_t server, const Greeting& gre
     for_each_account_held_by(server, [&](Account& books) { books.forget_holding(now, server); });
   }
   for (const Holding& holding : std::exchange(peer.greeting, {})) {
-    shard(holding.cap).open(now, holding.cap).adopt(now, server, holding);
-    insert(adopted_, holding.cap);
+    Account& books = shard(holding.cap).open(now, holding.cap);
+    books.adopt(now, server, holding);
+    insert(adopted_, books.number());
     shard(holding.cap).schedule(holding.cap);
   }
   peers_.post();
@@ -121,11 +122,11 @@ void Owner::welcome(Instant now, std::uint16_t server) {
   const Instant since = std::max(now - kWindow, peers_.known_since);
   peers_[server].welcomed = true;
   if (peers_[server].default_slice < peers_.default_slice) {
-    CapSet caps = adopted_;
-    merge(caps, peers_[server].may_hold);
-    for_each_account_in(caps, [&](CapId cap, Account& books) {
+    AccountSet accounts = adopted_;
+    merge(accounts, peers_[server].may_hold);
+    for_each_account_in(accounts, [&](Account& books) {
       books.welcome(now, server, since);
-      if (cap < adopted_.size() && books.fits_since(since)) adopted_.reset(cap);
+      if (books.number() < adopted_.size() && books.fits_since(since)) adopted_.reset(books.number());
     });
   }
   peers_.batch(server).welcome = {peers_.default_slice, age_of(now, since)};

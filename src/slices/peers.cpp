@@ -52,7 +52,7 @@ void Peers::post() {
   for (Mail& mail : mail_) {
     for (const auto& [server, due, entry] : mail.grants) batch(server, due).grants.push_back(entry);
     for (const auto& [server, due, entry] : mail.tokens) batch(server, due).tokens.push_back(entry);
-    for (const auto& [server, cap] : mail.holders) insert(by_index_[server].may_hold, cap);
+    for (const auto& [server, account] : mail.holders) insert(by_index_[server].may_hold, account);
     stats_.slice_entries += mail.grants.size();
     stats_.token_entries += mail.tokens.size();
     mail.grants.clear();

@@ -20,18 +20,21 @@ inline constexpr std::size_t kShards = 8;
 // What different threads write lies this far apart.
 inline constexpr std::size_t kCacheLinePair = 128;
 
-using CapSet = boost::dynamic_bitset<>;
+// Numbers the open accounts closely, so that a set of them is small however many caps are quiet. The number
+// of a closed account is used again, and shard_of() holds for it as for its cap.
+using AccountNumber = std::uint32_t;
+using AccountSet = boost::dynamic_bitset<>;
 
-inline void insert(CapSet& caps, CapId cap) {
-  if (cap >= caps.size()) caps.resize(cap + 1);
-  caps.set(cap);
+inline void insert(AccountSet& accounts, AccountNumber number) {
+  if (number >= accounts.size()) accounts.resize(number + 1);
+  accounts.set(number);
 }
 
-inline void merge(CapSet& caps, CapSet& more) {
-  const std::size_t size = std::max(caps.size(), more.size());
-  caps.resize(size);
+inline void merge(AccountSet& accounts, AccountSet& more) {
+  const std::size_t size = std::max(accounts.size(), more.size());
+  accounts.resize(size);
   more.resize(size);
-  caps |= more;
+  accounts |= more;
 }
 
 // What the owner knows of one server.
@@ -54,7 +57,7 @@ struct Peer {
   std::int64_t session = 0;
   std::optional<Link> link;
   std::vector<Holding> greeting;
-  CapSet may_hold;  // True at least where the cap's account lists it as a holder.
+  AccountSet may_hold;  // True at least where the account lists it as a holder.
   Instant greeted_at = kLongAgo;
   Instant lease_ended_by = kLongAgo;  // Once it is gone.
   Instant void_through = kLongAgo;    // Sessions offered by then belong to a lease that is over.
@@ -103,8 +106,8 @@ class Peers {
   void grant(Instant now, std::uint16_t server, CapId cap, Terms terms, Instant since, Reply reply,
              Instant due = kLongAgo);
   void give_tokens(Instant now, std::uint16_t server, CapId cap, const Tokens& tokens);
-  void note_holder(std::uint16_t server, CapId cap) {
-    mail_[shard_of(cap)].holders.emplace_back(server, cap);
+  void note_holder(std::uint16_t server, AccountNumber account) {
+    mail_[shard_of(account)].holders.emplace_back(server, account);
   }
   void post();
 
@@ -132,7 +135,7 @@ class Peers {
   struct alignas(kCacheLinePair) Mail {
     std::vector<Letter<GrantEntry>> grants;
     std::vector<Letter<TokensEntry>> tokens;
-    std::vector<std::pair<std::uint16_t, CapId>> holders;
+    std::vector<std::pair<std::uint16_t, AccountNumber>> holders;
   };
 
   std::array<Mail, kShards> mail_;

@@ -21,7 +21,8 @@ void Shard::take_reports() {
 void Shard::take_report(Instant now, std::uint16_t server, const ReportEntry& entry) {
   const CapId cap = entry.report.cap;
   const Rate rate = rate_of(cap);
-  if (Slot& place = slot(cap); !place.account && place.till.settle(now, peers_, server, entry.report, rate))
+  if (auto& [slot, till] = listing(cap);
+      slot == nullptr && till.settle(now, peers_, server, entry.report, rate))
     return;
   Account& books = open(now, cap);
   if (entry.released_in) books.confirm_cut(now, server, now + *entry.released_in, rate);
@@ -33,21 +34,22 @@ void Shard::take_report(Instant now, std::uint16_t server, const ReportEntry& en
 void Shard::run_apart(Instant now) {
   for (; !timers_.empty() && timers_.top().first <= now; timers_.pop()) {
     const auto [at, cap] = timers_.top();
-    Slot& place = slot(cap);
-    if (place.wake_at != at) continue;
-    place.wake_at = kNever;
-    (place.joint ? joint_woken_ : woken_).push_back(cap);
-    if (place.turn == kNever && place.account->rebalance_at() <= now)
-      backlog_.emplace(place.turn = line_time_ + place.account->handicap(), cap);
+    Slot* const slot = find_slot(cap);
+    if (slot == nullptr || slot->wake_at != at) continue;
+    slot->wake_at = kNever;
+    (slot->joint ? joint_woken_ : woken_).push_back(cap);
+    if (slot->turn == kNever && slot->account->rebalance_at() <= now)
+      backlog_.emplace(slot->turn = line_time_ + slot->account->handicap(), cap);
   }
   for (std::size_t count = 0; count < kRebalancesPerRun && !backlog_.empty();) {
     const auto [turn, cap] = backlog_.top();
     backlog_.pop();
-    if (slot(cap).turn != turn) continue;
+    Slot* const slot = find_slot(cap);
+    if (slot == nullptr || slot->turn != turn) continue;
     line_time_ = turn;
     ++count;
-    slot(cap).turn = kNever;
-    slot(cap).joint ? joint_rebalances_.push_back(cap) : rebalance(now, cap);
+    slot->turn = kNever;
+    slot->joint ? joint_rebalances_.push_back(cap) : rebalance(now, cap);
   }
   for (const CapId cap : woken_) serve(now, cap);
   woken_.clear();
@@ -66,57 +68,75 @@ Instant Shard::next_run() const {
 }
 
 Account* Shard::find(CapId cap) const {
-  return cap / kShards < slots_.size() ? slots_[cap / kShards].account.get() : nullptr;
+  const Slot* const slot = find_slot(cap);
+  return slot == nullptr ? nullptr : slot->account.get();
 }
 
 Account& Shard::open(Instant now, CapId cap) {
-  Slot& place = slot(cap);
-  if (!place.account) {
-    place.account = std::make_unique<Account>(cap, peers_, desks_);
-    place.place = static_cast<std::uint32_t>(caps_.size());
-    caps_.push_back(cap);
-    if (const std::optional<Holding> debt = place.till.debt(now)) place.account->adopt(now, 0, *debt);
+  auto& [slot, till] = listing(cap);
+  if (slot != nullptr) return *slot->account;
+  if (free_numbers_.empty()) {
+    free_numbers_.push_back(static_cast<AccountNumber>(slots_.size() * kShards + index_));
+    slots_.emplace_back();
   }
-  return *place.account;
+  const AccountNumber number = free_numbers_.back();
+  free_numbers_.pop_back();
+  slot = &slots_[number / kShards];
+  slot->account = std::make_unique<Account>(cap, number, peers_, desks_);
+  if (const std::optional<Holding> debt = till.debt(now)) slot->account->adopt(now, 0, *debt);
+  return *slot->account;
 }
 
 Account& Shard::open_joint(Instant now, CapId cap) {
-  slot(cap).joint = true;
-  return open(now, cap);
+  Account& books = open(now, cap);
+  find_slot(cap)->joint = true;
+  return books;
 }
 
 void Shard::schedule(CapId cap) {
-  Slot& place = slot(cap);
-  Instant due = place.account->serve_at();
-  if (place.turn == kNever) {
-    due = std::min(due, place.account->rebalance_at());
-  } else if (const Instant turn = line_time_ + place.account->handicap(); turn < place.turn - kTurnGrain) {
-    backlog_.emplace(place.turn = turn, cap);
+  Slot& slot = *find_slot(cap);
+  Instant due = slot.account->serve_at();
+  if (slot.turn == kNever) {
+    due = std::min(due, slot.account->rebalance_at());
+  } else if (const Instant turn = line_time_ + slot.account->handicap(); turn < slot.turn - kTurnGrain) {
+    backlog_.emplace(slot.turn = turn, cap);
   }
-  if (due < place.wake_at) timers_.emplace(place.wake_at = due, cap);
+  if (due < slot.wake_at) timers_.emplace(slot.wake_at = due, cap);
 }
 
-void Shard::for_each(absl::FunctionRef<void(Account&)> visit) {
-  for (const CapId cap : caps_) {
-    visit(*find(cap));
-    schedule(cap);
+void Shard::visit(AccountNumber number, absl::FunctionRef<void(Account&)> visitor) {
+  Account* const books = slots_[number / kShards].account.get();
+  if (books == nullptr) return;
+  visitor(*books);
+  schedule(books->cap());
+}
+
+void Shard::for_each(absl::FunctionRef<void(Account&)> visitor) {
+  for (const Slot& slot : slots_) {
+    if (slot.account) visit(slot.account->number(), visitor);
   }
 }
 
-Shard::Slot& Shard::slot(CapId cap) {
-  if (cap / kShards >= slots_.size()) slots_.resize(cap / kShards + 1);
-  return slots_[cap / kShards];
+Shard::Listing& Shard::listing(CapId cap) {
+  const std::size_t page = cap / kShards / kPageCaps;
+  if (page >= pages_.size()) pages_.resize(page + 1);
+  if (!pages_[page]) pages_[page] = std::make_unique<Page>();
+  return (*pages_[page])[cap / kShards % kPageCaps];
+}
+
+Shard::Slot* Shard::find_slot(CapId cap) const {
+  const std::size_t page = cap / kShards / kPageCaps;
+  return page < pages_.size() && pages_[page] ? (*pages_[page])[cap / kShards % kPageCaps].slot : nullptr;
 }
 
 void Shard::rebalance(Instant now, CapId cap) {
-  Slot& place = slot(cap);
-  place.account->rebalance(now, limits(cap), overdrafts_from_, stranded);
+  Slot& slot = *find_slot(cap);
+  slot.account->rebalance(now, limits(cap), overdrafts_from_, stranded);
   ++rebalances;
-  if (!place.account->at_rest(now)) return schedule(cap);
-  slot(caps_.back()).place = place.place;
-  caps_[place.place] = caps_.back();
-  caps_.pop_back();
-  place = {};
+  if (!slot.account->at_rest(now)) return schedule(cap);
+  free_numbers_.push_back(slot.account->number());
+  slot = {};
+  listing(cap) = {};
 }
 
 void Shard::serve(Instant now, CapId cap) {

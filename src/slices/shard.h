@@ -2,6 +2,7 @@
 
 #include <absl/functional/function_ref.h>
 
+#include <array>
 #include <cstdint>
 #include <deque>
 #include <functional>
@@ -25,8 +26,9 @@ using Timers =
 // other shards, so its work is left to run_joint().
 class alignas(kCacheLinePair) Shard {
  public:
-  Shard(Peers& peers, Desks& desks, const std::vector<GroupLimits>& limits, Instant overdrafts_from)
-      : peers_(peers), desks_(desks), limits_(limits), overdrafts_from_(overdrafts_from) {}
+  Shard(std::size_t index, Peers& peers, Desks& desks, const std::vector<GroupLimits>& limits,
+        Instant overdrafts_from)
+      : index_(index), peers_(peers), desks_(desks), limits_(limits), overdrafts_from_(overdrafts_from) {}
 
   // The server's session must stay as it is until take_reports(), which must come next after a joint ask.
   void queue(Instant now, std::uint16_t server, const ReportEntry& entry) {
@@ -43,10 +45,13 @@ class alignas(kCacheLinePair) Shard {
   Account& open(Instant now, CapId cap);
   Account& open_joint(Instant now, CapId cap);
   void schedule(CapId cap);
-  void for_each(absl::FunctionRef<void(Account&)> visit);
+
+  // These two schedule what they visit.
+  void visit(AccountNumber number, absl::FunctionRef<void(Account&)> visitor);
+  void for_each(absl::FunctionRef<void(Account&)> visitor);
 
   [[nodiscard]] Rate rate_of(CapId cap) const { return limits(cap).cap(direction_of(cap)); }
-  [[nodiscard]] std::size_t size() const { return caps_.size(); }
+  [[nodiscard]] std::size_t size() const { return slots_.size() - free_numbers_.size(); }
 
   // These two gather until the caller empties them.
   std::uint64_t rebalances = 0;
@@ -55,12 +60,19 @@ class alignas(kCacheLinePair) Shard {
  private:
   struct Slot {
     std::unique_ptr<Account> account;
-    Till till;                 // In use while there is no account.
     Instant wake_at = kNever;  // Its one entry in `timers_` that counts...
     Instant turn = kNever;     // ...and in `backlog_`.
-    std::uint32_t place = 0;   // In `caps_`.
     bool joint = false;
   };
+
+  // Memory that is touched for the first time is slow, so it comes a page at a time: all at once stalled a
+  // leader for longer than an election takes.
+  static constexpr std::size_t kPageCaps = 256;
+  struct Listing {
+    Slot* slot = nullptr;  // Null while the cap has no account...
+    Till till;             // ...and this serves it.
+  };
+  using Page = std::array<Listing, kPageCaps>;
 
   struct Queued {
     Instant at;
@@ -68,20 +80,23 @@ class alignas(kCacheLinePair) Shard {
     ReportEntry entry;
   };
 
-  [[nodiscard]] Slot& slot(CapId cap);
+  [[nodiscard]] Listing& listing(CapId cap);
+  [[nodiscard]] Slot* find_slot(CapId cap) const;
   void take_report(Instant now, std::uint16_t server, const ReportEntry& entry);
   void rebalance(Instant now, CapId cap);
   void serve(Instant now, CapId cap);
   [[nodiscard]] const GroupLimits& limits(CapId cap) const;
 
+  std::size_t index_;
   Peers& peers_;
   Desks& desks_;
   const std::vector<GroupLimits>& limits_;
   Instant overdrafts_from_;
 
   std::vector<Queued> reports_;
-  std::deque<Slot> slots_;   // By CapId / kShards.
-  std::vector<CapId> caps_;  // Those that have an account.
+  std::vector<std::unique_ptr<Page>> pages_;  // By CapId / kShards.
+  std::deque<Slot> slots_;                    // By AccountNumber / kShards.
+  std::vector<AccountNumber> free_numbers_;
   Timers<CapId> timers_;
   Timers<CapId> backlog_;  // Rebalances that are due, by their turn.
   Instant line_time_;  // The last turn taken. Turns count from it, so a long line does not hold up what is
