@@ -22,6 +22,10 @@ class Allowance {
   [[nodiscard]] Share share() const { return meter_.share(); }
   [[nodiscard]] Rate cap() const { return cap_; }
   [[nodiscard]] double bytes_per_second() const;
+  [[nodiscard]] bool has_tiny_default() const { return is_tiny_default(terms_.regime, terms_.slice, cap_); }
+  [[nodiscard]] bool reports_silence() const {
+    return terms_.slice + terms_.overdraft > 0 && !has_tiny_default();
+  }
 
   // When shares given up so far are free for others.
   [[nodiscard]] Instant free_from() const { return meter_.free_from(); }

@@ -133,7 +133,7 @@ Report Policer::report(Instant now, CapId cap) {
   report.coupled = gate.reported_coupled = gate.coupling > (gate.reported_coupled ? 0.1 : 0.4);
   report.bridged = now < gate.bridged_until;
   report.late_bytes = std::exchange(gate.late_bytes, 0);
-  if (terms.slice + terms.overdraft > 0) wake(gate, gate.demand.silence_due(terms.regime));
+  if (gate.allowance.reports_silence()) wake(gate, gate.demand.silence_due(terms.regime));
   return report;
 }
 
@@ -179,7 +179,7 @@ void Policer::review(Instant now, Gate& gate, bool strained) {
   const Regime regime = allowance.terms().regime;
   if (gate.report_due) return;
   gate.reviewed_without_slice = gates_.stance().rung != Rung::kFull || allowance.share() == 0;
-  if (allowance.share() == 0 && gates_.stance().rung == Rung::kFull) {
+  if ((allowance.share() == 0 || allowance.has_tiny_default()) && gates_.stance().rung == Rung::kFull) {
     // Without a slice, demand travels with the asks, unless it is too much to wait for one.
     if (gate.demand.has_surged(now)) queue_report(now, gate);
     return;

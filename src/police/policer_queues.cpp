@@ -129,10 +129,9 @@ void Policer::serve(Instant now, Gate& gate) {
   }
   queue_ask(now, gate);
 
-  const Terms& terms = gate.allowance.terms();
   gate.demand.note_busy(busy_until(now, gate) - kHandOverTime);
-  const Instant silence = gate.demand.silence_due(terms.regime);
-  if (terms.slice + terms.overdraft == 0) return;
+  if (!gate.allowance.reports_silence()) return;
+  const Instant silence = gate.demand.silence_due(gate.allowance.terms().regime);
   if (silence <= now) {
     queue_report(now, gate);
   } else {

@@ -45,6 +45,12 @@ struct Terms {
   Duration lag{};  // How much longer than `patience` the cap's queues have lately been.
 };
 
+// Whether a slice is a default one, and worth only a few packets a second. Like a server without a slice, its
+// holder then reports demand only with its asks for tokens, and does not report silence.
+[[nodiscard]] constexpr bool is_tiny_default(Regime regime, Share slice, Rate cap) {
+  return regime == Regime::kQuiet && bytes_per_second(slice, cap) < 6000;
+}
+
 // Numbers a server's held packets in order of arrival.
 using HoldSerial = std::uint64_t;
 

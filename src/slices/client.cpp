@@ -16,10 +16,10 @@ constexpr std::int64_t kAsksPerSecond = 16'000;
 constexpr std::int64_t kAskingServers = 96;
 constexpr Duration kAskBurst = 100ms;
 
-// Rather than let packets be dropped, an ask that has waited this long goes beyond that rate, up to eight
-// times it.
+// Rather than let packets be dropped, an ask that has waited this long goes beyond that rate, up to 40
+// times it. What protects a slow owner then is the link's limit on work in flight.
 constexpr Duration kUrgentAsk = 25ms;
-constexpr int kUrgentAskFactor = 8;
+constexpr int kUrgentAskFactor = 40;
 
 constexpr std::size_t kEntryBytes = 64;
 

@@ -175,8 +175,9 @@ bool Account::Rebalance::sort_out_thin() {
   for (std::size_t i = 0; i < desk_claim(); ++i) {
     Holder& holder = *outcomes_[i].holder;
     const double silence = to_seconds(now_ - holder.heard_at) - kForgottenSeconds;
-    if (holder.thin && holder.granted == 0 && silence * holder.rate > kForgottenGaps * holder.lump)
-      holder.rate = 0;
+    const bool only_asks =
+        (holder.thin && holder.granted == 0) || is_tiny_default(holder.regime, holder.granted, cap_);
+    if (only_asks && silence * holder.rate > kForgottenGaps * holder.lump) holder.rate = 0;
     const bool thin = belongs_at_desk(holder, reported);
     any_thin = any_thin || (thin && holder.rate > 0);
     if (std::exchange(holder.thin, thin) == thin) continue;

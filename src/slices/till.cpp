@@ -8,25 +8,23 @@
 namespace tidegate {
 namespace {
 
-// Bytes a second. A larger default slice pays for the odd packet itself.
-constexpr double kSmallDefault = 6000;
-
 // A server with more lumps a second, measured over enough of them, is better off with a slice.
 constexpr double kMostLumps = 8;
-constexpr double kFewArrivals = 3;
+constexpr double kFewArrivals = 8;
 
-// The till pays at kPace and holds twice that. It needs no guard, as long as its debt is shorter than the
-// time for which it has held its share, and well under a window.
-constexpr Share kPace = kWholeCap / 25;
-constexpr Share kHeld = 2 * kPace;
-constexpr Duration kLongestDebt = 250ms;
+// The till pays at kPace and holds a quarter more. It needs no guard, as long as its debt is at most a
+// quarter of a window, and of the time for which it has held its share.
+constexpr int kHeldForDebt = 4;
+constexpr Share kPace = kWholeCap / 4;
+constexpr Share kHeld = kPace + kPace / kHeldForDebt;
+constexpr Duration kLongestDebt = Duration{1s} / kHeldForDebt;
 static_assert(kLongestDebt <= kLongestTokenDebt && kMostDefaultPart + to_fraction(kHeld) < 1);
 
 }  // namespace
 
 bool Till::settle(Instant now, Peers& peers, std::uint16_t server, const Report& report, Rate cap) {
   const Demand& demand = report.demand;
-  if (cap.bits_per_second == 0 || bytes_per_second(peers.default_slice, cap) >= kSmallDefault) return false;
+  if (cap.bits_per_second == 0 || !is_tiny_default(Regime::kQuiet, peers.default_slice, cap)) return false;
   if (demand.arrivals >= kFewArrivals && demand.rate > kMostLumps * demand.lump) return false;
   const Ask& ask = report.ask;
   const std::int64_t bytes = std::reduce(ask.lengths.begin(), ask.lengths.end(), std::int64_t{0});
@@ -39,7 +37,8 @@ bool Till::settle(Instant now, Peers& peers, std::uint16_t server, const Report&
   const Instant spent_by = now + peer.token_life();
   const Instant paid_until = std::max(paid_until_, spent_by) +
                              Duration{(bytes + report.late_bytes) * area_per_byte(cap) / kPace + 1};
-  if (paid_until > std::min(now + std::min(kLongestDebt, now - held_since), peers.vouched_until))
+  if (paid_until >
+      std::min(now + std::min(kLongestDebt, (now - held_since) / kHeldForDebt), peers.vouched_until))
     return false;
 
   paid_until_ = paid_until;

@@ -121,6 +121,22 @@ TEST(Sharing, ANearlyFullCapOfSlicesAndTokensLosesNextToNothing) {
   EXPECT_LT(region.play().shortfall.total.shortfall(), 0.002);
 }
 
+// No default slice pays for a packet, so each takes an ask of its own: 2,500 a second from every server.
+TEST(Sharing, ThousandsOfTinyCapsLoseNothingAndNeedFewGrants) {
+  constexpr std::uint64_t kGroups = 2000;
+  constexpr std::uint64_t kPackets = kGroups * 10 * 4;
+  Region region(96, 4s);
+  for (std::uint64_t i = 0; i < kGroups; ++i)
+    region.offer(region.script.add_group("g" + std::to_string(i), mbps(1)), {120'000}, 1500,
+                 server_range(0, 8));
+  const Outcome outcome = simulate(region.plan, {});
+  EXPECT_TRUE(outcome.violations.empty());
+  EXPECT_LT(outcome.report.shortfall.total.shortfall(), 0.001);
+  std::uint64_t entries = 0;
+  for (const SliceTraffic& second : outcome.slice_traffic) entries += second.grants + second.reports;
+  EXPECT_LT(entries, kPackets / 3);
+}
+
 // Recalled default slices leave debts, and a loose group gets an overdraft for those.
 TEST(Sharing, ALooseGroupThatWakesIsNoSlowerThanAStrictOne) {
   const auto first_second = [](Mode mode) {

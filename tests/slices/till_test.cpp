@@ -70,7 +70,7 @@ TEST(Till, EveryWindowIsCoveredByTheDebtThatItLeaves) {
   std::mt19937 random(1);
   std::vector<std::pair<Instant, std::uint32_t>> paid;
   for (int i = 0; i < 5000; ++i) {
-    shop.now += micros(random() % (i % 500 == 0 ? 2'000'000 : 20'000));
+    shop.now += micros(random() % (i % 500 == 0 ? 2'000'000 : 10'000));
     const std::uint32_t length = 64 + random() % 9000;
     if (!shop.ask(length)) continue;
     paid.emplace_back(shop.now + shop.peers[0].token_life(), length);
