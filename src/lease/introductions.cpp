@@ -14,7 +14,7 @@ void Introductions::on_heartbeat(NodeId from, const wire::Heartbeat& heartbeat) 
 
 void Introductions::set_version(std::uint64_t version) {
   version_ = version;
-  absl::erase_if(listings_, [&](const auto& entry) { return entry.second.version <= version; });
+  changes_ += absl::erase_if(listings_, [&](const auto& entry) { return entry.second.version <= version; });
 }
 
 void Introductions::forget() {

@@ -4,6 +4,7 @@
 #include <array>
 #include <random>
 
+#include "lease/introductions.h"
 #include "lease/quorum.h"
 #include "lease/silence_prover.h"
 #include "lease/stamper.h"
@@ -28,6 +29,20 @@ TEST(Stamper, ReadsOnlyItsOwnPastStamps) {
   EXPECT_EQ(stamper.read(at(7s), stamper.stamp(at(6s + 999ns))), at(6s));
   EXPECT_EQ(stamper.read(at(7s), stamper.stamp(at(8s))), std::nullopt);
   EXPECT_EQ(stamper.read(at(7s), earlier_process.stamp(at(6s))), std::nullopt);
+}
+
+// Routes are read again only after a change, and one that stayed would give the name to a removed process.
+TEST(Introductions, AnAddressThatTheConfigurationOvertakesIsAChange) {
+  Introductions introductions;
+  wire::Heartbeat heartbeat;
+  heartbeat.set_version(13);
+  heartbeat.set_address("old:1");
+  introductions.on_heartbeat(server_id(0), heartbeat);
+  const std::uint64_t changes = introductions.changes();
+  introductions.set_version(12);
+  EXPECT_EQ(introductions.changes(), changes);
+  introductions.set_version(29);
+  EXPECT_GT(introductions.changes(), changes);
 }
 
 TEST(Quorum, NeedsAMajorityOfThePresentListDuringAChange) {
