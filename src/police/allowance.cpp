@@ -39,6 +39,10 @@ Holding Allowance::holding(Instant now) const {
 void Allowance::set_cap(Instant now, const Stance& stance, Rate cap) {
   cap_ = cap;
   area_per_byte_ = cap.bits_per_second == 0 ? 0 : area_per_byte(cap);
+  // What was sent alone was a rate, and is that much more of a cap that was cut long ago.
+  if (stance.rung == Rung::kAlone && share() > 0)
+    meter_.restate(
+        std::max(share(), stance.tenure.usable(stance.rung, terms_.slice + terms_.overdraft, cap)));
   refresh(now, stance);
 }
 

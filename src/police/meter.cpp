@@ -39,6 +39,10 @@ void Meter::raise(Instant now, Share share, Instant since, Instant held_until) {
 
 void Meter::cut(Share share) {
   check(share >= 0 && share < share_, "a cut takes from the share");
+  restate(share);
+}
+
+void Meter::restate(Share share) {
   spent_ = 0;
   if (share == 0) {
     log_.clear();

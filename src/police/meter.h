@@ -31,6 +31,9 @@ class Meter {
   void raise(Instant now, Share share, Instant since, Instant held_until);
   void cut(Share share);
 
+  // The share and all that was spent of it are now this much, and the debt takes as long as before.
+  void restate(Share share);
+
   // What the guard allows now.
   [[nodiscard]] Area unspent(Instant now);
 

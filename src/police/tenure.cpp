@@ -32,11 +32,11 @@ Share Tenure::usable(Rung rung, Share slice, Rate cap) const {
   if (rung == Rung::kHeadless) return even;
   const Share most = std::min(slice, grace_share);
   if (rung != Rung::kAlone) return most;
-  // A rate, not a fraction: the cap may have been cut since this server last heard of it.
-  if (cap.bits_per_second == 0) return 0;
-  const auto alone =
-      static_cast<unsigned __int128>(alone_rate.bits_per_second) * kWholeCap / cap.bits_per_second;
-  return static_cast<Share>(std::min(alone, static_cast<unsigned __int128>(most)));
+  // The owner keeps back this fraction of the cap, which may have been cut to the minimum meanwhile.
+  const Share kept = std::min(most, alone);
+  if (cap <= min_cap) return cap.bits_per_second == 0 ? 0 : kept;
+  return static_cast<Share>(static_cast<unsigned __int128>(kept) * min_cap.bits_per_second /
+                            cap.bits_per_second);
 }
 
 Instant Tenure::held_until(Rung rung, Share share) const {

@@ -26,7 +26,8 @@ struct Tenure {
   Instant pledged_until = kLongAgo;  // Vouches, and so the top rung, return about then.
   Share even = 0;                    // 1 / N, for the newest roster that the server knows.
   Share grace_share = 0;  // No more than `even`, nor than the even share that the slices' owner knows.
-  Rate alone_rate;
+  Share alone = 0;        // Of `min_cap`.
+  Rate min_cap;
 
   [[nodiscard]] Rung rung(Instant now) const;
 

@@ -32,7 +32,8 @@ void SliceClient::set_region(Instant now, const Region& region) {
       Duration{1s} * std::min<std::int64_t>(std::ssize(region.servers), kAskingServers) / kAsksPerSecond;
   tenure_.even = even_share(region);
   tenure_.grace_share = std::min(tenure_.grace_share, tenure_.even);
-  tenure_.alone_rate = alone_rate(region);
+  tenure_.alone = alone_share(region);
+  tenure_.min_cap = region.min_cap;
   // A lower default is safe at once. A higher one must come from the owner.
   if (policer_.default_slice() > default_slice_) policer_.set_default_slice(now, default_slice_, now);
   update_tenure(now);

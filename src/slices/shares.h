@@ -34,9 +34,4 @@ inline constexpr double kAlonePart = 0.05;
   return to_share(kAlonePart / region.max_servers);
 }
 
-[[nodiscard]] inline Rate alone_rate(const Region& region) {
-  return {static_cast<std::uint64_t>(static_cast<double>(region.min_cap.bits_per_second) *
-                                     to_fraction(alone_share(region)))};
-}
-
 }  // namespace tidegate

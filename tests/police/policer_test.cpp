@@ -30,7 +30,8 @@ class PolicerTest : public testing::Test {
                                .vouched_until = end,
                                .even = kWholeCap / 10,
                                .grace_share = kWholeCap / 10,
-                               .alone_rate = Rate{500}});
+                               .alone = to_share(0.00005),
+                               .min_cap = kTenMegabits});
   }
 
   void grant(CapId cap, double fraction, Duration patience = 5ms) {
@@ -240,6 +241,19 @@ TEST_F(PolicerTest, GoesDownTheLadderOnThePacketPathAlone) {
   EXPECT_LE(worst_second_bits(lease_end), 1e6 * 0.4);
   EXPECT_GT(worst_second_bits(lease_end), 1e6 * 0.35);
   EXPECT_EQ(worst_second_bits(lease_end + 400ms), 0);
+}
+
+TEST_F(PolicerTest, ACapCutForgivesNothingThatWasSentAlone) {
+  policer_.set_tenure(now_,
+                      {.grace_share = kWholeCap / 4, .alone = kWholeCap / 100, .min_cap = kTenMegabits});
+  add_group(1, Rate{40'000'000});
+  grant(kIn, 0.1);
+  run_until(now_ + 2s);
+  for (int i = 0; i < 2; ++i) ASSERT_EQ(offer({.destination = 1, .length = 4000}), Verdict::kForward);
+  add_group(1, kTenMegabits);
+  policer_.forfeit(now_);
+  const Holding holding = policer_.meet_owner(now_).at(0);
+  EXPECT_NEAR(to_fraction(holding.owed) * to_seconds(holding.owed_until - now_), 8000 * 8 / 10e6, 1e-5);
 }
 
 TEST_F(PolicerTest, APacketThatOneCapRefusesCostsTheOtherNothing) {

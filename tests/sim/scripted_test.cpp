@@ -258,6 +258,9 @@ TEST(Scripted, HeartbeatsThatLingerInTheNetworkStrandNoShare) {
     story.flood({1}, 2s);
     story.script.fault(2s, "degrade", "s0", "jitter_ms=2000");
     story.expect_floor_owed_and_kept_to_the_end();
+    // Now it cannot waive them either.
+    story.script.fault(2300ms, "kill", "s0");
+    story.expect_floor_owed_and_kept_to_the_end();
   }
 }
 
@@ -328,6 +331,19 @@ TEST(Scripted, OverdraftsDoNotFollowOneAnother) {
     story.script.fault(1s + turn * 700ms, "partition", fmt::format("s{}", turn % 4));
   }
   EXPECT_GT(story.play().watched.at(0).worst_window, 1.01);
+}
+
+// The owner keeps back no more than their small slices, and those are fractions of a cap that has shrunk.
+TEST(Scripted, ServersThatAreAloneWithSmallSlicesFitACapThatWasCut) {
+  Story story(7s);
+  scenario::Script& script = story.script;
+  story.plan.max_servers = 4;
+  script.set_cap(story.group, mbps(400));
+  script.offer(story.group, {.end = kForever, .rate = mbps(500), .bytes = 9000, .servers = {0}});
+  script.offer(story.group, {.end = kForever, .rate = mbps(3), .bytes = 100, .servers = {1, 2, 3}});
+  script.fault(2s, "partition", "s1-3");
+  script.change(3s, {.group = story.group, .caps = {mbps(10), mbps(10)}});
+  EXPECT_GT(story.play().watched.at(0).worst_window, 0.99);
 }
 
 TEST(Scripted, AServerThatCannotConfirmItsStopKeepsItsPlace) {
