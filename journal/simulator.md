@@ -93,6 +93,20 @@ for want of [a leader](independent-check.md). 17 missed the headless floor; 5093
 **5022435, the safe share at 124%,** is a false alarm by its trace (`--detail 3.9 4.0`), which the auditor raised until 08d1b7a. Muted s0 fetches an address's removal from
 s3, and rightly stops counting it. s3 is drained, so it has no lease although it reaches a majority, which the auditor had left out.
 
+## Seeds from 7,000,000
+
+The first 12,000 ran at 435a8a9, and the next 30,000 at about 0e0feb4. Three failed something other than the floor:
+
+| seed | what broke | cause | outcome |
+| --- | --- | --- | --- |
+| 7033023 | strict cap, 101.08% | A server sent three packets alone, on a cap that had been cut to a quarter. Its meter counts in fractions of the cap, so it forgot three quarters of that debt when it heard | e488704 |
+| 7037796 | recovery | A restarted replica took the address that a removed process quoted, and dropped the quote without reading its routes again | 2ec6b5f |
+| 7014489 | headless floor | A server had been cut off for 8 s, and all three of its peers had restarted since. None held the changes that it lacked, so it stayed alone | Open: peers send no snapshots |
+
+Reading the first of these showed a larger leak that no seed had found. A server that was alone used at most its slice of the cap *that it knew*, while the owner kept back that slice
+of the present cap. With three small slices, `max_servers` of 4 and a cut from 400 to 10 Mbps, a script reached 103.8%. Both leaks are bounded by the alone rates, which add up to
+5% of the cap × N ÷ `max_servers`.
+
 ## The seeds that CI tolerates
 
 `tests/sim/floor_misses.txt` lets listed seeds miss a floor, which is a weaker test than the promise. It began with 197 of 4,000 (62be5eb). At 36a66ac 167 left it,
@@ -102,7 +116,7 @@ does not trace them. They are regressions until shown otherwise, and the system 
 ## Taking out each safety rule
 
 `scripts/remove-rules` applies the edits of `tests/sim/safety_rules.toml` one at a time, and plays the scripted histories, and then seeds in doubling batches,
-until a check fails. Since the floor fails with every rule in place, it is left out here. Rows on waivers and long pledges date from those changes. Other unmarked rows are from 64d0aa9; those
+until a check fails. Since the floor fails with every rule in place, it is left out here. Rows on waivers, long pledges and the minimum cap date from those changes. Other unmarked rows are from 64d0aa9; those
 marked * were run again at 2443227 or 60dc19e, after the schedules were sharpened.
 
 | rule taken out | caught by (seeds) | seeds played |
@@ -131,6 +145,7 @@ marked * were run again at 2443227 or 60dc19e, after the schedules were sharpene
 | overdrafts end * | loose excess (1) | 1200 |
 | grace is charged | ledger (19), strict cap (7), changes (1) | 50 |
 | grace is at most the even share | ledger (32), safe share (23), strict cap (5), changes (1) | 50 |
+| alone slice is of the minimum cap | a script | |
 | alone rate is charged | ledger (17), strict cap (5) | 50 |
 | alone server drops unknown addresses | the packets of a script | |
 | large slice needs vouches | ledger (15) | 50 |
