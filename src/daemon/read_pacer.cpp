@@ -11,7 +11,8 @@ constexpr std::int64_t kReviewPackets = 256;  // So that a flood does not wait f
 // A read of more would save little. It grows with the gap.
 constexpr std::int64_t kPacketsWorthWaking = 16;
 
-constexpr int kGapPerOversleep = 8;
+constexpr Duration kTimerSlack = 50us;  // Linux lets any sleep run this long over.
+constexpr int kGapPerWait = 10;
 constexpr int kOversleepsAveraged = 16;
 
 }  // namespace
@@ -35,7 +36,7 @@ void ReadPacer::note_oversleep(Duration by) {
 // Pacing begins once it would save wake-ups, and ends once most of its reads find nothing. Reads count rather
 // than packets, because a train wakes a server only once.
 void ReadPacer::review(Duration span) {
-  const Duration gap = std::clamp(kGapPerOversleep * oversleep_, kUsualGap, kLongestGap);
+  const Duration gap = std::clamp(kGapPerWait * (oversleep_ - kTimerSlack), kUsualGap, kLongestGap);
   const bool busy = paced() ? 2 * fruitful_reads_ > reads_ : fruitful_reads_ * gap > span;
   const std::int64_t worth_waking = kPacketsWorthWaking * gap / kUsualGap;
   gap_ = busy ? std::min(gap, span * worth_waking / packets_) : 0s;

@@ -45,7 +45,7 @@ TEST_F(ReadPacerTest, ShortensTheGapSoonAfterAFloodBegins) {
 TEST_F(ReadPacerTest, LengthensTheGapOnlyWhileCoresAreScarce) {
   EXPECT_EQ(play(1s, 200us, 1, 1ms), ReadPacer::kLongestGap);
   EXPECT_EQ(play(1s, 200us, 1, 5ms), ReadPacer::kLongestGap);
-  EXPECT_EQ(play(200ms, 200us, 1, 50us), ReadPacer::kUsualGap);
+  EXPECT_EQ(play(500ms, 200us, 1, 90us), ReadPacer::kUsualGap);
 }
 
 }  // namespace
