@@ -1,3 +1,4 @@
+#include <malloc.h>
 #include <spdlog/spdlog.h>
 #include <sys/resource.h>
 
@@ -33,6 +34,15 @@ constexpr Duration kLongestDelivery = 10ms;
 
 // For the shards, besides the loop's own. One more core is left to the thread that sends.
 std::size_t spare_cores() { return std::clamp(std::thread::hardware_concurrency(), 2U, 5U) - 2; }
+
+// Left alone, glibc raises its limits after the first large buffer, and each thread that has made an export
+// or a snapshot keeps up to 64 MB for good.
+void return_large_buffers() {
+  constexpr int kLargeBytes = 2 << 20;
+  mallopt(M_MMAP_THRESHOLD, kLargeBytes);
+  mallopt(M_TOP_PAD, kLargeBytes);
+  mallopt(M_TRIM_THRESHOLD, 2 * kLargeBytes);
+}
 
 class AllocatorDaemon {
  public:
@@ -183,6 +193,7 @@ void AllocatorDaemon::review(Instant now) {
 }  // namespace
 
 absl::Status run_allocator(const RegionFile& file, NodeId self, bool trust_disk) {
+  return_large_buffers();
   AllocatorDaemon daemon(self);
   TIDEGATE_TRY(daemon.start(file, trust_disk));
   return daemon.run();
