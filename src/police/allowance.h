@@ -48,9 +48,10 @@ class Allowance {
   // Returns whether any ran out unused.
   bool expire_tokens(Instant now);
 
-  // The packets that the tokens next in line are not for, and no others will be.
-  [[nodiscard]] HoldSerial refused_through() const {
-    return tokens_.empty() ? 0 : tokens_.front().refused_through;
+  // The packets that the tokens next in line are not for, and no others will be. Until their time, others
+  // may still be on their way.
+  [[nodiscard]] HoldSerial refused_through(Instant now) const {
+    return tokens_.empty() || now < tokens_.front().from ? 0 : tokens_.front().refused_through;
   }
 
   // The next time that tokens become usable or run out.

@@ -168,7 +168,7 @@ Instant Policer::forward_paid(Instant now, Gate& gate) {
     const Waiter waiter = gate.queue[i];
     const HeldPacket* packet = held_.find(waiter);
     if (packet == nullptr) continue;
-    if (waiter.place <= gate.allowance.refused_through()) {
+    if (waiter.place <= gate.allowance.refused_through(now)) {
       count_drop(now, gate, packet->length, packet->in_burst);
       end_hold(now, gate.cap, waiter, Verdict::kDrop);
       continue;

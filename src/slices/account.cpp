@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <numeric>
 
 #include "lease/standing.h"
 #include "slices/rebalance.h"
@@ -20,9 +21,18 @@ constexpr Duration kGapForEachHolder = 40us;
 // Asks that the token desk serves as it is can wait longer still.
 constexpr Duration kSettledRebalanceGap = 150ms;
 
+constexpr std::size_t kFewestSurprisePackets = 5;
+
 // An overloaded owner lets a rebalance wait until this many bytes are lost, but no longer than that.
 constexpr double kTurnBytes = 3000;
 constexpr Duration kLongestTurn = 400ms;
+
+// A server's figure follows a first large train only slowly, in case it came from a stall of its own.
+[[nodiscard]] bool is_surprise(const Holder& holder, const Ask& ask, Rate cap) {
+  const double expected = std::max<double>(holder.rate, bytes_per_second(holder.granted, cap));
+  const double bytes = std::reduce(ask.lengths.begin(), ask.lengths.end(), 0.0);
+  return ask.lengths.size() >= kFewestSurprisePackets && bytes > expected * to_seconds(kWindow);
+}
 
 }  // namespace
 
@@ -121,7 +131,7 @@ void Account::take_report(Instant now, std::uint16_t server, const Report& repor
 
   const bool joint = report.ask.with != 0;
   // A slice overflows only until it is raised, and its demand is known already.
-  const bool overflow = !holder.thin && !joint;
+  const bool overflow = !holder.thin && !joint && !is_surprise(holder, report.ask, cap);
   desk().add(now, server, report.ask, overflow);
   if (!overflow) count_asked(now, report.ask, report.ask.with);
   note_asked(now, cap);

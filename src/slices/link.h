@@ -55,6 +55,7 @@ class Link {
 
   // Nearly every round trip is shorter.
   [[nodiscard]] Duration slow_round_trip() const { return round_trip_ + 5 * spread_; }
+  [[nodiscard]] Duration round_trip() const { return round_trip_; }
 
  private:
   static constexpr std::size_t kWindowFrames = 64;

@@ -6,9 +6,10 @@
 namespace tidegate {
 namespace {
 
-// A server that was this late to answer, had too long a path for tokens, or lost its lease, is shaky for a
-// while.
+// A server that was this late to answer, had a longer path than the floor is promised on, or lost its lease,
+// is shaky for a while.
 constexpr Duration kLongOverdue = 120ms;
+constexpr Duration kLongestOwedRoundTrip = 50ms;
 constexpr Duration kShakyLife = 1500ms;
 
 }  // namespace
@@ -165,7 +166,7 @@ void Owner::attend(Instant now, std::uint16_t server) {
     outgoing_.mutable_slice()->set_server(server);
     outbox_.send(peer.route, outgoing_);
   });
-  if (!peer.prompt()) peer.shaky_until = now + kShakyLife;
+  if (!peer.prompt() || peer.link->round_trip() > kLongestOwedRoundTrip) peer.shaky_until = now + kShakyLife;
   const Instant overdue_at = peer.link->overdue_at();
   if (const bool overdue = now >= overdue_at; std::exchange(peer.overdue, overdue) != overdue) {
     if (overdue) peer.overdue_since = now;

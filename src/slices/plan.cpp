@@ -131,13 +131,16 @@ Duration overload_patience(double lump, double share, double load) {
   // Asks and grants come in waves, and a few more packets in hand fill the pauses between them.
   constexpr double kCushionGaps = 60;
   constexpr double kLongestCushion = 0.025;
+  // Where lumps are large, one chance pause can cost much of a second.
+  constexpr double kCushionLumps = 3;
   const double gap = lump / std::max(share, 1e-9);
   const double excess = std::max(0.02, load - 1);
   const double gaps = std::log(std::max(1.0, gap / (excess * kIdlePart))) / (2 * std::log1p(excess));
   // A move loses most of a long queue. Only where single lumps are a large part of the cap is one worth that.
   constexpr double kLongestUsual = 0.1;
   constexpr double kLongestLumps = 30;
-  const double wait = 0.004 + std::min(kLongestCushion, kCushionGaps * gap) + gap * std::min(gaps, 40.0);
+  const double wait = 0.004 + std::max(std::min(kLongestCushion, kCushionGaps * gap), kCushionLumps * lump) +
+                      gap * std::min(gaps, 40.0);
   return std::min(kLongestHold,
                   from_seconds(std::min({1.0, wait, std::max(kLongestUsual, kLongestLumps * lump)})));
 }

@@ -194,7 +194,8 @@ bool Account::Rebalance::belongs_at_desk(const Holder& holder, double reported) 
   if (!tokens_allowed_ || !peers_[holder.server].prompt() || holder.bridged) return false;
   if (holder.arrivals >= kFewArrivals && holder.rate > kMostAskedRate * (holder.thin ? 1 : 0.7)) return false;
   Claim claim = claim_of(holder);
-  if (peers_[holder.server].link->slow_round_trip() > kLongPath) claim.lump /= kLongPathFactor;
+  if (peers_[holder.server].link->slow_round_trip() > (holder.thin ? kLongPath : kLongPath / 2))
+    claim.lump /= kLongPathFactor;
   if (claim.lump > kLargestSlicedLump * (holder.thin ? 0.8 : 1) && claim.demand > 0) return true;
   // One server that carries it all is a central policer already.
   if (holder.arrivals >= kFewArrivals && claim.demand > (holder.thin ? 0.97 : 0.85) * reported) return false;

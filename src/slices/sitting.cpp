@@ -18,6 +18,10 @@ constexpr Duration kLongestSecondDeskTime = 100ms;
 constexpr Duration kNewDeskTime = 30ms;
 constexpr Duration kSecondDeskSlack = 5ms;
 
+// An overloaded desk's own packets may wait no longer than those that have a second desk ahead of them, or
+// they would take every turn.
+constexpr Duration kLongestJointPatience = 180ms;
+
 // Far servers get only the turns that near ones leave nearly unused.
 constexpr int kFarPatienceFactor = 4;
 
@@ -65,6 +69,8 @@ Instant TokenDesk::Sitting::serve(Ring<AskedPacket>& queue) {
 Instant TokenDesk::Sitting::latest_turn(const AskedPacket& packet) const {
   const Manner& manner = desk_.manner_;
   Duration patience = manner.patience + std::max(manner.lag, desk_.regret_.extra(now_));
+  if (manner.patience < kLongestHold && !manner.lumpy && desk_.has_joint_traffic(now_))
+    patience = std::min(patience, kLongestJointPatience);
   if (packet.stage == Stage::kSecond) patience += kBookAhead;
   if (manner.load > 1 && now_ < desk_.near_ask_at_ + kLongestHold && desk_.is_far(now_, packet.server))
     patience = std::min(patience, kLongestHold) / kFarPatienceFactor;
@@ -88,6 +94,9 @@ bool TokenDesk::Sitting::book(const AskedPacket& packet) {
   desk_.meter_.spend(turn_ + life, desk_.cost_of(packet));
   desk_.use_turn(turn_, packet);
   answer(packet, tokens_for(packet, life));
+  // Tokens pay for a server's oldest packets. One that missed its own would take those of the next, and with
+  // mixed sizes waste some of each from then on. So a full cap's tokens pass over all that was asked before.
+  if (packet.place != 0 && desk_.load() > 0) desk_.refused_[packet.server] = {packet.session, packet.place};
   return true;
 }
 

@@ -85,6 +85,19 @@ void expect_alike(const Tokens& read, const Tokens& sent) {
   expect_a_little_less(sent.debt, read.debt);
 }
 
+TEST(PackedCodec, CarriesLagAndThePleaOfABridge) {
+  SliceFrame sent{.session = 77, .sequence = 1};
+  sent.batch.grants.push_back({2, {.slice = 5, .regime = Regime::kOver, .patience = 20ms, .lag = 37ms}});
+  sent.batch.reports.push_back({{.cap = 2, .bridged = true}});
+  wire::SliceMessage message;
+  write_frame(sent, Spelling::kPacked, kBallot, message);
+  SliceFrame read;
+  ASSERT_TRUE(read_frame(message, kBallot, sent.session, read));
+  EXPECT_EQ(read.batch.grants.at(0).terms.lag, 37ms);
+  EXPECT_TRUE(read.batch.reports.at(0).report.bridged);
+  EXPECT_FALSE(read.batch.reports.at(0).report.coupled);
+}
+
 TEST_P(Codec, KeepsSharesAndRoundsEveryTimeToTheSafeSide) {
   SliceFrame read;
   for (int round = 0; round < 300; ++round) {
