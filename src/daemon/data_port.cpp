@@ -55,6 +55,8 @@ void DataPort::serve_batch(NodeTurns& turns, const std::function<void()>& change
     turn.lock.unlock();
 
     const std::size_t taken = sender_.send(outgoing_, deadline);
+    // Booking a late batch takes a long turn, so waiting for a turn must not make one late.
+    flight_.left_by = local_now();
 
     turn = turns.end_batch();
     node_.swap_flight(flight_);

@@ -5,8 +5,9 @@
 namespace tidegate {
 namespace {
 
-// A turn takes a few microseconds, which is less than it costs to sleep and be woken.
-constexpr Duration kSpinTime = 30us;
+// A turn takes a few microseconds, or over a hundred to book a late batch. Threads that sleep through one
+// wake one after another, each once it has a core, and their own batches are then late too.
+constexpr Duration kSpinTime = 500us;
 
 }  // namespace
 

@@ -22,6 +22,7 @@ struct Flight {
   std::vector<Charge> charges;  // One of no length stands for a packet that was held or dropped.
   std::vector<TokenUse> tokens;
   Instant since = kNever;
+  Instant left_by = kNever;  // From a sender that had to wait before it could tell the policer.
 };
 
 }  // namespace tidegate

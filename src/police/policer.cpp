@@ -96,7 +96,7 @@ void Policer::release(Instant now, std::vector<Decision>& decisions) {
 }
 
 void Policer::sent(Instant now) {
-  if (now - flight_.since > kSendSlack) {
+  if (std::min(now, flight_.left_by) - flight_.since > kSendSlack) {
     for (const Charge charge : flight_.charges) {
       if (charge.length == 0) continue;
       for (const CapId cap : caps_of(charge)) {
@@ -112,7 +112,7 @@ void Policer::sent(Instant now) {
   }
   flight_.charges.clear();
   flight_.tokens.clear();
-  flight_.since = kNever;
+  flight_.since = flight_.left_by = kNever;
 }
 
 Instant Policer::send_deadline() const {

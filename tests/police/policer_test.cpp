@@ -224,6 +224,26 @@ TEST_F(PolicerTest, FlightsThatOverlapAndLeaveLateKeepTheCapAndUseIt) {
   EXPECT_GT(bytes_ * 8 / 10, 0.95e9);
 }
 
+TEST_F(PolicerTest, AFlightIsLateByWhenItLeftAndNotByWhenThePolicerHears) {
+  lease_until(now_ + 1h);
+  add_group(1, kTenMegabits);
+  for (const Duration took : {kSendSlack, kSendSlack + 1ns}) {
+    grant(kIn, kWhole);
+    run_until(now_ + 2s);
+    const Charge charge{.destination = 1, .length = 1000};
+    Decision decision;
+    policer_.admit(now_, {&charge, 1}, {&decision, 1});
+    ASSERT_EQ(decision.verdict, Verdict::kForward);
+    Flight flight;
+    policer_.swap_flight(flight);
+    flight.left_by = now_ + took;
+    policer_.swap_flight(flight);
+    policer_.sent(now_ += 4ms);
+    const Instant free_from = policer_.set_terms(now_, kIn, {.regime = Regime::kOver}, now_);
+    EXPECT_EQ(free_from > now_, took > kSendSlack);
+  }
+}
+
 TEST_F(PolicerTest, ForwardsNothingBeforeItsFirstLease) {
   add_group(1, kTenMegabits);
   offer_evenly({.destination = 1, .length = 100}, 1e6, 2s);
