@@ -81,6 +81,7 @@ std::uint64_t Policer::spend_credit(Instant now, std::span<Charge> charges, std:
 
 void Policer::release(Instant now, std::vector<Decision>& decisions) {
   keep_up(now);
+  if (const Instant due = next_timer(); due <= now) tardiness_.observe(now - due);
   serve_bridges(now);
   while (!timers_.empty() && timers_.top().first <= now) {
     const auto [at, cap] = timers_.top();
@@ -123,9 +124,12 @@ Instant Policer::send_deadline() const {
 
 Instant Policer::next_deadline() const {
   if (!released_.empty()) return kLongAgo;
-  const Instant timer = std::min(timers_.empty() ? kNever : timers_.top().first,
-                                 bridge_timers_.empty() ? kNever : bridge_timers_.top().first);
-  return gates_.size() == 0 ? timer : std::min({timer, next_sweep_, rung_end()});
+  return gates_.size() == 0 ? next_timer() : std::min({next_timer(), next_sweep_, rung_end()});
+}
+
+Instant Policer::next_timer() const {
+  return std::min(timers_.empty() ? kNever : timers_.top().first,
+                  bridge_timers_.empty() ? kNever : bridge_timers_.top().first);
 }
 
 void Policer::keep_up(Instant now) {

@@ -14,6 +14,7 @@
 #include "police/flight.h"
 #include "police/gate_table.h"
 #include "police/hold_pool.h"
+#include "police/tardiness.h"
 
 namespace tidegate {
 
@@ -74,6 +75,8 @@ class Policer {
   [[nodiscard]] std::vector<Holding> meet_owner(Instant now);
 
   [[nodiscard]] bool has_reports() const { return !reports_due_.empty(); }
+
+  [[nodiscard]] Duration tardiness() const { return tardiness_.extra(); }
 
   // Since when the next ask has been wanted; kNever if none is.
   [[nodiscard]] Instant asking_since() const;
@@ -159,6 +162,7 @@ class Policer {
 
   void review(Instant now, Gate& gate, bool strained);
   void queue_report(Instant now, Gate& gate);
+  [[nodiscard]] Instant next_timer() const;
   void queue_ask(Instant now, Gate& gate);
   [[nodiscard]] bool holds_new_train(Instant now, const Gate& gate) const;
   [[nodiscard]] Report ask_for(Instant now, Gate& gate, bool urgent_only);
@@ -169,6 +173,7 @@ class Policer {
   std::vector<Decision> released_;
   std::priority_queue<Timer, std::vector<Timer>, std::greater<>> timers_;
   DueList reports_due_;
+  Tardiness tardiness_;
   DueList asks_due_;
   Ring<CapId> trains_due_;  // These asks go before all others.
   std::map<CapPair, Bridge> bridges_;

@@ -212,6 +212,7 @@ ReportEntry& SliceClient::add_report(const Report& report, Instant due) {
 }
 
 void SliceClient::flush(Instant now) {
+  session_->link.set_tardiness(policer_.tardiness());
   session_->link.flush(now, [&](SliceFrame& frame) {
     frame.session = session_->number;
     frame.names_session = !greeted();

@@ -157,7 +157,7 @@ void Link::transmit(Instant now, SliceFrame& frame, Send send) {
   frame.gap = !early_.empty();
   frame.lossy = now < lossy_until_;
   frame.stamp = stamp_of(now);
-  if (stamp_offset_) frame.echo = (stamp_of(now) + *stamp_offset_) % kStamps;
+  if (stamp_offset_) frame.echo = (stamp_of(now - tardiness_) + *stamp_offset_) % kStamps;
   acknowledge_at_ = kNever;
   for (TokensEntry& entry : frame.batch.tokens) update_spans(now, entry);
   send(frame);

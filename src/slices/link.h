@@ -36,6 +36,9 @@ class Link {
   // When a batch started now would leave.
   [[nodiscard]] Instant next_departure() const;
 
+  // This end acts so much later than it hears, which the other end is to count as part of the round trip.
+  void set_tardiness(Duration span) { tardiness_ = span; }
+
   void close_batch() { batch_open_ = false; }
   void acknowledge_soon(Instant now) { acknowledge_at_ = now; }
 
@@ -82,6 +85,7 @@ class Link {
   Instant due_ = kNever;  // Of the batches not yet sent.
   Instant paced_until_ = kLongAgo;
   Instant repeat_at_ = kNever;
+  Duration tardiness_{};
   Duration round_trip_;
   Duration spread_;
   Instant double_until_ = kLongAgo;

@@ -137,6 +137,13 @@ TEST(Sharing, ThousandsOfTinyCapsLoseNothingAndNeedFewGrants) {
   EXPECT_LT(entries, kPackets / 3);
 }
 
+TEST(Sharing, TokensOutlastLateTimers) {
+  Region region(48, 8s);
+  region.plan.conditions.timer_lateness = 7ms;
+  region.offer(region.script.add_group("acme", mbps(10)), mbps(20), 1500, server_range(0, 48));
+  EXPECT_LT(region.play().shortfall.by_second.back().shortfall(), 0.02);
+}
+
 // Recalled default slices leave debts, and a loose group gets an overdraft for those.
 TEST(Sharing, ALooseGroupThatWakesIsNoSlowerThanAStrictOne) {
   const auto first_second = [](Mode mode) {
