@@ -146,6 +146,12 @@ TEST(Fixtures, TheBackupOfTheFirstReleaseOpens) {
   expect_released_groups(read_image(consensus::open_backup(backup).value()).value());
 }
 
+TEST(Fixtures, ALogWithAPlannedImportOpensWhole) {
+  const ScratchDir scratch;
+  fs::copy(fixtures() / "planned-import/a0", scratch.path());
+  expect_released_groups(Solo(scratch.path(), std::nullopt).machine.view());
+}
+
 // Run with --gtest_also_run_disabled_tests to write the fixtures of this version into the current directory.
 TEST(Fixtures, DISABLED_Write) {
   const Region region{.servers = {{server_id(0), "127.0.0.1:7401"}},
