@@ -69,7 +69,7 @@ Instant TokenDesk::Sitting::serve(Ring<AskedPacket>& queue) {
 Instant TokenDesk::Sitting::latest_turn(const AskedPacket& packet) const {
   const Manner& manner = desk_.manner_;
   Duration patience = manner.patience + std::max(manner.lag, desk_.regret_.extra(now_));
-  if (manner.patience < kLongestHold && !manner.lumpy && desk_.has_joint_traffic(now_))
+  if (manner.patience < kLongestHold && !manner.lumpy && now_ < desk_.first_stage_at_ + kLongestHold)
     patience = std::min(patience, kLongestJointPatience);
   if (packet.stage == Stage::kSecond) patience += kBookAhead;
   if (manner.load > 1 && now_ < desk_.near_ask_at_ + kLongestHold && desk_.is_far(now_, packet.server))

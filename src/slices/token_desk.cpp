@@ -66,6 +66,7 @@ void TokenDesk::set_manner(Instant now, const Manner& manner) {
 void TokenDesk::add(Instant now, std::uint16_t server, const Ask& ask, bool overflow) {
   const Peer& peer = peers_[server];
   if (waiting_.size() + ask.lengths.size() > kMaxWaiting) return;
+  if (ask.with != 0) first_stage_at_ = now;
   if (!is_far(now, server)) near_ask_at_ = now;
   AskedPacket packet{.asked_at = now,
                      .useless_at = now + ask.life - peer.link->slow_round_trip() - 2ms,

@@ -124,7 +124,8 @@ class TokenDesk {
   Yield yield_;
   Instant near_ask_at_ = kLongAgo;  // The last from a server that is not far.
   Instant joint_at_ = kLongAgo;
-  Instant trains_at_ = kLongAgo;  // When trains last filled the cap.
+  Instant first_stage_at_ = kLongAgo;  // When packets last came that go on to another desk.
+  Instant trains_at_ = kLongAgo;       // When trains last filled the cap.
   Ring<AskedPacket> waiting_;
   Ring<AskedPacket> handed_;  // These have waited at their first desk, so they go first.
   float handed_credit_ = 0;
