@@ -44,6 +44,21 @@ Batches in flight together needed three rules.
 - No batch is admitted past another's deadline, so a change of rung never cuts a meter ahead of a late batch.
 - Stalled batches could all leave at the end of a lease. They begin within 5 ms of each other, and must leave 5 ms early.
 
+## A convoy behind a late batch
+
+On a busy 32-core EPYC, eight threads reached only about half of the bare forwarder with 700 groups, but 90% with one. Only 1 to 3% of batches were
+late, and the lock was held a fifth of the time, so lateness was first ruled out, wrongly. Booking one late batch opens 128 cold gates and takes over
+100 µs. The other threads gave up spinning after 30 µs, had to win a core again, and then counted as late themselves.
+
+| eight threads, at a load of 33 to 38 | share of the bare forwarder, over the three mixes of lengths |
+| --- | --- |
+| before (4a31899) | 52-64% |
+| judge a batch by when it left, not by when its thread had the lock again | 68-76% |
+| **that, and spin for 300 µs or 1 ms** (32158f3 has 500 µs) | 84-94% |
+| never book a late batch, which is unsafe (six threads) | 92-97% |
+
+Batches of 32 rather than 64 showed no gain.
+
 ## Checks
 
 | check | before | after |
