@@ -19,7 +19,6 @@ class Lag {
     length_ = std::clamp<Duration>(length, 0s, kLongestHold);
     since_ = now;
   }
-  void raise_to(Instant now, Duration length) { set(now, std::max(length, at(now))); }
   void add(Instant now, Duration span) { set(now, at(now) + span); }
 
  private:

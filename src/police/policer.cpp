@@ -83,14 +83,8 @@ void Policer::release(Instant now, std::vector<Decision>& decisions) {
   keep_up(now);
   if (const Instant due = next_timer(); due <= now) tardiness_.observe(now - due);
   serve_bridges(now);
-  while (!timers_.empty() && timers_.top().first <= now) {
-    const auto [at, cap] = timers_.top();
-    timers_.pop();
-    Gate* gate = gates_.find(now, cap);
-    if (gate == nullptr || gate->wake_at != at) continue;
-    gate->wake_at = kNever;
-    serve(now, *gate);
-  }
+  timers_.run(
+      now, [&](CapId cap) { return gates_.find(now, cap); }, [&](CapId, Gate& gate) { serve(now, gate); });
   for (const Decision decision : released_) held_.reuse(decision.ticket);
   decisions.insert(decisions.end(), released_.begin(), released_.end());
   released_.clear();
@@ -125,11 +119,6 @@ Instant Policer::send_deadline() const {
 Instant Policer::next_deadline() const {
   if (!released_.empty()) return kLongAgo;
   return gates_.size() == 0 ? next_timer() : std::min({next_timer(), next_sweep_, rung_end()});
-}
-
-Instant Policer::next_timer() const {
-  return std::min(timers_.empty() ? kNever : timers_.top().first,
-                  bridge_timers_.empty() ? kNever : bridge_timers_.top().first);
 }
 
 void Policer::keep_up(Instant now) {

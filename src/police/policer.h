@@ -2,13 +2,12 @@
 
 #include <array>
 #include <cstdint>
-#include <functional>
 #include <map>
-#include <queue>
 #include <span>
 #include <utility>
 #include <vector>
 
+#include "base/timers.h"
 #include "police/bridge.h"
 #include "police/due_list.h"
 #include "police/flight.h"
@@ -105,10 +104,10 @@ class Policer {
  private:
   using Gates = absl::InlinedVector<Gate*, 2>;
   using GatePair = std::array<Gate*, 2>;
-  using BridgeTimer = std::pair<Instant, CapPair>;
-  using Timer = std::pair<Instant, CapId>;
 
   [[nodiscard]] Instant rung_end() const { return gates_.stance().tenure.end_of(gates_.stance().rung); }
+  [[nodiscard]] Instant next_timer() const { return std::min(timers_.next(), bridge_timers_.next()); }
+  void wake(Gate& gate, Instant at) { timers_.wake(gate.cap, gate, at); }
   void keep_up(Instant now);
   [[nodiscard]] std::uint64_t spend_credit(Instant now, std::span<Charge> charges,
                                            std::span<Decision> decisions);
@@ -134,8 +133,8 @@ class Policer {
   [[nodiscard]] static Gate& fuller(GatePair gates) {
     return *gates[gates[1]->load > gates[0]->load ? 1 : 0];
   }
+  void drop_held(Instant now, CapId served, Waiter waiter, Gate& refuser);
   void end_hold(Instant now, CapId served, Waiter waiter, Verdict verdict);
-  void wake(Gate& gate, Instant at);
   [[nodiscard]] Instant busy_until(Instant now, const Gate& gate) const;
   [[nodiscard]] Duration patience(Instant now, const Gate& gate) const;
 
@@ -155,14 +154,14 @@ class Policer {
   void add_joint_tokens(Instant now, CapId cap, const Tokens& tokens);
   void plead_for_slices(Instant now, Bridge& bridge, GatePair gates);
   [[nodiscard]] Report next_joint_ask(Instant now);
-  void wake(CapPair pair, Bridge& bridge, Instant at);
+  void wake(CapPair pair, Bridge& bridge, Instant at) { bridge_timers_.wake(pair, bridge, at); }
   void wake_bridges(Instant now, CapId cap = 0);
   void serve_bridges(Instant now);
   void close_idle_bridges(Instant now);
 
+  // ---- Reports and asks (policer_control.cpp)
   void review(Instant now, Gate& gate, bool strained);
   void queue_report(Instant now, Gate& gate);
-  [[nodiscard]] Instant next_timer() const;
   void queue_ask(Instant now, Gate& gate);
   [[nodiscard]] bool holds_new_train(Instant now, const Gate& gate) const;
   [[nodiscard]] Report ask_for(Instant now, Gate& gate, bool urgent_only);
@@ -171,14 +170,14 @@ class Policer {
   GateTable gates_;
   HoldPool held_;
   std::vector<Decision> released_;
-  std::priority_queue<Timer, std::vector<Timer>, std::greater<>> timers_;
+  Timers<CapId> timers_;
   DueList reports_due_;
   Tardiness tardiness_;
   DueList asks_due_;
   Ring<CapId> trains_due_;  // These asks go before all others.
   std::map<CapPair, Bridge> bridges_;
-  std::priority_queue<BridgeTimer, std::vector<BridgeTimer>, std::greater<>> bridge_timers_;
-  Ring<BridgeTimer> joint_asks_due_;
+  Timers<CapPair> bridge_timers_;
+  Ring<std::pair<Instant, CapPair>> joint_asks_due_;  // Each with the time since when.
   std::uint32_t token_epoch_ = 0;
   Instant next_sweep_ = kLongAgo;
   Instant full_since_ = kLongAgo;  // Others may have been headless before this.

@@ -119,11 +119,11 @@ Instant Policer::serve_first(Instant now, Bridge& bridge, GatePair gates) {
   // Its own tokens may only have been overtaken on their way, so it stays until it is in the way.
   if (const Instant turn = passed_over ? first_turn(now, bridge) : now; turn > now && now <= expiry)
     return std::min(turn, expiry + 1us);
-  Verdict verdict = Verdict::kForward;
   if (now > expiry || passed_over) {
-    count_drop(now, fuller(gates), packet.length, false);
-    verdict = Verdict::kDrop;
-  } else if (paid) {
+    drop_held(now, 0, take_first(bridge, gates), fuller(gates));
+    return kNever;
+  }
+  if (paid) {
     if (now < packet.tokens.from) return packet.tokens.from;
     drop_older(now, packet);
     for (Gate* gate : gates) {
@@ -142,7 +142,7 @@ Instant Policer::serve_first(Instant now, Bridge& bridge, GatePair gates) {
     if (ready > now) return std::min(ready, expiry + 1us);
     for (Gate* gate : gates) pay(now, *gate, packet.length, false);
   }
-  end_hold(now, 0, take_first(bridge, gates), verdict);
+  end_hold(now, 0, take_first(bridge, gates), Verdict::kForward);
   return kNever;
 }
 
@@ -164,8 +164,7 @@ void Policer::leave_bridge(Instant now, Bridge& bridge, GatePair gates) {
     if (gate.queued_packets == 0 || gate.newest_arrival <= packet.arrived) {
       join_queue(now, gate, waiter.ticket);
     } else {
-      count_drop(now, gate, packet.length, false);
-      end_hold(now, 0, waiter, Verdict::kDrop);
+      drop_held(now, 0, waiter, gate);
     }
   }
 }
@@ -231,10 +230,6 @@ Report Policer::next_joint_ask(Instant now) {
   return asking;
 }
 
-void Policer::wake(CapPair pair, Bridge& bridge, Instant at) {
-  if (at < bridge.wake_at) bridge_timers_.emplace(bridge.wake_at = at, pair);
-}
-
 // Those of one cap, or of all for 0.
 void Policer::wake_bridges(Instant now, CapId cap) {
   for (auto& [pair, bridge] : bridges_) {
@@ -243,14 +238,11 @@ void Policer::wake_bridges(Instant now, CapId cap) {
 }
 
 void Policer::serve_bridges(Instant now) {
-  while (!bridge_timers_.empty() && bridge_timers_.top().first <= now) {
-    const auto [at, pair] = bridge_timers_.top();
-    bridge_timers_.pop();
-    const auto bridge = bridges_.find(pair);
-    if (bridge == bridges_.end() || bridge->second.wake_at != at) continue;
-    bridge->second.wake_at = kNever;
-    serve(now, pair, bridge->second);
-  }
+  const auto find = [&](CapPair pair) {
+    const auto found = bridges_.find(pair);
+    return found == bridges_.end() ? nullptr : &found->second;
+  };
+  bridge_timers_.run(now, find, [&](CapPair pair, Bridge& bridge) { serve(now, pair, bridge); });
 }
 
 void Policer::close_idle_bridges(Instant now) {

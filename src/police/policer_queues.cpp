@@ -156,8 +156,7 @@ void Policer::drop_expired(Instant now, Gate& gate) {
     Gate* refuser = &gate;
     if (packet->queued_at.size() > 1 && !gate.full())
       refuser = packet->queued_at[packet->queued_at[0] == &gate ? 1 : 0];
-    count_drop(now, *refuser, packet->length, packet->in_burst);
-    end_hold(now, gate.cap, gate.queue.front(), Verdict::kDrop);
+    drop_held(now, gate.cap, gate.queue.front(), *refuser);
   }
 }
 
@@ -169,8 +168,7 @@ Instant Policer::forward_paid(Instant now, Gate& gate) {
     const HeldPacket* packet = held_.find(waiter);
     if (packet == nullptr) continue;
     if (waiter.place <= gate.allowance.refused_through(now)) {
-      count_drop(now, gate, packet->length, packet->in_burst);
-      end_hold(now, gate.cap, waiter, Verdict::kDrop);
+      drop_held(now, gate.cap, waiter, gate);
       continue;
     }
     if (const Instant ready = gate.allowance.ready_at(now, gates_.stance(), packet->length); ready > now)
@@ -205,12 +203,17 @@ bool Policer::pay_other_gate(Instant now, const Gate& gate, Waiter waiter) {
 
 // Packets between the same caps that still wait at a gate would be overtaken by this one.
 void Policer::drop_older(Instant now, const HeldPacket& packet) {
-  while (const HeldPacket* const older = held_.find(packet.follows)) {
-    count_drop(now, *older->queued_at.front(), older->length, older->in_burst);
-    end_hold(now, 0, packet.follows, Verdict::kDrop);
-  }
+  while (const HeldPacket* const older = held_.find(packet.follows))
+    drop_held(now, 0, packet.follows, *older->queued_at.front());
 }
 
+void Policer::drop_held(Instant now, CapId served, Waiter waiter, Gate& refuser) {
+  const HeldPacket& packet = *held_.find(waiter);
+  count_drop(now, refuser, packet.length, packet.in_burst);
+  end_hold(now, served, waiter, Verdict::kDrop);
+}
+
+// `served` is the cap whose queue the caller is working through, or 0.
 void Policer::end_hold(Instant now, CapId served, Waiter waiter, Verdict verdict) {
   const HeldPacket& packet = *held_.find(waiter);
   for (const CapId cap : packet.caps) {
@@ -236,14 +239,9 @@ void Policer::evict(Instant now, Ticket ticket) {
   const HeldPacket* const packet = held_.find(waiter);
   if (packet == nullptr) return;
   if (packet->queued_at.empty()) take_off_bridge(now, *packet);
+  // Its address has changed groups, so a burst is not to blame even if it came in one.
   count_drop(now, gates_.open(now, packet->caps.front()), packet->length, false);
   end_hold(now, 0, waiter, Verdict::kDrop);
-}
-
-void Policer::wake(Gate& gate, Instant at) {
-  if (at >= gate.wake_at) return;
-  gate.wake_at = at;
-  timers_.emplace(at, gate.cap);
 }
 
 Instant Policer::expiry(Instant now, const Gate& gate, const HeldPacket& packet) const {

@@ -98,18 +98,14 @@ void Owner::tick(Instant now) {
   if (now >= reconsider_at_) reconsider(now);
   open_ ? run_shards(now) : catch_up();
   for (const std::uint16_t server : peers_.take_news()) attend(now, server);
-  while (!peer_timers_.empty() && peer_timers_.top().first <= now) {
-    const auto [at, server] = peer_timers_.top();
-    peer_timers_.pop();
-    if (peers_[server].wake_at != at) continue;
-    peers_[server].wake_at = kNever;
-    attend(now, server);
-  }
+  peer_timers_.run(
+      now, [&](std::uint16_t server) { return &peers_[server]; },
+      [&](std::uint16_t server, Peer&) { attend(now, server); });
 }
 
 Instant Owner::next_deadline() const {
   if (peers_.has_news()) return kLongAgo;
-  Instant next = std::min(reconsider_at_, peer_timers_.empty() ? kNever : peer_timers_.top().first);
+  Instant next = std::min(reconsider_at_, peer_timers_.next());
   for (const Shard& shard : shards_)
     next = std::min(next, shard.has_reports() ? kLongAgo : open_ ? shard.next_run() : open_at_);
   return next;

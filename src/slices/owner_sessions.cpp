@@ -176,11 +176,7 @@ void Owner::attend(Instant now, std::uint16_t server) {
   wake_peer(server, std::min(peer.link->next_deadline(), peer.overdue ? kNever : overdue_at));
 }
 
-void Owner::wake_peer(std::uint16_t server, Instant at) {
-  if (at >= peers_[server].wake_at) return;
-  peers_[server].wake_at = at;
-  peer_timers_.emplace(at, server);
-}
+void Owner::wake_peer(std::uint16_t server, Instant at) { peer_timers_.wake(server, peers_[server], at); }
 
 // A server that never greeted may have held anything until its lease ended, and the even share through its
 // grace. Waiting for that is simpler than charging for it, and costs time only when a server and an owner

@@ -32,15 +32,12 @@ void Shard::take_report(Instant now, std::uint16_t server, const ReportEntry& en
 
 // Rebalances can wait, and then cover more news each. Tokens cannot, so every desk that is due is served.
 void Shard::run_apart(Instant now) {
-  for (; !timers_.empty() && timers_.top().first <= now; timers_.pop()) {
-    const auto [at, cap] = timers_.top();
-    Slot* const slot = find_slot(cap);
-    if (slot == nullptr || slot->wake_at != at) continue;
-    slot->wake_at = kNever;
-    (slot->joint ? joint_woken_ : woken_).push_back(cap);
-    if (slot->turn == kNever && slot->account->rebalance_at() <= now)
-      backlog_.emplace(slot->turn = line_time_ + slot->account->handicap(), cap);
-  }
+  const auto line_up = [&](CapId cap, Slot& slot) {
+    (slot.joint ? joint_woken_ : woken_).push_back(cap);
+    if (slot.turn == kNever && slot.account->rebalance_at() <= now)
+      backlog_.emplace(slot.turn = line_time_ + slot.account->handicap(), cap);
+  };
+  timers_.run(now, [&](CapId cap) { return find_slot(cap); }, line_up);
   for (std::size_t count = 0; count < kRebalancesPerRun && !backlog_.empty();) {
     const auto [turn, cap] = backlog_.top();
     backlog_.pop();
@@ -62,10 +59,7 @@ void Shard::run_joint(Instant now) {
   joint_woken_.clear();
 }
 
-Instant Shard::next_run() const {
-  if (!backlog_.empty()) return kLongAgo;
-  return timers_.empty() ? kNever : timers_.top().first;
-}
+Instant Shard::next_run() const { return backlog_.empty() ? timers_.next() : kLongAgo; }
 
 Account* Shard::find(CapId cap) const {
   const Slot* const slot = find_slot(cap);
@@ -101,7 +95,7 @@ void Shard::schedule(CapId cap) {
   } else if (const Instant turn = line_time_ + slot.account->handicap(); turn < slot.turn - kTurnGrain) {
     backlog_.emplace(slot.turn = turn, cap);
   }
-  if (due < slot.wake_at) timers_.emplace(slot.wake_at = due, cap);
+  timers_.wake(cap, slot, due);
 }
 
 void Shard::visit(AccountNumber number, absl::FunctionRef<void(Account&)> visitor) {

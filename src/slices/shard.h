@@ -5,19 +5,14 @@
 #include <array>
 #include <cstdint>
 #include <deque>
-#include <functional>
 #include <memory>
-#include <queue>
 #include <vector>
 
+#include "base/timers.h"
 #include "slices/account.h"
 #include "slices/till.h"
 
 namespace tidegate {
-
-template <typename Key>
-using Timers =
-    std::priority_queue<std::pair<Instant, Key>, std::vector<std::pair<Instant, Key>>, std::greater<>>;
 
 // The accounts of the caps that shard_of() sends here, and the order in which they are worked on.
 //
@@ -98,7 +93,7 @@ class alignas(kCacheLinePair) Shard {
   std::deque<Slot> slots_;                    // By AccountNumber / kShards.
   std::vector<AccountNumber> free_numbers_;
   Timers<CapId> timers_;
-  Timers<CapId> backlog_;  // Rebalances that are due, by their turn.
+  TimeQueue<CapId> backlog_;  // Rebalances that are due, by their turn.
   Instant line_time_;  // The last turn taken. Turns count from it, so a long line does not hold up what is
                        // urgent.
   std::vector<CapId> woken_;
