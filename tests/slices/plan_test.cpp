@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <array>
+#include <numeric>
 #include <random>
 #include <vector>
 
@@ -44,6 +46,21 @@ TEST(Plan, TheLessRoomThereIsTheMoreClaimsAreThin) {
   const int level = thin_level(margins, 0.05);
   EXPECT_TRUE(is_thin({.demand = 0.005, .lump = 0.0012, .error = 0.2}, 1, level, true));
   EXPECT_FALSE(is_thin({.demand = 0.3, .lump = 0.0012, .error = 0.2}, 1, level, true));
+}
+
+TEST(Plan, OnlyTheThinnestSlicesNeedMoreOfTheirMargin) {
+  const auto counted_margin = [](double lumps) {
+    const double lump = 0.0005;
+    const double demand = lumps * lump;
+    ThinMargins margins{};
+    add_margin({.demand = demand, .lump = lump}, margins);
+    const std::array claims{Claim{.demand = demand, .lump = lump}};
+    return std::reduce(margins.begin(), margins.end()) / measure(claims).margin;
+  };
+  EXPECT_DOUBLE_EQ(counted_margin(200), 1);
+  EXPECT_DOUBLE_EQ(counted_margin(100), 1);
+  EXPECT_DOUBLE_EQ(counted_margin(50), 1.35);
+  EXPECT_DOUBLE_EQ(counted_margin(25), 1.35 * 1.35);
 }
 
 TEST(OverloadTrend, IgnoresTheDoubledDemandOfAMoveAndTheDipOfAnother) {

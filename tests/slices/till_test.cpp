@@ -4,6 +4,7 @@
 
 #include <random>
 
+#include "slices/shard.h"
 #include "slices/shares.h"
 
 namespace tidegate {
@@ -84,6 +85,30 @@ TEST(Till, EveryWindowIsCoveredByTheDebtThatItLeaves) {
   }
   EXPECT_GT(paid.size(), 500);
   EXPECT_LT(paid.size(), 4000);
+}
+
+struct NoDesks final : Desks {
+  TokenDesk* find_desk(CapId /*cap*/) override { return nullptr; }
+  bool hand_over(Instant /*now*/, CapId /*cap*/, const AskedPacket& /*packet*/) override { return false; }
+};
+
+TEST(Till, ItsDebtPassesToTheAccountThatFollowsIt) {
+  Shop shop;
+  NoDesks desks;
+  const std::vector<GroupLimits> limits(2, GroupLimits{{kCap, kCap}});
+  const CapId cap = cap_id(1, Direction::kIngress);
+  Shard shard(shard_of(cap), shop.peers, desks, limits, kNever);
+  ReportEntry entry{.report = {.cap = cap}};
+  entry.report.ask.add(1, 9000, kLongestHold);
+  shard.queue(shop.now, 0, entry);
+  shard.take_reports();
+  ASSERT_EQ(shard.find(cap), nullptr);
+
+  // This slice fits beside the default ones, but not beside the till's share as well.
+  Account& account = shard.open(shop.now, cap);
+  account.adopt(shop.now, 0, {.terms = {.slice = to_share(0.3), .regime = Regime::kRoomy}});
+  EXPECT_FALSE(account.fits_since(shop.now + 30ms));
+  EXPECT_TRUE(account.fits_since(shop.now + 250ms));
 }
 
 }  // namespace
