@@ -191,6 +191,7 @@ void Holder::tick(Instant now, Footing footing, bool ready) {
 
   const bool vouches = now < standing.lease_until && now >= standing.pledged_until;
   const bool waives = now >= standing.lease_until && !asks(now);
+  // Replicas that hear a waiver forget the heartbeats before it, so late answers to those must win nothing.
   if (waives) waived_through_ = now;
   wire::Heartbeat& heartbeat = *sender_.message().mutable_heartbeat();
   heartbeat.set_stamp(context_.stamper.stamp(now));

@@ -31,7 +31,8 @@ class Meter {
   void raise(Instant now, Share share, Instant since, Instant held_until);
   void cut(Share share);
 
-  // The share and all that was spent of it are now this much, and the debt takes as long as before.
+  // Scales the share and all that was spent of it alike, so the debt takes as long as before. Unlike raise(),
+  // it backdates what it adds: that is safe only if the larger share was held all along.
   void restate(Share share);
 
   // What the guard allows now.

@@ -1,6 +1,7 @@
 #include "slices/codec.h"
 
 #include <algorithm>
+#include <bit>
 #include <cmath>
 
 #include "slices/shares.h"
@@ -9,6 +10,8 @@ namespace tidegate {
 namespace {
 
 constexpr std::uint32_t kLongestPacket = 1 << 17;
+
+static_assert(std::has_single_bit(kMaxNodeIndex), "or the sum below would name another owner once it wraps");
 
 // Stands for a ballot and a session together, and names the same owner as the ballot does. The odd factor
 // keeps sessions apart that are a few ballots' worth of microseconds from each other.

@@ -1,6 +1,7 @@
 #include "slices/codec.h"
 
-// A frame as named fields. It serves a peer that cannot read packed frames, and traces.
+// A frame as named fields. It serves a peer that cannot read packed frames, and traces. It has no place for
+// Terms::lag or Report::bridged, which such a peer does not know, and on which no cap depends.
 namespace tidegate {
 namespace {
 

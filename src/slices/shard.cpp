@@ -77,6 +77,7 @@ Account& Shard::open(Instant now, CapId cap) {
   free_numbers_.pop_back();
   slot = &slots_[number / kShards];
   slot->account = std::make_unique<Account>(cap, number, peers_, desks_);
+  // A fresh ledger would hand out the last window, a part of which the till has spent.
   if (const std::optional<Holding> debt = till.debt(now)) slot->account->adopt(now, 0, *debt);
   return *slot->account;
 }

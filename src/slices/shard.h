@@ -94,8 +94,8 @@ class alignas(kCacheLinePair) Shard {
   std::vector<AccountNumber> free_numbers_;
   Timers<CapId> timers_;
   TimeQueue<CapId> backlog_;  // Rebalances that are due, by their turn.
-  Instant line_time_;  // The last turn taken. Turns count from it, so a long line does not hold up what is
-                       // urgent.
+  // The last turn taken. Turns count from it, so a long line does not hold up what is urgent.
+  Instant line_time_;
   std::vector<CapId> woken_;
   std::vector<CapId> joint_rebalances_;
   std::vector<CapId> joint_woken_;

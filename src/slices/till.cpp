@@ -31,6 +31,7 @@ bool Till::settle(Instant now, Peers& peers, std::uint16_t server, const Report&
   if (bytes + report.late_bytes == 0) return true;
 
   const Peer& peer = peers[server];
+  // Before and after this span, an earlier owner or headless servers may be using the same share.
   const Instant held_since = std::max(peers.known_since, peers.vouched_since);
   if (!peer.answering() || !peer.prompt() || now <= held_since) return false;
   if (bytes + report.late_bytes > area(kPace, kLongestDebt) / area_per_byte(cap)) return false;

@@ -117,8 +117,8 @@ class TokenDesk {
   Peers& peers_;
   Manner manner_;
   Meter meter_;
-  Instant paced_until_ =
-      kLongAgo;  // Like the meter's debt, but without the time that tokens spend in flight.
+  // Like the meter's debt, but without the time that tokens spend in flight.
+  Instant paced_until_ = kLongAgo;
   DemandWatch demand_;
   Regret regret_;
   Yield yield_;
