@@ -124,6 +124,9 @@ misses of the floor, and an owner opened within a second of six of them for one 
 
 All of those pass now, though 7002314 and 7006080 only as their timing has changed. Over seeds 1 to 600, about 2,070 owners waited 10 ms at the median both before and after. Those that waited over 0.8 s fell from 21 to 7.
 
+At ef1af98, 3 of 80 misses in about 11,300 seeds from 7,062,000 were still near a change of owner. In the two deepest, 7071703 and 7072700, about half of the servers were on bad paths or cut
+off, the lead changed over a second later, and lossy servers took 160 to 215 ms to greet. Those are open.
+
 Opening at the lease's end, and charging each silent server the even share through its grace, was not built. By arithmetic it would not have saved 1670, where half of the
 servers were silent. The wait also covers the debts of tokens that a deposed owner gave to such a server, which no greeting reports, so most of it would have had to stay.
 
