@@ -3,12 +3,15 @@
 import argparse
 import json
 import random
+import shutil
 import socket
 import subprocess
 import sys
 import threading
 import time
+from functools import partial
 from pathlib import Path
+from typing import Iterable
 
 import admin
 import faults
@@ -21,6 +24,19 @@ from judge import judge
 def address(text: str) -> traffic.Address:
     host, port = text.rsplit(':', 1)
     return socket.gethostbyname(host), int(port)
+
+
+def install(options: argparse.Namespace, version: str) -> None:
+    """Replaces the program that nodes start from, as a package does. Running nodes keep theirs."""
+    staged = options.out / 'staged'
+    shutil.copy(options.upgrade_from if version == 'old' else options.program, staged)
+    staged.replace(options.out / 'tidegate')
+
+
+def episodes(options: argparse.Namespace, servers: int, rng: random.Random) -> Iterable[faults.Episode]:
+    if options.upgrade_from:
+        return faults.rolling(servers)
+    return faults.scripted(servers) if options.scripted else faults.drawn(servers, rng)
 
 
 def play(options: argparse.Namespace, region: dict, sink: socket.socket, fault_command: list[str]) -> None:
@@ -43,8 +59,7 @@ def play(options: argparse.Namespace, region: dict, sink: socket.socket, fault_c
 
     steps, moments = [], list(range(5, int(options.seconds) - 3, 6))
     if fault_command:
-        episodes = faults.scripted(len(servers)) if options.scripted else faults.drawn(len(servers), rng)
-        steps, beginnings = faults.plan(episodes, options.seconds)
+        steps, beginnings = faults.plan(episodes(options, len(servers), rng), options.seconds)
         moments = [at + rng.choice([-0.02, 0.1, 0.6, 1.5]) for at in beginnings]
     load = traffic.Traffic(record, sink, servers, options.seed)
     threads = [threading.Thread(target=admin.race, args=(client(str(i)), record, i), daemon=True)
@@ -53,7 +68,7 @@ def play(options: argparse.Namespace, region: dict, sink: socket.socket, fault_c
                                     args=(client('changes'), record, [record.start + at for at in moments])))
     for thread in threads:
         thread.start()
-    injector = faults.Injector(fault_command, client('faults'), record, fleet)
+    injector = faults.Injector(fault_command, partial(install, options), client('faults'), record, fleet)
     for at, step in steps:
         time.sleep(max(0, record.start + at - time.time()))
         injector.apply(*step)
@@ -72,10 +87,14 @@ def run_here(options: argparse.Namespace) -> None:
     folder = options.out / 'cluster'
 
     def cluster(verb: str) -> list[str]:
-        return [options.program, 'cluster', verb, '--dir', str(folder)]
+        return [options.upgrade_from or options.program, 'cluster', verb, '--dir', str(folder)]
 
-    subprocess.run(cluster('up') + ['--servers', str(options.servers), '--allocators', '3', '--next-hop',
-                                    f'127.0.0.1:{sink.getsockname()[1]}'], check=True, stdout=sys.stderr)
+    up = cluster('up')
+    if options.upgrade_from:
+        install(options, 'old')
+        up[0] = str(options.out.resolve() / 'tidegate')
+    subprocess.run(up + ['--servers', str(options.servers), '--allocators', '3', '--next-hop',
+                         f'127.0.0.1:{sink.getsockname()[1]}'], check=True, stdout=sys.stderr)
     try:
         play(options, json.loads((folder / 'cluster.json').read_text()), sink, cluster('fault'))
     finally:
@@ -86,10 +105,11 @@ def parse() -> argparse.Namespace:
     parser = argparse.ArgumentParser(prog='tests/promises', description=__doc__)
     parser.add_argument('out', type=Path, help='the folder for the record')
     parser.add_argument('--seed', type=int, default=1)
-    parser.add_argument('--seconds', type=float, help='of traffic; 60, or 280 with --scripted')
+    parser.add_argument('--seconds', type=float, help='of traffic; 60, or what a script takes')
     parser.add_argument('--scripted', action='store_true', help='every kind of fault in turn, not at random')
     parser.add_argument('--servers', type=int, default=8, choices=range(3, 129), metavar='3..128')
     parser.add_argument('--program', default=str(Path(__file__).resolve().parents[2] / 'build/bin/tidegate'))
+    parser.add_argument('--upgrade-from', metavar='PROGRAM', help='roll from this older one, and back')
     parser.add_argument('--region', type=Path, help='the cluster.json of a test region that already runs')
     parser.add_argument('--sink', type=address, help="with --region: HOST:PORT, the servers' next hop")
     parser.add_argument('--again', action='store_true', help='check the record in the folder; run nothing')
@@ -97,7 +117,7 @@ def parse() -> argparse.Namespace:
     options = parser.parse_args()
     if bool(options.region) != bool(options.sink):
         parser.error('--region and --sink go together')
-    options.seconds = options.seconds or (280 if options.scripted else 60)
+    options.seconds = options.seconds or (145 if options.upgrade_from else 280 if options.scripted else 60)
     return options
 
 

@@ -10,7 +10,7 @@ from typing import Any
 from urllib.parse import urlsplit
 
 from record import NEVER, Call, Change, Record
-from workload import GROUPS, MBPS, ROAMER
+from workload import EGRESS_CAPS, GROUPS, MBPS, ROAMER
 
 PATIENCE = 15
 
@@ -73,8 +73,8 @@ class Client:
             after = f'&after={page["next"]}'
 
 
-def settings(cap: int, mode: str = 'strict') -> dict[str, Any]:
-    return {'mode': mode, 'ingress_cap': cap, 'egress_cap': cap}
+def settings(cap: int, mode: str = 'strict', egress_cap: int = 0) -> dict[str, Any]:
+    return {'mode': mode, 'ingress_cap': cap, 'egress_cap': egress_cap or cap}
 
 
 def describe(group: dict[str, Any]) -> str:
@@ -84,8 +84,8 @@ def describe(group: dict[str, Any]) -> str:
 def create_groups(client: Client, record: Record) -> None:
     # An earlier run may have left the roaming address in another group, which must let go of it first.
     for name, (cap, mode, members) in sorted(GROUPS.items(), key=lambda item: ROAMER in item[1][2]):
-        client.change('PUT', record, Change(time.time(), NEVER, name, cap, mode),
-                      settings(cap, mode) | {'members': members})
+        change = Change(time.time(), NEVER, name, cap, mode, egress_cap=EGRESS_CAPS.get(name, 0))
+        client.change('PUT', record, change, settings(cap, mode, change.egress_cap) | {'members': members})
         record.changes += [Change(0, 0, name, address=member) for member in members]
     if any(change.acked == NEVER for change in record.changes):
         raise OSError(f'the groups could not be created: {record.errors}')

@@ -3,7 +3,7 @@
 import random
 import subprocess
 import time
-from typing import Iterable, Iterator
+from typing import Callable, Iterable, Iterator
 
 from admin import PATIENCE, Client
 from record import Fault, Record
@@ -49,6 +49,27 @@ def scripted(servers: int) -> list[Episode]:
         [('add', last), 1.0, ('kill', 'a0 a1'), HOLD, *START],
         [('drain', last), 2.1, ('kill', 'a1 a2'), HOLD, *START],
         [('kill', 'leader'), 0.5, ('add', last), 2.0, ('pause', last), 1.0, *RESUME, HOLD, *START],
+    ]
+
+
+def rolling(servers: int) -> list[Episode]:
+    """An upgrade, allocators first, with faults while the versions are mixed. Then the way back."""
+    def restarts(nodes: Iterable[str]) -> list[Episode]:
+        return [[('stop', node), ('start', node)] for node in nodes]
+
+    names = [f's{i}' for i in range(servers)]
+    allocators = ['a0', 'a1', 'a2']
+    size = -(-servers // 8)
+    batches = [' '.join(names[i:i + size]) for i in range(0, servers, size)]
+    half = len(batches) // 2
+    return [
+        [('install', 'new')], *restarts(allocators),
+        *restarts(batches[:half]),
+        [('kill', 'leader'), HOLD, *START],
+        [('kill', 'a0 a1'), HOLD, *START],
+        [('partition', f's0 {names[-1]}'), HOLD, *HEAL],
+        *restarts(batches[half:]),
+        [HOLD, ('install', 'old')], *restarts(batches), *restarts(allocators),
     ]
 
 
@@ -101,8 +122,9 @@ def plan(episodes: Iterable[Episode], seconds: float) -> tuple[list[tuple[float,
 
 
 class Injector:
-    def __init__(self, command: list[str], client: Client, record: Record, fleet: dict) -> None:
-        self.command, self.client, self.record = command, client, record
+    def __init__(self, command: list[str], install: Callable[[str], None], client: Client, record: Record,
+                 fleet: dict) -> None:
+        self.command, self.install, self.client, self.record = command, install, client, record
         self.addresses = {server['id']: server['address'] for server in fleet['servers']}
         self.allocators = [f'a{i}' for i in range(record.allocators)]
         self.servers = [f's{i}' for i in range(record.servers)]
@@ -129,6 +151,9 @@ class Injector:
         self.record.faults.append(Fault(begun, time.time(), action, [server]))
 
     def apply(self, action: str, target: str = '', value: str = '') -> None:
+        if action == 'install':
+            self.install(target)
+            return
         if action in ('drain', 'add'):
             self.change_roster(action, target)
             return

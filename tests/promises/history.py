@@ -59,7 +59,7 @@ def not_linearizable(record: Record) -> Iterator[str]:
 
 
 def lost_changes(record: Record) -> Iterator[str]:
-    final = {change.group: f'{change.mode} {change.cap} {change.cap}'
+    final = {change.group: f'{change.mode} {change.cap} {change.cap_for("egress")}'
              for change in record.changes if change.cap}
     for call in sorted(record.calls, key=lambda call: call.version):
         if call.write and call.status // 100 == 2:

@@ -11,14 +11,16 @@ import history
 import reach
 from record import NEVER, Change, Packets, Record
 
-LEASE = 0.4
+LEASE = GRACE = 0.4
 BINDS = 2.0
 # An added server is ready "about 2 s later". It is given that, and the time for the change to bind.
 JOINS = 2.0 + BINDS
 LONGEST_HOLD = 0.3
+# In bytes a second. A server on its own may pass 61 of them in a region with the default limits.
+NEXT_TO_NOTHING = 100
 STEP = 0.002
 # The checker's own losses can fake a breach of these. They can only hide a breach of the others.
-LOWER_BOUNDS = {'floor', 'safe share floor', 'room under the cap'}
+LOWER_BOUNDS = {'floor', 'safe share floor', 'outage floor', 'room under the cap'}
 
 Lane = tuple[str, str]
 Arrival = tuple[float, float, int, int]  # the earliest and the latest that it left its server, bytes, server
@@ -100,6 +102,9 @@ class Judge:
     def in_force(self, group: str, begin: float, end: float) -> list[Change]:
         return [change for change, until in self.settings[group] if change.sent <= end and begin <= until]
 
+    def caps(self, lane: Lane, begin: float, end: float) -> list[int]:
+        return [change.cap_for(lane[1]) for change in self.in_force(lane[0], begin, end)]
+
     def moves(self, address: str) -> list[Change]:
         return [change for change in self.record.changes if change.address
                 and ipaddress.ip_address(address) in ipaddress.ip_network(change.address)]
@@ -147,9 +152,8 @@ class Judge:
     def check_caps(self, lane: Lane) -> None:
         seconds = []
         for at, bits in windows(self.counted[lane]):
-            settings = self.in_force(lane[0], at, at + 1)
-            strict = all(setting.mode == 'strict' for setting in settings)
-            seconds.append((at, bits / max(setting.cap for setting in settings), strict))
+            strict = all(setting.mode == 'strict' for setting in self.in_force(lane[0], at, at + 1))
+            seconds.append((at, bits / max(self.caps(lane, at, at + 1)), strict))
         self.verdict.most('worst strict window', max((r for _, r, strict in seconds if strict), default=0))
         for over, found in itertools.groupby(seconds, lambda second: second[1] > 1.01):
             if not over:
@@ -170,13 +174,18 @@ class Judge:
             for begin, end in reach.spans(self.timeline, lambda period: server in period.cut_off):
                 # It may have missed a change that it was not yet bound to know.
                 lasted = [b for a, b in self.reachable[server] if b <= begin and b - a >= BINDS]
-                cap = max(setting.cap for setting in self.in_force(lane[0], max(lasted, default=0), end))
+                cap = max(self.caps(lane, max(lasted, default=0), end))
                 late = [arrival for arrival in arrivals if begin + LEASE < arrival[0] and arrival[1] < end]
                 bits, at = max(((bits, at) for at, bits in windows(late)), default=(0, 0))
                 ratio = bits * self.least_roster(max(lasted, default=0) - BINDS, at + 1) / cap
                 self.verdict.most('worst share without a lease', ratio)
                 if ratio > 1:
                     self.report('safe share', lane, at, f's{server} forwarded {ratio:.2%} of cap / N')
+            for begin, end in reach.spans(self.timeline, lambda period: server in period.alone):
+                late = [a for a in arrivals if begin + LEASE + GRACE < a[0] and a[1] < end]
+                length = max(0, min(end, self.record.end) - begin)
+                if sum(arrival[2] for arrival in late) > NEXT_TO_NOTHING * length:
+                    self.report('alone', lane, late[0][0], f's{server} forwarded {len(late)} packets')
 
     def steady_times(self, lane: Lane) -> Iterator[tuple[reach.Period, float, float, int]]:
         """Each time without a disturbance: its period, its first and last windows' starts, and the cap."""
@@ -190,7 +199,7 @@ class Judge:
             at, stop = max(period.begin, self.record.start), min(period.end, self.record.end)
             for begin, end in sorted(busy) + [(NEVER, NEVER)]:
                 if at + 2 <= min(begin, stop):
-                    cap = min(setting.cap for setting in self.in_force(group, at + BINDS, at + BINDS))
+                    cap = min(self.caps(lane, at + BINDS, at + BINDS))
                     yield period, at + 1, min(begin, stop) - 1, cap
                 at = max(at, end)
 
@@ -201,7 +210,16 @@ class Judge:
             share, at = min(scored)
             self.verdict.least(f'{promise}, emptiest second', share)
             if share < 0.9:
-                self.report(promise, lane, at, f'{share:.2%} {why}')
+                self.report(promise, lane, at, f'{share:.2%} {why}; {self.lag(at, at + 1)}')
+
+    def lag(self, begin: float, end: float) -> str:
+        """Packets in no group are never held, so their delay shows a host that is short of CPU time."""
+        free = (packets for flow, packets in zip(self.record.flows, self.packets)
+                if not self.moves(flow.src) and not self.moves(flow.dst))
+        delays = [packets.arrived[i] - packets.sent[i] for packets in free
+                  for i in range(bisect_left(packets.sent, begin), bisect_left(packets.sent, end))
+                  if packets.arrived[i] != NEVER]
+        return f'packets in no group took up to {1e3 * max(delays, default=0):.0f} ms'
 
     def check_floors(self, lane: Lane) -> None:
         arrivals = self.counted[lane] + self.doubtful[lane]
@@ -226,12 +244,18 @@ class Judge:
                               if t >= first + 1 and demand.bits(t, t + 1) > 100 * packet)
                     self.check_least('room under the cap', lane, shares, 'of a demand far below the cap')
             for server in period.headless:
-                cap = min(setting.cap for setting in self.in_force(lane[0], first - 1 - BINDS, last + 1))
+                cap = min(self.caps(lane, first - 1 - BINDS, last + 1))
                 demand, got = through(sent, [server]), through(came, [server])
                 share = cap / self.record.servers
                 if all(demand.bits(t, t + 1) > share for t in starts):
                     shares = (((got.bits(t, t + 1) + packet) / share, t) for t in starts)
                     self.check_least('safe share floor', lane, shares, f'of cap / N on s{server}')
+                    length = last + 1 - first
+                    if length >= 2:
+                        mean = (got.bits(first, last + 1) / length + packet) / share
+                        self.verdict.least('outage floor', mean)
+                        if mean < 0.9:
+                            self.report('outage floor', lane, first, f'{mean:.2%} of cap / N on s{server}')
 
     def check_roster(self) -> None:
         for server in range(self.record.servers):
@@ -256,7 +280,8 @@ class Judge:
             hold, at = max(holds, default=(0, 0))
             self.verdict.most('longest hold, s', hold)
             if hold > LONGEST_HOLD:
-                self.report('hold', (f's{server}', 'packet'), at, f'held for {hold:.3f} s')
+                self.report('hold', (f's{server}', 'packet'), at, f'held for {hold:.3f} s; '
+                            f'{self.lag(at, at + hold)}')
 
     def check_order(self) -> None:
         for flow, packets in zip(self.record.flows, self.packets):
@@ -268,6 +293,12 @@ class Judge:
                     latest[server] = arrived
             if early:
                 self.report('packets', (flow.src, flow.dst), early[0], f'first of {len(early)} out of order')
+
+    def check_quorum(self) -> None:
+        for begin, end in reach.spans(self.timeline, lambda period: period.no_quorum):
+            for call in self.record.calls:
+                if begin < call.begun and call.done < end and call.status:
+                    self.report('majority', (call.key, 'call'), call.begun, f'answered without one: {call}')
 
     def check_validity(self) -> None:
         record, verdict = self.record, self.verdict
@@ -289,6 +320,7 @@ def judge(record: Record, packets: list[Packets]) -> Verdict:
     checks.check_validity()
     checks.check_order()
     checks.check_roster()
+    checks.check_quorum()
     if record.one_host:
         checks.check_holds()
     for lane in list(checks.offered):

@@ -88,6 +88,9 @@ class Period:
     deaf: set[int]
     paused: set[int]
     headless: set[int]
+    # Servers that exchange messages with no other node, and whether no majority can store a write.
+    alone: set[int]
+    no_quorum: bool
     # Servers that may be outside the roster. `leaving` and `joining` are those that can act on the change.
     absent: set[int]
     leaving: set[int]
@@ -115,10 +118,13 @@ def describe(world: World, record: Record, begin: float, end: float) -> Period:
     running = {i for i, name in servers.items() if world.runs(name) and name not in world.unleased} - absent
     headless = (len(cut_off) == record.servers and len(running) >= record.servers - record.tolerated_dead
                 and all(world.prompt(servers[a], servers[b]) for a, b in itertools.combinations(running, 2)))
+    nodes = [*allocators, *servers.values()]
+    alone = {i for i in cut_off if not any(world.linked(servers[i], n) for n in nodes if n != servers[i])}
+    no_quorum = all(sum(world.hears(b, a) for b in allocators) < quorum for a in allocators)
     return Period(begin, end, True, majority, prompt - absent, cut_off,
                   {i for i, name in servers.items() if name not in informed},
                   {i for i, name in servers.items() if name in world.paused}, running if headless else set(),
-                  absent, drained & served, joining & served)
+                  alone, no_quorum, absent, drained & served, joining & served)
 
 
 def periods(record: Record, first_packet: Callable[[int, float], float]) -> list[Period]:
@@ -147,6 +153,7 @@ def periods(record: Record, first_packet: Callable[[int, float], float]) -> list
         result += [before, Period(before.end, at, False, before.majority and after.majority,
                                   before.reachable & after.reachable, before.cut_off & after.cut_off,
                                   before.deaf & after.deaf, before.paused | after.paused, set(),
+                                  before.alone & after.alone, before.no_quorum and after.no_quorum,
                                   before.absent | after.absent, before.leaving & after.leaving,
                                   before.joining & after.joining)]
     if not (world.down or world.paused or world.lost or world.slow):

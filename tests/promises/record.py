@@ -48,6 +48,10 @@ class Change:
     cap: int = 0
     mode: str = ''
     address: str = ''
+    egress_cap: int = 0  # if it differs from `cap`
+
+    def cap_for(self, direction: str) -> int:
+        return self.egress_cap if direction == 'egress' and self.egress_cap else self.cap
 
 
 @dataclass

@@ -63,12 +63,35 @@ class Doctored(unittest.TestCase):
     def test_cut_off_server(self) -> None:
         self.record.faults = [cut(4, 's0')]
         self.expect(set(), lambda at, server: 0.98 if at < 4.4 else 1.3 * (server > 0))
+        self.expect({'alone'}, lambda at, server: 0.98 if at < 4.9 else 1.3 * (server > 0))
+        self.record.faults[0].others = ['a0', 'a1', 'a2']
         self.expect({'safe share'}, lambda at, server: 0.94 if server else 1.05)
+
+    def test_each_direction_has_its_cap(self) -> None:
+        self.record.changes[0].egress_cap = CAP // 2
+        self.expect(set())
+        flow = self.record.flows[0]
+        flow.src, flow.dst = flow.dst, flow.src
+        self.expect({'strict cap', 'loose excess'})
+
+    def test_drops_under_the_cap(self) -> None:
+        self.record.changes[0].cap = 4000 * CAP
+        self.expect(set(), lambda at, _: 2)
+        self.expect({'room under the cap'}, lambda at, _: 1.7 if 4 < at < 6 else 2)
+
+    def test_answer_without_a_majority(self) -> None:
+        self.record.faults = [Fault(4, 4.01, 'kill', ['a0', 'a1'])]
+        self.record.calls = [Call(3.9, 4.1, 'k', True, 201, 'a', 5)]
+        self.expect(set())
+        self.record.calls = [Call(4.05, 4.1, 'k', True, 201, 'a', 5)]
+        self.expect({'majority'})
 
     def test_lost_majority(self) -> None:
         self.record.faults = [Fault(4, 4.01, 'kill', ['a0', 'a1'])]
         self.expect(set())
-        self.expect({'safe share floor'}, lambda at, server: 0.85 if at > 4 and server == 2 else 0.98)
+        self.expect({'safe share floor'}, lambda at, server: 0.85 if 6 < at < 7 and server == 2 else 0.98)
+        self.expect({'safe share floor', 'outage floor'},
+                    lambda at, server: 0.85 if at > 4 and server == 2 else 0.98)
 
     def test_drained_server(self) -> None:
         self.record.faults = [Fault(4, 4.01, 'drain', ['s3'])]
@@ -82,6 +105,7 @@ class Doctored(unittest.TestCase):
 
     def test_safe_share_follows_the_roster(self) -> None:
         self.record.faults = [Fault(-9, -9, 'drain', ['s3']), cut(4, 's0')]
+        self.record.faults[1].others = ['a0', 'a1', 'a2']
         self.expect(set(), lambda at, server: 1.3 * (server < 3))
         self.expect({'safe share'}, lambda at, server: [1.4, 1.25, 1.25, 0][server])
 

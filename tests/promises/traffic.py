@@ -82,7 +82,7 @@ def capture(sink: socket.socket, flows: list[Flow], end: float) -> tuple[list[tu
     altered, at = 0, 0.0
     while at < end:
         try:
-            data, stamps, _, _ = sink.recvmsg(2048, 64)
+            data, stamps, _, _ = sink.recvmsg(1 << 14, 64)
         except TimeoutError:
             at = time.time()
             continue

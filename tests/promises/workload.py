@@ -21,7 +21,10 @@ GROUPS = {
     'cut': (20 * MBPS, 'strict', ['100.64.5.1']),
     'narrow': (10 * MBPS, 'strict', ['100.64.6.1', ROAMER]),
     'wide': (400_000 * MBPS, 'strict', ['100.64.7.1']),
+    'mixed': (30 * MBPS, 'strict', ['100.64.12.0/26']),
 }
+# The groups whose egress cap differs.
+EGRESS_CAPS = {'mixed': 10 * MBPS}
 
 
 def flows(servers: int, start: float, seconds: float, rng: random.Random) -> list[Flow]:
@@ -39,7 +42,7 @@ def flows(servers: int, start: float, seconds: float, rng: random.Random) -> lis
                 at += rng.uniform(7, 13)
         return routes
 
-    loose = moving()
+    loose, mixed = moving(), moving()
     return [
         Flow(OUTSIDE, '100.64.1.77', 1400, 15 * MBPS, True, spread),
         Flow('100.64.1.78', OUTSIDE, 1400, 12 * MBPS, False, spread),
@@ -55,5 +58,12 @@ def flows(servers: int, start: float, seconds: float, rng: random.Random) -> lis
         Flow('100.64.10.1', '100.64.11.1', 1250, 8 * MBPS, True, moving()),
         Flow('100.64.10.1', OUTSIDE, 1400, 7 * MBPS, False, spread),
         Flow(OUTSIDE, '100.64.11.1', 1400, 10 * MBPS, True, spread),
+        # Every size from the smallest to the largest, on two caps that differ.
+        Flow(OUTSIDE, '100.64.12.1', 9000, 30 * MBPS, True, mixed),
+        Flow(OUTSIDE, '100.64.12.2', 576, 6 * MBPS, True, mixed),
+        Flow(OUTSIDE, '100.64.12.3', 1500, 9 * MBPS, False, spread),
+        Flow('100.64.12.1', OUTSIDE, 9000, 6 * MBPS, False, spread),
+        Flow('100.64.12.2', OUTSIDE, 1500, 9 * MBPS, True, spread),
+        Flow('100.64.12.3', OUTSIDE, 64, 0.5 * MBPS, True, spread),
         Flow(PROBE, OUTSIDE, 100, 100 * 8 * max(2000, 100 * servers), False, spread),
     ]
