@@ -75,8 +75,11 @@ Instant Allowance::tokens_change_at(Instant now) const {
   return next;
 }
 
-bool Allowance::expire_tokens(Instant now) {
-  return std::erase_if(tokens_, [now](const Lot& lot) { return lot.until <= now; }) > 0;
+Instant Allowance::expire_tokens(Instant now) {
+  const auto live = std::ranges::upper_bound(tokens_, now, {}, &Lot::until);
+  const Instant last = live == tokens_.begin() ? kLongAgo : std::prev(live)->until;
+  tokens_.erase(tokens_.begin(), live);
+  return last;
 }
 
 Instant Allowance::ready_at(Instant now, const Stance& stance, std::uint32_t length, bool paced) {

@@ -45,8 +45,8 @@ class Allowance {
 
   [[nodiscard]] bool has_tokens(Instant now, const Stance& stance, std::uint32_t length) const;
 
-  // Returns whether any ran out unused.
-  bool expire_tokens(Instant now);
+  // Returns when the last of them ran out unused; kLongAgo if none did.
+  Instant expire_tokens(Instant now);
 
   // The packets that the tokens next in line are not for, and no others will be. Until their time, others
   // may still be on their way.

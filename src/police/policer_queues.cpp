@@ -149,8 +149,12 @@ Instant Policer::busy_until(Instant now, const Gate& gate) const {
 }
 
 void Policer::drop_expired(Instant now, Gate& gate) {
-  // Tokens that ran out unused were for packets that may still be waiting.
-  if (gate.allowance.expire_tokens(now) && !gate.full()) gate.asked_through = 0;
+  // Tokens that ran out unused may have been for packets that still wait. To ask again for later ones would
+  // book them twice.
+  const Instant ran_out = gate.allowance.expire_tokens(now);
+  if (const HeldPacket* first = held_.first(gate);
+      first != nullptr && first->arrived < ran_out && !gate.full())
+    gate.asked_through = 0;
   while (const HeldPacket* packet = held_.first(gate)) {
     if (now <= expiry(now, gate, *packet)) break;
     Gate* refuser = &gate;
