@@ -94,7 +94,7 @@ void Link::flush(Instant now, Send send) {
     paced_until_ = std::clamp(paced_until_ + kFrameGap, now + kFrameGap, now + kFrameGap + kFrameBurst);
     outgoing_[sent_].first_sent = now;
     transmit(now, outgoing_[sent_].frame, send);
-    if (now < double_until_) send(outgoing_[sent_].frame);
+    if (now < double_until_ || outgoing_[sent_].twice) send(outgoing_[sent_].frame);
     repeat_at_ = std::min(repeat_at_, now + timeout());
   }
   if (sent_ == outgoing_.size()) due_ = kNever;

@@ -39,6 +39,9 @@ class Link {
   // This end acts so much later than it hears, which the other end is to count as part of the round trip.
   void set_tardiness(Duration span) { tardiness_ = span; }
 
+  // Call after batch(). A repeat would come too late.
+  void send_batch_twice() { outgoing_.back().twice = true; }
+
   void close_batch() { batch_open_ = false; }
   void acknowledge_soon(Instant now) { acknowledge_at_ = now; }
 
@@ -67,6 +70,7 @@ class Link {
     SliceFrame frame;
     Instant first_sent;
     std::int64_t work = 0;
+    bool twice = false;
   };
 
   void transmit(Instant now, SliceFrame& frame, Send send);

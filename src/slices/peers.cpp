@@ -40,18 +40,21 @@ void Peers::grant(Instant now, std::uint16_t server, CapId cap, Terms terms, Ins
       {server, due, {cap, terms, age_of(now, std::max(since, known_since)), reply}});
 }
 
-void Peers::give_tokens(Instant now, std::uint16_t server, CapId cap, const Tokens& tokens) {
+void Peers::give_tokens(Instant now, std::uint16_t server, CapId cap, const Tokens& tokens, bool vital) {
   TokensEntry entry{cap, tokens, now};
   entry.tokens.until = by_index_[server].no_later_than(tokens.until);
   entry.tokens.wait = tokens.wait > 0s ? at_least(tokens.wait) : 0s;
   entry.tokens.debt = at_least(tokens.debt);
-  mail_[shard_of(cap)].tokens.push_back({server, now + tokens.wait - kTokenLead, entry});
+  mail_[shard_of(cap)].tokens.push_back({server, now + tokens.wait - kTokenLead, entry, vital});
 }
 
 void Peers::post() {
   for (Mail& mail : mail_) {
-    for (const auto& [server, due, entry] : mail.grants) batch(server, due).grants.push_back(entry);
-    for (const auto& [server, due, entry] : mail.tokens) batch(server, due).tokens.push_back(entry);
+    for (const auto& grant : mail.grants) batch(grant.server, grant.due).grants.push_back(grant.entry);
+    for (const auto& [server, due, entry, vital] : mail.tokens) {
+      batch(server, due).tokens.push_back(entry);
+      if (vital) by_index_[server].link->send_batch_twice();
+    }
     for (const auto& [server, account] : mail.holders) insert(by_index_[server].may_hold, account);
     stats_.slice_entries += mail.grants.size();
     stats_.token_entries += mail.tokens.size();

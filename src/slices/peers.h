@@ -105,7 +105,7 @@ class Peers {
   // These three write only to the mail of the cap's shard. Call post() before any session changes.
   void grant(Instant now, std::uint16_t server, CapId cap, Terms terms, Instant since, Reply reply,
              Instant due = kLongAgo);
-  void give_tokens(Instant now, std::uint16_t server, CapId cap, const Tokens& tokens);
+  void give_tokens(Instant now, std::uint16_t server, CapId cap, const Tokens& tokens, bool vital = false);
   void note_holder(std::uint16_t server, AccountNumber account) {
     mail_[shard_of(account)].holders.emplace_back(server, account);
   }
@@ -131,6 +131,7 @@ class Peers {
     std::uint16_t server = 0;
     Instant due;
     Entry entry;
+    bool vital = false;  // Its loss would be a large part of a second's cap.
   };
   struct alignas(kCacheLinePair) Mail {
     std::vector<Letter<GrantEntry>> grants;

@@ -139,10 +139,11 @@ Duration overload_patience(double lump, double share, double load) {
   // A move loses most of a long queue. Only where single lumps are a large part of the cap is one worth that.
   constexpr double kLongestUsual = 0.1;
   constexpr double kLongestLumps = 30;
+  constexpr double kClearOverload = 1.03;  // Below this, a queue drains again by itself.
+  const double longest = load < kClearOverload ? 1 : std::max(kLongestUsual, kLongestLumps * lump);
   const double wait = 0.004 + std::max(std::min(kLongestCushion, kCushionGaps * gap), kCushionLumps * lump) +
                       gap * std::min(gaps, 40.0);
-  return std::min(kLongestHold,
-                  from_seconds(std::min({1.0, wait, std::max(kLongestUsual, kLongestLumps * lump)})));
+  return std::min(kLongestHold, from_seconds(std::min({1.0, wait, longest})));
 }
 
 }  // namespace tidegate

@@ -37,7 +37,8 @@ constexpr Duration kLongestPartnerWait = kBookAhead;
 Instant TokenDesk::Sitting::run() {
   Instant next = serve(desk_.handed_);
   if (next == kNever) next = serve(desk_.waiting_);
-  for (const auto& [server, tokens] : answers_) peers_.give_tokens(now_, server, desk_.id_, tokens);
+  for (const auto& [server, tokens] : answers_)
+    peers_.give_tokens(now_, server, desk_.id_, tokens, desk_.manner_.lumpy);
   return next;
 }
 
@@ -134,7 +135,7 @@ bool TokenDesk::Sitting::book_both(const AskedPacket& packet) {
   tokens.other_load = std::exchange(tokens.load, first->manner_.load);
   tokens.with = desk_.id_;
   tokens.place = packet.place;
-  peers_.give_tokens(now_, packet.server, packet.other, tokens);
+  peers_.give_tokens(now_, packet.server, packet.other, tokens, desk_.manner_.lumpy);
   return true;
 }
 
