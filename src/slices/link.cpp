@@ -86,6 +86,8 @@ void Link::flush(Instant now, Send send) {
     for (std::size_t i = 0; i < std::min(sent_, round_trip_ > kSlowPath ? 1 : kMaxRepeatedFrames); ++i) {
       outgoing_[i].frame.repeated = true;
       transmit(now, outgoing_[i].frame, send);
+      // Everything else waits at the other end for this one.
+      if (i == 0 && gap_reported_) send(outgoing_[i].frame);
     }
     repeat_at_ = now + timeout();
   }
@@ -107,6 +109,7 @@ void Link::flush(Instant now, Send send) {
 void Link::receive(Instant now, const SliceFrame& frame, Deliver deliver) {
   stamp_offset_ = frame.stamp - stamp_of(now);
   acknowledge(now, frame);
+  gap_reported_ = frame.gap;
   if (frame.lossy) double_until_ = now + kLossMemory / 5;
   if (frame.gap && sent_ > 0 && !outgoing_.front().frame.repeated &&
       outgoing_.front().frame.sequence == frame.acknowledged + 1) {

@@ -89,6 +89,7 @@ class Link {
   Instant due_ = kNever;  // Of the batches not yet sent.
   Instant paced_until_ = kLongAgo;
   Instant repeat_at_ = kNever;
+  bool gap_reported_ = false;
   Duration tardiness_{};
   Duration round_trip_;
   Duration spread_;

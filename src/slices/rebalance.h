@@ -53,7 +53,7 @@ class Account::Rebalance {
   [[nodiscard]] bool manner_changed(const Holder& holder, Duration patience) const;
   [[nodiscard]] Duration patience(const Claim& claim) const;
   [[nodiscard]] Duration find_lag();
-  [[nodiscard]] bool is_desk_lumpy() const;
+  [[nodiscard]] double desk_lump() const;
   [[nodiscard]] float load() const;
 
   [[nodiscard]] bool full() const { return account_.regime_ >= Regime::kFull; }

@@ -19,8 +19,6 @@ constexpr double kMostQueuedBytes = 6e6;
 // A longer wait is news if it keeps this much of the whole cap from being dropped.
 constexpr double kTellingLagMs = 2;
 
-// As a part of a second's cap.
-constexpr double kLargeLump = 0.05;
 constexpr Duration kLongestWave = 40ms;
 
 [[nodiscard]] std::uint8_t tenths(float load) {
@@ -33,7 +31,7 @@ void Account::Rebalance::publish() {
   lag_ = find_lag();
   if (account_.desk_) {
     account_.set_desk_share(now_, outcomes_.back().slice, outcomes_.back().overdraft);
-    account_.desk_->set_manner(now_, {cap_, patience(claims_.back()), lag_, load(), is_desk_lumpy()});
+    account_.desk_->set_manner(now_, {cap_, patience(claims_.back()), lag_, load(), desk_lump()});
   }
   for (std::size_t i = 0; i < desk_claim(); ++i) {
     Holder& holder = *outcomes_[i].holder;
@@ -95,9 +93,9 @@ Duration Account::Rebalance::find_lag() {
 }
 
 // Asks come in waves, which look like trains if the load is high.
-bool Account::Rebalance::is_desk_lumpy() const {
+double Account::Rebalance::desk_lump() const {
   const Claim& desk = claims_.back();
-  return desk.lump > std::max(kLargeLump, desk.demand * to_seconds(kLongestWave));
+  return desk.lump > desk.demand * to_seconds(kLongestWave) ? desk.lump : 0;
 }
 
 float Account::Rebalance::load() const {

@@ -38,7 +38,7 @@ Instant TokenDesk::Sitting::run() {
   Instant next = serve(desk_.handed_);
   if (next == kNever) next = serve(desk_.waiting_);
   for (const auto& [server, tokens] : answers_)
-    peers_.give_tokens(now_, server, desk_.id_, tokens, desk_.manner_.lumpy);
+    peers_.give_tokens(now_, server, desk_.id_, tokens, desk_.manner_.lumpy());
   return next;
 }
 
@@ -70,16 +70,16 @@ Instant TokenDesk::Sitting::serve(Ring<AskedPacket>& queue) {
 Instant TokenDesk::Sitting::latest_turn(const AskedPacket& packet) const {
   const Manner& manner = desk_.manner_;
   Duration patience = manner.patience + std::max(manner.lag, desk_.regret_.extra(now_));
-  if (manner.patience < kLongestHold && !manner.lumpy && now_ < desk_.first_stage_at_ + kLongestHold)
+  if (manner.patience < kLongestHold && !manner.lumpy() && now_ < desk_.first_stage_at_ + kLongestHold)
     patience = std::min(patience, kLongestJointPatience);
   if (packet.stage == Stage::kSecond) patience += kBookAhead;
   if (manner.load > 1 && now_ < desk_.near_ask_at_ + kLongestHold && desk_.is_far(now_, packet.server))
     patience = std::min(patience, kLongestHold) / kFarPatienceFactor;
   const Instant useless_at =
       packet.useless_at - (packet.stage == Stage::kFirst ? second_desk_time(packet) : 0s);
-  return manner.lumpy ? std::min(useless_at, packet.asked_at + patience + kTrainHold)
-                      : std::min(useless_at - (packet.stage == Stage::kSecond ? 0s : kTrainHold),
-                                 packet.asked_at + patience);
+  return manner.lumpy() ? std::min(useless_at, packet.asked_at + patience + kTrainHold)
+                        : std::min(useless_at - (packet.stage == Stage::kSecond ? 0s : kTrainHold),
+                                   packet.asked_at + patience);
 }
 
 bool TokenDesk::Sitting::yields_to_thin(const AskedPacket& packet) const {
@@ -135,7 +135,7 @@ bool TokenDesk::Sitting::book_both(const AskedPacket& packet) {
   tokens.other_load = std::exchange(tokens.load, first->manner_.load);
   tokens.with = desk_.id_;
   tokens.place = packet.place;
-  peers_.give_tokens(now_, packet.server, packet.other, tokens, desk_.manner_.lumpy);
+  peers_.give_tokens(now_, packet.server, packet.other, tokens, desk_.manner_.lumpy());
   return true;
 }
 

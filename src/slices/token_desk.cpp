@@ -13,8 +13,10 @@ constexpr Duration kLongestRoomyHandedQueue = 100ms;  // The share may yet be ra
 
 constexpr Duration kFarTokenLife = 50ms;
 
-// Under this load, large trains leave pauses that no queue bridges. The desk makes up for them at that pace.
+// Under this load, trains of that size leave pauses that no queue bridges. The desk makes up for them at a
+// quicker pace.
 constexpr float kPausesBelowLoad = 1.6F;
+constexpr double kPausingLump = 0.1;
 constexpr double kCatchUpPace = 1.05;
 
 // A cap that trains have filled is not taken to have room in each of their pauses.
@@ -60,7 +62,7 @@ Instant TokenDesk::set_share(Instant now, Share share, Instant since) {
 
 void TokenDesk::set_manner(Instant now, const Manner& manner) {
   manner_ = manner;
-  if (manner.lumpy && manner.load > 0) trains_at_ = now;
+  if (manner.lumpy() && manner.load > 0) trains_at_ = now;
 }
 
 void TokenDesk::add(Instant now, std::uint16_t server, const Ask& ask, bool overflow) {
@@ -154,7 +156,7 @@ Duration TokenDesk::token_life(const AskedPacket& packet) const { return peers_[
 
 // The guard loses a token's life of each second. Pacing takes that evenly, or it would be one hole.
 Duration TokenDesk::time_of(const AskedPacket& packet) const {
-  const bool catches_up = manner_.lumpy && manner_.load < kPausesBelowLoad;
+  const bool catches_up = manner_.lump > kPausingLump && manner_.load < kPausesBelowLoad;
   const double stretch = catches_up ? 1 / kCatchUpPace : 1 + to_seconds(token_life(packet));
   return from_seconds(to_seconds(Duration{cost_of(packet) / share()}) * stretch);
 }

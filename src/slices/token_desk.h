@@ -51,7 +51,9 @@ class TokenDesk {
     Duration patience = kLongestHold;
     Duration lag{};  // As in Terms, like the next.
     float load = 0;
-    bool lumpy = false;  // Its traffic comes in trains that are a large part of a second's cap.
+    double lump = 0;  // The size of its trains, as a part of a second's cap.
+
+    [[nodiscard]] bool lumpy() const { return lump > 0.05; }
   };
 
   TokenDesk(CapId id, Peers& peers) : id_(id), peers_(peers) {}
