@@ -18,7 +18,7 @@ constexpr Duration kAskBurst = 100ms;
 
 // Rather than let packets be dropped, an ask that has waited this long goes beyond that rate, up to 40
 // times it. What protects a slow owner then is the link's limit on work in flight.
-constexpr Duration kUrgentAsk = 25ms;
+constexpr Duration kUrgentAsk = 35ms;
 constexpr int kUrgentAskFactor = 40;
 
 constexpr std::size_t kEntryBytes = 64;

@@ -17,7 +17,7 @@ constexpr Duration kFarTokenLife = 50ms;
 // quicker pace.
 constexpr float kPausesBelowLoad = 1.6F;
 constexpr double kPausingLump = 0.1;
-constexpr double kCatchUpPace = 1.05;
+constexpr double kCatchUpPace = 1.03;
 
 // A cap that trains have filled is not taken to have room in each of their pauses.
 constexpr Duration kTrainMemory = 1500ms;
