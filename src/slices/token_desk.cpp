@@ -19,8 +19,9 @@ constexpr float kPausesBelowLoad = 1.6F;
 constexpr double kPausingLump = 0.1;
 constexpr double kCatchUpPace = 1.03;
 
-// A cap that trains have filled is not taken to have room in each of their pauses.
-constexpr Duration kTrainMemory = 1500ms;
+// A cap that has been full is not taken to have room in each pause: the guard would turn that lead into a
+// hole.
+constexpr Duration kFullMemory = 1500ms;
 
 // How far ahead of its share the desk may run.
 constexpr Duration kFullDepth = 6ms;
@@ -62,7 +63,7 @@ Instant TokenDesk::set_share(Instant now, Share share, Instant since) {
 
 void TokenDesk::set_manner(Instant now, const Manner& manner) {
   manner_ = manner;
-  if (manner.lumpy() && manner.load > 0) trains_at_ = now;
+  if (manner.load > 0) full_at_ = now;
 }
 
 void TokenDesk::add(Instant now, std::uint16_t server, const Ask& ask, bool overflow) {
@@ -165,7 +166,7 @@ Duration TokenDesk::time_of(const AskedPacket& packet) const {
 Instant TokenDesk::paced_turn(Instant now) const {
   if (share() == 0 || manner_.cap.bits_per_second == 0) return kNever;
   return std::max(
-      now, paced_until_ - (manner_.load > 0 || now < trains_at_ + kTrainMemory ? kFullDepth : kRoomyDepth));
+      now, paced_until_ - (manner_.load > 0 || now < full_at_ + kFullMemory ? kFullDepth : kRoomyDepth));
 }
 
 void TokenDesk::use_turn(Instant turn, const AskedPacket& packet) {

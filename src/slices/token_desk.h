@@ -127,7 +127,7 @@ class TokenDesk {
   Instant near_ask_at_ = kLongAgo;  // The last from a server that is not far.
   Instant joint_at_ = kLongAgo;
   Instant first_stage_at_ = kLongAgo;  // When packets last came that go on to another desk.
-  Instant trains_at_ = kLongAgo;       // When trains last filled the cap.
+  Instant full_at_ = kLongAgo;
   Ring<AskedPacket> waiting_;
   Ring<AskedPacket> handed_;  // These have waited at their first desk, so they go first.
   float handed_credit_ = 0;
