@@ -22,8 +22,8 @@ constexpr Duration kSecondDeskSlack = 5ms;
 // they would take every turn.
 constexpr Duration kLongestJointPatience = 180ms;
 
-// Far servers get only the turns that near ones leave nearly unused.
-constexpr int kFarPatienceFactor = 4;
+// Far servers get no turn while the packets of near ones fill this part of the wait.
+constexpr double kNearBacklog = 0.7;
 
 // Servers without slices have nothing else, so a slice's overflow gets no later turn while their packets
 // wait.
@@ -73,8 +73,11 @@ Instant TokenDesk::Sitting::latest_turn(const AskedPacket& packet) const {
   if (manner.patience < kLongestHold && !manner.lumpy() && now_ < desk_.first_stage_at_ + kLongestHold)
     patience = std::min(patience, kLongestJointPatience);
   if (packet.stage == Stage::kSecond) patience += kBookAhead;
-  if (manner.load > 1 && now_ < desk_.near_ask_at_ + kLongestHold && desk_.is_far(now_, packet.server))
-    patience = std::min(patience, kLongestHold) / kFarPatienceFactor;
+  const double near_seconds = static_cast<double>(desk_.waiting_bytes_ - desk_.far_bytes_) /
+                              std::max(1.0, bytes_per_second(desk_.share(), manner.cap));
+  if (packet.far && manner.load > 1 &&
+      near_seconds > kNearBacklog * to_seconds(std::min(patience, kLongestHold)))
+    return kLongAgo;
   const Instant useless_at =
       packet.useless_at - (packet.stage == Stage::kFirst ? second_desk_time(packet) : 0s);
   return manner.lumpy() ? std::min(useless_at, packet.asked_at + patience + kTrainHold)
@@ -110,6 +113,7 @@ bool TokenDesk::Sitting::hand_over(const AskedPacket& packet) {
   second.asked_at = now_;
   second.other = desk_.id_;
   second.stage = Stage::kSecond;
+  second.contested = desk_.load() > 0;
   note_yield(packet, packet.length);
   if (desks_.hand_over(now_, packet.other, second)) desk_.use_turn(turn_, packet);
   return true;

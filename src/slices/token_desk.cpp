@@ -9,7 +9,7 @@ namespace {
 
 constexpr std::uint32_t kMaxWaiting = 4096;
 constexpr Duration kLongestHandedQueue = 25ms;
-constexpr Duration kLongestRoomyHandedQueue = 100ms;  // The share may yet be raised.
+constexpr Duration kLongestRoomyHandedQueue = 100ms;  // If either cap has room.
 
 constexpr Duration kFarTokenLife = 50ms;
 
@@ -70,13 +70,13 @@ void TokenDesk::add(Instant now, std::uint16_t server, const Ask& ask, bool over
   const Peer& peer = peers_[server];
   if (waiting_.size() + ask.lengths.size() > kMaxWaiting) return;
   if (ask.with != 0) first_stage_at_ = now;
-  if (!is_far(now, server)) near_ask_at_ = now;
   AskedPacket packet{.asked_at = now,
                      .useless_at = now + ask.life - peer.link->slow_round_trip() - 2ms,
                      .session = peer.session,
                      .other = ask.with,
                      .server = server,
                      .stage = ask.with == 0 ? AskedPacket::Stage::kOnly : AskedPacket::Stage::kFirst,
+                     .far = peer.shaky(now) || peer.token_life() > kFarTokenLife,
                      .overflow = overflow};
   for (std::size_t i = 0; i < ask.lengths.size(); ++i) {
     packet.length = ask.lengths[i];
@@ -86,12 +86,6 @@ void TokenDesk::add(Instant now, std::uint16_t server, const Ask& ask, bool over
   waiting_.back().place = ask.last;
 }
 
-// Its tokens cost the cap much time, and may well be lost.
-bool TokenDesk::is_far(Instant now, std::uint16_t server) const {
-  const Peer& peer = peers_[server];
-  return peer.link && (peer.shaky(now) || peer.token_life() > kFarTokenLife);
-}
-
 bool TokenDesk::take_handed(Instant now, const AskedPacket& packet) {
   if (!waiting_.empty() && manner_.load > 1) {
     handed_credit_ += 1 / manner_.load;
@@ -99,8 +93,9 @@ bool TokenDesk::take_handed(Instant now, const AskedPacket& packet) {
     handed_credit_ -= 1;
   }
   // A later refusal would give the first desk its turn back too late to use it.
-  const double room = bytes_per_second(share(), manner_.cap) *
-                      to_seconds(manner_.load > 0 ? kLongestHandedQueue : kLongestRoomyHandedQueue);
+  const double room =
+      bytes_per_second(share(), manner_.cap) *
+      to_seconds(manner_.load > 0 && packet.contested ? kLongestHandedQueue : kLongestRoomyHandedQueue);
   const bool awaits_share = share() == 0 && manner_.load == 0;
   const bool overfull = handed_.size() >= 2 && static_cast<double>(handed_bytes_) > room && !awaits_share;
   // On a cap with room, that shows demand to have outgrown its estimate.
@@ -130,6 +125,7 @@ void TokenDesk::forget_joint(std::uint16_t server) {
 void TokenDesk::count_out(const AskedPacket& packet) {
   waiting_bytes_ -= packet.length;
   if (packet.overflow) overflow_bytes_ -= packet.length;
+  if (packet.far) far_bytes_ -= packet.length;
   if (packet.stage == AskedPacket::Stage::kSecond) handed_bytes_ -= packet.length;
 }
 
@@ -138,6 +134,7 @@ void TokenDesk::enqueue(Instant now, Ring<AskedPacket>& queue, const AskedPacket
   queue.push_back(packet);
   waiting_bytes_ += packet.length;
   if (packet.overflow) overflow_bytes_ += packet.length;
+  if (packet.far) far_bytes_ += packet.length;
 }
 
 void TokenDesk::charge_late(Instant now, std::uint32_t bytes, Rate cap) {

@@ -29,7 +29,9 @@ struct AskedPacket {
   CapId other = 0;
   std::uint16_t server = 0;
   Stage stage = Stage::kOnly;
-  bool overflow = false;  // The server has a slice, which counts it as demand already.
+  bool far = false;        // Its server's tokens cost the cap much time, and may well be lost.
+  bool contested = false;  // Its first desk is full, and has other uses for its turn.
+  bool overflow = false;   // The server has a slice, which counts it as demand already.
 };
 
 // The desks of all caps.
@@ -106,7 +108,6 @@ class TokenDesk {
   class Sitting;
 
   void enqueue(Instant now, Ring<AskedPacket>& queue, const AskedPacket& packet);
-  [[nodiscard]] bool is_far(Instant now, std::uint16_t server) const;
   void count_out(const AskedPacket& packet);
   [[nodiscard]] Area cost_of(const AskedPacket& packet) const;
   [[nodiscard]] Duration token_life(const AskedPacket& packet) const;
@@ -124,7 +125,6 @@ class TokenDesk {
   DemandWatch demand_;
   Regret regret_;
   Yield yield_;
-  Instant near_ask_at_ = kLongAgo;  // The last from a server that is not far.
   Instant joint_at_ = kLongAgo;
   Instant first_stage_at_ = kLongAgo;  // When packets last came that go on to another desk.
   Instant full_at_ = kLongAgo;
@@ -132,8 +132,9 @@ class TokenDesk {
   Ring<AskedPacket> handed_;  // These have waited at their first desk, so they go first.
   float handed_credit_ = 0;
   std::uint64_t waiting_bytes_ = 0;
-  std::uint64_t overflow_bytes_ = 0;  // Among them, as are the next.
+  std::uint64_t overflow_bytes_ = 0;  // Among them, as are the next two.
   std::uint64_t handed_bytes_ = 0;
+  std::uint64_t far_bytes_ = 0;
   absl::flat_hash_map<std::uint16_t, std::pair<std::int64_t, HoldSerial>>
       refused_;  // By server, with its session.
 };
