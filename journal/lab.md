@@ -54,7 +54,8 @@ late is not sent and counts against the run's validity. A test freezes the lab f
 At first each generator had a fixed set of servers. Seed 8821 puts 163,000 packets a second on one server for five seconds, so one of 14 threads
 was due 190,000, at about 8 µs each. It fell 50 ms behind, and the harness lost 0.43% of the packets. Now one thread writes the schedule to the log a second ahead, and
 the generators wake in rotation and take whatever is due (828dc59). The same minute was then 0.12 ms late at p99 and 1.1 ms at worst, at a load of 35,
-and lost nothing. The price is that two generators can reorder a row's packets on their way to a server.
+and lost nothing. In a later run on the busy machine the generators kept up, but that one server did not: its socket overflowed (0.04% of all packets), and its
+group's emptiest second was 84% (ba7e992). The price of dealing is that two generators can reorder a row's packets on their way to a server.
 
 Each server has its own sink socket, so that an overflow there is known to be that server's packets.
 
