@@ -213,7 +213,10 @@ Instant AllocatorNode::next_deadline() const {
 
 void AllocatorNode::submit(Instant now, const wire::Command& command, Submitted done) {
   parts_->follow_consensus(now);
-  if (command.has_replicas() && now < parts_->replicas_settle) {
+  // A replica that has not seen the last change of the list cannot tell how long ago that was.
+  if (command.has_replicas() && command.replicas().if_region_version() > parts_->config.region_version()) {
+    done(now, absl::UnavailableError("this allocator has not yet seen the last change of the fleet"));
+  } else if (command.has_replicas() && now < parts_->replicas_settle) {
     parts_->held_changes.emplace_back(command, std::move(done));
   } else {
     parts_->submit(now, command, std::move(done));

@@ -25,6 +25,14 @@ TEST(Trial, ReplaysExactly) {
 
 TEST(Trial, TracingChangesNothing) { EXPECT_TRUE(trace_of(4).ends_with(encode(run_trial(random_plan(4))))); }
 
+// In these, the second step of a replacement is sent to a replica that has not yet seen the first.
+TEST(Trial, AReplicaThatIsBehindDoesNotHurryAChangeOfReplicas) {
+  for (const std::uint64_t seed : {9'015'599, 9'070'104}) {
+    for (const Violation& violation : run_trial(random_plan(seed)).violations)
+      ADD_FAILURE() << "seed " << seed << ": " << violation.check << ": " << violation.detail;
+  }
+}
+
 TEST(RandomPlan, IsLongAndStormyEnough) {
   for (std::uint64_t seed = 0; seed < 2000; ++seed) {
     const Plan plan = random_plan(seed);
