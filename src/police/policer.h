@@ -75,6 +75,9 @@ class Policer {
 
   [[nodiscard]] bool has_reports() const { return !reports_due_.empty(); }
 
+  // The owner gives no tokens over so long a path, so packets between two caps need slices.
+  void set_owner_far(bool far) { owner_far_ = far; }
+
   [[nodiscard]] Duration tardiness() const { return tardiness_.extra(); }
 
   // Since when the next ask has been wanted; kNever if none is.
@@ -172,6 +175,7 @@ class Policer {
   std::vector<Decision> released_;
   Timers<CapId> timers_;
   DueList reports_due_;
+  bool owner_far_ = false;
   Tardiness tardiness_;
   DueList asks_due_;
   Ring<CapId> trains_due_;  // These asks go before all others.

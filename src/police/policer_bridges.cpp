@@ -48,7 +48,7 @@ Policer::GatePair Policer::open_both(Instant now, CapPair caps) {
 }
 
 bool Policer::needs_bridge(GatePair gates) const {
-  return gates_.stance().rung == Rung::kFull && (is_slim(*gates[0]) || is_slim(*gates[1]));
+  return gates_.stance().rung == Rung::kFull && !owner_far_ && (is_slim(*gates[0]) || is_slim(*gates[1]));
 }
 
 bool Policer::takes_bridge(Instant now, const Caps& caps) {

@@ -21,6 +21,9 @@ constexpr Duration kAskBurst = 100ms;
 constexpr Duration kUrgentAsk = 35ms;
 constexpr int kUrgentAskFactor = 40;
 
+// A change between tokens and slices wastes some of both, so a passing delay is sat out.
+constexpr Duration kFarProof = 1s;
+
 constexpr std::size_t kEntryBytes = 64;
 
 }  // namespace
@@ -212,6 +215,8 @@ ReportEntry& SliceClient::add_report(const Report& report, Instant due) {
 }
 
 void SliceClient::flush(Instant now) {
+  if (session_->link.slow_round_trip() < kLongestTokenRoundTrip) owner_near_at_ = now;
+  policer_.set_owner_far(now > owner_near_at_ + kFarProof);
   session_->link.set_tardiness(policer_.tardiness());
   session_->link.flush(now, [&](SliceFrame& frame) {
     frame.session = session_->number;

@@ -85,6 +85,7 @@ class SliceClient {
   Instant first_knock_ = kNever;
   Instant next_knock_ = kNever;
   Instant asks_paid_until_ = kLongAgo;
+  Instant owner_near_at_ = kLongAgo;
   Instant urgent_asks_paid_until_ = kLongAgo;
   SliceClientStats stats_;
 };

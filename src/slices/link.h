@@ -12,6 +12,9 @@
 
 namespace tidegate {
 
+// Over a slower path, tokens would cost a cap too much of each second.
+inline constexpr Duration kLongestTokenRoundTrip = 90ms;
+
 // When news of a change of `bytes_per_second` in a share or a demand is due. On a full cap, what is late is
 // lost; otherwise it only waits.
 [[nodiscard]] Instant news_due(Instant now, double bytes_per_second, bool full);

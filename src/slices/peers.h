@@ -72,7 +72,7 @@ struct Peer {
   [[nodiscard]] bool answering() const { return state == State::kLive && welcomed && !overdue; }
 
   // Whether tokens reach it soon enough to be worth their cost.
-  [[nodiscard]] bool prompt() const { return link->slow_round_trip() < 90ms; }
+  [[nodiscard]] bool prompt() const { return link->slow_round_trip() < kLongestTokenRoundTrip; }
 
   // Tokens count against the cap until they expire, so they live no longer than it takes to reach a busy
   // server.

@@ -137,6 +137,15 @@ TEST(Sharing, ThousandsOfTinyCapsLoseNothingAndNeedFewGrants) {
   EXPECT_LT(entries, kPackets / 3);
 }
 
+TEST(Sharing, PacketsBetweenTwoGroupsPassOnAPathTooLongForTokens) {
+  Region region(4, 8s);
+  region.plan.conditions.delay = 50ms;
+  const std::uint32_t sender = region.script.add_group("sender", mbps(10));
+  region.offer(region.script.add_group("receiver", mbps(40)), mbps(30), 1500, server_range(0, 4));
+  region.send_last_row_from(sender);
+  EXPECT_LT(region.play().shortfall.by_second.back().shortfall(), 0.2);
+}
+
 TEST(Sharing, TokensOutlastLateTimers) {
   Region region(48, 8s);
   region.plan.conditions.timer_lateness = 7ms;
