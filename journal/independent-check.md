@@ -4,7 +4,8 @@ The simulator and the lab share one auditor, so one misreading of a promise woul
 afresh by a model that wrote none of the product and read none of its code, the auditor's included. It uses only the
 outside interface. [The docs](../docs/checking.md) say how to run it. A second model, which also wrote none of the product,
 listed the promises again at eea6527, and added roster changes, holds and two full caps that share packets (bb68d2b). A seed means other
-traffic and faults from that commit on.
+traffic and faults from that commit on. A third listed them at 9ebb577, and added unequal caps, packets of 64 to 9,000 bytes, rolling upgrades and
+the checks *alone*, *majority* and *outage floor* (356c993), which changed the traffic once more.
 
 ## What is promised
 
@@ -25,10 +26,14 @@ traffic and faults from that commit on.
 | A packet that one of its two buckets refuses is charged to neither | only through those floors |
 | A drained server stops, an added one starts, and the bounds and floors hold meanwhile | yes, under faults |
 | No packet is held for over 300 ms | on one machine |
-| A dead server's share is reused after 400 and 800 ms; a cut-off one falls to next to nothing; thin traffic waits about 150 ms for a new owner | no: only the brief's 2 s and cap ÷ N |
+| A server on its own falls to next to nothing within 800 ms | yes |
+| Without a majority, no write is acknowledged and no read answered | yes |
+| A region can be upgraded from 0.1.0, and rolled back, one node at a time | on one machine, with faults while the versions are mixed |
+| A dead server's share is reused after 400 and 800 ms; thin traffic waits about 150 ms for a new owner | no: only the brief's 2 s |
 | Five replicas, changes of replica, removal of a dead server, imports, backups, shadow mode, full and corrupt disks, two processes with one identity, hostile bytes, a majority lost for ten minutes | no |
 
-`test_doctored.py` shows each check failing on a spoilt record (all but *room under the cap*), and passing on a sound one.
+`test_doctored.py` shows each check failing on a spoilt record, and passing on a sound one. Four faults planted in real records were each named too:
+twenty dropped packets let through (101.02% of the cap), 15% of a group's second removed, a saved group missing from one replica, and a read of an old version.
 
 ## Findings
 
@@ -36,11 +41,14 @@ traffic and faults from that commit on.
 | --- | --- | --- | --- |
 | 1 | **The floor, 0% for about 4 s in the whole region.** The leader's paths had 100 to 200 ms of delay each way and 30% loss. It kept its leadership, and the servers stayed leased and ready. `--scripted --servers 96 --seed 2`, at 156.5 s | a7d7766 | Since 89cb5e5 a slow leader hands over. Two runs of that fault on 96 servers at c1d5e7a held |
 | 2 | **The floor, 83.7%.** Four of eight servers woke from a 6 s pause. One of them kept an outsize share for over 2 s. `--seed 15 --seconds 240`, at 28.7 s | dc334c6 | Since e973906 a stall's backlog is forgotten. Four runs of those faults at c1d5e7a gave 98.8% or more |
-| 3 | **90% of cap ÷ N without a majority, on thin shares.** A 10 Mbps cap gave 89.1% on 24 servers, 89.9% on 48 and 76.8% on 96, with the one packet allowed for. Mixed sizes are worst; Poisson arrivals gave 86.0%. At 96 servers a share is 9 packets a second, so the longest hold, about 270 ms, is under three packets | 4ea5478 on | **Open** at 11085f8: `--scripted --servers 96 --seed 2`. It gives 76.8% on mixed sizes, 75.3% on Poisson arrivals, and 67.8% on a cap that shares packets with another full one |
+| 3 | **90% of cap ÷ N without a majority, on thin shares.** A 10 Mbps cap gave 89.1% on 24 servers, 89.9% on 48 and 76.8% on 96, with the one packet allowed for. Mixed sizes are worst; Poisson arrivals gave 86.0%. At 96 servers a share is 9 packets a second, so the longest hold, about 270 ms, is under three packets | 4ea5478 on | **Open** at 149946c, in every run on 96 servers: 67.8% at worst. The mean over a stretch of an outage was under 90% on one server, at 86.4%, for a cap that shares packets with another full one |
 | 4 | Packets between two groups were reordered, mostly just after a repair | 4ea5478 | Addressed by 63a62e4; seen in no valid run after 4ea5478 |
 | 5 | An address's packets overtake its own held ones when it changes group: up to 1,686 in a run | 4ea5478 on | Fixed: those held packets are dropped at the change |
 | 6 | **The floor, 87.0 to 89.3%,** three times on 10 Mbps caps, in the same 96-server run. The region and the checker shared 8 cores, and packets in no group took up to 46 ms in those seconds | eea6527 | Cause not found. One run at 11085f8 gave 92.1%, which does not show a fix |
-| 7 | Two servers took 318 and 326 ms over a packet, just as 32 servers woke from a pause. Packets in no group then took up to 288 ms, so the wait was probably in the socket | eea6527 | 279 ms in the run at 11085f8 |
+| 7 | Two servers took 318 and 326 ms over a packet, just as 32 servers woke from a pause. Packets in no group then took up to 288 ms, so the wait was probably in the socket | eea6527 | 279 ms in the run at 11085f8. At 9ebb577, 310 ms on an overloaded machine, while packets in no group took 44 ms. At most 291 ms at 149946c |
+| 8 | **The floor, 85.8 to 89.3% on eight caps at once.** The leader's paths got 100 to 200 ms of delay each way and 30% loss. The two caps that were traced passed nothing for 0.75 s, until another replica led. The old leader then stood for term 70004, the new one stepped down in that term, and its second election stopped them for 0.15 s more. `--scripted --servers 96 --seed 9212`, at 157.6 s. Packets in no group took 1 ms | 149946c | **Open** |
+| 9 | **The floor, 89.8%,** on a 10 Mbps cap that shares packets with another full one. Every server's control path had a round trip of 20 to 30 ms and 2% loss each way. `--scripted --seed 9211`, at 118.6 s. Packets in no group took 1 ms | 149946c | **Open** |
+| 10 | An added server forwarded after 4.10 s, against the checker's 4 s, in two runs. In each the leader was cut off 1.95 s into the wait | 9ebb577 on | As designed: a new leader starts the wait afresh. The limit was left as it is |
 
 Two checks were narrowed after they failed:
 
@@ -51,6 +59,34 @@ Two checks were narrowed after they failed:
 No run broke the strict cap, the loose limit, the limit of cap ÷ N, linearizability or a saved change.
 
 ## The latest check
+
+These are all the runs that were made, and all were valid. Those on one machine shared 32 cores with other work, at a load average of 20 to 73 for 9ebb577,
+5 to 21 for 58e19fe and 7 to 15 for 149946c. An upgrade goes from f351fb6 and back.
+
+"Separate" is 16 virtual machines with an MTU of 9,200: three allocators, twelve hosts of one or eight servers, and the checker. It had seven partitions (one of them
+one-way), a pause, and nine losses of power during writes, up to every node at once. Departures were known to 4 to 6 ms at the median and 8 to 12 ms at p99.
+
+| commit | run | servers | packets | writes acknowledged | worst strict second | longest excess | floor | lost-majority floor | longest hold | findings |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 149946c | `--scripted --seed 9211` | 8 | 7.4 million | 48,262 | 100.80% | 1.02 s | **89.8%** | 95.8% | 291 ms | 9 |
+| 149946c | `--scripted --seed 9212` | 96 | 9.5 million | 46,621 | 100.80% | 1.22 s | **85.8%** | **67.8%** | 291 ms | 3, 8 |
+| 149946c | `--seed 9214 --seconds 300` | 8 | 7.9 million | 39,307 | 100.80% | 1.23 s | 95.0% | 96.6% | 291 ms | 10 |
+| 149946c | `--seed 9215 --seconds 240` | 24 | 6.5 million | 34,958 | 100.80% | 0.24 s | 93.4% | 91.9% | 291 ms | |
+| 149946c | upgrade, seed 9213 | 8 | 3.8 million | 30,141 | 100.80% | 0.99 s | 95.8% | 97.2% | 291 ms | |
+| 149946c | upgrade, seed 9216 | 96 | 4.9 million | 29,813 | 100.80% | none | 95.3% | **75.3%** | 271 ms | 3 |
+| 149946c | separate, 180 s, seed 9217 | 12 | 4.8 million | 25,689 | 100.70% | 1.18 s | 95.8% | 91.5% | | |
+| 149946c | separate, 180 s, seed 9218 | 96 | 6.1 million | 23,035 | 100.80% | none | 92.8% | **75.8%** | | 3 |
+| 58e19fe | `--seed 9206 --seconds 300` | 24 | 8.1 million | 45,734 | 100.80% | 1.24 s | 93.2% | 94.3% | 291 ms | |
+| 58e19fe | separate, 180 s, seed 9207 | 12 | 4.8 million | 25,328 | 100.80% | 0.82 s | 95.5% | 91.5% | | |
+| 9ebb577 | `--scripted --seed 9201` | 8 | 7.4 million | 41,095 | 100.80% | 0.92 s | 92.0% | 94.9% | **310 ms** | 7 |
+| 9ebb577 | `--seed 9203 --seconds 120` | 96 | 4.1 million | 14,009 | 100.80% | none | 95.0% | **66.9%** | 289 ms | 3, 10 |
+| 9ebb577 | `--seed 9204 --seconds 200` | 12 | 5.3 million | 27,337 | 100.80% | 0.80 s | 94.5% | 96.7% | 291 ms | |
+| 9ebb577 | upgrade, seed 9202 | 8 | 3.8 million | 27,547 | 100.80% | 1.00 s | 95.4% | 97.7% | 274 ms | |
+| 9ebb577 | upgrade, seed 9205 | 96 | 4.9 million | 24,879 | 100.80% | none | 93.8% | **68.8%** | 291 ms | 3 |
+
+No write was lost or answered without a majority, every history was linearizable, and no server without a lease passed cap ÷ N.
+
+## The check at 11085f8
 
 All runs were valid. The 8-server runs shared a busy 32-core
 machine. Those marked † had an 8-core virtual machine to themselves. "Separate" is 13 virtual machines with an MTU of 1,500: three allocators, eight
