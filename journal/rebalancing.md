@@ -44,7 +44,7 @@ The rate is taken over the longest run of arrivals that no shorter run contradic
 
 ## What is left
 
-Later steps are in [thin-slices.md](thin-slices.md#more-of-the-desk). Nearly all of the remaining shortfall is on caps at or over their limit, and over a third of it falls in the 250 ms after a move: each costs such a cap 10 to 25 ms of its rate.
+Later steps are in [thin-slices.md](thin-slices.md#more-of-the-desk), [lag.md](lag.md) and [tokens.md](tokens.md). At f351fb6, nearly all of the remaining shortfall is on caps at or over their limit, and over a third of it falls in the 250 ms after a move: each costs such a cap 10 to 25 ms of its rate.
 Inferring a move for all old servers from the first few was not tried.
 
 Shards on several threads or replicas were not built: the leader owns every cap. At 1,000 servers on the usual caps the simulator needs 1.4 cores of the owner's own code, and 100,000 messages a second. A default

@@ -91,6 +91,6 @@ A model of one central shaper, with the same strict cap and no network, shows ho
 | 2 | 7% | 7% | 100% |
 | 3 | 0.2% | 0.3% | 100% |
 
-So these misses do not come from sharing the cap, and a deeper burst makes them worse. A longer hold would mend them, and is ruled out at 300 ms. We have no proof that no policy could do better.
+So most of these misses do not come from sharing the cap, and a deeper burst makes them worse. A longer hold would mend them, and is ruled out at 300 ms. We have no proof that no policy could do better.
 
 Packets between two groups have [their own page](two-caps.md).

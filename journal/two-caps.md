@@ -53,6 +53,8 @@ Two slices of one flow differ by a few percent on each server, and the smaller o
 | 2,500 | 2.6% | 97.0% |
 | **5,000-6,000** | 0.2-0.4% | 99.1% |
 
+A dense flow could stick with a slice at one cap and the desk at the other, at 37% of the cap. Its server now asks both caps for a slice by name (a298a06). Later faults are in [tokens.md](tokens.md).
+
 Much more does not fit: an ask names at most 160 packets, and may wait 25 ms. Denser flows still use two slices, and are the weak spot.
 
 ## Wrong guesses
