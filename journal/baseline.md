@@ -2,6 +2,31 @@
 
 The baseline is commit `9ece5ab`.
 
+## Against `149946c`
+
+`scripts/bench peak --seconds 30 --seed S`, in turn, on a 32-core AMD EPYC virtual machine whose cores did not wait for their host. A small region ran beside the first runs.
+Each cell is the baseline's figure, then the candidate's.
+
+| seed | shortfall, % | worst busy group, % | floor, % | recovery p99, ms | held delay p50, ms | control, MB/s | token requests, 1,000/s | busiest allocator, cores | CPU time, s | start and load, s |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 9411 | 0.111, 0.036 | 1.65, 0.71 | 93.8, 97.8 | 427, 881 | 7, 50 | 3.13, 1.62 | 14.6, 16.6 | 0.50, 0.24 | 312, 188 | 8.0, 3.7 |
+| 9412 | 0.276, 0.056 | 2.92, 0.53 | 90.7, 97.6 | 951, 950 | 20, 64 | 3.75, 1.83 | 17.4, 22.0 | 0.56, 0.28 | 327, 202 | 7.8, 3.8 |
+| 9413 | 0.169, 0.047 | 1.72, 0.49 | **89.4**, 98.1 | 722, 972 | 14, 57 | 3.42, 1.74 | 15.7, 18.7 | 0.53, 0.26 | 321, 192 | 7.8, 3.5 |
+
+Shortfall is a third to a fifth of the baseline's, and control traffic and the allocator's CPU are halved. Held packets wait three to seven times as long at the median, recovery's p99 is
+up to twice as long, and there are 14-26% more token requests.
+
+The same comparison ran first on a machine whose host was overloaded, by a different amount in each run. It shows what starvation does, and cannot rank the two.
+
+| seed | cores waited, s | shortfall, % | floor, % | valid |
+| --- | --- | --- | --- | --- |
+| 9401 | 59, 266 | 0.22, 0.74 | **86.4**, **70.5** | both |
+| 9402 | 1,090, 900 | 76, 31 | **0**, **0** | neither |
+| 9403 | 643, 201 | 55, 0.29 | **0**, **88.9** | the candidate |
+
+So did f351fb6 against 4a31899, for 20 s each with the seeds 9301 to 9303 and waits of 56 to 359 s. All three runs of f351fb6 were invalid, at 1.9-12% shortfall. Those of 4a31899 were valid, at
+0.20-1.29%, and two broke the floor. That led to [tokens that outlast late timers](tokens.md).
+
 ## Against `ccbc8e5` and `4d5089b`
 
 Each commit was built from its own checkout and ran `scripts/bench peak --seed S` for 60 s, in turn with the baseline, on a 32-core AMD EPYC
@@ -16,8 +41,8 @@ virtual machine that ran nothing else. The seeds were new, and no run was repeat
 | | 8822 | 0.192, 0.092 | 2.06, 0.85 | **89.4**, 97.0 | 527, 994 | 17, 39 | 3.88, 3.51 | 17.9, 25.8 | 0.78, 0.53 | 933, 923 |
 | | 8823 | 0.192, 0.082 | 1.95, 0.99 | **84.7**, 97.4 | 687, 1,022 | 16, 35 | 3.81, 3.35 | 18.0, 25.5 | 0.77, 0.51 | 908, 908 |
 
-With seed 8821 the harness lost 0.28% and 0.29% of the packets. [Performance](../docs/performance.md#the-peak-workload) has the last three seeds at `11085f8`,
-played without the baseline and on a busier host. Seed 8821 was invalid there too, as the generators fell behind.
+With seed 8821 the harness lost 0.28% and 0.29% of the packets. At `11085f8`, on a busier host, the last three seeds had 0.098-0.110% shortfall.
+Seed 8821 was invalid there too, as one generator fell behind; 828dc59 mends that.
 
 | gain, on every seed | what got worse beside it |
 | --- | --- |

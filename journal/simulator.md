@@ -118,7 +118,7 @@ Seeds from 9,000,000, at 58e19fe.
 | A cap got nothing for over 3 s (9094262) | The leader had a round trip of 300-600 ms, and half the servers 60% loss. It stayed leader | open |
 | 665 misses of the floor in all | Of 167 sampled, a model of one central shaper with a 270 ms hold also missed 128, and was under 95% in 12 more | open |
 
-The 100,000 were not played again after those two changes. The first 4,000 were.
+After those two changes, 100,000 more seeds from 9,100,000 broke only the floors. Their two worst, 9137389 and 9172551, are not traced.
 
 ## The seeds that CI tolerates
 
