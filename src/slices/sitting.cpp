@@ -73,10 +73,9 @@ Instant TokenDesk::Sitting::latest_turn(const AskedPacket& packet) const {
   if (manner.patience < kLongestHold && !manner.lumpy() && now_ < desk_.first_stage_at_ + kLongestHold)
     patience = std::min(patience, kLongestJointPatience);
   if (packet.stage == Stage::kSecond) patience += kBookAhead;
-  const double near_seconds = static_cast<double>(desk_.waiting_bytes_ - desk_.far_bytes_) /
-                              std::max(1.0, bytes_per_second(desk_.share(), manner.cap));
   if (packet.far && manner.load > 1 &&
-      near_seconds > kNearBacklog * to_seconds(std::min(patience, kLongestHold)))
+      desk_.seconds_for(desk_.waiting_bytes_ - desk_.far_bytes_) >
+          kNearBacklog * to_seconds(std::min(patience, kLongestHold)))
     return kLongAgo;
   const Instant useless_at =
       packet.useless_at - (packet.stage == Stage::kFirst ? second_desk_time(packet) : 0s);

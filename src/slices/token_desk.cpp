@@ -39,9 +39,11 @@ double TokenDesk::least_rate() const {
 
 Instant TokenDesk::busy_until() const {
   if (share() == 0) return kLongAgo;
-  const double seconds =
-      static_cast<double>(waiting_bytes_) / std::max(1.0, bytes_per_second(share(), manner_.cap));
-  return paced_until_ + std::min(manner_.patience + manner_.lag, from_seconds(seconds));
+  return paced_until_ + std::min(manner_.patience + manner_.lag, from_seconds(seconds_for(waiting_bytes_)));
+}
+
+double TokenDesk::seconds_for(std::uint64_t bytes) const {
+  return static_cast<double>(bytes) / std::max(1.0, bytes_per_second(share(), manner_.cap));
 }
 
 Share TokenDesk::share_wanted(Rate cap) const {

@@ -109,6 +109,7 @@ class TokenDesk {
 
   void enqueue(Instant now, Ring<AskedPacket>& queue, const AskedPacket& packet);
   void count_out(const AskedPacket& packet);
+  [[nodiscard]] double seconds_for(std::uint64_t bytes) const;
   [[nodiscard]] Area cost_of(const AskedPacket& packet) const;
   [[nodiscard]] Duration token_life(const AskedPacket& packet) const;
   [[nodiscard]] Duration time_of(const AskedPacket& packet) const;

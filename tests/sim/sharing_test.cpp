@@ -36,6 +36,12 @@ struct Region {
     return std::move(outcome.report);
   }
 
+  void expect_floor_above(double share) const {
+    const audit::Report report = play();
+    ASSERT_TRUE(report.floor);
+    EXPECT_GT(report.floor->value, share);
+  }
+
   Plan plan;
   scenario::Script script;
 };
@@ -54,9 +60,7 @@ TEST_P(SharingBetweenTwoGroups, BothFullCapsKeepTheFloor) {
   region.offer(region.script.add_group("receiver", mbps(10)), mbps(GetParam().offered_mbps), GetParam().bytes,
                server_range(0, GetParam().servers));
   region.send_last_row_from(sender);
-  const audit::Report report = region.play();
-  ASSERT_TRUE(report.floor);
-  EXPECT_GT(report.floor->value, 0.93);
+  region.expect_floor_above(0.93);
 }
 
 INSTANTIATE_TEST_SUITE_P(Sharing, SharingBetweenTwoGroups,
@@ -81,9 +85,7 @@ TEST(Sharing, ThinTrafficDoesNotNoticeAChangeOfRoster) {
   Region region(16, 12s);
   region.offer(region.script.add_group("acme", mbps(10)), mbps(30), 1500, server_range(1, 15));
   region.plan.mishaps.push_back({Mishap::Kind::kDrainServers, 2s, 200ms, *scenario::parse_node_list("s0")});
-  const audit::Report report = region.play();
-  ASSERT_TRUE(report.floor);
-  EXPECT_GT(report.floor->value, 0.98);
+  region.expect_floor_above(0.98);
 }
 
 TEST(Sharing, TwoCapsThatAreEachFullOfTheirOwnTrafficTooKeepTheFloor) {
@@ -96,9 +98,7 @@ TEST(Sharing, TwoCapsThatAreEachFullOfTheirOwnTrafficTooKeepTheFloor) {
   region.offer(region.script.add_group("others", mbps(400)), mbps(35), 576, server_range(0, 24));
   region.plan.scenario.rows.back().pacing = Pacing::kEven;
   region.send_last_row_from(sender);
-  const audit::Report report = region.play();
-  ASSERT_TRUE(report.floor);
-  EXPECT_GT(report.floor->value, 0.93);
+  region.expect_floor_above(0.93);
 }
 
 // Each second, the traffic moves to servers that carried none.
