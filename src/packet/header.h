@@ -11,6 +11,7 @@ struct PacketHeader {
   Address source;
   Address destination;
   std::uint32_t length = 0;  // Of the IP packet, its header included.
+  bool markable = false;     // Its transport understands ECN.
 
   bool operator==(const PacketHeader&) const = default;
 };

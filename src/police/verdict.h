@@ -4,6 +4,7 @@
 #include <cstdint>
 
 #include "base/group.h"
+#include "base/time.h"
 
 namespace tidegate {
 
@@ -14,7 +15,12 @@ struct Charge {
   std::uint32_t length = 0;        // Of the inner IP packet.
 };
 
-enum class Verdict : std::uint8_t { kForward, kDrop, kHold };
+// kMark forwards the packet with ECN's "congestion experienced" set. Only a markable packet gets it.
+enum class Verdict : std::uint8_t { kForward, kDrop, kHold, kMark };
+
+[[nodiscard]] constexpr bool passes(Verdict verdict) {
+  return verdict == Verdict::kForward || verdict == Verdict::kMark;
+}
 
 // Names a held packet until it is released. Below kMaxHeldPackets, so it can index the caller's buffers.
 using Ticket = std::uint32_t;
@@ -41,6 +47,11 @@ struct Usage {
   std::uint64_t forwarded_bytes = 0;
   std::array<std::uint64_t, kDropCauses> dropped_bytes{};  // By DropCause. In shadow mode, also forwarded.
   double slice = 0;                                        // The fraction of the cap that it may use now.
+
+  // Of the forwarded bytes.
+  std::uint64_t marked_bytes = 0;
+  double waited_byte_seconds = 0;  // Over `forwarded_bytes`, this is the mean delay.
+  Duration longest_wait{};
 };
 
 }  // namespace tidegate
