@@ -3,6 +3,7 @@
 #include <array>
 #include <compare>
 #include <cstdint>
+#include <limits>
 #include <string_view>
 
 namespace tidegate {
@@ -16,6 +17,8 @@ struct Rate {
 // The range that the meters' integer arithmetic covers. A region's minimum cap lies within it.
 inline constexpr Rate kLowestCap{1'000'000};
 inline constexpr Rate kHighestCap{100'000'000'000'000};
+// In place of a cap: nothing is refused in this direction. Compare with it, and do no arithmetic on it.
+inline constexpr Rate kUnlimited{std::numeric_limits<std::uint64_t>::max()};
 
 // A group's slot: small, dense, and reused after a deletion. Slot 0 stands for "in no group".
 using GroupId = std::uint32_t;
@@ -38,12 +41,14 @@ using CapId = std::uint32_t;
 [[nodiscard]] constexpr GroupId group_of(CapId id) { return id / 2; }
 [[nodiscard]] constexpr Direction direction_of(CapId id) { return static_cast<Direction>(id % 2); }
 
-// What enforcement needs to know of a group.
+// What enforcement needs to know of a group, or of a ceiling inside one. A ceiling has a slot and a
+// serial of its own, and its group's mode and shadow. Its packets pay its cap and then the group's.
 struct GroupLimits {
-  std::array<Rate, 2> caps;  // By Direction. Zero in an unused slot.
+  std::array<Rate, 2> caps;  // By Direction. May be kUnlimited. Zero in an unused slot.
   Mode mode = Mode::kStrict;
-  bool shadow = false;       // Forward everything, and count what enforcing would drop.
-  std::uint64_t serial = 0;  // Tells this group from every other that has had or will have its slot.
+  bool shadow = false;        // Forward everything, and count what enforcing would drop.
+  std::uint64_t serial = 0;   // Tells this group from every other that has had or will have its slot.
+  GroupId parent = kNoGroup;  // A ceiling's group, which is never itself a ceiling. kNoGroup for a group.
 
   bool operator==(const GroupLimits&) const = default;
   [[nodiscard]] Rate cap(Direction direction) const { return caps[static_cast<std::size_t>(direction)]; }
