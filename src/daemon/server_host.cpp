@@ -5,6 +5,7 @@
 #include "base/status.h"
 #include "net/clock.h"
 #include "net/secrets.h"
+#include "store/record_files.h"
 
 namespace tidegate {
 namespace {
@@ -28,11 +29,15 @@ absl::Status ServerHost::start(const RegionFile& file, const LinkFaults* faults)
   TIDEGATE_TRY(make_private_directory(file.directory_of(self_)));
   TIDEGATE_ASSIGN(control_,
                   ControlPort::open(loop_, file, self_, faults, std::bind_front(&ServerHost::receive, this)));
+  disk_ = store::open_server_disk(file.directory_of(self_), self_, [this](std::function<void(Instant)> task) {
+    loop_.post([task = std::move(task)] { task(local_now()); });
+  });
   node_.emplace(local_now(),
                 ServerOptions{.id = self_,
                               .seeds = file.allocator_ids(),
                               .seed = random_seed(),
-                              .offload = table_thread_.emplace().offload()},
+                              .offload = table_thread_.emplace().offload(),
+                              .disk = *disk_},
                 control_->transport());
   start_monitor(file);
   TIDEGATE_TRY(open_health_port(entry.health));

@@ -53,6 +53,7 @@ class ServerHost {
   EventLoop loop_;
   std::optional<ControlPort> control_;
   std::optional<BackgroundThread> table_thread_;
+  std::unique_ptr<ServerDisk> disk_;
   std::optional<ServerNode> node_;
   ServerStatus status_;
   NodeCounters counters_;

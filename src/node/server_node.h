@@ -7,6 +7,7 @@
 
 #include "base/offload.h"
 #include "base/region.h"
+#include "base/server_disk.h"
 #include "base/time.h"
 #include "lease/standing.h"
 #include "node/status.h"
@@ -25,6 +26,7 @@ struct ServerOptions {
   std::vector<NodeId> seeds;      // The allocators to ask until the first configuration arrives.
   std::uint64_t seed = 0;         // Must differ at each start: it names this process's leases.
   Offload offload = run_at_once;  // For building the tables of imports and snapshots.
+  ServerDisk& disk;               // Must outlive the node.
 };
 
 // One forwarding server without its sockets. The daemon and the simulator drive it from one thread, with a

@@ -168,9 +168,7 @@ void Fleet::apply_to(NodeId seat, FaultAction action) {
     case FaultAction::kResume:
       return target.resume();
     case FaultAction::kSaveDisk:
-      if (seat.role == Role::kAllocator)
-        allocator(seat.index).saved_disk = allocator(seat.index).disk.contents;
-      return;
+      return save_disk(seat);
     default:
       return replace_disk(seat, action == FaultAction::kRewind);
   }
@@ -181,7 +179,14 @@ void Fleet::pause(NodeId seat) {
   server(seat.index).pause_in_next_batch(plan_.pause_patience);
 }
 
-// A server keeps nothing on its disk that enforcement depends on.
+void Fleet::save_disk(NodeId seat) const {
+  if (seat.role == Role::kAllocator) {
+    allocator(seat.index).saved_disk = allocator(seat.index).disk.contents;
+  } else {
+    server(seat.index).saved_disk = server(seat.index).disk.contents;
+  }
+}
+
 void Fleet::replace_disk(NodeId seat, bool with_saved_copy) const {
   process(seat).kill();
   if (seat.role == Role::kAllocator) {
@@ -189,6 +194,9 @@ void Fleet::replace_disk(NodeId seat, bool with_saved_copy) const {
     replica.disk.contents =
         with_saved_copy && replica.saved_disk ? *replica.saved_disk : consensus::DiskContents{};
     replica.lost_disk = true;
+  } else {
+    server(seat.index).disk.contents =
+        with_saved_copy ? server(seat.index).saved_disk : RecordDisk::Contents{};
   }
   process(seat).start();
 }

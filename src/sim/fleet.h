@@ -56,6 +56,7 @@ class Fleet {
   void resume_paused(const std::vector<NodeId>& seats);
   void apply_to(NodeId seat, scenario::FaultAction action);
   void pause(NodeId seat);
+  void save_disk(NodeId seat) const;
   void replace_disk(NodeId seat, bool with_saved_copy) const;
   void await_force(std::size_t record, const std::function<void()>& in_force);
 

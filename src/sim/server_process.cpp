@@ -14,14 +14,18 @@ constexpr std::size_t kBatchPackets = 64;
 
 ServerProcess::ServerProcess(World& world, Network& network, Identity identity,
                              std::vector<ReplicaEntry> seeds, Observer stepped)
-    : Process(world, network, std::move(identity), std::move(seeds)), stepped_(std::move(stepped)) {}
+    : Process(world, network, std::move(identity), std::move(seeds)),
+      disk(world, [this](Step step) { post(std::move(step)); }),
+      stepped_(std::move(stepped)) {}
 
 void ServerProcess::boot(Instant now, std::uint64_t seed) {
-  node_.emplace(now, ServerOptions{.id = identity().name, .seeds = seed_names(), .seed = seed},
+  disk.start(seed);
+  node_.emplace(now, ServerOptions{.id = identity().name, .seeds = seed_names(), .seed = seed, .disk = disk},
                 static_cast<Outbox&>(*this));
 }
 
 void ServerProcess::crash() {
+  disk.crash();
   node_.reset();
   pause_in_batch_ = false;
   socket_headers_.clear();

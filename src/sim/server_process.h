@@ -8,6 +8,7 @@
 #include "node/server_node.h"
 #include "packet/header.h"
 #include "sim/process.h"
+#include "sim/record_disk.h"
 
 namespace tidegate::sim {
 
@@ -30,6 +31,9 @@ class ServerProcess final : public Process {
 
   // Null while it is down.
   [[nodiscard]] const ServerNode* node() const { return node_ ? &*node_ : nullptr; }
+
+  RecordDisk disk;
+  RecordDisk::Contents saved_disk;
 
  private:
   void boot(Instant now, std::uint64_t seed) override;

@@ -1,0 +1,79 @@
+#include "store/record_files.h"
+
+#include <spdlog/spdlog.h>
+
+#include <boost/asio/post.hpp>
+#include <boost/asio/thread_pool.hpp>
+#include <map>
+#include <utility>
+
+#include "base/status.h"
+#include "consensus/snapshot_format.h"
+#include "net/fd.h"
+#include "store/snapshot_file.h"
+
+namespace tidegate::store {
+namespace {
+
+namespace fs = std::filesystem;
+
+// A file is sealed as a snapshot is, round the server's name and the record.
+class RecordFiles final : public ServerDisk {
+ public:
+  RecordFiles(fs::path directory, NodeId self, Post post)
+      : directory_(std::move(directory)), label_(to_string(self) + "\n"), post_(std::move(post)) {}
+
+  std::string read(const std::string& name) override {
+    writers_.try_emplace(name);
+    absl::StatusOr<std::string> record = load(path_of(name));
+    if (record.ok()) return *std::move(record);
+    if (!absl::IsNotFound(record.status()))
+      spdlog::warn("starting without {}: {}", path_of(name).string(), message_of(record.status()));
+    return {};
+  }
+
+  void write(const std::string& name, std::string bytes, Done done) override {
+    Writer& writer = writers_[name];
+    boost::asio::post(writer.thread, [this, &writer, name, bytes = std::move(bytes), done = std::move(done)] {
+      const absl::Status status = write_snapshot(path_of(name), consensus::seal_snapshot({}, label_ + bytes));
+      if (std::exchange(writer.last_status, status) != status) {
+        status.ok() ? spdlog::info("{} is saved again", path_of(name).string())
+                    : spdlog::warn("{}", message_of(status));
+      }
+      post_([alive = std::weak_ptr(alive_), status, done](Instant now) {
+        if (!alive.expired()) done(now, status);
+      });
+    });
+  }
+
+ private:
+  struct Writer {
+    absl::Status last_status;
+    boost::asio::thread_pool thread{1};
+  };
+
+  [[nodiscard]] fs::path path_of(const std::string& name) const { return directory_ / (name + ".record"); }
+
+  [[nodiscard]] absl::StatusOr<std::string> load(const fs::path& path) const {
+    TIDEGATE_ASSIGN(const std::string bytes, read_small_file(path));
+    // The last process may have died between renaming the file and syncing its name.
+    TIDEGATE_TRY(sync_directory(directory_));
+    TIDEGATE_ASSIGN(const consensus::OpenedSnapshot opened, consensus::open_snapshot(bytes));
+    if (!opened.state.starts_with(label_)) return absl::FailedPreconditionError("it is another server's");
+    return std::string(opened.state.substr(label_.size()));
+  }
+
+  fs::path directory_;
+  std::string label_;
+  Post post_;
+  std::shared_ptr<bool> alive_ = std::make_shared<bool>();
+  std::map<std::string, Writer> writers_;  // Last, so that the threads are joined first.
+};
+
+}  // namespace
+
+std::unique_ptr<ServerDisk> open_server_disk(fs::path directory, NodeId self, Post post) {
+  return std::make_unique<RecordFiles>(std::move(directory), self, std::move(post));
+}
+
+}  // namespace tidegate::store

@@ -1,0 +1,72 @@
+#include "store/record_files.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "store/test_disk.h"
+#include "support/scratch_dir.h"
+
+namespace tidegate::store {
+namespace {
+
+class RecordFilesTest : public testing::Test {
+ protected:
+  ServerDisk& start(NodeId self = server_id(1)) {
+    disk = open_server_disk(scratch.path(), self, [this](std::function<void(Instant)> task) {
+      loop.post([task = std::move(task)] { task(local_now()); });
+    });
+    return *disk;
+  }
+
+  absl::Status write(const std::string& name, const std::string& bytes) {
+    std::optional<absl::Status> result;
+    disk->write(name, bytes, [&](Instant, const absl::Status& status) { result = status; });
+    EXPECT_FALSE(result.has_value());
+    while (!result) loop.run_once(kNever);
+    return *result;
+  }
+
+  ScratchDir scratch;
+  EventLoop loop;
+  std::unique_ptr<ServerDisk> disk;
+};
+
+TEST_F(RecordFilesTest, KeepsTheLastWriteOfEachRecord) {
+  EXPECT_EQ(start().read("one"), "");
+  const std::string binary("\0\n\xff", 3);
+  ASSERT_TRUE(write("one", "first").ok());
+  ASSERT_TRUE(write("two", binary).ok());
+  ASSERT_TRUE(write("one", "second").ok());
+  EXPECT_EQ(start().read("one"), "second");
+  EXPECT_EQ(disk->read("two"), binary);
+}
+
+TEST_F(RecordFilesTest, ADamagedRecordOrAnotherServersIsEmpty) {
+  start();
+  ASSERT_TRUE(write("one", "first").ok());
+  EXPECT_EQ(start(server_id(11)).read("one"), "");
+
+  const std::filesystem::path file = scratch.path() / "one.record";
+  const std::string whole = contents_of(file);
+  for (std::size_t i = 0; i < whole.size(); ++i) {
+    std::string flipped = whole;
+    flipped[i] ^= 1;
+    for (const std::string& bytes : {flipped, whole.substr(0, i)}) {
+      overwrite(file, bytes);
+      EXPECT_EQ(start().read("one"), "") << i;
+    }
+  }
+  ASSERT_TRUE(write("one", "second").ok());
+  EXPECT_EQ(start().read("one"), "second");
+}
+
+TEST_F(RecordFilesTest, AFailedWriteSaysSoAndKeepsTheRecord) {
+  start();
+  ASSERT_TRUE(write("one", "first").ok());
+  std::filesystem::create_directory(scratch.path() / "one.record.new");
+  EXPECT_THAT(write("one", "second").ToString(), testing::HasSubstr("one.record"));
+  EXPECT_EQ(start().read("one"), "first");
+}
+
+}  // namespace
+}  // namespace tidegate::store
