@@ -30,13 +30,13 @@ At peak a region sends over 20,000 frames a second, and most hold under 60 bytes
 
 | framing | overhead | control traffic at peak | verdict |
 | --- | --- | --- | --- |
-| Version, sender, receiver and a 128-bit tag (ae73a8f) | 21 bytes | 2.72 MB/s | Kept for TCP, and for peers of 0.1.0 |
+| Version, sender, receiver and a 128-bit tag (ae73a8f) | 21 bytes | 2.72 MB/s | Dropped |
 | **Version and sender in two bytes, the receiver only under the tag, and 64 bits of tag** (3ec50d8) | 10 bytes | 2.50-2.53 MB/s | Chosen. A forgery can be tried only by sending it |
 | A heartbeat shares a datagram with a slice frame | | | Not built: by estimate, one heartbeat in ten to the leader has a frame within 1 ms |
 
-Release 0.1.0 refuses a short frame. Probing with one would be counted as a refused message, so a long frame offers them in a field that
-0.1.0 skips. An offer lapses after 500 ms, which allows a rollback. Three allocators and four servers were upgraded one at a time, rolled back and upgraded again,
-with a change saved after each step and no lease lost. An allocator that was rolled back within those 500 ms refused three frames.
+Until 39e22d0 both were in use, and nodes agreed on the short one through a field that lapsed after 500 ms. That allowed rolling
+upgrades, but tied every message to what older nodes could read. There is now one encoding, whose version is that of the whole control
+format. A frame of another version is refused, but its tag is checked first, so `status` can name the sender and a stranger cannot make it.
 
 The transport does not stop replays. A window of sequence numbers needs an order among a sender's restarts, and a server has no disk to
 trust and a wall clock that may step back. The protocol already takes repeated and late messages. The one new danger was a

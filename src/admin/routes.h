@@ -7,10 +7,12 @@
 
 namespace tidegate::admin {
 
-void add_group_routes(http::Router& router, const NodeLink& link);   // One group at a time, and lists.
-void add_bulk_routes(http::Router& router, const NodeLink& link);    // Import, export, backup and restore.
-void add_fleet_routes(http::Router& router, const NodeLink& link);   // Adding and removing nodes.
-void add_status_routes(http::Router& router, const NodeLink& link);  // These work without a majority.
+void add_group_routes(http::Router& router, const NodeLink& link);  // One group at a time, and lists.
+void add_bulk_routes(http::Router& router, const NodeLink& link);   // Import, export, backup and restore.
+void add_fleet_routes(http::Router& router, const NodeLink& link);  // Adding and removing nodes.
+
+// These work without a majority.
+void add_status_routes(http::Router& router, const NodeLink& link, HostProblems host_problems);
 
 // Between a group as operators state it and as the configuration keeps it.
 [[nodiscard]] wire::GroupSpec spec_of(const GroupDefinition& group);

@@ -34,9 +34,10 @@ class RunningService final : public AdminService {
       : tokens_(std::move(token_file)), link_(std::move(post)) {}
   ~RunningService() override { link_.close(); }
 
-  absl::Status listen(http::ServerOptions options, http::Router router) {
+  absl::Status listen(http::ServerOptions options, http::Router router, HostProblems host_problems) {
     TIDEGATE_TRY(tokens_.status());
     add_routes(router);
+    admin::add_status_routes(router, link_, std::move(host_problems));
     options.threads = std::max(options.threads, kHttpThreads);
     options.authenticate = [this](std::string_view secret) { return tokens_.authenticate(secret); };
     TIDEGATE_ASSIGN(server_, http::Server::start(std::move(options), std::move(router)));
@@ -50,7 +51,6 @@ class RunningService final : public AdminService {
     admin::add_group_routes(router, link_);
     admin::add_bulk_routes(router, link_);
     admin::add_fleet_routes(router, link_);
-    admin::add_status_routes(router, link_);
     const admin::Action tokens = [this](const admin::NodeLink&, const http::Request&,
                                         const http::Reply& reply) {
       reply(admin::json_response(describe_tokens(tokens_)));
@@ -72,7 +72,7 @@ absl::StatusOr<std::unique_ptr<AdminService>> AdminService::start(AdminOptions o
                                                                   http::Router router) {
   start_sodium();
   auto service = std::make_unique<RunningService>(std::move(options.token_file), std::move(post));
-  TIDEGATE_TRY(service->listen(std::move(options.http), std::move(router)));
+  TIDEGATE_TRY(service->listen(std::move(options.http), std::move(router), std::move(options.host_problems)));
   return service;
 }
 

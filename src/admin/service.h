@@ -3,6 +3,7 @@
 #include <functional>
 #include <memory>
 #include <string>
+#include <vector>
 
 #include "absl/status/statusor.h"
 #include "base/time.h"
@@ -19,11 +20,16 @@ using NodeTask = std::function<void(Instant now, AllocatorNode& node)>;
 // Queues a task from any thread. Tasks run in order, and may be dropped once the node is stopping.
 using PostToNode = std::function<void(NodeTask)>;
 
+// What is wrong outside the node, in words for an operator. It is called on the node's thread.
+using HostProblems = std::function<std::vector<std::string>(Instant now)>;
+
 struct AdminOptions {
   http::ServerOptions http;  // The service supplies `authenticate`.
 
   // Each line is `NAME read|write SECRET`, or just a secret that may write. Read again when it changes.
   std::string token_file;
+
+  HostProblems host_problems = [](Instant) { return std::vector<std::string>(); };
 };
 
 // One replica's HTTP API. Parsing and rendering happen on the service's threads, never on the node's.

@@ -23,6 +23,7 @@ struct Overview {
   Region region;
   std::size_t groups = 0;
   std::size_t members = 0;
+  std::vector<std::string> host_problems;
 };
 
 Json name_or_null(const std::optional<NodeId>& id) { return id ? Json(to_string(*id)) : Json(); }
@@ -84,7 +85,7 @@ Json describe_allocators(const Overview& overview) {
 }
 
 std::vector<std::string> problems_of(const Overview& overview, const Json& allocators, const Json& servers) {
-  std::vector<std::string> problems;
+  std::vector<std::string> problems = overview.host_problems;
   const std::string self = to_string(overview.fleet.self);
   const auto is_self = [&self](const Json& allocator) { return allocator["id"] == self; };
   if (!allocators.empty() && std::ranges::none_of(allocators, is_self)) {
@@ -132,10 +133,15 @@ Json describe(const Overview& overview) {
           {"servers", servers}};
 }
 
-absl::Status get_status(const NodeLink& link, const Request& /*request*/, const Reply& reply) {
-  link.peek([reply](Instant now, AllocatorNode& node) {
-    Overview overview{node.status(now), node.replica().status(), node.region(), node.config().group_count(),
-                      node.config().member_count()};
+absl::Status get_status(const HostProblems& host_problems, const NodeLink& link, const Request& /*request*/,
+                        const Reply& reply) {
+  link.peek([reply, host_problems](Instant now, AllocatorNode& node) {
+    Overview overview{node.status(now),
+                      node.replica().status(),
+                      node.region(),
+                      node.config().group_count(),
+                      node.config().member_count(),
+                      host_problems(now)};
     reply(deferred_json([overview = std::move(overview)] { return describe(overview); }));
   });
   return absl::OkStatus();
@@ -189,9 +195,10 @@ absl::Status get_readiness(const NodeLink& link, const Request& /*request*/, con
 
 }  // namespace
 
-void add_status_routes(http::Router& router, const NodeLink& link) {
+void add_status_routes(http::Router& router, const NodeLink& link, HostProblems host_problems) {
   using enum http::Access;
-  router.add({"GET", "/v1/status", kRead, handler(link, get_status)});
+  router.add(
+      {"GET", "/v1/status", kRead, handler(link, std::bind_front(get_status, std::move(host_problems)))});
   router.add({"GET", "/v1/rollout/{version}", kRead, handler(link, get_rollout)});
   router.add({"GET", "/healthz", kPublic, handler(link, get_health), /*max_body=*/0, /*timeout=*/1s});
   router.add({"GET", "/readyz", kPublic, handler(link, get_readiness), /*max_body=*/0, /*timeout=*/1s});

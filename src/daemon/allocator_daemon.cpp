@@ -118,6 +118,7 @@ absl::Status AllocatorDaemon::open_admin_port(const RegionFile& file, const Regi
                                 .allow_plain_http = file.allow_plain_http,
                                 .threads = 2},
                        .token_file = file.token_file};
+  options.host_problems = [this](Instant now) { return control_->transport().versions().problems(now); };
   http::Router router;
   monitor_->add_routes(router);
   TIDEGATE_ASSIGN(admin_,

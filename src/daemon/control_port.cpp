@@ -72,6 +72,13 @@ void ControlPort::learn_addresses(const std::vector<ReplicaEntry>& replicas) {
   set_addresses(*transport_, replicas);
 }
 
+void ControlPort::log_other_versions(Instant now) {
+  std::vector<std::string> problems = transport_->versions().problems(now);
+  if (problems == version_problems_) return;
+  for (const std::string& problem : problems) spdlog::warn("{}", problem);
+  version_problems_ = std::move(problems);
+}
+
 void ControlPort::reload_keys(Instant now) {
   next_key_check_ = now + kKeyCheckInterval;
   if (!key_file_.changed()) return;

@@ -43,7 +43,10 @@ class ControlPort {
     }
     const Instant now = local_now();
     if (now >= node.next_deadline()) node.tick(now);
-    if (now >= next_key_check_) reload_keys(now);
+    if (now >= next_key_check_) {
+      reload_keys(now);
+      log_other_versions(now);
+    }
   }
 
   // Sends what the node has queued, and returns when to drive it again at the latest.
@@ -60,11 +63,13 @@ class ControlPort {
   void learn_addresses(const Region& region);
   void learn_addresses(const std::vector<ReplicaEntry>& replicas);
   void reload_keys(Instant now);
+  void log_other_versions(Instant now);
 
   std::unique_ptr<Transport> transport_;
   http::WatchedFile key_file_;
   Instant next_key_check_ = kLongAgo;
   std::uint64_t region_changes_ = 0;
+  std::vector<std::string> version_problems_;  // As last logged.
 };
 
 }  // namespace tidegate

@@ -1,23 +1,20 @@
 #include "net/frame.h"
 
-#include <array>
+#include "absl/container/fixed_array.h"
 
 namespace tidegate {
 namespace {
 
-constexpr std::size_t kLongHeaderBytes = kLongFrameOverhead - Keyring::kTagBytes;
-constexpr std::size_t kShortHeaderBytes = kShortFrameOverhead - Keyring::kShortTagBytes;
+constexpr std::size_t kHeaderBytes = kFrameOverhead - Keyring::kShortTagBytes;
+constexpr unsigned kVersionShift = 13;
 
-// A node travels as its index, plus one of these for an allocator.
-constexpr unsigned kLongAllocatorBit = 0x8000;
-constexpr unsigned kShortAllocatorBit = 0x1000;
-static_assert(kMaxNodeIndex <= kShortAllocatorBit);
+// What the tag covers begins with the version (1 byte), the sender (2) and the receiver (2).
+constexpr std::size_t kCoveredHeaderBytes = 5;
 
-constexpr unsigned kShortVersionShift = 13;
-constexpr unsigned kShortVersion = static_cast<unsigned>(FrameForm::kShort);
-
-// An Envelope with `reads_short_frames` alone. Protocol Buffers merge when they are joined.
-constexpr std::array<char, 2> kReadsShortFrames = {wire::Envelope::kReadsShortFramesFieldNumber << 3, 1};
+// A node is written as its index, plus one of these for an allocator.
+constexpr unsigned kAllocatorBit = 0x1000;
+constexpr unsigned kCoveredAllocatorBit = 0x8000;
+static_assert(kMaxNodeIndex <= kAllocatorBit);
 
 void put_word(char* place, unsigned word) {
   place[0] = static_cast<char>(word >> 8U);
@@ -37,34 +34,19 @@ NodeId node_of(unsigned number, unsigned allocator_bit) {
           static_cast<std::uint16_t>(number & (allocator_bit - 1))};
 }
 
-void put_long_header(char* place, FrameForm form, NodeId sender, NodeId receiver) {
-  place[0] = static_cast<char>(form);
-  put_word(&place[1], number_of(sender, kLongAllocatorBit));
-  put_word(&place[3], number_of(receiver, kLongAllocatorBit));
+void put_covered_header(char* place, unsigned version, NodeId sender, NodeId receiver) {
+  place[0] = static_cast<char>(version);
+  put_word(&place[1], number_of(sender, kCoveredAllocatorBit));
+  put_word(&place[3], number_of(receiver, kCoveredAllocatorBit));
 }
 
-std::optional<Frame> open_long(const Keyring& keys, NodeId receiver, std::string_view bytes) {
-  if (bytes.size() < kLongFrameOverhead) return std::nullopt;
-  const NodeId sender = node_of(get_word(&bytes[1]), kLongAllocatorBit);
-  if (sender.index >= kMaxNodeIndex || node_of(get_word(&bytes[3]), kLongAllocatorBit) != receiver)
+// Version 1 sent all that its tag covers, and the whole tag. This reads just enough to name the sender.
+std::optional<Frame> name_version_one(const Keyring& keys, NodeId receiver, std::string_view bytes) {
+  if (bytes.size() < kLongestGreeting || node_of(get_word(&bytes[3]), kCoveredAllocatorBit) != receiver)
     return std::nullopt;
-  const std::string_view covered = bytes.substr(0, bytes.size() - Keyring::kTagBytes);
-  if (!keys.verifies(covered, bytes.substr(covered.size()))) return std::nullopt;
-  return Frame{sender, FrameForm::kLong, covered.substr(kLongHeaderBytes)};
-}
-
-std::optional<Frame> open_short(const Keyring& keys, NodeId receiver, std::string_view bytes) {
-  const std::string_view payload = bytes.substr(kShortHeaderBytes, bytes.size() - kShortFrameOverhead);
-  if (payload.size() > kLongestDatagramPayload) return std::nullopt;
-  const NodeId sender = node_of(get_word(bytes.data()), kShortAllocatorBit);
-  std::array<char, kLongHeaderBytes + kLongestDatagramPayload> covered;
-  put_long_header(covered.data(), FrameForm::kShort, sender, receiver);
-  payload.copy(&covered[kLongHeaderBytes], payload.size());
-  if (!keys.verifies({covered.data(), kLongHeaderBytes + payload.size()},
-                     bytes.substr(kShortHeaderBytes + payload.size()))) {
-    return std::nullopt;
-  }
-  return Frame{sender, FrameForm::kShort, payload};
+  const std::size_t covered = bytes.size() - Keyring::kTagBytes;
+  if (!keys.verifies(bytes.substr(0, covered), bytes.substr(covered))) return std::nullopt;
+  return Frame{.sender = node_of(get_word(&bytes[1]), kCoveredAllocatorBit), .version = 1};
 }
 
 }  // namespace
@@ -75,33 +57,35 @@ bool Frame::is_slice_message() const {
 }
 
 std::string seal_frame(const Keyring& keys, NodeId sender, NodeId receiver, const wire::Envelope& message,
-                       FrameForm form) {
+                       unsigned version) {
   const std::size_t size = message.ByteSizeLong();
-  if (size > kLongestDatagramPayload) form = FrameForm::kLong;
   std::string frame;
-  frame.reserve(kLongFrameOverhead + size + kReadsShortFrames.size());
-  frame.resize(kLongHeaderBytes + size);
-  put_long_header(frame.data(), form, sender, receiver);
-  message.SerializeWithCachedSizesToArray(reinterpret_cast<std::uint8_t*>(&frame[kLongHeaderBytes]));
-  // A connection's greeting must stay empty.
-  if (form == FrameForm::kLong && size > 0) frame.append(kReadsShortFrames.data(), kReadsShortFrames.size());
+  frame.reserve(kCoveredHeaderBytes + size + Keyring::kShortTagBytes);
+  frame.resize(kCoveredHeaderBytes + size);
+  put_covered_header(frame.data(), version, sender, receiver);
+  message.SerializeWithCachedSizesToArray(reinterpret_cast<std::uint8_t*>(&frame[kCoveredHeaderBytes]));
 
   const Keyring::Tag tag = keys.sign(frame);
-  const auto* const tag_bytes = reinterpret_cast<const char*>(tag.data());
-  if (form == FrameForm::kLong) {
-    frame.append(tag_bytes, Keyring::kTagBytes);
-  } else {
-    frame.erase(0, kLongHeaderBytes - kShortHeaderBytes).append(tag_bytes, Keyring::kShortTagBytes);
-    put_word(frame.data(), kShortVersion << kShortVersionShift | number_of(sender, kShortAllocatorBit));
-  }
+  frame.erase(0, kCoveredHeaderBytes - kHeaderBytes);
+  frame.append(reinterpret_cast<const char*>(tag.data()), Keyring::kShortTagBytes);
+  put_word(frame.data(), version << kVersionShift | number_of(sender, kAllocatorBit));
   return frame;
 }
 
 std::optional<Frame> open_frame(const Keyring& keys, NodeId receiver, std::string_view bytes) {
-  if (bytes.size() < kShortFrameOverhead) return std::nullopt;
-  if (bytes[0] == static_cast<char>(FrameForm::kLong)) return open_long(keys, receiver, bytes);
-  if (get_word(bytes.data()) >> kShortVersionShift == kShortVersion) return open_short(keys, receiver, bytes);
-  return std::nullopt;
+  if (bytes.size() < kFrameOverhead) return std::nullopt;
+  if (bytes[0] == 1) return name_version_one(keys, receiver, bytes);
+  const unsigned version = get_word(bytes.data()) >> kVersionShift;
+  const NodeId sender = node_of(get_word(bytes.data()), kAllocatorBit);
+  const std::string_view payload = bytes.substr(kHeaderBytes, bytes.size() - kFrameOverhead);
+
+  absl::FixedArray<char, kCoveredHeaderBytes + kLongestDatagramPayload> covered(kCoveredHeaderBytes +
+                                                                                payload.size());
+  put_covered_header(covered.data(), version, sender, receiver);
+  payload.copy(covered.data() + kCoveredHeaderBytes, payload.size());
+  if (!keys.verifies({covered.data(), covered.size()}, bytes.substr(kHeaderBytes + payload.size())))
+    return std::nullopt;
+  return Frame{sender, version == kControlVersion ? payload : std::string_view(), version};
 }
 
 }  // namespace tidegate

@@ -14,30 +14,30 @@ namespace tidegate {
 // A frame is an Envelope with its sender's name, and a tag that stops forgery and redirection. The tag does
 // not stop a repeat, which Outbox allows anyway.
 //
-//   long    version 1 (1 byte), sender (2), receiver (2), Envelope, tag (16)
-//   short   version 2 (3 bits), sender (13 bits), Envelope, tag (8)
+//   version (3 bits), sender (13 bits), Envelope, tag (8 bytes)
 //
-// Both tags cover the long layout. Release 0.1.0 reads only long frames, so the Envelope of a long one also
-// says that its sender reads short ones.
-enum class FrameForm : std::uint8_t { kLong = 1, kShort = 2 };
+// The tag covers the receiver's name too. The version is that of the whole control format: raise it with any
+// change that a node of the last release could misread. Keep the layout, so that each can name the other.
+inline constexpr unsigned kControlVersion = 3;
 
-inline constexpr std::size_t kLongFrameOverhead = 5 + Keyring::kTagBytes;
-inline constexpr std::size_t kShortFrameOverhead = 2 + Keyring::kShortTagBytes;
+inline constexpr std::size_t kFrameOverhead = 2 + Keyring::kShortTagBytes;
 
-// With a long frame, UDP and IPv6, it fits 1,500 bytes. No short frame carries more.
+// A connection opens with an empty frame, which is no longer than this in any version.
+inline constexpr std::size_t kLongestGreeting = 5 + Keyring::kTagBytes;
+
+// In a frame, with UDP and IPv6, it fits 1,500 bytes.
 inline constexpr std::size_t kLongestDatagramPayload = 1400;
 
 struct Frame {
   NodeId sender;
-  FrameForm form = FrameForm::kLong;
-  std::string_view payload;  // An authentic but unparsed Envelope.
+  std::string_view payload;  // An authentic but unparsed Envelope. Empty if the version is another.
+  unsigned version = kControlVersion;
 
   [[nodiscard]] bool is_slice_message() const;
 };
 
-// A message that is too long for a short frame gets a long one.
 [[nodiscard]] std::string seal_frame(const Keyring& keys, NodeId sender, NodeId receiver,
-                                     const wire::Envelope& message, FrameForm form = FrameForm::kLong);
+                                     const wire::Envelope& message, unsigned version = kControlVersion);
 
 // Nothing unless `bytes` is a whole, authentic frame for `receiver`.
 [[nodiscard]] std::optional<Frame> open_frame(const Keyring& keys, NodeId receiver, std::string_view bytes);

@@ -14,10 +14,9 @@ class FrameQueue {
  public:
   struct Entry {
     NodeId sender;
-    FrameForm form = FrameForm::kLong;
     std::string payload;
 
-    [[nodiscard]] Frame frame() const { return {sender, form, payload}; }
+    [[nodiscard]] Frame frame() const { return {sender, payload}; }
   };
 
   explicit FrameQueue(std::size_t most_frames) : most_frames_(most_frames) {}
@@ -26,7 +25,7 @@ class FrameQueue {
   [[nodiscard]] bool push(Instant time, const Frame& frame) {
     if (entries_.size() >= most_frames_ || bytes_ > kMostBytes) return false;
     bytes_ += frame.payload.size();
-    entries_.emplace_hint(entries_.end(), time, Entry{frame.sender, frame.form, std::string(frame.payload)});
+    entries_.emplace_hint(entries_.end(), time, Entry{frame.sender, std::string(frame.payload)});
     return true;
   }
 

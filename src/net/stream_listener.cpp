@@ -66,7 +66,7 @@ void StreamListener::read(Serial serial) {
 bool StreamListener::take_frames(Serial serial, Stream& stream, std::string_view& bytes) {
   while (bytes.size() >= kLengthBytes) {
     const std::size_t length = announced_length(bytes);
-    if (length > (stream.sender ? kLongestStreamFrame : kLongFrameOverhead)) {
+    if (length > (stream.sender ? kLongestStreamFrame : kLongestGreeting)) {
       handler_({});
       return false;
     }

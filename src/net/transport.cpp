@@ -10,7 +10,7 @@
 namespace tidegate {
 namespace {
 
-constexpr std::size_t kLongestDatagram = kLongestDatagramPayload + kLongFrameOverhead;
+constexpr std::size_t kLongestDatagram = kLongestDatagramPayload + kFrameOverhead;
 constexpr std::size_t kBatchSize = 64;
 constexpr int kBatchesPerRound = 32;
 constexpr int kSocketBufferBytes = 4 << 20;
@@ -19,9 +19,6 @@ constexpr std::size_t kMostDelayedFrames = 65536;
 // By this age a slice message's sender has repeated it, and the packets that it asks tokens for are gone.
 constexpr Duration kStaleAfter = 250ms;
 constexpr std::size_t kMostSliceFrames = 16384;
-
-// A peer that has not shown for this long that it reads short frames may have been rolled back to 0.1.0.
-constexpr Duration kShortFramesMemory = 500ms;
 
 std::size_t ip_header_bytes(const Endpoint& to) { return to.family() == AF_INET ? 20 : 40; }
 
@@ -82,13 +79,10 @@ void Transport::send(NodeId to, const wire::Envelope& message) {
     ++counters_.messages_shed;
     return;
   }
-  const Endpoint& address = route->second.address;
-  const bool urgent = is_urgent(message);
-  const bool brief = urgent && local_now() < route->second.short_frames_until;
-  std::string frame =
-      seal_frame(options_.keys, options_.self, to, message, brief ? FrameForm::kShort : FrameForm::kLong);
+  const Endpoint& address = route->second;
+  std::string frame = seal_frame(options_.keys, options_.self, to, message);
   const std::size_t size = frame.size();
-  if (urgent && size <= kLongestDatagram) {
+  if (is_urgent(message) && size <= kLongestDatagram) {
     counters_.bytes_sent += datagram_cost(address, size);
     queue_datagram(message.has_slice() ? slice_sender_ : sender_, address, std::move(frame));
   } else if (size <= kLongestStreamFrame && stream_sender_.queue(to, address, std::move(frame))) {
@@ -131,7 +125,7 @@ void Transport::read_datagrams() {
 
 std::optional<NodeId> Transport::take_frame(std::string_view bytes, Instant now) {
   const std::optional<Frame> frame = open_frame(options_.keys, options_.self, bytes);
-  if (!frame) {
+  if (!frame || !versions_.admits(now, *frame)) {
     ++counters_.messages_refused;
     return std::nullopt;
   }
@@ -188,13 +182,7 @@ void Transport::deliver(const Frame& frame) {
     return;
   }
   ++counters_.messages_received;
-  const Instant now = local_now();
-  if (const auto route = routes_.find(frame.sender); route != routes_.end()) {
-    const bool reads_short = frame.form == FrameForm::kShort || message.reads_short_frames();
-    route->second.short_frames_until = reads_short ? now + kShortFramesMemory : kLongAgo;
-  }
-  message.clear_reads_short_frames();
-  receiver_(now, frame.sender, message);
+  receiver_(local_now(), frame.sender, message);
 }
 
 bool Transport::is_cut(NodeId from, NodeId to) const {

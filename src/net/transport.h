@@ -18,6 +18,7 @@
 #include "net/socket.h"
 #include "net/stream_listener.h"
 #include "net/stream_sender.h"
+#include "net/version_watch.h"
 #include "wire/outbox.h"
 
 namespace tidegate {
@@ -34,7 +35,7 @@ struct TransportCounters {
   std::uint64_t messages_sent = 0;
   std::uint64_t bytes_sent = 0;  // With IP and UDP or TCP headers, and an acknowledgement for each TCP frame.
   std::uint64_t messages_received = 0;
-  std::uint64_t messages_refused = 0;  // Malformed or unauthenticated.
+  std::uint64_t messages_refused = 0;  // Malformed, unauthenticated or of another version.
   std::uint64_t messages_shed =
       0;  // Lost here, on the way in or out, to a full or stale queue or a missing route.
 };
@@ -56,7 +57,7 @@ class Transport final : public Outbox {
   ~Transport() override;
 
   // Messages go to this address only, never back to where one came from.
-  void set_address(NodeId node, const Endpoint& address) { routes_[node].address = address; }
+  void set_address(NodeId node, const Endpoint& address) { routes_[node] = address; }
   void set_keys(Keyring keys) { options_.keys = std::move(keys); }
 
   void send(NodeId to, const wire::Envelope& message) override;
@@ -72,14 +73,10 @@ class Transport final : public Outbox {
   }
 
   [[nodiscard]] const TransportCounters& counters() const { return counters_; }
+  [[nodiscard]] const VersionWatch& versions() const { return versions_; }
   [[nodiscard]] Endpoint address() const { return Endpoint::of_socket(socket_.get()); }
 
  private:
-  struct Route {
-    Endpoint address;
-    Instant short_frames_until = kLongAgo;
-  };
-
   void read_datagrams();
   std::optional<NodeId> take_frame(std::string_view bytes, Instant now);
   void arrive(const Frame& frame, Instant now);
@@ -92,8 +89,9 @@ class Transport final : public Outbox {
   EventLoop& loop_;
   TransportOptions options_;
   Receiver receiver_;
-  absl::flat_hash_map<NodeId, Route> routes_;
+  absl::flat_hash_map<NodeId, Endpoint> routes_;
   TransportCounters counters_;
+  VersionWatch versions_;
 
   Fd socket_;
   Fd other_family_;  // A socket that is bound to an IPv4 address cannot send to IPv6, nor the reverse.

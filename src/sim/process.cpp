@@ -144,7 +144,7 @@ void Process::send(NodeId to, const wire::Envelope& message) {
   const auto kind = static_cast<std::size_t>(message.body_case()) - 1;
   if (processor_) processor_->count_message();
   ++costs.messages.at(kind);
-  costs.bytes.at(kind) += kIpAndUdpBytes + kShortFrameOverhead + outgoing_.size();
+  costs.bytes.at(kind) += kIpAndUdpBytes + kFrameOverhead + outgoing_.size();
   if (message.has_slice()) count_entries(message.slice(), world_.slice_traffic);
   if (world_.tracing_messages()) {
     world_.trace(

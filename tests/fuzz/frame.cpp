@@ -11,11 +11,13 @@ void tidegate::fuzz(std::string_view input) {
   static const Keyring other_keys = *Keyring::parse(std::string(32, 'o'));
   check(!open_frame(other_keys, server_id(0), input), "a frame without a true tag is refused");
 
-  const Keyring::Tag tag = keys.sign(input);
-  const std::string sealed = std::string(input).append(tag.begin(), tag.end());
+  // From s1 to s0.
+  const std::string covered = std::string{kControlVersion, 0, 1, 0, 0}.append(input);
+  const Keyring::Tag tag = keys.sign(covered);
+  std::string sealed = std::string{kControlVersion << 5U, 1}.append(input);
+  sealed.append(tag.begin(), tag.begin() + Keyring::kShortTagBytes);
   const std::optional<Frame> frame = open_frame(keys, server_id(0), sealed);
-  if (!frame) return;
-  check(frame->sender.index < kMaxNodeIndex, "a sender's number can index a vector");
+  check(frame && frame->sender == server_id(1) && frame->payload == input, "a frame with a true tag opens");
   std::ignore = frame->is_slice_message();
   wire::Envelope().ParseFromArray(frame->payload.data(), static_cast<int>(frame->payload.size()));
 }

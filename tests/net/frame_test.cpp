@@ -14,23 +14,21 @@ Keyring keys(std::string_view letters) {
   return Keyring::parse(text).value();
 }
 
-class FrameTest : public testing::TestWithParam<FrameForm> {
+class FrameTest : public testing::Test {
  protected:
   static std::string sealed(const Keyring& ring, NodeId sender = server_id(4095)) {
     wire::Envelope message;
     message.mutable_slice();
-    return seal_frame(ring, sender, allocator_id(1), message, GetParam());
+    return seal_frame(ring, sender, allocator_id(1), message);
   }
 };
 
-INSTANTIATE_TEST_SUITE_P(BothForms, FrameTest, testing::Values(FrameForm::kLong, FrameForm::kShort));
-
-TEST_P(FrameTest, OpensForItsReceiverAlone) {
+TEST_F(FrameTest, OpensForItsReceiverAlone) {
   const std::string bytes = sealed(keys("a"));
   const std::optional<Frame> frame = open_frame(keys("a"), allocator_id(1), bytes);
   ASSERT_TRUE(frame);
   EXPECT_EQ(frame->sender, server_id(4095));
-  EXPECT_EQ(frame->form, GetParam());
+  EXPECT_EQ(frame->version, kControlVersion);
   EXPECT_TRUE(frame->is_slice_message());
   EXPECT_EQ(open_frame(keys("a"), allocator_id(1), sealed(keys("a"), allocator_id(4095))).value().sender,
             allocator_id(4095));
@@ -38,7 +36,7 @@ TEST_P(FrameTest, OpensForItsReceiverAlone) {
   EXPECT_FALSE(open_frame(keys("a"), server_id(1), bytes));
 }
 
-TEST_P(FrameTest, RefusesEveryFlippedBitAndEveryTruncation) {
+TEST_F(FrameTest, RefusesEveryFlippedBitAndEveryTruncation) {
   const Keyring ring = keys("a");
   const std::string bytes = sealed(ring);
   for (std::size_t bit = 0; bit < bytes.size() * 8; ++bit) {
@@ -52,7 +50,7 @@ TEST_P(FrameTest, RefusesEveryFlippedBitAndEveryTruncation) {
   }
 }
 
-TEST_P(FrameTest, NeighbouringStepsOfARotationUnderstandEachOther) {
+TEST_F(FrameTest, NeighbouringStepsOfARotationUnderstandEachOther) {
   const std::vector<Keyring> steps{keys("a"), keys("ab"), keys("ba"), keys("b")};
   for (std::size_t i = 1; i < steps.size(); ++i) {
     EXPECT_TRUE(open_frame(steps[i], allocator_id(1), sealed(steps[i - 1]))) << i;

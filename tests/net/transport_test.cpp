@@ -1,5 +1,6 @@
 #include "net/transport.h"
 
+#include <gmock/gmock.h>
 #include <google/protobuf/io/coded_stream.h>
 #include <gtest/gtest.h>
 
@@ -10,6 +11,11 @@
 
 namespace tidegate {
 namespace {
+
+using testing::ElementsAre;
+using testing::EndsWith;
+using testing::HasSubstr;
+using testing::Not;
 
 constexpr NodeId kLeft = server_id(0);
 constexpr NodeId kRight = allocator_id(0);
@@ -104,49 +110,32 @@ TEST_F(TransportTest, CarriesMessagesOfEverySizeWhole) {
 
 TEST_F(TransportTest, CountsADatagramWithItsHeaders) {
   left->send(kRight, lease_message(10));
-  EXPECT_EQ(left->counters().bytes_sent, 28 + kLongFrameOverhead + 2 + lease_message(10).ByteSizeLong());
+  EXPECT_EQ(left->counters().bytes_sent, 28 + kFrameOverhead + lease_message(10).ByteSizeLong());
 }
 
-TEST_F(TransportTest, CarriesShortFramesOfEverySizeWhole) {
-  right->set_address(kLeft, left->address());
-  for (std::size_t size = 1385; size < 1410; ++size) {
-    arrivals.clear();
-    right->send(kLeft, lease_message());
-    right->flush();
-    ASSERT_TRUE(receive(1));
-    left->send(kRight, lease_message(size));
-    ASSERT_TRUE(receive(2)) << size;
-    EXPECT_TRUE(arrivals[1].message.SerializeAsString() == lease_message(size).SerializeAsString()) << size;
-  }
-}
-
-TEST_F(TransportTest, SendsShortFramesOnlyToAPeerThatLatelySaidItReadsThem) {
-  const Fd peer = bind_udp(Endpoint::loopback(0)).value();
-  right->set_address(kLeft, Endpoint::of_socket(peer.get()));
-  DatagramBatch inbox(1, 100);
-  const auto form_sent = [&] {
-    right->send(kLeft, lease_message());
-    right->flush();
-    std::span<const std::string_view> read;
-    EXPECT_TRUE(run_until([&] { return !(read = inbox.read(peer)).empty(); }));
-    return open_frame(key_of('k'), kLeft, read[0]).value().form;
+TEST_F(TransportTest, RefusesFramesOfAnotherVersionAndNamesTheirSenders) {
+  const auto of_version_one = [](char key, std::string bytes) {
+    const Keyring::Tag tag = key_of(key).sign(bytes);
+    return bytes.append(tag.begin(), tag.end());
   };
-  const auto form_after = [&](const std::string& frame) {
-    send_datagram(right->address(), frame);
-    EXPECT_TRUE(receive(arrivals.size() + 1));
-    return form_sent();
-  };
-  std::string of_first_release("\x01\x00\x00\x80\x00\x0a\x00", 7);
-  const Keyring::Tag tag = key_of('k').sign(of_first_release);
-  of_first_release.append(tag.begin(), tag.end());
+  const auto problems = [&](Duration later = 0s) { return right->versions().problems(local_now() + later); };
+  send_datagram(right->address(), of_version_one('k', {"\x01\x00\x00\x80\x00\x0a\x00", 7}));
+  const Fd greeted =
+      send_stream(right->address(), with_length(of_version_one('k', {"\x01\x80\x02\x80\x00", 5})));
+  send_datagram(right->address(), seal_frame(key_of('k'), server_id(7), kRight, lease_message(), 2));
+  // Without the key, nobody is named.
+  send_datagram(right->address(), of_version_one('x', {"\x01\x00\x08\x80\x00\x0a\x00", 7}));
+  send_datagram(right->address(), seal_frame(key_of('x'), server_id(9), kRight, lease_message(), 2));
+  ASSERT_TRUE(refuse(5));
+  EXPECT_TRUE(arrivals.empty());
+  EXPECT_THAT(problems(), ElementsAre(testing::AllOf(HasSubstr("format 1,"), HasSubstr(" s0"),
+                                                     HasSubstr(" a2"), Not(HasSubstr("s8"))),
+                                      testing::AllOf(HasSubstr("format 2,"), EndsWith(": s7"))));
+  EXPECT_TRUE(problems(1min).empty());
 
-  EXPECT_EQ(form_sent(), FrameForm::kLong);
-  EXPECT_EQ(form_after(seal_frame(key_of('k'), kLeft, kRight, lease_message())), FrameForm::kShort);
-  EXPECT_EQ(form_after(of_first_release), FrameForm::kLong);
-  EXPECT_EQ(form_after(seal_frame(key_of('k'), kLeft, kRight, lease_message(), FrameForm::kShort)),
-            FrameForm::kShort);
-  std::this_thread::sleep_for(600ms);
-  EXPECT_EQ(form_sent(), FrameForm::kLong);
+  left->send(kRight, lease_message());
+  ASSERT_TRUE(receive(1));
+  EXPECT_THAT(problems(), ElementsAre(EndsWith(": a2"), EndsWith(": s7")));
 }
 
 TEST_F(TransportTest, ReachesAPeerOfTheOtherFamily) {

@@ -1,0 +1,31 @@
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "base/node_id.h"
+#include "base/time.h"
+#include "net/frame.h"
+
+namespace tidegate {
+
+// Remembers the nodes that lately spoke another version of the control format.
+class VersionWatch {
+ public:
+  // Takes an authentic frame, and says whether it may be read.
+  [[nodiscard]] bool admits(Instant now, const Frame& frame);
+
+  // A line for an operator about each other version, with the nodes that speak it.
+  [[nodiscard]] std::vector<std::string> problems(Instant now) const;
+
+ private:
+  struct Heard {
+    unsigned version = 0;
+    Instant at;
+  };
+
+  std::map<NodeId, Heard> others_;
+};
+
+}  // namespace tidegate
