@@ -28,6 +28,7 @@ using scenario::to_millis;
 constexpr int kFailedCheck = 1;
 constexpr int kBadInput = 2;
 constexpr double kLongestDelayMs = 1000;
+constexpr Duration kMessageTime = 5us;  // A system call and authentication, which a simulation leaves out.
 
 struct RunArguments {
   std::filesystem::path scenario;
@@ -39,11 +40,13 @@ struct RunArguments {
 };
 
 struct FuzzArguments {
+  Family family = Family::kStorms;
   SeedRange seeds{.first = 0, .count = 1000};
   unsigned jobs = std::max(1U, std::thread::hardware_concurrency());
 };
 
 struct ReplayArguments {
+  Family family = Family::kStorms;
   std::uint64_t seed = 0;
   std::vector<double> detail;
 };
@@ -108,7 +111,7 @@ void fuzz(const FuzzArguments& arguments) {
     if (isatty(STDERR_FILENO) != 0) fmt::print(stderr, "{} of {}\r", tally.schedules, arguments.seeds.count);
   };
   const SeedFarm farm{
-      .play = [](std::uint64_t seed) { return encode(run_trial(random_plan(seed))); },
+      .play = [&](std::uint64_t seed) { return encode(run_trial(random_plan(seed, arguments.family))); },
       .played = [&](std::uint64_t seed, const std::string& result) { count(seed, decode_trial(result)); },
       .crashed =
           [&](std::uint64_t seed, const std::string& cause) {
@@ -119,12 +122,13 @@ void fuzz(const FuzzArguments& arguments) {
   fmt::print("{}{} failed\n", to_string(tally), failed);
   for (const auto& [check, seeds] : failures) fmt::print("{:>8} {}\n", seeds, check);
   if (failed == 0) return;
-  fmt::print("To see one again: tidegate sim replay SEED\n");
+  fmt::print("To see one again: tidegate sim replay {}SEED\n",
+             arguments.family == Family::kLoads ? "--family loads " : "");
   throw CLI::RuntimeError(kFailedCheck);
 }
 
 void replay(const ReplayArguments& arguments) {
-  const Plan plan = random_plan(arguments.seed);
+  const Plan plan = random_plan(arguments.seed, arguments.family);
   print_line(to_string(plan));
   TraceOptions trace{.write = print_line};
   if (!arguments.detail.empty()) {
@@ -144,6 +148,28 @@ CLI::Option* add_millis(CLI::App& command, const std::string& name, Duration& ta
       ->check(CLI::Range(0.0, kLongestDelayMs));
 }
 
+void add_slowdown(CLI::App& command, const std::string& role, CodeTime& target) {
+  const auto store = [&target](double slowdown) {
+    target = {.message = from_seconds(to_seconds(kMessageTime) * slowdown), .slowdown = slowdown};
+  };
+  command
+      .add_option_function<double>(
+          fmt::format("--{}-slowdown", role), store,
+          fmt::format("Let the {}s' code take time, this many times as much as it does here", role))
+      ->check(CLI::Range(0.0, 1000.0));
+}
+
+void add_family(CLI::App& command, Family& target) {
+  const auto store = [&target](const std::string& name) {
+    target = name == "loads" ? Family::kLoads : Family::kStorms;
+  };
+  command
+      .add_option_function<std::string>("--family", store,
+                                        "storms: many faults. loads: hard traffic, with few faults or none")
+      ->default_str("storms")
+      ->check(CLI::IsMember({"storms", "loads"}));
+}
+
 void add_run(CLI::App& sim) {
   const auto arguments = std::make_shared<RunArguments>();
   CLI::App& command =
@@ -155,10 +181,8 @@ void add_run(CLI::App& sim) {
   add_millis(command, "--timer-ms", arguments->conditions.timer_lateness, "A timer fires up to this late");
   command.add_option("--loss", arguments->conditions.loss, "The share of control messages lost")
       ->check(CLI::Range(0.0, 1.0));
-  command
-      .add_option("--allocator-slowdown", arguments->conditions.allocator_slowdown,
-                  "Let the allocators' code take time, this many times as much as it does here")
-      ->check(CLI::Range(0.0, 1000.0));
+  add_slowdown(command, "allocator", arguments->conditions.allocator_code);
+  add_slowdown(command, "server", arguments->conditions.server_code);
   command.add_flag("--trace", arguments->trace, "Print each fault, and each change in a node's standing");
   CLI::Option* const rival = command
                                  .add_option("--rival", arguments->rival_name,
@@ -179,6 +203,7 @@ void add_fuzz(CLI::App& sim) {
   const auto arguments = std::make_shared<FuzzArguments>();
   CLI::App& command =
       *sim.add_subcommand("fuzz", "Play random schedules of faults, and check every promise in each");
+  add_family(command, arguments->family);
   command.add_option("--from", arguments->seeds.first, "The first seed")->capture_default_str();
   command.add_option("--seeds", arguments->seeds.count, "How many")
       ->capture_default_str()
@@ -192,6 +217,7 @@ void add_replay(CLI::App& sim) {
   const auto arguments = std::make_shared<ReplayArguments>();
   CLI::App& command = *sim.add_subcommand("replay", "Play one random schedule again, with a trace");
   command.add_option("seed", arguments->seed)->required();
+  add_family(command, arguments->family);
   command
       .add_option("--detail", arguments->detail,
                   "Also trace each message, slice and admin call between two times, in seconds")

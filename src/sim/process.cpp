@@ -8,7 +8,7 @@
 
 #include "base/check.h"
 #include "net/frame.h"
-#include "slices/codec.h"
+#include "sim/slice_entries.h"
 
 namespace tidegate::sim {
 namespace {
@@ -28,21 +28,10 @@ Clock draw_clock(World& world) {
   return {origin, drifts[world.random.below(drifts.size())]};
 }
 
-// Returns the message as a trace shows it, with named fields.
-std::string spell_out(wire::Envelope message) {
-  if (SliceFrame frame; message.slice().has_packed_frame() && unpack(message.slice().packed_frame(), frame))
-    encode(frame, *message.mutable_slice()->mutable_frame());
-  return message.SerializeAsString();
-}
-
-void count_entries(const wire::SliceMessage& message, SliceTraffic& traffic) {
-  thread_local SliceFrame frame;
-  if (!message.has_packed_frame() || !unpack(message.packed_frame(), frame)) return;
-  traffic.grants += frame.batch.grants.size();
-  traffic.reports += frame.batch.holdings.size();
-  for (const ReportEntry& entry : frame.batch.reports) {
-    ++(entry.report.ask.lengths.empty() ? traffic.reports : traffic.token_requests);
-  }
+// Without parsing it: the body is the first field, and its number is in the first byte.
+bool is_slice_message(const std::string& bytes) {
+  return !bytes.empty() &&
+         static_cast<unsigned char>(bytes.front()) >> 3U == wire::Envelope::kSliceFieldNumber;
 }
 
 }  // namespace
@@ -50,8 +39,9 @@ void count_entries(const wire::SliceMessage& message, SliceTraffic& traffic) {
 Process::Process(World& world, Network& network, Identity identity, std::vector<ReplicaEntry> seeds)
     : world_(world), network_(network), identity_(std::move(identity)), seeds_(std::move(seeds)) {
   network_.attach(*this);
-  if (identity_.name.role == Role::kAllocator && world.conditions.allocator_slowdown > 0)
-    processor_.emplace(world, world.conditions.allocator_slowdown);
+  const Conditions& usual = world.conditions;
+  const CodeTime& code_time = identity_.name.role == Role::kServer ? usual.server_code : usual.allocator_code;
+  if (code_time != CodeTime{}) processor_.emplace(world, code_time);
 }
 
 void Process::start() {
@@ -113,16 +103,21 @@ void Process::post(Step step) {
 
 void Process::deliver(NodeId from, const std::string& bytes) {
   if (state_ == State::kRunning && processor_) {
-    wire::Envelope message;
-    const bool urgent = message.ParseFromString(bytes) && !message.has_slice();
-    processor_->add(urgent ? Processor::Lane::kUrgent : Processor::Lane::kOrdinary, [this, from, bytes] {
-      processor_->count_message();
-      post([this, from, bytes](Instant now) { handle_message(now, from, bytes); });
-    });
-  } else if (state_ == State::kRunning) {
-    post([this, message = std::pair(from, &bytes)](Instant now) {
-      handle_message(now, message.first, *message.second);
-    });
+    const bool slice = is_slice_message(bytes);
+    processor_->add(slice ? Processor::Lane::kOrdinary : Processor::Lane::kUrgent,
+                    [this, from, bytes, slice] {
+                      processor_->count_message(slice ? bytes.size() : 0);
+                      read_message(from, bytes);
+                    });
+  } else {
+    read_message(from, bytes);
+  }
+}
+
+void Process::read_message(NodeId from, const std::string& bytes) {
+  if (state_ == State::kRunning) {
+    const std::pair message(from, &bytes);
+    post([this, &message](Instant now) { handle_message(now, message.first, *message.second); });
   } else if (state_ == State::kPaused && backlog_messages_++ < kSocketMessages) {
     post([this, from, bytes](Instant now) { handle_message(now, from, bytes); });
   }
@@ -142,7 +137,7 @@ void Process::send(NodeId to, const wire::Envelope& message) {
   if (station == nullptr) return;
   message.SerializeToString(&outgoing_);
   const auto kind = static_cast<std::size_t>(message.body_case()) - 1;
-  if (processor_) processor_->count_message();
+  if (processor_) processor_->count_message(message.has_slice() ? outgoing_.size() : 0);
   ++costs.messages.at(kind);
   costs.bytes.at(kind) += kIpAndUdpBytes + kFrameOverhead + outgoing_.size();
   if (message.has_slice()) count_entries(message.slice(), world_.slice_traffic);

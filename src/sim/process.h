@@ -75,11 +75,13 @@ class Process : public Station, protected Outbox, private Sleeper {
     return Stopwatch(world_.conditions.meter_cpu ? &total : nullptr);
   }
   [[nodiscard]] World& world() const { return world_; }
+  [[nodiscard]] Processor* processor() { return processor_ ? &*processor_ : nullptr; }
   [[nodiscard]] std::vector<NodeId> seed_names() const;
 
  private:
   void send(NodeId to, const wire::Envelope& message) final;
   void wake(std::uint32_t tag) final;
+  void read_message(NodeId from, const std::string& bytes);
   void handle_message(Instant now, NodeId from, const std::string& bytes);
   void handle_timer(Instant now);
   void finish_step(Instant now);

@@ -6,7 +6,6 @@
 namespace tidegate::sim {
 namespace {
 
-constexpr Duration kMessageCost = 5us;
 constexpr Duration kTurnLength = 10ms;
 constexpr std::size_t kMostWaiting = 65536;
 constexpr Duration kStaleAfter = 250ms;
@@ -20,6 +19,7 @@ constexpr Duration kStaleAfter = 250ms;
 }  // namespace
 
 void Processor::add(Lane lane, Work work) {
+  if (!busy_ && free_at_ <= world_.now()) return run(lane, work);
   std::deque<Work>& waiting = lanes_.at(static_cast<std::size_t>(lane));
   if (lane != Lane::kOrdinary) {
     waiting.push_back(std::move(work));
@@ -28,29 +28,41 @@ void Processor::add(Lane lane, Work work) {
       if (world_.now() <= stale_at) work();
     });
   }
-  if (!std::exchange(running_, true)) world_.events.wake_at(world_.now(), *this);
+  if (!busy_) wake_for_next();
 }
 
 void Processor::wake(std::uint32_t /*tag*/) {
-  std::deque<Work>* const lane = next_lane();
-  running_ = lane != nullptr;
-  if (!running_) return;
-  const Work work = std::move(lane->front());
-  lane->pop_front();
-  messages_ = 0;
-  const Duration start = thread_time();
-  work();
-  const Duration cost = thread_time() - start + messages_ * kMessageCost;
-  const TrueTime done = world_.now() + from_seconds(to_seconds(cost) * (world_.now() < 0ns ? 0 : slowdown_));
-  if (lane == &lanes_[static_cast<std::size_t>(Lane::kTimer)]) turn_ends_ = done + kTurnLength;
-  world_.events.wake_at(done, *this);
+  busy_ = false;
+  const std::optional<Lane> lane = next_lane();
+  if (!lane) return;
+  std::deque<Work>& waiting = lanes_.at(static_cast<std::size_t>(*lane));
+  const Work work = std::move(waiting.front());
+  waiting.pop_front();
+  run(*lane, work);
 }
 
-std::deque<Processor::Work>* Processor::next_lane() {
-  auto& [urgent, timer, ordinary] = lanes_;
-  if (!urgent.empty()) return &urgent;
-  if (!ordinary.empty() && (timer.empty() || world_.now() < turn_ends_)) return &ordinary;
-  return timer.empty() ? nullptr : &timer;
+void Processor::run(Lane lane, const Work& work) {
+  busy_ = true;
+  cost_ = code_time_.step;
+  const bool measured = code_time_.slowdown > 0;
+  const Duration start = measured ? thread_time() : 0ns;
+  work();
+  if (measured) cost_ += from_seconds(to_seconds(thread_time() - start) * code_time_.slowdown);
+  free_at_ = world_.now() + (world_.now() < 0ns ? 0ns : cost_);
+  if (lane == Lane::kTimer) turn_ends_ = free_at_ + kTurnLength;
+  wake_for_next();
+}
+
+void Processor::wake_for_next() {
+  busy_ = next_lane().has_value();
+  if (busy_) world_.events.wake_at(free_at_, *this);
+}
+
+std::optional<Processor::Lane> Processor::next_lane() const {
+  const auto& [urgent, timer, ordinary] = lanes_;
+  if (!urgent.empty()) return Lane::kUrgent;
+  if (!ordinary.empty() && (timer.empty() || world_.now() < turn_ends_)) return Lane::kOrdinary;
+  return timer.empty() ? std::nullopt : std::optional(Lane::kTimer);
 }
 
 }  // namespace tidegate::sim

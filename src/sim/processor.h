@@ -4,35 +4,45 @@
 #include <cstdint>
 #include <deque>
 #include <functional>
+#include <optional>
 
 #include "sim/world.h"
 
 namespace tidegate::sim {
 
-// A core on which a node's code takes time, so that it can be overloaded. A step costs what it really took
-// here, and each message its system call and authentication, all times `slowdown`. The region starts up at no
-// cost. As in the daemon, urgent work goes first, and the timer gets a turn between runs of other messages.
+// A core on which a node's code takes time, so that it can be overloaded. A step has its effects at once, and
+// the next waits until its time has passed. The region starts up at no cost. As in the daemon, urgent work
+// goes first, and the timer gets a turn between runs of other messages.
 class Processor final : private Sleeper {
  public:
   enum class Lane : std::uint8_t { kUrgent, kTimer, kOrdinary };
   using Work = std::function<void()>;
 
-  Processor(World& world, double slowdown) : world_(world), slowdown_(slowdown) {}
+  Processor(World& world, const CodeTime& code_time) : world_(world), code_time_(code_time) {}
 
-  // Ordinary work is lost if too much of it waits, or for too long.
+  // Runs it at once if the core is free. Ordinary work is lost if too much of it waits, or for too long.
   void add(Lane lane, Work work);
-  void count_message() { ++messages_; }
+
+  // Each adds to the time of the step under way.
+  void count_message(std::size_t slice_bytes) {
+    cost_ += code_time_.message + static_cast<std::int64_t>(slice_bytes) * code_time_.slice_byte;
+  }
+  void count_packets(std::size_t packets) { cost_ += static_cast<std::int64_t>(packets) * code_time_.packet; }
+
   void clear() { lanes_ = {}; }
 
  private:
   void wake(std::uint32_t tag) override;
-  [[nodiscard]] std::deque<Work>* next_lane();
+  void run(Lane lane, const Work& work);
+  void wake_for_next();
+  [[nodiscard]] std::optional<Lane> next_lane() const;
 
   World& world_;
-  double slowdown_;
+  CodeTime code_time_;
   std::array<std::deque<Work>, 3> lanes_;
-  bool running_ = false;
-  std::int64_t messages_ = 0;  // Sent or received in this step.
+  bool busy_ = false;  // A step is under way, or a wake-up is set.
+  Duration cost_{};
+  TrueTime free_at_ = -kForever;
   TrueTime turn_ends_ = -kForever;
 };
 

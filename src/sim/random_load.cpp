@@ -16,7 +16,6 @@ using scenario::Scenario;
 
 constexpr std::uint64_t kMbps = 1'000'000;
 constexpr std::uint32_t kGroups = 4;
-constexpr Address kOutsider = Address::ipv4(0xc633'6407);  // 198.51.100.7
 
 // What a run costs is mostly its packets, so dense traffic comes in short spells.
 constexpr double kProbePackets = 100'000;
@@ -31,15 +30,6 @@ Rate random_cap(Random& random) { return {one_of<std::uint64_t>(random, {10, 10,
 void choose_pacing(Random& random, Row& row) {
   row.pacing = one_of(random, {Pacing::kEven, Pacing::kPoisson, Pacing::kPoisson, Pacing::kBurst});
   if (row.pacing == Pacing::kBurst) row.burst = one_of(random, {2U, 5U, 20U});
-}
-
-Rate times(Rate rate, double factor) {
-  return {static_cast<std::uint64_t>(static_cast<double>(rate.bits_per_second) * factor)};
-}
-
-std::vector<std::uint16_t> random_carriers(Random& random, std::size_t servers) {
-  const std::size_t any = 1 + random.below(servers);
-  return random_subset(random, one_of<std::size_t>(random, {1, 2, any, any, servers}), servers);
 }
 
 // Part of it is spread over every server, so that the floor is scored through most faults. The rest is on a

@@ -9,6 +9,7 @@ namespace {
 using scenario::Random;
 
 constexpr std::int64_t kDriftRangePpm = 999;
+constexpr double kMostPacketWork = 0.3;  // Of a core.
 
 // These stay within what the promises of speed assume, with room for a mild `degrade` on top.
 Conditions random_conditions(Random& random) {
@@ -25,9 +26,7 @@ Conditions random_conditions(Random& random) {
   return conditions;
 }
 
-}  // namespace
-
-Plan random_plan(std::uint64_t seed) {
+Plan storms_plan(std::uint64_t seed) {
   Random random(seed, 1);
   const auto servers = static_cast<std::uint16_t>(seed % 1000 == 999 ? 96 : 4 + random.below(21));
   const auto allocators = static_cast<std::uint16_t>(random.chance(0.15) ? 5 : 3);
@@ -53,6 +52,65 @@ Plan random_plan(std::uint64_t seed) {
         64 << 10;  // In smaller pieces, a snapshot of its groups would take seconds to send.
   }
   return plan;
+}
+
+// From a third of what the daemons take on a server's core to three times as much.
+CodeTime random_code_time(Random& random) {
+  const double slowdown = random.log_between(1.0 / 3, 3);
+  const auto slowed = [&](Duration usual) { return from_seconds(to_seconds(usual) * slowdown); };
+  return {.step = slowed(1us), .message = slowed(5us), .slice_byte = slowed(100ns), .packet = slowed(1us)};
+}
+
+// A server that cannot read its packets owes no floor, so a region with more of them gets faster servers.
+void fit_servers_to_traffic(const scenario::Scenario& scenario, CodeTime& code) {
+  std::vector<double> packets_per_second(scenario.servers);
+  for (const scenario::Row& row : scenario.rows) {
+    for (const std::uint16_t server : row.servers)
+      packets_per_second[server] += row.packets_per_second() / static_cast<double>(row.servers.size());
+  }
+  code.packet = std::min(code.packet, from_seconds(kMostPacketWork / std::ranges::max(packets_per_second)));
+}
+
+Plan loads_plan(std::uint64_t seed) {
+  using enum Scene;
+  Random random(seed, 2);
+  const Scene scene = one_of(random, {kMove, kMove, kMove, kMove, kMove, kTrains, kTrains, kTrains, kCrowd,
+                                      kCrowd, kFanIn, kFanIn, kFanOut, kScan, kFlood, kFlood, kFast});
+  const bool stormy = random.chance(0.5);
+  const std::uint32_t servers = random.chance(0.12)             ? 48 + random.below(49)
+                                : !stormy && random.chance(0.2) ? 1 + random.below(3)
+                                                                : 4 + random.below(21);
+  Plan plan = plan_for({.servers = static_cast<std::uint16_t>(servers),
+                        .allocators = static_cast<std::uint16_t>(random.chance(0.15) ? 5 : 3),
+                        .duration = scene == kMove ? 9s : 6s,
+                        .seed = seed});
+  plan.conditions = random_conditions(random);
+  plan.heals = true;
+  plan.scenario.watched = {std::string(kProbeGroup)};
+  if (random.chance(0.5)) plan.tolerated_dead = 0;
+  if (random.chance(0.5)) plan.max_servers = servers;
+  plan.pause_patience = one_of<Duration>(random, {5ms, 200ms, 200ms});
+
+  // A stream of its own, so that a new kind of fault leaves the other draws as they are.
+  if (Random weather(seed, 3); stormy) add_short_storm(weather, plan);
+  add_scene(random, scene, plan.scenario);
+  if (random.chance(0.6)) {
+    plan.conditions.allocator_code = random_code_time(random);
+    plan.conditions.server_code = random_code_time(random);
+    fit_servers_to_traffic(plan.scenario, plan.conditions.server_code);
+  }
+  return plan;
+}
+
+}  // namespace
+
+Plan random_plan(std::uint64_t seed, Family family) {
+  return family == Family::kStorms ? storms_plan(seed) : loads_plan(seed);
+}
+
+std::vector<std::uint16_t> random_carriers(Random& random, std::size_t servers) {
+  const std::size_t any = 1 + random.below(servers);
+  return random_subset(random, one_of<std::size_t>(random, {1, 2, any, any, servers}), servers);
 }
 
 std::vector<std::uint16_t> random_subset(Random& random, std::size_t count, std::size_t of) {

@@ -11,12 +11,19 @@ namespace tidegate::sim {
 // This group is over its ingress cap from start to end, and nothing about it changes.
 inline constexpr std::string_view kProbeGroup = "probe";
 
-// A region, its traffic, and storms of faults with calm in between. It lasts 30 s or more, and ends with
-// every fault repaired. Each 1,000th seed has 96 servers, and each 5,000th loses its majority for ten
-// minutes.
-[[nodiscard]] Plan random_plan(std::uint64_t seed);
+enum class Family : std::uint8_t {
+  // Storms of faults with calm in between, for 30 s or more. Each 1,000th seed has 96 servers, and each
+  // 5,000th
+  // loses its majority for ten minutes. What a seed draws here must never change: figures are compared by it.
+  kStorms,
+  // A few seconds of hard traffic beside the probe, on nodes whose code may take time. Half have a storm.
+  kLoads,
+};
 
-// ---- The parts of it, in the order in which they are drawn.
+// A region, its traffic and its faults. It ends with every fault repaired.
+[[nodiscard]] Plan random_plan(std::uint64_t seed, Family family = Family::kStorms);
+
+// ---- The parts of a plan of kStorms, in the order in which they are drawn.
 
 // The probe is group 0.
 void add_random_groups(scenario::Random& random, scenario::Scenario& scenario);
@@ -28,6 +35,27 @@ void add_random_storms(scenario::Random& random, Plan& plan, bool long_outage);
 void add_random_changes(scenario::Random& random, scenario::Scenario& scenario);
 
 void add_random_traffic(scenario::Random& random, scenario::Scenario& scenario);
+
+// ---- The parts of a plan of kLoads.
+
+enum class Scene : std::uint8_t { kMove, kTrains, kCrowd, kFanIn, kFanOut, kScan, kFlood, kFast };
+
+// One storm, with time before and after it to score the floor. Sets the duration too.
+void add_short_storm(scenario::Random& random, Plan& plan);
+
+// The groups and the traffic. The probe is group 0.
+void add_scene(scenario::Random& random, Scene scene, scenario::Scenario& scenario);
+
+// ---- For both.
+
+inline constexpr Address kOutsider = Address::ipv4(0xc633'6407);  // 198.51.100.7
+
+[[nodiscard]] inline Rate times(Rate rate, double factor) {
+  return {static_cast<std::uint64_t>(static_cast<double>(rate.bits_per_second) * factor)};
+}
+
+// One, two, all, or any number of them.
+[[nodiscard]] std::vector<std::uint16_t> random_carriers(scenario::Random& random, std::size_t servers);
 
 // Sorted, without repeats.
 [[nodiscard]] std::vector<std::uint16_t> random_subset(scenario::Random& random, std::size_t count,

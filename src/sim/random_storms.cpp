@@ -40,9 +40,17 @@ class Weather {
   Weather(Random& random, Plan& plan) : random_(random), plan_(plan), scenario_(plan.scenario) {}
 
   void blow(bool long_outage);
+  void blow_briefly();
 
  private:
-  void storm();
+  using Recipe = void (Weather::*)();
+
+  // A recipe is as likely as it is often listed.
+  static std::vector<Recipe> common_recipes();
+  static std::vector<Recipe> loads_recipes();
+
+  void storm(const std::vector<Recipe>& recipes, std::uint32_t most_faults);
+  void end_in_calm(Duration shortest_run);
   void repair(double thoroughness);
 
   // Each adds one fault, or one short history of them, from `now_` on.
@@ -105,47 +113,68 @@ void Weather::blow(bool long_outage) {
     wait(3s, 5s);
   }
   while (true) {
-    storm();
+    storm(common_recipes(), 4);
     const bool last = now_ + kLastCalm + 3s >= kShortestRun && faults_ >= kFewestFaults;
     repair(last ? 1 : 0.8);
     if (last) break;
     random_.chance(0.15) ? wait(100ms, 2s) : wait(4500ms, 7s);
   }
-  scenario_.duration = std::chrono::ceil<std::chrono::milliseconds>(
-      std::max(kShortestRun, std::max(now_, mishaps_end_) + kLastCalm));
+  end_in_calm(kShortestRun);
 }
 
-void Weather::storm() {
-  using Recipe = void (Weather::*)();
-  // A recipe is as likely as it is often listed.
-  constexpr std::array<Recipe, 26> kRecipes{&Weather::break_servers,
-                                            &Weather::break_servers,
-                                            &Weather::break_servers,
-                                            &Weather::break_replica,
-                                            &Weather::break_replica,
-                                            &Weather::cut_servers,
-                                            &Weather::cut_servers,
-                                            &Weather::cut_replicas,
-                                            &Weather::cut_replicas,
-                                            &Weather::split,
-                                            &Weather::split,
-                                            &Weather::flap,
-                                            &Weather::degrade,
-                                            &Weather::degrade,
-                                            &Weather::lose_majority,
-                                            &Weather::kill_most_and_restart_one,
-                                            &Weather::restart_everything,
-                                            &Weather::lose_disk,
-                                            &Weather::trouble_disk,
-                                            &Weather::wake_out_of_touch,
-                                            &Weather::unseat_leaders,
-                                            &Weather::take_turns,
-                                            &Weather::lose_feed,
-                                            &Weather::start_twin,
-                                            &Weather::change_roster,
-                                            &Weather::replace_replica};
-  for (std::uint32_t count = 1 + random_.below(4); count > 0; --count) {
-    (this->*kRecipes[random_.below(kRecipes.size())])();
+void Weather::blow_briefly() {
+  wait(500ms, 4s);
+  storm(loads_recipes(), 3);
+  repair(1);
+  end_in_calm(scenario_.duration);
+}
+
+void Weather::end_in_calm(Duration shortest_run) {
+  scenario_.duration = std::chrono::ceil<std::chrono::milliseconds>(
+      std::max(shortest_run, std::max(now_, mishaps_end_) + kLastCalm));
+}
+
+// Any change to this list changes what each seed of Family::kStorms means.
+std::vector<Weather::Recipe> Weather::common_recipes() {
+  return {&Weather::break_servers,
+          &Weather::break_servers,
+          &Weather::break_servers,
+          &Weather::break_replica,
+          &Weather::break_replica,
+          &Weather::cut_servers,
+          &Weather::cut_servers,
+          &Weather::cut_replicas,
+          &Weather::cut_replicas,
+          &Weather::split,
+          &Weather::split,
+          &Weather::flap,
+          &Weather::degrade,
+          &Weather::degrade,
+          &Weather::lose_majority,
+          &Weather::kill_most_and_restart_one,
+          &Weather::restart_everything,
+          &Weather::lose_disk,
+          &Weather::trouble_disk,
+          &Weather::wake_out_of_touch,
+          &Weather::unseat_leaders,
+          &Weather::take_turns,
+          &Weather::lose_feed,
+          &Weather::start_twin,
+          &Weather::change_roster,
+          &Weather::replace_replica};
+}
+
+// New kinds of fault go here, for Family::kLoads alone.
+std::vector<Weather::Recipe> Weather::loads_recipes() {
+  std::vector<Recipe> recipes = common_recipes();
+  recipes.push_back(&Weather::break_servers);
+  recipes.push_back(&Weather::break_replica);
+  return recipes;
+}
+
+void Weather::storm(const std::vector<Recipe>& recipes, std::uint32_t most_faults) {
+  for (std::uint32_t count = 1 + random_.below(most_faults); count > 0; --count) {
+    (this->*recipes[random_.below(recipes.size())])();
     wait(random_.chance(0.2) ? 10us : 5ms, 1s);
   }
   random_.chance(0.5) ? wait(50ms, 2s) : wait(3s, 5s);
@@ -357,5 +386,7 @@ void Weather::cut(NodeList one_side, NodeList other_side) {
 void add_random_storms(Random& random, Plan& plan, bool long_outage) {
   Weather(random, plan).blow(long_outage);
 }
+
+void add_short_storm(Random& random, Plan& plan) { Weather(random, plan).blow_briefly(); }
 
 }  // namespace tidegate::sim

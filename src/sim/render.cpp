@@ -75,6 +75,12 @@ std::string to_string(const scenario::Row& row) {
                      scenario::format_index_ranges(row.servers, "s"));
 }
 
+std::string to_string(std::string_view node, const CodeTime& code) {
+  if (code == CodeTime{}) return "";
+  return fmt::format("{} takes {} ns a step, {} a message, {} a byte of slices, {} a packet\n", node,
+                     code.step.count(), code.message.count(), code.slice_byte.count(), code.packet.count());
+}
+
 }  // namespace
 
 ordered_json to_json(const Outcome& outcome, Duration duration) {
@@ -111,6 +117,7 @@ std::string to_string(const Plan& plan) {
       plan.scenario.servers, plan.max_servers, plan.tolerated_dead, plan.scenario.allocators,
       to_seconds(plan.scenario.duration), plan.callers, to_micros(usual.delay), to_micros(usual.jitter),
       usual.loss, usual.duplicates, to_micros(usual.timer_lateness), to_micros(usual.disk_latency));
+  text += to_string("an allocator", usual.allocator_code) + to_string("a server", usual.server_code);
   for (const scenario::Group& group : plan.scenario.groups) {
     text +=
         fmt::format("{} ({}): {}, in {}, out {}\n", group.name, tidegate::to_string(group.members.front()),

@@ -28,6 +28,7 @@ void ServerProcess::crash() {
   disk.crash();
   node_.reset();
   pause_in_batch_ = false;
+  awaits_core_ = false;
   socket_headers_.clear();
   socket_records_.clear();
   batch_.clear();
@@ -52,12 +53,24 @@ void ServerProcess::offer(std::uint32_t record, const PacketHeader& header) {
 }
 
 void ServerProcess::read_socket() {
+  if (processor() == nullptr) return police(socket_records_.size());
+  if (std::exchange(awaits_core_, true)) return;
+  processor()->add(Processor::Lane::kUrgent, [this] {
+    awaits_core_ = false;
+    const std::size_t count = std::min(kBatchPackets, socket_records_.size());
+    processor()->count_packets(count);
+    police(count);
+    if (state() == State::kRunning && !socket_records_.empty()) read_socket();
+  });
+}
+
+void ServerProcess::police(std::size_t packets) {
   if (state() != State::kRunning) return;
   const Stopwatch stopwatch = meter(costs.packet_cpu);
   const Instant time = now();
   std::size_t taken = 0;
-  while (taken < socket_records_.size() && state() == State::kRunning) {
-    const std::size_t count = std::min(kBatchPackets, socket_records_.size() - taken);
+  while (taken < packets && state() == State::kRunning) {
+    const std::size_t count = std::min(kBatchPackets, packets - taken);
     release(time);
     admit(time, taken, count);
     send_batch(time);

@@ -48,6 +48,7 @@ class ServerProcess final : public Process {
   void observe(Instant now) override;
   void thaw() override;
 
+  void police(std::size_t packets);
   void admit(Instant now, std::size_t first, std::size_t count);
   void release(Instant now);
   void send_batch(Instant now);
@@ -57,6 +58,7 @@ class ServerProcess final : public Process {
   Observer stepped_;
   std::optional<ServerNode> node_;
   bool pause_in_batch_ = false;
+  bool awaits_core_ = false;  // To read its socket.
   std::string traced_standing_;
 
   // Packets are known by their index in World::packets.

@@ -80,7 +80,8 @@ Trial run_trial(const Plan& plan, const TraceOptions& trace) {
               .violations = std::move(outcome.violations)};
   for (const audit::Watched& probe : outcome.report.watched) {
     trial.tally.floor_seconds += probe.floor_seconds;
-    trial.tally.scored_at_end += probe.floor_scored_until > plan.scenario.events.back().at ? 1 : 0;
+    const TrueTime last_repair = plan.scenario.events.empty() ? 0s : plan.scenario.events.back().at;
+    trial.tally.scored_at_end += probe.floor_scored_until > last_repair ? 1 : 0;
   }
   check_headless_floor(outcome.report, trial);
   return trial;

@@ -16,6 +16,19 @@
 
 namespace tidegate::sim {
 
+// How long a node's code takes. By default it takes no time.
+struct CodeTime {
+  Duration step{};        // For each message received, timer and batch of packets.
+  Duration message{};     // For the system call and authentication of each, sent or received.
+  Duration slice_byte{};  // For each byte of a slice message, in place of the work on its entries.
+  Duration packet{};
+
+  // Adds this many times what the code really takes here. No run then repeats exactly.
+  double slowdown = 0;
+
+  bool operator==(const CodeTime&) const = default;
+};
+
 // How the machines and the network behave while nothing is broken. The defaults resemble loopback.
 struct Conditions {
   Duration delay = 50us;   // Of a control message, one way.
@@ -33,8 +46,8 @@ struct Conditions {
   // May alter each message sent after the start of traffic, as a faulty node that holds the key would.
   std::function<void(std::string& message)> damage;
 
-  // Above 0, allocators run on a Processor this many times slower than this one. No run then repeats exactly.
-  double allocator_slowdown = 0;
+  CodeTime allocator_code;
+  CodeTime server_code;
 
   bool meter_cpu = false;  // Whether to time each node's code, which slows the simulation.
 };
