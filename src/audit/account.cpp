@@ -162,4 +162,21 @@ std::vector<Phase> find_phases(const Account& account) {
   return phases;
 }
 
+bool stays_under_90(const Account& account) {
+  const Series offered = account.departures([](const Sample&) { return true; });
+  bool under = true;
+  for (const Phase& phase : account.phases) {
+    offered.slide(phase.starts, kWindow, [&](Span /*starts*/, std::uint64_t bytes) {
+      under &= static_cast<double>(bytes) < kRoomyLoad * phase.lowest_cap;
+    });
+  }
+  return under;
+}
+
+const Account& account_of(std::span<const Account> tangle, std::uint32_t group, Direction direction) {
+  return *std::ranges::lower_bound(tangle, cap_id(group, direction), {}, [](const Account& account) {
+    return cap_id(account.group, account.direction);
+  });
+}
+
 }  // namespace tidegate::audit

@@ -71,6 +71,10 @@ struct Account {
   std::vector<Phase> phases;
   Spans
       hampered;  // When another group's cap may be what holds back the packets that it shares with this one.
+  Spans lumpy;
+  Spans huge;             // When it has huge trains.
+  Spans full;             // When its rows offer reachable servers the whole cap.
+  bool under_90 = false;  // It was offered under 90% in every second.
 
   [[nodiscard]] double cap(const Setting& setting) const {
     return bytes_per_second(setting.limits.cap(direction));
@@ -110,6 +114,14 @@ struct Account {
 
 [[nodiscard]] std::vector<Segment> find_segments(const Run& run, const Account& account);
 [[nodiscard]] std::vector<Phase> find_phases(const Account& account);
+[[nodiscard]] bool stays_under_90(const Account& account);
+
+// When one of the account's rows sends packets or trains larger than this, and for a while afterwards.
+[[nodiscard]] Spans find_lumps(const Run& run, const Account& account, double seconds_of_cap);
+
+// A tangle's accounts are in the order of their caps' ids. It must have this one.
+[[nodiscard]] const Account& account_of(std::span<const Account> tangle, std::uint32_t group,
+                                        Direction direction);
 
 // When, during `segment`, the cap of `other` has no room for all that the segment's own cap would pass of
 // their shared demand, or has not had time to recover from a disturbance.

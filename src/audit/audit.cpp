@@ -6,6 +6,7 @@
 #include <numeric>
 #include <thread>
 
+#include "audit/delay.h"
 #include "audit/ideal.h"
 #include "audit/summary.h"
 #include "base/check.h"
@@ -16,8 +17,7 @@ namespace {
 // Whole numbers only, so that it does not matter which thread counts what.
 struct Counts {
   Shortfall shortfall;
-  Histogram delay;
-  Histogram held_delay;
+  DelayCounts delays;
 };
 
 struct TangleResult {
@@ -116,15 +116,6 @@ class Dispatcher {
   std::size_t in_hand_ = 0;
 };
 
-// None for a packet that may have waited for a paused server.
-std::optional<std::uint32_t> delay_us(const Run& run, const PacketRecord& packet) {
-  if (!packet.received()) return std::nullopt;
-  const Spans& reachable = run.fleet.servers[packet.server].reachable;
-  const std::uint32_t received_us = std::max(packet.received_us, packet.sent_us);
-  if (!reachable.covers({micros(packet.sent_us), micros(received_us)})) return std::nullopt;
-  return received_us - packet.sent_us;
-}
-
 std::vector<MoveTimes> time_moves(const std::vector<Recovery>& recoveries) {
   std::map<std::pair<std::uint32_t, std::uint32_t>, std::vector<Duration>> times;
   for (const Recovery& recovery : recoveries) {
@@ -151,28 +142,23 @@ Watched watch(const Run& run, const Account& account, const Findings& findings) 
   result.recoveries = findings.recoveries;
   result.moves = time_moves(findings.recoveries);
   const Span steady{account.samples.front().sent() + kTimeToFloor, account.samples.back().sent()};
-  Histogram delays;
   for (const Sample& sample : account.samples) {
-    if (const auto delay = delay_us(run, sample.packet)) delays.add(*delay);
     if (sample.packet.received() && !sample.uncertain && steady.contains(sample.received())) {
       result.mean_rate +=
           sample.packet.bytes / account.cap_at(sample.received()) / to_seconds(steady.length());
     }
   }
-  result.delay = delays.quantiles();
+  result.delay = findings.delays[kAllPackets].delay;
   return result;
 }
 
 TangleResult audit_tangle(const Run& run, const Tangle& tangle, std::vector<PacketRecord> packets,
                           bool traces, Counts& counts) {
   TangleResult result;
-  for (const PacketRecord& packet : packets) {
-    const auto delay = delay_us(run, packet);
-    if (delay) counts.delay.add(*delay);
-    if (delay && micros(*delay) > kHeldAfter) counts.held_delay.add(*delay);
-  }
   check_removals(run, tangle.rows, packets, result.findings.emplace_back());
-  for (const Account& account : open_accounts(run, tangle, std::exchange(packets, {}))) {
+  const std::vector<Account> accounts = open_accounts(run, tangle, packets);
+  count_delays(run, accounts, std::exchange(packets, {}), counts.delays);
+  for (const Account& account : accounts) {
     if (account.samples.empty()) continue;
     Findings& findings = result.findings.emplace_back();
     check_windows(run, account, findings);
@@ -180,6 +166,9 @@ TangleResult audit_tangle(const Run& run, const Tangle& tangle, std::vector<Pack
     check_floor(run, account, findings);
     measure_recoveries(run, account, findings);
     measure_shortfall(run, account, findings, counts.shortfall);
+    measure_loss_under_cap(run, accounts, account, findings);
+    measure_unfairness(run, account, findings);
+    measure_delays(run, accounts, account, findings);
     check_changes(run, account, findings);
     const bool watched =
         std::ranges::count(run.scenario.watched, run.scenario.groups[account.group].name) > 0;
@@ -193,20 +182,15 @@ TangleResult audit_tangle(const Run& run, const Tangle& tangle, std::vector<Pack
 
 Report summarize(const Run& run, std::vector<TangleResult> results, std::span<const Counts> counts) {
   Summary summary(run);
-  Histogram delay;
-  Histogram held_delay;
   for (const Counts& part : counts) {
     summary.add(part.shortfall);
-    delay.add(part.delay);
-    held_delay.add(part.held_delay);
+    summary.add(part.delays);
   }
   check_reads(run, results.emplace_back().findings.emplace_back());
   for (TangleResult& result : results) {
     for (Findings& findings : result.findings) summary.add(std::move(findings));
   }
   Report report = std::move(summary).finish();
-  report.delay = delay.quantiles();
-  report.held_delay = held_delay.quantiles();
   for (TangleResult& result : results) {
     std::ranges::move(result.watched, std::back_inserter(report.watched));
     std::ranges::move(result.traces, std::back_inserter(report.traces));

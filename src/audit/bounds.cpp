@@ -98,6 +98,7 @@ class LoneServer {
                       .server = server_,
                       .length = spell.length(),
                       .majority_lost = majority_lost,
+                      .huge_trains = account_.huge.overlaps(spell),
                       .worst_window = worst_window(spell).value,
                       .mean_share = sums.passed_bytes / sums.allowed_bytes,
                       .allowed_packets = sums.allowed_packets,

@@ -28,6 +28,10 @@ struct Findings {
 
   std::vector<Recovery> recoveries;
   GroupLoss loss;
+  GroupDrops under_cap;
+  std::optional<Unfairness> unfairness;
+  std::array<GroupDelay, kDelayClasses.size()> delays;
+  Finding most_overdue;
 
   std::vector<std::pair<const TimedChange*, Duration>> change_delays;
   std::vector<const TimedChange*> lost_changes;
@@ -38,6 +42,9 @@ void check_unleased(const Run& run, const Account& account, Findings& findings);
 void check_floor(const Run& run, const Account& account, Findings& findings);
 void measure_recoveries(const Run& run, const Account& account, Findings& findings);
 void measure_shortfall(const Run& run, const Account& account, Findings& findings, Shortfall& breakdown);
+void measure_loss_under_cap(const Run& run, std::span<const Account> tangle, const Account& account,
+                            Findings& findings);
+void measure_unfairness(const Run& run, const Account& account, Findings& findings);
 
 // Measures how long changes took to bind, and blames earlier breaches on the changes that they show undone.
 void check_changes(const Run& run, const Account& account, Findings& findings);

@@ -34,6 +34,11 @@ class Replay {
       buckets_.emplace_back(largest_packet(run, account));
       account.segments = find_segments(run, account);
       account.phases = find_phases(account);
+      account.lumpy = find_lumps(run, account, kLumpySeconds);
+      account.huge = find_lumps(run, account, kHugeSeconds);
+      for (const Segment& segment : account.segments) {
+        if (!exceeds(segment.cap, segment.demand)) account.full.add(segment.span);
+      }
     }
     for (Account& account : accounts_) note_hampered(account);
     segments_.resize(accounts_.size());
@@ -59,7 +64,10 @@ class Replay {
   void reserve(std::size_t packets) {
     if (accounts_.size() == 1) accounts_.front().samples.reserve(packets);
   }
-  std::vector<Account> finish() && { return std::move(accounts_); }
+  std::vector<Account> finish() && {
+    for (Account& account : accounts_) account.under_90 = stays_under_90(account);
+    return std::move(accounts_);
+  }
 
  private:
   struct Side {

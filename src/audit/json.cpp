@@ -31,6 +31,30 @@ Json json_of(const Quantiles& values) {
           {"count", values.count}};
 }
 
+Json json_of(const GroupDelay& group) {
+  return group.delay.count == 0 ? Json() : json_of(group.place, json_of(group.delay));
+}
+
+Json json_of(const Delays& delays) {
+  Json json;
+  for (std::size_t i = 0; i < kDelayClasses.size(); ++i)
+    json[std::string(kDelayClasses[i])] = json_of(delays.by_class[i]);
+  const GroupDelay& busy = delays.worst_busy_smooth;
+  json["worst_busy_smooth"] = busy.delay.count == 0 ? json_of(busy.delay) : json_of(busy);
+  return json;
+}
+
+Json json_of(const GroupDrops& group) {
+  return json_of(group.place, {{"loss", group.drops.loss()},
+                               {"dropped_bytes", static_cast<std::uint64_t>(group.drops.dropped_bytes)}});
+}
+
+Json json_of(const Unfairness& unfairness) {
+  return json_of(unfairness.place, {{"server", to_string(server_id(unfairness.server))},
+                                    {"server_loss", unfairness.server_loss},
+                                    {"cap_loss", unfairness.cap_loss}});
+}
+
 Json json_of(const Loss& loss) {
   return {{"shortfall", loss.shortfall()},
           {"ideal_bytes", static_cast<std::uint64_t>(loss.ideal_bytes)},
@@ -64,7 +88,8 @@ Json json_of(const Breach& breach) {
   return json_of(breach.place, {{"promise", to_string(breach.promise)},
                                 {"measured", breach.measured},
                                 {"limit", breach.limit},
-                                {"detail", breach.detail}});
+                                {"detail", breach.detail},
+                                {"huge_trains", breach.huge_trains}});
 }
 
 template <typename Item>
@@ -146,6 +171,20 @@ Json promises_json(const Report& report) {
   return json;
 }
 
+Json places_json(const Report& report) {
+  Json delays;
+  for (std::size_t i = 0; i < kDelayClasses.size(); ++i)
+    delays[std::string(kDelayClasses[i])] = json_of(report.delays.worst[i]);
+  return {{"worst_strict_window", json_of(report.worst_strict_window)},
+          {"worst_loose_window", json_of(report.worst_loose_window)},
+          {"longest_loose_excess", json_of(report.longest_loose_excess)},
+          {"floor", json_of(report.floor.value_or(Finding{}))},
+          {"added_delay_ms", delays},
+          {"overdue_packets", json_of(report.delays.most_overdue)},
+          {"loss_under_cap", list_of(report.worst_under_cap)},
+          {"unfairness", report.unfairness ? json_of(*report.unfairness) : Json()}};
+}
+
 }  // namespace
 
 Json to_json(const Report& report) {
@@ -163,7 +202,10 @@ Json to_json(const Report& report) {
           {"worst_loose_window", report.worst_loose_window.value},
           {"longest_loose_excess_ms", 1000 * report.longest_loose_excess.value},
           {"floor", report.floor ? Json(report.floor->value) : Json()},
-          {"added_delay_ms", {{"all", json_of(report.delay)}, {"held", json_of(report.held_delay)}}},
+          {"added_delay_ms", json_of(report.delays)},
+          {"overdue_packets", report.delays.overdue},
+          {"loss_under_cap", report.under_cap.loss()},
+          {"unfairness", report.unfairness ? Json(report.unfairness->gap()) : Json()},
           {"change_delay_ms", json_of(report.change_delay)},
           {"changes_acknowledged", report.changes_acknowledged},
           {"lost_changes", report.lost_changes},
@@ -173,11 +215,7 @@ Json to_json(const Report& report) {
             {"lost_by_harness", totals.lost_by_harness},
             {"sent_bytes", totals.sent_bytes},
             {"received_bytes", totals.received_bytes}}},
-          {"where",
-           {{"worst_strict_window", json_of(report.worst_strict_window)},
-            {"worst_loose_window", json_of(report.worst_loose_window)},
-            {"longest_loose_excess", json_of(report.longest_loose_excess)},
-            {"floor", json_of(report.floor.value_or(Finding{}))}}},
+          {"where", places_json(report)},
           {"watched", watched_json(report.watched)},
           {"share_without_lease", unleased_json(report.unleased)},
           {"shortfall_detail", json_of(report.shortfall)},

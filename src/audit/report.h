@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <cmath>
 #include <cstdint>
 #include <optional>
 #include <string>
@@ -51,7 +52,8 @@ struct Breach {
   Place place;
   double measured = 0;
   double limit = 0;
-  std::string detail;  // A sentence with the figures.
+  std::string detail;        // A sentence with the figures.
+  bool huge_trains = false;  // The floor was missed under them. A cap may have one breach of each kind.
 };
 
 // Seconds in which a promise could have applied, summed over what it covers, and those in which it was
@@ -113,6 +115,54 @@ struct Quantiles {
   Duration max{};
 };
 
+// A packet between two groups goes by the lumpier cap, and by the fuller. One that meets no cap is neither
+// smooth nor lumpy. The last three are parts of kLumpy.
+enum DelayClass : std::uint8_t { kAllPackets, kHeld, kSmooth, kLumpy, kLumpyFull, kLumpyUnder90, kHuge };
+inline constexpr std::array<std::string_view, 7> kDelayClasses = {
+    "all", "held", "smooth", "lumpy", "lumpy_full", "lumpy_under_90", "huge"};
+
+struct GroupDelay {
+  Place place;  // At the sending of the packet that waited longest.
+  Quantiles delay;
+};
+
+// Of packets through reachable servers.
+struct Delays {
+  std::array<Quantiles, kDelayClasses.size()> by_class;
+  std::array<GroupDelay, kDelayClasses.size()> worst;  // The cap with the highest p99.
+  GroupDelay worst_busy_smooth;
+
+  // The packets that a running server held for over 300 ms, or under huge trains 1 s.
+  std::uint64_t overdue = 0;
+  Finding most_overdue;  // Its wait, in seconds.
+};
+
+struct Drops {
+  double offered_bytes = 0;
+  double dropped_bytes = 0;
+
+  [[nodiscard]] double loss() const { return offered_bytes > 0 ? dropped_bytes / offered_bytes : 0; }
+  void operator+=(const Drops& other) {
+    offered_bytes += other.offered_bytes;
+    dropped_bytes += other.dropped_bytes;
+  }
+};
+
+struct GroupDrops {
+  Place place;  // At its first drop.
+  Drops drops;
+};
+
+// One server's loss rate and its cap's, in the 5 s from `place`.
+struct Unfairness {
+  Place place;
+  std::uint16_t server = 0;
+  double server_loss = 0;
+  double cap_loss = 0;
+
+  [[nodiscard]] double gap() const { return std::abs(server_loss - cap_loss); }
+};
+
 enum class Cause : std::uint8_t { kTraffic, kFault, kChange };
 
 [[nodiscard]] std::string_view to_string(Cause cause);
@@ -134,6 +184,7 @@ struct UnleasedSpell {
   Duration length{};
   bool majority_lost =
       false;  // It lost its lease with every other server, and could reach all but K of them.
+  bool huge_trains = false;
   double worst_window = 0;
   double mean_share = 0;       // Its bytes over those that cap / N would have passed.
   double allowed_packets = 0;  // The number that cap / N would have passed.
@@ -203,8 +254,11 @@ struct Report {
   std::optional<Finding> floor;
   std::vector<UnleasedSpell> unleased;  // Only those in which the server was sent packets.
 
-  Quantiles delay;       // Of packets through reachable servers.
-  Quantiles held_delay;  // Of those among them that took over a millisecond.
+  Delays delays;
+  Drops under_cap;
+  std::vector<GroupDrops> worst_under_cap;  // The most bytes lost first.
+  std::optional<Unfairness> unfairness;
+
   Quantiles change_delay;
   std::uint32_t changes_acknowledged = 0;
   std::uint32_t lost_changes = 0;

@@ -29,6 +29,30 @@ Spans starts_over_cap(const Series& demand, const Segment& segment) {
   return over_cap;
 }
 
+// The starts of the seconds that overlap these spans.
+Spans starts_touching(const Spans& spans) {
+  Spans starts;
+  for (const Span span : spans) starts.add({span.from - kWindow + 1ns, span.until});
+  return starts;
+}
+
+std::optional<Finding> emptiest_second(const Run& run, const Account& account, const Series& forwarded,
+                                       const Spans& scored) {
+  if (scored.empty()) return std::nullopt;
+  double lowest = std::numeric_limits<double>::infinity();
+  Duration lowest_at{};
+  for (const Span span : scored) {
+    for (const Phase& phase : account.phases) {
+      if (span.within(phase.starts).empty()) continue;
+      forwarded.slide(span.within(phase.starts), kWindow, [&](Span starts, std::uint64_t bytes) {
+        const double share = static_cast<double>(bytes) / phase.lowest_cap;
+        if (share < lowest) std::tie(lowest, lowest_at) = std::pair{share, starts.from};
+      });
+    }
+  }
+  return Finding{lowest, account.place(run, lowest_at)};
+}
+
 Duration short_window(const Segment& segment, const Series& ideal) {
   const double packet_rate =
       static_cast<double>(ideal.count(segment.span)) / to_seconds(segment.span.length());
@@ -69,33 +93,28 @@ void check_floor(const Run& run, const Account& account, Findings& findings) {
   const Series own_demand = account.departures([&](const Sample& sample) {
     return !account.hampered.empty() && sample.prompt && !sample.uncertain && !sample.shared;
   });
-  Spans hampered_starts;
-  for (const Span span : account.hampered) hampered_starts.add({span.from - kWindow + 1ns, span.until});
-  // Packets that are changing group use up the cap too, so they count here although they are not demand.
-  const Series forwarded = account.arrivals([](const Sample&) { return true; });
-  double lowest = std::numeric_limits<double>::infinity();
-  Duration lowest_at{};
+  const Spans hampered_starts = starts_touching(account.hampered);
+  Spans starts;
   for (const Segment& segment : account.segments) {
     if (!scored(segment)) continue;
-    Spans over_cap = starts_over_cap(demand, segment).within(hampered_starts.gaps(segment.span));
-    over_cap.add(starts_over_cap(own_demand, segment));
-    for (const Span span : over_cap) {
-      findings.floor_scored.add({span.from, span.until - 1ns + kWindow});
-      for (const Phase& phase : account.phases) {
-        if (span.within(phase.starts).empty()) continue;
-        forwarded.slide(span.within(phase.starts), kWindow, [&](Span starts, std::uint64_t bytes) {
-          const double share = static_cast<double>(bytes) / phase.lowest_cap;
-          if (share < lowest) std::tie(lowest, lowest_at) = std::pair{share, starts.from};
-        });
-      }
-    }
+    starts.add(starts_over_cap(demand, segment).within(hampered_starts.gaps(segment.span)));
+    starts.add(starts_over_cap(own_demand, segment));
   }
-  if (findings.floor_scored.empty()) return;
-  findings.floor = {lowest, account.place(run, lowest_at)};
-  if (lowest < kFloorShare) {
-    findings.breaches.push_back(
-        {Promise::kFloor, findings.floor->place, lowest, kFloorShare,
-         fmt::format("steady demand over the cap got {:.1f}% of it in one second", 100 * lowest)});
+  for (const Span span : starts) findings.floor_scored.add({span.from, span.until - 1ns + kWindow});
+
+  // Packets that are changing group use up the cap too, so they count here although they are not demand.
+  const Series forwarded = account.arrivals([](const Sample&) { return true; });
+  const Spans huge_starts = starts_touching(account.huge);
+  for (const bool huge : {false, true}) {
+    const std::optional<Finding> emptiest = emptiest_second(
+        run, account, forwarded, starts.within(huge ? huge_starts : huge_starts.gaps({-kForever, kForever})));
+    if (!emptiest) continue;
+    if (!findings.floor || emptiest->value < findings.floor->value) findings.floor = emptiest;
+    if (emptiest->value >= kFloorShare) continue;
+    findings.breaches.push_back({Promise::kFloor, emptiest->place, emptiest->value, kFloorShare,
+                                 fmt::format("steady demand over the cap{} got {:.1f}% of it in one second",
+                                             huge ? ", in huge trains," : "", 100 * emptiest->value),
+                                 huge});
   }
 }
 

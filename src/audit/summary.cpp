@@ -26,6 +26,10 @@ void keep_larger(Finding& kept, Finding& other) {
   if (other.value > kept.value) kept = std::move(other);
 }
 
+void keep_slower(GroupDelay& kept, const GroupDelay& other) {
+  if (other.delay.count > 0 && (kept.delay.count == 0 || other.delay.p99 > kept.delay.p99)) kept = other;
+}
+
 Coverage& coverage_of(Report& report, Promise promise) {
   return report.coverage[static_cast<std::size_t>(promise)];
 }
@@ -52,6 +56,11 @@ void Summary::add(Findings findings) {
   if (findings.floor && (!report_.floor || findings.floor->value < report_.floor->value))
     report_.floor = findings.floor;
   floor_scored_.add(findings.floor_scored);
+  add_delays(findings);
+  report_.under_cap += findings.under_cap.drops;
+  if (findings.under_cap.drops.dropped_bytes > 0) report_.worst_under_cap.push_back(findings.under_cap);
+  if (findings.unfairness && (!report_.unfairness || findings.unfairness->gap() > report_.unfairness->gap()))
+    report_.unfairness = findings.unfairness;
   if (findings.loss.loss.short_bytes > 0) losses_.push_back(std::move(findings.loss));
   for (const auto& [change, delay] : findings.change_delays)
     change_delays_[change] = std::max(change_delays_[change], delay);
@@ -70,7 +79,21 @@ void Summary::add(const Shortfall& part) {
   add_each(all.by_second, part.by_second);
 }
 
+void Summary::add(const DelayCounts& part) {
+  for (std::size_t i = 0; i < kDelayClasses.size(); ++i) delays_.by_class[i].add(part.by_class[i]);
+  delays_.overdue += part.overdue;
+}
+
+void Summary::add_delays(Findings& findings) {
+  Delays& delays = report_.delays;
+  for (std::size_t i = 0; i < kDelayClasses.size(); ++i) keep_slower(delays.worst[i], findings.delays[i]);
+  if (findings.loss.peak_load >= kBusyLoad) keep_slower(delays.worst_busy_smooth, findings.delays[kSmooth]);
+  keep_larger(delays.most_overdue, findings.most_overdue);
+}
+
 void Summary::rank_losses() {
+  report_.worst_under_cap = largest(std::move(report_.worst_under_cap),
+                                    [](const GroupDrops& group) { return group.drops.dropped_bytes; });
   report_.shortfall.most_bytes =
       largest(losses_, [](const GroupLoss& group) { return group.loss.short_bytes; });
   std::erase_if(losses_, [](const GroupLoss& group) { return group.peak_load < kBusyLoad; });
@@ -120,6 +143,8 @@ void Summary::measure_safe_share_coverage() {
 Report Summary::finish() && {
   rank_losses();
   rank_recoveries();
+  std::ranges::transform(delays_.by_class, report_.delays.by_class.begin(), &Histogram::quantiles);
+  report_.delays.overdue = delays_.overdue;
   count_changes();
   measure_safe_share_coverage();
   coverage_of(report_, Promise::kFloor) = {to_seconds(run_.scenario.duration),

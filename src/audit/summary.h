@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "audit/checks.h"
-#include "audit/quantiles.h"
+#include "audit/delay.h"
 
 namespace tidegate::audit {
 
@@ -16,9 +16,11 @@ class Summary {
 
   void add(Findings findings);
   void add(const Shortfall& part);
+  void add(const DelayCounts& part);
   [[nodiscard]] Report finish() &&;
 
  private:
+  void add_delays(Findings& findings);
   void rank_losses();
   void rank_recoveries();
   void count_changes();
@@ -26,6 +28,7 @@ class Summary {
 
   const Run& run_;
   Report report_;
+  DelayCounts delays_;
   Spans floor_scored_;
   std::vector<GroupLoss> losses_;
   std::vector<Recovery> recoveries_;

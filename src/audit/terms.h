@@ -28,6 +28,13 @@ inline constexpr double kIdealDepthSeconds = 0.01;
 inline constexpr Duration kShortestWindow = 100ms;  // For recovery.
 inline constexpr double kBusyLoad = 0.5;
 inline constexpr Duration kHeldAfter = 1ms;
+inline constexpr double kRoomyLoad = 0.9;  // A cap that is never offered this much should drop nothing.
+
+inline constexpr double kLumpySeconds = 0.0025;  // A packet or a train, in seconds of its cap.
+inline constexpr double kHugeSeconds = 0.025;
+inline constexpr Duration kLumpsLinger = 2s;
+inline constexpr Duration kLongestWait = 300ms;
+inline constexpr Duration kLongestHugeWait = 1s;
 
 inline constexpr Duration kForever = kNever.time_since_epoch();
 

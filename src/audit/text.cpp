@@ -43,6 +43,40 @@ std::string text_of(const Watched& watched) {
   return text;
 }
 
+std::string text_of(const Delays& delays) {
+  constexpr std::array<std::string_view, kDelayClasses.size()> kTitles = {
+      "Added delay", "  over 1 ms", "  smooth", "  lumpy", "    full", "    under 90%", "    huge"};
+  std::string text;
+  for (std::size_t i = 0; i < kTitles.size(); ++i) {
+    if (i != kAllPackets && delays.by_class[i].count == 0) continue;
+    text += fmt::format("{:<14}{}", kTitles[i], text_of(delays.by_class[i]));
+    const bool busy = i == kSmooth && delays.worst_busy_smooth.delay.count > 0;
+    const GroupDelay& worst = busy ? delays.worst_busy_smooth : delays.worst[i];
+    if (worst.delay.count > 0) {
+      text += fmt::format("; worst {}cap p99 {:.1f} ms, {}", busy ? "busy " : "", to_millis(worst.delay.p99),
+                          text_of(worst.place));
+    }
+    text += '\n';
+  }
+  if (delays.overdue == 0) return text;
+  return text + fmt::format("  overdue     {} packets waited too long; worst {:.1f} ms, {}\n", delays.overdue,
+                            1000 * delays.most_overdue.value, text_of(delays.most_overdue.place));
+}
+
+std::string losses_text(const Report& report) {
+  std::string text = fmt::format("Under the cap {} lost", fine_percent(report.under_cap.loss()));
+  if (!report.worst_under_cap.empty()) {
+    const GroupDrops& worst = report.worst_under_cap.front();
+    text += fmt::format("; most by {}, {}", text_of(worst.place), fine_percent(worst.drops.loss()));
+  }
+  text += '\n';
+  if (!report.unfairness) return text;
+  const Unfairness& worst = *report.unfairness;
+  return text + fmt::format("Unfairness    {:.1f} points: s{} lost {} and the whole cap {}, {}\n",
+                            100 * worst.gap(), worst.server, percent(worst.server_loss),
+                            percent(worst.cap_loss), text_of(worst.place));
+}
+
 std::string evidence(const Report& report, Promise promise) {
   double unleased = 0;
   switch (promise) {
@@ -103,8 +137,9 @@ std::string verdict_text(const Report& report) {
       fmt::format("\nShortfall     {} in all, {} under half the cap, {} for the worst busy group\n",
                   fine_percent(shortfall.total.shortfall()), fine_percent(shortfall.by_load[0].shortfall()),
                   fine_percent(shortfall.worst_busy.empty() ? 0 : shortfall.worst_busy[0].loss.shortfall()));
-  text += fmt::format("Recovery      {}\nAdded delay   {}\n  over 1 ms   {}\n", text_of(report.recovery),
-                      text_of(report.delay), text_of(report.held_delay));
+  text += losses_text(report);
+  text += fmt::format("Recovery      {}\n", text_of(report.recovery));
+  text += text_of(report.delays);
   if (report.changes_acknowledged > 0)
     text += fmt::format("Change delay  {}\n", text_of(report.change_delay));
   if (!report.watched.empty()) text += "Watched groups\n";

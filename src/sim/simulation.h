@@ -10,6 +10,9 @@
 
 namespace tidegate::sim {
 
+// Either floor, missed on a cap with huge trains.
+inline constexpr std::string_view kHugeTrainsCheck = "floor-huge-trains";
+
 // What a run showed.
 struct Outcome {
   audit::Report report;

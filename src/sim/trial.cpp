@@ -28,10 +28,19 @@ void check_headless_floor(const audit::Report& report, Trial& trial) {
   }
   if (worst == nullptr) return;
   trial.violations.push_back(
-      {"headless floor",
+      {std::string(worst->huge_trains ? kHugeTrainsCheck : "headless floor"),
        fmt::format("s{} forwarded {:.1f}% of the {} packets that cap / N allows in {:.2f} s", worst->server,
                    100 * worst->mean_share, worst->allowed_packets, to_seconds(worst->length)),
        worst->place.at});
+}
+
+void check_waits(const audit::Delays& delays, Trial& trial) {
+  if (delays.overdue == 0) return;
+  const audit::Finding& worst = delays.most_overdue;
+  trial.violations.push_back({"wait",
+                              fmt::format("{}: a packet waited {:.1f} ms, and {} in all were overdue",
+                                          describe(worst.place), 1000 * worst.value, delays.overdue),
+                              worst.place.at});
 }
 
 // What each busy cap was offered and forwarded around the first failure, in percent of the cap.
@@ -84,6 +93,7 @@ Trial run_trial(const Plan& plan, const TraceOptions& trace) {
     trial.tally.scored_at_end += probe.floor_scored_until > last_repair ? 1 : 0;
   }
   check_headless_floor(outcome.report, trial);
+  check_waits(outcome.report.delays, trial);
   return trial;
 }
 

@@ -25,7 +25,7 @@ TEST(Promises, AnExactLimiterHoldsThemAll) {
   EXPECT_NEAR(report.floor->value, 1, 0.001);
   EXPECT_LT(report.shortfall.total.shortfall(), 0.001);
   EXPECT_NEAR(unscored(report, Promise::kFloor), 1.0 / 12, 0.001);
-  EXPECT_EQ(report.delay.max, 50us);
+  EXPECT_EQ(report.delays.by_class[kAllPackets].max, 50us);
 }
 
 TEST(Promises, ALeakOfOnePointOnePercentForOneSecondIsCaught) {
