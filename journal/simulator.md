@@ -122,7 +122,10 @@ After those two changes, 100,000 more seeds from 9,100,000 broke only the floors
 
 ## The seeds that CI tolerates
 
-`tests/sim/floor_misses.txt` lets listed seeds miss a floor, which is a weaker test than the promise. It began with 197 of 4,000 (62be5eb). At 36a66ac 167 left it,
+CI now tolerates a kind of miss, not a list: only caps with huge trains may miss a floor, in at most 18 of 4,000 seeds. Under that rule, 39e22d0's core misses in exactly the 18 seeds
+that were last listed, and holds no packet too long. The rest of this section is about the list.
+
+`tests/sim/floor_misses.txt` let listed seeds miss a floor, which is a weaker test than the promise. It began with 197 of 4,000 (62be5eb). At 36a66ac 167 left it,
 and **ten that had passed were added so that CI would pass:** 94, 356, 699, 1483, 1616, 2368, 2560, 2617, 2944 and 3308. They pass again and are off the list, which now has 18 seeds and none that is new.
 In 15 of those the model of a central shaper misses too.
 
