@@ -34,7 +34,7 @@ class Traffic {
   // Call it kDrainTime after the scenario's end. The log is then complete.
   virtual void finish(Notebook& notebook, Evidence& evidence) = 0;
 
-  static constexpr Duration kDrainTime = 500ms;  // Longer than a server may hold a packet.
+  static constexpr Duration kDrainTime = 1200ms;  // Longer than a server may hold a packet.
 };
 
 // The servers that one host sends to, and where it hears from them.

@@ -4,6 +4,7 @@
 #include <map>
 #include <utility>
 
+#include "audit/terms.h"
 #include "scenario/schedule.h"
 #include "sim/admin.h"
 #include "sim/callers.h"
@@ -18,7 +19,7 @@ namespace tidegate::sim {
 namespace {
 
 constexpr std::size_t kLedgerCaps = 8;
-constexpr Duration kLongestHold = 400ms;
+constexpr Duration kLongestHold = audit::kLongestHugeWait + 100ms;
 constexpr Duration kSettleStep = 100ms;
 
 // A server that is drained and added again waits 2 s twice, and may be absent for some seconds in between.
