@@ -92,9 +92,12 @@ void RestartGate::on_testimony(Instant now, NodeId from, const wire::Testimony& 
     link_.to_replica(testimony.ask().asker(), std::move(relayed));
     return;
   }
-  if (passed_ || testimony.ask().nonce() != options_.seed || testimony.uninformed() != 0) return;
+  if (passed_ || testimony.ask().nonce() != options_.seed) return;
+  const bool informed = testimony.uninformed() == 0;
+  if (!informed && !testimony.restored()) return;
   Evidence& evidence = testimonies_[direct ? from.index : testimony.relayed_from()];
   evidence.term = std::max(evidence.term, testimony.term());
+  if (informed) evidence.informed_term = std::max(evidence.informed_term.value_or(0), testimony.term());
   evidence.position = std::max(evidence.position, position_of(testimony.position()));
   learn_witnesses(testimony.witnesses());
   judge(now);
@@ -143,7 +146,7 @@ void RestartGate::ask() {
   std::set<NodeIndex> servers(witnesses_.current().begin(), witnesses_.current().end());
   servers.insert(witnesses_.previous().begin(), witnesses_.previous().end());
   for (const NodeIndex server : servers) {
-    if (has_testified(server, witness_fence)) continue;
+    if (has_testified_informed(server, witness_fence)) continue;
     link_.to_server(server, gate_ask(options_.seed, link_.self(), witness_fence));
     if (!peers_.empty()) to_peers.mutable_gate_ask()->add_relay_to(server);
   }
@@ -238,8 +241,15 @@ bool RestartGate::has_testified(NodeIndex server, Term term) const {
   return found != testimonies_.end() && found->second.term >= term;
 }
 
+bool RestartGate::has_testified_informed(NodeIndex server, Term term) const {
+  const auto found = testimonies_.find(server);
+  return found != testimonies_.end() && found->second.informed_term >= term;
+}
+
 bool RestartGate::witnesses_reached(Term term) const {
-  return most_of(witnesses_, [&](NodeIndex server) { return has_testified(server, term); });
+  return most_of(
+      witnesses_, [&](NodeIndex server) { return has_testified(server, term); },
+      [&](NodeIndex server) { return has_testified_informed(server, term); });
 }
 
 bool RestartGate::replicas_reached(Instant now, Term term) const {
@@ -270,7 +280,8 @@ std::string RestartGate::problem() const {
   }
   if (silent.empty()) return "checking that the disk is not old";
   return absl::StrCat("cannot rule out an old disk: waiting for ", silent,
-                      ", or for a majority of replicas and most of the servers that ran with them");
+                      ", or for a majority of replicas and most of the servers that ran with them (three "
+                      "quarters, if they have restarted)");
 }
 
 }  // namespace tidegate::consensus

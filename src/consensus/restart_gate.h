@@ -23,7 +23,8 @@ namespace tidegate::consensus {
 // half of the witnesses. A leader that is out of reach could still count this replica's forgotten
 // acknowledgements, and its term is unknown. So the gate picks a *fence* far above every term in sight, and
 // has first a majority of replicas, then most witnesses, adopt it. What those witnesses then know is the
-// floor. In that order, no leader below the fence can inform a witness that restarts and forgets it.
+// floor. In that order, no leader below the fence can inform a witness that restarts and forgets it. A
+// witness that has restarted speaks from its disk, which may be old too, so it takes more of those.
 class RestartGate {
  public:
   RestartGate(Instant now, const ReplicaOptions& options, Log& log, RaftAdapter& raft, Link& link);
@@ -49,6 +50,7 @@ class RestartGate {
   };
   struct Evidence {
     Term term = 0;
+    std::optional<Term> informed_term;  // The highest that it gave as an informed witness.
     Position position;
   };
 
@@ -65,6 +67,7 @@ class RestartGate {
   [[nodiscard]] Term highest_term() const;
   [[nodiscard]] Position witnessed_position() const;
   [[nodiscard]] bool has_testified(NodeIndex server, Term term) const;
+  [[nodiscard]] bool has_testified_informed(NodeIndex server, Term term) const;
   [[nodiscard]] bool witnesses_reached(Term term) const;
   [[nodiscard]] bool replicas_reached(Instant now, Term term) const;
   [[nodiscard]] bool leader_answered() const;

@@ -1,36 +1,62 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
+#include <optional>
 #include <string>
+#include <utility>
 
 #include "base/node_id.h"
-#include "consensus/disk.h"
+#include "base/server_disk.h"
+#include "consensus/link.h"
 #include "wire/outbox.h"
 
 namespace tidegate::consensus {
 
-// A server's memory of how far the allocators' log has come, by which a restarted replica can tell that its
+// A server's record of how far the allocators' log has come, by which a restarted replica can tell that its
 // disk is old. It only answers, so it needs no timer. Give it every ConsensusMessage, from the server's
 // start, with or without a lease.
+//
+// It says only what it has synced. After a start it is *uninformed*, as its own disk may be old or empty,
+// until a leader that was confirmed after that start has spoken to it. No leader counts it until then. A gate
+// counts it, with an allowance for old disks, only if it has *restored* a mark from its disk.
 class Witness {
  public:
-  // `seed` must differ at every start.
-  Witness(std::uint64_t seed, Outbox& outbox);
+  static constexpr const char* kRecordName = "witness";
 
-  void receive(NodeId from, const wire::ConsensusMessage& message);
+  // `seed` must differ at every start.
+  Witness(std::uint64_t seed, ServerDisk& disk, Outbox& outbox);
+
+  void receive(Instant now, NodeId from, const wire::ConsensusMessage& message);
 
  private:
-  void note(const wire::WitnessClaim& claim);
+  struct Mark {
+    bool informed = false;  // The fields below are at least what this server said before it last started.
+    Term term = 0;          // It witnesses nothing for a leader of a lower term.
+    Position position;
+    Position set_position;
+    std::string set;  // The newest list of witnesses that it was told of, as it came.
 
+    bool operator==(const Mark&) const = default;
+  };
+
+  void note(const wire::WitnessClaim& claim);
+  void save(Instant now);
+  void on_saved(Instant now, const Mark& mark);
+  void testify(NodeId to, const std::optional<wire::GateAsk>& ask);
+
+  ServerDisk& disk_;
   Outbox& outbox_;
   std::uint64_t incarnation_;
+  bool restored_ = false;
 
-  // Once true, the fields below are at least what this server said before it last started.
-  bool informed_ = false;
-  Term term_ = 0;  // It witnesses nothing for a leader of a lower term.
-  Position position_;
-  Position set_position_;
-  std::string set_;  // The newest list of witnesses that it was told of, as it came.
+  Mark latest_;
+  Mark synced_;
+  bool writing_ = false;
+  Instant synced_by_ = kNever;  // While the marks differ: when the disk will count as broken.
+
+  // Those to answer after the next sync, by the sender and the replica whose gate asks, if one does.
+  std::map<std::pair<NodeId, std::optional<NodeIndex>>, std::optional<wire::GateAsk>> waiting_;
 };
 
 }  // namespace tidegate::consensus

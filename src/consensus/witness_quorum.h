@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <cstddef>
 
 #include "wire/consensus.pb.h"
 
@@ -21,10 +22,21 @@ template <typename Predicate>
   });
 }
 
-template <typename Predicate>
-[[nodiscard]] bool most_of(const wire::WitnessSet& set, Predicate holds) {
-  return of_each_list(set,
-                      [&](const auto& list) { return 2 * std::ranges::count_if(list, holds) > list.size(); });
+// How many witnesses of a list may be on old disks at once: a quarter, but so few that a gate passes when all
+// have restarted.
+[[nodiscard]] constexpr std::ptrdiff_t tolerated_old_disks(std::ptrdiff_t witnesses) {
+  return (witnesses + 1) / 4;
+}
+
+// More than half, even without those that may be on old disks. An informed witness is on none.
+template <typename Testified, typename Informed>
+[[nodiscard]] bool most_of(const wire::WitnessSet& set, Testified testified, Informed informed) {
+  return of_each_list(set, [&](const auto& list) {
+    const std::ptrdiff_t sound =
+        std::max(std::ranges::count_if(list, informed),
+                 std::ranges::count_if(list, testified) - tolerated_old_disks(list.size()));
+    return 2 * sound > list.size();
+  });
 }
 
 [[nodiscard]] inline wire::WitnessSet witness_set_of(const wire::Landmark& entry) {

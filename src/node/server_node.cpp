@@ -16,7 +16,7 @@ class ServerNode::Parts {
   Parts(Instant now, const ServerOptions& options, Outbox& outbox)
       : id(options.id),
         feed(options.id, options.seeds, outbox, options.offload),
-        witness(options.seed, outbox),
+        witness(options.seed, options.disk, outbox),
         lease(now, options.id, options.seed, outbox),
         slices(options.id, policer, outbox) {}
 
@@ -111,7 +111,7 @@ void ServerNode::receive(Instant now, NodeId from, const wire::Envelope& message
       parts.apply_config(now);
       break;
     case wire::Envelope::kConsensus:
-      parts.witness.receive(from, message.consensus());
+      parts.witness.receive(now, from, message.consensus());
       break;
     default:
       ++parts.counters.refused_messages;

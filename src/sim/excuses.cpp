@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "consensus/witness_quorum.h"
+
 namespace tidegate::sim {
 namespace {
 
@@ -16,6 +18,8 @@ Excuses::Excuses(World& world, const Fleet& fleet)
     : world_(world),
       fleet_(fleet),
       in_touch_since_(fleet.servers().size(), world.now()),
+      reachable_(fleet.servers().size()),
+      enlisted_(fleet.servers().size()),
       server_doubts_(fleet.servers().size()),
       replica_doubts_(fleet.allocators().size()) {}
 
@@ -33,10 +37,10 @@ void Excuses::wake(std::uint32_t /*tag*/) {
     const auto is_cut_off = [&](const AllocatorProcess* replica) {
       return !fleet_.network().is_prompt(server.identity().seat, replica->identity().seat);
     };
-    if (server.state() != Process::State::kRunning || !server.has_been_ready() ||
-        std::ranges::any_of(replicas, is_cut_off)) {
-      in_touch_since_[seat] = world_.now();
-    }
+    reachable_[seat] =
+        server.state() == Process::State::kRunning && std::ranges::none_of(replicas, is_cut_off);
+    if (!reachable_[seat] || !server.has_been_ready()) in_touch_since_[seat] = world_.now();
+    if (in_touch_since_[seat] + kTimeToEnlist < last_led_) enlisted_[seat] = {last_led_, &server};
     set(server_doubts_[seat], server, is_excused(server));
   }
   for (std::size_t seat = 0; seat < replicas.size(); ++seat) {
@@ -70,10 +74,24 @@ bool Excuses::is_excused(const AllocatorProcess& replica) const {
   const std::vector<AllocatorProcess*>& replicas = fleet_.allocators();
   if (std::ranges::all_of(replicas, [&](const AllocatorProcess* other) { return linked(replica, *other); }))
     return false;
-  const auto witnesses = std::ranges::count_if(
-      in_touch_since_, [&](TrueTime since) { return since + kTimeToEnlist < last_led_; });
-  return 2 * witnesses <= std::ssize(in_touch_since_) ||
-         std::ranges::any_of(replicas, &AllocatorProcess::lost_disk);
+  return !has_witnesses() || std::ranges::any_of(replicas, &AllocatorProcess::lost_disk);
+}
+
+// The list of witnesses may be anything from those surely on it to the whole fleet.
+bool Excuses::has_witnesses() const {
+  const auto has_mark = [&](std::uint32_t seat) {
+    const ServerProcess* const server = fleet_.servers()[seat];
+    return reachable_[seat] && enlisted_[seat].server == server && enlisted_[seat].at > server->disk_lost_at;
+  };
+  const auto is_listed = [&](std::uint32_t seat) {
+    return has_mark(seat) && enlisted_[seat].at == last_led_;
+  };
+  const auto is_informed = [&](std::uint32_t seat) {
+    return in_touch_since_[seat] + kTimeToEnlist < last_led_;
+  };
+  wire::WitnessSet fleet;
+  for (std::uint32_t seat = 0; seat < enlisted_.size(); ++seat) fleet.add_current(seat);
+  return std::ranges::all_of(fleet.current(), has_mark) || consensus::most_of(fleet, is_listed, is_informed);
 }
 
 bool Excuses::linked(const Process& one, const Process& other) const {

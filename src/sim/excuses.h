@@ -13,8 +13,9 @@ namespace tidegate::sim {
 //
 // A server forwards nothing before its first lease, for which it must reach a majority of serving replicas.
 //
-// A replica must rule out that its disk is old. That takes every other replica, or else intact disks and more
-// than half of the servers, running since before the region last had a leader.
+// A replica must rule out that its disk is old. That takes every other replica, or else intact disks and
+// witnesses: every server on the disk on which it was enlisted, or enough of those that were witnesses when
+// the region last had a leader.
 class Excuses final : private Sleeper {
  public:
   Excuses(World& world, const Fleet& fleet);
@@ -22,11 +23,18 @@ class Excuses final : private Sleeper {
   void start() { wake(0); }
 
  private:
+  // When a server was last a witness under a leader, and which process had the seat.
+  struct Enlistment {
+    TrueTime at = -kForever;
+    const ServerProcess* server = nullptr;
+  };
+
   void wake(std::uint32_t tag) override;
   void set(std::optional<std::size_t>& doubt, const Process& process, bool excused);
 
   [[nodiscard]] bool is_excused(const ServerProcess& server) const;
   [[nodiscard]] bool is_excused(const AllocatorProcess& replica) const;
+  [[nodiscard]] bool has_witnesses() const;
   [[nodiscard]] bool linked(const Process& one, const Process& other) const;
   [[nodiscard]] bool is_majority(std::ptrdiff_t replicas) const;
 
@@ -36,6 +44,8 @@ class Excuses final : private Sleeper {
 
   // By seat. A doubt is an index into History::doubts.
   std::vector<TrueTime> in_touch_since_;
+  std::vector<bool> reachable_;
+  std::vector<Enlistment> enlisted_;
   std::vector<std::optional<std::size_t>> server_doubts_;
   std::vector<std::optional<std::size_t>> replica_doubts_;
 };

@@ -197,6 +197,7 @@ void Fleet::replace_disk(NodeId seat, bool with_saved_copy) const {
   } else {
     server(seat.index).disk.contents =
         with_saved_copy ? server(seat.index).saved_disk : RecordDisk::Contents{};
+    server(seat.index).disk_lost_at = world_.now();
   }
   process(seat).start();
 }

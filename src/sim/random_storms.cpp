@@ -67,6 +67,7 @@ class Weather {
   void lose_majority();
   void kill_most_and_restart_one();
   void restart_everything();
+  void cut_power();
   void lose_disk();
   void trouble_disk();
   void lose_feed();
@@ -169,6 +170,8 @@ std::vector<Weather::Recipe> Weather::loads_recipes() {
   std::vector<Recipe> recipes = common_recipes();
   recipes.push_back(&Weather::break_servers);
   recipes.push_back(&Weather::break_replica);
+  recipes.push_back(&Weather::cut_power);
+  recipes.push_back(&Weather::cut_power);
   return recipes;
 }
 
@@ -310,6 +313,23 @@ void Weather::restart_everything() {
   add(kKill, target);
   wait(1ms, 1500ms);
   add(kStart, random_.chance(0.5) ? target : all_replicas());
+}
+
+// The largest minority of the replicas is down, and stays so. Then everything else restarts, or one more
+// replica and most of the servers.
+void Weather::cut_power() {
+  std::vector<NodeId> order = all_replicas().nodes;
+  std::ranges::rotate(order, order.begin() + random_.below(order.size()));
+  const auto down_begin = order.begin() + static_cast<std::ptrdiff_t>(majority());
+  add(kKill, NodeList{.nodes = {down_begin, order.end()}} + NodeList{});
+  wait(1ms, 1500ms);
+  const NodeList target = random_.chance(0.5)
+                              ? NodeList{.nodes = {order.begin(), down_begin}} + all_servers()
+                              : NodeList{.nodes = {order.front()}} + servers(scenario_.servers / 2 + 1);
+  add(kKill, target);
+  wait(1ms, 1500ms);
+  add(kStart, target);
+  wait(4500ms, 6s);
 }
 
 // Half the time, the only other holders of the newest changes are down when it comes back.

@@ -34,6 +34,7 @@ class ServerProcess final : public Process {
 
   RecordDisk disk;
   RecordDisk::Contents saved_disk;
+  TrueTime disk_lost_at = -kForever;  // When it was last wiped or rewound.
 
  private:
   void boot(Instant now, std::uint64_t seed) override;

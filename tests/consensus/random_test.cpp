@@ -6,6 +6,7 @@
 #include <map>
 
 #include "absl/strings/str_split.h"
+#include "consensus/witness_quorum.h"
 #include "consensus/world.h"
 
 namespace tidegate::consensus {
@@ -31,8 +32,13 @@ WorldOptions draw_options(std::uint64_t seed) {
 
 class Schedule {
  public:
-  explicit Schedule(std::uint64_t seed) : world_(draw_options(seed)), changes_replicas_(seed % 3 == 0) {
+  explicit Schedule(std::uint64_t seed, bool power_cuts = false)
+      : world_(draw_options(seed)), changes_replicas_(seed % 3 == 0), power_cuts_(power_cuts) {
     for (int i = 0; i < world_.options().replicas; ++i) started_.push_back(i);
+    world_.filter = [this](NodeId from, NodeId, const wire::ConsensusMessage& message) {
+      watch_witnesses(from, message);
+      return true;
+    };
   }
 
   World& world() { return world_; }
@@ -40,7 +46,7 @@ class Schedule {
   void play() {
     world_.settle();
     for (int fault = 0; fault < 60; ++fault) {
-      inject();
+      power_cuts_&& below(3) == 0 ? inject_among_servers() : inject();
       const int steps = below(4) == 0 ? below(40) : below(6);
       for (int step = 0; step < steps; ++step) work();
     }
@@ -50,6 +56,7 @@ class Schedule {
   bool recovers() {
     world_.heal();
     world_.options().loss = 0;
+    mend_server_disks();
     for (int i = 0; i < world_.options().servers; ++i) world_.start(server(i));
     for (const int replica : started_) {
       world_.set_disk_fault(replica, World::DiskFault::kNone);
@@ -116,6 +123,7 @@ class Schedule {
       case 10:
         world_.heal();
         for (const int each : started_) world_.set_disk_fault(each, World::DiskFault::kNone);
+        mend_server_disks();
         break;
       case 11:
         world_.set_disk_fault(replica, below(2) == 0 ? World::DiskFault::kFull : World::DiskFault::kStuck);
@@ -143,9 +151,68 @@ class Schedule {
     }
   }
 
+  void inject_among_servers() {
+    const int servers = world_.options().servers;
+    if (servers == 0) return;
+    const int victim = below(servers);
+    switch (below(6)) {
+      case 0:
+        for (int i = 0; i < servers; ++i) server_copies_[i] = world_.server_disk(i);
+        break;
+      case 1:
+        world_.set_server_disk_fault(victim,
+                                     below(2) == 0 ? World::DiskFault::kFull : World::DiskFault::kStuck);
+        break;
+      case 2:
+        world_.kill(server(victim));
+        world_.server_disk(victim).clear();
+        world_.start(server(victim));
+        break;
+      default:
+        cut_power();
+    }
+  }
+
+  // Everything stops at once, some disks come back old, and a few machines stay off.
+  void cut_power() {
+    const int replica = target();
+    const std::optional<int> leader = world_.leader();
+    for (const int each : started_) world_.kill(a(each));
+    for (int i = 0; i < world_.options().servers; ++i) world_.kill(server(i));
+    if (below(2) == 0) world_.heal();
+    for (int i = 0; i < world_.options().servers; ++i) {
+      if (below(2) == 0 && std::ssize(old_servers_) < tolerated_old_disks(shortest_list_)) {
+        world_.server_disk(i) = server_copies_[i];
+        old_servers_.insert(i);
+      }
+      if (below(5) != 0) world_.start(server(i));
+    }
+    if (below(2) == 0) roll_back(replica);
+    for (const int each : started_) {
+      if (each != leader) world_.start(a(each));
+    }
+    world_.run_for(500ms);
+  }
+
+  // The fault model goes by the list of witnesses, and a server's disk is old until it has been informed.
+  void watch_witnesses(NodeId from, const wire::ConsensusMessage& message) {
+    if (from.role == Role::kServer && message.testimony().uninformed() == 0) old_servers_.erase(from.index);
+    if (!message.claim().has_witnesses()) return;
+    const int size = witness_set_of(message.claim().witnesses()).current_size();
+    if (size > 0 && (shortest_list_ == 0 || size < shortest_list_)) shortest_list_ = size;
+  }
+
+  void mend_server_disks() {
+    for (int i = 0; i < world_.options().servers; ++i)
+      world_.set_server_disk_fault(i, World::DiskFault::kNone);
+  }
+
   void restart_servers() {
     for (int i = 0; i < world_.options().servers; ++i) {
-      if (below(2) == 0) world_.kill(server(i));
+      if (below(2) == 0) {
+        world_.kill(server(i));
+        if (!power_cuts_) world_.server_disk(i).clear();
+      }
       world_.start(server(i));
     }
   }
@@ -211,20 +278,24 @@ class Schedule {
 
   World world_;
   bool changes_replicas_;
+  bool power_cuts_;
   std::vector<int> started_;
   std::map<int, DiskContents> copies_;
   std::map<int, Index> behind_;
+  std::map<int, std::string> server_copies_;
+  std::set<int> old_servers_;
+  int shortest_list_ = 0;
   World::Outcome change_;
   bool unknown_change_ = false;
 };
 
-TEST(RandomFaults, LoseNothingAndHeal) {
+void play_seeds(bool power_cuts) {
   const char* range = std::getenv("TIDEGATE_SEEDS");  // NOLINT(concurrency-mt-unsafe)
   const std::pair<std::string, std::string> seeds = absl::StrSplit(range != nullptr ? range : "1-300", '-');
   std::size_t applied = 0;
   std::size_t runs = 0;
   for (std::uint64_t seed = std::stoull(seeds.first); seed <= std::stoull(seeds.second); ++seed, ++runs) {
-    Schedule schedule(seed);
+    Schedule schedule(seed, power_cuts);
     schedule.play();
     applied += schedule.world().history().size();
     EXPECT_TRUE(schedule.recovers()) << "seed " << seed << "\n" << schedule.world().describe();
@@ -233,6 +304,10 @@ TEST(RandomFaults, LoseNothingAndHeal) {
   EXPECT_GT(applied, 50 * runs) << "the faults left too little running to prove anything";
   std::cout << runs << " schedules applied " << applied << " commands under faults\n";
 }
+
+TEST(RandomFaults, LoseNothingAndHeal) { play_seeds(false); }
+
+TEST(RandomFaults, WithPowerCutsAndOldServerDisksLoseNothingAndHeal) { play_seeds(true); }
 
 TEST(RandomFaults, ReplayExactly) {
   Schedule first(2);

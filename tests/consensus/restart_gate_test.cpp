@@ -87,10 +87,11 @@ TEST_F(GateTest, TwoReplicasRestartWithoutTheThird) {
   EXPECT_EQ(world.machine(second).commands().size(), 6);
 }
 
-TEST_F(GateTest, AColdStartWaitsForEveryReplica) {
+TEST_F(GateTest, AColdStartOfWipedServersWaitsForEveryReplica) {
   World& world = begin();
   const DiskContents old = write_without_second(5);
   kill_servers(0, 5);
+  for (int i = 0; i < 5; ++i) world.server_disk(i).clear();
   world.kill(a(leader));
   restart_on(first, old);
   world.start(a(second));

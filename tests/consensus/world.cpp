@@ -7,14 +7,16 @@
 namespace tidegate::consensus {
 
 // One machine: its process, if that runs, and its disk.
-class World::Host final : public Outbox, public Disk {
+class World::Host final : public Outbox, public Disk, public ServerDisk {
  public:
+  using Done = Disk::Done;
+
   Host(World& world, NodeId id) : world_(world), id_(id) {}
 
   void start(bool trust_disk) {
     const WorldOptions& world = world_.options_;
     if (id_.role == Role::kServer) {
-      witness.emplace(world_.random_(), *this);
+      witness.emplace(world_.random_(), *this, *this);
       return;
     }
     ReplicaOptions options{
@@ -63,7 +65,7 @@ class World::Host final : public Outbox, public Disk {
 
   void deliver(NodeId from, const wire::ConsensusMessage& message) {
     if (replica) replica->receive(world_.now_, from, message);
-    if (witness) witness->receive(from, message);
+    if (witness) witness->receive(world_.now_, from, message);
   }
 
   void rearm() {
@@ -108,7 +110,14 @@ class World::Host final : public Outbox, public Disk {
           [this, job = std::move(job), done = std::move(done)] { done(world_.now_, job()); });
   }
 
+  std::string read(const std::string& /*name*/) override { return record; }
+
+  void write(const std::string& /*name*/, std::string bytes, Done done) override {
+    store([this, bytes = std::move(bytes)] { record = bytes; }, std::move(done), 1);
+  }
+
   DiskContents contents;
+  std::string record;
   DiskFault fault = DiskFault::kNone;
   Instant paused_until = kLongAgo;
   std::optional<ListMachine> machine;
@@ -238,6 +247,14 @@ void World::isolate(NodeId node) {
 DiskContents& World::disk(int replica) { return host(replica_id(replica)).contents; }
 
 void World::set_disk_fault(int replica, DiskFault fault) { host(replica_id(replica)).fault = fault; }
+
+std::string& World::server_disk(int server) {
+  return host(server_id(static_cast<std::uint16_t>(server))).record;
+}
+
+void World::set_server_disk_fault(int server, DiskFault fault) {
+  host(server_id(static_cast<std::uint16_t>(server))).fault = fault;
+}
 
 World::Outcome World::submit(int replica, std::string command) {
   if (command.empty() || command.starts_with('#')) command.insert(0, fmt::format("#{}", ++submitted_));

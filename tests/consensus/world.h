@@ -61,6 +61,10 @@ class World {
   [[nodiscard]] DiskContents& disk(int replica);
   void set_disk_fault(int replica, DiskFault fault);
 
+  // A server's disk, which holds its witness's record alone.
+  [[nodiscard]] std::string& server_disk(int server);
+  void set_server_disk_fault(int server, DiskFault fault);
+
   // Sees every message that is sent, and drops it by returning false.
   std::function<bool(NodeId from, NodeId to, const wire::ConsensusMessage&)> filter;
 

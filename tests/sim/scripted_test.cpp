@@ -388,6 +388,38 @@ TEST(Scripted, AChangeSurvivesAnOldDiskWhileItsOtherHolderIsDown) {
   story.expect_floor_owed_and_kept_to_the_end();
 }
 
+TEST(Scripted, APowerCutWithOneAllocatorDownCostsOnlyTheRestart) {
+  for (const char* const nodes : {"a1 a2 s0-3", "a1 s0-2"}) {
+    Story story(12s);
+    story.flood({0});
+    story.script.fault(2s, "kill", "a0");
+    story.script.change(3s, {.group = story.group, .caps = {mbps(20), mbps(20)}});
+    story.script.fault(4s, "kill", nodes);
+    story.script.fault(5s, "start", nodes);
+    story.expect_floor_owed_and_kept_to_the_end();
+  }
+}
+
+// Only a0, a1, s0 and s1 know of the change. a1 and some of those servers forget it, and the rest stay down.
+TEST(Scripted, AChangeSurvivesAPowerCutWithOldOrEmptyServerDisks) {
+  for (const auto& [action, forgetful] : {std::pair{"rewind", "s0"}, {"wipe", "s0 s1"}}) {
+    Story story(12s);
+    scenario::Script& script = story.script;
+    story.seat_a0();
+    story.flood({0});
+    script.fault(2500ms, "save_disk", "a1 s0");
+    script.fault(2500ms, "kill", "a2");
+    script.fault(2900ms, "kill", "s2 s3");
+    script.change(3s, {.group = story.group, .caps = {mbps(20), mbps(20)}});
+    script.fault(3100ms, "kill", "a0 a1 s0 s1");
+    script.fault(3200ms, action, forgetful);
+    script.fault(3200ms, "rewind", "a1");
+    script.fault(3200ms, "start", "a2 s2 s3");
+    script.fault(6s, "start", "a0 s1");
+    story.expect_floor_owed_and_kept_to_the_end();
+  }
+}
+
 // s0 never hears that a3 has replaced a2, and renews with a0 and a2, while a1 and a3 find it silent.
 TEST(Scripted, AReplacedReplicaProvesNoServerSilentThatStillRenews) {
   Story story(10s);
