@@ -25,11 +25,13 @@ namespace {
 using telemetry::Second;
 
 constexpr Duration kLookInterval = 100ms;
+constexpr Duration kSweepInterval = 1h;  // For the names of deleted groups.
 
 struct Look {
   Instant at;
   FleetStatus fleet;
   NodeCounters counters;
+  bool serving = false;
   std::size_t groups = 0;
   std::size_t members = 0;
   std::optional<ConfigView> view;  // If it changed.
@@ -190,24 +192,33 @@ class AllocatorMonitor final : public Monitor {
     TIDEGATE_ASSIGN(const telemetry::Span span, usage_span(request.query, until));
     TIDEGATE_ASSIGN(const auto serial, serial_parameter(request.query, "serial"));
     TIDEGATE_ASSIGN(const auto after, serial_parameter(request.query, "after"));
-    const telemetry::UsageSubject subject{http::find(request.path_parameters, "name"), serial,
-                                          after.value_or(0)};
+    telemetry::UsageSubject subject{http::find(request.path_parameters, "name"), serial, after.value_or(0)};
     // The look brings the names of groups created a moment ago.
-    look([this, subject, span, reply](Instant later) {
+    look([this, subject, span, reply](Instant later) mutable {
       if (const absl::Status status = horizon(later).status(); !status.ok())
         return reply(http::error_response(status));
+      if (subject.name && !subject.serial) subject.serial = serial_of_existing(*subject.name);
+      const Serials in_shadow = serials_where([](const GroupLimits& limits) { return limits.shadow; });
       keeper_.core()->usage(
           later, subject, span,
           reply_with<telemetry::UsagePage>(
-              reply, std::bind_front(subject.name ? group_usage_json : usage_list_json, groups_in_shadow())));
+              reply, std::bind_front(subject.name ? group_usage_json : usage_list_json, in_shadow)));
     });
     return absl::OkStatus();
   }
 
-  [[nodiscard]] Serials groups_in_shadow() const {
+  // A restored group has its old serial back, so it need not be the newest of its name.
+  [[nodiscard]] std::optional<telemetry::Serial> serial_of_existing(const std::string& name) const {
+    for (std::size_t slot = 0; slot < named_.extent(); ++slot) {
+      if (named_[slot] && named_[slot]->name == name) return named_[slot]->limits.serial;
+    }
+    return std::nullopt;
+  }
+
+  [[nodiscard]] Serials serials_where(bool (*wanted)(const GroupLimits&)) const {
     Serials serials;
     for (std::size_t slot = 0; slot < named_.extent(); ++slot) {
-      if (named_[slot] && named_[slot]->limits.shadow) serials.insert(named_[slot]->limits.serial);
+      if (named_[slot] && wanted(named_[slot]->limits)) serials.insert(named_[slot]->limits.serial);
     }
     return serials;
   }
@@ -226,6 +237,7 @@ class AllocatorMonitor final : public Monitor {
           Look seen{.at = now,
                     .fleet = node.status(now),
                     .counters = worker_.host().counters(),
+                    .serving = node.serving(now),
                     .groups = node.config().group_count(),
                     .members = node.config().member_count(),
                     .region = node.region(),
@@ -241,16 +253,20 @@ class AllocatorMonitor final : public Monitor {
 
   void absorb(Look seen) {
     rollouts_.observe(seen.at, seen.fleet);
+    if (std::exchange(openings_, keeper_.openings()) != keeper_.openings()) {
+      named_ = {};
+      named_version_ = 0;
+    }
     if (seen.region != seen_.region) keeper_.set_region(seen.region);
     if (telemetry::Hub* hub = keeper_.core()) {
       // A replica that has just started has heard from nobody yet.
       if (seen.at - started_ > 3s) hub->set_silent(silent_nodes(seen.fleet));
       hub->note_strandings(seen.at, seen.strandings);
       if (seen.view) name_new_groups(*hub, *std::exchange(seen.view, std::nullopt));
-    }
-    if (std::exchange(openings_, keeper_.openings()) != keeper_.openings()) {
-      named_ = {};
-      named_version_ = 0;
+      if (seen.serving && seen.at >= next_sweep_ && named_version_ == seen.fleet.version &&
+          hub->keep_only(seen.at, serials_where([](const GroupLimits&) { return true; }))) {
+        next_sweep_ = seen.at + kSweepInterval;
+      }
     }
     seen_ = std::move(seen);
   }
@@ -275,6 +291,7 @@ class AllocatorMonitor final : public Monitor {
   Look seen_{.at = kLongAgo};
   Instant started_ = local_now();
   Instant next_look_ = kLongAgo;
+  Instant next_sweep_ = kLongAgo;
 
   // The groups whose names are in the file that the keeper opened last.
   GroupSlots named_;

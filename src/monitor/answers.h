@@ -1,7 +1,6 @@
 #pragma once
 
 #include <optional>
-#include <set>
 #include <string>
 
 #include "base/group.h"
@@ -20,7 +19,7 @@ struct ExplainedGroup {
 [[nodiscard]] std::string explanation_json(const ExplainedGroup& group,
                                            const telemetry::Explanation& explanation);
 
-using Serials = std::set<telemetry::Serial>;
+using Serials = absl::flat_hash_set<telemetry::Serial>;
 
 // `page` must hold one group.
 [[nodiscard]] std::string group_usage_json(const Serials& in_shadow, const telemetry::UsagePage& page);

@@ -32,12 +32,13 @@ wire::Coverage Coverage::to_wire() const {
   return columns;
 }
 
-bool Coverage::admit(std::uint16_t server, const wire::Statement& statement, bool newcomer) {
+bool Coverage::admit(std::uint16_t server, const wire::Statement& statement, bool newcomer, bool partial) {
   const Second start = interval_of(statement.from());
   Part& part = parts_[server];
   if (statement.from() - start < part.reached) return false;
   part.reached = statement.until() - start;
-  part.covered = newcomer ? part.reached : part.covered + (statement.until() - statement.from());
+  if (newcomer) part.covered = statement.from() - start;
+  if (!partial) part.covered += statement.until() - statement.from();
   part.stopped = statement.stopped();
   return true;
 }

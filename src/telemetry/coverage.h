@@ -24,8 +24,9 @@ class Coverage {
   [[nodiscard]] wire::Coverage to_wire() const;
 
   // Notes the statement and returns true, unless some of its time is covered or passed already. A `newcomer`
-  // did not exist before this statement, so the time before it is no gap.
-  [[nodiscard]] bool admit(std::uint16_t server, const wire::Statement& statement, bool newcomer);
+  // did not exist before this statement, so the time before it is no gap. `partial` seconds stay a gap.
+  [[nodiscard]] bool admit(std::uint16_t server, const wire::Statement& statement, bool newcomer,
+                           bool partial);
 
   // How many of the interval's first `elapsed` seconds the server has not accounted for.
   [[nodiscard]] Second missing_seconds(std::uint16_t server, Second elapsed) const;

@@ -56,6 +56,10 @@ bool Hub::name_groups(std::span<const NamedGroup> groups) {
   return groups.empty() || survive(complain_, [&] { book_.name(groups); });
 }
 
+bool Hub::keep_only(Instant now, const absl::flat_hash_set<Serial>& existing) {
+  return clock_.is_set() && survive(complain_, [&] { book_.keep_only(existing, clock_.second_at(now)); });
+}
+
 // The owner sees a stranding only when it rebalances: after the server has been silent for a while, and not
 // again until the lease or its grace ends. So each sighting stands for a lease's length either side of it.
 void Hub::note_strandings(Instant now, std::span<const Stranding> strandings) {

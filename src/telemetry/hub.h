@@ -46,6 +46,10 @@ class Hub {
   // Returns whether the names are stored.
   bool name_groups(std::span<const NamedGroup> groups);
 
+  // Every other group is deleted, so its name goes when its usage has expired. Returns whether that is
+  // stored.
+  bool keep_only(Instant now, const absl::flat_hash_set<Serial>& existing);
+
   // Takes what the owner of the slices has just seen.
   void note_strandings(Instant now, std::span<const Stranding> strandings);
 

@@ -11,7 +11,7 @@ constexpr Second kRecent = 2 * 3600;        // What the other rounds look at.
 constexpr Duration kRetryInterval = 500ms;
 constexpr Duration kAnswerTimeout = 3s;
 constexpr Duration kPausePerByte = 1us;  // Copying takes 1 MB a second at most.
-constexpr std::size_t kNamesPerAnswer = 2048;
+constexpr int kNamesPerAnswer = 2048;
 
 }  // namespace
 
@@ -22,7 +22,7 @@ void Reconciler::tick(Instant now, Second second) {
 
   for (; !visits_.empty(); visits_.pop_front(), ++completed_visits_) {
     Visit& visit = visits_.front();
-    if (visit.names_after) return ask_names(now, visit);
+    if (visit.names_after) return ask_names(now, second, visit);
     if (!visit.wanted.empty()) return ask_interval(now, visit);
     if (visit.inventory_from) return ask_inventory(now, visit);
   }
@@ -39,7 +39,7 @@ void Reconciler::begin_round(Instant now, Second second) {
     if (next_thorough_round_ == kLongAgo) visit.names_after = 0;
     visits_.push_back(visit);
   }
-  if (thorough_) book_.prune(second);
+  book_.prune(second);
 }
 
 void Reconciler::end_round(Instant now) {
@@ -52,17 +52,14 @@ void Reconciler::end_round(Instant now) {
   next_step_ = now + (book_.is_whole() ? kRoundInterval : kRetryInterval);
 }
 
-void Reconciler::ask_names(Instant now, Visit& visit) {
+void Reconciler::ask_names(Instant now, Second second, Visit& visit) {
   wire::Question question;
   question.mutable_names()->set_after(*visit.names_after);
-  ask(now, question, [this, &visit](const wire::Answer& answer) {
+  ask(now, question, [this, second, &visit](const wire::Answer& answer) {
     const wire::Answer::Names& names = answer.names();
-    std::vector<NamedGroup> groups;
-    for (int row = 0; row < std::min(names.serials_size(), names.names_size()); ++row) {
-      groups.push_back({names.serials(row), names.names(row)});
-    }
-    book_.name(groups);
-    visit.names_after = groups.size() == kNamesPerAnswer ? std::optional(groups.back().serial) : std::nullopt;
+    book_.adopt(names, second);
+    visit.names_after.reset();
+    if (names.serials_size() == kNamesPerAnswer) visit.names_after = *names.serials().rbegin();
   });
 }
 
@@ -125,10 +122,7 @@ wire::Answer Reconciler::answer(const wire::Question& question) {
       *answer.mutable_interval()->mutable_tallies() = to_wire(book_.tallies(start));
     }
   } else if (question.has_names()) {
-    for (const NamedGroup& group : book_.groups_after(question.names().after(), kNamesPerAnswer)) {
-      answer.mutable_names()->add_serials(group.serial);
-      answer.mutable_names()->add_names(group.name);
-    }
+    *answer.mutable_names() = book_.names_after(question.names().after(), kNamesPerAnswer);
   }
   return answer;
 }

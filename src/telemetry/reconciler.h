@@ -35,7 +35,7 @@ class Reconciler {
 
   void begin_round(Instant now, Second second);
   void end_round(Instant now);
-  void ask_names(Instant now, Visit& visit);
+  void ask_names(Instant now, Second second, Visit& visit);
   void ask_inventory(Instant now, Visit& visit);
   void ask_interval(Instant now, Visit& visit);
   void ask(Instant now, const wire::Question& question, Take take);

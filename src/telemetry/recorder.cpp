@@ -56,6 +56,7 @@ Recorder::Recorder(NodeId self, Database& database, Outbox& outbox, std::uint64_
       log_(database),
       statements_(log_) {
   clock_.set_recorded_until(statements_.until());
+  survive(complain_, [&] { statements_.save(); });
 }
 
 void Recorder::set_region(const Region& region) {
@@ -84,6 +85,7 @@ void Recorder::tick(Instant now) {
   if (!resumed_ && clock_.is_set()) {
     resumed_ = true;
     statements_.resume(std::max(clock_.second_at(now), statements_.until()));
+    survive(complain_, [&] { statements_.save(); });
   }
 }
 
@@ -121,7 +123,9 @@ void Recorder::record(Instant taken, Sample sample) {
 
 void Recorder::record_second(const Condition& condition, std::span<const Line> lines) {
   const Second second = statements_.until();
+  const bool partial = statements_.next_is_partial();
   statements_.add(lines);
+  if (partial) return;  // The log lists only whole seconds.
   survive(complain_, [&] {
     if (second % 60 == 0) log_.prune(second);
     log_.append(second, condition, lines);

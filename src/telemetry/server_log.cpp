@@ -24,6 +24,7 @@ ServerLog::ServerLog(Database& database) : database_(database) {
       second INTEGER PRIMARY KEY, footing INTEGER, averaged INTEGER, received INTEGER, socket_dropped INTEGER);
     CREATE TABLE IF NOT EXISTS pages (second INTEGER, last_key INTEGER, lines BLOB, PRIMARY KEY (second, last_key));
     CREATE TABLE IF NOT EXISTS statements (until INTEGER PRIMARY KEY, statement BLOB);
+    CREATE TABLE IF NOT EXISTS marks (name TEXT PRIMARY KEY);
   )");
 }
 
@@ -42,6 +43,15 @@ void ServerLog::append(Second second, const Condition& condition, std::span<cons
 void ServerLog::append(const wire::Statement& statement) {
   database_.run("INSERT OR REPLACE INTO statements VALUES (?, ?)", statement.until(),
                 Blob{statement.SerializeAsString()});
+}
+
+bool ServerLog::is_marked_running() {
+  return database_.integer("SELECT count(*) FROM marks WHERE name = 'running'") > 0;
+}
+
+void ServerLog::mark_running(bool running) {
+  database_.run(running ? "INSERT OR IGNORE INTO marks VALUES ('running')"
+                        : "DELETE FROM marks WHERE name = 'running'");
 }
 
 void ServerLog::prune(Second now) {

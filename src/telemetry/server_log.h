@@ -37,6 +37,10 @@ class ServerLog {
   void append(Second second, const Condition& condition, std::span<const Line> lines);
   void append(const wire::Statement& statement);
 
+  // Set for as long as a process may forward bytes that are not recorded yet.
+  [[nodiscard]] bool is_marked_running();
+  void mark_running(bool running);
+
   // Drops what is too old, and the oldest detail while the file is too large.
   void prune(Second now);
 

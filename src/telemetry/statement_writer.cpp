@@ -17,13 +17,14 @@ constexpr std::size_t kMaxAnswerBytes = std::size_t{128} << 10;
 
 }  // namespace
 
-StatementWriter::StatementWriter(ServerLog& log) : log_(log) {
+StatementWriter::StatementWriter(ServerLog& log) : log_(log), crashed_(log.is_marked_running()) {
   if (const std::optional<wire::Statement> last = log_.last_statement()) {
     open_ = {last->until(), last->until()};
     first_ = false;
-    stopped_ = last->stopped();
+    crashed_ = crashed_ || !last->stopped();
   }
   for (const wire::Spell& spell : log_.spells(log_.seconds_from(until()))) {
+    crashed_ = true;
     skip_to(spell.from());
     while (until() < spell.until()) add(log_.lines(until()));
   }
@@ -31,16 +32,18 @@ StatementWriter::StatementWriter(ServerLog& log) : log_(log) {
 }
 
 void StatementWriter::resume(Second second) {
-  if (stopped_) {
+  const bool shares_second = crashed_ && (first_ || second == until());
+  if (!crashed_ && !first_) {
     skip_to(std::max(until(), second - kStatementRetention));
     while (until() < second) add({});
     close(false);
   }
   skip_to(second);
+  partial_ = shares_second;
 }
 
 void StatementWriter::add(std::span<const Line> lines) {
-  if (open_.until % kInterval == 0) close(false);
+  if (partial_ || open_.until % kInterval == 0) close(false);
   for (const Line& line : lines) {
     if (line.forwarded > 0) tallies_[line.key] += line.forwarded;
   }
@@ -52,7 +55,7 @@ void StatementWriter::close_if_due() {
       !tallies_.empty() &&
       open_.length() >= std::max(kShortestStatement, std::ssize(tallies_) / kKeysPerSecond);
   // The first goes at once, so that the replicas can tell a later empty disk from a new server.
-  if (first_ || worthwhile || open_.until % kInterval == 0) close(false);
+  if (first_ || partial_ || worthwhile || open_.until % kInterval == 0) close(false);
 }
 
 void StatementWriter::close(bool stopped) {
@@ -62,6 +65,7 @@ void StatementWriter::close(bool stopped) {
   open_.from = open_.until;
   tallies_.clear();
   first_ = false;
+  partial_ = false;
   stopped_ = stopped;
 }
 
@@ -72,6 +76,7 @@ void StatementWriter::save() {
     bytes -= unsaved_.front().ByteSizeLong();
   }
   for (; !unsaved_.empty(); unsaved_.pop_front()) log_.append(unsaved_.front());
+  log_.mark_running(!stopped_);
 }
 
 wire::Answer StatementWriter::answer(const wire::Question::Statements& question) {
@@ -105,6 +110,7 @@ wire::Statement StatementWriter::open_statement(KeyRange keys) const {
   statement.set_from(open_.from);
   statement.set_until(open_.until);
   statement.set_first(first_);
+  statement.set_partial(partial_);
   *statement.mutable_tallies() = to_wire(tallies_, keys);
   return statement;
 }

@@ -21,6 +21,10 @@ class StatementWriter {
   // recorded as empty, and the time since a crash is left as a gap.
   void resume(Second second);
 
+  // Whether the next second to be added is one that the last process may have crashed in. It is billed, in a
+  // statement of its own, and stays a gap.
+  [[nodiscard]] bool next_is_partial() const { return partial_ && open_.length() == 0; }
+
   // Adds the second that starts at until().
   void add(std::span<const Line> lines);
 
@@ -28,7 +32,8 @@ class StatementWriter {
   void close_if_due();
   void close(bool stopped);
 
-  // Moves closed statements to the log. Until that works they are served from memory.
+  // Moves closed statements to the log. Until that works they are served from memory. Call it before any
+  // traffic is forwarded too: it leaves the mark by which the next process knows of a crash.
   void save();
 
   [[nodiscard]] wire::Answer answer(const wire::Question::Statements& question);
@@ -40,7 +45,9 @@ class StatementWriter {
   ServerLog& log_;
   Span open_;
   Tallies tallies_;
+  bool crashed_;  // The last process did.
   bool first_ = true;
+  bool partial_ = false;
   bool stopped_ = false;
   std::deque<wire::Statement> unsaved_;
 };

@@ -14,10 +14,12 @@ constexpr int kInventoryLength = 2016;
 bool Account::admit(std::uint16_t server, const wire::Statement& statement, Coverage& coverage) {
   if (!is_well_formed(statement) || statement.from() < until) return false;
   const bool newcomer = until == 0 && statement.first();
+  // An empty disk cannot know that its server crashed in the very second that it starts with.
+  const bool partial = statement.partial() || (statement.first() && statement.from() == until && !stopped);
   began = newcomer || began == 0 ? statement.from() : std::min(began, statement.from());
   until = statement.until();
   stopped = statement.stopped();
-  return coverage.admit(server, statement, newcomer);
+  return coverage.admit(server, statement, newcomer, partial);
 }
 
 UsageBook::UsageBook(Database& database) : database_(database) {
@@ -28,6 +30,8 @@ UsageBook::UsageBook(Database& database) : database_(database) {
     CREATE TABLE IF NOT EXISTS sums (start INTEGER, page INTEGER, tallies BLOB, PRIMARY KEY (start, page));
     CREATE TABLE IF NOT EXISTS names (serial INTEGER PRIMARY KEY, name TEXT);
     CREATE INDEX IF NOT EXISTS serials ON names (name);
+    CREATE TABLE IF NOT EXISTS deletions (serial INTEGER PRIMARY KEY, second INTEGER);
+    CREATE INDEX IF NOT EXISTS deletions_by_time ON deletions (second);
   )");
   whole_ = database_.integer("SELECT count(*) FROM marks WHERE name = 'whole'") > 0;
   for (Rows rows = database_.query("SELECT * FROM accounts"); rows.next();) {
@@ -118,6 +122,53 @@ void UsageBook::name(std::span<const NamedGroup> groups) {
   auto transaction = database_.begin();
   for (const NamedGroup& group : groups) {
     database_.run("INSERT OR IGNORE INTO names VALUES (?, ?)", group.serial, group.name);
+    database_.run("DELETE FROM deletions WHERE serial = ?", group.serial);
+  }
+  transaction.commit();
+}
+
+void UsageBook::keep_only(const absl::flat_hash_set<Serial>& existing, Second now) {
+  auto transaction = database_.begin();
+  std::vector<Serial> misfiled;
+  for (Rows rows = database_.query("SELECT serial, second FROM names LEFT JOIN deletions USING (serial)");
+       rows.next();) {
+    if (existing.contains(rows.integer(0)) == (rows.integer(1) != 0)) misfiled.push_back(rows.integer(0));
+  }
+  for (const Serial serial : misfiled) {
+    if (existing.contains(serial)) {
+      database_.run("DELETE FROM deletions WHERE serial = ?", serial);
+    } else {
+      database_.run("INSERT INTO deletions VALUES (?, ?)", serial, now);
+    }
+  }
+  transaction.commit();
+}
+
+wire::Answer::Names UsageBook::names_after(Serial after, std::size_t limit) {
+  wire::Answer::Names names;
+  Rows rows = database_.query(
+      "SELECT serial, name, second FROM names LEFT JOIN deletions USING (serial) WHERE serial > ? "
+      "ORDER BY serial LIMIT ?",
+      after, limit);
+  while (rows.next()) {
+    names.add_serials(rows.integer(0));
+    names.add_names(rows.bytes(1));
+    names.add_deleted_at(rows.integer(2));
+  }
+  return names;
+}
+
+// A name comes with its time of deletion, or the books would hand an expired one to and fro for good.
+void UsageBook::adopt(const wire::Answer::Names& names, Second now) {
+  auto transaction = database_.begin();
+  for (int row = 0; row < std::min({names.serials_size(), names.names_size(), names.deleted_at_size()});
+       ++row) {
+    const bool expired = names.deleted_at(row) != 0 && names.deleted_at(row) < now - kBookRetention;
+    if (expired || name_of(names.serials(row))) continue;
+    database_.run("INSERT INTO names VALUES (?, ?)", names.serials(row), names.names(row));
+    if (names.deleted_at(row) == 0) continue;
+    database_.run("INSERT OR REPLACE INTO deletions VALUES (?, ?)", names.serials(row),
+                  names.deleted_at(row));
   }
   transaction.commit();
 }
@@ -148,6 +199,9 @@ void UsageBook::prune(Second now) {
   auto transaction = database_.begin();
   database_.run("DELETE FROM intervals WHERE start < ?", now - kBookRetention);
   database_.run("DELETE FROM sums WHERE start < ?", now - kBookRetention);
+  database_.run("DELETE FROM names WHERE serial IN (SELECT serial FROM deletions WHERE second < ?)",
+                now - kBookRetention);
+  database_.run("DELETE FROM deletions WHERE second < ?", now - kBookRetention);
   transaction.commit();
 }
 

@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "absl/container/flat_hash_set.h"
 #include "telemetry/coverage.h"
 #include "telemetry/database.h"
 
@@ -56,8 +57,11 @@ class UsageBook {
   [[nodiscard]] wire::Answer::Inventory inventory(Second from);
   [[nodiscard]] Second covered_seconds(Second start);
 
-  // Names outlive their groups, which must still be billed.
+  // Names outlive their groups for as long as their usage does. Naming a group again says that it is back.
   void name(std::span<const NamedGroup> groups);
+  void keep_only(const absl::flat_hash_set<Serial>& existing, Second now);
+  [[nodiscard]] wire::Answer::Names names_after(Serial after, std::size_t limit);
+  void adopt(const wire::Answer::Names& names, Second now);
   [[nodiscard]] std::int64_t name_count();
   [[nodiscard]] std::vector<NamedGroup> groups_after(Serial after, std::size_t limit);
   [[nodiscard]] std::vector<Serial> serials_named(const std::string& name);

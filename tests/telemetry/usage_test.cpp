@@ -12,6 +12,7 @@ using testing::Each;
 using testing::ElementsAre;
 using testing::IsEmpty;
 using testing::Le;
+using testing::Pair;
 
 constexpr Key kAcme = key_of(1, Direction::kIngress);
 constexpr std::uint64_t kFullInterval = 4 * 1000 * kInterval;
@@ -93,6 +94,57 @@ TEST_F(UsageTest, ACrashLosesNothingRecordedAndMarksTheDowntime) {
   expect_exact_everywhere();
   EXPECT_EQ(gaps(report()).size(), 1);
   EXPECT_NEAR(gaps(report()).at(1), 400, 2);
+}
+
+TEST_F(UsageTest, ACrashAndARestartWithinOneSecondAreAGap) {
+  region.run(104s + 300ms);
+  for (int crash = 0; crash < 2; ++crash) {
+    region.kill(kS1);
+    region.start(kS1);
+    region.run(200ms);
+  }
+  region.run(20s);
+  expect_exact_everywhere();
+  EXPECT_THAT(gaps(report()), ElementsAre(Pair(1, 1)));
+  EXPECT_THAT(region.explain(0, 1, {region.now() - 60, region.now() - 1}).blanks,
+              ElementsAre(Blank{kS1, Blank::Kind::kNotRecorded, 1}));
+}
+
+TEST_F(UsageTest, ACrashBeforeTheFirstSampleAfterAPlannedStopIsAGap) {
+  region.run(104s + 300ms);
+  region.stop(kS1);
+  region.run(10s);
+  region.start(kS1);
+  region.run(300ms);
+  region.kill(kS1);
+  region.run(5s);
+  region.start(kS1);
+  region.run(20s);
+  expect_exact_everywhere();
+  EXPECT_THAT(gaps(report()), ElementsAre(Pair(1, 5)));
+}
+
+TEST_F(UsageTest, ANewServersCrashBeforeItsFirstSampleIsAGap) {
+  region.run(104s + 100ms);
+  region.add_server(server_id(4));
+  region.run(300ms);
+  region.kill(server_id(4));
+  region.start(server_id(4));
+  region.run(20s);
+  EXPECT_THAT(gaps(report()), ElementsAre(Pair(4, 1)));
+}
+
+TEST(AccountTest, AnEmptyDiskThatFollowsACrashAtOnceIsAGap) {
+  wire::Statement statement;
+  statement.set_first(true);
+  Account account;
+  Coverage coverage;
+  for (const Second from : {FakeRegion::kStart, FakeRegion::kStart + 1}) {
+    statement.set_from(from);
+    statement.set_until(from + 1);
+    EXPECT_TRUE(account.admit(1, statement, coverage));
+  }
+  EXPECT_EQ(coverage.missing_seconds(1, 2), 1);
 }
 
 TEST_F(UsageTest, AWipedServersLostSecondsAreAGap) {
@@ -184,6 +236,23 @@ TEST_F(UsageTest, AReplicaLearnsTheNameOfAGroupThatItNeverSaw) {
   region.hub(1).name_groups(brief);
   region.run(35s);
   EXPECT_TRUE(region.usage(0, {.name = "brief"}).ok());
+}
+
+TEST_F(UsageTest, ADeletedGroupsNameGoesWithItsUsageAndNoPeerBringsItBack) {
+  region.name({2, "deleted"});
+  region.name({3, "restored"});
+  for (std::uint16_t replica = 0; replica < 3; ++replica) {
+    const Instant almost_expired = region.time_at(allocator_id(replica)) - (kBookRetention - 100) * 1s;
+    ASSERT_TRUE(region.hub(replica).keep_only(almost_expired + replica * 100s, {1}));
+  }
+  region.name({3, "restored"});
+  region.run(60s);
+  EXPECT_TRUE(region.usage(0, {.name = "deleted"}).ok());
+  region.run(400s);
+  for (std::uint16_t replica = 0; replica < 3; ++replica) {
+    EXPECT_EQ(region.usage(replica, {.name = "deleted"}).status().code(), absl::StatusCode::kNotFound);
+    EXPECT_EQ(region.usage(replica, {})->report.groups.size(), 2);
+  }
 }
 
 TEST_F(UsageTest, ListsEveryGroupOnceOverItsPages) {
