@@ -400,9 +400,9 @@ TEST(Scripted, APowerCutWithOneAllocatorDownCostsOnlyTheRestart) {
   }
 }
 
-// Only a0, a1, s0 and s1 know of the change. a1 and some of those servers forget it, and the rest stay down.
+// Only a0, a1, s0 and s1 know of the change. a1 forgets it, and so may the servers that return with it.
 TEST(Scripted, AChangeSurvivesAPowerCutWithOldOrEmptyServerDisks) {
-  for (const auto& [action, forgetful] : {std::pair{"rewind", "s0"}, {"wipe", "s0 s1"}}) {
+  for (const auto& [action, returning] : {std::pair{"rewind", "s0"}, {"wipe", "s0 s1"}, {"start", "s0 s1"}}) {
     Story story(12s);
     scenario::Script& script = story.script;
     story.seat_a0();
@@ -412,7 +412,7 @@ TEST(Scripted, AChangeSurvivesAPowerCutWithOldOrEmptyServerDisks) {
     script.fault(2900ms, "kill", "s2 s3");
     script.change(3s, {.group = story.group, .caps = {mbps(20), mbps(20)}});
     script.fault(3100ms, "kill", "a0 a1 s0 s1");
-    script.fault(3200ms, action, forgetful);
+    script.fault(3200ms, action, returning);
     script.fault(3200ms, "rewind", "a1");
     script.fault(3200ms, "start", "a2 s2 s3");
     script.fault(6s, "start", "a0 s1");
