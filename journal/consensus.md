@@ -40,6 +40,10 @@ Each has a test in `tests/consensus/raft_adapter_test.cpp`, except the last, whi
 | A deposed leader shuts down when an entry that it committed, but that never became stable, is replaced | Seeds 29 and 225 |
 | After a newer snapshot, a follower waits 30 s for the next offer | Seed 15 and seven others of the first 300 |
 
+The version is pinned. After 0.22.1, libraft's bc17d89c, fd02017e and f9e37bc3 copy the configurations that 0.22.1 takes over, and bdb3167c
+changes who frees a batch of entries. The soname stays, so the adapter would link and then leak or free wrongly. A build from those commits
+still calls itself 0.22.1, and the library does not export `raft_version_number()`, so only a package's version can tell them apart.
+
 Debian builds the library without assertions, so the tests were also run against a build with them.
 
 ## Failover

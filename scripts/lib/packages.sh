@@ -11,8 +11,8 @@ build_packages=(
 test_packages=(chromium openssl prometheus python3)
 lint_packages=(clang-format-19 clang-tidy-19 flake8 git shellcheck)
 
-# Earlier versions can commit an entry that a majority does not hold.
-oldest_libraft=0.22.1
+# This release and no other: src/consensus/CMakeLists.txt says why.
+libraft_version=0.22.1
 
 as_root() {
   if [[ $EUID -eq 0 ]]; then "$@"; else sudo "$@"; fi
@@ -48,22 +48,32 @@ debian_mirror_of() {
   apt-get indextargets --format '$(REPO_URI)' 'Label: '"$1" "Codename: $2" | sed -n 1p
 }
 
+has_libraft() {
+  local version
+  version=$(installed_version libraft-dev)
+  [[ ${version%-*} == "$libraft_version" ]]
+}
+
 # Debian 12 has a recent libraft only in its backports, which come from the mirror that the machine already uses.
 install_libraft() {
-  dpkg --compare-versions "$(installed_version libraft-dev)" lt "$oldest_libraft" || return 0
+  ! has_libraft || return 0
+  if dpkg --compare-versions "$(installed_version libraft-dev)" ge "$libraft_version"; then
+    echo "libraft-dev $(installed_version libraft-dev) is too new. Install libraft $libraft_version." >&2
+    return 1
+  fi
   refresh_package_lists
   local codename mirror
   codename=$(sed -n 's/^VERSION_CODENAME=//p' /etc/os-release)
   if [[ -z $(debian_mirror_of 'Debian Backports' "$codename-backports") ]]; then
     mirror=$(debian_mirror_of Debian "$codename")
     if [[ -z $mirror ]]; then
-      echo "apt has no Debian mirror. Install libraft $oldest_libraft or later yourself." >&2
+      echo "apt has no Debian mirror. Install libraft $libraft_version yourself." >&2
       return 1
     fi
-    echo "Adding $codename-backports to /etc/apt/sources.list.d for libraft $oldest_libraft" >&2
+    echo "Adding $codename-backports to /etc/apt/sources.list.d for libraft $libraft_version" >&2
     echo "deb $mirror $codename-backports main" |
       as_root tee /etc/apt/sources.list.d/tidegate-backports.list >/dev/null
     refresh_package_lists
   fi
-  apt_install --target-release "$codename-backports" libraft-dev
+  apt_install --target-release "$codename-backports" "libraft-dev=$libraft_version-*"
 }
