@@ -58,6 +58,14 @@ absl::Status drain_server(const NodeLink& link, const Request& request, const Re
   return step_server(link, request, wire::ServerChange::DRAIN, "", reply);
 }
 
+absl::Status cordon_server(const NodeLink& link, const Request& request, const Reply& reply) {
+  return step_server(link, request, wire::ServerChange::CORDON, "", reply);
+}
+
+absl::Status uncordon_server(const NodeLink& link, const Request& request, const Reply& reply) {
+  return step_server(link, request, wire::ServerChange::UNCORDON, "", reply);
+}
+
 // A server that runs on, uncounted, would add its share to everyone's cap. One that is heard is surely
 // running.
 absl::Status check_silent(const FleetStatus& fleet, NodeId id) {
@@ -164,6 +172,8 @@ void add_fleet_routes(http::Router& router, const NodeLink& link) {
   };
   add("PUT", "/v1/servers/{id}", handler(link, add_server));
   add("DELETE", "/v1/servers/{id}", handler(link, remove_server, {"powered_off"}));
+  add("PUT", "/v1/servers/{id}/cordon", handler(link, cordon_server));
+  add("DELETE", "/v1/servers/{id}/cordon", handler(link, uncordon_server));
   add("PUT", "/v1/allocators/{id}", handler(link, add_allocator));
   add("DELETE", "/v1/allocators/{id}", handler(link, remove_allocator));
 }

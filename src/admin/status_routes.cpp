@@ -32,7 +32,8 @@ Json millis_or_null(const std::optional<Duration>& span) { return span ? Json(*s
 
 std::string_view state_name(const RosterEntry& server) {
   if (server.state == ServerState::kLeaving) return server.stopped ? "drained" : "draining";
-  return server.state == ServerState::kJoining ? "joining" : "active";
+  if (server.state == ServerState::kJoining) return "joining";
+  return server.cordoned ? "cordoned" : "active";
 }
 
 FleetServer seen(const FleetStatus& fleet, NodeId id) {
@@ -54,6 +55,7 @@ Json describe_servers(const Overview& overview) {
                        {"state", state_name(entry)},
                        {"lease", is_silent(server) ? "silent" : to_string(server.footing)},
                        {"ready", server.ready && !is_silent(server)},
+                       {"idle_ms", server.idle / 1ms},
                        {"applied_version", server.applied_version},
                        {"last_heard_ms", millis_or_null(server.last_heard)}});
   }
@@ -100,7 +102,8 @@ std::vector<std::string> problems_of(const Overview& overview, const Json& alloc
   const auto name_those = [&problems](const Json& nodes, std::string_view what, auto is_wrong) {
     std::vector<std::string> names;
     for (const Json& node : nodes) {
-      if (node["state"] == "active" && is_wrong(node)) names.push_back(node["id"]);
+      const bool serves = node["state"] == "active" || node["state"] == "cordoned";
+      if (serves && is_wrong(node)) names.push_back(node["id"]);
     }
     if (!names.empty()) problems.push_back(fmt::format("{}: {}", what, fmt::join(names, " ")));
   };
@@ -109,8 +112,9 @@ std::vector<std::string> problems_of(const Overview& overview, const Json& alloc
                [](const Json& node) { return node["healthy"] == false; });
   }
   name_those(servers, "without a lease", [](const Json& node) { return node["lease"] != "leased"; });
-  name_those(servers, "leased but not ready",
-             [](const Json& node) { return node["lease"] == "leased" && node["ready"] == false; });
+  name_those(servers, "leased but not ready", [](const Json& node) {
+    return node["state"] == "active" && node["lease"] == "leased" && node["ready"] == false;
+  });
   return problems;
 }
 

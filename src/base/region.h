@@ -20,6 +20,8 @@ struct RosterEntry {
   std::string address;  // HOST:PORT of its control port. Messages for `id` go nowhere else.
   ServerState state = ServerState::kActive;
   bool stopped = false;  // A leaver that has confirmed its stop, or that the operator has declared off.
+  bool cordoned =
+      false;  // It fails its readiness check, so that routers take its traffic away, and forwards on.
 
   bool operator==(const RosterEntry&) const = default;
 };

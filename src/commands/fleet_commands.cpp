@@ -15,6 +15,7 @@ namespace tidegate::commands {
 namespace {
 
 constexpr std::string_view kActive = "active";
+constexpr std::string_view kCordoned = "cordoned";
 constexpr std::string_view kRemoved = "removed";
 
 // A replica holds a change of replicas back until the one before has settled.
@@ -26,6 +27,8 @@ struct Arguments {
   std::string old_node;
   std::string address;
   bool powered_off = false;
+  bool wait = false;
+  double idle_s = 2;
   double wait_s = 60;
   std::shared_ptr<Target> target;
 };
@@ -34,6 +37,11 @@ NodeId node_named(const std::string& name) {
   const auto id = parse_node_id(name);
   if (!id) fail(absl::InvalidArgumentError(excerpt(name) + " is not a node's name, such as s3 or a1"));
   return *id;
+}
+
+NodeId server_only(NodeId id) {
+  if (id.role != Role::kServer) fail(absl::InvalidArgumentError("name a server, such as s3"));
+  return id;
 }
 
 std::string collection_of(NodeId id) { return id.role == Role::kServer ? "servers" : "allocators"; }
@@ -63,6 +71,16 @@ class FleetChange {
     step(id, std::move(request), kRemoved);
   }
 
+  void cordon(NodeId id) {
+    step(server_only(id), {.method = "PUT", .path = "/cordon"}, kCordoned);
+    if (arguments_.wait) await_idle(id);
+  }
+
+  void uncordon(NodeId id) {
+    step(server_only(id), {.method = "DELETE", .path = "/cordon"}, kActive);
+    await_ready(id);
+  }
+
   // A dead replica goes first, as it only raises the majority. A live one stays until the new one can vote.
   void replace(NodeId old_id, NodeId new_id) {
     if (old_id.role != Role::kAllocator || new_id.role != Role::kAllocator || old_id == new_id) {
@@ -78,10 +96,12 @@ class FleetChange {
   }
 
  private:
+  // The request's path is what follows the node's.
   void step(NodeId id, http::Request request, std::string_view goal) {
-    request.path = fmt::format("/v1/{}/{}", collection_of(id), to_string(id));
+    request.path = fmt::format("/v1/{}/{}{}", collection_of(id), to_string(id), request.path);
     const std::uint64_t version =
         Json::parse(or_fail(client_.call(std::move(request), kStepAttempt)).body).at("version");
+    saved_version_ = version;
     const bool json = arguments_.target->json;
     if (!json) print(fmt::format("Saved at version {}.\n", version));
     const std::string state = follow(id, version, goal);
@@ -90,6 +110,26 @@ class FleetChange {
     fmt::print(stderr, "tidegate: {} is not {} yet, and the change goes on. {}\n", to_string(id), goal,
                advice(id, goal));
     still_pending();
+  }
+
+  // A server's word from before this cordon, or from before it fell silent, says nothing of its traffic now.
+  void await_idle(NodeId id) {
+    bool idle = false;
+    watch_status([&](const Json& status) {
+      const Json entry = entry_of(status, id);
+      idle = entry.is_object() && entry.at("state") == kCordoned && entry.at("lease") != "silent" &&
+             entry.at("applied_version") >= saved_version_ && entry.at("idle_ms") >= 1000 * arguments_.idle_s;
+      return idle;
+    });
+    if (!idle) {
+      fmt::print(stderr,
+                 "tidegate: {} still gets packets, or is silent. It stays cordoned. Check that the routers "
+                 "probe its /readyz.\n",
+                 to_string(id));
+      still_pending();
+    }
+    if (!arguments_.target->json)
+      print(fmt::format("{} has had no packet for {} s.\n", to_string(id), arguments_.idle_s));
   }
 
   // A server becomes active on the others' word, whether or not it runs.
@@ -150,6 +190,7 @@ class FleetChange {
 
   const Arguments& arguments_;
   ApiClient client_;
+  std::uint64_t saved_version_ = 0;  // Of the last step.
 };
 
 void add_common_options(CLI::App& command, Arguments& arguments) {
@@ -181,6 +222,29 @@ void add_remove(CLI::App& fleet) {
   command.callback([arguments] { FleetChange(*arguments).remove(node_named(arguments->node)); });
 }
 
+void add_cordon(CLI::App& fleet) {
+  CLI::App& command =
+      *fleet.add_subcommand("cordon", "Make a server fail its readiness check while it goes on forwarding");
+  const auto arguments = std::make_shared<Arguments>();
+  command.add_option("node", arguments->node, "Its name")->required();
+  CLI::Option* wait = command.add_flag("--wait", arguments->wait, "Return once its traffic has left");
+  command
+      .add_option("--idle", arguments->idle_s, "That is, once no packet has come for this long (default 2)")
+      ->type_name("SECONDS")
+      ->check(CLI::Range(0.1, 3600.0).description(""))
+      ->needs(wait);
+  add_common_options(command, *arguments);
+  command.callback([arguments] { FleetChange(*arguments).cordon(node_named(arguments->node)); });
+}
+
+void add_uncordon(CLI::App& fleet) {
+  CLI::App& command = *fleet.add_subcommand("uncordon", "Let a cordoned server be ready again");
+  const auto arguments = std::make_shared<Arguments>();
+  command.add_option("node", arguments->node, "Its name")->required();
+  add_common_options(command, *arguments);
+  command.callback([arguments] { FleetChange(*arguments).uncordon(node_named(arguments->node)); });
+}
+
 void add_replace(CLI::App& fleet) {
   CLI::App& command =
       *fleet.add_subcommand("replace", "Replace an allocator, in the order that keeps a majority");
@@ -200,8 +264,10 @@ void add_replace(CLI::App& fleet) {
 
 void add_fleet_commands(CLI::App& app) {
   CLI::App& fleet =
-      *app.add_subcommand("fleet", "Add, drain, remove and replace nodes")->require_subcommand(1);
+      *app.add_subcommand("fleet", "Add, cordon, drain, remove and replace nodes")->require_subcommand(1);
   add_add(fleet);
+  add_cordon(fleet);
+  add_uncordon(fleet);
   add_remove(fleet);
   add_replace(fleet);
 }

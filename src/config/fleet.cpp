@@ -101,6 +101,10 @@ std::optional<Refusal> take_step(const wire::ServerChange& change, Region& regio
     case wire::ServerChange::DRAIN:
       server->state = ServerState::kLeaving;
       return std::nullopt;
+    case wire::ServerChange::CORDON:
+    case wire::ServerChange::UNCORDON:
+      server->cordoned = change.step() == wire::ServerChange::CORDON;
+      return std::nullopt;
     case wire::ServerChange::REMOVE:
       if (!server->stopped) return refuse(absl::StatusCode::kAborted, "may still be forwarding");
       region.servers.erase(server);
@@ -112,7 +116,8 @@ std::optional<Refusal> take_step(const wire::ServerChange& change, Region& regio
 }
 
 const char* step_name(wire::ServerChange::Step step) {
-  constexpr std::array kNames = {"added", "admitted", "draining", "stopped", "removed"};
+  constexpr std::array kNames = {"added",   "admitted", "draining",  "stopped",
+                                 "removed", "cordoned", "uncordoned"};
   return kNames.at(step);
 }
 
@@ -138,6 +143,7 @@ wire::RegionSpec to_spec(const Region& region) {
     wire::NodeSpec& node = add_node(server, *spec.mutable_servers());
     node.set_state(static_cast<std::uint32_t>(server.state));
     node.set_stopped(server.stopped);
+    node.set_cordoned(server.cordoned);
   }
   for (const ReplicaEntry& replica : region.replicas) add_node(replica, *spec.mutable_replicas());
   for (const ReplicaEntry& replica : region.next_replicas) add_node(replica, *spec.mutable_next_replicas());
@@ -154,7 +160,7 @@ Region to_region(const wire::RegionSpec& spec) {
   for (const wire::NodeSpec& node : spec.servers()) {
     const std::uint32_t state = std::min(node.state(), static_cast<std::uint32_t>(ServerState::kLeaving));
     region.servers.push_back({node_id(Role::kServer, node.index()), node.address(),
-                              static_cast<ServerState>(state), node.stopped()});
+                              static_cast<ServerState>(state), node.stopped(), node.cordoned()});
   }
   std::ranges::sort(region.servers, {}, &RosterEntry::id);
   return region;

@@ -27,6 +27,9 @@ class LeaseClient {
     context_.unprepared = static_cast<std::uint32_t>(context_.version - version);
   }
 
+  // Only passed on, for operators: how long a cordoned server has had no packet.
+  void set_idle(Duration idle) { context_.idle = idle; }
+
   // For a planned stop: the lease runs out within L.
   void stop_renewing() { holder_.stop_renewing(); }
 

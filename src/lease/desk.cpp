@@ -75,6 +75,7 @@ void Desk::note(Instant now, Instant echoed, ServerRecord& record, const wire::H
   record.prepared_version = record.version - std::min<std::uint64_t>(record.version, heartbeat.unprepared());
   const bool known = heartbeat.footing() <= static_cast<std::uint32_t>(Footing::kStopped);
   record.footing = known ? static_cast<Footing>(heartbeat.footing()) : Footing::kStarting;
+  record.idle = heartbeat.idle_ms() * 1ms;
   record.ready = heartbeat.ready();
   record.vouched = heartbeat.vouched();
 }

@@ -25,6 +25,7 @@ struct ServerRecord {
   std::uint64_t version = 0;
   std::uint64_t prepared_version = 0;
   Footing footing = Footing::kStarting;
+  Duration idle{};
   bool ready = false;
   bool vouched = false;
 

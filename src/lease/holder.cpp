@@ -203,6 +203,7 @@ void Holder::tick(Instant now, Footing footing, bool ready) {
   heartbeat.set_waived_us(waives ? to_wire(now - renewed_at_) : 0);
   heartbeat.set_footing(static_cast<std::uint32_t>(footing));
   heartbeat.set_ready(ready);
+  heartbeat.set_idle_ms(std::min<Duration>(context_.idle, 24h) / 1ms);
   heartbeat.set_vouched(now < standing.vouched_until);
 
   for (std::size_t seat = 0; seat < links_.size(); ++seat) {

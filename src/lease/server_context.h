@@ -18,6 +18,7 @@ struct ServerContext {
   Roster roster;
   std::uint64_t version = 0;     // Of the configuration in force.
   std::uint32_t unprepared = 0;  // See wire::Heartbeat.
+  Duration idle{};               // Likewise.
   Standing standing;
 };
 

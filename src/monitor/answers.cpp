@@ -79,7 +79,9 @@ Json direction_json(const ExplainedDirection& direction, telemetry::Span span, R
   const std::vector<std::uint64_t> caps = caps_by_second(direction, current_cap);
   std::uint64_t shadow_bytes = 0;
   for (const ExplainedSecond& second : direction.seconds)
-    shadow_bytes += second.shadow ? second.traffic.all_dropped() : 0;
+    shadow_bytes += second.shadow
+                        ? second.traffic.all_dropped() - second.traffic.dropped_by(telemetry::Cause::kTooBig)
+                        : 0;
 
   std::string summary = summarise(direction, shadow && !dropping(false));
   if (dropping(false) && dropping(true)) {

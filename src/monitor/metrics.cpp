@@ -99,10 +99,16 @@ void add_packets(Exposition& out, const NodeCounters& counters, const ServerCoun
       .add(counters.packets_forwarded);
   out.counter("server_ungrouped_packets_total", "Packets passed because neither address is in a group.")
       .add(server.unknown_passed_packets);
+  out.counter("server_arp_packets_total", "ARP packets passed.").add(counters.arp_passed);
+  out.counter("server_finished_packets_total",
+              "Packets whose checksum or segmentation the sender had left undone.")
+      .add(counters.packets_finished);
   out.counter("server_lost_packets_total", "Packets lost other than at a cap.");
   out.add(counters.packets_overflowed, {{"cause", "full_socket"}});
   out.add(counters.packets_cancelled, {{"cause", "not_sent"}});
   out.add(counters.packets_malformed, {{"cause", "malformed"}});
+  out.add(counters.packets_too_big, {{"cause", "too_big"}});
+  out.add(counters.arp_limited, {{"cause", "arp_limit"}});
   out.add(server.unknown_dropped_packets, {{"cause", "unknown_address"}});
 }
 

@@ -31,7 +31,8 @@ telemetry::Line line_of(const Usage& usage) {
           .dropped = usage.dropped_bytes,
           .slice_ppm = static_cast<std::uint32_t>(std::lround(usage.slice * 1e6)),
           .cap = usage.limits.cap(direction_of(usage.cap)),
-          .shadow = usage.limits.shadow};
+          .shadow = usage.limits.shadow,
+          .too_big = usage.too_big_bytes};
 }
 
 class ServerMonitor final : public Monitor {

@@ -46,6 +46,10 @@ std::string reason(Cause cause, const telemetry::ExplainedDirection& direction) 
                          }));
     case Cause::kBurst:
       return "bursts were longer than a server holds";
+    case Cause::kTooBig:
+      return fmt::format(
+          "packets were too big for the MTU from {} to the next hop",
+          name_carriers(direction, [](const Carrier& carrier) { return carrier.sum.too_big > 0; }));
     case Cause::kFullSocket:
       break;
   }
@@ -81,11 +85,11 @@ std::string summarise(const telemetry::ExplainedDirection& direction, bool shado
   if (!cause) return shadow ? "Enforcing the cap would have dropped nothing." : "Nothing was dropped.";
 
   const auto dropped = static_cast<double>(total.all_dropped());
-  std::string text = fmt::format("{} {} ({:.3g}% of the traffic), {}because {}.",
-                                 shadow ? "Enforcing the cap would have dropped" : "Dropped",
-                                 format_bytes(dropped), 100 * dropped / static_cast<double>(total.offered),
-                                 total.dropped_by(*cause) == total.all_dropped() ? "" : "mostly ",
-                                 reason(*cause, direction));
+  std::string text = fmt::format(
+      "{} {} ({:.3g}% of the traffic), {}because {}.",
+      shadow && *cause != Cause::kTooBig ? "Enforcing the cap would have dropped" : "Dropped",
+      format_bytes(dropped), 100 * dropped / static_cast<double>(total.offered),
+      total.dropped_by(*cause) == total.all_dropped() ? "" : "mostly ", reason(*cause, direction));
   const std::string below_cap = format_bytes(static_cast<double>(total.dropped_below_cap()));
   if (*cause != Cause::kOverCap) return fmt::format("{} The cap had room for {} of that.", text, below_cap);
 

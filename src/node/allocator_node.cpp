@@ -274,7 +274,8 @@ FleetStatus AllocatorNode::status(Instant now) const {
                              .ready = fresh && record.ready,
                              .vouched = fresh && record.vouched,
                              .applied_version = record.version,
-                             .prepared_version = record.prepared_version});
+                             .prepared_version = record.prepared_version,
+                             .idle = record.idle});
   }
   for (const NodeId replica : parts.lease.replicas()) {
     const PeerRecord peer =

@@ -6,6 +6,7 @@
 #include "consensus/witness.h"
 #include "lease/client.h"
 #include "node/held_addresses.h"
+#include "node/too_big_tally.h"
 #include "police/policer.h"
 #include "slices/client.h"
 
@@ -31,9 +32,21 @@ class ServerNode::Parts {
       ++region_changes;
       slices.set_region(now, feed.region());
       lease.set_region(feed.region());
+      follow_roster(now);
     }
     applied_version = feed.version();
     lease.set_version(now, applied_version);
+  }
+
+  // A drained server hands its slices back as one that is stopped does, but may be added again.
+  void follow_roster(Instant now) {
+    const std::vector<RosterEntry>& roster = feed.region().servers;
+    const auto own = std::ranges::find(roster, id, &RosterEntry::id);
+    if (own == roster.end()) return;
+    if (std::exchange(cordoned, own->cordoned) != own->cordoned) idle_since = now;
+    drained = own->state == ServerState::kLeaving;
+    if (drained) slices.leave(now);
+    if (!drained && !leaving) slices.rejoin(now);
   }
 
   void share_standing(Instant now) {
@@ -43,7 +56,7 @@ class ServerNode::Parts {
   }
 
   [[nodiscard]] Footing footing(Instant now) const {
-    return leaving ? Footing::kStopped : lease.footing(now);
+    return leaving || drained ? Footing::kStopped : lease.footing(now);
   }
 
   [[nodiscard]] bool forwards(Instant now) const {
@@ -85,6 +98,10 @@ class ServerNode::Parts {
   std::uint64_t region_changes = 0;
   Standing shared_standing;
   bool leaving = false;
+  bool drained = false;
+  bool cordoned = false;
+  Instant idle_since;  // The last packet, or the cordon if that came later.
+  TooBigTally too_big;
   std::vector<Charge> charges;  // Of the batch being admitted.
   HeldAddresses held;
   ServerCounters counters;
@@ -124,6 +141,7 @@ void ServerNode::tick(Instant now) {
   Parts& parts = *parts_;
   if (now >= parts.lease.next_deadline()) {
     parts.lease.set_prepared_version(parts.feed.prepared_version());
+    parts.lease.set_idle(parts.cordoned ? now - parts.idle_since : 0s);
     parts.lease.tick(now, ready(now));
     parts.share_standing(now);
   }
@@ -142,6 +160,7 @@ Instant ServerNode::next_deadline() const {
 
 void ServerNode::admit(Instant now, std::span<const PacketHeader> packets, std::span<Decision> decisions) {
   Parts& parts = *parts_;
+  if (!packets.empty()) parts.idle_since = now;
   if (!parts.forwards(now)) {
     std::ranges::fill(decisions.first(packets.size()), Decision{Verdict::kDrop});
     parts.counters.out_of_service_packets += packets.size();
@@ -173,10 +192,17 @@ Instant ServerNode::send_deadline() const { return parts_->policer.send_deadline
 
 void ServerNode::sent(Instant now) { parts_->policer.sent(now); }
 
+void ServerNode::count_too_big(Instant now, std::span<const PacketHeader> packets) {
+  Parts& parts = *parts_;
+  parts.idle_since = now;
+  const auto limits_of = [&parts](GroupId group) { return parts.policer.limits(group); };
+  for (const PacketHeader& packet : packets) parts.too_big.add(packet, addresses(), limits_of);
+}
+
 void ServerNode::swap_flight(Flight& flight) { parts_->policer.swap_flight(flight); }
 
 bool ServerNode::ready(Instant now) const {
-  return parts_->lease.is_active() && parts_->forwards(now) && parts_->slices.ready(now);
+  return !parts_->cordoned && parts_->lease.is_active() && parts_->forwards(now) && parts_->slices.ready(now);
 }
 
 void ServerNode::leave(Instant now) {
@@ -210,11 +236,14 @@ ServerStatus ServerNode::status(Instant now) const {
 
 const Standing& ServerNode::standing() const { return parts_->lease.standing(); }
 
+const AddressTable& ServerNode::addresses() const { return parts_->feed.addresses(); }
+
 const Policer& ServerNode::policer() const { return parts_->policer; }
 
 const SliceClient& ServerNode::slices() const { return parts_->slices; }
 
 void ServerNode::collect_usage(Instant now, std::vector<Usage>& usage) {
+  parts_->too_big.collect(usage);  // First, as the last entry of a cap gives its slice.
   parts_->policer.collect_usage(now, usage);
 }
 

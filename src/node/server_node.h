@@ -16,6 +16,7 @@
 
 namespace tidegate {
 
+class AddressTable;
 class Policer;
 class SliceClient;
 struct Flight;
@@ -53,10 +54,14 @@ class ServerNode {
   // Says that all of it has been sent or dropped. Neither tick() nor receive() may come before this.
   void sent(Instant now);
 
+  // Books packets that the caller drops, in place of admit(), because they are too big for the next hop.
+  void count_too_big(Instant now, std::span<const PacketHeader> packets);
+
   // For threads that take turns at the node and send at the same time: see Policer::swap_flight().
   void swap_flight(Flight& flight);
 
-  // Whether routers should send this server traffic.
+  // Whether routers should send this server traffic. A cordoned server says no, and forwards what still
+  // comes.
   [[nodiscard]] bool ready(Instant now) const;
 
   // Begins a planned stop: the server stops forwarding and hands its slices back. Keep driving it until
@@ -70,6 +75,7 @@ class ServerNode {
 
   [[nodiscard]] ServerStatus status(Instant now) const;
   [[nodiscard]] const Standing& standing() const;
+  [[nodiscard]] const AddressTable& addresses() const;
   [[nodiscard]] const Policer& policer() const;
   [[nodiscard]] const SliceClient& slices() const;
 

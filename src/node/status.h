@@ -44,6 +44,7 @@ struct FleetServer {
   bool vouched = false;
   std::uint64_t applied_version = 0;
   std::uint64_t prepared_version = 0;  // Lower while it is still building an import's table.
+  Duration idle{};                     // How long it has been cordoned with no packet arriving.
 };
 
 // A replica, as one replica sees it.

@@ -52,6 +52,8 @@ struct Usage {
   std::uint64_t marked_bytes = 0;
   double waited_byte_seconds = 0;  // Over `forwarded_bytes`, this is the mean delay.
   Duration longest_wait{};
+
+  std::uint64_t too_big_bytes = 0;  // Offered, but dropped before policing, in shadow mode too.
 };
 
 }  // namespace tidegate

@@ -101,6 +101,10 @@ void SliceClient::leave(Instant now) {
   flush(now);
 }
 
+void SliceClient::rejoin(Instant now) {
+  if (std::exchange(leaving_, false)) end_session(now);
+}
+
 bool SliceClient::has_left() const { return leaving_ && (!session_ || session_->link.drained()); }
 
 void SliceClient::update_tenure(Instant now) {

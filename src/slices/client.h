@@ -39,6 +39,7 @@ class SliceClient {
 
   // Gives up everything for good, and tells the owner, which reuses it at once.
   void leave(Instant now);
+  void rejoin(Instant now);  // Undoes leave(), for a drained server that is added again.
   [[nodiscard]] bool has_left() const;
 
   [[nodiscard]] const SliceClientStats& stats() const { return stats_; }

@@ -25,7 +25,7 @@ std::uint64_t cap_bytes(const Line& line) { return line.cap.bits_per_second / 8;
 
 // What enforcing lets through, in shadow mode too.
 std::uint64_t passed_bytes(const Line& line) {
-  return minus(line.forwarded, line.shadow ? line.all_dropped() : 0);
+  return minus(line.forwarded, line.shadow ? line.all_dropped() - line.too_big : 0);
 }
 
 Second second_of(const Line& line) { return static_cast<Second>(line.key / 2); }
@@ -194,8 +194,8 @@ Second find_blanks(Span span, const std::vector<NodeId>& asked, const Answers& a
 }  // namespace
 
 std::string_view to_string(Cause cause) {
-  constexpr std::array<std::string_view, kCauses.size()> kNames = {"over_cap", "slice_lag", "stranded_share",
-                                                                   "no_lease", "burst",     "full_socket"};
+  constexpr std::array<std::string_view, kCauses.size()> kNames = {
+      "over_cap", "slice_lag", "stranded_share", "no_lease", "burst", "full_socket", "too_big"};
   return kNames[static_cast<std::size_t>(cause)];
 }
 
@@ -250,6 +250,7 @@ Traffic attribute(const Line& sum, std::uint64_t socket_bytes, bool stranded) {
     room -= traffic.dropped_by(cause);
   }
   traffic.dropped_by(Cause::kOverCap) = labelled.all_dropped() - traffic.all_dropped();
+  traffic.dropped_by(Cause::kTooBig) = sum.too_big;  // No cap would have let these through.
   return traffic;
 }
 

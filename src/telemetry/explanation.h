@@ -13,9 +13,18 @@
 namespace tidegate::telemetry {
 
 // Every cause but the first drops traffic that the cap had room for.
-enum class Cause : std::uint8_t { kOverCap, kSliceLag, kStrandedShare, kNoLease, kBurst, kFullSocket };
+enum class Cause : std::uint8_t {
+  kOverCap,
+  kSliceLag,
+  kStrandedShare,
+  kNoLease,
+  kBurst,
+  kFullSocket,
+  kTooBig
+};
 inline constexpr std::array kCauses = {Cause::kOverCap, Cause::kSliceLag, Cause::kStrandedShare,
-                                       Cause::kNoLease, Cause::kBurst,    Cause::kFullSocket};
+                                       Cause::kNoLease, Cause::kBurst,    Cause::kFullSocket,
+                                       Cause::kTooBig};
 
 [[nodiscard]] std::string_view to_string(Cause cause);
 [[nodiscard]] Cause cause_of(DropCause cause);

@@ -46,12 +46,13 @@ bool is_rectangular(const wire::Lines& columns) {
 
 }  // namespace
 
-std::uint64_t Line::all_dropped() const { return std::reduce(dropped.begin(), dropped.end()); }
+std::uint64_t Line::all_dropped() const { return std::reduce(dropped.begin(), dropped.end(), too_big); }
 
 void Line::add(const Line& other) {
   offered += other.offered;
   forwarded += other.forwarded;
   for (std::size_t cause = 0; cause < kDropCauses; ++cause) dropped[cause] += other.dropped[cause];
+  too_big += other.too_big;
   slice_ppm += other.slice_ppm;
   cap = std::max(cap, other.cap);
   shadow = shadow || other.shadow;
@@ -71,6 +72,9 @@ std::string pack(std::span<const Line> lines) {
   }
   for (std::size_t cause = 0; cause < kDropCauses; ++cause) {
     for (const Line& line : lines) columns.add_dropped(line.dropped[cause]);
+  }
+  if (std::ranges::any_of(lines, &Line::too_big)) {
+    for (const Line& line : lines) columns.add_too_big(line.too_big);
   }
   return compress(columns.SerializeAsString());
 }
@@ -94,6 +98,7 @@ std::optional<std::vector<Line>> unpack(std::string_view packed) {
     line.slice_ppm = columns.slice_ppm(row);
     line.cap = Rate{columns.cap_bits_per_second(row)};
     line.shadow = columns.shadow(row);
+    if (row < columns.too_big_size()) line.too_big = columns.too_big(row);
   }
   return lines;
 }

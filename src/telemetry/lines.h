@@ -61,6 +61,7 @@ struct Line {
   std::uint32_t slice_ppm = 0;                       // Of the cap, at the second's end.
   Rate cap;
   bool shadow = false;
+  std::uint64_t too_big = 0;  // Dropped before policing, in shadow mode too.
 
   bool operator==(const Line&) const = default;
   [[nodiscard]] std::uint64_t all_dropped() const;

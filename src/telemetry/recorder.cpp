@@ -40,6 +40,7 @@ Sample take_part(Sample& rest, std::uint64_t parts) {
     Line line = whole;
     line.offered = take(whole.offered);
     line.forwarded = take(whole.forwarded);
+    line.too_big = take(whole.too_big);
     std::ranges::transform(whole.dropped, line.dropped.begin(), take);
     if (line.offered + line.forwarded + line.all_dropped() > 0) part.lines.push_back(line);
   }

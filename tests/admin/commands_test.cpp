@@ -77,7 +77,7 @@ TEST_F(Commands, AMisspeltCommandIsNamed) {
   EXPECT_THAT(refuse("tidegate stats", 2), AllOf(HasSubstr("no command 'stats'"), HasSubstr("status")));
   EXPECT_THAT(refuse("tidegate group lst --json", 2),
               AllOf(HasSubstr("no command 'lst'"), HasSubstr("list")));
-  EXPECT_THAT(refuse("tidegate fleet", 2), HasSubstr("add, remove, drain, replace"));
+  EXPECT_THAT(refuse("tidegate fleet", 2), HasSubstr("add, cordon, uncordon, remove, drain, replace"));
 }
 
 TEST_F(Commands, NameTheStragglerAndOutliveTheLeader) {
@@ -163,6 +163,20 @@ TEST_F(Commands, ChangeTheRoster) {
   fault("kill", "s1");
   EXPECT_THAT(refuse("tidegate fleet drain s1 --wait-timeout 2", 4), HasSubstr("--powered-off"));
   EXPECT_THAT(succeed("tidegate fleet remove s1 --powered-off"), HasSubstr("s1 is removed"));
+}
+
+TEST_F(Commands, ACordonShowsInStatusAndOutlastsARestart) {
+  EXPECT_THAT(refuse("tidegate fleet cordon a1", 2), HasSubstr("name a server"));
+  EXPECT_EQ(call("PUT", "/v1/servers/s9/cordon").status, 404);
+  EXPECT_THAT(succeed("tidegate fleet cordon s1 --wait --idle 0.2"), HasSubstr("s1 has had no packet"));
+  fault("kill", "s1");
+  ASSERT_TRUE(eventually([&] { return call("GET", "/v1/status").json["healthy"] == false; }));
+  EXPECT_THAT(refuse("tidegate fleet cordon s1 --wait --idle 0.1 --wait-timeout 1", 4), HasSubstr("silent"));
+  fault("start", "s1");
+  ASSERT_TRUE(eventually([&] { return call("GET", "/v1/status").json["healthy"] == true; }));
+  EXPECT_THAT(succeed("tidegate status"), ContainsRegex("s1 .* cordoned +leased +no"));
+  EXPECT_THAT(succeed("tidegate fleet uncordon s1"), HasSubstr("s1 is ready for traffic"));
+  EXPECT_EQ(call("DELETE", "/v1/servers/s1/cordon").status, 200);
 }
 
 TEST_F(Commands, AddingAServerThatDoesNotRunSaysSo) {

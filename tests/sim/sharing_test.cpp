@@ -88,6 +88,15 @@ TEST(Sharing, ThinTrafficDoesNotNoticeAChangeOfRoster) {
   region.expect_floor_above(0.98);
 }
 
+// The drained server's traffic goes on arriving, so the other can fill the cap only with its slice.
+TEST(Sharing, ADrainedServerHandsItsSliceBackAtOnce) {
+  Region region(4, 6s);
+  region.offer(region.script.add_group("acme", mbps(100)), mbps(300), 1500, {0, 1});
+  region.plan.mishaps.push_back({Mishap::Kind::kDrainServers, 3100ms, 1h, *scenario::parse_node_list("s0")});
+  const audit::Report report = region.play();
+  for (const std::size_t second : {3, 4}) EXPECT_LT(report.shortfall.by_second.at(second).shortfall(), 0.05);
+}
+
 TEST(Sharing, TwoCapsThatAreEachFullOfTheirOwnTrafficTooKeepTheFloor) {
   Region region(24, 8s);
   const std::uint32_t sender = region.script.add_group("sender", mbps(20));
