@@ -23,17 +23,26 @@ constexpr int kChunkRetries = 3;
 
 constexpr std::uint32_t kChunksPerTry = 16;
 
+// A server that has no table asks this many peers with each try, once this many tries have gone unanswered.
+constexpr std::size_t kPeersPerTry = 8;
+constexpr int kTriesBeforePeers = 3;
+
 constexpr Duration kBuiltCheckGap = 1ms;
 
 }  // namespace
 
-FeedClient::FeedClient(NodeId self, std::vector<NodeId> seeds, Outbox& outbox, Offload offload)
+FeedClient::FeedClient(NodeId self, const std::vector<NodeId>& seeds, std::uint64_t random, Outbox& outbox,
+                       Offload offload)
     : self_(self),
-      seeds_(std::move(seeds)),
+      next_peer_(self.index),
       outbox_(outbox),
       offload_(std::move(offload)),
       tables_(offload_),
+      lender_(tables_, random, outbox),
       log_(kDeltaBudgetBytes) {
+  for (const NodeId seed : seeds) {
+    if (seed != self) (seed.role == Role::kAllocator ? seeds_ : peers_).push_back(seed);
+  }
   start_download(0);
 }
 
@@ -42,25 +51,47 @@ void FeedClient::receive(Instant now, NodeId from, const wire::FeedMessage& mess
     on_deltas(now, from, message.deltas());
   } else if (message.has_chunk()) {
     on_chunk(now, from, message.chunk());
-  } else if (message.has_delta_request() && message.delta_request().after() < version()) {
-    outbox_.send(from, log_.answer(message.delta_request().after(), message.delta_request().reads_gaps()));
+  } else if (message.has_delta_request()) {
+    on_delta_request(now, from, message.delta_request());
+  } else if (message.has_chunk_request()) {
+    lender_.on_request(now, from, message.chunk_request());
   }
 }
 
+// A peer that hears that the deltas are gone asks for the tables, so it hears that only if it can have them.
+void FeedClient::on_delta_request(Instant now, NodeId from, const wire::DeltaRequest& request) {
+  if (request.after() >= version()) return;
+  const wire::Envelope answer = log_.answer(request.after(), request.reads_gaps());
+  if (!answer.feed().deltas().deltas().empty() || lender_.is_free_for(now, from)) outbox_.send(from, answer);
+}
+
 void FeedClient::tick(Instant now) {
+  lender_.tick(now, version());
   resume_if_built(now);
   if (resume_from_ || now < ask_again_) return;
   ++unanswered_;
   const bool worth_waiting = download_ && download_->next_index > 0 && unanswered_ <= kChunkRetries;
   ask(now, worth_waiting ? *source_ : next_source());
+  if (!loaded() && unanswered_ > kTriesBeforePeers) look_for_lender();
 }
 
-Instant FeedClient::next_deadline() const { return resume_from_ ? check_built_at_ : ask_again_; }
+Instant FeedClient::next_deadline() const {
+  return std::min(lender_.next_deadline(), resume_from_ ? check_built_at_ : ask_again_);
+}
+
+void FeedClient::look_for_lender() {
+  wire::Envelope envelope;
+  envelope.mutable_feed()->mutable_delta_request();
+  for (std::size_t i = 0; i < std::min(kPeersPerTry, peers_.size()); ++i)
+    outbox_.send(peers_[next_peer_++ % peers_.size()], envelope);
+}
 
 // Before its first table a server has no lease to keep and no packet to forward, so it builds that itself.
-void FeedClient::start_download(ConfigVersion version) {
-  download_ =
-      Download{.version = version, .tables = SnapshotLoad(loaded() ? offload_ : run_at_once, offload_)};
+void FeedClient::start_download(ConfigVersion version, std::uint64_t edition) {
+  download_ = Download{.version = version,
+                       .edition = edition,
+                       .lender = download_ ? download_->lender : std::nullopt,
+                       .tables = SnapshotLoad(loaded() ? offload_ : run_at_once, offload_)};
 }
 
 void FeedClient::resume_if_built(Instant now) {
@@ -90,11 +121,12 @@ void FeedClient::heard_of(Instant now, NodeId holder, ConfigVersion version) {
 }
 
 void FeedClient::on_deltas(Instant now, NodeId from, const wire::DeltaBatch& batch) {
-  if (!loaded() || batch.after() > version()) return;
+  if (batch.after() > version()) return;
   if (batch.deltas().empty()) {
     if (batch.after() == version() && batch.newest() > version()) on_deltas_gone(now, from);
     return;
   }
+  if (!loaded()) return;
   const ConfigVersion before = version();
   bool postponed = false;
   for (auto i = before - batch.after(); i < static_cast<std::size_t>(batch.deltas_size()); ++i) {
@@ -119,31 +151,39 @@ void FeedClient::on_deltas(Instant now, NodeId from, const wire::DeltaBatch& bat
 }
 
 void FeedClient::on_deltas_gone(Instant now, NodeId from) {
-  if (from.role == Role::kServer) {
-    ahead_.erase(from);
-  } else if (!download_) {
+  const bool peer = from.role == Role::kServer;
+  if (download_) {
+    // A peer's tables are for when the download has stalled, and no other peer has just been asked.
+    const bool under_way = download_->next_index > 0 && unanswered_ <= kChunkRetries;
+    if (!peer || under_way || resume_from_ || (download_->lender && source_ == download_->lender)) return;
+  } else {
     start_download(0);
-    ask(now, from);
   }
+  if (peer) {
+    download_->lender = from;
+    chunk_asked_at_ = now;  // The time spent on silent replicas says nothing of this path.
+  }
+  ask(now, from);
 }
 
 void FeedClient::on_chunk(Instant now, NodeId from, const wire::TableChunk& chunk) {
   wire::Delta delta;
-  if (!download_ || from.role != Role::kAllocator || !delta.ParseFromString(chunk.delta())) return;
+  if (!sends_chunks(from) || !delta.ParseFromString(chunk.delta())) return;
   const ConfigVersion chunk_version = delta.version();
   if (chunk_version <= version()) return;
-  // Every replica cuts one version into the same chunks, so it does not matter who sent which.
+  // Within one edition it does not matter who sent which chunk.
+  const auto belongs = [&] {
+    return chunk_version == download_->version && chunk.edition() == download_->edition;
+  };
   const bool starts_over = download_->next_index == 0 || (from == source_ && unanswered_ > 0) ||
                            chunk_version > download_->version;
-  if (chunk.index() == 0 && chunk_version != download_->version && starts_over) {
-    start_download(chunk_version);
-  }
-  if (chunk_version != download_->version || chunk.index() != download_->next_index) return;
+  if (chunk.index() == 0 && !belongs() && starts_over) start_download(chunk_version, chunk.edition());
+  if (!belongs() || download_->has_last || chunk.index() != download_->next_index) return;
 
   download_->tables.add(std::move(delta), update_);
-  ++download_->next_index;
+  download_->next_index = std::max(chunk.next(), chunk.index() + 1);
   chunk_time_ = std::clamp<Duration>(now - std::exchange(chunk_asked_at_, kNever), 0s, kLongestChunkTime);
-  download_->has_last = chunk.last();
+  download_->has_last = chunk.next() == 0;
   source_ = resume_from_ = from;
   resume_if_built(now);
 }
@@ -162,9 +202,10 @@ void FeedClient::advanced(Instant now, NodeId source) {
 void FeedClient::ask(Instant now, NodeId source) {
   source_ = source;
   wire::Envelope envelope;
-  if (download_ && source.role == Role::kAllocator) {
+  if (sends_chunks(source)) {
     wire::ChunkRequest& request = *envelope.mutable_feed()->mutable_chunk_request();
     request.set_version(download_->version);
+    request.set_edition(download_->edition);
     request.set_index(download_->next_index);
     request.set_at_least(version() + 1);
     request.set_reads_gaps(true);
@@ -182,7 +223,11 @@ void FeedClient::ask(Instant now, NodeId source) {
   // A holder that does not deliver is forgotten until it is heard from again.
   if (unanswered_ > 0) ahead_.erase(source);
   outbox_.send(source, envelope);
-  if (envelope.feed().has_chunk_request()) try_own_replica(source, envelope);
+  if (sends_chunks(source) && download_->edition == 0) try_own_replica(source, envelope);
+}
+
+bool FeedClient::sends_chunks(NodeId node) const {
+  return download_ && (node.role == Role::kAllocator || node == download_->lender);
 }
 
 // After a cold start every server begins with whichever replica is ready first. So now and then it asks its

@@ -11,6 +11,7 @@
 #include "base/time.h"
 #include "config/delta_log.h"
 #include "config/server_tables.h"
+#include "config/table_lender.h"
 #include "wire/outbox.h"
 
 namespace tidegate {
@@ -19,11 +20,13 @@ namespace tidegate {
 // one replica. It has no timer while nothing changes: heard_of() tells it when that request has been lost.
 class FeedClient {
  public:
-  // `seeds` are the replicas to ask until there is a Region: at least one. The first tick() starts the load.
-  // Tables that packets cannot see yet are built through `offload`.
-  FeedClient(NodeId self, std::vector<NodeId> seeds, Outbox& outbox, Offload offload);
+  // `seeds` are whom to ask until there is a Region: at least one replica, and peers for when none answers.
+  // The first tick() starts the load. Tables that packets cannot see yet are built through `offload`.
+  // `random` must differ at each start.
+  FeedClient(NodeId self, const std::vector<NodeId>& seeds, std::uint64_t random, Outbox& outbox,
+             Offload offload);
 
-  // Also answers peers that ask for deltas.
+  // Also answers peers that ask for deltas or for the tables.
   void receive(Instant now, NodeId from, const wire::FeedMessage& message);
   void tick(Instant now);
   [[nodiscard]] Instant next_deadline() const;
@@ -51,6 +54,8 @@ class FeedClient {
  private:
   struct Download {
     ConfigVersion version = 0;
+    std::uint64_t edition = 0;
+    std::optional<NodeId> lender;  // The one peer that may send chunks.
     std::uint32_t next_index = 0;
     bool has_last = false;
     SnapshotLoad tables;
@@ -59,20 +64,26 @@ class FeedClient {
   void on_deltas(Instant now, NodeId from, const wire::DeltaBatch& batch);
   void on_chunk(Instant now, NodeId from, const wire::TableChunk& chunk);
   void on_deltas_gone(Instant now, NodeId from);
-  void start_download(ConfigVersion version);
+  void on_delta_request(Instant now, NodeId from, const wire::DeltaRequest& request);
+  void look_for_lender();
+  void start_download(ConfigVersion version, std::uint64_t edition = 0);
   void resume_if_built(Instant now);
   void resume(Instant now, NodeId source);
   void ask(Instant now, NodeId source);
   void try_own_replica(NodeId source, wire::Envelope& request);
   void advanced(Instant now, NodeId source);
+  [[nodiscard]] bool sends_chunks(NodeId node) const;
   [[nodiscard]] std::vector<NodeId> replicas() const;
   [[nodiscard]] NodeId next_source() const;
 
   NodeId self_;
   std::vector<NodeId> seeds_;
+  std::vector<NodeId> peers_;
+  std::size_t next_peer_;
   Outbox& outbox_;
   Offload offload_;
   ServerTables tables_;
+  TableLender lender_;
   DeltaLog log_;
   ConfigUpdate update_;
 

@@ -88,7 +88,8 @@ void FeedService::send_chunk(Instant now, NodeId to, const wire::ChunkRequest& r
                          ? recent_snapshot(now, request.or_nothing() ? request.version() : request.at_least())
                          : *resumed;
   offered.last_used = now;
-  const std::size_t index = offered.snapshot.version() == request.version() ? request.index() : 0;
+  const bool resumes = offered.snapshot.version() == request.version() && request.edition() == 0;
+  const std::size_t index = resumes ? request.index() : 0;
   const auto chunk = offered.snapshot.chunk(index, kept_bytes() < kMostKeptBytes);
   if (!chunk) return;
   if (request.reads_gaps()) return outbox_.send(to, *chunk);

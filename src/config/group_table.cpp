@@ -32,13 +32,13 @@ class TableWriter {
     for (Prefix member; reader.read(member);) write(member, holder);
   }
 
- private:
   void write(const Prefix& member, GroupId holder) {
     table_.prefetch(member);
     waiting_[count_++] = {member, holder};
     if (count_ == waiting_.size()) flush();
   }
 
+ private:
   void flush() {
     for (const auto& [member, holder] : std::span(waiting_).first(std::exchange(count_, 0)))
       holder == kNoGroup ? table_.erase(member) : table_.insert(member, holder);
@@ -63,6 +63,11 @@ void GroupTable::edit(const wire::TableEdit& edit, ConfigUpdate* update) {
     if (std::exchange(limits_[id], next) != next && update != nullptr) update->set_limits(id, next);
     writer.write_gaps(group.added_gaps(), id);
     writer.write_packed(group.added(), id);
+  }
+  std::string_view pieces = edit.pieces();
+  for (const GroupId holder : edit.holders()) {
+    const auto piece = take_member(pieces);
+    if (piece && holder != kNoGroup && holder < limits_.size()) writer.write(*piece, holder);
   }
 }
 

@@ -18,6 +18,7 @@ class GroupTable {
   void compare(const GroupTable& next, ConfigUpdate& update) const;
 
   [[nodiscard]] const AddressTable& addresses() const { return addresses_; }
+  [[nodiscard]] GroupId slots() const { return static_cast<GroupId>(limits_.size()); }
   [[nodiscard]] GroupLimits limits(GroupId id) const {
     return id < limits_.size() ? limits_[id] : GroupLimits{};
   }

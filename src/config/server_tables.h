@@ -39,6 +39,9 @@ class ServerTables {
   // The version of the oldest step of an import that is not in the staged table yet, if there is one.
   [[nodiscard]] std::optional<ConfigVersion> backlog() const { return staged_->backlog(); }
 
+  [[nodiscard]] const GroupTable& live() const { return live_; }
+  [[nodiscard]] const GroupTable& staged() const { return staged_->table(); }  // Only without a backlog.
+
   [[nodiscard]] const Region& region() const { return region_; }
   [[nodiscard]] const AddressTable& addresses() const { return live_.addresses(); }
   [[nodiscard]] GroupLimits limits(GroupId id) const { return live_.limits(id); }

@@ -52,7 +52,7 @@ std::shared_ptr<const wire::Envelope> TableSnapshot::chunk(std::size_t index, bo
   auto envelope = std::make_shared<wire::Envelope>();
   wire::TableChunk& chunk = *envelope->mutable_feed()->mutable_chunk();
   chunk.set_index(static_cast<std::uint32_t>(index));
-  chunk.set_last(cuts_[index + 1] == end());
+  chunk.set_next(cuts_[index + 1] == end() ? 0 : chunk.index() + 1);
   chunk.set_delta(delta_of(index).SerializeAsString());
   if (keep) {
     kept_[index] = envelope;

@@ -41,8 +41,8 @@ absl::StatusOr<ControlPort> ControlPort::open(EventLoop& loop, const RegionFile&
       std::unique_ptr<Transport> transport,
       Transport::open(loop, {self, listen, std::move(keys), port_use(faults), faults}, std::move(receiver)));
 
-  // One allocator whose name is gone must not keep a node from starting.
-  for (const NodeId seed : file.allocator_ids()) {
+  // One seed whose name is gone must not keep a node from starting.
+  for (const NodeId seed : file.seeds_of(self)) {
     if (const absl::StatusOr<Endpoint> address = control_address(file, seed); address.ok()) {
       transport->set_address(seed, *address);
     } else {

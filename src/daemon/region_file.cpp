@@ -17,6 +17,9 @@ namespace {
 
 using nlohmann::json;
 
+// A start resolves the name of each.
+constexpr std::size_t kSeedPeers = 32;
+
 // Reads one JSON object, and throws at the first thing that is wrong with it.
 class Fields {
  public:
@@ -153,6 +156,18 @@ std::vector<NodeId> RegionFile::allocator_ids() const {
   std::vector<NodeId> ids;
   std::ranges::transform(allocators, std::back_inserter(ids), &Allocator::id);
   return ids;
+}
+
+// Each server takes other peers, far apart in the list, because neighbours tend to fail together.
+std::vector<NodeId> RegionFile::seeds_of(NodeId node) const {
+  std::vector<NodeId> seeds = allocator_ids();
+  if (node.role != Role::kServer) return seeds;
+  const std::size_t count = std::min(servers.size(), kSeedPeers);
+  for (std::size_t i = 0; i < count; ++i) {
+    const NodeId peer = servers[(node.index + i * servers.size() / count) % servers.size()].id;
+    if (peer != node) seeds.push_back(peer);
+  }
+  return seeds;
 }
 
 absl::StatusOr<RegionFile> parse_region_file(std::string_view text, const std::filesystem::path& folder) {

@@ -49,6 +49,9 @@ struct RegionFile {
   [[nodiscard]] absl::StatusOr<Allocator> allocator(NodeId id) const;
   [[nodiscard]] absl::StatusOr<Server> server(NodeId id) const;
   [[nodiscard]] std::vector<NodeId> allocator_ids() const;
+
+  // Whom a node can ask before it has a configuration: the allocators, and for a server some of its peers.
+  [[nodiscard]] std::vector<NodeId> seeds_of(NodeId node) const;
 };
 
 // Relative paths are taken from `folder`. An error names the field and the cause.

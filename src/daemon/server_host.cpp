@@ -34,7 +34,7 @@ absl::Status ServerHost::start(const RegionFile& file, const LinkFaults* faults)
   });
   node_.emplace(local_now(),
                 ServerOptions{.id = self_,
-                              .seeds = file.allocator_ids(),
+                              .seeds = file.seeds_of(self_),
                               .seed = random_seed(),
                               .offload = table_thread_.emplace().offload(),
                               .disk = *disk_},

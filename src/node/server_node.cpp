@@ -16,7 +16,7 @@ class ServerNode::Parts {
  public:
   Parts(Instant now, const ServerOptions& options, Outbox& outbox)
       : id(options.id),
-        feed(options.id, options.seeds, outbox, options.offload),
+        feed(options.id, options.seeds, options.seed, outbox, options.offload),
         witness(options.seed, options.disk, outbox),
         lease(now, options.id, options.seed, outbox),
         slices(options.id, policer, outbox) {}

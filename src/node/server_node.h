@@ -24,7 +24,7 @@ struct PacketHeader;
 
 struct ServerOptions {
   NodeId id;
-  std::vector<NodeId> seeds;      // The allocators to ask until the first configuration arrives.
+  std::vector<NodeId> seeds;      // Whom to ask for the first configuration: allocators, else peers.
   std::uint64_t seed = 0;         // Must differ at each start: it names this process's leases.
   Offload offload = run_at_once;  // For building the tables of imports and snapshots.
   ServerDisk& disk;               // Must outlive the node.

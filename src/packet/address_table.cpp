@@ -17,6 +17,9 @@ using Ipv6Table = PrefixTable<Ipv6Bucket>;
 // Moving a /16 to an array takes a few milliseconds, so it is done at most once in this many insertions.
 constexpr std::size_t kInsertionsPerMove = 4'096;
 
+constexpr std::uint32_t kSectionsPerPage = 16;
+constexpr std::uint32_t kSectionAddresses = DenseTable::kPageAddresses / kSectionsPerPage;
+
 }  // namespace
 
 // Each IPv4 member is in either `dense` or `ipv4`.
@@ -109,6 +112,37 @@ void AddressTable::classify(std::span<const PacketHeader> packets, std::span<Cha
     families_->ipv4.look_up(pass, &charges[first]);
     families_->ipv6.look_up(pass, &charges[first]);
   }
+}
+
+TablePlan AddressTable::plan() const {
+  return {families_->dense.ranges(), static_cast<std::uint32_t>(families_->ipv4.singles()),
+          static_cast<std::uint32_t>(families_->ipv6.singles())};
+}
+
+std::optional<std::uint32_t> AddressTable::scan(std::uint32_t from, std::size_t limit,
+                                                const Visit& visit) const {
+  const std::vector<std::uint16_t> ranges = families_->dense.ranges();
+  const std::size_t dense_end = ranges.size() * kSectionsPerPage;
+  const std::size_t ipv4_end = dense_end + families_->ipv4.sections();
+  std::size_t work = 0;
+  const auto take = [&](const Prefix& piece, GroupId group) {
+    ++work;
+    if (group != kNoGroup) visit(piece, group);
+  };
+  for (std::uint32_t section = from; section < ipv4_end + families_->ipv6.sections(); ++section) {
+    if (work >= limit) return section;
+    if (section >= ipv4_end) {
+      families_->ipv6.visit_section(section - ipv4_end, take);
+    } else if (section >= dense_end) {
+      families_->ipv4.visit_section(section - dense_end, take);
+    } else {
+      const std::uint32_t first = std::uint32_t{ranges[section / kSectionsPerPage]} << 16U |
+                                  section % kSectionsPerPage * kSectionAddresses;
+      for (std::uint32_t i = 0; i < kSectionAddresses; ++i)
+        take(Prefix::single(Address::ipv4(first + i)), families_->dense.find(first + i));
+    }
+  }
+  return std::nullopt;
 }
 
 std::size_t AddressTable::memory_bytes() const {

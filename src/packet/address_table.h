@@ -1,7 +1,10 @@
 #pragma once
 
 #include <cstddef>
+#include <cstdint>
+#include <functional>
 #include <memory>
+#include <optional>
 #include <span>
 
 #include "base/address.h"
@@ -41,6 +44,16 @@ class AddressTable {
   // Fills charges[i] from packets[i]. Several times as fast as find() from about 16 packets a call, because
   // the waits for memory overlap.
   void classify(std::span<const PacketHeader> packets, std::span<Charge> charges) const;
+
+  // To copy a table, prepare() an empty one with its plan(), and insert all that scan() passes on. Those are
+  // pieces of the prefixes that went in, but erasing such a prefix from the copy removes its pieces.
+  [[nodiscard]] TablePlan plan() const;
+
+  // Passes on little more than `limit` pieces, and returns where to go on, or nothing at the end. Start from
+  // 0, and start again after an update.
+  using Visit = std::function<void(const Prefix& piece, GroupId group)>;
+  [[nodiscard]] std::optional<std::uint32_t> scan(std::uint32_t from, std::size_t limit,
+                                                  const Visit& visit) const;
 
   [[nodiscard]] std::size_t memory_bytes() const;
 

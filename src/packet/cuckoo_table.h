@@ -72,6 +72,27 @@ class CuckooTable {
     resize_a_little(/*may_shrink=*/true);
   }
 
+  // The keys fall into sections of a few thousand at most, which stay the same until the next update.
+  [[nodiscard]] std::size_t sections() const { return empty() ? 0 : kShards * sections_per_shard() + 1; }
+
+  template <typename Visit>
+  void visit_section(std::size_t section, const Visit& visit) const {
+    const std::size_t shard = section / sections_per_shard();
+    if (shard == kShards) {
+      for (const auto& [key, group] : homeless_) visit(whole(key), group);
+      return;
+    }
+    const Array& array = shard < moved_shards_ ? next_ : array_;
+    const std::size_t first = section % sections_per_shard() * kSectionBuckets;
+    for (std::size_t i = first; i < std::min<std::size_t>(first + kSectionBuckets, array.shard_buckets);
+         ++i) {
+      const Bucket& bucket = array.shard(shard)[i];
+      for (std::size_t slot = used_slots(bucket); slot-- > 0;) visit(bucket.key(slot), bucket.groups[slot]);
+    }
+  }
+
+  [[nodiscard]] std::size_t size() const { return size_; }
+
   [[nodiscard]] std::size_t memory_bytes() const {
     return sizeof(Bucket) *
            (array_.shard_buckets * (kShards - moved_shards_) + next_.shard_buckets * moved_shards_);
@@ -84,6 +105,7 @@ class CuckooTable {
   static constexpr std::size_t kBucketsMovedPerUpdate = (16 + Bucket::kSlots - 1) / Bucket::kSlots;
   static constexpr unsigned kMaxEvictions = 100;
   static constexpr std::size_t kSparePercent = 8;  // Of a reserved table, before it must grow.
+  static constexpr std::size_t kSectionBuckets = 256;
 
   struct Array {
     Array() = default;
@@ -104,6 +126,10 @@ class CuckooTable {
   [[nodiscard, gnu::noinline]] GroupId find_homeless(Key key) const {
     const auto found = homeless_.find(halves(key));
     return found == homeless_.end() ? kNoGroup : found->second;
+  }
+
+  [[nodiscard]] std::size_t sections_per_shard() const {
+    return std::max(array_.shard_buckets, next_.shard_buckets) / kSectionBuckets + 1;
   }
 
   // The slots in use come first.

@@ -35,6 +35,14 @@ void DenseTable::set(const Prefix& prefix, GroupId group) {
   index = 0;
 }
 
+std::vector<std::uint16_t> DenseTable::ranges() const {
+  std::vector<std::uint16_t> tops;
+  for (std::size_t top = 0; top < directory_.size(); ++top) {
+    if (pages_[directory_[top]].members > 0) tops.push_back(static_cast<std::uint16_t>(top));
+  }
+  return tops;
+}
+
 void DenseTable::look_up(std::span<const PacketHeader> packets, Charge* charges) const {
   if (directory_.empty()) return;
   struct Query {

@@ -42,6 +42,14 @@ class DenseTable {
   // ORs the group of each address that it holds into its charge. Takes at most kPacketsPerPass.
   void look_up(std::span<const PacketHeader> packets, Charge* charges) const;
 
+  // The top halves of the /16s that have a page with members in it.
+  [[nodiscard]] std::vector<std::uint16_t> ranges() const;
+
+  // The table must hold the address.
+  [[nodiscard]] GroupId find(std::uint32_t address) const {
+    return read(pages_[directory_[address >> 16U]].entries + (address & 0xffffU) * kEntryBytes);
+  }
+
   [[nodiscard]] std::size_t memory_bytes() const { return slabs_.size() * kSlabBytes; }
 
  private:

@@ -94,6 +94,23 @@ class PrefixTable {
     while (!open.empty()) open = open.first(probe_next_level(open));
   }
 
+  [[nodiscard]] std::size_t singles() const { return tables_[0].size(); }
+
+  // As in CuckooTable. `visit` gets each block as a prefix, with its group.
+  [[nodiscard]] std::size_t sections() const { return tables_[0].sections() + tables_[1].sections(); }
+
+  template <typename Visit>
+  void visit_section(std::size_t section, const Visit& visit) const {
+    const bool blocks = section >= tables_[0].sections();
+    tables_[blocks].visit_section(section - (blocks ? tables_[0].sections() : 0), [&](Key key,
+                                                                                      GroupId group) {
+      unsigned host_bits = 0;
+      while (blocks && (key >> host_bits++ & 1U) == 0) continue;
+      const Key base = blocks ? key & (key - 1) : key;
+      visit(Prefix{Address::of(Bucket::kFamily, base), static_cast<std::uint8_t>(kBits - host_bits)}, group);
+    });
+  }
+
   [[nodiscard]] std::size_t memory_bytes() const {
     return filter_.size() * sizeof(Levels) + tables_[0].memory_bytes() + tables_[1].memory_bytes();
   }

@@ -55,8 +55,14 @@ Identity Fleet::new_identity(NodeId name, NodeId seat) const {
 }
 
 ServerProcess& Fleet::add_server(NodeId seat) {
-  servers_.push_back(
-      std::make_unique<ServerProcess>(world_, network_, new_identity(seat, seat), seeds_, server_stepped_));
+  std::vector<ReplicaEntry> seeds = seeds_;
+  for (std::uint16_t i = 0; i < plan_.scenario.servers; ++i) {
+    const ServerProcess* const peer = seated_servers_[i];
+    if (i != seat.index)
+      seeds.push_back({server_id(i), peer ? peer->identity().address : to_string(server_id(i))});
+  }
+  servers_.push_back(std::make_unique<ServerProcess>(world_, network_, new_identity(seat, seat),
+                                                     std::move(seeds), server_stepped_));
   return *servers_.back();
 }
 

@@ -29,10 +29,12 @@ class Feed : public testing::Test {
   struct Server {
     Port port;
     std::deque<std::function<void()>> jobs;  // Its other thread does one a millisecond.
-    FeedClient client{port.self,
-                      {allocator_id(0), allocator_id(1), allocator_id(2)},
-                      port,
-                      [this](const std::function<void()>& job) { jobs.push_back(job); }};
+    FeedClient client{
+        port.self,
+        {allocator_id(0), allocator_id(1), allocator_id(2), server_id(0), server_id(1), server_id(2)},
+        ++port.feed.starts * 2,
+        port,
+        [this](const std::function<void()>& job) { jobs.push_back(job); }};
     std::map<GroupId, GroupLimits> limits;
   };
   struct Letter {
@@ -104,7 +106,22 @@ class Feed : public testing::Test {
     for (Server& server : servers) expect_current(server);
   }
 
+  static void restart(Server& server) {
+    const Port port = server.port;
+    std::destroy_at(&server);
+    std::construct_at(&server, port);
+  }
+
+  // Every kind of member: dense pages with prefixes in them, hashed addresses, and blocks of both families.
+  void import_mixed_members() {
+    import(many_rows(70, 1000, 0x64400100));
+    commit(batch({put("paged", "100.64.0.0/25 100.64.0.128/30"),
+                  put("wide", "12.0.0.0/7 11.1.2.0/23 11.0.0.2/31"),
+                  put("six", "2001:db8::/47 2001:db9::8/125 2001:db9::1 4000::/2")}));
+  }
+
   Instant now;
+  std::uint64_t starts = 0;
   std::deque<Replica> replicas;
   std::deque<Server> servers;
   RandomChanges random{1};
@@ -207,6 +224,59 @@ TEST_F(Feed, AHeadlessServerLearnsFromAPeer) {
   pledging = true;
   run(60ms);
   expect_all_current();
+}
+
+TEST_F(Feed, AServerThatHasMissedMoreThanItsPeersDeltasCopiesTheirTables) {
+  run(60ms);
+  cut_off = {server_id(0)};
+  import_mixed_members();
+  restart(servers[1]);
+  restart(servers[2]);
+  run(200ms);
+  cut_off = {allocator_id(0), allocator_id(1), allocator_id(2)};
+  pledging = true;
+  run(300ms);
+  expect_all_current();
+}
+
+TEST_F(Feed, RestartedServersCopyAPeerAndThenFollowChangesAsIfFedByAReplica) {
+  import_mixed_members();
+  Import import(many_rows(1000, 2, 0x65400000), ImportMode::kMerge, {});
+  for (int i = 0; i < 2; ++i) import.on_result(commit(import.next_command()));
+  run(200ms);
+  cut_off = {allocator_id(0), allocator_id(1), allocator_id(2)};
+  restart(servers[0]);
+  restart(servers[1]);
+  run(800ms);
+  expect_all_current();
+
+  cut_off.clear();
+  chunks_sent = 0;
+  for (const bool imported : {false, true}) {
+    while (imported && !import.done()) import.on_result(commit(import.next_command()));
+    commit(batch({erase("paged"), erase("wide"), erase("six")}));
+    run(300ms);
+    expect_all_current();
+    for (const char* address :
+         {"100.64.0.5", "100.64.0.129", "13.0.0.1", "11.1.3.9", "2001:db8:1::1", "7000::1"})
+      EXPECT_EQ(servers[0].client.addresses().find(parse_address(address).value()), kNoGroup) << address;
+  }
+  EXPECT_EQ(chunks_sent, 0);
+}
+
+TEST_F(Feed, ACopyIsNotPiecedTogetherFromTwoPeers) {
+  import(many_rows(100, 1000, 0x64400000));
+  run(200ms);
+  for (int i = 0; i < 300; ++i) commit(random.command());
+  restart(servers[2]);
+  run(300ms);
+  cut_off = {allocator_id(0), allocator_id(1), allocator_id(2), server_id(2)};
+  restart(servers[0]);
+  while (chunks_from[server_id(1)] < 10) run(1ms);
+  ASSERT_FALSE(servers[0].client.loaded());
+  cut_off = {allocator_id(0), allocator_id(1), allocator_id(2), server_id(1)};
+  run(2s);
+  expect_current(servers[0]);
 }
 
 TEST_F(Feed, ADownloadResumesAtAnotherReplica) {
@@ -369,6 +439,24 @@ TEST_F(Feed, ConvergesAfterLossReorderingAndRestarts) {
     }
     faulty = false;
     cut_off.clear();
+    run(1s);
+    expect_all_current();
+  }
+}
+
+TEST_F(Feed, CopiesOfCopiesStayTrueThroughRandomChanges) {
+  pledging = true;
+  for (int round = 0; round < 30; ++round) {
+    SCOPED_TRACE(round);
+    cut_off.clear();
+    for (int i = 0; i < 40; ++i) commit(random.command());
+    run(300ms);
+    expect_all_current();
+    cut_off = {allocator_id(0), allocator_id(1), allocator_id(2)};
+    restart(servers[round % 3]);
+    faulty = true;
+    run(600ms);
+    faulty = false;
     run(1s);
     expect_all_current();
   }
