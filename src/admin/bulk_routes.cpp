@@ -27,12 +27,14 @@ struct Load {
   std::vector<std::size_t> lines;  // Of each row. A backup has none.
   std::vector<csv::Problem> problems;
   ImportMode mode = ImportMode::kMerge;
+  bool allow_mass_delete = false;
   std::optional<ConfigVersion> backup_version;
 };
 
 absl::StatusOr<Load> read_csv(const Request& request) {
   TIDEGATE_ASSIGN(const bool replace, query_flag(request, "replace"));
   Load load{.mode = replace ? ImportMode::kReplace : ImportMode::kMerge};
+  TIDEGATE_ASSIGN(load.allow_mass_delete, query_flag(request, "allow_mass_delete"));
   load.problems = csv::for_each_group(request.body, [&load](std::size_t line, const GroupDefinition& group) {
     load.rows.push_back({group.name, spec_of(group)});
     load.lines.push_back(line);
@@ -53,7 +55,10 @@ absl::StatusOr<Load> read_backup(const Request& request) {
   const auto image = consensus::open_backup(request.body);
   const auto view = image.ok() ? read_image(*image) : image.status();
   if (!view.ok()) return in_context("backup", absl::InvalidArgumentError(view.status().message()));
-  return Load{.rows = rows_of(view->groups), .mode = ImportMode::kReplace, .backup_version = view->version};
+  return Load{.rows = rows_of(view->groups),
+              .mode = ImportMode::kReplace,
+              .allow_mass_delete = true,
+              .backup_version = view->version};
 }
 
 void add_faults(Load& load, const ImportPreview& preview) {
@@ -72,6 +77,18 @@ http::Response refusal_of(const std::vector<csv::Problem>& problems) {
     body["error"]["problems"].push_back({{"line", problem.line}, {"message", problem.cause}});
   }
   return json_response(body, response.status);
+}
+
+// A file that was cut short looks like one that means to delete the rest.
+absl::Status check_deletions(const Load& load, const ImportPreview& preview) {
+  const std::size_t deleted = preview.deleted.size();
+  const std::size_t groups = deleted + preview.changed.size() + preview.unchanged;
+  if (load.allow_mass_delete || deleted <= kFewDeletions || 100 * deleted <= kFewDeletions * groups)
+    return absl::OkStatus();
+  return absl::AbortedError(fmt::format(
+      "this would delete {} of the {} groups. Check that the file is whole; to delete more than a "
+      "tenth, give --allow-mass-delete (in the API, allow_mass_delete=true)",
+      deleted, groups));
 }
 
 Json describe(const Load& load, const ImportPreview& preview, bool dry_run) {
@@ -131,6 +148,10 @@ class Loader {
     if (!load.problems.empty()) return refusal_of(load.problems);
 
     Json answer = describe(load, preview, dry_run);
+    if (const absl::Status allowed = check_deletions(load, preview); !allowed.ok()) {
+      if (!dry_run) return allowed;
+      answer["warning"] = message_of(allowed);
+    }
     ConfigVersion version = view.version;
     if (!dry_run && preview.created.size() + preview.changed.size() + preview.deleted.size() > 0) {
       TIDEGATE_ASSIGN(
@@ -174,7 +195,8 @@ void add_bulk_routes(http::Router& router, const NodeLink& link) {
   const auto loader = std::make_shared<Loader>();
   const Action import = std::bind_front(&Loader::load, loader, &read_csv);
   const Action restore = std::bind_front(&Loader::load, loader, &read_backup);
-  add_slow({"POST", "/v1/import", kWrite, handler(link, import, {"dry_run", "replace"}), kMaxBulkBodyBytes});
+  add_slow({"POST", "/v1/import", kWrite, handler(link, import, {"dry_run", "replace", "allow_mass_delete"}),
+            kMaxBulkBodyBytes});
   add_slow({"POST", "/v1/restore", kWrite, handler(link, restore, {"dry_run", "discard_later_changes"}),
             kMaxBulkBodyBytes});
   add_slow({"GET", "/v1/export", kRead, handler(link, export_groups)});

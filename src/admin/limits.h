@@ -8,6 +8,8 @@ namespace tidegate::admin {
 inline constexpr std::size_t kMaxGroupBodyBytes = std::size_t{16} << 20;
 inline constexpr std::size_t kMaxBulkBodyBytes = std::size_t{768} << 20;
 inline constexpr std::size_t kMaxIdempotencyKeyBytes = 256;
+inline constexpr std::size_t kFewDeletions =
+    10;  // Groups, or percent of them, that an import may always delete.
 inline constexpr std::size_t kUsualPage = 1'000;
 inline constexpr std::size_t kMaxPage = 10'000;
 

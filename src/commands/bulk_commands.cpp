@@ -91,6 +91,8 @@ void print_differences(const Json& answer, bool all) {
   if (rows.size() < differences.size())
     print(fmt::format("and {} more; --all shows them\n", differences.size() - rows.size()));
   print(fmt::format("Dry run, so nothing was changed. Groups would be: {}.\n", counts_of(answer)));
+  if (answer.contains("warning"))
+    print(fmt::format("The import would be refused: {}.\n", printable(cell(answer["warning"]))));
 }
 
 void run_load(const Load& load, http::Request request) {
@@ -116,12 +118,15 @@ void add_import(CLI::App& app) {
       *app.add_subcommand("import", "Create and replace groups from a CSV file, all or nothing");
   const auto* replace =
       command.add_flag("--replace")->description("Also delete every group that the file does not name");
-  command.callback(
-      [replace, load = add_load_options(command, "A table of name,mode,ingress_cap,egress_cap,members")] {
-        run_load(*load, {.path = "/v1/import",
-                         .query = {{"replace", fmt::to_string(replace->as<bool>())}},
-                         .headers = {{"content-type", "text/csv"}}});
-      });
+  const auto* allow = command.add_flag("--allow-mass-delete")
+                          ->description("Let --replace delete more than a tenth of the groups");
+  command.callback([replace, allow,
+                    load = add_load_options(command, "A table of name,mode,ingress_cap,egress_cap,members")] {
+    run_load(*load, {.path = "/v1/import",
+                     .query = {{"replace", fmt::to_string(replace->as<bool>())},
+                               {"allow_mass_delete", fmt::to_string(allow->as<bool>())}},
+                     .headers = {{"content-type", "text/csv"}}});
+  });
 }
 
 void add_restore(CLI::App& app) {
