@@ -31,7 +31,7 @@ absl::Status refuse(std::string_view text, std::string_view cause) {
 }  // namespace
 
 absl::StatusOr<Address> parse_address(std::string_view text) {
-  if (const auto address = read_address(text)) return *address;
+  if (const auto address = read_address(text)) return unmapped(*address);
   return refuse(text, "is not an IPv4 or IPv6 address");
 }
 
@@ -39,7 +39,7 @@ absl::StatusOr<Prefix> parse_prefix(std::string_view text) {
   const std::size_t slash = text.find('/');
   const auto base = read_address(text.substr(0, slash));
   if (!base) return refuse(text, "is not an IPv4 or IPv6 address or prefix");
-  if (slash == std::string_view::npos) return Prefix::single(*base);
+  if (slash == std::string_view::npos) return Prefix::single(unmapped(*base));
 
   const unsigned longest = address_bits(base->family);
   Prefix prefix{.base = *base};
@@ -54,7 +54,7 @@ absl::StatusOr<Prefix> parse_prefix(std::string_view text) {
     return refuse(text, fmt::format("has bits set past its length: give {} or {}", to_string(prefix),
                                     to_string(*base)));
   }
-  return prefix;
+  return unmapped(prefix);
 }
 
 std::string to_string(const Address& address) {

@@ -78,7 +78,21 @@ struct Prefix {
   }
 };
 
-// An error quotes the text and gives the cause; the caller adds the field's name.
+// Whether it lies in ::ffff:0:0/96, which is IPv6's way to write an IPv4 address (RFC 4291).
+[[nodiscard]] constexpr bool is_mapped(const Address& address) {
+  return address.high == 0 && address.low >> 32U == 0xffffU;
+}
+
+// The IPv4 form of what is mapped. Anything else stays as it is.
+[[nodiscard]] constexpr Address unmapped(const Address& address) {
+  return is_mapped(address) ? Address::ipv4(static_cast<std::uint32_t>(address.low)) : address;
+}
+[[nodiscard]] constexpr Prefix unmapped(const Prefix& prefix) {
+  if (!is_mapped(prefix.base)) return prefix;
+  return {unmapped(prefix.base), static_cast<std::uint8_t>(32 - prefix.host_bits()), prefix.spelled_length};
+}
+
+// An error quotes the text and gives the cause; the caller adds the field's name. Both functions unmap.
 [[nodiscard]] absl::StatusOr<Address> parse_address(std::string_view text);
 
 // Reads `100.64.0.1`, `100.64.8.0/24` or `2001:db8:1::/64`. Bits set past the length are an error.

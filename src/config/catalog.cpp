@@ -31,6 +31,8 @@ void Catalog::put(GroupId id, GroupPtr group) {
   if (!before) names_.emplace(group->name, id);
   if (!group) names_.erase(before->name);
   member_count_ += members_in(group) - members_in(before);
+  with_mapped_members_.erase(id);
+  if (group && group->has_mapped_members) with_mapped_members_.insert(id);
   cover_slot(outlines_, id);
   outlines_[id] = group ? Outline{group->limits, group->version} : Outline{};
   slots_.set(id, std::move(group));

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
 
 #include <cstddef>
 #include <optional>
@@ -39,6 +40,7 @@ class Catalog {
   [[nodiscard]] const MemberIndex& index() const { return index_; }
   [[nodiscard]] std::size_t group_count() const { return names_.size(); }
   [[nodiscard]] std::size_t member_count() const { return member_count_; }
+  [[nodiscard]] const absl::btree_set<GroupId>& with_mapped_members() const { return with_mapped_members_; }
 
   // Makes all the revisions or none. Each is of a different group, starts from that group as it stands here,
   // and keeps its slot or takes a free one.
@@ -53,6 +55,7 @@ class Catalog {
   GroupSlots slots_;
   std::vector<Outline> outlines_;  // By GroupId.
   absl::btree_map<std::string, GroupId, std::less<>> names_;
+  absl::btree_set<GroupId> with_mapped_members_;
   MemberIndex index_;
   std::size_t member_count_ = 0;
 };

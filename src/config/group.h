@@ -38,6 +38,7 @@ struct Group {
   std::size_t member_count = 0;
   std::string packed_members;  // As they were given. A group's own members may overlap.
   std::string packed_cover;  // Empty if the members are their own cover. Kept so that an edit need not sort.
+  bool has_mapped_members = false;  // See mapped_members.h.
 
   [[nodiscard]] std::vector<Prefix> members() const;
   [[nodiscard]] std::vector<Prefix> cover() const;

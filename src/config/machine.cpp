@@ -7,6 +7,8 @@
 #include <climits>
 #include <utility>
 
+#include "base/status.h"
+#include "config/mapped_members.h"
 #include "config/state.h"
 
 namespace tidegate {
@@ -194,6 +196,15 @@ std::vector<GroupPtr> ConfigMachine::list(std::string_view after, std::size_t li
   return state_->customers.live().list(after, limit);
 }
 
+bool ConfigMachine::needs_upgrade() const { return !state_->customers.live().with_mapped_members().empty(); }
+
+wire::Command ConfigMachine::upgrade_command() const {
+  wire::Command command;
+  command.set_actor("tidegate");
+  *command.mutable_groups() = unmap_some(state_->customers.live());
+  return command;
+}
+
 std::vector<wire::ChangeRecord> ConfigMachine::history(const HistoryQuery& query) const {
   return state_->history.query(query);
 }
@@ -223,9 +234,14 @@ wire::Command fork_command() {
 }
 
 absl::StatusOr<ConfigView> read_image(std::string_view bytes) {
-  const auto state = decode_state(bytes);
-  if (!state.ok()) return state.status();
-  return ConfigView{(*state)->version, (*state)->fleet.region, (*state)->customers.live().slots().share()};
+  ConfigMachine machine;
+  TIDEGATE_ASSIGN(const auto decoded, machine.decode(bytes));
+  machine.restore(*decoded);
+  const ConfigVersion version = machine.version();
+  while (machine.needs_upgrade()) TIDEGATE_TRY(to_status(machine.execute(machine.upgrade_command())));
+  ConfigView view = machine.view();
+  view.version = version;
+  return view;
 }
 
 }  // namespace tidegate

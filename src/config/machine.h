@@ -67,6 +67,10 @@ class ConfigMachine final : public consensus::StateMachine {
   [[nodiscard]] std::size_t group_count() const;
   [[nodiscard]] std::size_t member_count() const;
 
+  // While an earlier release's groups need rewriting, submit upgrade_command(). See mapped_members.h.
+  [[nodiscard]] bool needs_upgrade() const;
+  [[nodiscard]] wire::Command upgrade_command() const;
+
   // Newest first.
   [[nodiscard]] std::vector<wire::ChangeRecord> history(const HistoryQuery& query) const;
 

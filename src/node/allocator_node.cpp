@@ -16,6 +16,7 @@ namespace {
 
 constexpr Duration kRosterCheckGap = 50ms;
 constexpr Duration kForkRetryGap = 50ms;
+constexpr Duration kUpgradeGap = 10ms;
 constexpr Duration kPlacementCheckGap = 30ms;
 
 std::optional<Duration> age(Instant now, Instant then) {
@@ -133,6 +134,16 @@ class AllocatorNode::Parts {
     });
   }
 
+  [[nodiscard]] Instant upgrade_deadline() const {
+    return leader == id && current && config.needs_upgrade() ? next_upgrade : kNever;
+  }
+
+  void upgrade(Instant now) {
+    next_upgrade = kNever;
+    submit(now, config.upgrade_command(),
+           [this](Instant then, const auto&) { next_upgrade = then + kUpgradeGap; });
+  }
+
   NodeId id;
   consensus::Disk& disk;
   ConfigMachine config;
@@ -143,6 +154,7 @@ class AllocatorNode::Parts {
 
   // After a start on a trusted disk, servers may be ahead of the log, and must be made to load it afresh.
   Instant next_fork;
+  Instant next_upgrade = kLongAgo;
   Instant next_placement_check = kLongAgo;
 
   // What the other parts have been told of consensus.
@@ -189,6 +201,7 @@ void AllocatorNode::tick(Instant now) {
   Parts& parts = *parts_;
   parts.follow_consensus(now);
   if (now >= parts.fork_deadline()) parts.fork(now);
+  if (now >= parts.upgrade_deadline()) parts.upgrade(now);
   if (now >= parts.roster_deadline()) parts.keep_roster(now);
   if (now >= parts.replicas_settle) {
     for (auto& [command, done] : std::exchange(parts.held_changes, {}))
@@ -208,7 +221,7 @@ Instant AllocatorNode::next_deadline() const {
   if (parts.is_behind_consensus()) return kLongAgo;
   return std::min({parts.replica.next_deadline(), parts.lease.next_deadline(), parts.feed.next_deadline(),
                    parts.slices.next_deadline(), parts.roster_deadline(), parts.fork_deadline(),
-                   parts.held_changes.empty() ? kNever : parts.replicas_settle});
+                   parts.upgrade_deadline(), parts.held_changes.empty() ? kNever : parts.replicas_settle});
 }
 
 void AllocatorNode::submit(Instant now, const wire::Command& command, Submitted done) {

@@ -30,6 +30,19 @@ struct AddressTable::Families {
   absl::flat_hash_map<std::uint32_t, std::uint32_t> hashed_members;  // By /16.
   std::size_t insertions_since_move = 0;
 
+  void look_up(std::span<const PacketHeader> packets, Charge* charges) const {
+    dense.look_up(packets, charges);
+    ipv4.look_up(packets, charges);
+    ipv6.look_up(packets, charges);
+  }
+
+  [[gnu::noinline]] void look_up_unmapped(std::span<const PacketHeader> packets, Charge* charges) const {
+    std::array<PacketHeader, kPacketsPerPass> plain;
+    for (std::size_t i = 0; i < packets.size(); ++i)
+      plain[i] = {.source = unmapped(packets[i].source), .destination = unmapped(packets[i].destination)};
+    look_up(std::span(plain).first(packets.size()), charges);
+  }
+
   void insert_ipv4(const Prefix& prefix, GroupId group) {
     ++insertions_since_move;
     if (dense.holds(prefix)) {
@@ -107,10 +120,14 @@ void AddressTable::classify(std::span<const PacketHeader> packets, std::span<Cha
   check(charges.size() >= packets.size(), "there is a charge for each packet");
   for (std::size_t first = 0; first < packets.size(); first += kPacketsPerPass) {
     const auto pass = packets.subspan(first, std::min(kPacketsPerPass, packets.size() - first));
-    for (std::size_t i = 0; i < pass.size(); ++i) charges[first + i] = {.length = pass[i].length};
-    families_->dense.look_up(pass, &charges[first]);
-    families_->ipv4.look_up(pass, &charges[first]);
-    families_->ipv6.look_up(pass, &charges[first]);
+    unsigned mapped = 0;
+    for (std::size_t i = 0; i < pass.size(); ++i) {
+      charges[first + i] = {.length = pass[i].length};
+      mapped |= static_cast<unsigned>(is_mapped(pass[i].source)) |
+                static_cast<unsigned>(is_mapped(pass[i].destination));
+    }
+    mapped != 0 ? families_->look_up_unmapped(pass, &charges[first])
+                : families_->look_up(pass, &charges[first]);
   }
 }
 

@@ -15,7 +15,8 @@
 
 namespace tidegate {
 
-// Maps addresses to groups. Its prefixes must be disjoint, which the allocators see to.
+// Maps addresses to groups. Its prefixes must be disjoint, which the allocators see to. An IPv4-mapped
+// address is looked up as IPv4.
 //
 // No call stalls: tables are resized a little with each update. Any number of threads may look up at once,
 // but not during an update.

@@ -116,6 +116,26 @@ TEST_F(Commands, ImportIsAllOrNothing) {
   EXPECT_EQ(again.json["differences"], json::array());
 }
 
+TEST_F(Commands, AFileCutShortDeletesNothingUnlessAllowed) {
+  write_large_file("all.csv");
+  succeed("tidegate import all.csv && head -n 4500 all.csv > cut.csv");
+  EXPECT_THAT(succeed("tidegate import cut.csv --replace --dry-run"), HasSubstr("would be refused"));
+  EXPECT_THAT(refuse("tidegate import cut.csv --replace", 1),
+              AllOf(HasSubstr("501 of the 5000"), HasSubstr("--allow-mass-delete")));
+  EXPECT_THAT(succeed("head -n 4501 all.csv | tidegate import - --replace"), HasSubstr("500 deleted"));
+  EXPECT_THAT(succeed("head -n 13 all.csv | tidegate import - --replace --allow-mass-delete"),
+              HasSubstr("4488 deleted"));
+  refuse("head -n 2 all.csv | tidegate import - --replace", 1);
+  EXPECT_THAT(succeed("head -n 3 all.csv | tidegate import - --replace"), HasSubstr("10 deleted"));
+}
+
+TEST_F(Commands, AMappedAddressIsItsDottedForm) {
+  succeed("tidegate group set acme --cap 10Mbps --members ::ffff:100.64.0.1");
+  EXPECT_THAT(succeed("tidegate member find 100.64.0.1"), HasSubstr("acme"));
+  EXPECT_THAT(succeed("tidegate member find ::ffff:6440:1"), HasSubstr("acme"));
+  EXPECT_THAT(refuse("tidegate group set zeta --cap 10Mbps --members 100.64.0.1", 1), HasSubstr("overlaps"));
+}
+
 TEST_F(Commands, AnInterruptedImportChangesNothing) {
   std::ofstream file(scratch / "slow.csv");
   file << "name,mode,ingress_cap,egress_cap,members\n";

@@ -44,5 +44,14 @@ TEST(Prefix, ContainsOnlyItsOwnFamily) {
   EXPECT_EQ(to_string(prefix("2001:db8::/32").last()), "2001:db8:ffff:ffff:ffff:ffff:ffff:ffff");
 }
 
+TEST(Prefix, WhatIsMappedIsIpv4) {
+  EXPECT_EQ(parse_address("::FFFF:6440:1").value(), Address::ipv4(0x64400001));
+  EXPECT_EQ(to_string(prefix("::ffff:100.64.0.1")), "100.64.0.1");
+  EXPECT_EQ(to_string(prefix("::ffff:100.64.0.1/128")), "100.64.0.1/32");
+  EXPECT_EQ(to_string(prefix("::ffff:100.64.8.0/120")), "100.64.8.0/24");
+  EXPECT_EQ(to_string(prefix("::ffff:0:0/96")), "0.0.0.0/0");
+  EXPECT_EQ(prefix("::fffe:0:0/95").base.family, Family::kIpv6);
+}
+
 }  // namespace
 }  // namespace tidegate

@@ -52,8 +52,9 @@ void expect_same(const AddressTable& table, const SlowTable& slow, const std::ve
   std::vector<Charge> charges(packets.size(), {7, 7, 7});
   table.classify(packets, charges);
   for (std::size_t i = 0; i < packets.size(); ++i) {
-    ASSERT_EQ(charges[i].source, slow.find(packets[i].source)) << to_string(packets[i].source);
-    ASSERT_EQ(charges[i].destination, slow.find(packets[i].destination)) << to_string(packets[i].destination);
+    ASSERT_EQ(charges[i].source, slow.find(unmapped(packets[i].source))) << to_string(packets[i].source);
+    ASSERT_EQ(charges[i].destination, slow.find(unmapped(packets[i].destination)))
+        << to_string(packets[i].destination);
     ASSERT_EQ(charges[i].length, packets[i].length);
   }
 }
@@ -197,6 +198,18 @@ TEST(CuckooTable, HoldsKeysThatAllCollideWithoutBallooning) {
   for (GroupId key = 1; key <= 2000; ++key)
     ASSERT_EQ(table.find(key, table.places(key)), key % 2 == 0 ? kNoGroup : key);
   EXPECT_LT(table.memory_bytes(), 200'000);
+}
+
+TEST(AddressTable, ChargesAMappedAddressToItsIpv4Group) {
+  AddressTable table;
+  table.insert(parse_prefix("100.64.0.1").value(), 1);
+  table.insert(parse_prefix("::/0").value(), 2);
+  const PacketHeader packet{Address::ipv6(0, 0xffff64400001), Address::ipv6(1, 1), 100};
+  Charge charge;
+  table.classify({&packet, 1}, {&charge, 1});
+  EXPECT_EQ(charge.source, 1);
+  EXPECT_EQ(charge.destination, 2);
+  EXPECT_EQ(charge.length, 100);
 }
 
 }  // namespace
