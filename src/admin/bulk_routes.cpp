@@ -148,7 +148,7 @@ class Loader {
     if (!load.problems.empty()) return refusal_of(load.problems);
 
     Json answer = describe(load, preview, dry_run);
-    if (const absl::Status allowed = check_deletions(load, preview); !allowed.ok()) {
+    if (absl::Status allowed = check_deletions(load, preview); !allowed.ok()) {
       if (!dry_run) return allowed;
       answer["warning"] = message_of(allowed);
     }
