@@ -24,9 +24,15 @@ Duration window_width(const Run& run) { return kWindow - run.history.path_jitter
 
 double worst_strict_share(const Account& account, const Series& forwarded, Duration width) {
   double worst = 0;
-  for (const Phase& phase : account.phases) {
+  for (std::size_t i = 0; i < account.phases.size(); ++i) {
+    const Phase& phase = account.phases[i];
     if (phase.loose) continue;
-    forwarded.slide(phase.starts, width, [&](Span /*starts*/, std::uint64_t bytes) {
+    Span scored = phase.starts;  // A lengthened second must not reach into a more generous setting.
+    if (const std::size_t next = i + 1;
+        next < account.phases.size() &&
+        (account.phases[next].loose || account.phases[next].highest_cap > phase.highest_cap))
+      scored.until -= std::max(Duration{}, width - kWindow);
+    forwarded.slide(scored, width, [&](Span /*starts*/, std::uint64_t bytes) {
       worst = std::max(worst, static_cast<double>(bytes) / phase.highest_cap);
     });
   }
@@ -181,7 +187,7 @@ void check_windows(const Run& run, const Account& account, Findings& findings) {
   }
   findings.worst_strict = {strict.value, account.place(run, strict.at)};
   findings.worst_strict_range = {strict.value, strict.value};
-  if (const Duration error = run.history.clock_error; error > 0s) {
+  if (const Duration error = run.history.clock_error + run.history.path_jitter; error > 0s) {
     findings.worst_strict_range = {worst_strict_share(account, forwarded, kWindow - error),
                                    worst_strict_share(account, forwarded, kWindow + error)};
   }

@@ -235,6 +235,8 @@ struct Totals {
   std::uint64_t lost_by_harness = 0;
   std::uint64_t sent_bytes = 0;
   std::uint64_t received_bytes = 0;
+  std::uint64_t marked =
+      0;  // Of those received. The records do not show it, so whoever ran them fills it in.
 };
 
 struct Report {
@@ -248,7 +250,7 @@ struct Report {
   std::vector<Recovery> slowest_recoveries;
 
   Finding worst_strict_window;
-  Range worst_strict_range;  // Where that truly lies, given History::clock_error.
+  Range worst_strict_range;  // Where that truly lies, given the doubt about clocks and paths.
   Finding worst_loose_window;
   Finding longest_loose_excess;  // In seconds.
   std::optional<Finding> floor;

@@ -140,6 +140,9 @@ std::string verdict_text(const Report& report) {
   text += losses_text(report);
   text += fmt::format("Recovery      {}\n", text_of(report.recovery));
   text += text_of(report.delays);
+  if (report.totals.marked > 0)
+    text += fmt::format("ECN           {} of {} forwarded packets were marked\n", report.totals.marked,
+                        report.totals.received);
   if (report.changes_acknowledged > 0)
     text += fmt::format("Change delay  {}\n", text_of(report.change_delay));
   if (!report.watched.empty()) text += "Watched groups\n";

@@ -35,6 +35,19 @@ Duration cpu_time_of(pid_t pid) {
   return to_duration(time);
 }
 
+Duration cpu_wait_of(pid_t pid) {
+  Duration total{};
+  std::error_code gone;
+  for (std::filesystem::directory_iterator task(fmt::format("/proc/{}/task", pid), gone), end; task != end;
+       task.increment(gone)) {
+    std::int64_t running_ns = 0;
+    std::int64_t waiting_ns = 0;
+    std::ifstream(task->path() / "schedstat") >> running_ns >> waiting_ns;
+    total += Duration{waiting_ns};
+  }
+  return total;
+}
+
 std::uint64_t peak_memory_of(pid_t pid) {
   std::ifstream status(fmt::format("/proc/{}/status", pid));
   std::uint64_t kibibytes = 0;
@@ -203,6 +216,7 @@ NodeReport LocalCluster::report(NodeId node) const {
                     .crashes = process.crashes};
   if (const pid_t pid = process.pid; pid != 0) {
     report.cpu_time += cpu_time_of(pid);
+    report.cpu_wait = cpu_wait_of(pid);
     report.peak_memory_bytes = std::max(report.peak_memory_bytes, peak_memory_of(pid));
   }
   return report;

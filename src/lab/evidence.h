@@ -12,12 +12,14 @@ namespace tidegate::lab {
 // Packets that the kernel dropped, between two looks at a socket's counter.
 struct Overflow {
   static constexpr std::int32_t kAnyServer = -1;
+  static constexpr Duration kCounterLag = 300ms;  // How long before `from` the drops may have begun.
 
   std::int32_t server = kAnyServer;  // Whose packets they were.
   bool at_sink = false;
   Duration from{};
   Duration until{};
   std::uint64_t packets = 0;
+  bool starved = false;  // The server had been kept waiting for a core.
 };
 
 // What the region spent during the traffic, by its own counters and the kernel's. No promise rests on it.
@@ -57,6 +59,7 @@ struct Evidence {
   double lateness_p99_ms = 0;           // Of the generators; with taps, of the worst host's.
   double lateness_max_ms = 0;
   std::uint64_t foreign_packets = 0;
+  std::uint64_t marked_packets = 0;
   std::optional<Costs> costs;  // Only for a region that the lab started.
   std::vector<TapClock> taps;
 };

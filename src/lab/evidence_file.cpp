@@ -88,7 +88,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(History, tolerated_dead, faults, readies, cha
 
 namespace lab {
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Overflow, server, at_sink, from, until, packets)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Overflow, server, at_sink, from, until, packets, starved)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Costs, control_bytes_per_second, control_messages_per_second,
                                    entries_per_second, most_entries_in_a_second, token_requests_per_second,
                                    server_cpu_seconds, allocator_cpu_seconds, busiest_allocator_cores,
@@ -152,6 +152,7 @@ absl::StatusOr<audit::FaultRecord> parse_outside_fault(const scenario::Scenario&
 nlohmann::json evidence_json(const Evidence& evidence) {
   nlohmann::json json = evidence;
   json["format"] = kFormat;
+  json["marked_packets"] = evidence.marked_packets;
   if (!evidence.taps.empty()) json["taps"] = evidence.taps;
   return json;
 }
@@ -160,6 +161,7 @@ absl::StatusOr<Evidence> parse_evidence(const scenario::Scenario& scenario, cons
   if (json.is_discarded()) return invalid("this is not valid JSON");
   if (json.at("format") != kFormat) return invalid("this version of tidegate did not write it");
   auto evidence = json.get<Evidence>();
+  evidence.marked_packets = json.value("marked_packets", std::uint64_t{0});
   if (json.contains("taps")) json["taps"].get_to(evidence.taps);
   TIDEGATE_TRY(check_indexes(scenario, evidence.history));
   return evidence;

@@ -10,9 +10,6 @@ namespace {
 using audit::PacketRecord;
 using audit::Span;
 
-// How long before a look at a counter the drops that it shows may have begun.
-constexpr Duration kCounterLag = 300ms;
-
 // Overflows of one server's packets that follow each other closely.
 struct Spell {
   Span sent;
@@ -46,8 +43,9 @@ void mark_overflows(const scenario::Scenario& scenario, const Evidence& evidence
   const audit::Fleet fleet = audit::replay_fleet(scenario, evidence.history);
   std::map<std::int32_t, std::vector<Spell>> by_server;
   for (const Overflow& overflow : evidence.overflows) {
-    const Span sent{overflow.from - kCounterLag, overflow.until};
-    if (!overflow.at_sink && !fleet.servers[overflow.server].running.covers(sent)) continue;
+    const Span sent{overflow.from - Overflow::kCounterLag, overflow.until};
+    if (!overflow.at_sink && !(overflow.starved && fleet.servers[overflow.server].running.covers(sent)))
+      continue;
     std::vector<Spell>& spells = by_server[overflow.server];
     if (spells.empty() || spells.back().sent.until < sent.from) spells.push_back({sent});
     spells.back().sent.until = sent.until;

@@ -6,6 +6,7 @@
 
 #include "audit/audit.h"
 #include "audit/render.h"
+#include "audit/terms.h"
 #include "base/status.h"
 #include "lab/archive.h"
 #include "lab/page.h"
@@ -36,11 +37,21 @@ std::vector<std::string> reasons_invalid(const Evidence& evidence, const audit::
   return reasons;
 }
 
+// Those that the host is not to blame for. They count as the servers' drops.
+std::uint64_t server_overflows(const Evidence& evidence) {
+  std::uint64_t packets = 0;
+  for (const Overflow& overflow : evidence.overflows)
+    packets += overflow.at_sink || overflow.starved ? 0 : overflow.packets;
+  return packets;
+}
+
 std::string harness_text(const Evidence& evidence, const audit::Report& report) {
   const audit::Totals& totals = report.totals;
   std::string text =
       fmt::format("Harness       {} packets sent, {} lost; sent {:.2f} ms late at p99, {:.1f} at worst\n",
                   totals.sent, totals.lost_by_harness, evidence.lateness_p99_ms, evidence.lateness_max_ms);
+  if (const std::uint64_t packets = server_overflows(evidence); packets > 0)
+    text += fmt::format("Full sockets  servers that were not short of CPU lost {} packets unread\n", packets);
   if (evidence.history.path_jitter > 0s) {
     text += fmt::format("Path jitter   {:.2f} ms, by which the windows of the upper bounds are shortened\n",
                         scenario::to_millis(evidence.history.path_jitter));
@@ -51,6 +62,12 @@ std::string harness_text(const Evidence& evidence, const audit::Report& report) 
         "{:.2f}%\n",
         evidence.taps.size(), scenario::to_millis(evidence.history.clock_error),
         100 * report.worst_strict_range.lowest, 100 * report.worst_strict_range.highest);
+  }
+  if (const Duration doubt = evidence.history.clock_error + evidence.history.path_jitter; doubt > 0s) {
+    const double worst = report.worst_strict_range.highest;
+    text += fmt::format(
+        "Strict proof  lengthened by {:.2f} ms, the worst strict second holds {:.2f}%: the promise is {}\n",
+        scenario::to_millis(doubt), 100 * worst, worst <= audit::kTolerated ? "proved" : "NOT PROVED");
   }
   return text;
 }
@@ -119,6 +136,7 @@ std::string report_json(const scenario::Scenario& scenario, const audit::Report&
                                  {"seed", scenario.seed}};
   json.update(audit::to_json(report));
   json["server_start_ms"] = server_start_times(evidence.history);
+  json["server_overflows"] = server_overflows(evidence);
   json["harness"] = {{"started_unix_ms", evidence.started_unix_ns / 1'000'000},
                      {"startup_seconds", evidence.startup_seconds},
                      {"loss", harness_loss(report.totals)},
@@ -135,9 +153,10 @@ std::string report_json(const scenario::Scenario& scenario, const audit::Report&
 absl::StatusOr<Outcome> judge(const scenario::Scenario& scenario, const Evidence& evidence,
                               std::span<const audit::PacketRecord> packets, const std::filesystem::path& out,
                               bool print_breakdown) {
-  const audit::Report report =
+  audit::Report report =
       audit::audit(scenario, evidence.history, packets,
                    {.threads = std::min(kMostAuditThreads, usable_cores()), .traces = true});
+  report.totals.marked = evidence.marked_packets;
   const std::vector<std::string> invalid = reasons_invalid(evidence, report.totals);
   const Outcome outcome = !invalid.empty()          ? Outcome::kInvalid
                           : report.breaches.empty() ? Outcome::kHeld

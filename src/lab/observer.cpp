@@ -5,6 +5,9 @@
 namespace tidegate::lab {
 namespace {
 
+// A server that waits for a core for this share of the time is not to blame for its full socket.
+constexpr double kStarvedShare = 0.1;
+
 std::uint64_t total(const std::vector<NodeReport>& nodes, std::uint64_t NodeCounters::* counter) {
   std::uint64_t sum = 0;
   for (const NodeReport& node : nodes) sum += node.gauges.counters.*counter;
@@ -24,7 +27,7 @@ Observer::Observer(const scenario::Scenario& scenario, const Site& site, Duratio
     : scenario_(scenario),
       site_(site),
       first_(take_look(now)),
-      last_(first_),
+      recent_{first_},
       entries_{entries(first_.nodes)} {}
 
 Observer::Look Observer::take_look(Duration now) const {
@@ -37,24 +40,34 @@ Observer::Look Observer::take_look(Duration now) const {
   return look;
 }
 
+bool Observer::was_starved(std::size_t server, const Look& now) const {
+  const Look& before = recent_.front();
+  const Duration waited = now.nodes[server].cpu_wait - before.nodes[server].cpu_wait;
+  return to_seconds(waited) >= kStarvedShare * to_seconds(now.at - before.at);
+}
+
 void Observer::look(Duration now) {
   Look next = take_look(now);
+  const Look& last = recent_.back();
   for (std::size_t s = 0; s < scenario_.servers && s < next.nodes.size(); ++s) {
-    const std::uint64_t before = last_.nodes[s].gauges.counters.packets_overflowed;
+    const std::uint64_t before = last.nodes[s].gauges.counters.packets_overflowed;
     std::uint64_t& after = next.nodes[s].gauges.counters.packets_overflowed;
     after = std::max(before, after);
     if (after > before)
-      overflows_.push_back({static_cast<std::int32_t>(s), false, last_.at, now, after - before});
+      overflows_.push_back(
+          {static_cast<std::int32_t>(s), false, last.at, now, after - before, was_starved(s, next)});
   }
   entries_.push_back(std::max(entries_.back(), entries(next.nodes)));
-  last_ = std::move(next);
+  recent_.push_back(std::move(next));
+  if (std::ssize(recent_) > 1 + Overflow::kCounterLag / kPeriod) recent_.pop_front();
 }
 
 std::optional<Costs> Observer::costs() const {
-  if (last_.nodes.empty()) return std::nullopt;
-  const double seconds = to_seconds(last_.at - first_.at);
+  const Look& last = recent_.back();
+  if (last.nodes.empty()) return std::nullopt;
+  const double seconds = to_seconds(last.at - first_.at);
   const auto added = [&](std::uint64_t NodeCounters::* counter) {
-    return rise(total(first_.nodes, counter), total(last_.nodes, counter));
+    return rise(total(first_.nodes, counter), total(last.nodes, counter));
   };
   Costs costs{
       .control_bytes_per_second = static_cast<double>(added(&NodeCounters::control_bytes_sent)) / seconds,
@@ -62,7 +75,7 @@ std::optional<Costs> Observer::costs() const {
           static_cast<double>(added(&NodeCounters::control_messages_sent)) / seconds,
       .entries_per_second = static_cast<double>(entries_.back() - entries_.front()) / seconds,
       .token_requests_per_second = static_cast<double>(added(&NodeCounters::token_requests)) / seconds,
-      .lab_cpu_seconds = to_seconds(last_.lab_cpu - first_.lab_cpu),
+      .lab_cpu_seconds = to_seconds(last.lab_cpu - first_.lab_cpu),
       .leases_lost = added(&NodeCounters::leases_lost),
       .packets_cancelled = added(&NodeCounters::packets_cancelled)};
   constexpr std::size_t kLooksInASecond = 1s / kPeriod;
@@ -71,8 +84,8 @@ std::optional<Costs> Observer::costs() const {
     costs.most_entries_in_a_second =
         std::max(costs.most_entries_in_a_second, static_cast<double>(in_a_second));
   }
-  for (std::size_t i = 0; i < last_.nodes.size(); ++i) {
-    const NodeReport& node = last_.nodes[i];
+  for (std::size_t i = 0; i < last.nodes.size(); ++i) {
+    const NodeReport& node = last.nodes[i];
     const bool server = i < scenario_.servers;
     const double cpu = to_seconds(node.cpu_time - first_.nodes[i].cpu_time);
     (server ? costs.server_cpu_seconds : costs.allocator_cpu_seconds) += cpu;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <optional>
 #include <vector>
 
@@ -28,11 +29,12 @@ class Observer {
   };
 
   [[nodiscard]] Look take_look(Duration now) const;
+  [[nodiscard]] bool was_starved(std::size_t server, const Look& now) const;
 
   const scenario::Scenario& scenario_;
   const Site& site_;
   Look first_;
-  Look last_;
+  std::deque<Look> recent_;  // The last, and those up to Overflow::kCounterLag before it.
   std::vector<Overflow> overflows_;
   std::vector<std::uint64_t> entries_;  // The total at each look.
 };

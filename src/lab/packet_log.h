@@ -16,7 +16,7 @@ struct Identity {
   std::uint64_t run = 0;
   std::uint32_t number = 0;  // Of its record.
   std::uint16_t bytes = 0;
-  std::uint16_t server = 0;
+  std::uint16_t markable = 0;
 };
 static_assert(sizeof(Identity) == 16);
 

@@ -18,6 +18,11 @@ constexpr int kRoomyBytes = 4 << 20;
 constexpr Duration kRest = 2ms;
 constexpr int kPollMillis = 20;
 
+// The ECN field's values (RFC 3168).
+constexpr unsigned kNotCapable = 0;
+constexpr unsigned kCapable = 2;
+constexpr unsigned kCongested = 3;
+
 }  // namespace
 
 // Reads only the start of each datagram, which holds its identity.
@@ -56,10 +61,12 @@ class Sinks::Reader {
     const cmsghdr* const stamp = CMSG_FIRSTHDR(&message.msg_hdr);
     Identity identity;
     timespec time{};
+    unsigned ecn = kNotCapable;
     if (stamp != nullptr && message.msg_len >= kVxlanOverhead + scenario::kSmallestPacket) {
       const Family family = slot.start[kVxlanOverhead] >> 4U == 6 ? Family::kIpv6 : Family::kIpv4;
       std::memcpy(&identity, &slot.start[vxlan_payload_offset(family)], sizeof identity);
       std::memcpy(&time, CMSG_DATA(stamp), sizeof time);
+      ecn = (slot.start[kVxlanOverhead + 1] >> (family == Family::kIpv6 ? 4U : 0U)) & 3U;
     }
     const RunClock::Wall::time_point arrived{std::chrono::seconds{time.tv_sec} + Duration{time.tv_nsec}};
     const PacketLog::Arrival arrival = log_.note_received(identity, clock_.of(arrived));
@@ -67,8 +74,11 @@ class Sinks::Reader {
       ++sinks_.foreign_;
       return 0;
     }
-    if (arrival == PacketLog::Arrival::kRepeat || message.msg_len != kVxlanOverhead + identity.bytes)
+    const bool ecn_right = identity.markable != 0 ? ecn >= kCapable : ecn == kNotCapable;
+    if (arrival == PacketLog::Arrival::kRepeat || message.msg_len != kVxlanOverhead + identity.bytes ||
+        !ecn_right)
       ++sinks_.spoilt_;
+    if (ecn == kCongested) ++sinks_.marked_;
     return identity.bytes;
   }
 

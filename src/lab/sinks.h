@@ -32,7 +32,8 @@ class Sinks {
   [[nodiscard]] std::uint32_t overflowed(std::size_t socket) const;
   [[nodiscard]] std::uint64_t bytes_received() const { return bytes_received_; }
   [[nodiscard]] std::uint64_t foreign() const { return foreign_; }  // Not of this run.
-  [[nodiscard]] std::uint64_t spoilt() const { return spoilt_; }    // Of this run, but repeated or resized.
+  [[nodiscard]] std::uint64_t spoilt() const { return spoilt_; }    // Of this run, but repeated or altered.
+  [[nodiscard]] std::uint64_t marked() const { return marked_; }    // With "congestion experienced".
 
  private:
   class Reader;
@@ -42,6 +43,7 @@ class Sinks {
   std::atomic<std::uint64_t> bytes_received_ = 0;
   std::atomic<std::uint64_t> foreign_ = 0;
   std::atomic<std::uint64_t> spoilt_ = 0;
+  std::atomic<std::uint64_t> marked_ = 0;
 };
 
 }  // namespace tidegate::lab

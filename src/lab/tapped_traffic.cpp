@@ -118,6 +118,7 @@ class TappedTraffic final : public Traffic {
     evidence.lateness_p99_ms = std::max(evidence.lateness_p99_ms, own.lateness_p99_ms);
     evidence.lateness_max_ms = std::max(evidence.lateness_max_ms, own.lateness_max_ms);
     evidence.foreign_packets += own.foreign_packets;
+    evidence.marked_packets += own.marked_packets;
     return absl::OkStatus();
   }
 

@@ -64,6 +64,7 @@ PacketFault parse_ipv6(Bytes ip, PacketHeader& header) {
 
 void build_ipv4(const PacketHeader& header, std::span<std::byte> ip) {
   ip[0] = std::byte{0x45};
+  ip[1] = header.markable ? std::byte{0x02} : std::byte{0};  // ECT(0).
   write16(ip, 2, header.length);
   write16(ip, 8, kHopLimit << 8U | kUdp);
   store_address(header.source, &ip[12]);
@@ -76,6 +77,7 @@ void build_ipv4(const PacketHeader& header, std::span<std::byte> ip) {
 
 void build_ipv6(const PacketHeader& header, std::span<std::byte> ip) {
   ip[0] = std::byte{0x60};
+  ip[1] = header.markable ? std::byte{0x20} : std::byte{0};
   write16(ip, 4, header.length - kIpv6HeaderBytes);
   write16(ip, 6, kUdp << 8U | kHopLimit);
   store_address(header.source, &ip[8]);

@@ -36,6 +36,7 @@ struct Row {
   Pacing pacing = Pacing::kEven;
   std::uint32_t burst = 1;             // Packets back to back; 1 unless the pacing is kBurst.
   std::vector<std::uint16_t> servers;  // Sorted, without repeats, and not empty.
+  bool ecn = false;                    // Its packets may be marked. It ignores the marks.
 
   bool operator==(const Row&) const = default;
   [[nodiscard]] double mean_bytes() const { return bytes == kImix ? kImixMeanBytes : bytes; }

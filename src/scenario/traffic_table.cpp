@@ -12,9 +12,26 @@
 namespace tidegate::scenario {
 namespace {
 
-enum TrafficColumn : std::uint8_t { kStart, kEnd, kSource, kDestination, kBps, kBytes, kPacing, kServers };
-constexpr std::array<csv::Column, 8> kColumns = {
-    {{"start_ms"}, {"end_ms"}, {"src"}, {"dst"}, {"bps"}, {"bytes"}, {"pacing"}, {"servers"}}};
+enum TrafficColumn : std::uint8_t {
+  kStart,
+  kEnd,
+  kSource,
+  kDestination,
+  kBps,
+  kBytes,
+  kPacing,
+  kServers,
+  kEcn
+};
+constexpr std::array<csv::Column, 9> kColumns = {{{"start_ms"},
+                                                  {"end_ms"},
+                                                  {"src"},
+                                                  {"dst"},
+                                                  {"bps"},
+                                                  {"bytes"},
+                                                  {"pacing"},
+                                                  {"servers"},
+                                                  {"ecn", false}}};
 constexpr std::uint32_t kLongestBurst = 100'000;
 
 absl::Status read_times(const csv::Row& line, Row& row) {
@@ -69,6 +86,13 @@ absl::Status read_pacing(const csv::Row& line, Row& row) {
                          kLongestBurst);
 }
 
+absl::Status read_ecn(const csv::Row& line, Row& row) {
+  const std::string text = lowered(line.cells[kEcn]);
+  row.ecn = text == "yes";
+  return row.ecn || text == "no" || text.empty() ? absl::OkStatus()
+                                                 : invalid("ecn: {} is neither yes nor no", excerpt(text));
+}
+
 absl::Status read_servers(std::string_view text, std::uint16_t fleet, Row& row) {
   for (const std::string_view word : words(text)) {
     const auto range = parse_index_range(word);
@@ -94,7 +118,7 @@ std::vector<csv::Problem> read_traffic(std::string_view bytes, Scenario& scenari
   return csv::read_table(bytes, kColumns, [&](const csv::Row& line) {
     Row row;
     absl::Status status;
-    for (const auto read : {read_times, read_addresses, read_rate, read_length, read_pacing})
+    for (const auto read : {read_times, read_addresses, read_rate, read_length, read_pacing, read_ecn})
       status.Update(read(line, row));
     status.Update(read_servers(line.cells[kServers], scenario.servers, row));
     if (status.ok()) scenario.rows.push_back(std::move(row));
@@ -103,12 +127,16 @@ std::vector<csv::Problem> read_traffic(std::string_view bytes, Scenario& scenari
 }
 
 std::string write_traffic(const Scenario& scenario) {
-  std::string text = "start_ms,end_ms,src,dst,bps,bytes,pacing,servers\n";
+  std::string text = "start_ms,end_ms,src,dst,bps,bytes,pacing,servers";
+  const bool any_ecn = std::ranges::any_of(scenario.rows, &Row::ecn);
+  text += any_ecn ? ",ecn\n" : "\n";
   for (const Row& row : scenario.rows) {
-    text += fmt::format("{},{},{},{},{},{},{},{}\n", to_millis(row.start), to_millis(row.end),
+    text += fmt::format("{},{},{},{},{},{},{},{}", to_millis(row.start), to_millis(row.end),
                         to_string(row.source), to_string(row.destination), row.rate.bits_per_second,
                         row.bytes == kImix ? "imix" : std::to_string(row.bytes), pacing_text(row),
                         format_index_ranges(row.servers, ""));
+    if (any_ecn) text += row.ecn ? ",yes" : ",no";
+    text += '\n';
   }
   return text;
 }

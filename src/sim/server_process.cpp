@@ -88,10 +88,11 @@ void ServerProcess::admit(Instant now, std::size_t first, std::size_t count) {
   node_->admit(now, std::span(socket_headers_).subspan(first, count), decisions_);
   for (std::size_t i = 0; i < count; ++i) {
     const Decision decision = decisions_[i];
-    if (decision.verdict == Verdict::kForward) batch_.push_back(socket_records_[first + i]);
+    const Outgoing packet{socket_records_[first + i], socket_headers_[first + i].markable};
+    add_to_batch(packet, decision.verdict);
     if (decision.verdict != Verdict::kHold) continue;
     if (decision.ticket >= held_.size()) held_.resize(decision.ticket + 1);
-    held_[decision.ticket] = socket_records_[first + i];
+    held_[decision.ticket] = packet;
   }
 }
 
@@ -99,8 +100,17 @@ void ServerProcess::release(Instant now) {
   decisions_.clear();
   node_->release(now, decisions_);
   for (const Decision decision : decisions_) {
-    if (decision.verdict == Verdict::kForward) batch_.push_back(held_[decision.ticket]);
+    add_to_batch(held_[decision.ticket], decision.verdict);
   }
+}
+
+void ServerProcess::add_to_batch(Outgoing packet, Verdict verdict) {
+  if (!passes(verdict)) return;
+  packet.marked = verdict == Verdict::kMark;
+  if (packet.marked && !packet.markable)
+    world().report({"mark", fmt::format("{} marked a packet that does not allow it", identity().address),
+                    world().now()});
+  batch_.push_back(packet);
 }
 
 void ServerProcess::send_batch(Instant now) {
@@ -112,9 +122,10 @@ void ServerProcess::send_batch(Instant now) {
   }
   if (now <= node_->send_deadline()) {
     const auto received_us = static_cast<std::uint32_t>(to_micros(world().now()));
-    for (const std::uint32_t record : batch_) {
-      world().packets[record].received_us = received_us;
-      check_order(record);
+    for (const Outgoing packet : batch_) {
+      world().packets[packet.record].received_us = received_us;
+      world().marked_packets += packet.marked ? 1 : 0;
+      check_order(packet.record);
     }
   }
   batch_.clear();

@@ -37,6 +37,12 @@ class ServerProcess final : public Process {
   TrueTime disk_lost_at = -kForever;  // When it was last wiped or rewound.
 
  private:
+  struct Outgoing {
+    std::uint32_t record = 0;
+    bool markable = false;
+    bool marked = false;
+  };
+
   void boot(Instant now, std::uint64_t seed) override;
   void crash() override;
   void receive(Instant now, NodeId from, const wire::Envelope& message) override;
@@ -52,6 +58,7 @@ class ServerProcess final : public Process {
   void police(std::size_t packets);
   void admit(Instant now, std::size_t first, std::size_t count);
   void release(Instant now);
+  void add_to_batch(Outgoing packet, Verdict verdict);
   void send_batch(Instant now);
   void check_order(std::uint32_t record);
   void trace_standing(Instant now);
@@ -65,8 +72,8 @@ class ServerProcess final : public Process {
   // Packets are known by their index in World::packets.
   std::vector<PacketHeader> socket_headers_;
   std::vector<std::uint32_t> socket_records_;
-  std::vector<std::uint32_t> held_;       // By ticket.
-  std::vector<std::uint32_t> batch_;      // Admitted, and not yet sent.
+  std::vector<Outgoing> held_;            // By ticket.
+  std::vector<Outgoing> batch_;           // Admitted, and not yet sent.
   std::vector<std::uint32_t> last_sent_;  // By row of the scenario.
   std::vector<Decision> decisions_;
 };

@@ -86,6 +86,7 @@ Outcome Simulation::run(const audit::AuditOptions& audit_options) {
     settle();
     callers_.check();
     outcome_.report = audit::audit(plan_.scenario, world_.history, world_.packets, audit_options);
+    outcome_.report.totals.marked = world_.marked_packets;
     for (Violation& violation : broken_promises(outcome_.report)) world_.report(std::move(violation));
   }
   outcome_.violations = world_.violations();
@@ -139,7 +140,7 @@ void Simulation::play_traffic() {
     const scenario::Row& row = scenario.rows[packet.row];
     ServerProcess& server = fleet_.server(packet.server);
     server.offer(static_cast<std::uint32_t>(world_.packets.size()),
-                 {row.source, row.destination, packet.bytes});
+                 {row.source, row.destination, packet.bytes, row.ecn});
     world_.packets.push_back(record_of(packet));
     if (schedule.done() || schedule.packet().at != packet.at || schedule.packet().server != packet.server) {
       server.read_socket();

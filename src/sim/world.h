@@ -100,6 +100,7 @@ class World {
   // The evidence for the auditor.
   audit::History history;
   std::vector<audit::PacketRecord> packets;
+  std::uint64_t marked_packets = 0;
 
   SliceTraffic slice_traffic;
 

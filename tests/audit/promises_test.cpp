@@ -52,6 +52,15 @@ TEST(Promises, DoubtAboutClocksIsStatedAndExcusesNoLeak) {
   EXPECT_NEAR(report.worst_strict_range.highest, 1.016, 0.001);
 }
 
+TEST(Promises, TheLengthenedSecondTakesInClocksAndPathsButNoRaisedCap) {
+  PlantedRun run;
+  run.cap_change(6s, run.add_busy_group(), mbps(60));
+  run.history.clock_error = 5ms;
+  run.history.path_jitter = 2ms;
+  const Report report = run.limit([](Duration at) { return at < 6s ? 20 : 59; });
+  EXPECT_NEAR(to_json(report)["worst_strict_window_lengthened"].get<double>(), 1.007, 0.001);
+}
+
 TEST(Promises, AStarvedGroupIsCaught) {
   PlantedRun run;
   run.add_busy_group();

@@ -4,6 +4,7 @@
 #include "lab/archive.h"
 #include "lab/harness_loss.h"
 #include "lab/lab_run.h"
+#include "lab/observer.h"
 #include "lab/plot.h"
 
 namespace tidegate::lab {
@@ -27,17 +28,47 @@ std::string after_marking(std::string pattern, const Evidence& evidence) {
 }
 
 TEST(HarnessLoss, IsTheLongestRunsOfMissingPacketsAtThatServerAndTime) {
-  EXPECT_EQ(after_marking(".x.xxxx.xx.x", {.overflows = {{0, false, 1s, 1100ms, 5}}}), ".x.LLLL.Lx.x");
+  EXPECT_EQ(after_marking(".x.xxxx.xx.x", {.overflows = {{0, false, 1s, 1100ms, 5, true}}}), ".x.LLLL.Lx.x");
   EXPECT_EQ(after_marking(".xx.", {.overflows = {{Overflow::kAnyServer, true, 1s, 1100ms, 9}}}), ".LL.");
-  EXPECT_EQ(after_marking(".xx.", {.overflows = {{1, false, 1s, 1100ms, 5}, {0, false, 3s, 3100ms, 5}}}),
+  EXPECT_EQ(after_marking(".xx.",
+                          {.overflows = {{1, false, 1s, 1100ms, 5, true}, {0, false, 3s, 3100ms, 5, true}}}),
             ".xx.");
 }
 
 TEST(HarnessLoss, LeavesOutASocketThatFilledDuringAPause) {
-  Evidence evidence{.overflows = {{0, false, 1s, 1100ms, 2}}};
+  Evidence evidence{.overflows = {{0, false, 1s, 1100ms, 2, true}}};
   evidence.history.faults = {{500ms, 500ms, {scenario::FaultAction::kPause, {server_id(0)}}},
                              {1050ms, 1050ms, {scenario::FaultAction::kResume, {server_id(0)}}}};
   EXPECT_EQ(after_marking(".xx.", evidence), ".xx.");
+}
+
+// Every node gives the same report.
+struct PlantedSite : Site {
+  PlantedSite() : Site({}) {}
+  absl::Status settle(std::uint64_t /*version*/) override { return absl::OkStatus(); }
+  absl::StatusOr<AppliedFault> apply(const scenario::Fault& /*fault*/) override { return AppliedFault{}; }
+  bool is_ready(NodeId /*node*/) const override { return true; }
+  std::optional<NodeReport> report(NodeId /*node*/) const override { return node; }
+
+  NodeReport node;
+};
+
+TEST(HarnessLoss, TakesAServersFullSocketOnlyIfItHadJustWaitedForACore) {
+  const auto fates = [](Duration waited, Duration seen_at) {
+    const scenario::Scenario made = small_scenario(4s);
+    PlantedSite site;
+    Observer observer(made, site, 0s);
+    for (Duration at = Observer::kPeriod; at <= 1100ms; at += Observer::kPeriod) {
+      if (at == seen_at) site.node.cpu_wait += waited;
+      if (at == 1100ms) site.node.gauges.counters.packets_overflowed = 2;
+      observer.look(at);
+    }
+    return after_marking(".xx.", {.overflows = observer.overflows()});
+  };
+  EXPECT_EQ(fates(5ms, 1100ms), ".xx.");
+  EXPECT_EQ(fates(50ms, 1100ms), ".LL.");
+  EXPECT_EQ(fates(50ms, 900ms), ".LL.");
+  EXPECT_EQ(fates(500ms, 600ms), ".xx.");
 }
 
 TEST(Archive, GivesPacketsBackAndNoticesDamage) {

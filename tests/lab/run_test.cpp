@@ -37,7 +37,8 @@ TEST(LabRun, AccountsForEveryPacketAndGivesTheSameReportFromItsRecords) {
                          .destination = outside,
                          .rate = {bytes * 800U},
                          .bytes = bytes,
-                         .servers = {1, 2}});
+                         .servers = {1, 2},
+                         .ecn = bytes == 64});
   }
   const LabRun run(made);
   const Program::Outcome outcome = run_tidegate(run.command());

@@ -18,6 +18,7 @@ class Flow:
     bps: float
     poisson: bool
     routes: list[tuple[float, list[int]]]
+    ecn: bool = False  # its packets may be marked, and it ignores the marks
 
 
 @dataclass

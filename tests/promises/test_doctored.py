@@ -1,10 +1,12 @@
 """The checker passes a faultless record, and names the right promise for each way of spoiling it."""
 
+import time
 import unittest
 from typing import Callable
 
 from judge import judge
 from record import NEVER, Call, Change, Fault, Flow, Packets, Record
+from traffic import TAG, capture, datagram, open_sink
 
 CAP, SIZE, SERVERS, SECONDS = 4_000_000, 1000, 4, 12
 PER_SECOND = CAP // (8 * SIZE)
@@ -164,6 +166,22 @@ class Doctored(unittest.TestCase):
         self.expect(set())
         del self.record.listings[2]['k']
         self.expect({'saved changes'})
+
+
+class Marks(unittest.TestCase):
+    def test_only_a_right_mark_on_a_flow_with_ecn_is_accepted(self) -> None:
+        ends = [('192.0.2.1', '192.0.2.2'), ('2001:db8::1', '2001:db8::2')]
+        flows = [Flow(*pair, 100, 1, False, [], ecn) for ecn in (True, False) for pair in ends]
+        stale_checksum = bytearray(datagram(flows[0]))
+        stale_checksum[23] |= 3
+        sent = [(index, datagram(flows[index % 2], marked=True)) for index in range(4)]
+        sent += [(0, datagram(flows[0])), (0, datagram(flows[2])), (0, bytes(stale_checksum))]
+        with open_sink(('127.0.0.1', 0)) as sink:
+            for number, (index, head) in enumerate(sent):
+                sink.sendto(head + TAG.pack(index, number), sink.getsockname())
+            seen, altered, _ = capture(sink, flows, time.time() + 1)
+        self.assertEqual([list(numbers) for numbers, _ in seen], [[0, 4], [1], [], []])
+        self.assertEqual(altered, 4)
 
 
 if __name__ == '__main__':

@@ -19,21 +19,23 @@ from record import NEVER, Flow, Packets, Record
 TAG = struct.Struct('!HI')
 TIMESPEC = struct.Struct('ll')
 SO_RCVBUFFORCE, SO_TIMESTAMPNS, SO_MEMINFO = 33, 35, 55
+ECT0, CE = 2, 3
 TOO_LATE = 0.05
 DRAIN = 1.5
 
 Address = tuple[str, int]
 
 
-def datagram(flow: Flow) -> bytes:
-    """The flow's VXLAN datagram, less the tag that ends it."""
+def datagram(flow: Flow, marked: bool = False) -> bytes:
+    """The flow's VXLAN datagram, less the tag that ends it. Only a flow with ECN can be marked."""
+    ecn = (CE if marked else ECT0) if flow.ecn else 0
     src, dst = ipaddress.ip_address(flow.src), ipaddress.ip_address(flow.dst)
     if src.version == 4:
-        ip = struct.pack('!BBHIBBH', 0x45, 0, flow.size, 0, 64, 17, 0) + src.packed + dst.packed
+        ip = struct.pack('!BBHIBBH', 0x45, ecn, flow.size, 0, 64, 17, 0) + src.packed + dst.packed
         checksum = 0xffff - sum(struct.unpack('!10H', ip)) % 0xffff
         ip = ip[:10] + struct.pack('!H', checksum) + ip[12:]
     else:
-        ip = struct.pack('!IHBB', 6 << 28, flow.size - 40, 17, 64) + src.packed + dst.packed
+        ip = struct.pack('!IHBB', 6 << 28 | ecn << 20, flow.size - 40, 17, 64) + src.packed + dst.packed
     inner = ip + struct.pack('!4H', 9, 9, flow.size - len(ip), 0)
     ethernet = bytes.fromhex('020000000001' '020000000002' + ('0800' if src.version == 4 else '86dd'))
     return struct.pack('!II', 8 << 24, 1 << 8) + ethernet + inner.ljust(flow.size - TAG.size, b'\xa5')
@@ -77,7 +79,7 @@ def open_sink(address: Address) -> socket.socket:
 
 def capture(sink: socket.socket, flows: list[Flow], end: float) -> tuple[list[tuple[array, array]], int, int]:
     """Each flow's sequence numbers and kernel times, the altered datagrams, and the socket's drops."""
-    heads = [datagram(flow) for flow in flows]
+    heads = [(datagram(flow), datagram(flow, marked=True)) for flow in flows]
     seen = [(array('I'), array('d')) for _ in flows]
     altered, at = 0, 0.0
     while at < end:
@@ -89,7 +91,7 @@ def capture(sink: socket.socket, flows: list[Flow], end: float) -> tuple[list[tu
         seconds, nanoseconds = TIMESPEC.unpack(stamps[0][2])
         at = seconds + nanoseconds * 1e-9
         index, number = TAG.unpack(data[-TAG.size:].rjust(TAG.size))
-        if index < len(heads) and data[:-TAG.size] == heads[index]:
+        if index < len(heads) and data[:-TAG.size] in heads[index]:
             seen[index][0].append(number)
             seen[index][1].append(at)
         else:

@@ -47,11 +47,11 @@ def flows(servers: int, start: float, seconds: float, rng: random.Random) -> lis
         Flow(OUTSIDE, '100.64.1.77', 1400, 15 * MBPS, True, spread),
         Flow('100.64.1.78', OUTSIDE, 1400, 12 * MBPS, False, spread),
         Flow('100.64.1.79', OUTSIDE, 200, 2 * MBPS, True, spread),
-        Flow('2001:db8:1::5', OUTSIDE6, 1400, 56 * MBPS, False, moving()),
+        Flow('2001:db8:1::5', OUTSIDE6, 1400, 56 * MBPS, False, moving(), ecn=True),
         Flow(OUTSIDE, '100.64.2.1', 1250, 10 * MBPS, True, loose),
         Flow(OUTSIDE6, '2001:db8:2::1', 1400, 8 * MBPS, False, loose),
         Flow('100.64.3.1', '100.64.4.1', 1250, 18 * MBPS, False, spread),
-        Flow(OUTSIDE, '100.64.5.1', 1400, 40 * MBPS, True, spread),
+        Flow(OUTSIDE, '100.64.5.1', 1400, 40 * MBPS, True, spread, ecn=True),
         Flow('100.64.6.1', OUTSIDE, 1400, 12 * MBPS, False, spread),
         Flow(ROAMER, OUTSIDE, 1400, 12 * MBPS, False, spread),
         # Both caps are overloaded, and neither reaches its floor without the packets that they share.

@@ -45,6 +45,19 @@ TEST(Files, AByteOrderMarkAndCarriageReturnsChangeNothing) {
   EXPECT_TRUE(read_scenario(folder.path()).value() == read_scenario(kExamples / "demo").value());
 }
 
+TEST(Files, TheEcnColumnIsOptionalAndChecked) {
+  const ScratchDir folder;
+  Scenario made = read_scenario(kExamples / "demo").value();
+  ASSERT_EQ(write_scenario(made, folder.path()), absl::OkStatus());
+  EXPECT_THAT(*read_file(folder / "traffic.csv"), testing::Not(HasSubstr("ecn")));
+  made.rows[1].ecn = true;
+  ASSERT_EQ(write_scenario(made, folder.path()), absl::OkStatus());
+  EXPECT_TRUE(read_scenario(folder.path()).value() == made);
+  const std::string spoilt = absl::StrReplaceAll(*read_file(folder / "traffic.csv"), {{"yes", "ce"}});
+  ASSERT_EQ(write_file(folder / "traffic.csv", spoilt), absl::OkStatus());
+  EXPECT_THAT(message_of(read_scenario(folder.path()).status()), HasSubstr("traffic.csv:3: ecn:"));
+}
+
 TEST(Files, APointThatMaySeparateThousandsIsNotTakenForAFraction) {
   const ScratchDir folder;
   std::filesystem::copy(kExamples / "demo", folder.path());
