@@ -1,5 +1,6 @@
 tidegate_component(cluster LINK tidegate_daemon tidegate_scenario TEST_LINK tidegate_client)
 tidegate_test_needs_program(cluster)
+tidegate_test_preloads(cluster stopped_clock)
 if(TARGET cluster_test)
   add_dependencies(cluster_test installable)
   target_compile_definitions(cluster_test PRIVATE

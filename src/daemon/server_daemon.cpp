@@ -1,5 +1,7 @@
 #include <spdlog/spdlog.h>
 
+#include <utility>
+
 #include "base/status.h"
 #include "daemon/daemons.h"
 #include "daemon/data_port.h"
@@ -23,15 +25,19 @@ Instant end_round(Process& process, ServerHost& host, DataPort& port) {
 
 // A socket that epoll watches takes a contended lock for each packet in and out, so a busy one is served in
 // every round instead. Those rounds come often enough for the timers too.
+//
+// Packets come after the loop's turn: a machine that wakes from a pause must first read that its lease is
+// over.
 void run_on_one_thread(Process& process, ServerHost& host, DataPort& port, const Fd& inlet) {
   bool watched = false;
+  bool readable = false;
   Instant due = kLongAgo;
   while (!host.has_left()) {
     const Instant next_read = port.next_read();
     if (watched != (next_read == kNever)) {
       watched = !watched;
       if (watched) {
-        host.loop().watch(inlet, EventLoop::Lane::kUrgent, [&port] { port.serve(); });
+        host.loop().watch(inlet, EventLoop::Lane::kUrgent, [&readable] { readable = true; });
       } else {
         host.loop().forget(inlet);
       }
@@ -40,7 +46,7 @@ void run_on_one_thread(Process& process, ServerHost& host, DataPort& port, const
     const Instant alarm = watched || due <= now ? due : next_read;
     const Instant woke = host.loop().run_once(alarm);
     if (now < alarm && alarm <= woke) port.note_oversleep(woke - alarm);
-    if (!watched) port.serve();
+    if (std::exchange(readable, false) || !watched) port.serve();
     due = end_round(process, host, port);
   }
 }

@@ -18,7 +18,10 @@ void LeaseClient::set_region(const Region& region) {
   const bool same_roster = context_.roster.version() == region.roster_version && context_.version != 0;
   context_.roster = lease::Roster(region);
   holder_.set_region(region);
-  if (same_roster) return;
+  if (!same_roster) forget_pledges();
+}
+
+void LeaseClient::forget_pledges() {
   collector_.roster_changed();
   seeker_.roster_changed();
 }
@@ -39,6 +42,8 @@ void LeaseClient::receive(Instant now, NodeId from, const wire::LeaseMessage& me
 void LeaseClient::dispatch(Instant now, NodeId from, const wire::LeaseMessage& message) {
   if (message.has_answer()) holder_.on_answer(now, from, message.answer());
   if (message.has_takeover()) holder_.on_takeover(now, from, message.takeover());
+  if (message.has_reminder()) holder_.on_reminder(now, from, message.reminder());
+  if (holder_.take_revocation()) forget_pledges();
   if (!context_.roster.contains(from) || now < pledges_from()) return;
   if (message.has_pledge_request()) pledge(now, from, message.pledge_request());
   if (message.has_pledge()) collector_.on_pledge(now, from, message.pledge());
@@ -55,7 +60,7 @@ void LeaseClient::deliver_own(Instant now) {
 Instant LeaseClient::pledges_from() const {
   const Standing& standing = context_.standing;
   if (standing.lease == 0 || !context_.roster.contains(context_.self)) return kNever;
-  return standing.lease_until + lease::kPledgeDelay;
+  return holder_.vouches_until();
 }
 
 void LeaseClient::pledge(Instant now, NodeId collector, const wire::PledgeRequest& request) {

@@ -53,6 +53,7 @@ class LeaseClient {
 
  private:
   void dispatch(Instant now, NodeId from, const wire::LeaseMessage& message);
+  void forget_pledges();
   void deliver_own(Instant now);
   void pledge(Instant now, NodeId collector, const wire::PledgeRequest& request);
   [[nodiscard]] Instant pledges_from() const;

@@ -17,11 +17,41 @@ constexpr int kSilencesPerReply = 160;
 // A new owner waits for the last server, so one lost notice would hold up the region for a heartbeat.
 constexpr int kNotices = 3;
 
+// On the server's clock. Zero unless one process made both stamps, in that order.
+Duration between(std::uint64_t earlier, std::uint64_t later) {
+  return Stamper::follows(later, earlier) ? micros(static_cast<std::int64_t>(later - earlier)) : 0s;
+}
+
+Duration lateness(Instant now, const ServerRecord& record, std::uint64_t stamp) {
+  const Duration sent_after = between(record.stamp, stamp);
+  return sent_after == 0s ? 0s : at_most(now - record.heard) - sent_after;
+}
+
 }  // namespace
 
 void Desk::roster_changed() {
   records_.resize(std::max(records_.size(), roster_.index_limit()));
   vouches_ = Tally(roster_.vouches_needed());
+}
+
+void Desk::clock_stopped() {
+  roster_changed();
+  bound_ = {};
+  in_touch_until_ = kLongAgo;
+}
+
+void Desk::tick(Instant now) {
+  if (now < next_reminder_) return;
+  next_reminder_ = now + kHeartbeatGap;
+  wire::Reminder& reminder = *reminders_.message().mutable_reminder();
+  for (const NodeId server : roster_.servers()) {
+    const ServerRecord& record = records_[server.index];
+    const Duration silence = now - std::max(start_, record.heard);
+    if (silence < kRemindAfter) continue;
+    reminder.set_echo(record.stamp);
+    reminder.set_held_us(to_wire(silence));
+    reminders_.send(server);
+  }
 }
 
 void Desk::on_heartbeat(Instant now, NodeId from, const wire::Heartbeat& heartbeat) {
@@ -36,6 +66,7 @@ void Desk::on_heartbeat(Instant now, NodeId from, const wire::Heartbeat& heartbe
   const bool fresh = echoed && now - *echoed < kEchoLife;
   const bool eligible = (open_ || now >= start_ + kLongestStartWait) && (behind || roster_.is_active(from));
   const bool counts = fresh && eligible && heartbeat.renew();
+  const Duration late = lateness(now, record, heartbeat.stamp());
   if (fresh) note(now, *echoed, record, heartbeat);
   if (fresh && open_ && roster_.is_active(from))
     vouches_.add(from.index, holds_until(*echoed, heartbeat.vouch_us()));
@@ -50,11 +81,16 @@ void Desk::on_heartbeat(Instant now, NodeId from, const wire::Heartbeat& heartbe
   answer.set_relays(owner(now).has_value());
   answer.set_vouched_us(to_wire(vouches_.until() - now));
   answer.set_counts_early(!open_ && eligible);
+  answer.set_counted_for_us(
+      to_wire(std::min(between(record.first_counted, heartbeat.stamp()), 2 * kLeaseLength)));
+  answer.set_late_us(to_wire(late));
+  answer.set_up_us(record.heard == kLongAgo ? to_wire(now - start_) : 0);
   bound_.write(now, *answer.mutable_bound());
   answers_.send(from);
 }
 
 void Desk::count(Instant now, ServerRecord& record, const wire::Heartbeat& heartbeat) {
+  if (now - record.counted >= at_most(kLeaseLength)) record.first_counted = heartbeat.stamp();
   record.counted = now;
   if (!Stamper::follows(record.newest_counted, heartbeat.stamp())) record.newest_counted = heartbeat.stamp();
 }
@@ -69,6 +105,7 @@ void Desk::uncount(Instant now, ServerRecord& record, const wire::Heartbeat& hea
 void Desk::note(Instant now, Instant echoed, ServerRecord& record, const wire::Heartbeat& heartbeat) {
   if (echoed < record.echoed) return;
   record.heard = now;
+  record.stamp = heartbeat.stamp();
   if (!heartbeat.distant()) record.near = echoed;
   record.echoed = echoed;
   record.version = heartbeat.version();

@@ -11,6 +11,7 @@
 #include "lease/stamper.h"
 #include "lease/standing.h"
 #include "lease/tally.h"
+#include "lease/timing.h"
 #include "lease/version_bound.h"
 
 namespace tidegate::lease {
@@ -21,7 +22,9 @@ struct ServerRecord {
   Instant near = kLongAgo;           // The newest stamp that came back over a quick path.
   Instant counted = kLongAgo;        // When the last heartbeat that counted arrived, unless it is waived.
   Instant echoed = kLongAgo;         // The heartbeat was sent after this.
-  std::uint64_t newest_counted = 0;  // The server's stamp.
+  std::uint64_t newest_counted = 0;  // The server's stamp, as are the next two.
+  std::uint64_t first_counted = 0;   // After the last silence that may have gone into a proof.
+  std::uint64_t stamp = 0;           // Of the heartbeat that was `heard`.
   std::uint64_t version = 0;
   std::uint64_t prepared_version = 0;
   Footing footing = Footing::kStarting;
@@ -44,7 +47,9 @@ class Desk {
         answers_(outbox),
         replies_(outbox),
         notices_(outbox),
-        start_(now) {}
+        reminders_(outbox),
+        start_(now),
+        next_reminder_(now + kRemindAfter) {}
 
   // Until it is open, it promises no ballot, and speaks for neither the configuration nor the vouches. It
   // counts heartbeats all the same after kLongestStartWait, since a server may have no other majority in
@@ -52,6 +57,12 @@ class Desk {
   void set_open(bool open) { open_ = open; }
   void set_version(std::uint64_t version) { version_ = version; }
   void roster_changed();
+
+  // Forgets every instant in the future. Silences stay: a clock that has stood still only understates them.
+  void clock_stopped();
+
+  void tick(Instant now);
+  [[nodiscard]] Instant next_deadline() const { return next_reminder_; }
 
   void on_heartbeat(Instant now, NodeId from, const wire::Heartbeat& heartbeat);
 
@@ -85,7 +96,9 @@ class Desk {
   Sender answers_;
   Sender replies_;
   Sender notices_;
+  Sender reminders_;
   Instant start_;
+  Instant next_reminder_;
   bool open_ = false;
   std::uint64_t version_ = 0;
   VersionBound bound_;

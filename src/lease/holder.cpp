@@ -42,6 +42,7 @@ void Holder::on_answer(Instant now, NodeId from, const wire::HeartbeatAnswer& an
   const auto sent = context_.stamper.read(now, answer.echo());
   if (!seat || !sent) return;
   Link& link = links_[*seat];
+  if (has_clock_stopped(now, *sent, link, answer)) return revoke(now);
   if (*sent > link.answered) {
     link.answered = *sent;
     link.heard = now;
@@ -60,9 +61,49 @@ void Holder::on_answer(Instant now, NodeId from, const wire::HeartbeatAnswer& an
   Standing& standing = context_.standing;
   standing.ballot = std::max(standing.ballot, answer.ballot());
   standing.vouched_until = std::max(standing.vouched_until, holds_until(*sent, answer.vouched_us()));
-  if (answer.counted()) extend_lease(now, *seat, *sent);
+  if (answer.counted()) extend_lease(now, *seat, *sent, micros(answer.counted_for_us()));
   update_renewal();
   choose_route(now);
+}
+
+bool Holder::has_clock_stopped(Instant now, Instant sent, const Link& link,
+                               const wire::HeartbeatAnswer& answer) const {
+  if (shows_stopped_clock(now - sent, answer.late_us())) return true;
+  // A replica's new process cannot be older than the last answer of its old one.
+  const bool restarted = sent > link.answered && !Stamper::follows(answer.stamp(), link.echo) &&
+                         !Stamper::follows(link.echo, answer.stamp()) && link.echo != answer.stamp();
+  if (restarted && shows_stopped_clock(now - link.answered, answer.up_us())) return true;
+  // On running clocks, nobody is vouched for and headless at once.
+  return now < std::min(holds_until(sent, answer.vouched_us()), context_.standing.headless_until);
+}
+
+void Holder::on_reminder(Instant now, NodeId from, const wire::Reminder& reminder) {
+  const auto seat = quorum_.seat_of(from);
+  if (!seat) return;
+  if (const auto sent = context_.stamper.read(now, reminder.echo())) {
+    if (shows_stopped_clock(now - *sent, reminder.held_us())) revoke(now);
+  } else if (shows_stopped_clock(now - links_[*seat].answered, reminder.held_us())) {
+    beat_soon(now);  // It may be a replay, but an answer will tell.
+  }
+}
+
+void Holder::revoke(Instant now) {
+  Standing& standing = context_.standing;
+  standing.lease_until = std::min(standing.lease_until, now - kGraceLength);
+  standing.vouched_until = standing.headless_until = kLongAgo;
+  context_.stamper.void_stamps(now);
+  std::ranges::fill(links_, Link{});
+  counts_.clear();
+  bound_ = {};
+  owner_reached_ = lease_won_ = kLongAgo;
+  adrift_since_ = kNever;
+  revoked_ = true;
+  update_renewal();
+  next_beat_ = now;
+}
+
+void Holder::beat_soon(Instant now) {
+  next_beat_ = std::min(next_beat_, std::max(now, last_beat_ + kHurriedGap));
 }
 
 // A lease that will not last does harm: the owner can neither talk to the server nor take its share back. So
@@ -92,22 +133,28 @@ void Holder::on_takeover(Instant now, NodeId from, const wire::Takeover& takeove
   links_[*seat].relays = takeover.ballot();
   links_[*seat].relays_as_of = now;
   choose_route(now);
-  if (now >= renew_until_) next_beat_ = std::min(next_beat_, std::max(now, last_beat_ + kHurriedGap));
+  if (now >= renew_until_) beat_soon(now);
 }
 
-void Holder::extend_lease(Instant now, std::size_t counter, Instant sent) {
+void Holder::extend_lease(Instant now, std::size_t counter, Instant sent, Duration counted_for) {
   Standing& standing = context_.standing;
   const Instant until = sent + at_most(kLeaseLength);
   const Instant to_beat = std::max(now, standing.lease_until);
   if (until <= to_beat || sent <= waived_through_) return;
   std::erase_if(counts_, [&](const Count& count) { return count.until <= to_beat; });
-  counts_.push_back({counter, until});
+  counts_.push_back({counter, until, sent - counted_for});
+  const Instant renewed_by =
+      now < standing.lease_until ? standing.lease_until - at_most(kLeaseLength) : kNever;
   const auto counted = [&](std::size_t seat) {
-    return std::ranges::find(counts_, Count{seat, until}) == counts_.end() ? kLongAgo : until;
+    const auto extends = [&](const Count& count) {
+      return count.seat == seat && count.until == until && count.unbroken_from <= renewed_by;
+    };
+    return std::ranges::any_of(counts_, extends) ? until : kLongAgo;
   };
   if (quorum_.latest(counted) != until) return;
   if (now >= standing.lease_until) standing.lease = begin_lease(now);
   standing.lease_until = until;
+  vouches_until_ = until + kPledgeDelay;
   renewed_at_ = now;
 }
 
@@ -199,7 +246,7 @@ void Holder::tick(Instant now, Footing footing, bool ready) {
   heartbeat.set_version(context_.version);
   heartbeat.set_unprepared(context_.unprepared);
   heartbeat.set_renew(asks(now));
-  heartbeat.set_vouch_us(vouches ? to_wire(standing.lease_until + kPledgeDelay - now) : 0);
+  heartbeat.set_vouch_us(vouches ? to_wire(vouches_until_ - now) : 0);
   heartbeat.set_waived_us(waives ? to_wire(now - renewed_at_) : 0);
   heartbeat.set_footing(static_cast<std::uint32_t>(footing));
   heartbeat.set_ready(ready);
@@ -208,6 +255,7 @@ void Holder::tick(Instant now, Footing footing, bool ready) {
 
   for (std::size_t seat = 0; seat < links_.size(); ++seat) {
     heartbeat.set_echo(links_[seat].echo);
+    heartbeat.set_held_us(to_wire(now - links_[seat].heard));
     heartbeat.set_distant(links_[seat].heard - links_[seat].answered > kQuickRoundTrip);
     heartbeat.set_address(now - links_[seat].heard > kLately ? address_ : "");
     sender_.send(quorum_.members()[seat]);

@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <deque>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "lease/footing.h"
@@ -20,6 +21,10 @@ namespace tidegate::lease {
 // Invariant: the server is leased at an instant only if a majority has counted one and the same heartbeat,
 // sent less than L before it. Silence proofs rest on this. Different heartbeats would do for them, but would
 // leave a server leased for longer than L after it last had a majority in reach.
+//
+// Invariant: a lease that has been proved over is never renewed, even if this server's clock has stood still.
+// Each majority has a replica that gave a part of the proof, and that replica's counts extend no lease that
+// was last renewed before its silence.
 class Holder {
  public:
   Holder(Instant now, ServerContext& context, std::uint64_t random);
@@ -33,6 +38,13 @@ class Holder {
 
   void on_answer(Instant now, NodeId from, const wire::HeartbeatAnswer& answer);
   void on_takeover(Instant now, NodeId from, const wire::Takeover& takeover);
+  void on_reminder(Instant now, NodeId from, const wire::Reminder& reminder);
+
+  // Whether it has revoked the Standing since the last call. Every instant that peers gave is void then.
+  [[nodiscard]] bool take_revocation() { return std::exchange(revoked_, false); }
+
+  // Every vouch that this process has given ends by then.
+  [[nodiscard]] Instant vouches_until() const { return vouches_until_; }
 
   // `footing` and `ready` are only passed on, for operators.
   void tick(Instant now, Footing footing, bool ready);
@@ -63,12 +75,15 @@ class Holder {
   struct Count {
     std::size_t seat = 0;
     Instant until;
-
-    bool operator==(const Count&) const = default;
+    Instant unbroken_from;  // It has had no long silence since the heartbeat that was sent then.
   };
 
+  [[nodiscard]] bool has_clock_stopped(Instant now, Instant sent, const Link& link,
+                                       const wire::HeartbeatAnswer& answer) const;
+  void revoke(Instant now);
+  void beat_soon(Instant now);
   void judge_path(Instant now, Instant sent, bool counts, Link& link) const;
-  void extend_lease(Instant now, std::size_t counter, Instant sent);
+  void extend_lease(Instant now, std::size_t counter, Instant sent, Duration counted_for);
   [[nodiscard]] std::uint64_t begin_lease(Instant now);
   [[nodiscard]] bool asks(Instant now) const { return !leaving_ && now >= renew_from_ && now < renew_until_; }
   void note_progress(Instant now);
@@ -91,6 +106,8 @@ class Holder {
   Instant adrift_since_ = kNever;  // It has asked since then, and lacks a lease that the owner knows of.
   bool greeted_ = true;
   bool leaving_ = false;
+  bool revoked_ = false;
+  Instant vouches_until_ = kLongAgo;
 
   std::deque<Instant> beats_;  // The last few, oldest first.
   Instant next_beat_;

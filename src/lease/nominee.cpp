@@ -64,6 +64,7 @@ void Nominee::call(Instant now, std::size_t seat) {
   call.set_ballot(ballot_);
   call.set_in_touch(now < mandate_.until && now - links_[seat].heard < kLately);
   call.set_echo(links_[seat].echo);
+  call.set_held_us(to_wire(now - links_[seat].heard));
   bound_.write(now, *call.mutable_bound());
   calls_.send(quorum_.members()[seat]);
 }
@@ -114,7 +115,8 @@ void Nominee::hear_silences(Instant now, std::size_t seat, Instant asked, const 
     const auto server = static_cast<std::uint16_t>(reply.silent_servers(i));
     // The replica spoke at some moment between `asked` and `now`, and may have counted a heartbeat within the
     // same tick of the clock, so only this much is certain.
-    prover_.add(seat, server, {now - at_most(micros(reply.silent_us(i))), asked - 1us});
+    const Duration silence = micros(reply.silent_us(i));
+    prover_.add(seat, server, {now - at_most(silence), asked - 1us}, at_least(silence));
     if (const auto proof = prover_.proof(server)) record(*proof);
 
     const Instant due = prover_.due(server, now - kLately) + 2us;  // A stamp also rounds down.

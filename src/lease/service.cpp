@@ -62,16 +62,28 @@ void LeaseService::receive(Instant now, NodeId from, const wire::LeaseMessage& m
 void LeaseService::dispatch(Instant now, NodeId from, const wire::LeaseMessage& message) {
   if (message.has_heartbeat()) {
     if (from.role != Role::kServer) return;
+    check_clock(now, message.heartbeat().echo(), message.heartbeat().held_us());
     desk_.is_current(now) ? introductions_.forget() : introductions_.on_heartbeat(from, message.heartbeat());
     desk_.on_heartbeat(now, from, message.heartbeat());
     return;
   }
   if (!quorum_.seat_of(from)) return;
-  if (message.has_roll_call())
+  if (message.has_roll_call()) {
+    check_clock(now, message.roll_call().echo(), message.roll_call().held_us());
     desk_.on_roll_call(now, from, message.roll_call(), leader_.value_or(from) == from);
+  }
   if (message.has_roll_call_reply()) nominee_.on_reply(now, from, message.roll_call_reply());
   if (message.has_presence())
     peers_[from] = {now, message.presence().serving(), message.presence().version()};
+}
+
+// A replica whose clock has stood still would pass on vouches that have run out, and trust its mandate.
+void LeaseService::check_clock(Instant now, std::uint64_t echo, std::uint32_t held_us) {
+  const auto echoed = stamper_.read(now, echo);
+  if (!echoed || !lease::shows_stopped_clock(now - *echoed, held_us)) return;
+  stamper_.void_stamps(now);
+  desk_.clock_stopped();
+  nominee_.resign();
 }
 
 // Brings the desk and the nominee in line with whatever has just changed.
@@ -89,6 +101,7 @@ void LeaseService::settle(Instant now) {
 
 void LeaseService::tick(Instant now) {
   settle(now);
+  desk_.tick(now);
   if (now >= next_presence_) announce(now);
 }
 
@@ -104,7 +117,8 @@ void LeaseService::announce(Instant now) {
 }
 
 Instant LeaseService::next_deadline() const {
-  return std::min({next_presence_, nominee_.next_deadline(), open_ ? kNever : opens_at()});
+  return std::min(
+      {next_presence_, desk_.next_deadline(), nominee_.next_deadline(), open_ ? kNever : opens_at()});
 }
 
 PeerRecord LeaseService::peer(NodeId replica) const {

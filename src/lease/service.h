@@ -57,6 +57,7 @@ class LeaseService {
 
  private:
   void dispatch(Instant now, NodeId from, const wire::LeaseMessage& message);
+  void check_clock(Instant now, std::uint64_t echo, std::uint32_t held_us);
   void settle(Instant now);
   void announce(Instant now);
   [[nodiscard]] Instant opens_at() const;

@@ -9,13 +9,13 @@ void SilenceProver::reset(const Quorum& quorum) {
   quiets_.clear();
 }
 
-void SilenceProver::add(std::size_t seat, std::uint16_t server, Quiet quiet) {
+void SilenceProver::add(std::size_t seat, std::uint16_t server, Quiet quiet, Duration longest) {
   const std::size_t seats = quorum_.members().size();
   quiets_.resize(std::max(quiets_.size(), (server + 1U) * seats));
   Quiet& known = quiets_[server * seats + seat];
   if (quiet.from > quiet.to) return;
   if (quiet.from <= known.to && known.from <= quiet.to) {
-    known = {std::min(known.from, quiet.from), std::max(known.to, quiet.to)};
+    known = {std::max(std::min(known.from, quiet.from), quiet.to - longest), std::max(known.to, quiet.to)};
   } else if (quiet.to > known.to) {
     known = quiet;
   }

@@ -24,7 +24,9 @@ class SilenceProver {
   // Forgets everything.
   void reset(const Quorum& quorum);
 
-  void add(std::size_t seat, std::uint16_t server, Quiet quiet);
+  // Joined to earlier reports, the silence still counts as no longer than `longest`. That binds only if the
+  // replica's clock or the owner's has stood still.
+  void add(std::size_t seat, std::uint16_t server, Quiet quiet, Duration longest = 24h);
 
   // The newest proof that the reports make up.
   [[nodiscard]] std::optional<Silence> proof(std::uint16_t server) const;

@@ -28,6 +28,13 @@ class Stamper {
     return instant_at_micros(start_us_ + static_cast<std::int64_t>(since_start));
   }
 
+  // For a clock that has stood still: no stamp made so far can be read any more. Later stamps leap ahead, so
+  // that a peer does not take the same pause for a new one.
+  void void_stamps(Instant now) {
+    shift_ = stamp(now + 10min);
+    start_us_ = to_micros(now);
+  }
+
   // Whether one process made both stamps, `stamp` after `other`.
   [[nodiscard]] static bool follows(std::uint64_t stamp, std::uint64_t other) {
     constexpr auto kLongestGap = static_cast<std::uint64_t>(to_micros(Duration{1h}));

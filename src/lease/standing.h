@@ -17,6 +17,16 @@ inline constexpr Duration kGraceLength = 400ms;  // G
 using Ballot = std::uint64_t;
 
 // What a server may rely on, on its own clock. This is all that the slices know of leases.
+//
+// The instants only rise, but for a revocation. A server that learns that its clock has stood still, as a
+// paused virtual machine's does, cannot tell how old anything that it holds is. So in one step `lease_until`
+// goes back to at least G before the present, which ends the lease and its grace, and `vouched_until` and
+// `headless_until` go back to kLongAgo. `lease` stays until a lease with a new identity follows. Whoever
+// enforces a Standing must therefore:
+//  - replace its copy with each new one, never keep the later of two instants;
+//  - before the next packet, give up whatever it drew on the old instants: slices, tokens, any worker's
+//  budget;
+//  - after a wake, let waiting control messages be read before waiting packets are admitted.
 struct Standing {
   std::uint64_t lease = 0;            // The newest lease's identity, never reused; 0 before the first.
   Instant lease_until = kLongAgo;     // Once this has passed, only a lease with a new identity follows.

@@ -74,6 +74,16 @@ inline constexpr Duration kSettleTime =
   return static_cast<std::uint32_t>(std::clamp<std::int64_t>(to_micros(span), 0, UINT32_MAX));
 }
 
+// A replica reminds a server of the time from when it has been silent for this long, every kHeartbeatGap.
+inline constexpr Duration kRemindAfter = kLeaseLength / 2;
+
+// Whether this node's clock has stood still, as a paused virtual machine's does: a peer has measured
+// `their_us` of a span that lasted only `own` here. Drift cannot explain that, and delays only hide it.
+[[nodiscard]] constexpr bool shows_stopped_clock(Duration own, std::uint32_t their_us) {
+  constexpr Duration kHarmlessStop = 5ms;
+  return at_most(micros(their_us)) > own + kHarmlessStop;
+}
+
 // When a peer's "for this long" surely still holds, if it spoke no earlier than `asked`.
 [[nodiscard]] constexpr Instant holds_until(Instant asked, std::uint32_t span_us) {
   return span_us == 0 ? kLongAgo : asked + at_most(micros(span_us));

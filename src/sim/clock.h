@@ -19,6 +19,9 @@ class Clock {
 
   [[nodiscard]] Instant read(TrueTime time) const { return origin_ + time + time * drift_ppm_ / kMillion; }
 
+  // From now on it reads as if it had stood still from `from` to `to`.
+  void leave_out(TrueTime from, TrueTime to) { origin_ -= read(to) - read(from); }
+
   // A true time at which the clock has reached `instant`, at most 4 ns after the first.
   [[nodiscard]] TrueTime when(Instant instant) const {
     const Duration elapsed = std::max(instant - origin_, -kHorizon);

@@ -47,6 +47,7 @@ void Mishaps::begin(const Mishap& mishap, const std::vector<NodeId>& seats) {
     if (mishap.kind == kDrainServers || mishap.kind == kDeclareOff) remove_server(seat, mishap);
     if (mishap.kind == kReplaceReplica) replace_replica(seat);
   }
+  if (mishap.kind == kStoppedClock) stop_clocks(seats, mishap.length);
   if (mishap.kind == kDrainServers || mishap.kind == kDeclareOff) {
     const auto smallest = static_cast<std::uint32_t>(plan_.scenario.servers - seats.size());
     world_.history.rosters.push_back({world_.now(), plan_.scenario.duration, smallest});
@@ -65,6 +66,17 @@ void Mishaps::lose_feed(NodeId seat, Duration length) {
   for (Duration from = 0s; from < length; from += 1s) {
     world_.events.call_after(
         from, [=, this] { world_.events.call_after(std::min<Duration>(1s, length - from), doubt({seat})); });
+  }
+}
+
+void Mishaps::stop_clocks(const std::vector<NodeId>& seats, Duration length) {
+  for (const NodeId seat : seats) {
+    Process& process = fleet_.process(seat);
+    if (process.state() != Process::State::kRunning) continue;
+    process.pause_machine();
+    record(FaultAction::kPause, seat);
+    world_.events.call_after(
+        length, [this, seat] { fleet_.apply({.action = FaultAction::kResume, .target = {seat}}); });
   }
 }
 

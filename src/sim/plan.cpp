@@ -7,8 +7,9 @@
 namespace tidegate::sim {
 
 std::string_view to_string(Mishap::Kind kind) {
-  constexpr std::array kNames{"slow disk on", "stuck disk on",    "full disk on",           "lost feed to",
-                              "twin of",      "drain and re-add", "declare off and re-add", "replace"};
+  constexpr std::array kNames{"slow disk on",           "stuck disk on", "full disk on",
+                              "lost feed to",           "twin of",       "drain and re-add",
+                              "declare off and re-add", "replace",       "stopped clock on"};
   return kNames.at(static_cast<std::size_t>(kind));
 }
 

@@ -22,6 +22,7 @@ struct Mishap {
     kDrainServers,  // They are drained and removed, and join again from new addresses after `length`.
     kDeclareOff,    // The same, but they are killed and declared off.
     kReplaceReplica,  // A replica with a new name is added, and this one removed.
+    kStoppedClock,    // A pause in which the node's clock stands still, as a virtual machine's does.
   };
 
   Kind kind = Kind::kSlowDisk;

@@ -34,6 +34,11 @@ bool is_slice_message(const std::string& bytes) {
          static_cast<unsigned char>(bytes.front()) >> 3U == wire::Envelope::kSliceFieldNumber;
 }
 
+bool is_reminder_with_echo(const std::string& bytes) {
+  wire::Envelope message;
+  return message.ParseFromString(bytes) && message.lease().reminder().echo() != 0;
+}
+
 }  // namespace
 
 Process::Process(World& world, Network& network, Identity identity, std::vector<ReplicaEntry> seeds)
@@ -66,6 +71,7 @@ void Process::kill() {
   if (processor_) processor_->clear();
   backlog_.clear();
   backlog_messages_ = 0;
+  clock_stopped_at_.reset();
   armed_for_ = kNever;
   ++timer_;
   crash();
@@ -81,13 +87,28 @@ void Process::pause() {
   if (state_ == State::kRunning) state_ = State::kPaused;
 }
 
+void Process::pause_machine() {
+  if (state_ != State::kRunning) return;
+  pause();
+  clock_stopped_at_ = world_.now();
+  reminded_ = false;
+}
+
 void Process::resume() {
   if (state_ != State::kPaused) return;
   state_ = State::kRunning;
   backlog_messages_ = 0;
   std::vector<Step> backlog = std::exchange(backlog_, {});
+  const std::optional<TrueTime> stopped_at = std::exchange(clock_stopped_at_, std::nullopt);
+  catching_up_ = stopped_at && (reminded_ || identity_.name.role == Role::kAllocator ||
+                                world_.conditions.clocks_stop_out_of_reach);
+  if (catching_up_) {
+    world_.trace("{} wakes on a clock that has stood still", identity_.address);
+    clock_.leave_out(*stopped_at, world_.now());
+  }
   thaw();
   for (Step& step : backlog) post(std::move(step));
+  if (std::exchange(catching_up_, false)) post([](Instant) {});
 }
 
 void Process::post(Step step) {
@@ -119,6 +140,7 @@ void Process::read_message(NodeId from, const std::string& bytes) {
     const std::pair message(from, &bytes);
     post([this, &message](Instant now) { handle_message(now, message.first, *message.second); });
   } else if (state_ == State::kPaused && backlog_messages_++ < kSocketMessages) {
+    reminded_ = reminded_ || (clock_stopped_at_ && is_reminder_with_echo(bytes));
     post([this, from, bytes](Instant now) { handle_message(now, from, bytes); });
   }
 }

@@ -40,6 +40,9 @@ class Process : public Station, protected Outbox, private Sleeper {
   void pause();
   virtual void resume();
 
+  // Pauses it as a hypervisor does: its clock stands still too. See Conditions::clocks_stop_out_of_reach.
+  void pause_machine();
+
   // Runs `step` on the node's event loop: now, at the end of a pause, or never if it is down by then.
   void post(Step step);
 
@@ -68,6 +71,9 @@ class Process : public Station, protected Outbox, private Sleeper {
 
   // Comes first at the end of a pause, as it carries on from the instruction at which the process froze.
   virtual void thaw() {}
+
+  // It is reading the messages that came while its clock stood still, and has yet to admit a packet.
+  [[nodiscard]] bool catching_up() const { return catching_up_; }
 
   void arm_timer();
   void report_ready();
@@ -102,6 +108,9 @@ class Process : public Station, protected Outbox, private Sleeper {
   std::optional<Processor> processor_;  // Without one, code takes no time.
   std::vector<Step> backlog_;           // What came during a pause.
   std::size_t backlog_messages_ = 0;
+  std::optional<TrueTime> clock_stopped_at_;
+  bool reminded_ = false;  // The backlog has a reminder from a replica that had heard this server.
+  bool catching_up_ = false;
 
   Instant armed_for_ = kNever;
   std::uint32_t timer_ = 0;       // The tag of the one timer event that still counts.

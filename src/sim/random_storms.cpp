@@ -74,6 +74,7 @@ class Weather {
   void start_twin();
   void change_roster();
   void replace_replica();
+  void stop_clocks();
 
   void add(scenario::FaultAction action, NodeList target = {}, NodeList others = {});
   void add(Mishap::Kind kind, NodeList target);
@@ -172,6 +173,7 @@ std::vector<Weather::Recipe> Weather::loads_recipes() {
   recipes.push_back(&Weather::break_replica);
   recipes.push_back(&Weather::cut_power);
   recipes.push_back(&Weather::cut_power);
+  recipes.insert(recipes.end(), 3, &Weather::stop_clocks);
   return recipes;
 }
 
@@ -376,6 +378,12 @@ void Weather::change_roster() {
 void Weather::replace_replica() {
   if (std::exchange(replaced_replica_, true)) return cut_replicas();
   add(Mishap::Kind::kReplaceReplica, a_replica());
+}
+
+void Weather::stop_clocks() {
+  add(Mishap::Kind::kStoppedClock,
+      one_of(random_, {servers(1), some_servers(), a_replica(), replicas(majority()), all_replicas(),
+                       a_replica() + some_servers()}));
 }
 
 void Weather::add(scenario::FaultAction action, NodeList target, NodeList others) {

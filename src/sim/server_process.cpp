@@ -153,17 +153,18 @@ void ServerProcess::resume() {
   Process::resume();
 }
 
-// The daemon may come to either socket first.
+// A daemon that was between two turns reads its control socket first. Only a stopped clock makes that matter,
+// so other pauses also try the other order.
 void ServerProcess::thaw() {
   send_batch(now());
-  if (world().random.chance(0.5)) read_socket();
+  if (!catching_up() && world().random.chance(0.5)) read_socket();
   world().events.call_after(0ns, [this] { read_socket(); });
 }
 
 void ServerProcess::observe(Instant now) {
   if (!has_been_ready() && node_->ready(now)) report_ready();
   if (world().tracing()) trace_standing(now);
-  stepped_(*this);
+  if (!catching_up()) stepped_(*this);
 }
 
 void ServerProcess::trace_standing(Instant now) {

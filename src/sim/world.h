@@ -43,6 +43,10 @@ struct Conditions {
   std::int64_t slowest_clock_ppm = 0;
   std::int64_t fastest_clock_ppm = 0;
 
+  // A server that wakes on a stopped clock and hears of it from nobody may break the strict promise. Unless
+  // this is set, the clock of such a server has run through the pause after all.
+  bool clocks_stop_out_of_reach = false;
+
   // May alter each message sent after the start of traffic, as a faulty node that holds the key would.
   std::function<void(std::string& message)> damage;
 

@@ -14,7 +14,8 @@ class Fleet::Node final : public Outbox {
   void send(NodeId to, const wire::Envelope& message) override { fleet_.transmit(id, to, message.lease()); }
 
   [[nodiscard]] Instant now() const {
-    return Instant{fleet_.now_ - started + (slow ? 0s : (fleet_.now_ - started) / kDriftDivisor)};
+    const Duration span = std::max(fleet_.now_, stopped_until) - started;
+    return Instant{span + (slow ? 0s : span / kDriftDivisor)};
   }
   [[nodiscard]] Duration true_time(Instant local) const {
     const Duration span = local.time_since_epoch();
@@ -26,6 +27,7 @@ class Fleet::Node final : public Outbox {
   bool slow = false;  // Every clock is at one end of the drift allowance or the other.
   double loss = 0;
   Duration paused_until{};
+  Duration stopped_until{};
   Duration timer = Duration::max();
   std::uint64_t version = 1;
   std::optional<NodeId> leader;
@@ -52,7 +54,7 @@ void Fleet::start(NodeId id) {
   if (!nodes_.contains(id)) nodes_[id] = std::make_unique<Node>(*this, id);
   Node& started = node(id);
   started.started = now_;
-  started.paused_until = now_;
+  started.paused_until = started.stopped_until = now_;
   started.slow = chance(0.5);
   const Instant now = started.now();
   if (id.role == Role::kServer) {
@@ -72,6 +74,13 @@ void Fleet::kill(NodeId id) {
 }
 
 void Fleet::pause(NodeId id, Duration span) { node(id).paused_until = now_ + span; }
+
+void Fleet::pause_machine(NodeId id, Duration span) {
+  pause(id, span);
+  node(id).started += span;
+  node(id).stopped_until = now_ + span;
+  clocks_stopped_ = true;
+}
 
 void Fleet::set_loss_of(NodeId id, double loss) { node(id).loss = loss; }
 
@@ -183,8 +192,8 @@ void Fleet::step() {
 
 void Fleet::after_event(Node& node) {
   if (!is_running(node.id)) return;
-  if (node.client) observe_server(node);
-  if (node.service && node.service->take_mandate_change()) observe_replica(node);
+  if (node.client && !clocks_stopped_) observe_server(node);
+  if (node.service && node.service->take_mandate_change() && !clocks_stopped_) observe_replica(node);
   ASSERT_FALSE(now_ < vouched_until_ && now_ < headless_until_) << "vouched and headless at " << now_.count();
 
   const Instant deadline = node.client ? node.client->next_deadline() : node.service->next_deadline();

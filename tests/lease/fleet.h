@@ -43,6 +43,7 @@ class Fleet {
   void start(NodeId id);
   void kill(NodeId id);
   void pause(NodeId id, Duration span);
+  void pause_machine(NodeId id, Duration span);  // Its clock stands still too.
   void mute(NodeId from, NodeId to) { muted_.emplace(from, to); }
   void cut(NodeId one, NodeId other);
   void set_loss_of(NodeId id, double loss);  // Each way, on top of the network's.
@@ -108,6 +109,7 @@ class Fleet {
   std::multimap<Duration, Event> events_;
   std::set<std::pair<NodeId, NodeId>> muted_;
 
+  bool clocks_stopped_ = false;  // The checks against true time end then.
   Duration vouched_until_{};
   Duration headless_until_{};
   std::map<std::uint16_t, std::vector<Spell>> spells_;

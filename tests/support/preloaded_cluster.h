@@ -1,22 +1,16 @@
 #pragma once
 
-#include <cstdlib>
-
 #include "cluster/fixture.h"
+#include "support/preload.h"
 
 namespace tidegate {
 
-// A cluster whose nodes run with the library that CMake's tidegate_test_preloads() names.
 class PreloadedCluster : public RunningCluster {
  protected:
-  // NOLINTBEGIN(concurrency-mt-unsafe): no other thread runs yet.
   void SetUp() override {
-    setenv("LD_PRELOAD", TIDEGATE_PRELOAD, 1);
-    setenv("ASAN_OPTIONS", "verify_asan_link_order=0", 0);
+    const Preload preload;
     RunningCluster::SetUp();
-    unsetenv("LD_PRELOAD");
   }
-  // NOLINTEND(concurrency-mt-unsafe)
 };
 
 }  // namespace tidegate

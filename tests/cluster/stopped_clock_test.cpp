@@ -1,0 +1,68 @@
+// A server that is paused with its clock, as a virtual machine is.
+#include <array>
+#include <csignal>
+#include <fstream>
+
+#include "cluster/flooded_cluster.h"
+#include "support/preload.h"
+
+namespace tidegate {
+namespace {
+
+class PausedMachine : public FloodedCluster, public testing::WithParamInterface<std::uint16_t> {
+ protected:
+  void SetUp() override {
+    std::ofstream(file_).put(0);
+    leave_out(0, 0s);
+    setenv("TIDEGATE_STOPPED_CLOCK", file_.c_str(),
+           1);  // NOLINT(concurrency-mt-unsafe): there is one thread.
+    const Preload preload;
+    start(Rate{20'000'000}, GetParam());
+  }
+
+  void leave_out(pid_t process, Duration span) const {
+    const std::array<std::int64_t, 2> words{process, span.count()};
+    std::fstream(file_).write(reinterpret_cast<const char*>(words.data()), sizeof words);
+  }
+
+  void pause_s0_under_a_flood(const std::vector<std::size_t>& servers) {
+    const auto memory = attach_memory({scratch_.path()}).value();
+    const NodeProcess& process = memory->process(server_id(0));
+    flood(servers, 1500ms);
+    process.signal(SIGSTOP);
+    while (!process.frozen) flood(servers, 2ms);
+    const Instant paused_at = local_now();
+    flood(servers, 1500ms);
+    leave_out(process.pid, local_now() - paused_at);
+    process.signal(SIGCONT);
+  }
+
+  ScratchDir files_;
+  std::string file_ = files_.path() / "stop";
+};
+
+TEST_P(PausedMachine, LeaksNothingWhenItWakes) {
+  pause_s0_under_a_flood({0, 1});
+  flood({0, 1}, 2s);
+  collect_the_rest();
+  const double worst = worst_second();
+  RecordProperty("worst_second", std::to_string(worst));
+  EXPECT_LE(worst, 1.01);
+  EXPECT_GT(worst, 0.5);
+  EXPECT_GE(cluster_->report(server_id(0)).gauges.counters.leases_lost, 1);
+}
+
+TEST_P(PausedMachine, GetsItsGroupBack) {
+  pause_s0_under_a_flood({0});
+  flood({0}, 500ms);
+  EXPECT_TRUE(wait_until(kPatience, [&] {
+    arrivals_.clear();
+    flood({0}, 1s);
+    return worst_second() > 0.7;
+  }));
+}
+
+INSTANTIATE_TEST_SUITE_P(Threads, PausedMachine, testing::Values(1, 4));
+
+}  // namespace
+}  // namespace tidegate

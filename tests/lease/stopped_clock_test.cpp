@@ -1,0 +1,119 @@
+#include <gtest/gtest.h>
+
+#include "lease/fleet.h"
+#include "lease/timing.h"
+
+namespace tidegate::lease {
+namespace {
+
+constexpr NodeId kS0 = server_id(0);
+constexpr std::array kReplicas{allocator_id(0), allocator_id(1), allocator_id(2)};
+
+class StoppedClock : public testing::Test {
+ protected:
+  StoppedClock() {
+    fleet.run(2s);
+    lease = standing().lease;
+  }
+
+  [[nodiscard]] const Standing& standing() const { return fleet.server(0).standing(); }
+
+  // How long s0 goes on forwarding on its old lease, or in that lease's grace.
+  Duration until_s0_lets_go() {
+    return fleet.run_until([&] { return standing().lease != lease || fleet.footing(0) == Footing::kAlone; });
+  }
+
+  void expect_a_new_lease_within(Duration limit) {
+    EXPECT_LT(fleet.run_until([&] { return fleet.footing(0) == Footing::kLeased; }), limit);
+    lease = standing().lease;
+    fleet.run(3s);
+    EXPECT_EQ(fleet.footing(0), Footing::kLeased);
+    EXPECT_EQ(standing().lease, lease);
+  }
+
+  Fleet fleet{{}};
+  std::uint64_t lease = 0;
+};
+
+TEST_F(StoppedClock, AServerFindsTheNewsWaitingWhenItWakes) {
+  for (const Duration pause : {300ms, 1500ms, 900'000ms}) {
+    fleet.pause_machine(kS0, pause);
+    fleet.run(pause - 1us);
+    EXPECT_LE(until_s0_lets_go(), 1us);
+    EXPECT_FALSE(fleet.is_vouched(0));
+    expect_a_new_lease_within(kHeartbeatGap + 2 * kHurriedGap);
+  }
+}
+
+TEST_F(StoppedClock, AShortPauseShowsInTheNextAnswer) {
+  fleet.pause_machine(kS0, 20ms);
+  fleet.run(20ms);
+  EXPECT_LT(until_s0_lets_go(), 2 * kHeartbeatGap + 1ms);
+  expect_a_new_lease_within(2 * kHurriedGap);
+}
+
+TEST_F(StoppedClock, ReplicasThatRestartedMeanwhileTellItWithinARoundTrip) {
+  fleet.pause_machine(kS0, 2s);
+  for (const NodeId replica : kReplicas) fleet.start(replica);
+  fleet.run(2s);
+  EXPECT_LT(until_s0_lets_go(), kHurriedGap + 1ms);
+  expect_a_new_lease_within(2 * kHurriedGap);
+}
+
+// They start as it wakes, so nothing that they say shows the pause.
+TEST_F(StoppedClock, ALeaseThatWasProvedOverIsNotRenewedByReplicasThatHaveForgottenTheProof) {
+  for (int phase = 0; phase < 20; ++phase) {
+    for (const NodeId replica : kReplicas) fleet.cut(kS0, replica);
+    fleet.pause_machine(kS0, 1s);
+    fleet.run(1s);
+    const Instant until = standing().lease_until;
+    fleet.heal();
+    for (const NodeId replica : kReplicas) fleet.start(replica);
+    fleet.run_until([&] { return standing().lease != lease || standing().lease_until > until; });
+    ASSERT_NE(standing().lease, lease);
+    fleet.run(3s + 7ms);
+    lease = standing().lease;
+  }
+}
+
+TEST_F(StoppedClock, AServerThatWakesCutOffStopsAfterALeaseAndItsGrace) {
+  for (const NodeId replica : kReplicas) fleet.cut(kS0, replica);
+  fleet.pause_machine(kS0, 5s);
+  fleet.run(5s);
+  EXPECT_LE(until_s0_lets_go(), kLeaseLength + kGraceLength + kHeartbeatGap);
+}
+
+TEST_F(StoppedClock, AServerThatSleptThroughTheAllocatorsReturnIsNotHeadless) {
+  for (const NodeId replica : kReplicas) fleet.kill(replica);
+  fleet.run(10s);
+  ASSERT_EQ(fleet.footing(0), Footing::kHeadless);
+  fleet.pause_machine(kS0, 3s);
+  for (const NodeId replica : kReplicas) fleet.start(replica);
+  fleet.run(3s);
+  ASSERT_TRUE(fleet.is_vouched(1));
+  EXPECT_LT(fleet.run_until([&] { return fleet.footing(0) != Footing::kHeadless; }), kHeartbeatGap + 1ms);
+}
+
+TEST_F(StoppedClock, ReplicasThatWakePassOnNoOldVouches) {
+  for (const NodeId replica : kReplicas) fleet.pause_machine(replica, 3s);
+  fleet.run(3s - 1ms);
+  ASSERT_EQ(fleet.count(Footing::kHeadless), 4);
+  const Instant headless_until = standing().headless_until;
+  fleet.run_until([&] { return fleet.is_vouched(0); });
+  EXPECT_TRUE(fleet.is_vouched(0));
+  EXPECT_GE(fleet.clock_of(kS0), headless_until);
+}
+
+TEST_F(StoppedClock, RunningClocksAreNeverTakenForStoppedOnes) {
+  fleet.network = {.delay = 1ms, .jitter = 40ms, .loss = 0.02, .replay = 0.1};
+  fleet.cut(kS0, kReplicas[2]);
+  fleet.run(600s);
+  fleet.heal();
+  fleet.run(1s);
+  fleet.start(kReplicas[1]);
+  fleet.run(5s);
+  EXPECT_EQ(standing().lease, lease);
+}
+
+}  // namespace
+}  // namespace tidegate::lease
