@@ -8,8 +8,8 @@
 namespace tidegate::consensus {
 namespace {
 
-constexpr Duration kBeatEvery = 20ms;
-constexpr Duration kSteerEvery = 50ms;
+constexpr Duration kHeartbeatInterval = 20ms;
+constexpr Duration kReconfigureEvery = 50ms;
 constexpr Duration kOutOfTouchAfter = 150ms;
 constexpr Duration kLaggingAfter = 2s;
 
@@ -17,12 +17,12 @@ constexpr Duration kLaggingAfter = 2s;
 constexpr Duration kWaitForAllReplicas = 10ms;
 
 constexpr Duration kDiskIsStuckAfter = 500ms;
-constexpr Duration kHandOverWithin = 300ms;
+constexpr Duration kTransferTimeout = 300ms;
 
-// A link is poor if it answers under 40% of the beats of a window. Every link may be, so a new leader stays a
-// while regardless.
+// A link is poor if it answers under 40% of the heartbeats of a window. Every link may be, so a new leader
+// stays a while regardless.
 constexpr Duration kLinkWindow = 300ms;
-constexpr std::uint64_t kFewestBeatsInWindow = 12;
+constexpr std::uint64_t kFewestHeartbeatsInWindow = 12;
 constexpr double kPoorShare = 0.4;
 constexpr Duration kShortestTenure = 1s;
 
@@ -48,9 +48,9 @@ Leadership::Leadership(Instant now, bool trust_disk, Log& log, RaftAdapter& raft
       term_(log.term()),
       started_at_(now),
       panel_(now, log, link),
-      beat_at_(now),
+      heartbeat_at_(now),
       judged_at_(now),
-      steer_at_(now) {
+      reconfigure_at_(now) {
   if (log.last().term != term_) raft.append(now, EntryKind::kBarrier, {});
   first_own_index_ = log.last_index();
   for (Index index = log.stable() + 1; index < first_own_index_; ++index) {
@@ -61,8 +61,8 @@ Leadership::Leadership(Instant now, bool trust_disk, Log& log, RaftAdapter& raft
 
 void Leadership::receive(Instant now, NodeId from, const Message& message) {
   deadline_ = kLongAgo;
-  if (message.has_beat_ack()) {
-    on_beat_ack(now, from.index, message.beat_ack());
+  if (message.has_heartbeat_ack()) {
+    on_heartbeat_ack(now, from.index, message.heartbeat_ack());
   } else if (message.has_read_ask()) {
     on_read_ask(from.index, message.read_ask());
   } else if (message.has_forward() && message.forward().term() == term_) {
@@ -74,7 +74,7 @@ void Leadership::receive(Instant now, NodeId from, const Message& message) {
   }
 }
 
-void Leadership::on_beat_ack(Instant now, NodeIndex from, const wire::LeaderBeatAck& ack) {
+void Leadership::on_heartbeat_ack(Instant now, NodeIndex from, const wire::RaftHeartbeatAck& ack) {
   const auto found = followers_.find(from);
   if (!raft_.hear_follower(now, from, ack.term()) || found == followers_.end() || ack.round() > round_)
     return;
@@ -88,7 +88,7 @@ void Leadership::on_beat_ack(Instant now, NodeIndex from, const wire::LeaderBeat
   if (ack.stable() <= log_.last_index()) log_.advance_stable(ack.stable());
 
   // libraft never lowers its idea of what a follower holds, except by starting a new term.
-  if (ack.lost_entries()) raft_.stand_again(now);
+  if (ack.lost_entries()) raft_.campaign_again(now);
 }
 
 void Leadership::on_read_ask(NodeIndex from, const wire::ReadAsk& ask) {
@@ -96,27 +96,27 @@ void Leadership::on_read_ask(NodeIndex from, const wire::ReadAsk& ask) {
   Read& read = reads_.emplace_back(Read{.round = round_ + 1, .asker = from});
   *read.answer.mutable_ask() = ask;
   read.answer.set_index(std::max(log_.stable(), inherited_command_));
-  beat_at_ = kLongAgo;
+  heartbeat_at_ = kLongAgo;
 }
 
 void Leadership::tick(Instant now, const Region& region, bool current) {
   refresh_followers(now);
   advance_stable(now);
-  if (now < handing_over_until_) {
-    urge_successor(now);
+  if (now < transferring_until_) {
+    prompt_transferee(now);
   } else {
-    if (current && (draining_ || now >= steer_at_)) steer(now, region);
+    if (current && (draining_ || now >= reconfigure_at_)) reconfigure(now, region);
     if (!draining_) append_commands(now);
   }
   watch_disk(now);
   watch_links(now);
   watch_detours(now);
-  // Among three, a follower and the leader are a majority, so one beat tells it all.
+  // Among three, a follower and the leader are a majority, so one heartbeat tells it all.
   const bool newly_settled = members_.voters_size() > 3 && settled_for(link_.self()) > announced_settled_;
-  if (now >= beat_at_ || log_.stable() > announced_stable_ || newly_settled) beat(now);
+  if (now >= heartbeat_at_ || log_.stable() > announced_stable_ || newly_settled) heartbeat(now);
   answer_reads();
 
-  deadline_ = beat_at_;
+  deadline_ = heartbeat_at_;
   if (raft_.commit_index() >= first_own_index_) {
     panel_.tick(now, region, raft_.commit_index(), witnesses_needed_at(now), confirmed_round());
     deadline_ = std::min(deadline_, panel_.next_deadline());
@@ -126,9 +126,9 @@ void Leadership::tick(Instant now, const Region& region, bool current) {
 void Leadership::refresh_followers(Instant now) {
   members_ = log_.members(log_.last_index());
   std::erase_if(followers_, [&](const auto& follower) {
-    return !contains(members_.voters(), follower.first) && !contains(members_.standbys(), follower.first);
+    return !contains(members_.voters(), follower.first) && !contains(members_.learners(), follower.first);
   });
-  for (const auto* list : {&members_.voters(), &members_.standbys()}) {
+  for (const auto* list : {&members_.voters(), &members_.learners()}) {
     for (const NodeIndex replica : *list) {
       if (replica != link_.self()) followers_.try_emplace(replica, Follower{.goal = log_.last_index()});
     }
@@ -179,19 +179,19 @@ Instant Leadership::witnesses_needed_at(Instant now) {
   return all_in_touch(now) ? awaited_since_ + kWaitForAllReplicas : awaited_since_;
 }
 
-void Leadership::beat(Instant now) {
-  beat_at_ = now + kBeatEvery;
+void Leadership::heartbeat(Instant now) {
+  heartbeat_at_ = now + kHeartbeatInterval;
   announced_stable_ = log_.stable();
   announced_settled_ = settled_for(link_.self());
   Message message;
-  wire::LeaderBeat& beat = *message.mutable_beat();
-  beat.set_term(term_);
-  beat.set_round(++round_);
-  set_position(beat.mutable_stable(), log_.position_at(log_.stable()));
-  for (const NodeIndex replica : healthy(now)) beat.add_healthy(replica);
+  wire::RaftHeartbeat& heartbeat = *message.mutable_heartbeat();
+  heartbeat.set_term(term_);
+  heartbeat.set_round(++round_);
+  set_position(heartbeat.mutable_stable(), log_.position_at(log_.stable()));
+  for (const NodeIndex replica : healthy(now)) heartbeat.add_healthy(replica);
   for (const auto& [replica, follower] : followers_) {
-    set_position(beat.mutable_acknowledged(), follower.acknowledged);
-    beat.set_settled(settled_for(replica));
+    set_position(heartbeat.mutable_acknowledged(), follower.acknowledged);
+    heartbeat.set_settled(settled_for(replica));
     link_.to_replica(replica, message);
   }
 }
@@ -231,8 +231,8 @@ void Leadership::answer_reads() {
 
 // Each list changes one step at a time, and only from a stable one, since a step that is merely committed can
 // still be lost.
-void Leadership::steer(Instant now, const Region& region) {
-  steer_at_ = now + kSteerEvery;
+void Leadership::reconfigure(Instant now, const Region& region) {
+  reconfigure_at_ = now + kReconfigureEvery;
   draining_ = false;
   const Index last = log_.last_index();
   const Index must_be_stable = std::max({first_own_index_, log_.members_entry(last).position().index(),
@@ -250,29 +250,30 @@ void Leadership::steer(Instant now, const Region& region) {
   } else if (const auto witnesses = panel_.next_set(now, region)) {
     raft_.append(now, EntryKind::kWitnesses, witnesses->SerializeAsString());
   } else if (const auto wanted = wanted_voters(region); !wanted.empty() && !wanted.contains(link_.self())) {
-    hand_over(now);
+    transfer_leadership(now);
   }
 }
 
 // A slow disk is a reason to leave only if the others have committed without it.
 void Leadership::watch_disk(Instant now) {
   const bool stuck = !log_.disk_status().ok() || now - kDiskIsStuckAfter > log_.waiting_since();
-  if (stuck && raft_.commit_index() > log_.durable_index()) hand_over(now);
+  if (stuck && raft_.commit_index() > log_.durable_index()) transfer_leadership(now);
 }
 
-// One beat in six keeps the followers loyal, but is far too little for the leader's other work. It leaves if
-// its links to a majority are poor, for then that majority is alive and may do better.
+// One heartbeat in six keeps the followers loyal, but is far too little for the leader's other work. It
+// leaves if its links to a majority are poor, for then that majority is alive and may do better.
 void Leadership::watch_links(Instant now) {
-  const std::uint64_t beats = round_ - judged_round_;
-  if (now < judged_at_ + kLinkWindow || beats < kFewestBeatsInWindow) return;
+  const std::uint64_t heartbeats = round_ - judged_round_;
+  if (now < judged_at_ + kLinkWindow || heartbeats < kFewestHeartbeatsInWindow) return;
   judged_at_ = now;
   judged_round_ = round_;
   int poor = 0;
   for (auto& [replica, follower] : followers_) {
-    const double share = static_cast<double>(std::exchange(follower.acks, 0)) / static_cast<double>(beats);
+    const double share =
+        static_cast<double>(std::exchange(follower.acks, 0)) / static_cast<double>(heartbeats);
     if (share > 0 && share < kPoorShare && contains(members_.voters(), replica)) ++poor;
   }
-  if (2 * poor > members_.voters_size() && now >= started_at_ + kShortestTenure) hand_over(now);
+  if (2 * poor > members_.voters_size() && now >= started_at_ + kShortestTenure) transfer_leadership(now);
 }
 
 // The owner's roll calls take no detours. The replica that carries them has the majority that this one lacks.
@@ -282,14 +283,14 @@ void Leadership::watch_detours(Instant now) {
   };
   const auto reached = [&](NodeIndex voter) { return in_touch(now, voter); };
   const auto reached_directly = [&](NodeIndex voter) { return reached(voter) && !detours_.in_use(voter); };
-  if (is_majority(reached) && !is_majority(reached_directly) && successor(now, &Follower::can_lead))
-    hand_over(now);
+  if (is_majority(reached) && !is_majority(reached_directly) && transferee(now, &Follower::can_lead))
+    transfer_leadership(now);
 }
 
-void Leadership::hand_over(Instant now) {
+void Leadership::transfer_leadership(Instant now) {
   // The pause lets changes through when no follower takes over.
-  if (now < handing_over_until_ + kHandOverWithin) return;
-  handing_over_until_ = now + kHandOverWithin;
+  if (now < transferring_until_ + kTransferTimeout) return;
+  transferring_until_ = now + kTransferTimeout;
   deadline_ = kLongAgo;
 }
 
@@ -305,13 +306,13 @@ bool Leadership::watch_placement(Instant now, bool well_placed) {
   }
   make_way_at_ = outdone ? std::min(make_way_at_, now + kOutdoneFor) : kNever;
   if (now < make_way_at_) return false;
-  hand_over(now);
+  transfer_leadership(now);
   // A path that is bad enough also defeats the hand-over. Silence gets through any.
   if (now >= make_way_at_ + kStepDownAfter && 2 * able > members_.voters_size()) raft_.step_down(now);
   return true;
 }
 
-std::optional<NodeIndex> Leadership::successor(Instant now, bool Follower::* fit) const {
+std::optional<NodeIndex> Leadership::transferee(Instant now, bool Follower::* fit) const {
   for (const auto& [replica, follower] : followers_) {
     if (follower.*fit && contains(members_.voters(), replica) && in_touch(now, replica) &&
         !detours_.in_use(replica) && stored_by(replica) == log_.last_index()) {
@@ -321,13 +322,13 @@ std::optional<NodeIndex> Leadership::successor(Instant now, bool Follower::* fit
   return std::nullopt;
 }
 
-void Leadership::urge_successor(Instant now) {
-  if (now < urge_at_) return;
-  std::optional<NodeIndex> next = successor(now, &Follower::well_placed);
-  if (!next) next = successor(now, &Follower::can_lead);
+void Leadership::prompt_transferee(Instant now) {
+  if (now < prompt_at_) return;
+  std::optional<NodeIndex> next = transferee(now, &Follower::well_placed);
+  if (!next) next = transferee(now, &Follower::can_lead);
   if (!next) return;
-  raft_.urge_to_stand(*next);
-  urge_at_ = now + kBeatEvery;
+  raft_.send_timeout_now(*next);
+  prompt_at_ = now + kHeartbeatInterval;
 }
 
 Index Leadership::stored_by(NodeIndex replica) const {

@@ -15,7 +15,7 @@
 namespace tidegate::consensus {
 
 // What a leader does beyond Raft, for one term: it appends commands, decides what is stable, confirms reads,
-// and steers the lists of members and witnesses. Any call may end the term, so check raft.is_leader() after
+// and changes the lists of members and witnesses. Any call may end the term, so check raft.is_leader() after
 // it.
 class Leadership {
  public:
@@ -28,8 +28,8 @@ class Leadership {
   void tick(Instant now, const Region& region, bool current);
   [[nodiscard]] Instant next_deadline() const { return deadline_; }
 
-  // Stops appending for a moment, and tells the best follower to stand.
-  void hand_over(Instant now);
+  // Stops appending for a moment, and tells the best follower to campaign.
+  void transfer_leadership(Instant now);
 
   // Hands over, and says so, once a follower has been well placed for a while and this replica has not.
   [[nodiscard]] bool watch_placement(Instant now, bool well_placed);
@@ -64,23 +64,23 @@ class Leadership {
     wire::ReadAnswer answer;
   };
 
-  void on_beat_ack(Instant now, NodeIndex from, const wire::LeaderBeatAck& ack);
+  void on_heartbeat_ack(Instant now, NodeIndex from, const wire::RaftHeartbeatAck& ack);
   void on_read_ask(NodeIndex from, const wire::ReadAsk& ask);
   void refresh_followers(Instant now);
   void append_commands(Instant now);
   void advance_stable(Instant now);
   void answer_reads();
-  void beat(Instant now);
-  void steer(Instant now, const Region& region);
+  void heartbeat(Instant now);
+  void reconfigure(Instant now, const Region& region);
   void watch_disk(Instant now);
   void watch_links(Instant now);
   void watch_detours(Instant now);
-  void urge_successor(Instant now);
+  void prompt_transferee(Instant now);
 
   [[nodiscard]] Instant witnesses_needed_at(Instant now);
   template <typename Value>
   [[nodiscard]] std::uint64_t reached_by_majority(Value value) const;
-  [[nodiscard]] std::optional<NodeIndex> successor(Instant now, bool Follower::* fit) const;
+  [[nodiscard]] std::optional<NodeIndex> transferee(Instant now, bool Follower::* fit) const;
   [[nodiscard]] std::uint64_t confirmed_round() const;
   [[nodiscard]] Index stored_by(NodeIndex replica) const;
   [[nodiscard]] bool in_touch(Instant now, NodeIndex replica) const;
@@ -104,19 +104,19 @@ class Leadership {
   bool has_new_testimony_ = false;
 
   std::uint64_t round_ = 0;
-  Instant beat_at_;
+  Instant heartbeat_at_;
   std::uint64_t judged_round_ = 0;
   Instant judged_at_;
   Index announced_stable_ = 0;
   Index announced_settled_ = 0;
   Index awaited_commit_ = 0;
   Instant awaited_since_ = kNever;
-  Instant steer_at_;
+  Instant reconfigure_at_;
   bool draining_ = false;  // No commands are appended, because the member list is about to change.
-  Instant handing_over_until_ = kLongAgo;
+  Instant transferring_until_ = kLongAgo;
   Instant well_placed_at_ = kLongAgo;
   Instant make_way_at_ = kNever;
-  Instant urge_at_ = kLongAgo;
+  Instant prompt_at_ = kLongAgo;
   Instant deadline_ = kLongAgo;
 };
 

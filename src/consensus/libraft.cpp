@@ -35,7 +35,7 @@ raft_configuration configuration_of(const wire::MemberList& members) {
   // In order of id: when a list keeps its length, a leader keeps each follower's progress by its place in it.
   std::map<NodeIndex, int> roles;
   for (const NodeIndex voter : members.voters()) roles[voter] = RAFT_VOTER;
-  for (const NodeIndex standby : members.standbys()) roles[standby] = RAFT_STANDBY;
+  for (const NodeIndex learner : members.learners()) roles[learner] = RAFT_STANDBY;
   for (const auto& [replica, role] : roles) {
     const std::string name = std::to_string(replica);
     expect_success(raft_configuration_add(&configuration, LibRaft::raft_id_of(replica), name.c_str(), role));
@@ -164,16 +164,16 @@ raft_event event_of(raft_event_type type) {
 
 }  // namespace
 
-LibRaft::LibRaft(Instant now, NodeIndex self, std::uint32_t seed, Duration heartbeat, Log& log)
+LibRaft::LibRaft(Instant now, NodeIndex self, std::uint32_t seed, Duration resend_after, Log& log)
     : log_(log), origin_(now), raft_(std::make_unique<raft>()) {
   expect_success(raft_init(raft_.get(), nullptr, nullptr, raft_id_of(self), std::to_string(self).c_str()));
   raft_seed(raft_.get(), seed);
   raft_set_pre_vote(raft_.get(), true);
-  raft_set_heartbeat_timeout(raft_.get(), static_cast<unsigned>(heartbeat / 1ms));
+  raft_set_heartbeat_timeout(raft_.get(), static_cast<unsigned>(resend_after / 1ms));
 
   // libraft offers a snapshot once. After a newer one it ignores the follower's refusals until this has
   // passed.
-  raft_set_install_snapshot_timeout(raft_.get(), static_cast<unsigned>(4 * heartbeat / 1ms));
+  raft_set_install_snapshot_timeout(raft_.get(), static_cast<unsigned>(4 * resend_after / 1ms));
   raft_set_max_inflight_entries(raft_.get(), kMaxEntriesInFlight);
   start(now);
 }

@@ -34,7 +34,7 @@ class LibRaft {
 
   // Starts as a follower. Takes every entry of `log` as stored, and writes new entries, terms and votes to
   // it.
-  LibRaft(Instant now, NodeIndex self, std::uint32_t seed, Duration heartbeat, Log& log);
+  LibRaft(Instant now, NodeIndex self, std::uint32_t seed, Duration resend_after, Log& log);
   ~LibRaft();
   LibRaft(const LibRaft&) = delete;
   LibRaft& operator=(const LibRaft&) = delete;

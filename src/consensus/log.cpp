@@ -21,7 +21,7 @@ Log::Log(DiskContents contents, const wire::SnapshotHeader& snapshot, Disk& disk
       first_(contents.entries.empty() ? 1 : contents.first_index),
       on_disk_(contents.state) {
   for (Entry& entry : contents.entries) {
-    note_landmark(first_ + entries_.size(), entry);
+    note_list_entry(first_ + entries_.size(), entry);
     entries_.push_back(std::move(entry));
   }
   durable_ = written_ = last_index();
@@ -65,7 +65,7 @@ void Log::replace(Index from, std::vector<Entry> entries) {
   durable_ = std::min(durable_, from - 1);
   written_ = std::min(written_, from - 1);
   for (Entry& entry : entries) {
-    note_landmark(last_index() + 1, entry);
+    note_list_entry(last_index() + 1, entry);
     entries_.push_back(std::move(entry));
   }
 }
@@ -75,16 +75,16 @@ void Log::advance_stable(Index index) {
   state_.stable = std::max(state_.stable, index);
 }
 
-const wire::Landmark& Log::newest(const Landmarks& landmarks, Index up_to) {
-  const auto after = landmarks.upper_bound(up_to);
-  return after == landmarks.begin() ? wire::Landmark::default_instance() : std::prev(after)->second;
+const wire::ListEntry& Log::newest(const ListEntries& list_entries, Index up_to) {
+  const auto after = list_entries.upper_bound(up_to);
+  return after == list_entries.begin() ? wire::ListEntry::default_instance() : std::prev(after)->second;
 }
 
-void Log::note_landmark(Index index, const Entry& entry) {
+void Log::note_list_entry(Index index, const Entry& entry) {
   if (entry.kind != EntryKind::kMembers && entry.kind != EntryKind::kWitnesses) return;
-  wire::Landmark& landmark = (entry.kind == EntryKind::kMembers ? members_ : witnesses_)[index];
-  set_position(landmark.mutable_position(), {entry.term, index});
-  landmark.set_data(*entry.data);
+  wire::ListEntry& list_entry = (entry.kind == EntryKind::kMembers ? members_ : witnesses_)[index];
+  set_position(list_entry.mutable_position(), {entry.term, index});
+  list_entry.set_data(*entry.data);
 }
 
 wire::MemberList Log::members(Index up_to) const {
@@ -121,9 +121,9 @@ void Log::adopt_snapshot(const wire::SnapshotHeader& header) {
 
 void Log::rebase(const wire::SnapshotHeader& header) {
   snapshot_ = position_of(header.position());
-  const auto keep_from = [](Landmarks& landmarks, const wire::Landmark& base) {
-    landmarks.erase(landmarks.begin(), landmarks.lower_bound(base.position().index()));
-    landmarks[base.position().index()] = base;
+  const auto keep_from = [](ListEntries& list_entries, const wire::ListEntry& base) {
+    list_entries.erase(list_entries.begin(), list_entries.lower_bound(base.position().index()));
+    list_entries[base.position().index()] = base;
   };
   keep_from(members_, header.members());
   keep_from(witnesses_, header.witnesses());

@@ -45,8 +45,10 @@ class Log {
   void advance_stable(Index index);
 
   // The newest entry of its kind up to an index. Empty if there is none.
-  [[nodiscard]] const wire::Landmark& members_entry(Index up_to) const { return newest(members_, up_to); }
-  [[nodiscard]] const wire::Landmark& witnesses_entry(Index up_to) const { return newest(witnesses_, up_to); }
+  [[nodiscard]] const wire::ListEntry& members_entry(Index up_to) const { return newest(members_, up_to); }
+  [[nodiscard]] const wire::ListEntry& witnesses_entry(Index up_to) const {
+    return newest(witnesses_, up_to);
+  }
   [[nodiscard]] wire::MemberList members(Index up_to) const;
 
   [[nodiscard]] wire::SnapshotHeader header_at(Index index) const;
@@ -59,9 +61,9 @@ class Log {
   void flush(Instant now);
   [[nodiscard]] Instant next_deadline() const;
 
-  // Makes settling() true until everything that is now in memory is on disk. set_vote() does so too.
+  // Makes awaiting_sync() true until everything that is now in memory is on disk. set_vote() does so too.
   void require_sync() { must_sync_ = true; }
-  [[nodiscard]] bool settling() const { return must_sync_ || syncing_; }
+  [[nodiscard]] bool awaiting_sync() const { return must_sync_ || syncing_; }
 
   [[nodiscard]] Index durable_index() const { return durable_; }
   [[nodiscard]] Term durable_term() const { return on_disk_.term; }
@@ -71,10 +73,10 @@ class Log {
   [[nodiscard]] const absl::Status& disk_status() const { return disk_status_; }
 
  private:
-  using Landmarks = std::map<Index, wire::Landmark>;
+  using ListEntries = std::map<Index, wire::ListEntry>;
 
-  static const wire::Landmark& newest(const Landmarks& landmarks, Index up_to);
-  void note_landmark(Index index, const Entry& entry);
+  static const wire::ListEntry& newest(const ListEntries& list_entries, Index up_to);
+  void note_list_entry(Index index, const Entry& entry);
   void rebase(const wire::SnapshotHeader& header);
   [[nodiscard]] bool has_urgent_work() const;
   [[nodiscard]] DiskWrite next_write();
@@ -85,8 +87,8 @@ class Log {
   Position snapshot_;
   Index first_;  // Invariant: first_ - 1 <= snapshot_.index <= last_index().
   std::deque<Entry> entries_;
-  Landmarks members_;
-  Landmarks witnesses_;
+  ListEntries members_;
+  ListEntries witnesses_;
 
   HardState on_disk_;
   Index durable_ = 0;  // The disk agrees with memory up to here,

@@ -34,10 +34,10 @@ Replicas without(Replicas replicas, NodeIndex replica) {
   return replicas;
 }
 
-wire::MemberList member_list(const Replicas& voters, const Replicas& standbys) {
+wire::MemberList member_list(const Replicas& voters, const Replicas& learners) {
   wire::MemberList members;
   members.mutable_voters()->Add(voters.begin(), voters.end());
-  members.mutable_standbys()->Add(standbys.begin(), standbys.end());
+  members.mutable_learners()->Add(learners.begin(), learners.end());
   return members;
 }
 
@@ -52,22 +52,22 @@ std::optional<wire::MemberList> next_members(const wire::MemberList& members, co
   const Replicas wanted = wanted_voters(region);
   if (wanted.empty()) return std::nullopt;
   const Replicas voters(members.voters().begin(), members.voters().end());
-  const Replicas standbys(members.standbys().begin(), members.standbys().end());
+  const Replicas learners(members.learners().begin(), members.learners().end());
 
   for (const NodeIndex replica : wanted) {
     if (voters.contains(replica)) continue;
-    if (!standbys.contains(replica)) return member_list(voters, with(standbys, replica));
-    if (healthy.contains(replica)) return member_list(with(voters, replica), without(standbys, replica));
+    if (!learners.contains(replica)) return member_list(voters, with(learners, replica));
+    if (healthy.contains(replica)) return member_list(with(voters, replica), without(learners, replica));
   }
   for (const NodeIndex replica : voters) {
     if (!wanted.contains(replica) && replica != leader &&
         has_healthy_majority(without(voters, replica), healthy)) {
-      return member_list(without(voters, replica), with(standbys, replica));
+      return member_list(without(voters, replica), with(learners, replica));
     }
   }
-  for (const NodeIndex replica : standbys) {
+  for (const NodeIndex replica : learners) {
     if (!wanted.contains(replica) && region.next_replicas.empty())
-      return member_list(voters, without(standbys, replica));
+      return member_list(voters, without(learners, replica));
   }
   return std::nullopt;
 }

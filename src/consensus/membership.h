@@ -14,7 +14,7 @@ namespace tidegate::consensus {
 [[nodiscard]] std::set<NodeIndex> wanted_voters(const Region& region);
 
 // The member list that is one safe step nearer to what the region wants, if a step can be taken now. A
-// newcomer follows the log as a standby until it is healthy. A leaver stays one until the change has
+// newcomer follows the log as a learner until it is healthy. A leaver stays one until the change has
 // finished, so that it hears of that. `leader` never removes itself.
 [[nodiscard]] std::optional<wire::MemberList> next_members(const wire::MemberList& members,
                                                            const Region& region,

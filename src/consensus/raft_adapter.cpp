@@ -8,19 +8,19 @@ namespace {
 
 using State = LibRaft::State;
 
-// How often libraft repeats an append. Beats, not these, keep followers from standing.
+// How often libraft repeats an append. Heartbeats, not these, keep followers from campaigning.
 constexpr Duration kResendAfter = 40ms;
 
 // A leader steps down after this long without a majority, and a follower forgets a leader.
 constexpr Duration kContactTimeout = 200ms;
 
-// The followers of a silent leader stand in turn, not at random times, so they do not split the vote.
-constexpr Duration kFirstStandsAfter = 120ms;
-constexpr Duration kNextStandsAfter = 50ms;
+// The followers of a silent leader campaign in turn, not at random times, so they do not split the vote.
+constexpr Duration kFirstCampaignsAfter = 120ms;
+constexpr Duration kNextCampaignsAfter = 50ms;
 
 // A follower helps to replace a leader once it has missed it for this long. The first candidate may have
-// heard one beat fewer.
-constexpr Duration kLoyalty = 85ms;
+// heard one heartbeat fewer.
+constexpr Duration kLeaderStickiness = 85ms;
 
 // Slow disks or links can make a vote outlast the timeout, which then grows up to this. Only a candidate
 // waits that long: its repeated requests keep its voters waiting, and a late pre-vote still counts.
@@ -36,8 +36,8 @@ bool is_valid_member_list(const std::string& data) {
   wire::MemberList members;
   if (!members.ParseFromString(data) || members.voters().empty()) return false;
   std::set<NodeIndex> all(members.voters().begin(), members.voters().end());
-  all.insert(members.standbys().begin(), members.standbys().end());
-  return std::ssize(all) == members.voters_size() + members.standbys_size() && *all.rbegin() < kMaxNodeIndex;
+  all.insert(members.learners().begin(), members.learners().end());
+  return std::ssize(all) == members.voters_size() + members.learners_size() && *all.rbegin() < kMaxNodeIndex;
 }
 
 // libraft asserts all this rather than checking it.
@@ -73,8 +73,8 @@ Message append_result(Term term, Index last_index) {
 
 RaftAdapter::RaftAdapter(std::uint64_t seed, Log& log, Link& link) : log_(log), link_(link), random_(seed) {}
 
-void RaftAdapter::admit(Instant now, Position floor) {
-  floor_ = floor;
+void RaftAdapter::join(Instant now, Position min_log) {
+  min_log_ = min_log;
   if (raft_) return;
   restart(now);
   if (is_sole_voter()) campaign(now);
@@ -96,12 +96,12 @@ void RaftAdapter::abstain_through(Instant now, Term term) {
   if (led) campaign(now);
 }
 
-void RaftAdapter::stand_again(Instant now) {
+void RaftAdapter::campaign_again(Instant now) {
   restart(now);
   campaign(now);
 }
 
-// libraft stands without waiting only on its leader's order, so this plays that leader.
+// libraft campaigns without waiting only on its leader's order, so this plays that leader.
 void RaftAdapter::campaign(Instant now) {
   if (!in_state(State::kFollower) || !can_lead()) return;
   if (is_sole_voter()) {
@@ -144,7 +144,7 @@ bool RaftAdapter::hear_leader(Instant now, NodeIndex from, Term term) {
   }
   if (term == log_.term() && in_state(State::kLeader)) {
     // Only a sole voter on an old disk gets here. A new term settles who leads.
-    stand_again(now);
+    campaign_again(now);
     return false;
   }
   Message empty;
@@ -159,11 +159,11 @@ bool RaftAdapter::hear_leader(Instant now, NodeIndex from, Term term) {
   leader_heard_at_ = now;
   election_timeout_ = kElectionTimeout;
   after_step(now);
-  raft_->set_follower_timeout(patience_with(from));
+  raft_->set_follower_timeout(timeout_under(from));
   return true;
 }
 
-Duration RaftAdapter::patience_with(NodeIndex leader) const {
+Duration RaftAdapter::timeout_under(NodeIndex leader) const {
   // Unsigned differences wrap, so the order starts just after the leader.
   const auto is_ahead = [&](NodeIndex voter) {
     return voter != leader && voter - leader < link_.self() - leader;
@@ -171,7 +171,7 @@ Duration RaftAdapter::patience_with(NodeIndex leader) const {
   const wire::MemberList members = log_.members(log_.last_index());
   const auto turn =
       std::ranges::count_if(members.voters(), is_ahead) + (loading_ ? members.voters_size() - 1 : 0);
-  return kFirstStandsAfter + kNextStandsAfter * turn;
+  return kFirstCampaignsAfter + kNextCampaignsAfter * turn;
 }
 
 bool RaftAdapter::learn_stable(Position stable) {
@@ -232,11 +232,11 @@ void RaftAdapter::receive_append_result(Instant now, NodeIndex from, Message mes
 
 void RaftAdapter::receive_vote(Instant now, NodeIndex from, Message message) {
   wire::RaftVote& vote = *message.mutable_vote();
-  if (position_of(vote.last()) < floor_ || vote.term() > kMaxCounter) return;
+  if (position_of(vote.last()) < min_log_ || vote.term() > kMaxCounter) return;
 
   // libraft stays loyal until its own timer runs out, so a failover would wait for the slowest follower.
   if (!in_state(State::kLeader)) {
-    const bool loyal = leader_term_ == log_.term() && now < leader_heard_at_ + kLoyalty;
+    const bool loyal = leader_term_ == log_.term() && now < leader_heard_at_ + kLeaderStickiness;
     if (loyal && !vote.disrupt_leader()) return;
     vote.set_disrupt_leader(true);
   }
@@ -286,7 +286,7 @@ void RaftAdapter::adopt_snapshot(Instant now, const wire::SnapshotHeader& header
 
 void RaftAdapter::tick(Instant now) {
   if (!raft_) return;
-  if (was_settling_ && !log_.settling()) {
+  if (was_awaiting_sync_ && !log_.awaiting_sync()) {
     // Time spent on this replica's disk says nothing about the others.
     raft_->restart_election_timer(now);
     asked_at_ = now;
@@ -312,8 +312,9 @@ void RaftAdapter::tick(Instant now) {
     } else {
       const std::optional<NodeIndex> heir = best_follower();
       raft_->time_out(now);
-      // A leader that hears no majority may still be heard, and its beats have kept the others from standing.
-      if (heir && !in_state(State::kLeader)) urge_to_stand(*heir);
+      // A leader that hears no majority may still be heard, and its heartbeats have kept the others from
+      // campaigning.
+      if (heir && !in_state(State::kLeader)) send_timeout_now(*heir);
     }
   }
   after_step(now);
@@ -329,7 +330,7 @@ std::optional<NodeIndex> RaftAdapter::best_follower() const {
   return best;
 }
 
-void RaftAdapter::urge_to_stand(NodeIndex follower) {
+void RaftAdapter::send_timeout_now(NodeIndex follower) {
   Message message;
   message.mutable_timeout_now()->set_term(log_.term());
   set_position(message.mutable_timeout_now()->mutable_last(), log_.last());
@@ -337,34 +338,34 @@ void RaftAdapter::urge_to_stand(NodeIndex follower) {
 }
 
 Instant RaftAdapter::timer_deadline() const {
-  const bool runs = !log_.settling() && (is_leader() || can_lead());
+  const bool runs = !log_.awaiting_sync() && (is_leader() || can_lead());
   return runs ? std::max(raft_->deadline(), timed_out_at_ + 1ms) : kNever;
 }
 
 // libraft asks for each vote once.
 Instant RaftAdapter::repeat_deadline() const {
-  return in_state(State::kCandidate) && !log_.settling() ? asked_at_ + kResendAfter : kNever;
+  return in_state(State::kCandidate) && !log_.awaiting_sync() ? asked_at_ + kResendAfter : kNever;
 }
 
 Instant RaftAdapter::next_deadline() const {
   if (!raft_) return kNever;
   const bool disk_has_news =
-      (was_settling_ && !log_.settling()) || log_.durable_index() > raft_->stored_index();
+      (was_awaiting_sync_ && !log_.awaiting_sync()) || log_.durable_index() > raft_->stored_index();
   return disk_has_news ? kLongAgo : std::min(timer_deadline(), repeat_deadline());
 }
 
 void RaftAdapter::after_step(Instant now) {
   const bool leads = in_state(State::kLeader);
   if (leads) election_timeout_ = kElectionTimeout;
-  const bool stands = in_state(State::kCandidate);
-  if (!stands) vote_requests_.clear();
-  const Duration patience = stands && refused_in_ != log_.term() ? election_timeout_ : kElectionTimeout;
+  const bool campaigns = in_state(State::kCandidate);
+  if (!campaigns) vote_requests_.clear();
+  const Duration patience = campaigns && refused_in_ != log_.term() ? election_timeout_ : kElectionTimeout;
   raft_->set_election_timeout(leads ? kContactTimeout : patience);
-  was_settling_ = log_.settling() || !held_.empty();
+  was_awaiting_sync_ = log_.awaiting_sync() || !held_.empty();
 
   for (RaftOutput::Send& out : raft_->take_output().sends) {
     if (out.message.has_append()) fill_append(now, out);
-    if (stands && out.message.has_vote()) {
+    if (campaigns && out.message.has_vote()) {
       vote_requests_.emplace_back(out.to, out.message);
       asked_at_ = now;
     }
@@ -404,11 +405,11 @@ void RaftAdapter::fill_append(Instant now, RaftOutput::Send& send) {
 }
 
 void RaftAdapter::send(NodeIndex to, Message message) {
-  if (!log_.settling()) {
+  if (!log_.awaiting_sync()) {
     link_.to_replica(to, std::move(message));
   } else if (held_.size() < kMaxHeldMessages) {
     held_.emplace_back(to, std::move(message));
-    was_settling_ = true;
+    was_awaiting_sync_ = true;
   }
 }
 
@@ -417,14 +418,14 @@ bool RaftAdapter::is_sole_voter() const {
   return members.voters_size() == 1 && members.voters(0) == link_.self();
 }
 
-bool RaftAdapter::is_leader() const { return in_state(State::kLeader) && !log_.settling(); }
+bool RaftAdapter::is_leader() const { return in_state(State::kLeader) && !log_.awaiting_sync(); }
 
 bool RaftAdapter::is_candidate() const {
   return in_state(State::kPreCandidate) || in_state(State::kCandidate);
 }
 
 bool RaftAdapter::can_lead() const {
-  return raft_ && !retired_ && log_.last() >= floor_ && log_.disk_status().ok();
+  return raft_ && !retired_ && log_.last() >= min_log_ && log_.disk_status().ok();
 }
 
 std::optional<NodeIndex> RaftAdapter::leader(Instant now) const {

@@ -12,7 +12,7 @@
 
 namespace tidegate::consensus {
 
-// A replica that knows of no leader stands for election after between one and two of these.
+// A replica that knows of no leader campaigns after between one and two of these.
 inline constexpr Duration kElectionTimeout = 100ms;
 
 // Elections and replication: libraft, with every workaround for its faults, and with no message leaving
@@ -24,18 +24,18 @@ class RaftAdapter {
  public:
   RaftAdapter(std::uint64_t seed, Log& log, Link& link);
 
-  // Takes part in Raft from now on, but neither stands with nor votes for a log behind `floor`.
-  void admit(Instant now, Position floor);
-  [[nodiscard]] bool admitted() const { return raft_.has_value(); }
+  // Takes part in Raft from now on, but neither campaigns with nor votes for a log behind `min_log`.
+  void join(Instant now, Position min_log);
+  [[nodiscard]] bool joined() const { return raft_.has_value(); }
 
-  // Gives up the vote in `term` and all before it. A leader that this deposes stands again at once.
+  // Gives up the vote in `term` and all before it. A leader that this deposes campaigns again at once.
   void abstain_through(Instant now, Term term);
-  void stop_standing() { retired_ = true; }
+  void stop_campaigning() { retired_ = true; }
 
-  // While its state is still loading, a replica could not do a leader's other work. It stands last.
+  // While its state is still loading, a replica could not do a leader's other work. It campaigns last.
   void set_loading(bool loading) { loading_ = loading; }
 
-  // Takes appends, votes, their results and orders to stand.
+  // Takes appends, votes, their results and orders to campaign.
   void receive(Instant now, NodeIndex from, const Message& message);
 
   // Word from a leader, or from a follower, by other messages. False unless `term` is, or now becomes, ours.
@@ -50,8 +50,8 @@ class RaftAdapter {
 
   // For the leader only.
   void append(Instant now, EntryKind kind, std::string data);
-  void stand_again(Instant now);
-  void urge_to_stand(NodeIndex follower);
+  void campaign_again(Instant now);
+  void send_timeout_now(NodeIndex follower);
 
   // Stops leading, and leaves it to the followers to notice.
   void step_down(Instant now) { restart(now); }
@@ -92,7 +92,7 @@ class RaftAdapter {
   [[nodiscard]] bool in_state(LibRaft::State state) const { return raft_ && raft_->state() == state; }
   [[nodiscard]] bool is_sole_voter() const;
   [[nodiscard]] std::optional<NodeIndex> best_follower() const;
-  [[nodiscard]] Duration patience_with(NodeIndex leader) const;
+  [[nodiscard]] Duration timeout_under(NodeIndex leader) const;
   [[nodiscard]] Instant timer_deadline() const;
   [[nodiscard]] Instant repeat_deadline() const;
 
@@ -100,13 +100,13 @@ class RaftAdapter {
   Link& link_;
   std::minstd_rand random_;
   std::optional<LibRaft> raft_;
-  Position floor_;
+  Position min_log_;
   bool retired_ = false;
   bool loading_ = false;
   bool diverged_ = false;
 
-  bool was_settling_ = false;
-  std::vector<std::pair<NodeIndex, Message>> held_;  // Until the log has settled.
+  bool was_awaiting_sync_ = false;
+  std::vector<std::pair<NodeIndex, Message>> held_;  // Until the log is synced.
 
   NodeIndex leader_ = 0;
   Term leader_term_ = 0;

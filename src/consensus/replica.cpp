@@ -49,8 +49,8 @@ bool Replica::is_current() const { return core_->is_current(); }
 absl::Status Replica::check_replica_change(const std::vector<NodeId>& next) const {
   return core_->check_change(next);
 }
-const std::vector<ReplicaEntry>& Replica::introduced() const { return core_->directory().introduced(); }
-std::uint64_t Replica::introduced_changes() const { return core_->directory().changes(); }
+const std::vector<ReplicaEntry>& Replica::introduced() const { return core_->addresses().introduced(); }
+std::uint64_t Replica::introduced_changes() const { return core_->addresses().changes(); }
 void Replica::set_well_placed(bool well_placed) { core_->set_well_placed(well_placed); }
 void Replica::retire(Instant now) { core_->retire(now); }
 bool Replica::can_stop() const { return core_->can_stop(); }

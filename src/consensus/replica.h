@@ -113,7 +113,7 @@ class Replica {
   // Whether this replica has quick paths to most servers. A leader that has not makes way for one that has.
   void set_well_placed(bool well_placed);
 
-  // A planned stop: hands leadership over and stands for no more elections. Keep the replica running until
+  // A planned stop: hands leadership over and campaigns no more. Keep the replica running until
   // can_stop(), which comes within half a second.
   void retire(Instant now);
   [[nodiscard]] bool can_stop() const;

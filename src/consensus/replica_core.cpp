@@ -27,7 +27,7 @@ Replica::Core::Core(Instant now, ReplicaOptions options, const Recovered& recove
       failure_(recovered.status),
       detours_(
           now, options_.self.index,
-          [this](NodeIndex replica) { return directory_.address_of(replica, machine_.region()); }, outbox),
+          [this](NodeIndex replica) { return addresses_.address_of(replica, machine_.region()); }, outbox),
       link_(options_.self, detours_),
       log_(recovered.contents, recovered.header, disk),
       raft_(options_.seed, log_, link_),
@@ -37,7 +37,7 @@ Replica::Core::Core(Instant now, ReplicaOptions options, const Recovered& recove
                disk),
       sender_(options_.snapshot_chunk_bytes, disk, link_),
       receiver_(link_),
-      directory_(link_),
+      addresses_(link_),
       now_(now),
       ticked_at_(now - kYield) {
   become_current(now);
@@ -61,7 +61,7 @@ void Replica::Core::dispatch(Instant now, NodeId from, const Message& message) {
     gate_.on_testimony(now, from, message.testimony());
   } else if ((from.role == Role::kServer) != message.has_testimony()) {
     return;
-  } else if (message.has_testimony() || message.has_beat_ack() || message.has_forward() ||
+  } else if (message.has_testimony() || message.has_heartbeat_ack() || message.has_forward() ||
              message.has_read_ask()) {
     if (leadership_) leadership_->receive(now, from, message);
   } else {
@@ -85,7 +85,7 @@ void Replica::Core::tick(Instant now) {
   serve_calls(now);
   sender_.tick(now);
   receiver_.tick(now);
-  directory_.tick(now, machine_.region(), applier_.applied());
+  addresses_.tick(now, machine_.region(), applier_.applied());
   log_.flush(now);
 }
 
@@ -96,7 +96,7 @@ Instant Replica::Core::next_deadline() const {
   const Instant deadline =
       std::min({due ? kLongAgo : kNever, gate_.next_deadline(), raft_.next_deadline(), log_.next_deadline(),
                 calls_.next_deadline(), applier_.next_deadline(), sender_.next_deadline(),
-                receiver_.next_deadline(), directory_.next_deadline(),
+                receiver_.next_deadline(), addresses_.next_deadline(),
                 leadership_ ? leadership_->next_deadline() : kNever, now_ < stop_by_ ? stop_by_ : kNever});
   return std::max(deadline, ticked_at_ + kYield);
 }
@@ -121,7 +121,7 @@ void Replica::Core::backup(Instant now, Result done) {
 }
 
 void Replica::Core::retire(Instant now) {
-  raft_.stop_standing();
+  raft_.stop_campaigning();
   stop_by_ = std::min(stop_by_, now + kRetireWithin);
   has_news_ = true;
 }
@@ -130,7 +130,7 @@ void Replica::Core::retire(Instant now) {
 bool Replica::Core::can_stop() const {
   if (stop_by_ == kNever) return false;
   const bool nobody_could_follow = leadership_ && leadership_->healthy(now_).empty();
-  return now_ >= stop_by_ || nobody_could_follow || !raft_.admitted() || (!leadership_ && leader());
+  return now_ >= stop_by_ || nobody_could_follow || !raft_.joined() || (!leadership_ && leader());
 }
 
 std::optional<NodeId> Replica::Core::leader() const {
@@ -152,8 +152,8 @@ void Replica::Core::receive_from_replica(Instant now, NodeIndex from, const Mess
     case Message::kTimeoutNow:
       raft_.receive(now, from, message);
       break;
-    case Message::kBeat:
-      on_beat(now, from, message.beat());
+    case Message::kHeartbeat:
+      on_heartbeat(now, from, message.heartbeat());
       break;
     case Message::kSnapshotOffer:
       on_snapshot_offer(now, from, message.snapshot_offer());
@@ -175,24 +175,25 @@ void Replica::Core::receive_from_replica(Instant now, NodeIndex from, const Mess
       gate_.on_answer(now, from, message.gate_answer());
       break;
     case Message::kListing:
-      directory_.on_listing(message.listing(), machine_.region(), applier_.applied());
+      addresses_.on_listing(message.listing(), machine_.region(), applier_.applied());
       break;
     default:
       break;
   }
 }
 
-void Replica::Core::on_beat(Instant now, NodeIndex from, const wire::LeaderBeat& beat) {
-  if (!raft_.hear_leader(now, from, beat.term()) || !raft_.learn_stable(position_of(beat.stable()))) return;
-  calls_.on_settled(beat.settled());
-  reported_healthy_ = {beat.healthy().begin(), beat.healthy().end()};
+void Replica::Core::on_heartbeat(Instant now, NodeIndex from, const wire::RaftHeartbeat& heartbeat) {
+  if (!raft_.hear_leader(now, from, heartbeat.term()) || !raft_.learn_stable(position_of(heartbeat.stable())))
+    return;
+  calls_.on_settled(heartbeat.settled());
+  reported_healthy_ = {heartbeat.healthy().begin(), heartbeat.healthy().end()};
 
   Message message;
-  wire::LeaderBeatAck& ack = *message.mutable_beat_ack();
-  ack.set_term(beat.term());
-  ack.set_round(beat.round());
+  wire::RaftHeartbeatAck& ack = *message.mutable_heartbeat_ack();
+  ack.set_term(heartbeat.term());
+  ack.set_round(heartbeat.round());
   ack.set_stable(log_.stable());
-  ack.set_lost_entries(!log_.holds(position_of(beat.acknowledged())));
+  ack.set_lost_entries(!log_.holds(position_of(heartbeat.acknowledged())));
   ack.set_can_lead(current_ && raft_.can_lead());
   ack.set_well_placed(well_placed_ && raft_.can_lead() && applier_.applied() >= log_.stable());
   link_.to_replica(from, std::move(message));
@@ -216,7 +217,7 @@ void Replica::Core::follow_leadership() {
 
 void Replica::Core::lead(Instant now) {
   if (!leadership_) return;
-  if (stop_by_ != kNever) leadership_->hand_over(now);
+  if (stop_by_ != kNever) leadership_->transfer_leadership(now);
   const Region& region = machine_.region();
   if (now >= made_way_at_ + kMakeWayEvery || !placed_well_since_making_way_ || made_way_in_ == log_.term()) {
     if (leadership_->watch_placement(now, well_placed_)) {
@@ -291,7 +292,7 @@ std::string Replica::Core::explain_delay() const {
 }
 
 ReplicaStatus Replica::Core::status() const {
-  ReplicaStatus status{.phase = raft_.admitted() ? "follower" : "recovering",
+  ReplicaStatus status{.phase = raft_.joined() ? "follower" : "recovering",
                        .problem = problem(),
                        .leader = leader(),
                        .current = current_,
@@ -306,7 +307,7 @@ ReplicaStatus Replica::Core::status() const {
   if (raft_.is_candidate()) status.phase = "candidate";
   if (raft_.is_leader()) status.phase = "leader";
   const wire::WitnessSet witnesses = witness_set_of(log_.witnesses_entry(log_.stable()));
-  status.witnesses = witnesses.changing() ? witnesses.previous_size() : witnesses.current_size();
+  status.witnesses = witnesses.joint() ? witnesses.previous_size() : witnesses.current_size();
 
   const wire::MemberList members = log_.members(log_.last_index());
   const std::set<NodeIndex> well = healthy();
@@ -315,7 +316,7 @@ ReplicaStatus Replica::Core::status() const {
         {allocator_id(static_cast<std::uint16_t>(replica)), voter, well.contains(replica)});
   };
   for (const NodeIndex voter : members.voters()) add(voter, true);
-  for (const NodeIndex standby : members.standbys()) add(standby, false);
+  for (const NodeIndex learner : members.learners()) add(learner, false);
   return status;
 }
 

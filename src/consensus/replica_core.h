@@ -4,10 +4,10 @@
 #include <set>
 #include <string>
 
+#include "consensus/address_book.h"
 #include "consensus/applier.h"
 #include "consensus/calls.h"
 #include "consensus/detours.h"
-#include "consensus/directory.h"
 #include "consensus/leadership.h"
 #include "consensus/replica.h"
 #include "consensus/restart_gate.h"
@@ -43,7 +43,7 @@ class Replica::Core {
   [[nodiscard]] bool can_stop() const;
   [[nodiscard]] bool is_leader() const { return raft_.is_leader(); }
   [[nodiscard]] bool is_current() const { return current_; }
-  [[nodiscard]] const Directory& directory() const { return directory_; }
+  [[nodiscard]] const AddressBook& addresses() const { return addresses_; }
   [[nodiscard]] const absl::Status& failure() const { return failure_; }
 
   [[nodiscard]] std::optional<NodeId> leader() const;
@@ -53,7 +53,7 @@ class Replica::Core {
  private:
   void dispatch(Instant now, NodeId from, const Message& message);
   void receive_from_replica(Instant now, NodeIndex from, const Message& message);
-  void on_beat(Instant now, NodeIndex from, const wire::LeaderBeat& beat);
+  void on_heartbeat(Instant now, NodeIndex from, const wire::RaftHeartbeat& heartbeat);
   void on_snapshot_offer(Instant now, NodeIndex from, const wire::SnapshotOffer& offer);
   void follow_leadership();
   void lead(Instant now);
@@ -76,7 +76,7 @@ class Replica::Core {
   Applier applier_;
   SnapshotSender sender_;
   SnapshotReceiver receiver_;
-  Directory directory_;
+  AddressBook addresses_;
   std::optional<Leadership> leadership_;
 
   Instant now_;

@@ -120,7 +120,7 @@ void RestartGate::learn(const wire::GateAnswer& answer) {
   learn_witnesses(answer.witnesses());
 }
 
-void RestartGate::learn_witnesses(const wire::Landmark& entry) {
+void RestartGate::learn_witnesses(const wire::ListEntry& entry) {
   if (position_of(entry.position()) <= witnesses_position_) return;
   witnesses_position_ = position_of(entry.position());
   witnesses_ = witness_set_of(entry);
@@ -157,10 +157,10 @@ void RestartGate::judge(Instant now) {
   if (voters_.empty()) return;
   if (raft_.leader(now)) fence_after_ = now + kHeadStartUnderLeader;
   try_replicas(now);
-  if (!floor_ || log_.last() < *floor_) try_witnesses(now);
-  if (floor_ && log_.last() >= *floor_) {
+  if (!min_log_ || log_.last() < *min_log_) try_witnesses(now);
+  if (min_log_ && log_.last() >= *min_log_) {
     passed_ = true;
-    raft_.admit(now, {});
+    raft_.join(now, {});
   }
 }
 
@@ -169,18 +169,18 @@ void RestartGate::try_replicas(Instant now) {
   const bool expects_witnesses = !witnesses_.current().empty() && !leader_answered() && !witnesses_reached(0);
   if (expects_witnesses && now < started_at_ + kHeadStart) return;
 
-  Position floor = witnessed_position();
+  Position min_log = witnessed_position();
   for (const NodeIndex voter : voters_) {
     if (voter == link_.self()) continue;
     const auto peer = peers_.find(voter);
     if (peer == peers_.end()) return;
-    // One that does not stand may have a log that no candidate matches. Voters change only when enough of
+    // One that does not campaign may have a log that no candidate matches. Voters change only when enough of
     // those that remain hold everything, so its log is not needed.
-    if (peer->second.answer.is_voter()) floor = std::max(floor, position_of(peer->second.answer.last()));
+    if (peer->second.answer.is_voter()) min_log = std::max(min_log, position_of(peer->second.answer.last()));
   }
   const bool all_empty = log_.last_index() == 0 && voters_position_.index == 0;
-  if (options_.bootstrap && !floor_ && all_empty) found_region();
-  admit(now, floor);
+  if (options_.bootstrap && !min_log_ && all_empty) found_region();
+  join(now, min_log);
 }
 
 void RestartGate::try_witnesses(Instant now) {
@@ -199,17 +199,17 @@ void RestartGate::try_witnesses(Instant now) {
     replicas_fenced_ = true;
     ask_at_ = now;
   }
-  if (witnesses_agree(fence_)) admit(now, options_.trust_disk ? Position{} : witnessed_position());
+  if (witnesses_agree(fence_)) join(now, options_.trust_disk ? Position{} : witnessed_position());
 }
 
-void RestartGate::admit(Instant now, Position floor) {
-  if (floor_ && *floor_ <= floor) return;
-  if (!floor_) {
+void RestartGate::join(Instant now, Position min_log) {
+  if (min_log_ && *min_log_ <= min_log) return;
+  if (!min_log_) {
     raft_.abstain_through(now, highest_term());
     fence_after_ = now + kHeadStartUnderLeader;
   }
-  floor_ = floor;
-  raft_.admit(now, floor);
+  min_log_ = min_log;
+  raft_.join(now, min_log);
 }
 
 // Only once every founder has shown an empty log, so that a wiped replica cannot found the region again.
@@ -269,9 +269,9 @@ bool RestartGate::leader_answered() const {
 std::string RestartGate::problem() const {
   if (passed_) return {};
   if (voters_.empty()) return "the data directory is empty, and no other replica has answered with a region";
-  if (floor_) {
+  if (min_log_) {
     return absl::StrCat("catching up: the log ends at entry ", log_.last_index(),
-                        ", and others have seen entry ", floor_->index);
+                        ", and others have seen entry ", min_log_->index);
   }
   std::string silent;
   for (const NodeIndex voter : voters_) {

@@ -14,8 +14,8 @@ namespace tidegate::consensus {
 
 // A starting replica cannot tell whether its disk is old. If it is, the replica has forgotten entries and
 // votes that others count on. The gate keeps it out of Raft until it has a term above any that it may have
-// voted in, and a *floor*: a log position that covers every stable entry it may have held. There are two
-// proofs, and the lower floor wins.
+// voted in, and a *minimum log*: a log position that covers every stable entry it may have held. There are
+// two proofs, and the lower minimum log wins.
 //
 // By replicas: every other voter has told its term and position. Each stable entry is on one of them.
 //
@@ -23,7 +23,7 @@ namespace tidegate::consensus {
 // half of the witnesses. A leader that is out of reach could still count this replica's forgotten
 // acknowledgements, and its term is unknown. So the gate picks a *fence* far above every term in sight, and
 // has first a majority of replicas, then most witnesses, adopt it. What those witnesses then know is the
-// floor. In that order, no leader below the fence can inform a witness that restarts and forgets it. A
+// minimum log. In that order, no leader below the fence can inform a witness that restarts and forgets it. A
 // witness that has restarted speaks from its disk, which may be old too, so it takes more of those.
 class RestartGate {
  public:
@@ -56,12 +56,12 @@ class RestartGate {
 
   [[nodiscard]] wire::GateAnswer describe_self() const;
   void learn(const wire::GateAnswer& answer);
-  void learn_witnesses(const wire::Landmark& entry);
+  void learn_witnesses(const wire::ListEntry& entry);
   void ask();
   void judge(Instant now);
   void try_replicas(Instant now);
   void try_witnesses(Instant now);
-  void admit(Instant now, Position floor);
+  void join(Instant now, Position min_log);
   void found_region();
 
   [[nodiscard]] Term highest_term() const;
@@ -92,8 +92,8 @@ class RestartGate {
 
   Term fence_ = 0;
   bool replicas_fenced_ = false;
-  std::optional<Position> floor_;
-  bool passed_ = false;  // The log has reached the floor.
+  std::optional<Position> min_log_;
+  bool passed_ = false;  // The log has reached the minimum log.
 };
 
 }  // namespace tidegate::consensus

@@ -47,7 +47,7 @@ void WitnessPanel::on_testimony(Instant now, NodeIndex server, const wire::Testi
 
 void WitnessPanel::tick(Instant now, const Region& region, Index committed, Instant needed_at,
                         std::uint64_t confirmed_round) {
-  if (const wire::Landmark& entry = log_.witnesses_entry(committed);
+  if (const wire::ListEntry& entry = log_.witnesses_entry(committed);
       entry.position().index() != set_entry_.position().index()) {
     set_entry_ = entry;
     set_ = witness_set_of(entry);
@@ -129,7 +129,7 @@ bool WitnessPanel::has_quorum(Instant now) const {
 std::optional<wire::WitnessSet> WitnessPanel::next_set(Instant now, const Region& region) const {
   const wire::WitnessSet newest = witness_set_of(log_.witnesses_entry(log_.last_index()));
   wire::WitnessSet next;
-  if (newest.changing()) {
+  if (newest.joint()) {
     *next.mutable_current() = newest.current();
     return next;
   }
@@ -144,7 +144,7 @@ std::optional<wire::WitnessSet> WitnessPanel::next_set(Instant now, const Region
   const std::size_t count = std::min(alive.size(), kMaxWitnesses);
   for (std::size_t i = 0; i < count; ++i) next.add_current(alive[i * alive.size() / count]);
   if (count == 0 || std::ranges::equal(next.current(), newest.current())) return std::nullopt;
-  next.set_changing(true);
+  next.set_joint(true);
   *next.mutable_previous() = newest.current();
   return next;
 }

@@ -18,7 +18,7 @@ class WitnessPanel {
  public:
   WitnessPanel(Instant now, const Log& log, Link& link);
 
-  // `next_round` is the leader's next round of beats.
+  // `next_round` is the leader's next round of heartbeats.
   void on_testimony(Instant now, NodeIndex server, const wire::Testimony& testimony,
                     std::uint64_t next_round);
 
@@ -53,7 +53,7 @@ class WitnessPanel {
   Instant started_at_;
   std::map<NodeIndex, Server> servers_;
 
-  wire::Landmark set_entry_;  // The newest that is committed.
+  wire::ListEntry set_entry_;  // The newest that is committed.
   wire::WitnessSet set_;
 
   Duration poll_every_{};

@@ -12,7 +12,7 @@ namespace tidegate::consensus {
 
 template <typename Test>
 [[nodiscard]] bool of_each_list(const wire::WitnessSet& set, Test test) {
-  return test(set.current()) && (!set.changing() || test(set.previous()));
+  return test(set.current()) && (!set.joint() || test(set.previous()));
 }
 
 template <typename Predicate>
@@ -39,7 +39,7 @@ template <typename Testified, typename Informed>
   });
 }
 
-[[nodiscard]] inline wire::WitnessSet witness_set_of(const wire::Landmark& entry) {
+[[nodiscard]] inline wire::WitnessSet witness_set_of(const wire::ListEntry& entry) {
   wire::WitnessSet set;
   if (!set.ParseFromString(entry.data())) set.Clear();
   return set;

@@ -10,11 +10,11 @@ namespace {
 
 constexpr Term kTerm = 5;
 
-Entry members(std::initializer_list<NodeIndex> voters, std::initializer_list<NodeIndex> standbys = {},
+Entry members(std::initializer_list<NodeIndex> voters, std::initializer_list<NodeIndex> learners = {},
               Term term = 1) {
   wire::MemberList list;
   list.mutable_voters()->Add(voters.begin(), voters.end());
-  list.mutable_standbys()->Add(standbys.begin(), standbys.end());
+  list.mutable_learners()->Add(learners.begin(), learners.end());
   return {term, EntryKind::kMembers, make_blob(list.SerializeAsString())};
 }
 
@@ -63,11 +63,11 @@ Message grant(Term term, bool pre_vote) {
 // Replica 0, with the test as its peers and its disk.
 class RaftAdapterTest : public testing::Test, Outbox, Disk {
  protected:
-  void begin(std::vector<Entry> entries, Position floor = {}) {
+  void begin(std::vector<Entry> entries, Position min_log = {}) {
     log = std::make_unique<Log>(DiskContents{.state = {.term = kTerm}, .entries = std::move(entries)},
                                 wire::SnapshotHeader{}, static_cast<Disk&>(*this));
     raft = std::make_unique<RaftAdapter>(1, *log, link);
-    raft->admit(now, floor);
+    raft->join(now, min_log);
     sync();
   }
 
@@ -89,13 +89,13 @@ class RaftAdapterTest : public testing::Test, Outbox, Disk {
     return sent.empty() ? Message{} : sent.back();
   }
 
-  void stand() {
+  void campaign() {
     while (!raft->is_candidate()) wait(1ms);
     deliver(1, grant(log->term() + 1, true));
   }
 
   void lead() {
-    stand();
+    campaign();
     deliver(1, grant(log->term(), false));
     ASSERT_TRUE(raft->is_leader());
   }
@@ -177,7 +177,7 @@ TEST_F(RaftAdapterTest, ALatePreVoteDoesNotRaiseAFollowersTerm) {
 
 TEST_F(RaftAdapterTest, ACutOffCandidateStopsRaisingItsTerm) {
   begin({members({0, 1, 2})});
-  stand();
+  campaign();
   wait(5s);
   EXPECT_EQ(log->term(), kTerm + 1);
 }

@@ -266,11 +266,12 @@ TEST_F(ReplicaTest, AMajorityHasAppliedAChangeByTheTimeThatItIsAcknowledged) {
       World& world = begin({.replicas = replicas, .jitter = 5ms});
       world.kill(a(second));
       const int asked = through_follower ? first : leader;
-      // Only the replica that was asked hears that the change is stable, until a beat says so again.
+      // Only the replica that was asked hears that the change is stable, until a heartbeat says so again.
       const std::uint64_t before = world.replica(leader).status().applied_index;
       const Instant deaf_until = world.now() + 80ms;
       world.filter = [&](NodeId, NodeId to, const Message& message) {
-        const std::uint64_t stable = std::max(message.beat().stable().index(), message.append().stable());
+        const std::uint64_t stable =
+            std::max(message.heartbeat().stable().index(), message.append().stable());
         return to == a(asked) || stable <= before || world.now() >= deaf_until;
       };
       ASSERT_TRUE(writes(asked));

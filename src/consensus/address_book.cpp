@@ -1,4 +1,4 @@
-#include "consensus/directory.h"
+#include "consensus/address_book.h"
 
 #include <algorithm>
 
@@ -13,7 +13,7 @@ bool lists(const std::vector<ReplicaEntry>& replicas, const ReplicaEntry& replic
 
 }  // namespace
 
-void Directory::on_listing(const wire::ReplicaListing& listing, const Region& region, Index applied) {
+void AddressBook::on_listing(const wire::ReplicaListing& listing, const Region& region, Index applied) {
   if (listing.applied() <= std::max(applied, introduced_at_)) return;
   introduced_at_ = listing.applied();
   std::vector<ReplicaEntry> news;
@@ -26,7 +26,7 @@ void Directory::on_listing(const wire::ReplicaListing& listing, const Region& re
   set_introduced(std::move(news));
 }
 
-void Directory::tick(Instant now, const Region& region, Index applied) {
+void AddressBook::tick(Instant now, const Region& region, Index applied) {
   if (applied >= introduced_at_) set_introduced({});
   if (now < send_at_) return;
   send_at_ = now + kSendEvery;
@@ -48,7 +48,7 @@ void Directory::tick(Instant now, const Region& region, Index applied) {
   }
 }
 
-std::string Directory::address_of(NodeIndex replica, const Region& region) const {
+std::string AddressBook::address_of(NodeIndex replica, const Region& region) const {
   for (const auto* list : {&introduced_, &region.next_replicas, &region.replicas}) {
     for (const ReplicaEntry& entry : *list) {
       if (entry.id.index == replica) return entry.address;
@@ -57,7 +57,7 @@ std::string Directory::address_of(NodeIndex replica, const Region& region) const
   return {};
 }
 
-void Directory::set_introduced(std::vector<ReplicaEntry> replicas) {
+void AddressBook::set_introduced(std::vector<ReplicaEntry> replicas) {
   if (replicas == introduced_) return;
   introduced_ = std::move(replicas);
   ++changes_;

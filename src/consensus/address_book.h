@@ -11,9 +11,9 @@ namespace tidegate::consensus {
 // Tells replicas each other's addresses. They are in the log, but a replica that has missed the arrival of a
 // newcomer could not answer it, and so could not get that log from it. Only applied regions are passed on, so
 // a process still cannot choose where the answers for a name go.
-class Directory {
+class AddressBook {
  public:
-  explicit Directory(Link& link) : link_(link) {}
+  explicit AddressBook(Link& link) : link_(link) {}
 
   // `region` is this replica's, as of the entry `applied`.
   void on_listing(const wire::ReplicaListing& listing, const Region& region, Index applied);
