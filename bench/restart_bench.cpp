@@ -53,6 +53,14 @@ class Bench {
     return time_to_serve("start", "a0 a1 a2");
   }
 
+  // One replica stays down.
+  Duration cut_power() {
+    const std::string others = fmt::format("a1 a2 s0-{}", cluster_->manifest().servers.size() - 1);
+    fault("kill", "a0");
+    fault("kill", others);
+    return time_to_serve("start", others);
+  }
+
   void report(const char* name, int runs, const std::function<Duration()>& run) {
     std::vector<double> millis;
     for (int i = 0; i < runs; ++i) {
@@ -108,4 +116,5 @@ int main(int argc, char** argv) {
                [&] { return bench.regain_majority(false); });
   bench.report("the same with an empty disk", 5, [&] { return bench.regain_majority(true); });
   bench.report("all three restarted", 5, [&] { return bench.restart_all(); });
+  bench.report("everything but one replica restarted", 5, [&] { return bench.cut_power(); });
 }

@@ -22,7 +22,7 @@ These were found by argument while writing it, and then checked by taking each m
 1. **A leader in flight.** A commits with B; B forgets and asks the servers, who know nothing yet; then A reaches them
    and acknowledges. Also, B may vote again in a term that only A knows of. So the gate sets a *fence*: a term at least
    10,000 above any in sight, below which witnesses refuse to help.
-2. **Servers forget too.** A restarted server does not testify until a leader, confirmed after that start, has informed
+2. **Servers forget too.** No leader counts a restarted server until one, confirmed after that start, has informed
    it. The gate fences a majority of replicas before any witness, so no leader below the fence can be confirmed.
 3. **A majority of which roster?** An old disk has an old one. The witnesses are therefore named in the log and change
    by a joint entry, as Raft's members do. That also lets the list follow the live servers, so that six of 96 are enough.
@@ -67,12 +67,12 @@ counts with aborts are lower bounds.
 
 | Rule taken out | Seeds that failed, and aborts | Scripted test that failed |
 | --- | --- | --- |
-| The floor on votes | 236, 18 | `AnOldOrEmptyDiskWaitsForTheOnlyOtherHolder` and three more |
+| The minimum log for votes | 236, 18 | `AnOldOrEmptyDiskWaitsForTheOnlyOtherHolder` and three more |
 | Waiting for stability | 25, 4 | `WithoutServersAChangeNeedsEveryReplica` and three more |
 | The fence's jump | 0, 1 | `FencesOffALeaderThatCountsAForgottenAcknowledgement` and one more |
 | Witnesses obey the fence | 0 | The same |
 | Replicas are fenced first | 0 | `FencesReplicasBeforeWitnesses` |
-| Restarted witnesses do not count | 16, 1 | `AColdStartWaitsForEveryReplica` |
+| Restarted witnesses do not count | 16, 1 | `AColdStartOfWipedServersWaitsForEveryReplica` |
 | The joint list of witnesses | 0 | `NewWitnessesCountOnlyOnceTheOldKnowOfThem` |
 | No vote in a term that may be forgotten | 0 | `DoesNotVoteInATermWhoseVoteItMayHaveForgotten` |
 | A new term when a follower has lost entries | 92 | `AnOldOrEmptyDiskCatchesUpUnderALiveLeader` |
@@ -84,13 +84,57 @@ counts with aborts are lower bounds.
 Four rules guard races too narrow for the random schedules to hit. Three of their tests were written after seeing that,
 and check that the rule is followed rather than show a loss without it.
 
-The schedules also found a stall (seed 3876 before dd76720): a replica being removed had the longest log, and set a floor
-that no candidate could reach. The gate now ignores the logs of those that cannot stand. To make that safe, voters change
+The schedules also found a stall (seed 3876 before dd76720): a replica being removed had the longest log, and set a minimum
+that no candidate could reach. The gate now ignores the logs of those that cannot campaign. To make that safe, voters change
 only when a majority of the new list holds every entry.
+
+## Power cuts
+
+Until 39e22d0 witnesses kept their marks in memory. With one allocator down, a power cut then stopped the region until it
+returned, although a majority and every server were up on intact disks. Since 7d5602f a witness says only what it has synced,
+and after a restart it speaks from its disk. That disk can be old too.
+
+| Option | Why not |
+| --- | --- |
+| Trust a replica that restarts with its files intact | An old image has intact files |
+| Trust every server's disk | One old server disk and one old replica then lose a change: the first row below |
+| Larger quorums for leader and gate alike | Changes would stop with fewer dead servers than before, though no disk is in doubt. Not built |
+| **The gate alone allows for old disks, and only among witnesses that have restarted** | Chosen. With running servers every quorum is as it was |
+
+A change has at least half of W witnesses. A gate needs more than half after taking away F of the uninformed ones, so with at most
+F old disks it hears a sound witness of the change. A larger F asks for more servers after a power cut. F = (W + 1) ÷ 4 splits the
+spare half evenly: of 96, 24 may be old and 23 may stay off. With one or two witnesses there is nothing to spare.
+`AQuarterOfTheWitnessesMayBeOnOldDisksAndNoMore` plays the worst case for seven sizes, and loses the change at F + 1 in each.
+
+Three details:
+
+- **Leaders still count only informed witnesses.** An old disk may have forgotten a fence, and would help a leader below it.
+- **Fences are synced too.** Otherwise, after a power cut, a second gate could choose the same fence, below a term that a missing leader holds.
+- **A wiped witness saves nothing until it is informed.** If it saved a fence, its next process would look like one that had lost nothing.
+
+A witness answers with its last synced mark while a write is slow, so that it stays on the list. After 2 s, or a failed write, it
+falls silent and is dropped.
+
+Seeds 1,001 to 5,500 of the schedules with power cuts, and wiped, old, full and stuck server disks, all passed. With a rule taken out:
+
+| Rule taken out | Of 300 seeds | Scripted tests that failed |
+| --- | --- | --- |
+| The allowance for old disks | 0 | `AQuarterOfTheWitnessesMayBeOnOldDisksAndNoMore` and three more |
+| A wiped witness never testifies | 0 | `AColdStartOfWipedServersWaitsForEveryReplica` and two more |
+| Marks and fences count once synced | 6 | `AMarkCountsOnlyOnceItIsSynced` and three more |
+| A wiped witness saves nothing | 0 | `AWipedWitnessLeavesNothingToTestifyFrom` |
+
+So the random schedules seldom line up the worst case, and the scripted tests carry these rules.
 
 ## The price
 
-With a replica down, changes need half of the witnesses, and a cold start of everything needs every replica. Neither can
-be avoided while a restart must also work with one replica missing: the two replicas that run cannot tell these cases from
-the one at the top of this page. Witnesses that write to their own disks would lift the second, at the cost of a sync on
-every server for every such change, and of trusting those disks. `--trust-disk` leaves the decision to the operator.
+With a replica down, a change waits for half of the witnesses to sync. These are the medians of 300 writes in a row, in three runs each, with 16 servers and
+the replicas on one disk of a busy machine:
+
+| | 39e22d0 | With synced marks |
+| --- | --- | --- |
+| Every replica up | 1.9 to 2.3 ms | 2.1 to 2.5 ms |
+| One down | 2.3 to 2.9 ms | 5.9 to 7.4 ms |
+
+From a power cut with one replica down to full service takes 1.08 s, against 0.79 s when the three replicas restart alone (`restart_bench 16 3000 150000`,
+median of five). If the servers' disks are lost as well, the region still waits for every replica, and `--trust-disk` leaves the decision to the operator.
