@@ -109,7 +109,7 @@ def parse() -> argparse.Namespace:
     parser.add_argument('--scripted', action='store_true', help='every kind of fault in turn, not at random')
     parser.add_argument('--servers', type=int, default=8, choices=range(3, 129), metavar='3..128')
     parser.add_argument('--program', default=str(Path(__file__).resolve().parents[2] / 'build/bin/tidegate'))
-    parser.add_argument('--upgrade-from', metavar='PROGRAM', help='roll from this older one, and back')
+    parser.add_argument('--upgrade-from', metavar='PROGRAM', help='roll from one of another control format')
     parser.add_argument('--region', type=Path, help='the cluster.json of a test region that already runs')
     parser.add_argument('--sink', type=address, help="with --region: HOST:PORT, the servers' next hop")
     parser.add_argument('--again', action='store_true', help='check the record in the folder; run nothing')

@@ -69,7 +69,7 @@ def rolling(servers: int) -> list[Episode]:
         [('kill', 'a0 a1'), HOLD, *START],
         [('partition', f's0 {names[-1]}'), HOLD, *HEAL],
         *restarts(batches[half:]),
-        [HOLD, ('install', 'old')], *restarts(batches), *restarts(allocators),
+        [HOLD, ('install', 'old')], *restarts(batches), *restarts(['allocators']),
     ]
 
 
@@ -153,6 +153,7 @@ class Injector:
     def apply(self, action: str, target: str = '', value: str = '') -> None:
         if action == 'install':
             self.install(target)
+            self.record.faults.append(Fault(time.time(), time.time(), action, value=target))
             return
         if action in ('drain', 'add'):
             self.change_roster(action, target)

@@ -24,12 +24,17 @@ class World:
     joining: set[str] = field(default_factory=set)
     lost: set[tuple[str, str]] = field(default_factory=set)
     slow: list[tuple[str, float, float]] = field(default_factory=list)
+    # In an upgrade: whether nodes now start from the new program, and those that did. The others refuse them.
+    new_installed: bool = False
+    upgraded: set[str] = field(default_factory=set)
 
     def apply(self, fault: Fault) -> None:
         action, nodes = fault.action, set(fault.nodes)
         if action in ('kill', 'stop'):
             self.down |= nodes
         if action in ('start', 'wipe', 'rewind'):
+            started = nodes & self.down if action == 'start' else nodes
+            self.upgraded = self.upgraded | started if self.new_installed else self.upgraded - started
             self.down -= nodes
             self.starting |= {node for node in nodes if node[0] == 's'}
             self.unleased |= {node for node in nodes if node[0] == 's'}
@@ -37,6 +42,8 @@ class World:
             self.stale |= {node for node in nodes if node[0] == 'a'}
         if action in ('kill', 'wipe', 'rewind', 'resume'):
             self.paused -= nodes
+        if action == 'install':
+            self.new_installed = fault.value == 'new'
         if action == 'ready':
             self.starting -= nodes
         if action == 'drain':
@@ -64,7 +71,8 @@ class World:
         return node not in self.down and node not in self.paused
 
     def hears(self, listener: str, speaker: str) -> bool:
-        return self.runs(listener) and self.runs(speaker) and (speaker, listener) not in self.lost
+        return (self.runs(listener) and self.runs(speaker) and (speaker, listener) not in self.lost
+                and (listener in self.upgraded) == (speaker in self.upgraded))
 
     def linked(self, one: str, other: str) -> bool:
         return self.hears(one, other) and self.hears(other, one)
