@@ -120,6 +120,11 @@ void observe_peers(const Network& network, Span span, Fleet& fleet) {
     for (std::size_t peer = 0; peer < fleet.servers.size(); ++peer) {
       ServerTimeline& teller = fleet.servers[peer];
       if (peer == s || !network.linked(s, peer)) continue;
+      // A server that is starting may copy the tables of any peer.
+      if (!fleet.servers[s].running.contains(span.from)) {
+        teller.may_tell[s].add(span);
+        continue;
+      }
       for (const Span lapse : teller.may_pledge) {
         if (!lapse.within(span).empty()) teller.may_tell[s].add(lapse.within(span));
       }

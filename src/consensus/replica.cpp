@@ -46,6 +46,8 @@ void Replica::backup(Instant now, Result done) { core_->backup(now, std::move(do
 bool Replica::is_leader() const { return core_->is_leader(); }
 std::optional<NodeId> Replica::leader() const { return core_->leader(); }
 bool Replica::is_current() const { return core_->is_current(); }
+Index Replica::applied_index() const { return core_->applied_index(); }
+Horizon Replica::poll_witnesses(Instant now) { return core_->poll_witnesses(now); }
 absl::Status Replica::check_replica_change(const std::vector<NodeId>& next) const {
   return core_->check_change(next);
 }

@@ -61,6 +61,12 @@ struct ReplicaStatus {
   std::vector<MemberStatus> members;
 };
 
+// Every change that was saved before `as_of` is applied here, or lies in the log no later than `unapplied`.
+struct Horizon {
+  Instant as_of = kLongAgo;
+  Index unapplied = 0;
+};
+
 // One allocator's part in keeping the configuration. It does no IO and reads no clock. Check next_deadline()
 // after every call and every completion of the disk: work is batched until the next tick().
 //
@@ -99,6 +105,11 @@ class Replica {
 
   // The state machine has been up to date at some moment since the start, so leases may be answered.
   [[nodiscard]] bool is_current() const;
+
+  [[nodiscard]] Index applied_index() const;
+
+  // Needs no other replica. It returns what earlier calls have found, so keep calling it.
+  [[nodiscard]] Horizon poll_witnesses(Instant now);
 
   // Whether `next` may become Region::next_replicas: it differs from the present list by one replica at most,
   // and keeps a healthy majority. Setting it to the present list abandons a change.

@@ -32,6 +32,7 @@ Replica::Core::Core(Instant now, ReplicaOptions options, const Recovered& recove
       log_(recovered.contents, recovered.header, disk),
       raft_(options_.seed, log_, link_),
       gate_(now, options_, log_, raft_, link_),
+      poll_(now, options_.seed, log_, link_),
       calls_(options_.seed, options_.call_timeout, link_, [this] { return explain_delay(); }),
       applier_(recovered.contents.snapshot, options_.snapshot_after_bytes, log_, raft_, calls_, machine,
                disk),
@@ -59,6 +60,7 @@ void Replica::Core::dispatch(Instant now, NodeId from, const Message& message) {
   follow_leadership();
   if (message.has_testimony() && message.testimony().has_ask()) {
     gate_.on_testimony(now, from, message.testimony());
+    if (from.role == Role::kServer) poll_.on_testimony(now, from.index, message.testimony());
   } else if ((from.role == Role::kServer) != message.has_testimony()) {
     return;
   } else if (message.has_testimony() || message.has_heartbeat_ack() || message.has_forward() ||
@@ -118,6 +120,12 @@ void Replica::Core::backup(Instant now, Result done) {
       done(at, status);
     }
   });
+}
+
+Horizon Replica::Core::poll_witnesses(Instant now) {
+  if (!failure_.ok() || !gate_.passed()) return {};
+  poll_.ask(now);
+  return poll_.horizon(applier_.applied(), own_term_);
 }
 
 void Replica::Core::retire(Instant now) {
@@ -212,6 +220,7 @@ void Replica::Core::follow_leadership() {
   if (leadership_ && (!raft_.is_leader() || leadership_->term() != log_.term())) leadership_.reset();
   if (!leadership_ && raft_.is_leader())
     leadership_.emplace(now_, options_.trust_disk, log_, raft_, link_, detours_);
+  if (leadership_) own_term_ = leadership_->term();
   if (raft_.leader(now_) && std::exchange(last_led_term_, log_.term()) != log_.term()) ++leader_changes_;
 }
 

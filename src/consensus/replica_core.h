@@ -12,6 +12,7 @@
 #include "consensus/replica.h"
 #include "consensus/restart_gate.h"
 #include "consensus/snapshot_transfer.h"
+#include "consensus/witness_poll.h"
 
 namespace tidegate::consensus {
 
@@ -43,6 +44,8 @@ class Replica::Core {
   [[nodiscard]] bool can_stop() const;
   [[nodiscard]] bool is_leader() const { return raft_.is_leader(); }
   [[nodiscard]] bool is_current() const { return current_; }
+  [[nodiscard]] Index applied_index() const { return applier_.applied(); }
+  [[nodiscard]] Horizon poll_witnesses(Instant now);
   [[nodiscard]] const AddressBook& addresses() const { return addresses_; }
   [[nodiscard]] const absl::Status& failure() const { return failure_; }
 
@@ -72,6 +75,7 @@ class Replica::Core {
   Log log_;
   RaftAdapter raft_;
   RestartGate gate_;
+  WitnessPoll poll_;
   Calls calls_;
   Applier applier_;
   SnapshotSender sender_;
@@ -93,6 +97,7 @@ class Replica::Core {
   bool placed_well_since_making_way_ = false;
 
   std::set<NodeIndex> reported_healthy_;
+  Term own_term_ = 0;  // The last in which this process led.
   Term last_led_term_ = 0;
   std::uint64_t leader_changes_ = 0;
 };

@@ -143,9 +143,7 @@ void RestartGate::ask() {
   const Term witness_fence = replicas_fenced_ ? fence_ : 0;
   Message to_peers = gate_ask(options_.seed, link_.self(), fence_);
   to_peers.mutable_gate_ask()->set_relay_fence(witness_fence);
-  std::set<NodeIndex> servers(witnesses_.current().begin(), witnesses_.current().end());
-  servers.insert(witnesses_.previous().begin(), witnesses_.previous().end());
-  for (const NodeIndex server : servers) {
+  for (const NodeIndex server : members_of(witnesses_)) {
     if (has_testified_informed(server, witness_fence)) continue;
     link_.to_server(server, gate_ask(options_.seed, link_.self(), witness_fence));
     if (!peers_.empty()) to_peers.mutable_gate_ask()->add_relay_to(server);

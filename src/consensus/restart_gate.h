@@ -40,6 +40,8 @@ class RestartGate {
   void tick(Instant now);
   [[nodiscard]] Instant next_deadline() const { return passed_ ? kNever : ask_at_; }
 
+  [[nodiscard]] bool passed() const { return passed_; }
+
   // Why the gate is not passed yet. Empty once it is.
   [[nodiscard]] std::string problem() const;
 

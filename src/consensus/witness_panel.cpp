@@ -76,9 +76,7 @@ void WitnessPanel::tick(Instant now, const Region& region, Index committed, Inst
 }
 
 void WitnessPanel::claim_from_set(Instant now, Index committed, std::uint64_t confirmed_round) {
-  std::set<NodeIndex> members(set_.current().begin(), set_.current().end());
-  members.insert(set_.previous().begin(), set_.previous().end());
-  for (const NodeIndex index : members) {
+  for (const NodeIndex index : members_of(set_)) {
     if (witnessed_by(index) < committed) claim(index, committed, confirmed_round);
   }
   claimed_ = committed;

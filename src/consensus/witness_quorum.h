@@ -2,6 +2,8 @@
 
 #include <algorithm>
 #include <cstddef>
+#include <cstdint>
+#include <set>
 
 #include "wire/consensus.pb.h"
 
@@ -37,6 +39,12 @@ template <typename Testified, typename Informed>
                  std::ranges::count_if(list, testified) - tolerated_old_disks(list.size()));
     return 2 * sound > list.size();
   });
+}
+
+[[nodiscard]] inline std::set<std::uint32_t> members_of(const wire::WitnessSet& set) {
+  std::set<std::uint32_t> members(set.current().begin(), set.current().end());
+  members.insert(set.previous().begin(), set.previous().end());
+  return members;
 }
 
 [[nodiscard]] inline wire::WitnessSet witness_set_of(const wire::ListEntry& entry) {

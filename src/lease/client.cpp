@@ -6,18 +6,21 @@
 
 namespace tidegate {
 
-LeaseClient::LeaseClient(Instant now, NodeId self, std::uint64_t seed, Outbox& outbox)
+LeaseClient::LeaseClient(Instant now, NodeId self, std::uint64_t seed, ServerDisk& disk, Outbox& outbox)
     : outbox_(self, outbox),
       context_{.self = self, .stamper = {now, lease::scramble(seed)}, .outbox = outbox_},
       holder_(now, context_, lease::scramble(~seed)),
       collector_(context_),
       seeker_(context_),
+      attestations_(context_),
+      recovery_(now, context_, disk),
       pledges_(outbox_) {}
 
 void LeaseClient::set_region(const Region& region) {
   const bool same_roster = context_.roster.version() == region.roster_version && context_.version != 0;
   context_.roster = lease::Roster(region);
   holder_.set_region(region);
+  attestations_.set_region(region);
   if (!same_roster) forget_pledges();
 }
 
@@ -31,21 +34,73 @@ void LeaseClient::set_version(Instant now, std::uint64_t version) {
   holder_.version_changed();
   collector_.version_changed(now);
   seeker_.version_changed();
+  attestations_.version_changed();
   deliver_own(now);
+  settle(now);
+}
+
+void LeaseClient::set_greeted(Instant now, bool greeted) {
+  greeted_ = greeted;
+  holder_.set_greeted(now, greeted);
+}
+
+void LeaseClient::set_override(Instant now, const Override& override) {
+  if (override_mode_ == OverrideMode::kTrial) return;
+  override_mode_ = override.mode;
+  override_until_ = override.mode == OverrideMode::kTrial ? kNever : now + override.left;
+  settle(now);
+}
+
+Override LeaseClient::override(Instant now) const {
+  if (now >= override_until_ || override_mode_ == OverrideMode::kNone) return {};
+  return {override_mode_, override_until_ == kNever ? 0s : override_until_ - now};
+}
+
+// Brings the rest of the Standing in line with whatever has just changed.
+void LeaseClient::settle(Instant now) {
+  Standing& standing = context_.standing;
+  recovery_.update(now, {.current_as_of = current_until() - at_most(lease::kMaxConfigLag),
+                         .has_proof = now < seeker_.proved_until(),
+                         .outage_version = seeker_.outage_version()});
+  context_.override = override(now);
+  const OverrideMode mode = context_.override.mode;
+
+  // A little at a time, so that it ends soon after a lease or the operator's next word.
+  if (mode == OverrideMode::kEvenShares && now >= standing.lease_until && now >= recovery_.seeks_from()) {
+    standing.headless_until =
+        std::max(standing.headless_until, std::min(override_until_, now + lease::kLongestPledge));
+  }
+  has_had_even_share_ |= now < standing.headless_until;
+  standing.uncapped_until =
+      is_active() ? std::max({standing.lease_until + kGraceLength, standing.headless_until, current_until()})
+                  : kLongAgo;
+
+  // Full service begins only once the owner knows of the lease.
+  if (greeted_ || now < standing.open_from)
+    standing.open_from = std::min(standing.lease_until, standing.vouched_until);
+  const bool opens = mode == OverrideMode::kForwardAll || mode == OverrideMode::kTrial;
+  standing.open_until = opens && !is_leaving() ? override_until_ : kLongAgo;
 }
 
 void LeaseClient::receive(Instant now, NodeId from, const wire::LeaseMessage& message) {
   dispatch(now, from, message);
   deliver_own(now);
+  settle(now);
 }
 
 void LeaseClient::dispatch(Instant now, NodeId from, const wire::LeaseMessage& message) {
   if (message.has_answer()) holder_.on_answer(now, from, message.answer());
   if (message.has_takeover()) holder_.on_takeover(now, from, message.takeover());
   if (message.has_reminder()) holder_.on_reminder(now, from, message.reminder());
-  if (holder_.take_revocation()) forget_pledges();
-  if (!context_.roster.contains(from) || now < pledges_from()) return;
-  if (message.has_pledge_request()) pledge(now, from, message.pledge_request());
+  if (message.has_answer() && from.role == Role::kAllocator) attestations_.on_answer(message.answer());
+  if (message.has_attestation()) attestations_.on_attestation(now, from, message.attestation());
+  if (holder_.take_revocation()) {
+    forget_pledges();
+    attestations_.forget();
+  }
+  if (!context_.roster.contains(from) || now < seeks_from()) return;
+  if (message.has_pledge_request() && now >= recovery_.pledges_from())
+    pledge(now, from, message.pledge_request());
   if (message.has_pledge()) collector_.on_pledge(now, from, message.pledge());
   if (message.has_proof_request()) collector_.on_request(now, from, message.proof_request());
   if (message.has_proof()) seeker_.on_proof(now, from, message.proof());
@@ -55,12 +110,21 @@ void LeaseClient::deliver_own(Instant now) {
   outbox_.deliver([&](const wire::LeaseMessage& message) { dispatch(now, context_.self, message); });
 }
 
-// Every vouch that this process has given ends by then. Before its first lease, its configuration may be
-// older than one that an earlier process of the same name was counted as having.
-Instant LeaseClient::pledges_from() const {
+// Every vouch that this process or an earlier one has given ends by then.
+Instant LeaseClient::seeks_from() const {
   const Standing& standing = context_.standing;
-  if (standing.lease == 0 || !context_.roster.contains(context_.self)) return kNever;
+  if (!context_.roster.contains(context_.self)) return kNever;
+  if (standing.lease == 0) return recovery_.seeks_from();
   return holder_.vouches_until();
+}
+
+// Early enough for an attestation to take over from the owner's word without a gap.
+Instant LeaseClient::attests_from() const {
+  return std::max(context_.standing.lease_until, holder_.current_until() - lease::kMaxConfigLag / 2);
+}
+
+Instant LeaseClient::current_until() const {
+  return std::max(holder_.current_until(), attestations_.as_of() + at_most(lease::kMaxConfigLag));
 }
 
 void LeaseClient::pledge(Instant now, NodeId collector, const wire::PledgeRequest& request) {
@@ -73,40 +137,54 @@ void LeaseClient::pledge(Instant now, NodeId collector, const wire::PledgeReques
   pledge.set_hold_us(lease::to_wire(length));
   pledge.set_roster_version(context_.roster.version());
   pledge.set_version(context_.version);
+  pledge.set_outage_version(recovery_.outage_version());
   pledges_.send(collector);
 }
 
 void LeaseClient::tick(Instant now, bool ready) {
+  settle(now);
   holder_.tick(now, footing(now), ready);
-  if (now < pledges_from()) return;
+  if (now >= attests_from()) attestations_.tick(now);
+  if (now < seeks_from()) return;
   seeker_.tick(now);
   deliver_own(now);
   collector_.tick(now);
   deliver_own(now);
+  settle(now);
 }
 
 Instant LeaseClient::next_deadline() const {
   const Instant pledging = std::min(seeker_.next_deadline(), collector_.next_deadline());
-  return std::min(holder_.next_deadline(), std::max(pledges_from(), pledging));
+  return std::min({holder_.next_deadline(), std::max(seeks_from(), pledging),
+                   std::max(attests_from(), attestations_.next_deadline())});
 }
 
 Footing LeaseClient::footing(Instant now) const {
   const Standing& standing = context_.standing;
   if (now < standing.lease_until) return Footing::kLeased;
-  if (context_.version != 0 &&
-      context_.roster.state_of(context_.self).value_or(ServerState::kLeaving) == ServerState::kLeaving) {
-    return Footing::kStopped;
-  }
-  if (standing.lease == 0 || !is_active()) return Footing::kStarting;
+  if (is_leaving()) return Footing::kStopped;
+  if ((standing.lease == 0 && !has_had_even_share_) || !is_active()) return Footing::kStarting;
   if (now < standing.headless_until) return Footing::kHeadless;
   return now < standing.lease_until + kGraceLength ? Footing::kGrace : Footing::kAlone;
+}
+
+bool LeaseClient::is_leaving() const {
+  return context_.version != 0 &&
+         context_.roster.state_of(context_.self).value_or(ServerState::kLeaving) == ServerState::kLeaving;
+}
+
+// One that has just started first gets its chance of a lease or an even share.
+bool LeaseClient::is_last_resort(Instant now) const {
+  return is_active() && now < attestations_.none_enforces_as_of() + at_most(lease::kMaxConfigLag) &&
+         (context_.standing.lease != 0 ||
+          now - lease::kPledgeLength >= std::max(recovery_.seeks_from(), recovery_.pledges_from()));
 }
 
 std::uint64_t version_in(const wire::LeaseMessage& message) {
   if (message.has_answer()) return message.answer().version();
   if (message.has_pledge()) return message.pledge().version();
   if (message.has_proof()) return message.proof().version();
-  return 0;
+  return message.attestation().bound().version();
 }
 
 }  // namespace tidegate

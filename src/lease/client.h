@@ -2,11 +2,14 @@
 
 #include <cstdint>
 
+#include "lease/attestation_seeker.h"
 #include "lease/collector.h"
 #include "lease/footing.h"
 #include "lease/holder.h"
 #include "lease/loopback.h"
+#include "lease/override.h"
 #include "lease/proof_seeker.h"
+#include "lease/recovery.h"
 
 namespace tidegate {
 
@@ -14,7 +17,7 @@ namespace tidegate {
 class LeaseClient {
  public:
   // `seed` must differ at each start.
-  LeaseClient(Instant now, NodeId self, std::uint64_t seed, Outbox& outbox);
+  LeaseClient(Instant now, NodeId self, std::uint64_t seed, ServerDisk& disk, Outbox& outbox);
   LeaseClient(const LeaseClient&) = delete;
   LeaseClient& operator=(const LeaseClient&) = delete;
 
@@ -34,7 +37,11 @@ class LeaseClient {
   void stop_renewing() { holder_.stop_renewing(); }
 
   // Whether the owner under the Standing's ballot has heard what this server holds.
-  void set_greeted(Instant now, bool greeted) { holder_.set_greeted(now, greeted); }
+  void set_greeted(Instant now, bool greeted);
+
+  // Replaces the operator's last word. kTrial stays for good, whatever is set later.
+  void set_override(Instant now, const Override& override);
+  [[nodiscard]] Override override(Instant now) const;
 
   // A packet is waiting that the even share takes this long to pay for.
   void want_to_owe(Instant now, Duration debt) { seeker_.want_to_owe(now, debt); }
@@ -47,7 +54,10 @@ class LeaseClient {
 
   [[nodiscard]] const Standing& standing() const { return context_.standing; }
   [[nodiscard]] Footing footing(Instant now) const;
-  [[nodiscard]] bool has_current_config(Instant now) const { return now < holder_.current_until(); }
+  [[nodiscard]] bool has_current_config(Instant now) const { return now < current_until(); }
+
+  // It can forward only what has no cap, and no server that it knows of can do better.
+  [[nodiscard]] bool is_last_resort(Instant now) const;
   [[nodiscard]] bool is_active() const { return context_.roster.is_active(context_.self); }
   [[nodiscard]] std::uint64_t leases_won() const { return holder_.leases_won(); }
 
@@ -56,14 +66,25 @@ class LeaseClient {
   void forget_pledges();
   void deliver_own(Instant now);
   void pledge(Instant now, NodeId collector, const wire::PledgeRequest& request);
-  [[nodiscard]] Instant pledges_from() const;
+  void settle(Instant now);
+  [[nodiscard]] bool is_leaving() const;
+  [[nodiscard]] Instant current_until() const;
+  [[nodiscard]] Instant seeks_from() const;
+  [[nodiscard]] Instant attests_from() const;
 
   lease::Loopback outbox_;
   lease::ServerContext context_;
   lease::Holder holder_;
   lease::Collector collector_;
   lease::ProofSeeker seeker_;
+  lease::AttestationSeeker attestations_;
+  lease::Recovery recovery_;
   lease::Sender pledges_;
+
+  bool greeted_ = false;
+  bool has_had_even_share_ = false;
+  OverrideMode override_mode_ = OverrideMode::kNone;
+  Instant override_until_ = kLongAgo;
 };
 
 // The configuration version that the sender of `message` holds, or 0 if the message does not say.

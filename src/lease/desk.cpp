@@ -77,6 +77,7 @@ void Desk::on_heartbeat(Instant now, NodeId from, const wire::Heartbeat& heartbe
   answer.set_stamp(stamper_.stamp(now));
   answer.set_ballot(promised_);
   answer.set_version(open_ ? version_ : 0);
+  answer.set_index(index_);
   answer.set_counted(counts);
   answer.set_relays(owner(now).has_value());
   answer.set_vouched_us(to_wire(vouches_.until() - now));
@@ -115,6 +116,9 @@ void Desk::note(Instant now, Instant echoed, ServerRecord& record, const wire::H
   record.idle = heartbeat.idle_ms() * 1ms;
   record.ready = heartbeat.ready();
   record.vouched = heartbeat.vouched();
+  record.outage_on_disk = heartbeat.outage_on_disk();
+  const std::size_t mode = heartbeat.override_mode();
+  record.override = {kOverrideModes.at(mode < kOverrideModes.size() ? mode : 0), 1s * heartbeat.override_s()};
 }
 
 void Desk::on_roll_call(Instant now, NodeId from, const wire::RollCall& call, bool may_promise) {

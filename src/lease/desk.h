@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "lease/footing.h"
+#include "lease/override.h"
 #include "lease/roster.h"
 #include "lease/sender.h"
 #include "lease/stamper.h"
@@ -31,6 +32,8 @@ struct ServerRecord {
   Duration idle{};
   bool ready = false;
   bool vouched = false;
+  bool outage_on_disk = false;
+  Override override;
 
   [[nodiscard]] bool is_leased(Instant now) const {
     return footing == Footing::kLeased && now - heard < kLeaseLength;
@@ -56,6 +59,7 @@ class Desk {
   // reach.
   void set_open(bool open) { open_ = open; }
   void set_version(std::uint64_t version) { version_ = version; }
+  void set_index(std::uint64_t index) { index_ = index; }
   void roster_changed();
 
   // Forgets every instant in the future. Silences stay: a clock that has stood still only understates them.
@@ -101,6 +105,7 @@ class Desk {
   Instant next_reminder_;
   bool open_ = false;
   std::uint64_t version_ = 0;
+  std::uint64_t index_ = 0;
   VersionBound bound_;
 
   // By server. It never shrinks: a server that leaves and returns must not look silent for longer than it

@@ -8,7 +8,7 @@ namespace tidegate {
 // The step of the safe-share ladder that a server stands on. Heartbeats carry these values.
 enum class Footing : std::uint8_t {
   kLeased = 0,
-  kStarting = 1,  // It has not had a lease yet, and forwards nothing.
+  kStarting = 1,  // It has had neither a lease nor an even share yet, and forwards nothing that has a cap.
   kGrace = 2,
   kAlone = 3,
   kHeadless = 4,

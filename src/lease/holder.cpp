@@ -250,6 +250,9 @@ void Holder::tick(Instant now, Footing footing, bool ready) {
   heartbeat.set_waived_us(waives ? to_wire(now - renewed_at_) : 0);
   heartbeat.set_footing(static_cast<std::uint32_t>(footing));
   heartbeat.set_ready(ready);
+  heartbeat.set_outage_on_disk(context_.outage_on_disk);
+  heartbeat.set_override_mode(static_cast<std::uint32_t>(context_.override.mode));
+  heartbeat.set_override_s(static_cast<std::uint32_t>(context_.override.left / 1s));
   heartbeat.set_idle_ms(std::min<Duration>(context_.idle, 24h) / 1ms);
   heartbeat.set_vouched(now < standing.vouched_until);
 

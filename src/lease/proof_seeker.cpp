@@ -51,6 +51,7 @@ void ProofSeeker::on_proof(Instant now, NodeId from, const wire::Pledges& proof)
   const auto asked = context_.stamper.read(now, proof.echo());
   if (!asked || proof.roster_version() != context_.roster.version()) return;
   last_answer_ = now;
+  if (proof.outage_version() != 0) outage_version_ = proof.outage_version();
   round_trip_.note(now, std::min(now - *asked, kQuickRoundTrip));
   const Instant until = holds_until(*asked, proof.hold_us());
   if (until <= proof_.passed()) return;

@@ -26,7 +26,12 @@ class ProofSeeker {
   void want_to_owe(Instant now, Duration debt);
   void on_proof(Instant now, NodeId from, const wire::Pledges& proof);
 
-  // Call it only while the server pledges.
+  [[nodiscard]] Instant proved_until() const { return proof_.passed(); }
+
+  // From the last collector that had one; see wire::Pledges.
+  [[nodiscard]] std::uint64_t outage_version() const { return outage_version_; }
+
+  // Call it only while the server has no vouch outstanding.
   void tick(Instant now);
   [[nodiscard]] Instant next_deadline() const { return next_request_; }
 
@@ -37,6 +42,7 @@ class ProofSeeker {
   ServerContext& context_;
   Sender sender_;
   VersionGate proof_;
+  std::uint64_t outage_version_ = 0;
   std::vector<NodeId> candidates_;
   std::optional<NodeId> favourite_;  // The source of the proof.
   Peak debt_{2s};                    // Outlasts the gaps in any traffic that is owed a packet.

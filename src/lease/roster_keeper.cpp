@@ -67,7 +67,7 @@ bool RosterKeeper::a_lease_is_ending(Instant now, const LeaseService& leases) co
 bool RosterKeeper::fleet_has_applied(Instant now, const LeaseService& leases, std::uint64_t version) const {
   const std::size_t applied = std::ranges::count_if(incumbents_, [&](NodeId server) {
     const lease::ServerRecord record = leases.record(server);
-    return record.is_leased(now) && record.version >= version;
+    return record.is_leased(now) && record.version >= version && !record.outage_on_disk;
   });
   return applied >= std::min<std::size_t>(tolerated_dead_ + 1, incumbents_.size());
 }

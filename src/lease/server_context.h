@@ -3,6 +3,7 @@
 #include <cstdint>
 
 #include "base/node_id.h"
+#include "lease/override.h"
 #include "lease/roster.h"
 #include "lease/stamper.h"
 #include "lease/standing.h"
@@ -19,6 +20,8 @@ struct ServerContext {
   std::uint64_t version = 0;     // Of the configuration in force.
   std::uint32_t unprepared = 0;  // See wire::Heartbeat.
   Duration idle{};               // Likewise.
+  bool outage_on_disk = false;   // Likewise.
+  Override override;             // Likewise.
   Standing standing;
 };
 

@@ -35,6 +35,9 @@ class LeaseService {
   void resign(Instant now);
   void set_version(std::uint64_t version);
 
+  // How far the log is applied. Set the version that goes with it first.
+  void set_index(std::uint64_t index) { desk_.set_index(index); }
+
   // `current` says that the configuration has been up to date since the start. `leader` is only a hint as to
   // who should stand: a wrong one delays a mandate, and never makes two.
   void set_consensus(Instant now, bool current, std::optional<NodeId> leader);

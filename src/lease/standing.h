@@ -34,10 +34,19 @@ struct Standing {
   Instant headless_until = kLongAgo;  // Nobody is vouched for before this: the even share is safe.
   Instant pledged_until = kLongAgo;   // This server does not vouch before this.
 
+  // Before this, a packet passes if neither of its addresses is in a group, or only in shadow groups. From
+  // then on it is dropped, because those addresses may have been given a cap since the server last heard.
+  Instant uncapped_until = kLongAgo;
+
+  // From the one to the other, every packet passes, by the operator's choice.
+  Instant open_from = kLongAgo;
+  Instant open_until = kLongAgo;
+
   Ballot ballot = 0;          // The highest heard of. Grants under a lower one must be ignored.
   std::optional<NodeId> via;  // The replica to send slice messages to: the owner, or one that reaches it.
 
   bool operator==(const Standing&) const = default;
+  [[nodiscard]] bool is_open(Instant now) const { return now < open_until && now >= open_from; }
 };
 
 // A proof that a server held no lease at `proved_at`, on the owner's clock.

@@ -9,6 +9,7 @@
 #include "lease/roster_keeper.h"
 #include "lease/service.h"
 #include "lease/timing.h"
+#include "node/attester.h"
 #include "slices/service.h"
 
 namespace tidegate {
@@ -41,6 +42,7 @@ class AllocatorNode::Parts {
         replica(now, options, std::move(contents), disk, config, outbox),
         feed(config, outbox),
         lease(now, options.self, options.seed, outbox),
+        attester(replica, config, lease, outbox),
         slices(options.self, outbox),
         next_fork(options.trust_disk ? now : kNever) {}
 
@@ -150,6 +152,7 @@ class AllocatorNode::Parts {
   consensus::Replica replica;
   FeedService feed;
   LeaseService lease;
+  Attester attester;
   SliceService slices;
 
   // After a start on a trusted disk, servers may be ahead of the log, and must be made to load it afresh.
@@ -191,7 +194,10 @@ void AllocatorNode::receive(Instant now, NodeId from, const wire::Envelope& mess
   Parts& parts = *parts_;
   if (message.has_consensus()) parts.replica.receive(now, from, message.consensus());
   parts.follow_consensus(now);
+  parts.lease.set_index(parts.replica.applied_index());
   if (message.has_lease()) parts.lease.receive(now, from, message.lease());
+  if (message.lease().has_attestation_request())
+    parts.attester.answer(now, from, message.lease().attestation_request());
   parts.share_mandate(now);
   if (message.has_slice()) parts.slices.receive(now, from, message.slice());
   if (message.has_feed()) parts.feed.receive(now, from, message.feed());
@@ -288,6 +294,7 @@ FleetStatus AllocatorNode::status(Instant now) const {
                              .vouched = fresh && record.vouched,
                              .applied_version = record.version,
                              .prepared_version = record.prepared_version,
+                             .override = fresh ? record.override : Override{},
                              .idle = record.idle});
   }
   for (const NodeId replica : parts.lease.replicas()) {

@@ -5,8 +5,8 @@
 #include "config/feed_client.h"
 #include "consensus/witness.h"
 #include "lease/client.h"
+#include "node/bypass_tally.h"
 #include "node/held_addresses.h"
-#include "node/too_big_tally.h"
 #include "police/policer.h"
 #include "slices/client.h"
 
@@ -18,8 +18,10 @@ class ServerNode::Parts {
       : id(options.id),
         feed(options.id, options.seeds, options.seed, outbox, options.offload),
         witness(options.seed, options.disk, outbox),
-        lease(now, options.id, options.seed, outbox),
-        slices(options.id, policer, outbox) {}
+        lease(now, options.id, options.seed, options.disk, outbox),
+        slices(options.id, policer, outbox) {
+    if (options.trial) lease.set_override(now, {OverrideMode::kTrial});
+  }
 
   // The version goes last, because the lease client tells others that it is in force.
   void apply_config(Instant now) {
@@ -61,12 +63,33 @@ class ServerNode::Parts {
 
   [[nodiscard]] bool forwards(Instant now) const {
     const Footing step = footing(now);
-    return step != Footing::kStarting && step != Footing::kStopped;
+    if (step != Footing::kStarting) return step != Footing::kStopped;
+    return now < lease.standing().uncapped_until || lease.standing().is_open(now);
   }
 
-  // An address that a server on its own knows nothing of may have joined a group since it last heard.
-  void decide_unknown(Instant now, std::span<Decision> decisions) {
-    const bool passes = footing(now) != Footing::kAlone || lease.has_current_config(now);
+  // What was a shadow group when the server last heard may be enforced by now, so it counts as unknown.
+  void forget_shadow_groups() {
+    const auto is_enforced = [&](GroupId group) {
+      return group != kNoGroup && !policer.limits(group).shadow;
+    };
+    for (Charge& charge : charges) {
+      if (!is_enforced(charge.source) && !is_enforced(charge.destination)) charge = {.length = charge.length};
+    }
+  }
+
+  void bypass(std::span<const PacketHeader> packets, std::uint64_t Usage::* fate) {
+    const auto limits_of = [this](GroupId group) { return policer.limits(group); };
+    for (const PacketHeader& packet : packets) bypassed.add(packet, fate, feed.addresses(), limits_of);
+  }
+
+  void pass_all(Instant now, std::span<const PacketHeader> packets, std::span<Decision> decisions) {
+    policer.admit(now, {}, {});  // Moves send_deadline() on.
+    std::ranges::fill(decisions.first(packets.size()), Decision{Verdict::kForward});
+    counters.unpoliced_packets += packets.size();
+    bypass(packets, &Usage::forwarded_bytes);
+  }
+
+  void decide_unknown(bool passes, std::span<Decision> decisions) {
     std::uint64_t& packets = passes ? counters.unknown_passed_packets : counters.unknown_dropped_packets;
     std::uint64_t& bytes = passes ? counters.unknown_passed_bytes : counters.unknown_dropped_bytes;
     for (std::size_t i = 0; i < charges.size(); ++i) {
@@ -101,7 +124,7 @@ class ServerNode::Parts {
   bool drained = false;
   bool cordoned = false;
   Instant idle_since;  // The last packet, or the cordon if that came later.
-  TooBigTally too_big;
+  BypassTally bypassed;
   std::vector<Charge> charges;  // Of the batch being admitted.
   HeldAddresses held;
   ServerCounters counters;
@@ -166,10 +189,13 @@ void ServerNode::admit(Instant now, std::span<const PacketHeader> packets, std::
     parts.counters.out_of_service_packets += packets.size();
     return;
   }
+  if (standing().is_open(now)) return parts.pass_all(now, packets, decisions);
   parts.charges.resize(packets.size());
   parts.feed.addresses().classify(packets, parts.charges);
+  const bool current = now < standing().uncapped_until;
+  if (!current) parts.forget_shadow_groups();
   parts.policer.admit(now, parts.charges, decisions);
-  parts.decide_unknown(now, decisions);
+  parts.decide_unknown(current, decisions);
   for (std::size_t i = 0; i < packets.size(); ++i) {
     if (decisions[i].verdict != Verdict::kHold) continue;
     parts.held.add(decisions[i].ticket, packets[i], parts.charges[i]);
@@ -195,14 +221,21 @@ void ServerNode::sent(Instant now) { parts_->policer.sent(now); }
 void ServerNode::count_too_big(Instant now, std::span<const PacketHeader> packets) {
   Parts& parts = *parts_;
   parts.idle_since = now;
-  const auto limits_of = [&parts](GroupId group) { return parts.policer.limits(group); };
-  for (const PacketHeader& packet : packets) parts.too_big.add(packet, addresses(), limits_of);
+  parts.bypass(packets, &Usage::too_big_bytes);
 }
 
 void ServerNode::swap_flight(Flight& flight) { parts_->policer.swap_flight(flight); }
 
 bool ServerNode::ready(Instant now) const {
-  return !parts_->cordoned && parts_->lease.is_active() && parts_->forwards(now) && parts_->slices.ready(now);
+  const Parts& parts = *parts_;
+  if (parts.cordoned || !parts.forwards(now)) return false;
+  return standing().is_open(now) || parts.lease.is_last_resort(now) ||
+         (parts.lease.is_active() && parts.slices.ready(now));
+}
+
+void ServerNode::set_override(Instant now, const Override& override) {
+  parts_->lease.set_override(now, override);
+  parts_->share_standing(now);
 }
 
 void ServerNode::leave(Instant now) {
@@ -224,6 +257,8 @@ ServerStatus ServerNode::status(Instant now) const {
                       .footing = parts_->footing(now),
                       .ready = ready(now),
                       .vouched = now < standing().vouched_until,
+                      .current = now < standing().uncapped_until,
+                      .override = parts_->lease.override(now),
                       .applied_version = parts_->applied_version,
                       .counters = parts_->counters};
   const std::uint64_t won = parts_->lease.leases_won();
@@ -243,7 +278,7 @@ const Policer& ServerNode::policer() const { return parts_->policer; }
 const SliceClient& ServerNode::slices() const { return parts_->slices; }
 
 void ServerNode::collect_usage(Instant now, std::vector<Usage>& usage) {
-  parts_->too_big.collect(usage);  // First, as the last entry of a cap gives its slice.
+  parts_->bypassed.collect(usage);  // First, as the last entry of a cap gives its slice.
   parts_->policer.collect_usage(now, usage);
 }
 

@@ -28,6 +28,7 @@ struct ServerOptions {
   std::uint64_t seed = 0;         // Must differ at each start: it names this process's leases.
   Offload offload = run_at_once;  // For building the tables of imports and snapshots.
   ServerDisk& disk;               // Must outlive the node.
+  bool trial = false;             // It never drops for want of a lease.
 };
 
 // One forwarding server without its sockets. The daemon and the simulator drive it from one thread, with a
@@ -63,6 +64,9 @@ class ServerNode {
   // Whether routers should send this server traffic. A cordoned server says no, and forwards what still
   // comes.
   [[nodiscard]] bool ready(Instant now) const;
+
+  // The operator's switch. It lasts no longer than the process.
+  void set_override(Instant now, const Override& override);
 
   // Begins a planned stop: the server stops forwarding and hands its slices back. Keep driving it until
   // has_left(), which comes within a lease's length whatever the network does.

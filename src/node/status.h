@@ -7,6 +7,7 @@
 #include "base/region.h"
 #include "base/time.h"
 #include "lease/footing.h"
+#include "lease/override.h"
 
 namespace tidegate {
 
@@ -16,6 +17,7 @@ struct ServerCounters {
   std::uint64_t unknown_dropped_packets = 0;  // The server could not be sure that an address is in no group.
   std::uint64_t unknown_dropped_bytes = 0;
   std::uint64_t out_of_service_packets = 0;  // Dropped before the first lease, or after stopping.
+  std::uint64_t unpoliced_packets = 0;       // Forwarded without a look at any cap, by the operator's choice.
   std::uint64_t leases_won = 0;
   std::uint64_t leases_lost = 0;
   std::uint64_t demand_entries = 0;
@@ -29,6 +31,8 @@ struct ServerStatus {
   Footing footing = Footing::kStarting;
   bool ready = false;
   bool vouched = false;
+  bool current = false;  // Addresses in no group, and shadow groups, pass.
+  Override override;
   std::uint64_t applied_version = 0;
   ServerCounters counters;
 };
@@ -44,7 +48,8 @@ struct FleetServer {
   bool vouched = false;
   std::uint64_t applied_version = 0;
   std::uint64_t prepared_version = 0;  // Lower while it is still building an import's table.
-  Duration idle{};                     // How long it has been cordoned with no packet arriving.
+  Override override;
+  Duration idle{};  // How long it has been cordoned with no packet arriving.
 };
 
 // A replica, as one replica sees it.

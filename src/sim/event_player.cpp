@@ -20,6 +20,7 @@ ImportRow row_of(const scenario::Group& group) {
   row.spec.set_ingress_cap(group.limits.cap(Direction::kIngress).bits_per_second);
   row.spec.set_egress_cap(group.limits.cap(Direction::kEgress).bits_per_second);
   row.spec.set_loose(group.limits.mode == Mode::kLoose);
+  row.spec.set_shadow(group.limits.shadow);
   row.spec.set_members(pack_members(group.members));
   return row;
 }

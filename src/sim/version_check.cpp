@@ -10,6 +10,7 @@ namespace {
 constexpr Duration kSampleGap = 100ms;
 constexpr std::size_t kLeasedLag = audit::kTimeToBind / kSampleGap;
 constexpr std::size_t kHeadlessLag = 1s / kSampleGap;
+constexpr std::size_t kUncappedLag = 1s / kSampleGap;
 
 }  // namespace
 
@@ -19,6 +20,7 @@ void VersionCheck::wake(std::uint32_t /*tag*/) {
     sample.applied.push_back(server->has_been_ready() ? server->node()->status(server->now()).applied_version
                                                       : 0);
   }
+  note_spread();
   if (samples_.size() > kLeasedLag) {
     for (const ServerProcess* server : fleet_.servers()) {
       if (server->node() != nullptr) check(*server);
@@ -26,6 +28,16 @@ void VersionCheck::wake(std::uint32_t /*tag*/) {
     samples_.pop_back();
   }
   world_.events.wake_at(world_.now() + kSampleGap, *this);
+}
+
+// A version counts once K + 1 servers have held it from one sample to the next, which is time to sync a disk.
+void VersionCheck::note_spread() {
+  if (samples_.size() < 2) return;
+  std::vector<std::uint64_t> held;
+  std::ranges::transform(samples_[0].applied, samples_[1].applied, std::back_inserter(held),
+                         std::ranges::min);
+  std::ranges::sort(held, std::greater{});
+  samples_[0].spread = std::max(samples_[1].spread, held.at(world_.history.tolerated_dead));
 }
 
 void VersionCheck::check(const ServerProcess& server) {
@@ -40,7 +52,15 @@ void VersionCheck::check(const ServerProcess& server) {
   if (status.footing == Footing::kLeased && status.applied_version < due) {
     complain(fmt::format("version {} was acknowledged 2 s ago", due));
   }
+  const bool unproved = status.footing == Footing::kAlone || status.footing == Footing::kStarting;
+  if (const std::uint64_t saved = samples_[kUncappedLag].acknowledged;
+      unproved && status.current && status.applied_version < saved) {
+    complain(fmt::format("passes unknown addresses, and version {} was acknowledged 1 s ago", saved));
+  }
   if (status.footing != Footing::kHeadless) return;
+  if (const std::uint64_t spread = samples_[kHeadlessLag].spread; status.applied_version < spread) {
+    complain(fmt::format("K + 1 servers had version {} over a second ago", spread));
+  }
   const Region& region = server.node()->region();
   const auto ahead = std::ranges::count_if(region.servers, [&](const RosterEntry& entry) {
     return samples_[kHeadlessLag].applied[entry.id.index] > status.applied_version;

@@ -13,7 +13,11 @@ namespace tidegate::sim {
 //
 // A server that holds a lease has applied all that was acknowledged two seconds ago.
 //
-// A headless server has applied all that K + 1 servers of its roster had applied a second ago.
+// A headless server has applied all that K + 1 servers of its roster had applied a second ago, and all that
+// any K + 1 held together before then, even if they have restarted since.
+//
+// One that has neither passes unknown addresses only if it has applied all that was acknowledged a second
+// ago.
 class VersionCheck final : private Sleeper {
  public:
   VersionCheck(World& world, const Fleet& fleet, const Admin& admin)
@@ -24,10 +28,13 @@ class VersionCheck final : private Sleeper {
  private:
   struct Sample {
     std::uint64_t acknowledged = 0;
-    std::vector<std::uint64_t> applied;  // By seat. Zero for a server that has had no lease since its start.
+    std::uint64_t spread = 0;  // The newest version that K + 1 servers have ever held together.
+    std::vector<std::uint64_t>
+        applied;  // By seat. Zero for a server that has not been ready since its start.
   };
 
   void wake(std::uint32_t tag) override;
+  void note_spread();
   void check(const ServerProcess& server);
 
   World& world_;

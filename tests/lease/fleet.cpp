@@ -6,6 +6,18 @@
 #include <ranges>
 
 namespace tidegate::lease {
+namespace {
+
+// The region's simulator covers what a server keeps on its disk.
+ServerDisk& blank_disk() {
+  static struct : ServerDisk {
+    std::string read(const std::string& /*name*/) override { return {}; }
+    void write(const std::string& /*name*/, std::string /*bytes*/, Done /*done*/) override {}
+  } disk;
+  return disk;
+}
+
+}  // namespace
 
 class Fleet::Node final : public Outbox {
  public:
@@ -58,7 +70,7 @@ void Fleet::start(NodeId id) {
   started.slow = chance(0.5);
   const Instant now = started.now();
   if (id.role == Role::kServer) {
-    started.client = std::make_unique<LeaseClient>(now, id, random_(), started);
+    started.client = std::make_unique<LeaseClient>(now, id, random_(), blank_disk(), started);
     started.client->set_region(region_);
   } else {
     started.service = std::make_unique<LeaseService>(now, id, random_(), started);

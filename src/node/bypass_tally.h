@@ -10,11 +10,12 @@
 
 namespace tidegate {
 
-// The bytes of each cap that were too big for the next hop. They never reach the policer, so they use none of
-// the cap, and are not billed.
-class TooBigTally {
+// The bytes of each cap that never reach the policer, and so use none of the cap. Those too big for the next
+// hop are not billed, and those that an open server forwards are.
+class BypassTally {
  public:
-  void add(const PacketHeader& packet, const AddressTable& addresses,
+  // `fate` is the field of Usage that counts it.
+  void add(const PacketHeader& packet, std::uint64_t Usage::* fate, const AddressTable& addresses,
            const std::function<GroupLimits(GroupId)>& limits_of);
 
   // Appends what was added since the last call.

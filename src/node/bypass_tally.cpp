@@ -1,8 +1,8 @@
-#include "node/too_big_tally.h"
+#include "node/bypass_tally.h"
 
 namespace tidegate {
 
-void TooBigTally::add(const PacketHeader& packet, const AddressTable& addresses,
+void BypassTally::add(const PacketHeader& packet, std::uint64_t Usage::* fate, const AddressTable& addresses,
                       const std::function<GroupLimits(GroupId)>& limits_of) {
   for (const auto& [address, direction] :
        {std::pair{packet.source, Direction::kEgress}, std::pair{packet.destination, Direction::kIngress}}) {
@@ -12,13 +12,13 @@ void TooBigTally::add(const PacketHeader& packet, const AddressTable& addresses,
       usage.cap = cap_id(slot, direction);
       usage.limits = limits;
       usage.offered_bytes += packet.length;
-      usage.too_big_bytes += packet.length;
+      usage.*fate += packet.length;
       slot = limits.parent;
     }
   }
 }
 
-void TooBigTally::collect(std::vector<Usage>& usage) {
+void BypassTally::collect(std::vector<Usage>& usage) {
   for (const auto& [key, entry] : caps_) usage.push_back(entry);
   caps_.clear();
 }

@@ -1,0 +1,33 @@
+#pragma once
+
+#include <cstdint>
+
+#include "base/server_disk.h"
+#include "base/time.h"
+
+namespace tidegate::lease {
+
+// The version that a server enforces during an outage of the allocators, on its disk, where the next process
+// finds it. At other times it is zero, so changes cost no write, and a disk from then proves nothing.
+class OutageRecord {
+ public:
+  explicit OutageRecord(ServerDisk& disk);
+
+  // What the last process left.
+  [[nodiscard]] std::uint64_t inherited() const { return inherited_; }
+
+  // Call it again and again: that also repeats a write that has failed.
+  void keep(Instant now, std::uint64_t version);
+
+  // The disk surely says zero.
+  [[nodiscard]] bool is_clear() const { return written_ == 0 && synced_; }
+
+ private:
+  ServerDisk& disk_;
+  std::uint64_t inherited_ = 0;
+  std::uint64_t written_ = 0;
+  bool synced_ = true;
+  Instant write_from_ = kLongAgo;
+};
+
+}  // namespace tidegate::lease

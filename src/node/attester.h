@@ -1,0 +1,34 @@
+#pragma once
+
+#include <optional>
+
+#include "config/machine.h"
+#include "consensus/replica.h"
+#include "lease/sender.h"
+#include "lease/service.h"
+
+namespace tidegate {
+
+// Tells servers without a lease how far the saved changes can reach. It needs no leader and no other replica.
+class Attester {
+ public:
+  Attester(consensus::Replica& replica, const ConfigMachine& config, const LeaseService& leases,
+           Outbox& outbox)
+      : replica_(replica), config_(config), leases_(leases), sender_(outbox) {}
+
+  void answer(Instant now, NodeId from, const wire::AttestationRequest& request);
+
+ private:
+  void look_again(Instant now);
+
+  consensus::Replica& replica_;
+  const ConfigMachine& config_;
+  const LeaseService& leases_;
+  lease::Sender sender_;
+
+  // A thousand servers may ask, so each look serves many.
+  Instant look_at_ = kLongAgo;
+  lease::VersionBound bound_;
+};
+
+}  // namespace tidegate
