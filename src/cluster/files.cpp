@@ -41,9 +41,10 @@ absl::StatusOr<Json> describe_region(const ClusterOptions& options, PortReservat
 
 Json describe_cluster(const RegionFile& file, const std::string& token) {
   Json cluster = {{"token", token}, {"tolerated_dead", file.tolerated_dead}};
+  const std::string scheme = file.tls_certificate_file.empty() ? "http://" : "https://";
   for (const RegionFile::Allocator& node : file.allocators) {
     cluster["allocators"].push_back(
-        {{"id", to_string(node.id)}, {"admin", "http://" + node.admin}, {"control", node.control}});
+        {{"id", to_string(node.id)}, {"admin", scheme + node.admin}, {"control", node.control}});
   }
   for (const RegionFile::Server& node : file.servers) {
     cluster["servers"].push_back({{"id", to_string(node.id)},
@@ -104,6 +105,10 @@ absl::Status lay_out_cluster(const ClusterOptions& options, PortReservations& po
   TIDEGATE_ASSIGN(const RegionFile file, parse_region_file(text, layout.dir));
 
   TIDEGATE_TRY(clear_directory(layout));
+  return write_region(file, text, layout);
+}
+
+absl::Status write_region(const RegionFile& file, const std::string& text, const ClusterLayout& layout) {
   TIDEGATE_TRY(make_private_directory(layout.logs()));
   TIDEGATE_TRY(write_private_file(layout.region_file(), text));
   const std::string token = random_secret();

@@ -7,6 +7,7 @@
 #include "cluster/cluster.h"
 #include "cluster/layout.h"
 #include "cluster/ports.h"
+#include "daemon/region_file.h"
 
 namespace tidegate {
 
@@ -17,6 +18,10 @@ namespace tidegate {
 // Clears what an earlier cluster left, reserves the ports, and writes the region's file, its secrets, the
 // founding marks and cluster.json.
 [[nodiscard]] absl::Status lay_out_cluster(const ClusterOptions& options, PortReservations& ports);
+
+// The writing alone, for a region's file and its text.
+[[nodiscard]] absl::Status write_region(const RegionFile& file, const std::string& text,
+                                        const ClusterLayout& layout);
 
 [[nodiscard]] absl::StatusOr<ClusterManifest> read_manifest(const ClusterLayout& layout);
 

@@ -4,6 +4,7 @@
 
 #include "base/status.h"
 #include "base/units.h"
+#include "lab/hosts.h"
 #include "lab/run.h"
 #include "lab/tap.h"
 #include "scenario/cases.h"
@@ -25,6 +26,7 @@ struct GenerateOptions {
   std::uint32_t seconds = 60;
   bool steady = false;
   std::vector<std::string> cases;
+  std::string alone;
 };
 
 // Whatever stops a command from reaching a verdict must not look like a broken promise.
@@ -41,7 +43,8 @@ void exit_with(Command command) {
     throw CLI::RuntimeError(static_cast<int>(code));
 }
 
-absl::StatusOr<Outcome> generate(GenerateOptions options) {
+absl::StatusOr<scenario::Scenario> make_scenario(GenerateOptions options) {
+  if (!options.alone.empty()) return scenario::case_alone(options.alone, options.workload.seed);
   constexpr std::uint64_t kMembersPerGroup = 50;
   scenario::WorkloadOptions& workload = options.workload;
   TIDEGATE_ASSIGN(workload.offered, parse_rate(options.rate));
@@ -52,10 +55,15 @@ absl::StatusOr<Outcome> generate(GenerateOptions options) {
   for (const std::string& name : options.cases) {
     TIDEGATE_TRY(add_case(made, name));
   }
+  return made;
+}
+
+absl::StatusOr<Outcome> generate(const GenerateOptions& options) {
+  TIDEGATE_ASSIGN(const scenario::Scenario made, make_scenario(options));
   TIDEGATE_TRY(write_scenario(made, options.folder));
   fmt::print("{}: {} groups, {} rows and {} events; {:.0f} packets a second for {} s\n", options.folder,
              made.groups.size(), made.rows.size(), made.events.size(),
-             expected_packets(made) / options.seconds, options.seconds);
+             expected_packets(made) / to_seconds(made.duration), made.duration / 1s);
   return Outcome::kHeld;
 }
 
@@ -111,6 +119,43 @@ void add_tap(CLI::App& parent) {
   });
 }
 
+void add_hosts(CLI::App& parent) {
+  auto options = std::make_shared<lab::HostsOptions>();
+  CLI::App& app = *parent.add_subcommand(
+      "hosts", "Write the files for a test region with many servers on each of a list of hosts");
+  app.add_option("folder", options->folder, "A new folder, to be copied to every host")->required();
+  app.add_option("--servers", options->servers, "Forwarding servers in all")
+      ->required()
+      ->check(CLI::Range(1, int{scenario::kMostServers}));
+  app.add_option("--server-hosts", options->server_hosts, "The IP addresses that share them equally")
+      ->required()
+      ->delimiter(',');
+  app.add_option("--allocator-hosts", options->allocator_hosts, "An IP address for each allocator")
+      ->required()
+      ->delimiter(',');
+  app.add_option("--lab", options->lab, "The IP:PORT that `lab run --taps` will be given")->required();
+  app.add_option("--min-cap", options->min_cap, "The lowest cap that a group may have")
+      ->capture_default_str();
+  app.add_option("--first-port", options->first_port,
+                 "Each host uses the ports from here on: three for each server")
+      ->capture_default_str()
+      ->check(CLI::Range(1, 65535));
+  app.add_flag("--allow-plain-http", options->allow_plain_http,
+               "Serve the API unencrypted, rather than with the folder's api.crt and api.key");
+  app.callback([options] {
+    exit_with([&]() -> absl::StatusOr<Outcome> {
+      TIDEGATE_TRY(lab::write_hosts(*options));
+      fmt::print(
+          "{}Copy {} to each host, and there run its `host IP start` and `host IP tap`. Then:\n"
+          "  tidegate lab run SCENARIO --out out --region {} --taps {} {}\n",
+          options->allow_plain_http ? "" : "Add the allocators' api.crt and api.key. ",
+          options->folder.string(), (options->folder / "cluster.json").string(), options->lab,
+          options->allow_plain_http ? "--allow-plain-http" : "--ca-file CA");
+      return Outcome::kHeld;
+    });
+  });
+}
+
 void add_audit(CLI::App& parent) {
   auto options = std::make_shared<lab::ReauditOptions>();
   CLI::App& app =
@@ -134,7 +179,7 @@ void add_generate(CLI::App& parent) {
   app.add_option("--seconds", options->seconds, "Its length")
       ->check(CLI::Range(1, static_cast<int>(scenario::kLongestRun / 1s)));
   app.add_option("--servers", workload.servers, "Forwarding servers")
-      ->check(CLI::Range(1, int{kMaxClusterServers}));
+      ->check(CLI::Range(1, int{scenario::kMostServers}));
   app.add_option("--allocators", workload.allocators, "Allocator replicas")
       ->check(CLI::Range(1, int{kMaxClusterAllocators}));
   app.add_option("--groups", workload.groups, "Groups, besides those that cases add")
@@ -149,6 +194,11 @@ void add_generate(CLI::App& parent) {
   app.add_option("--case", options->cases, "Lay a case over the workload; `tidegate lab cases` lists them")
       ->allow_extra_args(false)
       ->default_str("");
+  CLI::Option* const alone =
+      app.add_option("--alone", options->alone, "Write only this case, on a region of its own size");
+  for (const char* other : {"--seconds", "--servers", "--allocators", "--groups", "--members", "--rate",
+                            "--cap-scale", "--steady", "--case"})
+    alone->excludes(other);
   app.callback([options] { exit_with([&] { return generate(*options); }); });
 }
 
@@ -159,6 +209,7 @@ void add_lab_commands(CLI::App& app) {
   lab.require_subcommand(1);
   add_run(lab);
   add_tap(lab);
+  add_hosts(lab);
   add_audit(lab);
   add_generate(lab);
   lab.add_subcommand("cases", "List the cases that `lab generate --case` knows")->callback([] {

@@ -2,7 +2,9 @@
 
 #include <algorithm>
 
+#include "base/status.h"
 #include "scenario/episodes.h"
+#include "scenario/hard_cases.h"
 #include "scenario/words.h"
 
 namespace tidegate::scenario {
@@ -14,11 +16,6 @@ constexpr Duration kStay = 3s;  // Long enough for the floor to be scored.
 constexpr std::uint32_t kSpreadSteps = 10;
 
 Servers everywhere(const Script& script) { return server_range(0, script.servers()); }
-Servers the_few(const Script& script) { return server_range(0, std::max(1U, script.servers() / 24)); }
-Servers the_many(const Script& script) {
-  const auto few = static_cast<std::uint32_t>(the_few(script).size());
-  return server_range(few, script.servers() - few - script.servers() / 48);
-}
 
 enum class Fate : std::uint8_t { kAlive, kKilled, kDead, kStopped };
 
@@ -268,7 +265,15 @@ std::vector<Case> list_cases() {
     cases.push_back({fmt::format("fault-{}", episode.name), std::string(episode.description),
                      [&episode](Script& script) { repeat_episodes(script, {&episode, 1}); }});
   }
+  std::ranges::move(hard_cases(), std::back_inserter(cases));
   return cases;
+}
+
+absl::StatusOr<const Case*> find_case(std::string_view name) {
+  const auto found = std::ranges::find(all_cases(), name, &Case::name);
+  if (found == all_cases().end())
+    return invalid("there is no case \"{}\"; `tidegate lab cases` lists them", name);
+  return &*found;
 }
 
 }  // namespace
@@ -279,14 +284,19 @@ const std::vector<Case>& all_cases() {
 }
 
 absl::Status add_case(Scenario& scenario, std::string_view name) {
-  const auto found = std::ranges::find(all_cases(), name, &Case::name);
-  if (found == all_cases().end())
-    return invalid("there is no case \"{}\"; `tidegate lab cases` lists them", name);
-  if (scenario.servers < 3 || scenario.allocators < 3)
+  TIDEGATE_ASSIGN(const Case* const found, find_case(name));
+  if (scenario.servers < std::min<std::uint16_t>(3, found->servers) || scenario.allocators < 3)
     return invalid("a case needs at least 3 servers and 3 allocators");
   Script script(scenario, name);
   found->add(script);
   return absl::OkStatus();
+}
+
+absl::StatusOr<Scenario> case_alone(std::string_view name, std::uint64_t seed) {
+  TIDEGATE_ASSIGN(const Case* const found, find_case(name));
+  Scenario scenario{.servers = found->servers, .allocators = 3, .duration = found->duration, .seed = seed};
+  TIDEGATE_TRY(add_case(scenario, name));
+  return scenario;
 }
 
 }  // namespace tidegate::scenario

@@ -16,7 +16,6 @@ namespace {
 using Problems = std::vector<csv::Problem>;
 
 constexpr std::uintmax_t kLargestFile = std::uintmax_t{2} << 30U;
-constexpr std::uint64_t kMostServers = 1024;
 constexpr std::uint64_t kMostAllocators = 9;
 constexpr std::size_t kProblemsShown = 10;
 

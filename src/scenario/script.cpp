@@ -12,6 +12,7 @@ namespace {
 
 // Scripted groups take addresses from 198.18.0.0/15, which is set aside for benchmarks.
 constexpr std::uint32_t kScriptedAddresses = 0xc612'0000;
+constexpr std::uint32_t kNeighbourAddresses = 0xc613'0000;
 
 std::uint64_t stream_of(std::string_view purpose) {
   std::uint64_t stream = 0;
@@ -46,9 +47,22 @@ std::uint32_t Script::add_group(std::string name, Rate cap, Mode mode) {
   return static_cast<std::uint32_t>(scenario_->groups.size() - 1);
 }
 
+std::uint32_t Script::add_neighbour(Rate cap) {
+  const auto group = static_cast<std::uint32_t>(scenario_->groups.size());
+  scenario_->groups.push_back({fmt::format("neighbour-{}", group),
+                               {.caps = {cap, cap}},
+                               {Prefix::single(Address::ipv4(kNeighbourAddresses + (group & 0xffffU)))}});
+  return group;
+}
+
 void Script::offer(std::uint32_t group, Row row, std::size_t which_member) {
-  row.destination = member(group, which_member).base;
-  row.source = outside_address(row.destination.family);
+  const Address destination = member(group, which_member).base;
+  send(outside_address(destination.family), destination, std::move(row));
+}
+
+void Script::send(Address source, Address destination, Row row) {
+  row.source = source;
+  row.destination = destination;
   row.end = std::min(row.end, duration());
   if (row.start < row.end && !row.servers.empty()) scenario_->rows.push_back(std::move(row));
 }
@@ -113,6 +127,15 @@ void Script::rehash_everything(Duration at) {
   move_rows(at, duration(), [&](std::vector<std::uint16_t>& carriers) {
     for (std::uint16_t& server : carriers) server = static_cast<std::uint16_t>((server + shift) % servers());
   });
+}
+
+std::vector<std::uint16_t> the_few(const Script& script) {
+  return server_range(0, std::max(1U, script.servers() / 24));
+}
+
+std::vector<std::uint16_t> the_many(const Script& script) {
+  const auto few = static_cast<std::uint32_t>(the_few(script).size());
+  return server_range(few, script.servers() - few - script.servers() / 48);
 }
 
 }  // namespace tidegate::scenario

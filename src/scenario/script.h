@@ -32,6 +32,8 @@ class Script {
 
   // Adds a watched group with two members, the same cap each way, and a name that no other group has.
   std::uint32_t add_group(std::string name, Rate cap, Mode mode = Mode::kStrict);
+  // Adds one of a crowd: a strict group with one member, which is not watched.
+  std::uint32_t add_neighbour(Rate cap);
   [[nodiscard]] Prefix member(std::uint32_t group, std::size_t which) const {
     return scenario_->groups[group].members[which];
   }
@@ -39,6 +41,7 @@ class Script {
 
   // Adds `row`, addressed from outside to one of the group's members.
   void offer(std::uint32_t group, Row row, std::size_t which_member = 0);
+  void send(Address source, Address destination, Row row);
 
   // The texts are those of events.csv, and must be valid.
   void fault(Duration at, std::string_view action, std::string_view target = "", std::string_view value = "");
@@ -58,5 +61,9 @@ class Script {
   Scenario* scenario_;
   Random random_;
 };
+
+// The servers that a move leaves and those that it reaches: of 96, the first 4 and the next 90.
+[[nodiscard]] std::vector<std::uint16_t> the_few(const Script& script);
+[[nodiscard]] std::vector<std::uint16_t> the_many(const Script& script);
 
 }  // namespace tidegate::scenario
