@@ -64,24 +64,23 @@ void flood(const std::stop_token& stop, const Endpoint& to, const Mix& mix, int 
     build_vxlan(header, std::as_writable_bytes(std::span(datagram)));
   }
   const std::vector<std::string_view> views(datagrams.begin(), datagrams.end());
-  std::deque<Fd> sockets;
-  std::deque<TimelySender> flows;
-  while (flows.size() < kFlowsPerFlood)
-    flows.emplace_back(sockets.emplace_back(open_socket(to.family(), SOCK_DGRAM)), to);
+  std::vector<Fd> flows(kFlowsPerFlood);
+  for (Fd& flow : flows) flow = open_socket(to.family(), SOCK_DGRAM);
+  TimelySender sender;
   const std::size_t each = views.size() / flows.size();
   while (!stop.stop_requested()) {
     for (std::size_t i = 0; i < flows.size(); ++i)
-      flows[i].send(std::span(views).subspan(i * each, each), local_now() + 1h);
+      sender.send({flows[i], to}, std::span(views).subspan(i * each, each), local_now() + 1h);
   }
 }
 
 void forward_bare(const std::stop_token& stop, const Fd& socket, const Endpoint& next_hop) {
   DatagramBatch batch(64, 9216);
-  TimelySender sender(socket, next_hop);
+  TimelySender sender;
   while (!stop.stop_requested()) {
     pollfd input{.fd = socket.get(), .events = POLLIN};
     if (!batch.was_full()) poll(&input, 1, 100);
-    sender.send(batch.read(socket), local_now() + 1h);
+    sender.send({socket, next_hop}, batch.read(socket), local_now() + 1h);
   }
 }
 

@@ -14,13 +14,12 @@ add_custom_target(installable ALL DEPENDS tidegate_library ${made}/tidegate.1.gz
 file(TOUCH ${CMAKE_BINARY_DIR}/install_manifest.txt)
 
 install(TARGETS tidegate)
-install(PROGRAMS packaging/tidegate-demo TYPE BIN)
+install(PROGRAMS packaging/tidegate-demo packaging/tidegate-socket-limits TYPE BIN)
 install(DIRECTORY examples/ DESTINATION ${CMAKE_INSTALL_DATADIR}/tidegate)
 install(DIRECTORY monitoring DESTINATION ${CMAKE_INSTALL_DATADIR}/tidegate)
 install(FILES ${made}/tidegate.1.gz DESTINATION ${CMAKE_INSTALL_MANDIR}/man1)
 install(FILES ${made}/tidegate.bash DESTINATION ${CMAKE_INSTALL_DATADIR}/bash-completion/completions RENAME tidegate)
 install(FILES packaging/tidegate-server@.service packaging/tidegate-allocator@.service DESTINATION lib/systemd/system)
-install(FILES packaging/sysctl.conf DESTINATION lib/sysctl.d RENAME 30-tidegate.conf)
 install(DIRECTORY docs TYPE DOC)
 install(FILES README.md CHANGELOG.md TYPE DOC)
 

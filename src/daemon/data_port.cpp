@@ -2,18 +2,16 @@
 
 #include "net/clock.h"
 #include "net/event_loop.h"
-#include "packet/vxlan.h"
+#include "packet/address_table.h"
 #include "police/policer.h"
 
 namespace tidegate {
 namespace {
 
-constexpr std::size_t kBatchSize = 64;
-constexpr std::size_t kLongestDatagram = 9216;  // A 9,000-byte packet and its headers.
 constexpr std::size_t kMaxHeldBytes = std::size_t{32} << 20;
 
-// Linux's default socket buffer holds this many of the longest, so a shorter batch rules out an overflow.
-constexpr std::size_t kCrowdedBatch = 12;
+// ARP uses no share, so it need not leave before one ends.
+constexpr Duration kArpPatience = 1s;
 
 }  // namespace
 
@@ -21,9 +19,9 @@ DataPort::DataPort(const DataSocket& socket, HeldDatagrams& held, ServerHost& ho
     : node_(host.node()),
       counters_(host.counters()),
       held_(held),
-      inlet_(socket.inlet),
-      batch_(kBatchSize, kLongestDatagram),
-      sender_(socket.outlet ? socket.outlet : socket.inlet, socket.next_hop) {}
+      has_two_hops_(socket.next_hops->size() > 1),
+      reader_(socket),
+      writer_(*socket.next_hops) {}
 
 void DataPort::serve() {
   Instant turn_end = kNever;
@@ -34,7 +32,7 @@ void DataPort::serve() {
     turn_end = std::min(turn_end, now + kTurnLength);
     admit(now);
     now = send(now);
-  } while (batch_.was_full() && now < turn_end);
+  } while (reader_.was_full() && now < turn_end);
 }
 
 Instant DataPort::send_released(Instant now) {
@@ -54,7 +52,7 @@ void DataPort::serve_batch(NodeTurns& turns, const std::function<void()>& change
     turns.take_off(fence);
     turn.lock.unlock();
 
-    const std::size_t taken = sender_.send(outgoing_, deadline);
+    const std::size_t taken = writer_.send(outgoing_, deadline);
     // Booking a late batch takes a long turn, so waiting for a turn must not make one late.
     flight_.left_by = local_now();
 
@@ -69,62 +67,101 @@ void DataPort::serve_batch(NodeTurns& turns, const std::function<void()>& change
 }
 
 Instant DataPort::read() {
-  const std::span<const std::string_view> datagrams = batch_.read(inlet_);
-  received_ = datagrams.size();
-  datagrams_.clear();
-  headers_.clear();
-  for (const std::string_view datagram : datagrams) {
-    PacketHeader header;
-    if (parse_vxlan(std::as_bytes(std::span(datagram)), header) != PacketFault::kNone) continue;
-    datagrams_.push_back(datagram);
-    headers_.push_back(header);
-  }
-  if (received_ >= kCrowdedBatch) overflowed_ = datagrams_overflowed(inlet_);
+  writer_.follow_mtu(local_now());
+  received_ = reader_.read(writer_.longest_datagram());
   const Instant now = local_now();
   pacer_.note_read(now, received_);
   return now;
 }
 
 void DataPort::admit(Instant now) {
-  counters_.packets_received += received_;
-  counters_.packets_malformed += received_ - datagrams_.size();
-  counters_.packets_overflowed += overflowed_ - std::exchange(overflowed_counted_, overflowed_);
-  decisions_.resize(headers_.size());
-  node_.admit(now, headers_, decisions_);
+  reader_.hand_in(counters_);
+  pass_arp(now);
+  PacketBatch& batch = reader_.packets();
+  choose_hops(batch);
+  drop_too_big(now);
+  decisions_.resize(batch.headers.size());
+  node_.admit(now, batch.headers, decisions_);
   for (std::size_t i = 0; i < decisions_.size(); ++i) {
-    if (decisions_[i].verdict == Verdict::kForward) outgoing_.push_back(datagrams_[i]);
-    if (decisions_[i].verdict == Verdict::kHold) hold(decisions_[i].ticket, datagrams_[i]);
+    if (passes(decisions_[i].verdict)) pass(batch.datagrams[i], decisions_[i].verdict);
+    if (decisions_[i].verdict == Verdict::kHold) hold(decisions_[i].ticket, batch.datagrams[i]);
   }
 }
 
-void DataPort::hold(Ticket ticket, std::string_view datagram) {
+void DataPort::choose_hops(PacketBatch& batch) {
+  if (!has_two_hops_) return;
+  groups_.resize(batch.headers.size());
+  node_.addresses().classify(batch.headers, groups_);
+  for (std::size_t i = 0; i < groups_.size(); ++i) {
+    std::uint8_t& hop = batch.datagrams[i].onward.hop;
+    if (hop != Onward::kByDestination) continue;
+    hop = groups_[i].destination == kNoGroup ? Onward::kMainHop : Onward::kIngressHop;
+  }
+}
+
+void DataPort::pass_arp(Instant now) {
+  PacketBatch& arp = reader_.arp();
+  if (arp.datagrams.empty()) return;
+  choose_hops(arp);
+  const std::size_t taken = writer_.send(arp.datagrams, now + kArpPatience);
+  counters_.arp_passed += taken;
+  counters_.packets_forwarded += taken;
+  counters_.packets_cancelled += arp.datagrams.size() - taken;
+}
+
+// Before policing, so that what can never arrive is neither charged nor billed.
+void DataPort::drop_too_big(Instant now) {
+  PacketBatch& batch = reader_.packets();
+  std::size_t kept = 0;
+  for (std::size_t i = 0; i < batch.datagrams.size(); ++i) {
+    const Datagram& datagram = batch.datagrams[i];
+    if (datagram.bytes.size() > writer_.longest_datagram(datagram.onward.hop)) {
+      too_big_.push_back(batch.headers[i]);
+    } else if (kept++ != i) {
+      batch.datagrams[kept - 1] = datagram;
+      batch.headers[kept - 1] = batch.headers[i];
+    }
+  }
+  if (too_big_.empty()) return;
+  batch.resize(kept);
+  node_.count_too_big(now, too_big_);
+  counters_.packets_too_big += too_big_.size();
+  too_big_.clear();
+}
+
+void DataPort::pass(Datagram datagram, Verdict verdict) {
+  if (verdict == Verdict::kMark) mark_congestion(datagram);
+  outgoing_.push_back(datagram);
+}
+
+void DataPort::hold(Ticket ticket, const Datagram& datagram) {
   if (ticket >= held_.by_ticket.size()) held_.by_ticket.resize(ticket + 1);
-  if (held_.bytes + datagram.size() > kMaxHeldBytes) return;
-  held_.by_ticket[ticket] = datagram;
-  held_.bytes += datagram.size();
+  if (held_.bytes + datagram.bytes.size() > kMaxHeldBytes) return;
+  held_.by_ticket[ticket] = {{datagram.bytes.begin(), datagram.bytes.end()}, datagram.onward};
+  held_.bytes += datagram.bytes.size();
 }
 
 void DataPort::release(Instant now) {
   released_.clear();
   node_.release(now, released_);
   for (const Decision& decision : released_) {
-    std::string datagram = std::exchange(held_.by_ticket[decision.ticket], {});
-    held_.bytes -= datagram.size();
-    if (decision.verdict != Verdict::kForward) continue;
-    if (datagram.empty()) {
+    HeldDatagrams::Copy copy = std::exchange(held_.by_ticket[decision.ticket], {});
+    held_.bytes -= copy.bytes.size();
+    if (!passes(decision.verdict)) continue;
+    if (copy.bytes.empty()) {
       ++counters_.packets_cancelled;
     } else {
-      leaving_.push_back(std::move(datagram));
+      pass({copy.bytes, copy.onward}, decision.verdict);
+      leaving_.push_back(std::move(copy));  // Moving a vector leaves its bytes where they are.
     }
   }
-  outgoing_.assign(leaving_.begin(), leaving_.end());
 }
 
 // The node hears of a batch with nothing to send as well, or it would take the next for a late one.
 Instant DataPort::send(Instant now) {
   std::size_t taken = 0;
   if (!outgoing_.empty()) {
-    taken = sender_.send(outgoing_, node_.send_deadline());
+    taken = writer_.send(outgoing_, node_.send_deadline());
     now = local_now();
   }
   finish(now, taken);

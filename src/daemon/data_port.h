@@ -2,24 +2,25 @@
 
 #include <cstdint>
 #include <functional>
-#include <string>
-#include <string_view>
 #include <vector>
 
-#include "daemon/data_socket.h"
+#include "daemon/data_reader.h"
+#include "daemon/data_writer.h"
 #include "daemon/node_turns.h"
 #include "daemon/read_pacer.h"
 #include "daemon/server_host.h"
-#include "net/datagram_batch.h"
-#include "net/timely_sender.h"
-#include "packet/header.h"
 #include "police/flight.h"
 
 namespace tidegate {
 
 // The packets that a node holds. Whoever has the node may use them.
 struct HeldDatagrams {
-  std::vector<std::string> by_ticket;  // Empty if there was no room to keep the packet.
+  struct Copy {
+    std::vector<std::byte> bytes;  // Empty if there was no room to keep the packet.
+    Onward onward;
+  };
+
+  std::vector<Copy> by_ticket;
   std::size_t bytes = 0;
 };
 
@@ -31,7 +32,7 @@ class DataPort {
   DataPort(const DataSocket& socket, HeldDatagrams& held, ServerHost& host);
 
   // When to serve the socket again; kNever if that should wait until it is readable.
-  [[nodiscard]] Instant next_read() const { return batch_.was_full() ? kLongAgo : pacer_.next_read(); }
+  [[nodiscard]] Instant next_read() const { return reader_.was_full() ? kLongAgo : pacer_.next_read(); }
   void note_oversleep(Duration by) { pacer_.note_oversleep(by); }
 
   // For the thread that has the node to itself: handles what is waiting in the socket, for kTurnLength at
@@ -47,7 +48,11 @@ class DataPort {
  private:
   Instant read();  // Returns the time afterwards, as does send().
   void admit(Instant now);
-  void hold(Ticket ticket, std::string_view datagram);
+  void choose_hops(PacketBatch& batch);
+  void pass_arp(Instant now);
+  void drop_too_big(Instant now);
+  void pass(Datagram datagram, Verdict verdict);
+  void hold(Ticket ticket, const Datagram& datagram);
   void release(Instant now);
   Instant send(Instant now);
   void finish(Instant now, std::size_t taken);
@@ -55,21 +60,19 @@ class DataPort {
   ServerNode& node_;
   NodeCounters& counters_;
   HeldDatagrams& held_;
-  const Fd& inlet_;
-  DatagramBatch batch_;
+  bool has_two_hops_;
+  DataReader reader_;
+  DataWriter writer_;
   ReadPacer pacer_;
-  TimelySender sender_;
-  std::uint32_t overflowed_ = 0;          // The kernel's count when it was last read.
-  std::uint32_t overflowed_counted_ = 0;  // And when it was last added to the counters.
 
   // The batch in hand.
   std::size_t received_ = 0;  // With the malformed.
-  std::vector<std::string_view> datagrams_;
-  std::vector<PacketHeader> headers_;
+  std::vector<Charge> groups_;
+  std::vector<PacketHeader> too_big_;
   std::vector<Decision> decisions_;
   std::vector<Decision> released_;
-  std::vector<std::string> leaving_;  // Released packets, whose tickets may already be in use again.
-  std::vector<std::string_view> outgoing_;
+  std::vector<HeldDatagrams::Copy> leaving_;  // Released packets, whose tickets may already be in use again.
+  std::vector<Datagram> outgoing_;
   Flight flight_;
 };
 

@@ -4,17 +4,17 @@
 #include <spdlog/spdlog.h>
 
 #include "base/status.h"
+#include "net/datagram_batch.h"
 
 namespace tidegate {
 namespace {
 
 constexpr int kSocketBufferBytes = 4 << 20;
 
-// The first socket is bound before it agrees to share, so a second server on the port is still refused.
-absl::StatusOr<Fd> bind_beside(const Fd& first, const Endpoint& listen, PortUse use) {
+// Sockets must agree to share a port before they bind it.
+absl::StatusOr<Fd> bind_shared(const Endpoint& listen, PortUse use) {
   Fd socket = open_socket(listen.family(), SOCK_DGRAM);
-  if (!socket || !set_option(first, SOL_SOCKET, SO_REUSEPORT, 1) ||
-      !set_option(socket, SOL_SOCKET, SO_REUSEPORT, 1) ||
+  if (!socket || !set_option(socket, SOL_SOCKET, SO_REUSEPORT, 1) ||
       !set_option(socket, SOL_SOCKET, SO_REUSEADDR, use == PortUse::kReserved) ||
       bind(socket.get(), listen.data(), listen.size()) != 0) {
     return errno_status("cannot share UDP " + listen.to_string());
@@ -38,34 +38,56 @@ bool comes_back(const Endpoint& listen, const Endpoint& next_hop) {
                                 is_this_machine(next_hop));
 }
 
+absl::StatusOr<std::vector<NextHop>> open_next_hops(const RegionFile::Server& entry, const Endpoint& listen) {
+  std::vector<std::string> names = {entry.next_hop};
+  if (!entry.ingress_next_hop.empty()) names.push_back(entry.ingress_next_hop);
+  std::vector<NextHop> hops;
+  for (const std::string& name : names) {
+    TIDEGATE_ASSIGN(const Endpoint address, Endpoint::resolve(name));
+    if (comes_back(listen, address))
+      return absl::InvalidArgumentError("the next hop is this server's own data port");
+    TIDEGATE_ASSIGN(NextHop hop, NextHop::open(listen, address, kSocketBufferBytes));
+    hops.push_back(std::move(hop));
+  }
+  return hops;
+}
+
+absl::StatusOr<std::vector<Fd>> bind_inlets(const Endpoint& listen, std::size_t count, PortUse use) {
+  // A socket that does not share fails beside a second server, which those that do would join.
+  std::vector<Fd> inlets(1);
+  TIDEGATE_ASSIGN(inlets[0], bind_udp(listen, use));
+  if (count == 1) return inlets;
+  const Endpoint bound = Endpoint::of_socket(inlets[0].get());
+  for (inlets.clear(); inlets.size() < count;) {
+    TIDEGATE_ASSIGN(Fd inlet, bind_shared(bound, use));
+    inlets.push_back(std::move(inlet));
+  }
+  return inlets;
+}
+
 }  // namespace
 
 absl::StatusOr<std::vector<DataSocket>> open_data_sockets(const RegionFile::Server& entry, PortUse use) {
   TIDEGATE_ASSIGN(const Endpoint listen, Endpoint::resolve(entry.data));
-  TIDEGATE_ASSIGN(const Endpoint next_hop, Endpoint::resolve(entry.next_hop));
-  if (comes_back(listen, next_hop))
-    return absl::InvalidArgumentError("the next hop is this server's own data port");
+  TIDEGATE_ASSIGN(std::vector<NextHop> hops, open_next_hops(entry, listen));
+  const auto next_hops = std::make_shared<const std::vector<NextHop>>(std::move(hops));
+  TIDEGATE_ASSIGN(std::vector<Fd> inlets, bind_inlets(listen, entry.threads, use));
   std::vector<DataSocket> sockets;
-  while (sockets.size() < entry.threads) {
-    TIDEGATE_ASSIGN(Fd inlet,
-                    sockets.empty() ? bind_udp(listen, use) : bind_beside(sockets[0].inlet, listen, use));
+  for (Fd& inlet : inlets) {
     // RFC 7348 has senders leave the checksum zero, which Linux otherwise drops over IPv6.
     if (listen.family() == AF_INET6) set_option(inlet, SOL_UDP, UDP_NO_CHECK6_RX, 1);
+    report_traffic_class(inlet);
     const int granted = enlarge_buffers(inlet, kSocketBufferBytes);
     if (granted < kSocketBufferBytes && sockets.empty()) {
       spdlog::warn("the data socket holds only {} bytes; raise net.core.rmem_max and wmem_max to {}", granted,
                    kSocketBufferBytes);
     }
-    Fd outlet;
-    if (listen.family() != next_hop.family() || (listen.is_loopback() && !next_hop.is_loopback())) {
-      outlet = open_socket(next_hop.family(), SOCK_DGRAM);
-      if (!outlet) return errno_status("cannot open a socket for " + next_hop.to_string());
-      enlarge_buffers(outlet, kSocketBufferBytes);
-    }
-    sockets.push_back({std::move(inlet), std::move(outlet), next_hop});
+    sockets.push_back({std::move(inlet), next_hops});
   }
-  spdlog::info("forwarding from {} to {} on {} thread(s)", listen.to_string(), next_hop.to_string(),
-               entry.threads);
+  for (const NextHop& hop : *next_hops) {
+    spdlog::info("forwarding from {} to {} on {} thread(s)", listen.to_string(), hop.address().to_string(),
+                 entry.threads);
+  }
   return sockets;
 }
 

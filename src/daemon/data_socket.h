@@ -1,8 +1,10 @@
 #pragma once
 
+#include <memory>
 #include <vector>
 
 #include "absl/status/statusor.h"
+#include "daemon/next_hop.h"
 #include "daemon/region_file.h"
 #include "net/socket.h"
 
@@ -11,8 +13,10 @@ namespace tidegate {
 // Where one thread reads packets, and where it sends them.
 struct DataSocket {
   Fd inlet;
-  Fd outlet;  // Open only if the inlet cannot reach the next hop.
-  Endpoint next_hop;
+
+  // `next_hop`, then `ingress_next_hop` if there is one. All threads have the same, so that a flow keeps its
+  // source port whichever of them sends it.
+  std::shared_ptr<const std::vector<NextHop>> next_hops;
 };
 
 // One for each of the server's threads. The kernel gives all datagrams from one address and port to the same

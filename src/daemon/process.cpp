@@ -10,12 +10,17 @@
 namespace tidegate {
 
 Process::Process(EventLoop& loop, NodeId self)
-    : self_(self), signals_(open_signals({SIGTERM, SIGINT})), harness_(Harness::inherited()) {
+    : self_(self), signals_(open_signals({SIGTERM, SIGINT, SIGHUP})), harness_(Harness::inherited()) {
   spdlog::set_default_logger(spdlog::stderr_logger_mt(to_string(self)));
   spdlog::set_pattern("%Y-%m-%dT%H:%M:%S.%e%z %n %l: %v");
   std::signal(SIGPIPE, SIG_IGN);
   raise_descriptor_limit();
-  loop.watch(signals_, EventLoop::Lane::kUrgent, [this] { stop_requested_ |= take_signal(signals_) != 0; });
+  loop.watch(signals_, EventLoop::Lane::kUrgent, [this] {
+    const int number = take_signal(signals_);
+    if (number == SIGHUP)
+      spdlog::info("SIGHUP ignored: keys and tokens reload by themselves, other settings at a restart");
+    stop_requested_ |= number == SIGTERM || number == SIGINT;
+  });
   if (harness_ != nullptr) earlier_ = harness_->gauges_of(self).load().counters;
 }
 

@@ -27,7 +27,8 @@ struct RegionFile {
     std::string data;
     std::string health;
     std::string next_hop;
-    std::uint32_t threads = 1;  // That forward packets.
+    std::string ingress_next_hop;  // Towards the customers. Empty if `next_hop` takes both directions.
+    std::uint32_t threads = 1;     // That forward packets.
   };
 
   std::filesystem::path data_dir;

@@ -43,6 +43,7 @@ const Route* Router::match(Request& request, Response& refusal) const {
       return &route;
     }
     allowed.push_back(route.method);
+    if (route.method == "GET") allowed.emplace_back("HEAD");
   }
   if (allowed.empty()) {
     refusal = error_response(absl::NotFoundError(fmt::format("no such path: {}", request.path)));

@@ -61,6 +61,9 @@ Response unreadable(beast::error_code error) {
   return error_response(absl::InvalidArgumentError("malformed HTTP: " + error.message()));
 }
 
+// HEAD is answered as GET is, without the body.
+bool is_head(const Parser& parser) { return parser.get().method() == beast::http::verb::head; }
+
 // One connection. Its coroutines throw when it breaks or times out, which ends it.
 class Session {
  public:
@@ -111,15 +114,14 @@ class Session {
       memory = shared_.gatekeeper.take_memory(response.body.size());
       if (!memory.ok()) response = error_response(memory.status());
     }
-    const bool keep_alive =
-        !error && parser.is_done() && parser.keep_alive() && parser.get().method() != beast::http::verb::head;
-    co_await write(std::move(response), keep_alive);
+    const bool keep_alive = !error && parser.is_done() && parser.keep_alive();
+    co_await write(std::move(response), keep_alive, /*with_body=*/!is_head(parser));
     co_return keep_alive;
   }
 
   awaitable<Response> answer(Parser& parser) {
     Request request;
-    request.method = parser.get().method_string();
+    request.method = is_head(parser) ? "GET" : std::string(parser.get().method_string());
     request.headers = headers_of(parser.get());
     if (const absl::Status parsed = parse_target(parser.get().target(), request); !parsed.ok()) {
       co_return error_response(parsed);
@@ -183,7 +185,7 @@ class Session {
     });
   }
 
-  awaitable<void> write(Response response, bool keep_alive) {
+  awaitable<void> write(Response response, bool keep_alive, bool with_body = true) {
     beast::http::response<beast::http::string_body> message;
     message.result(static_cast<unsigned>(response.status));
     message.keep_alive(keep_alive);
@@ -193,6 +195,7 @@ class Session {
     for (const auto& [name, value] : response.headers) message.set(name, value);
     message.body() = std::move(response.body);
     message.prepare_payload();
+    if (!with_body) message.body().clear();
     stream_.tcp().expires_after(shared_.limits.transfer);
     co_await beast::http::async_write(stream_, message, use_awaitable);
   }

@@ -4,27 +4,59 @@
 
 #include <algorithm>
 #include <array>
+#include <cstring>
+
+#include "net/socket.h"
 
 namespace tidegate {
 
-DatagramBatch::DatagramBatch(std::size_t capacity, std::size_t longest)
+DatagramBatch::DatagramBatch(std::size_t capacity, std::size_t longest, Headers headers)
     : storage_(std::make_unique_for_overwrite<char[]>(capacity * longest)),
       buffers_(capacity),
       headers_(capacity),
+      origins_(headers == Headers::kKept ? capacity : 0),
       datagrams_(capacity) {
   for (std::size_t i = 0; i < capacity; ++i) {
     buffers_[i] = {.iov_base = &storage_[i * longest], .iov_len = longest};
     headers_[i].msg_hdr = {.msg_iov = &buffers_[i], .msg_iovlen = 1};
   }
+  expect_origins(origins_.size());
+}
+
+// A read overwrites the lengths with what it used.
+void DatagramBatch::expect_origins(std::size_t count) {
+  for (std::size_t i = 0; i < count; ++i) {
+    msghdr& header = headers_[i].msg_hdr;
+    header.msg_name = origins_[i].sender.data();
+    header.msg_namelen = sizeof(sockaddr_in6);
+    header.msg_control = origins_[i].control.data();
+    header.msg_controllen = origins_[i].control.size();
+  }
 }
 
 std::span<const std::string_view> DatagramBatch::read(const Fd& socket) {
+  expect_origins(std::min(filled_, origins_.size()));
   filled_ = std::max(recvmmsg(socket.get(), headers_.data(), headers_.size(), MSG_DONTWAIT, nullptr), 0);
   for (std::size_t i = 0; i < filled_; ++i) {
     const bool whole = (headers_[i].msg_hdr.msg_flags & MSG_TRUNC) == 0;
     datagrams_[i] = {static_cast<const char*>(buffers_[i].iov_base), whole ? headers_[i].msg_len : 0};
   }
   return {datagrams_.data(), filled_};
+}
+
+std::uint8_t DatagramBatch::traffic_class(std::size_t index) const {
+  const cmsghdr* const control = CMSG_FIRSTHDR(&headers_[index].msg_hdr);
+  if (control == nullptr) return 0;
+  if (control->cmsg_level == SOL_IP) return *CMSG_DATA(control);  // One byte for IPv4, an int for IPv6.
+  int value = 0;
+  std::memcpy(&value, CMSG_DATA(control), sizeof value);
+  return static_cast<std::uint8_t>(value);
+}
+
+// An IPv6 socket may hear both families. An IPv4 one refuses the second option.
+void report_traffic_class(const Fd& socket) {
+  set_option(socket, SOL_IP, IP_RECVTOS, 1);
+  set_option(socket, SOL_IPV6, IPV6_RECVTCLASS, 1);
 }
 
 std::uint32_t datagrams_overflowed(const Fd& socket) {

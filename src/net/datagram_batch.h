@@ -2,12 +2,14 @@
 
 #include <sys/socket.h>
 
+#include <array>
 #include <cstdint>
 #include <memory>
 #include <span>
 #include <string_view>
 #include <vector>
 
+#include "net/endpoint.h"
 #include "net/fd.h"
 
 namespace tidegate {
@@ -15,7 +17,9 @@ namespace tidegate {
 // Buffers for reading many datagrams with one system call.
 class DatagramBatch {
  public:
-  DatagramBatch(std::size_t capacity, std::size_t longest);
+  enum class Headers : std::uint8_t { kIgnored, kKept };
+
+  DatagramBatch(std::size_t capacity, std::size_t longest, Headers headers = Headers::kIgnored);
 
   // Returns what was waiting, valid until the next call. A datagram that was too long comes back empty.
   [[nodiscard]] std::span<const std::string_view> read(const Fd& socket);
@@ -23,13 +27,33 @@ class DatagramBatch {
   // Whether the last read may have left something in the socket.
   [[nodiscard]] bool was_full() const { return filled_ == headers_.size(); }
 
+  // A datagram of the last read, to change in place.
+  [[nodiscard]] std::span<std::byte> writable(std::size_t index) {
+    return {static_cast<std::byte*>(buffers_[index].iov_base), datagrams_[index].size()};
+  }
+
+  // These need Headers::kKept. The traffic class is DSCP and ECN, and is zero without report_traffic_class().
+  [[nodiscard]] const Endpoint& sender(std::size_t index) const { return origins_[index].sender; }
+  [[nodiscard]] std::uint8_t traffic_class(std::size_t index) const;
+
  private:
+  struct Origin {
+    alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(int))> control{};
+    Endpoint sender;
+  };
+
+  void expect_origins(std::size_t count);
+
   std::unique_ptr<char[]> storage_;  // Uninitialised, so only the pages that datagrams reach take memory.
   std::vector<iovec> buffers_;
   std::vector<mmsghdr> headers_;
+  std::vector<Origin> origins_;  // Empty if headers are ignored.
   std::vector<std::string_view> datagrams_;
   std::size_t filled_ = 0;
 };
+
+// Has the kernel give the traffic class of each datagram at `socket`.
+void report_traffic_class(const Fd& socket);
 
 // How many datagrams the kernel has dropped at `socket`, nearly always for lack of room. Wraps at 2^32.
 [[nodiscard]] std::uint32_t datagrams_overflowed(const Fd& socket);

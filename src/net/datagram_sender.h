@@ -15,6 +15,10 @@ namespace tidegate {
 
 // Sends datagrams in order, and in batches. The kernel's part of that is a large leader's biggest cost, so
 // large batches may go to a thread, which starts when first needed.
+//
+// What waits for a dead neighbour's link address stays charged to the socket that sent it, for seconds. So
+// when the socket is full, the rest goes through a spare one, which is replaced whenever it is full too. The
+// kernel bounds each neighbour's queue, and so a dead peer costs only its own datagrams.
 class DatagramSender {
  public:
   DatagramSender(const Fd& socket, bool may_use_thread) : socket_(socket), may_use_thread_(may_use_thread) {}
@@ -37,6 +41,7 @@ class DatagramSender {
   void send(std::vector<Datagram>& datagrams);
 
   const Fd& socket_;
+  Fd spare_;  // For whichever thread is sending.
   bool may_use_thread_;
   std::vector<Datagram> added_;
   std::atomic<std::size_t> lost_ = 0;

@@ -69,11 +69,26 @@ Endpoint Endpoint::of_socket(int fd) {
   return endpoint;
 }
 
+Address Endpoint::host() const {
+  if (family() == AF_INET) {
+    sockaddr_in address{};
+    std::memcpy(&address, &address_, sizeof address);
+    return load_address(Family::kIpv4, &address.sin_addr);
+  }
+  const in6_addr& address = address_.sin6_addr;
+  return IN6_IS_ADDR_V4MAPPED(&address) ? load_address(Family::kIpv4, &address.s6_addr[12])
+                                        : load_address(Family::kIpv6, &address);
+}
+
+Endpoint Endpoint::with_port(std::uint16_t port) const {
+  Endpoint moved = *this;
+  moved.address_.sin6_port = htons(port);
+  return moved;
+}
+
 bool Endpoint::is_loopback() const {
   if (family() == AF_INET6) return IN6_IS_ADDR_LOOPBACK(&address_.sin6_addr);
-  sockaddr_in address{};
-  std::memcpy(&address, &address_, sizeof address);
-  return ntohl(address.sin_addr.s_addr) >> 24U == IN_LOOPBACKNET;
+  return host().low >> 24U == IN_LOOPBACKNET;
 }
 
 bool Endpoint::is_wildcard() const {
@@ -82,11 +97,7 @@ bool Endpoint::is_wildcard() const {
   return has_host_of(wildcard);
 }
 
-bool Endpoint::has_host_of(const Endpoint& other) const {
-  Endpoint moved = other;
-  moved.address_.sin6_port = address_.sin6_port;
-  return moved == *this;
-}
+bool Endpoint::has_host_of(const Endpoint& other) const { return other.with_port(port()) == *this; }
 
 std::string Endpoint::to_string() const {
   std::array<char, NI_MAXHOST> host{};

@@ -8,6 +8,7 @@
 #include <string_view>
 
 #include "absl/status/statusor.h"
+#include "base/address.h"
 
 namespace tidegate {
 
@@ -26,7 +27,12 @@ class Endpoint {
   [[nodiscard]] int family() const { return address_.sin6_family; }
   [[nodiscard]] std::uint16_t port() const { return ntohs(address_.sin6_port); }
   [[nodiscard]] const sockaddr* data() const { return reinterpret_cast<const sockaddr*>(&address_); }
+  [[nodiscard]] sockaddr* data() {
+    return reinterpret_cast<sockaddr*>(&address_);
+  }  // For the kernel to fill.
   [[nodiscard]] socklen_t size() const { return family() == AF_INET ? sizeof(sockaddr_in) : sizeof address_; }
+  [[nodiscard]] Address host() const;  // IPv4 even if a socket of both families spelled it as IPv6.
+  [[nodiscard]] Endpoint with_port(std::uint16_t port) const;
   [[nodiscard]] bool is_loopback() const;
   [[nodiscard]] bool is_wildcard() const;
   [[nodiscard]] bool has_host_of(const Endpoint& other) const;

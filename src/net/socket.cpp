@@ -23,6 +23,14 @@ absl::StatusOr<Fd> listen_tcp(const Endpoint& local) {
   return socket;
 }
 
+Fd open_udp_sender(const Endpoint& local) {
+  Fd socket = open_socket(local.family(), SOCK_DGRAM);
+  const Endpoint host = local.with_port(0);
+  set_option(socket, SOL_IP, IP_BIND_ADDRESS_NO_PORT, 1);
+  if (!socket || bind(socket.get(), host.data(), host.size()) != 0) return {};
+  return socket;
+}
+
 bool set_option(const Fd& socket, int level, int name, int value) {
   return setsockopt(socket.get(), level, name, &value, sizeof value) == 0;
 }

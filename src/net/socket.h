@@ -15,6 +15,9 @@ enum class PortUse : std::uint8_t { kExclusive, kReserved };
 [[nodiscard]] absl::StatusOr<Fd> bind_udp(const Endpoint& local, PortUse use = PortUse::kExclusive);
 [[nodiscard]] absl::StatusOr<Fd> listen_tcp(const Endpoint& local);
 
+// A UDP socket that sends from the host of `local`. The kernel picks its port when it first does.
+[[nodiscard]] Fd open_udp_sender(const Endpoint& local);
+
 bool set_option(const Fd& socket, int level, int name, int value);
 
 // Asks for `bytes` each way, and returns the receive buffer that the kernel granted.

@@ -29,9 +29,18 @@ std::size_t run_length(std::span<const std::string_view> datagrams, std::size_t 
   return run + (tail ? 1 : 0);
 }
 
+template <typename Value>
+void append_control(msghdr& header, int level, int type, Value value) {
+  auto* const control =
+      reinterpret_cast<cmsghdr*>(static_cast<char*>(header.msg_control) + header.msg_controllen);
+  *control = {.cmsg_len = CMSG_LEN(sizeof value), .cmsg_level = level, .cmsg_type = type};
+  std::memcpy(CMSG_DATA(control), &value, sizeof value);
+  header.msg_controllen += CMSG_SPACE(sizeof value);
+}
+
 }  // namespace
 
-TimelySender::TimelySender(const Fd& socket, const Endpoint& to) : socket_(socket.get()), to_(to) {
+TimelySender::TimelySender() {
   std::ignore = local_now();  // Its first call is not safe in a signal handler.
   struct sigaction action{};
   action.sa_sigaction = on_signal;
@@ -50,15 +59,21 @@ TimelySender::TimelySender(const Fd& socket, const Endpoint& to) : socket_(socke
 
 TimelySender::~TimelySender() { timer_delete(timer_); }
 
-std::size_t TimelySender::send(std::span<const std::string_view> datagrams, Instant deadline) {
+std::size_t TimelySender::send(const Path& path, std::span<const std::string_view> datagrams,
+                               Instant deadline) {
+  if (retry_segments_at_ != kNever && local_now() >= retry_segments_at_) {
+    longest_segment_ = SIZE_MAX;
+    retry_segments_at_ = kNever;
+  }
   std::size_t taken = 0;
   while (!datagrams.empty()) {
-    const std::size_t messages = prepare(datagrams.first(std::min(kBatchSize, datagrams.size())));
-    const int sent = send_prepared(messages, deadline);
+    const std::size_t messages = prepare(path, datagrams.first(std::min(kBatchSize, datagrams.size())));
+    const int sent = send_prepared(path.socket, messages, deadline);
     if (sent < 0 && (cancelled_ || errno == EAGAIN)) break;
     if (sent < 0 && run_lengths_[0] > 1 && (errno == EMSGSIZE || errno == EINVAL || errno == EIO)) {
       // The path's MTU is too small for such segments, or its device cannot segment at all.
       longest_segment_ = datagrams.front().size() - 1;
+      retry_segments_at_ = local_now() + kSegmentationRetry;
       continue;
     }
     std::size_t passed = 0;
@@ -70,7 +85,7 @@ std::size_t TimelySender::send(std::span<const std::string_view> datagrams, Inst
 }
 
 // A run of datagrams of one size becomes one message, which the kernel or the device cuts up again (UDP GSO).
-std::size_t TimelySender::prepare(std::span<const std::string_view> datagrams) {
+std::size_t TimelySender::prepare(const Path& path, std::span<const std::string_view> datagrams) {
   for (std::size_t i = 0; i < datagrams.size(); ++i) {
     parts_[i] = {.iov_base = const_cast<char*>(datagrams[i].data()), .iov_len = datagrams[i].size()};
   }
@@ -78,22 +93,21 @@ std::size_t TimelySender::prepare(std::span<const std::string_view> datagrams) {
   for (std::size_t first = 0; first < datagrams.size(); first += run_lengths_[messages++]) {
     const std::size_t run = run_lengths_[messages] = run_length(datagrams.subspan(first), longest_segment_);
     msghdr& header = headers_[messages].msg_hdr;
-    header = {.msg_name = const_cast<sockaddr*>(to_.data()),
-              .msg_namelen = to_.size(),
+    header = {.msg_name = const_cast<sockaddr*>(path.to.data()),
+              .msg_namelen = path.to.size(),
               .msg_iov = &parts_[first],
-              .msg_iovlen = run};
-    if (run == 1) continue;
-    header.msg_control = segment_sizes_[messages].bytes.data();
-    header.msg_controllen = sizeof(SegmentSize);
-    const auto size = static_cast<std::uint16_t>(datagrams[first].size());
-    *CMSG_FIRSTHDR(&header) = {
-        .cmsg_len = CMSG_LEN(sizeof size), .cmsg_level = SOL_UDP, .cmsg_type = UDP_SEGMENT};
-    std::memcpy(CMSG_DATA(CMSG_FIRSTHDR(&header)), &size, sizeof size);
+              .msg_iovlen = run,
+              .msg_control = controls_[messages].bytes.data()};
+    if (path.traffic_class != 0) {
+      const bool ipv4 = path.to.host().family == Family::kIpv4;
+      append_control<int>(header, ipv4 ? SOL_IP : SOL_IPV6, ipv4 ? IP_TOS : IPV6_TCLASS, path.traffic_class);
+    }
+    if (run > 1) append_control<std::uint16_t>(header, SOL_UDP, UDP_SEGMENT, datagrams[first].size());
   }
   return messages;
 }
 
-int TimelySender::send_prepared(std::size_t messages, Instant deadline) {
+int TimelySender::send_prepared(const Fd& socket, std::size_t messages, Instant deadline) {
   cancelled_ = false;
   deadline_ = deadline;
   // An alarm left from an earlier batch will do, as its handler sets the timer again. But putting off one
@@ -102,7 +116,7 @@ int TimelySender::send_prepared(std::size_t messages, Instant deadline) {
   const Instant now = local_now();
   const bool worth_putting_off = alarm < now + kNearAlarm && deadline > now + kNearAlarm;
   if (alarm > deadline || now >= deadline || worth_putting_off) enforce_deadline();
-  const int sent = sendmmsg(socket_, headers_.data(), messages, MSG_DONTWAIT);
+  const int sent = sendmmsg(socket.get(), headers_.data(), messages, MSG_DONTWAIT);
   deadline_ = kNever;
   return sent;
 }

@@ -24,34 +24,42 @@ namespace tidegate {
 // It belongs to the thread that constructs it, and takes over SIGRTMIN.
 class TimelySender {
  public:
-  TimelySender(const Fd& socket, const Endpoint& to);
+  struct Path {
+    const Fd& socket;
+    const Endpoint& to;
+    std::uint8_t traffic_class = 0;  // DSCP and ECN.
+  };
+
+  // How long datagrams go one by one after the kernel has refused to segment them. The route may change back.
+  static constexpr Duration kSegmentationRetry = 1s;
+
+  TimelySender();
   TimelySender(const TimelySender&) = delete;
   TimelySender& operator=(const TimelySender&) = delete;
   ~TimelySender();
 
   // Sends in order, and returns how many the kernel took.
-  std::size_t send(std::span<const std::string_view> datagrams, Instant deadline);
+  std::size_t send(const Path& path, std::span<const std::string_view> datagrams, Instant deadline);
 
  private:
   static constexpr std::size_t kBatchSize = 64;
 
-  struct alignas(cmsghdr) SegmentSize {
-    std::array<char, CMSG_SPACE(sizeof(std::uint16_t))> bytes;
+  struct alignas(cmsghdr) Control {
+    std::array<char, CMSG_SPACE(sizeof(int)) + CMSG_SPACE(sizeof(std::uint16_t))> bytes;
   };
 
   static void on_signal(int number, siginfo_t* info, void* context);
-  [[nodiscard]] std::size_t prepare(std::span<const std::string_view> datagrams);
-  [[nodiscard]] int send_prepared(std::size_t messages, Instant deadline);
+  [[nodiscard]] std::size_t prepare(const Path& path, std::span<const std::string_view> datagrams);
+  [[nodiscard]] int send_prepared(const Fd& socket, std::size_t messages, Instant deadline);
   void enforce_deadline();
 
-  int socket_;
-  Endpoint to_;
   timer_t timer_{};
   std::size_t longest_segment_ = SIZE_MAX;
+  Instant retry_segments_at_ = kNever;
   std::array<iovec, kBatchSize> parts_{};
   std::array<mmsghdr, kBatchSize> headers_{};
   std::array<std::size_t, kBatchSize> run_lengths_{};  // The datagrams in each message.
-  std::array<SegmentSize, kBatchSize> segment_sizes_{};
+  std::array<Control, kBatchSize> controls_{};
 
   // Shared with the signal handler.
   std::atomic<Instant> deadline_ = kNever;  // Of the batch in `headers_`; kNever between batches.

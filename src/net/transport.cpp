@@ -97,8 +97,7 @@ void Transport::send(NodeId to, const wire::Envelope& message) {
 void Transport::queue_datagram(DatagramSender& sender, const Endpoint& to, std::string frame) {
   if (to.family() == options_.listen.family()) return sender.add(to, std::move(frame));
   if (!other_family_) other_family_ = open_socket(to.family(), SOCK_DGRAM);
-  if (sendto(other_family_.get(), frame.data(), frame.size(), 0, to.data(), to.size()) < 0)
-    ++counters_.messages_shed;
+  other_family_sender_.add(to, std::move(frame));
 }
 
 void Transport::flush() {
@@ -107,7 +106,7 @@ void Transport::flush() {
 }
 
 void Transport::flush_datagrams() {
-  for (DatagramSender* const sender : {&sender_, &slice_sender_}) {
+  for (DatagramSender* const sender : {&sender_, &other_family_sender_, &slice_sender_}) {
     sender->flush();
     counters_.messages_shed += sender->take_lost();
   }

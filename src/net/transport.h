@@ -98,6 +98,7 @@ class Transport final : public Outbox {
   DatagramBatch incoming_;
   DatagramSender sender_;
   DatagramSender slice_sender_;  // Apart, so that no lease waits behind its backlog.
+  DatagramSender other_family_sender_{other_family_, false};
   StreamSender stream_sender_;
   StreamListener stream_listener_;
 

@@ -1,1 +1,1 @@
-tidegate_component(packet LINK tidegate_base)
+tidegate_component(packet LINK tidegate_base absl::hash)

@@ -3,35 +3,36 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "packet/octets.h"
 
 namespace tidegate {
 namespace {
 
-using Bytes = std::span<const std::byte>;
+using namespace octets;  // NOLINT(google-build-using-namespace): nearly every line uses it.
 
 constexpr std::byte kValidIdentifierFlag{0x08};
+constexpr std::size_t kSourceMacOffset = 14;
 constexpr std::size_t kEtherTypeOffset = 20;
 constexpr unsigned kEtherIpv4 = 0x0800;
+constexpr unsigned kEtherArp = 0x0806;
 constexpr unsigned kEtherIpv6 = 0x86dd;
 constexpr unsigned kEtherCustomerVlan = 0x8100;
 constexpr unsigned kEtherServiceVlan = 0x88a8;
+constexpr unsigned kEtherOldServiceVlan = 0x9100;
 constexpr std::size_t kVlanTagBytes = 4;
 constexpr int kMaxVlanTags = 2;
 constexpr std::size_t kMinEthernetPayload = 46;
 constexpr std::size_t kFrameChecksumBytes = 4;  // RFC 7348 leaves it out; some senders do not.
-constexpr std::size_t kIpv4HeaderBytes = 20;
-constexpr std::size_t kIpv6HeaderBytes = 40;
+constexpr std::size_t kArpBytes = 28;
 constexpr unsigned kHopLimit = 64;
-constexpr unsigned kUdp = 17;
 constexpr unsigned kDiscardPort = 9;
 
-unsigned read16(Bytes bytes, std::size_t offset) {
-  return std::to_integer<unsigned>(bytes[offset]) << 8U | std::to_integer<unsigned>(bytes[offset + 1]);
-}
+// Where the ECN field lies in the second byte of each IP header.
+constexpr std::byte kIpv4Ecn{0x03};
+constexpr std::byte kIpv6Ecn{0x30};
 
-void write16(std::span<std::byte> bytes, std::size_t offset, std::size_t value) {
-  bytes[offset] = static_cast<std::byte>(value >> 8U);
-  bytes[offset + 1] = static_cast<std::byte>(value);
+bool is_vlan_tag(unsigned type) {
+  return type == kEtherCustomerVlan || type == kEtherServiceVlan || type == kEtherOldServiceVlan;
 }
 
 PacketFault check_length(Bytes ip, std::size_t length) {
@@ -42,14 +43,14 @@ PacketFault check_length(Bytes ip, std::size_t length) {
 
 PacketFault parse_ipv4(Bytes ip, PacketHeader& header) {
   if (ip.size() < kIpv4HeaderBytes) return PacketFault::kTruncated;
-  const auto first = std::to_integer<std::size_t>(ip[0]);
-  const std::size_t header_bytes = (first & 0xfU) * 4;
+  const std::size_t header_bytes = ipv4_header_bytes(ip);
   header.length = read16(ip, 2);
-  if (first >> 4U != 4 || header_bytes < kIpv4HeaderBytes || header.length < header_bytes) {
+  if (read8(ip, 0) >> 4U != 4 || header_bytes < kIpv4HeaderBytes || header.length < header_bytes) {
     return PacketFault::kBadIpHeader;
   }
   header.source = load_address(Family::kIpv4, &ip[12]);
   header.destination = load_address(Family::kIpv4, &ip[16]);
+  header.markable = (ip[1] & kIpv4Ecn) != std::byte{0};
   return check_length(ip, header.length);
 }
 
@@ -59,25 +60,34 @@ PacketFault parse_ipv6(Bytes ip, PacketHeader& header) {
   header.length = kIpv6HeaderBytes + read16(ip, 4);
   header.source = load_address(Family::kIpv6, &ip[8]);
   header.destination = load_address(Family::kIpv6, &ip[24]);
+  header.markable = (ip[1] & kIpv6Ecn) != std::byte{0};
   return check_length(ip, header.length);
 }
 
+// RFC 826: a request or a reply, for IPv4 over Ethernet.
+PacketFault parse_arp(Bytes arp, PacketHeader& header) {
+  if (arp.size() < kArpBytes) return PacketFault::kTruncated;
+  const unsigned operation = read16(arp, 6);
+  if (read16(arp, 0) != 1 || read16(arp, 2) != kEtherIpv4 || read8(arp, 4) != 6 || read8(arp, 5) != 4 ||
+      (operation != 1 && operation != 2)) {
+    return PacketFault::kNotIp;
+  }
+  header = {load_address(Family::kIpv4, &arp[14]), load_address(Family::kIpv4, &arp[24]), kArpBytes};
+  const PacketFault fault = check_length(arp, kArpBytes);
+  return fault == PacketFault::kNone ? PacketFault::kArp : fault;
+}
+
 void build_ipv4(const PacketHeader& header, std::span<std::byte> ip) {
-  ip[0] = std::byte{0x45};
-  ip[1] = header.markable ? std::byte{0x02} : std::byte{0};  // ECT(0).
+  write16(ip, 0, header.markable ? 0x4502 : 0x4500);
   write16(ip, 2, header.length);
   write16(ip, 8, kHopLimit << 8U | kUdp);
   store_address(header.source, &ip[12]);
   store_address(header.destination, &ip[16]);
-  unsigned sum = 0;
-  for (std::size_t offset = 0; offset < kIpv4HeaderBytes; offset += 2) sum += read16(ip, offset);
-  while (sum > 0xffff) sum = (sum & 0xffffU) + (sum >> 16U);
-  write16(ip, 10, ~sum);
+  set_ipv4_checksum(ip);
 }
 
 void build_ipv6(const PacketHeader& header, std::span<std::byte> ip) {
-  ip[0] = std::byte{0x60};
-  ip[1] = header.markable ? std::byte{0x20} : std::byte{0};
+  write16(ip, 0, header.markable ? 0x6020 : 0x6000);
   write16(ip, 4, header.length - kIpv6HeaderBytes);
   write16(ip, 6, kUdp << 8U | kHopLimit);
   store_address(header.source, &ip[8]);
@@ -95,11 +105,35 @@ PacketFault parse_vxlan(Bytes datagram, PacketHeader& header) {
     const unsigned type = read16(rest, 0);
     if (type == kEtherIpv4) return parse_ipv4(rest.subspan(2), header);
     if (type == kEtherIpv6) return parse_ipv6(rest.subspan(2), header);
-    if (type != kEtherCustomerVlan && type != kEtherServiceVlan) break;
+    if (type == kEtherArp) return parse_arp(rest.subspan(2), header);
+    if (!is_vlan_tag(type)) break;
     if (rest.size() < kVlanTagBytes + 2) return PacketFault::kTruncated;
     rest = rest.subspan(kVlanTagBytes);
   }
   return PacketFault::kNotIp;
+}
+
+std::size_t inner_offset(Bytes datagram) {
+  std::size_t type = kEtherTypeOffset;
+  while (is_vlan_tag(read16(datagram, type))) type += kVlanTagBytes;
+  return type + 2;
+}
+
+std::uint64_t source_mac(Bytes datagram) {
+  return std::uint64_t{read16(datagram, kSourceMacOffset)} << 32U | read32(datagram, kSourceMacOffset + 2);
+}
+
+void mark_congestion(Writable datagram) {
+  const Writable ip = datagram.subspan(inner_offset(datagram));
+  if (read8(ip, 0) >> 4U == 6) {
+    ip[1] |= kIpv6Ecn;
+    return;
+  }
+  // Updated as in RFC 1624 rather than computed afresh, so that a damaged header stays invalid.
+  const unsigned old_word = read16(ip, 0);
+  ip[1] |= kIpv4Ecn;
+  const unsigned without_word = (~read16(ip, kIpv4ChecksumOffset) & 0xffffU) + (~old_word & 0xffffU);
+  write16(ip, kIpv4ChecksumOffset, ~ones_sum(ip.first(2), without_word));
 }
 
 std::size_t build_vxlan(const PacketHeader& header, std::span<std::byte> buffer) {

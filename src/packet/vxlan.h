@@ -14,13 +14,29 @@ enum class PacketFault : std::uint8_t {
   kNone,
   kTruncated,     // It ends inside a header, or before the length that its IP header gives.
   kNotVxlan,      // The flag that marks a valid network identifier is clear.
-  kNotIp,         // The frame carries something else, such as ARP, or has more than two VLAN tags.
+  kArp,           // It is well-formed ARP for IPv4. The header has the sender's and the target's address.
+  kNotIp,         // The frame carries something else, or has more than two VLAN tags.
   kBadIpHeader,   // The version or a length makes no sense.
   kTrailingData,  // More follows the IP packet than Ethernet pads with. It would travel uncharged.
 };
 
-// Reads a UDP payload. `header` is meaningful only on kNone.
+// Reads a UDP payload. `header` is meaningful only on kNone and kArp.
 [[nodiscard]] PacketFault parse_vxlan(std::span<const std::byte> datagram, PacketHeader& header);
+
+// Where the IP packet starts in a datagram that parse_vxlan() has accepted.
+[[nodiscard]] std::size_t inner_offset(std::span<const std::byte> datagram);
+
+// The source address of such a datagram's Ethernet frame.
+[[nodiscard]] std::uint64_t source_mac(std::span<const std::byte> datagram);
+
+// Sets "congestion experienced" (RFC 3168) in such a datagram's IP packet, which must be markable.
+void mark_congestion(std::span<std::byte> datagram);
+
+// The outer header's traffic class for a packet so marked. It follows the inner header as in RFC 6040's
+// normal mode, unless the tunnel does not carry ECN.
+[[nodiscard]] constexpr std::uint8_t with_congestion(std::uint8_t traffic_class) {
+  return (traffic_class & 3U) == 0 ? traffic_class : traffic_class | 3U;
+}
 
 // The bytes that build_vxlan() puts before the IP packet.
 inline constexpr std::size_t kVxlanOverhead = 22;

@@ -30,6 +30,30 @@ TEST_F(ByHand, ARegionIsCreatedOnceAndOnlyOnRequest) {
   EXPECT_FALSE(api(2s).put_group(group_with_cap(Rate{10'000'000})).ok());
 }
 
+TEST_F(ByHand, AHangUpIsLoggedAndStopsNothing) {
+  ASSERT_EQ(run_tidegate(command("init", "a0")).exit_code, 0);
+  Program allocator(command("allocator", "a0"));
+  Program server(command("server", "s0"));
+  ASSERT_TRUE(sink.gets_packet_via(ports[3]));
+  for (const Program* node : {&server, &allocator}) node->signal(SIGHUP);
+  EXPECT_EQ(api(30s).put_group(group_with_cap(Rate{10'000'000})).status(), absl::OkStatus());
+  EXPECT_TRUE(sink.gets_packet_via(ports[3]));
+  for (Program* node : {&server, &allocator}) {
+    node->signal(SIGTERM);
+    EXPECT_THAT(node->finish().output, HasSubstr("SIGHUP ignored"));
+  }
+}
+
+TEST_F(ByHand, ThePackageRaisesSocketLimitsAndNeverLowersThem) {
+  ASSERT_TRUE(write_private_file(scratch.path() / "rmem_max", "67108864\n").ok());
+  ASSERT_TRUE(write_private_file(scratch.path() / "wmem_max", "212992\n").ok());
+  EXPECT_EQ(
+      Program({scratch.path()}, TIDEGATE_SOURCE_DIR "/packaging/tidegate-socket-limits").finish().exit_code,
+      0);
+  EXPECT_EQ(read_small_file(scratch.path() / "rmem_max").value(), "67108864\n");
+  EXPECT_EQ(read_small_file(scratch.path() / "wmem_max").value(), "4194304\n");
+}
+
 TEST_F(ByHand, ANodeMustBeInTheFile) {
   EXPECT_THAT(run_tidegate(command("server", "s7")).output, HasSubstr("s7 is not among"));
   EXPECT_EQ(run_tidegate(command("server", "a0")).exit_code, 2);

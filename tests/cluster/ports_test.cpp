@@ -74,7 +74,7 @@ TEST_F(Ports, MalformedPacketsAreDroppedAndCounted) {
   const Endpoint port = endpoint_of(server(0).data);
   for (std::size_t size = 0; size < whole.size(); ++size) send_datagram(port, whole.substr(0, size));
   for (int i = 0; i < 20; ++i) send_datagram(port, noise(2000));
-  send_datagram(port, vxlan_datagram(20'000));
+  send_datagram(port, vxlan_datagram(20'000) + std::string(100, '.'));
   EXPECT_TRUE(wait_until(
       kPatience, [&] { return gauges(server_id(0)).counters.packets_malformed == whole.size() + 21; }));
   EXPECT_THAT(sink.arrivals(), testing::IsEmpty());

@@ -12,14 +12,24 @@ absl::StatusOr<std::vector<DataSocket>> open(const std::string& data, const std:
 }
 
 TEST(DataSocket, TakesAZeroChecksumOverIpv6) {
+  if (!bind_udp(*Endpoint::parse("[::1]:0")).ok()) GTEST_SKIP() << "this machine has no IPv6";
   const auto sockets = open("[::1]:0", "[::1]:9");
-  if (!sockets.ok()) GTEST_SKIP() << sockets.status();
+  ASSERT_TRUE(sockets.ok()) << sockets.status();
   const Endpoint address = Endpoint::of_socket(sockets->front().inlet.get());
   const Fd sender = open_socket(AF_INET6, SOCK_DGRAM);
   ASSERT_TRUE(set_option(sender, SOL_UDP, UDP_NO_CHECK6_TX, 1));
   ASSERT_EQ(sendto(sender.get(), "x", 1, 0, address.data(), address.size()), 1);
   pollfd input{.fd = sockets->front().inlet.get(), .events = POLLIN};
   EXPECT_EQ(poll(&input, 1, 5000), 1);
+}
+
+TEST(DataSocket, ThreadsShareAPortThatASecondServerCannotJoin) {
+  RegionFile::Server entry{.data = "127.0.0.1:0", .next_hop = "127.0.0.1:9", .threads = 3};
+  const std::vector<DataSocket> sockets = open_data_sockets(entry, PortUse::kExclusive).value();
+  entry.data = Endpoint::of_socket(sockets[0].inlet.get()).to_string();
+  for (const DataSocket& socket : sockets)
+    EXPECT_EQ(Endpoint::of_socket(socket.inlet.get()).to_string(), entry.data);
+  EXPECT_FALSE(open_data_sockets(entry, PortUse::kExclusive).ok());
 }
 
 TEST(DataSocket, RefusesANextHopThatIsItself) {

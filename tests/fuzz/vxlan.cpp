@@ -1,7 +1,11 @@
 #include "packet/vxlan.h"
 
+#include <algorithm>
+#include <vector>
+
 #include "base/check.h"
 #include "input.h"
+#include "packet/unfinished.h"
 
 void tidegate::fuzz(std::string_view input) {
   PacketHeader header;
@@ -11,4 +15,17 @@ void tidegate::fuzz(std::string_view input) {
   check(header.length + kVxlanOverhead <= input.size(), "a packet is charged no more than it holds");
   check(header.length + kMostUncharged >= input.size(), "nothing but headers and padding travels uncharged");
   check(header.source.family == header.destination.family, "a packet has one family");
+
+  std::vector<std::byte> datagram(input.size());
+  std::ranges::copy(std::as_bytes(std::span(input)), datagram.begin());
+  if (header.markable) mark_congestion(datagram);
+  const auto unfinished = UnfinishedPacket::find(datagram, header, 1472);
+  if (!unfinished) return;
+  if (unfinished->segments() == 1) return unfinished->finish();
+  std::vector<std::byte> room(1472);
+  for (std::size_t i = 0; i < unfinished->segments(); ++i) {
+    PacketHeader parsed;
+    const PacketFault fault = parse_vxlan(unfinished->write_segment(i, room, header), parsed);
+    check(fault == PacketFault::kNone && parsed == header, "a segment is charged as what it is");
+  }
 }

@@ -101,6 +101,16 @@ TEST_F(HttpServer, LimitsBodiesHoweverTheyAreFramed) {
   EXPECT_THAT(send_raw(head + "Content-Length: 99999999999\r\n\r\n"), StartsWith("HTTP/1.1 413"));
 }
 
+TEST_F(HttpServer, AnswersHeadAsGetWithoutTheBody) {
+  start();
+  const std::string answers =
+      send_raw("HEAD /open HTTP/1.1\r\n\r\nGET /open HTTP/1.1\r\nConnection: close\r\n\r\n");
+  EXPECT_THAT(answers, StartsWith("HTTP/1.1 200"));
+  EXPECT_THAT(answers, HasSubstr("Content-Length: 3\r\n\r\nHTTP/1.1 200"));
+  EXPECT_THAT(send_raw("HEAD /things/a HTTP/1.0\r\n\r\n"),
+              testing::AllOf(StartsWith("HTTP/1.1 405"), testing::EndsWith("\r\n\r\n")));
+}
+
 TEST_F(HttpServer, AnswersMalformedRequests) {
   start();
   EXPECT_THAT(send_raw("\x01\x02 nonsense\r\n\r\n"), StartsWith("HTTP/1.1 400"));

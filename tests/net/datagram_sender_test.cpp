@@ -5,6 +5,7 @@
 
 #include "net/datagram_batch.h"
 #include "net/socket.h"
+#include "support/own_network.h"
 
 namespace tidegate {
 namespace {
@@ -46,6 +47,26 @@ TEST_P(DatagramSenderTest, CountsWhatTheKernelRefusesAndSendsTheRest) {
   sender.flush();
   EXPECT_EQ(receive(30).size(), 30);
   EXPECT_EQ(sender.take_lost(), 1);
+}
+
+TEST_P(DatagramSenderTest, DeadNeighboursCostALivePeerNothing) {
+  const OwnNetwork network;
+  if (!network) GTEST_SKIP() << OwnNetwork::kNeeds;
+  for (const char* step : {"link set lo up", "link add near type veth peer name far", "link set near up",
+                           "link set far up", "address add 192.0.2.1/24 dev near"}) {
+    ASSERT_TRUE(network.ip(step));
+  }
+  source_ = *bind_udp(*Endpoint::parse("192.0.2.1:0"));
+  sink_ = *bind_udp(*Endpoint::parse("192.0.2.1:0"));
+  set_option(source_, SOL_SOCKET, SO_SNDBUF, 212'992);  // What the kernel's default limit grants.
+  DatagramSender sender(source_, GetParam());
+  for (int round = 0; round < 100; ++round) {
+    for (int dead = 100; dead < 164; ++dead)
+      sender.add(*Endpoint::parse("192.0.2." + std::to_string(dead) + ":7400"), std::string(1000, 'x'));
+    sender.add(Endpoint::of_socket(sink_.get()), "alive");
+    sender.flush();
+    ASSERT_EQ(receive(1).size(), 1) << "round " << round;
+  }
 }
 
 INSTANTIATE_TEST_SUITE_P(WithAndWithoutAThread, DatagramSenderTest, testing::Bool());

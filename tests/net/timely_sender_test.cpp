@@ -1,6 +1,7 @@
 #include "net/timely_sender.h"
 
 #include <gtest/gtest.h>
+#include <netinet/udp.h>
 #include <sys/ptrace.h>
 #include <sys/syscall.h>
 #include <sys/user.h>
@@ -35,33 +36,45 @@ TEST_F(TimelySenderTest, SendsEveryDatagramWholeAndInOrder) {
   datagrams.reserve(150);
   for (int i = 0; i < 150; ++i) datagrams.emplace_back(i % 40 < 30 ? 100 : 90 + i % 23, static_cast<char>(i));
   const std::vector<std::string_view> views(datagrams.begin(), datagrams.end());
-  EXPECT_EQ(TimelySender(source, address).send(views, local_now() + 1h), datagrams.size());
+  EXPECT_EQ(TimelySender().send({source, address}, views, local_now() + 1h), datagrams.size());
   EXPECT_EQ(arrivals(), datagrams);
 }
 
 TEST_F(TimelySenderTest, KeepsTheBoundsOfShorterDatagramsAfterARun) {
   const std::vector<std::string> datagrams = {"four", "five", "six", "ten", "a", "", "seven", "b", "c"};
   const std::vector<std::string_view> views(datagrams.begin(), datagrams.end());
-  EXPECT_EQ(TimelySender(source, address).send(views, local_now() + 1h), datagrams.size());
+  EXPECT_EQ(TimelySender().send({source, address}, views, local_now() + 1h), datagrams.size());
   EXPECT_EQ(arrivals(), datagrams);
 }
 
 TEST_F(TimelySenderTest, SendsOneByOneWhereTheKernelWillNotSegment) {
   set_option(source, SOL_SOCKET, SO_NO_CHECK, 1);  // Segmentation needs checksums.
-  EXPECT_EQ(TimelySender(source, address).send({{"one", "two", "six"}}, local_now() + 1h), 3);
+  EXPECT_EQ(TimelySender().send({source, address}, {{"one", "two", "six"}}, local_now() + 1h), 3);
   EXPECT_EQ(arrivals(), (std::vector<std::string>{"one", "two", "six"}));
+}
+
+TEST_F(TimelySenderTest, SegmentsAgainOnceTheKernelWill) {
+  TimelySender sender;
+  set_option(source, SOL_SOCKET, SO_NO_CHECK, 1);
+  sender.send({source, address}, {{"one", "two"}}, local_now() + 1h);
+  EXPECT_EQ(arrivals().size(), 2);
+  set_option(source, SOL_SOCKET, SO_NO_CHECK, 0);
+  ASSERT_TRUE(set_option(sink, SOL_UDP, UDP_GRO, 1));  // A segmented message then arrives in one piece.
+  std::this_thread::sleep_for(TimelySender::kSegmentationRetry + 100ms);
+  sender.send({source, address}, {{"one", "two"}}, local_now() + 1h);
+  EXPECT_EQ(arrivals(), std::vector<std::string>{"onetwo"});
 }
 
 TEST_F(TimelySenderTest, SkipsADatagramThatTheKernelRefuses) {
   const std::string too_long(70'000, 'x');
-  EXPECT_EQ(TimelySender(source, address).send({{"before", too_long, "after"}}, local_now() + 1h), 2);
+  EXPECT_EQ(TimelySender().send({source, address}, {{"before", too_long, "after"}}, local_now() + 1h), 2);
   EXPECT_EQ(arrivals(), (std::vector<std::string>{"before", "after"}));
 }
 
 TEST_F(TimelySenderTest, DropsALateBatchAndSendsTheNext) {
-  TimelySender sender(source, address);
-  EXPECT_EQ(sender.send({{"late"}}, local_now()), 0);
-  EXPECT_EQ(sender.send({{"prompt"}}, local_now() + 1h), 1);
+  TimelySender sender;
+  EXPECT_EQ(sender.send({source, address}, {{"late"}}, local_now()), 0);
+  EXPECT_EQ(sender.send({source, address}, {{"prompt"}}, local_now() + 1h), 1);
   EXPECT_EQ(arrivals(), std::vector<std::string>{"prompt"});
 }
 
@@ -73,12 +86,13 @@ class FrozenSenderTest : public TimelySenderTest {
   bool send_with_pause(Duration deadline, Duration pause) {
     const pid_t child = fork();
     if (child == 0) {
-      TimelySender sender(source, address);
-      sender.send({{"earlier"}}, local_now() + deadline / 2);  // Leaves an alarm that is too early.
+      TimelySender sender;
+      sender.send({source, address}, {{"earlier"}},
+                  local_now() + deadline / 2);  // Leaves an alarm that is too early.
       if (ptrace(PTRACE_TRACEME, 0, nullptr, nullptr) != 0) _exit(0);
       const Instant due = local_now() + deadline;
       raise(SIGSTOP);
-      sender.send({{"frozen"}}, due);
+      sender.send({source, address}, {{"frozen"}}, due);
       _exit(0);
     }
     int status = 0;

@@ -6,6 +6,8 @@
 #include <random>
 #include <vector>
 
+#include "packet/frames.h"
+
 namespace tidegate {
 namespace {
 
@@ -59,6 +61,57 @@ TEST(Vxlan, ReadsWhatItBuildsBehindUpToTwoTags) {
     }
     EXPECT_EQ(fault_in(datagram), PacketFault::kNotIp);
   }
+}
+
+TEST(Vxlan, ChargesIpUnderTheOldServiceTag) {
+  Datagram datagram = build(kIpv4);
+  datagram.insert(datagram.begin() + 20, {std::byte{0x91}, std::byte{0}, std::byte{0}, std::byte{7}});
+  PacketHeader parsed;
+  ASSERT_EQ(parse_vxlan(datagram, parsed), PacketFault::kNone);
+  EXPECT_EQ(parsed, kIpv4);
+  EXPECT_EQ(inner_offset(datagram), kVxlanOverhead + 4);
+}
+
+TEST(Vxlan, TellsArpOfTheUsualSizeFromAnyOther) {
+  std::string arp = arp_datagram(0x020000000105, kIpv4.source, kIpv4.destination);
+  PacketHeader parsed;
+  ASSERT_EQ(parse_vxlan(bytes_of(arp), parsed), PacketFault::kArp);
+  EXPECT_EQ(parsed, header("198.51.100.7", "100.64.0.1", 28));
+  EXPECT_EQ(source_mac(bytes_of(arp)), 0x020000000105);
+  for (std::size_t field = kVxlanOverhead; field < kVxlanOverhead + 8; ++field) {
+    std::string odd = arp;
+    odd[field] = 0x33;
+    EXPECT_EQ(fault_in(bytes_of(odd)), PacketFault::kNotIp) << field;
+  }
+  for (const auto& [size, fault] :
+       {std::pair{27, PacketFault::kTruncated}, {46, PacketFault::kArp}, {51, PacketFault::kTrailingData}}) {
+    arp.resize(kVxlanOverhead + size);
+    EXPECT_EQ(fault_in(bytes_of(arp)), fault) << size;
+  }
+}
+
+TEST(Vxlan, MarksNothingButTheEcnFieldAndTheChecksum) {
+  std::mt19937 random(1);
+  for (int i = 0; i < 20'000; ++i) {
+    const bool ipv4 = i % 2 == 0;
+    const unsigned traffic_class = random() % 256;
+    const auto with_class = [&, id = random()](unsigned value) {
+      std::string datagram(kVxlanOverhead + 100, '.');
+      build_vxlan(ipv4 ? kIpv4 : kIpv6, bytes_of(datagram));
+      if (!ipv4) return datagram.replace(22, 2, big_endian(0x6005 | value << 4U, 2));
+      datagram.replace(23, 1, big_endian(value, 1)).replace(26, 2, big_endian(id, 2)).replace(32, 2, 2, 0);
+      return datagram.replace(32, 2, big_endian(~slow_sum(datagram.substr(22, 20)), 2));
+    };
+    std::string datagram = with_class(traffic_class);
+    PacketHeader parsed;
+    ASSERT_EQ(parse_vxlan(bytes_of(datagram), parsed), PacketFault::kNone);
+    ASSERT_EQ(parsed.markable, traffic_class % 4 != 0);
+    if (!parsed.markable) continue;
+    mark_congestion(bytes_of(datagram));
+    ASSERT_EQ(datagram, with_class(traffic_class | 3U));
+  }
+  EXPECT_EQ(with_congestion(0xb9), 0xbb);
+  EXPECT_EQ(with_congestion(0xb8), 0xb8);
 }
 
 TEST(Vxlan, BuildsAValidIpv4Checksum) {

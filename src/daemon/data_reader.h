@@ -1,0 +1,54 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+
+#include "base/counters.h"
+#include "daemon/data_socket.h"
+#include "daemon/packet_batch.h"
+#include "net/datagram_batch.h"
+#include "packet/arp_limiter.h"
+
+namespace tidegate {
+
+// Reads a data socket, and makes of each batch the packets that a wire would have carried. It needs no node.
+class DataReader {
+ public:
+  explicit DataReader(const DataSocket& socket);
+
+  // Returns how many datagrams were waiting. Unfinished TCP packets are cut to fit `longest_datagram`.
+  std::size_t read(std::size_t longest_datagram);
+  [[nodiscard]] bool was_full() const { return batch_.was_full(); }
+
+  // Valid until the next read.
+  [[nodiscard]] PacketBatch& packets() { return packets_; }
+  [[nodiscard]] PacketBatch& arp() { return arp_; }  // That is within its senders' limits.
+
+  // Adds what it has counted since the last call.
+  void hand_in(NodeCounters& counters);
+
+ private:
+  struct Tally {
+    std::uint64_t received = 0;
+    std::uint64_t malformed = 0;
+    std::uint64_t finished = 0;
+    std::uint64_t arp_limited = 0;
+    std::uint32_t overflowed = 0;
+  };
+
+  [[nodiscard]] Onward onward_of(std::size_t index) const;
+  void take_ip(const Datagram& datagram, PacketHeader header, std::size_t longest_datagram);
+  void take_arp(const Datagram& datagram, const PacketHeader& header, const Endpoint& sender);
+
+  const DataSocket& socket_;
+  DatagramBatch batch_;
+  ArpLimiter arp_limiter_;
+  PacketBatch packets_;
+  PacketBatch arp_;
+  std::unique_ptr<std::byte[]> segments_;  // Uninitialised, so only the pages that are used take memory.
+  std::span<std::byte> segment_room_;      // The part that this batch has left.
+  Tally tally_;
+  std::uint32_t overflowed_ = 0;  // The kernel's count when it was last read.
+};
+
+}  // namespace tidegate

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <algorithm>
+#include <string_view>
+#include <vector>
+
+#include "daemon/next_hop.h"
+#include "daemon/packet_batch.h"
+#include "net/timely_sender.h"
+
+namespace tidegate {
+
+// Sends datagrams to the next hops. It needs no node, and belongs to the thread that constructs it.
+class DataWriter {
+ public:
+  explicit DataWriter(const std::vector<NextHop>& hops);
+
+  // Keeps the next two in step with the routes. Call it for each batch.
+  void follow_mtu(Instant now);
+  [[nodiscard]] std::size_t longest_datagram(std::size_t hop) const { return longest_[hop]; }
+  [[nodiscard]] std::size_t longest_datagram() const { return std::ranges::min(longest_); }
+
+  // Returns how many the kernel took. Those of one hop and outlet, and so of one flow, stay in order.
+  std::size_t send(std::span<const Datagram> datagrams, Instant deadline);
+
+ private:
+  std::size_t send_queue(std::span<const Datagram> queue, Instant deadline);
+
+  const std::vector<NextHop>& hops_;
+  TimelySender sender_;
+  std::vector<std::size_t> longest_;  // By hop.
+  Instant next_mtu_check_ = kLongAgo;
+
+  std::vector<std::vector<Datagram>> queues_;  // By hop and outlet. Empty between calls.
+  std::vector<std::size_t> in_use_;
+  std::vector<std::string_view> run_;
+};
+
+}  // namespace tidegate

@@ -1,0 +1,42 @@
+#include "daemon/next_hop.h"
+
+#include <cstdint>
+
+#include "base/status.h"
+#include "net/socket.h"
+
+namespace tidegate {
+
+absl::StatusOr<NextHop> NextHop::open(const Endpoint& listen, const Endpoint& address, int buffer_bytes) {
+  NextHop hop;
+  hop.address_ = address;
+  hop.source_ = listen;
+  if (listen.family() != address.family() || (listen.is_loopback() && !address.is_loopback())) {
+    TIDEGATE_ASSIGN(hop.source_, Endpoint::parse(address.family() == AF_INET ? "0.0.0.0:0" : "[::]:0"));
+  }
+  while (hop.outlets_.size() < kOutlets) {
+    const Fd& outlet = hop.outlets_.emplace_back(open_udp_sender(hop.source_));
+    if (!outlet || !set_option(outlet, SOL_IP, IP_MTU_DISCOVER, IP_PMTUDISC_DO) ||
+        (address.family() == AF_INET6 && !set_option(outlet, SOL_IPV6, IPV6_DONTFRAG, 1))) {
+      return errno_status("cannot open a socket for " + address.to_string());
+    }
+    enlarge_buffers(outlet, buffer_bytes);
+    set_option(outlet, SOL_SOCKET, SO_RCVBUF, 0);  // Nobody reads it.
+  }
+  return hop;
+}
+
+// Connecting sends nothing. Without a route there is no MTU, and sending fails for that reason instead.
+std::size_t NextHop::longest_datagram() const {
+  const Fd probe = open_udp_sender(source_);
+  const bool ipv4 = address_.family() == AF_INET;
+  int mtu = 0;
+  socklen_t size = sizeof mtu;
+  if (connect(probe.get(), address_.data(), address_.size()) != 0 ||
+      getsockopt(probe.get(), ipv4 ? SOL_IP : SOL_IPV6, ipv4 ? IP_MTU : IPV6_MTU, &mtu, &size) != 0) {
+    return UINT16_MAX;
+  }
+  return mtu - (address_.host().family == Family::kIpv4 ? 20 : 40) - 8;
+}
+
+}  // namespace tidegate

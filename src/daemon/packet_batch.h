@@ -1,0 +1,49 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "packet/vxlan.h"
+
+namespace tidegate {
+
+// How a datagram goes on: what its new outer header keeps of the old one, and where to.
+struct Onward {
+  // Places among a DataSocket's next hops.
+  static constexpr std::uint8_t kMainHop = 0;
+  static constexpr std::uint8_t kIngressHop = 1;
+  static constexpr std::uint8_t kByDestination = 2;  // Not known until the packet is classified.
+
+  std::uint8_t hop = kMainHop;
+  std::uint8_t outlet = 0;         // The same for all datagrams from one address and port.
+  std::uint8_t traffic_class = 0;  // DSCP and ECN.
+};
+
+struct Datagram {
+  std::span<std::byte> bytes;
+  Onward onward;
+};
+
+inline void mark_congestion(Datagram& datagram) {
+  mark_congestion(datagram.bytes);
+  datagram.onward.traffic_class = with_congestion(datagram.onward.traffic_class);
+}
+
+// In two columns, because the node takes the headers alone.
+struct PacketBatch {
+  std::vector<Datagram> datagrams;
+  std::vector<PacketHeader> headers;
+
+  void add(const Datagram& datagram, const PacketHeader& header) {
+    datagrams.push_back(datagram);
+    headers.push_back(header);
+  }
+  void resize(std::size_t size) {
+    datagrams.resize(size);
+    headers.resize(size);
+  }
+};
+
+}  // namespace tidegate

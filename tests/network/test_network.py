@@ -1,0 +1,177 @@
+"""Real tools through kernel VXLAN and a region, with no workaround on any host.
+
+Usage: test_network.py TIDEGATE_PROGRAM [TEST...]
+"""
+import functools
+import http.server
+import json
+import pathlib
+import random
+import socket
+import socketserver
+import subprocess
+import sys
+import tempfile
+import threading
+import time
+import unittest
+
+from network import INNER, SERVERS, Network, enter_own_namespaces, eventually, health, made_on, run, words_for
+
+BOTH_WAYS = [("customer", "border"), ("border", "customer")]
+
+
+def metric(name):
+    """Summed over the servers."""
+    lines = "".join(health(server, "/metrics") for server in SERVERS).splitlines()
+    return sum(float(line.split()[1]) for line in lines if line.startswith(f"tidegate_server_{name} "))
+
+
+def udp_socket(host, port=0):
+    made = made_on(host, lambda: socket.socket(type=socket.SOCK_DGRAM))
+    made.bind((INNER[host][0], port))
+    return made
+
+
+class Flows:
+    """Numbered packets from the customer on 32 ports, for as long as this is entered."""
+
+    def __enter__(self):
+        self.sent, self.arrived = 0, []
+        self.sockets = [udp_socket("customer") for _ in range(32)]
+        self.sink = udp_socket("border")
+        self.sink.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 4 << 20)
+        self.sink.settimeout(3)
+        self.stopping = threading.Event()
+        self.threads = [threading.Thread(target=work) for work in (self.send, self.receive)]
+        for thread in self.threads:
+            thread.start()
+        return self
+
+    def __exit__(self, *_):
+        self.stopping.set()
+        for thread in self.threads:
+            thread.join()
+        for each in [self.sink, *self.sockets]:
+            each.close()
+
+    def send(self):
+        while not self.stopping.wait(0.002):
+            self.sockets[self.sent % 32].sendto(b"%1000d" % self.sent, self.sink.getsockname())
+            self.sent += 1
+
+    def receive(self):
+        while not (self.stopping.is_set() and len(self.arrived) == self.sent):
+            try:
+                self.arrived.append(int(self.sink.recv(2000)))
+            except TimeoutError:
+                if self.stopping.is_set():
+                    return
+
+
+class QuietFiles(http.server.SimpleHTTPRequestHandler):
+    def log_message(self, *_):
+        pass
+
+
+class DualStackServer(socketserver.TCPServer):
+    address_family = socket.AF_INET6
+
+
+class StockTunnels(unittest.TestCase):
+    def cap(self, rate):
+        network.tidegate(f"group set acme --cap {rate} --members {' '.join(INNER['customer'])} --wait")
+
+    def setUp(self):
+        self.cap("1Gbps")
+
+    def test_ping(self):
+        for near, far in BOTH_WAYS:
+            run("ip neighbour flush dev vx0", near)
+            for address in INNER[far]:
+                run(f"ping -c 3 -i 0.05 -w 30 -s 1400 {address}", near)
+        self.assertGreaterEqual(metric("arp_packets_total"), 4)
+        self.assertEqual(metric('lost_packets_total{cause="malformed"}'), 0)
+
+    def test_curl(self):
+        content = random.Random(1).randbytes(3_000_000)
+        (network.folder / "file").write_bytes(content)
+        handler = functools.partial(QuietFiles, directory=network.folder)
+        for near, far in BOTH_WAYS:
+            with made_on(far, lambda: DualStackServer(("::", 8000), handler)) as server:
+                threading.Thread(target=server.serve_forever, daemon=True).start()
+                for address in (INNER[far][0], f"[{INNER[far][1]}]"):
+                    run(["curl", "-gfsS", "-o", network.folder / "copy", f"http://{address}:8000/file"], near)
+                    self.assertTrue((network.folder / "copy").read_bytes() == content)
+                server.shutdown()
+        self.assertGreater(metric("finished_packets_total"), 0)
+
+    def test_iperf3_is_held_to_the_cap(self):
+        self.cap("20Mbps")
+        for options in (f"-c {INNER['border'][0]}", f"-c {INNER['border'][1]} -R"):
+            # A server of its own, as iperf3 resets a client that comes while it ends the last test.
+            with subprocess.Popen(words_for("iperf3 -s -1", "border"), stdout=subprocess.DEVNULL) as server:
+                try:
+                    eventually(lambda: ":5201" in run("ss -ltn", "border"))
+                    report = json.loads(run(f"iperf3 -J -t 3 -P 4 {options}", "customer"))
+                finally:
+                    server.kill()
+            self.assertIsNone(report.get("error"))
+            self.assertGreater(report["end"]["sum_received"]["bits_per_second"], 5e6)
+            self.assertLess(report["end"]["sum_received"]["bits_per_second"], 22e6)
+
+    def test_a_congestion_mark_on_the_way_to_a_server_reaches_the_receiver(self):
+        tunnel = made_on("customer", lambda: socket.socket(type=socket.SOCK_DGRAM))
+        with tunnel, udp_socket("border") as sink:
+            sink.setsockopt(socket.IPPROTO_IP, socket.IP_RECVTOS, 1)
+            sink.settimeout(30)
+            tunnel.setsockopt(socket.IPPROTO_IP, socket.IP_TOS, 3)
+            capable = bytes.fromhex("0800000000000100 ffffffffffff 020000000001 0800"
+                                    "4502001c 00000000 4011b150 64400001 644000fe 0009")
+            tunnel.sendto(capable + sink.getsockname()[1].to_bytes(2, "big") + bytes.fromhex("00080000"),
+                          ("10.9.9.9", 4789))
+            self.assertEqual(sink.recvmsg(100, 100)[1][0][2], b"\x03")
+
+    def test_a_packet_too_big_for_the_next_hop_is_dropped_whole_and_explained(self):
+        def ingress():
+            return json.loads(network.tidegate("explain acme --json"))["ingress"]
+
+        # The router fragments what the border sends, and a server gets it whole again.
+        for link, host in (("border", None), ("eth0", "border")):
+            run(f"ip link set {link} mtu 1600", host)
+            self.addCleanup(run, f"ip link set {link} mtu 1500", host)
+        run("ip link set vx0 mtu 1500", "border")
+        self.addCleanup(run, "ip link set vx0 mtu 1450", "border")
+        with udp_socket("border") as sender, udp_socket("customer") as sink:
+            sink.settimeout(30)
+            for size in (1423, 1422):
+                sender.sendto(bytes(size), sink.getsockname())
+            self.assertEqual(len(sink.recv(2000)), 1422)
+        eventually(lambda: ingress()["dropped_bytes_by_cause"]["too_big"] == 1451)
+        self.assertIn("too big", network.tidegate("explain acme"))
+        self.assertEqual(metric('lost_packets_total{cause="too_big"}'), 1)
+        for server in SERVERS:
+            self.assertRegex(run("nstat -asz IpFragCreates", server), r"IpFragCreates +0 ")
+
+    def test_a_rolling_restart_loses_no_packet(self):
+        run(f"ping -c 1 -w 30 {INNER['border'][0]}", "customer")
+        with Flows() as flows:
+            for server in SERVERS:
+                network.tidegate(f"fleet cordon {server} --wait")
+                network.restart(server)
+                network.tidegate(f"fleet uncordon {server}")
+            eventually(lambda: network.routed == list(SERVERS))
+            time.sleep(0.5)
+        self.assertGreater(flows.sent, 500)
+        self.assertEqual(sorted(set(range(flows.sent)) - set(flows.arrived)), [])
+
+
+if __name__ == "__main__":
+    enter_own_namespaces()
+    with tempfile.TemporaryDirectory() as scratch:
+        network = Network(pathlib.Path(sys.argv.pop(1)).resolve(), pathlib.Path(scratch))
+        passed = unittest.main(exit=False, verbosity=2).result.wasSuccessful()
+        for node in network.nodes.values():
+            node.kill()
+            node.wait()
+    sys.exit(0 if passed else 1)

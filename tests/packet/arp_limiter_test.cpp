@@ -1,0 +1,56 @@
+#include "packet/arp_limiter.h"
+
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <array>
+#include <functional>
+
+namespace tidegate {
+namespace {
+
+constexpr ArpSender kFlooder{Address::ipv4(0x0a000001), 50'000, 0x020000000001, Address::ipv4(0x64400001)};
+
+// Floods for ten seconds, while ten others ask twice a second through `tunnel`. Returns the flood's rate
+// after its first burst.
+int flood_rate(const std::function<void(ArpSender&, std::uint32_t)>& disguise, const Address& tunnel) {
+  ArpLimiter limiter;
+  int passed = 0;
+  std::array<int, 10> others_passed{};
+  for (std::uint32_t i = 0; i < 100'000; ++i) {
+    const Instant now = Instant{} + i * 100us;
+    ArpSender sender = kFlooder;
+    disguise(sender, i);
+    passed += limiter.admit(now, sender) && now >= Instant{5s} ? 1 : 0;
+    if (i % 500 != 0) continue;
+    const std::uint16_t other = i / 500 % 10;
+    others_passed[other] += limiter.admit(now, {tunnel, other, other, Address::ipv4(other)}) ? 1 : 0;
+  }
+  // The hash is seeded anew in each process, and one of them may share a bucket with the flood.
+  EXPECT_GE(std::ranges::count(others_passed, 20), 9);
+  return passed / 5;
+}
+
+TEST(ArpLimiter, AFloodUnderAnyOneFixedNameLeavesRoomForItsNeighbours) {
+  const auto vary = [](bool mac, bool address, bool port) {
+    return [=](ArpSender& sender, std::uint32_t i) {
+      if (mac) sender.mac += i;
+      if (address) sender.address.low += i;
+      if (port) sender.port += i % 10'000;
+    };
+  };
+  EXPECT_EQ(flood_rate(vary(false, false, false), kFlooder.tunnel), ArpLimiter::kPerHost);
+  EXPECT_EQ(flood_rate(vary(false, true, true), kFlooder.tunnel), ArpLimiter::kPerHost);
+  EXPECT_EQ(flood_rate(vary(true, false, true), kFlooder.tunnel), ArpLimiter::kPerHost);
+  EXPECT_EQ(flood_rate(vary(true, true, false), kFlooder.tunnel), ArpLimiter::kPerPort);
+}
+
+TEST(ArpLimiter, AFloodUnderEverNewNamesStaysWithinItsTunnelsRoom) {
+  const auto disguise = [](ArpSender& sender, std::uint32_t i) {
+    sender = {sender.tunnel, static_cast<std::uint16_t>(i), i, Address::ipv4(i)};
+  };
+  EXPECT_EQ(flood_rate(disguise, Address::ipv4(0x0a000002)), ArpLimiter::kPerTunnel);
+}
+
+}  // namespace
+}  // namespace tidegate

@@ -1,0 +1,167 @@
+#include "packet/unfinished.h"
+
+#include <gtest/gtest.h>
+
+#include <random>
+
+#include "packet/frames.h"
+#include "packet/vxlan.h"
+
+namespace tidegate {
+namespace {
+
+constexpr unsigned kTcp = 6;
+constexpr unsigned kUdp = 17;
+constexpr std::size_t kLongestOnEthernet = 1472;
+
+struct Packet {
+  bool ipv4 = true;
+  unsigned protocol = kTcp;
+  std::size_t options = 0;  // Of IP, in eights of bytes.
+  std::uint32_t sequence = 0xffff'f000;
+  unsigned id = 0xfffe;
+  unsigned flags = 0x99;  // CWR, ACK, PSH and FIN.
+  std::string payload;
+
+  [[nodiscard]] std::size_t header_bytes() const { return (ipv4 ? 20 : 40) + 8 * options + 32; }
+
+  [[nodiscard]] std::string datagram(bool finished) const {
+    const std::string addresses =
+        ipv4 ? "\xc6\x33\x64\x07\x64\x40\x01\x01" : "one IPv6 addressand then another";
+    std::string transport = protocol == kUdp
+                                ? "port" + big_endian(8 + payload.size(), 2) + big_endian(0, 2)
+                                : "port" + big_endian(sequence, 4) + "ack." + big_endian(0x8000 | flags, 2) +
+                                      "wn" + big_endian(0, 4) + "timestamps..";
+    transport += payload;
+    const std::string pseudo = addresses + big_endian(protocol, 2) + big_endian(transport.size(), 2);
+    unsigned checksum = finished ? 0xffff - slow_sum(pseudo + transport) : slow_sum(pseudo);
+    if (checksum == 0 && protocol == kUdp) checksum = 0xffff;
+    transport.replace(protocol == kUdp ? 6 : 16, 2, big_endian(checksum, 2));
+    return absl::HexStringToBytes("0800000000000100020000000002020000000001") +
+           big_endian(ipv4 ? 0x0800 : 0x86dd, 2) + ip_header(addresses, transport.size()) + transport;
+  }
+
+  [[nodiscard]] std::string ip_header(const std::string& addresses, std::size_t rest) const {
+    std::string extra(8 * options, '\0');
+    if (!ipv4) {
+      if (options > 0) extra.replace(0, 2, big_endian(protocol << 8U | (options - 1), 2));
+      return big_endian(0x60000000, 4) + big_endian(extra.size() + rest, 2) +
+             big_endian((options > 0 ? 60 : protocol) << 8U | 64U, 2) + addresses + extra;
+    }
+    std::string ip = big_endian(0x4500 + 0x200 * options, 2) + big_endian(20 + extra.size() + rest, 2) +
+                     big_endian(id, 2) + big_endian(0x400040, 3) + big_endian(protocol << 16U, 3) +
+                     addresses + extra;
+    return ip.replace(10, 2, big_endian(~slow_sum(ip), 2));
+  }
+};
+
+// What goes on in place of the datagram.
+std::vector<std::string> finish(std::string datagram, std::size_t longest = kLongestOnEthernet) {
+  PacketHeader header;
+  if (parse_vxlan(bytes_of(datagram), header) != PacketFault::kNone) return {};
+  const auto packet = UnfinishedPacket::find(bytes_of(datagram), header, longest);
+  if (!packet) return {datagram};
+  if (packet->segments() == 1) {
+    packet->finish();
+    return {datagram};
+  }
+  std::vector<std::string> segments;
+  std::string storage(UnfinishedPacket::kMostSegmentBytes, '\0');
+  for (std::span room = bytes_of(storage); segments.size() < packet->segments();) {
+    const std::size_t size = packet->write_segment(segments.size(), room, header).size();
+    EXPECT_LE(size, std::min(longest, room.size()));
+    EXPECT_EQ(header.length + kVxlanOverhead, size);
+    segments.emplace_back(reinterpret_cast<const char*>(room.data()), size);
+    room = room.subspan(size);
+  }
+  return segments;
+}
+
+std::vector<std::string> cut_to(const Packet& whole, std::size_t mtu) {
+  const std::size_t each = mtu - whole.header_bytes();
+  std::vector<std::string> segments;
+  for (std::size_t offset = 0; offset < whole.payload.size(); offset += each) {
+    Packet part = whole;
+    part.payload = whole.payload.substr(offset, each);
+    part.sequence += offset;
+    part.id += segments.size();
+    part.flags = 0x10U | (offset == 0 ? 0x80U : 0U) | (offset + each >= whole.payload.size() ? 0x09U : 0U);
+    segments.push_back(part.datagram(true));
+  }
+  return segments;
+}
+
+class Unfinished : public testing::Test {
+ protected:
+  std::string noise(std::size_t size) {
+    std::string bytes(size, '\0');
+    for (char& byte : bytes) byte = static_cast<char>(random());
+    return bytes;
+  }
+
+  Packet any_packet(unsigned protocol, std::size_t payload) {
+    return {
+        .ipv4 = random() % 2 == 0, .protocol = protocol, .options = random() % 3, .payload = noise(payload)};
+  }
+
+  std::mt19937 random{1};
+};
+
+TEST_F(Unfinished, GetsItsChecksumAndAFinishedPacketIsLeftAlone) {
+  for (int i = 0; i < 2000; ++i) {
+    const Packet packet = any_packet(i % 2 == 0 ? kTcp : kUdp, random() % 1300);
+    const std::vector<std::string> right = {packet.datagram(true)};
+    ASSERT_EQ(finish(packet.datagram(false)), right);
+    ASSERT_EQ(finish(right[0]), right);
+  }
+}
+
+TEST_F(Unfinished, ADamagedPacketAndAFragmentAreLeftAlone) {
+  const Packet packet{.payload = noise(3000)};
+  std::string damaged = packet.datagram(true);
+  ++damaged.back();
+  EXPECT_EQ(finish(damaged), std::vector{damaged});
+  std::string fragment = packet.datagram(false);
+  fragment[kVxlanOverhead + 6] = 0x20;
+  EXPECT_EQ(finish(fragment), std::vector{fragment});
+}
+
+TEST_F(Unfinished, PaddingIsNoPartOfTheChecksum) {
+  const Packet packet{.protocol = kUdp, .payload = "odd"};
+  EXPECT_EQ(finish(packet.datagram(false) + "padding"), std::vector{packet.datagram(true) + "padding"});
+}
+
+TEST_F(Unfinished, WholeSegmentsOfAUsualMtuComeOutAsTheSenderMeant) {
+  for (const auto& [mtu, longest] :
+       {std::pair{1450, 1472}, {1450, 8972}, {1500, 8972}, {8950, 8972}, {1350, 1372}}) {
+    for (int i = 0; i < 20; ++i) {
+      Packet packet = any_packet(kTcp, 0);
+      packet.payload = noise((1 + random() % (64'000 / mtu)) * (mtu - packet.header_bytes()));
+      ASSERT_EQ(finish(packet.datagram(false), longest), cut_to(packet, mtu)) << mtu;
+    }
+  }
+}
+
+TEST_F(Unfinished, AnyOtherIsCutToWhatEveryPathCarries) {
+  for (const std::size_t size : {1401, 4000, 65'001}) {
+    const Packet packet = any_packet(kTcp, size);
+    EXPECT_EQ(finish(packet.datagram(false)), cut_to(packet, 1280));
+  }
+  const Packet most_headers{.ipv4 = false, .options = 23, .payload = noise(65'200)};
+  EXPECT_EQ(finish(most_headers.datagram(false), kVxlanOverhead + 576), cut_to(most_headers, 576));
+}
+
+TEST_F(Unfinished, DamagedHeadersYieldOnlyValidPackets) {
+  for (int i = 0; i < 20'000; ++i) {
+    std::string datagram =
+        any_packet(i % 2 == 0 ? kTcp : kUdp, i % 50 == 0 ? 3000 : random() % 8).datagram(false);
+    for (int flips = 0; flips < 2; ++flips)
+      datagram[random() % std::min<std::size_t>(datagram.size(), 110)] = static_cast<char>(random());
+    PacketHeader header;
+    for (std::string& piece : finish(datagram))
+      ASSERT_EQ(parse_vxlan(bytes_of(piece), header), PacketFault::kNone);
+  }
+}
+
+}  // namespace
+}  // namespace tidegate
