@@ -12,6 +12,8 @@ namespace {
 using scenario::FaultAction;
 
 constexpr std::size_t kMostPlots = 1000;
+constexpr std::size_t kMostEvents = 10'000;
+constexpr std::size_t kMostEventsUnfolded = 40;
 
 bool concerns(const audit::Breach& breach, const audit::Trace& trace) {
   return breach.place.group == trace.group && breach.place.direction == trace.direction;
@@ -39,19 +41,34 @@ Page::Page(const scenario::Scenario& scenario, const audit::History& history, co
   traces_.resize(std::min(traces_.size(), kMostPlots));
 }
 
-std::vector<Mark> Page::marks_for(const audit::Trace& trace) const {
+std::vector<Mark> Page::marks_for(const audit::Trace* trace) const {
   std::vector<Mark> marks;
   std::ranges::transform(history_.faults, std::back_inserter(marks), mark_of);
   for (const audit::ChangeRecord& record : history_.changes) {
     const auto& change = std::get<scenario::Change>(scenario_.events[record.event].what);
-    if (scenario_.groups[change.group].name == trace.group)
+    if (trace == nullptr || scenario_.groups[change.group].name == trace->group)
       marks.push_back({record.sent, Mark::Kind::kChange, describe(scenario_, change)});
   }
   for (const audit::Breach& breach : report_.breaches) {
-    if (concerns(breach, trace)) marks.push_back({breach.place.at, Mark::Kind::kBreach, breach.detail});
+    if (trace == nullptr || concerns(breach, *trace))
+      marks.push_back({breach.place.at, Mark::Kind::kBreach, breach.detail});
   }
   std::ranges::stable_sort(marks, {}, &Mark::at);
   return marks;
+}
+
+std::string Page::events() const {
+  constexpr std::array kKinds = {"fault", "repair", "change", "breach"};
+  const std::vector<Mark> marks = marks_for(nullptr);
+  std::string list = fmt::format("<details{}><summary>Events ({})</summary><table>\n",
+                                 marks.size() <= kMostEventsUnfolded ? " open" : "", marks.size());
+  for (const Mark& mark : std::span(marks).first(std::min(marks.size(), kMostEvents))) {
+    list += fmt::format("<tr><td>{:.3f}&nbsp;s<td>{}<td>{}\n", to_seconds(mark.at),
+                        kKinds.at(static_cast<std::size_t>(mark.kind)), escaped(mark.label));
+  }
+  if (marks.size() > kMostEvents)
+    list += fmt::format("<tr><td><td><td>and {} more\n", marks.size() - kMostEvents);
+  return list + "</table></details>";
 }
 
 std::string Page::html(const PageText& text) const {
@@ -61,19 +78,21 @@ std::string Page::html(const PageText& text) const {
       "<title>tidegate lab report</title>\n<style>body{{font:15px sans-serif;max-width:1000px;margin:2em "
       "auto;padding:0 1em}}"
       "pre{{font-size:12.5px;background:#f5f6f7;padding:1em;overflow-x:auto}}summary{{cursor:pointer}}"
+      "td{{padding:.1em .6em;vertical-align:top}}td:first-child{{text-align:right}}"
       "figure{{margin:1.5em 0;content-visibility:auto;contain-intrinsic-size:auto 280px}}{}</style>\n"
       "<h1>{}</h1>\n<p>{} servers, {} allocators and {} groups for {:g} s, with seed {}. Every rate is from "
       "the packets that were "
       "sent and received. The promises are on whole seconds, so a shorter step may pass the "
       "cap.</p>\n<pre>{}</pre>\n"
-      "<details><summary>Where the shortfall lies</summary><pre>{}</pre></details>\n<h2>Busy groups ({} of "
+      "<details><summary>Where the shortfall lies</summary><pre>{}</pre></details>\n{}\n<h2>Busy groups ({} "
+      "of "
       "{})</h2>\n",
       plot_style(), escaped(text.conclusion), scenario_.servers, scenario_.allocators,
       scenario_.groups.size(), to_seconds(scenario_.duration), scenario_.seed, escaped(text.verdicts),
-      escaped(text.breakdown), traces_.size(), report_.traces.size());
+      escaped(text.breakdown), events(), traces_.size(), report_.traces.size());
   for (const audit::Trace* trace : traces_) {
     page += fmt::format("<figure><svg viewBox=\"0 0 {} {}\">{}</svg></figure>\n", kPlotWidth, kPlotHeight,
-                        plot(*trace, marks_for(*trace)));
+                        plot(*trace, marks_for(trace)));
   }
   return page + "</html>\n";
 }
@@ -84,7 +103,7 @@ std::string Page::picture() const {
       "\n",
       kPlotWidth, kPlotHeight, plot_style(),
       traces_.empty() ? R"(<text x="20" y="30">No group was busy.</text>)"
-                      : plot(*traces_.front(), marks_for(*traces_.front())));
+                      : plot(*traces_.front(), marks_for(traces_.front())));
 }
 
 }  // namespace tidegate::lab

@@ -25,7 +25,9 @@ class Page {
   [[nodiscard]] std::string picture() const;                   // The first plot, as an SVG file.
 
  private:
-  [[nodiscard]] std::vector<Mark> marks_for(const audit::Trace& trace) const;
+  // The faults, and the changes and breaches of the trace's group. Without a trace, those of every group.
+  [[nodiscard]] std::vector<Mark> marks_for(const audit::Trace* trace) const;
+  [[nodiscard]] std::string events() const;
 
   const scenario::Scenario& scenario_;
   const audit::History& history_;
