@@ -31,3 +31,6 @@ add_dependencies(restart_bench tidegate)
 target_compile_definitions(restart_bench PRIVATE TIDEGATE_PROGRAM="$<TARGET_FILE:tidegate>")
 target_include_directories(restart_bench PRIVATE ${PROJECT_SOURCE_DIR}/tests)
 target_link_libraries(restart_bench PRIVATE tidegate_client tidegate_cluster)
+
+add_executable(talker_bench talker_bench.cpp)
+target_link_libraries(talker_bench PRIVATE tidegate_node)

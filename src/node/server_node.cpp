@@ -7,6 +7,7 @@
 #include "lease/client.h"
 #include "node/bypass_tally.h"
 #include "node/held_addresses.h"
+#include "node/talker_sampler.h"
 #include "police/policer.h"
 #include "slices/client.h"
 
@@ -20,6 +21,7 @@ class ServerNode::Parts {
         witness(options.seed, options.disk, outbox),
         lease(now, options.id, options.seed, options.disk, outbox),
         slices(options.id, policer, outbox) {
+    if (options.sample_talkers) talkers = std::make_unique<TalkerSampler>(now, options.seed);
     if (options.trial) lease.set_override(now, {OverrideMode::kTrial});
   }
 
@@ -116,6 +118,7 @@ class ServerNode::Parts {
   LeaseClient lease;
   Policer policer;
   SliceClient slices;
+  std::unique_ptr<TalkerSampler> talkers;
 
   std::uint64_t applied_version = 0;
   std::uint64_t region_changes = 0;
@@ -196,6 +199,7 @@ void ServerNode::admit(Instant now, std::span<const PacketHeader> packets, std::
   if (!current) parts.forget_shadow_groups();
   parts.policer.admit(now, parts.charges, decisions);
   parts.decide_unknown(current, decisions);
+  if (parts.talkers) parts.talkers->admit(now, packets, parts.charges, decisions);
   for (std::size_t i = 0; i < packets.size(); ++i) {
     if (decisions[i].verdict != Verdict::kHold) continue;
     parts.held.add(decisions[i].ticket, packets[i], parts.charges[i]);
@@ -212,6 +216,7 @@ void ServerNode::release(Instant now, std::vector<Decision>& released) {
     parts_->held.remove(decision.ticket);
     if (!forwards) decision.verdict = Verdict::kDrop;
   }
+  if (parts_->talkers) parts_->talkers->release(std::span(released).subspan(before));
 }
 
 Instant ServerNode::send_deadline() const { return parts_->policer.send_deadline(); }
@@ -281,5 +286,11 @@ void ServerNode::collect_usage(Instant now, std::vector<Usage>& usage) {
   parts_->bypassed.collect(usage);  // First, as the last entry of a cap gives its slice.
   parts_->policer.collect_usage(now, usage);
 }
+
+void ServerNode::collect_talks(std::vector<Talk>& talks) {
+  if (parts_->talkers) parts_->talkers->drain(talks);
+}
+
+GroupLimits ServerNode::limits(GroupId slot) const { return parts_->feed.limits(slot); }
 
 }  // namespace tidegate

@@ -11,6 +11,7 @@
 #include "base/time.h"
 #include "lease/standing.h"
 #include "node/status.h"
+#include "node/talk.h"
 #include "police/verdict.h"
 #include "wire/outbox.h"
 
@@ -29,6 +30,7 @@ struct ServerOptions {
   Offload offload = run_at_once;  // For building the tables of imports and snapshots.
   ServerDisk& disk;               // Must outlive the node.
   bool trial = false;             // It never drops for want of a lease.
+  bool sample_talkers = false;
 };
 
 // One forwarding server without its sockets. The daemon and the simulator drive it from one thread, with a
@@ -85,6 +87,12 @@ class ServerNode {
 
   // Appends each cap's traffic since the last call.
   void collect_usage(Instant now, std::vector<Usage>& usage);
+
+  // Appends the packets sampled since the last call. Call it about once a second.
+  void collect_talks(std::vector<Talk>& talks);
+
+  // Caps of zero for an unused slot.
+  [[nodiscard]] GroupLimits limits(GroupId slot) const;
 
  private:
   class Parts;
