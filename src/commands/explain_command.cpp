@@ -21,9 +21,17 @@ std::string cause_in_words(std::string name) {
   return printable(std::move(name));
 }
 
+std::string cap_in_words(const Json& cap) { return cap.is_string() ? text(cap) : rate(cap); }
+
+std::string millis(const Json& json) { return fmt::format("{:.1f} ms", json.get<double>()); }
+
 void print_table(TextTable rows) {
   for (std::vector<std::string>& row : rows) row.front().insert(0, "  ");
   say("\n{}", align_columns(rows));
+}
+
+std::vector<std::string> measure_row(const std::string& label, const Json& measure) {
+  return {label, rate(measure.at("mean_bps")), rate(measure.at("peak_bps")), bytes(measure.at("bytes"))};
 }
 
 void print_rates(const Json& direction) {
@@ -33,15 +41,33 @@ void print_rates(const Json& direction) {
                                      {"forwarded", "forwarded"},
                                      {dropped, "dropped"},
                                      {dropped + " below the cap", "dropped_below_cap"}}) {
-    const Json& measure = direction.at(field);
-    rows.push_back(
-        {label, rate(measure.at("mean_bps")), rate(measure.at("peak_bps")), bytes(measure.at("bytes"))});
+    rows.push_back(measure_row(label, direction.at(field)));
   }
   for (const auto& [cause, amount] : direction.at("dropped_bytes_by_cause").items()) {
-    if (cause != "over_cap" && amount != 0)
+    if (cause != "over_cap" && cause != "over_ceiling" && amount != 0)
       rows.push_back({"  " + cause_in_words(cause), "", "", bytes(amount)});
   }
+  if (direction.at("marked").at("bytes") != 0)
+    rows.push_back(measure_row("marked with ECN", direction.at("marked")));
+  const Json& delay = direction.at("delay");
+  rows.push_back({"added delay", millis(delay.at("mean_ms")), millis(delay.at("longest_ms"))});
   print_table(std::move(rows));
+}
+
+void print_talkers(const Json& direction) {
+  TextTable rows = {{"TOP TALKER", "OFFERED", "FORWARDED"}};
+  for (const Json& talker : direction.at("top_talkers")) {
+    rows.push_back(
+        {text(talker.at("address")), rate(talker.at("offered_bps")), rate(talker.at("forwarded_bps"))});
+  }
+  if (rows.size() > 1) print_table(std::move(rows));
+
+  rows = {{"CEILING", direction.at("shadow") ? "WOULD DROP" : "DROPPED", "TOTAL"}};
+  for (const Json& ceiling : direction.at("ceilings")) {
+    rows.push_back({ceiling.at("member").is_null() ? "(since removed)" : text(ceiling.at("member")),
+                    rate(ceiling.at("dropped_bps")), bytes(ceiling.at("dropped_bytes"))});
+  }
+  if (rows.size() > 1) print_table(std::move(rows));
 }
 
 void print_episodes(const Json& episodes) {
@@ -66,25 +92,28 @@ void print_servers(std::vector<Json> servers, bool all) {
   };
   if (!all && servers.size() > kServersShown) std::ranges::stable_sort(servers, std::greater{}, weight);
   const std::size_t shown = all ? servers.size() : std::min(servers.size(), kServersShown);
-  TextTable rows = {{"SERVER", "LEASE", "SLICE", "OFFERED", "1-S PEAK", "FORWARDED", "DROPPED"}};
+  TextTable rows = {{"SERVER", "LEASE", "SLICE", "OFFERED", "1-S PEAK", "FORWARDED", "DROPPED", "DELAY"}};
   for (const Json& server : std::span(servers).first(shown)) {
     rows.push_back(
         {text(server.at("id")), lease_in_words(server),
          fmt::format("{} ({:.1f}%)", rate(server.at("slice_bps")), 100 * server.at("slice").get<double>()),
          rate(server.at("offered_bps")), rate(server.at("peak_offered_bps")),
-         rate(server.at("forwarded_bps")), rate(server.at("dropped_bps"))});
+         rate(server.at("forwarded_bps")), rate(server.at("dropped_bps")),
+         millis(server.at("mean_delay_ms"))});
   }
   print_table(std::move(rows));
   if (shown < servers.size()) say("  and {} more, which --all-servers lists\n", servers.size() - shown);
 }
 
 void print_direction(const char* name, const Json& direction, bool all_servers) {
-  const std::string now = direction.at("cap") == direction.at("current_cap")
-                              ? ""
-                              : fmt::format(" (now {})", rate(direction.at("current_cap")));
-  say("\n{}, cap {}{}\n  {}\n", name, rate(direction.at("cap")), now, text(direction.at("summary")));
+  const std::string now =
+      direction.at("cap") == direction.at("current_cap") || direction.at("current_cap") == 0
+          ? ""
+          : fmt::format(" (now {})", cap_in_words(direction.at("current_cap")));
+  say("\n{}, cap {}{}\n  {}\n", name, cap_in_words(direction.at("cap")), now, text(direction.at("summary")));
   if (direction.at("servers").empty()) return;
   print_rates(direction);
+  print_talkers(direction);
   print_episodes(direction.at("episodes"));
   print_servers(direction.at("servers"), all_servers);
 }
@@ -106,9 +135,13 @@ void print_missing(const Json& missing) {
 }
 
 void print_explanation(const Json& answer, bool all_servers) {
-  const std::string member = answer.at("address").is_null() ? "" : text(answer.at("address")) + " is in ";
-  say("{}{} ({}{}), {} s from {} UTC\n", member, text(answer.at("group")), text(answer.at("mode")),
-      answer.at("shadow") ? ", SHADOW: the cap is not enforced" : "", answer.at("seconds").dump(),
+  const std::string member =
+      answer.at("address").is_null()
+          ? ""
+          : text(answer.at("address")) + (answer.at("moved") ? " was then in " : " is in ");
+  say("{}{} ({}{}{}), {} s from {} UTC\n", member, text(answer.at("group")), text(answer.at("mode")),
+      answer.at("shadow") ? ", SHADOW: the cap is not enforced" : "",
+      answer.at("deleted") ? ", since deleted" : "", answer.at("seconds").dump(),
       plain_time(answer.at("from")));
   print_missing(answer.at("missing"));
   for (const char* name : kDirectionNames) print_direction(name, answer.at(name), all_servers);
@@ -120,7 +153,9 @@ void add_explain_command(CLI::App& app) {
   CLI::App& command = *app.add_subcommand("explain", "Show why a group or an address is dropping packets");
   const auto options = std::make_shared<ExplainOptions>();
   const auto query = std::make_shared<http::Fields>();
-  command.add_option("subject", options->subject, "A group's name, or one of its addresses")
+  command
+      .add_option("subject", options->subject,
+                  "A group's name, or an address (a port may follow) or prefix in it")
       ->type_name("IP|GROUP")
       ->required();
   add_parameter(command, query, "at", "Look round this time: 2027-01-31T14:05:00Z, or an age such as 10m")

@@ -185,6 +185,15 @@ std::size_t ConfigMachine::member_count() const { return state_->customers.live(
 GroupPtr ConfigMachine::find(std::string_view name) const { return state_->customers.live().find(name); }
 GroupPtr ConfigMachine::find(GroupId id) const { return state_->customers.live().find(id); }
 
+std::vector<GroupPtr> ConfigMachine::holders_of(const Prefix& prefix) const {
+  std::vector<GroupPtr> holders;
+  for (const MemberIndex::Entry& entry : state_->customers.live().index().overlapping(prefix, 1000)) {
+    const GroupPtr group = find(entry.group);
+    if (holders.empty() || (holders.size() == 1 && holders[0] != group)) holders.push_back(group);
+  }
+  return holders;
+}
+
 GroupLimits ConfigMachine::limits(GroupId id) const { return state_->customers.live().outline(id).limits; }
 
 GroupPtr ConfigMachine::find(const Address& address) const {

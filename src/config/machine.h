@@ -58,6 +58,9 @@ class ConfigMachine final : public consensus::StateMachine {
   [[nodiscard]] GroupPtr find(GroupId id) const;
   [[nodiscard]] GroupPtr find(const Address& address) const;
 
+  // The first two groups that have addresses in the prefix, judging by its first thousand members.
+  [[nodiscard]] std::vector<GroupPtr> holders_of(const Prefix& prefix) const;
+
   // Caps of zero if there is none.
   [[nodiscard]] GroupLimits limits(GroupId id) const;
 

@@ -44,6 +44,19 @@ void return_large_buffers() {
   mallopt(M_TRIM_THRESHOLD, 2 * kLargeBytes);
 }
 
+// An API that listens on every address is taken to be reachable on its control port's.
+std::map<NodeId, std::string> api_urls(const RegionFile& file) {
+  std::map<NodeId, std::string> urls;
+  for (const RegionFile::Allocator& allocator : file.allocators) {
+    std::string place = allocator.admin;
+    if (place.starts_with("0.0.0.0:") || place.starts_with("[::]:")) {
+      place.replace(0, place.rfind(':'), allocator.control.substr(0, allocator.control.rfind(':')));
+    }
+    urls[allocator.id] = (file.tls_certificate_file.empty() ? "http://" : "https://") + place;
+  }
+  return urls;
+}
+
 class AllocatorDaemon {
  public:
   explicit AllocatorDaemon(NodeId self) : self_(self), process_(loop_, self) {}
@@ -85,7 +98,7 @@ absl::Status AllocatorDaemon::start(const RegionFile& file, bool trust_disk) {
   TIDEGATE_TRY(open_node(file, trust_disk));
   monitor_ = Monitor::start(MonitorHost<AllocatorNode>{
       self_, file.directory_of(self_), std::bind_front(&AllocatorDaemon::post, this), &control_->transport(),
-      [this] { return counters(); }});
+      [this] { return counters(); }, api_urls(file)});
   TIDEGATE_TRY(open_admin_port(file, entry));
   spdlog::info("started: control {}, API {}", entry.control, admin_->url());
   return absl::OkStatus();

@@ -37,7 +37,8 @@ absl::Status ServerHost::start(const RegionFile& file, const LinkFaults* faults)
                               .seeds = file.seeds_of(self_),
                               .seed = random_seed(),
                               .offload = table_thread_.emplace().offload(),
-                              .disk = *disk_},
+                              .disk = *disk_,
+                              .sample_talkers = true},
                 control_->transport());
   start_monitor(file);
   TIDEGATE_TRY(open_health_port(entry.health));

@@ -10,8 +10,10 @@ if(TARGET monitor_test)
 endif()
 
 # The status page is part of the program.
-foreach(file IN ITEMS status.html status.css status.js plots.js)
-  file(READ page/${file} ${file})
+set(page_files "")
+foreach(file IN ITEMS status.html status.css status.js dom.js group.js plots.js region.js words.js)
+  file(READ page/${file} content)
+  string(APPEND page_files "    PageFile{\"${file}\", R\"file(${content})file\"},\n")
   set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS page/${file})
 endforeach()
 configure_file(page/page_files.h.in ${CMAKE_BINARY_DIR}/generated/monitor/page_files.h @ONLY)

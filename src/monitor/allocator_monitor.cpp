@@ -8,11 +8,13 @@
 #include "base/status.h"
 #include "config/machine.h"
 #include "monitor/answers.h"
+#include "monitor/group_watch.h"
 #include "monitor/keeper.h"
 #include "monitor/metrics.h"
 #include "monitor/monitor.h"
 #include "monitor/rollout_watch.h"
 #include "monitor/status_page.h"
+#include "monitor/subject.h"
 #include "monitor/words.h"
 #include "monitor/worker.h"
 #include "node/allocator_node.h"
@@ -25,7 +27,6 @@ namespace {
 using telemetry::Second;
 
 constexpr Duration kLookInterval = 100ms;
-constexpr Duration kSweepInterval = 1h;  // For the names of deleted groups.
 
 struct Look {
   Instant at;
@@ -60,18 +61,6 @@ std::set<NodeId> silent_nodes(const FleetStatus& fleet) {
     if (!is_heard(replica.last_heard)) silent.insert(replica.id);
   }
   return silent;
-}
-
-// Reads this replica's own copy, without a majority's confirmation: an outage is when explain is needed most.
-absl::StatusOr<ExplainedGroup> find_group(const ConfigMachine& config, const std::string& subject) {
-  const absl::StatusOr<Address> address = parse_address(subject);
-  if (const GroupPtr owner = address.ok() ? config.find(*address) : nullptr) {
-    return ExplainedGroup{owner->name, owner->limits, to_string(*address)};
-  }
-  if (const GroupPtr group = config.find(std::string_view(subject)))
-    return ExplainedGroup{group->name, group->limits};
-  return absl::NotFoundError(address.ok() ? fmt::format("{} is in no group, so no cap applies to it", subject)
-                                          : fmt::format("there is no group called {}", excerpt(subject)));
 }
 
 absl::StatusOr<std::optional<telemetry::Serial>> serial_parameter(const http::Fields& query,
@@ -167,7 +156,7 @@ class AllocatorMonitor final : public Monitor {
   absl::Status overview(Instant now, const http::Request& /*request*/, const http::Reply& reply) {
     TIDEGATE_TRY(check_node_is_running(now));
     with_busiest(now, [this, reply](const telemetry::Busiest& busiest) {
-      reply({.body = overview_json(seen_.fleet, seen_.groups, busiest)});
+      reply({.body = overview_json(seen_.fleet, seen_.groups, busiest, worker_.host().api_urls)});
     });
     return absl::OkStatus();
   }
@@ -175,16 +164,33 @@ class AllocatorMonitor final : public Monitor {
   absl::Status explain(Instant now, const http::Request& request, const http::Reply& reply) {
     TIDEGATE_ASSIGN(const Second until, horizon(now));
     TIDEGATE_ASSIGN(const telemetry::Span span, explain_span(request.query, until));
-    worker_.visit_node([subject = request.path_parameters.at("subject")](
-                           Instant, AllocatorNode& node) { return find_group(node.config(), subject); },
-                       [this, span, reply](Instant later, const absl::StatusOr<ExplainedGroup>& group) {
-                         const absl::Status status = group.ok() ? horizon(later).status() : group.status();
-                         if (!status.ok()) return reply(http::error_response(status));
-                         keeper_.core()->explain(later, group->limits.serial, span,
-                                                 reply_with<telemetry::Explanation>(
-                                                     reply, std::bind_front(explanation_json, *group)));
-                       });
+    const Subject subject(request.path_parameters.at("subject"));
+    const std::optional<Second> moment = explain_moment(request.query, until);
+    if (!moment) {
+      explain_holder(subject, {}, moment, span, reply);
+      return absl::OkStatus();
+    }
+    keeper_.core()->holder(
+        now, subject.question(*moment),
+        [this, subject, moment, span, reply](const absl::StatusOr<wire::Answer::Holder>& holder) {
+          if (!holder.ok()) return reply(http::error_response(holder.status()));
+          explain_holder(subject, *holder, moment, span, reply);
+        });
     return absl::OkStatus();
+  }
+
+  void explain_holder(const Subject& subject, const wire::Answer::Holder& holder,
+                      std::optional<Second> moment, telemetry::Span span, const http::Reply& reply) {
+    worker_.visit_node(
+        [=](Instant, AllocatorNode& node) { return subject.find(node.config(), holder, span); },
+        [this, moment, span, reply](Instant later, absl::StatusOr<ExplainedGroup> group) {
+          const absl::Status status = group.ok() ? horizon(later).status() : group.status();
+          if (!status.ok()) return reply(http::error_response(status));
+          group->at = moment;
+          keeper_.core()->explain(
+              later, group->limits.serial, span,
+              reply_with<telemetry::Explanation>(reply, std::bind_front(explanation_json, *group)));
+        });
   }
 
   absl::Status usage(Instant now, const http::Request& request, const http::Reply& reply) {
@@ -197,30 +203,14 @@ class AllocatorMonitor final : public Monitor {
     look([this, subject, span, reply](Instant later) mutable {
       if (const absl::Status status = horizon(later).status(); !status.ok())
         return reply(http::error_response(status));
-      if (subject.name && !subject.serial) subject.serial = serial_of_existing(*subject.name);
-      const Serials in_shadow = serials_where([](const GroupLimits& limits) { return limits.shadow; });
-      keeper_.core()->usage(
-          later, subject, span,
-          reply_with<telemetry::UsagePage>(
-              reply, std::bind_front(subject.name ? group_usage_json : usage_list_json, in_shadow)));
+      // A restored group has its old serial back, so it need not be the newest of its name.
+      if (subject.name && !subject.serial) subject.serial = groups_.serial_of(*subject.name);
+      keeper_.core()->usage(later, subject, span,
+                            reply_with<telemetry::UsagePage>(
+                                reply, std::bind_front(subject.name ? group_usage_json : usage_list_json,
+                                                       groups_.in_shadow())));
     });
     return absl::OkStatus();
-  }
-
-  // A restored group has its old serial back, so it need not be the newest of its name.
-  [[nodiscard]] std::optional<telemetry::Serial> serial_of_existing(const std::string& name) const {
-    for (std::size_t slot = 0; slot < named_.extent(); ++slot) {
-      if (named_[slot] && named_[slot]->name == name) return named_[slot]->limits.serial;
-    }
-    return std::nullopt;
-  }
-
-  [[nodiscard]] Serials serials_where(bool (*wanted)(const GroupLimits&)) const {
-    Serials serials;
-    for (std::size_t slot = 0; slot < named_.extent(); ++slot) {
-      if (named_[slot] && wanted(named_[slot]->limits)) serials.insert(named_[slot]->limits.serial);
-    }
-    return serials;
   }
 
   Instant turn(Instant now) {
@@ -233,7 +223,7 @@ class AllocatorMonitor final : public Monitor {
 
   void look(std::function<void(Instant)> then) {
     worker_.visit_node(
-        [this, known = named_version_](Instant now, AllocatorNode& node) {
+        [this, known = groups_.version()](Instant now, AllocatorNode& node) {
           Look seen{.at = now,
                     .fleet = node.status(now),
                     .counters = worker_.host().counters(),
@@ -253,36 +243,15 @@ class AllocatorMonitor final : public Monitor {
 
   void absorb(Look seen) {
     rollouts_.observe(seen.at, seen.fleet);
-    if (std::exchange(openings_, keeper_.openings()) != keeper_.openings()) {
-      named_ = {};
-      named_version_ = 0;
-    }
+    if (std::exchange(openings_, keeper_.openings()) != keeper_.openings()) groups_ = {};
     if (seen.region != seen_.region) keeper_.set_region(seen.region);
     if (telemetry::Hub* hub = keeper_.core()) {
       // A replica that has just started has heard from nobody yet.
       if (seen.at - started_ > 3s) hub->set_silent(silent_nodes(seen.fleet));
       hub->note_strandings(seen.at, seen.strandings);
-      if (seen.view) name_new_groups(*hub, *std::exchange(seen.view, std::nullopt));
-      if (seen.serving && seen.at >= next_sweep_ && named_version_ == seen.fleet.version &&
-          hub->keep_only(seen.at, serials_where([](const GroupLimits&) { return true; }))) {
-        next_sweep_ = seen.at + kSweepInterval;
-      }
+      groups_.observe(seen.at, std::exchange(seen.view, std::nullopt), seen.serving, *hub);
     }
     seen_ = std::move(seen);
-  }
-
-  void name_new_groups(telemetry::Hub& hub, ConfigView view) {
-    std::vector<telemetry::NamedGroup> fresh;
-    for (std::size_t slot = 0; slot < view.groups.extent(); ++slot) {
-      const GroupPtr& group = view.groups[slot];
-      if (!group || group == named_[slot]) continue;
-      if (!named_[slot] || named_[slot]->limits.serial != group->limits.serial) {
-        fresh.push_back({group->limits.serial, group->name});
-      }
-    }
-    if (!hub.name_groups(fresh)) return;
-    named_ = std::move(view.groups);
-    named_version_ = view.version;
   }
 
   Worker<AllocatorNode> worker_;
@@ -291,11 +260,8 @@ class AllocatorMonitor final : public Monitor {
   Look seen_{.at = kLongAgo};
   Instant started_ = local_now();
   Instant next_look_ = kLongAgo;
-  Instant next_sweep_ = kLongAgo;
 
-  // The groups whose names are in the file that the keeper opened last.
-  GroupSlots named_;
-  ConfigVersion named_version_ = 0;
+  GroupWatch groups_;  // For the file that the keeper opened last.
   std::uint64_t openings_ = 0;
 };
 

@@ -23,6 +23,44 @@ Json cause_json(const Traffic& traffic) {
   return cause ? Json(to_string(*cause)) : Json();
 }
 
+Json cap_json(Rate cap) { return cap == kUnlimited ? Json("unlimited") : Json(cap.bits_per_second); }
+
+std::uint64_t mean_bps(std::uint64_t bytes, telemetry::Span span) {
+  return bytes * 8 / static_cast<std::uint64_t>(std::max<telemetry::Second>(span.length(), 1));
+}
+
+// To the microsecond.
+double mean_delay_ms(const auto& bytes) { return std::round(telemetry::mean_wait_millis(bytes) * 1e3) / 1e3; }
+
+Json delay_json(const ExplainedDirection& direction) {
+  Json json = {{"mean_ms", mean_delay_ms(direction.total)},
+               {"longest_ms", direction.total.longest_wait_micros / 1e3},
+               {"each_second_mean_ms", Json::array()},
+               {"each_second_longest_ms", Json::array()}};
+  for (const ExplainedSecond& second : direction.seconds) {
+    json["each_second_mean_ms"].push_back(mean_delay_ms(second.traffic));
+    json["each_second_longest_ms"].push_back(second.traffic.longest_wait_micros / 1e3);
+  }
+  return json;
+}
+
+void add_talkers(Json& json, const telemetry::Ranking& ranking, telemetry::Span span,
+                 const ExplainedGroup& group) {
+  json["top_talkers"] = json["ceilings"] = Json::array();
+  for (const telemetry::Talker& talker : ranking.addresses) {
+    json["top_talkers"].push_back({{"address", to_string(talker.address)},
+                                   {"offered_bps", mean_bps(talker.offered(), span)},
+                                   {"forwarded_bps", mean_bps(talker.forwarded, span)},
+                                   {"samples", talker.samples}});
+  }
+  for (const telemetry::Talker& ceiling : ranking.ceilings) {
+    const auto member = group.ceilings.find(ceiling.ceiling);
+    json["ceilings"].push_back({{"member", member == group.ceilings.end() ? Json() : Json(member->second)},
+                                {"dropped_bytes", ceiling.dropped},
+                                {"dropped_bps", mean_bps(ceiling.dropped, span)}});
+  }
+}
+
 // Adds one measure's total, mean and one-second peak, and its rate in each second.
 template <typename Measure>
 void add_measure(Json& json, const std::string& name, const ExplainedDirection& direction, Measure measure) {
@@ -38,58 +76,67 @@ void add_measure(Json& json, const std::string& name, const ExplainedDirection& 
 }
 
 Json carrier_json(const telemetry::Carrier& carrier, telemetry::Span span) {
-  const auto mean = [&](std::uint64_t bytes) {
-    return bytes * 8 / static_cast<std::uint64_t>(span.length());
-  };
+  const auto mean = [&](std::uint64_t bytes) { return mean_bps(bytes, span); };
+  const Rate cap = carrier.last.cap == kUnlimited ? Rate{} : carrier.last.cap;
   const double slice = carrier.last.slice_ppm / 1e6;
   return {{"id", to_string(server_id(carrier.server))},
           {"lease", to_string(carrier.footing)},
           {"seconds_without_lease", carrier.seconds_without_lease},
           {"slice", slice},
-          {"slice_bps", std::llround(slice * static_cast<double>(carrier.last.cap.bits_per_second))},
+          {"slice_bps", std::llround(slice * static_cast<double>(cap.bits_per_second))},
           {"last_traffic_at", format_time(carrier.last_second)},
           {"last_offered_bps", carrier.last.offered * 8},
           {"offered_bps", mean(carrier.sum.offered)},
           {"peak_offered_bps", carrier.peak_offered * 8},
           {"forwarded_bps", mean(carrier.sum.forwarded)},
           {"dropped_bps", mean(carrier.sum.all_dropped())},
+          {"mean_delay_ms", mean_delay_ms(carrier.sum)},
+          {"longest_delay_ms", carrier.sum.longest_wait_micros / 1e3},
           {"socket_dropped_packets", carrier.socket_dropped_packets}};
 }
 
 // A second without traffic has no record of the cap, and takes that of the second before.
-std::vector<std::uint64_t> caps_by_second(const ExplainedDirection& direction, Rate current) {
+Json caps_by_second(const ExplainedDirection& direction, Rate current) {
   const auto first =
       std::ranges::find_if(direction.seconds, [](const auto& second) { return second.cap != Rate{}; });
   Rate cap = first == direction.seconds.end() ? current : first->cap;
-  std::vector<std::uint64_t> caps;
+  Json caps = Json::array();
   for (const ExplainedSecond& second : direction.seconds) {
     if (second.cap != Rate{}) cap = second.cap;
-    caps.push_back(cap.bits_per_second);
+    caps.push_back(cap_json(cap));
   }
   return caps;
 }
 
-Json direction_json(const ExplainedDirection& direction, telemetry::Span span, Rate current_cap) {
+Json direction_json(const telemetry::Explanation& explanation, const ExplainedGroup& group,
+                    std::size_t index) {
+  const ExplainedDirection& direction = explanation.directions[index];
+  const telemetry::Span span = explanation.span;
+  const Rate current_cap = group.limits.caps[index];
   const auto dropping = [&](bool shadow) {
     return std::ranges::any_of(direction.seconds, [&](const ExplainedSecond& second) {
       return second.shadow == shadow && second.traffic.all_dropped() > 0;
     });
   };
   const bool shadow = std::ranges::any_of(direction.seconds, &ExplainedSecond::shadow);
-  const std::vector<std::uint64_t> caps = caps_by_second(direction, current_cap);
+  const Json caps = caps_by_second(direction, current_cap);
   std::uint64_t shadow_bytes = 0;
   for (const ExplainedSecond& second : direction.seconds)
     shadow_bytes += second.shadow
                         ? second.traffic.all_dropped() - second.traffic.dropped_by(telemetry::Cause::kTooBig)
                         : 0;
 
-  std::string summary = summarise(direction, shadow && !dropping(false));
+  std::string summary = summarise(direction, shadow && !dropping(false), group.ceilings);
   if (dropping(false) && dropping(true)) {
     summary +=
         " Shadow mode forwarded " + format_bytes(static_cast<double>(shadow_bytes)) + " of it all the same.";
   }
-  Json json = {{"cap", caps.empty() ? current_cap.bits_per_second : caps.back()},
-               {"current_cap", current_cap.bits_per_second},
+  summary += summarise_delay(direction.total);
+  if (std::ranges::count(explanation.lacking, true) > 0)
+    summary += " This leaves out servers whose data is missing.";
+  Json json = {{"cap", caps.empty() ? cap_json(current_cap) : caps.back()},
+               {"current_cap", cap_json(current_cap)},
+               {"delay", delay_json(direction)},
                {"cause", cause_json(direction.total)},
                {"summary", summary},
                {"shadow", shadow},
@@ -114,6 +161,8 @@ Json direction_json(const ExplainedDirection& direction, telemetry::Span span, R
   add_measure(json, "forwarded", direction, &Traffic::forwarded);
   add_measure(json, "dropped", direction, &Traffic::all_dropped);
   add_measure(json, "dropped_below_cap", direction, &Traffic::dropped_below_cap);
+  add_measure(json, "marked", direction, &Traffic::marked);
+  add_talkers(json, direction.talkers, span, group);
   json["each_second_cap"] = caps;
   return json;
 }
@@ -145,19 +194,27 @@ Json totals_json(const telemetry::GroupUsage& usage, const Serials& in_shadow) {
 
 Json node_json(const std::optional<NodeId>& node) { return node ? Json(to_string(*node)) : Json(); }
 
-Json fleet_json(const FleetStatus& fleet) {
+Json fleet_json(const FleetStatus& fleet, const telemetry::Busiest& busiest,
+                const std::map<NodeId, std::string>& api_urls) {
   Json json = {{"replica", to_string(fleet.self)}, {"leader", node_json(fleet.leader)},
                {"owner", node_json(fleet.owner)},  {"version", fleet.version},
                {"allocators", Json::array()},      {"servers", Json::array()}};
   for (const FleetReplica& replica : fleet.replicas) {
     const bool heard = replica.id == fleet.self || is_heard(replica.last_heard);
-    json["allocators"].push_back({{"id", to_string(replica.id)},
-                                  {"state", !heard            ? "silent"
-                                            : replica.serving ? "serving"
-                                                              : "starting"}});
+    json["allocators"].push_back(
+        {{"id", to_string(replica.id)},
+         {"url", api_urls.contains(replica.id) ? Json(api_urls.at(replica.id)) : Json()},
+         {"state", !heard            ? "silent"
+                   : replica.serving ? "serving"
+                                     : "starting"}});
   }
   for (const FleetServer& server : fleet.servers) {
+    const auto heard = busiest.servers.find(server.id.index);
+    const telemetry::HeardServer news =
+        heard == busiest.servers.end() ? telemetry::HeardServer{} : heard->second;
     json["servers"].push_back({{"id", to_string(server.id)},
+                               {"counted", news.counted},
+                               {"socket_dropped_packets", news.socket_dropped_packets},
                                {"state", is_heard(server.last_heard) ? to_string(server.footing) : "silent"},
                                {"active", server.state == ServerState::kActive},
                                {"version", server.applied_version}});
@@ -171,20 +228,23 @@ std::string explanation_json(const ExplainedGroup& group, const telemetry::Expla
   Json json = {{"group", group.name},
                {"serial", group.limits.serial},
                {"address", group.address ? Json(*group.address) : Json()},
+               {"at", group.at ? Json(format_time(*group.at)) : Json()},
+               {"moved", group.moved},
+               {"deleted", group.deleted},
                {"mode", to_string(group.limits.mode)},
                {"shadow", group.limits.shadow},
                {"from", format_time(explanation.span.from)},
                {"until", format_time(explanation.span.until)},
                {"seconds", explanation.span.length()},
                {"complete", explanation.blanks.empty()},
+               {"each_second_lacking", explanation.lacking},
                {"missing", Json::array()}};
   for (const telemetry::Blank& blank : explanation.blanks) {
     json["missing"].push_back(
         {{"node", to_string(blank.node)}, {"reason", to_string(blank.kind)}, {"seconds", blank.seconds}});
   }
   for (std::size_t direction = 0; direction < 2; ++direction) {
-    json[kDirectionNames[direction]] =
-        direction_json(explanation.directions[direction], explanation.span, group.limits.caps[direction]);
+    json[kDirectionNames[direction]] = direction_json(explanation, group, direction);
   }
   return to_text(json);
 }
@@ -220,26 +280,31 @@ std::string usage_list_json(const Serials& in_shadow, const telemetry::UsagePage
   return to_text(json);
 }
 
-std::string overview_json(const FleetStatus& fleet, std::size_t groups, const telemetry::Busiest& busiest) {
-  Json json = fleet_json(fleet);
-  const std::uint64_t over_cap = busiest.total.dropped[static_cast<std::size_t>(DropCause::kOverCap)];
+std::string overview_json(const FleetStatus& fleet, std::size_t groups, const telemetry::Busiest& busiest,
+                          const std::map<NodeId, std::string>& api_urls) {
+  Json json = fleet_json(fleet, busiest, api_urls);
+  const std::uint64_t over_cap =
+      busiest.total.all_dropped() + busiest.socket_bytes - busiest.dropped_below_cap;
   json.update({{"groups", groups},
                {"at", busiest.second == 0 ? Json() : Json(format_time(busiest.second))},
-               {"servers_heard", busiest.servers_heard},
-               {"offered_bps", busiest.total.offered * 8},
+               {"servers_heard", busiest.servers.size()},
+               {"offered_bps", (busiest.total.offered + busiest.socket_bytes) * 8},
                {"forwarded_bps", busiest.total.forwarded * 8},
                {"dropped_over_cap_bps", over_cap * 8},
-               {"dropped_below_cap_bps", (busiest.total.all_dropped() - over_cap) * 8},
+               {"dropped_below_cap_bps", busiest.dropped_below_cap * 8},
+               {"mean_delay_ms", mean_delay_ms(busiest.total)},
+               {"longest_delay_ms", busiest.total.longest_wait_micros / 1e3},
                {"busiest", Json::array()}});
   for (const telemetry::BusyCap& cap : busiest.caps) {
     json["busiest"].push_back({{"group", cap.name},
                                {"direction", kDirectionNames[cap.key % 2]},
                                {"shadow", cap.shadow},
-                               {"cap", cap.cap.bits_per_second},
+                               {"cap", cap_json(cap.cap)},
                                {"servers", cap.servers},
                                {"offered_bps", cap.traffic.offered * 8},
                                {"forwarded_bps", cap.traffic.forwarded * 8},
                                {"dropped_bps", cap.traffic.all_dropped() * 8},
+                               {"mean_delay_ms", mean_delay_ms(cap.traffic)},
                                {"cause", cause_json(cap.traffic)}});
   }
   return to_text(json);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <optional>
 #include <string>
 
@@ -12,8 +13,12 @@ namespace tidegate::monitor {
 
 struct ExplainedGroup {
   std::string name;
-  GroupLimits limits;                  // As they are now.
-  std::optional<std::string> address;  // If it was asked for by a member.
+  GroupLimits limits;                                 // As they are now.
+  std::optional<std::string> address;                 // If it was asked for by a member.
+  std::optional<telemetry::Second> at;                // The moment that was asked about.
+  bool moved = false;                                 // That member has since left the group.
+  bool deleted = false;                               // Then `limits` has no caps.
+  std::map<telemetry::Serial, std::string> ceilings;  // The address or prefix of each.
 };
 
 [[nodiscard]] std::string explanation_json(const ExplainedGroup& group,
@@ -26,6 +31,7 @@ using Serials = absl::flat_hash_set<telemetry::Serial>;
 [[nodiscard]] std::string usage_list_json(const Serials& in_shadow, const telemetry::UsagePage& page);
 
 [[nodiscard]] std::string overview_json(const FleetStatus& fleet, std::size_t groups,
-                                        const telemetry::Busiest& busiest);
+                                        const telemetry::Busiest& busiest,
+                                        const std::map<NodeId, std::string>& api_urls);
 
 }  // namespace tidegate::monitor

@@ -3,6 +3,7 @@
 #include <prometheus/metric_family.h>
 #include <prometheus/text_serializer.h>
 
+#include <limits>
 #include <string>
 #include <vector>
 
@@ -10,6 +11,8 @@
 
 namespace tidegate::monitor {
 namespace {
+
+constexpr std::size_t kLongestWaitSeconds = 15;  // Scrapes at Prometheus's usual interval miss none.
 
 using Labels = std::vector<prometheus::ClientMetric::Label>;
 
@@ -49,7 +52,8 @@ prometheus::ClientMetric::Label direction_label(std::size_t direction) {
   return {"direction", std::string(kDirectionNames[direction])};
 }
 
-void add_by_direction(Exposition& family, const std::array<std::uint64_t, 2>& values) {
+template <typename Number>
+void add_by_direction(Exposition& family, const std::array<Number, 2>& values) {
   for (std::size_t direction = 0; direction < 2; ++direction)
     family.add(values[direction], {direction_label(direction)});
 }
@@ -90,6 +94,27 @@ void add_bytes(Exposition& out, const ByteTotals& bytes) {
       out.add(bytes.dropped[direction][cause], {direction_label(direction), {"cause", name}});
     }
   }
+  add_by_direction(
+      out.counter("server_ceiling_dropped_bytes_total", "Bytes dropped over ceilings inside groups."),
+      bytes.over_ceiling);
+}
+
+void add_delay(Exposition& out, const ByteTotals& bytes) {
+  add_by_direction(
+      out.counter("server_marked_bytes_total", "Bytes forwarded with an ECN mark instead of dropped."),
+      bytes.marked);
+  add_by_direction(
+      out.counter("server_waited_byte_seconds_total", "Forwarded bytes, each times how long it was held."),
+      bytes.waited_byte_seconds);
+  std::array<double, 2> longest{};
+  for (const auto& second : bytes.longest_wait_micros) {
+    for (std::size_t direction = 0; direction < 2; ++direction) {
+      longest[direction] = std::max(longest[direction], second[direction] / 1e6);
+    }
+  }
+  add_by_direction(out.gauge("server_longest_wait_seconds",
+                             "The longest that a forwarded packet was held, in the last 15 s."),
+                   longest);
 }
 
 void add_packets(Exposition& out, const NodeCounters& counters, const ServerCounters& server) {
@@ -134,22 +159,33 @@ void add_busiest(Exposition& out, const telemetry::Busiest& busiest) {
     }
   };
   out.gauge("busiest_cap_bytes_per_second", "The caps with the most traffic in the last second.");
-  add_each([](const telemetry::BusyCap& cap) { return cap.cap.bits_per_second / 8; });
+  add_each([](const telemetry::BusyCap& cap) {
+    return cap.cap == kUnlimited ? std::numeric_limits<double>::infinity() : cap.cap.bits_per_second / 8.0;
+  });
   out.gauge("busiest_offered_bytes_per_second", "What they were offered.");
   add_each([](const telemetry::BusyCap& cap) { return cap.traffic.offered; });
   out.gauge("busiest_forwarded_bytes_per_second", "What they forwarded.");
   add_each([](const telemetry::BusyCap& cap) { return cap.traffic.forwarded; });
+  out.gauge("busiest_mean_wait_seconds", "How long what they forwarded was held.");
+  add_each([](const telemetry::BusyCap& cap) { return mean_wait_millis(cap.traffic) / 1e3; });
 }
 
 }  // namespace
 
-void ByteTotals::add(const Usage& usage) {
-  const auto direction = static_cast<std::size_t>(direction_of(usage.cap));
-  offered[direction] += usage.offered_bytes;
-  forwarded[direction] += usage.forwarded_bytes;
-  for (std::size_t cause = 0; cause < kDropCauses; ++cause) {
-    (usage.limits.shadow ? shadow_dropped[direction] : dropped[direction][cause]) +=
-        usage.dropped_bytes[cause];
+void ByteTotals::add_second(std::span<const telemetry::Line> lines) {
+  if (longest_wait_micros.size() == kLongestWaitSeconds) longest_wait_micros.pop_front();
+  std::array<std::uint64_t, 2>& longest = longest_wait_micros.emplace_back();
+  for (const telemetry::Line& line : lines) {
+    const auto direction = static_cast<std::size_t>(telemetry::direction_in(line.key));
+    offered[direction] += line.offered;
+    forwarded[direction] += line.forwarded;
+    for (std::size_t cause = 0; cause < kDropCauses; ++cause) {
+      (line.shadow ? shadow_dropped[direction] : dropped[direction][cause]) += line.dropped[cause];
+    }
+    (line.shadow ? shadow_dropped : over_ceiling)[direction] += line.over_ceiling;
+    marked[direction] += line.marked;
+    waited_byte_seconds[direction] += line.waited_byte_millis / 1e3;
+    longest[direction] = std::max(longest[direction], line.longest_wait_micros);
   }
 }
 
@@ -167,6 +203,7 @@ http::Response render_metrics(const ServerMetrics& metrics) {
   out.counter("server_demand_entries_total", "Demand entries reported.").add(metrics.counters.demand_entries);
   out.counter("server_token_requests_total", "Requests for tokens.").add(metrics.counters.token_requests);
   add_bytes(out, metrics.bytes);
+  add_delay(out, metrics.bytes);
   add_packets(out, metrics.counters, status.counters);
   return out.response();
 }

@@ -2,7 +2,9 @@
 
 #include <array>
 #include <cstdint>
+#include <deque>
 #include <optional>
+#include <span>
 
 #include "base/counters.h"
 #include "http/message.h"
@@ -26,8 +28,12 @@ struct ByteTotals {
   std::array<std::uint64_t, 2> forwarded{};
   std::array<std::array<std::uint64_t, kDropCauses>, 2> dropped{};
   std::array<std::uint64_t, 2> shadow_dropped{};
+  std::array<std::uint64_t, 2> over_ceiling{};
+  std::array<std::uint64_t, 2> marked{};
+  std::array<double, 2> waited_byte_seconds{};
+  std::deque<std::array<std::uint64_t, 2>> longest_wait_micros;  // In each of the last few seconds.
 
-  void add(const Usage& usage);
+  void add_second(std::span<const telemetry::Line> lines);
 };
 
 struct ServerMetrics {

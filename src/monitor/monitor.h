@@ -2,7 +2,9 @@
 
 #include <filesystem>
 #include <functional>
+#include <map>
 #include <memory>
+#include <string>
 
 #include "base/counters.h"
 #include "base/node_id.h"
@@ -27,6 +29,8 @@ struct MonitorHost {
   // Used on the node's thread only.
   Outbox* outbox = nullptr;
   std::function<NodeCounters()> counters;
+
+  std::map<NodeId, std::string> api_urls;  // Of the allocators, for the status page's links.
 };
 
 // Runs a node's telemetry on a thread of its own, so that neither its disk nor its queries can delay a lease.

@@ -1,7 +1,7 @@
 #include <algorithm>
-#include <cmath>
 #include <optional>
 
+#include "monitor/harvest.h"
 #include "monitor/keeper.h"
 #include "monitor/metrics.h"
 #include "monitor/monitor.h"
@@ -21,18 +21,23 @@ struct Look {
   NodeCounters counters;
   std::optional<Region> region;  // If it changed.
   std::uint64_t region_changes = 0;
-  std::optional<std::vector<Usage>> usage;
+  std::optional<Harvest> harvest;
 };
 
-telemetry::Line line_of(const Usage& usage) {
-  return {.key = telemetry::key_of(usage.limits.serial, direction_of(usage.cap)),
-          .offered = usage.offered_bytes,
-          .forwarded = usage.forwarded_bytes,
-          .dropped = usage.dropped_bytes,
-          .slice_ppm = static_cast<std::uint32_t>(std::lround(usage.slice * 1e6)),
-          .cap = usage.limits.cap(direction_of(usage.cap)),
-          .shadow = usage.limits.shadow,
-          .too_big = usage.too_big_bytes};
+Harvest harvest_of(Instant now, ServerNode& node) {
+  Harvest harvest;
+  node.collect_usage(now, harvest.usage);
+  node.collect_talks(harvest.talks);
+  const auto look_up = [&](GroupId slot) {
+    const auto [entry, fresh] = harvest.groups.try_emplace(slot);
+    if (fresh) entry->second = node.limits(slot);
+    if (entry->second.parent != kNoGroup) entry->second = node.limits(entry->second.parent);
+  };
+  for (const Talk& talk : harvest.talks) look_up(group_of(talk.cap));
+  for (const Usage& usage : harvest.usage) {
+    if (usage.limits.parent != kNoGroup) look_up(usage.limits.parent);
+  }
+  return harvest;
 }
 
 class ServerMonitor final : public Monitor {
@@ -88,7 +93,7 @@ class ServerMonitor final : public Monitor {
     look(next_sample != kNever, [this](const Look& seen) {
       looking_ = false;
       // A drained server may be out of the roster before the replicas next ask for its statements.
-      if (seen.usage) record(seen, seen.status.footing == Footing::kStopped);
+      if (seen.harvest) record(seen, seen.status.footing == Footing::kStopped);
     });
     return deadline;
   }
@@ -101,7 +106,7 @@ class ServerMonitor final : public Monitor {
                     .counters = worker_.host().counters(),
                     .region_changes = node.region_changes()};
           if (seen.region_changes != known) seen.region = node.region();
-          if (collect) node.collect_usage(now, seen.usage.emplace());
+          if (collect) seen.harvest = harvest_of(now, node);
           return seen;
         },
         [this, use = std::move(use)](Instant, Look seen) {
@@ -112,12 +117,10 @@ class ServerMonitor final : public Monitor {
   }
 
   void record(const Look& seen, bool stopping) {
-    telemetry::Sample sample{.condition = condition_since_last_sample(seen), .stopping = stopping};
-    sample.lines.reserve(seen.usage->size());
-    for (const Usage& usage : *seen.usage) {
-      sample.lines.push_back(line_of(usage));
-      totals_.add(usage);
-    }
+    telemetry::Sample sample = sample_of(*seen.harvest);
+    sample.condition = condition_since_last_sample(seen);
+    sample.stopping = stopping;
+    totals_.add_second(sample.lines);
     last_sampled_ = {.at = seen.at, .status = seen.status, .counters = seen.counters};
     if (telemetry::Recorder* recorder = keeper_.core()) recorder->record(seen.at, std::move(sample));
   }

@@ -7,7 +7,7 @@
 namespace tidegate::monitor {
 namespace {
 
-void add_file(http::Router& router, const char* path, const char* type, std::string_view content) {
+void add_file(http::Router& router, const std::string& path, const char* type, std::string_view content) {
   router.add(
       {"GET", path, http::Access::kPublic, [type, content](const http::Request&, const http::Reply& reply) {
          reply({.content_type = std::string(type) + "; charset=utf-8",
@@ -21,10 +21,14 @@ void add_file(http::Router& router, const char* path, const char* type, std::str
 }  // namespace
 
 void add_status_page(http::Router& router) {
-  add_file(router, "/", "text/html", kPageHtml);
-  add_file(router, "/page/status.css", "text/css", kPageStyle);
-  add_file(router, "/page/status.js", "text/javascript", kPageScript);
-  add_file(router, "/page/plots.js", "text/javascript", kPagePlots);
+  for (const auto& [name, content] : kPageFiles) {
+    if (name.ends_with(".html")) {
+      add_file(router, "/", "text/html", content);
+    } else {
+      add_file(router, "/page/" + std::string(name), name.ends_with(".css") ? "text/css" : "text/javascript",
+               content);
+    }
+  }
 }
 
 }  // namespace tidegate::monitor

@@ -30,10 +30,20 @@ std::string name_carriers(const telemetry::ExplainedDirection& direction, bool (
   return name_servers(servers);
 }
 
-std::string reason(Cause cause, const telemetry::ExplainedDirection& direction) {
+std::string ceilings_reason(const std::vector<telemetry::Talker>& ceilings, const CeilingNames& names) {
+  const auto name = ceilings.empty() ? names.end() : names.find(ceilings.front().ceiling);
+  if (name == names.end()) return "members were offered more than their ceilings";
+  if (ceilings.size() == 1) return fmt::format("{} was offered more than its ceiling", name->second);
+  return fmt::format("{} and other members were offered more than their ceilings", name->second);
+}
+
+std::string reason(Cause cause, const telemetry::ExplainedDirection& direction,
+                   const CeilingNames& ceilings) {
   switch (cause) {
     case Cause::kOverCap:
       return "the group was offered more than its cap";
+    case Cause::kOverCeiling:
+      return ceilings_reason(direction.talkers.ceilings, ceilings);
     case Cause::kSliceLag:
       return "slices lagged behind traffic that rose or moved";
     case Cause::kStrandedShare:
@@ -78,7 +88,8 @@ std::vector<Episode> episodes_of(const telemetry::ExplainedDirection& direction,
   return episodes;
 }
 
-std::string summarise(const telemetry::ExplainedDirection& direction, bool shadow) {
+std::string summarise(const telemetry::ExplainedDirection& direction, bool shadow,
+                      const CeilingNames& ceilings) {
   const telemetry::Traffic& total = direction.total;
   if (total.offered == 0) return "No traffic was recorded.";
   const std::optional<Cause> cause = total.main_cause();
@@ -89,16 +100,30 @@ std::string summarise(const telemetry::ExplainedDirection& direction, bool shado
       "{} {} ({:.3g}% of the traffic), {}because {}.",
       shadow && *cause != Cause::kTooBig ? "Enforcing the cap would have dropped" : "Dropped",
       format_bytes(dropped), 100 * dropped / static_cast<double>(total.offered),
-      total.dropped_by(*cause) == total.all_dropped() ? "" : "mostly ", reason(*cause, direction));
+      total.dropped_by(*cause) == total.all_dropped() ? "" : "mostly ", reason(*cause, direction, ceilings));
   const std::string below_cap = format_bytes(static_cast<double>(total.dropped_below_cap()));
-  if (*cause != Cause::kOverCap) return fmt::format("{} The cap had room for {} of that.", text, below_cap);
+  if (const std::uint64_t bytes = total.dropped_by(Cause::kOverCeiling);
+      bytes > 0 && *cause != Cause::kOverCeiling) {
+    text += fmt::format(" For {} of it, {}.", format_bytes(static_cast<double>(bytes)),
+                        reason(Cause::kOverCeiling, direction, ceilings));
+  }
+  if (*cause != Cause::kOverCap && *cause != Cause::kOverCeiling)
+    return fmt::format("{} The cap had room for {} of that.", text, below_cap);
 
   telemetry::Traffic rest = total;
-  rest.dropped_by(Cause::kOverCap) = 0;
+  rest.dropped_by(Cause::kOverCap) = rest.dropped_by(Cause::kOverCeiling) = 0;
   if (const std::optional<Cause> other = rest.main_cause()) {
-    text += fmt::format(" The cap had room for {} of that: {}.", below_cap, reason(*other, direction));
+    text +=
+        fmt::format(" The cap had room for {} of that: {}.", below_cap, reason(*other, direction, ceilings));
   }
   return text;
+}
+
+std::string summarise_delay(const telemetry::Traffic& traffic) {
+  const double mean = mean_wait_millis(traffic);
+  if (mean < 1) return "";
+  return fmt::format(" Packets waited {:.0f} ms on average, and {:.0f} ms at most.", mean,
+                     traffic.longest_wait_micros / 1e3);
 }
 
 }  // namespace tidegate::monitor

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -19,7 +20,13 @@ struct Episode {
 [[nodiscard]] std::vector<Episode> episodes_of(const telemetry::ExplainedDirection& direction,
                                                telemetry::Second from);
 
+using CeilingNames = std::map<telemetry::Serial, std::string>;
+
 // A few sentences that say what was dropped and why.
-[[nodiscard]] std::string summarise(const telemetry::ExplainedDirection& direction, bool shadow);
+[[nodiscard]] std::string summarise(const telemetry::ExplainedDirection& direction, bool shadow,
+                                    const CeilingNames& ceilings);
+
+// A sentence to append, or nothing if packets hardly waited.
+[[nodiscard]] std::string summarise_delay(const telemetry::Traffic& traffic);
 
 }  // namespace tidegate::monitor

@@ -106,6 +106,11 @@ absl::StatusOr<Span> explain_span(const http::Fields& query, Second horizon) {
   return Span{std::max(until - window, oldest), until};
 }
 
+std::optional<Second> explain_moment(const http::Fields& query, Second horizon) {
+  const std::optional<std::string> text = http::find(query, "at");
+  return text ? parse_any_time(*text, horizon) : std::nullopt;
+}
+
 absl::StatusOr<Span> usage_span(const http::Fields& query, Second horizon) {
   if (const std::optional<std::string> text = http::find(query, "month")) {
     if (query.contains("from") || query.contains("until"))

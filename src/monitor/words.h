@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <string>
 #include <string_view>
 
@@ -18,7 +19,11 @@ namespace tidegate::monitor {
 [[nodiscard]] absl::StatusOr<telemetry::Span> explain_span(const http::Fields& query,
                                                            telemetry::Second horizon);
 
-// Likewise for a `usage` call's `month`, or `from` and `until`.
+// The moment that `at` names, if it is given.
+[[nodiscard]] std::optional<telemetry::Second> explain_moment(const http::Fields& query,
+                                                              telemetry::Second horizon);
+
+// The seconds that a `usage` call's `month`, or `from` and `until`, ask about.
 [[nodiscard]] absl::StatusOr<telemetry::Span> usage_span(const http::Fields& query,
                                                          telemetry::Second horizon);
 

@@ -1,4 +1,4 @@
 find_package(SQLite3 REQUIRED)
 find_package(SQLiteCpp REQUIRED)
 find_package(zstd REQUIRED)
-tidegate_component(telemetry LINK tidegate_wire SQLiteCpp SQLite::SQLite3 zstd::libzstd_shared)
+tidegate_component(telemetry LINK tidegate_config tidegate_wire SQLiteCpp SQLite::SQLite3 zstd::libzstd_shared)

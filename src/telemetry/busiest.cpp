@@ -1,57 +1,174 @@
 #include "telemetry/busiest.h"
 
 #include <algorithm>
-#include <map>
+#include <cmath>
+
+#include "telemetry/thinning.h"
 
 namespace tidegate::telemetry {
 namespace {
 
+// A cap with more than one part in this many of the region's traffic is among some server's busiest.
+constexpr std::ptrdiff_t kBusiestOffered = 48;
+
+constexpr std::size_t kMostSuspects = 128;
+
 struct Sum {
-  Key key = 0;
   Line line;
+  std::uint64_t socket_bytes = 0;
   std::size_t servers = 0;
 };
+using Sums = std::map<Key, Sum>;  // Key 0 is the sum of all.
 
-// Sums the servers' lines for each key but 0, most offered first.
-std::vector<Sum> ranked_sums(const Answers& answers, std::size_t limit, Line& total) {
-  std::map<Key, Sum> by_key;
+Line enforced(Line line) {
+  if (!line.shadow) return line;
+  line.dropped = {};
+  line.over_ceiling = 0;
+  line.shadow = false;
+  return line;
+}
+
+std::uint64_t socket_bytes_of(const Line& line, const wire::Answer::Busiest& answer) {
+  return std::llround(line.offered * answer.socket_loss());
+}
+
+// As the servers labelled them.
+std::uint64_t suspect_bytes(const Line& line, std::uint64_t socket_bytes) {
+  return line.all_dropped() - line.dropped[static_cast<std::size_t>(DropCause::kOverCap)] -
+         line.over_ceiling + socket_bytes;
+}
+
+void thin_suspects(std::vector<Suspect>& suspects, double phase) {
+  thin(
+      suspects, kMostSuspects, phase, [](const Suspect& suspect) { return suspect.bytes; },
+      [](Suspect& suspect, double factor) { suspect.bytes *= factor; });
+}
+
+void name_suspects(const std::vector<Line>& lines, double phase, wire::Answer::Busiest& answer) {
+  std::vector<Suspect> suspects;
+  for (const Line& line : lines) {
+    const std::uint64_t bytes = suspect_bytes(enforced(line), socket_bytes_of(line, answer));
+    if (bytes > 0) suspects.push_back({line.key, static_cast<double>(bytes)});
+  }
+  thin_suspects(suspects, phase);
+  for (const Suspect& suspect : suspects) {
+    answer.add_suspect_keys(suspect.key);
+    answer.add_suspect_bytes(std::llround(suspect.bytes));
+  }
+}
+
+void describe_socket(Second second, const std::vector<wire::Spell>& spells, wire::Answer::Busiest& answer) {
+  for (const wire::Spell& spell : spells) {
+    if (spell.from() > second) break;
+    answer.set_socket_dropped_packets(answer.socket_dropped_packets() + spell.socket_dropped_packets());
+    if (spell.until() <= second) continue;
+    answer.set_recorded(true);
+    if (spell.received_packets() == 0) continue;
+    answer.set_socket_loss(static_cast<double>(spell.socket_dropped_packets()) / spell.received_packets());
+  }
+}
+
+Sums sums_of(const Answers& answers) {
+  Sums sums;
   for (const auto& [server, heard] : answers) {
     for (const Line& line : unpack(heard.answer.busiest().lines()).value_or(std::vector<Line>{})) {
-      if (line.key == 0) {
-        total.add(line);
-        continue;
-      }
-      Sum& sum = by_key[line.key];
-      sum.key = line.key;
+      Sum& sum = sums[line.key];
       sum.line.add(line);
+      sum.socket_bytes += socket_bytes_of(line, heard.answer.busiest());
       ++sum.servers;
     }
   }
-  std::vector<Sum> sums;
-  sums.reserve(by_key.size());
-  for (const auto& [key, sum] : by_key) sums.push_back(sum);
-  std::ranges::stable_sort(sums, std::greater{}, [](const Sum& sum) { return sum.line.offered; });
-  sums.resize(std::min(sums.size(), limit));
   return sums;
+}
+
+std::vector<Key> most_offered(const Sums& sums, std::size_t limit) {
+  std::vector<Key> keys;
+  for (const auto& [key, sum] : sums) {
+    if (key != 0) keys.push_back(key);
+  }
+  std::ranges::stable_sort(keys, std::greater{}, [&](Key key) { return sums.at(key).line.offered; });
+  keys.resize(std::min(keys.size(), limit));
+  return keys;
+}
+
+// The part of the suspects' drops that their caps had room for.
+double part_below_cap(const Sums& sums, const std::vector<Suspect>& suspects) {
+  double examined = 0;
+  double below = 0;
+  for (const Suspect& suspect : suspects) {
+    const auto sum = sums.find(suspect.key);
+    if (sum == sums.end()) continue;
+    const Line line = enforced(sum->second.line);
+    const std::uint64_t labelled = suspect_bytes(line, sum->second.socket_bytes);
+    if (labelled == 0) continue;
+    examined += suspect.bytes;
+    below += suspect.bytes * attribute(line, sum->second.socket_bytes, false).dropped_below_cap() / labelled;
+  }
+  return examined > 0 ? below / examined : 1;
 }
 
 }  // namespace
 
-std::vector<Key> likeliest_keys(const Answers& first_round) {
+wire::Answer answer_busiest(const wire::Question::Busiest& question, std::vector<Line> lines,
+                            const std::vector<wire::Spell>& spells, double phase) {
+  wire::Answer answer;
+  wire::Answer::Busiest& busiest = *answer.mutable_busiest();
+  describe_socket(question.second(), spells, busiest);
   Line total;
-  std::vector<Key> keys;
-  for (const Sum& sum : ranked_sums(first_round, 2 * kBusiestShown, total)) keys.push_back(sum.key);
+  for (const Line& line : lines) total.add(enforced(line));
+  if (question.keys().empty()) {
+    name_suspects(lines, phase, busiest);
+    const auto end = lines.begin() + std::min(std::ssize(lines), kBusiestOffered);
+    std::ranges::nth_element(lines, end, std::greater{}, &Line::offered);
+    lines.erase(end, lines.end());
+    for (Line& line : lines) line = {.key = line.key, .offered = line.offered};
+  } else {
+    const absl::flat_hash_set<Key> wanted(question.keys().begin(), question.keys().end());
+    std::erase_if(lines, [&](const Line& line) { return !wanted.contains(line.key); });
+  }
+  lines.push_back(total);
+  std::ranges::sort(lines, {}, &Line::key);
+  busiest.set_lines(pack(lines));
+  return answer;
+}
+
+std::vector<Suspect> choose_suspects(const Answers& first_round, double phase) {
+  std::map<Key, double> bytes;
+  for (const auto& [server, heard] : first_round) {
+    const wire::Answer::Busiest& answer = heard.answer.busiest();
+    for (int row = 0; row < std::min(answer.suspect_keys_size(), answer.suspect_bytes_size()); ++row) {
+      if (answer.suspect_bytes(row) > 0) bytes[answer.suspect_keys(row)] += answer.suspect_bytes(row);
+    }
+  }
+  std::vector<Suspect> suspects;
+  suspects.reserve(bytes.size());
+  for (const auto& [key, sum] : bytes) suspects.push_back({key, sum});
+  thin_suspects(suspects, phase);
+  return suspects;
+}
+
+std::vector<Key> likeliest_keys(const Answers& first_round, const std::vector<Suspect>& suspects) {
+  std::vector<Key> keys = most_offered(sums_of(first_round), 2 * kBusiestShown);
+  for (const Suspect& suspect : suspects) keys.push_back(suspect.key);
   return keys;
 }
 
-Busiest rank_busiest(Second second, const Answers& second_round) {
-  Busiest busiest{.second = second, .servers_heard = second_round.size()};
-  for (const Sum& sum : ranked_sums(second_round, kBusiestShown, busiest.total)) {
-    busiest.caps.push_back({.key = sum.key,
+Busiest rank_busiest(Second second, const Answers& second_round, const std::vector<Suspect>& suspects) {
+  Sums sums = sums_of(second_round);
+  Busiest busiest{.second = second, .total = sums[0].line, .socket_bytes = sums[0].socket_bytes};
+  busiest.dropped_below_cap =
+      std::llround(part_below_cap(sums, suspects) * suspect_bytes(busiest.total, busiest.socket_bytes));
+  for (const auto& [server, heard] : second_round) {
+    busiest.servers[server.index] = {heard.answer.busiest().recorded(),
+                                     heard.answer.busiest().socket_dropped_packets()};
+  }
+  for (const Key key : most_offered(sums, kBusiestShown)) {
+    const Sum& sum = sums[key];
+    busiest.caps.push_back({.key = key,
                             .cap = sum.line.cap,
                             .shadow = sum.line.shadow,
                             .servers = sum.servers,
-                            .traffic = attribute(sum.line, 0, false)});
+                            .traffic = attribute(sum.line, sum.socket_bytes, false)});
   }
   return busiest;
 }

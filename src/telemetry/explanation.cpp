@@ -116,7 +116,7 @@ std::uint64_t unused_under_overload(const Timeline& timeline, std::size_t index,
   if (index == 0 || index + 1 == timeline.size()) return 0;
   const Line& sum = timeline[index].sum;
   for (const Evidence& each : std::span(timeline).subspan(index - 1, 3)) {
-    if (each.sum.cap != sum.cap || each.sum.offered <= cap_bytes(sum)) return 0;
+    if (each.sum.cap != sum.cap || minus(each.sum.offered, each.sum.over_ceiling) <= cap_bytes(sum)) return 0;
   }
   const double seen = complete ? 1 : std::min(1.0, sum.slice_ppm / 1e6);
   const double unused = seen * cap_bytes(sum) - passed_bytes(sum);
@@ -153,22 +153,35 @@ Second began(NodeId server, Span span, const Answers& answers, const Accounts& a
                                                                  : recorded;
 }
 
-void note_blanks(NodeId server, Span owed, const wire::Answer::Detail& detail, std::vector<Blank>& blanks) {
-  Second recorded = 0;
-  Second averaged = 0;
-  for (const wire::Spell& spell : detail.spells()) {
-    const Second seconds = std::max<Second>(std::min(spell.until(), owed.until) - spell.from(), 0);
-    recorded += seconds;
-    averaged += spell.averaged() ? seconds : 0;
+// Collects the blanks, and the seconds whose totals they make too low.
+struct Blanks {
+  std::vector<Blank> list;
+  std::vector<Span> lacking;
+
+  void add(NodeId node, Blank::Kind kind, Span span) {
+    if (span.length() <= 0) return;
+    if (list.empty() || list.back().node != node || list.back().kind != kind) list.push_back({node, kind});
+    list.back().seconds += span.length();
+    if (node.role == Role::kServer && kind != Blank::Kind::kAveraged) lacking.push_back(span);
   }
-  if (recorded < owed.length())
-    blanks.push_back({server, Blank::Kind::kNotRecorded, owed.length() - recorded});
-  if (averaged > 0) blanks.push_back({server, Blank::Kind::kAveraged, averaged});
+};
+
+void note_blanks(NodeId server, Span owed, const wire::Answer::Detail& detail, Blanks& blanks) {
+  Second reached = owed.from;
+  for (const wire::Spell& spell : detail.spells()) {
+    blanks.add(server, Blank::Kind::kNotRecorded, {reached, std::min(spell.from(), owed.until)});
+    reached = std::max(reached, spell.until());
+  }
+  blanks.add(server, Blank::Kind::kNotRecorded, {reached, owed.until});
+  for (const wire::Spell& spell : detail.spells()) {
+    if (spell.averaged())
+      blanks.add(server, Blank::Kind::kAveraged, {spell.from(), std::min(spell.until(), owed.until)});
+  }
 }
 
 // Lists the blanks, and returns the first second that any server existed in.
 Second find_blanks(Span span, const std::vector<NodeId>& asked, const Answers& answers,
-                   const Accounts& accounts, std::vector<Blank>& blanks) {
+                   const Accounts& accounts, Blanks& blanks) {
   Second earliest = span.until;
   for (const NodeId node : asked) {
     Span owed = span;
@@ -177,7 +190,7 @@ Second find_blanks(Span span, const std::vector<NodeId>& asked, const Answers& a
       earliest = std::min(earliest, owed.from);
     }
     if (const auto heard = answers.find(node); heard == answers.end()) {
-      if (owed.length() > 0) blanks.push_back({node, Blank::Kind::kNoAnswer, owed.length()});
+      blanks.add(node, Blank::Kind::kNoAnswer, owed);
     } else if (node.role == Role::kServer) {
       note_blanks(node, owed, heard->second.answer.detail(), blanks);
     }
@@ -185,17 +198,28 @@ Second find_blanks(Span span, const std::vector<NodeId>& asked, const Answers& a
   for (const auto& [server, account] : accounts) {
     const Span served{std::max(span.from, account.began), std::min(span.until, account.until)};
     if (served.length() <= 0 || std::ranges::count(asked, server_id(server)) > 0) continue;
-    blanks.push_back({server_id(server), Blank::Kind::kRemoved, served.length()});
+    blanks.add(server_id(server), Blank::Kind::kRemoved, served);
     earliest = std::min(earliest, served.from);
   }
   return earliest;
+}
+
+std::vector<Talker> talkers_in(const Answers& answers, Direction direction) {
+  std::vector<Talker> talkers;
+  for (const auto& [node, heard] : answers) {
+    std::ranges::copy_if(unpack_talkers(heard.answer.detail().talkers()).value_or(std::vector<Talker>{}),
+                         std::back_inserter(talkers),
+                         [&](const Talker& talker) { return direction_in(talker.key) == direction; });
+  }
+  return talkers;
 }
 
 }  // namespace
 
 std::string_view to_string(Cause cause) {
   constexpr std::array<std::string_view, kCauses.size()> kNames = {
-      "over_cap", "slice_lag", "stranded_share", "no_lease", "burst", "full_socket", "too_big"};
+      "over_cap", "over_ceiling", "slice_lag",   "stranded_share",
+      "no_lease", "burst",        "full_socket", "too_big"};
   return kNames[static_cast<std::size_t>(cause)];
 }
 
@@ -229,6 +253,9 @@ void Traffic::add(const Traffic& other) {
   offered += other.offered;
   forwarded += other.forwarded;
   for (const Cause cause : kCauses) dropped_by(cause) += other.dropped_by(cause);
+  marked += other.marked;
+  waited_byte_millis += other.waited_byte_millis;
+  longest_wait_micros = std::max(longest_wait_micros, other.longest_wait_micros);
 }
 
 Traffic attribute(const Line& sum, std::uint64_t socket_bytes, bool stranded) {
@@ -243,13 +270,18 @@ Traffic attribute(const Line& sum, std::uint64_t socket_bytes, bool stranded) {
   }
 
   std::uint64_t room = minus(cap_bytes(sum), passed_bytes(sum));
-  Traffic traffic{.offered = sum.offered + socket_bytes, .forwarded = sum.forwarded};
+  Traffic traffic{.offered = sum.offered + socket_bytes,
+                  .forwarded = sum.forwarded,
+                  .marked = sum.marked,
+                  .waited_byte_millis = sum.waited_byte_millis,
+                  .longest_wait_micros = sum.longest_wait_micros};
   for (const Cause cause :
        {Cause::kNoLease, Cause::kFullSocket, Cause::kStrandedShare, Cause::kSliceLag, Cause::kBurst}) {
     traffic.dropped_by(cause) = std::min(room, labelled.dropped_by(cause));
     room -= traffic.dropped_by(cause);
   }
   traffic.dropped_by(Cause::kOverCap) = labelled.all_dropped() - traffic.all_dropped();
+  traffic.dropped_by(Cause::kOverCeiling) = sum.over_ceiling;
   traffic.dropped_by(Cause::kTooBig) = sum.too_big;  // No cap would have let these through.
   return traffic;
 }
@@ -257,7 +289,13 @@ Traffic attribute(const Line& sum, std::uint64_t socket_bytes, bool stranded) {
 Explanation explain(Span span, const std::vector<NodeId>& asked, const Answers& answers,
                     const Accounts& accounts) {
   Explanation explanation;
-  explanation.span = {find_blanks(span, asked, answers, accounts, explanation.blanks), span.until};
+  Blanks blanks;
+  explanation.span = {find_blanks(span, asked, answers, accounts, blanks), span.until};
+  explanation.blanks = std::move(blanks.list);
+  explanation.lacking.resize(explanation.span.length());
+  for (const Span lacking : blanks.lacking) {
+    std::fill_n(explanation.lacking.begin() + (lacking.from - explanation.span.from), lacking.length(), true);
+  }
 
   const bool complete = std::ranges::none_of(
       explanation.blanks, [](const Blank& blank) { return blank.node.role == Role::kServer; });
@@ -273,6 +311,7 @@ Explanation explain(Span span, const std::vector<NodeId>& asked, const Answers& 
       }
     }
     conclude(timeline, complete, explained);
+    explained.talkers = rank(talkers_in(answers, direction), explained.total.forwarded);
   }
   return explanation;
 }

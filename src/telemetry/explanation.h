@@ -8,13 +8,15 @@
 
 #include "lease/footing.h"
 #include "telemetry/gatherer.h"
+#include "telemetry/talkers.h"
 #include "telemetry/usage_book.h"
 
 namespace tidegate::telemetry {
 
-// Every cause but the first drops traffic that the cap had room for.
+// Every cause but the first two drops traffic that the cap had room for.
 enum class Cause : std::uint8_t {
   kOverCap,
+  kOverCeiling,
   kSliceLag,
   kStrandedShare,
   kNoLease,
@@ -22,9 +24,9 @@ enum class Cause : std::uint8_t {
   kFullSocket,
   kTooBig
 };
-inline constexpr std::array kCauses = {Cause::kOverCap, Cause::kSliceLag, Cause::kStrandedShare,
-                                       Cause::kNoLease, Cause::kBurst,    Cause::kFullSocket,
-                                       Cause::kTooBig};
+inline constexpr std::array kCauses = {Cause::kOverCap,       Cause::kOverCeiling, Cause::kSliceLag,
+                                       Cause::kStrandedShare, Cause::kNoLease,     Cause::kBurst,
+                                       Cause::kFullSocket,    Cause::kTooBig};
 
 [[nodiscard]] std::string_view to_string(Cause cause);
 [[nodiscard]] Cause cause_of(DropCause cause);
@@ -35,17 +37,27 @@ struct Traffic {
   std::uint64_t forwarded = 0;
   std::array<std::uint64_t, kCauses.size()> dropped{};
 
+  // Of the forwarded bytes.
+  std::uint64_t marked = 0;
+  std::uint64_t waited_byte_millis = 0;
+  std::uint64_t longest_wait_micros = 0;
+
   [[nodiscard]] std::uint64_t& dropped_by(Cause cause) { return dropped[static_cast<std::size_t>(cause)]; }
   [[nodiscard]] std::uint64_t dropped_by(Cause cause) const {
     return dropped[static_cast<std::size_t>(cause)];
   }
   [[nodiscard]] std::uint64_t all_dropped() const;
   [[nodiscard]] std::uint64_t dropped_below_cap() const {
-    return all_dropped() - dropped_by(Cause::kOverCap);
+    return all_dropped() - dropped_by(Cause::kOverCap) - dropped_by(Cause::kOverCeiling);
   }
   [[nodiscard]] std::optional<Cause> main_cause() const;
   void add(const Traffic& other);
 };
+
+// Of a Line or of Traffic.
+[[nodiscard]] double mean_wait_millis(const auto& bytes) {
+  return bytes.forwarded == 0 ? 0 : static_cast<double>(bytes.waited_byte_millis) / bytes.forwarded;
+}
 
 // Splits the drops of all servers' lines for one cap and second by cause. A server labels its drops by what
 // it knew at the time; whatever the cap turns out to have had no room for is over the cap. `socket_bytes`
@@ -75,6 +87,7 @@ struct ExplainedDirection {
   Traffic total;
   std::vector<Carrier> carriers;
   std::set<std::uint16_t> stranded_on;
+  Ranking talkers;
 };
 
 // A node whose part of the picture is absent or blurred.
@@ -94,6 +107,7 @@ struct Explanation {
   Span span;  // What was asked for, less the time before the region's first server began.
   std::array<ExplainedDirection, 2> directions;
   std::vector<Blank> blanks;
+  std::vector<bool> lacking;  // For each second of the span, whether some server's traffic may be left out.
 };
 
 // Puts together the answers of the nodes that were `asked` for a group's detail.

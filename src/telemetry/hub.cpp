@@ -34,7 +34,9 @@ Hub::Hub(NodeId self, Database& database, Outbox& outbox, std::uint64_t seed, Co
       book_(database),
       bookkeeper_(book_, outbox),
       reconciler_(book_, gatherer_),
-      strandings_(database) {
+      strandings_(database),
+      members_(database),
+      random_(seed) {
   Second until = 0;
   for (const auto& [server, account] : book_.accounts()) until = std::max(until, account.until);
   clock_.set_recorded_until(until);
@@ -58,6 +60,15 @@ bool Hub::name_groups(std::span<const NamedGroup> groups) {
 
 bool Hub::keep_only(Instant now, const absl::flat_hash_set<Serial>& existing) {
   return clock_.is_set() && survive(complain_, [&] { book_.keep_only(existing, clock_.second_at(now)); });
+}
+
+bool Hub::begin_member_changes(Instant now, std::uint64_t version) {
+  return clock_.is_set() && survive(complain_, [&] { members_.begin(clock_.second_at(now), version); });
+}
+
+bool Hub::note_member_changes(Instant now, std::uint64_t version, std::span<const MemberChange> changes) {
+  return clock_.is_set() &&
+         survive(complain_, [&] { members_.append(clock_.second_at(now), version, changes); });
 }
 
 // The owner sees a stranding only when it rebalances: after the server has been silent for a while, and not
@@ -86,6 +97,7 @@ void Hub::receive(Instant now, NodeId from, const wire::TelemetryMessage& messag
 wire::Answer Hub::answer(Instant now, const wire::Question& question) {
   if (question.has_time()) return clock_.answer(now);
   if (question.has_detail()) return strandings_.answer(question.detail());
+  if (question.has_holder()) return members_.answer(question.holder());
   return reconciler_.answer(question);
 }
 
@@ -139,6 +151,22 @@ void Hub::explain(Instant now, Serial serial, Span span, Done<Explanation> done)
     }
     done(telemetry::explain(span, asked, answers, book_.accounts()));
   });
+}
+
+// This replica may have been down or cut off when the address moved.
+void Hub::holder(Instant now, const wire::Question::Holder& question, Done<wire::Answer::Holder> done) {
+  Inquiry inquiry{.optional = silent_};
+  for (const NodeId peer : peers_) *inquiry.questions[peer].mutable_holder() = question;
+  gatherer_.ask(now, std::move(inquiry),
+                [this, question, done = std::move(done)](Instant, const Answers& answers) {
+                  wire::Answer::Holder best;
+                  if (!survive(complain_, [&] { best = members_.answer(question).holder(); }))
+                    return done(storage_failure());
+                  for (const auto& [peer, heard] : answers) {
+                    if (knows_better(heard.answer.holder(), best)) best = heard.answer.holder();
+                  }
+                  done(best);
+                });
 }
 
 void Hub::usage(Instant now, const UsageSubject& subject, Span span, Done<UsagePage> done) {
@@ -222,15 +250,18 @@ void Hub::busiest(Instant now, Done<Busiest> done) {
     return inquiry;
   };
   gatherer_.ask(now, inquiry_about({}), [=, this](Instant at, const Answers& first_round) {
-    const std::vector<Key> keys = likeliest_keys(first_round);
-    if (keys.empty()) return finish_busiest(second, first_round);
-    gatherer_.ask(at, inquiry_about(keys),
-                  [this, second](Instant, const Answers& answers) { finish_busiest(second, answers); });
+    const std::vector<Suspect> suspects =
+        choose_suspects(first_round, std::uniform_real_distribution<double>()(random_));
+    const std::vector<Key> keys = likeliest_keys(first_round, suspects);
+    if (keys.empty()) return finish_busiest(second, first_round, suspects);
+    gatherer_.ask(at, inquiry_about(keys), [this, second, suspects](Instant, const Answers& answers) {
+      finish_busiest(second, answers, suspects);
+    });
   });
 }
 
-void Hub::finish_busiest(Second second, const Answers& answers) {
-  busiest_ = rank_busiest(second, answers);
+void Hub::finish_busiest(Second second, const Answers& answers, const std::vector<Suspect>& suspects) {
+  busiest_ = rank_busiest(second, answers, suspects);
   for (BusyCap& cap : busiest_.caps) {
     cap.name = fmt::format("#{}", serial_of(cap.key));
     survive(complain_, [&] { cap.name = book_.name_of(serial_of(cap.key)).value_or(cap.name); });

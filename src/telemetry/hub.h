@@ -10,6 +10,7 @@
 #include "telemetry/bookkeeper.h"
 #include "telemetry/busiest.h"
 #include "telemetry/explanation.h"
+#include "telemetry/membership_log.h"
 #include "telemetry/reconciler.h"
 #include "telemetry/region_clock.h"
 #include "telemetry/stranding_log.h"
@@ -50,6 +51,10 @@ class Hub {
   // stored.
   bool keep_only(Instant now, const absl::flat_hash_set<Serial>& existing);
 
+  // See MembershipLog. Each returns whether it is stored.
+  bool begin_member_changes(Instant now, std::uint64_t version);
+  bool note_member_changes(Instant now, std::uint64_t version, std::span<const MemberChange> changes);
+
   // Takes what the owner of the slices has just seen.
   void note_strandings(Instant now, std::span<const Stranding> strandings);
 
@@ -63,6 +68,7 @@ class Hub {
 
   // Each `done` runs once, perhaps at once, and does not wait long for a node that fails to answer.
   void explain(Instant now, Serial serial, Span span, Done<Explanation> done);
+  void holder(Instant now, const wire::Question::Holder& question, Done<wire::Answer::Holder> done);
   void usage(Instant now, const UsageSubject& subject, Span span, Done<UsagePage> done);
   void busiest(Instant now, Done<Busiest> done);
 
@@ -72,7 +78,7 @@ class Hub {
   [[nodiscard]] Second horizon_at(Instant now) const;
   [[nodiscard]] absl::Status choose_groups(const UsageSubject& subject, UsageQuery& query, UsagePage& page);
   [[nodiscard]] Inquiry ask_for_previews(const UsageQuery& query) const;
-  void finish_busiest(Second second, const Answers& answers);
+  void finish_busiest(Second second, const Answers& answers, const std::vector<Suspect>& suspects);
 
   NodeId self_;
   Outbox& outbox_;
@@ -83,6 +89,8 @@ class Hub {
   Bookkeeper bookkeeper_;
   Reconciler reconciler_;
   StrandingLog strandings_;
+  MembershipLog members_;
+  std::minstd_rand random_;
 
   std::vector<NodeId> servers_;
   std::vector<NodeId> peers_;

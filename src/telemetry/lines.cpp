@@ -1,41 +1,24 @@
 #include "telemetry/lines.h"
 
-#include <zstd.h>
-
 #include <algorithm>
-#include <memory>
 #include <numeric>
 
-#include "base/check.h"
+#include "telemetry/compression.h"
 
 namespace tidegate::telemetry {
 namespace {
 
-constexpr std::size_t kMaxUnpackedBytes = std::size_t{4} << 20;
-
-// Making a context costs more than a page's compression, so each thread keeps its own.
-std::string compress(const std::string& plain) {
-  thread_local const std::unique_ptr<ZSTD_CCtx, decltype(&ZSTD_freeCCtx)> context(ZSTD_createCCtx(),
-                                                                                  ZSTD_freeCCtx);
-  std::string packed(ZSTD_compressBound(plain.size()), '\0');
-  const std::size_t size =
-      ZSTD_compressCCtx(context.get(), packed.data(), packed.size(), plain.data(), plain.size(), 1);
-  check(!ZSTD_isError(size), "a buffer of zstd's own bound is large enough");
-  packed.resize(size);
-  return packed;
-}
-
-std::optional<std::string> decompress(std::string_view packed) {
-  thread_local const std::unique_ptr<ZSTD_DCtx, decltype(&ZSTD_freeDCtx)> context(ZSTD_createDCtx(),
-                                                                                  ZSTD_freeDCtx);
-  const auto size = ZSTD_getFrameContentSize(packed.data(), packed.size());
-  if (size > kMaxUnpackedBytes) return std::nullopt;  // zstd's error values are larger too.
-  std::string plain(size, '\0');
-  if (ZSTD_decompressDCtx(context.get(), plain.data(), plain.size(), packed.data(), packed.size()) != size) {
-    return std::nullopt;
-  }
-  return plain;
-}
+// Columns that most pages leave out, and that those of earlier releases lack.
+struct SparseColumn {
+  std::uint64_t Line::* field;
+  google::protobuf::RepeatedField<std::uint64_t>* (wire::Lines::*column)();
+};
+constexpr std::array kSparseColumns = {
+    SparseColumn{&Line::over_ceiling, &wire::Lines::mutable_over_ceiling},
+    SparseColumn{&Line::too_big, &wire::Lines::mutable_too_big},
+    SparseColumn{&Line::marked, &wire::Lines::mutable_marked},
+    SparseColumn{&Line::waited_byte_millis, &wire::Lines::mutable_waited_byte_millis},
+    SparseColumn{&Line::longest_wait_micros, &wire::Lines::mutable_longest_wait_micros}};
 
 bool is_rectangular(const wire::Lines& columns) {
   const int rows = columns.key_steps_size();
@@ -46,13 +29,19 @@ bool is_rectangular(const wire::Lines& columns) {
 
 }  // namespace
 
-std::uint64_t Line::all_dropped() const { return std::reduce(dropped.begin(), dropped.end(), too_big); }
+std::uint64_t Line::all_dropped() const {
+  return std::reduce(dropped.begin(), dropped.end(), over_ceiling + too_big);
+}
 
 void Line::add(const Line& other) {
   offered += other.offered;
   forwarded += other.forwarded;
   for (std::size_t cause = 0; cause < kDropCauses; ++cause) dropped[cause] += other.dropped[cause];
   too_big += other.too_big;
+  over_ceiling += other.over_ceiling;
+  marked += other.marked;
+  waited_byte_millis += other.waited_byte_millis;
+  longest_wait_micros = std::max(longest_wait_micros, other.longest_wait_micros);
   slice_ppm += other.slice_ppm;
   cap = std::max(cap, other.cap);
   shadow = shadow || other.shadow;
@@ -73,8 +62,9 @@ std::string pack(std::span<const Line> lines) {
   for (std::size_t cause = 0; cause < kDropCauses; ++cause) {
     for (const Line& line : lines) columns.add_dropped(line.dropped[cause]);
   }
-  if (std::ranges::any_of(lines, &Line::too_big)) {
-    for (const Line& line : lines) columns.add_too_big(line.too_big);
+  for (const auto& [field, column] : kSparseColumns) {
+    if (std::ranges::none_of(lines, field)) continue;
+    for (const Line& line : lines) (columns.*column)()->Add(line.*field);
   }
   return compress(columns.SerializeAsString());
 }
@@ -98,7 +88,10 @@ std::optional<std::vector<Line>> unpack(std::string_view packed) {
     line.slice_ppm = columns.slice_ppm(row);
     line.cap = Rate{columns.cap_bits_per_second(row)};
     line.shadow = columns.shadow(row);
-    if (row < columns.too_big_size()) line.too_big = columns.too_big(row);
+  }
+  for (const auto& [field, column] : kSparseColumns) {
+    const auto& values = *(columns.*column)();
+    for (int row = 0; row < std::min(rows, values.size()); ++row) lines[row].*field = values[row];
   }
   return lines;
 }

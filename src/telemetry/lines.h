@@ -61,7 +61,13 @@ struct Line {
   std::uint32_t slice_ppm = 0;                       // Of the cap, at the second's end.
   Rate cap;
   bool shadow = false;
-  std::uint64_t too_big = 0;  // Dropped before policing, in shadow mode too.
+  std::uint64_t too_big = 0;       // Dropped before policing, in shadow mode too.
+  std::uint64_t over_ceiling = 0;  // Dropped as well, at ceilings inside the group.
+
+  // Of the forwarded bytes.
+  std::uint64_t marked = 0;
+  std::uint64_t waited_byte_millis = 0;
+  std::uint64_t longest_wait_micros = 0;
 
   bool operator==(const Line&) const = default;
   [[nodiscard]] std::uint64_t all_dropped() const;

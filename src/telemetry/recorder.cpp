@@ -3,11 +3,10 @@
 #include <algorithm>
 #include <utility>
 
+#include "telemetry/busiest.h"
+
 namespace tidegate::telemetry {
 namespace {
-
-// A cap with more than one part in this many of the region's traffic is among some server's busiest.
-constexpr std::ptrdiff_t kBusiestOffered = 48;
 
 constexpr std::int64_t kHandIns = 5;
 
@@ -41,8 +40,18 @@ Sample take_part(Sample& rest, std::uint64_t parts) {
     line.offered = take(whole.offered);
     line.forwarded = take(whole.forwarded);
     line.too_big = take(whole.too_big);
+    line.over_ceiling = take(whole.over_ceiling);
+    line.marked = take(whole.marked);
+    line.waited_byte_millis = take(whole.waited_byte_millis);
     std::ranges::transform(whole.dropped, line.dropped.begin(), take);
     if (line.offered + line.forwarded + line.all_dropped() > 0) part.lines.push_back(line);
+  }
+  for (Talker& whole : rest.talkers) {
+    Talker talker = whole;
+    talker.forwarded = take(whole.forwarded);
+    talker.dropped = take(whole.dropped);
+    talker.samples = take(whole.samples);
+    part.talkers.push_back(talker);
   }
   return part;
 }
@@ -55,7 +64,8 @@ Recorder::Recorder(NodeId self, Database& database, Outbox& outbox, std::uint64_
       gatherer_(outbox, seed),
       clock_(self, gatherer_),
       log_(database),
-      statements_(log_) {
+      statements_(log_),
+      random_(seed) {
   clock_.set_recorded_until(statements_.until());
   survive(complain_, [&] { statements_.save(); });
 }
@@ -105,11 +115,9 @@ void Recorder::record(Instant taken, Sample sample) {
   // After a stall nobody knows which second had the traffic, and giving it all to one would invent a peak.
   const Second seconds = std::max<Second>(now - statements_.until(), 1);
   sample.lines = sorted_and_merged(std::move(sample.lines));
+  sample.talkers = condense(std::move(sample.talkers), random_);
   sample.condition.averaged = seconds > 1;
-  for (Second left = seconds; left > 0; --left) {
-    const Sample part = take_part(sample, left);
-    record_second(part.condition, part.lines);
-  }
+  for (Second left = seconds; left > 0; --left) record_second(take_part(sample, left));
 
   if (sample.stopping) {
     statements_.close(true);
@@ -122,14 +130,14 @@ void Recorder::record(Instant taken, Sample sample) {
   if (sample.stopping && stopped_samples_ <= kHandIns) survive(complain_, [&] { hand_in_statements(); });
 }
 
-void Recorder::record_second(const Condition& condition, std::span<const Line> lines) {
+void Recorder::record_second(const Sample& sample) {
   const Second second = statements_.until();
   const bool partial = statements_.next_is_partial();
-  statements_.add(lines);
+  statements_.add(sample.lines);
   if (partial) return;  // The log lists only whole seconds.
   survive(complain_, [&] {
     if (second % 60 == 0) log_.prune(second);
-    log_.append(second, condition, lines);
+    log_.append(second, sample.condition, sample.lines, sample.talkers);
   });
 }
 
@@ -155,42 +163,28 @@ wire::Answer Recorder::detail(const wire::Question::Detail& question) {
   const Second from = std::clamp<Second>(question.from(), 0, statements_.until());
   const Span span{from, std::min(question.until(), from + kMaxDetailSpan)};
   wire::Answer answer;
+  const KeyRange keys = keys_of(question.serial(), question.serial());
   std::vector<Line> history;
+  std::vector<Talker> talkers;
   for (wire::Spell& spell : log_.spells(span)) {
     for (Second second = spell.from(); second < spell.until(); ++second) {
-      for (Line line : log_.lines(second, keys_of(question.serial(), question.serial()))) {
+      for (Line line : log_.lines(second, keys)) {
         line.key = key_of(second, direction_in(line.key));
         history.push_back(line);
       }
+      if (span.contains(second)) std::ranges::copy(log_.talkers(second, keys), std::back_inserter(talkers));
     }
     *answer.mutable_detail()->add_spells() = std::move(spell);
   }
   answer.mutable_detail()->set_lines(pack(history));
+  if (!talkers.empty()) answer.mutable_detail()->set_talkers(pack(largest(std::move(talkers))));
   return answer;
 }
 
 wire::Answer Recorder::busiest(const wire::Question::Busiest& question) {
-  std::vector<Line> lines = log_.lines(question.second());
-  Line total;
-  for (const Line& line : lines) {
-    Line enforced = line;
-    if (line.shadow) enforced.dropped = {};
-    total.add(enforced);
-  }
-  if (question.keys().empty()) {
-    const auto end = lines.begin() + std::min(std::ssize(lines), kBusiestOffered);
-    std::ranges::nth_element(lines, end, std::greater{}, &Line::offered);
-    lines.erase(end, lines.end());
-    for (Line& line : lines) line = {.key = line.key, .offered = line.offered};
-  } else {
-    std::erase_if(lines,
-                  [&](const Line& line) { return std::ranges::count(question.keys(), line.key) == 0; });
-  }
-  lines.push_back(total);
-  std::ranges::sort(lines, {}, &Line::key);
-  wire::Answer answer;
-  answer.mutable_busiest()->set_lines(pack(lines));
-  return answer;
+  const Second second = std::clamp<Second>(question.second(), 0, statements_.until());
+  return answer_busiest(question, log_.lines(second), log_.spells({second + 1 - kOverflowMemory, second + 1}),
+                        std::uniform_real_distribution<double>()(random_));
 }
 
 }  // namespace tidegate::telemetry

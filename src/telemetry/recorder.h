@@ -10,7 +10,8 @@ namespace tidegate::telemetry {
 
 // A server's traffic since its last sample.
 struct Sample {
-  std::vector<Line> lines;  // In any order, and a key may repeat.
+  std::vector<Line> lines;      // In any order, and a key may repeat.
+  std::vector<Talker> talkers;  // Likewise.
   Condition condition;
   bool stopping = false;  // It has stopped forwarding, on purpose.
 };
@@ -33,7 +34,7 @@ class Recorder {
   void record(Instant taken, Sample sample);
 
  private:
-  void record_second(const Condition& condition, std::span<const Line> lines);
+  void record_second(const Sample& sample);
   void hand_in_statements();
   [[nodiscard]] wire::Answer answer(Instant now, NodeId from, const wire::Question& question);
   [[nodiscard]] wire::Answer detail(const wire::Question::Detail& question);
@@ -45,6 +46,7 @@ class Recorder {
   RegionClock clock_;
   ServerLog log_;
   StatementWriter statements_;
+  std::minstd_rand random_;
   bool resumed_ = false;
   std::int64_t stopped_samples_ = 0;
   std::map<NodeId, std::pair<std::uint64_t, wire::Answer>> last_answers_;  // To each replica, with the call.

@@ -16,6 +16,31 @@ bool continues(const wire::Spell& spell, const wire::Spell& next) {
          spell.averaged() == next.averaged() && !counts(spell) && !counts(next);
 }
 
+// A page ends only where the key changes.
+template <typename Row>
+void write_pages(Database& database, const char* insert, Second second, std::span<const Row> rows) {
+  while (!rows.empty()) {
+    const Key last_key = rows[std::min(rows.size(), kLinesPerPage) - 1].key;
+    const std::span<const Row> page(rows.begin(), std::ranges::upper_bound(rows, last_key, {}, &Row::key));
+    database.run(insert, second, last_key, Blob{pack(page)});
+    rows = rows.subspan(page.size());
+  }
+}
+
+template <typename Row>
+std::vector<Row> read_pages(Database& database, const char* select, Second second, KeyRange keys,
+                            std::optional<std::vector<Row>> (*unpack_page)(std::string_view)) {
+  std::vector<Row> found;
+  for (Rows rows = database.query(select, second, keys.first); rows.next();) {
+    const std::optional<std::vector<Row>> page = unpack_page(rows.bytes(0));
+    if (!page || page->empty()) throw_damaged("a stored second is damaged");
+    std::ranges::copy_if(*page, std::back_inserter(found),
+                         [&](const Row& row) { return keys.contains(row.key); });
+    if (page->back().key >= keys.last) break;
+  }
+  return found;
+}
+
 }  // namespace
 
 ServerLog::ServerLog(Database& database) : database_(database) {
@@ -23,20 +48,19 @@ ServerLog::ServerLog(Database& database) : database_(database) {
     CREATE TABLE IF NOT EXISTS seconds (
       second INTEGER PRIMARY KEY, footing INTEGER, averaged INTEGER, received INTEGER, socket_dropped INTEGER);
     CREATE TABLE IF NOT EXISTS pages (second INTEGER, last_key INTEGER, lines BLOB, PRIMARY KEY (second, last_key));
+    CREATE TABLE IF NOT EXISTS talkers (second INTEGER, last_key INTEGER, page BLOB, PRIMARY KEY (second, last_key));
     CREATE TABLE IF NOT EXISTS statements (until INTEGER PRIMARY KEY, statement BLOB);
     CREATE TABLE IF NOT EXISTS marks (name TEXT PRIMARY KEY);
   )");
 }
 
-void ServerLog::append(Second second, const Condition& condition, std::span<const Line> lines) {
+void ServerLog::append(Second second, const Condition& condition, std::span<const Line> lines,
+                       std::span<const Talker> talkers) {
   auto transaction = database_.begin();
   database_.run("INSERT INTO seconds VALUES (?, ?, ?, ?, ?)", second, condition.footing, condition.averaged,
                 condition.received_packets, condition.socket_dropped_packets);
-  while (!lines.empty()) {
-    const auto page = lines.first(std::min(lines.size(), kLinesPerPage));
-    database_.run("INSERT INTO pages VALUES (?, ?, ?)", second, page.back().key, Blob{pack(page)});
-    lines = lines.subspan(page.size());
-  }
+  write_pages(database_, "INSERT INTO pages VALUES (?, ?, ?)", second, lines);
+  write_pages(database_, "INSERT INTO talkers VALUES (?, ?, ?)", second, talkers);
   transaction.commit();
 }
 
@@ -68,20 +92,18 @@ void ServerLog::prune_detail(Second before) {
   // In this order, a second that is listed always has its pages.
   database_.run("DELETE FROM seconds WHERE second < ?", before);
   database_.run("DELETE FROM pages WHERE second < ?", before);
+  database_.run("DELETE FROM talkers WHERE second < ?", before);
 }
 
 std::vector<Line> ServerLog::lines(Second second, KeyRange keys) {
-  std::vector<Line> found;
-  Rows rows = database_.query("SELECT lines FROM pages WHERE second = ? AND last_key >= ? ORDER BY last_key",
-                              second, keys.first);
-  while (rows.next()) {
-    const std::optional<std::vector<Line>> page = unpack(rows.bytes(0));
-    if (!page || page->empty()) throw_damaged("a stored second is damaged");
-    std::ranges::copy_if(*page, std::back_inserter(found),
-                         [&](const Line& line) { return keys.contains(line.key); });
-    if (page->back().key >= keys.last) break;
-  }
-  return found;
+  return read_pages(database_, "SELECT lines FROM pages WHERE second = ? AND last_key >= ? ORDER BY last_key",
+                    second, keys, unpack);
+}
+
+std::vector<Talker> ServerLog::talkers(Second second, KeyRange keys) {
+  return read_pages(database_,
+                    "SELECT page FROM talkers WHERE second = ? AND last_key >= ? ORDER BY last_key", second,
+                    keys, unpack_talkers);
 }
 
 std::vector<wire::Spell> ServerLog::spells(Span span) {

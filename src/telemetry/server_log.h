@@ -7,7 +7,7 @@
 
 #include "lease/footing.h"
 #include "telemetry/database.h"
-#include "telemetry/lines.h"
+#include "telemetry/talkers.h"
 
 namespace tidegate::telemetry {
 
@@ -33,8 +33,9 @@ class ServerLog {
  public:
   explicit ServerLog(Database& database);
 
-  // `lines` must be sorted by key.
-  void append(Second second, const Condition& condition, std::span<const Line> lines);
+  // Both lists must be sorted by key.
+  void append(Second second, const Condition& condition, std::span<const Line> lines,
+              std::span<const Talker> talkers = {});
   void append(const wire::Statement& statement);
 
   // Set for as long as a process may forward bytes that are not recorded yet.
@@ -45,6 +46,7 @@ class ServerLog {
   void prune(Second now);
 
   [[nodiscard]] std::vector<Line> lines(Second second, KeyRange keys = {});
+  [[nodiscard]] std::vector<Talker> talkers(Second second, KeyRange keys);
 
   // Runs on past the span as far as the backlog of a socket that overflowed in it.
   [[nodiscard]] std::vector<wire::Spell> spells(Span span);

@@ -8,6 +8,7 @@
 
 #include <array>
 #include <stdexcept>
+#include <thread>
 
 namespace tidegate::monitor {
 
@@ -64,6 +65,23 @@ void Browser::type_and_enter(const std::string& selector, const std::string& tex
   evaluate("document.querySelector(" + json(selector).dump() + ").select()");
   call("Input.insertText", {{"text", text}});
   call("Input.dispatchKeyEvent", {{"type", "keyDown"}, {"key", "Enter"}, {"text", "\r"}});
+}
+
+void Browser::resize(int width, int height) {
+  call("Emulation.setDeviceMetricsOverride",
+       {{"width", width}, {"height", height}, {"deviceScaleFactor", 1}, {"mobile", false}});
+}
+
+void Browser::click(const std::string& selector, std::chrono::milliseconds held) {
+  json event =
+      evaluate("{ const target = document.querySelector(" + json(selector).dump() +
+               "); target.scrollIntoView({block: 'center'}); const box = target.getBoundingClientRect();"
+               "({x: box.x + box.width / 2, y: box.y + box.height / 2, button: 'left', clickCount: 1}) }");
+  event["type"] = "mousePressed";
+  call("Input.dispatchMouseEvent", event);
+  std::this_thread::sleep_for(held);
+  event["type"] = "mouseReleased";
+  call("Input.dispatchMouseEvent", event);
 }
 
 json Browser::call(const std::string& method, const json& parameters) {

@@ -2,6 +2,7 @@
 
 #include <sys/types.h>
 
+#include <chrono>
 #include <filesystem>
 #include <nlohmann/json.hpp>
 #include <string>
@@ -22,6 +23,10 @@ class Browser {
   void open(const std::string& url);
   nlohmann::json evaluate(const std::string& script);
   void type_and_enter(const std::string& selector, const std::string& text);
+  void resize(int width, int height);
+
+  // The mouse's button goes down over the element, and comes up in the same place.
+  void click(const std::string& selector, std::chrono::milliseconds held = {});
 
   // Uncaught exceptions, and anything that the page's security policy refused.
   [[nodiscard]] const std::vector<std::string>& faults() const { return faults_; }

@@ -110,6 +110,73 @@ TEST_F(Explain, ShadowModeForwardsAllAndPredictsTheDropsWithinTwoPercent) {
   RecordProperty("enforced", std::to_string(enforced));
 }
 
+TEST_F(Explain, AnAddressStandsForTheGroupThatItWasInThen) {
+  {
+    const auto traffic = flow(0, 5);
+    sleep_for(3s);
+  }
+  const std::string then = get("/v1/overview")["at"];
+  sleep_for(1s);
+  fault({"kill", "a2"});
+  GroupDefinition globex = group_with_cap(Rate{10'000'000});
+  globex.name = "globex";
+  globex.members.push_back(parse_prefix("100.64.1.0/24").value());
+  ASSERT_TRUE(api->delete_group("acme").ok());
+  version = api->put_group(globex).value();
+  fault({"start", "a2"});
+  ASSERT_TRUE(settles());
+  let_seconds_end();
+
+  for (std::size_t replica = 0; replica < 3; ++replica) {
+    json answer = get("/v1/explain/100.64.0.1", {{"at", then}}, replica);
+    EXPECT_EQ(answer["group"], "acme") << answer;
+    EXPECT_EQ(answer["ingress"]["forwarded"]["bytes"], sunk_bytes.load());
+  }
+  EXPECT_THAT(run({"explain", "100.64.0.1", "--at", then}),
+              HasSubstr("was then in acme (strict, since deleted)"));
+  EXPECT_EQ(get("/v1/explain/acme", {{"at", then}})["ingress"]["forwarded"]["bytes"], sunk_bytes.load());
+  EXPECT_THAT(run({"explain", "100.64.0.1"}), HasSubstr("is in globex"));
+  EXPECT_THAT(run({"explain", "100.64.1.7", "--at", then, "--window", "1s"}, 1),
+              HasSubstr("was in no group then"));
+}
+
+TEST_F(Explain, TakesAPortOrAPrefix) {
+  GroupDefinition globex = group_with_cap(Rate{10'000'000});
+  globex.name = "globex";
+  globex.members = {parse_prefix("100.64.1.0/24").value(), parse_prefix("2001:db8::/64").value()};
+  ASSERT_TRUE(cluster->wait_until_settled(api->put_group(globex).value(), kPatience).ok());
+  for (const char* subject :
+       {"100.64.1.9:443", "100.64.1.128/25", "[2001:db8::1]:443", "2001:db8::1:443", "2001:db8::/32"}) {
+    EXPECT_THAT(run({"explain", subject}), HasSubstr("is in globex")) << subject;
+  }
+  EXPECT_THAT(run({"explain", "100.64.0.0/16"}, 2), HasSubstr("several groups, among them acme and globex"));
+  EXPECT_THAT(run({"explain", "100.64.1.9/24"}, 2), HasSubstr("100.64.1.9/24"));
+}
+
+TEST_F(Explain, NamesTheAddressesThatFillACapOverAllServers) {
+  GroupDefinition group = group_with_cap(Rate{10'000'000});
+  group.members = {parse_prefix("100.64.0.0/24").value()};
+  ASSERT_TRUE(cluster->wait_until_settled(api->put_group(group).value(), kPatience).ok());
+  {
+    const std::array flows = {flow(0, 8), flow(1, 8)};
+    const Flow lesser(server(1).data, Rate{4'000'000}, Address::ipv4(0x64400002));
+    sleep_for(4s);
+  }
+  let_seconds_end();
+  json answer = ingress();
+  ASSERT_EQ(answer["top_talkers"].size(), 2) << answer;
+  EXPECT_EQ(answer["top_talkers"][0]["address"], "100.64.0.1");
+  const auto share = [&](int talker, const std::string& measure) {
+    return answer["top_talkers"][talker][measure + "_bps"].get<double>() /
+           answer[measure]["mean_bps"].get<double>();
+  };
+  EXPECT_NEAR(share(0, "offered"), 0.8, 0.05);
+  EXPECT_NEAR(share(1, "offered"), 0.2, 0.05);
+  EXPECT_NEAR(share(0, "forwarded") + share(1, "forwarded"), 1, 0.001);
+  EXPECT_THAT(run({"explain", "acme"}),
+              AllOf(HasSubstr("TOP TALKER"), HasSubstr("100.64.0.2"), HasSubstr("added delay")));
+}
+
 TEST_F(Explain, BadInputGetsItsCause) {
   EXPECT_THAT(run({"explain", "nobody"}, 1), HasSubstr("no group called 'nobody'"));
   EXPECT_THAT(run({"explain", "2001:db8::1"}, 1), HasSubstr("in no group"));

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "monitor/harvest.h"
 #include "monitor/rollout_watch.h"
 
 namespace tidegate::monitor {
@@ -18,12 +19,29 @@ TEST(MetricsTest, AGroupsNameCannotLeaveItsLabel) {
 
 TEST(MetricsTest, ShadowDropsAreNoDrops) {
   ServerMetrics metrics;
-  metrics.bytes.add(
-      {.cap = cap_id(1, Direction::kEgress), .limits = {.shadow = true}, .dropped_bytes = {0, 7}});
+  metrics.bytes.add_second(sample_of({.usage = {{.cap = cap_id(1, Direction::kEgress),
+                                                 .limits = {.shadow = true},
+                                                 .dropped_bytes = {0, 7}}}})
+                               .lines);
   const std::string text = render_metrics(metrics).body;
   EXPECT_THAT(text, HasSubstr("tidegate_server_shadow_dropped_bytes_total{direction=\"egress\"} 7\n"));
   EXPECT_THAT(text,
               HasSubstr("tidegate_server_dropped_bytes_total{direction=\"egress\",cause=\"slice_lag\"} 0\n"));
+}
+
+TEST(MetricsTest, TheLongestWaitOutlastsAScrapeInterval) {
+  ServerMetrics metrics;
+  const Harvest harvest{
+      .usage = {
+          {.forwarded_bytes = 1000, .marked_bytes = 9, .waited_byte_seconds = 2.5, .longest_wait = 125ms}}};
+  metrics.bytes.add_second(sample_of(harvest).lines);
+  for (int second = 0; second < 14; ++second) metrics.bytes.add_second({});
+  EXPECT_THAT(render_metrics(metrics).body,
+              testing::AllOf(HasSubstr("server_waited_byte_seconds_total{direction=\"ingress\"} 2.5\n"),
+                             HasSubstr("server_marked_bytes_total{direction=\"ingress\"} 9\n"),
+                             HasSubstr("server_longest_wait_seconds{direction=\"ingress\"} 0.125\n")));
+  metrics.bytes.add_second({});
+  EXPECT_THAT(render_metrics(metrics).body, HasSubstr("longest_wait_seconds{direction=\"ingress\"} 0\n"));
 }
 
 FleetStatus fleet(std::uint64_t version, std::uint64_t applied, Duration silent_for = {}) {

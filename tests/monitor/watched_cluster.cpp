@@ -11,17 +11,18 @@ constexpr std::uint32_t kPacketBytes = 1250;
 
 }  // namespace
 
-Flow::Flow(const std::string& data_port, Rate rate, Address destination)
-    : sender_([to = Endpoint::parse(data_port).value(), rate, destination](const std::stop_token& stop) {
-        const Fd socket = bind_udp(Endpoint::loopback(0)).value();
-        std::array<std::byte, kVxlanOverhead + kPacketBytes> datagram{};
-        build_vxlan({kOutsider, destination, kPacketBytes}, datagram);
-        const Duration gap = from_seconds(kPacketBytes * 8.0 / static_cast<double>(rate.bits_per_second));
-        for (auto next = std::chrono::steady_clock::now(); !stop.stop_requested(); next += gap) {
-          std::this_thread::sleep_until(next);
-          sendto(socket.get(), datagram.data(), datagram.size(), 0, to.data(), to.size());
-        }
-      }) {}
+Flow::Flow(const std::string& data_port, Rate rate, Address destination, Address source)
+    : sender_(
+          [to = Endpoint::parse(data_port).value(), rate, destination, source](const std::stop_token& stop) {
+            const Fd socket = bind_udp(Endpoint::loopback(0)).value();
+            std::array<std::byte, kVxlanOverhead + kPacketBytes> datagram{};
+            build_vxlan({source, destination, kPacketBytes}, datagram);
+            const Duration gap = from_seconds(kPacketBytes * 8.0 / static_cast<double>(rate.bits_per_second));
+            for (auto next = std::chrono::steady_clock::now(); !stop.stop_requested(); next += gap) {
+              std::this_thread::sleep_until(next);
+              sendto(socket.get(), datagram.data(), datagram.size(), 0, to.data(), to.size());
+            }
+          }) {}
 
 void WatchedCluster::SetUp() {
   RunningCluster::SetUp();

@@ -9,10 +9,10 @@
 
 namespace tidegate::monitor {
 
-// Sends evenly paced packets to the group's member through one server, for as long as it exists.
+// Sends evenly paced packets to the group's member, or as told, through one server, for as long as it exists.
 class Flow {
  public:
-  Flow(const std::string& data_port, Rate rate, Address destination = kMember);
+  Flow(const std::string& data_port, Rate rate, Address destination = kMember, Address source = kOutsider);
 
  private:
   std::jthread sender_;

@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "config/members.h"
 #include "telemetry/fake_region.h"
 
 namespace tidegate::telemetry {
@@ -55,6 +56,8 @@ TEST(LinesTest, SurviveBeingPackedAndRefuseDamage) {
   std::vector<Line> lines;
   for (Key key = 0; lines.size() < 500; key += 1 + random() % 9) {
     lines.push_back({key, random(), random(), {random(), 0, random(), 1}, 7, Rate{random()}, key % 2 == 0});
+    lines.back().waited_byte_millis = random();
+    lines.back().longest_wait_micros = key % 3;
   }
   const std::string packed = pack(lines);
   EXPECT_EQ(unpack(packed), lines);
@@ -179,6 +182,101 @@ TEST_F(ExplainTest, SaysWhoseDataIsMissing) {
       region.explain(0, 1, {from, until}).blanks,
       ElementsAre(Blank{server_id(0), Kind::kNoAnswer, 25}, Blank{server_id(1), Kind::kNotRecorded, 5},
                   Blank{server_id(3), Kind::kAveraged, 5}, Blank{server_id(2), Kind::kRemoved, 16}));
+}
+
+TEST_F(ExplainTest, MarksJustTheSecondsThatLackAServer) {
+  const Second from = run(2).from;
+  region.kill(server_id(1));
+  run(2);
+  region.start(server_id(1));
+  EXPECT_THAT(region.explain(0, 1, {from, run(1).until}).lacking,
+              ElementsAre(false, false, true, true, false));
+}
+
+TEST_F(ExplainTest, WeighsDelayByBytesOverServers) {
+  for (const auto& [server, bytes, millis] : {std::array{0, 3000, 2}, {1, 1000, 10}}) {
+    Line line = passing(kAcme, bytes);
+    line.marked = 100;
+    line.waited_byte_millis = bytes * millis;
+    line.longest_wait_micros = 2000 * millis;
+    region.offer(server_id(server), line);
+  }
+  const Traffic total = region.explain(0, 1, run(5)).directions[0].total;
+  EXPECT_EQ(mean_wait_millis(total), 4);
+  EXPECT_EQ(total.longest_wait_micros, 20'000);
+  EXPECT_EQ(total.marked, 1000);
+  EXPECT_EQ(mean_wait_millis(region.busiest(0).caps.at(0).traffic), 4);
+}
+
+TEST_F(ExplainTest, FindsATalkerAmongThousandsInBoundedSpaceAndInventsNone) {
+  for (std::uint16_t server = 0; server < 4; ++server) {
+    region.offer(server_id(server), passing(kAcme, 2'000'000));
+    for (std::uint32_t host = 0; host < 2000; ++host) {
+      const Address address = Address::ipv4(host < 100 ? 7 : 10'000 * (server + 1) + host);
+      region.offer(server_id(server),
+                   Talker{.key = kAcme, .address = address, .forwarded = 1100, .dropped = 500, .samples = 1});
+    }
+  }
+  const Span span = run(10);
+  const std::uint64_t sent = region.bytes_sent();
+  const std::vector<Talker> talkers = region.explain(0, 1, span).directions[0].talkers.addresses;
+  ASSERT_EQ(talkers.size(), 1);
+  EXPECT_EQ(talkers[0].address, Address::ipv4(7));
+  EXPECT_NEAR(talkers[0].forwarded, 4'000'000, 4000);
+  EXPECT_EQ(talkers[0].dropped, 2'000'000);
+  EXPECT_LT(region.bytes_sent() - sent, 8000);
+}
+
+TEST_F(ExplainTest, TheRegionsDropsAreSplitAsEachCapsAreHoweverManyCapsLose) {
+  for (Serial serial = 1; serial <= 1000; ++serial) {
+    // Without leases, all get a fifth of their caps. Half are offered 30% of it, and half 120%.
+    Line line =
+        dropping(kCapBytes / 20, DropCause::kNoLease, serial % 2 == 0 ? kCapBytes / 40 : kCapBytes / 4);
+    line.key = key_of(serial, Direction::kIngress);
+    for (std::uint16_t server = 0; server < 4; ++server) region.offer(server_id(server), line);
+  }
+  run(2);
+  const double below = 500 * (0.1 + 0.8) * kCapBytes;
+  EXPECT_NEAR(region.busiest(0).dropped_below_cap, below, 0.02 * below);
+}
+
+TEST_F(ExplainTest, TheRegionsDropsIncludeAFullSocketWhichStaysInSightForAWhile) {
+  region.offer(server_id(2), passing(kAcme, 3000));
+  region.set_condition(server_id(2), {.received_packets = 3, .socket_dropped_packets = 1});
+  run(2);
+  EXPECT_EQ(region.busiest(0).dropped_below_cap, 1000);
+  region.set_condition(server_id(2), {});
+  run(3);
+  EXPECT_EQ(region.busiest(0).dropped_below_cap, 0);
+  EXPECT_EQ(region.busiest(0).servers.at(2).socket_dropped_packets, 2);
+}
+
+TEST_F(ExplainTest, AnAddressesEarlierGroupComesFromTheReplicasThatSawItMoveInTime) {
+  const auto packed = [](const char* text) { return pack_members(std::array{parse_prefix(text).value()}); };
+  const auto move = [&](std::uint16_t replica, std::uint64_t version, Serial from, Serial to) {
+    const std::vector<MemberChange> changes = {{.serial = to, .arrived = packed("10.0.0.0/30")},
+                                               {.serial = from, .departed = packed("10.0.0.0/24")}};
+    region.hub(replica).note_member_changes(region.time_at(allocator_id(replica)), version, changes);
+  };
+  for (std::uint16_t replica = 0; replica < 3; ++replica) {
+    region.hub(replica).begin_member_changes(region.time_at(allocator_id(replica)), 1);
+  }
+  const Second first = run(10).from + 5;
+  move(1, 2, 7, 8);
+  const Second second = run(10).from + 5;
+  move(0, 2, 7, 8);                                                        // It was cut off.
+  region.hub(2).begin_member_changes(region.time_at(allocator_id(2)), 2);  // It was down.
+  run(10);
+  for (std::uint16_t replica = 0; replica < 3; ++replica) move(replica, 3, 8, 9);
+  const Second third = run(10).from + 5;
+
+  wire::Question::Holder question;
+  question.set_prefix(packed("10.0.0.1"));
+  for (const auto& [at, serial] : {std::pair{first, 7}, {second, 8}, {third, 0}}) {
+    question.set_second(at);
+    for (std::uint16_t replica = 0; replica < 3; ++replica)
+      EXPECT_EQ(region.holder(replica, question).serial(), serial);
+  }
 }
 
 TEST_F(ExplainTest, NothingIsMissingFromBeforeTheRegionBegan) {

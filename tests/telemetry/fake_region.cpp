@@ -61,7 +61,7 @@ void FakeRegion::deliver(const Delivery& delivery) {
 
 void FakeRegion::sample(Node& node, bool stopping) {
   if (node.recorder->next_sample() == kNever) return;
-  Sample sample{.stopping = stopping};
+  Sample sample{.talkers = node.talkers, .condition = node.condition, .stopping = stopping};
   for (const auto& [key, line] : node.traffic) {
     sample.lines.push_back(line);
     forwarded_[key] += line.forwarded;
@@ -154,6 +154,12 @@ absl::StatusOr<UsagePage> FakeRegion::usage(std::uint16_t replica, const UsageSu
 Explanation FakeRegion::explain(std::uint16_t replica, Serial serial, Span span) {
   return await<Explanation>(replica,
                             [&](Instant now, auto done) { hub(replica).explain(now, serial, span, done); })
+      .value();
+}
+
+wire::Answer::Holder FakeRegion::holder(std::uint16_t replica, const wire::Question::Holder& question) {
+  return await<wire::Answer::Holder>(
+             replica, [&](Instant now, auto done) { hub(replica).holder(now, question, done); })
       .value();
 }
 

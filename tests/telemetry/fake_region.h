@@ -35,6 +35,8 @@ class FakeRegion {
 
   // Every second, the server sees this line from now on.
   void offer(NodeId server, const Line& line) { nodes_.at(server).traffic[line.key] = line; }
+  void offer(NodeId server, const Talker& talker) { nodes_.at(server).talkers.push_back(talker); }
+  void set_condition(NodeId server, Condition condition) { nodes_.at(server).condition = condition; }
   void stop_traffic();
   [[nodiscard]] std::uint64_t forwarded(Key key) { return forwarded_[key]; }
 
@@ -46,6 +48,7 @@ class FakeRegion {
 
   [[nodiscard]] absl::StatusOr<UsagePage> usage(std::uint16_t replica, const UsageSubject& subject);
   [[nodiscard]] Explanation explain(std::uint16_t replica, Serial serial, Span span);
+  [[nodiscard]] wire::Answer::Holder holder(std::uint16_t replica, const wire::Question::Holder& question);
   [[nodiscard]] Busiest busiest(std::uint16_t replica);
 
   [[nodiscard]] std::uint64_t bytes_sent() const { return bytes_sent_; }
@@ -59,6 +62,8 @@ class FakeRegion {
     Duration wall_error{};
     bool paused = false;
     std::map<Key, Line> traffic;
+    std::vector<Talker> talkers;
+    Condition condition;
     std::unique_ptr<Database> disk;
     std::optional<Recorder> recorder;
     std::optional<Hub> hub;

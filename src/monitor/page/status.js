@@ -1,9 +1,12 @@
-// Text from the API only ever becomes text nodes, never markup.
-import { formatRate, plotRates, plotSlices } from "./plots.js";
+// Signs in, keeps the choice in the page's address, and asks the replica again and again.
+import { $, patch, pointerAtRest } from "./dom.js";
+import { clearGroup, showGroup } from "./group.js";
+import { showOutage, showRegion } from "./region.js";
+import { formatTime } from "./words.js";
 
 const REFRESH_MS = 2000;
-const TONES = { leased: "good", serving: "good", silent: "bad", starting: "idle", stopped: "idle" };
-const $ = (id) => document.getElementById(id);
+const DEFAULT_WINDOW = "60";
+const WRONG_TOKEN = "That token is not known to this region.";
 
 class Refusal extends Error {
   constructor(status, message) {
@@ -13,6 +16,8 @@ class Refusal extends Error {
 }
 
 async function call(path) {
+  // No token has other characters, and fetch() fails on some as if the network had.
+  if (!/^[ -~]+$/.test(sessionStorage.token)) throw new Refusal(401, WRONG_TOKEN);
   const response = await fetch(path, {
     headers: { Authorization: `Bearer ${sessionStorage.token}` },
     signal: AbortSignal.timeout(5000),
@@ -22,146 +27,131 @@ async function call(path) {
   return body;
 }
 
-function element(tag, className, ...children) {
-  const made = Object.assign(document.createElement(tag), { className });
-  made.append(...children);
-  return made;
+// The group and the time live in the address, so that it can be shared. They add nothing to the history.
+const choice = () => ({ window: DEFAULT_WINDOW, ...Object.fromEntries(new URLSearchParams(location.hash.slice(1))) });
+
+function record(changes) {
+  const entries = Object.entries({ ...choice(), ...changes })
+    .filter(([name, value]) => value && !(name === "window" && value === DEFAULT_WINDOW));
+  history.replaceState(null, "", `#${new URLSearchParams(entries)}`);
+  const { at = "", window } = choice();
+  if (![...$("window").options].some((option) => option.value === window)) $("window").add(new Option(window));
+  $("window").value = window;
+  $("at").value = at;
+  $("later").disabled = $("now").disabled = !at;
 }
 
-const shadowMark = (shadow) => (shadow ? [element("span", "pill warn", "shadow")] : []);
+let region;  // The last overview.
+let shown;   // The last answer about the chosen group.
 
-// The chosen group lives in the address, so that it can be shared.
-const choice = () => Object.fromEntries(new URLSearchParams(location.hash.slice(1)));
-const choose = (group, direction) => (location.hash = new URLSearchParams({ group, direction }));
-
-function showTile(id, value, note, tone = "") {
-  Object.assign($(id), { textContent: value, className: tone });
-  $(`${id}-note`).textContent = note;
+// Returns a function that starts asking afresh. `show` gets each answer or error, and may return a longer wait.
+function poller(ask, show) {
+  let timer;
+  let round = 0;
+  return async function poll() {
+    clearTimeout(timer);
+    const mine = ++round;
+    if (!sessionStorage.token || document.hidden) return;
+    const answer = await ask().catch((error) => error);
+    await pointerAtRest();
+    if (mine !== round || !sessionStorage.token) return;
+    if (answer?.status === 401) return signOut(WRONG_TOKEN);
+    let wait;
+    try {
+      wait = show(answer);
+    } finally {
+      timer = setTimeout(poll, wait ?? REFRESH_MS);
+    }
+  };
 }
 
-function showVerdict(text, tone) {
-  Object.assign($("verdict"), { textContent: text, className: `pill ${tone}`, hidden: false });
-}
-
-function showHealth(region) {
-  const active = region.servers.filter((server) => server.active);
-  const unleased = active.filter((server) => server.state !== "leased").length;
-  const down = region.allocators.filter((replica) => replica.state !== "serving").length;
-  const losing = region.dropped_below_cap_bps > 0.01 * region.offered_bps;
-  const unheard = region.servers.length - region.servers_heard;
-
-  if (!region.owner) showVerdict("This replica sees no majority", "bad");
-  else if (unleased) showVerdict(`${unleased} ${unleased === 1 ? "server" : "servers"} without a lease`, "warn");
-  else if (down) showVerdict(`${down} ${down === 1 ? "allocator" : "allocators"} not serving`, "warn");
-  else if (losing) showVerdict("Dropping below caps", "warn");
-  else showVerdict("Healthy", "good");
-
-  $("source").textContent = `As seen by ${region.replica}` + (region.at ? ` at ${region.at.slice(11, 19)} UTC` : "");
-  showTile("leased", `${active.length - unleased} of ${active.length}`,
-    `${region.groups.toLocaleString("en")} groups, version ${region.version}`, unleased ? "warn" : "");
-  showTile("serving", `${region.allocators.length - down} of ${region.allocators.length}`,
-    region.leader ? `${region.leader} leads` : "no leader", !region.owner ? "bad" : down ? "warn" : "");
-  showTile("forwarded", formatRate(region.forwarded_bps),
-    `of ${formatRate(region.offered_bps)} offered` + (unheard ? `; ${unheard} not counted` : ""));
-  showTile("below", formatRate(region.dropped_below_cap_bps),
-    `and ${formatRate(region.dropped_over_cap_bps)} over caps`, losing ? "bad" : "");
-}
-
-function showFleet(region) {
-  const chip = (node) => Object.assign(element("li", TONES[node.state] ?? "warn", node.id), {
-    title: `${node.id}: ${node.state}` + (node.version === undefined ? "" : `, version ${node.version}`),
-  });
-  $("fleet").replaceChildren(...region.allocators.map(chip), element("li", "break"), ...region.servers.map(chip));
-}
-
-function busyRow(cap) {
-  const { group, direction } = choice();
-  const link = element("button", "link", cap.group);
-  link.onclick = () => choose(cap.group, cap.direction);
-  const fill = element("div", "");
-  fill.style.width = `${Math.min(100, (100 * cap.forwarded_bps) / cap.cap)}%`;
-  const gauge = Object.assign(element("div", "gauge", fill), {
-    title: `${formatRate(cap.forwarded_bps)} of ${formatRate(cap.cap)}, on ${cap.servers} servers`,
-  });
-  const dropped = cap.dropped_bps === 0 ? "–" : cap.shadow ? `(${formatRate(cap.dropped_bps)})` : formatRate(cap.dropped_bps);
-  return element("tr", cap.group === group && cap.direction === direction ? "chosen" : "",
-    element("td", "", link, ...shadowMark(cap.shadow)),
-    element("td", "quiet", cap.direction),
-    element("td", "", gauge),
-    element("td", "number", formatRate(cap.offered_bps)),
-    element("td", cap.cause && cap.cause !== "over_cap" && !cap.shadow ? "number bad" : "number", dropped));
-}
-
-async function showGroup(region) {
-  const hash = location.hash;
-  const { group, direction } = choice();
-  if (!group) return;
-  const answer = await call(`v1/explain/${encodeURIComponent(group)}`).catch((error) => error);
-  if (hash !== location.hash) return;
-  $("plots").hidden = answer instanceof Error;
+const pollRegion = poller(() => Promise.all([call("v1/overview"), call("v1/status")]), (answer) => {
+  const wasDown = $("region").classList.contains("down");
+  const first = !region;
+  $("region").hidden = $("sign-out").hidden = false;
+  $("sign-in").hidden = true;
+  $("region").classList.toggle("down", answer instanceof Error);
   if (answer instanceof Error) {
-    $("group-name").textContent = "One group";
-    $("summary").textContent = "";
-    $("missing").textContent = answer.message;
-    return;
+    shown = undefined;
+    clearGroup("");
+    return showOutage(region, answer instanceof Refusal ? answer.message : "");
   }
-  $("direction").value = direction === "egress" ? "egress" : "ingress";
-  const shown = answer[$("direction").value];
-  $("group-name").replaceChildren(answer.group, element("span", "pill idle", answer.mode), ...shadowMark(answer.shadow));
-  $("summary").textContent = shown.summary;
-  const missing = [...new Set(answer.missing.map((blank) => blank.node))];
-  $("missing").textContent = answer.complete ? "" : `Data is missing from ${missing.join(", ")}.`;
-  plotRates($("rate-plot"), answer, shown);
-  plotSlices($("slice-plot"), answer, shown, region.servers);
+  region = answer[0];
+  showRegion(region, answer[1].problems, shown?.group);
+  if (!choice().group && region.busiest.length > 0) choose({ group: region.busiest[0].group });
+  else if (first || wasDown) pollGroup();
+});
+
+async function askAboutGroup() {
+  const { group, at, window } = choice();
+  if (!group || !region) return null;
+  return call(`v1/explain/${encodeURIComponent(group)}?${new URLSearchParams(at ? { at, window } : { window })}`);
+}
+
+const pollGroup = poller(askAboutGroup, (answer) => {
+  shown = answer instanceof Error ? undefined : answer;
+  if (answer instanceof Error) return clearGroup("", answer instanceof Refusal ? answer.message : "This replica does not answer.");
+  if (!answer) return clearGroup("Pick a busy group, or look one up.");
+  // An age such as `6m` would mean another time to whoever opens the link.
+  if (answer.at && answer.at !== choice().at) record({ at: answer.at });
+  showGroup(answer, region.servers, !answer.at);
+  // Every server reads the whole window for each call.
+  return REFRESH_MS * Math.max(1, answer.seconds / 60) * (answer.at ? 5 : 1);
+});
+
+function choose(changes) {
+  record(changes);
+  shown = undefined;
+  if (choice().group) clearGroup(`Looking up ${choice().group}…`);
+  pollGroup();
+}
+
+function step(windows) {
+  const length = 1000 * (Number(choice().window) || shown?.seconds || DEFAULT_WINDOW);
+  const now = Date.parse(region?.at) || Date.now();
+  const middle = (Date.parse(choice().at) || now - length / 2) + windows * length;
+  choose({ at: middle + length / 2 >= now ? "" : formatTime(middle) });
 }
 
 function signOut(reason) {
   sessionStorage.removeItem("token");
+  region = shown = undefined;
+  clearGroup("");
+  for (const id of ["source", "problems", "busiest"]) patch($(id));
   $("sign-in-error").textContent = reason;
-  $("source").textContent = "";
   $("region").hidden = $("sign-out").hidden = $("verdict").hidden = true;
   $("sign-in").hidden = false;
   $("token").focus();
-}
-
-let timer;
-async function refresh() {
-  clearTimeout(timer);
-  if (!sessionStorage.token || document.hidden) return;
-  try {
-    const region = await call("v1/overview");
-    if (!sessionStorage.token) return;
-    Object.assign($("region"), { hidden: false, className: "" });
-    $("sign-out").hidden = false;
-    $("sign-in").hidden = true;
-    showHealth(region);
-    showFleet(region);
-    $("busiest").replaceChildren(...region.busiest.map(busyRow));
-    $("no-traffic").hidden = region.busiest.length > 0;
-    if (!choice().group && region.busiest.length > 0) choose(region.busiest[0].group, region.busiest[0].direction);
-    else await showGroup(region);
-  } catch (error) {
-    if (error.status === 401) return signOut("That token is not known to this region.");
-    $("region").className = "stale";
-    showVerdict(error instanceof Refusal ? error.message : "This replica does not answer", "bad");
-  }
-  clearTimeout(timer);
-  timer = setTimeout(refresh, REFRESH_MS);
 }
 
 $("sign-in").onsubmit = (event) => {
   event.preventDefault();
   sessionStorage.token = $("token").value.trim();
   $("token").value = "";
-  refresh();
+  pollRegion();
 };
-$("search").onsubmit = (event) => {
+$("search").onsubmit = $("time").onsubmit = (event) => {
   event.preventDefault();
-  choose($("subject").value.trim(), $("direction").value);
+  choose({ group: $("subject").value.trim() || choice().group, at: $("at").value.trim() });
 };
-$("direction").onchange = () => choice().group && choose(choice().group, $("direction").value);
+$("busiest").onclick = ({ target }) => {
+  if (!target.dataset.subject) return;
+  $("subject").value = "";
+  choose({ group: target.dataset.subject });
+  $("search").scrollIntoView({ block: "nearest" });
+};
+$("window").onchange = () => choose({ window: $("window").value });
+$("earlier").onclick = () => step(-1);
+$("later").onclick = () => step(1);
+$("now").onclick = () => choose({ at: "" });
 $("sign-out").onclick = () => signOut("");
-window.onhashchange = document.onvisibilitychange = refresh;
+window.onhashchange = () => choose({});
+window.onresize = () => shown && showGroup(shown, region.servers, !shown.at);
+document.onvisibilitychange = () => {
+  pollRegion();
+  pollGroup();
+};
 
-if (sessionStorage.token) refresh();
+record({});
+if (sessionStorage.token) pollRegion();
 else signOut("");

@@ -1,0 +1,76 @@
+#include "monitor/harvest.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace tidegate::monitor {
+namespace {
+
+using telemetry::Line;
+
+Line empty_line(const GroupLimits& group, Direction direction) {
+  return {
+      .key = telemetry::key_of(group.serial, direction), .cap = group.cap(direction), .shadow = group.shadow};
+}
+
+Line line_of(const Usage& usage) {
+  Line line = empty_line(usage.limits, direction_of(usage.cap));
+  line.offered = usage.offered_bytes;
+  line.forwarded = usage.forwarded_bytes;
+  line.dropped = usage.dropped_bytes;
+  line.too_big = usage.too_big_bytes;
+  line.slice_ppm = static_cast<std::uint32_t>(std::lround(usage.slice * 1e6));
+  line.marked = usage.marked_bytes;
+  line.waited_byte_millis = std::llround(usage.waited_byte_seconds * 1e3);
+  line.longest_wait_micros = usage.longest_wait / 1us;
+  return line;
+}
+
+Line losses_of_ceiling(const Usage& usage, const GroupLimits& group) {
+  Line line = empty_line(group, direction_of(usage.cap));
+  line.dropped = usage.dropped_bytes;
+  line.too_big = usage.too_big_bytes;
+  line.over_ceiling = std::exchange(line.dropped[static_cast<std::size_t>(DropCause::kOverCap)], 0);
+  return line;
+}
+
+void add_ceilings(const Harvest& harvest, telemetry::Sample& sample) {
+  absl::flat_hash_map<telemetry::Key, Line> losses;
+  for (const Usage& usage : harvest.usage) {
+    if (usage.limits.parent == kNoGroup) continue;
+    const Line lost = losses_of_ceiling(usage, harvest.groups.at(usage.limits.parent));
+    if (lost.all_dropped() == 0 || telemetry::serial_of(lost.key) == 0) continue;
+    losses.try_emplace(lost.key, Line{.key = lost.key}).first->second.add(lost);
+    sample.talkers.push_back({.key = lost.key, .ceiling = usage.limits.serial, .dropped = lost.over_ceiling});
+  }
+  const auto add = [](Line& line, const Line& lost) {
+    line.add(lost);
+    line.offered = std::max(line.offered, line.forwarded + (line.shadow ? line.too_big : line.all_dropped()));
+  };
+  for (Line& line : sample.lines) {
+    if (const auto lost = losses.extract(line.key)) add(line, lost.mapped());
+  }
+  for (const auto& [key, lost] : losses) add(sample.lines.emplace_back(Line{.key = key}), lost);
+}
+
+}  // namespace
+
+telemetry::Sample sample_of(const Harvest& harvest) {
+  telemetry::Sample sample;
+  sample.lines.reserve(harvest.usage.size());
+  for (const Usage& usage : harvest.usage) {
+    if (usage.limits.parent == kNoGroup) sample.lines.push_back(line_of(usage));
+  }
+  add_ceilings(harvest, sample);
+  for (const Talk& talk : harvest.talks) {
+    const telemetry::Serial serial = harvest.groups.at(group_of(talk.cap)).serial;
+    if (serial == 0) continue;  // It has just been deleted.
+    telemetry::Talker talker{
+        .key = telemetry::key_of(serial, direction_of(talk.cap)), .address = talk.address, .samples = 1};
+    (talk.passed ? talker.forwarded : talker.dropped) = std::llround(talk.bytes);
+    sample.talkers.push_back(talker);
+  }
+  return sample;
+}
+
+}  // namespace tidegate::monitor

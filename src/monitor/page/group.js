@@ -1,0 +1,90 @@
+// The panel for one group, from an answer of /v1/explain.
+import { $, element, patch, shadowMark, withData } from "./dom.js";
+import { plotDelay, plotRates, plotSlices } from "./plots.js";
+import { formatMillis, formatRate, timeOfDay } from "./words.js";
+
+const DIRECTIONS = { ingress: "Ingress", egress: "Egress" };
+const REASONS = { no_answer: "did not answer", not_recorded: "recorded nothing", removed: "left the roster", averaged: "stalled" };
+
+function table(name, headings, rows) {
+  const row = (tag, [first, ...numbers]) =>
+    element("tr", "", element(tag, "", first), ...numbers.map((number) => element(tag, "number", number)));
+  return withData(element("table", name, element("thead", "", row("th", headings)),
+    element("tbody", "", ...rows.map((cells) => row("td", cells)))), { key: name });
+}
+
+const caption = (title, legend) => element("div", "row", element("h4", "", title),
+  element("ul", "legend", ...Object.entries(legend).map(([tone, text]) => element("li", tone, text))));
+
+function figures(direction, lacking) {
+  const rate = (bitsPerSecond) => (lacking ? "≥ " : "") + formatRate(bitsPerSecond);
+  const row = (label, measure) => [label, rate(measure.mean_bps), rate(measure.peak_bps)];
+  const dropped = direction.shadow ? "would drop" : "dropped";
+  const tables = [table("rates", ["", "Mean", "Peak"], [
+    row("offered", direction.offered),
+    row("forwarded", direction.forwarded),
+    row(dropped, direction.dropped),
+    row("… below the cap", direction.dropped_below_cap),
+    ...(direction.marked.bytes ? [row("marked with ECN", direction.marked)] : []),
+    ["added delay", formatMillis(direction.delay.mean_ms), formatMillis(direction.delay.longest_ms)],
+  ])];
+  if (direction.top_talkers.length) {
+    tables.push(table("talkers", ["Top talker", "Offered", "Forwarded"], direction.top_talkers.map(
+      (talker) => [talker.address, formatRate(talker.offered_bps), formatRate(talker.forwarded_bps)])));
+  }
+  if (direction.ceilings.length) {
+    tables.push(table("ceilings", ["Ceiling", direction.shadow ? "Would drop" : "Dropped"], direction.ceilings.map(
+      (ceiling) => [ceiling.member ?? "(since removed)", formatRate(ceiling.dropped_bps)])));
+  }
+  return element("div", "figures", ...tables);
+}
+
+function describeCap({ cap, current_cap: current }, live, deleted) {
+  if (cap === current || deleted) return `cap ${formatRate(cap)}`;
+  return live ? `cap ${formatRate(current)}, was ${formatRate(cap)}` : `cap ${formatRate(cap)}, now ${formatRate(current)}`;
+}
+
+function details(name, answer, fleet, live) {
+  const direction = answer[name];
+  const parts = [element("h3", "", `${DIRECTIONS[name]}, ${describeCap(direction, live, answer.deleted)}`)];
+  if (direction.offered.bytes === 0) return [...parts, element("p", "quiet", direction.summary)];
+
+  const width = Math.max($("group").clientWidth, 240);
+  parts.push(figures(direction, answer.each_second_lacking.includes(true)),
+    caption("Rate against the cap", { offered: "offered", forwarded: "forwarded", bad: "dropped below the cap" }),
+    plotRates(width, answer, direction, live ? direction.current_cap : direction.cap));
+  if (direction.delay.longest_ms >= 1) {
+    parts.push(caption("Added delay", { offered: "longest", forwarded: "mean" }), plotDelay(width, answer, direction));
+  }
+  const lastSecond = Date.parse(answer.until) - 1000;
+  const carriers = direction.servers.filter((server) => Date.parse(server.last_traffic_at) === lastSecond);
+  if (carriers.length) {
+    parts.push(caption("Slices in the last second", { forwarded: "slice", warn: "safe share", offered: "offered" }),
+      plotSlices(width, carriers, fleet));
+  }
+  return parts;
+}
+
+function describeMissing(missing) {
+  const blanks = missing.map((blank) => `${blank.node} (${REASONS[blank.reason]}, ${blank.seconds} s)`);
+  const others = blanks.length > 6 ? ` and ${blanks.length - 6} more` : "";
+  return blanks.length ? `Data is missing from ${blanks.slice(0, 6).join(", ")}${others}.` : "";
+}
+
+export function showGroup(answer, fleet, live) {
+  patch($("group-name"), answer.group, element("span", "pill idle", answer.mode), ...shadowMark(answer.shadow),
+    ...(answer.deleted ? [element("span", "pill idle", "since deleted")] : []));
+  const member = answer.address ? `${answer.address} ${answer.moved ? "was then" : "is"} in ${answer.group}. ` : "";
+  patch($("summary"),
+    element("p", "quiet", `${member}From ${answer.from.slice(0, 10)} ${timeOfDay(answer.from)} to ${timeOfDay(answer.until)} UTC:`),
+    ...Object.entries(DIRECTIONS).map(([name, title]) => element("p", "", element("b", "", `${title}: `), answer[name].summary)));
+  patch($("missing"), describeMissing(answer.missing));
+  for (const name in DIRECTIONS) patch($(name), ...details(name, answer, fleet, live));
+}
+
+export function clearGroup(note, error = "") {
+  patch($("group-name"), "One group");
+  patch($("summary"), element("p", "quiet", note));
+  patch($("missing"), error);
+  for (const name in DIRECTIONS) patch($(name));
+}

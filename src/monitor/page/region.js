@@ -1,0 +1,95 @@
+// The header, the tiles, the fleet and the busiest groups, from /v1/overview and /v1/status.
+import { $, element, lookUp, patch, shadowMark, withData } from "./dom.js";
+import { count, formatMillis, formatRate, names, timeOfDay } from "./words.js";
+
+const TONES = { leased: "good", serving: "good", silent: "bad", starting: "idle", stopped: "idle", unknown: "idle" };
+const TILES = ["leased", "serving", "forwarded", "below", "delay"];
+
+function showTile(id, value, note, tone = "") {
+  $(id).className = tone;
+  patch($(id), value);
+  patch($(`${id}-note`), note);
+}
+
+function showVerdict(text, tone, problems) {
+  Object.assign($("verdict"), { className: `pill ${tone}`, hidden: false });
+  patch($("verdict"), text);
+  patch($("problems"), ...problems.map((parts) => element("li", "", ...[parts].flat())));
+}
+
+function showFleet(allocators, servers) {
+  const chip = (node) => Object.assign(element("li", TONES[node.state] ?? "warn", node.id), {
+    title: `${node.id}: ${node.state}` + (node.version === undefined ? "" : `, version ${node.version}`),
+  });
+  patch($("fleet"), ...allocators.map(chip), element("li", "break"), ...servers.map(chip));
+}
+
+function busyRow(cap, chosen) {
+  const gauge = cap.cap === "unlimited" ? "unlimited" : Object.assign(element("progress", ""), {
+    max: cap.cap, value: cap.forwarded_bps,
+    title: `${formatRate(cap.forwarded_bps)} of ${formatRate(cap.cap)}, on ${count(cap.servers, "server")}`,
+  });
+  const dropped = cap.dropped_bps === 0 ? "–" : cap.shadow ? `(${formatRate(cap.dropped_bps)})` : formatRate(cap.dropped_bps);
+  const blamed = cap.cause && !cap.cause.startsWith("over_") && !cap.shadow;
+  return withData(element("tr", cap.group === chosen ? "chosen" : "",
+    element("td", "", lookUp(cap.group), ...shadowMark(cap.shadow)),
+    element("td", "quiet", cap.direction),
+    element("td", "quiet optional", gauge),
+    element("td", "number", formatRate(cap.offered_bps)),
+    element("td", blamed ? "number bad" : "number", dropped),
+    element("td", "number optional", cap.mean_delay_ms ? formatMillis(cap.mean_delay_ms) : "–")),
+  { key: `${cap.direction} ${cap.group}` });
+}
+
+// `reported` are the problems that `tidegate status` lists.
+export function showRegion(region, reported, chosen) {
+  const active = region.servers.filter((server) => server.active);
+  const unleased = active.filter((server) => server.state !== "leased");
+  const down = region.allocators.filter((replica) => replica.state !== "serving");
+  const overflowing = region.servers.filter((server) => server.socket_dropped_packets > 0);
+  const uncounted = region.servers.filter((server) => !server.counted);
+  const losing = region.dropped_below_cap_bps > 0.01 * region.offered_bps;
+  const lost = overflowing.reduce((sum, server) => sum + server.socket_dropped_packets, 0);
+  const unreported = down.filter(({ id }) => !reported.some((problem) => problem.split(/\W/).includes(id)));
+
+  const problems = [...reported,
+    unreported.length && `not serving: ${names(unreported)}`,
+    lost && `lost ${count(lost, "packet")} to a full data socket in the last 10 s: ${names(overflowing)}`,
+    losing && `${formatRate(region.dropped_below_cap_bps)} is dropped below caps`].filter(Boolean);
+  if (!region.owner) showVerdict("This replica sees no majority", "bad", problems);
+  else if (unleased.length) showVerdict(`${count(unleased.length, "server")} without a lease`, "warn", problems);
+  else if (down.length) showVerdict(`${count(down.length, "allocator")} not serving`, "warn", problems);
+  else if (lost) showVerdict(`${count(overflowing.length, "server")} overloaded`, "warn", problems);
+  else if (losing) showVerdict("Dropping below caps", "warn", problems);
+  else if (problems.length) showVerdict(count(problems.length, "problem"), "warn", problems);
+  else showVerdict("Healthy", "good", problems);
+
+  patch($("source"), `As seen by ${region.replica}` + (region.at ? ` at ${timeOfDay(region.at)} UTC` : ""));
+  showTile("leased", `${active.length - unleased.length} of ${active.length}`,
+    `${count(region.groups, "group")}, version ${region.version}`, unleased.length ? "warn" : "");
+  showTile("serving", `${region.allocators.length - down.length} of ${region.allocators.length}`,
+    region.leader ? `${region.leader} leads` : "no leader", !region.owner ? "bad" : down.length ? "warn" : "");
+  showTile("forwarded", formatRate(region.forwarded_bps), `of ${formatRate(region.offered_bps)} offered` +
+    (uncounted.length ? `; ${uncounted.length > 3 ? count(uncounted.length, "server") : names(uncounted)} not counted` : ""));
+  showTile("below", formatRate(region.dropped_below_cap_bps),
+    `and ${formatRate(region.dropped_over_cap_bps)} over caps`, losing ? "bad" : "");
+  showTile("delay", formatMillis(region.mean_delay_ms), `on average; ${formatMillis(region.longest_delay_ms)} at most`);
+  showFleet(region.allocators, region.servers);
+  patch($("busiest"), ...region.busiest.map((cap) => busyRow(cap, chosen)));
+  $("no-traffic").hidden = region.busiest.length > 0;
+}
+
+// Nothing that the replica said earlier may pass for news. `last` is its last overview, if it gave any.
+export function showOutage(last, reason) {
+  const allocators = last?.allocators ?? [];
+  const links = allocators.filter((replica) => replica.id !== last.replica && /^https?:/.test(replica.url))
+    .flatMap((replica) => [" ", Object.assign(element("a", "", replica.id), { href: `${replica.url}/${location.hash}` })]);
+  showVerdict(`${last?.replica ?? "This replica"} does not answer`, "bad",
+    [reason, links.length && ["Try another replica:", ...links]].filter(Boolean));
+  patch($("source"));
+  for (const id of TILES) showTile(id, "–", "");
+  const unknown = ({ id }) => ({ id, state: id === last.replica ? "silent" : "unknown" });
+  showFleet(allocators.map(unknown), last?.servers.map(unknown) ?? []);
+  patch($("busiest"));
+  $("no-traffic").hidden = true;
+}

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <span>
+#include <string>
+
+#include "telemetry/database.h"
+#include "telemetry/lines.h"
+
+namespace tidegate::telemetry {
+
+// How one group's members differ between two versions of the configuration.
+struct MemberChange {
+  Serial serial = 0;
+  std::string name;
+  Mode mode = Mode::kStrict;
+  bool created = false;
+  std::string departed;  // Packed members, as in config/members.h. A prefix that was split is among them.
+  std::string arrived;
+};
+
+// The changes of membership that a replica has seen, for as long as servers keep their detail. It tells which
+// group an address was in at an earlier time. Throws StorageError.
+class MembershipLog {
+ public:
+  explicit MembershipLog(Database& database);
+
+  // Says that changes before this version may be missing, as they are after a restart.
+  void begin(Second second, std::uint64_t version);
+  void append(Second second, std::uint64_t version, std::span<const MemberChange> changes);
+
+  [[nodiscard]] wire::Answer answer(const wire::Question::Holder& question);
+
+ private:
+  Database& database_;
+};
+
+// Whether `one` comes from a replica that was in a better position to know.
+[[nodiscard]] bool knows_better(const wire::Answer::Holder& one, const wire::Answer::Holder& other);
+
+}  // namespace tidegate::telemetry

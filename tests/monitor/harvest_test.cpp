@@ -1,0 +1,61 @@
+#include "monitor/harvest.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "monitor/summary.h"
+
+namespace tidegate::monitor {
+namespace {
+
+using telemetry::Cause;
+using telemetry::Talker;
+
+constexpr GroupLimits kGroup{.caps = {Rate{80'000}, kUnlimited}, .serial = 5};
+constexpr GroupLimits kCeiling{.caps = {Rate{8'000}, kUnlimited}, .serial = 6, .parent = 1};
+constexpr telemetry::Key kKey = telemetry::key_of(5, Direction::kIngress);
+
+Harvest harvest_with_a_ceiling() {
+  return {.usage = {{.cap = cap_id(2, Direction::kIngress),
+                     .limits = kCeiling,
+                     .offered_bytes = 4000,
+                     .forwarded_bytes = 900,
+                     .dropped_bytes = {3000, 100}},
+                    {.cap = cap_id(1, Direction::kIngress),
+                     .limits = kGroup,
+                     .offered_bytes = 1400,
+                     .forwarded_bytes = 1400}},
+          .talks = {{.cap = cap_id(2, Direction::kIngress), .address = Address::ipv4(9), .bytes = 700}},
+          .groups = {{1, kGroup}, {2, kGroup}}};
+}
+
+TEST(HarvestTest, ACeilingIsNeitherBilledNorListedButItsDropsAreItsGroups) {
+  const telemetry::Sample sample = sample_of(harvest_with_a_ceiling());
+  ASSERT_EQ(sample.lines.size(), 1);
+  EXPECT_EQ(sample.lines[0].key, kKey);
+  EXPECT_EQ(sample.lines[0].forwarded, 1400);
+  EXPECT_EQ(sample.lines[0].offered, 4500);
+  EXPECT_THAT(
+      sample.talkers,
+      testing::ElementsAre(Talker{.key = kKey, .ceiling = 6, .dropped = 3000},
+                           Talker{.key = kKey, .address = Address::ipv4(9), .dropped = 700, .samples = 1}));
+
+  const telemetry::ExplainedDirection direction{.total = attribute(sample.lines[0], 0, false),
+                                                .talkers = rank(sample.talkers, 1400)};
+  EXPECT_EQ(direction.total.main_cause(), Cause::kOverCeiling);
+  EXPECT_EQ(direction.total.dropped_below_cap(), 100);
+  EXPECT_THAT(summarise(direction, false, {{6, "0.0.0.9"}}),
+              testing::HasSubstr("0.0.0.9 was offered more than its ceiling"));
+}
+
+TEST(HarvestTest, AGroupWhoseCeilingDroppedEverythingStillHasALine) {
+  Harvest harvest = harvest_with_a_ceiling();
+  harvest.usage.pop_back();
+  const telemetry::Sample sample = sample_of(harvest);
+  ASSERT_EQ(sample.lines.size(), 1);
+  EXPECT_EQ(sample.lines[0].offered, 3100);
+  EXPECT_EQ(sample.lines[0].cap, kGroup.caps[0]);
+}
+
+}  // namespace
+}  // namespace tidegate::monitor
