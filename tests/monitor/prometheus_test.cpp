@@ -1,8 +1,9 @@
 #include <fmt/format.h>
 
 #include <fstream>
-#include <set>
+#include <map>
 
+#include "absl/strings/str_replace.h"
 #include "monitor/watched_cluster.h"
 
 namespace tidegate::monitor {
@@ -90,6 +91,28 @@ class Prometheus : public WatchedCluster {
   std::string address_;
   std::optional<Program> process_;
 };
+
+TEST_F(Prometheus, AnswersEveryQueryOfTheDashboardWithNumbers) {
+  const std::array flows = {flow(0, 10), flow(2, 10)};
+  start_prometheus();
+  ASSERT_TRUE(comes_true("count(rate(tidegate_control_sent_bytes_total[1m])) == 6"));
+  std::map<std::string, std::string> by_title;
+  const json dashboard = json::parse(std::ifstream(kSource / "monitoring/dashboard.json"));
+  for (const json& panel : dashboard.at("panels")) {
+    for (const json& target : panel.at("targets")) {
+      const std::string expression = absl::StrReplaceAll(target.at("expr").get<std::string>(),
+                                                         {{"$region", ".*"}, {"$__rate_interval", "10s"}});
+      ASSERT_TRUE(comes_true("(" + expression + ") >= 0")) << expression;
+      by_title.emplace(panel.at("title"), expression);
+    }
+  }
+  EXPECT_TRUE(comes_true(by_title.at("Traffic") + " > 18e6 < 22e6"));
+  EXPECT_TRUE(comes_true(by_title.at("Busiest caps: offered, against the cap") + " > 1.8 < 2.2"));
+  EXPECT_TRUE(comes_true(by_title.at("Servers without a lease") + " == 0"));
+  fault({"kill", "s1 a2"});
+  EXPECT_TRUE(comes_true(by_title.at("Servers without a lease") + " == 1"));
+  EXPECT_TRUE(comes_true(by_title.at("Allocators down") + " == 1"));
+}
 
 TEST_F(Prometheus, FiresEachAlertOnItsFault) {
   const std::array flows = {flow(0, 1), flow(2, 1)};
