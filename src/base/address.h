@@ -80,7 +80,8 @@ struct Prefix {
 
 // Whether it lies in ::ffff:0:0/96, which is IPv6's way to write an IPv4 address (RFC 4291).
 [[nodiscard]] constexpr bool is_mapped(const Address& address) {
-  return address.high == 0 && address.low >> 32U == 0xffffU;
+  return (address.high | (address.low >> 32U ^ 0xffffU)) ==
+         0;  // No branch, which mixed traffic would defeat.
 }
 
 // The IPv4 form of what is mapped. Anything else stays as it is.

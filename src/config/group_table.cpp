@@ -49,10 +49,26 @@ class TableWriter {
   std::size_t count_ = 0;
 };
 
+// The members that the edit removes, and whose addresses it may add again.
+std::vector<Prefix> may_move(const wire::TableEdit& edit) {
+  const auto adds = [](const wire::GroupEdit& group) {
+    return !group.added_gaps().empty() || !group.added().empty();
+  };
+  std::vector<Prefix> members;
+  std::string_view packed = edit.removed();
+  if (packed.empty() || std::ranges::none_of(edit.groups(), adds)) return members;
+  while (const auto member = take_member(packed)) members.push_back(*member);
+  return members;
+}
+
 }  // namespace
 
 void GroupTable::edit(const wire::TableEdit& edit, ConfigUpdate* update) {
   if (edit.has_shape()) addresses_.prepare(to_plan(edit.shape()));
+  addresses_.regroup(may_move(edit), [&] { write(edit, update); });
+}
+
+void GroupTable::write(const wire::TableEdit& edit, ConfigUpdate* update) {
   TableWriter writer(addresses_);
   writer.write_packed(edit.removed(), kNoGroup);
   for (const wire::GroupEdit& group : edit.groups()) {
@@ -69,6 +85,11 @@ void GroupTable::edit(const wire::TableEdit& edit, ConfigUpdate* update) {
     const auto piece = take_member(pieces);
     if (piece && holder != kNoGroup && holder < limits_.size()) writer.write(*piece, holder);
   }
+}
+
+void GroupTable::replace_with(GroupTable& next) {
+  addresses_.replace_with(next.addresses_);
+  std::swap(limits_, next.limits_);
 }
 
 void GroupTable::compare(const GroupTable& next, ConfigUpdate& update) const {

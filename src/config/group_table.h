@@ -14,6 +14,9 @@ class GroupTable {
   // Adds the limits that it changed to `update`, if there is one.
   void edit(const wire::TableEdit& edit, ConfigUpdate* update = nullptr);
 
+  // As AddressTable::replace_with().
+  void replace_with(GroupTable& next);
+
   // Marks the slots whose limits differ in `next`.
   void compare(const GroupTable& next, ConfigUpdate& update) const;
 
@@ -24,6 +27,8 @@ class GroupTable {
   }
 
  private:
+  void write(const wire::TableEdit& edit, ConfigUpdate* update);
+
   AddressTable addresses_;
   std::vector<GroupLimits> limits_;  // By GroupId.
 };

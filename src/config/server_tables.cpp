@@ -50,7 +50,7 @@ void ServerTables::set_region(Region next, ConfigUpdate& update) {
 // The old table goes with the builder, so it too is freed on the other thread.
 void ServerTables::switch_to(TableBuilder& next, ConfigUpdate& update) {
   live_.compare(next.table(), update);
-  std::swap(live_, next.table());
+  live_.replace_with(next.table());
 }
 
 }  // namespace tidegate

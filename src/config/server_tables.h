@@ -25,7 +25,7 @@ class SnapshotLoad {
   std::unique_ptr<TableBuilder> staged_;
 };
 
-// A server's copy of the configuration. What packets can see changes a whole delta at a time.
+// A server's copy of the configuration. For the thread that applies deltas, it changes a whole one at a time.
 class ServerTables {
  public:
   explicit ServerTables(Offload offload);

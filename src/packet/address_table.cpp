@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <algorithm>
+#include <atomic>
 
 #include "base/check.h"
 #include "packet/dense_table.h"
@@ -20,27 +21,74 @@ constexpr std::size_t kInsertionsPerMove = 4'096;
 constexpr std::uint32_t kSectionsPerPage = 16;
 constexpr std::uint32_t kSectionAddresses = DenseTable::kPageAddresses / kSectionsPerPage;
 
+// Sorted, with the groups that they had.
+using Leaving = std::vector<std::pair<Prefix, GroupId>>;
+
+GroupId find_in(const Leaving& leaving, const Address& address) {
+  const auto after =
+      std::ranges::upper_bound(leaving, address, {}, [](const auto& entry) { return entry.first.base; });
+  return after != leaving.begin() && std::prev(after)->first.contains(address) ? std::prev(after)->second
+                                                                               : kNoGroup;
+}
+
 }  // namespace
 
 // Each IPv4 member is in either `dense` or `ipv4`.
+//
+// A batch is looked up by the tables' fast passes. If an update overlapped those, it is looked up again, an
+// address at a time, by code that is right during updates. That finds all that it needs in the cache.
 struct AddressTable::Families {
+  Garbage garbage;
+  Ipv4Table ipv4{garbage};
+  Ipv6Table ipv6{garbage};
   DenseTable dense;
-  Ipv4Table ipv4;
-  Ipv6Table ipv6;
+  const Leaving* leaving = nullptr;
+  ChangeCount regroupings;
+
+  alignas(64) std::uint64_t sequence = 0;                            // Odd during an update.
   absl::flat_hash_map<std::uint32_t, std::uint32_t> hashed_members;  // By /16.
   std::size_t insertions_since_move = 0;
 
-  void look_up(std::span<const PacketHeader> packets, Charge* charges) const {
-    dense.look_up(packets, charges);
-    ipv4.look_up(packets, charges);
-    ipv6.look_up(packets, charges);
+  // Members move from `ipv4` to `dense`, so it looks in that order.
+  [[nodiscard]] GroupId find(const Address& address) const {
+    return regroupings.undisturbed([&] {
+      GroupId group = address.family == Family::kIpv4 ? ipv4.find(address) : ipv6.find(address);
+      if (group == kNoGroup) group = dense.find(address);
+      const Leaving* const old = observe(leaving);
+      return group == kNoGroup && old != nullptr ? find_in(*old, address) : group;
+    });
+  }
+
+  // Gives up if an address is IPv4-mapped. It checks that while it waits for memory anyway.
+  [[nodiscard]] bool look_up(std::span<const PacketHeader> packets, Charge* charges) const {
+    const std::uint64_t before = observe(sequence);
+    Ipv6Table::Pass ipv6_pass(ipv6, packets, charges);
+    Ipv4Table::Pass ipv4_pass(ipv4, packets, charges);
+    const DenseTable::Pass dense_pass(dense, packets, charges);
+    unsigned mapped = 0;
+    for (std::size_t i = 0; i < packets.size(); ++i) {
+      charges[i] = {.length = packets[i].length};
+      mapped |= static_cast<unsigned>(is_mapped(packets[i].source)) |
+                static_cast<unsigned>(is_mapped(packets[i].destination));
+    }
+    if (mapped != 0) return false;
+    ipv6_pass.finish();
+    ipv4_pass.finish();
+    dense_pass.finish();
+    if constexpr (!kThreadSanitizer)
+      std::atomic_thread_fence(std::memory_order_acquire);  // For vector loads.
+    if (before % 2 != 0 || observe(sequence) != before) [[unlikely]] {
+      for_each_end(packets, charges,
+                   [&](const Address& address, GroupId& answer) { answer = find(address); });
+    }
+    return true;
   }
 
   [[gnu::noinline]] void look_up_unmapped(std::span<const PacketHeader> packets, Charge* charges) const {
     std::array<PacketHeader, kPacketsPerPass> plain;
     for (std::size_t i = 0; i < packets.size(); ++i)
-      plain[i] = {.source = unmapped(packets[i].source), .destination = unmapped(packets[i].destination)};
-    look_up(std::span(plain).first(packets.size()), charges);
+      plain[i] = {unmapped(packets[i].source), unmapped(packets[i].destination), packets[i].length};
+    std::ignore = look_up(std::span(plain).first(packets.size()), charges);
   }
 
   void insert_ipv4(const Prefix& prefix, GroupId group) {
@@ -72,11 +120,24 @@ struct AddressTable::Families {
   }
 };
 
-AddressTable::AddressTable() : families_(std::make_unique<Families>()) {}
+AddressTable::AddressTable()
+    : families_(std::make_shared<Families>()),
+      visible_(families_.get()),
+      quiescence_(std::make_unique<Quiescence>()) {}
 AddressTable::~AddressTable() = default;
-AddressTable::AddressTable(AddressTable&& other) noexcept = default;
-AddressTable& AddressTable::operator=(AddressTable&& other) noexcept = default;
 
+// These nest.
+void AddressTable::update(absl::FunctionRef<void()> change) {
+  std::uint64_t& sequence = families_->sequence;
+  const bool outermost = sequence % 2 == 0;
+  if (outermost) publish(sequence, sequence + 1);
+  change();
+  if (outermost) publish(sequence, sequence + 1);
+  for (Quiescence::Disposal& dispose : families_->garbage) quiescence_->retire(std::move(dispose));
+  families_->garbage.clear();
+}
+
+// It changes no answer, so it is not an update().
 void AddressTable::prepare(const TablePlan& plan) {
   for (const std::uint32_t top : plan.dense_ranges) {
     const Prefix range{Address::ipv4(top << 16U), DenseTable::kPageLength};
@@ -94,19 +155,42 @@ void AddressTable::prefetch(const Prefix& prefix) const {
 
 void AddressTable::insert(const Prefix& prefix, GroupId group) {
   check(group != kNoGroup, "a member belongs to a group");
-  if (prefix.base.family == Family::kIpv4) {
-    families_->insert_ipv4(prefix, group);
-  } else {
-    families_->ipv6.insert(prefix, group);
-  }
+  update([&] {
+    prefix.base.family == Family::kIpv4 ? families_->insert_ipv4(prefix, group)
+                                        : families_->ipv6.insert(prefix, group);
+  });
 }
 
 void AddressTable::erase(const Prefix& prefix) {
-  if (prefix.base.family == Family::kIpv4) {
-    families_->erase_ipv4(prefix);
-  } else {
-    families_->ipv6.erase(prefix);
+  update([&] {
+    prefix.base.family == Family::kIpv4 ? families_->erase_ipv4(prefix) : families_->ipv6.erase(prefix);
+  });
+}
+
+void AddressTable::regroup(std::vector<Prefix> leaving, absl::FunctionRef<void()> updates) {
+  if (leaving.empty()) return updates();
+  constexpr std::size_t kLookAhead = 32;
+  std::ranges::sort(leaving);
+  const auto old = std::make_shared<Leaving>();
+  old->reserve(leaving.size());
+  for (std::size_t i = 0; i < leaving.size(); ++i) {
+    if (i + kLookAhead < leaving.size()) prefetch(leaving[i + kLookAhead]);
+    old->emplace_back(leaving[i], families_->find(leaving[i].base));
   }
+  update([&] {
+    publish(families_->leaving, old.get());
+    updates();
+    families_->regroupings.raise();
+    publish(families_->leaving, nullptr);
+    families_->garbage.emplace_back([old] {});
+  });
+}
+
+void AddressTable::replace_with(AddressTable& next) {
+  std::swap(families_, next.families_);
+  publish(visible_, families_.get());
+  next.visible_ = next.families_.get();
+  quiescence_->retire([old = next.families_] {});
 }
 
 GroupId AddressTable::find(const Address& address) const {
@@ -118,16 +202,10 @@ GroupId AddressTable::find(const Address& address) const {
 
 void AddressTable::classify(std::span<const PacketHeader> packets, std::span<Charge> charges) const {
   check(charges.size() >= packets.size(), "there is a charge for each packet");
+  const Families& families = *observe(visible_);
   for (std::size_t first = 0; first < packets.size(); first += kPacketsPerPass) {
     const auto pass = packets.subspan(first, std::min(kPacketsPerPass, packets.size() - first));
-    unsigned mapped = 0;
-    for (std::size_t i = 0; i < pass.size(); ++i) {
-      charges[first + i] = {.length = pass[i].length};
-      mapped |= static_cast<unsigned>(is_mapped(pass[i].source)) |
-                static_cast<unsigned>(is_mapped(pass[i].destination));
-    }
-    mapped != 0 ? families_->look_up_unmapped(pass, &charges[first])
-                : families_->look_up(pass, &charges[first]);
+    if (!families.look_up(pass, &charges[first])) families.look_up_unmapped(pass, &charges[first]);
   }
 }
 
@@ -156,7 +234,7 @@ std::optional<std::uint32_t> AddressTable::scan(std::uint32_t from, std::size_t 
       const std::uint32_t first = std::uint32_t{ranges[section / kSectionsPerPage]} << 16U |
                                   section % kSectionsPerPage * kSectionAddresses;
       for (std::uint32_t i = 0; i < kSectionAddresses; ++i)
-        take(Prefix::single(Address::ipv4(first + i)), families_->dense.find(first + i));
+        take(Prefix::single(Address::ipv4(first + i)), families_->dense.find(Address::ipv4(first + i)));
     }
   }
   return std::nullopt;

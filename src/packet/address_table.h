@@ -1,15 +1,19 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <cstddef>
 #include <cstdint>
 #include <functional>
 #include <memory>
 #include <optional>
 #include <span>
+#include <vector>
 
 #include "base/address.h"
 #include "base/group.h"
 #include "packet/header.h"
+#include "packet/quiescence.h"
 #include "packet/table_plan.h"
 #include "police/verdict.h"
 
@@ -18,14 +22,20 @@ namespace tidegate {
 // Maps addresses to groups. Its prefixes must be disjoint, which the allocators see to. An IPv4-mapped
 // address is looked up as IPv4.
 //
-// No call stalls: tables are resized a little with each update. Any number of threads may look up at once,
-// but not during an update.
+// No call stalls: tables are resized a little with each update. One control thread makes all calls but find()
+// and classify(). Any number of others may make those two meanwhile, each as a reader of quiescence(). They
+// take no lock, and go on however long the control thread stops, even inside an update. Each address is found
+// as it was at some moment of the call.
 class AddressTable {
  public:
   AddressTable();
   ~AddressTable();
-  AddressTable(AddressTable&& other) noexcept;
-  AddressTable& operator=(AddressTable&& other) noexcept;
+  AddressTable(const AddressTable&) = delete;
+  AddressTable& operator=(const AddressTable&) = delete;
+
+  // The control thread should call its reclaim() now and then, to free what readers held during the last
+  // updates.
+  [[nodiscard]] Quiescence& quiescence() const { return *quiescence_; }
 
   // Gives an empty table its final shape, which saves most of the work of filling it.
   void prepare(const TablePlan& plan);
@@ -38,6 +48,14 @@ class AddressTable {
 
   // Removes a prefix exactly as it was inserted.
   void erase(const Prefix& prefix);
+
+  // Runs `updates`, which erases `leaving` and inserts others. Until it returns, an address of `leaving` that
+  // has no new group is found in its old one, so one that moves is never in none.
+  void regroup(std::vector<Prefix> leaving, absl::FunctionRef<void()> updates);
+
+  // Takes on all that `next` holds, at one instant. `next` is left with the old memory, and may only be
+  // destroyed.
+  void replace_with(AddressTable& next);
 
   // kNoGroup for an address in no group.
   [[nodiscard]] GroupId find(const Address& address) const;
@@ -60,7 +78,12 @@ class AddressTable {
 
  private:
   struct Families;
-  std::unique_ptr<Families> families_;
+
+  void update(absl::FunctionRef<void()> change);
+
+  std::shared_ptr<Families> families_;
+  const Families* visible_;
+  std::unique_ptr<Quiescence> quiescence_;
 };
 
 }  // namespace tidegate

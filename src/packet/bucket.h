@@ -8,6 +8,7 @@
 
 #include "base/address.h"
 #include "base/group.h"
+#include "packet/shared_word.h"
 
 // One cache line of keys and their groups, for each family. A free slot has kNoGroup, which is zero, so
 // match() can keep the group of every slot whose key is equal, zero the rest, and needs no branch.
@@ -20,7 +21,11 @@ namespace tidegate {
 
 using Lanes = std::uint32_t __attribute__((vector_size(16)));
 
+// No vector load is atomic. As under any sequence lock, a reader throws away what it read during an update.
+// The thread sanitizer cannot know that, so it gets atomic loads.
 [[nodiscard]] inline Lanes load_lanes(const std::uint32_t* words) {
+  if constexpr (kThreadSanitizer)
+    return Lanes{observe(words[0]), observe(words[1]), observe(words[2]), observe(words[3])};
   Lanes lanes;
   std::memcpy(&lanes, words, sizeof lanes);
   return lanes;
@@ -44,8 +49,8 @@ struct alignas(64) Ipv4Bucket {
 
   [[nodiscard]] static std::uint64_t hash(Key key) { return scramble(key); }
 
-  [[nodiscard]] Key key(std::size_t slot) const { return keys[slot]; }
-  void set_key(std::size_t slot, Key key) { keys[slot] = key; }
+  [[nodiscard]] Key key(std::size_t slot) const { return observe(keys[slot]); }
+  void set_key(std::size_t slot, Key key) { publish(keys[slot], key); }
 
   [[nodiscard]] Lanes match(Key key) const {
     const auto half = [&](std::size_t first) {
@@ -71,12 +76,13 @@ struct alignas(64) Ipv6Bucket {
   }
 
   [[nodiscard]] Key key(std::size_t slot) const {
-    return std::bit_cast<Key>(
-        std::array{words[slot], words[kSlots + slot], words[2 * kSlots + slot], words[3 * kSlots + slot]});
+    return std::bit_cast<Key>(std::array{observe(words[slot]), observe(words[kSlots + slot]),
+                                         observe(words[2 * kSlots + slot]),
+                                         observe(words[3 * kSlots + slot])});
   }
   void set_key(std::size_t slot, Key key) {
     for (std::size_t word = 0; word < 4; ++word)
-      words[word * kSlots + slot] = std::bit_cast<Lanes>(key)[word];
+      publish(words[word * kSlots + slot], std::bit_cast<Lanes>(key)[word]);
   }
 
   [[nodiscard]] Lanes match(Key key) const {

@@ -1,14 +1,17 @@
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
 #include <algorithm>
 #include <array>
+#include <bit>
 #include <cstddef>
 #include <cstdint>
+#include <memory>
 #include <utility>
 
 #include "packet/bucket.h"
+#include "packet/quiescence.h"
+#include "packet/shared_word.h"
+#include "packet/stash.h"
 #include "packet/table_memory.h"
 
 namespace tidegate {
@@ -18,57 +21,97 @@ namespace tidegate {
 //
 // Both buckets lie in the same one of 256 shards. To grow or shrink, the table moves one shard at a time into
 // a new array, paced by updates, and frees the old array as it goes: it never stalls, nor holds two copies.
+//
+// One thread updates it while others read. A key is written to its new place before it leaves the old one, so
+// wherever the writer stops, the table is whole.
 template <typename Bucket>
 class CuckooTable {
  public:
   using Key = typename Bucket::Key;
   using Places = std::array<Bucket*, 2>;
 
-  // The table must have had an insertion.
-  [[nodiscard]] Places places(Key key) const {
-    const std::uint64_t hash = Bucket::hash(key);
-    const std::size_t shard = hash >> 56U;
-    const Array& array = shard < moved_shards_ ? next_ : array_;
-    const auto pick = [&](std::uint64_t shard_and_fraction) {
-      return array.shard(0) + (shard_and_fraction * array.shard_buckets >> 32U);
+  // Where the buckets are. A copy is good until the reader's next quiescent point.
+  struct Layout {
+    struct Extent {
+      Bucket* buckets = &no_keys;
+      std::uint64_t shard_buckets = 0;
     };
-    return {pick(shard << 32U | static_cast<std::uint32_t>(hash)), pick(hash >> 24U)};
-  }
 
-  // Likewise, and starts reading them.
-  [[nodiscard]] Places fetch(Key key) const {
-    const Places both = places(key);
-    for (const Bucket* bucket : both) __builtin_prefetch(bucket);
-    return both;
-  }
+    std::array<Extent, 2> extents;  // While resizing, the second holds the shards below `moved_shards`.
+    std::size_t moved_shards = 0;
 
-  [[nodiscard]] GroupId find(Key key, const Places& places) const {
-    const GroupId group = group_in(places[0]->match(key) | places[1]->match(key));
-    if (homeless_.empty()) [[likely]] {
-      return group;
+    [[nodiscard]] Places places(Key key) const {
+      const std::uint64_t hash = Bucket::hash(key);
+      const std::size_t shard = hash >> kShardShift;
+      const Extent& extent = extents[shard < moved_shards ? 1 : 0];
+      const auto pick = [&](std::uint64_t shard_and_fraction) {
+        return extent.buckets + (shard_and_fraction * extent.shard_buckets >> 32U);
+      };
+      return {pick(shard << 32U | static_cast<std::uint32_t>(hash)), pick(hash >> 24U)};
     }
-    return group | find_homeless(key);
+
+    // Likewise, and starts reading them. GCC drops a call that only prefetches, unless it is inlined first.
+    [[nodiscard, gnu::always_inline]] Places fetch(Key key) const {
+      const Places both = places(key);
+      __builtin_prefetch(both[0]);
+      __builtin_prefetch(both[1]);
+      return both;
+    }
+  };
+
+  explicit CuckooTable(Garbage& garbage) : garbage_(garbage), stash_(garbage) {}
+
+  // ---- For any thread.
+
+  [[nodiscard]] const Layout& layout() const { return *observe(visible_); }
+  [[nodiscard]] bool empty() const { return observe(size_) == 0; }
+
+  // Fast, but it leaves out the stash, and its answer is rubbish if an update overlaps it.
+  [[nodiscard]] static GroupId peek(Key key, const Places& places) {
+    return group_in(places[0]->match(key) | places[1]->match(key));
+  }
+  [[nodiscard]] const Stash& stash() const { return stash_; }
+
+  [[nodiscard]] GroupId find(Key key) const {
+    return vacated_[shard_of(key)].undisturbed([&] {
+      for (const Bucket* bucket : layout().places(key)) {
+        for (std::size_t slot = 0; slot < Bucket::kSlots; ++slot) {
+          const GroupId group = observe(bucket->groups[slot]);
+          if (bucket->key(slot) == key && group != kNoGroup) return group;
+        }
+      }
+      return stash_.empty() ? kNoGroup : stash_.find(key);
+    });
   }
 
-  [[nodiscard]] bool empty() const { return size_ == 0; }
+  // ---- For the thread that updates it.
 
   // Sizes a table that has had no insertion for this many keys.
   void reserve(std::size_t keys) {
-    if (keys == 0 || array_.shard_buckets > 0) return;
-    array_ = Array(1 + keys * 100 / (kShards * Bucket::kSlots * (Bucket::kMaxLoadPercent - kSparePercent)));
+    if (keys == 0 || array_ != nullptr) return;
+    start_with(1 + keys * 100 / (kShards * Bucket::kSlots * (Bucket::kMaxLoadPercent - kSparePercent)));
   }
 
   void insert(Key key, GroupId group) {
-    if (array_.shard_buckets == 0) array_ = Array(1);
-    remove(key);
-    place(key, group);
-    ++size_;
+    if (array_ == nullptr) start_with(1);
+    if (const Slot slot = slot_of(key); slot.bucket != nullptr)
+      return publish(slot.bucket->groups[slot.index], group);
+    if (is_stashed(key)) return stash_.set(key, group);
+    if (!place(*layout_, key, group)) stash_.set(key, group);
+    publish(size_, size_ + 1);
     resize_a_little(/*may_shrink=*/false);
   }
 
   void erase(Key key) {
     if (size_ == 0) return;
-    remove(key);
+    if (const Slot slot = slot_of(key); slot.bucket != nullptr) {
+      vacate(slot);
+    } else if (is_stashed(key)) {
+      stash_.set(key, kNoGroup);
+    } else {
+      return;
+    }
+    publish(size_, size_ - 1);
     resize_a_little(/*may_shrink=*/true);
   }
 
@@ -79,142 +122,199 @@ class CuckooTable {
   void visit_section(std::size_t section, const Visit& visit) const {
     const std::size_t shard = section / sections_per_shard();
     if (shard == kShards) {
-      for (const auto& [key, group] : homeless_) visit(whole(key), group);
+      for (const auto& [key, group] : stash_.entries()) visit(static_cast<Key>(key), group);
       return;
     }
-    const Array& array = shard < moved_shards_ ? next_ : array_;
+    const auto [buckets, count] = layout_->extents[shard < layout_->moved_shards ? 1 : 0];
     const std::size_t first = section % sections_per_shard() * kSectionBuckets;
-    for (std::size_t i = first; i < std::min<std::size_t>(first + kSectionBuckets, array.shard_buckets);
-         ++i) {
-      const Bucket& bucket = array.shard(shard)[i];
-      for (std::size_t slot = used_slots(bucket); slot-- > 0;) visit(bucket.key(slot), bucket.groups[slot]);
-    }
+    for (std::size_t i = first; i < std::min<std::size_t>(first + kSectionBuckets, count); ++i)
+      visit_bucket(buckets[shard * count + i], visit);
   }
 
   [[nodiscard]] std::size_t size() const { return size_; }
 
   [[nodiscard]] std::size_t memory_bytes() const {
-    return sizeof(Bucket) *
-           (array_.shard_buckets * (kShards - moved_shards_) + next_.shard_buckets * moved_shards_);
+    const auto& [extents, moved] = *layout_;
+    return sizeof(Bucket) * (extents[0].shard_buckets * (kShards - moved) + extents[1].shard_buckets * moved);
   }
 
  private:
+  static constexpr unsigned kShardShift = 56;
   static constexpr std::size_t kShards = 256;
   // About 14 keys. The last shard then gets 7% fuller before its turn; a faster pace would pack a whole move
-  // into the few thousand insertions of one message, and stall packets for tens of milliseconds.
+  // into the few thousand insertions of one message, and stall the thread for tens of milliseconds.
   static constexpr std::size_t kBucketsMovedPerUpdate = (16 + Bucket::kSlots - 1) / Bucket::kSlots;
-  static constexpr unsigned kMaxEvictions = 100;
-  static constexpr std::size_t kSparePercent = 8;  // Of a reserved table, before it must grow.
+  static constexpr std::size_t kMaxSearchedBuckets = 128;  // For a free slot.
+  static constexpr std::size_t kSparePercent = 8;          // Of a reserved table, before it must grow.
   static constexpr std::size_t kSectionBuckets = 256;
 
-  struct Array {
-    Array() = default;
-    explicit Array(std::size_t buckets)
-        : shard_buckets(buckets), memory(kShards * buckets * sizeof(Bucket)) {}
-    [[nodiscard]] Bucket* shard(std::size_t index) const {
-      return static_cast<Bucket*>(memory.data()) + index * shard_buckets;
-    }
+  static inline Bucket
+      no_keys{};  // NOLINT(cppcoreguidelines-avoid-non-const-global-variables): never written
 
-    std::uint64_t shard_buckets = 0;
-    TableMemory memory;
+  struct Slot {
+    Bucket* bucket = nullptr;
+    std::size_t index = 0;
   };
 
-  using Halves = std::pair<std::uint64_t, std::uint64_t>;
-  static Halves halves(Uint128 key) { return {key >> 64U, key}; }
-  static Key whole(Halves key) { return static_cast<Key>(Uint128{key.first} << 64U | key.second); }
+  struct Array {
+    explicit Array(std::size_t buckets)
+        : memory(kShards * buckets * sizeof(Bucket)), extent{static_cast<Bucket*>(memory.data()), buckets} {}
 
-  [[nodiscard, gnu::noinline]] GroupId find_homeless(Key key) const {
-    const auto found = homeless_.find(halves(key));
-    return found == homeless_.end() ? kNoGroup : found->second;
-  }
+    TableMemory memory;
+    typename Layout::Extent extent;
+  };
+
+  static std::size_t shard_of(Key key) { return Bucket::hash(key) >> kShardShift; }
 
   [[nodiscard]] std::size_t sections_per_shard() const {
-    return std::max(array_.shard_buckets, next_.shard_buckets) / kSectionBuckets + 1;
+    return std::max(layout_->extents[0].shard_buckets, layout_->extents[1].shard_buckets) / kSectionBuckets +
+           1;
   }
 
-  // The slots in use come first.
-  static std::size_t used_slots(const Bucket& bucket) {
-    unsigned used = 0;
-    for (const GroupId group : bucket.groups) used += group != kNoGroup;
-    return used;
+  template <typename Visit>
+  static void visit_bucket(const Bucket& bucket, const Visit& visit) {
+    for (std::size_t slot = 0; slot < Bucket::kSlots; ++slot) {
+      if (bucket.groups[slot] != kNoGroup) visit(bucket.key(slot), bucket.groups[slot]);
+    }
   }
 
-  void remove(Key key) {
-    if (!homeless_.empty()) size_ -= homeless_.erase(halves(key));
-    for (Bucket* bucket : places(key)) {
+  [[nodiscard]] bool is_stashed(Key key) const { return !stash_.empty() && stash_.find(key) != kNoGroup; }
+
+  [[nodiscard]] Slot slot_of(Key key) const {
+    for (Bucket* bucket : layout_->places(key)) {
       if (group_in(bucket->match(key)) == kNoGroup) continue;
-      std::size_t slot = 0;
-      while (bucket->key(slot) != key) ++slot;
-      const std::size_t last = used_slots(*bucket) - 1;
-      bucket->set_key(slot, bucket->key(last));
-      bucket->groups[slot] = bucket->groups[last];
-      bucket->groups[last] = kNoGroup;
-      --size_;
+      for (std::size_t slot = 0;; ++slot) {
+        if (bucket->groups[slot] != kNoGroup && bucket->key(slot) == key) return {bucket, slot};
+      }
     }
+    return {};
   }
 
-  // The key must be absent.
-  void place(Key key, GroupId group) {
-    const Bucket* evicted_from = nullptr;
-    for (unsigned evictions = 0; evictions < kMaxEvictions; ++evictions) {
-      const auto [first, second] = places(key);
-      const std::array<std::size_t, 2> used = {used_slots(*first), used_slots(*second)};
-      if (const std::size_t slot = std::min(used[0], used[1]); slot < Bucket::kSlots) {
-        Bucket* const emptier = used[0] <= used[1] ? first : second;
-        emptier->set_key(slot, key);
-        emptier->groups[slot] = group;
-        return;
+  static std::size_t free_slots(const Bucket& bucket) {
+    unsigned free = 0;
+    for (std::size_t slot = 0; slot < Bucket::kSlots; ++slot) free += bucket.groups[slot] == kNoGroup;
+    return free;
+  }
+
+  // The bucket must have a free slot. The group goes last, and makes it visible.
+  static void add_to(Bucket& bucket, Key key, GroupId group) {
+    unsigned free = 0;
+    for (std::size_t slot = 0; slot < Bucket::kSlots; ++slot)
+      free |= static_cast<unsigned>(bucket.groups[slot] == kNoGroup) << slot;
+    const auto slot = static_cast<std::size_t>(std::countr_zero(free));
+    bucket.set_key(slot, key);
+    publish(bucket.groups[slot], group);
+  }
+
+  // The first count warns a reader that has passed the key's new place. The second warns one that has read
+  // the group, and might go on to read the slot's next key.
+  void vacate(Slot slot) {
+    ChangeCount& count = vacated_[shard_of(slot.bucket->key(slot.index))];
+    count.raise();
+    publish(slot.bucket->groups[slot.index], kNoGroup);
+    count.raise();
+  }
+
+  // The key must be in neither of its buckets.
+  [[nodiscard]] bool place(const Layout& layout, Key key, GroupId group) {
+    const Places places = layout.places(key);
+    const std::array<std::size_t, 2> free = {free_slots(*places[0]), free_slots(*places[1])};
+    Bucket* const bucket =
+        free[0] + free[1] > 0 ? places[free[0] >= free[1] ? 0 : 1] : make_room(layout, places);
+    if (bucket != nullptr) add_to(*bucket, key, group);
+    return bucket != nullptr;
+  }
+
+  // Finds the shortest chain of keys that can each go to their other bucket, and moves them, the last first.
+  // Returns the one of `full` that then has room, or null.
+  [[gnu::noinline]] Bucket* make_room(const Layout& layout, const Places& full) {
+    struct Step {
+      Bucket* bucket;
+      const Step* from;  // Whose key in slot `index` could come here.
+      std::size_t index;
+    };
+    std::array<Step, kMaxSearchedBuckets> steps;
+    std::size_t count = 0;
+    for (Bucket* bucket : full) steps[count++] = {bucket, nullptr, 0};
+    for (std::size_t next = 0; next < count; ++next) {
+      const Step* step = &steps[next];
+      if (free_slots(*step->bucket) > 0) {
+        for (; step->from != nullptr; step = step->from) {
+          Bucket& from = *step->from->bucket;
+          add_to(*step->bucket, from.key(step->index), from.groups[step->index]);
+          vacate({&from, step->index});
+        }
+        return step->bucket;
       }
-      Bucket* const bucket = first == evicted_from ? second : first;
-      const std::size_t slot = (scramble(++eviction_count_) >> 32U) % Bucket::kSlots;
-      bucket->set_key(slot, std::exchange(key, bucket->key(slot)));
-      std::swap(bucket->groups[slot], group);
-      evicted_from = bucket;
+      for (std::size_t slot = 0; slot < Bucket::kSlots && count < steps.size(); ++slot) {
+        const Places both = layout.fetch(step->bucket->key(slot));
+        steps[count++] = {both[both[0] == step->bucket ? 1 : 0], step, slot};
+      }
     }
-    homeless_[halves(key)] = group;
+    return nullptr;
+  }
+
+  void start_with(std::size_t shard_buckets) {
+    array_ = std::make_shared<Array>(shard_buckets);
+    show({.extents = {array_->extent}});
+  }
+
+  void show(const Layout& layout) {
+    auto next = std::make_shared<const Layout>(layout);
+    publish(visible_, next.get());
+    garbage_.emplace_back([old = std::exchange(layout_, std::move(next))] {});
   }
 
   [[nodiscard]] std::size_t fitting_shard_buckets() const {
-    const std::size_t buckets = array_.shard_buckets;
+    const std::size_t buckets = array_->extent.shard_buckets;
     const std::size_t load_percent = size_ * 100 / (kShards * buckets * Bucket::kSlots);
-    // Keys chosen to collide stay homeless rather than make a nearly empty table grow.
-    if (load_percent >= (homeless_.empty() ? Bucket::kMaxLoadPercent : 25)) return buckets + buckets / 4 + 2;
+    // Keys chosen to collide stay in the stash rather than make a nearly empty table grow.
+    if (load_percent >= (stash_.empty() ? Bucket::kMaxLoadPercent : 25)) return buckets + buckets / 4 + 2;
     return load_percent < 20 && buckets > 32 ? buckets / 3 : buckets;
   }
 
   void resize_a_little(bool may_shrink) {
-    if (next_.shard_buckets == 0) {
-      const std::size_t buckets = fitting_shard_buckets();
-      if (buckets == array_.shard_buckets || (buckets < array_.shard_buckets && !may_shrink)) return;
-      next_ = Array(buckets);
+    const std::size_t buckets = array_->extent.shard_buckets;
+    if (next_ == nullptr) {
+      const std::size_t fitting = fitting_shard_buckets();
+      if (fitting == buckets || (fitting < buckets && !may_shrink)) return;
+      next_ = std::make_shared<Array>(fitting);
     }
     move_credit_ += kBucketsMovedPerUpdate;
-    for (; move_credit_ >= array_.shard_buckets && moved_shards_ < kShards;
-         move_credit_ -= array_.shard_buckets) {
+    for (; move_credit_ >= buckets && layout_->moved_shards < kShards; move_credit_ -= buckets)
       move_next_shard();
+    if (layout_->moved_shards < kShards) return;
+    show({.extents = {next_->extent}});
+    garbage_.emplace_back([old = std::exchange(array_, std::exchange(next_, nullptr))] {});
+    for (const auto& [key, group] : stash_.entries()) {
+      if (!place(*layout_, static_cast<Key>(key), group)) continue;
+      vacated_[shard_of(static_cast<Key>(key))].raise();
+      stash_.set(key, kNoGroup);
     }
-    if (moved_shards_ < kShards) return;
-    array_ = std::exchange(next_, {});
-    moved_shards_ = 0;
-    for (const auto& [key, group] : std::exchange(homeless_, {})) place(whole(key), group);
   }
 
+  // The old shard stays as it is, for readers that still have the old layout.
   void move_next_shard() {
-    const Bucket* const shard = array_.shard(moved_shards_++);
-    for (const Bucket* bucket = shard; bucket != shard + array_.shard_buckets; ++bucket) {
-      for (std::size_t slot = used_slots(*bucket); slot-- > 0;)
-        place(bucket->key(slot), bucket->groups[slot]);
+    const Layout next{{array_->extent, next_->extent}, layout_->moved_shards + 1};
+    const std::size_t end = next.moved_shards * array_->extent.shard_buckets;
+    for (std::size_t i = end - array_->extent.shard_buckets; i < end; ++i) {
+      visit_bucket(array_->extent.buckets[i], [&](Key key, GroupId group) {
+        if (!place(next, key, group)) stash_.set(key, group);
+      });
     }
-    array_.memory.release_before(moved_shards_ * array_.shard_buckets * sizeof(Bucket));
+    show(next);
+    garbage_.emplace_back([array = array_, end] { array->memory.release_before(end * sizeof(Bucket)); });
   }
 
-  Array array_;
-  Array next_;  // While resizing, it holds the shards below moved_shards_.
-  std::size_t moved_shards_ = 0;
-  absl::flat_hash_map<Halves, GroupId> homeless_;  // Keys that found no slot. Resizing houses them again.
-  std::size_t size_ = 0;
+  Garbage& garbage_;
+  std::shared_ptr<const Layout> layout_ = std::make_shared<const Layout>();
+  const Layout* visible_ = layout_.get();
+  Stash stash_;  // Resizing houses its keys again.
+  alignas(64) std::size_t size_ = 0;
+  std::shared_ptr<Array> array_;
+  std::shared_ptr<Array> next_;  // While resizing.
   std::size_t move_credit_ = 0;
-  std::uint64_t eviction_count_ = 0;
+  alignas(64) std::array<ChangeCount, kShards> vacated_;
 };
 
 }  // namespace tidegate

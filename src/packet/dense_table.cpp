@@ -1,65 +1,79 @@
 #include "packet/dense_table.h"
 
-#include <array>
-
 #include "base/check.h"
 
 namespace tidegate {
 
+GroupId DenseTable::find(const Address& address) const {
+  const Index* const index = observe(index_);
+  if (index == nullptr || address.family != Family::kIpv4) return kNoGroup;
+  return freed_pages_.undisturbed([&] {
+    const std::uint16_t page = observe(index->directory[address.low >> 16U & 0xffffU]);
+    if (page == 0) return kNoGroup;
+    return static_cast<GroupId>(observe(index->pages[page][word_of(address.low)]) >> shift_of(address.low) &
+                                kEntryMask);
+  });
+}
+
 void DenseTable::add_page(const Prefix& range) {
-  constexpr std::size_t kPageBytes = kPageAddresses * kEntryBytes;
+  constexpr std::size_t kPageWords = (kPageAddresses + kWordEntries - 1) / kWordEntries;
+  if (index_ == nullptr) {
+    index_memory_ = TableMemory(sizeof(Index));
+    publish(index_, index_memory_.data());
+  }
   if (unused_pages_.empty()) {
-    auto* const slab = static_cast<std::byte*>(slabs_.emplace_back(kSlabBytes).data());
-    for (std::size_t offset = 0; offset + kPageBytes < kSlabBytes; offset += kPageBytes) {
-      check(pages_.size() <= UINT16_MAX, "the limit on members keeps pages few");
-      unused_pages_.push_back(static_cast<std::uint16_t>(pages_.size()));
-      pages_.push_back({.entries = slab + offset});
+    auto* const slab = static_cast<Word*>(slabs_.emplace_back(kSlabBytes).data());
+    for (std::size_t offset = 0; offset + kPageWords <= kSlabBytes / sizeof(Word); offset += kPageWords) {
+      check(members_.size() <= UINT16_MAX, "the limit on members keeps pages few");
+      unused_pages_.push_back(static_cast<std::uint16_t>(members_.size()));
+      index_->pages[members_.size()] = slab + offset;
+      members_.push_back(0);
     }
   }
-  directory_.resize(std::size_t{1} << kPageLength);
-  directory_[range.base.low >> 16U] = unused_pages_.back();
+  publish(index_->directory[range.base.low >> 16U], unused_pages_.back());
   unused_pages_.pop_back();
 }
 
 void DenseTable::set(const Prefix& prefix, GroupId group) {
-  std::uint16_t& index = directory_[prefix.base.low >> 16U];
-  Page& page = pages_[index];
-  const std::uint32_t word = htole32(group);
+  const std::uint16_t page = index_->directory[prefix.base.low >> 16U];
   for (std::uint64_t address = prefix.base.low; address <= prefix.last().low; ++address) {
-    std::byte* const entry = page.entries + (address & 0xffffU) * kEntryBytes;
-    page.members += (group != kNoGroup ? 1 : 0) - (read(entry) != kNoGroup ? 1 : 0);
-    std::memcpy(entry, &word, kEntryBytes);
+    Word& word = index_->pages[page][word_of(address)];
+    const Word before = word >> shift_of(address) & kEntryMask;
+    members_[page] += (group != kNoGroup ? 1 : 0) - (before != kNoGroup ? 1 : 0);
+    publish(word, word ^ (before ^ group) << shift_of(address));
   }
-  if (page.members > 0) return;
-  unused_pages_.push_back(index);
-  index = 0;
+  if (members_[page] > 0) return;
+  publish(index_->directory[prefix.base.low >> 16U], 0);
+  freed_pages_.raise();
+  unused_pages_.push_back(page);
 }
 
 std::vector<std::uint16_t> DenseTable::ranges() const {
   std::vector<std::uint16_t> tops;
-  for (std::size_t top = 0; top < directory_.size(); ++top) {
-    if (pages_[directory_[top]].members > 0) tops.push_back(static_cast<std::uint16_t>(top));
+  for (std::size_t top = 0; index_ != nullptr && top < index_->directory.size(); ++top) {
+    if (members_[index_->directory[top]] > 0) tops.push_back(static_cast<std::uint16_t>(top));
   }
   return tops;
 }
 
-void DenseTable::look_up(std::span<const PacketHeader> packets, Charge* charges) const {
-  if (directory_.empty()) return;
-  struct Query {
-    const std::byte* entry;
-    GroupId* answer;
-  };
-  std::array<Query, 2 * kPacketsPerPass> queries;
-  Query* end = queries.data();
+DenseTable::Pass::Pass(const DenseTable& table, std::span<const PacketHeader> packets, Charge* charges) {
+  const Index* const index = observe(table.index_);
+  if (index == nullptr) return;
+  Query* end = queries_.data();
   for_each_end(packets, charges, [&](const Address& address, GroupId& answer) {
-    const std::size_t page =
-        directory_[address.low >> 16U & 0xffffU] & -static_cast<std::size_t>(address.family == Family::kIpv4);
-    const std::size_t offset = (address.low & 0xffffU) * kEntryBytes & -static_cast<std::size_t>(page != 0);
-    *end = {pages_[page].entries + offset, &answer};
-    __builtin_prefetch(end->entry);
+    const std::size_t page = observe(index->directory[address.low >> 16U & 0xffffU]) &
+                             -static_cast<std::size_t>(address.family == Family::kIpv4);
+    const Word* const word =
+        index->pages[page] + (word_of(address.low) & -static_cast<std::uint32_t>(page != 0));
+    __builtin_prefetch(word);
+    *end = {word, &answer, shift_of(address.low)};
     end += page != 0;
   });
-  for (const Query& query : std::span(queries.data(), end)) *query.answer |= read(query.entry);
+  open_ = {queries_.data(), end};
+}
+
+void DenseTable::Pass::finish() const {
+  for (const Query& query : open_) *query.answer |= observe(*query.word) >> query.shift & kEntryMask;
 }
 
 }  // namespace tidegate

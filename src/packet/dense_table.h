@@ -1,30 +1,35 @@
 #pragma once
 
-#include <endian.h>
-
+#include <array>
 #include <cstddef>
 #include <cstdint>
-#include <cstring>
 #include <span>
 #include <vector>
 
 #include "base/address.h"
 #include "base/group.h"
 #include "packet/pass.h"
+#include "packet/shared_word.h"
 #include "packet/table_memory.h"
 
 namespace tidegate {
 
-// Those IPv4 /16s that are full enough to be plain arrays, of three bytes for each address. A look-up in one
-// is a single read, with no hashing.
+// Those IPv4 /16s that are full enough to be plain arrays, with three addresses to a 64-bit word. A look-up
+// in one is a single read, with no hashing. One thread updates it while others read.
 class DenseTable {
  public:
   static constexpr std::uint8_t kPageLength = 16;
   static constexpr std::size_t kPageAddresses = std::size_t{1} << 16U;
 
+  class Pass;
+
+  // Right on any thread, also during an update.
+  [[nodiscard]] GroupId find(const Address& address) const;
+
   // Whether the prefix lies within a page.
   [[nodiscard]] bool holds(const Prefix& prefix) const {
-    return !directory_.empty() && prefix.length >= kPageLength && directory_[prefix.base.low >> 16U] != 0;
+    return index_ != nullptr && prefix.length >= kPageLength &&
+           index_->directory[prefix.base.low >> 16U] != 0;
   }
 
   // Gives a /16 an empty page.
@@ -32,47 +37,61 @@ class DenseTable {
 
   // Starts reading what set() will need. The table must hold the prefix.
   [[gnu::always_inline]] void prefetch(const Prefix& prefix) const {
-    __builtin_prefetch(pages_[directory_[prefix.base.low >> 16U]].entries +
-                       (prefix.base.low & 0xffffU) * kEntryBytes);
+    __builtin_prefetch(index_->pages[index_->directory[prefix.base.low >> 16U]] + word_of(prefix.base.low));
   }
 
   // The table must hold the prefix. A page goes once its last address is set to kNoGroup.
   void set(const Prefix& prefix, GroupId group);
 
-  // ORs the group of each address that it holds into its charge. Takes at most kPacketsPerPass.
-  void look_up(std::span<const PacketHeader> packets, Charge* charges) const;
-
   // The top halves of the /16s that have a page with members in it.
   [[nodiscard]] std::vector<std::uint16_t> ranges() const;
-
-  // The table must hold the address.
-  [[nodiscard]] GroupId find(std::uint32_t address) const {
-    return read(pages_[directory_[address >> 16U]].entries + (address & 0xffffU) * kEntryBytes);
-  }
 
   [[nodiscard]] std::size_t memory_bytes() const { return slabs_.size() * kSlabBytes; }
 
  private:
-  static constexpr std::size_t kEntryBytes = 3;
+  using Word = std::uint64_t;
+  static constexpr unsigned kEntryBits = 21;
+  static constexpr Word kEntryMask = (Word{1} << kEntryBits) - 1;
+  static constexpr std::uint32_t kWordEntries = 3;
   static constexpr std::size_t kSlabBytes = std::size_t{2} << 20U;  // A huge page.
-  static_assert(kMaxGroups < 1U << (8 * kEntryBytes));
+  static_assert(kMaxGroups <= kEntryMask);
 
-  struct Page {
-    std::byte* entries = nullptr;
-    std::size_t members = 0;  // Its addresses that are in a group.
+  struct Index {
+    std::array<std::uint16_t, std::size_t{1} << kPageLength>
+        directory;  // By an address's top half; 0 for no page.
+    std::array<Word*, std::size_t{1} << kPageLength> pages;
   };
 
-  // Reads one byte too many, for which every slab has room.
-  static GroupId read(const std::byte* entry) {
-    std::uint32_t word = 0;
-    std::memcpy(&word, entry, sizeof word);
-    return le32toh(word) & 0xffffffU;
+  static std::uint32_t word_of(std::uint64_t address) {
+    return static_cast<std::uint16_t>(address) / kWordEntries;
+  }
+  static std::uint32_t shift_of(std::uint64_t address) {
+    return static_cast<std::uint16_t>(address) % kWordEntries * kEntryBits;
   }
 
-  std::vector<std::uint16_t> directory_;  // By an address's top half: an index into pages_, or 0 for none.
-  std::vector<Page> pages_ = {{}};
+  TableMemory index_memory_;
+  Index* index_ = nullptr;
+  ChangeCount freed_pages_;                  // A freed page may serve another /16 next.
+  std::vector<std::size_t> members_ = {0};   // By page: its addresses that are in a group.
   std::vector<std::uint16_t> unused_pages_;  // All zero.
   std::vector<TableMemory> slabs_;
+};
+
+// As PrefixTable::Pass.
+class DenseTable::Pass {
+ public:
+  Pass(const DenseTable& table, std::span<const PacketHeader> packets, Charge* charges);
+  void finish() const;
+
+ private:
+  struct Query {
+    const Word* word;
+    GroupId* answer;
+    std::uint32_t shift;
+  };
+
+  std::array<Query, 2 * kPacketsPerPass> queries_;
+  std::span<Query> open_;
 };
 
 }  // namespace tidegate

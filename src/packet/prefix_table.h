@@ -26,11 +26,32 @@ class PrefixTable {
   using Key = typename Bucket::Key;
   using Levels = std::conditional_t<sizeof(Key) == 4, std::uint8_t, std::uint32_t>;  // A bit for each.
 
+  class Pass;
+
+  explicit PrefixTable(Garbage& garbage) : tables_{Table(garbage), Table(garbage)} {}
+
+  // Right on any thread, also during an update.
+  [[nodiscard]] GroupId find(const Address& address) const {
+    const Levels* const filter = observe(visible_filter_);
+    if (filter == nullptr || address.family != Bucket::kFamily) return kNoGroup;
+    const auto key = static_cast<Key>(address.value());
+    for (Levels levels = observe(filter[filter_index(key)]) | observe(everywhere_); levels != 0;
+         levels &= levels - 1U) {
+      const auto level = static_cast<unsigned>(std::countr_zero(levels));
+      if (const GroupId group = tables_[level != 0].find(block_key(key, level)); group != kNoGroup)
+        return group;
+    }
+    return kNoGroup;
+  }
+
   void insert(const Prefix& prefix, GroupId group) {
-    if (filter_.empty()) filter_.resize(std::size_t{1} << kFilterIndexBits);
+    if (filter_.empty()) {
+      filter_.resize(std::size_t{1} << kFilterIndexBits);
+      publish(visible_filter_, filter_.data());
+    }
     for_each_block(prefix, [&](Key base, unsigned level) {
       Levels& levels = level * kStride > kBits - kFilterKeyBits ? everywhere_ : filter_[filter_index(base)];
-      levels |= Levels{1} << level;
+      if ((levels >> level & 1U) == 0) publish(levels, levels | Levels{1} << level);
       tables_[level != 0].insert(block_key(base, level), group);
     });
   }
@@ -41,9 +62,7 @@ class PrefixTable {
   // Starts reading what an update of a single address will need. GCC drops a call that only prefetches,
   // unless it is inlined first.
   [[gnu::always_inline]] void prefetch(const Prefix& prefix) const {
-    if (tables_[0].empty()) return;
-    for (const Bucket* bucket : tables_[0].places(static_cast<Key>(prefix.base.value())))
-      __builtin_prefetch(bucket);
+    std::ignore = tables_[0].layout().fetch(static_cast<Key>(prefix.base.value()));
   }
 
   // The filter keeps its bits: a stale one costs a probe, never a wrong answer.
@@ -52,46 +71,27 @@ class PrefixTable {
                    [&](Key base, unsigned level) { tables_[level != 0].erase(block_key(base, level)); });
   }
 
-  // Removes every block within one entry of the IPv4 filter, and passes each to `take` with its group.
+  // Passes every block within one entry of the IPv4 filter to `take` with its group, and then removes it.
   template <typename Take>
   void extract(const Prefix& range, const Take& take) {
     static_assert(kFilterKeyBits == kFilterIndexBits);
     const auto first = static_cast<Key>(range.base.low);
-    for (Levels levels = std::exchange(filter_[filter_index(first)], 0); levels != 0; levels &= levels - 1U) {
+    for (Levels levels = filter_[filter_index(first)]; levels != 0; levels &= levels - 1U) {
       const auto level = static_cast<unsigned>(std::countr_zero(levels));
       Table& table = tables_[level != 0];
       for (Key offset = 0; offset <= range.host_mask(); offset += Key{1} << (level * kStride)) {
         constexpr Key kLookAhead = 16;
-        std::ignore = table.fetch(block_key(first + offset + (kLookAhead << (level * kStride)), level));
+        std::ignore =
+            table.layout().fetch(block_key(first + offset + (kLookAhead << (level * kStride)), level));
         const Key key = block_key(first + offset, level);
-        const GroupId group = table.find(key, table.places(key));
+        const GroupId group = table.find(key);
         if (group == kNoGroup) continue;
-        table.erase(key);
         take(Prefix{Address::ipv4(first + offset), static_cast<std::uint8_t>(kBits - level * kStride)},
              group);
+        table.erase(key);
       }
     }
-  }
-
-  // ORs the group of each address that it holds into its charge. Takes at most kPacketsPerPass.
-  [[gnu::flatten]] void look_up(std::span<const PacketHeader> packets, Charge* charges) const {
-    if (tables_[0].empty() && tables_[1].empty()) return;
-    std::array<Query, kMaxQueries> queries;
-    Query* end = queries.data();
-    std::uint32_t all_levels = 0;
-    for_each_end(
-        packets, charges,
-        [&, filter = filter_.data(), everywhere = everywhere_](const Address& address, GroupId& answer) {
-          const auto key = static_cast<Key>(address.value());
-          const std::uint32_t levels = (filter[filter_index(key)] | everywhere) &
-                                       -static_cast<std::uint32_t>(address.family == Bucket::kFamily);
-          *end = {key, &answer, levels};
-          end += levels != 0;
-          all_levels |= levels;
-        });
-    std::span<Query> open(queries.data(), end);
-    if (all_levels == 1) return probe_singles(open);
-    while (!open.empty()) open = open.first(probe_next_level(open));
+    publish(filter_[filter_index(first)], 0);
   }
 
   [[nodiscard]] std::size_t singles() const { return tables_[0].size(); }
@@ -118,14 +118,6 @@ class PrefixTable {
  private:
   using Table = CuckooTable<Bucket>;
 
-  struct Query {
-    Key address;
-    GroupId* answer;
-    std::uint32_t levels;  // Those not yet probed.
-  };
-
-  static constexpr std::size_t kMaxQueries = 2 * kPacketsPerPass;
-  static constexpr std::size_t kLead = 16;
   static constexpr unsigned kBits = 8 * sizeof(Key);
   static constexpr unsigned kStride = 4;
   static constexpr unsigned kFilterKeyBits = kBits == 32 ? 16 : 32;
@@ -151,57 +143,97 @@ class PrefixTable {
     }
   }
 
-  // Calls `begin` for each index, and `end` for each some way behind. A core has room for only so many
-  // reads from memory. Starting them all first would stall it, and then leave the memory idle while it
-  // compares.
-  template <typename Begin, typename End>
-  [[gnu::always_inline]] static void staggered(std::size_t count, const Begin& begin, const End& end) {
-    const std::size_t lead = std::min<std::size_t>(count, kLead);
-    for (std::size_t i = 0; i < lead; ++i) begin(i);
-    for (std::size_t i = lead; i < count; ++i) {
-      begin(i);
-      end(i - lead);
-    }
-    for (std::size_t i = count - lead; i < count; ++i) end(i);
-  }
-
-  // The usual batch needs no masks and no second round.
-  [[gnu::flatten]] void probe_singles(std::span<const Query> queries) const {
-    std::array<typename Table::Places, kMaxQueries> places;
-    staggered(
-        queries.size(), [&](std::size_t i) { places[i] = tables_[0].fetch(queries[i].address); },
-        [&](std::size_t i) { *queries[i].answer |= tables_[0].find(queries[i].address, places[i]); });
-  }
-
-  // Branches on no result. Moves the queries that are still open to the front, and returns their number.
-  [[gnu::flatten]] std::size_t probe_next_level(std::span<Query> queries) const {
-    struct Probe {
-      Key key;
-      const Table* table;
-      typename Table::Places places;
-    };
-    std::array<Probe, kMaxQueries> probes;
-    const auto begin = [&](std::size_t i) {
-      const auto level = static_cast<unsigned>(std::countr_zero(queries[i].levels));
-      const Key key = block_key(queries[i].address, level);
-      const Table& table = tables_[level != 0];
-      probes[i] = {key, &table, table.fetch(key)};
-    };
-    std::size_t open = 0;
-    const auto end = [&](std::size_t i) {
-      const GroupId group = probes[i].table->find(probes[i].key, probes[i].places);
-      const std::uint32_t rest = queries[i].levels & (queries[i].levels - 1U);
-      *queries[i].answer |= group;
-      queries[open] = {queries[i].address, queries[i].answer, rest};
-      open += static_cast<std::size_t>(group == kNoGroup) & static_cast<std::size_t>(rest != 0);
-    };
-    staggered(queries.size(), begin, end);
-    return open;
-  }
-
   std::array<Table, 2> tables_;  // Single addresses, then blocks.
   std::vector<Levels> filter_;
+  const Levels* visible_filter_ = nullptr;
   Levels everywhere_ = 0;  // Levels of blocks that span several entries of the filter.
+};
+
+// A look-up of at most kPacketsPerPass packets. Making it starts all of its first reads from memory, so that
+// one wait serves them all. Its answers are rubbish if an update overlaps it.
+template <typename Bucket>
+class PrefixTable<Bucket>::Pass {
+ public:
+  [[gnu::flatten]] Pass(const PrefixTable& table, std::span<const PacketHeader> packets, Charge* charges)
+      : tables_(table.tables_) {
+    if (tables_[0].empty() && tables_[1].empty()) return;
+    Query* end = queries_.data();
+    std::uint32_t all_levels = 0;
+    for_each_end(packets, charges,
+                 [&, filter = observe(table.visible_filter_), everywhere = observe(table.everywhere_)](
+                     const Address& address, GroupId& answer) {
+                   const std::uint32_t levels =
+                       (observe(filter[filter_index(static_cast<Key>(address.value()))]) | everywhere) &
+                       -static_cast<std::uint32_t>(address.family == Bucket::kFamily);
+                   end->address = &address;
+                   end->answer = &answer;
+                   end->levels = levels;
+                   end += levels != 0;
+                   all_levels |= levels;
+                 });
+    open_ = {queries_.data(), end};
+    singles_ = all_levels == 1 && tables_[0].stash().empty();
+    singles_ ? fetch_singles() : fetch_next_level();
+  }
+
+  // ORs the group of each address that the table holds into its charge.
+  [[gnu::flatten]] void finish() {
+    if (singles_) {
+      for (const Query& query : open_) *query.answer |= Table::peek(query.key(0), query.places);
+      return;
+    }
+    for (; !open_.empty(); fetch_next_level()) compare_level();
+  }
+
+ private:
+  struct Query {
+    const Address* address;
+    GroupId* answer;
+    std::uint32_t levels;  // Those not yet compared.
+    typename Table::Places places;
+
+    [[nodiscard]] unsigned level() const { return static_cast<unsigned>(std::countr_zero(levels)); }
+    [[nodiscard]] Key key(unsigned level) const {
+      return block_key(static_cast<Key>(address->value()), level);
+    }
+  };
+
+  // The usual batch needs no masks and no second round.
+  void fetch_singles() {
+    const auto fetch_all = [&](const typename Table::Layout layout) {
+      for (Query& query : open_) query.places = layout.fetch(query.key(0));
+    };
+    // The compiler makes a shorter loop for a table that is not being resized.
+    const typename Table::Layout& layout = tables_[0].layout();
+    layout.moved_shards > 0 ? fetch_all(layout) : fetch_all({.extents = {layout.extents[0]}});
+  }
+
+  void fetch_next_level() {
+    const std::array layouts = {&tables_[0].layout(), &tables_[1].layout()};
+    for (Query& query : open_) query.places = layouts[query.level() != 0]->fetch(query.key(query.level()));
+  }
+
+  // Branches on no result. Keeps the queries that are still open.
+  void compare_level() {
+    Query* end = queries_.data();
+    for (const Query& query : open_) {
+      const Key key = query.key(query.level());
+      const Stash& stash = tables_[query.level() != 0].stash();
+      const GroupId group = Table::peek(key, query.places) | (stash.empty() ? kNoGroup : stash.find(key));
+      const std::uint32_t rest = query.levels & (query.levels - 1U);
+      *query.answer |= group;
+      end->address = query.address;
+      end->answer = query.answer;
+      end->levels = rest;
+      end += static_cast<std::size_t>(group == kNoGroup) & static_cast<std::size_t>(rest != 0);
+    }
+    open_ = {queries_.data(), end};
+  }
+
+  const std::array<Table, 2>& tables_;
+  std::array<Query, 2 * kPacketsPerPass> queries_;
+  std::span<Query> open_;
+  bool singles_ = true;
 };
 
 }  // namespace tidegate

@@ -76,7 +76,11 @@ TEST(AddressTable, AgreesWithALinearSearch) {
         table.erase(slow.entries.back().first);
         slow.entries.pop_back();
       }
-      if (step % 150 == 0) expect_same(table, slow, seen);
+      if (step % 150 != 0) continue;
+      expect_same(table, slow, seen);
+      // During an update, the look-up takes its other way.
+      if (!slow.entries.empty())
+        table.regroup({slow.entries[0].first}, [&] { expect_same(table, slow, seen); });
     }
   }
 }
@@ -192,11 +196,11 @@ struct CollidingBucket : Ipv4Bucket {
 };
 
 TEST(CuckooTable, HoldsKeysThatAllCollideWithoutBallooning) {
-  CuckooTable<CollidingBucket> table;
+  Garbage garbage;
+  CuckooTable<CollidingBucket> table(garbage);
   for (GroupId key = 1; key <= 2000; ++key) table.insert(key, key);
   for (GroupId key = 2; key <= 2000; key += 2) table.erase(key);
-  for (GroupId key = 1; key <= 2000; ++key)
-    ASSERT_EQ(table.find(key, table.places(key)), key % 2 == 0 ? kNoGroup : key);
+  for (GroupId key = 1; key <= 2000; ++key) ASSERT_EQ(table.find(key), key % 2 == 0 ? kNoGroup : key);
   EXPECT_LT(table.memory_bytes(), 200'000);
 }
 

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <absl/base/config.h>
+
+#include <cstdint>
+
+// Words of a table that one thread writes while others read. Whoever reads a published word also sees all
+// that was published before it. On x86 both are plain moves. C++20's atomic_ref cannot read through a const
+// reference.
+namespace tidegate {
+
+#ifdef ABSL_HAVE_THREAD_SANITIZER
+inline constexpr bool kThreadSanitizer = true;
+#else
+inline constexpr bool kThreadSanitizer = false;
+#endif
+
+template <typename Word>
+[[nodiscard]] Word observe(const Word& word) {
+  return __atomic_load_n(&word, __ATOMIC_ACQUIRE);
+}
+
+template <typename Word, typename Value>
+void publish(Word& word, Value value) {
+  __atomic_store_n(&word, static_cast<Word>(value), __ATOMIC_RELEASE);
+}
+
+// Counts the changes that could mislead a reader. Each is whole in itself, so a reader that tries again never
+// waits for a writer that has stopped half way.
+class ChangeCount {
+ public:
+  void raise() { publish(count_, count_ + 1); }
+
+  // Returns the result of a `read` during which the count stood still.
+  template <typename Read>
+  [[nodiscard]] auto undisturbed(const Read& read) const {
+    while (true) {
+      const std::uint64_t before = observe(count_);
+      const auto result = read();
+      if (observe(count_) == before) return result;
+    }
+  }
+
+ private:
+  std::uint64_t count_ = 0;
+};
+
+}  // namespace tidegate
