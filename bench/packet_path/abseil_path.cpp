@@ -27,7 +27,6 @@ class AbseilTable {
   absl::flat_hash_map<Stored, GroupId> map_;
 };
 
-template <typename Table>
 class AbseilPath final : public PolicedPath {
  public:
   explicit AbseilPath(const Traffic& traffic) : PolicedPath(traffic), lookup_(traffic) {}
@@ -37,14 +36,11 @@ class AbseilPath final : public PolicedPath {
   }
 
  private:
-  ExactLookup<Table> lookup_;
+  ExactLookup<AbseilTable<std::uint32_t, std::uint32_t>, AbseilTable<Uint128, absl::uint128>> lookup_;
 };
 
 }  // namespace
 
-std::unique_ptr<Path> abseil_path(const Traffic& traffic) {
-  if (is_ipv6(traffic)) return std::make_unique<AbseilPath<AbseilTable<Uint128, absl::uint128>>>(traffic);
-  return std::make_unique<AbseilPath<AbseilTable<std::uint32_t, std::uint32_t>>>(traffic);
-}
+std::unique_ptr<Path> abseil_path(const Traffic& traffic) { return std::make_unique<AbseilPath>(traffic); }
 
 }  // namespace tidegate::bench

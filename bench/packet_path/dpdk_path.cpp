@@ -20,7 +20,7 @@ namespace {
 bool start_dpdk() {
   std::vector<std::string> words = {
       "packet_path_bench", "--no-huge",         "--no-pci", "--no-shconf",
-      "--no-telemetry",    "--log-level=error", "-m1024",   fmt::format("-l{}", sched_getcpu())};
+      "--no-telemetry",    "--log-level=error", "-m2048",   fmt::format("-l{}", sched_getcpu())};
   std::vector<char*> arguments(words.size());
   std::ranges::transform(words, arguments.begin(), [](std::string& word) { return word.data(); });
   // DPDK pins the calling thread, which would favour or hurt only the cases timed after this one.
@@ -71,7 +71,6 @@ class DpdkTable {
   std::unique_ptr<rte_hash, decltype(&rte_hash_free)> hash_{nullptr, rte_hash_free};
 };
 
-template <typename Key>
 class DpdkPath final : public Path {
  public:
   explicit DpdkPath(const Traffic& traffic) : lookup_(traffic), meters_(2 * (kGroups + 1)) {
@@ -114,7 +113,7 @@ class DpdkPath final : public Path {
     rte_meter_srtcm_profile profile;
   };
 
-  ExactLookup<DpdkTable<Key>> lookup_;
+  ExactLookup<DpdkTable<std::uint32_t>, DpdkTable<Uint128>> lookup_;
   std::vector<Meter> meters_;  // By CapId.
   double cycles_per_second_ = static_cast<double>(rte_get_tsc_hz());
   std::uint64_t origin_ = 0;
@@ -125,8 +124,7 @@ class DpdkPath final : public Path {
 std::unique_ptr<Path> dpdk_path(const Traffic& traffic) {
   static const bool started = start_dpdk();
   if (!started) return nullptr;
-  if (is_ipv6(traffic)) return std::make_unique<DpdkPath<Uint128>>(traffic);
-  return std::make_unique<DpdkPath<std::uint32_t>>(traffic);
+  return std::make_unique<DpdkPath>(traffic);
 }
 
 }  // namespace tidegate::bench

@@ -9,24 +9,28 @@
 
 namespace tidegate::bench {
 
-// Classifies with a table that knows only exact keys: one table for each prefix length, longest first, and
-// each is asked only for the addresses that are still unknown. A Table has add(key, group) and find(keys,
-// groups).
+// Classifies one family with a table that knows only exact keys: one table for each prefix length, longest
+// first, and each is asked only for the addresses that are still unknown. A Table has add(key, group) and
+// find(keys, groups).
 template <typename Table>
-class ExactLookup {
+class FamilyLookup {
  public:
   using Key = typename Table::Key;
 
-  explicit ExactLookup(const Traffic& traffic) {
+  explicit FamilyLookup(const Traffic& traffic) {
     std::map<unsigned, std::size_t> counts;
-    for (const auto& [member, group] : traffic.members) ++counts[member.host_bits()];
+    for (const auto& [member, group] : traffic.members) {
+      if (member.base.family == kFamily) ++counts[member.host_bits()];
+    }
     for (const auto& [host_bits, count] : counts) tables_.try_emplace(host_bits, count);
     for (const auto& [member, group] : traffic.members) {
-      tables_.at(member.host_bits()).add(static_cast<Key>(member.base.value()), group);
+      if (member.base.family == kFamily)
+        tables_.at(member.host_bits()).add(static_cast<Key>(member.base.value()), group);
     }
   }
 
   void classify(std::span<const PacketHeader> packets, std::span<Charge> charges) {
+    if (tables_.empty()) return;
     std::array<Key, 2 * kBatch> keys;
     std::array<GroupId*, 2 * kBatch> answers;
     std::array<GroupId, 2 * kBatch> groups;
@@ -34,9 +38,10 @@ class ExactLookup {
     for (std::size_t i = 0; i < packets.size(); ++i) {
       charges[i].length = packets[i].length;
       keys[open] = static_cast<Key>(packets[i].source.value());
-      answers[open++] = &charges[i].source;
-      keys[open] = static_cast<Key>(packets[i].destination.value());
-      answers[open++] = &charges[i].destination;
+      answers[open] = &charges[i].source;
+      keys[open + 1] = static_cast<Key>(packets[i].destination.value());
+      answers[open + 1] = &charges[i].destination;
+      open += packets[i].source.family == kFamily ? 2 : 0;
     }
     for (auto& [host_bits, table] : tables_) {
       if (open == 0) break;
@@ -53,11 +58,24 @@ class ExactLookup {
   }
 
  private:
+  static constexpr Family kFamily = sizeof(Key) == 4 ? Family::kIpv4 : Family::kIpv6;
+
   std::map<unsigned, Table> tables_;  // By host bits.
 };
 
-[[nodiscard]] inline bool is_ipv6(const Traffic& traffic) {
-  return traffic.members.front().first.base.family == Family::kIpv6;
-}
+template <typename Ipv4Table, typename Ipv6Table>
+class ExactLookup {
+ public:
+  explicit ExactLookup(const Traffic& traffic) : ipv4_(traffic), ipv6_(traffic) {}
+
+  void classify(std::span<const PacketHeader> packets, std::span<Charge> charges) {
+    ipv4_.classify(packets, charges);
+    ipv6_.classify(packets, charges);
+  }
+
+ private:
+  FamilyLookup<Ipv4Table> ipv4_;
+  FamilyLookup<Ipv6Table> ipv6_;
+};
 
 }  // namespace tidegate::bench

@@ -28,6 +28,13 @@ constexpr std::array kShapes = {
     Shape{.name = "ipv6-skewed", .layout = Layout::kIpv6, .skewed = true},
     Shape{.name = "prefixes-uniform", .layout = Layout::kPrefixes},
     Shape{.name = "prefixes-skewed", .layout = Layout::kPrefixes, .skewed = true},
+    Shape{.name = "ipv6-both-ends", .layout = Layout::kIpv6, .both_ends = true},
+    Shape{.name = "mixed-uniform", .layout = Layout::kMixed},
+    Shape{.name = "ipv4-flood", .flooded = true},
+    Shape{.name = "ipv6-flood", .layout = Layout::kIpv6, .flooded = true},
+    Shape{.name = "ipv4-tenfold", .members = 15'000'000},
+    Shape{.name = "ipv6-tenfold", .layout = Layout::kIpv6, .members = 15'000'000},
+    Shape{.name = "ipv6-changing", .layout = Layout::kIpv6, .changing = true},
 };
 
 // Five rounds are about a second of the made-up clock, so the timed ones include the work done once a second.

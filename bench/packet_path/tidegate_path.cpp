@@ -1,3 +1,5 @@
+#include <thread>
+
 #include "packet/address_table.h"
 #include "policed_path.h"
 
@@ -8,14 +10,27 @@ class TidegatePath final : public PolicedPath {
  public:
   explicit TidegatePath(const Traffic& traffic) : PolicedPath(traffic) {
     for (const auto& [member, group] : traffic.members) table_.insert(member, group);
+    if (traffic.shape.changing) writer_ = std::jthread([this](const std::stop_token& stop) { change(stop); });
   }
 
   void classify(std::span<const PacketHeader> packets, std::span<Charge> charges) override {
+    reader_.quiescent();
     table_.classify(packets, charges);
   }
 
  private:
+  void change(const std::stop_token& stop) {
+    constexpr std::uint64_t kAtOnce = 10'000;
+    const auto nth = [](std::uint64_t n) { return Prefix::single(Address::ipv6(0x20010db8ULL << 32U, n)); };
+    for (std::uint64_t n = 0; !stop.stop_requested(); ++n) {
+      table_.insert(nth(n + kAtOnce), 1);
+      table_.erase(nth(n));
+    }
+  }
+
   AddressTable table_;
+  Quiescence::Reader reader_{table_.quiescence()};
+  std::jthread writer_;
 };
 
 }  // namespace

@@ -12,16 +12,16 @@
 namespace tidegate::bench {
 
 inline constexpr GroupId kGroups = 30'000;
-inline constexpr std::size_t kMembers = 1'500'000;
 inline constexpr int kServers = 96;
 
 // Meters run on a made-up clock, so that every path sees the same 20 million packets a second (54 Gbps).
 inline constexpr Duration kPacketGap = 50ns;
 
 enum class Layout : std::uint8_t {
-  kIpv4,           // Single addresses at random places in one /10.
+  kIpv4,           // Single addresses at random places in one /10, or more for more members.
   kIpv4Scattered,  // Single addresses all over the address space, among those of the Internet.
   kIpv6,           // Single addresses at random places in one /32.
+  kMixed,          // Half as in kIpv4 and half as in kIpv6, in every group.
   kPrefixes,       // In one /8: 80% single addresses, 18% /28s and 2% /26s.
 };
 
@@ -32,6 +32,10 @@ struct Shape {
   bool both_ends = false;  // Both addresses are members. Otherwise one is, at random, and the other is not.
   bool overloaded =
       false;  // The ten busiest groups, a quarter of the packets, are offered 1.5 times their slices.
+  bool flooded = false;  // All packets have 64 bytes. Half go to one address, at ten times its group's slice.
+  bool changing =
+      false;  // Another thread adds other members to tidegate's table and removes them, without a pause.
+  std::size_t members = 1'500'000;
 };
 
 // What this server may forward of a group, in each direction.
@@ -43,6 +47,7 @@ struct Budget {
 };
 
 struct Traffic {
+  Shape shape;
   std::vector<std::pair<Prefix, GroupId>> members;
   std::vector<Budget> budgets;  // By GroupId.
   std::vector<PacketHeader> packets;
