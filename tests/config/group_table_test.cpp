@@ -12,8 +12,8 @@ namespace {
 
 // The members are many, so that an edit erases the first long before it inserts it again.
 TEST(GroupTable, AnotherThreadFindsAMovingMemberInOneOfItsGroups) {
-  std::vector<Prefix> members;
-  for (std::uint64_t n = 0; n < 1000; ++n) members.push_back(Prefix::single(Address::ipv6(1, 2 * n)));
+  std::vector<Prefix> members(1000);
+  for (std::uint64_t n = 0; n < members.size(); ++n) members[n] = Prefix::single(Address::ipv6(1, 2 * n));
   GroupTable table;
   const auto move_to = [&](GroupId id) {
     wire::TableEdit edit;
