@@ -190,18 +190,22 @@ class CuckooTable {
     return {};
   }
 
-  static std::size_t free_slots(const Bucket& bucket) {
-    unsigned free = 0;
-    for (std::size_t slot = 0; slot < Bucket::kSlots; ++slot) free += bucket.groups[slot] == kNoGroup;
-    return free;
+  // Sums `weights` over the free slots, four slots at a time.
+  static std::uint32_t sum_free(const Bucket& bucket, const std::array<std::uint32_t, 8>& weights) {
+    Lanes sum{};
+    for (std::size_t first = 0; first < Bucket::kSlots; first += 4) {
+      sum += (load_lanes(&bucket.groups[first]) == kNoGroup) &
+             (Lanes{0, 1, 2, 3} < static_cast<std::uint32_t>(Bucket::kSlots)) & load_lanes(&weights[first]);
+    }
+    return sum[0] + sum[1] + sum[2] + sum[3];
   }
+
+  static std::size_t free_slots(const Bucket& bucket) { return sum_free(bucket, {1, 1, 1, 1, 1, 1, 1, 1}); }
 
   // The bucket must have a free slot. The group goes last, and makes it visible.
   static void add_to(Bucket& bucket, Key key, GroupId group) {
-    unsigned free = 0;
-    for (std::size_t slot = 0; slot < Bucket::kSlots; ++slot)
-      free |= static_cast<unsigned>(bucket.groups[slot] == kNoGroup) << slot;
-    const auto slot = static_cast<std::size_t>(std::countr_zero(free));
+    const auto slot =
+        static_cast<std::size_t>(std::countr_zero(sum_free(bucket, {1, 2, 4, 8, 16, 32, 64, 128})));
     bucket.set_key(slot, key);
     publish(bucket.groups[slot], group);
   }
