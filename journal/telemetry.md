@@ -61,3 +61,24 @@ over its cap blames everything on that, even while the group gets 70% of it. So 
 second bounds the provider's part, and a shortfall in the middle of a sustained overload is the provider's whatever the
 labels say. A sender that is over its cap every second but silent for part of each is therefore counted against the
 provider too.
+
+## A restart within one second
+
+A server that crashed and came back before its second ended went on with that second, so its statements covered it and the
+first process's bytes were lost unmarked. A process that crashed before its first sample left no trace at all, and after a
+planned stop its time was filled in as empty. Skipping the second would have moved the new process's bytes into the next and
+invented a peak. So the second gets a statement of its own that is billed but covers nothing, and a mark on disk says that a
+process is running from the moment that it opens the file.
+
+## Names that expire
+
+The first version pruned a name 100 days after its group's deletion, and copied names with their time of deletion. In its
+test no name ever went: replicas prune at different moments, and each copied the expired name back from one that had not yet.
+A book now refuses a name that has expired.
+
+## Which group an address was in
+
+The replicated record of changes has only summaries, and lists no members for a large import. The servers' samples miss quiet
+addresses. So each replica logs the members that left and joined each group as it applies changes. One that was down has a
+hole in its log, and one that was cut off has late times, so all are asked: the answer is that of a replica without a hole that
+had seen the highest version by then. If every replica was down between then and the move, the best guess is used.

@@ -89,6 +89,10 @@ class ServerNode::Parts {
     std::ranges::fill(decisions.first(packets.size()), Decision{Verdict::kForward});
     counters.unpoliced_packets += packets.size();
     bypass(packets, &Usage::forwarded_bytes);
+    if (!talkers) return;
+    charges.resize(packets.size());
+    feed.addresses().classify(packets, charges);
+    talkers->admit(now, packets, charges, decisions);
   }
 
   void decide_unknown(bool passes, std::span<Decision> decisions) {

@@ -221,6 +221,29 @@ TEST_F(StatusPage, ARefreshEatsNoClickOrFocusAndBackLeaves) {
   EXPECT_EQ(browser.evaluate("history.length"), history);
 }
 
+TEST_F(StatusPage, DrawsDelayCeilingsAndAnUnlimitedCap) {
+  const auto traffic = flow(0, 2);
+  sign_in();
+  ASSERT_TRUE(reads("#ingress .rates", "Mbps"));
+  browser.evaluate(R"(
+    const real = fetch;
+    window.fetch = async (path, options) => {
+      const answer = await (await real(path, options)).json();
+      if (!answer.ingress) return Response.json(answer);
+      const each = (value) => Array(answer.seconds).fill(value);
+      Object.assign(answer.ingress, {
+        cap: "unlimited", current_cap: "unlimited", each_second_cap: each("unlimited"),
+        delay: {mean_ms: 4.25, longest_ms: 80, each_second_mean_ms: each(4.25), each_second_longest_ms: each(80)},
+        ceilings: [{member: "100.64.0.0/30", dropped_bytes: 9, dropped_bps: 3e6}]});
+      return Response.json(answer);
+    })");
+  EXPECT_TRUE(reads("#ingress .rates", "added delay4.3 ms80 ms"));
+  EXPECT_TRUE(reads("#ingress .delay-plot", "50 ms"));
+  EXPECT_TRUE(reads("#ingress .ceilings", "100.64.0.0.303 Mbps"));
+  EXPECT_TRUE(reads("#ingress h3", "cap unlimited"));
+  EXPECT_EQ(browser.evaluate("/NaN|undefined/.test(ingress.innerHTML)"), false);
+}
+
 TEST_F(StatusPage, FitsAPhone) {
   GroupDefinition group = group_with_cap(Rate{10'000'000});
   group.name = std::string(128, 'w');
