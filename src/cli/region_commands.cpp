@@ -127,14 +127,15 @@ void add_fault(CLI::App& parent) {
       *parent.add_subcommand("fault", "Apply a fault or a repair, and wait until it is in force");
   add_dir_option(command, arguments->dir);
   command
-      .add_option(
-          "ACTION", arguments->action,
-          "kill, start, stop, pause, resume, wipe, save_disk, rewind, partition, mute, degrade or heal")
+      .add_option("ACTION", arguments->action,
+                  "kill, start, stop, pause, resume, wipe, save_disk, rewind, partition, mute, degrade, "
+                  "slow_disk or heal")
       ->required();
   command.add_option("TARGET", arguments->target,
-                     "Nodes, as one argument: 's3 s10-19 a1', leader, follower, followers or all");
+                     "Nodes, as one argument: 's3 s10-19 a1', leader, follower, followers, owner or all");
   command.add_option("VALUE", arguments->value,
-                     "The far side of a partition or mute; for degrade, 'delay_ms=20 jitter_ms=5 loss=0.02'");
+                     "The far side of a partition or mute; for degrade, 'delay_ms=20 jitter_ms=5 loss=0.02'; "
+                     "for slow_disk, 'delay_ms=400'");
   on_run(command, [arguments]() -> absl::Status {
     TIDEGATE_ASSIGN(const scenario::Fault fault, scenario::parse_fault(arguments->action, arguments->target,
                                                                        absl::StrJoin(arguments->value, " ")));

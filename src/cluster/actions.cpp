@@ -61,6 +61,9 @@ absl::Status FaultRun::dispatch() {
       for (const NodeId node : targets())
         memory_.harness.faults.degrade(node, worse.delay, worse.jitter, worse.loss);
       break;
+    case FaultAction::kSlowDisk:
+      for (const NodeId node : targets()) memory_.harness.faults.slow_disk(node, worse.delay);
+      break;
     case FaultAction::kHeal:
       memory_.harness.faults.heal();
       break;

@@ -99,6 +99,7 @@ class LocalCluster final : public Cluster {
   absl::Status wait_until_settled(std::uint64_t version, Duration timeout) const override;
   absl::StatusOr<AppliedFault> apply(const scenario::Fault& fault) override;
   std::optional<NodeId> leader() const override;
+  std::optional<NodeId> claimant(std::uint64_t Gauges::* claim) const;
   bool is_ready(NodeId server) const override;
   NodeReport report(NodeId node) const override;
   void detach() override;
@@ -181,26 +182,28 @@ absl::StatusOr<AppliedFault> LocalCluster::apply(const scenario::Fault& fault) {
 }
 
 scenario::FleetState LocalCluster::fleet_state() const {
-  scenario::FleetState fleet{.leader = leader()};
+  scenario::FleetState fleet{.leader = leader(), .owner = claimant(&Gauges::owner_ballot)};
   for (const NodeId node : memory_->nodes()) {
     (node.role == Role::kServer ? fleet.servers : fleet.allocators).push_back(state(node));
   }
   return fleet;
 }
 
-// A leader that is cut off goes on claiming to lead for a moment, so the highest term wins.
-std::optional<NodeId> LocalCluster::leader() const {
-  std::optional<NodeId> leader;
+std::optional<NodeId> LocalCluster::leader() const { return claimant(&Gauges::leader_term); }
+
+// A replica that is cut off goes on claiming its role for a moment, so the highest term or ballot wins.
+std::optional<NodeId> LocalCluster::claimant(std::uint64_t Gauges::* claim) const {
+  std::optional<NodeId> holder;
   std::uint64_t highest = 0;
   for (std::uint16_t i = 0; i < memory_->allocators; ++i) {
     const NodeId node = allocator_id(i);
-    const std::uint64_t term = gauges(node).leader_term;
+    const std::uint64_t term = gauges(node).*claim;
     if (state(node) == ProcessState::kRunning && term > highest) {
-      leader = node;
+      holder = node;
       highest = term;
     }
   }
-  return leader;
+  return holder;
 }
 
 bool LocalCluster::is_ready(NodeId server) const {

@@ -250,14 +250,15 @@ void Leadership::reconfigure(Instant now, const Region& region) {
   } else if (const auto witnesses = panel_.next_set(now, region)) {
     raft_.append(now, EntryKind::kWitnesses, witnesses->SerializeAsString());
   } else if (const auto wanted = wanted_voters(region); !wanted.empty() && !wanted.contains(link_.self())) {
-    transfer_leadership(now);
+    transfer_leadership(now, "it is being removed");
   }
 }
 
 // A slow disk is a reason to leave only if the others have committed without it.
 void Leadership::watch_disk(Instant now) {
   const bool stuck = !log_.disk_status().ok() || now - kDiskIsStuckAfter > log_.waiting_since();
-  if (stuck && raft_.commit_index() > log_.durable_index()) transfer_leadership(now);
+  if (stuck && raft_.commit_index() > log_.durable_index())
+    transfer_leadership(now, "its disk is slow or failing");
 }
 
 // One heartbeat in six keeps the followers loyal, but is far too little for the leader's other work. It
@@ -273,7 +274,8 @@ void Leadership::watch_links(Instant now) {
         static_cast<double>(std::exchange(follower.acks, 0)) / static_cast<double>(heartbeats);
     if (share > 0 && share < kPoorShare && contains(members_.voters(), replica)) ++poor;
   }
-  if (2 * poor > members_.voters_size() && now >= started_at_ + kShortestTenure) transfer_leadership(now);
+  if (2 * poor > members_.voters_size() && now >= started_at_ + kShortestTenure)
+    transfer_leadership(now, "its links to a majority lose most messages");
 }
 
 // The owner's roll calls take no detours. The replica that carries them has the majority that this one lacks.
@@ -284,14 +286,20 @@ void Leadership::watch_detours(Instant now) {
   const auto reached = [&](NodeIndex voter) { return in_touch(now, voter); };
   const auto reached_directly = [&](NodeIndex voter) { return reached(voter) && !detours_.in_use(voter); };
   if (is_majority(reached) && !is_majority(reached_directly) && transferee(now, &Follower::can_lead))
-    transfer_leadership(now);
+    transfer_leadership(now, "it reaches a majority only through another replica");
 }
 
-void Leadership::transfer_leadership(Instant now) {
+void Leadership::transfer_leadership(Instant now, const char* reason) {
   // The pause lets changes through when no follower takes over.
   if (now < transferring_until_ + kTransferTimeout) return;
   transferring_until_ = now + kTransferTimeout;
+  transfer_reason_ = reason;
   deadline_ = kLongAgo;
+}
+
+const char* Leadership::why_it_ended(Instant now) const {
+  if (now < transferring_until_ + kTransferTimeout) return transfer_reason_;
+  return log_.term() == term_ ? "no majority answered in time" : "another replica has begun a later term";
 }
 
 bool Leadership::watch_placement(Instant now, bool well_placed) {
@@ -306,7 +314,7 @@ bool Leadership::watch_placement(Instant now, bool well_placed) {
   }
   make_way_at_ = outdone ? std::min(make_way_at_, now + kOutdoneFor) : kNever;
   if (now < make_way_at_) return false;
-  transfer_leadership(now);
+  transfer_leadership(now, "another replica is nearer to most servers");
   // A path that is bad enough also defeats the hand-over. Silence gets through any.
   if (now >= make_way_at_ + kStepDownAfter && 2 * able > members_.voters_size()) raft_.step_down(now);
   return true;

@@ -29,7 +29,10 @@ class Leadership {
   [[nodiscard]] Instant next_deadline() const { return deadline_; }
 
   // Stops appending for a moment, and tells the best follower to campaign.
-  void transfer_leadership(Instant now);
+  void transfer_leadership(Instant now, const char* reason);
+
+  // In words for an operator, once this term's leadership is over.
+  [[nodiscard]] const char* why_it_ended(Instant now) const;
 
   // Hands over, and says so, once a follower has been well placed for a while and this replica has not.
   [[nodiscard]] bool watch_placement(Instant now, bool well_placed);
@@ -114,6 +117,7 @@ class Leadership {
   Instant reconfigure_at_;
   bool draining_ = false;  // No commands are appended, because the member list is about to change.
   Instant transferring_until_ = kLongAgo;
+  const char* transfer_reason_ = "";
   Instant well_placed_at_ = kLongAgo;
   Instant make_way_at_ = kNever;
   Instant prompt_at_ = kLongAgo;

@@ -53,6 +53,8 @@ absl::Status Replica::check_replica_change(const std::vector<NodeId>& next) cons
 }
 const std::vector<ReplicaEntry>& Replica::introduced() const { return core_->addresses().introduced(); }
 std::uint64_t Replica::introduced_changes() const { return core_->addresses().changes(); }
+News& Replica::news() { return core_->news(); }
+
 void Replica::set_well_placed(bool well_placed) { core_->set_well_placed(well_placed); }
 void Replica::retire(Instant now) { core_->retire(now); }
 bool Replica::can_stop() const { return core_->can_stop(); }

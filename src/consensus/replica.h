@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "absl/status/statusor.h"
+#include "base/news.h"
 #include "base/node_id.h"
 #include "base/region.h"
 #include "base/time.h"
@@ -133,6 +134,9 @@ class Replica {
   [[nodiscard]] const absl::Status& failure() const;
 
   [[nodiscard]] ReplicaStatus status() const;
+
+  // Each time that it has begun or ceased to lead, and why.
+  [[nodiscard]] News& news();
 
  private:
   class Core;

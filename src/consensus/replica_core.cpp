@@ -152,6 +152,7 @@ absl::Status Replica::Core::check_change(const std::vector<NodeId>& next) const 
 
 void Replica::Core::receive_from_replica(Instant now, NodeIndex from, const Message& message) {
   gate_.note_peer(from);
+  urged_ |= message.has_timeout_now() && message.timeout_now().term() == log_.term();
   switch (message.body_case()) {
     case Message::kAppend:
     case Message::kAppendResult:
@@ -217,16 +218,31 @@ void Replica::Core::on_snapshot_offer(Instant now, NodeIndex from, const wire::S
 }
 
 void Replica::Core::follow_leadership() {
-  if (leadership_ && (!raft_.is_leader() || leadership_->term() != log_.term())) leadership_.reset();
-  if (!leadership_ && raft_.is_leader())
+  if (leadership_ && (!raft_.is_leader() || leadership_->term() != log_.term())) {
+    news_.add(absl::StrCat("no longer leads: ", leadership_->why_it_ended(now_)));
+    leadership_.reset();
+  }
+  if (!leadership_ && raft_.is_leader()) {
     leadership_.emplace(now_, options_.trust_disk, log_, raft_, link_, detours_);
+    news_.add(absl::StrCat("leads in term ", log_.term(), ": ", why_it_leads()));
+  }
   if (leadership_) own_term_ = leadership_->term();
-  if (raft_.leader(now_) && std::exchange(last_led_term_, log_.term()) != log_.term()) ++leader_changes_;
+  if (raft_.leader(now_) && std::exchange(last_led_term_, log_.term()) != log_.term()) {
+    ++leader_changes_;
+    last_leader_ = leader();
+    urged_ = false;
+  }
+}
+
+std::string Replica::Core::why_it_leads() const {
+  if (!last_leader_) return "it knew of no leader";
+  if (last_leader_ == options_.self) return "it was elected again";
+  return to_string(*last_leader_) + (urged_ ? " handed over" : " had fallen silent");
 }
 
 void Replica::Core::lead(Instant now) {
   if (!leadership_) return;
-  if (stop_by_ != kNever) leadership_->transfer_leadership(now);
+  if (stop_by_ != kNever) leadership_->transfer_leadership(now, "it is stopping");
   const Region& region = machine_.region();
   if (now >= made_way_at_ + kMakeWayEvery || !placed_well_since_making_way_ || made_way_in_ == log_.term()) {
     if (leadership_->watch_placement(now, well_placed_)) {

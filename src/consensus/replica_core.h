@@ -36,6 +36,7 @@ class Replica::Core {
   void read(Instant now, Done done) { calls_.read(now, std::move(done)); }
 
   void backup(Instant now, Result done);
+  [[nodiscard]] News& news() { return news_; }
   void set_well_placed(bool well_placed) {
     well_placed_ = well_placed;
     placed_well_since_making_way_ |= well_placed;
@@ -59,6 +60,7 @@ class Replica::Core {
   void on_heartbeat(Instant now, NodeIndex from, const wire::RaftHeartbeat& heartbeat);
   void on_snapshot_offer(Instant now, NodeIndex from, const wire::SnapshotOffer& offer);
   void follow_leadership();
+  [[nodiscard]] std::string why_it_leads() const;
   void lead(Instant now);
   void serve_calls(Instant now);
   void become_current(Instant now);
@@ -100,6 +102,10 @@ class Replica::Core {
   Term own_term_ = 0;  // The last in which this process led.
   Term last_led_term_ = 0;
   std::uint64_t leader_changes_ = 0;
+
+  News news_;
+  std::optional<NodeId> last_leader_;
+  bool urged_ = false;  // `last_leader_` has told this replica to stand.
 };
 
 }  // namespace tidegate::consensus

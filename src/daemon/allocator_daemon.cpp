@@ -9,6 +9,7 @@
 #include "base/status.h"
 #include "daemon/control_port.h"
 #include "daemon/daemons.h"
+#include "daemon/disk_post.h"
 #include "daemon/founding.h"
 #include "daemon/process.h"
 #include "daemon/round_pacer.h"
@@ -112,11 +113,8 @@ absl::Status AllocatorDaemon::open_node(const RegionFile& file, bool trust_disk)
     TIDEGATE_ASSIGN(const Region region, founding_region(file));
     options.bootstrap = bootstrap_of(region);
   }
-  const auto post_completion = [this](std::function<void(Instant)> task) {
-    loop_.post([task = std::move(task)] { task(local_now()); });
-  };
-  TIDEGATE_ASSIGN(store::OpenedDisk opened,
-                  store::open_disk(file.directory_of(self_), self_, post_completion));
+  TIDEGATE_ASSIGN(store::OpenedDisk opened, store::open_disk(file.directory_of(self_), self_,
+                                                             disk_post(loop_, process_.faults(), self_)));
   disk_ = std::move(opened.disk);
   node_.emplace(local_now(), options, std::move(opened.contents), *disk_, control_->transport());
   node_->slices().set_crew(crew_);
@@ -168,11 +166,13 @@ void AllocatorDaemon::turn(Instant latest) {
   control_->drive(*node_, kLongestDelivery);
   deadline_ = control_->flush(*node_);
   const Instant now = local_now();
+  for (const std::string& news : node_->take_news()) spdlog::info(news);
   if (now >= next_review_) review(now);
   const Gauges gauges{.counters = counters(),
                       .applied_version = node_->applied_version(),
                       .leader_term = node_->leader_term(),
-                      .ready = node_->serving(now)};
+                      .ready = node_->serving(now),
+                      .owner_ballot = node_->mandate().ballot};
   process_.publish(gauges);
   // A change takes four rounds or more, and its caller may be waiting to send the next.
   if (gauges.applied_version != version) pacer_.hurry(now);

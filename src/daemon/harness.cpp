@@ -24,6 +24,7 @@ void SharedGauges::store(const Gauges& gauges, const NodeCounters& earlier) {
   }
   applied_version_.store(gauges.applied_version, std::memory_order_relaxed);
   leader_term_.store(gauges.leader_term, std::memory_order_relaxed);
+  owner_ballot_.store(gauges.owner_ballot, std::memory_order_relaxed);
   ready_.store(gauges.ready, std::memory_order_relaxed);
   leased_.store(gauges.leased, std::memory_order_relaxed);
   vouched_.store(gauges.vouched, std::memory_order_relaxed);
@@ -33,7 +34,13 @@ void SharedGauges::store(const Gauges& gauges, const NodeCounters& earlier) {
 Gauges SharedGauges::load() const {
   CounterWords words;
   for (std::size_t i = 0; i < words.size(); ++i) words[i] = counters_[i];
-  return {std::bit_cast<NodeCounters>(words), applied_version_, leader_term_, ready_, leased_, vouched_};
+  return {std::bit_cast<NodeCounters>(words),
+          applied_version_,
+          leader_term_,
+          ready_,
+          leased_,
+          vouched_,
+          owner_ballot_};
 }
 
 void SharedGauges::reset() {

@@ -27,6 +27,7 @@ class alignas(64) SharedGauges {
   std::array<std::atomic<std::uint64_t>, sizeof(NodeCounters) / sizeof(std::uint64_t)> counters_;
   std::atomic<std::uint64_t> applied_version_;
   std::atomic<std::uint64_t> leader_term_;
+  std::atomic<std::uint64_t> owner_ballot_;
   std::atomic<bool> ready_;
   std::atomic<bool> leased_;
   std::atomic<bool> vouched_;

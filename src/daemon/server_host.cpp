@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/status.h"
+#include "daemon/disk_post.h"
 #include "net/clock.h"
 #include "net/secrets.h"
 #include "store/record_files.h"
@@ -29,9 +30,7 @@ absl::Status ServerHost::start(const RegionFile& file, const LinkFaults* faults)
   TIDEGATE_TRY(make_private_directory(file.directory_of(self_)));
   TIDEGATE_ASSIGN(control_,
                   ControlPort::open(loop_, file, self_, faults, std::bind_front(&ServerHost::receive, this)));
-  disk_ = store::open_server_disk(file.directory_of(self_), self_, [this](std::function<void(Instant)> task) {
-    loop_.post([task = std::move(task)] { task(local_now()); });
-  });
+  disk_ = store::open_server_disk(file.directory_of(self_), self_, disk_post(loop_, faults, self_));
   node_.emplace(local_now(),
                 ServerOptions{.id = self_,
                               .seeds = file.seeds_of(self_),

@@ -101,12 +101,15 @@ class RemoteSite final : public Site {
   }
 
   void find_leader() {
+    fleet_.owner.reset();
     fleet_.leader.reset();
     for (const auto deadline = Wall::now() + kElectionPatience; Wall::now() < deadline;
          std::this_thread::sleep_for(50ms)) {
       auto status = region_status(client_);
       if (status.ok() && (*status)["leader"].is_string())
         fleet_.leader = parse_node_id((*status)["leader"].get<std::string>());
+      if (status.ok() && (*status)["slice_owner"].is_string())
+        fleet_.owner = parse_node_id((*status)["slice_owner"].get<std::string>());
       if (fleet_.leader && fleet_.leader->index < fleet_.allocators.size()) return;
     }
     fleet_.leader.reset();

@@ -109,6 +109,7 @@ void Desk::note(Instant now, Instant echoed, ServerRecord& record, const wire::H
   record.stamp = heartbeat.stamp();
   if (!heartbeat.distant()) record.near = echoed;
   record.echoed = echoed;
+  record.quick_answers = kJudgedBeats - std::min(kJudgedBeats, heartbeat.missed());
   record.version = heartbeat.version();
   record.prepared_version = record.version - std::min<std::uint64_t>(record.version, heartbeat.unprepared());
   const bool known = heartbeat.footing() <= static_cast<std::uint32_t>(Footing::kStopped);
@@ -121,14 +122,19 @@ void Desk::note(Instant now, Instant echoed, ServerRecord& record, const wire::H
   record.override = {kOverrideModes.at(mode < kOverrideModes.size() ? mode : 0), 1s * heartbeat.override_s()};
 }
 
-void Desk::on_roll_call(Instant now, NodeId from, const wire::RollCall& call, bool may_promise) {
+void Desk::on_roll_call(Instant now, NodeId from, const wire::RollCall& call, Ballot own) {
   if (!open_) return;
   if (const auto echoed = stamper_.read(now, call.echo())) {
     const VersionBound bound = VersionBound::read(*echoed, call.bound());
     if (bound.as_of > bound_.as_of) bound_ = bound;
   }
-  const bool confirmed = may_promise && call.ballot() >= promised_;
-  if (confirmed) promised_ = call.ballot();
+  const bool informed = call.ballot() == confirmed_ || is_newest_roster(call.roster_version());
+  const bool confirmed = informed && call.ballot() >= std::max(promised_, own);
+  if (confirmed) promised_ = confirmed_ = call.ballot();
+  if (confirmed && call.version() > owners_version_) {
+    owners_version_ = call.version();
+    owners_roster_version_ = call.roster_version();
+  }
   if (confirmed && call.in_touch()) {
     if (std::exchange(in_touch_with_, call.ballot()) != call.ballot()) notices_left_ = kNotices;
     in_touch_until_ = now + kLately;
@@ -145,6 +151,10 @@ void Desk::on_roll_call(Instant now, NodeId from, const wire::RollCall& call, bo
   reply.set_vouched_us(to_wire(vouches_.until() - now));
   if (confirmed) send_silences(now, from, reply);
   replies_.send(from);
+}
+
+bool Desk::is_newest_roster(std::uint64_t roster_version) const {
+  return roster_version >= (version_ >= owners_version_ ? roster_.version() : owners_roster_version_);
 }
 
 // Not only the owner does this, since some servers may reach it only through this replica.
@@ -176,6 +186,15 @@ bool Desk::is_current(Instant now) const {
 bool Desk::is_near_most_servers(Instant now) const {
   const auto is_near = [&](NodeId server) { return now - records_[server.index].near < kEchoLife; };
   return 2 * std::ranges::count_if(roster_.servers(), is_near) > std::ssize(roster_.servers());
+}
+
+std::uint32_t Desk::quick_answers(Instant now) const {
+  std::uint32_t sum = 0;
+  for (const NodeId server : roster_.servers()) {
+    const ServerRecord& record = records_[server.index];
+    if (now - record.echoed < kEchoLife) sum += record.quick_answers;
+  }
+  return sum;
 }
 
 std::optional<NodeId> Desk::owner(Instant now) const {

@@ -28,6 +28,7 @@ struct ServerRecord {
   std::uint64_t stamp = 0;           // Of the heartbeat that was `heard`.
   std::uint64_t version = 0;
   std::uint64_t prepared_version = 0;
+  std::uint32_t quick_answers = 0;  // To its last kJudgedBeats heartbeats.
   Footing footing = Footing::kStarting;
   Duration idle{};
   bool ready = false;
@@ -70,8 +71,11 @@ class Desk {
 
   void on_heartbeat(Instant now, NodeId from, const wire::Heartbeat& heartbeat);
 
-  // `may_promise` can only withhold a promise, so safety does not rest on it.
-  void on_roll_call(Instant now, NodeId from, const wire::RollCall& call, bool may_promise);
+  // `own` is the ballot that this replica stands with, if any. It confirms no lower one.
+  void on_roll_call(Instant now, NodeId from, const wire::RollCall& call, Ballot own);
+
+  // A new owner must know of every server that an earlier one may have given slices to.
+  [[nodiscard]] bool is_newest_roster(std::uint64_t roster_version) const;
 
   void learn(Ballot ballot) { promised_ = std::max(promised_, ballot); }
   [[nodiscard]] Ballot promised() const { return promised_; }
@@ -83,6 +87,7 @@ class Desk {
   [[nodiscard]] bool is_current(Instant now) const;
 
   [[nodiscard]] bool is_near_most_servers(Instant now) const;
+  [[nodiscard]] std::uint32_t quick_answers(Instant now) const;
 
   [[nodiscard]] ServerRecord record(NodeId server) const {
     return server.index < records_.size() ? records_[server.index] : ServerRecord{};
@@ -114,6 +119,12 @@ class Desk {
   Tally vouches_;
 
   Ballot promised_ = 0;
+  Ballot confirmed_ = 0;  // The last that it has confirmed, and not merely heard of.
+
+  // The newest configuration in any roll call that it has confirmed.
+  std::uint64_t owners_version_ = 0;
+  std::uint64_t owners_roster_version_ = 0;
+
   Ballot in_touch_with_ = 0;
   Instant in_touch_until_ = kLongAgo;
   int notices_left_ = 0;

@@ -48,6 +48,9 @@ void Holder::on_answer(Instant now, NodeId from, const wire::HeartbeatAnswer& an
     link.heard = now;
     link.echo = answer.stamp();
   }
+  // Stamps round down, so the first beat from `sent` on is the one that was answered.
+  const auto age = static_cast<std::size_t>(beats_.end() - std::ranges::lower_bound(beats_, *sent)) - 1;
+  if (now - *sent <= kQuickRoundTrip && age < kJudgedBeats) link.missed.reset(age);
   judge_path(now, *sent, answer.version() != 0 || answer.counts_early(), link);
   if (*sent >= link.relays_as_of) {
     link.relays = answer.relays() ? answer.ballot() : 0;
@@ -260,6 +263,8 @@ void Holder::tick(Instant now, Footing footing, bool ready) {
     heartbeat.set_echo(links_[seat].echo);
     heartbeat.set_held_us(to_wire(now - links_[seat].heard));
     heartbeat.set_distant(links_[seat].heard - links_[seat].answered > kQuickRoundTrip);
+    heartbeat.set_missed(links_[seat].missed.count());
+    (links_[seat].missed <<= 1U).set(0);
     heartbeat.set_address(now - links_[seat].heard > kLately ? address_ : "");
     sender_.send(quorum_.members()[seat]);
   }

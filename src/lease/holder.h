@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <bitset>
 #include <cstddef>
 #include <cstdint>
 #include <deque>
@@ -12,6 +13,7 @@
 #include "lease/quorum.h"
 #include "lease/sender.h"
 #include "lease/server_context.h"
+#include "lease/timing.h"
 #include "lease/version_gate.h"
 
 namespace tidegate::lease {
@@ -69,6 +71,7 @@ class Holder {
     VersionGate current;       // This server has all the configuration that the replica had by then.
     Ballot relays = 0;         // The ballot whose owner it reaches, as of `relays_as_of`.
     Instant relays_as_of = kLongAgo;
+    std::bitset<kJudgedBeats> missed;  // Heartbeats without a quick answer; bit 0 is the last.
   };
 
   // One replica has counted the heartbeat that would make the lease last `until`.

@@ -29,7 +29,12 @@ void Nominee::stand(Instant now, Ballot highest) {
   ballot_ = counter * kCounterStep + random_() % kRandomValues * kMaxNodeIndex + self_.index;
   highest_ = ballot_;
   seconded_ = quorum_.is_sole_voter(self_);
-  next_call_ = std::max(now, last_call_ + kMinRollCallGap);
+  stood_at_ = now;
+  call_soon(now);
+}
+
+void Nominee::call_soon(Instant now) {
+  if (ballot_ != 0) next_call_ = std::min(next_call_, std::max(now, last_call_ + kMinRollCallGap));
 }
 
 void Nominee::resign() {
@@ -42,9 +47,8 @@ void Nominee::resign() {
   next_call_ = kNever;
 }
 
-bool Nominee::is_beaten(Instant now, Ballot highest) const {
-  return ballot_ == 0 || std::max(highest, highest_) > ballot_ ||
-         (mandate_.ballot != 0 && now >= mandate_.until);
+bool Nominee::has_lapsed(Instant now) const {
+  return now >= (mandate_.ballot == 0 ? stood_at_ + kMandateLength : mandate_.until);
 }
 
 void Nominee::tick(Instant now) {
@@ -52,8 +56,8 @@ void Nominee::tick(Instant now) {
   last_call_ = now;
   next_call_ = now + kRollCallGap;
   for (std::size_t seat = 0; seat < links_.size(); ++seat) {
-    // Its own promise would reach the servers, and through them unseat a sound owner. So a replica that only
-    // thinks that it leads keeps its ballot to itself.
+    // Its own promise would reach the servers, and through them unseat a sound owner. So a replica that has
+    // lost its support since it canvassed keeps its ballot to itself.
     if (seconded_ || quorum_.members()[seat] != self_) call(now, seat);
   }
 }
@@ -65,6 +69,10 @@ void Nominee::call(Instant now, std::size_t seat) {
   call.set_in_touch(now < mandate_.until && now - links_[seat].heard < kLately);
   call.set_echo(links_[seat].echo);
   call.set_held_us(to_wire(now - links_[seat].heard));
+  call.set_version(profile_.version);
+  call.set_roster_version(roster_.version());
+  call.set_placement(profile_.placement);
+  call.set_leaving(profile_.leaving);
   bound_.write(now, *call.mutable_bound());
   calls_.send(quorum_.members()[seat]);
 }
@@ -74,7 +82,7 @@ void Nominee::on_reply(Instant now, NodeId from, const wire::RollCallReply& repl
   const auto asked = stamper_.read(now, reply.echo());
   if (!seat || !asked) return;
   highest_ = std::max(highest_, reply.promised());
-  if (!reply.confirmed() || reply.promised() != ballot_ || is_beaten(now, 0)) return;
+  if (!reply.confirmed() || reply.promised() != ballot_ || highest_ > ballot_ || has_lapsed(now)) return;
 
   Link& link = links_[*seat];
   if (*asked >= link.confirmed) link.echo = reply.stamp();

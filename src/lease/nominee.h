@@ -28,8 +28,20 @@ class Nominee {
   void stand(Instant now, Ballot highest);
   void resign();
 
-  // Whether it must stand again: it is not standing, its mandate has lapsed, or a higher ballot is known.
-  [[nodiscard]] bool is_beaten(Instant now, Ballot highest) const;
+  // What its roll calls say of this replica.
+  struct Profile {
+    std::uint64_t version = 0;
+    std::uint32_t placement = 0;
+    bool leaving = false;
+  };
+  void set_profile(const Profile& profile) { profile_ = profile; }
+  void call_soon(Instant now);
+
+  [[nodiscard]] Ballot ballot() const { return ballot_; }  // Zero unless it stands.
+  [[nodiscard]] Ballot highest() const { return highest_; }
+
+  // No majority has confirmed its ballot for a mandate's length.
+  [[nodiscard]] bool has_lapsed(Instant now) const;
 
   void on_reply(Instant now, NodeId from, const wire::RollCallReply& reply);
   void tick(Instant now);
@@ -59,7 +71,9 @@ class Nominee {
   Sender calls_;
   Quorum quorum_;
 
-  Ballot ballot_ = 0;   // Zero unless it stands.
+  Profile profile_;
+  Ballot ballot_ = 0;
+  Instant stood_at_ = kLongAgo;
   Ballot highest_ = 0;  // That it has used, or been told of in a reply.
   std::vector<Link> links_;
   bool seconded_ = false;  // Another replica has promised `ballot_`, or there is no other.

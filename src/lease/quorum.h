@@ -23,6 +23,7 @@ class Quorum {
   // A replica's place in this list is its seat.
   [[nodiscard]] const std::vector<NodeId>& members() const { return members_; }
   [[nodiscard]] std::optional<std::size_t> seat_of(NodeId replica) const;
+  [[nodiscard]] bool is_voter(NodeId replica) const { return seat_of(replica).value_or(voters_) < voters_; }
   [[nodiscard]] bool is_sole_voter(NodeId replica) const {
     return voters_ == 1 && members_.front() == replica;
   }

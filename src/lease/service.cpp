@@ -1,6 +1,9 @@
 #include "lease/service.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
+#include <utility>
 
 #include "lease/timing.h"
 
@@ -8,6 +11,7 @@ namespace tidegate {
 namespace {
 
 constexpr Duration kPresenceGap = 200ms;
+constexpr Duration kHandOverWithin = 100ms;
 
 }  // namespace
 
@@ -20,7 +24,10 @@ LeaseService::LeaseService(Instant now, NodeId self, std::uint64_t seed, Outbox&
       stamper_(now, lease::scramble(seed)),
       desk_(now, roster_, stamper_, outbox_),
       nominee_(self, roster_, stamper_, ~seed, outbox_),
-      next_presence_(now) {}
+      watch_(now),
+      election_(self, quorum_, watch_, stamper_, outbox_),
+      next_presence_(now),
+      next_placement_(now) {}
 
 void LeaseService::set_region(Instant now, const Region& region) {
   const bool same_roster = roster_.version() == region.roster_version && !quorum_.members().empty();
@@ -32,8 +39,15 @@ void LeaseService::set_region(Instant now, const Region& region) {
 }
 
 void LeaseService::resign(Instant now) {
-  nominee_.resign();
+  give_up("the roster has changed");
   settle(now);
+}
+
+void LeaseService::leave(Instant now) {
+  leave_by_ = std::min(leave_by_, now + kHandOverWithin);
+  nominee_.call_soon(now);
+  settle(now);
+  announce(now);
 }
 
 void LeaseService::set_version(std::uint64_t version) {
@@ -55,6 +69,7 @@ Instant LeaseService::opens_at() const {
 }
 
 void LeaseService::receive(Instant now, NodeId from, const wire::LeaseMessage& message) {
+  watch_.step(now);
   dispatch(now, from, message);
   settle(now);
 }
@@ -65,16 +80,27 @@ void LeaseService::dispatch(Instant now, NodeId from, const wire::LeaseMessage& 
     check_clock(now, message.heartbeat().echo(), message.heartbeat().held_us());
     desk_.is_current(now) ? introductions_.forget() : introductions_.on_heartbeat(from, message.heartbeat());
     desk_.on_heartbeat(now, from, message.heartbeat());
+    if (const lease::ServerRecord known = desk_.record(from); known.heard == now)
+      lag_.shown(now, known.version, version_);
     return;
   }
   if (!quorum_.seat_of(from)) return;
+  watch_.heard_from(now, from);
   if (message.has_roll_call()) {
     check_clock(now, message.roll_call().echo(), message.roll_call().held_us());
-    desk_.on_roll_call(now, from, message.roll_call(), leader_.value_or(from) == from);
+    desk_.on_roll_call(now, from, message.roll_call(), nominee_.ballot());
+    watch_.set_ballot(now, desk_.promised(), open_);
+    watch_.on_roll_call(now, message.roll_call());
   }
   if (message.has_roll_call_reply()) nominee_.on_reply(now, from, message.roll_call_reply());
-  if (message.has_presence())
-    peers_[from] = {now, message.presence().serving(), message.presence().version()};
+  if (message.has_canvass() && open_ && desk_.is_newest_roster(message.canvass().roster_version()))
+    election_.on_canvass(now, from, message.canvass(), desk_.promised());
+  if (message.has_support()) election_.on_support(now, from, message.support());
+  if (message.has_presence()) {
+    const wire::Presence& presence = message.presence();
+    peers_[from] = {now, presence.serving(), presence.version(), presence.placement()};
+    lag_.shown(now, presence.version(), version_);
+  }
 }
 
 // A replica whose clock has stood still would pass on vouches that have run out, and trust its mandate.
@@ -83,20 +109,76 @@ void LeaseService::check_clock(Instant now, std::uint64_t echo, std::uint32_t he
   if (!echoed || !lease::shows_stopped_clock(now - *echoed, held_us)) return;
   stamper_.void_stamps(now);
   desk_.clock_stopped();
+  give_up("its clock has stood still");
+}
+
+// Brings the desk, the election and the nominee in line with whatever has just changed.
+void LeaseService::settle(Instant now) {
+  const auto deliver_own = [&] {
+    outbox_.deliver([&](const wire::LeaseMessage& message) { dispatch(now, self_, message); });
+  };
+  watch_.step(now);
+  watch_.set_ballot(now, desk_.promised(), open_);
+  open_ = serving(now);
+  desk_.set_open(open_);
+  if (now >= next_placement_) {
+    next_placement_ = now + lease::kRollCallGap;
+    placement_ = lag_.is_behind(now, version_) ? 0 : desk_.quick_answers(now);
+  }
+  nominee_.set_profile({version_, placement_, leave_by_ != kNever});
+  review_ballot(now);
+
+  const bool free = nominee_.ballot() == 0 && leave_by_ == kNever;
+  election_.tick(now, {free && is_eligible(now), placement_, roster_.version(), turn(now)});
+  deliver_own();
+  if (std::optional<lease::Election::Win> win = election_.take_win(now)) {
+    nominee_.stand(now, std::max(win->highest, desk_.promised()));
+    stood_because_ = std::move(win->reason);
+  }
+  nominee_.tick(now);
+  deliver_own();
+  if (mandate().ballot != 0 && !stood_because_.empty())
+    news_.add(fmt::format("owns the slices under ballot {:x}: {}", mandate().ballot,
+                          std::exchange(stood_because_, {})));
+}
+
+void LeaseService::review_ballot(Instant now) {
+  if (nominee_.ballot() == 0) return;
+  if (const Ballot highest = std::max(desk_.promised(), nominee_.highest()); highest > nominee_.ballot()) {
+    give_up(to_string(owner_of(highest)) + " has a higher ballot");
+  } else if (nominee_.has_lapsed(now)) {
+    give_up("no majority confirmed its mandate in time");
+  } else if (now >= leave_by_) {
+    give_up("it is stopping");
+  } else if (!is_eligible(now)) {
+    give_up("it has been removed, or can get no changes");
+  }
+}
+
+void LeaseService::give_up(std::string_view reason) {
+  if (mandate().ballot != 0) news_.add(fmt::format("no longer owns the slices: {}", reason));
   nominee_.resign();
 }
 
-// Brings the desk and the nominee in line with whatever has just changed.
-void LeaseService::settle(Instant now) {
-  open_ = serving(now);
-  desk_.set_open(open_);
-  if (!open_ || leader_ != self_) {
-    nominee_.resign();
-  } else if (nominee_.is_beaten(now, desk_.promised())) {
-    nominee_.stand(now, desk_.promised());
-  }
-  nominee_.tick(now);
-  outbox_.deliver([&](const wire::LeaseMessage& message) { dispatch(now, self_, message); });
+// A replica that is cut off from consensus may have missed changes to the list of replicas, and count as a
+// majority what is none any more. The servers show it that it is behind before a second change can be made.
+bool LeaseService::is_eligible(Instant now) const {
+  return open_ && quorum_.is_voter(self_) && (leader_ || !lag_.is_behind(now, version_));
+}
+
+// The better placed go first. Among equals, the leader does, and then whoever follows the owner in the list.
+int LeaseService::turn(Instant now) const {
+  const std::optional<NodeId> owner = watch_.owner();
+  const auto order = [&](NodeId replica) {
+    const auto after = static_cast<std::uint16_t>(replica.index - (owner ? owner->index : 0));
+    return std::pair(replica != leader_, after);
+  };
+  return static_cast<int>(std::ranges::count_if(quorum_.members(), [&](NodeId replica) {
+    const PeerRecord other = peer(replica);
+    if (replica == self_ || replica == owner || now - other.heard > 2 * kPresenceGap) return false;
+    return lease::outdoes(other.placement, placement_) ||
+           (!lease::outdoes(placement_, other.placement) && order(replica) < order(self_));
+  }));
 }
 
 void LeaseService::tick(Instant now) {
@@ -106,19 +188,21 @@ void LeaseService::tick(Instant now) {
 }
 
 void LeaseService::announce(Instant now) {
-  next_presence_ = now + kPresenceGap;
+  // Without an owner, the order in which replicas stand needs fresh placements.
+  next_presence_ = now + (owner(now) ? kPresenceGap : lease::kRollCallGap);
   lease::Sender sender(outbox_);
   wire::Presence& presence = *sender.message().mutable_presence();
   presence.set_serving(open_);
   presence.set_version(version_);
+  presence.set_placement(current_ && leave_by_ == kNever ? placement_ : 0);
   for (const NodeId replica : quorum_.members()) {
     if (replica != self_) sender.send(replica);
   }
 }
 
 Instant LeaseService::next_deadline() const {
-  return std::min(
-      {next_presence_, desk_.next_deadline(), nominee_.next_deadline(), open_ ? kNever : opens_at()});
+  return std::min({next_presence_, next_placement_, election_.next_deadline(), desk_.next_deadline(),
+                   nominee_.next_deadline(), open_ ? kNever : opens_at()});
 }
 
 PeerRecord LeaseService::peer(NodeId replica) const {

@@ -4,8 +4,14 @@
 
 #include <cstdint>
 #include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
 
+#include "base/news.h"
+#include "lease/config_lag.h"
 #include "lease/desk.h"
+#include "lease/election.h"
 #include "lease/introductions.h"
 #include "lease/loopback.h"
 #include "lease/nominee.h"
@@ -17,6 +23,7 @@ struct PeerRecord {
   Instant heard = kLongAgo;
   bool serving = false;
   std::uint64_t version = 0;
+  lease::Placement placement = 0;
 
   [[nodiscard]] bool is_serving(Instant now) const;
 };
@@ -31,15 +38,20 @@ class LeaseService {
 
   void set_region(Instant now, const Region& region);
 
-  // Ends the mandate, and a new ballot follows.
+  // Ends the mandate, for a roster that the owner cannot follow. A new ballot follows.
   void resign(Instant now);
+
+  // A planned stop: an owner asks the others to take over, and gives up within 100 ms if none does.
+  void leave(Instant now);
+  [[nodiscard]] bool has_left() const { return nominee_.ballot() == 0; }
+
   void set_version(std::uint64_t version);
 
   // How far the log is applied. Set the version that goes with it first.
   void set_index(std::uint64_t index) { desk_.set_index(index); }
 
-  // `current` says that the configuration has been up to date since the start. `leader` is only a hint as to
-  // who should stand: a wrong one delays a mandate, and never makes two.
+  // `current` says that the configuration has been up to date since the start. `leader` stands first when
+  // there is no owner. Its changes move no mandate.
   void set_consensus(Instant now, bool current, std::optional<NodeId> leader);
 
   void receive(Instant now, NodeId from, const wire::LeaseMessage& message);
@@ -48,6 +60,9 @@ class LeaseService {
 
   [[nodiscard]] const Mandate& mandate() const { return nominee_.mandate(); }
   [[nodiscard]] bool take_mandate_change() { return nominee_.take_change(); }
+
+  // Each mandate that this replica has won or lost, and why.
+  [[nodiscard]] News& news() { return news_; }
 
   [[nodiscard]] bool serving(Instant now) const { return now >= opens_at(); }
   [[nodiscard]] std::optional<NodeId> owner(Instant now) const { return desk_.owner(now); }
@@ -62,6 +77,10 @@ class LeaseService {
   void dispatch(Instant now, NodeId from, const wire::LeaseMessage& message);
   void check_clock(Instant now, std::uint64_t echo, std::uint32_t held_us);
   void settle(Instant now);
+  void review_ballot(Instant now);
+  void give_up(std::string_view reason);
+  [[nodiscard]] bool is_eligible(Instant now) const;
+  [[nodiscard]] int turn(Instant now) const;
   void announce(Instant now);
   [[nodiscard]] Instant opens_at() const;
 
@@ -73,6 +92,9 @@ class LeaseService {
   lease::Quorum quorum_;
   lease::Desk desk_;
   lease::Nominee nominee_;
+  lease::OwnerWatch watch_;
+  lease::Election election_;
+  lease::ConfigLag lag_;
   lease::Introductions introductions_;
 
   bool current_ = false;
@@ -81,6 +103,12 @@ class LeaseService {
   std::uint64_t version_ = 0;
   absl::btree_map<NodeId, PeerRecord> peers_;
   Instant next_presence_;
+
+  lease::Placement placement_ = 0;
+  Instant next_placement_;
+  Instant leave_by_ = kNever;
+  std::string stood_because_;  // Empty once the mandate has been won, and told of.
+  News news_;
 };
 
 }  // namespace tidegate

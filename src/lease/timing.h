@@ -36,7 +36,7 @@ inline constexpr Duration kQuickRoundTrip = 50ms;
 
 // A server renews only while its configuration is no further behind than this...
 inline constexpr Duration kMaxConfigLag = 1s;
-// ...and it has had a way to an owner within this time, which outlasts an election.
+// ...and it has had a way to an owner within this time, which outlasts a takeover.
 inline constexpr Duration kMaxOwnerless = 600ms;
 
 // A server pledges from this long after its lease has ended, which leaves half the grace to gather pledges.
@@ -54,6 +54,14 @@ inline constexpr Duration kServerStartWait =
 
 inline constexpr Duration kMandateLength = 300ms;
 inline constexpr Duration kRollCallGap = 20ms;
+
+// A replica gives up on an owner that has been out of touch for twice the longest gap that it has seen
+// lately, within these limits.
+inline constexpr Duration kLeastPatience = 4 * kRollCallGap;
+inline constexpr Duration kMostPatience = 12 * kRollCallGap;
+
+// A server tells each replica how many of this many heartbeats it did not answer within kQuickRoundTrip.
+inline constexpr std::uint32_t kJudgedBeats = 8;
 
 // A replica's earlier process may have promised a ballot, so it stays out until any older mandate has lapsed.
 // Among three, the nominee refuses the older ballot from the start, so that takes one mandate's length. Among

@@ -254,9 +254,13 @@ absl::Status AllocatorNode::check_replica_change(Instant /*now*/, const std::vec
   return parts_->replica.check_replica_change(next);
 }
 
-void AllocatorNode::leave(Instant now) { parts_->replica.retire(now); }
+void AllocatorNode::leave(Instant now) {
+  parts_->replica.retire(now);
+  parts_->lease.leave(now);
+  parts_->share_mandate(now);
+}
 
-bool AllocatorNode::has_left() const { return parts_->replica.can_stop(); }
+bool AllocatorNode::has_left() const { return parts_->replica.can_stop() && parts_->lease.has_left(); }
 
 bool AllocatorNode::serving(Instant now) const { return parts_->lease.serving(now); }
 
@@ -308,6 +312,13 @@ FleetStatus AllocatorNode::status(Instant now) const {
 const consensus::Replica& AllocatorNode::replica() const { return parts_->replica; }
 
 const Mandate& AllocatorNode::mandate() const { return parts_->lease.mandate(); }
+
+std::vector<std::string> AllocatorNode::take_news() {
+  std::vector<std::string> lines;
+  parts_->replica.news().move_to(lines);
+  parts_->lease.news().move_to(lines);
+  return lines;
+}
 
 SliceService& AllocatorNode::slices() { return parts_->slices; }
 

@@ -3,6 +3,8 @@
 #include <cstdint>
 #include <functional>
 #include <memory>
+#include <string>
+#include <vector>
 
 #include "absl/status/statusor.h"
 #include "base/region.h"
@@ -72,6 +74,10 @@ class AllocatorNode {
   [[nodiscard]] FleetStatus status(Instant now) const;
   [[nodiscard]] const consensus::Replica& replica() const;
   [[nodiscard]] const Mandate& mandate() const;
+
+  // For the log: each time since the last call that it has become, or ceased to be, the leader or the owner,
+  // and why.
+  [[nodiscard]] std::vector<std::string> take_news();
   [[nodiscard]] SliceService& slices();
 
  private:

@@ -13,9 +13,9 @@
 namespace tidegate::scenario {
 namespace {
 
-constexpr std::array<std::string_view, 12> kActionNames = {"kill",      "start", "stop",      "pause",
-                                                           "resume",    "wipe",  "save_disk", "rewind",
-                                                           "partition", "mute",  "degrade",   "heal"};
+constexpr std::array<std::string_view, 13> kActionNames = {
+    "kill",   "start",     "stop", "pause",   "resume", "wipe",     "save_disk",
+    "rewind", "partition", "mute", "degrade", "heal",   "slow_disk"};
 constexpr double kLongestDelayMs = 60'000;
 
 bool cuts_network(FaultAction action) {
@@ -31,7 +31,8 @@ absl::Status add_nodes(std::string_view word, NodeList& list) {
   const bool has_role = word.starts_with('s') || word.starts_with('a');
   const auto range = has_role ? parse_index_range(word.substr(1)) : std::nullopt;
   if (!range) {
-    return invalid("{} is not a node: write s3, s0-9, a1, leader, follower or followers", excerpt(word));
+    return invalid("{} is not a node: write s3, s0-9, a1, leader, follower, followers or owner",
+                   excerpt(word));
   }
   const Role role = word.front() == 's' ? Role::kServer : Role::kAllocator;
   for (std::uint16_t index = range->first; index <= range->last; ++index) list.nodes.push_back({role, index});
@@ -65,7 +66,11 @@ absl::Status parse_value(std::string_view value, Fault& fault) {
     if (!others.ok()) return others.status();
     if (others->all) return invalid("leave the value empty to cut off from all the others");
     fault.others = *std::move(others);
-  } else if (fault.action == FaultAction::kDegrade) {
+  } else if (fault.action == FaultAction::kDegrade || fault.action == FaultAction::kSlowDisk) {
+    const bool only_a_delay =
+        words(value).size() == 1 && split_setting(words(value).front()).first == "delay_ms";
+    if (fault.action == FaultAction::kSlowDisk && !only_a_delay)
+      return invalid("slow_disk needs one value, such as delay_ms=400");
     const auto degradation = parse_degradation(value);
     if (!degradation.ok()) return degradation.status();
     fault.degradation = *degradation;
@@ -90,7 +95,9 @@ void add_where(const FleetState& fleet, Wanted wanted, std::vector<NodeId>& node
 absl::StatusOr<std::vector<NodeId>> resolve_list(const NodeList& list, FaultAction action,
                                                  const FleetState& fleet) {
   std::vector<NodeId> nodes = list.nodes;
-  if (list.names_a_role()) {
+  if (list.owner && !fleet.owner) return absl::UnavailableError("no replica owns the slices");
+  if (list.owner) nodes.push_back(*fleet.owner);
+  if (list.names_by_leader()) {
     if (!fleet.leader) return absl::UnavailableError("no replica is the leader");
     std::vector<NodeId> followers;
     const auto follows = [&](NodeId id, ProcessState state) {
@@ -128,6 +135,8 @@ absl::StatusOr<NodeList> parse_node_list(std::string_view text) {
       list.follower = true;
     } else if (word == "followers") {
       list.followers = true;
+    } else if (word == "owner") {
+      list.owner = true;
     } else if (word == "all") {
       list.all = true;
     } else if (auto status = add_nodes(word, list); !status.ok()) {
@@ -168,11 +177,14 @@ std::string to_string(const NodeList& list) {
   if (list.leader) parts.emplace_back("leader");
   if (list.follower) parts.emplace_back("follower");
   if (list.followers) parts.emplace_back("followers");
+  if (list.owner) parts.emplace_back("owner");
   if (list.all) parts.emplace_back("all");
   return absl::StrJoin(parts, " ");
 }
 
 std::string value_text(const Fault& fault) {
+  if (fault.action == FaultAction::kSlowDisk)
+    return fmt::format("delay_ms={}", to_millis(fault.degradation.delay));
   if (fault.action != FaultAction::kDegrade) return to_string(fault.others);
   return fmt::format("delay_ms={} jitter_ms={} loss={}", to_millis(fault.degradation.delay),
                      to_millis(fault.degradation.jitter), fault.degradation.loss);

@@ -25,6 +25,7 @@ enum class FaultAction : std::uint8_t {
   kMute,
   kDegrade,
   kHeal,
+  kSlowDisk,
 };
 
 // Nodes by name and by role. Roles are resolved when the fault fires.
@@ -34,13 +35,15 @@ struct NodeList {
   bool follower = false;   // The lowest-numbered running replica that is not the leader.
   bool followers = false;  // Every running replica that is not the leader.
   bool all = false;        // With `start`, every killed or stopped node; with `resume`, every paused one.
+  bool owner = false;      // Of the slices.
 
   bool operator==(const NodeList&) const = default;
   [[nodiscard]] bool empty() const { return nodes.empty() && !names_a_role() && !all; }
-  [[nodiscard]] bool names_a_role() const { return leader || follower || followers; }
+  [[nodiscard]] bool names_a_role() const { return names_by_leader() || owner; }
+  [[nodiscard]] bool names_by_leader() const { return leader || follower || followers; }
 };
 
-// Applied to a node's control traffic, each way.
+// Applied to a node's control traffic, each way. A slow disk has only the delay, which each write takes more.
 struct Degradation {
   Duration delay{};
   Duration jitter{};
@@ -65,7 +68,8 @@ enum class ProcessState : std::uint8_t { kRunning, kPaused, kDown };
 struct FleetState {
   std::vector<ProcessState> servers;
   std::vector<ProcessState> allocators;
-  std::optional<NodeId> leader;  // Needed only if the fault names a role.
+  std::optional<NodeId> leader;  // These two are needed only if the fault names a role.
+  std::optional<NodeId> owner;
 };
 
 // A fault with every node named. `others` is filled in for a partition or mute, and shares no node with

@@ -38,6 +38,7 @@ void AllocatorProcess::observe(Instant now) {
 }
 
 void AllocatorProcess::trace_standing(Instant now) {
+  for (const std::string& news : node_->take_news()) world().trace("{} {}", identity().address, news);
   const consensus::ReplicaStatus status = node_->replica().status();
   const std::string owning = fmt::format(", the owner under {:x}{}", node_->mandate().ballot,
                                          node_->slices().allocating() ? "" : ", waiting for servers");

@@ -21,6 +21,7 @@ class AllocatorProcess final : public Process {
   [[nodiscard]] AllocatorNode* node() { return node_ ? &*node_ : nullptr; }
   [[nodiscard]] bool serving() const { return node_ && node_->serving(now()); }
   [[nodiscard]] bool leads() const { return node_ && node_->replica().is_leader(); }
+  [[nodiscard]] Ballot owner_ballot() const { return node_ ? node_->mandate().ballot : 0; }
   [[nodiscard]] std::uint64_t leader_term() const { return node_ ? node_->leader_term() : 0; }
 
   Disk disk;

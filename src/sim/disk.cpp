@@ -61,7 +61,8 @@ void Disk::after(Duration latency, std::function<void()> step) {
 }
 
 Duration Disk::latency() {
-  const Duration usual = world_.conditions.disk_latency / 2 + world_.up_to(world_.conditions.disk_latency);
+  const Duration usual =
+      delay + world_.conditions.disk_latency / 2 + world_.up_to(world_.conditions.disk_latency);
   if (suffers(Trouble::kStuck)) return trouble_until_ - world_.now() + usual;
   return suffers(Trouble::kSlow) ? usual + world_.up_to(kSlowestWrite) : usual;
 }

@@ -32,6 +32,8 @@ class Disk final : public consensus::Disk {
   // What is synced. Change it only while the replica is down.
   consensus::DiskContents contents;
 
+  Duration delay{};  // Added to each write.
+
  private:
   // `step` runs once the disk has got round to it, unless the replica has crashed since.
   void after(Duration latency, std::function<void()> step);

@@ -128,6 +128,9 @@ scenario::FleetState Fleet::state() const {
   const AllocatorProcess* const leader =
       std::ranges::max(seated_allocators_, {}, &AllocatorProcess::leader_term);
   if (leader->leader_term() != 0) fleet.leader = leader->identity().seat;
+  const AllocatorProcess* const owner =
+      std::ranges::max(seated_allocators_, {}, &AllocatorProcess::owner_ballot);
+  if (owner->owner_ballot() != 0) fleet.owner = owner->identity().seat;
   return fleet;
 }
 
@@ -142,10 +145,24 @@ void Fleet::apply(scenario::ResolvedFault fault, const std::function<void()>& in
   world_.history.faults.push_back({world_.now(), world_.now(), fault});
   if (of_network) {
     network_.apply(fault);
+    slow_disks(fault);
   } else {
     for (const NodeId seat : fault.target) apply_to(seat, fault.action);
   }
   await_force(world_.history.faults.size() - 1, in_force);
+}
+
+void Fleet::slow_disks(const scenario::ResolvedFault& fault) {
+  if (fault.action == FaultAction::kHeal) {
+    for (const auto& each : servers_) each->disk.delay = 0s;
+    for (const auto& each : allocators_) each->disk.delay = 0s;
+  }
+  if (fault.action != FaultAction::kSlowDisk) return;
+  for (const NodeId seat : fault.target) {
+    Duration& delay =
+        seat.role == Role::kServer ? server(seat.index).disk.delay : allocator(seat.index).disk.delay;
+    delay = fault.degradation.delay;
+  }
 }
 
 // A process must wake to stop, and may answer heartbeats meanwhile, so the auditor must know.

@@ -53,6 +53,7 @@ class Fleet {
   [[nodiscard]] Identity new_identity(NodeId name, NodeId seat) const;
   [[nodiscard]] Region founding_region() const;
   AllocatorProcess& add_allocator(Identity identity, const std::optional<Region>& founding);
+  void slow_disks(const scenario::ResolvedFault& fault);
   void resume_paused(const std::vector<NodeId>& seats);
   void apply_to(NodeId seat, scenario::FaultAction action);
   void pause(NodeId seat);

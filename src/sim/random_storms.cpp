@@ -17,6 +17,7 @@ constexpr Duration kLastCalm = 5s;
 constexpr unsigned kFewestFaults = 7;  // One that names a role is skipped if nobody holds it.
 
 const NodeList kLeader{.leader = true};
+const NodeList kOwner{.owner = true};
 const NodeList kAll{.all = true};
 
 NodeList named(Role role, const std::vector<std::uint16_t>& indexes) {
@@ -30,6 +31,7 @@ NodeList operator+(NodeList left, const NodeList& right) {
   std::ranges::sort(left.nodes);
   left.nodes.erase(std::ranges::unique(left.nodes).begin(), left.nodes.end());
   left.leader |= right.leader;
+  left.owner |= right.owner;
   left.follower |= right.follower;
   left.followers |= right.followers;
   return left;
@@ -75,6 +77,8 @@ class Weather {
   void change_roster();
   void replace_replica();
   void stop_clocks();
+  void slow_disks();
+  void unseat_owners();
 
   void add(scenario::FaultAction action, NodeList target = {}, NodeList others = {});
   void add(Mishap::Kind kind, NodeList target);
@@ -174,6 +178,8 @@ std::vector<Weather::Recipe> Weather::loads_recipes() {
   recipes.push_back(&Weather::cut_power);
   recipes.push_back(&Weather::cut_power);
   recipes.insert(recipes.end(), 3, &Weather::stop_clocks);
+  recipes.insert(recipes.end(), 2, &Weather::slow_disks);
+  recipes.insert(recipes.end(), 2, &Weather::unseat_owners);
   return recipes;
 }
 
@@ -384,6 +390,21 @@ void Weather::stop_clocks() {
   add(Mishap::Kind::kStoppedClock,
       one_of(random_, {servers(1), some_servers(), a_replica(), replicas(majority()), all_replicas(),
                        a_replica() + some_servers()}));
+}
+
+// Unlike trouble_disk(), this excuses nothing: the floor is owed throughout.
+void Weather::slow_disks() {
+  add(kSlowDisk, one_of(random_, {kOwner, all_replicas(), all_replicas() + all_servers()}));
+  std::get<scenario::Fault>(scenario_.events.back().what).degradation.delay =
+      random_span(random_, 50ms, 500ms);
+}
+
+void Weather::unseat_owners() {
+  for (std::uint32_t count = 1 + random_.below(3); count > 0; --count) {
+    add(kPause, kOwner);
+    wait(50ms, 400ms);
+    add(kResume, kAll);
+  }
 }
 
 void Weather::add(scenario::FaultAction action, NodeList target, NodeList others) {

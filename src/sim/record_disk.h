@@ -28,6 +28,7 @@ class RecordDisk final : public ServerDisk {
   void crash();
 
   // What is synced. Change it only while the server is down.
+  Duration delay{};  // Added to each write.
   Contents contents;
 
  private:

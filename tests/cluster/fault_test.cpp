@@ -75,6 +75,24 @@ TEST_F(ClusterFault, MuteAndDegradeCostALease) {
   EXPECT_TRUE(settles());
 }
 
+TEST_F(ClusterFault, TheOwnerIsReplacedWithoutWaitingForSlowDisks) {
+  fault({"slow_disk", "a0-2", "delay_ms=3000"});
+  const Instant asked = local_now();
+  fault({"kill", "owner"});
+  const auto new_owner = [&] {
+    return std::ranges::any_of(std::array{0, 1, 2}, [&](int index) {
+      const NodeId replica = allocator_id(static_cast<std::uint16_t>(index));
+      return cluster->report(replica).state == scenario::ProcessState::kRunning &&
+             gauges(replica).owner_ballot != 0;
+    });
+  };
+  ASSERT_TRUE(wait_until(kPatience, new_owner));
+  EXPECT_LT(local_now() - asked, 3s);
+  EXPECT_FALSE(api->put_group(group_with_cap(Rate{20'000'000})).ok() && local_now() - asked < 3s);
+  fault({"heal"});
+  EXPECT_TRUE(set_cap(Rate{30'000'000}));
+}
+
 TEST_F(ClusterFault, OldAndEmptyDisksLoseNoChange) {
   ASSERT_TRUE(write_private_file(layout.disk(kS0) / "note", "old").ok());
   fault({"save_disk", "a0 s0"});

@@ -38,6 +38,7 @@ class Fleet::Node final : public Outbox {
   Duration started{};
   bool slow = false;  // Every clock is at one end of the drift allowance or the other.
   double loss = 0;
+  Duration delay{};
   Duration paused_until{};
   Duration stopped_until{};
   Duration timer = Duration::max();
@@ -96,6 +97,19 @@ void Fleet::pause_machine(NodeId id, Duration span) {
 
 void Fleet::set_loss_of(NodeId id, double loss) { node(id).loss = loss; }
 
+void Fleet::set_delay_of(NodeId id, Duration delay) { node(id).delay = delay; }
+
+void Fleet::leave(NodeId replica) {
+  node(replica).service->leave(node(replica).now());
+  after_event(node(replica));
+}
+
+std::vector<std::string> Fleet::take_news(std::uint16_t replica) const {
+  std::vector<std::string> lines;
+  node(allocator_id(replica)).service->news().move_to(lines);
+  return lines;
+}
+
 void Fleet::cut(NodeId one, NodeId other) {
   mute(one, other);
   mute(other, one);
@@ -123,10 +137,13 @@ void Fleet::set_region(const Region& region) {
 }
 
 void Fleet::set_region_of_replicas(const Region& region) {
-  for (const auto& [id, each] : nodes_) {
-    if (each->service) each->service->set_region(each->now(), region);
-    after_event(*each);
-  }
+  for (const auto& [id, each] : nodes_) set_region_of(id, region);
+}
+
+void Fleet::set_region_of(NodeId replica, const Region& region) {
+  Node& told = node(replica);
+  if (told.service) told.service->set_region(told.now(), region);
+  after_event(told);
 }
 
 void Fleet::hold_back(NodeId replica) {
@@ -160,7 +177,8 @@ void Fleet::transmit(NodeId from, NodeId to, const wire::LeaseMessage& message) 
   largest_message = std::max(largest_message, message.ByteSizeLong());
   if (!nodes_.contains(to) || muted_.contains({from, to}) || chance(network.loss)) return;
   if (const double loss = std::max(node(from).loss, node(to).loss); loss > 0 && chance(loss)) return;
-  events_.emplace(now_ + network.delay + up_to(network.jitter), Event{to, from, message});
+  events_.emplace(now_ + network.delay + node(from).delay + node(to).delay + up_to(network.jitter),
+                  Event{to, from, message});
   if (chance(network.replay)) events_.emplace(now_ + up_to(2s), Event{to, from, message});
 }
 

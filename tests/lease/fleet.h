@@ -47,6 +47,8 @@ class Fleet {
   void mute(NodeId from, NodeId to) { muted_.emplace(from, to); }
   void cut(NodeId one, NodeId other);
   void set_loss_of(NodeId id, double loss);  // Each way, on top of the network's.
+  void set_delay_of(NodeId id, Duration delay);
+  void leave(NodeId replica);
   void heal() { muted_.clear(); }
 
   // Tells every replica, or just one, who leads.
@@ -57,6 +59,7 @@ class Fleet {
   void hold_back(NodeId replica);
 
   void set_region(const Region& region);
+  void set_region_of(NodeId replica, const Region& region);
   void set_region_of_replicas(const Region& region);
   void set_version(NodeId id, std::uint64_t version);
   void set_greeted(NodeId server, bool greeted);
@@ -71,6 +74,7 @@ class Fleet {
   [[nodiscard]] Instant clock_of(NodeId id) const;
   [[nodiscard]] const Mandate& mandate(std::uint16_t replica) const;
   [[nodiscard]] bool has_mandate(std::uint16_t replica) const;
+  [[nodiscard]] std::vector<std::string> take_news(std::uint16_t replica) const;
 
   // How long ago the server's last lease ended, once the replica has proof of that.
   [[nodiscard]] std::optional<Duration> proved_silent(std::uint16_t replica, std::uint16_t server) const;

@@ -262,14 +262,12 @@ TEST_F(Lease, ANewReplicaCountsOnlyOnceItsChangeHasFinished) {
   fleet.start(allocator_id(3));
   fleet.run(1s);
   EXPECT_EQ(fleet.count(Footing::kLeased), 4);
-  EXPECT_TRUE(fleet.has_mandate(0));
+  EXPECT_TRUE(fleet.has_mandate(owner_of(fleet.server(0).standing().ballot).index));
 }
 
 TEST_F(Lease, AChangeOfOwnerCostsNoLeaseAndReachesServersAtOnce) {
   fleet.kill(kA0);
-  fleet.elect(std::nullopt);
-  fleet.run(400ms);
-  fleet.elect(kA1);
+  fleet.run_until([&] { return fleet.has_mandate(1); });
   EXPECT_LT(fleet.run_until([&] { return fleet.server(0).standing().via == kA1; }), 1ms);
   EXPECT_EQ(fleet.server(0).standing().ballot, fleet.mandate(1).ballot);
   fleet.run(2s);
@@ -286,8 +284,8 @@ TEST_F(Lease, AReplicaThatOnlyThinksThatItLeadsUnseatsNobody) {
 
 TEST_F(Lease, ALapsedMandateBringsAHigherBallotAndANewRosterDoesNot) {
   const Ballot first = fleet.mandate(0).ballot;
-  fleet.pause(kA0, kMandateLength);
-  fleet.run(kMandateLength + 10ms);
+  for (const NodeId replica : {kA1, kA2}) fleet.pause(replica, kMandateLength);
+  fleet.run(kMandateLength + kRollCallGap);
   const Ballot second = fleet.mandate(0).ballot;
   EXPECT_GT(second, first);
 
@@ -299,11 +297,12 @@ TEST_F(Lease, ALapsedMandateBringsAHigherBallotAndANewRosterDoesNot) {
 }
 
 TEST_F(Lease, RestartedReplicasLearnTheHighestBallotFromTheServers) {
-  for (const NodeId leader : {kA1, kA2, kA0}) {
-    fleet.elect(leader);
-    fleet.run(100ms);
+  for (int round = 0; round < 3; ++round) {
+    for (const NodeId replica : {kA1, kA2}) fleet.pause(replica, kMandateLength);
+    fleet.run(1s);
   }
   const Ballot before = fleet.mandate(0).ballot;
+  ASSERT_NE(before, 0);
   for (const NodeId replica : {kA0, kA1, kA2}) fleet.start(replica);
   EXPECT_GE(fleet.run_until([&] { return fleet.has_mandate(0); }), kMandateLength);
   EXPECT_GT(fleet.mandate(0).ballot, before);
@@ -323,7 +322,8 @@ TEST_F(Lease, SlicesGoThroughARelayThatTalksWithBothEnds) {
 TEST_F(Lease, AServerThatIsCutFromANewOwnerHearsOfItAtOnce) {
   fleet.cut(kS0, kA1);
   fleet.run(1s);
-  fleet.elect(kA1);
+  fleet.kill(kA0);
+  fleet.run_until([&] { return fleet.has_mandate(1); });
   const Standing& standing = fleet.server(0).standing();
   EXPECT_LT(fleet.run_until([&] { return owner_of(standing.ballot) == kA1 && standing.via; }), 1ms);
 }

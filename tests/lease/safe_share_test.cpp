@@ -85,7 +85,8 @@ TEST(SafeShare, TheLargerSideOfAPartitionDecidesBetweenVouchedAndHeadless) {
 TEST(SafeShare, ReplicasWithoutAnOwnerLetTheRegionGoHeadless) {
   Fleet fleet({});
   fleet.run(2s);
-  fleet.elect(std::nullopt);
+  for (std::uint16_t replica = 0; replica < 3; ++replica)
+    fleet.cut(allocator_id(replica), allocator_id((replica + 1) % 3));
   EXPECT_FALSE(anyone_falls_alone(fleet, 2s));
   EXPECT_EQ(fleet.count(Footing::kHeadless), 4);
 }

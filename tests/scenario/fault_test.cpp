@@ -30,6 +30,9 @@ TEST(Fault, ACutWithNoFarSideIsFromAllTheOthers) {
 }
 
 TEST(Fault, MistakesAreRefused) {
+  EXPECT_EQ(resolved("slow_disk", "a0-2", "delay_ms=400"), "slow_disk a0-2 delay_ms=400");
+  for (const char* value : {"", "loss=0.1", "delay_ms=1 jitter_ms=1", "delay_ms=-1"})
+    EXPECT_EQ(resolved("slow_disk", "a0", value), "refused");
   EXPECT_EQ(resolved("degrade", "s0", "loss=0.02 delay_ms=1.5"),
             "degrade s0 delay_ms=1.5 jitter_ms=0 loss=0.02");
   for (const char* value : {"", "loss=2", "loss=nan", "delay=1", "delay_ms=-1"})

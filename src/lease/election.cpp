@@ -1,0 +1,109 @@
+#include "lease/election.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "lease/timing.h"
+
+namespace tidegate::lease {
+namespace {
+
+constexpr Duration kCanvassGap = kRollCallGap / 2;
+constexpr Duration kSupportLife = 2 * kRollCallGap;
+constexpr Duration kTurnGap = 30ms;
+
+// How long the owner must have been outdone: by over a half of the better placement, or by over a quarter.
+constexpr Duration kFarOutdoneFor = 150ms;
+constexpr Duration kOutdoneFor = 1s;
+
+// If the work itself is what makes an owner slow, each successor is outdone in turn. So a replica's
+// challenges lie further and further apart.
+constexpr Duration kFirstChallengeGap = 1s;
+constexpr Duration kLongestChallengeGap = 32s;
+
+}  // namespace
+
+void Election::tick(Instant now, const Fitness& fitness) {
+  fitness_ = fitness;
+  deadline_ = kNever;
+  cause_ = find_cause(now);
+  if (cause_ == Cause::kNone) return supported_at_.clear();
+  if (now >= next_canvass_) {
+    next_canvass_ = now + kCanvassGap;
+    wire::Canvass& canvass = *canvasses_.message().mutable_canvass();
+    canvass.set_stamp(stamper_.stamp(now));
+    canvass.set_placement(fitness.placement);
+    canvass.set_roster_version(fitness.roster_version);
+    for (const NodeId replica : quorum_.members()) canvasses_.send(replica);
+  }
+  deadline_ = next_canvass_;
+}
+
+// Without a cause, it sets the deadline to when there may be one.
+Election::Cause Election::find_cause(Instant now) {
+  const bool outdoing = fitness_.eligible && watch_.is_outdone_by(fitness_.placement);
+  outdoing_since_ = outdoing ? std::min(outdoing_since_, now) : kNever;
+  eligible_since_ = fitness_.eligible ? std::min(eligible_since_, now) : kNever;
+  if (!fitness_.eligible) return Cause::kNone;
+  if (watch_.owner() == self_) return Cause::kOwnBallot;
+
+  const Duration wait = fitness_.turn * kTurnGap;
+  const Instant vacancy = std::max(watch_.vacant_from(now), eligible_since_) + wait;
+  if (now >= vacancy) return Cause::kVacancy;
+  const bool far = 2 * watch_.placement() < fitness_.placement;
+  const Instant challenge =
+      std::max(outdoing_since_ + (far ? kFarOutdoneFor : kOutdoneFor) + wait, next_challenge_);
+  if (now >= challenge) return Cause::kPlacement;
+  deadline_ = std::min(vacancy, challenge);
+  return Cause::kNone;
+}
+
+void Election::on_canvass(Instant now, NodeId from, const wire::Canvass& canvass, Ballot promised) {
+  if (watch_.owner() != from && now < watch_.vacant_from(now) && !watch_.is_outdone_by(canvass.placement()))
+    return;
+  wire::Support& support = *supports_.message().mutable_support();
+  support.set_echo(canvass.stamp());
+  support.set_promised(promised);
+  supports_.send(from);
+}
+
+void Election::on_support(Instant now, NodeId from, const wire::Support& support) {
+  const auto asked = stamper_.read(now, support.echo());
+  if (!asked || now - *asked >= kMandateLength) return;
+  supported_at_[from] = now;
+  highest_ = std::max(highest_, support.promised());
+}
+
+std::optional<Election::Win> Election::take_win(Instant now) {
+  const auto supported_at = [&](std::size_t seat) {
+    const auto found = supported_at_.find(quorum_.members()[seat]);
+    return found == supported_at_.end() ? kLongAgo : found->second;
+  };
+  if (cause_ == Cause::kNone || now >= quorum_.latest(supported_at) + kSupportLife) return std::nullopt;
+  if (cause_ == Cause::kPlacement) {
+    const Duration gap = std::clamp(2 * challenge_gap_.at(now), kFirstChallengeGap, kLongestChallengeGap);
+    challenge_gap_.note(now, gap);
+    next_challenge_ = now + gap;
+  }
+  Win win{highest_, explain(now)};
+  supported_at_.clear();
+  cause_ = Cause::kNone;
+  deadline_ = kNever;
+  return win;
+}
+
+std::string Election::explain(Instant now) const {
+  const std::optional<NodeId> owner = watch_.owner();
+  if (!owner) return "there was no owner";
+  if (cause_ == Cause::kOwnBallot) return "its own last ballot had ended";
+  if (watch_.is_leaving()) return to_string(*owner) + " is stopping";
+  if (cause_ == Cause::kVacancy)
+    return fmt::format("{} had been out of touch for {} ms", to_string(*owner),
+                       (now - watch_.quiet_since()) / 1ms);
+  if (watch_.placement() == 0) return to_string(*owner) + " reached no server quickly, or lacked changes";
+  return fmt::format("{} answered {} recent heartbeats quickly, and this replica {}", to_string(*owner),
+                     watch_.placement(), fitness_.placement);
+}
+
+}  // namespace tidegate::lease

@@ -1,0 +1,78 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <cstdint>
+#include <optional>
+#include <string>
+
+#include "lease/owner_watch.h"
+#include "lease/peak.h"
+#include "lease/quorum.h"
+#include "lease/sender.h"
+#include "lease/stamper.h"
+
+namespace tidegate::lease {
+
+// Decides when this replica stands for owner. It first canvasses the others, like Raft's pre-vote, because a
+// ballot unseats the owner as soon as one server hears of it. A replica gives its support if it has lost the
+// owner too, or if the candidate is much better placed. Ballots keep two owners safe, so a wrong decision
+// here only costs time.
+class Election {
+ public:
+  // What this replica brings to an election.
+  struct Fitness {
+    bool eligible = false;
+    Placement placement = 0;
+    std::uint64_t roster_version = 0;
+    int turn = 0;  // How many replicas should be given the chance first.
+  };
+
+  Election(NodeId self, const Quorum& quorum, const OwnerWatch& watch, const Stamper& stamper, Outbox& outbox)
+      : self_(self),
+        quorum_(quorum),
+        watch_(watch),
+        stamper_(stamper),
+        canvasses_(outbox),
+        supports_(outbox) {}
+
+  void tick(Instant now, const Fitness& fitness);
+  [[nodiscard]] Instant next_deadline() const { return deadline_; }
+
+  void on_canvass(Instant now, NodeId from, const wire::Canvass& canvass, Ballot promised);
+  void on_support(Instant now, NodeId from, const wire::Support& support);
+
+  // Once a majority supports it: the ballot to stand above, and why it stands, in words for an operator.
+  struct Win {
+    Ballot highest = 0;
+    std::string reason;
+  };
+  [[nodiscard]] std::optional<Win> take_win(Instant now);
+
+ private:
+  enum class Cause : std::uint8_t { kNone, kOwnBallot, kVacancy, kPlacement };
+
+  [[nodiscard]] Cause find_cause(Instant now);
+  [[nodiscard]] std::string explain(Instant now) const;
+
+  NodeId self_;
+  const Quorum& quorum_;
+  const OwnerWatch& watch_;
+  const Stamper& stamper_;
+  Sender canvasses_;
+  Sender supports_;
+
+  Fitness fitness_;
+  Cause cause_ = Cause::kNone;
+  Instant deadline_ = kNever;
+  Instant next_canvass_ = kLongAgo;
+  absl::btree_map<NodeId, Instant> supported_at_;
+  Ballot highest_ = 0;
+
+  Instant eligible_since_ = kNever;
+  Instant outdoing_since_ = kNever;
+  Instant next_challenge_ = kLongAgo;
+  Peak challenge_gap_{60s};
+};
+
+}  // namespace tidegate::lease

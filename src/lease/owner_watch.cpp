@@ -1,0 +1,86 @@
+#include "lease/owner_watch.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "lease/stamper.h"
+#include "lease/timing.h"
+
+namespace tidegate::lease {
+namespace {
+
+// A deposed owner that speaks within this time had only stalled.
+constexpr Duration kLongestStall = 1s;
+
+// A gap is forgotten by 5 ms a second.
+constexpr int kForgettingDivisor = 200;
+
+}  // namespace
+
+// When a whole host stalls, the owner has not had its turn yet either.
+void OwnerWatch::step(Instant now) {
+  const Duration stall = now - std::exchange(last_step_, now);
+  if (stall <= 2 * kRollCallGap) return;
+  quiet_since_ = std::min(now, quiet_since_ + stall);
+  called_at_ = std::min(now, called_at_ + stall);
+  note_gap(now, stall);
+}
+
+void OwnerWatch::set_ballot(Instant now, Ballot promised, bool open) {
+  if (promised == ballot_) return;
+  if (owner() != owner_of(promised)) {
+    const bool silent = in_office_ && now - quiet_since_ > 2 * kRollCallGap;
+    deposed_ = silent ? owner() : std::nullopt;
+    deposed_at_ = now;
+    placement_.reset();
+  }
+  // A ballot that it learns of while it starts is an old one, whose owner gets no fresh time.
+  if (open) quiet_since_ = called_at_ = now;
+  ballot_ = promised;
+  in_office_ = false;
+  leaving_since_ = kNever;
+  stamp_.reset();
+}
+
+void OwnerWatch::on_roll_call(Instant now, const wire::RollCall& call) {
+  // A replay must not keep a dead owner in office.
+  if (call.ballot() != ballot_ || (stamp_ && !Stamper::follows(call.stamp(), *stamp_))) return;
+  stamp_ = call.stamp();
+  called_at_ = now;
+  placement_ = call.placement();
+  if (call.leaving()) leaving_since_ = std::min(leaving_since_, now);
+  if (!call.in_touch()) return;
+  if (std::exchange(in_office_, true)) note_gap(now, now - quiet_since_);
+  quiet_since_ = now;
+}
+
+void OwnerWatch::heard_from(Instant now, NodeId replica) {
+  if (deposed_ != replica) return;
+  deposed_.reset();
+  if (now < deposed_at_ + kLongestStall) note_gap(now, patience(now));
+}
+
+std::optional<NodeId> OwnerWatch::owner() const {
+  return ballot_ == 0 ? std::nullopt : std::optional(owner_of(ballot_));
+}
+
+bool OwnerWatch::is_outdone_by(Placement placement) const {
+  return placement_ && outdoes(placement, *placement_);
+}
+
+Instant OwnerWatch::vacant_from(Instant now) const {
+  return std::min({leaving_since_, called_at_ + patience(now),
+                   quiet_since_ + (in_office_ ? patience(now) : kMandateLength)});
+}
+
+void OwnerWatch::note_gap(Instant now, Duration gap) {
+  gap_ = std::max(longest_gap(now), std::min(gap, kMostPatience / 2));
+  gap_at_ = now;
+}
+
+Duration OwnerWatch::longest_gap(Instant now) const { return gap_ - (now - gap_at_) / kForgettingDivisor; }
+
+// A takeover makes every server greet the new owner, so a host or a path that is often late earns more time.
+Duration OwnerWatch::patience(Instant now) const { return std::max(2 * longest_gap(now), kLeastPatience); }
+
+}  // namespace tidegate::lease

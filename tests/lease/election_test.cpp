@@ -1,0 +1,167 @@
+#include <gmock/gmock.h>
+
+#include "lease/fleet.h"
+#include "lease/timing.h"
+
+namespace tidegate::lease {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+constexpr NodeId kA0 = allocator_id(0);
+constexpr NodeId kA1 = allocator_id(1);
+constexpr NodeId kA2 = allocator_id(2);
+
+// Eight servers. a0 is the owner.
+class Succession : public testing::Test {
+ protected:
+  explicit Succession(std::uint16_t replicas = 3) : fleet({.servers = 8, .replicas = replicas}) {
+    fleet.run(2s);
+    first = fleet.mandate(0).ballot;
+    EXPECT_THAT(fleet.take_news(0), ElementsAre(HasSubstr("there was no owner")));
+  }
+
+  // As the last server sees it.
+  [[nodiscard]] Ballot ballot() const { return fleet.server(7).standing().ballot; }
+
+  Duration until_replaced() {
+    const NodeId old = owner_of(ballot());
+    return fleet.run_until([&] { return owner_of(ballot()) != old && fleet.server(7).standing().via; });
+  }
+
+  void expect_no_lease_lost() const {
+    for (std::uint16_t server = 0; server < 8; ++server) EXPECT_EQ(fleet.server(server).leases_won(), 1);
+    EXPECT_EQ(fleet.count(Footing::kLeased), 8);
+  }
+
+  Fleet fleet;
+  Ballot first = 0;
+};
+
+TEST_F(Succession, TheOwnerOutlastsEveryChangeOfLeader) {
+  for (const std::optional<NodeId> leader :
+       {std::optional(kA1), std::optional<NodeId>(), std::optional(kA2)}) {
+    fleet.elect(leader);
+    fleet.run(3s);
+  }
+  EXPECT_EQ(ballot(), first);
+  expect_no_lease_lost();
+}
+
+TEST_F(Succession, ADeadOwnerIsReplacedWithoutALeader) {
+  fleet.elect(std::nullopt);
+  fleet.kill(kA0);
+  EXPECT_LT(until_replaced(), kLeastPatience + 2ms);
+  EXPECT_THAT(fleet.take_news(1), ElementsAre(HasSubstr("a0 had been out of touch for 80 ms")));
+  fleet.start(kA0);
+  const Ballot second = ballot();
+  fleet.run(3s);
+  EXPECT_EQ(ballot(), second);
+  expect_no_lease_lost();
+}
+
+TEST_F(Succession, AnOwnerThatStopsHandsOverAtOnce) {
+  fleet.leave(kA0);
+  EXPECT_LT(until_replaced(), 5ms);
+  EXPECT_TRUE(fleet.replica(0).has_left());
+  EXPECT_THAT(fleet.take_news(0), ElementsAre("no longer owns the slices: a1 has a higher ballot"));
+  EXPECT_THAT(fleet.take_news(1), ElementsAre(HasSubstr("a0 is stopping")));
+}
+
+TEST_F(Succession, AnOwnerOnASlowPathIsReplacedThoughMostServersAreOutOfReach) {
+  for (std::uint16_t server = 0; server < 6; ++server) fleet.kill(server_id(server));
+  fleet.run(1s);
+  fleet.set_delay_of(kA0, 30ms);
+  EXPECT_LT(until_replaced(), 1s);
+  const Ballot second = ballot();
+  fleet.run(10s);
+  EXPECT_EQ(ballot(), second);
+}
+
+TEST_F(Succession, AnOwnerOnALossyPathIsReplaced) {
+  fleet.set_loss_of(kA0, 0.25);
+  EXPECT_LT(until_replaced(), 2s);
+}
+
+TEST_F(Succession, AnOwnerWhoseConfigurationIsStuckIsReplaced) {
+  for (const NodeId replica : {kA1, kA2}) fleet.set_version(replica, 2);
+  for (std::uint16_t server = 0; server < 8; ++server) fleet.set_version(server_id(server), 2);
+  EXPECT_LT(until_replaced(), kMaxConfigLag + 300ms);
+  expect_no_lease_lost();
+}
+
+TEST_F(Succession, AReplicaThatLacksTheOwnersRosterDoesNotTakeOver) {
+  Region region = fleet.region();
+  region.servers.push_back({server_id(8)});
+  ++region.roster_version;
+  fleet.set_region_of(kA0, region);
+  fleet.set_version(kA0, 2);
+  fleet.run(2 * kRollCallGap);
+  fleet.kill(kA0);
+  fleet.run(500ms);
+  EXPECT_EQ(ballot(), first);
+  fleet.set_region_of(kA2, region);
+  fleet.set_version(kA2, 2);
+  EXPECT_LT(until_replaced(), kRollCallGap);
+  EXPECT_EQ(owner_of(ballot()), kA2);
+}
+
+TEST_F(Succession, ReplicasThatAreBehindTheServersAndHaveNoLeaderOwnNothing) {
+  fleet.elect(std::nullopt);
+  fleet.set_version(server_id(0), 2);
+  fleet.run(kSettleTime - kMandateLength);
+  for (std::uint16_t replica = 0; replica < 3; ++replica) EXPECT_FALSE(fleet.has_mandate(replica));
+}
+
+TEST_F(Succession, AStallOfTheWholeHostUnseatsNobody) {
+  for (int round = 0; round < 50; ++round) {
+    fleet.pause(kA0, 250ms);
+    for (const NodeId replica : {kA1, kA2}) fleet.pause(replica, 230ms);
+    fleet.run(15s + 3ms);
+  }
+  EXPECT_EQ(ballot(), first);
+}
+
+TEST_F(Succession, OwnersThatOftenStallAreGivenMoreTime) {
+  int takeovers = 0;
+  for (int round = 0; round < 100; ++round) {
+    const Ballot before = ballot();
+    fleet.pause(owner_of(before), 120ms);
+    fleet.run(1s + 3ms);
+    takeovers += ballot() == before ? 0 : 1;
+  }
+  EXPECT_LE(takeovers, 2);
+  expect_no_lease_lost();
+}
+
+TEST_F(Succession, LossAndDelayThatEveryPathSharesUnseatNobody) {
+  fleet.network = {.delay = 10ms, .jitter = 10ms, .loss = 0.05, .replay = 0.02};
+  fleet.run(600s);
+  EXPECT_EQ(ballot(), first);
+}
+
+class SuccessionOfFive : public Succession {
+ protected:
+  SuccessionOfFive() : Succession(5) {}
+};
+
+TEST_F(SuccessionOfFive, TwoReplicasThatAreCutFromTheOwnerUnseatNobody) {
+  fleet.cut(kA0, kA1);
+  fleet.cut(kA0, kA2);
+  fleet.run(5s);
+  EXPECT_EQ(ballot(), first);
+}
+
+TEST_F(SuccessionOfFive, TwoOwnersDieInARow) {
+  fleet.elect(std::nullopt);
+  for (int round = 0; round < 2; ++round) {
+    fleet.kill(owner_of(ballot()));
+    EXPECT_LT(until_replaced(), kLeastPatience + 35ms);
+  }
+  fleet.run(2s);
+  expect_no_lease_lost();
+}
+
+}  // namespace
+}  // namespace tidegate::lease
