@@ -216,9 +216,15 @@ bool Holder::hears_majority(Instant now) const {
   return now < quorum_.latest([&](std::size_t seat) { return links_[seat].heard; }) + kLately;
 }
 
+// It hurries to save its lease, and at the end of its pledge to give its vouch and hear of the others'.
 Instant Holder::next_hurry() const {
+  const Standing& standing = context_.standing;
+  const Instant soonest = std::max(last_beat_ + kHurriedGap, renew_from_);
+  const Instant to_vouch = std::max(soonest, standing.pledged_until);
+  const bool awaits_vouches =
+      to_vouch >= standing.vouched_until && to_vouch < standing.pledged_until + kLately;
   const Instant at =
-      std::max({context_.standing.lease_until - kLowLease, last_beat_ + kHurriedGap, renew_from_});
+      std::min(std::max(soonest, standing.lease_until - kLowLease), awaits_vouches ? to_vouch : kNever);
   return !leaving_ && at < renew_until_ ? at : kNever;
 }
 
