@@ -10,8 +10,16 @@
 namespace tidegate {
 namespace {
 
-constexpr std::size_t kBatchSize = 64;
-constexpr std::size_t kSegmentBytes = kBatchSize * UnfinishedPacket::kMostSegmentBytes;
+constexpr std::size_t kChunkSize = 64;
+
+// Each outlet takes a system call and a trip through the stack of its own. So a backlog of many flows is read
+// on until the outlets have this many packets each, or there are this many bytes.
+constexpr std::size_t kPacketsPerOutlet = 8;
+constexpr std::size_t kEnoughBytes = std::size_t{2} << 20;
+
+// Only the last chunk can take a read beyond kEnoughBytes.
+constexpr std::size_t kSegmentBytes =
+    (kEnoughBytes + kChunkSize * std::size_t{UINT16_MAX}) * UnfinishedPacket::kMostGrowth;
 
 // More than UDP carries, and no power of two, so that the buffers' first lines do not compete in the cache.
 constexpr std::size_t kLongestDatagram = 65'536 + 192;
@@ -23,43 +31,55 @@ constexpr std::size_t kCrowdedBytes = 50'000;
 }  // namespace
 
 DataReader::DataReader(const DataSocket& socket)
-    : socket_(socket),
-      batch_(kBatchSize, kLongestDatagram, DatagramBatch::Headers::kKept),
-      segments_(std::make_unique_for_overwrite<std::byte[]>(kSegmentBytes)) {}
+    : socket_(socket), segments_(std::make_unique_for_overwrite<std::byte[]>(kSegmentBytes)) {}
 
 std::size_t DataReader::read(std::size_t longest_datagram) {
-  const std::size_t count = batch_.read(socket_.inlet).size();
   packets_.resize(0);
   arp_.resize(0);
   segment_room_ = {segments_.get(), kSegmentBytes};
-  std::size_t bytes = 0;
-  for (std::size_t i = 0; i < count; ++i) {
-    const Datagram datagram{batch_.writable(i), onward_of(i)};
-    bytes += datagram.bytes.size();
-    PacketHeader header;
-    const PacketFault fault = parse_vxlan(datagram.bytes, header);
-    if (fault == PacketFault::kNone) {
-      take_ip(datagram, header, longest_datagram);
-    } else if (fault == PacketFault::kArp) {
-      take_arp(datagram, header, batch_.sender(i));
-    } else {
-      ++tally_.malformed;
-    }
-  }
+  bytes_ = 0;
+  outlets_.reset();
+  std::size_t count = 0;
+  do {
+    const std::size_t chunk = count / kChunkSize;
+    if (chunk == chunks_.size())
+      chunks_.emplace_back(kChunkSize, kLongestDatagram, DatagramBatch::Headers::kKept);
+    count += take_chunk(chunks_[chunk], longest_datagram);
+  } while (was_full_ && count < kPacketsPerOutlet * outlets_.count() && bytes_ < kEnoughBytes);
+
   tally_.received += count;
-  if (count >= kCrowdedPackets || bytes >= kCrowdedBytes) {
+  if (count >= kCrowdedPackets || bytes_ >= kCrowdedBytes) {
     const std::uint32_t before = std::exchange(overflowed_, datagrams_overflowed(socket_.inlet));
     tally_.overflowed += overflowed_ - before;
   }
   return count;
 }
 
-Onward DataReader::onward_of(std::size_t index) const {
-  const Endpoint& sender = batch_.sender(index);
+std::size_t DataReader::take_chunk(DatagramBatch& chunk, std::size_t longest_datagram) {
+  const std::size_t count = chunk.read(socket_.inlet).size();
+  was_full_ = chunk.was_full();
+  for (std::size_t i = 0; i < count; ++i) {
+    const Datagram datagram{chunk.writable(i), onward_of(chunk.sender(i), chunk.traffic_class(i))};
+    bytes_ += datagram.bytes.size();
+    outlets_.set(datagram.onward.outlet);
+    PacketHeader header;
+    const PacketFault fault = parse_vxlan(datagram.bytes, header);
+    if (fault == PacketFault::kNone) {
+      take_ip(datagram, header, longest_datagram);
+    } else if (fault == PacketFault::kArp) {
+      take_arp(datagram, header, chunk.sender(i));
+    } else {
+      ++tally_.malformed;
+    }
+  }
+  return count;
+}
+
+Onward DataReader::onward_of(const Endpoint& sender, std::uint8_t traffic_class) const {
   const Address host = sender.host();
   const std::size_t flow = absl::Hash<std::pair<Address, std::uint16_t>>{}({host, sender.port()});
   Onward onward{.outlet = static_cast<std::uint8_t>(flow % NextHop::kOutlets),
-                .traffic_class = batch_.traffic_class(index)};
+                .traffic_class = traffic_class};
   const std::vector<NextHop>& hops = *socket_.next_hops;
   if (hops.size() == 1) return onward;
 

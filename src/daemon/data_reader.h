@@ -1,6 +1,8 @@
 #pragma once
 
+#include <bitset>
 #include <cstdint>
+#include <deque>
 #include <memory>
 
 #include "base/counters.h"
@@ -18,7 +20,7 @@ class DataReader {
 
   // Returns how many datagrams were waiting. Unfinished TCP packets are cut to fit `longest_datagram`.
   std::size_t read(std::size_t longest_datagram);
-  [[nodiscard]] bool was_full() const { return batch_.was_full(); }
+  [[nodiscard]] bool was_full() const { return was_full_; }
 
   // Valid until the next read.
   [[nodiscard]] PacketBatch& packets() { return packets_; }
@@ -36,12 +38,16 @@ class DataReader {
     std::uint32_t overflowed = 0;
   };
 
-  [[nodiscard]] Onward onward_of(std::size_t index) const;
+  std::size_t take_chunk(DatagramBatch& chunk, std::size_t longest_datagram);
+  [[nodiscard]] Onward onward_of(const Endpoint& sender, std::uint8_t traffic_class) const;
   void take_ip(const Datagram& datagram, PacketHeader header, std::size_t longest_datagram);
   void take_arp(const Datagram& datagram, const PacketHeader& header, const Endpoint& sender);
 
   const DataSocket& socket_;
-  DatagramBatch batch_;
+  std::deque<DatagramBatch> chunks_;  // One for each system call of a read.
+  bool was_full_ = false;
+  std::size_t bytes_ = 0;                   // Of this read.
+  std::bitset<NextHop::kOutlets> outlets_;  // Likewise.
   ArpLimiter arp_limiter_;
   PacketBatch packets_;
   PacketBatch arp_;

@@ -24,7 +24,7 @@ constexpr std::byte kWindowReduced{0x80};
 constexpr std::size_t kEthernetMtu = 1500;
 constexpr std::size_t kSafeMtu = 1280;  // IPv6's minimum, which tunnels are built to carry.
 
-// These two bound what repeating the headers adds, and so kMostSegmentBytes.
+// These two bound what repeating the headers adds, and so kMostGrowth.
 constexpr std::size_t kLeastMtu = 576;
 constexpr std::size_t kMostHeaderBytes = 256;
 

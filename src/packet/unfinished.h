@@ -14,8 +14,8 @@ namespace tidegate {
 // one's happens to, finishing it again does no harm.
 class UnfinishedPacket {
  public:
-  // The most room that the segments of one datagram take.
-  static constexpr std::size_t kMostSegmentBytes = std::size_t{128} << 10;
+  // A datagram's segments take at most this many times its room.
+  static constexpr std::size_t kMostGrowth = 3;
 
   // `header` is what parse_vxlan() made of the datagram. Its pieces should be no longer than
   // `longest_datagram`.

@@ -66,7 +66,7 @@ std::vector<std::string> finish(std::string datagram, std::size_t longest = kLon
     return {datagram};
   }
   std::vector<std::string> segments;
-  std::string storage(UnfinishedPacket::kMostSegmentBytes, '\0');
+  std::string storage(UnfinishedPacket::kMostGrowth * datagram.size(), '\0');
   for (std::span room = bytes_of(storage); segments.size() < packet->segments();) {
     const std::size_t size = packet->write_segment(segments.size(), room, header).size();
     EXPECT_LE(size, std::min(longest, room.size()));
