@@ -27,6 +27,14 @@ groups:
           summary: Server {{ $labels.server }} has no lease.
           runbook: docs/monitoring.md#tidegateserverwithoutlease
 
+      - alert: TidegateOverrideOn
+        expr: count by (region, mode) (tidegate_server_override{mode=~"even-shares|forward-all"} == 1)
+        labels:
+          severity: warning
+        annotations:
+          summary: "{{ $value }} server(s) are under the override {{ $labels.mode }}, so caps may leak."
+          runbook: docs/monitoring.md#tidegateoverrideon
+
       - alert: TidegateDropsBelowCap
         expr: |
           sum by (region) (rate(tidegate_server_dropped_bytes_total{cause!="over_cap"}[1m]))

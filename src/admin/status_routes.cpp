@@ -56,6 +56,8 @@ Json describe_servers(const Overview& overview) {
                        {"lease", is_silent(server) ? "silent" : to_string(server.footing)},
                        {"ready", server.ready && !is_silent(server)},
                        {"idle_ms", server.idle / 1ms},
+                       {"override", to_string(server.override.mode)},
+                       {"override_s", server.override.left / 1s},
                        {"applied_version", server.applied_version},
                        {"last_heard_ms", millis_or_null(server.last_heard)}});
   }
@@ -115,6 +117,10 @@ std::vector<std::string> problems_of(const Overview& overview, const Json& alloc
   name_those(servers, "leased but not ready", [](const Json& node) {
     return node["state"] == "active" && node["lease"] == "leased" && node["ready"] == false;
   });
+  for (const OverrideMode mode : {OverrideMode::kEvenShares, OverrideMode::kForwardAll}) {
+    name_those(servers, fmt::format("caps may leak under the override {}", to_string(mode)),
+               [name = std::string(to_string(mode))](const Json& node) { return node["override"] == name; });
+  }
   return problems;
 }
 

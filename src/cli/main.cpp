@@ -5,6 +5,7 @@
 #include <cstdio>
 #include <exception>
 
+#include "cli/override_command.h"
 #include "cli/reference.h"
 #include "cli/region_commands.h"
 #include "commands/commands.h"
@@ -21,6 +22,7 @@ int run(int argc, char** argv) {
   app.require_subcommand(1);
   tidegate::add_region_commands(app);
   tidegate::add_operator_commands(app);
+  tidegate::add_override_command(app);
   tidegate::add_lab_commands(app);
   tidegate::add_sim_commands(app);
   tidegate::add_reference_commands(app);

@@ -51,6 +51,9 @@ void print_status(const Json& status, bool all) {
                     printable(cell(status.at("replica"))), counted(status.at("groups"), "group"),
                     counted(status.at("members"), "member"), cell(status.at("version"))));
   for (const Json& problem : status.at("problems")) print(fmt::format("  {}\n", printable(cell(problem))));
+  const auto on_trial = [](const Json& server) { return server.value("override", "") == "trial"; };
+  if (std::ranges::any_of(status.at("servers"), on_trial))
+    print("On trial: a server without a lease forwards everything.\n");
   print(fmt::format("\n{}\n{}", align_columns(allocator_rows(status)),
                     describe_servers(status.at("servers"), all)));
 }

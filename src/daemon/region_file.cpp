@@ -110,7 +110,7 @@ void read_limits(const Fields& top, RegionFile& file) {
 RegionFile read_file(const json& document, const std::filesystem::path& folder) {
   const Fields top(document, "",
                    {"data_dir", "key_file", "token_file", "tls_certificate_file", "tls_key_file",
-                    "allow_plain_http", "min_cap", "max_servers", "tolerated_dead", "next_hop",
+                    "allow_plain_http", "trial", "min_cap", "max_servers", "tolerated_dead", "next_hop",
                     "ingress_next_hop", "threads", "allocators", "servers"});
   RegionFile file;
   file.data_dir = folder / top.text("data_dir", "/var/lib/tidegate");
@@ -121,6 +121,7 @@ RegionFile read_file(const json& document, const std::filesystem::path& folder) 
     file.tls_key_file = folder / top.text("tls_key_file");
   }
   file.allow_plain_http = top.flag("allow_plain_http");
+  file.trial = top.flag("trial");
   read_nodes(top, file);
   read_limits(top, file);
   return file;

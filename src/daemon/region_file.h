@@ -37,6 +37,7 @@ struct RegionFile {
   std::filesystem::path tls_certificate_file;  // Empty for plain HTTP.
   std::filesystem::path tls_key_file;
   bool allow_plain_http = false;
+  bool trial = false;  // Servers never drop for want of a lease.
 
   // These matter only when the region is created.
   Rate min_cap;

@@ -37,23 +37,29 @@ absl::Status ServerHost::start(const RegionFile& file, const LinkFaults* faults)
                               .seed = random_seed(),
                               .offload = table_thread_.emplace().offload(),
                               .disk = *disk_,
+                              .trial = file.trial,
                               .sample_talkers = true},
                 control_->transport());
   start_monitor(file);
-  TIDEGATE_TRY(open_health_port(entry.health));
+  TIDEGATE_TRY(open_health_port(entry.health, file.key_file));
+  if (file.trial) spdlog::warn("the region is on trial: without a lease this server forwards everything");
   spdlog::info("started: control {}, health {}", entry.control, health_->url());
   return absl::OkStatus();
 }
 
-void ServerHost::start_monitor(const RegionFile& file) {
-  const auto post = [this](std::function<void(Instant, ServerNode&)> task) {
+NodeVisitor ServerHost::visitor() {
+  return [this](std::function<void(Instant, ServerNode&)> task) {
     loop_.post([this, task = std::move(task)] { task(local_now(), *node_); });
   };
-  monitor_ = Monitor::start(MonitorHost<ServerNode>{
-      self_, file.directory_of(self_), post, &control_->transport(), [this] { return gauges().counters; }});
 }
 
-absl::Status ServerHost::open_health_port(const std::string& address) {
+void ServerHost::start_monitor(const RegionFile& file) {
+  monitor_ =
+      Monitor::start(MonitorHost<ServerNode>{self_, file.directory_of(self_), visitor(),
+                                             &control_->transport(), [this] { return gauges().counters; }});
+}
+
+absl::Status ServerHost::open_health_port(const std::string& address, const std::filesystem::path& key_file) {
   const auto alive = [this] { return local_now() < last_flush_.load() + kStuckAfter; };
   const auto health = [alive](const http::Request&, const http::Reply& reply) {
     reply(alive() ? plain_answer(true, "ok") : plain_answer(false, "stuck"));
@@ -65,6 +71,7 @@ absl::Status ServerHost::open_health_port(const std::string& address) {
   router.add({"GET", "/healthz", http::Access::kPublic, health});
   router.add({"GET", "/readyz", http::Access::kPublic, readiness});
   monitor_->add_routes(router);
+  add_override_routes(router, key_file, visitor());
 
   // This port takes no token and names no customer, and routers probe it in plain HTTP.
   TIDEGATE_ASSIGN(const Endpoint listen, Endpoint::resolve(address));

@@ -7,6 +7,7 @@
 #include "daemon/background_thread.h"
 #include "daemon/control_port.h"
 #include "daemon/gauges.h"
+#include "daemon/override_route.h"
 #include "daemon/region_file.h"
 #include "http/server.h"
 #include "monitor/monitor.h"
@@ -46,7 +47,8 @@ class ServerHost {
 
  private:
   void start_monitor(const RegionFile& file);
-  absl::Status open_health_port(const std::string& address);
+  absl::Status open_health_port(const std::string& address, const std::filesystem::path& key_file);
+  [[nodiscard]] NodeVisitor visitor();
   void receive(Instant now, NodeId from, const wire::Envelope& message);
 
   NodeId self_;

@@ -124,6 +124,9 @@ void add_packets(Exposition& out, const NodeCounters& counters, const ServerCoun
       .add(counters.packets_forwarded);
   out.counter("server_ungrouped_packets_total", "Packets passed because neither address is in a group.")
       .add(server.unknown_passed_packets);
+  out.counter("server_unpoliced_packets_total",
+              "Packets passed whatever their caps, by an override or on trial.")
+      .add(server.unpoliced_packets);
   out.counter("server_arp_packets_total", "ARP packets passed.").add(counters.arp_passed);
   out.counter("server_finished_packets_total",
               "Packets whose checksum or segmentation the sender had left undone.")
@@ -199,6 +202,13 @@ http::Response render_metrics(const ServerMetrics& metrics) {
                                 Footing::kHeadless, Footing::kStopped}) {
     out.add(footing == status.footing, {{"footing", std::string(to_string(footing))}});
   }
+  out.gauge("server_passes_uncapped", "1 while addresses in no group, and shadow groups, pass.")
+      .add(status.current);
+  out.gauge("server_override", "1 for what the operator lets the server do without a lease.");
+  for (const OverrideMode mode : kOverrideModes)
+    out.add(mode == status.override.mode, {{"mode", std::string(to_string(mode))}});
+  out.gauge("server_override_seconds", "How long until the override lapses.")
+      .add(to_seconds(status.override.left));
   out.counter("server_leases_lost_total", "Leases that ran out.").add(status.counters.leases_lost);
   out.counter("server_demand_entries_total", "Demand entries reported.").add(metrics.counters.demand_entries);
   out.counter("server_token_requests_total", "Requests for tokens.").add(metrics.counters.token_requests);

@@ -51,6 +51,11 @@ class Sink {
     return arrivals_;
   }
 
+  void forget() {
+    arrivals();
+    arrivals_.clear();
+  }
+
   // Whether a packet sent to `data_port` comes out here unchanged, within a few tries.
   bool gets_packet_via(const std::string& data_port, std::uint32_t length = 1250) {
     const std::string datagram = vxlan_datagram(length, ++probes_ + kFirstProbeMark);

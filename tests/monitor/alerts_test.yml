@@ -42,6 +42,19 @@ tests:
         eval_time: 30s
         exp_samples: [{labels: '{alertname="TidegateMajorityLost"}', value: 1}]
 
+  - name: an override raises an alert until it lapses, and a trial none
+    interval: 5s
+    input_series:
+      - {series: 'tidegate_server_override{instance="s0",mode="forward-all"}', values: 1x5 0x10}
+      - {series: 'tidegate_server_override{instance="s0",mode="even-shares"}', values: 0x15}
+      - {series: 'tidegate_server_override{instance="s1",mode="trial"}', values: 1x15}
+      - {series: 'tidegate_server_override{instance="s2",mode="none"}', values: 1x15}
+    promql_expr_test:
+      - expr: count by (alertname, mode) (ALERTS{alertstate="firing"})
+        eval_time: 10s
+        exp_samples: [{labels: '{alertname="TidegateOverrideOn",mode="forward-all"}', value: 1}]
+      - {expr: 'ALERTS{alertstate="firing"}', eval_time: 60s, exp_samples: []}
+
   - name: one server in every kind of trouble
     interval: 5s
     input_series:
