@@ -59,9 +59,7 @@ Override LeaseClient::override(Instant now) const {
 // Brings the rest of the Standing in line with whatever has just changed.
 void LeaseClient::settle(Instant now) {
   Standing& standing = context_.standing;
-  recovery_.update(now, {.current_as_of = current_until() - at_most(lease::kMaxConfigLag),
-                         .has_proof = now < seeker_.proved_until(),
-                         .outage_version = seeker_.outage_version()});
+  recovery_.update(now, current_until() - at_most(lease::kMaxConfigLag), now < seeker_.proved_until());
   context_.override = override(now);
   const OverrideMode mode = context_.override.mode;
 
@@ -98,6 +96,7 @@ void LeaseClient::dispatch(Instant now, NodeId from, const wire::LeaseMessage& m
     forget_pledges();
     attestations_.forget();
   }
+  recovery_.on_request(message.has_pledge_request() ? message.pledge_request() : message.proof_request());
   if (!context_.roster.contains(from) || now < seeks_from()) return;
   if (message.has_pledge_request() && now >= recovery_.pledges_from())
     pledge(now, from, message.pledge_request());
@@ -137,7 +136,6 @@ void LeaseClient::pledge(Instant now, NodeId collector, const wire::PledgeReques
   pledge.set_hold_us(lease::to_wire(length));
   pledge.set_roster_version(context_.roster.version());
   pledge.set_version(context_.version);
-  pledge.set_outage_version(recovery_.outage_version());
   pledges_.send(collector);
 }
 

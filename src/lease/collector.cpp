@@ -34,11 +34,6 @@ void Collector::on_pledge(Instant now, NodeId from, const wire::Pledges& pledge)
   pledges_.resize(context_.roster.index_limit());
   pledges_[from.index].offer(pledge.version(), holds_until(*asked, pledge.hold_us()), context_.version);
   newest_version_ = std::max(newest_version_, pledge.version());
-  if (pledge.outage_version() != 0 &&
-      (pledge.outage_version() <= outage_version_ || now >= outage_heard_ + kPledgeLength)) {
-    outage_version_ = pledge.outage_version();
-    outage_heard_ = *asked;
-  }
   count(now, from.index);
 }
 
@@ -56,7 +51,6 @@ void Collector::answer(Instant now, NodeId asker, std::uint64_t stamp) {
   proof.set_roster_version(context_.roster.version());
   // No pledge that counts is for a later version than either.
   proof.set_version(std::min(newest_version_, context_.version));
-  proof.set_outage_version(now < outage_heard_ + kPledgeLength ? outage_version_ : 0);
   proofs_.send(asker);
 }
 
@@ -65,6 +59,7 @@ void Collector::tick(Instant now) {
   next_poll_ = now + kPledgeGap;
   wire::PledgeRequest& request = *polls_.message().mutable_pledge_request();
   request.set_stamp(context_.stamper.stamp(now));
+  request.set_outage_version(context_.outage_version);
   request.set_wanted_us(to_wire(wanted_length_.at(now)));
   for (const NodeId server : context_.roster.servers()) polls_.send(server);
 }

@@ -39,8 +39,6 @@ class Collector {
   Sender proofs_;
   std::vector<VersionGate> pledges_;  // By server.
   std::uint64_t newest_version_ = 0;  // Among the pledges.
-  std::uint64_t outage_version_ = 0;  // The lowest among the pledges of late.
-  Instant outage_heard_ = kLongAgo;
   Tally tally_;
   absl::btree_map<NodeId, std::uint64_t> waiting_;  // The stamps of askers that were told "not yet".
   Peak wanted_length_{3 * kPledgeGap};

@@ -51,7 +51,6 @@ void ProofSeeker::on_proof(Instant now, NodeId from, const wire::Pledges& proof)
   const auto asked = context_.stamper.read(now, proof.echo());
   if (!asked || proof.roster_version() != context_.roster.version()) return;
   last_answer_ = now;
-  if (proof.outage_version() != 0) outage_version_ = proof.outage_version();
   round_trip_.note(now, std::min(now - *asked, kQuickRoundTrip));
   const Instant until = holds_until(*asked, proof.hold_us());
   if (until <= proof_.passed()) return;
@@ -74,6 +73,7 @@ void ProofSeeker::tick(Instant now) {
   next_request_ = now + (running_out ? kPledgeGap / 2 : kPledgeGap);
   wire::PledgeRequest& request = *sender_.message().mutable_proof_request();
   request.set_stamp(context_.stamper.stamp(now));
+  request.set_outage_version(context_.outage_version);
   const Duration wanted = debt_.at(now) + kAging + kLostPoll + 2 * round_trip_.at(now);
   // Where no proof is to be had, longer pledges would only delay the vouches.
   request.set_wanted_us(left > 0s && wanted > kPledgeLength ? to_wire(wanted) : 0);

@@ -28,9 +28,6 @@ class ProofSeeker {
 
   [[nodiscard]] Instant proved_until() const { return proof_.passed(); }
 
-  // From the last collector that had one; see wire::Pledges.
-  [[nodiscard]] std::uint64_t outage_version() const { return outage_version_; }
-
   // Call it only while the server has no vouch outstanding.
   void tick(Instant now);
   [[nodiscard]] Instant next_deadline() const { return next_request_; }
@@ -42,7 +39,6 @@ class ProofSeeker {
   ServerContext& context_;
   Sender sender_;
   VersionGate proof_;
-  std::uint64_t outage_version_ = 0;
   std::vector<NodeId> candidates_;
   std::optional<NodeId> favourite_;  // The source of the proof.
   Peak debt_{2s};                    // Outlasts the gaps in any traffic that is owed a packet.

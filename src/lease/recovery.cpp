@@ -18,28 +18,29 @@ Instant Recovery::seeks_from() const {
   return started_ + std::max(kServerStartWait + kPledgeDelay, at_least(kLeaseLength + kLongestPledge));
 }
 
-void Recovery::update(Instant now, const Evidence& evidence) {
-  const std::uint64_t inherited = record_.inherited();
-  const bool outage_lasts = evidence.outage_version != 0 && evidence.outage_version <= inherited;
-  const bool leased = now < context_.standing.lease_until;
-  if (leased || evidence.has_proof || (outage_lasts && context_.version >= inherited)) {
+void Recovery::on_request(const wire::PledgeRequest& request) {
+  if (request.outage_version() != 0 && request.outage_version() <= record_.inherited())
+    same_outage_ = request.outage_version();
+}
+
+void Recovery::update(Instant now, Instant current_as_of, bool has_proof) {
+  const Standing& standing = context_.standing;
+  const bool leased = now < standing.lease_until;
+  const bool resumes = standing.lease == 0 && same_outage_ != 0 && context_.version >= record_.inherited();
+  if (leased || has_proof || resumes) {
     pledges_from_ = std::min(pledges_from_, now);
-  } else if (evidence.current_as_of >= started_) {
+  } else if (current_as_of >= started_) {
     pledges_from_ = std::min(pledges_from_, now + kTimeForFirstLease);
   }
 
+  std::uint64_t& outage = context_.outage_version;
   if (leased) {
-    outage_version_ = 0;
-  } else if (outage_version_ == 0 && evidence.has_proof) {
-    outage_version_ = context_.version;
+    outage = 0;
+  } else if (outage == 0 && (resumes || has_proof)) {
+    outage = resumes ? same_outage_ : context_.version;
   }
-  if (outage_version_ != 0) {
-    record_.keep(now, context_.version);
-  } else if (context_.standing.lease != 0) {
-    record_.keep(now, 0);
-  } else if (inherited != 0 && now >= pledges_from_) {
-    record_.keep(now, std::max(inherited, context_.version));
-  }
+  // Once this process may be counted as having its version, the last one's record must not stay.
+  if (now >= pledges_from_) record_.keep(now, outage == 0 ? 0 : context_.version);
   context_.outage_on_disk = !record_.is_clear();
 }
 

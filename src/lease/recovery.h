@@ -17,30 +17,25 @@ namespace tidegate::lease {
 //   that word, the disk could be an old one from an earlier outage.
 class Recovery {
  public:
-  struct Evidence {
-    Instant current_as_of;             // The server has every change that was saved before then.
-    bool has_proof = false;            // Of N - K pledges, now.
-    std::uint64_t outage_version = 0;  // See wire::Pledges.
-  };
-
   Recovery(Instant now, ServerContext& context, ServerDisk& disk)
       : context_(context), started_(now), record_(disk) {}
 
-  void update(Instant now, const Evidence& evidence);
+  // A peer's word is taken from the start, because that peer may be the next to restart.
+  void on_request(const wire::PledgeRequest& request);
+
+  // The server has every change that was saved before `current_as_of`. `has_proof` is of N - K pledges, now.
+  void update(Instant now, Instant current_as_of, bool has_proof);
 
   // A process that has had no lease gathers pledges from then on.
   [[nodiscard]] Instant seeks_from() const;
   [[nodiscard]] Instant pledges_from() const { return pledges_from_; }
-
-  // This server's own word; see wire::Pledges.
-  [[nodiscard]] std::uint64_t outage_version() const { return outage_version_; }
 
  private:
   ServerContext& context_;
   Instant started_;
   OutageRecord record_;
   Instant pledges_from_ = kNever;
-  std::uint64_t outage_version_ = 0;
+  std::uint64_t same_outage_ = 0;  // The outage version of a peer that bears the record out.
 };
 
 }  // namespace tidegate::lease

@@ -17,11 +17,12 @@ struct ServerContext {
   Stamper stamper;
   Outbox& outbox;
   Roster roster;
-  std::uint64_t version = 0;     // Of the configuration in force.
-  std::uint32_t unprepared = 0;  // See wire::Heartbeat.
-  Duration idle{};               // Likewise.
-  bool outage_on_disk = false;   // Likewise.
-  Override override;             // Likewise.
+  std::uint64_t version = 0;         // Of the configuration in force.
+  std::uint32_t unprepared = 0;      // See wire::Heartbeat.
+  Duration idle{};                   // Likewise.
+  bool outage_on_disk = false;       // Likewise.
+  Override override;                 // Likewise.
+  std::uint64_t outage_version = 0;  // See wire::PledgeRequest.
   Standing standing;
 };
 

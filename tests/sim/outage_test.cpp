@@ -92,6 +92,15 @@ TEST(ScriptedRestarts, ServersMayRestartTwiceWithNoReplica) {
   EXPECT_GT(story.flood_passed(), kEvenShares);
 }
 
+TEST(ScriptedRestarts, ARollingRestartNeedNotWaitForEachServer) {
+  for (const Duration gap : {100ms, 300ms, 1000ms}) {
+    Outage story(14s, 1, 0);
+    story.script.fault(1s, "kill", "a0-2");
+    for (int server = 0; server < 8; ++server) story.restart(2s + server * gap, fmt::format("s{}", server));
+    EXPECT_GT(story.flood_passed(), kEvenShares) << to_seconds(gap);
+  }
+}
+
 // Only s0 and s1 hear of the cut at 5 s. At 7 s replicas die, those two go down, and the network heals.
 class ScriptedCutThatKPlusOneKnow : public testing::TestWithParam<const char*> {
  protected:
