@@ -101,7 +101,7 @@ The first 12,000 ran at 435a8a9, and the next 30,000 at about 0e0feb4. Three fai
 | --- | --- | --- | --- |
 | 7033023 | strict cap, 101.08% | A server sent three packets alone, on a cap that had been cut to a quarter. Its meter counts in fractions of the cap, so it forgot three quarters of that debt when it heard | e488704 |
 | 7037796 | recovery | A restarted replica took the address that a removed process quoted, and dropped the quote without reading its routes again | 2ec6b5f |
-| 7014489 | headless floor | A server had been cut off for 8 s, and all three of its peers had restarted since. None held the changes that it lacked, so it stayed alone | Open: peers send no snapshots |
+| 7014489 | headless floor | A server had been cut off for 8 s, and all three of its peers had restarted since. None held the changes that it lacked, so it stayed alone | Peers [copy their tables](outages.md#a-table-from-a-peer) (eb65bf9) |
 
 Reading the first of these showed a larger leak that no seed had found. A server that was alone used at most its slice of the cap *that it knew*, while the owner kept back that slice
 of the present cap. With three small slices, `max_servers` of 4 and a cut from 400 to 10 Mbps, a script reached 103.8%. Both leaks are bounded by the alone rates, which add up to
@@ -118,7 +118,7 @@ Seeds from 9,000,000, at 58e19fe.
 | A cap got nothing for over 3 s (9094262) | The leader had a round trip of 300-600 ms, and half the servers 60% loss. It stayed leader | open |
 | 665 misses of the floor in all | Of 167 sampled, a model of one central shaper with a 270 ms hold also missed 128, and was under 95% in 12 more | open |
 
-After those two changes, 100,000 more seeds from 9,100,000 broke only the floors. Their two worst, 9137389 and 9172551, are not traced.
+After those two changes, 100,000 more seeds from 9,100,000 broke only the floors. Of their two worst, 9137389 is not traced, and 9172551 was [7014489 again](outages.md#a-table-from-a-peer).
 
 ## The seeds that CI tolerates
 

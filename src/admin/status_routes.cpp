@@ -101,7 +101,7 @@ std::vector<std::string> problems_of(const Overview& overview, const Json& alloc
   } else if (!overview.fleet.owner) {
     problems.emplace_back("no allocator is rebalancing slices");
   }
-  const auto name_those = [&problems](const Json& nodes, std::string_view what, auto is_wrong) {
+  const auto name_those = [&problems](const Json& nodes, std::string_view what, const auto& is_wrong) {
     std::vector<std::string> names;
     for (const Json& node : nodes) {
       const bool serves = node["state"] == "active" || node["state"] == "cordoned";

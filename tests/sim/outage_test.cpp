@@ -248,5 +248,58 @@ TEST(ScriptedUncapped, StopIfTheOnlyReplicaIsOnAnOldDisk) {
   EXPECT_EQ(story.stranger_passed(0), 0);
 }
 
+// Replicas come and go while caps, members and the roster change, and servers restart on any disk.
+void add_random_fault(Outage& story, Duration at) {
+  scenario::Random& random = story.script.random();
+  const auto first = random.below(8);
+  const std::string servers = fmt::format("s{}-{}", first, first + random.below(8 - first));
+  const std::string replica = fmt::format("a{}", random.below(3));
+  switch (random.below(12)) {
+    case 0:
+      return story.script.fault(at, "kill", random.chance(0.5) ? "a0-2" : "a0-1");
+    case 1:
+      return story.script.fault(at, "kill", replica);
+    case 2:
+      return story.script.fault(at, "start", random.chance(0.7) ? "a0-2" : replica);
+    case 3:
+      return story.script.fault(at, "partition", random.chance(0.5) ? servers : servers + " " + replica);
+    case 4:
+    case 5:
+      return story.script.fault(at, "heal");
+    case 6:
+      return story.script.fault(at, "wipe", servers);
+    case 7:
+      // As many as the witnesses tolerate, if those are all eight.
+      return story.script.fault(at, "rewind", "s0-1");
+    case 8:
+      return story.mishap(at, Mishap::Kind::kLostFeed, servers, 2s);
+    default:
+      return story.restart(at, servers);
+  }
+}
+
+TEST(RandomOutages, BreakNoCapAndLeaveNoServerStale) {
+  const char* const wanted = std::getenv("TIDEGATE_OUTAGE_SEEDS");  // NOLINT(concurrency-mt-unsafe)
+  for (std::uint64_t seed = 0; seed < (wanted == nullptr ? 20 : std::stoul(wanted)); ++seed) {
+    Outage story(20s, seed, seed % 3);
+    story.script.set_cap(story.group, mbps(10));
+    story.script.offer(
+        story.group,
+        {.end = kForever, .rate = mbps(20), .bytes = 9000, .servers = scenario::server_range(0, 8)});
+    story.script.fault(1500ms, "save_disk", "s0-1");
+    story.plan.callers = 1;
+    story.plan.time_between_calls = 300ms;
+    if (seed % 4 == 0) story.mishap(2s + seed % 10 * 1s, Mishap::Kind::kDrainServers, "s7", 1s);
+    for (Duration at = 2s; at < 18s; at += 1ms * story.script.random().below(1500))
+      add_random_fault(story, at);
+    for (const Violation& violation : simulate(story.plan, {}).violations) {
+      // The floors under 9,000-byte packets are for other tests.
+      if (violation.check.find("floor") != std::string::npos) continue;
+      ADD_FAILURE() << "seed " << seed << ": " << violation.check << " at " << to_seconds(violation.at)
+                    << " s: " << violation.detail;
+    }
+  }
+}
+
 }  // namespace
 }  // namespace tidegate::sim
