@@ -9,11 +9,8 @@
 namespace tidegate::lease {
 namespace {
 
-// A deposed owner that speaks within this time had only stalled.
+// A deposed owner whose process speaks within this time had only stalled.
 constexpr Duration kLongestStall = 1s;
-
-// A gap is forgotten by 5 ms a second.
-constexpr int kForgettingDivisor = 200;
 
 }  // namespace
 
@@ -30,7 +27,7 @@ void OwnerWatch::set_ballot(Instant now, Ballot promised, bool open) {
   if (promised == ballot_) return;
   if (owner() != owner_of(promised)) {
     const bool silent = in_office_ && now - quiet_since_ > 2 * kRollCallGap;
-    deposed_ = silent ? owner() : std::nullopt;
+    deposed_ = silent ? stamp_ : std::nullopt;
     deposed_at_ = now;
     placement_.reset();
   }
@@ -54,8 +51,8 @@ void OwnerWatch::on_roll_call(Instant now, const wire::RollCall& call) {
   quiet_since_ = now;
 }
 
-void OwnerWatch::heard_from(Instant now, NodeId replica) {
-  if (deposed_ != replica) return;
+void OwnerWatch::on_presence(Instant now, const wire::Presence& presence) {
+  if (!deposed_ || !Stamper::follows(presence.stamp(), *deposed_)) return;
   deposed_.reset();
   if (now < deposed_at_ + kLongestStall) note_gap(now, patience(now));
 }
@@ -74,13 +71,12 @@ Instant OwnerWatch::vacant_from(Instant now) const {
 }
 
 void OwnerWatch::note_gap(Instant now, Duration gap) {
-  gap_ = std::max(longest_gap(now), std::min(gap, kMostPatience / 2));
-  gap_at_ = now;
+  longest_gap_.note(now, std::min(gap, kMostPatience / 2));
 }
 
-Duration OwnerWatch::longest_gap(Instant now) const { return gap_ - (now - gap_at_) / kForgettingDivisor; }
-
 // A takeover makes every server greet the new owner, so a host or a path that is often late earns more time.
-Duration OwnerWatch::patience(Instant now) const { return std::max(2 * longest_gap(now), kLeastPatience); }
+Duration OwnerWatch::patience(Instant now) const {
+  return std::max(2 * longest_gap_.at(now), kLeastPatience);
+}
 
 }  // namespace tidegate::lease

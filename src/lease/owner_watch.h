@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <optional>
 
+#include "lease/fading_peak.h"
 #include "lease/standing.h"
 #include "wire/lease.pb.h"
 
@@ -20,13 +21,14 @@ using Placement = std::uint32_t;
 // One replica's view of the owner, or of the candidate that it has promised. Safety never rests on it.
 class OwnerWatch {
  public:
-  explicit OwnerWatch(Instant now) : quiet_since_(now), called_at_(now), last_step_(now), gap_at_(now) {}
+  explicit OwnerWatch(Instant now)
+      : quiet_since_(now), called_at_(now), last_step_(now), longest_gap_(now, 5ms) {}
 
   // Call it before each event, and at least every kRollCallGap.
   void step(Instant now);
   void set_ballot(Instant now, Ballot promised, bool open);
   void on_roll_call(Instant now, const wire::RollCall& call);
-  void heard_from(Instant now, NodeId replica);
+  void on_presence(Instant now, const wire::Presence& presence);
 
   [[nodiscard]] std::optional<NodeId> owner() const;
   [[nodiscard]] bool is_leaving() const { return leaving_since_ != kNever; }
@@ -39,7 +41,6 @@ class OwnerWatch {
 
  private:
   void note_gap(Instant now, Duration gap);
-  [[nodiscard]] Duration longest_gap(Instant now) const;
   [[nodiscard]] Duration patience(Instant now) const;
 
   Ballot ballot_ = 0;
@@ -53,11 +54,10 @@ class OwnerWatch {
   Instant called_at_;    // Its last roll call of any kind.
   Instant last_step_;
 
-  Duration gap_{};  // The longest lately, as of `gap_at_`.
-  Instant gap_at_;
+  FadingPeak longest_gap_;
 
-  // An owner that was replaced for its silence, and may only have stalled.
-  std::optional<NodeId> deposed_;
+  // The last stamp of an owner that was replaced for its silence, and may only have stalled.
+  std::optional<std::uint64_t> deposed_;
   Instant deposed_at_ = kLongAgo;
 };
 

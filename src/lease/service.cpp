@@ -85,7 +85,6 @@ void LeaseService::dispatch(Instant now, NodeId from, const wire::LeaseMessage& 
     return;
   }
   if (!quorum_.seat_of(from)) return;
-  watch_.heard_from(now, from);
   if (message.has_roll_call()) {
     check_clock(now, message.roll_call().echo(), message.roll_call().held_us());
     desk_.on_roll_call(now, from, message.roll_call(), nominee_.ballot());
@@ -100,6 +99,7 @@ void LeaseService::dispatch(Instant now, NodeId from, const wire::LeaseMessage& 
     const wire::Presence& presence = message.presence();
     peers_[from] = {now, presence.serving(), presence.version(), presence.placement()};
     lag_.shown(now, presence.version(), version_);
+    watch_.on_presence(now, presence);
   }
 }
 
@@ -193,6 +193,7 @@ void LeaseService::announce(Instant now) {
   lease::Sender sender(outbox_);
   wire::Presence& presence = *sender.message().mutable_presence();
   presence.set_serving(open_);
+  presence.set_stamp(stamper_.stamp(now));
   presence.set_version(version_);
   presence.set_placement(current_ && leave_by_ == kNever ? placement_ : 0);
   for (const NodeId replica : quorum_.members()) {

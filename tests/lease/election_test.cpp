@@ -61,6 +61,16 @@ TEST_F(Succession, ADeadOwnerIsReplacedWithoutALeader) {
   expect_no_lease_lost();
 }
 
+TEST_F(Succession, AnOwnerThatRestartsAtOnceIsNotTakenForOneThatStalled) {
+  for (int round = 0; round < 5; ++round) {
+    const NodeId owner = owner_of(ballot());
+    fleet.kill(owner);
+    EXPECT_LT(until_replaced(), kLeastPatience + 35ms);
+    fleet.start(owner);
+    fleet.run(2s);
+  }
+}
+
 TEST_F(Succession, AnOwnerThatStopsHandsOverAtOnce) {
   fleet.leave(kA0);
   EXPECT_LT(until_replaced(), 5ms);
