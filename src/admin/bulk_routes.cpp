@@ -11,6 +11,7 @@
 #include "admin/routes.h"
 #include "base/status.h"
 #include "client/api_client.h"
+#include "config/identity.h"
 #include "consensus/backup.h"
 #include "csv/groups_file.h"
 #include "node/allocator_node.h"
@@ -143,6 +144,7 @@ class Loader {
     TIDEGATE_ASSIGN(const ConfigView view, current_view(link));
     // The group of an unreadable line would keep its present members, and feign overlaps with other lines.
     const ImportMode mode = load.problems.empty() ? load.mode : ImportMode::kReplace;
+    keep_identities(view, load.rows);
     const ImportPreview preview = preview_import(view, load.rows, mode);
     add_faults(load, preview);
     if (!load.problems.empty()) return refusal_of(load.problems);
@@ -154,9 +156,10 @@ class Loader {
     }
     ConfigVersion version = view.version;
     if (!dry_run && preview.created.size() + preview.changed.size() + preview.deleted.size() > 0) {
-      TIDEGATE_ASSIGN(
-          version, run_import(link, Import(std::move(load.rows), load.mode, std::move(stamp), preview.plan),
-                              progress_, request.abandoned));
+      TIDEGATE_ASSIGN(version, run_import(link,
+                                          Import(std::move(load.rows), load.mode, std::move(stamp),
+                                                 preview.plan, view.last_serial),
+                                          progress_, request.abandoned));
     }
     answer["version"] = version;
     return json_response(answer);

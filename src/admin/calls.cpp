@@ -102,8 +102,10 @@ http::Response json_response(const Json& json, int status) {
   return {.status = status, .body = to_text(json)};
 }
 
-http::Response deferred_json(std::function<Json()> make) {
-  return {.render = [make = std::move(make)] { return to_text(make()); }};
+http::Response deferred_json(std::function<Json()> make, std::size_t objects) {
+  constexpr std::size_t kFewObjects = 100;
+  return {.render = [make = std::move(make)] { return to_text(make()); },
+          .render_is_long = objects > kFewObjects};
 }
 
 }  // namespace tidegate::admin

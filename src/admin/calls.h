@@ -39,7 +39,7 @@ void save(const NodeLink& link, wire::Command command, http::Reply reply);
 
 [[nodiscard]] http::Response json_response(const Json& json, int status = 200);
 
-// `make` runs later, off the node's thread.
-[[nodiscard]] http::Response deferred_json(std::function<Json()> make);
+// `make` runs later, off the node's thread. It writes about that many objects.
+[[nodiscard]] http::Response deferred_json(std::function<Json()> make, std::size_t objects = 1);
 
 }  // namespace tidegate::admin

@@ -1,6 +1,7 @@
 #include <fmt/chrono.h>
 #include <fmt/format.h>
 
+#include <mutex>
 #include <nlohmann/json.hpp>
 
 #include "absl/strings/strip.h"
@@ -85,17 +86,40 @@ Json describe(const Group& group, bool with_members) {
   return json;
 }
 
+// Keeps the text of the large group that was read last, as its readers tend to come together.
+class LastRendered {
+ public:
+  std::string text_of(const GroupPtr& group) {
+    const std::lock_guard lock(mutex_);
+    if (group_.lock() != group) {
+      text_ = to_text(describe(*group, /*with_members=*/true));
+      group_ = group;
+    }
+    return text_;
+  }
+
+ private:
+  std::mutex mutex_;
+  std::weak_ptr<const Group> group_;
+  std::string text_;
+};
+
 http::Response show(const GroupPtr& group, bool with_members) {
   http::Response response = deferred_json([group, with_members] { return describe(*group, with_members); });
   response.headers["etag"] = fmt::format("\"{}\"", group->version);
   return response;
 }
 
-absl::Status get_group(const NodeLink& link, const Request& request, const Reply& reply) {
-  link.read(reply, [reply, name = request.path_parameters.at("name")](Instant, AllocatorNode& node) {
+absl::Status get_group(const std::shared_ptr<LastRendered>& last, const NodeLink& link,
+                       const Request& request, const Reply& reply) {
+  constexpr std::size_t kFewMembers = 1'000;
+  link.read(reply, [last, reply, name = request.path_parameters.at("name")](Instant, AllocatorNode& node) {
     const GroupPtr group = node.config().find(name);
-    reply(group ? show(group, /*with_members=*/true)
-                : http::error_response(absl::NotFoundError("no group is named " + excerpt(name))));
+    if (!group) return reply(http::error_response(absl::NotFoundError("no group is named " + excerpt(name))));
+    http::Response response = show(group, /*with_members=*/true);
+    response.render_is_long = group->member_count > kFewMembers;
+    if (response.render_is_long) response.render = [last, group] { return last->text_of(group); };
+    reply(std::move(response));
   });
   return absl::OkStatus();
 }
@@ -124,9 +148,12 @@ Json group_page(const std::vector<GroupPtr>& groups, std::size_t limit, std::siz
 absl::Status list_groups(const NodeLink& link, const Request& request, const Reply& reply) {
   TIDEGATE_ASSIGN(const std::size_t limit, page_size(request));
   const std::string after = http::find(request.query, "after").value_or("");
-  link.read(reply, [reply, after, limit](Instant, AllocatorNode& node) {
-    reply(deferred_json([groups = node.config().list(after, limit + 1), total = node.config().group_count(),
-                         limit] { return group_page(groups, limit, total); }));
+  link.read_in_turn(reply, [reply, after, limit](Instant, AllocatorNode& node) {
+    std::vector<GroupPtr> groups = node.config().list(after, limit + 1);
+    const std::size_t count = groups.size();
+    reply(deferred_json([groups = std::move(groups), total = node.config().group_count(),
+                         limit] { return group_page(groups, limit, total); },
+                        count));
   });
   return absl::OkStatus();
 }
@@ -154,10 +181,11 @@ absl::Status list_changes(const NodeLink& link, const Request& request, const Re
   HistoryQuery query{.group = http::find(request.query, "group").value_or("")};
   TIDEGATE_ASSIGN(query.limit, page_size(request));
   TIDEGATE_ASSIGN(query.before, parse_number("before", http::find(request.query, "before").value_or("0")));
-  link.read(reply, [reply, query](Instant, AllocatorNode& node) {
-    reply(deferred_json([records = node.config().history(query), limit = query.limit] {
-      return change_page(records, limit);
-    }));
+  link.read_in_turn(reply, [reply, query](Instant, AllocatorNode& node) {
+    HistoryPage page = node.config().history_page(query);
+    const std::size_t count = page.entries.size();
+    reply(deferred_json(
+        [page = std::move(page), limit = query.limit] { return change_page(page.records(), limit); }, count));
   });
   return absl::OkStatus();
 }
@@ -173,7 +201,8 @@ GroupDefinition definition_of(const Group& group) { return {group.name, group.li
 void add_group_routes(http::Router& router, const NodeLink& link) {
   using enum http::Access;
   router.add({"GET", "/v1/groups", kRead, handler(link, list_groups, {"after", "limit"})});
-  router.add({"GET", "/v1/groups/{name}", kRead, handler(link, get_group)});
+  router.add({"GET", "/v1/groups/{name}", kRead,
+              handler(link, std::bind_front(get_group, std::make_shared<LastRendered>()))});
   router.add({"PUT", "/v1/groups/{name}", kWrite, handler(link, put_group), kMaxGroupBodyBytes});
   router.add({"PATCH", "/v1/groups/{name}", kWrite, handler(link, patch_group), kMaxGroupBodyBytes});
   router.add({"DELETE", "/v1/groups/{name}", kWrite, handler(link, delete_group)});

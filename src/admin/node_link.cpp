@@ -14,6 +14,11 @@ void NodeLink::read(http::Reply reply, NodeTask task) const {
   });
 }
 
+void NodeLink::read_in_turn(http::Reply reply, NodeTask task) const {
+  read(std::move(reply),
+       [link = *this, task = std::move(task)](Instant, AllocatorNode&) { link.peek(task); });
+}
+
 void NodeLink::submit(wire::Command command, Submitted done) const {
   peek([command = std::move(command), done = std::move(done)](Instant now, AllocatorNode& node) {
     node.submit(now, command,

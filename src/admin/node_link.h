@@ -28,6 +28,9 @@ class NodeLink {
   // Sees every change acknowledged before the call. If that cannot be had, it answers `reply` instead.
   void read(http::Reply reply, NodeTask task) const;
 
+  // The same for a task that can take a millisecond. Reads end in batches, so it is queued again.
+  void read_in_turn(http::Reply reply, NodeTask task) const;
+
   void submit(wire::Command command, Submitted done) const;
 
   // For slow routes only: runs `start(now, node, finish)` on the node's thread, and blocks until something

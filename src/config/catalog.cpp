@@ -1,10 +1,30 @@
 #include "config/catalog.h"
 
+#include <absl/container/flat_hash_map.h>
+
 #include <algorithm>
 
+#include "base/check.h"
 #include "base/slots.h"
+#include "config/members.h"
 
 namespace tidegate {
+namespace {
+
+// Whether two revisions add the same address. The later one is blamed.
+std::optional<Refusal> check_among(std::span<const Revision> revisions) {
+  if (revisions.size() < 2) return std::nullopt;
+  MemberIndex::Builder added;
+  for (GroupId place = 0; place < revisions.size(); ++place) added.add(revisions[place].added, place);
+  auto clash = added.sort();
+  if (!clash) return std::nullopt;
+  auto& [held, member] = *clash;
+  if (member.group < held.group) std::swap(held, member);
+  return overlap(member.prefix, revisions[member.group].after->name, held.prefix,
+                 revisions[held.group].after->name);
+}
+
+}  // namespace
 
 const GroupPtr& Catalog::find(std::string_view name) const {
   const auto found = names_.find(name);
@@ -19,11 +39,67 @@ std::vector<GroupPtr> Catalog::list(std::string_view after, std::size_t limit) c
   return page;
 }
 
-std::optional<Refusal> Catalog::revise(std::span<const Revision> revisions) {
+std::vector<GroupPtr> Catalog::holders_of(const Prefix& prefix) const {
+  constexpr std::size_t kMostMembers = 1'000;
+  std::vector<GroupPtr> holders;
+  const auto add = [&](GroupId id) {
+    if (holders.empty() || (holders.size() == 1 && holders[0]->id != id)) holders.push_back(slots_[id]);
+  };
+  std::vector<MemberIndex::Entry> entries = index_.overlapping(prefix, kMostMembers);
+  for (const Chore& chore : chores_) {
+    const std::span<const Prefix> pending = overlapping(chore.members, prefix);
+    if (pending.empty()) continue;
+    if (chore.holder != kNoGroup) {
+      add(chore.holder);
+    } else {
+      std::erase_if(entries,
+                    [&](const auto& entry) { return std::ranges::binary_search(pending, entry.prefix); });
+    }
+  }
+  for (const MemberIndex::Entry& entry : entries) add(entry.group);
+  return holders;
+}
+
+const MemberIndex& Catalog::index() const {
+  tidegate::check(settled(), "the index is read only when it is whole");
+  return index_;
+}
+
+std::optional<Refusal> Catalog::check(std::span<const Revision> revisions) const {
   if (auto refusal = check_room(revisions)) return refusal;
-  if (auto refusal = reindex(revisions)) return refusal;
-  for (const Revision& revision : revisions) put(revision.either().id, revision.after);
-  return std::nullopt;
+  if (auto refusal = check_against_index(revisions)) return refusal;
+  return check_among(revisions);
+}
+
+void Catalog::revise(std::vector<Revision> revisions) {
+  tidegate::check(settled(), "one change settles before the next");
+  unsettled_ = std::move(revisions);
+  for (const Revision& revision : unsettled_) {
+    put(revision.either().id, revision.after);
+    if (!revision.removed.empty()) chores_.push_front({revision.removed});
+    if (!revision.added.empty()) chores_.push_back({revision.added, revision.after->id});
+  }
+  if (settled()) unsettled_.clear();
+}
+
+std::size_t Catalog::settle(std::size_t most_members) {
+  std::size_t done = 0;
+  while (!settled() && done < most_members) {
+    auto& [members, holder] = chores_.front();
+    const std::size_t count = std::min(members.size(), most_members - done);
+    for (const Prefix& member : members.first(count)) {
+      if (holder == kNoGroup) {
+        index_.erase(member);
+      } else {
+        tidegate::check(!index_.insert(member, holder), "members that passed the check overlap none");
+      }
+    }
+    done += count;
+    members = members.subspan(count);
+    if (members.empty()) chores_.pop_front();
+  }
+  if (settled()) unsettled_.clear();
+  return done;
 }
 
 void Catalog::put(GroupId id, GroupPtr group) {
@@ -49,35 +125,22 @@ std::optional<Refusal> Catalog::check_room(std::span<const Revision> revisions) 
   return region_full();
 }
 
-std::optional<Refusal> Catalog::reindex(std::span<const Revision> revisions) {
+std::optional<Refusal> Catalog::check_against_index(std::span<const Revision> revisions) const {
+  absl::flat_hash_map<GroupId, std::span<const Prefix>> leaving;
   for (const Revision& revision : revisions) {
-    for (const Prefix& member : revision.removed) index_.erase(member);
+    if (!revision.removed.empty()) leaving[revision.before->id] = revision.removed;
   }
-  std::size_t insertions = 0;
+  const auto stays = [&](const MemberIndex::Entry& entry) {
+    const auto found = leaving.find(entry.group);
+    return found == leaving.end() || !std::ranges::binary_search(found->second, entry.prefix);
+  };
   for (const Revision& revision : revisions) {
     for (const Prefix& member : revision.added) {
-      if (const auto clash = index_.insert(member, revision.after->id)) {
-        undo_reindex(revisions, insertions);
-        const auto revised =
-            std::ranges::find(revisions, clash->group, [](const Revision& r) { return r.either().id; });
-        const Group& holder = revised == revisions.end() ? *slots_[clash->group] : revised->either();
-        return overlap(member, revision.after->name, clash->prefix, holder.name);
-      }
-      ++insertions;
+      if (const auto clash = index().first_overlapping(member, stays))
+        return overlap(member, revision.after->name, clash->prefix, slots_[clash->group]->name);
     }
   }
   return std::nullopt;
-}
-
-void Catalog::undo_reindex(std::span<const Revision> revisions, std::size_t insertions) {
-  for (const Revision& revision : revisions) {
-    const auto inserted = std::span(revision.added).first(std::min(insertions, revision.added.size()));
-    for (const Prefix& member : inserted) index_.erase(member);
-    insertions -= inserted.size();
-  }
-  for (const Revision& revision : revisions) {
-    for (const Prefix& member : revision.removed) index_.insert(member, revision.before->id);
-  }
 }
 
 std::optional<Refusal> Catalog::Loader::add(GroupPtr group, std::span<const Prefix> cover) {

@@ -4,6 +4,7 @@
 #include <absl/container/btree_set.h>
 
 #include <cstddef>
+#include <deque>
 #include <optional>
 #include <span>
 #include <string>
@@ -35,22 +36,37 @@ class Catalog {
   [[nodiscard]] const GroupPtr& find(GroupId id) const { return slots_[id]; }
   [[nodiscard]] const GroupPtr& find(std::string_view name) const;
 
+  // Up to two groups that have addresses in the prefix, judging by its first thousand members.
+  [[nodiscard]] std::vector<GroupPtr> holders_of(const Prefix& prefix) const;
+
   [[nodiscard]] std::vector<GroupPtr> list(std::string_view after, std::size_t limit) const;
   [[nodiscard]] const GroupSlots& slots() const { return slots_; }
-  [[nodiscard]] const MemberIndex& index() const { return index_; }
+  [[nodiscard]] GroupId extent() const { return static_cast<GroupId>(outlines_.size()); }  // Past every slot.
+  [[nodiscard]] const MemberIndex& index() const;  // Only while settled.
+  [[nodiscard]] TablePlan table_plan() const { return index_.census().plan(); }
   [[nodiscard]] std::size_t group_count() const { return names_.size(); }
   [[nodiscard]] std::size_t member_count() const { return member_count_; }
   [[nodiscard]] const absl::btree_set<GroupId>& with_mapped_members() const { return with_mapped_members_; }
 
-  // Makes all the revisions or none. Each is of a different group, starts from that group as it stands here,
-  // and keeps its slot or takes a free one.
-  [[nodiscard]] std::optional<Refusal> revise(std::span<const Revision> revisions);
+  // Whether the revisions can be made together. Each is of a different group, starts from that group as it
+  // stands here, and keeps its slot or takes a free one. Only while settled.
+  [[nodiscard]] std::optional<Refusal> check(std::span<const Revision> revisions) const;
+
+  // Makes revisions that passed check(). Every look-up shows them at once, but the index, whose work grows
+  // with the members, is left to settle().
+  void revise(std::vector<Revision> revisions);
+  [[nodiscard]] bool settled() const { return chores_.empty(); }
+  std::size_t settle(std::size_t most_members);  // Returns how many it did.
 
  private:
+  struct Chore {
+    std::span<const Prefix> members;  // A cover.
+    GroupId holder = kNoGroup;        // None if they are to be removed.
+  };
+
   void put(GroupId id, GroupPtr group);
   [[nodiscard]] std::optional<Refusal> check_room(std::span<const Revision> revisions) const;
-  [[nodiscard]] std::optional<Refusal> reindex(std::span<const Revision> revisions);
-  void undo_reindex(std::span<const Revision> revisions, std::size_t insertions);
+  [[nodiscard]] std::optional<Refusal> check_against_index(std::span<const Revision> revisions) const;
 
   GroupSlots slots_;
   std::vector<Outline> outlines_;  // By GroupId.
@@ -58,6 +74,9 @@ class Catalog {
   absl::btree_set<GroupId> with_mapped_members_;
   MemberIndex index_;
   std::size_t member_count_ = 0;
+
+  std::vector<Revision> unsettled_;
+  std::deque<Chore> chores_;  // What the index lacks of those, removals first.
 };
 
 // Builds a catalog from saved groups.

@@ -75,6 +75,7 @@ std::optional<Refusal> Draft::change(const wire::GroupChange& change) {
   }
   if (!change.has_put()) return Refusal{.message = "the change says nothing to do"};
   if (!sketch.group) sketch.group = Group{.name = change.name()};
+  if (change.serial() != 0) sketch.group->limits.serial = change.serial();
   if (auto refusal = fill_group(change.put(), min_cap_, *sketch.group, sketch.cover)) return refusal;
   return count_work(kRewriteWeight * std::max(members_before, sketch.group->member_count));
 }

@@ -32,12 +32,12 @@ constexpr Duration kBuiltCheckGap = 1ms;
 }  // namespace
 
 FeedClient::FeedClient(NodeId self, const std::vector<NodeId>& seeds, std::uint64_t random, Outbox& outbox,
-                       Offload offload)
+                       Offload offload, Offload urgent)
     : self_(self),
       next_peer_(self.index),
       outbox_(outbox),
       offload_(std::move(offload)),
-      tables_(offload_),
+      tables_(offload_, std::move(urgent)),
       lender_(tables_, random, outbox),
       log_(kDeltaBudgetBytes) {
   for (const NodeId seed : seeds) {
@@ -96,13 +96,29 @@ void FeedClient::start_download(ConfigVersion version, std::uint64_t edition) {
 
 void FeedClient::resume_if_built(Instant now) {
   check_built_at_ = now + kBuiltCheckGap;
-  if (resume_from_ && !(download_ ? download_->tables.busy() : tables_.backlog().has_value()))
+  if (!resume_from_) return;
+  if (!unapplied_.empty()) {
+    apply_some();
+    if (unapplied_.empty()) advanced(now, *resume_from_);
+  } else if (!download_->tables.busy()) {
     resume(now, *std::exchange(resume_from_, std::nullopt));
+  }
+}
+
+// Stops after a millisecond or two, or at a delta whose table is not ready.
+void FeedClient::apply_some() {
+  for (std::size_t weight = 0; !unapplied_.empty() && weight < kLightWeight; unapplied_.pop_front()) {
+    auto& [delta, bytes] = unapplied_.front();
+    if (!tables_.prepare(delta, update_)) return;
+    weight += delta.live().weight() + delta.live().groups_size();
+    tables_.apply(std::move(delta), update_);
+    log_.append(std::move(bytes));
+  }
 }
 
 void FeedClient::resume(Instant now, NodeId source) {
   unanswered_ = 0;
-  if (!download_ || !download_->has_last) return ask(now, source);
+  if (!download_->has_last) return ask(now, source);
   tables_.replace_with(std::move(download_->tables), update_);
   log_.reset(download_->version);
   advanced(now, source);
@@ -121,33 +137,23 @@ void FeedClient::heard_of(Instant now, NodeId holder, ConfigVersion version) {
 }
 
 void FeedClient::on_deltas(Instant now, NodeId from, const wire::DeltaBatch& batch) {
-  if (batch.after() > version()) return;
+  if (batch.after() > version() || !unapplied_.empty()) return;
   if (batch.deltas().empty()) {
     if (batch.after() == version() && batch.newest() > version()) on_deltas_gone(now, from);
     return;
   }
   if (!loaded()) return;
-  const ConfigVersion before = version();
-  bool postponed = false;
-  for (auto i = before - batch.after(); i < static_cast<std::size_t>(batch.deltas_size()); ++i) {
+  for (auto i = version() - batch.after(); i < static_cast<std::size_t>(batch.deltas_size()); ++i) {
     const std::string& bytes = batch.deltas(static_cast<int>(i));
     wire::Delta delta;
-    if (!delta.ParseFromString(bytes) || delta.version() != version() + 1) break;
-    // The switch to an import is fetched again once its table is ready.
-    postponed = delta.stage_end() == wire::Delta::COMMIT && tables_.backlog();
-    if (postponed) break;
-    tables_.apply(std::move(delta), update_);
-    log_.append(bytes);
+    if (!delta.ParseFromString(bytes) || delta.version() != version() + 1 + unapplied_.size()) break;
+    unapplied_.emplace_back(std::move(delta), bytes);
   }
-  if (version() == before && !postponed) return;
+  if (unapplied_.empty()) return;
   ahead_[from] = batch.newest();
-  if (postponed) {
-    download_.reset();
-    resume_from_ = from;
-    resume_if_built(now);
-  } else {
-    advanced(now, from);
-  }
+  download_.reset();
+  resume_from_ = from;
+  resume_if_built(now);
 }
 
 void FeedClient::on_deltas_gone(Instant now, NodeId from) {

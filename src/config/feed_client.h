@@ -3,6 +3,7 @@
 #include <absl/container/btree_map.h>
 
 #include <cstdint>
+#include <deque>
 #include <optional>
 #include <utility>
 #include <vector>
@@ -21,10 +22,11 @@ namespace tidegate {
 class FeedClient {
  public:
   // `seeds` are whom to ask until there is a Region: at least one replica, and peers for when none answers.
-  // The first tick() starts the load. Tables that packets cannot see yet are built through `offload`.
+  // The first tick() starts the load. Tables that packets cannot see yet are built through `offload`,
+  // or through `urgent` if changes wait for them.
   // `random` must differ at each start.
   FeedClient(NodeId self, const std::vector<NodeId>& seeds, std::uint64_t random, Outbox& outbox,
-             Offload offload);
+             Offload offload, Offload urgent);
 
   // Also answers peers that ask for deltas or for the tables.
   void receive(Instant now, NodeId from, const wire::FeedMessage& message);
@@ -68,6 +70,7 @@ class FeedClient {
   void look_for_lender();
   void start_download(ConfigVersion version, std::uint64_t edition = 0);
   void resume_if_built(Instant now);
+  void apply_some();
   void resume(Instant now, NodeId source);
   void ask(Instant now, NodeId source);
   void try_own_replica(NodeId source, wire::Envelope& request);
@@ -87,6 +90,7 @@ class FeedClient {
   DeltaLog log_;
   ConfigUpdate update_;
 
+  std::deque<std::pair<wire::Delta, std::string>> unapplied_;  // The next deltas, parsed and as they came.
   std::optional<Download> download_;
   std::optional<NodeId> source_;                  // Whom it asked last.
   absl::btree_map<NodeId, ConfigVersion> ahead_;  // Who is known to hold a newer version.
@@ -95,7 +99,7 @@ class FeedClient {
   Instant chunk_asked_at_ = kNever;  // When the chunk that it lacks was first asked for.
   Duration chunk_time_{};
 
-  // Nothing is asked for until the tables being built have caught up, and then of this node.
+  // Nothing is asked for until the tables have caught up with what has come, and then of this node.
   std::optional<NodeId> resume_from_;
   Instant check_built_at_ = kNever;
 };

@@ -17,6 +17,7 @@ std::vector<Prefix> Group::cover() const { return unpack_members(disjoint()).val
 
 void Group::set_members(std::span<const Prefix> members, std::span<const Prefix> cover) {
   member_count = members.size();
+  weight = weight_of(members);
   has_mapped_members = std::ranges::any_of(members, is_mapped, &Prefix::base);
   packed_members = pack_members(members);
   packed_cover = std::ranges::equal(members, cover) ? std::string() : pack_members(cover);

@@ -26,9 +26,13 @@ inline constexpr std::size_t kMaxRegionMembers = 25'000'000;
 inline constexpr std::size_t kMaxGroupMembers = 200'000;
 inline constexpr std::size_t kMaxNameBytes = 128;
 
-// For one command. They bound how long it holds an event loop; an import takes any size.
+// For one command. An import takes any size.
 inline constexpr std::size_t kMaxCommandChanges = 2'000;
 inline constexpr std::size_t kMaxCommandMembers = 2 * kMaxGroupMembers;
+
+// Work on members of up to this table_weight() takes an event loop a millisecond or two. More is heavy: it is
+// done on another thread, or in parts.
+inline constexpr std::size_t kLightWeight = 8'192;
 
 struct Group {
   std::string name;
@@ -36,6 +40,7 @@ struct Group {
   GroupLimits limits;
   ConfigVersion version = 0;  // Rises with each change to this group.
   std::size_t member_count = 0;
+  std::size_t weight = 0;      // Of its members.
   std::string packed_members;  // As they were given. A group's own members may overlap.
   std::string packed_cover;  // Empty if the members are their own cover. Kept so that an edit need not sort.
   bool has_mapped_members = false;  // See mapped_members.h.

@@ -38,12 +38,12 @@ class TableWriter {
     if (count_ == waiting_.size()) flush();
   }
 
- private:
   void flush() {
     for (const auto& [member, holder] : std::span(waiting_).first(std::exchange(count_, 0)))
       holder == kNoGroup ? table_.erase(member) : table_.insert(member, holder);
   }
 
+ private:
   AddressTable& table_;
   std::array<std::pair<Prefix, GroupId>, 48> waiting_;
   std::size_t count_ = 0;
@@ -61,16 +61,35 @@ std::vector<Prefix> may_move(const wire::TableEdit& edit) {
   return members;
 }
 
+std::vector<Prefix> additions(const wire::TableEdit& edit) {
+  std::vector<Prefix> members;
+  for (const wire::GroupEdit& group : edit.groups()) {
+    GapReader reader(group.added_gaps());
+    for (Prefix member; reader.read(member);) members.push_back(member);
+  }
+  return members;
+}
+
 }  // namespace
+
+void GroupTable::copy_from(const GroupTable& original) {
+  addresses_.copy_from(original.addresses_);
+  limits_ = original.limits_;
+}
 
 void GroupTable::edit(const wire::TableEdit& edit, ConfigUpdate* update) {
   if (edit.has_shape()) addresses_.prepare(to_plan(edit.shape()));
+  if (edit.weight() > kLightWeight) return write(edit, update);
   addresses_.regroup(may_move(edit), [&] { write(edit, update); });
 }
 
 void GroupTable::write(const wire::TableEdit& edit, ConfigUpdate* update) {
   TableWriter writer(addresses_);
   writer.write_packed(edit.removed(), kNoGroup);
+  if (edit.weight() > kLightWeight) {
+    writer.flush();
+    addresses_.make_room(additions(edit));
+  }
   for (const wire::GroupEdit& group : edit.groups()) {
     const GroupId id = group.id();
     if (id == kNoGroup || id >= kMaxGroups) continue;

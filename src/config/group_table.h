@@ -11,7 +11,10 @@ namespace tidegate {
 // What a server knows of a set of groups: whose each address is, and their limits.
 class GroupTable {
  public:
-  // Adds the limits that it changed to `update`, if there is one.
+  // As AddressTable::copy_from().
+  void copy_from(const GroupTable& original);
+
+  // Adds the limits that it changed to `update`, if there is one. A heavy edit is not for a table in use.
   void edit(const wire::TableEdit& edit, ConfigUpdate* update = nullptr);
 
   // As AddressTable::replace_with().

@@ -2,8 +2,6 @@
 
 #include <xxhash.h>
 
-#include <functional>
-
 #include "base/check.h"
 
 namespace tidegate {
@@ -14,51 +12,53 @@ std::pair<std::uint64_t, std::uint64_t> hash_key(std::string_view key) {
   return {hash.high64, hash.low64};
 }
 
-std::size_t hash_group(std::string_view name) { return std::hash<std::string_view>()(name); }
+wire::HistoryEntry parse_entry(const std::string& bytes) {
+  wire::HistoryEntry entry;
+  check(entry.ParseFromString(bytes), "the history holds only what it serialized");
+  return entry;
+}
 
 }  // namespace
+
+std::vector<wire::ChangeRecord> HistoryPage::records() const {
+  std::vector<wire::ChangeRecord> records;
+  records.reserve(entries.size());
+  for (const auto& entry : entries) records.push_back(parse_entry(*entry).record());
+  return records;
+}
 
 void History::append(const wire::HistoryEntry& entry) {
   const std::size_t place = entries_.count % kCapacity;
   if (entries_.count >= kCapacity) {
-    positions_.erase(hash_key(entry_at(place).key()));
+    positions_.erase(hash_key(parse_entry(*entries_[place]).key()));
   } else {
     labels_.emplace_back();
   }
   if (!entry.key().empty()) positions_[hash_key(entry.key())] = place;
   labels_[place] = {entry.record().version(),
-                    entry.record().any_group() ? 0 : hash_group(entry.record().group())};
-  entries_.ring.set(place, std::make_shared<const std::string>(entry.SerializeAsString()));
-  ++entries_.count;
+                    entry.record().any_group() ? Hash() : hash_key(entry.record().group())};
+  entries_.append(entry.SerializeAsString());
 }
 
 std::optional<wire::HistoryEntry> History::find(std::string_view key) const {
   const auto found = positions_.find(hash_key(key));
   if (found == positions_.end()) return std::nullopt;
-  return entry_at(found->second);
+  return parse_entry(*entries_[found->second]);
 }
 
-std::vector<wire::ChangeRecord> History::query(const HistoryQuery& query) const {
-  const std::size_t group_hash = hash_group(query.group);
-  std::vector<wire::ChangeRecord> records;
+HistoryPage History::query(const HistoryQuery& query) const {
+  const Hash group = hash_key(query.group);
+  HistoryPage page;
+  ConfigVersion last_taken = 0;
   for (std::size_t position = entries_.count; position-- > entries_.oldest();) {
     const Label& label = labels_[position % kCapacity];
     if (label.version == 0 || (query.before != 0 && label.version >= query.before)) continue;
-    if (records.size() >= query.limit && (records.empty() || label.version != records.back().version()))
-      break;
-    if (!query.group.empty() && label.group_hash != group_hash && label.group_hash != 0) continue;
-    wire::HistoryEntry entry = entry_at(position);
-    if (query.group.empty() || entry.record().any_group() || entry.record().group() == query.group) {
-      records.push_back(entry.record());
-    }
+    if (page.entries.size() >= query.limit && label.version != last_taken) break;
+    if (!query.group.empty() && label.group != group && label.group != Hash()) continue;
+    page.entries.push_back(entries_[position]);
+    last_taken = label.version;
   }
-  return records;
-}
-
-wire::HistoryEntry History::entry_at(std::size_t position) const {
-  wire::HistoryEntry entry;
-  check(entry.ParseFromString(entries_[position]), "the history holds only what it serialized");
-  return entry;
+  return page;
 }
 
 }  // namespace tidegate

@@ -44,6 +44,7 @@ std::optional<Refusal> preview_row(const ImportRow& row, const GroupPtr& before,
                                    const Claim& claim, ImportPreview& preview) {
   auto after =
       std::make_shared<Group>(Group{.name = row.name, .limits = before ? before->limits : GroupLimits{}});
+  if (row.serial != 0) after->limits.serial = row.serial;
   std::vector<Prefix> cover;
   if (auto refusal = fill_group(row.spec, min_cap, *after, cover)) return refusal;
   if (auto refusal = claim(row.name, cover)) return refusal;
@@ -91,7 +92,8 @@ ImportPreview preview_rows(const ConfigView& current, const std::vector<ImportRo
 
 std::vector<ImportRow> rows_of(const GroupSlots& groups) {
   std::vector<ImportRow> rows;
-  for (const GroupPtr& group : sorted_by_name(groups)) rows.push_back({group->name, group->spec()});
+  for (const GroupPtr& group : sorted_by_name(groups))
+    rows.push_back({group->name, group->spec(), group->limits.serial});
   return rows;
 }
 
@@ -108,8 +110,13 @@ ImportPreview preview_import(const ConfigView& current, const std::vector<Import
   return preview_rows(current, rows, mode, std::bind_front(&OverlapFinder::add, OverlapFinder()));
 }
 
-Import::Import(std::vector<ImportRow> rows, ImportMode mode, wire::Command stamp, TablePlan plan)
-    : rows_(std::move(rows)), mode_(mode), stamp_(std::move(stamp)), plan_(std::move(plan)) {
+Import::Import(std::vector<ImportRow> rows, ImportMode mode, wire::Command stamp, TablePlan plan,
+               std::uint64_t last_serial)
+    : rows_(std::move(rows)),
+      mode_(mode),
+      stamp_(std::move(stamp)),
+      plan_(std::move(plan)),
+      last_serial_(last_serial) {
   if (mode == ImportMode::kMerge && chunk_end() == rows_.size()) phase_ = Phase::kSingleBatch;
 }
 
@@ -121,10 +128,7 @@ wire::Command Import::next_command() const {
   }
   wire::StageStep& step = *command.mutable_stage();
   step.set_stage(stage_);
-  if (phase_ == Phase::kBegin) {
-    step.mutable_begin()->set_replace(mode_ == ImportMode::kReplace);
-    *step.mutable_begin()->mutable_shape() = to_shape(plan_);
-  }
+  if (phase_ == Phase::kBegin) begin(*step.mutable_begin());
   if (phase_ == Phase::kAdd) add_chunk(*step.mutable_add());
   if (phase_ == Phase::kCarry) step.set_carry(true);
   if (phase_ == Phase::kCommit) step.set_commit(true);
@@ -174,11 +178,21 @@ std::size_t Import::chunk_end() const {
   return end;
 }
 
+void Import::begin(wire::StageStep::Begin& step) const {
+  step.set_replace(mode_ == ImportMode::kReplace);
+  *step.mutable_shape() = to_shape(plan_);
+  const auto highest = std::ranges::max_element(rows_, {}, &ImportRow::serial);
+  if (highest == rows_.end() || highest->serial <= last_serial_) return;
+  step.set_reserve_from(last_serial_ + 1);
+  step.set_reserve_through(highest->serial);
+}
+
 void Import::add_chunk(wire::GroupChanges& changes) const {
   const std::size_t end = chunk_end();
   for (std::size_t row = next_row_; row < end; ++row) {
     wire::GroupChange& change = *changes.add_changes();
     change.set_name(rows_[row].name);
+    change.set_serial(rows_[row].serial);
     *change.mutable_put() = rows_[row].spec;
   }
 }

@@ -14,6 +14,7 @@ namespace tidegate {
 struct ImportRow {
   std::string name;
   wire::GroupSpec spec;
+  std::uint64_t serial = 0;  // See identity.h.
 };
 
 enum class ImportMode : std::uint8_t {
@@ -56,8 +57,9 @@ struct ImportPreview {
 class Import {
  public:
   // `stamp` gives the actor, the time and the idempotency key. The preview's `plan` saves the servers most of
-  // their work.
-  Import(std::vector<ImportRow> rows, ImportMode mode, wire::Command stamp, TablePlan plan = {});
+  // their work. `last_serial` is that of the view which gave the rows their serials.
+  Import(std::vector<ImportRow> rows, ImportMode mode, wire::Command stamp, TablePlan plan = {},
+         std::uint64_t last_serial = UINT64_MAX);
 
   [[nodiscard]] wire::Command next_command() const;
   void on_result(const wire::CommandResult& result);
@@ -73,12 +75,14 @@ class Import {
   enum class Phase : std::uint8_t { kSingleBatch, kBegin, kAdd, kCarry, kCommit, kDone };
 
   [[nodiscard]] std::size_t chunk_end() const;
+  void begin(wire::StageStep::Begin& step) const;
   void add_chunk(wire::GroupChanges& changes) const;
 
   std::vector<ImportRow> rows_;
   ImportMode mode_;
   wire::Command stamp_;
   TablePlan plan_;
+  std::uint64_t last_serial_;
   Phase phase_ = Phase::kBegin;
   std::size_t next_row_ = 0;
   ConfigVersion stage_ = 0;

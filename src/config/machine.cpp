@@ -22,8 +22,11 @@ constexpr std::size_t kMaxLabelBytes = 256;  // Idempotency keys and actors.
 // Over two days of changes at the highest rate.
 constexpr ConfigVersion kForkLeap = 1'000'000'000;
 
+// A member that is planned for, or put in the index, in the units of StateMachine::Application::cost.
+constexpr std::size_t kMemberCost = 3;
+
 struct DecodedState final : consensus::StateMachine::Decoded {
-  std::unique_ptr<ConfigState> state;
+  std::shared_ptr<ConfigState> state;
   DeltaLog deltas{kDeltaBudgetBytes};
 };
 
@@ -36,13 +39,31 @@ bool uses_key(const wire::Command& command) {
 std::uint64_t fingerprint(wire::Command command) {
   command.clear_unix_ms();
   command.clear_actor();
+  command.clear_after_heavy_version();
   if (command.has_stage()) command.mutable_stage()->clear_stage();
+  if (command.has_groups()) {
+    for (wire::GroupChange& change : *command.mutable_groups()->mutable_changes()) change.clear_serial();
+  }
   const std::string bytes = command.SerializeAsString();
   return XXH3_64bits(bytes.data(), bytes.size());
 }
 
-std::optional<Refusal> dispatch(const wire::Command& command, ConfigState& state, Effects& effects) {
-  const Rate min_cap = state.fleet.region.min_cap;
+bool is_overtaken(const wire::Command& command, const ConfigState& state) {
+  return command.has_after_heavy_version() && command.after_heavy_version() != state.last_heavy_version;
+}
+
+wire::CommandResult overtaken() {
+  wire::CommandResult result = to_result(out_of_order("another large change came first"));
+  result.set_overtaken(true);
+  return result;
+}
+
+Planner planner_for(const ConfigState& state) {
+  return state.customers.planner(state.fleet.region.min_cap, state.version + 1);
+}
+
+std::optional<Refusal> dispatch(const wire::Command& command, Plan plan, ConfigState& state,
+                                Effects& effects) {
   switch (command.body_case()) {
     case wire::Command::kCreateRegion:
       return state.fleet.create(command.create_region(), effects);
@@ -51,9 +72,9 @@ std::optional<Refusal> dispatch(const wire::Command& command, ConfigState& state
     case wire::Command::kReplicas:
       return state.fleet.change(command.replicas(), effects);
     case wire::Command::kGroups:
-      return state.customers.change(command.groups(), min_cap, effects);
+      return state.customers.change(std::move(plan), effects);
     case wire::Command::kStage:
-      return state.customers.step(command.stage(), min_cap, effects);
+      return state.customers.step(command.stage(), std::move(plan), effects);
     case wire::Command::kFork:
       effects.version += kForkLeap;
       effects.notes.push_back(
@@ -96,13 +117,13 @@ wire::CommandResult replay(const wire::Command& command, const wire::HistoryEntr
   return result;
 }
 
-void run(const wire::Command& command, ConfigState& state, Effects& effects) {
+void run(const wire::Command& command, Plan plan, ConfigState& state, Effects& effects) {
   if (const auto first = uses_key(command) ? state.history.find(command.idempotency_key()) : std::nullopt) {
     if (command.has_stage()) state.customers.discard_stage(command.stage().stage(), effects);
     effects.result = replay(command, *first);
     return;
   }
-  if (const auto refusal = dispatch(command, state, effects)) {
+  if (const auto refusal = dispatch(command, std::move(plan), state, effects)) {
     effects.result = to_result(*refusal);
   } else {
     effects.result.set_version(effects.version);
@@ -112,10 +133,18 @@ void run(const wire::Command& command, ConfigState& state, Effects& effects) {
 
 }  // namespace
 
-ConfigMachine::ConfigMachine() : state_(std::make_unique<ConfigState>()), deltas_(kDeltaBudgetBytes) {}
+ConfigMachine::ConfigMachine() : state_(std::make_shared<ConfigState>()), deltas_(kDeltaBudgetBytes) {}
 ConfigMachine::~ConfigMachine() = default;
 
 wire::CommandResult ConfigMachine::execute(const wire::Command& command) {
+  if (is_overtaken(command, *state_)) return overtaken();
+  state_->customers.settle(SIZE_MAX);
+  wire::CommandResult result = enact(command, planner_for(*state_).plan(command));
+  state_->customers.settle(SIZE_MAX);
+  return result;
+}
+
+wire::CommandResult ConfigMachine::enact(const wire::Command& command, Plan plan) {
   if (std::max(command.idempotency_key().size(), command.actor().size()) > kMaxLabelBytes) {
     return to_result({.field = command.actor().size() > kMaxLabelBytes ? "actor" : "idempotency_key",
                       .message = fmt::format("it is longer than {} bytes", kMaxLabelBytes)});
@@ -124,11 +153,13 @@ wire::CommandResult ConfigMachine::execute(const wire::Command& command) {
     return to_result({.code = absl::StatusCode::kAborted, .message = "the region has not been created"});
   }
   Effects effects{.version = version() + 1, .unix_ms = command.unix_ms(), .update = update_};
-  run(command, *state_, effects);
+  run(command, std::move(plan), *state_, effects);
   if (region_version() == 0) return effects.result;
   state_->customers.expire_stage(effects);
   state_->version = effects.version;
   effects.delta.set_version(effects.version);
+  if (command.has_after_heavy_version() && effects.delta.live().weight() > kLightWeight)
+    state_->last_heavy_version = effects.version;
   if (effects.version == deltas_.newest() + 1) {
     deltas_.append(effects.delta.SerializeAsString());
   } else {
@@ -138,11 +169,42 @@ wire::CommandResult ConfigMachine::execute(const wire::Command& command) {
 }
 
 std::string ConfigMachine::apply(std::string_view command) {
-  wire::Command parsed;
-  if (command.size() > INT_MAX || !parsed.ParseFromArray(command.data(), static_cast<int>(command.size()))) {
-    return to_result({.message = "the command is malformed"}).SerializeAsString();
-  }
-  return execute(parsed).SerializeAsString();
+  state_->customers.settle(SIZE_MAX);
+  const Application application = begin(command);
+  if (application.prepare) application.prepare();
+  std::string result = application.finish();
+  state_->customers.settle(SIZE_MAX);
+  return result;
+}
+
+ConfigMachine::Application ConfigMachine::begin(std::string_view command) {
+  struct Work {
+    wire::Command command;
+    Plan plan;
+  };
+  const auto work = std::make_shared<Work>();
+  if (command.size() > INT_MAX ||
+      !work->command.ParseFromArray(command.data(), static_cast<int>(command.size())))
+    return {.finish = [] { return to_result({.message = "the command is malformed"}).SerializeAsString(); }};
+  if (is_overtaken(work->command, *state_)) return {.finish = [] { return overtaken().SerializeAsString(); }};
+
+  const std::size_t weight = planner_for(*state_).weigh(work->command);
+  Application application{
+      .prepare = [work, state = state_] { work->plan = planner_for(*state).plan(work->command); },
+      .finish = [this, work] { return enact(work->command, std::move(work->plan)).SerializeAsString(); },
+      .cost = kMemberCost * std::min(weight, kLightWeight)};
+  if (weight <= kLightWeight) std::exchange(application.prepare, nullptr)();
+  return application;
+}
+
+bool ConfigMachine::settled() const { return state_->customers.settled(); }
+
+std::size_t ConfigMachine::settle(std::size_t most) {
+  return kMemberCost * state_->customers.settle(1 + most / kMemberCost);
+}
+
+bool ConfigMachine::is_heavy(const wire::Command& command) const {
+  return planner_for(*state_).weigh(command) > kLightWeight;
 }
 
 std::unique_ptr<ConfigMachine::Image> ConfigMachine::capture() { return capture_state(*state_); }
@@ -157,14 +219,14 @@ absl::StatusOr<std::unique_ptr<ConfigMachine::Decoded>> ConfigMachine::decode(st
 
 void ConfigMachine::restore(Decoded& state) {
   auto& decoded = dynamic_cast<DecodedState&>(state);
-  std::unique_ptr<ConfigState>& other = decoded.state;
+  std::shared_ptr<ConfigState>& other = decoded.state;
   std::swap(deltas_, decoded.deltas);
   std::swap(state_, other);
   deltas_.reset(version());
   update_.region_changed |= region() != other->fleet.region;
   const Catalog& before = other->customers.live();
   const Catalog& after = state_->customers.live();
-  for (GroupId id = 1; id < std::max(before.slots().extent(), after.slots().extent()); ++id) {
+  for (GroupId id = 1; id < std::max(before.extent(), after.extent()); ++id) {
     if (before.outline(id).limits != after.outline(id).limits) update_.mark_switched(id);
   }
 }
@@ -180,32 +242,30 @@ std::string ConfigMachine::finish_replica_change() const {
 const Region& ConfigMachine::region() const { return state_->fleet.region; }
 ConfigVersion ConfigMachine::version() const { return state_->version; }
 ConfigVersion ConfigMachine::region_version() const { return state_->fleet.version; }
+ConfigVersion ConfigMachine::last_heavy_version() const { return state_->last_heavy_version; }
 std::size_t ConfigMachine::group_count() const { return state_->customers.live().group_count(); }
 std::size_t ConfigMachine::member_count() const { return state_->customers.live().member_count(); }
 GroupPtr ConfigMachine::find(std::string_view name) const { return state_->customers.live().find(name); }
 GroupPtr ConfigMachine::find(GroupId id) const { return state_->customers.live().find(id); }
 
 std::vector<GroupPtr> ConfigMachine::holders_of(const Prefix& prefix) const {
-  std::vector<GroupPtr> holders;
-  for (const MemberIndex::Entry& entry : state_->customers.live().index().overlapping(prefix, 1000)) {
-    const GroupPtr group = find(entry.group);
-    if (holders.empty() || (holders.size() == 1 && holders[0] != group)) holders.push_back(group);
-  }
-  return holders;
+  return state_->customers.live().holders_of(prefix);
 }
 
 GroupLimits ConfigMachine::limits(GroupId id) const { return state_->customers.live().outline(id).limits; }
 
 GroupPtr ConfigMachine::find(const Address& address) const {
-  const auto entries = state_->customers.live().index().overlapping(Prefix::single(address), 1);
-  return entries.empty() ? nullptr : find(entries.front().group);
+  const std::vector<GroupPtr> holders = holders_of(Prefix::single(address));
+  return holders.empty() ? nullptr : holders.front();
 }
 
 std::vector<GroupPtr> ConfigMachine::list(std::string_view after, std::size_t limit) const {
   return state_->customers.live().list(after, limit);
 }
 
-bool ConfigMachine::needs_upgrade() const { return !state_->customers.live().with_mapped_members().empty(); }
+bool ConfigMachine::needs_upgrade() const {
+  return settled() && !state_->customers.live().with_mapped_members().empty();
+}
 
 wire::Command ConfigMachine::upgrade_command() const {
   wire::Command command;
@@ -214,16 +274,21 @@ wire::Command ConfigMachine::upgrade_command() const {
   return command;
 }
 
-std::vector<wire::ChangeRecord> ConfigMachine::history(const HistoryQuery& query) const {
+HistoryPage ConfigMachine::history_page(const HistoryQuery& query) const {
   return state_->history.query(query);
 }
 
 ConfigView ConfigMachine::view() const {
-  return {version(), region(), state_->customers.live().slots().share(), state_->customers.share_staged()};
+  return {version(),
+          region(),
+          state_->customers.live().slots().share(),
+          state_->customers.share_staged(),
+          state_->customers.departures().share(),
+          state_->customers.last_serial()};
 }
 
 TablePlans ConfigMachine::table_plans() const {
-  return {state_->customers.live().index().census().plan(), state_->customers.staged_plan()};
+  return {state_->customers.live().table_plan(), state_->customers.staged_plan()};
 }
 
 ConfigUpdate ConfigMachine::take_update() { return std::exchange(update_, {}); }

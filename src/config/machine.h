@@ -9,6 +9,7 @@
 #include "base/address.h"
 #include "base/region.h"
 #include "config/delta_log.h"
+#include "config/departures.h"
 #include "config/group.h"
 #include "config/history.h"
 #include "config/update.h"
@@ -19,6 +20,7 @@
 namespace tidegate {
 
 struct ConfigState;
+struct Plan;
 
 // The configuration as of one version. Later commands leave it untouched, and any thread may read it.
 struct ConfigView {
@@ -26,6 +28,8 @@ struct ConfigView {
   Region region;
   GroupSlots groups;
   GroupSlots staged;  // The groups that an import under way would leave.
+  Departures departures;
+  std::uint64_t last_serial = 0;
 };
 
 struct TablePlans {
@@ -43,6 +47,9 @@ class ConfigMachine final : public consensus::StateMachine {
   [[nodiscard]] wire::CommandResult execute(const wire::Command& command);
 
   std::string apply(std::string_view command) override;
+  [[nodiscard]] Application begin(std::string_view command) override;
+  [[nodiscard]] bool settled() const override;
+  std::size_t settle(std::size_t most) override;
   [[nodiscard]] std::unique_ptr<Image> capture() override;
   [[nodiscard]] absl::StatusOr<std::unique_ptr<Decoded>> decode(std::string_view bytes) const override;
   void restore(Decoded& state) override;
@@ -75,7 +82,15 @@ class ConfigMachine final : public consensus::StateMachine {
   [[nodiscard]] wire::Command upgrade_command() const;
 
   // Newest first.
-  [[nodiscard]] std::vector<wire::ChangeRecord> history(const HistoryQuery& query) const;
+  [[nodiscard]] std::vector<wire::ChangeRecord> history(const HistoryQuery& query) const {
+    return history_page(query).records();
+  }
+  [[nodiscard]] HistoryPage history_page(const HistoryQuery& query) const;
+
+  // Whether the command is likely to take the replicas or the servers long, and the last change that did take
+  // the servers long. See heavy_lane.h.
+  [[nodiscard]] bool is_heavy(const wire::Command& command) const;
+  [[nodiscard]] ConfigVersion last_heavy_version() const;
 
   // Takes microseconds.
   [[nodiscard]] ConfigView view() const;
@@ -89,7 +104,9 @@ class ConfigMachine final : public consensus::StateMachine {
   [[nodiscard]] const DeltaLog& deltas() const { return deltas_; }
 
  private:
-  std::unique_ptr<ConfigState> state_;
+  [[nodiscard]] wire::CommandResult enact(const wire::Command& command, Plan plan);
+
+  std::shared_ptr<ConfigState> state_;  // Shared with a command that is being prepared.
   DeltaLog deltas_;
   ConfigUpdate update_;
 };

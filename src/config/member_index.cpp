@@ -51,15 +51,23 @@ void MemberIndex::erase(const Prefix& prefix) {
 }
 
 std::vector<MemberIndex::Entry> MemberIndex::overlapping(const Prefix& prefix, std::size_t limit) const {
-  const auto search = [&](const auto& map) {
-    std::vector<Entry> found;
-    for (auto item = map.lower_bound(key_in(map, prefix.base)); item != map.end() && found.size() < limit;
-         ++item) {
+  std::vector<Entry> found;
+  std::ignore = first_overlapping(prefix, [&](const Entry& entry) {
+    found.push_back(entry);
+    return found.size() >= limit;
+  });
+  return found;
+}
+
+std::optional<MemberIndex::Entry> MemberIndex::first_overlapping(
+    const Prefix& prefix, absl::FunctionRef<bool(const Entry&)> wanted) const {
+  const auto search = [&](const auto& map) -> std::optional<Entry> {
+    for (auto item = map.lower_bound(key_in(map, prefix.base)); item != map.end(); ++item) {
       const Entry entry = entry_of(*item);
       if (!entry.prefix.overlaps(prefix)) break;
-      found.push_back(entry);
+      if (wanted(entry)) return entry;
     }
-    return found;
+    return std::nullopt;
   };
   return prefix.base.family == Family::kIpv4 ? search(ipv4_) : search(ipv6_);
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/functional/function_ref.h>
 
 #include <cstdint>
 #include <optional>
@@ -31,6 +32,10 @@ class MemberIndex {
 
   // The lowest entries that overlap `prefix`, up to `limit`.
   [[nodiscard]] std::vector<Entry> overlapping(const Prefix& prefix, std::size_t limit) const;
+
+  // The lowest entry that overlaps `prefix` and is `wanted`. It asks of each in turn.
+  [[nodiscard]] std::optional<Entry> first_overlapping(const Prefix& prefix,
+                                                       absl::FunctionRef<bool(const Entry&)> wanted) const;
 
   [[nodiscard]] const TableCensus& census() const { return census_; }
 

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <array>
 
+#include "packet/table_plan.h"
+
 namespace tidegate {
 namespace {
 
@@ -85,6 +87,12 @@ std::optional<std::vector<Prefix>> unpack_members(std::string_view packed) {
     if (!read_member(packed, members.emplace_back())) return std::nullopt;
   }
   return members;
+}
+
+std::size_t weight_of(std::span<const Prefix> members) {
+  std::size_t weight = 0;
+  for (const Prefix& member : members) weight += table_weight(member);
+  return weight;
 }
 
 std::vector<Prefix> cover_of(std::vector<Prefix> members) {

@@ -24,6 +24,9 @@ void append_member(std::string& packed, const Prefix& member);
 // bytes.
 [[nodiscard]] std::optional<Prefix> take_member(std::string_view& packed);
 
+// The sum of their table_weight().
+[[nodiscard]] std::size_t weight_of(std::span<const Prefix> members);
+
 // A cover is a sorted list of disjoint prefixes. This one drops members that lie inside others.
 [[nodiscard]] std::vector<Prefix> cover_of(std::vector<Prefix> members);
 

@@ -22,6 +22,10 @@ struct Refusal {
   std::string group;
 };
 
+[[nodiscard]] inline Refusal out_of_order(const char* cause) {
+  return {.code = absl::StatusCode::kAborted, .message = cause};
+}
+
 [[nodiscard]] wire::CommandResult to_result(const Refusal& refusal);
 
 // OK, or an error that reads `group 'acme': members: 10.0.0.1 overlaps 10.0.0.0/24 of group 'zeta'`.

@@ -59,6 +59,7 @@ std::string summarize(const Revision& revision) {
   }
   if (was.mode != is.mode)
     parts.push_back(fmt::format("mode {} -> {}", to_string(was.mode), to_string(is.mode)));
+  if (was.serial != is.serial) parts.push_back(fmt::format("serial {} -> {}", was.serial, is.serial));
   if (was.shadow != is.shadow) parts.emplace_back(is.shadow ? "shadow on" : "shadow off");
   if (!revision.removed.empty()) parts.push_back("removed " + name_a_few(revision.removed));
   if (!revision.added.empty()) parts.push_back("added " + name_a_few(revision.added));
@@ -82,6 +83,7 @@ wire::GroupEdit& append_limits(GroupId id, const GroupLimits& limits, wire::Tabl
 }
 
 void append_edit(const Revision& revision, wire::TableEdit& edit) {
+  edit.set_weight(edit.weight() + weight_of(revision.removed) + weight_of(revision.added));
   edit.mutable_removed()->append(pack_members(revision.removed));
   append_limits(revision.either().id, limits_in(revision.after), edit)
       .set_added_gaps(to_gaps(pack_members(revision.added)));

@@ -26,11 +26,19 @@ class SnapshotLoad {
 };
 
 // A server's copy of the configuration. For the thread that applies deltas, it changes a whole one at a time.
+//
+// Only apply() and replace_with() change it. A light delta is made in place. A heavy one, an import and a
+// snapshot are built in another table on another thread, which then takes the place of the one in force.
 class ServerTables {
  public:
-  explicit ServerTables(Offload offload);
+  // `urgent` is for heavy deltas, which every later change waits for.
+  explicit ServerTables(const Offload& offload) : ServerTables(offload, offload) {}
+  ServerTables(Offload offload, Offload urgent);
 
-  // Adds what it changed to `update`. A delta that commits an import must wait until there is no backlog.
+  // Whether the next delta can be applied at once. If not, ask again later: what it needs is being built.
+  [[nodiscard]] bool prepare(const wire::Delta& delta, ConfigUpdate& update);
+
+  // Once it is prepared. Adds what it changed to `update`.
   void apply(wire::Delta delta, ConfigUpdate& update);
 
   // `next` must not be busy.
@@ -39,20 +47,22 @@ class ServerTables {
   // The version of the oldest step of an import that is not in the staged table yet, if there is one.
   [[nodiscard]] std::optional<ConfigVersion> backlog() const { return staged_->backlog(); }
 
-  [[nodiscard]] const GroupTable& live() const { return live_; }
+  [[nodiscard]] const GroupTable& live() const { return *live_; }
   [[nodiscard]] const GroupTable& staged() const { return staged_->table(); }  // Only without a backlog.
 
   [[nodiscard]] const Region& region() const { return region_; }
-  [[nodiscard]] const AddressTable& addresses() const { return live_.addresses(); }
-  [[nodiscard]] GroupLimits limits(GroupId id) const { return live_.limits(id); }
+  [[nodiscard]] const AddressTable& addresses() const { return live_->addresses(); }
+  [[nodiscard]] GroupLimits limits(GroupId id) const { return live_->limits(id); }
 
  private:
   void set_region(Region next, ConfigUpdate& update);
   void switch_to(TableBuilder& next, ConfigUpdate& update);
 
   Offload offload_;
+  Offload urgent_;
   Region region_;
-  GroupTable live_;
+  std::shared_ptr<GroupTable> live_ = std::make_shared<GroupTable>();  // Shared with a job that copies it.
+  std::unique_ptr<TableBuilder> reworked_;  // The live table with the next delta, if that is heavy.
   std::unique_ptr<TableBuilder> staged_;
 };
 

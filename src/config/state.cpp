@@ -27,14 +27,28 @@ void append_groups(const GroupSlots& groups, bool staged, std::string& bytes) {
   }
 }
 
+void append_departures(const Departures& departures, std::string& bytes) {
+  wire::ConfigImage part;
+  wire::DepartureImage& image = *part.add_departures();
+  for (std::size_t position = departures.oldest(); position < departures.count; ++position) {
+    const Departure& departure = *departures[position];
+    image.set_name(departure.name);
+    image.set_serial(departure.serial);
+    image.set_by_import(departure.by_import);
+    part.AppendToString(&bytes);
+  }
+}
+
 class StateImage final : public consensus::StateMachine::Image {
  public:
   explicit StateImage(const ConfigState& state)
       : live_(state.customers.live().slots().share()),
         staged_(state.customers.share_staged()),
+        departures_(state.customers.departures().share()),
         history_(state.history.share()) {
     head_.set_format(kImageFormat);
     head_.set_version(state.version);
+    head_.set_last_heavy_version(state.last_heavy_version);
     *head_.mutable_region() = to_spec(state.fleet.region);
     head_.set_region_version(state.fleet.version);
     *head_.mutable_customers() = state.customers.save();
@@ -44,10 +58,11 @@ class StateImage final : public consensus::StateMachine::Image {
     std::string bytes = head_.SerializeAsString();
     append_groups(live_, false, bytes);
     append_groups(staged_, true, bytes);
+    append_departures(departures_, bytes);
     wire::ConfigImage part;
     std::string& entry = *part.add_history();
     for (std::size_t position = history_.oldest(); position < history_.count; ++position) {
-      entry = history_[position];
+      entry = *history_[position];
       part.AppendToString(&bytes);
     }
     return bytes;
@@ -57,6 +72,7 @@ class StateImage final : public consensus::StateMachine::Image {
   wire::ConfigImage head_;
   GroupSlots live_;
   GroupSlots staged_;
+  Departures departures_;
   History::Entries history_;
 };
 
@@ -81,11 +97,14 @@ std::optional<Refusal> load_customers(const wire::ConfigImage& image, ConfigStat
     }
     if (auto refusal = std::move(loader).finish(*catalog)) return refusal;
   }
-  return state.customers.load(image.customers(), std::move(live), std::move(staged));
+  Departures departures;
+  for (const auto& one : image.departures()) departures.append({one.name(), one.serial(), one.by_import()});
+  return state.customers.load(image.customers(), std::move(live), std::move(staged), std::move(departures));
 }
 
 std::optional<Refusal> load(const wire::ConfigImage& image, ConfigState& state) {
   state.version = image.version();
+  state.last_heavy_version = image.last_heavy_version();
   if (state.version == 0) return std::nullopt;
   state.fleet = {to_region(image.region()), image.region_version()};
   if (auto refusal = check_region(state.fleet.region)) return refusal;

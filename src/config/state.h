@@ -15,6 +15,7 @@ namespace tidegate {
 // All that the replicas keep alike.
 struct ConfigState {
   ConfigVersion version = 0;
+  ConfigVersion last_heavy_version = 0;
   Fleet fleet;
   Customers customers;
   History history;

@@ -10,9 +10,9 @@
 namespace tidegate::consensus {
 namespace {
 
-// A tick stops applying after this much, counting each entry and command as a little more than its size.
-constexpr std::size_t kBytesPerTick = std::size_t{32} << 10;
-constexpr std::size_t kOverheadBytes = 64;
+// A tick stops applying after about 3 ms of work, by the state machine's estimate.
+constexpr std::size_t kCostPerTick = 32'768;
+constexpr std::size_t kOverhead = 64;  // Of each entry and command, both as a cost and in bytes.
 
 // While changes keep coming, a snapshot waits for a log of this share of its size, which bounds the share of
 // time spent on snapshots. When they pause it is taken anyway, which keeps restarts short.
@@ -41,25 +41,58 @@ void Applier::tick(Instant now) {
 
 Instant Applier::next_deadline() const { return to_restore_ || can_apply() ? kLongAgo : snapshot_due_at(); }
 
-bool Applier::can_apply() const { return applied_ >= log_.snapshot().index && applied_ < log_.stable(); }
+bool Applier::can_apply() const {
+  if (!machine_.settled()) return true;
+  return open_ ? !open_->preparing : applied_ >= log_.snapshot().index && applied_ < log_.stable();
+}
 
 void Applier::apply_some(Instant now) {
-  std::size_t bytes = 0;
-  while (bytes < kBytesPerTick && can_apply()) {
-    const Entry entry = log_.at(++applied_);
-    calls_.on_entry(entry.term);
-    wire::CommandBatch batch;
-    check(entry.kind != EntryKind::kCommands || batch.ParseFromString(*entry.data),
-          "a batch of commands in the log parses");
-    for (const auto& item : batch.items()) calls_.on_applied(applied_, item, machine_.apply(item.command()));
-    bytes += entry.data->size() + kOverheadBytes * (1 + batch.items_size());
+  for (std::size_t cost = 0; cost < kCostPerTick && can_apply(); cost += kOverhead) {
+    if (!machine_.settled()) {
+      cost += machine_.settle(kCostPerTick - cost);
+      continue;
+    }
+    if (!open_) open_entry();
+    if (open_->next < open_->batch.items_size()) cost += apply_next_command();
+    if (open_->next < open_->batch.items_size()) continue;
+    ++applied_;
     applied_at_ = now;
+    bytes_since_snapshot_ += std::exchange(open_, nullptr)->bytes;
+    if (now >= snapshot_due_at()) return;  // It can be taken only between two entries.
   }
-  bytes_since_snapshot_ += bytes;
+}
+
+void Applier::open_entry() {
+  const Entry entry = log_.at(applied_ + 1);
+  calls_.on_entry(entry.term);
+  open_ = std::make_shared<OpenEntry>();
+  check(entry.kind != EntryKind::kCommands || open_->batch.ParseFromString(*entry.data),
+        "a batch of commands in the log parses");
+  open_->bytes = entry.data->size() + kOverhead * (1 + open_->batch.items_size());
+}
+
+// Returns what it cost.
+std::size_t Applier::apply_next_command() {
+  const auto& item = open_->batch.items(open_->next);
+  if (!open_->application) open_->application = machine_.begin(item.command());
+  if (open_->application->prepare) {
+    open_->preparing = true;
+    disk_.offload_urgently(
+        [prepare = std::exchange(open_->application->prepare, nullptr)] {
+          prepare();
+          return absl::OkStatus();
+        },
+        [entry = open_](Instant, const absl::Status&) { entry->preparing = false; });
+    return 0;
+  }
+  const StateMachine::Application application = *std::exchange(open_->application, std::nullopt);
+  calls_.on_applied(applied_ + 1, item, application.finish());
+  ++open_->next;
+  return item.command().size() + application.cost;
 }
 
 Instant Applier::snapshot_due_at() const {
-  if (busy_ || bytes_since_snapshot_ < snapshot_after_bytes_ || applied_ <= log_.snapshot().index)
+  if (busy_ || open_ || bytes_since_snapshot_ < snapshot_after_bytes_ || applied_ <= log_.snapshot().index)
     return kNever;
   const bool worth_it = bytes_since_snapshot_ >= snapshot_bytes_ / kStateToLogRatio;
   return std::max(retry_at_, worth_it ? kLongAgo : applied_at_ + kQuietAfter);
@@ -133,6 +166,7 @@ void Applier::decode(Blob snapshot, bool from_disk) {
 void Applier::restore(Decoding decoding) {
   const Position position = position_of(decoding.header.position());
   if (position.index > applied_) {
+    open_.reset();
     machine_.restore(*decoding.state);
     applied_ = position.index;
     bytes_since_snapshot_ = 0;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 
 #include "consensus/calls.h"
 #include "consensus/log.h"
@@ -41,7 +42,18 @@ class Applier {
     std::unique_ptr<StateMachine::Decoded> state;
   };
 
+  // The entry after `applied_`, while it is partly applied.
+  struct OpenEntry {
+    wire::CommandBatch batch;
+    std::size_t bytes = 0;
+    int next = 0;
+    std::optional<StateMachine::Application> application;  // Of the next command.
+    bool preparing = false;
+  };
+
   void apply_some(Instant now);
+  void open_entry();
+  [[nodiscard]] std::size_t apply_next_command();
   void take_snapshot();
   void decode(Blob snapshot, bool from_disk);
   void save(Blob snapshot, const wire::SnapshotHeader& header, std::function<void()> then);
@@ -57,6 +69,7 @@ class Applier {
   Disk& disk_;
 
   Index applied_ = 0;
+  std::shared_ptr<OpenEntry> open_;
   Instant applied_at_ = kLongAgo;
   Blob to_restore_;    // From the disk, until the first tick.
   bool busy_ = false;  // With a snapshot. One at a time, so an older one never replaces a newer.

@@ -85,6 +85,11 @@ class Disk {
 
   // Runs and destroys `job` on another thread, and passes its result to `done`.
   virtual void offload(std::function<absl::Status()> job, Done done) = 0;
+
+  // The same for a job that changes wait for, so that it does not queue behind a snapshot.
+  virtual void offload_urgently(std::function<absl::Status()> job, Done done) {
+    offload(std::move(job), std::move(done));
+  }
 };
 
 }  // namespace tidegate::consensus

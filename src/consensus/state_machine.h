@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <string>
 #include <string_view>
@@ -26,10 +27,28 @@ class StateMachine {
     virtual ~Decoded() = default;
   };
 
+  // A command on its way to being applied. Nothing shows of it before `finish`, which gives its result and
+  // takes a few milliseconds at most. It may be dropped unfinished, and must be after a restore().
+  struct Application {
+    std::function<void()> prepare;  // If set, it must run first, and on another thread.
+    std::function<std::string()> finish;
+    std::size_t cost = 0;  // Of `finish`, in tenths of a microsecond, roughly.
+  };
+
   virtual ~StateMachine() = default;
 
-  // Deterministic, and a few milliseconds at most. A refusal is a result like any other.
+  // Deterministic. A refusal is a result like any other.
   virtual std::string apply(std::string_view command) = 0;
+
+  // The same in parts, for an event loop. One at a time, and only once settled. `command` must outlive it.
+  [[nodiscard]] virtual Application begin(std::string_view command) {
+    return {.finish = [this, command] { return apply(command); }};
+  }
+
+  // A finished command may leave work that no reader can tell is missing. settle() does about `most` of it,
+  // in units of cost, and returns how much.
+  [[nodiscard]] virtual bool settled() const { return true; }
+  virtual std::size_t settle(std::size_t /*most*/) { return 0; }
 
   // Runs on the event loop: a few milliseconds at most.
   [[nodiscard]] virtual std::unique_ptr<Image> capture() = 0;

@@ -7,21 +7,15 @@
 #include <utility>
 
 namespace tidegate {
-namespace {
-
-// It still gets a tenth of a core that another thread would fill.
-constexpr int kNiceness = 10;
-
-}  // namespace
 
 struct BackgroundThread::Pool {
   boost::asio::thread_pool thread{1};
 };
 
-BackgroundThread::BackgroundThread() : pool_(std::make_unique<Pool>()) {
+BackgroundThread::BackgroundThread(int niceness) : pool_(std::make_unique<Pool>()) {
   // On Linux this lowers the calling thread alone.
   boost::asio::post(pool_->thread,
-                    [] { setpriority(PRIO_PROCESS, 0, getpriority(PRIO_PROCESS, 0) + kNiceness); });
+                    [niceness] { setpriority(PRIO_PROCESS, 0, getpriority(PRIO_PROCESS, 0) + niceness); });
 }
 
 BackgroundThread::~BackgroundThread() = default;

@@ -6,10 +6,11 @@
 
 namespace tidegate {
 
-// A thread that gives way to those that forward packets. Jobs that have not begun when it ends are dropped.
+// A thread beside those that forward packets. Jobs that have not begun when it ends are dropped.
 class BackgroundThread {
  public:
-  BackgroundThread();
+  // By default it still gets a tenth of a core that another thread would fill.
+  explicit BackgroundThread(int niceness = 10);
   ~BackgroundThread();
 
   // It must not outlive this.

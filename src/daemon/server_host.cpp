@@ -36,6 +36,7 @@ absl::Status ServerHost::start(const RegionFile& file, const LinkFaults* faults)
                               .seeds = file.seeds_of(self_),
                               .seed = random_seed(),
                               .offload = table_thread_.emplace().offload(),
+                              .offload_urgently = change_thread_.emplace(/*niceness=*/0).offload(),
                               .disk = *disk_,
                               .trial = file.trial,
                               .sample_talkers = true},

@@ -55,6 +55,7 @@ class ServerHost {
   EventLoop loop_;
   std::optional<ControlPort> control_;
   std::optional<BackgroundThread> table_thread_;
+  std::optional<BackgroundThread> change_thread_;  // The lease ends if a change takes it a second.
   std::unique_ptr<ServerDisk> disk_;
   std::optional<ServerNode> node_;
   ServerStatus status_;

@@ -37,6 +37,7 @@ struct Response {
   // If set, the server calls it on a thread of its own to make the body, which spares the thread that
   // replies.
   std::function<std::string()> render;
+  bool render_is_long = false;  // Then that thread is not one that serves sockets.
 };
 
 [[nodiscard]] std::optional<std::string> find(const Fields& fields, std::string_view name);

@@ -26,6 +26,7 @@ using asio::use_awaitable;
 using asio::ip::tcp;
 
 constexpr std::size_t kSlowThreads = 4;
+constexpr std::size_t kBodyThreads = 2;
 constexpr std::size_t kRefusalsAtOnce = 64;
 
 tcp::endpoint for_asio(const Endpoint& endpoint) {
@@ -42,6 +43,7 @@ class BeastServer final : public Server {
         certificate_(std::move(options.tls_certificate_file)),
         key_(std::move(options.tls_key_file)) {
     shared_.slow_threads = &slow_threads_;
+    shared_.body_threads = &body_threads_;
   }
 
   ~BeastServer() override {
@@ -133,6 +135,7 @@ class BeastServer final : public Server {
   asio::io_context io_;
   tcp::acceptor acceptor_{io_};
   asio::thread_pool slow_threads_{kSlowThreads};
+  asio::thread_pool body_threads_{kBodyThreads};
   std::vector<std::jthread> threads_;
 };
 

@@ -45,12 +45,25 @@ Reply reply_to(std::shared_ptr<Door> door, std::weak_ptr<Waiter> weak) {
   };
 }
 
+Response failure(std::string_view what, const std::exception& error) {
+  spdlog::error("{} failed: {}", what, error.what());
+  return error_response(absl::InternalError("the call failed inside the server, whose log has the cause"));
+}
+
 void run_handler(const Route& route, Request request, const Reply& reply) {
   try {
     route.handler(std::move(request), reply);
   } catch (const std::exception& error) {
-    spdlog::error("{} {} failed: {}", route.method, route.pattern, error.what());
-    reply(error_response(absl::InternalError("the call failed inside the server, whose log has the cause")));
+    reply(failure(route.method + " " + route.pattern, error));
+  }
+}
+
+Response rendered(Response response) {
+  try {
+    response.body = std::exchange(response.render, nullptr)();
+    return response;
+  } catch (const std::exception& error) {
+    return failure("writing an answer", error);
   }
 }
 
@@ -107,7 +120,6 @@ class Session {
     } else {
       response = co_await answer(parser);
     }
-    if (response.render) response.body = response.render();
     // Only a read may be refused this late: the answer to a write must tell what happened.
     absl::StatusOr<Budget::Share> memory;
     if (parser.get().method() == beast::http::verb::get && response.body.size() > kBodyBufferBytes) {
@@ -153,10 +165,25 @@ class Session {
 
   awaitable<Response> call(const Route& route, Request request) {
     const auto deadline = std::chrono::steady_clock::now() + route.timeout;
-    const auto waiter = std::make_shared<Waiter>(asio::steady_timer(stream_.get_executor()));
     std::stop_source abandon;
     request.abandoned = abandon.get_token();
-    start_handler(route, std::move(request), waiter);
+    asio::thread_pool* threads = request.body.size() > kBodyBufferBytes ? shared_.body_threads : nullptr;
+    auto waiter = start(route.slow ? shared_.slow_threads : threads,
+                        [&route, request = std::move(request)](const Reply& reply) mutable {
+                          run_handler(route, std::move(request), reply);
+                        });
+    Response response = co_await wait(route, std::move(waiter), deadline, abandon);
+    if (!response.render) co_return response;
+    threads = response.render_is_long ? shared_.body_threads : nullptr;
+    if (threads == nullptr) co_return rendered(std::move(response));
+    waiter = start(threads, [response = std::move(response)](const Reply& reply) mutable {
+      reply(rendered(std::move(response)));
+    });
+    co_return co_await wait(route, std::move(waiter), deadline, abandon);
+  }
+
+  awaitable<Response> wait(const Route& route, std::shared_ptr<Waiter> waiter,
+                           std::chrono::steady_clock::time_point deadline, std::stop_source abandon) {
     for (auto now = std::chrono::steady_clock::now(); now < deadline;
          now = std::chrono::steady_clock::now()) {
       waiter->timeout.expires_at(route.slow ? std::min(deadline, now + kHangUpCheck) : deadline);
@@ -174,15 +201,18 @@ class Session {
     return ::poll(&socket, 1, 0) > 0;
   }
 
-  void start_handler(const Route& route, Request request, const std::weak_ptr<Waiter>& waiter) const {
+  // Runs `work` with a Reply: here, or on `threads` unless the call has ended by its turn.
+  std::shared_ptr<Waiter> start(asio::thread_pool* threads, auto work) {
+    auto waiter = std::make_shared<Waiter>(asio::steady_timer(stream_.get_executor()));
     Reply reply = reply_to(shared_.door, waiter);
-    if (!route.slow) {
-      run_handler(route, std::move(request), reply);
-      return;
+    if (threads == nullptr) {
+      work(reply);
+    } else {
+      asio::post(*threads, [wanted = std::weak_ptr(waiter), work = std::move(work), reply]() mutable {
+        if (!wanted.expired()) work(reply);
+      });
     }
-    asio::post(*shared_.slow_threads, [&route, waiter, request = std::move(request), reply]() mutable {
-      if (!waiter.expired()) run_handler(route, std::move(request), reply);
-    });
+    return waiter;
   }
 
   awaitable<void> write(Response response, bool keep_alive, bool with_body = true) {

@@ -26,6 +26,7 @@ struct Shared {
   Gatekeeper gatekeeper;
   std::shared_ptr<Door> door = std::make_shared<Door>();
   asio::thread_pool* slow_threads = nullptr;
+  asio::thread_pool* body_threads = nullptr;  // They parse and render the large bodies of other routes.
 };
 
 // Serves a connection on its socket's strand or, unless `served`, says that there are too many. Holds `place`

@@ -5,6 +5,7 @@
 
 #include "base/check.h"
 #include "config/feed_service.h"
+#include "config/heavy_lane.h"
 #include "config/machine.h"
 #include "lease/roster_keeper.h"
 #include "lease/service.h"
@@ -111,6 +112,26 @@ class AllocatorNode::Parts {
         [done = std::move(done)](Instant then, const auto& bytes) { done(then, parse_result(bytes)); });
   }
 
+  void submit_heavy(Instant now, wire::Command command, Submitted done) {
+    heavy_lane.enter(now, [this, command = std::move(command), done = std::move(done)](
+                              Instant then, const absl::Status& status) mutable {
+      if (!status.ok()) return done(then, status);
+      if (command.has_groups()) command.set_after_heavy_version(config.last_heavy_version());
+      submit(then, command, [this, done](Instant at, absl::StatusOr<wire::CommandResult> result) {
+        if (result.ok() && result->overtaken()) return heavy_lane.go_back(at);
+        heavy_lane.leave(at);
+        done(at, std::move(result));
+      });
+    });
+  }
+
+  [[nodiscard]] bool servers_lag(Instant now) const {
+    return std::ranges::any_of(config.region().servers, [&](const RosterEntry& entry) {
+      const lease::ServerRecord record = lease.record(entry.id);
+      return record.is_leased(now) && record.version < config.last_heavy_version();
+    });
+  }
+
   [[nodiscard]] Instant roster_deadline() const {
     return roster_keeper.has_work() && !roster_step_in_flight ? next_roster_check : kNever;
   }
@@ -151,6 +172,7 @@ class AllocatorNode::Parts {
   ConfigMachine config;
   consensus::Replica replica;
   FeedService feed;
+  HeavyLane heavy_lane;
   LeaseService lease;
   Attester attester;
   SliceService slices;
@@ -213,6 +235,8 @@ void AllocatorNode::tick(Instant now) {
     for (auto& [command, done] : std::exchange(parts.held_changes, {}))
       parts.submit(now, command, std::move(done));
   }
+  if (now >= parts.heavy_lane.next_deadline())
+    parts.heavy_lane.tick(now, [&] { return parts.servers_lag(now); });
   parts.share_placement(now);
   if (now >= parts.replica.next_deadline()) parts.replica.tick(now);
   parts.follow_consensus(now);
@@ -227,7 +251,8 @@ Instant AllocatorNode::next_deadline() const {
   if (parts.is_behind_consensus()) return kLongAgo;
   return std::min({parts.replica.next_deadline(), parts.lease.next_deadline(), parts.feed.next_deadline(),
                    parts.slices.next_deadline(), parts.roster_deadline(), parts.fork_deadline(),
-                   parts.upgrade_deadline(), parts.held_changes.empty() ? kNever : parts.replicas_settle});
+                   parts.upgrade_deadline(), parts.heavy_lane.next_deadline(),
+                   parts.held_changes.empty() ? kNever : parts.replicas_settle});
 }
 
 void AllocatorNode::submit(Instant now, const wire::Command& command, Submitted done) {
@@ -237,6 +262,8 @@ void AllocatorNode::submit(Instant now, const wire::Command& command, Submitted 
     done(now, absl::UnavailableError("this allocator has not yet seen the last change of the fleet"));
   } else if (command.has_replicas() && now < parts_->replicas_settle) {
     parts_->held_changes.emplace_back(command, std::move(done));
+  } else if (parts_->config.is_heavy(command)) {
+    parts_->submit_heavy(now, command, std::move(done));
   } else {
     parts_->submit(now, command, std::move(done));
   }

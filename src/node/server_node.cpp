@@ -17,7 +17,7 @@ class ServerNode::Parts {
  public:
   Parts(Instant now, const ServerOptions& options, Outbox& outbox)
       : id(options.id),
-        feed(options.id, options.seeds, options.seed, outbox, options.offload),
+        feed(options.id, options.seeds, options.seed, outbox, options.offload, options.offload_urgently),
         witness(options.seed, options.disk, outbox),
         lease(now, options.id, options.seed, options.disk, outbox),
         slices(options.id, policer, outbox) {

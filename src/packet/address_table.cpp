@@ -137,6 +137,28 @@ void AddressTable::update(absl::FunctionRef<void()> change) {
   families_->garbage.clear();
 }
 
+void AddressTable::copy_from(const AddressTable& original) {
+  update([&] {
+    families_->dense.copy_from(original.families_->dense);
+    families_->ipv4.copy_from(original.families_->ipv4);
+    families_->ipv6.copy_from(original.families_->ipv6);
+    families_->hashed_members = original.families_->hashed_members;
+  });
+}
+
+void AddressTable::make_room(std::span<const Prefix> coming) {
+  std::array<std::array<std::size_t, 2>, 2> entries{};  // By family, then singles and larger blocks.
+  for (const Prefix& prefix : coming) {
+    const bool ipv6 = prefix.base.family == Family::kIpv6;
+    if (ipv6 || !families_->dense.holds(prefix))
+      entries[ipv6][prefix.host_bits() >= 4] += table_weight(prefix);
+  }
+  update([&] {
+    families_->ipv4.reserve(entries[0][0], entries[0][1]);
+    families_->ipv6.reserve(entries[1][0], entries[1][1]);
+  });
+}
+
 // It changes no answer, so it is not an update().
 void AddressTable::prepare(const TablePlan& plan) {
   for (const std::uint32_t top : plan.dense_ranges) {

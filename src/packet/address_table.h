@@ -37,6 +37,11 @@ class AddressTable {
   // updates.
   [[nodiscard]] Quiescence& quiescence() const { return *quiescence_; }
 
+  // For a table that has no readers yet, as these take time in proportion to it. The first needs an empty
+  // one, and may run on any thread while `original` is not updated.
+  void copy_from(const AddressTable& original);
+  void make_room(std::span<const Prefix> coming);
+
   // Gives an empty table its final shape, which saves most of the work of filling it.
   void prepare(const TablePlan& plan);
 

@@ -86,10 +86,36 @@ class CuckooTable {
 
   // ---- For the thread that updates it.
 
-  // Sizes a table that has had no insertion for this many keys.
-  void reserve(std::size_t keys) {
-    if (keys == 0 || array_ != nullptr) return;
-    start_with(1 + keys * 100 / (kShards * Bucket::kSlots * (Bucket::kMaxLoadPercent - kSparePercent)));
+  // Into an empty table that has no readers.
+  void copy_from(const CuckooTable& original) {
+    if (original.array_ == nullptr) return;
+    const auto copy = [](const Array& from, std::size_t first_shard, std::size_t end_shard) {
+      const std::size_t buckets = from.extent.shard_buckets;
+      auto twin = std::make_shared<Array>(buckets);
+      std::copy(from.extent.buckets + first_shard * buckets, from.extent.buckets + end_shard * buckets,
+                twin->extent.buckets + first_shard * buckets);
+      return twin;
+    };
+    const std::size_t moved = original.layout_->moved_shards;
+    array_ = copy(*original.array_, moved, kShards);
+    if (moved > 0) next_ = copy(*original.next_, 0, moved);
+    show({{array_->extent, moved > 0 ? next_->extent : typename Layout::Extent{}}, moved});
+    for (const auto& [key, group] : original.stash_.entries()) stash_.set(key, group);
+    size_ = original.size_;
+  }
+
+  // Makes room for this many more keys at once, which may move every key.
+  void reserve(std::size_t more) {
+    if (more == 0) return;
+    const auto buckets_at = [&](std::size_t percent) {
+      return 1 + (size_ + more) * 100 / (kShards * Bucket::kSlots * percent);
+    };
+    const std::size_t roomy = buckets_at(Bucket::kMaxLoadPercent - kSparePercent);
+    if (array_ == nullptr) return start_with(roomy);
+    if (next_ != nullptr) finish_resize();
+    if (buckets_at(Bucket::kMaxLoadPercent) <= array_->extent.shard_buckets) return;
+    next_ = std::make_shared<Array>(roomy);
+    finish_resize();
   }
 
   void insert(Key key, GroupId group) {
@@ -287,7 +313,11 @@ class CuckooTable {
     move_credit_ += kBucketsMovedPerUpdate;
     for (; move_credit_ >= buckets && layout_->moved_shards < kShards; move_credit_ -= buckets)
       move_next_shard();
-    if (layout_->moved_shards < kShards) return;
+    if (layout_->moved_shards == kShards) finish_resize();
+  }
+
+  void finish_resize() {
+    while (layout_->moved_shards < kShards) move_next_shard();
     show({.extents = {next_->extent}});
     garbage_.emplace_back([old = std::exchange(array_, std::exchange(next_, nullptr))] {});
     for (const auto& [key, group] : stash_.entries()) {

@@ -1,5 +1,7 @@
 #include "packet/dense_table.h"
 
+#include <algorithm>
+
 #include "base/check.h"
 
 namespace tidegate {
@@ -15,8 +17,17 @@ GroupId DenseTable::find(const Address& address) const {
   });
 }
 
+void DenseTable::copy_from(const DenseTable& original) {
+  for (const std::uint32_t top : original.ranges()) {
+    add_page({Address::ipv4(top << 16U), kPageLength});
+    const std::uint16_t from = original.index_->directory[top];
+    const std::uint16_t to = index_->directory[top];
+    std::copy_n(original.index_->pages[from], kPageWords, index_->pages[to]);
+    members_[to] = original.members_[from];
+  }
+}
+
 void DenseTable::add_page(const Prefix& range) {
-  constexpr std::size_t kPageWords = (kPageAddresses + kWordEntries - 1) / kWordEntries;
   if (index_ == nullptr) {
     index_memory_ = TableMemory(sizeof(Index));
     publish(index_, index_memory_.data());

@@ -32,6 +32,9 @@ class DenseTable {
            index_->directory[prefix.base.low >> 16U] != 0;
   }
 
+  // Into an empty table that has no readers.
+  void copy_from(const DenseTable& original);
+
   // Gives a /16 an empty page.
   void add_page(const Prefix& range);
 
@@ -53,6 +56,7 @@ class DenseTable {
   static constexpr unsigned kEntryBits = 21;
   static constexpr Word kEntryMask = (Word{1} << kEntryBits) - 1;
   static constexpr std::uint32_t kWordEntries = 3;
+  static constexpr std::size_t kPageWords = (kPageAddresses + kWordEntries - 1) / kWordEntries;
   static constexpr std::size_t kSlabBytes = std::size_t{2} << 20U;  // A huge page.
   static_assert(kMaxGroups <= kEntryMask);
 

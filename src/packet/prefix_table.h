@@ -56,13 +56,26 @@ class PrefixTable {
     });
   }
 
-  // As CuckooTable::reserve(), for single addresses.
-  void reserve(std::size_t singles) { tables_[0].reserve(singles); }
+  // As in CuckooTable.
+  void copy_from(const PrefixTable& original) {
+    filter_ = original.filter_;
+    visible_filter_ = filter_.empty() ? nullptr : filter_.data();
+    everywhere_ = original.everywhere_;
+    for (std::size_t i = 0; i < tables_.size(); ++i) tables_[i].copy_from(original.tables_[i]);
+  }
 
-  // Starts reading what an update of a single address will need. GCC drops a call that only prefetches,
-  // unless it is inlined first.
+  // As in CuckooTable, for this many single addresses and larger blocks.
+  void reserve(std::size_t singles, std::size_t blocks = 0) {
+    tables_[0].reserve(singles);
+    tables_[1].reserve(blocks);
+  }
+
+  // Starts reading what an update will need. GCC drops a call that only prefetches, unless it is inlined
+  // first.
   [[gnu::always_inline]] void prefetch(const Prefix& prefix) const {
-    std::ignore = tables_[0].layout().fetch(static_cast<Key>(prefix.base.value()));
+    for_each_block(prefix, [&](Key base, unsigned level) __attribute__((always_inline)) {
+      std::ignore = tables_[level != 0].layout().fetch(block_key(base, level));
+    });
   }
 
   // The filter keeps its bits: a stale one costs a probe, never a wrong answer.
@@ -135,7 +148,7 @@ class PrefixTable {
   }
 
   template <typename Visit>
-  static void for_each_block(const Prefix& prefix, const Visit& visit) {
+  [[gnu::always_inline]] static void for_each_block(const Prefix& prefix, const Visit& visit) {
     const unsigned level = std::min(prefix.host_bits(), kBits - 1) / kStride;
     const unsigned blocks = 1U << (prefix.host_bits() - level * kStride);
     for (unsigned block = 0; block < blocks; ++block) {

@@ -12,6 +12,11 @@ namespace tidegate {
 // From this many members, a /16 as an array takes at most 16 bytes a member, against about 10 hashed.
 inline constexpr std::uint32_t kDenseMembers = 12'288;
 
+// How many entries of a hash table a member takes, which is also what it costs to add or remove.
+[[nodiscard]] constexpr std::size_t table_weight(const Prefix& member) {
+  return std::size_t{1} << (member.host_bits() % 4);
+}
+
 // The shape that an AddressTable will have once it is filled. It is only advice: a wrong plan costs time or
 // memory, never a wrong answer.
 struct TablePlan {

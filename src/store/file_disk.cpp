@@ -53,6 +53,10 @@ class FileDisk final : public consensus::Disk {
     run(compute_thread_, std::move(job), std::move(done));
   }
 
+  void offload_urgently(std::function<absl::Status()> job, Done done) override {
+    run(urgent_thread_, std::move(job), std::move(done));
+  }
+
  private:
   // The job and all that it holds are gone before `done` runs.
   template <typename Job, typename Callback>
@@ -75,6 +79,7 @@ class FileDisk final : public consensus::Disk {
   boost::asio::thread_pool log_thread_{1};
   boost::asio::thread_pool snapshot_thread_{1};
   boost::asio::thread_pool compute_thread_{1};
+  boost::asio::thread_pool urgent_thread_{1};
 };
 
 absl::StatusOr<Fd> lock_directory(const fs::path& directory) {

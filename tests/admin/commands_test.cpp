@@ -165,6 +165,21 @@ TEST_F(Commands, RestoreNeedsConsentAndAWholeBackup) {
   succeed("tidegate restore saved --discard-later-changes --wait && tidegate export | cmp - then.csv");
 }
 
+TEST_F(Commands, AGroupThatIsBroughtBackKeepsItsSerial) {
+  const auto serials = [&] {
+    json found;
+    EXPECT_TRUE(
+        eventually([&] { return (found = call("GET", "/v1/usage/g4000").json).contains("serials"); }));
+    return found["serials"];
+  };
+  write_large_file("all.csv");
+  succeed("tidegate import all.csv && tidegate backup saved");
+  const json before = serials();
+  succeed("tidegate group delete g4000 && tidegate restore saved --discard-later-changes");
+  succeed("head -n 3 all.csv | tidegate import - --replace --allow-mass-delete && tidegate import all.csv");
+  EXPECT_EQ(serials(), before);
+}
+
 // Every later version must open this file.
 TEST_F(Commands, RestoreOpensABackupOfTheFirstFormat) {
   const std::string stem = TIDEGATE_SOURCE_DIR "/tests/admin/fixtures/format-1";

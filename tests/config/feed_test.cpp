@@ -29,12 +29,14 @@ class Feed : public testing::Test {
   struct Server {
     Port port;
     std::deque<std::function<void()>> jobs;  // Its other thread does one a millisecond.
+    Offload later = [this](const std::function<void()>& job) { jobs.push_back(job); };
     FeedClient client{
         port.self,
         {allocator_id(0), allocator_id(1), allocator_id(2), server_id(0), server_id(1), server_id(2)},
         ++port.feed.starts * 2,
         port,
-        [this](const std::function<void()>& job) { jobs.push_back(job); }};
+        later,
+        later};
     std::map<GroupId, GroupLimits> limits;
   };
   struct Letter {
@@ -376,6 +378,42 @@ TEST_F(Feed, AServerThatDoesNotReadGapsIsSentPackedMembers) {
   request.mutable_chunk_request();
   service.receive(now, server_id(2), request);
   EXPECT_EQ(old.members, std::vector(3, packed(members)));
+}
+
+TEST_F(Feed, AHeavyChangeIsBuiltBesideTheTableInForce) {
+  import(many_rows(20, 1000, 0x64400000));
+  run(100ms);
+  Server& server = servers[0];
+  const ConfigVersion before = server.client.version();
+  wire::GroupChange huge = put("g0", "");
+  for (std::uint64_t i = 0; i < 5000; ++i)
+    append_member(*huge.mutable_put()->mutable_members(), {Address::ipv6(1, i << 8U), 125});
+  commit(batch({huge}));
+  commit(batch({put("acme", "10.0.0.1")}));
+
+  for (int i = 0; i < 50 && server.jobs.empty(); ++i) run(1ms);
+  ASSERT_FALSE(server.jobs.empty());
+  EXPECT_EQ(server.client.version(), before);
+  for (const auto& job : std::exchange(server.jobs, {})) job();
+  EXPECT_NE(server.client.addresses().find(Address::ipv4(0x64400000)), kNoGroup);
+  EXPECT_EQ(server.client.addresses().find(Address::ipv6(1, 0)), kNoGroup);
+  run(20ms);
+  expect_all_current();
+  EXPECT_EQ(server.client.addresses().find(Address::ipv4(0x64400000)), kNoGroup);
+}
+
+TEST_F(Feed, ABatchOfLightChangesIsAppliedInParts) {
+  run(60ms);
+  const ConfigVersion before = servers[0].client.version();
+  for (const ImportRow& row : many_rows(10, 5000, 0x64400000)) {
+    wire::GroupChange change = named(row.name);
+    *change.mutable_put() = row.spec;
+    commit(batch({change}));
+  }
+  for (int i = 0; i < 50 && servers[0].client.version() == before; ++i) run(1ms);
+  EXPECT_LE(servers[0].client.version(), before + 4);
+  run(20ms);
+  expect_all_current();
 }
 
 TEST_F(Feed, ALargeRoundIsSentInPartsAndReachesEveryone) {

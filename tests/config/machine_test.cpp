@@ -131,7 +131,7 @@ TEST(HistoryRing, ForgetsOnlyTheOldest) {
   }
   EXPECT_FALSE(history.find("1"));
   EXPECT_EQ(history.find("2").value().record().version(), 2);
-  EXPECT_EQ(history.query({.before = 4}).size(), 2);
+  EXPECT_EQ(history.query({.before = 4}).records().size(), 2);
 }
 
 TEST_F(Machine, ListsInPagesByName) {

@@ -6,6 +6,7 @@
 
 #include "absl/strings/str_join.h"
 #include "absl/strings/str_split.h"
+#include "base/check.h"
 #include "consensus/state_machine.h"
 
 namespace tidegate::consensus {
@@ -27,6 +28,27 @@ class ListMachine final : public StateMachine {
     commands_.emplace_back(command);
     change_region(commands_.back());
     return std::to_string(commands_.size() - 1);
+  }
+
+  // A command that starts with `#heavy` is prepared on another thread, and leaves work for several turns.
+  [[nodiscard]] Application begin(std::string_view command) override {
+    check(settled(), "a command begins only once the last has settled");
+    if (!command.starts_with("#heavy")) return StateMachine::begin(command);
+    const auto prepared = std::make_shared<bool>(false);
+    return {.prepare = [prepared] { *prepared = true; },
+            .finish =
+                [this, prepared, command, place = commands_.size()] {
+                  check(*prepared && place == commands_.size(),
+                        "a command is finished on the state that it was prepared for");
+                  unsettled_ = 100'000;
+                  return apply(command);
+                }};
+  }
+  [[nodiscard]] bool settled() const override { return unsettled_ == 0; }
+  std::size_t settle(std::size_t most) override {
+    most = std::min(most, unsettled_);
+    unsettled_ -= most;
+    return most;
   }
 
   [[nodiscard]] std::unique_ptr<Image> capture() override { return std::make_unique<List>(commands_); }
@@ -81,6 +103,7 @@ class ListMachine final : public StateMachine {
   Observer observer_;
   std::vector<std::string> commands_;
   Region region_;
+  std::size_t unsettled_ = 0;
 };
 
 }  // namespace tidegate::consensus

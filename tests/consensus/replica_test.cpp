@@ -38,6 +38,24 @@ TEST_F(ReplicaTest, EveryReplicaAppliesAChangeWithoutWaitingForABeat) {
   EXPECT_EQ(world.machine(second).commands(), world.history());
 }
 
+TEST_F(ReplicaTest, HeavyCommandsKeepTheirOrderAcrossSnapshotsAndRestarts) {
+  World& world = begin({.snapshot_after_bytes = 500});
+  std::vector<World::Outcome> outcomes;
+  for (int round = 0; round < 40; ++round) {
+    for (int i = 0; i < 6; ++i)
+      outcomes.push_back(
+          world.submit(leader, absl::StrCat(i % 2 == 0 ? "#light " : "#heavy ", round, " ", i)));
+    world.run_for(25ms);
+    if (round % 10 == 3) world.kill(a(first));
+    if (round % 10 == 7) world.start(a(first));
+  }
+  for (const World::Outcome& outcome : outcomes) EXPECT_TRUE(world.succeeds(outcome));
+  world.run_for(3s);
+  EXPECT_EQ(world.leader(), leader);
+  EXPECT_GT(world.replica(leader).status().snapshot_index, 0);
+  for (int i = 0; i < 3; ++i) EXPECT_EQ(world.machine(i).commands(), world.history());
+}
+
 TEST_F(ReplicaTest, SharesSyncsAmongManyChanges) {
   World& world = begin({.disk_time = 5ms});
   std::vector<World::Outcome> outcomes;

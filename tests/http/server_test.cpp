@@ -8,6 +8,7 @@
 
 #include <array>
 #include <future>
+#include <semaphore>
 
 #include "base/time.h"
 #include "http/connection.h"
@@ -215,6 +216,34 @@ TEST_F(HttpServer, KeepsItsCertificateWhileOnlyTheKeyIsNew) {
   make_certificate(dir / "next", "127.0.0.1", "rsa:2048");
   std::filesystem::rename(dir / "next.key", dir / "served.key");
   EXPECT_TRUE(send(put("pen"), {dir / "served.pem"}).ok());
+}
+
+TEST_F(HttpServer, LargeBodiesDoNotHoldUpOtherCalls) {
+  std::promise<void> release;
+  const std::shared_future<void> released = release.get_future().share();
+  std::counting_semaphore<> stuck(0);
+  const auto stall = [&stuck, released] {
+    stuck.release();
+    released.wait();
+    return std::string("done");
+  };
+  router.add({"PUT", "/large", Access::kPublic,
+              [stall](const Request&, const Reply& reply) { reply({.body = stall()}); },
+              /*max_body=*/1 << 20, /*timeout=*/60s});
+  router.add(
+      {"GET", "/large", Access::kPublic,
+       [stall](const Request&, const Reply& reply) { reply({.render = stall, .render_is_long = true}); },
+       /*max_body=*/0, /*timeout=*/60s});
+  start();
+  auto written = std::async(std::launch::async, [&] {
+    return send({.method = "PUT", .path = "/large", .body = std::string(100'000, ' ')});
+  });
+  auto read = std::async(std::launch::async, [&] { return send({.method = "GET", .path = "/large"}); });
+  EXPECT_TRUE(stuck.try_acquire_for(20s) && stuck.try_acquire_for(20s));
+  EXPECT_TRUE(send({.method = "GET", .path = "/open"}).ok());
+  release.set_value();
+  EXPECT_EQ(written.get().value().body, "done");
+  EXPECT_EQ(read.get().value().body, "done");
 }
 
 }  // namespace

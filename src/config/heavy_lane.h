@@ -1,0 +1,45 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <deque>
+#include <functional>
+#include <optional>
+
+#include "absl/status/status.h"
+#include "base/time.h"
+
+namespace tidegate {
+
+// Lets one replica's heavy changes into the log one at a time, each once the servers have followed the last.
+// A flood of them would otherwise leave the servers too far behind to renew their leases, and hold up every
+// other change.
+//
+// Each replica has a lane of its own. So a change says which heavy change it follows, and one that another
+// replica's has overtaken goes back to the head of its lane.
+class HeavyLane {
+ public:
+  // Is called with OK at its turn, after which the lane waits for leave() or go_back(). Or with why it has
+  // none.
+  using Turn = std::function<void(Instant now, const absl::Status& status)>;
+
+  void enter(Instant now, Turn turn);
+  void leave(Instant now);
+  void go_back(Instant now);
+
+  void tick(Instant now, absl::FunctionRef<bool()> servers_lag);
+  [[nodiscard]] Instant next_deadline() const { return waiting_.empty() ? kNever : next_check_; }
+
+ private:
+  struct Waiter {
+    Instant since;
+    Turn turn;
+  };
+
+  std::deque<Waiter> waiting_;
+  std::optional<Waiter> occupant_;
+  Instant held_since_ = kNever;  // For the servers alone.
+  Instant next_check_ = kLongAgo;
+};
+
+}  // namespace tidegate

@@ -1,0 +1,93 @@
+#include "config/identity.h"
+
+#include <gtest/gtest.h>
+
+#include "config/commands.h"
+
+namespace tidegate::test {
+namespace {
+
+class Identity : public testing::Test {
+ protected:
+  [[nodiscard]] Import import_of(std::vector<ImportRow> rows, ImportMode mode) const {
+    const ConfigView view = machine->view();
+    keep_identities(view, rows);
+    return {std::move(rows), mode, {}, {}, view.last_serial};
+  }
+  void load(std::vector<ImportRow> rows, ImportMode mode = ImportMode::kReplace) const {
+    ASSERT_EQ(finish(import_of(std::move(rows), mode), *machine), absl::OkStatus());
+  }
+  void must(const wire::GroupChange& change) const { ASSERT_EQ(machine->execute(batch({change})).code(), 0); }
+  [[nodiscard]] std::vector<ImportRow> backup() const {
+    return rows_of(read_image(machine->capture()->serialize()).value().groups);
+  }
+  [[nodiscard]] std::map<std::string, std::uint64_t> serials() const {
+    std::map<std::string, std::uint64_t> all;
+    for (const GroupPtr& group : machine->list("", kMaxGroupCount)) all[group->name] = group->limits.serial;
+    return all;
+  }
+
+  std::unique_ptr<ConfigMachine> machine = created_machine();
+};
+
+TEST_F(Identity, ARestoreBringsBackTheGroupsOfTheBackup) {
+  load(many_rows(3, 1, 1));
+  const auto before = serials();
+  const std::vector<ImportRow> saved = backup();
+  must(erase("g0"));
+  must(erase("g1"));
+  must(put("g1", "0.0.0.2"));
+  ASSERT_NE(serials().at("g1"), before.at("g1"));
+  load(saved);
+  EXPECT_EQ(serials(), before);
+}
+
+TEST_F(Identity, AnImportBringsBackWhatAnImportDeleted) {
+  for (const std::uint32_t groups : {5, 2500}) {
+    load(many_rows(groups, 1, 1));
+    const auto before = serials();
+    load(many_rows(2, 1, 1));
+    restore_from(*machine, *machine);
+    load(many_rows(groups, 1, 1), ImportMode::kMerge);
+    EXPECT_EQ(serials(), before);
+  }
+}
+
+TEST_F(Identity, ANameThatWasDeletedByHandGoesToANewGroup) {
+  load(many_rows(2, 1, 1));
+  const auto before = serials();
+  load(many_rows(1, 1, 1));
+  load(many_rows(2, 1, 1));
+  must(erase("g1"));
+  load(many_rows(2, 1, 1));
+  EXPECT_GT(serials().at("g1"), before.at("g1"));
+}
+
+TEST_F(Identity, ANewRegionTakesABackupsSerialsAndNeverGivesThemOutAgain) {
+  load(many_rows(5, 1, 1));
+  must(erase("g0"));
+  const auto before = serials();
+  const std::vector<ImportRow> saved = backup();
+  machine = created_machine();
+  load(saved);
+  EXPECT_EQ(serials(), before);
+  must(put("next", ""));
+  EXPECT_EQ(serials().at("next"), 6);
+}
+
+TEST_F(Identity, AnotherRegionsBackupTakesNoSerialThatIsSpokenFor) {
+  load(many_rows(4, 1, 1));
+  const std::vector<ImportRow> saved = backup();
+  machine = created_machine();
+  for (const char* name : {"gone", "g3"}) must(put(name, ""));
+  must(erase("gone"));
+
+  const Import overtaken = import_of(saved, ImportMode::kReplace);
+  must(put("meanwhile", ""));
+  EXPECT_TRUE(absl::IsAborted(finish(overtaken, *machine)));
+  load(saved);
+  EXPECT_EQ(serials(), (std::map<std::string, std::uint64_t>{{"g0", 4}, {"g1", 5}, {"g2", 6}, {"g3", 2}}));
+}
+
+}  // namespace
+}  // namespace tidegate::test
