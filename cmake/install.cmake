@@ -4,7 +4,7 @@ include(GNUInstallDirs)
 
 set(made ${CMAKE_BINARY_DIR}/packaging)
 file(MAKE_DIRECTORY ${made})
-add_custom_command(OUTPUT ${made}/tidegate.1.gz ${made}/tidegate.bash DEPENDS tidegate
+add_custom_command(OUTPUT ${made}/tidegate.1.gz ${made}/tidegate.bash DEPENDS tidegate tidegate-check
   COMMAND tidegate manual > ${made}/tidegate.1
   COMMAND gzip -9nf ${made}/tidegate.1
   COMMAND tidegate completion > ${made}/tidegate.bash)
@@ -13,7 +13,7 @@ add_custom_target(installable ALL DEPENDS tidegate_library ${made}/tidegate.1.gz
 # Left to `sudo cmake --install`, it would be root's, and stop the next package or test.
 file(TOUCH ${CMAKE_BINARY_DIR}/install_manifest.txt)
 
-install(TARGETS tidegate)
+install(TARGETS tidegate tidegate-check)
 install(PROGRAMS packaging/tidegate-demo packaging/tidegate-socket-limits TYPE BIN)
 install(DIRECTORY examples/ DESTINATION ${CMAKE_INSTALL_DATADIR}/tidegate)
 install(DIRECTORY monitoring DESTINATION ${CMAKE_INSTALL_DATADIR}/tidegate)

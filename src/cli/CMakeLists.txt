@@ -1,3 +1,10 @@
-add_executable(tidegate main.cpp override_command.cpp reference.cpp region_commands.cpp)
-target_compile_definitions(tidegate PRIVATE TIDEGATE_VERSION="${PROJECT_VERSION}")
-target_link_libraries(tidegate PRIVATE tidegate_cluster tidegate_commands tidegate_lab tidegate_sim absl::time)
+add_library(tidegate_cli STATIC command_line.cpp node_commands.cpp override_command.cpp reference.cpp)
+target_compile_definitions(tidegate_cli PRIVATE TIDEGATE_VERSION="${PROJECT_VERSION}")
+target_link_libraries(tidegate_cli PUBLIC tidegate_commands tidegate_daemon absl::time)
+
+add_executable(tidegate main.cpp)
+target_link_libraries(tidegate PRIVATE tidegate_cli)
+
+add_executable(tidegate-check check_main.cpp cluster_commands.cpp)
+target_link_libraries(tidegate-check PRIVATE tidegate_cli tidegate_cluster tidegate_lab tidegate_sim)
+add_dependencies(tidegate tidegate-check)  # `tidegate lab`, `sim` and `cluster` run it.

@@ -62,10 +62,11 @@ absl::Status FaultRun::dispatch() {
         memory_.harness.faults.degrade(node, worse.delay, worse.jitter, worse.loss);
       break;
     case FaultAction::kSlowDisk:
-      for (const NodeId node : targets()) memory_.harness.faults.slow_disk(node, worse.delay);
+      for (const NodeId node : targets()) memory_.harness.node(node).disk_delay = worse.delay.count();
       break;
     case FaultAction::kHeal:
       memory_.harness.faults.heal();
+      for (Harness::Node& node : memory_.harness.nodes) node.disk_delay = 0;
       break;
   }
   return absl::OkStatus();

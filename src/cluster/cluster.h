@@ -29,7 +29,7 @@ struct ClusterOptions {
   std::uint32_t threads = 1;           // That forward packets in each server.
   Rate min_cap{10'000'000};
   std::optional<std::uint32_t> tolerated_dead;       // K. By default it follows from `servers`.
-  std::filesystem::path program = "/proc/self/exe";  // The `tidegate` that the nodes run.
+  std::filesystem::path program = "/proc/self/exe";  // The `tidegate` that keeps the nodes.
 };
 
 // What cluster.json holds. None of it changes while the cluster lives, restarts included.

@@ -58,7 +58,7 @@ class Keeper {
   bool note_change(int wait_flags);
 
   Fd signals_ = open_signals({SIGTERM, SIGINT, SIGHUP, SIGCHLD, kStartSignal});
-  std::string program_ = std::filesystem::read_symlink("/proc/self/exe");
+  std::filesystem::path program_ = std::filesystem::read_symlink("/proc/self/exe");
   ClusterLayout layout_;
   KeeperClaim claim_;
   PortReservations ports_;
@@ -132,10 +132,14 @@ void Keeper::become(NodeId node) const {
   dup2(log, STDOUT_FILENO);
   dup2(log, STDERR_FILENO);
 
+  // A node runs this program, which alone takes faults, under the name that it has in a real region.
   // The signal mask is inherited, so a SIGTERM that comes early waits until the node can stop properly.
-  std::vector<std::string> words{program_,   node.role == Role::kServer ? "server" : "allocator",
-                                 "--config", layout_.region_file(),
-                                 "--id",     to_string(node)};
+  std::vector<std::string> words{program_.parent_path() / "tidegate",
+                                 node.role == Role::kServer ? "server" : "allocator",
+                                 "--config",
+                                 layout_.region_file(),
+                                 "--id",
+                                 to_string(node)};
   execv(program_.c_str(), as_arguments(words).data());
   std::perror(program_.c_str());
   _exit(1);

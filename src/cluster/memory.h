@@ -10,8 +10,8 @@
 #include <vector>
 
 #include "absl/status/statusor.h"
+#include "cluster/harness.h"
 #include "cluster/layout.h"
-#include "daemon/harness.h"
 #include "net/fd.h"
 #include "scenario/fault.h"
 

@@ -60,7 +60,7 @@ std::map<NodeId, std::string> api_urls(const RegionFile& file) {
 
 class AllocatorDaemon {
  public:
-  explicit AllocatorDaemon(NodeId self) : self_(self), process_(loop_, self) {}
+  AllocatorDaemon(NodeId self, Supervisor* supervisor) : self_(self), process_(loop_, self, supervisor) {}
 
   absl::Status start(const RegionFile& file, bool trust_disk);
   absl::Status run();
@@ -206,9 +206,9 @@ void AllocatorDaemon::review(Instant now) {
 
 }  // namespace
 
-absl::Status run_allocator(const RegionFile& file, NodeId self, bool trust_disk) {
+absl::Status run_allocator(const RegionFile& file, NodeId self, Supervisor* supervisor, bool trust_disk) {
   return_large_buffers();
-  AllocatorDaemon daemon(self);
+  AllocatorDaemon daemon(self, supervisor);
   TIDEGATE_TRY(daemon.start(file, trust_disk));
   return daemon.run();
 }

@@ -32,7 +32,7 @@ void set_addresses(Transport& transport, const std::vector<Entry>& entries) {
 }  // namespace
 
 absl::StatusOr<ControlPort> ControlPort::open(EventLoop& loop, const RegionFile& file, NodeId self,
-                                              const LinkFaults* faults, Transport::Receiver receiver) {
+                                              const Faults* faults, Transport::Receiver receiver) {
   http::WatchedFile key_file(file.key_file);
   std::ignore = key_file.changed();
   TIDEGATE_ASSIGN(Keyring keys, Keyring::load(file.key_file));

@@ -14,7 +14,7 @@
 namespace tidegate {
 
 // Only the nodes of a loopback cluster have link faults, and only theirs are the reserved ports.
-[[nodiscard]] inline PortUse port_use(const LinkFaults* faults) {
+[[nodiscard]] inline PortUse port_use(const Faults* faults) {
   return faults == nullptr ? PortUse::kExclusive : PortUse::kReserved;
 }
 
@@ -23,8 +23,7 @@ class ControlPort {
  public:
   // `faults` is null outside a loopback cluster.
   [[nodiscard]] static absl::StatusOr<ControlPort> open(EventLoop& loop, const RegionFile& file, NodeId self,
-                                                        const LinkFaults* faults,
-                                                        Transport::Receiver receiver);
+                                                        const Faults* faults, Transport::Receiver receiver);
 
   [[nodiscard]] Transport& transport() const { return *transport_; }
 

@@ -9,8 +9,8 @@
 
 namespace tidegate {
 
-Process::Process(EventLoop& loop, NodeId self)
-    : self_(self), signals_(open_signals({SIGTERM, SIGINT, SIGHUP})), harness_(Harness::inherited()) {
+Process::Process(EventLoop& loop, NodeId self, Supervisor* supervisor)
+    : signals_(open_signals({SIGTERM, SIGINT, SIGHUP})), supervisor_(supervisor) {
   spdlog::set_default_logger(spdlog::stderr_logger_mt(to_string(self)));
   spdlog::set_pattern("%Y-%m-%dT%H:%M:%S.%e%z %n %l: %v");
   std::signal(SIGPIPE, SIG_IGN);
@@ -21,11 +21,10 @@ Process::Process(EventLoop& loop, NodeId self)
       spdlog::info("SIGHUP ignored: keys and tokens reload by themselves, other settings at a restart");
     stop_requested_ |= number == SIGTERM || number == SIGINT;
   });
-  if (harness_ != nullptr) earlier_ = harness_->gauges_of(self).load().counters;
 }
 
 void Process::publish(const Gauges& gauges) {
-  if (harness_ != nullptr) harness_->gauges_of(self_).store(gauges, earlier_);
+  if (supervisor_ != nullptr) supervisor_->publish(gauges);
 }
 
 }  // namespace tidegate

@@ -53,9 +53,9 @@ void run_on_one_thread(Process& process, ServerHost& host, DataPort& port, const
 
 }  // namespace
 
-absl::Status run_server(const RegionFile& file, NodeId self) {
+absl::Status run_server(const RegionFile& file, NodeId self, Supervisor* supervisor) {
   ServerHost host(self);
-  Process process(host.loop(), self);
+  Process process(host.loop(), self, supervisor);
   TIDEGATE_TRY(host.start(file, process.faults()));
   TIDEGATE_ASSIGN(const std::vector<DataSocket> sockets,
                   open_data_sockets(*file.server(self), port_use(process.faults())));

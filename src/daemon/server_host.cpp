@@ -25,7 +25,7 @@ http::Response plain_answer(bool good, std::string_view text) {
 
 }  // namespace
 
-absl::Status ServerHost::start(const RegionFile& file, const LinkFaults* faults) {
+absl::Status ServerHost::start(const RegionFile& file, const Faults* faults) {
   TIDEGATE_ASSIGN(const RegionFile::Server entry, file.server(self_));
   TIDEGATE_TRY(make_private_directory(file.directory_of(self_)));
   TIDEGATE_ASSIGN(control_,

@@ -23,7 +23,7 @@ class ServerHost {
   explicit ServerHost(NodeId self) : self_(self) {}
 
   // `faults` is null outside a loopback cluster.
-  [[nodiscard]] absl::Status start(const RegionFile& file, const LinkFaults* faults);
+  [[nodiscard]] absl::Status start(const RegionFile& file, const Faults* faults);
 
   // Sleeps until `latest` at most, then serves the sockets and the timers. Afterwards take the node's
   // released packets, and then call flush().

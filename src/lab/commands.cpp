@@ -204,9 +204,7 @@ void add_generate(CLI::App& parent) {
 
 }  // namespace
 
-void add_lab_commands(CLI::App& app) {
-  CLI::App& lab = *app.add_subcommand("lab", "Check the promises from real packets");
-  lab.require_subcommand(1);
+void add_lab_commands(CLI::App& lab) {
   add_run(lab);
   add_tap(lab);
   add_hosts(lab);

@@ -6,7 +6,7 @@ class App;
 
 namespace tidegate {
 
-// Adds `lab run`, `lab audit`, `lab generate` and `lab cases`.
-void add_lab_commands(CLI::App& app);
+// Adds the subcommands of `tidegate lab`.
+void add_lab_commands(CLI::App& lab);
 
 }  // namespace tidegate

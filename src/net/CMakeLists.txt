@@ -1,2 +1,2 @@
 find_library(SODIUM sodium REQUIRED)
-tidegate_component(net LINK tidegate_wire ${SODIUM} Threads::Threads)
+tidegate_component(net LINK tidegate_wire ${SODIUM} Threads::Threads TEST_LINK tidegate_cluster)

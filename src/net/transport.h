@@ -13,8 +13,8 @@
 #include "net/datagram_batch.h"
 #include "net/datagram_sender.h"
 #include "net/event_loop.h"
+#include "net/faults.h"
 #include "net/frame_queue.h"
-#include "net/link_faults.h"
 #include "net/socket.h"
 #include "net/stream_listener.h"
 #include "net/stream_sender.h"
@@ -28,7 +28,7 @@ struct TransportOptions {
   Endpoint listen;  // For UDP and TCP alike.
   Keyring keys;
   PortUse port_use = PortUse::kExclusive;
-  const LinkFaults* faults = nullptr;  // Only in a loopback cluster.
+  const Faults* faults = nullptr;  // Only in a loopback cluster.
 };
 
 struct TransportCounters {

@@ -231,9 +231,7 @@ void add_replay(CLI::App& sim) {
 
 namespace tidegate {
 
-void add_sim_commands(CLI::App& app) {
-  CLI::App& sim = *app.add_subcommand("sim", "Run a whole region in one process, on a simulated clock");
-  sim.require_subcommand(1);
+void add_sim_commands(CLI::App& sim) {
   sim::add_run(sim);
   sim::add_fuzz(sim);
   sim::add_replay(sim);

@@ -6,7 +6,7 @@ class App;
 
 namespace tidegate {
 
-// `tidegate sim run|fuzz|replay`.
-void add_sim_commands(CLI::App& app);
+// Adds the subcommands of `tidegate sim`.
+void add_sim_commands(CLI::App& sim);
 
 }  // namespace tidegate

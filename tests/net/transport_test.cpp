@@ -6,6 +6,7 @@
 
 #include <thread>
 
+#include "cluster/harness.h"
 #include "net/clock.h"
 #include "net/peer.h"
 
@@ -65,7 +66,7 @@ class TransportTest : public testing::Test {
     };
     for (int attempt = 0;; ++attempt) {
       auto opened =
-          Transport::open(loop, {self, listen, key_of('k'), PortUse::kExclusive, faults.get()}, receiver);
+          Transport::open(loop, {self, listen, key_of('k'), PortUse::kExclusive, &injected}, receiver);
       if (opened.ok() || attempt == 100) return std::move(opened).value();
     }
   }
@@ -89,7 +90,9 @@ class TransportTest : public testing::Test {
     return run_until([&] { return right->counters().messages_refused >= count; });
   }
 
-  std::unique_ptr<LinkFaults> faults = std::make_unique<LinkFaults>();
+  std::unique_ptr<Harness> harness = std::make_unique<Harness>();
+  LinkFaults* faults = &harness->faults;
+  InjectedFaults injected{*harness};
   EventLoop loop;
   std::vector<Arrival> arrivals;
   Duration handling_time{};

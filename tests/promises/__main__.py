@@ -29,7 +29,9 @@ def address(text: str) -> traffic.Address:
 def install(options: argparse.Namespace, version: str) -> None:
     """Replaces the program that nodes start from, as a package does. Running nodes keep theirs."""
     staged = options.out / 'staged'
-    shutil.copy(options.upgrade_from if version == 'old' else options.program, staged)
+    program = Path(options.upgrade_from if version == 'old' else options.program)
+    checking = program.with_name('tidegate-check')  # Where a release has one, only its nodes take faults.
+    shutil.copy(checking if checking.exists() else program, staged)
     staged.replace(options.out / 'tidegate')
 
 

@@ -1,4 +1,4 @@
-#include "net/link_faults.h"
+#include "cluster/link_faults.h"
 
 namespace tidegate {
 
@@ -26,15 +26,6 @@ void LinkFaults::degrade(NodeId node, Duration delay, Duration jitter, double lo
   }
 }
 
-void LinkFaults::slow_disk(NodeId node, Duration delay) {
-  if (const auto position = position_of(node)) links_[*position].disk_delay = delay.count();
-}
-
-Duration LinkFaults::disk_delay(NodeId node) const {
-  const auto position = position_of(node);
-  return Duration{position ? links_[*position].disk_delay.load() : 0};
-}
-
 void LinkFaults::heal() {
   for (auto& row : cuts_) {
     for (auto& word : row) word.store(0, std::memory_order_release);
@@ -43,7 +34,6 @@ void LinkFaults::heal() {
     link.delay = 0;
     link.jitter = 0;
     link.loss = 0;
-    link.disk_delay = 0;
   }
 }
 

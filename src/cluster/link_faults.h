@@ -11,9 +11,8 @@
 
 namespace tidegate {
 
-// The network and disk faults of a loopback cluster. It lives in memory that all of its nodes share, so a
-// fault binds paused and restarted nodes too, as soon as it is written. Any process may call any method at
-// any time.
+// The network faults of a loopback cluster. It lives in memory that all of its nodes share, so a fault binds
+// paused and restarted nodes too, as soon as it is written. Any process may call any method at any time.
 class LinkFaults {
  public:
   static constexpr std::size_t kServers = 1024;
@@ -25,10 +24,7 @@ class LinkFaults {
 
   void cut(NodeId from, NodeId to);
   void degrade(NodeId node, Duration delay, Duration jitter, double loss);  // Adds to what is there.
-  void slow_disk(NodeId node, Duration delay);
   void heal();
-
-  [[nodiscard]] Duration disk_delay(NodeId node) const;
 
   [[nodiscard]] bool is_cut(NodeId from, NodeId to) const;
 
@@ -40,7 +36,6 @@ class LinkFaults {
     std::atomic<Duration::rep> delay;
     std::atomic<Duration::rep> jitter;
     std::atomic<double> loss;
-    std::atomic<Duration::rep> disk_delay;
   };
 
   // All zeros means no fault.

@@ -6,7 +6,7 @@ class App;
 
 namespace tidegate {
 
-// Adds the commands that start nodes: init, server, allocator and cluster.
-void add_region_commands(CLI::App& app);
+// Adds the subcommands of `tidegate cluster`.
+void add_cluster_commands(CLI::App& cluster);
 
 }  // namespace tidegate

@@ -1,79 +1,21 @@
-#include "cli/region_commands.h"
+#include "cli/cluster_commands.h"
 
 #include <fmt/core.h>
 
 #include <CLI/CLI.hpp>
 #include <memory>
-#include <stdexcept>
 
 #include "absl/strings/str_join.h"
 #include "base/status.h"
 #include "base/units.h"
+#include "cli/on_run.h"
 #include "cluster/cluster.h"
 #include "cluster/keeper.h"
 #include "cluster/layout.h"
-#include "daemon/daemons.h"
-#include "daemon/founding.h"
+#include "daemon/region_file.h"
 
 namespace tidegate {
 namespace {
-
-// Runs `action` when the command is given. Bad input exits with 2, and any other failure with 1.
-void on_run(CLI::App& command, std::function<absl::Status()> action) {
-  command.callback([action = std::move(action)] {
-    const absl::Status status = action();
-    if (status.ok()) return;
-    fmt::print(stderr, "tidegate: {}\n", message_of(status));
-    throw CLI::RuntimeError(absl::IsInvalidArgument(status) ? 2 : 1);
-  });
-}
-
-using NodeAction = std::function<absl::Status(const RegionFile& file, NodeId self)>;
-
-CLI::App& add_node_command(CLI::App& app, const char* name, const char* purpose, Role role,
-                           NodeAction action) {
-  struct Arguments {
-    std::string config = "/etc/tidegate/region.json";
-    std::string id;
-  };
-  const auto arguments = std::make_shared<Arguments>();
-  const std::string example = to_string(NodeId{role, 0});
-  CLI::App& command = *app.add_subcommand(name, purpose);
-  command.add_option("--config", arguments->config, "The region's configuration file")->capture_default_str();
-  command.add_option("--id", arguments->id, "This node's name in that file, such as " + example)->required();
-  on_run(command, [=, action = std::move(action)]() -> absl::Status {
-    const std::optional<NodeId> self = parse_node_id(arguments->id);
-    if (!self || self->role != role)
-      return absl::InvalidArgumentError("--id must be a name such as " + example);
-    TIDEGATE_ASSIGN(const RegionFile file, load_region_file(arguments->config));
-    return action(file, *self);
-  });
-  return command;
-}
-
-absl::Status init(const RegionFile& file, NodeId self) {
-  TIDEGATE_ASSIGN(const auto created, prepare_founding(file, self));
-  for (const std::filesystem::path& secret : created) {
-    fmt::print("Created {}. Copy it to {}.\n", secret.string(),
-               secret == file.key_file ? "every node" : "every allocator");
-  }
-  fmt::print("{} will create a region of {} servers and {} allocators when it starts.\n", to_string(self),
-             file.servers.size(), file.allocators.size());
-  return absl::OkStatus();
-}
-
-void add_node_commands(CLI::App& app) {
-  add_node_command(app, "init", "Prepare one allocator to create a new region, and make the region's secrets",
-                   Role::kAllocator, init);
-  add_node_command(app, "server", "Run one forwarding server", Role::kServer, run_server);
-  const auto trust_disk = std::make_shared<bool>();
-  add_node_command(
-      app, "allocator", "Run one allocator replica", Role::kAllocator,
-      [=](const RegionFile& file, NodeId self) { return run_allocator(file, self, *trust_disk); })
-      .add_flag("--trust-disk", *trust_disk,
-                "After a disaster: serve although nobody can confirm that the running replicas hold every "
-                "acknowledged change. Any that they lack are lost");
-}
 
 void add_dir_option(CLI::App& command, std::filesystem::path& dir) {
   command.add_option("--dir", dir, "The cluster's directory")->required()->type_name("DIR");
@@ -146,9 +88,9 @@ void add_fault(CLI::App& parent) {
   });
 }
 
-void add_cluster_commands(CLI::App& app) {
-  CLI::App& cluster = *app.add_subcommand("cluster", "Run a whole region on this machine, and make it fail");
-  cluster.require_subcommand(1);
+}  // namespace
+
+void add_cluster_commands(CLI::App& cluster) {
   add_up(cluster);
   add_fault(cluster);
 
@@ -160,13 +102,6 @@ void add_cluster_commands(CLI::App& app) {
   cluster.add_subcommand("keep", "The parent of a cluster's nodes, which `up` starts")
       ->group("")
       ->callback(run_keeper);
-}
-
-}  // namespace
-
-void add_region_commands(CLI::App& app) {
-  add_node_commands(app);
-  add_cluster_commands(app);
 }
 
 }  // namespace tidegate

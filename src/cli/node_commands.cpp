@@ -1,0 +1,71 @@
+#include "cli/node_commands.h"
+
+#include <fmt/core.h>
+
+#include <CLI/CLI.hpp>
+#include <memory>
+
+#include "base/status.h"
+#include "cli/on_run.h"
+#include "daemon/daemons.h"
+#include "daemon/founding.h"
+
+namespace tidegate {
+namespace {
+
+using NodeAction = std::function<absl::Status(const RegionFile& file, NodeId self)>;
+
+CLI::App& add_node_command(CLI::App& app, const char* name, const char* purpose, Role role,
+                           NodeAction action) {
+  struct Arguments {
+    std::string config = "/etc/tidegate/region.json";
+    std::string id;
+  };
+  const auto arguments = std::make_shared<Arguments>();
+  const std::string example = to_string(NodeId{role, 0});
+  CLI::App& command = *app.add_subcommand(name, purpose);
+  command.add_option("--config", arguments->config, "The region's configuration file")->capture_default_str();
+  command.add_option("--id", arguments->id, "This node's name in that file, such as " + example)->required();
+  on_run(command, [=, action = std::move(action)]() -> absl::Status {
+    const std::optional<NodeId> self = parse_node_id(arguments->id);
+    if (!self || self->role != role)
+      return absl::InvalidArgumentError("--id must be a name such as " + example);
+    TIDEGATE_ASSIGN(const RegionFile file, load_region_file(arguments->config));
+    return action(file, *self);
+  });
+  return command;
+}
+
+absl::Status init(const RegionFile& file, NodeId self) {
+  TIDEGATE_ASSIGN(const auto created, prepare_founding(file, self));
+  for (const std::filesystem::path& secret : created) {
+    fmt::print("Created {}. Copy it to {}.\n", secret.string(),
+               secret == file.key_file ? "every node" : "every allocator");
+  }
+  fmt::print("{} will create a region of {} servers and {} allocators when it starts.\n", to_string(self),
+             file.servers.size(), file.allocators.size());
+  return absl::OkStatus();
+}
+
+}  // namespace
+
+void add_node_commands(CLI::App& app, FindSupervisor find_supervisor) {
+  const auto supervisor_of = [find_supervisor](NodeId self) {
+    return find_supervisor == nullptr ? nullptr : find_supervisor(self);
+  };
+  add_node_command(app, "init", "Prepare one allocator to create a new region, and make the region's secrets",
+                   Role::kAllocator, init);
+  add_node_command(
+      app, "server", "Run one forwarding server", Role::kServer,
+      [=](const RegionFile& file, NodeId self) { return run_server(file, self, supervisor_of(self).get()); });
+  const auto trust_disk = std::make_shared<bool>();
+  add_node_command(app, "allocator", "Run one allocator replica", Role::kAllocator,
+                   [=](const RegionFile& file, NodeId self) {
+                     return run_allocator(file, self, supervisor_of(self).get(), *trust_disk);
+                   })
+      .add_flag("--trust-disk", *trust_disk,
+                "After a disaster: serve although nobody can confirm that the running replicas hold every "
+                "acknowledged change. Any that they lack are lost");
+}
+
+}  // namespace tidegate
