@@ -69,7 +69,7 @@ def rolling(servers: int) -> list[Episode]:
         [('kill', 'a0 a1'), HOLD, *START],
         [('partition', f's0 {names[-1]}'), HOLD, *HEAL],
         *restarts(batches[half:]),
-        [HOLD, ('install', 'old')], *restarts(batches), *restarts(['allocators']),
+        [HOLD, ('install', 'old')], *restarts(batches), *restarts(allocators),
     ]
 
 

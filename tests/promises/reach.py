@@ -17,7 +17,7 @@ class World:
     starting: set[str] = field(default_factory=set)
     # Servers that may have had no lease since their start. They forward nothing, and count against K.
     unleased: set[str] = field(default_factory=set)
-    # Replicas on an old or empty disk that have not yet had a whole region to catch up from.
+    # Replicas on an old or empty disk, or rolled back, that have not yet had a whole region to catch up from.
     stale: set[str] = field(default_factory=set)
     # Servers that were told to leave the roster, and those that were added and have not yet forwarded.
     drained: set[str] = field(default_factory=set)
@@ -34,6 +34,8 @@ class World:
             self.down |= nodes
         if action in ('start', 'wipe', 'rewind'):
             started = nodes & self.down if action == 'start' else nodes
+            if not self.new_installed:
+                self.stale |= {node for node in started & self.upgraded if node[0] == 'a'}
             self.upgraded = self.upgraded | started if self.new_installed else self.upgraded - started
             self.down -= nodes
             self.starting |= {node for node in nodes if node[0] == 's'}
@@ -66,6 +68,10 @@ class World:
             self.slow += [(node, round_trip, value.get('loss', 0)) for node in nodes]
         if action == 'heal':
             self.lost, self.slow = set(), []
+
+    def whole(self) -> bool:
+        going_back = self.upgraded and not self.new_installed
+        return not (self.down or self.paused or self.lost or self.slow or going_back)
 
     def runs(self, node: str) -> bool:
         return node not in self.down and node not in self.paused
@@ -150,7 +156,7 @@ def periods(record: Record, first_packet: Callable[[int, float], float]) -> list
     world, result, at = World(), [], -NEVER
     for fault in sorted(faults, key=lambda fault: fault.begun):
         before = describe(world, record, at, max(at, fault.begun))
-        if before.end - at > START_UP and not (world.down or world.paused or world.lost or world.slow):
+        if before.end - at > START_UP and world.whole():
             world.stale = set()
             before = describe(world, record, at, before.end)
         if before.majority and before.end - at > START_UP:
@@ -164,7 +170,7 @@ def periods(record: Record, first_packet: Callable[[int, float], float]) -> list
                                   before.alone & after.alone, before.no_quorum and after.no_quorum,
                                   before.absent | after.absent, before.leaving & after.leaving,
                                   before.joining & after.joining)]
-    if not (world.down or world.paused or world.lost or world.slow):
+    if world.whole():
         world.stale = set()
     return result + [describe(world, record, at, NEVER)]
 
