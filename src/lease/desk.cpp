@@ -12,7 +12,7 @@ namespace {
 constexpr Duration kReportedSilence = kLeaseLength / 2;
 
 // Keeps a reply within one datagram, so that a mandate never waits behind a bulk transfer.
-constexpr int kSilencesPerReply = 160;
+constexpr int kSilencesPerReply = 128;
 
 // A new owner waits for the last server, so one lost notice would hold up the region for a heartbeat.
 constexpr int kNotices = 3;
@@ -84,6 +84,7 @@ void Desk::on_heartbeat(Instant now, NodeId from, const wire::Heartbeat& heartbe
   answer.set_counts_early(!open_ && eligible);
   answer.set_counted_for_us(
       to_wire(std::min(between(record.first_counted, heartbeat.stamp()), 2 * kLeaseLength)));
+  answer.set_short_lease_ms(heartbeat.short_lease_ms());
   answer.set_late_us(to_wire(late));
   answer.set_up_us(record.heard == kLongAgo ? to_wire(now - start_) : 0);
   bound_.write(now, *answer.mutable_bound());
@@ -93,6 +94,7 @@ void Desk::on_heartbeat(Instant now, NodeId from, const wire::Heartbeat& heartbe
 void Desk::count(Instant now, ServerRecord& record, const wire::Heartbeat& heartbeat) {
   if (now - record.counted >= at_most(kLeaseLength)) record.first_counted = heartbeat.stamp();
   record.counted = now;
+  record.short_until = std::max(record.short_until, now + heartbeat.short_lease_ms() * 1ms);
   if (!Stamper::follows(record.newest_counted, heartbeat.stamp())) record.newest_counted = heartbeat.stamp();
 }
 
@@ -168,14 +170,19 @@ void Desk::notify_servers() {
 void Desk::send_silences(Instant now, NodeId to, wire::RollCallReply& reply) {
   for (const NodeId server : roster_.servers()) {
     const Duration silence = now - std::max(start_, records_[server.index].counted);
-    if (silence < kReportedSilence) continue;
+    // Its earlier process may have counted a heartbeat that asked for the longest.
+    const Instant short_until = std::max(start_ + kLeaseLength, records_[server.index].short_until);
+    if (silence < kReportedSilence && now < short_until) continue;
     if (reply.silent_servers_size() == kSilencesPerReply) {
       replies_.send(to);
       reply.clear_silent_servers();
       reply.clear_silent_us();
+      reply.clear_short_lease_ms();
     }
     reply.add_silent_servers(server.index);
     reply.add_silent_us(to_wire(silence));
+    const Duration reach = std::min(short_until - (now - silence), kLeaseLength);
+    reply.add_short_lease_ms(std::chrono::ceil<std::chrono::milliseconds>(reach).count());
   }
 }
 

@@ -22,6 +22,7 @@ struct ServerRecord {
   Instant heard = kLongAgo;
   Instant near = kLongAgo;           // The newest stamp that came back over a quick path.
   Instant counted = kLongAgo;        // When the last heartbeat that counted arrived, unless it is waived.
+  Instant short_until = kLongAgo;    // No heartbeat that it counted gives a short lease beyond this.
   Instant echoed = kLongAgo;         // The heartbeat was sent after this.
   std::uint64_t newest_counted = 0;  // The server's stamp, as are the next two.
   std::uint64_t first_counted = 0;   // After the last silence that may have gone into a proof.

@@ -19,6 +19,7 @@ Holder::Holder(Instant now, ServerContext& context, std::uint64_t random)
       renew_from_(now + kServerStartWait),
       // Servers that start together spread their heartbeats over the whole gap.
       next_beat_(now + Duration{random % kHeartbeatGap.count()}),
+      renewal_wait_(now, 1ms),
       first_lease_(random / 2 + 1) {}
 
 void Holder::set_region(const Region& region) {
@@ -64,7 +65,7 @@ void Holder::on_answer(Instant now, NodeId from, const wire::HeartbeatAnswer& an
   Standing& standing = context_.standing;
   standing.ballot = std::max(standing.ballot, answer.ballot());
   standing.vouched_until = std::max(standing.vouched_until, holds_until(*sent, answer.vouched_us()));
-  if (answer.counted()) extend_lease(now, *seat, *sent, micros(answer.counted_for_us()));
+  if (answer.counted()) extend_lease(now, *seat, *sent, answer);
   update_renewal();
   choose_route(now);
 }
@@ -93,7 +94,7 @@ void Holder::on_reminder(Instant now, NodeId from, const wire::Reminder& reminde
 void Holder::revoke(Instant now) {
   Standing& standing = context_.standing;
   standing.lease_until = std::min(standing.lease_until, now - kGraceLength);
-  standing.vouched_until = standing.headless_until = kLongAgo;
+  standing.short_lease_until = standing.vouched_until = standing.headless_until = kLongAgo;
   context_.stamper.void_stamps(now);
   std::ranges::fill(links_, Link{});
   counts_.clear();
@@ -139,13 +140,14 @@ void Holder::on_takeover(Instant now, NodeId from, const wire::Takeover& takeove
   if (now >= renew_until_) beat_soon(now);
 }
 
-void Holder::extend_lease(Instant now, std::size_t counter, Instant sent, Duration counted_for) {
+void Holder::extend_lease(Instant now, std::size_t counter, Instant sent,
+                          const wire::HeartbeatAnswer& answer) {
   Standing& standing = context_.standing;
   const Instant until = sent + at_most(kLeaseLength);
   const Instant to_beat = std::max(now, standing.lease_until);
   if (until <= to_beat || sent <= waived_through_) return;
   std::erase_if(counts_, [&](const Count& count) { return count.until <= to_beat; });
-  counts_.push_back({counter, until, sent - counted_for});
+  counts_.push_back({counter, until, sent - micros(answer.counted_for_us())});
   const Instant renewed_by =
       now < standing.lease_until ? standing.lease_until - at_most(kLeaseLength) : kNever;
   const auto counted = [&](std::size_t seat) {
@@ -159,6 +161,15 @@ void Holder::extend_lease(Instant now, std::size_t counter, Instant sent, Durati
   standing.lease_until = until;
   vouches_until_ = until + kPledgeDelay;
   renewed_at_ = now;
+  if (renewed_by != kNever) renewal_wait_.note(now, now - renewed_by);
+  extend_short_lease(now, std::min(until, sent + at_most(answer.short_lease_ms() * 1ms)));
+}
+
+void Holder::extend_short_lease(Instant now, Instant until) {
+  Standing& standing = context_.standing;
+  if (until <= std::max(now, standing.short_lease_until)) return;
+  if (now >= standing.short_lease_until) ++standing.short_lease;
+  standing.short_lease_until = until;
 }
 
 std::uint64_t Holder::begin_lease(Instant now) {
@@ -255,6 +266,7 @@ void Holder::tick(Instant now, Footing footing, bool ready) {
   heartbeat.set_version(context_.version);
   heartbeat.set_unprepared(context_.unprepared);
   heartbeat.set_renew(asks(now));
+  heartbeat.set_short_lease_ms(std::clamp(renewal_wait_.at(now) * 3 / 2, kShortestLease, kLeaseLength) / 1ms);
   heartbeat.set_vouch_us(vouches ? to_wire(vouches_until_ - now) : 0);
   heartbeat.set_waived_us(waives ? to_wire(now - renewed_at_) : 0);
   heartbeat.set_footing(static_cast<std::uint32_t>(footing));

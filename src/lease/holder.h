@@ -9,6 +9,7 @@
 #include <utility>
 #include <vector>
 
+#include "lease/fading_peak.h"
 #include "lease/footing.h"
 #include "lease/quorum.h"
 #include "lease/sender.h"
@@ -86,7 +87,8 @@ class Holder {
   void revoke(Instant now);
   void beat_soon(Instant now);
   void judge_path(Instant now, Instant sent, bool counts, Link& link) const;
-  void extend_lease(Instant now, std::size_t counter, Instant sent, Duration counted_for);
+  void extend_lease(Instant now, std::size_t counter, Instant sent, const wire::HeartbeatAnswer& answer);
+  void extend_short_lease(Instant now, Instant until);
   [[nodiscard]] std::uint64_t begin_lease(Instant now);
   [[nodiscard]] bool asks(Instant now) const { return !leaving_ && now >= renew_from_ && now < renew_until_; }
   void note_progress(Instant now);
@@ -117,6 +119,7 @@ class Holder {
   Instant last_beat_ = kLongAgo;
   Instant lease_won_ = kLongAgo;
   Instant renewed_at_ = kNever;
+  FadingPeak renewal_wait_;  // From sending one heartbeat that renewed the lease to hearing of the next.
   Instant waived_through_ = kLongAgo;  // Heartbeats sent by then win nothing any more.
   std::uint64_t first_lease_;
   std::uint64_t leases_won_ = 0;

@@ -21,6 +21,7 @@ void Nominee::set_quorum(const Quorum& quorum) {
   links_ = quorum.reseat(quorum_, links_);
   quorum_ = quorum;
   prover_.reset(quorum_);
+  short_prover_.reset(quorum_);
 }
 
 void Nominee::stand(Instant now, Ballot highest) {
@@ -44,6 +45,7 @@ void Nominee::resign() {
   mandate_ = {};
   std::ranges::fill(links_, Link{});
   prover_.reset(quorum_);
+  short_prover_.reset(quorum_);
   next_call_ = kNever;
 }
 
@@ -118,22 +120,28 @@ void Nominee::extend_mandate(Instant now) {
 }
 
 void Nominee::hear_silences(Instant now, std::size_t seat, Instant asked, const wire::RollCallReply& reply) {
-  for (int i = 0; i < std::min(reply.silent_servers_size(), reply.silent_us_size()); ++i) {
+  for (int i = 0;
+       i < std::min({reply.silent_servers_size(), reply.silent_us_size(), reply.short_lease_ms_size()});
+       ++i) {
     if (reply.silent_servers(i) >= roster_.index_limit()) continue;
     const auto server = static_cast<std::uint16_t>(reply.silent_servers(i));
     // The replica spoke at some moment between `asked` and `now`, and may have counted a heartbeat within the
     // same tick of the clock, so only this much is certain.
     const Duration silence = micros(reply.silent_us(i));
-    prover_.add(seat, server, {now - at_most(silence), asked - 1us}, at_least(silence));
-    if (const auto proof = prover_.proof(server)) record(*proof);
+    const Quiet quiet{now - at_most(silence), asked - 1us};
+    prover_.add(seat, server, quiet, at_least(silence));
+    if (const auto proof = prover_.proof(server)) record(*proof, mandate_.silences);
+
+    const Duration reach = at_least(reply.short_lease_ms(i) * 1ms);
+    short_prover_.add(seat, server, {quiet.from + reach, quiet.to}, at_least(silence) - reach);
+    if (const auto proof = short_prover_.proof(server)) record(*proof, mandate_.short_silences);
 
     const Instant due = prover_.due(server, now - kLately) + 2us;  // A stamp also rounds down.
     if (due > last_call_) next_call_ = std::min(next_call_, std::max(due, last_call_ + kMinRollCallGap));
   }
 }
 
-void Nominee::record(const Silence& silence) {
-  std::vector<Silence>& silences = mandate_.silences;
+void Nominee::record(const Silence& silence, std::vector<Silence>& silences) {
   const auto place = std::ranges::lower_bound(silences, silence.server, {}, &Silence::server);
   if (place == silences.end() || place->server != silence.server) {
     silences.insert(place, silence);

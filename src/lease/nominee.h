@@ -62,7 +62,7 @@ class Nominee {
   void hear_version(Link& link, Instant asked, std::uint64_t version);
   void extend_mandate(Instant now);
   void hear_silences(Instant now, std::size_t seat, Instant asked, const wire::RollCallReply& reply);
-  void record(const Silence& silence);
+  void record(const Silence& silence, std::vector<Silence>& silences);
 
   NodeId self_;
   const Roster& roster_;
@@ -79,6 +79,7 @@ class Nominee {
   bool seconded_ = false;  // Another replica has promised `ballot_`, or there is no other.
   VersionBound bound_;
   SilenceProver prover_;
+  SilenceProver short_prover_{0s};
   Mandate mandate_;  // Its silences are sorted by server.
   bool changed_ = false;
 

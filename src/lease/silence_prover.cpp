@@ -37,7 +37,7 @@ Instant SilenceProver::due(std::uint16_t server, Instant since) const {
     const Quiet& reported = quiet(seat, server);
     return reported.to >= since ? reported.from : kNever;
   });
-  return start + at_least(kLeaseLength);
+  return start + at_least(span_);
 }
 
 }  // namespace tidegate::lease

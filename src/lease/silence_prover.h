@@ -21,6 +21,10 @@ struct Quiet {
 // server can keep its lease while each replica in turn goes without it for L.
 class SilenceProver {
  public:
+  // For short leases, whose lengths vary, a Quiet begins where the last one has run out, and the span is
+  // zero.
+  explicit SilenceProver(Duration span = kLeaseLength) : span_(span) {}
+
   // Forgets everything.
   void reset(const Quorum& quorum);
 
@@ -39,6 +43,7 @@ class SilenceProver {
     return quiets_[server * quorum_.members().size() + seat];
   }
 
+  Duration span_;
   Quorum quorum_;
   std::vector<Quiet> quiets_;  // The newest for each server and seat.
 };

@@ -20,12 +20,11 @@ using Ballot = std::uint64_t;
 //
 // The instants only rise, but for a revocation. A server that learns that its clock has stood still, as a
 // paused virtual machine's does, cannot tell how old anything that it holds is. So in one step `lease_until`
-// goes back to at least G before the present, which ends the lease and its grace, and `vouched_until` and
-// `headless_until` go back to kLongAgo. `lease` stays until a lease with a new identity follows. Whoever
+// goes back to at least G before the present, which ends the lease and its grace, and every other instant
+// that rests on a peer's word goes back too. `lease` stays until a lease with a new identity follows. Whoever
 // enforces a Standing must therefore:
 //  - replace its copy with each new one, never keep the later of two instants;
-//  - before the next packet, give up whatever it drew on the old instants: slices, tokens, any worker's
-//  budget;
+//  - before the next packet, give up all that it drew on the old instants: slices, tokens, workers' budgets;
 //  - after a wake, let waiting control messages be read before waiting packets are admitted.
 struct Standing {
   std::uint64_t lease = 0;            // The newest lease's identity, never reused; 0 before the first.
@@ -33,6 +32,13 @@ struct Standing {
   Instant vouched_until = kLongAgo;   // Nobody is headless before this: slices may pass the even share.
   Instant headless_until = kLongAgo;  // Nobody is vouched for before this: the even share is safe.
   Instant pledged_until = kLongAgo;   // This server does not vouch before this.
+
+  // A shorter lease within the lease, for the part of each slice above the even share. It never outlasts the
+  // lease, and never resumes: the next has a higher identity, within a round trip if the server is healthy.
+  // A grant above the even share names the short lease that the owner last heard of, and is worth no more
+  // than the even share under any other, or once that one has run out.
+  std::uint64_t short_lease = 0;
+  Instant short_lease_until = kLongAgo;
 
   // Before this, a packet passes if neither of its addresses is in a group, or only in shadow groups. From
   // then on it is dropped, because those addresses may have been given a cap since the server last heard.
@@ -63,6 +69,11 @@ struct Mandate {
   Instant until = kLongAgo;  // The owner does nothing from then on; if it passes, a new ballot follows.
   Instant vouched_until = kLongAgo;  // Nobody is headless before this.
   std::vector<Silence> silences;     // The newest proof, under this ballot, for each server that has one.
+
+  // The same for short leases. A proof covers each short lease that the owner had heard of by `proved_at`,
+  // and frees what was granted under it above the even share. The owner must still send that cut: a server
+  // whose clock stood still for under a round trip learns of it in no other way.
+  std::vector<Silence> short_silences;
 };
 
 [[nodiscard]] constexpr NodeId owner_of(Ballot ballot) {

@@ -17,6 +17,10 @@ inline constexpr Duration kHeartbeatGap = kLeaseLength / 8;
 inline constexpr Duration kLowLease = kLeaseLength - 3 * kHeartbeatGap;
 inline constexpr Duration kHurriedGap = kLeaseLength / 20;
 
+// A short lease lasts half as long again as the server has lately had to wait for a renewal, from this to L.
+// On a quick path, this outlasts one lost heartbeat.
+inline constexpr Duration kShortestLease = 170ms;
+
 // A heartbeat counts only if it echoes a stamp younger than this, so a server that sends but cannot hear
 // falls silent, and a replayed heartbeat is worthless.
 inline constexpr Duration kEchoLife = kLeaseLength * 3 / 4;

@@ -238,10 +238,17 @@ void Fleet::observe_server(const Node& node) {
   vouched_until_ = std::max(vouched_until_, node.true_time(standing.vouched_until));
   headless_until_ = std::max(headless_until_, node.true_time(standing.headless_until));
   if (standing.lease == 0) return;
-  std::vector<Spell>& spells = spells_[node.id.index];
-  if (spells.empty() || spells.back().lease != standing.lease)
-    spells.push_back({standing.lease, now_, kNever - Instant{}});
-  const Duration until = node.true_time(standing.lease_until);
+  follow(spells_[node.id.index], standing.lease, node.true_time(standing.lease_until));
+  ASSERT_LE(standing.short_lease_until, standing.lease_until);
+  // Each process counts its short leases from one.
+  if (node.now() < standing.short_lease_until) {
+    follow(short_spells_[node.id.index], standing.lease + standing.short_lease,
+           node.true_time(standing.short_lease_until));
+  }
+}
+
+void Fleet::follow(std::vector<Spell>& spells, std::uint64_t lease, Duration until) const {
+  if (spells.empty() || spells.back().lease != lease) spells.push_back({lease, now_, kNever - Instant{}});
   ASSERT_TRUE(until == spells.back().to || now_ <= spells.back().to) << "a lease that had run out resumed";
   spells.back().to = until;
 }
@@ -249,9 +256,14 @@ void Fleet::observe_server(const Node& node) {
 void Fleet::observe_replica(const Node& node) {
   const Mandate& mandate = node.service->mandate();
   vouched_until_ = std::max(vouched_until_, node.true_time(mandate.vouched_until));
-  for (const Silence& silence : mandate.silences) {
+  check_proofs(node, mandate.silences, spells_);
+  check_proofs(node, mandate.short_silences, short_spells_);
+}
+
+void Fleet::check_proofs(const Node& node, const std::vector<Silence>& silences, Spells& spells) {
+  for (const Silence& silence : silences) {
     ++proofs_checked;
-    for (const Spell& spell : spells_[silence.server] | std::views::reverse | std::views::take(4)) {
+    for (const Spell& spell : spells[silence.server] | std::views::reverse | std::views::take(4)) {
       ASSERT_TRUE(spell.from > node.true_time(silence.proved_at) ||
                   spell.to <= node.true_time(silence.lease_ended_by))
           << "s" << silence.server << " held a lease across a proof of its silence at " << now_.count();

@@ -97,6 +97,8 @@ class Fleet {
     Duration to;
   };
 
+  using Spells = std::map<std::uint16_t, std::vector<Spell>>;  // By server.
+
   [[nodiscard]] Node& node(NodeId id) const { return *nodes_.at(id); }
   [[nodiscard]] bool chance(double probability);
   [[nodiscard]] Duration up_to(Duration limit);
@@ -105,6 +107,8 @@ class Fleet {
   void after_event(Node& node);
   void observe_server(const Node& node);
   void observe_replica(const Node& node);
+  void follow(std::vector<Spell>& spells, std::uint64_t lease, Duration until) const;
+  void check_proofs(const Node& node, const std::vector<Silence>& silences, Spells& spells);
 
   Region region_;
   std::mt19937_64 random_;
@@ -116,7 +120,8 @@ class Fleet {
   bool clocks_stopped_ = false;  // The checks against true time end then.
   Duration vouched_until_{};
   Duration headless_until_{};
-  std::map<std::uint16_t, std::vector<Spell>> spells_;
+  Spells spells_;
+  Spells short_spells_;
 };
 
 }  // namespace tidegate::lease
