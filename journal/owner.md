@@ -1,0 +1,52 @@
+# Choosing the owner
+
+At 39e22d0 the Raft leader was the owner. An election needs two synced writes, so slow disks left the region without an owner. Every needless election cost a
+takeover. A leader on a slow path stayed unless another replica was near to over half of the servers, which starved seeds 9094262 and 9137389 to 0%.
+
+Ballots already made any choice of owner safe, so only the choosing moved into the lease layer (995ce61). Both seeds now pass.
+
+One run of `tidegate lab run` on eight servers, with 450 ms added to each allocator's writes, cap changes, and the leader killed:
+
+| the new owner | the new leader | leases lost | emptiest second |
+| --- | --- | --- | --- |
+| after 80 ms | 4.1 s later | 0 | 98.6% |
+
+## What Raft had been giving for free
+
+| property | now |
+| --- | --- |
+| A replica that is cut off does not depose anybody | It canvasses before it takes a ballot. Among five replicas, two would otherwise second each other, and the servers would carry that ballot to the owner |
+| The owner's roster is the newest | Replicas refuse a new ballot with an older one |
+| The owner's list of replicas is recent | A replica that is 1 s behind the servers, and has no leader, owns nothing |
+| A stuck disk ends a tenure | It makes the placement zero |
+
+A comment had called the leader "only a hint". The wait of a restarted replica rested on it all the same: a candidate must refuse older ballots from the moment
+that it stands. That is now a rule of its own.
+
+## How long to wait for a silent owner
+
+In the lease rig, each owner in turn stalls for 120 ms, once a second, 100 times:
+
+| patience | takeovers | a death on a quiet host |
+| --- | --- | --- |
+| twice the longest gap of the last 10 s, from 80 to 240 ms | 10: one each time that the gap was forgotten | 80 ms |
+| **the same, with the gap fading by 5 ms a second** | at most 2 | 80 ms |
+
+An owner that speaks again soon after it was deposed doubles the patience. At first that included one that had restarted, and on real processes each kill after
+the first took 138 ms. The stamps now tell the two apart.
+
+The mandate stays at 300 ms, and one that lapses still takes a new ballot. A stall that long costs the leases too, so resuming would save little.
+
+## Placement
+
+"Near to most servers" cannot tell replicas apart when half of the servers are gone, and ignores loss. A count of quick answers does both, and is compared
+between replicas. The first version ordered candidates by placements up to 200 ms old, so in 11 of 20 simulated starts the leader was passed over. Replicas now
+exchange them every 20 ms while there is no owner, which makes that 1 of 20.
+
+## The short lease
+
+A shorter lease for everything was [measured and refused](leases.md#the-length): it doubles the heartbeats, and overload ends it. The short lease (6608ade) rides
+on the same heartbeats, and each server sets its length from its own recent waits. In the rig, eight servers had no lapse in ten minutes, with 1% loss
+and 5 ms of jitter. With 5% loss, a 50 ms round trip and one replica dead, they had none after the first 30 s. A fixed 170 ms was not tried there, as it would not outlast one lost heartbeat.
+
+It does not resume after a lapse, because the server cannot know whether the owner has had a proof meanwhile.
