@@ -8,7 +8,7 @@
 namespace tidegate::lease {
 namespace {
 
-// The region's simulator covers what a server keeps on its disk.
+// It is empty, and finishes no write. The region's simulator has disks that work.
 ServerDisk& blank_disk() {
   static struct : ServerDisk {
     std::string read(const std::string& /*name*/) override { return {}; }

@@ -4,6 +4,7 @@
 #include <array>
 #include <random>
 
+#include "lease/attestation_seeker.h"
 #include "lease/introductions.h"
 #include "lease/quorum.h"
 #include "lease/silence_prover.h"
@@ -21,6 +22,24 @@ Quorum quorum_of(const std::vector<std::uint16_t>& replicas, const std::vector<s
   for (const std::uint16_t index : replicas) region.replicas.push_back({allocator_id(index)});
   for (const std::uint16_t index : next) region.next_replicas.push_back({allocator_id(index)});
   return Quorum(region);
+}
+
+TEST(AttestationSeeker, BelievesOnlyAReplicaThatStaysAVoter) {
+  struct : Outbox {
+    void send(NodeId /*to*/, const wire::Envelope& /*message*/) override {}
+  } outbox;
+  ServerContext context{.self = server_id(0), .stamper = {at(0s), 1}, .outbox = outbox, .version = 7};
+  AttestationSeeker seeker(context);
+  seeker.set_region({.replicas = {{allocator_id(0)}, {allocator_id(1)}},
+                     .next_replicas = {{allocator_id(1)}, {allocator_id(2)}}});
+  wire::Attestation attestation;
+  attestation.set_echo(context.stamper.stamp(at(5s)));
+  attestation.mutable_bound()->set_version(7);
+  attestation.mutable_bound()->set_age_us(100'000);
+  for (const std::uint16_t replica : {0, 2, 3}) seeker.on_attestation(at(6s), allocator_id(replica), attestation);
+  EXPECT_EQ(seeker.as_of(), kLongAgo);
+  seeker.on_attestation(at(6s), allocator_id(1), attestation);
+  EXPECT_EQ(seeker.as_of(), at(5s) - at_least(100ms));
 }
 
 TEST(Stamper, ReadsOnlyItsOwnPastStamps) {

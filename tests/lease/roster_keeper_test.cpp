@@ -47,6 +47,26 @@ TEST_F(RosterSteps, ANewcomerWaitsForKPlusOneServersAndThenTwoSeconds) {
   EXPECT_EQ(step->if_region_version(), kChangeVersion);
 }
 
+// A restart could take such a server back to the smaller roster.
+TEST_F(RosterSteps, ANewcomerDoesNotCountOnServersWhoseOutageIsStillOnDisk) {
+  for (const std::uint16_t replica : {1, 2}) fleet.kill(allocator_id(replica));
+  fleet.run(2s);
+  ASSERT_EQ(fleet.count(Footing::kHeadless), 5);
+  for (const std::uint16_t replica : {1, 2}) fleet.start(allocator_id(replica));
+  fleet.run(2s);
+  ASSERT_EQ(fleet.count(Footing::kLeased), 5);
+
+  region.servers.push_back({server_id(5), "", ServerState::kJoining});
+  change(region);
+  for (const std::uint16_t server : {0, 1}) fleet.set_version(server_id(server), kChangeVersion);
+  until_step();
+  EXPECT_FALSE(step);
+
+  for (const std::uint16_t server : {0, 1}) fleet.start(server_id(server));
+  until_step();
+  EXPECT_TRUE(step);
+}
+
 TEST_F(RosterSteps, ALeaverIsRemovedTwoSecondsAfterItHasConfirmed) {
   region.servers[3].state = ServerState::kLeaving;
   change(region);
