@@ -12,7 +12,7 @@ A restarted server that pledged with a table from a stale peer would undo that, 
 
 | option | outcome |
 | --- | --- |
-| Pledge with any table | Undoes the cut. Taking the rule out fails `ScriptedCutThatKPlusOneKnow` |
+| Pledge with any table | Undoes the cut. Taking the rule out fails `ACutDuringABriefReturnOfTheAllocatorsIsNotUndone` |
 | Sync each version to disk, and trust that | Not built. It costs every server a write for every change, and one old disk among the K + 1 undoes the cut |
 | Ask N − K others for their pledges | Kept. It needs no disk, but covers only K restarts at a time, and none when K is 0 |
 | Ask one replica and most witnesses | Kept. It covers any number of restarts, but needs a replica |

@@ -2,8 +2,6 @@
 
 #include <utility>
 
-#include "config/gap_code.h"
-
 namespace tidegate {
 namespace {
 
@@ -30,7 +28,7 @@ void DeltaLog::append(std::string delta) {
   }
 }
 
-wire::Envelope DeltaLog::answer(ConfigVersion after, bool reads_gaps) const {
+wire::Envelope DeltaLog::answer(ConfigVersion after) const {
   wire::Envelope envelope;
   wire::DeltaBatch& batch = *envelope.mutable_feed()->mutable_deltas();
   batch.set_after(after);
@@ -38,7 +36,7 @@ wire::Envelope DeltaLog::answer(ConfigVersion after, bool reads_gaps) const {
   if (after < base_) return envelope;
   std::size_t bytes = 0;
   for (std::size_t i = after - base_; i < deltas_.size() && bytes < kBatchBytes; ++i) {
-    batch.add_deltas(reads_gaps ? deltas_[i] : without_gaps(deltas_[i]));
+    batch.add_deltas(deltas_[i]);
     bytes += cost(deltas_[i]);
   }
   return envelope;

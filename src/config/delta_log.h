@@ -21,7 +21,7 @@ class DeltaLog {
   [[nodiscard]] ConfigVersion newest() const { return base_ + deltas_.size(); }
 
   // The answer to a request for what follows `after`, which is below newest().
-  [[nodiscard]] wire::Envelope answer(ConfigVersion after, bool reads_gaps = true) const;
+  [[nodiscard]] wire::Envelope answer(ConfigVersion after) const;
 
  private:
   std::size_t budget_bytes_;

@@ -61,7 +61,7 @@ void FeedClient::receive(Instant now, NodeId from, const wire::FeedMessage& mess
 // A peer that hears that the deltas are gone asks for the tables, so it hears that only if it can have them.
 void FeedClient::on_delta_request(Instant now, NodeId from, const wire::DeltaRequest& request) {
   if (request.after() >= version()) return;
-  const wire::Envelope answer = log_.answer(request.after(), request.reads_gaps());
+  const wire::Envelope answer = log_.answer(request.after());
   if (!answer.feed().deltas().deltas().empty() || lender_.is_free_for(now, from)) outbox_.send(from, answer);
 }
 
@@ -214,7 +214,6 @@ void FeedClient::ask(Instant now, NodeId source) {
     request.set_edition(download_->edition);
     request.set_index(download_->next_index);
     request.set_at_least(version() + 1);
-    request.set_reads_gaps(true);
     chunk_asked_at_ = std::min(chunk_asked_at_, now);
     const bool begun = download_->next_index > 0;
     ask_again_ = now + kChunkPatience +
@@ -222,7 +221,6 @@ void FeedClient::ask(Instant now, NodeId source) {
   } else {
     wire::DeltaRequest& request = *envelope.mutable_feed()->mutable_delta_request();
     request.set_after(version());
-    request.set_reads_gaps(true);
     const bool behind = !ahead_.empty() || download_;
     ask_again_ = behind ? now + kDeltaPatience * (1 << std::min(unanswered_, kMaxDoublings)) : kNever;
   }

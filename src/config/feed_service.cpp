@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "config/gap_code.h"
-
 namespace tidegate {
 namespace {
 
@@ -34,7 +32,7 @@ void FeedService::receive(Instant now, NodeId from, const wire::FeedMessage& mes
     // One that has missed only what the coming round holds can wait for it.
     if (request.after() < std::min(answered_version_, machine_.version())) {
       waiting_.erase(from);
-      outbox_.send(from, machine_.deltas().answer(request.after(), request.reads_gaps()));
+      outbox_.send(from, machine_.deltas().answer(request.after()));
     } else {
       waiting_[from] = request;
     }
@@ -62,7 +60,7 @@ Instant FeedService::next_deadline() const {
 // Says whether the round has more to send.
 bool FeedService::answer_some() {
   std::size_t bytes = 0;
-  absl::btree_map<std::pair<ConfigVersion, bool>, wire::Envelope> answers;
+  absl::btree_map<ConfigVersion, wire::Envelope> answers;
   for (auto entry = waiting_.begin(); entry != waiting_.end();) {
     const auto& [server, request] = *entry;
     if (request.after() >= answered_version_) {
@@ -70,8 +68,8 @@ bool FeedService::answer_some() {
       continue;
     }
     if (bytes >= kBytesPerTurn) return true;
-    wire::Envelope& answer = answers[{request.after(), request.reads_gaps()}];
-    if (!answer.has_feed()) answer = machine_.deltas().answer(request.after(), request.reads_gaps());
+    wire::Envelope& answer = answers[request.after()];
+    if (!answer.has_feed()) answer = machine_.deltas().answer(request.after());
     outbox_.send(server, answer);
     bytes += answer.ByteSizeLong();
     entry = waiting_.erase(entry);
@@ -91,11 +89,7 @@ void FeedService::send_chunk(Instant now, NodeId to, const wire::ChunkRequest& r
   const bool resumes = offered.snapshot.version() == request.version() && request.edition() == 0;
   const std::size_t index = resumes ? request.index() : 0;
   const auto chunk = offered.snapshot.chunk(index, kept_bytes() < kMostKeptBytes);
-  if (!chunk) return;
-  if (request.reads_gaps()) return outbox_.send(to, *chunk);
-  wire::Envelope spelled = *chunk;
-  spelled.mutable_feed()->mutable_chunk()->set_delta(without_gaps(chunk->feed().chunk().delta()));
-  outbox_.send(to, spelled);
+  if (chunk) outbox_.send(to, *chunk);
 }
 
 std::size_t FeedService::kept_bytes() const {

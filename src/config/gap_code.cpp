@@ -1,6 +1,5 @@
 #include "config/gap_code.h"
 
-#include "base/check.h"
 #include "config/members.h"
 
 namespace tidegate {
@@ -13,14 +12,6 @@ constexpr unsigned kMoreBit = 0x80;
 // Where an address lies, counted in prefixes with that many host bits.
 Uint128 place_of(const Address& address, unsigned host_bits) {
   return host_bits == 128 ? 0 : address.value() >> host_bits;
-}
-
-void spell_out(wire::TableEdit& edit) {
-  for (wire::GroupEdit& group : *edit.mutable_groups()) {
-    GapReader reader(group.added_gaps());
-    for (Prefix member; reader.read(member);) append_member(*group.mutable_added(), member);
-    group.clear_added_gaps();
-  }
 }
 
 }  // namespace
@@ -80,14 +71,6 @@ bool GapReader::read(Prefix& member) {
   --left_in_run_;
   member = last_;
   return true;
-}
-
-std::string without_gaps(const std::string& delta) {
-  wire::Delta parsed;
-  check(parsed.ParseFromString(delta), "only deltas that parse are kept");
-  if (parsed.has_live()) spell_out(*parsed.mutable_live());
-  if (parsed.has_staged()) spell_out(*parsed.mutable_staged());
-  return parsed.SerializeAsString();
 }
 
 }  // namespace tidegate

@@ -5,7 +5,6 @@
 #include <string_view>
 
 #include "base/address.h"
-#include "wire/feed.pb.h"
 
 // The form in which servers are sent members. A sorted list takes one to three bytes for an IPv4 address.
 //
@@ -30,8 +29,5 @@ class GapReader {
   Prefix last_;
   unsigned left_in_run_ = 0;
 };
-
-// A serialized wire::Delta with packed lists in place of gaps, for a server that does not read them yet.
-[[nodiscard]] std::string without_gaps(const std::string& delta);
 
 }  // namespace tidegate

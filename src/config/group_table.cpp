@@ -22,9 +22,8 @@ class TableWriter {
   TableWriter& operator=(const TableWriter&) = delete;
   ~TableWriter() { flush(); }
 
-  // With no holder, the members are removed.
-  void write_packed(std::string_view packed, GroupId holder) {
-    while (const auto member = take_member(packed)) write(*member, holder);
+  void erase_packed(std::string_view packed) {
+    while (const auto member = take_member(packed)) write(*member, kNoGroup);
   }
 
   void write_gaps(std::string_view gaps, GroupId holder) {
@@ -32,6 +31,7 @@ class TableWriter {
     for (Prefix member; reader.read(member);) write(member, holder);
   }
 
+  // With no holder, the member is removed.
   void write(const Prefix& member, GroupId holder) {
     table_.prefetch(member);
     waiting_[count_++] = {member, holder};
@@ -51,9 +51,7 @@ class TableWriter {
 
 // The members that the edit removes, and whose addresses it may add again.
 std::vector<Prefix> may_move(const wire::TableEdit& edit) {
-  const auto adds = [](const wire::GroupEdit& group) {
-    return !group.added_gaps().empty() || !group.added().empty();
-  };
+  const auto adds = [](const wire::GroupEdit& group) { return !group.added_gaps().empty(); };
   std::vector<Prefix> members;
   std::string_view packed = edit.removed();
   if (packed.empty() || std::ranges::none_of(edit.groups(), adds)) return members;
@@ -85,7 +83,7 @@ void GroupTable::edit(const wire::TableEdit& edit, ConfigUpdate* update) {
 
 void GroupTable::write(const wire::TableEdit& edit, ConfigUpdate* update) {
   TableWriter writer(addresses_);
-  writer.write_packed(edit.removed(), kNoGroup);
+  writer.erase_packed(edit.removed());
   if (edit.weight() > kLightWeight) {
     writer.flush();
     addresses_.make_room(additions(edit));
@@ -97,7 +95,6 @@ void GroupTable::write(const wire::TableEdit& edit, ConfigUpdate* update) {
     const GroupLimits next = limits_of(group, group.serial());
     if (std::exchange(limits_[id], next) != next && update != nullptr) update->set_limits(id, next);
     writer.write_gaps(group.added_gaps(), id);
-    writer.write_packed(group.added(), id);
   }
   std::string_view pieces = edit.pieces();
   for (const GroupId holder : edit.holders()) {

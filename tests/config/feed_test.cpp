@@ -356,30 +356,6 @@ TEST_F(Feed, AChangeOvertakesTheStepsOfAnImportButItsSwitchDoesNot) {
   EXPECT_EQ(client.prepared_version(), client.version());
 }
 
-TEST_F(Feed, AServerThatDoesNotReadGapsIsSentPackedMembers) {
-  struct : Outbox {
-    void send(NodeId /*to*/, const wire::Envelope& message) override {
-      const wire::FeedMessage& feed = message.feed();
-      wire::Delta delta;
-      ASSERT_TRUE(delta.ParseFromString(feed.has_chunk() ? feed.chunk().delta() : feed.deltas().deltas(0)));
-      EXPECT_EQ(delta.live().groups(0).added_gaps(), "");
-      members.push_back(delta.live().groups(0).added());
-    }
-    std::vector<std::string> members;
-  } old;
-  FeedService service(*replicas[0].machine, old);
-  wire::FeedMessage request;
-  request.mutable_delta_request()->set_after(replicas[0].machine->version());
-  service.receive(now, server_id(0), request);
-  const std::string members = "10.0.0.1 10.0.1.0/24 2001:db8::/64";
-  commit(batch({put("acme", members)}));
-  service.tick(now);
-  service.receive(now, server_id(1), request);
-  request.mutable_chunk_request();
-  service.receive(now, server_id(2), request);
-  EXPECT_EQ(old.members, std::vector(3, packed(members)));
-}
-
 TEST_F(Feed, AHeavyChangeIsBuiltBesideTheTableInForce) {
   import(many_rows(20, 1000, 0x64400000));
   run(100ms);
@@ -425,7 +401,7 @@ TEST_F(Feed, ALargeRoundIsSentInPartsAndReachesEveryone) {
   wire::FeedMessage request;
   request.mutable_delta_request()->set_after(replicas[0].machine->version());
   for (std::uint16_t i = 0; i < 300; ++i) service.receive(now, server_id(i), request);
-  import(many_rows(20, 1000, 0x64400000));
+  import(many_rows(100, 1000, 0x64400000));
   service.tick(now);
   EXPECT_LT(fleet.answered.size(), 20);
   while (service.next_deadline() != kNever) service.tick(service.next_deadline());

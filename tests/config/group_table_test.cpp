@@ -5,6 +5,7 @@
 #include <atomic>
 #include <thread>
 
+#include "config/gap_code.h"
 #include "config/members.h"
 
 namespace tidegate {
@@ -19,7 +20,7 @@ TEST(GroupTable, AnotherThreadFindsAMovingMemberInOneOfItsGroups) {
     wire::TableEdit edit;
     edit.set_removed(pack_members(members));
     edit.add_groups()->set_id(id);
-    edit.mutable_groups(0)->set_added(pack_members(members));
+    edit.mutable_groups(0)->set_added_gaps(to_gaps(pack_members(members)));
     table.edit(edit);
   };
   move_to(1);

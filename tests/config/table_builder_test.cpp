@@ -5,6 +5,7 @@
 #include <deque>
 
 #include "config/commands.h"
+#include "config/gap_code.h"
 #include "config/revision.h"
 
 namespace tidegate::test {
@@ -12,7 +13,7 @@ namespace {
 
 wire::TableEdit edit_giving(GroupId id, const std::string& members) {
   wire::TableEdit edit;
-  append_limits(id, {{Rate{1'000'000}, Rate{1'000'000}}}, edit).set_added(packed(members));
+  append_limits(id, {{Rate{1'000'000}, Rate{1'000'000}}}, edit).set_added_gaps(to_gaps(packed(members)));
   return edit;
 }
 

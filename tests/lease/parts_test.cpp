@@ -36,7 +36,8 @@ TEST(AttestationSeeker, BelievesOnlyAReplicaThatStaysAVoter) {
   attestation.set_echo(context.stamper.stamp(at(5s)));
   attestation.mutable_bound()->set_version(7);
   attestation.mutable_bound()->set_age_us(100'000);
-  for (const std::uint16_t replica : {0, 2, 3}) seeker.on_attestation(at(6s), allocator_id(replica), attestation);
+  for (const std::uint16_t replica : {0, 2, 3})
+    seeker.on_attestation(at(6s), allocator_id(replica), attestation);
   EXPECT_EQ(seeker.as_of(), kLongAgo);
   seeker.on_attestation(at(6s), allocator_id(1), attestation);
   EXPECT_EQ(seeker.as_of(), at(5s) - at_least(100ms));
