@@ -49,7 +49,9 @@ absl::StatusOr<ControlPort> ControlPort::open(EventLoop& loop, const RegionFile&
       spdlog::warn("{} cannot be reached: {}", to_string(seed), message_of(address.status()));
     }
   }
-  return ControlPort(std::move(transport), std::move(key_file));
+  ControlPort port(std::move(transport), std::move(key_file));
+  port.stated_limits_ = file.stated_limits;
+  return port;
 }
 
 NodeCounters ControlPort::with_own_counters(NodeCounters others) const {
@@ -70,6 +72,12 @@ void ControlPort::learn_addresses(const Region& region) {
 
 void ControlPort::learn_addresses(const std::vector<ReplicaEntry>& replicas) {
   set_addresses(*transport_, replicas);
+}
+
+void ControlPort::log_ignored_limits(const Region& region) {
+  if (region.replicas.empty()) return;
+  for (const std::string& warning : ignored_limits(std::exchange(stated_limits_, {}), region))
+    spdlog::warn("{}", warning);
 }
 
 void ControlPort::log_other_versions(Instant now) {

@@ -38,6 +38,7 @@ class ControlPort {
     if (node.region_changes() != region_changes_) {
       region_changes_ = node.region_changes();
       learn_addresses(node.region());
+      log_ignored_limits(node.region());
       if constexpr (requires { node.introduced(); }) learn_addresses(node.introduced());
     }
     const Instant now = local_now();
@@ -61,6 +62,7 @@ class ControlPort {
 
   void learn_addresses(const Region& region);
   void learn_addresses(const std::vector<ReplicaEntry>& replicas);
+  void log_ignored_limits(const Region& region);
   void reload_keys(Instant now);
   void log_other_versions(Instant now);
 
@@ -68,7 +70,8 @@ class ControlPort {
   http::WatchedFile key_file_;
   Instant next_key_check_ = kLongAgo;
   std::uint64_t region_changes_ = 0;
-  std::vector<std::string> version_problems_;  // As last logged.
+  std::vector<std::string> version_problems_;         // As last logged.
+  std::map<std::string, std::string> stated_limits_;  // Until they have been compared with the region's.
 };
 
 }  // namespace tidegate

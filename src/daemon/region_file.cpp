@@ -107,6 +107,12 @@ void read_limits(const Fields& top, RegionFile& file) {
   file.tolerated_dead = top.number("tolerated_dead", default_tolerated_dead(servers), 0, servers - 1);
 }
 
+std::map<std::string, std::string> fixed_limits(const auto& region) {
+  return {{"min_cap", to_string(region.min_cap)},
+          {"max_servers", std::to_string(region.max_servers)},
+          {"tolerated_dead", std::to_string(region.tolerated_dead)}};
+}
+
 RegionFile read_file(const json& document, const std::filesystem::path& folder) {
   const Fields top(document, "",
                    {"data_dir", "key_file", "token_file", "tls_certificate_file", "tls_key_file",
@@ -124,6 +130,8 @@ RegionFile read_file(const json& document, const std::filesystem::path& folder) 
   file.trial = top.flag("trial");
   read_nodes(top, file);
   read_limits(top, file);
+  file.stated_limits = fixed_limits(file);
+  std::erase_if(file.stated_limits, [&](const auto& limit) { return !document.contains(limit.first); });
   return file;
 }
 
@@ -185,6 +193,19 @@ absl::StatusOr<RegionFile> load_region_file(const std::filesystem::path& path) {
   absl::StatusOr<RegionFile> file = parse_region_file(text, path.parent_path());
   if (!file.ok()) return in_context(path.string(), file.status());
   return file;
+}
+
+std::vector<std::string> ignored_limits(const std::map<std::string, std::string>& stated,
+                                        const Region& region) {
+  const auto in_force = fixed_limits(region);
+  std::vector<std::string> warnings;
+  for (const auto& [name, value] : stated) {
+    if (value == in_force.at(name)) continue;
+    warnings.push_back(fmt::format(
+        "ignoring {} {} in the configuration file: it was fixed at {} when the region was created", name,
+        value, in_force.at(name)));
+  }
+  return warnings;
 }
 
 absl::StatusOr<Region> founding_region(const RegionFile& file) {

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <map>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -43,6 +44,7 @@ struct RegionFile {
   Rate min_cap;
   std::uint32_t max_servers = 0;
   std::uint32_t tolerated_dead = 0;
+  std::map<std::string, std::string> stated_limits;  // Those of the three that the file gives, by name.
 
   std::vector<Allocator> allocators;
   std::vector<Server> servers;
@@ -60,6 +62,10 @@ struct RegionFile {
 [[nodiscard]] absl::StatusOr<RegionFile> parse_region_file(std::string_view text,
                                                            const std::filesystem::path& folder);
 [[nodiscard]] absl::StatusOr<RegionFile> load_region_file(const std::filesystem::path& path);
+
+// A warning for each of `stated_limits` that the region does not have.
+[[nodiscard]] std::vector<std::string> ignored_limits(const std::map<std::string, std::string>& stated,
+                                                      const Region& region);
 
 // The region that the file describes, with its names resolved.
 [[nodiscard]] absl::StatusOr<Region> founding_region(const RegionFile& file);

@@ -30,6 +30,28 @@ TEST_F(ByHand, ARegionIsCreatedOnceAndOnlyOnRequest) {
   EXPECT_FALSE(api(2s).put_group(group_with_cap(Rate{10'000'000})).ok());
 }
 
+TEST_F(ByHand, NodesNameTheEditsOfFixedLimitsThatTheyIgnore) {
+  ASSERT_EQ(run_tidegate(command("init", "a0")).exit_code, 0);
+  {
+    const Program founder(command("allocator", "a0"));
+    const Program witness(command("server", "s0"));
+    ASSERT_EQ(api(30s).put_group(group_with_cap(Rate{10'000'000})).status(), absl::OkStatus());
+  }
+  std::string text = read_small_file(config).value();
+  text.replace(text.find(R"("10Mbps")"), 8, R"("20Mbps", "max_servers": 8, "tolerated_dead": 0)");
+  ASSERT_TRUE(write_private_file(config, text).ok());
+  Program allocator(command("allocator", "a0"));
+  Program server(command("server", "s0"));
+  ASSERT_TRUE(sink.gets_packet_via(ports[3]));
+  for (Program* node : {&server, &allocator}) {
+    node->signal(SIGTERM);
+    EXPECT_THAT(
+        node->finish().output,
+        testing::AllOf(HasSubstr("min_cap 20Mbps in the configuration file: it was fixed at 10Mbps"),
+                       HasSubstr("ignoring max_servers 8"), testing::Not(HasSubstr("tolerated_dead"))));
+  }
+}
+
 TEST_F(ByHand, AHangUpIsLoggedAndStopsNothing) {
   ASSERT_EQ(run_tidegate(command("init", "a0")).exit_code, 0);
   Program allocator(command("allocator", "a0"));
