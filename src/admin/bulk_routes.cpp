@@ -171,8 +171,11 @@ class Loader {
 
 absl::Status export_groups(const NodeLink& link, const Request& /*request*/, const Reply& reply) {
   TIDEGATE_ASSIGN(const ConfigView view, current_view(link));
-  std::string text = csv::write_groups({});
-  for (const GroupPtr& group : sorted_by_name(view.groups)) csv::append_group(text, definition_of(*group));
+  const std::vector<GroupPtr> groups = sorted_by_name(view.groups);
+  const bool with_ceilings =
+      std::ranges::any_of(groups, [](const auto& group) { return !group->ceilings.empty(); });
+  std::string text = csv::groups_header(with_ceilings);
+  for (const GroupPtr& group : groups) csv::append_group(text, definition_of(*group), with_ceilings);
   reply({.content_type = "text/csv", .body = std::move(text)});
   return absl::OkStatus();
 }

@@ -10,6 +10,7 @@
 #include "admin/routes.h"
 #include "base/excerpt.h"
 #include "base/status.h"
+#include "config/ceilings.h"
 #include "config/machine.h"
 #include "config/members.h"
 #include "node/allocator_node.h"
@@ -69,6 +70,9 @@ absl::Status patch_group(const NodeLink& link, const Request& request, const Rep
   patch.set_add(pack_members(edit.add));
   patch.set_remove(pack_members(edit.remove));
   patch.set_move(pack_members(edit.move));
+  patch.set_may_be_unlimited(edit.ingress_cap == kUnlimited || edit.egress_cap == kUnlimited);
+  patch.set_remove_ceilings(pack_members(edit.remove_ceilings));
+  for (const Ceiling& ceiling : edit.set_ceilings) *patch.add_set_ceilings() = to_spec(ceiling);
   return save_change(link, request, std::move(change), reply);
 }
 
@@ -104,8 +108,8 @@ class LastRendered {
   std::string text_;
 };
 
-http::Response show(const GroupPtr& group, bool with_members) {
-  http::Response response = deferred_json([group, with_members] { return describe(*group, with_members); });
+http::Response show(const GroupPtr& group, std::function<Json()> make) {
+  http::Response response = deferred_json(std::move(make));
   response.headers["etag"] = fmt::format("\"{}\"", group->version);
   return response;
 }
@@ -116,8 +120,8 @@ absl::Status get_group(const std::shared_ptr<LastRendered>& last, const NodeLink
   link.read(reply, [last, reply, name = request.path_parameters.at("name")](Instant, AllocatorNode& node) {
     const GroupPtr group = node.config().find(name);
     if (!group) return reply(http::error_response(absl::NotFoundError("no group is named " + excerpt(name))));
-    http::Response response = show(group, /*with_members=*/true);
-    response.render_is_long = group->member_count > kFewMembers;
+    http::Response response = show(group, [group] { return describe(*group, /*with_members=*/true); });
+    response.render_is_long = group->member_count + group->ceilings.size() > kFewMembers;
     if (response.render_is_long) response.render = [last, group] { return last->text_of(group); };
     reply(std::move(response));
   });
@@ -129,8 +133,14 @@ absl::Status find_address(const NodeLink& link, const Request& request, const Re
   if (!address.ok()) return in_context("address", address.status());
   link.read(reply, [reply, address = *address](Instant, AllocatorNode& node) {
     const GroupPtr group = node.config().find(address);
-    reply(group ? show(group, /*with_members=*/false)
-                : http::error_response(absl::NotFoundError(to_string(address) + " is in no group")));
+    if (!group)
+      return reply(http::error_response(absl::NotFoundError(to_string(address) + " is in no group")));
+    reply(show(group, [group, address] {
+      Json json = describe(*group, /*with_members=*/false);
+      if (const Ceiling* const ceiling = group->ceiling_over(Prefix::single(address)))
+        json["ceiling"] = to_json(*ceiling);
+      return json;
+    }));
   });
   return absl::OkStatus();
 }
@@ -193,10 +203,12 @@ absl::Status list_changes(const NodeLink& link, const Request& request, const Re
 }  // namespace
 
 wire::GroupSpec spec_of(const GroupDefinition& group) {
-  return Group{.limits = group.limits, .packed_members = pack_members(group.members)}.spec();
+  return to_spec(group.limits, group.members, group.ceilings);
 }
 
-GroupDefinition definition_of(const Group& group) { return {group.name, group.limits, group.members()}; }
+GroupDefinition definition_of(const Group& group) {
+  return {group.name, group.limits, group.members(), {group.ceilings.begin(), group.ceilings.end()}};
+}
 
 void add_group_routes(http::Router& router, const NodeLink& link) {
   using enum http::Access;

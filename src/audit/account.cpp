@@ -35,12 +35,12 @@ std::vector<Disturbance> find_disturbances(const Run& run, const Account& accoun
   return merged;
 }
 
-std::uint32_t acknowledged_group(const Tenures& tenures, Duration time) {
-  std::uint32_t group = kNone;
+Tenure acknowledged(const Tenures& tenures, Duration time) {
+  Tenure latest;
   for (const Tenure& tenure : tenures) {
-    if (tenure.made_by == nullptr || tenure.made_by->acknowledged <= time) group = tenure.group;
+    if (tenure.made_by == nullptr || tenure.made_by->acknowledged <= time) latest = tenure;
   }
-  return group;
+  return latest;
 }
 
 // Adds up what the rows offer to each server in a segment.
@@ -56,14 +56,17 @@ class DemandMeter {
       active_.push_back(account_.rows[next_]);
     }
     std::erase_if(active_, [&](std::uint32_t row) { return rows[row].end <= segment.span.from; });
+    const std::map<std::uint32_t, double> rooms = room_in_ceilings(segment);
     for (const std::uint32_t row : active_) {
-      const Tenures& tenures = run_.contract.tenures(row, account_.direction);
-      if (acknowledged_group(tenures, segment.span.from) != account_.group) continue;
+      const Tenure tenure = tenure_of(row, account_.direction, segment);
+      if (!tenure.pays(account_.group)) continue;
       const double before = segment.demand;
-      add(rows[row], segment);
-      const std::uint32_t other =
-          acknowledged_group(run_.contract.tenures(row, opposite(account_.direction)), segment.span.from);
-      if (other != kNone) segment.shared[other] += segment.demand - before;
+      const auto room = rooms.find(tenure.ceiling);
+      add(rows[row], room == rooms.end() ? std::numeric_limits<double>::infinity() : room->second, segment);
+      // Behind a ceiling, the other group's demand is already cut, so none of it is known to be ours.
+      const Tenure other = tenure_of(row, opposite(account_.direction), segment);
+      if (other.ceiling != kNone) segment.shared.try_emplace(other.group);
+      if (other.group != kNone) segment.shared[other.holders().back()] += segment.demand - before;
     }
     double even_split = 0;
     for (const std::uint16_t server : carrying_) {
@@ -75,16 +78,44 @@ class DemandMeter {
   }
 
  private:
-  void add(const scenario::Row& row, Segment& segment) {
+  [[nodiscard]] Tenure tenure_of(std::uint32_t row, Direction direction, const Segment& segment) const {
+    return acknowledged(run_.contract.tenures(row, direction), segment.span.from);
+  }
+
+  // Each of a group's ceilings, over what the rows offer it.
+  [[nodiscard]] std::map<std::uint32_t, double> room_in_ceilings(const Segment& segment) const {
+    std::map<std::uint32_t, double> room;
     const Duration at = std::min(segment.settled, segment.span.until - 1ns);
-    const double each = bytes_per_second(row.rate) / static_cast<double>(row.servers.size());
+    for (const std::uint32_t index : active_) {
+      const Tenure tenure = tenure_of(index, account_.direction, segment);
+      if (tenure.group != account_.group || tenure.ceiling == kNone) continue;
+      const scenario::Row& row = run_.scenario.rows[index];
+      const auto reachable = std::ranges::count_if(row.servers, [&](std::uint16_t server) {
+        return run_.fleet.servers[server].reachable.contains(at);
+      });
+      room[tenure.ceiling] += bytes_per_second(row.rate) * static_cast<double>(reachable) /
+                              static_cast<double>(row.servers.size());
+    }
+    for (auto& [ceiling, offered] : room)
+      offered = bytes_per_second(
+                    run_.contract.ceiling(ceiling).caps[static_cast<std::size_t>(account_.direction)]) /
+                offered;
+    return room;
+  }
+
+  // A ceiling may let all of its cap through, but need only let the floor's share.
+  void add(const scenario::Row& row, double room, Segment& segment) {
+    const Duration at = std::min(segment.settled, segment.span.until - 1ns);
+    const double offered = bytes_per_second(row.rate) / static_cast<double>(row.servers.size());
+    const double each = offered * std::min(1.0, room);
     for (const std::uint16_t server : row.servers) {
       if (each == 0 || !run_.fleet.servers[server].reachable.contains(at)) continue;
       if (by_server_[server] == 0) carrying_.push_back(server);
       by_server_[server] += each;
       segment.demand += each;
       segment.packet_rate += each / row.mean_bytes();
-      if (run_.fleet.servers[server].prompt.contains(at)) segment.prompt_demand += each;
+      if (run_.fleet.servers[server].prompt.contains(at))
+        segment.prompt_demand += offered * std::min(1.0, kFloorShare * room);
     }
   }
 
@@ -126,8 +157,7 @@ std::vector<Segment> find_segments(const Run& run, const Account& account) {
   return segments;
 }
 
-Spans find_hampered(const Segment& segment, const Account& other) {
-  const double shared = segment.shared.at(other.group);
+Spans find_hampered(const Segment& segment, const Account& other, double shared) {
   Spans hampered;
   for (const Segment& theirs : other.segments) {
     if (theirs.span.within(segment.span).empty()) continue;

@@ -27,7 +27,7 @@ struct Sample {
   bool reachable : 1 = false;
   bool prompt : 1 = false;
   bool ideal : 1 = false;      // The ideal policer passes it.
-  bool shared : 1 = false;     // Its other address is in a group too, or may be.
+  bool shared : 1 = false;     // Its other address is in a group too, or may be; or it has a ceiling.
   bool uncertain : 1 = false;  // Its address is changing group, so it is not scored.
   bool joined : 1 = false;  // A change brought its address into this group, and is the last that may apply.
 
@@ -41,7 +41,7 @@ struct Segment {
   Duration settled{};  // When every disturbance so far had surely taken hold.
   Cause cause = Cause::kTraffic;
   double cap = 0;     // Bytes a second, as are the next two.
-  double demand = 0;  // At reachable servers.
+  double demand = 0;  // At reachable servers, and for a group as far as its ceilings let through.
   double prompt_demand = 0;
   double packet_rate = 0;
   std::uint32_t servers = 0;
@@ -62,7 +62,7 @@ struct Phase {
 
 // The evidence on one group in one direction.
 struct Account {
-  std::uint32_t group = 0;
+  std::uint32_t group = 0;  // Or a ceiling, as the Contract numbers them.
   Direction direction = Direction::kIngress;
   std::vector<std::uint32_t> rows;  // Those whose address is ever in the group.
   std::vector<Setting> settings;
@@ -86,7 +86,7 @@ struct Account {
   [[nodiscard]] double cap_at(Duration time) const;
 
   [[nodiscard]] Place place(const Run& run, Duration at) const {
-    return {run.scenario.groups[group].name, direction, at};
+    return {run.contract.name_of(group), direction, at};
   }
 
   // The received samples that `wanted` picks, at the time of their arrival.
@@ -125,6 +125,6 @@ struct Account {
 
 // When, during `segment`, the cap of `other` has no room for all that the segment's own cap would pass of
 // their shared demand, or has not had time to recover from a disturbance.
-[[nodiscard]] Spans find_hampered(const Segment& segment, const Account& other);
+[[nodiscard]] Spans find_hampered(const Segment& segment, const Account& other, double shared);
 
 }  // namespace tidegate::audit

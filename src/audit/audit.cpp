@@ -131,7 +131,7 @@ std::vector<MoveTimes> time_moves(const std::vector<Recovery>& recoveries) {
 }
 
 Watched watch(const Run& run, const Account& account, const Findings& findings) {
-  Watched result{run.scenario.groups[account.group].name, account.direction, findings.loss.loss};
+  Watched result{run.contract.name_of(account.group), account.direction, findings.loss.loss};
   result.worst_window = std::max(findings.worst_strict.value, findings.worst_loose.value);
   if (findings.floor) {
     result.floor = findings.floor->value;
@@ -170,8 +170,7 @@ TangleResult audit_tangle(const Run& run, const Tangle& tangle, std::vector<Pack
     measure_unfairness(run, account, findings);
     measure_delays(run, accounts, account, findings);
     check_changes(run, account, findings);
-    const bool watched =
-        std::ranges::count(run.scenario.watched, run.scenario.groups[account.group].name) > 0;
+    const bool watched = std::ranges::count(run.scenario.watched, run.contract.name_of(account.group)) > 0;
     if (watched) result.watched.push_back(watch(run, account, findings));
     if (traces && (watched || findings.loss.peak_load >= kBusyLoad || !findings.breaches.empty())) {
       result.traces.push_back(trace(run, account));

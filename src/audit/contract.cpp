@@ -53,6 +53,14 @@ void Contract::find_tenures() {
   };
   for (std::uint32_t group = 0; group < scenario_->groups.size(); ++group) {
     for_each_use(scenario_->groups[group].members, [&](Tenures& tenures) { tenures.front().group = group; });
+    for (const Ceiling& ceiling : scenario_->groups[group].ceilings) {
+      for_each_use({ceiling.member}, [&](Tenures& tenures) {
+        const auto direction = static_cast<std::size_t>(&tenures - tenures_.data()) % 2;
+        if (ceiling.caps[direction] != kUnlimited)
+          tenures.front().ceiling = static_cast<std::uint32_t>(holders());
+      });
+      ceilings_.emplace_back(group, &ceiling);
+    }
   }
   for (const TimedChange& timed : changes_) {
     const bool removes = timed.change->action == ChangeAction::kRemoveMember;
@@ -63,10 +71,20 @@ void Contract::find_tenures() {
   }
 }
 
-std::vector<Setting> Contract::settings(std::uint32_t group) const {
+std::string Contract::name_of(std::uint32_t holder) const {
+  const std::uint32_t parent = parent_of(holder);
+  if (parent == kNone) return scenario_->groups[holder].name;
+  return scenario_->groups[parent].name + " " + to_string(ceiling(holder).member);
+}
+
+std::vector<Setting> Contract::settings(std::uint32_t holder) const {
+  const bool is_ceiling = parent_of(holder) != kNone;
+  const std::uint32_t group = is_ceiling ? parent_of(holder) : holder;
   std::vector<Setting> result = {{scenario_->groups[group].limits, nullptr, {-kForever, kForever}}};
+  if (is_ceiling) result.front().limits.caps = ceiling(holder).caps;
   if (const auto found = limit_changes_.find(group); found != limit_changes_.end()) {
     for (const TimedChange* next : found->second) {
+      if (is_ceiling && next->change->action == ChangeAction::kSetCap) continue;
       Setting& last = result.back();
       last.latest.until = next->acknowledged;
       last.tolerated = tolerated(last.latest.from, *next);

@@ -23,7 +23,7 @@ void for_each_cap(const Run& run, std::span<const Account> tangle, const PacketR
   for (const Direction direction : kDirections) {
     const Tenures& all = run.contract.tenures(packet.row, direction);
     for (const Tenure& tenure : all.size() == 1 ? std::span(all) : possible_tenures(all, packet)) {
-      if (tenure.group != kNone) visit(account_of(tangle, tenure.group, direction));
+      for (const std::uint32_t holder : tenure.holders()) visit(account_of(tangle, holder, direction));
     }
   }
 }

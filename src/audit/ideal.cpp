@@ -10,7 +10,7 @@ template <typename Visit>
 void for_each_cap(const Run& run, std::uint32_t row, Visit visit) {
   for (const Direction direction : kDirections) {
     for (const Tenure& tenure : run.contract.tenures(row, direction)) {
-      if (tenure.group != kNone) visit(cap_id(tenure.group, direction));
+      for (const std::uint32_t holder : tenure.holders()) visit(cap_id(holder, direction));
     }
   }
 }
@@ -55,9 +55,12 @@ class Replay {
     for (std::size_t d = 0; d < sides.size(); ++d) {
       if (sides[d].slot == kNone) continue;
       if (sample.ideal) buckets_[sides[d].slot].take(packet.bytes);
-      sample.shared = sides[1 - d].capped;
+      sample.shared = sides[1 - d].capped || sides[d].ceiling != kNone;
       sample.joined = sides[d].joined;
       accounts_[sides[d].slot].samples.push_back(sample);
+      if (sides[d].ceiling == kNone) continue;
+      if (sample.ideal) buckets_[sides[d].ceiling].take(packet.bytes);
+      accounts_[sides[d].ceiling].samples.push_back(sample);
     }
   }
 
@@ -74,7 +77,8 @@ class Replay {
     std::uint32_t slot = kNone;  // None unless the address is surely in a group.
     bool has_room = true;
     bool joined = false;
-    bool capped = false;  // It is in a group, or may be.
+    bool capped = false;            // It is in a group, or may be.
+    std::uint32_t ceiling = kNone;  // Its slot.
   };
 
   [[nodiscard]] std::uint32_t slot(CapId cap) const {
@@ -85,8 +89,10 @@ class Replay {
     for (const Segment& segment : account.segments) {
       for (const auto& [group, demand] : segment.shared) {
         account.hampered.add(
-            find_hampered(segment, accounts_[slot(cap_id(group, opposite(account.direction)))]));
+            find_hampered(segment, accounts_[slot(cap_id(group, opposite(account.direction)))], demand));
       }
+      if (const std::uint32_t parent = run_.contract.parent_of(account.group); parent != kNone)
+        account.hampered.add(find_hampered(segment, accounts_[slot(cap_id(parent, account.direction))], 0));
     }
   }
 
@@ -97,23 +103,33 @@ class Replay {
       add_uncertain(sample, possible, direction);
       return {.capped = true};
     }
-    if (possible.front().group == kNone) return {};
-    const std::uint32_t at = slot(cap_id(possible.front().group, direction));
+    const Tenure& tenure = possible.front();
+    if (tenure.group == kNone) return {};
+    const std::uint32_t at = slot(cap_id(tenure.group, direction));
+    Side side{at, has_room(at, sample), tenure.made_by != nullptr, true};
+    if (tenure.ceiling == kNone) return side;
+    side.ceiling = slot(cap_id(tenure.ceiling, direction));
+    side.has_room &= has_room(side.ceiling, sample);
+    return side;
+  }
+
+  bool has_room(std::uint32_t at, const Sample& sample) {
     const std::vector<Segment>& segments = accounts_[at].segments;
     std::size_t& segment = segments_[at];
     while (segment + 1 < segments.size() && segments[segment].span.until <= sample.sent()) ++segment;
     buckets_[at].refill(sample.sent(), segments[segment].cap);
-    return {at, buckets_[at].has(sample.packet.bytes), possible.front().made_by != nullptr, true};
+    return buckets_[at].has(sample.packet.bytes);
   }
 
   void add_uncertain(Sample sample, std::span<const Tenure> possible, Direction direction) {
     sample.uncertain = true;
     for (std::size_t i = 0; i < possible.size(); ++i) {
       const auto later = possible.subspan(i + 1);
-      if (possible[i].group == kNone || std::ranges::count(later, possible[i].group, &Tenure::group) > 0)
-        continue;
       sample.joined = later.empty();
-      accounts_[slot(cap_id(possible[i].group, direction))].samples.push_back(sample);
+      for (const std::uint32_t holder : possible[i].holders()) {
+        if (std::ranges::none_of(later, [&](const Tenure& tenure) { return tenure.pays(holder); }))
+          accounts_[slot(cap_id(holder, direction))].samples.push_back(sample);
+      }
     }
   }
 
@@ -127,7 +143,7 @@ class Replay {
 }  // namespace
 
 std::vector<Tangle> find_tangles(const Run& run) {
-  const std::size_t ungrouped = run.scenario.groups.size() * 2;
+  const std::size_t ungrouped = run.contract.holders() * 2;
   boost::disjoint_sets_with_storage<> sets(ungrouped + 1);
   std::vector<std::size_t> first_cap(run.scenario.rows.size(), ungrouped);
   std::vector<std::uint32_t> rows(first_cap.size());

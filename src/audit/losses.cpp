@@ -19,12 +19,17 @@ void add(Drops& drops, const Sample& sample) {
 }
 
 bool meets_a_fuller_cap(const Run& run, std::span<const Account> tangle, const Account& account) {
-  const Direction other = opposite(account.direction);
-  return std::ranges::any_of(account.rows, [&](std::uint32_t row) {
-    return std::ranges::any_of(run.contract.tenures(row, other), [&](const Tenure& tenure) {
-      return tenure.group != kNone && !account_of(tangle, tenure.group, other).under_90;
-    });
-  });
+  for (const std::uint32_t row : account.rows) {
+    for (const Direction direction : kDirections) {
+      for (const Tenure& tenure : run.contract.tenures(row, direction)) {
+        if (direction == account.direction && !tenure.pays(account.group)) continue;
+        for (const std::uint32_t holder : tenure.holders()) {
+          if (!account_of(tangle, holder, direction).under_90) return true;
+        }
+      }
+    }
+  }
+  return false;
 }
 
 const Address& member_of(const Run& run, const Account& account, const Sample& sample) {

@@ -28,7 +28,7 @@ Spans find_lumps(const Run& run, const Account& account, double seconds_of_cap) 
       if (!exceeds(lump_bytes(row), seconds_of_cap * account.cap(setting))) continue;
       for (std::size_t i = 0; i < tenures.size(); ++i) {
         const Span span = span_of(tenures, i).within(setting.latest).within({row.start, row.end});
-        if (tenures[i].group == account.group && !span.empty())
+        if (tenures[i].pays(account.group) && !span.empty())
           lumps.add({span.from, span.until + kLumpsLinger});
       }
     }

@@ -77,7 +77,15 @@ absl::StatusOr<Rate> parse_rate(std::string_view text) {
   return absl::InvalidArgumentError(absl::StrCat(excerpt(text), " ", rate.status().message()));
 }
 
+absl::StatusOr<Rate> parse_cap(std::string_view text) {
+  if (absl::AsciiStrToLower(std::string(trimmed(text))) == "unlimited") return kUnlimited;
+  auto rate = parse_rate(text);
+  if (rate.ok() && *rate == kUnlimited) return absl::InvalidArgumentError(excerpt(text) + " is too large");
+  return rate;
+}
+
 std::string to_string(Rate rate) {
+  if (rate == kUnlimited) return "unlimited";
   std::uint64_t whole = rate.bits_per_second;
   std::uint64_t thousandths = 0;
   std::size_t unit = 0;

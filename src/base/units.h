@@ -14,7 +14,10 @@ namespace tidegate {
 // An error quotes the text and gives the cause; the caller adds the field's name.
 [[nodiscard]] absl::StatusOr<Rate> parse_rate(std::string_view text);
 
-// Exact, in the largest unit that needs at most three decimals. parse_rate() reads it back unchanged.
+// The same, or the word `unlimited`.
+[[nodiscard]] absl::StatusOr<Rate> parse_cap(std::string_view text);
+
+// Exact, in the largest unit that needs at most three decimals. parse_cap() reads it back unchanged.
 [[nodiscard]] std::string to_string(Rate rate);
 
 // Rounded to three figures, for people: `1.23 Gbps`.

@@ -38,6 +38,8 @@ struct GroupEdit {
   std::vector<Prefix> add;
   std::vector<Prefix> remove;
   std::vector<Prefix> move;  // These leave whichever groups hold them, in the same change.
+  std::vector<Prefix> remove_ceilings;
+  std::vector<Ceiling> set_ceilings;  // A cap of zero stays as it is, or is unlimited in a new ceiling.
 };
 
 struct WriteOptions {

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <functional>
 #include <nlohmann/json.hpp>
 #include <optional>
 #include <set>
@@ -34,14 +35,14 @@ absl::StatusOr<bool> read_flag(const Json& value) {
 }
 
 absl::StatusOr<Rate> read_cap(const Json& value) {
-  if (value.is_string()) return parse_rate(value.get_ref<const std::string&>());
-  if (value.is_number_unsigned()) return Rate{value.get<std::uint64_t>()};
+  if (value.is_string()) return parse_cap(value.get_ref<const std::string&>());
+  if (value.is_number_unsigned()) return parse_cap(value.dump());
   if (value.is_number_float()) {  // Such as 2e8.
     const auto number = value.get<double>();
     if (number >= 0 && number < 0x1p53 && std::trunc(number) == number)
       return Rate{static_cast<std::uint64_t>(number)};
   }
-  return wrong_type(R"(a whole number of bits a second or a rate such as "200Mbps")", value);
+  return wrong_type(R"(a whole number of bits a second, a rate such as "200Mbps" or "unlimited")", value);
 }
 
 absl::StatusOr<std::vector<Prefix>> read_members(const Json& value) {
@@ -55,6 +56,8 @@ absl::StatusOr<std::vector<Prefix>> read_members(const Json& value) {
   }
   return members;
 }
+
+Json cap_json(Rate cap) { return cap == kUnlimited ? Json(to_string(cap)) : Json(cap.bits_per_second); }
 
 Json to_json(const std::vector<Prefix>& members) {
   Json list = Json::array();
@@ -101,34 +104,94 @@ class FieldReader {
   absl::Status status_;
 };
 
+absl::StatusOr<Prefix> read_member(const Json& value) {
+  return value.is_string() ? parse_prefix(value.get_ref<const std::string&>())
+                           : wrong_type("an address or a prefix in quotes", value);
+}
+
+absl::StatusOr<Rate> read_ceiling_cap(const Json& value) {
+  TIDEGATE_ASSIGN(const Rate cap, read_cap(value));
+  if (cap == Rate{}) return wrong_type("at least the region's minimum cap", value);
+  return cap;
+}
+
+// A direction that is not named gets `unnamed`.
+absl::StatusOr<std::vector<Ceiling>> read_ceilings(Rate unnamed, const Json& value) {
+  constexpr std::string_view kWanted =
+      "a list of objects, each with a member and an ingress_cap, an egress_cap or both";
+  if (!value.is_array()) return wrong_type(kWanted, value);
+  std::vector<Ceiling> ceilings;
+  for (const Json& item : value) {
+    if (!item.is_object() || item.size() < 2) return wrong_type(kWanted, item);
+    Ceiling& ceiling = ceilings.emplace_back(Ceiling{.caps = {unnamed, unnamed}});
+    FieldReader reader(item);
+    reader.required("member", ceiling.member, read_member);
+    reader.optional("ingress_cap", ceiling.caps[0], read_ceiling_cap);
+    reader.optional("egress_cap", ceiling.caps[1], read_ceiling_cap);
+    TIDEGATE_TRY(reader.finish());
+  }
+  return ceilings;
+}
+
+Json to_json(const std::vector<Ceiling>& ceilings) {
+  Json list = Json::array();
+  for (const Ceiling& ceiling : ceilings) list.push_back(tidegate::to_json(ceiling));
+  return list;
+}
+
+// Refuses a body while it is parsed, by throwing.
+class BodyGuard {
+ public:
+  [[nodiscard]] const std::string& field() const { return field_; }
+
+  void see(int depth, Json::parse_event_t event, const Json& parsed) {
+    using enum Json::parse_event_t;
+    const bool opens_ceiling = in_ceilings_ && depth == 2 && event == object_start;
+    if ((depth > 0 && event == object_start && !opens_ceiling) || (depth > 1 && event == array_start))
+      throw std::invalid_argument(field_ + ": is nested too deeply");
+    if (depth == 2 && event != object_end) {
+      const std::size_t most = in_ceilings_ ? kMaxGroupCeilings : kMaxGroupMembers;
+      if (++(in_ceilings_ ? ceilings_ : members_) > most) {
+        throw std::length_error(fmt::format("{}: a call takes at most {} {}", field_, most,
+                                            in_ceilings_ ? "ceilings" : "members"));
+      }
+    }
+    if (opens_ceiling) inner_fields_.clear();
+    if (event != key) return;
+    const auto& name = parsed.get_ref<const std::string&>();
+    if (depth == 1) {
+      field_ = excerpt(name);
+      in_ceilings_ = name == "ceilings" || name == "set_ceilings";
+    }
+    std::set<std::string>& seen = depth == 1 ? fields_ : inner_fields_;
+    if (!seen.insert(excerpt(name)).second) throw std::invalid_argument(excerpt(name) + ": is given twice");
+    if (seen.size() > kMaxFields) throw std::invalid_argument("body: has too many fields");
+  }
+
+ private:
+  std::string field_ = "body";
+  bool in_ceilings_ = false;
+  std::set<std::string> fields_;
+  std::set<std::string> inner_fields_;
+  std::size_t members_ = 0;
+  std::size_t ceilings_ = 0;
+};
+
 }  // namespace
 
 absl::StatusOr<Json> parse_json_object(std::string_view text) {
-  std::set<std::string> fields;
-  std::string field = "body";
-  std::size_t items = 0;
-  const auto guard = [&](int depth, Json::parse_event_t event, const Json& value) {
-    if ((depth > 0 && event == Json::parse_event_t::object_start) ||
-        (depth > 1 && event == Json::parse_event_t::array_start)) {
-      throw std::invalid_argument(field + ": is nested too deeply");
-    }
-    if (depth > 1 && ++items > kMaxGroupMembers) {
-      throw std::length_error(fmt::format("{}: a call takes at most {} members", field, kMaxGroupMembers));
-    }
-    if (event != Json::parse_event_t::key) return true;
-    field = excerpt(value.get<std::string>());
-    if (!fields.insert(field).second) throw std::invalid_argument(field + ": is given twice");
-    if (fields.size() > kMaxFields) throw std::invalid_argument("body: has too many fields");
-    return true;
-  };
+  BodyGuard guard;
   try {
-    Json json = Json::parse(text, guard);
+    Json json = Json::parse(text, [&](int depth, Json::parse_event_t event, const Json& value) {
+      guard.see(depth, event, value);
+      return true;
+    });
     if (!json.is_object()) return absl::InvalidArgumentError("body: must be a JSON object");
     return json;
   } catch (const Json::parse_error& error) {
     return absl::InvalidArgumentError(fmt::format("body: is not valid JSON at byte {}", error.byte));
   } catch (const Json::exception&) {
-    return absl::InvalidArgumentError(field + ": holds a number that is out of range");
+    return absl::InvalidArgumentError(guard.field() + ": holds a number that is out of range");
   } catch (const std::length_error& error) {
     return absl::OutOfRangeError(error.what());
   } catch (const std::invalid_argument& error) {
@@ -140,13 +203,21 @@ std::string to_text(const Json& json) {
   return json.dump(-1, ' ', false, Json::error_handler_t::replace) + "\n";
 }
 
+Json to_json(const Ceiling& ceiling) {
+  Json json{{"member", to_string(ceiling.member)}};
+  if (ceiling.caps[0] != Rate{}) json["ingress_cap"] = cap_json(ceiling.caps[0]);
+  if (ceiling.caps[1] != Rate{}) json["egress_cap"] = cap_json(ceiling.caps[1]);
+  return json;
+}
+
 Json to_json(const GroupDefinition& group) {
   Json json{{"name", group.name},
             {"mode", to_string(group.limits.mode)},
             {"shadow", group.limits.shadow},
-            {"ingress_cap", group.limits.cap(Direction::kIngress).bits_per_second},
-            {"egress_cap", group.limits.cap(Direction::kEgress).bits_per_second}};
+            {"ingress_cap", cap_json(group.limits.cap(Direction::kIngress))},
+            {"egress_cap", cap_json(group.limits.cap(Direction::kEgress))}};
   json["members"] = to_json(group.members);
+  if (!group.ceilings.empty()) json["ceilings"] = to_json(group.ceilings);
   return json;
 }
 
@@ -154,11 +225,13 @@ Json to_json(const GroupEdit& edit) {
   Json json = Json::object();
   if (edit.mode) json["mode"] = to_string(*edit.mode);
   if (edit.shadow) json["shadow"] = *edit.shadow;
-  if (edit.ingress_cap) json["ingress_cap"] = edit.ingress_cap->bits_per_second;
-  if (edit.egress_cap) json["egress_cap"] = edit.egress_cap->bits_per_second;
+  if (edit.ingress_cap) json["ingress_cap"] = cap_json(*edit.ingress_cap);
+  if (edit.egress_cap) json["egress_cap"] = cap_json(*edit.egress_cap);
   if (!edit.add.empty()) json["add_members"] = to_json(edit.add);
   if (!edit.remove.empty()) json["remove_members"] = to_json(edit.remove);
   if (!edit.move.empty()) json["move_members"] = to_json(edit.move);
+  if (!edit.remove_ceilings.empty()) json["remove_ceilings"] = to_json(edit.remove_ceilings);
+  if (!edit.set_ceilings.empty()) json["set_ceilings"] = to_json(edit.set_ceilings);
   return json;
 }
 
@@ -173,6 +246,7 @@ absl::StatusOr<GroupDefinition> group_from_json(std::string_view name, const Jso
   reader.required("ingress_cap", group.limits.caps[0], read_cap);
   reader.required("egress_cap", group.limits.caps[1], read_cap);
   reader.optional("members", group.members, read_members);
+  reader.optional("ceilings", group.ceilings, std::bind_front(read_ceilings, kUnlimited));
   if (absl::Status status = reader.finish({"name", "version", "member_count"}); !status.ok()) return status;
   return group;
 }
@@ -187,6 +261,8 @@ absl::StatusOr<GroupEdit> edit_from_json(const Json& object) {
   reader.optional("add_members", edit.add, read_members);
   reader.optional("remove_members", edit.remove, read_members);
   reader.optional("move_members", edit.move, read_members);
+  reader.optional("remove_ceilings", edit.remove_ceilings, read_members);
+  reader.optional("set_ceilings", edit.set_ceilings, std::bind_front(read_ceilings, Rate{}));
   if (absl::Status status = reader.finish(); !status.ok()) return status;
   if (object.empty()) return absl::InvalidArgumentError("body: names nothing to change");
   return edit;

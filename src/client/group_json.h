@@ -12,13 +12,14 @@ namespace tidegate {
 
 using Json = nlohmann::ordered_json;
 
-// A request's body: an object of scalars and lists of scalars. Deeper nesting and repeated fields are refused
-// before they can cost memory or hide a value.
+// A request's body: an object of scalars, lists of scalars and lists of ceilings. Deeper nesting and repeated
+// fields are refused before they can cost memory or hide a value.
 [[nodiscard]] absl::StatusOr<Json> parse_json_object(std::string_view text);
 
 // One line. Bytes that are not UTF-8 are replaced.
 [[nodiscard]] std::string to_text(const Json& json);
 
+[[nodiscard]] Json to_json(const Ceiling& ceiling);
 [[nodiscard]] Json to_json(const GroupDefinition& group);
 [[nodiscard]] Json to_json(const GroupEdit& edit);
 

@@ -8,6 +8,7 @@
 #include "commands/families.h"
 #include "commands/output.h"
 #include "commands/text_table.h"
+#include "config/members.h"
 #include "csv/groups_file.h"
 
 namespace tidegate::commands {
@@ -62,7 +63,19 @@ struct MemberList {
         fmt::format("{} {}", file.empty() ? "" : read_input(file), fmt::join(words, " "));
     return valid("members", csv::parse_members(text));
   }
+
+  [[nodiscard]] std::vector<Prefix> read_some() const {
+    std::vector<Prefix> members = read();
+    if (members.empty()) fail(absl::InvalidArgumentError("name at least one address or prefix"));
+    return members;
+  }
 };
+
+void add_member_list(CLI::App& command, MemberList& members) {
+  command.add_option("members", members.words, "Addresses and prefixes")->type_name("IP");
+  command.add_option("--members-file", members.file, "More from a file, or - for standard input")
+      ->type_name("FILE");
+}
 
 struct Settings {
   std::optional<std::string> mode;
@@ -76,12 +89,21 @@ struct Settings {
   [[nodiscard]] GroupEdit edit() const {
     GroupEdit edit{.shadow = shadow};
     if (mode) edit.mode = valid("--mode", parse_mode(*mode));
-    if (cap) edit.ingress_cap = edit.egress_cap = valid("--cap", parse_rate(*cap));
-    if (ingress_cap) edit.ingress_cap = valid("--ingress-cap", parse_rate(*ingress_cap));
-    if (egress_cap) edit.egress_cap = valid("--egress-cap", parse_rate(*egress_cap));
+    if (cap) edit.ingress_cap = edit.egress_cap = valid("--cap", parse_cap(*cap));
+    if (ingress_cap) edit.ingress_cap = valid("--ingress-cap", parse_cap(*ingress_cap));
+    if (egress_cap) edit.egress_cap = valid("--egress-cap", parse_cap(*egress_cap));
     return edit;
   }
 };
+
+void add_cap_options(CLI::App& command, Settings& settings) {
+  command.add_option("--cap", settings.cap, "The cap of each direction, such as 200Gbps or unlimited")
+      ->type_name("RATE");
+  command.add_option("--ingress-cap,--ingress", settings.ingress_cap, "The cap on traffic to members")
+      ->type_name("RATE");
+  command.add_option("--egress-cap,--egress", settings.egress_cap, "The cap on traffic from members")
+      ->type_name("RATE");
+}
 
 // Lays the settings over `base`, which has no caps if the group is new.
 absl::StatusOr<std::uint64_t> put_over(ApiClient& client, GroupDefinition base, const GroupEdit& edit,
@@ -95,7 +117,12 @@ absl::StatusOr<std::uint64_t> put_over(ApiClient& client, GroupDefinition base, 
                       edit.egress_cap.value_or(base.limits.caps[1])};
   base.limits.mode = edit.mode.value_or(base.limits.mode);
   base.limits.shadow = edit.shadow.value_or(base.limits.shadow);
-  if (members) base.members = *members;
+  if (members) {
+    base.members = *members;
+    const std::vector<Prefix> cover = cover_of(*members);
+    std::erase_if(base.ceilings,
+                  [&](const Ceiling& ceiling) { return overlapping(cover, ceiling.member).empty(); });
+  }
   return client.put_group(base, options);
 }
 
@@ -129,11 +156,7 @@ absl::StatusOr<std::uint64_t> set_group(ApiClient& client, const Write& write, c
 void add_set(CLI::App& parent) {
   CLI::App& command = *parent.add_subcommand("set", "Create a group, or change the settings that are named");
   const auto settings = std::make_shared<Settings>();
-  command.add_option("--cap", settings->cap, "The cap of each direction, such as 200Gbps")->type_name("RATE");
-  command.add_option("--ingress-cap,--ingress", settings->ingress_cap, "The cap on traffic to members")
-      ->type_name("RATE");
-  command.add_option("--egress-cap,--egress", settings->egress_cap, "The cap on traffic from members")
-      ->type_name("RATE");
+  add_cap_options(command, *settings);
   command.add_option("--mode", settings->mode, "A new group is strict")->type_name("strict|loose");
   auto* shadow = command.add_flag_callback(
       "--shadow", [settings] { settings->shadow = true; },
@@ -146,7 +169,8 @@ void add_set(CLI::App& parent) {
   command
       .add_option("--members-file", settings->members.file, "The same from a file, or - for standard input")
       ->type_name("FILE");
-  command.add_flag("--replace", settings->replace, "Reset whatever is not named, members included");
+  command.add_flag("--replace", settings->replace,
+                   "Reset whatever is not named, members and ceilings included");
   const auto write = add_write_options(command);
   command.callback(
       [=] { write->run("Saved", [&](ApiClient& client) { return set_group(client, *write, *settings); }); });
@@ -160,7 +184,21 @@ void add_delete(CLI::App& parent) {
   });
 }
 
-std::string cap_cell(const Json& cap) { return to_string(Rate{cap.get<std::uint64_t>()}); }
+std::string cap_cell(const Json& cap) {
+  return cap.is_string() ? cell(cap) : to_string(Rate{cap.get<std::uint64_t>()});
+}
+
+std::string ceiling_table(const Json& ceilings, std::size_t most) {
+  TextTable rows{{"CEILING", "INGRESS", "EGRESS"}};
+  for (const Json& ceiling : ceilings) {
+    if (rows.size() > most) break;
+    rows.push_back({cell(ceiling.at("member")), cap_cell(ceiling.at("ingress_cap")),
+                    cap_cell(ceiling.at("egress_cap"))});
+  }
+  const std::size_t hidden = ceilings.size() + 1 - rows.size();
+  return "\n" + align_columns(rows) +
+         (hidden > 0 ? fmt::format("and {} more; --all shows them\n", hidden) : "");
+}
 
 TextTable group_rows(const Json& groups) {
   TextTable rows{{"NAME", "MODE", "INGRESS", "EGRESS", "MEMBERS", "VERSION"}};
@@ -179,13 +217,15 @@ void print_group(const Json& group, bool all_members) {
   for (std::size_t i = 0; i < shown; ++i)
     text += fmt::format("{}{}\n", i == 0 ? "\n" : "", printable(cell(members[i])));
   if (shown < members.size()) text += fmt::format("and {} more; --all shows them\n", members.size() - shown);
+  if (group.contains("ceilings"))
+    text += ceiling_table(group["ceilings"], all_members ? SIZE_MAX : kMembersShown);
   print(text);
 }
 
 void add_get(CLI::App& parent) {
-  CLI::App& command = *parent.add_subcommand("get", "Show a group and its members");
+  CLI::App& command = *parent.add_subcommand("get", "Show a group, its members and its ceilings");
   const auto* name = command.add_option("group", "The group's name")->required();
-  const auto* all = command.add_flag("--all")->description("Show every member");
+  const auto* all = command.add_flag("--all")->description("Show every member and ceiling");
   command.callback([name, all, target = add_target_options(command)] {
     ApiClient client = connect(*target);
     const Json group = get_json(client, "/v1/groups/" + http::percent_encode(name->as<std::string>()));
@@ -229,13 +269,32 @@ void add_member_edit(CLI::App& parent, const char* name, const char* about,
   CLI::App& command = *parent.add_subcommand(name, about);
   const auto write = add_write_options(command);
   const auto members = std::make_shared<MemberList>();
-  command.add_option("members", members->words, "Addresses and prefixes")->type_name("IP");
-  command.add_option("--members-file", members->file, "More from a file, or - for standard input")
-      ->type_name("FILE");
+  add_member_list(command, *members);
   command.callback([=] {
     GroupEdit edit;
-    edit.*list = members->read();
-    if ((edit.*list).empty()) fail(absl::InvalidArgumentError("name at least one address or prefix"));
+    edit.*list = members->read_some();
+    write->run("Saved",
+               [&](ApiClient& client) { return client.edit_group(write->group, edit, write->options); });
+  });
+}
+
+void add_ceiling_set(CLI::App& parent) {
+  CLI::App& command =
+      *parent.add_subcommand("set", "Give each address or prefix a ceiling, or change the directions named");
+  const auto write = add_write_options(command);
+  const auto settings = std::make_shared<Settings>();
+  add_member_list(command, settings->members);
+  add_cap_options(command, *settings);
+  command.callback([=] {
+    const GroupEdit caps = settings->edit();
+    if (!caps.ingress_cap && !caps.egress_cap)
+      fail(absl::InvalidArgumentError("give --cap, --ingress-cap or --egress-cap"));
+    if (caps.ingress_cap == Rate{} || caps.egress_cap == Rate{})
+      fail(absl::InvalidArgumentError("a ceiling is at least the region's minimum cap"));
+    GroupEdit edit;
+    for (const Prefix& member : settings->members.read_some())
+      edit.set_ceilings.push_back(
+          {member, {caps.ingress_cap.value_or(Rate{}), caps.egress_cap.value_or(Rate{})}});
     write->run("Saved",
                [&](ApiClient& client) { return client.edit_group(write->group, edit, write->options); });
   });
@@ -248,6 +307,7 @@ void add_member_find(CLI::App& parent) {
     ApiClient client = connect(*target);
     const Json group = get_json(client, "/v1/addresses/" + http::percent_encode(address->as<std::string>()));
     print(target->json ? to_text(group) : align_columns(group_rows(Json::array({group}))));
+    if (!target->json && group.contains("ceiling")) print(ceiling_table(Json::array({group["ceiling"]}), 1));
   });
 }
 
@@ -267,6 +327,12 @@ void add_group_commands(CLI::App& app) {
   add_member_edit(member, "move", "Move addresses into a group, so that they are never unlimited",
                   &GroupEdit::move);
   add_member_find(member);
+
+  CLI::App& ceiling =
+      *app.add_subcommand("ceiling", "Cap one address or prefix inside its group")->require_subcommand(1);
+  add_ceiling_set(ceiling);
+  add_member_edit(ceiling, "remove", "Remove ceilings; the group's cap still applies",
+                  &GroupEdit::remove_ceilings);
 }
 
 }  // namespace tidegate::commands

@@ -6,10 +6,13 @@
 
 #include "base/check.h"
 #include "base/slots.h"
+#include "config/ceilings.h"
 #include "config/members.h"
 
 namespace tidegate {
 namespace {
+
+std::size_t ceilings_in(const GroupPtr& group) { return group ? group->ceilings.size() : 0; }
 
 // Whether two revisions add the same address. The later one is blamed.
 std::optional<Refusal> check_among(std::span<const Revision> revisions) {
@@ -109,16 +112,26 @@ void Catalog::put(GroupId id, GroupPtr group) {
   member_count_ += members_in(group) - members_in(before);
   with_mapped_members_.erase(id);
   if (group && group->has_mapped_members) with_mapped_members_.insert(id);
+  ceiling_count_ += ceilings_in(group) - ceilings_in(before);
+  compare_ceilings(before.get(), group.get(), [&](const PlacedCeiling* was, const PlacedCeiling* is) {
+    if (is == nullptr) {
+      outlines_[was->id] = {};
+    } else {
+      cover_slot(outlines_, is->id);
+      outlines_[is->id] = {group->limits_of(*is)};
+    }
+  });
   cover_slot(outlines_, id);
   outlines_[id] = group ? Outline{group->limits, group->version} : Outline{};
   slots_.set(id, std::move(group));
 }
 
 std::optional<Refusal> Catalog::check_room(std::span<const Revision> revisions) const {
-  std::size_t groups = group_count();
+  std::size_t groups = slots_taken();
   std::size_t members = member_count_;
   for (const Revision& revision : revisions) {
     groups += (revision.after ? 1 : 0) - (revision.before ? 1 : 0);
+    groups += ceilings_in(revision.after) - ceilings_in(revision.before);
     members += members_in(revision.after) - members_in(revision.before);
   }
   if (groups <= kMaxGroupCount && members <= kMaxRegionMembers) return std::nullopt;
@@ -145,7 +158,14 @@ std::optional<Refusal> Catalog::check_against_index(std::span<const Revision> re
 
 std::optional<Refusal> Catalog::Loader::add(GroupPtr group, std::span<const Prefix> cover) {
   const GroupId id = group->id;
-  if (id == kNoGroup || id >= kMaxGroups || catalog_.find(id) || catalog_.find(group->name))
+  std::vector<GroupId> slots = {id};
+  for (const PlacedCeiling& ceiling : group->ceilings) slots.push_back(ceiling.id);
+  std::ranges::sort(slots);
+  const auto is_bad = [&](GroupId slot) {
+    return slot == kNoGroup || slot >= kMaxGroups || catalog_.is_taken(slot);
+  };
+  if (std::ranges::any_of(slots, is_bad) || std::ranges::adjacent_find(slots) != slots.end() ||
+      catalog_.find(group->name))
     return Refusal{.message = "its slot or name is not its own", .group = group->name};
   catalog_.put(id, std::move(group));
   index_.add(cover, id);

@@ -25,14 +25,14 @@ class Catalog {
   // What a comparison of two catalogs needs of a slot, kept in one array so that it visits no group.
   struct Outline {
     GroupLimits limits;
-    ConfigVersion version = 0;  // Zero if the slot is free.
+    ConfigVersion version = 0;  // Zero unless the slot is a group's.
   };
 
   [[nodiscard]] Outline outline(GroupId id) const {
     return id < outlines_.size() ? outlines_[id] : Outline{};
   }
 
-  // Null if there is none.
+  // Null if there is none, as in a ceiling's slot.
   [[nodiscard]] const GroupPtr& find(GroupId id) const { return slots_[id]; }
   [[nodiscard]] const GroupPtr& find(std::string_view name) const;
 
@@ -45,6 +45,10 @@ class Catalog {
   [[nodiscard]] const MemberIndex& index() const;  // Only while settled.
   [[nodiscard]] TablePlan table_plan() const { return index_.census().plan(); }
   [[nodiscard]] std::size_t group_count() const { return names_.size(); }
+  [[nodiscard]] std::size_t slots_taken() const { return names_.size() + ceiling_count_; }
+  [[nodiscard]] bool is_taken(GroupId id) const {
+    return slots_[id] || outline(id).limits.parent != kNoGroup;
+  }
   [[nodiscard]] std::size_t member_count() const { return member_count_; }
   [[nodiscard]] const absl::btree_set<GroupId>& with_mapped_members() const { return with_mapped_members_; }
 
@@ -74,6 +78,7 @@ class Catalog {
   absl::btree_set<GroupId> with_mapped_members_;
   MemberIndex index_;
   std::size_t member_count_ = 0;
+  std::size_t ceiling_count_ = 0;
 
   std::vector<Revision> unsettled_;
   std::deque<Chore> chores_;  // What the index lacks of those, removals first.

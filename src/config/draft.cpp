@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "config/ceilings.h"
 #include "config/members.h"
 
 namespace tidegate {
@@ -30,7 +31,10 @@ std::optional<Refusal> Draft::change_all(const wire::GroupChanges& changes) {
   if (static_cast<std::size_t>(changes.changes_size()) > kMaxCommandChanges) {
     return too_large(kMaxCommandChanges, "groups");
   }
+  std::size_t ceilings = 0;
   for (const wire::GroupChange& one : changes.changes()) {
+    ceilings += one.put().ceilings_size() + one.patch().set_ceilings_size();
+    if (ceilings > kMaxCommandCeilings) return too_large(kMaxCommandCeilings, "ceilings");
     if (auto refusal = check_name(one.name())) return refusal;
     if (auto refusal = change(one)) {
       if (refusal->group.empty()) refusal->group = one.name();
@@ -95,14 +99,23 @@ std::optional<Refusal> Draft::check_version(const wire::GroupChange& change) con
 
 std::optional<Refusal> Draft::patch(const wire::GroupPatch& patch, Sketch& sketch) {
   GroupLimits& limits = sketch.group->limits;
-  if (patch.has_ingress_cap())
-    limits.caps[static_cast<std::size_t>(Direction::kIngress)] = {patch.ingress_cap()};
-  if (patch.has_egress_cap())
-    limits.caps[static_cast<std::size_t>(Direction::kEgress)] = {patch.egress_cap()};
+  for (const auto& [direction, given, cap] :
+       {std::tuple(Direction::kIngress, patch.has_ingress_cap(), Rate{patch.ingress_cap()}),
+        std::tuple(Direction::kEgress, patch.has_egress_cap(), Rate{patch.egress_cap()})}) {
+    if (!given) continue;
+    if (auto refusal = check_cap(cap, direction, min_cap_, patch.may_be_unlimited())) return refusal;
+    limits.caps[static_cast<std::size_t>(direction)] = cap;
+  }
   if (patch.has_loose()) limits.mode = patch.loose() ? Mode::kLoose : Mode::kStrict;
   if (patch.has_shadow()) limits.shadow = patch.shadow();
-  if (auto refusal = check_caps(limits, min_cap_)) return refusal;
 
+  if (auto refusal = remove_ceilings(patch.remove_ceilings(), *sketch.group)) return refusal;
+  if (auto refusal = patch_members(patch, sketch)) return refusal;
+  if (!patch.set_ceilings().empty() && sketch.cover.empty()) sketch.cover = sketch.group->cover();
+  return set_ceilings(patch.set_ceilings(), min_cap_, sketch.cover, *sketch.group);
+}
+
+std::optional<Refusal> Draft::patch_members(const wire::GroupPatch& patch, Sketch& sketch) {
   auto removed = unpack_members(patch.remove());
   auto added = unpack_members(patch.add());
   const auto moved = unpack_members(patch.move());
@@ -174,6 +187,7 @@ std::optional<Refusal> Draft::cut(std::span<const Prefix> holes, Sketch& sketch)
   const std::size_t pieces_gained = rest->size() - std::min(rest->size(), sketch.group->member_count);
   sketch.cover = cut_out(sketch.cover, holes, kMaxGroupMembers).value();
   sketch.group->set_members(*rest, sketch.cover);
+  if (auto refusal = prune_ceilings(sketch.cover, *sketch.group)) return refusal;
   return count_work(pieces_gained);
 }
 

@@ -19,7 +19,7 @@ class Draft {
   // After a refusal, the draft is of no further use.
   [[nodiscard]] std::optional<Refusal> change_all(const wire::GroupChanges& changes);
 
-  // `finish` gives each remaining group its version, and its slot and serial if it has none.
+  // `finish` gives each remaining group its version, and slots and serials where it has none.
   [[nodiscard]] std::vector<Revision> revisions(const std::function<void(Group&)>& finish) &&;
 
  private:
@@ -32,6 +32,7 @@ class Draft {
   std::optional<Refusal> change(const wire::GroupChange& change);
   std::optional<Refusal> check_version(const wire::GroupChange& change) const;
   std::optional<Refusal> patch(const wire::GroupPatch& patch, Sketch& sketch);
+  std::optional<Refusal> patch_members(const wire::GroupPatch& patch, Sketch& sketch);
   std::optional<Refusal> remove(std::vector<Prefix> members, Sketch& sketch);
   static std::optional<Refusal> add(const std::vector<Prefix>& members, Sketch& sketch);
   std::optional<Refusal> take_from_others(std::vector<Prefix> members, const Sketch& taker);

@@ -7,6 +7,7 @@
 
 #include "base/excerpt.h"
 #include "base/units.h"
+#include "config/ceilings.h"
 #include "config/members.h"
 
 namespace tidegate {
@@ -17,7 +18,7 @@ std::vector<Prefix> Group::cover() const { return unpack_members(disjoint()).val
 
 void Group::set_members(std::span<const Prefix> members, std::span<const Prefix> cover) {
   member_count = members.size();
-  weight = weight_of(members);
+  member_weight = weight_of(members);
   has_mapped_members = std::ranges::any_of(members, is_mapped, &Prefix::base);
   packed_members = pack_members(members);
   packed_cover = std::ranges::equal(members, cover) ? std::string() : pack_members(cover);
@@ -27,6 +28,26 @@ wire::GroupSpec Group::spec() const {
   wire::GroupSpec spec;
   write_limits(limits, spec);
   spec.set_members(packed_members);
+  spec.set_may_be_unlimited(std::ranges::count(limits.caps, kUnlimited) > 0);
+  for (const Ceiling& ceiling : ceilings) *spec.add_ceilings() = to_spec(ceiling);
+  return spec;
+}
+
+bool Group::is_like(const Group& other) const {
+  return limits == other.limits && packed_members == other.packed_members &&
+         std::ranges::equal(ceilings, other.ceilings,
+                            [](const Ceiling& a, const Ceiling& b) { return a == b; });
+}
+
+const PlacedCeiling* Group::ceiling_over(const Prefix& member) const {
+  const auto next = std::ranges::upper_bound(ceilings, member, {}, &Ceiling::member);
+  return next != ceilings.begin() && next[-1].member.contains(member) ? &next[-1] : nullptr;
+}
+
+wire::GroupSpec to_spec(const GroupLimits& limits, std::span<const Prefix> members,
+                        std::span<const Ceiling> ceilings) {
+  wire::GroupSpec spec = Group{.limits = limits, .packed_members = pack_members(members)}.spec();
+  for (const Ceiling& ceiling : ceilings) *spec.add_ceilings() = to_spec(ceiling);
   return spec;
 }
 
@@ -53,17 +74,13 @@ std::optional<Refusal> check_name(std::string_view name) {
   return std::nullopt;
 }
 
-std::optional<Refusal> check_caps(const GroupLimits& limits, Rate min_cap) {
-  for (const Direction direction : {Direction::kIngress, Direction::kEgress}) {
-    const Rate cap = limits.cap(direction);
-    if (cap >= min_cap && cap <= kHighestCap) continue;
-    const bool low = cap < min_cap;
-    return Refusal{.field = cap_field(direction),
-                   .message = fmt::format("{} is {} cap of {}", to_string(cap),
-                                          low ? "below the region's minimum" : "above the highest",
-                                          to_string(low ? min_cap : kHighestCap))};
-  }
-  return std::nullopt;
+std::optional<Refusal> check_cap(Rate cap, Direction direction, Rate min_cap, bool may_be_unlimited) {
+  if ((cap >= min_cap && cap <= kHighestCap) || (cap == kUnlimited && may_be_unlimited)) return std::nullopt;
+  const bool low = cap < min_cap;
+  return Refusal{.field = cap_field(direction),
+                 .message = fmt::format("{} is {} cap of {}", to_string(cap),
+                                        low ? "below the region's minimum" : "above the highest",
+                                        to_string(low ? min_cap : kHighestCap))};
 }
 
 Refusal too_many_members(const std::string& group) {
@@ -73,8 +90,8 @@ Refusal too_many_members(const std::string& group) {
 
 Refusal region_full() {
   return {.code = absl::StatusCode::kResourceExhausted,
-          .message = fmt::format("a region holds at most {} groups and {} members", kMaxGroupCount,
-                                 kMaxRegionMembers)};
+          .message = fmt::format("a region holds at most {} groups and ceilings together, and {} members",
+                                 kMaxGroupCount, kMaxRegionMembers)};
 }
 
 Refusal overlap(const Prefix& member, const std::string& group, const Prefix& held,
@@ -87,16 +104,21 @@ std::optional<Refusal> fill_group(const wire::GroupSpec& spec, Rate min_cap, Gro
                                   std::vector<Prefix>& cover) {
   if (auto refusal = check_name(group.name)) return refusal;
   group.limits = limits_of(spec, group.limits.serial);
-  if (auto refusal = check_caps(group.limits, min_cap)) {
-    refusal->group = group.name;
+  const auto named = [&](std::optional<Refusal> refusal) {
+    if (refusal) refusal->group = group.name;
     return refusal;
+  };
+  for (const Direction direction : {Direction::kIngress, Direction::kEgress}) {
+    if (auto refusal = check_cap(group.limits.cap(direction), direction, min_cap, spec.may_be_unlimited()))
+      return named(refusal);
   }
   const auto members = unpack_members(spec.members());
   if (!members) return Refusal{.field = "members", .message = "the list is malformed", .group = group.name};
   if (members->size() > kMaxGroupMembers) return too_many_members(group.name);
   cover = cover_of(*members);
   group.set_members(*members, cover);
-  return std::nullopt;
+  group.ceilings.clear();
+  return named(set_ceilings(spec.ceilings(), min_cap, cover, group));
 }
 
 }  // namespace tidegate

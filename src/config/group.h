@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "base/address.h"
+#include "base/ceiling.h"
 #include "base/group.h"
 #include "config/paged_vector.h"
 #include "config/refusal.h"
@@ -21,18 +22,27 @@ namespace tidegate {
 using ConfigVersion = std::uint64_t;
 
 // A prefix counts as one member.
-inline constexpr std::size_t kMaxGroupCount = 450'000;
+inline constexpr std::size_t kMaxGroupCount = 450'000;  // Ceilings included.
 inline constexpr std::size_t kMaxRegionMembers = 25'000'000;
 inline constexpr std::size_t kMaxGroupMembers = 200'000;
+inline constexpr std::size_t kMaxGroupCeilings = 10'000;
 inline constexpr std::size_t kMaxNameBytes = 128;
 
 // For one command. An import takes any size.
 inline constexpr std::size_t kMaxCommandChanges = 2'000;
 inline constexpr std::size_t kMaxCommandMembers = 2 * kMaxGroupMembers;
+inline constexpr std::size_t kMaxCommandCeilings = 2 * kMaxGroupCeilings;
 
 // Work on members of up to this table_weight() takes an event loop a millisecond or two. More is heavy: it is
 // done on another thread, or in parts.
 inline constexpr std::size_t kLightWeight = 8'192;
+
+inline constexpr std::size_t kSlotWeight = 4;  // Of a group or a ceiling, besides its addresses.
+
+struct PlacedCeiling : Ceiling {
+  GroupId id = kNoGroup;
+  std::uint64_t serial = 0;
+};
 
 struct Group {
   std::string name;
@@ -40,10 +50,11 @@ struct Group {
   GroupLimits limits;
   ConfigVersion version = 0;  // Rises with each change to this group.
   std::size_t member_count = 0;
-  std::size_t weight = 0;      // Of its members.
+  std::size_t member_weight = 0;
   std::string packed_members;  // As they were given. A group's own members may overlap.
   std::string packed_cover;  // Empty if the members are their own cover. Kept so that an edit need not sort.
-  bool has_mapped_members = false;  // See mapped_members.h.
+  bool has_mapped_members = false;      // See mapped_members.h.
+  std::vector<PlacedCeiling> ceilings;  // Sorted, disjoint, and each wholly among the members.
 
   [[nodiscard]] std::vector<Prefix> members() const;
   [[nodiscard]] std::vector<Prefix> cover() const;
@@ -55,6 +66,16 @@ struct Group {
   }
 
   [[nodiscard]] wire::GroupSpec spec() const;
+  [[nodiscard]] std::size_t weight() const { return member_weight + 2 * kSlotWeight * ceilings.size(); }
+
+  // Whether they differ in nothing but their slots and versions.
+  [[nodiscard]] bool is_like(const Group& other) const;
+
+  // The ceiling that holds all of `member`, or null.
+  [[nodiscard]] const PlacedCeiling* ceiling_over(const Prefix& member) const;
+  [[nodiscard]] GroupLimits limits_of(const PlacedCeiling& ceiling) const {
+    return {ceiling.caps, limits.mode, limits.shadow, ceiling.serial, id};
+  }
 };
 
 using GroupPtr = std::shared_ptr<const Group>;
@@ -83,20 +104,24 @@ void write_limits(const GroupLimits& limits, Message& message) {
   message.set_shadow(limits.shadow);
 }
 
+[[nodiscard]] wire::GroupSpec to_spec(const GroupLimits& limits, std::span<const Prefix> members,
+                                      std::span<const Ceiling> ceilings);
+
 [[nodiscard]] constexpr const char* cap_field(Direction direction) {
   return direction == Direction::kIngress ? "ingress_cap" : "egress_cap";
 }
 
 // The checks that need no other group.
 [[nodiscard]] std::optional<Refusal> check_name(std::string_view name);
-[[nodiscard]] std::optional<Refusal> check_caps(const GroupLimits& limits, Rate min_cap);
+[[nodiscard]] std::optional<Refusal> check_cap(Rate cap, Direction direction, Rate min_cap,
+                                               bool may_be_unlimited);
 
 [[nodiscard]] Refusal too_many_members(const std::string& group);
 [[nodiscard]] Refusal region_full();
 [[nodiscard]] Refusal overlap(const Prefix& member, const std::string& group, const Prefix& held,
                               const std::string& holder);
 
-// Gives a named group the caps, mode and members of `spec`, if they pass the checks above.
+// Gives a named group the caps, mode, members and ceilings of `spec`, if they pass the checks above.
 [[nodiscard]] std::optional<Refusal> fill_group(const wire::GroupSpec& spec, Rate min_cap, Group& group,
                                                 std::vector<Prefix>& cover);
 

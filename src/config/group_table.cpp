@@ -26,11 +26,6 @@ class TableWriter {
     while (const auto member = take_member(packed)) write(*member, kNoGroup);
   }
 
-  void write_gaps(std::string_view gaps, GroupId holder) {
-    GapReader reader(gaps);
-    for (Prefix member; reader.read(member);) write(member, holder);
-  }
-
   // With no holder, the member is removed.
   void write(const Prefix& member, GroupId holder) {
     table_.prefetch(member);
@@ -83,23 +78,31 @@ void GroupTable::edit(const wire::TableEdit& edit, ConfigUpdate* update) {
 
 void GroupTable::write(const wire::TableEdit& edit, ConfigUpdate* update) {
   TableWriter writer(addresses_);
+  const auto add = [&](const Prefix& member, GroupId slot) {
+    const GroupId parent = limits_[slot].parent;
+    parent == kNoGroup ? writer.write(member, slot) : addresses_.insert_ceiling(member, slot, parent);
+  };
   writer.erase_packed(edit.removed());
+  for (std::string_view gone = edit.removed_ceilings(); const auto member = take_member(gone);)
+    addresses_.erase_ceiling(*member);
   if (edit.weight() > kLightWeight) {
     writer.flush();
     addresses_.make_room(additions(edit));
   }
   for (const wire::GroupEdit& group : edit.groups()) {
     const GroupId id = group.id();
-    if (id == kNoGroup || id >= kMaxGroups) continue;
+    if (id == kNoGroup || std::max(id, group.parent()) >= kMaxGroups) continue;
     cover_slot(limits_, id);
-    const GroupLimits next = limits_of(group, group.serial());
+    GroupLimits next = limits_of(group, group.serial());
+    next.parent = group.parent();
     if (std::exchange(limits_[id], next) != next && update != nullptr) update->set_limits(id, next);
-    writer.write_gaps(group.added_gaps(), id);
+    GapReader added(group.added_gaps());
+    for (Prefix member; added.read(member);) add(member, id);
   }
   std::string_view pieces = edit.pieces();
   for (const GroupId holder : edit.holders()) {
     const auto piece = take_member(pieces);
-    if (piece && holder != kNoGroup && holder < limits_.size()) writer.write(*piece, holder);
+    if (piece && holder != kNoGroup && holder < limits_.size()) add(*piece, holder);
   }
 }
 

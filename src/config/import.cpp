@@ -16,6 +16,7 @@ namespace {
 
 // A step takes a replica a few milliseconds.
 constexpr std::size_t kStepBytes = 20'000;
+constexpr std::size_t kCeilingBytes = 40;
 constexpr std::size_t kStepGroups = 500;
 
 // Finds every fault, where the state machine stops at the first. Each group is known by a number: its place
@@ -48,7 +49,7 @@ std::optional<Refusal> preview_row(const ImportRow& row, const GroupPtr& before,
   std::vector<Prefix> cover;
   if (auto refusal = fill_group(row.spec, min_cap, *after, cover)) return refusal;
   if (auto refusal = claim(row.name, cover)) return refusal;
-  if (before && before->limits == after->limits && before->packed_members == after->packed_members) {
+  if (before && before->is_like(*after)) {
     ++preview.unchanged;
   } else {
     (before ? preview.changed : preview.created)
@@ -172,7 +173,7 @@ wire::Command Import::abort_command() const {
 std::size_t Import::chunk_end() const {
   std::size_t end = next_row_;
   for (std::size_t bytes = 0; end < rows_.size() && end - next_row_ < kStepGroups; ++end) {
-    bytes += rows_[end].spec.members().size();
+    bytes += rows_[end].spec.members().size() + kCeilingBytes * rows_[end].spec.ceilings_size();
     if (bytes > kStepBytes && end > next_row_) break;
   }
   return end;

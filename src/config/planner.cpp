@@ -14,7 +14,7 @@ namespace {
 // Slots are reused in rotation among this many spare ones, so that a report about a deleted group is unlikely
 // to find another in its place.
 constexpr std::size_t kSpareSlots = 64;
-static_assert(2 * (kMaxGroupCount + kMaxCommandChanges) + kSpareSlots < kMaxGroups);
+static_assert(2 * (kMaxGroupCount + kMaxCommandChanges) + kMaxCommandCeilings + kSpareSlots < kMaxGroups);
 
 constexpr std::size_t kMembersPerCarry = 4'000;
 constexpr std::size_t kGroupsPerCarry = 1'000;
@@ -23,8 +23,6 @@ constexpr std::size_t kGroupsPerCarry = 1'000;
 constexpr std::size_t kMostGroupsNoted = 1'000;
 constexpr std::size_t kMostMembersCompared = 40'000;
 
-// In units of a member's weight.
-constexpr std::size_t kGroupWeight = 4;
 constexpr std::size_t kHoleWeight = 480;  // Cutting an address out of ::/0 leaves this much.
 
 // Counts no further than it takes to know that the list is heavy.
@@ -55,12 +53,12 @@ Differences compare(const Catalog& live, const Catalog& next, std::vector<GroupI
   for (GroupId id = 1; id < std::max(live.extent(), next.extent()); ++id) {
     const Catalog::Outline before = live.outline(id);
     const Catalog::Outline after = next.outline(id);
+    if (before.limits != after.limits) switched.push_back(id);
     if (before.version == after.version) continue;
     ++(before.version == 0  ? differences.created
        : after.version == 0 ? differences.deleted
                             : differences.changed);
     if (differences.first.size() <= kMostGroupsNoted) differences.first.push_back(id);
-    if (before.limits != after.limits) switched.push_back(id);
   }
   return differences;
 }
@@ -91,7 +89,7 @@ std::size_t Planner::weigh(const wire::Command& command) const {
     return live_.extent() + stage_->catalog.extent() + live_.member_count() + stage_->catalog.member_count();
   if (!command.stage().carry()) return weigh(command.stage().add());
   std::size_t weight = 0;
-  for (const GroupPtr& group : walk().first) weight += kGroupWeight + (stage_->replace ? 0 : group->weight);
+  for (const GroupPtr& group : walk().first) weight += kSlotWeight + (stage_->replace ? 0 : group->weight());
   return weight;
 }
 
@@ -100,8 +98,10 @@ std::size_t Planner::weigh(const wire::GroupChanges& changes) const {
   for (const wire::GroupChange& change : changes.changes()) {
     if (weight > kLightWeight) break;
     const wire::GroupPatch& patch = change.patch();
-    weight += kGroupWeight + weight_of_group(change.name()) + weigh_list(change.put().members()) +
-              weigh_list(patch.add()) + weigh_list(patch.remove(), kHoleWeight) + weigh_holders(patch.move());
+    weight += kSlotWeight + weight_of_group(change.name()) + weigh_list(change.put().members()) +
+              weigh_list(patch.add()) + weigh_list(patch.remove(), kHoleWeight) +
+              weigh_holders(patch.move()) +
+              2 * kSlotWeight * (change.put().ceilings_size() + patch.set_ceilings_size());
   }
   return weight;
 }
@@ -111,7 +111,7 @@ std::size_t Planner::weigh_holders(std::string_view moved) const {
   if (!live_.settled()) return weight;
   for (auto member = take_member(moved); member && weight <= kLightWeight; member = take_member(moved)) {
     std::ignore = live_.index().first_overlapping(*member, [&](const MemberIndex::Entry& entry) {
-      weight += kGroupWeight + live_.find(entry.group)->weight;
+      weight += kSlotWeight + live_.find(entry.group)->weight();
       return weight > kLightWeight;
     });
   }
@@ -121,7 +121,7 @@ std::size_t Planner::weigh_holders(std::string_view moved) const {
 std::size_t Planner::weight_of_group(std::string_view name) const {
   const auto in = [&](const Catalog& catalog) {
     const GroupPtr& group = catalog.find(name);
-    return group ? group->weight : 0;
+    return group ? group->weight() : 0;
   };
   return std::max(in(live_), stage_ != nullptr ? in(stage_->catalog) : 0);
 }
@@ -151,7 +151,21 @@ std::optional<Refusal> Planner::change(const wire::GroupChanges& changes) {
   return std::nullopt;
 }
 
+void Planner::number_ceilings(Group& group) {
+  const std::array namesakes = {live_.find(group.name),
+                                stage_ != nullptr ? stage_->catalog.find(group.name) : nullptr};
+  for (PlacedCeiling& ceiling : group.ceilings) {
+    for (const GroupPtr& namesake : namesakes) {
+      const PlacedCeiling* const twin = namesake ? namesake->ceiling_over(ceiling.member) : nullptr;
+      if (ceiling.id == kNoGroup && twin != nullptr && twin->member == ceiling.member)
+        ceiling = {ceiling, twin->id, twin->serial};
+    }
+    if (ceiling.id == kNoGroup) ceiling = {ceiling, free_slot(), ++plan_.numbering.serial};
+  }
+}
+
 void Planner::number(Group& group) {
+  if (!group.ceilings.empty()) number_ceilings(group);
   if (group.id != kNoGroup) return;
   GroupPtr namesake = live_.find(group.name);
   if (!namesake && stage_ != nullptr) namesake = stage_->catalog.find(group.name);
@@ -163,11 +177,12 @@ void Planner::number(Group& group) {
 GroupId Planner::free_slot() {
   const Catalog* staged = stage_ != nullptr ? &stage_->catalog : nullptr;
   const std::size_t in_use =
-      live_.group_count() + (staged != nullptr ? staged->group_count() : 0) + given_.size();
+      live_.slots_taken() + (staged != nullptr ? staged->slots_taken() : 0) + given_.size();
   GroupId& slot = plan_.numbering.slot;
   do {
     slot = slot < in_use + kSpareSlots ? slot + 1 : 1;
-  } while (live_.find(slot) || (staged != nullptr && staged->find(slot)) || !given_.insert(slot).second);
+  } while (live_.is_taken(slot) || (staged != nullptr && staged->is_taken(slot)) ||
+           !given_.insert(slot).second);
   return slot;
 }
 
@@ -205,8 +220,7 @@ std::optional<Refusal> Planner::stage_groups(const wire::GroupChanges& changes) 
   std::vector<Revision> revisions = std::move(draft).revisions([&](Group& group) {
     number(group);
     const GroupPtr& live = live_.find(group.id);
-    const bool same = live && live->limits == group.limits && live->packed_members == group.packed_members;
-    group.version = same ? live->version : version_;
+    group.version = live && live->is_like(group) ? live->version : version_;
     if (live && live->limits.serial != group.limits.serial)
       plan_.departures.push_back({live->name, live->limits.serial});
   });
@@ -220,7 +234,7 @@ std::pair<std::vector<GroupPtr>, GroupId> Planner::walk() const {
   for (; id < live_.slots().extent() && members < kMembersPerCarry && groups.size() < kGroupsPerCarry; ++id) {
     if (!live_.find(id) || stage_->is_imported(id)) continue;
     groups.push_back(live_.find(id));
-    if (!stage_->replace) members += groups.back()->member_count;
+    if (!stage_->replace) members += groups.back()->member_count + groups.back()->ceilings.size();
   }
   return {std::move(groups), id < live_.slots().extent() ? id : kMaxGroups};
 }

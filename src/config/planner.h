@@ -67,6 +67,7 @@ class Planner {
   [[nodiscard]] std::pair<std::vector<GroupPtr>, GroupId> walk() const;
 
   void number(Group& group);
+  void number_ceilings(Group& group);
   [[nodiscard]] GroupId free_slot();
 
   const Catalog& live_;

@@ -7,6 +7,7 @@
 #include <iterator>
 
 #include "base/units.h"
+#include "config/ceilings.h"
 #include "config/gap_code.h"
 #include "config/members.h"
 
@@ -29,10 +30,34 @@ std::string name_a_few(const std::vector<Prefix>& members) {
 }
 
 std::string describe(const Group& group) {
-  return fmt::format("{}{}, ingress_cap {}, egress_cap {}, {} member{}", to_string(group.limits.mode),
-                     group.limits.shadow ? ", shadow" : "", to_string(group.limits.cap(Direction::kIngress)),
-                     to_string(group.limits.cap(Direction::kEgress)), group.member_count,
-                     group.member_count == 1 ? "" : "s");
+  return fmt::format(
+      "{}{}, ingress_cap {}, egress_cap {}, {} member{}{}", to_string(group.limits.mode),
+      group.limits.shadow ? ", shadow" : "", to_string(group.limits.cap(Direction::kIngress)),
+      to_string(group.limits.cap(Direction::kEgress)), group.member_count, group.member_count == 1 ? "" : "s",
+      group.ceilings.empty()
+          ? ""
+          : fmt::format(", {} ceiling{}", group.ceilings.size(), group.ceilings.size() == 1 ? "" : "s"));
+}
+
+// It goes by their addresses, as those of a dry run have no slots.
+void describe_ceilings(const Group& before, const Group& after, std::vector<std::string>& parts) {
+  const auto lacking = [](const Group& from, const Group& in, bool with_caps) {
+    std::vector<Prefix> members;
+    for (const Ceiling& ceiling : from.ceilings) {
+      const Ceiling* const twin = in.ceiling_over(ceiling.member);
+      if (twin == nullptr || twin->member != ceiling.member || (with_caps && twin->caps != ceiling.caps))
+        members.push_back(ceiling.member);
+    }
+    return members;
+  };
+  if (const auto gone = lacking(before, after, false); !gone.empty())
+    parts.push_back("removed the ceiling of " + name_a_few(gone));
+  const std::vector<Prefix> set = lacking(after, before, true);
+  if (set.empty()) return;
+  parts.push_back("set the ceiling of " + name_a_few(set));
+  if (set.size() > 1) return;
+  const auto& caps = after.ceiling_over(set.front())->caps;
+  parts.back() += fmt::format(" to ingress {}, egress {}", to_string(caps[0]), to_string(caps[1]));
 }
 
 }  // namespace
@@ -63,6 +88,7 @@ std::string summarize(const Revision& revision) {
   if (was.shadow != is.shadow) parts.emplace_back(is.shadow ? "shadow on" : "shadow off");
   if (!revision.removed.empty()) parts.push_back("removed " + name_a_few(revision.removed));
   if (!revision.added.empty()) parts.push_back("added " + name_a_few(revision.added));
+  describe_ceilings(*revision.before, *revision.after, parts);
   if (!parts.empty()) return absl::StrJoin(parts, "; ");
   return revision.before->packed_members == revision.after->packed_members
              ? "no change"
@@ -72,12 +98,16 @@ std::string summarize(const Revision& revision) {
 void note_limits(const GroupPtr& before, const GroupPtr& after, ConfigUpdate& update) {
   if (limits_in(before) != limits_in(after))
     update.set_limits((after ? after : before)->id, limits_in(after));
+  compare_ceilings(before.get(), after.get(), [&](const PlacedCeiling* was, const PlacedCeiling* is) {
+    is != nullptr ? update.set_limits(is->id, after->limits_of(*is)) : update.set_limits(was->id, {});
+  });
 }
 
 wire::GroupEdit& append_limits(GroupId id, const GroupLimits& limits, wire::TableEdit& edit) {
   wire::GroupEdit& group = *edit.add_groups();
   group.set_id(id);
   group.set_serial(limits.serial);
+  group.set_parent(limits.parent);
   write_limits(limits, group);
   return group;
 }
@@ -87,6 +117,21 @@ void append_edit(const Revision& revision, wire::TableEdit& edit) {
   edit.mutable_removed()->append(pack_members(revision.removed));
   append_limits(revision.either().id, limits_in(revision.after), edit)
       .set_added_gaps(to_gaps(pack_members(revision.added)));
+  const int slots = edit.groups_size();
+  append_ceilings(revision.before.get(), revision.after.get(), edit);
+  edit.set_weight(edit.weight() + kSlotWeight * (edit.groups_size() - slots));
+}
+
+void append_ceilings(const Group* before, const Group* after, wire::TableEdit& edit) {
+  compare_ceilings(before, after, [&](const PlacedCeiling* was, const PlacedCeiling* is) {
+    if (is == nullptr) {
+      append_member(*edit.mutable_removed_ceilings(), was->member);
+      append_limits(was->id, {}, edit);
+      return;
+    }
+    wire::GroupEdit& added = append_limits(is->id, after->limits_of(*is), edit);
+    if (was == nullptr) added.set_added_gaps(to_gaps(pack_members({&is->member, 1})));
+  });
 }
 
 }  // namespace tidegate

@@ -23,6 +23,12 @@ void append_groups(const GroupSlots& groups, bool staged, std::string& bytes) {
     image.set_serial(group->limits.serial);
     image.set_version(group->version);
     *image.mutable_spec() = group->spec();
+    image.clear_ceiling_ids();
+    image.clear_ceiling_serials();
+    for (const PlacedCeiling& ceiling : group->ceilings) {
+      image.add_ceiling_ids(ceiling.id);
+      image.add_ceiling_serials(ceiling.serial);
+    }
     part.AppendToString(&bytes);
   }
 }
@@ -83,6 +89,13 @@ std::optional<Refusal> load_group(const wire::GroupImage& image, Rate min_cap, C
                                              .version = image.version()});
   std::vector<Prefix> cover;
   if (auto refusal = fill_group(image.spec(), min_cap, *group, cover)) return refusal;
+  const auto ceilings = static_cast<int>(group->ceilings.size());
+  if (image.ceiling_ids_size() != ceilings || image.ceiling_serials_size() != ceilings)
+    return Refusal{.field = "ceilings", .message = "not each has a slot", .group = group->name};
+  for (int i = 0; i < ceilings; ++i) {
+    group->ceilings[i].id = image.ceiling_ids(i);
+    group->ceilings[i].serial = image.ceiling_serials(i);
+  }
   return loader.add(std::move(group), cover);
 }
 

@@ -20,7 +20,8 @@ const GroupPtr& TableSnapshot::group_at(std::size_t position) const {
 
 std::size_t TableSnapshot::cut_after(std::size_t position) const {
   for (std::size_t bytes = 0; position < end() && bytes < kChunkBytes; ++position) {
-    if (const GroupPtr& group = group_at(position)) bytes += kBytesPerGroup + group->disjoint().size();
+    if (const GroupPtr& group = group_at(position))
+      bytes += kBytesPerGroup * (1 + group->ceilings.size()) + group->disjoint().size();
   }
   return position;
 }
@@ -38,6 +39,7 @@ wire::Delta TableSnapshot::delta_of(std::size_t index) const {
     if (!group) continue;
     wire::TableEdit& edit = is_live(position) ? *delta.mutable_live() : *delta.mutable_staged();
     append_limits(group->id, group->limits, edit).set_added_gaps(to_gaps(group->disjoint()));
+    append_ceilings(nullptr, group.get(), edit);
   }
   return delta;
 }

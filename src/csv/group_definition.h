@@ -6,6 +6,7 @@
 
 #include "absl/status/statusor.h"
 #include "base/address.h"
+#include "base/ceiling.h"
 #include "base/group.h"
 
 namespace tidegate {
@@ -15,6 +16,7 @@ struct GroupDefinition {
   std::string name;
   GroupLimits limits;
   std::vector<Prefix> members;
+  std::vector<Ceiling> ceilings;
 
   bool operator==(const GroupDefinition&) const = default;
 };

@@ -18,10 +18,15 @@
 namespace tidegate::csv {
 namespace {
 
-enum Cell : std::uint8_t { kName, kMode, kIngressCap, kEgressCap, kMembers, kShadow };
+enum Cell : std::uint8_t { kName, kMode, kIngressCap, kEgressCap, kMembers, kShadow, kCeilings };
 
-constexpr std::array<Column, 6> kColumns{
-    {{"name"}, {"mode"}, {"ingress_cap"}, {"egress_cap"}, {"members"}, {"shadow", false}}};
+constexpr std::array<Column, 7> kColumns{{{"name"},
+                                          {"mode"},
+                                          {"ingress_cap"},
+                                          {"egress_cap"},
+                                          {"members"},
+                                          {"shadow", false},
+                                          {"ceilings", false}}};
 
 // Respells the numbers that spreadsheets write, where they can mean only one thing. `1,500` stays an error.
 std::string plain_number(const std::string& cell) {
@@ -40,6 +45,49 @@ absl::StatusOr<bool> parse_shadow(const std::string& cell) {
   return absl::InvalidArgumentError(fmt::format("{} is neither true nor false", excerpt(cell)));
 }
 
+absl::StatusOr<Rate> parse_cap_cell(const std::string& cell, char separator) {
+  auto rate = parse_rate_cell(cell, separator);
+  if (rate.ok() && *rate != kUnlimited) return rate;
+  auto cap = parse_cap(cell);
+  return rate.ok() || (cap.ok() && *cap == kUnlimited) ? std::move(cap) : std::move(rate);
+}
+
+// `MEMBER=RATE` for both directions, or `MEMBER=INGRESS/EGRESS`.
+absl::StatusOr<Ceiling> parse_ceiling(const std::string& word, char separator) {
+  const std::vector<std::string> sides = absl::StrSplit(word, '=');
+  const std::vector<std::string> caps = absl::StrSplit(sides.back(), '/');
+  if (sides.size() != 2 || caps.size() > 2) {
+    return absl::InvalidArgumentError(fmt::format(
+        "{} is neither ADDRESS=RATE nor ADDRESS=INGRESS/EGRESS, written without spaces", excerpt(word)));
+  }
+  Ceiling ceiling;
+  TIDEGATE_ASSIGN(ceiling.member, parse_prefix(sides.front()));
+  TIDEGATE_ASSIGN(ceiling.caps[0], parse_cap_cell(caps.front(), separator));
+  TIDEGATE_ASSIGN(ceiling.caps[1], parse_cap_cell(caps.back(), separator));
+  if (std::ranges::min(ceiling.caps) == Rate{})
+    return absl::InvalidArgumentError(excerpt(word) + " has a cap of zero");
+  return ceiling;
+}
+
+absl::StatusOr<std::vector<Ceiling>> parse_ceilings(const std::string& cell, char separator) {
+  std::vector<Ceiling> ceilings;
+  for (const auto word : absl::StrSplit(cell, absl::ByAnyChar(" \t\r\n,;"), absl::SkipEmpty())) {
+    if (ceilings.size() == kMaxGroupCeilings)
+      return absl::OutOfRangeError(fmt::format("a group has at most {}", kMaxGroupCeilings));
+    TIDEGATE_ASSIGN(ceilings.emplace_back(), parse_ceiling(std::string(word), separator));
+  }
+  return ceilings;
+}
+
+std::string write_ceilings(std::span<const Ceiling> ceilings) {
+  std::string text;
+  for (const auto& [member, caps] : ceilings) {
+    text += fmt::format("{}{}={}", text.empty() ? "" : " ", to_string(member), to_string(caps[0]));
+    if (caps[1] != caps[0]) text += "/" + to_string(caps[1]);
+  }
+  return text;
+}
+
 absl::StatusOr<GroupDefinition> parse_group(const Row& row) {
   GroupDefinition group{.name = row.cells[kName]};
   absl::Status status;
@@ -53,12 +101,14 @@ absl::StatusOr<GroupDefinition> parse_group(const Row& row) {
   };
   if (const auto refusal = check_name(group.name))
     return absl::InvalidArgumentError("name: " + refusal->message);
-  const auto parse_cap = [&row](const std::string& cell) { return parse_rate_cell(cell, row.separator); };
+  const auto cap_in = [&row](const std::string& cell) { return parse_cap_cell(cell, row.separator); };
   read(kMode, group.limits.mode, parse_mode);
-  read(kIngressCap, group.limits.caps[0], parse_cap);
-  read(kEgressCap, group.limits.caps[1], parse_cap);
+  read(kIngressCap, group.limits.caps[0], cap_in);
+  read(kEgressCap, group.limits.caps[1], cap_in);
   read(kMembers, group.members, parse_members);
   read(kShadow, group.limits.shadow, parse_shadow);
+  read(kCeilings, group.ceilings,
+       [&row](const std::string& cell) { return parse_ceilings(cell, row.separator); });
   if (!status.ok()) return status;
   return group;
 }
@@ -150,18 +200,27 @@ GroupsFile read_groups(std::string_view bytes) {
   return file;
 }
 
-void append_group(std::string& text, const GroupDefinition& group) {
+std::string groups_header(bool with_ceilings) {
+  return fmt::format("name,mode,ingress_cap,egress_cap,members,shadow{}\n", with_ceilings ? ",ceilings" : "");
+}
+
+void append_group(std::string& text, const GroupDefinition& group, bool with_ceilings) {
   std::string members;
   for (const Prefix& member : group.members)
     members.append(members.empty() ? "" : " ").append(to_string(member));
-  append_row(text, std::array<std::string_view, kColumns.size()>{
-                       group.name, to_string(group.limits.mode), to_string(group.limits.caps[0]),
-                       to_string(group.limits.caps[1]), members, group.limits.shadow ? "true" : "false"});
+  const std::array caps = {to_string(group.limits.caps[0]), to_string(group.limits.caps[1])};
+  const std::string ceilings = write_ceilings(group.ceilings);
+  const std::array<std::string_view, kColumns.size()> cells = {
+      group.name, to_string(group.limits.mode),           caps[0], caps[1],
+      members,    group.limits.shadow ? "true" : "false", ceilings};
+  append_row(text, std::span(cells).first(with_ceilings ? cells.size() : std::size_t{kCeilings}));
 }
 
 std::string write_groups(std::span<const GroupDefinition> groups) {
-  std::string text = "name,mode,ingress_cap,egress_cap,members,shadow\n";
-  for (const GroupDefinition& group : groups) append_group(text, group);
+  const bool with_ceilings =
+      std::ranges::any_of(groups, [](const auto& group) { return !group.ceilings.empty(); });
+  std::string text = groups_header(with_ceilings);
+  for (const GroupDefinition& group : groups) append_group(text, group, with_ceilings);
   return text;
 }
 

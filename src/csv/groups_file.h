@@ -10,7 +10,7 @@
 #include "csv/group_definition.h"
 #include "csv/table.h"
 
-// The table `name,mode,ingress_cap,egress_cap,members`, with an optional column `shadow`.
+// The table `name,mode,ingress_cap,egress_cap,members`, with the optional columns `shadow` and `ceilings`.
 namespace tidegate::csv {
 
 struct GroupsFile {
@@ -34,8 +34,9 @@ using GroupReader = std::function<void(std::size_t line, GroupDefinition group)>
 // read_groups() gives back the same groups.
 [[nodiscard]] std::string write_groups(std::span<const GroupDefinition> groups);
 
-// Adds a row to what write_groups() wrote.
-void append_group(std::string& text, const GroupDefinition& group);
+// The same a row at a time. The column of ceilings is left out if no group has any.
+[[nodiscard]] std::string groups_header(bool with_ceilings);
+void append_group(std::string& text, const GroupDefinition& group, bool with_ceilings);
 
 // A rate as a spreadsheet may write it, in a table with that separator.
 [[nodiscard]] absl::StatusOr<Rate> parse_rate_cell(const std::string& cell, char separator);

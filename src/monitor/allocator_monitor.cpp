@@ -45,7 +45,8 @@ std::vector<telemetry::Stranding> collect_strandings(AllocatorNode& node) {
   node.slices().collect_stranded(shares);
   std::vector<telemetry::Stranding> strandings;
   for (const Stranded& share : shares) {
-    if (const GroupPtr group = node.config().find(group_of(share.cap))) {
+    const GroupId parent = node.config().limits(group_of(share.cap)).parent;
+    if (const GroupPtr group = node.config().find(parent != kNoGroup ? parent : group_of(share.cap))) {
       strandings.push_back({telemetry::key_of(group->limits.serial, direction_of(share.cap)), share.server});
     }
   }

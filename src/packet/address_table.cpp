@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <atomic>
+#include <bit>
 
 #include "base/check.h"
 #include "packet/dense_table.h"
@@ -44,6 +45,11 @@ struct AddressTable::Families {
   DenseTable dense;
   const Leaving* leaving = nullptr;
   ChangeCount regroupings;
+
+  // Ceilings are in a second set of tables, made with the first of them. It has no dense pages.
+  std::unique_ptr<Families> ceilings;
+  const Families* visible_ceilings = nullptr;
+  std::vector<std::uint64_t> parents;  // There, a bit for each group. A stale one only costs a look-up.
 
   alignas(64) std::uint64_t sequence = 0;                            // Odd during an update.
   absl::flat_hash_map<std::uint32_t, std::uint32_t> hashed_members;  // By /16.
@@ -91,6 +97,65 @@ struct AddressTable::Families {
     std::ignore = look_up(std::span(plain).first(packets.size()), charges);
   }
 
+  Families& make_ceilings() {
+    if (ceilings == nullptr) {
+      ceilings = std::make_unique<Families>();
+      ceilings->parents.resize(kMaxGroups / 64 + 1);
+      publish(visible_ceilings, ceilings.get());
+    }
+    return *ceilings;
+  }
+
+  [[nodiscard]] bool is_parent(GroupId group) const {
+    return (observe(parents[group / 64]) >> group % 64 & 1U) != 0;
+  }
+
+  // For the set of ceilings: puts their slots in place of the groups that were found.
+  void narrow(std::span<const PacketHeader> packets, Charge* charges) const {
+    std::uint64_t wanted = 0;
+    for (std::size_t i = 0; i < packets.size(); ++i)
+      wanted |= static_cast<std::uint64_t>(is_parent(charges[i].source) || is_parent(charges[i].destination))
+                << i;
+    if (wanted != 0) narrow_some(packets, charges, wanted);
+  }
+
+  [[gnu::noinline]] void narrow_some(std::span<const PacketHeader> packets, Charge* charges,
+                                     std::uint64_t wanted) const {
+    static_assert(kPacketsPerPass <= 64);
+    std::array<PacketHeader, kPacketsPerPass> some;
+    std::array<Charge, kPacketsPerPass> slots;
+    std::size_t count = 0;
+    for (std::uint64_t rest = wanted; rest != 0; rest &= rest - 1)
+      some[count++] = packets[std::countr_zero(rest)];
+    if (const auto pass = std::span(some).first(count); !look_up(pass, slots.data()))
+      look_up_unmapped(pass, slots.data());
+    const Charge* slot = slots.data();
+    for (std::uint64_t rest = wanted; rest != 0; rest &= rest - 1, ++slot) {
+      Charge& charge = charges[std::countr_zero(rest)];
+      if (slot->source != kNoGroup) charge.source = slot->source;
+      if (slot->destination != kNoGroup) charge.destination = slot->destination;
+    }
+  }
+
+  [[nodiscard]] std::size_t hashed_sections() const { return ipv4.sections() + ipv6.sections(); }
+
+  void visit_hashed(std::size_t section, const auto& visit) const {
+    section < ipv4.sections() ? ipv4.visit_section(section, visit)
+                              : ipv6.visit_section(section - ipv4.sections(), visit);
+  }
+
+  void copy_from(const Families& original) {
+    dense.copy_from(original.dense);
+    ipv4.copy_from(original.ipv4);
+    ipv6.copy_from(original.ipv6);
+    hashed_members = original.hashed_members;
+    parents = original.parents;
+  }
+
+  [[nodiscard]] std::size_t memory_bytes() const {
+    return dense.memory_bytes() + ipv4.memory_bytes() + ipv6.memory_bytes();
+  }
+
   void insert_ipv4(const Prefix& prefix, GroupId group) {
     ++insertions_since_move;
     if (dense.holds(prefix)) {
@@ -127,23 +192,20 @@ AddressTable::AddressTable()
 AddressTable::~AddressTable() = default;
 
 // These nest.
-void AddressTable::update(absl::FunctionRef<void()> change) {
-  std::uint64_t& sequence = families_->sequence;
+void AddressTable::update(Families& families, absl::FunctionRef<void()> change) {
+  std::uint64_t& sequence = families.sequence;
   const bool outermost = sequence % 2 == 0;
   if (outermost) publish(sequence, sequence + 1);
   change();
   if (outermost) publish(sequence, sequence + 1);
-  for (Quiescence::Disposal& dispose : families_->garbage) quiescence_->retire(std::move(dispose));
-  families_->garbage.clear();
+  for (Quiescence::Disposal& dispose : families.garbage) quiescence_->retire(std::move(dispose));
+  families.garbage.clear();
 }
 
 void AddressTable::copy_from(const AddressTable& original) {
-  update([&] {
-    families_->dense.copy_from(original.families_->dense);
-    families_->ipv4.copy_from(original.families_->ipv4);
-    families_->ipv6.copy_from(original.families_->ipv6);
-    families_->hashed_members = original.families_->hashed_members;
-  });
+  update([&] { families_->copy_from(*original.families_); });
+  if (const Families* const ceilings = original.families_->ceilings.get())
+    update(families_->make_ceilings(), [&] { families_->ceilings->copy_from(*ceilings); });
 }
 
 void AddressTable::make_room(std::span<const Prefix> coming) {
@@ -186,6 +248,24 @@ void AddressTable::insert(const Prefix& prefix, GroupId group) {
 void AddressTable::erase(const Prefix& prefix) {
   update([&] {
     prefix.base.family == Family::kIpv4 ? families_->erase_ipv4(prefix) : families_->ipv6.erase(prefix);
+  });
+}
+
+void AddressTable::insert_ceiling(const Prefix& prefix, GroupId slot, GroupId parent) {
+  check(slot != kNoGroup && parent != kNoGroup && parent < kMaxGroups, "a ceiling has a slot and a group");
+  Families& ceilings = families_->make_ceilings();
+  update(ceilings, [&] {
+    prefix.base.family == Family::kIpv4 ? ceilings.ipv4.insert(prefix, slot)
+                                        : ceilings.ipv6.insert(prefix, slot);
+  });
+  std::uint64_t& bits = ceilings.parents[parent / 64];
+  publish(bits, bits | std::uint64_t{1} << parent % 64);
+}
+
+void AddressTable::erase_ceiling(const Prefix& prefix) {
+  Families& ceilings = families_->make_ceilings();
+  update(ceilings, [&] {
+    prefix.base.family == Family::kIpv4 ? ceilings.ipv4.erase(prefix) : ceilings.ipv6.erase(prefix);
   });
 }
 
@@ -240,18 +320,19 @@ std::optional<std::uint32_t> AddressTable::scan(std::uint32_t from, std::size_t 
                                                 const Visit& visit) const {
   const std::vector<std::uint16_t> ranges = families_->dense.ranges();
   const std::size_t dense_end = ranges.size() * kSectionsPerPage;
-  const std::size_t ipv4_end = dense_end + families_->ipv4.sections();
+  const std::size_t hashed_end = dense_end + families_->hashed_sections();
+  const std::size_t end = hashed_end + (families_->ceilings ? families_->ceilings->hashed_sections() : 0);
   std::size_t work = 0;
   const auto take = [&](const Prefix& piece, GroupId group) {
     ++work;
     if (group != kNoGroup) visit(piece, group);
   };
-  for (std::uint32_t section = from; section < ipv4_end + families_->ipv6.sections(); ++section) {
+  for (std::uint32_t section = from; section < end; ++section) {
     if (work >= limit) return section;
-    if (section >= ipv4_end) {
-      families_->ipv6.visit_section(section - ipv4_end, take);
+    if (section >= hashed_end) {
+      families_->ceilings->visit_hashed(section - hashed_end, take);
     } else if (section >= dense_end) {
-      families_->ipv4.visit_section(section - dense_end, take);
+      families_->visit_hashed(section - dense_end, take);
     } else {
       const std::uint32_t first = std::uint32_t{ranges[section / kSectionsPerPage]} << 16U |
                                   section % kSectionsPerPage * kSectionAddresses;
@@ -263,7 +344,7 @@ std::optional<std::uint32_t> AddressTable::scan(std::uint32_t from, std::size_t 
 }
 
 std::size_t AddressTable::memory_bytes() const {
-  return families_->dense.memory_bytes() + families_->ipv4.memory_bytes() + families_->ipv6.memory_bytes();
+  return families_->memory_bytes() + (families_->ceilings ? families_->ceilings->memory_bytes() : 0);
 }
 
 }  // namespace tidegate

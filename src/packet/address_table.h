@@ -54,6 +54,11 @@ class AddressTable {
   // Removes a prefix exactly as it was inserted.
   void erase(const Prefix& prefix);
 
+  // A ceiling's addresses are found in its slot in place of their group, `parent`. Ceilings must be disjoint.
+  // Only the packets of a group that has or had one pay for the second look-up.
+  void insert_ceiling(const Prefix& prefix, GroupId slot, GroupId parent);
+  void erase_ceiling(const Prefix& prefix);
+
   // Runs `updates`, which erases `leaving` and inserts others. Until it returns, an address of `leaving` that
   // has no new group is found in its old one, so one that moves is never in none.
   void regroup(std::vector<Prefix> leaving, absl::FunctionRef<void()> updates);
@@ -71,6 +76,7 @@ class AddressTable {
 
   // To copy a table, prepare() an empty one with its plan(), and insert all that scan() passes on. Those are
   // pieces of the prefixes that went in, but erasing such a prefix from the copy removes its pieces.
+  // The pieces of ceilings come with their slots.
   [[nodiscard]] TablePlan plan() const;
 
   // Passes on little more than `limit` pieces, and returns where to go on, or nothing at the end. Start from
@@ -84,7 +90,8 @@ class AddressTable {
  private:
   struct Families;
 
-  void update(absl::FunctionRef<void()> change);
+  void update(absl::FunctionRef<void()> change) { update(*families_, change); }
+  void update(Families& families, absl::FunctionRef<void()> change);
 
   std::shared_ptr<Families> families_;
   const Families* visible_;

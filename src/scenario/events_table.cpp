@@ -30,9 +30,9 @@ absl::Status read_caps(std::string_view value, Change& change) {
     const auto* const direction = std::ranges::find(kDirectionNames, lowered(key));
     if (direction == kDirectionNames.end())
       return invalid("{} is neither ingress=RATE nor egress=RATE", excerpt(word));
-    const auto rate = parse_rate(text);
+    const auto rate = parse_cap(text);
     if (!rate.ok()) return rate.status();
-    if (*rate < kLowestCap || *rate > kHighestCap)
+    if (*rate < kLowestCap || (*rate > kHighestCap && *rate != kUnlimited))
       return invalid("a cap must be from {} to {}", to_string(kLowestCap), to_string(kHighestCap));
     change.caps.at(direction - kDirectionNames.begin()) = *rate;
   }

@@ -16,13 +16,7 @@ constexpr Duration kRolePollInterval = 5ms;
 constexpr Duration kLatestReadBack = 3s;
 
 ImportRow row_of(const scenario::Group& group) {
-  ImportRow row{.name = group.name};
-  row.spec.set_ingress_cap(group.limits.cap(Direction::kIngress).bits_per_second);
-  row.spec.set_egress_cap(group.limits.cap(Direction::kEgress).bits_per_second);
-  row.spec.set_loose(group.limits.mode == Mode::kLoose);
-  row.spec.set_shadow(group.limits.shadow);
-  row.spec.set_members(pack_members(group.members));
-  return row;
+  return {group.name, to_spec(group.limits, group.members, group.ceilings)};
 }
 
 wire::Command command_of(const Change& change, const std::string& group) {
@@ -32,6 +26,7 @@ wire::Command command_of(const Change& change, const std::string& group) {
   wire::GroupPatch& patch = *named.mutable_patch();
   if (const auto& cap = change.caps[0]) patch.set_ingress_cap(cap->bits_per_second);
   if (const auto& cap = change.caps[1]) patch.set_egress_cap(cap->bits_per_second);
+  patch.set_may_be_unlimited(std::ranges::count(change.caps, kUnlimited) > 0);
   if (change.action == ChangeAction::kSetMode) patch.set_loose(change.mode == Mode::kLoose);
   if (change.action == ChangeAction::kAddMember) patch.set_add(pack_members(change.members));
   if (change.action == ChangeAction::kRemoveMember) patch.set_remove(pack_members(change.members));

@@ -63,6 +63,53 @@ TEST_F(Commands, SetKeepsWhatItDoesNotName) {
   refuse("tidegate group get acme", 1);
 }
 
+TEST_F(Commands, CeilingsAndUnlimitedCapsComeBackFromEveryForm) {
+  succeed(
+      "tidegate group set acme --ingress-cap 1Gbps --egress-cap unlimited --members 10.0.0.0/24 "
+      "2001:db8::/48");
+  succeed("tidegate ceiling set acme 10.0.0.9 2001:db8::/64 --ingress-cap 20Mbps");
+  succeed("tidegate ceiling set acme 10.0.0.9 --egress-cap 30Mbps --wait");
+  EXPECT_THAT(refuse("tidegate ceiling set acme 10.0.1.9 --cap 20Mbps", 2), HasSubstr("not wholly among"));
+  EXPECT_THAT(refuse("tidegate ceiling set acme 10.0.0.1 --cap 1Mbps", 2), HasSubstr("minimum"));
+  EXPECT_THAT(succeed("tidegate group get acme"), AllOf(ContainsRegex("acme +strict +1Gbps +unlimited"),
+                                                        ContainsRegex("2001:db8::/64 +20Mbps +unlimited")));
+  EXPECT_THAT(succeed("tidegate member find 10.0.0.9"), ContainsRegex("10.0.0.9 +20Mbps +30Mbps"));
+  EXPECT_EQ(call("GET", "/v1/addresses/10.0.0.9").json["ceiling"]["egress_cap"], 30'000'000);
+
+  const Answer group = call("GET", "/v1/groups/acme");
+  EXPECT_EQ(group.json["egress_cap"], "unlimited");
+  EXPECT_THAT(succeed("tidegate backup saved && tidegate export | tee then.csv"),
+              HasSubstr("10.0.0.9=20Mbps/30Mbps 2001:db8::/64=20Mbps/unlimited"));
+  const auto spoil = [&] {
+    succeed("tidegate ceiling remove acme 10.0.0.9 && tidegate group set acme --members 10.0.0.0/24");
+    EXPECT_FALSE(call("GET", "/v1/groups/acme").json.contains("ceilings"));
+  };
+  for (const char* mend : {"import then.csv", "restore saved --discard-later-changes"}) {
+    spoil();
+    succeed(fmt::format("tidegate {} && tidegate export | cmp - then.csv", mend));
+  }
+  spoil();
+  EXPECT_EQ(call("PUT", "/v1/groups/acme", group.body).status, 200);
+  succeed("tidegate export | cmp - then.csv");
+}
+
+TEST_F(Commands, BadCeilingsInABodyAreRefused) {
+  succeed("tidegate group set acme --cap 1Gbps --members 10.0.0.1");
+  for (const char* item :
+       {R"("10.0.0.1")", R"({"member": "10.0.0.1"})", R"({"member": "10.0.0.1", "ingress_cap": 0})",
+        R"({"member": "10.0.0.1", "ingress_cap": null})", R"({"member": "10.0.0.1", "cap": "1Gbps"})",
+        R"({"member": "10.0.0.1", "egress_cap": {}})",
+        R"({"member": "10.0.0.1", "egress_cap": 18446744073709551615})",
+        R"({"member": "10.0.0.1", "egress_cap": 1e9, "egress_cap": 2e9})"}) {
+    EXPECT_EQ(call("PATCH", "/v1/groups/acme", fmt::format(R"({{"set_ceilings": [{}]}})", item)).status, 400)
+        << item;
+  }
+  EXPECT_EQ(
+      call("PATCH", "/v1/groups/acme", R"({"set_ceilings": [{"member": "10.0.0.1", "egress_cap": "1Gbps"}]})")
+          .status,
+      200);
+}
+
 TEST_F(Commands, ArgumentsOutrankTheEnvironment) {
   const std::string endpoint = cluster->manifest().allocators[1].admin;
   succeed("TIDEGATE_ENDPOINT=nonsense TIDEGATE_TOKEN_FILE=missing tidegate status --dir cluster");

@@ -74,6 +74,16 @@ inline wire::GroupChange patch(const std::string& name, const MemberEdit& edit) 
   return change;
 }
 
+inline wire::GroupChange set_ceiling(const std::string& name, const std::string& member,
+                                     std::uint64_t ingress = 10 * kMbps, std::uint64_t egress = 10 * kMbps) {
+  wire::GroupChange change = named(name);
+  wire::CeilingSpec& ceiling = *change.mutable_patch()->add_set_ceilings();
+  ceiling.set_member(packed(member));
+  ceiling.set_ingress_cap(ingress);
+  ceiling.set_egress_cap(egress);
+  return change;
+}
+
 inline wire::Command batch(const std::vector<wire::GroupChange>& changes, const std::string& key = "") {
   wire::Command command;
   command.set_idempotency_key(key);

@@ -145,5 +145,21 @@ TEST(Table, AnyCellSurvivesARoundTrip) {
   EXPECT_EQ(read, written);
 }
 
+TEST(GroupsFile, ReadsCeilingsAndUnlimitedCapsAndWritesThemBack) {
+  const std::string head =
+      "name,mode,ingress_cap,egress_cap,members,Ceilings\nacme,strict,Unlimited,1Gbps,10.0.0.0/8,";
+  const GroupsFile file = read_groups(head + "10.0.0.1=1.5Gbps;10.1.0.0/16=unlimited/2E+7\n");
+  ASSERT_THAT(file.problems, testing::IsEmpty());
+  EXPECT_EQ(file.groups.at(0).limits.caps[0], kUnlimited);
+  EXPECT_THAT(file.groups[0].ceilings,
+              testing::ElementsAre(
+                  Ceiling{parse_prefix("10.0.0.1").value(), {Rate{1'500'000'000}, Rate{1'500'000'000}}},
+                  Ceiling{parse_prefix("10.1.0.0/16").value(), {kUnlimited, Rate{20'000'000}}}));
+  EXPECT_EQ(read_groups(write_groups(file.groups)).groups, file.groups);
+  for (const char* cell :
+       {"10.0.0.1", "10.0.0.1=", "10.0.0.1=0", "10.0.0.1=20 Mbps", "10.0.0.1=1/2/3", "=1Gbps"})
+    EXPECT_THAT(read_groups(head + cell).problems.at(0).cause, testing::StartsWith("ceilings: ")) << cell;
+}
+
 }  // namespace
 }  // namespace tidegate::csv
