@@ -90,7 +90,8 @@ void Nominee::on_reply(Instant now, NodeId from, const wire::RollCallReply& repl
   if (*asked >= link.confirmed) link.echo = reply.stamp();
   link.confirmed = std::max(link.confirmed, *asked);
   link.heard = now;
-  hear_version(link, *asked, reply.version());
+  // An acknowledged change is known to a majority, and so to one replica of any other majority.
+  bound_ = {std::max(bound_.version, reply.version()), confirmed_by_majority()};
   if (const auto own_seat = quorum_.seat_of(self_); own_seat && !std::exchange(seconded_, true)) {
     call(now, *own_seat);
   }
@@ -99,17 +100,12 @@ void Nominee::on_reply(Instant now, NodeId from, const wire::RollCallReply& repl
   extend_mandate(now);
 }
 
-// An acknowledged change is known to a majority, and so to one replica of any other majority.
-void Nominee::hear_version(Link& link, Instant asked, std::uint64_t version) {
-  if (version == 0) return;
-  link.versioned = std::max(link.versioned, asked);
-  bound_ = {std::max(bound_.version, version),
-            quorum_.latest([&](std::size_t seat) { return links_[seat].versioned; })};
+Instant Nominee::confirmed_by_majority() const {
+  return quorum_.latest([&](std::size_t seat) { return links_[seat].confirmed; });
 }
 
 void Nominee::extend_mandate(Instant now) {
-  const Instant until =
-      quorum_.latest([&](std::size_t seat) { return links_[seat].confirmed; }) + at_most(kMandateLength);
+  const Instant until = confirmed_by_majority() + at_most(kMandateLength);
   if (until <= std::max(now, mandate_.until)) return;
   mandate_.until = until;
   changed_ = true;

@@ -54,12 +54,11 @@ class Nominee {
   struct Link {
     Instant confirmed = kLongAgo;  // When the newest roll call that it confirmed was sent.
     Instant heard = kLongAgo;
-    Instant versioned = kLongAgo;  // Like `confirmed`, but a replica of release 0.1 names no version.
     std::uint64_t echo = 0;
   };
 
   void call(Instant now, std::size_t seat);
-  void hear_version(Link& link, Instant asked, std::uint64_t version);
+  [[nodiscard]] Instant confirmed_by_majority() const;
   void extend_mandate(Instant now);
   void hear_silences(Instant now, std::size_t seat, Instant asked, const wire::RollCallReply& reply);
   void record(const Silence& silence, std::vector<Silence>& silences);
