@@ -14,10 +14,11 @@ constexpr Duration kShortestHeadlessSpell = 1s;
 // Without allocators, each connected server gets 90% of cap / N, less one packet a second, from the end of
 // its grace: until then it keeps its own slice, which may be nothing. Only the probe is scored, because
 // another group's packets may be refused by a second cap, or be changing group.
-void check_headless_floor(const audit::Report& report, Trial& trial) {
+void check_headless_floor(const audit::Report& report, bool huge_trains, Trial& trial) {
   const audit::UnleasedSpell* worst = nullptr;
   double worst_margin = 0;
   for (const audit::UnleasedSpell& spell : report.unleased) {
+    if (spell.huge_trains != huge_trains) continue;
     if (!spell.majority_lost || spell.length < kShortestHeadlessSpell || spell.place.group != kProbeGroup)
       continue;
     ++trial.tally.headless_spells;
@@ -28,7 +29,7 @@ void check_headless_floor(const audit::Report& report, Trial& trial) {
   }
   if (worst == nullptr) return;
   trial.violations.push_back(
-      {std::string(worst->huge_trains ? kHugeTrainsCheck : "headless floor"),
+      {std::string(huge_trains ? kHugeTrainsCheck : "headless floor"),
        fmt::format("s{} forwarded {:.1f}% of the {} packets that cap / N allows in {:.2f} s", worst->server,
                    100 * worst->mean_share, worst->allowed_packets, to_seconds(worst->length)),
        worst->place.at});
@@ -92,7 +93,8 @@ Trial run_trial(const Plan& plan, const TraceOptions& trace) {
     const TrueTime last_repair = plan.scenario.events.empty() ? 0s : plan.scenario.events.back().at;
     trial.tally.scored_at_end += probe.floor_scored_until > last_repair ? 1 : 0;
   }
-  check_headless_floor(outcome.report, trial);
+  // Apart, so that a miss under huge trains cannot hide a smaller one without them.
+  for (const bool huge_trains : {false, true}) check_headless_floor(outcome.report, huge_trains, trial);
   check_waits(outcome.report.delays, trial);
   return trial;
 }

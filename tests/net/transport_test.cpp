@@ -101,7 +101,9 @@ class TransportTest : public testing::Test {
 };
 
 TEST_F(TransportTest, CarriesMessagesOfEverySizeWhole) {
-  for (const std::size_t size : {0, 1388, 1389, 1390, 1391, 1392, 1393, 1394, 1395, 70'000, 9'000'000}) {
+  std::vector<std::size_t> sizes{0, 70'000, 9'000'000};
+  for (std::size_t size = 1385; size < 1410; ++size) sizes.push_back(size);  // Where datagrams end.
+  for (const std::size_t size : sizes) {
     arrivals.clear();
     left->send(kRight, lease_message(size));
     ASSERT_TRUE(receive(1)) << size;
