@@ -136,7 +136,7 @@ figure: 0.67%, from 1.31%.
 
 ## Taking out each safety rule
 
-`scripts/remove-rules` applies the edits of `tests/sim/safety_rules.toml` one at a time, and plays the scripted histories, and then seeds in doubling batches,
+Each entry of `tests/sim/safety_rules.toml` now [names what catches it](checking-tools.md#taking-out-each-rule). For this table, `scripts/remove-rules` applied the edits one at a time, and played the scripted histories, and then seeds in doubling batches,
 until a check fails. Since the floor fails with every rule in place, it is left out here. Rows on waivers, long pledges and the minimum cap date from those changes. Other unmarked rows are from 64d0aa9; those
 marked * were run again at 2443227 or 60dc19e, after the schedules were sharpened.
 
