@@ -44,8 +44,19 @@ Json delay_json(const ExplainedDirection& direction) {
   return json;
 }
 
+// A group can have thousands, so only those that dropped are put into words.
+CeilingNames names_of(const std::vector<telemetry::Talker>& dropping, const GroupPtr& group) {
+  CeilingNames names;
+  if (!group) return names;
+  for (const PlacedCeiling& ceiling : group->ceilings) {
+    if (std::ranges::count(dropping, ceiling.serial, &telemetry::Talker::ceiling) > 0)
+      names[ceiling.serial] = to_string(ceiling.member);
+  }
+  return names;
+}
+
 void add_talkers(Json& json, const telemetry::Ranking& ranking, telemetry::Span span,
-                 const ExplainedGroup& group) {
+                 const CeilingNames& ceilings) {
   json["top_talkers"] = json["ceilings"] = Json::array();
   for (const telemetry::Talker& talker : ranking.addresses) {
     json["top_talkers"].push_back({{"address", to_string(talker.address)},
@@ -54,8 +65,8 @@ void add_talkers(Json& json, const telemetry::Ranking& ranking, telemetry::Span 
                                    {"samples", talker.samples}});
   }
   for (const telemetry::Talker& ceiling : ranking.ceilings) {
-    const auto member = group.ceilings.find(ceiling.ceiling);
-    json["ceilings"].push_back({{"member", member == group.ceilings.end() ? Json() : Json(member->second)},
+    const auto member = ceilings.find(ceiling.ceiling);
+    json["ceilings"].push_back({{"member", member == ceilings.end() ? Json() : Json(member->second)},
                                 {"dropped_bytes", ceiling.dropped},
                                 {"dropped_bps", mean_bps(ceiling.dropped, span)}});
   }
@@ -126,7 +137,8 @@ Json direction_json(const telemetry::Explanation& explanation, const ExplainedGr
                         ? second.traffic.all_dropped() - second.traffic.dropped_by(telemetry::Cause::kTooBig)
                         : 0;
 
-  std::string summary = summarise(direction, shadow && !dropping(false), group.ceilings);
+  const CeilingNames ceilings = names_of(direction.talkers.ceilings, group.present);
+  std::string summary = summarise(direction, shadow && !dropping(false), ceilings);
   if (dropping(false) && dropping(true)) {
     summary +=
         " Shadow mode forwarded " + format_bytes(static_cast<double>(shadow_bytes)) + " of it all the same.";
@@ -162,7 +174,7 @@ Json direction_json(const telemetry::Explanation& explanation, const ExplainedGr
   add_measure(json, "dropped", direction, &Traffic::all_dropped);
   add_measure(json, "dropped_below_cap", direction, &Traffic::dropped_below_cap);
   add_measure(json, "marked", direction, &Traffic::marked);
-  add_talkers(json, direction.talkers, span, group);
+  add_talkers(json, direction.talkers, span, ceilings);
   json["each_second_cap"] = caps;
   return json;
 }
@@ -230,7 +242,7 @@ std::string explanation_json(const ExplainedGroup& group, const telemetry::Expla
                {"address", group.address ? Json(*group.address) : Json()},
                {"at", group.at ? Json(format_time(*group.at)) : Json()},
                {"moved", group.moved},
-               {"deleted", group.deleted},
+               {"deleted", group.present == nullptr},
                {"mode", to_string(group.limits.mode)},
                {"shadow", group.limits.shadow},
                {"from", format_time(explanation.span.from)},

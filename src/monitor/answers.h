@@ -4,7 +4,7 @@
 #include <optional>
 #include <string>
 
-#include "base/group.h"
+#include "config/group.h"
 #include "node/status.h"
 #include "telemetry/hub.h"
 
@@ -13,12 +13,11 @@ namespace tidegate::monitor {
 
 struct ExplainedGroup {
   std::string name;
-  GroupLimits limits;                                 // As they are now.
-  std::optional<std::string> address;                 // If it was asked for by a member.
-  std::optional<telemetry::Second> at;                // The moment that was asked about.
-  bool moved = false;                                 // That member has since left the group.
-  bool deleted = false;                               // Then `limits` has no caps.
-  std::map<telemetry::Serial, std::string> ceilings;  // The address or prefix of each.
+  GroupLimits limits;                   // As they are now.
+  std::optional<std::string> address;   // If it was asked for by a member.
+  std::optional<telemetry::Second> at;  // The moment that was asked about.
+  bool moved = false;                   // That member has since left the group.
+  GroupPtr present;                     // Null if it has been deleted, and then `limits` has no caps.
 };
 
 [[nodiscard]] std::string explanation_json(const ExplainedGroup& group,

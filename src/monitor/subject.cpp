@@ -27,11 +27,8 @@ absl::StatusOr<Prefix> parse_place(std::string_view text) {
   return address.ok() ? Prefix::single(*address) : prefix;
 }
 
-ExplainedGroup as_it_is(const Group& group, std::optional<std::string> address = std::nullopt) {
-  ExplainedGroup explained{group.name, group.limits, std::move(address)};
-  for (const PlacedCeiling& ceiling : group.ceilings)
-    explained.ceilings[ceiling.serial] = to_string(ceiling.member);
-  return explained;
+ExplainedGroup as_it_is(const GroupPtr& group, std::optional<std::string> address = std::nullopt) {
+  return {.name = group->name, .limits = group->limits, .address = std::move(address), .present = group};
 }
 
 }  // namespace
@@ -60,8 +57,7 @@ absl::StatusOr<ExplainedGroup> Subject::find(const ConfigMachine& config, const 
   const GroupPtr namesake = config.find(std::string_view(holder.name()));
   ExplainedGroup group{holder.name(),
                        {.mode = holder.loose() ? Mode::kLoose : Mode::kStrict, .serial = holder.serial()}};
-  group.deleted = !namesake || namesake->limits.serial != holder.serial();
-  if (!group.deleted) group = as_it_is(*namesake);
+  if (namesake && namesake->limits.serial == holder.serial()) group = as_it_is(namesake);
   if (prefix_.ok()) {
     const absl::StatusOr<ExplainedGroup> present = find_present(config);
     group.address = to_string(*prefix_);
@@ -72,13 +68,13 @@ absl::StatusOr<ExplainedGroup> Subject::find(const ConfigMachine& config, const 
 
 absl::StatusOr<ExplainedGroup> Subject::find_present(const ConfigMachine& config) const {
   const std::vector<GroupPtr> holders = prefix_.ok() ? config.holders_of(*prefix_) : std::vector<GroupPtr>{};
-  if (holders.size() == 1) return as_it_is(*holders[0], to_string(*prefix_));
+  if (holders.size() == 1) return as_it_is(holders[0], to_string(*prefix_));
   if (holders.size() > 1) {
     return absl::InvalidArgumentError(
         fmt::format("{} spans several groups, among them {} and {}; give one of them", to_string(*prefix_),
                     holders[0]->name, holders[1]->name));
   }
-  if (const GroupPtr group = config.find(std::string_view(text_))) return as_it_is(*group);
+  if (const GroupPtr group = config.find(std::string_view(text_))) return as_it_is(group);
   if (prefix_.ok()) {
     return absl::NotFoundError(
         fmt::format("{} is in no group, so no cap applies to it", to_string(*prefix_)));
