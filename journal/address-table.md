@@ -68,6 +68,45 @@ The rest came from the policer. Renewing a quiet cap's credit missed the cache o
 first eight entries of the log inside the gate, policing fell from 18.7 to 15.9 ns. Sparing gates with live credit from the sweep, and
 skipping the demand estimate of a quiet cap, each gained under 0.5 ns and were dropped.
 
-## Left open
+## One wait for memory a batch
 
-Look-ups may run on many threads, but not during an update, and the policer runs on one.
+On an EPYC, IPv6 and scattered IPv4 were at 1.2 to 1.6 times DPDK's speed. The guess was that they read too many cache lines. It was wrong: the lead of 16 probes,
+which had helped on the Xeon, made a batch wait for memory two to four times over. These are throwaway loops with each design's reads and arithmetic, but
+no real contents, so the losers have no commit. Nanoseconds a packet, the median of nine, side by side on a busy host:
+
+| Design | Scattered | IPv6 |
+| --- | ---: | ---: |
+| The table as it was | 40.1 | 24.4 |
+| Two lines a probe, 16 probes ahead | 35.1 | 22.1 |
+| The same, 32 ahead | 26.3 | 16.8 |
+| **The same, all at once** | 21.4 | 16.8 |
+| Two adjacent lines | 20.9 | 16.3 |
+| One line, chosen by a byte from a 256 KB table, as in perfect hashing | 20.6 | 15.5 |
+| One line, and a second round for the keys that overflowed it | 21.5 | 19.4 |
+| A 1 MB filter first, which spares non-members the probe | 24.7 | 19.3 |
+| One line and wrong answers: a bound | 18.1 | 14.8 |
+| Two lines of a table that fits the cache | 13.9 | 7.6 |
+
+No one-line design gains more than about a nanosecond, so the table stays. AVX2, a hash of one multiplication, and a bit set in place of the list gained under 1 ns
+each. Hashing in the filter's loop gained up to 2 ns on scattered members, but reads two lines for every non-member in all other layouts. Comparing IPv4 slots as atomic
+64-bit words took 35.9 ns against 19.8.
+
+In the benchmark, side by side, look-ups went from 30.0 to 18.2 ns for scattered IPv4, from 23.1 to 18.1 for IPv6, and from 13.3 to 12.2 for dense IPv4 (670bef2). The Xeon was not measured again.
+
+## Readers beside a writer
+
+| Option | Verdict |
+| --- | --- |
+| Two copies, switched | 80 MB for IPv6, in a server of 64 |
+| A sequence lock | Readers would wait for a writer that is descheduled inside it |
+| Atomic reads throughout | No vector compares: the 35.9 ns above |
+| **The fast passes under a sequence count, and on a clash a second look-up with atomic reads** | Shipped. Nothing on a quiet table; 79 ns while updates come without a pause |
+
+The second look-up must be right wherever the writer stops. So an eviction finds its whole chain first and moves the last key first, a shard is copied before it is
+switched, and array entries share an atomic word. A count for each shard sends a reader round again when a slot was vacated under it.
+
+A move is an erasure and an insertion, perhaps of different prefixes. Inserting first would need every erasure to spare what was just added. Instead the leaving members are listed beside the
+table until the edit ends. liburcu was passed over because it registers threads process-wide, which a library should not ask of its host.
+
+Eight rules were taken out in turn, and `SharedTable.*` failed in four runs of four for seven of them. It noticed the loss of the second count in `vacate()` in two of four.
+Loading 1.5 million members into a planned table takes about a quarter longer: 70 ms against 55.
