@@ -1,7 +1,7 @@
 #include "monitor/harvest.h"
 
-#include <algorithm>
 #include <cmath>
+#include <utility>
 
 namespace tidegate::monitor {
 namespace {
@@ -26,11 +26,13 @@ Line line_of(const Usage& usage) {
   return line;
 }
 
+// A packet that a ceiling refuses is the only one of its packets that the group has not counted.
 Line losses_of_ceiling(const Usage& usage, const GroupLimits& group) {
   Line line = empty_line(group, direction_of(usage.cap));
   line.dropped = usage.dropped_bytes;
-  line.too_big = usage.too_big_bytes;
   line.over_ceiling = std::exchange(line.dropped[static_cast<std::size_t>(DropCause::kOverCap)], 0);
+  line.offered = line.all_dropped();
+  line.forwarded = usage.limits.shadow ? line.offered : 0;
   return line;
 }
 
@@ -39,18 +41,14 @@ void add_ceilings(const Harvest& harvest, telemetry::Sample& sample) {
   for (const Usage& usage : harvest.usage) {
     if (usage.limits.parent == kNoGroup) continue;
     const Line lost = losses_of_ceiling(usage, harvest.groups.at(usage.limits.parent));
-    if (lost.all_dropped() == 0 || telemetry::serial_of(lost.key) == 0) continue;
+    if (lost.offered == 0 || telemetry::serial_of(lost.key) == 0) continue;
     losses.try_emplace(lost.key, Line{.key = lost.key}).first->second.add(lost);
     sample.talkers.push_back({.key = lost.key, .ceiling = usage.limits.serial, .dropped = lost.over_ceiling});
   }
-  const auto add = [](Line& line, const Line& lost) {
-    line.add(lost);
-    line.offered = std::max(line.offered, line.forwarded + (line.shadow ? line.too_big : line.all_dropped()));
-  };
   for (Line& line : sample.lines) {
-    if (const auto lost = losses.extract(line.key)) add(line, lost.mapped());
+    if (const auto lost = losses.extract(line.key)) line.add(lost.mapped());
   }
-  for (const auto& [key, lost] : losses) add(sample.lines.emplace_back(Line{.key = key}), lost);
+  for (const auto& [key, lost] : losses) sample.lines.push_back(lost);
 }
 
 }  // namespace

@@ -48,6 +48,18 @@ TEST(HarvestTest, ACeilingIsNeitherBilledNorListedButItsDropsAreItsGroups) {
               testing::HasSubstr("0.0.0.9 was offered more than its ceiling"));
 }
 
+TEST(HarvestTest, AShadowGroupIsBilledForWhatItsCeilingWouldHaveDropped) {
+  Harvest harvest = harvest_with_a_ceiling();
+  harvest.groups[1].shadow = harvest.usage[0].limits.shadow = harvest.usage[1].limits.shadow = true;
+  EXPECT_EQ(sample_of(harvest).lines.at(0).forwarded, 4500);
+}
+
+TEST(HarvestTest, APacketThatIsTooBigCountsOnce) {
+  Harvest harvest = harvest_with_a_ceiling();
+  for (Usage& usage : harvest.usage) usage.too_big_bytes = 9000;
+  EXPECT_EQ(sample_of(harvest).lines.at(0).too_big, 9000);
+}
+
 TEST(HarvestTest, AGroupWhoseCeilingDroppedEverythingStillHasALine) {
   Harvest harvest = harvest_with_a_ceiling();
   harvest.usage.pop_back();
