@@ -7,7 +7,10 @@
  *   send those that pass, released ones first, while tidegate_may_send()
  *   tidegate_sent()
  *
- * No call but tidegate_open() and tidegate_close() waits for the network or the disk.
+ * To police on several cores, open it with workers: see the second half of this file.
+ *
+ * Only tidegate_open(), tidegate_open_with(), tidegate_wait() and tidegate_close() wait for the network or
+ * the disk.
  */
 #ifndef TIDEGATE_TIDEGATE_H_
 #define TIDEGATE_TIDEGATE_H_
@@ -29,9 +32,15 @@ typedef struct tidegate_packet {
   uint8_t destination[16];
   uint32_t length; /* Of the IP packet, its header included. One over 128 KiB is dropped. */
   bool is_ipv6;
+  bool ecn_capable; /* Its ECN field is not zero, so it may get TIDEGATE_MARK. Only workers read this. */
 } tidegate_packet;
 
-typedef enum tidegate_verdict { TIDEGATE_FORWARD, TIDEGATE_DROP, TIDEGATE_HOLD } tidegate_verdict;
+typedef enum tidegate_verdict {
+  TIDEGATE_FORWARD,
+  TIDEGATE_DROP,
+  TIDEGATE_HOLD,
+  TIDEGATE_MARK /* Forward it with ECN's "congestion experienced" set. */
+} tidegate_verdict;
 
 /* Tickets are below this, so they can index an array of held packets. */
 #define TIDEGATE_MAX_TICKETS 32768
@@ -83,6 +92,91 @@ bool tidegate_ready(const tidegate_server* server);
 /* Begins a planned stop. Keep the cycle running until tidegate_has_left(). */
 void tidegate_leave(tidegate_server* server);
 bool tidegate_has_left(const tidegate_server* server);
+
+/* ---- Workers
+ *
+ * A server that is opened with workers has one control thread, which you start and place. It loops over
+ * tidegate_wait() and tidegate_serve(), and alone calls tidegate_fd(), tidegate_timeout_ns(),
+ * tidegate_ready(), tidegate_leave() and tidegate_has_left(). Nobody calls tidegate_admit(),
+ * tidegate_release() or tidegate_sent(). Each packet core has a worker, and repeats this batch:
+ *
+ *   now = tidegate_now_ns()
+ *   tidegate_worker_release(), tidegate_worker_admit()
+ *   send those that pass, released ones first, before tidegate_worker_deadline_ns()
+ *   tidegate_worker_sent()
+ *
+ * A worker's calls take no lock, make no system call and allocate nothing. Give all packets of a flow to one
+ * worker. Every `now_ns` is a reading of tidegate_now_ns(), and none is before the worker's last. */
+
+typedef struct tidegate_worker tidegate_worker;
+
+#define TIDEGATE_MAX_WORKERS 64
+
+/* Zero the fields that you do not set. */
+typedef struct tidegate_options {
+  uint32_t workers; /* Up to TIDEGATE_MAX_WORKERS. With none, use the cycle above. */
+  bool never_hold;  /* No packet gets TIDEGATE_HOLD. A thin or lumpy flow may then get less than its cap. */
+
+  /* The data plane's clock, in nanoseconds, in place of the system's. Any thread may call it. It must agree
+   * between cores, never go back, run within 500 ppm of true time, and count through a suspend. All servers
+   * of a process share one clock, so give each the same. */
+  int64_t (*clock_ns)(void);
+} tidegate_options;
+
+tidegate_server* tidegate_open_with(const char* region_file, const char* id, const tidegate_options* options,
+                                    char* error, size_t error_size);
+
+/* Sleeps until tidegate_serve() has work, or a signal comes. */
+void tidegate_wait(tidegate_server* server);
+
+/* Reads `clock_ns`, or else the system's clock. Any thread may call it. */
+int64_t tidegate_now_ns(void);
+
+/* NULL unless `index` is below `workers`. One thread at a time may use it, until tidegate_close(). */
+tidegate_worker* tidegate_worker_at(tidegate_server* server, uint32_t index);
+
+/* Writes one decision for each packet. Each worker has tickets of its own. */
+void tidegate_worker_admit(tidegate_worker* worker, int64_t now_ns, const tidegate_packet* packets,
+                           size_t count, tidegate_decision* decisions);
+
+/* Writes up to `room` held packets whose fate is now decided, in the order in which to send them, and returns
+ * how many. Their tickets may be given out again by the next admission. */
+size_t tidegate_worker_release(tidegate_worker* worker, int64_t now_ns, tidegate_decision* released,
+                               size_t room);
+
+/* How many packets the worker holds. Until that is none, run a batch at least every 200 us. */
+size_t tidegate_worker_held(const tidegate_worker* worker);
+
+/* When the packets that have passed in this batch must have left. Drop whatever has not. */
+int64_t tidegate_worker_deadline_ns(const tidegate_worker* worker);
+
+/* Ends the batch, even an empty one. Read `now_ns` after its last packet has been sent or dropped. */
+void tidegate_worker_sent(tidegate_worker* worker, int64_t now_ns);
+
+/* The groups of a packet's addresses, for a data plane that keeps them with its flows. */
+typedef struct tidegate_groups {
+  uint32_t source; /* 0 for an address in no group. */
+  uint32_t destination;
+  uint32_t version; /* Of the table. Never 0, so a zeroed entry is out of date. */
+} tidegate_groups;
+
+/* Like tidegate_worker_admit(), but it looks up only the packets whose `groups` entry is out of date, and
+ * rewrites those entries. Keep each entry with its pair of addresses. */
+void tidegate_worker_admit_known(tidegate_worker* worker, int64_t now_ns, const tidegate_packet* packets,
+                                 tidegate_groups* groups, size_t count, tidegate_decision* decisions);
+
+/* Packets that the data plane has lost since it last said so. They appear in the server's metrics. */
+typedef struct tidegate_losses {
+  uint64_t overflowed; /* Never read, because a receive queue was full. */
+  uint64_t malformed;
+  uint64_t unsent; /* They passed, but missed the deadline or found the transmit queue full. */
+} tidegate_losses;
+
+void tidegate_worker_count_losses(tidegate_worker* worker, const tidegate_losses* losses);
+
+/* Marks the IP packet in a VXLAN datagram that tidegate_parse_vxlan() has accepted, and mends its checksum.
+ * The outer headers are yours. */
+void tidegate_mark_vxlan(void* datagram, size_t size);
 
 #ifdef __cplusplus
 }

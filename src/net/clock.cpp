@@ -7,11 +7,7 @@
 namespace tidegate {
 namespace {
 
-Instant origin() {
-  constexpr std::uint64_t kOrigins = std::uint64_t{1} << 57;  // 4.5 years: 7 bytes of microseconds.
-  static const Instant origin{Duration{random_seed() % kOrigins}};
-  return origin;
-}
+constinit std::atomic<ClockSource> clock_source = nullptr;
 
 Duration read(clockid_t clock) {
   timespec time{};
@@ -29,11 +25,21 @@ Duration UnslewedClock::combine(Duration boot, Duration monotonic, Duration raw)
   return raw + std::max(known, seen);
 }
 
+Instant clock_origin() {
+  constexpr std::uint64_t kOrigins = std::uint64_t{1} << 57;  // 4.5 years: 7 bytes of microseconds.
+  static const Instant origin{Duration{random_seed() % kOrigins}};
+  return origin;
+}
+
+void set_clock_source(ClockSource source) { clock_source = source; }
+
 Instant local_now() {
+  if (const ClockSource source = clock_source.load(std::memory_order_relaxed))
+    return clock_origin() + Duration{source()};
   constinit static UnslewedClock clock;
   const Duration boot = read(CLOCK_BOOTTIME);
   const Duration monotonic = read(CLOCK_MONOTONIC);
-  return origin() + clock.combine(boot, monotonic, read(CLOCK_MONOTONIC_RAW));
+  return clock_origin() + clock.combine(boot, monotonic, read(CLOCK_MONOTONIC_RAW));
 }
 
 timespec to_boot_time(Instant time) {

@@ -11,6 +11,13 @@ namespace tidegate {
 // process, so that a timestamp echoed from before a restart or a reboot is never taken for a recent one.
 [[nodiscard]] Instant local_now();
 
+// For a data plane that has a clock of its own, in nanoseconds. Call it before anything keeps an Instant.
+using ClockSource = std::int64_t (*)();
+void set_clock_source(ClockSource source);
+
+// What local_now() adds to its source's readings.
+[[nodiscard]] Instant clock_origin();
+
 // A reading that CLOCK_BOOTTIME reaches no later than `time`, however it is slewed meanwhile.
 [[nodiscard]] timespec to_boot_time(Instant time);
 
