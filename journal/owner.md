@@ -40,7 +40,7 @@ The mandate stays at 300 ms, and one that lapses still takes a new ballot. A sta
 ## Placement
 
 "Near to most servers" cannot tell replicas apart when half of the servers are gone, and ignores loss. A count of quick answers does both, and is compared
-between replicas. The first version ordered candidates by placements up to 200 ms old, so in 11 of 20 simulated starts the leader was passed over. Replicas now
+between replicas. The first version ordered candidates by placements up to 200 ms old, so in 9 of 20 simulated starts the leader was passed over. Replicas now
 exchange them every 20 ms while there is no owner, which makes that 1 of 20.
 
 ## The short lease
