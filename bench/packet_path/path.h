@@ -5,7 +5,7 @@
 #include <memory>
 #include <span>
 
-#include "police/verdict.h"
+#include "packet/verdict.h"
 #include "traffic.h"
 
 namespace tidegate::bench {

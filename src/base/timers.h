@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstdint>
 #include <functional>
 #include <queue>
 #include <utility>
@@ -27,15 +28,16 @@ class Timers {
   // It may be that of an entry that no longer counts.
   [[nodiscard]] Instant next() const { return entries_.empty() ? kNever : entries_.top().first; }
 
-  // Calls `serve(key, sleeper)` for each that is due, or becomes so meanwhile. `find(key)` points to the
-  // sleeper, or is null if that is gone.
-  void run(Instant now, const auto& find, const auto& serve) {
-    while (!entries_.empty() && entries_.top().first <= now) {
+  // Calls `serve(key, sleeper)` for each that is due, or becomes so meanwhile, up to `most` of them.
+  // `find(key)` points to the sleeper, or is null if that is gone.
+  void run(Instant now, const auto& find, const auto& serve, std::size_t most = SIZE_MAX) {
+    while (most > 0 && !entries_.empty() && entries_.top().first <= now) {
       const auto [at, key] = entries_.top();
       entries_.pop();
       auto* const sleeper = find(key);
       if (sleeper == nullptr || sleeper->wake_at != at) continue;
       sleeper->wake_at = kNever;
+      --most;
       serve(key, *sleeper);
     }
   }

@@ -13,12 +13,11 @@
 #include "daemon/founding.h"
 #include "daemon/process.h"
 #include "daemon/round_pacer.h"
-#include "daemon/thread_crew.h"
 #include "monitor/monitor.h"
 #include "net/clock.h"
 #include "net/secrets.h"
 #include "node/allocator_node.h"
-#include "slices/service.h"
+#include "session/service.h"
 #include "store/file_disk.h"
 
 namespace tidegate {
@@ -32,9 +31,6 @@ constexpr Duration kRoundGap = 750us;
 
 // An owner that rebalances while reports wait acts on old news, and takes its own backlog for slow servers.
 constexpr Duration kLongestDelivery = 10ms;
-
-// For the shards, besides the loop's own. One more core is left to the thread that sends.
-std::size_t spare_cores() { return std::clamp(std::thread::hardware_concurrency(), 2U, 5U) - 2; }
 
 // Left alone, glibc raises its limits after the first large buffer, and each thread that has made an export
 // or a snapshot keeps up to 64 MB for good.
@@ -79,7 +75,6 @@ class AllocatorDaemon {
   Process process_;
   std::optional<ControlPort> control_;
   std::unique_ptr<consensus::Disk> disk_;
-  ThreadCrew crew_{spare_cores()};
   std::optional<AllocatorNode> node_;
   std::unique_ptr<Monitor> monitor_;
   std::unique_ptr<AdminService> admin_;
@@ -117,7 +112,6 @@ absl::Status AllocatorDaemon::open_node(const RegionFile& file, bool trust_disk)
                                                              disk_post(loop_, process_.faults(), self_)));
   disk_ = std::move(opened.disk);
   node_.emplace(local_now(), options, std::move(opened.contents), *disk_, control_->transport());
-  node_->slices().set_crew(crew_);
   return absl::OkStatus();
 }
 

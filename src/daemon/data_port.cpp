@@ -3,12 +3,14 @@
 #include "net/clock.h"
 #include "net/event_loop.h"
 #include "packet/address_table.h"
-#include "police/policer.h"
 
 namespace tidegate {
 namespace {
 
-constexpr std::size_t kMaxHeldBytes = std::size_t{32} << 20;
+constexpr std::size_t kMaxHeldBytes = std::size_t{48} << 20;
+
+// Where several threads send, the batches in the air at one time all began within this span.
+constexpr Duration kFlightOverlap = 5ms;
 
 // ARP uses no share, so it need not leave before one ends.
 constexpr Duration kArpPatience = 1s;
@@ -46,15 +48,13 @@ void DataPort::serve_batch(NodeTurns& turns, const std::function<void()>& change
   NodeTurns::Turn turn = turns.begin_batch();
   admit(turn.now);
   if (!outgoing_.empty()) {
-    const Instant deadline = node_.policer().overlapping_send_deadline();
+    const Instant deadline = node_.send_deadline();
     const Instant fence = std::min(deadline, turn.now + kFlightOverlap);
     node_.swap_flight(flight_);
     turns.take_off(fence);
     turn.lock.unlock();
 
     const std::size_t taken = writer_.send(outgoing_, deadline);
-    // Booking a late batch takes a long turn, so waiting for a turn must not make one late.
-    flight_.left_by = local_now();
 
     turn = turns.end_batch();
     node_.swap_flight(flight_);

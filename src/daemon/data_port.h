@@ -9,7 +9,7 @@
 #include "daemon/node_turns.h"
 #include "daemon/read_pacer.h"
 #include "daemon/server_host.h"
-#include "police/flight.h"
+#include "enforce/flight.h"
 
 namespace tidegate {
 

@@ -18,7 +18,7 @@
 #include "monitor/words.h"
 #include "monitor/worker.h"
 #include "node/allocator_node.h"
-#include "slices/service.h"
+#include "session/service.h"
 #include "telemetry/hub.h"
 
 namespace tidegate::monitor {

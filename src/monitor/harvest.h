@@ -4,7 +4,7 @@
 
 #include "absl/container/flat_hash_map.h"
 #include "node/talk.h"
-#include "police/verdict.h"
+#include "packet/verdict.h"
 #include "telemetry/recorder.h"
 
 namespace tidegate::monitor {

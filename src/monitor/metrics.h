@@ -9,7 +9,7 @@
 #include "base/counters.h"
 #include "http/message.h"
 #include "node/status.h"
-#include "police/verdict.h"
+#include "packet/verdict.h"
 #include "telemetry/busiest.h"
 
 // Prometheus metrics. A server's name no group, and an allocator's name only the busiest few, so the number

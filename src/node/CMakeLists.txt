@@ -1,5 +1,5 @@
 tidegate_component(node
-  LINK tidegate_config tidegate_consensus tidegate_lease tidegate_packet tidegate_police tidegate_slices
+  LINK tidegate_config tidegate_consensus tidegate_lease tidegate_packet tidegate_session
   TEST_LINK tidegate_client tidegate_cluster)
 tidegate_test_needs_program(node)
 tidegate_test_preloads(node stepped_clock)

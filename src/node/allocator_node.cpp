@@ -11,7 +11,7 @@
 #include "lease/service.h"
 #include "lease/timing.h"
 #include "node/attester.h"
-#include "slices/service.h"
+#include "session/service.h"
 
 namespace tidegate {
 namespace {

@@ -6,7 +6,7 @@
 
 #include "absl/container/btree_map.h"
 #include "packet/address_table.h"
-#include "police/verdict.h"
+#include "packet/verdict.h"
 
 namespace tidegate {
 

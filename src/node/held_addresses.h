@@ -5,7 +5,7 @@
 
 #include "packet/address_table.h"
 #include "packet/header.h"
-#include "police/verdict.h"
+#include "packet/verdict.h"
 
 namespace tidegate {
 

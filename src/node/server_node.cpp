@@ -8,8 +8,7 @@
 #include "node/bypass_tally.h"
 #include "node/held_addresses.h"
 #include "node/talker_sampler.h"
-#include "police/policer.h"
-#include "slices/client.h"
+#include "session/agent.h"
 
 namespace tidegate {
 
@@ -28,8 +27,9 @@ class ServerNode::Parts {
   // The version goes last, because the lease client tells others that it is in force.
   void apply_config(Instant now) {
     const ConfigUpdate update = feed.take_update();
-    update.apply(feed,
-                 [&](GroupId group, const GroupLimits& limits) { policer.set_limits(now, group, limits); });
+    update.apply(feed, [&](GroupId group, const GroupLimits& limits) {
+      policer.gates().set_limits(now, group, limits);
+    });
     if (feed.version() == applied_version) return;
     for (const Ticket ticket : held.regrouped(feed.addresses())) policer.evict(now, ticket);
     if (update.region_changed) {
@@ -72,7 +72,7 @@ class ServerNode::Parts {
   // What was a shadow group when the server last heard may be enforced by now, so it counts as unknown.
   void forget_shadow_groups() {
     const auto is_enforced = [&](GroupId group) {
-      return group != kNoGroup && !policer.limits(group).shadow;
+      return group != kNoGroup && !policer.gates().limits(group).shadow;
     };
     for (Charge& charge : charges) {
       if (!is_enforced(charge.source) && !is_enforced(charge.destination)) charge = {.length = charge.length};
@@ -80,12 +80,11 @@ class ServerNode::Parts {
   }
 
   void bypass(std::span<const PacketHeader> packets, std::uint64_t Usage::* fate) {
-    const auto limits_of = [this](GroupId group) { return policer.limits(group); };
+    const auto limits_of = [this](GroupId group) { return policer.gates().limits(group); };
     for (const PacketHeader& packet : packets) bypassed.add(packet, fate, feed.addresses(), limits_of);
   }
 
   void pass_all(Instant now, std::span<const PacketHeader> packets, std::span<Decision> decisions) {
-    policer.admit(now, {}, {});  // Moves send_deadline() on.
     std::ranges::fill(decisions.first(packets.size()), Decision{Verdict::kForward});
     counters.unpoliced_packets += packets.size();
     bypass(packets, &Usage::forwarded_bytes);
@@ -109,8 +108,8 @@ class ServerNode::Parts {
   // Without a lease, a packet may leave only if the even share will pay for it before the pledges end.
   void ask_for_time(Instant now, Charge charge) {
     const double bits = 8.0 * charge.length * static_cast<double>(feed.region().servers.size());
-    for (const Rate cap : {policer.limits(charge.source).cap(Direction::kEgress),
-                           policer.limits(charge.destination).cap(Direction::kIngress)}) {
+    for (const Rate cap : {policer.gates().limits(charge.source).cap(Direction::kEgress),
+                           policer.gates().limits(charge.destination).cap(Direction::kIngress)}) {
       const auto rate = static_cast<double>(cap.bits_per_second);
       if (bits < rate) lease.want_to_owe(now, from_seconds(bits / rate));
     }
@@ -121,7 +120,7 @@ class ServerNode::Parts {
   consensus::Witness witness;
   LeaseClient lease;
   Policer policer;
-  SliceClient slices;
+  Agent slices;
   std::unique_ptr<TalkerSampler> talkers;
 
   std::uint64_t applied_version = 0;
@@ -201,7 +200,7 @@ void ServerNode::admit(Instant now, std::span<const PacketHeader> packets, std::
   parts.feed.addresses().classify(packets, parts.charges);
   const bool current = now < standing().uncapped_until;
   if (!current) parts.forget_shadow_groups();
-  parts.policer.admit(now, parts.charges, decisions);
+  parts.policer.admit(now, packets, parts.charges, decisions);
   parts.decide_unknown(current, decisions);
   if (parts.talkers) parts.talkers->admit(now, packets, parts.charges, decisions);
   for (std::size_t i = 0; i < packets.size(); ++i) {
@@ -284,11 +283,9 @@ const AddressTable& ServerNode::addresses() const { return parts_->feed.addresse
 
 const Policer& ServerNode::policer() const { return parts_->policer; }
 
-const SliceClient& ServerNode::slices() const { return parts_->slices; }
-
-void ServerNode::collect_usage(Instant now, std::vector<Usage>& usage) {
+void ServerNode::collect_usage(Instant /*now*/, std::vector<Usage>& usage) {
   parts_->bypassed.collect(usage);  // First, as the last entry of a cap gives its slice.
-  parts_->policer.collect_usage(now, usage);
+  parts_->policer.gates().collect_usage(usage);
 }
 
 void ServerNode::collect_talks(std::vector<Talk>& talks) {

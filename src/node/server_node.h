@@ -12,15 +12,14 @@
 #include "lease/standing.h"
 #include "node/status.h"
 #include "node/talk.h"
-#include "police/verdict.h"
+#include "packet/verdict.h"
 #include "wire/outbox.h"
 
 namespace tidegate {
 
 class AddressTable;
 class Policer;
-class SliceClient;
-struct Flight;
+class Flight;
 struct PacketHeader;
 
 struct ServerOptions {
@@ -84,7 +83,6 @@ class ServerNode {
   [[nodiscard]] const Standing& standing() const;
   [[nodiscard]] const AddressTable& addresses() const;
   [[nodiscard]] const Policer& policer() const;
-  [[nodiscard]] const SliceClient& slices() const;
 
   // Appends each cap's traffic since the last call.
   void collect_usage(Instant now, std::vector<Usage>& usage);

@@ -11,7 +11,7 @@
 
 #include "node/talk.h"
 #include "packet/header.h"
-#include "police/verdict.h"
+#include "packet/verdict.h"
 
 namespace tidegate {
 

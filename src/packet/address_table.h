@@ -15,7 +15,7 @@
 #include "packet/header.h"
 #include "packet/quiescence.h"
 #include "packet/table_plan.h"
-#include "police/verdict.h"
+#include "packet/verdict.h"
 
 namespace tidegate {
 

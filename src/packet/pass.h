@@ -4,7 +4,7 @@
 #include <span>
 
 #include "packet/header.h"
-#include "police/verdict.h"
+#include "packet/verdict.h"
 
 namespace tidegate {
 

@@ -1,6 +1,6 @@
 #include "sim/allocator_process.h"
 
-#include "slices/service.h"
+#include "session/service.h"
 
 #include <utility>
 

@@ -3,8 +3,8 @@
 #include <algorithm>
 
 #include "audit/terms.h"
-#include "police/policer.h"
-#include "slices/shares.h"
+#include "datapath/policer.h"
+#include "ledger/shares.h"
 
 namespace tidegate::sim {
 namespace {
@@ -22,7 +22,7 @@ const Policer* policer_of(const ServerProcess& server, Instant now) {
 }
 
 double fraction_of(const Policer* policer, Instant now, CapId cap) {
-  return policer == nullptr ? 0 : policer->usable_fraction(now, cap);
+  return policer == nullptr ? 0 : policer->gates().usable_fraction(now, cap);
 }
 
 }  // namespace

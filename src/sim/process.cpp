@@ -164,9 +164,8 @@ void Process::send(NodeId to, const wire::Envelope& message) {
   costs.bytes.at(kind) += kIpAndUdpBytes + kFrameOverhead + outgoing_.size();
   if (message.has_slice()) count_entries(message.slice(), world_.slice_traffic);
   if (world_.tracing_messages()) {
-    world_.trace(
-        "{} -> {} {} {}", identity_.address, station->identity().address, kMessageKinds.at(kind),
-        outgoing_.size() > kLongestTracedMessage ? "(long)" : absl::BytesToHexString(spell_out(message)));
+    world_.trace("{} -> {} {} {}", identity_.address, station->identity().address, kMessageKinds.at(kind),
+                 outgoing_.size() > kLongestTracedMessage ? "(long)" : absl::BytesToHexString(outgoing_));
   }
   network_.send(*this, *station, outgoing_);
 }

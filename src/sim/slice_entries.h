@@ -1,7 +1,5 @@
 #pragma once
 
-#include <string>
-
 #include "sim/costs.h"
 #include "wire/outbox.h"
 
@@ -9,8 +7,5 @@
 namespace tidegate::sim {
 
 void count_entries(const wire::SliceMessage& message, SliceTraffic& traffic);
-
-// Returns the message as a trace shows it, with named fields.
-[[nodiscard]] std::string spell_out(wire::Envelope message);
 
 }  // namespace tidegate::sim

@@ -11,7 +11,7 @@
 
 #include "absl/container/btree_map.h"
 #include "base/group.h"
-#include "police/verdict.h"
+#include "packet/verdict.h"
 #include "wire/telemetry.pb.h"
 
 namespace tidegate::telemetry {

@@ -1,0 +1,1 @@
+tidegate_component(allocate LINK tidegate_ledger tidegate_policy)

@@ -1,0 +1,286 @@
+#include "allocate/account.h"
+
+#include <algorithm>
+
+#include "lease/standing.h"
+
+namespace tidegate {
+
+void Account::set_limits(const GroupLimits& limits) {
+  rate_ = limits.cap(direction_of(cap_));
+  if (rate_ == kUnlimited) rate_ = {};
+  price_ = Price(rate_);
+  mode_ = limits.mode;
+  touch();
+}
+
+void Account::report(ServerIndex server, const Report& report) {
+  const std::size_t place = claim(server);
+  claims_[place].demand = report.demand;
+  if (report.fairness == kStaleFairness) holders_[place].told_version = kStaleFairness;
+  touch();
+}
+
+void Account::confirm(Instant now, ServerIndex server, Instant free_from) {
+  ledger_.confirm(now, server, free_from);
+  touch();
+}
+
+void Account::forget(Instant now, ServerIndex server) {
+  if (ledger_.is_listed(server)) ledger_.adopt(now, server, 0);
+  report(server, {.fairness = kStaleFairness});
+}
+
+void Account::adopt(Instant now, ServerIndex server, const Holding& holding) {
+  if (holding.owed_until > now) ledger_.adopt_debt(now, holding.owed, holding.owed_until);
+  if (holding.tokens_paid_by > now) ledger_.adopt_pool_debt(holding.tokens_paid_by);
+  if (holding.has_own_slice) ledger_.adopt(now, server, holding.slice);
+  if (holding.has_own_slice && holding.slice < fleet_.terms.default_slice) {
+    defaults_stand_ = false;
+    busy_at_ = now;
+  }
+  report(server, holding.report);
+}
+
+void Account::adopt_short_default(Instant now, ServerIndex server, Share held) {
+  if (ledger_.is_listed(server)) return;
+  claim(server);
+  fleet_.servers[server].gone ? reclaim(now, server, true) : ledger_.adopt(now, server, held);
+}
+
+void Account::restate(Instant now, ServerIndex server) {
+  if (const std::optional<Grant> grant = ledger_.restate(now, server)) fleet_.send(now, cap_, *grant);
+  touch();
+}
+
+void Account::reclaim(Instant now, ServerIndex server, bool even_unlisted) {
+  if (even_unlisted || ledger_.is_listed(server))
+    ledger_.reclaim(now, server, fleet_.servers[server].lease_ended_by, kGraceLength);
+  report(server, {});
+}
+
+void Account::admit(ServerIndex server) {
+  ledger_.admit(server);
+  claim(server);
+  touch();
+}
+
+void Account::dismiss(Instant now, ServerIndex server) {
+  ledger_.dismiss(now, server);
+  if (const std::ptrdiff_t place = place_of(server); place >= 0) erase(place);
+  touch();
+}
+
+void Account::replan(Instant now, std::vector<Stranded>& stranded) {
+  has_news_ = false;
+  planned_at_ = now;
+  pooled_.update(now);
+  asked_.update(now);
+  if (!defaults_stand_ && now > busy_at_ + tuning::kQuietTime) defaults_stand_ = true;
+  Plan plan = make_plan(now, stranded);
+  if (std::exchange(pressed_, false) || plan.needs_defaults) {
+    busy_at_ = now;
+    defaults_stand_ = false;
+  }
+  if (plan.load > tuning::kQuietLoad) busy_at_ = now;
+  if (!defaults_stand_ && ledger_.unlisted() > 0) {
+    recall_defaults(now);
+    plan = make_plan(now, stranded);
+  }
+  loaded_since_ = plan.is_loaded ? std::min(loaded_since_, now) : kNever;
+  carry_out(now, plan);
+  advise(now, plan);
+  if (defaults_stand_) retire_idle(now);
+}
+
+Instant Account::next_plan(Instant now) const {
+  const Duration gap = std::max(tuning::kShortestPlanGap, tuning::kPlanTimePerServer * std::ssize(claims_));
+  if (has_news_) return planned_at_ + gap;
+  Instant next = std::min(planned_at_ + 2 * kWindow, ledger_.next_change(planned_at_));
+  if (ledger_.is_cutting_pool() || (wants_share_ && ledger_.free(now) > 0)) next = planned_at_;
+  if (!fairness_.full) next = std::min(next, loaded_since_ + tuning::kFullProof);
+  if (pooled_.rate() > tuning::kQuietLoad * bytes_per_second(kWholeCap, rate_) || version_ != kNoFairness)
+    next = std::min({next, planned_at_ + tuning::kLongestPlanGap, pooled_.silent_at()});
+  return std::max(next, planned_at_ + gap);
+}
+
+bool Account::at_rest(Instant now) const {
+  return holders_.empty() && !shaper_.has_queue() && now > asked_.last_arrival() + kWindow &&
+         ledger_.at_rest(now);
+}
+
+void Account::note_ask(Instant now, ServerIndex server, const Ask& ask, const Ask::Part& part) {
+  const bool arrives = std::exchange(last_asker_, server) != server || !ask.in_train;
+  if (arrives) round_trip_ += (fleet_.servers[server].round_trip - round_trip_) / 8;
+  asked_.add(now, ask.bytes, 0, arrives);
+  const std::ptrdiff_t place = place_of(server);
+  if (place < 0 || !holders_[place].speaks_for_itself) {
+    const std::uint32_t restarts = pooled_.restarts();
+    pooled_.add(now, part.demand, part.fairness == kNoFairness ? 0 : part.key, arrives);
+    if (pooled_.restarts() != restarts || now > planned_at_ + tuning::kLongestPlanGap) touch();
+  }
+  // One answer serves all the asks of a frame.
+  if (part.fairness == version_ || (server == last_advised_ && now == advised_at_)) return;
+  last_advised_ = server;
+  advised_at_ = now;
+  advise(now, server, place >= 0 && holders_[place].slice_is_all);
+}
+
+Fit Account::fit(Instant now, ServerIndex server, const Ask& ask) const {
+  const ServerView& view = fleet_.servers[server];
+  Duration queue = shaper_.limits().queue;
+  // The server must still be holding the packet when its token comes.
+  const Duration hold = fairness_.huge_trains ? tuning::kLongestHugeHold : tuning::kLongestHold;
+  queue = std::min(queue, hold - std::min(view.round_trip, tuning::kFarRoundTrip) - tuning::kTimerSlack);
+  // On a cap with room, the pool can count on getting the share that it lacks.
+  if (!fairness_.full) {
+    const double capacity = bytes_per_second(kLedgerLimit - stranded_ + ledger_.overdraft(), rate_);
+    return shaper_.wait(now, capacity) <= queue ? Fit::kRoom : Fit::kNoRoom;
+  }
+  Precedence precedence = ask.precedence;
+  if (view.reach == Reach::kShaky) precedence.priority = Priority::kExcess;
+  // A long queue is for the trains of thin flows. A dense one's slice would stand still behind it.
+  const std::ptrdiff_t place = place_of(server);
+  if (place >= 0 && holders_[place].speaks_for_itself && claims_[place].slice > 0)
+    queue = std::min(queue, tuning::kPoolQueue);
+  return shaper_.fit(now, ledger_.pool(), ask.bytes, precedence, queue);
+}
+
+std::ptrdiff_t Account::place_of(ServerIndex server) const {
+  const auto holder = std::ranges::lower_bound(holders_, server, {}, &Holder::server);
+  return holder != holders_.end() && holder->server == server ? holder - holders_.begin() : -1;
+}
+
+std::size_t Account::claim(ServerIndex server) {
+  const auto holder = std::ranges::lower_bound(holders_, server, {}, &Holder::server);
+  const std::ptrdiff_t place = holder - holders_.begin();
+  if (holder == holders_.end() || holder->server != server) {
+    holders_.insert(holder, {server});
+    claims_.emplace(claims_.begin() + place);
+    fleet_.servers[server].claims.insert(cap_);
+  }
+  return place;
+}
+
+void Account::erase(std::size_t place) {
+  fleet_.servers[holders_[place].server].claims.erase(cap_);
+  holders_.erase(holders_.begin() + static_cast<std::ptrdiff_t>(place));
+  claims_.erase(claims_.begin() + static_cast<std::ptrdiff_t>(place));
+}
+
+Plan Account::make_plan(Instant now, std::vector<Stranded>& stranded) {
+  const LedgerTerms& terms = fleet_.terms;
+  const bool vouched = now < terms.vouched_until;
+  Share unclaimed = ledger_.unlisted();
+  Share recoverable = 0;
+  stranded_ = 0;
+  for (std::size_t i = 0; i < claims_.size(); ++i) {
+    const ServerIndex server = holders_[i].server;
+    Claim& claim = claims_[i];
+    claim.slice = ledger_.granted(server);
+    claim.has_own_slice = ledger_.is_listed(server);
+    claim.reach = fleet_.servers[server].reach;
+    claim.round_trip = fleet_.servers[server].usual_round_trip;
+    if (!vouched && claim.reach != Reach::kSilent) claim.reach = Reach::kFar;
+    holders_[i].speaks_for_itself = claim.speaks_for_itself();
+    if (!claim.has_own_slice) unclaimed -= terms.default_slice;
+    if (claim.reach != Reach::kSilent) continue;
+    stranded_ += ledger_.charged(server);
+    if (!fleet_.servers[server].gone) recoverable += ledger_.charged(server);
+  }
+  const Plan plan = fleet_.planner({.cap = rate_,
+                                    .claims = claims_,
+                                    .pooled = pooled_.demand(),
+                                    .asked = asked_.demand(),
+                                    .capacity = std::max(0, kLedgerLimit - stranded_),
+                                    .overdraft = ledger_.overdraft(),
+                                    .unclaimed = defaults_stand_ ? unclaimed : 0,
+                                    .least_slice = defaults_stand_ ? terms.default_slice : 0,
+                                    .largest_slice = vouched ? kLedgerLimit : terms.even,
+                                    .round_trip = round_trip_,
+                                    .was_full = fairness_.full,
+                                    .may_be_full = now >= loaded_since_ + tuning::kFullProof});
+  for (std::size_t i = 0; i < claims_.size() && recoverable > 0 && plan.load > tuning::kFullLoad; ++i) {
+    const Share held = ledger_.charged(holders_[i].server);
+    if (claims_[i].reach == Reach::kSilent && held > terms.alone)
+      stranded.push_back({cap_, holders_[i].server, to_fraction(held)});
+  }
+  recoverable_ = recoverable;
+  return plan;
+}
+
+// Gives every server a claim, so that its default slice can be cut like any other.
+void Account::recall_defaults(Instant now) {
+  for (const ServerIndex server : fleet_.roster) {
+    claim(server);
+    if (fleet_.servers[server].gone && !ledger_.is_listed(server)) reclaim(now, server, true);
+  }
+}
+
+// Cuts go first, and then the pool, which serves everyone. Slices are raised with what is left.
+void Account::carry_out(Instant now, const Plan& plan) {
+  const auto propose = [&](std::size_t i) {
+    const std::optional<Grant> grant = ledger_.propose(now, holders_[i].server, plan.slices[i].share);
+    if (grant) fleet_.send(now, cap_, *grant);
+  };
+  std::int64_t rest = kLedgerLimit - ledger_.unlisted();
+  for (std::size_t i = 0; i < claims_.size(); ++i) {
+    const ServerIndex server = holders_[i].server;
+    if (claims_[i].reach != Reach::kSilent && plan.slices[i].share < claims_[i].slice) propose(i);
+    const Share planned = claims_[i].reach == Reach::kSilent ? ledger_.charged(server) : plan.slices[i].share;
+    rest -= planned - (ledger_.is_listed(server) ? 0 : fleet_.terms.default_slice);
+  }
+  const bool is_short = plan.load * to_fraction(kLedgerLimit - stranded_ + ledger_.overdraft()) >
+                        to_fraction(kLedgerLimit - stranded_);
+  const Share overdraft = is_short && recoverable_ > to_share(tuning::kFinestChange) ? recoverable_ : 0;
+  ledger_.propose_pool(now, static_cast<Share>(std::max<std::int64_t>(0, rest)), overdraft, mode_);
+  wants_share_ = ledger_.pool_share() < rest;
+  for (std::size_t i = 0; i < claims_.size(); ++i) {
+    if (claims_[i].reach == Reach::kSilent || plan.slices[i].share <= claims_[i].slice) continue;
+    propose(i);
+    const ServerIndex server = holders_[i].server;
+    wants_share_ |=
+        ledger_.granted(server) < plan.slices[i].share && ledger_.charged(server) == ledger_.granted(server);
+  }
+  shaper_.follow(now, ledger_.pool(), rate_);
+  shaper_.set_limits(now, plan.pool);
+}
+
+// Servers with slices are told of a change. The others hear of it when they next ask.
+void Account::advise(Instant now, const Plan& plan) {
+  if (plan.fairness.differs_from(fairness_)) {
+    fairness_ = plan.fairness;
+    last_version_ = last_version_ % (kStaleFairness - 1) + 1;
+    version_ = fairness_ == Fairness{} ? kNoFairness : last_version_;
+  }
+  for (std::size_t i = 0; i < claims_.size(); ++i) {
+    Holder& holder = holders_[i];
+    const Share slice = ledger_.granted(holder.server);
+    if (claims_[i].reach == Reach::kSilent || slice == 0 || claims_[i].demand.rate == 0) continue;
+    const bool is_all = plan.slices[i].is_all && slice >= plan.slices[i].share * (1 - tuning::kFinestChange);
+    if (holder.told_version == version_ && holder.slice_is_all == is_all) continue;
+    holder.told_version = version_;
+    holder.slice_is_all = is_all;
+    advise(now, holder.server, is_all);
+  }
+}
+
+void Account::advise(Instant now, ServerIndex server, bool slice_is_all) {
+  fleet_.send(now, server, Advice{cap_, version_, fairness_, slice_is_all});
+}
+
+void Account::retire_idle(Instant now) {
+  for (std::size_t i = claims_.size(); i-- > 0;) {
+    const ServerIndex server = holders_[i].server;
+    const ServerView& view = fleet_.servers[server];
+    if (claims_[i].demand.rate > 0 || (view.reach == Reach::kSilent && !view.gone)) continue;
+    // A server that is gone will be welcomed back with the default slice.
+    if (view.gone && now > view.lease_ended_by + tuning::kQuietTime && ledger_.is_listed(server))
+      std::ignore = ledger_.propose(now, server, fleet_.terms.default_slice);
+    const std::optional<Grant> grant = ledger_.propose_default(now, server);
+    if (grant && !view.gone) fleet_.send(now, cap_, *grant);
+    if (!ledger_.is_listed(server)) erase(i);
+  }
+}
+
+}  // namespace tidegate

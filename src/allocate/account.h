@@ -1,0 +1,117 @@
+#pragma once
+
+#include <vector>
+
+#include "allocate/fleet_view.h"
+
+namespace tidegate {
+
+// All that the owner knows of one cap that is not simply on its default slices: the servers' claims, the
+// ledger and the pool. It asks the planner what to do, and the ledger whether it may.
+class Account {
+ public:
+  Account(CapId cap, FleetView& fleet)
+      : cap_(cap), fleet_(fleet), ledger_(fleet.terms), pooled_(grain(fleet)), asked_(grain(fleet)) {}
+
+  [[nodiscard]] CapId cap() const { return cap_; }
+
+  // ---- News. Each calls for a plan soon: see next_plan().
+
+  void set_limits(const GroupLimits& limits);
+  void report(ServerIndex server, const Report& report);
+  void confirm(Instant now, ServerIndex server, Instant free_from);
+  void touch() { has_news_ = true; }
+
+  // A server has greeted. forget() what it held, and then adopt() what it lists.
+  void forget(Instant now, ServerIndex server);
+  void adopt(Instant now, ServerIndex server, const Holding& holding);
+
+  // An unlisted server holds less than the default slice, which an earlier owner may have given to others.
+  void adopt_short_default(Instant now, ServerIndex server, Share held);
+
+  // Sends a server its terms, if they are not the default ones.
+  void restate(Instant now, ServerIndex server);
+
+  // The server is gone. A default slice is left to it, unless the cap needs that.
+  void reclaim(Instant now, ServerIndex server, bool even_unlisted = false);
+  void admit(ServerIndex server);
+  void dismiss(Instant now, ServerIndex server);
+
+  // ---- Planning
+
+  void replan(Instant now, std::vector<Stranded>& stranded);
+  [[nodiscard]] bool has_plan() const { return planned_at_ != kLongAgo; }
+  [[nodiscard]] Instant next_plan(Instant now) const;
+  [[nodiscard]] bool at_rest(Instant now) const;
+
+  // ---- The pool, for the token server
+
+  // Counts an ask as demand, and tells the server if its figure is stale.
+  void note_ask(Instant now, ServerIndex server, const Ask& ask, const Ask::Part& part);
+
+  [[nodiscard]] Fit fit(Instant now, ServerIndex server, const Ask& ask) const;
+  [[nodiscard]] Duration longest_wait() const { return shaper_.limits().queue + tuning::kLightQueue; }
+  [[nodiscard]] Area cost(std::uint32_t bytes) const { return price_.of(bytes); }
+  [[nodiscard]] Shaper& shaper() { return shaper_; }
+  [[nodiscard]] Ledger& ledger() { return ledger_; }
+
+  // Packets are waiting for the pool although the cap has room.
+  void note_wait() {
+    if (!fairness_.full) pressed_ = has_news_ = true;
+  }
+
+  Instant wake_at = kNever;
+
+ private:
+  struct Holder {
+    ServerIndex server = 0;
+    FairnessVersion told_version = kNoFairness;
+    bool slice_is_all = false;
+    bool speaks_for_itself = false;
+  };
+
+  [[nodiscard]] static Duration grain(const FleetView& fleet) { return fleet.frame_gap + tuning::kPoolQueue; }
+  [[nodiscard]] std::ptrdiff_t place_of(ServerIndex server) const;  // Negative if it has no claim.
+  std::size_t claim(ServerIndex server);
+  void erase(std::size_t place);
+  [[nodiscard]] Plan make_plan(Instant now, std::vector<Stranded>& stranded);
+  void recall_defaults(Instant now);
+  void carry_out(Instant now, const Plan& plan);
+  void advise(Instant now, const Plan& plan);
+  void advise(Instant now, ServerIndex server, bool slice_is_all);
+  void retire_idle(Instant now);
+
+  CapId cap_;
+  FleetView& fleet_;
+  Rate rate_;
+  Price price_;
+  Mode mode_ = Mode::kStrict;
+
+  Ledger ledger_;
+  std::vector<Holder> holders_;  // Sorted by server. At least those that the ledger lists.
+  std::vector<Claim> claims_;    // In the same order.
+  Share stranded_ = 0;           // On servers that are silent or gone.
+  Share recoverable_ = 0;        // On the silent ones.
+
+  Shaper shaper_;
+  DemandEstimator pooled_;
+  DemandEstimator asked_;
+  Duration round_trip_{};
+  ServerIndex last_asker_ = 0;
+
+  Fairness fairness_;
+  FairnessVersion version_ = kNoFairness;
+  FairnessVersion last_version_ = kNoFairness;
+  ServerIndex last_advised_ = 0;
+  Instant advised_at_ = kLongAgo;
+
+  bool has_news_ = true;
+  bool pressed_ = false;
+  bool defaults_stand_ = true;
+  bool wants_share_ = false;  // Somebody is waiting for a share to come free.
+  Instant planned_at_ = kLongAgo;
+  Instant loaded_since_ = kNever;  // To about the cap.
+  Instant busy_at_ = kLongAgo;     // Last seen too busy for the default slices.
+};
+
+}  // namespace tidegate

@@ -1,0 +1,70 @@
+#include "allocate/accounts.h"
+
+#include "base/slots.h"
+
+namespace tidegate {
+namespace {
+
+constexpr std::size_t kMostPlansAtOnce = 64;
+constexpr std::size_t kMostStranded = 20'000;
+
+}  // namespace
+
+Account& Accounts::open(CapId cap) {
+  cover_slot(by_cap_, group_of(cap), 2);
+  std::unique_ptr<Account>& account = by_cap_[cap];
+  if (!account) {
+    account = std::make_unique<Account>(cap, fleet_);
+    if (group_of(cap) < limits_.size()) account->set_limits(limits_[group_of(cap)]);
+  }
+  return *account;
+}
+
+void Accounts::visit(Instant now, CapId cap, Visit visit) {
+  Account& account = open(cap);
+  visit(account);
+  schedule(now, account);
+}
+
+void Accounts::for_each(Instant now, Visit visit) {
+  for (const auto& account : by_cap_) {
+    if (account) this->visit(now, account->cap(), visit);
+  }
+}
+
+void Accounts::for_each_claimed_by(Instant now, ServerIndex server, Visit visit) {
+  for (const CapId cap :
+       std::vector(fleet_.servers[server].claims.begin(), fleet_.servers[server].claims.end()))
+    this->visit(now, cap, visit);
+}
+
+void Accounts::limits_changed(Instant now, GroupId group) {
+  for (const CapId cap : {cap_id(group, Direction::kIngress), cap_id(group, Direction::kEgress)}) {
+    if (find(cap) != nullptr) visit(now, cap, [&](Account& account) { account.set_limits(limits_[group]); });
+  }
+}
+
+void Accounts::plan_now(Instant now, Account& account) {
+  std::vector<Stranded> stranded;
+  account.replan(now, stranded);
+  schedule(now, account);
+  for (const Stranded& share : stranded) {
+    if (stranded_.size() >= kMostStranded) break;
+    double& fraction = stranded_[{share.cap, share.server}];
+    fraction = std::max(fraction, share.fraction);
+  }
+}
+
+void Accounts::tick(Instant now) {
+  const auto replan = [&](CapId cap, Account& account) {
+    account.at_rest(now) ? by_cap_[cap].reset() : plan_now(now, account);
+  };
+  timers_.run(now, [&](CapId cap) { return find(cap); }, replan, kMostPlansAtOnce);
+}
+
+void Accounts::collect_stranded(std::vector<Stranded>& stranded) {
+  for (const auto& [key, fraction] : stranded_) stranded.push_back({key.first, key.second, fraction});
+  stranded_.clear();
+}
+
+}  // namespace tidegate

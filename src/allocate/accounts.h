@@ -1,0 +1,53 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <map>
+#include <memory>
+#include <vector>
+
+#include "allocate/account.h"
+#include "base/timers.h"
+
+namespace tidegate {
+
+// An owner's accounts. A cap has one from its first report or ask until it is at rest again.
+class Accounts {
+ public:
+  using Visit = absl::FunctionRef<void(Account&)>;
+
+  // `limits` is by GroupId.
+  Accounts(FleetView& fleet, const std::vector<GroupLimits>& limits) : fleet_(fleet), limits_(limits) {}
+
+  // It stays in place until it is at rest. Call schedule() after giving it news.
+  [[nodiscard]] Account& open(CapId cap);
+  void schedule(Instant now, Account& account) {
+    timers_.wake(account.cap(), account, account.next_plan(now));
+  }
+
+  // These schedule what they visit.
+  void visit(Instant now, CapId cap, Visit visit);
+  void for_each(Instant now, Visit visit);
+  void for_each_claimed_by(Instant now, ServerIndex server, Visit visit);
+
+  void limits_changed(Instant now, GroupId group);
+
+  void plan_now(Instant now, Account& account);
+
+  // Plans for the caps that are due, but only so many that messages need not wait for long.
+  void tick(Instant now);
+  [[nodiscard]] Instant next_deadline() const { return timers_.next(); }
+
+  void collect_stranded(std::vector<Stranded>& stranded);
+
+ private:
+  [[nodiscard]] Account* find(CapId cap) const { return cap < by_cap_.size() ? by_cap_[cap].get() : nullptr; }
+
+  FleetView& fleet_;
+  const std::vector<GroupLimits>& limits_;
+  std::vector<std::unique_ptr<Account>> by_cap_;
+  Timers<CapId> timers_;
+  std::map<std::pair<CapId, ServerIndex>, double> stranded_;
+};
+
+}  // namespace tidegate

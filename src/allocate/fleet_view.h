@@ -1,0 +1,48 @@
+#pragma once
+
+#include <absl/container/btree_set.h>
+
+#include <cstdint>
+#include <vector>
+
+#include "ledger/ledger.h"
+#include "policy/messages.h"
+#include "policy/plan.h"
+
+namespace tidegate {
+
+// One server, as the accounts see it.
+struct ServerView {
+  Reach reach = Reach::kSilent;
+  bool gone = false;  // Proved to have no lease, or stopped.
+  Instant lease_ended_by = kLongAgo;
+  std::uint32_t session = 0;  // Never reused by this owner.
+  Duration round_trip{};      // Nearly every one is shorter.
+  Duration usual_round_trip{};
+  absl::btree_set<CapId> claims;
+};
+
+// The servers as every cap's account sees them, and its way to reach them. Messages arrive in order, or their
+// session ends.
+class FleetView {
+ public:
+  virtual ~FleetView() = default;
+  virtual void send(Instant now, CapId cap, const Grant& grant) = 0;
+  virtual void send(Instant now, ServerIndex server, const Advice& advice) = 0;
+  virtual void send(Instant now, ServerIndex server, const Answer& answer) = 0;
+
+  LedgerTerms terms;
+  Duration frame_gap{};  // Between a busy server's batches of asks.
+  std::vector<ServerIndex> roster;
+  std::vector<ServerView> servers;  // By index.
+  Planner planner = plan;
+};
+
+// A share that a cap was short of, because a silent server held it.
+struct Stranded {
+  CapId cap = 0;
+  ServerIndex server = 0;
+  double fraction = 0;
+};
+
+}  // namespace tidegate

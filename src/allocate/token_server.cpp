@@ -1,0 +1,135 @@
+#include "allocate/token_server.h"
+
+#include <algorithm>
+
+namespace tidegate {
+namespace {
+
+[[nodiscard]] bool may_have_tokens(const ServerView& server) {
+  return server.reach == Reach::kNear || server.reach == Reach::kShaky;
+}
+
+}  // namespace
+
+void TokenServer::ask(Instant now, ServerIndex server, AskId id, const Ask& ask, const Pools& pools) {
+  Waiter waiter{
+      .server = server, .key = {fleet_.servers[server].session, id}, .bytes = ask.bytes, .since = now};
+  QueueKey key{};
+  for (std::size_t i = 0; i < pools.size(); ++i) {
+    key[i] = ask.parts[i].cap;
+    pools[i]->note_ask(now, server, ask, ask.parts[i]);
+  }
+  for (std::size_t i = 0; i < pools.size(); ++i) {
+    waiter.fit = std::min(waiter.fit, pools[i]->fit(now, server, ask));
+    if (waiter.fit == Fit::kNoRoom)
+      return fleet_.send(now, server, Answer{.ask = id, .refuser = static_cast<std::uint8_t>(i)});
+  }
+  const auto queue = pools[0]->shaper().has_queue() ? queues_.find(key) : queues_.end();
+  for (std::size_t i = 0; i < pools.size(); ++i) waiter.places[i] = pools[i]->shaper().join(now, ask.bytes);
+  if (queue != queues_.end()) return queue->second.waiters.push_back(waiter);
+  const Instant next = serve(now, pools, waiter);
+  if (next == now) return;
+  Queue& fresh = queues_[key] = {pools};
+  fresh.waiters.push_back(waiter);
+  timers_.wake(key, fresh, next);
+}
+
+void TokenServer::take(Instant now, ServerIndex server, const Receipt& receipt, Instant used_by) {
+  close(now, {fleet_.servers[server].session, receipt.ask}, receipt.used, used_by);
+}
+
+void TokenServer::tick(Instant now, absl::FunctionRef<void(Account&)> waited) {
+  for (; !expiries_.empty(); expiries_.pop_front()) {
+    const auto [at, key] = expiries_.front();
+    if (now < at && loans_.contains(key)) break;
+    close(now, key, true, now);
+  }
+  const auto find = [&](const QueueKey& key) {
+    const auto queue = queues_.find(key);
+    return queue == queues_.end() ? nullptr : &queue->second;
+  };
+  timers_.run(now, find, [&](const QueueKey& key, Queue& queue) {
+    const Pools pools = queue.pools;
+    serve(now, key, queue);
+    for (Account* const pool : pools) waited(*pool);
+  });
+}
+
+Instant TokenServer::next_deadline() const {
+  return std::min(timers_.next(), expiries_.empty() ? kNever : expiries_[0].first);
+}
+
+void TokenServer::serve(Instant now, const QueueKey& key, Queue& queue) {
+  for (; !queue.waiters.empty(); queue.waiters.pop_front()) {
+    const Instant next = serve(now, queue.pools, queue.waiters.front());
+    if (next != now) return timers_.wake(key, queue, next);
+  }
+  queues_.erase(key);
+}
+
+Instant TokenServer::serve(Instant now, const Pools& pools, const Waiter& waiter) {
+  const ServerView& server = fleet_.servers[waiter.server];
+  const bool in_session = server.session == waiter.key.first;
+  Duration longest_wait{};
+  for (const Account* const pool : pools) longest_wait = std::max(longest_wait, pool->longest_wait());
+  std::size_t slowest = 0;
+  if (in_session && may_have_tokens(server) && now <= waiter.since + longest_wait) {
+    const Instant turn = try_lend(now, pools, waiter, slowest);
+    if (turn == now) return now;
+    pools[slowest]->note_wait();
+    // The pool's share changes under a queue, which looks again now and then.
+    return std::min(turn,
+                    now + std::max(tuning::kShortestRetry, (now - waiter.since) / tuning::kRetriesPerAge));
+  }
+  for (Account* const pool : pools) pool->shaper().withdraw(waiter.bytes);
+  if (in_session) fleet_.send(now, waiter.server, Answer{.ask = waiter.key.second});
+  return now;
+}
+
+Instant TokenServer::try_lend(Instant now, const Pools& pools, const Waiter& waiter, std::size_t& slowest) {
+  Instant turn = now;
+  for (std::size_t i = 0; i < pools.size(); ++i) {
+    const Instant own =
+        pools[i]->shaper().turn(now, pools[i]->ledger().pool(), waiter.places[i], waiter.bytes);
+    if (own > turn) std::tie(turn, slowest) = std::pair(own, i);
+  }
+  if (turn > now) return turn;
+
+  const Duration round_trip = std::min(fleet_.servers[waiter.server].round_trip, 2 * tuning::kFarRoundTrip);
+  Loan loan{.pools = pools, .bytes = waiter.bytes, .until = now + round_trip + tuning::kTokenLife};
+  Instant paid_by = loan.until;
+  for (Account* const pool : pools) {
+    const auto reservation = pool->ledger().try_lend(now, pool->cost(waiter.bytes), loan.until);
+    if (!reservation) {
+      slowest = loan.reservations.size();
+      for (std::size_t i = 0; i < slowest; ++i) pools[i]->ledger().cancel(now, loan.reservations[i]);
+      return kNever;
+    }
+    loan.reservations.push_back(*reservation);
+    paid_by = std::max(paid_by, pool->ledger().pool().paid_by(loan.until, 0));
+  }
+  for (Account* const pool : pools) pool->shaper().send(now, waiter.bytes);
+  fleet_.send(now, waiter.server,
+              Answer{.ask = waiter.key.second, .fit = waiter.fit, .until = loan.until, .paid_by = paid_by});
+  expiries_.push_back({loan.until + round_trip + tuning::kAcknowledgementDelay, waiter.key});
+  loans_.emplace(waiter.key, std::move(loan));
+  return now;
+}
+
+void TokenServer::close(Instant now, LoanKey key, bool used, Instant used_by) {
+  const auto found = loans_.find(key);
+  if (found == loans_.end()) return;
+  const Loan& loan = found->second;
+  for (std::size_t i = 0; i < loan.pools.size(); ++i) {
+    Account& pool = *loan.pools[i];
+    if (used) {
+      pool.ledger().settle(now, loan.reservations[i], std::min(used_by, loan.until));
+    } else {
+      pool.ledger().cancel(now, loan.reservations[i]);
+      pool.shaper().refund(loan.bytes);
+    }
+  }
+  loans_.erase(found);
+}
+
+}  // namespace tidegate

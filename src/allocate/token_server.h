@@ -1,0 +1,68 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/functional/function_ref.h>
+
+#include <map>
+
+#include "allocate/account.h"
+#include "base/ring.h"
+#include "base/timers.h"
+
+namespace tidegate {
+
+// Answers asks from the caps' pools. An ask is granted by all of its pools at one moment, or charged to none.
+// Most are answered at once; the others wait in a queue for each list of caps.
+class TokenServer {
+ public:
+  using Pools = absl::InlinedVector<Account*, 2>;  // They stay in place while they have asks or tokens out.
+
+  explicit TokenServer(FleetView& fleet) : fleet_(fleet) {}
+
+  void ask(Instant now, ServerIndex server, AskId id, const Ask& ask, const Pools& pools);
+
+  // Without a receipt, a token counts as used at the end of its life.
+  void take(Instant now, ServerIndex server, const Receipt& receipt, Instant used_by);
+
+  // Calls `waited` for pools whose queues it has served.
+  void tick(Instant now, absl::FunctionRef<void(Account&)> waited);
+  [[nodiscard]] Instant next_deadline() const;
+
+ private:
+  using QueueKey = std::array<CapId, kMostCaps>;
+  using LoanKey = std::pair<std::uint32_t, AskId>;  // The session comes first.
+
+  struct Waiter {
+    ServerIndex server = 0;
+    Fit fit = Fit::kRoom;
+    LoanKey key;
+    std::uint32_t bytes = 0;
+    Instant since;
+    std::array<Shaper::Place, kMostCaps> places{};
+  };
+  struct Queue {
+    Pools pools;
+    Ring<Waiter> waiters;
+    Instant wake_at = kNever;
+  };
+  struct Loan {
+    Pools pools;
+    absl::InlinedVector<Meter::Reservation, 2> reservations;
+    std::uint32_t bytes = 0;
+    Instant until;
+  };
+
+  // Both return `now` if the waiter has its answer, and otherwise when to try again.
+  [[nodiscard]] Instant serve(Instant now, const Pools& pools, const Waiter& waiter);
+  [[nodiscard]] Instant try_lend(Instant now, const Pools& pools, const Waiter& waiter, std::size_t& slowest);
+  void serve(Instant now, const QueueKey& key, Queue& queue);
+  void close(Instant now, LoanKey key, bool used, Instant used_by);
+
+  FleetView& fleet_;
+  std::map<QueueKey, Queue> queues_;
+  Timers<QueueKey> timers_;
+  absl::flat_hash_map<LoanKey, Loan> loans_;
+  Ring<std::pair<Instant, LoanKey>> expiries_;  // Roughly in order.
+};
+
+}  // namespace tidegate

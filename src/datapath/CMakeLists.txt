@@ -1,0 +1,1 @@
+tidegate_component(datapath LINK tidegate_policy absl::function_ref)

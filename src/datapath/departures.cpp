@@ -1,0 +1,200 @@
+// What becomes of the packets that the Policer holds.
+#include <algorithm>
+#include <bit>
+
+#include "datapath/policer.h"
+
+namespace tidegate {
+namespace {
+
+// Queues are served on this grid, so that a dense one sends in batches.
+constexpr Duration kTimerGrain = 200us;
+
+[[nodiscard]] Instant hold_ends(const Path& path, const Packet& packet) {
+  const bool huge = std::ranges::any_of(path, [](const Gate* gate) { return gate->fairness.huge_trains; });
+  return packet.arrived + (huge ? tuning::kLongestHugeHold : tuning::kLongestHold);
+}
+
+// The place of the cap that the packet is waiting for.
+[[nodiscard]] std::size_t slowest(Instant now, const Path& path, const Packet& packet) {
+  if (packet.unplaced != 0) return std::countr_zero(packet.unplaced);
+  for (std::size_t i = 1; i < path.size; ++i) {
+    if (path[i].shaper.turn(now, path[i].allowance.meter(), packet.places[i], packet.length) > now) return i;
+  }
+  return 0;
+}
+
+}  // namespace
+
+void Policer::release(Instant now, std::vector<Decision>& decisions) {
+  gates_.keep_up(now);
+  gates_.tick(now);
+  // At a full pool a second ask would be answered last, while the tokens of the packets behind ran out too.
+  tokens_.expire(now, [&](Ticket ticket) {
+    const Path& path = queues_[ticket].queue->path;
+    const bool full = std::ranges::any_of(path, [](const Gate* gate) { return gate->fairness.full; });
+    full ? evict(now, ticket) : tokens_.ask_again(queues_[ticket]);
+  });
+  timers_.run(
+      now, [&](QueueKey key) { return queues_.find(key); },
+      [&](QueueKey, Queue& queue) { serve(now, queue); });
+  decisions.insert(decisions.end(), released_.begin(), released_.end());
+  released_.clear();
+  queues_.recycle();
+}
+
+void Policer::evict(Instant now, Ticket ticket) {
+  if (!queues_.holds(ticket)) return;
+  const HeldPacket& packet = queues_[ticket];
+  timers_.wake(packet.queue->key, *packet.queue, now);
+  drop(ticket, slowest(now, packet.queue->path, packet));
+}
+
+void Policer::sent(Instant now) {
+  flight_.land(now);
+  tokens_.land(now);
+}
+
+Instant Policer::next_deadline() const {
+  return released_.empty() ? std::min(timers_.next(), gates_.next_deadline()) : kLongAgo;
+}
+
+void Policer::take(Instant now, const Answer& answer) {
+  for (const Ticket ticket : tokens_.take(answer)) {
+    const HeldPacket& packet = queues_[ticket];
+    Queue& queue = *packet.queue;
+    if (queue.first == ticket) timers_.wake(queue.key, queue, now);
+    std::size_t part = 0;
+    std::size_t refuser = 0;
+    for (std::size_t i = 0; i < queue.path.size; ++i) {
+      if (!has(packet.unplaced, i)) continue;
+      if (part++ <= answer.refuser) refuser = i;
+      queue.path[i].tokens_paid_by = std::max(queue.path[i].tokens_paid_by, answer.paid_by);
+    }
+    if (answer.fit == Fit::kNoRoom) drop(ticket, refuser);
+  }
+}
+
+// Returns `now` if the packet is paid for, and otherwise a later time at which to try again.
+Instant Policer::try_pay(Instant now, const Path& path, const Packet& packet, Token* token) {
+  Instant turn = now;
+  std::array<Allowance*, kMostCaps> allowances{};
+  for (std::size_t i = 0; i < path.size; ++i) {
+    allowances[i] = &path[i].allowance;
+    if (has(packet.unplaced, i)) continue;
+    turn = std::max(turn, path[i].shaper.turn(now, allowances[i]->meter(), packet.places[i], packet.length));
+  }
+  if (turn > now) return turn;
+  if (!flight_.try_spend(now, gates_.ladder(), std::span(allowances).first(path.size), token, packet.length))
+    return kNever;
+  const Duration waited = now - packet.arrived;
+  for (std::size_t i = 0; i < path.size; ++i) {
+    Gate& gate = path[i];
+    if (!has(packet.unplaced, i)) gate.shaper.send(now, packet.length);
+    gate.forwarded_bytes += packet.length;
+    if (packet.marked) gate.marked_bytes += packet.length;
+    if (waited == 0s || gates_.limits(group_of(gate.cap)).shadow) continue;
+    gate.waited_byte_seconds += to_seconds(waited) * packet.length;
+    gate.longest_wait = std::max(gate.longest_wait, waited);
+  }
+  return now;
+}
+
+// Shares, tokens and the lease change under a queue. It is not told of each, but looks again now and then.
+void Policer::serve(Instant now, Queue& queue) {
+  while (queue.first != kNoTicket) {
+    const Instant next = serve_first(now, queue);
+    if (next == now) continue;
+    const HeldPacket& packet = queues_[queue.first];
+    const Duration retry = std::max(tuning::kShortestRetry, (now - packet.arrived) / tuning::kRetriesPerAge);
+    return wake(queue, std::min({next, now + retry, hold_ends(queue.path, packet)}));
+  }
+  queues_.close_if_empty(queue);
+}
+
+// Returns `now` if the first packet has gone.
+Instant Policer::serve_first(Instant now, Queue& queue) {
+  const Ticket ticket = queue.first;
+  HeldPacket& packet = queues_[ticket];
+  if (now > hold_ends(queue.path, packet) + tuning::kTimerSlack) {
+    drop(ticket, slowest(now, queue.path, packet));
+    return now;
+  }
+  TokenClient::OpenAsk* ask = tokens_.ask_of(packet);
+  if (packet.unplaced != 0 && (ask == nullptr || !ask->answered || !gates_.has_pool())) {
+    const bool overdue = now > packet.arrived + answer_time_ + tuning::kOverdue / 2;
+    const bool raised =
+        std::ranges::any_of(queue.path, [&](const Gate* gate) { return gate->raised_at >= packet.arrived; });
+    if (!(overdue || raised || !gates_.has_pool()) || !try_slices_instead(now, packet, overdue)) {
+      // Slices that are in use must not stand still behind a pool that does not answer.
+      const std::size_t place = slowest(now, queue.path, packet);
+      const bool blocks = overdue && queue.path[place].fairness.full && queue.path[place].shaper.has_queue();
+      if (gates_.has_pool() && !blocks && now < hold_ends(queue.path, packet)) return kNever;
+      drop(ticket, place);
+      return now;
+    }
+    ask = nullptr;
+  }
+  if (ask != nullptr) packet.marked |= ask->fit == Fit::kMarked;
+  const Instant next = try_pay(now, queue.path, packet, ask == nullptr ? nullptr : &ask->token);
+  if (next == now) {
+    if (ask != nullptr) ask->used = true;
+    finish(ticket, packet.marked ? Verdict::kMark : Verdict::kForward);
+  } else if (now >= hold_ends(queue.path, packet)) {
+    drop(ticket, slowest(now, queue.path, packet));
+    return now;
+  }
+  return next;
+}
+
+// For a packet without its token: a slice may have been granted since, or have room by now.
+bool Policer::try_slices_instead(Instant now, HeldPacket& packet, bool overdue) {
+  const Path& path = packet.queue->path;
+  for (std::size_t i = 0; i < path.size; ++i) {
+    if (!has(packet.unplaced, i)) continue;
+    const Gate& gate = path[i];
+    const bool blocks = overdue && !gate.fairness.full && gate.shaper.has_queue();
+    const Duration queue = blocks ? hold_ends(path, packet) - now : gate.shaper.limits().queue;
+    if (gate.shaper.fit(now, gate.allowance.meter(), packet.length, {packet.precedence.priority}, queue) ==
+        Fit::kNoRoom)
+      return false;
+  }
+  tokens_.detach(packet);
+  for (std::size_t i = 0; i < path.size; ++i) {
+    if (has(packet.unplaced, i)) packet.places[i] = path[i].shaper.join(now, packet.length);
+  }
+  packet.unplaced = 0;
+  --packet.queue->unplaced;
+  return true;
+}
+
+void Policer::wake(Queue& queue, Instant at) {
+  timers_.wake(queue.key, queue, at + (kTimerGrain - at.time_since_epoch() % kTimerGrain) % kTimerGrain);
+}
+
+void Policer::drop(Ticket ticket, std::size_t refuser, bool for_room) {
+  const HeldPacket& packet = queues_[ticket];
+  const Path& path = packet.queue->path;
+  for (std::size_t i = 0; i < path.size; ++i) {
+    if (!has(packet.unplaced, i)) path[i].shaper.withdraw(packet.length);
+  }
+  count_drop(path[refuser], packet.length, for_room);
+  finish(ticket, Verdict::kDrop);
+}
+
+void Policer::finish(Ticket ticket, Verdict verdict) {
+  HeldPacket& packet = queues_[ticket];
+  if (!packet.queue->key.ghosts) released_.push_back({verdict, ticket});
+  tokens_.detach(packet);
+  queues_.remove(ticket);
+}
+
+// Only the cap that refuses a packet counts it: the others were neither charged for it nor short.
+void Policer::count_drop(Gate& refuser, std::uint32_t length, bool for_room) const {
+  DropCause cause = for_room ? DropCause::kBurst : DropCause::kSliceLag;
+  if (refuser.fairness.full) cause = DropCause::kOverCap;
+  if (gates_.rung() != Rung::kFull) cause = DropCause::kNoLease;
+  refuser.dropped_bytes[static_cast<std::size_t>(cause)] += length;
+}
+
+}  // namespace tidegate

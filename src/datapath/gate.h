@@ -1,0 +1,56 @@
+#pragma once
+
+#include "enforce/allowance.h"
+#include "packet/verdict.h"
+#include "policy/messages.h"
+
+namespace tidegate {
+
+// All that a server knows of one cap that has traffic, or terms of its own.
+struct Gate {
+  Gate(CapId cap, const Allowance& allowance) : cap(cap), allowance(allowance) {}
+
+  CapId cap;
+  bool has_own_slice = false;  // Rather than the default one.
+  bool slice_is_all = false;   // See Advice.
+  bool report_due = false;
+  FairnessVersion fairness_version = kNoFairness;
+  std::uint64_t held_bytes = 0;
+
+  Allowance allowance;
+  Shaper shaper;
+  Fairness fairness;
+
+  DemandEstimator demand;
+  Demand told;                   // What the owner last heard.
+  Instant wake_at = kNever;      // To look for silence.
+  double unasked_demand = 0;     // Bytes dropped without an ask since the last one.
+  Instant raised_at = kLongAgo;  // When the slice last grew.
+  Instant asked_at = kLongAgo;
+  Instant tokens_paid_by = kLongAgo;
+
+  // Since usage was last collected.
+  std::uint64_t forwarded_bytes = 0;
+  std::uint64_t marked_bytes = 0;
+  std::array<std::uint64_t, kDropCauses> dropped_bytes{};
+  double waited_byte_seconds = 0;
+  Duration longest_wait{};
+};
+
+// The caps that a packet pays, all or none: its source's, and then its destination's.
+struct Path {
+  std::array<Gate*, kMostCaps> gates{};
+  std::uint8_t size = 0;
+
+  bool operator==(const Path&) const = default;
+  [[nodiscard]] auto begin() const { return gates.begin(); }
+  [[nodiscard]] auto end() const { return gates.begin() + size; }
+  [[nodiscard]] Gate& operator[](std::size_t place) const { return *gates[place]; }
+};
+
+// A set of places in a Path.
+using PathMask = std::uint8_t;
+
+[[nodiscard]] constexpr bool has(PathMask mask, std::size_t place) { return (mask >> place & 1U) != 0; }
+
+}  // namespace tidegate

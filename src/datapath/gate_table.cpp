@@ -1,0 +1,254 @@
+#include "datapath/gate_table.h"
+
+#include <algorithm>
+#include <cmath>
+#include <numeric>
+
+#include "base/check.h"
+#include "base/slots.h"
+
+namespace tidegate {
+namespace {
+
+// Each gate is looked at about this often, a few at a time, to see whether it can be closed.
+constexpr Duration kClosingRound = 2s;
+constexpr std::int64_t kMostClosedAtOnce = 128;
+
+// Whether the owner would plan differently if it knew.
+[[nodiscard]] bool has_news(const Gate& gate) {
+  const double rate = gate.demand.rate();
+  const double told = gate.told.rate;
+  const double slice = bytes_per_second(gate.allowance.slice(), gate.allowance.cap());
+  if (!gate.has_own_slice && told == 0 && rate < tuning::kDefaultSliceUse * slice) return false;
+  const double doubt = tuning::kErrors * gate.demand.error();
+  // The further the slice is from the demand, the less a change matters.
+  const double tolerance = std::max(tuning::kFinestChange * told, std::min(told, std::abs(slice - told)) / 3);
+  if (std::abs(rate - told) > std::max(tolerance, doubt * rate)) return true;
+  if (told == 0 || doubt > tuning::kMemberChange) return false;
+  const double lumps = gate.demand.lump() / gate.told.lump;
+  if (lumps > 2 || lumps < 0.5) return true;
+  return gate.fairness_version != kNoFairness &&
+         std::ranges::any_of(gate.demand.demand().members, [&](const MemberPart& member) {
+           return std::abs(member.part - part_of(gate.told.members, member.key, 0)) > tuning::kMemberChange;
+         });
+}
+
+}  // namespace
+
+void GateTable::set_limits(Instant now, GroupId group, const GroupLimits& limits) {
+  check(group != kNoGroup, "slot 0 is no group");
+  keep_up(now);
+  cover_slot(limits_, group);
+  for (const Direction direction : {Direction::kIngress, Direction::kEgress}) {
+    Gate* const gate = find(cap_id(group, direction));
+    if (gate == nullptr) continue;
+    if (limits.serial != limits_[group].serial || limits.shadow != limits_[group].shadow)
+      take_usage(*gate, parked_);
+    gate->allowance.set_cap(now, ladder_, limits.cap(direction));
+    retune(now, *gate);
+  }
+  limits_[group] = limits;
+}
+
+void GateTable::set_ladder(Instant now, const Ladder& ladder) {
+  // A lapse must be felt even if a renewal follows at once: in between, others may have relied on it.
+  keep_up(now);
+  const bool same_shares = ladder.has_same_shares(ladder_);
+  ladder_ = ladder;
+  if (!same_shares || ladder_.rung(now) != rung_) follow_ladder(now);
+}
+
+void GateTable::set_default_slice(Instant now, Share slice, Instant since) {
+  keep_up(now);
+  if (slice == default_slice_) return;
+  if (slice > default_slice_) default_since_ = since;
+  default_slice_ = slice;
+  for (const auto& gate : gates_) {
+    if (gate->has_own_slice) continue;
+    gate->allowance.replace(now, ladder_, slice, std::max(since, rung_since_));
+    retune(now, *gate);
+  }
+}
+
+Instant GateTable::grant(Instant now, CapId cap, Share slice, Instant since, bool is_default) {
+  keep_up(now);
+  Gate& gate = open(now, cap);
+  gate.has_own_slice = !is_default;
+  if (slice > gate.allowance.slice()) gate.raised_at = now;
+  gate.slice_is_all = gate.slice_is_all && slice > 0 && !is_default;
+  if (is_default) {
+    gate.allowance.replace(now, ladder_, std::min(slice, default_slice_), now);
+    gate.told = {};
+    advise(now, {.cap = cap});
+  }
+  const Instant free_from =
+      is_default ? now : gate.allowance.grant(now, ladder_, slice, std::max(since, rung_since_));
+  retune(now, gate);
+  return free_from;
+}
+
+void GateTable::advise(Instant now, const Advice& advice) {
+  Gate& gate = open(now, advice.cap);
+  gate.fairness = advice.fairness;
+  gate.fairness_version = advice.version;
+  gate.slice_is_all = advice.slice_is_all;
+}
+
+void GateTable::forfeit(Instant now) {
+  keep_up(now);
+  default_slice_ = 0;
+  for (const auto& gate : gates_) {
+    gate->has_own_slice = gate->slice_is_all = false;
+    gate->allowance.replace(now, ladder_, 0, now);
+    retune(now, *gate);
+  }
+}
+
+std::vector<Holding> GateTable::holdings(Instant now) {
+  keep_up(now);
+  std::vector<Holding> holdings;
+  for (const auto& gate : gates_) {
+    gate->slice_is_all = false;
+    if (gate->fairness_version != kNoFairness) gate->fairness_version = kStaleFairness;
+    const bool had_told = std::exchange(gate->told, {}).rate > 0;
+    const Allowance& allowance = gate->allowance;
+    if (!gate->has_own_slice && !had_told && allowance.owed(now) == 0 && gate->tokens_paid_by <= now)
+      continue;
+    holdings.push_back({.report = had_told ? report(now, gate->cap) : Report{gate->cap},
+                        .has_own_slice = gate->has_own_slice,
+                        .slice = allowance.slice(),
+                        .owed = allowance.owed(now),
+                        .owed_until = allowance.owed_until(),
+                        .tokens_paid_by = gate->tokens_paid_by});
+  }
+  return holdings;
+}
+
+std::optional<Report> GateTable::next_report(Instant now) {
+  Gate* const gate = find(reports_due_.front());
+  reports_due_.pop_front();
+  gate->report_due = false;
+  gate->demand.update(now);
+  if (has_news(*gate)) return report(now, gate->cap);
+  if (gate->told.rate > 0) silences_.wake(gate->cap, *gate, gate->demand.silent_at());
+  return std::nullopt;
+}
+
+Report GateTable::report(Instant now, CapId cap) {
+  Gate& gate = open(now, cap);
+  // A few packets say too little to plan by.
+  const bool is_known = tuning::kErrors * gate.demand.error() < 1;
+  gate.told = is_known ? gate.demand.demand() : Demand{};
+  if (gate.told.rate > 0) silences_.wake(cap, gate, gate.demand.silent_at());
+  return {cap, gate.told, gate.fairness_version};
+}
+
+void GateTable::count_demand(Instant now, Gate& gate, double bytes, MemberKey key) {
+  if (!gate.demand.add(now, bytes, key)) return;
+  retune(now, gate);
+  if (!gate.report_due && has_news(gate)) queue_report(gate);
+}
+
+// Silence is judged only when the report is made, so that a server which was stalled reads its packets first.
+void GateTable::tick(Instant now) {
+  silences_.run(
+      now, [&](CapId cap) { return find(cap); },
+      [&](CapId cap, Gate& gate) {
+        if (gate.told.rate == 0) return;
+        const Instant silent_at = gate.demand.silent_at();
+        now < silent_at&& silent_at != kNever ? silences_.wake(cap, gate, silent_at) : queue_report(gate);
+      });
+  close_some(now);
+}
+
+double GateTable::usable_fraction(Instant now, CapId cap) const {
+  const Gate* const gate = find(cap);
+  return to_fraction(ladder_.usable(
+      ladder_.rung(now), gate == nullptr ? default_slice_ : gate->allowance.slice(), rate_of(cap)));
+}
+
+void GateTable::collect_usage(std::vector<Usage>& usage) {
+  usage.insert(usage.end(), parked_.begin(), parked_.end());
+  parked_.clear();
+  for (const auto& gate : gates_) take_usage(*gate, usage);
+}
+
+Gate& GateTable::create(Instant now, CapId cap) {
+  keep_up(now);
+  cover_slot(by_cap_, group_of(cap), 2);
+  const Allowance idle(now, ladder_, rate_of(cap), default_slice_, std::max(default_since_, rung_since_));
+  Gate& gate = *gates_.emplace_back(std::make_unique<Gate>(cap, idle));
+  by_cap_[cap] = &gate;
+  retune(now, gate);
+  return gate;
+}
+
+void GateTable::follow_ladder(Instant now) {
+  rung_ = ladder_.rung(now);
+  rung_since_ = now;
+  for (const auto& gate : gates_) {
+    gate->allowance.follow(now, ladder_);
+    retune(now, *gate);
+  }
+}
+
+// With a pool, what would wait for long at a slice is asked for instead.
+void GateTable::retune(Instant now, Gate& gate) const {
+  gate.shaper.follow(now, gate.allowance.meter(), gate.allowance.cap());
+  const double rate = gate.shaper.rate();
+  const double lumps = buffer_for(gate.demand.rate(), gate.demand.lump(), rate);
+  const double cap = std::max(1.0, bytes_per_second(kWholeCap, gate.allowance.cap()));
+  Duration queue = std::clamp(from_seconds(tuning::kSliceQueueBytes / cap), tuning::kShortestSliceQueue,
+                              tuning::kLongestSliceQueue);
+  if (!has_pool())
+    queue = std::clamp(from_seconds(lumps / std::max(lumps, rate)), queue, tuning::kLongestHold);
+  const double burst =
+      gate.fairness.full && has_pool()
+          ? std::min(lumps, std::max(2 * gate.demand.lump(), rate * 2 * to_seconds(tuning::kLongestCatchUp)))
+          : lumps;
+  gate.shaper.set_limits(now,
+                         {burst + rate * to_seconds(tuning::kSliceBurst), queue, 0, 0,
+                          rung_ > Rung::kHeadless ? tuning::kLongestDebt : tuning::kLongestHeadlessDebt});
+}
+
+void GateTable::queue_report(Gate& gate) {
+  if (!std::exchange(gate.report_due, true)) reports_due_.push_back(gate.cap);
+}
+
+void GateTable::close_some(Instant now) {
+  const std::int64_t due =
+      std::min<Duration>(now - closed_at_, kClosingRound) * std::ssize(gates_) / kClosingRound;
+  if (due == 0) return;
+  closed_at_ = now;
+  for (std::int64_t i = 0; i < std::min(due, kMostClosedAtOnce) && !gates_.empty(); ++i) {
+    next_to_close_ = (next_to_close_ + 1) % gates_.size();
+    Gate& gate = *gates_[next_to_close_];
+    if (gate.has_own_slice || gate.held_bytes > 0 || gate.report_due || gate.told.rate > 0 ||
+        std::max(gate.demand.last_arrival(), gate.tokens_paid_by) + kClosingRound > now ||
+        !gate.allowance.at_rest(now))
+      continue;
+    take_usage(gate, parked_);
+    by_cap_[gate.cap] = nullptr;
+    gates_[next_to_close_] = std::move(gates_.back());
+    gates_.pop_back();
+  }
+}
+
+void GateTable::take_usage(Gate& gate, std::vector<Usage>& usage) const {
+  const std::uint64_t offered =
+      std::accumulate(gate.dropped_bytes.begin(), gate.dropped_bytes.end(), gate.forwarded_bytes);
+  if (offered == 0) return;
+  const GroupLimits& group = limits(group_of(gate.cap));
+  const std::uint64_t forwarded = std::exchange(gate.forwarded_bytes, 0);
+  usage.push_back({.cap = gate.cap,
+                   .limits = group,
+                   .offered_bytes = offered,
+                   .forwarded_bytes = group.shadow ? offered : forwarded,
+                   .dropped_bytes = std::exchange(gate.dropped_bytes, {}),
+                   .slice = to_fraction(gate.allowance.meter().share()),
+                   .marked_bytes = std::exchange(gate.marked_bytes, 0),
+                   .waited_byte_seconds = std::exchange(gate.waited_byte_seconds, 0),
+                   .longest_wait = std::exchange(gate.longest_wait, {})});
+}
+
+}  // namespace tidegate

@@ -1,0 +1,109 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "base/ring.h"
+#include "base/timers.h"
+#include "datapath/gate.h"
+
+namespace tidegate {
+
+// A server's caps: their limits, their slices, and what the owner should hear of their demand. A cap on the
+// default slice has a Gate only while it has traffic.
+class GateTable {
+ public:
+  // ---- From the configuration and the lease
+
+  // A zero cap marks an unused slot.
+  void set_limits(Instant now, GroupId group, const GroupLimits& limits);
+  void set_ladder(Instant now, const Ladder& ladder);
+
+  // Goes down the ladder as time passes. Call it before spending anything.
+  void keep_up(Instant now) {
+    if (now >= ladder_.end_of(rung_)) follow_ladder(now);
+  }
+
+  // ---- From the owner
+
+  void set_default_slice(Instant now, Share slice, Instant since);
+
+  // Returns from when whatever was given up is free for others.
+  Instant grant(Instant now, CapId cap, Share slice, Instant since, bool is_default);
+  void advise(Instant now, const Advice& advice);
+  void set_pool_far(bool far) { pool_far_ = far; }
+
+  // Gives up every slice, the default included.
+  void forfeit(Instant now);
+
+  // ---- For the owner
+
+  [[nodiscard]] std::vector<Holding> holdings(Instant now);
+  [[nodiscard]] bool has_reports() const { return !reports_due_.empty(); }
+
+  // None if the news has turned out to be none.
+  [[nodiscard]] std::optional<Report> next_report(Instant now);
+  [[nodiscard]] Report report(Instant now, CapId cap);
+
+  // ---- For the packet path
+
+  // It stays in place while it has traffic.
+  [[nodiscard]] Gate& open(Instant now, CapId cap) {
+    Gate* const gate = find(cap);
+    return gate != nullptr ? *gate : create(now, cap);
+  }
+
+  void count_demand(Instant now, Gate& gate, double bytes, MemberKey key);
+
+  // Looks for silence, and closes gates that are at rest.
+  void tick(Instant now);
+  [[nodiscard]] Instant next_deadline() const { return silences_.next(); }
+
+  // Whether what overflows a slice can be asked for, now or once there is an owner again.
+  [[nodiscard]] bool has_pool() const { return rung_ == Rung::kFull && !pool_far_; }
+
+  // ---- Inspection
+
+  [[nodiscard]] const Ladder& ladder() const { return ladder_; }
+  [[nodiscard]] Rung rung() const { return rung_; }
+  [[nodiscard]] Share default_slice() const { return default_slice_; }
+  [[nodiscard]] const GroupLimits& limits(GroupId group) const {
+    return limits_[group < limits_.size() ? group : kNoGroup];
+  }
+  [[nodiscard]] Rate rate_of(CapId cap) const { return limits(group_of(cap)).cap(direction_of(cap)); }
+
+  // The fraction of a cap that this server may use now, without tokens.
+  [[nodiscard]] double usable_fraction(Instant now, CapId cap) const;
+
+  // Appends the caps that had traffic since the last call, and resets their counts.
+  void collect_usage(std::vector<Usage>& usage);
+
+ private:
+  [[nodiscard]] Gate* find(CapId cap) const { return cap < by_cap_.size() ? by_cap_[cap] : nullptr; }
+  Gate& create(Instant now, CapId cap);
+  void follow_ladder(Instant now);
+  void retune(Instant now, Gate& gate) const;
+  void queue_report(Gate& gate);
+  void close_some(Instant now);
+  void take_usage(Gate& gate, std::vector<Usage>& usage) const;
+
+  std::vector<GroupLimits> limits_{1};  // By GroupId.
+  std::vector<Gate*> by_cap_;
+  std::vector<std::unique_ptr<Gate>> gates_;
+  std::size_t next_to_close_ = 0;
+  Instant closed_at_ = kLongAgo;
+  std::vector<Usage> parked_;  // Of gates that have closed, or changed hands.
+
+  Ladder ladder_;
+  Rung rung_ = Rung::kAlone;
+  Instant rung_since_ = kLongAgo;  // Before this, others may have been on even shares.
+  Share default_slice_ = 0;
+  Instant default_since_ = kLongAgo;
+  bool pool_far_ = false;
+
+  Ring<CapId> reports_due_;
+  Timers<CapId> silences_;
+};
+
+}  // namespace tidegate

@@ -1,0 +1,141 @@
+// What becomes of a packet as it arrives.
+#include "datapath/policer.h"
+
+#include <algorithm>
+#include <bit>
+
+namespace tidegate {
+namespace {
+
+// From 0 up to 1, by Knuth's linear congruential generator.
+[[nodiscard]] double draw(std::uint64_t& state) {
+  state = state * 6'364'136'223'846'793'005U + 1'442'695'040'888'963'407U;
+  return static_cast<double>(state >> 11U) * 0x1p-53;
+}
+
+}  // namespace
+
+void Policer::admit(Instant now, std::span<const PacketHeader> packets, std::span<const Charge> charges,
+                    std::span<Decision> decisions) {
+  gates_.keep_up(now);
+  for (std::size_t i = 0; i < charges.size(); ++i) decisions[i] = admit(now, packets[i], charges[i]);
+}
+
+Decision Policer::admit(Instant now, const PacketHeader& header, const Charge& charge) {
+  std::array<Path, 2> paths;  // By Direction.
+  for (const Direction direction : {Direction::kEgress, Direction::kIngress}) {
+    Path& path = paths[static_cast<std::size_t>(direction)];
+    GroupId slot = direction == Direction::kEgress ? charge.source : charge.destination;
+    for (; slot != kNoGroup && path.size < kMostCaps / 2; slot = gates_.limits(slot).parent) {
+      const CapId cap = cap_id(slot, direction);
+      if (gates_.rate_of(cap) != kUnlimited) path.gates[path.size++] = &gates_.open(now, cap);
+    }
+  }
+  const auto& [ingress, egress] = paths;
+  const bool source_is_shadow = gates_.limits(charge.source).shadow;
+  const bool destination_is_shadow = gates_.limits(charge.destination).shadow;
+  Path enforced = source_is_shadow ? Path{} : egress;
+  if (!destination_is_shadow) {
+    for (Gate* const gate : ingress) enforced.gates[enforced.size++] = gate;
+  }
+  const Decision decision = offer(now, {charge.source, charge.destination}, enforced, header);
+  if (decision.verdict == Verdict::kDrop) return decision;
+  if (source_is_shadow) std::ignore = offer(now, {charge.source, kNoGroup, true}, egress, header);
+  if (destination_is_shadow) std::ignore = offer(now, {kNoGroup, charge.destination, true}, ingress, header);
+  return decision;
+}
+
+Decision Policer::offer(Instant now, QueueKey key, const Path& path, const PacketHeader& header) {
+  if (path.size == 0) return {Verdict::kForward};
+  Packet packet{.arrived = now,
+                .length = header.length,
+                .precedence = {.markable = header.markable && !key.ghosts},
+                .keys = {key_of(header.destination), key_of(header.source)}};
+  const bool worth_asking = classify(now, path, packet);
+
+  const Queue* const queue = path[0].held_bytes > 0 ? queues_.find(key) : nullptr;
+  const Duration held_up = queue != nullptr && queue->unplaced > 0 ? answer_time_ : 0s;
+  Gate* refuser = nullptr;
+  for (std::size_t i = 0; i < path.size; ++i) {
+    Gate& gate = path[i];
+    // A slice that overflows is no sign of congestion while its cap has room.
+    const Precedence precedence{packet.precedence.priority, packet.precedence.markable && gate.fairness.full};
+    const Fit fit = gate.shaper.fit(now, gate.allowance.meter(), packet.length, precedence,
+                                    gate.shaper.limits().queue, held_up);
+    packet.marked |= fit == Fit::kMarked;
+    if (fit != Fit::kNoRoom) continue;
+    packet.unplaced |= 1U << i;
+    const bool asks = (worth_asking || now >= gate.asked_at + tuning::kAskAnyway) &&
+                      !(gate.slice_is_all && precedence.priority == Priority::kExcess);
+    if (!asks || !gates_.has_pool()) refuser = &gate;
+  }
+  if (refuser != nullptr) {
+    for (std::size_t i = 0; i < path.size && gates_.has_pool(); ++i) {
+      if (has(packet.unplaced, i) && !path[i].slice_is_all)
+        path[i].unasked_demand += packet.weights[i] * packet.length;
+    }
+    count_drop(*refuser, packet.length, false);
+    return {Verdict::kDrop};
+  }
+
+  for (std::size_t i = 0; i < path.size; ++i) {
+    if (has(packet.unplaced, i)) {
+      packet.in_train = path[i].asked_at >= path[i].demand.last_arrival();
+      path[i].asked_at = now;
+    } else {
+      packet.places[i] = path[i].shaper.join(now, packet.length);
+    }
+  }
+  if (queue == nullptr && packet.unplaced == 0 && try_pay(now, path, packet, nullptr) == now)
+    return {packet.marked ? Verdict::kMark : Verdict::kForward};
+  return hold(now, key, path, packet);
+}
+
+// Gives the packet its priority, and counts it as demand at each cap as far as the others are likely to pass
+// it. Returns false if it is too far beyond its fair part to be worth an ask.
+bool Policer::classify(Instant now, const Path& path, Packet& packet) {
+  float chance = 1;
+  bool meets_full_cap = false;
+  for (std::size_t i = 0; i < path.size; ++i) {
+    double passing = 1;
+    for (const Gate* const other : path) {
+      if (other != path.gates[i]) passing = std::min(passing, other->fairness.passing(packet.key_at(*other)));
+    }
+    Gate& gate = path[i];
+    packet.weights[i] = static_cast<float>(passing);
+    gates_.count_demand(now, gate, passing * packet.length, packet.key_at(gate));
+    chance = std::min(chance, gate.fairness.chance(packet.key_at(gate)));
+    meets_full_cap |= gate.fairness.is_thinning();
+  }
+  if (chance == 1) {
+    if (meets_full_cap) packet.precedence.priority = Priority::kLight;
+    return true;
+  }
+  const double luck = draw(random_);
+  if (luck >= chance) packet.precedence.priority = Priority::kExcess;
+  return luck < tuning::kAskedTimesFair * chance;
+}
+
+Decision Policer::hold(Instant now, QueueKey key, const Path& path, const Packet& packet) {
+  // A change of the configuration has given these packets other caps.
+  if (const Queue* const old = queues_.find(key); old != nullptr && old->path != path) {
+    while (old->first != kNoTicket) drop(old->first, 0);
+  }
+  if (!queues_.has_ticket()) {
+    for (std::size_t i = 0; i < path.size; ++i) {
+      if (!has(packet.unplaced, i)) path[i].shaper.withdraw(packet.length);
+    }
+    count_drop(path[0], packet.length, true);
+    return {Verdict::kDrop};
+  }
+  Queue& queue = queues_.open(key, path);
+  const Ticket ticket = queues_.push(queue, packet);
+  if (packet.unplaced != 0) tokens_.want(queue);
+  if (queue.first == ticket) wake(queue, now + (packet.unplaced != 0 ? answer_time_ : 1ns));
+  if (queues_.is_crowded()) {
+    for (const Ticket surplus : queues_.surplus()) drop(surplus, 0, true);
+  }
+  return {Verdict::kHold, ticket};
+}
+
+}  // namespace tidegate

@@ -1,0 +1,85 @@
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "datapath/gate_table.h"
+#include "datapath/token_client.h"
+#include "packet/header.h"
+
+namespace tidegate {
+
+// Enforces one server's part of every cap. It has no sockets, threads or clock of its own.
+//
+// A packet pays each of its caps from the server's slice if that has room, and otherwise by a token from the
+// cap's pool. It is held until it has all of them, and charged to none if one refuses.
+//
+// A data plane calls admit() for each batch that it receives and release() for the packets held earlier,
+// sends what those say to pass, released packets first, and then calls sent(). It makes no other call in
+// between. `now` never goes back.
+class Policer {
+ public:
+  // ---- The packet path
+
+  // Fills in one decision for each packet. `charges` has their groups.
+  void admit(Instant now, std::span<const PacketHeader> packets, std::span<const Charge> charges,
+             std::span<Decision> decisions);
+
+  // Appends the verdict for each held packet whose wait has ended. Due at next_deadline().
+  void release(Instant now, std::vector<Decision>& decisions);
+
+  // Drops a held packet: the next release() says so. Does nothing if its wait has ended.
+  void evict(Instant now, Ticket ticket);
+
+  // Packets that have not left by then must be dropped.
+  [[nodiscard]] Instant send_deadline() const { return flight_.deadline(); }
+
+  // What admit() and release() let pass has left, or has been dropped.
+  void sent(Instant now);
+
+  // Lets threads that take turns at the Policer send at the same time. One takes its batch away after
+  // admit(), and puts it back for sent(). Meanwhile others may call admit() and sent() alone.
+  void swap_flight(Flight& flight) { std::swap(flight_, flight); }
+
+  [[nodiscard]] Instant next_deadline() const;
+
+  // ---- For the server's agent
+
+  [[nodiscard]] GateTable& gates() { return gates_; }
+  [[nodiscard]] const GateTable& gates() const { return gates_; }
+  [[nodiscard]] TokenClient& tokens() { return tokens_; }
+  [[nodiscard]] const TokenClient& tokens() const { return tokens_; }
+
+  void take(Instant now, const Answer& answer);
+
+  // How long an ask takes to be answered, unless it waits at its pool.
+  void set_answer_time(Duration span) { answer_time_ = span; }
+
+ private:
+  // ---- Arrivals (policer.cpp)
+  [[nodiscard]] Decision admit(Instant now, const PacketHeader& header, const Charge& charge);
+  [[nodiscard]] Decision offer(Instant now, QueueKey key, const Path& path, const PacketHeader& header);
+  [[nodiscard]] bool classify(Instant now, const Path& path, Packet& packet);
+  [[nodiscard]] Decision hold(Instant now, QueueKey key, const Path& path, const Packet& packet);
+
+  // ---- Held packets (departures.cpp)
+  [[nodiscard]] Instant try_pay(Instant now, const Path& path, const Packet& packet, Token* token);
+  void serve(Instant now, Queue& queue);
+  [[nodiscard]] Instant serve_first(Instant now, Queue& queue);
+  [[nodiscard]] bool try_slices_instead(Instant now, HeldPacket& packet, bool overdue);
+  void wake(Queue& queue, Instant at);
+  void drop(Ticket ticket, std::size_t refuser, bool for_room = false);
+  void finish(Ticket ticket, Verdict verdict);
+  void count_drop(Gate& refuser, std::uint32_t length, bool for_room) const;
+
+  GateTable gates_;
+  Queues queues_;
+  TokenClient tokens_{queues_};
+  Flight flight_;
+  Timers<QueueKey> timers_;
+  std::vector<Decision> released_;
+  Duration answer_time_{};
+  std::uint64_t random_ = 0;
+};
+
+}  // namespace tidegate

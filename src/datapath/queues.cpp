@@ -1,0 +1,96 @@
+#include "datapath/queues.h"
+
+#include <algorithm>
+
+namespace tidegate {
+namespace {
+
+// The rest are for what arrives before the caller has heard of the drops that make room.
+constexpr std::size_t kCrowdedTickets = kMaxHeldPackets - kMaxHeldPackets / 16;
+
+}  // namespace
+
+Queue* Queues::find(QueueKey key) {
+  const auto found = queues_.find(key);
+  return found == queues_.end() ? nullptr : &found->second;
+}
+
+Queue& Queues::open(QueueKey key, const Path& path) {
+  Queue& queue = queues_[key];
+  queue.key = key;
+  queue.path = path;
+  return queue;
+}
+
+void Queues::close_if_empty(const Queue& queue) {
+  if (queue.first == kNoTicket) queues_.erase(QueueKey{queue.key});
+}
+
+void Queues::for_each(absl::FunctionRef<void(Queue&)> visit) {
+  for (auto& [key, queue] : queues_) visit(queue);
+}
+
+Ticket Queues::push(Queue& queue, const Packet& packet) {
+  if (free_.empty()) {
+    free_.push_back(static_cast<Ticket>(packets_.size()));
+    packets_.emplace_back();
+  }
+  const Ticket ticket = free_.back();
+  free_.pop_back();
+  packets_[ticket] = {packet, &queue, queue.last};
+  (queue.last == kNoTicket ? queue.first : packets_[queue.last].next) = ticket;
+  queue.last = ticket;
+  if (packet.unplaced != 0) {
+    ++queue.unplaced;
+    if (queue.next_to_ask == kNoTicket) queue.next_to_ask = ticket;
+  }
+  bytes_ += packet.length;
+  for (Gate* const gate : queue.path) gate->held_bytes += packet.length;
+  return ticket;
+}
+
+void Queues::remove(Ticket ticket) {
+  HeldPacket& packet = packets_[ticket];
+  Queue& queue = *std::exchange(packet.queue, nullptr);
+  (packet.previous == kNoTicket ? queue.first : packets_[packet.previous].next) = packet.next;
+  (packet.next == kNoTicket ? queue.last : packets_[packet.next].previous) = packet.previous;
+  if (queue.next_to_ask == ticket) queue.next_to_ask = packet.next;
+  if (packet.unplaced != 0) --queue.unplaced;
+  bytes_ -= packet.length;
+  for (Gate* const gate : queue.path) gate->held_bytes -= packet.length;
+  removed_.push_back(ticket);
+}
+
+void Queues::recycle() {
+  free_.insert(free_.end(), removed_.begin(), removed_.end());
+  removed_.clear();
+}
+
+bool Queues::is_crowded() const {
+  return bytes_ > tuning::kMostHeldBytes ||
+         packets_.size() - free_.size() - removed_.size() > kCrowdedTickets;
+}
+
+std::vector<Ticket> Queues::surplus() {
+  // A packet takes a ticket however small it is.
+  constexpr std::size_t kTicketBytes = tuning::kMostHeldBytes / kMaxHeldPackets;
+  std::map<CapId, std::size_t> room_taken;
+  for (const HeldPacket& packet : packets_) {
+    if (packet.queue == nullptr) continue;
+    for (const Gate* const gate : packet.queue->path)
+      room_taken[gate->cap] += std::max<std::size_t>(packet.length, kTicketBytes);
+  }
+  const CapId longest =
+      std::ranges::max_element(room_taken, {}, [](const auto& cap) { return cap.second; })->first;
+  std::vector<Ticket> tickets;
+  for (Ticket ticket = 0; ticket < packets_.size(); ++ticket) {
+    const Queue* const queue = packets_[ticket].queue;
+    if (queue != nullptr && std::ranges::count(queue->path, longest, &Gate::cap) > 0)
+      tickets.push_back(ticket);
+  }
+  std::ranges::stable_sort(tickets, std::greater{}, [&](Ticket ticket) { return packets_[ticket].arrived; });
+  tickets.resize((tickets.size() + 1) / 2);
+  return tickets;
+}
+
+}  // namespace tidegate

@@ -1,0 +1,94 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "datapath/gate.h"
+
+namespace tidegate {
+
+inline constexpr Ticket kNoTicket = kMaxHeldPackets;
+
+// A packet that its caps have taken in.
+struct Packet {
+  Instant arrived;
+  std::uint32_t length = 0;
+  Precedence precedence;
+  bool marked = false;
+  bool in_train = false;  // It came with the last packet that needed a token.
+  PathMask unplaced = 0;  // The caps that a token must pay. It has a place at the slices of the others.
+  std::array<MemberKey, 2> keys{};         // By Direction.
+  std::array<float, kMostCaps> weights{};  // How far it counts as demand at each cap.
+  std::array<Shaper::Place, kMostCaps> places{};
+
+  [[nodiscard]] MemberKey key_at(const Gate& gate) const {
+    return keys[static_cast<std::size_t>(direction_of(gate.cap))];
+  }
+};
+
+// Names the packets between two slots, which stay in order. A shadow cap has a queue of its own, of ghosts:
+// they stand for packets that have been forwarded already.
+struct QueueKey {
+  GroupId source = kNoGroup;
+  GroupId destination = kNoGroup;
+  bool ghosts = false;
+
+  auto operator<=>(const QueueKey&) const = default;
+};
+
+struct Queue {
+  QueueKey key;
+  Path path;
+  Ticket first = kNoTicket;
+  Ticket last = kNoTicket;
+  Ticket next_to_ask = kNoTicket;  // None before it still needs an ask.
+  std::uint32_t unplaced = 0;      // Packets.
+  bool ask_due = false;
+  Instant wake_at = kNever;
+};
+
+struct HeldPacket : Packet {
+  Queue* queue = nullptr;  // Null once it has left.
+  Ticket previous = kNoTicket;
+  Ticket next = kNoTicket;
+  AskId ask = 0;
+};
+
+// The packets that a server holds, in bounded memory.
+class Queues {
+ public:
+  [[nodiscard]] Queue* find(QueueKey key);
+  [[nodiscard]] Queue& open(QueueKey key, const Path& path);
+  void close_if_empty(const Queue& queue);
+  void for_each(absl::FunctionRef<void(Queue&)> visit);
+
+  [[nodiscard]] HeldPacket& operator[](Ticket ticket) { return packets_[ticket]; }
+  [[nodiscard]] bool holds(Ticket ticket) const {
+    return ticket < packets_.size() && packets_[ticket].queue != nullptr;
+  }
+
+  [[nodiscard]] bool has_ticket() const { return !free_.empty() || packets_.size() < kMaxHeldPackets; }
+  Ticket push(Queue& queue, const Packet& packet);
+
+  // Its ticket is not given out again before recycle().
+  void remove(Ticket ticket);
+  void recycle();
+
+  // Whether so much is held that room should be made.
+  [[nodiscard]] bool is_crowded() const;
+
+  // The newer half of the packets of the cap that has the most bytes here, newest first in each queue.
+  [[nodiscard]] std::vector<Ticket> surplus();
+
+ private:
+  std::map<QueueKey, Queue> queues_;
+  std::vector<HeldPacket> packets_;  // By ticket.
+  std::vector<Ticket> free_;
+  std::vector<Ticket> removed_;
+  std::size_t bytes_ = 0;
+};
+
+}  // namespace tidegate

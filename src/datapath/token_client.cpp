@@ -1,0 +1,154 @@
+#include "datapath/token_client.h"
+
+#include <algorithm>
+
+namespace tidegate {
+namespace {
+
+// So that one queue's flood does not keep the others' asks waiting.
+constexpr std::size_t kAsksPerTurn = 64;
+
+constexpr double kMostRunBytes = 1 << 28;
+
+[[nodiscard]] double longest_run(const Path& path) {
+  double bytes = kMostRunBytes;
+  for (const Gate* const gate : path)
+    bytes = std::min(bytes, tuning::kLongestRun * bytes_per_second(kWholeCap, gate->allowance.cap()));
+  return bytes;
+}
+
+[[nodiscard]] Ask describe(const Path& path, const Packet& first, std::uint32_t bytes) {
+  Ask ask{.bytes = bytes, .precedence = first.precedence, .in_train = first.in_train};
+  for (std::size_t i = 0; i < path.size; ++i) {
+    if (!has(first.unplaced, i)) continue;
+    Gate& gate = path[i];
+    // Asks count for their own bytes, and the first also for those that were dropped unasked.
+    const double demand = std::min(gate.unasked_demand + bytes * first.weights[i], kMostRunBytes);
+    ask.parts.push_back(
+        {gate.cap, static_cast<std::uint32_t>(demand), gate.fairness_version, first.key_at(gate)});
+    gate.unasked_demand = 0;
+  }
+  return ask;
+}
+
+}  // namespace
+
+void TokenClient::want(Queue& queue) {
+  if (!std::exchange(queue.ask_due, true)) due_.push_back(queue.key);
+}
+
+void TokenClient::ask(absl::FunctionRef<void(const Ask&)> send) {
+  Queue* const queue = queues_.find(due_.front());
+  due_.pop_front();
+  if (queue == nullptr || !std::exchange(queue->ask_due, false)) return;
+
+  const std::size_t first_new = asks_.size();
+  const double most = longest_run(queue->path);
+  Ticket& next = queue->next_to_ask;
+  for (; next != kNoTicket && asks_.size() < first_new + kAsksPerTurn; next = queues_[next].next) {
+    HeldPacket& packet = queues_[next];
+    if (packet.unplaced == 0 || packet.ask != 0) continue;
+    const auto is_alike = [&](const OpenAsk& run) {
+      const HeldPacket& first = queues_[run.packets.front()];
+      return first.unplaced == packet.unplaced && first.precedence == packet.precedence;
+    };
+    const auto newest = asks_.rend() - static_cast<std::ptrdiff_t>(first_new);
+    auto run = std::find_if(asks_.rbegin(), newest, is_alike);
+    if (run == newest || run->token.bytes + packet.length > most) {
+      asks_.emplace_back().token.pays = packet.unplaced;
+      run = asks_.rbegin();
+    }
+    run->packets.push_back(next);
+    ++run->waiting;
+    run->token.bytes += packet.length;
+    packet.ask = first_ask_ + static_cast<AskId>(asks_.rend() - run - 1);
+  }
+  for (std::size_t i = first_new; i < asks_.size(); ++i)
+    send(describe(queue->path, queues_[asks_[i].packets.front()], asks_[i].token.bytes));
+  if (next != kNoTicket) want(*queue);
+}
+
+absl::InlinedVector<Ticket, 2> TokenClient::take(const Answer& answer) {
+  OpenAsk* const ask = find(answer.ask);
+  if (ask == nullptr || std::exchange(ask->answered, true)) return {};
+  ask->fit = answer.fit;
+  if (answer.fit != Fit::kNoRoom) {
+    ask->token.until = answer.until;
+    granted_.push_back(answer.ask);
+  }
+  absl::InlinedVector<Ticket, 2> tickets = waiting_for(answer.ask);
+  close_if_done(answer.ask);
+  return tickets;
+}
+
+void TokenClient::detach(HeldPacket& packet) {
+  const AskId id = std::exchange(packet.ask, 0);
+  if (id == 0) return;
+  --find(id)->waiting;
+  close_if_done(id);
+}
+
+void TokenClient::expire(Instant now, absl::FunctionRef<void(Ticket)> missed) {
+  for (; !granted_.empty(); granted_.pop_front()) {
+    const OpenAsk* const ask = find(granted_.front());
+    if (ask == nullptr || ask->waiting == 0) continue;
+    if (now < ask->token.until) return;
+    for (const Ticket ticket : waiting_for(granted_.front())) missed(ticket);
+  }
+}
+
+void TokenClient::land(Instant time) {
+  if (flying_.empty()) return;
+  for (const Receipt& receipt : flying_) {
+    receipts_.push_back(receipt);
+    if (receipt.used) last_use_ = time;
+  }
+  flying_.clear();
+  receipts_since_ = std::min(receipts_since_, time);
+}
+
+void TokenClient::reset() {
+  for (AskId id = first_ask_; !asks_.empty() && id < first_ask_ + asks_.size();
+       id = std::max(id + 1, first_ask_)) {
+    for (const Ticket ticket : waiting_for(id)) ask_again(queues_[ticket]);
+  }
+  asks_.clear();
+  first_ask_ = 1;
+  granted_.clear();
+  flying_.clear();
+  take_receipts([](const Receipt&) {});
+}
+
+void TokenClient::take_receipts(absl::FunctionRef<void(const Receipt&)> send) {
+  for (const Receipt& receipt : receipts_) send(receipt);
+  receipts_.clear();
+  receipts_since_ = kNever;
+}
+
+TokenClient::OpenAsk* TokenClient::find(AskId id) {
+  return id >= first_ask_ && id - first_ask_ < asks_.size() ? &asks_[id - first_ask_] : nullptr;
+}
+
+absl::InlinedVector<Ticket, 2> TokenClient::waiting_for(AskId id) {
+  absl::InlinedVector<Ticket, 2> tickets;
+  for (const Ticket ticket : find(id)->packets) {
+    if (queues_[ticket].ask == id) tickets.push_back(ticket);
+  }
+  return tickets;
+}
+
+void TokenClient::ask_again(HeldPacket& packet) {
+  detach(packet);
+  packet.queue->next_to_ask = packet.queue->first;
+  want(*packet.queue);
+}
+
+void TokenClient::close_if_done(AskId id) {
+  const OpenAsk& ask = *find(id);
+  if (!ask.answered || ask.waiting > 0) return;
+  if (ask.fit != Fit::kNoRoom) flying_.push_back({id, ask.used});
+  for (; !asks_.empty() && asks_.front().answered && asks_.front().waiting == 0; ++first_ask_)
+    asks_.pop_front();
+}
+
+}  // namespace tidegate

@@ -1,0 +1,78 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <deque>
+#include <span>
+#include <vector>
+
+#include "base/ring.h"
+#include "datapath/queues.h"
+#include "enforce/flight.h"
+
+namespace tidegate {
+
+// Asks the pools for the held packets that slices cannot take, keeps the tokens, and says what became of
+// each. A token pays only for the packets that its ask named.
+class TokenClient {
+ public:
+  struct OpenAsk {
+    absl::InlinedVector<Ticket, 2> packets;  // Some may have left, or have passed to a later ask.
+    std::uint32_t waiting = 0;               // The others.
+    Token token;
+    Fit fit = Fit::kNoRoom;
+    bool answered = false;
+    bool used = false;
+  };
+
+  explicit TokenClient(Queues& queues) : queues_(queues) {}
+
+  // Notes that the queue has packets that need an ask.
+  void want(Queue& queue);
+  [[nodiscard]] bool has_asks() const { return !due_.empty(); }
+
+  // Makes the asks of the queue that has waited longest. A long one takes several turns.
+  void ask(absl::FunctionRef<void(const Ask&)> send);
+
+  // Null if the packet has none.
+  [[nodiscard]] OpenAsk* ask_of(const HeldPacket& packet) { return find(packet.ask); }
+
+  // Returns the packets that the answer is for.
+  [[nodiscard]] absl::InlinedVector<Ticket, 2> take(const Answer& answer);
+
+  // The packet no longer waits for its ask.
+  void detach(HeldPacket& packet);
+
+  // Gives up the tokens that have run out. `missed` must detach() each of their packets, or ask_again().
+  void expire(Instant now, absl::FunctionRef<void(Ticket)> missed);
+  void ask_again(HeldPacket& packet);
+
+  // What has been paid for by tokens has left, by `time`.
+  void land(Instant time);
+
+  // All asks and tokens are void, as their session has ended.
+  void reset();
+
+  [[nodiscard]] bool has_receipts() const { return !receipts_.empty(); }
+  [[nodiscard]] Instant receipts_since() const { return receipts_since_; }
+  [[nodiscard]] Instant last_use() const { return last_use_; }  // Of any token that they are for.
+  void take_receipts(absl::FunctionRef<void(const Receipt&)> send);
+
+ private:
+  [[nodiscard]] OpenAsk* find(AskId id);
+  [[nodiscard]] absl::InlinedVector<Ticket, 2> waiting_for(AskId id);
+  void close_if_done(AskId id);
+
+  Queues& queues_;
+  Ring<QueueKey> due_;
+  std::deque<OpenAsk> asks_;
+  AskId first_ask_ = 1;
+  Ring<AskId> granted_;  // Roughly in order of expiry.
+
+  std::vector<Receipt> flying_;  // Their packets may not have left yet.
+  std::vector<Receipt> receipts_;
+  Instant receipts_since_ = kNever;
+  Instant last_use_ = kLongAgo;
+};
+
+}  // namespace tidegate

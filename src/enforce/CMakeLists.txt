@@ -1,0 +1,1 @@
+tidegate_component(enforce LINK tidegate_base)

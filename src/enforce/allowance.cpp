@@ -1,0 +1,49 @@
+#include "enforce/allowance.h"
+
+#include <algorithm>
+
+namespace tidegate {
+
+Allowance::Allowance(Instant now, const Ladder& ladder, Rate cap, Share slice, Instant since)
+    : cap_(cap), price_(cap), slice_(slice), rung_(ladder.rung(now)) {
+  resize(now, ladder, since);
+}
+
+// A raise that nobody granted may be the very area that this server has just given up.
+void Allowance::follow(Instant now, const Ladder& ladder) { replace(now, ladder, slice_, now); }
+
+void Allowance::set_cap(Instant now, const Ladder& ladder, Rate cap) {
+  cap_ = cap;
+  price_ = Price(cap);
+  // What was sent alone was a rate, and is that much more of a cap that was cut long ago.
+  if (rung_ == Rung::kAlone && meter_.share() > 0)
+    meter_.restate(std::max(meter_.share(), ladder.usable(rung_, slice_, cap)));
+  follow(now, ladder);
+}
+
+Instant Allowance::grant(Instant now, const Ladder& ladder, Share slice, Instant since) {
+  if (ladder.rung(now) != rung_) follow(now, ladder);
+  slice_ = slice;
+  const Instant free_from = resize(now, ladder, std::max(since, owed_unseen_until_));
+  return std::max(free_from, owed_unseen_until_);
+}
+
+void Allowance::replace(Instant now, const Ladder& ladder, Share slice, Instant since) {
+  slice_ = slice;
+  rung_ = ladder.rung(now);
+  owed_unseen_until_ = std::max(owed_unseen_until_, resize(now, ladder, std::max(since, owed_until_)));
+}
+
+Instant Allowance::resize(Instant now, const Ladder& ladder, Instant since) {
+  const Share share = ladder.usable(rung_, slice_, cap_);
+  if (share > meter_.share()) meter_.raise(now, share, since, ladder.held_until(rung_, share));
+  if (share >= meter_.share()) return kLongAgo;
+  owed_ = std::min(kWholeCap, owed(now) + meter_.share() - share);
+  meter_.cut(share);
+  // Packets that another thread is still sending are paid for within a window.
+  const Instant free_from = meter_.cuts_free_from().value_or(now + kWindow);
+  owed_until_ = std::max(owed_until_, free_from);
+  return free_from;
+}
+
+}  // namespace tidegate

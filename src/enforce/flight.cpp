@@ -1,0 +1,46 @@
+#include "enforce/flight.h"
+
+#include <algorithm>
+
+namespace tidegate {
+
+bool Flight::try_spend(Instant now, const Ladder& ladder, std::span<Allowance* const> caps, Token* token,
+                       std::uint32_t length) {
+  const Rung rung = ladder.rung(now);
+  if (token != nullptr && (rung != Rung::kFull || now >= token->until || token->bytes < length)) return false;
+  const std::size_t before = payments_.size();
+  for (std::size_t i = 0; i < caps.size(); ++i) {
+    if (token != nullptr && (token->pays >> i & 1U) != 0) continue;
+    Allowance& cap = *caps[i];
+    const Instant held_until = ladder.held_until(rung, cap.meter_.share());
+    const std::optional<Meter::Reservation> reservation =
+        cap.rung_ == rung ? cap.meter_.try_reserve(now, cap.price_.of(length), now, held_until)
+                          : std::nullopt;
+    if (!reservation) {
+      for (; payments_.size() > before; payments_.pop_back())
+        payments_.back().payer->meter_.cancel(payments_.back().reservation);
+      return false;
+    }
+    payments_.push_back({&cap, *reservation, held_until});
+  }
+  if (token != nullptr) {
+    token->bytes -= length;
+    tokens_until_ = std::min(tokens_until_, token->until);
+  }
+  return true;
+}
+
+Instant Flight::deadline() const {
+  Instant deadline = tokens_until_;
+  for (const Payment& payment : payments_)
+    deadline = std::min(deadline, payment.held_until - payment.payer->meter_.reserved_time());
+  return deadline;
+}
+
+void Flight::land(Instant time) {
+  for (const Payment& payment : payments_) payment.payer->meter_.settle(payment.reservation, time);
+  payments_.clear();
+  tokens_until_ = kNever;
+}
+
+}  // namespace tidegate

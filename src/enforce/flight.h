@@ -1,0 +1,43 @@
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "enforce/allowance.h"
+
+namespace tidegate {
+
+// A pool's permission to send some bytes once.
+struct Token {
+  std::uint32_t bytes = 0;
+  std::uint8_t pays = 0;  // A bit for each place in its packets' list of caps.
+  Instant until = kLongAgo;
+};
+
+// Packets that have been paid for, and are not yet known to have left. try_spend() is the only way for a
+// server to come by permission to forward a capped packet.
+class Flight {
+ public:
+  // Pays every cap in the list, by the token or else by its slice, or pays none. `token` may be null.
+  [[nodiscard]] bool try_spend(Instant now, const Ladder& ladder, std::span<Allowance* const> caps,
+                               Token* token, std::uint32_t length);
+
+  // Packets that have not left by then must be dropped: what paid for them will have run out.
+  [[nodiscard]] Instant deadline() const;
+
+  // All have been sent or dropped by `time`.
+  void land(Instant time);
+
+ private:
+  struct Payment {
+    Allowance* payer = nullptr;
+    Meter::Reservation reservation;
+    Instant held_until;
+  };
+
+  std::vector<Payment> payments_;
+  Instant tokens_until_ = kNever;
+};
+
+}  // namespace tidegate

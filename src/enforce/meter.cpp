@@ -1,0 +1,196 @@
+#include "enforce/meter.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+
+namespace tidegate {
+namespace {
+
+// Spending this close together shares a log entry, at the later time. That bounds the log.
+constexpr Duration kLogSlot = 500us;
+
+// Ratios are fixed-point numbers, and scaling by one rounds up.
+constexpr unsigned kRatioBits = 32;
+
+[[nodiscard]] std::uint64_t ratio_of(Share numerator, Share denominator) {
+  return ((static_cast<std::uint64_t>(numerator) << kRatioBits) + denominator - 1) / denominator;
+}
+
+[[nodiscard]] std::int64_t scale(std::int64_t value, std::uint64_t ratio) {
+  return static_cast<std::int64_t>((static_cast<__int128>(value) * ratio + (1ULL << kRatioBits) - 1) >>
+                                   kRatioBits);
+}
+
+[[nodiscard]] std::int64_t slot_of(Instant time) { return time.time_since_epoch() / kLogSlot; }
+
+}  // namespace
+
+void Meter::raise(Instant now, Share share, Instant since, Instant held_until) {
+  check(share > share_, "a raise adds to the share");
+  const Instant start = std::max({now, since, raised_at_});
+  if (paid_until_ > start) {
+    // The larger share pays the debt sooner, but only if it is held for that long.
+    const Instant sooner = start + Duration{scale((paid_until_ - start).count(), ratio_of(share_, share))};
+    if (sooner <= held_until) paid_until_ = sooner;
+  }
+  if (since > now - kWindow) raises_.push_back({since, share - share_});
+  raised_at_ = std::max(raised_at_, since);
+  share_ = share;
+}
+
+void Meter::cut(Share share) {
+  check(share >= 0 && share < share_, "a cut takes from the share");
+  if (earlier_.empty()) {
+    cuts_paid_until_ = kLongAgo;
+    cuts_reserved_time_ = {};
+  }
+  cuts_paid_until_ = debt_start(cuts_paid_until_);
+  cuts_reserved_time_ = std::max(cuts_reserved_time_, reserved_time());
+  restate(share);
+}
+
+void Meter::restate(Share share) {
+  const std::uint64_t ratio = ratio_of(share, share_);
+  for (Earlier& earlier : earlier_) earlier.ratio = scale(static_cast<std::int64_t>(earlier.ratio), ratio);
+  if (reserved_ > 0) earlier_.push_back({cuts_, std::exchange(reserved_, 0), ratio});
+  ++cuts_;
+  if (share == 0) {
+    log_.clear();
+    raises_.clear();
+  }
+  spent_ = 0;
+  for (std::uint32_t i = 0; i < log_.size(); ++i) {
+    log_[i].cost = scale(log_[i].cost, ratio);
+    spent_ += log_[i].cost;
+  }
+  for (Raise& raise : raises_) raise.amount = static_cast<Share>(scale(raise.amount, ratio));
+  share_ = share;
+}
+
+void Meter::void_savings(Instant since) {
+  raised_at_ = std::max(raised_at_, since);
+  raises_.assign({{raised_at_, share_}});
+  forget_before(since - 1ns);
+}
+
+std::optional<Instant> Meter::cuts_free_from() const {
+  if (!earlier_.empty()) return std::nullopt;
+  return cuts_paid_until_ + cuts_reserved_time_;
+}
+
+std::optional<Meter::Reservation> Meter::try_reserve(Instant now, Area cost, Instant latest_use,
+                                                     Instant held_until) {
+  forget_before(now - kWindow);
+  if (cost <= 0 || cost > unspent(now)) return std::nullopt;
+  const Instant use = std::max({now, latest_use, reserved() > 0 ? latest_use_ : kLongAgo});
+  const Duration time_left = std::clamp(held_until - debt_start(use), Duration::zero(), kWindow);
+  if (reserved() + cost > area(share_, time_left)) return std::nullopt;
+  latest_use_ = use;
+  reserved_ += cost;
+  return Reservation{cost, cuts_};
+}
+
+void Meter::settle(Reservation reservation, Instant left_by) {
+  if (reservation.cuts != cuts_) cuts_paid_until_ = std::max(cuts_paid_until_, left_by);
+  const Area cost = close(reservation);
+  if (cost == 0) return;
+  paid_until_ = debt_start(left_by) + time_to_pay(cost);
+  record(left_by, cost);
+}
+
+void Meter::cancel(Reservation reservation) { close(reservation); }
+
+Instant Meter::paid_by(Instant use, Area cost) const {
+  return debt_start(std::max(use, reserved() > 0 ? latest_use_ : kLongAgo)) + time_to_pay(reserved() + cost);
+}
+
+bool Meter::guard_allows(Instant time, Area cost) const {
+  Area left = unspent(time);
+  for (std::uint32_t i = 0; left < cost && i < log_.size() && log_[i].at <= time - kWindow; ++i)
+    left += log_[i].cost;
+  return left >= cost;
+}
+
+Instant Meter::guard_opens(Instant now, Area cost) const {
+  if (cost > area(share_, kWindow)) return kNever;
+  const Area missing = cost - unspent(now);
+  if (missing <= 0) return now;
+
+  // The window gains worth while recent raises slide into it, and loses spending as that slides out.
+  Share growth = 0;
+  for (const Raise& raise : raises_) growth += raise.since > now - kWindow ? raise.amount : 0;
+  Area freed = 0;
+  Instant step = now;
+  for (std::uint32_t i = 0; i < log_.size(); ++i) {
+    const Instant leaves = std::max(now, log_[i].at + kWindow);
+    if (freed + area(growth, leaves - now) >= missing) break;
+    step = leaves;
+    freed += log_[i].cost;
+    if (freed >= missing) return step;
+  }
+  return growth == 0 ? kNever : std::max(step, now + Duration{(missing - freed) / growth + 1});
+}
+
+bool Meter::at_rest(Instant now) const {
+  return reserved_ == 0 && earlier_.empty() && debt_start(*cuts_free_from()) + kWindow < now;
+}
+
+Area Meter::reserved() const {
+  Area sum = reserved_;
+  for (const Earlier& earlier : earlier_) sum += scale(earlier.cost, earlier.ratio);
+  return sum;
+}
+
+Area Meter::unspent(Instant time) const {
+  const Instant start = time - kWindow;
+  Area left = area(share_, kWindow) - spent_ - reserved();
+  for (const Raise& raise : raises_) left -= area(raise.amount, std::clamp(raise.since, start, time) - start);
+  return left;
+}
+
+Duration Meter::time_to_pay(Area cost) const {
+  if (cost == 0) return {};
+  check(share_ > 0, "only a share can be spent");
+  return Duration{(cost + share_ - 1) / share_};
+}
+
+// Returns the part that is still this meter's to pay.
+Area Meter::close(Reservation reservation) {
+  if (reservation.cuts == cuts_) {
+    reserved_ -= reservation.cost;
+    check(reserved_ >= 0, "a reservation is closed once");
+    return reservation.cost;
+  }
+  const auto earlier = std::ranges::find(earlier_, reservation.cuts, &Earlier::cuts);
+  check(earlier != earlier_.end() && earlier->cost >= reservation.cost, "a reservation is closed once");
+  const Area cost = scale(reservation.cost, earlier->ratio);
+  earlier->cost -= reservation.cost;
+  if (earlier->cost == 0) earlier_.erase(earlier);
+  return cost;
+}
+
+void Meter::record(Instant at, Area cost) {
+  spent_ += cost;
+  std::uint32_t place = log_.size();
+  while (place > 0 && slot_of(log_[place - 1].at) > slot_of(at)) --place;
+  if (place > 0 && slot_of(log_[place - 1].at) == slot_of(at)) {
+    log_[place - 1] = {std::max(log_[place - 1].at, at), log_[place - 1].cost + cost};
+    return;
+  }
+  log_.push_back({at, cost});
+  for (std::uint32_t i = log_.size() - 1; i > place; --i) std::swap(log_[i - 1], log_[i]);
+}
+
+void Meter::forget_before(Instant start) {
+  while (!log_.empty() && log_.front().at <= start) {
+    spent_ -= log_.front().cost;
+    log_.pop_front();
+  }
+  if (raises_.empty()) return;
+  const auto old =
+      std::ranges::remove_if(raises_, [start](const Raise& raise) { return raise.since <= start; });
+  raises_.erase(old.begin(), old.end());
+}
+
+}  // namespace tidegate

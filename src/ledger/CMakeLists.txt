@@ -1,0 +1,1 @@
+tidegate_component(ledger LINK tidegate_enforce)

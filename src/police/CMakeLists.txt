@@ -1,1 +1,0 @@
-tidegate_component(police LINK tidegate_base absl::function_ref)

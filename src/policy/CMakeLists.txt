@@ -1,0 +1,1 @@
+tidegate_component(policy LINK tidegate_enforce)

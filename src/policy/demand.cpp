@@ -1,0 +1,134 @@
+#include "policy/demand.h"
+
+#include <algorithm>
+#include <cmath>
+#include <numbers>
+
+namespace tidegate {
+namespace {
+
+// The rates, over the present one, that best tell it from twice and from a quarter as much.
+constexpr double kRiseReference = 1 / std::numbers::ln2;
+constexpr double kFallReference = 0.75 / (2 * std::numbers::ln2);
+
+// Hardly anything is remembered after it.
+constexpr Duration kLongestGap = 4 * tuning::kLongestMemory;
+
+// Close to exp(-x), and never negative.
+[[nodiscard]] double fade(double x) { return 1 / (1 + x * (1 + x * (0.5 + x / 6))); }
+
+}  // namespace
+
+void DemandEstimator::add(Instant now, double bytes, MemberKey key, bool arrives) {
+  if (arrives) {
+    close_arrival();
+    gap_ = std::min<Duration>(now - std::exchange(arrived_at_, now), kLongestGap);
+  }
+  arrival_ += bytes;
+  count_member(bytes, key);
+}
+
+void DemandEstimator::update(Instant now) {
+  if (now < silent_at()) return;
+  restart({});
+  arrival_ = 0;
+}
+
+Instant DemandEstimator::silent_at() const {
+  if (rate_ <= 0) return kNever;
+  const double behind = std::max(0.0, fall_.level + kFallReference * rate_ * to_seconds(gap_) - arrival_);
+  const double seconds = (threshold(tuning::kFallLumps) - behind) / (kFallReference * rate_);
+  return arrived_at_ + from_seconds(std::min(seconds, to_seconds(kLongestGap)));
+}
+
+Demand DemandEstimator::demand() const {
+  Demand demand{.rate = rate_, .lump = lump_};
+  if (rate_ <= 0) return demand;
+  demand.noise = std::sqrt(scatter_ / (rate_ * memory_seconds()));
+  for (std::size_t i = 0; i < members_.size(); ++i) {
+    if (members_[i].part > 0) demand.members[i] = {members_[i].key, members_[i].part / member_bytes_};
+  }
+  return demand;
+}
+
+double DemandEstimator::error() const {
+  return bytes_ <= 0 ? 0 : std::sqrt(scatter_ / bytes_) + lump_ / bytes_;
+}
+
+// Books the last arrival with the gap before it, so that a stall and its backlog cancel out.
+void DemandEstimator::close_arrival() {
+  const double bytes = std::exchange(arrival_, 0);
+  if (bytes <= 0) return;
+  // How long the silence lasted says nothing about the traffic that ends it.
+  const double gap = to_seconds(bytes_ > 0 ? gap_ : std::min(gap_, tuning::kLongestMemory / 4));
+  const double expected = rate_ * gap;
+
+  const double largest =
+      std::max(largest_arrival_, tuning::kLumpGrowth * rate_ * to_seconds(tuning::kTrainSpan));
+  const double counted = std::min(bytes, largest);
+  const double faded = fade(to_seconds(gap_) / to_seconds(tuning::kLongestMemory));
+  const double surprise = std::min(std::abs(bytes - expected), largest);
+  weight_ = weight_ * faded + counted;
+  lump_ += (counted - lump_) * counted / weight_;
+  scatter_ += (surprise * surprise - scatter_ * counted) / weight_;
+  peak_ = std::max({peak_ * faded, counted, tuning::kFullPacket});
+  if (arrived_at_ >= largest_set_at_ + tuning::kLumpGrowthTime) {
+    largest_arrival_ = tuning::kLumpGrowth * peak_;
+    largest_set_at_ = arrived_at_;
+  }
+
+  const double kept = fade(gap / memory_seconds());
+  bytes_ = bytes_ * kept + bytes;
+  seconds_ = seconds_ * kept + gap;
+  rate_ = bytes_ / std::max(seconds_, to_seconds(tuning::kTrainSpan));
+  for (MemberPart& member : members_) member.part *= static_cast<float>(kept);
+  member_bytes_ *= static_cast<float>(kept);
+
+  // The arrival that begins a test's evidence only dates it: the gap before it was at the old rate.
+  const auto weigh = [&](Evidence& evidence, double level) {
+    evidence = evidence.level > 0 ? Evidence{level, evidence.bytes + bytes, evidence.seconds + gap}
+                                  : Evidence{level};
+    evidence.level = std::max(0.0, level);
+  };
+  weigh(rise_, rise_.level + counted - kRiseReference * expected);
+  weigh(fall_, fall_.level - bytes + kFallReference * expected);
+  if (rise_.level > threshold(tuning::kRiseLumps)) restart(rise_);
+  if (fall_.level > threshold(tuning::kFallLumps)) restart(fall_);
+}
+
+void DemandEstimator::restart(Evidence evidence) {
+  const auto kept = static_cast<float>(std::min(1.0, evidence.bytes / std::max(1.0, bytes_)));
+  for (MemberPart& member : members_) member.part *= kept;
+  member_bytes_ *= kept;
+  bytes_ = evidence.bytes;
+  seconds_ = evidence.seconds;
+  rate_ = bytes_ / std::max(seconds_, to_seconds(tuning::kTrainSpan));
+  scatter_ = std::min(scatter_, lump_);
+  weight_ = std::min(weight_, tuning::kRiseLumps * peak_);
+  rise_ = fall_ = {};
+  ++restarts_;
+}
+
+void DemandEstimator::count_member(double bytes, MemberKey key) {
+  const auto weight = static_cast<float>(bytes);
+  member_bytes_ += weight;
+  if (key == 0) return;
+  MemberPart* smallest = members_.data();
+  for (MemberPart& member : members_) {
+    if (member.key == key) {
+      member.part += weight;
+      return;
+    }
+    if (member.part < smallest->part) smallest = &member;
+  }
+  const float taken = std::min(weight, smallest->part);
+  for (MemberPart& member : members_) member.part -= taken;
+  if (taken < weight) *smallest = {key, weight - taken};
+}
+
+double DemandEstimator::memory_seconds() const {
+  return std::clamp(tuning::kMemoryArrivals * scatter_ / std::max(1.0, rate_),
+                    to_seconds(tuning::kShortestMemory), to_seconds(tuning::kLongestMemory));
+}
+
+}  // namespace tidegate

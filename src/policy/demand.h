@@ -1,0 +1,117 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+
+#include "base/address.h"
+#include "base/time.h"
+#include "policy/tuning.h"
+
+namespace tidegate {
+
+// A hash of a member address. 0 stands for any.
+using MemberKey = std::uint16_t;
+
+[[nodiscard]] constexpr MemberKey key_of(const Address& address) {
+  constexpr std::uint64_t kGolden = 0x9e37'79b9'7f4a'7c15;
+  return static_cast<MemberKey>(((address.high * kGolden + address.low) * kGolden) >> 48U) | 1U;
+}
+
+struct MemberPart {
+  MemberKey key = 0;
+  float part = 0;
+
+  bool operator==(const MemberPart&) const = default;
+};
+using MemberParts = std::array<MemberPart, tuning::kTopMembers>;
+
+// `otherwise` for a key that is not listed.
+[[nodiscard]] constexpr float part_of(const MemberParts& parts, MemberKey key, float otherwise) {
+  for (const MemberPart& member : parts) {
+    if (member.key == key && key != 0) return member.part;
+  }
+  return otherwise;
+}
+
+// What is offered to one cap in one place.
+struct Demand {
+  double rate = 0;  // Bytes a second.
+  double lump = tuning::kFullPacket;
+  double noise = 0;       // The standard error of a settled estimate, over the rate.
+  MemberParts members{};  // At least these parts of the rate are these addresses'.
+
+  [[nodiscard]] double arrivals() const { return rate / lump; }
+};
+
+// A moving average, which starts afresh when two CUSUM tests find that the rate has doubled or has gone.
+class DemandEstimator {
+ public:
+  // Arrivals may be seen in batches, this far apart.
+  explicit DemandEstimator(Duration grain = tuning::kTrainSpan)
+      : grain_(static_cast<float>(to_seconds(grain))) {}
+
+  // Returns whether the estimate may have changed: it does so only between arrivals.
+  bool add(Instant now, double bytes, MemberKey key) {
+    const bool arrives = now >= arrived_at_ + tuning::kTrainSpan;
+    add(now, bytes, key, arrives);
+    return arrives;
+  }
+
+  // For a caller that knows itself whether these bytes begin an arrival.
+  void add(Instant now, double bytes, MemberKey key, bool arrives);
+
+  // Takes silence up to `now` into account.
+  void update(Instant now);
+
+  // When silence will prove that the traffic has gone; kNever if there is none.
+  [[nodiscard]] Instant silent_at() const;
+
+  [[nodiscard]] Demand demand() const;
+  [[nodiscard]] double rate() const { return rate_; }
+  [[nodiscard]] double lump() const { return lump_; }
+  [[nodiscard]] Instant last_arrival() const { return arrived_at_; }
+
+  // The standard error of the present rate, over the rate.
+  [[nodiscard]] double error() const;
+
+  // Rises whenever the average starts afresh.
+  [[nodiscard]] std::uint32_t restarts() const { return restarts_; }
+
+ private:
+  // One of the tests, with what has arrived since it last saw no sign of a change.
+  struct Evidence {
+    double level = 0;
+    double bytes = 0;
+    double seconds = 0;
+  };
+
+  void close_arrival();
+  void restart(Evidence evidence);
+  void count_member(double bytes, MemberKey key);
+  [[nodiscard]] double memory_seconds() const;
+  [[nodiscard]] double threshold(double lumps) const { return lumps * lump_ + 2 * grain_ * rate_; }
+
+  float grain_;  // Seconds.
+  Instant arrived_at_ = kLongAgo;
+  Duration gap_{};
+  double arrival_ = 0;  // Bytes that came then, and are in nothing below yet.
+
+  double bytes_ = 0;  // Both fade.
+  double seconds_ = 0;
+  double rate_ = 0;
+  Evidence rise_;
+  Evidence fall_;
+  std::uint32_t restarts_ = 0;
+
+  double lump_ = tuning::kFullPacket;
+  double scatter_ = tuning::kFullPacket;  // Variance over mean: the lump if arrivals are random, 0 if even.
+  double weight_ = 0;                     // Bytes behind those two.
+  double peak_ = tuning::kFullPacket;     // The largest recent arrival.
+  double largest_arrival_ = tuning::kLumpGrowth * tuning::kFullPacket;  // That is believed.
+  Instant largest_set_at_ = kLongAgo;
+
+  MemberParts members_{};  // In bytes, as Misra and Gries count them.
+  float member_bytes_ = 0;
+};
+
+}  // namespace tidegate

@@ -1,0 +1,86 @@
+#include "policy/fairness.h"
+
+#include <absl/container/inlined_vector.h>
+
+#include <cmath>
+
+namespace tidegate {
+namespace {
+
+struct Member {
+  MemberKey key = 0;
+  double rate = 0;
+  double weight = 1;
+};
+using Members = absl::InlinedVector<Member, 8>;
+
+// The busiest addresses, and then all others as one, which counts for as many again.
+[[nodiscard]] Members busiest_of(std::span<const Demand> demands, double total) {
+  Members members;
+  for (const Demand& demand : demands) {
+    for (const MemberPart& member : demand.members) {
+      if (member.part > 0) members.push_back({member.key, member.part * demand.rate});
+    }
+  }
+  std::ranges::stable_sort(members, {}, &Member::key);
+  Members sums;
+  for (const Member& member : members) {
+    if (sums.empty() || sums.back().key != member.key) sums.push_back({member.key});
+    sums.back().rate += member.rate;
+  }
+  std::ranges::stable_sort(sums, std::greater{}, &Member::rate);
+  sums.resize(std::min(sums.size(), tuning::kTopMembers));
+  for (const Member& member : sums) total -= member.rate;
+  sums.push_back({0, std::max(0.0, total), tuning::kTopMembers});
+  return sums;
+}
+
+}  // namespace
+
+double Fairness::passing(const Demand& demand) const {
+  double sum = 0;
+  double unlisted = 1;
+  for (const MemberPart& member : demand.members) {
+    sum += member.part * passing(member.key);
+    unlisted -= member.part;
+  }
+  return demand.rate * (sum + std::max(0.0, unlisted) * passing(MemberKey{0}));
+}
+
+bool Fairness::differs_from(const Fairness& told) const {
+  const auto differs = [&](const MemberPart& member) {
+    const double ratio = chance(member.key) / told.chance(member.key);
+    return std::abs(std::log(ratio)) > tuning::kFairnessChange;
+  };
+  return full != told.full || huge_trains != told.huge_trains || differs({}) ||
+         std::ranges::any_of(chances, differs) || std::ranges::any_of(told.chances, differs) ||
+         (*this == Fairness{} && told != Fairness{});
+}
+
+Fairness share_fairly(std::span<const Demand> demands, double capacity) {
+  double total = 0;
+  for (const Demand& demand : demands) total += demand.rate;
+  double left = std::max(1.0, tuning::kFairPart * capacity);
+  if (total <= capacity * tuning::kFullLoad) return {};
+
+  Members members = busiest_of(demands, total);
+  std::ranges::stable_sort(members, {}, [](const Member& member) { return member.rate / member.weight; });
+  double weights = 0;
+  for (const Member& member : members) weights += member.weight;
+  Fairness fairness;
+  std::size_t listed = 0;
+  for (const Member& member : members) {
+    const double rate = std::min(member.rate, left * member.weight / weights);
+    left -= rate;
+    weights -= member.weight;
+    const auto chance = static_cast<float>(rate < member.rate ? rate / member.rate : 1);
+    if (member.key == 0) {
+      fairness.others = chance;
+    } else {
+      fairness.chances.at(listed++) = {member.key, chance};
+    }
+  }
+  return fairness;
+}
+
+}  // namespace tidegate

@@ -1,0 +1,73 @@
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <cstdint>
+
+#include "base/group.h"
+#include "enforce/share.h"
+#include "policy/shaper.h"
+
+// What a server and the owner tell each other about caps. Instants are on the clock of whoever has the
+// struct.
+namespace tidegate {
+
+// A source and a destination, each with a ceiling and a group.
+inline constexpr std::size_t kMostCaps = 4;
+
+struct Report {
+  CapId cap = 0;
+  Demand demand;
+  FairnessVersion fairness = kNoFairness;
+};
+
+// What a server tells an owner that it meets, about a cap that is not simply on the default slice.
+struct Holding {
+  Report report;
+  bool has_own_slice = false;
+  Share slice = 0;
+  Share owed = 0;  // Given up, and not free until `owed_until`.
+  Instant owed_until = kLongAgo;
+  Instant tokens_paid_by = kLongAgo;  // By an earlier owner's pool.
+};
+
+struct Advice {
+  CapId cap = 0;
+  FairnessVersion version = kNoFairness;
+  Fairness fairness;
+  bool slice_is_all = false;  // The slice is this server's whole part, so it need not ask for excess packets.
+};
+
+// Counts a session's asks, from 1.
+using AskId = std::uint64_t;
+
+// A request for a token that pays one or more caps for a packet, or for a run of small ones.
+struct Ask {
+  struct Part {
+    CapId cap = 0;
+    std::uint32_t demand = 0;  // Bytes that the slice could not take since the last ask, these included.
+    FairnessVersion fairness = kNoFairness;
+    MemberKey key = 0;
+  };
+
+  absl::InlinedVector<Part, 2> parts;
+  std::uint32_t bytes = 0;
+  Precedence precedence;
+  bool in_train = false;  // It came with the packets of the ask before.
+};
+
+struct Answer {
+  AskId ask = 0;
+  Fit fit = Fit::kNoRoom;
+  std::uint8_t refuser = 0;    // Which of the ask's parts had no room.
+  Instant until = kLongAgo;    // Of a token.
+  Instant paid_by = kLongAgo;  // The pools are in debt for it until then, which a new owner must know.
+};
+
+// A token is used up, or never will be.
+struct Receipt {
+  AskId ask = 0;
+  bool used = false;
+};
+
+}  // namespace tidegate

@@ -1,0 +1,174 @@
+#include "policy/plan.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace tidegate {
+namespace {
+
+[[nodiscard]] bool has_large_slice(const Claim& claim) { return claim.has_own_slice && claim.slice > 0; }
+
+// Only a dense flow shows its end quickly enough to be given a slice of a cap without room.
+[[nodiscard]] bool is_dense(const Claim& claim) {
+  const double cheapness =
+      to_seconds(tuning::kCheapRoundTrip) / to_seconds(std::max(claim.round_trip, tuning::kCheapRoundTrip));
+  const double bar = std::max(tuning::kFewestDenseArrivals, tuning::kDenseArrivals * cheapness) *
+                     (has_large_slice(claim) ? tuning::kStillDense : 1);
+  return claim.reach == Reach::kNear && claim.demand.arrivals() >= bar;
+}
+
+[[nodiscard]] Limits pool_limits(const Demand& asked, double share, double cap, const Fairness& fairness,
+                                 Duration round_trip) {
+  const double batches = share * to_seconds(tuning::kPoolBurst);
+  // On a cap with room, a packet that must wait is waiting for a share to come free.
+  if (!fairness.full)
+    return {tuning::kMostLumps * asked.lump + cap * to_seconds(tuning::kPoolBurst), tuning::kLongestHold};
+  const double buffer = buffer_for(asked.rate, asked.lump, share);
+  if (asked.lump < tuning::kLumpy * cap) return {buffer + batches, tuning::kPoolQueue, asked.lump};
+  const Duration longest = fairness.huge_trains ? tuning::kLongestHugeHold : tuning::kLongestQueue;
+  // A pause is lost for good unless the pool catches up, and with little overload there are many.
+  const double catching_up = std::max(0.0, buffer - 1.5 * tuning::kFewestLumps * asked.lump);
+  // A token counts for a round trip longer than a second, and so keeps that much of a burst out of some
+  // second.
+  const double spread =
+      std::clamp(tuning::kSpreadLoss / to_seconds(round_trip + tuning::kPoolQueue), 1.2, 3.0) * cap;
+  return {batches + tuning::kLumpy * cap + catching_up,
+          std::min(longest, from_seconds(2 * buffer / std::max(1.0, share))), asked.lump, spread};
+}
+
+class Division {
+ public:
+  explicit Division(const Situation& situation)
+      : situation_(situation),
+        cap_(std::max(1.0, bytes_per_second(kWholeCap, situation.cap))),
+        capacity_(cap_ * to_fraction(std::min(situation.capacity, kWholeCap))) {}
+
+  Plan run() && {
+    add_up();
+    const double lendable = capacity_ + cap_ * to_fraction(situation_.overdraft);
+    plan_.load = total_ / std::max(1.0, lendable);
+    plan_.fairness = share_fairly(demands_, lendable);
+    const double doubt = situation_.pooled.noise * situation_.pooled.rate / std::max(1.0, lendable);
+    plan_.is_loaded = plan_.load + doubt >= tuning::kFullLoad;
+    plan_.fairness.full = situation_.was_full ? plan_.load + tuning::kErrors * doubt > tuning::kNoLongerFull
+                                              : situation_.may_be_full && plan_.is_loaded;
+    plan_.fairness.huge_trains = plan_.fairness.full && situation_.asked.lump > tuning::kHugeLump * cap_;
+    own_part_ = capacity_ / std::max(1.0, lendable);
+    divide();
+    double pool = lendable;
+    for (std::size_t i = 0; i < plan_.slices.size(); ++i) {
+      if (situation_.claims[i].reach != Reach::kSilent)
+        pool -= bytes_per_second(plan_.slices[i].share, situation_.cap);
+    }
+    plan_.pool =
+        pool_limits(situation_.asked, std::max(0.0, pool), cap_, plan_.fairness, situation_.round_trip);
+    return std::move(plan_);
+  }
+
+ private:
+  // Far servers get only what the others cannot fill.
+  void add_up() {
+    double far = 0;
+    double thin_reports = 0;
+    demands_.push_back(situation_.pooled);
+    total_ = thin_ = situation_.pooled.rate;
+    for (const Claim& claim : situation_.claims) {
+      if (claim.reach == Reach::kSilent) continue;
+      if (claim.reach == Reach::kFar) {
+        far += claim.demand.rate;
+        continue;
+      }
+      if (!is_dense(claim)) thin_reports += claim.demand.rate;
+      if (!claim.speaks_for_itself()) continue;
+      demands_.push_back(claim.demand);
+      total_ += claim.demand.rate;
+      (is_dense(claim) ? dense_ : thin_) += claim.demand.rate;
+    }
+    const double far_room = std::max(capacity_ - total_, tuning::kFarPart * capacity_);
+    far_part_ = std::min(1.0, far_room / std::max(1.0, far));
+    demands_.push_back({.rate = far * far_part_});
+    total_ += far * far_part_;
+    dense_ += far * far_part_;
+    thin_ = std::max(thin_, thin_reports);
+  }
+
+  void divide() {
+    const double defaults =
+        cap_ * to_fraction(situation_.unclaimed + situation_.least_slice * std::ssize(situation_.claims));
+    const double needed = dense_ + tuning::kPoolReserve * thin_;
+    plan_.needs_defaults = situation_.least_slice > 0 && tuning::kPoolReserve * needed + defaults > capacity_;
+    double spare = std::max(0.0, capacity_ - needed - (plan_.needs_defaults ? 0 : defaults));
+    headroom_ = std::min(tuning::kMostHeadroom, spare / 2 / std::max(1.0, dense_));
+    spare -= headroom_ * dense_;
+
+    plan_.slices.resize(situation_.claims.size());
+    std::vector<std::size_t> thin;
+    for (std::size_t i = 0; i < situation_.claims.size(); ++i) {
+      const Claim& claim = situation_.claims[i];
+      if (claim.reach == Reach::kSilent) {
+        plan_.slices[i].share = claim.slice;
+      } else if (is_dense(claim) || claim.reach == Reach::kFar) {
+        plan_.slices[i] = dense_slice(claim);
+      } else if (claim.reach == Reach::kNear && claim.demand.rate > 0) {
+        thin.push_back(i);
+      } else {
+        plan_.slices[i].share = settle(claim, 0, 0);
+      }
+    }
+    // Slices spare the pool the most work where arrivals are most. One that stands has the benefit of doubt.
+    const auto merit = [&](std::size_t i) {
+      const Claim& claim = situation_.claims[i];
+      return claim.demand.arrivals() / (has_large_slice(claim) ? tuning::kStillDense : 1);
+    };
+    std::ranges::stable_sort(thin, std::greater{}, merit);
+    for (const std::size_t i : thin) {
+      const Claim& claim = situation_.claims[i];
+      const double wanted = tuning::kThinSlice * claim.demand.rate;
+      const bool fits = wanted * (has_large_slice(claim) ? tuning::kStillDense : 1) <= spare;
+      plan_.slices[i].share = settle(claim, fits ? wanted : 0, 1 - tuning::kStillDense);
+      if (fits) spare -= bytes_per_second(plan_.slices[i].share, situation_.cap);
+    }
+  }
+
+  // A slice of a full cap is so far below its demand that it never idles. The pool has the difference.
+  [[nodiscard]] Plan::Slice dense_slice(const Claim& claim) const {
+    if (claim.reach == Reach::kFar)
+      return {settle(claim, claim.demand.rate * far_part_ * (1 + headroom_), tuning::kFairnessChange)};
+    const double fair = plan_.fairness.passing(claim.demand) * own_part_;
+    const double overload = claim.demand.rate / std::max(1.0, fair) - 1;
+    const double margin = std::clamp(tuning::kErrors * claim.demand.noise - overload, 0.0, 0.5);
+    const bool is_all = plan_.fairness.full && margin < tuning::kFinestChange &&
+                        thin_ < tuning::kFinestChange * capacity_ && situation_.overdraft == 0;
+    if (is_all) return {settle(claim, fair, tuning::kFinestChange / 4), true};
+    const double kept = std::max(margin, tuning::kErrors * claim.demand.noise / 2) + tuning::kFinestChange;
+    return {settle(claim, fair * (1 + headroom_ - kept), (headroom_ + kept) / 2)};
+  }
+
+  // The slice for `rate`, unless the present one is within `tolerance` of it.
+  [[nodiscard]] Share settle(const Claim& claim, double rate, double tolerance) const {
+    const Share least = plan_.needs_defaults ? 0 : situation_.least_slice;
+    const Share share =
+        std::max(least, std::min(to_share(std::min(rate / cap_, 1.0)), situation_.largest_slice));
+    return share > least && std::abs(claim.slice - share) <= tolerance * share ? claim.slice : share;
+  }
+
+  const Situation& situation_;
+  double cap_;  // This and the other rates are in bytes a second.
+  double capacity_;
+  Plan plan_;
+  std::vector<Demand> demands_;
+  double total_ = 0;
+  double dense_ = 0;
+  double thin_ = 0;
+  double far_part_ = 1;  // Of their demand.
+  double own_part_ = 1;  // Of what can be lent, that is no overdraft.
+  double headroom_ = 0;
+};
+
+}  // namespace
+
+bool Claim::speaks_for_itself() const { return is_dense(*this) || has_large_slice(*this); }
+
+Plan plan(const Situation& situation) { return Division(situation).run(); }
+
+}  // namespace tidegate

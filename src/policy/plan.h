@@ -1,0 +1,66 @@
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "policy/shaper.h"
+
+namespace tidegate {
+
+// How well a server can be reached.
+enum class Reach : std::uint8_t {
+  kNear,
+  kShaky,   // It was silent lately, so a slice might well be stranded on it.
+  kFar,     // Tokens cannot reach it, so only a slice helps.
+  kSilent,  // What it holds is stranded.
+};
+
+// One server's part in a cap.
+struct Claim {
+  Demand demand;
+  Share slice = 0;
+  bool has_own_slice = false;  // Rather than the default one.
+  Reach reach = Reach::kNear;
+  Duration round_trip{};
+
+  // Whether its reports count as the cap's demand. Otherwise its asks do.
+  [[nodiscard]] bool speaks_for_itself() const;
+};
+
+// All that a plan depends on.
+struct Situation {
+  Rate cap;
+  std::span<const Claim> claims;
+  Demand pooled;            // Of the servers that do not speak for themselves.
+  Demand asked;             // Of the pool, by any server.
+  Share capacity = 0;       // All but what is stranded.
+  Share overdraft = 0;      // The pool has this besides.
+  Share unclaimed = 0;      // The default slices of servers without a claim.
+  Share least_slice = 0;    // The default slice while those stand, and otherwise 0.
+  Share largest_slice = 0;  // That a server can use.
+  Duration round_trip{};    // To the servers that ask.
+  bool was_full = false;
+  bool may_be_full = false;  // The load has been high for long enough.
+};
+
+struct Plan {
+  struct Slice {
+    Share share = 0;
+    bool is_all = false;  // See Advice.
+  };
+
+  std::vector<Slice> slices;  // For each claim. The pool is to have the rest.
+  bool needs_defaults = false;
+  double load = 0;         // Demand over capacity.
+  bool is_loaded = false;  // To about the cap.
+  Fairness fairness;
+  Limits pool;
+};
+
+// Divides one cap. It only proposes: whatever it says, the ledger keeps the cap.
+[[nodiscard]] Plan plan(const Situation& situation);
+
+using Planner = Plan (*)(const Situation&);
+
+}  // namespace tidegate

@@ -1,0 +1,101 @@
+#include "policy/shaper.h"
+
+#include <algorithm>
+
+namespace tidegate {
+namespace {
+
+[[nodiscard]] Duration time_for(double bytes, double rate) {
+  return bytes <= 0 ? 0s : bytes >= rate * 60 ? 60s : from_seconds(bytes / rate);
+}
+
+}  // namespace
+
+void Shaper::follow(Instant now, const Meter& meter, Rate cap) {
+  const double rate = bytes_per_second(meter.share(), cap);
+  drained_ = drained(now);
+  drained_at_ = now;
+  // As in the meter, what is cut takes its part of the debt along.
+  const double debt = std::max(0.0, joined_ - drained_ - static_cast<double>(queued_));
+  if (rate < rate_) drained_ += debt * (1 - rate / rate_);
+  if (rate > rate_ && sent_until_ > now)
+    sent_until_ = now + from_seconds(to_seconds(sent_until_ - now) * rate_ / rate);
+  rate_ = rate;
+  price_ = Price(cap);
+}
+
+void Shaper::set_limits(Instant now, const Limits& limits) {
+  const double debt = joined_ - drained(now) - static_cast<double>(queued_);
+  const double allowed = limits_.burst + overshoot(now);
+  overshoot_ = std::max(0.0, (overshoot(now) > 0 ? allowed : std::min(debt, allowed)) - limits.burst);
+  overshoot_at_ = now;
+  limits_ = limits;
+}
+
+Fit Shaper::fit(Instant now, const Meter& meter, std::uint32_t bytes, Precedence precedence, Duration queue,
+                Duration held_up) const {
+  const double ahead = burst(now, bytes);
+  if (ahead < 0) return Fit::kNoRoom;
+  const double backlog = joined_ - drained(now);
+  const double short_queue = rate_ * to_seconds(std::min(queue, tuning::kLongestSliceQueue));
+  const double reserve =
+      std::min(std::max(short_queue / 2, tuning::kFairLumps * (limits_.lump - tuning::kFullPacket)),
+               (ahead + rate_ * to_seconds(queue)) / 2);
+  // `kept` is how much of the reserve for fair packets this one must leave.
+  const auto fits = [&](double kept, Duration more = {}) {
+    return backlog + kept * reserve <= ahead + rate_ * to_seconds(queue + more) &&
+           meter.guard_allows(now + queue + more + held_up,
+                              price_.of(queued_ + bytes + static_cast<std::uint64_t>(kept * reserve)));
+  };
+  if (precedence.priority == Priority::kLight)
+    return fits(0, tuning::kLightQueue) ? Fit::kRoom : Fit::kNoRoom;
+  const double kept = precedence.priority == Priority::kExcess ? 1 : 0;
+  if (fits(precedence.markable ? 1 : kept)) return Fit::kRoom;
+  return precedence.markable && fits(kept / 2) ? Fit::kMarked : Fit::kNoRoom;
+}
+
+Duration Shaper::wait(Instant now, double rate) const {
+  return time_for(joined_ - drained(now) - limits_.burst, rate);
+}
+
+Shaper::Place Shaper::join(Instant now, std::uint32_t bytes) {
+  drained_ = drained(now);
+  drained_at_ = now;
+  if (queued_ == 0) joined_ -= std::exchange(drained_, 0);  // Keeps the numbers exact.
+  queued_ += bytes;
+  return std::exchange(joined_, joined_ + bytes);
+}
+
+Instant Shaper::turn(Instant now, const Meter& meter, Place place, std::uint32_t bytes) const {
+  const double ahead = burst(now, bytes);
+  if (ahead < 0) return kNever;
+  const Duration catching_up = time_for(ahead, rate_) + tuning::kLongestCatchUp;
+  const Duration wait = std::max({time_for(place - drained(now) - ahead, rate_),
+                                  sent_until_ - catching_up - now, spread_until_ - tuning::kPoolQueue - now});
+  return wait > 0s ? now + wait : meter.guard_opens(now, price_.of(bytes));
+}
+
+void Shaper::send(Instant now, std::uint32_t bytes) {
+  queued_ -= bytes;
+  sent_until_ = std::max(sent_until_, now) + time_for(bytes, rate_ * (1 + tuning::kRepayment));
+  if (limits_.spread > 0) spread_until_ = std::max(spread_until_, now) + time_for(bytes, limits_.spread);
+}
+
+void Shaper::refund(std::uint32_t bytes) {
+  drained_ += bytes;
+  sent_until_ -= time_for(bytes, rate_);
+}
+
+double Shaper::drained(Instant now) const {
+  return std::min(joined_, drained_ + rate_ * to_seconds(now - drained_at_));
+}
+
+double Shaper::overshoot(Instant now) const {
+  return std::max(0.0, overshoot_ - tuning::kRepayment * rate_ * to_seconds(now - overshoot_at_));
+}
+
+double Shaper::burst(Instant now, std::uint32_t bytes) const {
+  return std::min(limits_.burst + overshoot(now), rate_ * to_seconds(limits_.debt) - bytes);
+}
+
+}  // namespace tidegate

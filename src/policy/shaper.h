@@ -1,0 +1,88 @@
+#pragma once
+
+#include <cstdint>
+
+#include "enforce/meter.h"
+#include "policy/fairness.h"
+
+namespace tidegate {
+
+// How far traffic may run ahead of a share, and how long it may wait beyond that.
+struct Limits {
+  double burst = 0;  // Bytes.
+  Duration queue{};
+  double lump = 0;    // Bytes. Excess packets leave room for fair ones that come in lumps of this size.
+  double spread = 0;  // Bytes a second at which even a burst leaves; 0 for no limit.
+  Duration debt = tuning::kLongestDebt;  // Neither a burst nor a packet may take longer to pay.
+};
+
+// The buffer, in bytes, that keeps a share of `rate` busy, or passes all that is offered if that is less.
+[[nodiscard]] inline double buffer_for(double offered, double lump, double rate) {
+  const double overload = std::max(0.0, offered / std::max(1.0, rate) - 1);
+  return lump *
+         std::max(tuning::kFewestLumps,
+                  tuning::kOverloadLumps / std::max(overload, tuning::kOverloadLumps / tuning::kMostLumps));
+}
+
+// In order of precedence: a packet fits its caps as badly as it fits the worst.
+enum class Fit : std::uint8_t { kNoRoom, kMarked, kRoom };
+
+// Gives packets their turns at one share, a slice or a pool, first come first served. It is a leaky bucket
+// that is charged on arrival, so a packet learns at once whether it fits, and one that waits for several caps
+// keeps its place at each. It only proposes: the share's Meter has the last word.
+class Shaper {
+ public:
+  using Place = double;  // The bytes that have joined before.
+
+  // Call it after any change of the share or the cap.
+  void follow(Instant now, const Meter& meter, Rate cap);
+  void set_limits(Instant now, const Limits& limits);
+
+  [[nodiscard]] const Limits& limits() const { return limits_; }
+  [[nodiscard]] double rate() const { return rate_; }
+  [[nodiscard]] bool has_queue() const { return queued_ > 0; }
+
+  // Whether the packet's turn would come within its part of `queue`, and the meter's guard allow it by then.
+  // `held_up` is for how long it is waiting for something else anyway.
+  [[nodiscard]] Fit fit(Instant now, const Meter& meter, std::uint32_t bytes, Precedence precedence,
+                        Duration queue, Duration held_up = {}) const;
+
+  // How long a packet that joined now would wait, at `rate`.
+  [[nodiscard]] Duration wait(Instant now, double rate) const;
+
+  Place join(Instant now, std::uint32_t bytes);
+
+  // When to try to pay for a packet that has joined; kNever if the share will not do as it is.
+  [[nodiscard]] Instant turn(Instant now, const Meter& meter, Place place, std::uint32_t bytes) const;
+
+  void send(Instant now, std::uint32_t bytes);
+
+  // Gives back the time of a packet that was to be sent, and was not after all.
+  void refund(std::uint32_t bytes);
+
+  void withdraw(std::uint32_t bytes) {
+    queued_ -= bytes;
+    drained_ += bytes;
+  }
+
+ private:
+  [[nodiscard]] double drained(Instant now) const;
+  [[nodiscard]] double overshoot(Instant now) const;
+
+  // Negative if the packet alone is too much.
+  [[nodiscard]] double burst(Instant now, std::uint32_t bytes) const;
+
+  Limits limits_;
+  Price price_;
+  double rate_ = 0;  // Bytes a second.
+  double joined_ = 0;
+  double drained_ = 0;
+  Instant drained_at_ = kLongAgo;
+  double overshoot_ = 0;  // Bytes of an earlier, larger burst, which is being paid back.
+  Instant overshoot_at_ = kLongAgo;
+  Instant sent_until_ = kLongAgo;  // Keeps packets that were held up from leaving in one large burst.
+  Instant spread_until_ = kLongAgo;
+  std::uint64_t queued_ = 0;  // Bytes that have joined and not left.
+};
+
+}  // namespace tidegate

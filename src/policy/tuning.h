@@ -1,0 +1,106 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+
+#include "base/time.h"
+
+// Every number of the core that was chosen rather than derived. None of them bears on an upper bound: those
+// are in src/enforce and src/ledger. An *arrival* is a packet or a train, and a *lump* is its typical size.
+namespace tidegate::tuning {
+
+// ---- Estimating demand
+
+inline constexpr Duration kTrainSpan = 300us;  // Packets that come this soon after another are one arrival.
+inline constexpr Duration kLongestMemory = 500ms;  // Of a rate, and always of the lump.
+inline constexpr Duration kShortestMemory = 20ms;  // Of a dense flow's rate: longer than a server's stalls.
+inline constexpr double kMemoryArrivals = 1000;    // Between those; it leaves an error of about 2%.
+inline constexpr double kRiseLumps = 12;  // Bytes ahead of the rate that prove it has doubled: 1 in 4,000.
+inline constexpr double kFallLumps = 7;   // Bytes behind it that prove it has gone: 1 in 16,000.
+inline constexpr double kLumpGrowth = 4;  // A lump grows at most so many times...
+inline constexpr Duration kLumpGrowthTime = 25ms;  // ...in this time, so that one stall is not a train.
+inline constexpr double kFullPacket = 1500;        // Bytes. The lump until more is known.
+inline constexpr std::size_t kTopMembers = 4;      // Busy addresses that a cap tells apart.
+
+// ---- Reporting it
+
+inline constexpr double kErrors = 2.5;           // Standard errors that make a change real, or a margin.
+inline constexpr double kFinestChange = 0.02;    // Of a rate or a slice: less is not worth a message.
+inline constexpr double kMemberChange = 0.15;    // Of a server's demand, moved between addresses.
+inline constexpr double kDefaultSliceUse = 0.7;  // A server is silent about less of its default slice.
+inline constexpr double kFairnessChange = 0.08;  // Of a chance to pass, before servers are told.
+
+// ---- Sharing a full cap
+
+inline constexpr double kFairPart = 0.9;  // Of the cap, in fair packets. Excess ones fill it, and drop first.
+inline constexpr double kAskedTimesFair =
+    3;  // Packets beyond that many times the fair ones are not asked for,
+inline constexpr Duration kAskAnyway = 50ms;  // except this often, in case the figure is stale.
+inline constexpr double kFullLoad = 0.97;     // Of the cap, offered...
+inline constexpr Duration kFullProof = 30ms;  // ...for longer than a move counts traffic twice.
+inline constexpr double kNoLongerFull = 0.9;  // Of the cap, offered.
+
+// ---- Slices
+
+inline constexpr double kDenseArrivals = 600;  // A second. With fewer, a slice idles for 20 ms after a move.
+inline constexpr double kFewestDenseArrivals = 100;  // The bar falls as tokens get dearer, to this,
+inline constexpr Duration kCheapRoundTrip = 5ms;     // in proportion to the round trip beyond this.
+inline constexpr double kStillDense = 0.6;           // Of that, to keep a slice.
+inline constexpr double kMostHeadroom = 1;           // Times the demand, on a cap with room.
+inline constexpr double kThinSlice = 3;      // Times a thin flow's demand, on a cap with room for that.
+inline constexpr double kPoolReserve = 1.3;  // Times all thin demand, which may move faster than its slices.
+inline constexpr double kFarPart = 0.03;     // Of a full cap, for all servers that are too far for tokens.
+inline constexpr double kQuietLoad = 0.15;   // Of the cap. Below it...
+inline constexpr Duration kQuietTime = 10s;  // ...for this long, the default slices return.
+inline constexpr Duration kPlanTimePerServer = 20us;  // A cap is planned no more often than this allows...
+inline constexpr Duration kShortestPlanGap = 500us;   // ...or this...
+inline constexpr Duration kLongestPlanGap = 100ms;    // ...and at least this often while its pool is asked.
+
+// ---- Bursts and queues
+
+inline constexpr double kMostLumps = 24;      // Of buffer. They pass random arrivals at 90% of a share.
+inline constexpr double kFewestLumps = 4;     // A share that is offered more needs fewer to stay busy:
+inline constexpr double kOverloadLumps = 3;   // this many, over the part by which it is overloaded.
+inline constexpr Duration kSliceBurst = 2ms;  // More, for late reads.
+inline constexpr Duration kPoolBurst = 6ms;   // More, as asks come in batches.
+inline constexpr double kLumpy = 0.004;       // Of a second's cap. Larger lumps queue: a burst leaves a hole.
+inline constexpr Duration kLongestCatchUp = 20ms;  // Beyond the burst. It returns as a hole a second later.
+inline constexpr double kSpreadLoss = 0.03;        // Of a second, to spreading large lumps too little.
+inline constexpr double kRepayment = 0.04;  // Of a share, to pay back a burst before the guard does at once.
+inline constexpr Duration kLongestQueue = 240ms;         // For lumps that are not huge.
+inline constexpr Duration kLongestDebt = 250ms;          // A share cannot move while it is in debt.
+inline constexpr Duration kLongestHeadlessDebt = 800ms;  // 9,000 bytes of a thin even share.
+inline constexpr double kSliceQueueBytes = 120'000;      // At the cap's rate. TCP needs some queue...
+inline constexpr Duration kShortestSliceQueue = 3ms;     // ...of at least this...
+inline constexpr Duration kLongestSliceQueue = 5ms;      // ...and at most this.
+inline constexpr Duration kPoolQueue = 2ms;              // For smooth traffic, on top of its round trip.
+inline constexpr double kFairLumps = 2;  // Kept for fair packets, or half of a short queue if that is more.
+inline constexpr Duration kLightQueue = 15ms;        // More, for light addresses: few enough to delay nobody.
+inline constexpr Duration kLongestHold = 280ms;      // The promise is 300 ms; the rest is for late timers.
+inline constexpr Duration kTimerSlack = 10ms;        // A packet that is found this much later is not sent.
+inline constexpr Duration kLongestHugeHold = 960ms;  // Likewise 1 s, for huge trains.
+inline constexpr double kHugeLump = 0.035;  // Of a second's cap. Trains over 2.5% are huge; estimates err.
+inline constexpr Duration kShortestRetry = 1ms;  // A waiting packet is looked at again after this...
+inline constexpr int kRetriesPerAge = 4;         // ...or a quarter of its age.
+inline constexpr std::size_t kMostHeldBytes = std::size_t{30} << 20;  // On one server.
+
+// ---- Tokens
+
+inline constexpr double kLongestRun = 0.0002;  // Of a second's cap, in one ask. So asks follow the cap.
+inline constexpr Duration kTokenLife = 30ms;   // Beyond a slow round trip. Only a lost token costs its life.
+inline constexpr Duration kFarRoundTrip = 70ms;  // A token costs the cap its round trip, of each second.
+inline constexpr Duration kShakyTime = 1500ms;   // No slices for a server that was lately silent...
+inline constexpr Duration kLongSilence = 120ms;  // ...for this long.
+
+// ---- The session
+
+inline constexpr Duration kFrameGapPerServer = 35us;  // So a region sends its owner 30,000 frames a second.
+inline constexpr Duration kShortestFrameGap = 500us;
+inline constexpr int kFramesPerRoundTrip = 8;  // At most, so that an owner that falls behind gets fewer.
+inline constexpr std::size_t kMostFramesInFlight = 24;
+inline constexpr Duration kAcknowledgementDelay = 8ms;  // Most find a frame to ride on sooner.
+inline constexpr Duration kOverdue = 20ms;   // Beyond a slow round trip, a server counts as not answering.
+inline constexpr Duration kLossMemory = 5s;  // Frames are sent twice for this long: a repeat comes too late.
+inline constexpr Duration kKnockGap = 10ms;
+
+}  // namespace tidegate::tuning

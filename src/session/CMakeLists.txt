@@ -1,0 +1,1 @@
+tidegate_component(session LINK tidegate_allocate tidegate_datapath tidegate_wire)

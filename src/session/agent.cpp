@@ -1,0 +1,211 @@
+#include "session/agent.h"
+
+#include <algorithm>
+
+#include "ledger/shares.h"
+
+namespace tidegate {
+
+void Agent::set_region(Instant now, const Region& region) {
+  roster_version_ = region.roster_version;
+  default_slice_ = default_slice(region);
+  frame_gap_ = frame_gap_of(region);
+  ladder_.even = even_share(region);
+  ladder_.grace_share = std::min(ladder_.grace_share, ladder_.even);
+  ladder_.alone = alone_share(region);
+  ladder_.min_cap = region.min_cap;
+  // A lower default is safe at once. A higher one must come from the owner.
+  GateTable& gates = policer_.gates();
+  if (gates.default_slice() > default_slice_) gates.set_default_slice(now, default_slice_, now);
+  update_ladder(now);
+}
+
+void Agent::set_standing(Instant now, const Standing& standing) {
+  if (standing.lease != standing_.lease || standing.ballot != standing_.ballot) end_session(now);
+  // The owner answers along the route that it last heard from.
+  if (session_ && standing.via != standing_.via) session_->link.batch(0);
+  standing_ = standing;
+  update_ladder(now);
+}
+
+void Agent::receive(Instant now, const wire::SliceMessage& message) {
+  if (message.server() != self_.index || now >= standing_.lease_until) return;
+  if (message.has_invite() && message.channel() == standing_.ballot) accept(now, message.invite());
+  if (!session_ || !message.has_frame() ||
+      message.channel() != channel_of(standing_.ballot, session_->number))
+    return;
+  if (message.frame().acknowledged() >= session_->greeting) session_->greeting = 0;
+  session_->link.receive(now, message.frame(), [&](const wire::SliceBatch& batch) { apply(now, batch); });
+}
+
+void Agent::tick(Instant now) {
+  if (now >= standing_.lease_until) {
+    end_session(now);
+    next_knock_ = kNever;
+  }
+  if (session_) {
+    if (now >= news_due()) add_news(now);
+    flush(now);
+  } else if (now >= next_knock_) {
+    first_knock_ = std::min(first_knock_, now);
+    next_knock_ = now + std::max(tuning::kKnockGap, frame_gap_);
+    outgoing_.mutable_slice()->set_channel(standing_.ballot);
+    outgoing_.mutable_slice()->mutable_knock()->set_lease(standing_.lease);
+    send();
+  }
+}
+
+Instant Agent::next_deadline() const {
+  return session_ ? std::min(news_due(), session_->link.next_deadline()) : next_knock_;
+}
+
+bool Agent::ready(Instant now) const {
+  const Rung rung = policer_.gates().ladder().rung(now);
+  return rung == Rung::kHeadless || (welcomed_ && rung != Rung::kAlone);
+}
+
+void Agent::leave(Instant now) {
+  if (std::exchange(leaving_, true)) return;
+  policer_.gates().forfeit(now);
+  welcomed_ = false;
+  update_ladder(now);
+  next_knock_ = kNever;
+  if (!session_) return;
+  session_->welcomed = false;
+  session_->link.close_batch();
+  greet(now);
+  flush(now);
+}
+
+void Agent::rejoin(Instant now) {
+  if (std::exchange(leaving_, false)) end_session(now);
+}
+
+bool Agent::has_left() const { return leaving_ && (!session_ || session_->link.drained()); }
+
+void Agent::update_ladder(Instant now) {
+  if (standing_.lease == held_lease_) {
+    ladder_.lease_until = standing_.lease_until;
+    ladder_.grace_until = standing_.lease_until + kGraceLength;
+  }
+  ladder_.vouched_until = standing_.vouched_until;
+  ladder_.headless_until = standing_.headless_until;
+  policer_.gates().set_ladder(now, leaving_ ? Ladder{} : ladder_);
+}
+
+void Agent::end_session(Instant now) {
+  if (session_) policer_.tokens().reset();
+  session_.reset();
+  first_knock_ = kNever;
+  next_knock_ = leaving_ ? kNever : now;
+}
+
+void Agent::accept(Instant now, const wire::Invite& invite) {
+  if (session_ || leaving_ || invite.lease() != standing_.lease || invite.roster_version() != roster_version_)
+    return;
+  if (held_lease_ != standing_.lease) {
+    // The owner may have taken back anything of the old lease by the time that it reads the greeting.
+    policer_.gates().forfeit(now);
+    held_lease_ = standing_.lease;
+    welcomed_ = false;
+  }
+  ladder_.grace_share = ladder_.even;
+  update_ladder(now);
+  policer_.gates().set_pool_far(false);
+  session_.emplace(invite.session(), Link{std::clamp<Duration>(now - first_knock_, 0s, tuning::kOverdue)});
+  next_knock_ = kNever;
+  greet(now);
+}
+
+void Agent::greet(Instant now) {
+  for (const Holding& holding : policer_.gates().holdings(now)) {
+    write(now, holding, *session_->link.batch(kEntryBytes).add_holdings());
+    ++stats_.demand_entries;
+  }
+  wire::Greeting& greeting = *session_->link.batch(kEntryBytes).mutable_greeting();
+  greeting.set_default_slice(policer_.gates().default_slice());
+  greeting.set_farewell(leaving_);
+  session_->greeting = session_->link.last_sequence();
+}
+
+void Agent::apply(Instant now, const wire::SliceBatch& batch) {
+  if (leaving_) return;
+  GateTable& gates = policer_.gates();
+  for (const wire::SliceGrant& grant : batch.grants()) apply(now, grant);
+  if (batch.has_welcome()) {
+    // This server may know of a larger roster than the owner does.
+    const Share slice = std::min(granted_share(batch.welcome().default_slice()), default_slice_);
+    gates.set_default_slice(now, slice, now - micros(batch.welcome().age_us()));
+    welcomed_ = session_->welcomed = true;
+  }
+  for (const wire::SliceAdvice& advice : batch.advice()) {
+    if (is_cap(advice.cap())) gates.advise(now, read(advice));
+  }
+  if (batch.has_too_far()) gates.set_pool_far(batch.too_far());
+  session_->tokens.read_answers(now, batch, [&](const Answer& answer) { policer_.take(now, answer); });
+}
+
+void Agent::apply(Instant now, const wire::SliceGrant& grant) {
+  if (!is_cap(grant.cap())) return;
+  GateTable& gates = policer_.gates();
+  const Instant free_from = gates.grant(now, grant.cap(), granted_share(grant.slice()),
+                                        now - micros(grant.age_us()), grant.is_default());
+  if (grant.is_cut()) add(gates.report(now, grant.cap())).set_released_in_us(micros_until(now, free_from));
+}
+
+// Before the welcome brings the default slice, every cap with traffic looks short.
+Instant Agent::news_due() const {
+  if (!session_->welcomed || session_->link.congested()) return kNever;
+  const TokenClient& tokens = policer_.tokens();
+  Instant due = kNever;
+  if (tokens.has_receipts()) due = tokens.receipts_since() + tuning::kAcknowledgementDelay;
+  if (tokens.has_asks() || policer_.gates().has_reports()) due = std::min(due, next_news_);
+  // News rides on any frame that is leaving.
+  return due == kNever ? kNever : std::min(due, session_->link.next_departure());
+}
+
+void Agent::add_news(Instant now) {
+  Link& link = session_->link;
+  TokenClient& tokens = policer_.tokens();
+  GateTable& gates = policer_.gates();
+  const std::uint32_t age_us = micros_since(now, tokens.last_use());
+  tokens.take_receipts([&](const Receipt& receipt) { session_->tokens.write(receipt, age_us, link); });
+  while (!link.congested() && (gates.has_reports() || tokens.has_asks())) {
+    if (gates.has_reports()) {
+      if (const std::optional<Report> report = gates.next_report(now)) add(*report);
+    }
+    if (!tokens.has_asks()) continue;
+    tokens.ask([&](const Ask& ask) {
+      TokenCodec::write(ask, link);
+      ++stats_.token_requests;
+    });
+  }
+  const Duration gap = std::max(frame_gap_, link.round_trip() / tuning::kFramesPerRoundTrip);
+  if (link.next_departure() <= now) next_news_ = now + gap;
+  policer_.set_answer_time(link.slow_round_trip() + gap);
+}
+
+wire::SliceReport& Agent::add(const Report& report) {
+  wire::SliceReport& entry = *session_->link.batch(kEntryBytes).add_reports();
+  write(report, entry);
+  ++stats_.demand_entries;
+  return entry;
+}
+
+void Agent::flush(Instant now) {
+  session_->link.flush(now, [&](wire::SliceFrame& frame) {
+    wire::SliceMessage& message = *outgoing_.mutable_slice();
+    message.set_channel(channel_of(standing_.ballot, session_->number));
+    greeted() ? frame.clear_session() : frame.set_session(session_->number);
+    message.mutable_frame()->Swap(&frame);
+    send();
+    message.mutable_frame()->Swap(&frame);
+  });
+}
+
+void Agent::send() {
+  outgoing_.mutable_slice()->set_server(self_.index);
+  if (standing_.ballot != 0) outbox_.send(standing_.via.value_or(owner_of(standing_.ballot)), outgoing_);
+}
+
+}  // namespace tidegate

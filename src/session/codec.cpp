@@ -1,0 +1,226 @@
+// Asks, answers and receipts are lists of small numbers, with the lowest bits first here:
+//
+//   ask      priority:2 markable:1 in_train:1 parts-1:2, bytes, and for each part:
+//            has_demand:1 has_fairness:1 cap, [demand], [fairness version, member key]
+//   answer   fit:2 step, and then the refusing part, or the milliseconds until the pools have paid
+//   receipt  used:1 step
+//
+// Asks are numbered as they come. A step leads from the last number of its list to this one, in zigzag code.
+#include "session/codec.h"
+
+#include <google/protobuf/wire_format_lite.h>
+
+#include <algorithm>
+#include <cmath>
+
+#include "ledger/shares.h"
+
+namespace tidegate {
+namespace {
+
+using Zigzag = google::protobuf::internal::WireFormatLite;
+using Words = google::protobuf::RepeatedField<std::uint32_t>;
+
+constexpr Duration kLongestSpan = 2 * kWindow;
+constexpr std::size_t kWordBytes = 5;
+
+class WordReader {
+ public:
+  explicit WordReader(const Words& words) : words_(words) {}
+  [[nodiscard]] bool done() const { return next_ >= words_.size(); }
+  std::uint32_t next() { return done() ? 0 : words_[next_++]; }
+
+ private:
+  const Words& words_;
+  int next_ = 0;
+};
+
+[[nodiscard]] std::uint32_t step(AskId& last, AskId next) {
+  return Zigzag::ZigZagEncode32(static_cast<std::int32_t>(next - std::exchange(last, next)));
+}
+
+AskId take_step(AskId& last, std::uint32_t step) { return last += Zigzag::ZigZagDecode32(step); }
+
+// Also for a NaN.
+[[nodiscard]] float within(float value, float lowest, float highest) {
+  return value >= lowest ? std::min(value, highest) : lowest;
+}
+
+void write(const MemberParts& parts, wire::MemberParts& out) {
+  for (const MemberPart& member : parts) {
+    if (member.key == 0) continue;
+    out.add_keys(member.key);
+    out.add_parts(member.part);
+  }
+}
+
+[[nodiscard]] MemberParts read(const wire::MemberParts& in) {
+  constexpr float kLeastPart = 1e-9F;
+  MemberParts parts{};
+  for (int i = 0; i < std::min({in.keys_size(), in.parts_size(), static_cast<int>(parts.size())}); ++i)
+    parts.at(i) = {static_cast<MemberKey>(in.keys(i)), within(in.parts(i), kLeastPart, 1)};
+  return parts;
+}
+
+[[nodiscard]] Ask read_ask(WordReader& words) {
+  const std::uint32_t head = words.next();
+  Ask ask{.bytes = words.next(),
+          .precedence = {std::min(static_cast<Priority>(head & 3U), Priority::kLight), (head & 4U) != 0},
+          .in_train = (head & 8U) != 0};
+  for (std::uint32_t i = 0; i <= (head >> 4U & 3U); ++i) {
+    const std::uint32_t word = words.next();
+    Ask::Part& part =
+        ask.parts.emplace_back(Ask::Part{word >> 2U, (word & 1U) != 0 ? words.next() : ask.bytes});
+    if ((word & 2U) == 0) continue;
+    part.fairness = static_cast<FairnessVersion>(words.next());
+    part.key = static_cast<MemberKey>(words.next());
+  }
+  return ask;
+}
+
+}  // namespace
+
+std::uint64_t channel_of(Ballot ballot, std::int64_t session) {
+  return ballot + static_cast<std::uint64_t>(session) * 0x9e37'79b9'7f4a'7c15 * kMaxNodeIndex;
+}
+
+std::int32_t micros_until(Instant now, Instant time) {
+  if (time <= now) return -static_cast<std::int32_t>(micros_since(now, time));
+  return static_cast<std::int32_t>(to_micros(at_least(std::min(time - now, kLongestSpan))));
+}
+
+std::uint32_t micros_since(Instant now, Instant time) {
+  return static_cast<std::uint32_t>(
+      std::max<std::int64_t>(0, to_micros(at_most(std::clamp<Duration>(now - time, 0s, kLongestSpan)))));
+}
+
+Share granted_share(std::uint32_t share) { return share <= kLedgerLimit ? static_cast<Share>(share) : 0; }
+
+Share held_share(std::uint32_t share) {
+  return static_cast<Share>(std::min<std::uint32_t>(share, kLedgerLimit));
+}
+
+void write(const Report& report, wire::SliceReport& out) {
+  out.set_cap(report.cap);
+  out.set_fairness(report.fairness);
+  if (report.demand.rate <= 0) return;
+  out.set_rate(static_cast<float>(report.demand.rate));
+  out.set_lump(static_cast<std::uint32_t>(report.demand.lump));
+  out.set_noise_thousandths(static_cast<std::uint32_t>(std::min(1.0, report.demand.noise) * 1000));
+  write(report.demand.members, *out.mutable_members());
+}
+
+void write(Instant now, const Holding& holding, wire::SliceHolding& out) {
+  write(holding.report, *out.mutable_report());
+  if (holding.has_own_slice) out.set_slice(holding.slice);
+  out.set_owed(holding.owed);
+  out.set_owed_for_us(std::max(0, micros_until(now, holding.owed_until)));
+  out.set_tokens_paid_in_us(std::max(0, micros_until(now, holding.tokens_paid_by)));
+}
+
+void write(const Advice& advice, wire::SliceAdvice& out) {
+  out.set_cap(advice.cap);
+  out.set_slice_is_all(advice.slice_is_all);
+  if (advice.version == kNoFairness) return;
+  out.set_version(advice.version);
+  write(advice.fairness.chances, *out.mutable_chances());
+  out.set_others(advice.fairness.others);
+  out.set_full(advice.fairness.full);
+  out.set_huge_trains(advice.fairness.huge_trains);
+}
+
+Report read(const wire::SliceReport& in) {
+  constexpr float kHighestRate = 1e15F;
+  return {in.cap(),
+          {within(in.rate(), 0, kHighestRate), std::max<double>(1, in.lump()),
+           std::min(1.0, in.noise_thousandths() / 1000.0), read(in.members())},
+          static_cast<FairnessVersion>(in.fairness())};
+}
+
+Holding read(Instant now, const wire::SliceHolding& in) {
+  const auto after = [now](std::uint32_t span_us) {
+    return now + std::min(micros(span_us), at_least(kLongestSpan));
+  };
+  return {.report = read(in.report()),
+          .has_own_slice = in.has_slice(),
+          .slice = held_share(in.slice()),
+          .owed = held_share(in.owed()),
+          .owed_until = after(in.owed_for_us()),
+          .tokens_paid_by = after(in.tokens_paid_in_us())};
+}
+
+Advice read(const wire::SliceAdvice& in) {
+  Advice advice{.cap = in.cap(),
+                .version = static_cast<FairnessVersion>(in.version()),
+                .slice_is_all = in.slice_is_all()};
+  if (advice.version != kNoFairness)
+    advice.fairness = {read(in.chances()), within(in.others(), 0, 1), in.full(), in.huge_trains()};
+  return advice;
+}
+
+void TokenCodec::write(const Ask& ask, Link& link) {
+  Words& words = *link.batch(kWordBytes * (2 + 3 * ask.parts.size())).mutable_asks();
+  words.Add(static_cast<std::uint32_t>(ask.precedence.priority) | (ask.precedence.markable ? 4U : 0U) |
+            (ask.in_train ? 8U : 0U) | static_cast<std::uint32_t>(ask.parts.size() - 1) << 4U);
+  words.Add(ask.bytes);
+  for (const Ask::Part& part : ask.parts) {
+    const bool has_demand = part.demand != ask.bytes;
+    const bool has_fairness = part.fairness != kNoFairness;
+    words.Add(part.cap << 2U | (has_demand ? 1U : 0U) | (has_fairness ? 2U : 0U));
+    if (has_demand) words.Add(part.demand);
+    if (!has_fairness) continue;
+    words.Add(part.fairness);
+    words.Add(part.key);
+  }
+}
+
+void TokenCodec::write(const Receipt& receipt, std::uint32_t age_us, Link& link) {
+  wire::SliceBatch& batch = link.batch(kWordBytes);
+  batch.set_receipts_age_us(batch.receipts().empty() ? age_us : std::min(age_us, batch.receipts_age_us()));
+  batch.add_receipts(step(last_receipt_, receipt.ask) << 1U | (receipt.used ? 1U : 0U));
+}
+
+// A batch's tokens all end with its first.
+void TokenCodec::write(Instant now, const Answer& answer, Link& link, Instant due) {
+  wire::SliceBatch& batch = link.batch(2 * kWordBytes, due);
+  batch.add_answers(step(last_answer_, answer.ask) << 2U | static_cast<std::uint32_t>(answer.fit));
+  if (answer.fit == Fit::kNoRoom) return batch.add_answers(answer.refuser);
+  batch.add_answers((std::max(0, micros_until(now, answer.paid_by)) + 999) / 1000);
+  const Stamp until = link.other_clock(answer.until);
+  if (!batch.has_tokens_until() || static_cast<std::int32_t>(until - batch.tokens_until()) < 0)
+    batch.set_tokens_until(until);
+}
+
+void TokenCodec::read_asks(const wire::SliceBatch& batch, absl::FunctionRef<void(AskId, const Ask&)> take) {
+  for (WordReader words(batch.asks()); !words.done();) take(++last_ask_, read_ask(words));
+}
+
+void TokenCodec::read_receipts(const wire::SliceBatch& batch, absl::FunctionRef<void(const Receipt&)> take) {
+  for (const std::uint32_t word : batch.receipts())
+    take({take_step(last_receipt_, word >> 1U), (word & 1U) != 0});
+}
+
+void TokenCodec::read_answers(Instant now, const wire::SliceBatch& batch,
+                              absl::FunctionRef<void(const Answer&)> take) {
+  const Instant until = batch.has_tokens_until() ? instant_of(batch.tokens_until(), now) : kLongAgo;
+  for (WordReader words(batch.answers()); !words.done();) {
+    const std::uint32_t head = words.next();
+    const std::uint32_t detail = words.next();
+    Answer answer{take_step(last_answer_, head >> 2U), std::min(static_cast<Fit>(head & 3U), Fit::kRoom)};
+    if (answer.fit == Fit::kNoRoom) {
+      answer.refuser = static_cast<std::uint8_t>(detail);
+    } else {
+      answer.until = until;
+      answer.paid_by = now + std::min<Duration>(1ms * detail, kLongestSpan);
+    }
+    take(answer);
+  }
+}
+
+std::size_t TokenCodec::count_asks(const wire::SliceBatch& batch) {
+  TokenCodec codec;
+  codec.read_asks(batch, [](AskId, const Ask&) {});
+  return codec.last_ask_;
+}
+
+}  // namespace tidegate

@@ -1,0 +1,60 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <optional>
+
+#include "lease/standing.h"
+#include "policy/messages.h"
+#include "session/link.h"
+
+// The structs of policy/messages.h, as a Link carries them. Whatever is read is within its range, or is left
+// out: in doubt a share is taken to be smaller by the server that gets it, and larger by the owner.
+namespace tidegate {
+
+// No entry but an ask, an answer or a receipt is larger.
+inline constexpr std::size_t kEntryBytes = 96;
+
+// Ties a frame to its ballot and session. owner_of() still holds for it.
+[[nodiscard]] std::uint64_t channel_of(Ballot ballot, std::int64_t session);
+
+[[nodiscard]] constexpr bool is_cap(std::uint32_t cap) {
+  return group_of(cap) != kNoGroup && group_of(cap) < kMaxGroups;
+}
+
+// A span that surely reaches `time` from any later moment on any clock. Negative for the past.
+[[nodiscard]] std::int32_t micros_until(Instant now, Instant time);
+
+// One that surely does not reach back before `time`.
+[[nodiscard]] std::uint32_t micros_since(Instant now, Instant time);
+
+[[nodiscard]] Share granted_share(std::uint32_t share);
+[[nodiscard]] Share held_share(std::uint32_t share);
+
+void write(const Report& report, wire::SliceReport& out);
+void write(Instant now, const Holding& holding, wire::SliceHolding& out);
+void write(const Advice& advice, wire::SliceAdvice& out);
+[[nodiscard]] Report read(const wire::SliceReport& in);
+[[nodiscard]] Holding read(Instant now, const wire::SliceHolding& in);
+[[nodiscard]] Advice read(const wire::SliceAdvice& in);
+
+// One end's place in the numbering of a session's asks, answers and receipts.
+class TokenCodec {
+ public:
+  static void write(const Ask& ask, Link& link);
+  void write(const Receipt& receipt, std::uint32_t age_us, Link& link);
+  void write(Instant now, const Answer& answer, Link& link, Instant due);
+
+  void read_asks(const wire::SliceBatch& batch, absl::FunctionRef<void(AskId, const Ask&)> take);
+  void read_receipts(const wire::SliceBatch& batch, absl::FunctionRef<void(const Receipt&)> take);
+  void read_answers(Instant now, const wire::SliceBatch& batch, absl::FunctionRef<void(const Answer&)> take);
+
+  [[nodiscard]] static std::size_t count_asks(const wire::SliceBatch& batch);
+
+ private:
+  AskId last_ask_ = 0;
+  AskId last_answer_ = 0;
+  AskId last_receipt_ = 0;
+};
+
+}  // namespace tidegate

@@ -1,0 +1,131 @@
+#include "session/link.h"
+
+#include <algorithm>
+
+#include "policy/tuning.h"
+
+namespace tidegate {
+namespace {
+
+constexpr std::size_t kBatchBytes = 1300;  // With its headers, that fits a datagram of 1,400.
+constexpr std::size_t kWindowFrames = 64;
+constexpr std::size_t kMostRepeatedFrames = 4;
+constexpr Duration kLongestTimeout = 200ms;
+
+}  // namespace
+
+wire::SliceBatch& Link::batch(std::size_t bytes, Instant due) {
+  due_ = std::min(due_, due);
+  batch_open_ = batch_open_ && outgoing_.size() > sent_;
+  // Entries are usually far smaller than their bound, so measure before starting another batch.
+  if (batch_open_ && open_bytes_ + bytes > kBatchBytes) {
+    open_bytes_ = outgoing_.back().frame.batch().ByteSizeLong();
+    batch_open_ = open_bytes_ + bytes < kBatchBytes * 3 / 4;
+  }
+  if (!std::exchange(batch_open_, true)) {
+    outgoing_.emplace_back().frame.Swap(&spare_);
+    outgoing_.back().frame.set_sequence(++last_sequence_);
+    open_bytes_ = 0;
+  }
+  open_bytes_ += bytes;
+  return *outgoing_.back().frame.mutable_batch();
+}
+
+void Link::flush(Instant now, Send send) {
+  if (now >= repeat_at_) {
+    for (std::size_t i = 0; i < std::min(sent_, kMostRepeatedFrames); ++i) {
+      outgoing_[i].frame.set_repeated(true);
+      transmit(now, outgoing_[i].frame, send);
+    }
+    repeat_at_ = now + timeout();
+  }
+  for (const bool departs = now >= next_departure();
+       departs && sent_ < std::min(outgoing_.size(), kWindowFrames); ++sent_) {
+    outgoing_[sent_].first_sent = now;
+    transmit(now, outgoing_[sent_].frame, send);
+    repeat_at_ = std::min(repeat_at_, now + timeout());
+  }
+  if (sent_ == outgoing_.size()) due_ = kNever;
+  if (now >= acknowledge_at_) {
+    wire::SliceFrame bare;
+    transmit(now, bare, send);
+  }
+}
+
+void Link::receive(Instant now, const wire::SliceFrame& frame, Deliver deliver) {
+  // Only the newest stamp is kept, as the other clock may have stood still since an older one.
+  if (!heard_ || static_cast<std::int32_t>(frame.stamp() - heard_->stamp) > 0 || now > heard_->at + 1s)
+    heard_ = {frame.stamp(), now};
+  acknowledge(now, frame);
+  if (frame.lossy()) double_until_ = now + 1s;
+  if (frame.gap() && sent_ > 0 && !outgoing_.front().frame.repeated() &&
+      outgoing_.front().frame.sequence() == frame.acknowledged() + 1) {
+    repeat_at_ = std::min(repeat_at_, std::max(now, outgoing_.front().first_sent + slow_round_trip()));
+  }
+  const std::uint64_t sequence = frame.sequence();
+  if (sequence == 0) return;
+  acknowledge_by(frame.repeated() || sequence > delivered_ + 1 ? now : now + tuning::kAcknowledgementDelay);
+  if (sequence <= delivered_ || sequence > delivered_ + kWindowFrames) return;
+  if (frame.repeated()) lossy_until_ = now + tuning::kLossMemory;
+  if (sequence > delivered_ + 1) {
+    early_.try_emplace(sequence, frame.batch());
+    return;
+  }
+  ++delivered_;
+  deliver(frame.batch());
+  for (; !early_.empty() && early_.begin()->first == delivered_ + 1; early_.erase(early_.begin())) {
+    ++delivered_;
+    deliver(early_.begin()->second);
+  }
+}
+
+Instant Link::next_deadline() const {
+  return std::min(repeat_at_, sent_ < kWindowFrames ? next_departure() : acknowledge_at_);
+}
+
+bool Link::congested() const { return outgoing_.size() >= tuning::kMostFramesInFlight; }
+
+Instant Link::overdue_at() const {
+  return sent_ == 0 ? kNever : outgoing_.front().first_sent + slow_round_trip() + tuning::kOverdue;
+}
+
+Stamp Link::other_clock(Instant time) const {
+  return heard_->stamp + static_cast<Stamp>(to_micros(at_most(time - heard_->at)));
+}
+
+void Link::transmit(Instant now, wire::SliceFrame& frame, Send send) {
+  frame.set_acknowledged(delivered_);
+  frame.set_gap(!early_.empty());
+  frame.set_lossy(now < lossy_until_);
+  frame.set_stamp(stamp_of(now));
+  if (heard_) frame.set_echo(other_clock(now));
+  acknowledge_at_ = kNever;
+  send(frame);
+  if (now < double_until_ && frame.sequence() != 0) send(frame);
+}
+
+void Link::acknowledge(Instant now, const wire::SliceFrame& frame) {
+  const std::size_t before = sent_;
+  for (; sent_ > 0 && outgoing_.front().frame.sequence() <= frame.acknowledged(); --sent_) {
+    spare_.Swap(&outgoing_.front().frame);
+    spare_.mutable_batch()->Clear();
+    spare_.clear_repeated();
+    outgoing_.pop_front();
+  }
+  if (sent_ == before) return;
+  repeat_at_ = sent_ == 0 ? kNever : std::max(now, outgoing_.front().first_sent + timeout());
+
+  // Clocks drift, so only an answer to something recent times the path. And one stall says little about it.
+  if (!frame.has_echo()) return;
+  const Duration sample =
+      std::clamp<Duration>(now - instant_of(frame.echo(), now), 0s, 2 * round_trip_ + tuning::kOverdue);
+  const bool much_shorter = sample < round_trip_ / 2;
+  spread_ += (std::max<Duration>(0s, sample - round_trip_) - spread_) / (much_shorter ? 4 : 8);
+  round_trip_ += (sample - round_trip_) / (much_shorter ? 2 : 8);
+}
+
+Duration Link::timeout() const {
+  return std::min(slow_round_trip() + tuning::kAcknowledgementDelay * 3 / 2, kLongestTimeout);
+}
+
+}  // namespace tidegate

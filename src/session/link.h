@@ -1,0 +1,98 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <cstdint>
+#include <deque>
+#include <map>
+#include <optional>
+
+#include "base/time.h"
+#include "wire/slice.pb.h"
+
+namespace tidegate {
+
+// The low bits of a clock, in microseconds, rounded down.
+using Stamp = std::uint32_t;
+
+[[nodiscard]] constexpr Stamp stamp_of(Instant time) { return static_cast<Stamp>(to_micros(time)); }
+
+// The time nearest to `now` that has this stamp.
+[[nodiscard]] constexpr Instant instant_of(Stamp stamp, Instant now) {
+  return instant_at_micros(to_micros(now) + static_cast<std::int32_t>(stamp - stamp_of(now)));
+}
+
+// One end of a session's stream: each batch arrives once and in order, over datagrams that may take different
+// routes. TCP cannot be relayed by a replica, and waits far too long after a loss.
+class Link {
+ public:
+  using Send = absl::FunctionRef<void(wire::SliceFrame&)>;
+  using Deliver = absl::FunctionRef<void(const wire::SliceBatch&)>;
+
+  explicit Link(Duration round_trip) : round_trip_(round_trip), spread_(round_trip / 4) {}
+
+  // The batch to which to add an entry of at most `bytes`, which must leave by `due`. A batch fits a
+  // datagram.
+  wire::SliceBatch& batch(std::size_t bytes, Instant due = kLongAgo);
+  void close_batch() { batch_open_ = false; }
+  void acknowledge_by(Instant time) { acknowledge_at_ = std::min(acknowledge_at_, time); }
+
+  // Sends new batches, repeats lost ones, and acknowledges, as each is due.
+  void flush(Instant now, Send send);
+  void receive(Instant now, const wire::SliceFrame& frame, Deliver deliver);
+  [[nodiscard]] Instant next_deadline() const;
+
+  // When a frame will leave anyway.
+  [[nodiscard]] Instant next_departure() const { return std::min(due_, acknowledge_at_); }
+
+  // Whether so much is unacknowledged that the sender should keep its news until later.
+  [[nodiscard]] bool congested() const;
+
+  [[nodiscard]] std::uint64_t last_sequence() const { return last_sequence_; }
+  [[nodiscard]] bool drained() const { return outgoing_.empty(); }
+
+  // From when the other end counts as not answering; kNever if nothing awaits an answer.
+  [[nodiscard]] Instant overdue_at() const;
+
+  [[nodiscard]] Duration round_trip() const { return round_trip_; }
+
+  // Nearly every round trip is shorter.
+  [[nodiscard]] Duration slow_round_trip() const { return round_trip_ + 4 * spread_; }
+
+  // The other end's clock reads at least this at `time`. Requires that a frame has been received.
+  [[nodiscard]] Stamp other_clock(Instant time) const;
+
+ private:
+  struct Outgoing {
+    wire::SliceFrame frame;
+    Instant first_sent;
+  };
+  struct Heard {
+    Stamp stamp = 0;
+    Instant at;
+  };
+
+  void transmit(Instant now, wire::SliceFrame& frame, Send send);
+  void acknowledge(Instant now, const wire::SliceFrame& frame);
+  [[nodiscard]] Duration timeout() const;
+
+  std::deque<Outgoing> outgoing_;  // Unacknowledged, oldest first. The first `sent_` have been sent.
+  std::size_t sent_ = 0;
+  wire::SliceFrame spare_;  // The memory of an acknowledged one.
+  bool batch_open_ = false;
+  std::size_t open_bytes_ = 0;
+  std::uint64_t last_sequence_ = 0;
+  Instant due_ = kNever;  // Of the batches not yet sent.
+  Instant repeat_at_ = kNever;
+  Instant double_until_ = kLongAgo;
+  Duration round_trip_;
+  Duration spread_;
+
+  std::map<std::uint64_t, wire::SliceBatch> early_;
+  std::uint64_t delivered_ = 0;
+  std::optional<Heard> heard_;
+  Instant acknowledge_at_ = kNever;
+  Instant lossy_until_ = kLongAgo;
+};
+
+}  // namespace tidegate

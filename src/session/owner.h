@@ -1,0 +1,97 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "allocate/accounts.h"
+#include "allocate/token_server.h"
+#include "base/region.h"
+#include "lease/standing.h"
+#include "session/codec.h"
+#include "wire/outbox.h"
+
+namespace tidegate {
+
+struct OwnerStats {
+  std::uint64_t slice_entries = 0;  // Grants and advice sent.
+  std::uint64_t token_entries = 0;  // Answers to asks.
+};
+
+// One replica's spell as the owner of the slices, under one ballot. It keeps a session with each server, and
+// stands between those and the accounts. It hands out nothing until every server has said what it holds, or
+// is proved to hold nothing.
+class Owner final : private FleetView {
+ public:
+  Owner(Instant now, Ballot ballot, const Region& region, const std::vector<GroupLimits>& limits,
+        Outbox& outbox, OwnerStats& stats, Planner chosen);
+
+  void set_mandate(Instant now, const Mandate& mandate);
+
+  // Returns false if only a new owner can take in the new roster.
+  [[nodiscard]] bool follow_roster(Instant now, const Region& region);
+
+  void receive(Instant now, NodeId from, const wire::SliceMessage& message);
+  void tick(Instant now);
+  [[nodiscard]] Instant next_deadline() const;
+
+  [[nodiscard]] bool is_open() const { return terms.known_since != kNever; }
+  [[nodiscard]] Accounts& accounts() { return accounts_; }
+
+ private:
+  struct Peer {
+    bool in_roster = false;
+    bool live = false;  // It has greeted in its present session, and is not gone.
+    bool too_far = false;
+    NodeId route;  // Where its last message came from.
+    Share default_slice = 0;
+
+    std::int64_t session = 0;
+    std::optional<Link> link;
+    TokenCodec tokens;
+    std::vector<Holding> greeting;
+    bool has_greeted = false;         // In any session.
+    Instant void_through = kLongAgo;  // Sessions offered by then belong to a lease that is over.
+    Instant overdue_since = kNever;
+    Instant shaky_until = kLongAgo;
+    Instant wake_at = kNever;
+  };
+
+  // ---- The roster and its leases (owner.cpp)
+  void add_to_roster(ServerIndex server);
+  [[nodiscard]] bool knows(std::uint32_t server) const {
+    return server < peers_.size() && peers_[server].in_roster;
+  }
+  void take_silence(Instant now, const Silence& silence);
+  void take_greeting(Instant now, ServerIndex server, const wire::Greeting& greeting);
+  void set_gone(Instant now, ServerIndex server, Instant lease_ended_by);
+  void plan_opening(Instant now);
+  void open(Instant now);
+  void welcome(Instant now, ServerIndex server);
+
+  // ---- Sessions (owner_sessions.cpp)
+  void invite(Instant now, NodeId from, const wire::SliceMessage& knock);
+  [[nodiscard]] bool start_session(Instant now, ServerIndex server, std::int64_t session);
+  void take_batch(Instant now, ServerIndex server, const wire::SliceBatch& batch);
+  void take_ask(Instant now, ServerIndex server, AskId id, const Ask& ask);
+  void judge_reach(Instant now, ServerIndex server);
+  void attend(Instant now, ServerIndex server);
+  wire::SliceBatch& batch(ServerIndex server, Instant due);
+  void send(Instant now, CapId cap, const Grant& grant) override;
+  void send(Instant now, ServerIndex server, const Advice& advice) override;
+  void send(Instant now, ServerIndex server, const Answer& answer) override;
+
+  Ballot ballot_;
+  std::uint64_t roster_version_;
+  Outbox& outbox_;
+  OwnerStats& stats_;
+
+  std::vector<Peer> peers_;  // By index.
+  Timers<ServerIndex> timers_;
+  std::uint32_t sessions_ = 0;
+  Instant open_at_ = kNever;
+  Accounts accounts_;
+  TokenServer tokens_;
+  wire::Envelope outgoing_;  // Kept for its memory.
+};
+
+}  // namespace tidegate

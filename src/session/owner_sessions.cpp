@@ -1,0 +1,163 @@
+// The owner's end of its sessions.
+#include <algorithm>
+
+#include "session/owner.h"
+
+namespace tidegate {
+
+void Owner::receive(Instant now, NodeId from, const wire::SliceMessage& message) {
+  if (!knows(message.server())) return;
+  const auto server = static_cast<ServerIndex>(message.server());
+  if (message.has_knock() && message.channel() == ballot_) invite(now, from, message);
+  if (!message.has_frame()) return;
+  const wire::SliceFrame& frame = message.frame();
+  Peer& peer = peers_[server];
+  const std::int64_t session = frame.has_session() ? frame.session() : peer.session;
+  if (message.channel() != channel_of(ballot_, session)) return;
+  if ((!peer.link || session != peer.session) && !start_session(now, server, session)) return;
+  peer.route = from;
+  peer.link->receive(now, frame, [&](const wire::SliceBatch& batch) { take_batch(now, server, batch); });
+  judge_reach(now, server);
+  timers_.wake(server, peer, peer.link->next_deadline());
+}
+
+// An invitation changes nothing here. Only a server that holds the named lease now takes it up, so an old or
+// replayed knock does no harm.
+void Owner::invite(Instant now, NodeId from, const wire::SliceMessage& knock) {
+  wire::Envelope envelope;
+  wire::Invite& invite = *envelope.mutable_slice()->mutable_invite();
+  invite.set_lease(knock.knock().lease());
+  invite.set_session(to_micros(now));
+  invite.set_roster_version(roster_version_);
+  envelope.mutable_slice()->set_channel(ballot_);
+  envelope.mutable_slice()->set_server(knock.server());
+  outbox_.send(from, envelope);
+}
+
+// Until the server has listed what it holds, it is charged as before.
+bool Owner::start_session(Instant now, ServerIndex server, std::int64_t session) {
+  Peer& peer = peers_[server];
+  if (session > to_micros(now) || session <= to_micros(peer.void_through) ||
+      (peer.link && session < peer.session))
+    return false;
+  peer.live = peer.too_far = false;
+  peer.session = session;
+  peer.link.emplace(std::min<Duration>(now - instant_at_micros(session), tuning::kOverdue));
+  peer.tokens = {};
+  peer.greeting.clear();
+  peer.overdue_since = kNever;
+  servers[server].gone = false;
+  servers[server].session = ++sessions_;
+  plan_opening(now);
+  return true;
+}
+
+void Owner::take_batch(Instant now, ServerIndex server, const wire::SliceBatch& batch) {
+  Peer& peer = peers_[server];
+  if (servers[server].gone) return;
+  for (const wire::SliceHolding& holding : batch.holdings()) {
+    if (is_cap(holding.report().cap()) && peer.greeting.size() < 2 * std::size_t{kMaxGroups})
+      peer.greeting.push_back(read(now, holding));
+  }
+  if (batch.has_greeting()) take_greeting(now, server, batch.greeting());
+  if (!peer.live || !is_open()) return;
+  judge_reach(now, server);
+  for (const wire::SliceReport& entry : batch.reports()) {
+    if (!is_cap(entry.cap())) continue;
+    accounts_.visit(now, entry.cap(), [&](Account& account) {
+      account.report(server, read(entry));
+      if (entry.has_released_in_us()) account.confirm(now, server, now + micros(entry.released_in_us()));
+    });
+  }
+  const Instant used_by = now - micros(batch.receipts_age_us());
+  peer.tokens.read_receipts(batch,
+                            [&](const Receipt& receipt) { tokens_.take(now, server, receipt, used_by); });
+  peer.tokens.read_asks(batch, [&](AskId id, const Ask& ask) { take_ask(now, server, id, ask); });
+  // The answers leave at once, with whatever else is waiting.
+  if (!batch.asks().empty()) peer.link->acknowledge_by(now);
+}
+
+void Owner::take_ask(Instant now, ServerIndex server, AskId id, const Ask& ask) {
+  if (!std::ranges::all_of(ask.parts, is_cap, &Ask::Part::cap)) return send(now, server, Answer{.ask = id});
+  TokenServer::Pools pools;
+  for (const Ask::Part& part : ask.parts) {
+    pools.push_back(&accounts_.open(part.cap));
+    if (!pools.back()->has_plan()) accounts_.plan_now(now, *pools.back());
+  }
+  tokens_.ask(now, server, id, ask, pools);
+  for (Account* const pool : pools) accounts_.schedule(now, *pool);
+}
+
+void Owner::judge_reach(Instant now, ServerIndex server) {
+  Peer& peer = peers_[server];
+  const Link& link = *peer.link;
+  const bool overdue = now >= link.overdue_at();
+  if (now > peer.overdue_since + tuning::kLongSilence) peer.shaky_until = now + tuning::kShakyTime;
+  peer.overdue_since = overdue ? std::min(peer.overdue_since, now) : kNever;
+
+  const bool serving = peer.live && is_open();
+  const bool too_far =
+      link.round_trip() > (peer.too_far ? tuning::kFarRoundTrip * 3 / 4 : tuning::kFarRoundTrip);
+  if (serving && std::exchange(peer.too_far, too_far) != too_far) batch(server, now).set_too_far(too_far);
+
+  Reach reach = now < peer.shaky_until ? Reach::kShaky : Reach::kNear;
+  if (too_far) reach = Reach::kFar;
+  if (overdue || !serving) reach = Reach::kSilent;
+  servers[server].usual_round_trip = link.round_trip();
+  servers[server].round_trip = link.slow_round_trip();
+  if (std::exchange(servers[server].reach, reach) != reach)
+    accounts_.for_each_claimed_by(now, server, [](Account& account) { account.touch(); });
+}
+
+void Owner::attend(Instant now, ServerIndex server) {
+  Peer& peer = peers_[server];
+  if (!peer.link) return;
+  judge_reach(now, server);
+  // Only traffic shows that a slow path has recovered.
+  if (peer.too_far && peer.link->drained()) peer.link->batch(0, now + tuning::kLongestPlanGap);
+  peer.link->flush(now, [&](wire::SliceFrame& frame) {
+    wire::SliceMessage& message = *outgoing_.mutable_slice();
+    message.set_channel(channel_of(ballot_, peer.session));
+    message.set_server(server);
+    message.mutable_frame()->Swap(&frame);
+    outbox_.send(peer.route, outgoing_);
+    message.mutable_frame()->Swap(&frame);
+  });
+  Instant next = std::min(peer.link->next_deadline(), now < peer.shaky_until ? peer.shaky_until : kNever);
+  if (now < peer.link->overdue_at()) next = std::min(next, peer.link->overdue_at());
+  if (peer.too_far) next = std::min(next, now + tuning::kLongestPlanGap);
+  timers_.wake(server, peer, next);
+}
+
+wire::SliceBatch& Owner::batch(ServerIndex server, Instant due) {
+  Peer& peer = peers_[server];
+  timers_.wake(server, peer, due);
+  return peer.link->batch(kEntryBytes, due);
+}
+
+void Owner::send(Instant now, CapId cap, const Grant& grant) {
+  // A large slice costs its cap more for each moment that it is on its way.
+  const bool urgent = grant.is_cut || grant.slice > terms.even;
+  wire::SliceGrant& entry = *batch(grant.server, urgent ? now : now + frame_gap).add_grants();
+  entry.set_cap(cap);
+  entry.set_slice(grant.slice);
+  entry.set_age_us(micros_since(now, grant.since));
+  entry.set_is_cut(grant.is_cut);
+  entry.set_is_default(grant.is_default);
+  ++stats_.slice_entries;
+}
+
+void Owner::send(Instant now, ServerIndex server, const Advice& advice) {
+  write(advice, *batch(server, now + frame_gap).add_advice());
+  ++stats_.slice_entries;
+}
+
+void Owner::send(Instant now, ServerIndex server, const Answer& answer) {
+  Peer& peer = peers_[server];
+  const Instant due = now + frame_gap / 2;
+  timers_.wake(server, peer, due);
+  peer.tokens.write(now, answer, *peer.link, due);
+  ++stats_.token_entries;
+}
+
+}  // namespace tidegate

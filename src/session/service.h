@@ -1,0 +1,47 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <vector>
+
+#include "session/owner.h"
+
+namespace tidegate {
+
+// A replica's side of the slices. It is the owner while it has a mandate, and passes messages on otherwise.
+class SliceService {
+ public:
+  SliceService(NodeId self, Outbox& outbox) : self_(self), outbox_(outbox) {}
+
+  // For the owners that start from now on. No planner can make one pass a cap.
+  void set_planner(Planner planner) { planner_ = planner; }
+
+  // Returns false if the owner could not follow a change of roster. Only a new ballot then brings another.
+  [[nodiscard]] bool set_region(Instant now, const Region& region);
+  void set_limits(Instant now, GroupId group, const GroupLimits& limits);
+  void set_mandate(Instant now, const Mandate& mandate);
+
+  void receive(Instant now, NodeId from, const wire::SliceMessage& message);
+  void tick(Instant now);
+  [[nodiscard]] Instant next_deadline() const { return owner_ ? owner_->next_deadline() : kNever; }
+
+  // Whether this replica is the owner, and knows enough of what the servers hold to hand out shares.
+  [[nodiscard]] bool allocating() const { return owner_ && owner_->is_open(); }
+  [[nodiscard]] const OwnerStats& stats() const { return stats_; }
+
+  // Appends the shares that a cap was short of since the last call, because a silent server held them.
+  void collect_stranded(std::vector<Stranded>& stranded);
+
+ private:
+  NodeId self_;
+  Outbox& outbox_;
+  Planner planner_ = plan;
+  Region region_;
+  std::vector<GroupLimits> limits_;  // By GroupId.
+  Ballot last_ballot_ = 0;
+  Instant mandate_until_ = kLongAgo;
+  OwnerStats stats_;
+  std::unique_ptr<Owner> owner_;
+};
+
+}  // namespace tidegate

@@ -1,1 +1,0 @@
-tidegate_component(slices LINK tidegate_police tidegate_wire)
