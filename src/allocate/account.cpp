@@ -33,13 +33,25 @@ void Account::forget(Instant now, ServerIndex server) {
 
 void Account::adopt(Instant now, ServerIndex server, const Holding& holding) {
   if (holding.owed_until > now) ledger_.adopt_debt(now, holding.owed, holding.owed_until);
-  if (holding.tokens_paid_by > now) ledger_.adopt_pool_debt(holding.tokens_paid_by);
+  // Once the books are open, any such tokens are this owner's own.
+  if (holding.tokens_paid_by > now && now < fleet_.terms.known_since)
+    ledger_.adopt_pool_debt(holding.tokens_paid_by);
   if (holding.has_own_slice) ledger_.adopt(now, server, holding.slice);
   if (holding.has_own_slice && holding.slice < fleet_.terms.default_slice) {
     defaults_stand_ = false;
     busy_at_ = now;
   }
   report(server, holding.report);
+}
+
+bool Account::has_room_for_defaults(Instant now) {
+  double demand = 0;
+  for (const Claim& claim : claims_) demand += claim.demand.rate;
+  if (demand > bytes_per_second(to_share(kDefaultPart), rate_)) {
+    defaults_stand_ = false;
+    busy_at_ = now;
+  }
+  return defaults_stand_ && ledger_.fits(now);
 }
 
 void Account::adopt_short_default(Instant now, ServerIndex server, Share held) {

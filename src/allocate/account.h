@@ -26,6 +26,9 @@ class Account {
   void forget(Instant now, ServerIndex server);
   void adopt(Instant now, ServerIndex server, const Holding& holding);
 
+  // For a new owner that has heard from all: whether servers that lack the default slice can simply have it.
+  [[nodiscard]] bool has_room_for_defaults(Instant now);
+
   // An unlisted server holds less than the default slice, which an earlier owner may have given to others.
   void adopt_short_default(Instant now, ServerIndex server, Share held);
 

@@ -110,11 +110,14 @@ std::vector<Holding> GateTable::holdings(Instant now) {
   for (const auto& gate : gates_) {
     gate->slice_is_all = false;
     if (gate->fairness_version != kNoFairness) gate->fairness_version = kStaleFairness;
-    const bool had_told = std::exchange(gate->told, {}).rate > 0;
     const Allowance& allowance = gate->allowance;
-    if (!gate->has_own_slice && !had_told && allowance.owed(now) == 0 && gate->tokens_paid_by <= now)
-      continue;
-    holdings.push_back({.report = had_told ? report(now, gate->cap) : Report{gate->cap},
+    // However rough, these figures tell the owner which caps had better not start on default slices.
+    gate->demand.update(now);
+    const bool is_busy =
+        gate->told.rate > 0 || gate->demand.rate() > bytes_per_second(ladder_.even, allowance.cap());
+    gate->told = {};
+    if (!gate->has_own_slice && !is_busy && allowance.owed(now) == 0 && gate->tokens_paid_by <= now) continue;
+    holdings.push_back({.report = tell(*gate, is_busy),
                         .has_own_slice = gate->has_own_slice,
                         .slice = allowance.slice(),
                         .owed = allowance.owed(now),
@@ -137,10 +140,13 @@ std::optional<Report> GateTable::next_report(Instant now) {
 Report GateTable::report(Instant now, CapId cap) {
   Gate& gate = open(now, cap);
   // A few packets say too little to plan by.
-  const bool is_known = tuning::kErrors * gate.demand.error() < 1;
-  gate.told = is_known ? gate.demand.demand() : Demand{};
-  if (gate.told.rate > 0) silences_.wake(cap, gate, gate.demand.silent_at());
-  return {cap, gate.told, gate.fairness_version};
+  return tell(gate, tuning::kErrors * gate.demand.error() < 1);
+}
+
+Report GateTable::tell(Gate& gate, bool has_demand) {
+  gate.told = has_demand ? gate.demand.demand() : Demand{};
+  if (gate.told.rate > 0) silences_.wake(gate.cap, gate, gate.demand.silent_at());
+  return {gate.cap, gate.told, gate.fairness_version};
 }
 
 void GateTable::count_demand(Instant now, Gate& gate, double bytes, MemberKey key) {

@@ -121,11 +121,16 @@ Share Ledger::charged(ServerIndex server) const {
 }
 
 Share Ledger::free(Instant now) const {
-  if (now < known_since()) return 0;
-  std::int64_t free = kLedgerLimit - charged_;
+  return now < known_since() ? 0 : static_cast<Share>(std::max<std::int64_t>(0, balance(now)));
+}
+
+bool Ledger::fits(Instant now) const { return now >= pool_debt_until_ && balance(now) >= 0; }
+
+std::int64_t Ledger::balance(Instant now) const {
+  std::int64_t balance = kLedgerLimit - charged_;
   for (auto later = releases_.rbegin(); later != releases_.rend() && later->free_from > now; ++later)
-    free -= later->amount;
-  return static_cast<Share>(std::max<std::int64_t>(0, free));
+    balance -= later->amount;
+  return balance;
 }
 
 Instant Ledger::next_change(Instant now) const {

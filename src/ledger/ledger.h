@@ -113,6 +113,9 @@ class Ledger {
   [[nodiscard]] const Meter& pool() const { return pool_; }
   [[nodiscard]] Share free(Instant now) const;
 
+  // Whether all that is charged, the default slices of unlisted servers included, is within the limit.
+  [[nodiscard]] bool fits(Instant now) const;
+
   // The next time that more becomes free, or an overdraft ends; kNever if none is known.
   [[nodiscard]] Instant next_change(Instant now) const;
 
@@ -133,6 +136,7 @@ class Ledger {
 
   [[nodiscard]] std::int32_t listed() const { return static_cast<std::int32_t>(entries_.size()); }
   [[nodiscard]] Instant known_since() const { return std::max(terms_.known_since, pool_debt_until_); }
+  [[nodiscard]] std::int64_t balance(Instant now) const;
   [[nodiscard]] const Entry* find(ServerIndex server) const;
   Entry& list(ServerIndex server);
   void lower_charge(Instant now, Entry& entry, Share charged, Instant free_from);

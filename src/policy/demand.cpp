@@ -111,8 +111,8 @@ void DemandEstimator::restart(Evidence evidence) {
 
 void DemandEstimator::count_member(double bytes, MemberKey key) {
   const auto weight = static_cast<float>(bytes);
-  member_bytes_ += weight;
   if (key == 0) return;
+  member_bytes_ += weight;
   MemberPart* smallest = members_.data();
   for (MemberPart& member : members_) {
     if (member.key == key) {

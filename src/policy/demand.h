@@ -9,7 +9,7 @@
 
 namespace tidegate {
 
-// A hash of a member address. 0 stands for any.
+// A hash of a member address. 0 stands for an unknown one.
 using MemberKey = std::uint16_t;
 
 [[nodiscard]] constexpr MemberKey key_of(const Address& address) {

@@ -103,7 +103,7 @@ void Owner::take_silence(Instant now, const Silence& silence) {
   peer.link.reset();
   peer.greeting.clear();
   if (servers[silence.server].gone) return;
-  peer.shaky_until = now + tuning::kShakyTime;
+  if (peer.live) peer.shaky_until = now + tuning::kShakyTime;
   set_gone(now, silence.server, silence.lease_ended_by);
 }
 
@@ -154,6 +154,7 @@ void Owner::open(Instant now) {
       short_of_default.push_back(server);
   }
   accounts_.for_each(now, [&](Account& account) {
+    if (account.has_room_for_defaults(open_at_)) return;
     for (const ServerIndex server : short_of_default)
       account.adopt_short_default(now, server, peers_[server].default_slice);
   });

@@ -111,7 +111,8 @@ TEST(Sharing, TwoCapsThatAreEachFullOfTheirOwnTrafficTooKeepTheFloor) {
 }
 
 // Each second, the traffic moves to servers that carried none.
-TEST(Sharing, MovesOfAFullCapDelayPacketsRatherThanDropThem) {
+// All of the traffic moves every second, and nothing is queued to make up for that.
+TEST(Sharing, AMoveCostsAFullCapAFewMillisecondsAndAddsNoDelay) {
   Region region(48, 6s);
   const std::uint32_t group = region.script.add_group("acme", mbps(100));
   for (std::uint32_t second = 0; second < 6; ++second) {
@@ -119,7 +120,9 @@ TEST(Sharing, MovesOfAFullCapDelayPacketsRatherThanDropThem) {
     region.plan.scenario.rows.back().start = second * 1s + 500ms;
     region.plan.scenario.rows.back().end = second * 1s + 1500ms;
   }
-  EXPECT_LT(region.play().shortfall.total.shortfall(), 0.002);
+  const audit::Report report = region.play();
+  EXPECT_LT(report.shortfall.total.shortfall(), 0.02);
+  EXPECT_LT(report.delays.by_class[audit::kSmooth].p99, 10ms);
 }
 
 TEST(Sharing, ANearlyFullCapOfSlicesAndTokensLosesNextToNothing) {
