@@ -21,9 +21,9 @@ struct Run {
   const Contract& contract;
 };
 
-// A packet, as one group and direction sees it.
+// A packet or a count of them, as one group and direction sees it.
 struct Sample {
-  PacketRecord packet;
+  PacketCount packet;
   bool reachable : 1 = false;
   bool prompt : 1 = false;
   bool ideal : 1 = false;      // The ideal policer passes it.
@@ -87,6 +87,11 @@ struct Account {
 
   [[nodiscard]] Place place(const Run& run, Duration at) const {
     return {run.contract.name_of(group), direction, at};
+  }
+
+  [[nodiscard]] std::span<const Sample> sent_in(Span span) const {
+    const auto from = [&](Duration at) { return std::ranges::lower_bound(samples, at, {}, &Sample::sent); };
+    return {from(span.from), from(span.until)};
   }
 
   // The received samples that `wanted` picks, at the time of their arrival.

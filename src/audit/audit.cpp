@@ -27,9 +27,10 @@ struct TangleResult {
 };
 
 // The numbers of the packets that count, tangle by tangle.
+template <typename Record>
 class PacketIndex {
  public:
-  PacketIndex(const std::vector<Tangle>& tangles, std::size_t rows, std::span<const PacketRecord> packets,
+  PacketIndex(const std::vector<Tangle>& tangles, std::size_t rows, std::span<const Record> packets,
               Totals& totals)
       : packets_(packets), starts_(tangles.size() + 1) {
     check(packets.size() <= kNone, "packets are numbered in 32 bits");
@@ -37,8 +38,8 @@ class PacketIndex {
     for (std::uint32_t t = 0; t < tangles.size(); ++t) {
       for (const std::uint32_t row : tangles[t].rows) tangle_of[row] = t;
     }
-    for (const PacketRecord& packet : packets) {
-      add_to(totals, packet);
+    for (const Record& packet : packets) {
+      add_to(totals, PacketCount::of(packet));
       if (counts(packet)) ++starts_[tangle_of[packet.row] + 1];
     }
     std::partial_sum(starts_.begin(), starts_.end(), starts_.begin());
@@ -53,39 +54,41 @@ class PacketIndex {
   [[nodiscard]] std::size_t size() const { return numbers_.size(); }
   [[nodiscard]] std::size_t size(std::size_t tangle) const { return starts_[tangle + 1] - starts_[tangle]; }
 
-  [[nodiscard]] std::vector<PacketRecord> sorted_packets(std::size_t tangle) const {
-    std::vector<PacketRecord> result(size(tangle));
-    for (std::size_t i = 0; i < result.size(); ++i) result[i] = packets_[numbers_[starts_[tangle] + i]];
-    if (!std::ranges::is_sorted(result, {}, &PacketRecord::sent_us))
-      std::ranges::stable_sort(result, {}, &PacketRecord::sent_us);
+  [[nodiscard]] std::vector<PacketCount> sorted_packets(std::size_t tangle) const {
+    std::vector<PacketCount> result(size(tangle));
+    for (std::size_t i = 0; i < result.size(); ++i)
+      result[i] = PacketCount::of(packets_[numbers_[starts_[tangle] + i]]);
+    if (!std::ranges::is_sorted(result, {}, &PacketCount::sent_us))
+      std::ranges::stable_sort(result, {}, &PacketCount::sent_us);
     return result;
   }
 
  private:
-  static bool counts(const PacketRecord& packet) {
+  static bool counts(const Record& packet) {
     return packet.bytes > 0 && packet.received_us != PacketRecord::kLostByHarness;
   }
 
-  static void add_to(Totals& totals, const PacketRecord& packet) {
+  static void add_to(Totals& totals, const PacketCount& packet) {
     if (packet.bytes == 0) return;
-    ++totals.sent;
+    totals.sent += packet.packets;
     totals.sent_bytes += packet.bytes;
-    if (packet.received_us == PacketRecord::kLostByHarness) ++totals.lost_by_harness;
+    if (packet.received_us == PacketRecord::kLostByHarness) totals.lost_by_harness += packet.packets;
     if (!packet.received()) return;
-    ++totals.received;
+    totals.received += packet.packets;
     totals.received_bytes += packet.bytes;
   }
 
-  std::span<const PacketRecord> packets_;
+  std::span<const Record> packets_;
   std::vector<std::size_t> starts_;
   std::vector<std::uint32_t> numbers_;
 };
 
 // Hands tangles to threads. Auditing a packet takes several times the memory of its record, so the tangles in
 // hand hold only a small part of all packets, or else there is just one.
+template <typename Record>
 class Dispatcher {
  public:
-  explicit Dispatcher(const PacketIndex& index) : index_(index) {}
+  explicit Dispatcher(const PacketIndex<Record>& index) : index_(index) {}
 
   template <typename Audit>
   void work(Audit audit) {
@@ -109,7 +112,7 @@ class Dispatcher {
  private:
   static constexpr std::size_t kParts = 20;
 
-  const PacketIndex& index_;
+  const PacketIndex<Record>& index_;
   std::mutex mutex_;
   std::condition_variable room_;
   std::size_t next_ = 0;
@@ -152,8 +155,8 @@ Watched watch(const Run& run, const Account& account, const Findings& findings) 
   return result;
 }
 
-TangleResult audit_tangle(const Run& run, const Tangle& tangle, std::vector<PacketRecord> packets,
-                          bool traces, Counts& counts) {
+TangleResult audit_tangle(const Run& run, const Tangle& tangle, std::vector<PacketCount> packets, bool traces,
+                          Counts& counts) {
   TangleResult result;
   check_removals(run, tangle.rows, packets, result.findings.emplace_back());
   const std::vector<Account> accounts = open_accounts(run, tangle, packets);
@@ -200,10 +203,9 @@ Report summarize(const Run& run, std::vector<TangleResult> results, std::span<co
   return report;
 }
 
-}  // namespace
-
-Report audit(const scenario::Scenario& scenario, const History& history,
-             std::span<const PacketRecord> packets, const AuditOptions& options) {
+template <typename Record>
+Report audit_records(const scenario::Scenario& scenario, const History& history,
+                     std::span<const Record> packets, const AuditOptions& options) {
   const Fleet fleet = replay_fleet(scenario, history);
   const Contract contract(scenario, history, fleet);
   const Run run{scenario, history, fleet, contract};
@@ -227,6 +229,18 @@ Report audit(const scenario::Scenario& scenario, const History& history,
   Report report = summarize(run, std::move(results), counts);
   report.totals = totals;
   return report;
+}
+
+}  // namespace
+
+Report audit(const scenario::Scenario& scenario, const History& history,
+             std::span<const PacketRecord> packets, const AuditOptions& options) {
+  return audit_records(scenario, history, packets, options);
+}
+
+Report audit_counts(const scenario::Scenario& scenario, const History& history,
+                    std::span<const PacketCount> counts, const AuditOptions& options) {
+  return audit_records(scenario, history, counts, options);
 }
 
 }  // namespace tidegate::audit

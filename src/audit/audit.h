@@ -18,4 +18,8 @@ struct AuditOptions {
 [[nodiscard]] Report audit(const scenario::Scenario& scenario, const History& history,
                            std::span<const PacketRecord> packets, const AuditOptions& options = {});
 
+// The same, for packets that were only counted.
+[[nodiscard]] Report audit_counts(const scenario::Scenario& scenario, const History& history,
+                                  std::span<const PacketCount> counts, const AuditOptions& options = {});
+
 }  // namespace tidegate::audit

@@ -75,9 +75,9 @@ double highest_known_cap(const Account& account, std::uint16_t server, Span wind
 // One server's part of an account, while it had no lease.
 class LoneServer {
  public:
-  LoneServer(const Run& run, const Account& account, std::uint16_t server, std::vector<PacketRecord> packets)
+  LoneServer(const Run& run, const Account& account, std::uint16_t server, std::vector<PacketCount> packets)
       : run_(run), account_(account), server_(server), packets_(std::move(packets)) {
-    for (const PacketRecord& packet : packets_) {
+    for (const PacketCount& packet : packets_) {
       offered_.add(micros(packet.sent_us), packet.bytes);
       if (packet.received()) forwarded_.add(micros(packet.received_us), packet.bytes);
     }
@@ -122,15 +122,15 @@ class LoneServer {
   [[nodiscard]] Sums add_up(Span sent) const {
     Sums sums;
     IdealBucket bucket(largest_packet(run_, account_));
-    auto packet = std::ranges::lower_bound(packets_, to_micros(sent.from), {}, &PacketRecord::sent_us);
+    auto packet = std::ranges::lower_bound(packets_, to_micros(sent.from), {}, &PacketCount::sent_us);
     for (; packet != packets_.end() && micros(packet->sent_us) < sent.until; ++packet) {
       if (packet->received()) sums.passed_bytes += packet->bytes;
       bucket.refill(micros(packet->sent_us),
                     account_.cap_at(micros(packet->sent_us)) / run_.scenario.servers);
-      if (!bucket.has(packet->bytes)) continue;
-      bucket.take(packet->bytes);
-      sums.allowed_bytes += packet->bytes;
-      ++sums.allowed_packets;
+      const PacketCount allowed = packet->first(bucket.room(*packet));
+      bucket.take(allowed.bytes);
+      sums.allowed_bytes += allowed.bytes;
+      sums.allowed_packets += allowed.packets;
     }
     return sums;
   }
@@ -162,7 +162,7 @@ class LoneServer {
   const Run& run_;
   const Account& account_;
   std::uint16_t server_;
-  std::vector<PacketRecord> packets_;
+  std::vector<PacketCount> packets_;
   Series offered_;
   Series forwarded_;
 };
@@ -207,7 +207,7 @@ void check_windows(const Run& run, const Account& account, Findings& findings) {
 }
 
 void check_unleased(const Run& run, const Account& account, Findings& findings) {
-  std::map<std::uint16_t, std::vector<PacketRecord>> by_server;
+  std::map<std::uint16_t, std::vector<PacketCount>> by_server;
   for (const Sample& sample : account.samples) {
     // A packet sent to a reachable server may still be held, or lie in its socket, when the lease ends.
     const bool prompt_answer = !sample.packet.received() || sample.received() - sample.sent() < kLease;

@@ -103,7 +103,7 @@ bool calm(const Run& run, Duration time) {
   return next == run.fleet.disturbances.begin() || std::prev(next)->settled + kTimeToBind <= time;
 }
 
-void follow_released(const Run& run, const PacketRecord& packet, const Tenure& tenure, Duration until,
+void follow_released(const Run& run, const PacketCount& packet, const Tenure& tenure, Duration until,
                      Released& released) {
   const Duration sent = micros(packet.sent_us);
   const TimedChange& change = *tenure.made_by;
@@ -112,8 +112,8 @@ void follow_released(const Run& run, const PacketRecord& packet, const Tenure& t
     return;
   }
   if (sent >= change.must_know[packet.server]) {
-    ++released.owed;
-    released.dropped += packet.received() ? 0 : 1;
+    released.owed += packet.packets;
+    released.dropped += packet.received() ? 0 : packet.packets;
   } else if (!packet.received()) {
     released.was_limited |= sent < change.sent;
     released.last_early_drop = sent;
@@ -142,8 +142,8 @@ void check_changes(const Run& run, const Account& account, Findings& findings) {
   }
 }
 
-void check_removals(const Run& run, std::span<const std::uint32_t> rows,
-                    std::span<const PacketRecord> packets, Findings& findings) {
+void check_removals(const Run& run, std::span<const std::uint32_t> rows, std::span<const PacketCount> packets,
+                    Findings& findings) {
   const auto changes_group = [&](std::uint32_t row) {
     return run.contract.tenures(row, Direction::kIngress).size() +
                run.contract.tenures(row, Direction::kEgress).size() >
@@ -151,7 +151,7 @@ void check_removals(const Run& run, std::span<const std::uint32_t> rows,
   };
   if (std::ranges::none_of(rows, changes_group)) return;
   std::map<const TimedChange*, Released> by_change;
-  for (const PacketRecord& packet : packets) {
+  for (const PacketCount& packet : packets) {
     for (const Direction direction : kDirections) {
       const Tenures& tenures = run.contract.tenures(packet.row, direction);
       const Tenures& far_end = run.contract.tenures(packet.row, opposite(direction));

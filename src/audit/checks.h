@@ -50,8 +50,8 @@ void measure_unfairness(const Run& run, const Account& account, Findings& findin
 void check_changes(const Run& run, const Account& account, Findings& findings);
 
 // The same for addresses that a change left in no group, which no account covers.
-void check_removals(const Run& run, std::span<const std::uint32_t> rows,
-                    std::span<const PacketRecord> packets, Findings& findings);
+void check_removals(const Run& run, std::span<const std::uint32_t> rows, std::span<const PacketCount> packets,
+                    Findings& findings);
 
 // Checks the answers of the admin API against the changes acknowledged before them.
 void check_reads(const Run& run, Findings& findings);

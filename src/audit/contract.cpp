@@ -109,7 +109,7 @@ Spans Contract::tolerated(Duration from, const TimedChange& next) const {
   return result;
 }
 
-std::span<const Tenure> possible_tenures(const Tenures& tenures, const PacketRecord& packet) {
+std::span<const Tenure> possible_tenures(const Tenures& tenures, const PacketCount& packet) {
   const Duration sent = micros(packet.sent_us);
   const Duration policed_by = packet.received() ? micros(packet.received_us) : sent;
   std::size_t first = 0;

@@ -90,6 +90,6 @@ class Contract {
 };
 
 // The tenures that the packet's server may have gone by.
-[[nodiscard]] std::span<const Tenure> possible_tenures(const Tenures& tenures, const PacketRecord& packet);
+[[nodiscard]] std::span<const Tenure> possible_tenures(const Tenures& tenures, const PacketCount& packet);
 
 }  // namespace tidegate::audit

@@ -5,7 +5,7 @@
 namespace tidegate::audit {
 namespace {
 
-std::optional<std::uint32_t> delay_within(const Spans& spans, const PacketRecord& packet) {
+std::optional<std::uint32_t> delay_within(const Spans& spans, const PacketCount& packet) {
   if (!packet.received()) return std::nullopt;
   const std::uint32_t received_us = std::max(packet.received_us, packet.sent_us);
   if (!spans.covers({micros(packet.sent_us), micros(received_us)})) return std::nullopt;
@@ -13,13 +13,13 @@ std::optional<std::uint32_t> delay_within(const Spans& spans, const PacketRecord
 }
 
 // None for a packet that may have waited for a paused server.
-std::optional<std::uint32_t> delay_us(const Run& run, const PacketRecord& packet) {
+std::optional<std::uint32_t> delay_us(const Run& run, const PacketCount& packet) {
   return delay_within(run.fleet.servers[packet.server].reachable, packet);
 }
 
 // Visits the account of every cap that the packet may have met.
 template <typename Visit>
-void for_each_cap(const Run& run, std::span<const Account> tangle, const PacketRecord& packet, Visit visit) {
+void for_each_cap(const Run& run, std::span<const Account> tangle, const PacketCount& packet, Visit visit) {
   for (const Direction direction : kDirections) {
     const Tenures& all = run.contract.tenures(packet.row, direction);
     for (const Tenure& tenure : all.size() == 1 ? std::span(all) : possible_tenures(all, packet)) {
@@ -30,7 +30,7 @@ void for_each_cap(const Run& run, std::span<const Account> tangle, const PacketR
 
 using Classes = std::bitset<kDelayClasses.size()>;
 
-Classes classes_of(const Run& run, std::span<const Account> tangle, const PacketRecord& packet,
+Classes classes_of(const Run& run, std::span<const Account> tangle, const PacketCount& packet,
                    Duration delay) {
   const Duration sent = micros(packet.sent_us);
   bool capped = false;
@@ -58,7 +58,7 @@ Classes classes_of(const Run& run, std::span<const Account> tangle, const Packet
 
 // The limit on waiting binds a server that is cut off too. Such a server may go by an old cap or an old
 // member list, under which the trains are huge.
-bool is_overdue(const Run& run, std::span<const Account> tangle, const PacketRecord& packet) {
+bool is_overdue(const Run& run, std::span<const Account> tangle, const PacketCount& packet) {
   if (!packet.received() || micros(packet.received_us) - micros(packet.sent_us) <= kLongestWait) return false;
   const ServerTimeline& server = run.fleet.servers[packet.server];
   if (!delay_within(server.running, packet)) return false;
@@ -74,15 +74,15 @@ bool is_overdue(const Run& run, std::span<const Account> tangle, const PacketRec
 
 }  // namespace
 
-void count_delays(const Run& run, std::span<const Account> tangle, std::span<const PacketRecord> packets,
+void count_delays(const Run& run, std::span<const Account> tangle, std::span<const PacketCount> packets,
                   DelayCounts& counts) {
-  for (const PacketRecord& packet : packets) {
-    if (is_overdue(run, tangle, packet)) ++counts.overdue;
+  for (const PacketCount& packet : packets) {
+    if (is_overdue(run, tangle, packet)) counts.overdue += packet.packets;
     const auto delay = delay_us(run, packet);
     if (!delay) continue;
     const Classes classes = classes_of(run, tangle, packet, micros(*delay));
     for (std::size_t i = 0; i < classes.size(); ++i) {
-      if (classes[i]) counts.by_class[i].add(*delay);
+      if (classes[i]) counts.by_class[i].add(*delay, packet.packets);
     }
   }
 }
@@ -100,7 +100,7 @@ void measure_delays(const Run& run, std::span<const Account> tangle, const Accou
     const Classes classes = classes_of(run, tangle, sample.packet, micros(*delay));
     for (std::size_t i = 0; i < classes.size(); ++i) {
       if (!classes[i]) continue;
-      histograms[i].add(*delay);
+      histograms[i].add(*delay, sample.packet.packets);
       if (wait.length() > longest[i].length()) longest[i] = wait;
     }
   }

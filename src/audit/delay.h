@@ -16,7 +16,7 @@ struct DelayCounts {
 };
 
 // Counts each of a tangle's packets once, though it may be in two accounts.
-void count_delays(const Run& run, std::span<const Account> tangle, std::span<const PacketRecord> packets,
+void count_delays(const Run& run, std::span<const Account> tangle, std::span<const PacketCount> packets,
                   DelayCounts& counts);
 
 void measure_delays(const Run& run, std::span<const Account> tangle, const Account& account,

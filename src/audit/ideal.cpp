@@ -44,24 +44,23 @@ class Replay {
     segments_.resize(accounts_.size());
   }
 
-  void add(const PacketRecord& packet) {
+  void add(const PacketCount& packet) {
     const ServerTimeline& server = run_.fleet.servers[packet.server];
     Sample sample{packet};
     sample.prompt = server.prompt.contains(sample.sent());
     sample.reachable = sample.prompt || server.reachable.contains(sample.sent());
     const std::array<Side, 2> sides = {look_up(sample, Direction::kIngress),
                                        look_up(sample, Direction::kEgress)};
-    sample.ideal = sample.reachable && sides[0].has_room && sides[1].has_room;
-    for (std::size_t d = 0; d < sides.size(); ++d) {
-      if (sides[d].slot == kNone) continue;
-      if (sample.ideal) buckets_[sides[d].slot].take(packet.bytes);
-      sample.shared = sides[1 - d].capped || sides[d].ceiling != kNone;
-      sample.joined = sides[d].joined;
-      accounts_[sides[d].slot].samples.push_back(sample);
-      if (sides[d].ceiling == kNone) continue;
-      if (sample.ideal) buckets_[sides[d].ceiling].take(packet.bytes);
-      accounts_[sides[d].ceiling].samples.push_back(sample);
+    const std::uint16_t room =
+        sample.reachable ? std::min({packet.packets, sides[0].room, sides[1].room}) : 0;
+    sample.ideal = room > 0;
+    if (room > 0 && room < packet.packets) {
+      sample.packet = packet.first(room);
+      enter(sample, sides);
+      sample.packet = packet.after(room);
+      sample.ideal = false;
     }
+    enter(sample, sides);
   }
 
   void reserve(std::size_t packets) {
@@ -75,7 +74,7 @@ class Replay {
  private:
   struct Side {
     std::uint32_t slot = kNone;  // None unless the address is surely in a group.
-    bool has_room = true;
+    std::uint16_t room = UINT16_MAX;
     bool joined = false;
     bool capped = false;            // It is in a group, or may be.
     std::uint32_t ceiling = kNone;  // Its slot.
@@ -83,6 +82,19 @@ class Replay {
 
   [[nodiscard]] std::uint32_t slot(CapId cap) const {
     return static_cast<std::uint32_t>(std::ranges::lower_bound(caps_, cap) - caps_.begin());
+  }
+
+  void enter(Sample sample, const std::array<Side, 2>& sides) {
+    for (std::size_t d = 0; d < sides.size(); ++d) {
+      if (sides[d].slot == kNone) continue;
+      if (sample.ideal) buckets_[sides[d].slot].take(sample.packet.bytes);
+      sample.shared = sides[1 - d].capped || sides[d].ceiling != kNone;
+      sample.joined = sides[d].joined;
+      accounts_[sides[d].slot].samples.push_back(sample);
+      if (sides[d].ceiling == kNone) continue;
+      if (sample.ideal) buckets_[sides[d].ceiling].take(sample.packet.bytes);
+      accounts_[sides[d].ceiling].samples.push_back(sample);
+    }
   }
 
   void note_hampered(Account& account) const {
@@ -106,19 +118,19 @@ class Replay {
     const Tenure& tenure = possible.front();
     if (tenure.group == kNone) return {};
     const std::uint32_t at = slot(cap_id(tenure.group, direction));
-    Side side{at, has_room(at, sample), tenure.made_by != nullptr, true};
+    Side side{at, room_in(at, sample), tenure.made_by != nullptr, true};
     if (tenure.ceiling == kNone) return side;
     side.ceiling = slot(cap_id(tenure.ceiling, direction));
-    side.has_room &= has_room(side.ceiling, sample);
+    side.room = std::min(side.room, room_in(side.ceiling, sample));
     return side;
   }
 
-  bool has_room(std::uint32_t at, const Sample& sample) {
+  std::uint16_t room_in(std::uint32_t at, const Sample& sample) {
     const std::vector<Segment>& segments = accounts_[at].segments;
     std::size_t& segment = segments_[at];
     while (segment + 1 < segments.size() && segments[segment].span.until <= sample.sent()) ++segment;
     buckets_[at].refill(sample.sent(), segments[segment].cap);
-    return buckets_[at].has(sample.packet.bytes);
+    return buckets_[at].room(sample.packet);
   }
 
   void add_uncertain(Sample sample, std::span<const Tenure> possible, Direction direction) {
@@ -162,10 +174,10 @@ std::vector<Tangle> find_tangles(const Run& run) {
 }
 
 std::vector<Account> open_accounts(const Run& run, const Tangle& tangle,
-                                   std::span<const PacketRecord> packets) {
+                                   std::span<const PacketCount> packets) {
   Replay replay(run, tangle);
   replay.reserve(packets.size());
-  for (const PacketRecord& packet : packets) replay.add(packet);
+  for (const PacketCount& packet : packets) replay.add(packet);
   return std::move(replay).finish();
 }
 

@@ -18,8 +18,12 @@ class IdealBucket {
     tokens_ = std::min(depth, tokens_ + to_seconds(now - refilled_) * bytes_per_second);
     refilled_ = now;
   }
-  [[nodiscard]] bool has(std::uint16_t bytes) const { return tokens_ >= bytes; }
-  void take(std::uint16_t bytes) { tokens_ -= bytes; }
+  // How many of these packets it has room for.
+  [[nodiscard]] std::uint16_t room(const PacketCount& count) const {
+    return tokens_ >= count.bytes ? count.packets
+                                  : static_cast<std::uint16_t>(tokens_ / count.bytes * count.packets);
+  }
+  void take(std::uint32_t bytes) { tokens_ -= bytes; }
 
  private:
   double least_depth_;
@@ -39,7 +43,7 @@ struct Tangle {
 // Replays the tangle's packets, sorted by sending time, through the ideal policer. Gives an account for each
 // of its groups and directions.
 [[nodiscard]] std::vector<Account> open_accounts(const Run& run, const Tangle& tangle,
-                                                 std::span<const PacketRecord> packets);
+                                                 std::span<const PacketCount> packets);
 
 [[nodiscard]] std::uint16_t largest_packet(const Run& run, const Account& account);
 

@@ -37,13 +37,6 @@ const Address& member_of(const Run& run, const Account& account, const Sample& s
   return account.direction == Direction::kIngress ? row.destination : row.source;
 }
 
-std::span<const Sample> sent_in(const Account& account, Span span) {
-  const auto from = [&](Duration at) {
-    return std::ranges::lower_bound(account.samples, at, {}, &Sample::sent);
-  };
-  return {from(span.from), from(span.until)};
-}
-
 std::optional<Address> only_busy_address(const Run& run, const Account& account,
                                          std::span<const Sample> samples) {
   std::map<Address, double> bytes;
@@ -100,7 +93,7 @@ void measure_unfairness(const Run& run, const Account& account, Findings& findin
   for (const Segment& segment : account.segments) {
     const std::int64_t whole_seconds = (segment.span.until - segment.settled) / 1s;
     if (std::cmp_less(whole_seconds, kFairSeconds) || !account.full.contains(segment.settled)) continue;
-    const auto samples = sent_in(account, {segment.settled, segment.settled + whole_seconds * 1s});
+    const auto samples = account.sent_in({segment.settled, segment.settled + whole_seconds * 1s});
     const std::optional<Address> busy = only_busy_address(run, account, samples);
     if (!busy) continue;
     std::vector seconds(whole_seconds, std::vector<Load>(run.scenario.servers));
@@ -108,7 +101,7 @@ void measure_unfairness(const Run& run, const Account& account, Findings& findin
       if (!sample.prompt || sample.uncertain || member_of(run, account, sample) != *busy) continue;
       Load& load = seconds[(sample.sent() - segment.settled) / 1s][sample.packet.server];
       add(load.drops, sample);
-      ++load.packets;
+      load.packets += sample.packet.packets;
     }
     for (std::size_t first = 0; first + kFairSeconds <= seconds.size(); ++first) {
       compare_servers(std::span(seconds).subspan(first, kFairSeconds),

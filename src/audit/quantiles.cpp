@@ -20,10 +20,10 @@ Quantiles quantiles_of(std::vector<Duration> values) {
           values.back()};
 }
 
-void Histogram::add(std::uint32_t microseconds) {
+void Histogram::add(std::uint32_t microseconds, std::uint64_t times) {
   const unsigned shift = std::bit_width(microseconds >> (kStepBits + 1));
-  ++counts_[(shift << kStepBits) + (microseconds >> shift)];
-  ++count_;
+  counts_[(shift << kStepBits) + (microseconds >> shift)] += times;
+  count_ += times;
   max_ = std::max(max_, microseconds);
 }
 

@@ -14,7 +14,7 @@ namespace tidegate::audit {
 // For values too many to keep. Its median and p99 are rounded up, by 3.2% at most; its maximum is exact.
 class Histogram {
  public:
-  void add(std::uint32_t microseconds);
+  void add(std::uint32_t microseconds, std::uint64_t times = 1);
   void add(const Histogram& other);
   [[nodiscard]] Quantiles quantiles() const;
 

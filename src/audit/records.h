@@ -32,6 +32,40 @@ struct PacketRecord {
   [[nodiscard]] bool received() const { return received_us < kLostByHarness; }
 };
 
+// Packets of one row that met the same fate at one server, and are all taken to have the same two times. The
+// audit works on these, so that it can judge traffic too fast to record packet by packet. A count must be of
+// less than the ideal policer's depth.
+struct PacketCount {
+  std::uint32_t sent_us = 0;
+  std::uint32_t received_us = PacketRecord::kNotReceived;
+  std::uint32_t row = 0;
+  std::uint16_t server = 0;
+  std::uint16_t packets = 0;
+  std::uint32_t bytes = 0;  // Of them all. 0 marks an unused count.
+
+  [[nodiscard]] static PacketCount of(const PacketRecord& packet) {
+    return {packet.sent_us, packet.received_us, packet.row, packet.server, 1, packet.bytes};
+  }
+  [[nodiscard]] static PacketCount of(const PacketCount& count) { return count; }
+
+  bool operator==(const PacketCount&) const = default;
+  [[nodiscard]] bool received() const { return received_us < PacketRecord::kLostByHarness; }
+
+  // Some of its packets, at their mean length.
+  [[nodiscard]] PacketCount first(std::uint16_t some) const {
+    return {sent_us, received_us, row,
+            server,  some,        static_cast<std::uint32_t>(std::uint64_t{bytes} * some / packets)};
+  }
+  [[nodiscard]] PacketCount after(std::uint16_t some) const {
+    return {sent_us,
+            received_us,
+            row,
+            server,
+            static_cast<std::uint16_t>(packets - some),
+            bytes - first(some).bytes};
+  }
+};
+
 // A fault or repair took effect at some moment from `begun` to `in_force`.
 struct FaultRecord {
   Duration begun{};

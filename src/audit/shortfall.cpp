@@ -101,9 +101,9 @@ Trace trace(const Run& run, const Account& account) {
   const Place place = account.place(run, {});
   Trace result{place.group, place.direction,           account.mode_at({}),
                step,        std::vector<float>(steps), std::vector<float>(steps)};
-  const auto add = [&](std::vector<float>& rates, Duration at, std::uint16_t bytes) {
+  const auto add = [&](std::vector<float>& rates, Duration at, std::uint32_t bytes) {
     if (const auto i = static_cast<std::size_t>(at / step); i < steps)
-      rates[i] += static_cast<float>(8 * bytes / to_seconds(step));
+      rates[i] += static_cast<float>(8.0 * bytes / to_seconds(step));
   };
   for (const Sample& sample : account.samples) {
     if (sample.uncertain && !sample.joined) continue;

@@ -53,18 +53,20 @@ std::optional<Finding> emptiest_second(const Run& run, const Account& account, c
   return Finding{lowest, account.place(run, lowest_at)};
 }
 
-Duration short_window(const Segment& segment, const Series& ideal) {
-  const double packet_rate =
-      static_cast<double>(ideal.count(segment.span)) / to_seconds(segment.span.length());
+Duration short_window(const Account& account, const Segment& segment) {
+  double ideal_packets = 0;
+  for (const Sample& sample : account.sent_in(segment.span))
+    ideal_packets += sample.ideal ? sample.packet.packets : 0;
+  const double packet_rate = ideal_packets / to_seconds(segment.span.length());
   const double packets = std::max(kWindowPackets, kWindowPacketsPerServer * segment.servers);
   return std::min(segment.span.length(), std::max(kShortestWindow, from_seconds(packets / packet_rate)));
 }
 
 // None if the next disturbance comes first. Only windows that end before it are looked at.
-std::optional<Duration> time_to_recover(const Segment& segment, const Series& ideal,
+std::optional<Duration> time_to_recover(const Account& account, const Segment& segment, const Series& ideal,
                                         const Series& forwarded) {
   if (segment.span.length() < kShortestWindow) return std::nullopt;
-  const Duration width = short_window(segment, ideal);
+  const Duration width = short_window(account, segment);
   const Duration from = segment.span.from;
   Series::Cursor ideal_start(ideal, from);
   Series::Cursor ideal_end(ideal, from + width);
@@ -127,7 +129,7 @@ void measure_recoveries(const Run& run, const Account& account, Findings& findin
     const bool awaits_answer = segment.cause == Cause::kChange && segment.settled >= segment.span.until;
     if (awaits_answer) continue;
     if ((before.even_split_fails || segment.even_split_fails) && ideal.count(segment.span) > 0) {
-      const std::optional<Duration> took = time_to_recover(segment, ideal, forwarded);
+      const std::optional<Duration> took = time_to_recover(account, segment, ideal, forwarded);
       findings.recoveries.push_back({account.place(run, segment.span.from), segment.cause,
                                      took.value_or(segment.span.length()), !took, before.servers,
                                      segment.servers, segment.load()});
