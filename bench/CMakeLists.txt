@@ -34,3 +34,6 @@ target_link_libraries(restart_bench PRIVATE tidegate_client tidegate_cluster)
 
 add_executable(talker_bench talker_bench.cpp)
 target_link_libraries(talker_bench PRIVATE tidegate_node)
+
+add_executable(rehearsal_bench rehearsal_bench.cpp)
+target_link_libraries(rehearsal_bench PRIVATE tidegate_rehearsal)

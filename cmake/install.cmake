@@ -13,7 +13,9 @@ add_custom_target(installable ALL DEPENDS tidegate_library ${made}/tidegate.1.gz
 # Left to `sudo cmake --install`, it would be root's, and stop the next package or test.
 file(TOUCH ${CMAKE_BINARY_DIR}/install_manifest.txt)
 
-install(TARGETS tidegate tidegate-check)
+file(RELATIVE_PATH bin_to_lib ${CMAKE_INSTALL_FULL_BINDIR} ${CMAKE_INSTALL_FULL_LIBDIR})
+set_target_properties(tidegate-rehearsal-server PROPERTIES INSTALL_RPATH $ORIGIN/${bin_to_lib})
+install(TARGETS tidegate tidegate-check tidegate-rehearsal-server)
 install(PROGRAMS packaging/tidegate-demo packaging/tidegate-socket-limits TYPE BIN)
 install(DIRECTORY examples/ DESTINATION ${CMAKE_INSTALL_DATADIR}/tidegate)
 install(DIRECTORY monitoring DESTINATION ${CMAKE_INSTALL_DATADIR}/tidegate)

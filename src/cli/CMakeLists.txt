@@ -6,5 +6,5 @@ add_executable(tidegate main.cpp)
 target_link_libraries(tidegate PRIVATE tidegate_cli)
 
 add_executable(tidegate-check check_main.cpp cluster_commands.cpp)
-target_link_libraries(tidegate-check PRIVATE tidegate_cli tidegate_cluster tidegate_lab tidegate_sim)
+target_link_libraries(tidegate-check PRIVATE tidegate_cli tidegate_cluster tidegate_lab tidegate_rehearsal tidegate_sim)
 add_dependencies(tidegate tidegate-check)  # `tidegate lab`, `sim` and `cluster` run it.

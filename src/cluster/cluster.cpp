@@ -15,6 +15,7 @@
 #include "cluster/keeper.h"
 #include "cluster/memory.h"
 #include "cluster/patience.h"
+#include "cluster/process.h"
 #include "net/endpoint.h"
 
 namespace tidegate {
@@ -27,13 +28,6 @@ constexpr Duration kStartPatience = 30s;
 constexpr Duration kStartPatiencePerServer = 100ms;
 
 static_assert(kMaxClusterServers <= LinkFaults::kServers && kMaxClusterAllocators <= LinkFaults::kAllocators);
-
-Duration cpu_time_of(pid_t pid) {
-  clockid_t clock{};
-  timespec time{};
-  if (clock_getcpuclockid(pid, &clock) == 0) clock_gettime(clock, &time);
-  return to_duration(time);
-}
 
 Duration cpu_wait_of(pid_t pid) {
   Duration total{};

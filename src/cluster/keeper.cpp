@@ -17,6 +17,7 @@
 #include "base/status.h"
 #include "cluster/files.h"
 #include "cluster/memory.h"
+#include "cluster/process.h"
 #include "net/fd.h"
 #include "net/signals.h"
 
@@ -36,14 +37,6 @@ std::string hear(int lifeline) {
   std::string text(std::size_t{128} << 10, '\0');
   text.resize(std::max<ssize_t>(TEMP_FAILURE_RETRY(recv(lifeline, text.data(), text.size(), 0)), 0));
   return text;
-}
-
-std::vector<char*> as_arguments(std::vector<std::string>& words) {
-  std::vector<char*> arguments;
-  arguments.reserve(words.size() + 1);
-  for (std::string& word : words) arguments.push_back(word.data());
-  arguments.push_back(nullptr);
-  return arguments;
 }
 
 class Keeper {

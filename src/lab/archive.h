@@ -31,6 +31,12 @@ namespace tidegate::lab {
 [[nodiscard]] absl::StatusOr<std::vector<audit::PacketRecord>> read_packets(
     const scenario::Scenario& scenario, std::istream& stream, std::uint64_t stream_bytes);
 
+// Counts, as a rehearsal's host sends them.
+[[nodiscard]] absl::Status write_counts(std::span<const audit::PacketCount> counts, std::ostream& stream);
+[[nodiscard]] absl::StatusOr<std::vector<audit::PacketCount>> read_counts(const scenario::Scenario& scenario,
+                                                                          std::istream& stream,
+                                                                          std::uint64_t stream_bytes);
+
 // Adds the faults in a table `begun_unix_ms,in_force_unix_ms,action,target,value`, which something other than
 // the lab applied.
 [[nodiscard]] absl::Status add_outside_faults(const scenario::Scenario& scenario,

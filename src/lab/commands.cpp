@@ -4,6 +4,7 @@
 
 #include "base/status.h"
 #include "base/units.h"
+#include "lab/exit_code.h"
 #include "lab/hosts.h"
 #include "lab/run.h"
 #include "lab/tap.h"
@@ -16,6 +17,7 @@
 namespace tidegate {
 namespace {
 
+using lab::exit_with;
 using lab::Outcome;
 
 struct GenerateOptions {
@@ -28,20 +30,6 @@ struct GenerateOptions {
   std::vector<std::string> cases;
   std::string alone;
 };
-
-// Whatever stops a command from reaching a verdict must not look like a broken promise.
-template <typename Command>
-void exit_with(Command command) {
-  absl::StatusOr<Outcome> outcome;
-  try {
-    outcome = command();
-  } catch (const std::exception& error) {
-    outcome = absl::InternalError(error.what());
-  }
-  if (!outcome.ok()) fmt::print(stderr, "tidegate lab: {}\n", message_of(outcome.status()));
-  if (const Outcome code = outcome.value_or(Outcome::kInvalid); code != Outcome::kHeld)
-    throw CLI::RuntimeError(static_cast<int>(code));
-}
 
 absl::StatusOr<scenario::Scenario> make_scenario(GenerateOptions options) {
   if (!options.alone.empty()) return scenario::case_alone(options.alone, options.workload.seed);

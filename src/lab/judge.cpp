@@ -128,7 +128,8 @@ std::vector<double> server_start_times(const audit::History& history) {
 }
 
 std::string report_json(const scenario::Scenario& scenario, const audit::Report& report,
-                        const Evidence& evidence, const std::vector<std::string>& invalid) {
+                        const Evidence& evidence, const std::vector<std::string>& invalid,
+                        const Addendum& more) {
   nlohmann::ordered_json json = {{"valid", invalid.empty()},
                                  {"invalid_because", invalid},
                                  {"servers", scenario.servers},
@@ -145,6 +146,7 @@ std::string report_json(const scenario::Scenario& scenario, const audit::Report&
                      {"path_jitter_ms", scenario::to_millis(evidence.history.path_jitter)}};
   if (!evidence.taps.empty()) json["harness"]["taps"] = taps_json(evidence, report);
   json["costs"] = evidence.costs ? costs_json(*evidence.costs) : nlohmann::ordered_json();
+  json.update(more.json);
   return json.dump(1, ' ', false, nlohmann::json::error_handler_t::replace) + "\n";
 }
 
@@ -153,22 +155,31 @@ std::string report_json(const scenario::Scenario& scenario, const audit::Report&
 absl::StatusOr<Outcome> judge(const scenario::Scenario& scenario, const Evidence& evidence,
                               std::span<const audit::PacketRecord> packets, const std::filesystem::path& out,
                               bool print_breakdown) {
-  audit::Report report =
-      audit::audit(scenario, evidence.history, packets,
-                   {.threads = std::min(kMostAuditThreads, usable_cores()), .traces = true});
+  audit::Report report = audit::audit(scenario, evidence.history, packets, audit_options());
   report.totals.marked = evidence.marked_packets;
+  return pronounce(scenario, evidence, report, {}, out, print_breakdown);
+}
+
+audit::AuditOptions audit_options() {
+  return {.threads = std::min(kMostAuditThreads, usable_cores()), .traces = true};
+}
+
+absl::StatusOr<Outcome> pronounce(const scenario::Scenario& scenario, const Evidence& evidence,
+                                  const audit::Report& report, const Addendum& more,
+                                  const std::filesystem::path& out, bool print_breakdown) {
   const std::vector<std::string> invalid = reasons_invalid(evidence, report.totals);
   const Outcome outcome = !invalid.empty()          ? Outcome::kInvalid
                           : report.breaches.empty() ? Outcome::kHeld
                                                     : Outcome::kBroken;
   const PageText text{conclusion(outcome, invalid),
                       verdict_text(report) + harness_text(evidence, report) +
-                          (evidence.costs ? costs_text(*evidence.costs) : ""),
+                          (evidence.costs ? costs_text(*evidence.costs) : "") + more.text,
                       breakdown_text(report)};
   fmt::print("\n{}{}\n{}", print_breakdown ? text.breakdown + "\n" : "", text.verdicts, text.conclusion);
 
   const Page page(scenario, evidence.history, report);
-  TIDEGATE_TRY(scenario::write_file(out / "report.json", report_json(scenario, report, evidence, invalid)));
+  TIDEGATE_TRY(
+      scenario::write_file(out / "report.json", report_json(scenario, report, evidence, invalid, more)));
   TIDEGATE_TRY(scenario::write_file(out / "report.html", page.html(text)));
   TIDEGATE_TRY(scenario::write_file(out / "plot.svg", page.picture()));
   fmt::print("Plots: {}\n", (out / "report.html").string());

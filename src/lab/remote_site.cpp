@@ -52,8 +52,8 @@ absl::StatusOr<nlohmann::json> status_once_founded(ApiClient& client) {
 
 class RemoteSite final : public Site {
  public:
-  RemoteSite(Access access, ApiClient client, std::string hook, std::size_t allocators)
-      : Site(std::move(access)), client_(std::move(client)), hook_(std::move(hook)) {
+  RemoteSite(Access access, ApiClient client, RemoteOptions options, std::size_t allocators)
+      : Site(std::move(access)), client_(std::move(client)), options_(std::move(options)) {
     fleet_.servers.resize(this->access().servers.size(), ProcessState::kRunning);
     fleet_.allocators.resize(allocators, ProcessState::kRunning);
   }
@@ -70,13 +70,11 @@ class RemoteSite final : public Site {
     if (fault.target.names_a_role() || fault.others.names_a_role()) find_leader();
     AppliedFault applied;
     TIDEGATE_ASSIGN(applied.fault, scenario::resolve(fault, fleet_));
-    const scenario::Fault named = scenario::as_fault(applied.fault);
     applied.before = Wall::now();
-    TIDEGATE_TRY(run_hook({hook_, std::string(to_string(named.action)), one_by_one(applied.fault.target),
-                           named.others.empty() ? value_text(named) : one_by_one(applied.fault.others)}));
+    TIDEGATE_TRY(options_.apply ? options_.apply(applied.fault) : call_hook(applied.fault));
     applied.after = Wall::now();
     for (const NodeId node : applied.fault.target) {
-      follow(named.action, (node.role == Role::kServer ? fleet_.servers : fleet_.allocators)[node.index]);
+      follow(fault.action, (node.role == Role::kServer ? fleet_.servers : fleet_.allocators)[node.index]);
     }
     return applied;
   }
@@ -89,6 +87,12 @@ class RemoteSite final : public Site {
     std::string text;
     for (const NodeId node : nodes) text += (text.empty() ? "" : " ") + to_string(node);
     return text;
+  }
+
+  absl::Status call_hook(const scenario::ResolvedFault& fault) const {
+    const scenario::Fault named = scenario::as_fault(fault);
+    return run_hook({options_.hook, std::string(to_string(named.action)), one_by_one(fault.target),
+                     named.others.empty() ? value_text(named) : one_by_one(fault.others)});
   }
 
   static void follow(FaultAction action, ProcessState& state) {
@@ -116,7 +120,7 @@ class RemoteSite final : public Site {
   }
 
   ApiClient client_;
-  std::string hook_;
+  RemoteOptions options_;
   scenario::FleetState fleet_;
 };
 
@@ -151,7 +155,7 @@ absl::StatusOr<std::unique_ptr<Site>> open_remote_site(const scenario::Scenario&
   const auto is_fault = [](const scenario::Event& event) {
     return std::holds_alternative<scenario::Fault>(event.what);
   };
-  if (options.hook.empty() && std::ranges::any_of(scenario.events, is_fault))
+  if (options.hook.empty() && !options.apply && std::ranges::any_of(scenario.events, is_fault))
     return invalid("the scenario has faults, so it needs --hook");
   Site::Access access;
   if (auto status = read_manifest(scenario, options.manifest, access); !status.ok())
@@ -167,8 +171,7 @@ absl::StatusOr<std::unique_ptr<Site>> open_remote_site(const scenario::Scenario&
   if (status["servers"].size() != scenario.servers)
     return invalid("the region's roster has {} servers, not {}", status["servers"].size(), scenario.servers);
   access.tolerated_dead = status.value("tolerated_dead", 0U);
-  return std::make_unique<RemoteSite>(std::move(access), std::move(client), options.hook,
-                                      scenario.allocators);
+  return std::make_unique<RemoteSite>(std::move(access), std::move(client), options, scenario.allocators);
 }
 
 }  // namespace tidegate::lab

@@ -28,15 +28,6 @@ std::vector<std::uint16_t> all_servers(const Scenario& scenario) {
   return scenario::server_range(0, scenario.servers);
 }
 
-// No report of an earlier run may be taken for this one's.
-absl::Status prepare_folder(const Scenario& scenario, const fs::path& out) {
-  std::error_code ignored;
-  for (const char* name :
-       {"report.json", "report.html", "plot.svg", "records/evidence.json", "records/packets.zst"})
-    fs::remove(out / name, ignored);
-  return write_scenario(scenario, out / "records");
-}
-
 // A region of an operator's may have most of them from an earlier run.
 absl::StatusOr<std::vector<GroupDefinition>> groups_to_load(const Scenario& scenario, ApiClient& client) {
   TIDEGATE_ASSIGN(const http::Response answer,
@@ -53,13 +44,6 @@ absl::StatusOr<std::vector<GroupDefinition>> groups_to_load(const Scenario& scen
   std::ranges::copy_if(scenario.groups, std::back_inserter(groups),
                        [&](const GroupDefinition& group) { return wanted.contains(group.name); });
   return groups;
-}
-
-absl::Status load_groups(const Scenario& scenario, Site& site) {
-  TIDEGATE_ASSIGN(ApiClient client, ApiClient::create(site.access().api));
-  TIDEGATE_ASSIGN(const std::vector<GroupDefinition> groups, groups_to_load(scenario, client));
-  const auto version = groups.empty() ? absl::StatusOr<std::uint64_t>(0) : client.load_groups(groups);
-  return version.ok() ? site.settle(*version) : in_context("cannot load the groups", version.status());
 }
 
 absl::StatusOr<std::unique_ptr<Traffic>> open_traffic(const Scenario& scenario, const Site& site,
@@ -111,6 +95,23 @@ void allow_for_paths(const Scenario& scenario, std::span<const audit::PacketReco
   }
 }
 
+}  // namespace
+
+absl::Status prepare_folder(const Scenario& scenario, const fs::path& out) {
+  std::error_code ignored;
+  for (const char* name :
+       {"report.json", "report.html", "plot.svg", "records/evidence.json", "records/packets.zst"})
+    fs::remove(out / name, ignored);
+  return write_scenario(scenario, out / "records");
+}
+
+absl::Status load_groups(const Scenario& scenario, Site& site) {
+  TIDEGATE_ASSIGN(ApiClient client, ApiClient::create(site.access().api));
+  TIDEGATE_ASSIGN(const std::vector<GroupDefinition> groups, groups_to_load(scenario, client));
+  const auto version = groups.empty() ? absl::StatusOr<std::uint64_t>(0) : client.load_groups(groups);
+  return version.ok() ? site.settle(*version) : in_context("cannot load the groups", version.status());
+}
+
 // Two hosts' records can be wrong in opposite directions.
 void note_clock_error(Evidence& evidence) {
   std::array<Duration, 2> largest{};
@@ -124,8 +125,6 @@ void note_clock_error(Evidence& evidence) {
                                               evidence.history.clock_error / 1ms, kLargestPathJitter / 1ms));
   }
 }
-
-}  // namespace
 
 absl::StatusOr<Outcome> run(const RunOptions& options) {
   TIDEGATE_ASSIGN(Scenario scenario, scenario::read_scenario(options.scenario));

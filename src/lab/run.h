@@ -28,4 +28,16 @@ struct ReauditOptions {
 
 [[nodiscard]] absl::StatusOr<Outcome> reaudit(const ReauditOptions& options);
 
+// The steps of a run that a rehearsal takes too.
+
+// Saves the scenario, and sees that no report of an earlier run can be taken for this one's.
+[[nodiscard]] absl::Status prepare_folder(const scenario::Scenario& scenario,
+                                          const std::filesystem::path& out);
+
+// Returns once every server has them.
+[[nodiscard]] absl::Status load_groups(const scenario::Scenario& scenario, Site& site);
+
+// Sets the history's clock error from the hosts' own, and complains if it is too large.
+void note_clock_error(Evidence& evidence);
+
 }  // namespace tidegate::lab

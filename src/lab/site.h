@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <memory>
 #include <optional>
 #include <string>
@@ -57,6 +58,7 @@ struct RemoteOptions {
   std::string taps;                // Or else the local IP:PORT that taps connect to.
   std::string hook;                // A program that applies faults, given ACTION TARGET VALUE.
   http::ConnectionOptions connection;
+  std::function<absl::Status(const scenario::ResolvedFault&)> apply;  // In place of a hook.
 };
 
 // Attaches to a region that is running on the operator's own hosts.

@@ -18,6 +18,8 @@ namespace tidegate::scenario {
 inline constexpr std::uint16_t kSmallestPacket = 64;
 inline constexpr std::uint16_t kLargestPacket = 9000;
 inline constexpr std::uint16_t kImix = 0;  // As a length: 64, 576 and 1500 bytes, 7:4:1.
+inline constexpr std::array<std::uint16_t, 12> kImixLengths = {64, 64,  64,  64,  64,  64,
+                                                               64, 576, 576, 576, 576, 1500};
 inline constexpr double kImixMeanBytes = (7 * 64 + 4 * 576 + 1500) / 12.0;
 inline constexpr std::uint16_t kMostServers = 4096;
 inline constexpr Duration kLongestRun = 1h;  // Records keep microseconds in 32 bits.

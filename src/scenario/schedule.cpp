@@ -7,11 +7,6 @@
 #include "scenario/script.h"
 
 namespace tidegate::scenario {
-namespace {
-
-constexpr std::array<std::uint16_t, 12> kImixLengths = {64, 64, 64, 64, 64, 64, 64, 576, 576, 576, 576, 1500};
-
-}  // namespace
 
 Lane::Lane(const Scenario& scenario, std::uint32_t row, std::uint16_t server)
     : packet_{.row = row, .server = server, .bytes = scenario.rows[row].bytes},

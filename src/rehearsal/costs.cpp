@@ -1,0 +1,37 @@
+#include "rehearsal/costs.h"
+
+#include <fmt/format.h>
+
+#include <nlohmann/json.hpp>
+
+namespace tidegate::rehearsal {
+
+Costs costs_between(const Spending& spending, std::size_t from, std::size_t until) {
+  Costs costs;
+  for (const auto& [node, samples] : spending) {
+    if (until <= from || until >= samples.size()) continue;
+    const auto seconds = static_cast<double>(until - from);
+    costs.control_bytes_per_second += (samples[until].control_bytes - samples[from].control_bytes) / seconds;
+    const double cores = (samples[until].cpu_seconds - samples[from].cpu_seconds) / seconds;
+    double& busiest = node.role == Role::kServer ? costs.busiest_server_cores : costs.busiest_allocator_cores;
+    busiest = std::max(busiest, cores);
+    if (node.role == Role::kServer) costs.server_cores += cores;
+  }
+  return costs;
+}
+
+std::string to_string(const Costs& costs) {
+  return fmt::format(
+      "control {:.3f} MB/s; the busiest allocator {:.2f} cores; servers {:.1f} cores, the busiest {:.2f}",
+      costs.control_bytes_per_second / 1e6, costs.busiest_allocator_cores, costs.server_cores,
+      costs.busiest_server_cores);
+}
+
+nlohmann::ordered_json to_json(const Costs& costs) {
+  return {{"control_bytes_per_second", costs.control_bytes_per_second},
+          {"busiest_allocator_cores", costs.busiest_allocator_cores},
+          {"busiest_server_cores", costs.busiest_server_cores},
+          {"server_cores", costs.server_cores}};
+}
+
+}  // namespace tidegate::rehearsal

@@ -1,0 +1,29 @@
+#pragma once
+
+#include <map>
+#include <nlohmann/json_fwd.hpp>
+#include <string>
+#include <vector>
+
+#include "base/node_id.h"
+#include "rehearsal/nodes.h"
+
+namespace tidegate::rehearsal {
+
+// What each node had spent at each whole second of the traffic.
+using Spending = std::map<NodeId, std::vector<Spent>>;
+
+// What the region spent from one second to another. No promise rests on it.
+struct Costs {
+  double control_bytes_per_second = 0;
+  double busiest_allocator_cores = 0;
+  double busiest_server_cores = 0;  // The making and counting of packets included.
+  double server_cores = 0;
+};
+
+[[nodiscard]] Costs costs_between(const Spending& spending, std::size_t from, std::size_t until);
+
+[[nodiscard]] std::string to_string(const Costs& costs);
+[[nodiscard]] nlohmann::ordered_json to_json(const Costs& costs);
+
+}  // namespace tidegate::rehearsal

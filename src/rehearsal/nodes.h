@@ -1,0 +1,71 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <atomic>
+#include <filesystem>
+#include <list>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "absl/status/statusor.h"
+#include "cluster/harness.h"
+#include "cluster/layout.h"
+#include "daemon/region_file.h"
+#include "http/connection.h"
+#include "rehearsal/board.h"
+#include "scenario/fault.h"
+
+namespace tidegate::rehearsal {
+
+// What a node has spent since it started.
+struct Spent {
+  double control_bytes = 0;
+  double cpu_seconds = 0;
+};
+
+// The processes of one host. They end with this object, or with the thread that started them.
+class Nodes {
+ public:
+  struct Node {
+    NodeId id;
+    pid_t pid = 0;
+    std::atomic<bool> struck;  // A fault has killed or frozen it.
+    std::optional<Board> board;
+    std::unique_ptr<http::Connection> health;  // Only a server has these two.
+  };
+
+  Nodes(ClusterLayout layout, RegionFile file) : layout_(std::move(layout)), file_(std::move(file)) {}
+  Nodes(const Nodes&) = delete;
+  Nodes& operator=(const Nodes&) = delete;
+  ~Nodes() { end(); }
+
+  [[nodiscard]] absl::Status start_allocator(NodeId id);
+  [[nodiscard]] absl::Status start_server(NodeId id, std::string_view load);
+
+  // Applies this host's part of a fault that share_out() has accepted.
+  void apply(const scenario::ResolvedFault& fault);
+
+  // An error if one has ended by itself.
+  [[nodiscard]] absl::Status check_alive() const;
+
+  // None if the node does not answer. One other thread may call it during the traffic.
+  [[nodiscard]] std::optional<Spent> spent(const Node& node) const;
+
+  void end();
+
+  [[nodiscard]] const std::list<Node>& all() const { return nodes_; }
+
+ private:
+  absl::Status spawn(Node& node, std::vector<std::string> words, const Fd& input);
+
+  ClusterLayout layout_;
+  RegionFile file_;
+  Fd harness_memory_;
+  std::shared_ptr<Harness> harness_;  // Null on a host with no allocator.
+  std::list<Node> nodes_;
+};
+
+}  // namespace tidegate::rehearsal
