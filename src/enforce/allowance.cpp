@@ -24,13 +24,23 @@ void Allowance::set_cap(Instant now, const Ladder& ladder, Rate cap) {
 Instant Allowance::grant(Instant now, const Ladder& ladder, Share slice, Instant since) {
   if (ladder.rung(now) != rung_) follow(now, ladder);
   slice_ = slice;
+  // The meter of a headless server does not follow its slice, so it cannot say when a part was last used.
+  if (rung_ == Rung::kHeadless) return std::max(now + meter_.debt(now), owed_until_);
+  // Below the top rung there is room for one even share, and none for a second that is still in debt.
+  if (owed_until_ > ladder.end_of(Rung::kFull)) since = std::max(since, owed_until_);
   const Instant free_from = resize(now, ladder, std::max(since, owed_unseen_until_));
   return std::max(free_from, owed_unseen_until_);
 }
 
 void Allowance::replace(Instant now, const Ladder& ladder, Share slice, Instant since) {
-  slice_ = slice;
+  const Share lost = std::exchange(slice_, slice) - slice;
   rung_ = ladder.rung(now);
+  // A debt from before a headless spell may outlast it, and is then still the old slice's to pay.
+  if (const Instant paid = now + meter_.debt(now);
+      rung_ == Rung::kHeadless && lost > 0 && paid > ladder.headless_until) {
+    owed_ = std::min(kWholeCap, owed(now) + lost);
+    owed_until_ = std::max(owed_until_, paid);
+  }
   owed_unseen_until_ = std::max(owed_unseen_until_, resize(now, ladder, std::max(since, owed_until_)));
 }
 

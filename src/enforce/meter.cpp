@@ -30,9 +30,14 @@ void Meter::raise(Instant now, Share share, Instant since, Instant held_until) {
   check(share > share_, "a raise adds to the share");
   const Instant start = std::max({now, since, raised_at_});
   if (paid_until_ > start) {
-    // The larger share pays the debt sooner, but only if it is held for that long.
+    // The larger share pays the debt sooner, but only if it is held for that long. Otherwise it begins after
+    // the debt, or losing it again would carry a part of the debt off unpaid.
     const Instant sooner = start + Duration{scale((paid_until_ - start).count(), ratio_of(share_, share))};
-    if (sooner <= held_until) paid_until_ = sooner;
+    if (sooner <= held_until) {
+      paid_until_ = sooner;
+    } else {
+      since = paid_until_;
+    }
   }
   if (since > now - kWindow) raises_.push_back({since, share - share_});
   raised_at_ = std::max(raised_at_, since);

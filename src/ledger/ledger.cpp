@@ -40,10 +40,11 @@ std::optional<Grant> Ledger::propose_default(Instant now, ServerIndex server) {
 
 void Ledger::propose_pool(Instant now, Share share, Share overdraft, Mode mode) {
   follow_pool(now);
+  share = std::max(0, share);
   if (const Share more = std::min(share - pool_share_, free(now)); more > 0 && now >= terms_.vouched_since) {
     pool_share_ += more;
     pool_.raise(now, pool_share_ + overdraft_, std::max(take(now, more), terms_.vouched_since), kNever);
-  } else if (share >= 0 && share < pool_share_ && pool_cut_ == 0) {
+  } else if (share < pool_share_ && pool_cut_ == 0) {
     pool_cut_ = std::exchange(pool_share_, share) - share;
     pool_.cut(pool_share_ + overdraft_);
   }

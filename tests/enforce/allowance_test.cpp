@@ -1,0 +1,308 @@
+// A server's slice on the ladder of safe shares, spent through flights.
+#include <gtest/gtest.h>
+
+#include <set>
+
+#include "enforce/flight.h"
+#include "support/area_record.h"
+#include "support/dice.h"
+
+namespace tidegate {
+namespace {
+
+constexpr Instant kStart{100s};
+constexpr Rate kCap{8'000'000};  // A byte a microsecond.
+constexpr Share kEven = kWholeCap / 4;
+constexpr Duration kGrace = 400ms;
+
+class Server {
+ public:
+  Server() { renew(400ms, 400ms); }
+
+  void renew(Duration lease, Duration vouch) {
+    ladder.lease_until = std::max(ladder.lease_until, now + lease);
+    ladder.grace_until = ladder.lease_until + kGrace;
+    if (vouch > 0s) ladder.vouched_until = std::max(ladder.vouched_until, now + vouch);
+    follow();
+  }
+
+  void go_headless(Duration span) {
+    ladder.headless_until = std::max(ladder.headless_until, now + span);
+    follow();
+  }
+
+  void pass(Duration span) {
+    const Instant end = now + span;
+    while (ladder.end_of(rung()) <= end) {
+      now = ladder.end_of(rung());
+      follow();
+    }
+    now = end;
+  }
+
+  Instant grant(Share slice, Instant since) {
+    since = std::max(since, rungs_.rbegin()->first);
+    const Share before = allowance.slice();
+    const Instant free_from = allowance.grant(now, ladder, slice, since);
+    if (slice > before) raised_at_ = std::max(raised_at_, since);
+    books_.add(slice > before ? since : std::max(free_from, raised_at_), slice - before);
+    return free_from;
+  }
+
+  // Under a new lease, the owner charges only the debt that the server names.
+  void forfeit() {
+    books_.add(now, -allowance.slice());
+    allowance.replace(now, ladder, 0, now);
+    books_.add(now, allowance.owed_until(), allowance.owed(now));
+  }
+
+  // The packet leaves `lateness` later, unless its flight's deadline has passed by then.
+  bool send(std::uint32_t bytes, Duration lateness = {}) {
+    Flight flight;
+    if (!flight.try_spend(now, ladder, std::array{&allowance}, nullptr, bytes)) return false;
+    const Instant deadline = flight.deadline();
+    const Area cost = allowance.price().of(bytes);
+    pass(lateness);
+    flight.land(now);
+    if (now <= deadline) spent.push_back({now, cost});
+    return true;
+  }
+
+  std::uint32_t send_all() {
+    std::uint32_t bytes = 0;
+    while (send(1000)) bytes += 1000;
+    return bytes;
+  }
+
+  [[nodiscard]] Rung rung() const { return rungs_.rbegin()->second; }
+
+  // What the other servers leave to this one: what the owner's books say, as far as its rung is sure of that.
+  [[nodiscard]] ShareHistory owned() const {
+    std::set<Instant> edges;
+    for (const auto& [at, rung] : rungs_) edges.insert(at);
+    for (const auto& [at, amount] : books_.steps()) edges.insert(at);
+    ShareHistory owned;
+    std::int64_t before = 0;
+    for (const Instant at : edges) {
+      const Rung rung = std::prev(rungs_.upper_bound(at))->second;
+      std::int64_t share = rung == Rung::kHeadless ? kEven : books_.at(at);
+      if (rung != Rung::kFull)
+        share = std::min<std::int64_t>(share, rung == Rung::kAlone ? ladder.alone : kEven);
+      owned.add(at, share - std::exchange(before, share));
+    }
+    return owned;
+  }
+
+  Instant now = kStart;
+  Ladder ladder{.even = kEven, .grace_share = kEven, .alone = kWholeCap / 100, .min_cap = kCap};
+  Allowance allowance{now, ladder, kCap, 0, now};
+  std::vector<Spent> spent;
+
+ private:
+  void follow() {
+    if (ladder.rung(now) == rung()) return;
+    rungs_[now] = ladder.rung(now);
+    allowance.follow(now, ladder);
+  }
+
+  std::map<Instant, Rung> rungs_{{kLongAgo, Rung::kAlone}};
+  ShareHistory books_;
+  Instant raised_at_ = kLongAgo;
+};
+
+void change_at_random(Server& server, Dice& dice) {
+  const Ladder& ladder = server.ladder;
+  const bool leased = server.now < ladder.lease_until;
+  if (dice.one_in(12)) {
+    if (!leased) server.forfeit();
+    const bool vouched = server.now >= ladder.headless_until && !dice.one_in(4);
+    server.renew(dice.between(200ms, 400ms), vouched ? dice.between(20ms, 600ms) : 0s);
+  } else if (dice.one_in(40) && server.now >= ladder.vouched_until) {
+    server.go_headless(dice.between(20ms, 800ms));
+  } else if (dice.one_in(6) && leased) {
+    const auto any = static_cast<Share>(dice.between(1, kWholeCap));
+    server.grant(dice.pick({0, kEven, any / 4, any}), server.now - dice.between(0s, 1200ms));
+  }
+}
+
+TEST(Allowance, NoWindowPassesWhatTheBooksAndTheLadderLeave) {
+  for (std::uint64_t seed = 0; seed < 1500; ++seed) {
+    Dice dice(seed);
+    Server server;
+    for (int i = 0; i < 400; ++i) {
+      server.pass(dice.between(0s, dice.one_in(30) ? 300ms : 20ms));
+      change_at_random(server, dice);
+      const double most = to_fraction(server.allowance.meter().share()) * (dice.one_in(3) ? 600'000 : 40'000);
+      server.send(1 + dice.below(1 + static_cast<std::size_t>(most)),
+                  dice.one_in(40) ? dice.between(0s, 500ms) : 0s);
+    }
+    server.pass(2s);
+    ASSERT_GT(server.spent.size(), 5) << "seed " << seed;
+    ASSERT_TRUE(every_window_is_covered(server.spent, server.owned())) << "seed " << seed;
+  }
+}
+
+class AllowanceStory : public testing::Test, protected Server {
+ protected:
+  // Leaves the server with a window of savings, and a lease and a vouch that end as given.
+  void hold(Share slice, Duration lease, Duration vouch) {
+    renew(2s + lease, 2s + vouch);
+    grant(slice, now);
+    pass(2s);
+  }
+
+  void TearDown() override {
+    pass(2s);
+    EXPECT_TRUE(every_window_is_covered(spent, owned()));
+  }
+};
+
+TEST_F(AllowanceStory, GoesDownTheLadderAsTimePasses) {
+  hold(kWholeCap, 300ms, 100ms);
+  for (const auto& [span, rung, share] :
+       {std::tuple(99ms, Rung::kFull, kWholeCap), std::tuple(1ms, Rung::kUnvouched, kEven),
+        std::tuple(200ms, Rung::kGrace, kEven), std::tuple(400ms, Rung::kAlone, ladder.alone)}) {
+    pass(span);
+    EXPECT_EQ(ladder.rung(now), rung);
+    EXPECT_EQ(allowance.meter().share(), share);
+  }
+}
+
+TEST_F(AllowanceStory, ASliceOfNothingStaysNothingUnlessHeadless) {
+  hold(0, 0s, 0s);
+  pass(1s);
+  EXPECT_EQ(allowance.meter().share(), 0);
+  go_headless(2s);
+  EXPECT_EQ(send_all(), 0);
+  pass(101ms);
+  EXPECT_EQ(send_all(), 25'000);
+}
+
+TEST_F(AllowanceStory, ALargeSliceIsPaidWithinTheVouch) {
+  hold(kWholeCap, 400ms, 101ms);
+  EXPECT_EQ(send_all(), 100'000);
+}
+
+TEST_F(AllowanceStory, AnEvenShareIsPaidWithinTheGrace) {
+  hold(kEven, 101ms, 101ms);
+  EXPECT_EQ(send_all(), 125'000);
+}
+
+TEST_F(AllowanceStory, NothingIsSpentOnARungThatHasEnded) {
+  hold(kEven, 400ms, 100ms);
+  Flight flight;
+  EXPECT_FALSE(flight.try_spend(now + 100ms, ladder, std::array{&allowance}, nullptr, 100));
+}
+
+TEST_F(AllowanceStory, ARaiseThatIsLostAtOnceTakesNoDebtAway) {
+  hold(kEven, 5s, 10ms);
+  EXPECT_EQ(send_all(), 250'000);
+  grant(kWholeCap, now);
+  pass(990ms);
+  EXPECT_EQ(send_all(), 0);
+}
+
+TEST_F(AllowanceStory, AnUnvouchedServerCannotSpendTheEvenShareTwice) {
+  hold(kEven, 5s, -1500ms);
+  EXPECT_EQ(send_all(), 250'000);
+  grant(0, now);
+  grant(kEven, now - 1s);
+  EXPECT_EQ(send_all(), 0);
+}
+
+TEST_F(AllowanceStory, ASliceCutFromAHeadlessServerIsNotFreeBeforeItsDebtIsPaid) {
+  hold(kEven, 5s, 0s);
+  ASSERT_TRUE(send(50'000));
+  go_headless(100ms);
+  EXPECT_GE(grant(0, now), now + 200ms);
+}
+
+TEST_F(AllowanceStory, AHeadlessServerNamesTheDebtOfASliceThatItForfeits) {
+  hold(kEven, 0s, 0s);
+  ASSERT_TRUE(send(50'000));
+  go_headless(100ms);
+  forfeit();
+  EXPECT_EQ(allowance.owed(now + 199ms), kEven);
+}
+
+TEST_F(AllowanceStory, TheAloneRateIsTheSameOnEveryCap) {
+  hold(kEven, 0s, 0s);
+  pass(2s);
+  allowance.set_cap(now, ladder, Rate{10 * kCap.bits_per_second});
+  EXPECT_EQ(send_all(), 10'000);
+}
+
+TEST(Allowance, ACapCutForgivesNothingThatWasSentAlone) {
+  const Ladder ladder{.grace_share = kEven, .alone = kWholeCap / 100, .min_cap = kCap};
+  Allowance allowance(kStart, ladder, Rate{4 * kCap.bits_per_second}, kEven, kLongAgo);
+  Flight flight;
+  ASSERT_TRUE(flight.try_spend(kStart, ladder, std::array{&allowance}, nullptr, 8000));
+  flight.land(kStart);
+  allowance.set_cap(kStart, ladder, kCap);
+  EXPECT_FALSE(flight.try_spend(kStart, ladder, std::array{&allowance}, nullptr, 3000));
+  allowance.replace(kStart, ladder, 0, kStart);
+  EXPECT_NEAR(to_fraction(allowance.owed(kStart)) * to_seconds(allowance.owed_until() - kStart), 0.008, 1e-4);
+}
+
+TEST(Allowance, WhatWasSpentIsAPartOfTheCapWhateverThatBecomes) {
+  const Ladder ladder{.lease_until = kNever, .grace_until = kNever, .vouched_until = kNever};
+  for (const std::uint32_t megabytes : {1U, 100U}) {
+    Allowance allowance(kStart, ladder, Rate{80'000'000}, kWholeCap, kLongAgo);
+    Flight flight;
+    ASSERT_TRUE(flight.try_spend(kStart, ladder, std::array{&allowance}, nullptr, 6'000'000));
+    allowance.set_cap(kStart, ladder, Rate{megabytes * kCap.bits_per_second});
+    EXPECT_FALSE(flight.try_spend(kStart, ladder, std::array{&allowance}, nullptr, megabytes * 401'000));
+    EXPECT_TRUE(flight.try_spend(kStart, ladder, std::array{&allowance}, nullptr, megabytes * 399'000));
+  }
+}
+
+class FlightStory : public testing::Test {
+ protected:
+  bool spend(std::uint32_t bytes, Token* token = nullptr, Duration at = {}) {
+    return flight.try_spend(kStart + at, ladder, std::array{&wide, &narrow}, token, bytes);
+  }
+
+  Ladder ladder{.lease_until = kStart + 2s, .grace_until = kStart + 3s, .vouched_until = kStart + 2s};
+  Allowance wide{kStart, ladder, kCap, kWholeCap, kLongAgo};
+  Allowance narrow{kStart, ladder, kCap, kWholeCap / 1000, kLongAgo};
+  Flight flight;
+};
+
+TEST_F(FlightStory, PaysAllCapsOrNone) {
+  EXPECT_FALSE(spend(1500));
+  EXPECT_TRUE(wide.at_rest(kStart));
+  EXPECT_EQ(flight.deadline(), kNever);
+  EXPECT_TRUE(spend(500));
+  EXPECT_GT(wide.meter().reserved_time(), 0s);
+  EXPECT_GT(narrow.meter().reserved_time(), 0s);
+}
+
+TEST_F(FlightStory, MustLeaveInTimeToPayItsDebt) {
+  ASSERT_TRUE(spend(500));
+  EXPECT_NEAR(to_seconds(flight.deadline() - kStart), 1.5, 0.001);
+}
+
+TEST_F(FlightStory, ATokenPaysItsOwnCapsOnceAndOnlyWhileItLasts) {
+  Token token{.bytes = 4000, .pays = 0b10, .until = kStart + 5ms};
+  EXPECT_FALSE(spend(1500, &token, 5ms));
+  EXPECT_TRUE(spend(1500, &token));
+  EXPECT_TRUE(spend(1500, &token));
+  EXPECT_FALSE(spend(1500, &token));
+  EXPECT_EQ(flight.deadline(), token.until);
+  EXPECT_NEAR(to_seconds(wide.meter().reserved_time()), 0.003, 1e-5);
+  EXPECT_TRUE(narrow.at_rest(kStart));
+}
+
+TEST_F(FlightStory, ATokenIsKeptIfASliceRefuses) {
+  Token token{.bytes = 1500, .pays = 0b01, .until = kNever};
+  EXPECT_FALSE(spend(1500, &token));
+  EXPECT_EQ(token.bytes, 1500);
+}
+
+TEST_F(FlightStory, ATokenIsWorthNothingBelowTheTopRung) {
+  Token token{.bytes = 1500, .pays = 0b11, .until = kNever};
+  EXPECT_FALSE(spend(1500, &token, 2s));
+}
+
+}  // namespace
+}  // namespace tidegate
