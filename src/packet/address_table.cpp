@@ -308,6 +308,8 @@ void AddressTable::classify(std::span<const PacketHeader> packets, std::span<Cha
   for (std::size_t first = 0; first < packets.size(); first += kPacketsPerPass) {
     const auto pass = packets.subspan(first, std::min(kPacketsPerPass, packets.size() - first));
     if (!families.look_up(pass, &charges[first])) families.look_up_unmapped(pass, &charges[first]);
+    if (const Families* const ceilings = observe(families.visible_ceilings))
+      ceilings->narrow(pass, &charges[first]);
   }
 }
 

@@ -92,15 +92,24 @@ class Feed : public testing::Test {
     ASSERT_EQ(server.client.version(), machine.version());
     EXPECT_EQ(server.client.region(), machine.region());
     std::erase_if(server.limits, [](const auto& entry) { return entry.second == GroupLimits{}; });
-    EXPECT_EQ(server.limits.size(), machine.group_count());
+    std::size_t slots = machine.group_count();
     std::vector<Address> addresses = RandomChanges::addresses();
     for (const GroupPtr& group : machine.list("", kMaxGroupCount)) {
       ASSERT_EQ(server.limits[group->id], group->limits);
       for (const Prefix& member : group->members()) addresses.push_back(member.last());
+      for (const PlacedCeiling& ceiling : group->ceilings) {
+        ASSERT_EQ(server.limits[ceiling.id], group->limits_of(ceiling));
+        addresses.push_back(ceiling.member.last());
+        ++slots;
+      }
     }
+    EXPECT_EQ(server.limits.size(), slots);
     for (const Address& address : addresses) {
       const GroupPtr group = machine.find(address);
-      ASSERT_EQ(server.client.addresses().find(address), group ? group->id : kNoGroup);
+      const PlacedCeiling* const ceiling = group ? group->ceiling_over(Prefix::single(address)) : nullptr;
+      ASSERT_EQ(server.client.addresses().find(address), ceiling ? ceiling->id
+                                                         : group ? group->id
+                                                                 : kNoGroup);
     }
   }
 
@@ -376,6 +385,48 @@ TEST_F(Feed, AHeavyChangeIsBuiltBesideTheTableInForce) {
   run(20ms);
   expect_all_current();
   EXPECT_EQ(server.client.addresses().find(Address::ipv4(0x64400000)), kNoGroup);
+}
+
+TEST_F(Feed, CeilingsReachServersByEveryRoute) {
+  std::size_t most_ceilings = 0;
+  for (int round = 0; round < 24; ++round) {
+    SCOPED_TRACE(round);
+    Import import(random.rows(), ImportMode::kMerge, {});
+    if (round % 4 == 1)
+      import = Import(rows_of(replicas[0].machine->view().groups), ImportMode::kReplace, {});
+    if (round % 4 == 2) import = Import(many_rows(600, 2, 0x64400000), ImportMode::kMerge, {});
+    if (round % 6 == 5) cut_off = {server_id(0)};
+    std::size_t ceilings = 0;
+    for (int i = 0; i < 60 || !import.done(); ++i) {
+      commit(random.command());
+      const std::vector<GroupPtr> groups = replicas[0].machine->list("", 20);
+      const GroupPtr group = groups.empty() ? nullptr : groups[random.below(groups.size())];
+      if (group && group->member_count > 0) {
+        const std::string member = to_string(group->members()[random.below(group->member_count)]);
+        ceilings +=
+            commit(batch({set_ceiling(group->name, member, (10 + random.below(2)) * kMbps)})).code() == 0;
+      }
+      if (i % 10 == 0 && !import.done()) import.on_result(commit(import.next_command()));
+      run(2ms);
+    }
+    most_ceilings = std::max(most_ceilings, ceilings);
+    if (round % 8 == 3) {
+      wire::GroupChange heavy = named("heavy");
+      *heavy.mutable_put() = many_rows(1, 10'000, 0x65000000 + 20'000 * round).front().spec;
+      ASSERT_EQ(commit(batch({heavy})).code(), 0);
+    }
+    for (std::size_t i = 0; round % 6 == 5 && i < replicas.size(); ++i) restart(replicas[i]);
+    cut_off.clear();
+    run(500ms);
+    expect_all_current();
+  }
+  EXPECT_GT(most_ceilings, 20);
+
+  servers.emplace_back(Port(*this, server_id(3)));
+  cut_off = {allocator_id(0), allocator_id(1), allocator_id(2)};
+  pledging = true;
+  run(3s);
+  expect_all_current();
 }
 
 TEST_F(Feed, ABatchOfLightChangesIsAppliedInParts) {

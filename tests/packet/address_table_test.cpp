@@ -240,5 +240,32 @@ TEST(AddressTable, ACopyAnswersAlikeAndChangesAlone) {
   }
 }
 
+TEST(AddressTable, FindsACeilingInPlaceOfItsGroupUntilItIsErased) {
+  const auto prefix = [](const char* text) { return parse_prefix(text).value(); };
+  AddressTable table;
+  table.insert(prefix("10.0.0.0/8"), 1);
+  table.insert(prefix("2001:db8::/32"), 2);
+  table.insert(prefix("11.0.0.1"), 3);
+  table.insert_ceiling(prefix("10.0.0.8/29"), 4, 1);
+  table.insert_ceiling(prefix("2001:db8::1"), 5, 2);
+  const std::array<std::pair<Address, GroupId>, 7> cases = {{{prefix("10.0.0.15").base, 4},
+                                                             {prefix("10.0.0.16").base, 1},
+                                                             {Address::ipv6(0, 0xffff0a000009), 4},
+                                                             {prefix("2001:db8::1").base, 5},
+                                                             {prefix("2001:db8::2").base, 2},
+                                                             {prefix("11.0.0.1").base, 3},
+                                                             {prefix("11.0.0.2").base, kNoGroup}}};
+  std::vector<PacketHeader> packets;
+  for (std::size_t i = 0; i < 200; ++i) packets.push_back({cases[i % 7].first, cases[i / 7 % 7].first, 100});
+  std::vector<Charge> charges(packets.size());
+  table.classify(packets, charges);
+  for (std::size_t i = 0; i < packets.size(); ++i) {
+    EXPECT_EQ(charges[i].source, cases[i % 7].second) << i;
+    EXPECT_EQ(charges[i].destination, cases[i / 7 % 7].second) << i;
+  }
+  table.erase_ceiling(prefix("10.0.0.8/29"));
+  EXPECT_EQ(table.find(cases[0].first), 1);
+}
+
 }  // namespace
 }  // namespace tidegate
