@@ -104,9 +104,10 @@ class CuckooTable {
     size_ = original.size_;
   }
 
-  // Makes room for this many more keys at once, which may move every key.
+  // Makes room for this many more keys at once, which may move every key. A table so large that their
+  // insertions would move fewer is left to grow at its usual pace.
   void reserve(std::size_t more) {
-    if (more == 0) return;
+    if (more * kBucketsMovedPerUpdate * Bucket::kSlots <= size_) return;
     const auto buckets_at = [&](std::size_t percent) {
       return 1 + (size_ + more) * 100 / (kShards * Bucket::kSlots * percent);
     };
