@@ -44,60 +44,77 @@ class TableWriter {
   std::size_t count_ = 0;
 };
 
-// The members that the edit removes, and whose addresses it may add again.
-std::vector<Prefix> may_move(const wire::TableEdit& edit) {
-  const auto adds = [](const wire::GroupEdit& group) { return !group.added_gaps().empty(); };
-  std::vector<Prefix> members;
-  std::string_view packed = edit.removed();
-  if (packed.empty() || std::ranges::none_of(edit.groups(), adds)) return members;
-  while (const auto member = take_member(packed)) members.push_back(*member);
-  return members;
+bool has_valid_slots(const wire::GroupEdit& group) {
+  return group.id() != kNoGroup && std::max(group.id(), group.parent()) < kMaxGroups;
 }
 
+// The members that the edit adds, leaving out ceilings.
 std::vector<Prefix> additions(const wire::TableEdit& edit) {
   std::vector<Prefix> members;
   for (const wire::GroupEdit& group : edit.groups()) {
     GapReader reader(group.added_gaps());
-    for (Prefix member; reader.read(member);) members.push_back(member);
+    for (Prefix member; group.parent() == kNoGroup && reader.read(member);) members.push_back(member);
+  }
+  return members;
+}
+
+// The members that the edit removes, and some of whose addresses it adds again.
+std::vector<Prefix> moving(const wire::TableEdit& edit) {
+  std::vector<Prefix> members;
+  std::string_view packed = edit.removed();
+  if (packed.empty()) return members;
+  const std::vector<Prefix> added = cover_of(additions(edit));
+  while (const auto member = take_member(packed)) {
+    if (!overlapping(added, *member).empty()) members.push_back(*member);
   }
   return members;
 }
 
 }  // namespace
 
-void GroupTable::copy_from(const GroupTable& original) {
-  addresses_.copy_from(original.addresses_);
-  limits_ = original.limits_;
-}
-
 void GroupTable::edit(const wire::TableEdit& edit, ConfigUpdate* update) {
   if (edit.has_shape()) addresses_.prepare(to_plan(edit.shape()));
-  if (edit.weight() > kLightWeight) return write(edit, update);
-  addresses_.regroup(may_move(edit), [&] { write(edit, update); });
+  open_slots(edit, update);
+  regroup(edit);
+  close_slots(edit, update);
 }
 
-void GroupTable::write(const wire::TableEdit& edit, ConfigUpdate* update) {
+Garbage GroupTable::write_from_afar(const wire::TableEdit& edit) {
+  return addresses_.update_from_afar([&] { regroup(edit); });
+}
+
+void GroupTable::set_limits(const wire::TableEdit& edit, bool in_use, ConfigUpdate* update) {
+  for (const wire::GroupEdit& group : edit.groups()) {
+    if (!has_valid_slots(group)) continue;
+    cover_slot(limits_, group.id());
+    if (in_use != (group.ingress_cap() != 0)) continue;
+    GroupLimits next = limits_of(group, group.serial());
+    next.parent = group.parent();
+    if (std::exchange(limits_[group.id()], next) != next && update != nullptr)
+      update->set_limits(group.id(), next);
+  }
+}
+
+void GroupTable::regroup(const wire::TableEdit& edit) {
+  addresses_.regroup(moving(edit), [&] { write(edit); });
+}
+
+void GroupTable::write(const wire::TableEdit& edit) {
   TableWriter writer(addresses_);
   const auto add = [&](const Prefix& member, GroupId slot) {
     const GroupId parent = limits_[slot].parent;
     parent == kNoGroup ? writer.write(member, slot) : addresses_.insert_ceiling(member, slot, parent);
   };
-  writer.erase_packed(edit.removed());
   for (std::string_view gone = edit.removed_ceilings(); const auto member = take_member(gone);)
     addresses_.erase_ceiling(*member);
+  writer.erase_packed(edit.removed());
   if (edit.weight() > kLightWeight) {
     writer.flush();
     addresses_.make_room(additions(edit));
   }
   for (const wire::GroupEdit& group : edit.groups()) {
-    const GroupId id = group.id();
-    if (id == kNoGroup || std::max(id, group.parent()) >= kMaxGroups) continue;
-    cover_slot(limits_, id);
-    GroupLimits next = limits_of(group, group.serial());
-    next.parent = group.parent();
-    if (std::exchange(limits_[id], next) != next && update != nullptr) update->set_limits(id, next);
     GapReader added(group.added_gaps());
-    for (Prefix member; added.read(member);) add(member, id);
+    for (Prefix member; has_valid_slots(group) && added.read(member);) add(member, group.id());
   }
   std::string_view pieces = edit.pieces();
   for (const GroupId holder : edit.holders()) {

@@ -11,11 +11,13 @@ namespace tidegate {
 // What a server knows of a set of groups: whose each address is, and their limits.
 class GroupTable {
  public:
-  // As AddressTable::copy_from().
-  void copy_from(const GroupTable& original);
-
-  // Adds the limits that it changed to `update`, if there is one. A heavy edit is not for a table in use.
+  // Adds the limits that it changed to `update`, if there is one.
   void edit(const wire::TableEdit& edit, ConfigUpdate* update = nullptr);
+
+  // The same in three parts, in this order. The second is as AddressTable::update_from_afar().
+  void open_slots(const wire::TableEdit& edit, ConfigUpdate* update) { set_limits(edit, true, update); }
+  [[nodiscard]] Garbage write_from_afar(const wire::TableEdit& edit);
+  void close_slots(const wire::TableEdit& edit, ConfigUpdate* update) { set_limits(edit, false, update); }
 
   // As AddressTable::replace_with().
   void replace_with(GroupTable& next);
@@ -30,7 +32,9 @@ class GroupTable {
   }
 
  private:
-  void write(const wire::TableEdit& edit, ConfigUpdate* update);
+  void set_limits(const wire::TableEdit& edit, bool in_use, ConfigUpdate* update);
+  void regroup(const wire::TableEdit& edit);
+  void write(const wire::TableEdit& edit);
 
   AddressTable addresses_;
   std::vector<GroupLimits> limits_;  // By GroupId.

@@ -1,7 +1,9 @@
 #include "config/server_tables.h"
 
+#include <atomic>
 #include <utility>
 
+#include "base/check.h"
 #include "config/fleet.h"
 
 namespace tidegate {
@@ -21,18 +23,43 @@ ServerTables::ServerTables(Offload offload, Offload urgent)
       urgent_(std::move(urgent)),
       staged_(std::make_unique<TableBuilder>(offload_)) {}
 
+struct ServerTables::HeavyEdit {
+  wire::TableEdit edit;
+  bool begun = false;
+  Garbage garbage;  // The job's until it is done.
+  std::atomic<bool> done = false;
+};
+
 bool ServerTables::prepare(const wire::Delta& delta, ConfigUpdate& update) {
-  if (!reworked_ && delta.live().weight() > kLightWeight) {
-    reworked_ = std::make_unique<TableBuilder>(urgent_, live_);
-    reworked_->add(delta.version(), delta.live(), update);
+  if (!heavy_ && delta.live().weight() > kLightWeight) {
+    // A slot's limits must be in force before an address leads to it, so the job waits for the next call.
+    heavy_ = std::make_shared<HeavyEdit>();
+    heavy_->edit = delta.live();
+    live_->open_slots(heavy_->edit, &update);
+    return false;
   }
-  return !(reworked_ && reworked_->backlog()) && !(delta.stage_end() == wire::Delta::COMMIT && backlog());
+  if (heavy_ && !std::exchange(heavy_->begun, true)) {
+    urgent_([heavy = heavy_, table = live_] {
+      heavy->garbage = table->write_from_afar(heavy->edit);
+      heavy->done = true;
+    });
+  }
+  return (!heavy_ || heavy_->done) && !(delta.stage_end() == wire::Delta::COMMIT && backlog());
+}
+
+void ServerTables::finish_heavy(ConfigUpdate& update) {
+  live_->close_slots(heavy_->edit, &update);
+  live_->addresses().quiescence().retire([heavy = std::exchange(heavy_, nullptr), urgent = urgent_] {
+    urgent([heavy] {
+      for (const Quiescence::Disposal& dispose : std::exchange(heavy->garbage, {})) dispose();
+    });
+  });
 }
 
 void ServerTables::apply(wire::Delta delta, ConfigUpdate& update) {
   if (delta.has_region()) set_region(to_region(delta.region()), update);
-  if (reworked_) {
-    switch_to(*std::exchange(reworked_, nullptr), update);
+  if (heavy_) {
+    finish_heavy(update);
   } else if (delta.has_live()) {
     live_->edit(delta.live(), &update);
   }
@@ -51,7 +78,7 @@ void ServerTables::apply(wire::Delta delta, ConfigUpdate& update) {
 }
 
 void ServerTables::replace_with(SnapshotLoad next, ConfigUpdate& update) {
-  reworked_.reset();
+  check(!changing(), "a table is not replaced while another thread writes to it");
   set_region(std::move(next.region_), update);
   switch_to(*next.live_, update);
   staged_ = std::move(next.staged_);

@@ -25,27 +25,32 @@ class SnapshotLoad {
   std::unique_ptr<TableBuilder> staged_;
 };
 
-// A server's copy of the configuration. For the thread that applies deltas, it changes a whole one at a time.
+// A server's copy of the configuration.
 //
-// Only apply() and replace_with() change it. A light delta is made in place. A heavy one, an import and a
-// snapshot are built in another table on another thread, which then takes the place of the one in force.
+// apply() makes a light delta whole. Another thread writes a heavy one's members into the table in force, so
+// each address goes straight from its old group to its new one, but not all at once. Imports and snapshots
+// are built in a second table, which then takes the place of the first.
 class ServerTables {
  public:
   // `urgent` is for heavy deltas, which every later change waits for.
   explicit ServerTables(const Offload& offload) : ServerTables(offload, offload) {}
   ServerTables(Offload offload, Offload urgent);
 
-  // Whether the next delta can be applied at once. If not, ask again later: what it needs is being built.
+  // Whether the next delta can be applied at once. If not, ask again later: what it needs is being done. Put
+  // `update` in force before that.
   [[nodiscard]] bool prepare(const wire::Delta& delta, ConfigUpdate& update);
 
   // Once it is prepared. Adds what it changed to `update`.
   void apply(wire::Delta delta, ConfigUpdate& update);
 
-  // `next` must not be busy.
+  // `next` must not be busy, nor this changing().
   void replace_with(SnapshotLoad next, ConfigUpdate& update);
 
   // The version of the oldest step of an import that is not in the staged table yet, if there is one.
   [[nodiscard]] std::optional<ConfigVersion> backlog() const { return staged_->backlog(); }
+
+  // While this is so, live() is between two versions, and is good only for look-ups and limits.
+  [[nodiscard]] bool changing() const { return heavy_ != nullptr; }
 
   [[nodiscard]] const GroupTable& live() const { return *live_; }
   [[nodiscard]] const GroupTable& staged() const { return staged_->table(); }  // Only without a backlog.
@@ -55,14 +60,17 @@ class ServerTables {
   [[nodiscard]] GroupLimits limits(GroupId id) const { return live_->limits(id); }
 
  private:
+  struct HeavyEdit;
+
+  void finish_heavy(ConfigUpdate& update);
   void set_region(Region next, ConfigUpdate& update);
   void switch_to(TableBuilder& next, ConfigUpdate& update);
 
   Offload offload_;
   Offload urgent_;
   Region region_;
-  std::shared_ptr<GroupTable> live_ = std::make_shared<GroupTable>();  // Shared with a job that copies it.
-  std::unique_ptr<TableBuilder> reworked_;  // The live table with the next delta, if that is heavy.
+  std::shared_ptr<GroupTable> live_ = std::make_shared<GroupTable>();  // Shared with a job that writes to it.
+  std::shared_ptr<HeavyEdit> heavy_;                                   // Of the next delta.
   std::unique_ptr<TableBuilder> staged_;
 };
 

@@ -13,11 +13,8 @@ struct TableBuilder::Shared {
   std::atomic<bool> wanted = true;
 };
 
-TableBuilder::TableBuilder(Offload offload, std::shared_ptr<const GroupTable> original)
-    : offload_(std::move(offload)), shared_(std::make_shared<Shared>()) {
-  if (original)
-    offload_([shared = shared_, original = std::move(original)] { shared->table.copy_from(*original); });
-}
+TableBuilder::TableBuilder(Offload offload)
+    : offload_(std::move(offload)), shared_(std::make_shared<Shared>()) {}
 
 TableBuilder::~TableBuilder() {
   shared_->wanted = false;

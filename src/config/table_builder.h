@@ -14,8 +14,7 @@ namespace tidegate {
 // waiting for memory, and one fresh huge page can take a virtual machine tens of milliseconds.
 class TableBuilder {
  public:
-  // It starts from a copy of `original`, if there is one, which must not change until there is no backlog.
-  explicit TableBuilder(Offload offload, std::shared_ptr<const GroupTable> original = nullptr);
+  explicit TableBuilder(Offload offload);
   ~TableBuilder();  // Calls off the edits that have not begun. The table is freed where it was built.
   TableBuilder(const TableBuilder&) = delete;
   TableBuilder& operator=(const TableBuilder&) = delete;

@@ -70,7 +70,7 @@ void TableLender::on_request(Instant now, NodeId from, const wire::ChunkRequest&
 void TableLender::tick(Instant now, ConfigVersion version) {
   if (now < next_deadline()) return;
   const wire::ChunkRequest request = *std::exchange(request_, std::nullopt);
-  if (version == 0 || version < request.at_least() || tables_.backlog()) return;
+  if (version == 0 || version < request.at_least() || tables_.backlog() || tables_.changing()) return;
   send_at_ = now + kChunkGap;
 
   const bool resumes = request.version() == version && request.edition() == edition_;

@@ -27,7 +27,7 @@ struct ServerOptions {
   std::vector<NodeId> seeds;               // Whom to ask for the first configuration: allocators, else peers.
   std::uint64_t seed = 0;                  // Must differ at each start: it names this process's leases.
   Offload offload = run_at_once;           // For building the tables of imports and snapshots.
-  Offload offload_urgently = run_at_once;  // For that of a heavy change.
+  Offload offload_urgently = run_at_once;  // For writing a heavy change.
   ServerDisk& disk;                        // Must outlive the node.
   bool trial = false;                      // It never drops for want of a lease.
   bool sample_talkers = false;

@@ -144,14 +144,6 @@ struct AddressTable::Families {
                               : ipv6.visit_section(section - ipv4.sections(), visit);
   }
 
-  void copy_from(const Families& original) {
-    dense.copy_from(original.dense);
-    ipv4.copy_from(original.ipv4);
-    ipv6.copy_from(original.ipv6);
-    hashed_members = original.hashed_members;
-    parents = original.parents;
-  }
-
   [[nodiscard]] std::size_t memory_bytes() const {
     return dense.memory_bytes() + ipv4.memory_bytes() + ipv6.memory_bytes();
   }
@@ -198,14 +190,17 @@ void AddressTable::update(Families& families, absl::FunctionRef<void()> change) 
   if (outermost) publish(sequence, sequence + 1);
   change();
   if (outermost) publish(sequence, sequence + 1);
-  for (Quiescence::Disposal& dispose : families.garbage) quiescence_->retire(std::move(dispose));
+  for (Quiescence::Disposal& dispose : families.garbage)
+    withheld_ != nullptr ? withheld_->push_back(std::move(dispose)) : quiescence_->retire(std::move(dispose));
   families.garbage.clear();
 }
 
-void AddressTable::copy_from(const AddressTable& original) {
-  update([&] { families_->copy_from(*original.families_); });
-  if (const Families* const ceilings = original.families_->ceilings.get())
-    update(families_->make_ceilings(), [&] { families_->ceilings->copy_from(*ceilings); });
+Garbage AddressTable::update_from_afar(absl::FunctionRef<void()> updates) {
+  Garbage garbage;
+  withheld_ = &garbage;
+  updates();
+  withheld_ = nullptr;
+  return garbage;
 }
 
 void AddressTable::make_room(std::span<const Prefix> coming) {

@@ -37,9 +37,11 @@ class AddressTable {
   // updates.
   [[nodiscard]] Quiescence& quiescence() const { return *quiescence_; }
 
-  // For a table that has no readers yet, as these take time in proportion to it. The first needs an empty
-  // one, and may run on any thread while `original` is not updated.
-  void copy_from(const AddressTable& original);
+  // Lets another thread make `updates` in the control thread's place. Until it returns, that one may only
+  // look up addresses and use quiescence(). It must then retire what this returns.
+  [[nodiscard]] Garbage update_from_afar(absl::FunctionRef<void()> updates);
+
+  // Grows the table at once for many prefixes, which takes up to half a second.
   void make_room(std::span<const Prefix> coming);
 
   // Gives an empty table its final shape, which saves most of the work of filling it.
@@ -96,6 +98,7 @@ class AddressTable {
   std::shared_ptr<Families> families_;
   const Families* visible_;
   std::unique_ptr<Quiescence> quiescence_;
+  Garbage* withheld_ = nullptr;
 };
 
 }  // namespace tidegate

@@ -86,24 +86,6 @@ class CuckooTable {
 
   // ---- For the thread that updates it.
 
-  // Into an empty table that has no readers.
-  void copy_from(const CuckooTable& original) {
-    if (original.array_ == nullptr) return;
-    const auto copy = [](const Array& from, std::size_t first_shard, std::size_t end_shard) {
-      const std::size_t buckets = from.extent.shard_buckets;
-      auto twin = std::make_shared<Array>(buckets);
-      std::copy(from.extent.buckets + first_shard * buckets, from.extent.buckets + end_shard * buckets,
-                twin->extent.buckets + first_shard * buckets);
-      return twin;
-    };
-    const std::size_t moved = original.layout_->moved_shards;
-    array_ = copy(*original.array_, moved, kShards);
-    if (moved > 0) next_ = copy(*original.next_, 0, moved);
-    show({{array_->extent, moved > 0 ? next_->extent : typename Layout::Extent{}}, moved});
-    for (const auto& [key, group] : original.stash_.entries()) stash_.set(key, group);
-    size_ = original.size_;
-  }
-
   // Makes room for this many more keys at once, which may move every key. A table so large that their
   // insertions would move fewer is left to grow at its usual pace.
   void reserve(std::size_t more) {

@@ -1,7 +1,5 @@
 #include "packet/dense_table.h"
 
-#include <algorithm>
-
 #include "base/check.h"
 
 namespace tidegate {
@@ -15,16 +13,6 @@ GroupId DenseTable::find(const Address& address) const {
     return static_cast<GroupId>(observe(index->pages[page][word_of(address.low)]) >> shift_of(address.low) &
                                 kEntryMask);
   });
-}
-
-void DenseTable::copy_from(const DenseTable& original) {
-  for (const std::uint32_t top : original.ranges()) {
-    add_page({Address::ipv4(top << 16U), kPageLength});
-    const std::uint16_t from = original.index_->directory[top];
-    const std::uint16_t to = index_->directory[top];
-    std::copy_n(original.index_->pages[from], kPageWords, index_->pages[to]);
-    members_[to] = original.members_[from];
-  }
 }
 
 void DenseTable::add_page(const Prefix& range) {

@@ -32,9 +32,6 @@ class DenseTable {
            index_->directory[prefix.base.low >> 16U] != 0;
   }
 
-  // Into an empty table that has no readers.
-  void copy_from(const DenseTable& original);
-
   // Gives a /16 an empty page.
   void add_page(const Prefix& range);
 

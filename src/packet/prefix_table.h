@@ -56,14 +56,6 @@ class PrefixTable {
     });
   }
 
-  // As in CuckooTable.
-  void copy_from(const PrefixTable& original) {
-    filter_ = original.filter_;
-    visible_filter_ = filter_.empty() ? nullptr : filter_.data();
-    everywhere_ = original.everywhere_;
-    for (std::size_t i = 0; i < tables_.size(); ++i) tables_[i].copy_from(original.tables_[i]);
-  }
-
   // As in CuckooTable, for this many single addresses and larger blocks.
   void reserve(std::size_t singles, std::size_t blocks = 0) {
     tables_[0].reserve(singles);

@@ -365,26 +365,29 @@ TEST_F(Feed, AChangeOvertakesTheStepsOfAnImportButItsSwitchDoesNot) {
   EXPECT_EQ(client.prepared_version(), client.version());
 }
 
-TEST_F(Feed, AHeavyChangeIsBuiltBesideTheTableInForce) {
+TEST_F(Feed, AHeavyChangeIsWrittenByAnotherThreadBetweenItsLimits) {
   import(many_rows(20, 1000, 0x64400000));
   run(100ms);
   Server& server = servers[0];
   const ConfigVersion before = server.client.version();
-  wire::GroupChange huge = put("g0", "");
+  wire::GroupChange huge = put("huge", "100.64.0.0");
   for (std::uint64_t i = 0; i < 5000; ++i)
     append_member(*huge.mutable_put()->mutable_members(), {Address::ipv6(1, i << 8U), 125});
-  commit(batch({huge}));
+  const GroupId gone = replicas[0].machine->find("g0")->id;
+  commit(batch({erase("g0"), huge}));
   commit(batch({put("acme", "10.0.0.1")}));
 
   for (int i = 0; i < 50 && server.jobs.empty(); ++i) run(1ms);
   ASSERT_FALSE(server.jobs.empty());
   EXPECT_EQ(server.client.version(), before);
+  const GroupPtr added = replicas[0].machine->find("huge");
+  EXPECT_EQ(server.client.addresses().find(Address::ipv4(0x64400000)), gone);
+  EXPECT_EQ(server.limits[added->id], added->limits);
   for (const auto& job : std::exchange(server.jobs, {})) job();
-  EXPECT_NE(server.client.addresses().find(Address::ipv4(0x64400000)), kNoGroup);
-  EXPECT_EQ(server.client.addresses().find(Address::ipv6(1, 0)), kNoGroup);
+  EXPECT_EQ(server.client.addresses().find(Address::ipv4(0x64400000)), added->id);
+  EXPECT_NE(server.limits[gone], GroupLimits{});
   run(20ms);
   expect_all_current();
-  EXPECT_EQ(server.client.addresses().find(Address::ipv4(0x64400000)), kNoGroup);
 }
 
 TEST_F(Feed, CeilingsReachServersByEveryRoute) {

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include <algorithm>
+#include <future>
 #include <random>
 #include <vector>
 
@@ -216,28 +217,31 @@ TEST(AddressTable, ChargesAMappedAddressToItsIpv4Group) {
   EXPECT_EQ(charge.length, 100);
 }
 
-TEST(AddressTable, ACopyAnswersAlikeAndChangesAlone) {
-  // Dense and hashed IPv4, and IPv6 blocks. Some of the copies are taken while a table grows.
+TEST(AddressTable, AnotherThreadMakesRoomAndUpdatesWhileThisOneLooksUp) {
+  // Dense and hashed IPv4, and IPv6 blocks. Some of the rounds begin while a table grows.
   const auto member = [](std::uint32_t i) {
     if (i % 3 == 2)
       return Prefix{Address::ipv6(1, std::uint64_t{i} << 8U), static_cast<std::uint8_t>(120 + i % 9)};
     return Prefix::single(Address::ipv4(i % 3 == 0 ? i : 0x10000000 + i * 1001));
   };
   AddressTable table;
-  for (std::uint32_t count = 0; count < 90'000;) {
+  std::uint32_t count = 0;
+  while (count < 90'000) {
     for (const std::uint32_t end = count + 9'001; count < end; ++count)
       table.insert(member(count), count + 1);
-    AddressTable twin;
-    twin.copy_from(table);
     std::vector<Prefix> coming;
-    for (std::uint32_t i = count; i < count + 5'000; ++i) coming.push_back(member(i));
-    twin.make_room(coming);
-    for (std::uint32_t i = count; i < count + 5'000; ++i) twin.insert(member(i), i + 1);
-    for (std::uint32_t i = 0; i < count + 5'000; ++i) {
-      ASSERT_EQ(twin.find(member(i).last()), i + 1);
-      ASSERT_EQ(table.find(member(i).last()), i < count ? i + 1 : kNoGroup);
-    }
+    for (std::uint32_t i = count; i < count + 9'000; ++i) coming.push_back(member(i));
+    auto garbage = std::async(std::launch::async, [&] {
+      return table.update_from_afar([&] {
+        table.make_room(coming);
+        for (std::uint32_t i = 0; i < coming.size(); ++i) table.insert(coming[i], count + i + 1);
+      });
+    });
+    for (std::uint32_t i = 0; i < count; ++i) ASSERT_EQ(table.find(member(i).last()), i + 1);
+    for (Quiescence::Disposal& dispose : garbage.get()) table.quiescence().retire(std::move(dispose));
+    count += coming.size();
   }
+  for (std::uint32_t i = 0; i < count; ++i) ASSERT_EQ(table.find(member(i).last()), i + 1);
 }
 
 TEST(AddressTable, FindsACeilingInPlaceOfItsGroupUntilItIsErased) {
