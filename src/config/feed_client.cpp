@@ -76,7 +76,8 @@ void FeedClient::tick(Instant now) {
 }
 
 Instant FeedClient::next_deadline() const {
-  return std::min(lender_.next_deadline(), resume_from_ ? check_built_at_ : ask_again_);
+  return std::min({lender_.next_deadline(), resume_from_ ? kNever : ask_again_,
+                   resume_from_ || tables_.changing() ? check_built_at_ : kNever});
 }
 
 void FeedClient::look_for_lender() {
@@ -96,11 +97,12 @@ void FeedClient::start_download(ConfigVersion version, std::uint64_t edition) {
 
 void FeedClient::resume_if_built(Instant now) {
   check_built_at_ = now + kBuiltCheckGap;
+  if (unapplied_.empty()) tables_.grow_some();
   if (!resume_from_) return;
   if (!unapplied_.empty()) {
     apply_some();
     if (unapplied_.empty()) advanced(now, *resume_from_);
-  } else if (!download_->tables.busy()) {
+  } else if (!download_->tables.busy() && !tables_.changing()) {
     resume(now, *std::exchange(resume_from_, std::nullopt));
   }
 }

@@ -2,6 +2,7 @@
 
 #include <absl/container/btree_map.h>
 
+#include <algorithm>
 #include <cstdint>
 #include <deque>
 #include <optional>
@@ -40,9 +41,12 @@ class FeedClient {
   [[nodiscard]] ConfigVersion version() const { return log_.newest(); }
   [[nodiscard]] bool loaded() const { return version() > 0; }
 
-  // Like version(), but an import's steps count only once they are in the staged table.
+  // Like version(), but an import's steps count only once they are in the staged table, and an
+  // announcement only once the live one has room.
   [[nodiscard]] ConfigVersion prepared_version() const {
-    return tables_.backlog().value_or(version() + 1) - 1;
+    return std::min(tables_.backlog().value_or(version() + 1),
+                    tables_.growing_since().value_or(version() + 1)) -
+           1;
   }
 
   [[nodiscard]] const Region& region() const { return tables_.region(); }

@@ -33,12 +33,12 @@ class TableWriter {
     if (count_ == waiting_.size()) flush();
   }
 
+ private:
   void flush() {
     for (const auto& [member, holder] : std::span(waiting_).first(std::exchange(count_, 0)))
       holder == kNoGroup ? table_.erase(member) : table_.insert(member, holder);
   }
 
- private:
   AddressTable& table_;
   std::array<std::pair<Prefix, GroupId>, 48> waiting_;
   std::size_t count_ = 0;
@@ -83,6 +83,10 @@ Garbage GroupTable::write_from_afar(const wire::TableEdit& edit) {
   return addresses_.update_from_afar([&] { regroup(edit); });
 }
 
+Garbage GroupTable::grow_from_afar(const TableRoom& room, bool& more) {
+  return addresses_.update_from_afar([&] { more = addresses_.grow_for(room); });
+}
+
 void GroupTable::set_limits(const wire::TableEdit& edit, bool in_use, ConfigUpdate* update) {
   for (const wire::GroupEdit& group : edit.groups()) {
     if (!has_valid_slots(group)) continue;
@@ -108,10 +112,6 @@ void GroupTable::write(const wire::TableEdit& edit) {
   for (std::string_view gone = edit.removed_ceilings(); const auto member = take_member(gone);)
     addresses_.erase_ceiling(*member);
   writer.erase_packed(edit.removed());
-  if (edit.weight() > kLightWeight) {
-    writer.flush();
-    addresses_.make_room(additions(edit));
-  }
   for (const wire::GroupEdit& group : edit.groups()) {
     GapReader added(group.added_gaps());
     for (Prefix member; has_valid_slots(group) && added.read(member);) add(member, group.id());

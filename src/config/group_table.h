@@ -19,6 +19,9 @@ class GroupTable {
   [[nodiscard]] Garbage write_from_afar(const wire::TableEdit& edit);
   void close_slots(const wire::TableEdit& edit, ConfigUpdate* update) { set_limits(edit, false, update); }
 
+  // Likewise for AddressTable::grow_for(), whose result goes to `more`.
+  [[nodiscard]] Garbage grow_from_afar(const TableRoom& room, bool& more);
+
   // As AddressTable::replace_with().
   void replace_with(GroupTable& next);
 

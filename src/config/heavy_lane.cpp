@@ -29,7 +29,7 @@ void HeavyLane::go_back(Instant now) {
   leave(now);
 }
 
-void HeavyLane::tick(Instant now, absl::FunctionRef<bool()> servers_lag) {
+void HeavyLane::tick(Instant now, absl::FunctionRef<Servers()> servers) {
   next_check_ = now + kCheckGap;
   const auto take_first = [&] {
     Waiter first = std::move(waiting_.front());
@@ -43,7 +43,10 @@ void HeavyLane::tick(Instant now, absl::FunctionRef<bool()> servers_lag) {
   }
   if (occupant_ || waiting_.empty()) return;
   held_since_ = std::min(held_since_, now);
-  if (now < held_since_ + kPatienceWithServers && servers_lag()) return;
+  const Servers state = servers();
+  if (state == Servers::kMakingRoom ||
+      (state == Servers::kLagging && now < held_since_ + kPatienceWithServers))
+    return;
   occupant_.emplace(take_first()).turn(now, absl::OkStatus());
 }
 

@@ -2,6 +2,7 @@
 
 #include <absl/functional/function_ref.h>
 
+#include <cstdint>
 #include <deque>
 #include <functional>
 #include <optional>
@@ -27,7 +28,9 @@ class HeavyLane {
   void leave(Instant now);
   void go_back(Instant now);
 
-  void tick(Instant now, absl::FunctionRef<bool()> servers_lag);
+  // Nobody gets a turn while servers make room. For servers that only lag, there is a limit.
+  enum class Servers : std::uint8_t { kReady, kLagging, kMakingRoom };
+  void tick(Instant now, absl::FunctionRef<Servers()> servers);
   [[nodiscard]] Instant next_deadline() const { return waiting_.empty() ? kNever : next_check_; }
 
  private:

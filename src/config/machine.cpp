@@ -75,6 +75,9 @@ std::optional<Refusal> dispatch(const wire::Command& command, Plan plan, ConfigS
       return state.customers.change(std::move(plan), effects);
     case wire::Command::kStage:
       return state.customers.step(command.stage(), std::move(plan), effects);
+    case wire::Command::kRoom:
+      *effects.delta.mutable_room() = command.room();
+      return std::nullopt;
     case wire::Command::kFork:
       effects.version += kForkLeap;
       effects.notes.push_back(

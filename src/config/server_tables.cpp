@@ -5,6 +5,7 @@
 
 #include "base/check.h"
 #include "config/fleet.h"
+#include "config/table_room.h"
 
 namespace tidegate {
 
@@ -23,43 +24,55 @@ ServerTables::ServerTables(Offload offload, Offload urgent)
       urgent_(std::move(urgent)),
       staged_(std::make_unique<TableBuilder>(offload_)) {}
 
-struct ServerTables::HeavyEdit {
-  wire::TableEdit edit;
-  bool begun = false;
-  Garbage garbage;  // The job's until it is done.
+struct ServerTables::Job {
+  Garbage garbage;
+  bool more = true;  // A step of growing clears it once there is none left.
   std::atomic<bool> done = false;
 };
+
+void ServerTables::start_job(std::function<Garbage(bool& more)> work) {
+  job_ = std::make_shared<Job>();
+  urgent_([job = job_, work = std::move(work)] {
+    job->garbage = work(job->more);
+    job->done = true;
+  });
+}
+
+// False while a job runs. What one has left over is freed on its thread too.
+bool ServerTables::end_job() {
+  if (!job_) return true;
+  if (!job_->done) return false;
+  if (!job_->more) growth_.reset();
+  live_->addresses().quiescence().retire([job = std::exchange(job_, nullptr), urgent = urgent_] {
+    urgent([job] {
+      for (const Quiescence::Disposal& dispose : std::exchange(job->garbage, {})) dispose();
+    });
+  });
+  return true;
+}
+
+void ServerTables::grow_some() {
+  if (heavy_ || !end_job() || !growth_) return;
+  start_job([table = live_, room = growth_->room](bool& more) { return table->grow_from_afar(room, more); });
+}
 
 bool ServerTables::prepare(const wire::Delta& delta, ConfigUpdate& update) {
   if (!heavy_ && delta.live().weight() > kLightWeight) {
     // A slot's limits must be in force before an address leads to it, so the job waits for the next call.
-    heavy_ = std::make_shared<HeavyEdit>();
-    heavy_->edit = delta.live();
-    live_->open_slots(heavy_->edit, &update);
+    heavy_ = std::make_shared<wire::TableEdit>(delta.live());
+    live_->open_slots(*heavy_, &update);
     return false;
   }
-  if (heavy_ && !std::exchange(heavy_->begun, true)) {
-    urgent_([heavy = heavy_, table = live_] {
-      heavy->garbage = table->write_from_afar(heavy->edit);
-      heavy->done = true;
-    });
-  }
-  return (!heavy_ || heavy_->done) && !(delta.stage_end() == wire::Delta::COMMIT && backlog());
-}
-
-void ServerTables::finish_heavy(ConfigUpdate& update) {
-  live_->close_slots(heavy_->edit, &update);
-  live_->addresses().quiescence().retire([heavy = std::exchange(heavy_, nullptr), urgent = urgent_] {
-    urgent([heavy] {
-      for (const Quiescence::Disposal& dispose : std::exchange(heavy->garbage, {})) dispose();
-    });
-  });
+  if (heavy_ && end_job() && !std::exchange(heavy_begun_, true))
+    start_job([table = live_, edit = heavy_](bool&) { return table->write_from_afar(*edit); });
+  return end_job() && (!heavy_ || heavy_begun_) && !(delta.stage_end() == wire::Delta::COMMIT && backlog());
 }
 
 void ServerTables::apply(wire::Delta delta, ConfigUpdate& update) {
   if (delta.has_region()) set_region(to_region(delta.region()), update);
   if (heavy_) {
-    finish_heavy(update);
+    live_->close_slots(*std::exchange(heavy_, nullptr), &update);
+    heavy_begun_ = false;
   } else if (delta.has_live()) {
     live_->edit(delta.live(), &update);
   }
@@ -70,6 +83,7 @@ void ServerTables::apply(wire::Delta delta, ConfigUpdate& update) {
     staged_->add(delta.version(), std::move(*delta.mutable_staged()), update);
   }
   if (delta.stage_end() != wire::Delta::NONE) staged_ = std::make_unique<TableBuilder>(offload_);
+  if (delta.has_room()) growth_ = {growing_since().value_or(delta.version()), to_room(delta.room())};
   if (delta.has_next_stage()) {
     wire::TableEdit first;
     *first.mutable_shape() = delta.next_stage();

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <optional>
 
@@ -49,8 +50,15 @@ class ServerTables {
   // The version of the oldest step of an import that is not in the staged table yet, if there is one.
   [[nodiscard]] std::optional<ConfigVersion> backlog() const { return staged_->backlog(); }
 
-  // While this is so, live() is between two versions, and is good only for look-ups and limits.
-  [[nodiscard]] bool changing() const { return heavy_ != nullptr; }
+  // While this is so, live() is good only for look-ups and limits.
+  [[nodiscard]] bool changing() const { return heavy_ != nullptr || growth_.has_value(); }
+
+  // Goes on with the growing that a delta asked for. Call it every millisecond while there is some and no
+  // delta waits.
+  void grow_some();
+  [[nodiscard]] std::optional<ConfigVersion> growing_since() const {
+    return growth_ ? std::optional(growth_->since) : std::nullopt;
+  }
 
   [[nodiscard]] const GroupTable& live() const { return *live_; }
   [[nodiscard]] const GroupTable& staged() const { return staged_->table(); }  // Only without a backlog.
@@ -60,9 +68,14 @@ class ServerTables {
   [[nodiscard]] GroupLimits limits(GroupId id) const { return live_->limits(id); }
 
  private:
-  struct HeavyEdit;
+  struct Job;
+  struct Growth {
+    ConfigVersion since = 0;
+    TableRoom room;
+  };
 
-  void finish_heavy(ConfigUpdate& update);
+  void start_job(std::function<Garbage(bool& more)> work);
+  [[nodiscard]] bool end_job();
   void set_region(Region next, ConfigUpdate& update);
   void switch_to(TableBuilder& next, ConfigUpdate& update);
 
@@ -70,7 +83,10 @@ class ServerTables {
   Offload urgent_;
   Region region_;
   std::shared_ptr<GroupTable> live_ = std::make_shared<GroupTable>();  // Shared with a job that writes to it.
-  std::shared_ptr<HeavyEdit> heavy_;                                   // Of the next delta.
+  std::optional<Growth> growth_;
+  std::shared_ptr<Job> job_;  // It alone may update the addresses of `live_`.
+  bool heavy_begun_ = false;
+  std::shared_ptr<const wire::TableEdit> heavy_;  // Of the next delta.
   std::unique_ptr<TableBuilder> staged_;
 };
 

@@ -7,6 +7,7 @@
 #include "config/feed_service.h"
 #include "config/heavy_lane.h"
 #include "config/machine.h"
+#include "config/table_room.h"
 #include "lease/roster_keeper.h"
 #include "lease/service.h"
 #include "lease/timing.h"
@@ -113,10 +114,16 @@ class AllocatorNode::Parts {
   }
 
   void submit_heavy(Instant now, wire::Command command, Submitted done) {
-    heavy_lane.enter(now, [this, command = std::move(command), done = std::move(done)](
+    std::optional<wire::Command> announcement = room_command(command);
+    heavy_lane.enter(now, [this, command = std::move(command), announcement, done = std::move(done),
+                           announced_after = std::optional<ConfigVersion>()](
                               Instant then, const absl::Status& status) mutable {
       if (!status.ok()) return done(then, status);
-      if (command.has_groups()) command.set_after_heavy_version(config.last_heavy_version());
+      // Each heavy change may use up the room.
+      const ConfigVersion last = config.last_heavy_version();
+      if (announcement && std::exchange(announced_after, last) != last)
+        return announce(then, *announcement, done);
+      if (command.has_groups()) command.set_after_heavy_version(last);
       submit(then, command, [this, done](Instant at, absl::StatusOr<wire::CommandResult> result) {
         if (result.ok() && result->overtaken()) return heavy_lane.go_back(at);
         heavy_lane.leave(at);
@@ -125,11 +132,26 @@ class AllocatorNode::Parts {
     });
   }
 
-  [[nodiscard]] bool servers_lag(Instant now) const {
-    return std::ranges::any_of(config.region().servers, [&](const RosterEntry& entry) {
-      const lease::ServerRecord record = lease.record(entry.id);
-      return record.is_leased(now) && record.version < config.last_heavy_version();
+  void announce(Instant now, const wire::Command& announcement, Submitted done) {
+    submit(now, announcement, [this, done = std::move(done)](Instant then, const auto& result) {
+      if (result.ok()) {
+        room_version = result->version();
+        return heavy_lane.go_back(then);
+      }
+      heavy_lane.leave(then);
+      done(then, result);
     });
+  }
+
+  [[nodiscard]] HeavyLane::Servers state_of_servers(Instant now) const {
+    auto state = HeavyLane::Servers::kReady;
+    for (const RosterEntry& entry : config.region().servers) {
+      const lease::ServerRecord record = lease.record(entry.id);
+      if (!record.is_leased(now)) continue;
+      if (record.prepared_version < room_version) return HeavyLane::Servers::kMakingRoom;
+      if (record.version < config.last_heavy_version()) state = HeavyLane::Servers::kLagging;
+    }
+    return state;
   }
 
   [[nodiscard]] Instant roster_deadline() const {
@@ -173,6 +195,7 @@ class AllocatorNode::Parts {
   consensus::Replica replica;
   FeedService feed;
   HeavyLane heavy_lane;
+  ConfigVersion room_version = 0;  // Of this replica's last announcement.
   LeaseService lease;
   Attester attester;
   SliceService slices;
@@ -236,7 +259,7 @@ void AllocatorNode::tick(Instant now) {
       parts.submit(now, command, std::move(done));
   }
   if (now >= parts.heavy_lane.next_deadline())
-    parts.heavy_lane.tick(now, [&] { return parts.servers_lag(now); });
+    parts.heavy_lane.tick(now, [&] { return parts.state_of_servers(now); });
   parts.share_placement(now);
   if (now >= parts.replica.next_deadline()) parts.replica.tick(now);
   parts.follow_consensus(now);

@@ -203,17 +203,14 @@ Garbage AddressTable::update_from_afar(absl::FunctionRef<void()> updates) {
   return garbage;
 }
 
-void AddressTable::make_room(std::span<const Prefix> coming) {
-  std::array<std::array<std::size_t, 2>, 2> entries{};  // By family, then singles and larger blocks.
-  for (const Prefix& prefix : coming) {
-    const bool ipv6 = prefix.base.family == Family::kIpv6;
-    if (ipv6 || !families_->dense.holds(prefix))
-      entries[ipv6][prefix.host_bits() >= 4] += table_weight(prefix);
-  }
+bool AddressTable::grow_for(const TableRoom& room) {
+  const auto& entries = room.entries;
+  bool grew = false;
   update([&] {
-    families_->ipv4.reserve(entries[0][0], entries[0][1]);
-    families_->ipv6.reserve(entries[1][0], entries[1][1]);
+    grew =
+        families_->ipv4.grow_for(entries[0], entries[1]) || families_->ipv6.grow_for(entries[2], entries[3]);
   });
+  return grew;
 }
 
 // It changes no answer, so it is not an update().

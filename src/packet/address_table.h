@@ -41,8 +41,8 @@ class AddressTable {
   // look up addresses and use quiescence(). It must then retire what this returns.
   [[nodiscard]] Garbage update_from_afar(absl::FunctionRef<void()> updates);
 
-  // Grows the table at once for many prefixes, which takes up to half a second.
-  void make_room(std::span<const Prefix> coming);
+  // Does some milliseconds of the growing that `room` needs. False once there is none left.
+  bool grow_for(const TableRoom& room);
 
   // Gives an empty table its final shape, which saves most of the work of filling it.
   void prepare(const TablePlan& plan);

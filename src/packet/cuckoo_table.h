@@ -86,19 +86,25 @@ class CuckooTable {
 
   // ---- For the thread that updates it.
 
-  // Makes room for this many more keys at once, which may move every key. A table so large that their
-  // insertions would move fewer is left to grow at its usual pace.
-  void reserve(std::size_t more) {
-    if (more * kBucketsMovedPerUpdate * Bucket::kSlots <= size_) return;
-    const auto buckets_at = [&](std::size_t percent) {
-      return 1 + (size_ + more) * 100 / (kShards * Bucket::kSlots * percent);
-    };
-    const std::size_t roomy = buckets_at(Bucket::kMaxLoadPercent - kSparePercent);
-    if (array_ == nullptr) return start_with(roomy);
-    if (next_ != nullptr) finish_resize();
-    if (buckets_at(Bucket::kMaxLoadPercent) <= array_->extent.shard_buckets) return;
-    next_ = std::make_shared<Array>(roomy);
-    finish_resize();
+  // Sizes a table that has had no insertion for this many keys.
+  void reserve(std::size_t keys) {
+    if (keys > 0 && array_ == nullptr) start_with(buckets_for(keys, Bucket::kMaxLoadPercent - kSparePercent));
+  }
+
+  // Does some milliseconds of the growing that this many more keys need. False once there is none left.
+  bool grow_for(std::size_t more) {
+    constexpr std::size_t kBucketsAtOnce = 32'768;
+    if (more == 0) return false;
+    reserve(more);
+    const std::size_t buckets = array_->extent.shard_buckets;
+    if (next_ == nullptr) {
+      if (buckets_for(size_ + more, Bucket::kMaxLoadPercent - 1) <= buckets) return false;
+      next_ = std::make_shared<Array>(buckets_for(size_ + more, Bucket::kMaxLoadPercent - kSparePercent));
+    }
+    for (std::size_t moved = 0; moved < kBucketsAtOnce && layout_->moved_shards < kShards; moved += buckets)
+      move_next_shard();
+    if (layout_->moved_shards == kShards) finish_resize();
+    return true;
   }
 
   void insert(Key key, GroupId group) {
@@ -172,6 +178,10 @@ class CuckooTable {
     TableMemory memory;
     typename Layout::Extent extent;
   };
+
+  static std::size_t buckets_for(std::size_t keys, std::size_t load_percent) {
+    return 1 + keys * 100 / (kShards * Bucket::kSlots * load_percent);
+  }
 
   static std::size_t shard_of(Key key) { return Bucket::hash(key) >> kShardShift; }
 
@@ -300,7 +310,6 @@ class CuckooTable {
   }
 
   void finish_resize() {
-    while (layout_->moved_shards < kShards) move_next_shard();
     show({.extents = {next_->extent}});
     garbage_.emplace_back([old = std::exchange(array_, std::exchange(next_, nullptr))] {});
     for (const auto& [key, group] : stash_.entries()) {

@@ -56,10 +56,10 @@ class PrefixTable {
     });
   }
 
-  // As in CuckooTable, for this many single addresses and larger blocks.
-  void reserve(std::size_t singles, std::size_t blocks = 0) {
-    tables_[0].reserve(singles);
-    tables_[1].reserve(blocks);
+  // As in CuckooTable.
+  void reserve(std::size_t singles) { tables_[0].reserve(singles); }
+  bool grow_for(std::size_t singles, std::size_t blocks) {
+    return tables_[0].grow_for(singles) || tables_[1].grow_for(blocks);
   }
 
   // Starts reading what an update will need. GCC drops a call that only prefetches, unless it is inlined

@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <array>
 #include <cstdint>
 #include <vector>
 
@@ -16,6 +17,16 @@ inline constexpr std::uint32_t kDenseMembers = 12'288;
 [[nodiscard]] constexpr std::size_t table_weight(const Prefix& member) {
   return std::size_t{1} << (member.host_bits() % 4);
 }
+
+// Entries that are about to be added to the hash tables: by family, then single addresses and larger blocks.
+struct TableRoom {
+  std::array<std::size_t, 4> entries{};
+
+  void add(const Prefix& member) {
+    entries[(member.base.family == Family::kIpv6 ? 2 : 0) + (member.host_bits() >= 4 ? 1 : 0)] +=
+        table_weight(member);
+  }
+};
 
 // The shape that an AddressTable will have once it is filled. It is only advice: a wrong plan costs time or
 // memory, never a wrong answer.

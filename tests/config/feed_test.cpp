@@ -7,6 +7,7 @@
 #include "config/commands.h"
 #include "config/feed_client.h"
 #include "config/feed_service.h"
+#include "config/table_room.h"
 
 namespace tidegate::test {
 namespace {
@@ -388,6 +389,32 @@ TEST_F(Feed, AHeavyChangeIsWrittenByAnotherThreadBetweenItsLimits) {
   EXPECT_NE(server.limits[gone], GroupLimits{});
   run(20ms);
   expect_all_current();
+}
+
+TEST_F(Feed, ServersMakeRoomBetweenOtherChangesAndSayWhenTheyHave) {
+  const auto prefixes = [](const std::string& name, std::uint64_t high) {
+    wire::GroupChange change = put(name, "");
+    for (std::uint64_t i = 0; i < 40'000; ++i)
+      append_member(*change.mutable_put()->mutable_members(), {Address::ipv6(high, i << 8U), 125});
+    return batch({change});
+  };
+  commit(prefixes("first", 1));
+  run(100ms);
+  EXPECT_FALSE(room_command(batch({put("acme", "10.0.0.1")})));
+  const FeedClient& client = servers[0].client;
+  const ConfigVersion announced = commit(room_command(prefixes("second", 2)).value()).version();
+  const ConfigVersion other = commit(batch({put("acme", "10.0.0.1")})).version();
+  for (int i = 0; i < 50 && client.version() < other; ++i) run(1ms);
+  EXPECT_EQ(client.version(), other);
+  EXPECT_LT(client.prepared_version(), announced);
+  run(100ms);
+  EXPECT_EQ(client.prepared_version(), other);
+
+  const std::size_t bytes = client.addresses().memory_bytes();
+  commit(prefixes("second", 2));
+  run(100ms);
+  expect_all_current();
+  EXPECT_EQ(client.addresses().memory_bytes(), bytes);
 }
 
 TEST_F(Feed, CeilingsReachServersByEveryRoute) {

@@ -78,13 +78,13 @@ class Lane : public testing::Test {
   }
   void run(Duration span) {
     for (const Instant end = now + span; now < end; now += 1ms) {
-      if (now >= lane.next_deadline()) lane.tick(now, [this] { return servers_lag; });
+      if (now >= lane.next_deadline()) lane.tick(now, [this] { return servers; });
     }
   }
 
   Instant now;
   HeavyLane lane;
-  bool servers_lag = false;
+  HeavyLane::Servers servers = HeavyLane::Servers::kReady;
   std::vector<absl::StatusCode> turns;
 };
 
@@ -92,11 +92,11 @@ TEST_F(Lane, WaitsForTheChangeAheadAndThenForTheServers) {
   for (int i = 0; i < 3; ++i) enter();
   run(100ms);
   EXPECT_EQ(turns.size(), 1);
-  servers_lag = true;
+  servers = HeavyLane::Servers::kLagging;
   lane.leave(now);
   run(500ms);
   EXPECT_EQ(turns.size(), 1);
-  servers_lag = false;
+  servers = HeavyLane::Servers::kReady;
   run(2s);
   using enum absl::StatusCode;
   EXPECT_THAT(turns, testing::ElementsAre(kOk, kOk, kResourceExhausted));
@@ -112,10 +112,17 @@ TEST_F(Lane, GivesAnOvertakenChangeAnotherTurn) {
 }
 
 TEST_F(Lane, IsNotClosedByAServerThatNeverFollows) {
-  servers_lag = true;
+  servers = HeavyLane::Servers::kLagging;
   enter();
   run(1100ms);
   EXPECT_THAT(turns, testing::ElementsAre(absl::StatusCode::kOk));
+}
+
+TEST_F(Lane, RefusesRatherThanOverrunServersThatMakeRoom) {
+  servers = HeavyLane::Servers::kMakingRoom;
+  enter();
+  run(3s);
+  EXPECT_THAT(turns, testing::ElementsAre(absl::StatusCode::kResourceExhausted));
 }
 
 }  // namespace

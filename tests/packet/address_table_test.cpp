@@ -233,7 +233,9 @@ TEST(AddressTable, AnotherThreadMakesRoomAndUpdatesWhileThisOneLooksUp) {
     for (std::uint32_t i = count; i < count + 9'000; ++i) coming.push_back(member(i));
     auto garbage = std::async(std::launch::async, [&] {
       return table.update_from_afar([&] {
-        table.make_room(coming);
+        TableRoom room;
+        for (const Prefix& prefix : coming) room.add(prefix);
+        while (table.grow_for(room)) continue;
         for (std::uint32_t i = 0; i < coming.size(); ++i) table.insert(coming[i], count + i + 1);
       });
     });
