@@ -261,8 +261,9 @@ TEST(AddressTable, FindsACeilingInPlaceOfItsGroupUntilItIsErased) {
                                                              {prefix("2001:db8::2").base, 2},
                                                              {prefix("11.0.0.1").base, 3},
                                                              {prefix("11.0.0.2").base, kNoGroup}}};
-  std::vector<PacketHeader> packets;
-  for (std::size_t i = 0; i < 200; ++i) packets.push_back({cases[i % 7].first, cases[i / 7 % 7].first, 100});
+  std::vector<PacketHeader> packets(200);
+  for (std::size_t i = 0; i < packets.size(); ++i)
+    packets[i] = {cases[i % 7].first, cases[i / 7 % 7].first, 100};
   std::vector<Charge> charges(packets.size());
   table.classify(packets, charges);
   for (std::size_t i = 0; i < packets.size(); ++i) {
