@@ -29,9 +29,10 @@ Eight servers go from 39e22d0 to dd0aa5d and back, with seed 1, on a busy machin
 | --- | --- | --- | --- |
 | As at 39e22d0 | 219.6% | 0%; missed 204 times | none of 23,419 |
 | Knowing that the releases refuse each other | 100.8% | 89.2%, missed once; with seed 2 and a later commit, 94.1% | none of 23,393 |
+| The same, to 065c4dc, which has the new core | 100.8% | 91.9% | none of 24,326 |
 
 The 219.6% is no leak. An address with 12 Mbps joined a full 10 Mbps group at 18.7 s, when every allocator was new and every server old. The servers
-were unreachable, so their packets count under the membership that they last knew. The old checker takes any running node to be in touch, which also explains its floor:
+were unreachable, so their packets count under the membership that they last knew: in that second, the group's own address passed 9.95 Mbps. The old checker takes any running node to be in touch, which also explains its floor:
 it counts the old servers' demand as owed, and the upgraded servers as able to pledge.
 
 The 89.2% was on a 10 Mbps cap with 9,000-byte packets, just after the sixth server was upgraded. It was not traced.
