@@ -177,6 +177,40 @@ TEST_F(Explain, NamesTheAddressesThatFillACapOverAllServers) {
               AllOf(HasSubstr("TOP TALKER"), HasSubstr("100.64.0.2"), HasSubstr("added delay")));
 }
 
+TEST_F(Explain, NamesACeilingThatDropsAndBillsOnlyItsGroup) {
+  ASSERT_TRUE(set_cap(Rate{100'000'000}));
+  run({"ceiling", "set", "acme", "100.64.0.1", "--cap", "10Mbps"});
+  for (const bool shadow : {false, true}) {
+    ASSERT_TRUE(
+        cluster->wait_until_settled(api->edit_group("acme", {.shadow = shadow}).value(), kPatience).ok());
+    {
+      const std::array flows = {flow(0, 10), flow(1, 10)};
+      sleep_for(3s);
+    }
+    let_seconds_end();
+    json answer = ingress();
+    EXPECT_EQ(answer["cause"], "over_ceiling") << answer;
+    EXPECT_EQ(answer["ceilings"][0]["member"], "100.64.0.1");
+    EXPECT_EQ(answer["ceilings"][0]["dropped_bytes"], answer["dropped_bytes_by_cause"]["over_ceiling"]);
+    json usage = get("/v1/usage", {{"from", "1h"}});
+    EXPECT_EQ(usage["groups"].size(), 1);
+    EXPECT_EQ(usage["groups"][0]["ingress"]["bytes"], sunk_bytes.load());
+  }
+  EXPECT_THAT(run({"explain", "acme"}), HasSubstr("100.64.0.1 was offered more than its ceiling"));
+}
+
+TEST_F(Explain, ShowsHowLongAFullCapsPacketsWaited) {
+  {
+    const auto traffic = flow(0, 15);
+    sleep_for(3s);
+  }
+  let_seconds_end();
+  json answer = ingress();
+  EXPECT_GT(answer["delay"]["mean_ms"], 0) << answer;
+  EXPECT_GT(answer["delay"]["longest_ms"], answer["delay"]["mean_ms"]);
+  EXPECT_EQ(answer["servers"][0]["mean_delay_ms"], answer["delay"]["mean_ms"]);
+}
+
 TEST_F(Explain, BadInputGetsItsCause) {
   EXPECT_THAT(run({"explain", "nobody"}, 1), HasSubstr("no group called 'nobody'"));
   EXPECT_THAT(run({"explain", "2001:db8::1"}, 1), HasSubstr("in no group"));
