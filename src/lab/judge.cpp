@@ -58,10 +58,12 @@ std::string harness_text(const Evidence& evidence, const audit::Report& report) 
   }
   if (!evidence.taps.empty()) {
     text += fmt::format(
-        "Clocks        {} taps agree within {:.2f} ms, so the worst strict second is truly {:.2f}% to "
+        "Clocks        times from {} host{} agree within {:.2f} ms, so the worst strict second is truly "
+        "{:.2f}% to "
         "{:.2f}%\n",
-        evidence.taps.size(), scenario::to_millis(evidence.history.clock_error),
-        100 * report.worst_strict_range.lowest, 100 * report.worst_strict_range.highest);
+        evidence.taps.size(), evidence.taps.size() == 1 ? "" : "s",
+        scenario::to_millis(evidence.history.clock_error), 100 * report.worst_strict_range.lowest,
+        100 * report.worst_strict_range.highest);
   }
   if (const Duration doubt = evidence.history.clock_error + evidence.history.path_jitter; doubt > 0s) {
     const double worst = report.worst_strict_range.highest;

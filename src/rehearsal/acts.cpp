@@ -64,12 +64,13 @@ class Acts {
 
   void kill_replica(Duration at, std::string_view role) {
     script_.fault(at, "kill", role);
-    script_.change(at + 500ms, {.group = witness_, .caps = {part(800), std::nullopt}});
+    script_.change(at + 500ms,
+                   {.group = witness_, .caps = {Rate{part(400).bits_per_second / 2}, std::nullopt}});
   }
 
  private:
   [[nodiscard]] Rate part(std::uint64_t divisor) const {
-    return std::max(Rate{offered_.bits_per_second / divisor}, scenario::mbps(8000 / divisor));
+    return std::max(Rate{offered_.bits_per_second / divisor}, scenario::mbps(20));
   }
 
   [[nodiscard]] std::vector<std::uint16_t> rack(std::uint32_t from_the_end) const {

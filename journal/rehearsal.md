@@ -1,0 +1,41 @@
+# Judging 600 million packets a second
+
+The lab keeps 16 bytes for each packet. At 4 Tbps that is 10 GB a second, and the simulator takes about 0.8 µs a packet. Neither can say whether the region keeps its promises at its true rates.
+
+## What is recorded
+
+| option | records for 30 s at 4 Tbps | |
+| --- | --- | --- |
+| each packet | 18 billion | no |
+| each cap and millisecond, with checks written for those sums | up to 900 million, nearly all of idle groups | A second set of definitions, which could drift from the first. The bound on a server without a lease needs the server too |
+| each row, server and millisecond | about 1.8 billion, by the number of lanes | 36 GB |
+| the same, with longer steps where no verdict can break a promise | see [the page](../docs/rehearsal.md) | chosen |
+
+The audit now works on counts, and a recorded packet is a count of one. The first three rows are arithmetic; they were not built.
+
+- The ideal policer must take a part of a count. A millisecond at three times the cap is 0.3% of a second, and the target for shortfall is 0.1%.
+- A step must be short enough for the ideal policer's bucket of 10 ms, which is why a cap offered over 5% gets 10 ms and not 100.
+- Times are not corrected for drift, as a tap's are. A clock that is 10 ppm slow would put 1,001 steps into some seconds, and show a leak of 0.1% that is not there. The correction goes into the stated bound instead.
+- Counts are written in place, in memory that the host shares. A frozen or killed server so loses none, and the strict sum stays whole.
+
+## Making headers
+
+By `rehearsal_bench`, on a busy EPYC, where runs differed by half:
+
+| generator | a header |
+| --- | --- |
+| a timing wheel of 32 µs, in which a lane queues again after each packet, so that lanes take turns | 12 to 15 ns |
+| a wheel of 62.5 µs; a lane makes all its packets of a tick at once, and the batch is then mixed by a stride | 6 to 9 ns |
+
+The first was meant to have no branch to mispredict, and it had none. But each packet's store to a list had to be read back before the next, and that took three quarters of its time.
+A tick of 64 µs put 15 or 16 ticks into a millisecond, which made even pacing look lumpy to the counts.
+
+## Faults
+
+The library has no fault injector, and should have none. Allocators of the checking program obey cuts in both directions, so a partition between servers and allocators is made at their end.
+Servers therefore always reach each other, and a rehearsal refuses a scenario that says otherwise.
+
+## The workload
+
+Scaled by 1,000, the peak workload may put 500 Gbps on one server. No card would deliver that, and no core polices it. Rows are spread until none brings a server over a million packets a second.
+The 200 Gbps move is exempt, as its four servers are the point.
