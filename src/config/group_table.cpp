@@ -17,7 +17,7 @@ namespace {
 // Makes its updates in order, but a few dozen late, so that their waits for memory overlap.
 class TableWriter {
  public:
-  explicit TableWriter(AddressTable& table) : table_(table) {}
+  TableWriter(AddressTable& table, bool may_shrink) : table_(table), may_shrink_(may_shrink) {}
   TableWriter(const TableWriter&) = delete;
   TableWriter& operator=(const TableWriter&) = delete;
   ~TableWriter() { flush(); }
@@ -36,10 +36,11 @@ class TableWriter {
  private:
   void flush() {
     for (const auto& [member, holder] : std::span(waiting_).first(std::exchange(count_, 0)))
-      holder == kNoGroup ? table_.erase(member) : table_.insert(member, holder);
+      holder == kNoGroup ? table_.erase(member, may_shrink_) : table_.insert(member, holder);
   }
 
   AddressTable& table_;
+  bool may_shrink_;
   std::array<std::pair<Prefix, GroupId>, 48> waiting_;
   std::size_t count_ = 0;
 };
@@ -104,7 +105,8 @@ void GroupTable::regroup(const wire::TableEdit& edit) {
 }
 
 void GroupTable::write(const wire::TableEdit& edit) {
-  TableWriter writer(addresses_);
+  const auto adds = [](const wire::GroupEdit& group) { return !group.added_gaps().empty(); };
+  TableWriter writer(addresses_, /*may_shrink=*/std::ranges::none_of(edit.groups(), adds));
   const auto add = [&](const Prefix& member, GroupId slot) {
     const GroupId parent = limits_[slot].parent;
     parent == kNoGroup ? writer.write(member, slot) : addresses_.insert_ceiling(member, slot, parent);

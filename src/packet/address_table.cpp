@@ -166,12 +166,12 @@ struct AddressTable::Families {
     ipv4.extract(range, [&](const Prefix& block, GroupId holder) { dense.set(block, holder); });
   }
 
-  void erase_ipv4(const Prefix& prefix) {
+  void erase_ipv4(const Prefix& prefix, bool may_shrink) {
     if (dense.holds(prefix)) {
       dense.set(prefix, kNoGroup);
       return;
     }
-    ipv4.erase(prefix);
+    ipv4.erase(prefix, may_shrink);
     std::uint32_t& members = hashed_members[prefix.base.low >> 16U];
     members -= std::min(members, 1U);
   }
@@ -237,9 +237,10 @@ void AddressTable::insert(const Prefix& prefix, GroupId group) {
   });
 }
 
-void AddressTable::erase(const Prefix& prefix) {
+void AddressTable::erase(const Prefix& prefix, bool may_shrink) {
   update([&] {
-    prefix.base.family == Family::kIpv4 ? families_->erase_ipv4(prefix) : families_->ipv6.erase(prefix);
+    prefix.base.family == Family::kIpv4 ? families_->erase_ipv4(prefix, may_shrink)
+                                        : families_->ipv6.erase(prefix, may_shrink);
   });
 }
 
@@ -257,7 +258,8 @@ void AddressTable::insert_ceiling(const Prefix& prefix, GroupId slot, GroupId pa
 void AddressTable::erase_ceiling(const Prefix& prefix) {
   Families& ceilings = families_->make_ceilings();
   update(ceilings, [&] {
-    prefix.base.family == Family::kIpv4 ? ceilings.ipv4.erase(prefix) : ceilings.ipv6.erase(prefix);
+    prefix.base.family == Family::kIpv4 ? ceilings.ipv4.erase(prefix, /*may_shrink=*/true)
+                                        : ceilings.ipv6.erase(prefix, /*may_shrink=*/true);
   });
 }
 

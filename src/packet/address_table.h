@@ -53,8 +53,8 @@ class AddressTable {
   // Adds a prefix, or gives the very same prefix to another group.
   void insert(const Prefix& prefix, GroupId group);
 
-  // Removes a prefix exactly as it was inserted.
-  void erase(const Prefix& prefix);
+  // Removes a prefix exactly as it was inserted. Forbid shrinking if as many are about to come.
+  void erase(const Prefix& prefix, bool may_shrink = true);
 
   // A ceiling's addresses are found in its slot in place of their group, `parent`. Ceilings must be disjoint.
   // Only the packets of a group that has or had one pay for the second look-up.

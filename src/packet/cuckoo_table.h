@@ -117,7 +117,7 @@ class CuckooTable {
     resize_a_little(/*may_shrink=*/false);
   }
 
-  void erase(Key key) {
+  void erase(Key key, bool may_shrink = true) {
     if (size_ == 0) return;
     if (const Slot slot = slot_of(key); slot.bucket != nullptr) {
       vacate(slot);
@@ -127,7 +127,7 @@ class CuckooTable {
       return;
     }
     publish(size_, size_ - 1);
-    resize_a_little(/*may_shrink=*/true);
+    resize_a_little(may_shrink);
   }
 
   // The keys fall into sections of a few thousand at most, which stay the same until the next update.

@@ -71,9 +71,10 @@ class PrefixTable {
   }
 
   // The filter keeps its bits: a stale one costs a probe, never a wrong answer.
-  void erase(const Prefix& prefix) {
-    for_each_block(prefix,
-                   [&](Key base, unsigned level) { tables_[level != 0].erase(block_key(base, level)); });
+  void erase(const Prefix& prefix, bool may_shrink) {
+    for_each_block(prefix, [&](Key base, unsigned level) {
+      tables_[level != 0].erase(block_key(base, level), may_shrink);
+    });
   }
 
   // Passes every block within one entry of the IPv4 filter to `take` with its group, and then removes it.

@@ -411,10 +411,12 @@ TEST_F(Feed, ServersMakeRoomBetweenOtherChangesAndSayWhenTheyHave) {
   EXPECT_EQ(client.prepared_version(), other);
 
   const std::size_t bytes = client.addresses().memory_bytes();
-  commit(prefixes("second", 2));
-  run(100ms);
-  expect_all_current();
-  EXPECT_EQ(client.addresses().memory_bytes(), bytes);
+  for (const wire::Command& command : {prefixes("first", 3), prefixes("second", 2)}) {
+    commit(command);
+    run(100ms);
+    expect_all_current();
+    EXPECT_EQ(client.addresses().memory_bytes(), bytes);
+  }
 }
 
 TEST_F(Feed, CeilingsReachServersByEveryRoute) {
