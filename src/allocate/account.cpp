@@ -124,7 +124,7 @@ bool Account::at_rest(Instant now) const {
 void Account::note_ask(Instant now, ServerIndex server, const Ask& ask, const Ask::Part& part) {
   const bool arrives = std::exchange(last_asker_, server) != server || !ask.in_train;
   if (arrives) round_trip_ += (fleet_.servers[server].round_trip - round_trip_) / 8;
-  asked_.add(now, ask.bytes, 0, arrives);
+  asked_.add(now, part.demand > 0 ? ask.bytes : 0, 0, arrives);
   const std::ptrdiff_t place = place_of(server);
   if (place < 0 || !holders_[place].speaks_for_itself) {
     const std::uint32_t restarts = pooled_.restarts();
@@ -138,7 +138,7 @@ void Account::note_ask(Instant now, ServerIndex server, const Ask& ask, const As
   advise(now, server, place >= 0 && holders_[place].slice_is_all);
 }
 
-Fit Account::fit(Instant now, ServerIndex server, const Ask& ask) const {
+Fit Account::fit(Instant now, ServerIndex server, const Ask& ask) {
   const ServerView& view = fleet_.servers[server];
   Duration queue = shaper_.limits().queue;
   // The server must still be holding the packet when its token comes.
@@ -149,13 +149,16 @@ Fit Account::fit(Instant now, ServerIndex server, const Ask& ask) const {
     const double capacity = bytes_per_second(kLedgerLimit - stranded_ + ledger_.overdraft(), rate_);
     return shaper_.wait(now, capacity) <= queue ? Fit::kRoom : Fit::kNoRoom;
   }
-  Precedence precedence = ask.precedence;
-  if (view.reach == Reach::kShaky) precedence.priority = Priority::kExcess;
+  // Its tokens may well be lost, so it gets only what the others leave.
+  const bool shaky = view.reach == Reach::kShaky;
+  if (shaky && !shaper_.is_slack(now) && now < refused_at_ + tuning::kAskAnyway) return Fit::kNoRoom;
   // A long queue is for the trains of thin flows. A dense one's slice would stand still behind it.
   const std::ptrdiff_t place = place_of(server);
   if (place >= 0 && holders_[place].speaks_for_itself && claims_[place].slice > 0)
     queue = std::min(queue, tuning::kPoolQueue);
-  return shaper_.fit(now, ledger_.pool(), ask.bytes, precedence, queue);
+  const Fit fit = shaper_.fit(now, ledger_.pool(), ask.bytes, ask.precedence, queue);
+  if (fit == Fit::kNoRoom && view.reach == Reach::kNear) refused_at_ = now;
+  return fit;
 }
 
 std::ptrdiff_t Account::place_of(ServerIndex server) const {
@@ -255,7 +258,7 @@ void Account::carry_out(Instant now, const Plan& plan) {
         ledger_.granted(server) < plan.slices[i].share && ledger_.charged(server) == ledger_.granted(server);
   }
   shaper_.follow(now, ledger_.pool(), rate_);
-  shaper_.set_limits(now, plan.pool);
+  shaper_.set_limits(plan.pool);
 }
 
 // Servers with slices are told of a change. The others hear of it when they next ask.

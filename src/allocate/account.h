@@ -52,7 +52,7 @@ class Account {
   // Counts an ask as demand, and tells the server if its figure is stale.
   void note_ask(Instant now, ServerIndex server, const Ask& ask, const Ask::Part& part);
 
-  [[nodiscard]] Fit fit(Instant now, ServerIndex server, const Ask& ask) const;
+  [[nodiscard]] Fit fit(Instant now, ServerIndex server, const Ask& ask);
   [[nodiscard]] Duration longest_wait() const { return shaper_.limits().queue + tuning::kLightQueue; }
   [[nodiscard]] Area cost(std::uint32_t bytes) const { return price_.of(bytes); }
   [[nodiscard]] Shaper& shaper() { return shaper_; }
@@ -100,6 +100,7 @@ class Account {
   DemandEstimator pooled_;
   DemandEstimator asked_;
   Duration round_trip_{};
+  Instant refused_at_ = kLongAgo;  // A server that is near.
   ServerIndex last_asker_ = 0;
 
   Fairness fairness_;

@@ -97,7 +97,7 @@ Instant TokenServer::try_lend(Instant now, const Pools& pools, const Waiter& wai
 
   const Duration round_trip = std::min(fleet_.servers[waiter.server].round_trip, 2 * tuning::kFarRoundTrip);
   Loan loan{.pools = pools, .bytes = waiter.bytes, .until = now + round_trip + tuning::kTokenLife};
-  Instant paid_by = loan.until;
+  Duration debt{};
   for (Account* const pool : pools) {
     const auto reservation = pool->ledger().try_lend(now, pool->cost(waiter.bytes), loan.until);
     if (!reservation) {
@@ -106,11 +106,11 @@ Instant TokenServer::try_lend(Instant now, const Pools& pools, const Waiter& wai
       return kNever;
     }
     loan.reservations.push_back(*reservation);
-    paid_by = std::max(paid_by, pool->ledger().pool().paid_by(loan.until, 0));
+    debt = std::max(debt, pool->ledger().pool().debt(now));
   }
   for (Account* const pool : pools) pool->shaper().send(now, waiter.bytes);
   fleet_.send(now, waiter.server,
-              Answer{.ask = waiter.key.second, .fit = waiter.fit, .until = loan.until, .paid_by = paid_by});
+              Answer{.ask = waiter.key.second, .fit = waiter.fit, .until = loan.until, .debt = debt});
   expiries_.push_back({loan.until + round_trip + tuning::kAcknowledgementDelay, waiter.key});
   loans_.emplace(waiter.key, std::move(loan));
   return now;

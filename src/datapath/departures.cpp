@@ -10,8 +10,10 @@ namespace {
 // Queues are served on this grid, so that a dense one sends in batches.
 constexpr Duration kTimerGrain = 200us;
 
-[[nodiscard]] Instant hold_ends(const Path& path, const Packet& packet) {
-  const bool huge = std::ranges::any_of(path, [](const Gate* gate) { return gate->fairness.huge_trains; });
+[[nodiscard]] Instant hold_ends(const Path& path, const HeldPacket& packet) {
+  // Only a pool knows whether the trains are still huge, and it says so before it answers.
+  const bool huge = packet.ask != 0 &&
+                    std::ranges::any_of(path, [](const Gate* gate) { return gate->fairness.huge_trains; });
   return packet.arrived + (huge ? tuning::kLongestHugeHold : tuning::kLongestHold);
 }
 
@@ -69,7 +71,6 @@ void Policer::take(Instant now, const Answer& answer) {
     for (std::size_t i = 0; i < queue.path.size; ++i) {
       if (!has(packet.unplaced, i)) continue;
       if (part++ <= answer.refuser) refuser = i;
-      queue.path[i].tokens_paid_by = std::max(queue.path[i].tokens_paid_by, answer.paid_by);
     }
     if (answer.fit == Fit::kNoRoom) drop(ticket, refuser);
   }
@@ -138,7 +139,7 @@ Instant Policer::serve_first(Instant now, Queue& queue) {
   if (ask != nullptr) packet.marked |= ask->fit == Fit::kMarked;
   const Instant next = try_pay(now, queue.path, packet, ask == nullptr ? nullptr : &ask->token);
   if (next == now) {
-    if (ask != nullptr) ask->used = true;
+    if (ask != nullptr) tokens_.note_use(*ask, queue.path);
     finish(ticket, packet.marked ? Verdict::kMark : Verdict::kForward);
   } else if (now >= hold_ends(queue.path, packet)) {
     drop(ticket, slowest(now, queue.path, packet));
@@ -150,11 +151,13 @@ Instant Policer::serve_first(Instant now, Queue& queue) {
 // For a packet without its token: a slice may have been granted since, or have room by now.
 bool Policer::try_slices_instead(Instant now, HeldPacket& packet, bool overdue) {
   const Path& path = packet.queue->path;
+  const Duration time_left = packet.arrived + tuning::kLongestHold - now;
+  if (time_left <= 0s) return false;
   for (std::size_t i = 0; i < path.size; ++i) {
     if (!has(packet.unplaced, i)) continue;
     const Gate& gate = path[i];
     const bool blocks = overdue && !gate.fairness.full && gate.shaper.has_queue();
-    const Duration queue = blocks ? hold_ends(path, packet) - now : gate.shaper.limits().queue;
+    const Duration queue = blocks ? time_left : gate.shaper.limits().queue;
     if (gate.shaper.fit(now, gate.allowance.meter(), packet.length, {packet.precedence.priority}, queue) ==
         Fit::kNoRoom)
       return false;

@@ -212,8 +212,8 @@ void GateTable::retune(Instant now, Gate& gate) const {
       gate.fairness.full && has_pool()
           ? std::min(lumps, std::max(2 * gate.demand.lump(), rate * 2 * to_seconds(tuning::kLongestCatchUp)))
           : lumps;
-  gate.shaper.set_limits(now,
-                         {burst + rate * to_seconds(tuning::kSliceBurst), queue, 0, 0,
+  gate.shaper.set_limits({burst + rate * to_seconds(tuning::kSliceBurst), queue, 0, 0,
+                          tuning::kLongestCatchUp,
                           rung_ > Rung::kHeadless ? tuning::kLongestDebt : tuning::kLongestHeadlessDebt});
 }
 

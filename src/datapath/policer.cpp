@@ -51,7 +51,7 @@ Decision Policer::offer(Instant now, QueueKey key, const Path& path, const Packe
                 .length = header.length,
                 .precedence = {.markable = header.markable && !key.ghosts},
                 .keys = {key_of(header.destination), key_of(header.source)}};
-  const bool worth_asking = classify(now, path, packet);
+  const double excess = classify(now, path, packet);
 
   const Queue* const queue = path[0].held_bytes > 0 ? queues_.find(key) : nullptr;
   const Duration held_up = queue != nullptr && queue->unplaced > 0 ? answer_time_ : 0s;
@@ -65,7 +65,11 @@ Decision Policer::offer(Instant now, QueueKey key, const Path& path, const Packe
     packet.marked |= fit == Fit::kMarked;
     if (fit != Fit::kNoRoom) continue;
     packet.unplaced |= 1U << i;
-    const bool asks = (worth_asking || now >= gate.asked_at + tuning::kAskAnyway) &&
+    // Asks spare a stale figure from costing bandwidth, but a slice does that too, and a slow owner needs
+    // relief.
+    const bool sparing = (gate.has_own_slice && gate.shaper.rate() > 0) || answer_time_ > tuning::kOverdue;
+    const bool asks = (excess < (sparing ? tuning::kSparingTimesFair : tuning::kAskedTimesFair) ||
+                       now >= gate.asked_at + tuning::kAskAnyway) &&
                       !(gate.slice_is_all && precedence.priority == Priority::kExcess);
     if (!asks || !gates_.has_pool()) refuser = &gate;
   }
@@ -92,8 +96,8 @@ Decision Policer::offer(Instant now, QueueKey key, const Path& path, const Packe
 }
 
 // Gives the packet its priority, and counts it as demand at each cap as far as the others are likely to pass
-// it. Returns false if it is too far beyond its fair part to be worth an ask.
-bool Policer::classify(Instant now, const Path& path, Packet& packet) {
+// it. Returns its rank among its address's packets, in fair parts: above 1 it is excess.
+double Policer::classify(Instant now, const Path& path, Packet& packet) {
   float chance = 1;
   bool meets_full_cap = false;
   for (std::size_t i = 0; i < path.size; ++i) {
@@ -109,11 +113,11 @@ bool Policer::classify(Instant now, const Path& path, Packet& packet) {
   }
   if (chance == 1) {
     if (meets_full_cap) packet.precedence.priority = Priority::kLight;
-    return true;
+    return 0;
   }
   const double luck = draw(random_);
   if (luck >= chance) packet.precedence.priority = Priority::kExcess;
-  return luck < tuning::kAskedTimesFair * chance;
+  return luck / chance;
 }
 
 Decision Policer::hold(Instant now, QueueKey key, const Path& path, const Packet& packet) {

@@ -59,7 +59,7 @@ class Policer {
   // ---- Arrivals (policer.cpp)
   [[nodiscard]] Decision admit(Instant now, const PacketHeader& header, const Charge& charge);
   [[nodiscard]] Decision offer(Instant now, QueueKey key, const Path& path, const PacketHeader& header);
-  [[nodiscard]] bool classify(Instant now, const Path& path, Packet& packet);
+  [[nodiscard]] double classify(Instant now, const Path& path, Packet& packet);
   [[nodiscard]] Decision hold(Instant now, QueueKey key, const Path& path, const Packet& packet);
 
   // ---- Held packets (departures.cpp)

@@ -89,7 +89,7 @@ std::vector<Ticket> Queues::surplus() {
       tickets.push_back(ticket);
   }
   std::ranges::stable_sort(tickets, std::greater{}, [&](Ticket ticket) { return packets_[ticket].arrived; });
-  tickets.resize((tickets.size() + 1) / 2);
+  tickets.resize((tickets.size() + 3) / 4);
   return tickets;
 }
 

@@ -17,13 +17,14 @@ constexpr double kMostRunBytes = 1 << 28;
   return bytes;
 }
 
-[[nodiscard]] Ask describe(const Path& path, const Packet& first, std::uint32_t bytes) {
+[[nodiscard]] Ask describe(const Path& path, const Packet& first, std::uint32_t bytes, bool is_fresh) {
   Ask ask{.bytes = bytes, .precedence = first.precedence, .in_train = first.in_train};
   for (std::size_t i = 0; i < path.size; ++i) {
     if (!has(first.unplaced, i)) continue;
     Gate& gate = path[i];
     // Asks count for their own bytes, and the first also for those that were dropped unasked.
-    const double demand = std::min(gate.unasked_demand + bytes * first.weights[i], kMostRunBytes);
+    const double demand =
+        std::min(gate.unasked_demand + (is_fresh ? bytes * first.weights[i] : 0), kMostRunBytes);
     ask.parts.push_back(
         {gate.cap, static_cast<std::uint32_t>(demand), gate.fairness_version, first.key_at(gate)});
     gate.unasked_demand = 0;
@@ -37,7 +38,7 @@ void TokenClient::want(Queue& queue) {
   if (!std::exchange(queue.ask_due, true)) due_.push_back(queue.key);
 }
 
-void TokenClient::ask(absl::FunctionRef<void(const Ask&)> send) {
+void TokenClient::ask(Instant fresh_since, absl::FunctionRef<void(const Ask&)> send) {
   Queue* const queue = queues_.find(due_.front());
   due_.pop_front();
   if (queue == nullptr || !std::exchange(queue->ask_due, false)) return;
@@ -63,8 +64,10 @@ void TokenClient::ask(absl::FunctionRef<void(const Ask&)> send) {
     run->token.bytes += packet.length;
     packet.ask = first_ask_ + static_cast<AskId>(asks_.rend() - run - 1);
   }
-  for (std::size_t i = first_new; i < asks_.size(); ++i)
-    send(describe(queue->path, queues_[asks_[i].packets.front()], asks_[i].token.bytes));
+  for (std::size_t i = first_new; i < asks_.size(); ++i) {
+    const HeldPacket& first = queues_[asks_[i].packets.front()];
+    send(describe(queue->path, first, asks_[i].token.bytes, first.arrived >= fresh_since));
+  }
   if (next != kNoTicket) want(*queue);
 }
 
@@ -74,11 +77,19 @@ absl::InlinedVector<Ticket, 2> TokenClient::take(const Answer& answer) {
   ask->fit = answer.fit;
   if (answer.fit != Fit::kNoRoom) {
     ask->token.until = answer.until;
+    ask->debt = answer.debt;
     granted_.push_back(answer.ask);
   }
   absl::InlinedVector<Ticket, 2> tickets = waiting_for(answer.ask);
   close_if_done(answer.ask);
   return tickets;
+}
+
+void TokenClient::note_use(OpenAsk& ask, const Path& path) {
+  ask.used = true;
+  for (std::size_t i = 0; i < path.size; ++i) {
+    if (has(ask.token.pays, i)) debts_.emplace_back(path.gates[i], ask.debt);
+  }
 }
 
 void TokenClient::detach(HeldPacket& packet) {
@@ -98,11 +109,13 @@ void TokenClient::expire(Instant now, absl::FunctionRef<void(Ticket)> missed) {
 }
 
 void TokenClient::land(Instant time) {
-  if (flying_.empty()) return;
-  for (const Receipt& receipt : flying_) {
-    receipts_.push_back(receipt);
-    if (receipt.used) last_use_ = time;
+  for (const auto& [gate, debt] : debts_) {
+    gate->tokens_paid_by = std::max(gate->tokens_paid_by, time + debt);
+    last_use_ = time;
   }
+  debts_.clear();
+  if (flying_.empty()) return;
+  receipts_.insert(receipts_.end(), flying_.begin(), flying_.end());
   flying_.clear();
   receipts_since_ = std::min(receipts_since_, time);
 }

@@ -20,6 +20,7 @@ class TokenClient {
     absl::InlinedVector<Ticket, 2> packets;  // Some may have left, or have passed to a later ask.
     std::uint32_t waiting = 0;               // The others.
     Token token;
+    Duration debt{};
     Fit fit = Fit::kNoRoom;
     bool answered = false;
     bool used = false;
@@ -32,13 +33,17 @@ class TokenClient {
   [[nodiscard]] bool has_asks() const { return !due_.empty(); }
 
   // Makes the asks of the queue that has waited longest. A long one takes several turns.
-  void ask(absl::FunctionRef<void(const Ask&)> send);
+  // Packets from before `fresh_since` are a backlog, and do not count as demand.
+  void ask(Instant fresh_since, absl::FunctionRef<void(const Ask&)> send);
 
   // Null if the packet has none.
   [[nodiscard]] OpenAsk* ask_of(const HeldPacket& packet) { return find(packet.ask); }
 
   // Returns the packets that the answer is for.
   [[nodiscard]] absl::InlinedVector<Ticket, 2> take(const Answer& answer);
+
+  // The token has paid for a packet of this path.
+  void note_use(OpenAsk& ask, const Path& path);
 
   // The packet no longer waits for its ask.
   void detach(HeldPacket& packet);
@@ -69,7 +74,8 @@ class TokenClient {
   AskId first_ask_ = 1;
   Ring<AskId> granted_;  // Roughly in order of expiry.
 
-  std::vector<Receipt> flying_;  // Their packets may not have left yet.
+  std::vector<Receipt> flying_;                    // Their packets may not have left yet.
+  std::vector<std::pair<Gate*, Duration>> debts_;  // For those packets.
   std::vector<Receipt> receipts_;
   Instant receipts_since_ = kNever;
   Instant last_use_ = kLongAgo;

@@ -106,10 +106,6 @@ void Meter::settle(Reservation reservation, Instant left_by) {
 
 void Meter::cancel(Reservation reservation) { close(reservation); }
 
-Instant Meter::paid_by(Instant use, Area cost) const {
-  return debt_start(std::max(use, reserved() > 0 ? latest_use_ : kLongAgo)) + time_to_pay(reserved() + cost);
-}
-
 bool Meter::guard_allows(Instant time, Area cost) const {
   Area left = unspent(time);
   for (std::uint32_t i = 0; left < cost && i < log_.size() && log_[i].at <= time - kWindow; ++i)

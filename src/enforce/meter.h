@@ -55,8 +55,8 @@ class Meter {
   // How long the open reservations take to pay.
   [[nodiscard]] Duration reserved_time() const { return time_to_pay(reserved()); }
 
-  // When the debt is paid, if `cost` and the open reservations leave at `use`. Requires a share.
-  [[nodiscard]] Instant paid_by(Instant use, Area cost) const;
+  // How long the debt takes to pay, if all that is reserved leaves now. Later, it takes no longer.
+  [[nodiscard]] Duration debt(Instant now) const { return debt_start(now) - now + reserved_time(); }
 
   // How long the debt takes to pay, if all that is reserved leaves now. Later, it takes no longer.
   [[nodiscard]] Duration debt(Instant now) const { return debt_start(now) - now + reserved_time(); }

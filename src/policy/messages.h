@@ -59,9 +59,9 @@ struct Ask {
 struct Answer {
   AskId ask = 0;
   Fit fit = Fit::kNoRoom;
-  std::uint8_t refuser = 0;    // Which of the ask's parts had no room.
-  Instant until = kLongAgo;    // Of a token.
-  Instant paid_by = kLongAgo;  // The pools are in debt for it until then, which a new owner must know.
+  std::uint8_t refuser = 0;  // Which of the ask's parts had no room.
+  Instant until = kLongAgo;  // Of a token.
+  Duration debt{};  // The pools have paid for it this long after its use, which a new owner must know.
 };
 
 // A token is used up, or never will be.

@@ -17,12 +17,10 @@ namespace {
   return claim.reach == Reach::kNear && claim.demand.arrivals() >= bar;
 }
 
-[[nodiscard]] Limits pool_limits(const Demand& asked, double share, double cap, const Fairness& fairness,
-                                 Duration round_trip) {
+[[nodiscard]] Limits busy_pool(const Demand& asked, double share, double cap, const Fairness& fairness,
+                               Duration round_trip) {
   const double batches = share * to_seconds(tuning::kPoolBurst);
-  // On a cap with room, a packet that must wait is waiting for a share to come free.
-  if (!fairness.full)
-    return {tuning::kMostLumps * asked.lump + cap * to_seconds(tuning::kPoolBurst), tuning::kLongestHold};
+
   const double buffer = buffer_for(asked.rate, asked.lump, share);
   if (asked.lump < tuning::kLumpy * cap) return {buffer + batches, tuning::kPoolQueue, asked.lump};
   const Duration longest = fairness.huge_trains ? tuning::kLongestHugeHold : tuning::kLongestQueue;
@@ -33,7 +31,9 @@ namespace {
   const double spread =
       std::clamp(tuning::kSpreadLoss / to_seconds(round_trip + tuning::kPoolQueue), 1.2, 3.0) * cap;
   return {batches + tuning::kLumpy * cap + catching_up,
-          std::min(longest, from_seconds(2 * buffer / std::max(1.0, share))), asked.lump, spread};
+          std::min(longest,
+                   from_seconds(std::min(2 * buffer, tuning::kMostHeldBytes / 3.0) / std::max(1.0, share))),
+          asked.lump, spread};
 }
 
 class Division {
@@ -60,8 +60,18 @@ class Division {
       if (situation_.claims[i].reach != Reach::kSilent)
         pool -= bytes_per_second(plan_.slices[i].share, situation_.cap);
     }
-    plan_.pool =
-        pool_limits(situation_.asked, std::max(0.0, pool), cap_, plan_.fairness, situation_.round_trip);
+    if (plan_.fairness.full || dense_ + thin_ >= tuning::kFullLoad * lendable) {
+      // A pool that has just opened has only the servers' reports to go by.
+      Demand asked = situation_.asked;
+      if (asked.rate == 0) asked.rate = thin_;
+      plan_.pool = busy_pool(asked, std::max(0.0, pool), cap_, plan_.fairness, situation_.round_trip);
+    } else {
+      plan_.pool.burst = tuning::kMostLumps * situation_.asked.lump + cap_ * to_seconds(tuning::kPoolBurst);
+    }
+    if (situation_.asked.lump < tuning::kHugeLump * cap_)
+      plan_.pool.burst = std::min(plan_.pool.burst, cap_ * to_seconds(tuning::kLongestBurst));
+    // On a cap with room, a packet that must wait is waiting for a share to come free.
+    if (!plan_.fairness.full) plan_.pool.queue = tuning::kLongestHold;
     return std::move(plan_);
   }
 

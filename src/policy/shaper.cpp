@@ -17,19 +17,14 @@ void Shaper::follow(Instant now, const Meter& meter, Rate cap) {
   drained_at_ = now;
   // As in the meter, what is cut takes its part of the debt along.
   const double debt = std::max(0.0, joined_ - drained_ - static_cast<double>(queued_));
-  if (rate < rate_) drained_ += debt * (1 - rate / rate_);
+  if (rate < rate_) {
+    drained_ += debt * (1 - rate / rate_);
+    lead_ *= rate / rate_;
+  }
   if (rate > rate_ && sent_until_ > now)
     sent_until_ = now + from_seconds(to_seconds(sent_until_ - now) * rate_ / rate);
   rate_ = rate;
   price_ = Price(cap);
-}
-
-void Shaper::set_limits(Instant now, const Limits& limits) {
-  const double debt = joined_ - drained(now) - static_cast<double>(queued_);
-  const double allowed = limits_.burst + overshoot(now);
-  overshoot_ = std::max(0.0, (overshoot(now) > 0 ? allowed : std::min(debt, allowed)) - limits.burst);
-  overshoot_at_ = now;
-  limits_ = limits;
 }
 
 Fit Shaper::fit(Instant now, const Meter& meter, std::uint32_t bytes, Precedence precedence, Duration queue,
@@ -69,7 +64,7 @@ Shaper::Place Shaper::join(Instant now, std::uint32_t bytes) {
 Instant Shaper::turn(Instant now, const Meter& meter, Place place, std::uint32_t bytes) const {
   const double ahead = burst(now, bytes);
   if (ahead < 0) return kNever;
-  const Duration catching_up = time_for(ahead, rate_) + tuning::kLongestCatchUp;
+  const Duration catching_up = time_for(ahead, rate_) + limits_.catch_up;
   const Duration wait = std::max({time_for(place - drained(now) - ahead, rate_),
                                   sent_until_ - catching_up - now, spread_until_ - tuning::kPoolQueue - now});
   return wait > 0s ? now + wait : meter.guard_opens(now, price_.of(bytes));
@@ -78,6 +73,8 @@ Instant Shaper::turn(Instant now, const Meter& meter, Place place, std::uint32_t
 void Shaper::send(Instant now, std::uint32_t bytes) {
   queued_ -= bytes;
   sent_until_ = std::max(sent_until_, now) + time_for(bytes, rate_ * (1 + tuning::kRepayment));
+  lead_ = std::max(lead(now), std::min(limits_.burst, rate_ * to_seconds(sent_until_ - now)));
+  lead_at_ = now;
   if (limits_.spread > 0) spread_until_ = std::max(spread_until_, now) + time_for(bytes, limits_.spread);
 }
 
@@ -90,12 +87,12 @@ double Shaper::drained(Instant now) const {
   return std::min(joined_, drained_ + rate_ * to_seconds(now - drained_at_));
 }
 
-double Shaper::overshoot(Instant now) const {
-  return std::max(0.0, overshoot_ - tuning::kRepayment * rate_ * to_seconds(now - overshoot_at_));
+double Shaper::lead(Instant now) const {
+  return std::max(0.0, lead_ - tuning::kRepayment * rate_ * to_seconds(now - lead_at_));
 }
 
 double Shaper::burst(Instant now, std::uint32_t bytes) const {
-  return std::min(limits_.burst + overshoot(now), rate_ * to_seconds(limits_.debt) - bytes);
+  return std::min(std::max(limits_.burst, lead(now)), rate_ * to_seconds(limits_.debt) - bytes);
 }
 
 }  // namespace tidegate

@@ -13,7 +13,8 @@ struct Limits {
   Duration queue{};
   double lump = 0;    // Bytes. Excess packets leave room for fair ones that come in lumps of this size.
   double spread = 0;  // Bytes a second at which even a burst leaves; 0 for no limit.
-  Duration debt = tuning::kLongestDebt;  // Neither a burst nor a packet may take longer to pay.
+  Duration catch_up = tuning::kPoolQueue;  // Beyond the burst, for packets that were held up.
+  Duration debt = tuning::kLongestDebt;    // Neither a burst nor a packet may take longer to pay.
 };
 
 // The buffer, in bytes, that keeps a share of `rate` busy, or passes all that is offered if that is less.
@@ -36,11 +37,12 @@ class Shaper {
 
   // Call it after any change of the share or the cap.
   void follow(Instant now, const Meter& meter, Rate cap);
-  void set_limits(Instant now, const Limits& limits);
+  void set_limits(const Limits& limits) { limits_ = limits; }
 
   [[nodiscard]] const Limits& limits() const { return limits_; }
   [[nodiscard]] double rate() const { return rate_; }
   [[nodiscard]] bool has_queue() const { return queued_ > 0; }
+  [[nodiscard]] bool is_slack(Instant now) const { return joined_ - drained(now) <= limits_.burst / 2; }
 
   // Whether the packet's turn would come within its part of `queue`, and the meter's guard allow it by then.
   // `held_up` is for how long it is waiting for something else anyway.
@@ -67,7 +69,7 @@ class Shaper {
 
  private:
   [[nodiscard]] double drained(Instant now) const;
-  [[nodiscard]] double overshoot(Instant now) const;
+  [[nodiscard]] double lead(Instant now) const;
 
   // Negative if the packet alone is too much.
   [[nodiscard]] double burst(Instant now, std::uint32_t bytes) const;
@@ -78,8 +80,11 @@ class Shaper {
   double joined_ = 0;
   double drained_ = 0;
   Instant drained_at_ = kLongAgo;
-  double overshoot_ = 0;  // Bytes of an earlier, larger burst, which is being paid back.
-  Instant overshoot_at_ = kLongAgo;
+
+  // The guard makes up for a burst with a hole a second later, unless the burst may be repeated after it. So
+  // the largest recent one stays allowed, and shrinks only slowly.
+  double lead_ = 0;
+  Instant lead_at_ = kLongAgo;
   Instant sent_until_ = kLongAgo;  // Keeps packets that were held up from leaving in one large burst.
   Instant spread_until_ = kLongAgo;
   std::uint64_t queued_ = 0;  // Bytes that have joined and not left.

@@ -34,11 +34,12 @@ inline constexpr double kFairnessChange = 0.08;  // Of a chance to pass, before 
 
 inline constexpr double kFairPart = 0.9;  // Of the cap, in fair packets. Excess ones fill it, and drop first.
 inline constexpr double kAskedTimesFair =
-    3;  // Packets beyond that many times the fair ones are not asked for,
-inline constexpr Duration kAskAnyway = 50ms;  // except this often, in case the figure is stale.
-inline constexpr double kFullLoad = 0.97;     // Of the cap, offered...
-inline constexpr Duration kFullProof = 30ms;  // ...for longer than a move counts traffic twice.
-inline constexpr double kNoLongerFull = 0.9;  // Of the cap, offered.
+    2.5;  // No more packets than so many times the fair ones are asked for,
+inline constexpr double kSparingTimesFair = 1.4;  // or this where asks are dear or little needed,
+inline constexpr Duration kAskAnyway = 50ms;      // except this often, in case the figure is stale.
+inline constexpr double kFullLoad = 0.97;         // Of the cap, offered...
+inline constexpr Duration kFullProof = 30ms;      // ...for longer than a move counts traffic twice.
+inline constexpr double kNoLongerFull = 0.9;      // Of the cap, offered.
 
 // ---- Slices
 
@@ -64,6 +65,7 @@ inline constexpr double kOverloadLumps = 3;   // this many, over the part by whi
 inline constexpr Duration kSliceBurst = 2ms;  // More, for late reads.
 inline constexpr Duration kPoolBurst = 6ms;   // More, as asks come in batches.
 inline constexpr double kLumpy = 0.004;       // Of a second's cap. Larger lumps queue: a burst leaves a hole.
+inline constexpr Duration kLongestBurst = 90ms;    // Of a pool. Its hole must not cost the floor.
 inline constexpr Duration kLongestCatchUp = 20ms;  // Beyond the burst. It returns as a hole a second later.
 inline constexpr double kSpreadLoss = 0.03;        // Of a second, to spreading large lumps too little.
 inline constexpr double kRepayment = 0.02;  // Of a share, to pay back a burst before the guard does at once.
@@ -88,9 +90,11 @@ inline constexpr std::size_t kMostHeldBytes = std::size_t{30} << 20;  // On one 
 
 inline constexpr double kLongestRun = 0.0002;  // Of a second's cap, in one ask. So asks follow the cap.
 inline constexpr Duration kTokenLife = 30ms;   // Beyond a slow round trip. Only a lost token costs its life.
-inline constexpr Duration kFarRoundTrip = 70ms;  // A token costs the cap its round trip, of each second.
-inline constexpr Duration kShakyTime = 1500ms;   // No slices for a server that was lately silent...
-inline constexpr Duration kLongSilence = 120ms;  // ...for this long.
+inline constexpr Duration kFarRoundTrip = 70ms;       // A token costs the cap its round trip, of each second.
+inline constexpr Duration kFarSlowRoundTrip = 130ms;  // Or its frames wait for the slowest among them.
+inline constexpr Duration kFarTime = 300ms;           // A jittery path looks short now and then.
+inline constexpr Duration kShakyTime = 1500ms;        // No slices for a server that was lately silent...
+inline constexpr Duration kLongSilence = 120ms;       // ...for this long.
 
 // ---- The session
 

@@ -35,7 +35,8 @@ void Agent::receive(Instant now, const wire::SliceMessage& message) {
       message.channel() != channel_of(standing_.ballot, session_->number))
     return;
   if (message.frame().acknowledged() >= session_->greeting) session_->greeting = 0;
-  session_->link.receive(now, message.frame(), [&](const wire::SliceBatch& batch) { apply(now, batch); });
+  session_->link.receive(now, message.frame(),
+                         [&](const wire::SliceBatch& batch, bool) { apply(now, batch); });
 }
 
 void Agent::tick(Instant now) {
@@ -168,6 +169,7 @@ void Agent::add_news(Instant now) {
   Link& link = session_->link;
   TokenClient& tokens = policer_.tokens();
   GateTable& gates = policer_.gates();
+  const Duration gap = std::max(frame_gap_, link.round_trip() / tuning::kFramesPerRoundTrip);
   const std::uint32_t age_us = micros_since(now, tokens.last_use());
   tokens.take_receipts([&](const Receipt& receipt) { session_->tokens.write(receipt, age_us, link); });
   while (!link.congested() && (gates.has_reports() || tokens.has_asks())) {
@@ -175,12 +177,12 @@ void Agent::add_news(Instant now) {
       if (const std::optional<Report> report = gates.next_report(now)) add(*report);
     }
     if (!tokens.has_asks()) continue;
-    tokens.ask([&](const Ask& ask) {
+    tokens.ask(now - gap - tuning::kOverdue, [&](const Ask& ask) {
       TokenCodec::write(ask, link);
       ++stats_.token_requests;
     });
   }
-  const Duration gap = std::max(frame_gap_, link.round_trip() / tuning::kFramesPerRoundTrip);
+
   if (link.next_departure() <= now) next_news_ = now + gap;
   policer_.set_answer_time(link.slow_round_trip() + gap);
 }

@@ -2,7 +2,7 @@
 //
 //   ask      priority:2 markable:1 in_train:1 parts-1:2, bytes, and for each part:
 //            has_demand:1 has_fairness:1 cap, [demand], [fairness version, member key]
-//   answer   fit:2 step, and then the refusing part, or the milliseconds until the pools have paid
+//   answer   fit:2 step, and then the refusing part, or the milliseconds of debt
 //   receipt  used:1 step
 //
 // Asks are numbered as they come. A step leads from the last number of its list to this one, in zigzag code.
@@ -181,11 +181,11 @@ void TokenCodec::write(const Receipt& receipt, std::uint32_t age_us, Link& link)
 }
 
 // A batch's tokens all end with its first.
-void TokenCodec::write(Instant now, const Answer& answer, Link& link, Instant due) {
+void TokenCodec::write(const Answer& answer, Link& link, Instant due) {
   wire::SliceBatch& batch = link.batch(2 * kWordBytes, due);
   batch.add_answers(step(last_answer_, answer.ask) << 2U | static_cast<std::uint32_t>(answer.fit));
   if (answer.fit == Fit::kNoRoom) return batch.add_answers(answer.refuser);
-  batch.add_answers((std::max(0, micros_until(now, answer.paid_by)) + 999) / 1000);
+  batch.add_answers(std::chrono::ceil<std::chrono::milliseconds>(at_least(answer.debt)).count());
   const Stamp until = link.other_clock(answer.until);
   if (!batch.has_tokens_until() || static_cast<std::int32_t>(until - batch.tokens_until()) < 0)
     batch.set_tokens_until(until);
@@ -211,7 +211,7 @@ void TokenCodec::read_answers(Instant now, const wire::SliceBatch& batch,
       answer.refuser = static_cast<std::uint8_t>(detail);
     } else {
       answer.until = until;
-      answer.paid_by = now + std::min<Duration>(1ms * detail, kLongestSpan);
+      answer.debt = std::min<Duration>(1ms * detail, kLongestSpan);
     }
     take(answer);
   }

@@ -43,7 +43,7 @@ class TokenCodec {
  public:
   static void write(const Ask& ask, Link& link);
   void write(const Receipt& receipt, std::uint32_t age_us, Link& link);
-  void write(Instant now, const Answer& answer, Link& link, Instant due);
+  void write(const Answer& answer, Link& link, Instant due);
 
   void read_asks(const wire::SliceBatch& batch, absl::FunctionRef<void(AskId, const Ask&)> take);
   void read_receipts(const wire::SliceBatch& batch, absl::FunctionRef<void(const Receipt&)> take);

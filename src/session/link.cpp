@@ -68,14 +68,16 @@ void Link::receive(Instant now, const wire::SliceFrame& frame, Deliver deliver) 
   if (sequence <= delivered_ || sequence > delivered_ + kWindowFrames) return;
   if (frame.repeated()) lossy_until_ = now + tuning::kLossMemory;
   if (sequence > delivered_ + 1) {
+    if (early_.empty()) stalled_at_ = now;
     early_.try_emplace(sequence, frame.batch());
     return;
   }
   ++delivered_;
-  deliver(frame.batch());
+  const bool late = frame.repeated() || (!early_.empty() && now > stalled_at_ + tuning::kOverdue);
+  deliver(frame.batch(), late);
   for (; !early_.empty() && early_.begin()->first == delivered_ + 1; early_.erase(early_.begin())) {
     ++delivered_;
-    deliver(early_.begin()->second);
+    deliver(early_.begin()->second, late);
   }
 }
 

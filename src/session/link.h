@@ -27,7 +27,7 @@ using Stamp = std::uint32_t;
 class Link {
  public:
   using Send = absl::FunctionRef<void(wire::SliceFrame&)>;
-  using Deliver = absl::FunctionRef<void(const wire::SliceBatch&)>;
+  using Deliver = absl::FunctionRef<void(const wire::SliceBatch&, bool late)>;
 
   explicit Link(Duration round_trip) : round_trip_(round_trip), spread_(round_trip / 4) {}
 
@@ -89,6 +89,7 @@ class Link {
   Duration spread_;
 
   std::map<std::uint64_t, wire::SliceBatch> early_;
+  Instant stalled_at_;  // Since when some of those have waited.
   std::uint64_t delivered_ = 0;
   std::optional<Heard> heard_;
   Instant acknowledge_at_ = kNever;

@@ -52,6 +52,7 @@ class Owner final : private FleetView {
     bool has_greeted = false;         // In any session.
     Instant void_through = kLongAgo;  // Sessions offered by then belong to a lease that is over.
     Instant overdue_since = kNever;
+    Instant far_until = kLongAgo;
     Instant shaky_until = kLongAgo;
     Instant wake_at = kNever;
   };
@@ -71,7 +72,7 @@ class Owner final : private FleetView {
   // ---- Sessions (owner_sessions.cpp)
   void invite(Instant now, NodeId from, const wire::SliceMessage& knock);
   [[nodiscard]] bool start_session(Instant now, ServerIndex server, std::int64_t session);
-  void take_batch(Instant now, ServerIndex server, const wire::SliceBatch& batch);
+  void take_batch(Instant now, ServerIndex server, const wire::SliceBatch& batch, bool late);
   void take_ask(Instant now, ServerIndex server, AskId id, const Ask& ask);
   void judge_reach(Instant now, ServerIndex server);
   void attend(Instant now, ServerIndex server);

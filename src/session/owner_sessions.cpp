@@ -16,7 +16,8 @@ void Owner::receive(Instant now, NodeId from, const wire::SliceMessage& message)
   if (message.channel() != channel_of(ballot_, session)) return;
   if ((!peer.link || session != peer.session) && !start_session(now, server, session)) return;
   peer.route = from;
-  peer.link->receive(now, frame, [&](const wire::SliceBatch& batch) { take_batch(now, server, batch); });
+  peer.link->receive(now, frame,
+                     [&](const wire::SliceBatch& batch, bool late) { take_batch(now, server, batch, late); });
   judge_reach(now, server);
   timers_.wake(server, peer, peer.link->next_deadline());
 }
@@ -46,13 +47,14 @@ bool Owner::start_session(Instant now, ServerIndex server, std::int64_t session)
   peer.tokens = {};
   peer.greeting.clear();
   peer.overdue_since = kNever;
+  peer.far_until = kLongAgo;
   servers[server].gone = false;
   servers[server].session = ++sessions_;
   plan_opening(now);
   return true;
 }
 
-void Owner::take_batch(Instant now, ServerIndex server, const wire::SliceBatch& batch) {
+void Owner::take_batch(Instant now, ServerIndex server, const wire::SliceBatch& batch, bool late) {
   Peer& peer = peers_[server];
   if (servers[server].gone) return;
   for (const wire::SliceHolding& holding : batch.holdings()) {
@@ -72,7 +74,11 @@ void Owner::take_batch(Instant now, ServerIndex server, const wire::SliceBatch& 
   const Instant used_by = now - micros(batch.receipts_age_us());
   peer.tokens.read_receipts(batch,
                             [&](const Receipt& receipt) { tokens_.take(now, server, receipt, used_by); });
-  peer.tokens.read_asks(batch, [&](AskId id, const Ask& ask) { take_ask(now, server, id, ask); });
+  peer.tokens.read_asks(batch, [&](AskId id, Ask ask) {
+    // Asks that were held up come in a bunch, which would look like a flood.
+    for (Ask::Part& part : ask.parts) part.demand = late ? 0 : part.demand;
+    take_ask(now, server, id, ask);
+  });
   // The answers leave at once, with whatever else is waiting.
   if (!batch.asks().empty()) peer.link->acknowledge_by(now);
 }
@@ -96,8 +102,9 @@ void Owner::judge_reach(Instant now, ServerIndex server) {
   peer.overdue_since = overdue ? std::min(peer.overdue_since, now) : kNever;
 
   const bool serving = peer.live && is_open();
-  const bool too_far =
-      link.round_trip() > (peer.too_far ? tuning::kFarRoundTrip * 3 / 4 : tuning::kFarRoundTrip);
+  if (link.round_trip() > tuning::kFarRoundTrip || link.slow_round_trip() > tuning::kFarSlowRoundTrip)
+    peer.far_until = now + tuning::kFarTime;
+  const bool too_far = now < peer.far_until;
   if (serving && std::exchange(peer.too_far, too_far) != too_far) batch(server, now).set_too_far(too_far);
 
   Reach reach = now < peer.shaky_until ? Reach::kShaky : Reach::kNear;
@@ -156,7 +163,7 @@ void Owner::send(Instant now, ServerIndex server, const Answer& answer) {
   Peer& peer = peers_[server];
   const Instant due = now + frame_gap / 2;
   timers_.wake(server, peer, due);
-  peer.tokens.write(now, answer, *peer.link, due);
+  peer.tokens.write(answer, *peer.link, due);
   ++stats_.token_entries;
 }
 

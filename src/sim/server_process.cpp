@@ -96,7 +96,9 @@ void ServerProcess::admit(Instant now, std::size_t first, std::size_t count) {
   }
 }
 
+// Like the daemon, a server that wakes reads all that has waited before it releases anything.
 void ServerProcess::release(Instant now) {
+  if (catching_up()) return;
   decisions_.clear();
   node_->release(now, decisions_);
   for (const Decision decision : decisions_) {
