@@ -20,6 +20,7 @@ void TokenServer::ask(Instant now, ServerIndex server, AskId id, const Ask& ask,
     pools[i]->note_ask(now, server, ask, ask.parts[i]);
   }
   for (std::size_t i = 0; i < pools.size(); ++i) {
+    waiter.deadline = std::max(waiter.deadline, now + pools[i]->longest_wait());
     waiter.fit = std::min(waiter.fit, pools[i]->fit(now, server, ask));
     if (waiter.fit == Fit::kNoRoom)
       return fleet_.send(now, server, Answer{.ask = id, .refuser = static_cast<std::uint8_t>(i)});
@@ -70,10 +71,9 @@ void TokenServer::serve(Instant now, const QueueKey& key, Queue& queue) {
 Instant TokenServer::serve(Instant now, const Pools& pools, const Waiter& waiter) {
   const ServerView& server = fleet_.servers[waiter.server];
   const bool in_session = server.session == waiter.key.first;
-  Duration longest_wait{};
-  for (const Account* const pool : pools) longest_wait = std::max(longest_wait, pool->longest_wait());
+
   std::size_t slowest = 0;
-  if (in_session && may_have_tokens(server) && now <= waiter.since + longest_wait) {
+  if (in_session && may_have_tokens(server) && now <= waiter.deadline) {
     const Instant turn = try_lend(now, pools, waiter, slowest);
     if (turn == now) return now;
     pools[slowest]->note_wait();

@@ -38,6 +38,7 @@ class TokenServer {
     LoanKey key;
     std::uint32_t bytes = 0;
     Instant since;
+    Instant deadline = kLongAgo;
     std::array<Shaper::Place, kMostCaps> places{};
   };
   struct Queue {

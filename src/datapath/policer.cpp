@@ -55,6 +55,7 @@ Decision Policer::offer(Instant now, QueueKey key, const Path& path, const Packe
 
   const Queue* const queue = path[0].held_bytes > 0 ? queues_.find(key) : nullptr;
   const Duration held_up = queue != nullptr && queue->unplaced > 0 ? answer_time_ : 0s;
+  const bool meets_full = std::ranges::any_of(path, [](const Gate* gate) { return gate->fairness.full; });
   Gate* refuser = nullptr;
   for (std::size_t i = 0; i < path.size; ++i) {
     Gate& gate = path[i];
@@ -68,9 +69,10 @@ Decision Policer::offer(Instant now, QueueKey key, const Path& path, const Packe
     // Asks spare a stale figure from costing bandwidth, but a slice does that too, and a slow owner needs
     // relief.
     const bool sparing = (gate.has_own_slice && gate.shaper.rate() > 0) || answer_time_ > tuning::kOverdue;
-    const bool asks = (excess < (sparing ? tuning::kSparingTimesFair : tuning::kAskedTimesFair) ||
-                       now >= gate.asked_at + tuning::kAskAnyway) &&
-                      !(gate.slice_is_all && precedence.priority == Priority::kExcess);
+    const bool asks =
+        (!meets_full || excess < (sparing ? tuning::kSparingTimesFair : tuning::kAskedTimesFair) ||
+         now >= gate.asked_at + tuning::kAskAnyway) &&
+        !(gate.slice_is_all && precedence.priority == Priority::kExcess);
     if (!asks || !gates_.has_pool()) refuser = &gate;
   }
   if (refuser != nullptr) {

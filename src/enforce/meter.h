@@ -58,9 +58,6 @@ class Meter {
   // How long the debt takes to pay, if all that is reserved leaves now. Later, it takes no longer.
   [[nodiscard]] Duration debt(Instant now) const { return debt_start(now) - now + reserved_time(); }
 
-  // How long the debt takes to pay, if all that is reserved leaves now. Later, it takes no longer.
-  [[nodiscard]] Duration debt(Instant now) const { return debt_start(now) - now + reserved_time(); }
-
   // Whether the guard will allow `cost` at `time`, if nothing more is spent.
   [[nodiscard]] bool guard_allows(Instant time, Area cost) const;
 
