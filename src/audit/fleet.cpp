@@ -109,8 +109,9 @@ void observe_lapses(const Network& network, Span span, Fleet& fleet) {
   for (std::size_t s = 0; s < fleet.servers.size(); ++s) {
     const Network::Process& process = network.process(s);
     const bool lapses = process.alive && process.ready && !(owned && network.reaches_majority_promptly(s));
-    if (lapses || process.doubts > 0)
-      fleet.servers[s].may_pledge.add({span.from, std::min(span.until + kTimeToBind, kForever)});
+    const Span lingering{span.from, std::min(span.until + kTimeToBind, kForever)};
+    if (lapses || process.doubts > 0) fleet.servers[s].may_pledge.add(lingering);
+    if (process.alive && !process.ready) fleet.servers[s].may_load.add(lingering);
   }
 }
 
@@ -120,13 +121,10 @@ void observe_peers(const Network& network, Span span, Fleet& fleet) {
     for (std::size_t peer = 0; peer < fleet.servers.size(); ++peer) {
       ServerTimeline& teller = fleet.servers[peer];
       if (peer == s || !network.linked(s, peer)) continue;
-      // A server that is starting may copy the tables of any peer.
-      if (!fleet.servers[s].running.contains(span.from)) {
-        teller.may_tell[s].add(span);
-        continue;
-      }
-      for (const Span lapse : teller.may_pledge) {
-        if (!lapse.within(span).empty()) teller.may_tell[s].add(lapse.within(span));
+      for (const Spans* chances : {&teller.may_pledge, &fleet.servers[s].may_load}) {
+        for (const Span chance : *chances) {
+          if (!chance.within(span).empty()) teller.may_tell[s].add(chance.within(span));
+        }
       }
     }
   }

@@ -28,7 +28,8 @@ struct ServerTimeline {
   Spans headless;   // Every server was unleased, and this one surely reached all but K of them.
   Spans may_run;
   Spans may_hear;    // It may have been able to learn of a change from a replica.
-  Spans may_pledge;  // It may have been between leases, and only then does a server pass changes on.
+  Spans may_pledge;  // It may have been between leases, and only then does it tell a running server.
+  Spans may_load;    // It may have been starting, and so copying the tables of any peer.
   std::map<std::size_t, Spans>
       may_tell;  // It may have passed changes to that server, which heard no replica.
 };

@@ -128,6 +128,21 @@ TEST_F(ChangesFromPeers, NorDoesOneThatIsStarting) {
   EXPECT_FALSE(is_excused());
 }
 
+TEST_F(ChangesFromPeers, AServerCopiesThemFromALeasedPeerOnlyAsItStarts) {
+  fault(2200ms, "wipe", "s3");
+  EXPECT_TRUE(is_excused());
+  history.faults.front().begun = history.faults.front().in_force = -4s;
+  history.faults.back().begun = history.faults.back().in_force = -3s;
+  EXPECT_FALSE(is_excused());
+}
+
+TEST_F(ChangesFromPeers, AndNotAsItWakes) {
+  fault(1500ms, "pause", "s3");
+  fault(2200ms, "resume", "s3");
+  history.faults.back().in_force += 10ms;
+  EXPECT_FALSE(is_excused());
+}
+
 TEST_F(ChangesFromPeers, ADrainedPeerDoesIfTheyAreInTouch) {
   history.doubts.push_back({server_id(2), 1s, 3s});
   EXPECT_TRUE(is_excused());
