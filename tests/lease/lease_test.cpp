@@ -274,6 +274,18 @@ TEST_F(Lease, AChangeOfOwnerCostsNoLeaseAndReachesServersAtOnce) {
   EXPECT_EQ(fleet.server(0).leases_won(), 1);
 }
 
+TEST_F(Lease, NorDoesASuccessorThatTakes400MsToBeChosen) {
+  fleet.kill(kA0);
+  fleet.cut(kA1, kA2);
+  fleet.run(400ms);
+  ASSERT_FALSE(fleet.has_mandate(1) || fleet.has_mandate(2));
+  fleet.heal();
+  fleet.run(2s);
+  EXPECT_TRUE(fleet.has_mandate(1) || fleet.has_mandate(2));
+  EXPECT_EQ(fleet.count(Footing::kLeased), 4);
+  EXPECT_EQ(fleet.server(0).leases_won(), 1);
+}
+
 TEST_F(Lease, AReplicaThatOnlyThinksThatItLeadsUnseatsNobody) {
   const Ballot ballot = fleet.mandate(0).ballot;
   fleet.hint(kA2, kA2);
@@ -297,12 +309,12 @@ TEST_F(Lease, ALapsedMandateBringsAHigherBallotAndANewRosterDoesNot) {
 }
 
 TEST_F(Lease, RestartedReplicasLearnTheHighestBallotFromTheServers) {
+  Ballot before = fleet.mandate(0).ballot;
   for (int round = 0; round < 3; ++round) {
     for (const NodeId replica : {kA1, kA2}) fleet.pause(replica, kMandateLength);
     fleet.run(1s);
+    ASSERT_GT(fleet.mandate(0).ballot, std::exchange(before, fleet.mandate(0).ballot));
   }
-  const Ballot before = fleet.mandate(0).ballot;
-  ASSERT_NE(before, 0);
   for (const NodeId replica : {kA0, kA1, kA2}) fleet.start(replica);
   EXPECT_GE(fleet.run_until([&] { return fleet.has_mandate(0); }), kMandateLength);
   EXPECT_GT(fleet.mandate(0).ballot, before);

@@ -110,9 +110,8 @@ TEST(Sharing, TwoCapsThatAreEachFullOfTheirOwnTrafficTooKeepTheFloor) {
   region.expect_floor_above(0.93);
 }
 
-// Each second, the traffic moves to servers that carried none.
-// All of the traffic moves every second, and nothing is queued to make up for that.
-TEST(Sharing, AMoveCostsAFullCapAFewMillisecondsAndAddsNoDelay) {
+// Each second, all traffic moves to servers that carried none, and nothing is queued to make up for that.
+TEST(Sharing, AMoveCostsAFullCapUnder20MsAndAddsLittleDelay) {
   Region region(48, 6s);
   const std::uint32_t group = region.script.add_group("acme", mbps(100));
   for (std::uint32_t second = 0; second < 6; ++second) {
