@@ -10,8 +10,8 @@
 namespace tidegate::store {
 
 // Server `self`'s records, as checksummed files in `directory`, which must exist. Each is written by a thread
-// of its own, and destroying the disk waits for those. A server forwards whatever the state of its disk, so
-// trouble is logged and is never fatal.
+// of its own. Destroying the disk waits for a write that has begun, and drops one that has not. A server
+// forwards whatever the state of its disk, so trouble is logged and is never fatal.
 [[nodiscard]] std::unique_ptr<ServerDisk> open_server_disk(std::filesystem::path directory, NodeId self,
                                                            Post post);
 
