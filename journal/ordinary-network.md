@@ -26,6 +26,11 @@ order, on loopback. Each is the median of three runs on a 32-core EPYC virtual m
 The last two differ from the choice only in constants. A batch of 1,024 takes up to 2.7 ms, over half of the 5 ms that one may be on its way out. Half the ports
 buy little on mixed sizes. Only a backlog of many flows is read on, so other traffic is batched as before.
 
+Sending socket by socket reordered an inner flow whose outer port varied, which 39e22d0 had kept in order on one thread. Choosing the socket by the inner flow,
+or by the flow's first packet in the batch, would give unsteady or equal ports to flows that the tunnel tells apart by more than their ports. So the writer notes each
+inner flow's queue, and sends that queue early if the flow turns up in another. Only such a flow pays. In `socket_bench`, with 64 bytes, two runs gave 54% and 50% of the bare forwarder
+before, and 52% and 63% after, on a host at a load of 25. Across threads or servers such a flow has no order to keep, as the outer port chooses those too.
+
 ## Offloaded packets
 
 A UDP socket learns neither that a checksum is unfinished nor the segment size of a tunnelled TCP packet: `UDP_GRO` reports a size only for UDP segments,

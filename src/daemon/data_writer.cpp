@@ -1,5 +1,7 @@
 #include "daemon/data_writer.h"
 
+#include <utility>
+
 namespace tidegate {
 namespace {
 
@@ -17,21 +19,25 @@ void DataWriter::follow_mtu(Instant now) {
 }
 
 std::size_t DataWriter::send(std::span<const Datagram> datagrams, Instant deadline) {
+  static_assert(2 * NextHop::kOutlets <= kNoQueue);
+  std::size_t taken = 0;
   for (const Datagram& datagram : datagrams) {
     const std::size_t index = datagram.onward.hop * NextHop::kOutlets + datagram.onward.outlet;
+    // A flow whose outer source port has changed must not overtake itself through another outlet.
+    const std::uint16_t flow = flows_.emplace_back(inner_flow_hash(datagram.bytes));
+    const std::uint8_t earlier = std::exchange(queue_of_flow_[flow], index);
+    if (earlier != index && earlier != kNoQueue) taken += send_queue(queues_[earlier], deadline);
     if (queues_[index].empty()) in_use_.push_back(index);
     queues_[index].push_back(datagram);
   }
-  std::size_t taken = 0;
-  for (const std::size_t index : in_use_) {
-    taken += send_queue(queues_[index], deadline);
-    queues_[index].clear();
-  }
+  for (const std::size_t index : in_use_) taken += send_queue(queues_[index], deadline);
+  for (const std::uint16_t flow : flows_) queue_of_flow_[flow] = kNoQueue;
   in_use_.clear();
+  flows_.clear();
   return taken;
 }
 
-std::size_t DataWriter::send_queue(std::span<const Datagram> queue, Instant deadline) {
+std::size_t DataWriter::send_queue(std::vector<Datagram>& queue, Instant deadline) {
   std::size_t taken = 0;
   for (auto next = queue.begin(); next != queue.end();) {
     const Onward onward = next->onward;
@@ -40,6 +46,7 @@ std::size_t DataWriter::send_queue(std::span<const Datagram> queue, Instant dead
     const NextHop& hop = hops_[onward.hop];
     taken += sender_.send({hop.outlet(onward.outlet), hop.address(), onward.traffic_class}, run_, deadline);
   }
+  queue.clear();
   return taken;
 }
 

@@ -20,11 +20,11 @@ class DataWriter {
   [[nodiscard]] std::size_t longest_datagram(std::size_t hop) const { return longest_[hop]; }
   [[nodiscard]] std::size_t longest_datagram() const { return std::ranges::min(longest_); }
 
-  // Returns how many the kernel took. Those of one hop and outlet, and so of one flow, stay in order.
+  // Returns how many the kernel took. Those of one outlet stay in order, and so do those of one inner flow.
   std::size_t send(std::span<const Datagram> datagrams, Instant deadline);
 
  private:
-  std::size_t send_queue(std::span<const Datagram> queue, Instant deadline);
+  std::size_t send_queue(std::vector<Datagram>& queue, Instant deadline);
 
   const std::vector<NextHop>& hops_;
   TimelySender sender_;
@@ -34,6 +34,11 @@ class DataWriter {
   std::vector<std::vector<Datagram>> queues_;  // By hop and outlet. Empty between calls.
   std::vector<std::size_t> in_use_;
   std::vector<std::string_view> run_;
+
+  // By a hash of the inner flow, the queue that has its unsent packets. All are kNoQueue between calls.
+  static constexpr std::uint8_t kNoQueue = UINT8_MAX;
+  std::vector<std::uint8_t> queue_of_flow_ = std::vector<std::uint8_t>(UINT16_MAX + 1, kNoQueue);
+  std::vector<std::uint16_t> flows_;
 };
 
 }  // namespace tidegate

@@ -1,7 +1,9 @@
 #include "packet/vxlan.h"
 
 #include <algorithm>
+#include <string_view>
 
+#include "absl/hash/hash.h"
 #include "base/check.h"
 #include "packet/octets.h"
 
@@ -121,6 +123,21 @@ std::size_t inner_offset(Bytes datagram) {
 
 std::uint64_t source_mac(Bytes datagram) {
   return std::uint64_t{read16(datagram, kSourceMacOffset)} << 32U | read32(datagram, kSourceMacOffset + 2);
+}
+
+std::size_t inner_flow_hash(Bytes datagram) {
+  const std::size_t offset = inner_offset(datagram);
+  const unsigned type = read16(datagram, offset - 2);
+  if (type == kEtherArp) return 0;
+  const Bytes ip = datagram.subspan(offset);
+  const bool ipv4 = type == kEtherIpv4;
+  const Bytes addresses = ipv4 ? ip.subspan(12, 8) : ip.subspan(8, 32);
+  const Bytes payload = ip.subspan(ipv4 ? ipv4_header_bytes(ip) : kIpv6HeaderBytes);
+  const unsigned protocol = read8(ip, ipv4 ? 9 : 6);
+  const bool fragment = ipv4 && (read16(ip, 6) & 0x3fffU) != 0;
+  const bool has_ports = (protocol == kTcp || protocol == kUdp) && !fragment && payload.size() >= 4;
+  return absl::HashOf(std::string_view(reinterpret_cast<const char*>(addresses.data()), addresses.size()),
+                      has_ports ? read32(payload, 0) : 0);
 }
 
 void mark_congestion(Writable datagram) {

@@ -29,6 +29,9 @@ enum class PacketFault : std::uint8_t {
 // The source address of such a datagram's Ethernet frame.
 [[nodiscard]] std::uint64_t source_mac(std::span<const std::byte> datagram);
 
+// A hash of such a datagram's inner addresses and, for whole TCP and UDP packets, ports. It is 0 for ARP.
+[[nodiscard]] std::size_t inner_flow_hash(std::span<const std::byte> datagram);
+
 // Sets "congestion experienced" (RFC 3168) in such a datagram's IP packet, which must be markable.
 void mark_congestion(std::span<std::byte> datagram);
 

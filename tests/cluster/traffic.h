@@ -76,13 +76,9 @@ class Sink {
 
 // Nothing may have reached the sink before. A second of the cap is 1,000 of these packets.
 inline void expect_flood_is_cut_to_10_mbps(const std::string& data_port, Sink& sink) {
-  const Endpoint server = Endpoint::parse(data_port).value();
-  const Fd sender = bind_udp(Endpoint::loopback(0)).value();  // A flow keeps its outer source port.
   const Instant start = local_now();
   for (std::uint32_t mark = 0; mark < 6000; ++mark) {
-    const std::string datagram = vxlan_datagram(1250, mark);
-    EXPECT_EQ(sendto(sender.get(), datagram.data(), datagram.size(), 0, server.data(), server.size()),
-              datagram.size());
+    send_datagram(Endpoint::parse(data_port).value(), vxlan_datagram(1250, mark));
     if (mark % 10 == 0) std::this_thread::sleep_for(1ms);
     sink.arrivals();
   }

@@ -18,7 +18,9 @@ void tidegate::fuzz(std::string_view input) {
 
   std::vector<std::byte> datagram(input.size());
   std::ranges::copy(std::as_bytes(std::span(input)), datagram.begin());
+  const std::size_t flow = inner_flow_hash(datagram);
   if (header.markable) mark_congestion(datagram);
+  check(inner_flow_hash(datagram) == flow, "a marked packet stays in its flow");
   const auto unfinished = UnfinishedPacket::find(datagram, header, 1472);
   if (!unfinished) return;
   if (unfinished->segments() == 1) return unfinished->finish();

@@ -140,6 +140,20 @@ TEST(Vxlan, AllowsPaddingButNoUnchargedPayload) {
   EXPECT_EQ(fault_with(kIpv6, 27, 0), PacketFault::kTrailingData);
 }
 
+TEST(Vxlan, AFlowsHashFollowsItsAddressesAndPortsAlone) {
+  for (const PacketHeader& packet : {kIpv4, kIpv6}) {
+    const std::size_t hash = inner_flow_hash(build(packet));
+    const std::size_t udp = vxlan_payload_offset(packet.source.family) - 8;
+    EXPECT_EQ(inner_flow_hash(build({packet.source, packet.destination, 1400, true})), hash);
+    EXPECT_NE(inner_flow_hash(build({packet.destination, packet.source, packet.length})), hash);
+    for (std::size_t i = 0; i < 12; ++i) {
+      Datagram changed = build(packet);
+      changed[udp + i] ^= std::byte{1};
+      EXPECT_EQ(inner_flow_hash(changed) == hash, i >= 4) << i;
+    }
+  }
+}
+
 TEST(Vxlan, RefusesEveryTruncation) {
   for (const PacketHeader& packet : {kIpv4, kIpv6}) {
     for (Datagram datagram = build(packet); !datagram.empty();) {

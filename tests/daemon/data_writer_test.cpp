@@ -1,0 +1,46 @@
+#include "daemon/data_writer.h"
+
+#include <gtest/gtest.h>
+
+#include <map>
+#include <random>
+
+#include "net/clock.h"
+#include "net/datagram_batch.h"
+#include "net/socket.h"
+#include "packet/octets.h"
+
+namespace tidegate {
+namespace {
+
+TEST(DataWriter, KeepsAnInnerFlowInOrderThroughAnyOutlets) {
+  constexpr std::uint32_t kCount = 64;
+  constexpr std::size_t kNumberAt = vxlan_payload_offset(Family::kIpv4);
+  const Fd sink = bind_udp(Endpoint::loopback(0)).value();
+  std::vector<NextHop> hops;
+  hops.push_back(NextHop::open(Endpoint::loopback(0), Endpoint::of_socket(sink.get()), 1 << 20).value());
+  DataWriter writer(hops);
+  DatagramBatch arrivals(kCount, 100);
+  std::mt19937 random(1);
+  for (int round = 0; round < 20; ++round) {
+    std::vector<std::array<std::byte, kNumberAt + 4>> bytes(kCount);
+    std::vector<Datagram> batch;
+    for (std::uint32_t number = 0; number < kCount; ++number) {
+      build_vxlan({Address::ipv4(1), Address::ipv4(2 + number % 5), 32}, bytes[number]);
+      octets::write32(bytes[number], kNumberAt, number);
+      batch.push_back({bytes[number], {.outlet = static_cast<std::uint8_t>(random() % (2 + round))}});
+    }
+    ASSERT_EQ(writer.send(batch, local_now() + 1h), kCount);
+    std::map<std::uint32_t, std::uint32_t> seen;
+    for (std::uint32_t left = kCount; left > 0;) {
+      for (const std::string_view arrival : arrivals.read(sink)) {
+        const std::uint32_t number = octets::read32(std::as_bytes(std::span(arrival)), kNumberAt);
+        ASSERT_EQ(number / 5, seen[number % 5]++) << "in round " << round;
+        --left;
+      }
+    }
+  }
+}
+
+}  // namespace
+}  // namespace tidegate
