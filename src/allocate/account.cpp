@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "allocate/bounded_plan.h"
 #include "lease/standing.h"
 
 namespace tidegate {
@@ -221,7 +222,7 @@ Plan Account::make_plan(Instant now, std::vector<Stranded>& stranded) {
       stranded.push_back({cap_, holders_[i].server, to_fraction(held)});
   }
   recoverable_ = recoverable;
-  return plan;
+  return bounded(plan, claims_.size());
 }
 
 // Gives every server a claim, so that its default slice can be cut like any other.

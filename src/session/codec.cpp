@@ -13,6 +13,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "base/within.h"
 #include "ledger/shares.h"
 
 namespace tidegate {
@@ -40,11 +41,6 @@ class WordReader {
 }
 
 AskId take_step(AskId& last, std::uint32_t step) { return last += Zigzag::ZigZagDecode32(step); }
-
-// Also for a NaN.
-[[nodiscard]] float within(float value, float lowest, float highest) {
-  return value >= lowest ? std::min(value, highest) : lowest;
-}
 
 void write(const MemberParts& parts, wire::MemberParts& out) {
   for (const MemberPart& member : parts) {

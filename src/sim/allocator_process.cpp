@@ -1,6 +1,7 @@
 #include "sim/allocator_process.h"
 
 #include "session/service.h"
+#include "sim/random_planner.h"
 
 #include <utility>
 
@@ -18,6 +19,7 @@ void AllocatorProcess::boot(Instant now, std::uint64_t seed) {
   options_.peers = seed_names();
   node_.emplace(now, options_, disk.contents, disk, static_cast<Outbox&>(*this));
   options_.bootstrap.reset();
+  if (world().conditions.random_planner) node_->slices().set_planner(random_planner(seed));
 }
 
 void AllocatorProcess::crash() {

@@ -39,14 +39,25 @@ struct RunArguments {
   bool trace = false;
 };
 
-struct FuzzArguments {
+struct Schedules {
   Family family = Family::kStorms;
+  bool random_planner = false;
+
+  [[nodiscard]] Plan plan(std::uint64_t seed) const {
+    Plan plan = random_plan(seed, family);
+    plan.conditions.random_planner = random_planner;
+    return plan;
+  }
+};
+
+struct FuzzArguments {
+  Schedules schedules;
   SeedRange seeds{.first = 0, .count = 1000};
   unsigned jobs = std::max(1U, std::thread::hardware_concurrency());
 };
 
 struct ReplayArguments {
-  Family family = Family::kStorms;
+  Schedules schedules;
   std::uint64_t seed = 0;
   std::vector<double> detail;
 };
@@ -111,7 +122,7 @@ void fuzz(const FuzzArguments& arguments) {
     if (isatty(STDERR_FILENO) != 0) fmt::print(stderr, "{} of {}\r", tally.schedules, arguments.seeds.count);
   };
   const SeedFarm farm{
-      .play = [&](std::uint64_t seed) { return encode(run_trial(random_plan(seed, arguments.family))); },
+      .play = [&](std::uint64_t seed) { return encode(run_trial(arguments.schedules.plan(seed))); },
       .played = [&](std::uint64_t seed, const std::string& result) { count(seed, decode_trial(result)); },
       .crashed =
           [&](std::uint64_t seed, const std::string& cause) {
@@ -122,13 +133,14 @@ void fuzz(const FuzzArguments& arguments) {
   fmt::print("{}{} failed\n", to_string(tally), failed);
   for (const auto& [check, seeds] : failures) fmt::print("{:>8} {}\n", seeds, check);
   if (failed == 0) return;
-  fmt::print("To see one again: tidegate sim replay {}SEED\n",
-             arguments.family == Family::kLoads ? "--family loads " : "");
+  fmt::print("To see one again: tidegate sim replay {}{}SEED\n",
+             arguments.schedules.family == Family::kLoads ? "--family loads " : "",
+             arguments.schedules.random_planner ? "--random-planner " : "");
   throw CLI::RuntimeError(kFailedCheck);
 }
 
 void replay(const ReplayArguments& arguments) {
-  const Plan plan = random_plan(arguments.seed, arguments.family);
+  const Plan plan = arguments.schedules.plan(arguments.seed);
   print_line(to_string(plan));
   TraceOptions trace{.write = print_line};
   if (!arguments.detail.empty()) {
@@ -159,15 +171,17 @@ void add_slowdown(CLI::App& command, const std::string& role, CodeTime& target) 
       ->check(CLI::Range(0.0, 1000.0));
 }
 
-void add_family(CLI::App& command, Family& target) {
+void add_schedules(CLI::App& command, Schedules& target) {
   const auto store = [&target](const std::string& name) {
-    target = name == "loads" ? Family::kLoads : Family::kStorms;
+    target.family = name == "loads" ? Family::kLoads : Family::kStorms;
   };
   command
       .add_option_function<std::string>("--family", store,
                                         "storms: many faults. loads: hard traffic, with few faults or none")
       ->default_str("storms")
       ->check(CLI::IsMember({"storms", "loads"}));
+  command.add_flag("--random-planner", target.random_planner,
+                   "Divide the caps at random, and check no floor and no delay");
 }
 
 void add_run(CLI::App& sim) {
@@ -203,7 +217,7 @@ void add_fuzz(CLI::App& sim) {
   const auto arguments = std::make_shared<FuzzArguments>();
   CLI::App& command =
       *sim.add_subcommand("fuzz", "Play random schedules of faults, and check every promise in each");
-  add_family(command, arguments->family);
+  add_schedules(command, arguments->schedules);
   command.add_option("--from", arguments->seeds.first, "The first seed")->capture_default_str();
   command.add_option("--seeds", arguments->seeds.count, "How many")
       ->capture_default_str()
@@ -217,7 +231,7 @@ void add_replay(CLI::App& sim) {
   const auto arguments = std::make_shared<ReplayArguments>();
   CLI::App& command = *sim.add_subcommand("replay", "Play one random schedule again, with a trace");
   command.add_option("seed", arguments->seed)->required();
-  add_family(command, arguments->family);
+  add_schedules(command, arguments->schedules);
   command
       .add_option("--detail", arguments->detail,
                   "Also trace each message, slice and admin call between two times, in seconds")

@@ -94,6 +94,12 @@ Trial run_trial(const Plan& plan, const TraceOptions& trace) {
     trial.tally.scored_at_end += probe.floor_scored_until > last_repair ? 1 : 0;
   }
   // Apart, so that a miss under huge trains cannot hide a smaller one without them.
+  if (plan.conditions.random_planner) {
+    std::erase_if(trial.violations, [](const Violation& violation) {
+      return violation.check == to_string(audit::Promise::kFloor) || violation.check == kHugeTrainsCheck;
+    });
+    return trial;
+  }
   for (const bool huge_trains : {false, true}) check_headless_floor(outcome.report, huge_trains, trial);
   check_waits(outcome.report.delays, trial);
   return trial;

@@ -50,6 +50,8 @@ struct Conditions {
   // May alter each message sent after the start of traffic, as a faulty node that holds the key would.
   std::function<void(std::string& message)> damage;
 
+  bool random_planner = false;  // Whether owners plan at random. Only the upper bounds are then promised.
+
   CodeTime allocator_code;
   CodeTime server_code;
 

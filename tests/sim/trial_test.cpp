@@ -23,6 +23,18 @@ TEST(Trial, ReplaysExactly) {
   EXPECT_FALSE(trace_of(1) == trace_of(2));
 }
 
+TEST(Trial, ARandomPlannerReplaysExactlyAndPassesNoCap) {
+  for (const std::uint64_t seed : {1, 2}) {
+    Plan plan = random_plan(seed);
+    const std::string with_the_real_one = encode(run_trial(plan));
+    plan.conditions.random_planner = true;
+    const Trial trial = run_trial(plan);
+    for (const Violation& violation : trial.violations) ADD_FAILURE() << to_string(violation);
+    EXPECT_EQ(encode(trial), encode(run_trial(plan)));
+    EXPECT_NE(encode(trial), with_the_real_one);
+  }
+}
+
 TEST(Trial, TracingChangesNothing) { EXPECT_TRUE(trace_of(4).ends_with(encode(run_trial(random_plan(4))))); }
 
 // In these, the second step of a replacement is sent to a replica that has not yet seen the first.
