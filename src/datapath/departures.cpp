@@ -86,15 +86,19 @@ Instant Policer::try_pay(Instant now, const Path& path, const Packet& packet, To
     turn = std::max(turn, path[i].shaper.turn(now, allowances[i]->meter(), packet.places[i], packet.length));
   }
   if (turn > now) return turn;
-  if (!flight_.try_spend(now, gates_.ladder(), std::span(allowances).first(path.size), token, packet.length))
+  // A shadow cap must not make real packets miss a deadline.
+  const auto is_shadow = [&](const Gate* gate) { return gates_.limits(group_of(gate->cap)).shadow; };
+  Flight& flight = std::ranges::all_of(path, is_shadow) ? ghosts_ : flight_;
+  if (!flight.try_spend(now, gates_.ladder(), std::span(allowances).first(path.size), token, packet.length))
     return kNever;
+  ghosts_.land(now);
   const Duration waited = now - packet.arrived;
   for (std::size_t i = 0; i < path.size; ++i) {
     Gate& gate = path[i];
     if (!has(packet.unplaced, i)) gate.shaper.send(now, packet.length);
     gate.forwarded_bytes += packet.length;
     if (packet.marked) gate.marked_bytes += packet.length;
-    if (waited == 0s || gates_.limits(group_of(gate.cap)).shadow) continue;
+    if (waited == 0s || is_shadow(&gate)) continue;
     gate.waited_byte_seconds += to_seconds(waited) * packet.length;
     gate.longest_wait = std::max(gate.longest_wait, waited);
   }

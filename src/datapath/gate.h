@@ -8,7 +8,7 @@ namespace tidegate {
 
 // All that a server knows of one cap that has traffic, or terms of its own.
 struct Gate {
-  Gate(CapId cap, const Allowance& allowance) : cap(cap), allowance(allowance) {}
+  Gate(CapId cap, Allowance allowance) : cap(cap), allowance(std::move(allowance)) {}
 
   CapId cap;
   bool has_own_slice = false;  // Rather than the default one.

@@ -208,10 +208,12 @@ void GateTable::retune(Instant now, Gate& gate) const {
                               tuning::kLongestSliceQueue);
   if (!has_pool())
     queue = std::clamp(from_seconds(lumps / std::max(lumps, rate)), queue, tuning::kLongestHold);
+  // An overloaded share with no pool behind it is paced: a burst would leave a hole in every later second.
   const double burst =
       gate.fairness.full && has_pool()
           ? std::min(lumps, std::max(2 * gate.demand.lump(), rate * 2 * to_seconds(tuning::kLongestCatchUp)))
-          : lumps;
+      : !has_pool() && gate.demand.rate() > rate ? gate.demand.lump()
+                                                 : lumps;
   gate.shaper.set_limits({burst + rate * to_seconds(tuning::kSliceBurst), queue, 0, 0,
                           tuning::kLongestCatchUp,
                           rung_ > Rung::kHeadless ? tuning::kLongestDebt : tuning::kLongestHeadlessDebt});

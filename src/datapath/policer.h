@@ -76,6 +76,7 @@ class Policer {
   Queues queues_;
   TokenClient tokens_{queues_};
   Flight flight_;
+  Flight ghosts_;  // Lands at once.
   Timers<QueueKey> timers_;
   std::vector<Decision> released_;
   Duration answer_time_{};
