@@ -84,7 +84,8 @@ void Owner::take_batch(Instant now, ServerIndex server, const wire::SliceBatch& 
 }
 
 void Owner::take_ask(Instant now, ServerIndex server, AskId id, const Ask& ask) {
-  if (!std::ranges::all_of(ask.parts, is_cap, &Ask::Part::cap)) return send(now, server, Answer{.ask = id});
+  if (ask.bytes == 0 || !std::ranges::all_of(ask.parts, is_cap, &Ask::Part::cap))
+    return send(now, server, Answer{.ask = id});
   TokenServer::Pools pools;
   for (const Ask::Part& part : ask.parts) {
     pools.push_back(&accounts_.open(part.cap));

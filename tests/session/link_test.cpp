@@ -1,0 +1,107 @@
+#include "session/link.h"
+
+#include <gtest/gtest.h>
+
+#include <numeric>
+
+#include "support/dice.h"
+
+namespace tidegate {
+namespace {
+
+constexpr Instant kStart{100s};
+
+std::vector<wire::SliceFrame> flush(Link& link, Instant now) {
+  std::vector<wire::SliceFrame> frames;
+  link.flush(now, [&](wire::SliceFrame& frame) { frames.push_back(frame); });
+  return frames;
+}
+
+int receive(Link& link, Instant now, const std::vector<wire::SliceFrame>& frames) {
+  int batches = 0;
+  for (const wire::SliceFrame& frame : frames)
+    link.receive(now, frame, [&](const auto&, bool) { ++batches; });
+  return batches;
+}
+
+TEST(Link, DeliversEverythingOnceAndInOrderOverABadPath) {
+  for (std::uint64_t seed = 0; seed < 10; ++seed) {
+    Dice dice(seed);
+    std::array<Link, 2> ends{Link{1ms}, Link{1ms}};
+    std::multimap<Instant, std::pair<int, wire::SliceFrame>> path;
+    std::vector<std::uint32_t> received;
+    std::uint32_t written = 0;
+    for (Instant now = kStart; now < kStart + 30s; now += 1ms) {
+      for (std::uint32_t n = dice.one_in(50) ? 400 : dice.below(2); n > 0 && now < kStart + 2s; --n)
+        ends[0].batch(48).add_grants()->set_cap(written++);
+      for (const int end : {0, 1}) {
+        for (const wire::SliceFrame& frame : flush(ends[end], now)) {
+          ASSERT_LE(frame.ByteSizeLong(), 1340);
+          for (std::uint32_t copies = dice.one_in(4) ? 0 : 1 + dice.below(2); copies > 0; --copies)
+            path.emplace(now + dice.between(0s, 30ms), std::pair{1 - end, frame});
+        }
+      }
+      for (; !path.empty() && path.begin()->first <= now; path.erase(path.begin())) {
+        const auto& [end, frame] = path.begin()->second;
+        ends[end].receive(now, frame, [&](const wire::SliceBatch& batch, bool) {
+          for (const wire::SliceGrant& grant : batch.grants()) received.push_back(grant.cap());
+        });
+      }
+    }
+    std::vector<std::uint32_t> expected(written);
+    std::iota(expected.begin(), expected.end(), 0);
+    ASSERT_TRUE(received == expected) << "seed " << seed;
+    EXPECT_TRUE(ends[0].drained());
+    EXPECT_EQ(ends[0].next_deadline(), kNever);
+  }
+}
+
+TEST(Link, WithoutAnswersItBecomesOverdueAndCongested) {
+  Link link(1ms);
+  EXPECT_EQ(link.overdue_at(), kNever);
+  for (int frame = 0; frame < 1000 && !link.congested(); ++frame) {
+    link.batch(0);
+    flush(link, kStart);
+  }
+  EXPECT_TRUE(link.congested());
+  EXPECT_LT(link.overdue_at(), kStart + 100ms);
+}
+
+TEST(Link, LearnsTheRoundTripWithoutTheTimeThatAnAnswerWaited) {
+  Link near(1ms);
+  Link far(1ms);
+  Instant now = kStart;
+  for (int i = 0; i < 100; ++i) {
+    near.batch(0);
+    const auto frames = flush(near, now);
+    receive(far, (now += 2ms) + 1h, frames);
+    far.acknowledge_by(now);
+    const auto answers = flush(far, (now += 5ms) + 1h);
+    receive(near, now += 2ms, answers);
+  }
+  EXPECT_NEAR(to_seconds(near.round_trip()), 0.004, 0.0003);
+}
+
+// A token's end is given on the server's clock, which may be slow, and whose low bits wrap.
+TEST(Link, NeverOverstatesTheOtherClock) {
+  const Instant sent = instant_at_micros((std::int64_t{1} << 32) - 1000);
+  Link server(1ms);
+  Link owner(1ms);
+  server.batch(0);
+  receive(owner, kStart, flush(server, sent));
+  const Instant reading = instant_of(owner.other_clock(kStart + 1s), sent);
+  EXPECT_LE(reading, sent + 999ms);
+  EXPECT_GT(reading, sent + 998ms);
+}
+
+TEST(Link, KeepsNothingOfAFrameFromFarAhead) {
+  Link link(1ms);
+  std::vector<wire::SliceFrame> frames(1);
+  frames[0].set_sequence(~std::uint64_t{0});
+  frames[0].set_acknowledged(~std::uint64_t{0});
+  EXPECT_EQ(receive(link, kStart, frames), 0);
+  EXPECT_FALSE(flush(link, kStart).at(0).gap());
+}
+
+}  // namespace
+}  // namespace tidegate

@@ -1,0 +1,119 @@
+#pragma once
+
+#include <gtest/gtest.h>
+
+#include <deque>
+#include <functional>
+
+#include "ledger/shares.h"
+#include "session/agent.h"
+#include "session/service.h"
+
+namespace tidegate {
+
+// An owner and four servers on one clock, with one group. The test stands in for the leases.
+class SessionStory : public testing::Test, public Outbox {
+ protected:
+  static constexpr CapId kCap = cap_id(1, Direction::kIngress);
+  static constexpr GroupLimits kLimits{.caps = {Rate{80'000'000}, Rate{80'000'000}}, .serial = 1};
+  static constexpr Duration kStep = 500us;
+
+  struct Server {
+    Server(std::uint16_t index, Outbox& outbox) : agent(server_id(index), policer, outbox) {}
+
+    Policer policer;
+    Agent agent;
+    Standing standing;
+    bool renews = true;
+    bool connected = true;
+    std::uint32_t packet = 0;  // Bytes offered at each step; 5,000 are the cap.
+  };
+
+  SessionStory() {
+    for (int i = 0; i < 4; ++i) add_server(ServerState::kActive);
+    service.set_limits(now, 1, kLimits);
+    new_owner();
+  }
+
+  void add_server(ServerState state) {
+    const auto index = static_cast<std::uint16_t>(servers.size());
+    servers.emplace_back(index, *this).policer.gates().set_limits(now, 1, kLimits);
+    region.servers.push_back({.id = server_id(index), .state = state});
+    ++region.roster_version;
+    std::ignore = service.set_region(now, region);
+    for (Server& server : servers) server.agent.set_region(now, region);
+  }
+
+  void new_owner() { mandate = {.ballot = mandate.ballot + kMaxNodeIndex}; }
+
+  void cut_off(std::uint16_t index) { servers[index].renews = servers[index].connected = false; }
+  void prove_silent(std::uint16_t index) {
+    mandate.silences.push_back({index, servers[index].standing.lease_until, now});
+  }
+
+  void pass(Duration span) {
+    for (const Instant end = now + span; now < end; now += kStep) step();
+  }
+
+  [[nodiscard]] double slice(std::size_t index) const {
+    return servers[index].policer.gates().usable_fraction(now, kCap);
+  }
+
+  void send(NodeId to, const wire::Envelope& message) override { mail_.emplace_back(to, message.slice()); }
+
+  Instant now{100s};
+  Region region;
+  Mandate mandate;
+  SliceService service{allocator_id(0), *this};
+  std::deque<Server> servers;
+  std::function<void(wire::SliceMessage&)> on_message;
+  double highest_sum = 0;  // Of the servers' slices.
+
+ private:
+  void step() {
+    mandate.until = mandate.vouched_until = now + kLeaseLength;
+    service.set_mandate(now, mandate);
+    for (Server& server : servers) renew(server);
+    for (auto& [to, message] : std::exchange(mail_, {})) {
+      const auto index = static_cast<std::uint16_t>(message.server());
+      if (!servers[index].connected) continue;
+      if (on_message) on_message(message);
+      to.role == Role::kServer ? servers[index].agent.receive(now, message)
+                               : service.receive(now, server_id(index), message);
+    }
+    service.tick(now);
+    double sum = 0;
+    for (std::size_t i = 0; i < servers.size(); ++i) {
+      forward(servers[i]);
+      sum += slice(i);
+    }
+    highest_sum = std::max(highest_sum, sum);
+  }
+
+  void renew(Server& server) const {
+    if (!server.renews) return;
+    Standing& standing = server.standing;
+    if (now >= standing.lease_until) ++standing.lease;
+    standing.lease_until = standing.vouched_until = now + kLeaseLength;
+    standing.short_lease = standing.lease;
+    standing.short_lease_until = standing.lease_until;
+    standing.ballot = mandate.ballot;
+    server.agent.set_standing(now, standing);
+  }
+
+  void forward(Server& server) const {
+    const PacketHeader header{.length = server.packet / 4};
+    const Charge charge{.destination = 1, .length = header.length};
+    Decision decision;
+    for (int i = 0; i < 4 && server.packet > 0; ++i)
+      server.policer.admit(now, {&header, 1}, {&charge, 1}, {&decision, 1});
+    std::vector<Decision> released;
+    server.policer.release(now, released);
+    server.policer.sent(now);
+    server.agent.tick(now);
+  }
+
+  std::vector<std::pair<NodeId, wire::SliceMessage>> mail_;
+};
+
+}  // namespace tidegate
