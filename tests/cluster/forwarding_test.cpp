@@ -4,6 +4,7 @@
 #include <deque>
 #include <nlohmann/json.hpp>
 #include <set>
+#include <thread>
 
 #include "cluster/by_hand.h"
 #include "net/timely_sender.h"
@@ -109,6 +110,30 @@ TEST_F(Forwarding, KeepsDscpAndEcnOverIpv6) {
   const std::string data6 = Tunnel("[::1]").address();
   start({{"next_hop", hop6.address()}, {"data", data6}}, Rate{10'000'000});
   expect_traffic_class_kept("[::1]", data6, hop6);
+}
+
+TEST_F(Forwarding, AFullCapMarksBothHeadersOfPacketsThatAllowIt) {
+  start({{"next_hop", hop.address()}}, Rate{10'000'000});
+  const std::size_t inner = kVxlanOverhead;
+  std::string capable(inner + 1250, '.');
+  build_vxlan({kOutsider, kMember, 1250, true}, bytes_of(capable));
+  const std::string plain = packet(kOutsider, kMember, 1251);
+  const auto is_marked = [&](const Tunnel::Arrival& arrival) { return (arrival.bytes[inner + 1] & 3) == 3; };
+  constexpr std::uint8_t kExpeditedAndCapable = 0xba;
+  const Tunnel sender("127.0.0.1");
+  ASSERT_TRUE(wait_until(kPatience, [&] {
+    for (int burst = 0; burst < 100; ++burst, std::this_thread::sleep_for(1ms)) {
+      for (const std::string& datagram : {capable, plain, capable})
+        sender.send(data, datagram, kExpeditedAndCapable);
+    }
+    return std::ranges::count_if(hop.arrivals(), is_marked) >= 10;
+  }));
+  for (const Tunnel::Arrival& arrival : hop.arrivals()) {
+    ASSERT_EQ(arrival.traffic_class, kExpeditedAndCapable | (is_marked(arrival) ? 3 : 0));
+    ASSERT_EQ(slow_sum(arrival.bytes.substr(inner, 20)), 0xffff);
+    if (!is_marked(arrival)) continue;
+    ASSERT_EQ(arrival.bytes.substr(inner + 12), capable.substr(inner + 12));
+  }
 }
 
 TEST_F(Forwarding, GivesEachFlowOneSourcePortOfMany) {

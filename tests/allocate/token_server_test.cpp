@@ -1,0 +1,245 @@
+// The owner's accounts and its token server, with scripted servers that obey at once.
+#include "allocate/token_server.h"
+
+#include <gtest/gtest.h>
+
+#include "allocate/accounts.h"
+#include "lease/standing.h"
+
+namespace tidegate {
+namespace {
+
+constexpr int kServers = 4;
+constexpr Share kEven = kWholeCap / kServers;
+constexpr Rate kCap{8'000'000};
+constexpr double kCapBytes = 1e6;
+constexpr CapId kFirst = cap_id(1, Direction::kIngress);
+constexpr CapId kSecond = cap_id(2, Direction::kIngress);
+constexpr std::uint32_t kPacket = 1000;
+
+class AccountStory : public testing::Test, public FleetView {
+ protected:
+  AccountStory() {
+    terms = {.even = kEven,
+             .default_slice = kEven / 2,
+             .alone = kWholeCap / 1000,
+             .servers = kServers,
+             .known_since = now - 10s,
+             .vouched_since = now - 10s,
+             .vouched_until = kNever,
+             .overdrafts_from = now};
+    frame_gap = 1ms;
+    for (ServerIndex server = 0; server < kServers; ++server) {
+      roster.push_back(server);
+      servers.push_back({.reach = Reach::kNear, .session = server + 1U, .round_trip = 1ms});
+    }
+  }
+
+  void send(Instant, CapId cap, const Grant& grant) override {
+    if (grant.is_cut) cuts.emplace_back(cap, grant.server);
+  }
+  void send(Instant, ServerIndex, const Advice& advice) override { last_advice = advice; }
+  void send(Instant, ServerIndex server, const Answer& answer) override {
+    EXPECT_TRUE(answers.emplace(answer.ask, answer).second) << "an ask has one answer";
+    if (answer.fit != Fit::kNoRoom) tokens_out.emplace_back(server, answer.ask);
+  }
+
+  void pass(Duration span) {
+    for (const Instant end = now + span; now < end; now += 250us) {
+      if (confirms_cuts) {
+        for (const auto& cut : std::exchange(cuts, {}))
+          accounts.visit(now, cut.first, [&](Account& account) { account.confirm(now, cut.second, now); });
+      }
+      if (uses_tokens) {
+        for (const auto& [server, id] : std::exchange(tokens_out, {}))
+          tokens.take(now, server, {id, true}, now);
+      }
+      accounts.tick(now);
+      tokens.tick(now, [&](Account& account) { accounts.schedule(now, account); });
+    }
+  }
+
+  AskId ask(ServerIndex server, std::initializer_list<CapId> caps, std::uint32_t bytes = kPacket) {
+    Ask ask{.bytes = bytes};
+    TokenServer::Pools pools;
+    for (const CapId cap : caps) {
+      ask.parts.push_back({cap, bytes});
+      pools.push_back(&accounts.open(cap));
+      if (!pools.back()->has_plan()) accounts.plan_now(now, *pools.back());
+    }
+    tokens.ask(now, server, ++last_ask, ask, pools);
+    for (Account* const pool : pools) accounts.schedule(now, *pool);
+    return last_ask;
+  }
+
+  // Two servers ask for twice the cap. Returns the part of the cap that they got.
+  double flood(std::initializer_list<CapId> caps, Duration span) {
+    const AskId first = last_ask + 1;
+    for (const Instant end = now + span; now < end; pass(500us)) ask(last_ask % 2, caps);
+    double bytes = 0;
+    for (AskId id = first; id <= last_ask; ++id) bytes += is_granted(id) ? kPacket : 0;
+    return bytes / kCapBytes / to_seconds(span);
+  }
+
+  void report(ServerIndex server, double load) {
+    const Demand demand{.rate = load * kCapBytes, .lump = 100};
+    accounts.visit(now, kFirst, [&](Account& account) { account.report(server, {kFirst, demand}); });
+  }
+
+  void set_reach(ServerIndex server, Reach reach) {
+    servers[server].reach = reach;
+    accounts.for_each(now, [](Account& account) { account.touch(); });
+  }
+
+  [[nodiscard]] bool is_granted(AskId id) const {
+    return answers.contains(id) && answers.at(id).fit != Fit::kNoRoom;
+  }
+  Ledger& ledger(CapId cap = kFirst) { return accounts.open(cap).ledger(); }
+  double slice(ServerIndex server) { return to_fraction(ledger().granted(server)); }
+
+  Instant now{100s};
+  std::vector<GroupLimits> limits{{}, {.caps = {kCap, kCap}}, {.caps = {kCap, kCap}}};
+  Accounts accounts{*this, limits};
+  TokenServer tokens{*this};
+  bool confirms_cuts = true;
+  bool uses_tokens = true;
+  std::vector<std::pair<CapId, ServerIndex>> cuts;
+  std::vector<std::pair<ServerIndex, AskId>> tokens_out;
+  std::map<AskId, Answer> answers;
+  Advice last_advice;
+  AskId last_ask = 0;
+};
+
+TEST_F(AccountStory, AQuietCapAnswersAtOnceAndDisturbsNoOtherServer) {
+  EXPECT_TRUE(is_granted(ask(0, {kFirst})));
+  pass(1s);
+  for (ServerIndex server = 0; server < kServers; ++server) EXPECT_FALSE(ledger().is_listed(server));
+}
+
+TEST_F(AccountStory, AFloodedPoolTakesTheDefaultSlicesAndLendsTheCap) {
+  flood({kFirst}, 1s);
+  EXPECT_NEAR(flood({kFirst}, 3s), 0.98, 0.025);
+  EXPECT_TRUE(last_advice.fairness.full);
+  pass(300ms);
+  EXPECT_EQ(answers.size(), last_ask);
+}
+
+TEST_F(AccountStory, ThePoolLendsNothingOfSlicesWhoseCutIsNotConfirmed) {
+  confirms_cuts = false;
+  EXPECT_NEAR(flood({kFirst}, 4s), 0.53, 0.1);
+}
+
+TEST_F(AccountStory, AnAskThatOnePoolRefusesCostsTheOtherNothing) {
+  limits[2].caps = {};
+  const AskId id = ask(0, {kFirst, kSecond});
+  pass(400ms);
+  EXPECT_EQ(answers.at(id).fit, Fit::kNoRoom);
+  EXPECT_TRUE(ledger().pool().guard_allows(now, area(ledger().pool().share(), kWindow)));
+}
+
+TEST_F(AccountStory, AJointTokenIsChargedToEveryPool) {
+  const AskId id = ask(0, {kFirst, kSecond});
+  tokens.take(now, 0, {id, true}, now);
+  for (const CapId cap : {kFirst, kSecond}) {
+    EXPECT_GE(ledger(cap).pool().debt(now), 1ms);
+    EXPECT_GE(answers.at(id).debt, ledger(cap).pool().debt(now));
+  }
+}
+
+TEST_F(AccountStory, AJointAskIsBoundByTheSmallerCapWhicheverComesFirst) {
+  limits[1].caps[0] = Rate{100 * kCap.bits_per_second};
+  flood({kFirst, kSecond}, 1s);
+  EXPECT_NEAR(flood({kFirst, kSecond}, 3s), 0.98, 0.025);
+  EXPECT_NEAR(flood({kSecond, kFirst}, 3s), 0.98, 0.025);
+}
+
+TEST_F(AccountStory, ATokenThatIsGivenBackCostsNothingAndOneWithoutAReceiptCounts) {
+  uses_tokens = false;
+  tokens.take(now, 0, {ask(0, {kFirst}), false}, now);
+  const Area all = area(ledger().pool().share(), kWindow);
+  EXPECT_TRUE(ledger().pool().guard_allows(now, all));
+
+  const AskId id = ask(0, {kFirst});
+  tokens.take(now, 1, {id, false}, now);
+  pass(500ms);
+  tokens.take(now, 0, {id, false}, now);
+  EXPECT_EQ(ledger().pool().reserved_time(), 0s);
+  EXPECT_FALSE(ledger().pool().guard_allows(answers.at(id).until + 1s, all));
+}
+
+TEST_F(AccountStory, AServerThatIsSilentOrFarGetsNoToken) {
+  for (const Reach reach : {Reach::kSilent, Reach::kFar}) {
+    set_reach(0, reach);
+    EXPECT_EQ(answers.at(ask(0, {kFirst})).fit, Fit::kNoRoom);
+  }
+}
+
+TEST_F(AccountStory, AnAskOfAnEndedSessionIsNeverAnswered) {
+  terms.vouched_until = now;
+  const AskId id = ask(0, {kFirst});
+  ASSERT_FALSE(answers.contains(id));
+  servers[0].session = 9;
+  terms.vouched_until = kNever;
+  pass(1s);
+  EXPECT_FALSE(answers.contains(id));
+}
+
+TEST_F(AccountStory, ASliceMovesOnlyOnceItsCutIsConfirmed) {
+  report(0, 2);
+  pass(200ms);
+  EXPECT_GT(slice(0), 0.9);
+  confirms_cuts = false;
+  report(0, 0);
+  report(1, 2);
+  pass(200ms);
+  EXPECT_LT(slice(1), 0.1);
+  confirms_cuts = true;
+  pass(10ms);
+  EXPECT_GT(slice(1), 0.9);
+}
+
+TEST_F(AccountStory, ASilentServersSliceIsStrandedUntilItsLeaseAndGraceAreOver) {
+  report(0, 2);
+  pass(200ms);
+  set_reach(0, Reach::kSilent);
+  report(1, 2);
+  pass(200ms);
+  std::vector<Stranded> stranded;
+  accounts.collect_stranded(stranded);
+  EXPECT_GT(stranded.at(0).fraction, 0.9);
+  EXPECT_EQ(ledger().overdraft(), 0);
+
+  servers[0].gone = true;
+  servers[0].lease_ended_by = now;
+  accounts.visit(now, kFirst, [&](Account& account) { account.reclaim(now, 0); });
+  pass(kGraceLength - 1ms);
+  EXPECT_NEAR(slice(1), 0.72, 0.035);
+  pass(20ms);
+  EXPECT_GT(slice(1), 0.9);
+}
+
+TEST_F(AccountStory, ALooseCapBorrowsWhatIsStrandedForAMoment) {
+  limits[1].mode = Mode::kLoose;
+  report(0, 2);
+  pass(200ms);
+  set_reach(0, Reach::kSilent);
+  report(1, 2);
+  pass(20ms);
+  EXPECT_GT(ledger().overdraft(), kWholeCap / 2);
+  pass(kOverdraftLength);
+  EXPECT_EQ(ledger().overdraft(), 0);
+}
+
+TEST_F(AccountStory, ACapThatFallsQuietReturnsToItsDefaultSlices) {
+  report(0, 2);
+  pass(200ms);
+  report(0, 0);
+  pass(tuning::kQuietTime + 10s);
+  int open = 0;
+  accounts.for_each(now, [&](Account&) { ++open; });
+  EXPECT_EQ(open, 0);
+  for (const ServerView& server : servers) EXPECT_TRUE(server.claims.empty());
+}
+
+}  // namespace
+}  // namespace tidegate

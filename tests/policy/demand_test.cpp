@@ -1,0 +1,85 @@
+#include "policy/demand.h"
+
+#include <gtest/gtest.h>
+
+#include "support/dice.h"
+
+namespace tidegate {
+namespace {
+
+constexpr double kBytes = 1500;
+
+class DemandStory : public testing::Test {
+ protected:
+  void offer_evenly(double per_second, Duration span, int train = 1) {
+    for (const Instant end = now + span; now < end;) {
+      now += from_seconds(1 / per_second);
+      for (int i = 0; i < train; ++i) estimator.add(now + i * 1us, kBytes, 1);
+    }
+  }
+
+  [[nodiscard]] double packets_per_second() const { return estimator.rate() / kBytes; }
+
+  Instant now{100s};
+  DemandEstimator estimator;
+};
+
+TEST_F(DemandStory, FollowsAStepEitherWay) {
+  for (const double per_second : {1000.0, 100'000.0, 2000.0, 500.0}) {
+    offer_evenly(per_second, 100ms);
+    EXPECT_NEAR(packets_per_second(), per_second, 0.25 * per_second);
+    offer_evenly(per_second, 2s);
+    EXPECT_NEAR(packets_per_second(), per_second, 0.02 * per_second);
+  }
+}
+
+TEST_F(DemandStory, ATrainIsOneArrival) {
+  offer_evenly(50, 5s, 40);
+  EXPECT_NEAR(estimator.lump(), 40 * kBytes, 4 * kBytes);
+  EXPECT_NEAR(estimator.demand().arrivals(), 50, 5);
+}
+
+TEST_F(DemandStory, AStallAndItsBacklogAreNeitherASurgeNorATrain) {
+  offer_evenly(2000, 2s);
+  now += 20ms;
+  for (int i = 0; i < 40; ++i) estimator.add(now, kBytes, 1);
+  offer_evenly(2000, 5ms);
+  EXPECT_NEAR(packets_per_second(), 2000, 400);
+  EXPECT_LT(estimator.lump(), 4 * kBytes);
+}
+
+TEST_F(DemandStory, SilenceEndsADenseFlowSoonAndAThinOneLate) {
+  offer_evenly(10'000, 1s);
+  EXPECT_LT(estimator.silent_at(), now + 25ms);
+  estimator.update(now += 25ms);
+  EXPECT_EQ(estimator.rate(), 0);
+  EXPECT_EQ(estimator.silent_at(), kNever);
+  offer_evenly(20, 5s);
+  estimator.update(now + 150ms);
+  EXPECT_NEAR(packets_per_second(), 20, 2);
+}
+
+TEST_F(DemandStory, RandomArrivalsSeldomLookLikeAChangeAndStayWithinTheStatedError) {
+  Dice dice(1);
+  constexpr int kArrivals = 200'000;
+  int outside = 0;
+  for (int i = 0; i < kArrivals; ++i) {
+    estimator.update(now += dice.gap(500));
+    estimator.add(now, kBytes, 1);
+    outside += std::abs(packets_per_second() - 500) > 4 * estimator.error() * packets_per_second() ? 1 : 0;
+  }
+  EXPECT_LT(estimator.restarts(), kArrivals / 500);
+  EXPECT_LT(outside, kArrivals / 20);
+}
+
+TEST_F(DemandStory, FindsABusyAddressInACrowdAndNeverOverstatesIt) {
+  Dice dice(1);
+  for (int i = 0; i < 5000; ++i)
+    estimator.add(now += 1ms, kBytes, static_cast<MemberKey>(i % 5 < 3 ? 1 : 3 + 2 * dice.below(1000)));
+  const float part = part_of(estimator.demand().members, 1, 0);
+  EXPECT_GT(part, 0.4);
+  EXPECT_LT(part, 0.61);
+}
+
+}  // namespace
+}  // namespace tidegate

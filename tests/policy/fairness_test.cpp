@@ -1,0 +1,52 @@
+#include "policy/fairness.h"
+
+#include <gtest/gtest.h>
+
+namespace tidegate {
+namespace {
+
+constexpr double kCap = 1e6;
+constexpr MemberKey kFlood = 1;
+constexpr MemberKey kDownload = 3;
+constexpr MemberKey kPing = 5;
+
+Demand from(MemberKey key, double load) { return {.rate = load * kCap, .members = {{{key, 1}}}}; }
+
+TEST(Fairness, ACapWithRoomThinsNobody) {
+  const Fairness fairness = share_fairly(std::array{from(kFlood, 0.5), from(kPing, 0.2)}, kCap);
+  EXPECT_FALSE(fairness.is_thinning());
+  EXPECT_EQ(fairness.passing(kFlood), 1);
+}
+
+TEST(Fairness, HeavyAddressesGetOneRateAndLightOnesAllTheyOffer) {
+  const std::array demands{from(kFlood, 20), from(kDownload, 0.8), from(kPing, 0.001)};
+  const Fairness fairness = share_fairly(demands, kCap);
+  EXPECT_EQ(fairness.chance(kPing), 1);
+  EXPECT_NEAR(fairness.passing(demands[0]), kCap / 2, 0.02 * kCap);
+  EXPECT_NEAR(fairness.passing(demands[1]), kCap / 2, 0.02 * kCap);
+  EXPECT_EQ(fairness.chance(7), 1) << "an address that has not been seen yet is light";
+}
+
+TEST(Fairness, AnAddressGainsNothingBySpreadingOverServers) {
+  std::vector<Demand> demands(50, from(kFlood, 0.1));
+  demands.push_back(from(kDownload, 2));
+  const Fairness fairness = share_fairly(demands, kCap);
+  EXPECT_NEAR(5 * fairness.passing(kFlood), 2 * fairness.passing(kDownload), 0.01);
+}
+
+TEST(Fairness, ACrowdOfSmallAddressesLosesEvenlyAndFillsTheCap) {
+  const std::array demands{Demand{.rate = kCap}, Demand{.rate = 3 * kCap}};
+  const Fairness fairness = share_fairly(demands, kCap);
+  EXPECT_NEAR(fairness.passing(demands[0]), kCap / 4, 0.02 * kCap);
+  EXPECT_NEAR(fairness.passing(demands[1]), 3 * kCap / 4, 0.02 * kCap);
+}
+
+TEST(Fairness, ServersAreToldOfLargeChangesAndOfTheEnd) {
+  const auto at = [](double load) { return share_fairly(std::array{from(kFlood, load)}, kCap); };
+  EXPECT_FALSE(at(2.01).differs_from(at(2)));
+  EXPECT_TRUE(at(4).differs_from(at(2)));
+  EXPECT_TRUE(at(0.1).differs_from(at(1)));
+}
+
+}  // namespace
+}  // namespace tidegate

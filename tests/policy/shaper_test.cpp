@@ -1,0 +1,83 @@
+#include "policy/shaper.h"
+
+#include <gtest/gtest.h>
+
+namespace tidegate {
+namespace {
+
+constexpr Rate kCap{8'000'000};
+constexpr std::uint32_t kPacket = 1000;  // A millisecond of the cap.
+constexpr Duration kQueue = 20ms;
+
+class ShaperStory : public testing::Test {
+ protected:
+  ShaperStory() {
+    meter.raise(now, kWholeCap, kLongAgo, kNever);
+    shaper.follow(now, meter, kCap);
+    shaper.set_limits({.burst = 5 * kPacket, .queue = kQueue, .lump = 1500});
+  }
+
+  Fit fit(Precedence precedence = {}) { return shaper.fit(now, meter, kPacket, precedence, kQueue); }
+  Duration wait_of(Shaper::Place place) { return shaper.turn(now, meter, place, kPacket) - now; }
+
+  // Returns how many packets found room.
+  int fill(Precedence precedence = {}) {
+    int packets = 0;
+    for (; fit(precedence) == Fit::kRoom; ++packets) places.push_back(shaper.join(now, kPacket));
+    return packets;
+  }
+
+  Instant now{100s};
+  Meter meter;
+  Shaper shaper;
+  std::vector<Shaper::Place> places;
+};
+
+TEST_F(ShaperStory, ABurstLeavesAtOnceAndTheQueueAtTheSharesRate) {
+  EXPECT_NEAR(fill(), 25, 1);
+  EXPECT_EQ(wait_of(places[4]), 0s);
+  EXPECT_NEAR(to_seconds(wait_of(places[15])), 0.010, 1e-6);
+  EXPECT_LE(wait_of(places.back()), kQueue);
+  now += 10ms;
+  EXPECT_NEAR(fill(), 10, 1);
+}
+
+TEST_F(ShaperStory, ExcessPacketsGiveWayToFairOnesAndThoseToLightOnes) {
+  EXPECT_GT(fill({Priority::kExcess}), 5);
+  EXPECT_GT(fill({Priority::kFair}), 0);
+  EXPECT_GT(fill({Priority::kLight}), 0);
+}
+
+TEST_F(ShaperStory, MarksComeBeforeDropsAndBuyNoLongerQueue) {
+  fill({.markable = true});
+  EXPECT_EQ(fit({.markable = true}), Fit::kMarked);
+  EXPECT_GT(fill(), 0);
+  EXPECT_EQ(fit({.markable = true}), Fit::kNoRoom);
+}
+
+TEST_F(ShaperStory, APacketThatIsWithdrawnGivesItsTurnToThoseBehind) {
+  fill();
+  const Duration before = wait_of(places.back());
+  shaper.withdraw(kPacket);
+  EXPECT_NEAR(to_seconds(before - wait_of(places.back())), 0.001, 1e-6);
+  EXPECT_EQ(fill(), 1);
+}
+
+TEST_F(ShaperStory, NothingFitsThatTheMeterWouldRefuse) {
+  meter.settle(meter.try_reserve(now, area(kWholeCap, kWindow), now, kNever).value(), now);
+  EXPECT_EQ(fit(), Fit::kNoRoom);
+  now += kWindow - 10ms;
+  EXPECT_EQ(fit(), Fit::kRoom);
+  EXPECT_EQ(wait_of(shaper.join(now, kPacket)), 10ms);
+}
+
+TEST_F(ShaperStory, AShareTooSmallForThePacketGivesItNoTurn) {
+  const Shaper::Place place = shaper.join(now, kPacket);
+  meter.cut(kWholeCap / 10'000);
+  shaper.follow(now, meter, kCap);
+  EXPECT_EQ(fit({Priority::kLight}), Fit::kNoRoom);
+  EXPECT_EQ(shaper.turn(now, meter, place, kPacket), kNever);
+}
+
+}  // namespace
+}  // namespace tidegate
