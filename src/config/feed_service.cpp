@@ -12,6 +12,10 @@ constexpr Duration kRoundGap = 20ms;
 constexpr std::size_t kBytesPerTurn = std::size_t{1} << 20U;
 constexpr Duration kPauseInRound = 500us;
 
+// A server asks again after 30 ms. Sending it a large answer twice would only delay the others' first.
+constexpr std::size_t kLargeAnswerBytes = std::size_t{256} << 10U;
+constexpr Duration kLargeAnswerTime = 200ms;
+
 // A snapshot pins the groups that have changed since, so few are kept, and not for long.
 constexpr Duration kSnapshotIdleLifetime = 5s;
 constexpr Duration kSnapshotSharedFor = 1s;
@@ -29,23 +33,29 @@ void FeedService::receive(Instant now, NodeId from, const wire::FeedMessage& mes
     send_chunk(now, from, message.chunk_request());
   } else if (message.has_delta_request()) {
     const wire::DeltaRequest& request = message.delta_request();
+    const auto sent = large_answers_.find(from);
+    if (sent != large_answers_.end() && sent->second.first == request.after() && now < sent->second.second)
+      return;
+    waiting_[from] = request;
     // One that has missed only what the coming round holds can wait for it.
-    if (request.after() < std::min(answered_version_, machine_.version())) {
-      waiting_.erase(from);
-      outbox_.send(from, machine_.deltas().answer(request.after()));
-    } else {
-      waiting_[from] = request;
-    }
+    if (request.after() < std::min(answered_version_, machine_.version()) && go_on_at_ == kNever)
+      go_on_at_ = now;
   }
 }
 
 void FeedService::tick(Instant now) {
-  if (answered_version_ != machine_.version() && now >= next_round_ && go_on_at_ == kNever) {
+  if (answered_version_ != machine_.version() && now >= next_round_ && !in_round_) {
+    in_round_ = true;
     answered_version_ = machine_.version();
     next_round_ = now + kRoundGap;
     go_on_at_ = now;
   }
-  if (now >= go_on_at_) go_on_at_ = answer_some() ? now + kPauseInRound : kNever;
+  if (now >= go_on_at_) {
+    const bool more = answer_some(now);
+    go_on_at_ = more ? now + kPauseInRound : kNever;
+    in_round_ &= more;
+    next_round_ = std::max(next_round_, now + kPauseInRound);
+  }
   std::erase_if(offered_,
                 [&](const Offered& offered) { return now >= offered.last_used + kSnapshotIdleLifetime; });
 }
@@ -58,12 +68,12 @@ Instant FeedService::next_deadline() const {
 }
 
 // Says whether the round has more to send.
-bool FeedService::answer_some() {
+bool FeedService::answer_some(Instant now) {
   std::size_t bytes = 0;
   absl::btree_map<ConfigVersion, wire::Envelope> answers;
   for (auto entry = waiting_.begin(); entry != waiting_.end();) {
     const auto& [server, request] = *entry;
-    if (request.after() >= answered_version_) {
+    if (request.after() >= std::min(answered_version_, machine_.version())) {
       ++entry;
       continue;
     }
@@ -71,7 +81,9 @@ bool FeedService::answer_some() {
     wire::Envelope& answer = answers[request.after()];
     if (!answer.has_feed()) answer = machine_.deltas().answer(request.after());
     outbox_.send(server, answer);
-    bytes += answer.ByteSizeLong();
+    const std::size_t size = answer.ByteSizeLong();
+    if (size > kLargeAnswerBytes) large_answers_[server] = {request.after(), now + kLargeAnswerTime};
+    bytes += size;
     entry = waiting_.erase(entry);
   }
   return false;

@@ -2,6 +2,7 @@
 
 #include <absl/container/btree_map.h>
 
+#include <utility>
 #include <vector>
 
 #include "base/node_id.h"
@@ -31,7 +32,7 @@ class FeedService {
     Instant last_used;
   };
 
-  [[nodiscard]] bool answer_some();
+  [[nodiscard]] bool answer_some(Instant now);
   void send_chunk(Instant now, NodeId to, const wire::ChunkRequest& request);
   [[nodiscard]] std::size_t kept_bytes() const;
   Offered& recent_snapshot(Instant now, ConfigVersion at_least);
@@ -39,9 +40,12 @@ class FeedService {
   const ConfigMachine& machine_;
   Outbox& outbox_;
   absl::btree_map<NodeId, wire::DeltaRequest> waiting_;
+  absl::btree_map<NodeId, std::pair<ConfigVersion, Instant>>
+      large_answers_;  // What each follows, and when it is overdue.
   ConfigVersion answered_version_ = 0;
+  bool in_round_ = false;
   Instant next_round_ = kLongAgo;
-  Instant go_on_at_ = kNever;     // With a round that is partly sent.
+  Instant go_on_at_ = kNever;     // With a round that is partly sent, or with requests that came late.
   std::vector<Offered> offered_;  // Oldest first.
 };
 

@@ -22,10 +22,6 @@ class TableWriter {
   TableWriter& operator=(const TableWriter&) = delete;
   ~TableWriter() { flush(); }
 
-  void erase_packed(std::string_view packed) {
-    while (const auto member = take_member(packed)) write(*member, kNoGroup);
-  }
-
   // With no holder, the member is removed.
   void write(const Prefix& member, GroupId holder) {
     table_.prefetch(member);
@@ -49,6 +45,13 @@ bool has_valid_slots(const wire::GroupEdit& group) {
   return group.id() != kNoGroup && std::max(group.id(), group.parent()) < kMaxGroups;
 }
 
+void for_each_removed(const wire::TableEdit& edit, const auto& visit) {
+  for (const std::string& gaps : edit.removed()) {
+    GapReader reader(gaps);
+    for (Prefix member; reader.read(member);) visit(member);
+  }
+}
+
 // The members that the edit adds, leaving out ceilings.
 std::vector<Prefix> additions(const wire::TableEdit& edit) {
   std::vector<Prefix> members;
@@ -62,12 +65,11 @@ std::vector<Prefix> additions(const wire::TableEdit& edit) {
 // The members that the edit removes, and some of whose addresses it adds again.
 std::vector<Prefix> moving(const wire::TableEdit& edit) {
   std::vector<Prefix> members;
-  std::string_view packed = edit.removed();
-  if (packed.empty()) return members;
+  if (edit.removed().empty()) return members;
   const std::vector<Prefix> added = cover_of(additions(edit));
-  while (const auto member = take_member(packed)) {
-    if (!overlapping(added, *member).empty()) members.push_back(*member);
-  }
+  for_each_removed(edit, [&](const Prefix& member) {
+    if (!overlapping(added, member).empty()) members.push_back(member);
+  });
   return members;
 }
 
@@ -113,7 +115,7 @@ void GroupTable::write(const wire::TableEdit& edit) {
   };
   for (std::string_view gone = edit.removed_ceilings(); const auto member = take_member(gone);)
     addresses_.erase_ceiling(*member);
-  writer.erase_packed(edit.removed());
+  for_each_removed(edit, [&](const Prefix& member) { writer.write(member, kNoGroup); });
   for (const wire::GroupEdit& group : edit.groups()) {
     GapReader added(group.added_gaps());
     for (Prefix member; has_valid_slots(group) && added.read(member);) add(member, group.id());

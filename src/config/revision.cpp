@@ -114,7 +114,7 @@ wire::GroupEdit& append_limits(GroupId id, const GroupLimits& limits, wire::Tabl
 
 void append_edit(const Revision& revision, wire::TableEdit& edit) {
   edit.set_weight(edit.weight() + weight_of(revision.removed) + weight_of(revision.added));
-  edit.mutable_removed()->append(pack_members(revision.removed));
+  if (!revision.removed.empty()) edit.add_removed(to_gaps(pack_members(revision.removed)));
   append_limits(revision.either().id, limits_in(revision.after), edit)
       .set_added_gaps(to_gaps(pack_members(revision.added)));
   const int slots = edit.groups_size();

@@ -491,6 +491,30 @@ TEST_F(Feed, ALargeRoundIsSentInPartsAndReachesEveryone) {
   for (std::uint16_t i = 0; i < 300; ++i) EXPECT_EQ(fleet.answered.count(server_id(i)), 1);
 }
 
+TEST_F(Feed, LateAndRepeatedRequestsForALargeChangeArePacedToo) {
+  struct : Outbox {
+    void send(NodeId to, const wire::Envelope& /*message*/) override { answered.insert(to); }
+    std::multiset<NodeId> answered;
+  } fleet;
+  FeedService service(*replicas[0].machine, fleet);
+  wire::FeedMessage request;
+  request.mutable_delta_request()->set_after(replicas[0].machine->version());
+  wire::GroupChange change = put("large", "");
+  for (std::uint64_t i = 0; i < 50'000; ++i)
+    append_member(*change.mutable_put()->mutable_members(), Prefix::single(Address::ipv6(1 + i, 0)));
+  commit(batch({change}));
+  service.tick(now);
+  for (const std::size_t answers : {1, 1, 2}) {
+    const std::size_t before = fleet.answered.size();
+    for (std::uint16_t i = 0; i < 30; ++i) service.receive(now, server_id(i), request);
+    service.tick(now);
+    EXPECT_LE(fleet.answered.size(), before + 3);
+    while (service.next_deadline() != kNever) service.tick(service.next_deadline());
+    EXPECT_EQ(fleet.answered.size(), 30 * answers);
+    now += 150ms;
+  }
+}
+
 TEST_F(Feed, ServersPrepareForWhatAnImportWillHoldAndSurviveAWrongPlan) {
   const std::vector<ImportRow> rows = many_rows(70, 1000, 0x64400000);
   const TablePlan right = preview_import(replicas[0].machine->view(), rows, ImportMode::kReplace).plan;

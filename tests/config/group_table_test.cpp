@@ -18,7 +18,7 @@ TEST(GroupTable, AnotherThreadFindsAMovingMemberInOneOfItsGroups) {
   GroupTable table;
   const auto move_to = [&](GroupId id) {
     wire::TableEdit edit;
-    edit.set_removed(pack_members(members));
+    edit.add_removed(to_gaps(pack_members(members)));
     edit.add_groups()->set_id(id);
     edit.mutable_groups(0)->set_added_gaps(to_gaps(pack_members(members)));
     table.edit(edit);
