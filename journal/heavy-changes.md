@@ -48,3 +48,9 @@ One heavy change at a time from each replica was not enough. With 449,000 groups
 `PUT`s ended four leases. So a heavy change names the one that it follows, and the log sends back the losers.
 
 A loser's 3.4 MB still pass through the log. That is the likely reason why a flood costs up to 4%, but it was not traced.
+
+## More servers
+
+With 16 servers, replacing the /125s left 80 to 95%. A timer on the replicas' loops showed turns of 64 to 80 ms of CPU. Servers ask
+again after 30 ms, and a late request was answered at once, with 4 MB. Pacing those answers, not repeating them, and sending removed
+members as gaps brought it to 92 to 96%. That is still more than 2% lost. The next step is to cut large log entries and deltas into pieces.
