@@ -29,7 +29,8 @@ install(TARGETS tidegate_library EXPORT tidegate)
 install(DIRECTORY include/ TYPE INCLUDE)
 set(package_folder ${CMAKE_INSTALL_LIBDIR}/cmake/tidegate)
 install(EXPORT tidegate NAMESPACE tidegate:: FILE tidegate-config.cmake DESTINATION ${package_folder})
-write_basic_package_version_file(${made}/tidegate-config-version.cmake COMPATIBILITY SameMinorVersion)
+# The C interface only grows, so a program that asks for an earlier release still builds.
+write_basic_package_version_file(${made}/tidegate-config-version.cmake COMPATIBILITY SameMajorVersion)
 install(FILES ${made}/tidegate-config-version.cmake DESTINATION ${package_folder})
 
 set(CPACK_GENERATOR DEB)
