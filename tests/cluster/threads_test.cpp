@@ -27,7 +27,7 @@ TEST_P(ThreadedCluster, KeepsTheCapAndEachFlowsOrderWhileTrafficMoves) {
   for (const auto& server : cluster_->manifest().servers) EXPECT_EQ(cluster_->report(server.id).crashes, 0);
 }
 
-// The first holds packets, and the second is a torrent.
+// A thin cap, and a dense one.
 INSTANTIATE_TEST_SUITE_P(Caps, ThreadedCluster, testing::Values(10'000'000, 500'000'000));
 
 }  // namespace
