@@ -61,7 +61,7 @@ The changes were not measured apart, so a row does not prove a cause. Moves hard
 
 ## The release `ae73a8f` against `44e1f37`
 
-One run of each in turn, with the seeds and lengths of [Performance](../docs/performance.md#failures-and-hard-cases), which also gives the host's load.
+One run of each in turn, with the seeds and lengths of [Performance](past-figures.md#failures-and-hard-cases), which also gives the host's load.
 Every promise held for the release. Its cores waited 30 s for the host with seed 8810, 1 s with 8811 and 112 s with 8812.
 
 | run | figure | `ae73a8f` | `44e1f37` |

@@ -26,7 +26,7 @@ Release 0.1.0 kept all accounts on the leader's one thread. With caps of 10 to 4
 In B, reports queue by shard, and shards write grants to their own mail, which the main thread posts. The result is therefore the same in any order, and the
 simulator runs the same code in turn. Accounts with packets between two caps stay on the main thread. Helpers wake only for a round of over 400 µs, so 96 servers at peak do not use them.
 
-Both ran with 1,000 servers and 300,000 groups on [the same 23 machines](../docs/real-machines.md#up-to-1000-servers), once each. B is `45068d7`, and A is that with the
+Both ran with 1,000 servers and 300,000 groups on [the same 23 machines](past-figures.md#up-to-1000-servers), once each. B is `45068d7`, and A is that with the
 threads of `53fa28d` turned off.
 
 | run | figure | A | B |
