@@ -16,6 +16,7 @@ constexpr Span kAlways{-kForever, kForever};
 struct Step {
   Duration at;
   std::function<void(Network&)> apply;
+  bool leaves_a_moment = false;  // The next step finds its effect observed, even if no time has passed.
 };
 
 bool starts_nodes(const FaultRecord& record) {
@@ -47,8 +48,10 @@ Duration time_ready(const History& history, const FaultRecord& start, NodeId nod
 std::vector<Step> steps_of(const History& history, bool optimist, std::vector<Disturbance>& disturbances) {
   std::vector<Step> steps;
   for (const FaultRecord& record : history.faults) {
-    steps.push_back(
-        {time_seen(record, optimist), [&record](Network& network) { network.apply(record.fault); }});
+    // A process that wakes may answer what waits in its sockets, however soon it is paused again.
+    steps.push_back({time_seen(record, optimist),
+                     [&record](Network& network) { network.apply(record.fault); },
+                     optimist && record.fault.action == FaultAction::kResume});
     if (optimist || !starts_nodes(record)) continue;
     for (const NodeId node : record.fault.target) {
       const Duration at = time_ready(history, record, node);
@@ -72,9 +75,12 @@ std::vector<Step> steps_of(const History& history, bool optimist, std::vector<Di
 template <typename Observe>
 void replay(Network network, const std::vector<Step>& steps, Observe observe) {
   Duration from = kAlways.from;
+  Duration least{};
   for (const Step& step : steps) {
-    if (step.at > from) observe(network, Span{from, step.at});
+    const Span span{from, std::max(step.at, from + least)};
+    if (!span.empty()) observe(network, span);
     from = step.at;
+    least = Duration{step.leaves_a_moment ? 1 : 0};
     step.apply(network);
   }
   observe(network, Span{from, kAlways.until});

@@ -146,6 +146,17 @@ TEST(Promises, AServerThatReachesAMajorityKeepsItsLease) {
   EXPECT_THAT(report.unleased, IsEmpty());
 }
 
+TEST(Promises, AReplicaThatWakesForNoTimeMayRenewLeasesFromItsBacklog) {
+  PlantedRun run;
+  run.add_busy_group(Mode::kStrict, {3});
+  run.fault(4s, "pause", "a0-1");
+  run.fault(4300ms, "resume", "a1");
+  run.fault(4300ms, "pause", "a1");
+  EXPECT_THAT(broken(run.limit([](Duration at) { return at < 4700ms ? 20 : 4; })), IsEmpty());
+  EXPECT_THAT(broken(run.limit([](Duration at) { return at < 4800ms ? 20 : 4; })),
+              ElementsAre(Promise::kSafeShare));
+}
+
 TEST(Promises, ABatchThatLeavesAfterAPauseCountsWhenItArrives) {
   PlantedRun run;
   run.add_busy_group();
