@@ -112,3 +112,21 @@ One command with 1.5 million members would hold each replica for 0.6 s, which is
 - **Versions that repeat.** A replica told to trust an old disk would number versions again, and a server that was
   ahead would skip those changes for good. A digest of the history would detect that only once the replicas had caught
   up with the server. A leap in the version makes every server load a snapshot at once (e4285dc).
+
+## The feed, case by case
+
+| Situation | What happens |
+| --- | --- |
+| A server is up to date | Its request waits at one replica, which answers when a change arrives. Nothing is sent meanwhile |
+| Changes arrive in a stream | A replica answers in rounds, 20 ms apart |
+| A change is large | A replica sends about 1 MiB at a time, and the same answer to one server at most every 200 ms |
+| A message is lost, or the replica fails | Heartbeat answers show a newer version. After 30 ms the server asks a replica that has it |
+| A server starts, or is behind by more than a replica's 16 MiB of deltas | It fetches a snapshot in chunks of about 40,000 members, and keeps its old table until the new one is whole |
+| Many servers do so at once | A replica builds each chunk once, and keeps up to 128 MiB of them |
+| The replica fails during that | Another carries on from the same chunk if it has the same version, and otherwise starts over |
+| The allocators are out of reach | A pledge shows that a peer is ahead, and the server fetches deltas from it. Each keeps the last 1 MiB |
+| Those deltas are gone too, or the server has just started | It copies the tables of a peer, in chunks of 8,192 members. A peer serves one server at a time, a chunk every 2 ms at most. A change, or another peer, starts the copy over |
+| One replica is ready before the others | A server also asks its own replica for every 16th chunk, and goes on with the one that answers first |
+| A replica starts with `--trust-disk` | The version leaps by 10⁹, so servers that knew of lost changes load a snapshot |
+
+Members travel as the gaps between sorted addresses.

@@ -92,3 +92,20 @@ log's one writer up, and a backup is the same bytes.
 With 128 writers on 96 servers (`admin_bench` at dd76720, on 32 cores with a load average near 90 from other work), the
 region acknowledged 4,921 changes a second. With one follower killed, so that every change needed the witnesses, it was
 4,009. A lone writer's median went from 4.5 to 10.8 ms, because claims to witnesses are paced at 10,000 a second.
+
+## The rules of elections
+
+The leader sends a heartbeat every 20 ms. If the heartbeats stop, its followers campaign in turn: the first after 120 ms, the next
+50 ms later. One that is still loading its state campaigns last. A replica that was cut off does not depose the leader on
+its return, but one on a slow path that campaigned during the election can force one more. A candidate repeats its requests every 40 ms, and waits longer after each vote that was too slow, up to 3.2 s. The leader hands over when
+
+- it is stopped on purpose, or removed;
+- it has heard no majority for 200 ms;
+- its disk fails a write or is 500 ms behind, and the others have gone on without it;
+- its links to a majority answer under 40% of its heartbeats;
+- for 150 ms a follower has heard over half of the servers on round trips under 50 ms, and it has not. Overload looks the
+  same, so a replica that was well placed as a follower does this at most once in 10 s. If no follower has taken over 100 ms later and the others are a
+  majority, it simply stops leading.
+
+Two replicas that are cut from each other elect, replicate and pass the restart gate through a third that reaches both. A leader whose majority rests on such a detour
+hands over to that third.

@@ -233,3 +233,49 @@ With the address and undefined-behaviour sanitizers, no target failed at 64d0aa9
 | `live_messages` | 240 | 1,971 |
 
 `live_messages` leaves consensus messages alone, as Raft assumes that its peers do not lie.
+
+## What the two families draw
+
+### A schedule of storms
+
+This is the default family, `storms`. A schedule lasts at least 30 s. It is a series of storms, each of one to four overlapping faults, with repairs
+in any order, some of them left for later.
+
+| | drawn from |
+| --- | --- |
+| region | 4 to 24 servers, and 96 in every 1,000th seed; 3 or 5 replicas; K of 0 or the default |
+| traffic | one group over its cap throughout, and three whose traffic moves; 64 to 9,000 bytes; even, Poisson and trains; both modes; packets between two groups |
+| configuration | cap and mode changes and member moves close to faults; up to four racing admin clients, who miss a tenth of their answers; a staged import |
+| clocks | any origin, and up to 999 ppm apart; timers up to 2 ms late |
+| network, always | up to 2 ms of delay and 3 ms of jitter, 1% loss, and 2% of messages repeated up to 3 s later |
+| network faults | two-way, one-way and partial partitions, flapping, replicas in reach only in turn, delay up to 400 ms and loss up to 60%; a server that hears no configuration |
+| processes | killed, stopped, wiped or paused, from one to all. Most pauses of a server fall between admitting a batch and sending it, and its sockets fill up meanwhile. In the family `loads`, a pause may stop the clock of a replica, or of a server that a reminder reaches |
+| replicas | leaders unseated in quick succession; a lost majority (for ten minutes in every 5,000th seed); most killed and one restarted; all restarted; a cold start; in the family `loads`, owners paused in quick succession |
+| disks | slow, stuck or full; a write in flight at a crash is kept or lost; an old or empty disk, also while the only other holder of a change is down; frequent snapshots; in the family `loads`, slow disks under which the floor is still owed |
+| fleet | servers drained or declared off, and added again; a replica replaced; a second process with a node's name. Removed nodes keep running |
+
+Code runs in no simulated time here. Neither family has HTTP, authentication, corrupt files or the wall clock; the tests on real processes cover those.
+
+### A schedule of loads
+
+A schedule of `--family loads` lasts 6 to about 20 s, on 1 to 96 servers, with the clocks and the usual network of the other family. Half have one storm of up
+to three faults, which may include a power cut while a replica stays down. Each has one scene, and a bystander on every server: a 10 Mbps cap at a load of 1.02 to 1.5. "Near the cap" is a load of 1.02 to 1.2.
+
+| scene | traffic |
+| --- | --- |
+| move | near the cap before and after one or two moves, of all of it or a part, to one server, some or all |
+| trains | the same in trains of up to 100 packets, some of them huge |
+| crowd | 10 to 300 full groups on one server, beside one under its cap |
+| fan-in | 2 to 12 senders fill one receiver; half the time they fill their own caps too |
+| fan-out | one full sender to 2 to 30 receivers, of which up to three are full |
+| scan | one full sender of 64-byte packets to 100 to 10,000 groups |
+| flood | 3 to 100 times the cap in small packets, beside another address of the group |
+| fast | 1 to 25 Gbps, and rarely 100, 200 or 400, near the cap, with a move; some between two groups. One at 400 Gbps needs about 1 GB |
+
+Except for huge trains, the traffic is of a kind that one central shaper with a 290 ms queue carries: `Loads.OweNoFloorThatACentralShaperMisses` checks that.
+
+In 60% of the schedules code takes time. Each node has one core, and pays a fixed price for each step, message, byte of a slice message and packet, so the run still repeats
+exactly. The prices are 1 µs, 5 µs, 100 ns and 1 µs, times a third to three. Packets get cheaper where they would take over 30% of a server's core.
+Prices show a protocol that says too much, but not a slow algorithm: `--server-slowdown` and `--allocator-slowdown` do.
+
+A new kind of fault goes into `Weather::loads_recipes()` in `src/sim/random_storms.cpp`. The other family's list never changes, so that its seeds keep their meaning.
