@@ -125,6 +125,7 @@ Instant Policer::serve_first(Instant now, Queue& queue) {
     drop(ticket, slowest(now, queue.path, packet));
     return now;
   }
+  if (gates_.has_pool()) leave_cut_slices(now, queue);
   TokenClient::OpenAsk* ask = tokens_.ask_of(packet);
   if (packet.unplaced != 0 && (ask == nullptr || !ask->answered || !gates_.has_pool())) {
     const bool overdue = now > packet.arrived + answer_time_ + tuning::kOverdue / 2;
@@ -175,6 +176,27 @@ bool Policer::try_slices_instead(Instant now, HeldPacket& packet, bool overdue) 
   return true;
 }
 
+// A slice that was cut under the queue would keep its packets for long, or for ever. They ask the pool
+// instead.
+void Policer::leave_cut_slices(Instant now, Queue& queue) {
+  const HeldPacket& first = queues_[queue.first];
+  for (std::size_t i = 0; i < queue.path.size; ++i) {
+    Gate& gate = queue.path[i];
+    if (has(first.unplaced, i) || gate.cut_at < first.arrived ||
+        gate.shaper.turn(now, gate.allowance.meter(), first.places[i], first.length) <=
+            now + gate.shaper.limits().queue)
+      continue;
+    for (Ticket ticket = queue.first; ticket != kNoTicket; ticket = queues_[ticket].next) {
+      HeldPacket& packet = queues_[ticket];
+      if (has(packet.unplaced, i)) continue;
+      gate.shaper.withdraw(packet.length);
+      if (packet.unplaced == 0) ++queue.unplaced;
+      packet.unplaced |= 1U << i;
+      tokens_.ask_again(packet);
+    }
+  }
+}
+
 void Policer::wake(Queue& queue, Instant at) {
   timers_.wake(queue.key, queue, at + (kTimerGrain - at.time_since_epoch() % kTimerGrain) % kTimerGrain);
 }
@@ -185,7 +207,7 @@ void Policer::drop(Ticket ticket, std::size_t refuser, bool for_room) {
   for (std::size_t i = 0; i < path.size; ++i) {
     if (!has(packet.unplaced, i)) path[i].shaper.withdraw(packet.length);
   }
-  count_drop(path[refuser], packet.length, for_room);
+  count_drop(path[refuser], packet.length, for_room || packet.in_burst);
   finish(ticket, Verdict::kDrop);
 }
 

@@ -26,6 +26,7 @@ struct Gate {
   Instant wake_at = kNever;      // To look for silence.
   double unasked_demand = 0;     // Bytes dropped without an ask since the last one.
   Instant raised_at = kLongAgo;  // When the slice last grew.
+  Instant cut_at = kLongAgo;
   Instant asked_at = kLongAgo;
   Instant tokens_paid_by = kLongAgo;
 

@@ -74,7 +74,7 @@ Instant GateTable::grant(Instant now, CapId cap, Share slice, Instant since, boo
   keep_up(now);
   Gate& gate = open(now, cap);
   gate.has_own_slice = !is_default;
-  if (slice > gate.allowance.slice()) gate.raised_at = now;
+  if (slice != gate.allowance.slice()) (slice > gate.allowance.slice() ? gate.raised_at : gate.cut_at) = now;
   gate.slice_is_all = gate.slice_is_all && slice > 0 && !is_default;
   if (is_default) {
     gate.allowance.replace(now, ladder_, std::min(slice, default_slice_), now);

@@ -66,6 +66,9 @@ Decision Policer::offer(Instant now, QueueKey key, const Path& path, const Packe
     packet.marked |= fit == Fit::kMarked;
     if (fit != Fit::kNoRoom) continue;
     packet.unplaced |= 1U << i;
+    packet.in_burst |=
+        static_cast<double>(gate.held_bytes) >
+        bytes_per_second(kWholeCap, gate.allowance.cap()) * to_seconds(tuning::kLongestHold) / 2;
     // Asks spare a stale figure from costing bandwidth, but a slice does that too, and a slow owner needs
     // relief.
     const bool sparing = (gate.has_own_slice && gate.shaper.rate() > 0) || answer_time_ > tuning::kOverdue;

@@ -67,6 +67,7 @@ class Policer {
   void serve(Instant now, Queue& queue);
   [[nodiscard]] Instant serve_first(Instant now, Queue& queue);
   [[nodiscard]] bool try_slices_instead(Instant now, HeldPacket& packet, bool overdue);
+  void leave_cut_slices(Instant now, Queue& queue);
   void wake(Queue& queue, Instant at);
   void drop(Ticket ticket, std::size_t refuser, bool for_room = false);
   void finish(Ticket ticket, Verdict verdict);

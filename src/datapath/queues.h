@@ -18,6 +18,7 @@ struct Packet {
   std::uint32_t length = 0;
   Precedence precedence;
   bool marked = false;
+  bool in_burst = false;  // So much was held before it that not even the whole cap would have helped soon.
   bool in_train = false;  // It came with the last packet that needed a token.
   PathMask unplaced = 0;  // The caps that a token must pay. It has a place at the slices of the others.
   std::array<MemberKey, 2> keys{};         // By Direction.

@@ -42,7 +42,7 @@ Instant DemandEstimator::silent_at() const {
 }
 
 Demand DemandEstimator::demand() const {
-  Demand demand{.rate = rate_, .lump = lump_};
+  Demand demand{.rate = rate_, .lump = lump_, .train = train_};
   if (rate_ <= 0) return demand;
   demand.noise = std::sqrt(scatter_ / (rate_ * memory_seconds()));
   for (std::size_t i = 0; i < members_.size(); ++i) {
@@ -70,6 +70,8 @@ void DemandEstimator::close_arrival() {
   const double surprise = std::min(std::abs(bytes - expected), largest);
   weight_ = weight_ * faded + counted;
   lump_ += (counted - lump_) * counted / weight_;
+  train_weight_ = train_weight_ * faded * faded + counted * counted;
+  train_ += (counted - train_) * counted * counted / train_weight_;
   scatter_ += (surprise * surprise - scatter_ * counted) / weight_;
   peak_ = std::max({peak_ * faded, counted, tuning::kFullPacket});
   if (arrived_at_ >= largest_set_at_ + tuning::kLumpGrowthTime) {

@@ -37,8 +37,9 @@ using MemberParts = std::array<MemberPart, tuning::kTopMembers>;
 struct Demand {
   double rate = 0;  // Bytes a second.
   double lump = tuning::kFullPacket;
-  double noise = 0;       // The standard error of a settled estimate, over the rate.
-  MemberParts members{};  // At least these parts of the rate are these addresses'.
+  double train = tuning::kFullPacket;  // The size of the large arrivals, if they are more than a few.
+  double noise = 0;                    // The standard error of a settled estimate, over the rate.
+  MemberParts members{};               // At least these parts of the rate are these addresses'.
 
   [[nodiscard]] double arrivals() const { return rate / lump; }
 };
@@ -106,7 +107,9 @@ class DemandEstimator {
   double lump_ = tuning::kFullPacket;
   double scatter_ = tuning::kFullPacket;  // Variance over mean: the lump if arrivals are random, 0 if even.
   double weight_ = 0;                     // Bytes behind those two.
-  double peak_ = tuning::kFullPacket;     // The largest recent arrival.
+  double train_ = tuning::kFullPacket;    // Weighted by the square of the size, as the lump is by the size.
+  double train_weight_ = 0;
+  double peak_ = tuning::kFullPacket;                                   // The largest recent arrival.
   double largest_arrival_ = tuning::kLumpGrowth * tuning::kFullPacket;  // That is believed.
   Instant largest_set_at_ = kLongAgo;
 

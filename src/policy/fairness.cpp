@@ -70,8 +70,12 @@ Fairness share_fairly(std::span<const Demand> demands, double capacity) {
   Fairness fairness;
   std::size_t listed = 0;
   for (const Member& member : members) {
-    const double rate = std::min(member.rate, left * member.weight / weights);
-    left -= rate;
+    // TCP swings about its mean, and would get much less than a flood beside it if it were held to the same.
+    const bool dwarfed =
+        member.rate / member.weight * tuning::kDwarfed < members.back().rate / members.back().weight;
+    const double rate =
+        std::min(member.rate, left * member.weight / weights * (dwarfed ? tuning::kSwing : 1));
+    left = std::max(1.0, left - rate);
     weights -= member.weight;
     const auto chance = static_cast<float>(rate < member.rate ? rate / member.rate : 1);
     if (member.key == 0) {

@@ -21,11 +21,12 @@ namespace {
                                Duration round_trip) {
   const double batches = share * to_seconds(tuning::kPoolBurst);
 
-  const double buffer = buffer_for(asked.rate, asked.lump, share);
-  if (asked.lump < tuning::kLumpy * cap) return {buffer + batches, tuning::kPoolQueue, asked.lump};
+  const double buffer =
+      std::max(buffer_for(asked.rate, asked.lump, share), tuning::kFewestLumps * asked.train);
+  if (asked.train < tuning::kLumpy * cap) return {buffer + batches, tuning::kPoolQueue, asked.train};
   const Duration longest = fairness.huge_trains ? tuning::kLongestHugeHold : tuning::kLongestQueue;
   // A pause is lost for good unless the pool catches up, and with little overload there are many.
-  const double catching_up = std::max(0.0, buffer - 1.5 * tuning::kFewestLumps * asked.lump);
+  const double catching_up = std::max(0.0, buffer - 1.5 * tuning::kFewestLumps * asked.train);
   // A token counts for a round trip longer than a second, and so keeps that much of a burst out of some
   // second.
   const double spread =
@@ -33,7 +34,7 @@ namespace {
   return {batches + tuning::kLumpy * cap + catching_up,
           std::min(longest,
                    from_seconds(std::min(2 * buffer, tuning::kMostHeldBytes / 3.0) / std::max(1.0, share))),
-          asked.lump, spread};
+          asked.train, spread};
 }
 
 class Division {

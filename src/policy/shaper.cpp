@@ -34,13 +34,16 @@ Fit Shaper::fit(Instant now, const Meter& meter, std::uint32_t bytes, Precedence
   const double backlog = joined_ - drained(now);
   const double short_queue = rate_ * to_seconds(std::min(queue, tuning::kLongestSliceQueue));
   const double reserve =
-      std::min(std::max(short_queue / 2, tuning::kFairLumps * (limits_.lump - tuning::kFullPacket)),
+      std::min(std::max(short_queue / 4, tuning::kFairLumps * (limits_.lump - tuning::kFullPacket)),
                (ahead + rate_ * to_seconds(queue)) / 2);
   // `kept` is how much of the reserve for fair packets this one must leave.
+  // Or the last of the guard's room would always go to small packets.
+  const auto needed =
+      static_cast<std::uint64_t>(std::max<double>(bytes, std::min(limits_.lump, tuning::kFullPacket)));
   const auto fits = [&](double kept, Duration more = {}) {
     return backlog + kept * reserve <= ahead + rate_ * to_seconds(queue + more) &&
            meter.guard_allows(now + queue + more + held_up,
-                              price_.of(queued_ + bytes + static_cast<std::uint64_t>(kept * reserve)));
+                              price_.of(queued_ + needed + static_cast<std::uint64_t>(kept * reserve)));
   };
   if (precedence.priority == Priority::kLight)
     return fits(0, tuning::kLightQueue) ? Fit::kRoom : Fit::kNoRoom;
@@ -67,7 +70,10 @@ Instant Shaper::turn(Instant now, const Meter& meter, Place place, std::uint32_t
   const Duration catching_up = time_for(ahead, rate_) + limits_.catch_up;
   const Duration wait = std::max({time_for(place - drained(now) - ahead, rate_),
                                   sent_until_ - catching_up - now, spread_until_ - tuning::kPoolQueue - now});
-  return wait > 0s ? now + wait : meter.guard_opens(now, price_.of(bytes));
+  if (wait > 0s) return now + wait;
+  // Those that joined earlier come first at the guard too.
+  const double earlier = std::clamp(place - (joined_ - static_cast<double>(queued_)), 0.0, ahead);
+  return meter.guard_opens(now, price_.of(bytes + static_cast<std::uint64_t>(earlier)));
 }
 
 void Shaper::send(Instant now, std::uint32_t bytes) {

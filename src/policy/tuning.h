@@ -33,6 +33,8 @@ inline constexpr double kFairnessChange = 0.08;  // Of a chance to pass, before 
 // ---- Sharing a full cap
 
 inline constexpr double kFairPart = 0.9;  // Of the cap, in fair packets. Excess ones fill it, and drop first.
+inline constexpr double kDwarfed = 2;     // Beside an address that sends so many times as much,
+inline constexpr double kSwing = 1.25;    // one may have so many times the fair rate.
 inline constexpr double kAskedTimesFair =
     2.5;  // No more packets than so many times the fair ones are asked for,
 inline constexpr double kSparingTimesFair = 1.4;  // or this where asks are dear or little needed,
@@ -64,8 +66,8 @@ inline constexpr double kFewestLumps = 4;     // A share that is offered more ne
 inline constexpr double kOverloadLumps = 3;   // this many, over the part by which it is overloaded.
 inline constexpr Duration kSliceBurst = 2ms;  // More, for late reads.
 inline constexpr Duration kPoolBurst = 6ms;   // More, as asks come in batches.
-inline constexpr double kLumpy = 0.004;       // Of a second's cap. Larger lumps queue: a burst leaves a hole.
-inline constexpr Duration kLongestBurst = 90ms;    // Of a pool. Its hole must not cost the floor.
+inline constexpr double kLumpy = 0.003;       // Of a second's cap. Larger lumps queue: a burst leaves a hole.
+inline constexpr Duration kLongestBurst = 50ms;    // Of a pool. Its hole must not cost the floor.
 inline constexpr Duration kLongestCatchUp = 20ms;  // Beyond the burst. It returns as a hole a second later.
 inline constexpr double kSpreadLoss = 0.03;        // Of a second, to spreading large lumps too little.
 inline constexpr double kRepayment = 0.02;  // Of a share, to pay back a burst before the guard does at once.
@@ -76,7 +78,8 @@ inline constexpr double kSliceQueueBytes = 120'000;      // At the cap's rate. T
 inline constexpr Duration kShortestSliceQueue = 3ms;     // ...of at least this...
 inline constexpr Duration kLongestSliceQueue = 5ms;      // ...and at most this.
 inline constexpr Duration kPoolQueue = 2ms;              // For smooth traffic, on top of its round trip.
-inline constexpr double kFairLumps = 2;  // Kept for fair packets, or half of a short queue if that is more.
+inline constexpr double kFairLumps =
+    1.5;  // Kept for fair packets, or a quarter of a short queue if that is more.
 inline constexpr Duration kLightQueue = 15ms;        // More, for light addresses: few enough to delay nobody.
 inline constexpr Duration kLongestHold = 280ms;      // The promise is 300 ms; the rest is for late timers.
 inline constexpr Duration kTimerSlack = 10ms;        // A packet that is found this much later is not sent.

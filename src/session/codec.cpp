@@ -128,7 +128,7 @@ void write(const Advice& advice, wire::SliceAdvice& out) {
 Report read(const wire::SliceReport& in) {
   constexpr float kHighestRate = 1e15F;
   return {in.cap(),
-          {within(in.rate(), 0, kHighestRate), std::max<double>(1, in.lump()),
+          {within(in.rate(), 0, kHighestRate), std::max<double>(1, in.lump()), std::max<double>(1, in.lump()),
            std::min(1.0, in.noise_thousandths() / 1000.0), read(in.members())},
           static_cast<FairnessVersion>(in.fairness())};
 }
