@@ -65,7 +65,7 @@ TEST_F(BusySession, ANewOwnerTakesOverTheSlicesAsTheyAre) {
   servers[1].packet = 10'000;
   for (int step = 0; step == 0 || (step < 100 && !service.allocating()); ++step) pass(kStep);
   servers[0].connected = false;
-  pass(100ms);
+  pass(kLongestTokenDebt + 100ms);
   EXPECT_EQ(slice(0), before);
   EXPECT_LT(slice(1), 0.1);
   servers[0].connected = true;
