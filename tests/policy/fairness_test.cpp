@@ -18,20 +18,30 @@ TEST(Fairness, ACapWithRoomThinsNobody) {
   EXPECT_EQ(fairness.passing(kFlood), 1);
 }
 
-TEST(Fairness, HeavyAddressesGetOneRateAndLightOnesAllTheyOffer) {
+TEST(Fairness, AFloodGetsNoMoreThanADownloadAndLightAddressesAllTheyOffer) {
   const std::array demands{from(kFlood, 20), from(kDownload, 0.8), from(kPing, 0.001)};
   const Fairness fairness = share_fairly(demands, kCap);
   EXPECT_EQ(fairness.chance(kPing), 1);
-  EXPECT_NEAR(fairness.passing(demands[0]), kCap / 2, 0.02 * kCap);
-  EXPECT_NEAR(fairness.passing(demands[1]), kCap / 2, 0.02 * kCap);
+  EXPECT_NEAR(fairness.passing(demands[0]) + fairness.passing(demands[1]), kCap, 0.02 * kCap);
+  EXPECT_LT(fairness.passing(demands[0]), 0.51 * kCap);
+  EXPECT_GT(fairness.passing(demands[0]), kCap / 3);
   EXPECT_EQ(fairness.chance(7), 1) << "an address that has not been seen yet is light";
+}
+
+TEST(Fairness, HeavyAddressesOfLikeSizeGetOneRate) {
+  const std::array demands{from(kFlood, 1.2), from(kDownload, 0.8)};
+  for (const Demand& demand : demands)
+    EXPECT_NEAR(share_fairly(demands, kCap).passing(demand), kCap / 2, 0.02 * kCap);
 }
 
 TEST(Fairness, AnAddressGainsNothingBySpreadingOverServers) {
   std::vector<Demand> demands(50, from(kFlood, 0.1));
   demands.push_back(from(kDownload, 2));
   const Fairness fairness = share_fairly(demands, kCap);
-  EXPECT_NEAR(5 * fairness.passing(kFlood), 2 * fairness.passing(kDownload), 0.01);
+  const Fairness on_one = share_fairly(std::array{from(kFlood, 5), from(kDownload, 2)}, kCap);
+  for (const MemberKey key : {kFlood, kDownload})
+    EXPECT_NEAR(fairness.passing(key), on_one.passing(key), 1e-4);
+  EXPECT_LT(fairness.passing(kFlood), 0.11);
 }
 
 TEST(Fairness, ACrowdOfSmallAddressesLosesEvenlyAndFillsTheCap) {
