@@ -1,5 +1,6 @@
 """The clients of the admin API: one that changes the busy groups, and several that race on other groups."""
 
+import hashlib
 import http.client
 import itertools
 import json
@@ -9,8 +10,8 @@ import uuid
 from typing import Any
 from urllib.parse import urlsplit
 
-from record import NEVER, Call, Change, Record
-from workload import EGRESS_CAPS, GROUPS, MBPS, ROAMER
+from record import NEVER, UNLIMITED, Call, Change, Record, rate
+from workload import CEILINGS, EGRESS_CAPS, GROUPS, LARGE_MEMBER, MBPS, ROAMER
 
 PATIENCE = 15
 
@@ -18,7 +19,7 @@ PATIENCE = 15
 class Client:
     """Sends each attempt to a random replica, and retries a write under one idempotency key."""
 
-    def __init__(self, region: dict[str, Any], seed: str, give_up: float) -> None:
+    def __init__(self, region: dict[str, Any], seed: str, give_up: float, timeout: float = 0.7) -> None:
         self.rng = random.Random(seed)
         self.token = region['token']
         self.give_up = give_up
@@ -27,7 +28,7 @@ class Client:
         for allocator in region['allocators']:
             url = urlsplit(allocator['admin'])
             kind = http.client.HTTPSConnection if url.scheme == 'https' else http.client.HTTPConnection
-            self.replicas.append(kind(url.netloc, timeout=0.7))
+            self.replicas.append(kind(url.netloc, timeout=timeout))
 
     def call(self, method: str, path: str, body: Any = None, expected: int = 0,
              replica: int | None = None) -> tuple[int, Any, int]:
@@ -37,12 +38,13 @@ class Client:
             headers['Idempotency-Key'] = uuid.uuid4().hex
         if expected:
             headers['If-Match'] = f'"{expected}"'
+        text = body if body is None or isinstance(body, str) else json.dumps(body)
         self.attempts = 0
         while time.time() < self.give_up:
             self.attempts += 1
             connection = self.rng.choice(self.replicas) if replica is None else self.replicas[replica]
             try:
-                connection.request(method, path, None if body is None else json.dumps(body), headers)
+                connection.request(method, path, text, headers)
                 response = connection.getresponse()
                 answer = json.loads(response.read())
                 # Some good answers are thrown away, as if lost, so that repeats happen in calm times too.
@@ -54,16 +56,20 @@ class Client:
             time.sleep(0.02)
         return 0, {}, 0
 
-    def change(self, method: str, record: Record, change: Change, body: dict[str, Any]) -> None:
+    def change(self, method: str, record: Record, change: Change, body: Any, path: str = '') -> None:
         record.changes.append(change)
-        status, answer, _ = self.call(method, f'/v1/groups/{change.group}', body)
+        status, answer, _ = self.call(method, path or f'/v1/groups/{change.group}', body)
         if status // 100 == 2:
             change.acked = time.time()
         elif status:
             record.errors.append(f'{change} was refused: {answer}')
 
     def listing(self, replica: int) -> dict[str, str]:
-        groups: dict[str, str] = {}
+        large, roofed = (self.call('GET', f'/v1/groups/{name}', replica=replica)[1]
+                         for name in ('large', 'roofed'))
+        groups = {f'roofed/{ceiling["member"]}': describe(ceiling | {'mode': roofed['mode']})
+                  for ceiling in roofed.get('ceilings', [])}
+        groups['members of large'] = digest(large.get('members', []))
         after = ''
         while True:
             _, page, _ = self.call('GET', f'/v1/groups?limit=2000{after}', replica=replica)
@@ -74,11 +80,21 @@ class Client:
 
 
 def settings(cap: int, mode: str = 'strict', egress_cap: int = 0) -> dict[str, Any]:
-    return {'mode': mode, 'ingress_cap': cap, 'egress_cap': egress_cap or cap}
+    return {'mode': mode, 'ingress_cap': rate(cap), 'egress_cap': rate(egress_cap or cap)}
+
+
+def digest(members: list[str]) -> str:
+    return hashlib.sha256(' '.join(members).encode()).hexdigest()
 
 
 def describe(group: dict[str, Any]) -> str:
     return f'{group["mode"]} {group["ingress_cap"]} {group["egress_cap"]}'
+
+
+def set_ceiling(client: Client, record: Record, member: str, cap: int) -> None:
+    client.change('PATCH', record, Change(time.time(), NEVER, f'roofed/{member}', cap, 'strict'),
+                  {'set_ceilings': [{'member': member, 'ingress_cap': cap, 'egress_cap': cap}]},
+                  '/v1/groups/roofed')
 
 
 def create_groups(client: Client, record: Record) -> None:
@@ -87,20 +103,45 @@ def create_groups(client: Client, record: Record) -> None:
         change = Change(time.time(), NEVER, name, cap, mode, egress_cap=EGRESS_CAPS.get(name, 0))
         client.change('PUT', record, change, settings(cap, mode, change.egress_cap) | {'members': members})
         record.changes += [Change(0, 0, name, address=member) for member in members]
+    for member, cap in CEILINGS.items():
+        set_ceiling(client, record, member, cap)
+        record.changes.append(Change(0, 0, f'roofed/{member}', address=member))
     if any(change.acked == NEVER for change in record.changes):
         raise OSError(f'the groups could not be created: {record.errors}')
 
 
 def change_groups(client: Client, record: Record, moments: list[float]) -> None:
-    """At each moment, changes one group's cap and moves one address."""
-    caps = itertools.cycle([(10, 'strict'), (30, 'strict'), (12, 'strict'), (25, 'loose'), (20, 'strict')])
+    """At each moment, changes one group's cap and one ceiling, and moves one address."""
+    caps = itertools.cycle([(10 * MBPS, 'strict'), (30 * MBPS, 'strict'), (12 * MBPS, 'strict'),
+                            (25 * MBPS, 'loose'), (20 * MBPS, 'strict'), (UNLIMITED, 'strict')])
+    ceilings = itertools.cycle([14 * MBPS, 10 * MBPS])
     homes = itertools.cycle(['wide', 'narrow'])
-    for at, (cap, mode), home in zip(moments, caps, homes):
+    for at, (cap, mode), ceiling, home in zip(moments, caps, ceilings, homes):
         time.sleep(max(0, at - time.time()))
-        client.change('PATCH', record, Change(time.time(), NEVER, 'cut', cap * MBPS, mode),
-                      settings(cap * MBPS, mode))
+        client.change('PATCH', record, Change(time.time(), NEVER, 'cut', cap, mode), settings(cap, mode))
+        set_ceiling(client, record, next(iter(CEILINGS)), ceiling)
         client.change('PATCH', record, Change(time.time(), NEVER, home, address=ROAMER),
                       {'move_members': [ROAMER]})
+
+
+def write_large(client: Client, record: Record, kind: str) -> None:
+    """Changes the cap of 'large' in a PUT of the most members allowed, or in an import of 30,000 groups."""
+    serial = sum(change.group == 'large' and change.cap > 0 for change in record.changes)
+    cap = (10 if serial % 2 else 15) * MBPS
+    members = [LARGE_MEMBER]
+    if kind == 'put':
+        members += [f'2001:db8:{serial:x}00:{i >> 12:x}:{(i & 4095) + 1:x}::/125'
+                    for i in range(4096, 4096 + 199_999)]
+        method, path, body = 'PUT', '', json.dumps(settings(cap) | {'members': members})
+    else:
+        rows = ['name,mode,ingress_cap,egress_cap,members', f'large,strict,{cap},{cap},{LARGE_MEMBER}']
+        for i in range(30_000):
+            addresses = ' '.join(f'10.{i >> 8}.{i & 255}.{host}' for host in range(1, 100, 2))
+            rows.append(f'imported-{i},strict,{cap + i},{cap},{addresses}')
+            record.bulk[f'imported-{i}'] = f'strict {cap + i} {cap}'
+        method, path, body = 'POST', '/v1/import', '\n'.join(rows)
+    record.bulk['members of large'] = digest(members)
+    client.change(method, record, Change(time.time(), NEVER, 'large', cap, 'strict'), body, path)
 
 
 def race(client: Client, record: Record, number: int) -> None:

@@ -3,10 +3,12 @@
 import random
 import subprocess
 import time
+from concurrent.futures import ThreadPoolExecutor
 from typing import Callable, Iterable, Iterator
 
-from admin import PATIENCE, Client
-from record import Fault, Record
+from admin import PATIENCE, Client, write_large
+from host import Clocks
+from record import NEVER, Fault, Record
 
 # A step is an action, a target and a value. An episode's steps run in order, a number being a wait.
 Step = tuple[str, ...] | float
@@ -15,45 +17,77 @@ HOLD = 4.5
 HEAL: Episode = [('heal',)]
 START: Episode = [('start', 'all')]
 RESUME: Episode = [('resume', 'all')]
+ROSTER_CALLS = {'add': ('PUT', ''), 'drain': ('DELETE', ''), 'remove': ('DELETE', '?powered_off=true'),
+                'cordon': ('PUT', '/cordon'), 'uncordon': ('DELETE', '/cordon')}
 
 
-def scripted(servers: int) -> list[Episode]:
+def scripts(servers: int) -> dict[str, list[Episode]]:
+    """Every kind of fault, in parts that each take about two minutes and leave the region whole."""
     third = ' '.join(f's{i}' for i in range(max(1, servers // 3)))
     last = f's{servers - 1}'
-    return [
-        [('kill', third), HOLD, *START],
-        [('pause', third), HOLD, *RESUME],
-        [('partition', third), HOLD, *HEAL],
-        [('kill', 'leader'), HOLD, *START],
-        [('mute', third), HOLD, *HEAL],
-        [('pause', 'leader'), HOLD, *RESUME],
-        [('stop', 's1 leader'), HOLD, *START],
-        [('partition', f'{third} leader'), HOLD, *HEAL],
-        [('kill', 'a0 a1'), HOLD, ('start', 'a0'), HOLD, *START],
-        [('mute', 'allocators', third), HOLD, *HEAL],
-        [('wipe', 's2 leader'), HOLD],
-        [('partition', 'leader', 'servers'), HOLD, *HEAL],
-        [('degrade', 'servers', 'delay_ms=10 jitter_ms=5 loss=0.02'), HOLD, *HEAL],
-        [('partition', 'leader', 'followers'), HOLD, *HEAL],
-        [('kill', 's0'), 1.5, ('pause', 'leader follower'), HOLD, *RESUME, *START],
-        [('save_disk', 'a0'), ('kill', 'a2'), 2.0, ('kill', 'a1'), ('rewind', 'a0'), ('start', 'a2'), HOLD,
-         *START],
-        [('degrade', 's0 leader', 'delay_ms=100 jitter_ms=100 loss=0.3'), HOLD, *HEAL],
-        [('kill', 'allocators'), HOLD, *START],
-        [step for _ in range(6) for step in (('pause', third), 0.25, *RESUME, 0.3)],
-        [step for _ in range(5) for step in (('partition', f'{third} leader'), 0.55, *HEAL, 0.35)],
-        [('kill', 'allocators servers'), 1.0, *START],
-        [('drain', last), 0.3, ('kill', 'leader'), ('pause', 's0'), HOLD, *START, *RESUME],
-        [('partition', third), 1.0, ('add', last), HOLD, *HEAL],
-        [('mute', third), 1.0, ('drain', last), HOLD, *HEAL],
-        [('add', last), 1.0, ('kill', 'a0 a1'), HOLD, *START],
-        [('drain', last), 2.1, ('kill', 'a1 a2'), HOLD, *START],
-        [('kill', 'leader'), 0.5, ('add', last), 2.0, ('pause', last), 1.0, *RESUME, HOLD, *START],
-    ]
+    all_but_a2: Episode = [('kill', 'allocators servers'), 1.0, ('start', 'a0 a1 servers'), 7.0, *START]
+    return {
+        'nodes': [
+            [('kill', third), HOLD, *START],
+            [('pause', third), HOLD, *RESUME],
+            [('kill', 'leader'), HOLD, *START],
+            [('pause', 'leader'), HOLD, *RESUME],
+            [('stop', 's1 leader'), HOLD, *START],
+            [('wipe', 's2 leader'), HOLD],
+            [step for _ in range(6) for step in (('pause', third), 0.25, *RESUME, 0.3)],
+            [('freeze', third), 3.0, *RESUME],
+            [('freeze', 'leader'), 1.5, *RESUME],
+            [step for length in (0.05, 0.15, 0.3, 0.5) for step in (('freeze', 's1'), length, *RESUME, 0.6)],
+            [('freeze', 'allocators'), 2.0, *RESUME],
+            [('freeze', 's0 leader'), 1.5, *RESUME],
+            [('freeze', 's0'), ('partition', 's0'), 1.5, *RESUME, 3.0, *HEAL],
+            [('freeze', 'allocators servers'), 1.5, *RESUME],
+        ],
+        'paths': [
+            [('partition', third), HOLD, *HEAL],
+            [('mute', third), HOLD, *HEAL],
+            [('partition', f'{third} leader'), HOLD, *HEAL],
+            [('mute', 'allocators', third), HOLD, *HEAL],
+            [('partition', 'leader', 'servers'), HOLD, *HEAL],
+            [('degrade', 'servers', 'delay_ms=10 jitter_ms=5 loss=0.02'), HOLD, *HEAL],
+            [('partition', 'leader', 'followers'), HOLD, *HEAL],
+            [('degrade', 's0 leader', 'delay_ms=100 jitter_ms=100 loss=0.3'), HOLD, *HEAL],
+            [step for _ in range(5) for step in (('partition', f'{third} leader'), 0.55, *HEAL, 0.35)],
+            [('slow_disk', 'leader', 'delay_ms=2000'), HOLD, *HEAL],
+            [('slow_disk', 'allocators', 'delay_ms=400'), 2.0, ('kill', 'leader'), HOLD, *HEAL, *START],
+            [('slow_disk', 'servers', 'delay_ms=1000'), ('kill', 'follower'), HOLD, *HEAL, *START],
+        ],
+        'outages': [
+            [('kill', 'a0 a1'), HOLD, ('start', 'a0'), HOLD, *START],
+            [('kill', 's0'), 1.5, ('pause', 'leader follower'), HOLD, *RESUME, *START],
+            [('save_disk', 'a0'), ('kill', 'a2'), 2.0, ('kill', 'a1'), ('rewind', 'a0'), ('start', 'a2'),
+             HOLD, *START],
+            [('kill', 'allocators servers'), 1.0, *START, 1.0],
+            all_but_a2,
+            [('kill', 'allocators'), HOLD, ('kill', third), 0.5, ('start', third), 6.0, ('wipe', last), 6.0,
+             *START],
+            [('kill', f'followers {third}'), 1.0, ('start', third), 6.0, *START],
+            [('cordon', 's1'), 3.0, ('stop', 's1'), ('start', 's1'), HOLD, ('uncordon', 's1')],
+        ],
+        'fleet': [
+            [('drain', last), 0.3, ('kill', 'leader'), ('pause', 's0'), HOLD, *START, *RESUME],
+            [('partition', third), 1.0, ('add', last), HOLD, *HEAL],
+            [('mute', third), 1.0, ('drain', last), HOLD, *HEAL],
+            [('add', last), 1.0, ('kill', 'a0 a1'), HOLD, *START],
+            [('drain', last), 2.1, ('kill', 'a1 a2'), HOLD, *START],
+            [('kill', 'leader'), 0.5, ('add', last), 2.0, ('pause', last), 1.0, *RESUME, HOLD, *START],
+            [('kill', last), 3.0, ('remove', last), HOLD, *START, ('add', last), 2.0],
+            [('write', 'put'), 3.0],
+            [('write', 'import'), 8.0],
+            [('write', 'put'), 0.4, ('kill', 'leader'), HOLD, *START],
+        ],
+    }
 
 
 def rolling(servers: int) -> list[Episode]:
-    """An upgrade, allocators first, with faults while the versions are mixed. Then the way back."""
+    """An upgrade, allocators first, with faults while the versions are mixed. Then the way back, and
+    the upgrade that the manual gives: every node at once.
+    """
     def restarts(nodes: Iterable[str]) -> list[Episode]:
         return [[('stop', node), ('start', node)] for node in nodes]
 
@@ -70,6 +104,7 @@ def rolling(servers: int) -> list[Episode]:
         [('partition', f's0 {names[-1]}'), HOLD, *HEAL],
         *restarts(batches[half:]),
         [HOLD, ('install', 'old')], *restarts(batches), *restarts(allocators),
+        [('install', 'new'), ('stop', 'allocators servers'), *START, HOLD],
     ]
 
 
@@ -85,7 +120,8 @@ def drawn(servers: int, rng: random.Random) -> Iterator[Episode]:
     drained = ''
     while True:
         episode: Episode = []
-        actions = ['kill', 'stop', 'pause', 'partition', 'partition', 'mute', 'degrade', 'wipe', 'rewind']
+        actions = ['kill', 'stop', 'pause', 'partition', 'partition', 'mute', 'degrade', 'wipe', 'rewind',
+                   'freeze', 'slow_disk']
         disk = rng.choice(['a0', 'a1', 'a2'])
         for action in rng.sample(actions, rng.choice([1, 2, 3])):
             step = (action, rng.choice([some(), some(), 'leader']))
@@ -97,6 +133,8 @@ def drawn(servers: int, rng: random.Random) -> Iterator[Episode]:
                 step += (rng.choice(['', '', 'servers', 'allocators']),)
             if action == 'degrade':
                 step += (f'delay_ms={rng.choice([2, 8, 150])} jitter_ms=4 loss={rng.choice([0.01, 0.4])}',)
+            if action == 'slow_disk':
+                step += (f'delay_ms={rng.choice([50, 400, 1500])}',)
             episode += [step, rng.choice([0.1, 0.5, 1.2, 3.0])]
         if rng.random() < 0.5:
             step = ('add', drained) if drained else ('drain', f's{rng.randrange(servers)}')
@@ -105,11 +143,15 @@ def drawn(servers: int, rng: random.Random) -> Iterator[Episode]:
         yield episode + [3.0] + rng.sample(HEAL + RESUME + START, 3)
 
 
+def length(episodes: list[Episode]) -> float:
+    return HOLD + sum(step for episode in episodes for step in [*episode, HOLD] if isinstance(step, float))
+
+
 def plan(episodes: Iterable[Episode], seconds: float) -> tuple[list[tuple[float, Step]], list[float]]:
     """The steps that fit, each with its time from the start, and the time of each episode's beginning."""
     steps, beginnings, at = [], [], HOLD
     for episode in episodes:
-        if at + sum(step for step in episode if isinstance(step, float)) + HOLD > seconds:
+        if at + sum(step for step in episode if isinstance(step, float)) + HOLD > seconds + 1e-6:
             break
         beginnings.append(at)
         for step in episode:
@@ -122,9 +164,12 @@ def plan(episodes: Iterable[Episode], seconds: float) -> tuple[list[tuple[float,
 
 
 class Injector:
-    def __init__(self, command: list[str], install: Callable[[str], None], client: Client, record: Record,
-                 fleet: dict) -> None:
-        self.command, self.install, self.client, self.record = command, install, client, record
+    def __init__(self, command: list[str], install: Callable[[str], None], clocks: Clocks,
+                 client: Callable[..., Client], record: Record, fleet: dict) -> None:
+        self.command, self.install, self.clocks, self.record = command, install, clocks, record
+        self.client, self.patient_client = client('faults'), client('large', timeout=30)
+        self.writer = ThreadPoolExecutor(1)
+        self.frozen: dict[str, float] = {}
         self.addresses = {server['id']: server['address'] for server in fleet['servers']}
         self.allocators = [f'a{i}' for i in range(record.allocators)]
         self.servers = [f's{i}' for i in range(record.servers)]
@@ -144,8 +189,9 @@ class Injector:
     def change_roster(self, action: str, server: str) -> None:
         begun = time.time()
         self.client.give_up = begun + PATIENCE
-        method, body = ('PUT', {'address': self.addresses[server]}) if action == 'add' else ('DELETE', None)
-        status, answer, _ = self.client.call(method, f'/v1/servers/{server}', body)
+        method, suffix = ROSTER_CALLS[action]
+        body = {'address': self.addresses[server]} if action == 'add' else None
+        status, answer, _ = self.client.call(method, f'/v1/servers/{server}{suffix}', body)
         if status // 100 != 2:
             self.record.errors.append(f'{action} {server} failed: {status} {answer}')
         self.record.faults.append(Fault(begun, time.time(), action, [server]))
@@ -155,10 +201,13 @@ class Injector:
             self.install(target)
             self.record.faults.append(Fault(time.time(), time.time(), action, value=target))
             return
-        if action in ('drain', 'add'):
+        if action == 'write':
+            self.writer.submit(write_large, self.patient_client, self.record, target)
+            return
+        if action in ROSTER_CALLS:
             self.change_roster(action, target)
             return
-        leader = self.leader() if 'leader' in target else ''
+        leader = self.leader() if 'leader' in target or 'follower' in target else ''
         followers = [name for name in self.allocators if name != leader]
         roles = {'leader': [leader], 'followers': followers, 'follower': followers[:1],
                  'servers': self.servers, 'allocators': self.allocators,
@@ -168,7 +217,7 @@ class Injector:
             return [node for name in names.split() for node in roles.get(name, [name])]
 
         nodes, others = resolve(target), []
-        if action in ('stop', 'pause'):
+        if action in ('stop', 'pause', 'freeze'):
             nodes = [node for node in nodes if node not in self.down | self.paused]
         if action in ('partition', 'mute'):
             others = [node for node in resolve(value or 'allocators servers') if node not in nodes]
@@ -177,12 +226,21 @@ class Injector:
                 return
         if not nodes and action != 'heal':
             return
-        begun = time.time()
-        result = subprocess.run(self.command + [word for word in (action, ' '.join(nodes), value) if word],
-                                capture_output=True, text=True)
+        self.run(Fault(time.time(), NEVER, action, nodes, others, value, leader))
+
+    def run(self, fault: Fault) -> None:
+        action, nodes = 'pause' if fault.action == 'freeze' else fault.action, fault.nodes
+        for node in nodes:
+            if action in ('kill', 'wipe', 'rewind', 'resume') and node in self.frozen:
+                self.clocks.miss(node, time.time() - self.frozen.pop(node))
+        words = [word for word in (action, ' '.join(nodes), fault.value) if word]
+        result = subprocess.run(self.command + words, capture_output=True, text=True)
+        fault.done = time.time()
         if result.returncode:
             self.record.errors.append(f'{action} {nodes} failed: {result.stderr.strip()}')
-        self.record.faults.append(Fault(begun, time.time(), action, nodes, others, '' if others else value))
+        self.record.faults.append(fault)
+        if fault.action == 'freeze':
+            self.frozen |= dict.fromkeys(nodes, fault.done)
         if action in ('kill', 'stop'):
             self.down.update(nodes)
         if action in ('start', 'wipe', 'rewind'):

@@ -8,7 +8,7 @@ from bisect import bisect_right
 from collections import defaultdict
 from typing import Iterator
 
-from record import NEVER, Call, Record
+from record import NEVER, Call, Record, rate
 
 
 def check_group(calls: list[Call]) -> Iterator[str]:
@@ -59,8 +59,8 @@ def not_linearizable(record: Record) -> Iterator[str]:
 
 
 def lost_changes(record: Record) -> Iterator[str]:
-    final = {change.group: f'{change.mode} {change.cap} {change.cap_for("egress")}'
-             for change in record.changes if change.cap}
+    final = {change.group: f'{change.mode} {rate(change.cap)} {rate(change.cap_for("egress"))}'
+             for change in record.changes if change.cap} | record.bulk
     for call in sorted(record.calls, key=lambda call: call.version):
         if call.write and call.status // 100 == 2:
             final[call.key] = call.value

@@ -2,46 +2,41 @@
 
 import ipaddress
 import itertools
-from bisect import bisect_left
-from collections import defaultdict
+import multiprocessing
+from bisect import bisect_left, bisect_right
+from collections import Counter, defaultdict
 from dataclasses import dataclass, field
 from typing import Iterable, Iterator
 
 import history
 import reach
-from record import NEVER, Change, Packets, Record
+import service
+from record import NEVER, UNLIMITED, Change, Flow, Packets, Record, is_ceiling
+from verdict import Verdict
 
 LEASE = GRACE = 0.4
 BINDS = 2.0
 # An added server is ready "about 2 s later". It is given that, and the time for the change to bind.
 JOINS = 2.0 + BINDS
-LONGEST_HOLD = 0.3
+LONGEST_HOLD, LONGEST_HUGE_HOLD = 0.3, 1.0
 # In bytes a second. A server on its own may pass 61 of them in a region with the default limits.
 NEXT_TO_NOTHING = 100
 STEP = 0.002
-# The checker's own losses can fake a breach of these. They can only hide a breach of the others.
-LOWER_BOUNDS = {'floor', 'safe share floor', 'outage floor', 'room under the cap'}
+# How long a server that wakes with a stopped clock, and cut off, may keep what it had.
+BLIND = 0.9
+# A train over this part of a second's cap is huge. Its cap is owed no floor.
+HUGE = 0.025
 
 Lane = tuple[str, str]
 Arrival = tuple[float, float, int, int]  # the earliest and the latest that it left its server, bytes, server
 
 
 @dataclass
-class Verdict:
-    broken: dict[str, list[str]] = field(default_factory=lambda: defaultdict(list))
-    invalid: list[str] = field(default_factory=list)
-    figures: dict[str, float] = field(default_factory=lambda: defaultdict(int))
-
-    def most(self, name: str, value: float) -> None:
-        self.figures[name] = max(self.figures.get(name, value), value)
-
-    def least(self, name: str, value: float) -> None:
-        self.figures[name] = min(self.figures.get(name, value), value)
-
-    def exit_code(self) -> int:
-        if self.invalid and not set(self.broken) - LOWER_BOUNDS:
-            return 2
-        return 1 if self.broken else 0
+class Load:
+    """Packets that surely count towards a cap, packets that may, and what was surely offered to it."""
+    counted: list[Arrival] = field(default_factory=list)
+    doubtful: list[Arrival] = field(default_factory=list)
+    offered: list[tuple[float, int, int]] = field(default_factory=list)
 
 
 class Series:
@@ -54,6 +49,11 @@ class Series:
 
     def bits(self, begin: float, end: float) -> int:
         return 8 * (self.sums[bisect_left(self.times, end)] - self.sums[bisect_left(self.times, begin)])
+
+
+def through(entries: Iterable[tuple[float, int, int]], servers: Iterable[int]) -> Series:
+    chosen = set(servers)
+    return Series((at, size) for at, size, server in entries if server in chosen)
 
 
 def windows(arrivals: list[Arrival]) -> Iterator[tuple[float, int]]:
@@ -77,20 +77,25 @@ class Judge:
                     self.by_server[server].append((arrived, sent))
         for arrivals in self.by_server:
             arrivals.sort()
-        self.timeline = reach.periods(record, self.first_packet)
+        always_capped = {change.group for change in record.changes} - {
+            change.group for change in record.changes if UNLIMITED in (change.cap, change.egress_cap)}
+        self.capped = [some for flow, some in zip(record.flows, packets) if flow.size > NEXT_TO_NOTHING
+                       and any(group in always_capped for group, _ in self.lanes_of(flow))]
+        self.timeline = reach.periods(record, self.first_capped_packet)
         self.reachable = [reach.spans(self.timeline, lambda p: s in p.reachable)
                           for s in range(record.servers)]
         self.settings = {change.group: self.lifetimes(change.group) for change in record.changes}
-        # Packets that surely count towards a lane, packets that may, and what was surely offered to it.
-        self.counted: dict[Lane, list[Arrival]] = defaultdict(list)
-        self.doubtful: dict[Lane, list[Arrival]] = defaultdict(list)
-        self.offered: dict[Lane, list[tuple[float, int, int]]] = defaultdict(list)
-        self.sort_into_lanes()
 
     def first_packet(self, server: int, since: float) -> float:
         arrivals = self.by_server[server]
         later = itertools.islice(arrivals, bisect_left(arrivals, (since, 0)), None)
         return next((arrived for arrived, sent in later if sent > since), NEVER)
+
+    def first_capped_packet(self, server: int, since: float) -> float:
+        """Other traffic may pass a server that has no share yet."""
+        return min((next((some.arrived[i] for i in range(bisect_right(some.sent, since), len(some.sent))
+                          if some.server[i] == server and some.arrived[i] != NEVER), NEVER)
+                    for some in self.capped), default=NEVER)
 
     def lifetimes(self, group: str) -> list[tuple[Change, float]]:
         """Each setting, and until when it may be in force: a cut binds once more than K servers hear."""
@@ -109,38 +114,62 @@ class Judge:
         return [change for change in self.record.changes if change.address
                 and ipaddress.ip_address(address) in ipaddress.ip_network(change.address)]
 
-    def homes(self, address: str, server: int) -> list[tuple[str, float, float]]:
-        """Each group of the address, and from when until when this server may have believed in it."""
-        moves = self.moves(address)
+    def lanes_of(self, flow: Flow) -> set[Lane]:
+        ends = {'egress': flow.src, 'ingress': flow.dst}
+        return {(move.group, way) for way, address in ends.items() for move in self.moves(address)}
+
+    def least_cap(self, flow: Flow) -> int:
+        caps = (cap for lane in self.lanes_of(flow) for cap in self.caps(lane, -NEVER, NEVER))
+        return min(caps, default=UNLIMITED)
+
+    def homes(self, moves: list[Change], server: int) -> list[tuple[str, float, float]]:
+        """Each group of an address, and from when until when this server may have believed in it."""
         deaf = reach.spans(self.timeline, lambda period: server in period.deaf)
         begins = [next((end for begin, end in deaf if begin < move.sent < end), move.sent) for move in moves]
         ends = [reach.after_lasting(self.reachable[server], move.acked, BINDS) for move in moves[1:]]
         return [(move.group, begin, end) for move, begin, end in zip(moves, begins, ends + [NEVER])]
 
-    def sort_into_lanes(self) -> None:
+    def load_of(self, lane: Lane) -> Load:
+        load, servers = Load(), range(self.record.servers)
         # Between hosts, a packet left its server after any that arrived from there before it had been sent.
-        floors = [list(itertools.accumulate((sent for _, sent in some), max)) for some in self.by_server]
-        doubt = []
+        floors = [] if self.record.one_host else [
+            list(itertools.accumulate((sent for _, sent in some), max)) for some in self.by_server]
+        wakings = [reach.blind_wakings(self.record, self.timeline, server) for server in servers]
         for flow, packets in zip(self.record.flows, self.packets):
-            for direction, address in (('egress', flow.src), ('ingress', flow.dst)):
-                homes = [self.homes(address, server) for server in range(self.record.servers)]
-                for server, sent, arrived in zip(packets.server, packets.sent, packets.arrived):
-                    last = sent if arrived == NEVER else arrived
-                    groups = {group for group, begin, end in homes[server] if begin <= last and sent <= end}
-                    earliest = arrived
-                    if groups and arrived != NEVER and not self.record.one_host:
-                        earliest = floors[server][bisect_left(self.by_server[server], (arrived, sent))]
-                        doubt.append(arrived - earliest)
-                    for group in groups:
-                        if len(groups) == 1:
-                            self.offered[group, direction].append((sent, flow.size, server))
-                        if arrived != NEVER:
-                            lanes = self.counted if len(groups) == 1 else self.doubtful
-                            lanes[group, direction].append((earliest, arrived, flow.size, server))
-        if doubt:
-            doubt.sort()
-            self.verdict.figures['doubt about departures, p50 ms'] = 1e3 * doubt[len(doubt) // 2]
-            self.verdict.figures['doubt about departures, p99 ms'] = 1e3 * doubt[len(doubt) * 99 // 100]
+            if lane not in self.lanes_of(flow):
+                continue
+            moves = [move for move in self.moves(flow.src if lane[1] == 'egress' else flow.dst)
+                     if is_ceiling(move.group) == is_ceiling(lane[0])]
+            homes = [self.homes(moves, server) for server in servers]
+            for server, sent, arrived in zip(packets.server, packets.sent, packets.arrived):
+                last = sent if arrived == NEVER else arrived
+                groups = {group for group, begin, end in homes[server] if begin <= last and sent <= end}
+                if lane[0] not in groups:
+                    continue
+                sure = len(groups) == 1
+                if sure:
+                    load.offered.append((sent, flow.size, server))
+                if arrived == NEVER:
+                    continue
+                earliest = arrived
+                if floors:
+                    earliest = floors[server][bisect_left(self.by_server[server], (arrived, sent))]
+                if wakings[server] and any(at - BLIND < arrived < at + BLIND for at in wakings[server]):
+                    sure = False
+                (load.counted if sure else load.doubtful).append((earliest, arrived, flow.size, server))
+        return load
+
+    def check_lane(self, lane: Lane) -> Verdict:
+        self.verdict, load = Verdict(), self.load_of(lane)
+        if load.counted and not self.record.one_host:
+            doubt = sorted(latest - earliest for earliest, latest, _, _ in load.counted)
+            self.verdict.most('doubt about departures, p50 ms', 1e3 * doubt[len(doubt) // 2])
+            self.verdict.most('doubt about departures, p99 ms', 1e3 * doubt[len(doubt) * 99 // 100])
+        self.check_caps(lane, load)
+        self.check_safe_share(lane, load)
+        if load.offered and ' '.join(lane) not in self.record.held_back:
+            self.check_floors(lane, load)
+        return self.verdict
 
     def least_roster(self, begin: float, end: float) -> int:
         absent = (len(p.absent) for p in self.timeline if p.begin <= end and begin <= p.end)
@@ -149,9 +178,9 @@ class Judge:
     def report(self, promise: str, lane: Lane, at: float, text: str) -> None:
         self.verdict.broken[promise].append(f'{" ".join(lane)} at {at - self.record.start:.3f} s: {text}')
 
-    def check_caps(self, lane: Lane) -> None:
+    def check_caps(self, lane: Lane, load: Load) -> None:
         seconds = []
-        for at, bits in windows(self.counted[lane]):
+        for at, bits in windows(load.counted):
             strict = all(setting.mode == 'strict' for setting in self.in_force(lane[0], at, at + 1))
             seconds.append((at, bits / max(self.caps(lane, at, at + 1)), strict))
         self.verdict.most('worst strict window', max((r for _, r, strict in seconds if strict), default=0))
@@ -166,15 +195,17 @@ class Judge:
             if length > 3:
                 self.report('loose excess', lane, run[0][0], f'over the cap for {length:.2f} s')
 
-    def check_safe_share(self, lane: Lane) -> None:
+    def check_safe_share(self, lane: Lane, load: Load) -> None:
         by_server = defaultdict(list)
-        for arrival in self.counted[lane]:
+        for arrival in load.counted:
             by_server[arrival[3]].append(arrival)
         for server, arrivals in by_server.items():
             for begin, end in reach.spans(self.timeline, lambda period: server in period.cut_off):
                 # It may have missed a change that it was not yet bound to know.
                 lasted = [b for a, b in self.reachable[server] if b <= begin and b - a >= BINDS]
                 cap = max(self.caps(lane, max(lasted, default=0), end))
+                if cap == UNLIMITED:
+                    continue
                 late = [arrival for arrival in arrivals if begin + LEASE < arrival[0] and arrival[1] < end]
                 bits, at = max(((bits, at) for at, bits in windows(late)), default=(0, 0))
                 ratio = bits * self.least_roster(max(lasted, default=0) - BINDS, at + 1) / cap
@@ -199,17 +230,21 @@ class Judge:
             at, stop = max(period.begin, self.record.start), min(period.end, self.record.end)
             for begin, end in sorted(busy) + [(NEVER, NEVER)]:
                 if at + 2 <= min(begin, stop):
-                    cap = min(self.caps(lane, at + BINDS, at + BINDS))
-                    yield period, at + 1, min(begin, stop) - 1, cap
+                    cap, last = min(self.caps(lane, at + BINDS, at + BINDS)), min(begin, stop) - 1
+                    yield period, at + 1, last, cap
+                    # A raise is owed in full once it binds.
+                    bound = at + BINDS + STEP
+                    if bound <= last and (raised := min(self.caps(lane, bound, bound))) > cap:
+                        yield period, bound, last, raised
                 at = max(at, end)
 
     def check_least(self, promise: str, lane: Lane, shares: Iterable[tuple[float, float]], why: str) -> None:
         scored = list(shares)
         if scored:
-            self.verdict.figures[f'{promise}, seconds scored'] += len(scored) * STEP
+            self.verdict.totals[f'{promise}, seconds scored'] += len(scored) * STEP
             share, at = min(scored)
             self.verdict.least(f'{promise}, emptiest second', share)
-            if share < 0.9:
+            if share < 0.9 and 'huge' not in promise:
                 self.report(promise, lane, at, f'{share:.2%} {why}; {self.lag(at, at + 1)}')
 
     def lag(self, begin: float, end: float) -> str:
@@ -219,43 +254,61 @@ class Judge:
         delays = [packets.arrived[i] - packets.sent[i] for packets in free
                   for i in range(bisect_left(packets.sent, begin), bisect_left(packets.sent, end))
                   if packets.arrived[i] != NEVER]
-        return f'packets in no group took up to {1e3 * max(delays, default=0):.0f} ms'
+        waits: Counter[str] = Counter()
+        for at, node, waited in self.record.waits:
+            waits[node] += waited * (begin <= at <= end + 0.1)
+        return f'packets in no group took up to {1e3 * max(delays, default=0):.0f} ms' + ''.join(
+            f', and {node} waited {1e3 * waited:.0f} ms for a core' for node, waited in waits.most_common(1))
 
-    def check_floors(self, lane: Lane) -> None:
-        arrivals = self.counted[lane] + self.doubtful[lane]
-        packet = 8 * max(size for _, size, _ in self.offered[lane])
+    def check_floors(self, lane: Lane, load: Load) -> None:
+        arrivals = load.counted + load.doubtful
+        flows = [flow for flow in self.record.flows if lane in self.lanes_of(flow)]
+        packet = 8 * max(flow.size for flow in flows)
+        train = 8 * max(flow.size * flow.train for flow in flows)
         for period, first, last, cap in self.steady_times(lane):
             starts = [first + i * STEP for i in range(int((last - first) / STEP) + 1)]
-            sent = [entry for entry in self.offered[lane] if first <= entry[0] <= last + 1]
+            sent = [entry for entry in load.offered if first <= entry[0] <= last + 1]
             came = [entry[1:] for entry in arrivals if first <= entry[1] <= last + 1]
-
-            def through(entries: list, servers: Iterable[int]) -> Series:
-                chosen = set(servers)
-                return Series((at, size) for at, size, server in entries if server in chosen)
-
+            kind = ' under huge trains' if train > HUGE * cap else ''
             if period.majority and len(period.reachable) > self.record.tolerated_dead:
                 demand, got = through(sent, period.reachable), through(came, range(self.record.servers))
                 if all(demand.bits(t, t + 1) > cap for t in starts):
                     shares = ((got.bits(t, t + 1) / cap, t) for t in starts)
-                    self.check_least('floor', lane, shares, f'of the cap, {first - 1 - self.record.start:.3f}'
-                                     ' s being the last disturbance')
-                elif demand.bits(first, last + 1) < cap / 100:
+                    self.check_least('floor' + kind, lane, shares, 'of the cap, in the seconds from '
+                                     f'{first - self.record.start:.3f} s')
+                elif all(demand.bits(t, t + 1) < cap / 2 for t in starts):
                     shares = ((got.bits(t, t + 1) / demand.bits(t, t + 1), t) for t in starts
                               if t >= first + 1 and demand.bits(t, t + 1) > 100 * packet)
-                    self.check_least('room under the cap', lane, shares, 'of a demand far below the cap')
+                    self.check_least('room under the cap', lane, shares, 'of a demand under half the cap')
             for server in period.headless:
-                cap = min(self.caps(lane, first - 1 - BINDS, last + 1))
+                share = min(self.caps(lane, first - 1 - BINDS, last + 1)) / self.record.servers
                 demand, got = through(sent, [server]), through(came, [server])
-                share = cap / self.record.servers
                 if all(demand.bits(t, t + 1) > share for t in starts):
                     shares = (((got.bits(t, t + 1) + packet) / share, t) for t in starts)
-                    self.check_least('safe share floor', lane, shares, f'of cap / N on s{server}')
+                    self.check_least('safe share floor' + kind, lane, shares, f'of cap / N on s{server}')
                     length = last + 1 - first
-                    if length >= 2:
+                    if length >= 2 and not kind:
                         mean = (got.bits(first, last + 1) / length + packet) / share
                         self.verdict.least('outage floor', mean)
                         if mean < 0.9:
                             self.report('outage floor', lane, first, f'{mean:.2%} of cap / N on s{server}')
+
+    def check_uncapped(self) -> None:
+        """Packets in no group, or whose caps are always unlimited, all pass a server that is in service."""
+        for flow, packets in zip(self.record.flows, self.packets):
+            if self.least_cap(flow) != UNLIMITED:
+                continue
+            for period in self.timeline:
+                begin, serving = max(period.begin, self.record.start) + BINDS, period.served | period.headless
+                owed = [i for i in range(bisect_left(packets.sent, begin),
+                                         bisect_left(packets.sent, period.end - LONGEST_HOLD))
+                        if packets.server[i] in serving]
+                lost = [i for i in owed if packets.arrived[i] == NEVER]
+                self.verdict.totals.update({'no cap, packets scored': len(owed), 'no cap, lost': len(lost)})
+                if len(lost) > self.record.overflowed:
+                    at = packets.sent[lost[0]]
+                    self.report('no cap', (flow.src, flow.dst), at, f's{packets.server[lost[0]]} lost the '
+                                f'first of {len(lost)} packets; {self.lag(at, at + 1)}')
 
     def check_roster(self) -> None:
         for server in range(self.record.servers):
@@ -271,16 +324,20 @@ class Judge:
 
     def check_holds(self) -> None:
         """Between hosts, the paths' own delay is unknown, so this is for one host."""
-        for server, arrivals in enumerate(self.by_server):
-            frozen = reach.spans(self.timeline, lambda period: server in period.paused)
-            frozen += [(fault.begun, fault.done) for fault in self.record.faults
-                       if fault.action == 'save_disk' and f's{server}' in fault.nodes]
-            holds = ((arrived - sent, sent) for arrived, sent in arrivals
-                     if not any(begin <= arrived and sent <= end for begin, end in frozen))
-            hold, at = max(holds, default=(0, 0))
-            self.verdict.most('longest hold, s', hold)
-            if hold > LONGEST_HOLD:
-                self.report('hold', (f's{server}', 'packet'), at, f'held for {hold:.3f} s; '
+        frozen = [reach.spans(self.timeline, lambda period: server in period.paused) + [
+            (fault.begun, fault.done) for fault in self.record.faults
+            if fault.action == 'save_disk' and f's{server}' in fault.nodes
+        ] for server in range(self.record.servers)]
+        for flow, packets in zip(self.record.flows, self.packets):
+            huge = 8 * flow.size * flow.train > HUGE * self.least_cap(flow)
+            hold, at, server = 0.0, 0.0, 0
+            for via, sent, arrived in zip(packets.server, packets.sent, packets.arrived):
+                if hold < arrived - sent < NEVER:
+                    if not any(begin <= arrived and sent <= end for begin, end in frozen[via]):
+                        hold, at, server = arrived - sent, sent, via
+            self.verdict.most(f'longest hold{" of a huge train" * huge}, s', hold)
+            if hold > (LONGEST_HUGE_HOLD if huge else LONGEST_HOLD):
+                self.report('hold', (flow.src, flow.dst), at, f's{server} held a packet for {hold:.3f} s; '
                             f'{self.lag(at, at + hold)}')
 
     def check_order(self) -> None:
@@ -309,26 +366,40 @@ class Judge:
         if not any(self.by_server):
             verdict.broken['packets'].append('none arrived')
         saved = sum(call.write and call.status // 100 == 2 for call in record.calls)
-        verdict.figures.update({
+        verdict.totals.update({
             'packets sent': sent, 'packets unsent or lost by the checker': record.unsent + record.overflowed,
             'faults and repairs': len(record.faults), 'calls': len(record.calls), 'writes saved': saved,
+            'readiness probes': len(record.probes),
             'calls retried': sum(call.attempts > 1 for call in record.calls)})
+
+
+# Workers inherit this when they fork, which spares copying the record to them.
+inherited: list[Judge] = []
+
+
+def check_inherited(lane: Lane) -> Verdict:
+    return inherited[0].check_lane(lane)
 
 
 def judge(record: Record, packets: list[Packets]) -> Verdict:
     checks = Judge(record, packets)
-    checks.check_validity()
-    checks.check_order()
-    checks.check_roster()
-    checks.check_quorum()
-    if record.one_host:
-        checks.check_holds()
-    for lane in list(checks.offered):
-        checks.check_caps(lane)
-        checks.check_safe_share(lane)
-        checks.check_floors(lane)
+    inherited[:] = [checks]
+    lanes = sorted({lane for flow in record.flows for lane in checks.lanes_of(flow)})
+    with multiprocessing.get_context('fork').Pool(min(3, len(lanes))) as pool:
+        verdicts = pool.imap(check_inherited, lanes)
+        checks.check_validity()
+        checks.check_order()
+        checks.check_roster()
+        checks.check_quorum()
+        checks.check_uncapped()
+        if record.one_host:
+            checks.check_holds()
+        for verdict in verdicts:
+            checks.verdict.add(verdict)
     for promise, findings in (('linearizable', history.not_linearizable(record)),
                               ('saved changes', history.lost_changes(record)),
+                              ('changes go on', service.refusals(record, checks.timeline)),
+                              ('readiness', service.wrong_readiness(record, checks.timeline)),
                               ('packets', (f'{count} {what}' for what, count in record.oddities.items()))):
         for finding in findings:
             checks.verdict.broken[promise].append(finding)

@@ -7,6 +7,7 @@ from typing import Callable
 from record import NEVER, Fault, Record
 
 START_UP = 2.0
+HEARTBEAT = 0.1
 Span = tuple[float, float]
 
 
@@ -15,13 +16,21 @@ class World:
     down: set[str] = field(default_factory=set)
     paused: set[str] = field(default_factory=set)
     starting: set[str] = field(default_factory=set)
-    # Servers that may have had no lease since their start. They forward nothing, and count against K.
+    # Servers that may have had no lease since their start, and no other proof that their tables are
+    # current. They forward nothing, and count against K.
     unleased: set[str] = field(default_factory=set)
+    # Servers that have taken even shares in this outage and kept their disks, and those that still run.
+    recorded: set[str] = field(default_factory=set)
+    veterans: set[str] = field(default_factory=set)
+    # The replica that led as the majority was lost, while it runs.
+    survivor: str = ''
     # Replicas on an old or empty disk, or rolled back, that have not yet had a whole region to catch up from.
     stale: set[str] = field(default_factory=set)
     # Servers that were told to leave the roster, and those that were added and have not yet forwarded.
     drained: set[str] = field(default_factory=set)
     joining: set[str] = field(default_factory=set)
+    cordoned: set[str] = field(default_factory=set)
+    slow_disks: set[str] = field(default_factory=set)
     lost: set[tuple[str, str]] = field(default_factory=set)
     slow: list[tuple[str, float, float]] = field(default_factory=list)
     # In an upgrade: whether nodes now start from the new program, and those that did. The others refuse them.
@@ -30,6 +39,10 @@ class World:
 
     def apply(self, fault: Fault) -> None:
         action, nodes = fault.action, set(fault.nodes)
+        if action in ('kill', 'stop', 'wipe', 'rewind'):
+            self.veterans -= nodes
+        if any(node[0] == 'a' for node in nodes):
+            self.survivor = fault.leader if action == 'kill' and fault.leader not in nodes else ''
         if action in ('kill', 'stop'):
             self.down |= nodes
         if action in ('start', 'wipe', 'rewind'):
@@ -42,13 +55,14 @@ class World:
             self.unleased |= {node for node in nodes if node[0] == 's'}
         if action in ('wipe', 'rewind'):
             self.stale |= {node for node in nodes if node[0] == 'a'}
+            self.recorded -= nodes
         if action in ('kill', 'wipe', 'rewind', 'resume'):
             self.paused -= nodes
         if action == 'install':
             self.new_installed = fault.value == 'new'
         if action == 'ready':
             self.starting -= nodes
-        if action == 'drain':
+        if action in ('drain', 'remove'):
             self.drained |= nodes
             self.joining -= nodes
         if action == 'add':
@@ -56,7 +70,13 @@ class World:
             self.joining |= nodes
         if action == 'joined':
             self.joining -= nodes
-        if action == 'pause':
+        if action == 'cordon':
+            self.cordoned |= nodes
+        if action == 'uncordon':
+            self.cordoned -= nodes
+        if action == 'slow_disk':
+            self.slow_disks |= nodes
+        if action in ('pause', 'freeze'):
             self.paused |= nodes
         if action in ('partition', 'mute'):
             self.lost |= set(itertools.product(nodes, fault.others))
@@ -67,11 +87,21 @@ class World:
             round_trip = 2 * (value.get('delay_ms', 0) + value.get('jitter_ms', 0))
             self.slow += [(node, round_trip, value.get('loss', 0)) for node in nodes]
         if action == 'heal':
-            self.lost, self.slow = set(), []
+            self.lost, self.slow, self.slow_disks = set(), [], set()
+
+    def can_pledge(self, server: str, record: Record) -> bool:
+        """Whether a server that restarted without a majority has one of the manual's three proofs."""
+        peers = {f's{i}' for i in range(record.servers) if self.prompt(server, f's{i}')}
+        most = record.servers - record.tolerated_dead
+        if self.slow_disks or self.drained or self.joining:
+            return False
+        return (len(peers - self.unleased) >= most or server in self.recorded and bool(peers & self.veterans)
+                or len(peers) >= most and bool(self.survivor)
+                and all(self.prompt(peer, self.survivor) for peer in peers))
 
     def whole(self) -> bool:
         going_back = self.upgraded and not self.new_installed
-        return not (self.down or self.paused or self.lost or self.slow or going_back)
+        return not (self.down or self.paused or self.lost or self.slow or self.slow_disks or going_back)
 
     def runs(self, node: str) -> bool:
         return node not in self.down and node not in self.paused
@@ -109,6 +139,10 @@ class Period:
     absent: set[int]
     leaving: set[int]
     joining: set[int]
+    # Servers that are owed full service, those that are cordoned, and whether changes must be accepted.
+    served: set[int]
+    cordoned: set[int]
+    writable: bool
 
 
 def describe(world: World, record: Record, begin: float, end: float) -> Period:
@@ -126,10 +160,12 @@ def describe(world: World, record: Record, begin: float, end: float) -> Period:
                    if s not in informed and any(world.hears(s, node) for node in informed)}:
         informed |= more
     cut_off = set(servers) - reaching(world.linked)
-    drained, joining = ({int(name[1:]) for name in names} for names in (world.drained, world.joining))
+    drained, joining, cordoned = ({int(name[1:]) for name in names}
+                                  for names in (world.drained, world.joining, world.cordoned))
     absent, prompt = drained | joining, reaching(world.prompt)
     served = prompt if majority and len(prompt - absent) > record.tolerated_dead else set()
-    running = {i for i, name in servers.items() if world.runs(name) and name not in world.unleased} - absent
+    running = {i for i, name in servers.items() if world.runs(name) and
+               (name not in world.unleased or world.can_pledge(name, record))} - absent
     headless = (len(cut_off) == record.servers and len(running) >= record.servers - record.tolerated_dead
                 and all(world.prompt(servers[a], servers[b]) for a, b in itertools.combinations(running, 2)))
     nodes = [*allocators, *servers.values()]
@@ -138,7 +174,9 @@ def describe(world: World, record: Record, begin: float, end: float) -> Period:
     return Period(begin, end, True, majority, prompt - absent, cut_off,
                   {i for i, name in servers.items() if name not in informed},
                   {i for i, name in servers.items() if name in world.paused}, running if headless else set(),
-                  alone, no_quorum, absent, drained & served, joining & served)
+                  alone, no_quorum, absent, drained & served,
+                  set() if world.slow_disks else joining & served, served - absent, cordoned,
+                  len(served) > record.servers * 3 / 4 and not world.slow_disks)
 
 
 def periods(record: Record, first_packet: Callable[[int, float], float]) -> list[Period]:
@@ -161,6 +199,12 @@ def periods(record: Record, first_packet: Callable[[int, float], float]) -> list
             before = describe(world, record, at, before.end)
         if before.majority and before.end - at > START_UP:
             world.unleased -= {f's{i}' for i in before.reachable}
+            world.recorded, world.veterans = set(), set()
+        if before.end - at > START_UP and not world.slow_disks:
+            names = {f's{i}' for i in before.headless}
+            world.unleased -= names
+            world.recorded |= names
+            world.veterans |= names
         world.apply(fault)
         at = max(at, fault.done)
         after = describe(world, record, at, NEVER)
@@ -169,7 +213,8 @@ def periods(record: Record, first_packet: Callable[[int, float], float]) -> list
                                   before.deaf & after.deaf, before.paused | after.paused, set(),
                                   before.alone & after.alone, before.no_quorum and after.no_quorum,
                                   before.absent | after.absent, before.leaving & after.leaving,
-                                  before.joining & after.joining)]
+                                  before.joining & after.joining, before.served & after.served,
+                                  before.cordoned & after.cordoned, before.writable and after.writable)]
     if world.whole():
         world.stale = set()
     return result + [describe(world, record, at, NEVER)]
@@ -179,6 +224,19 @@ def spans(timeline: list[Period], holds: Callable[[Period], bool]) -> list[Span]
     """The longest unbroken times for which `holds` was true."""
     runs = (list(run) for held, run in itertools.groupby(timeline, holds) if held)
     return [(run[0].begin, run[-1].end) for run in runs]
+
+
+def blind_wakings(record: Record, timeline: list[Period], server: int) -> list[float]:
+    """When the server woke with a stopped clock, and was out of reach before its next heartbeat."""
+    reachable = spans(timeline, lambda period: server in period.reachable)
+    wakings, frozen = [], False
+    for fault in sorted((f for f in record.faults if f's{server}' in f.nodes), key=lambda f: f.begun):
+        if fault.action == 'resume' and frozen:
+            if not any(begin <= fault.done and fault.done + HEARTBEAT <= end for begin, end in reachable):
+                wakings.append(fault.done)
+        if fault.action in ('freeze', 'resume', 'kill', 'wipe', 'rewind'):
+            frozen = fault.action == 'freeze'
+    return wakings
 
 
 def after_lasting(times: list[Span], since: float, length: float) -> float:

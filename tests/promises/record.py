@@ -7,6 +7,7 @@ from dataclasses import asdict, dataclass, field
 from pathlib import Path
 
 NEVER = math.inf
+UNLIMITED = 10**18
 
 
 @dataclass
@@ -19,6 +20,7 @@ class Flow:
     poisson: bool
     routes: list[tuple[float, list[int]]]
     ecn: bool = False  # its packets may be marked, and it ignores the marks
+    train: int = 1  # this many packets go back to back to one server
 
 
 @dataclass
@@ -38,11 +40,15 @@ class Fault:
     nodes: list[str] = field(default_factory=list)
     others: list[str] = field(default_factory=list)
     value: str = ''
+    leader: str = ''  # if the replicas were picked by their roles
 
 
 @dataclass
 class Change:
-    """A group's new settings, or an address's new group. Changes are made one at a time."""
+    """A group's new settings, or an address's new group. A group's changes are made one at a time.
+
+    A ceiling is recorded as a group of its own, named GROUP/MEMBER.
+    """
     sent: float
     acked: float
     group: str
@@ -53,6 +59,15 @@ class Change:
 
     def cap_for(self, direction: str) -> int:
         return self.egress_cap if direction == 'egress' and self.egress_cap else self.cap
+
+
+def is_ceiling(group: str) -> bool:
+    return '/' in group
+
+
+def rate(cap: int) -> int | str:
+    """A cap as the API has it."""
+    return 'unlimited' if cap == UNLIMITED else cap
 
 
 @dataclass
@@ -83,6 +98,14 @@ class Record:
     calls: list[Call] = field(default_factory=list)
     # For each replica, the groups that it listed after the run, with their settings.
     listings: list[dict[str, str]] = field(default_factory=list)
+    # What those must hold besides: imported groups, and a digest of the largest group's members.
+    bulk: dict[str, str] = field(default_factory=dict)
+    # Caps, as "GROUP DIRECTION", whose packets another cap holds back. They are owed no floor.
+    held_back: list[str] = field(default_factory=list)
+    # Answers from the servers' /readyz: when it was asked and answered, the server, and whether it was ready.
+    probes: list[tuple[float, float, int, bool]] = field(default_factory=list)
+    # When a node had waited for a core, which, and for how long.
+    waits: list[tuple[float, str, float]] = field(default_factory=list)
     # What the sink saw that it should not have, and what went wrong in the checker itself.
     oddities: dict[str, int] = field(default_factory=dict)
     unsent: int = 0

@@ -2,6 +2,7 @@
 
 import contextlib
 import gc
+import http.client
 import ipaddress
 import multiprocessing
 import os
@@ -13,6 +14,7 @@ from array import array
 from collections import Counter
 from multiprocessing.connection import Connection
 from typing import Any, Callable
+from urllib.parse import urlsplit
 
 from record import NEVER, Flow, Packets, Record
 
@@ -44,7 +46,7 @@ def datagram(flow: Flow, marked: bool = False) -> bytes:
 def generate(index: int, flow: Flow, servers: list[Address], end: float, seed: int) -> tuple[Packets, int]:
     rng = random.Random(f'{seed}/{index}')
     out = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
-    head, gap = datagram(flow), flow.size * 8 / flow.bps
+    head, gap = datagram(flow), flow.train * flow.size * 8 / flow.bps
     packets, unsent, due = Packets(), 0, flow.routes[0][0]
     for (_, carriers), until in zip(flow.routes, [at for at, _ in flow.routes[1:]] + [end]):
         while due < min(until, end):
@@ -53,17 +55,37 @@ def generate(index: int, flow: Flow, servers: list[Address], end: float, seed: i
                 time.sleep(-late)
             due += rng.expovariate(1 / gap) if flow.poisson else gap
             if late > TOO_LATE:
-                unsent += 1
+                unsent += flow.train
                 continue
-            number = len(packets.sent)
-            server = rng.choice(carriers) if flow.poisson else carriers[number % len(carriers)]
-            packets.server.append(server)
-            packets.sent.append(time.time())
-            try:
-                out.sendto(head + TAG.pack(index, number), servers[server])
-            except OSError:
-                unsent += 1
+            first = len(packets.sent)
+            server = rng.choice(carriers) if flow.poisson else carriers[first // flow.train % len(carriers)]
+            for number in range(first, first + flow.train):
+                packets.server.append(server)
+                packets.sent.append(time.time())
+                try:
+                    out.sendto(head + TAG.pack(index, number), servers[server])
+                except OSError:
+                    unsent += 1
     return packets, unsent
+
+
+def probe(urls: dict[int, str], end: float) -> list[tuple[float, float, int, bool]]:
+    """Asks each server whether it is ready, as a router does. One that does not answer is left out."""
+    ports = {server: http.client.HTTPConnection(urlsplit(url).netloc, timeout=0.05)
+             for server, url in urls.items()}
+    answers = []
+    while time.time() < end:
+        time.sleep(0.2)
+        for server, port in ports.items():
+            asked = time.time()
+            try:
+                port.request('GET', '/readyz')
+                response = port.getresponse()
+                response.read()
+                answers.append((asked, time.time(), server, response.status == 200))
+            except (OSError, http.client.HTTPException):
+                port.close()
+    return answers
 
 
 def open_sink(address: Address) -> socket.socket:

@@ -2,12 +2,13 @@
 
 import random
 
-from record import Flow
+from record import UNLIMITED, Flow
 
 MBPS = 1_000_000
 OUTSIDE, OUTSIDE6 = '198.51.100.7', '2001:db8:ffff::7'
 ROAMER = '100.64.9.9'
 PROBE = '192.0.2.1'
+LARGE_MEMBER = '100.64.14.1'
 
 # name: cap in each direction, mode, members
 GROUPS = {
@@ -22,9 +23,22 @@ GROUPS = {
     'narrow': (10 * MBPS, 'strict', ['100.64.6.1', ROAMER]),
     'wide': (400_000 * MBPS, 'strict', ['100.64.7.1']),
     'mixed': (30 * MBPS, 'strict', ['100.64.12.0/26']),
+    'lumpy': (10 * MBPS, 'strict', ['100.64.15.1']),
+    'bursty': (30 * MBPS, 'strict', ['2001:db8:3::/48']),
+    'huge': (10 * MBPS, 'strict', ['100.64.16.1']),
+    **{f'sender{i}': (10 * MBPS, 'strict', [f'2001:db8:4::{i}']) for i in (1, 2, 3)},
+    'receiver': (15 * MBPS, 'strict', ['2001:db8:5::/112']),
+    'roofed': (40 * MBPS, 'strict', ['100.64.13.0/24', '2001:db8:6::/64']),
+    'open': (UNLIMITED, 'strict', ['100.64.17.1']),
+    'light': (20 * MBPS, 'strict', ['100.64.18.1']),
+    'large': (15 * MBPS, 'strict', [LARGE_MEMBER]),
 }
 # The groups whose egress cap differs.
-EGRESS_CAPS = {'mixed': 10 * MBPS}
+EGRESS_CAPS = {'mixed': 10 * MBPS, 'roofed': 20 * MBPS, 'open': 10 * MBPS}
+# The ceilings of 'roofed', each for both directions. The first changes during the run.
+CEILINGS = {'100.64.13.0/30': 10 * MBPS, '2001:db8:6::1': 10 * MBPS}
+HELD_BACK = ['right ingress', 'sender1 egress', 'sender2 egress', 'sender3 egress', 'roofed ingress',
+             'roofed/2001:db8:6::1 egress']
 
 
 def flows(servers: int, start: float, seconds: float, rng: random.Random) -> list[Flow]:
@@ -65,5 +79,23 @@ def flows(servers: int, start: float, seconds: float, rng: random.Random) -> lis
         Flow('100.64.12.1', OUTSIDE, 9000, 6 * MBPS, False, spread),
         Flow('100.64.12.2', OUTSIDE, 1500, 9 * MBPS, True, spread),
         Flow('100.64.12.3', OUTSIDE, 64, 0.5 * MBPS, True, spread),
+        # Trains of 2.4%, 1.8% and 5.4% of a second's cap. The last are huge.
+        Flow(OUTSIDE, '100.64.15.1', 1500, 12 * MBPS, False, spread, train=20),
+        Flow('2001:db8:3:7::1', OUTSIDE6, 1500, 39 * MBPS, False, moving(), train=45),
+        Flow(OUTSIDE, '100.64.16.1', 1500, 12 * MBPS, False, spread, train=45),
+        # Three senders over their caps fill one receiver.
+        Flow('2001:db8:4::1', '2001:db8:5::1', 1500, 11 * MBPS, True, spread),
+        Flow('2001:db8:4::2', '2001:db8:5::1', 1500, 11 * MBPS, False, moving()),
+        Flow('2001:db8:4::3', '2001:db8:5::2', 1500, 11 * MBPS, False, spread, train=8),
+        # Two addresses share a ceiling in a group with room. Another has one in a group that is full.
+        Flow(OUTSIDE, '100.64.13.1', 1500, 9 * MBPS, True, spread),
+        Flow(OUTSIDE, '100.64.13.2', 1500, 9 * MBPS, False, moving()),
+        Flow('2001:db8:6::1', OUTSIDE6, 1500, 24 * MBPS, False, spread),
+        Flow('100.64.13.9', OUTSIDE, 1500, 13 * MBPS, True, spread),
+        # One direction is unlimited, and one cap is mostly empty.
+        Flow(OUTSIDE, '100.64.17.1', 9000, 40 * MBPS, True, spread),
+        Flow('100.64.17.1', OUTSIDE, 1500, 12 * MBPS, False, spread),
+        Flow(OUTSIDE, '100.64.18.1', 1500, 6 * MBPS, True, moving()),
+        Flow(OUTSIDE, LARGE_MEMBER, 1500, 18 * MBPS, False, spread),
         Flow(PROBE, OUTSIDE, 100, 100 * 8 * max(2000, 100 * servers), False, spread),
     ]

@@ -1,0 +1,30 @@
+"""The whole check at once: a region for each part of the script, and one for random faults."""
+
+import argparse
+import subprocess
+import sys
+from pathlib import Path
+
+import faults
+
+SIZES = [8, 12, 16, 24]
+RANDOM_SECONDS = 120
+
+
+def run(options: argparse.Namespace) -> int:
+    parts = {part: ['--scripted', part] for part in faults.scripts(3)}
+    parts['random'] = ['--seconds', str(RANDOM_SECONDS)]
+    if options.upgrade_from:
+        parts['upgrade'] = ['--upgrade-from', options.upgrade_from]
+    runs = {}
+    for seed, (part, arguments) in enumerate(parts.items(), options.seed):
+        arguments += ['--seed', str(seed), '--servers', str(SIZES[seed % len(SIZES)])]
+        command = [sys.executable, '-B', str(Path(__file__).parent), str(options.out / part), *arguments,
+                   '--program', options.program, *['--again'] * options.again]
+        runs[' '.join(arguments)] = subprocess.Popen(command, stdout=subprocess.PIPE, text=True)
+    for name, process in runs.items():
+        print(f'== {name}\n{process.communicate()[0]}')
+    codes = [process.returncode for process in runs.values()]
+    code = 1 if 1 in codes else 2 if any(codes) else 0
+    print(['every promise held in every region', 'a promise broke', 'a run was invalid'][code])
+    return code
