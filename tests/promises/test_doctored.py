@@ -5,8 +5,9 @@ import unittest
 from typing import Callable
 
 from judge import judge
-from record import NEVER, Call, Change, Fault, Flow, Packets, Record
+from record import NEVER, UNLIMITED, Call, Change, Fault, Flow, Packets, Record
 from traffic import TAG, capture, datagram, open_sink
+from verdict import Verdict
 
 CAP, SIZE, SERVERS, SECONDS = 4_000_000, 1000, 4, 12
 PER_SECOND = CAP // (8 * SIZE)
@@ -23,8 +24,8 @@ class Doctored(unittest.TestCase):
         self.record.flows = [Flow('198.51.100.7', '100.64.0.1', SIZE, 2 * CAP, False, [(0, [0, 1, 2, 3])])]
         self.record.changes = [Change(-3, -3, 'g', CAP, 'strict'), Change(-3, -3, 'g', address='100.64.0.1')]
 
-    def expect(self, promises: set[str], rate: Callable[[float, int], float] = lambda at, server: 0.98,
-               delay: Callable[[float], float] = lambda at: 1e-4) -> int:
+    def verdict(self, rate: Callable[[float, int], float] = lambda at, server: 0.98,
+                delay: Callable[[float], float] = lambda at: 1e-4) -> Verdict:
         """Offers twice the cap, and lets each server pass `rate` times its even share."""
         packets, credit = Packets(), [0.0, 0.25, 0.5, 0.75]
         for number in range(2 * PER_SECOND * SECONDS):
@@ -33,7 +34,10 @@ class Doctored(unittest.TestCase):
             packets.server.append(server)
             packets.sent.append(at)
             packets.arrived.append(at + delay(at) if passes else NEVER)
-        verdict = judge(self.record, [packets])
+        return judge(self.record, [packets])
+
+    def expect(self, promises: set[str], *rules: Callable, **named_rules: Callable) -> int:
+        verdict = self.verdict(*rules, **named_rules)
         self.assertEqual(set(verdict.broken), promises, dict(verdict.broken))
         return verdict.exit_code()
 
@@ -122,6 +126,116 @@ class Doctored(unittest.TestCase):
         self.expect(set(), lambda at, _: 0.98 if at < 5.9 else 0.49)
         self.expect({'strict cap'}, lambda at, _: 0.98 if at < 6.1 else 0.49)
 
+    def test_late_raise(self) -> None:
+        self.record.changes[0].cap = CAP // 2
+        self.record.changes.append(Change(3.9, 4, 'g', CAP, 'strict'))
+        self.expect(set(), lambda at, _: 0.49 if at < 5.9 else 0.98)
+        self.expect({'floor'}, lambda at, _: 0.49 if at < 6.3 else 0.98)
+
+    def test_ceiling(self) -> None:
+        self.record.changes[0].cap = 3 * CAP
+        self.record.changes += [Change(-3, -3, 'g/100.64.0.0/30', CAP, 'strict'),
+                                Change(-3, -3, 'g/100.64.0.0/30', address='100.64.0.0/30')]
+        self.expect(set())
+        self.expect({'strict cap'}, lambda at, _: 1.02 if 4.5 < at < 5.5 else 0.98)
+        self.expect({'floor'}, lambda at, _: 0.8)
+        self.record.changes[0].cap = CAP // 2
+        self.record.held_back = ['g/100.64.0.0/30 ingress']
+        self.expect(set(), lambda at, _: 0.49)
+        self.expect({'strict cap'}, lambda at, _: 0.52 if 4.5 < at < 5.5 else 0.49)
+
+    def test_packets_between_two_groups_count_for_both(self) -> None:
+        self.record.changes += [Change(-3, -3, 'h', CAP // 2, 'strict'),
+                                Change(-3, -3, 'h', address='198.51.100.7')]
+        self.record.held_back = ['g ingress']
+        self.expect(set(), lambda at, _: 0.49)
+        self.expect({'strict cap', 'loose excess'})
+        self.expect({'floor'}, lambda at, _: 0.4)
+
+    def test_ipv6_prefix(self) -> None:
+        self.record.flows[0].src, self.record.flows[0].dst = '2001:db8:f::1', '2001:db8:1::5'
+        self.record.changes[1].address = '2001:db8:1::/64'
+        self.expect(set())
+        self.expect({'strict cap', 'loose excess'}, lambda at, _: 1.1)
+
+    def test_only_huge_trains_are_excused(self) -> None:
+        self.record.flows[0].train = 12
+        self.expect({'floor', 'hold'}, lambda at, _: 0.8, lambda at: 0.9)
+        self.record.flows[0].train = 13
+        self.expect(set(), lambda at, _: 0.8, lambda at: 0.9)
+        self.expect({'strict cap', 'loose excess', 'hold'}, lambda at, _: 1.1, lambda at: 1.1)
+
+    def test_unlimited(self) -> None:
+        self.record.changes[0].cap = UNLIMITED
+        self.expect(set(), lambda at, _: 2)
+        self.expect({'no cap'}, lambda at, _: 1.9 if 4 < at < 4.2 else 2)
+        self.record.changes.append(Change(3.9, 4, 'g', CAP, 'strict'))
+        self.expect(set(), lambda at, _: 2 if at < 5.9 else 0.98)
+        self.expect({'strict cap'}, lambda at, _: 2 if at < 6.1 else 0.98)
+
+    def test_half_empty_cap(self) -> None:
+        self.record.changes[0].cap = 5 * CAP
+        self.expect(set(), lambda at, _: 2)
+        self.expect({'room under the cap'}, lambda at, _: 1.7)
+
+    def test_readiness(self) -> None:
+        self.record.faults = [Fault(1, 1.01, 'cordon', ['s1']), Fault(5, 5.01, 'uncordon', ['s1']),
+                              cut(9, 's1')]
+        good = [(2.9, 2.9, 1, True), (3.1, 3.1, 1, False), (6.9, 6.9, 1, False), (7.1, 7.1, 1, True),
+                (9.7, 9.7, 1, True), (9.9, 9.9, 1, False)]
+
+        def rate(at: float, server: int) -> float:
+            return 0.98 if at < 9.2 else 1.3 * (server != 1)
+        self.record.probes = good
+        self.expect(set(), rate)
+        for at, _, _, ready in good[1::2]:
+            self.record.probes = [(at, at, 1, not ready)]
+            self.expect({'readiness'}, rate)
+
+    def test_cordoned_server_must_forward(self) -> None:
+        self.record.faults = [Fault(1, 1.01, 'cordon', ['s1'])]
+        self.expect({'floor'}, lambda at, server: 0.98 * (at < 1 or server != 1))
+
+    def test_slow_disks_excuse_changes_but_not_the_floor(self) -> None:
+        self.record.calls = [Call(4.1, 11, 'k', True, 201, 'a', 5)]
+        self.record.faults = [Fault(4, 4.01, 'slow_disk', ['a0', 'a1']), Fault(10, 10.01, 'heal')]
+        self.expect(set())
+        self.expect({'floor'}, lambda at, _: 0.8 if 7 < at < 8 else 0.98)
+
+    def test_stopped_clock(self) -> None:
+        def leaking_until(end: float) -> Callable[[float, int], float]:
+            return lambda at, server: 0.98 if at < 4 else 1.3 if server else float(6 < at < end)
+        self.record.faults = [Fault(4, 4.01, 'freeze', ['s0']), Fault(6, 6.01, 'resume', ['s0'])]
+        self.expect(set(), leaking_until(6))
+        self.expect({'strict cap'}, leaking_until(6.8))
+        self.record.faults.append(cut(5, 's0'))
+        self.expect(set(), leaking_until(6.8))
+        self.expect({'strict cap', 'alone'}, leaking_until(7.2))
+
+    def test_cold_start_with_a_replica_down(self) -> None:
+        self.record.faults = [Fault(2, 2.01, 'kill', NODES), Fault(3, 3.01, 'start', NODES[1:])]
+        self.expect(set(), lambda at, _: 0 if 2 < at < 6 else 0.98)
+        self.expect({'floor'}, lambda at, _: 0 if 2 < at < 6.2 else 0.98)
+        self.record.calls = [Call(2.5, 11.9, 'k', True, 201, 'a', 5)]
+        self.expect(set())
+        self.record.calls[0].done = 12.1
+        self.expect({'changes go on'})
+
+    def test_restart_without_a_majority(self) -> None:
+        def restarts(outage: Fault, at: float, action: str = 'start') -> set[str]:
+            """What is broken if s0 and s1 never forward again."""
+            self.record.faults = [outage, Fault(at, at, 'kill', ['s0', 's1']),
+                                  Fault(at + 0.5, at + 0.5, action, ['s0', 's1'])]
+            return set(self.verdict(lambda now, server: 0.98 * (now < at or server > 1)).broken)
+        owed = {'safe share floor', 'outage floor'}
+        all_down = Fault(1, 1.01, 'kill', NODES[:3])
+        self.assertEqual(restarts(all_down, 4), owed, 'by their outage records')
+        self.assertEqual(restarts(all_down, 4, 'wipe'), set())
+        self.assertEqual(restarts(all_down, 1.1), set())
+        self.assertEqual(restarts(Fault(1, 1.01, 'kill', NODES[:2], leader='a2'), 1.1), owed, 'attested')
+        self.record.tolerated_dead = 2
+        self.assertEqual(restarts(all_down, 1.1, 'wipe'), owed, "by the others' pledges")
+
     def test_spoilt_packets(self) -> None:
         self.expect({'packets'}, lambda at, _: 0.95, lambda at: 0.03 if 5 < at < 5.01 else 1e-4)
         self.record.oddities = {'duplicated': 1}
@@ -164,6 +278,9 @@ class Doctored(unittest.TestCase):
         self.record.calls = [Call(0, 1, 'k', True, 201, 'a', 5)]
         self.record.listings = [{'g': f'strict {CAP} {CAP}', 'k': 'a'} for _ in range(3)]
         self.expect(set())
+        self.record.bulk = {'members of large': 'digest'}
+        self.expect({'saved changes'})
+        self.record.bulk = {}
         del self.record.listings[2]['k']
         self.expect({'saved changes'})
 
