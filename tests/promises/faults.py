@@ -46,6 +46,7 @@ def scripts(servers: int) -> dict[str, list[Episode]]:
         'paths': [
             [('partition', third), HOLD, *HEAL],
             [('mute', third), HOLD, *HEAL],
+            [('partition', 's1'), HOLD, *HEAL],
             [('partition', f'{third} leader'), HOLD, *HEAL],
             [('mute', 'allocators', third), HOLD, *HEAL],
             [('partition', 'leader', 'servers'), HOLD, *HEAL],

@@ -15,6 +15,7 @@ from record import NEVER, UNLIMITED, Change, Flow, Packets, Record, is_ceiling
 from verdict import Verdict
 
 LEASE = GRACE = 0.4
+UNCAPPED_FOR = 1.0
 BINDS = 2.0
 # An added server is ready "about 2 s later". It is given that, and the time for the change to bind.
 JOINS = 2.0 + BINDS
@@ -134,6 +135,7 @@ class Judge:
         # Between hosts, a packet left its server after any that arrived from there before it had been sent.
         floors = [] if self.record.one_host else [
             list(itertools.accumulate((sent for _, sent in some), max)) for some in self.by_server]
+        blind = UNCAPPED_FOR if UNLIMITED in self.caps(lane, -NEVER, NEVER) else BLIND
         wakings = [reach.blind_wakings(self.record, self.timeline, server) for server in servers]
         for flow, packets in zip(self.record.flows, self.packets):
             if lane not in self.lanes_of(flow):
@@ -154,7 +156,7 @@ class Judge:
                 earliest = arrived
                 if floors:
                     earliest = floors[server][bisect_left(self.by_server[server], (arrived, sent))]
-                if wakings[server] and any(at - BLIND < arrived < at + BLIND for at in wakings[server]):
+                if wakings[server] and any(abs(arrived - at) < blind for at in wakings[server]):
                     sure = False
                 (load.counted if sure else load.doubtful).append((earliest, arrived, flow.size, server))
         return load
@@ -213,7 +215,9 @@ class Judge:
                 if ratio > 1:
                     self.report('safe share', lane, at, f's{server} forwarded {ratio:.2%} of cap / N')
             for begin, end in reach.spans(self.timeline, lambda period: server in period.alone):
-                late = [a for a in arrivals if begin + LEASE + GRACE < a[0] and a[1] < end]
+                uncapped = UNLIMITED in self.caps(lane, begin - BINDS, end)
+                falls = begin + (UNCAPPED_FOR if uncapped else LEASE + GRACE)
+                late = [arrival for arrival in arrivals if falls < arrival[0] and arrival[1] < end]
                 length = max(0, min(end, self.record.end) - begin)
                 if sum(arrival[2] for arrival in late) > NEXT_TO_NOTHING * length:
                     self.report('alone', lane, late[0][0], f's{server} forwarded {len(late)} packets')

@@ -173,6 +173,12 @@ class Doctored(unittest.TestCase):
         self.expect(set(), lambda at, _: 2 if at < 5.9 else 0.98)
         self.expect({'strict cap'}, lambda at, _: 2 if at < 6.1 else 0.98)
 
+    def test_unlimited_on_a_cut_off_server(self) -> None:
+        self.record.changes[0].cap = UNLIMITED
+        self.record.faults = [cut(4, 's0')]
+        self.expect(set(), lambda at, server: 2 * (at < 4.9 or server > 0))
+        self.expect({'alone'}, lambda at, server: 2 * (at < 5.2 or server > 0))
+
     def test_half_empty_cap(self) -> None:
         self.record.changes[0].cap = 5 * CAP
         self.expect(set(), lambda at, _: 2)
@@ -214,12 +220,14 @@ class Doctored(unittest.TestCase):
 
     def test_cold_start_with_a_replica_down(self) -> None:
         self.record.faults = [Fault(2, 2.01, 'kill', NODES), Fault(3, 3.01, 'start', NODES[1:])]
-        self.expect(set(), lambda at, _: 0 if 2 < at < 6 else 0.98)
-        self.expect({'floor'}, lambda at, _: 0 if 2 < at < 6.2 else 0.98)
+
+        def back_at(time: float) -> Callable[[float, int], float]:
+            return lambda at, _: 0 if 2 < at < time else 0.98
+        self.expect({'floor'}, back_at(6.2))
         self.record.calls = [Call(2.5, 11.9, 'k', True, 201, 'a', 5)]
-        self.expect(set())
+        self.expect(set(), back_at(6))
         self.record.calls[0].done = 12.1
-        self.expect({'changes go on'})
+        self.expect({'changes go on'}, back_at(6))
 
     def test_restart_without_a_majority(self) -> None:
         def restarts(outage: Fault, at: float, action: str = 'start') -> set[str]:

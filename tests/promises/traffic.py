@@ -5,7 +5,6 @@ import gc
 import http.client
 import ipaddress
 import multiprocessing
-import os
 import random
 import socket
 import struct
@@ -16,6 +15,7 @@ from multiprocessing.connection import Connection
 from typing import Any, Callable
 from urllib.parse import urlsplit
 
+from host import go_first
 from record import NEVER, Flow, Packets, Record
 
 TAG = struct.Struct('!HI')
@@ -126,8 +126,7 @@ def spawn(work: Callable[..., Any], *arguments: Any) -> Connection:
 
     def child() -> None:
         gc.disable()
-        with contextlib.suppress(PermissionError):
-            os.nice(-10)
+        go_first()
         writer.send(work(*arguments))
 
     multiprocessing.get_context('fork').Process(target=child, daemon=True).start()
