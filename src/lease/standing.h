@@ -40,8 +40,8 @@ struct Standing {
   std::uint64_t short_lease = 0;
   Instant short_lease_until = kLongAgo;
 
-  // Before this, a packet passes if neither of its addresses is in a group, or only in shadow groups. From
-  // then on it is dropped, because those addresses may have been given a cap since the server last heard.
+  // Before this, a packet passes if neither of its addresses is in a group, or only in shadow or unlimited
+  // ones. From then on it is dropped, because they may have been given a cap since the server last heard.
   Instant uncapped_until = kLongAgo;
 
   // From the one to the other, every packet passes, by the operator's choice.

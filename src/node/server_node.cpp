@@ -69,13 +69,19 @@ class ServerNode::Parts {
     return now < lease.standing().uncapped_until || lease.standing().is_open(now);
   }
 
-  // What was a shadow group when the server last heard may be enforced by now, so it counts as unknown.
-  void forget_shadow_groups() {
-    const auto is_enforced = [&](GroupId group) {
-      return group != kNoGroup && !policer.gates().limits(group).shadow;
+  // What was a shadow group or unlimited when the server last heard may be capped by now, so it is unknown.
+  void forget_uncapped_groups() {
+    const auto is_enforced = [&](GroupId slot, Direction direction) {
+      for (; slot != kNoGroup; slot = policer.gates().limits(slot).parent) {
+        const GroupLimits& limits = policer.gates().limits(slot);
+        if (!limits.shadow && limits.cap(direction) != kUnlimited) return true;
+      }
+      return false;
     };
     for (Charge& charge : charges) {
-      if (!is_enforced(charge.source) && !is_enforced(charge.destination)) charge = {.length = charge.length};
+      if (!is_enforced(charge.source, Direction::kEgress) &&
+          !is_enforced(charge.destination, Direction::kIngress))
+        charge = {.length = charge.length};
     }
   }
 
@@ -199,7 +205,7 @@ void ServerNode::admit(Instant now, std::span<const PacketHeader> packets, std::
   parts.charges.resize(packets.size());
   parts.feed.addresses().classify(packets, parts.charges);
   const bool current = now < standing().uncapped_until;
-  if (!current) parts.forget_shadow_groups();
+  if (!current) parts.forget_uncapped_groups();
   parts.policer.admit(now, packets, parts.charges, decisions);
   parts.decide_unknown(current, decisions);
   if (parts.talkers) parts.talkers->admit(now, packets, parts.charges, decisions);

@@ -213,6 +213,15 @@ TEST(ScriptedUncapped, StopWithoutAReplicaOrWithoutMostWitnesses) {
   }
 }
 
+TEST(ScriptedUncapped, StopForAnUnlimitedGroupThatMayHaveBeenCapped) {
+  for (const bool cut_off : {false, true}) {
+    Outage story(6s);
+    story.plan.scenario.groups[story.group].limits.caps.fill(kUnlimited);
+    cut_off ? story.script.fault(2s, "partition", "s0") : story.script.fault(2s, "kill", "a0-2");
+    EXPECT_EQ(story.flood_passed(0, 1) == 0, cut_off);
+  }
+}
+
 // In each of these the address joins a group behind the backs of s0 and a2.
 TEST(ScriptedUncapped, StopOnTheSideThatHasTooFewWitnesses) {
   Outage story(6s);
