@@ -54,6 +54,7 @@ class PolicedPath : public Path {
   void renew(Instant now) {
     constexpr Share kEven = kWholeCap / kServers;
     policer_.set_tenure(now, {.lease_until = now + 400ms,
+                              .short_lease_until = now + 170ms,
                               .grace_until = now + 800ms,
                               .vouched_until = now + 550ms,
                               .even = kEven,

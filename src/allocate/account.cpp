@@ -72,6 +72,12 @@ void Account::reclaim(Instant now, ServerIndex server, bool even_unlisted) {
   report(server, {});
 }
 
+void Account::reclaim_excess(Instant now, ServerIndex server, Instant ended_by) {
+  if (const std::optional<Grant> cut = ledger_.reclaim_excess(now, server, ended_by))
+    fleet_.send(now, cap_, *cut);
+  touch();
+}
+
 void Account::admit(ServerIndex server) {
   ledger_.admit(server);
   claim(server);
@@ -195,7 +201,7 @@ Plan Account::make_plan(Instant now, std::vector<Stranded>& stranded) {
     Claim& claim = claims_[i];
     claim.slice = ledger_.granted(server);
     claim.has_own_slice = ledger_.is_listed(server);
-    claim.reach = fleet_.servers[server].reach;
+    claim.reach = fleet_.servers[server].lapsed ? Reach::kSilent : fleet_.servers[server].reach;
     claim.round_trip = fleet_.servers[server].usual_round_trip;
     if (!vouched && claim.reach != Reach::kSilent) claim.reach = Reach::kFar;
     holders_[i].speaks_for_itself = claim.speaks_for_itself();

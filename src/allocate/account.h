@@ -37,6 +37,9 @@ class Account {
 
   // The server is gone. A default slice is left to it, unless the cap needs that.
   void reclaim(Instant now, ServerIndex server, bool even_unlisted = false);
+
+  // Its short lease is over, which frees what it holds above the even share.
+  void reclaim_excess(Instant now, ServerIndex server, Instant ended_by);
   void admit(ServerIndex server);
   void dismiss(Instant now, ServerIndex server);
 

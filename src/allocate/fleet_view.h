@@ -14,7 +14,8 @@ namespace tidegate {
 // One server, as the accounts see it.
 struct ServerView {
   Reach reach = Reach::kSilent;
-  bool gone = false;  // Proved to have no lease, or stopped.
+  bool gone = false;    // Proved to have no lease, or stopped.
+  bool lapsed = false;  // Proved to have no short lease. Its slices stay as they are, and it may have tokens.
   Instant lease_ended_by = kLongAgo;
   std::uint32_t session = 0;  // Never reused by this owner.
   Duration round_trip{};      // Nearly every one is shorter.

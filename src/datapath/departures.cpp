@@ -222,7 +222,7 @@ void Policer::finish(Ticket ticket, Verdict verdict) {
 void Policer::count_drop(Gate& refuser, std::uint32_t length, bool for_room) const {
   DropCause cause = for_room ? DropCause::kBurst : DropCause::kSliceLag;
   if (refuser.fairness.full) cause = DropCause::kOverCap;
-  if (gates_.rung() != Rung::kFull) cause = DropCause::kNoLease;
+  if (!allows_tokens(gates_.rung())) cause = DropCause::kNoLease;
   refuser.dropped_bytes[static_cast<std::size_t>(cause)] += length;
 }
 

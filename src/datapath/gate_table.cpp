@@ -104,6 +104,15 @@ void GateTable::forfeit(Instant now) {
   }
 }
 
+void GateTable::forfeit_lapsed(Instant now) {
+  keep_up(now);
+  if (now < ladder_.short_lease_until) return;
+  for (const auto& gate : gates_) {
+    if (gate->has_own_slice && gate->allowance.slice() > ladder_.grace_share)
+      gate->allowance.replace(now, ladder_, ladder_.grace_share, now);
+  }
+}
+
 std::vector<Holding> GateTable::holdings(Instant now) {
   keep_up(now);
   std::vector<Holding> holdings;
@@ -190,8 +199,9 @@ Gate& GateTable::create(Instant now, CapId cap) {
 }
 
 void GateTable::follow_ladder(Instant now) {
-  rung_ = ladder_.rung(now);
-  rung_since_ = now;
+  const Rung before = std::exchange(rung_, ladder_.rung(now));
+  // The end of a short lease, or the next one, says nothing about what others may have used.
+  if (rung_ == before || !allows_tokens(std::min(rung_, before))) rung_since_ = now;
   for (const auto& gate : gates_) {
     gate->allowance.follow(now, ladder_);
     retune(now, *gate);

@@ -37,6 +37,9 @@ class GateTable {
   // Gives up every slice, the default included.
   void forfeit(Instant now);
 
+  // Gives up the part of each slice above the even share, unless the short lease still covers it.
+  void forfeit_lapsed(Instant now);
+
   // ---- For the owner
 
   [[nodiscard]] std::vector<Holding> holdings(Instant now);
@@ -61,7 +64,7 @@ class GateTable {
   [[nodiscard]] Instant next_deadline() const { return silences_.next(); }
 
   // Whether what overflows a slice can be asked for, now or once there is an owner again.
-  [[nodiscard]] bool has_pool() const { return rung_ == Rung::kFull && !pool_far_; }
+  [[nodiscard]] bool has_pool() const { return allows_tokens(rung_) && !pool_far_; }
 
   // ---- Inspection
 

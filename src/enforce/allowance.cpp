@@ -26,8 +26,8 @@ Instant Allowance::grant(Instant now, const Ladder& ladder, Share slice, Instant
   slice_ = slice;
   // The meter of a headless server does not follow its slice, so it cannot say when a part was last used.
   if (rung_ == Rung::kHeadless) return std::max(now + meter_.debt(now), owed_until_);
-  // Below the top rung there is room for one even share, and none for a second that is still in debt.
-  if (owed_until_ > ladder.end_of(Rung::kFull)) since = std::max(since, owed_until_);
+  // Without a lease or vouches there is room for one even share, and none for a second that is still in debt.
+  if (owed_until_ > ladder.end_of(Rung::kLapsed)) since = std::max(since, owed_until_);
   const Instant free_from = resize(now, ladder, std::max(since, owed_unseen_until_));
   return std::max(free_from, owed_unseen_until_);
 }

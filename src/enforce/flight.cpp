@@ -7,7 +7,8 @@ namespace tidegate {
 bool Flight::try_spend(Instant now, const Ladder& ladder, std::span<Allowance* const> caps, Token* token,
                        std::uint32_t length) {
   const Rung rung = ladder.rung(now);
-  if (token != nullptr && (rung != Rung::kFull || now >= token->until || token->bytes < length)) return false;
+  if (token != nullptr && (!allows_tokens(rung) || now >= token->until || token->bytes < length))
+    return false;
   const std::size_t before = payments_.size();
   for (std::size_t i = 0; i < caps.size(); ++i) {
     if (token != nullptr && (token->pays >> i & 1U) != 0) continue;

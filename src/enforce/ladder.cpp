@@ -5,7 +5,7 @@
 namespace tidegate {
 
 Rung Ladder::rung(Instant now) const {
-  for (const Rung rung : {Rung::kFull, Rung::kHeadless, Rung::kUnvouched, Rung::kGrace}) {
+  for (const Rung rung : {Rung::kFull, Rung::kLapsed, Rung::kHeadless, Rung::kUnvouched, Rung::kGrace}) {
     if (now < end_of(rung)) return rung;
   }
   return Rung::kAlone;
@@ -14,6 +14,8 @@ Rung Ladder::rung(Instant now) const {
 Instant Ladder::end_of(Rung rung) const {
   switch (rung) {
     case Rung::kFull:
+      return std::min({lease_until, vouched_until, short_lease_until});
+    case Rung::kLapsed:
       return std::min(lease_until, vouched_until);
     case Rung::kUnvouched:
       return lease_until;

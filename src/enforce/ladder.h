@@ -14,12 +14,16 @@ enum class Rung : std::uint8_t {
   kGrace,      // At most the even share, which the owner takes back only when the grace has ended.
   kHeadless,   // Exactly the even share: nobody is above it.
   kUnvouched,  // Leased, but others may be headless: at most the even share.
+  kLapsed,     // Only the short lease has run out: at most the even share, and tokens.
   kFull,       // The whole slice, and tokens.
 };
 
+[[nodiscard]] constexpr bool allows_tokens(Rung rung) { return rung >= Rung::kLapsed; }
+
 // For how long a server is sure of its slices, on its own clock.
 struct Ladder {
-  Instant lease_until = kLongAgo;  // Of the lease under which the slices were granted.
+  Instant lease_until = kLongAgo;        // Of the lease under which the slices were granted.
+  Instant short_lease_until = kLongAgo;  // Of the last one that the owner has confirmed.
   Instant grace_until = kLongAgo;
   Instant vouched_until = kLongAgo;
   Instant headless_until = kLongAgo;

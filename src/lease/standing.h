@@ -35,8 +35,7 @@ struct Standing {
 
   // A shorter lease within the lease, for the part of each slice above the even share. It never outlasts the
   // lease, and never resumes: the next has a higher identity, within a round trip if the server is healthy.
-  // A grant above the even share names the short lease that the owner last heard of, and is worth no more
-  // than the even share under any other, or once that one has run out.
+  // It counts only once the owner has confirmed that it has heard of it.
   std::uint64_t short_lease = 0;
   Instant short_lease_until = kLongAgo;
 

@@ -83,6 +83,17 @@ void Ledger::reclaim(Instant now, ServerIndex server, Instant lease_ended, Durat
   entry.granted = entry.charged;
 }
 
+std::optional<Grant> Ledger::reclaim_excess(Instant now, ServerIndex server, Instant ended_by) {
+  if (charged(server) <= terms_.even) return std::nullopt;
+  Entry& entry = list(server);
+  // A cut that is on its way stays open by one unit, or its confirmation could be taken for a later cut's.
+  const Share open = entry.charged > entry.granted ? 1 : 0;
+  lower_charge(now, entry, terms_.even + open, ended_by);
+  if (entry.granted <= terms_.even) return std::nullopt;
+  entry.granted = terms_.even;
+  return Grant(server, entry.granted, now, false, false);
+}
+
 void Ledger::adopt(Instant now, ServerIndex server, Share slice) {
   Entry& entry = list(server);
   // Until the books are known, nothing has been handed out that a release would have to be dated for.

@@ -85,6 +85,10 @@ class Ledger {
   // The server's lease is proved to have ended by then.
   void reclaim(Instant now, ServerIndex server, Instant lease_ended, Duration grace);
 
+  // Its short lease is proved to have ended by then, which frees what it holds above the even share. The
+  // result must reach the server before its next short lease is confirmed.
+  [[nodiscard]] std::optional<Grant> reclaim_excess(Instant now, ServerIndex server, Instant ended_by);
+
   // The server says that it holds `slice`. It is charged whether or not that fits.
   void adopt(Instant now, ServerIndex server, Share slice);
 

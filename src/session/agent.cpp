@@ -24,6 +24,8 @@ void Agent::set_standing(Instant now, const Standing& standing) {
   if (standing.lease != standing_.lease || standing.ballot != standing_.ballot) end_session(now);
   // The owner answers along the route that it last heard from.
   if (session_ && standing.via != standing_.via) session_->link.batch(0);
+  if (session_ && standing.short_lease != standing_.short_lease)
+    session_->link.batch(kEntryBytes).set_short_lease(standing.short_lease);
   standing_ = standing;
   update_ladder(now);
 }
@@ -89,6 +91,7 @@ void Agent::update_ladder(Instant now) {
     ladder_.lease_until = standing_.lease_until;
     ladder_.grace_until = standing_.lease_until + kGraceLength;
   }
+  if (standing_.short_lease == held_short_lease_) ladder_.short_lease_until = standing_.short_lease_until;
   ladder_.vouched_until = standing_.vouched_until;
   ladder_.headless_until = standing_.headless_until;
   policer_.gates().set_ladder(now, leaving_ ? Ladder{} : ladder_);
@@ -110,6 +113,8 @@ void Agent::accept(Instant now, const wire::Invite& invite) {
     held_lease_ = standing_.lease;
     welcomed_ = false;
   }
+  // An earlier owner may have given that part to others, and this one would confirm it.
+  policer_.gates().forfeit_lapsed(now);
   ladder_.grace_share = ladder_.even;
   update_ladder(now);
   policer_.gates().set_pool_far(false);
@@ -123,7 +128,9 @@ void Agent::greet(Instant now) {
     write(now, holding, *session_->link.batch(kEntryBytes).add_holdings());
     ++stats_.demand_entries;
   }
-  wire::Greeting& greeting = *session_->link.batch(kEntryBytes).mutable_greeting();
+  wire::SliceBatch& batch = session_->link.batch(kEntryBytes);
+  batch.set_short_lease(standing_.short_lease);
+  wire::Greeting& greeting = *batch.mutable_greeting();
   greeting.set_default_slice(policer_.gates().default_slice());
   greeting.set_farewell(leaving_);
   session_->greeting = session_->link.last_sequence();
@@ -141,6 +148,10 @@ void Agent::apply(Instant now, const wire::SliceBatch& batch) {
   }
   for (const wire::SliceAdvice& advice : batch.advice()) {
     if (is_cap(advice.cap())) gates.advise(now, read(advice));
+  }
+  if (batch.has_short_lease() && batch.short_lease() == standing_.short_lease) {
+    held_short_lease_ = standing_.short_lease;
+    update_ladder(now);
   }
   if (batch.has_too_far()) gates.set_pool_far(batch.too_far());
   session_->tokens.read_answers(now, batch, [&](const Answer& answer) { policer_.take(now, answer); });

@@ -78,8 +78,9 @@ class Agent {
   Duration frame_gap_{};
   Standing standing_;
   Ladder ladder_;
-  std::uint64_t held_lease_ = 0;  // The lease under which the Policer's slices were granted.
-  bool welcomed_ = false;         // Under `held_lease_`, by any owner.
+  std::uint64_t held_lease_ = 0;        // The lease under which the Policer's slices were granted.
+  std::uint64_t held_short_lease_ = 0;  // The last that an owner has confirmed.
+  bool welcomed_ = false;               // Under `held_lease_`, by any owner.
   bool leaving_ = false;
 
   std::optional<Session> session_;

@@ -32,6 +32,7 @@ void Owner::set_mandate(Instant now, const Mandate& mandate) {
     accounts_.for_each(now, [](Account& account) { account.touch(); });
   }
   for (const Silence& silence : mandate.silences) take_silence(now, silence);
+  for (const Silence& silence : mandate.short_silences) take_short_silence(now, silence);
 }
 
 // The default slice stays as it is, and servers use the smaller of that and the new roster's. A server
@@ -105,6 +106,24 @@ void Owner::take_silence(Instant now, const Silence& silence) {
   if (servers[silence.server].gone) return;
   if (peer.live) peer.shaky_until = now + tuning::kShakyTime;
   set_gone(now, silence.server, silence.lease_ended_by);
+}
+
+void Owner::take_short_silence(Instant now, const Silence& silence) {
+  if (!knows(silence.server) || !is_open()) return;
+  const Peer& peer = peers_[silence.server];
+  // A short lease that was named after the proof may be a newer one.
+  if (!peer.live || silence.proved_at <= peer.short_lease_heard) return;
+  if (std::exchange(servers[silence.server].lapsed, true)) return;
+  accounts_.for_each_claimed_by(now, silence.server, [&](Account& account) {
+    account.reclaim_excess(now, silence.server, silence.lease_ended_by);
+  });
+}
+
+void Owner::confirm_short_lease(Instant now, ServerIndex server, std::uint64_t short_lease) {
+  peers_[server].short_lease_heard = now;
+  batch(server, now).set_short_lease(short_lease);
+  if (std::exchange(servers[server].lapsed, false))
+    accounts_.for_each_claimed_by(now, server, [](Account& account) { account.touch(); });
 }
 
 void Owner::take_greeting(Instant now, ServerIndex server, const wire::Greeting& greeting) {

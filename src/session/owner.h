@@ -49,8 +49,9 @@ class Owner final : private FleetView {
     std::optional<Link> link;
     TokenCodec tokens;
     std::vector<Holding> greeting;
-    bool has_greeted = false;         // In any session.
-    Instant void_through = kLongAgo;  // Sessions offered by then belong to a lease that is over.
+    bool has_greeted = false;            // In any session.
+    Instant void_through = kLongAgo;     // Sessions offered by then belong to a lease that is over.
+    Instant short_lease_heard = kNever;  // When it last named one.
     Instant overdue_since = kNever;
     Instant far_until = kLongAgo;
     Instant shaky_until = kLongAgo;
@@ -63,6 +64,8 @@ class Owner final : private FleetView {
     return server < peers_.size() && peers_[server].in_roster;
   }
   void take_silence(Instant now, const Silence& silence);
+  void take_short_silence(Instant now, const Silence& silence);
+  void confirm_short_lease(Instant now, ServerIndex server, std::uint64_t short_lease);
   void take_greeting(Instant now, ServerIndex server, const wire::Greeting& greeting);
   void set_gone(Instant now, ServerIndex server, Instant lease_ended_by);
   void plan_opening(Instant now);

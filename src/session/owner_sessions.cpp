@@ -61,6 +61,7 @@ void Owner::take_batch(Instant now, ServerIndex server, const wire::SliceBatch& 
     if (is_cap(holding.report().cap()) && peer.greeting.size() < 2 * std::size_t{kMaxGroups})
       peer.greeting.push_back(read(now, holding));
   }
+  if (batch.has_short_lease()) confirm_short_lease(now, server, batch.short_lease());
   if (batch.has_greeting()) take_greeting(now, server, batch.greeting());
   if (!peer.live || !is_open()) return;
   judge_reach(now, server);

@@ -38,6 +38,7 @@ class PolicerStory : public testing::Test {
 
   void lease_until(Instant end) {
     gates.set_ladder(now, {.lease_until = end,
+                           .short_lease_until = end,
                            .grace_until = end + 400ms,
                            .vouched_until = end,
                            .even = kWholeCap / 10,

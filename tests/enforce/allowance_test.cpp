@@ -19,8 +19,9 @@ class Server {
  public:
   Server() { renew(400ms, 400ms); }
 
-  void renew(Duration lease, Duration vouch) {
+  void renew(Duration lease, Duration vouch, Duration short_lease = 1h) {
     ladder.lease_until = std::max(ladder.lease_until, now + lease);
+    ladder.short_lease_until = std::max(ladder.short_lease_until, now + std::min(lease, short_lease));
     ladder.grace_until = ladder.lease_until + kGrace;
     if (vouch > 0s) ladder.vouched_until = std::max(ladder.vouched_until, now + vouch);
     follow();
@@ -46,6 +47,7 @@ class Server {
     const Instant free_from = allowance.grant(now, ladder, slice, since);
     if (slice > before) raised_at_ = std::max(raised_at_, since);
     books_.add(slice > before ? since : std::max(free_from, raised_at_), slice - before);
+    excess_[now] = std::max(0, slice - kEven);
     return free_from;
   }
 
@@ -53,6 +55,7 @@ class Server {
   void forfeit() {
     books_.add(now, -allowance.slice());
     allowance.replace(now, ladder, 0, now);
+    excess_[now] = 0;
     books_.add(now, allowance.owed_until(), allowance.owed(now));
   }
 
@@ -81,12 +84,15 @@ class Server {
     std::set<Instant> edges;
     for (const auto& [at, rung] : rungs_) edges.insert(at);
     for (const auto& [at, amount] : books_.steps()) edges.insert(at);
+    for (const auto& [at, excess] : excess_) edges.insert(at);
     ShareHistory owned;
     std::int64_t before = 0;
     for (const Instant at : edges) {
       const Rung rung = std::prev(rungs_.upper_bound(at))->second;
       std::int64_t share = rung == Rung::kHeadless ? kEven : books_.at(at);
-      if (rung != Rung::kFull)
+      if (rung == Rung::kLapsed)
+        share -= std::clamp<std::int64_t>(share - kEven, 0, std::prev(excess_.upper_bound(at))->second);
+      if (!allows_tokens(rung))
         share = std::min<std::int64_t>(share, rung == Rung::kAlone ? ladder.alone : kEven);
       owned.add(at, share - std::exchange(before, share));
     }
@@ -106,6 +112,7 @@ class Server {
   }
 
   std::map<Instant, Rung> rungs_{{kLongAgo, Rung::kAlone}};
+  std::map<Instant, Share> excess_{{kLongAgo, 0}};  // Of the slice, over the even share.
   ShareHistory books_;
   Instant raised_at_ = kLongAgo;
 };
@@ -116,7 +123,8 @@ void change_at_random(Server& server, Dice& dice) {
   if (dice.one_in(12)) {
     if (!leased) server.forfeit();
     const bool vouched = server.now >= ladder.headless_until && !dice.one_in(4);
-    server.renew(dice.between(200ms, 400ms), vouched ? dice.between(20ms, 600ms) : 0s);
+    server.renew(dice.between(200ms, 400ms), vouched ? dice.between(20ms, 600ms) : 0s,
+                 dice.between(20ms, 600ms));
   } else if (dice.one_in(40) && server.now >= ladder.vouched_until) {
     server.go_headless(dice.between(20ms, 800ms));
   } else if (dice.one_in(6) && leased) {
@@ -183,6 +191,16 @@ TEST_F(AllowanceStory, ALargeSliceIsPaidWithinTheVouch) {
   EXPECT_EQ(send_all(), 100'000);
 }
 
+TEST_F(AllowanceStory, ALargeSliceIsPaidWithinTheShortLease) {
+  renew(5s, 5s, 2101ms);
+  grant(kWholeCap, now);
+  pass(2s);
+  EXPECT_EQ(send_all(), 100'000);
+  pass(101ms);
+  EXPECT_EQ(ladder.rung(now), Rung::kLapsed);
+  EXPECT_EQ(allowance.meter().share(), kEven);
+}
+
 TEST_F(AllowanceStory, AnEvenShareIsPaidWithinTheGrace) {
   hold(kEven, 101ms, 101ms);
   EXPECT_EQ(send_all(), 125'000);
@@ -245,7 +263,8 @@ TEST(Allowance, ACapCutForgivesNothingThatWasSentAlone) {
 }
 
 TEST(Allowance, WhatWasSpentIsAPartOfTheCapWhateverThatBecomes) {
-  const Ladder ladder{.lease_until = kNever, .grace_until = kNever, .vouched_until = kNever};
+  const Ladder ladder{
+      .lease_until = kNever, .short_lease_until = kNever, .grace_until = kNever, .vouched_until = kNever};
   for (const std::uint32_t megabytes : {1U, 100U}) {
     Allowance allowance(kStart, ladder, Rate{80'000'000}, kWholeCap, kLongAgo);
     Flight flight;
@@ -262,7 +281,10 @@ class FlightStory : public testing::Test {
     return flight.try_spend(kStart + at, ladder, std::array{&wide, &narrow}, token, bytes);
   }
 
-  Ladder ladder{.lease_until = kStart + 2s, .grace_until = kStart + 3s, .vouched_until = kStart + 2s};
+  Ladder ladder{.lease_until = kStart + 2s,
+                .short_lease_until = kStart + 2s,
+                .grace_until = kStart + 3s,
+                .vouched_until = kStart + 2s};
   Allowance wide{kStart, ladder, kCap, kWholeCap, kLongAgo};
   Allowance narrow{kStart, ladder, kCap, kWholeCap / 1000, kLongAgo};
   Flight flight;
@@ -280,6 +302,12 @@ TEST_F(FlightStory, PaysAllCapsOrNone) {
 TEST_F(FlightStory, MustLeaveInTimeToPayItsDebt) {
   ASSERT_TRUE(spend(500));
   EXPECT_NEAR(to_seconds(flight.deadline() - kStart), 1.5, 0.001);
+}
+
+TEST_F(FlightStory, ATokenNeedsNoShortLease) {
+  ladder.short_lease_until = kStart;
+  Token token{.bytes = 4000, .pays = 0b11, .until = kStart + 5ms};
+  EXPECT_TRUE(spend(1500, &token));
 }
 
 TEST_F(FlightStory, ATokenPaysItsOwnCapsOnceAndOnlyWhileItLasts) {

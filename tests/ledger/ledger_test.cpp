@@ -255,6 +255,25 @@ TEST_F(LedgerStory, ALostServersSliceComesBackDownTheLadder) {
   EXPECT_EQ(ledger.free(now + at_least(kGrace)), slice - kAlone);
 }
 
+TEST_F(LedgerStory, TheEndOfAShortLeaseFreesOnlyWhatIsAboveTheEvenShare) {
+  give_the_rest_to(0);
+  const Share slice = ledger.granted(0);
+  EXPECT_FALSE(ledger.reclaim_excess(now, 1, now));
+  EXPECT_EQ(ledger.reclaim_excess(now, 0, now).value().slice, kEven);
+  EXPECT_EQ(ledger.free(now + 1h), slice - kEven);
+  EXPECT_EQ(raise_by(1, 10), now);
+}
+
+TEST_F(LedgerStory, ACutFromBeforeAShortLeaseEndedIsConfirmedBeforeTheNext) {
+  give_the_rest_to(0);
+  ASSERT_TRUE(ledger.propose(now, 0, 2 * kEven));
+  ASSERT_TRUE(ledger.reclaim_excess(now, 0, now));
+  EXPECT_FALSE(ledger.propose(now, 0, 0));
+  ledger.confirm(now, 0, now);
+  EXPECT_EQ(ledger.charged(0), kEven);
+  EXPECT_TRUE(ledger.propose(now, 0, 0));
+}
+
 TEST_F(LedgerStory, WhatServersSayTheyHoldIsChargedEvenIfItDoesNotFit) {
   for (const ServerIndex server : {0, 1}) ledger.adopt(now, server, kWholeCap);
   cut(0, 0, now);

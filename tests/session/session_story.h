@@ -25,6 +25,7 @@ class SessionStory : public testing::Test, public Outbox {
     Agent agent;
     Standing standing;
     bool renews = true;
+    bool renews_short = true;
     bool connected = true;
     std::uint32_t packet = 0;  // Bytes offered at each step; 5,000 are the cap.
   };
@@ -51,6 +52,10 @@ class SessionStory : public testing::Test, public Outbox {
     mandate.silences.push_back({index, servers[index].standing.lease_until, now});
   }
 
+  void prove_lapsed(std::uint16_t index) {
+    mandate.short_silences.push_back({index, servers[index].standing.short_lease_until, now});
+  }
+
   void pass(Duration span) {
     for (const Instant end = now + span; now < end; now += kStep) step();
   }
@@ -64,6 +69,7 @@ class SessionStory : public testing::Test, public Outbox {
   Instant now{100s};
   Region region;
   Mandate mandate;
+  Duration short_lease = kLeaseLength;
   SliceService service{allocator_id(0), *this};
   std::deque<Server> servers;
   std::function<void(wire::SliceMessage&)> on_message;
@@ -95,8 +101,10 @@ class SessionStory : public testing::Test, public Outbox {
     Standing& standing = server.standing;
     if (now >= standing.lease_until) ++standing.lease;
     standing.lease_until = standing.vouched_until = now + kLeaseLength;
-    standing.short_lease = standing.lease;
-    standing.short_lease_until = standing.lease_until;
+    if (server.renews_short) {
+      if (now >= standing.short_lease_until) ++standing.short_lease;
+      standing.short_lease_until = now + short_lease;
+    }
     standing.ballot = mandate.ballot;
     server.agent.set_standing(now, standing);
   }

@@ -125,6 +125,89 @@ TEST_F(BusySession, AServerThatLostItsLeaseComesBackWithNothing) {
   EXPECT_EQ(slice(0), 0);
 }
 
+// Server 0 keeps its lease, but its short lease has just run out.
+class LapsedSession : public BusySession {
+ protected:
+  void SetUp() override {
+    short_lease = 170ms;
+    BusySession::SetUp();
+    before = slice(0);
+    servers[0].renews_short = false;
+    pass(short_lease + 1ms);
+    ASSERT_EQ(slice(0), 0.25);
+  }
+
+  // The owner gives the rest to server 1, and server 0 does not hear of it.
+  void lose_the_excess_unawares() {
+    servers[0].connected = false;
+    servers[1].packet = 10'000;
+    prove_lapsed(0);
+    pass(50ms);
+    ASSERT_GT(slice(1), 0.7);
+  }
+
+  double before = 0;
+};
+
+TEST_F(LapsedSession, ItCostsARoundTripAndNoTokens) {
+  EXPECT_TRUE(servers[0].policer.gates().has_pool());
+  EXPECT_TRUE(servers[0].agent.ready(now));
+  servers[0].renews_short = true;
+  pass(3 * kStep);
+  EXPECT_EQ(slice(0), before);
+}
+
+TEST_F(LapsedSession, TheNextShortLeaseDoesNotBringBackWhatOthersWereGiven) {
+  lose_the_excess_unawares();
+  servers[0].renews_short = true;
+  pass(20ms);
+  EXPECT_EQ(slice(0), 0.25);
+  servers[0].connected = true;
+  pass(3s);
+  EXPECT_NEAR(slice(0), 0.5, 0.1);
+}
+
+TEST_F(LapsedSession, TheCutComesBeforeTheNextShortLeaseIsConfirmed) {
+  lose_the_excess_unawares();
+  servers[0].connected = true;
+  pass(200ms);
+  EXPECT_EQ(servers[0].policer.gates().open(now, kCap).allowance.slice(), even_share(region));
+}
+
+TEST_F(LapsedSession, ANewOwnerDoesNotBringBackWhatOthersWereGiven) {
+  lose_the_excess_unawares();
+  new_owner();
+  servers[0].renews_short = servers[0].connected = true;
+  servers[2].connected = false;  // So the new owner cannot cut anything yet.
+  pass(50ms);
+  EXPECT_EQ(slice(0), 0.25);
+  servers[2].connected = true;
+  pass(3s);
+  EXPECT_NEAR(slice(0), 0.5, 0.1);
+}
+
+TEST_F(LapsedSession, ALateProofDoesNotCoverTheNextShortLease) {
+  const Silence proof{0, servers[0].standing.short_lease_until, now};
+  servers[0].renews_short = true;
+  pass(10ms);
+  servers[0].connected = false;
+  servers[1].packet = 10'000;
+  mandate.short_silences.push_back(proof);
+  pass(100ms);
+  EXPECT_GT(slice(0), 0.9);
+  EXPECT_LT(slice(1), 0.1);
+}
+
+TEST_F(LapsedSession, ALateConfirmationDoesNotCoverTheNextShortLease) {
+  on_message = [&](wire::SliceMessage& message) {
+    if (message.frame().batch().has_short_lease())
+      message.mutable_frame()->mutable_batch()->set_short_lease(1);
+  };
+  servers[0].renews_short = true;
+  pass(10ms);
+  EXPECT_EQ(slice(0), 0.25);
+}
+
 TEST_F(BusySession, AServerThatLeavesHandsItsSliceOnAtOnce) {
   servers[0].agent.leave(now);
   move_traffic_to(1);
