@@ -22,8 +22,8 @@ LeaseService::LeaseService(Instant now, NodeId self, std::uint64_t seed, Outbox&
       start_(now),
       outbox_(self, outbox),
       stamper_(now, lease::scramble(seed)),
-      desk_(now, roster_, stamper_, outbox_),
-      nominee_(self, roster_, stamper_, ~seed, outbox_),
+      grantor_(now, roster_, stamper_, outbox_),
+      proposer_(self, roster_, stamper_, ~seed, outbox_),
       watch_(now),
       election_(self, quorum_, watch_, stamper_, outbox_),
       next_presence_(now),
@@ -33,8 +33,8 @@ void LeaseService::set_region(Instant now, const Region& region) {
   const bool same_roster = roster_.version() == region.roster_version && !quorum_.members().empty();
   roster_ = lease::Roster(region);
   quorum_ = lease::Quorum(region);
-  nominee_.set_quorum(quorum_);
-  if (!same_roster) desk_.roster_changed();
+  proposer_.set_quorum(quorum_);
+  if (!same_roster) grantor_.roster_changed();
   settle(now);
 }
 
@@ -45,14 +45,14 @@ void LeaseService::resign(Instant now) {
 
 void LeaseService::leave(Instant now) {
   leave_by_ = std::min(leave_by_, now + kHandOverWithin);
-  nominee_.call_soon(now);
+  proposer_.call_soon(now);
   settle(now);
   announce(now);
 }
 
 void LeaseService::set_version(std::uint64_t version) {
   version_ = version;
-  desk_.set_version(version);
+  grantor_.set_version(version);
   introductions_.set_version(version);
 }
 
@@ -78,22 +78,23 @@ void LeaseService::dispatch(Instant now, NodeId from, const wire::LeaseMessage& 
   if (message.has_heartbeat()) {
     if (from.role != Role::kServer) return;
     check_clock(now, message.heartbeat().echo(), message.heartbeat().held_us());
-    desk_.is_current(now) ? introductions_.forget() : introductions_.on_heartbeat(from, message.heartbeat());
-    desk_.on_heartbeat(now, from, message.heartbeat());
-    if (const lease::ServerRecord known = desk_.record(from); known.heard == now)
+    grantor_.is_current(now) ? introductions_.forget()
+                             : introductions_.on_heartbeat(from, message.heartbeat());
+    grantor_.on_heartbeat(now, from, message.heartbeat());
+    if (const lease::ServerRecord known = grantor_.record(from); known.heard == now)
       lag_.shown(now, known.version, version_);
     return;
   }
   if (!quorum_.seat_of(from)) return;
   if (message.has_roll_call()) {
     check_clock(now, message.roll_call().echo(), message.roll_call().held_us());
-    desk_.on_roll_call(now, from, message.roll_call(), nominee_.ballot());
-    watch_.set_ballot(now, desk_.promised(), open_);
+    grantor_.on_roll_call(now, from, message.roll_call(), proposer_.ballot());
+    watch_.set_ballot(now, grantor_.promised(), open_);
     watch_.on_roll_call(now, message.roll_call());
   }
-  if (message.has_roll_call_reply()) nominee_.on_reply(now, from, message.roll_call_reply());
-  if (message.has_canvass() && open_ && desk_.is_newest_roster(message.canvass().roster_version()))
-    election_.on_canvass(now, from, message.canvass(), desk_.promised());
+  if (message.has_roll_call_reply()) proposer_.on_reply(now, from, message.roll_call_reply());
+  if (message.has_canvass() && open_ && grantor_.is_newest_roster(message.canvass().roster_version()))
+    election_.on_canvass(now, from, message.canvass(), grantor_.promised());
   if (message.has_support()) election_.on_support(now, from, message.support());
   if (message.has_presence()) {
     const wire::Presence& presence = message.presence();
@@ -108,34 +109,34 @@ void LeaseService::check_clock(Instant now, std::uint64_t echo, std::uint32_t he
   const auto echoed = stamper_.read(now, echo);
   if (!echoed || !lease::shows_stopped_clock(now - *echoed, held_us)) return;
   stamper_.void_stamps(now);
-  desk_.clock_stopped();
+  grantor_.clock_stopped();
   give_up("its clock has stood still");
 }
 
-// Brings the desk, the election and the nominee in line with whatever has just changed.
+// Brings the desk, the election and the proposer in line with whatever has just changed.
 void LeaseService::settle(Instant now) {
   const auto deliver_own = [&] {
     outbox_.deliver([&](const wire::LeaseMessage& message) { dispatch(now, self_, message); });
   };
   watch_.step(now);
-  watch_.set_ballot(now, desk_.promised(), open_);
+  watch_.set_ballot(now, grantor_.promised(), open_);
   open_ = serving(now);
-  desk_.set_open(open_);
+  grantor_.set_open(open_);
   if (now >= next_placement_) {
     next_placement_ = now + lease::kRollCallGap;
-    placement_ = lag_.is_behind(now, version_) ? 0 : desk_.quick_answers(now);
+    placement_ = lag_.is_behind(now, version_) ? 0 : grantor_.quick_answers(now);
   }
-  nominee_.set_profile({version_, placement_, leave_by_ != kNever});
+  proposer_.set_profile({version_, placement_, leave_by_ != kNever});
   review_ballot(now);
 
-  const bool free = nominee_.ballot() == 0 && leave_by_ == kNever;
+  const bool free = proposer_.ballot() == 0 && leave_by_ == kNever;
   election_.tick(now, {free && is_eligible(now), placement_, roster_.version(), turn(now)});
   deliver_own();
   if (std::optional<lease::Election::Win> win = election_.take_win(now)) {
-    nominee_.stand(now, std::max(win->highest, desk_.promised()));
+    proposer_.stand(now, std::max(win->highest, grantor_.promised()));
     stood_because_ = std::move(win->reason);
   }
-  nominee_.tick(now);
+  proposer_.tick(now);
   deliver_own();
   if (mandate().ballot != 0 && !stood_because_.empty())
     news_.add(fmt::format("owns the slices under ballot {:x}: {}", mandate().ballot,
@@ -143,10 +144,11 @@ void LeaseService::settle(Instant now) {
 }
 
 void LeaseService::review_ballot(Instant now) {
-  if (nominee_.ballot() == 0) return;
-  if (const Ballot highest = std::max(desk_.promised(), nominee_.highest()); highest > nominee_.ballot()) {
+  if (proposer_.ballot() == 0) return;
+  if (const Ballot highest = std::max(grantor_.promised(), proposer_.highest());
+      highest > proposer_.ballot()) {
     give_up(to_string(owner_of(highest)) + " has a higher ballot");
-  } else if (nominee_.has_lapsed(now)) {
+  } else if (proposer_.has_lapsed(now)) {
     give_up("no majority confirmed its mandate in time");
   } else if (now >= leave_by_) {
     give_up("it is stopping");
@@ -157,7 +159,7 @@ void LeaseService::review_ballot(Instant now) {
 
 void LeaseService::give_up(std::string_view reason) {
   if (mandate().ballot != 0) news_.add(fmt::format("no longer owns the slices: {}", reason));
-  nominee_.resign();
+  proposer_.resign();
 }
 
 // A replica that is cut off from consensus may have missed changes to the list of replicas, and count as a
@@ -183,7 +185,7 @@ int LeaseService::turn(Instant now) const {
 
 void LeaseService::tick(Instant now) {
   settle(now);
-  desk_.tick(now);
+  grantor_.tick(now);
   if (now >= next_presence_) announce(now);
 }
 
@@ -202,8 +204,8 @@ void LeaseService::announce(Instant now) {
 }
 
 Instant LeaseService::next_deadline() const {
-  return std::min({next_presence_, next_placement_, election_.next_deadline(), desk_.next_deadline(),
-                   nominee_.next_deadline(), open_ ? kNever : opens_at()});
+  return std::min({next_presence_, next_placement_, election_.next_deadline(), grantor_.next_deadline(),
+                   proposer_.next_deadline(), open_ ? kNever : opens_at()});
 }
 
 PeerRecord LeaseService::peer(NodeId replica) const {

@@ -10,11 +10,11 @@
 
 #include "base/news.h"
 #include "lease/config_lag.h"
-#include "lease/desk.h"
 #include "lease/election.h"
+#include "lease/grantor.h"
 #include "lease/introductions.h"
 #include "lease/loopback.h"
-#include "lease/nominee.h"
+#include "lease/proposer.h"
 
 namespace tidegate {
 
@@ -43,12 +43,12 @@ class LeaseService {
 
   // A planned stop: an owner asks the others to take over, and gives up within 100 ms if none does.
   void leave(Instant now);
-  [[nodiscard]] bool has_left() const { return nominee_.ballot() == 0; }
+  [[nodiscard]] bool has_left() const { return proposer_.ballot() == 0; }
 
   void set_version(std::uint64_t version);
 
   // How far the log is applied. Set the version that goes with it first.
-  void set_index(std::uint64_t index) { desk_.set_index(index); }
+  void set_index(std::uint64_t index) { grantor_.set_index(index); }
 
   // `current` says that the configuration has been up to date since the start. `leader` stands first when
   // there is no owner. Its changes move no mandate.
@@ -58,17 +58,17 @@ class LeaseService {
   void tick(Instant now);
   [[nodiscard]] Instant next_deadline() const;
 
-  [[nodiscard]] const Mandate& mandate() const { return nominee_.mandate(); }
-  [[nodiscard]] bool take_mandate_change() { return nominee_.take_change(); }
+  [[nodiscard]] const Mandate& mandate() const { return proposer_.mandate(); }
+  [[nodiscard]] bool take_mandate_change() { return proposer_.take_change(); }
 
   // Each mandate that this replica has won or lost, and why.
   [[nodiscard]] News& news() { return news_; }
 
   [[nodiscard]] bool serving(Instant now) const { return now >= opens_at(); }
-  [[nodiscard]] std::optional<NodeId> owner(Instant now) const { return desk_.owner(now); }
-  [[nodiscard]] bool is_near_most_servers(Instant now) const { return desk_.is_near_most_servers(now); }
+  [[nodiscard]] std::optional<NodeId> owner(Instant now) const { return grantor_.owner(now); }
+  [[nodiscard]] bool is_near_most_servers(Instant now) const { return grantor_.is_near_most_servers(now); }
 
-  [[nodiscard]] lease::ServerRecord record(NodeId server) const { return desk_.record(server); }
+  [[nodiscard]] lease::ServerRecord record(NodeId server) const { return grantor_.record(server); }
   [[nodiscard]] PeerRecord peer(NodeId replica) const;
   [[nodiscard]] const std::vector<NodeId>& replicas() const { return quorum_.members(); }
   [[nodiscard]] const lease::Introductions& introductions() const { return introductions_; }
@@ -90,8 +90,8 @@ class LeaseService {
   lease::Stamper stamper_;
   lease::Roster roster_;
   lease::Quorum quorum_;
-  lease::Desk desk_;
-  lease::Nominee nominee_;
+  lease::Grantor grantor_;
+  lease::Proposer proposer_;
   lease::OwnerWatch watch_;
   lease::Election election_;
   lease::ConfigLag lag_;

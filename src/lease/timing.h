@@ -68,8 +68,8 @@ inline constexpr Duration kMostPatience = 12 * kRollCallGap;
 inline constexpr std::uint32_t kJudgedBeats = 8;
 
 // A replica's earlier process may have promised a ballot, so it stays out until any older mandate has lapsed.
-// Among three, the nominee refuses the older ballot from the start, so that takes one mandate's length. Among
-// more, the promises of one majority may themselves lie a mandate's length apart.
+// Among three, the proposer refuses the older ballot from the start, so that takes one mandate's length.
+// Among more, the promises of one majority may themselves lie a mandate's length apart.
 [[nodiscard]] constexpr Duration replica_start_wait(std::size_t replicas) {
   return at_least(replicas <= 3 ? kMandateLength : 2 * kMandateLength);
 }

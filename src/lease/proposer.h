@@ -17,9 +17,9 @@
 namespace tidegate::lease {
 
 // Wins and keeps the Mandate by roll calls to every replica.
-class Nominee {
+class Proposer {
  public:
-  Nominee(NodeId self, const Roster& roster, const Stamper& stamper, std::uint64_t seed, Outbox& outbox)
+  Proposer(NodeId self, const Roster& roster, const Stamper& stamper, std::uint64_t seed, Outbox& outbox)
       : self_(self), roster_(roster), stamper_(stamper), random_(seed), calls_(outbox) {}
 
   void set_quorum(const Quorum& quorum);

@@ -1,4 +1,4 @@
-#include "lease/desk.h"
+#include "lease/grantor.h"
 
 #include <algorithm>
 #include <utility>
@@ -29,18 +29,18 @@ Duration lateness(Instant now, const ServerRecord& record, std::uint64_t stamp) 
 
 }  // namespace
 
-void Desk::roster_changed() {
+void Grantor::roster_changed() {
   records_.resize(std::max(records_.size(), roster_.index_limit()));
   vouches_ = Tally(roster_.vouches_needed());
 }
 
-void Desk::clock_stopped() {
+void Grantor::clock_stopped() {
   roster_changed();
   bound_ = {};
   in_touch_until_ = kLongAgo;
 }
 
-void Desk::tick(Instant now) {
+void Grantor::tick(Instant now) {
   if (now < next_reminder_) return;
   next_reminder_ = now + kHeartbeatGap;
   wire::Reminder& reminder = *reminders_.message().mutable_reminder();
@@ -54,7 +54,7 @@ void Desk::tick(Instant now) {
   }
 }
 
-void Desk::on_heartbeat(Instant now, NodeId from, const wire::Heartbeat& heartbeat) {
+void Grantor::on_heartbeat(Instant now, NodeId from, const wire::Heartbeat& heartbeat) {
   // A server asks for renewal only while its own roster has it active, so a replica that is behind takes its
   // word.
   const bool behind = version_ < heartbeat.version() && !is_current(now);
@@ -91,7 +91,7 @@ void Desk::on_heartbeat(Instant now, NodeId from, const wire::Heartbeat& heartbe
   answers_.send(from);
 }
 
-void Desk::count(Instant now, ServerRecord& record, const wire::Heartbeat& heartbeat) {
+void Grantor::count(Instant now, ServerRecord& record, const wire::Heartbeat& heartbeat) {
   if (now - record.counted >= at_most(kLeaseLength)) record.first_counted = heartbeat.stamp();
   record.counted = now;
   record.short_until = std::max(record.short_until, now + heartbeat.short_lease_ms() * 1ms);
@@ -100,12 +100,12 @@ void Desk::count(Instant now, ServerRecord& record, const wire::Heartbeat& heart
 
 // A server that has lost its majority goes on asking for most of a lease's length, in vain. Its word for that
 // frees its shares so much sooner. The word says nothing of the heartbeats that it has sent since.
-void Desk::uncount(Instant now, ServerRecord& record, const wire::Heartbeat& heartbeat) {
+void Grantor::uncount(Instant now, ServerRecord& record, const wire::Heartbeat& heartbeat) {
   if (!Stamper::follows(heartbeat.stamp(), record.newest_counted)) return;
   record.counted = std::min(record.counted, now - at_most(micros(heartbeat.waived_us())));
 }
 
-void Desk::note(Instant now, Instant echoed, ServerRecord& record, const wire::Heartbeat& heartbeat) {
+void Grantor::note(Instant now, Instant echoed, ServerRecord& record, const wire::Heartbeat& heartbeat) {
   if (echoed < record.echoed) return;
   record.heard = now;
   record.stamp = heartbeat.stamp();
@@ -124,7 +124,7 @@ void Desk::note(Instant now, Instant echoed, ServerRecord& record, const wire::H
   record.override = {kOverrideModes.at(mode < kOverrideModes.size() ? mode : 0), 1s * heartbeat.override_s()};
 }
 
-void Desk::on_roll_call(Instant now, NodeId from, const wire::RollCall& call, Ballot own) {
+void Grantor::on_roll_call(Instant now, NodeId from, const wire::RollCall& call, Ballot own) {
   if (!open_) return;
   if (const auto echoed = stamper_.read(now, call.echo())) {
     const VersionBound bound = VersionBound::read(*echoed, call.bound());
@@ -155,19 +155,19 @@ void Desk::on_roll_call(Instant now, NodeId from, const wire::RollCall& call, Ba
   replies_.send(from);
 }
 
-bool Desk::is_newest_roster(std::uint64_t roster_version) const {
+bool Grantor::is_newest_roster(std::uint64_t roster_version) const {
   return roster_version >= (version_ >= owners_version_ ? roster_.version() : owners_roster_version_);
 }
 
 // Not only the owner does this, since some servers may reach it only through this replica.
-void Desk::notify_servers() {
+void Grantor::notify_servers() {
   --notices_left_;
   notices_.message().mutable_takeover()->set_ballot(in_touch_with_);
   for (const NodeId server : roster_.servers()) notices_.send(server);
 }
 
 // Leaves the last of them in `reply`.
-void Desk::send_silences(Instant now, NodeId to, wire::RollCallReply& reply) {
+void Grantor::send_silences(Instant now, NodeId to, wire::RollCallReply& reply) {
   for (const NodeId server : roster_.servers()) {
     const Duration silence = now - std::max(start_, records_[server.index].counted);
     // Its earlier process may have counted a heartbeat that asked for the longest.
@@ -186,16 +186,16 @@ void Desk::send_silences(Instant now, NodeId to, wire::RollCallReply& reply) {
   }
 }
 
-bool Desk::is_current(Instant now) const {
+bool Grantor::is_current(Instant now) const {
   return version_ >= bound_.version && now < bound_.as_of + kLeaseLength;
 }
 
-bool Desk::is_near_most_servers(Instant now) const {
+bool Grantor::is_near_most_servers(Instant now) const {
   const auto is_near = [&](NodeId server) { return now - records_[server.index].near < kEchoLife; };
   return 2 * std::ranges::count_if(roster_.servers(), is_near) > std::ssize(roster_.servers());
 }
 
-std::uint32_t Desk::quick_answers(Instant now) const {
+std::uint32_t Grantor::quick_answers(Instant now) const {
   std::uint32_t sum = 0;
   for (const NodeId server : roster_.servers()) {
     const ServerRecord& record = records_[server.index];
@@ -204,7 +204,7 @@ std::uint32_t Desk::quick_answers(Instant now) const {
   return sum;
 }
 
-std::optional<NodeId> Desk::owner(Instant now) const {
+std::optional<NodeId> Grantor::owner(Instant now) const {
   if (in_touch_with_ != promised_ || now >= in_touch_until_) return std::nullopt;
   return owner_of(promised_);
 }

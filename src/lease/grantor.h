@@ -44,9 +44,9 @@ struct ServerRecord {
 
 // What every replica does: it answers heartbeats, promises ballots, and tells the owner whom it has not
 // heard from. All of it is in memory, so it claims nothing about the time before its start.
-class Desk {
+class Grantor {
  public:
-  Desk(Instant now, const Roster& roster, const Stamper& stamper, Outbox& outbox)
+  Grantor(Instant now, const Roster& roster, const Stamper& stamper, Outbox& outbox)
       : roster_(roster),
         stamper_(stamper),
         answers_(outbox),

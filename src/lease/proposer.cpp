@@ -1,4 +1,4 @@
-#include "lease/nominee.h"
+#include "lease/proposer.h"
 
 #include <algorithm>
 
@@ -17,14 +17,14 @@ constexpr Duration kMinRollCallGap = 2ms;
 
 }  // namespace
 
-void Nominee::set_quorum(const Quorum& quorum) {
+void Proposer::set_quorum(const Quorum& quorum) {
   links_ = quorum.reseat(quorum_, links_);
   quorum_ = quorum;
   prover_.reset(quorum_);
   short_prover_.reset(quorum_);
 }
 
-void Nominee::stand(Instant now, Ballot highest) {
+void Proposer::stand(Instant now, Ballot highest) {
   resign();
   const Ballot counter = std::max(highest, highest_) / kCounterStep + 1;
   ballot_ = counter * kCounterStep + random_() % kRandomValues * kMaxNodeIndex + self_.index;
@@ -34,11 +34,11 @@ void Nominee::stand(Instant now, Ballot highest) {
   call_soon(now);
 }
 
-void Nominee::call_soon(Instant now) {
+void Proposer::call_soon(Instant now) {
   if (ballot_ != 0) next_call_ = std::min(next_call_, std::max(now, last_call_ + kMinRollCallGap));
 }
 
-void Nominee::resign() {
+void Proposer::resign() {
   if (ballot_ == 0) return;
   changed_ |= mandate_.ballot != 0;
   ballot_ = 0;
@@ -49,11 +49,11 @@ void Nominee::resign() {
   next_call_ = kNever;
 }
 
-bool Nominee::has_lapsed(Instant now) const {
+bool Proposer::has_lapsed(Instant now) const {
   return now >= (mandate_.ballot == 0 ? stood_at_ + kMandateLength : mandate_.until);
 }
 
-void Nominee::tick(Instant now) {
+void Proposer::tick(Instant now) {
   if (now < next_call_) return;
   last_call_ = now;
   next_call_ = now + kRollCallGap;
@@ -64,7 +64,7 @@ void Nominee::tick(Instant now) {
   }
 }
 
-void Nominee::call(Instant now, std::size_t seat) {
+void Proposer::call(Instant now, std::size_t seat) {
   wire::RollCall& call = *calls_.message().mutable_roll_call();
   call.set_stamp(stamper_.stamp(now));
   call.set_ballot(ballot_);
@@ -79,7 +79,7 @@ void Nominee::call(Instant now, std::size_t seat) {
   calls_.send(quorum_.members()[seat]);
 }
 
-void Nominee::on_reply(Instant now, NodeId from, const wire::RollCallReply& reply) {
+void Proposer::on_reply(Instant now, NodeId from, const wire::RollCallReply& reply) {
   const auto seat = quorum_.seat_of(from);
   const auto asked = stamper_.read(now, reply.echo());
   if (!seat || !asked) return;
@@ -100,11 +100,11 @@ void Nominee::on_reply(Instant now, NodeId from, const wire::RollCallReply& repl
   extend_mandate(now);
 }
 
-Instant Nominee::confirmed_by_majority() const {
+Instant Proposer::confirmed_by_majority() const {
   return quorum_.latest([&](std::size_t seat) { return links_[seat].confirmed; });
 }
 
-void Nominee::extend_mandate(Instant now) {
+void Proposer::extend_mandate(Instant now) {
   const Instant until = confirmed_by_majority() + at_most(kMandateLength);
   if (until <= std::max(now, mandate_.until)) return;
   mandate_.until = until;
@@ -115,7 +115,7 @@ void Nominee::extend_mandate(Instant now) {
   for (std::size_t seat = 0; seat < links_.size(); ++seat) call(now, seat);
 }
 
-void Nominee::hear_silences(Instant now, std::size_t seat, Instant asked, const wire::RollCallReply& reply) {
+void Proposer::hear_silences(Instant now, std::size_t seat, Instant asked, const wire::RollCallReply& reply) {
   for (int i = 0;
        i < std::min({reply.silent_servers_size(), reply.silent_us_size(), reply.short_lease_ms_size()});
        ++i) {
@@ -137,7 +137,7 @@ void Nominee::hear_silences(Instant now, std::size_t seat, Instant asked, const 
   }
 }
 
-void Nominee::record(const Silence& silence, std::vector<Silence>& silences) {
+void Proposer::record(const Silence& silence, std::vector<Silence>& silences) {
   const auto place = std::ranges::lower_bound(silences, silence.server, {}, &Silence::server);
   if (place == silences.end() || place->server != silence.server) {
     silences.insert(place, silence);
