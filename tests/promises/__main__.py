@@ -55,7 +55,8 @@ def play(options: argparse.Namespace, region: dict, sink: socket.socket, fault_c
         raise OSError(f'the region did not answer: {status} {fleet}')
     record = records.Record(len(servers), len(region['allocators']), fleet['tolerated_dead'], 0, 0,
                             one_host=bool(fault_command), held_back=workload.HELD_BACK)
-    admin.create_groups(first, record)
+    basic = bool(options.upgrade_from)
+    admin.create_groups(first, record, basic)
     record.start = time.time() + 2
     record.end = record.start + options.seconds
     record.flows = workload.flows(len(servers), record.start, options.seconds, rng)
@@ -74,8 +75,9 @@ def play(options: argparse.Namespace, region: dict, sink: socket.socket, fault_c
     waits = traffic.spawn(host.watch_waits, (options.out / 'cluster').resolve(), record.end)
     threads = [threading.Thread(target=admin.race, args=(client(str(i)), record, i), daemon=True)
                for i in range(6)]
+    moments = [record.start + at for at in moments]
     threads.append(threading.Thread(target=admin.change_groups, daemon=True,
-                                    args=(client('changes'), record, [record.start + at for at in moments])))
+                                    args=(client('changes'), record, moments, basic)))
     for thread in threads:
         thread.start()
     injector = faults.Injector(fault_command, partial(install, options), clocks, client, record, fleet)

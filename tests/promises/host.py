@@ -32,14 +32,7 @@ class Clocks:
 def favour(process: Path) -> None:
     """Puts its session ahead of the host's other work. Linux shares the cores among sessions first."""
     with contextlib.suppress(OSError):
-        (process / 'autogroup').write_text('-10')
-
-
-def go_first() -> None:
-    os.setsid()
-    favour(Path('/proc/self'))
-    with contextlib.suppress(PermissionError):
-        os.nice(-10)
+        (process / 'autogroup').write_text('-20')
 
 
 def nodes_of(cluster: Path) -> dict[Path, str]:

@@ -288,7 +288,8 @@ class Judge:
                 share = min(self.caps(lane, first - 1 - BINDS, last + 1)) / self.record.servers
                 demand, got = through(sent, [server]), through(came, [server])
                 if all(demand.bits(t, t + 1) > share for t in starts):
-                    shares = (((got.bits(t, t + 1) + packet) / share, t) for t in starts)
+                    kind = ' under huge trains' if train > max(packet, LONGEST_HOLD * share) else ''
+                    shares = (((got.bits(t, t + 1) + train) / share, t) for t in starts)
                     self.check_least('safe share floor' + kind, lane, shares, f'of cap / N on s{server}')
                     length = last + 1 - first
                     if length >= 2 and not kind:

@@ -165,6 +165,13 @@ class Doctored(unittest.TestCase):
         self.expect(set(), lambda at, _: 0.8, lambda at: 0.9)
         self.expect({'strict cap', 'loose excess', 'hold'}, lambda at, _: 1.1, lambda at: 1.1)
 
+    def test_trains_without_a_majority(self) -> None:
+        self.record.faults = [Fault(0, 0.01, 'kill', ['a0', 'a1'])]
+        self.record.flows[0].train = 37
+        self.expect({'outage floor'}, lambda at, _: 0.85)
+        self.record.flows[0].train = 38  # Over 300 ms of the even share.
+        self.expect(set(), lambda at, _: 0.85)
+
     def test_unlimited(self) -> None:
         self.record.changes[0].cap = UNLIMITED
         self.expect(set(), lambda at, _: 2)

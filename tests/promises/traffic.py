@@ -5,6 +5,7 @@ import gc
 import http.client
 import ipaddress
 import multiprocessing
+import os
 import random
 import socket
 import struct
@@ -15,7 +16,6 @@ from multiprocessing.connection import Connection
 from typing import Any, Callable
 from urllib.parse import urlsplit
 
-from host import go_first
 from record import NEVER, Flow, Packets, Record
 
 TAG = struct.Struct('!HI')
@@ -126,7 +126,7 @@ def spawn(work: Callable[..., Any], *arguments: Any) -> Connection:
 
     def child() -> None:
         gc.disable()
-        go_first()
+        os.setsid()  # For a share of the cores of its own.
         writer.send(work(*arguments))
 
     multiprocessing.get_context('fork').Process(target=child, daemon=True).start()

@@ -5,6 +5,7 @@ import random
 from record import UNLIMITED, Flow
 
 MBPS = 1_000_000
+WIDE = 400_000 * MBPS
 OUTSIDE, OUTSIDE6 = '198.51.100.7', '2001:db8:ffff::7'
 ROAMER = '100.64.9.9'
 PROBE = '192.0.2.1'
@@ -21,7 +22,7 @@ GROUPS = {
     'taker': (12 * MBPS, 'strict', ['100.64.11.1']),
     'cut': (20 * MBPS, 'strict', ['100.64.5.1']),
     'narrow': (10 * MBPS, 'strict', ['100.64.6.1', ROAMER]),
-    'wide': (400_000 * MBPS, 'strict', ['100.64.7.1']),
+    'wide': (WIDE, 'strict', ['100.64.7.1']),
     'mixed': (30 * MBPS, 'strict', ['100.64.12.0/26']),
     'lumpy': (10 * MBPS, 'strict', ['100.64.15.1']),
     'bursty': (30 * MBPS, 'strict', ['2001:db8:3::/48']),
@@ -91,7 +92,7 @@ def flows(servers: int, start: float, seconds: float, rng: random.Random) -> lis
         Flow(OUTSIDE, '100.64.13.1', 1500, 9 * MBPS, True, spread),
         Flow(OUTSIDE, '100.64.13.2', 1500, 9 * MBPS, False, moving()),
         Flow('2001:db8:6::1', OUTSIDE6, 1500, 24 * MBPS, False, spread),
-        Flow('100.64.13.9', OUTSIDE, 1500, 13 * MBPS, True, spread),
+        Flow('100.64.13.9', OUTSIDE, 1500, 22 * MBPS, True, spread),
         # One direction is unlimited, and one cap is mostly empty.
         Flow(OUTSIDE, '100.64.17.1', 9000, 40 * MBPS, True, spread),
         Flow('100.64.17.1', OUTSIDE, 1500, 12 * MBPS, False, spread),
