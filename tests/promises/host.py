@@ -29,12 +29,6 @@ class Clocks:
             file.write(struct.pack('q', self.missed[node]))
 
 
-def favour(process: Path) -> None:
-    """Puts its session ahead of the host's other work. Linux shares the cores among sessions first."""
-    with contextlib.suppress(OSError):
-        (process / 'autogroup').write_text('-20')
-
-
 def nodes_of(cluster: Path) -> dict[Path, str]:
     """The folder in /proc of each node that runs."""
     found = {}
@@ -47,16 +41,11 @@ def nodes_of(cluster: Path) -> dict[Path, str]:
 
 
 def watch_waits(cluster: Path, end: float) -> list[tuple[float, str, float]]:
-    """For each tenth of a second, the nodes whose main thread waited over 2 ms for a core, and how long.
-
-    Each node is favoured as it appears.
-    """
+    """For each tenth of a second, the nodes whose main thread waited over 2 ms for a core, and how long."""
     waits: list[tuple[float, str, float]] = []
     totals: dict[Path, int] = {}
     while time.time() < end:
         nodes = nodes_of(cluster)
-        for process in nodes.keys() - totals.keys():
-            favour(process)
         for _ in range(5):
             time.sleep(0.1)
             for process, node in nodes.items():

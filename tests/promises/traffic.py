@@ -126,7 +126,10 @@ def spawn(work: Callable[..., Any], *arguments: Any) -> Connection:
 
     def child() -> None:
         gc.disable()
-        os.setsid()  # For a share of the cores of its own.
+        if work is capture:
+            os.setsid()  # Linux shares the cores among sessions first.
+        with contextlib.suppress(PermissionError):
+            os.nice(-10)
         writer.send(work(*arguments))
 
     multiprocessing.get_context('fork').Process(target=child, daemon=True).start()

@@ -1,6 +1,7 @@
 """The whole check at once: a region for each part of the script, and one for random faults."""
 
 import argparse
+import signal
 import subprocess
 import sys
 from pathlib import Path
@@ -21,9 +22,14 @@ def run(options: argparse.Namespace) -> int:
         arguments += ['--seed', str(seed), '--servers', str(SIZES[seed % len(SIZES)])]
         command = [sys.executable, '-B', str(Path(__file__).parent), str(options.out / part), *arguments,
                    '--program', options.program, *['--again'] * options.again]
-        runs[' '.join(arguments)] = subprocess.Popen(command, stdout=subprocess.PIPE, text=True)
-    for name, process in runs.items():
-        print(f'== {name}\n{process.communicate()[0]}')
+        runs[' '.join(arguments)] = subprocess.Popen(command, stdout=subprocess.PIPE, text=True,
+                                                     start_new_session=True)
+    try:
+        for name, process in runs.items():
+            print(f'== {name}\n{process.communicate()[0]}')
+    finally:
+        for process in runs.values():  # Each has a session, and so a share of the cores, of its own.
+            process.send_signal(signal.SIGINT)
     codes = [process.returncode for process in runs.values()]
     code = 1 if 1 in codes else 2 if any(codes) else 0
     print(['every promise held in every region', 'a promise broke', 'a run was invalid'][code])
