@@ -131,6 +131,13 @@ bool Account::at_rest(Instant now) const {
 void Account::note_ask(Instant now, ServerIndex server, const Ask& ask, const Ask::Part& part) {
   const bool arrives = std::exchange(last_asker_, server) != server || !ask.in_train;
   if (arrives) round_trip_ += (fleet_.servers[server].round_trip - round_trip_) / 8;
+  // A stall also merges trains into huge ones, but only once.
+  train_bytes_ = (arrives ? 0 : train_bytes_) + ask.bytes;
+  if (train_bytes_ > tuning::kHugeLump * bytes_per_second(kWholeCap, rate_) &&
+      now > huge_at_.back() + tuning::kLumpGrowthTime) {
+    std::shift_left(huge_at_.begin(), huge_at_.end(), 1);
+    huge_at_.back() = now;
+  }
   asked_.add(now, part.demand > 0 ? ask.bytes : 0, 0, arrives);
   const std::ptrdiff_t place = place_of(server);
   if (place < 0 || !holders_[place].speaks_for_itself) {
@@ -147,7 +154,10 @@ void Account::note_ask(Instant now, ServerIndex server, const Ask& ask, const As
 
 Fit Account::fit(Instant now, ServerIndex server, const Ask& ask) {
   const ServerView& view = fleet_.servers[server];
-  Duration queue = shaper_.limits().queue;
+  // A backlog from a time without an owner says nothing of the load, and has waited for too long to be
+  // dropped now.
+  const bool is_backlog = ask.parts.front().demand == 0 && !fairness_.full;
+  Duration queue = is_backlog ? tuning::kLongestHold : shaper_.limits().queue;
   // The server must still be holding the packet when its token comes.
   const Duration hold = fairness_.huge_trains ? tuning::kLongestHugeHold : tuning::kLongestHold;
   queue = std::min(queue, hold - std::min(view.round_trip, tuning::kFarRoundTrip) - tuning::kTimerSlack);
@@ -210,18 +220,25 @@ Plan Account::make_plan(Instant now, std::vector<Stranded>& stranded) {
     stranded_ += ledger_.charged(server);
     if (!fleet_.servers[server].gone) recoverable += ledger_.charged(server);
   }
-  const Plan plan = fleet_.planner({.cap = rate_,
-                                    .claims = claims_,
-                                    .pooled = pooled_.demand(),
-                                    .asked = asked_.demand(),
-                                    .capacity = std::max(0, kLedgerLimit - stranded_),
-                                    .overdraft = ledger_.overdraft(),
-                                    .unclaimed = defaults_stand_ ? unclaimed : 0,
-                                    .least_slice = defaults_stand_ ? terms.default_slice : 0,
-                                    .largest_slice = vouched ? kLedgerLimit : terms.even,
-                                    .round_trip = round_trip_,
-                                    .was_full = fairness_.full,
-                                    .may_be_full = now >= loaded_since_ + tuning::kFullProof});
+  const Plan plan = fleet_.planner(
+      {.cap = rate_,
+       .claims = claims_,
+       .pooled = pooled_.demand(),
+       .asked = asked_.demand(),
+       .capacity = std::max(0, kLedgerLimit - stranded_),
+       .overdraft = ledger_.overdraft(),
+       .unclaimed = defaults_stand_ ? unclaimed : 0,
+       .least_slice = defaults_stand_ ? terms.default_slice : 0,
+       .largest_slice = vouched ? kLedgerLimit : terms.even,
+       .round_trip = round_trip_,
+       .huge_trains =
+           asked_.lump() > tuning::kHugeLump * bytes_per_second(kWholeCap, rate_) &&
+           now<huge_at_.front() + 3 * tuning::kLongestMemory, .swamped = asked_.rate()> bytes_per_second(
+               planned_pool_ + ledger_.overdraft(), rate_) &&
+           planned_pool_ > to_share(tuning::kFinestChange) &&
+           (shaper_.has_queue() || now < refused_at_ + tuning::kLongestPlanGap),
+       .was_full = fairness_.full,
+       .may_be_full = now >= loaded_since_ + tuning::kFullProof});
   for (std::size_t i = 0; i < claims_.size() && recoverable > 0 && plan.load > tuning::kFullLoad; ++i) {
     const Share held = ledger_.charged(holders_[i].server);
     if (claims_[i].reach == Reach::kSilent && held > terms.alone)
@@ -256,6 +273,7 @@ void Account::carry_out(Instant now, const Plan& plan) {
                         to_fraction(kLedgerLimit - stranded_);
   const Share overdraft = is_short && recoverable_ > to_share(tuning::kFinestChange) ? recoverable_ : 0;
   ledger_.propose_pool(now, static_cast<Share>(std::max<std::int64_t>(0, rest)), overdraft, mode_);
+  planned_pool_ = static_cast<Share>(std::max<std::int64_t>(0, rest));
   wants_share_ = ledger_.pool_share() < rest;
   for (std::size_t i = 0; i < claims_.size(); ++i) {
     if (claims_[i].reach == Reach::kSilent || plan.slices[i].share <= claims_[i].slice) continue;
@@ -278,6 +296,7 @@ void Account::advise(Instant now, const Plan& plan) {
   for (std::size_t i = 0; i < claims_.size(); ++i) {
     Holder& holder = holders_[i];
     const Share slice = ledger_.granted(holder.server);
+    if (slice == 0) holder.slice_is_all = false;
     if (claims_[i].reach == Reach::kSilent || slice == 0 || claims_[i].demand.rate == 0) continue;
     const bool is_all = plan.slices[i].is_all && slice >= plan.slices[i].share * (1 - tuning::kFinestChange);
     if (holder.told_version == version_ && holder.slice_is_all == is_all) continue;

@@ -56,7 +56,9 @@ class Account {
   void note_ask(Instant now, ServerIndex server, const Ask& ask, const Ask::Part& part);
 
   [[nodiscard]] Fit fit(Instant now, ServerIndex server, const Ask& ask);
-  [[nodiscard]] Duration longest_wait() const { return shaper_.limits().queue + tuning::kLightQueue; }
+  [[nodiscard]] Duration longest_wait() const {
+    return fairness_.full ? shaper_.limits().queue + tuning::kLightQueue : tuning::kLongestHold;
+  }
   [[nodiscard]] Area cost(std::uint32_t bytes) const { return price_.of(bytes); }
   [[nodiscard]] Shaper& shaper() { return shaper_; }
   [[nodiscard]] Ledger& ledger() { return ledger_; }
@@ -104,6 +106,9 @@ class Account {
   DemandEstimator asked_;
   Duration round_trip_{};
   Instant refused_at_ = kLongAgo;  // A server that is near.
+  double train_bytes_ = 0;
+  std::array<Instant, 3> huge_at_{kLongAgo, kLongAgo, kLongAgo};  // The last such trains, oldest first.
+  Share planned_pool_ = 0;
   ServerIndex last_asker_ = 0;
 
   Fairness fairness_;

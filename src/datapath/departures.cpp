@@ -34,8 +34,8 @@ void Policer::release(Instant now, std::vector<Decision>& decisions) {
   // At a full pool a second ask would be answered last, while the tokens of the packets behind ran out too.
   tokens_.expire(now, [&](Ticket ticket) {
     const Path& path = queues_[ticket].queue->path;
-    const bool full = std::ranges::any_of(path, [](const Gate* gate) { return gate->fairness.full; });
-    full ? evict(now, ticket) : tokens_.ask_again(queues_[ticket]);
+
+    meets_full(path) ? evict(now, ticket) : tokens_.ask_again(queues_[ticket]);
   });
   timers_.run(
       now, [&](QueueKey key) { return queues_.find(key); },
@@ -66,6 +66,11 @@ void Policer::take(Instant now, const Answer& answer) {
     const HeldPacket& packet = queues_[ticket];
     Queue& queue = *packet.queue;
     if (queue.first == ticket) timers_.wake(queue.key, queue, now);
+    if (answer.fit != Fit::kNoRoom && queue.paid == kNoTicket) {
+      queue.paid = ticket;
+      queue.paid_at = now;
+      wake(queue, now + tuning::kOverdue / 2);
+    }
     std::size_t part = 0;
     std::size_t refuser = 0;
     for (std::size_t i = 0; i < queue.path.size; ++i) {
@@ -111,8 +116,16 @@ void Policer::serve(Instant now, Queue& queue) {
     const Instant next = serve_first(now, queue);
     if (next == now) continue;
     const HeldPacket& packet = queues_[queue.first];
+    // A token that runs out behind this packet is lost to a full cap for as long as it lived.
+    const Instant in_the_way = queue.paid != kNoTicket && queue.paid != queue.first && meets_full(queue.path)
+                                   ? queue.paid_at + tuning::kOverdue / 2
+                                   : kNever;
+    if (now >= in_the_way) {
+      drop(queue.first, slowest(now, queue.path, packet));
+      continue;
+    }
     const Duration retry = std::max(tuning::kShortestRetry, (now - packet.arrived) / tuning::kRetriesPerAge);
-    return wake(queue, std::min({next, now + retry, hold_ends(queue.path, packet)}));
+    return wake(queue, std::min({next, in_the_way, now + retry, hold_ends(queue.path, packet)}));
   }
   queues_.close_if_empty(queue);
 }
@@ -168,8 +181,11 @@ bool Policer::try_slices_instead(Instant now, HeldPacket& packet, bool overdue) 
       return false;
   }
   tokens_.detach(packet);
+  // It keeps the first place: from the last it would hold up all that is behind it in the queue.
   for (std::size_t i = 0; i < path.size; ++i) {
-    if (has(packet.unplaced, i)) packet.places[i] = path[i].shaper.join(now, packet.length);
+    if (!has(packet.unplaced, i)) continue;
+    path[i].shaper.join(now, packet.length);
+    packet.places[i] = 0;
   }
   packet.unplaced = 0;
   --packet.queue->unplaced;

@@ -49,6 +49,10 @@ struct Path {
   [[nodiscard]] Gate& operator[](std::size_t place) const { return *gates[place]; }
 };
 
+[[nodiscard]] inline bool meets_full(const Path& path) {
+  return std::ranges::any_of(path, [](const Gate* gate) { return gate->fairness.full; });
+}
+
 // A set of places in a Path.
 using PathMask = std::uint8_t;
 

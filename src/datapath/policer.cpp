@@ -55,7 +55,7 @@ Decision Policer::offer(Instant now, QueueKey key, const Path& path, const Packe
 
   const Queue* const queue = path[0].held_bytes > 0 ? queues_.find(key) : nullptr;
   const Duration held_up = queue != nullptr && queue->unplaced > 0 ? answer_time_ : 0s;
-  const bool meets_full = std::ranges::any_of(path, [](const Gate* gate) { return gate->fairness.full; });
+
   Gate* refuser = nullptr;
   for (std::size_t i = 0; i < path.size; ++i) {
     Gate& gate = path[i];
@@ -72,10 +72,10 @@ Decision Policer::offer(Instant now, QueueKey key, const Path& path, const Packe
     // Asks spare a stale figure from costing bandwidth, but a slice does that too, and a slow owner needs
     // relief.
     const bool sparing = (gate.has_own_slice && gate.shaper.rate() > 0) || answer_time_ > tuning::kOverdue;
-    const bool asks =
-        (!meets_full || excess < (sparing ? tuning::kSparingTimesFair : tuning::kAskedTimesFair) ||
-         now >= gate.asked_at + tuning::kAskAnyway) &&
-        !(gate.slice_is_all && precedence.priority == Priority::kExcess);
+    const bool wanted = gate.slice_is_all ? precedence.priority == Priority::kLight
+                                          : !meets_full(path) || excess < (sparing ? tuning::kSparingTimesFair
+                                                                                   : tuning::kAskedTimesFair);
+    const bool asks = wanted || now >= gate.asked_at + tuning::kAskAnyway;
     if (!asks || !gates_.has_pool()) refuser = &gate;
   }
   if (refuser != nullptr) {
@@ -104,7 +104,7 @@ Decision Policer::offer(Instant now, QueueKey key, const Path& path, const Packe
 // it. Returns its rank among its address's packets, in fair parts: above 1 it is excess.
 double Policer::classify(Instant now, const Path& path, Packet& packet) {
   float chance = 1;
-  bool meets_full_cap = false;
+  bool is_thinned = false;
   for (std::size_t i = 0; i < path.size; ++i) {
     double passing = 1;
     for (const Gate* const other : path) {
@@ -114,10 +114,10 @@ double Policer::classify(Instant now, const Path& path, Packet& packet) {
     packet.weights[i] = static_cast<float>(passing);
     gates_.count_demand(now, gate, passing * packet.length, packet.key_at(gate));
     chance = std::min(chance, gate.fairness.chance(packet.key_at(gate)));
-    meets_full_cap |= gate.fairness.is_thinning();
+    is_thinned |= gate.fairness.is_thinning();
   }
   if (chance == 1) {
-    if (meets_full_cap) packet.precedence.priority = Priority::kLight;
+    if (is_thinned) packet.precedence.priority = Priority::kLight;
     return 0;
   }
   const double luck = draw(random_);

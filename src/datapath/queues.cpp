@@ -54,6 +54,7 @@ void Queues::remove(Ticket ticket) {
   Queue& queue = *std::exchange(packet.queue, nullptr);
   (packet.previous == kNoTicket ? queue.first : packets_[packet.previous].next) = packet.next;
   (packet.next == kNoTicket ? queue.last : packets_[packet.next].previous) = packet.previous;
+  if (queue.paid == ticket) queue.paid = kNoTicket;
   if (queue.next_to_ask == ticket) queue.next_to_ask = packet.next;
   if (packet.unplaced != 0) --queue.unplaced;
   bytes_ -= packet.length;

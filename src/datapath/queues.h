@@ -47,6 +47,8 @@ struct Queue {
   Ticket last = kNoTicket;
   Ticket next_to_ask = kNoTicket;  // None before it still needs an ask.
   std::uint32_t unplaced = 0;      // Packets.
+  Ticket paid = kNoTicket;         // Has had its token since `paid_at`, and waits only for those before it.
+  Instant paid_at;
   bool ask_due = false;
   Instant wake_at = kNever;
 };

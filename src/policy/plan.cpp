@@ -49,34 +49,50 @@ class Division {
     const double lendable = capacity_ + cap_ * to_fraction(situation_.overdraft);
     plan_.load = total_ / std::max(1.0, lendable);
     plan_.fairness = share_fairly(demands_, lendable);
-    const double doubt = situation_.pooled.noise * situation_.pooled.rate / std::max(1.0, lendable);
-    plan_.is_loaded = plan_.load + doubt >= tuning::kFullLoad;
-    plan_.fairness.full = situation_.was_full ? plan_.load + tuning::kErrors * doubt > tuning::kNoLongerFull
-                                              : situation_.may_be_full && plan_.is_loaded;
-    plan_.fairness.huge_trains = plan_.fairness.full && situation_.asked.lump > tuning::kHugeLump * cap_;
     own_part_ = capacity_ / std::max(1.0, lendable);
+    judge_load(lendable);
     divide();
     double pool = lendable;
     for (std::size_t i = 0; i < plan_.slices.size(); ++i) {
       if (situation_.claims[i].reach != Reach::kSilent)
         pool -= bytes_per_second(plan_.slices[i].share, situation_.cap);
     }
-    if (plan_.fairness.full || dense_ + thin_ >= tuning::kFullLoad * lendable) {
-      // A pool that has just opened has only the servers' reports to go by.
-      Demand asked = situation_.asked;
-      if (asked.rate == 0) asked.rate = thin_;
-      plan_.pool = busy_pool(asked, std::max(0.0, pool), cap_, plan_.fairness, situation_.round_trip);
-    } else {
-      plan_.pool.burst = tuning::kMostLumps * situation_.asked.lump + cap_ * to_seconds(tuning::kPoolBurst);
-    }
-    if (situation_.asked.lump < tuning::kHugeLump * cap_)
-      plan_.pool.burst = std::min(plan_.pool.burst, cap_ * to_seconds(tuning::kLongestBurst));
-    // On a cap with room, a packet that must wait is waiting for a share to come free.
-    if (!plan_.fairness.full) plan_.pool.queue = tuning::kLongestHold;
+    limit_pool(std::max(0.0, pool), lendable);
     return std::move(plan_);
   }
 
  private:
+  // Demand that another cap thins is only an estimate. A pool that is swamped is a fact.
+  void judge_load(double lendable) {
+    const double doubt = situation_.pooled.noise * situation_.pooled.rate / std::max(1.0, lendable);
+    plan_.is_loaded = plan_.load + doubt >= tuning::kFullLoad || situation_.swamped;
+    const bool stays_full =
+        plan_.load + tuning::kErrors * doubt > tuning::kNoLongerFull || situation_.swamped;
+    plan_.fairness.full = situation_.was_full ? stays_full : situation_.may_be_full && plan_.is_loaded;
+    plan_.fairness.huge_trains = plan_.fairness.full && situation_.huge_trains;
+  }
+
+  void limit_pool(double share, double lendable) {
+    Limits& pool = plan_.pool;
+    const bool is_busy =
+        plan_.fairness.full || plan_.is_loaded || dense_ + thin_ >= tuning::kFullLoad * lendable;
+    if (is_busy) {
+      // A pool that has just opened has only the servers' reports to go by.
+      Demand asked = situation_.asked;
+      if (asked.rate == 0) asked.rate = thin_;
+      pool = busy_pool(asked, share, cap_, plan_.fairness, situation_.round_trip);
+    } else {
+      pool.burst = tuning::kMostLumps * situation_.asked.lump + cap_ * to_seconds(tuning::kPoolBurst);
+    }
+    if (!situation_.huge_trains) pool.burst = std::min(pool.burst, cap_ * to_seconds(tuning::kLongestBurst));
+    if (plan_.fairness.full) return;
+    // On a cap with room, a packet that must wait is waiting for a share to come free. One that only looks
+    // full may have had a burst, or a move that is counted twice.
+    const Duration in_doubt =
+        std::max({pool.queue, tuning::kFullProof / 2, from_seconds(tuning::kLongestBurstBytes / cap_)});
+    pool.queue = plan_.is_loaded ? std::min(in_doubt, tuning::kLongestHold) : tuning::kLongestHold;
+  }
+
   // Far servers get only what the others cannot fill.
   void add_up() {
     double far = 0;
@@ -151,8 +167,10 @@ class Division {
     const bool is_all = plan_.fairness.full && margin < tuning::kFinestChange &&
                         thin_ < tuning::kFinestChange * capacity_ && situation_.overdraft == 0;
     if (is_all) return {settle(claim, fair, tuning::kFinestChange / 4), true};
+    const double tightness =
+        std::clamp((plan_.load - tuning::kNoLongerFull) / (1 - tuning::kNoLongerFull), 0.0, 1.0);
     const double kept = std::max(margin, tuning::kErrors * claim.demand.noise / 2) + tuning::kFinestChange;
-    return {settle(claim, fair * (1 + headroom_ - kept), (headroom_ + kept) / 2)};
+    return {settle(claim, fair * (1 + headroom_ - tightness * kept), (headroom_ + tightness * kept) / 2)};
   }
 
   // The slice for `rate`, unless the present one is within `tolerance` of it.

@@ -40,6 +40,9 @@ struct Situation {
   Share least_slice = 0;    // The default slice while those stand, and otherwise 0.
   Share largest_slice = 0;  // That a server can use.
   Duration round_trip{};    // To the servers that ask.
+  bool huge_trains = false;
+  bool swamped =
+      false;  // The pool is asked for more than its planned share, and packets wait or are refused.
   bool was_full = false;
   bool may_be_full = false;  // The load has been high for long enough.
 };
