@@ -8,6 +8,15 @@ if(BUILD_TESTING)
   find_package(GTest REQUIRED)
 endif()
 
+# Whether tests of threads are built a second time, under the thread sanitizer.
+if(BUILD_TESTING AND NOT TIDEGATE_SANITIZE)
+  include(CheckCXXSourceRuns)
+  set(CMAKE_REQUIRED_FLAGS -fsanitize=thread)
+  check_cxx_source_runs("int main() {}" TIDEGATE_THREAD_SANITIZER_RUNS)
+  unset(CMAKE_REQUIRED_FLAGS)
+  set(TIDEGATE_TESTS_RACES ${TIDEGATE_THREAD_SANITIZER_RUNS})
+endif()
+
 # tidegate_component(NAME [LINK libs...] [TEST_LINK libs...])
 #
 # Builds src/NAME/**/*.cpp as the library tidegate_NAME, and tests/NAME/**/*.cpp as the program NAME_test.

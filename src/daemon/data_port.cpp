@@ -2,25 +2,23 @@
 
 #include "net/clock.h"
 #include "net/event_loop.h"
-#include "packet/address_table.h"
 
 namespace tidegate {
 namespace {
 
 constexpr std::size_t kMaxHeldBytes = std::size_t{48} << 20;
 
-// Where several threads send, the batches in the air at one time all began within this span.
-constexpr Duration kFlightOverlap = 5ms;
+constexpr std::size_t kMostReleased = 512;  // In one batch of a worker.
 
 // ARP uses no share, so it need not leave before one ends.
 constexpr Duration kArpPatience = 1s;
 
 }  // namespace
 
-DataPort::DataPort(const DataSocket& socket, HeldDatagrams& held, ServerHost& host)
-    : node_(host.node()),
-      counters_(host.counters()),
-      held_(held),
+DataPort::DataPort(const DataSocket& socket, ServerHost& host, std::size_t worker)
+    : node_(host.has_workers() ? nullptr : &host.node()),
+      worker_(host.node().worker(worker)),
+      counters_(host.counters(worker)),
       has_two_hops_(socket.next_hops->size() > 1),
       reader_(socket),
       writer_(*socket.next_hops) {}
@@ -42,35 +40,11 @@ Instant DataPort::send_released(Instant now) {
   return send(now);
 }
 
-void DataPort::serve_batch(NodeTurns& turns, const std::function<void()>& changed) {
-  read();
-  if (received_ == 0) return;
-  NodeTurns::Turn turn = turns.begin_batch();
-  admit(turn.now);
-  if (!outgoing_.empty()) {
-    const Instant deadline = node_.send_deadline();
-    const Instant fence = std::min(deadline, turn.now + kFlightOverlap);
-    node_.swap_flight(flight_);
-    turns.take_off(fence);
-    turn.lock.unlock();
-
-    const std::size_t taken = writer_.send(outgoing_, deadline);
-
-    turn = turns.end_batch();
-    node_.swap_flight(flight_);
-    turns.land(fence);
-    finish(turn.now, taken);
-  } else {
-    finish(turn.now, 0);
-  }
-  changed();
-}
-
 Instant DataPort::read() {
   writer_.follow_mtu(local_now());
-  received_ = reader_.read(writer_.longest_datagram());
+  const std::size_t received = reader_.read(writer_.longest_datagram());
   const Instant now = local_now();
-  pacer_.note_read(now, received_);
+  pacer_.note_read(now, received);
   return now;
 }
 
@@ -81,7 +55,8 @@ void DataPort::admit(Instant now) {
   choose_hops(batch);
   drop_too_big(now);
   decisions_.resize(batch.headers.size());
-  node_.admit(now, batch.headers, decisions_);
+  node_ != nullptr ? node_->admit(now, batch.headers, decisions_)
+                   : worker_.admit(now, batch.headers, decisions_);
   for (std::size_t i = 0; i < decisions_.size(); ++i) {
     if (passes(decisions_[i].verdict)) pass(batch.datagrams[i], decisions_[i].verdict);
     if (decisions_[i].verdict == Verdict::kHold) hold(decisions_[i].ticket, batch.datagrams[i]);
@@ -91,7 +66,7 @@ void DataPort::admit(Instant now) {
 void DataPort::choose_hops(PacketBatch& batch) {
   if (!has_two_hops_) return;
   groups_.resize(batch.headers.size());
-  node_.addresses().classify(batch.headers, groups_);
+  worker_.classify(batch.headers, groups_);
   for (std::size_t i = 0; i < groups_.size(); ++i) {
     std::uint8_t& hop = batch.datagrams[i].onward.hop;
     if (hop != Onward::kByDestination) continue;
@@ -104,9 +79,9 @@ void DataPort::pass_arp(Instant now) {
   if (arp.datagrams.empty()) return;
   choose_hops(arp);
   const std::size_t taken = writer_.send(arp.datagrams, now + kArpPatience);
-  counters_.arp_passed += taken;
-  counters_.packets_forwarded += taken;
-  counters_.packets_cancelled += arp.datagrams.size() - taken;
+  counters_.arp_passed.add(taken);
+  counters_.forwarded.add(taken);
+  counters_.cancelled.add(arp.datagrams.size() - taken);
 }
 
 // Before policing, so that what can never arrive is neither charged nor billed.
@@ -124,8 +99,8 @@ void DataPort::drop_too_big(Instant now) {
   }
   if (too_big_.empty()) return;
   batch.resize(kept);
-  node_.count_too_big(now, too_big_);
-  counters_.packets_too_big += too_big_.size();
+  worker_.count_too_big(now, too_big_);
+  counters_.too_big.add(too_big_.size());
   too_big_.clear();
 }
 
@@ -135,21 +110,26 @@ void DataPort::pass(Datagram datagram, Verdict verdict) {
 }
 
 void DataPort::hold(Ticket ticket, const Datagram& datagram) {
-  if (ticket >= held_.by_ticket.size()) held_.by_ticket.resize(ticket + 1);
-  if (held_.bytes + datagram.bytes.size() > kMaxHeldBytes) return;
-  held_.by_ticket[ticket] = {{datagram.bytes.begin(), datagram.bytes.end()}, datagram.onward};
-  held_.bytes += datagram.bytes.size();
+  if (ticket >= held_.size()) held_.resize(ticket + 1);
+  if (held_bytes_ + datagram.bytes.size() > kMaxHeldBytes) return;
+  held_[ticket] = {{datagram.bytes.begin(), datagram.bytes.end()}, datagram.onward};
+  held_bytes_ += datagram.bytes.size();
 }
 
 void DataPort::release(Instant now) {
   released_.clear();
-  node_.release(now, released_);
+  if (node_ != nullptr) {
+    node_->release(now, released_);
+  } else {
+    released_.resize(std::min(worker_.held(), kMostReleased));
+    released_.resize(worker_.release(now, released_));
+  }
   for (const Decision& decision : released_) {
-    HeldDatagrams::Copy copy = std::exchange(held_.by_ticket[decision.ticket], {});
-    held_.bytes -= copy.bytes.size();
+    Copy copy = std::exchange(held_[decision.ticket], {});
+    held_bytes_ -= copy.bytes.size();
     if (!passes(decision.verdict)) continue;
     if (copy.bytes.empty()) {
-      ++counters_.packets_cancelled;
+      counters_.cancelled.add(1);
     } else {
       pass({copy.bytes, copy.onward}, decision.verdict);
       leaving_.push_back(std::move(copy));  // Moving a vector leaves its bytes where they are.
@@ -157,23 +137,18 @@ void DataPort::release(Instant now) {
   }
 }
 
-// The node hears of a batch with nothing to send as well, or it would take the next for a late one.
 Instant DataPort::send(Instant now) {
   std::size_t taken = 0;
   if (!outgoing_.empty()) {
-    taken = writer_.send(outgoing_, node_.send_deadline());
+    taken = writer_.send(outgoing_, worker_.send_deadline());
     now = local_now();
   }
-  finish(now, taken);
-  return now;
-}
-
-void DataPort::finish(Instant now, std::size_t taken) {
-  node_.sent(now);
-  counters_.packets_forwarded += taken;
-  counters_.packets_cancelled += outgoing_.size() - taken;
+  node_ != nullptr ? node_->sent(now) : worker_.sent(now);
+  counters_.forwarded.add(taken);
+  counters_.cancelled.add(outgoing_.size() - taken);
   outgoing_.clear();
   leaving_.clear();
+  return now;
 }
 
 }  // namespace tidegate

@@ -1,51 +1,42 @@
 #pragma once
 
 #include <cstdint>
-#include <functional>
 #include <vector>
 
 #include "daemon/data_reader.h"
 #include "daemon/data_writer.h"
-#include "daemon/node_turns.h"
 #include "daemon/read_pacer.h"
 #include "daemon/server_host.h"
-#include "enforce/flight.h"
+#include "node/worker.h"
 
 namespace tidegate {
-
-// The packets that a node holds. Whoever has the node may use them.
-struct HeldDatagrams {
-  struct Copy {
-    std::vector<std::byte> bytes;  // Empty if there was no room to keep the packet.
-    Onward onward;
-  };
-
-  std::vector<Copy> by_ticket;
-  std::size_t bytes = 0;
-};
 
 // One thread's packet path: reads VXLAN datagrams, asks the node about each, and sends, keeps or drops them.
 // A packet is policed as of when it is read, however long ago it arrived. It belongs to the thread that
 // constructs it.
 class DataPort {
  public:
-  DataPort(const DataSocket& socket, HeldDatagrams& held, ServerHost& host);
+  DataPort(const DataSocket& socket, ServerHost& host, std::size_t worker);
 
   // When to serve the socket again; kNever if that should wait until it is readable.
   [[nodiscard]] Instant next_read() const { return reader_.was_full() ? kLongAgo : pacer_.next_read(); }
   void note_oversleep(Duration by) { pacer_.note_oversleep(by); }
 
-  // For the thread that has the node to itself: handles what is waiting in the socket, for kTurnLength at
+  // Handles what is waiting in the socket, for kTurnLength at
   // most.
   void serve();
 
-  // Likewise: sends the held packets that the node has released. Returns the time afterwards.
+  // Sends the held packets that the node has released. Returns the time afterwards.
   Instant send_released(Instant now);
 
-  // For a thread that shares the node: handles one batch. It calls `changed` at the end of each turn.
-  void serve_batch(NodeTurns& turns, const std::function<void()>& changed);
+  [[nodiscard]] Worker& worker() { return worker_; }
 
  private:
+  struct Copy {
+    std::vector<std::byte> bytes;  // Empty if there was no room to keep the packet.
+    Onward onward;
+  };
+
   Instant read();  // Returns the time afterwards, as does send().
   void admit(Instant now);
   void choose_hops(PacketBatch& batch);
@@ -55,25 +46,24 @@ class DataPort {
   void hold(Ticket ticket, const Datagram& datagram);
   void release(Instant now);
   Instant send(Instant now);
-  void finish(Instant now, std::size_t taken);
 
-  ServerNode& node_;
-  NodeCounters& counters_;
-  HeldDatagrams& held_;
+  ServerNode* node_;  // Null unless this is the node's own thread, which then does the worker's control work.
+  Worker& worker_;
+  PacketCounters& counters_;
+  std::vector<Copy> held_;  // By ticket.
+  std::size_t held_bytes_ = 0;
   bool has_two_hops_;
   DataReader reader_;
   DataWriter writer_;
   ReadPacer pacer_;
 
   // The batch in hand.
-  std::size_t received_ = 0;  // With the malformed.
   std::vector<Charge> groups_;
   std::vector<PacketHeader> too_big_;
   std::vector<Decision> decisions_;
   std::vector<Decision> released_;
-  std::vector<HeldDatagrams::Copy> leaving_;  // Released packets, whose tickets may already be in use again.
+  std::vector<Copy> leaving_;  // Released packets, whose tickets may already be in use again.
   std::vector<Datagram> outgoing_;
-  Flight flight_;
 };
 
 }  // namespace tidegate

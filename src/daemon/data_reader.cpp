@@ -119,13 +119,13 @@ void DataReader::take_arp(const Datagram& datagram, const PacketHeader& header, 
   }
 }
 
-void DataReader::hand_in(NodeCounters& counters) {
+void DataReader::hand_in(PacketCounters& counters) {
   const Tally tally = std::exchange(tally_, {});
-  counters.packets_received += tally.received;
-  counters.packets_malformed += tally.malformed;
-  counters.packets_finished += tally.finished;
-  counters.packets_overflowed += tally.overflowed;
-  counters.arp_limited += tally.arp_limited;
+  counters.received.add(tally.received);
+  counters.malformed.add(tally.malformed);
+  counters.finished.add(tally.finished);
+  counters.overflowed.add(tally.overflowed);
+  counters.arp_limited.add(tally.arp_limited);
 }
 
 }  // namespace tidegate

@@ -5,9 +5,9 @@
 #include <deque>
 #include <memory>
 
-#include "base/counters.h"
 #include "daemon/data_socket.h"
 #include "daemon/packet_batch.h"
+#include "daemon/packet_counters.h"
 #include "net/datagram_batch.h"
 #include "packet/arp_limiter.h"
 
@@ -27,7 +27,7 @@ class DataReader {
   [[nodiscard]] PacketBatch& arp() { return arp_; }  // That is within its senders' limits.
 
   // Adds what it has counted since the last call.
-  void hand_in(NodeCounters& counters);
+  void hand_in(PacketCounters& counters);
 
  private:
   struct Tally {

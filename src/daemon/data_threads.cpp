@@ -12,17 +12,20 @@
 namespace tidegate {
 namespace {
 
-// After a turn that kept packets waiting, they have the node for at least this long.
-constexpr Duration kShortestRest = 300us;
+// The control thread wakes nobody, so a thread that holds packets looks for their verdicts this often.
+constexpr Duration kReleasePoll = 200us;
 
 }  // namespace
 
-DataThreads::DataThreads(std::span<const DataSocket> sockets, HeldDatagrams& held, ServerHost& host)
-    : host_(host), turns_(local_now), stopped_(eventfd(0, EFD_CLOEXEC)) {
+DataThreads::DataThreads(std::span<const DataSocket> sockets, ServerHost& host)
+    : stopped_(eventfd(0, EFD_CLOEXEC)) {
   check(static_cast<bool>(stopped_), "a starting process can open an eventfd");
-  for (const DataSocket& socket : sockets)
-    threads_.emplace_back(
-        [this, &socket, &held](const std::stop_token& stop) { forward(stop, socket, held); });
+  for (std::size_t i = 0; i < sockets.size(); ++i) {
+    threads_.emplace_back([this, &socket = sockets[i], &host, i](const std::stop_token& stop) {
+      DataPort port(socket, host, i);
+      forward(stop, port, socket.inlet);
+    });
+  }
 }
 
 DataThreads::~DataThreads() {
@@ -30,40 +33,28 @@ DataThreads::~DataThreads() {
   eventfd_write(stopped_.get(), 1);
 }
 
-void DataThreads::run_control(const std::function<Instant()>& work) {
-  const Instant now = local_now();
-  pollfd input{.fd = host_.loop().descriptor(), .events = POLLIN};
-  const timespec timeout = to_timespec(std::clamp(sleep_until_, now, now + 1s) - now);
-  ppoll(&input, 1, &timeout, nullptr);
-
-  turns_.begin_control();
-  const Instant start = local_now();
-  sleep_until_ = control_due_ = work();
-  const Duration length = local_now() - start;
-  if (turns_.end_control()) std::this_thread::sleep_for(std::clamp(length, kShortestRest, kTurnLength));
-}
-
-void DataThreads::forward(const std::stop_token& stop, const DataSocket& socket, HeldDatagrams& held) {
-  DataPort port(socket, held, host_);
-  const std::function<void()> changed = [this] { wake_control_if_due(); };
+void DataThreads::forward(const std::stop_token& stop, DataPort& port, const Fd& inlet) {
   while (!stop.stop_requested()) {
-    std::array inputs = {pollfd{.fd = socket.inlet.get(), .events = POLLIN},
-                         pollfd{.fd = stopped_.get(), .events = POLLIN}};
-    if (const Instant due = port.next_read(); due == kNever) {
-      poll(inputs.data(), inputs.size(), -1);
-    } else if (const Instant now = local_now(); due > now) {
+    const Instant now = local_now();
+    const Instant read_at = port.next_read();
+    const Instant release_at = port.worker().held() > 0 ? now + kReleasePoll : kNever;
+    bool reads = read_at <= release_at;
+    if (read_at == kNever) {
+      port.worker().rest();
+      std::array inputs = {pollfd{.fd = inlet.get(), .events = POLLIN},
+                           pollfd{.fd = stopped_.get(), .events = POLLIN}};
+      const timespec timeout = to_timespec(kReleasePoll);
+      reads = ppoll(inputs.data(), inputs.size(), release_at == kNever ? nullptr : &timeout, nullptr) > 0;
+    } else if (const Instant due = std::min(read_at, release_at); due > now) {
       std::this_thread::sleep_for(due - now);
-      port.note_oversleep(local_now() - due);
+      if (reads) port.note_oversleep(local_now() - due);
     }
-    port.serve_batch(turns_, changed);
+    if (reads) {
+      port.serve();
+    } else {
+      port.send_released(local_now());
+    }
   }
-}
-
-// A batch may have left the node a packet to release or a report to send.
-void DataThreads::wake_control_if_due() {
-  if (host_.node().next_deadline() >= control_due_) return;
-  control_due_ = kLongAgo;
-  host_.loop().post([] {});
 }
 
 }  // namespace tidegate

@@ -14,10 +14,10 @@ namespace tidegate {
 namespace {
 
 // Follows a turn of the loop, and returns when the next is due.
-Instant end_round(Process& process, ServerHost& host, DataPort& port) {
+Instant end_round(Process& process, ServerHost& host, DataPort* port) {
   host.drive();
   if (process.stop_requested()) host.leave();
-  port.send_released(local_now());
+  if (port != nullptr) port->send_released(local_now());
   const Instant due = host.flush();
   process.publish(host.gauges());
   return due;
@@ -47,31 +47,27 @@ void run_on_one_thread(Process& process, ServerHost& host, DataPort& port, const
     const Instant woke = host.loop().run_once(alarm);
     if (now < alarm && alarm <= woke) port.note_oversleep(woke - alarm);
     if (std::exchange(readable, false) || !watched) port.serve();
-    due = end_round(process, host, port);
+    due = end_round(process, host, &port);
   }
 }
 
 }  // namespace
 
 absl::Status run_server(const RegionFile& file, NodeId self, Supervisor* supervisor) {
-  ServerHost host(self);
+  TIDEGATE_ASSIGN(const RegionFile::Server entry, file.server(self));
+  ServerHost host(self, {.workers = entry.threads > 1 ? static_cast<std::size_t>(entry.threads) : 0});
   Process process(host.loop(), self, supervisor);
   TIDEGATE_TRY(host.start(file, process.faults()));
   TIDEGATE_ASSIGN(const std::vector<DataSocket> sockets,
-                  open_data_sockets(*file.server(self), port_use(process.faults())));
+                  open_data_sockets(entry, port_use(process.faults())));
 
-  HeldDatagrams held;
-  DataPort port(sockets[0], held, host);
-  if (sockets.size() == 1) {
-    run_on_one_thread(process, host, port, sockets[0].inlet);
+  if (host.has_workers()) {
+    const DataThreads threads(sockets, host);
+    for (Instant due = kLongAgo; !host.has_left(); due = end_round(process, host, nullptr))
+      host.loop().run_once(due);
   } else {
-    DataThreads threads(sockets, held, host);
-    while (!host.has_left()) {
-      threads.run_control([&] {
-        host.loop().run_once(kLongAgo);
-        return end_round(process, host, port);
-      });
-    }
+    DataPort port(sockets[0], host, 0);
+    run_on_one_thread(process, host, port, sockets[0].inlet);
   }
   spdlog::info("stopped");
   return absl::OkStatus();

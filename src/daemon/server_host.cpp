@@ -39,7 +39,9 @@ absl::Status ServerHost::start(const RegionFile& file, const Faults* faults) {
                               .offload_urgently = change_thread_.emplace(/*niceness=*/0).offload(),
                               .disk = *disk_,
                               .trial = file.trial,
-                              .sample_talkers = true},
+                              .sample_talkers = true,
+                              .workers = options_.workers,
+                              .never_hold = options_.never_hold},
                 control_->transport());
   start_monitor(file);
   TIDEGATE_TRY(open_health_port(entry.health, file.key_file));
@@ -120,11 +122,12 @@ void ServerHost::leave() {
 bool ServerHost::has_left() const { return leaving_ && local_now() >= exit_at_; }
 
 Gauges ServerHost::gauges() const {
-  Gauges gauges{.counters = control_->with_own_counters(counters_),
+  Gauges gauges{.counters = control_->with_own_counters({}),
                 .applied_version = status_.applied_version,
                 .ready = status_.ready,
                 .leased = status_.footing == Footing::kLeased,
                 .vouched = status_.vouched};
+  for (const PacketCounters& counters : counters_) counters.add_to(gauges.counters);
   gauges.counters.leases_lost = status_.counters.leases_lost;
   gauges.counters.demand_entries = status_.counters.demand_entries;
   gauges.counters.token_requests = status_.counters.token_requests;

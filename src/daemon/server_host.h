@@ -3,11 +3,13 @@
 #include <atomic>
 #include <memory>
 #include <optional>
+#include <vector>
 
 #include "daemon/background_thread.h"
 #include "daemon/control_port.h"
 #include "daemon/gauges.h"
 #include "daemon/override_route.h"
+#include "daemon/packet_counters.h"
 #include "daemon/region_file.h"
 #include "http/server.h"
 #include "monitor/monitor.h"
@@ -20,13 +22,19 @@ namespace tidegate {
 // server` adds a data port to it, and the C library lets a provider add its own.
 class ServerHost {
  public:
-  explicit ServerHost(NodeId self) : self_(self) {}
+  struct Options {  // As in ServerOptions.
+    std::size_t workers = 0;
+    bool never_hold = false;
+  };
+
+  ServerHost(NodeId self, Options options)
+      : self_(self), options_(options), counters_(std::max<std::size_t>(1, options.workers)) {}
 
   // `faults` is null outside a loopback cluster.
   [[nodiscard]] absl::Status start(const RegionFile& file, const Faults* faults);
 
   // Sleeps until `latest` at most, then serves the sockets and the timers. Afterwards take the node's
-  // released packets, and then call flush().
+  // released packets, unless it has workers, and then call flush().
   void serve(Instant latest);
 
   // serve() for a caller that has run the loop itself.
@@ -42,7 +50,8 @@ class ServerHost {
   [[nodiscard]] ServerNode& node() { return *node_; }
 
   // The counters of packets are the data plane's to keep.
-  [[nodiscard]] NodeCounters& counters() { return counters_; }
+  [[nodiscard]] PacketCounters& counters(std::size_t worker) { return counters_.at(worker); }
+  [[nodiscard]] bool has_workers() const { return options_.workers > 0; }
   [[nodiscard]] Gauges gauges() const;  // As of the last flush().
 
  private:
@@ -52,6 +61,8 @@ class ServerHost {
   void receive(Instant now, NodeId from, const wire::Envelope& message);
 
   NodeId self_;
+  Options options_;
+  std::vector<PacketCounters> counters_;
   EventLoop loop_;
   std::optional<ControlPort> control_;
   std::optional<BackgroundThread> table_thread_;
@@ -59,7 +70,6 @@ class ServerHost {
   std::unique_ptr<ServerDisk> disk_;
   std::optional<ServerNode> node_;
   ServerStatus status_;
-  NodeCounters counters_;
   Instant deadline_ = kLongAgo;
   bool leaving_ = false;
   Instant exit_at_ = kNever;  // Once the node has left: when its usage is handed in, or given up on.

@@ -53,8 +53,19 @@ void Policer::evict(Instant now, Ticket ticket) {
 }
 
 void Policer::sent(Instant now) {
-  flight_.land(now);
-  tokens_.land(now);
+  Departure departure;
+  take_off(departure);
+  land(departure, now);
+}
+
+void Policer::take_off(Departure& departure) {
+  std::swap(flight_, departure.flight);
+  tokens_.take_spent(departure.tokens);
+}
+
+void Policer::land(Departure& departure, Instant time) {
+  departure.flight.land(time);
+  tokens_.land(departure.tokens, time);
 }
 
 Instant Policer::next_deadline() const {
@@ -94,8 +105,11 @@ Instant Policer::try_pay(Instant now, const Path& path, const Packet& packet, To
   // A shadow cap must not make real packets miss a deadline.
   const auto is_shadow = [&](const Gate* gate) { return gates_.limits(group_of(gate->cap)).shadow; };
   Flight& flight = std::ranges::all_of(path, is_shadow) ? ghosts_ : flight_;
-  if (!flight.try_spend(now, gates_.ladder(), std::span(allowances).first(path.size), token, packet.length))
-    return kNever;
+  if (!flight.try_spend(now, gates_.ladder(), std::span(allowances).first(path.size), token, packet.length)) {
+    // A shaper does not see what workers draw from a lent share.
+    const bool lent = std::ranges::any_of(path, [](const Gate* gate) { return gate->allowance.is_lent(); });
+    return lent ? now + kTimerGrain : kNever;
+  }
   ghosts_.land(now);
   const Duration waited = now - packet.arrived;
   for (std::size_t i = 0; i < path.size; ++i) {
@@ -236,10 +250,7 @@ void Policer::finish(Ticket ticket, Verdict verdict) {
 
 // Only the cap that refuses a packet counts it: the others were neither charged for it nor short.
 void Policer::count_drop(Gate& refuser, std::uint32_t length, bool for_room) const {
-  DropCause cause = for_room ? DropCause::kBurst : DropCause::kSliceLag;
-  if (refuser.fairness.full) cause = DropCause::kOverCap;
-  if (!allows_tokens(gates_.rung())) cause = DropCause::kNoLease;
-  refuser.dropped_bytes[static_cast<std::size_t>(cause)] += length;
+  refuser.dropped_bytes[static_cast<std::size_t>(gates_.drop_cause(refuser, for_room))] += length;
 }
 
 }  // namespace tidegate

@@ -6,6 +6,16 @@
 
 namespace tidegate {
 
+// What the control thread keeps about a cap that workers serve: see Lanes.
+struct LaneState {
+  float packet_bytes = tuning::kFullPacket;  // The mean, lately.
+  bool shallow = false;
+  bool retry_due = false;
+  DropCause cause = DropCause::kSliceLag;  // Of the drops that have not been gathered yet.
+  Instant closed_at = kLongAgo;
+  Instant unsettled_at = kLongAgo;  // When the slice was last less than all of this server's part.
+};
+
 // All that a server knows of one cap that has traffic, or terms of its own.
 struct Gate {
   Gate(CapId cap, Allowance allowance) : cap(cap), allowance(std::move(allowance)) {}
@@ -20,6 +30,7 @@ struct Gate {
   Allowance allowance;
   Shaper shaper;
   Fairness fairness;
+  LaneState lane;
 
   DemandEstimator demand;
   Demand told;                   // What the owner last heard.

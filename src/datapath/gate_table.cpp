@@ -6,6 +6,7 @@
 
 #include "base/check.h"
 #include "base/slots.h"
+#include "datapath/lanes.h"
 
 namespace tidegate {
 namespace {
@@ -42,12 +43,14 @@ void GateTable::set_limits(Instant now, GroupId group, const GroupLimits& limits
   for (const Direction direction : {Direction::kIngress, Direction::kEgress}) {
     Gate* const gate = find(cap_id(group, direction));
     if (gate == nullptr) continue;
+    if (lanes_ != nullptr) lanes_->gather(*gate);
     if (limits.serial != limits_[group].serial || limits.shadow != limits_[group].shadow)
       take_usage(*gate, parked_);
     gate->allowance.set_cap(now, ladder_, limits.cap(direction));
     retune(now, *gate);
   }
-  limits_[group] = limits;
+  const GroupLimits before = std::exchange(limits_[group], limits);
+  if (lanes_ != nullptr) lanes_->set_limits(now, group, before);
 }
 
 void GateTable::set_ladder(Instant now, const Ladder& ladder) {
@@ -56,6 +59,7 @@ void GateTable::set_ladder(Instant now, const Ladder& ladder) {
   const bool same_shares = ladder.has_same_shares(ladder_);
   ladder_ = ladder;
   if (!same_shares || ladder_.rung(now) != rung_) follow_ladder(now);
+  if (lanes_ != nullptr) lanes_->buckets().set_ladder(ladder_, rung_);
 }
 
 void GateTable::set_default_slice(Instant now, Share slice, Instant since) {
@@ -92,6 +96,17 @@ void GateTable::advise(Instant now, const Advice& advice) {
   gate.fairness = advice.fairness;
   gate.fairness_version = advice.version;
   gate.slice_is_all = advice.slice_is_all;
+  if (lanes_ != nullptr) lanes_->review(now, gate);
+}
+
+bool GateTable::is_cutting() const {
+  return std::ranges::any_of(gates_, [](const auto& gate) { return gate->allowance.is_cutting(); });
+}
+
+DropCause GateTable::drop_cause(const Gate& gate, bool for_room) const {
+  if (!allows_tokens(rung_)) return DropCause::kNoLease;
+  if (gate.fairness.full) return DropCause::kOverCap;
+  return for_room ? DropCause::kBurst : DropCause::kSliceLag;
 }
 
 void GateTable::forfeit(Instant now) {
@@ -206,6 +221,7 @@ void GateTable::follow_ladder(Instant now) {
     gate->allowance.follow(now, ladder_);
     retune(now, *gate);
   }
+  if (lanes_ != nullptr) lanes_->buckets().set_ladder(ladder_, rung_);
 }
 
 // With a pool, what would wait for long at a slice is asked for instead.
@@ -227,6 +243,7 @@ void GateTable::retune(Instant now, Gate& gate) const {
   gate.shaper.set_limits({burst + rate * to_seconds(tuning::kSliceBurst), queue, 0, 0,
                           tuning::kLongestCatchUp,
                           rung_ > Rung::kHeadless ? tuning::kLongestDebt : tuning::kLongestHeadlessDebt});
+  if (lanes_ != nullptr) lanes_->review(now, gate);
 }
 
 void GateTable::queue_report(Gate& gate) {
@@ -241,6 +258,7 @@ void GateTable::close_some(Instant now) {
   for (std::int64_t i = 0; i < std::min(due, kMostClosedAtOnce) && !gates_.empty(); ++i) {
     next_to_close_ = (next_to_close_ + 1) % gates_.size();
     Gate& gate = *gates_[next_to_close_];
+    if (lanes_ != nullptr && lanes_->keeps_gates()) return;
     if (gate.has_own_slice || gate.held_bytes > 0 || gate.report_due || gate.told.rate > 0 ||
         std::max(gate.demand.last_arrival(), gate.tokens_paid_by) + kClosingRound > now ||
         !gate.allowance.at_rest(now))
@@ -253,6 +271,7 @@ void GateTable::close_some(Instant now) {
 }
 
 void GateTable::take_usage(Gate& gate, std::vector<Usage>& usage) const {
+  if (lanes_ != nullptr) lanes_->gather(gate);
   const std::uint64_t offered =
       std::accumulate(gate.dropped_bytes.begin(), gate.dropped_bytes.end(), gate.forwarded_bytes);
   if (offered == 0) return;

@@ -10,10 +10,15 @@
 
 namespace tidegate {
 
+class Lanes;
+
 // A server's caps: their limits, their slices, and what the owner should hear of their demand. A cap on the
 // default slice has a Gate only while it has traffic.
 class GateTable {
  public:
+  // It is told of every change from then on.
+  void attach(Lanes& lanes) { lanes_ = &lanes; }
+
   // ---- From the configuration and the lease
 
   // A zero cap marks an unused slot.
@@ -42,6 +47,9 @@ class GateTable {
 
   // ---- For the owner
 
+  // Whether another thread may still be sending on a share that was given up.
+  [[nodiscard]] bool is_cutting() const;
+
   [[nodiscard]] std::vector<Holding> holdings(Instant now);
   [[nodiscard]] bool has_reports() const { return !reports_due_.empty(); }
 
@@ -66,8 +74,11 @@ class GateTable {
   // Whether what overflows a slice can be asked for, now or once there is an owner again.
   [[nodiscard]] bool has_pool() const { return allows_tokens(rung_) && !pool_far_; }
 
+  [[nodiscard]] DropCause drop_cause(const Gate& gate, bool for_room) const;
+
   // ---- Inspection
 
+  [[nodiscard]] Gate* find(CapId cap) const { return cap < by_cap_.size() ? by_cap_[cap] : nullptr; }
   [[nodiscard]] const Ladder& ladder() const { return ladder_; }
   [[nodiscard]] Rung rung() const { return rung_; }
   [[nodiscard]] Share default_slice() const { return default_slice_; }
@@ -83,7 +94,6 @@ class GateTable {
   void collect_usage(std::vector<Usage>& usage);
 
  private:
-  [[nodiscard]] Gate* find(CapId cap) const { return cap < by_cap_.size() ? by_cap_[cap] : nullptr; }
   Gate& create(Instant now, CapId cap);
   void follow_ladder(Instant now);
   void retune(Instant now, Gate& gate) const;
@@ -106,6 +116,7 @@ class GateTable {
   Instant default_since_ = kLongAgo;
   bool pool_far_ = false;
 
+  Lanes* lanes_ = nullptr;
   Ring<CapId> reports_due_;
   Timers<CapId> silences_;
 };

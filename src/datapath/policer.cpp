@@ -112,6 +112,7 @@ double Policer::classify(Instant now, const Path& path, Packet& packet) {
     }
     Gate& gate = path[i];
     packet.weights[i] = static_cast<float>(passing);
+    gate.lane.packet_bytes += (static_cast<float>(packet.length) - gate.lane.packet_bytes) / 32;
     gates_.count_demand(now, gate, passing * packet.length, packet.key_at(gate));
     chance = std::min(chance, gate.fairness.chance(packet.key_at(gate)));
     is_thinned |= gate.fairness.is_thinning();

@@ -37,9 +37,14 @@ class Policer {
   // What admit() and release() let pass has left, or has been dropped.
   void sent(Instant now);
 
-  // Lets threads that take turns at the Policer send at the same time. One takes its batch away after
-  // admit(), and puts it back for sent(). Meanwhile others may call admit() and sent() alone.
-  void swap_flight(Flight& flight) { std::swap(flight_, flight); }
+  // In place of sent(), for packets that other threads send: any call may come before they land.
+  struct Departure {
+    Flight flight;
+    TokenClient::Spent tokens;
+  };
+  [[nodiscard]] bool has_departures() const { return !flight_.empty() || tokens_.has_spent(); }
+  void take_off(Departure& departure);  // It must have landed, or be new.
+  void land(Departure& departure, Instant time);
 
   [[nodiscard]] Instant next_deadline() const;
 
@@ -49,6 +54,10 @@ class Policer {
   [[nodiscard]] const GateTable& gates() const { return gates_; }
   [[nodiscard]] TokenClient& tokens() { return tokens_; }
   [[nodiscard]] const TokenClient& tokens() const { return tokens_; }
+
+  // Whether no other thread can be sending on tokens, or on a share that was given up. Holdings are known
+  // only then.
+  [[nodiscard]] bool is_settled() const { return !tokens_.has_debts_in_flight() && !gates_.is_cutting(); }
 
   void take(Instant now, const Answer& answer);
 

@@ -108,16 +108,25 @@ void TokenClient::expire(Instant now, absl::FunctionRef<void(Ticket)> missed) {
   }
 }
 
-void TokenClient::land(Instant time) {
-  for (const auto& [gate, debt] : debts_) {
+void TokenClient::take_spent(Spent& spent) {
+  std::swap(flying_, spent.receipts);
+  std::swap(debts_, spent.debts);
+  spent.session = resets_;
+  debts_in_flight_ += spent.debts.size();
+}
+
+void TokenClient::land(Spent& spent, Instant time) {
+  for (const auto& [gate, debt] : spent.debts) {
     gate->tokens_paid_by = std::max(gate->tokens_paid_by, time + debt);
-    last_use_ = time;
+    last_use_ = std::max(last_use_, time);
   }
-  debts_.clear();
-  if (flying_.empty()) return;
-  receipts_.insert(receipts_.end(), flying_.begin(), flying_.end());
-  flying_.clear();
-  receipts_since_ = std::min(receipts_since_, time);
+  debts_in_flight_ -= spent.debts.size();
+  spent.debts.clear();
+  if (spent.session == resets_ && !spent.receipts.empty()) {
+    receipts_.insert(receipts_.end(), spent.receipts.begin(), spent.receipts.end());
+    receipts_since_ = std::min(receipts_since_, time);
+  }
+  spent.receipts.clear();
 }
 
 void TokenClient::reset() {
@@ -127,6 +136,7 @@ void TokenClient::reset() {
   }
   asks_.clear();
   first_ask_ = 1;
+  ++resets_;
   granted_.clear();
   flying_.clear();
   take_receipts([](const Receipt&) {});

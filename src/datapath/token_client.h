@@ -52,8 +52,18 @@ class TokenClient {
   void expire(Instant now, absl::FunctionRef<void(Ticket)> missed);
   void ask_again(HeldPacket& packet);
 
-  // What has been paid for by tokens has left, by `time`.
-  void land(Instant time);
+  // Tokens that are done with, but whose packets may not have left yet.
+  struct Spent {
+    std::vector<Receipt> receipts;
+    std::vector<std::pair<Gate*, Duration>> debts;
+    std::uint64_t session = 0;
+  };
+  [[nodiscard]] bool has_spent() const { return !flying_.empty() || !debts_.empty(); }
+  [[nodiscard]] bool has_debts_in_flight() const { return debts_in_flight_ > 0; }
+  void take_spent(Spent& spent);
+
+  // Their packets have left, by `time`.
+  void land(Spent& spent, Instant time);
 
   // All asks and tokens are void, as their session has ended.
   void reset();
@@ -72,10 +82,12 @@ class TokenClient {
   Ring<QueueKey> due_;
   std::deque<OpenAsk> asks_;
   AskId first_ask_ = 1;
+  std::uint64_t resets_ = 0;
   Ring<AskId> granted_;  // Roughly in order of expiry.
 
   std::vector<Receipt> flying_;                    // Their packets may not have left yet.
   std::vector<std::pair<Gate*, Duration>> debts_;  // For those packets.
+  std::size_t debts_in_flight_ = 0;
   std::vector<Receipt> receipts_;
   Instant receipts_since_ = kNever;
   Instant last_use_ = kLongAgo;

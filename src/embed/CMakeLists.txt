@@ -1,5 +1,5 @@
 # libtidegate exports the C interface alone, so its users need none of its dependencies' headers.
-add_library(tidegate_library SHARED library.cpp)
+add_library(tidegate_library SHARED library.cpp workers.cpp)
 target_link_libraries(tidegate_library PRIVATE tidegate_daemon)
 target_link_options(tidegate_library PRIVATE LINKER:--exclude-libs,ALL LINKER:--as-needed)
 target_include_directories(tidegate_library PUBLIC

@@ -1,6 +1,7 @@
 #include "enforce/allowance.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace tidegate {
 
@@ -13,8 +14,9 @@ Allowance::Allowance(Instant now, const Ladder& ladder, Rate cap, Share slice, I
 void Allowance::follow(Instant now, const Ladder& ladder) { replace(now, ladder, slice_, now); }
 
 void Allowance::set_cap(Instant now, const Ladder& ladder, Rate cap) {
-  cap_ = cap;
+  const bool changed = std::exchange(cap_, cap) != cap;
   price_ = Price(cap);
+  if (changed && is_lent()) narrow(now, meter_.share());
   // What was sent alone was a rate, and is that much more of a cap that was cut long ago.
   if (rung_ == Rung::kAlone && meter_.share() > 0)
     meter_.restate(std::max(meter_.share(), ladder.usable(rung_, slice_, cap)));
@@ -25,35 +27,51 @@ Instant Allowance::grant(Instant now, const Ladder& ladder, Share slice, Instant
   if (ladder.rung(now) != rung_) follow(now, ladder);
   slice_ = slice;
   // The meter of a headless server does not follow its slice, so it cannot say when a part was last used.
-  if (rung_ == Rung::kHeadless) return std::max(now + meter_.debt(now), owed_until_);
+  if (rung_ == Rung::kHeadless) return unless_cutting(now, std::max(now + debt(now), owed_until_));
   // Without a lease or vouches there is room for one even share, and none for a second that is still in debt.
   if (owed_until_ > ladder.end_of(Rung::kLapsed)) since = std::max(since, owed_until_);
-  const Instant free_from = resize(now, ladder, std::max(since, owed_unseen_until_));
-  return std::max(free_from, owed_unseen_until_);
+  const Instant free_from = resize(now, ladder, unless_cutting(now, std::max(since, owed_unseen_until_)));
+  return unless_cutting(now, std::max(free_from, owed_unseen_until_));
 }
 
 void Allowance::replace(Instant now, const Ladder& ladder, Share slice, Instant since) {
   const Share lost = std::exchange(slice_, slice) - slice;
   rung_ = ladder.rung(now);
   // A debt from before a headless spell may outlast it, and is then still the old slice's to pay.
-  if (const Instant paid = now + meter_.debt(now);
+  if (const Instant paid = now + debt(now);
       rung_ == Rung::kHeadless && lost > 0 && paid > ladder.headless_until) {
     owed_ = std::min(kWholeCap, owed(now) + lost);
     owed_until_ = std::max(owed_until_, paid);
   }
-  owed_unseen_until_ = std::max(owed_unseen_until_, resize(now, ladder, std::max(since, owed_until_)));
+  const Share before = meter_.share();
+  const Instant free_from = resize(now, ladder, unless_cutting(now, std::max(since, owed_until_)));
+  owed_unseen_until_ = std::max(owed_unseen_until_, free_from);
+  cutting_unseen_ |= cutting_ && meter_.share() < before;
 }
 
 Instant Allowance::resize(Instant now, const Ladder& ladder, Instant since) {
   const Share share = ladder.usable(rung_, slice_, cap_);
   if (share > meter_.share()) meter_.raise(now, share, since, ladder.held_until(rung_, share));
-  if (share >= meter_.share()) return kLongAgo;
+  if (share >= meter_.share()) {
+    widen(now);
+    return kLongAgo;
+  }
   owed_ = std::min(kWholeCap, owed(now) + meter_.share() - share);
+  Buckets* const buckets = loan_.buckets;
+  if (is_lent()) narrow(now, share);
   meter_.cut(share);
-  // Packets that another thread is still sending are paid for within a window.
-  const Instant free_from = meter_.cuts_free_from().value_or(now + kWindow);
-  owed_until_ = std::max(owed_until_, free_from);
-  return free_from;
+  cutting_ = true;
+  if (buckets != nullptr) buckets->conclude(now);
+  date_cuts();
+  return cutting_ ? kLongAgo : *meter_.cuts_free_from();
+}
+
+void Allowance::date_cuts() {
+  const std::optional<Instant> free_from = cutting_ ? meter_.cuts_free_from() : std::nullopt;
+  if (!free_from) return;
+  cutting_ = false;
+  owed_until_ = std::max(owed_until_, *free_from);
+  if (std::exchange(cutting_unseen_, false)) owed_unseen_until_ = std::max(owed_unseen_until_, *free_from);
 }
 
 }  // namespace tidegate

@@ -1,12 +1,13 @@
 #pragma once
 
+#include "enforce/buckets.h"
 #include "enforce/ladder.h"
 #include "enforce/meter.h"
 
 namespace tidegate {
 
 // What one server may send of one cap without tokens: its slice, as the ladder limits it. Only a Flight can
-// spend it.
+// spend it, or a Purse while it is lent.
 class Allowance {
  public:
   // A cap that has lain idle on `slice`, which has been usable on this rung from `since` on.
@@ -22,22 +23,73 @@ class Allowance {
   void set_cap(Instant now, const Ladder& ladder, Rate cap);
 
   // The owner's word. A larger slice has belonged to nobody else since `since`. Returns from when whatever
-  // this server has lost by it carries no traffic.
+  // this server has lost by it carries no traffic. While is_cutting() that is a window away, and owed_until()
+  // will have a closer answer.
   Instant grant(Instant now, const Ladder& ladder, Share slice, Instant since);
 
   // A change that the owner's books do not follow: of the default slice, or of the lease.
   void replace(Instant now, const Ladder& ladder, Share slice, Instant since);
 
   // What was given up, and is paying a debt until owed_until().
-  [[nodiscard]] Share owed(Instant now) const { return now < owed_until_ ? owed_ : 0; }
+  [[nodiscard]] Share owed(Instant now) const { return cutting_ || now < owed_until_ ? owed_ : 0; }
   [[nodiscard]] Instant owed_until() const { return owed_until_; }
 
-  [[nodiscard]] bool at_rest(Instant now) const { return meter_.at_rest(now) && owed_until_ + kWindow < now; }
+  // Whether another thread may still be sending on what was given up. Then owed_until() is not known yet.
+  [[nodiscard]] bool is_cutting() const { return cutting_; }
+
+  [[nodiscard]] bool at_rest(Instant now) const {
+    return !is_lent() && meter_.at_rest(now) && owed_until_ + kWindow < now;
+  }
+
+  // ---- Lending the share to workers (lending.cpp). The bucket follows every change of the share and the
+  // cap.
+
+  // Opens the cap's bucket, unless the last window's traffic would leave it less than `least_room`. The
+  // Allowance must then stay where it is until it is at rest.
+  [[nodiscard]] bool try_lend(Instant now, Buckets& buckets, CapId cap, Duration depth, Duration least_room);
+  void take_back(Instant now);
+  [[nodiscard]] bool is_lent() const { return loan_.buckets != nullptr; }
+
+  // Passes on a raise, once it has begun.
+  void widen(Instant now);
 
  private:
+  friend class Buckets;
   friend class Flight;
 
-  // Returns from when what was cut is free; kLongAgo if nothing was.
+  struct Loan {
+    Buckets* buckets = nullptr;
+    CapId cap = 0;
+    Bucket::Generation generation = 0;
+    Share share = 0;
+    Duration inherited{};  // Open in the bucket until the payments from before it have all been settled.
+    std::uint32_t inherited_payments = 0;
+
+    [[nodiscard]] Bucket& bucket() const { return (*buckets)[cap]; }
+  };
+
+  struct Payment {
+    Meter::Reservation reservation;
+    Bucket::Generation generation = 0;  // Of the bucket that paid, if one did.
+    Duration cost{};
+  };
+
+  [[nodiscard]] std::optional<Payment> try_pay(Instant now, std::uint32_t length, Instant held_until);
+  void settle(const Payment& payment, Instant left_by);
+  void cancel(const Payment& payment);
+
+  void narrow(Instant now, Share share);
+  void recall(Instant now, const Loan& loan, Area open, bool closes);
+  void conclude(const Buckets::Pending& recall, Instant left_by);
+  void date_cuts();
+  [[nodiscard]] Instant unless_cutting(Instant now, Instant time) const {
+    return cutting_ ? std::max(time, now + kWindow) : time;
+  }
+  [[nodiscard]] Duration debt(Instant now) const {
+    return meter_.debt(now) + (is_lent() ? kDeepestBucket : 0s);
+  }
+
+  // Returns from when what was cut is free; kLongAgo if nothing was, or if is_cutting().
   Instant resize(Instant now, const Ladder& ladder, Instant since);
 
   Meter meter_;
@@ -49,6 +101,12 @@ class Allowance {
   Share owed_ = 0;
   Instant owed_until_ = kLongAgo;
   Instant owed_unseen_until_ = kLongAgo;  // For the part that the owner does not know to be in debt.
+  bool cutting_ = false;
+  bool cutting_unseen_ = false;
+
+  Loan loan_;
+  std::uint32_t payments_ = 0;  // In flights.
+  std::uint32_t covers_ = 0;    // Of recalls that are not complete.
 };
 
 }  // namespace tidegate

@@ -14,15 +14,14 @@ bool Flight::try_spend(Instant now, const Ladder& ladder, std::span<Allowance* c
     if (token != nullptr && (token->pays >> i & 1U) != 0) continue;
     Allowance& cap = *caps[i];
     const Instant held_until = ladder.held_until(rung, cap.meter_.share());
-    const std::optional<Meter::Reservation> reservation =
-        cap.rung_ == rung ? cap.meter_.try_reserve(now, cap.price_.of(length), now, held_until)
-                          : std::nullopt;
-    if (!reservation) {
+    const std::optional<Allowance::Payment> payment =
+        cap.rung_ == rung ? cap.try_pay(now, length, held_until) : std::nullopt;
+    if (!payment) {
       for (; payments_.size() > before; payments_.pop_back())
-        payments_.back().payer->meter_.cancel(payments_.back().reservation);
+        payments_.back().payer->cancel(payments_.back().payment);
       return false;
     }
-    payments_.push_back({&cap, *reservation, held_until});
+    payments_.push_back({&cap, *payment, held_until - (cap.is_lent() ? kDeepestBucket : 0s)});
   }
   if (token != nullptr) {
     token->bytes -= length;
@@ -39,7 +38,7 @@ Instant Flight::deadline() const {
 }
 
 void Flight::land(Instant time) {
-  for (const Payment& payment : payments_) payment.payer->meter_.settle(payment.reservation, time);
+  for (const Payment& payment : payments_) payment.payer->settle(payment.payment, time);
   payments_.clear();
   tokens_until_ = kNever;
 }

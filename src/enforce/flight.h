@@ -26,13 +26,15 @@ class Flight {
   // Packets that have not left by then must be dropped: what paid for them will have run out.
   [[nodiscard]] Instant deadline() const;
 
+  [[nodiscard]] bool empty() const { return payments_.empty() && tokens_until_ == kNever; }
+
   // All have been sent or dropped by `time`.
   void land(Instant time);
 
  private:
   struct Payment {
     Allowance* payer = nullptr;
-    Meter::Reservation reservation;
+    Allowance::Payment payment;
     Instant held_until;
   };
 

@@ -106,6 +106,33 @@ void Meter::settle(Reservation reservation, Instant left_by) {
 
 void Meter::cancel(Reservation reservation) { close(reservation); }
 
+Meter::Reservation Meter::cover(Area cost) {
+  reserved_ += cost;
+  return {cost, cuts_};
+}
+
+void Meter::uncover(Reservation reservation, Instant paid_by) {
+  if (reservation.cuts != cuts_) cuts_paid_until_ = std::max(cuts_paid_until_, paid_by);
+  close(reservation);
+}
+
+// The worst window starts at an entry of the log, or at either end.
+Area Meter::savings(Instant now, Share spare) const {
+  Area spent = 0;
+  const auto left_if_from = [&](Instant start) {
+    Area left = area(share_, now - start) + area(spare, start + kWindow - now) - spent;
+    for (const Raise& raise : raises_)
+      left -= area(raise.amount, std::clamp(raise.since, start, now) - start);
+    return left;
+  };
+  Area least = left_if_from(now);
+  for (std::uint32_t i = log_.size(); i > 0 && log_[i - 1].at > now - kWindow; --i) {
+    spent += log_[i - 1].cost;
+    least = std::min(least, left_if_from(std::min(now, log_[i - 1].at)));
+  }
+  return std::min(least, left_if_from(now - kWindow));
+}
+
 bool Meter::guard_allows(Instant time, Area cost) const {
   Area left = unspent(time);
   for (std::uint32_t i = 0; left < cost && i < log_.size() && log_[i].at <= time - kWindow; ++i)

@@ -52,6 +52,16 @@ class Meter {
   void settle(Reservation reservation, Instant left_by);
   void cancel(Reservation reservation);
 
+  // A reservation that neither rule can refuse, for traffic that a Bucket has paid for. uncover() closes it
+  // without a charge: a cut that came meanwhile is free from `paid_by`.
+  [[nodiscard]] Reservation cover(Area cost);
+  void uncover(Reservation reservation, Instant paid_by);
+
+  // The most that can be spent at once, if all of the share but `spare` is spent evenly from then on.
+  [[nodiscard]] Area savings(Instant now, Share spare) const;
+  [[nodiscard]] Instant raised_at() const { return raised_at_; }
+  [[nodiscard]] Instant paid_until() const { return paid_until_; }
+
   // How long the open reservations take to pay.
   [[nodiscard]] Duration reserved_time() const { return time_to_pay(reserved()); }
 

@@ -45,6 +45,8 @@ class Price {
     return too_much ? kTooMuch : cost;
   }
 
+  [[nodiscard]] bool is_void() const { return per_byte_ == 0; }  // The slot has no cap.
+
  private:
   static constexpr Area kTooMuch = area(kWholeCap, 3 * kWindow);
 

@@ -31,7 +31,10 @@ Instant clock_origin() {
   return origin;
 }
 
-void set_clock_source(ClockSource source) { clock_source = source; }
+bool choose_clock_source(ClockSource source) {
+  static const ClockSource chosen = clock_source = source;
+  return source == chosen;
+}
 
 Instant local_now() {
   if (const ClockSource source = clock_source.load(std::memory_order_relaxed))

@@ -11,9 +11,10 @@ namespace tidegate {
 // process, so that a timestamp echoed from before a restart or a reboot is never taken for a recent one.
 [[nodiscard]] Instant local_now();
 
-// For a data plane that has a clock of its own, in nanoseconds. Call it before anything keeps an Instant.
+// For a data plane that has a clock of its own, in nanoseconds. Null is the system's. Call it before
+// anything keeps an Instant. The first choice stands: it returns false for any other.
 using ClockSource = std::int64_t (*)();
-void set_clock_source(ClockSource source);
+[[nodiscard]] bool choose_clock_source(ClockSource source);
 
 // What local_now() adds to its source's readings.
 [[nodiscard]] Instant clock_origin();

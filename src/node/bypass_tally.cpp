@@ -2,20 +2,14 @@
 
 namespace tidegate {
 
-void BypassTally::add(const PacketHeader& packet, std::uint64_t Usage::* fate, const AddressTable& addresses,
-                      const std::function<GroupLimits(GroupId)>& limits_of) {
-  for (const auto& [address, direction] :
-       {std::pair{packet.source, Direction::kEgress}, std::pair{packet.destination, Direction::kIngress}}) {
-    for (GroupId slot = addresses.find(address); slot != kNoGroup;) {
-      const GroupLimits limits = limits_of(slot);
-      Usage& usage = caps_[{limits.serial, direction}];
-      usage.cap = cap_id(slot, direction);
-      usage.limits = limits;
-      usage.offered_bytes += packet.length;
-      usage.*fate += packet.length;
-      slot = limits.parent;
-    }
-  }
+void BypassTally::add(CapId cap, const GroupLimits& limits, std::uint64_t forwarded_bytes,
+                      std::uint64_t too_big_bytes) {
+  Usage& usage = caps_[{limits.serial, direction_of(cap)}];
+  usage.cap = cap;
+  usage.limits = limits;
+  usage.offered_bytes += forwarded_bytes + too_big_bytes;
+  usage.forwarded_bytes += forwarded_bytes;
+  usage.too_big_bytes += too_big_bytes;
 }
 
 void BypassTally::collect(std::vector<Usage>& usage) {

@@ -1,11 +1,9 @@
 #pragma once
 
-#include <functional>
 #include <utility>
 #include <vector>
 
 #include "absl/container/btree_map.h"
-#include "packet/address_table.h"
 #include "packet/verdict.h"
 
 namespace tidegate {
@@ -14,9 +12,7 @@ namespace tidegate {
 // hop are not billed, and those that an open server forwards are.
 class BypassTally {
  public:
-  // `fate` is the field of Usage that counts it.
-  void add(const PacketHeader& packet, std::uint64_t Usage::* fate, const AddressTable& addresses,
-           const std::function<GroupLimits(GroupId)>& limits_of);
+  void add(CapId cap, const GroupLimits& limits, std::uint64_t forwarded_bytes, std::uint64_t too_big_bytes);
 
   // Appends what was added since the last call.
   void collect(std::vector<Usage>& usage);

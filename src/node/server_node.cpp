@@ -5,9 +5,7 @@
 #include "config/feed_client.h"
 #include "consensus/witness.h"
 #include "lease/client.h"
-#include "node/bypass_tally.h"
-#include "node/held_addresses.h"
-#include "node/talker_sampler.h"
+#include "node/worker_desk.h"
 #include "session/agent.h"
 
 namespace tidegate {
@@ -19,19 +17,26 @@ class ServerNode::Parts {
         feed(options.id, options.seeds, options.seed, outbox, options.offload, options.offload_urgently),
         witness(options.seed, options.disk, outbox),
         lease(now, options.id, options.seed, options.disk, outbox),
-        slices(options.id, policer, outbox) {
-    if (options.sample_talkers) talkers = std::make_unique<TalkerSampler>(now, options.seed);
+        desk(now, policer, feed.addresses(),
+             {.workers = std::max<std::size_t>(1, options.workers),
+              .lanes = {.threaded = options.workers > 0, .never_holds = options.never_hold},
+              .seed = options.seed,
+              .sample_talkers = options.sample_talkers}),
+        slices(options.id, policer, outbox, options.never_hold),
+        threaded(options.workers > 0) {
     if (options.trial) lease.set_override(now, {OverrideMode::kTrial});
+    post_bulletin(now);
   }
 
   // The version goes last, because the lease client tells others that it is in force.
   void apply_config(Instant now) {
     const ConfigUpdate update = feed.take_update();
     update.apply(feed, [&](GroupId group, const GroupLimits& limits) {
+      desk.gather_bypassed(group);
       policer.gates().set_limits(now, group, limits);
     });
     if (feed.version() == applied_version) return;
-    for (const Ticket ticket : held.regrouped(feed.addresses())) policer.evict(now, ticket);
+    desk.follow_table(now);
     if (update.region_changed) {
       ++region_changes;
       slices.set_region(now, feed.region());
@@ -47,7 +52,7 @@ class ServerNode::Parts {
     const std::vector<RosterEntry>& roster = feed.region().servers;
     const auto own = std::ranges::find(roster, id, &RosterEntry::id);
     if (own == roster.end()) return;
-    if (std::exchange(cordoned, own->cordoned) != own->cordoned) idle_since = now;
+    if (std::exchange(cordoned, own->cordoned) != own->cordoned) cordoned_at = now;
     drained = own->state == ServerState::kLeaving;
     if (drained) slices.leave(now);
     if (!drained && !leaving) slices.rejoin(now);
@@ -69,50 +74,28 @@ class ServerNode::Parts {
     return now < lease.standing().uncapped_until || lease.standing().is_open(now);
   }
 
-  // What was a shadow group or unlimited when the server last heard may be capped by now, so it is unknown.
-  void forget_uncapped_groups() {
-    const auto is_enforced = [&](GroupId slot, Direction direction) {
-      for (; slot != kNoGroup; slot = policer.gates().limits(slot).parent) {
-        const GroupLimits& limits = policer.gates().limits(slot);
-        if (!limits.shadow && limits.cap(direction) != kUnlimited) return true;
-      }
-      return false;
-    };
-    for (Charge& charge : charges) {
-      if (!is_enforced(charge.source, Direction::kEgress) &&
-          !is_enforced(charge.destination, Direction::kIngress))
-        charge = {.length = charge.length};
+  // It must follow the Policer's part of any change, because workers act on it at once.
+  void post_bulletin(Instant now) {
+    const Standing standing = footing(now) == Footing::kStopped ? Standing{} : lease.standing();
+    const Footing unleased = footing(std::max(now, standing.lease_until));
+    Instant serves_until = kNever;
+    if (unleased == Footing::kStopped) serves_until = standing.lease_until;
+    if (unleased == Footing::kStarting)
+      serves_until = std::max(standing.lease_until, standing.uncapped_until);
+    Bulletin& bulletin = desk.bulletin();
+    bulletin.serves_until.update(serves_until);
+    bulletin.uncapped_until.update(standing.uncapped_until);
+    // In this order, so that a worker never takes the server to be open when neither Standing says so.
+    if (standing.open_from != bulletin.open_from.load()) {
+      bulletin.open_until = kLongAgo;
+      bulletin.open_from = standing.open_from;
     }
-  }
-
-  void bypass(std::span<const PacketHeader> packets, std::uint64_t Usage::* fate) {
-    const auto limits_of = [this](GroupId group) { return policer.gates().limits(group); };
-    for (const PacketHeader& packet : packets) bypassed.add(packet, fate, feed.addresses(), limits_of);
-  }
-
-  void pass_all(Instant now, std::span<const PacketHeader> packets, std::span<Decision> decisions) {
-    std::ranges::fill(decisions.first(packets.size()), Decision{Verdict::kForward});
-    counters.unpoliced_packets += packets.size();
-    bypass(packets, &Usage::forwarded_bytes);
-    if (!talkers) return;
-    charges.resize(packets.size());
-    feed.addresses().classify(packets, charges);
-    talkers->admit(now, packets, charges, decisions);
-  }
-
-  void decide_unknown(bool passes, std::span<Decision> decisions) {
-    std::uint64_t& packets = passes ? counters.unknown_passed_packets : counters.unknown_dropped_packets;
-    std::uint64_t& bytes = passes ? counters.unknown_passed_bytes : counters.unknown_dropped_bytes;
-    for (std::size_t i = 0; i < charges.size(); ++i) {
-      if (charges[i].source != kNoGroup || charges[i].destination != kNoGroup) continue;
-      decisions[i] = {passes ? Verdict::kForward : Verdict::kDrop};
-      ++packets;
-      bytes += charges[i].length;
-    }
+    if (standing.open_until != bulletin.open_until.load()) bulletin.open_until = standing.open_until;
   }
 
   // Without a lease, a packet may leave only if the even share will pay for it before the pledges end.
   void ask_for_time(Instant now, Charge charge) {
+    if (now < lease.standing().lease_until) return;
     const double bits = 8.0 * charge.length * static_cast<double>(feed.region().servers.size());
     for (const Rate cap : {policer.gates().limits(charge.source).cap(Direction::kEgress),
                            policer.gates().limits(charge.destination).cap(Direction::kIngress)}) {
@@ -126,8 +109,9 @@ class ServerNode::Parts {
   consensus::Witness witness;
   LeaseClient lease;
   Policer policer;
+  WorkerDesk desk;
   Agent slices;
-  std::unique_ptr<TalkerSampler> talkers;
+  bool threaded;
 
   std::uint64_t applied_version = 0;
   std::uint64_t region_changes = 0;
@@ -135,10 +119,7 @@ class ServerNode::Parts {
   bool leaving = false;
   bool drained = false;
   bool cordoned = false;
-  Instant idle_since;  // The last packet, or the cordon if that came later.
-  BypassTally bypassed;
-  std::vector<Charge> charges;  // Of the batch being admitted.
-  HeldAddresses held;
+  Instant cordoned_at;
   ServerCounters counters;
 };
 
@@ -149,6 +130,7 @@ ServerNode::~ServerNode() = default;
 
 void ServerNode::receive(Instant now, NodeId from, const wire::Envelope& message) {
   Parts& parts = *parts_;
+  if (parts.threaded) parts.desk.land(now);
   switch (message.body_case()) {
     case wire::Envelope::kLease:
       parts.lease.receive(now, from, message.lease());
@@ -170,13 +152,16 @@ void ServerNode::receive(Instant now, NodeId from, const wire::Envelope& message
   }
   parts.share_standing(now);
   parts.lease.set_greeted(now, parts.slices.greeted());
+  parts.post_bulletin(now);
 }
 
 void ServerNode::tick(Instant now) {
   Parts& parts = *parts_;
+  if (parts.threaded) serve_workers(now);
   if (now >= parts.lease.next_deadline()) {
     parts.lease.set_prepared_version(parts.feed.prepared_version());
-    parts.lease.set_idle(parts.cordoned ? now - parts.idle_since : 0s);
+    parts.lease.set_idle(
+        parts.cordoned ? now - std::min(now, std::max(parts.cordoned_at, parts.desk.last_packet())) : 0s);
     parts.lease.tick(now, ready(now));
     parts.share_standing(now);
   }
@@ -185,60 +170,38 @@ void ServerNode::tick(Instant now) {
     parts.apply_config(now);
   }
   if (now >= parts.slices.next_deadline()) parts.slices.tick(now);
+  parts.post_bulletin(now);
+}
+
+void ServerNode::serve_workers(Instant now) {
+  Parts& parts = *parts_;
+  parts.desk.catch_up(now);
+  parts.desk.take_requests(now, [&](const Charge& charge) { parts.ask_for_time(now, charge); });
+  parts.desk.release(now);
 }
 
 Instant ServerNode::next_deadline() const {
   const Parts& parts = *parts_;
   return std::min({parts.lease.next_deadline(), parts.feed.next_deadline(), parts.slices.next_deadline(),
-                   parts.policer.next_deadline()});
+                   parts.policer.next_deadline(), parts.desk.next_deadline()});
 }
+
+Worker& ServerNode::worker(std::size_t index) { return parts_->desk.worker(index); }
 
 void ServerNode::admit(Instant now, std::span<const PacketHeader> packets, std::span<Decision> decisions) {
   Parts& parts = *parts_;
-  if (!packets.empty()) parts.idle_since = now;
-  if (!parts.forwards(now)) {
-    std::ranges::fill(decisions.first(packets.size()), Decision{Verdict::kDrop});
-    parts.counters.out_of_service_packets += packets.size();
-    return;
-  }
-  if (standing().is_open(now)) return parts.pass_all(now, packets, decisions);
-  parts.charges.resize(packets.size());
-  parts.feed.addresses().classify(packets, parts.charges);
-  const bool current = now < standing().uncapped_until;
-  if (!current) parts.forget_uncapped_groups();
-  parts.policer.admit(now, packets, parts.charges, decisions);
-  parts.decide_unknown(current, decisions);
-  if (parts.talkers) parts.talkers->admit(now, packets, parts.charges, decisions);
-  for (std::size_t i = 0; i < packets.size(); ++i) {
-    if (decisions[i].verdict != Verdict::kHold) continue;
-    parts.held.add(decisions[i].ticket, packets[i], parts.charges[i]);
-    if (now >= standing().lease_until) parts.ask_for_time(now, parts.charges[i]);
-  }
+  parts.desk.admit_here(now, packets, decisions,
+                        [&](const Charge& charge) { parts.ask_for_time(now, charge); });
 }
 
 void ServerNode::release(Instant now, std::vector<Decision>& released) {
-  const std::size_t before = released.size();
-  parts_->policer.release(now, released);
-  if (released.size() == before) return;
-  const bool forwards = parts_->forwards(now);
-  for (Decision& decision : std::span(released).subspan(before)) {
-    parts_->held.remove(decision.ticket);
-    if (!forwards) decision.verdict = Verdict::kDrop;
-  }
-  if (parts_->talkers) parts_->talkers->release(std::span(released).subspan(before));
-}
-
-Instant ServerNode::send_deadline() const { return parts_->policer.send_deadline(); }
-
-void ServerNode::sent(Instant now) { parts_->policer.sent(now); }
-
-void ServerNode::count_too_big(Instant now, std::span<const PacketHeader> packets) {
   Parts& parts = *parts_;
-  parts.idle_since = now;
-  parts.bypass(packets, &Usage::too_big_bytes);
+  parts.desk.release_here(now, released, [&](const Charge& charge) { parts.ask_for_time(now, charge); });
 }
 
-void ServerNode::swap_flight(Flight& flight) { parts_->policer.swap_flight(flight); }
+Instant ServerNode::send_deadline() const { return parts_->desk.worker(0).send_deadline(); }
+
+void ServerNode::sent(Instant now) { parts_->desk.sent_here(now); }
 
 bool ServerNode::ready(Instant now) const {
   const Parts& parts = *parts_;
@@ -250,12 +213,14 @@ bool ServerNode::ready(Instant now) const {
 void ServerNode::set_override(Instant now, const Override& override) {
   parts_->lease.set_override(now, override);
   parts_->share_standing(now);
+  parts_->post_bulletin(now);
 }
 
 void ServerNode::leave(Instant now) {
   if (std::exchange(parts_->leaving, true)) return;
   parts_->lease.stop_renewing();
   parts_->slices.leave(now);
+  parts_->post_bulletin(now);
 }
 
 bool ServerNode::has_left(Instant now) const {
@@ -275,6 +240,7 @@ ServerStatus ServerNode::status(Instant now) const {
                       .override = parts_->lease.override(now),
                       .applied_version = parts_->applied_version,
                       .counters = parts_->counters};
+  parts_->desk.add_counters(status.counters);
   const std::uint64_t won = parts_->lease.leases_won();
   status.counters.demand_entries = parts_->slices.stats().demand_entries;
   status.counters.token_requests = parts_->slices.stats().token_requests;
@@ -290,13 +256,10 @@ const AddressTable& ServerNode::addresses() const { return parts_->feed.addresse
 const Policer& ServerNode::policer() const { return parts_->policer; }
 
 void ServerNode::collect_usage(Instant /*now*/, std::vector<Usage>& usage) {
-  parts_->bypassed.collect(usage);  // First, as the last entry of a cap gives its slice.
-  parts_->policer.gates().collect_usage(usage);
+  parts_->desk.collect_usage(usage);
 }
 
-void ServerNode::collect_talks(std::vector<Talk>& talks) {
-  if (parts_->talkers) parts_->talkers->drain(talks);
-}
+void ServerNode::collect_talks(std::vector<Talk>& talks) { parts_->desk.collect_talks(talks); }
 
 GroupLimits ServerNode::limits(GroupId slot) const { return parts_->feed.limits(slot); }
 

@@ -19,7 +19,7 @@ namespace tidegate {
 
 class AddressTable;
 class Policer;
-class Flight;
+class Worker;
 struct PacketHeader;
 
 struct ServerOptions {
@@ -31,6 +31,8 @@ struct ServerOptions {
   ServerDisk& disk;                        // Must outlive the node.
   bool trial = false;                      // It never drops for want of a lease.
   bool sample_talkers = false;
+  std::size_t workers = 0;  // On threads of their own. With none, the node's thread polices.
+  bool never_hold = false;
 };
 
 // One forwarding server without its sockets. The daemon and the simulator drive it from one thread, with a
@@ -43,6 +45,12 @@ class ServerNode {
   void receive(Instant now, NodeId from, const wire::Envelope& message);
   void tick(Instant now);
   [[nodiscard]] Instant next_deadline() const;
+
+  // ---- With workers: each is for one other thread, and tick() does their control work.
+
+  [[nodiscard]] Worker& worker(std::size_t index);
+
+  // ---- Without: these run worker 0 and its control work in turn.
 
   // Decides a batch, one decision for each packet. The caller keeps a held packet under its ticket.
   void admit(Instant now, std::span<const PacketHeader> packets, std::span<Decision> decisions);
@@ -57,11 +65,7 @@ class ServerNode {
   // Says that all of it has been sent or dropped. Neither tick() nor receive() may come before this.
   void sent(Instant now);
 
-  // Books packets that the caller drops, in place of admit(), because they are too big for the next hop.
-  void count_too_big(Instant now, std::span<const PacketHeader> packets);
-
-  // For threads that take turns at the node and send at the same time: see Policer::swap_flight().
-  void swap_flight(Flight& flight);
+  // ---- Either way
 
   // Whether routers should send this server traffic. A cordoned server says no, and forwards what still
   // comes.
@@ -94,6 +98,8 @@ class ServerNode {
   [[nodiscard]] GroupLimits limits(GroupId slot) const;
 
  private:
+  void serve_workers(Instant now);
+
   class Parts;
   std::unique_ptr<Parts> parts_;
 };

@@ -70,6 +70,7 @@ class DemandEstimator {
   [[nodiscard]] Demand demand() const;
   [[nodiscard]] double rate() const { return rate_; }
   [[nodiscard]] double lump() const { return lump_; }
+  [[nodiscard]] double scatter() const { return scatter_; }
   [[nodiscard]] Instant last_arrival() const { return arrived_at_; }
 
   // The standard error of the present rate, over the rate.

@@ -90,6 +90,29 @@ inline constexpr Duration kShortestRetry = 1ms;  // A waiting packet is looked a
 inline constexpr int kRetriesPerAge = 4;         // ...or a quarter of its age.
 inline constexpr std::size_t kMostHeldBytes = std::size_t{30} << 20;  // On one server.
 
+// ---- Lanes, in which workers serve themselves
+
+inline constexpr double kSmallestLaneBytes =
+    64'000;  // Of a deep bucket. Thinner slices need the Policer's queue.
+inline constexpr double kRoomyLaneBytes = 512'000;     // It need be no deeper than this...
+inline constexpr Duration kShallowestRoomyLane = 6ms;  // ...and this, which is for a worker's stalls.
+inline constexpr double kLaneLumps = 8;                // It must also have room for so many.
+inline constexpr double kLaneLoad = 0.93;           // Of a slice, offered, below which it gets a deep bucket.
+inline constexpr double kWatchedLoad = 0.4;         // Of a default slice, above which workers report demand.
+inline constexpr Duration kLaneRest = 100ms;        // After a deep bucket has been taken back.
+inline constexpr double kTorrentPackets = 25'000;   // A second. A full cap's denser flows need no queue.
+inline constexpr double kFloodPackets = 2'000'000;  // A second. Denser ones keep their lane whatever happens.
+inline constexpr Duration kPressTime =
+    2s;  // Torrents do too, for this long after the control thread has lagged.
+inline constexpr Duration kShallowestLane = 2ms;  // A full cap loses its lanes' depth from each second.
+inline constexpr Duration kDeepestFullLane = 4ms;
+inline constexpr int kExcessEighths = 4;        // Of such a bucket, that excess packets may fill...
+inline constexpr int kFairEighths = 6;          // ...and fair ones.
+inline constexpr double kCreditParts = 8;       // All idle credit is at most one such part of a bucket.
+inline constexpr double kDrawBytes = 65'536;    // A worker draws this much at once...
+inline constexpr Duration kLaneReport = 350us;  // ...but no more demand than this, if it is watched...
+inline constexpr Duration kLongestDraw = 80us;  // ...and at least this much.
+
 // ---- Tokens
 
 inline constexpr double kLongestRun = 0.0002;  // Of a second's cap, in one ask. So asks follow the cap.

@@ -5,6 +5,11 @@
 #include "ledger/shares.h"
 
 namespace tidegate {
+namespace {
+
+constexpr Duration kConfirmationPoll = 100us;
+
+}  // namespace
 
 void Agent::set_region(Instant now, const Region& region) {
   roster_version_ = region.roster_version;
@@ -47,6 +52,7 @@ void Agent::tick(Instant now) {
     next_knock_ = kNever;
   }
   if (session_) {
+    if (now >= session_->confirm_at) confirm(now);
     if (now >= news_due()) add_news(now);
     flush(now);
   } else if (now >= next_knock_) {
@@ -59,7 +65,8 @@ void Agent::tick(Instant now) {
 }
 
 Instant Agent::next_deadline() const {
-  return session_ ? std::min(news_due(), session_->link.next_deadline()) : next_knock_;
+  return session_ ? std::min({news_due(), session_->confirm_at, session_->link.next_deadline()})
+                  : next_knock_;
 }
 
 bool Agent::ready(Instant now) const {
@@ -75,8 +82,9 @@ void Agent::leave(Instant now) {
   next_knock_ = kNever;
   if (!session_) return;
   session_->welcomed = false;
-  session_->link.close_batch();
-  greet(now);
+  session_->unconfirmed_cuts.clear();
+  session_->farewell_due = true;
+  confirm(now);
   flush(now);
 }
 
@@ -84,7 +92,9 @@ void Agent::rejoin(Instant now) {
   if (std::exchange(leaving_, false)) end_session(now);
 }
 
-bool Agent::has_left() const { return leaving_ && (!session_ || session_->link.drained()); }
+bool Agent::has_left() const {
+  return leaving_ && (!session_ || (!session_->farewell_due && session_->link.drained()));
+}
 
 void Agent::update_ladder(Instant now) {
   if (standing_.lease == held_lease_) {
@@ -117,7 +127,8 @@ void Agent::accept(Instant now, const wire::Invite& invite) {
   policer_.gates().forfeit_lapsed(now);
   ladder_.grace_share = ladder_.even;
   update_ladder(now);
-  policer_.gates().set_pool_far(false);
+  if (!policer_.is_settled()) return;  // The next knock brings another invitation.
+  policer_.gates().set_pool_far(never_holds_);
   session_.emplace(invite.session(), Link{std::clamp<Duration>(now - first_knock_, 0s, tuning::kOverdue)});
   next_knock_ = kNever;
   greet(now);
@@ -133,6 +144,7 @@ void Agent::greet(Instant now) {
   wire::Greeting& greeting = *batch.mutable_greeting();
   greeting.set_default_slice(policer_.gates().default_slice());
   greeting.set_farewell(leaving_);
+  greeting.set_takes_no_tokens(never_holds_);
   session_->greeting = session_->link.last_sequence();
 }
 
@@ -162,7 +174,30 @@ void Agent::apply(Instant now, const wire::SliceGrant& grant) {
   GateTable& gates = policer_.gates();
   const Instant free_from = gates.grant(now, grant.cap(), granted_share(grant.slice()),
                                         now - micros(grant.age_us()), grant.is_default());
-  if (grant.is_cut()) add(gates.report(now, grant.cap())).set_released_in_us(micros_until(now, free_from));
+  if (!grant.is_cut()) return;
+  if (gates.find(grant.cap())->allowance.is_cutting()) {
+    session_->unconfirmed_cuts.push_back(grant.cap());
+    session_->confirm_at = std::min(session_->confirm_at, now + kConfirmationPoll);
+  } else {
+    add(gates.report(now, grant.cap())).set_released_in_us(micros_until(now, free_from));
+  }
+}
+
+void Agent::confirm(Instant now) {
+  GateTable& gates = policer_.gates();
+  std::erase_if(session_->unconfirmed_cuts, [&](CapId cap) {
+    const Allowance& allowance = gates.open(now, cap).allowance;
+    if (allowance.is_cutting()) return false;
+    add(gates.report(now, cap)).set_released_in_us(micros_until(now, allowance.owed_until()));
+    return true;
+  });
+  if (session_->farewell_due && policer_.is_settled()) {
+    session_->farewell_due = false;
+    session_->link.close_batch();
+    greet(now);
+  }
+  const bool waits = session_->farewell_due || !session_->unconfirmed_cuts.empty();
+  session_->confirm_at = waits ? now + kConfirmationPoll : kNever;
 }
 
 // Before the welcome brings the default slice, every cap with traffic looks short.

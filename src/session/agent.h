@@ -25,7 +25,9 @@ struct AgentStats {
 // there, and gives the Policer the owner's grants and tokens, and the ladder of safe shares.
 class Agent {
  public:
-  Agent(NodeId self, Policer& policer, Outbox& outbox) : self_(self), policer_(policer), outbox_(outbox) {}
+  // A server that `never_holds` a packet has no use for tokens.
+  Agent(NodeId self, Policer& policer, Outbox& outbox, bool never_holds = false)
+      : self_(self), never_holds_(never_holds), policer_(policer), outbox_(outbox) {}
 
   void set_region(Instant now, const Region& region);
   void set_standing(Instant now, const Standing& standing);
@@ -55,6 +57,11 @@ class Agent {
     TokenCodec tokens;
     std::uint64_t greeting = 0;  // Its last frame, until that is acknowledged.
     bool welcomed = false;
+
+    // These wait until no other thread can be sending on what was given up.
+    std::vector<CapId> unconfirmed_cuts;
+    bool farewell_due = false;
+    Instant confirm_at = kNever;
   };
 
   void update_ladder(Instant now);
@@ -63,6 +70,7 @@ class Agent {
   void greet(Instant now);
   void apply(Instant now, const wire::SliceBatch& batch);
   void apply(Instant now, const wire::SliceGrant& grant);
+  void confirm(Instant now);
   [[nodiscard]] Instant news_due() const;
   void add_news(Instant now);
   wire::SliceReport& add(const Report& report);
@@ -70,6 +78,7 @@ class Agent {
   void send();
 
   NodeId self_;
+  bool never_holds_;
   Policer& policer_;
   Outbox& outbox_;
 

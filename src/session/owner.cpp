@@ -132,6 +132,7 @@ void Owner::take_greeting(Instant now, ServerIndex server, const wire::Greeting&
   for (const Holding& holding : std::exchange(peer.greeting, {}))
     accounts_.visit(now, holding.report.cap, [&](Account& account) { account.adopt(now, server, holding); });
   peer.live = peer.has_greeted = true;
+  peer.takes_no_tokens = greeting.takes_no_tokens();
   peer.default_slice = held_share(greeting.default_slice());
   if (greeting.farewell()) {
     // It holds nothing, so it needs no grace. Its link stays, to acknowledge this.

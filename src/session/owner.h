@@ -42,6 +42,7 @@ class Owner final : private FleetView {
     bool in_roster = false;
     bool live = false;  // It has greeted in its present session, and is not gone.
     bool too_far = false;
+    bool takes_no_tokens = false;
     NodeId route;  // Where its last message came from.
     Share default_slice = 0;
 

@@ -116,7 +116,10 @@ void ServerProcess::add_to_batch(Outgoing packet, Verdict verdict) {
 }
 
 void ServerProcess::send_batch(Instant now) {
-  if (batch_.empty()) return;
+  if (batch_.empty()) {
+    if (node_) node_->sent(now);
+    return;
+  }
   if (std::exchange(pause_in_batch_, false)) {
     world().trace("{} freezes with {} packets admitted", identity().address, batch_.size());
     pause();

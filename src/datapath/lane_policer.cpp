@@ -1,0 +1,196 @@
+#include "datapath/lane_policer.h"
+
+#include "datapath/lanes.h"
+
+namespace tidegate {
+namespace {
+
+constexpr std::size_t kArrivalsKept = 16'384;  // Beyond that, demand is reported later.
+
+[[nodiscard]] MemberKey key_at(CapId cap, const PacketHeader& header) {
+  return key_of(direction_of(cap) == Direction::kEgress ? header.source : header.destination);
+}
+
+}  // namespace
+
+LanePolicer::LanePolicer(Lanes& lanes, std::uint64_t seed)
+    : lanes_(lanes), purse_(lanes.buckets()), random_(seed), arrivals_(kArrivalsKept) {
+  lanes.add(*this);
+}
+
+inline LanePolicer::Route LanePolicer::route_of(const Charge& charge) const {
+  Route route;
+  for (const Direction direction : {Direction::kEgress, Direction::kIngress}) {
+    GroupId slot = direction == Direction::kEgress ? charge.source : charge.destination;
+    for (std::size_t level = 0; slot != kNoGroup && level < kMostCaps / 2; ++level) {
+      const CapId cap = cap_id(slot, direction);
+      const LaneTerms& terms = lanes_.terms(cap);
+      route.stops[route.size++] = {cap, &terms, terms.flags.get(), 0, LaneTerms::kCertain, false};
+      slot = terms.parent.get();
+    }
+  }
+  return route;
+}
+
+inline Priority LanePolicer::classify(const PacketHeader& header, Route& route) {
+  std::uint32_t chance = LaneTerms::kCertain;
+  for (Stop& stop : route) {
+    stop.key = key_at(stop.cap, header);
+    if (!stop.is(LaneTerms::kFull)) continue;
+    stop.chance = stop.terms->chance(stop.key);
+    chance = std::min(chance, stop.chance);
+  }
+  if (chance == LaneTerms::kCertain) return Priority::kLight;
+  random_ = random_ * 6'364'136'223'846'793'005U + 1'442'695'040'888'963'407U;  // Knuth's generator.
+  return random_ >> 48U < chance ? Priority::kFair : Priority::kExcess;
+}
+
+// Makes sure of the credit for a packet that fits.
+inline Fit LanePolicer::fit(Instant now, const Stop& stop, std::uint32_t length, Precedence precedence) {
+  const bool set_aside =
+      stop.is(LaneTerms::kFull | LaneTerms::kShadow) || stop.terms->parent.get() != kNoGroup;
+  if (stop.is(LaneTerms::kUncapped)) {
+    purse_.waive(stop.cap, set_aside);
+    return Fit::kRoom;
+  }
+  if (!may_draw_) return Fit::kNoRoom;
+  const bool in_hand = purse_.has(stop.cap, length);
+  if (in_hand && !stop.is(LaneTerms::kFull)) return Fit::kRoom;
+
+  const Bucket& bucket = lanes_.buckets()[stop.cap];
+  Notes& notes = notes_[stop.cap];
+  Duration limit = kDeepestBucket;
+  Fit fit = Fit::kRoom;
+  if (stop.is(LaneTerms::kFull)) {
+    const Duration eighth = stop.terms->depth.get() / 8;
+    const Duration backlog = notes.drained_at - now;
+    int eighths = precedence.priority == Priority::kLight ? 8 : tuning::kFairEighths;
+    if (precedence.priority == Priority::kExcess)
+      eighths = tuning::kExcessEighths + (precedence.markable ? 1 : 0);
+    limit = eighths * eighth;
+    if (backlog > limit) return Fit::kNoRoom;
+    if (precedence.markable && precedence.priority != Priority::kLight &&
+        backlog > tuning::kExcessEighths * eighth)
+      fit = Fit::kMarked;
+    if (in_hand) return fit;
+    // Credit serves all priorities, so a draw for any may go beyond the limit by its own size.
+    limit += eighth;
+  }
+  const bool drawn = purse_.try_draw(now, stop.cap, length, stop.terms->draw_bytes.get(), limit, set_aside);
+  notes.drained_at = now + bucket.backlog(now);
+  return drawn ? fit : Fit::kNoRoom;
+}
+
+LanePolicer::Ruling LanePolicer::police(Instant now, const PacketHeader& header, const Charge& charge) {
+  for (const CapId none : {cap_id(kNoGroup, Direction::kIngress), cap_id(kNoGroup, Direction::kEgress)})
+    purse_.waive(none, false);
+  Route route = route_of(charge);
+  const Precedence precedence{classify(header, route), header.markable};
+  Ruling ruling{Verdict::kForward};
+  bool defers = false;
+  for (Stop& stop : route) {
+    const Fit fits = fit(now, stop, header.length, precedence);
+    const bool enforced = !stop.is(LaneTerms::kShadow);
+    if (fits == Fit::kMarked && enforced && ruling.verdict == Verdict::kForward)
+      ruling.verdict = Verdict::kMark;
+    if (fits != Fit::kNoRoom) continue;
+    if (lanes_.never_holds() || (may_draw_ && stop.is(LaneTerms::kDrops))) {
+      stop.refuses = true;
+      if (enforced) ruling.verdict = Verdict::kDrop;
+    } else {
+      defers = true;
+      if (may_draw_ && Bucket::is_open(lanes_.buckets()[stop.cap].generation()))
+        ruling.overflowed[stop.cap % 2] = stop.cap;
+    }
+  }
+  if (defers && ruling.verdict != Verdict::kDrop) {
+    // The control thread will draw for it, so this worker's own draws do not show how full its lanes are.
+    for (const Stop& stop : route) {
+      if (stop.is(LaneTerms::kFull))
+        notes_[stop.cap].drained_at = now + lanes_.buckets()[stop.cap].backlog(now);
+    }
+    return {Verdict::kHold, ruling.overflowed};
+  }
+  book(now, route, header.length, ruling.verdict);
+  return {ruling.verdict};
+}
+
+// As in the Policer, only one cap counts a drop, and a packet is demand at each cap as far as the others are
+// likely to pass it.
+inline void LanePolicer::book(Instant now, Route& route, std::uint32_t length, Verdict verdict) {
+  bool counted = false;
+  for (const Stop& stop : route) {
+    if (stop.is(LaneTerms::kUncapped)) continue;
+    Notes& notes = notes_[stop.cap];
+    const bool pays = passes(verdict) && !stop.refuses;
+    const bool shadow = stop.is(LaneTerms::kShadow);
+    if (pays) purse_.spend(stop.cap, length);
+    if (pays && verdict == Verdict::kMark) notes.counts.marked_bytes.add(length);
+    if (stop.refuses && (shadow ? passes(verdict) : !std::exchange(counted, true)))
+      notes.counts.dropped_bytes.add(length);
+
+    std::uint32_t chance = LaneTerms::kCertain;
+    for (const Stop& other : route) chance = &other == &stop ? chance : std::min(chance, other.chance);
+    const double passing = chance / (LaneTerms::kCertain * tuning::kFairPart);
+    notes.other_demand += passing >= 1 ? length : static_cast<std::int64_t>(passing * length);
+    notes.other_demand -= pays ? length : 0;
+    report(now, stop, length);
+  }
+}
+
+inline void LanePolicer::report(Instant now, const Stop& stop, std::uint32_t length) {
+  Notes& notes = notes_[stop.cap];
+  // On one grid for all workers and caps, so that the control thread sees one even flow.
+  const std::int64_t slot = now.time_since_epoch() / tuning::kLaneReport;
+  if (slot == notes.reported_slot) return;
+  const std::uint64_t spent = purse_.spent(stop.cap);
+  const std::int64_t bytes = static_cast<std::int64_t>(spent - notes.reported_spent) + notes.other_demand;
+  if (stop.is(LaneTerms::kWatched) || stop.refuses || lanes_.buckets()[stop.cap].debt(now) > 0ns) {
+    if (bytes <= 0 || bytes < stop.terms->report_bytes.get()) return;
+    if (!arrivals_.push({stop.cap, static_cast<float>(bytes), length, stop.key})) return;
+    notes.reported_slot = slot;
+  }
+  notes.reported_spent = spent;
+  notes.other_demand = 0;
+}
+
+bool LanePolicer::has_lanes(const Charge& charge) const {
+  Route route = route_of(charge);
+  return std::ranges::all_of(route, [&](const Stop& stop) {
+    return stop.is(LaneTerms::kUncapped) || Bucket::is_open(lanes_.buckets()[stop.cap].generation());
+  });
+}
+
+bool LanePolicer::meets_full_lane(const Charge& charge) const {
+  Route route = route_of(charge);
+  return std::ranges::any_of(
+      route, [](const Stop& stop) { return stop.is(LaneTerms::kFull) && !stop.is(LaneTerms::kShadow); });
+}
+
+void LanePolicer::start_waiting(Instant now, const PacketHeader& header, const Charge& charge) {
+  for (Stop& stop : route_of(charge)) {
+    if (stop.is(LaneTerms::kUncapped)) continue;
+    stop.key = key_at(stop.cap, header);
+    notes_[stop.cap].other_demand += header.length;
+    report(now, stop, header.length);
+  }
+}
+
+void LanePolicer::stop_waiting(const Charge& charge) {
+  for (const Stop& stop : route_of(charge)) notes_[stop.cap].other_demand -= charge.length;
+}
+
+void LanePolicer::drop(Instant now, const PacketHeader& header, const Charge& charge) {
+  Route route = route_of(charge);
+  std::ignore = classify(header, route);
+  const bool full = meets_full_lane(charge);
+  for (Stop& stop : route) stop.refuses = !full || stop.is(LaneTerms::kFull);
+  book(now, route, header.length, Verdict::kDrop);
+}
+
+void LanePolicer::populate(CapId cap) {
+  purse_.populate(cap);
+  notes_.populate(cap);
+}
+
+}  // namespace tidegate

@@ -1,0 +1,258 @@
+#include "datapath/lanes.h"
+
+#include <algorithm>
+#include <bit>
+
+namespace tidegate {
+namespace {
+
+constexpr Duration kRecallPoll = 100us;
+constexpr Duration kRetryGap = 1ms;
+constexpr std::size_t kMostOpenedAtOnce = 1024;
+
+// Each costs a gate. In a larger region, the other groups get theirs with their first packet.
+constexpr GroupId kMostGroupsOpenedAhead = 131'072;
+
+[[nodiscard]] double rate_of(const Gate& gate) {
+  return bytes_per_second(gate.allowance.meter().share(), gate.allowance.cap());
+}
+
+[[nodiscard]] double packets_per_second(const Gate& gate) {
+  return gate.demand.rate() / gate.lane.packet_bytes;
+}
+
+// The depth at which a slice that is offered more than its rate hardly ever idles.
+[[nodiscard]] Duration busy_depth(const Gate& gate) {
+  const double rate = std::max(1.0, rate_of(gate));
+  const double overload = std::max(gate.demand.rate() / rate - 1, tuning::kFinestChange);
+  const double bytes = 2 * gate.demand.scatter() / overload + 2 * gate.lane.packet_bytes;
+  return std::max(tuning::kShallowestLane,
+                  from_seconds(std::min(1.0, 2 * bytes / rate)) + tuning::kShallowestLane / 2);
+}
+
+[[nodiscard]] Duration roomy_depth(const Gate& gate) {
+  const double seconds = tuning::kRoomyLaneBytes / std::max(tuning::kRoomyLaneBytes, rate_of(gate));
+  return std::clamp(from_seconds(seconds), tuning::kShallowestRoomyLane, kDeepestBucket);
+}
+
+[[nodiscard]] std::uint16_t to_chance(float chance) {
+  return static_cast<std::uint16_t>(std::clamp(chance, 0.0F, 1.0F) * LaneTerms::kCertain);
+}
+
+}  // namespace
+
+Lanes::Lanes(GateTable& gates, Options options) : gates_(gates), options_(options) { gates.attach(*this); }
+
+void Lanes::poll(Instant now) {
+  polled_at_ = now;
+  gates_.keep_up(now);
+  buckets_.conclude(now);
+  for (LanePolicer* const worker : workers_) {
+    // Only what is there now, or a busy worker could keep the control thread here.
+    for (std::size_t left = worker->arrivals().read_available(); left > 0; --left) {
+      Arrival arrival;
+      worker->arrivals().pop(arrival);
+      if (gates_.rate_of(arrival.cap) == kUnlimited) continue;
+      Gate& gate = gates_.open(now, arrival.cap);
+      // A report's packet is drawn by bytes, so it is the harmonic mean that is unbiased.
+      const float per_byte = 1 / gate.lane.packet_bytes;
+      gate.lane.packet_bytes =
+          1 / (per_byte + (1 / static_cast<float>(std::max(1U, arrival.length)) - per_byte) / 32);
+      gates_.count_demand(now, gate, arrival.bytes, arrival.key);
+    }
+  }
+  open_ahead(now);
+}
+
+void Lanes::open_ahead(Instant now) {
+  for (std::size_t i = 0; i < kMostOpenedAtOnce && !new_caps_.empty(); ++i, new_caps_.pop_front()) {
+    if (const Rate cap = gates_.rate_of(new_caps_.front()); cap != kUnlimited && cap != Rate{})
+      review(now, gates_.open(now, new_caps_.front()));
+  }
+  if (now < retry_at_ || retries_.empty()) return;
+  retry_at_ = now + kRetryGap;
+  for (std::size_t left = std::min<std::size_t>(retries_.size(), 4 * kMostOpenedAtOnce); left > 0; --left) {
+    Gate* const gate = gates_.find(retries_.front());
+    retries_.pop_front();
+    if (gate == nullptr) continue;
+    gate->lane.retry_due = false;
+    review(now, *gate);
+  }
+}
+
+Instant Lanes::next_deadline() const {
+  if (!new_caps_.empty()) return polled_at_;
+  return std::min(buckets_.has_recalls() ? polled_at_ + kRecallPoll : kNever,
+                  retries_.empty() ? kNever : retry_at_);
+}
+
+void Lanes::overflow(Instant now, CapId cap) {
+  Gate* const gate = gates_.find(cap);
+  if (gate == nullptr || !gate->allowance.is_lent() || (terms_[cap].flags.get() & LaneTerms::kDrops) != 0)
+    return;
+  close(now, *gate);
+  publish(*gate);
+}
+
+void Lanes::set_limits(Instant now, GroupId group, const GroupLimits& before) {
+  const GroupLimits& limits = gates_.limits(group);
+  for (const Direction direction : {Direction::kIngress, Direction::kEgress}) {
+    const CapId cap = cap_id(group, direction);
+    if (options_.threaded && group < kMostGroupsOpenedAhead) {
+      for (LanePolicer* const worker : workers_) worker->populate(cap);
+    }
+    if (before.cap(direction) == kUnlimited) gathered_[cap] = count(cap);
+    LaneTerms& terms = terms_[cap];
+    const std::uint8_t was = terms.flags.get();
+    const std::uint8_t flags = (was & ~(LaneTerms::kUncapped | LaneTerms::kShadow)) |
+                               (limits.cap(direction) == kUnlimited ? LaneTerms::kUncapped : 0) |
+                               (limits.shadow ? LaneTerms::kShadow : 0);
+    if (flags != was || limits.parent != terms.parent.get()) {
+      terms.flags.set(flags);
+      terms.parent.set(limits.parent);
+      buckets_.recall(cap);
+    }
+    if (Gate* const gate = gates_.find(cap)) {
+      review(now, *gate);
+    } else if (options_.never_holds || (options_.threaded && group < kMostGroupsOpenedAhead)) {
+      new_caps_.push_back(cap);
+    }
+  }
+}
+
+// More than the control thread should be asked to carry.
+bool Lanes::is_flood(const Gate& gate) const {
+  const double bar = polled_at_ < pressed_until_ ? tuning::kTorrentPackets : tuning::kFloodPackets;
+  return packets_per_second(gate) > bar * (gate.allowance.is_lent() ? tuning::kStillDense : 1);
+}
+
+// Whether nothing but its slice is coming for an overloaded flow, and it is dense enough to need no queue.
+bool Lanes::is_torrent(Instant now, const Gate& gate) const {
+  if (gates_.has_pool() ? !gate.slice_is_all : gate.demand.rate() < rate_of(gate)) return false;
+  if (gate.allowance.is_lent() && gate.lane.shallow)
+    return packets_per_second(gate) > tuning::kTorrentPackets * tuning::kStillDense;
+  // Until then, packets may be waiting long for tokens.
+  const bool calm = now >= gate.lane.unsettled_at + tuning::kLaneRest;
+  return calm && packets_per_second(gate) > tuning::kTorrentPackets &&
+         busy_depth(gate) <= tuning::kDeepestFullLane;
+}
+
+bool Lanes::wants_shallow(Instant now, const Gate& gate) const {
+  if (options_.never_holds) return false;
+  const double tight =
+      gate.allowance.is_lent() && gate.lane.shallow ? tuning::kStillDense : tuning::kLaneLoad;
+  const bool stays_deep = gate.allowance.is_lent() && !gate.lane.shallow && !gate.fairness.full;
+  return is_torrent(now, gate) ||
+         (is_flood(gate) && !stays_deep && gate.demand.rate() > tight * rate_of(gate));
+}
+
+bool Lanes::has_room(Instant now, const Gate& gate) const {
+  const double rate = rate_of(gate);
+  const double depth = rate * to_seconds(roomy_depth(gate));
+  if (depth < tuning::kSmallestLaneBytes) return false;
+  // Packets that are deferred for another cap's sake draw from the bucket too, and no worker sees them
+  // overflow.
+  const Bucket& bucket = buckets_[gate.cap];
+  if (gate.allowance.is_lent())
+    return !gate.lane.shallow && (gate.held_bytes == 0 || bucket.backlog(now) < bucket.depth() * 3 / 4);
+  if (!keeps_gates() && gate.demand.last_arrival() + kWindow < now) return false;
+  return gate.held_bytes == 0 && gate.demand.rate() < tuning::kLaneLoad * rate &&
+         tuning::kLaneLumps * gate.demand.lump() < depth;
+}
+
+void Lanes::review(Instant now, Gate& gate) {
+  if (const DropCause cause = gates_.drop_cause(gate, false); cause != gate.lane.cause) {
+    gather(gate);
+    gate.lane.cause = cause;
+  }
+  Allowance& allowance = gate.allowance;
+  allowance.widen(now);
+  if (gates_.has_pool() && !gate.slice_is_all) gate.lane.unsettled_at = now;
+  const bool shallow = wants_shallow(now, gate);
+  const bool wanted = shallow || options_.never_holds || is_flood(gate) || has_room(now, gate);
+  if (allowance.is_lent() && (!wanted || shallow != gate.lane.shallow)) close(now, gate);
+  if (!allowance.is_lent() && wanted && !allowance.price().is_void() && allowance.meter().share() > 0) {
+    gate.lane.shallow = shallow;
+    open(now, gate);
+  }
+  publish(gate);
+}
+
+void Lanes::open(Instant now, Gate& gate) {
+  Duration depth =
+      gate.lane.shallow ? std::min(busy_depth(gate), tuning::kDeepestFullLane) : roomy_depth(gate);
+  if (options_.never_holds) depth = kDeepestBucket;
+  const bool must = options_.never_holds || is_flood(gate);
+  Duration least_room = depth / 2;
+  if (gate.lane.shallow) least_room = -kDeepestBucket;
+  if (must) least_room = -kWindow;
+  const bool rests = !must && !gate.lane.shallow && now < gate.lane.closed_at + tuning::kLaneRest;
+  if (!rests && gate.allowance.try_lend(now, buckets_, gate.cap, depth, least_room)) return;
+  if (keeps_gates() && !std::exchange(gate.lane.retry_due, true)) retries_.push_back(gate.cap);
+}
+
+void Lanes::close(Instant now, Gate& gate) {
+  gate.allowance.take_back(now);
+  gate.lane.closed_at = now;
+}
+
+void Lanes::publish(const Gate& gate) {
+  LaneTerms& terms = terms_[gate.cap];
+  std::uint8_t flags = terms.flags.get() & (LaneTerms::kUncapped | LaneTerms::kShadow);
+  if (!gate.allowance.is_lent()) return terms.flags.update(flags);
+
+  const double rate = rate_of(gate);
+  const double demand = gate.demand.rate();
+  const bool drops = gate.lane.shallow || options_.never_holds || is_flood(gate);
+  const bool watched =
+      drops || gate.has_own_slice || gate.told.rate > 0 || demand > tuning::kWatchedLoad * rate;
+  flags |= (drops ? LaneTerms::kDrops : 0) | (drops && gate.fairness.full ? LaneTerms::kFull : 0);
+  // Without a queue or tokens, only the owner can make room, but a default slice that is hardly used has it.
+  const bool quiet = options_.never_holds && !gate.has_own_slice && gate.told.rate == 0 &&
+                     demand < tuning::kWatchedLoad * rate &&
+                     rate * to_seconds(kDeepestBucket) > tuning::kSmallestLaneBytes;
+  flags |= watched && !quiet ? LaneTerms::kWatched : 0;
+
+  // Powers of two, so that the workers' copies of the terms seldom go stale.
+  const auto rounded = [](double bytes) {
+    return std::bit_floor(static_cast<std::uint32_t>(std::min(bytes, 0x1p30)));
+  };
+  const Duration depth = buckets_[gate.cap].depth();
+  const double report = watched && !quiet
+                            ? std::min(demand * to_seconds(tuning::kLaneReport), tuning::kDrawBytes)
+                            : tuning::kDrawBytes;
+  const double idle_limit =
+      rate * to_seconds(depth) / (tuning::kCreditParts * static_cast<double>(workers_.size()));
+  terms.report_bytes.update(watched && !quiet ? rounded(std::min(report / 2, tuning::kDrawBytes / 4)) : 0);
+  terms.draw_bytes.update(
+      rounded(std::min(idle_limit, std::max(report, demand * to_seconds(tuning::kLongestDraw)))));
+  terms.depth.update(depth);
+  terms.others.update(to_chance(gate.fairness.others));
+  for (std::size_t i = 0; i < terms.chances.size(); ++i)
+    terms.chances[i].update({gate.fairness.chances[i].key, to_chance(gate.fairness.chances[i].part)});
+  terms.flags.update(flags);
+}
+
+Lanes::Totals Lanes::count(CapId cap) const {
+  Totals totals{};
+  for (const LanePolicer* const worker : workers_) {
+    totals.forwarded_bytes += worker->purse().spent(cap);
+    totals.dropped_bytes += worker->counts(cap).dropped_bytes.get();
+    totals.marked_bytes += worker->counts(cap).marked_bytes.get();
+  }
+  return totals;
+}
+
+void Lanes::gather(Gate& gate) {
+  if (gates_.rate_of(gate.cap) == kUnlimited) return;
+  const Totals totals = count(gate.cap);
+  Totals& before = gathered_[gate.cap];
+  if (totals == before) return;
+  gate.forwarded_bytes += totals.forwarded_bytes - before.forwarded_bytes;
+  gate.dropped_bytes[static_cast<std::size_t>(gate.lane.cause)] +=
+      totals.dropped_bytes - before.dropped_bytes;
+  gate.marked_bytes += totals.marked_bytes - before.marked_bytes;
+  before = totals;
+}
+
+}  // namespace tidegate

@@ -1,0 +1,90 @@
+#pragma once
+
+#include <vector>
+
+#include "datapath/gate_table.h"
+#include "datapath/lane_policer.h"
+
+namespace tidegate {
+
+// Decides which caps have a *lane*: a share that is lent to a bucket, from which workers serve themselves. A
+// cap without one has its packets passed to the control thread's Policer.
+//
+// A slice with room gets a deep bucket, and loses it when that overflows. A dense flow of a full cap gets a
+// shallow one, since depth costs rate, and workers drop what overflows. Thin slices get none.
+class Lanes {
+ public:
+  struct Options {
+    bool threaded = false;  // Workers have threads of their own, so lanes are opened ahead of their packets.
+    bool never_holds = false;  // Every cap has a lane, and nothing is passed to the control thread.
+  };
+
+  Lanes(GateTable& gates, Options options);
+  Lanes(const Lanes&) = delete;
+  Lanes& operator=(const Lanes&) = delete;
+
+  // ---- Any thread
+
+  [[nodiscard]] const Buckets& buckets() const { return buckets_; }
+  [[nodiscard]] const LaneTerms& terms(CapId cap) const { return terms_[cap]; }
+  [[nodiscard]] bool never_holds() const { return options_.never_holds; }
+
+  // ---- The control thread
+
+  [[nodiscard]] Buckets& buckets() { return buckets_; }
+  void add(LanePolicer& worker) { workers_.push_back(&worker); }
+
+  // Reads the workers' reports, and follows up on recalls and on lanes that could not open yet.
+  void poll(Instant now);
+  [[nodiscard]] Instant next_deadline() const;
+
+  // A worker has found no room in the cap's lane.
+  void overflow(Instant now, CapId cap);
+
+  // The control thread is falling behind, so for a while every dense flow keeps to its lane.
+  void press(Instant now) { pressed_until_ = now + tuning::kPressTime; }
+
+  // ---- For the GateTable
+
+  void set_limits(Instant now, GroupId group, const GroupLimits& before);
+  void review(Instant now, Gate& gate);
+
+  // Adds what the workers have counted to the gate's usage.
+  void gather(Gate& gate);
+
+  [[nodiscard]] bool keeps_gates() const { return options_.threaded || options_.never_holds; }
+
+ private:
+  struct Totals {
+    std::uint64_t forwarded_bytes;
+    std::uint64_t dropped_bytes;
+    std::uint64_t marked_bytes;
+
+    bool operator==(const Totals&) const = default;
+  };
+
+  [[nodiscard]] Totals count(CapId cap) const;
+  [[nodiscard]] bool is_flood(const Gate& gate) const;
+  [[nodiscard]] bool is_torrent(Instant now, const Gate& gate) const;
+  [[nodiscard]] bool has_room(Instant now, const Gate& gate) const;
+  [[nodiscard]] bool wants_shallow(Instant now, const Gate& gate) const;
+  void open(Instant now, Gate& gate);
+  void close(Instant now, Gate& gate);
+  void publish(const Gate& gate);
+  void open_ahead(Instant now);
+
+  GateTable& gates_;
+  Options options_;
+  Buckets buckets_;
+  CapArray<LaneTerms> terms_;
+  CapArray<Totals> gathered_;
+  std::vector<LanePolicer*> workers_;
+
+  Instant polled_at_ = kLongAgo;
+  Instant pressed_until_ = kLongAgo;
+  Ring<CapId> retries_;  // Lanes to open without waiting for a packet.
+  Instant retry_at_ = kLongAgo;
+  Ring<CapId> new_caps_;
+};
+
+}  // namespace tidegate

@@ -1,0 +1,58 @@
+#pragma once
+
+#include <algorithm>
+#include <array>
+#include <span>
+
+#include "embed/handles.h"
+
+// Between C's packets and decisions and the node's.
+namespace tidegate::embed {
+
+static_assert(TIDEGATE_MAX_TICKETS == kMaxHeldPackets);
+static_assert(TIDEGATE_FORWARD == static_cast<int>(Verdict::kForward) &&
+              TIDEGATE_DROP == static_cast<int>(Verdict::kDrop) &&
+              TIDEGATE_HOLD == static_cast<int>(Verdict::kHold) &&
+              TIDEGATE_MARK == static_cast<int>(Verdict::kMark));
+
+inline constexpr std::size_t kRun = 32;
+
+// Far more would overflow the meters' arithmetic on a small cap.
+inline constexpr std::uint32_t kLongestPacket = 1U << 17U;
+
+// The library cannot see what the data plane does with a packet, so it counts those that pass as forwarded.
+inline void hand_over(std::span<const Decision> decisions, tidegate_decision* out, PacketCounters& counters) {
+  std::uint64_t passed = 0;
+  for (const Decision& decision : decisions) {
+    *out++ = {static_cast<tidegate_verdict>(decision.verdict), decision.ticket};
+    passed += passes(decision.verdict) ? 1 : 0;
+  }
+  counters.forwarded.add(passed);
+}
+
+// Calls `admit(first, headers, decisions)` for each run of packets that are short enough.
+inline void admit_runs(std::span<const tidegate_packet> packets, bool may_mark, tidegate_decision* out,
+                       PacketCounters& counters, const auto& admit) {
+  std::array<PacketHeader, kRun> headers;
+  std::array<Decision, kRun> decisions;
+  for (std::size_t first = 0; first < packets.size();) {
+    std::size_t count = 0;
+    for (const tidegate_packet& packet : packets.subspan(first, std::min(kRun, packets.size() - first))) {
+      if (packet.length > kLongestPacket) break;
+      const Family family = packet.is_ipv6 ? Family::kIpv6 : Family::kIpv4;
+      headers[count++] = {load_address(family, packet.source), load_address(family, packet.destination),
+                          packet.length, may_mark && packet.ecn_capable};
+    }
+    if (count == 0) {
+      out[first++] = {TIDEGATE_DROP, 0};
+      counters.malformed.add(1);
+      continue;
+    }
+    admit(first, std::span<const PacketHeader>(headers).first(count), std::span(decisions).first(count));
+    hand_over(std::span(decisions).first(count), out + first, counters);
+    first += count;
+  }
+  counters.received.add(packets.size());
+}
+
+}  // namespace tidegate::embed

@@ -1,0 +1,85 @@
+// The C interface of a worker.
+#include "embed/batch.h"
+
+using namespace tidegate;  // NOLINT(google-build-using-namespace): C's functions must stand outside it.
+
+namespace {
+
+// Looks up the packets whose groups are out of date, all at once.
+void refresh(Worker& worker, std::span<const PacketHeader> headers, std::span<tidegate_groups> groups) {
+  const std::uint32_t version = worker.table_version();
+  const auto is_stale = [version](const tidegate_groups& entry) {
+    return entry.version != version || std::max(entry.source, entry.destination) > kMaxGroups;
+  };
+  if (std::ranges::none_of(groups, is_stale)) return;
+  std::array<PacketHeader, embed::kRun> stale;
+  std::array<Charge, embed::kRun> found;
+  std::size_t count = 0;
+  for (std::size_t i = 0; i < groups.size(); ++i) {
+    if (is_stale(groups[i])) stale[count++] = headers[i];
+  }
+  worker.classify(std::span(stale).first(count), std::span(found).first(count));
+  const Charge* next = found.data();
+  for (tidegate_groups& entry : groups) {
+    if (!is_stale(entry)) continue;
+    entry = {next->source, next->destination, version};
+    ++next;
+  }
+}
+
+}  // namespace
+
+tidegate_worker* tidegate_worker_at(tidegate_server* server, uint32_t index) {
+  return index < server->workers.size() ? &server->workers[index] : nullptr;
+}
+
+void tidegate_worker_admit(tidegate_worker* worker, int64_t now_ns, const tidegate_packet* packets,
+                           size_t count, tidegate_decision* decisions) {
+  worker->has_admitted |= count > 0;
+  embed::admit_runs({packets, count}, true, decisions, worker->counters,
+                    [&](std::size_t, std::span<const PacketHeader> headers, std::span<Decision> run) {
+                      worker->worker.admit(worker->origin + Duration{now_ns}, headers, run);
+                    });
+}
+
+void tidegate_worker_admit_known(tidegate_worker* worker, int64_t now_ns, const tidegate_packet* packets,
+                                 tidegate_groups* groups, size_t count, tidegate_decision* decisions) {
+  worker->has_admitted |= count > 0;
+  const auto admit = [&](std::size_t first, std::span<const PacketHeader> headers, std::span<Decision> run) {
+    const std::span known(groups + first, headers.size());
+    refresh(worker->worker, headers, known);
+    std::array<Charge, embed::kRun> charges;
+    for (std::size_t i = 0; i < known.size(); ++i)
+      charges[i] = {known[i].source, known[i].destination, headers[i].length};
+    worker->worker.admit(worker->origin + Duration{now_ns}, headers, std::span(charges).first(known.size()),
+                         run);
+  };
+  embed::admit_runs({packets, count}, true, decisions, worker->counters, admit);
+}
+
+size_t tidegate_worker_release(tidegate_worker* worker, int64_t now_ns, tidegate_decision* released,
+                               size_t room) {
+  if (worker->worker.held() == 0) return 0;
+  std::array<Decision, 512> run;
+  const std::size_t count = worker->worker.release(worker->origin + Duration{now_ns},
+                                                   std::span(run).first(std::min(room, run.size())));
+  embed::hand_over(std::span(run).first(count), released, worker->counters);
+  return count;
+}
+
+size_t tidegate_worker_held(const tidegate_worker* worker) { return worker->worker.held(); }
+
+int64_t tidegate_worker_deadline_ns(const tidegate_worker* worker) {
+  return (worker->worker.send_deadline() - worker->origin).count();
+}
+
+void tidegate_worker_sent(tidegate_worker* worker, int64_t now_ns) {
+  worker->worker.sent(worker->origin + Duration{now_ns});
+  if (!std::exchange(worker->has_admitted, false)) worker->worker.rest();
+}
+
+void tidegate_worker_count_losses(tidegate_worker* worker, const tidegate_losses* losses) {
+  worker->counters.overflowed.add(losses->overflowed);
+  worker->counters.malformed.add(losses->malformed);
+  worker->counters.cancelled.add(losses->unsent);
+}

@@ -1,0 +1,110 @@
+#pragma once
+
+#include <algorithm>
+#include <atomic>
+#include <cstdint>
+
+#include "base/time.h"
+
+namespace tidegate {
+
+// No bucket is deeper, so no debt of one reaches further ahead.
+inline constexpr Duration kDeepestBucket = 16ms;
+
+// A leaky bucket that threads draw from without a lock. It counts in time: what a share needs to pay.
+//
+// What is drawn stays *open* until it is settled, at a time by which its packets have left, and only then
+// starts to drain. A draw must leave the open amount and the debt together within the depth. So what leaves
+// in any span is worth at most that span and the depth, however late a thread sends it.
+class alignas(64) Bucket {
+ public:
+  // Counts openings and closings, so it is odd while the bucket is open. A call that names another does
+  // nothing.
+  using Generation = std::uint32_t;
+
+  // ---- Any thread
+
+  [[nodiscard]] Generation generation() const { return generation_of(state_.load()); }
+  [[nodiscard]] static bool is_open(Generation generation) { return generation % 2 != 0; }
+
+  [[nodiscard]] Duration depth() const { return depth_.load(std::memory_order_relaxed); }
+
+  // Rounds up. Requires less than 4 GiB.
+  [[nodiscard]] Duration cost_of(std::uint64_t bytes) const {
+    const unsigned __int128 price = price_.load(std::memory_order_acquire);
+    return Duration{static_cast<std::int64_t>(price * bytes >> kPriceBits) + 1};
+  }
+
+  // How long the bucket takes to drain, if all that is open leaves now.
+  [[nodiscard]] Duration backlog(Instant now) const {
+    const Duration open =
+        open_of(state_.load());  // First: settle() adds to the debt before it takes from this.
+    return debt(now) + open;
+  }
+
+  // Refuses if the backlog would pass `limit`, or the depth.
+  [[nodiscard]] bool try_draw(Generation generation, Instant now, Duration cost, Duration limit) {
+    limit = std::min(limit, depth());
+    if (!is_open(generation) || backlog(now) + cost > limit || !add_open(generation, cost)) return false;
+    if (backlog(now) <= limit) return true;
+    cancel(generation, cost);
+    return false;
+  }
+
+  void settle(Generation generation, Duration cost, Instant left_by) {
+    if (generation != this->generation()) return;
+    charge(left_by, cost);
+    cancel(generation, cost);
+  }
+
+  void cancel(Generation generation, Duration cost) { add_open(generation, -cost); }
+
+  // ---- The control thread
+
+  static constexpr unsigned kPriceBits = 32;  // Of a price in nanoseconds a byte, after the point.
+
+  Generation open(std::uint64_t price, Duration depth, Instant paid_until, Duration already_open) {
+    const Generation next = generation() + 1;
+    set_price(price);
+    depth_.store(depth, std::memory_order_relaxed);
+    paid_until_.store(paid_until);
+    state_.store(std::uint64_t{next} << kOpenBits | already_open.count());
+    return next;
+  }
+
+  // Returns what is still open. The rest is in debt().
+  Duration close() { return open_of(state_.fetch_add(std::uint64_t{1} << kOpenBits)); }
+
+  void set_price(std::uint64_t price) { price_.store(price, std::memory_order_release); }
+
+  void charge(Instant from, Duration cost) {
+    Instant paid = paid_until_.load();
+    while (!paid_until_.compare_exchange_weak(paid, std::max(paid, from) + cost)) {
+    }
+  }
+
+  [[nodiscard]] Instant paid_until() const { return paid_until_.load(); }
+  [[nodiscard]] Duration debt(Instant now) const { return std::max(paid_until(), now) - now; }
+
+ private:
+  static constexpr unsigned kOpenBits = 32;  // 4 s, where each thread adds at most the depth.
+
+  [[nodiscard]] static Generation generation_of(std::uint64_t state) { return state >> kOpenBits; }
+  [[nodiscard]] static Duration open_of(std::uint64_t state) {
+    return Duration{static_cast<std::uint32_t>(state)};
+  }
+
+  bool add_open(Generation generation, Duration amount) {
+    for (std::uint64_t state = state_.load(); generation_of(state) == generation;) {
+      if (state_.compare_exchange_weak(state, state + amount.count())) return true;
+    }
+    return false;
+  }
+
+  std::atomic<std::uint64_t> state_;  // The generation, and the open amount.
+  std::atomic<Instant> paid_until_;
+  std::atomic<std::uint64_t> price_;
+  std::atomic<Duration> depth_;
+};
+
+}  // namespace tidegate

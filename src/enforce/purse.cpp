@@ -1,0 +1,105 @@
+#include "enforce/purse.h"
+
+#include <utility>
+
+namespace tidegate {
+namespace {
+
+// More would make a batch long. All credit is then void, and is given back as each cap's packets come.
+constexpr std::uint64_t kMostRecallsRead = 256;
+
+constexpr Duration kLongestBatch = 400ms;  // No recall waits longer for a worker that has stalled.
+
+constexpr std::uint32_t kWaivedBytes = 1U << 31U;
+
+}  // namespace
+
+Purse::Purse(Buckets& buckets) : buckets_(buckets) { buckets.purses_.push_back(this); }
+
+// The control thread publishes a recall before any later deadline, and before it looks at `busy_until_`. So
+// either this batch reads the recall, or the recall waits for this batch.
+bool Purse::begin(Instant now) {
+  descents_ = buckets_.descents_.load();
+  until_ = std::min(buckets_.until_.load(), now + kLongestBatch);
+  busy_until_.store(until_);
+  read_recalls();
+  return now < until_;
+}
+
+void Purse::read_recalls() {
+  const std::uint64_t first = heard_.load(std::memory_order_relaxed);
+  const std::uint64_t end = buckets_.recalls_.load();
+  if (first == end) return;
+  const bool few = end - first <= kMostRecallsRead;
+  for (std::uint64_t i = first; few && i < end; ++i)
+    credits_[buckets_.recalled_[i % Buckets::kRecallsKept].load(std::memory_order_acquire)].tag = 0;
+  const bool overwritten = buckets_.recalls_.load() - first >= Buckets::kRecallsKept;
+  if (!few || overwritten) epoch_ = std::max(epoch_ + 2, 2U);
+  heard_.store(end, std::memory_order_release);
+}
+
+void Purse::land(Instant time) {
+  while (to_settle_ != kEndOfList) {
+    const CapId cap = std::exchange(to_settle_, loans_[to_settle_].next);
+    loans_[cap].listed = false;
+    settle(cap, time);
+  }
+  landed_at_.store(time, std::memory_order_release);
+  busy_until_.store(kLongAgo, std::memory_order_release);
+}
+
+bool Purse::try_draw(Instant now, CapId cap, std::uint32_t length, std::uint32_t bytes, Duration limit,
+                     bool set_aside) {
+  Credit& credit = credits_[cap];
+  Loan& loan = loans_[cap];
+  Bucket& bucket = buckets_[cap];
+  if (!is_current(credit)) give_back(now, cap);
+  if (loan.bytes == 0) {
+    credit.left = 0;
+    loan.generation = bucket.generation();
+  }
+  if (!std::exchange(loan.listed, true)) loan.next = std::exchange(to_settle_, cap);
+  bytes = std::max(bytes, length);
+  const Duration cost = bucket.cost_of(bytes);
+  if (!bucket.try_draw(loan.generation, now, cost, limit)) return false;
+  loan.bytes += bytes;
+  loan.cost += cost;
+  credit.left += bytes;
+  credit.tag = epoch_ | (set_aside ? kSetAside : 0);
+  return true;
+}
+
+void Purse::waive(CapId cap, bool set_aside) {
+  // What it still owes of a loan was covered when the bucket closed.
+  loans_[cap].bytes = 0;
+  loans_[cap].cost = {};
+  credits_[cap].left = kWaivedBytes;
+  credits_[cap].tag = epoch_ | (set_aside ? kSetAside : 0);
+}
+
+// Settles the part of the loan that has been spent.
+void Purse::settle(CapId cap, Instant left_by) {
+  Loan& loan = loans_[cap];
+  const std::uint32_t left = credits_[cap].left;
+  if (loan.bytes <= left) return;
+  const Duration kept{static_cast<std::uint64_t>(loan.cost.count()) * left / loan.bytes};
+  buckets_[cap].settle(loan.generation, loan.cost - kept, left_by);
+  loan.bytes = left;
+  loan.cost = kept;
+}
+
+// Credit goes out of date only between batches, so what was spent of it has left.
+void Purse::give_back(Instant now, CapId cap) {
+  Loan& loan = loans_[cap];
+  if (loan.bytes == 0) return;
+  settle(cap, now);
+  buckets_[cap].cancel(loan.generation, std::exchange(loan.cost, {}));
+  loan.bytes = 0;
+}
+
+void Purse::populate(CapId cap) {
+  credits_.populate(cap);
+  loans_.populate(cap);
+}
+
+}  // namespace tidegate

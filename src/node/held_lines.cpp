@@ -1,0 +1,84 @@
+#include "node/held_lines.h"
+
+#include <utility>
+
+namespace tidegate {
+namespace {
+
+template <typename Item, typename Index>
+Index take_slot(std::vector<Item>& items, std::vector<Index>& free) {
+  if (free.empty()) {
+    items.emplace_back();
+    return static_cast<Index>(items.size() - 1);
+  }
+  const Index index = free.back();
+  free.pop_back();
+  return index;
+}
+
+}  // namespace
+
+HeldLines::HeldLines() {
+  lines_.reserve(kMaxHeldPackets);
+  free_lines_.reserve(kMaxHeldPackets);
+  packets_.reserve(kMaxHeldPackets);
+  free_tickets_.reserve(kMaxHeldPackets);
+  with_waiters_.reserve(kMaxHeldPackets);
+}
+
+HeldLines::Line* HeldLines::find(const Charge& charge) {
+  for (std::uint16_t link = heads_[hash(charge.source, charge.destination)]; link != 0;
+       link = lines_[link - 1].next) {
+    Line& line = lines_[link - 1];
+    if (line.source == charge.source && line.destination == charge.destination) return &line;
+  }
+  return nullptr;
+}
+
+Ticket HeldLines::add(const PacketHeader& header, const Charge& charge) {
+  Line* line = find(charge);
+  if (line == nullptr) {
+    const std::uint16_t index = take_slot(lines_, free_lines_);
+    std::uint16_t& head = heads_[hash(charge.source, charge.destination)];
+    line = &lines_[index];
+    *line = {
+        .source = charge.source, .destination = charge.destination, .next = std::exchange(head, index + 1)};
+  }
+  const Ticket ticket = take_slot(packets_, free_tickets_);
+  packets_[ticket] = {header, line};
+  return ticket;
+}
+
+void HeldLines::wait(Ticket ticket) {
+  Line& line = *packets_[ticket].line;
+  (line.first_waiting == kNone ? line.first_waiting : packets_[line.last_waiting].next_waiting) = ticket;
+  line.last_waiting = ticket;
+  if (!std::exchange(line.listed, true)) with_waiters_.push_back(&line);
+}
+
+void HeldLines::stop_waiting(Line& line) { line.first_waiting = packets_[line.first_waiting].next_waiting; }
+
+void HeldLines::remove(Ticket ticket) {
+  free_tickets_.push_back(ticket);
+  close_if_empty(*packets_[ticket].line);
+}
+
+void HeldLines::prune() {
+  std::erase_if(with_waiters_, [&](Line* line) {
+    if (line->first_waiting != kNone) return false;
+    line->listed = false;
+    close_if_empty(*line);
+    return true;
+  });
+}
+
+void HeldLines::close_if_empty(Line& line) {
+  if (line.deferred > 0 || line.listed) return;
+  const auto index = static_cast<std::uint16_t>(&line - lines_.data());
+  std::uint16_t* link = &heads_[hash(line.source, line.destination)];
+  while (*link != index + 1) link = &lines_[*link - 1].next;
+  *link = line.next;
+  free_lines_.push_back(index);
+}
+
+}  // namespace tidegate

@@ -1,0 +1,77 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "packet/header.h"
+#include "packet/verdict.h"
+
+namespace tidegate {
+
+// The packets that one worker holds. Those between the same two groups form a *line*, and leave in order:
+// first those that the control thread has, and then those that wait here. It allocates only when it is made.
+class HeldLines {
+ public:
+  static constexpr Ticket kNone = kMaxHeldPackets;
+
+  struct Line {
+    GroupId source = kNoGroup;
+    GroupId destination = kNoGroup;
+    std::uint32_t deferred = 0;  // How many the control thread has.
+    Ticket first_waiting = kNone;
+    Ticket last_waiting = kNone;
+    Instant overflowed_at = kLongAgo;  // The batch in which a lane last had no room for it.
+    std::uint16_t next = 0;            // With the same hash.
+    bool listed = false;               // In with_waiters().
+  };
+
+  struct Packet {
+    PacketHeader header;
+    Line* line = nullptr;
+    Ticket next_waiting = kNone;
+    std::uint32_t place = 0;  // In the batch that brought it.
+  };
+
+  HeldLines();
+
+  [[nodiscard]] std::size_t size() const { return packets_.size() - free_tickets_.size(); }
+  [[nodiscard]] bool is_full() const { return size() == kMaxHeldPackets; }
+  [[nodiscard]] Packet& operator[](Ticket ticket) { return packets_[ticket]; }
+
+  // Quick, and sometimes true of a line that does not exist.
+  [[nodiscard]] bool may_have_line(const Charge& charge) const {
+    return heads_[hash(charge.source, charge.destination)] != 0;
+  }
+  [[nodiscard]] Line* find(const Charge& charge);
+
+  // Requires room. The caller must then count it as deferred, or make it wait().
+  [[nodiscard]] Ticket add(const PacketHeader& header, const Charge& charge);
+  void wait(Ticket ticket);
+  void stop_waiting(Line& line);  // For the first that waits.
+
+  // Requires that it no longer counts in its line.
+  void remove(Ticket ticket);
+
+  // The lines in which packets wait, or did. prune() takes out the latter.
+  [[nodiscard]] std::span<Line* const> with_waiters() const { return with_waiters_; }
+  void prune();
+
+ private:
+  static constexpr unsigned kHashBits = 12;
+
+  [[nodiscard]] static std::size_t hash(GroupId source, GroupId destination) {
+    return (source * 0x9e37'79b1U + destination * 0x85eb'ca6bU) >> (32U - kHashBits);
+  }
+  void close_if_empty(Line& line);
+
+  std::array<std::uint16_t, 1U << kHashBits> heads_{};  // These and Line::next count from 1.
+  std::vector<Line> lines_;
+  std::vector<std::uint16_t> free_lines_;
+  std::vector<Packet> packets_;  // By ticket.
+  std::vector<Ticket> free_tickets_;
+  std::vector<Line*> with_waiters_;
+};
+
+}  // namespace tidegate

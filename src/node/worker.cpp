@@ -1,0 +1,252 @@
+#include "node/worker.h"
+
+#include <algorithm>
+
+namespace tidegate {
+namespace {
+
+constexpr std::size_t kRun = 64;  // Packets whose waits for memory overlap.
+
+// When the control thread is this far behind, a line with so many packets there gets no more.
+constexpr std::size_t kCrowdedRequests = kMaxHeldPackets / 2;
+constexpr std::uint32_t kLongLine = kMaxHeldPackets / 8;
+
+constexpr std::size_t kMostWaitersServed = 256;  // Keeps a release short.
+
+[[nodiscard]] CapId source_cap(const Charge& charge) { return cap_id(charge.source, Direction::kEgress); }
+[[nodiscard]] CapId destination_cap(const Charge& charge) {
+  return cap_id(charge.destination, Direction::kIngress);
+}
+
+}  // namespace
+
+Worker::Worker(Instant now, Lanes& lanes, const AddressTable& addresses, const Bulletin& bulletin,
+               std::uint64_t seed, bool sample_talkers)
+    : lanes_(lanes),
+      addresses_(addresses),
+      bulletin_(bulletin),
+      reader_(addresses.quiescence()),
+      policer_(lanes, seed),
+      talkers_(sample_talkers ? std::make_unique<TalkerSampler>(now, seed) : nullptr),
+      requests_(kMaxHeldPackets),
+      replies_(kMaxHeldPackets) {}
+
+void Worker::begin(Instant now) {
+  if (!std::exchange(in_batch_, true)) policer_.begin(now);
+}
+
+void Worker::admit(Instant now, std::span<const PacketHeader> packets, std::span<Decision> decisions) {
+  std::array<Charge, kRun> charges;
+  for (std::size_t first = 0; first < packets.size(); first += kRun) {
+    const std::size_t count = std::min(kRun, packets.size() - first);
+    classify(packets.subspan(first, count), std::span(charges).first(count));
+    admit(now, packets.subspan(first, count), std::span(charges).first(count),
+          decisions.subspan(first, count));
+  }
+}
+
+void Worker::classify(std::span<const PacketHeader> packets, std::span<Charge> charges) {
+  reader_.quiescent();
+  addresses_.classify(packets, charges);
+}
+
+void Worker::admit(Instant now, std::span<const PacketHeader> packets, std::span<const Charge> charges,
+                   std::span<Decision> decisions) {
+  if (packets.empty()) return;
+  for (const Charge& charge : charges) {
+    policer_.purse().prefetch(source_cap(charge));
+    policer_.purse().prefetch(destination_cap(charge));
+  }
+  begin(now);
+  counters_.last_packet.set(now);
+  if (bulletin_.is_open(now)) {
+    std::ranges::fill(decisions.first(packets.size()), Decision{Verdict::kForward});
+    counters_.unpoliced_packets.add(packets.size());
+    for (const Charge& charge : charges) bypass(charge, &Bypassed::forwarded_bytes);
+  } else if (now < bulletin_.serves_until.get()) {
+    police(now, packets, charges, decisions);
+  } else {
+    std::ranges::fill(decisions.first(packets.size()), Decision{Verdict::kDrop});
+    counters_.out_of_service_packets.add(packets.size());
+    return;
+  }
+  if (talkers_) talkers_->admit(now, packets, charges, decisions);
+}
+
+void Worker::police(Instant now, std::span<const PacketHeader> packets, std::span<const Charge> charges,
+                    std::span<Decision> decisions) {
+  Purse& purse = policer_.purse();
+  const bool may_draw = policer_.may_draw();
+  bool holds = held_.size() > 0;
+  std::size_t others = 0;
+  for (std::size_t i = 0; i < charges.size(); ++i) {
+    const Charge charge = charges[i];
+    if (may_draw && (charge.source | charge.destination) != kNoGroup &&
+        !(holds && held_.may_have_line(charge)) &&
+        purse.try_spend(source_cap(charge), destination_cap(charge), charge.length)) [[likely]] {
+      decisions[i] = {Verdict::kForward};
+      continue;
+    }
+    ++others;
+    decisions[i] = police_one(now, packets[i], charge);
+    if (decisions[i].verdict != Verdict::kHold) continue;
+    holds = true;
+    held_[decisions[i].ticket].place = i;
+  }
+  used_credit_ |= others < charges.size();
+}
+
+Decision Worker::police_one(Instant now, const PacketHeader& header, const Charge& charge) {
+  if (const std::optional<Verdict> verdict = decide_unknown(now, charge)) return {*verdict};
+  if (held_.size() > 0 && held_.find(charge) != nullptr) return hold(now, header, charge, {});
+  const LanePolicer::Ruling ruling = policer_.police(now, header, charge);
+  if (ruling.verdict == Verdict::kHold) return hold(now, header, charge, ruling.overflowed);
+  used_credit_ |= passes(ruling.verdict) && policer_.may_draw();
+  return {ruling.verdict};
+}
+
+// What was a shadow group when the server last heard may be enforced by now, so it then counts as unknown.
+std::optional<Verdict> Worker::decide_unknown(Instant now, const Charge& charge) {
+  const bool current = now < bulletin_.uncapped_until.get();
+  for (const CapId cap : {source_cap(charge), destination_cap(charge)}) {
+    if (group_of(cap) != kNoGroup && (current || (lanes_.terms(cap).flags.get() & LaneTerms::kShadow) == 0))
+      return std::nullopt;
+  }
+  (current ? counters_.unknown_passed_packets : counters_.unknown_dropped_packets).add(1);
+  (current ? counters_.unknown_passed_bytes : counters_.unknown_dropped_bytes).add(charge.length);
+  return current ? Verdict::kForward : Verdict::kDrop;
+}
+
+// A packet whose lanes are open waits here for its line, or a dense flow would never get back to them.
+Decision Worker::hold(Instant now, const PacketHeader& header, const Charge& charge, Overflows overflowed) {
+  const HeldLines::Line* const line = held_.find(charge);
+  const bool is_flooding = line != nullptr && line->deferred > kLongLine &&
+                           requests_.write_available() < kMaxHeldPackets - kCrowdedRequests;
+  const bool waits = line != nullptr && (line->first_waiting != HeldLines::kNone || !must_defer(now, *line));
+  // A full lane keeps no queue, and is busy with the one that it has inherited.
+  if (held_.is_full() || is_flooding || (waits && policer_.meets_full_lane(charge))) {
+    policer_.drop(now, header, charge);
+    return {Verdict::kDrop};
+  }
+  const Ticket ticket = held_.add(header, charge);
+  if (waits) {
+    held_.wait(ticket);
+    policer_.start_waiting(now, header, charge);
+  } else {
+    defer(now, ticket, overflowed);
+  }
+  return {Verdict::kHold, ticket};
+}
+
+bool Worker::must_defer(Instant now, const HeldLines::Line& line) const {
+  return line.overflowed_at == now || !policer_.may_draw() ||
+         !policer_.has_lanes({line.source, line.destination});
+}
+
+void Worker::defer(Instant now, Ticket ticket, Overflows overflowed) {
+  const HeldLines::Packet& packet = held_[ticket];
+  HeldLines::Line& line = *packet.line;
+  ++line.deferred;
+  if (overflowed != Overflows{}) line.overflowed_at = now;
+  requests_.push({packet.header,
+                  {line.source, line.destination, packet.header.length},
+                  ticket,
+                  overflowed,
+                  table_version_});
+}
+
+std::size_t Worker::release(Instant now, std::span<Decision> released) {
+  if (held_.size() == 0) return 0;
+  begin(now);
+  std::size_t count = 0;
+  for (Reply reply; count < released.size() && replies_.pop(reply);) released[count++] = take_reply(reply);
+  steps_left_ = kMostWaitersServed;
+  for (HeldLines::Line* const line : held_.with_waiters()) {
+    if (steps_left_ == 0) break;
+    count += serve_waiters(now, *line, released.subspan(count));
+  }
+  held_.prune();
+  if (talkers_) talkers_->release(released.first(count));
+  return count;
+}
+
+Decision Worker::take_reply(const Reply& reply) {
+  ++replies_taken_;
+  --held_[reply.decision.ticket].line->deferred;
+  held_.remove(reply.decision.ticket);
+  if (passes(reply.decision.verdict)) deadline_ = std::min(deadline_, reply.deadline);
+  return reply.decision;
+}
+
+// For replies that all answer packets of the admission that wrote `decisions`.
+void Worker::take_prompt_replies(std::span<Decision> decisions) {
+  replies_.consume_all([&](const Reply& reply) {
+    decisions[held_[reply.decision.ticket].place] = {take_reply(reply).verdict};
+    if (talkers_) talkers_->release({&reply.decision, 1});
+  });
+}
+
+std::size_t Worker::serve_waiters(Instant now, HeldLines::Line& line, std::span<Decision> released) {
+  std::size_t count = 0;
+  for (; line.first_waiting != HeldLines::kNone && count < released.size() && steps_left_ > 0;
+       --steps_left_) {
+    if (line.deferred > 0 && !must_defer(now, line)) break;
+    const Ticket ticket = line.first_waiting;
+    const PacketHeader& header = held_[ticket].header;
+    held_.stop_waiting(line);
+    Charge charge;
+    classify({&header, 1}, {&charge, 1});
+    if (line.deferred == 0) policer_.stop_waiting({line.source, line.destination, header.length});
+    // Order is kept only within a line, so a packet whose address has changed group must not leave.
+    LanePolicer::Ruling ruling{Verdict::kDrop};
+    if (charge.source == line.source && charge.destination == line.destination &&
+        now < bulletin_.serves_until.get())
+      ruling = line.deferred > 0 ? LanePolicer::Ruling{Verdict::kHold} : policer_.police(now, header, charge);
+    if (ruling.verdict == Verdict::kHold) {
+      defer(now, ticket, ruling.overflowed);
+      continue;
+    }
+    used_credit_ |= passes(ruling.verdict) && policer_.may_draw();
+    held_.remove(ticket);
+    released[count++] = {ruling.verdict, ticket};
+  }
+  return count;
+}
+
+bool Worker::has_releases() const {
+  return replies_.read_available() > 0 ||
+         std::ranges::any_of(held_.with_waiters(), [&](const HeldLines::Line* line) {
+           return line->deferred == 0 || must_defer(kNever, *line);
+         });
+}
+
+Instant Worker::send_deadline() const {
+  return used_credit_ ? std::min(deadline_, policer_.purse().deadline()) : deadline_;
+}
+
+void Worker::sent(Instant now) {
+  if (!std::exchange(in_batch_, false)) return;
+  policer_.purse().land(now);
+  replies_sent_.store(replies_taken_, std::memory_order_release);
+  used_credit_ = false;
+  table_version_ = table_version();
+  deadline_ = kNever;
+}
+
+void Worker::count_too_big(Instant now, std::span<const PacketHeader> packets) {
+  counters_.last_packet.set(now);
+  for (const PacketHeader& packet : packets) {
+    Charge charge;
+    classify({&packet, 1}, {&charge, 1});
+    bypass(charge, &Bypassed::too_big_bytes);
+  }
+}
+
+void Worker::bypass(const Charge& charge, Published<std::uint64_t> Bypassed::* fate) {
+  counters_.has_bypassed.set(true);
+  for (const CapId cap : {source_cap(charge), destination_cap(charge)}) {
+    if (group_of(cap) != kNoGroup) (bypassed_[cap].*fate).add(charge.length);
+  }
+}
+
+}  // namespace tidegate

@@ -1,0 +1,134 @@
+#pragma once
+
+#include <atomic>
+#include <memory>
+#include <optional>
+#include <span>
+
+#include "datapath/lanes.h"
+#include "node/held_lines.h"
+#include "node/talker_sampler.h"
+#include "packet/address_table.h"
+
+namespace tidegate {
+
+// What the control thread tells all workers about the server.
+struct alignas(64) Bulletin {
+  Published<Instant> serves_until{
+      kLongAgo};  // From then on every packet is dropped, unless the server is open.
+  Published<Instant> uncapped_until{kLongAgo};  // These three are as in Standing.
+  std::atomic<Instant> open_from{kLongAgo};
+  std::atomic<Instant> open_until{kLongAgo};
+  std::atomic<std::uint32_t> table_version = 1;  // Changes after the address table has. Never 0.
+
+  [[nodiscard]] bool is_open(Instant now) const {
+    return now < open_until.load() && now >= open_from.load() && now < open_until.load();
+  }
+};
+
+// Polices the packets of one core. It takes no lock, makes no system call and allocates nothing. What it
+// cannot decide it holds, and *defers* to the control thread.
+//
+// A batch is any calls of release() and admit(), the sending of what they pass, and then sent(). `now` never
+// goes back.
+class Worker {
+ public:
+  // On the control thread, before any batch.
+  Worker(Instant now, Lanes& lanes, const AddressTable& addresses, const Bulletin& bulletin,
+         std::uint64_t seed, bool sample_talkers);
+
+  // Fills in one decision for each packet. The caller keeps a held packet under its ticket.
+  void admit(Instant now, std::span<const PacketHeader> packets, std::span<Decision> decisions);
+
+  // The two halves of that. Charges hold until table_version() changes, which must be read first.
+  [[nodiscard]] std::uint32_t table_version() const { return bulletin_.table_version.load(); }
+  void classify(std::span<const PacketHeader> packets, std::span<Charge> charges);
+  void admit(Instant now, std::span<const PacketHeader> packets, std::span<const Charge> charges,
+             std::span<Decision> decisions);
+
+  // Writes the held packets whose fate is now decided, as far as there is room, and returns how many.
+  [[nodiscard]] std::size_t release(Instant now, std::span<Decision> released);
+  [[nodiscard]] std::size_t held() const { return held_.size(); }
+  [[nodiscard]] bool has_releases() const;
+
+  // What has passed in this batch must have left by then, or be dropped.
+  [[nodiscard]] Instant send_deadline() const;
+  void sent(Instant now);
+
+  // Books packets that the caller drops, in place of admit(), because they are too big for the next hop.
+  void count_too_big(Instant now, std::span<const PacketHeader> packets);
+
+  // Call it between batches before sleeping, or old address tables are not freed.
+  void rest() { reader_.offline(); }
+
+ private:
+  friend class WorkerDesk;
+
+  using Overflows = LanePolicer::Overflows;
+
+  struct Request {
+    PacketHeader header;
+    Charge charge;
+    Ticket ticket = 0;
+    Overflows overflowed{};
+    std::uint32_t table_version = 0;  // No later than that of `charge`.
+  };
+  struct Reply {
+    Decision decision;
+    Instant deadline;
+  };
+
+  // Bytes that never meet a cap, by the slot of their address.
+  struct Bypassed {
+    Published<std::uint64_t> forwarded_bytes;
+    Published<std::uint64_t> too_big_bytes;
+  };
+  struct Counters {
+    Published<std::uint64_t> unknown_passed_packets;
+    Published<std::uint64_t> unknown_passed_bytes;
+    Published<std::uint64_t> unknown_dropped_packets;
+    Published<std::uint64_t> unknown_dropped_bytes;
+    Published<std::uint64_t> out_of_service_packets;
+    Published<std::uint64_t> unpoliced_packets;
+    Published<Instant> last_packet{kLongAgo};
+    Published<bool> has_bypassed;
+  };
+
+  void begin(Instant now);
+  void police(Instant now, std::span<const PacketHeader> packets, std::span<const Charge> charges,
+              std::span<Decision> decisions);
+  [[nodiscard]] Decision police_one(Instant now, const PacketHeader& header, const Charge& charge);
+  [[nodiscard]] std::optional<Verdict> decide_unknown(Instant now, const Charge& charge);
+  [[nodiscard]] Decision hold(Instant now, const PacketHeader& header, const Charge& charge,
+                              Overflows overflowed);
+  void defer(Instant now, Ticket ticket, Overflows overflowed);
+  [[nodiscard]] bool must_defer(Instant now, const HeldLines::Line& line) const;
+  [[nodiscard]] Decision take_reply(const Reply& reply);
+  void take_prompt_replies(std::span<Decision> decisions);
+  [[nodiscard]] std::size_t serve_waiters(Instant now, HeldLines::Line& line, std::span<Decision> released);
+  void bypass(const Charge& charge, Published<std::uint64_t> Bypassed::* fate);
+
+  const Lanes& lanes_;
+  const AddressTable& addresses_;
+  const Bulletin& bulletin_;
+  Quiescence::Reader reader_;
+  LanePolicer policer_;
+  HeldLines held_;
+  std::unique_ptr<TalkerSampler> talkers_;
+  CapArray<Bypassed> bypassed_;
+
+  // The batch in hand.
+  bool in_batch_ = false;
+  bool used_credit_ = false;
+  std::uint32_t table_version_ = 0;  // As the last batch ended.
+  Instant deadline_ = kNever;
+  std::uint64_t replies_taken_ = 0;
+  std::size_t steps_left_ = 0;  // Of one release().
+
+  alignas(64) Counters counters_;
+  alignas(64) std::atomic<std::uint64_t> replies_sent_ = 0;  // Their packets have left, or been dropped.
+  boost::lockfree::spsc_queue<Request> requests_;
+  boost::lockfree::spsc_queue<Reply> replies_;
+};
+
+}  // namespace tidegate

@@ -1,0 +1,235 @@
+#include "node/worker_desk.h"
+
+#include <algorithm>
+
+namespace tidegate {
+namespace {
+
+// Workers wake nobody, so the control thread looks this often: while they have packets, and otherwise.
+constexpr Duration kBusyPoll = 100us;
+constexpr Duration kIdlePoll = 1ms;
+constexpr Duration kIdleAfter = 1s;
+
+constexpr std::size_t kRun = 64;
+constexpr std::size_t kMostRequestsAtOnce = 4096;  // So that leases are not kept waiting.
+constexpr std::size_t kPressingRequests = 8192;
+
+}  // namespace
+
+WorkerDesk::WorkerDesk(Instant now, Policer& policer, const AddressTable& addresses, const Options& options)
+    : policer_(policer),
+      addresses_(addresses),
+      lanes_(policer.gates(), options.lanes),
+      threaded_(options.lanes.threaded),
+      replies_(options.workers) {
+  for (std::size_t i = 0; i < options.workers; ++i) {
+    workers_.push_back(std::make_unique<Worker>(now, lanes_, addresses, bulletin_, options.seed + i,
+                                                options.sample_talkers));
+  }
+}
+
+void WorkerDesk::catch_up(Instant now) {
+  land(now);
+  lanes_.poll(now);
+}
+
+void WorkerDesk::take_requests(Instant now, OnHold on_hold) {
+  served_at_ = now;
+  behind_ = false;
+  std::size_t backlog = 0;
+  for (const auto& worker : workers_) backlog += worker->requests_.read_available();
+  for (std::uint32_t i = 0; i < workers_.size(); ++i) take_requests(now, i, on_hold);
+  if (backlog > kPressingRequests && threaded_) lanes_.press(now);
+  reply();
+}
+
+void WorkerDesk::take_requests(Instant now, std::uint32_t index, OnHold on_hold) {
+  auto& waiting = workers_[index]->requests_;
+  const std::size_t most = threaded_ ? kMostRequestsAtOnce / workers_.size() : kMaxHeldPackets;
+  for (std::size_t left = std::min(waiting.read_available(), most); left > 0; --left) {
+    Worker::Request request;
+    waiting.pop(request);
+    for (const CapId cap : request.overflowed) {
+      if (cap != 0) lanes_.overflow(now, cap);
+    }
+    // Order is kept only between the same groups, so a packet whose address has changed group must not leave.
+    Charge charge = request.charge;
+    if (request.table_version != bulletin_.table_version.load(std::memory_order_relaxed))
+      addresses_.classify({&request.header, 1}, {&charge, 1});
+    Decision decision;
+    if (charge.source == request.charge.source && charge.destination == request.charge.destination &&
+        serves(now))
+      policer_.admit(now, {&request.header, 1}, {&charge, 1}, {&decision, 1});
+    if (decision.verdict != Verdict::kHold) {
+      answers_.push_back({{index, request.ticket}, decision.verdict});
+      continue;
+    }
+    if (decision.ticket >= holders_.size()) holders_.resize(decision.ticket + 1);
+    holders_[decision.ticket] = {index, request.ticket};
+    held_.add(decision.ticket, request.header, charge);
+    on_hold(charge);
+  }
+  behind_ |= waiting.read_available() > most / 2;
+}
+
+void WorkerDesk::release(Instant now) {
+  released_.clear();
+  policer_.release(now, released_);
+  for (const Decision& decision : released_) {
+    held_.remove(decision.ticket);
+    answers_.push_back({holders_[decision.ticket], serves(now) ? decision.verdict : Verdict::kDrop});
+  }
+  reply();
+}
+
+void WorkerDesk::admit_here(Instant now, std::span<const PacketHeader> packets, std::span<Decision> decisions,
+                            OnHold on_hold) {
+  Worker& worker = *workers_.front();
+  for (std::size_t first = 0; first < packets.size(); first += kRun) {
+    const std::span run = decisions.subspan(first, std::min(kRun, packets.size() - first));
+    // What no release has taken yet is ahead of these packets.
+    const bool may_overtake = worker.replies_.read_available() + worker.requests_.read_available() > 0;
+    const std::size_t held = worker.held();
+    worker.admit(now, packets.subspan(first, run.size()), run);
+    if (worker.held() == held) continue;
+    take_requests(now, on_hold);
+    if (!may_overtake) worker.take_prompt_replies(run);
+  }
+}
+
+void WorkerDesk::release_here(Instant now, std::vector<Decision>& released, OnHold on_hold) {
+  Worker& worker = *workers_.front();
+  lanes_.poll(now);
+  release(now);
+  for (bool again = worker.has_releases(); again; again = worker.has_releases()) {
+    const std::size_t before = released.size();
+    released.resize(before + std::min(worker.held(), 4 * kRun));
+    released.resize(before + worker.release(now, std::span(released).subspan(before)));
+    take_requests(now, on_hold);
+  }
+}
+
+void WorkerDesk::sent_here(Instant now) {
+  Worker& worker = *workers_.front();
+  worker.sent(now);
+  worker.rest();
+  catch_up(now);
+}
+
+void WorkerDesk::reply() {
+  if (answers_.empty() && !policer_.has_departures()) return;
+  const Instant deadline = policer_.send_deadline();
+  if (policer_.has_departures()) {
+    if (flying_ == flights_.size()) flights_.emplace_back();
+    InFlight& flight = flights_[flying_++];
+    policer_.take_off(flight.departure);
+    flight.deadline = deadline;
+    flight.replies.assign(workers_.size(), 0);
+    for (const Answer& answer : answers_) {
+      ++replies_[answer.holder.worker];
+      if (passes(answer.verdict)) flight.replies[answer.holder.worker] = replies_[answer.holder.worker];
+    }
+  } else {
+    for (const Answer& answer : answers_) ++replies_[answer.holder.worker];
+  }
+  for (const auto& [holder, verdict] : answers_)
+    workers_[holder.worker]->replies_.push({{verdict, holder.ticket}, deadline});
+  answers_.clear();
+}
+
+// A worker that stalls holds up only its own flights, and those only until it would have to drop them.
+void WorkerDesk::land(Instant now) {
+  std::size_t kept = 0;
+  for (InFlight& flight : std::span(flights_).first(flying_)) {
+    Instant left_by = now;
+    bool landed = true;
+    for (std::size_t i = 0; i < workers_.size() && landed; ++i) {
+      if (flight.replies[i] == 0) continue;
+      landed = workers_[i]->replies_sent_.load(std::memory_order_acquire) >= flight.replies[i];
+      left_by = std::max(left_by, workers_[i]->policer_.purse().landed_at());
+    }
+    if (landed || now > flight.deadline) {
+      policer_.land(flight.departure, left_by);
+    } else if (InFlight& place = flights_[kept++]; &place != &flight) {
+      std::swap(place, flight);
+    }
+  }
+  flying_ = kept;
+}
+
+Instant WorkerDesk::next_deadline() const {
+  if (!threaded_) return workers_.front()->has_releases() ? kLongAgo : lanes_.next_deadline();
+  if (behind_) return served_at_;
+  const bool busy = flying_ > 0 || last_packet() + kIdleAfter > served_at_;
+  return std::min(served_at_ + (busy ? kBusyPoll : kIdlePoll), lanes_.next_deadline());
+}
+
+bool WorkerDesk::serves(Instant now) const {
+  return now < bulletin_.serves_until.get() || bulletin_.is_open(now);
+}
+
+bool WorkerDesk::has_bypassed() const {
+  return std::ranges::any_of(workers_,
+                             [](const auto& worker) { return worker->counters_.has_bypassed.get(); });
+}
+
+void WorkerDesk::gather_bypassed(GroupId slot) {
+  highest_slot_ = std::max(highest_slot_, slot);
+  if (!has_bypassed()) return;
+  for (const Direction direction : {Direction::kIngress, Direction::kEgress}) {
+    const CapId cap = cap_id(slot, direction);
+    Gathered totals{};
+    for (const auto& worker : workers_) {
+      totals.forwarded_bytes += worker->bypassed_[cap].forwarded_bytes.get();
+      totals.too_big_bytes += worker->bypassed_[cap].too_big_bytes.get();
+    }
+    Gathered& before = gathered_[cap];
+    if (totals.forwarded_bytes == before.forwarded_bytes && totals.too_big_bytes == before.too_big_bytes)
+      continue;
+    for (GroupId payer = slot; payer != kNoGroup; payer = policer_.gates().limits(payer).parent) {
+      bypassed_.add(cap_id(payer, direction), policer_.gates().limits(payer),
+                    totals.forwarded_bytes - before.forwarded_bytes,
+                    totals.too_big_bytes - before.too_big_bytes);
+    }
+    before = totals;
+  }
+}
+
+void WorkerDesk::follow_table(Instant now) {
+  bulletin_.table_version = std::max(bulletin_.table_version + 1, 1U);
+  for (const Ticket ticket : held_.regrouped(addresses_)) policer_.evict(now, ticket);
+}
+
+void WorkerDesk::collect_usage(std::vector<Usage>& usage) {
+  for (GroupId slot = has_bypassed() ? highest_slot_ : kNoGroup; slot != kNoGroup; --slot)
+    gather_bypassed(slot);
+  bypassed_.collect(usage);  // First, as the last entry of a cap gives its slice.
+  policer_.gates().collect_usage(usage);
+  addresses_.quiescence().reclaim();
+}
+
+void WorkerDesk::collect_talks(std::vector<Talk>& talks) {
+  for (const auto& worker : workers_) {
+    if (worker->talkers_) worker->talkers_->drain(talks);
+  }
+}
+
+void WorkerDesk::add_counters(ServerCounters& counters) const {
+  for (const auto& worker : workers_) {
+    const Worker::Counters& own = worker->counters_;
+    counters.unknown_passed_packets += own.unknown_passed_packets.get();
+    counters.unknown_passed_bytes += own.unknown_passed_bytes.get();
+    counters.unknown_dropped_packets += own.unknown_dropped_packets.get();
+    counters.unknown_dropped_bytes += own.unknown_dropped_bytes.get();
+    counters.out_of_service_packets += own.out_of_service_packets.get();
+    counters.unpoliced_packets += own.unpoliced_packets.get();
+  }
+}
+
+Instant WorkerDesk::last_packet() const {
+  Instant last = kLongAgo;
+  for (const auto& worker : workers_) last = std::max(last, worker->counters_.last_packet.get());
+  return last;
+}
+
+}  // namespace tidegate

@@ -1,0 +1,109 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <memory>
+#include <vector>
+
+#include "datapath/policer.h"
+#include "node/bypass_tally.h"
+#include "node/held_addresses.h"
+#include "node/status.h"
+#include "node/worker.h"
+
+namespace tidegate {
+
+// The control thread's side of the workers. It puts the packets that they defer to the Policer, returns its
+// verdicts, and tells it when those packets have left.
+class WorkerDesk {
+ public:
+  struct Options {
+    std::size_t workers = 1;
+    Lanes::Options lanes;
+    std::uint64_t seed = 0;
+    bool sample_talkers = false;
+  };
+  using OnHold = absl::FunctionRef<void(const Charge&)>;
+
+  WorkerDesk(Instant now, Policer& policer, const AddressTable& addresses, const Options& options);
+
+  [[nodiscard]] Worker& worker(std::size_t index) { return *workers_.at(index); }
+  [[nodiscard]] Bulletin& bulletin() { return bulletin_; }
+
+  // Notes what has left. Call it before anything that may cut a share.
+  void land(Instant now);
+
+  // Does that, and reads the workers' reports.
+  void catch_up(Instant now);
+
+  // Decides deferred packets. It calls `on_hold` for each that must wait.
+  void take_requests(Instant now, OnHold on_hold);
+
+  // Returns the packets that have waited.
+  void release(Instant now);
+
+  // For a control thread that is its own one worker. What the worker defers is decided at once.
+  void admit_here(Instant now, std::span<const PacketHeader> packets, std::span<Decision> decisions,
+                  OnHold on_hold);
+  void release_here(Instant now, std::vector<Decision>& released, OnHold on_hold);
+  void sent_here(Instant now);
+
+  // Beside the Policer's own.
+  [[nodiscard]] Instant next_deadline() const;
+
+  // Call the first before a slot's limits change, and the second after the address table has.
+  void gather_bypassed(GroupId slot);
+  void follow_table(Instant now);
+
+  void collect_usage(std::vector<Usage>& usage);
+  void collect_talks(std::vector<Talk>& talks);
+  void add_counters(ServerCounters& counters) const;
+  [[nodiscard]] Instant last_packet() const;
+
+ private:
+  struct Holder {
+    std::uint32_t worker = 0;
+    Ticket ticket = 0;
+  };
+  struct Answer {
+    Holder holder;
+    Verdict verdict = Verdict::kDrop;
+  };
+  struct InFlight {
+    Policer::Departure departure;
+    Instant deadline;
+    std::vector<std::uint64_t> replies;  // By worker: how many it must have sent.
+  };
+  struct Gathered {
+    std::uint64_t forwarded_bytes;
+    std::uint64_t too_big_bytes;
+  };
+
+  void take_requests(Instant now, std::uint32_t index, OnHold on_hold);
+  void reply();
+  [[nodiscard]] bool serves(Instant now) const;
+  [[nodiscard]] bool has_bypassed() const;
+
+  Policer& policer_;
+  const AddressTable& addresses_;
+  Bulletin bulletin_;
+  Lanes lanes_;
+  bool threaded_;
+  std::vector<std::unique_ptr<Worker>> workers_;
+  std::vector<std::uint64_t> replies_;  // By worker: how many it has been given.
+
+  std::vector<Holder> holders_;  // By the Policer's ticket.
+  HeldAddresses held_;
+  std::vector<Answer> answers_;
+  std::vector<Decision> released_;
+  std::vector<InFlight> flights_;  // Those from `flying_` on are kept for their memory.
+  std::size_t flying_ = 0;
+  Instant served_at_ = kLongAgo;
+  bool behind_ = false;  // Requests are left over.
+
+  BypassTally bypassed_;
+  CapArray<Gathered> gathered_;
+  GroupId highest_slot_ = kNoGroup;
+};
+
+}  // namespace tidegate

@@ -1,0 +1,254 @@
+// A share that is lent to workers, spent by purses and flights that may be stopped at any step.
+#include <gtest/gtest.h>
+
+#include <deque>
+
+#include "enforce/flight.h"
+#include "enforce/purse.h"
+#include "support/area_record.h"
+#include "support/dice.h"
+
+namespace tidegate {
+namespace {
+
+constexpr Instant kStart{100s};
+constexpr Rate kCap{8'000'000'000};  // A byte a nanosecond.
+constexpr CapId kId = 2;
+constexpr Share kEven = kWholeCap / 4;
+
+// One way to pay, and the batch that it has in hand.
+struct Sender {
+  std::optional<Purse> purse;  // Or else it is the control thread.
+  Flight flight;
+  bool in_batch = false;
+  bool may_draw = false;
+  std::vector<std::uint32_t> batch;
+  Instant stalled_until = kLongAgo;
+};
+
+class Server {
+ public:
+  explicit Server(std::size_t workers) : senders(workers + 1) {
+    for (std::size_t i = 1; i <= workers; ++i) senders[i].purse.emplace(buckets);
+    renew();
+  }
+
+  void renew() {
+    ladder.lease_until = ladder.vouched_until = now + 400ms;
+    ladder.grace_until = now + 800ms;
+    follow();
+  }
+
+  void follow() {
+    allowance.follow(now, ladder);
+    buckets.set_ladder(ladder, ladder.rung(now));
+  }
+
+  // As a real owner, it sends nothing while a cut is unconfirmed.
+  void grant(Share slice, Instant since) {
+    if (unconfirmed_ != 0) return;
+    const Share before = allowance.slice();
+    std::ignore = allowance.grant(now, ladder, slice, since);
+    if (slice >= before) {
+      owned.add(since, slice - before);
+      raised_at_ = std::max(raised_at_, since);
+    } else {
+      unconfirmed_ = before - slice;
+      control();
+    }
+  }
+
+  void control() {
+    buckets.conclude(now);
+    allowance.widen(now);
+    if (unconfirmed_ == 0 || allowance.is_cutting()) return;
+    freed_from = std::max(allowance.owed_until(), raised_at_);
+    owned.add(freed_from, -std::exchange(unconfirmed_, 0));
+  }
+
+  bool lend(Duration depth) {
+    return !allowance.is_lent() && allowance.try_lend(now, buckets, kId, depth, -kWindow);
+  }
+
+  bool admit(Sender& sender, std::uint32_t bytes, std::uint32_t draw = 0) {
+    if (!std::exchange(sender.in_batch, true) && sender.purse) sender.may_draw = sender.purse->begin(now);
+    if (!sender.purse) {
+      if (!sender.flight.try_spend(now, ladder, std::array{&allowance}, nullptr, bytes)) return false;
+    } else {
+      Purse& purse = *sender.purse;
+      if (!sender.may_draw || !(purse.has(kId, bytes) || purse.try_draw(now, kId, bytes, draw, 1s, false)))
+        return false;
+      purse.spend(kId, bytes);
+    }
+    sender.batch.push_back(bytes);
+    return true;
+  }
+
+  // Returns the bytes that leave.
+  std::uint64_t send(Sender& sender) {
+    if (!std::exchange(sender.in_batch, false)) return 0;
+    std::uint64_t bytes = 0;
+    if (now < (sender.purse ? sender.purse->deadline() : sender.flight.deadline())) {
+      for (const std::uint32_t length : sender.batch) bytes += length;
+    }
+    if (bytes > 0) spent.push_back({now, Price(kCap).of(bytes)});
+    sender.batch.clear();
+    sender.purse ? sender.purse->land(now) : sender.flight.land(now);
+    return bytes;
+  }
+
+  Instant now = kStart;
+  Ladder ladder{.even = kEven, .grace_share = kEven, .min_cap = kCap};
+  Buckets buckets;
+  Allowance allowance{now, ladder, kCap, 0, now};
+  std::deque<Sender> senders;
+  ShareHistory owned;
+  std::vector<Spent> spent;
+  Instant freed_from = kNever;
+
+ private:
+  Share unconfirmed_ = 0;
+  Instant raised_at_ = kLongAgo;
+};
+
+void change_at_random(Server& server, Dice& dice, std::size_t rarity) {
+  if (dice.one_in(rarity)) {
+    const auto any = static_cast<Share>(dice.between(kWholeCap / 50, kWholeCap));
+    const Share near = std::max(1, server.allowance.slice() / 10 * 9);
+    server.grant(dice.pick({0, near, near, any, any, any}),
+                 server.now + dice.pick({0ms, 0ms, 20ms, -5ms, -1500ms}));
+  }
+  if (dice.one_in(rarity / 4)) std::ignore = server.lend(dice.pick({2ms, 6ms, 16ms}));
+  if (dice.one_in(rarity) && server.allowance.is_lent()) server.allowance.take_back(server.now);
+  if (dice.one_in(2)) server.control();
+}
+
+// Senders are greedy, but for pauses, so that many windows are as full as they can be.
+TEST(Bucket, NoWindowPassesTheAreaOwned) {
+  std::size_t by_workers = 0;
+  for (std::uint64_t seed = 0; seed < 300; ++seed) {
+    Dice dice(seed);
+    Server server(dice.pick({1, 3}));
+    server.grant(kEven, kStart - 2s);
+    const std::size_t rarity = dice.pick({20, 100, 400});
+    const Duration step = dice.pick({3ms, 8ms});
+    for (int i = 0; i < 700; ++i) {
+      server.now += dice.between(0s, dice.one_in(150) ? 60ms : step);
+      server.renew();
+      change_at_random(server, dice, rarity);
+      for (int turn = 0; turn < 2; ++turn) {
+        Sender& sender = server.senders[dice.below(server.senders.size())];
+        if (server.now < sender.stalled_until) continue;
+        server.send(sender);
+        const auto bytes =
+            static_cast<std::uint32_t>(1 + to_fraction(server.allowance.meter().share()) * 200'000);
+        const std::uint32_t draw = dice.pick({0U, 3 * bytes});
+        for (int packets = dice.pick({1, 40, 200}); packets > 0 && server.admit(sender, bytes, draw);
+             --packets)
+          by_workers += sender.purse ? 1 : 0;
+        if (dice.one_in(3)) server.control();
+        if (dice.one_in(60)) {
+          sender.stalled_until = server.now + dice.between(0s, dice.pick({20ms, 600ms}));
+        } else if (!dice.one_in(4)) {
+          server.send(sender);
+        }
+      }
+    }
+    ASSERT_TRUE(every_window_is_covered(server.spent, server.owned)) << "seed " << seed;
+  }
+  EXPECT_GT(by_workers, 100'000);
+}
+
+TEST(Bucket, AnyOneWorkerCanUseTheWholeShare) {
+  Server server(8);
+  server.grant(kWholeCap, kStart - 2s);
+  ASSERT_TRUE(server.lend(2ms));
+  std::uint64_t bytes = 0;
+  for (Sender& sender : server.senders) {
+    ASSERT_TRUE(server.admit(sender, 64, 30'000));
+    server.send(sender);
+  }
+  for (const Instant end = server.now + 2s; server.now < end; server.now += 500us) {
+    server.renew();
+    while (server.admit(server.senders[1], 1500, 30'000)) {
+    }
+    bytes += server.send(server.senders[1]);
+  }
+  EXPECT_NEAR(static_cast<double>(bytes) / 2e9, 0.997, 0.002);
+}
+
+TEST(Bucket, ACutIsConfirmedOnlyOnceTheBatchInHandHasLeft) {
+  Server server(2);
+  server.grant(kWholeCap, kStart - 2s);
+  ASSERT_TRUE(server.lend(6ms));
+  ASSERT_TRUE(server.admit(server.senders[1], 1000, 100'000));
+  server.grant(kEven, server.now);
+  server.now += 30ms;
+  server.control();
+  EXPECT_TRUE(server.allowance.is_cutting());
+  EXPECT_TRUE(server.admit(server.senders[2], 1000)) << "the others go on";
+  server.send(server.senders[2]);
+
+  EXPECT_EQ(server.send(server.senders[1]), 1000);
+  server.control();
+  EXPECT_GE(server.freed_from, server.now);
+  EXPECT_LE(server.freed_from, server.now + 1ms);
+  ASSERT_TRUE(server.senders[1].purse->begin(server.now));
+  EXPECT_FALSE(server.senders[1].purse->has(kId, 1)) << "credit at the old price is void";
+}
+
+TEST(Bucket, AWorkerThatNeverReturnsDelaysACutOnlyUntilItsDeadline) {
+  Server server(1);
+  server.grant(kWholeCap, kStart - 2s);
+  ASSERT_TRUE(server.lend(6ms));
+  ASSERT_TRUE(server.admit(server.senders[1], 1000));
+  const Instant deadline = server.senders[1].purse->deadline();
+  server.grant(0, server.now);
+  for (; server.now < deadline; server.now += 1ms) {
+    server.renew();
+    server.control();
+    ASSERT_TRUE(server.allowance.is_cutting());
+  }
+  server.control();
+  EXPECT_FALSE(server.allowance.is_cutting());
+  EXPECT_EQ(server.send(server.senders[1]), 0);
+}
+
+TEST(Bucket, ARevocationVoidsCreditAndTheBatchInHand) {
+  Server server(2);
+  server.grant(kWholeCap, kStart - 2s);
+  ASSERT_TRUE(server.lend(6ms));
+  for (const std::size_t worker : {1, 2}) ASSERT_TRUE(server.admit(server.senders[worker], 1000, 100'000));
+  server.send(server.senders[2]);
+
+  server.ladder.lease_until = server.ladder.grace_until = server.ladder.vouched_until = server.now - 400ms;
+  server.follow();
+  EXPECT_EQ(server.send(server.senders[1]), 0);
+  server.allowance.replace(server.now, server.ladder, 0, server.now);
+  server.renew();
+  EXPECT_FALSE(server.admit(server.senders[2], 1000)) << "a new lease does not bring old credit back";
+}
+
+TEST(Bucket, CreditEndsWithTheLeaseThoughTheControlThreadHasStopped) {
+  Server server(1);
+  server.grant(kWholeCap, kStart - 2s);
+  ASSERT_TRUE(server.lend(6ms));
+  ASSERT_TRUE(server.admit(server.senders[1], 1000, 100'000));
+  server.send(server.senders[1]);
+  server.now = server.ladder.lease_until - 6ms;
+  EXPECT_FALSE(server.admit(server.senders[1], 1000));
+}
+
+TEST(Bucket, AWorkerThatHasMissedManyRecallsKeepsNoCredit) {
+  Server server(1);
+  server.grant(kWholeCap, kStart - 2s);
+  ASSERT_TRUE(server.lend(6ms));
+  ASSERT_TRUE(server.admit(server.senders[1], 1000, 100'000));
+  server.send(server.senders[1]);
+  server.grant(0, server.now);
+  for (CapId other = 4; other < 10'000; ++other) server.buckets.recall(other);
+  EXPECT_FALSE(server.admit(server.senders[1], 1000));
+}
+
+}  // namespace
+}  // namespace tidegate

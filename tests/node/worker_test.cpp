@@ -1,0 +1,283 @@
+// Workers and their desk, with the test in the owner's place. `worker_races` runs it under the thread
+// sanitizer.
+#include <gtest/gtest.h>
+
+#include <thread>
+
+#include "node/worker_desk.h"
+#include "support/dice.h"
+
+namespace tidegate {
+namespace {
+
+constexpr Rate kCap{8'000'000'000};  // A byte a nanosecond.
+constexpr Share kEven = kWholeCap / 4;
+constexpr CapId kIn = cap_id(1, Direction::kIngress);
+
+// Group n has the addresses 10.0.n.0/24.
+PacketHeader packet_to(GroupId group, std::uint32_t length, std::uint32_t host = 1) {
+  return {Address::ipv4(0xc0000201), Address::ipv4(0x0a000000 + (group << 8U) + host), length};
+}
+
+class Server {
+ public:
+  explicit Server(std::size_t workers, bool never_holds = false)
+      : desk(now, policer, table,
+             {.workers = workers, .lanes = {true, never_holds}, .sample_talkers = true}) {
+    desk.bulletin().serves_until.set(kNever);
+    desk.bulletin().uncapped_until.set(kNever);
+    control();
+    gates().set_default_slice(now, kEven / 2, now);
+    for (GroupId group = 1; group <= 4; ++group) {
+      table.insert({Address::ipv4(0x0a000000 + (group << 8U)), 24}, group);
+      gates().set_limits(now, group, {.caps = {kCap, kCap}, .serial = group});
+    }
+    for (int i = 0; i < 200; ++i, now += 10ms) control();
+  }
+
+  GateTable& gates() { return policer.gates(); }
+
+  void control() {
+    gates().set_ladder(now, {now + 400ms, now + 800ms, now + 400ms, kLongAgo, kEven, kEven});
+    desk.catch_up(now);
+    desk.take_requests(now, [](const Charge&) {});
+    desk.release(now);
+    while (gates().has_reports()) std::ignore = gates().next_report(now);
+  }
+
+  // The verdict of a batch of one.
+  Verdict offer(const PacketHeader& packet) {
+    Decision decision;
+    desk.worker(0).admit(now, {&packet, 1}, {&decision, 1});
+    desk.worker(0).sent(now);
+    return decision.verdict;
+  }
+
+  Usage usage_of(CapId cap) {
+    std::vector<Usage> usage;
+    desk.collect_usage(usage);
+    const auto found = std::ranges::find(usage, cap, &Usage::cap);
+    return found == usage.end() ? Usage{} : *found;
+  }
+
+  void make_full(const Fairness& fairness) {
+    std::ignore = gates().grant(now, kIn, kEven, now, false);
+    gates().advise(now, {kIn, 1, fairness, true});
+  }
+
+  Instant now{100s};
+  AddressTable table;
+  Policer policer;
+  WorkerDesk desk;
+};
+
+// One worker's data plane. It checks that each host's packets leave in order.
+class Plane {
+ public:
+  explicit Plane(Worker& worker) : worker_(worker) {}
+
+  // `clock` is read before the batch, as it leaves, and after it.
+  void batch(const auto& clock, std::span<const PacketHeader> packets) {
+    const Instant now = clock();
+    std::vector<Decision> decisions(256);
+    decisions.resize(worker_.release(now, decisions));
+    for (const Decision& decision : decisions) decide(held_[decision.ticket], decision.verdict);
+    decisions.resize(packets.size());
+    worker_.admit(now, packets, decisions);
+    for (std::size_t i = 0; i < packets.size(); ++i) {
+      const Numbered packet{packets[i], ++offered};
+      if (decisions[i].verdict == Verdict::kHold) {
+        held_[decisions[i].ticket] = packet;
+        ++holds;
+      } else {
+        decide(packet, decisions[i].verdict);
+      }
+    }
+    const Instant left = clock();
+    if (leaving_ > 0 && left < worker_.send_deadline()) sent.emplace_back(left, leaving_);
+    leaving_ = 0;
+    worker_.sent(clock());
+  }
+
+  std::uint64_t offered = 0;
+  std::uint64_t decided = 0;
+  std::uint64_t holds = 0;
+  std::uint64_t marks = 0;
+  std::uint64_t reordered = 0;
+  std::array<std::uint64_t, 256> passed_bytes{};  // By host.
+  std::vector<std::pair<Instant, std::uint64_t>> sent;
+
+ private:
+  struct Numbered {
+    PacketHeader header;
+    std::uint64_t number = 0;
+  };
+
+  void decide(const Numbered& packet, Verdict verdict) {
+    ++decided;
+    if (!passes(verdict)) return;
+    const std::size_t host = packet.header.destination.low % 256;
+    reordered += std::exchange(last_[host], packet.number) > packet.number ? 1 : 0;
+    marks += verdict == Verdict::kMark ? 1 : 0;
+    passed_bytes[host] += packet.header.length;
+    leaving_ += packet.header.length;
+  }
+
+  Worker& worker_;
+  std::vector<Numbered> held_{kMaxHeldPackets};
+  std::array<std::uint64_t, 256> last_{};
+  std::uint64_t leaving_ = 0;
+};
+
+// Offers the packets every 100 us.
+void play(Server& server, Plane& plane, Duration span, const std::vector<PacketHeader>& packets) {
+  for (const Instant end = server.now + span; server.now < end; server.now += 100us) {
+    plane.batch([&] { return server.now; }, packets);
+    server.control();
+  }
+}
+
+TEST(Worker, ServesAQuietCapByItselfAndItsBytesAreBilled) {
+  Server server(2);
+  Plane plane(server.desk.worker(1));
+  play(server, plane, 100ms, {packet_to(1, 1000)});
+  EXPECT_EQ(plane.holds, 0);
+  EXPECT_EQ(plane.passed_bytes[1], 1'000'000);
+  EXPECT_EQ(server.usage_of(kIn).forwarded_bytes, 1'000'000);
+  EXPECT_EQ(server.usage_of(kIn).forwarded_bytes, 0);
+}
+
+TEST(Worker, KeepsAFlowInOrderAsItsLaneClosesAndOpens) {
+  Server server(1);
+  server.gates().set_pool_far(true);
+  Plane plane(server.desk.worker(0));
+  for (int round = 0; round < 4; ++round) {
+    play(server, plane, 12ms, std::vector(30, packet_to(1, 1000)));
+    play(server, plane, 400ms, std::vector(3, packet_to(1, 1000)));
+    const std::uint64_t holds = plane.holds;
+    play(server, plane, 20ms, std::vector(3, packet_to(1, 1000)));
+    EXPECT_EQ(plane.holds, holds) << "it is back in its lane";
+  }
+  EXPECT_GT(plane.holds, 1000);
+  EXPECT_EQ(plane.reordered, 0);
+  EXPECT_EQ(plane.decided, plane.offered);
+  const Usage usage = server.usage_of(kIn);
+  EXPECT_EQ(usage.forwarded_bytes, plane.passed_bytes[1]);
+  EXPECT_EQ(usage.offered_bytes, 1000 * plane.offered);
+}
+
+TEST(Worker, DropsAFullCapsExcessByItselfAndSparesALightAddress) {
+  Server server(1);
+  Fairness fairness{.full = true};
+  fairness.chances[0] = {key_of(packet_to(1, 0).destination), 0.43F};
+  server.make_full(fairness);
+  std::vector packets(50, packet_to(1, 1000));
+  packets.push_back(packet_to(1, 1000, 2));
+  Plane plane(server.desk.worker(0));
+  play(server, plane, 300ms, packets);
+  plane.holds = 0;
+  plane.passed_bytes = {};
+  play(server, plane, 500ms, packets);
+  EXPECT_EQ(plane.holds, 0);
+  EXPECT_EQ(plane.passed_bytes[2], 5'000'000);
+  EXPECT_NEAR(static_cast<double>(plane.passed_bytes[1] + plane.passed_bytes[2]) / 125e6, 0.997, 0.003);
+  EXPECT_NEAR(server.gates().find(kIn)->demand.rate(), 510e6, 10e6);
+  EXPECT_GT(server.usage_of(kIn).dropped_bytes[static_cast<std::size_t>(DropCause::kOverCap)], 100'000'000);
+  EXPECT_EQ(plane.marks, 0);
+
+  for (PacketHeader& packet : packets) packet.markable = true;
+  play(server, plane, 50ms, packets);
+  EXPECT_GT(plane.marks, 1000);
+  EXPECT_EQ(server.usage_of(kIn).marked_bytes, 1000 * plane.marks);
+}
+
+TEST(Worker, ThatNeverHoldsStillFillsItsSlice) {
+  Server server(1, true);
+  Plane plane(server.desk.worker(0));
+  play(server, plane, 1s, std::vector(25, packet_to(1, 1000)));
+  EXPECT_EQ(plane.holds, 0);
+  EXPECT_NEAR(static_cast<double>(plane.passed_bytes[1]) / 125e6, 0.995, 0.005);
+  EXPECT_NEAR(server.gates().find(kIn)->demand.rate(), 250e6, 10e6);
+}
+
+TEST(Worker, PaysACeilingAndItsGroupAndNothingForAnUnlimitedDirection) {
+  Server server(1);
+  server.gates().set_limits(server.now, 2, {.caps = {kUnlimited, kCap}, .serial = 2, .parent = 1});
+  server.gates().set_limits(server.now, 3, {.caps = {kCap, kCap}, .serial = 3, .parent = 1});
+  for (int i = 0; i < 10; ++i) {
+    EXPECT_EQ(server.offer(packet_to(2, 100)), Verdict::kForward);
+    EXPECT_EQ(server.offer(packet_to(3, 1000)), Verdict::kForward);
+  }
+  EXPECT_EQ(server.usage_of(kIn).forwarded_bytes, 11'000);
+
+  server.gates().set_limits(server.now, 4, {.caps = {kUnlimited, kCap}, .serial = 4});
+  for (int i = 0; i < 1000; ++i) ASSERT_EQ(server.offer(packet_to(4, 9000)), Verdict::kForward);
+  server.gates().set_limits(server.now, 4, {.caps = {Rate{1'000'000}, kCap}, .serial = 4});
+  EXPECT_EQ(server.offer(packet_to(4, 9000)), Verdict::kHold) << "the new cap binds at once";
+}
+
+TEST(Worker, HoldsNoMoreThanItsTicketsWhileTheControlThreadIsAway) {
+  Server server(1);
+  server.gates().forfeit(server.now);
+  std::size_t holds = 0;
+  for (int i = 0; i < 40'000; ++i) holds += server.offer(packet_to(1, 100)) == Verdict::kHold ? 1 : 0;
+  EXPECT_LT(holds, kMaxHeldPackets);
+  EXPECT_EQ(server.offer(packet_to(2, 100)), Verdict::kHold) << "one flood leaves room for other groups";
+  EXPECT_EQ(server.usage_of(kIn).offered_bytes, 100 * (40'000 - holds));
+}
+
+// The clock is a counter that the control thread advances, so a busy machine only makes workers look stalled.
+TEST(Worker, ThreadsKeepTheBoundAndTheOrderWhileSharesAndTablesChange) {
+  constexpr std::size_t kWorkers = 3;
+  Server server(kWorkers);
+  server.make_full({.others = 0.2F, .full = true});
+  std::atomic<Instant> time = server.now;
+  std::atomic<std::uint64_t> batches = 0;
+  std::deque<Plane> planes;
+  std::vector<std::jthread> threads;
+  for (std::size_t i = 0; i < kWorkers; ++i) {
+    threads.emplace_back(
+        [&, &plane = planes.emplace_back(server.desk.worker(i))](const std::stop_token& stop) {
+          const std::vector packets(16, packet_to(1, 9000));
+          for (Instant last = kLongAgo; !stop.stop_requested(); std::this_thread::yield()) {
+            if (const Instant now = time; std::exchange(last, now) == now) continue;
+            plane.batch([&] { return time.load(); }, packets);
+            ++batches;
+          }
+        });
+  }
+  Dice dice(1);
+  for (std::uint32_t step = 0; step < 10'000; ++step) {
+    const std::uint64_t before = batches;
+    time = server.now += 250us;
+    server.control();
+    if (dice.one_in(50) && !server.gates().is_cutting())
+      std::ignore = server.gates().grant(server.now, kIn, dice.pick({kEven, kEven / 10 * 9}),
+                                         server.now + 500ms * dice.one_in(20), false);
+    if (dice.one_in(800))
+      server.gates().advise(server.now, {kIn, 1, {.others = 0.2F, .full = true}, !dice.one_in(4)});
+    if (step % 100 == 0) std::ignore = server.usage_of(kIn);
+    server.table.insert(Prefix::single(Address::ipv4(0x0b000000 + step * 77)), 4);
+    while (batches == before) std::this_thread::yield();
+  }
+  threads.clear();
+
+  std::vector<std::pair<Instant, std::uint64_t>> sent;
+  for (const Plane& plane : planes) {
+    EXPECT_EQ(plane.reordered, 0);
+    sent.insert(sent.end(), plane.sent.begin(), plane.sent.end());
+  }
+  std::ranges::sort(sent);
+  std::uint64_t in_window = 0;
+  std::uint64_t fullest = 0;
+  for (auto first = sent.begin(), last = first; last != sent.end(); ++last) {
+    for (in_window += last->second; first->first <= last->first - kWindow; ++first)
+      in_window -= first->second;
+    fullest = std::max(fullest, in_window);
+  }
+  EXPECT_LE(fullest, 250'000'000);
+  EXPECT_GT(fullest, 50'000'000);
+}
+
+}  // namespace
+}  // namespace tidegate
