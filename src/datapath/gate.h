@@ -14,6 +14,13 @@ struct LaneState {
   DropCause cause = DropCause::kSliceLag;  // Of the drops that have not been gathered yet.
   Instant closed_at = kLongAgo;
   Instant unsettled_at = kLongAgo;  // When the slice was last less than all of this server's part.
+
+  // Of a shallow lane.
+  Instant checked_at = kLongAgo;
+  Duration idle_then{};
+  std::uint64_t dropped_then = 0;
+  Instant too_shallow_at = kLongAgo;
+  Duration too_shallow{};  // Its depth then.
 };
 
 // All that a server knows of one cap that has traffic, or terms of its own.

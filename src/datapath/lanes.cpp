@@ -132,7 +132,8 @@ bool Lanes::is_torrent(Instant now, const Gate& gate) const {
   if (gate.allowance.is_lent() && gate.lane.shallow)
     return packets_per_second(gate) > tuning::kTorrentPackets * tuning::kStillDense;
   // Until then, packets may be waiting long for tokens.
-  const bool calm = now >= gate.lane.unsettled_at + tuning::kLaneRest;
+  const bool calm = now >= gate.lane.unsettled_at + tuning::kLaneRest &&
+                    now >= gate.lane.too_shallow_at + tuning::kStallMemory;
   return calm && packets_per_second(gate) > tuning::kTorrentPackets &&
          busy_depth(gate) <= tuning::kDeepestFullLane;
 }
@@ -160,6 +161,23 @@ bool Lanes::has_room(Instant now, const Gate& gate) const {
          tuning::kLaneLumps * gate.demand.lump() < depth;
 }
 
+// A lane that both drops and lies idle is too shallow for its trains, or for its workers' stalls.
+void Lanes::check_depth(Instant now, Gate& gate) {
+  LaneState& lane = gate.lane;
+  if (now < lane.checked_at + tuning::kDepthCheck) return;
+  const Bucket& bucket = buckets_[gate.cap];
+  const Instant since = std::exchange(lane.checked_at, now);
+  const Duration idle = bucket.idle();
+  const std::uint64_t dropped = count(gate.cap).dropped_bytes;
+  const double lost = std::min(to_seconds(idle - std::exchange(lane.idle_then, idle)),
+                               static_cast<double>(dropped - std::exchange(lane.dropped_then, dropped)) /
+                                   std::max(1.0, rate_of(gate)));
+  if (lost < tuning::kMostIdle * to_seconds(now - since) || bucket.depth() == kDeepestBucket) return;
+  lane.too_shallow_at = now;
+  lane.too_shallow = bucket.depth();
+  close(now, gate);
+}
+
 void Lanes::review(Instant now, Gate& gate) {
   if (const DropCause cause = gates_.drop_cause(gate, false); cause != gate.lane.cause) {
     gather(gate);
@@ -168,6 +186,7 @@ void Lanes::review(Instant now, Gate& gate) {
   Allowance& allowance = gate.allowance;
   allowance.widen(now);
   if (gates_.has_pool() && !gate.slice_is_all) gate.lane.unsettled_at = now;
+  if (allowance.is_lent() && gate.lane.shallow) check_depth(now, gate);
   const bool shallow = wants_shallow(now, gate);
   const bool wanted = shallow || options_.never_holds || is_flood(gate) || has_room(now, gate);
   if (allowance.is_lent() && (!wanted || shallow != gate.lane.shallow)) close(now, gate);
@@ -181,6 +200,9 @@ void Lanes::review(Instant now, Gate& gate) {
 void Lanes::open(Instant now, Gate& gate) {
   Duration depth =
       gate.lane.shallow ? std::min(busy_depth(gate), tuning::kDeepestFullLane) : roomy_depth(gate);
+  if (now < gate.lane.too_shallow_at + tuning::kStallMemory)
+    depth = std::clamp(3 * gate.lane.too_shallow, depth, kDeepestBucket);
+  gate.lane.checked_at = kLongAgo;
   if (options_.never_holds) depth = kDeepestBucket;
   const bool must = options_.never_holds || is_flood(gate);
   Duration least_room = depth / 2;

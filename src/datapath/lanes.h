@@ -69,7 +69,8 @@ class Lanes {
   [[nodiscard]] bool has_room(Instant now, const Gate& gate) const;
   [[nodiscard]] bool wants_shallow(Instant now, const Gate& gate) const;
   void open(Instant now, Gate& gate);
-  void close(Instant now, Gate& gate);
+  void check_depth(Instant now, Gate& gate);
+  static void close(Instant now, Gate& gate);
   void publish(const Gate& gate);
   void open_ahead(Instant now);
 

@@ -81,7 +81,11 @@ class alignas(64) Bucket {
     Instant paid = paid_until_.load();
     while (!paid_until_.compare_exchange_weak(paid, std::max(paid, from) + cost)) {
     }
+    if (paid < from) idle_ns_.fetch_add((from - paid).count(), std::memory_order_relaxed);
   }
+
+  // For how long it has been without debt, in all.
+  [[nodiscard]] Duration idle() const { return Duration{idle_ns_.load(std::memory_order_relaxed)}; }
 
   [[nodiscard]] Instant paid_until() const { return paid_until_.load(); }
   [[nodiscard]] Duration debt(Instant now) const { return std::max(paid_until(), now) - now; }
@@ -105,6 +109,7 @@ class alignas(64) Bucket {
   std::atomic<Instant> paid_until_;
   std::atomic<std::uint64_t> price_;
   std::atomic<Duration> depth_;
+  std::atomic<std::int64_t> idle_ns_;
 };
 
 }  // namespace tidegate

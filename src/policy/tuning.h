@@ -106,6 +106,9 @@ inline constexpr Duration kPressTime =
     2s;  // Torrents do too, for this long after the control thread has lagged.
 inline constexpr Duration kShallowestLane = 2ms;  // A full cap loses its lanes' depth from each second.
 inline constexpr Duration kDeepestFullLane = 4ms;
+inline constexpr Duration kDepthCheck = 50ms;   // Such a lane is too shallow if, in this time...
+inline constexpr double kMostIdle = 0.04;       // ...it loses this part by lying idle.
+inline constexpr Duration kStallMemory = 5s;    // For so long it then has none, or a deeper one.
 inline constexpr int kExcessEighths = 4;        // Of such a bucket, that excess packets may fill...
 inline constexpr int kFairEighths = 6;          // ...and fair ones.
 inline constexpr double kCreditParts = 8;       // All idle credit is at most one such part of a bucket.

@@ -191,6 +191,21 @@ TEST(Worker, DropsAFullCapsExcessByItselfAndSparesALightAddress) {
   EXPECT_EQ(server.usage_of(kIn).marked_bytes, 1000 * plane.marks);
 }
 
+TEST(Worker, ThatBeginsToStallGetsItsQueueBack) {
+  Server server(1);
+  server.make_full({.others = 0.45F, .full = true});
+  Plane plane(server.desk.worker(0));
+  play(server, plane, 300ms, std::vector(50, packet_to(1, 1000)));
+  ASSERT_TRUE(server.gates().find(kIn)->allowance.is_lent());
+  plane.passed_bytes = {};
+  for (int stall = 0; stall < 200; ++stall) {
+    play(server, plane, 2ms, std::vector(50, packet_to(1, 1000)));
+    server.now += 2900us;
+    play(server, plane, 100us, std::vector(1500, packet_to(1, 1000)));
+  }
+  EXPECT_GT(plane.passed_bytes[1], 0.95 * 250e6);
+}
+
 TEST(Worker, ThatNeverHoldsStillFillsItsSlice) {
   Server server(1, true);
   Plane plane(server.desk.worker(0));
@@ -235,6 +250,7 @@ TEST(Worker, ThreadsKeepTheBoundAndTheOrderWhileSharesAndTablesChange) {
   std::atomic<std::uint64_t> batches = 0;
   std::deque<Plane> planes;
   std::vector<std::jthread> threads;
+  threads.reserve(kWorkers);
   for (std::size_t i = 0; i < kWorkers; ++i) {
     threads.emplace_back(
         [&, &plane = planes.emplace_back(server.desk.worker(i))](const std::stop_token& stop) {
