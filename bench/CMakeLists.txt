@@ -2,9 +2,14 @@
 add_executable(config_bench config_bench.cpp)
 target_link_libraries(config_bench PRIVATE tidegate_config)
 
-add_executable(packet_path_bench packet_path/main.cpp packet_path/traffic.cpp packet_path/tidegate_path.cpp
-                                 packet_path/abseil_path.cpp)
-target_link_libraries(packet_path_bench PRIVATE tidegate_packet tidegate_police)
+add_library(bench_server STATIC packet_path/server.cpp packet_path/traffic.cpp)
+target_link_libraries(bench_server PUBLIC tidegate_node)
+
+add_executable(packet_path_bench packet_path/main.cpp packet_path/tidegate_path.cpp packet_path/abseil_path.cpp)
+target_link_libraries(packet_path_bench PRIVATE bench_server)
+
+add_executable(workers_bench packet_path/scaling.cpp)
+target_link_libraries(workers_bench PRIVATE bench_server tidegate_net)
 
 find_package(PkgConfig REQUIRED)
 pkg_check_modules(Dpdk QUIET libdpdk)

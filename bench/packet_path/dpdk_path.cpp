@@ -75,9 +75,7 @@ class DpdkPath final : public Path {
  public:
   explicit DpdkPath(const Traffic& traffic) : lookup_(traffic), meters_(2 * (kGroups + 1)) {
     for (CapId cap = cap_id(1, Direction::kIngress); cap < meters_.size(); ++cap) {
-      const Budget& budget = traffic.budgets[group_of(cap)];
-      const auto rate =
-          static_cast<std::uint64_t>(static_cast<double>(budget.cap.bits_per_second) * budget.slice / 8);
+      const std::uint64_t rate = traffic.caps[group_of(cap)].bits_per_second / 8;
       rte_meter_srtcm_params parameters{.cir = rate, .cbs = rate / 100, .ebs = 0};
       check(rte_meter_srtcm_profile_config(&meters_[cap].profile, &parameters) == 0, "the rate is valid");
       rte_meter_srtcm_config(&meters_[cap].state, &meters_[cap].profile);
@@ -89,7 +87,8 @@ class DpdkPath final : public Path {
     lookup_.classify(packets, charges);
   }
 
-  std::size_t police(Instant now, std::span<const Charge> charges) override {
+  std::size_t police(Instant now, std::span<const PacketHeader> /*packets*/,
+                     std::span<const Charge> charges) override {
     const auto cycles =
         origin_ + static_cast<std::uint64_t>(to_seconds(now - Instant{}) * cycles_per_second_);
     for (const Charge charge : charges) {

@@ -7,7 +7,6 @@
 
 #include <algorithm>
 #include <array>
-#include <ctime>
 #include <set>
 #include <string>
 #include <vector>
@@ -38,16 +37,9 @@ constexpr std::array kShapes = {
 };
 
 // Five rounds are about a second of the made-up clock, so the timed ones include the work done once a second.
-constexpr int kWarmUpRounds = 1;
+constexpr int kWarmUpRounds = 2;
 constexpr int kRounds = 5;
 constexpr std::size_t kBlock = 8 * kBatch;
-
-// Leaves out the time that other programs have the core.
-Duration cpu_time() {
-  timespec time{};
-  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
-  return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
-}
 
 struct Contender {
   const char* name;
@@ -55,6 +47,7 @@ struct Contender {
   Instant now;
   Duration classifying{};
   Duration policing{};
+  Duration controlling{};
   std::size_t forwarded = 0;
   std::uint64_t checksum = 0;  // Of the groups found.
 
@@ -73,10 +66,17 @@ struct Contender {
       }
       const auto middle = cpu_time();
       for (std::size_t i = 0; i < kBlock; i += kBatch) {
-        forwarded += path->police(now += kBatch * kPacketGap, std::span(charges).subspan(i, kBatch));
+        forwarded += path->police(now += kBatch * kPacketGap, std::span(headers).subspan(i, kBatch),
+                                  std::span(charges).subspan(i, kBatch));
       }
       policing += cpu_time() - middle - reading;
       classifying += middle - start - reading;
+      if (path->has_control_work(now)) {
+        path->run_region(now);
+        const auto begun = cpu_time();
+        path->control(now);
+        controlling += cpu_time() - begun - reading;
+      }
       for (const Charge charge : charges)
         checksum = (checksum * 31 + charge.source) * 31 + charge.destination;
     }
@@ -109,10 +109,10 @@ void run(const Shape& shape, bool alone) {
   for (const Contender& contender : contenders) {
     check(contender.checksum == ours.checksum, "every table finds the same groups");
     const double total = each(contender.classifying + contender.policing);
-    fmt::print("{:18}{:10}{:9.1f}{:9.1f}{:9.1f}{:8.2f}x{:10.2f}%\n", shape.name, contender.name,
+    fmt::print("{:18}{:10}{:9.1f}{:9.1f}{:9.1f}{:8.2f}x{:10.2f}%{:9.1f}\n", shape.name, contender.name,
                each(contender.classifying), each(contender.policing), total,
                total / each(ours.classifying + ours.policing),
-               100 * static_cast<double>(contender.forwarded) / packets);
+               100 * static_cast<double>(contender.forwarded) / packets, each(contender.controlling));
   }
 }
 
@@ -130,8 +130,8 @@ int main(int argc, char** argv) {
     for (const auto& shape : kShapes) fmt::print(stderr, "  {}\n", shape.name);
     return 2;
   }
-  fmt::print("{:28}{:>9}{:>9}{:>9}{:>9}{:>11}\n", "nanoseconds a packet", "look-up", "meter", "total",
-             "ratio", "forwarded");
+  fmt::print("{:28}{:>9}{:>9}{:>9}{:>9}{:>11}{:>9}\n", "nanoseconds a packet", "look-up", "meter", "total",
+             "ratio", "forwarded", "control");
   for (const auto& shape : kShapes) {
     if (wanted.empty() || wanted.contains(shape.name)) tidegate::bench::run(shape, alone);
     std::fflush(stdout);

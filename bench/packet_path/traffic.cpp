@@ -53,17 +53,10 @@ std::vector<std::pair<Prefix, GroupId>> generate_members(const Shape& shape, Ran
   return members;
 }
 
-// Caps run from 10 to 400 Gbps. As in a region, a group that outgrows the even share gets a slice to fit.
-Budget budget_for(double bits_per_second, double overload, Random& random) {
-  const bool over = overload > 1;
-  const double cap =
-      std::max(1e10 * static_cast<double>(1 + random() % 40), std::min(4e11, 4 * bits_per_second));
-  const double demand = bits_per_second / cap;
-  const bool busy = over || demand > 0.5 / kServers;
-  return {{static_cast<std::uint64_t>(cap)},
-          over ? demand / overload : std::max(2 * demand, 1.0 / kServers),
-          busy,
-          over};
+// Caps run from 10 to 400 Gbps. The server has all of a group's traffic, so an overloaded cap is smaller.
+Rate cap_for(double bits_per_second, double overload, Random& random) {
+  const double roomy = std::max(1e10 * static_cast<double>(1 + random() % 40), 4 * bits_per_second);
+  return {static_cast<std::uint64_t>(overload > 1 ? bits_per_second / overload : roomy)};
 }
 
 }  // namespace
@@ -85,14 +78,14 @@ Traffic generate(const Shape& shape) {
       8.0 * (shape.flooded ? kSmallest : std::accumulate(kImix.begin(), kImix.end(), 0.0) / kImix.size());
   const double rate_each_way = mean_bits / to_seconds(kPacketGap) / (shape.both_ends ? 1 : 2);
   const std::vector<double> shares = pick_group.probabilities();
-  traffic.budgets.resize(1);
+  traffic.caps.resize(1);
   for (std::size_t i = 0; i < kGroups; ++i) {
-    traffic.budgets.push_back(
-        budget_for(rate_each_way * shares[i], shape.overloaded && ranks[i] <= 10 ? 1.5 : 0, random));
+    traffic.caps.push_back(
+        cap_for(rate_each_way * shares[i], shape.overloaded && ranks[i] <= 10 ? 1.5 : 0, random));
   }
 
   const auto [victim, victims_group] = traffic.members.front();
-  if (shape.flooded) traffic.budgets[victims_group] = budget_for(rate_each_way, 10, random);
+  if (shape.flooded) traffic.caps[victims_group] = cap_for(rate_each_way, 10, random);
 
   const auto member_address = [&] {
     const std::size_t group = pick_group(random);

@@ -31,25 +31,17 @@ struct Shape {
   bool skewed = false;     // Groups by Zipf's law rather than evenly.
   bool both_ends = false;  // Both addresses are members. Otherwise one is, at random, and the other is not.
   bool overloaded =
-      false;  // The ten busiest groups, a quarter of the packets, are offered 1.5 times their slices.
-  bool flooded = false;  // All packets have 64 bytes. Half go to one address, at ten times its group's slice.
+      false;  // The ten busiest groups, a quarter of the packets, are offered 1.5 times their caps.
+  bool flooded = false;  // All packets have 64 bytes. Half go to one address, at ten times its group's cap.
   bool changing =
       false;  // Another thread adds other members to tidegate's table and removes them, without a pause.
   std::size_t members = 1'500'000;
 };
 
-// What this server may forward of a group, in each direction.
-struct Budget {
-  Rate cap;
-  double slice = 0;   // As a fraction of the cap.
-  bool busy = false;  // It has a slice of its own rather than the even share.
-  bool over = false;
-};
-
 struct Traffic {
   Shape shape;
   std::vector<std::pair<Prefix, GroupId>> members;
-  std::vector<Budget> budgets;  // By GroupId.
+  std::vector<Rate> caps;  // By GroupId, in each direction.
   std::vector<PacketHeader> packets;
 };
 
