@@ -37,7 +37,8 @@ constexpr std::array kShapes = {
 };
 
 // Five rounds are about a second of the made-up clock, so the timed ones include the work done once a second.
-constexpr int kWarmUpRounds = 2;
+// A cap that has just filled may stay with the control thread for a second.
+constexpr int kWarmUpRounds = 6;
 constexpr int kRounds = 5;
 constexpr std::size_t kBlock = 8 * kBatch;
 

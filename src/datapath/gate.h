@@ -13,6 +13,7 @@ struct LaneState {
   bool retry_due = false;
   DropCause cause = DropCause::kSliceLag;  // Of the drops that have not been gathered yet.
   Instant closed_at = kLongAgo;
+  Instant tried_at = kLongAgo;      // To open it.
   Instant unsettled_at = kLongAgo;  // When the slice was last less than all of this server's part.
 
   // Of a shallow lane.

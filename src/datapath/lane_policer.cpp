@@ -32,7 +32,20 @@ inline LanePolicer::Route LanePolicer::route_of(const Charge& charge) const {
   return route;
 }
 
-inline Priority LanePolicer::classify(const PacketHeader& header, Route& route) {
+// From 0 to kCertain, by Knuth's linear congruential generator.
+inline std::uint32_t LanePolicer::roll() {
+  random_ = random_ * 6'364'136'223'846'793'005U + 1'442'695'040'888'963'407U;
+  return random_ >> 48U;
+}
+
+void LanePolicer::begin(Instant now) {
+  may_draw_ = purse_.begin(now);
+  report_slot_ = now.time_since_epoch() / tuning::kLaneReport;
+  for (const Direction direction : {Direction::kIngress, Direction::kEgress})
+    purse_.waive(cap_id(kNoGroup, direction), false);
+}
+
+inline Priority LanePolicer::classify(const PacketHeader& header, auto& route) {
   std::uint32_t chance = LaneTerms::kCertain;
   for (Stop& stop : route) {
     stop.key = key_at(stop.cap, header);
@@ -41,8 +54,7 @@ inline Priority LanePolicer::classify(const PacketHeader& header, Route& route) 
     chance = std::min(chance, stop.chance);
   }
   if (chance == LaneTerms::kCertain) return Priority::kLight;
-  random_ = random_ * 6'364'136'223'846'793'005U + 1'442'695'040'888'963'407U;  // Knuth's generator.
-  return random_ >> 48U < chance ? Priority::kFair : Priority::kExcess;
+  return roll() < chance ? Priority::kFair : Priority::kExcess;
 }
 
 // Makes sure of the credit for a packet that fits.
@@ -81,10 +93,21 @@ inline Fit LanePolicer::fit(Instant now, const Stop& stop, std::uint32_t length,
   return drawn ? fit : Fit::kNoRoom;
 }
 
-LanePolicer::Ruling LanePolicer::police(Instant now, const PacketHeader& header, const Charge& charge) {
-  for (const CapId none : {cap_id(kNoGroup, Direction::kIngress), cap_id(kNoGroup, Direction::kEgress)})
-    purse_.waive(none, false);
+// Most packets have one cap, and the compiler makes short work of a route that is known to.
+[[gnu::flatten]] LanePolicer::Ruling LanePolicer::police(Instant now, const PacketHeader& header,
+                                                         const Charge& charge) {
+  const CapId cap = charge.source != kNoGroup ? cap_id(charge.source, Direction::kEgress)
+                                              : cap_id(charge.destination, Direction::kIngress);
+  const LaneTerms& terms = lanes_.terms(cap);
+  if (std::min(charge.source, charge.destination) == kNoGroup && terms.parent.get() == kNoGroup) {
+    std::array only = {Stop{cap, &terms, terms.flags.get(), 0, LaneTerms::kCertain, false}};
+    return police_along(now, header, only);
+  }
   Route route = route_of(charge);
+  return police_along(now, header, route);
+}
+
+inline LanePolicer::Ruling LanePolicer::police_along(Instant now, const PacketHeader& header, auto& route) {
   const Precedence precedence{classify(header, route), header.markable};
   Ruling ruling{Verdict::kForward};
   bool defers = false;
@@ -117,7 +140,7 @@ LanePolicer::Ruling LanePolicer::police(Instant now, const PacketHeader& header,
 
 // As in the Policer, only one cap counts a drop, and a packet is demand at each cap as far as the others are
 // likely to pass it.
-inline void LanePolicer::book(Instant now, Route& route, std::uint32_t length, Verdict verdict) {
+inline void LanePolicer::book(Instant now, auto& route, std::uint32_t length, Verdict verdict) {
   bool counted = false;
   for (const Stop& stop : route) {
     if (stop.is(LaneTerms::kUncapped)) continue;
@@ -141,14 +164,18 @@ inline void LanePolicer::book(Instant now, Route& route, std::uint32_t length, V
 inline void LanePolicer::report(Instant now, const Stop& stop, std::uint32_t length) {
   Notes& notes = notes_[stop.cap];
   // On one grid for all workers and caps, so that the control thread sees one even flow.
-  const std::int64_t slot = now.time_since_epoch() / tuning::kLaneReport;
-  if (slot == notes.reported_slot) return;
+  if (report_slot_ == notes.reported_slot) return;
   const std::uint64_t spent = purse_.spent(stop.cap);
   const std::int64_t bytes = static_cast<std::int64_t>(spent - notes.reported_spent) + notes.other_demand;
   if (stop.is(LaneTerms::kWatched) || stop.refuses || lanes_.buckets()[stop.cap].debt(now) > 0ns) {
     if (bytes <= 0 || bytes < stop.terms->report_bytes.get()) return;
+    // The packet stands for all the bytes. One that ends a credit is drawn by its length, and so must these
+    // be.
+    if ((stop.refuses || stop.is(LaneTerms::kFull)) &&
+        roll() * tuning::kFullPacket >= double{LaneTerms::kCertain} * length)
+      return;
     if (!arrivals_.push({stop.cap, static_cast<float>(bytes), length, stop.key})) return;
-    notes.reported_slot = slot;
+    notes.reported_slot = report_slot_;
   }
   notes.reported_spent = spent;
   notes.other_demand = 0;

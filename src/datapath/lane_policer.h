@@ -34,7 +34,7 @@ class LanePolicer {
 
   [[nodiscard]] Purse& purse() { return purse_; }
   [[nodiscard]] const Purse& purse() const { return purse_; }
-  void begin(Instant now) { may_draw_ = purse_.begin(now); }
+  void begin(Instant now);
   [[nodiscard]] bool may_draw() const { return may_draw_; }
 
   // For a packet that the credit in hand does not simply pay for.
@@ -84,16 +84,19 @@ class LanePolicer {
     [[nodiscard]] Stop* end() { return stops.data() + size; }
   };
 
+  [[nodiscard]] std::uint32_t roll();
   [[nodiscard]] Route route_of(const Charge& charge) const;
-  [[nodiscard]] Priority classify(const PacketHeader& header, Route& route);
+  [[nodiscard]] Priority classify(const PacketHeader& header, auto& route);
+  [[nodiscard]] Ruling police_along(Instant now, const PacketHeader& header, auto& route);
   [[nodiscard]] Fit fit(Instant now, const Stop& stop, std::uint32_t length, Precedence precedence);
-  void book(Instant now, Route& route, std::uint32_t length, Verdict verdict);
+  void book(Instant now, auto& route, std::uint32_t length, Verdict verdict);
   void report(Instant now, const Stop& stop, std::uint32_t length);
 
   const Lanes& lanes_;
   Purse purse_;
   CapArray<Notes> notes_;
   bool may_draw_ = false;
+  std::int64_t report_slot_ = 0;
   std::uint64_t random_;
   boost::lockfree::spsc_queue<Arrival> arrivals_;
 };

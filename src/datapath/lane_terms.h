@@ -28,10 +28,12 @@ struct alignas(64) LaneTerms {
   static constexpr std::uint32_t kCertain = 65'535;
 
   [[nodiscard]] std::uint32_t chance(MemberKey key) const {
+    std::uint32_t found = others.get();
     for (const Published<Chance>& entry : chances) {
-      if (const Chance member = entry.get(); member.key == key) return member.chance;
+      const Chance member = entry.get();
+      found = member.key == key ? member.chance : found;
     }
-    return others.get();
+    return found;
   }
 
   Published<std::uint8_t> flags;

@@ -7,7 +7,7 @@ namespace tidegate {
 namespace {
 
 constexpr Duration kRecallPoll = 100us;
-constexpr Duration kRetryGap = 1ms;
+constexpr Duration kRetryGap = 4ms;
 constexpr std::size_t kMostOpenedAtOnce = 1024;
 
 // Each costs a gate. In a larger region, the other groups get theirs with their first packet.
@@ -209,7 +209,11 @@ void Lanes::open(Instant now, Gate& gate) {
   if (gate.lane.shallow) least_room = -kDeepestBucket;
   if (must) least_room = -kWindow;
   const bool rests = !must && !gate.lane.shallow && now < gate.lane.closed_at + tuning::kLaneRest;
-  if (!rests && gate.allowance.try_lend(now, buckets_, gate.cap, depth, least_room)) return;
+  // A try reads the meter's whole log.
+  if (!rests && (must || now >= gate.lane.tried_at + kRetryGap)) {
+    gate.lane.tried_at = now;
+    if (gate.allowance.try_lend(now, buckets_, gate.cap, depth, least_room)) return;
+  }
   if (keeps_gates() && !std::exchange(gate.lane.retry_due, true)) retries_.push_back(gate.cap);
 }
 

@@ -96,7 +96,7 @@ void Worker::police(Instant now, std::span<const PacketHeader> packets, std::spa
   used_credit_ |= others < charges.size();
 }
 
-Decision Worker::police_one(Instant now, const PacketHeader& header, const Charge& charge) {
+inline Decision Worker::police_one(Instant now, const PacketHeader& header, const Charge& charge) {
   if (const std::optional<Verdict> verdict = decide_unknown(now, charge)) return {*verdict};
   if (held_.size() > 0 && held_.find(charge) != nullptr) return hold(now, header, charge, {});
   const LanePolicer::Ruling ruling = policer_.police(now, header, charge);
@@ -106,7 +106,7 @@ Decision Worker::police_one(Instant now, const PacketHeader& header, const Charg
 }
 
 // What was a shadow group when the server last heard may be enforced by now, so it then counts as unknown.
-std::optional<Verdict> Worker::decide_unknown(Instant now, const Charge& charge) {
+inline std::optional<Verdict> Worker::decide_unknown(Instant now, const Charge& charge) {
   const bool current = now < bulletin_.uncapped_until.get();
   for (const CapId cap : {source_cap(charge), destination_cap(charge)}) {
     if (group_of(cap) != kNoGroup && (current || (lanes_.terms(cap).flags.get() & LaneTerms::kShadow) == 0))
