@@ -59,7 +59,7 @@ void GateTable::set_ladder(Instant now, const Ladder& ladder) {
   const bool same_shares = ladder.has_same_shares(ladder_);
   ladder_ = ladder;
   if (!same_shares || ladder_.rung(now) != rung_) follow_ladder(now);
-  if (lanes_ != nullptr) lanes_->buckets().set_ladder(ladder_, rung_);
+  if (lanes_ != nullptr) lanes_->buckets().set_ladder(now, ladder_);
 }
 
 void GateTable::set_default_slice(Instant now, Share slice, Instant since) {
@@ -221,7 +221,7 @@ void GateTable::follow_ladder(Instant now) {
     gate->allowance.follow(now, ladder_);
     retune(now, *gate);
   }
-  if (lanes_ != nullptr) lanes_->buckets().set_ladder(ladder_, rung_);
+  if (lanes_ != nullptr) lanes_->buckets().set_ladder(now, ladder_);
 }
 
 // With a pool, what would wait for long at a slice is asked for instead.

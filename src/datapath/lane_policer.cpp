@@ -38,8 +38,9 @@ inline std::uint32_t LanePolicer::roll() {
   return random_ >> 48U;
 }
 
-void LanePolicer::begin(Instant now) {
+void LanePolicer::begin(Instant now, bool current) {
   may_draw_ = purse_.begin(now);
+  if (std::exchange(current_, current) && !current) purse_.void_credit();
   report_slot_ = now.time_since_epoch() / tuning::kLaneReport;
   for (const Direction direction : {Direction::kIngress, Direction::kEgress})
     purse_.waive(cap_id(kNoGroup, direction), false);
@@ -62,7 +63,7 @@ inline Fit LanePolicer::fit(Instant now, const Stop& stop, std::uint32_t length,
   const bool set_aside =
       stop.is(LaneTerms::kFull | LaneTerms::kShadow) || stop.terms->parent.get() != kNoGroup;
   if (stop.is(LaneTerms::kUncapped)) {
-    purse_.waive(stop.cap, set_aside);
+    purse_.waive(stop.cap, set_aside || !current_);
     return Fit::kRoom;
   }
   if (!may_draw_) return Fit::kNoRoom;
@@ -186,6 +187,12 @@ bool LanePolicer::has_lanes(const Charge& charge) const {
   return std::ranges::all_of(route, [&](const Stop& stop) {
     return stop.is(LaneTerms::kUncapped) || Bucket::is_open(lanes_.buckets()[stop.cap].generation());
   });
+}
+
+bool LanePolicer::is_enforced(const Charge& charge) const {
+  Route route = route_of(charge);
+  return std::ranges::any_of(
+      route, [](const Stop& stop) { return !stop.is(LaneTerms::kShadow | LaneTerms::kUncapped); });
 }
 
 bool LanePolicer::meets_full_lane(const Charge& charge) const {

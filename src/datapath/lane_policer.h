@@ -34,13 +34,18 @@ class LanePolicer {
 
   [[nodiscard]] Purse& purse() { return purse_; }
   [[nodiscard]] const Purse& purse() const { return purse_; }
-  void begin(Instant now);
+
+  // Unless the server's configuration is `current`, no credit in hand passes a packet that no cap is enforced
+  // on.
+  void begin(Instant now, bool current);
+  [[nodiscard]] bool is_current() const { return current_; }
   [[nodiscard]] bool may_draw() const { return may_draw_; }
 
   // For a packet that the credit in hand does not simply pay for.
   [[nodiscard]] Ruling police(Instant now, const PacketHeader& header, const Charge& charge);
 
   [[nodiscard]] bool has_lanes(const Charge& charge) const;
+  [[nodiscard]] bool is_enforced(const Charge& charge) const;
   [[nodiscard]] bool meets_full_lane(const Charge& charge) const;
 
   // Counts a packet as demand while it waits for police(), which stop_waiting() must precede.
@@ -96,6 +101,7 @@ class LanePolicer {
   Purse purse_;
   CapArray<Notes> notes_;
   bool may_draw_ = false;
+  bool current_ = false;
   std::int64_t report_slot_ = 0;
   std::uint64_t random_;
   boost::lockfree::spsc_queue<Arrival> arrivals_;

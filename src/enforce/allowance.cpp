@@ -51,6 +51,8 @@ void Allowance::replace(Instant now, const Ladder& ladder, Share slice, Instant 
 
 Instant Allowance::resize(Instant now, const Ladder& ladder, Instant since) {
   const Share share = ladder.usable(rung_, slice_, cap_);
+  const Share was_small = std::exchange(small_share_, ladder.grace_share);
+  if (is_lent() && (loan_.share > small_share_) != (loan_.share > was_small)) narrow(now, loan_.share);
   if (share > meter_.share()) meter_.raise(now, share, since, ladder.held_until(rung_, share));
   if (share >= meter_.share()) {
     widen(now);

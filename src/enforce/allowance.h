@@ -78,6 +78,7 @@ class Allowance {
   void settle(const Payment& payment, Instant left_by);
   void cancel(const Payment& payment);
 
+  [[nodiscard]] Bucket::Tariff tariff(Share share, Duration depth) const;
   void narrow(Instant now, Share share);
   void recall(Instant now, const Loan& loan, Area open, bool closes);
   void conclude(const Buckets::Pending& recall, Instant left_by);
@@ -105,6 +106,7 @@ class Allowance {
   bool cutting_unseen_ = false;
 
   Loan loan_;
+  Share small_share_ = 0;       // The most that outlasts a short lease.
   std::uint32_t payments_ = 0;  // In flights.
   std::uint32_t covers_ = 0;    // Of recalls that are not complete.
 };

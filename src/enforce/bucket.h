@@ -29,11 +29,22 @@ class alignas(64) Bucket {
 
   [[nodiscard]] Duration depth() const { return depth_.load(std::memory_order_relaxed); }
 
-  // Rounds up. Requires less than 4 GiB.
-  [[nodiscard]] Duration cost_of(std::uint64_t bytes) const {
-    const unsigned __int128 price = price_.load(std::memory_order_acquire);
-    return Duration{static_cast<std::int64_t>(price * bytes >> kPriceBits) + 1};
-  }
+  // Nanoseconds a byte, with kPriceBits after the point. It is odd if the share is *large*: more than a
+  // server keeps when its short lease runs out.
+  struct Tariff {
+    std::uint64_t price = 0;
+
+    [[nodiscard]] bool is_large() const { return price % 2 != 0; }
+
+    // Rounds up. Requires less than 4 GiB.
+    [[nodiscard]] Duration cost_of(std::uint64_t bytes) const {
+      return Duration{static_cast<std::int64_t>(static_cast<unsigned __int128>(price) * bytes >> kPriceBits) +
+                      1};
+    }
+  };
+  static constexpr unsigned kPriceBits = 32;
+
+  [[nodiscard]] Tariff tariff() const { return {price_.load(std::memory_order_acquire)}; }
 
   // How long the bucket takes to drain, if all that is open leaves now.
   [[nodiscard]] Duration backlog(Instant now) const {
@@ -61,11 +72,9 @@ class alignas(64) Bucket {
 
   // ---- The control thread
 
-  static constexpr unsigned kPriceBits = 32;  // Of a price in nanoseconds a byte, after the point.
-
-  Generation open(std::uint64_t price, Duration depth, Instant paid_until, Duration already_open) {
+  Generation open(Tariff tariff, Duration depth, Instant paid_until, Duration already_open) {
     const Generation next = generation() + 1;
-    set_price(price);
+    set_tariff(tariff);
     depth_.store(depth, std::memory_order_relaxed);
     paid_until_.store(paid_until);
     state_.store(std::uint64_t{next} << kOpenBits | already_open.count());
@@ -75,7 +84,7 @@ class alignas(64) Bucket {
   // Returns what is still open. The rest is in debt().
   Duration close() { return open_of(state_.fetch_add(std::uint64_t{1} << kOpenBits)); }
 
-  void set_price(std::uint64_t price) { price_.store(price, std::memory_order_release); }
+  void set_tariff(Tariff tariff) { price_.store(tariff.price, std::memory_order_release); }
 
   void charge(Instant from, Duration cost) {
     Instant paid = paid_until_.load();

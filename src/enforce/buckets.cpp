@@ -1,16 +1,21 @@
 #include "enforce/buckets.h"
 
-#include <utility>
-
 #include "enforce/allowance.h"
 #include "enforce/purse.h"
 
 namespace tidegate {
 
-void Buckets::set_ladder(const Ladder& ladder, Rung rung) {
-  const Instant until = std::min(ladder.end_of(rung), ladder.held_until(rung, kWholeCap) - kDeepestBucket);
-  if (until != until_.load()) until_.store(until);
-  if (rung < std::exchange(rung_, rung)) ++descents_;
+void Buckets::set_ladder(Instant now, const Ladder& ladder) {
+  const auto publish = [&](std::atomic<Instant>& deadline, Rung rung) {
+    const Instant until = std::min(ladder.end_of(rung), ladder.held_until(rung, kWholeCap) - kDeepestBucket);
+    if (until != deadline.load()) deadline.store(until);
+  };
+  const Rung rung = ladder.rung(now);
+  publish(large_until_, rung);
+  publish(until_, rung == Rung::kFull ? Rung::kLapsed : rung);
+  if (rung < rung_ && now < rung_until_) ++revocations_;
+  rung_ = rung;
+  rung_until_ = ladder.end_of(rung);
 }
 
 void Buckets::recall(CapId cap) {

@@ -26,7 +26,7 @@ class Buckets {
   // ---- The control thread
 
   // Call it once every Allowance has followed the ladder.
-  void set_ladder(const Ladder& ladder, Rung rung);
+  void set_ladder(Instant now, const Ladder& ladder);
 
   // No worker spends its present credit for the cap in a later batch.
   void recall(CapId cap);
@@ -53,11 +53,13 @@ class Buckets {
 
   CapArray<Bucket> buckets_;
   alignas(64) std::atomic<Instant> until_{kLongAgo};  // Credit is good for packets that leave before this.
+  std::atomic<Instant> large_until_{kLongAgo};        // The same for large shares.
   std::atomic<std::uint64_t> recalls_ = 0;
-  std::atomic<std::uint64_t> descents_ = 0;  // Of the ladder. One that comes early is a revocation.
+  std::atomic<std::uint64_t> revocations_ = 0;
   alignas(64) std::array<std::atomic<CapId>, kRecallsKept> recalled_{};
 
   Rung rung_ = Rung::kAlone;
+  Instant rung_until_ = kLongAgo;
   std::vector<const Purse*> purses_;
   std::deque<Pending> pending_;
 };

@@ -8,17 +8,14 @@
 #include "enforce/allowance.h"
 
 namespace tidegate {
-namespace {
 
-using Wide = unsigned __int128;
-
-[[nodiscard]] std::uint64_t bucket_price(const Price& price, Share share, Duration depth) {
-  const Wide cost = (Wide(price.of(1)) << Bucket::kPriceBits) * (kWindow + depth).count();
+Bucket::Tariff Allowance::tariff(Share share, Duration depth) const {
+  using Wide = unsigned __int128;
+  const Wide cost = (Wide(price_.of(1)) << Bucket::kPriceBits) * (kWindow + depth).count();
   // At the limit, a byte costs a second and nothing can be drawn.
-  return static_cast<std::uint64_t>(std::min(cost / area(share, kWindow) + 1, Wide{1} << 62U));
+  const auto price = static_cast<std::uint64_t>(std::min(cost / area(share, kWindow), Wide{1} << 62U));
+  return {(price | 1U) + (share > small_share_ ? 2 : 1)};
 }
-
-}  // namespace
 
 bool Allowance::try_lend(Instant now, Buckets& buckets, CapId cap, Duration depth, Duration least_room) {
   check(depth <= kDeepestBucket && !is_lent(), "a share is lent once, to a bucket that drains in time");
@@ -38,8 +35,8 @@ bool Allowance::try_lend(Instant now, Buckets& buckets, CapId cap, Duration dept
            .share = share,
            .inherited = payments_ == 0 ? 0ns : inherited + 1ns,
            .inherited_payments = payments_};
-  loan_.generation = buckets[cap].open(bucket_price(price_, share, depth), depth,
-                                       now + depth - std::min(room, depth), loan_.inherited);
+  loan_.generation =
+      buckets[cap].open(tariff(share, depth), depth, now + depth - std::min(room, depth), loan_.inherited);
   return true;
 }
 
@@ -56,13 +53,13 @@ void Allowance::widen(Instant now) {
   const Duration room = std::max(bucket.depth() - bucket.debt(now), 0ns);
   bucket.charge(now, room - room * loan_.share / meter_.share());
   loan_.share = meter_.share();
-  bucket.set_price(bucket_price(price_, loan_.share, bucket.depth()));
+  bucket.set_tariff(tariff(loan_.share, bucket.depth()));
 }
 
 void Allowance::narrow(Instant now, Share share) {
   if (share == 0 || price_.is_void()) return take_back(now);
   loan_.share = std::min(loan_.share, share);
-  loan_.bucket().set_price(bucket_price(price_, loan_.share, loan_.bucket().depth()));
+  loan_.bucket().set_tariff(tariff(loan_.share, loan_.bucket().depth()));
   recall(now, loan_, 0, false);
 }
 
@@ -90,7 +87,7 @@ std::optional<Allowance::Payment> Allowance::try_pay(Instant now, std::uint32_t 
   Payment payment{.generation = loan_.generation};
   if (is_lent()) {
     Bucket& bucket = loan_.bucket();
-    payment.cost = bucket.cost_of(length);
+    payment.cost = bucket.tariff().cost_of(length);
     if (now + kDeepestBucket >= held_until ||
         !bucket.try_draw(loan_.generation, now, payment.cost, bucket.depth()))
       return std::nullopt;

@@ -8,6 +8,7 @@ namespace {
 // More would make a batch long. All credit is then void, and is given back as each cap's packets come.
 constexpr std::uint64_t kMostRecallsRead = 256;
 
+constexpr Duration kShortestBatch = 5ms;
 constexpr Duration kLongestBatch = 400ms;  // No recall waits longer for a worker that has stalled.
 
 constexpr std::uint32_t kWaivedBytes = 1U << 31U;
@@ -19,8 +20,13 @@ Purse::Purse(Buckets& buckets) : buckets_(buckets) { buckets.purses_.push_back(t
 // The control thread publishes a recall before any later deadline, and before it looks at `busy_until_`. So
 // either this batch reads the recall, or the recall waits for this batch.
 bool Purse::begin(Instant now) {
-  descents_ = buckets_.descents_.load();
+  revocations_ = buckets_.revocations_.load();
   until_ = std::min(buckets_.until_.load(), now + kLongestBatch);
+  const Instant large_until = buckets_.large_until_.load();
+  // One large share must not leave the others' packets too little time.
+  const bool large = now + kShortestBatch < large_until || large_until >= until_;
+  if (std::exchange(may_draw_large_, large) && !large) void_credit();
+  if (large) until_ = std::min(until_, large_until);
   busy_until_.store(until_);
   read_recalls();
   return now < until_;
@@ -34,7 +40,7 @@ void Purse::read_recalls() {
   for (std::uint64_t i = first; few && i < end; ++i)
     credits_[buckets_.recalled_[i % Buckets::kRecallsKept].load(std::memory_order_acquire)].tag = 0;
   const bool overwritten = buckets_.recalls_.load() - first >= Buckets::kRecallsKept;
-  if (!few || overwritten) epoch_ = std::max(epoch_ + 2, 2U);
+  if (!few || overwritten) void_credit();
   heard_.store(end, std::memory_order_release);
 }
 
@@ -60,7 +66,9 @@ bool Purse::try_draw(Instant now, CapId cap, std::uint32_t length, std::uint32_t
   }
   if (!std::exchange(loan.listed, true)) loan.next = std::exchange(to_settle_, cap);
   bytes = std::max(bytes, length);
-  const Duration cost = bucket.cost_of(bytes);
+  const Bucket::Tariff tariff = bucket.tariff();
+  if (tariff.is_large() && !may_draw_large_) return false;
+  const Duration cost = tariff.cost_of(bytes);
   if (!bucket.try_draw(loan.generation, now, cost, limit)) return false;
   loan.bytes += bytes;
   loan.cost += cost;

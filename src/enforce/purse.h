@@ -22,9 +22,12 @@ class Purse {
   // Reads the recalls. Returns false if no credit may be used in this batch.
   [[nodiscard]] bool begin(Instant now);
   [[nodiscard]] Instant deadline() const {
-    return descents_ == buckets_.descents_.load() ? until_ : kLongAgo;
+    return revocations_ == buckets_.revocations_.load() ? until_ : kLongAgo;
   }
   void land(Instant time);
+
+  // Only before the batch has spent anything.
+  void void_credit() { epoch_ = std::max(epoch_ + 2, 2U); }
 
   void prefetch(CapId cap) const { __builtin_prefetch(&credits_[cap], 1); }
 
@@ -102,7 +105,8 @@ class Purse {
   std::uint32_t epoch_ = 2;  // Even. Changing it voids all credit at once.
   CapId to_settle_ = kEndOfList;
   Instant until_ = kLongAgo;
-  std::uint64_t descents_ = 0;
+  bool may_draw_large_ = false;
+  std::uint64_t revocations_ = 0;
 
   alignas(64) std::atomic<Instant> busy_until_{kLongAgo};  // The deadline of the batch in hand.
   std::atomic<std::uint64_t> heard_ = 0;                   // How many recalls it has read.

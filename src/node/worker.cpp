@@ -32,7 +32,7 @@ Worker::Worker(Instant now, Lanes& lanes, const AddressTable& addresses, const B
       replies_(kMaxHeldPackets) {}
 
 void Worker::begin(Instant now) {
-  if (!std::exchange(in_batch_, true)) policer_.begin(now);
+  if (!std::exchange(in_batch_, true)) policer_.begin(now, now < bulletin_.uncapped_until.get());
 }
 
 void Worker::admit(Instant now, std::span<const PacketHeader> packets, std::span<Decision> decisions) {
@@ -97,7 +97,7 @@ void Worker::police(Instant now, std::span<const PacketHeader> packets, std::spa
 }
 
 inline Decision Worker::police_one(Instant now, const PacketHeader& header, const Charge& charge) {
-  if (const std::optional<Verdict> verdict = decide_unknown(now, charge)) return {*verdict};
+  if (const std::optional<Verdict> verdict = decide_unknown(charge)) return {*verdict};
   if (held_.size() > 0 && held_.find(charge) != nullptr) return hold(now, header, charge, {});
   const LanePolicer::Ruling ruling = policer_.police(now, header, charge);
   if (ruling.verdict == Verdict::kHold) return hold(now, header, charge, ruling.overflowed);
@@ -105,13 +105,12 @@ inline Decision Worker::police_one(Instant now, const PacketHeader& header, cons
   return {ruling.verdict};
 }
 
-// What was a shadow group when the server last heard may be enforced by now, so it then counts as unknown.
-inline std::optional<Verdict> Worker::decide_unknown(Instant now, const Charge& charge) {
-  const bool current = now < bulletin_.uncapped_until.get();
-  for (const CapId cap : {source_cap(charge), destination_cap(charge)}) {
-    if (group_of(cap) != kNoGroup && (current || (lanes_.terms(cap).flags.get() & LaneTerms::kShadow) == 0))
-      return std::nullopt;
-  }
+// What was a shadow group or unlimited when the server last heard may be capped by now, so it is then
+// unknown.
+inline std::optional<Verdict> Worker::decide_unknown(const Charge& charge) {
+  const bool current = policer_.is_current();
+  if (current ? (charge.source | charge.destination) != kNoGroup : policer_.is_enforced(charge))
+    return std::nullopt;
   (current ? counters_.unknown_passed_packets : counters_.unknown_dropped_packets).add(1);
   (current ? counters_.unknown_passed_bytes : counters_.unknown_dropped_bytes).add(charge.length);
   return current ? Verdict::kForward : Verdict::kDrop;

@@ -98,7 +98,7 @@ class Worker {
   void police(Instant now, std::span<const PacketHeader> packets, std::span<const Charge> charges,
               std::span<Decision> decisions);
   [[nodiscard]] Decision police_one(Instant now, const PacketHeader& header, const Charge& charge);
-  [[nodiscard]] std::optional<Verdict> decide_unknown(Instant now, const Charge& charge);
+  [[nodiscard]] std::optional<Verdict> decide_unknown(const Charge& charge);
   [[nodiscard]] Decision hold(Instant now, const PacketHeader& header, const Charge& charge,
                               Overflows overflowed);
   void defer(Instant now, Ticket ticket, Overflows overflowed);

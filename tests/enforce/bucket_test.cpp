@@ -34,14 +34,14 @@ class Server {
   }
 
   void renew() {
-    ladder.lease_until = ladder.vouched_until = now + 400ms;
+    ladder.lease_until = ladder.short_lease_until = ladder.vouched_until = now + 400ms;
     ladder.grace_until = now + 800ms;
     follow();
   }
 
   void follow() {
     allowance.follow(now, ladder);
-    buckets.set_ladder(ladder, ladder.rung(now));
+    buckets.set_ladder(now, ladder);
   }
 
   // As a real owner, it sends nothing while a cut is unconfirmed.
@@ -237,6 +237,21 @@ TEST(Bucket, CreditEndsWithTheLeaseThoughTheControlThreadHasStopped) {
   server.send(server.senders[1]);
   server.now = server.ladder.lease_until - 6ms;
   EXPECT_FALSE(server.admit(server.senders[1], 1000));
+}
+
+TEST(Bucket, OnlyCreditOfALargeShareEndsWithTheShortLease) {
+  for (const Share share : {kEven, kEven + 1}) {
+    Server server(1);
+    server.ladder.short_lease_until = server.now + 100ms;
+    server.follow();
+    server.grant(share, kStart - 2s);
+    ASSERT_TRUE(server.lend(6ms));
+    ASSERT_TRUE(server.admit(server.senders[1], 1000, 100'000));
+    EXPECT_LE(server.senders[1].purse->deadline(), server.ladder.short_lease_until - 6ms);
+    server.send(server.senders[1]);
+    server.now += 95ms;
+    EXPECT_EQ(server.admit(server.senders[1], 1000), share == kEven);
+  }
 }
 
 TEST(Bucket, AWorkerThatHasMissedManyRecallsKeepsNoCredit) {

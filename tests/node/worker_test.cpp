@@ -38,7 +38,7 @@ class Server {
   GateTable& gates() { return policer.gates(); }
 
   void control() {
-    gates().set_ladder(now, {now + 400ms, now + 800ms, now + 400ms, kLongAgo, kEven, kEven});
+    gates().set_ladder(now, {now + 400ms, now + 400ms, now + 800ms, now + 400ms, kLongAgo, kEven, kEven});
     desk.catch_up(now);
     desk.take_requests(now, [](const Charge&) {});
     desk.release(now);
@@ -229,6 +229,16 @@ TEST(Worker, PaysACeilingAndItsGroupAndNothingForAnUnlimitedDirection) {
   for (int i = 0; i < 1000; ++i) ASSERT_EQ(server.offer(packet_to(4, 9000)), Verdict::kForward);
   server.gates().set_limits(server.now, 4, {.caps = {Rate{1'000'000}, kCap}, .serial = 4});
   EXPECT_EQ(server.offer(packet_to(4, 9000)), Verdict::kHold) << "the new cap binds at once";
+}
+
+TEST(Worker, DropsUnlimitedTrafficOnceItMayHaveMissedACap) {
+  Server server(1);
+  server.gates().set_limits(server.now, 4, {.caps = {kUnlimited, kCap}, .serial = 4});
+  ASSERT_EQ(server.offer(packet_to(4, 100)), Verdict::kForward);
+  server.desk.bulletin().uncapped_until.set(server.now);
+  EXPECT_EQ(server.offer(packet_to(4, 100)), Verdict::kDrop);
+  EXPECT_EQ(server.offer(packet_to(9, 100)), Verdict::kDrop);
+  EXPECT_EQ(server.offer(packet_to(1, 100)), Verdict::kForward);
 }
 
 TEST(Worker, HoldsNoMoreThanItsTicketsWhileTheControlThreadIsAway) {
