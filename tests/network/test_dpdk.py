@@ -162,6 +162,16 @@ class Forwarder(unittest.TestCase):
         for worker in workers:
             self.assertGreater(min(worker["sent"], worker["held"], worker["dropped"]), 0, workers)
 
+    def test_a_flood_that_allows_ecn_is_marked_in_both_headers_and_still_capped(self):
+        self.start_region("10Mbps")
+        self.offer(6000, 1500, DSCP | ECT)
+        arrivals = self.collect()
+        self.assertLessEqual(most_in_a_second(arrivals), 1010)
+        for each in arrivals:
+            self.assertIn(each.tos, (DSCP | ECT, DSCP | CE))
+            self.assertEqual(each.datagram, datagram(each.flow, each.number, each.tos))
+        self.assertEqual({each.flow % 2 for each in arrivals if each.tos == DSCP | CE}, {0, 1})
+
 
 def lay_links():
     """The kernel has no address on dpdk0, so it leaves that link's frames to the forwarder."""
