@@ -325,7 +325,7 @@ class Judge:
                 wait = min(end, self.record.end) - begin
                 self.verdict.most('longest wait to join, s', wait)
                 if wait > JOINS:
-                    self.report('roster', who, begin, f'forwarded nothing for {wait:.2f} s although added')
+                    self.report('joining', who, begin, f'forwarded nothing for {wait:.2f} s although added')
 
     def check_holds(self) -> None:
         """Between hosts, the paths' own delay is unknown, so this is for one host."""

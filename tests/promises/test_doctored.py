@@ -107,7 +107,7 @@ class Doctored(unittest.TestCase):
     def test_added_server(self) -> None:
         self.record.faults = [Fault(-9, -9, 'drain', ['s3']), Fault(4, 4.01, 'add', ['s3'])]
         self.expect(set(), lambda at, server: 0.98 if at > 7.9 else 1.3 * (server < 3))
-        self.expect({'roster'}, lambda at, server: 0.98 if at > 8.1 else 1.3 * (server < 3))
+        self.expect({'joining'}, lambda at, server: 0.98 if at > 8.1 else 1.3 * (server < 3))
 
     def test_safe_share_follows_the_roster(self) -> None:
         self.record.faults = [Fault(-9, -9, 'drain', ['s3']), cut(4, 's0')]
