@@ -21,6 +21,7 @@ import traffic
 import whole
 import workload
 from judge import judge
+from verdict import STARVED
 
 
 def address(text: str) -> traffic.Address:
@@ -162,7 +163,8 @@ def main() -> int:
     for name, figure in sorted(verdict.figures().items()):
         print(f'{name}: {round(figure, 4)}')
     for promise, findings in verdict.broken.items():
-        print(f'BROKEN, {promise}, {len(findings)} times', *findings[:8], sep='\n  ')
+        word, shown = ('missed', 2) if promise.endswith(STARVED) else ('BROKEN', 8)
+        print(f'{word}, {promise}, {len(findings)} times', *findings[:shown], sep='\n  ')
     for reason in verdict.invalid:
         print(f'invalid: {reason}')
     print(['every promise held', 'a promise broke', 'the run was invalid'][verdict.exit_code()])

@@ -6,13 +6,14 @@ import multiprocessing
 from bisect import bisect_left, bisect_right
 from collections import Counter, defaultdict
 from dataclasses import dataclass, field
+from operator import itemgetter
 from typing import Iterable, Iterator
 
 import history
 import reach
 import service
 from record import NEVER, UNLIMITED, Change, Flow, Packets, Record, is_ceiling
-from verdict import Verdict
+from verdict import STARVED, Verdict
 
 LEASE = GRACE = 0.4
 UNCAPPED_FOR = 1.0
@@ -27,6 +28,8 @@ STEP = 0.002
 BLIND = 0.9
 # A train over this part of a second's cap is huge. Its cap is owed no floor.
 HUGE = 0.025
+# The host is starved while a node waits this part of its time for a core, and a free packet takes this long.
+STARVED_PART, STARVED_LAG = 0.3, 0.03
 
 Lane = tuple[str, str]
 Arrival = tuple[float, float, int, int]  # the earliest and the latest that it left its server, bytes, server
@@ -82,6 +85,7 @@ class Judge:
             change.group for change in record.changes if UNLIMITED in (change.cap, change.egress_cap)}
         self.capped = [some for flow, some in zip(record.flows, packets) if flow.size > NEXT_TO_NOTHING
                        and any(group in always_capped for group, _ in self.lanes_of(flow))]
+        self.free = [some for flow, some in zip(record.flows, packets) if not self.lanes_of(flow)]
         self.timeline = reach.periods(record, self.first_capped_packet)
         self.reachable = [reach.spans(self.timeline, lambda p: s in p.reachable)
                           for s in range(record.servers)]
@@ -246,23 +250,36 @@ class Judge:
         scored = list(shares)
         if scored:
             self.verdict.totals[f'{promise}, seconds scored'] += len(scored) * STEP
-            share, at = min(scored)
-            self.verdict.least(f'{promise}, emptiest second', share)
-            if share < 0.9 and 'huge' not in promise:
-                self.report(promise, lane, at, f'{share:.2%} {why}; {self.lag(at, at + 1)}')
+            self.verdict.least(f'{promise}, emptiest second', min(scored)[0])
+            if 'huge' not in promise:
+                # The emptiest of those that start in each tenth of a second, emptiest first.
+                misses = {round(at, 1): (share, at) for share, at in sorted(scored)[::-1] if share < 0.9}
+                self.report_late(promise, lane, [(at, at + 1, f'{share:.2%} {why}')
+                                                 for share, at in sorted(misses.values())])
 
-    def lag(self, begin: float, end: float) -> str:
-        """Packets in no group are never held, so their delay shows a host that is short of CPU time."""
-        free = (packets for flow, packets in zip(self.record.flows, self.packets)
-                if not self.moves(flow.src) and not self.moves(flow.dst))
-        delays = [packets.arrived[i] - packets.sent[i] for packets in free
-                  for i in range(bisect_left(packets.sent, begin), bisect_left(packets.sent, end))
-                  if packets.arrived[i] != NEVER]
-        waits: Counter[str] = Counter()
-        for at, node, waited in self.record.waits:
-            waits[node] += waited * (begin <= at <= end + 0.1)
-        return f'packets in no group took up to {1e3 * max(delays, default=0):.0f} ms' + ''.join(
-            f', and {node} waited {1e3 * waited:.0f} ms for a core' for node, waited in waits.most_common(1))
+    def report_late(self, promise: str, lane: Lane, misses: list[tuple[float, float, str]]) -> None:
+        """Reports the first miss that a starved host explains, and the first that it does not."""
+        seen = set()
+        for begin, end, text in misses:
+            lag, (node, waited) = self.lag(begin, end), self.longest_wait(begin, end)
+            name = promise + STARVED * (lag > STARVED_LAG and waited > STARVED_PART * (end - begin))
+            if name not in seen:
+                seen.add(name)
+                self.report(name, lane, begin, f'{text}; packets in no group took up to {1e3 * lag:.0f} ms, '
+                            f'and {node} waited {1e3 * waited:.0f} ms for a core')
+
+    def lag(self, begin: float, end: float) -> float:
+        """Packets in no group are never held, so their delay shows a server that did not run."""
+        return max((packets.arrived[i] - packets.sent[i] for packets in self.free
+                    for i in range(bisect_left(packets.sent, begin), bisect_left(packets.sent, end))
+                    if packets.arrived[i] != NEVER), default=0)
+
+    def longest_wait(self, begin: float, end: float) -> tuple[str, float]:
+        waits = Counter({'no node': 0.0})
+        first, last = (bisect_left(self.record.waits, at, key=itemgetter(0)) for at in (begin, end + 0.1))
+        for _, node, waited in self.record.waits[first:last]:
+            waits[node] += waited
+        return waits.most_common(1)[0]
 
     def check_floors(self, lane: Lane, load: Load) -> None:
         arrivals = load.counted + load.doubtful
@@ -312,8 +329,8 @@ class Judge:
                 self.verdict.totals.update({'no cap, packets scored': len(owed), 'no cap, lost': len(lost)})
                 if len(lost) > self.record.overflowed:
                     at = packets.sent[lost[0]]
-                    self.report('no cap', (flow.src, flow.dst), at, f's{packets.server[lost[0]]} lost the '
-                                f'first of {len(lost)} packets; {self.lag(at, at + 1)}')
+                    text = f's{packets.server[lost[0]]} lost the first of {len(lost)} packets'
+                    self.report_late('no cap', (flow.src, flow.dst), [(at - 1, at, text)])
 
     def check_roster(self) -> None:
         for server in range(self.record.servers):
@@ -335,15 +352,16 @@ class Judge:
         ] for server in range(self.record.servers)]
         for flow, packets in zip(self.record.flows, self.packets):
             huge = 8 * flow.size * flow.train > HUGE * self.least_cap(flow)
-            hold, at, server = 0.0, 0.0, 0
-            for via, sent, arrived in zip(packets.server, packets.sent, packets.arrived):
-                if hold < arrived - sent < NEVER:
-                    if not any(begin <= arrived and sent <= end for begin, end in frozen[via]):
-                        hold, at, server = arrived - sent, sent, via
-            self.verdict.most(f'longest hold{" of a huge train" * huge}, s', hold)
-            if hold > (LONGEST_HUGE_HOLD if huge else LONGEST_HOLD):
-                self.report('hold', (flow.src, flow.dst), at, f's{server} held a packet for {hold:.3f} s; '
-                            f'{self.lag(at, at + hold)}')
+            longest, late = 0.0, []
+            limit = LONGEST_HUGE_HOLD if huge else LONGEST_HOLD
+            for server, sent, arrived in zip(packets.server, packets.sent, packets.arrived):
+                if min(longest, limit) < arrived - sent < NEVER:
+                    if not any(begin <= arrived and sent <= end for begin, end in frozen[server]):
+                        longest = max(longest, arrived - sent)
+                        if arrived - sent > limit:
+                            late.append((sent, arrived, f's{server} held a packet {arrived - sent:.3f} s'))
+            self.verdict.most(f'longest hold{" of a huge train" * huge}, s', longest)
+            self.report_late('hold', (flow.src, flow.dst), sorted(late, key=lambda miss: miss[0] - miss[1]))
 
     def check_order(self) -> None:
         for flow, packets in zip(self.record.flows, self.packets):

@@ -21,6 +21,7 @@ def cut(at: float, node: str) -> Fault:
 class Doctored(unittest.TestCase):
     def setUp(self) -> None:
         self.record = Record(SERVERS, 3, 0, 0, SECONDS, True)
+        self.others: list[Packets] = []
         self.record.flows = [Flow('198.51.100.7', '100.64.0.1', SIZE, 2 * CAP, False, [(0, [0, 1, 2, 3])])]
         self.record.changes = [Change(-3, -3, 'g', CAP, 'strict'), Change(-3, -3, 'g', address='100.64.0.1')]
 
@@ -34,7 +35,7 @@ class Doctored(unittest.TestCase):
             packets.server.append(server)
             packets.sent.append(at)
             packets.arrived.append(at + delay(at) if passes else NEVER)
-        return judge(self.record, [packets])
+        return judge(self.record, [packets, *self.others])
 
     def expect(self, promises: set[str], *rules: Callable, **named_rules: Callable) -> int:
         verdict = self.verdict(*rules, **named_rules)
@@ -265,6 +266,19 @@ class Doctored(unittest.TestCase):
         self.assertEqual(self.expect(set()), 2)
         self.assertEqual(self.expect({'floor'}, lambda at, _: 0.8), 2)
         self.assertEqual(self.expect({'strict cap'}, lambda at, _: 1.1 if at < 1 else 0.98), 1)
+
+    def test_a_starved_host_voids_a_floor_only_on_both_kinds_of_evidence(self) -> None:
+        def rate(at: float, _: int) -> float:
+            return 0 if 5 < at < 5.2 else 0.98
+        self.record.flows.append(Flow('192.0.2.1', '192.0.2.2', 100, 800, False, [(0, [0])]))
+        self.others = [Packets([0], [5.1], [5.15])]
+        self.assertEqual(self.expect({'floor'}, rate), 1)
+        self.record.waits = [(5.15, 's0', 0.4)]
+        self.assertEqual(self.expect({'floor on a starved host'}, rate), 2)
+        self.assertEqual(self.expect({'floor on a starved host', 'floor'},
+                                     lambda at, _: rate(at, _) * rate(at - 4, _)), 1)
+        self.others[0].arrived = [5.11]
+        self.assertEqual(self.expect({'floor'}, rate), 1)
 
     def test_histories(self) -> None:
         good = [Call(0, 1, 'k', True, 201, 'a', 5), Call(2, 6, 'k', True, 200, 'b', 7),

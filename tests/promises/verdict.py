@@ -6,6 +6,7 @@ from functools import partial
 
 # The checker's own losses can fake a breach of these. They can only hide a breach of the others.
 LOWER_BOUNDS = {'floor', 'safe share floor', 'outage floor', 'room under the cap', 'no cap', 'joining'}
+STARVED = ' on a starved host'
 
 
 @dataclass
@@ -35,6 +36,7 @@ class Verdict:
         return self.highs | self.lows | self.totals
 
     def exit_code(self) -> int:
-        if self.invalid and not set(self.broken) - LOWER_BOUNDS:
-            return 2
-        return 1 if self.broken else 0
+        proved = {promise for promise in self.broken if not promise.endswith(STARVED)}
+        if proved - (LOWER_BOUNDS if self.invalid else set()):
+            return 1
+        return 2 if self.invalid or self.broken else 0
