@@ -156,11 +156,13 @@ Fit Account::fit(Instant now, ServerIndex server, const Ask& ask) {
   const ServerView& view = fleet_.servers[server];
   // A backlog from a time without an owner says nothing of the load, and has waited for too long to be
   // dropped now.
-  const bool is_backlog = ask.parts.front().demand == 0 && !fairness_.full;
+  const bool is_backlog = ask.age > 0s && !fairness_.full;
   Duration queue = is_backlog ? tuning::kLongestHold : shaper_.limits().queue;
   // The server must still be holding the packet when its token comes.
   const Duration hold = fairness_.huge_trains ? tuning::kLongestHugeHold : tuning::kLongestHold;
-  queue = std::min(queue, hold - std::min(view.round_trip, tuning::kFarRoundTrip) - tuning::kTimerSlack);
+  queue = std::min(queue,
+                   hold - ask.age - std::min(view.round_trip, tuning::kFarRoundTrip) - tuning::kTimerSlack);
+  if (queue < 0s) return Fit::kNoRoom;
   // On a cap with room, the pool can count on getting the share that it lacks.
   if (!fairness_.full) {
     const double capacity = bytes_per_second(kLedgerLimit - stranded_ + ledger_.overdraft(), rate_);

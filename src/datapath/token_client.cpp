@@ -17,14 +17,14 @@ constexpr double kMostRunBytes = 1 << 28;
   return bytes;
 }
 
-[[nodiscard]] Ask describe(const Path& path, const Packet& first, std::uint32_t bytes, bool is_fresh) {
-  Ask ask{.bytes = bytes, .precedence = first.precedence, .in_train = first.in_train};
+[[nodiscard]] Ask describe(const Path& path, const Packet& first, std::uint32_t bytes, Duration age) {
+  Ask ask{.bytes = bytes, .precedence = first.precedence, .age = age, .in_train = first.in_train};
   for (std::size_t i = 0; i < path.size; ++i) {
     if (!has(first.unplaced, i)) continue;
     Gate& gate = path[i];
     // Asks count for their own bytes, and the first also for those that were dropped unasked.
     const double demand =
-        std::min(gate.unasked_demand + (is_fresh ? bytes * first.weights[i] : 0), kMostRunBytes);
+        std::min(gate.unasked_demand + (age == 0s ? bytes * first.weights[i] : 0), kMostRunBytes);
     ask.parts.push_back(
         {gate.cap, static_cast<std::uint32_t>(demand), gate.fairness_version, first.key_at(gate)});
     gate.unasked_demand = 0;
@@ -38,7 +38,7 @@ void TokenClient::want(Queue& queue) {
   if (!std::exchange(queue.ask_due, true)) due_.push_back(queue.key);
 }
 
-void TokenClient::ask(Instant fresh_since, absl::FunctionRef<void(const Ask&)> send) {
+void TokenClient::ask(Instant now, Duration gap, absl::FunctionRef<void(const Ask&)> send) {
   Queue* const queue = queues_.find(due_.front());
   due_.pop_front();
   if (queue == nullptr || !std::exchange(queue->ask_due, false)) return;
@@ -66,7 +66,8 @@ void TokenClient::ask(Instant fresh_since, absl::FunctionRef<void(const Ask&)> s
   }
   for (std::size_t i = first_new; i < asks_.size(); ++i) {
     const HeldPacket& first = queues_[asks_[i].packets.front()];
-    send(describe(queue->path, first, asks_[i].token.bytes, first.arrived >= fresh_since));
+    const Duration age = now - first.arrived;
+    send(describe(queue->path, first, asks_[i].token.bytes, age > gap + tuning::kOverdue ? age : 0s));
   }
   if (next != kNoTicket) want(*queue);
 }

@@ -33,8 +33,8 @@ class TokenClient {
   [[nodiscard]] bool has_asks() const { return !due_.empty(); }
 
   // Makes the asks of the queue that has waited longest. A long one takes several turns.
-  // Packets from before `fresh_since` are a backlog, and do not count as demand.
-  void ask(Instant fresh_since, absl::FunctionRef<void(const Ask&)> send);
+  // Packets that are well over `gap` old are a backlog, and do not count as demand.
+  void ask(Instant now, Duration gap, absl::FunctionRef<void(const Ask&)> send);
 
   // Null if the packet has none.
   [[nodiscard]] OpenAsk* ask_of(const HeldPacket& packet) { return find(packet.ask); }

@@ -53,6 +53,7 @@ struct Ask {
   absl::InlinedVector<Part, 2> parts;
   std::uint32_t bytes = 0;
   Precedence precedence;
+  Duration age{};         // Of a backlog; 0 if it was asked for at once.
   bool in_train = false;  // It came with the packets of the ask before.
 };
 

@@ -31,10 +31,10 @@ namespace {
   // second.
   const double spread =
       std::clamp(tuning::kSpreadLoss / to_seconds(round_trip + tuning::kPoolQueue), 1.2, 3.0) * cap;
-  return {batches + tuning::kLumpy * cap + catching_up,
+  return {catching_up,
           std::min(longest,
                    from_seconds(std::min(2 * buffer, tuning::kMostHeldBytes / 3.0) / std::max(1.0, share))),
-          asked.train, spread};
+          asked.train, spread, tuning::kLongestCatchUp};
 }
 
 class Division {

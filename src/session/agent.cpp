@@ -205,7 +205,8 @@ Instant Agent::news_due() const {
   if (!session_->welcomed || session_->link.congested()) return kNever;
   const TokenClient& tokens = policer_.tokens();
   Instant due = kNever;
-  if (tokens.has_receipts()) due = tokens.receipts_since() + tuning::kAcknowledgementDelay;
+  // Until its receipt comes, a token keeps its pool from being cut. Most find a frame of asks to ride on.
+  if (tokens.has_receipts()) due = tokens.receipts_since() + frame_gap_;
   if (tokens.has_asks() || policer_.gates().has_reports()) due = std::min(due, next_news_);
   // News rides on any frame that is leaving.
   return due == kNever ? kNever : std::min(due, session_->link.next_departure());
@@ -223,7 +224,7 @@ void Agent::add_news(Instant now) {
       if (const std::optional<Report> report = gates.next_report(now)) add(*report);
     }
     if (!tokens.has_asks()) continue;
-    tokens.ask(now - gap - tuning::kOverdue, [&](const Ask& ask) {
+    tokens.ask(now, gap, [&](const Ask& ask) {
       TokenCodec::write(ask, link);
       ++stats_.token_requests;
     });

@@ -1,6 +1,6 @@
 // Asks, answers and receipts are lists of small numbers, with the lowest bits first here:
 //
-//   ask      priority:2 markable:1 in_train:1 parts-1:2, bytes, and for each part:
+//   ask      priority:2 markable:1 in_train:1 parts-1:2 has_age:1, bytes, [age in ms], and for each part:
 //            has_demand:1 has_fairness:1 cap, [demand], [fairness version, member key]
 //   answer   fit:2 step, and then the refusing part, or the milliseconds of debt
 //   receipt  used:1 step
@@ -62,6 +62,7 @@ void write(const MemberParts& parts, wire::MemberParts& out) {
   const std::uint32_t head = words.next();
   Ask ask{.bytes = words.next(),
           .precedence = {std::min(static_cast<Priority>(head & 3U), Priority::kLight), (head & 4U) != 0},
+          .age = (head & 64U) != 0 ? std::min<Duration>(1ms * words.next(), kLongestSpan) : 0s,
           .in_train = (head & 8U) != 0};
   for (std::uint32_t i = 0; i <= (head >> 4U & 3U); ++i) {
     const std::uint32_t word = words.next();
@@ -155,10 +156,12 @@ Advice read(const wire::SliceAdvice& in) {
 }
 
 void TokenCodec::write(const Ask& ask, Link& link) {
-  Words& words = *link.batch(kWordBytes * (2 + 3 * ask.parts.size())).mutable_asks();
+  Words& words = *link.batch(kWordBytes * (3 + 4 * ask.parts.size())).mutable_asks();
   words.Add(static_cast<std::uint32_t>(ask.precedence.priority) | (ask.precedence.markable ? 4U : 0U) |
-            (ask.in_train ? 8U : 0U) | static_cast<std::uint32_t>(ask.parts.size() - 1) << 4U);
+            (ask.in_train ? 8U : 0U) | (ask.age > 0s ? 64U : 0U) |
+            static_cast<std::uint32_t>(ask.parts.size() - 1) << 4U);
   words.Add(ask.bytes);
+  if (ask.age > 0s) words.Add(static_cast<std::uint32_t>(ask.age / 1ms));
   for (const Ask::Part& part : ask.parts) {
     const bool has_demand = part.demand != ask.bytes;
     const bool has_fairness = part.fairness != kNoFairness;

@@ -129,7 +129,7 @@ class PolicerStory : public testing::Test {
   std::vector<Ask> take_asks() {
     std::vector<Ask> asks;
     while (policer.tokens().has_asks())
-      policer.tokens().ask(kLongAgo, [&](const Ask& ask) { asks.push_back(ask); });
+      policer.tokens().ask(now, 1s, [&](const Ask& ask) { asks.push_back(ask); });
     return asks;
   }
   void lend(AskId ask, Duration life = 5ms, Fit fit = Fit::kRoom) {

@@ -81,6 +81,7 @@ TEST_F(PlanStory, OnlyHugeTrainsMayWaitLongerThanThePromise) {
   situation.cap = Rate{10'000'000};
   for (const double lump : {0.01, 0.02, 0.12}) {
     situation.pooled = situation.asked = {.rate = 1.1 * cap(), .lump = lump * cap(), .train = lump * cap()};
+    situation.huge_trains = lump > 0.025;
     const Plan plan = settle();
     EXPECT_EQ(plan.fairness.huge_trains, lump > 0.025);
     EXPECT_GT(plan.pool.queue, from_seconds(lump));
