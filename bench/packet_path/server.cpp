@@ -40,7 +40,7 @@ void Server::set_cap(Instant now, GroupId group, Rate cap) {
 
 void Server::serve(Instant now) {
   desk_.catch_up(now);
-  self_.agent.set_standing(now, standing_);
+  self_.agent.set_lease_terms(now, terms_);
   for (const wire::SliceMessage& message : std::exchange(inbox_, {})) self_.agent.receive(now, message);
   desk_.take_requests(now, [](const Charge&) {});
   desk_.release(now);
@@ -62,13 +62,13 @@ void Server::serve_region(Instant now) {
   if (renews) {
     next_renewal_ = now + kRenewalGap;
     const Instant until = now + kLeaseLength;
-    standing_ = {.lease = 1,
-                 .lease_until = until,
-                 .vouched_until = until,
-                 .short_lease = 1,
-                 .short_lease_until = until,
-                 .ballot = kMaxNodeIndex};
-    owner_.set_mandate(now, {.ballot = standing_.ballot, .until = until, .vouched_until = until});
+    terms_ = {.lease = 1,
+              .lease_until = until,
+              .vouched_until = until,
+              .short_lease = 1,
+              .short_lease_until = until,
+              .ballot = kMaxNodeIndex};
+    owner_.set_owner_lease(now, {.ballot = terms_.ballot, .until = until, .vouched_until = until});
   }
   for (const auto& [to, message] : std::exchange(others_mail_, {})) {
     if (to.role == Role::kServer) {
@@ -79,7 +79,7 @@ void Server::serve_region(Instant now) {
   }
   if (now >= owner_.next_deadline()) owner_.tick(now);
   for (std::size_t i = 1; i < members_.size(); ++i) {
-    if (renews) members_[i].agent.set_standing(now, standing_);
+    if (renews) members_[i].agent.set_lease_terms(now, terms_);
     if (now >= members_[i].agent.next_deadline()) members_[i].agent.tick(now);
   }
 }

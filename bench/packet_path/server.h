@@ -46,7 +46,7 @@ class Server : private Outbox {
   SliceService owner_{allocator_id(0), *this};
   std::vector<wire::SliceMessage> inbox_;
   std::vector<std::pair<NodeId, wire::SliceMessage>> others_mail_;
-  Standing standing_;
+  LeaseTerms terms_;
   Instant next_renewal_ = kLongAgo;
   Instant next_collection_ = kLongAgo;
   std::vector<Usage> usage_;

@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "allocate/bounded_plan.h"
-#include "lease/standing.h"
+#include "lease/terms.h"
 
 namespace tidegate {
 

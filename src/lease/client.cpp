@@ -56,28 +56,27 @@ Override LeaseClient::override(Instant now) const {
   return {override_mode_, override_until_ == kNever ? 0s : override_until_ - now};
 }
 
-// Brings the rest of the Standing in line with whatever has just changed.
+// Brings the rest of the LeaseTerms in line with whatever has just changed.
 void LeaseClient::settle(Instant now) {
-  Standing& standing = context_.standing;
+  LeaseTerms& terms = context_.terms;
   recovery_.update(now, current_until() - at_most(lease::kMaxConfigLag), now < seeker_.proved_until());
   context_.override = override(now);
   const OverrideMode mode = context_.override.mode;
 
   // A little at a time, so that it ends soon after a lease or the operator's next word.
-  if (mode == OverrideMode::kEvenShares && now >= standing.lease_until && now >= recovery_.seeks_from()) {
-    standing.headless_until =
-        std::max(standing.headless_until, std::min(override_until_, now + lease::kLongestPledge));
+  if (mode == OverrideMode::kEvenShares && now >= terms.lease_until && now >= recovery_.seeks_from()) {
+    terms.headless_until =
+        std::max(terms.headless_until, std::min(override_until_, now + lease::kLongestPledge));
   }
-  has_had_even_share_ |= now < standing.headless_until;
-  standing.uncapped_until =
-      is_active() ? std::max({standing.lease_until + kGraceLength, standing.headless_until, current_until()})
+  has_had_even_share_ |= now < terms.headless_until;
+  terms.uncapped_until =
+      is_active() ? std::max({terms.lease_until + kGraceLength, terms.headless_until, current_until()})
                   : kLongAgo;
 
   // Full service begins only once the owner knows of the lease.
-  if (greeted_ || now < standing.open_from)
-    standing.open_from = std::min(standing.lease_until, standing.vouched_until);
+  if (greeted_ || now < terms.open_from) terms.open_from = std::min(terms.lease_until, terms.vouched_until);
   const bool opens = mode == OverrideMode::kForwardAll || mode == OverrideMode::kTrial;
-  standing.open_until = opens && !is_leaving() ? override_until_ : kLongAgo;
+  terms.open_until = opens && !is_leaving() ? override_until_ : kLongAgo;
 }
 
 void LeaseClient::receive(Instant now, NodeId from, const wire::LeaseMessage& message) {
@@ -111,15 +110,15 @@ void LeaseClient::deliver_own(Instant now) {
 
 // Every vouch that this process or an earlier one has given ends by then.
 Instant LeaseClient::seeks_from() const {
-  const Standing& standing = context_.standing;
+  const LeaseTerms& terms = context_.terms;
   if (!context_.roster.contains(context_.self)) return kNever;
-  if (standing.lease == 0) return recovery_.seeks_from();
+  if (terms.lease == 0) return recovery_.seeks_from();
   return holder_.vouches_until();
 }
 
 // Early enough for an attestation to take over from the owner's word without a gap.
 Instant LeaseClient::attests_from() const {
-  return std::max(context_.standing.lease_until, holder_.current_until() - lease::kMaxConfigLag / 2);
+  return std::max(context_.terms.lease_until, holder_.current_until() - lease::kMaxConfigLag / 2);
 }
 
 Instant LeaseClient::current_until() const {
@@ -130,7 +129,7 @@ void LeaseClient::pledge(Instant now, NodeId collector, const wire::PledgeReques
   // Replicas answer before they can lease, so a long pledge runs down while they elect an owner.
   const Duration wanted = holder_.hears_majority(now) ? 0s : micros(request.wanted_us());
   const Duration length = std::clamp(wanted, lease::kPledgeLength, lease::kLongestPledge);
-  context_.standing.pledged_until = std::max(context_.standing.pledged_until, now + length);
+  context_.terms.pledged_until = std::max(context_.terms.pledged_until, now + length);
   wire::Pledges& pledge = *pledges_.message().mutable_pledge();
   pledge.set_echo(request.stamp());
   pledge.set_hold_us(lease::to_wire(length));
@@ -158,12 +157,12 @@ Instant LeaseClient::next_deadline() const {
 }
 
 Footing LeaseClient::footing(Instant now) const {
-  const Standing& standing = context_.standing;
-  if (now < standing.lease_until) return Footing::kLeased;
+  const LeaseTerms& terms = context_.terms;
+  if (now < terms.lease_until) return Footing::kLeased;
   if (is_leaving()) return Footing::kStopped;
-  if ((standing.lease == 0 && !has_had_even_share_) || !is_active()) return Footing::kStarting;
-  if (now < standing.headless_until) return Footing::kHeadless;
-  return now < standing.lease_until + kGraceLength ? Footing::kGrace : Footing::kAlone;
+  if ((terms.lease == 0 && !has_had_even_share_) || !is_active()) return Footing::kStarting;
+  if (now < terms.headless_until) return Footing::kHeadless;
+  return now < terms.lease_until + kGraceLength ? Footing::kGrace : Footing::kAlone;
 }
 
 bool LeaseClient::is_leaving() const {
@@ -174,7 +173,7 @@ bool LeaseClient::is_leaving() const {
 // One that has just started first gets its chance of a lease or an even share.
 bool LeaseClient::is_last_resort(Instant now) const {
   return is_active() && now < attestations_.none_enforces_as_of() + at_most(lease::kMaxConfigLag) &&
-         (context_.standing.lease != 0 ||
+         (context_.terms.lease != 0 ||
           now - lease::kPledgeLength >= std::max(recovery_.seeks_from(), recovery_.pledges_from()));
 }
 

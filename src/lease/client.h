@@ -13,7 +13,7 @@
 
 namespace tidegate {
 
-// A server's half of the lease protocol. Any call that is not const may change standing().
+// A server's half of the lease protocol. Any call that is not const may change terms().
 class LeaseClient {
  public:
   // `seed` must differ at each start.
@@ -36,7 +36,7 @@ class LeaseClient {
   // For a planned stop: the lease runs out within L.
   void stop_renewing() { holder_.stop_renewing(); }
 
-  // Whether the owner under the Standing's ballot has heard what this server holds.
+  // Whether the owner under the LeaseTerms' ballot has heard what this server holds.
   void set_greeted(Instant now, bool greeted);
 
   // Replaces the operator's last word. kTrial stays for good, whatever is set later.
@@ -52,7 +52,7 @@ class LeaseClient {
   void tick(Instant now, bool ready);
   [[nodiscard]] Instant next_deadline() const;
 
-  [[nodiscard]] const Standing& standing() const { return context_.standing; }
+  [[nodiscard]] const LeaseTerms& terms() const { return context_.terms; }
   [[nodiscard]] Footing footing(Instant now) const;
   [[nodiscard]] bool has_current_config(Instant now) const { return now < current_until(); }
 

@@ -70,7 +70,7 @@ void Election::on_canvass(Instant now, NodeId from, const wire::Canvass& canvass
 
 void Election::on_support(Instant now, NodeId from, const wire::Support& support) {
   const auto asked = stamper_.read(now, support.echo());
-  if (!asked || now - *asked >= kMandateLength) return;
+  if (!asked || now - *asked >= kOwnerLeaseLength) return;
   supported_at_[from] = now;
   highest_ = std::max(highest_, support.promised());
 }

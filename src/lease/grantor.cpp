@@ -11,7 +11,7 @@ namespace {
 // Early enough for the owner to time a roll call for the moment when the silence reaches L.
 constexpr Duration kReportedSilence = kLeaseLength / 2;
 
-// Keeps a reply within one datagram, so that a mandate never waits behind a bulk transfer.
+// Keeps a reply within one datagram, so that an owner lease never waits behind a bulk transfer.
 constexpr int kSilencesPerReply = 128;
 
 // A new owner waits for the last server, so one lost notice would hold up the region for a heartbeat.

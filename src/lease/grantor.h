@@ -10,8 +10,8 @@
 #include "lease/roster.h"
 #include "lease/sender.h"
 #include "lease/stamper.h"
-#include "lease/standing.h"
 #include "lease/tally.h"
+#include "lease/terms.h"
 #include "lease/timing.h"
 #include "lease/version_bound.h"
 

@@ -62,9 +62,9 @@ void Holder::on_answer(Instant now, NodeId from, const wire::HeartbeatAnswer& an
   const VersionBound bound = VersionBound::read(*sent, answer.bound());
   bound_.offer(bound.version, bound.as_of, context_.version);
 
-  Standing& standing = context_.standing;
-  standing.ballot = std::max(standing.ballot, answer.ballot());
-  standing.vouched_until = std::max(standing.vouched_until, holds_until(*sent, answer.vouched_us()));
+  LeaseTerms& terms = context_.terms;
+  terms.ballot = std::max(terms.ballot, answer.ballot());
+  terms.vouched_until = std::max(terms.vouched_until, holds_until(*sent, answer.vouched_us()));
   if (answer.counted()) extend_lease(now, *seat, *sent, answer);
   update_renewal();
   choose_route(now);
@@ -78,7 +78,7 @@ bool Holder::has_clock_stopped(Instant now, Instant sent, const Link& link,
                          !Stamper::follows(link.echo, answer.stamp()) && link.echo != answer.stamp();
   if (restarted && shows_stopped_clock(now - link.answered, answer.up_us())) return true;
   // On running clocks, nobody is vouched for and headless at once.
-  return now < std::min(holds_until(sent, answer.vouched_us()), context_.standing.headless_until);
+  return now < std::min(holds_until(sent, answer.vouched_us()), context_.terms.headless_until);
 }
 
 void Holder::on_reminder(Instant now, NodeId from, const wire::Reminder& reminder) {
@@ -92,9 +92,9 @@ void Holder::on_reminder(Instant now, NodeId from, const wire::Reminder& reminde
 }
 
 void Holder::revoke(Instant now) {
-  Standing& standing = context_.standing;
-  standing.lease_until = std::min(standing.lease_until, now - kGraceLength);
-  standing.short_lease_until = standing.vouched_until = standing.headless_until = kLongAgo;
+  LeaseTerms& terms = context_.terms;
+  terms.lease_until = std::min(terms.lease_until, now - kGraceLength);
+  terms.short_lease_until = terms.vouched_until = terms.headless_until = kLongAgo;
   context_.stamper.void_stamps(now);
   std::ranges::fill(links_, Link{});
   counts_.clear();
@@ -113,7 +113,7 @@ void Holder::beat_soon(Instant now) {
 // A lease that will not last does harm: the owner can neither talk to the server nor take its share back. So
 // a new lease needs quick answers, and after a brief one, it needs nearly all of them too.
 void Holder::judge_path(Instant now, Instant sent, bool counts, Link& link) const {
-  const Instant lease_until = context_.standing.lease_until;
+  const Instant lease_until = context_.terms.lease_until;
   const bool lasting = now < lease_until && now - lease_won_ > kLeaseLength;
   if (sent <= link.recent.front() || (!lasting && now - sent > kMaxRoundTrip)) return;
   std::ranges::rotate(link.recent, link.recent.end() - 1);
@@ -131,9 +131,9 @@ void Holder::judge_path(Instant now, Instant sent, bool counts, Link& link) cons
 
 void Holder::on_takeover(Instant now, NodeId from, const wire::Takeover& takeover) {
   const auto seat = quorum_.seat_of(from);
-  Standing& standing = context_.standing;
-  if (!seat || takeover.ballot() < standing.ballot) return;
-  standing.ballot = takeover.ballot();
+  LeaseTerms& terms = context_.terms;
+  if (!seat || takeover.ballot() < terms.ballot) return;
+  terms.ballot = takeover.ballot();
   links_[*seat].relays = takeover.ballot();
   links_[*seat].relays_as_of = now;
   choose_route(now);
@@ -142,14 +142,13 @@ void Holder::on_takeover(Instant now, NodeId from, const wire::Takeover& takeove
 
 void Holder::extend_lease(Instant now, std::size_t counter, Instant sent,
                           const wire::HeartbeatAnswer& answer) {
-  Standing& standing = context_.standing;
+  LeaseTerms& terms = context_.terms;
   const Instant until = sent + at_most(kLeaseLength);
-  const Instant to_beat = std::max(now, standing.lease_until);
+  const Instant to_beat = std::max(now, terms.lease_until);
   if (until <= to_beat || sent <= waived_through_) return;
   std::erase_if(counts_, [&](const Count& count) { return count.until <= to_beat; });
   counts_.push_back({counter, until, sent - micros(answer.counted_for_us())});
-  const Instant renewed_by =
-      now < standing.lease_until ? standing.lease_until - at_most(kLeaseLength) : kNever;
+  const Instant renewed_by = now < terms.lease_until ? terms.lease_until - at_most(kLeaseLength) : kNever;
   const auto counted = [&](std::size_t seat) {
     const auto extends = [&](const Count& count) {
       return count.seat == seat && count.until == until && count.unbroken_from <= renewed_by;
@@ -157,8 +156,8 @@ void Holder::extend_lease(Instant now, std::size_t counter, Instant sent,
     return std::ranges::any_of(counts_, extends) ? until : kLongAgo;
   };
   if (quorum_.latest(counted) != until) return;
-  if (now >= standing.lease_until) standing.lease = begin_lease(now);
-  standing.lease_until = until;
+  if (now >= terms.lease_until) terms.lease = begin_lease(now);
+  terms.lease_until = until;
   vouches_until_ = until + kPledgeDelay;
   renewed_at_ = now;
   if (renewed_by != kNever) renewal_wait_.note(now, now - renewed_by);
@@ -166,10 +165,10 @@ void Holder::extend_lease(Instant now, std::size_t counter, Instant sent,
 }
 
 void Holder::extend_short_lease(Instant now, Instant until) {
-  Standing& standing = context_.standing;
-  if (until <= std::max(now, standing.short_lease_until)) return;
-  if (now >= standing.short_lease_until) ++standing.short_lease;
-  standing.short_lease_until = until;
+  LeaseTerms& terms = context_.terms;
+  if (until <= std::max(now, terms.short_lease_until)) return;
+  if (now >= terms.short_lease_until) ++terms.short_lease;
+  terms.short_lease_until = until;
 }
 
 std::uint64_t Holder::begin_lease(Instant now) {
@@ -182,7 +181,7 @@ void Holder::set_greeted(Instant now, bool greeted) {
 }
 
 void Holder::note_progress(Instant now) {
-  if (greeted_ && now < context_.standing.lease_until) {
+  if (greeted_ && now < context_.terms.lease_until) {
     adrift_since_ = kNever;
   } else if (asks(now)) {
     adrift_since_ = std::min(adrift_since_, now);
@@ -206,21 +205,21 @@ void Holder::update_renewal() {
 // The owner itself, else the relay in use, else any relay. A way that has gone quiet is kept only for want of
 // a better one.
 void Holder::choose_route(Instant now) {
-  Standing& standing = context_.standing;
+  LeaseTerms& terms = context_.terms;
   std::optional<NodeId> best;
   int best_rank = 0;
   for (std::size_t seat = 0; seat < links_.size(); ++seat) {
     const Link& link = links_[seat];
-    if (link.relays == 0 || link.relays != standing.ballot) continue;
+    if (link.relays == 0 || link.relays != terms.ballot) continue;
     const NodeId replica = quorum_.members()[seat];
-    const int rank = 1 + (now - link.heard < kLately ? 4 : 0) +
-                     (replica == owner_of(standing.ballot) ? 2 : 0) + (replica == standing.via ? 1 : 0);
+    const int rank = 1 + (now - link.heard < kLately ? 4 : 0) + (replica == owner_of(terms.ballot) ? 2 : 0) +
+                     (replica == terms.via ? 1 : 0);
     if (rank > best_rank) {
       best = replica;
       best_rank = rank;
     }
   }
-  standing.via = best;
+  terms.via = best;
 }
 
 bool Holder::hears_majority(Instant now) const {
@@ -229,13 +228,12 @@ bool Holder::hears_majority(Instant now) const {
 
 // It hurries to save its lease, and at the end of its pledge to give its vouch and hear of the others'.
 Instant Holder::next_hurry() const {
-  const Standing& standing = context_.standing;
+  const LeaseTerms& terms = context_.terms;
   const Instant soonest = std::max(last_beat_ + kHurriedGap, renew_from_);
-  const Instant to_vouch = std::max(soonest, standing.pledged_until);
-  const bool awaits_vouches =
-      to_vouch >= standing.vouched_until && to_vouch < standing.pledged_until + kLately;
+  const Instant to_vouch = std::max(soonest, terms.pledged_until);
+  const bool awaits_vouches = to_vouch >= terms.vouched_until && to_vouch < terms.pledged_until + kLately;
   const Instant at =
-      std::min(std::max(soonest, standing.lease_until - kLowLease), awaits_vouches ? to_vouch : kNever);
+      std::min(std::max(soonest, terms.lease_until - kLowLease), awaits_vouches ? to_vouch : kNever);
   return !leaving_ && at < renew_until_ ? at : kNever;
 }
 
@@ -243,9 +241,9 @@ Instant Holder::next_deadline() const { return std::min(next_beat_, next_hurry()
 
 void Holder::tick(Instant now, Footing footing, bool ready) {
   if (now < next_deadline()) return;
-  const Standing& standing = context_.standing;
+  const LeaseTerms& terms = context_.terms;
   if (now >= next_beat_) {
-    const bool steady = ready && standing.via && now < std::min(standing.lease_until, standing.vouched_until);
+    const bool steady = ready && terms.via && now < std::min(terms.lease_until, terms.vouched_until);
     next_beat_ += ((now - next_beat_) / kHeartbeatGap + (steady ? 2 : 1)) * kHeartbeatGap;
   }
   // A lease that this process's own stall cut short says nothing about its paths.
@@ -256,13 +254,13 @@ void Holder::tick(Instant now, Footing footing, bool ready) {
   note_progress(now);
   choose_route(now);
 
-  const bool vouches = now < standing.lease_until && now >= standing.pledged_until;
-  const bool waives = now >= standing.lease_until && !asks(now);
+  const bool vouches = now < terms.lease_until && now >= terms.pledged_until;
+  const bool waives = now >= terms.lease_until && !asks(now);
   // Replicas that hear a waiver forget the heartbeats before it, so late answers to those must win nothing.
   if (waives) waived_through_ = now;
   wire::Heartbeat& heartbeat = *sender_.message().mutable_heartbeat();
   heartbeat.set_stamp(context_.stamper.stamp(now));
-  heartbeat.set_ballot(standing.ballot);
+  heartbeat.set_ballot(terms.ballot);
   heartbeat.set_version(context_.version);
   heartbeat.set_unprepared(context_.unprepared);
   heartbeat.set_renew(asks(now));
@@ -275,7 +273,7 @@ void Holder::tick(Instant now, Footing footing, bool ready) {
   heartbeat.set_override_mode(static_cast<std::uint32_t>(context_.override.mode));
   heartbeat.set_override_s(static_cast<std::uint32_t>(context_.override.left / 1s));
   heartbeat.set_idle_ms(std::min<Duration>(context_.idle, 24h) / 1ms);
-  heartbeat.set_vouched(now < standing.vouched_until);
+  heartbeat.set_vouched(now < terms.vouched_until);
 
   for (std::size_t seat = 0; seat < links_.size(); ++seat) {
     heartbeat.set_echo(links_[seat].echo);

@@ -19,7 +19,7 @@
 
 namespace tidegate::lease {
 
-// Keeps a server's lease by heartbeats to every replica. It writes all of the Standing but for the pledges.
+// Keeps a server's lease by heartbeats to every replica. It writes all of the LeaseTerms but for the pledges.
 //
 // Invariant: the server is leased at an instant only if a majority has counted one and the same heartbeat,
 // sent less than L before it. Silence proofs rest on this. Different heartbeats would do for them, but would
@@ -43,7 +43,7 @@ class Holder {
   void on_takeover(Instant now, NodeId from, const wire::Takeover& takeover);
   void on_reminder(Instant now, NodeId from, const wire::Reminder& reminder);
 
-  // Whether it has revoked the Standing since the last call. Every instant that peers gave is void then.
+  // Whether it has revoked the LeaseTerms since the last call. Every instant that peers gave is void then.
   [[nodiscard]] bool take_revocation() { return std::exchange(revoked_, false); }
 
   // Every vouch that this process has given ends by then.

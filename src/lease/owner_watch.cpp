@@ -67,7 +67,7 @@ bool OwnerWatch::is_outdone_by(Placement placement) const {
 
 Instant OwnerWatch::vacant_from(Instant now) const {
   return std::min({leaving_since_, called_at_ + patience(now),
-                   quiet_since_ + (in_office_ ? patience(now) : kMandateLength)});
+                   quiet_since_ + (in_office_ ? patience(now) : kOwnerLeaseLength)});
 }
 
 void OwnerWatch::note_gap(Instant now, Duration gap) {

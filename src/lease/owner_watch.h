@@ -4,7 +4,7 @@
 #include <optional>
 
 #include "lease/fading_peak.h"
-#include "lease/standing.h"
+#include "lease/terms.h"
 #include "wire/lease.pb.h"
 
 namespace tidegate::lease {
@@ -44,7 +44,7 @@ class OwnerWatch {
   [[nodiscard]] Duration patience(Instant now) const;
 
   Ballot ballot_ = 0;
-  bool in_office_ = false;  // It has shown a mandate under this ballot.
+  bool in_office_ = false;  // It has shown an owner lease under this ballot.
   Instant leaving_since_ = kNever;
   std::optional<Placement> placement_;
   std::optional<std::uint64_t> stamp_;  // Of its newest roll call.

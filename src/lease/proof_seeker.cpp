@@ -55,7 +55,7 @@ void ProofSeeker::on_proof(Instant now, NodeId from, const wire::Pledges& proof)
   const Instant until = holds_until(*asked, proof.hold_us());
   if (until <= proof_.passed()) return;
   // The even share takes over a debt from the alone rate only if it is held long enough to pay it.
-  const bool alone = now >= std::max(proof_.passed(), context_.standing.lease_until + kGraceLength);
+  const bool alone = now >= std::max(proof_.passed(), context_.terms.lease_until + kGraceLength);
   if (alone && until < now + kPledgeGap) return;
   if (proof_.passed() - now < kLowProof) favourite_ = from;
   proof_.offer(proof.version(), until, context_.version);
@@ -63,7 +63,7 @@ void ProofSeeker::on_proof(Instant now, NodeId from, const wire::Pledges& proof)
 }
 
 void ProofSeeker::publish() {
-  context_.standing.headless_until = std::max(context_.standing.headless_until, proof_.passed());
+  context_.terms.headless_until = std::max(context_.terms.headless_until, proof_.passed());
 }
 
 void ProofSeeker::tick(Instant now) {

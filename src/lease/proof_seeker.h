@@ -12,7 +12,7 @@
 
 namespace tidegate::lease {
 
-// Asks collectors for proof that N - K servers have pledged, and writes the Standing's `headless_until`.
+// Asks collectors for proof that N - K servers have pledged, and writes the LeaseTerms' `headless_until`.
 //
 // Every server tries the same candidates in the same order, a few at a time, so that only a few collectors
 // are at work however large the fleet is.

@@ -40,9 +40,9 @@ void Proposer::call_soon(Instant now) {
 
 void Proposer::resign() {
   if (ballot_ == 0) return;
-  changed_ |= mandate_.ballot != 0;
+  changed_ |= owner_lease_.ballot != 0;
   ballot_ = 0;
-  mandate_ = {};
+  owner_lease_ = {};
   std::ranges::fill(links_, Link{});
   prover_.reset(quorum_);
   short_prover_.reset(quorum_);
@@ -50,7 +50,7 @@ void Proposer::resign() {
 }
 
 bool Proposer::has_lapsed(Instant now) const {
-  return now >= (mandate_.ballot == 0 ? stood_at_ + kMandateLength : mandate_.until);
+  return now >= (owner_lease_.ballot == 0 ? stood_at_ + kOwnerLeaseLength : owner_lease_.until);
 }
 
 void Proposer::tick(Instant now) {
@@ -68,7 +68,7 @@ void Proposer::call(Instant now, std::size_t seat) {
   wire::RollCall& call = *calls_.message().mutable_roll_call();
   call.set_stamp(stamper_.stamp(now));
   call.set_ballot(ballot_);
-  call.set_in_touch(now < mandate_.until && now - links_[seat].heard < kLately);
+  call.set_in_touch(now < owner_lease_.until && now - links_[seat].heard < kLately);
   call.set_echo(links_[seat].echo);
   call.set_held_us(to_wire(now - links_[seat].heard));
   call.set_version(profile_.version);
@@ -95,21 +95,21 @@ void Proposer::on_reply(Instant now, NodeId from, const wire::RollCallReply& rep
   if (const auto own_seat = quorum_.seat_of(self_); own_seat && !std::exchange(seconded_, true)) {
     call(now, *own_seat);
   }
-  mandate_.vouched_until = std::max(mandate_.vouched_until, holds_until(*asked, reply.vouched_us()));
+  owner_lease_.vouched_until = std::max(owner_lease_.vouched_until, holds_until(*asked, reply.vouched_us()));
   hear_silences(now, *seat, *asked, reply);
-  extend_mandate(now);
+  extend_owner_lease(now);
 }
 
 Instant Proposer::confirmed_by_majority() const {
   return quorum_.latest([&](std::size_t seat) { return links_[seat].confirmed; });
 }
 
-void Proposer::extend_mandate(Instant now) {
-  const Instant until = confirmed_by_majority() + at_most(kMandateLength);
-  if (until <= std::max(now, mandate_.until)) return;
-  mandate_.until = until;
+void Proposer::extend_owner_lease(Instant now) {
+  const Instant until = confirmed_by_majority() + at_most(kOwnerLeaseLength);
+  if (until <= std::max(now, owner_lease_.until)) return;
+  owner_lease_.until = until;
   changed_ = true;
-  if (std::exchange(mandate_.ballot, ballot_) == ballot_) return;
+  if (std::exchange(owner_lease_.ballot, ballot_) == ballot_) return;
 
   // Each replica passes the news on to the servers.
   for (std::size_t seat = 0; seat < links_.size(); ++seat) call(now, seat);
@@ -126,11 +126,11 @@ void Proposer::hear_silences(Instant now, std::size_t seat, Instant asked, const
     const Duration silence = micros(reply.silent_us(i));
     const Quiet quiet{now - at_most(silence), asked - 1us};
     prover_.add(seat, server, quiet, at_least(silence));
-    if (const auto proof = prover_.proof(server)) record(*proof, mandate_.silences);
+    if (const auto proof = prover_.proof(server)) record(*proof, owner_lease_.silences);
 
     const Duration reach = at_least(reply.short_lease_ms(i) * 1ms);
     short_prover_.add(seat, server, {quiet.from + reach, quiet.to}, at_least(silence) - reach);
-    if (const auto proof = short_prover_.proof(server)) record(*proof, mandate_.short_silences);
+    if (const auto proof = short_prover_.proof(server)) record(*proof, owner_lease_.short_silences);
 
     const Instant due = prover_.due(server, now - kLately) + 2us;  // A stamp also rounds down.
     if (due > last_call_) next_call_ = std::min(next_call_, std::max(due, last_call_ + kMinRollCallGap));
@@ -146,7 +146,7 @@ void Proposer::record(const Silence& silence, std::vector<Silence>& silences) {
   } else {
     return;
   }
-  changed_ |= mandate_.ballot != 0;
+  changed_ |= owner_lease_.ballot != 0;
 }
 
 }  // namespace tidegate::lease

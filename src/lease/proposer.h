@@ -11,12 +11,12 @@
 #include "lease/sender.h"
 #include "lease/silence_prover.h"
 #include "lease/stamper.h"
-#include "lease/standing.h"
+#include "lease/terms.h"
 #include "lease/version_bound.h"
 
 namespace tidegate::lease {
 
-// Wins and keeps the Mandate by roll calls to every replica.
+// Wins and keeps the OwnerLease by roll calls to every replica.
 class Proposer {
  public:
   Proposer(NodeId self, const Roster& roster, const Stamper& stamper, std::uint64_t seed, Outbox& outbox)
@@ -24,7 +24,7 @@ class Proposer {
 
   void set_quorum(const Quorum& quorum);
 
-  // Gives up any mandate, and stands with a ballot above `highest` and above all that it has seen.
+  // Gives up any owner lease, and stands with a ballot above `highest` and above all that it has seen.
   void stand(Instant now, Ballot highest);
   void resign();
 
@@ -40,14 +40,14 @@ class Proposer {
   [[nodiscard]] Ballot ballot() const { return ballot_; }  // Zero unless it stands.
   [[nodiscard]] Ballot highest() const { return highest_; }
 
-  // No majority has confirmed its ballot for a mandate's length.
+  // No majority has confirmed its ballot for an owner lease's length.
   [[nodiscard]] bool has_lapsed(Instant now) const;
 
   void on_reply(Instant now, NodeId from, const wire::RollCallReply& reply);
   void tick(Instant now);
   [[nodiscard]] Instant next_deadline() const { return next_call_; }
 
-  [[nodiscard]] const Mandate& mandate() const { return mandate_; }
+  [[nodiscard]] const OwnerLease& owner_lease() const { return owner_lease_; }
   [[nodiscard]] bool take_change() { return std::exchange(changed_, false); }
 
  private:
@@ -59,7 +59,7 @@ class Proposer {
 
   void call(Instant now, std::size_t seat);
   [[nodiscard]] Instant confirmed_by_majority() const;
-  void extend_mandate(Instant now);
+  void extend_owner_lease(Instant now);
   void hear_silences(Instant now, std::size_t seat, Instant asked, const wire::RollCallReply& reply);
   void record(const Silence& silence, std::vector<Silence>& silences);
 
@@ -79,7 +79,7 @@ class Proposer {
   VersionBound bound_;
   SilenceProver prover_;
   SilenceProver short_prover_{0s};
-  Mandate mandate_;  // Its silences are sorted by server.
+  OwnerLease owner_lease_;  // Its silences are sorted by server.
   bool changed_ = false;
 
   Instant last_call_ = kLongAgo;

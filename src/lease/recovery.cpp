@@ -24,9 +24,9 @@ void Recovery::on_request(const wire::PledgeRequest& request) {
 }
 
 void Recovery::update(Instant now, Instant current_as_of, bool has_proof) {
-  const Standing& standing = context_.standing;
-  const bool leased = now < standing.lease_until;
-  const bool resumes = standing.lease == 0 && same_outage_ != 0 && context_.version >= record_.inherited();
+  const LeaseTerms& terms = context_.terms;
+  const bool leased = now < terms.lease_until;
+  const bool resumes = terms.lease == 0 && same_outage_ != 0 && context_.version >= record_.inherited();
   if (leased || has_proof || resumes) {
     pledges_from_ = std::min(pledges_from_, now);
   } else if (current_as_of >= started_) {

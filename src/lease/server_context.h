@@ -6,7 +6,7 @@
 #include "lease/override.h"
 #include "lease/roster.h"
 #include "lease/stamper.h"
-#include "lease/standing.h"
+#include "lease/terms.h"
 #include "wire/outbox.h"
 
 namespace tidegate::lease {
@@ -23,7 +23,7 @@ struct ServerContext {
   bool outage_on_disk = false;       // Likewise.
   Override override;                 // Likewise.
   std::uint64_t outage_version = 0;  // See wire::PledgeRequest.
-  Standing standing;
+  LeaseTerms terms;
 };
 
 }  // namespace tidegate::lease

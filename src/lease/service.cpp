@@ -104,7 +104,7 @@ void LeaseService::dispatch(Instant now, NodeId from, const wire::LeaseMessage& 
   }
 }
 
-// A replica whose clock has stood still would pass on vouches that have run out, and trust its mandate.
+// A replica whose clock has stood still would pass on vouches that have run out, and trust its owner lease.
 void LeaseService::check_clock(Instant now, std::uint64_t echo, std::uint32_t held_us) {
   const auto echoed = stamper_.read(now, echo);
   if (!echoed || !lease::shows_stopped_clock(now - *echoed, held_us)) return;
@@ -138,8 +138,8 @@ void LeaseService::settle(Instant now) {
   }
   proposer_.tick(now);
   deliver_own();
-  if (mandate().ballot != 0 && !stood_because_.empty())
-    news_.add(fmt::format("owns the slices under ballot {:x}: {}", mandate().ballot,
+  if (owner_lease().ballot != 0 && !stood_because_.empty())
+    news_.add(fmt::format("owns the slices under ballot {:x}: {}", owner_lease().ballot,
                           std::exchange(stood_because_, {})));
 }
 
@@ -158,7 +158,7 @@ void LeaseService::review_ballot(Instant now) {
 }
 
 void LeaseService::give_up(std::string_view reason) {
-  if (mandate().ballot != 0) news_.add(fmt::format("no longer owns the slices: {}", reason));
+  if (owner_lease().ballot != 0) news_.add(fmt::format("no longer owns the slices: {}", reason));
   proposer_.resign();
 }
 

@@ -28,7 +28,7 @@ struct PeerRecord {
   [[nodiscard]] bool is_serving(Instant now) const;
 };
 
-// A replica's half of the lease protocol. Any call that is not const may change mandate().
+// A replica's half of the lease protocol. Any call that is not const may change owner_lease().
 class LeaseService {
  public:
   // `seed` must differ at each start.
@@ -38,7 +38,7 @@ class LeaseService {
 
   void set_region(Instant now, const Region& region);
 
-  // Ends the mandate, for a roster that the owner cannot follow. A new ballot follows.
+  // Ends the owner lease, for a roster that the owner cannot follow. A new ballot follows.
   void resign(Instant now);
 
   // A planned stop: an owner asks the others to take over, and gives up within 100 ms if none does.
@@ -51,17 +51,17 @@ class LeaseService {
   void set_index(std::uint64_t index) { grantor_.set_index(index); }
 
   // `current` says that the configuration has been up to date since the start. `leader` stands first when
-  // there is no owner. Its changes move no mandate.
+  // there is no owner. Its changes move no owner lease.
   void set_consensus(Instant now, bool current, std::optional<NodeId> leader);
 
   void receive(Instant now, NodeId from, const wire::LeaseMessage& message);
   void tick(Instant now);
   [[nodiscard]] Instant next_deadline() const;
 
-  [[nodiscard]] const Mandate& mandate() const { return proposer_.mandate(); }
-  [[nodiscard]] bool take_mandate_change() { return proposer_.take_change(); }
+  [[nodiscard]] const OwnerLease& owner_lease() const { return proposer_.owner_lease(); }
+  [[nodiscard]] bool take_owner_lease_change() { return proposer_.take_change(); }
 
-  // Each mandate that this replica has won or lost, and why.
+  // Each owner lease that this replica has won or lost, and why.
   [[nodiscard]] News& news() { return news_; }
 
   [[nodiscard]] bool serving(Instant now) const { return now >= opens_at(); }
@@ -107,7 +107,7 @@ class LeaseService {
   lease::Placement placement_ = 0;
   Instant next_placement_;
   Instant leave_by_ = kNever;
-  std::string stood_because_;  // Empty once the mandate has been won, and told of.
+  std::string stood_because_;  // Empty once the owner lease has been won, and told of.
   News news_;
 };
 

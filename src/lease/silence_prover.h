@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "lease/quorum.h"
-#include "lease/standing.h"
+#include "lease/terms.h"
 
 namespace tidegate::lease {
 

@@ -5,7 +5,7 @@
 #include <cstdint>
 
 #include "base/time.h"
-#include "lease/standing.h"
+#include "lease/terms.h"
 
 namespace tidegate::lease {
 
@@ -56,7 +56,7 @@ inline constexpr Duration kLongestPledge = 900ms;
 inline constexpr Duration kServerStartWait =
     at_least(std::max<Duration>({1s, kLeaseLength + kPledgeDelay, kLongestPledge}));
 
-inline constexpr Duration kMandateLength = 300ms;
+inline constexpr Duration kOwnerLeaseLength = 300ms;
 inline constexpr Duration kRollCallGap = 20ms;
 
 // A replica gives up on an owner that has been out of touch for twice the longest gap that it has seen
@@ -67,11 +67,11 @@ inline constexpr Duration kMostPatience = 12 * kRollCallGap;
 // A server tells each replica how many of this many heartbeats it did not answer within kQuickRoundTrip.
 inline constexpr std::uint32_t kJudgedBeats = 8;
 
-// A replica's earlier process may have promised a ballot, so it stays out until any older mandate has lapsed.
-// Among three, the proposer refuses the older ballot from the start, so that takes one mandate's length.
-// Among more, the promises of one majority may themselves lie a mandate's length apart.
+// A replica's earlier process may have promised a ballot, so it stays out until any older owner lease has
+// lapsed. Among three, the proposer refuses the older ballot from the start, so that takes one owner lease's
+// length. Among more, the promises of one majority may themselves lie an owner lease's length apart.
 [[nodiscard]] constexpr Duration replica_start_wait(std::size_t replicas) {
-  return at_least(replicas <= 3 ? kMandateLength : 2 * kMandateLength);
+  return at_least(replicas <= 3 ? kOwnerLeaseLength : 2 * kOwnerLeaseLength);
 }
 
 // For a replica that cannot yet be sure how many there are.

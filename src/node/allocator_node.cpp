@@ -65,7 +65,7 @@ class AllocatorNode::Parts {
       roster_keeper.forget();
       brief_roster_keeper(now);
     }
-    share_mandate(now);
+    share_owner_lease(now);
   }
 
   void apply_config(Instant now) {
@@ -96,8 +96,8 @@ class AllocatorNode::Parts {
     next_roster_check = now;
   }
 
-  void share_mandate(Instant now) {
-    if (lease.take_mandate_change()) slices.set_mandate(now, lease.mandate());
+  void share_owner_lease(Instant now) {
+    if (lease.take_owner_lease_change()) slices.set_owner_lease(now, lease.owner_lease());
   }
 
   // It needs no timer, because it matters only while a leader's beats bring ticks.
@@ -243,7 +243,7 @@ void AllocatorNode::receive(Instant now, NodeId from, const wire::Envelope& mess
   if (message.has_lease()) parts.lease.receive(now, from, message.lease());
   if (message.lease().has_attestation_request())
     parts.attester.answer(now, from, message.lease().attestation_request());
-  parts.share_mandate(now);
+  parts.share_owner_lease(now);
   if (message.has_slice()) parts.slices.receive(now, from, message.slice());
   if (message.has_feed()) parts.feed.receive(now, from, message.feed());
 }
@@ -264,7 +264,7 @@ void AllocatorNode::tick(Instant now) {
   if (now >= parts.replica.next_deadline()) parts.replica.tick(now);
   parts.follow_consensus(now);
   if (now >= parts.lease.next_deadline()) parts.lease.tick(now);
-  parts.share_mandate(now);
+  parts.share_owner_lease(now);
   if (now >= parts.feed.next_deadline()) parts.feed.tick(now);
   if (now >= parts.slices.next_deadline()) parts.slices.tick(now);
 }
@@ -307,7 +307,7 @@ absl::Status AllocatorNode::check_replica_change(Instant /*now*/, const std::vec
 void AllocatorNode::leave(Instant now) {
   parts_->replica.retire(now);
   parts_->lease.leave(now);
-  parts_->share_mandate(now);
+  parts_->share_owner_lease(now);
 }
 
 bool AllocatorNode::has_left() const { return parts_->replica.can_stop() && parts_->lease.has_left(); }
@@ -361,7 +361,7 @@ FleetStatus AllocatorNode::status(Instant now) const {
 
 const consensus::Replica& AllocatorNode::replica() const { return parts_->replica; }
 
-const Mandate& AllocatorNode::mandate() const { return parts_->lease.mandate(); }
+const OwnerLease& AllocatorNode::owner_lease() const { return parts_->lease.owner_lease(); }
 
 std::vector<std::string> AllocatorNode::take_news() {
   std::vector<std::string> lines;

@@ -10,7 +10,7 @@
 #include "base/region.h"
 #include "base/time.h"
 #include "consensus/replica.h"
-#include "lease/standing.h"
+#include "lease/terms.h"
 #include "node/status.h"
 #include "wire/config.pb.h"
 #include "wire/outbox.h"
@@ -73,7 +73,7 @@ class AllocatorNode {
   [[nodiscard]] std::uint64_t applied_version() const;
   [[nodiscard]] FleetStatus status(Instant now) const;
   [[nodiscard]] const consensus::Replica& replica() const;
-  [[nodiscard]] const Mandate& mandate() const;
+  [[nodiscard]] const OwnerLease& owner_lease() const;
 
   // For the log: each time since the last call that it has become, or ceased to be, the leader or the owner,
   // and why.

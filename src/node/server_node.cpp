@@ -58,10 +58,10 @@ class ServerNode::Parts {
     if (!drained && !leaving) slices.rejoin(now);
   }
 
-  void share_standing(Instant now) {
-    if (lease.standing() == shared_standing) return;
-    shared_standing = lease.standing();
-    slices.set_standing(now, shared_standing);
+  void share_lease_terms(Instant now) {
+    if (lease.terms() == shared_terms) return;
+    shared_terms = lease.terms();
+    slices.set_lease_terms(now, shared_terms);
   }
 
   [[nodiscard]] Footing footing(Instant now) const {
@@ -71,31 +71,30 @@ class ServerNode::Parts {
   [[nodiscard]] bool forwards(Instant now) const {
     const Footing step = footing(now);
     if (step != Footing::kStarting) return step != Footing::kStopped;
-    return now < lease.standing().uncapped_until || lease.standing().is_open(now);
+    return now < lease.terms().uncapped_until || lease.terms().is_open(now);
   }
 
   // It must follow the Policer's part of any change, because workers act on it at once.
   void post_bulletin(Instant now) {
-    const Standing standing = footing(now) == Footing::kStopped ? Standing{} : lease.standing();
-    const Footing unleased = footing(std::max(now, standing.lease_until));
+    const LeaseTerms terms = footing(now) == Footing::kStopped ? LeaseTerms{} : lease.terms();
+    const Footing unleased = footing(std::max(now, terms.lease_until));
     Instant serves_until = kNever;
-    if (unleased == Footing::kStopped) serves_until = standing.lease_until;
-    if (unleased == Footing::kStarting)
-      serves_until = std::max(standing.lease_until, standing.uncapped_until);
+    if (unleased == Footing::kStopped) serves_until = terms.lease_until;
+    if (unleased == Footing::kStarting) serves_until = std::max(terms.lease_until, terms.uncapped_until);
     Bulletin& bulletin = desk.bulletin();
     bulletin.serves_until.update(serves_until);
-    bulletin.uncapped_until.update(standing.uncapped_until);
-    // In this order, so that a worker never takes the server to be open when neither Standing says so.
-    if (standing.open_from != bulletin.open_from.load()) {
+    bulletin.uncapped_until.update(terms.uncapped_until);
+    // In this order, so that a worker never takes the server to be open when neither LeaseTerms says so.
+    if (terms.open_from != bulletin.open_from.load()) {
       bulletin.open_until = kLongAgo;
-      bulletin.open_from = standing.open_from;
+      bulletin.open_from = terms.open_from;
     }
-    if (standing.open_until != bulletin.open_until.load()) bulletin.open_until = standing.open_until;
+    if (terms.open_until != bulletin.open_until.load()) bulletin.open_until = terms.open_until;
   }
 
   // Without a lease, a packet may leave only if the even share will pay for it before the pledges end.
   void ask_for_time(Instant now, Charge charge) {
-    if (now < lease.standing().lease_until) return;
+    if (now < lease.terms().lease_until) return;
     const double bits = 8.0 * charge.length * static_cast<double>(feed.region().servers.size());
     for (const Rate cap : {policer.gates().limits(charge.source).cap(Direction::kEgress),
                            policer.gates().limits(charge.destination).cap(Direction::kIngress)}) {
@@ -115,7 +114,7 @@ class ServerNode::Parts {
 
   std::uint64_t applied_version = 0;
   std::uint64_t region_changes = 0;
-  Standing shared_standing;
+  LeaseTerms shared_terms;
   bool leaving = false;
   bool drained = false;
   bool cordoned = false;
@@ -150,7 +149,7 @@ void ServerNode::receive(Instant now, NodeId from, const wire::Envelope& message
     default:
       ++parts.counters.refused_messages;
   }
-  parts.share_standing(now);
+  parts.share_lease_terms(now);
   parts.lease.set_greeted(now, parts.slices.greeted());
   parts.post_bulletin(now);
 }
@@ -163,7 +162,7 @@ void ServerNode::tick(Instant now) {
     parts.lease.set_idle(
         parts.cordoned ? now - std::min(now, std::max(parts.cordoned_at, parts.desk.last_packet())) : 0s);
     parts.lease.tick(now, ready(now));
-    parts.share_standing(now);
+    parts.share_lease_terms(now);
   }
   if (now >= parts.feed.next_deadline()) {
     parts.feed.tick(now);
@@ -206,13 +205,13 @@ void ServerNode::sent(Instant now) { parts_->desk.sent_here(now); }
 bool ServerNode::ready(Instant now) const {
   const Parts& parts = *parts_;
   if (parts.cordoned || !parts.forwards(now)) return false;
-  return standing().is_open(now) || parts.lease.is_last_resort(now) ||
+  return terms().is_open(now) || parts.lease.is_last_resort(now) ||
          (parts.lease.is_active() && parts.slices.ready(now));
 }
 
 void ServerNode::set_override(Instant now, const Override& override) {
   parts_->lease.set_override(now, override);
-  parts_->share_standing(now);
+  parts_->share_lease_terms(now);
   parts_->post_bulletin(now);
 }
 
@@ -224,7 +223,7 @@ void ServerNode::leave(Instant now) {
 }
 
 bool ServerNode::has_left(Instant now) const {
-  return parts_->leaving && (now >= standing().lease_until || parts_->slices.has_left());
+  return parts_->leaving && (now >= terms().lease_until || parts_->slices.has_left());
 }
 
 const Region& ServerNode::region() const { return parts_->feed.region(); }
@@ -235,8 +234,8 @@ ServerStatus ServerNode::status(Instant now) const {
   ServerStatus status{.id = parts_->id,
                       .footing = parts_->footing(now),
                       .ready = ready(now),
-                      .vouched = now < standing().vouched_until,
-                      .current = now < standing().uncapped_until,
+                      .vouched = now < terms().vouched_until,
+                      .current = now < terms().uncapped_until,
                       .override = parts_->lease.override(now),
                       .applied_version = parts_->applied_version,
                       .counters = parts_->counters};
@@ -245,11 +244,11 @@ ServerStatus ServerNode::status(Instant now) const {
   status.counters.demand_entries = parts_->slices.stats().demand_entries;
   status.counters.token_requests = parts_->slices.stats().token_requests;
   status.counters.leases_won = won;
-  status.counters.leases_lost = won - (now < standing().lease_until ? 1 : 0);
+  status.counters.leases_lost = won - (now < terms().lease_until ? 1 : 0);
   return status;
 }
 
-const Standing& ServerNode::standing() const { return parts_->lease.standing(); }
+const LeaseTerms& ServerNode::terms() const { return parts_->lease.terms(); }
 
 const AddressTable& ServerNode::addresses() const { return parts_->feed.addresses(); }
 

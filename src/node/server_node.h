@@ -9,7 +9,7 @@
 #include "base/region.h"
 #include "base/server_disk.h"
 #include "base/time.h"
-#include "lease/standing.h"
+#include "lease/terms.h"
 #include "node/status.h"
 #include "node/talk.h"
 #include "packet/verdict.h"
@@ -84,7 +84,7 @@ class ServerNode {
   [[nodiscard]] std::uint64_t region_changes() const;
 
   [[nodiscard]] ServerStatus status(Instant now) const;
-  [[nodiscard]] const Standing& standing() const;
+  [[nodiscard]] const LeaseTerms& terms() const;
   [[nodiscard]] const AddressTable& addresses() const;
   [[nodiscard]] const Policer& policer() const;
 

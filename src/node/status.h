@@ -63,7 +63,7 @@ struct FleetReplica {
 struct FleetStatus {
   NodeId self;
   std::optional<NodeId> leader;  // Orders configuration changes.
-  std::optional<NodeId> owner;   // Holds a live mandate over the slices.
+  std::optional<NodeId> owner;   // Holds a live owner lease over the slices.
   std::uint64_t version = 0;     // Of the configuration that this replica has applied.
   std::vector<FleetServer> servers;
   std::vector<FleetReplica> replicas;

@@ -16,7 +16,7 @@ namespace tidegate {
 struct alignas(64) Bulletin {
   Published<Instant> serves_until{
       kLongAgo};  // From then on every packet is dropped, unless the server is open.
-  Published<Instant> uncapped_until{kLongAgo};  // These three are as in Standing.
+  Published<Instant> uncapped_until{kLongAgo};  // These three are as in LeaseTerms.
   std::atomic<Instant> open_from{kLongAgo};
   std::atomic<Instant> open_until{kLongAgo};
   std::atomic<std::uint32_t> table_version = 1;  // Changes after the address table has. Never 0.

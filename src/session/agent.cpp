@@ -25,21 +25,20 @@ void Agent::set_region(Instant now, const Region& region) {
   update_ladder(now);
 }
 
-void Agent::set_standing(Instant now, const Standing& standing) {
-  if (standing.lease != standing_.lease || standing.ballot != standing_.ballot) end_session(now);
+void Agent::set_lease_terms(Instant now, const LeaseTerms& terms) {
+  if (terms.lease != terms_.lease || terms.ballot != terms_.ballot) end_session(now);
   // The owner answers along the route that it last heard from.
-  if (session_ && standing.via != standing_.via) session_->link.batch(0);
-  if (session_ && standing.short_lease != standing_.short_lease)
-    session_->link.batch(kEntryBytes).set_short_lease(standing.short_lease);
-  standing_ = standing;
+  if (session_ && terms.via != terms_.via) session_->link.batch(0);
+  if (session_ && terms.short_lease != terms_.short_lease)
+    session_->link.batch(kEntryBytes).set_short_lease(terms.short_lease);
+  terms_ = terms;
   update_ladder(now);
 }
 
 void Agent::receive(Instant now, const wire::SliceMessage& message) {
-  if (message.server() != self_.index || now >= standing_.lease_until) return;
-  if (message.has_invite() && message.channel() == standing_.ballot) accept(now, message.invite());
-  if (!session_ || !message.has_frame() ||
-      message.channel() != channel_of(standing_.ballot, session_->number))
+  if (message.server() != self_.index || now >= terms_.lease_until) return;
+  if (message.has_invite() && message.channel() == terms_.ballot) accept(now, message.invite());
+  if (!session_ || !message.has_frame() || message.channel() != channel_of(terms_.ballot, session_->number))
     return;
   if (message.frame().acknowledged() >= session_->greeting) session_->greeting = 0;
   session_->link.receive(now, message.frame(),
@@ -47,7 +46,7 @@ void Agent::receive(Instant now, const wire::SliceMessage& message) {
 }
 
 void Agent::tick(Instant now) {
-  if (now >= standing_.lease_until) {
+  if (now >= terms_.lease_until) {
     end_session(now);
     next_knock_ = kNever;
   }
@@ -58,8 +57,8 @@ void Agent::tick(Instant now) {
   } else if (now >= next_knock_) {
     first_knock_ = std::min(first_knock_, now);
     next_knock_ = now + std::max(tuning::kKnockGap, frame_gap_);
-    outgoing_.mutable_slice()->set_channel(standing_.ballot);
-    outgoing_.mutable_slice()->mutable_knock()->set_lease(standing_.lease);
+    outgoing_.mutable_slice()->set_channel(terms_.ballot);
+    outgoing_.mutable_slice()->mutable_knock()->set_lease(terms_.lease);
     send();
   }
 }
@@ -97,13 +96,13 @@ bool Agent::has_left() const {
 }
 
 void Agent::update_ladder(Instant now) {
-  if (standing_.lease == held_lease_) {
-    ladder_.lease_until = standing_.lease_until;
-    ladder_.grace_until = standing_.lease_until + kGraceLength;
+  if (terms_.lease == held_lease_) {
+    ladder_.lease_until = terms_.lease_until;
+    ladder_.grace_until = terms_.lease_until + kGraceLength;
   }
-  if (standing_.short_lease == held_short_lease_) ladder_.short_lease_until = standing_.short_lease_until;
-  ladder_.vouched_until = standing_.vouched_until;
-  ladder_.headless_until = standing_.headless_until;
+  if (terms_.short_lease == held_short_lease_) ladder_.short_lease_until = terms_.short_lease_until;
+  ladder_.vouched_until = terms_.vouched_until;
+  ladder_.headless_until = terms_.headless_until;
   policer_.gates().set_ladder(now, leaving_ ? Ladder{} : ladder_);
 }
 
@@ -115,12 +114,12 @@ void Agent::end_session(Instant now) {
 }
 
 void Agent::accept(Instant now, const wire::Invite& invite) {
-  if (session_ || leaving_ || invite.lease() != standing_.lease || invite.roster_version() != roster_version_)
+  if (session_ || leaving_ || invite.lease() != terms_.lease || invite.roster_version() != roster_version_)
     return;
-  if (held_lease_ != standing_.lease) {
+  if (held_lease_ != terms_.lease) {
     // The owner may have taken back anything of the old lease by the time that it reads the greeting.
     policer_.gates().forfeit(now);
-    held_lease_ = standing_.lease;
+    held_lease_ = terms_.lease;
     welcomed_ = false;
   }
   // An earlier owner may have given that part to others, and this one would confirm it.
@@ -140,7 +139,7 @@ void Agent::greet(Instant now) {
     ++stats_.demand_entries;
   }
   wire::SliceBatch& batch = session_->link.batch(kEntryBytes);
-  batch.set_short_lease(standing_.short_lease);
+  batch.set_short_lease(terms_.short_lease);
   wire::Greeting& greeting = *batch.mutable_greeting();
   greeting.set_default_slice(policer_.gates().default_slice());
   greeting.set_farewell(leaving_);
@@ -161,8 +160,8 @@ void Agent::apply(Instant now, const wire::SliceBatch& batch) {
   for (const wire::SliceAdvice& advice : batch.advice()) {
     if (is_cap(advice.cap())) gates.advise(now, read(advice));
   }
-  if (batch.has_short_lease() && batch.short_lease() == standing_.short_lease) {
-    held_short_lease_ = standing_.short_lease;
+  if (batch.has_short_lease() && batch.short_lease() == terms_.short_lease) {
+    held_short_lease_ = terms_.short_lease;
     update_ladder(now);
   }
   if (batch.has_too_far()) gates.set_pool_far(batch.too_far());
@@ -244,7 +243,7 @@ wire::SliceReport& Agent::add(const Report& report) {
 void Agent::flush(Instant now) {
   session_->link.flush(now, [&](wire::SliceFrame& frame) {
     wire::SliceMessage& message = *outgoing_.mutable_slice();
-    message.set_channel(channel_of(standing_.ballot, session_->number));
+    message.set_channel(channel_of(terms_.ballot, session_->number));
     greeted() ? frame.clear_session() : frame.set_session(session_->number);
     message.mutable_frame()->Swap(&frame);
     send();
@@ -254,7 +253,7 @@ void Agent::flush(Instant now) {
 
 void Agent::send() {
   outgoing_.mutable_slice()->set_server(self_.index);
-  if (standing_.ballot != 0) outbox_.send(standing_.via.value_or(owner_of(standing_.ballot)), outgoing_);
+  if (terms_.ballot != 0) outbox_.send(terms_.via.value_or(owner_of(terms_.ballot)), outgoing_);
 }
 
 }  // namespace tidegate

@@ -5,7 +5,7 @@
 
 #include "base/region.h"
 #include "datapath/policer.h"
-#include "lease/standing.h"
+#include "lease/terms.h"
 #include "session/codec.h"
 #include "wire/outbox.h"
 
@@ -30,7 +30,7 @@ class Agent {
       : self_(self), never_holds_(never_holds), policer_(policer), outbox_(outbox) {}
 
   void set_region(Instant now, const Region& region);
-  void set_standing(Instant now, const Standing& standing);
+  void set_lease_terms(Instant now, const LeaseTerms& terms);
   void receive(Instant now, const wire::SliceMessage& message);
   void tick(Instant now);
 
@@ -85,7 +85,7 @@ class Agent {
   std::optional<std::uint64_t> roster_version_;
   Share default_slice_ = 0;
   Duration frame_gap_{};
-  Standing standing_;
+  LeaseTerms terms_;
   Ladder ladder_;
   std::uint64_t held_lease_ = 0;        // The lease under which the Policer's slices were granted.
   std::uint64_t held_short_lease_ = 0;  // The last that an owner has confirmed.

@@ -4,7 +4,7 @@
 
 #include <optional>
 
-#include "lease/standing.h"
+#include "lease/terms.h"
 #include "policy/messages.h"
 #include "session/link.h"
 

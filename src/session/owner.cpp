@@ -24,15 +24,15 @@ Owner::Owner(Instant now, Ballot ballot, const Region& region, const std::vector
   for (const RosterEntry& entry : region.servers) add_to_roster(entry.id.index);
 }
 
-void Owner::set_mandate(Instant now, const Mandate& mandate) {
-  const bool vouched_anew = now >= terms.vouched_until && now < mandate.vouched_until;
-  terms.vouched_until = std::max(terms.vouched_until, mandate.vouched_until);
+void Owner::set_owner_lease(Instant now, const OwnerLease& owner_lease) {
+  const bool vouched_anew = now >= terms.vouched_until && now < owner_lease.vouched_until;
+  terms.vouched_until = std::max(terms.vouched_until, owner_lease.vouched_until);
   if (vouched_anew) {
     terms.vouched_since = now;
     accounts_.for_each(now, [](Account& account) { account.touch(); });
   }
-  for (const Silence& silence : mandate.silences) take_silence(now, silence);
-  for (const Silence& silence : mandate.short_silences) take_short_silence(now, silence);
+  for (const Silence& silence : owner_lease.silences) take_silence(now, silence);
+  for (const Silence& silence : owner_lease.short_silences) take_short_silence(now, silence);
 }
 
 // The default slice stays as it is, and servers use the smaller of that and the new roster's. A server

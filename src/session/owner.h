@@ -6,7 +6,7 @@
 #include "allocate/accounts.h"
 #include "allocate/token_server.h"
 #include "base/region.h"
-#include "lease/standing.h"
+#include "lease/terms.h"
 #include "session/codec.h"
 #include "wire/outbox.h"
 
@@ -25,7 +25,7 @@ class Owner final : private FleetView {
   Owner(Instant now, Ballot ballot, const Region& region, const std::vector<GroupLimits>& limits,
         Outbox& outbox, OwnerStats& stats, Planner chosen);
 
-  void set_mandate(Instant now, const Mandate& mandate);
+  void set_owner_lease(Instant now, const OwnerLease& owner_lease);
 
   // Returns false if only a new owner can take in the new roster.
   [[nodiscard]] bool follow_roster(Instant now, const Region& region);

@@ -20,14 +20,14 @@ void SliceService::set_limits(Instant now, GroupId group, const GroupLimits& lim
   if (owner_) owner_->accounts().limits_changed(now, group);
 }
 
-void SliceService::set_mandate(Instant now, const Mandate& mandate) {
-  if (mandate.ballot != last_ballot_ || now >= mandate_until_) owner_.reset();
-  if (mandate.ballot > last_ballot_ && now < mandate.until) {
-    last_ballot_ = mandate.ballot;
-    owner_ = std::make_unique<Owner>(now, mandate.ballot, region_, limits_, outbox_, stats_, planner_);
+void SliceService::set_owner_lease(Instant now, const OwnerLease& owner_lease) {
+  if (owner_lease.ballot != last_ballot_ || now >= owner_lease_until_) owner_.reset();
+  if (owner_lease.ballot > last_ballot_ && now < owner_lease.until) {
+    last_ballot_ = owner_lease.ballot;
+    owner_ = std::make_unique<Owner>(now, owner_lease.ballot, region_, limits_, outbox_, stats_, planner_);
   }
-  mandate_until_ = mandate.until;
-  if (owner_) owner_->set_mandate(now, mandate);
+  owner_lease_until_ = owner_lease.until;
+  if (owner_) owner_->set_owner_lease(now, owner_lease);
 }
 
 void SliceService::receive(Instant now, NodeId from, const wire::SliceMessage& message) {
@@ -35,7 +35,7 @@ void SliceService::receive(Instant now, NodeId from, const wire::SliceMessage& m
   if (message.server() >= kMaxNodeIndex || (from_server && from.index != message.server())) return;
   const NodeId owner = owner_of(message.channel());
   if (owner == self_) {
-    if (owner_ && now < mandate_until_) owner_->receive(now, from, message);
+    if (owner_ && now < owner_lease_until_) owner_->receive(now, from, message);
   } else if (from_server || from == owner) {
     wire::Envelope envelope;
     *envelope.mutable_slice() = message;
@@ -44,7 +44,7 @@ void SliceService::receive(Instant now, NodeId from, const wire::SliceMessage& m
 }
 
 void SliceService::tick(Instant now) {
-  if (now >= mandate_until_) owner_.reset();
+  if (now >= owner_lease_until_) owner_.reset();
   if (owner_) owner_->tick(now);
 }
 

@@ -8,7 +8,8 @@
 
 namespace tidegate {
 
-// A replica's side of the slices. It is the owner while it has a mandate, and passes messages on otherwise.
+// A replica's side of the slices. It is the owner while it has an owner lease, and passes messages on
+// otherwise.
 class SliceService {
  public:
   SliceService(NodeId self, Outbox& outbox) : self_(self), outbox_(outbox) {}
@@ -19,7 +20,7 @@ class SliceService {
   // Returns false if the owner could not follow a change of roster. Only a new ballot then brings another.
   [[nodiscard]] bool set_region(Instant now, const Region& region);
   void set_limits(Instant now, GroupId group, const GroupLimits& limits);
-  void set_mandate(Instant now, const Mandate& mandate);
+  void set_owner_lease(Instant now, const OwnerLease& owner_lease);
 
   void receive(Instant now, NodeId from, const wire::SliceMessage& message);
   void tick(Instant now);
@@ -39,7 +40,7 @@ class SliceService {
   Region region_;
   std::vector<GroupLimits> limits_;  // By GroupId.
   Ballot last_ballot_ = 0;
-  Instant mandate_until_ = kLongAgo;
+  Instant owner_lease_until_ = kLongAgo;
   OwnerStats stats_;
   std::unique_ptr<Owner> owner_;
 };

@@ -36,21 +36,21 @@ void AllocatorProcess::observe(Instant now) {
     world().report({"replica failure", identity().address + ": " + node_->replica().failure().ToString(),
                     world().now()});
   }
-  if (world().tracing()) trace_standing(now);
+  if (world().tracing()) trace_state(now);
 }
 
-void AllocatorProcess::trace_standing(Instant now) {
+void AllocatorProcess::trace_state(Instant now) {
   for (const std::string& news : node_->take_news()) world().trace("{} {}", identity().address, news);
   const consensus::ReplicaStatus status = node_->replica().status();
-  const std::string owning = fmt::format(", the owner under {:x}{}", node_->mandate().ballot,
+  const std::string owning = fmt::format(", the owner under {:x}{}", node_->owner_lease().ballot,
                                          node_->slices().allocating() ? "" : ", waiting for servers");
   std::string text = fmt::format(
       "{} in term {}{}{}{}{}", status.phase, status.term, node_->serving(now) ? "" : ", not serving",
-      node_->mandate().until > now ? owning : "", status.problem.empty() ? "" : ": ", status.problem);
-  if (text == traced_standing_) return;
+      node_->owner_lease().until > now ? owning : "", status.problem.empty() ? "" : ": ", status.problem);
+  if (text == traced_state_) return;
   world().trace("{} is {} (log {}, applied {})", identity().address, text, status.last_index,
                 status.applied_index);
-  traced_standing_ = std::move(text);
+  traced_state_ = std::move(text);
 }
 
 }  // namespace tidegate::sim

@@ -21,7 +21,7 @@ class AllocatorProcess final : public Process {
   [[nodiscard]] AllocatorNode* node() { return node_ ? &*node_ : nullptr; }
   [[nodiscard]] bool serving() const { return node_ && node_->serving(now()); }
   [[nodiscard]] bool leads() const { return node_ && node_->replica().is_leader(); }
-  [[nodiscard]] Ballot owner_ballot() const { return node_ ? node_->mandate().ballot : 0; }
+  [[nodiscard]] Ballot owner_ballot() const { return node_ ? node_->owner_lease().ballot : 0; }
   [[nodiscard]] std::uint64_t leader_term() const { return node_ ? node_->leader_term() : 0; }
 
   Disk disk;
@@ -43,11 +43,11 @@ class AllocatorProcess final : public Process {
   [[nodiscard]] std::vector<ReplicaEntry> introduced() const override { return node_->introduced(); }
   void observe(Instant now) override;
 
-  void trace_standing(Instant now);
+  void trace_state(Instant now);
 
   consensus::ReplicaOptions options_;
   std::optional<AllocatorNode> node_;
-  std::string traced_standing_;
+  std::string traced_state_;
 };
 
 }  // namespace tidegate::sim

@@ -197,7 +197,7 @@ void add_run(CLI::App& sim) {
       ->check(CLI::Range(0.0, 1.0));
   add_slowdown(command, "allocator", arguments->conditions.allocator_code);
   add_slowdown(command, "server", arguments->conditions.server_code);
-  command.add_flag("--trace", arguments->trace, "Print each fault, and each change in a node's standing");
+  command.add_flag("--trace", arguments->trace, "Print each fault, and each change in a node's state");
   CLI::Option* const rival = command
                                  .add_option("--rival", arguments->rival_name,
                                              "Play another kind of limiter on the same packets instead")

@@ -168,20 +168,20 @@ void ServerProcess::thaw() {
 
 void ServerProcess::observe(Instant now) {
   if (!has_been_ready() && node_->ready(now)) report_ready();
-  if (world().tracing()) trace_standing(now);
+  if (world().tracing()) trace_state(now);
   if (!catching_up()) stepped_(*this);
 }
 
-void ServerProcess::trace_standing(Instant now) {
+void ServerProcess::trace_state(Instant now) {
   const ServerStatus status = node_->status(now);
-  const Standing& standing = node_->standing();
+  const LeaseTerms& terms = node_->terms();
   std::string text = fmt::format("{}{}{}, lease {:04x}, ballot {:x} of {}, N={}", to_string(status.footing),
                                  status.vouched ? ", vouched for" : "", status.ready ? "" : ", not ready",
-                                 standing.lease & 0xffffU, standing.ballot,
-                                 to_string(owner_of(standing.ballot)), region().servers.size());
-  if (text == traced_standing_) return;
+                                 terms.lease & 0xffffU, terms.ballot, to_string(owner_of(terms.ballot)),
+                                 region().servers.size());
+  if (text == traced_state_) return;
   world().trace("{} is {}, at version {}", identity().address, text, status.applied_version);
-  traced_standing_ = std::move(text);
+  traced_state_ = std::move(text);
 }
 
 }  // namespace tidegate::sim

@@ -61,13 +61,13 @@ class ServerProcess final : public Process {
   void add_to_batch(Outgoing packet, Verdict verdict);
   void send_batch(Instant now);
   void check_order(std::uint32_t record);
-  void trace_standing(Instant now);
+  void trace_state(Instant now);
 
   Observer stepped_;
   std::optional<ServerNode> node_;
   bool pause_in_batch_ = false;
   bool awaits_core_ = false;  // To read its socket.
-  std::string traced_standing_;
+  std::string traced_state_;
 
   // Packets are known by their index in World::packets.
   std::vector<PacketHeader> socket_headers_;

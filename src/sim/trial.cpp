@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "audit/terms.h"
-#include "lease/standing.h"
+#include "lease/terms.h"
 #include "sim/random_plan.h"
 
 namespace tidegate::sim {

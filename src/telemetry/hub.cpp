@@ -5,7 +5,7 @@
 #include <algorithm>
 
 #include "base/excerpt.h"
-#include "lease/standing.h"
+#include "lease/terms.h"
 
 namespace tidegate::telemetry {
 namespace {

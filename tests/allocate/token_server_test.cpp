@@ -4,7 +4,7 @@
 #include <gtest/gtest.h>
 
 #include "allocate/accounts.h"
-#include "lease/standing.h"
+#include "lease/terms.h"
 
 namespace tidegate {
 namespace {

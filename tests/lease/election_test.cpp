@@ -18,16 +18,16 @@ class Succession : public testing::Test {
  protected:
   explicit Succession(std::uint16_t replicas = 3) : fleet({.servers = 8, .replicas = replicas}) {
     fleet.run(2s);
-    first = fleet.mandate(0).ballot;
+    first = fleet.owner_lease(0).ballot;
     EXPECT_THAT(fleet.take_news(0), ElementsAre(HasSubstr("there was no owner")));
   }
 
   // As the last server sees it.
-  [[nodiscard]] Ballot ballot() const { return fleet.server(7).standing().ballot; }
+  [[nodiscard]] Ballot ballot() const { return fleet.server(7).terms().ballot; }
 
   Duration until_replaced() {
     const NodeId old = owner_of(ballot());
-    return fleet.run_until([&] { return owner_of(ballot()) != old && fleet.server(7).standing().via; });
+    return fleet.run_until([&] { return owner_of(ballot()) != old && fleet.server(7).terms().via; });
   }
 
   void expect_no_lease_lost() const {
@@ -120,8 +120,8 @@ TEST_F(Succession, AReplicaThatLacksTheOwnersRosterDoesNotTakeOver) {
 TEST_F(Succession, ReplicasThatAreBehindTheServersAndHaveNoLeaderOwnNothing) {
   fleet.elect(std::nullopt);
   fleet.set_version(server_id(0), 2);
-  fleet.run(kSettleTime - kMandateLength);
-  for (std::uint16_t replica = 0; replica < 3; ++replica) EXPECT_FALSE(fleet.has_mandate(replica));
+  fleet.run(kSettleTime - kOwnerLeaseLength);
+  for (std::uint16_t replica = 0; replica < 3; ++replica) EXPECT_FALSE(fleet.has_owner_lease(replica));
 }
 
 TEST_F(Succession, AStallOfTheWholeHostUnseatsNobody) {

@@ -223,7 +223,7 @@ void Fleet::step() {
 void Fleet::after_event(Node& node) {
   if (!is_running(node.id)) return;
   if (node.client && !clocks_stopped_) observe_server(node);
-  if (node.service && node.service->take_mandate_change() && !clocks_stopped_) observe_replica(node);
+  if (node.service && node.service->take_owner_lease_change() && !clocks_stopped_) observe_replica(node);
   ASSERT_FALSE(now_ < vouched_until_ && now_ < headless_until_) << "vouched and headless at " << now_.count();
 
   const Instant deadline = node.client ? node.client->next_deadline() : node.service->next_deadline();
@@ -234,16 +234,16 @@ void Fleet::after_event(Node& node) {
 }
 
 void Fleet::observe_server(const Node& node) {
-  const Standing& standing = node.client->standing();
-  vouched_until_ = std::max(vouched_until_, node.true_time(standing.vouched_until));
-  headless_until_ = std::max(headless_until_, node.true_time(standing.headless_until));
-  if (standing.lease == 0) return;
-  follow(spells_[node.id.index], standing.lease, node.true_time(standing.lease_until));
-  ASSERT_LE(standing.short_lease_until, standing.lease_until);
+  const LeaseTerms& terms = node.client->terms();
+  vouched_until_ = std::max(vouched_until_, node.true_time(terms.vouched_until));
+  headless_until_ = std::max(headless_until_, node.true_time(terms.headless_until));
+  if (terms.lease == 0) return;
+  follow(spells_[node.id.index], terms.lease, node.true_time(terms.lease_until));
+  ASSERT_LE(terms.short_lease_until, terms.lease_until);
   // Each process counts its short leases from one.
-  if (node.now() < standing.short_lease_until) {
-    follow(short_spells_[node.id.index], standing.lease + standing.short_lease,
-           node.true_time(standing.short_lease_until));
+  if (node.now() < terms.short_lease_until) {
+    follow(short_spells_[node.id.index], terms.lease + terms.short_lease,
+           node.true_time(terms.short_lease_until));
   }
 }
 
@@ -254,10 +254,10 @@ void Fleet::follow(std::vector<Spell>& spells, std::uint64_t lease, Duration unt
 }
 
 void Fleet::observe_replica(const Node& node) {
-  const Mandate& mandate = node.service->mandate();
-  vouched_until_ = std::max(vouched_until_, node.true_time(mandate.vouched_until));
-  check_proofs(node, mandate.silences, spells_);
-  check_proofs(node, mandate.short_silences, short_spells_);
+  const OwnerLease& owner_lease = node.service->owner_lease();
+  vouched_until_ = std::max(vouched_until_, node.true_time(owner_lease.vouched_until));
+  check_proofs(node, owner_lease.silences, spells_);
+  check_proofs(node, owner_lease.short_silences, short_spells_);
 }
 
 void Fleet::check_proofs(const Node& node, const std::vector<Silence>& silences, Spells& spells) {
@@ -286,23 +286,23 @@ std::size_t Fleet::count(Footing footing) const {
 }
 
 bool Fleet::is_vouched(std::uint16_t server) const {
-  return node(server_id(server)).now() < this->server(server).standing().vouched_until;
+  return node(server_id(server)).now() < this->server(server).terms().vouched_until;
 }
 
 const LeaseService& Fleet::replica(std::uint16_t index) const { return *node(allocator_id(index)).service; }
 
 Instant Fleet::clock_of(NodeId id) const { return node(id).now(); }
 
-const Mandate& Fleet::mandate(std::uint16_t replica) const {
-  return node(allocator_id(replica)).service->mandate();
+const OwnerLease& Fleet::owner_lease(std::uint16_t replica) const {
+  return node(allocator_id(replica)).service->owner_lease();
 }
 
-bool Fleet::has_mandate(std::uint16_t replica) const {
-  return mandate(replica).ballot != 0 && node(allocator_id(replica)).now() < mandate(replica).until;
+bool Fleet::has_owner_lease(std::uint16_t replica) const {
+  return owner_lease(replica).ballot != 0 && node(allocator_id(replica)).now() < owner_lease(replica).until;
 }
 
 std::optional<Duration> Fleet::proved_silent(std::uint16_t replica, std::uint16_t server) const {
-  const std::vector<Silence>& silences = mandate(replica).silences;
+  const std::vector<Silence>& silences = owner_lease(replica).silences;
   const auto proof = std::ranges::find(silences, server, &Silence::server);
   if (proof == silences.end()) return std::nullopt;
   const Spell& last = spells_.at(server).back();

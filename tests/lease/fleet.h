@@ -72,8 +72,8 @@ class Fleet {
   [[nodiscard]] bool is_vouched(std::uint16_t server) const;
   [[nodiscard]] const LeaseService& replica(std::uint16_t index) const;
   [[nodiscard]] Instant clock_of(NodeId id) const;
-  [[nodiscard]] const Mandate& mandate(std::uint16_t replica) const;
-  [[nodiscard]] bool has_mandate(std::uint16_t replica) const;
+  [[nodiscard]] const OwnerLease& owner_lease(std::uint16_t replica) const;
+  [[nodiscard]] bool has_owner_lease(std::uint16_t replica) const;
   [[nodiscard]] std::vector<std::string> take_news(std::uint16_t replica) const;
 
   // How long ago the server's last lease ended, once the replica has proof of that.

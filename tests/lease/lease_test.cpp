@@ -23,29 +23,29 @@ class Lease : public testing::Test {
 };
 
 TEST_F(Lease, ARestartedServerWaitsASecondAndGetsANewIdentity) {
-  const std::uint64_t before = fleet.server(0).standing().lease;
+  const std::uint64_t before = fleet.server(0).terms().lease;
   fleet.start(kS0);
   const Duration wait = until_s0_is(Footing::kLeased);
   EXPECT_GE(wait, 1s);
   EXPECT_LT(wait, 1s + kHeartbeatGap);
-  EXPECT_NE(fleet.server(0).standing().lease, before);
+  EXPECT_NE(fleet.server(0).terms().lease, before);
 }
 
 TEST_F(Lease, ALeaseThatRanOutDuringAPauseDoesNotResume) {
-  const std::uint64_t before = fleet.server(0).standing().lease;
+  const std::uint64_t before = fleet.server(0).terms().lease;
   fleet.pause(kS0, kLeaseLength + 10ms);
   fleet.run(kLeaseLength + 10ms);
   EXPECT_LT(until_s0_is(Footing::kLeased), 2 * kHurriedGap);
-  EXPECT_NE(fleet.server(0).standing().lease, before);
+  EXPECT_NE(fleet.server(0).terms().lease, before);
 }
 
 TEST_F(Lease, SurvivesFivePercentLossAndASlowPathWithOneReplicaDead) {
   fleet.network = {.delay = 25ms, .loss = 0.05};
   fleet.kill(kA2);
-  const Ballot ballot = fleet.mandate(0).ballot;
+  const Ballot ballot = fleet.owner_lease(0).ballot;
   fleet.run_until([&] { return !fleet.is_vouched(0); }, 1200s);
   EXPECT_TRUE(fleet.is_vouched(0));
-  EXPECT_EQ(fleet.mandate(0).ballot, ballot);
+  EXPECT_EQ(fleet.owner_lease(0).ballot, ballot);
   for (std::uint16_t server = 0; server < 4; ++server) EXPECT_EQ(fleet.server(server).leases_won(), 1);
 }
 
@@ -101,7 +101,7 @@ TEST_F(Lease, AReplicaThatCannotCatchUpCountsHeartbeatsAfterItsWait) {
   fleet.run(5s);
   EXPECT_EQ(fleet.server(0).leases_won(), 2);
   EXPECT_EQ(fleet.footing(0), Footing::kLeased);
-  EXPECT_EQ(fleet.server(0).standing().via, kA1);
+  EXPECT_EQ(fleet.server(0).terms().via, kA1);
 }
 
 TEST_F(Lease, AServerThatReliesOnSuchAReplicaMustStillHaveTheOwnersConfiguration) {
@@ -257,19 +257,19 @@ TEST_F(Lease, ANewReplicaCountsOnlyOnceItsChangeHasFinished) {
   fleet.set_region(region);
   fleet.run(1s);
   EXPECT_EQ(fleet.count(Footing::kLeased), 0);
-  EXPECT_FALSE(fleet.has_mandate(0));
+  EXPECT_FALSE(fleet.has_owner_lease(0));
 
   fleet.start(allocator_id(3));
   fleet.run(1s);
   EXPECT_EQ(fleet.count(Footing::kLeased), 4);
-  EXPECT_TRUE(fleet.has_mandate(owner_of(fleet.server(0).standing().ballot).index));
+  EXPECT_TRUE(fleet.has_owner_lease(owner_of(fleet.server(0).terms().ballot).index));
 }
 
 TEST_F(Lease, AChangeOfOwnerCostsNoLeaseAndReachesServersAtOnce) {
   fleet.kill(kA0);
-  fleet.run_until([&] { return fleet.has_mandate(1); });
-  EXPECT_LT(fleet.run_until([&] { return fleet.server(0).standing().via == kA1; }), 1ms);
-  EXPECT_EQ(fleet.server(0).standing().ballot, fleet.mandate(1).ballot);
+  fleet.run_until([&] { return fleet.has_owner_lease(1); });
+  EXPECT_LT(fleet.run_until([&] { return fleet.server(0).terms().via == kA1; }), 1ms);
+  EXPECT_EQ(fleet.server(0).terms().ballot, fleet.owner_lease(1).ballot);
   fleet.run(2s);
   EXPECT_EQ(fleet.server(0).leases_won(), 1);
 }
@@ -278,66 +278,66 @@ TEST_F(Lease, NorDoesASuccessorThatTakes400MsToBeChosen) {
   fleet.kill(kA0);
   fleet.cut(kA1, kA2);
   fleet.run(400ms);
-  ASSERT_FALSE(fleet.has_mandate(1) || fleet.has_mandate(2));
+  ASSERT_FALSE(fleet.has_owner_lease(1) || fleet.has_owner_lease(2));
   fleet.heal();
   fleet.run(2s);
-  EXPECT_TRUE(fleet.has_mandate(1) || fleet.has_mandate(2));
+  EXPECT_TRUE(fleet.has_owner_lease(1) || fleet.has_owner_lease(2));
   EXPECT_EQ(fleet.count(Footing::kLeased), 4);
   EXPECT_EQ(fleet.server(0).leases_won(), 1);
 }
 
 TEST_F(Lease, AReplicaThatOnlyThinksThatItLeadsUnseatsNobody) {
-  const Ballot ballot = fleet.mandate(0).ballot;
+  const Ballot ballot = fleet.owner_lease(0).ballot;
   fleet.hint(kA2, kA2);
   fleet.run(2s);
-  EXPECT_EQ(fleet.mandate(0).ballot, ballot);
-  EXPECT_FALSE(fleet.has_mandate(2));
+  EXPECT_EQ(fleet.owner_lease(0).ballot, ballot);
+  EXPECT_FALSE(fleet.has_owner_lease(2));
 }
 
-TEST_F(Lease, ALapsedMandateBringsAHigherBallotAndANewRosterDoesNot) {
-  const Ballot first = fleet.mandate(0).ballot;
-  for (const NodeId replica : {kA1, kA2}) fleet.pause(replica, kMandateLength);
-  fleet.run(kMandateLength + kRollCallGap);
-  const Ballot second = fleet.mandate(0).ballot;
+TEST_F(Lease, ALapsedOwnerLeaseBringsAHigherBallotAndANewRosterDoesNot) {
+  const Ballot first = fleet.owner_lease(0).ballot;
+  for (const NodeId replica : {kA1, kA2}) fleet.pause(replica, kOwnerLeaseLength);
+  fleet.run(kOwnerLeaseLength + kRollCallGap);
+  const Ballot second = fleet.owner_lease(0).ballot;
   EXPECT_GT(second, first);
 
   Region region = fleet.region();
   ++region.roster_version;
   fleet.set_region(region);
   fleet.run(10ms);
-  EXPECT_EQ(fleet.mandate(0).ballot, second);
+  EXPECT_EQ(fleet.owner_lease(0).ballot, second);
 }
 
 TEST_F(Lease, RestartedReplicasLearnTheHighestBallotFromTheServers) {
-  Ballot before = fleet.mandate(0).ballot;
+  Ballot before = fleet.owner_lease(0).ballot;
   for (int round = 0; round < 3; ++round) {
-    for (const NodeId replica : {kA1, kA2}) fleet.pause(replica, kMandateLength);
+    for (const NodeId replica : {kA1, kA2}) fleet.pause(replica, kOwnerLeaseLength);
     fleet.run(1s);
-    ASSERT_GT(fleet.mandate(0).ballot, std::exchange(before, fleet.mandate(0).ballot));
+    ASSERT_GT(fleet.owner_lease(0).ballot, std::exchange(before, fleet.owner_lease(0).ballot));
   }
   for (const NodeId replica : {kA0, kA1, kA2}) fleet.start(replica);
-  EXPECT_GE(fleet.run_until([&] { return fleet.has_mandate(0); }), kMandateLength);
-  EXPECT_GT(fleet.mandate(0).ballot, before);
+  EXPECT_GE(fleet.run_until([&] { return fleet.has_owner_lease(0); }), kOwnerLeaseLength);
+  EXPECT_GT(fleet.owner_lease(0).ballot, before);
 }
 
 TEST_F(Lease, SlicesGoThroughARelayThatTalksWithBothEnds) {
   fleet.mute(kS0, kA0);
   fleet.mute(kA1, kA0);
   fleet.run(3 * kLately);
-  EXPECT_EQ(fleet.server(0).standing().via, kA2);
+  EXPECT_EQ(fleet.server(0).terms().via, kA2);
   EXPECT_EQ(fleet.server(0).leases_won(), 1);
   fleet.heal();
   fleet.run(2 * kHeartbeatGap);
-  EXPECT_EQ(fleet.server(0).standing().via, kA0);
+  EXPECT_EQ(fleet.server(0).terms().via, kA0);
 }
 
 TEST_F(Lease, AServerThatIsCutFromANewOwnerHearsOfItAtOnce) {
   fleet.cut(kS0, kA1);
   fleet.run(1s);
   fleet.kill(kA0);
-  fleet.run_until([&] { return fleet.has_mandate(1); });
-  const Standing& standing = fleet.server(0).standing();
-  EXPECT_LT(fleet.run_until([&] { return owner_of(standing.ballot) == kA1 && standing.via; }), 1ms);
+  fleet.run_until([&] { return fleet.has_owner_lease(1); });
+  const LeaseTerms& terms = fleet.server(0).terms();
+  EXPECT_LT(fleet.run_until([&] { return owner_of(terms.ballot) == kA1 && terms.via; }), 1ms);
 }
 
 TEST(LeaseAtScale, NineHundredDeadServersAreProvedSilentInSingleDatagrams) {

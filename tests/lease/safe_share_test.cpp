@@ -122,7 +122,7 @@ TEST(SafeShare, ServersAreVouchedForSoonAfterAMajorityReturns) {
   fleet.start(allocator_id(1));
   fleet.elect(allocator_id(2));
   EXPECT_LT(fleet.run_until([&] { return fleet.is_vouched(5); }),
-            kMandateLength + kPledgeLength + 2 * kHeartbeatGap);
+            kOwnerLeaseLength + kPledgeLength + 2 * kHeartbeatGap);
 }
 
 TEST(SafeShare, AThousandServersGoHeadlessWithAFewMessagesEach) {

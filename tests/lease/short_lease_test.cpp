@@ -14,8 +14,7 @@ class ShortLease : public testing::Test {
 
   [[nodiscard]] std::uint64_t lapses() const {
     std::uint64_t sum = 0;
-    for (std::uint16_t server = 0; server < 8; ++server)
-      sum += fleet.server(server).standing().short_lease - 1;
+    for (std::uint16_t server = 0; server < 8; ++server) sum += fleet.server(server).terms().short_lease - 1;
     return sum;
   }
 
@@ -30,7 +29,7 @@ TEST_F(ShortLease, OfADeadServerIsProvedOverWithin200Milliseconds) {
     fleet.kill(server_id(server));
     const Instant killed_at = fleet.clock_of(allocator_id(0));
     worst = std::max(worst, fleet.run_until([&] {
-      return std::ranges::any_of(fleet.mandate(0).short_silences, [&](const Silence& proof) {
+      return std::ranges::any_of(fleet.owner_lease(0).short_silences, [&](const Silence& proof) {
         return proof.server == server && proof.proved_at > killed_at;
       });
     }));
@@ -42,7 +41,7 @@ TEST_F(ShortLease, ALapseCostsNoLeaseAndTheNextStallOfThatLengthCostsNothing) {
   fleet.pause(server_id(0), 200ms);
   fleet.run(200ms + kHurriedGap);
   EXPECT_EQ(lapses(), 1);
-  EXPECT_GT(fleet.server(0).standing().short_lease_until, fleet.clock_of(server_id(0)));
+  EXPECT_GT(fleet.server(0).terms().short_lease_until, fleet.clock_of(server_id(0)));
   for (int round = 0; round < 50; ++round) {
     fleet.run(1003ms);
     fleet.pause(server_id(0), 200ms);

@@ -13,22 +13,22 @@ class StoppedClock : public testing::Test {
  protected:
   StoppedClock() {
     fleet.run(2s);
-    lease = standing().lease;
+    lease = terms().lease;
   }
 
-  [[nodiscard]] const Standing& standing() const { return fleet.server(0).standing(); }
+  [[nodiscard]] const LeaseTerms& terms() const { return fleet.server(0).terms(); }
 
   // How long s0 goes on forwarding on its old lease, or in that lease's grace.
   Duration until_s0_lets_go() {
-    return fleet.run_until([&] { return standing().lease != lease || fleet.footing(0) == Footing::kAlone; });
+    return fleet.run_until([&] { return terms().lease != lease || fleet.footing(0) == Footing::kAlone; });
   }
 
   void expect_a_new_lease_within(Duration limit) {
     EXPECT_LT(fleet.run_until([&] { return fleet.footing(0) == Footing::kLeased; }), limit);
-    lease = standing().lease;
+    lease = terms().lease;
     fleet.run(3s);
     EXPECT_EQ(fleet.footing(0), Footing::kLeased);
-    EXPECT_EQ(standing().lease, lease);
+    EXPECT_EQ(terms().lease, lease);
   }
 
   Fleet fleet{{}};
@@ -66,13 +66,13 @@ TEST_F(StoppedClock, ALeaseThatWasProvedOverIsNotRenewedByReplicasThatHaveForgot
     for (const NodeId replica : kReplicas) fleet.cut(kS0, replica);
     fleet.pause_machine(kS0, 1s);
     fleet.run(1s);
-    const Instant until = standing().lease_until;
+    const Instant until = terms().lease_until;
     fleet.heal();
     for (const NodeId replica : kReplicas) fleet.start(replica);
-    fleet.run_until([&] { return standing().lease != lease || standing().lease_until > until; });
-    ASSERT_NE(standing().lease, lease);
+    fleet.run_until([&] { return terms().lease != lease || terms().lease_until > until; });
+    ASSERT_NE(terms().lease, lease);
     fleet.run(3s + 7ms);
-    lease = standing().lease;
+    lease = terms().lease;
   }
 }
 
@@ -98,7 +98,7 @@ TEST_F(StoppedClock, ReplicasThatWakePassOnNoOldVouches) {
   for (const NodeId replica : kReplicas) fleet.pause_machine(replica, 3s);
   fleet.run(3s - 1ms);
   ASSERT_EQ(fleet.count(Footing::kHeadless), 4);
-  const Instant headless_until = standing().headless_until;
+  const Instant headless_until = terms().headless_until;
   fleet.run_until([&] { return fleet.is_vouched(0); });
   EXPECT_TRUE(fleet.is_vouched(0));
   EXPECT_GE(fleet.clock_of(kS0), headless_until);
@@ -112,7 +112,7 @@ TEST_F(StoppedClock, RunningClocksAreNeverTakenForStoppedOnes) {
   fleet.run(1s);
   fleet.start(kReplicas[1]);
   fleet.run(5s);
-  EXPECT_EQ(standing().lease, lease);
+  EXPECT_EQ(terms().lease, lease);
 }
 
 }  // namespace

@@ -23,7 +23,7 @@ class SessionStory : public testing::Test, public Outbox {
 
     Policer policer;
     Agent agent;
-    Standing standing;
+    LeaseTerms terms;
     bool renews = true;
     bool renews_short = true;
     bool connected = true;
@@ -45,15 +45,15 @@ class SessionStory : public testing::Test, public Outbox {
     for (Server& server : servers) server.agent.set_region(now, region);
   }
 
-  void new_owner() { mandate = {.ballot = mandate.ballot + kMaxNodeIndex}; }
+  void new_owner() { owner_lease = {.ballot = owner_lease.ballot + kMaxNodeIndex}; }
 
   void cut_off(std::uint16_t index) { servers[index].renews = servers[index].connected = false; }
   void prove_silent(std::uint16_t index) {
-    mandate.silences.push_back({index, servers[index].standing.lease_until, now});
+    owner_lease.silences.push_back({index, servers[index].terms.lease_until, now});
   }
 
   void prove_lapsed(std::uint16_t index) {
-    mandate.short_silences.push_back({index, servers[index].standing.short_lease_until, now});
+    owner_lease.short_silences.push_back({index, servers[index].terms.short_lease_until, now});
   }
 
   void pass(Duration span) {
@@ -68,7 +68,7 @@ class SessionStory : public testing::Test, public Outbox {
 
   Instant now{100s};
   Region region;
-  Mandate mandate;
+  OwnerLease owner_lease;
   Duration short_lease = kLeaseLength;
   SliceService service{allocator_id(0), *this};
   std::deque<Server> servers;
@@ -77,8 +77,8 @@ class SessionStory : public testing::Test, public Outbox {
 
  private:
   void step() {
-    mandate.until = mandate.vouched_until = now + kLeaseLength;
-    service.set_mandate(now, mandate);
+    owner_lease.until = owner_lease.vouched_until = now + kLeaseLength;
+    service.set_owner_lease(now, owner_lease);
     for (Server& server : servers) renew(server);
     for (auto& [to, message] : std::exchange(mail_, {})) {
       const auto index = static_cast<std::uint16_t>(message.server());
@@ -98,15 +98,15 @@ class SessionStory : public testing::Test, public Outbox {
 
   void renew(Server& server) const {
     if (!server.renews) return;
-    Standing& standing = server.standing;
-    if (now >= standing.lease_until) ++standing.lease;
-    standing.lease_until = standing.vouched_until = now + kLeaseLength;
+    LeaseTerms& terms = server.terms;
+    if (now >= terms.lease_until) ++terms.lease;
+    terms.lease_until = terms.vouched_until = now + kLeaseLength;
     if (server.renews_short) {
-      if (now >= standing.short_lease_until) ++standing.short_lease;
-      standing.short_lease_until = now + short_lease;
+      if (now >= terms.short_lease_until) ++terms.short_lease;
+      terms.short_lease_until = now + short_lease;
     }
-    standing.ballot = mandate.ballot;
-    server.agent.set_standing(now, standing);
+    terms.ballot = owner_lease.ballot;
+    server.agent.set_lease_terms(now, terms);
   }
 
   void forward(Server& server) const {

@@ -187,12 +187,12 @@ TEST_F(LapsedSession, ANewOwnerDoesNotBringBackWhatOthersWereGiven) {
 }
 
 TEST_F(LapsedSession, ALateProofDoesNotCoverTheNextShortLease) {
-  const Silence proof{0, servers[0].standing.short_lease_until, now};
+  const Silence proof{0, servers[0].terms.short_lease_until, now};
   servers[0].renews_short = true;
   pass(10ms);
   servers[0].connected = false;
   servers[1].packet = 10'000;
-  mandate.short_silences.push_back(proof);
+  owner_lease.short_silences.push_back(proof);
   pass(100ms);
   EXPECT_GT(slice(0), 0.9);
   EXPECT_LT(slice(1), 0.1);

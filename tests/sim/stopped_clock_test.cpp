@@ -1,7 +1,7 @@
 // Virtual machines that are paused with their clocks.
 #include <gtest/gtest.h>
 
-#include "lease/standing.h"
+#include "lease/terms.h"
 #include "sim/story.h"
 
 namespace tidegate::sim {

@@ -22,11 +22,11 @@ using Ballot = std::uint64_t;
 // paused virtual machine's does, cannot tell how old anything that it holds is. So in one step `lease_until`
 // goes back to at least G before the present, which ends the lease and its grace, and every other instant
 // that rests on a peer's word goes back too. `lease` stays until a lease with a new identity follows. Whoever
-// enforces a Standing must therefore:
+// enforces them must therefore:
 //  - replace its copy with each new one, never keep the later of two instants;
 //  - before the next packet, give up all that it drew on the old instants: slices, tokens, workers' budgets;
 //  - after a wake, let waiting control messages be read before waiting packets are admitted.
-struct Standing {
+struct LeaseTerms {
   std::uint64_t lease = 0;            // The newest lease's identity, never reused; 0 before the first.
   Instant lease_until = kLongAgo;     // Once this has passed, only a lease with a new identity follows.
   Instant vouched_until = kLongAgo;   // Nobody is headless before this: slices may pass the even share.
@@ -50,7 +50,7 @@ struct Standing {
   Ballot ballot = 0;          // The highest heard of. Grants under a lower one must be ignored.
   std::optional<NodeId> via;  // The replica to send slice messages to: the owner, or one that reaches it.
 
-  bool operator==(const Standing&) const = default;
+  bool operator==(const LeaseTerms&) const = default;
   [[nodiscard]] bool is_open(Instant now) const { return now < open_until && now >= open_from; }
 };
 
@@ -63,7 +63,7 @@ struct Silence {
 
 // What the owner may rely on, on its own clock. The owner is any one replica, not always the Raft leader. Its
 // roster is no older than any earlier owner's, but its other configuration may be a second or two behind.
-struct Mandate {
+struct OwnerLease {
   Ballot ballot = 0;         // 0 unless a majority of replicas has promised this replica's ballot.
   Instant until = kLongAgo;  // The owner does nothing from then on; if it passes, a new ballot follows.
   Instant vouched_until = kLongAgo;  // Nobody is headless before this.
