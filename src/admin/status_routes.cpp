@@ -53,7 +53,7 @@ Json describe_servers(const Overview& overview) {
     servers.push_back({{"id", to_string(entry.id)},
                        {"address", entry.address},
                        {"state", state_name(entry)},
-                       {"lease", is_silent(server) ? "silent" : to_string(server.footing)},
+                       {"lease", is_silent(server) ? "silent" : to_string(server.lease_state)},
                        {"ready", server.ready && !is_silent(server)},
                        {"idle_ms", server.idle / 1ms},
                        {"override", to_string(server.override.mode)},

@@ -71,7 +71,7 @@ class Switch {
     const json answer = {{"server", to_string(status.id)},
                          {"mode", to_string(status.override.mode)},
                          {"seconds", std::chrono::ceil<std::chrono::seconds>(status.override.left).count()},
-                         {"lease", to_string(status.footing)},
+                         {"lease", to_string(status.lease_state)},
                          {"ready", status.ready},
                          {"applied_version", status.applied_version},
                          {"challenge", std::to_string(challenges_.stamp(now))}};

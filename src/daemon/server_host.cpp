@@ -68,7 +68,7 @@ absl::Status ServerHost::open_health_port(const std::string& address, const std:
     reply(alive() ? plain_answer(true, "ok") : plain_answer(false, "stuck"));
   };
   const auto readiness = [this, alive](const http::Request&, const http::Reply& reply) {
-    reply(plain_answer(ready_ && alive(), to_string(footing_)));
+    reply(plain_answer(ready_ && alive(), to_string(lease_state_)));
   };
   http::Router router;
   router.add({"GET", "/healthz", http::Access::kPublic, health});
@@ -103,9 +103,9 @@ Instant ServerHost::flush() {
     monitor_->finish([this] { exit_at_ = kLongAgo; });
   }
   status_ = node_->status(now);
-  if (status_.footing != footing_ || status_.ready != ready_) {
-    spdlog::info("{}, {}", to_string(status_.footing), status_.ready ? "ready" : "not ready");
-    footing_ = status_.footing;
+  if (status_.lease_state != lease_state_ || status_.ready != ready_) {
+    spdlog::info("{}, {}", to_string(status_.lease_state), status_.ready ? "ready" : "not ready");
+    lease_state_ = status_.lease_state;
     ready_ = status_.ready;
   }
   last_flush_.store(now, std::memory_order_relaxed);
@@ -125,7 +125,7 @@ Gauges ServerHost::gauges() const {
   Gauges gauges{.counters = control_->with_own_counters({}),
                 .applied_version = status_.applied_version,
                 .ready = status_.ready,
-                .leased = status_.footing == Footing::kLeased,
+                .leased = status_.lease_state == LeaseState::kLeased,
                 .vouched = status_.vouched};
   for (const PacketCounters& counters : counters_) counters.add_to(gauges.counters);
   gauges.counters.leases_lost = status_.counters.leases_lost;

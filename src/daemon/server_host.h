@@ -77,7 +77,7 @@ class ServerHost {
 
   // For the HTTP thread.
   std::atomic<Instant> last_flush_ = kLongAgo;
-  std::atomic<Footing> footing_ = Footing::kStarting;
+  std::atomic<LeaseState> lease_state_ = LeaseState::kStarting;
   std::atomic<bool> ready_ = false;
   std::unique_ptr<http::Server> health_;
 };

@@ -58,7 +58,7 @@ void GateTable::set_ladder(Instant now, const Ladder& ladder) {
   keep_up(now);
   const bool same_shares = ladder.has_same_shares(ladder_);
   ladder_ = ladder;
-  if (!same_shares || ladder_.rung(now) != rung_) follow_ladder(now);
+  if (!same_shares || ladder_.state(now) != state_) follow_ladder(now);
   if (lanes_ != nullptr) lanes_->buckets().set_ladder(now, ladder_);
 }
 
@@ -69,7 +69,7 @@ void GateTable::set_default_slice(Instant now, Share slice, Instant since) {
   default_slice_ = slice;
   for (const auto& gate : gates_) {
     if (gate->has_own_slice) continue;
-    gate->allowance.replace(now, ladder_, slice, std::max(since, rung_since_));
+    gate->allowance.replace(now, ladder_, slice, std::max(since, state_since_));
     retune(now, *gate);
   }
 }
@@ -86,7 +86,7 @@ Instant GateTable::grant(Instant now, CapId cap, Share slice, Instant since, boo
     advise(now, {.cap = cap});
   }
   const Instant free_from =
-      is_default ? now : gate.allowance.grant(now, ladder_, slice, std::max(since, rung_since_));
+      is_default ? now : gate.allowance.grant(now, ladder_, slice, std::max(since, state_since_));
   retune(now, gate);
   return free_from;
 }
@@ -104,7 +104,7 @@ bool GateTable::is_cutting() const {
 }
 
 DropCause GateTable::drop_cause(const Gate& gate, bool for_room) const {
-  if (!allows_tokens(rung_)) return DropCause::kNoLease;
+  if (!allows_tokens(state_)) return DropCause::kNoLease;
   if (gate.fairness.full) return DropCause::kOverCap;
   return for_room ? DropCause::kBurst : DropCause::kSliceLag;
 }
@@ -194,7 +194,7 @@ void GateTable::tick(Instant now) {
 double GateTable::usable_fraction(Instant now, CapId cap) const {
   const Gate* const gate = find(cap);
   return to_fraction(ladder_.usable(
-      ladder_.rung(now), gate == nullptr ? default_slice_ : gate->allowance.slice(), rate_of(cap)));
+      ladder_.state(now), gate == nullptr ? default_slice_ : gate->allowance.slice(), rate_of(cap)));
 }
 
 void GateTable::collect_usage(std::vector<Usage>& usage) {
@@ -206,7 +206,7 @@ void GateTable::collect_usage(std::vector<Usage>& usage) {
 Gate& GateTable::create(Instant now, CapId cap) {
   keep_up(now);
   cover_slot(by_cap_, group_of(cap), 2);
-  const Allowance idle(now, ladder_, rate_of(cap), default_slice_, std::max(default_since_, rung_since_));
+  const Allowance idle(now, ladder_, rate_of(cap), default_slice_, std::max(default_since_, state_since_));
   Gate& gate = *gates_.emplace_back(std::make_unique<Gate>(cap, idle));
   by_cap_[cap] = &gate;
   retune(now, gate);
@@ -214,9 +214,9 @@ Gate& GateTable::create(Instant now, CapId cap) {
 }
 
 void GateTable::follow_ladder(Instant now) {
-  const Rung before = std::exchange(rung_, ladder_.rung(now));
+  const LeaseState before = std::exchange(state_, ladder_.state(now));
   // The end of a short lease, or the next one, says nothing about what others may have used.
-  if (rung_ == before || !allows_tokens(std::min(rung_, before))) rung_since_ = now;
+  if (state_ == before || !allows_tokens(state_) || !allows_tokens(before)) state_since_ = now;
   for (const auto& gate : gates_) {
     gate->allowance.follow(now, ladder_);
     retune(now, *gate);
@@ -242,7 +242,7 @@ void GateTable::retune(Instant now, Gate& gate) const {
                                                  : lumps;
   gate.shaper.set_limits({burst + rate * to_seconds(tuning::kSliceBurst), queue, 0, 0,
                           tuning::kLongestCatchUp,
-                          rung_ > Rung::kHeadless ? tuning::kLongestDebt : tuning::kLongestHeadlessDebt});
+                          is_leased(state_) ? tuning::kLongestDebt : tuning::kLongestHeadlessDebt});
   if (lanes_ != nullptr) lanes_->review(now, gate);
 }
 

@@ -27,7 +27,7 @@ class GateTable {
 
   // Goes down the ladder as time passes. Call it before spending anything.
   void keep_up(Instant now) {
-    if (now >= ladder_.end_of(rung_)) follow_ladder(now);
+    if (now >= ladder_.end_of(state_)) follow_ladder(now);
   }
 
   // ---- From the owner
@@ -72,7 +72,7 @@ class GateTable {
   [[nodiscard]] Instant next_deadline() const { return silences_.next(); }
 
   // Whether what overflows a slice can be asked for, now or once there is an owner again.
-  [[nodiscard]] bool has_pool() const { return allows_tokens(rung_) && !pool_far_; }
+  [[nodiscard]] bool has_pool() const { return allows_tokens(state_) && !pool_far_; }
 
   [[nodiscard]] DropCause drop_cause(const Gate& gate, bool for_room) const;
 
@@ -80,7 +80,7 @@ class GateTable {
 
   [[nodiscard]] Gate* find(CapId cap) const { return cap < by_cap_.size() ? by_cap_[cap] : nullptr; }
   [[nodiscard]] const Ladder& ladder() const { return ladder_; }
-  [[nodiscard]] Rung rung() const { return rung_; }
+  [[nodiscard]] LeaseState state() const { return state_; }
   [[nodiscard]] Share default_slice() const { return default_slice_; }
   [[nodiscard]] const GroupLimits& limits(GroupId group) const {
     return limits_[group < limits_.size() ? group : kNoGroup];
@@ -110,8 +110,8 @@ class GateTable {
   std::vector<Usage> parked_;  // Of gates that have closed, or changed hands.
 
   Ladder ladder_;
-  Rung rung_ = Rung::kAlone;
-  Instant rung_since_ = kLongAgo;  // Before this, others may have been on even shares.
+  LeaseState state_ = LeaseState::kAlone;
+  Instant state_since_ = kLongAgo;  // Before this, others may have been on even shares.
   Share default_slice_ = 0;
   Instant default_since_ = kLongAgo;
   bool pool_far_ = false;

@@ -6,7 +6,7 @@
 namespace tidegate {
 
 Allowance::Allowance(Instant now, const Ladder& ladder, Rate cap, Share slice, Instant since)
-    : cap_(cap), price_(cap), slice_(slice), rung_(ladder.rung(now)) {
+    : cap_(cap), price_(cap), slice_(slice), state_(ladder.state(now)) {
   resize(now, ladder, since);
 }
 
@@ -18,28 +18,28 @@ void Allowance::set_cap(Instant now, const Ladder& ladder, Rate cap) {
   price_ = Price(cap);
   if (changed && is_lent()) narrow(now, meter_.share());
   // What was sent alone was a rate, and is that much more of a cap that was cut long ago.
-  if (rung_ == Rung::kAlone && meter_.share() > 0)
-    meter_.restate(std::max(meter_.share(), ladder.usable(rung_, slice_, cap)));
+  if (state_ == LeaseState::kAlone && meter_.share() > 0)
+    meter_.restate(std::max(meter_.share(), ladder.usable(state_, slice_, cap)));
   follow(now, ladder);
 }
 
 Instant Allowance::grant(Instant now, const Ladder& ladder, Share slice, Instant since) {
-  if (ladder.rung(now) != rung_) follow(now, ladder);
+  if (ladder.state(now) != state_) follow(now, ladder);
   slice_ = slice;
   // The meter of a headless server does not follow its slice, so it cannot say when a part was last used.
-  if (rung_ == Rung::kHeadless) return unless_cutting(now, std::max(now + debt(now), owed_until_));
+  if (state_ == LeaseState::kHeadless) return unless_cutting(now, std::max(now + debt(now), owed_until_));
   // Without a lease or vouches there is room for one even share, and none for a second that is still in debt.
-  if (owed_until_ > ladder.end_of(Rung::kLapsed)) since = std::max(since, owed_until_);
+  if (owed_until_ > ladder.end_of(LeaseState::kLapsed)) since = std::max(since, owed_until_);
   const Instant free_from = resize(now, ladder, unless_cutting(now, std::max(since, owed_unseen_until_)));
   return unless_cutting(now, std::max(free_from, owed_unseen_until_));
 }
 
 void Allowance::replace(Instant now, const Ladder& ladder, Share slice, Instant since) {
   const Share lost = std::exchange(slice_, slice) - slice;
-  rung_ = ladder.rung(now);
+  state_ = ladder.state(now);
   // A debt from before a headless spell may outlast it, and is then still the old slice's to pay.
   if (const Instant paid = now + debt(now);
-      rung_ == Rung::kHeadless && lost > 0 && paid > ladder.headless_until) {
+      state_ == LeaseState::kHeadless && lost > 0 && paid > ladder.headless_until) {
     owed_ = std::min(kWholeCap, owed(now) + lost);
     owed_until_ = std::max(owed_until_, paid);
   }
@@ -50,10 +50,10 @@ void Allowance::replace(Instant now, const Ladder& ladder, Share slice, Instant 
 }
 
 Instant Allowance::resize(Instant now, const Ladder& ladder, Instant since) {
-  const Share share = ladder.usable(rung_, slice_, cap_);
+  const Share share = ladder.usable(state_, slice_, cap_);
   const Share was_small = std::exchange(small_share_, ladder.grace_share);
   if (is_lent() && (loan_.share > small_share_) != (loan_.share > was_small)) narrow(now, loan_.share);
-  if (share > meter_.share()) meter_.raise(now, share, since, ladder.held_until(rung_, share));
+  if (share > meter_.share()) meter_.raise(now, share, since, ladder.held_until(state_, share));
   if (share >= meter_.share()) {
     widen(now);
     return kLongAgo;

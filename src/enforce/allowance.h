@@ -10,7 +10,7 @@ namespace tidegate {
 // spend it, or a Purse while it is lent.
 class Allowance {
  public:
-  // A cap that has lain idle on `slice`, which has been usable on this rung from `since` on.
+  // A cap that has lain idle on `slice`, which has been usable in this state from `since` on.
   Allowance(Instant now, const Ladder& ladder, Rate cap, Share slice, Instant since);
 
   [[nodiscard]] Share slice() const { return slice_; }
@@ -18,7 +18,7 @@ class Allowance {
   [[nodiscard]] const Price& price() const { return price_; }
   [[nodiscard]] const Meter& meter() const { return meter_; }
 
-  // Call it whenever the rung or the ladder's shares have changed. Until then nothing can be spent.
+  // Call it whenever the state or the ladder's shares have changed. Until then nothing can be spent.
   void follow(Instant now, const Ladder& ladder);
   void set_cap(Instant now, const Ladder& ladder, Rate cap);
 
@@ -97,7 +97,7 @@ class Allowance {
   Rate cap_;
   Price price_;
   Share slice_ = 0;
-  Rung rung_ = Rung::kAlone;  // The meter's share is what this rung allows.
+  LeaseState state_ = LeaseState::kAlone;  // The meter's share is what this state allows.
 
   Share owed_ = 0;
   Instant owed_until_ = kLongAgo;

@@ -6,16 +6,17 @@
 namespace tidegate {
 
 void Buckets::set_ladder(Instant now, const Ladder& ladder) {
-  const auto publish = [&](std::atomic<Instant>& deadline, Rung rung) {
-    const Instant until = std::min(ladder.end_of(rung), ladder.held_until(rung, kWholeCap) - kDeepestBucket);
+  const auto publish = [&](std::atomic<Instant>& deadline, LeaseState state) {
+    const Instant until =
+        std::min(ladder.end_of(state), ladder.held_until(state, kWholeCap) - kDeepestBucket);
     if (until != deadline.load()) deadline.store(until);
   };
-  const Rung rung = ladder.rung(now);
-  publish(large_until_, rung);
-  publish(until_, rung == Rung::kFull ? Rung::kLapsed : rung);
-  if (rung < rung_ && now < rung_until_) ++revocations_;
-  rung_ = rung;
-  rung_until_ = ladder.end_of(rung);
+  const LeaseState state = ladder.state(now);
+  publish(large_until_, state);
+  publish(until_, state == LeaseState::kLeased ? LeaseState::kLapsed : state);
+  if (state < state_ && now < rung_until_) ++revocations_;
+  state_ = state;
+  rung_until_ = ladder.end_of(state);
 }
 
 void Buckets::recall(CapId cap) {

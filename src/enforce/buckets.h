@@ -58,7 +58,7 @@ class Buckets {
   std::atomic<std::uint64_t> revocations_ = 0;
   alignas(64) std::array<std::atomic<CapId>, kRecallsKept> recalled_{};
 
-  Rung rung_ = Rung::kAlone;
+  LeaseState state_ = LeaseState::kAlone;
   Instant rung_until_ = kLongAgo;
   std::vector<const Purse*> purses_;
   std::deque<Pending> pending_;

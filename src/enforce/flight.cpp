@@ -6,16 +6,16 @@ namespace tidegate {
 
 bool Flight::try_spend(Instant now, const Ladder& ladder, std::span<Allowance* const> caps, Token* token,
                        std::uint32_t length) {
-  const Rung rung = ladder.rung(now);
-  if (token != nullptr && (!allows_tokens(rung) || now >= token->until || token->bytes < length))
+  const LeaseState state = ladder.state(now);
+  if (token != nullptr && (!allows_tokens(state) || now >= token->until || token->bytes < length))
     return false;
   const std::size_t before = payments_.size();
   for (std::size_t i = 0; i < caps.size(); ++i) {
     if (token != nullptr && (token->pays >> i & 1U) != 0) continue;
     Allowance& cap = *caps[i];
-    const Instant held_until = ladder.held_until(rung, cap.meter_.share());
+    const Instant held_until = ladder.held_until(state, cap.meter_.share());
     const std::optional<Allowance::Payment> payment =
-        cap.rung_ == rung ? cap.try_pay(now, length, held_until) : std::nullopt;
+        cap.state_ == state ? cap.try_pay(now, length, held_until) : std::nullopt;
     if (!payment) {
       for (; payments_.size() > before; payments_.pop_back())
         payments_.back().payer->cancel(payments_.back().payment);

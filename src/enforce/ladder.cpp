@@ -4,36 +4,39 @@
 
 namespace tidegate {
 
-Rung Ladder::rung(Instant now) const {
-  for (const Rung rung : {Rung::kFull, Rung::kLapsed, Rung::kHeadless, Rung::kUnvouched, Rung::kGrace}) {
-    if (now < end_of(rung)) return rung;
+LeaseState Ladder::state(Instant now) const {
+  for (const LeaseState state : {LeaseState::kLeased, LeaseState::kLapsed, LeaseState::kHeadless,
+                                 LeaseState::kUnvouched, LeaseState::kGrace}) {
+    if (now < end_of(state)) return state;
   }
-  return Rung::kAlone;
+  return LeaseState::kAlone;
 }
 
-Instant Ladder::end_of(Rung rung) const {
-  switch (rung) {
-    case Rung::kFull:
+Instant Ladder::end_of(LeaseState state) const {
+  switch (state) {
+    case LeaseState::kLeased:
       return std::min({lease_until, vouched_until, short_lease_until});
-    case Rung::kLapsed:
+    case LeaseState::kLapsed:
       return std::min(lease_until, vouched_until);
-    case Rung::kUnvouched:
+    case LeaseState::kUnvouched:
       return lease_until;
-    case Rung::kHeadless:
+    case LeaseState::kHeadless:
       return headless_until;
-    case Rung::kGrace:
+    case LeaseState::kGrace:
       return grace_until;
-    case Rung::kAlone:
+    case LeaseState::kAlone:
+    case LeaseState::kStarting:
+    case LeaseState::kStopped:
       break;
   }
   return kNever;
 }
 
-Share Ladder::usable(Rung rung, Share slice, Rate cap) const {
-  if (rung == Rung::kFull) return slice;
-  if (rung == Rung::kHeadless) return even;
+Share Ladder::usable(LeaseState state, Share slice, Rate cap) const {
+  if (state == LeaseState::kLeased) return slice;
+  if (state == LeaseState::kHeadless) return even;
   const Share most = std::min(slice, grace_share);
-  if (rung != Rung::kAlone) return most;
+  if (state != LeaseState::kAlone) return most;
   // The owner keeps back this fraction of the cap, which may have been cut to the minimum meanwhile.
   const Share kept = std::min(most, alone);
   if (cap <= min_cap) return cap.bits_per_second == 0 ? 0 : kept;
@@ -41,9 +44,10 @@ Share Ladder::usable(Rung rung, Share slice, Rate cap) const {
                             cap.bits_per_second);
 }
 
-Instant Ladder::held_until(Rung rung, Share share) const {
-  const bool outlasts_lease = rung != Rung::kHeadless && rung != Rung::kAlone && share <= grace_share;
-  return outlasts_lease ? grace_until : end_of(rung);
+Instant Ladder::held_until(LeaseState state, Share share) const {
+  const bool outlasts_lease =
+      state != LeaseState::kHeadless && state != LeaseState::kAlone && share <= grace_share;
+  return outlasts_lease ? grace_until : end_of(state);
 }
 
 }  // namespace tidegate

@@ -140,7 +140,7 @@ void LeaseClient::pledge(Instant now, NodeId collector, const wire::PledgeReques
 
 void LeaseClient::tick(Instant now, bool ready) {
   settle(now);
-  holder_.tick(now, footing(now), ready);
+  holder_.tick(now, lease_state(now), ready);
   if (now >= attests_from()) attestations_.tick(now);
   if (now < seeks_from()) return;
   seeker_.tick(now);
@@ -156,13 +156,13 @@ Instant LeaseClient::next_deadline() const {
                    std::max(attests_from(), attestations_.next_deadline())});
 }
 
-Footing LeaseClient::footing(Instant now) const {
+LeaseState LeaseClient::lease_state(Instant now) const {
   const LeaseTerms& terms = context_.terms;
-  if (now < terms.lease_until) return Footing::kLeased;
-  if (is_leaving()) return Footing::kStopped;
-  if ((terms.lease == 0 && !has_had_even_share_) || !is_active()) return Footing::kStarting;
-  if (now < terms.headless_until) return Footing::kHeadless;
-  return now < terms.lease_until + kGraceLength ? Footing::kGrace : Footing::kAlone;
+  if (now < terms.lease_until) return LeaseState::kLeased;
+  if (is_leaving()) return LeaseState::kStopped;
+  if ((terms.lease == 0 && !has_had_even_share_) || !is_active()) return LeaseState::kStarting;
+  if (now < terms.headless_until) return LeaseState::kHeadless;
+  return now < terms.lease_until + kGraceLength ? LeaseState::kGrace : LeaseState::kAlone;
 }
 
 bool LeaseClient::is_leaving() const {

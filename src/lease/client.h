@@ -2,9 +2,9 @@
 
 #include <cstdint>
 
+#include "base/lease_state.h"
 #include "lease/attestation_seeker.h"
 #include "lease/collector.h"
-#include "lease/footing.h"
 #include "lease/holder.h"
 #include "lease/loopback.h"
 #include "lease/override.h"
@@ -53,7 +53,7 @@ class LeaseClient {
   [[nodiscard]] Instant next_deadline() const;
 
   [[nodiscard]] const LeaseTerms& terms() const { return context_.terms; }
-  [[nodiscard]] Footing footing(Instant now) const;
+  [[nodiscard]] LeaseState lease_state(Instant now) const;
   [[nodiscard]] bool has_current_config(Instant now) const { return now < current_until(); }
 
   // It can forward only what has no cap, and no server that it knows of can do better.

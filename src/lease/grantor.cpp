@@ -114,8 +114,8 @@ void Grantor::note(Instant now, Instant echoed, ServerRecord& record, const wire
   record.quick_answers = kJudgedBeats - std::min(kJudgedBeats, heartbeat.missed());
   record.version = heartbeat.version();
   record.prepared_version = record.version - std::min<std::uint64_t>(record.version, heartbeat.unprepared());
-  const bool known = heartbeat.footing() <= static_cast<std::uint32_t>(Footing::kStopped);
-  record.footing = known ? static_cast<Footing>(heartbeat.footing()) : Footing::kStarting;
+  const bool known = heartbeat.lease_state() <= static_cast<std::uint32_t>(LeaseState::kStopped);
+  record.lease_state = known ? static_cast<LeaseState>(heartbeat.lease_state()) : LeaseState::kStarting;
   record.idle = heartbeat.idle_ms() * 1ms;
   record.ready = heartbeat.ready();
   record.vouched = heartbeat.vouched();

@@ -5,7 +5,7 @@
 #include <optional>
 #include <vector>
 
-#include "lease/footing.h"
+#include "base/lease_state.h"
 #include "lease/override.h"
 #include "lease/roster.h"
 #include "lease/sender.h"
@@ -30,7 +30,7 @@ struct ServerRecord {
   std::uint64_t version = 0;
   std::uint64_t prepared_version = 0;
   std::uint32_t quick_answers = 0;  // To its last kJudgedBeats heartbeats.
-  Footing footing = Footing::kStarting;
+  LeaseState lease_state = LeaseState::kStarting;
   Duration idle{};
   bool ready = false;
   bool vouched = false;
@@ -38,7 +38,7 @@ struct ServerRecord {
   Override override;
 
   [[nodiscard]] bool is_leased(Instant now) const {
-    return footing == Footing::kLeased && now - heard < kLeaseLength;
+    return lease_state == LeaseState::kLeased && now - heard < kLeaseLength;
   }
 };
 

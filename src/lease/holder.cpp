@@ -239,7 +239,7 @@ Instant Holder::next_hurry() const {
 
 Instant Holder::next_deadline() const { return std::min(next_beat_, next_hurry()); }
 
-void Holder::tick(Instant now, Footing footing, bool ready) {
+void Holder::tick(Instant now, LeaseState lease_state, bool ready) {
   if (now < next_deadline()) return;
   const LeaseTerms& terms = context_.terms;
   if (now >= next_beat_) {
@@ -267,7 +267,7 @@ void Holder::tick(Instant now, Footing footing, bool ready) {
   heartbeat.set_short_lease_ms(std::clamp(renewal_wait_.at(now) * 3 / 2, kShortestLease, kLeaseLength) / 1ms);
   heartbeat.set_vouch_us(vouches ? to_wire(vouches_until_ - now) : 0);
   heartbeat.set_waived_us(waives ? to_wire(now - renewed_at_) : 0);
-  heartbeat.set_footing(static_cast<std::uint32_t>(footing));
+  heartbeat.set_lease_state(static_cast<std::uint32_t>(lease_state));
   heartbeat.set_ready(ready);
   heartbeat.set_outage_on_disk(context_.outage_on_disk);
   heartbeat.set_override_mode(static_cast<std::uint32_t>(context_.override.mode));

@@ -9,8 +9,8 @@
 #include <utility>
 #include <vector>
 
+#include "base/lease_state.h"
 #include "lease/fading_peak.h"
-#include "lease/footing.h"
 #include "lease/quorum.h"
 #include "lease/sender.h"
 #include "lease/server_context.h"
@@ -49,8 +49,8 @@ class Holder {
   // Every vouch that this process has given ends by then.
   [[nodiscard]] Instant vouches_until() const { return vouches_until_; }
 
-  // `footing` and `ready` are only passed on, for operators.
-  void tick(Instant now, Footing footing, bool ready);
+  // `lease state` and `ready` are only passed on, for operators.
+  void tick(Instant now, LeaseState lease_state, bool ready);
   [[nodiscard]] Instant next_deadline() const;
 
   // Until then, the configuration in force lacks no change that was acknowledged over kMaxConfigLag ago.

@@ -51,7 +51,7 @@ std::optional<wire::ServerChange::Step> RosterKeeper::step_for(Instant now, cons
     return waits ? std::nullopt : std::optional(wire::ServerChange::REMOVE);
   }
   const lease::ServerRecord record = leases.record(mover.entry.id);
-  const bool confirmed = record.footing == Footing::kStopped && record.version >= mover.since_version;
+  const bool confirmed = record.lease_state == LeaseState::kStopped && record.version >= mover.since_version;
   return confirmed ? std::optional(wire::ServerChange::MARK_STOPPED) : std::nullopt;
 }
 

@@ -91,7 +91,7 @@ Json carrier_json(const telemetry::Carrier& carrier, telemetry::Span span) {
   const Rate cap = carrier.last.cap == kUnlimited ? Rate{} : carrier.last.cap;
   const double slice = carrier.last.slice_ppm / 1e6;
   return {{"id", to_string(server_id(carrier.server))},
-          {"lease", to_string(carrier.footing)},
+          {"lease", to_string(carrier.lease_state)},
           {"seconds_without_lease", carrier.seconds_without_lease},
           {"slice", slice},
           {"slice_bps", std::llround(slice * static_cast<double>(cap.bits_per_second))},
@@ -224,12 +224,13 @@ Json fleet_json(const FleetStatus& fleet, const telemetry::Busiest& busiest,
     const auto heard = busiest.servers.find(server.id.index);
     const telemetry::HeardServer news =
         heard == busiest.servers.end() ? telemetry::HeardServer{} : heard->second;
-    json["servers"].push_back({{"id", to_string(server.id)},
-                               {"counted", news.counted},
-                               {"socket_dropped_packets", news.socket_dropped_packets},
-                               {"state", is_heard(server.last_heard) ? to_string(server.footing) : "silent"},
-                               {"active", server.state == ServerState::kActive},
-                               {"version", server.applied_version}});
+    json["servers"].push_back(
+        {{"id", to_string(server.id)},
+         {"counted", news.counted},
+         {"socket_dropped_packets", news.socket_dropped_packets},
+         {"state", is_heard(server.last_heard) ? to_string(server.lease_state) : "silent"},
+         {"active", server.state == ServerState::kActive},
+         {"version", server.applied_version}});
   }
   return json;
 }

@@ -198,9 +198,9 @@ http::Response render_metrics(const ServerMetrics& metrics) {
   add_common(out, status.id, status.applied_version, metrics.counters, metrics.health);
   out.gauge("server_ready", "1 if routers should send this server traffic.").add(status.ready);
   out.gauge("server_footing", "1 for the step of the safe-share ladder that the server stands on.");
-  for (const Footing footing : {Footing::kLeased, Footing::kStarting, Footing::kGrace, Footing::kAlone,
-                                Footing::kHeadless, Footing::kStopped}) {
-    out.add(footing == status.footing, {{"footing", std::string(to_string(footing))}});
+  for (const LeaseState lease_state : {LeaseState::kLeased, LeaseState::kStarting, LeaseState::kGrace,
+                                       LeaseState::kAlone, LeaseState::kHeadless, LeaseState::kStopped}) {
+    out.add(lease_state == status.lease_state, {{"footing", std::string(to_string(lease_state))}});
   }
   out.gauge("server_passes_uncapped", "1 while addresses in no group, and shadow groups, pass.")
       .add(status.current);

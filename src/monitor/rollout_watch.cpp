@@ -18,7 +18,8 @@ void RolloutWatch::observe(Instant now, const FleetStatus& fleet) {
   Duration delay{};
   std::uint64_t oldest = fleet.version;
   for (const FleetServer& server : fleet.servers) {
-    if (!server.last_heard || server.footing == Footing::kStarting || server.state != ServerState::kActive)
+    if (!server.last_heard || server.lease_state == LeaseState::kStarting ||
+        server.state != ServerState::kActive)
       continue;
     oldest = std::min(oldest, server.applied_version);
     const auto lacking = std::ranges::upper_bound(first_seen_, server.applied_version, {},

@@ -93,7 +93,7 @@ class ServerMonitor final : public Monitor {
     look(next_sample != kNever, [this](const Look& seen) {
       looking_ = false;
       // A drained server may be out of the roster before the replicas next ask for its statements.
-      if (seen.harvest) record(seen, seen.status.footing == Footing::kStopped);
+      if (seen.harvest) record(seen, seen.status.lease_state == LeaseState::kStopped);
     });
     return deadline;
   }
@@ -127,11 +127,11 @@ class ServerMonitor final : public Monitor {
 
   [[nodiscard]] telemetry::Condition condition_since_last_sample(const Look& seen) const {
     const bool lapsed = seen.status.counters.leases_lost != last_sampled_.status.counters.leases_lost;
-    return {
-        .footing = lapsed && seen.status.footing == Footing::kLeased ? Footing::kGrace : seen.status.footing,
-        .received_packets = seen.counters.packets_received - last_sampled_.counters.packets_received,
-        .socket_dropped_packets =
-            seen.counters.packets_overflowed - last_sampled_.counters.packets_overflowed};
+    return {.lease_state = lapsed && seen.status.lease_state == LeaseState::kLeased ? LeaseState::kGrace
+                                                                                    : seen.status.lease_state,
+            .received_packets = seen.counters.packets_received - last_sampled_.counters.packets_received,
+            .socket_dropped_packets =
+                seen.counters.packets_overflowed - last_sampled_.counters.packets_overflowed};
   }
 
   Worker<ServerNode> worker_;

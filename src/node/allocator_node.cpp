@@ -342,7 +342,7 @@ FleetStatus AllocatorNode::status(Instant now) const {
     fleet.servers.push_back({.id = entry.id,
                              .state = entry.state,
                              .last_heard = age(now, record.heard),
-                             .footing = record.footing,
+                             .lease_state = record.lease_state,
                              .leased = record.is_leased(now),
                              .ready = fresh && record.ready,
                              .vouched = fresh && record.vouched,

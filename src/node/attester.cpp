@@ -28,7 +28,7 @@ void Attester::look_again(Instant now) {
       std::ranges::none_of(config_.region().servers, [&](const RosterEntry& server) {
         const lease::ServerRecord record = leases_.record(server.id);
         return now - record.heard < kLeaseLength &&
-               (record.footing == Footing::kLeased || record.footing == Footing::kHeadless);
+               (record.lease_state == LeaseState::kLeased || record.lease_state == LeaseState::kHeadless);
       }));
 }
 

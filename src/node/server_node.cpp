@@ -64,23 +64,23 @@ class ServerNode::Parts {
     slices.set_lease_terms(now, shared_terms);
   }
 
-  [[nodiscard]] Footing footing(Instant now) const {
-    return leaving || drained ? Footing::kStopped : lease.footing(now);
+  [[nodiscard]] LeaseState lease_state(Instant now) const {
+    return leaving || drained ? LeaseState::kStopped : lease.lease_state(now);
   }
 
   [[nodiscard]] bool forwards(Instant now) const {
-    const Footing step = footing(now);
-    if (step != Footing::kStarting) return step != Footing::kStopped;
+    const LeaseState step = lease_state(now);
+    if (step != LeaseState::kStarting) return step != LeaseState::kStopped;
     return now < lease.terms().uncapped_until || lease.terms().is_open(now);
   }
 
   // It must follow the Policer's part of any change, because workers act on it at once.
   void post_bulletin(Instant now) {
-    const LeaseTerms terms = footing(now) == Footing::kStopped ? LeaseTerms{} : lease.terms();
-    const Footing unleased = footing(std::max(now, terms.lease_until));
+    const LeaseTerms terms = lease_state(now) == LeaseState::kStopped ? LeaseTerms{} : lease.terms();
+    const LeaseState unleased = lease_state(std::max(now, terms.lease_until));
     Instant serves_until = kNever;
-    if (unleased == Footing::kStopped) serves_until = terms.lease_until;
-    if (unleased == Footing::kStarting) serves_until = std::max(terms.lease_until, terms.uncapped_until);
+    if (unleased == LeaseState::kStopped) serves_until = terms.lease_until;
+    if (unleased == LeaseState::kStarting) serves_until = std::max(terms.lease_until, terms.uncapped_until);
     Bulletin& bulletin = desk.bulletin();
     bulletin.serves_until.update(serves_until);
     bulletin.uncapped_until.update(terms.uncapped_until);
@@ -232,7 +232,7 @@ std::uint64_t ServerNode::region_changes() const { return parts_->region_changes
 
 ServerStatus ServerNode::status(Instant now) const {
   ServerStatus status{.id = parts_->id,
-                      .footing = parts_->footing(now),
+                      .lease_state = parts_->lease_state(now),
                       .ready = ready(now),
                       .vouched = now < terms().vouched_until,
                       .current = now < terms().uncapped_until,

@@ -4,9 +4,9 @@
 #include <optional>
 #include <vector>
 
+#include "base/lease_state.h"
 #include "base/region.h"
 #include "base/time.h"
-#include "lease/footing.h"
 #include "lease/override.h"
 
 namespace tidegate {
@@ -28,7 +28,7 @@ struct ServerCounters {
 // A server, as it sees itself.
 struct ServerStatus {
   NodeId id;
-  Footing footing = Footing::kStarting;
+  LeaseState lease_state = LeaseState::kStarting;
   bool ready = false;
   bool vouched = false;
   bool current = false;  // Addresses in no group, and shadow groups, pass.
@@ -41,8 +41,8 @@ struct ServerStatus {
 struct FleetServer {
   NodeId id;
   ServerState state = ServerState::kActive;
-  std::optional<Duration> last_heard;  // How long ago. Its footing and version are as of then.
-  Footing footing = Footing::kStarting;
+  std::optional<Duration> last_heard;  // How long ago. Its lease state and version are as of then.
+  LeaseState lease_state = LeaseState::kStarting;
   bool leased = false;  // These three are false unless it said so less than a lease's length ago.
   bool ready = false;
   bool vouched = false;

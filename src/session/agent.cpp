@@ -69,8 +69,8 @@ Instant Agent::next_deadline() const {
 }
 
 bool Agent::ready(Instant now) const {
-  const Rung rung = policer_.gates().ladder().rung(now);
-  return rung == Rung::kHeadless || (welcomed_ && rung != Rung::kAlone);
+  const LeaseState state = policer_.gates().ladder().state(now);
+  return state == LeaseState::kHeadless || (welcomed_ && state != LeaseState::kAlone);
 }
 
 void Agent::leave(Instant now) {

@@ -108,10 +108,10 @@ std::optional<std::string> Fleet::what_is_unsettled(std::uint64_t version) const
   for (const ServerProcess* server : seated_servers_) {
     if (server->node() == nullptr) return server->identity().address + " is down";
     const ServerStatus status = server->node()->status(server->now());
-    if (status.footing != Footing::kLeased || !status.ready || !status.vouched ||
+    if (status.lease_state != LeaseState::kLeased || !status.ready || !status.vouched ||
         status.applied_version < version) {
       return fmt::format("{} is {}{}{}, at version {} of {}", server->identity().address,
-                         to_string(status.footing), status.ready ? "" : ", not ready",
+                         to_string(status.lease_state), status.ready ? "" : ", not ready",
                          status.vouched ? "" : ", not vouched for", status.applied_version, version);
     }
   }

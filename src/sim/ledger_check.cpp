@@ -17,8 +17,10 @@ constexpr double kTracedChange = 0.002;
 // Null for a server that drops everything, whatever its policer would allow.
 const Policer* policer_of(const ServerProcess& server, Instant now) {
   if (server.node() == nullptr) return nullptr;
-  const Footing footing = server.node()->status(now).footing;
-  return footing == Footing::kStarting || footing == Footing::kStopped ? nullptr : &server.node()->policer();
+  const LeaseState lease_state = server.node()->status(now).lease_state;
+  return lease_state == LeaseState::kStarting || lease_state == LeaseState::kStopped
+             ? nullptr
+             : &server.node()->policer();
 }
 
 double fraction_of(const Policer* policer, Instant now, CapId cap) {
@@ -66,7 +68,7 @@ std::string LedgerCheck::holders(const Cap& cap) const {
     if (cap.fractions[i] == 0) continue;
     const ServerProcess& server = *servers_[i];
     text += fmt::format(" {} {:.4f} ({})", server.identity().address, cap.fractions[i],
-                        to_string(server.node()->status(server.now()).footing));
+                        to_string(server.node()->status(server.now()).lease_state));
   }
   return text;
 }

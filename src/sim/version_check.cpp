@@ -45,19 +45,20 @@ void VersionCheck::check(const ServerProcess& server) {
   const auto complain = [&](const std::string& cause) {
     world_.report({"stale server",
                    fmt::format("{} is {} at version {}, but {}", server.identity().address,
-                               to_string(status.footing), status.applied_version, cause),
+                               to_string(status.lease_state), status.applied_version, cause),
                    world_.now()});
   };
   const std::uint64_t due = samples_[kLeasedLag].acknowledged;
-  if (status.footing == Footing::kLeased && status.applied_version < due) {
+  if (status.lease_state == LeaseState::kLeased && status.applied_version < due) {
     complain(fmt::format("version {} was acknowledged 2 s ago", due));
   }
-  const bool unproved = status.footing == Footing::kAlone || status.footing == Footing::kStarting;
+  const bool unproved =
+      status.lease_state == LeaseState::kAlone || status.lease_state == LeaseState::kStarting;
   if (const std::uint64_t saved = samples_[kUncappedLag].acknowledged;
       unproved && status.current && status.applied_version < saved) {
     complain(fmt::format("passes unknown addresses, and version {} was acknowledged 1 s ago", saved));
   }
-  if (status.footing != Footing::kHeadless) return;
+  if (status.lease_state != LeaseState::kHeadless) return;
   if (const std::uint64_t spread = samples_[kHeadlessLag].spread; status.applied_version < spread) {
     complain(fmt::format("K + 1 servers had version {} over a second ago", spread));
   }

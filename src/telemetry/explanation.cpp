@@ -40,8 +40,9 @@ const wire::Spell* spell_at(const wire::Answer::Detail& detail, Second second) {
   return spell != detail.spells().end() && spell->from() <= second ? &*spell : nullptr;
 }
 
-Footing footing_in(const wire::Spell& spell) {
-  return static_cast<Footing>(std::min(spell.footing(), static_cast<std::uint32_t>(Footing::kStopped)));
+LeaseState lease_state_in(const wire::Spell& spell) {
+  return static_cast<LeaseState>(
+      std::min(spell.lease_state(), static_cast<std::uint32_t>(LeaseState::kStopped)));
 }
 
 // The kernel does not say whose packets it dropped, so a cap is taken to have had the same part in them as in
@@ -90,14 +91,14 @@ void add_server(std::uint16_t server, const wire::Answer::Detail& detail, Direct
   Carrier carrier{.server = server,
                   .last_second = second_of(last),
                   .last = last,
-                  .footing = footing_in(*std::prev(beyond)),
+                  .lease_state = lease_state_in(*std::prev(beyond)),
                   .socket_dropped_packets = socket_dropped_packets};
   for (const Line& line : lines) {
     timeline[second_of(line) - span.from].sum.add(line);
     carrier.sum.add(line);
     carrier.peak_offered = std::max(carrier.peak_offered, line.offered);
     carrier.seconds_without_lease +=
-        footing_in(*spell_at(detail, second_of(line))) == Footing::kLeased ? 0 : 1;
+        lease_state_in(*spell_at(detail, second_of(line))) == LeaseState::kLeased ? 0 : 1;
   }
   carriers.push_back(carrier);
 }

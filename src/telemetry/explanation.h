@@ -6,7 +6,7 @@
 #include <string_view>
 #include <vector>
 
-#include "lease/footing.h"
+#include "base/lease_state.h"
 #include "telemetry/gatherer.h"
 #include "telemetry/talkers.h"
 #include "telemetry/usage_book.h"
@@ -77,9 +77,9 @@ struct Carrier {
   std::uint64_t peak_offered = 0;
   Second last_second = 0;  // With traffic all through. `last` is that second's line.
   Line last;
-  Footing footing = Footing::kLeased;        // In its last recorded second.
-  Second seconds_without_lease = 0;          // Of those with traffic.
-  std::uint64_t socket_dropped_packets = 0;  // Of all groups, in the seconds with this one's traffic.
+  LeaseState lease_state = LeaseState::kLeased;  // In its last recorded second.
+  Second seconds_without_lease = 0;              // Of those with traffic.
+  std::uint64_t socket_dropped_packets = 0;      // Of all groups, in the seconds with this one's traffic.
 };
 
 struct ExplainedDirection {

@@ -12,7 +12,7 @@ bool continues(const wire::Spell& spell, const wire::Spell& next) {
   const auto counts = [](const wire::Spell& one) {
     return one.received_packets() + one.socket_dropped_packets() > 0;
   };
-  return spell.until() == next.from() && spell.footing() == next.footing() &&
+  return spell.until() == next.from() && spell.lease_state() == next.lease_state() &&
          spell.averaged() == next.averaged() && !counts(spell) && !counts(next);
 }
 
@@ -57,8 +57,8 @@ ServerLog::ServerLog(Database& database) : database_(database) {
 void ServerLog::append(Second second, const Condition& condition, std::span<const Line> lines,
                        std::span<const Talker> talkers) {
   auto transaction = database_.begin();
-  database_.run("INSERT INTO seconds VALUES (?, ?, ?, ?, ?)", second, condition.footing, condition.averaged,
-                condition.received_packets, condition.socket_dropped_packets);
+  database_.run("INSERT INTO seconds VALUES (?, ?, ?, ?, ?)", second, condition.lease_state,
+                condition.averaged, condition.received_packets, condition.socket_dropped_packets);
   write_pages(database_, "INSERT INTO pages VALUES (?, ?, ?)", second, lines);
   write_pages(database_, "INSERT INTO talkers VALUES (?, ?, ?)", second, talkers);
   transaction.commit();
@@ -114,7 +114,7 @@ std::vector<wire::Spell> ServerLog::spells(Span span) {
     wire::Spell spell;
     spell.set_from(rows.integer(0));
     spell.set_until(spell.from() + 1);
-    spell.set_footing(rows.integer(1));
+    spell.set_lease_state(rows.integer(1));
     spell.set_averaged(rows.integer(2) != 0);
     spell.set_socket_dropped_packets(rows.integer(4));
     if (spell.socket_dropped_packets() > 0 && (span.contains(spell.from()) || spell.averaged())) {

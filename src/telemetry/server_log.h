@@ -5,7 +5,7 @@
 #include <span>
 #include <vector>
 
-#include "lease/footing.h"
+#include "base/lease_state.h"
 #include "telemetry/database.h"
 #include "telemetry/talkers.h"
 
@@ -22,8 +22,9 @@ inline constexpr Second kBacklogSeconds = 2;
 
 // A server's condition in one second.
 struct Condition {
-  Footing footing = Footing::kLeased;  // kGrace if a lease ran out in it, even if a new one followed.
-  bool averaged = false;               // The server stalled, so this is an even part of several seconds.
+  LeaseState lease_state =
+      LeaseState::kLeased;  // kGrace if a lease ran out in it, even if a new one followed.
+  bool averaged = false;    // The server stalled, so this is an even part of several seconds.
   std::uint64_t received_packets = 0;
   std::uint64_t socket_dropped_packets = 0;
 };

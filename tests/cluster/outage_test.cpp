@@ -24,10 +24,10 @@ class Outage : public RunningCluster {
     return call(index, {.method = "GET", .path = path}).body;
   }
 
-  [[nodiscard]] bool becomes(std::size_t index, const std::string& footing, bool ready) const {
+  [[nodiscard]] bool becomes(std::size_t index, const std::string& lease_state, bool ready) const {
     return wait_until(kPatience, [&] {
       const http::Response response = call(index, {.method = "GET", .path = "/readyz"});
-      return response.body == footing + "\n" && (response.status == 200) == ready;
+      return response.body == lease_state + "\n" && (response.status == 200) == ready;
     });
   }
 

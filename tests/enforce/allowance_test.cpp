@@ -34,15 +34,15 @@ class Server {
 
   void pass(Duration span) {
     const Instant end = now + span;
-    while (ladder.end_of(rung()) <= end) {
-      now = ladder.end_of(rung());
+    while (ladder.end_of(state()) <= end) {
+      now = ladder.end_of(state());
       follow();
     }
     now = end;
   }
 
   Instant grant(Share slice, Instant since) {
-    since = std::max(since, rungs_.rbegin()->first);
+    since = std::max(since, states_.rbegin()->first);
     const Share before = allowance.slice();
     const Instant free_from = allowance.grant(now, ladder, slice, since);
     if (slice > before) raised_at_ = std::max(raised_at_, since);
@@ -77,23 +77,24 @@ class Server {
     return bytes;
   }
 
-  [[nodiscard]] Rung rung() const { return rungs_.rbegin()->second; }
+  [[nodiscard]] LeaseState state() const { return states_.rbegin()->second; }
 
-  // What the other servers leave to this one: what the owner's books say, as far as its rung is sure of that.
+  // What the other servers leave to this one: what the owner's books say, as far as its state is sure of
+  // that.
   [[nodiscard]] ShareHistory owned() const {
     std::set<Instant> edges;
-    for (const auto& [at, rung] : rungs_) edges.insert(at);
+    for (const auto& [at, state] : states_) edges.insert(at);
     for (const auto& [at, amount] : books_.steps()) edges.insert(at);
     for (const auto& [at, excess] : excess_) edges.insert(at);
     ShareHistory owned;
     std::int64_t before = 0;
     for (const Instant at : edges) {
-      const Rung rung = std::prev(rungs_.upper_bound(at))->second;
-      std::int64_t share = rung == Rung::kHeadless ? kEven : books_.at(at);
-      if (rung == Rung::kLapsed)
+      const LeaseState state = std::prev(states_.upper_bound(at))->second;
+      std::int64_t share = state == LeaseState::kHeadless ? kEven : books_.at(at);
+      if (state == LeaseState::kLapsed)
         share -= std::clamp<std::int64_t>(share - kEven, 0, std::prev(excess_.upper_bound(at))->second);
-      if (!allows_tokens(rung))
-        share = std::min<std::int64_t>(share, rung == Rung::kAlone ? ladder.alone : kEven);
+      if (!allows_tokens(state))
+        share = std::min<std::int64_t>(share, state == LeaseState::kAlone ? ladder.alone : kEven);
       owned.add(at, share - std::exchange(before, share));
     }
     return owned;
@@ -106,12 +107,12 @@ class Server {
 
  private:
   void follow() {
-    if (ladder.rung(now) == rung()) return;
-    rungs_[now] = ladder.rung(now);
+    if (ladder.state(now) == state()) return;
+    states_[now] = ladder.state(now);
     allowance.follow(now, ladder);
   }
 
-  std::map<Instant, Rung> rungs_{{kLongAgo, Rung::kAlone}};
+  std::map<Instant, LeaseState> states_{{kLongAgo, LeaseState::kAlone}};
   std::map<Instant, Share> excess_{{kLongAgo, 0}};  // Of the slice, over the even share.
   ShareHistory books_;
   Instant raised_at_ = kLongAgo;
@@ -167,11 +168,11 @@ class AllowanceStory : public testing::Test, protected Server {
 
 TEST_F(AllowanceStory, GoesDownTheLadderAsTimePasses) {
   hold(kWholeCap, 300ms, 100ms);
-  for (const auto& [span, rung, share] :
-       {std::tuple(99ms, Rung::kFull, kWholeCap), std::tuple(1ms, Rung::kUnvouched, kEven),
-        std::tuple(200ms, Rung::kGrace, kEven), std::tuple(400ms, Rung::kAlone, ladder.alone)}) {
+  for (const auto& [span, state, share] :
+       {std::tuple(99ms, LeaseState::kLeased, kWholeCap), std::tuple(1ms, LeaseState::kUnvouched, kEven),
+        std::tuple(200ms, LeaseState::kGrace, kEven), std::tuple(400ms, LeaseState::kAlone, ladder.alone)}) {
     pass(span);
-    EXPECT_EQ(ladder.rung(now), rung);
+    EXPECT_EQ(ladder.state(now), state);
     EXPECT_EQ(allowance.meter().share(), share);
   }
 }
@@ -197,7 +198,7 @@ TEST_F(AllowanceStory, ALargeSliceIsPaidWithinTheShortLease) {
   pass(2s);
   EXPECT_EQ(send_all(), 100'000);
   pass(101ms);
-  EXPECT_EQ(ladder.rung(now), Rung::kLapsed);
+  EXPECT_EQ(ladder.state(now), LeaseState::kLapsed);
   EXPECT_EQ(allowance.meter().share(), kEven);
 }
 
@@ -206,7 +207,7 @@ TEST_F(AllowanceStory, AnEvenShareIsPaidWithinTheGrace) {
   EXPECT_EQ(send_all(), 125'000);
 }
 
-TEST_F(AllowanceStory, NothingIsSpentOnARungThatHasEnded) {
+TEST_F(AllowanceStory, NothingIsSpentInAStateThatHasEnded) {
   hold(kEven, 400ms, 100ms);
   Flight flight;
   EXPECT_FALSE(flight.try_spend(now + 100ms, ladder, std::array{&allowance}, nullptr, 100));
@@ -327,7 +328,7 @@ TEST_F(FlightStory, ATokenIsKeptIfASliceRefuses) {
   EXPECT_EQ(token.bytes, 1500);
 }
 
-TEST_F(FlightStory, ATokenIsWorthNothingBelowTheTopRung) {
+TEST_F(FlightStory, ATokenIsWorthNothingWithoutALeaseAndVouches) {
   Token token{.bytes = 1500, .pays = 0b11, .until = kNever};
   EXPECT_FALSE(spend(1500, &token, 2s));
 }

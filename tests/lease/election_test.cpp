@@ -32,7 +32,7 @@ class Succession : public testing::Test {
 
   void expect_no_lease_lost() const {
     for (std::uint16_t server = 0; server < 8; ++server) EXPECT_EQ(fleet.server(server).leases_won(), 1);
-    EXPECT_EQ(fleet.count(Footing::kLeased), 8);
+    EXPECT_EQ(fleet.count(LeaseState::kLeased), 8);
   }
 
   Fleet fleet;

@@ -275,14 +275,14 @@ bool Fleet::is_running(NodeId id) const { return node(id).client || node(id).ser
 
 const LeaseClient& Fleet::server(std::uint16_t index) const { return *node(server_id(index)).client; }
 
-Footing Fleet::footing(std::uint16_t server) const {
+LeaseState Fleet::lease_state(std::uint16_t server) const {
   const Node& asked = node(server_id(server));
-  return asked.client ? asked.client->footing(asked.now()) : Footing::kStopped;
+  return asked.client ? asked.client->lease_state(asked.now()) : LeaseState::kStopped;
 }
 
-std::size_t Fleet::count(Footing footing) const {
-  return std::ranges::count(region_.servers, footing,
-                            [&](const auto& entry) { return this->footing(entry.id.index); });
+std::size_t Fleet::count(LeaseState lease_state) const {
+  return std::ranges::count(region_.servers, lease_state,
+                            [&](const auto& entry) { return this->lease_state(entry.id.index); });
 }
 
 bool Fleet::is_vouched(std::uint16_t server) const {

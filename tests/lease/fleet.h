@@ -67,8 +67,8 @@ class Fleet {
   [[nodiscard]] const Region& region() const { return region_; }
   [[nodiscard]] bool is_running(NodeId id) const;
   [[nodiscard]] const LeaseClient& server(std::uint16_t index) const;
-  [[nodiscard]] Footing footing(std::uint16_t server) const;
-  [[nodiscard]] std::size_t count(Footing footing) const;
+  [[nodiscard]] LeaseState lease_state(std::uint16_t server) const;
+  [[nodiscard]] std::size_t count(LeaseState lease_state) const;
   [[nodiscard]] bool is_vouched(std::uint16_t server) const;
   [[nodiscard]] const LeaseService& replica(std::uint16_t index) const;
   [[nodiscard]] Instant clock_of(NodeId id) const;

@@ -15,8 +15,8 @@ class Lease : public testing::Test {
  protected:
   Lease() { fleet.run(2s); }
 
-  Duration until_s0_is(Footing footing) {
-    return fleet.run_until([&] { return fleet.footing(0) == footing; });
+  Duration until_s0_is(LeaseState lease_state) {
+    return fleet.run_until([&] { return fleet.lease_state(0) == lease_state; });
   }
 
   Fleet fleet{{}};
@@ -25,7 +25,7 @@ class Lease : public testing::Test {
 TEST_F(Lease, ARestartedServerWaitsASecondAndGetsANewIdentity) {
   const std::uint64_t before = fleet.server(0).terms().lease;
   fleet.start(kS0);
-  const Duration wait = until_s0_is(Footing::kLeased);
+  const Duration wait = until_s0_is(LeaseState::kLeased);
   EXPECT_GE(wait, 1s);
   EXPECT_LT(wait, 1s + kHeartbeatGap);
   EXPECT_NE(fleet.server(0).terms().lease, before);
@@ -35,7 +35,7 @@ TEST_F(Lease, ALeaseThatRanOutDuringAPauseDoesNotResume) {
   const std::uint64_t before = fleet.server(0).terms().lease;
   fleet.pause(kS0, kLeaseLength + 10ms);
   fleet.run(kLeaseLength + 10ms);
-  EXPECT_LT(until_s0_is(Footing::kLeased), 2 * kHurriedGap);
+  EXPECT_LT(until_s0_is(LeaseState::kLeased), 2 * kHurriedGap);
   EXPECT_NE(fleet.server(0).terms().lease, before);
 }
 
@@ -96,11 +96,11 @@ TEST_F(Lease, AReplicaThatCannotCatchUpCountsHeartbeatsAfterItsWait) {
   fleet.cut(kS0, kA0);
   fleet.start(kA2);
   fleet.hold_back(kA2);
-  const Duration lost = until_s0_is(Footing::kGrace);
-  EXPECT_GT(lost + until_s0_is(Footing::kLeased), kLongestStartWait);
+  const Duration lost = until_s0_is(LeaseState::kGrace);
+  EXPECT_GT(lost + until_s0_is(LeaseState::kLeased), kLongestStartWait);
   fleet.run(5s);
   EXPECT_EQ(fleet.server(0).leases_won(), 2);
-  EXPECT_EQ(fleet.footing(0), Footing::kLeased);
+  EXPECT_EQ(fleet.lease_state(0), LeaseState::kLeased);
   EXPECT_EQ(fleet.server(0).terms().via, kA1);
 }
 
@@ -109,9 +109,9 @@ TEST_F(Lease, AServerThatReliesOnSuchAReplicaMustStillHaveTheOwnersConfiguration
   fleet.hold_back(kA2);
   fleet.run(2s);
   fleet.set_version(kA0, 2);
-  EXPECT_LT(until_s0_is(Footing::kGrace), kMaxConfigLag + kLeaseLength + kRollCallGap);
+  EXPECT_LT(until_s0_is(LeaseState::kGrace), kMaxConfigLag + kLeaseLength + kRollCallGap);
   fleet.set_version(kS0, 2);
-  EXPECT_LT(until_s0_is(Footing::kLeased), kHeartbeatGap);
+  EXPECT_LT(until_s0_is(LeaseState::kLeased), kHeartbeatGap);
 }
 
 // As a server left over from an earlier region would, with the same key.
@@ -124,7 +124,7 @@ TEST_F(Lease, AServerThatClaimsANewerRosterGetsNoLeaseFromCurrentReplicas) {
   fleet.set_version(server_id(4), 1000);
   fleet.set_region_of_replicas(region);
   fleet.run(3s);
-  EXPECT_EQ(fleet.footing(4), Footing::kStarting);
+  EXPECT_EQ(fleet.lease_state(4), LeaseState::kStarting);
   std::vector<ReplicaEntry> introduced;
   fleet.replica(0).introductions().append_to(introduced);
   EXPECT_TRUE(introduced.empty());
@@ -136,13 +136,13 @@ TEST_F(Lease, AServerOnAPathTooSlowForALastingLeaseStopsAsking) {
   const std::uint64_t won = fleet.server(0).leases_won();
   fleet.run(5s);
   EXPECT_EQ(fleet.server(0).leases_won(), won);
-  EXPECT_NE(fleet.footing(0), Footing::kLeased);
+  EXPECT_NE(fleet.lease_state(0), LeaseState::kLeased);
 }
 
 TEST_F(Lease, ALeaseThatHasLastedSurvivesASlowSpell) {
   fleet.network.delay = kMaxRoundTrip / 2 + 10ms;
   fleet.run(5s);
-  EXPECT_EQ(fleet.footing(0), Footing::kLeased);
+  EXPECT_EQ(fleet.lease_state(0), LeaseState::kLeased);
   EXPECT_EQ(fleet.server(0).leases_won(), 1);
 }
 
@@ -161,7 +161,7 @@ TEST_F(Lease, AServerOnAVeryLossyPathStopsAskingUntilItHeals) {
   fleet.run(60s);
   EXPECT_LT(fleet.server(0).leases_won(), 5);
   fleet.set_loss_of(kS0, 0);
-  EXPECT_LT(until_s0_is(Footing::kLeased), 5 * kHeartbeatGap);
+  EXPECT_LT(until_s0_is(LeaseState::kLeased), 5 * kHeartbeatGap);
 }
 
 TEST(LeaseOnALossyPath, AServerThatCannotGreetTheOwnerFallsSilent) {
@@ -183,7 +183,7 @@ TEST_F(Lease, AServerOnAGoodPathKeepsItsLeaseWhileTheOwnerIsSlowToHearItsGreetin
   fleet.network = {.delay = 25ms, .loss = 0.02};
   fleet.set_greeted(kS0, false);
   fleet.run(20s);
-  EXPECT_EQ(fleet.footing(0), Footing::kLeased);
+  EXPECT_EQ(fleet.lease_state(0), LeaseState::kLeased);
   EXPECT_EQ(fleet.server(0).leases_won(), 1);
 }
 
@@ -210,18 +210,18 @@ TEST_F(Lease, ReachingOneReplicaAfterAnotherKeepsNoLease) {
     fleet.cut(kS0, kA2);
     fleet.run(100ms);
   }
-  EXPECT_EQ(fleet.footing(0), Footing::kGrace);
+  EXPECT_EQ(fleet.lease_state(0), LeaseState::kGrace);
 }
 
 TEST_F(Lease, AServerWhoseConfigurationLagsLosesItsLeaseUntilItCatchesUp) {
   for (const NodeId replica : {kA0, kA1, kA2}) fleet.set_version(replica, 2);
-  const Duration lag = until_s0_is(Footing::kGrace);
+  const Duration lag = until_s0_is(LeaseState::kGrace);
   EXPECT_GT(lag, kMaxConfigLag);
   EXPECT_LT(lag, kMaxConfigLag + kLeaseLength + kHeartbeatGap);
   fleet.run(5s);
-  EXPECT_NE(fleet.footing(0), Footing::kLeased);
+  EXPECT_NE(fleet.lease_state(0), LeaseState::kLeased);
   fleet.set_version(kS0, 2);
-  EXPECT_LT(until_s0_is(Footing::kLeased), kHeartbeatGap);
+  EXPECT_LT(until_s0_is(LeaseState::kLeased), kHeartbeatGap);
 }
 
 TEST_F(Lease, JoiningAndLeavingServersGetNone) {
@@ -232,9 +232,9 @@ TEST_F(Lease, JoiningAndLeavingServersGetNone) {
   fleet.set_region(region);
   fleet.start(server_id(4));
   fleet.run(3s);
-  EXPECT_EQ(fleet.footing(0), Footing::kStopped);
-  EXPECT_EQ(fleet.footing(4), Footing::kStarting);
-  EXPECT_EQ(fleet.count(Footing::kLeased), 3);
+  EXPECT_EQ(fleet.lease_state(0), LeaseState::kStopped);
+  EXPECT_EQ(fleet.lease_state(4), LeaseState::kStarting);
+  EXPECT_EQ(fleet.count(LeaseState::kLeased), 3);
 }
 
 TEST_F(Lease, ANewReplicaCountsOnlyOnceItsChangeHasFinished) {
@@ -246,22 +246,22 @@ TEST_F(Lease, ANewReplicaCountsOnlyOnceItsChangeHasFinished) {
   fleet.kill(kA1);
   fleet.kill(kA2);
   fleet.run(1s);
-  EXPECT_EQ(fleet.count(Footing::kLeased), 0);
+  EXPECT_EQ(fleet.count(LeaseState::kLeased), 0);
 
   fleet.start(kA1);
   fleet.kill(allocator_id(3));
   fleet.run(1s);
-  EXPECT_EQ(fleet.count(Footing::kLeased), 4);
+  EXPECT_EQ(fleet.count(LeaseState::kLeased), 4);
 
   region.replicas = std::exchange(region.next_replicas, {});
   fleet.set_region(region);
   fleet.run(1s);
-  EXPECT_EQ(fleet.count(Footing::kLeased), 0);
+  EXPECT_EQ(fleet.count(LeaseState::kLeased), 0);
   EXPECT_FALSE(fleet.has_owner_lease(0));
 
   fleet.start(allocator_id(3));
   fleet.run(1s);
-  EXPECT_EQ(fleet.count(Footing::kLeased), 4);
+  EXPECT_EQ(fleet.count(LeaseState::kLeased), 4);
   EXPECT_TRUE(fleet.has_owner_lease(owner_of(fleet.server(0).terms().ballot).index));
 }
 
@@ -282,7 +282,7 @@ TEST_F(Lease, NorDoesASuccessorThatTakes400MsToBeChosen) {
   fleet.heal();
   fleet.run(2s);
   EXPECT_TRUE(fleet.has_owner_lease(1) || fleet.has_owner_lease(2));
-  EXPECT_EQ(fleet.count(Footing::kLeased), 4);
+  EXPECT_EQ(fleet.count(LeaseState::kLeased), 4);
   EXPECT_EQ(fleet.server(0).leases_won(), 1);
 }
 
@@ -343,7 +343,7 @@ TEST_F(Lease, AServerThatIsCutFromANewOwnerHearsOfItAtOnce) {
 TEST(LeaseAtScale, NineHundredDeadServersAreProvedSilentInSingleDatagrams) {
   Fleet fleet({.servers = 1000, .tolerated_dead = 50});
   fleet.run(1300ms);
-  ASSERT_EQ(fleet.count(Footing::kLeased), 1000);
+  ASSERT_EQ(fleet.count(LeaseState::kLeased), 1000);
   for (std::uint16_t server = 100; server < 1000; ++server) fleet.kill(server_id(server));
   fleet.run(kLeaseLength + 5ms);
   for (std::uint16_t server = 100; server < 1000; ++server) ASSERT_TRUE(fleet.proved_silent(0, server));

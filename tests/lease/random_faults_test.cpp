@@ -104,13 +104,13 @@ TEST(RandomFaults, NeverVouchedAndHeadlessAndNoLeaseSpansASilenceProof) {
     for (int fault = 0; fault < 50; ++fault) {
       saboteur.strike();
       fleet.run(saboteur.below(2) * saboteur.below(1200) * 1ms);
-      headless_moments += fleet.count(Footing::kHeadless) > 0 ? 1 : 0;
+      headless_moments += fleet.count(LeaseState::kHeadless) > 0 ? 1 : 0;
     }
     fleet.network = {};
     saboteur.repair();
     fleet.run(3s);
     ASSERT_FALSE(HasFatalFailure());
-    ASSERT_EQ(fleet.count(Footing::kLeased), fleet.region().servers.size());
+    ASSERT_EQ(fleet.count(LeaseState::kLeased), fleet.region().servers.size());
     ASSERT_TRUE(fleet.is_vouched(0));
     proofs += fleet.proofs_checked;
   }

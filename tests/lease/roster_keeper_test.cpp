@@ -51,10 +51,10 @@ TEST_F(RosterSteps, ANewcomerWaitsForKPlusOneServersAndThenTwoSeconds) {
 TEST_F(RosterSteps, ANewcomerDoesNotCountOnServersWhoseOutageIsStillOnDisk) {
   for (const std::uint16_t replica : {1, 2}) fleet.kill(allocator_id(replica));
   fleet.run(2s);
-  ASSERT_EQ(fleet.count(Footing::kHeadless), 5);
+  ASSERT_EQ(fleet.count(LeaseState::kHeadless), 5);
   for (const std::uint16_t replica : {1, 2}) fleet.start(allocator_id(replica));
   fleet.run(2s);
-  ASSERT_EQ(fleet.count(Footing::kLeased), 5);
+  ASSERT_EQ(fleet.count(LeaseState::kLeased), 5);
 
   region.servers.push_back({server_id(5), "", ServerState::kJoining});
   change(region);

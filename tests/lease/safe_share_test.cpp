@@ -19,7 +19,7 @@ void cut_from_replicas(Fleet& fleet, std::uint16_t server) {
 bool anyone_falls_alone(Fleet& fleet, Duration span) {
   for (Duration passed = 0s; passed < span; passed += 2ms) {
     fleet.run(2ms);
-    if (fleet.count(Footing::kAlone) > 0) return true;
+    if (fleet.count(LeaseState::kAlone) > 0) return true;
   }
   return false;
 }
@@ -33,7 +33,7 @@ TEST(SafeShare, ALostMajorityGoesStraightToHeadlessDespiteKDeadServers) {
     fleet.kill(server_id(1));
     lose_majority(fleet);
     EXPECT_FALSE(anyone_falls_alone(fleet, 3s));
-    EXPECT_EQ(fleet.count(Footing::kHeadless), 22);
+    EXPECT_EQ(fleet.count(LeaseState::kHeadless), 22);
   }
 }
 
@@ -64,7 +64,7 @@ TEST(SafeShare, MoreThanKDeadServersLeaveTheRestAlone) {
   fleet.kill(server_id(5));
   lose_majority(fleet);
   fleet.run(2s);
-  EXPECT_EQ(fleet.count(Footing::kAlone), 6);
+  EXPECT_EQ(fleet.count(LeaseState::kAlone), 6);
 }
 
 TEST(SafeShare, TheLargerSideOfAPartitionDecidesBetweenVouchedAndHeadless) {
@@ -73,13 +73,13 @@ TEST(SafeShare, TheLargerSideOfAPartitionDecidesBetweenVouchedAndHeadless) {
   for (std::uint16_t server = 2; server < 8; ++server) cut_from_replicas(fleet, server);
   fleet.run(2s);
   EXPECT_TRUE(fleet.is_vouched(0));
-  EXPECT_EQ(fleet.count(Footing::kAlone), 6);
+  EXPECT_EQ(fleet.count(LeaseState::kAlone), 6);
 
   cut_from_replicas(fleet, 1);
   fleet.run(2s);
-  EXPECT_EQ(fleet.footing(0), Footing::kLeased);
+  EXPECT_EQ(fleet.lease_state(0), LeaseState::kLeased);
   EXPECT_FALSE(fleet.is_vouched(0));
-  EXPECT_EQ(fleet.count(Footing::kHeadless), 7);
+  EXPECT_EQ(fleet.count(LeaseState::kHeadless), 7);
 }
 
 TEST(SafeShare, ReplicasWithoutAnOwnerLetTheRegionGoHeadless) {
@@ -88,7 +88,7 @@ TEST(SafeShare, ReplicasWithoutAnOwnerLetTheRegionGoHeadless) {
   for (std::uint16_t replica = 0; replica < 3; ++replica)
     fleet.cut(allocator_id(replica), allocator_id((replica + 1) % 3));
   EXPECT_FALSE(anyone_falls_alone(fleet, 2s));
-  EXPECT_EQ(fleet.count(Footing::kHeadless), 4);
+  EXPECT_EQ(fleet.count(LeaseState::kHeadless), 4);
 }
 
 TEST(SafeShare, APledgeCountsOnlyWithItsGiversConfiguration) {
@@ -97,11 +97,12 @@ TEST(SafeShare, APledgeCountsOnlyWithItsGiversConfiguration) {
   lose_majority(fleet);
   fleet.set_version(server_id(3), 2);
   fleet.run(2s);
-  for (std::uint16_t server = 0; server < 3; ++server) EXPECT_EQ(fleet.footing(server), Footing::kAlone);
+  for (std::uint16_t server = 0; server < 3; ++server)
+    EXPECT_EQ(fleet.lease_state(server), LeaseState::kAlone);
   fleet.set_version(server_id(1), 2);
   fleet.run(kPledgeLength + 2 * kPledgeGap);
-  EXPECT_EQ(fleet.footing(0), Footing::kAlone);
-  EXPECT_EQ(fleet.footing(1), Footing::kHeadless);
+  EXPECT_EQ(fleet.lease_state(0), LeaseState::kAlone);
+  EXPECT_EQ(fleet.lease_state(1), LeaseState::kHeadless);
 }
 
 TEST(SafeShare, ARestartedServerDoesNotPledge) {
@@ -110,8 +111,8 @@ TEST(SafeShare, ARestartedServerDoesNotPledge) {
   lose_majority(fleet);
   fleet.start(server_id(3));
   fleet.run(5s);
-  EXPECT_EQ(fleet.footing(3), Footing::kStarting);
-  EXPECT_EQ(fleet.count(Footing::kAlone), 3);
+  EXPECT_EQ(fleet.lease_state(3), LeaseState::kStarting);
+  EXPECT_EQ(fleet.count(LeaseState::kAlone), 3);
 }
 
 TEST(SafeShare, ServersAreVouchedForSoonAfterAMajorityReturns) {
@@ -133,7 +134,7 @@ TEST(SafeShare, AThousandServersGoHeadlessWithAFewMessagesEach) {
   EXPECT_FALSE(anyone_falls_alone(fleet, 1500ms));
   fleet.messages = 0;
   fleet.run(1s);
-  EXPECT_EQ(fleet.count(Footing::kHeadless), 950);
+  EXPECT_EQ(fleet.count(LeaseState::kHeadless), 950);
   EXPECT_LT(fleet.messages / 950, 300);
 }
 

@@ -20,14 +20,15 @@ class StoppedClock : public testing::Test {
 
   // How long s0 goes on forwarding on its old lease, or in that lease's grace.
   Duration until_s0_lets_go() {
-    return fleet.run_until([&] { return terms().lease != lease || fleet.footing(0) == Footing::kAlone; });
+    return fleet.run_until(
+        [&] { return terms().lease != lease || fleet.lease_state(0) == LeaseState::kAlone; });
   }
 
   void expect_a_new_lease_within(Duration limit) {
-    EXPECT_LT(fleet.run_until([&] { return fleet.footing(0) == Footing::kLeased; }), limit);
+    EXPECT_LT(fleet.run_until([&] { return fleet.lease_state(0) == LeaseState::kLeased; }), limit);
     lease = terms().lease;
     fleet.run(3s);
-    EXPECT_EQ(fleet.footing(0), Footing::kLeased);
+    EXPECT_EQ(fleet.lease_state(0), LeaseState::kLeased);
     EXPECT_EQ(terms().lease, lease);
   }
 
@@ -86,18 +87,19 @@ TEST_F(StoppedClock, AServerThatWakesCutOffStopsAfterALeaseAndItsGrace) {
 TEST_F(StoppedClock, AServerThatSleptThroughTheAllocatorsReturnIsNotHeadless) {
   for (const NodeId replica : kReplicas) fleet.kill(replica);
   fleet.run(10s);
-  ASSERT_EQ(fleet.footing(0), Footing::kHeadless);
+  ASSERT_EQ(fleet.lease_state(0), LeaseState::kHeadless);
   fleet.pause_machine(kS0, 3s);
   for (const NodeId replica : kReplicas) fleet.start(replica);
   fleet.run(3s);
   ASSERT_TRUE(fleet.is_vouched(1));
-  EXPECT_LT(fleet.run_until([&] { return fleet.footing(0) != Footing::kHeadless; }), kHeartbeatGap + 1ms);
+  EXPECT_LT(fleet.run_until([&] { return fleet.lease_state(0) != LeaseState::kHeadless; }),
+            kHeartbeatGap + 1ms);
 }
 
 TEST_F(StoppedClock, ReplicasThatWakePassOnNoOldVouches) {
   for (const NodeId replica : kReplicas) fleet.pause_machine(replica, 3s);
   fleet.run(3s - 1ms);
-  ASSERT_EQ(fleet.count(Footing::kHeadless), 4);
+  ASSERT_EQ(fleet.count(LeaseState::kHeadless), 4);
   const Instant headless_until = terms().headless_until;
   fleet.run_until([&] { return fleet.is_vouched(0); });
   EXPECT_TRUE(fleet.is_vouched(0));

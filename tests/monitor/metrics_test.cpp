@@ -46,7 +46,8 @@ TEST(MetricsTest, TheLongestWaitOutlastsAScrapeInterval) {
 
 FleetStatus fleet(std::uint64_t version, std::uint64_t applied, Duration silent_for = {}) {
   return {.version = version,
-          .servers = {{.last_heard = silent_for, .footing = Footing::kLeased, .applied_version = applied}}};
+          .servers = {
+              {.last_heard = silent_for, .lease_state = LeaseState::kLeased, .applied_version = applied}}};
 }
 
 TEST(RolloutWatchTest, TimesTheOldestChangeThatAServerLacks) {
