@@ -53,3 +53,4 @@ Random schedules from seed 700000, 1,500 of each family. No upper bound failed:
 | --- | --- | --- |
 | `storms` | 4, 9 | 6, 9 |
 | `loads` | 8, 21 | 7, 21 |
+| `storms`, 2,500 more from 800000 | 5, 14 | 4, 16 |
