@@ -14,9 +14,9 @@ void Buckets::set_ladder(Instant now, const Ladder& ladder) {
   const LeaseState state = ladder.state(now);
   publish(large_until_, state);
   publish(until_, state == LeaseState::kLeased ? LeaseState::kLapsed : state);
-  if (state < state_ && now < rung_until_) ++revocations_;
+  if (is_below(state, state_) && now < state_until_) ++revocations_;
   state_ = state;
-  rung_until_ = ladder.end_of(state);
+  state_until_ = ladder.end_of(state);
 }
 
 void Buckets::recall(CapId cap) {

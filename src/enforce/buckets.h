@@ -59,7 +59,7 @@ class Buckets {
   alignas(64) std::array<std::atomic<CapId>, kRecallsKept> recalled_{};
 
   LeaseState state_ = LeaseState::kAlone;
-  Instant rung_until_ = kLongAgo;
+  Instant state_until_ = kLongAgo;
   std::vector<const Purse*> purses_;
   std::deque<Pending> pending_;
 };

@@ -1,6 +1,7 @@
 #include "enforce/ladder.h"
 
 #include <algorithm>
+#include <array>
 
 namespace tidegate {
 
@@ -48,6 +49,12 @@ Instant Ladder::held_until(LeaseState state, Share share) const {
   const bool outlasts_lease =
       state != LeaseState::kHeadless && state != LeaseState::kAlone && share <= grace_share;
   return outlasts_lease ? grace_until : end_of(state);
+}
+
+bool is_below(LeaseState state, LeaseState other) {
+  using enum LeaseState;
+  constexpr std::array kUpwards{kAlone, kGrace, kHeadless, kUnvouched, kLapsed, kLeased};
+  return std::ranges::find(kUpwards, state) < std::ranges::find(kUpwards, other);
 }
 
 }  // namespace tidegate

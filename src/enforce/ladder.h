@@ -37,4 +37,7 @@ struct Ladder {
   }
 };
 
+// Whether a server that goes from `other` to `state` goes down the ladder.
+[[nodiscard]] bool is_below(LeaseState state, LeaseState other);
+
 }  // namespace tidegate

@@ -171,8 +171,11 @@ TEST_F(AllowanceStory, GoesDownTheLadderAsTimePasses) {
   for (const auto& [span, state, share] :
        {std::tuple(99ms, LeaseState::kLeased, kWholeCap), std::tuple(1ms, LeaseState::kUnvouched, kEven),
         std::tuple(200ms, LeaseState::kGrace, kEven), std::tuple(400ms, LeaseState::kAlone, ladder.alone)}) {
+    const LeaseState before = ladder.state(now);
     pass(span);
     EXPECT_EQ(ladder.state(now), state);
+    EXPECT_EQ(is_below(state, before), state != before);
+    EXPECT_FALSE(is_below(before, state));
     EXPECT_EQ(allowance.meter().share(), share);
   }
 }
