@@ -1,10 +1,11 @@
 // Workers on real threads and a real clock: how their rate grows with their number, and the longest call.
 //
-//   workers_bench [WORKERS...]
+//   workers_bench [WORKERS...] [CASE...]
 #include <fmt/core.h>
 
 #include <algorithm>
 #include <random>
+#include <set>
 #include <thread>
 
 #include "net/clock.h"
@@ -25,8 +26,8 @@ struct Case {
   bool times_calls = false;     // Caps and members then change all the time.
 };
 
-constexpr std::array kCases = {Case{"uniform"}, Case{"one group", kHighestCap},
-                               Case{"one full group", Rate{10'000'000'000}},
+constexpr std::array kCases = {Case{"uniform"}, Case{"one-group", kHighestCap},
+                               Case{"one-full-group", Rate{10'000'000'000}},
                                Case{"changes", std::nullopt, true}};
 
 struct alignas(64) Tally {
@@ -140,8 +141,17 @@ void report(const Case& kind, std::span<const std::size_t> counts) {
 
 int main(int argc, char** argv) {
   std::vector<std::size_t> counts;
-  for (const char* word : std::span(argv + 1, argc - 1)) counts.push_back(std::clamp(std::atoi(word), 1, 64));
+  std::set<std::string> only;
+  for (const char* word : std::span(argv + 1, argc - 1)) {
+    if (const int count = std::atoi(word); count > 0) {
+      counts.push_back(std::min(count, 64));
+    } else {
+      only.insert(word);
+    }
+  }
   if (counts.empty()) counts = {1, 8, 16};
   fmt::print("{:16}{:>8}{:>9}{:>8}{:>10}{:>8}\n", "", "workers", "Mpps", "ratio", "Gbps out", "held");
-  for (const auto& kind : tidegate::bench::kCases) tidegate::bench::report(kind, counts);
+  for (const auto& kind : tidegate::bench::kCases) {
+    if (only.empty() || only.contains(kind.name)) tidegate::bench::report(kind, counts);
+  }
 }

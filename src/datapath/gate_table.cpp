@@ -173,8 +173,8 @@ Report GateTable::tell(Gate& gate, bool has_demand) {
   return {gate.cap, gate.told, gate.fairness_version};
 }
 
-void GateTable::count_demand(Instant now, Gate& gate, double bytes, MemberKey key) {
-  if (!gate.demand.add(now, bytes, key)) return;
+void GateTable::count_demand(Instant now, Gate& gate, double bytes, MemberKey key, Instant arrived) {
+  if (!gate.demand.add(arrived, bytes, key)) return;
   retune(now, gate);
   if (!gate.report_due && has_news(gate)) queue_report(gate);
 }

@@ -65,7 +65,10 @@ class GateTable {
     return gate != nullptr ? *gate : create(now, cap);
   }
 
-  void count_demand(Instant now, Gate& gate, double bytes, MemberKey key);
+  void count_demand(Instant now, Gate& gate, double bytes, MemberKey key) {
+    count_demand(now, gate, bytes, key, now);
+  }
+  void count_demand(Instant now, Gate& gate, double bytes, MemberKey key, Instant arrived);
 
   // Looks for silence, and closes gates that are at rest.
   void tick(Instant now);

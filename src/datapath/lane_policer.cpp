@@ -175,7 +175,7 @@ inline void LanePolicer::report(Instant now, const Stop& stop, std::uint32_t len
     if ((stop.refuses || stop.is(LaneTerms::kFull)) &&
         roll() * tuning::kFullPacket >= double{LaneTerms::kCertain} * length)
       return;
-    if (!arrivals_.push({stop.cap, static_cast<float>(bytes), length, stop.key})) return;
+    if (!arrivals_.push({now, stop.cap, static_cast<float>(bytes), length, stop.key})) return;
     notes.reported_slot = report_slot_;
   }
   notes.reported_spent = spent;

@@ -47,6 +47,7 @@ struct alignas(64) LaneTerms {
 
 // Bytes that one worker has seen offered to a cap, and the packet that ended them.
 struct Arrival {
+  Instant at;
   CapId cap = 0;
   float bytes = 0;
   std::uint32_t length = 0;

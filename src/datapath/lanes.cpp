@@ -47,21 +47,28 @@ void Lanes::poll(Instant now) {
   polled_at_ = now;
   gates_.keep_up(now);
   buckets_.conclude(now);
-  for (LanePolicer* const worker : workers_) {
-    // Only what is there now, or a busy worker could keep the control thread here.
-    for (std::size_t left = worker->arrivals().read_available(); left > 0; --left) {
-      Arrival arrival;
-      worker->arrivals().pop(arrival);
-      if (gates_.rate_of(arrival.cap) == kUnlimited) continue;
-      Gate& gate = gates_.open(now, arrival.cap);
-      // A report's packet is drawn by bytes, so it is the harmonic mean that is unbiased.
-      const float per_byte = 1 / gate.lane.packet_bytes;
-      gate.lane.packet_bytes =
-          1 / (per_byte + (1 / static_cast<float>(std::max(1U, arrival.length)) - per_byte) / 32);
-      gates_.count_demand(now, gate, arrival.bytes, arrival.key);
-    }
-  }
+  read_arrivals(now);
   open_ahead(now);
+}
+
+// As of when they came, or a control thread that is late would take dense flows for thin ones.
+void Lanes::read_arrivals(Instant now) {
+  arrivals_.clear();
+  for (LanePolicer* const worker : workers_) {
+    const std::size_t before = arrivals_.size();
+    arrivals_.resize(before + worker->arrivals().read_available());
+    if (arrivals_.size() > before) worker->arrivals().pop(&arrivals_[before], arrivals_.size() - before);
+  }
+  if (workers_.size() > 1) std::ranges::sort(arrivals_, {}, &Arrival::at);
+  for (const Arrival& arrival : arrivals_) {
+    if (gates_.rate_of(arrival.cap) == kUnlimited) continue;
+    Gate& gate = gates_.open(now, arrival.cap);
+    // A report's packet is drawn by bytes, so it is the harmonic mean that is unbiased.
+    const float per_byte = 1 / gate.lane.packet_bytes;
+    gate.lane.packet_bytes =
+        1 / (per_byte + (1 / static_cast<float>(std::max(1U, arrival.length)) - per_byte) / 32);
+    gates_.count_demand(now, gate, arrival.bytes, arrival.key, std::min(arrival.at, now));
+  }
 }
 
 void Lanes::open_ahead(Instant now) {

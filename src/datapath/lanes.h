@@ -72,6 +72,7 @@ class Lanes {
   void check_depth(Instant now, Gate& gate);
   static void close(Instant now, Gate& gate);
   void publish(const Gate& gate);
+  void read_arrivals(Instant now);
   void open_ahead(Instant now);
 
   GateTable& gates_;
@@ -80,6 +81,7 @@ class Lanes {
   CapArray<LaneTerms> terms_;
   CapArray<Totals> gathered_;
   std::vector<LanePolicer*> workers_;
+  std::vector<Arrival> arrivals_;  // Kept for its memory.
 
   Instant polled_at_ = kLongAgo;
   Instant pressed_until_ = kLongAgo;

@@ -11,8 +11,9 @@ constexpr Duration kIdlePoll = 1ms;
 constexpr Duration kIdleAfter = 1s;
 
 constexpr std::size_t kRun = 64;
-constexpr std::size_t kMostRequestsAtOnce = 4096;  // So that leases are not kept waiting.
-constexpr std::size_t kPressingRequests = 8192;
+constexpr std::size_t kMostRequestsAtOnce =
+    512;  // A round must be short, or its packets look like one train.
+constexpr std::size_t kPressingRequests = 4096;
 
 }  // namespace
 
