@@ -8,6 +8,7 @@
 #include <algorithm>
 #include <cstdlib>
 #include <deque>
+#include <functional>
 #include <random>
 #include <thread>
 
@@ -26,6 +27,7 @@ namespace {
 constexpr std::uint32_t kGroups = 30'000;
 constexpr std::uint32_t kMembersEach = 50;
 constexpr std::uint32_t kBusyGroups = 700;
+constexpr std::uint32_t kFullGroups = 2;
 constexpr std::uint32_t kFirstMember = 0x64400000;
 constexpr std::uint32_t kSpareFloodThreads = 3;
 constexpr std::size_t kFlowsPerFlood = 16;
@@ -36,18 +38,21 @@ struct Mix {
   std::string name;
   std::vector<std::uint32_t> lengths;
   std::uint32_t groups = kBusyGroups;
+  std::uint32_t first_group = 0;
 };
 
-// The caps are unscaled, so that every packet is policed and passes.
+// The caps are unscaled, so that every packet is policed and passes, but for the last few groups'.
 std::vector<GroupDefinition> make_groups() {
   constexpr Rate kCap{400'000'000'000};
+  constexpr Rate kFullCap{100'000'000};
   std::vector<GroupDefinition> groups(kGroups);
   for (std::uint32_t i = 0; i < kGroups * kMembersEach; ++i) {
     groups[i % kGroups].members.push_back(Prefix::single(Address::ipv4(kFirstMember + i)));
   }
   for (std::uint32_t i = 0; i < kGroups; ++i) {
     groups[i].name = fmt::format("g{}", i);
-    groups[i].limits.caps = {kCap, kCap};
+    const Rate cap = i < kGroups - kFullGroups ? kCap : kFullCap;
+    groups[i].limits.caps = {cap, cap};
   }
   return groups;
 }
@@ -55,7 +60,8 @@ std::vector<GroupDefinition> make_groups() {
 void flood(const std::stop_token& stop, const Endpoint& to, const Mix& mix, int seed) {
   std::mt19937 random(seed);
   const auto busy_member = [&] {
-    return Address::ipv4(kFirstMember + random() % mix.groups + random() % kMembersEach * kGroups);
+    return Address::ipv4(kFirstMember + mix.first_group + random() % mix.groups +
+                         random() % kMembersEach * kGroups);
   };
   std::vector<std::string> datagrams(4096);
   for (std::string& datagram : datagrams) {
@@ -84,15 +90,15 @@ void forward_bare(const std::stop_token& stop, const Fd& socket, const Endpoint&
   }
 }
 
-// Nobody reads the sink, so its count of drops is the count of arrivals.
-double packets_per_second(const Endpoint& forwarder, const Fd& sink, const Mix& mix, std::uint32_t threads) {
+double packets_per_second(const Endpoint& forwarder, const std::function<std::uint32_t()>& count,
+                          const Mix& mix, std::uint32_t threads) {
   std::vector<std::jthread> senders(threads + kSpareFloodThreads);
   for (int seed = 0; std::jthread & sender : senders) sender = std::jthread(flood, forwarder, mix, seed++);
   std::this_thread::sleep_for(kWarmUp);
   const Instant start = local_now();
-  const std::uint32_t before = datagrams_overflowed(sink);
+  const std::uint32_t before = count();
   std::this_thread::sleep_for(kMeasured);
-  return (datagrams_overflowed(sink) - before) / to_seconds(local_now() - start);
+  return (count() - before) / to_seconds(local_now() - start);
 }
 
 std::string summary(std::vector<double>& rates) {
@@ -130,14 +136,21 @@ void compare(const std::filesystem::path& program, const std::filesystem::path& 
   const std::vector<Mix> mixes = {{"64 bytes", {64}},
                                   {"1,500 bytes", {1500}},
                                   {"imix", {64, 64, 64, 64, 64, 64, 64, 576, 576, 576, 576, 1500}},
-                                  {"one group", {64}, 1}};
+                                  {"one group", {64}, 1},
+                                  {"a third full", {1500}, 3 * kFullGroups, kGroups - 3 * kFullGroups}};
+  // Nobody reads the sink, so its count of drops is the count of arrivals. Full caps' drops never get there.
+  const std::function<std::uint32_t()> arrived = [&] { return datagrams_overflowed(sink); };
+  const std::function<std::uint32_t()> decided = [&] {
+    return static_cast<std::uint32_t>(cluster->report(server_id(0)).gauges.counters.packets_received);
+  };
   fmt::print("{:<12} {:<20} {:<20} ratio of medians\n", "packets", "bare, a second", "tidegate, a second");
   for (const Mix& mix : mixes) {
     std::vector<double> bare_rates;
     std::vector<double> policed_rates;
     for (int round = 0; round < rounds; ++round) {
-      bare_rates.push_back(packets_per_second(bare, sink, mix, threads));
-      policed_rates.push_back(packets_per_second(policed, sink, mix, threads));
+      bare_rates.push_back(packets_per_second(bare, arrived, mix, threads));
+      policed_rates.push_back(
+          packets_per_second(policed, mix.first_group == 0 ? arrived : decided, mix, threads));
     }
     fmt::print("{:<12} {:<20} {:<20} ", mix.name, summary(bare_rates), summary(policed_rates));
     fmt::print("{:.0f}%\n", 100 * policed_rates[rounds / 2] / bare_rates[rounds / 2]);

@@ -32,6 +32,9 @@ install(EXPORT tidegate NAMESPACE tidegate:: FILE tidegate-config.cmake DESTINAT
 # The C interface only grows, so a program that asks for an earlier release still builds.
 write_basic_package_version_file(${made}/tidegate-config-version.cmake COMPATIBILITY SameMajorVersion)
 install(FILES ${made}/tidegate-config-version.cmake DESTINATION ${package_folder})
+file(RELATIVE_PATH pc_to_prefix ${CMAKE_INSTALL_FULL_LIBDIR}/pkgconfig ${CMAKE_INSTALL_PREFIX})
+configure_file(packaging/tidegate.pc.in ${made}/tidegate.pc @ONLY)
+install(FILES ${made}/tidegate.pc DESTINATION ${CMAKE_INSTALL_LIBDIR}/pkgconfig)
 
 set(CPACK_GENERATOR DEB)
 set(CPACK_PACKAGE_CONTACT "The tidegate project")

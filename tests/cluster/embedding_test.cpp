@@ -22,6 +22,12 @@ TEST_F(Embedding, TheInstalledExampleJoinsARegionAndKeepsTheCap) {
   ASSERT_TRUE(cmake({"-S", prefix / "share/tidegate/forwarder", "-B", build, "-GNinja",
                      "-DCMAKE_PREFIX_PATH=" + prefix.string(), "-DCMAKE_C_FLAGS=" TIDEGATE_C_FLAGS}));
   ASSERT_TRUE(cmake({"--build", build}));
+  const std::string script = R"sh(export PKG_CONFIG_PATH=$(dirname $(find "$0" -name tidegate.pc)) &&
+      cc $1 "$0/share/tidegate/forwarder/forwarder.c" -o "$0/out" $(pkg-config --cflags --libs tidegate) &&
+      ! readelf -d $(find "$0" -name libtidegate.so) | grep -e libraft -e libcsv)sh";
+  const Program::Outcome by_pkg_config =
+      Program({"-c", script, prefix, TIDEGATE_C_FLAGS}, "/bin/sh").finish();
+  EXPECT_EQ(by_pkg_config.exit_code, 0) << by_pkg_config.output;
 
   ASSERT_EQ(run_tidegate(command("init", "a0")).exit_code, 0);
   const Program allocator(command("allocator", "a0"), prefix / "bin/tidegate");
