@@ -30,6 +30,7 @@ BLIND = 0.9
 HUGE = 0.025
 # The host is starved while a node waits this part of its time for a core, and a free packet takes this long.
 STARVED_PART, STARVED_LAG = 0.3, 0.03
+LATE_TIMER = 0.01
 
 Lane = tuple[str, str]
 Arrival = tuple[float, float, int, int]  # the earliest and the latest that it left its server, bytes, server
@@ -41,6 +42,7 @@ class Load:
     counted: list[Arrival] = field(default_factory=list)
     doubtful: list[Arrival] = field(default_factory=list)
     offered: list[tuple[float, int, int]] = field(default_factory=list)
+    passed: list[tuple[float, int, int]] = field(default_factory=list)  # the part of that which arrived
 
 
 class Series:
@@ -157,6 +159,8 @@ class Judge:
                     load.offered.append((sent, flow.size, server))
                 if arrived == NEVER:
                     continue
+                if sure:
+                    load.passed.append(load.offered[-1])
                 earliest = arrived
                 if floors:
                     earliest = floors[server][bisect_left(self.by_server[server], (arrived, sent))]
@@ -257,12 +261,13 @@ class Judge:
                 self.report_late(promise, lane, [(at, at + 1, f'{share:.2%} {why}')
                                                  for share, at in sorted(misses.values())])
 
-    def report_late(self, promise: str, lane: Lane, misses: list[tuple[float, float, str]]) -> None:
+    def report_late(self, promise: str, lane: Lane, misses: list[tuple[float, float, str]],
+                    long_lag: float = STARVED_LAG) -> None:
         """Reports the first miss that a starved host explains, and the first that it does not."""
         seen = set()
         for begin, end, text in misses:
             lag, (node, waited) = self.lag(begin, end), self.longest_wait(begin, end)
-            name = promise + STARVED * (lag > STARVED_LAG and waited > STARVED_PART * (end - begin))
+            name = promise + STARVED * (lag > long_lag and waited > STARVED_PART * (end - begin))
             if name not in seen:
                 seen.add(name)
                 self.report(name, lane, begin, f'{text}; packets in no group took up to {1e3 * lag:.0f} ms, '
@@ -298,8 +303,10 @@ class Judge:
                     self.check_least('floor' + kind, lane, shares, 'of the cap, in the seconds from '
                                      f'{first - self.record.start:.3f} s')
                 elif all(demand.bits(t, t + 1) < cap / 2 for t in starts):
+                    got = through((e for e in load.passed if first <= e[0] <= last + 1), period.reachable)
                     shares = ((got.bits(t, t + 1) / demand.bits(t, t + 1), t) for t in starts
-                              if t >= first + 1 and demand.bits(t, t + 1) > 100 * packet)
+                              if first + 1 <= t <= last - LONGEST_HOLD
+                              and demand.bits(t, t + 1) > 100 * packet)
                     self.check_least('room under the cap', lane, shares, 'of a demand under half the cap')
             for server in period.headless:
                 share = min(self.caps(lane, first - 1 - BINDS, last + 1)) / self.record.servers
@@ -361,7 +368,8 @@ class Judge:
                         if arrived - sent > limit:
                             late.append((sent, arrived, f's{server} held a packet {arrived - sent:.3f} s'))
             self.verdict.most(f'longest hold{" of a huge train" * huge}, s', longest)
-            self.report_late('hold', (flow.src, flow.dst), sorted(late, key=lambda miss: miss[0] - miss[1]))
+            late.sort(key=lambda miss: miss[0] - miss[1])
+            self.report_late('hold', (flow.src, flow.dst), late, max(LATE_TIMER, longest - limit))
 
     def check_order(self) -> None:
         for flow, packets in zip(self.record.flows, self.packets):
@@ -415,6 +423,8 @@ def judge(record: Record, packets: list[Packets]) -> Verdict:
         checks.check_roster()
         checks.check_quorum()
         checks.check_uncapped()
+        for server, at, text in service.wrong_readiness(record, checks.timeline):
+            checks.report_late('readiness', (f's{server}', '/readyz'), [(at - 1, at, text)])
         if record.one_host:
             checks.check_holds()
         for verdict in verdicts:
@@ -422,7 +432,6 @@ def judge(record: Record, packets: list[Packets]) -> Verdict:
     for promise, findings in (('linearizable', history.not_linearizable(record)),
                               ('saved changes', history.lost_changes(record)),
                               ('changes go on', service.refusals(record, checks.timeline)),
-                              ('readiness', service.wrong_readiness(record, checks.timeline)),
                               ('packets', (f'{count} {what}' for what, count in record.oddities.items()))):
         for finding in findings:
             checks.verdict.broken[promise].append(finding)

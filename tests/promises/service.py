@@ -23,7 +23,7 @@ def refusals(record: Record, timeline: list[reach.Period]) -> Iterator[str]:
                 yield f'no write was saved from {begin - record.start:.3f} to {end - record.start:.3f} s'
 
 
-def wrong_readiness(record: Record, timeline: list[reach.Period]) -> Iterator[str]:
+def wrong_readiness(record: Record, timeline: list[reach.Period]) -> Iterator[tuple[int, float, str]]:
     for server in range(record.servers):
         probes = [probe for probe in record.probes if probe[2] == server]
         toggles = [(fault.begun, fault.done + SETTLES) for fault in record.faults
@@ -40,5 +40,4 @@ def wrong_readiness(record: Record, timeline: list[reach.Period]) -> Iterator[st
                          if ready != expected and begin + delay < asked and answered < end
                          and not any(since < answered and asked < until for since, until in toggles)]
                 if wrong:
-                    yield (f's{server} at {wrong[0] - record.start:.3f} s: {state}, but '
-                           f'{"not " * expected}ready in {len(wrong)} answers')
+                    yield server, wrong[0], f'{state}, but {"not " * expected}ready in {len(wrong)} answers'
