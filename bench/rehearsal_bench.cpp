@@ -11,7 +11,7 @@ namespace tidegate::rehearsal {
 namespace {
 
 double nanoseconds_each(const ServerLoad& load, bool counting) {
-  const Board board = Board::create(encode(load)).value();
+  const Board board = Board::create(load).value();
   Generator generator(load);
   Counter counter(load, board);
   std::vector<tidegate_decision> decisions;

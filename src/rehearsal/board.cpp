@@ -4,7 +4,6 @@
 #include <unistd.h>
 
 #include "base/status.h"
-#include "rehearsal/lanes.h"
 
 namespace tidegate::rehearsal {
 namespace {
@@ -28,15 +27,15 @@ absl::StatusOr<std::shared_ptr<char>> map_memory(const Fd& memory, std::size_t s
   return std::shared_ptr<char>(static_cast<char*>(mapped), [size](char* bytes) { munmap(bytes, size); });
 }
 
-absl::StatusOr<Board> Board::create(std::string_view load) {
-  TIDEGATE_ASSIGN(const ServerLoad decoded, decode(load));
-  const std::size_t capacity = kCountsForEachStep * decoded.steps();
+absl::StatusOr<Board> Board::create(const ServerLoad& load) {
+  const std::string bytes = encode(load);
+  const std::size_t capacity = kCountsForEachStep * load.steps();
   const std::size_t load_offset = sizeof(Notes) + capacity * sizeof(audit::PacketCount);
-  TIDEGATE_ASSIGN(Fd memory, create_memory(load_offset + load.size()));
+  TIDEGATE_ASSIGN(Fd memory, create_memory(load_offset + bytes.size()));
   TIDEGATE_ASSIGN(Board board, attach(std::move(memory)));
   board.notes().capacity = capacity;
-  board.notes().load_bytes = load.size();
-  std::ranges::copy(load, board.bytes_.get() + load_offset);
+  board.notes().load_bytes = bytes.size();
+  std::ranges::copy(bytes, board.bytes_.get() + load_offset);
   return board;
 }
 

@@ -10,6 +10,7 @@
 #include "audit/quantiles.h"
 #include "audit/records.h"
 #include "net/fd.h"
+#include "rehearsal/lanes.h"
 
 namespace tidegate::rehearsal {
 
@@ -17,14 +18,15 @@ namespace tidegate::rehearsal {
 [[nodiscard]] absl::StatusOr<Fd> create_memory(std::size_t size);
 [[nodiscard]] absl::StatusOr<std::shared_ptr<char>> map_memory(const Fd& memory, std::size_t size);
 
-// The memory that a server shares with its host: its load, and the counts of its verdicts. The host can read
-// every count, the unfinished ones too, after the server has been frozen or killed.
+// The memory that a server's worker shares with its host: its load, and the counts of its verdicts. The host
+// can read every count, the unfinished ones too, after the server has been frozen or killed.
 class Board {
  public:
   struct Notes {
     std::uint64_t load_bytes = 0;
     std::uint64_t capacity = 0;
-    std::atomic<bool> ready;           // The server has a lease.
+    std::atomic<bool> waiting;         // The worker has prepared its traffic.
+    std::atomic<bool> ready;           // Since then, the server has said that it is ready.
     std::atomic<Duration::rep> start;  // Of traffic, by the steady clock. 0 until the host knows it.
     std::atomic<bool> finished;
 
@@ -35,8 +37,7 @@ class Board {
     audit::Histogram lateness;
   };
 
-  // `load` is an encoded ServerLoad.
-  [[nodiscard]] static absl::StatusOr<Board> create(std::string_view load);
+  [[nodiscard]] static absl::StatusOr<Board> create(const ServerLoad& load);
   [[nodiscard]] static absl::StatusOr<Board> attach(Fd memory);
 
   [[nodiscard]] const Fd& memory() const { return memory_; }

@@ -10,6 +10,7 @@
 #include "rehearsal/run.h"
 #include "scenario/files.h"
 #include "scenario/words.h"
+#include "tidegate/tidegate.h"
 
 namespace tidegate {
 namespace {
@@ -71,6 +72,9 @@ void add_rehearse(CLI::App& parent) {
   CLI::Option* const given =
       app.add_option("--scenario", options->scenario, "Play this scenario's folder instead");
   for (CLI::Option* const option : shaping) option->capture_default_str()->excludes(given);
+  app.add_option("--workers", options->run.workers, "The threads that police in each server")
+      ->capture_default_str()
+      ->check(CLI::Range(1, TIDEGATE_MAX_WORKERS));
   app.add_flag("--breakdown", options->run.breakdown, "Also print where the shortfall lies");
   app.add_flag("--quiet", options->run.quiet, "Show no progress");
   CLI::Option* const region = app.add_option(

@@ -54,7 +54,8 @@ class Host {
     const RunClock::Wall::time_point lab_start{Duration{order.at("start_unix_ns").get<std::int64_t>()}};
     const RunClock clock(lab_start - reader_.offset());
     for (const Nodes::Node& node : nodes_.all()) {
-      if (node.board) node.board->notes().start = Duration{clock.steady({}).time_since_epoch()}.count();
+      for (const Board& board : node.boards)
+        board.notes().start = Duration{clock.steady({}).time_since_epoch()}.count();
     }
     {
       const std::jthread sampler([&](const std::stop_token& stop) { sample_costs(clock, stop); });
@@ -78,16 +79,22 @@ class Host {
         TIDEGATE_TRY(nodes_.start_allocator(id));
         continue;
       }
-      TIDEGATE_ASSIGN(const std::string load, link_.receive_bytes(kLabPatience));
-      TIDEGATE_TRY(nodes_.start_server(id, load));
+      TIDEGATE_ASSIGN(const std::string bytes, link_.receive_bytes(kLabPatience));
+      TIDEGATE_ASSIGN(const ServerLoad load, decode(bytes));
+      TIDEGATE_TRY(nodes_.start_server(
+          id, load, std::clamp<std::uint32_t>(plan.at("workers"), 1, TIDEGATE_MAX_WORKERS)));
     }
     return link_.send(Json::object());
   }
 
   absl::Status await_servers(std::atomic<bool> Board::Notes::* flag, std::string_view otherwise) const {
     for (const Nodes::Node& node : nodes_.all()) {
-      const auto settled = [&] { return node.board->notes().*flag || !nodes_.check_alive().ok(); };
-      if (node.board && !node.struck && !wait_until(kNodePatience, settled))
+      const auto settled = [&] {
+        return std::ranges::all_of(node.boards,
+                                   [&](const Board& board) -> bool { return board.notes().*flag; }) ||
+               !nodes_.check_alive().ok();
+      };
+      if (!node.struck && !wait_until(kNodePatience, settled))
         return absl::DeadlineExceededError(fmt::format("{} {}", to_string(node.id), otherwise));
     }
     return nodes_.check_alive();
@@ -142,16 +149,17 @@ class Host {
     std::uint64_t skipped = 0;
     std::vector<std::string> packed;
     for (const Nodes::Node& node : nodes_.all()) {
-      if (!node.board) continue;
-      const Board::Notes& notes = node.board->notes();
-      evidence.taps = {clock};
-      lateness.add(notes.lateness);
-      skipped += notes.skipped_packets;
-      if (notes.overflowed)
-        evidence.complaints.push_back(to_string(node.id) + " ran out of room for its counts");
-      std::ostringstream stream;
-      TIDEGATE_TRY(lab::write_counts(node.board->counts(), stream));
-      packed.push_back(std::move(stream).str());
+      for (const Board& board : node.boards) {
+        const Board::Notes& notes = board.notes();
+        evidence.taps = {clock};
+        lateness.add(notes.lateness);
+        skipped += notes.skipped_packets;
+        if (notes.overflowed)
+          evidence.complaints.push_back(to_string(node.id) + " ran out of room for its counts");
+        std::ostringstream stream;
+        TIDEGATE_TRY(lab::write_counts(board.counts(), stream));
+        packed.push_back(std::move(stream).str());
+      }
     }
     evidence.lateness_p99_ms = scenario::to_millis(lateness.quantiles().p99);
     evidence.lateness_max_ms = scenario::to_millis(lateness.quantiles().max);

@@ -8,14 +8,14 @@
 // A host speaks with the lab over a TapLink:
 //
 //   host: {format, nodes}
-//   lab:  {duration_ms}, then a ServerLoad for each of the host's servers
+//   lab:  {duration_ms, workers}, then a ServerLoad for each of the host's servers
 //   host: {}, once its nodes have been started
 //   lab:  {}, once the groups are loaded
 //   host: {}, once its servers are ready
 //   lab:  {start_unix_ns}
 //   lab:  {action, target, value} for each fault; host: {}, once it is in force
 //   lab:  {}
-//   host: {evidence, skipped_packets, spent}, then the counts of each of its servers
+//   host: {evidence, skipped_packets, spent}, then the counts of each worker of each of its servers
 namespace tidegate::rehearsal {
 
 inline constexpr std::string_view kFormat = "rehearsal 1";

@@ -50,8 +50,8 @@ absl::Status HostLinks::Host::blame(const absl::Status& status) const {
   return status.ok() ? status : in_context("the host of " + to_string(scenario::NodeList{nodes}), status);
 }
 
-HostLinks::HostLinks(const scenario::Scenario& scenario, Fd clock)
-    : scenario_(scenario), clock_server_(lab::serve_clock(std::move(clock))) {}
+HostLinks::HostLinks(const scenario::Scenario& scenario, std::uint32_t workers, Fd clock)
+    : scenario_(scenario), workers_(workers), clock_server_(lab::serve_clock(std::move(clock))) {}
 
 absl::Status HostLinks::gather(const Fd& listener) {
   std::vector<NodeId> missing;
@@ -75,7 +75,8 @@ absl::Status HostLinks::gather(const Fd& listener) {
 absl::Status HostLinks::start_nodes(const Fd& listener, const std::vector<ServerLoad>& loads) {
   TIDEGATE_TRY(gather(listener));
   for (Host& host : hosts_) {
-    TIDEGATE_TRY(host.blame(host.link.send({{"duration_ms", scenario_.duration / 1ms}})));
+    TIDEGATE_TRY(
+        host.blame(host.link.send({{"duration_ms", scenario_.duration / 1ms}, {"workers", workers_}})));
     for (const NodeId node : host.nodes) {
       if (node.role != Role::kServer) continue;
       TIDEGATE_TRY(host.blame(host.link.send_bytes(encode(loads[node.index]))));
@@ -125,11 +126,12 @@ absl::StatusOr<HostLinks::Delivery> HostLinks::collect(Host& host) const try {
   for (const NodeId node : host.nodes) {
     for (const Json& sample : message.at("spent").at(to_string(node)))
       delivery.spending[node].push_back({sample.at(0), sample.at(1)});
-    if (node.role != Role::kServer) continue;
-    TIDEGATE_ASSIGN(std::string bytes, host.link.receive_bytes(kHostPatience));
-    std::istringstream packed(std::move(bytes));
-    TIDEGATE_ASSIGN(delivery.counts.emplace_back(),
-                    lab::read_counts(scenario_, packed, packed.view().size()));
+    for (std::uint32_t worker = 0; node.role == Role::kServer && worker < workers_; ++worker) {
+      TIDEGATE_ASSIGN(std::string bytes, host.link.receive_bytes(kHostPatience));
+      std::istringstream packed(std::move(bytes));
+      TIDEGATE_ASSIGN(delivery.counts.emplace_back(),
+                      lab::read_counts(scenario_, packed, packed.view().size()));
+    }
   }
   return delivery;
 } catch (const Json::exception& error) {

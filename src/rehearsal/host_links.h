@@ -20,7 +20,7 @@ class HostLinks final : public lab::Traffic {
   };
 
   // `clock` is a bound UDP socket.
-  HostLinks(const scenario::Scenario& scenario, Fd clock);
+  HostLinks(const scenario::Scenario& scenario, std::uint32_t workers, Fd clock);
 
   // Waits until every node has a host, and has them all started.
   [[nodiscard]] absl::Status start_nodes(const Fd& listener, const std::vector<ServerLoad>& loads);
@@ -50,6 +50,7 @@ class HostLinks final : public lab::Traffic {
   absl::StatusOr<Delivery> collect(Host& host) const;
 
   const scenario::Scenario& scenario_;
+  std::uint32_t workers_;  // In each server.
   std::vector<Host> hosts_;
   Results results_;
   std::jthread clock_server_;

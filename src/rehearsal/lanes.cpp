@@ -45,6 +45,17 @@ std::size_t ServerLoad::steps() const {
   return total;
 }
 
+ServerLoad part_of(const ServerLoad& load, std::uint32_t worker, std::uint32_t workers) {
+  constexpr double kHeavyGapNs = 10'000;
+  ServerLoad part{.seed = load.seed + worker, .server = load.server, .addresses = load.addresses};
+  for (std::size_t i = 0; i < load.lanes.size(); ++i) {
+    const bool heavy = load.lanes[i].gap_ns < kHeavyGapNs * load.lanes[i].burst;
+    if (heavy || i % workers == worker) part.lanes.push_back(load.lanes[i]);
+    if (heavy) part.lanes.back().gap_ns *= workers;
+  }
+  return part;
+}
+
 std::string encode(const ServerLoad& load) {
   const Header header{load.seed, static_cast<std::uint32_t>(load.lanes.size()),
                       static_cast<std::uint32_t>(load.addresses.size()), load.server};

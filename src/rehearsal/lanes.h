@@ -29,7 +29,7 @@ struct Lane {
   std::uint8_t varies_source = 0;  // Otherwise the destination varies.
 };
 
-// All that one server is to be offered.
+// All that one server, or one of its workers, is to be offered.
 struct ServerLoad {
   std::uint64_t seed = 0;
   std::uint16_t server = 0;
@@ -39,6 +39,10 @@ struct ServerLoad {
   // How many counts there will be if no packet is dropped or held, at most.
   [[nodiscard]] std::size_t steps() const;
 };
+
+// A worker's part of a server's load. Heavy lanes are divided among all workers, as a network card would
+// divide their flows, and the others are dealt out whole.
+[[nodiscard]] ServerLoad part_of(const ServerLoad& load, std::uint32_t worker, std::uint32_t workers);
 
 // Only the same build can read these bytes. What decode() returns is safe to play.
 [[nodiscard]] std::string encode(const ServerLoad& load);

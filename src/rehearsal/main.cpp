@@ -1,70 +1,77 @@
 // One server of a rehearsal. It knows tidegate only through the C library, as a provider's data plane does.
-#include <poll.h>
-#include <unistd.h>
+#include <absl/strings/numbers.h>
 
 #include <array>
 #include <chrono>
 #include <cstdio>
+#include <thread>
 
 #include "base/status.h"
-#include "net/clock.h"
 #include "rehearsal/player.h"
 #include "tidegate/tidegate.h"
 
 namespace tidegate::rehearsal {
 namespace {
 
-class Library final : public DataPlane {
+class Worker final : public DataPlane {
  public:
-  explicit Library(tidegate_server* server) : server_(server) {}
+  explicit Worker(tidegate_worker* worker) : worker_(worker) {}
 
   Duration now() override { return std::chrono::steady_clock::now().time_since_epoch(); }
 
   void sleep(Duration longest) override {
-    pollfd watched{tidegate_fd(server_), POLLIN};
-    const Duration due{tidegate_timeout_ns(server_)};
-    const timespec timeout = to_timespec(std::min(longest, due));
-    if (ppoll(&watched, 1, &timeout, nullptr) > 0 || due <= longest) next_serve_ = {};
+    std::this_thread::sleep_for(tidegate_worker_held(worker_) > 0 ? std::min(longest, kHoldingNap) : longest);
   }
 
-  bool ready() override { return tidegate_ready(server_); }
-
   std::span<const tidegate_decision> release() override {
-    if (now() >= next_serve_) {
-      tidegate_serve(server_);
-      next_serve_ = now() + kServeGap;
-    }
-    std::size_t count = 0;
-    const tidegate_decision* const first = tidegate_release(server_, &count);
-    return {first, count};
+    now_ns_ = tidegate_now_ns();
+    return std::span(released_).first(
+        tidegate_worker_release(worker_, now_ns_, released_.data(), released_.size()));
   }
 
   void admit(std::span<const tidegate_packet> packets, std::span<tidegate_decision> decisions) override {
-    tidegate_admit(server_, packets.data(), packets.size(), decisions.data());
+    tidegate_worker_admit(worker_, now_ns_, packets.data(), packets.size(), decisions.data());
   }
 
-  bool may_send() override { return tidegate_may_send(server_); }
-  void sent() override { tidegate_sent(server_); }
+  bool may_send() override { return tidegate_now_ns() < tidegate_worker_deadline_ns(worker_); }
+  void sent() override { tidegate_worker_sent(worker_, tidegate_now_ns()); }
 
  private:
-  static constexpr Duration kServeGap = 100us;
+  static constexpr Duration kHoldingNap = 100us;
 
-  tidegate_server* server_;
-  Duration next_serve_{};
+  tidegate_worker* worker_;
+  std::int64_t now_ns_ = 0;
+  std::vector<tidegate_decision> released_{TIDEGATE_MAX_TICKETS};
 };
 
-absl::Status run(const char* region_file, const char* id) {
-  TIDEGATE_ASSIGN(const Board board, Board::attach(Fd(STDIN_FILENO)));
-  TIDEGATE_ASSIGN(const ServerLoad load, decode(board.load()));
+// Runs until the host ends it, as the other servers may not have finished.
+absl::Status run(const char* region_file, const char* id, std::span<char*> descriptors) {
+  std::vector<Board> boards;
+  std::vector<ServerLoad> loads;
+  for (const char* const text : descriptors) {
+    int descriptor = -1;
+    if (!absl::SimpleAtoi(text, &descriptor))
+      return absl::InvalidArgumentError("a descriptor is not a number");
+    TIDEGATE_ASSIGN(boards.emplace_back(), Board::attach(Fd(descriptor)));
+    TIDEGATE_ASSIGN(loads.emplace_back(), decode(boards.back().load()));
+  }
   std::array<char, 512> error{};
-  tidegate_server* const server = tidegate_open(region_file, id, error.data(), error.size());
+  const tidegate_options options{.workers = static_cast<std::uint32_t>(boards.size())};
+  tidegate_server* const server = tidegate_open_with(region_file, id, &options, error.data(), error.size());
   if (server == nullptr) return absl::UnavailableError(error.data());
-  Library library(server);
-  play(load, board, library);
-  while (true) {  // Until the host ends it. The other servers may not have finished.
-    std::ignore = library.release();
-    library.sent();
-    library.sleep(1s);
+  std::vector<std::jthread> workers(options.workers);
+  for (std::uint32_t i = 0; i < options.workers; ++i) {
+    workers[i] = std::jthread([&, i] {
+      Worker worker(tidegate_worker_at(server, i));
+      play(loads[i], boards[i], worker);
+    });
+  }
+  while (true) {
+    tidegate_wait(server);
+    tidegate_serve(server);
+    for (const Board& board : boards) {
+      if (board.notes().waiting && !board.notes().ready) board.notes().ready = tidegate_ready(server);
+    }
   }
 }
 
@@ -74,8 +81,8 @@ absl::Status run(const char* region_file, const char* id) {
 int main(int argc, char** argv) {
   std::setvbuf(stdout, nullptr, _IOLBF, 0);
   const absl::Status failure =
-      argc == 3 ? tidegate::rehearsal::run(argv[1], argv[2])
-                : absl::InvalidArgumentError("`tidegate lab rehearse` starts this program");
+      argc > 3 ? tidegate::rehearsal::run(argv[1], argv[2], {argv + 3, argv + argc})
+               : absl::InvalidArgumentError("`tidegate lab rehearse` starts this program");
   std::fprintf(stderr, "%s\n", tidegate::message_of(failure).c_str());
   return 2;
 }

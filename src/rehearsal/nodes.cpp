@@ -37,29 +37,31 @@ absl::Status Nodes::start_allocator(NodeId id) {
   }
   return spawn(nodes_.emplace_back(id),
                {own_program(), "allocator", "--config", layout_.region_file(), "--id", to_string(id)},
-               harness_memory_);
+               {harness_memory_.get()});
 }
 
-absl::Status Nodes::start_server(NodeId id, std::string_view load) {
+absl::Status Nodes::start_server(NodeId id, const ServerLoad& load, std::uint32_t workers) {
   TIDEGATE_ASSIGN(const RegionFile::Server entry, file_.server(id));
   Node& node = nodes_.emplace_back(id);
-  TIDEGATE_ASSIGN(node.board, Board::create(load));
   TIDEGATE_ASSIGN(node.health,
                   http::Connection::create("http://" + entry.health, {.allow_plain_http = true}));
-  return spawn(
-      node,
-      {own_program().replace_filename("tidegate-rehearsal-server"), layout_.region_file(), to_string(id)},
-      node.board->memory());
+  std::vector<std::string> words = {own_program().replace_filename("tidegate-rehearsal-server"),
+                                    layout_.region_file(), to_string(id)};
+  std::vector<int> descriptors;
+  for (std::uint32_t worker = 0; worker < workers; ++worker) {
+    TIDEGATE_ASSIGN(node.boards.emplace_back(), Board::create(part_of(load, worker, workers)));
+    words.push_back(std::to_string(descriptors.emplace_back(node.boards.back().memory().get())));
+  }
+  return spawn(node, std::move(words), descriptors);
 }
 
-// A node finds its shared memory on its standard input.
-absl::Status Nodes::spawn(Node& node, std::vector<std::string> words, const Fd& input) {
+absl::Status Nodes::spawn(Node& node, std::vector<std::string> words, const std::vector<int>& inherited) {
   if (access(words[0].c_str(), X_OK) != 0) return errno_status("cannot run " + words[0]);
   const Fd log(open(layout_.log(node.id).c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0600));
   if (!log) return errno_status(layout_.log(node.id).string());
   std::vector<std::string> settings;
   if (node.id.role == Role::kAllocator)
-    settings.push_back(fmt::format("{}={}", Harness::kDescriptorVariable, STDIN_FILENO));
+    settings.push_back(fmt::format("{}={}", Harness::kDescriptorVariable, harness_memory_.get()));
   for (char** setting = environ; *setting != nullptr; ++setting) settings.emplace_back(*setting);
   const std::vector<char*> arguments = as_arguments(words);
   const std::vector<char*> environment = as_arguments(settings);
@@ -70,7 +72,7 @@ absl::Status Nodes::spawn(Node& node, std::vector<std::string> words, const Fd& 
     prctl(PR_SET_PDEATHSIG, SIGKILL);
     if (getppid() != parent) _exit(1);
     if (node.id.role == Role::kAllocator) setsid();  // For a fair share of the cores, as in a local cluster.
-    dup2(input.get(), STDIN_FILENO);
+    for (const int descriptor : inherited) fcntl(descriptor, F_SETFD, 0);
     dup2(log.get(), STDOUT_FILENO);
     dup2(log.get(), STDERR_FILENO);
     execve(arguments[0], arguments.data(), environment.data());

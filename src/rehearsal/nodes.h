@@ -32,8 +32,8 @@ class Nodes {
   struct Node {
     NodeId id;
     pid_t pid = 0;
-    std::atomic<bool> struck;  // A fault has killed or frozen it.
-    std::optional<Board> board;
+    std::atomic<bool> struck;                  // A fault has killed or frozen it.
+    std::vector<Board> boards;                 // One for each worker.
     std::unique_ptr<http::Connection> health;  // Only a server has these two.
   };
 
@@ -43,7 +43,7 @@ class Nodes {
   ~Nodes() { end(); }
 
   [[nodiscard]] absl::Status start_allocator(NodeId id);
-  [[nodiscard]] absl::Status start_server(NodeId id, std::string_view load);
+  [[nodiscard]] absl::Status start_server(NodeId id, const ServerLoad& load, std::uint32_t workers);
 
   // Applies this host's part of a fault that share_out() has accepted.
   void apply(const scenario::ResolvedFault& fault);
@@ -59,7 +59,7 @@ class Nodes {
   [[nodiscard]] const std::list<Node>& all() const { return nodes_; }
 
  private:
-  absl::Status spawn(Node& node, std::vector<std::string> words, const Fd& input);
+  absl::Status spawn(Node& node, std::vector<std::string> words, const std::vector<int>& inherited);
 
   ClusterLayout layout_;
   RegionFile file_;

@@ -17,8 +17,8 @@ class Player {
       : notes_(board.notes()), plane_(plane), generator_(load), counter_(load, board) {}
 
   void play() {
+    notes_.waiting = true;
     while (notes_.start == 0) {
-      notes_.ready = plane_.ready();
       cycle({});
       plane_.sleep(kLongestNap);
     }

@@ -44,13 +44,13 @@ absl::Status lay_out_here(const Scenario& scenario, const ClusterLayout& layout,
 }
 
 absl::StatusOr<Played> play_on_hosts(const Scenario& scenario, const std::vector<ServerLoad>& loads,
-                                     lab::RemoteOptions remote, const Fd& listener, Fd clock,
+                                     RunOptions options, const Fd& listener, Fd clock,
                                      lab::Notebook& notebook) {
   const auto begun = lab::RunClock::Steady::now();
-  HostLinks hosts(scenario, std::move(clock));
+  HostLinks hosts(scenario, options.workers, std::move(clock));
   TIDEGATE_TRY(hosts.start_nodes(listener, loads));
-  remote.apply = std::bind_front(&HostLinks::apply, &hosts);
-  TIDEGATE_ASSIGN(const std::unique_ptr<lab::Site> site, open_remote_site(scenario, remote));
+  options.remote.apply = std::bind_front(&HostLinks::apply, &hosts);
+  TIDEGATE_ASSIGN(const std::unique_ptr<lab::Site> site, open_remote_site(scenario, options.remote));
   TIDEGATE_TRY(load_groups(scenario, *site));
   TIDEGATE_TRY(hosts.await_ready());
   const double startup_seconds = to_seconds(lab::RunClock::Steady::now() - begun);
@@ -62,19 +62,19 @@ absl::StatusOr<Played> play_on_hosts(const Scenario& scenario, const std::vector
 }
 
 absl::StatusOr<Played> play_anywhere(const Scenario& scenario, const std::vector<ServerLoad>& loads,
-                                     const RunOptions& options, lab::Notebook& notebook) {
-  lab::RemoteOptions remote = options.remote;
+                                     RunOptions options, lab::Notebook& notebook) {
+  lab::RemoteOptions& remote = options.remote;
   const ClusterLayout layout{absolute(options.out / "cluster")};
   const bool here = remote.manifest.empty();
   TIDEGATE_TRY(here ? lay_out_here(scenario, layout, remote) : absl::OkStatus());
   TIDEGATE_ASSIGN(const Endpoint address, Endpoint::resolve(remote.taps));
   TIDEGATE_ASSIGN(const Fd listener, listen_tcp(address));
   TIDEGATE_ASSIGN(Fd clock, bind_udp(address));
-  if (!here) return play_on_hosts(scenario, loads, remote, listener, std::move(clock), notebook);
+  if (!here) return play_on_hosts(scenario, loads, options, listener, std::move(clock), notebook);
 
   // The host tells the lab of its errors, and ends when the lab hangs up.
   auto host = std::async(std::launch::async, run_host, HostOptions{layout.dir, kLoopback, remote.taps});
-  auto played = play_on_hosts(scenario, loads, remote, listener, std::move(clock), notebook);
+  auto played = play_on_hosts(scenario, loads, options, listener, std::move(clock), notebook);
   host.wait();
   std::error_code ignored;
   std::filesystem::remove_all(layout.disks(), ignored);

@@ -11,6 +11,7 @@ namespace tidegate::rehearsal {
 
 struct RunOptions {
   std::filesystem::path out;
+  std::uint32_t workers = 1;  // In each server.
   bool quiet = false;
   bool breakdown = false;
   lab::RemoteOptions remote;  // Its `taps` is where hosts connect. Without a manifest, this is the only host.

@@ -34,7 +34,6 @@ class PlantedPolicer final : public DataPlane {
 
   Duration now() override { return now_; }
   void sleep(Duration longest) override { now_ += std::min<Duration>(longest, 100us); }
-  bool ready() override { return true; }
   bool may_send() override { return plant_.sends; }
   void sent() override {}
 
@@ -86,7 +85,7 @@ class Planted : public testing::Test {
     skipped_ = 0;
     const std::vector<ServerLoad> loads = share_out(scenario_).value();
     for (const ServerLoad& load : loads) {
-      const Board board = Board::create(encode(load)).value();
+      const Board board = Board::create(load).value();
       board.notes().start = kStart.count();
       PlantedPolicer policer(plant);
       play(load, board, policer);

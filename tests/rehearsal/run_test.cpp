@@ -53,11 +53,11 @@ TEST(Rehearsal, PlaysOnSeveralHosts) {
     hosts.emplace_back(std::vector<std::string>{"lab", "host", dir / "region", "--ip", ip, "--lab", lab});
   const Program::Outcome outcome =
       run_tidegate({"lab", "rehearse", "--out", dir / "out", "--scenario", dir / "scenario", "--region",
-                    dir / "region/cluster.json", "--listen", lab, "--allow-plain-http"});
+                    dir / "region/cluster.json", "--listen", lab, "--workers", "2", "--allow-plain-http"});
   ASSERT_EQ(outcome.exit_code, 0) << outcome.output;
   for (Program& host : hosts) EXPECT_EQ(host.finish().exit_code, 0);
   const nlohmann::json report = report_in(dir);
-  EXPECT_NEAR(report["packets"]["sent"].get<double>(), 1.2e6, 3);
+  EXPECT_NEAR(report["packets"]["sent"].get<double>(), 1.2e6, 6);
   EXPECT_EQ(report["harness"]["taps"]["clocks"].size(), 2);
   EXPECT_THAT(*scenario::read_file(dir / "region/logs/s2.log"),
               testing::ContainsRegex("leased, ready.*not ready"))
