@@ -19,6 +19,10 @@ struct Costs {
   double busiest_allocator_cores = 0;
   double busiest_server_cores = 0;  // The making and counting of packets included.
   double server_cores = 0;
+
+  // Of any server's control thread, in any one second.
+  double busiest_control_cores = 0;
+  double longest_control_wait = 0;  // For a core, in seconds.
 };
 
 [[nodiscard]] Costs costs_between(const Spending& spending, std::size_t from, std::size_t until);

@@ -124,9 +124,10 @@ class Host {
       for (const Nodes::Node& node : nodes_.all()) {
         Json& samples = spent_[to_string(node.id)];
         if (const std::optional<Spent> spent = nodes_.spent(node)) {
-          samples.push_back({spent->control_bytes, spent->cpu_seconds});
+          samples.push_back({spent->control_bytes, spent->cpu_seconds, spent->control_seconds,
+                             spent->control_wait_seconds});
         } else {
-          samples.push_back(samples.empty() ? Json{0, 0} : Json(samples.back()));
+          samples.push_back(samples.empty() ? Json{0, 0, 0, 0} : Json(samples.back()));
         }
       }
     }

@@ -125,7 +125,7 @@ absl::StatusOr<HostLinks::Delivery> HostLinks::collect(Host& host) const try {
   TIDEGATE_ASSIGN(delivery.evidence, lab::parse_evidence(scenario_, message.at("evidence")));
   for (const NodeId node : host.nodes) {
     for (const Json& sample : message.at("spent").at(to_string(node)))
-      delivery.spending[node].push_back({sample.at(0), sample.at(1)});
+      delivery.spending[node].push_back({sample.at(0), sample.at(1), sample.at(2), sample.at(3)});
     for (std::uint32_t worker = 0; node.role == Role::kServer && worker < workers_; ++worker) {
       TIDEGATE_ASSIGN(std::string bytes, host.link.receive_bytes(kHostPatience));
       std::istringstream packed(std::move(bytes));

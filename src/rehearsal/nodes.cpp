@@ -7,6 +7,7 @@
 #include <unistd.h>
 
 #include <csignal>
+#include <fstream>
 
 #include "base/status.h"
 #include "cluster/files.h"
@@ -117,7 +118,10 @@ std::optional<Spent> Nodes::spent(const Node& node) const {
       node.health ? scrape_control_bytes(*node.health)
                   : static_cast<double>(harness_->gauges_of(node.id).load().counters.control_bytes_sent);
   if (!bytes) return std::nullopt;
-  return Spent{*bytes, to_seconds(cpu_time_of(node.pid))};
+  double running_ns = 0;
+  double waiting_ns = 0;
+  std::ifstream(fmt::format("/proc/{}/schedstat", node.pid)) >> running_ns >> waiting_ns;
+  return Spent{*bytes, to_seconds(cpu_time_of(node.pid)), running_ns / 1e9, waiting_ns / 1e9};
 }
 
 void Nodes::end() {

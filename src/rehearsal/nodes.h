@@ -24,6 +24,8 @@ namespace tidegate::rehearsal {
 struct Spent {
   double control_bytes = 0;
   double cpu_seconds = 0;
+  double control_seconds = 0;       // Its first thread's part of that.
+  double control_wait_seconds = 0;  // How long that thread has been ready to run without a core.
 };
 
 // The processes of one host. They end with this object, or with the thread that started them.
