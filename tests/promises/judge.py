@@ -30,7 +30,7 @@ BLIND = 0.9
 HUGE = 0.025
 # The host is starved while a node waits this part of its time for a core, and a free packet takes this long.
 STARVED_PART, STARVED_LAG = 0.3, 0.03
-LATE_TIMER = 0.01
+LATE_TIMER = 0.01  # in place of that lag, for what befalls a single packet
 
 Lane = tuple[str, str]
 Arrival = tuple[float, float, int, int]  # the earliest and the latest that it left its server, bytes, server
@@ -337,7 +337,7 @@ class Judge:
                 if len(lost) > self.record.overflowed:
                     at = packets.sent[lost[0]]
                     text = f's{packets.server[lost[0]]} lost the first of {len(lost)} packets'
-                    self.report_late('no cap', (flow.src, flow.dst), [(at - 1, at, text)])
+                    self.report_late('no cap', (flow.src, flow.dst), [(at - 1, at, text)], LATE_TIMER)
 
     def check_roster(self) -> None:
         for server in range(self.record.servers):
@@ -368,8 +368,8 @@ class Judge:
                         if arrived - sent > limit:
                             late.append((sent, arrived, f's{server} held a packet {arrived - sent:.3f} s'))
             self.verdict.most(f'longest hold{" of a huge train" * huge}, s', longest)
-            late.sort(key=lambda miss: miss[0] - miss[1])
-            self.report_late('hold', (flow.src, flow.dst), late, max(LATE_TIMER, longest - limit))
+            for miss in sorted(late, key=lambda miss: miss[0] - miss[1])[:1]:
+                self.report_late('hold', (flow.src, flow.dst), [miss], max(LATE_TIMER, longest - limit))
 
     def check_order(self) -> None:
         for flow, packets in zip(self.record.flows, self.packets):

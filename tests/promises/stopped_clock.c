@@ -14,10 +14,13 @@
 enum { kSecond = 1000000000 };
 
 static const volatile int64_t* missed;
-static int (*read_clock)(clockid_t, struct timespec*);
+// Found beforehand: nodes call these from a signal handler, where dlsym() can deadlock.
+static typeof(clock_gettime)* read_clock;
+static typeof(timer_settime)* set_timer;
 
 __attribute__((constructor)) static void find_own_file(int count, char** words) {
   read_clock = dlsym(RTLD_NEXT, "clock_gettime");
+  set_timer = dlsym(RTLD_NEXT, "timer_settime");
   const char* path = getenv("STOPPED_CLOCKS");
   while (--count > 0 && strcmp(words[count - 1], "--id") != 0) continue;
   if (path == NULL || count == 0) return;
@@ -49,9 +52,8 @@ int clock_gettime(clockid_t clock, struct timespec* time) {
 
 // The kernel's timers run on the true clocks.
 int timer_settime(timer_t timer, int flags, const struct itimerspec* setting, struct itimerspec* old) {
-  typeof(timer_settime)* set = dlsym(RTLD_NEXT, "timer_settime");
   struct itimerspec true_setting = *setting;
   if (missed != NULL && (flags & TIMER_ABSTIME) && setting->it_value.tv_sec > 0)
     true_setting.it_value = shifted(setting->it_value, *missed);
-  return set(timer, flags, &true_setting, old);
+  return set_timer(timer, flags, &true_setting, old);
 }
