@@ -199,7 +199,8 @@ std::uint32_t Grantor::quick_answers(Instant now) const {
   std::uint32_t sum = 0;
   for (const NodeId server : roster_.servers()) {
     const ServerRecord& record = records_[server.index];
-    if (now - record.echoed < kEchoLife) sum += record.quick_answers;
+    // A server without a lease gains nothing from an owner that it can reach, and a takeover costs the rest.
+    if (now - record.echoed < kEchoLife && record.is_leased(now)) sum += record.quick_answers;
   }
   return sum;
 }
