@@ -119,7 +119,7 @@ typedef struct tidegate_options {
 
   /* The data plane's clock, in nanoseconds, in place of the system's. Any thread may call it. It must agree
    * between cores, never go back, run within 500 ppm of true time, and count through a suspend. All servers
-   * of a process share one clock, so give each the same. */
+   * of a process share one clock, so give each the same: opening refuses another. */
   int64_t (*clock_ns)(void);
 } tidegate_options;
 
