@@ -159,6 +159,54 @@ TEST(Bucket, NoWindowPassesTheAreaOwned) {
   EXPECT_GT(by_workers, 100'000);
 }
 
+// One change in steady, greedy traffic, with a pause or a stall near it. Any slip then shows in some window.
+void play_one_change(Server& server, Dice& dice) {
+  const Duration depth = dice.pick({2ms, 16ms});
+  server.grant(dice.pick({kEven, kWholeCap / 2}), kStart - 2s);
+  if (!dice.one_in(4)) std::ignore = server.lend(depth);
+  const int change_at = 1100;
+  const int pause_at = change_at + static_cast<int>(dice.between(-25, 5));
+  const int pause = dice.pick({0, 3, 20});
+  const bool stalls = dice.one_in(2);
+  Sender& odd_one = server.senders[dice.below(2)];
+  for (int step = 0; step < 2200; ++step, server.now += 1ms) {
+    server.renew();
+    server.control();
+    const bool paused = step >= pause_at && step < pause_at + pause;
+    const auto bytes =
+        static_cast<std::uint32_t>(1 + to_fraction(server.allowance.meter().share()) * 100'000);
+    if (stalls && step == pause_at) {
+      for (int i = 0; i < 100; ++i) server.admit(odd_one, bytes);
+    }
+    if (step == change_at) {
+      const Share slice = dice.pick({0, kEven / 2, kWholeCap, kWholeCap});
+      if (dice.one_in(2)) {
+        server.grant(slice, server.now + dice.pick({0ms, 20ms}));
+      } else if (!server.lend(depth) && server.allowance.is_lent()) {
+        server.allowance.take_back(server.now);
+      }
+    }
+    if (!paused) server.send(odd_one);
+    if (paused && !stalls) continue;
+    // As a shaper would, this keeps the meter's own debt short.
+    Sender& sender = server.senders[server.allowance.is_lent() ? 2 : 0];
+    const int most = server.allowance.is_lent() ? 400 : (step > change_at ? 30 : 10);
+    if (sender.in_batch) continue;
+    for (int i = 0; i < most && server.admit(sender, bytes); ++i) {
+    }
+    server.send(sender);
+  }
+}
+
+TEST(Bucket, NoWindowPassesTheAreaOwnedAroundOneChange) {
+  for (std::uint64_t seed = 0; seed < 200; ++seed) {
+    Dice dice(seed);
+    Server server(2);
+    play_one_change(server, dice);
+    ASSERT_TRUE(every_window_is_covered(server.spent, server.owned)) << "seed " << seed;
+  }
+}
+
 TEST(Bucket, AnyOneWorkerCanUseTheWholeShare) {
   Server server(8);
   server.grant(kWholeCap, kStart - 2s);
