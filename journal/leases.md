@@ -150,3 +150,14 @@ Each rule was taken out of 4b78080 in turn. The rig's random faults caught all o
 
 With every rule in place, seed 2551 still failed: with no network delay, a lease was won at the very instant of a proof. A reported
 silence now ends a microsecond before the roll call (be70426), and 50,000 seeds passed.
+
+## Replicas that are cut off from the leader
+
+A server needs only a majority of running replicas, and one of them that reaches the owner. The others may have restarted, lost their disks or missed
+its joining:
+
+| the replica lacks | what stands in |
+| --- | --- |
+| a current configuration, to judge the server's by | The owner's roll calls carry the newest version that a majority holds, and any replica passes that on |
+| the server in its roster | It takes the server's word, until it hears the owner again |
+| the server's address | A server that gets no answers quotes the address that its own roster gives it |

@@ -462,3 +462,28 @@ those seconds. The run was made at `149946c`.
 | headless floor | 1: seed 9172551, which passes now that a server can copy a peer's table |
 
 The [journal](simulator.md#a-fourth-100000) traces the failures of the 100,000 before these.
+
+## Leases
+
+On simulated clocks, in `tests/lease` (`build/bin/lease_test`):
+
+| what | result |
+| --- | --- |
+| A dead server's lease is proved over | under 4 ms after its end; 900 of 1,000 at once, within L + 5 ms of their death |
+| 5% loss each way, a 50 ms round trip, one replica of three dead | no lease lost |
+| A server, or every replica, stalls for 250 ms | no lease lost |
+| Random faults on drifting clocks | never vouched and headless at once, and no lease across a proof of silence; `TIDEGATE_LEASE_SEEDS` sets the number of schedules |
+
+On real processes with no customer traffic (`tidegate cluster up`, then `cluster fault kill`), on one 32-core Xeon that other
+work kept at a load average of 60 to 80. CPU is a share of one core, from `/proc/PID/task/*/schedstat` over 5 to 8 s:
+
+| | 96 servers | 1,000 servers |
+| --- | --- | --- |
+| a server, median | 0.13% | 0.10% |
+| the busiest allocator | 5% | 20% |
+| K servers and two replicas of three killed: servers that went headless | 91 of 91 | 950 of 950 |
+| servers that were alone on the way | 0 | 0 |
+| the busiest collector then | 5% | 45% |
+
+A collector that is starved of that CPU gives late proofs, and its servers fall to the alone rate. The
+journal compares other lease lengths.
