@@ -5,7 +5,8 @@ afresh by a model that wrote none of the product and read none of its code, the 
 outside interface. [The docs](../docs/checking.md) say how to run it. A second model, which also wrote none of the product,
 listed the promises again at eea6527, and added roster changes, holds and two full caps that share packets (bb68d2b). A seed means other
 traffic and faults from that commit on. A third listed them at 9ebb577, and added unequal caps, packets of 64 to 9,000 bytes, rolling upgrades and
-the checks *alone*, *majority* and *outage floor* (356c993), which changed the traffic once more.
+the checks *alone*, *majority* and *outage floor* (356c993), which changed the traffic once more. A fourth listed them for the new core, and added trains, ceilings,
+`unlimited`, cordons, slow disks, large writes, stopped clocks, cold starts and restarts without a majority. Its runs are under [The new core](#the-new-core); the other sections are about the old one.
 
 ## What is promised
 
@@ -58,7 +59,82 @@ Two checks were narrowed after they failed:
 
 No run broke the strict cap, the loose limit, the limit of cap ÷ N, linearizability or a saved change.
 
-## The latest check
+## The new core
+
+| also promised | checked |
+| --- | --- |
+| Trains up to 2.5% of a second's cap get the floor and wait at most 300 ms. Larger ones keep the bounds and wait at most 1 s | yes |
+| A ceiling has a group's promises, and its floor while its group has room | yes, for IPv4 and IPv6, with changes |
+| Full senders into one receiver keep their caps, and it gets its floor | yes. Not that they get equal rates |
+| Traffic without a cap passes in full on a server in service, and stops on one that may have missed a cap | yes |
+| A cordoned server fails `/readyz` and goes on forwarding. A dead one can be removed | yes |
+| Slow disks delay changes, and no traffic | yes |
+| The largest `PUT` and an import of 30,000 groups are saved whole, bind in 2 s and cost no floor | yes |
+| A stopped clock leaks nothing, unless the server wakes cut off | yes, on servers and replicas |
+| A cold start resumes traffic and changes, also with one replica down | yes |
+| A server that restarts without a majority takes its even share, by each of the three proofs | yes |
+| Fairness among addresses, added delay, shadow mode, overrides, changes of replica, backups, several threads, separate machines | no |
+
+### Faults in the checker
+
+| fault | now |
+| --- | --- |
+| After a raise, the floor was held to the old cap until the next disturbance, so a raise that never bound passed | The new cap is owed after 2 s |
+| Only demand under 1% of a cap had to pass | Under half |
+| Any packet showed a restarted server to be ready, though traffic without a cap may pass first | Only a capped one |
+| The upgrade never took the manual's step, every node at once | It ends with that |
+
+3eabff4 and dd0aa5d judge a half-upgraded region as a partition. That is sound: the halves refuse each other, and the bounds, the history and the saved changes are checked
+throughout. They waive only the floor, which the manual does not promise then. The run from 39e22d0 below passed on those terms.
+
+### What broke
+
+| | what | seen at | state |
+| --- | --- | --- | --- |
+| 11 | **The strict cap, 151%,** until the cut was healed. A server without a lease passed an `unlimited` direction for ever, and the group was given a cap meanwhile | cda3a63 | Fixed in 2ab1a5c. The simulator gave 150% before and 100.1% after |
+| 12 | **The floor, 72 to 85%.** After a gap of 30 ms and a burst, a cap on dense slices passed nothing for 280 ms | 5543bdf, cda3a63 | Not seen after dddde45, which mended a queue that blocked for that long |
+| 13 | One packet overtook a held one of its flow as its cap became `unlimited` | 1f85dc2 | Not seen since workers keep their own lines. No fix was aimed at it |
+| 14 | **90% of cap ÷ N in single seconds,** 85.6% on 16 servers with Poisson arrivals. With no pool the queue is about 150 ms, so a lull idles the share. The mean held | b3167fd on | **Open** at 899fd9e. A queue of 24 lumps gave 91.2% on that seed, in one run |
+| 15 | Single packets without a cap are lost on headless servers, up to 13 of about 80,000. Probably their batch is cancelled at another packet's deadline | b3167fd on | **Open** at 899fd9e |
+| 16 | Trains worth over 300 ms of cap ÷ N get 85 to 89% of it without allocators | cda3a63 | The manual now states that limit, and the checker only prints the figure |
+
+The simulator's auditor also held a leased server to cap ÷ N (`loads`, seed 457). A replica was resumed and paused at one instant, and answered its backlog between. Fixed in 8d186f8.
+
+Three alarms were the checker's own. A full group with a ceiling missed its floor only because too little was offered beside the ceiling. Trains that crossed a window's edge looked lost.
+And one server's loop blocked for good, most likely because the clock library called `dlsym` in a signal handler; no stack was taken, and it has not recurred since that was mended.
+
+### A starved host
+
+Other work kept the 32 cores at a load average of 30 to 100. Floors then dipped in separate regions in the same second, while servers waited for a core nearly all of the time.
+So the checker reads each node's wait from `/proc/PID/schedstat`. The wait alone would have excused finding 12, at 250 to 350 ms, so it also asks that packets in no group were slow.
+Raising the generators' priority starved the servers, and raising the nodes' starved the sink for seconds, so priorities among sessions are left alone.
+
+### Runs
+
+All were on one machine, with 4.4 to 7.4 million packets a region. A row for several regions gives the worst of each figure. "Starved" means that every missed floor had both kinds of evidence.
+
+| commit | run | servers | worst strict second | floor | lost-majority floor | verdict |
+| --- | --- | --- | --- | --- | --- | --- |
+| 5543bdf | the old script, seed 31001 | 8 | 100.20% | **84.7%** | 92.2% | 12 |
+| cda3a63 | whole, seed 31100 | 8 to 24 | **151.20%** | **71.8%** | 57.6% | 11, 12, 16; three regions invalid |
+| 1f85dc2 | whole, seed 31201 | 8 to 24 | 100.20% | 73.3% | 63.4% | 13, 16; servers starved by the generators |
+| c37049e | whole with the upgrade, seed 31302 | 8 to 24 | 100.77% | | | invalid: the sink was starved |
+| b3167fd | `nodes`, seed 31401 | 8 | 100.29% | 93.6% | | held |
+| b3167fd | `paths`, seed 31402 | 12 | 100.20% | 77.6% | | starved |
+| b3167fd | `outages`, seed 31403 | 16 | 100.20% | 74.4% | **85.6%** | 14; starved |
+| b3167fd | `fleet`, seed 31404 | 16 | 100.20% | 73.8% | **89.7%** | 14, 15; starved |
+| b3167fd | random, seed 31405 | 12 | 100.20% | 77.2% | | starved |
+| b3167fd | upgrade from 39e22d0, seed 31406 | 8 | 100.77% | 93.8% | 95.6% | held |
+| 9f9bbc3 | whole, seed 31500 | 8 to 24 | 100.20% | 50.2% | **80.8%** | 14, 15; the blocked server; starved otherwise |
+| 899fd9e | whole, seed 31602 | 8 to 24 | 100.20% | 56.0% | **86.8%** | 14, 15; starved |
+| 899fd9e | `paths`, seed 31701 | 8 | 100.20% | 91.2% | | held |
+| 899fd9e | `fleet`, seed 31702 | 8 | 100.20% | 94.1% | 94.3% | held |
+| 899fd9e with the longer queue | `outages`, seed 31403 | 16 | 100.20% | 96.8% | 91.2% | 15; one hold of 312 ms, starved |
+
+No write was lost or answered without a majority, every history was linearizable, no excess lasted 3 s, and no server without a lease passed cap ÷ N. The floor has not been
+shown on over 16 servers, as the host never had the cores to spare.
+
+## The last check of the old core
 
 These are all the runs that were made, and all were valid. Those on one machine shared 32 cores with other work, at a load average of 20 to 73 for 9ebb577,
 5 to 21 for 58e19fe and 7 to 15 for 149946c. An upgrade goes from f351fb6 and back.
