@@ -9,7 +9,7 @@ The lab keeps 16 bytes for each packet. At 4 Tbps that is 10 GB a second, and th
 | each packet | 18 billion | no |
 | each cap and millisecond, with checks written for those sums | up to 900 million, nearly all of idle groups | A second set of definitions, which could drift from the first. The bound on a server without a lease needs the server too |
 | each row, server and millisecond | about 1.8 billion, by the number of lanes | 36 GB |
-| the same, with longer steps where no verdict can break a promise | see [the page](../docs/rehearsal.md) | chosen |
+| the same, with longer steps where no verdict can break a promise | 52 million in a run at 40 Gbps, with the same lanes | chosen |
 
 The audit now works on counts, and a recorded packet is a count of one. The first three rows are arithmetic; they were not built.
 
@@ -39,3 +39,8 @@ Servers therefore always reach each other, and a rehearsal refuses a scenario th
 
 Scaled by 1,000, the peak workload may put 500 Gbps on one server. No card would deliver that, and no core polices it. Rows are spread until none brings a server over a million packets a second.
 The 200 Gbps move is exempt, as its four servers are the point.
+
+## Starved control threads
+
+On two cores with two spinning neighbours and a host load of 60 to 110, the small rehearsal missed the floor in four runs of ten, though no worker was 16 ms late.
+In each of the four, a control thread had waited for a core for 90 to 96% of a second. It now runs ahead of other work where it may, and the report gives its wait.

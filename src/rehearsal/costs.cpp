@@ -27,6 +27,19 @@ Costs costs_between(const Spending& spending, std::size_t from, std::size_t unti
   return costs;
 }
 
+std::optional<std::string> starvation(const Costs& costs, const audit::Report& report) {
+  constexpr double kStarvedShare = 0.75;
+  const bool only_floor =
+      !report.breaches.empty() && std::ranges::all_of(report.breaches, [](const audit::Breach& breach) {
+        return breach.promise == audit::Promise::kFloor;
+      });
+  if (!only_floor || costs.longest_control_wait < kStarvedShare) return std::nullopt;
+  return fmt::format(
+      "the floor was missed, but a control thread waited for a core for {:.0f}% of a second: the machine is "
+      "too small or too busy for this load",
+      100 * costs.longest_control_wait);
+}
+
 std::string to_string(const Costs& costs) {
   return fmt::format(
       "control {:.3f} MB/s; the busiest allocator {:.2f} cores; servers {:.1f} cores, the busiest {:.2f}; at "

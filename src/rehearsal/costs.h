@@ -2,9 +2,11 @@
 
 #include <map>
 #include <nlohmann/json_fwd.hpp>
+#include <optional>
 #include <string>
 #include <vector>
 
+#include "audit/report.h"
 #include "base/node_id.h"
 #include "rehearsal/nodes.h"
 
@@ -26,6 +28,9 @@ struct Costs {
 };
 
 [[nodiscard]] Costs costs_between(const Spending& spending, std::size_t from, std::size_t until);
+
+// Why the run is invalid, if its floor was missed while a control thread was kept from the cores.
+[[nodiscard]] std::optional<std::string> starvation(const Costs& costs, const audit::Report& report);
 
 [[nodiscard]] std::string to_string(const Costs& costs);
 [[nodiscard]] nlohmann::ordered_json to_json(const Costs& costs);

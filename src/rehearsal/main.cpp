@@ -1,5 +1,6 @@
 // One server of a rehearsal. It knows tidegate only through the C library, as a provider's data plane does.
 #include <absl/strings/numbers.h>
+#include <sys/resource.h>
 
 #include <array>
 #include <chrono>
@@ -12,6 +13,8 @@
 
 namespace tidegate::rehearsal {
 namespace {
+
+constexpr int kControlNiceness = -10;
 
 class Worker final : public DataPlane {
  public:
@@ -66,6 +69,9 @@ absl::Status run(const char* region_file, const char* id, std::span<char*> descr
       play(loads[i], boards[i], worker);
     });
   }
+  // A data plane gives this thread a core. Here it may share one, so it goes first if the process may ask
+  // that.
+  setpriority(PRIO_PROCESS, 0, kControlNiceness);
   while (true) {
     tidegate_wait(server);
     tidegate_serve(server);

@@ -138,6 +138,8 @@ absl::StatusOr<lab::Outcome> rehearse(const Scenario& scenario, const std::vecto
       audit_counts(scenario, evidence.history, played.results.counts, lab::audit_options());
   report.totals.sent += played.results.skipped_packets;
   report.totals.lost_by_harness += played.results.skipped_packets;
+  const Costs costs = costs_between(played.results.spending, 0, scenario.duration / 1s);
+  if (auto reason = starvation(costs, report)) evidence.complaints.push_back(*std::move(reason));
   return pronounce(scenario, evidence, report, describe(scenario, acts, report, played.results.spending),
                    options.out, options.breakdown);
 }
