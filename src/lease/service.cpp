@@ -113,7 +113,7 @@ void LeaseService::check_clock(Instant now, std::uint64_t echo, std::uint32_t he
   give_up("its clock has stood still");
 }
 
-// Brings the desk, the election and the proposer in line with whatever has just changed.
+// Brings the grantor, the election and the proposer in line with whatever has just changed.
 void LeaseService::settle(Instant now) {
   const auto deliver_own = [&] {
     outbox_.deliver([&](const wire::LeaseMessage& message) { dispatch(now, self_, message); });

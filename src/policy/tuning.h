@@ -103,7 +103,7 @@ inline constexpr Duration kLaneRest = 100ms;        // After a deep bucket has b
 inline constexpr double kTorrentPackets = 25'000;   // A second. A full cap's denser flows need no queue.
 inline constexpr double kFloodPackets = 2'000'000;  // A second. Denser ones keep their lane whatever happens.
 inline constexpr Duration kPressTime =
-    2s;  // Torrents do too, for this long after the control thread has lagged.
+    2s;  // Dense flows do too, for this long after the control thread has lagged.
 inline constexpr Duration kShallowestLane = 2ms;  // A full cap loses its lanes' depth from each second.
 inline constexpr Duration kDeepestFullLane = 4ms;
 inline constexpr Duration kDepthCheck = 50ms;   // Such a lane is too shallow if, in this time...
