@@ -27,7 +27,11 @@ void TokenServer::ask(Instant now, ServerIndex server, AskId id, const Ask& ask,
   }
   const auto queue = pools[0]->shaper().has_queue() ? queues_.find(key) : queues_.end();
   for (std::size_t i = 0; i < pools.size(); ++i) waiter.places[i] = pools[i]->shaper().join(now, ask.bytes);
-  if (queue != queues_.end()) return queue->second.waiters.push_back(waiter);
+  // A busy owner's timers come late.
+  if (queue != queues_.end()) {
+    queue->second.waiters.push_back(waiter);
+    return serve(now, key, queue->second);
+  }
   const Instant next = serve(now, pools, waiter);
   if (next == now) return;
   Queue& fresh = queues_[key] = {pools};

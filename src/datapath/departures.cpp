@@ -31,6 +31,7 @@ constexpr Duration kTimerGrain = 200us;
 void Policer::release(Instant now, std::vector<Decision>& decisions) {
   gates_.keep_up(now);
   gates_.tick(now);
+  if (gates_.take_path_change()) drop_diverted(now);
   // At a full pool a second ask would be answered last, while the tokens of the packets behind ran out too.
   tokens_.expire(now, [&](Ticket ticket) {
     const Path& path = queues_[ticket].queue->path;

@@ -50,6 +50,10 @@ void GateTable::set_limits(Instant now, GroupId group, const GroupLimits& limits
     retune(now, *gate);
   }
   const GroupLimits before = std::exchange(limits_[group], limits);
+  const auto shape = [](const GroupLimits& of) {
+    return std::tuple(of.caps[0] == kUnlimited, of.caps[1] == kUnlimited, of.shadow, of.parent);
+  };
+  paths_changed_ |= shape(before) != shape(limits);
   if (lanes_ != nullptr) lanes_->set_limits(now, group, before);
 }
 
@@ -232,8 +236,10 @@ void GateTable::retune(Instant now, Gate& gate) const {
   const double cap = std::max(1.0, bytes_per_second(kWholeCap, gate.allowance.cap()));
   Duration queue = std::clamp(from_seconds(tuning::kSliceQueueBytes / cap), tuning::kShortestSliceQueue,
                               tuning::kLongestSliceQueue);
-  if (!has_pool())
-    queue = std::clamp(from_seconds(lumps / std::max(lumps, rate)), queue, tuning::kLongestHold);
+  if (!has_pool()) {
+    const double most = tuning::kMostLumps * gate.demand.lump();
+    queue = std::clamp(from_seconds(most / std::max(most, rate)), queue, tuning::kLongestHold);
+  }
   // An overloaded share with no pool behind it is paced: a burst would leave a hole in every later second.
   const double burst =
       gate.fairness.full && has_pool()

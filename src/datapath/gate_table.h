@@ -70,6 +70,9 @@ class GateTable {
   }
   void count_demand(Instant now, Gate& gate, double bytes, MemberKey key, Instant arrived);
 
+  // Whether some packets have come to pay other caps since the last call.
+  [[nodiscard]] bool take_path_change() { return std::exchange(paths_changed_, false); }
+
   // Looks for silence, and closes gates that are at rest.
   void tick(Instant now);
   [[nodiscard]] Instant next_deadline() const { return silences_.next(); }
@@ -118,6 +121,7 @@ class GateTable {
   Share default_slice_ = 0;
   Instant default_since_ = kLongAgo;
   bool pool_far_ = false;
+  bool paths_changed_ = false;
 
   Lanes* lanes_ = nullptr;
   Ring<CapId> reports_due_;

@@ -18,31 +18,40 @@ namespace {
 void Policer::admit(Instant now, std::span<const PacketHeader> packets, std::span<const Charge> charges,
                     std::span<Decision> decisions) {
   gates_.keep_up(now);
+  if (gates_.take_path_change()) drop_diverted(now);
   for (std::size_t i = 0; i < charges.size(); ++i) decisions[i] = admit(now, packets[i], charges[i]);
 }
 
 Decision Policer::admit(Instant now, const PacketHeader& header, const Charge& charge) {
-  std::array<Path, 2> paths;  // By Direction.
+  const QueueKey key{charge.source, charge.destination};
+  const Decision decision = offer(now, key, path_of(now, key), header);
+  if (decision.verdict == Verdict::kDrop) return decision;
+  for (const QueueKey ghosts :
+       {QueueKey{charge.source, kNoGroup, true}, {kNoGroup, charge.destination, true}})
+    std::ignore = offer(now, ghosts, path_of(now, ghosts), header);
+  return decision;
+}
+
+Path Policer::path_of(Instant now, QueueKey key) {
+  Path path;
   for (const Direction direction : {Direction::kEgress, Direction::kIngress}) {
-    Path& path = paths[static_cast<std::size_t>(direction)];
-    GroupId slot = direction == Direction::kEgress ? charge.source : charge.destination;
-    for (; slot != kNoGroup && path.size < kMostCaps / 2; slot = gates_.limits(slot).parent) {
+    GroupId slot = direction == Direction::kEgress ? key.source : key.destination;
+    if (gates_.limits(slot).shadow != key.ghosts) continue;
+    for (std::size_t depth = 0; slot != kNoGroup && depth < kMostCaps / 2;
+         ++depth, slot = gates_.limits(slot).parent) {
       const CapId cap = cap_id(slot, direction);
       if (gates_.rate_of(cap) != kUnlimited) path.gates[path.size++] = &gates_.open(now, cap);
     }
   }
-  const auto& [ingress, egress] = paths;
-  const bool source_is_shadow = gates_.limits(charge.source).shadow;
-  const bool destination_is_shadow = gates_.limits(charge.destination).shadow;
-  Path enforced = source_is_shadow ? Path{} : egress;
-  if (!destination_is_shadow) {
-    for (Gate* const gate : ingress) enforced.gates[enforced.size++] = gate;
-  }
-  const Decision decision = offer(now, {charge.source, charge.destination}, enforced, header);
-  if (decision.verdict == Verdict::kDrop) return decision;
-  if (source_is_shadow) std::ignore = offer(now, {charge.source, kNoGroup, true}, egress, header);
-  if (destination_is_shadow) std::ignore = offer(now, {kNoGroup, charge.destination, true}, ingress, header);
-  return decision;
+  return path;
+}
+
+// Later packets of these queues would go another way, and could overtake them.
+void Policer::drop_diverted(Instant now) {
+  queues_.for_each([&](Queue& queue) {
+    if (queue.path == path_of(now, queue.key)) return;
+    while (queue.first != kNoTicket) evict(now, queue.first);
+  });
 }
 
 Decision Policer::offer(Instant now, QueueKey key, const Path& path, const PacketHeader& header) {
@@ -127,10 +136,6 @@ double Policer::classify(Instant now, const Path& path, Packet& packet) {
 }
 
 Decision Policer::hold(Instant now, QueueKey key, const Path& path, const Packet& packet) {
-  // A change of the configuration has given these packets other caps.
-  if (const Queue* const old = queues_.find(key); old != nullptr && old->path != path) {
-    while (old->first != kNoTicket) drop(old->first, 0);
-  }
   if (!queues_.has_ticket()) {
     for (std::size_t i = 0; i < path.size; ++i) {
       if (!has(packet.unplaced, i)) path[i].shaper.withdraw(packet.length);

@@ -67,6 +67,8 @@ class Policer {
  private:
   // ---- Arrivals (policer.cpp)
   [[nodiscard]] Decision admit(Instant now, const PacketHeader& header, const Charge& charge);
+  [[nodiscard]] Path path_of(Instant now, QueueKey key);
+  void drop_diverted(Instant now);
   [[nodiscard]] Decision offer(Instant now, QueueKey key, const Path& path, const PacketHeader& header);
   [[nodiscard]] double classify(Instant now, const Path& path, Packet& packet);
   [[nodiscard]] Decision hold(Instant now, QueueKey key, const Path& path, const Packet& packet);

@@ -34,7 +34,7 @@ namespace {
   return {catching_up,
           std::min(longest,
                    from_seconds(std::min(2 * buffer, tuning::kMostHeldBytes / 3.0) / std::max(1.0, share))),
-          asked.train, spread, tuning::kLongestCatchUp};
+          asked.train, spread, tuning::kLongestBurst};
 }
 
 class Division {
