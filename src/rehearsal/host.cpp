@@ -58,7 +58,11 @@ class Host {
         board.notes().start = Duration{clock.steady({}).time_since_epoch()}.count();
     }
     {
-      const std::jthread sampler([&](const std::stop_token& stop) { sample_costs(clock, stop); });
+      std::list<std::jthread> samplers;  // One for each node, so that a slow one delays no other's samples.
+      for (const Nodes::Node& node : nodes_.all()) {
+        Json& samples = spent_[to_string(node.id)] = Json::array();
+        samplers.emplace_back([&](const std::stop_token& stop) { sample_costs(node, clock, stop, samples); });
+      }
       TIDEGATE_TRY(obey_faults());
     }
     TIDEGATE_TRY(await_servers(&Board::Notes::finished, "has not finished"));
@@ -119,17 +123,13 @@ class Host {
   }
 
   // At each whole second. A node that does not answer keeps its last figures.
-  void sample_costs(const RunClock& clock, const std::stop_token& stop) {
+  void sample_costs(const Nodes::Node& node, const RunClock& clock, const std::stop_token& stop,
+                    Json& samples) const {
+    Spent last;
     for (Duration at{}; at <= duration_ && clock.sleep_until(at, stop); at += 1s) {
-      for (const Nodes::Node& node : nodes_.all()) {
-        Json& samples = spent_[to_string(node.id)];
-        if (const std::optional<Spent> spent = nodes_.spent(node)) {
-          samples.push_back({spent->control_bytes, spent->cpu_seconds, spent->control_seconds,
-                             spent->control_wait_seconds});
-        } else {
-          samples.push_back(samples.empty() ? Json{0, 0, 0, 0} : Json(samples.back()));
-        }
-      }
+      last = nodes_.spent(node, last);
+      samples.push_back(
+          {last.control_bytes, last.cpu_seconds, last.control_seconds, last.control_wait_seconds});
     }
   }
 

@@ -112,16 +112,16 @@ absl::Status Nodes::check_alive() const {
   return absl::OkStatus();
 }
 
-std::optional<Spent> Nodes::spent(const Node& node) const {
-  if (node.struck) return std::nullopt;
-  const std::optional<double> bytes =
-      node.health ? scrape_control_bytes(*node.health)
-                  : static_cast<double>(harness_->gauges_of(node.id).load().counters.control_bytes_sent);
-  if (!bytes) return std::nullopt;
+Spent Nodes::spent(const Node& node, const Spent& last) const {
+  if (node.struck) return last;
   double running_ns = 0;
   double waiting_ns = 0;
   std::ifstream(fmt::format("/proc/{}/schedstat", node.pid)) >> running_ns >> waiting_ns;
-  return Spent{*bytes, to_seconds(cpu_time_of(node.pid)), running_ns / 1e9, waiting_ns / 1e9};
+  Spent spent{0, to_seconds(cpu_time_of(node.pid)), running_ns / 1e9, waiting_ns / 1e9};
+  spent.control_bytes =
+      node.health ? scrape_control_bytes(*node.health).value_or(last.control_bytes)
+                  : static_cast<double>(harness_->gauges_of(node.id).load().counters.control_bytes_sent);
+  return spent;
 }
 
 void Nodes::end() {

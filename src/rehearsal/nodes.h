@@ -53,8 +53,9 @@ class Nodes {
   // An error if one has ended by itself.
   [[nodiscard]] absl::Status check_alive() const;
 
-  // None if the node does not answer. One other thread may call it during the traffic.
-  [[nodiscard]] std::optional<Spent> spent(const Node& node) const;
+  // What the node does not answer stays as in `last`. During the traffic, one other thread may ask of each
+  // node.
+  [[nodiscard]] Spent spent(const Node& node, const Spent& last) const;
 
   void end();
 
