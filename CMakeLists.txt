@@ -13,11 +13,13 @@ endif()
 include(cmake/toolchain.cmake)
 include(cmake/components.cmake)
 
-# Each folder of src/ is one component, and declares its own dependencies.
-file(GLOB component_lists CONFIGURE_DEPENDS src/*/CMakeLists.txt)
-foreach(component_list IN LISTS component_lists)
-  cmake_path(GET component_list PARENT_PATH component_folder)
-  add_subdirectory(${component_folder})
+# Each folder src/LAYER/NAME is one component, and declares its own dependencies.
+foreach(layer IN LISTS TIDEGATE_LAYERS)
+  file(GLOB component_lists CONFIGURE_DEPENDS ${layer}/*/CMakeLists.txt)
+  foreach(component_list IN LISTS component_lists)
+    cmake_path(GET component_list PARENT_PATH component_folder)
+    add_subdirectory(${component_folder})
+  endforeach()
 endforeach()
 
 add_subdirectory(bench EXCLUDE_FROM_ALL)

@@ -17,16 +17,20 @@ if(BUILD_TESTING AND NOT TIDEGATE_SANITIZE)
   set(TIDEGATE_TESTS_RACES ${TIDEGATE_THREAD_SANITIZER_RUNS})
 endif()
 
+# Each layer is an include root, so a header is known by its component: "lease/holder.h".
+set(TIDEGATE_LAYERS protocol shell operating checking)
+list(TRANSFORM TIDEGATE_LAYERS PREPEND ${PROJECT_SOURCE_DIR}/src/)
+
 # tidegate_component(NAME [LINK libs...] [TEST_LINK libs...])
 #
-# Builds src/NAME/**/*.cpp as the library tidegate_NAME, and tests/NAME/**/*.cpp as the program NAME_test.
+# Builds src/LAYER/NAME as the library tidegate_NAME, and tests/NAME as the program NAME_test.
 function(tidegate_component name)
   cmake_parse_arguments(PARSE_ARGV 1 arg "" "" "LINK;TEST_LINK")
   file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cpp)
   list(FILTER sources EXCLUDE REGEX "/main\\.cpp$")
   add_library(tidegate_${name} STATIC ${sources})
   set_target_properties(tidegate_${name} PROPERTIES POSITION_INDEPENDENT_CODE ON)
-  target_include_directories(tidegate_${name} PUBLIC $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/src>)
+  target_include_directories(tidegate_${name} PUBLIC "$<BUILD_INTERFACE:${TIDEGATE_LAYERS}>")
   target_link_libraries(tidegate_${name} PUBLIC ${arg_LINK})
 
   file(GLOB_RECURSE tests CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/tests/${name}/*.cpp)

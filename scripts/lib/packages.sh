@@ -11,7 +11,7 @@ build_packages=(
 test_packages=(chromium curl iperf3 iproute2 iputils-ping libdpdk-dev openssl prometheus python3)
 lint_packages=(clang-format-19 clang-tidy-19 flake8 git shellcheck)
 
-# This release and no other: src/consensus/CMakeLists.txt says why.
+# This release and no other: src/protocol/consensus/CMakeLists.txt says why.
 libraft_version=0.22.1
 
 as_root() {

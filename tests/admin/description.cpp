@@ -56,7 +56,8 @@ std::string departure_of_request(const json& operation, const http::Request& req
 }  // namespace
 
 const json& api_description() {
-  static const json description = json::parse(std::ifstream(TIDEGATE_SOURCE_DIR "/src/admin/openapi.json"));
+  static const json description =
+      json::parse(std::ifstream(TIDEGATE_SOURCE_DIR "/src/operating/admin/openapi.json"));
   return description;
 }
 

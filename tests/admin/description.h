@@ -7,7 +7,7 @@
 
 namespace tidegate {
 
-// src/admin/openapi.json.
+// src/operating/admin/openapi.json.
 [[nodiscard]] const nlohmann::json& api_description();
 
 // How an exchange differs from the description, or nothing. A request is held to it only if it succeeded.

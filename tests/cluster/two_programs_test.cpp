@@ -25,7 +25,7 @@ bool reads_the_harness(const fs::path& program) {
 TEST(TwoPrograms, OnlyTheCheckingOneTakesFaults) {
   EXPECT_TRUE(reads_the_harness(checking_program()));
   EXPECT_FALSE(reads_the_harness(TIDEGATE_PROGRAM));
-  EXPECT_FALSE(reads_the_harness(fs::path(TIDEGATE_BUILD_DIR) / "src/embed/libtidegate.so"));
+  EXPECT_FALSE(reads_the_harness(fs::path(TIDEGATE_BUILD_DIR) / "src/shell/embed/libtidegate.so"));
 }
 
 TEST(TwoPrograms, AnswerAlike) {

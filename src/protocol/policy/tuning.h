@@ -6,7 +6,8 @@
 #include "base/time.h"
 
 // Every number of the core that was chosen rather than derived. None of them bears on an upper bound: those
-// are in src/enforce and src/ledger. An *arrival* is a packet or a train, and a *lump* is its typical size.
+// are in src/protocol/enforce and src/protocol/ledger. An *arrival* is a packet or a train, and a *lump* is
+// its typical size.
 namespace tidegate::tuning {
 
 // ---- Estimating demand

@@ -9,6 +9,6 @@ foreach(proto IN LISTS protos)
   list(APPEND generated ${generated_root}/wire/${stem}.pb.cc ${generated_root}/wire/${stem}.pb.h)
 endforeach()
 add_custom_command(OUTPUT ${generated} DEPENDS ${protos}
-  COMMAND protobuf::protoc -I${PROJECT_SOURCE_DIR}/src --cpp_out=${generated_root} ${protos})
+  COMMAND protobuf::protoc -I${PROJECT_SOURCE_DIR}/src/protocol --cpp_out=${generated_root} ${protos})
 target_sources(tidegate_wire PRIVATE ${generated})
 target_include_directories(tidegate_wire SYSTEM PUBLIC $<BUILD_INTERFACE:${generated_root}>)
