@@ -11,8 +11,8 @@ constexpr Duration kRenewalGap = 50ms;
 
 Server::Server(Instant now, const Traffic& traffic, std::size_t workers)
     : self_(members_.emplace_back(0, static_cast<Outbox&>(*this))),
-      desk_(now, self_.policer, table_,
-            {.workers = workers, .lanes = {.threaded = true}, .sample_talkers = true}) {
+      coordinator_(now, self_.policer, table_,
+                   {.workers = workers, .lanes = {.threaded = true}, .sample_talkers = true}) {
   const Instant start = now - 2s;
   Region region{.max_servers = kServers};
   for (std::uint16_t i = 0; i < kServers; ++i) {
@@ -23,8 +23,8 @@ Server::Server(Instant now, const Traffic& traffic, std::size_t workers)
   for (Member& member : members_) member.agent.set_region(start, region);
   for (const auto& [member, group] : traffic.members) table_.insert(member, group);
   for (GroupId group = 1; group <= kGroups; ++group) set_cap(start, group, traffic.caps[group]);
-  desk_.bulletin().serves_until.set(kNever);
-  desk_.bulletin().uncapped_until.set(kNever);
+  coordinator_.bulletin().serves_until.set(kNever);
+  coordinator_.bulletin().uncapped_until.set(kNever);
   for (Instant time = start; time < now; time += 1ms) {
     serve_region(time);
     serve(time);
@@ -39,22 +39,22 @@ void Server::set_cap(Instant now, GroupId group, Rate cap) {
 }
 
 void Server::serve(Instant now) {
-  desk_.catch_up(now);
+  coordinator_.catch_up(now);
   self_.agent.set_lease_terms(now, terms_);
   for (const wire::SliceMessage& message : std::exchange(inbox_, {})) self_.agent.receive(now, message);
-  desk_.take_requests(now, [](const Charge&) {});
-  desk_.release(now);
+  coordinator_.take_requests(now, [](const Charge&) {});
+  coordinator_.release(now);
   if (now >= self_.agent.next_deadline()) self_.agent.tick(now);
   if (now < next_collection_) return;
   next_collection_ = now + 1s;
   usage_.clear();
   talks_.clear();
-  desk_.collect_usage(usage_);
-  desk_.collect_talks(talks_);
+  coordinator_.collect_usage(usage_);
+  coordinator_.collect_talks(talks_);
 }
 
 Instant Server::next_deadline() const {
-  return std::min({desk_.next_deadline(), self_.policer.next_deadline(), self_.agent.next_deadline()});
+  return std::min({coordinator_.next_deadline(), self_.policer.next_deadline(), self_.agent.next_deadline()});
 }
 
 void Server::serve_region(Instant now) {

@@ -3,7 +3,7 @@
 #include <deque>
 #include <vector>
 
-#include "node/worker_desk.h"
+#include "node/worker_coordinator.h"
 #include "session/agent.h"
 #include "session/service.h"
 #include "traffic.h"
@@ -18,7 +18,7 @@ class Server : private Outbox {
   Server(Instant now, const Traffic& traffic, std::size_t workers);
 
   [[nodiscard]] AddressTable& table() { return table_; }
-  [[nodiscard]] Worker& worker(std::size_t index) { return desk_.worker(index); }
+  [[nodiscard]] Worker& worker(std::size_t index) { return coordinator_.worker(index); }
 
   // What the server's control thread does.
   void serve(Instant now);
@@ -42,7 +42,7 @@ class Server : private Outbox {
   std::deque<Member> members_;
   Member& self_;
   AddressTable table_;
-  WorkerDesk desk_;
+  WorkerCoordinator coordinator_;
   SliceService owner_{allocator_id(0), *this};
   std::vector<wire::SliceMessage> inbox_;
   std::vector<std::pair<NodeId, wire::SliceMessage>> others_mail_;

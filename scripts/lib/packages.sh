@@ -8,7 +8,7 @@ build_packages=(
   libsqlite3-dev libsqlitecpp-dev libssl-dev libxxhash-dev libzstd-dev nlohmann-json3-dev prometheus-cpp-dev
   libbenchmark-dev libgmock-dev libgtest-dev librapidcheck-dev libvalijson-dev
 )
-test_packages=(chromium curl iperf3 iproute2 iputils-ping libdpdk-dev openssl prometheus python3)
+test_packages=(chromium curl iperf3 iproute2 iputils-ping libdpdk-dev openssl procps prometheus python3)
 lint_packages=(clang-format-19 clang-tidy-19 flake8 git shellcheck)
 
 # This release and no other: src/protocol/consensus/CMakeLists.txt says why.

@@ -1,10 +1,10 @@
-// Workers and their desk, with the test in the owner's place. `worker_races` runs it under the thread
+// Workers and their coordinator, with the test in the owner's place. `worker_races` runs it under the thread
 // sanitizer.
 #include <gtest/gtest.h>
 
 #include <thread>
 
-#include "node/worker_desk.h"
+#include "node/worker_coordinator.h"
 #include "support/dice.h"
 
 namespace tidegate {
@@ -22,10 +22,10 @@ PacketHeader packet_to(GroupId group, std::uint32_t length, std::uint32_t host =
 class Server {
  public:
   explicit Server(std::size_t workers, bool never_holds = false)
-      : desk(now, policer, table,
-             {.workers = workers, .lanes = {true, never_holds}, .sample_talkers = true}) {
-    desk.bulletin().serves_until.set(kNever);
-    desk.bulletin().uncapped_until.set(kNever);
+      : coordinator(now, policer, table,
+                    {.workers = workers, .lanes = {true, never_holds}, .sample_talkers = true}) {
+    coordinator.bulletin().serves_until.set(kNever);
+    coordinator.bulletin().uncapped_until.set(kNever);
     control();
     gates().set_default_slice(now, kEven / 2, now);
     for (GroupId group = 1; group <= 4; ++group) {
@@ -39,23 +39,23 @@ class Server {
 
   void control() {
     gates().set_ladder(now, {now + 400ms, now + 400ms, now + 800ms, now + 400ms, kLongAgo, kEven, kEven});
-    desk.catch_up(now);
-    desk.take_requests(now, [](const Charge&) {});
-    desk.release(now);
+    coordinator.catch_up(now);
+    coordinator.take_requests(now, [](const Charge&) {});
+    coordinator.release(now);
     while (gates().has_reports()) std::ignore = gates().next_report(now);
   }
 
   // The verdict of a batch of one.
   Verdict offer(const PacketHeader& packet) {
     Decision decision;
-    desk.worker(0).admit(now, {&packet, 1}, {&decision, 1});
-    desk.worker(0).sent(now);
+    coordinator.worker(0).admit(now, {&packet, 1}, {&decision, 1});
+    coordinator.worker(0).sent(now);
     return decision.verdict;
   }
 
   Usage usage_of(CapId cap) {
     std::vector<Usage> usage;
-    desk.collect_usage(usage);
+    coordinator.collect_usage(usage);
     const auto found = std::ranges::find(usage, cap, &Usage::cap);
     return found == usage.end() ? Usage{} : *found;
   }
@@ -68,7 +68,7 @@ class Server {
   Instant now{100s};
   AddressTable table;
   Policer policer;
-  WorkerDesk desk;
+  WorkerCoordinator coordinator;
 };
 
 // One worker's data plane. It checks that each host's packets leave in order.
@@ -139,7 +139,7 @@ void play(Server& server, Plane& plane, Duration span, const std::vector<PacketH
 
 TEST(Worker, ServesAQuietCapByItselfAndItsBytesAreBilled) {
   Server server(2);
-  Plane plane(server.desk.worker(1));
+  Plane plane(server.coordinator.worker(1));
   play(server, plane, 100ms, {packet_to(1, 1000)});
   EXPECT_EQ(plane.holds, 0);
   EXPECT_EQ(plane.passed_bytes[1], 1'000'000);
@@ -150,7 +150,7 @@ TEST(Worker, ServesAQuietCapByItselfAndItsBytesAreBilled) {
 TEST(Worker, KeepsAFlowInOrderAsItsLaneClosesAndOpens) {
   Server server(1);
   server.gates().set_pool_far(true);
-  Plane plane(server.desk.worker(0));
+  Plane plane(server.coordinator.worker(0));
   for (int round = 0; round < 4; ++round) {
     play(server, plane, 12ms, std::vector(30, packet_to(1, 1000)));
     play(server, plane, 400ms, std::vector(3, packet_to(1, 1000)));
@@ -173,7 +173,7 @@ TEST(Worker, DropsAFullCapsExcessByItselfAndSparesALightAddress) {
   server.make_full(fairness);
   std::vector packets(50, packet_to(1, 1000));
   packets.push_back(packet_to(1, 1000, 2));
-  Plane plane(server.desk.worker(0));
+  Plane plane(server.coordinator.worker(0));
   play(server, plane, 300ms, packets);
   plane.holds = 0;
   plane.passed_bytes = {};
@@ -194,7 +194,7 @@ TEST(Worker, DropsAFullCapsExcessByItselfAndSparesALightAddress) {
 TEST(Worker, ThatBeginsToStallGetsItsQueueBack) {
   Server server(1);
   server.make_full({.others = 0.45F, .full = true});
-  Plane plane(server.desk.worker(0));
+  Plane plane(server.coordinator.worker(0));
   play(server, plane, 300ms, std::vector(50, packet_to(1, 1000)));
   ASSERT_TRUE(server.gates().find(kIn)->allowance.is_lent());
   plane.passed_bytes = {};
@@ -208,7 +208,7 @@ TEST(Worker, ThatBeginsToStallGetsItsQueueBack) {
 
 TEST(Worker, ThatNeverHoldsStillFillsItsSlice) {
   Server server(1, true);
-  Plane plane(server.desk.worker(0));
+  Plane plane(server.coordinator.worker(0));
   play(server, plane, 1s, std::vector(25, packet_to(1, 1000)));
   EXPECT_EQ(plane.holds, 0);
   EXPECT_NEAR(static_cast<double>(plane.passed_bytes[1]) / 125e6, 0.995, 0.005);
@@ -235,7 +235,7 @@ TEST(Worker, DropsUnlimitedTrafficOnceItMayHaveMissedACap) {
   Server server(1);
   server.gates().set_limits(server.now, 4, {.caps = {kUnlimited, kCap}, .serial = 4});
   ASSERT_EQ(server.offer(packet_to(4, 100)), Verdict::kForward);
-  server.desk.bulletin().uncapped_until.set(server.now);
+  server.coordinator.bulletin().uncapped_until.set(server.now);
   EXPECT_EQ(server.offer(packet_to(4, 100)), Verdict::kDrop);
   EXPECT_EQ(server.offer(packet_to(9, 100)), Verdict::kDrop);
   EXPECT_EQ(server.offer(packet_to(1, 100)), Verdict::kForward);
@@ -263,7 +263,7 @@ TEST(Worker, ThreadsKeepTheBoundAndTheOrderWhileSharesAndTablesChange) {
   threads.reserve(kWorkers);
   for (std::size_t i = 0; i < kWorkers; ++i) {
     threads.emplace_back(
-        [&, &plane = planes.emplace_back(server.desk.worker(i))](const std::stop_token& stop) {
+        [&, &plane = planes.emplace_back(server.coordinator.worker(i))](const std::stop_token& stop) {
           const std::vector packets(16, packet_to(1, 9000));
           for (Instant last = kLongAgo; !stop.stop_requested(); std::this_thread::yield()) {
             if (const Instant now = time; std::exchange(last, now) == now) continue;

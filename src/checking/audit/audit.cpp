@@ -222,8 +222,8 @@ Report audit_records(const scenario::Scenario& scenario, const History& history,
     });
   };
   {
-    std::vector<std::jthread> helpers;
-    for (std::size_t i = 1; i < counts.size(); ++i) helpers.emplace_back(work, std::ref(counts[i]));
+    std::vector<std::jthread> threads;
+    for (std::size_t i = 1; i < counts.size(); ++i) threads.emplace_back(work, std::ref(counts[i]));
     work(counts.front());
   }
   Report report = summarize(run, std::move(results), counts);

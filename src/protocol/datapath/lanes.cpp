@@ -129,19 +129,19 @@ void Lanes::set_limits(Instant now, GroupId group, const GroupLimits& before) {
 
 // More than the control thread should be asked to carry.
 bool Lanes::is_flood(const Gate& gate) const {
-  const double bar = polled_at_ < pressed_until_ ? tuning::kTorrentPackets : tuning::kFloodPackets;
+  const double bar = polled_at_ < pressed_until_ ? tuning::kDensePackets : tuning::kFloodPackets;
   return packets_per_second(gate) > bar * (gate.allowance.is_lent() ? tuning::kStillDense : 1);
 }
 
 // Whether nothing but its slice is coming for an overloaded flow, and it is dense enough to need no queue.
-bool Lanes::is_torrent(Instant now, const Gate& gate) const {
+bool Lanes::needs_no_queue(Instant now, const Gate& gate) const {
   if (gates_.has_pool() ? !gate.slice_is_all : gate.demand.rate() < rate_of(gate)) return false;
   if (gate.allowance.is_lent() && gate.lane.shallow)
-    return packets_per_second(gate) > tuning::kTorrentPackets * tuning::kStillDense;
+    return packets_per_second(gate) > tuning::kDensePackets * tuning::kStillDense;
   // Until then, packets may be waiting long for tokens.
   const bool calm = now >= gate.lane.unsettled_at + tuning::kLaneRest &&
                     now >= gate.lane.too_shallow_at + tuning::kStallMemory;
-  return calm && packets_per_second(gate) > tuning::kTorrentPackets &&
+  return calm && packets_per_second(gate) > tuning::kDensePackets &&
          busy_depth(gate) <= tuning::kDeepestFullLane;
 }
 
@@ -150,7 +150,7 @@ bool Lanes::wants_shallow(Instant now, const Gate& gate) const {
   const double tight =
       gate.allowance.is_lent() && gate.lane.shallow ? tuning::kStillDense : tuning::kLaneLoad;
   const bool stays_deep = gate.allowance.is_lent() && !gate.lane.shallow && !gate.fairness.full;
-  return is_torrent(now, gate) ||
+  return needs_no_queue(now, gate) ||
          (is_flood(gate) && !stays_deep && gate.demand.rate() > tight * rate_of(gate));
 }
 

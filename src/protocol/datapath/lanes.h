@@ -65,7 +65,7 @@ class Lanes {
 
   [[nodiscard]] Totals count(CapId cap) const;
   [[nodiscard]] bool is_flood(const Gate& gate) const;
-  [[nodiscard]] bool is_torrent(Instant now, const Gate& gate) const;
+  [[nodiscard]] bool needs_no_queue(Instant now, const Gate& gate) const;
   [[nodiscard]] bool has_room(Instant now, const Gate& gate) const;
   [[nodiscard]] bool wants_shallow(Instant now, const Gate& gate) const;
   void open(Instant now, Gate& gate);

@@ -5,7 +5,7 @@
 #include "config/feed_client.h"
 #include "consensus/witness.h"
 #include "lease/client.h"
-#include "node/worker_desk.h"
+#include "node/worker_coordinator.h"
 #include "session/agent.h"
 
 namespace tidegate {
@@ -17,11 +17,11 @@ class ServerNode::Parts {
         feed(options.id, options.seeds, options.seed, outbox, options.offload, options.offload_urgently),
         witness(options.seed, options.disk, outbox),
         lease(now, options.id, options.seed, options.disk, outbox),
-        desk(now, policer, feed.addresses(),
-             {.workers = std::max<std::size_t>(1, options.workers),
-              .lanes = {.threaded = options.workers > 0, .never_holds = options.never_hold},
-              .seed = options.seed,
-              .sample_talkers = options.sample_talkers}),
+        coordinator(now, policer, feed.addresses(),
+                    {.workers = std::max<std::size_t>(1, options.workers),
+                     .lanes = {.threaded = options.workers > 0, .never_holds = options.never_hold},
+                     .seed = options.seed,
+                     .sample_talkers = options.sample_talkers}),
         slices(options.id, policer, outbox, options.never_hold),
         threaded(options.workers > 0) {
     if (options.trial) lease.set_override(now, {OverrideMode::kTrial});
@@ -32,11 +32,11 @@ class ServerNode::Parts {
   void apply_config(Instant now) {
     const ConfigUpdate update = feed.take_update();
     update.apply(feed, [&](GroupId group, const GroupLimits& limits) {
-      desk.gather_bypassed(group);
+      coordinator.gather_bypassed(group);
       policer.gates().set_limits(now, group, limits);
     });
     if (feed.version() == applied_version) return;
-    desk.follow_table(now);
+    coordinator.follow_table(now);
     if (update.region_changed) {
       ++region_changes;
       slices.set_region(now, feed.region());
@@ -81,7 +81,7 @@ class ServerNode::Parts {
     Instant serves_until = kNever;
     if (unleased == LeaseState::kStopped) serves_until = terms.lease_until;
     if (unleased == LeaseState::kStarting) serves_until = std::max(terms.lease_until, terms.uncapped_until);
-    Bulletin& bulletin = desk.bulletin();
+    Bulletin& bulletin = coordinator.bulletin();
     bulletin.serves_until.update(serves_until);
     bulletin.uncapped_until.update(terms.uncapped_until);
     // In this order, so that a worker never takes the server to be open when neither LeaseTerms says so.
@@ -108,7 +108,7 @@ class ServerNode::Parts {
   consensus::Witness witness;
   LeaseClient lease;
   Policer policer;
-  WorkerDesk desk;
+  WorkerCoordinator coordinator;
   Agent slices;
   bool threaded;
 
@@ -129,7 +129,7 @@ ServerNode::~ServerNode() = default;
 
 void ServerNode::receive(Instant now, NodeId from, const wire::Envelope& message) {
   Parts& parts = *parts_;
-  if (parts.threaded) parts.desk.land(now);
+  if (parts.threaded) parts.coordinator.land(now);
   switch (message.body_case()) {
     case wire::Envelope::kLease:
       parts.lease.receive(now, from, message.lease());
@@ -160,7 +160,8 @@ void ServerNode::tick(Instant now) {
   if (now >= parts.lease.next_deadline()) {
     parts.lease.set_prepared_version(parts.feed.prepared_version());
     parts.lease.set_idle(
-        parts.cordoned ? now - std::min(now, std::max(parts.cordoned_at, parts.desk.last_packet())) : 0s);
+        parts.cordoned ? now - std::min(now, std::max(parts.cordoned_at, parts.coordinator.last_packet()))
+                       : 0s);
     parts.lease.tick(now, ready(now));
     parts.share_lease_terms(now);
   }
@@ -174,33 +175,34 @@ void ServerNode::tick(Instant now) {
 
 void ServerNode::serve_workers(Instant now) {
   Parts& parts = *parts_;
-  parts.desk.catch_up(now);
-  parts.desk.take_requests(now, [&](const Charge& charge) { parts.ask_for_time(now, charge); });
-  parts.desk.release(now);
+  parts.coordinator.catch_up(now);
+  parts.coordinator.take_requests(now, [&](const Charge& charge) { parts.ask_for_time(now, charge); });
+  parts.coordinator.release(now);
 }
 
 Instant ServerNode::next_deadline() const {
   const Parts& parts = *parts_;
   return std::min({parts.lease.next_deadline(), parts.feed.next_deadline(), parts.slices.next_deadline(),
-                   parts.policer.next_deadline(), parts.desk.next_deadline()});
+                   parts.policer.next_deadline(), parts.coordinator.next_deadline()});
 }
 
-Worker& ServerNode::worker(std::size_t index) { return parts_->desk.worker(index); }
+Worker& ServerNode::worker(std::size_t index) { return parts_->coordinator.worker(index); }
 
 void ServerNode::admit(Instant now, std::span<const PacketHeader> packets, std::span<Decision> decisions) {
   Parts& parts = *parts_;
-  parts.desk.admit_here(now, packets, decisions,
-                        [&](const Charge& charge) { parts.ask_for_time(now, charge); });
+  parts.coordinator.admit_here(now, packets, decisions,
+                               [&](const Charge& charge) { parts.ask_for_time(now, charge); });
 }
 
 void ServerNode::release(Instant now, std::vector<Decision>& released) {
   Parts& parts = *parts_;
-  parts.desk.release_here(now, released, [&](const Charge& charge) { parts.ask_for_time(now, charge); });
+  parts.coordinator.release_here(now, released,
+                                 [&](const Charge& charge) { parts.ask_for_time(now, charge); });
 }
 
-Instant ServerNode::send_deadline() const { return parts_->desk.worker(0).send_deadline(); }
+Instant ServerNode::send_deadline() const { return parts_->coordinator.worker(0).send_deadline(); }
 
-void ServerNode::sent(Instant now) { parts_->desk.sent_here(now); }
+void ServerNode::sent(Instant now) { parts_->coordinator.sent_here(now); }
 
 bool ServerNode::ready(Instant now) const {
   const Parts& parts = *parts_;
@@ -239,7 +241,7 @@ ServerStatus ServerNode::status(Instant now) const {
                       .override = parts_->lease.override(now),
                       .applied_version = parts_->applied_version,
                       .counters = parts_->counters};
-  parts_->desk.add_counters(status.counters);
+  parts_->coordinator.add_counters(status.counters);
   const std::uint64_t won = parts_->lease.leases_won();
   status.counters.demand_entries = parts_->slices.stats().demand_entries;
   status.counters.token_requests = parts_->slices.stats().token_requests;
@@ -255,10 +257,10 @@ const AddressTable& ServerNode::addresses() const { return parts_->feed.addresse
 const Policer& ServerNode::policer() const { return parts_->policer; }
 
 void ServerNode::collect_usage(Instant /*now*/, std::vector<Usage>& usage) {
-  parts_->desk.collect_usage(usage);
+  parts_->coordinator.collect_usage(usage);
 }
 
-void ServerNode::collect_talks(std::vector<Talk>& talks) { parts_->desk.collect_talks(talks); }
+void ServerNode::collect_talks(std::vector<Talk>& talks) { parts_->coordinator.collect_talks(talks); }
 
 GroupLimits ServerNode::limits(GroupId slot) const { return parts_->feed.limits(slot); }
 

@@ -62,7 +62,7 @@ class Worker {
   void rest() { reader_.offline(); }
 
  private:
-  friend class WorkerDesk;
+  friend class WorkerCoordinator;
 
   using Overflows = LanePolicer::Overflows;
 

@@ -1,4 +1,4 @@
-#include "node/worker_desk.h"
+#include "node/worker_coordinator.h"
 
 #include <algorithm>
 
@@ -17,7 +17,8 @@ constexpr std::size_t kPressingRequests = 4096;
 
 }  // namespace
 
-WorkerDesk::WorkerDesk(Instant now, Policer& policer, const AddressTable& addresses, const Options& options)
+WorkerCoordinator::WorkerCoordinator(Instant now, Policer& policer, const AddressTable& addresses,
+                                     const Options& options)
     : policer_(policer),
       addresses_(addresses),
       lanes_(policer.gates(), options.lanes),
@@ -29,12 +30,12 @@ WorkerDesk::WorkerDesk(Instant now, Policer& policer, const AddressTable& addres
   }
 }
 
-void WorkerDesk::catch_up(Instant now) {
+void WorkerCoordinator::catch_up(Instant now) {
   land(now);
   lanes_.poll(now);
 }
 
-void WorkerDesk::take_requests(Instant now, OnHold on_hold) {
+void WorkerCoordinator::take_requests(Instant now, OnHold on_hold) {
   served_at_ = now;
   behind_ = false;
   std::size_t backlog = 0;
@@ -44,7 +45,7 @@ void WorkerDesk::take_requests(Instant now, OnHold on_hold) {
   reply();
 }
 
-void WorkerDesk::take_requests(Instant now, std::uint32_t index, OnHold on_hold) {
+void WorkerCoordinator::take_requests(Instant now, std::uint32_t index, OnHold on_hold) {
   auto& waiting = workers_[index]->requests_;
   const std::size_t most = threaded_ ? kMostRequestsAtOnce / workers_.size() : kMaxHeldPackets;
   for (std::size_t left = std::min(waiting.read_available(), most); left > 0; --left) {
@@ -73,7 +74,7 @@ void WorkerDesk::take_requests(Instant now, std::uint32_t index, OnHold on_hold)
   behind_ |= waiting.read_available() > most / 2;
 }
 
-void WorkerDesk::release(Instant now) {
+void WorkerCoordinator::release(Instant now) {
   released_.clear();
   policer_.release(now, released_);
   for (const Decision& decision : released_) {
@@ -83,8 +84,8 @@ void WorkerDesk::release(Instant now) {
   reply();
 }
 
-void WorkerDesk::admit_here(Instant now, std::span<const PacketHeader> packets, std::span<Decision> decisions,
-                            OnHold on_hold) {
+void WorkerCoordinator::admit_here(Instant now, std::span<const PacketHeader> packets,
+                                   std::span<Decision> decisions, OnHold on_hold) {
   Worker& worker = *workers_.front();
   for (std::size_t first = 0; first < packets.size(); first += kRun) {
     const std::span run = decisions.subspan(first, std::min(kRun, packets.size() - first));
@@ -98,7 +99,7 @@ void WorkerDesk::admit_here(Instant now, std::span<const PacketHeader> packets, 
   }
 }
 
-void WorkerDesk::release_here(Instant now, std::vector<Decision>& released, OnHold on_hold) {
+void WorkerCoordinator::release_here(Instant now, std::vector<Decision>& released, OnHold on_hold) {
   Worker& worker = *workers_.front();
   lanes_.poll(now);
   release(now);
@@ -110,14 +111,14 @@ void WorkerDesk::release_here(Instant now, std::vector<Decision>& released, OnHo
   }
 }
 
-void WorkerDesk::sent_here(Instant now) {
+void WorkerCoordinator::sent_here(Instant now) {
   Worker& worker = *workers_.front();
   worker.sent(now);
   worker.rest();
   catch_up(now);
 }
 
-void WorkerDesk::reply() {
+void WorkerCoordinator::reply() {
   if (answers_.empty() && !policer_.has_departures()) return;
   const Instant deadline = policer_.send_deadline();
   if (policer_.has_departures()) {
@@ -139,7 +140,7 @@ void WorkerDesk::reply() {
 }
 
 // A worker that stalls holds up only its own flights, and those only until it would have to drop them.
-void WorkerDesk::land(Instant now) {
+void WorkerCoordinator::land(Instant now) {
   std::size_t kept = 0;
   for (InFlight& flight : std::span(flights_).first(flying_)) {
     Instant left_by = now;
@@ -158,23 +159,23 @@ void WorkerDesk::land(Instant now) {
   flying_ = kept;
 }
 
-Instant WorkerDesk::next_deadline() const {
+Instant WorkerCoordinator::next_deadline() const {
   if (!threaded_) return workers_.front()->has_releases() ? kLongAgo : lanes_.next_deadline();
   if (behind_) return served_at_;
   const bool busy = flying_ > 0 || last_packet() + kIdleAfter > served_at_;
   return std::min(served_at_ + (busy ? kBusyPoll : kIdlePoll), lanes_.next_deadline());
 }
 
-bool WorkerDesk::serves(Instant now) const {
+bool WorkerCoordinator::serves(Instant now) const {
   return now < bulletin_.serves_until.get() || bulletin_.is_open(now);
 }
 
-bool WorkerDesk::has_bypassed() const {
+bool WorkerCoordinator::has_bypassed() const {
   return std::ranges::any_of(workers_,
                              [](const auto& worker) { return worker->counters_.has_bypassed.get(); });
 }
 
-void WorkerDesk::gather_bypassed(GroupId slot) {
+void WorkerCoordinator::gather_bypassed(GroupId slot) {
   highest_slot_ = std::max(highest_slot_, slot);
   if (!has_bypassed()) return;
   for (const Direction direction : {Direction::kIngress, Direction::kEgress}) {
@@ -196,12 +197,12 @@ void WorkerDesk::gather_bypassed(GroupId slot) {
   }
 }
 
-void WorkerDesk::follow_table(Instant now) {
+void WorkerCoordinator::follow_table(Instant now) {
   bulletin_.table_version = std::max(bulletin_.table_version + 1, 1U);
   for (const Ticket ticket : held_.regrouped(addresses_)) policer_.evict(now, ticket);
 }
 
-void WorkerDesk::collect_usage(std::vector<Usage>& usage) {
+void WorkerCoordinator::collect_usage(std::vector<Usage>& usage) {
   for (GroupId slot = has_bypassed() ? highest_slot_ : kNoGroup; slot != kNoGroup; --slot)
     gather_bypassed(slot);
   bypassed_.collect(usage);  // First, as the last entry of a cap gives its slice.
@@ -209,13 +210,13 @@ void WorkerDesk::collect_usage(std::vector<Usage>& usage) {
   addresses_.quiescence().reclaim();
 }
 
-void WorkerDesk::collect_talks(std::vector<Talk>& talks) {
+void WorkerCoordinator::collect_talks(std::vector<Talk>& talks) {
   for (const auto& worker : workers_) {
     if (worker->talkers_) worker->talkers_->drain(talks);
   }
 }
 
-void WorkerDesk::add_counters(ServerCounters& counters) const {
+void WorkerCoordinator::add_counters(ServerCounters& counters) const {
   for (const auto& worker : workers_) {
     const Worker::Counters& own = worker->counters_;
     counters.unknown_passed_packets += own.unknown_passed_packets.get();
@@ -227,7 +228,7 @@ void WorkerDesk::add_counters(ServerCounters& counters) const {
   }
 }
 
-Instant WorkerDesk::last_packet() const {
+Instant WorkerCoordinator::last_packet() const {
   Instant last = kLongAgo;
   for (const auto& worker : workers_) last = std::max(last, worker->counters_.last_packet.get());
   return last;

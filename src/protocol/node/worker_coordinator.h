@@ -15,7 +15,7 @@ namespace tidegate {
 
 // The control thread's side of the workers. It puts the packets that they defer to the Policer, returns its
 // verdicts, and tells it when those packets have left.
-class WorkerDesk {
+class WorkerCoordinator {
  public:
   struct Options {
     std::size_t workers = 1;
@@ -25,7 +25,7 @@ class WorkerDesk {
   };
   using OnHold = absl::FunctionRef<void(const Charge&)>;
 
-  WorkerDesk(Instant now, Policer& policer, const AddressTable& addresses, const Options& options);
+  WorkerCoordinator(Instant now, Policer& policer, const AddressTable& addresses, const Options& options);
 
   [[nodiscard]] Worker& worker(std::size_t index) { return *workers_.at(index); }
   [[nodiscard]] Bulletin& bulletin() { return bulletin_; }
