@@ -135,7 +135,7 @@ void Account::note_ask(Instant now, ServerIndex server, const Ask& ask, const As
   train_bytes_ = (arrives ? 0 : train_bytes_) + ask.bytes;
   if (train_bytes_ > tuning::kHugeLump * bytes_per_second(kWholeCap, rate_) &&
       now > huge_at_.back() + tuning::kLumpGrowthTime) {
-    std::shift_left(huge_at_.begin(), huge_at_.end(), 1);
+    std::ranges::rotate(huge_at_, huge_at_.begin() + 1);
     huge_at_.back() = now;
   }
   asked_.add(now, part.demand > 0 ? ask.bytes : 0, 0, arrives);
