@@ -277,6 +277,31 @@ TEST(Bucket, ARevocationVoidsCreditAndTheBatchInHand) {
   EXPECT_FALSE(server.admit(server.senders[2], 1000)) << "a new lease does not bring old credit back";
 }
 
+TEST(Bucket, OnlyAnEarlyStepDownTheLadderCancelsTheBatchInHand) {
+  using enum LeaseState;
+  constexpr std::array kUpwards{kAlone, kGrace, kHeadless, kUnvouched, kLapsed, kLeased};
+  const auto put_in = [](Server& server, LeaseState state) {
+    const auto until = [&](bool holds) { return holds ? server.now + 400ms : kLongAgo; };
+    server.ladder.short_lease_until = until(state == kLeased);
+    server.ladder.vouched_until = until(state == kLeased || state == kLapsed);
+    server.ladder.lease_until = until(state == kLeased || state == kLapsed || state == kUnvouched);
+    server.ladder.headless_until = until(state == kHeadless);
+    server.ladder.grace_until = until(state != kAlone);
+    ASSERT_EQ(server.ladder.state(server.now), state);
+    server.follow();
+  };
+  for (std::size_t from = 0; from < kUpwards.size(); ++from) {
+    for (std::size_t to = 0; to < kUpwards.size(); ++to) {
+      Server server(1);
+      put_in(server, kUpwards[from]);
+      Purse& purse = *server.senders[1].purse;
+      ASSERT_TRUE(purse.begin(server.now));
+      put_in(server, kUpwards[to]);
+      EXPECT_EQ(purse.deadline() <= server.now, to < from) << "from " << from << " to " << to;
+    }
+  }
+}
+
 TEST(Bucket, CreditEndsWithTheLeaseThoughTheControlThreadHasStopped) {
   Server server(1);
   server.grant(kWholeCap, kStart - 2s);
