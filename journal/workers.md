@@ -46,4 +46,5 @@ smaller one decides. Without lanes both estimators see the same packets at the s
 | With four workers, a flood never got a lane | A round of 4,096 deferred packets looked like one train, so the flow seemed thin and got no slice | Rounds of 512, and reports dated by the worker |
 | Three times too many packets a second | A full lane's reports sampled packets, where the estimate assumed bytes | They sample by length |
 | A revocation left the batch in hand its old deadline | The lowest rung has no end, so the earlier of two deadlines was the old one | Revocations are counted |
+| A 64-byte flood left a 10 Mbps cap at 76-88% (`loads` 729) | A lane's depth followed the mean packet: 2.5 ms, or 650 bytes. A held packet of 1,500 bytes could never be paid for, and the lane idled behind it for 280 ms. The swinging reports, suspected first, were not the cause | A full lane holds three jumbo packets, or the slice keeps its queue. A packet longer than its bucket is dropped at once |
 | Four of 14 safety rules could be removed unnoticed | Random changes left too few windows full | A second test makes one change in steady, greedy traffic |

@@ -42,5 +42,33 @@ TEST(DataWriter, KeepsAnInnerFlowInOrderThroughAnyOutlets) {
   }
 }
 
+TEST(DataWriter, SendsOfALateBatchOnlyWhatHasTimeOfItsOwn) {
+  constexpr std::size_t kNumberAt = vxlan_payload_offset(Family::kIpv4);
+  const Fd sink = bind_udp(Endpoint::loopback(0)).value();
+  std::vector<NextHop> hops;
+  hops.push_back(NextHop::open(Endpoint::loopback(0), Endpoint::of_socket(sink.get()), 1 << 20).value());
+  DataWriter writer(hops);
+  std::vector<std::array<std::byte, kNumberAt + 4>> bytes(9);
+  std::vector<Datagram> batch;
+  for (std::uint32_t number = 0; number < bytes.size(); ++number) {
+    build_vxlan({Address::ipv4(1), Address::ipv4(2), 32}, bytes[number]);
+    octets::write32(bytes[number], kNumberAt, number);
+    batch.push_back({bytes[number], {.traffic_class = static_cast<std::uint8_t>(number / 5 * 4)}});
+  }
+  const auto own_deadline = [&](const Datagram& late) {
+    return std::array{kLongAgo, local_now() + 1h, local_now()}.at(octets::read32(late.bytes, kNumberAt) % 3);
+  };
+  EXPECT_EQ(writer.send(batch, local_now()), 0);
+  ASSERT_EQ(writer.send(batch, local_now(), own_deadline), 3);
+  DatagramBatch arrivals(bytes.size(), 100);
+  std::vector<std::uint32_t> numbers;
+  while (numbers.size() < 3) {
+    for (const std::string_view arrival : arrivals.read(sink))
+      numbers.push_back(octets::read32(std::as_bytes(std::span(arrival)), kNumberAt));
+  }
+  EXPECT_EQ(numbers, (std::vector<std::uint32_t>{1, 4, 7}));
+  EXPECT_EQ(writer.send(batch, local_now() + 1h, own_deadline), bytes.size());
+}
+
 }  // namespace
 }  // namespace tidegate

@@ -137,6 +137,12 @@ void play(Server& server, Plane& plane, Duration span, const std::vector<PacketH
   }
 }
 
+// Dense flows then keep their lanes for two seconds.
+void make_control_lag(Server& server, Plane& plane) {
+  server.gates().set_limits(server.now, 4, {.caps = {Rate{1'000'000}, kCap}, .serial = 4});
+  play(server, plane, 100us, std::vector(5000, packet_to(4, 64, 3)));
+}
+
 TEST(Worker, ServesAQuietCapByItselfAndItsBytesAreBilled) {
   Server server(2);
   Plane plane(server.coordinator.worker(1));
@@ -191,6 +197,46 @@ TEST(Worker, DropsAFullCapsExcessByItselfAndSparesALightAddress) {
   EXPECT_EQ(server.usage_of(kIn).marked_bytes, 1000 * plane.marks);
 }
 
+TEST(Worker, PassesLongPacketsBesideAFloodOfShortOnesOnAThinSlice) {
+  for (const bool control_lags : {false, true}) {
+    Server server(1);
+    Fairness fairness{.full = true};
+    fairness.chances[0] = {key_of(packet_to(1, 0).destination), 0.06F};
+    server.make_full(fairness);
+    Plane plane(server.coordinator.worker(0));
+    const auto flood = [&](Duration span) { play(server, plane, span, std::vector(5, packet_to(1, 64))); };
+    if (control_lags) make_control_lag(server, plane);
+    flood(200ms);
+    std::ignore = server.gates().grant(server.now, kIn, kWholeCap / 3000, server.now, false);
+    flood(300ms);
+    plane.passed_bytes = {};
+    for (int i = 0; i < 50; ++i) {
+      play(server, plane, 100us, {packet_to(1, 1500, 2)});
+      flood(20ms);
+    }
+    EXPECT_EQ(server.gates().find(kIn)->allowance.is_lent(), control_lags);
+    EXPECT_EQ(plane.passed_bytes[2], 50 * 1500) << "control lags: " << control_lags;
+    EXPECT_GT(plane.passed_bytes[1] + plane.passed_bytes[2], 0.97 * 1e9 / 3000);
+  }
+}
+
+TEST(Worker, DoesNotIdleBehindAHeldPacketThatItsLaneCannotTake) {
+  Server server(1);
+  server.make_full({.others = 0.1F, .full = true});
+  std::ignore = server.gates().grant(server.now, kIn, kWholeCap / 3000, server.now, false);
+  Plane plane(server.coordinator.worker(0));
+  const std::vector flood(5, packet_to(1, 64));
+  play(server, plane, 300ms, flood);
+  play(server, plane, 20ms, {});
+  play(server, plane, 100us, {packet_to(1, 9000), packet_to(1, 9000), packet_to(1, 9000)});
+  make_control_lag(server, plane);
+  play(server, plane, 100ms, flood);
+  plane.passed_bytes = {};
+  play(server, plane, 100ms, flood);
+  EXPECT_TRUE(server.gates().find(kIn)->allowance.is_lent());
+  EXPECT_GT(plane.passed_bytes[1], 0.9 * 1e8 / 3000);
+}
+
 TEST(Worker, ThatBeginsToStallGetsItsQueueBack) {
   Server server(1);
   server.make_full({.others = 0.45F, .full = true});
@@ -239,6 +285,22 @@ TEST(Worker, DropsUnlimitedTrafficOnceItMayHaveMissedACap) {
   EXPECT_EQ(server.offer(packet_to(4, 100)), Verdict::kDrop);
   EXPECT_EQ(server.offer(packet_to(9, 100)), Verdict::kDrop);
   EXPECT_EQ(server.offer(packet_to(1, 100)), Verdict::kForward);
+}
+
+TEST(Worker, TellsWhichPacketsNeedNoDeadline) {
+  Server server(1);
+  server.gates().set_limits(server.now, 2, {.caps = {kUnlimited, kCap}, .serial = 2, .parent = 1});
+  server.gates().set_limits(server.now, 4, {.caps = {kUnlimited, kCap}, .serial = 4});
+  const auto is_uncapped = [&](GroupId group) {
+    return server.coordinator.worker(0).is_uncapped(server.now, packet_to(group, 100));
+  };
+  EXPECT_FALSE(is_uncapped(1));
+  EXPECT_FALSE(is_uncapped(2)) << "its group has a cap";
+  EXPECT_TRUE(is_uncapped(4));
+  EXPECT_TRUE(is_uncapped(9));
+  server.coordinator.bulletin().uncapped_until.set(server.now);
+  EXPECT_FALSE(is_uncapped(4));
+  EXPECT_FALSE(is_uncapped(9));
 }
 
 TEST(Worker, HoldsNoMoreThanItsTicketsWhileTheControlThreadIsAway) {

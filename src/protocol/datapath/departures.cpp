@@ -154,6 +154,12 @@ Instant Policer::serve_first(Instant now, Queue& queue) {
     return now;
   }
   if (gates_.has_pool()) leave_cut_slices(now, queue);
+  // A flood keeps its lane on any slice, and the lane would idle behind a packet that it can never take.
+  for (std::size_t i = 0; i < queue.path.size; ++i) {
+    if (has(packet.unplaced, i) || !queue.path[i].allowance.is_too_long(packet.length)) continue;
+    drop(ticket, i);
+    return now;
+  }
   TokenClient::OpenAsk* ask = tokens_.ask_of(packet);
   if (packet.unplaced != 0 && (ask == nullptr || !ask->answered || !gates_.has_pool())) {
     const bool overdue = now > packet.arrived + answer_time_ + tuning::kOverdue / 2;

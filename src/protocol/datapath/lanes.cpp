@@ -21,6 +21,13 @@ constexpr GroupId kMostGroupsOpenedAhead = 131'072;
   return gate.demand.rate() / gate.lane.packet_bytes;
 }
 
+// The depth at which a light address's jumbo packet fits above the excess packets. Small packets say nothing
+// of the next one's length.
+[[nodiscard]] Duration jumbo_depth(const Gate& gate) {
+  const double seconds = tuning::kFullLaneBytes / std::max(tuning::kFullLaneBytes, rate_of(gate));
+  return std::min(from_seconds(seconds), kDeepestBucket);
+}
+
 // The depth at which a slice that is offered more than its rate hardly ever idles.
 [[nodiscard]] Duration busy_depth(const Gate& gate) {
   const double rate = std::max(1.0, rate_of(gate));
@@ -142,7 +149,7 @@ bool Lanes::needs_no_queue(Instant now, const Gate& gate) const {
   const bool calm = now >= gate.lane.unsettled_at + tuning::kLaneRest &&
                     now >= gate.lane.too_shallow_at + tuning::kStallMemory;
   return calm && packets_per_second(gate) > tuning::kDensePackets &&
-         busy_depth(gate) <= tuning::kDeepestFullLane;
+         std::max(busy_depth(gate), jumbo_depth(gate)) <= tuning::kDeepestFullLane;
 }
 
 bool Lanes::wants_shallow(Instant now, const Gate& gate) const {
@@ -168,11 +175,13 @@ bool Lanes::has_room(Instant now, const Gate& gate) const {
          tuning::kLaneLumps * gate.demand.lump() < depth;
 }
 
-// A lane that both drops and lies idle is too shallow for its trains, or for its workers' stalls.
+// A lane that both drops and lies idle is too shallow for its trains, or for its workers' stalls. A cut can
+// make one too shallow for a packet.
 void Lanes::check_depth(Instant now, Gate& gate) {
   LaneState& lane = gate.lane;
-  if (now < lane.checked_at + tuning::kDepthCheck) return;
   const Bucket& bucket = buckets_[gate.cap];
+  if (bucket.depth() < tuning::kStillDense * jumbo_depth(gate)) return close(now, gate);
+  if (now < lane.checked_at + tuning::kDepthCheck) return;
   const Instant since = std::exchange(lane.checked_at, now);
   const Duration idle = bucket.idle();
   const std::uint64_t dropped = count(gate.cap).dropped_bytes;
@@ -205,8 +214,9 @@ void Lanes::review(Instant now, Gate& gate) {
 }
 
 void Lanes::open(Instant now, Gate& gate) {
-  Duration depth =
-      gate.lane.shallow ? std::min(busy_depth(gate), tuning::kDeepestFullLane) : roomy_depth(gate);
+  Duration depth = gate.lane.shallow
+                       ? std::max(std::min(busy_depth(gate), tuning::kDeepestFullLane), jumbo_depth(gate))
+                       : roomy_depth(gate);
   if (now < gate.lane.too_shallow_at + tuning::kStallMemory)
     depth = std::clamp(3 * gate.lane.too_shallow, depth, kDeepestBucket);
   gate.lane.checked_at = kLongAgo;

@@ -50,6 +50,9 @@ class Allowance {
   void take_back(Instant now);
   [[nodiscard]] bool is_lent() const { return loan_.buckets != nullptr; }
 
+  // Whether the share is lent to a bucket that could not take such a packet even if it were empty.
+  [[nodiscard]] bool is_too_long(std::uint32_t length) const;
+
   // Passes on a raise, once it has begun.
   void widen(Instant now);
 

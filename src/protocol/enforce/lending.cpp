@@ -40,6 +40,10 @@ bool Allowance::try_lend(Instant now, Buckets& buckets, CapId cap, Duration dept
   return true;
 }
 
+bool Allowance::is_too_long(std::uint32_t length) const {
+  return is_lent() && loan_.bucket().tariff().cost_of(length) > loan_.bucket().depth();
+}
+
 void Allowance::take_back(Instant now) {
   const Duration open = loan_.bucket().close();
   meter_.void_savings(std::max(loan_.bucket().paid_until(), meter_.paid_until()));

@@ -223,6 +223,13 @@ Instant Worker::send_deadline() const {
   return used_credit_ ? std::min(deadline_, policer_.purse().deadline()) : deadline_;
 }
 
+bool Worker::is_uncapped(Instant now, const PacketHeader& header) {
+  if (now >= std::min(bulletin_.uncapped_until.get(), bulletin_.serves_until.get())) return false;
+  Charge charge;
+  classify({&header, 1}, {&charge, 1});
+  return !policer_.is_enforced(charge);
+}
+
 void Worker::sent(Instant now) {
   if (!std::exchange(in_batch_, false)) return;
   policer_.purse().land(now);

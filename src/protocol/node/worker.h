@@ -55,6 +55,9 @@ class Worker {
   [[nodiscard]] Instant send_deadline() const;
   void sent(Instant now);
 
+  // Whether no cap pays for such a packet, so that one which has passed may leave after the deadline too.
+  [[nodiscard]] bool is_uncapped(Instant now, const PacketHeader& header);
+
   // Books packets that the caller drops, in place of admit(), because they are too big for the next hop.
   void count_too_big(Instant now, std::span<const PacketHeader> packets);
 

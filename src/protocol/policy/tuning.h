@@ -107,6 +107,8 @@ inline constexpr Duration kPressTime =
     2s;  // Dense flows do too, for this long after the control thread has lagged.
 inline constexpr Duration kShallowestLane = 2ms;  // A full cap loses its lanes' depth from each second.
 inline constexpr Duration kDeepestFullLane = 4ms;
+// Three jumbo packets, which such a lane must hold.
+inline constexpr double kFullLaneBytes = 27'000;
 inline constexpr Duration kDepthCheck = 50ms;   // Such a lane is too shallow if, in this time...
 inline constexpr double kMostIdle = 0.04;       // ...it loses this part by lying idle.
 inline constexpr Duration kStallMemory = 5s;    // For so long it then has none, or a deeper one.

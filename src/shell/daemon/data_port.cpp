@@ -10,8 +10,8 @@ constexpr std::size_t kMaxHeldBytes = std::size_t{48} << 20;
 
 constexpr std::size_t kMostReleased = 512;  // In one batch of a worker.
 
-// ARP uses no share, so it need not leave before one ends.
-constexpr Duration kArpPatience = 1s;
+// ARP and uncapped packets use no share, so they need not leave before one ends.
+constexpr Duration kUnpaidPatience = 1s;
 
 }  // namespace
 
@@ -78,7 +78,7 @@ void DataPort::pass_arp(Instant now) {
   PacketBatch& arp = reader_.arp();
   if (arp.datagrams.empty()) return;
   choose_hops(arp);
-  const std::size_t taken = writer_.send(arp.datagrams, now + kArpPatience);
+  const std::size_t taken = writer_.send(arp.datagrams, now + kUnpaidPatience);
   counters_.arp_passed.add(taken);
   counters_.forwarded.add(taken);
   counters_.cancelled.add(arp.datagrams.size() - taken);
@@ -140,7 +140,13 @@ void DataPort::release(Instant now) {
 Instant DataPort::send(Instant now) {
   std::size_t taken = 0;
   if (!outgoing_.empty()) {
-    taken = writer_.send(outgoing_, worker_.send_deadline());
+    taken = writer_.send(outgoing_, worker_.send_deadline(), [&](const Datagram& late) {
+      const Instant time = local_now();
+      PacketHeader header;
+      const bool unpaid =
+          parse_vxlan(late.bytes, header) == PacketFault::kNone && worker_.is_uncapped(time, header);
+      return unpaid ? time + kUnpaidPatience : kLongAgo;
+    });
     now = local_now();
   }
   node_ != nullptr ? node_->sent(now) : worker_.sent(now);

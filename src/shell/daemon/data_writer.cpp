@@ -7,6 +7,10 @@ namespace {
 
 constexpr Duration kMtuCheckInterval = 200ms;
 
+[[nodiscard]] std::string_view view_of(const Datagram& datagram) {
+  return {reinterpret_cast<const char*>(datagram.bytes.data()), datagram.bytes.size()};
+}
+
 }  // namespace
 
 DataWriter::DataWriter(const std::vector<NextHop>& hops)
@@ -18,7 +22,8 @@ void DataWriter::follow_mtu(Instant now) {
   std::ranges::transform(hops_, longest_.begin(), &NextHop::longest_datagram);
 }
 
-std::size_t DataWriter::send(std::span<const Datagram> datagrams, Instant deadline) {
+std::size_t DataWriter::send(std::span<const Datagram> datagrams, Instant deadline,
+                             OwnDeadline own_deadline) {
   static_assert(2 * NextHop::kOutlets <= kNoQueue);
   std::size_t taken = 0;
   for (const Datagram& datagram : datagrams) {
@@ -26,25 +31,31 @@ std::size_t DataWriter::send(std::span<const Datagram> datagrams, Instant deadli
     // A flow whose outer source port has changed must not overtake itself through another outlet.
     const std::uint16_t flow = flows_.emplace_back(inner_flow_hash(datagram.bytes));
     const std::uint8_t earlier = std::exchange(queue_of_flow_[flow], index);
-    if (earlier != index && earlier != kNoQueue) taken += send_queue(queues_[earlier], deadline);
+    if (earlier != index && earlier != kNoQueue)
+      taken += send_queue(queues_[earlier], deadline, own_deadline);
     if (queues_[index].empty()) in_use_.push_back(index);
     queues_[index].push_back(datagram);
   }
-  for (const std::size_t index : in_use_) taken += send_queue(queues_[index], deadline);
+  for (const std::size_t index : in_use_) taken += send_queue(queues_[index], deadline, own_deadline);
   for (const std::uint16_t flow : flows_) queue_of_flow_[flow] = kNoQueue;
   in_use_.clear();
   flows_.clear();
   return taken;
 }
 
-std::size_t DataWriter::send_queue(std::vector<Datagram>& queue, Instant deadline) {
+std::size_t DataWriter::send_queue(std::vector<Datagram>& queue, Instant deadline, OwnDeadline own_deadline) {
   std::size_t taken = 0;
   for (auto next = queue.begin(); next != queue.end();) {
     const Onward onward = next->onward;
     for (run_.clear(); next != queue.end() && next->onward.traffic_class == onward.traffic_class; ++next)
-      run_.emplace_back(reinterpret_cast<const char*>(next->bytes.data()), next->bytes.size());
+      run_.push_back(view_of(*next));
     const NextHop& hop = hops_[onward.hop];
-    taken += sender_.send({hop.outlet(onward.outlet), hop.address(), onward.traffic_class}, run_, deadline);
+    const TimelySender::Path path{hop.outlet(onward.outlet), hop.address(), onward.traffic_class};
+    taken += sender_.send(path, run_, deadline);
+    for (const Datagram& late : std::span(queue.begin(), next).last(sender_.late())) {
+      if (const Instant own = own_deadline(late); own != kLongAgo)
+        taken += sender_.send(path, std::array{view_of(late)}, own);
+    }
   }
   queue.clear();
   return taken;

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <algorithm>
 #include <string_view>
 #include <vector>
@@ -20,11 +22,16 @@ class DataWriter {
   [[nodiscard]] std::size_t longest_datagram(std::size_t hop) const { return longest_[hop]; }
   [[nodiscard]] std::size_t longest_datagram() const { return std::ranges::min(longest_); }
 
+  // Gives a datagram that has missed its batch's deadline one of its own, or kLongAgo.
+  using OwnDeadline = absl::FunctionRef<Instant(const Datagram&)>;
+
   // Returns how many the kernel took. Those of one outlet stay in order, and so do those of one inner flow.
-  std::size_t send(std::span<const Datagram> datagrams, Instant deadline);
+  std::size_t send(
+      std::span<const Datagram> datagrams, Instant deadline,
+      OwnDeadline own_deadline = [](const Datagram&) { return kLongAgo; });
 
  private:
-  std::size_t send_queue(std::vector<Datagram>& queue, Instant deadline);
+  std::size_t send_queue(std::vector<Datagram>& queue, Instant deadline, OwnDeadline own_deadline);
 
   const std::vector<NextHop>& hops_;
   TimelySender sender_;

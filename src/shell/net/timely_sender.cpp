@@ -81,6 +81,7 @@ std::size_t TimelySender::send(const Path& path, std::span<const std::string_vie
     taken += passed;
     datagrams = datagrams.subspan(std::max<std::size_t>(passed, 1));
   }
+  late_ = cancelled_ ? datagrams.size() : 0;
   return taken;
 }
 

@@ -41,6 +41,9 @@ class TimelySender {
   // Sends in order, and returns how many the kernel took.
   std::size_t send(const Path& path, std::span<const std::string_view> datagrams, Instant deadline);
 
+  // How many of the last call's datagrams, from the end, missed the deadline.
+  [[nodiscard]] std::size_t late() const { return late_; }
+
  private:
   static constexpr std::size_t kBatchSize = 64;
 
@@ -54,6 +57,7 @@ class TimelySender {
   void enforce_deadline();
 
   timer_t timer_{};
+  std::size_t late_ = 0;
   std::size_t longest_segment_ = SIZE_MAX;
   Instant retry_segments_at_ = kNever;
   std::array<iovec, kBatchSize> parts_{};
