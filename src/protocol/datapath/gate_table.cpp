@@ -237,7 +237,10 @@ void GateTable::retune(Instant now, Gate& gate) const {
   Duration queue = std::clamp(from_seconds(tuning::kSliceQueueBytes / cap), tuning::kShortestSliceQueue,
                               tuning::kLongestSliceQueue);
   if (!has_pool()) {
-    const double most = tuning::kMostLumps * gate.demand.lump();
+    double most = tuning::kMostLumps * gate.demand.lump();
+    // A dense flow has no lulls, and its lump grows with its rate.
+    if (gate.demand.rate() >= tuning::kDenseArrivals * gate.demand.lump())
+      most = std::min(most, std::max(lumps, tuning::kLongestBurstBytes));
     queue = std::clamp(from_seconds(most / std::max(most, rate)), queue, tuning::kLongestHold);
   }
   // An overloaded share with no pool behind it is paced: a burst would leave a hole in every later second.
