@@ -95,7 +95,7 @@ throughout. They waive only the floor, which the manual does not promise then. T
 | 12 | **The floor, 72 to 85%.** After a gap of 30 ms and a burst, a cap on dense slices passed nothing for 280 ms | 5543bdf, cda3a63 | Not seen after dddde45, which mended a queue that blocked for that long |
 | 13 | One packet overtook a held one of its flow as its cap became `unlimited` | 1f85dc2 | Not seen since workers keep their own lines. No fix was aimed at it |
 | 14 | **90% of cap ÷ N in single seconds,** 85.6% on 16 servers with Poisson arrivals. With no pool the queue is about 150 ms, so a lull idles the share. The mean held | b3167fd on | **Open** at 899fd9e. A queue of 24 lumps gave 91.2% on that seed, in one run |
-| 15 | Single packets without a cap are lost on headless servers, up to 13 of about 80,000. Probably their batch is cancelled at another packet's deadline | b3167fd on | **Open** at 899fd9e |
+| 15 | Single packets without a cap are lost on headless servers, up to 13 of about 80,000. Probably their batch is cancelled at another packet's deadline | b3167fd on | That cause is mended in 8d84909; not run again |
 | 16 | Trains worth over 300 ms of cap ÷ N get 85 to 89% of it without allocators | cda3a63 | The manual now states that limit, and the checker only prints the figure |
 
 The simulator's auditor also held a leased server to cap ÷ N (`loads`, seed 457). A replica was resumed and paused at one instant, and answered its backlog between. Fixed in 8d186f8.

@@ -36,6 +36,9 @@ The first version ran on a slightly older policy. Of 200 random schedules in eac
 The pair loses more than the depth. Its two caps' slices on a server differ by a few percent, because each is reported only when it has drifted, and the
 smaller one decides. Without lanes both estimators see the same packets at the same instants, so they happen to drift together. That is not mended.
 
+That is the lesser part, though. After its first second the pair loses 0.37%, of which 0.2% is the depth. Three fifths of its loss come in the first 250 ms:
+after 3 ms in a deep lane the estimate was 5 MB/s of a true 234, and the slice was cut to nothing for 5 ms. Halving the depth gave 0.80% for 0.88%, and was not kept.
+
 ## What went wrong on the way
 
 | Symptom | Cause | Change |
