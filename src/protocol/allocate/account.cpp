@@ -107,6 +107,7 @@ void Account::replan(Instant now, std::vector<Stranded>& stranded) {
     plan = make_plan(now, stranded);
   }
   loaded_since_ = plan.is_loaded ? std::min(loaded_since_, now) : kNever;
+  hand_over(now, plan);
   carry_out(now, plan);
   advise(now, plan);
   if (defaults_stand_) retire_idle(now);
@@ -222,10 +223,12 @@ Plan Account::make_plan(Instant now, std::vector<Stranded>& stranded) {
     stranded_ += ledger_.charged(server);
     if (!fleet_.servers[server].gone) recoverable += ledger_.charged(server);
   }
+  Demand pooled = pooled_.demand();
+  if (now < handed_over_until_) pooled.rate = std::max(pooled.rate, handed_over_);
   const Plan plan = fleet_.planner(
       {.cap = rate_,
        .claims = claims_,
-       .pooled = pooled_.demand(),
+       .pooled = pooled,
        .asked = asked_.demand(),
        .capacity = std::max(0, kLedgerLimit - stranded_),
        .overdraft = ledger_.overdraft(),
@@ -248,6 +251,18 @@ Plan Account::make_plan(Instant now, std::vector<Stranded>& stranded) {
   }
   recoverable_ = recoverable;
   return bounded(plan, claims_.size());
+}
+
+// A flow that loses its slice of a full cap stops being reported before the pool has measured it.
+void Account::hand_over(Instant now, const Plan& plan) {
+  if (!plan.fairness.full) return;
+  double rate = 0;
+  for (std::size_t i = 0; i < claims_.size(); ++i) {
+    if (claims_[i].slice > 0 && plan.slices[i].share == 0) rate += claims_[i].demand.rate;
+  }
+  if (rate == 0) return;
+  handed_over_ = rate + (now < handed_over_until_ ? handed_over_ : 0);
+  handed_over_until_ = now + tuning::kHandOver;
 }
 
 // Gives every server a claim, so that its default slice can be cut like any other.

@@ -84,6 +84,7 @@ class Account {
   void erase(std::size_t place);
   [[nodiscard]] Plan make_plan(Instant now, std::vector<Stranded>& stranded);
   void recall_defaults(Instant now);
+  void hand_over(Instant now, const Plan& plan);
   void carry_out(Instant now, const Plan& plan);
   void advise(Instant now, const Plan& plan);
   void advise(Instant now, ServerIndex server, bool slice_is_all);
@@ -106,6 +107,8 @@ class Account {
   DemandEstimator asked_;
   Duration round_trip_{};
   Instant refused_at_ = kLongAgo;  // A server that is near.
+  double handed_over_ = 0;         // The demand of flows that have just lost their slices.
+  Instant handed_over_until_ = kLongAgo;
   double train_bytes_ = 0;
   std::array<Instant, 3> huge_at_{kLongAgo, kLongAgo, kLongAgo};  // The last such trains, oldest first.
   Share planned_pool_ = 0;

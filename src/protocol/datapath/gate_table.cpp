@@ -144,6 +144,7 @@ std::vector<Holding> GateTable::holdings(Instant now) {
     const bool is_busy =
         gate->told.rate > 0 || gate->demand.rate() > bytes_per_second(ladder_.even, allowance.cap());
     gate->told = {};
+    gate->unasked_demand = 0;
     if (!gate->has_own_slice && !is_busy && allowance.owed(now) == 0 && gate->tokens_paid_by <= now) continue;
     holdings.push_back({.report = tell(*gate, is_busy),
                         .has_own_slice = gate->has_own_slice,

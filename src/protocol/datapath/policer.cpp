@@ -84,7 +84,7 @@ Decision Policer::offer(Instant now, QueueKey key, const Path& path, const Packe
     const bool wanted = gate.slice_is_all ? precedence.priority == Priority::kLight
                                           : !meets_full(path) || excess < (sparing ? tuning::kSparingTimesFair
                                                                                    : tuning::kAskedTimesFair);
-    const bool asks = wanted || now >= gate.asked_at + tuning::kAskAnyway;
+    const bool asks = wanted || now >= gate.asked_at + (sparing ? tuning::kAskAnyway : tuning::kThinAskGap);
     if (!asks || !gates_.has_pool()) refuser = &gate;
   }
   if (refuser != nullptr) {
