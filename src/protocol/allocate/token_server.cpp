@@ -26,7 +26,14 @@ void TokenServer::ask(Instant now, ServerIndex server, AskId id, const Ask& ask,
       return fleet_.send(now, server, Answer{.ask = id, .refuser = static_cast<std::uint8_t>(i)});
   }
   const auto queue = pools[0]->shaper().has_queue() ? queues_.find(key) : queues_.end();
-  for (std::size_t i = 0; i < pools.size(); ++i) waiter.places[i] = pools[i]->shaper().join(now, ask.bytes);
+  Duration wait{};
+  for (Account* const pool : pools) wait = std::max(wait, pool->shaper().wait(now, pool->shaper().rate()));
+  for (std::size_t i = 0; i < pools.size(); ++i) {
+    Shaper& shaper = pools[i]->shaper();
+    waiter.postponed[i] = wait > shaper.wait(now, shaper.rate()) + shaper.limits().queue;
+    waiter.places[i] = shaper.join(now, ask.bytes);
+    if (waiter.postponed[i]) shaper.postpone(ask.bytes);
+  }
   // A busy owner's timers come late.
   if (queue != queues_.end()) {
     queue->second.waiters.push_back(waiter);
@@ -76,10 +83,17 @@ Instant TokenServer::serve(Instant now, const Pools& pools, const Waiter& waiter
   const ServerView& server = fleet_.servers[waiter.server];
   const bool in_session = server.session == waiter.key.first;
 
+  const auto leave = [&] {
+    for (std::size_t i = 0; i < pools.size(); ++i) {
+      if (waiter.postponed[i]) pools[i]->shaper().resume(waiter.bytes);
+    }
+    return now;
+  };
+
   std::size_t slowest = 0;
   if (in_session && may_have_tokens(server) && now <= waiter.deadline) {
     const Instant turn = try_lend(now, pools, waiter, slowest);
-    if (turn == now) return now;
+    if (turn == now) return leave();
     pools[slowest]->note_wait();
     // The pool's share changes under a queue, which looks again now and then.
     return std::min(turn,
@@ -87,7 +101,7 @@ Instant TokenServer::serve(Instant now, const Pools& pools, const Waiter& waiter
   }
   for (Account* const pool : pools) pool->shaper().withdraw(waiter.bytes);
   if (in_session) fleet_.send(now, waiter.server, Answer{.ask = waiter.key.second});
-  return now;
+  return leave();
 }
 
 Instant TokenServer::try_lend(Instant now, const Pools& pools, const Waiter& waiter, std::size_t& slowest) {

@@ -40,6 +40,7 @@ class TokenServer {
     Instant since;
     Instant deadline = kLongAgo;
     std::array<Shaper::Place, kMostCaps> places{};
+    std::array<bool, kMostCaps> postponed{};
   };
   struct Queue {
     Pools pools;

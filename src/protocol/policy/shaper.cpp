@@ -42,8 +42,9 @@ Fit Shaper::fit(Instant now, const Meter& meter, std::uint32_t bytes, Precedence
       static_cast<std::uint64_t>(std::max<double>(bytes, std::min(limits_.lump, tuning::kFullPacket)));
   const auto fits = [&](double kept, Duration more = {}) {
     return backlog + kept * reserve <= ahead + rate_ * to_seconds(queue + more) &&
-           meter.guard_allows(now + queue + more + held_up,
-                              price_.of(queued_ + needed + static_cast<std::uint64_t>(kept * reserve)));
+           meter.guard_allows(
+               now + queue + more + held_up,
+               price_.of(queued_ - postponed_ + needed + static_cast<std::uint64_t>(kept * reserve)));
   };
   if (precedence.priority == Priority::kLight)
     return fits(0, tuning::kLightQueue) ? Fit::kRoom : Fit::kNoRoom;

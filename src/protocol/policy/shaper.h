@@ -54,6 +54,10 @@ class Shaper {
 
   Place join(Instant now, std::uint32_t bytes);
 
+  // Bytes that have joined but wait far longer for another cap take none of the guard's room before then.
+  void postpone(std::uint32_t bytes) { postponed_ += bytes; }
+  void resume(std::uint32_t bytes) { postponed_ -= bytes; }
+
   // When to try to pay for a packet that has joined; kNever if the share will not do as it is.
   [[nodiscard]] Instant turn(Instant now, const Meter& meter, Place place, std::uint32_t bytes) const;
 
@@ -87,7 +91,8 @@ class Shaper {
   Instant lead_at_ = kLongAgo;
   Instant sent_until_ = kLongAgo;  // Keeps packets that were held up from leaving in one large burst.
   Instant spread_until_ = kLongAgo;
-  std::uint64_t queued_ = 0;  // Bytes that have joined and not left.
+  std::uint64_t queued_ = 0;     // Bytes that have joined and not left.
+  std::uint64_t postponed_ = 0;  // Of those.
 };
 
 }  // namespace tidegate
