@@ -215,7 +215,7 @@ Plan Account::make_plan(Instant now, std::vector<Stranded>& stranded) {
     claim.slice = ledger_.granted(server);
     claim.has_own_slice = ledger_.is_listed(server);
     claim.reach = fleet_.servers[server].lapsed ? Reach::kSilent : fleet_.servers[server].reach;
-    claim.round_trip = fleet_.servers[server].usual_round_trip;
+    claim.round_trip = fleet_.servers[server].sound_round_trip;
     if (!vouched && claim.reach != Reach::kSilent) claim.reach = Reach::kFar;
     holders_[i].speaks_for_itself = claim.speaks_for_itself();
     if (!claim.has_own_slice) unclaimed -= terms.default_slice;

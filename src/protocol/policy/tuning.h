@@ -140,6 +140,9 @@ inline constexpr std::size_t kMostFramesInFlight = 24;
 inline constexpr Duration kAcknowledgementDelay = 8ms;  // Most find a frame to ride on sooner.
 inline constexpr Duration kOverdue = 20ms;   // Beyond a slow round trip, a server counts as not answering.
 inline constexpr Duration kLossMemory = 5s;  // Frames are sent twice for this long: a repeat comes too late.
+inline constexpr double kFailingLoss = 0.035;  // A server is shaky if it loses this part...
+inline constexpr double kLossFrames = 64;      // ...of about so many frames.
+inline constexpr double kSoundLoss = 0.005;    // With more, its distance earns it no slice.
 inline constexpr Duration kKnockGap = 10ms;
 
 }  // namespace tidegate::tuning

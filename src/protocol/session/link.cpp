@@ -67,6 +67,11 @@ void Link::receive(Instant now, const wire::SliceFrame& frame, Deliver deliver) 
   acknowledge_by(frame.repeated() || sequence > delivered_ + 1 ? now : now + tuning::kAcknowledgementDelay);
   if (sequence <= delivered_ || sequence > delivered_ + kWindowFrames) return;
   if (frame.repeated()) lossy_until_ = now + tuning::kLossMemory;
+  if (!early_.contains(sequence)) {
+    // One outage counts once, however many frames it took.
+    const bool is_loss = !std::exchange(was_repeated_, frame.repeated()) && frame.repeated();
+    loss_ += ((is_loss ? 1 : 0) - loss_) / tuning::kLossFrames;
+  }
   if (sequence > delivered_ + 1) {
     if (early_.empty()) stalled_at_ = now;
     early_.try_emplace(sequence, frame.batch());

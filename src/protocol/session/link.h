@@ -8,6 +8,7 @@
 #include <optional>
 
 #include "base/time.h"
+#include "policy/tuning.h"
 #include "wire/slice.pb.h"
 
 namespace tidegate {
@@ -56,6 +57,12 @@ class Link {
 
   [[nodiscard]] Duration round_trip() const { return round_trip_; }
 
+  // Whether so many of the other end's frames are lost, even when sent twice, that the stream keeps stalling.
+  [[nodiscard]] bool is_failing() const { return loss_ > tuning::kFailingLoss; }
+
+  // Whether it has gone without such a loss for a while. A new link has yet to show that.
+  [[nodiscard]] bool is_sound() const { return loss_ < tuning::kSoundLoss; }
+
   // Nearly every round trip is shorter.
   [[nodiscard]] Duration slow_round_trip() const { return round_trip_ + 4 * spread_; }
 
@@ -94,6 +101,8 @@ class Link {
   std::optional<Heard> heard_;
   Instant acknowledge_at_ = kNever;
   Instant lossy_until_ = kLongAgo;
+  double loss_ = 1 / tuning::kLossFrames;  // The part of recent frames that the stream had to wait for.
+  bool was_repeated_ = false;
 };
 
 }  // namespace tidegate

@@ -100,7 +100,8 @@ void Owner::judge_reach(Instant now, ServerIndex server) {
   Peer& peer = peers_[server];
   const Link& link = *peer.link;
   const bool overdue = now >= link.overdue_at();
-  if (now > peer.overdue_since + tuning::kLongSilence) peer.shaky_until = now + tuning::kShakyTime;
+  if (now > peer.overdue_since + tuning::kLongSilence || link.is_failing())
+    peer.shaky_until = now + tuning::kShakyTime;
   peer.overdue_since = overdue ? std::min(peer.overdue_since, now) : kNever;
 
   const bool serving = peer.live && is_open();
@@ -112,7 +113,7 @@ void Owner::judge_reach(Instant now, ServerIndex server) {
   Reach reach = now < peer.shaky_until ? Reach::kShaky : Reach::kNear;
   if (too_far) reach = Reach::kFar;
   if (overdue || !serving) reach = Reach::kSilent;
-  servers[server].usual_round_trip = link.round_trip();
+  servers[server].sound_round_trip = link.is_sound() ? link.round_trip() : 0s;
   servers[server].round_trip = link.slow_round_trip();
   if (std::exchange(servers[server].reach, reach) != reach)
     accounts_.for_each_claimed_by(now, server, [](Account& account) { account.touch(); });
