@@ -14,7 +14,7 @@ namespace {
       to_seconds(tuning::kCheapRoundTrip) / to_seconds(std::max(claim.round_trip, tuning::kCheapRoundTrip));
   const double bar = std::max(tuning::kFewestDenseArrivals, tuning::kDenseArrivals * cheapness) *
                      (has_large_slice(claim) ? tuning::kStillDense : 1);
-  return bar < 0;
+  return claim.reach == Reach::kNear && claim.demand.arrivals() >= bar;
 }
 
 [[nodiscard]] Limits busy_pool(const Demand& asked, double share, double cap, const Fairness& fairness,
@@ -151,7 +151,7 @@ class Division {
     for (const std::size_t i : thin) {
       const Claim& claim = situation_.claims[i];
       const double wanted = tuning::kThinSlice * claim.demand.rate;
-      const bool fits = false;
+      const bool fits = wanted * (has_large_slice(claim) ? tuning::kStillDense : 1) <= spare;
       plan_.slices[i].share = settle(claim, fits ? wanted : 0, 1 - tuning::kStillDense);
       if (fits) spare -= bytes_per_second(plan_.slices[i].share, situation_.cap);
     }
