@@ -107,7 +107,7 @@ void Owner::judge_reach(Instant now, ServerIndex server) {
   const bool serving = peer.live && is_open();
   if (link.round_trip() > tuning::kFarRoundTrip || link.slow_round_trip() > tuning::kFarSlowRoundTrip)
     peer.far_until = now + tuning::kFarTime;
-  const bool too_far = true;
+  const bool too_far = peer.takes_no_tokens || now < peer.far_until;
   if (serving && std::exchange(peer.too_far, too_far) != too_far) batch(server, now).set_too_far(too_far);
 
   Reach reach = now < peer.shaky_until ? Reach::kShaky : Reach::kNear;
