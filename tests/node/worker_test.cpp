@@ -198,15 +198,15 @@ TEST(Worker, DropsAFullCapsExcessByItselfAndSparesALightAddress) {
 }
 
 TEST(Worker, PassesLongPacketsBesideAFloodOfShortOnesOnAThinSlice) {
-  for (const bool control_lags : {false, true}) {
+  for (const auto& [lags, cut_after] : {std::pair(false, 0ms), {true, 0ms}, {false, 200ms}, {true, 200ms}}) {
     Server server(1);
     Fairness fairness{.full = true};
     fairness.chances[0] = {key_of(packet_to(1, 0).destination), 0.06F};
     server.make_full(fairness);
     Plane plane(server.coordinator.worker(0));
     const auto flood = [&](Duration span) { play(server, plane, span, std::vector(5, packet_to(1, 64))); };
-    if (control_lags) make_control_lag(server, plane);
-    flood(200ms);
+    if (lags) make_control_lag(server, plane);
+    flood(cut_after);
     std::ignore = server.gates().grant(server.now, kIn, kWholeCap / 3000, server.now, false);
     flood(300ms);
     plane.passed_bytes = {};
@@ -214,22 +214,23 @@ TEST(Worker, PassesLongPacketsBesideAFloodOfShortOnesOnAThinSlice) {
       play(server, plane, 100us, {packet_to(1, 1500, 2)});
       flood(20ms);
     }
-    EXPECT_EQ(server.gates().find(kIn)->allowance.is_lent(), control_lags);
-    EXPECT_EQ(plane.passed_bytes[2], 50 * 1500) << "control lags: " << control_lags;
+    EXPECT_EQ(server.gates().find(kIn)->allowance.is_lent(), lags);
+    EXPECT_EQ(plane.passed_bytes[2], 50 * 1500) << "control lags: " << lags;
     EXPECT_GT(plane.passed_bytes[1] + plane.passed_bytes[2], 0.97 * 1e9 / 3000);
   }
 }
 
 TEST(Worker, DoesNotIdleBehindAHeldPacketThatItsLaneCannotTake) {
   Server server(1);
-  server.make_full({.others = 0.1F, .full = true});
+  server.gates().set_pool_far(true);  // So that the queue outlasts the opening of the lane.
+  Fairness fairness{.full = true};
+  fairness.chances[0] = {key_of(packet_to(1, 0).destination), 0.06F};
+  server.make_full(fairness);
   std::ignore = server.gates().grant(server.now, kIn, kWholeCap / 3000, server.now, false);
   Plane plane(server.coordinator.worker(0));
   const std::vector flood(5, packet_to(1, 64));
-  play(server, plane, 300ms, flood);
-  play(server, plane, 20ms, {});
-  play(server, plane, 100us, {packet_to(1, 9000), packet_to(1, 9000), packet_to(1, 9000)});
   make_control_lag(server, plane);
+  play(server, plane, 100us, std::vector(20, packet_to(1, 6000, 2)));
   play(server, plane, 100ms, flood);
   plane.passed_bytes = {};
   play(server, plane, 100ms, flood);
