@@ -218,7 +218,10 @@ TEST_F(TransportTest, KeepsABoundedBacklogAndStillServesLeases) {
   }
   left->send(kRight, lease_message());
   left->flush();
-  loop.run_once(local_now() + 20s);
+  // A busy kernel may deliver the last datagrams after their sender has returned.
+  const Instant end = local_now() + 20s;
+  while (arrivals.size() + right->counters().messages_shed < 1 + 20'000 - 16'384 && local_now() < end)
+    loop.run_once(end);
   EXPECT_EQ(right->counters().messages_shed, 20'000 - 16'384);
   ASSERT_EQ(arrivals.size(), 1);
   EXPECT_TRUE(arrivals[0].message.has_lease());
