@@ -1,0 +1,64 @@
+# The old core and the new one at peak
+
+The peak workload on the reference region for 20 s, on real processes. Each set ran on a 32-core AMD EPYC virtual machine, with the two commits in turn on the same seeds.
+A cell gives the runs in the order of their seeds. `9ece5ab` was not timed.
+
+## Seeds 9301 to 9303
+
+| figure | `39e22d0` | `15ba294` |
+| --- | --- | --- |
+| shortfall, % | 0.037, 0.045, 0.032 | 0.138, 0.140, 0.138 |
+| of the worst busy group, % | | 1.84, 0.99, 1.24 |
+| the emptiest second, % | 97.97, 98.16, 96.80 | 97.08, 95.66, 95.66 |
+| loss under the cap, % | | 0.008, 0.007, 0.008 |
+| unfairness, points | | 46, 26, 19 |
+| recovery p99, ms | 1,026, 1,029, 324 | 2,930, 4,504, 626 |
+| delay of smooth caps p99, ms | | 11.3, 31.7, 12.5 |
+| control traffic, MB/s | 1.7 | 6.8 to 7.0 |
+| the busiest allocator, cores | 0.36 | 1.3 |
+
+## Seeds 9401 to 9403
+
+    scripts/bench peak --seconds 20 --seed SEED --program PROGRAM
+
+`4fd3076` wrote the scenarios and audited both. The host was contended: in each run of about 34 s, the 32 virtual cores waited for real ones for 56 to 122 s in all.
+Both cores did worse than in the first set. Seeds, commit and host all changed, so these runs cannot say how much each accounts for.
+
+| figure | `39e22d0` | `4fd3076` |
+| --- | --- | --- |
+| the cores' wait for the host, s | 122, 56, 92 | 94, 88, 114 |
+| promises | **floor broken**, held, held | all held |
+| the emptiest second, % | 89.19, 92.50, 94.60 | 94.80, 93.95, 93.40 |
+| the fullest strict second, % | 100.8 in each | 100.2 in each |
+| the fullest loose second, % | 100.9, 105.7, 106.8 | 100.2 in each |
+| shortfall, % | 0.271, 0.142, 0.099 | 0.199, 0.530, 0.230 |
+| of the worst busy group, % | 2.14, 2.00, 2.17 | 1.90, 2.53, 1.67 |
+| loss under the cap, % | 0.004, 0.002, 0.003 | 0.018, 0.267, 0.015 |
+| delay of smooth caps p50, ms | 2.0, 1.3, 1.5 | 3.6, 2.7, 4.1 |
+| the same at p99 | 238, 225, 164 | 72, 56, 57 |
+| of the worst busy smooth cap, p99 | 279, 270, 279 | 213, 197, 221 |
+| of lumpy caps that are full, p99 | 262, 270, 270 | 242, 238, 221 |
+| of lumpy caps under 90%, p99 | 78, 72, 74 | 18, 22, 20 |
+| packets that waited too long | 0, 0, 0 | 0, 1 (300.7 ms), 0 |
+| unfairness, points | 33, 34, 32 | 15.2, 8.8, 10.5 |
+| recovery p99, ms | 2,746, 1,752, 1,172 | 7,810, 4,838, 6,523 |
+| slice and demand entries a second | 8,315, 7,425, 9,077 | 7,381, 7,673, 6,974 |
+| token requests a second, thousands | 24, 19, 19 | 261, 197, 242 |
+| control traffic, MB/s | 1.91, 1.75, 1.74 | 7.13, 6.76, 6.78 |
+| the busiest allocator, cores | 0.55, 0.46, 0.43 | 1.34, 1.23, 1.28 |
+| CPU time of all nodes, s | 168, 165, 156 | 254, 246, 248 |
+| the largest server; allocator, MB | 43; 124 | 54; 128 |
+
+In this set the new core cut the p99 delay of smooth caps and the unfairness to about a third, and held the floor where the old one broke it.
+It paid with slower recovery, a higher median delay, more loss under the cap, more shortfall in two runs of three, four times the control traffic and half as much CPU time again.
+
+## Rehearsals that the machine did not carry
+
+96 servers of `99f7786`, on seeds 9411 and 9412. [The manual](../docs/performance.md#at-true-rates) has the three that it carried.
+
+| rate | packets that the harness skipped | the emptiest second | shortfall | the servers' cores |
+| --- | --- | --- | --- | --- |
+| 400 Gbps | 57% | 39.9% | 25.6% | 29.5 |
+| 100 Gbps | 11% | 67.4% | 5.8% | 26.3 |
+
+The other four promises held in both.
