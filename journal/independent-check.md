@@ -94,9 +94,10 @@ throughout. They waive only the floor, which the manual does not promise then. T
 | 11 | **The strict cap, 151%,** until the cut was healed. A server without a lease passed an `unlimited` direction for ever, and the group was given a cap meanwhile | cda3a63 | Fixed in 2ab1a5c. The simulator gave 150% before and 100.1% after |
 | 12 | **The floor, 72 to 85%.** After a gap of 30 ms and a burst, a cap on dense slices passed nothing for 280 ms | 5543bdf, cda3a63 | Not seen after dddde45, which mended a queue that blocked for that long |
 | 13 | One packet overtook a held one of its flow as its cap became `unlimited` | 1f85dc2 | Not seen since workers keep their own lines. No fix was aimed at it |
-| 14 | **90% of cap ÷ N in single seconds,** 85.6% on 16 servers with Poisson arrivals. With no pool the queue is about 150 ms, so a lull idles the share. The mean held | b3167fd on | **Open** at 899fd9e. A queue of 24 lumps gave 91.2% on that seed, in one run |
-| 15 | Single packets without a cap are lost on headless servers, up to 13 of about 80,000. Probably their batch is cancelled at another packet's deadline | b3167fd on | That cause is mended in 8d84909; not run again |
+| 14 | **90% of cap ÷ N in single seconds,** 85.6% on 16 servers with Poisson arrivals. With no pool the queue is about 150 ms, so a lull idles the share. The mean held | b3167fd on | **Open.** The longer queue of ab2448e raised it to 87.5% on 24 servers, where that is a packet or two. The queue is now at its limit |
+| 15 | Single packets without a cap are lost on headless servers, up to 13 of about 80,000. Probably their batch is cancelled at another packet's deadline | b3167fd on | That cause is mended in 8d84909. None was lost at 15f069b |
 | 16 | Trains worth over 300 ms of cap ÷ N get 85 to 89% of it without allocators | cda3a63 | The manual now states that limit, and the checker only prints the figure |
+| 17 | **The floor, 86.8%,** one second after every server's path got 10 ms of delay, 5 ms of jitter and 2% loss | 15f069b | **Open**, and not traced. Other packets took at most 9 ms, so the host is no excuse. ddea178 changed who has a slice on such paths, and may be the cause |
 
 The simulator's auditor also held a leased server to cap ÷ N (`loads`, seed 457). A replica was resumed and paused at one instant, and answered its backlog between. Fixed in 8d186f8.
 
@@ -130,9 +131,13 @@ All were on one machine, with 4.4 to 7.4 million packets a region. A row for sev
 | 899fd9e | `paths`, seed 31701 | 8 | 100.20% | 91.2% | | held |
 | 899fd9e | `fleet`, seed 31702 | 8 | 100.20% | 94.1% | 94.3% | held |
 | 899fd9e with the longer queue | `outages`, seed 31403 | 16 | 100.20% | 96.8% | 91.2% | 15; one hold of 312 ms, starved |
+| 15f069b | `nodes`, seed 52701 | 12 | 100.20% | 96.4% | | held |
+| 15f069b | `paths`, seed 52702 | 16 | 100.20% | **86.8%** | | 17 |
+| 15f069b | `outages`, seed 52703 | 24 | 100.20% | 95.7% | **87.5%** | 14, in 7 places of 3,940 server-seconds |
+| 15f069b | `fleet`, seed 52704 | 8 | 100.20% | 92.0% | 95.5% | held |
+| 15f069b | random, seed 52705 | 12 | 100.20% | 94.2% | 104.7% | held |
 
-No write was lost or answered without a majority, every history was linearizable, no excess lasted 3 s, and no server without a lease passed cap ÷ N. The floor has not been
-shown on over 16 servers, as the host never had the cores to spare.
+No write was lost or answered without a majority, every history was linearizable, no excess lasted 3 s, and no server without a lease passed cap ÷ N. The rows for 15f069b are one run of `--whole`, on a host with little else to do.
 
 ## The last check of the old core
 

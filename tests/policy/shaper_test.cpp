@@ -79,5 +79,16 @@ TEST_F(ShaperStory, AShareTooSmallForThePacketGivesItNoTurn) {
   EXPECT_EQ(shaper.turn(now, meter, place, kPacket), kNever);
 }
 
+TEST_F(ShaperStory, BytesThatWaitForAnotherCapLeaveTheGuardsRoomToOthers) {
+  constexpr std::uint32_t kTwoSeconds = 2000 * kPacket;
+  shaper.join(now, kTwoSeconds);
+  now += 2s;
+  EXPECT_EQ(fit(), Fit::kNoRoom);
+  shaper.postpone(kTwoSeconds);
+  EXPECT_EQ(fit(), Fit::kRoom);
+  shaper.resume(kTwoSeconds);
+  EXPECT_EQ(fit(), Fit::kNoRoom);
+}
+
 }  // namespace
 }  // namespace tidegate

@@ -103,5 +103,33 @@ TEST(Link, KeepsNothingOfAFrameFromFarAhead) {
   EXPECT_FALSE(flush(link, kStart).at(0).gap());
 }
 
+TEST(Link, FailsOnSteadyLossButNotOnOneOutage) {
+  Link link(1ms);
+  std::uint64_t sequence = 0;
+  const auto arrive = [&](int count, bool repeated) {
+    for (int i = 0; i < count; ++i) {
+      wire::SliceFrame frame;
+      frame.set_sequence(++sequence);
+      frame.set_repeated(repeated);
+      receive(link, kStart, {frame});
+    }
+  };
+  EXPECT_FALSE(link.is_sound());
+  arrive(200, false);
+  EXPECT_TRUE(link.is_sound());
+
+  arrive(20, true);
+  EXPECT_FALSE(link.is_sound());
+  EXPECT_FALSE(link.is_failing());
+
+  for (int i = 0; i < 10; ++i) {
+    arrive(9, false);
+    arrive(1, true);
+  }
+  EXPECT_TRUE(link.is_failing());
+  arrive(300, false);
+  EXPECT_TRUE(link.is_sound());
+}
+
 }  // namespace
 }  // namespace tidegate
