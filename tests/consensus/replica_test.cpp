@@ -134,6 +134,20 @@ TEST_F(ReplicaTest, ElectsAndWritesWhenEveryDiskIsSlow) {
   EXPECT_TRUE(writes(first));
 }
 
+TEST_F(ReplicaTest, ALoneCandidateWinsItsFirstVoteThoughDisksAreSlow) {
+  for (std::uint64_t seed = 1; seed <= 20; ++seed) {
+    World& world = begin({.seed = seed});
+    world.options().disk_time = 290ms;
+    world.filter = [&](NodeId from, NodeId, const Message& message) {
+      return !message.has_vote() || from == a(first);
+    };
+    const auto term = world.replica(first).status().term;
+    world.kill(a(leader));
+    ASSERT_TRUE(world.run_until([&] { return world.leader().has_value(); }, 20s)) << seed;
+    EXPECT_EQ(world.replica(first).status().term, term + 1) << seed;
+  }
+}
+
 TEST_F(ReplicaTest, ElectsSoonAfterASpellOfFailedVotes) {
   Duration worst{};
   for (std::uint64_t seed = 1; seed <= 100; ++seed) {

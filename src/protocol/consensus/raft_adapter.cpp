@@ -289,6 +289,11 @@ void RaftAdapter::tick(Instant now) {
   if (was_awaiting_sync_ && !log_.awaiting_sync()) {
     // Time spent on this replica's disk says nothing about the others.
     raft_->restart_election_timer(now);
+    // But a voter must sync its vote too, and its disk may be as slow.
+    if (in_state(State::kCandidate) && sync_began_ < now) {
+      election_timeout_ = std::clamp(2 * (now - sync_began_), election_timeout_, kLongestElectionTimeout);
+      if (refused_in_ != log_.term()) raft_->set_election_timeout(election_timeout_);
+    }
     asked_at_ = now;
     for (auto& [to, message] : std::exchange(held_, {})) link_.to_replica(to, std::move(message));
   }
@@ -362,6 +367,7 @@ void RaftAdapter::after_step(Instant now) {
   const Duration patience = campaigns && refused_in_ != log_.term() ? election_timeout_ : kElectionTimeout;
   raft_->set_election_timeout(leads ? kContactTimeout : patience);
   was_awaiting_sync_ = log_.awaiting_sync() || !held_.empty();
+  sync_began_ = was_awaiting_sync_ ? std::min(sync_began_, now) : kNever;
 
   for (RaftOutput::Send& out : raft_->take_output().sends) {
     if (out.message.has_append()) fill_append(now, out);

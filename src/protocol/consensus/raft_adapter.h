@@ -117,6 +117,7 @@ class RaftAdapter {
   Term refused_in_ = 0;
   Instant asked_at_ = kLongAgo;
   Duration election_timeout_ = kElectionTimeout;
+  Instant sync_began_ = kNever;
 
   Term yielded_in_ = 0;
   Instant yielded_at_ = kLongAgo;
