@@ -109,3 +109,11 @@ its return, but one on a slow path that campaigned during the election can force
 
 Two replicas that are cut from each other elect, replicate and pass the restart gate through a third that reaches both. A leader whose majority rests on such a detour
 hands over to that third.
+
+## Votes on slow disks
+
+With every sync taking 287 ms and two replicas of three up, a candidate gave up before its voter had synced the vote. Its patience grew by half each term, so the election took over 4 s.
+One of the two had just restarted, and cannot serve without a leader, so traffic stopped (`loads`, seed 7002947). A candidate now waits twice as long as its own sync took, and that election takes 1.3 s.
+
+Over 100 seeds with 290 ms disks, the mean time to replace a killed leader fell from 5.9 s to 3.9 s. We had hoped for under 2 s. What is left is probably split votes, which were not mended,
+so a restart that meets slow disks and a dead replica can still stop traffic for seconds.

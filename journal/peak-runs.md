@@ -62,3 +62,24 @@ It paid with slower recovery, a higher median delay, more loss under the cap, mo
 | 100 Gbps | 11% | 67.4% | 5.8% | 26.3 |
 
 The other four promises held in both.
+
+## Seeds 9501 to 9503
+
+`3720c59` alone, by the same command, on a machine with little else to do. The figures are those of the first set, which suggests that the host caused the second set's.
+
+| figure | `3720c59` |
+| --- | --- |
+| promises | all held |
+| the emptiest second, % | 95.60, 97.31, 96.60 |
+| shortfall, % | 0.139, 0.113, 0.159 |
+| of the worst busy group, % | 1.15, 1.34, 1.24 |
+| loss under the cap, % | 0.006, 0.006, 0.005 |
+| delay of smooth caps p99, ms | 11.5, 11.3, 12.0 |
+| of the worst busy smooth cap, p99 | 92, 31, 53 |
+| unfairness, points | 31, 22, 26 |
+| recovery p99, ms | 4,043, 3,256, 1,079 |
+| control traffic, MB/s | 7.62, 7.24, 7.12 |
+| the busiest allocator, cores | 1.38, 1.32, 1.25 |
+
+Recovery lasts until the last short window under 90%, so one late dip makes it seconds long. In the first run, 40% of the loss came over a second after the traffic last changed.
+With no long queue, a stall of 10 ms is such a dip. The simulator, which has no stalls, gives 114 to 243 ms on [smaller workloads](core.md). We did not match dips to stalls one by one.
