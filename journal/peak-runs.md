@@ -65,7 +65,7 @@ The other four promises held in both.
 
 ## Seeds 9501 to 9503
 
-`3720c59` alone, by the same command, on a machine with little else to do. The figures are those of the first set, which suggests that the host caused the second set's.
+`3720c59` alone, by the same command, on a machine with little else to do. The figures are close to the first set's, which suggests that the host caused the second set's.
 
 | figure | `3720c59` |
 | --- | --- |
