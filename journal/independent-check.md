@@ -94,10 +94,11 @@ throughout. They waive only the floor, which the manual does not promise then. T
 | 11 | **The strict cap, 151%,** until the cut was healed. A server without a lease passed an `unlimited` direction for ever, and the group was given a cap meanwhile | cda3a63 | Fixed in 2ab1a5c. The simulator gave 150% before and 100.1% after |
 | 12 | **The floor, 72 to 85%.** After a gap of 30 ms and a burst, a cap on dense slices passed nothing for 280 ms | 5543bdf, cda3a63 | Not seen after dddde45, which mended a queue that blocked for that long |
 | 13 | One packet overtook a held one of its flow as its cap became `unlimited` | 1f85dc2 | Not seen since workers keep their own lines. No fix was aimed at it |
-| 14 | **90% of cap ÷ N in single seconds,** 85.6% on 16 servers with Poisson arrivals. With no pool the queue is about 150 ms, so a lull idles the share. The mean held | b3167fd on | **Open.** The longer queue of ab2448e raised it to 87.5% on 24 servers, where that is a packet or two. The queue is now at its limit |
+| 14 | **90% of cap ÷ N in single seconds,** 85.6% on 16 servers with Poisson arrivals. With no pool the queue is about 150 ms, so a lull idles the share. The mean held | b3167fd on | **Open.** The longer queue of ab2448e left 87.5% and 82.9% on 24 servers. The queue is now at its limit |
 | 15 | Single packets without a cap are lost on headless servers, up to 13 of about 80,000. Probably their batch is cancelled at another packet's deadline | b3167fd on | That cause is mended in 8d84909. None was lost at 15f069b |
 | 16 | Trains worth over 300 ms of cap ÷ N get 85 to 89% of it without allocators | cda3a63 | The manual now states that limit, and the checker only prints the figure |
-| 17 | **The floor, 86.8%,** one second after every server's path got 10 ms of delay, 5 ms of jitter and 2% loss | 15f069b | **Open**, and not traced. Other packets took at most 9 ms, so the host is no excuse. ddea178 changed who has a slice on such paths, and may be the cause |
+| 17 | **The floor, 86.8% and 88.3% in two runs of two,** one second after every server's path got 10 ms of delay, 5 ms of jitter and 2% loss | 15f069b | **Open**, and not traced. Other packets took at most 9 ms, so the host is no excuse. ddea178 changed who has a slice on such paths, and may be the cause |
+| 18 | **The strict cap, 101.48%.** A reachable server's clock stood still for about 150 ms. On waking it sent 35 packets of one train at once, 1.4% of a second of the cap | eebad5c | **Open.** Either they were one batch that had been admitted, or it used tokens that had run out for the owner. The pause was shorter than the short lease, so no notice awaited it. The record cannot tell which |
 
 The simulator's auditor also held a leased server to cap ÷ N (`loads`, seed 457). A replica was resumed and paused at one instant, and answered its backlog between. Fixed in 8d186f8.
 
@@ -136,8 +137,13 @@ All were on one machine, with 4.4 to 7.4 million packets a region. A row for sev
 | 15f069b | `outages`, seed 52703 | 24 | 100.20% | 95.7% | **87.5%** | 14, in 7 places of 3,940 server-seconds |
 | 15f069b | `fleet`, seed 52704 | 8 | 100.20% | 92.0% | 95.5% | held |
 | 15f069b | random, seed 52705 | 12 | 100.20% | 94.2% | 104.7% | held |
+| eebad5c | `nodes`, seed 52801 | 12 | **101.48%** | 92.7% | | 18 |
+| eebad5c | `paths`, seed 52802 | 16 | 100.20% | **88.3%** | | 17 |
+| eebad5c | `outages`, seed 52803 | 24 | 100.20% | 97.5% | **82.9%** | 14; two holds of 302 ms at most, while other packets took 21 ms |
+| eebad5c | `fleet`, seed 52804 | 8 | 100.20% | 94.8% | 96.0% | held |
+| eebad5c | random, seed 52805 | 12 | 100.20% | 96.8% | 91.6% | held |
 
-No write was lost or answered without a majority, every history was linearizable, no excess lasted 3 s, and no server without a lease passed cap ÷ N. The rows for 15f069b are one run of `--whole`, on a host with little else to do.
+No write was lost or answered without a majority, every history was linearizable, no excess lasted 3 s, and no server without a lease passed cap ÷ N. The rows for 15f069b and for eebad5c are one run of `--whole` each, on a host with little else to do.
 
 ## The last check of the old core
 
