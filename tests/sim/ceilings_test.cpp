@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "scenario/script.h"
+#include "sim/random_plan.h"
 #include "sim/simulation.h"
 
 namespace tidegate::sim {
@@ -49,6 +50,19 @@ TEST_F(Ceilings, HoldThroughAPartitionAndALostLeader) {
        {std::tuple(3s, "partition", "s0-1"), std::tuple(6s, "heal", ""), std::tuple(9s, "kill", "leader")})
     plan.scenario.events.push_back({at, scenario::parse_fault(action, target, "").value()});
   expect_every_promise();
+}
+
+TEST(RandomCeilings, AreReachedAndHeldThroughFaults) {
+  for (std::uint64_t seed = 0; seed < 3; ++seed) {
+    const Plan plan = random_plan(seed, Family::kCeilings);
+    const Outcome outcome = simulate(plan, {.traces = true});
+    EXPECT_GT(outcome.faults, 0) << seed;
+    EXPECT_TRUE(std::ranges::any_of(outcome.report.traces, [](const audit::Trace& trace) {
+      return trace.group == "tenant 100.66.0.0/28";
+    })) << seed;
+    for (const Violation& violation : outcome.violations)
+      EXPECT_TRUE(violation.check.find("floor") != std::string::npos) << seed << ": " << violation.detail;
+  }
 }
 
 }  // namespace

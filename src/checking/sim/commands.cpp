@@ -39,12 +39,15 @@ struct RunArguments {
   bool trace = false;
 };
 
+const std::map<std::string, Family> kFamilies{
+    {"storms", Family::kStorms}, {"loads", Family::kLoads}, {"ceilings", Family::kCeilings}};
+
 struct Schedules {
-  Family family = Family::kStorms;
+  std::string family = "storms";
   bool random_planner = false;
 
   [[nodiscard]] Plan plan(std::uint64_t seed) const {
-    Plan plan = random_plan(seed, family);
+    Plan plan = random_plan(seed, kFamilies.at(family));
     plan.conditions.random_planner = random_planner;
     return plan;
   }
@@ -133,8 +136,7 @@ void fuzz(const FuzzArguments& arguments) {
   fmt::print("{}{} failed\n", to_string(tally), failed);
   for (const auto& [check, seeds] : failures) fmt::print("{:>8} {}\n", seeds, check);
   if (failed == 0) return;
-  fmt::print("To see one again: tidegate sim replay {}{}SEED\n",
-             arguments.schedules.family == Family::kLoads ? "--family loads " : "",
+  fmt::print("To see one again: tidegate sim replay --family {} {}SEED\n", arguments.schedules.family,
              arguments.schedules.random_planner ? "--random-planner " : "");
   throw CLI::RuntimeError(kFailedCheck);
 }
@@ -172,14 +174,13 @@ void add_slowdown(CLI::App& command, const std::string& role, CodeTime& target) 
 }
 
 void add_schedules(CLI::App& command, Schedules& target) {
-  const auto store = [&target](const std::string& name) {
-    target.family = name == "loads" ? Family::kLoads : Family::kStorms;
-  };
   command
-      .add_option_function<std::string>("--family", store,
-                                        "storms: many faults. loads: hard traffic, with few faults or none")
-      ->default_str("storms")
-      ->check(CLI::IsMember({"storms", "loads"}));
+      .add_option(
+          "--family", target.family,
+          "storms: many faults. loads: hard traffic, with few faults or none. ceilings: addresses with "
+          "ceilings, through one storm")
+      ->capture_default_str()
+      ->check(CLI::IsMember(kFamilies));
   command.add_flag("--random-planner", target.random_planner,
                    "Divide the caps at random, and check no floor and no delay");
 }

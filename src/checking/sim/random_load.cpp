@@ -1,7 +1,9 @@
 // The customers of a random plan: their groups, their traffic and the changes that are made to them.
 #include <algorithm>
 #include <array>
+#include <ranges>
 
+#include "scenario/script.h"
 #include "sim/random_plan.h"
 
 namespace tidegate::sim {
@@ -24,6 +26,9 @@ constexpr double kSpellPackets = 4'000;
 // A group never loses its home address. The roamer is in one group after another, and at times in none.
 Address home_of(std::uint32_t group) { return Address::ipv4(0x6440'0001 + (group << 8U)); }
 constexpr Address kRoamer = Address::ipv4(0x6441'0001);
+
+constexpr Address tenant_address(std::uint32_t host) { return Address::ipv4(0x6442'0000 + host); }
+constexpr Address kTenant = tenant_address(0);
 
 Rate random_cap(Random& random) { return {one_of<std::uint64_t>(random, {10, 10, 10, 20, 40}) * kMbps}; }
 
@@ -132,6 +137,39 @@ void add_random_traffic(Random& random, Scenario& scenario) {
     add_moving_traffic(random, scenario, home_of(2), kOutsider, cap_of(2, Direction::kEgress));
   if (random.chance(0.5))
     add_moving_traffic(random, scenario, home_of(2), home_of(3), cap_of(3, Direction::kIngress));
+}
+
+void add_random_ceilings(Random& random, Scenario& scenario) {
+  const auto random_ceiling = [&] { return random.chance(0.25) ? kUnlimited : random_cap(random); };
+  for (scenario::Group& group : scenario.groups | std::views::drop(1)) {
+    for (const Prefix& member : group.members) {
+      if (random.chance(0.7)) group.ceilings.push_back({member, {random_cap(random), random_ceiling()}});
+    }
+  }
+
+  // Two addresses share the ceiling of a prefix. A third has none, and at times fills the group's cap.
+  const Rate ceiling{10 * kMbps};
+  const Rate cap = one_of(random, {ceiling, times(ceiling, 2), times(ceiling, 4), kUnlimited});
+  scenario.groups.push_back(
+      {.name = "tenant",
+       .limits = {.caps = {cap, cap}, .mode = random.chance(0.25) ? Mode::kLoose : Mode::kStrict},
+       .members = {{kTenant, 24}},
+       .ceilings = {{{kTenant, 28}, {ceiling, ceiling}}}});
+  const std::size_t first_row = scenario.rows.size();
+  const double load = random.between(1.2, 3);
+  for (const std::uint32_t host : {1U, 2U}) {
+    scenario.rows.push_back({.end = scenario.duration,
+                             .source = kOutsider,
+                             .destination = tenant_address(host),
+                             .rate = times(ceiling, load / 2),
+                             .bytes = one_of<std::uint16_t>(random, {1250, 1500}),
+                             .pacing = one_of(random, {Pacing::kEven, Pacing::kPoisson}),
+                             .servers = host == 1 ? scenario::server_range(0, scenario.servers)
+                                                  : random_carriers(random, scenario.servers)});
+  }
+  add_moving_traffic(random, scenario, kOutsider, tenant_address(100), ceiling);
+  if (random.chance(0.7)) return;
+  for (Row& row : scenario.rows | std::views::drop(first_row)) std::swap(row.source, row.destination);
 }
 
 }  // namespace tidegate::sim

@@ -26,16 +26,23 @@ Conditions random_conditions(Random& random) {
   return conditions;
 }
 
-Plan storms_plan(std::uint64_t seed) {
-  Random random(seed, 1);
-  const auto servers = static_cast<std::uint16_t>(seed % 1000 == 999 ? 96 : 4 + random.below(21));
-  const auto allocators = static_cast<std::uint16_t>(random.chance(0.15) ? 5 : 3);
-  Plan plan = plan_for({.servers = servers, .allocators = allocators, .seed = seed});
+// What every family draws first.
+Plan healing_plan(Random& random, scenario::Scenario region) {
+  Plan plan = plan_for(std::move(region));
   plan.conditions = random_conditions(random);
   plan.heals = true;
   plan.scenario.watched = {std::string(kProbeGroup)};
   if (random.chance(0.5)) plan.tolerated_dead = 0;
-  if (random.chance(0.5)) plan.max_servers = servers;  // The alone rate is then as large as it can be.
+  // The alone rate is then as large as it can be.
+  if (random.chance(0.5)) plan.max_servers = plan.scenario.servers;
+  return plan;
+}
+
+Plan storms_plan(std::uint64_t seed) {
+  Random random(seed, 1);
+  const auto servers = static_cast<std::uint16_t>(seed % 1000 == 999 ? 96 : 4 + random.below(21));
+  const auto allocators = static_cast<std::uint16_t>(random.chance(0.15) ? 5 : 3);
+  Plan plan = healing_plan(random, {.servers = servers, .allocators = allocators, .seed = seed});
   if (random.chance(0.6)) plan.snapshot_bytes = one_of<std::size_t>(random, {256, 1024, 4096});
   plan.callers = one_of(random, {0U, 2U, 3U, 3U, 4U});
   plan.time_between_calls = random_span(random, 60ms, 1s);
@@ -80,15 +87,10 @@ Plan loads_plan(std::uint64_t seed) {
   const std::uint32_t servers = random.chance(0.12)             ? 48 + random.below(49)
                                 : !stormy && random.chance(0.2) ? 1 + random.below(3)
                                                                 : 4 + random.below(21);
-  Plan plan = plan_for({.servers = static_cast<std::uint16_t>(servers),
-                        .allocators = static_cast<std::uint16_t>(random.chance(0.15) ? 5 : 3),
-                        .duration = scene == kMove ? 9s : 6s,
-                        .seed = seed});
-  plan.conditions = random_conditions(random);
-  plan.heals = true;
-  plan.scenario.watched = {std::string(kProbeGroup)};
-  if (random.chance(0.5)) plan.tolerated_dead = 0;
-  if (random.chance(0.5)) plan.max_servers = servers;
+  Plan plan = healing_plan(random, {.servers = static_cast<std::uint16_t>(servers),
+                                    .allocators = static_cast<std::uint16_t>(random.chance(0.15) ? 5 : 3),
+                                    .duration = scene == kMove ? 9s : 6s,
+                                    .seed = seed});
   plan.pause_patience = one_of<Duration>(random, {5ms, 200ms, 200ms});
 
   // A stream of its own, so that a new kind of fault leaves the other draws as they are.
@@ -102,9 +104,23 @@ Plan loads_plan(std::uint64_t seed) {
   return plan;
 }
 
+Plan ceilings_plan(std::uint64_t seed) {
+  Random random(seed, 4);
+  const auto servers = static_cast<std::uint16_t>(4 + random.below(21));
+  Plan plan = healing_plan(random, {.servers = servers, .allocators = 3, .duration = 10s, .seed = seed});
+  add_random_groups(random, plan.scenario);
+  add_short_storm(random, plan);
+  add_random_changes(random, plan.scenario);
+  std::ranges::stable_sort(plan.scenario.events, {}, &scenario::Event::at);
+  add_random_traffic(random, plan.scenario);
+  add_random_ceilings(random, plan.scenario);
+  return plan;
+}
+
 }  // namespace
 
 Plan random_plan(std::uint64_t seed, Family family) {
+  if (family == Family::kCeilings) return ceilings_plan(seed);
   return family == Family::kStorms ? storms_plan(seed) : loads_plan(seed);
 }
 

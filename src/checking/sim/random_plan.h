@@ -18,6 +18,8 @@ enum class Family : std::uint8_t {
   kStorms,
   // A few seconds of hard traffic beside the probe, on nodes whose code may take time. Half have a storm.
   kLoads,
+  // The customers of kStorms with ceilings on their addresses, through one storm of any kind of fault.
+  kCeilings,
 };
 
 // A region, its traffic and its faults. It ends with every fault repaired.
@@ -46,7 +48,13 @@ void add_short_storm(scenario::Random& random, Plan& plan);
 // The groups and the traffic. The probe is group 0.
 void add_scene(scenario::Random& random, Scene scene, scenario::Scenario& scenario);
 
-// ---- For both.
+// ---- The part that kCeilings adds to those.
+
+// Ceilings for some addresses of add_random_groups(), and one more group with an address that is over its
+// ceiling from start to end.
+void add_random_ceilings(scenario::Random& random, scenario::Scenario& scenario);
+
+// ---- For all.
 
 inline constexpr Address kOutsider = Address::ipv4(0xc633'6407);  // 198.51.100.7
 

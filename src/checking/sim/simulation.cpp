@@ -111,22 +111,28 @@ bool Simulation::come_up() {
 
 void Simulation::watch_busiest_caps(const ConfigMachine& state) {
   std::map<CapId, double> loads;
+  std::map<CapId, std::string> names;
   for (const scenario::Row& row : plan_.scenario.rows) {
     for (const auto& [address, direction] :
          {std::pair(row.source, Direction::kEgress), std::pair(row.destination, Direction::kIngress)}) {
       const GroupPtr group = state.find(address);
       if (!group) continue;
-      loads[cap_id(group->id, direction)] +=
-          static_cast<double>(row.rate.bits_per_second) * to_seconds(row.end - row.start) /
-          static_cast<double>(group->limits.cap(direction).bits_per_second);
+      const auto count = [&, way = direction](GroupId holder, const GroupLimits& limits,
+                                              const std::string& name) {
+        const CapId cap = cap_id(holder, way);
+        names.try_emplace(cap, describe({name, way}));
+        loads[cap] += static_cast<double>(row.rate.bits_per_second) * to_seconds(row.end - row.start) /
+                      static_cast<double>(limits.cap(way).bits_per_second);
+      };
+      count(group->id, group->limits, group->name);
+      if (const PlacedCeiling* const ceiling = group->ceiling_over(Prefix::single(address)))
+        count(ceiling->id, group->limits_of(*ceiling), group->name + " " + to_string(ceiling->member));
     }
   }
   std::vector<std::pair<CapId, double>> caps(loads.begin(), loads.end());
   std::ranges::stable_sort(caps, std::greater{}, &std::pair<CapId, double>::second);
   caps.resize(std::min(caps.size(), kLedgerCaps));
-  for (const auto& [cap, load] : caps) {
-    ledger_.watch(cap, describe({state.find(group_of(cap))->name, direction_of(cap)}));
-  }
+  for (const auto& [cap, load] : caps) ledger_.watch(cap, names.at(cap));
 }
 
 // Packets that reach a server at one instant make one batch.
