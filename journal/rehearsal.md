@@ -44,3 +44,17 @@ The 200 Gbps move is exempt, as its four servers are the point.
 
 On two cores with two spinning neighbours and a host load of 60 to 110, the small rehearsal missed the floor in four runs of ten, though no worker was 16 ms late.
 In each of the four, a control thread had waited for a core for 90 to 96% of a second. It now runs ahead of other work where it may, and the report gives its wait.
+
+## How verdicts are counted
+
+The harness counts packets and bytes for each row, server, verdict and step, in memory that outlives the server. The audit holds those counts to the definitions that it applies to single packets.
+
+| cap | step |
+| --- | --- |
+| ever offered half of itself, changed, or with traffic under a ceiling; or offered half of cap ÷ N, on a server that may lose its lease | 1 ms |
+| any other, whose verdicts can break no promise | 10 ms, or 100 ms under 5% of the cap |
+
+- A count does not say when in its step a packet passed. The line `Strict proof` lengthens the second by a millisecond and by the clocks' bound.
+- Added delay is the time for which the policer held a packet. The packets of one count are all taken to have waited as long as the first.
+- A packet is judged at the time when it was really offered, and the line `Harness` says how late that was. One that is 250 ms late is skipped. If over 0.1% are, the run is invalid.
+- Thin traffic passes through a server's control thread. If only the floor is missed, and such a thread waited for a core for three quarters of a second, the run is invalid.
