@@ -67,3 +67,9 @@ row as it is read, and leaving overlaps to the preview that finds them anyway, b
 Of 66 generated variants of a clean file, none was misread. Exponents and grouped thousands were refused at first; a
 spreadsheet writes 400 Gbps as `4E+11`, so both are now read where they have one meaning. The parser is strict about
 quotes below the header, because a quote left open in an ignored column would otherwise swallow the rows after it.
+
+## Imports in the record of changes
+
+An [import in stages](../docs/configuration.md#imports-and-restores), and every restore, has an entry with counts in the record of changes,
+and one for each group that it changed. If those are over 1,000 groups, or have over 40,000 members before and after
+together, it has only the first, which every `group=` lists. Hanging up before its switch calls it off.

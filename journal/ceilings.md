@@ -28,3 +28,16 @@ A replica replays the log of the last release with today's code. A command that 
 A backup holds serials, but a CSV file does not, and the file is what an operator reaches for after a bad `import --replace`. So replicas
 remember deleted groups. One that an import deleted gets its serial back from the next import. One that was deleted by name does not, as
 its name may go to another customer.
+
+## Under random faults
+
+Two scripted runs were all that took ceilings through faults in the simulator, and its check of the ledger watched only groups. It now watches ceilings too, and `sim fuzz --family ceilings` draws them at random.
+
+On `5b57040`, seeds 0 to 999 passed no cap and no ceiling; the fullest strict second was 100.20%. Three missed the floor of a cap that was itself offered huge trains (119, 202, 250). Five more missed it on a cap that was not:
+
+| seeds | cap | got | beside it |
+| --- | --- | --- | --- |
+| 155, 377, 441, 818 | a ceiling of 10 Mbps, with smooth traffic | 80 to 87% | Another address of its group of 20 Mbps got 8 to 10 Mbps, in trains of 80 or 180 kB |
+| 338 | a receiving group | 71% | Its sender's full egress cap also carried trains of 180 kB |
+
+In each, the packets also pay a cap that has huge trains. The auditor calls a miss one of huge trains only if the cap that missed has them, so it counts these as plain misses.

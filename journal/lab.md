@@ -87,3 +87,15 @@ Goodput in Mbps at 4217be8, for a strict cap of 100 Mbps on 8 servers, one run o
 | 20 ms | bbr | 1 | 95.9 | 96.9 | 99% | 96.3 | 100% |
 | 20 ms | bbr | 8 | 95.3 | 96.4 | 99% | 96.6 | 99% |
 | 20 ms | bbr | 64 | 96.9 | 96.4 | 101% | 95.8 | 101% |
+
+## What the peak workload holds
+
+| | |
+| --- | --- |
+| groups | caps of 10 to 400 Mbps (times `--cap-scale`), most of them small; 70% strict; heavy-tailed sizes; a tenth with IPv6, some with IPv4 prefixes |
+| demand | 30% of the bytes are for groups over their cap, 30% for those at 50-100% of it, and 34% for lighter ones. The rest is for the nine groups in ten, or more, that use under 1% of their cap |
+| placement | an active group is on one server to all, in up to four tiers of unequal load, and moves every 2 to 10 s (never, with `--steady`) |
+| packets | of the active groups' bytes, about 58% are Poisson, 28% even and 14% in trains of 5 to 20; lengths are `imix`, 576, 1250, 1500 and 9000 |
+
+The hard cases, from `gather` on in `tidegate lab cases`, have no fault in them, and draw their rates, sizes and counts from the seed. Every promise must hold in all but `trains`.
+A server that "falls silent" is paused, so that no closed socket gives it away, and is killed before it returns.

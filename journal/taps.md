@@ -42,3 +42,25 @@ A tap takes no faults from the lab. It would have had to run programs on the wor
   the fleet. The floor broke in all three.
 - Reloading the groups for each run. At 300,000 groups that took two to six minutes, against a run of 12 s. The lab now compares with
   an export first.
+
+## How the clocks' bound is found
+
+The hosts' clocks need not agree. Each tap asks the lab for its time 50 times a second, from before the traffic until after
+it, and moves its records to the lab's clock by a straight line through the quickest answers. The lab read its clock between
+each question and its answer, so in every 2 s the exchanges bound the line's error, however lopsided the path. The bound is
+about half the shortest round trip. It assumes that a clock keeps its rate for those 2 s, and while its host is cut off.
+
+No verdict allows for this error: windows are a full second. The report gives the sum of the two largest bounds, and the
+worst strict window if a second were shorter or longer by that much (`harness.taps` in `report.json`). The strict promise is **proved** only if
+`worst_strict_window_lengthened` is at most 1.01, and the line "Strict proof" says so. A run is invalid
+if the sum passes 10 ms, or if a tap's records do not arrive, so keep the taps running on hosts that you cut off, and heal
+the network by the end.
+
+The `--taps` port takes TCP and UDP, without authentication. A tap sends traffic only to addresses of its own host.
+
+## Delay on the way to a sink
+
+With `--sink`, packets that left their servers just over a second apart can arrive within a second. The lab
+therefore sends 100 probes a second through each server, from 192.0.2.253 to 192.0.2.254, which must be in no group.
+The bound is how much longer than the quickest probe 99.9% of them took at most. The windows of the upper bounds are
+shortened by it, and the report states it; the proof lengthens them by it instead. If it passes 10 ms, the run is invalid.

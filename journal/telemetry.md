@@ -82,3 +82,49 @@ The replicated record of changes has only summaries, and lists no members for a 
 addresses. So each replica logs the members that left and joined each group as it applies changes. One that was down has a
 hole in its log, and one that was cut off has late times, so all are asked: the answer is that of a replica without a hole that
 had seen the highest version by then. If every replica was down between then and the move, the best guess is used.
+
+## How `explain` adds up drops
+
+A server labels each drop by what it knows at the time. `explain` then adds up all servers for each second, and counts
+as **dropped below the cap** only as much as the cap had room for in that second. The rest is `over_cap`.
+In the middle of three or more seconds that were each offered more than the cap, a shortfall of over 3% counts as
+`slice_lag` whatever the servers said. Servers end their seconds a few milliseconds apart, so a peak can read about 1%
+high or low.
+
+The kernel does not say whose packets a full socket lost, so those bytes are an estimate: the group is taken to have
+lost the same share as the whole server. A packet between two groups counts only against the cap that refused it.
+
+## Missing data
+
+The answer has `"complete": false` and names each node whose part is lacking. The totals leave that part out, and
+`each_second_lacking` says in which seconds.
+
+| reason | meaning |
+| --- | --- |
+| `no_answer` | the node is down or cut off. A server's history is back when it is. A replica may be the one that knew of a stranded share |
+| `not_recorded` | the server was not running for all of that many seconds, or has lost its disk |
+| `removed` | the server has left the roster |
+| `averaged` | the server stalled, so its traffic is spread evenly over the stall |
+
+## Where the data lives
+
+Each server writes one line a second for each cap with traffic, and its talkers, to `telemetry.db` in its data directory, and keeps
+6 hours or 2 GiB of them. Nothing is sent until somebody asks. The replica that takes the call asks every node, waits
+at most 700 ms plus 30 ms for each minute asked about, and does not wait for those that it knows to be silent. It takes
+32 such calls at a time, and answers 429 beyond that.
+
+## Statements and books
+
+A server sums its seconds into **statements**: all that it forwarded between two seconds of one interval. It closes
+one every 10 s if it carries few groups, and less often if it carries many, at the latest when the interval ends. Every
+replica asks every server for its new statements and adds them to its own **book**, in the same transaction that
+records which seconds of that server the interval now covers. A statement for seconds that are already covered changes
+nothing, so no retry, restart or old disk can count a byte twice. Replicas compare books every 30 s, and take over an
+interval from a peer whose copy covers strictly more. `monitor_test` checks the books against the next hop, to the byte.
+
+## The region's clock
+
+Intervals follow a clock that the region keeps for itself. A starting node takes it from the running ones, and from
+then on counts monotonic time. Only a region that starts cold reads its wall clocks: it takes their median, but never a
+time before the last one on record. The region's clock then creeps towards the median of the allocators' wall clocks by
+at most 0.2%, which is three minutes a day. Set the allocators' clocks before you create a region.

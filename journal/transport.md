@@ -113,3 +113,10 @@ load had also fallen from about 27 to 15, and the two effects were not separated
 | share that memory | writing to a mapped file can wait for the disk, and nodes write their gauges in every round | a `memfd`, which commands reach through `/proc` |
 | keep a dead node's ports | passing it listening sockets would make a dead node accept connections | the keeper holds a bound TCP socket that never listens, and a UDP socket connected to itself |
 | leave no process behind | a list of process ids goes stale, and a killed `up` cleans nothing | nodes are children of a keeper with `PR_SET_PDEATHSIG`, and the keeper ends when `up`'s socket closes early |
+
+## The bounds of a control port
+
+A control message that is malformed or not authentic is dropped and counted. A control port keeps at most 256
+connections that have not shown the key, and one for each node that has. A node queues at most 16 MiB for one peer. An overloaded node
+serves leases and elections first. It queues at most 16,384 slice messages, and drops those that have waited 250 ms.
+While datagrams for dead neighbours fill its socket, it sends from another source port, so a dead peer costs only its own messages.
