@@ -147,6 +147,28 @@ TEST_F(RaftAdapterTest, AVoteLeavesOnlyOnceItIsOnDisk) {
   EXPECT_TRUE(sent[0].vote_result().granted());
 }
 
+TEST_F(RaftAdapterTest, AsksForVotesAtOnceButLeadsOnlyOnceItsOwnIsOnDisk) {
+  begin({members({0, 1, 2})});
+  while (!raft->is_candidate()) wait(1ms);
+  sent.clear();
+  raft->receive(now, 1, grant(kTerm + 1, true));
+  raft->receive(now, 1, grant(kTerm + 1, false));
+  ASSERT_EQ(sent.size(), 2);
+  EXPECT_TRUE(sent[0].has_vote() && sent[1].has_vote());
+  EXPECT_FALSE(raft->is_leader());
+  sync();
+  EXPECT_TRUE(raft->is_leader());
+}
+
+TEST_F(RaftAdapterTest, CountsNoVoteThatWasGivenForALongerLog) {
+  begin({members({0, 1, 2}), command(2)});
+  campaign();
+  Message stale = grant(log->term(), false);
+  set_position(stale.mutable_vote_result()->mutable_least_log(), {2, 3});
+  deliver(1, stale);
+  EXPECT_FALSE(raft->is_leader());
+}
+
 TEST_F(RaftAdapterTest, HelpsToReplaceASilentLeaderBeforeItsOwnTimeout) {
   begin({members({0, 1, 2})});
   deliver(2, append(kTerm, {1, 1}));

@@ -137,6 +137,7 @@ TEST_F(ReplicaTest, ElectsAndWritesWhenEveryDiskIsSlow) {
 TEST_F(ReplicaTest, ALoneCandidateWinsItsFirstVoteThoughDisksAreSlow) {
   for (std::uint64_t seed = 1; seed <= 20; ++seed) {
     World& world = begin({.seed = seed});
+    world.run_for(100ms);  // The only candidate must not lack an entry that is still on its way.
     world.options().disk_time = 290ms;
     world.filter = [&](NodeId from, NodeId, const Message& message) {
       return !message.has_vote() || from == a(first);
@@ -146,6 +147,40 @@ TEST_F(ReplicaTest, ALoneCandidateWinsItsFirstVoteThoughDisksAreSlow) {
     ASSERT_TRUE(world.run_until([&] { return world.leader().has_value(); }, 20s)) << seed;
     EXPECT_EQ(world.replica(first).status().term, term + 1) << seed;
   }
+}
+
+// Each write takes from 290 to 580 ms, and one may be under way as the leader dies.
+TEST_F(ReplicaTest, ReplacesALeaderWithinTwoSecondsAndOneTermOnSlowDisks) {
+  for (const int replicas : {3, 5}) {
+    Duration sum{};
+    Duration worst{};
+    for (std::uint64_t seed = 1; seed <= 100; ++seed) {
+      World& world = begin({.seed = seed, .replicas = replicas});
+      world.options().disk_time = 290ms;
+      if (seed % 2 == 0) std::ignore = world.submit(first);
+      world.run_for(seed * 3ms);
+      const auto term = world.replica(first).status().term;
+      world.kill(a(leader));
+      const Instant killed_at = world.now();
+      ASSERT_TRUE(world.run_until([&] { return world.leader().has_value(); }, 2s)) << seed;
+      sum += world.now() - killed_at;
+      worst = std::max(worst, world.now() - killed_at);
+      EXPECT_TRUE(writes(first)) << seed;
+      EXPECT_EQ(world.replica(first).status().term, term + 1) << seed;
+    }
+    std::cout << replicas << " replicas: mean " << sum / 100ms << " ms, worst " << worst / 1ms << " ms\n";
+  }
+}
+
+TEST_F(ReplicaTest, ACandidateWaitsForAVoterWhoseDiskIsSlowerThanItsOwn) {
+  World& world = begin();
+  const auto term = world.replica(first).status().term;
+  world.set_disk_fault(second, World::DiskFault::kStuck);
+  world.kill(a(leader));
+  world.run_for(2s);
+  world.set_disk_fault(second, World::DiskFault::kNone);
+  ASSERT_TRUE(world.run_until([&] { return world.leader().has_value(); }, 200ms));
+  EXPECT_EQ(world.replica(first).status().term, term + 1);
 }
 
 TEST_F(ReplicaTest, ElectsSoonAfterASpellOfFailedVotes) {

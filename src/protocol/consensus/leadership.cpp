@@ -254,10 +254,11 @@ void Leadership::reconfigure(Instant now, const Region& region) {
   }
 }
 
-// A slow disk is a reason to leave only if the others have committed without it.
+// A slow disk is a reason to leave only if the others have long since committed without it.
 void Leadership::watch_disk(Instant now) {
-  const bool stuck = !log_.disk_status().ok() || now - kDiskIsStuckAfter > log_.waiting_since();
-  if (stuck && raft_.commit_index() > log_.durable_index())
+  outrun_since_ = raft_.commit_index() > log_.durable_index() ? std::min(outrun_since_, now) : kNever;
+  const bool stuck = now - kDiskIsStuckAfter > std::max(log_.waiting_since(), outrun_since_);
+  if (stuck || (!log_.disk_status().ok() && outrun_since_ != kNever))
     transfer_leadership(now, "its disk is slow or failing");
 }
 

@@ -114,6 +114,7 @@ class Leadership {
   Index announced_settled_ = 0;
   Index awaited_commit_ = 0;
   Instant awaited_since_ = kNever;
+  Instant outrun_since_ = kNever;  // By the followers' disks.
   Instant reconfigure_at_;
   bool draining_ = false;  // No commands are appended, because the member list is about to change.
   Instant transferring_until_ = kLongAgo;

@@ -22,7 +22,7 @@ constexpr Duration kNextCampaignsAfter = 50ms;
 // heard one heartbeat fewer.
 constexpr Duration kLeaderStickiness = 85ms;
 
-// Slow disks or links can make a vote outlast the timeout, which then grows up to this. Only a candidate
+// Slow links can make a vote outlast the timeout, which then grows up to this. Only a candidate
 // waits that long: its repeated requests keep its voters waiting, and a late pre-vote still counts.
 constexpr Duration kLongestElectionTimeout = 1600ms;
 
@@ -241,6 +241,13 @@ void RaftAdapter::receive_vote(Instant now, NodeIndex from, Message message) {
     vote.set_disrupt_leader(true);
   }
   if (vote.pre_vote()) yield_to_better(now, from, position_of(vote.last()));
+  const bool repeated = vote.term() == log_.term() && log_.voted_for() == LibRaft::raft_id_of(from);
+  if (repeated && log_.awaiting_sync() && log_.disk_status().ok()) {
+    Message notice;
+    notice.mutable_vote_result()->set_term(log_.term());
+    notice.mutable_vote_result()->set_syncing(true);
+    link_.to_replica(from, std::move(notice));
+  }
   // libraft refuses to vote until it has read its own promotion, which may take this very vote.
   raft_->receive_as_voter(now, from, message);
 }
@@ -258,6 +265,13 @@ void RaftAdapter::receive_vote_result(Instant now, NodeIndex from, const Message
   const wire::RaftVoteResult& result = message.vote_result();
   // In any other state libraft reads the candidate's part of a union, and may take a pre-vote's term.
   if (!is_candidate() || result.term() >= kMaxCounter) return;
+  if (result.syncing()) {
+    if (in_state(State::kCandidate) && result.term() == log_.term() && refused_in_ != log_.term())
+      raft_->restart_election_timer(now);
+    return;
+  }
+  // It may answer an earlier process, which asked in this term with a log that it never synced.
+  if (result.granted() && log_.last() < position_of(result.least_log())) return;
   if (result.pre_vote() && result.granted() && now < yield_until_) return;
   // The vote may be split, so the other answers get only the plain timeout more.
   const bool refused = !result.pre_vote() && !result.granted() && result.term() == log_.term();
@@ -289,11 +303,9 @@ void RaftAdapter::tick(Instant now) {
   if (was_awaiting_sync_ && !log_.awaiting_sync()) {
     // Time spent on this replica's disk says nothing about the others.
     raft_->restart_election_timer(now);
-    // But a voter must sync its vote too, and its disk may be as slow.
-    if (in_state(State::kCandidate) && sync_began_ < now) {
-      election_timeout_ = std::clamp(2 * (now - sync_began_), election_timeout_, kLongestElectionTimeout);
-      if (refused_in_ != log_.term()) raft_->set_election_timeout(election_timeout_);
-    }
+    // The candidate that has its vote must sync too, and its disk may be as slow.
+    if (has_voted_for_another() && leader_term_ != log_.term() && now - sync_began_ > kElectionTimeout)
+      raft_->set_follower_timeout(std::min(2 * (now - sync_began_), kLongestElectionTimeout));
     asked_at_ = now;
     for (auto& [to, message] : std::exchange(held_, {})) link_.to_replica(to, std::move(message));
   }
@@ -374,11 +386,15 @@ void RaftAdapter::after_step(Instant now) {
     if (campaigns && out.message.has_vote()) {
       vote_requests_.emplace_back(out.to, out.message);
       asked_at_ = now;
+      // Unless they hear of it while this replica syncs, the others campaign too. It leads only once synced.
+      link_.to_replica(out.to, std::move(out.message));
+      continue;
     }
     if (out.message.has_vote_result()) {
       // A refused pre-vote echoes the candidate's term, which then never learns that it is behind.
       wire::RaftVoteResult& result = *out.message.mutable_vote_result();
       result.set_term(std::max(result.term(), log_.term()));
+      set_position(result.mutable_least_log(), std::max(log_.last(), min_log_));
     }
     send(out.to, std::move(out.message));
   }
@@ -422,6 +438,11 @@ void RaftAdapter::send(NodeIndex to, Message message) {
 bool RaftAdapter::is_sole_voter() const {
   const wire::MemberList members = log_.members(log_.last_index());
   return members.voters_size() == 1 && members.voters(0) == link_.self();
+}
+
+bool RaftAdapter::has_voted_for_another() const {
+  return in_state(State::kFollower) && log_.voted_for() != 0 &&
+         log_.voted_for() != LibRaft::raft_id_of(link_.self());
 }
 
 bool RaftAdapter::is_leader() const { return in_state(State::kLeader) && !log_.awaiting_sync(); }

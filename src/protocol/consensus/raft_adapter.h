@@ -15,8 +15,8 @@ namespace tidegate::consensus {
 // A replica that knows of no leader campaigns after between one and two of these.
 inline constexpr Duration kElectionTimeout = 100ms;
 
-// Elections and replication: libraft, with every workaround for its faults, and with no message leaving
-// before the term and vote behind it are on disk.
+// Elections and replication: libraft, with every workaround for its faults, and with no vote, append or
+// acknowledgement leaving before the term and vote behind it are on disk.
 //
 // libraft keeps only the terms of entries, so starting it afresh from the Log is cheap. That is how a
 // follower takes in a snapshot, a member list or a term, in place of libraft's own code for those.
@@ -91,6 +91,7 @@ class RaftAdapter {
   void send(NodeIndex to, Message message);
   [[nodiscard]] bool in_state(LibRaft::State state) const { return raft_ && raft_->state() == state; }
   [[nodiscard]] bool is_sole_voter() const;
+  [[nodiscard]] bool has_voted_for_another() const;
   [[nodiscard]] std::optional<NodeIndex> best_follower() const;
   [[nodiscard]] Duration timeout_under(NodeIndex leader) const;
   [[nodiscard]] Instant timer_deadline() const;
