@@ -4,9 +4,9 @@
 #include <gtest/gtest.h>
 
 #include "absl/strings/ascii.h"
-#include "cluster/ports.h"
 #include "cluster/program.h"
 #include "cluster/traffic.h"
+#include "cluster/unused_address.h"
 
 namespace tidegate {
 
@@ -14,8 +14,7 @@ namespace tidegate {
 class ByHand : public testing::Test {
  protected:
   ByHand() {
-    PortReservations reservations;
-    for (std::string& port : ports) port = reservations.reserve("127.0.0.1").value();
+    for (std::string& port : ports) port = unused_address();
     const std::string text = fmt::format(
         R"({{"data_dir": "disks", "min_cap": "10Mbps", "next_hop": "{}",  // The router.
             "allocators": [{{"id": "a0", "control": "{}", "admin": "{}"}}],

@@ -4,6 +4,7 @@
 #include <cstdlib>
 #include <future>
 
+#include "cluster/unused_address.h"
 #include "daemon/region_file.h"
 #include "lab/lab_run.h"
 #include "net/socket.h"
@@ -23,7 +24,7 @@ TEST(Hosts, TheirFilesAloneMakeARegionThatTheLabCanPlayOn) {
   scenario::Scenario made = small_scenario(3s);
   made.rows[0].servers = {0, 1, 2};
   const LabRun run(made);
-  const std::string lab = Endpoint::of_socket(listen_tcp(Endpoint::loopback(0))->get()).to_string();
+  const std::string lab = unused_address();
   const Program::Outcome written =
       write_hosts(run.dir / "region",
                   {"--servers", "3", "--server-hosts", "127.0.7.2,127.0.7.3", "--lab", lab,

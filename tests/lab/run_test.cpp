@@ -3,6 +3,7 @@
 #include <fstream>
 #include <thread>
 
+#include "cluster/unused_address.h"
 #include "lab/lab_run.h"
 #include "net/socket.h"
 #include "scenario/workload.h"
@@ -99,7 +100,6 @@ TEST(LabRun, LeavesNoProcessAfterCtrlC) {
 class OwnRegion : public testing::Test {
  protected:
   void SetUp() override {
-    sink = Endpoint::of_socket(bind_udp(Endpoint::loopback(0))->get()).to_string();
     const Program::Outcome up = run_tidegate(
         {"cluster", "up", "--dir", region.path(), "--servers", "3", "--allocators", "3", "--next-hop", sink});
     ASSERT_EQ(up.exit_code, 0) << up.output;
@@ -114,7 +114,7 @@ class OwnRegion : public testing::Test {
   }
 
   ScratchDir region;
-  std::string sink;
+  std::string sink = unused_address();
 };
 
 TEST_F(OwnRegion, TakesFaultsThroughAHook) {

@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "cluster/cluster.h"
+#include "cluster/unused_address.h"
 #include "lab/lab_run.h"
 #include "lab/tap_link.h"
 #include "net/socket.h"
@@ -9,10 +10,6 @@ namespace tidegate::lab {
 namespace {
 
 using testing::HasSubstr;
-
-std::string free_address() {
-  return Endpoint::of_socket(listen_tcp(Endpoint::loopback(0))->get()).to_string();
-}
 
 // A loopback cluster stands in for two hosts: s0 is on one, and s1 and s2 are on the other.
 class Taps : public testing::Test {
@@ -41,8 +38,8 @@ class Taps : public testing::Test {
   }
 
   ScratchDir region;
-  std::string lab = free_address();
-  std::array<std::string, 2> sinks = {free_address(), free_address()};
+  std::string lab = unused_address();
+  std::array<std::string, 2> sinks = {unused_address(), unused_address()};
   std::unique_ptr<Cluster> cluster;
 };
 
@@ -102,7 +99,7 @@ TEST_F(Taps, AServerGetsOnlyOne) {
 TEST(Tap, RefusesAServerOnAnotherHost) {
   const Fd listener = listen_tcp(Endpoint::loopback(0)).value();
   Program tap({"lab", "tap", "--lab", Endpoint::of_socket(listener.get()).to_string(), "--servers", "s0",
-               "--sink", free_address()});
+               "--sink", unused_address()});
   TapLink link = TapLink::accept(listener, 60s).value();
   ASSERT_TRUE(link.receive(60s).ok());
   ASSERT_TRUE(link.send({{"duration_ms", 1}, {"seed", 1}, {"data_ports", {"203.0.113.9:4789"}}}).ok());

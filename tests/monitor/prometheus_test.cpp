@@ -4,6 +4,7 @@
 #include <map>
 
 #include "absl/strings/str_replace.h"
+#include "cluster/unused_address.h"
 #include "monitor/watched_cluster.h"
 
 namespace tidegate::monitor {
@@ -58,7 +59,6 @@ class Prometheus : public WatchedCluster {
     std::ofstream(folder + "/prometheus.yml") << json{{"global", {{"scrape_interval", "2s"}}},
                                                       {"rule_files", {kSource / "monitoring/alerts.yml"}},
                                                       {"scrape_configs", {allocators, servers}}};
-    address_ = Endpoint::of_socket(listen_tcp(Endpoint::loopback(0)).value().get()).to_string();
     process_.emplace(std::vector<std::string>{"--config.file=" + folder + "/prometheus.yml",
                                               "--log.level=error", "--storage.tsdb.path=" + folder + "/tsdb",
                                               "--web.listen-address=" + address_},
@@ -88,7 +88,7 @@ class Prometheus : public WatchedCluster {
   }
 
  private:
-  std::string address_;
+  std::string address_ = unused_address();
   std::optional<Program> process_;
 };
 

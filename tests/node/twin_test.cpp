@@ -2,7 +2,7 @@
 #include <nlohmann/json.hpp>
 
 #include "cluster/fixture.h"
-#include "cluster/ports.h"
+#include "cluster/unused_address.h"
 
 namespace tidegate {
 namespace {
@@ -17,9 +17,8 @@ class Twin : public RunningCluster {
     auto region = nlohmann::json::parse(read_small_file(layout.region_file()).value());
     region["data_dir"] = layout.saved_disks();
     nlohmann::json& own = region[is_server ? "servers" : "allocators"][node.index];
-    PortReservations reservations;
     for (const char* port : {"control", "admin", "data", "health"}) {
-      if (own.contains(port)) own[port] = ports[port] = reservations.reserve("127.0.0.1").value();
+      if (own.contains(port)) own[port] = ports[port] = unused_address();
     }
     fault({"save_disk", to_string(node)});
     const fs::path file = layout.dir / "twin.json";

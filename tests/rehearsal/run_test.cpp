@@ -3,6 +3,7 @@
 
 #include <list>
 
+#include "cluster/unused_address.h"
 #include "lab/lab_run.h"
 #include "net/socket.h"
 
@@ -41,7 +42,7 @@ TEST(Rehearsal, PlaysOnSeveralHosts) {
   script.fault(500ms, "partition", "s2", "a0-2");
   const ScratchDir dir;
   ASSERT_TRUE(write_scenario(made, dir / "scenario").ok());
-  const std::string lab = Endpoint::of_socket(listen_tcp(Endpoint::loopback(0))->get()).to_string();
+  const std::string lab = unused_address();
   ASSERT_EQ(
       run_tidegate({"lab", "hosts", dir / "region", "--servers", "3", "--server-hosts", "127.0.8.2,127.0.8.3",
                     "--allocator-hosts", "127.0.8.1,127.0.8.1,127.0.8.2", "--lab", lab, "--allow-plain-http",
