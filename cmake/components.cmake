@@ -21,11 +21,21 @@ endif()
 set(TIDEGATE_LAYERS protocol shell operating checking)
 list(TRANSFORM TIDEGATE_LAYERS PREPEND ${PROJECT_SOURCE_DIR}/src/)
 
-# tidegate_component(NAME [LINK libs...] [TEST_LINK libs...])
+# Deals the cases of NAME_test among the tests NAME.1 to NAME.COUNT, which can run side by side.
+function(tidegate_add_test_shards name count)
+  foreach(shard RANGE 1 ${count})
+    math(EXPR index "${shard} - 1")
+    add_test(NAME ${name}.${shard} COMMAND ${name}_test)
+    set_tests_properties(${name}.${shard} PROPERTIES ENVIRONMENT "GTEST_TOTAL_SHARDS=${count};GTEST_SHARD_INDEX=${index}")
+  endforeach()
+endfunction()
+
+# tidegate_component(NAME [LINK libs...] [TEST_LINK libs...] [TEST_SHARDS count])
 #
 # Builds src/LAYER/NAME as the library tidegate_NAME, and tests/NAME as the program NAME_test.
+# Shards are for tests that spend their time waiting for real processes.
 function(tidegate_component name)
-  cmake_parse_arguments(PARSE_ARGV 1 arg "" "" "LINK;TEST_LINK")
+  cmake_parse_arguments(PARSE_ARGV 1 arg "" "TEST_SHARDS" "LINK;TEST_LINK")
   file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cpp)
   list(FILTER sources EXCLUDE REGEX "/main\\.cpp$")
   add_library(tidegate_${name} STATIC ${sources})
@@ -39,7 +49,11 @@ function(tidegate_component name)
     target_include_directories(${name}_test PRIVATE ${PROJECT_SOURCE_DIR}/tests)
     target_compile_definitions(${name}_test PRIVATE TIDEGATE_SOURCE_DIR="${PROJECT_SOURCE_DIR}")
     target_link_libraries(${name}_test PRIVATE tidegate_${name} GTest::gmock GTest::gtest_main ${arg_TEST_LINK})
-    add_test(NAME ${name} COMMAND ${name}_test)
+    if(arg_TEST_SHARDS)
+      tidegate_add_test_shards(${name} ${arg_TEST_SHARDS})
+    else()
+      add_test(NAME ${name} COMMAND ${name}_test)
+    endif()
   endif()
 endfunction()
 

@@ -1,4 +1,5 @@
-tidegate_component(cluster LINK tidegate_daemon tidegate_scenario TEST_LINK tidegate_client tidegate_library)
+tidegate_component(cluster LINK tidegate_daemon tidegate_scenario TEST_LINK tidegate_client tidegate_library
+                   TEST_SHARDS 2)
 tidegate_test_needs_program(cluster)
 tidegate_test_preloads(cluster stopped_clock)
 if(TARGET cluster_test)

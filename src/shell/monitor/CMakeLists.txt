@@ -3,7 +3,7 @@ find_library(PROMETHEUS_LIBRARY prometheus-cpp-core REQUIRED)  # Its CMake packa
 find_package(spdlog REQUIRED)
 tidegate_component(monitor
   LINK tidegate_telemetry tidegate_node tidegate_net tidegate_client absl::time ${PROMETHEUS_LIBRARY} spdlog::spdlog
-  TEST_LINK tidegate_cluster)
+  TEST_LINK tidegate_cluster TEST_SHARDS 6)
 tidegate_test_needs_program(monitor)
 if(TARGET monitor_test)
   target_sources(monitor_test PRIVATE ${PROJECT_SOURCE_DIR}/tests/admin/description.cpp)
