@@ -9,7 +9,8 @@ build_packages=(
   libbenchmark-dev libgmock-dev libgtest-dev librapidcheck-dev libvalijson-dev
 )
 test_packages=(chromium curl iperf3 iproute2 iputils-ping libdpdk-dev openssl procps prometheus python3)
-lint_packages=(clang-format-19 clang-tidy-19 flake8 git shellcheck)
+# Before release 22, clang-tidy spends most of its time on the system's headers.
+lint_packages=(clang-format-19 clang-tidy-22 flake8 git shellcheck)
 
 # This release and no other: src/protocol/consensus/CMakeLists.txt says why.
 libraft_version=0.22.1

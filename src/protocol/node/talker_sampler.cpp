@@ -7,12 +7,10 @@ namespace tidegate {
 namespace {
 
 constexpr std::uint32_t kLeastQuota = 8;
-constexpr std::uint32_t kMostQuota = 2048;  // Gives a second's rate to about 2%.
 
 }  // namespace
 
-TalkerSampler::TalkerSampler(Instant now, std::uint64_t seed)
-    : next_adaptation_(now + 1s), quota_(kMostQuota), random_(seed) {}
+TalkerSampler::TalkerSampler(Instant now, std::uint64_t seed) : next_adaptation_(now + 1s), random_(seed) {}
 
 void TalkerSampler::admit(Instant now, std::span<const PacketHeader> packets, std::span<const Charge> charges,
                           std::span<const Decision> decisions) {

@@ -40,6 +40,7 @@ class TalkerSampler {
   void drain(std::vector<Talk>& talks);
 
  private:
+  static constexpr std::uint32_t kMostQuota = 2048;  // Gives a second's rate to about 2%.
   static constexpr std::size_t kCountdowns = 1024;
 
   // Without initialisers, so that the memory for held packets is not touched until it is used.
@@ -66,8 +67,8 @@ class TalkerSampler {
   std::array<std::int64_t, kCountdowns> bytes_left_{};
   Instant next_adaptation_;
   std::array<Pace, kCountdowns> paces_;
-  std::uint32_t quota_;        // Samples a second for each countdown.
-  std::uint32_t samples_ = 0;  // In this second.
+  std::uint32_t quota_ = kMostQuota;  // Samples a second for each countdown.
+  std::uint32_t samples_ = 0;         // In this second.
   std::minstd_rand random_;
 
   // By ticket times two, plus the direction.
