@@ -9,6 +9,7 @@ constexpr double kCap = 1e6;
 constexpr MemberKey kFlood = 1;
 constexpr MemberKey kDownload = 3;
 constexpr MemberKey kPing = 5;
+constexpr double kBesideAFlood = 0.625;  // Half the cap, and a quarter more for TCP's swing.
 
 Demand from(MemberKey key, double load) { return {.rate = load * kCap, .members = {{{key, 1}}}}; }
 
@@ -18,13 +19,12 @@ TEST(Fairness, ACapWithRoomThinsNobody) {
   EXPECT_EQ(fairness.passing(kFlood), 1);
 }
 
-TEST(Fairness, AFloodGetsNoMoreThanADownloadAndLightAddressesAllTheyOffer) {
+TEST(Fairness, AFloodLeavesADownloadRoomToSwingAndLightAddressesAllTheyOffer) {
   const std::array demands{from(kFlood, 20), from(kDownload, 0.8), from(kPing, 0.001)};
   const Fairness fairness = share_fairly(demands, kCap);
   EXPECT_EQ(fairness.chance(kPing), 1);
-  EXPECT_NEAR(fairness.passing(demands[0]) + fairness.passing(demands[1]), kCap, 0.02 * kCap);
-  EXPECT_LT(fairness.passing(demands[0]), 0.51 * kCap);
-  EXPECT_GT(fairness.passing(demands[0]), kCap / 3);
+  EXPECT_NEAR(fairness.passing(demands[0]), (1 - kBesideAFlood) * kCap, 0.02 * kCap);
+  EXPECT_NEAR(fairness.passing(demands[1]), kBesideAFlood * kCap, 0.02 * kCap);
   EXPECT_EQ(fairness.chance(7), 1) << "an address that has not been seen yet is light";
 }
 
@@ -41,7 +41,8 @@ TEST(Fairness, AnAddressGainsNothingBySpreadingOverServers) {
   const Fairness on_one = share_fairly(std::array{from(kFlood, 5), from(kDownload, 2)}, kCap);
   for (const MemberKey key : {kFlood, kDownload})
     EXPECT_NEAR(fairness.passing(key), on_one.passing(key), 1e-4);
-  EXPECT_LT(fairness.passing(kFlood), 0.11);
+  EXPECT_NEAR(5 * fairness.passing(kFlood), 1 - kBesideAFlood, 0.005);
+  EXPECT_NEAR(2 * fairness.passing(kDownload), kBesideAFlood, 0.005);
 }
 
 TEST(Fairness, ACrowdOfSmallAddressesLosesEvenlyAndFillsTheCap) {
