@@ -133,8 +133,8 @@ TEST(LossUnderCap, LeavesOutFullerCapsThoseThatMeetThemAndUnreachableServers) {
   run.fault(6s, "kill", "s1");
   const Report report =
       run.forward([](const TimedPacket& packet) { return packet.server == 1 && packet.at < 6s; });
-  EXPECT_EQ(report.under_cap.dropped_bytes, 0);
-  EXPECT_NEAR(report.under_cap.offered_bytes, 7'500'000, 1000);
+  EXPECT_EQ(report.under_cap.short_bytes, 0);
+  EXPECT_NEAR(report.under_cap.ideal_bytes, 7'500'000, 1000);
 }
 
 // Each server is offered 15 Mbps of a cap of 20.

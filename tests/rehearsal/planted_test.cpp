@@ -169,7 +169,7 @@ TEST_F(Planted, DropsUnderALightCapAreMeasuredInItsLongerSteps) {
     script_.set_cap(0, mbps(cap));
     EXPECT_THAT(broken({}), IsEmpty());
     EXPECT_NEAR(report_.shortfall.total.shortfall(), 0.5, 0.005);
-    EXPECT_NEAR(report_.under_cap.loss(), 0.5, 0.005);
+    EXPECT_NEAR(report_.under_cap.shortfall(), 0.5, 0.005);
   }
 }
 

@@ -45,8 +45,8 @@ Json json_of(const Delays& delays) {
 }
 
 Json json_of(const GroupDrops& group) {
-  return json_of(group.place, {{"loss", group.drops.loss()},
-                               {"dropped_bytes", static_cast<std::uint64_t>(group.drops.dropped_bytes)}});
+  return json_of(group.place, {{"loss", group.loss.shortfall()},
+                               {"dropped_bytes", static_cast<std::uint64_t>(group.loss.short_bytes)}});
 }
 
 Json json_of(const Unfairness& unfairness) {
@@ -205,7 +205,7 @@ Json to_json(const Report& report) {
           {"floor", report.floor ? Json(report.floor->value) : Json()},
           {"added_delay_ms", json_of(report.delays)},
           {"overdue_packets", report.delays.overdue},
-          {"loss_under_cap", report.under_cap.loss()},
+          {"loss_under_cap", report.under_cap.shortfall()},
           {"unfairness", report.unfairness ? Json(report.unfairness->gap()) : Json()},
           {"change_delay_ms", json_of(report.change_delay)},
           {"changes_acknowledged", report.changes_acknowledged},

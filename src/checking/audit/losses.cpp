@@ -13,9 +13,9 @@ constexpr std::size_t kFairSeconds = 5;
 constexpr double kFairPackets = 1000;
 constexpr double kBusyAddressShare = 0.9;  // Of a cap's bytes.
 
-void add(Drops& drops, const Sample& sample) {
-  drops.offered_bytes += sample.packet.bytes;
-  if (!sample.packet.received()) drops.dropped_bytes += sample.packet.bytes;
+void add(Loss& loss, const Sample& sample) {
+  loss.ideal_bytes += sample.packet.bytes;
+  if (!sample.packet.received()) loss.short_bytes += sample.packet.bytes;
 }
 
 bool meets_a_fuller_cap(const Run& run, std::span<const Account> tangle, const Account& account) {
@@ -53,24 +53,25 @@ std::optional<Address> only_busy_address(const Run& run, const Account& account,
 
 // What one server was offered.
 struct Load {
-  Drops drops;
+  Loss loss;
   double packets = 0;
 };
 
 void compare_servers(std::span<const std::vector<Load>> seconds, const Place& place,
                      std::optional<Unfairness>& worst) {
   std::vector<Load> loads(seconds.front().size());
-  Drops all;
+  Loss all;
   for (const std::vector<Load>& second : seconds) {
     for (std::size_t server = 0; server < loads.size(); ++server) {
-      loads[server].drops += second[server].drops;
+      loads[server].loss += second[server].loss;
       loads[server].packets += second[server].packets;
-      all += second[server].drops;
+      all += second[server].loss;
     }
   }
   for (std::size_t server = 0; server < loads.size(); ++server) {
     if (loads[server].packets < kFairPackets) continue;
-    const Unfairness found{place, static_cast<std::uint16_t>(server), loads[server].drops.loss(), all.loss()};
+    const Unfairness found{place, static_cast<std::uint16_t>(server), loads[server].loss.shortfall(),
+                           all.shortfall()};
     if (!worst || found.gap() > worst->gap()) worst = found;
   }
 }
@@ -84,8 +85,8 @@ void measure_loss_under_cap(const Run& run, std::span<const Account> tangle, con
   group.place = account.place(run, {});
   for (const Sample& sample : account.samples) {
     if (!sample.reachable || sample.uncertain) continue;
-    if (group.drops.dropped_bytes == 0) group.place.at = sample.sent();
-    add(group.drops, sample);
+    if (group.loss.short_bytes == 0) group.place.at = sample.sent();
+    add(group.loss, sample);
   }
 }
 
@@ -100,7 +101,7 @@ void measure_unfairness(const Run& run, const Account& account, Findings& findin
     for (const Sample& sample : samples) {
       if (!sample.prompt || sample.uncertain || member_of(run, account, sample) != *busy) continue;
       Load& load = seconds[(sample.sent() - segment.settled) / 1s][sample.packet.server];
-      add(load.drops, sample);
+      add(load.loss, sample);
       load.packets += sample.packet.packets;
     }
     for (std::size_t first = 0; first + kFairSeconds <= seconds.size(); ++first) {

@@ -67,6 +67,7 @@ struct Coverage {
   }
 };
 
+// Bytes that were not forwarded, of those that a reference passes: the ideal policer, or a plain wire.
 struct Loss {
   double ideal_bytes = 0;
   double short_bytes = 0;
@@ -137,20 +138,9 @@ struct Delays {
   Finding most_overdue;  // Its wait, in seconds.
 };
 
-struct Drops {
-  double offered_bytes = 0;
-  double dropped_bytes = 0;
-
-  [[nodiscard]] double loss() const { return offered_bytes > 0 ? dropped_bytes / offered_bytes : 0; }
-  void operator+=(const Drops& other) {
-    offered_bytes += other.offered_bytes;
-    dropped_bytes += other.dropped_bytes;
-  }
-};
-
 struct GroupDrops {
   Place place;  // At its first drop.
-  Drops drops;
+  Loss loss;
 };
 
 // One server's loss rate and its cap's, in the 5 s from `place`.
@@ -257,7 +247,7 @@ struct Report {
   std::vector<UnleasedSpell> unleased;  // Only those in which the server was sent packets.
 
   Delays delays;
-  Drops under_cap;
+  Loss under_cap;
   std::vector<GroupDrops> worst_under_cap;  // The most bytes lost first.
   std::optional<Unfairness> unfairness;
 

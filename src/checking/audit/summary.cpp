@@ -57,8 +57,8 @@ void Summary::add(Findings findings) {
     report_.floor = findings.floor;
   floor_scored_.add(findings.floor_scored);
   add_delays(findings);
-  report_.under_cap += findings.under_cap.drops;
-  if (findings.under_cap.drops.dropped_bytes > 0) report_.worst_under_cap.push_back(findings.under_cap);
+  report_.under_cap += findings.under_cap.loss;
+  if (findings.under_cap.loss.short_bytes > 0) report_.worst_under_cap.push_back(findings.under_cap);
   if (findings.unfairness && (!report_.unfairness || findings.unfairness->gap() > report_.unfairness->gap()))
     report_.unfairness = findings.unfairness;
   if (findings.loss.loss.short_bytes > 0) losses_.push_back(std::move(findings.loss));
@@ -93,7 +93,7 @@ void Summary::add_delays(Findings& findings) {
 
 void Summary::rank_losses() {
   report_.worst_under_cap = largest(std::move(report_.worst_under_cap),
-                                    [](const GroupDrops& group) { return group.drops.dropped_bytes; });
+                                    [](const GroupDrops& group) { return group.loss.short_bytes; });
   report_.shortfall.most_bytes =
       largest(losses_, [](const GroupLoss& group) { return group.loss.short_bytes; });
   std::erase_if(losses_, [](const GroupLoss& group) { return group.peak_load < kBusyLoad; });

@@ -64,10 +64,10 @@ std::string text_of(const Delays& delays) {
 }
 
 std::string losses_text(const Report& report) {
-  std::string text = fmt::format("Under the cap {} lost", fine_percent(report.under_cap.loss()));
+  std::string text = fmt::format("Under the cap {} lost", fine_percent(report.under_cap.shortfall()));
   if (!report.worst_under_cap.empty()) {
     const GroupDrops& worst = report.worst_under_cap.front();
-    text += fmt::format("; most by {}, {}", text_of(worst.place), fine_percent(worst.drops.loss()));
+    text += fmt::format("; most by {}, {}", text_of(worst.place), fine_percent(worst.loss.shortfall()));
   }
   text += '\n';
   if (!report.unfairness) return text;
