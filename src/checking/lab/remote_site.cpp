@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "base/status.h"
+#include "cluster/process.h"
 #include "lab/site.h"
 #include "scenario/words.h"
 
@@ -23,10 +24,7 @@ constexpr Duration kTimeToLease = 2s;
 constexpr Duration kElectionPatience = 10s;
 
 absl::Status run_hook(std::vector<std::string> words) {
-  std::vector<char*> arguments;
-  arguments.reserve(words.size() + 1);
-  for (std::string& word : words) arguments.push_back(word.data());
-  arguments.push_back(nullptr);
+  const std::vector<char*> arguments = as_arguments(words);
   pid_t child = 0;
   errno = posix_spawnp(&child, arguments.front(), nullptr, nullptr, arguments.data(), environ);
   if (errno != 0) return errno_status("cannot run " + words.front());
