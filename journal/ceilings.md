@@ -41,3 +41,9 @@ On `5b57040`, seeds 0 to 999 passed no cap and no ceiling; the fullest strict se
 | 338 | a receiving group | 71% | Its sender's full egress cap also carried trains of 180 kB |
 
 In each, the packets also pay a cap that has huge trains. The auditor calls a miss one of huge trains only if the cap that missed has them, so it counts these as plain misses.
+
+## Whose drop it is
+
+An operator's trial gave an address that was offered 81 Mbps a ceiling of 20, in a group of 50. `explain` then blamed lagging slices for 22 Mbps, and over half of the drops reached the metric behind
+`TidegateDropsBelowCap`. A server does not ask for a packet that a full cap is likely to refuse, and it counted that drop at the last cap whose slice had no room, here the group. It now counts it at the full cap,
+and the same trial shows nothing dropped below the cap. The same fault made a full sender's drops appear under its receiver.

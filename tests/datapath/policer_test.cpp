@@ -429,6 +429,15 @@ TEST_F(PoolStory, ARefusalDropsThePacketAndIsCountedAtThePoolThatRefused) {
   EXPECT_EQ(dropped_by(in(2)), 1000);
 }
 
+TEST_F(PoolStory, ExcessThatIsNotAskedForIsCountedAtTheFullCapAndNotAtOneWithRoom) {
+  add_group(3, kTenMegabits, {.parent = 2});
+  gates.advise(now, {.cap = in(3), .version = 1, .fairness = {.others = 0.01, .full = true}});
+  for (int i = 0; i < 100; ++i) offer({1, 3, 1000});
+  EXPECT_GT(usage_of(in(3)).dropped_bytes[static_cast<std::size_t>(DropCause::kOverCap)], 90'000);
+  EXPECT_EQ(dropped_by(in(2)), 0);
+  EXPECT_EQ(dropped_by(out(1)), 0);
+}
+
 TEST_F(PoolStory, TokensThatComeOutOfOrderOrTwicePayTheirOwnPacketsInOrder) {
   for (int i = 0; i < 3; ++i) ASSERT_EQ(offer({1, 2, 1500}), Verdict::kHold);
   ASSERT_EQ(take_asks().size(), 3);

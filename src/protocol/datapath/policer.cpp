@@ -13,6 +13,13 @@ namespace {
   return static_cast<double>(state >> 11U) * 0x1p-53;
 }
 
+// A cap with room asks for every packet, unless a full cap on the path is likely to refuse it. The drop is
+// then that cap's.
+[[nodiscard]] Gate& why_unasked(Gate& unplaced_at, const Path& path) {
+  const auto* const full = std::ranges::find_if(path, [](const Gate* gate) { return gate->fairness.full; });
+  return unplaced_at.fairness.full || full == path.end() ? unplaced_at : **full;
+}
+
 }  // namespace
 
 void Policer::admit(Instant now, std::span<const PacketHeader> packets, std::span<const Charge> charges,
@@ -85,7 +92,8 @@ Decision Policer::offer(Instant now, QueueKey key, const Path& path, const Packe
                                           : !meets_full(path) || excess < (sparing ? tuning::kSparingTimesFair
                                                                                    : tuning::kAskedTimesFair);
     const bool asks = wanted || now >= gate.asked_at + (sparing ? tuning::kAskAnyway : tuning::kThinAskGap);
-    if (!asks || !gates_.has_pool()) refuser = &gate;
+    if (!gates_.has_pool()) refuser = &gate;
+    if (gates_.has_pool() && !asks) refuser = &why_unasked(gate, path);
   }
   if (refuser != nullptr) {
     for (std::size_t i = 0; i < path.size && gates_.has_pool(); ++i) {
