@@ -167,6 +167,21 @@ TEST_F(AccountStory, ATokenThatIsGivenBackCostsNothingAndOneWithoutAReceiptCount
   EXPECT_FALSE(ledger().pool().guard_allows(answers.at(id).until + 1s, all));
 }
 
+TEST_F(AccountStory, ATokenCountsFromItsReceiptOrFromWhenAStoppedClockWouldShow) {
+  uses_tokens = false;
+  for (const bool has_receipt : {true, false}) {
+    const AskId id = ask(0, {kFirst});
+    const Area all = area(ledger().pool().share(), kWindow);
+    const Instant used_by = answers.at(id).until + (has_receipt ? 100ms : kRemindedWithin);
+    pass(used_by - now);
+    if (has_receipt) tokens.take(now, 0, {id, true}, used_by);
+    pass(100ms);
+    EXPECT_FALSE(ledger().pool().guard_allows(used_by + 1s, all));
+    EXPECT_TRUE(ledger().pool().guard_allows(used_by + 1010ms, all));
+    pass(1s);
+  }
+}
+
 TEST_F(AccountStory, AServerThatIsSilentOrFarGetsNoToken) {
   for (const Reach reach : {Reach::kSilent, Reach::kFar}) {
     set_reach(0, reach);

@@ -288,6 +288,21 @@ TEST(Worker, DropsUnlimitedTrafficOnceItMayHaveMissedACap) {
   EXPECT_EQ(server.offer(packet_to(1, 100)), Verdict::kForward);
 }
 
+TEST(Worker, SendsNothingOnAVerdictFromBeforeARevocation) {
+  for (const bool revoked : {false, true}) {
+    Server server(1);
+    server.gates().set_limits(server.now, 4, {.caps = {Rate{1'000'000}, kCap}, .serial = 4});
+    ASSERT_EQ(server.offer(packet_to(4, 1000)), Verdict::kHold);
+    server.control();
+    if (revoked) server.gates().set_ladder(server.now, {});
+    Worker& worker = server.coordinator.worker(0);
+    Decision decision;
+    ASSERT_EQ(worker.release(server.now, {&decision, 1}), 1);
+    ASSERT_EQ(decision.verdict, Verdict::kForward);
+    EXPECT_EQ(worker.send_deadline() > server.now, !revoked);
+  }
+}
+
 TEST(Worker, TellsWhichPacketsNeedNoDeadline) {
   Server server(1);
   server.gates().set_limits(server.now, 2, {.caps = {kUnlimited, kCap}, .serial = 2, .parent = 1});

@@ -57,13 +57,13 @@ TEST_F(Codec, AsksArriveWholeAndAreNumberedInOrder) {
   EXPECT_EQ(last, asks.size());
 }
 
-TEST_F(Codec, ReceiptsComeInAnyOrderAndShareTheYoungestAge) {
+TEST_F(Codec, ReceiptsComeInAnyOrderAndShareTheLatestUse) {
   using Receipts = std::vector<std::pair<AskId, bool>>;
   const Receipts sent{{5, true}, {2, false}, {900'000, true}, {3, true}};
-  for (const auto& [ask, used] : sent) writer.write(Receipt{ask, used}, 10 * ask, sender);
+  for (const auto& [ask, used] : sent) writer.write(Receipt{ask, used}, kNow - 10us * ask, sender);
   Receipts received;
   deliver([&](const wire::SliceBatch& batch, bool) {
-    EXPECT_EQ(batch.receipts_age_us(), 20);
+    EXPECT_EQ(batch.receipts_used_by(), stamp_of(kNow - 20us));
     reader.read_receipts(batch, [&](const Receipt& one) { received.emplace_back(one.ask, one.used); });
   });
   EXPECT_EQ(received, sent);

@@ -24,6 +24,20 @@ int receive(Link& link, Instant now, const std::vector<wire::SliceFrame>& frames
   return batches;
 }
 
+TEST(Link, DatesAStampNoEarlierThanItWasMadeAndNoLaterForARepeat) {
+  for (const Duration stop : {0ms, 150ms}) {
+    Link server(1ms);
+    Link owner(1ms);
+    server.batch(0);
+    std::ignore = flush(server, kStart);
+    const Instant arrival = kStart + 1h + 100ms + stop;
+    ASSERT_EQ(receive(owner, arrival, flush(server, kStart + 100ms)), 1);
+    EXPECT_GE(owner.passed_by(stamp_of(kStart)), kStart + 1h + stop);
+    EXPECT_LE(owner.passed_by(stamp_of(kStart)), kStart + 1h + stop + 1ms);
+    EXPECT_LE(owner.passed_by(stamp_of(kStart + 1s)), arrival);
+  }
+}
+
 TEST(Link, DeliversEverythingOnceAndInOrderOverABadPath) {
   for (std::uint64_t seed = 0; seed < 10; ++seed) {
     Dice dice(seed);

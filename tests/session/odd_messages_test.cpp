@@ -25,7 +25,7 @@ class OddEntries {
     for (auto* const words : {batch.mutable_asks(), batch.mutable_receipts(), batch.mutable_answers()}) {
       while (dice_.one_in(6)) words->Add(number());
     }
-    if (dice_.one_in(10)) batch.set_receipts_age_us(number());
+    if (dice_.one_in(10)) batch.set_receipts_used_by(number());
     if (dice_.one_in(10)) batch.set_tokens_until(number());
     if (dice_.one_in(40)) batch.set_too_far(dice_.one_in(4));
     if (dice_.one_in(10)) fill(*batch.add_grants());

@@ -20,6 +20,33 @@ TEST(ScriptedStoppedClock, AServerThatWakesLeaksNothing) {
   }
 }
 
+// Stops of 20 to 400 ms, again and again, between turns and within batches. The trains of the pooled cap
+// are 1.8% of a second each, and the other cap is on two slices that are above the even share.
+class ShortStops : public testing::TestWithParam<std::uint64_t> {};
+
+TEST_P(ShortStops, LeakNothingOfTokensOrSlices) {
+  Story story(14s, GetParam());
+  auto& random = story.script.random();
+  story.plan.conditions.clocks_stop_out_of_reach = true;
+  story.plan.conditions.delay = GetParam() % 3 == 0 ? 5ms : 50us;
+  story.plan.conditions.loss = GetParam() % 4 == 0 ? 0.02 : 0;
+  story.flood({0, 1});
+  story.script.offer(story.script.add_group("bursty", scenario::mbps(30)),
+                     {.end = kForever,
+                      .rate = scenario::mbps(39),
+                      .bytes = 1500,
+                      .pacing = scenario::Pacing::kBurst,
+                      .burst = 45,
+                      .servers = {0, 2}});
+  for (Duration at = 2s; at < 13s; at += 2s) {
+    story.mishap(at + 1ms * random.below(100), random.chance(0.5) ? kStoppedClock : kStoppedClockInBatch,
+                 "s0", 1ms * (20 + random.below(random.chance(0.7) ? 160 : 380)));
+  }
+  EXPECT_LE(story.play().worst_strict_window.value, 1.0025);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, ShortStops, testing::Range<std::uint64_t>(1, 13));
+
 TEST(ScriptedStoppedClock, AServerThatCarriesAGroupAloneGetsItBack) {
   Story story(7s);
   story.flood({0});

@@ -47,7 +47,7 @@ void Mishaps::begin(const Mishap& mishap, const std::vector<NodeId>& seats) {
     if (mishap.kind == kDrainServers || mishap.kind == kDeclareOff) remove_server(seat, mishap);
     if (mishap.kind == kReplaceReplica) replace_replica(seat);
   }
-  if (mishap.kind == kStoppedClock) stop_clocks(seats, mishap.length);
+  if (mishap.kind == kStoppedClock || mishap.kind == kStoppedClockInBatch) stop_clocks(seats, mishap);
   if (mishap.kind == kDrainServers || mishap.kind == kDeclareOff) {
     const auto smallest = static_cast<std::uint32_t>(plan_.scenario.servers - seats.size());
     world_.history.rosters.push_back({world_.now(), plan_.scenario.duration, smallest});
@@ -69,14 +69,18 @@ void Mishaps::lose_feed(NodeId seat, Duration length) {
   }
 }
 
-void Mishaps::stop_clocks(const std::vector<NodeId>& seats, Duration length) {
+void Mishaps::stop_clocks(const std::vector<NodeId>& seats, const Mishap& mishap) {
   for (const NodeId seat : seats) {
     Process& process = fleet_.process(seat);
     if (process.state() != Process::State::kRunning) continue;
-    process.pause_machine();
+    if (mishap.kind == Mishap::Kind::kStoppedClockInBatch && seat.role == Role::kServer) {
+      fleet_.server(seat.index).pause_machine_in_next_batch(mishap.length / 2);
+    } else {
+      process.pause_machine();
+    }
     record(FaultAction::kPause, seat);
     world_.events.call_after(
-        length, [this, seat] { fleet_.apply({.action = FaultAction::kResume, .target = {seat}}); });
+        mishap.length, [this, seat] { fleet_.apply({.action = FaultAction::kResume, .target = {seat}}); });
   }
 }
 

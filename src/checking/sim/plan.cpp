@@ -7,9 +7,16 @@
 namespace tidegate::sim {
 
 std::string_view to_string(Mishap::Kind kind) {
-  constexpr std::array kNames{"slow disk on",           "stuck disk on", "full disk on",
-                              "lost feed to",           "twin of",       "drain and re-add",
-                              "declare off and re-add", "replace",       "stopped clock on"};
+  constexpr std::array kNames{"slow disk on",
+                              "stuck disk on",
+                              "full disk on",
+                              "lost feed to",
+                              "twin of",
+                              "drain and re-add",
+                              "declare off and re-add",
+                              "replace",
+                              "stopped clock on",
+                              "stopped clock in a batch on"};
   return kNames.at(static_cast<std::size_t>(kind));
 }
 

@@ -21,8 +21,9 @@ struct Mishap {
     kTwin,          // A second process claims the node's name, from another address.
     kDrainServers,  // They are drained and removed, and join again from new addresses after `length`.
     kDeclareOff,    // The same, but they are killed and declared off.
-    kReplaceReplica,  // A replica with a new name is added, and this one removed.
-    kStoppedClock,    // A pause in which the node's clock stands still, as a virtual machine's does.
+    kReplaceReplica,       // A replica with a new name is added, and this one removed.
+    kStoppedClock,         // A pause in which the node's clock stands still, as a virtual machine's does.
+    kStoppedClockInBatch,  // The same on servers, between the verdicts on a batch and its sending.
   };
 
   Kind kind = Kind::kSlowDisk;

@@ -34,11 +34,6 @@ bool is_slice_message(const std::string& bytes) {
          static_cast<unsigned char>(bytes.front()) >> 3U == wire::Envelope::kSliceFieldNumber;
 }
 
-bool is_reminder_with_echo(const std::string& bytes) {
-  wire::Envelope message;
-  return message.ParseFromString(bytes) && message.lease().reminder().echo() != 0;
-}
-
 }  // namespace
 
 Process::Process(World& world, Network& network, Identity identity, std::vector<ReplicaEntry> seeds)
@@ -91,7 +86,7 @@ void Process::pause_machine() {
   if (state_ != State::kRunning) return;
   pause();
   clock_stopped_at_ = world_.now();
-  reminded_ = false;
+  reminders_.clear();
 }
 
 void Process::resume() {
@@ -100,7 +95,7 @@ void Process::resume() {
   backlog_messages_ = 0;
   std::vector<Step> backlog = std::exchange(backlog_, {});
   const std::optional<TrueTime> stopped_at = std::exchange(clock_stopped_at_, std::nullopt);
-  catching_up_ = stopped_at && (reminded_ || identity_.name.role == Role::kAllocator ||
+  catching_up_ = stopped_at && (!reminders_.empty() || identity_.name.role == Role::kAllocator ||
                                 world_.conditions.clocks_stop_out_of_reach);
   if (catching_up_) {
     world_.trace("{} wakes on a clock that has stood still", identity_.address);
@@ -140,7 +135,9 @@ void Process::read_message(NodeId from, const std::string& bytes) {
     const std::pair message(from, &bytes);
     post([this, &message](Instant now) { handle_message(now, message.first, *message.second); });
   } else if (state_ == State::kPaused && backlog_messages_++ < kSocketMessages) {
-    reminded_ = reminded_ || (clock_stopped_at_ && is_reminder_with_echo(bytes));
+    if (wire::Envelope message;
+        clock_stopped_at_ && message.ParseFromString(bytes) && message.lease().reminder().echo() != 0)
+      reminders_.push_back({from, std::move(message)});
     post([this, from, bytes](Instant now) { handle_message(now, from, bytes); });
   }
 }

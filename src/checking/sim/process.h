@@ -72,6 +72,14 @@ class Process : public Station, protected Outbox, private Sleeper {
   // Comes first at the end of a pause, as it carries on from the instruction at which the process froze.
   virtual void thaw() {}
 
+  struct Reminder {
+    NodeId from;
+    wire::Envelope message;
+  };
+
+  // Those that came while its clock stood still, from replicas that had heard this server.
+  [[nodiscard]] const std::vector<Reminder>& reminders() const { return reminders_; }
+
   // It is reading the messages that came while its clock stood still, and has yet to admit a packet.
   [[nodiscard]] bool catching_up() const { return catching_up_; }
 
@@ -109,7 +117,7 @@ class Process : public Station, protected Outbox, private Sleeper {
   std::vector<Step> backlog_;           // What came during a pause.
   std::size_t backlog_messages_ = 0;
   std::optional<TrueTime> clock_stopped_at_;
-  bool reminded_ = false;  // The backlog has a reminder from a replica that had heard this server.
+  std::vector<Reminder> reminders_;
   bool catching_up_ = false;
 
   Instant armed_for_ = kNever;

@@ -122,7 +122,7 @@ void ServerProcess::send_batch(Instant now) {
   }
   if (std::exchange(pause_in_batch_, false)) {
     world().trace("{} freezes with {} packets admitted", identity().address, batch_.size());
-    pause();
+    freeze();
     return;
   }
   if (now <= node_->send_deadline()) {
@@ -148,10 +148,18 @@ void ServerProcess::check_order(std::uint32_t record) {
 
 void ServerProcess::pause_in_next_batch(Duration patience) {
   pause_in_batch_ = state() == State::kRunning;
+  pauses_machine_ = false;
   world().events.call_after(patience, [this] {
-    if (std::exchange(pause_in_batch_, false)) pause();
+    if (std::exchange(pause_in_batch_, false)) freeze();
   });
 }
+
+void ServerProcess::pause_machine_in_next_batch(Duration patience) {
+  pause_in_next_batch(patience);
+  pauses_machine_ = true;
+}
+
+void ServerProcess::freeze() { pauses_machine_ ? pause_machine() : pause(); }
 
 void ServerProcess::resume() {
   pause_in_batch_ = false;
@@ -159,8 +167,13 @@ void ServerProcess::resume() {
 }
 
 // A daemon that was between two turns reads its control socket first. Only a stopped clock makes that matter,
-// so other pauses also try the other order.
+// so other pauses also try the other order. One that was in a batch looks only for reminders before it sends.
 void ServerProcess::thaw() {
+  if (catching_up() && !batch_.empty()) {
+    for (const Reminder& reminder : reminders()) node_->receive(now(), reminder.from, reminder.message);
+    send_batch(now());
+    read_socket();
+  }
   send_batch(now());
   if (!catching_up() && world().random.chance(0.5)) read_socket();
   world().events.call_after(0ns, [this] { read_socket(); });

@@ -27,6 +27,7 @@ class ServerProcess final : public Process {
 
   // A pause that falls between admitting a batch and sending it, or after `patience` if no batch comes.
   void pause_in_next_batch(Duration patience);
+  void pause_machine_in_next_batch(Duration patience);
   void resume() override;
 
   // Null while it is down.
@@ -60,13 +61,15 @@ class ServerProcess final : public Process {
   void release(Instant now);
   void add_to_batch(Outgoing packet, Verdict verdict);
   void send_batch(Instant now);
+  void freeze();
   void check_order(std::uint32_t record);
   void trace_state(Instant now);
 
   Observer stepped_;
   std::optional<ServerNode> node_;
   bool pause_in_batch_ = false;
-  bool awaits_core_ = false;  // To read its socket.
+  bool pauses_machine_ = false;  // That pause stops its clock too.
+  bool awaits_core_ = false;     // To read its socket.
   std::string traced_state_;
 
   // Packets are known by their index in World::packets.

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "lease/terms.h"
+
 namespace tidegate {
 namespace {
 
@@ -114,10 +116,11 @@ Instant TokenServer::try_lend(Instant now, const Pools& pools, const Waiter& wai
   if (turn > now) return turn;
 
   const Duration round_trip = std::min(fleet_.servers[waiter.server].round_trip, 2 * tuning::kFarRoundTrip);
-  Loan loan{.pools = pools, .bytes = waiter.bytes, .until = now + round_trip + tuning::kTokenLife};
+  const Instant until = now + round_trip + tuning::kTokenLife;
+  Loan loan{.pools = pools, .bytes = waiter.bytes};
   Duration debt{};
   for (Account* const pool : pools) {
-    const auto reservation = pool->ledger().try_lend(now, pool->cost(waiter.bytes), loan.until);
+    const auto reservation = pool->ledger().try_lend(now, pool->cost(waiter.bytes), until);
     if (!reservation) {
       slowest = loan.reservations.size();
       for (std::size_t i = 0; i < slowest; ++i) pools[i]->ledger().cancel(now, loan.reservations[i]);
@@ -128,8 +131,8 @@ Instant TokenServer::try_lend(Instant now, const Pools& pools, const Waiter& wai
   }
   for (Account* const pool : pools) pool->shaper().send(now, waiter.bytes);
   fleet_.send(now, waiter.server,
-              Answer{.ask = waiter.key.second, .fit = waiter.fit, .until = loan.until, .debt = debt});
-  expiries_.push_back({loan.until + round_trip + tuning::kAcknowledgementDelay, waiter.key});
+              Answer{.ask = waiter.key.second, .fit = waiter.fit, .until = until, .debt = debt});
+  expiries_.push_back({until + round_trip + at_least(kRemindedWithin), waiter.key});
   loans_.emplace(waiter.key, std::move(loan));
   return now;
 }
@@ -141,7 +144,7 @@ void TokenServer::close(Instant now, LoanKey key, bool used, Instant used_by) {
   for (std::size_t i = 0; i < loan.pools.size(); ++i) {
     Account& pool = *loan.pools[i];
     if (used) {
-      pool.ledger().settle(now, loan.reservations[i], std::min(used_by, loan.until));
+      pool.ledger().settle(now, loan.reservations[i], used_by);
     } else {
       pool.ledger().cancel(now, loan.reservations[i]);
       pool.shaper().refund(loan.bytes);

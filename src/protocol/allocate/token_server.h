@@ -21,7 +21,8 @@ class TokenServer {
 
   void ask(Instant now, ServerIndex server, AskId id, const Ask& ask, const Pools& pools);
 
-  // Without a receipt, a token counts as used at the end of its life.
+  // On a clock that stands still a token outlives its end. So it stays reserved until its receipt says by
+  // when it was used. Without one, it counts as used when its server must have heard of any such stop.
   void take(Instant now, ServerIndex server, const Receipt& receipt, Instant used_by);
 
   // Calls `waited` for pools whose queues it has served.
@@ -51,7 +52,6 @@ class TokenServer {
     Pools pools;
     absl::InlinedVector<Meter::Reservation, 2> reservations;
     std::uint32_t bytes = 0;
-    Instant until;
   };
 
   // Both return `now` if the waiter has its answer, and otherwise when to try again.

@@ -23,6 +23,9 @@ class Buckets {
  public:
   [[nodiscard]] Bucket& operator[](CapId cap) const { return buckets_[cap]; }
 
+  // How often the server has lost its shares before their time. Nothing may leave on what they paid for.
+  [[nodiscard]] std::uint64_t revocations() const { return revocations_.load(); }
+
   // ---- The control thread
 
   // Call it once every Allowance has followed the ladder.

@@ -42,12 +42,13 @@ void Grantor::clock_stopped() {
 
 void Grantor::tick(Instant now) {
   if (now < next_reminder_) return;
-  next_reminder_ = now + kHeartbeatGap;
+  next_reminder_ = now + kReminderGap;
+  const bool reminds_all = ++reminder_rounds_ % kRoundsPerLateReminder == 0;
   wire::Reminder& reminder = *reminders_.message().mutable_reminder();
   for (const NodeId server : roster_.servers()) {
     const ServerRecord& record = records_[server.index];
     const Duration silence = now - std::max(start_, record.heard);
-    if (silence < kRemindAfter) continue;
+    if (silence < kRemindAfter || (silence > kLeaseLength && !reminds_all)) continue;
     reminder.set_echo(record.stamp);
     reminder.set_held_us(to_wire(silence));
     reminders_.send(server);

@@ -109,6 +109,7 @@ class Grantor {
   Sender reminders_;
   Instant start_;
   Instant next_reminder_;
+  std::uint64_t reminder_rounds_ = 0;
   bool open_ = false;
   std::uint64_t version_ = 0;
   std::uint64_t index_ = 0;

@@ -12,6 +12,9 @@ namespace tidegate {
 inline constexpr Duration kLeaseLength = 400ms;  // L
 inline constexpr Duration kGraceLength = 400ms;  // G
 
+// A server whose clock stops has been sent two reminders by each replica within this time and a round trip.
+inline constexpr Duration kRemindedWithin = 160ms;
+
 // Names one spell of one replica as the owner of the slices. A higher ballot wins, none is used twice, and 0
 // means none.
 using Ballot = std::uint64_t;

@@ -86,8 +86,13 @@ inline constexpr Duration kSettleTime =
   return static_cast<std::uint32_t>(std::clamp<std::int64_t>(to_micros(span), 0, UINT32_MAX));
 }
 
-// A replica reminds a server of the time from when it has been silent for this long, every kHeartbeatGap.
-inline constexpr Duration kRemindAfter = kLeaseLength / 2;
+// A replica reminds a server of the time from when its heartbeat is overdue: every kReminderGap for a lease's
+// length, and then in one round of kRoundsPerLateReminder.
+inline constexpr Duration kReminderGap = 20ms;
+inline constexpr Duration kRemindAfter = 2 * kHeartbeatGap + kReminderGap;
+inline constexpr unsigned kRoundsPerLateReminder = 3;
+static_assert(kRemindAfter + 2 * kReminderGap <= kRemindedWithin && kRemindedWithin < kShortestLease,
+              "a server must hear that its clock has stood still before anything that it holds is reused");
 
 // Whether this node's clock has stood still, as a paused virtual machine's does: a peer has measured
 // `their_us` of a span that lasted only `own` here. Drift cannot explain that, and delays only hide it.

@@ -173,7 +173,9 @@ Decision Worker::take_reply(const Reply& reply) {
   ++replies_taken_;
   --held_[reply.decision.ticket].line->deferred;
   held_.remove(reply.decision.ticket);
-  if (passes(reply.decision.verdict)) deadline_ = std::min(deadline_, reply.deadline);
+  if (!passes(reply.decision.verdict)) return reply.decision;
+  if (deadline_ == kNever) revocations_ = reply.revocations;
+  deadline_ = std::min(deadline_, reply.deadline);
   return reply.decision;
 }
 
@@ -220,6 +222,7 @@ bool Worker::has_releases() const {
 }
 
 Instant Worker::send_deadline() const {
+  if (deadline_ != kNever && revocations_ != lanes_.buckets().revocations()) return kLongAgo;
   return used_credit_ ? std::min(deadline_, policer_.purse().deadline()) : deadline_;
 }
 

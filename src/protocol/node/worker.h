@@ -79,6 +79,7 @@ class Worker {
   struct Reply {
     Decision decision;
     Instant deadline;
+    std::uint64_t revocations = 0;  // A later one voids the deadline.
   };
 
   // Bytes that never meet a cap, by the slot of their address.
@@ -125,6 +126,7 @@ class Worker {
   bool used_credit_ = false;
   std::uint32_t table_version_ = 0;  // As the last batch ended.
   Instant deadline_ = kNever;
+  std::uint64_t revocations_ = 0;  // Of the first reply that set it.
   std::uint64_t replies_taken_ = 0;
   std::size_t steps_left_ = 0;  // Of one release().
 

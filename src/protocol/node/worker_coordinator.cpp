@@ -135,7 +135,8 @@ void WorkerCoordinator::reply() {
     for (const Answer& answer : answers_) ++replies_[answer.holder.worker];
   }
   for (const auto& [holder, verdict] : answers_)
-    workers_[holder.worker]->replies_.push({{verdict, holder.ticket}, deadline});
+    workers_[holder.worker]->replies_.push(
+        {{verdict, holder.ticket}, deadline, lanes_.buckets().revocations()});
   answers_.clear();
 }
 

@@ -216,8 +216,8 @@ void Agent::add_news(Instant now) {
   TokenClient& tokens = policer_.tokens();
   GateTable& gates = policer_.gates();
   const Duration gap = std::max(frame_gap_, link.round_trip() / tuning::kFramesPerRoundTrip);
-  const std::uint32_t age_us = micros_since(now, tokens.last_use());
-  tokens.take_receipts([&](const Receipt& receipt) { session_->tokens.write(receipt, age_us, link); });
+  const Instant used_by = std::max(tokens.last_use(), now - kWindow);
+  tokens.take_receipts([&](const Receipt& receipt) { session_->tokens.write(receipt, used_by, link); });
   while (!link.congested() && (gates.has_reports() || tokens.has_asks())) {
     if (gates.has_reports()) {
       if (const std::optional<Report> report = gates.next_report(now)) add(*report);

@@ -173,9 +173,10 @@ void TokenCodec::write(const Ask& ask, Link& link) {
   }
 }
 
-void TokenCodec::write(const Receipt& receipt, std::uint32_t age_us, Link& link) {
+void TokenCodec::write(const Receipt& receipt, Instant used_by, Link& link) {
   wire::SliceBatch& batch = link.batch(kWordBytes);
-  batch.set_receipts_age_us(batch.receipts().empty() ? age_us : std::min(age_us, batch.receipts_age_us()));
+  if (!batch.has_receipts_used_by() || instant_of(batch.receipts_used_by(), used_by) < used_by)
+    batch.set_receipts_used_by(stamp_of(used_by));
   batch.add_receipts(step(last_receipt_, receipt.ask) << 1U | (receipt.used ? 1U : 0U));
 }
 

@@ -42,7 +42,7 @@ void write(const Advice& advice, wire::SliceAdvice& out);
 class TokenCodec {
  public:
   static void write(const Ask& ask, Link& link);
-  void write(const Receipt& receipt, std::uint32_t age_us, Link& link);
+  void write(const Receipt& receipt, Instant used_by, Link& link);
   void write(const Answer& answer, Link& link, Instant due);
 
   void read_asks(const wire::SliceBatch& batch, absl::FunctionRef<void(AskId, const Ask&)> take);

@@ -11,6 +11,7 @@ constexpr std::size_t kBatchBytes = 1300;  // With its headers, that fits a data
 constexpr std::size_t kWindowFrames = 64;
 constexpr std::size_t kMostRepeatedFrames = 4;
 constexpr Duration kLongestTimeout = 200ms;
+constexpr Duration kOldestStamp = 2s;
 
 }  // namespace
 
@@ -98,6 +99,11 @@ Instant Link::overdue_at() const {
 
 Stamp Link::other_clock(Instant time) const {
   return heard_->stamp + static_cast<Stamp>(to_micros(at_most(time - heard_->at)));
+}
+
+Instant Link::passed_by(Stamp stamp) const {
+  const Duration age = micros(static_cast<std::int32_t>(heard_->stamp - stamp));
+  return heard_->at - std::clamp<Duration>(at_most(age), 0s, kOldestStamp);
 }
 
 void Link::transmit(Instant now, wire::SliceFrame& frame, Send send) {

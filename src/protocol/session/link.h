@@ -69,6 +69,10 @@ class Link {
   // The other end's clock reads at least this at `time`. Requires that a frame has been received.
   [[nodiscard]] Stamp other_clock(Instant time) const;
 
+  // The other end's clock had passed `stamp`, which it has sent, by then: even if it has stood still before
+  // or since, and however often the frame was repeated. Requires that a frame has been received.
+  [[nodiscard]] Instant passed_by(Stamp stamp) const;
+
  private:
   struct Outgoing {
     wire::SliceFrame frame;

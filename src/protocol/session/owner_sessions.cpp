@@ -72,7 +72,7 @@ void Owner::take_batch(Instant now, ServerIndex server, const wire::SliceBatch& 
       if (entry.has_released_in_us()) account.confirm(now, server, now + micros(entry.released_in_us()));
     });
   }
-  const Instant used_by = now - micros(batch.receipts_age_us());
+  const Instant used_by = batch.has_receipts_used_by() ? peer.link->passed_by(batch.receipts_used_by()) : now;
   peer.tokens.read_receipts(batch,
                             [&](const Receipt& receipt) { tokens_.take(now, server, receipt, used_by); });
   peer.tokens.read_asks(batch, [&](AskId id, Ask ask) {
