@@ -1,7 +1,10 @@
 // Preloaded into a test's nodes. The file that TIDEGATE_STOPPED_CLOCK names holds a process id and a number
-// of nanoseconds, which that process's raw clock leaves out. Nodes measure every span on that clock.
+// of nanoseconds, which that process's raw clock leaves out. Nodes measure every span on that clock. If the
+// number is negative, the process stops itself as it next sets a timer, which it does for a batch's deadline.
 #define _GNU_SOURCE  // NOLINT
+#include <dlfcn.h>
 #include <fcntl.h>
+#include <signal.h>
 #include <stdint.h>
 #include <stdlib.h>
 #include <sys/mman.h>
@@ -10,8 +13,10 @@
 #include <unistd.h>
 
 static const volatile int64_t* stop;
+static int (*set_timer)(timer_t, int, const struct itimerspec*, struct itimerspec*);
 
 __attribute__((constructor)) static void map_file(void) {
+  set_timer = dlsym(RTLD_NEXT, "timer_settime");
   const char* path = getenv("TIDEGATE_STOPPED_CLOCK");  // NOLINT(concurrency-mt-unsafe): before main().
   const int fd = path == NULL ? -1 : open(path, O_RDONLY | O_CLOEXEC);
   if (fd < 0) return;
@@ -28,8 +33,14 @@ int clock_gettime(clockid_t clock, struct timespec* time) {
     left_out = stop[1];
     syscall(SYS_clock_gettime, clock, time);
   } while (left_out != stop[1]);
-  if (left_out == 0 || stop[0] != getpid()) return 0;
+  if (left_out <= 0 || stop[0] != getpid()) return 0;
   const int64_t reading = time->tv_sec * 1000000000 + time->tv_nsec - left_out;
   *time = (struct timespec){reading / 1000000000, reading % 1000000000};
   return 0;
+}
+
+// NOLINTNEXTLINE(readability-inconsistent-declaration-parameter-name)
+int timer_settime(timer_t timer, int flags, const struct itimerspec* setting, struct itimerspec* old) {
+  if (stop != NULL && stop[1] < 0 && stop[0] == getpid()) (void)raise(SIGSTOP);
+  return set_timer(timer, flags, setting, old);
 }

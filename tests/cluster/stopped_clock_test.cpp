@@ -64,5 +64,26 @@ TEST_P(PausedMachine, GetsItsGroupBack) {
 
 INSTANTIATE_TEST_SUITE_P(Threads, PausedMachine, testing::Values(1, 4));
 
+using MachinePausedInABatch = PausedMachine;
+
+TEST_P(MachinePausedInABatch, DropsWhatItHadAdmitted) {
+  const auto memory = attach_memory({scratch_.path()}).value();
+  const NodeProcess& process = memory->process(server_id(0));
+  leave_out(process.pid, -1ns);
+  ASSERT_TRUE(wait_until(kPatience, [&] {
+    flood({0}, 1ms);
+    return wait_until(500ms, [&] { return process.frozen.load(); });
+  }));
+  const Instant paused_at = local_now();
+  std::this_thread::sleep_for(1s);
+  leave_out(process.pid, local_now() - paused_at);
+  process.signal(SIGCONT);
+  EXPECT_TRUE(wait_until(
+      kPatience, [&] { return cluster_->report(server_id(0)).gauges.counters.packets_cancelled > 0; }));
+}
+
+// With workers it would depend on how soon the control thread runs.
+INSTANTIATE_TEST_SUITE_P(Threads, MachinePausedInABatch, testing::Values(1));
+
 }  // namespace
 }  // namespace tidegate

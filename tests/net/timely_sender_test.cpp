@@ -71,6 +71,17 @@ TEST_F(TimelySenderTest, SkipsADatagramThatTheKernelRefuses) {
   EXPECT_EQ(arrivals(), (std::vector<std::string>{"before", "after"}));
 }
 
+TEST_F(TimelySenderTest, AsksBeforeEachSystemCallWhetherTheDeadlineStands) {
+  TimelySender sender;
+  const std::vector<std::string_view> datagrams(100, "word");
+  int calls = 0;
+  const std::size_t taken =
+      sender.send({source, address}, datagrams, local_now() + 1h, [&] { return ++calls > 1; });
+  EXPECT_EQ(taken, 64);
+  EXPECT_EQ(sender.late(), 36);
+  EXPECT_EQ(arrivals().size(), taken);
+}
+
 TEST_F(TimelySenderTest, DropsALateBatchAndSendsTheNext) {
   TimelySender sender;
   EXPECT_EQ(sender.send({source, address}, {{"late"}}, local_now()), 0);

@@ -113,6 +113,31 @@ TEST_F(TransportTest, CarriesMessagesOfEverySizeWhole) {
   EXPECT_EQ(right->counters().messages_refused, 0);
 }
 
+TEST_F(TransportTest, KeepsAServersRemindersApartFromItsOtherMessages) {
+  wire::Envelope reminder;
+  reminder.mutable_lease()->mutable_reminder()->set_echo(UINT64_MAX);
+  reminder.mutable_lease()->mutable_reminder()->set_held_us(UINT32_MAX);
+  wire::Envelope answer;
+  answer.mutable_lease()->mutable_answer()->set_echo(1);
+  right->set_address(kLeft, left->address());
+  for (const wire::Envelope& other : {answer, lease_message(), lease_message(200), slice_message()})
+    right->send(kLeft, other);
+  right->flush();
+  EXPECT_FALSE(left->has_reminders());
+
+  right->send(kLeft, reminder);
+  right->flush();
+  for (const Instant end = local_now() + 20s; !left->has_reminders();) ASSERT_LT(local_now(), end);
+  left->read_reminders();
+  ASSERT_EQ(arrivals.size(), 1);
+  EXPECT_TRUE(arrivals[0].message.lease().has_reminder());
+  EXPECT_FALSE(left->has_reminders());
+
+  right->send(kLeft, reminder);
+  right->flush();
+  EXPECT_TRUE(receive(5)) << "the loop reads both sockets";
+}
+
 TEST_F(TransportTest, CountsADatagramWithItsHeaders) {
   left->send(kRight, lease_message(10));
   EXPECT_EQ(left->counters().bytes_sent, 28 + kFrameOverhead + lease_message(10).ByteSizeLong());

@@ -16,7 +16,8 @@ constexpr Duration kUnpaidPatience = 1s;
 }  // namespace
 
 DataPort::DataPort(const DataSocket& socket, ServerHost& host, std::size_t worker)
-    : node_(host.has_workers() ? nullptr : &host.node()),
+    : host_(host),
+      node_(host.has_workers() ? nullptr : &host.node()),
       worker_(host.node().worker(worker)),
       counters_(host.counters(worker)),
       has_two_hops_(socket.next_hops->size() > 1),
@@ -140,13 +141,20 @@ void DataPort::release(Instant now) {
 Instant DataPort::send(Instant now) {
   std::size_t taken = 0;
   if (!outgoing_.empty()) {
-    taken = writer_.send(outgoing_, worker_.send_deadline(), [&](const Datagram& late) {
+    const Instant deadline = worker_.send_deadline();
+    const auto revoked = [&] {
+      if (deadline == kNever) return false;
+      host_.heed_reminders();
+      return worker_.send_deadline() < deadline;
+    };
+    const auto own_deadline = [&](const Datagram& late) {
       const Instant time = local_now();
       PacketHeader header;
       const bool unpaid =
           parse_vxlan(late.bytes, header) == PacketFault::kNone && worker_.is_uncapped(time, header);
       return unpaid ? time + kUnpaidPatience : kLongAgo;
-    });
+    };
+    taken = writer_.send(outgoing_, deadline, own_deadline, revoked);
     now = local_now();
   }
   node_ != nullptr ? node_->sent(now) : worker_.sent(now);

@@ -47,6 +47,7 @@ class DataPort {
   void release(Instant now);
   Instant send(Instant now);
 
+  ServerHost& host_;
   ServerNode* node_;  // Null unless this is the node's own thread, which then does the worker's control work.
   Worker& worker_;
   PacketCounters& counters_;

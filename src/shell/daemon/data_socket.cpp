@@ -11,18 +11,6 @@ namespace {
 
 constexpr int kSocketBufferBytes = 4 << 20;
 
-// Sockets must agree to share a port before they bind it.
-absl::StatusOr<Fd> bind_shared(const Endpoint& listen, PortUse use) {
-  Fd socket = open_socket(listen.family(), SOCK_DGRAM);
-  if (!socket || !set_option(socket, SOL_SOCKET, SO_REUSEPORT, 1) ||
-      !set_option(socket, SOL_SOCKET, SO_REUSEADDR, use == PortUse::kReserved) ||
-      bind(socket.get(), listen.data(), listen.size()) != 0) {
-    return errno_status("cannot share UDP " + listen.to_string());
-  }
-  set_option(socket, SOL_SOCKET, SO_REUSEADDR, 0);
-  return socket;
-}
-
 // The kernel reaches an address of this machine from that same address. Connecting sends nothing.
 bool is_this_machine(const Endpoint& address) {
   if (address.is_loopback() || address.is_wildcard()) return true;
@@ -52,26 +40,13 @@ absl::StatusOr<std::vector<NextHop>> open_next_hops(const RegionFile::Server& en
   return hops;
 }
 
-absl::StatusOr<std::vector<Fd>> bind_inlets(const Endpoint& listen, std::size_t count, PortUse use) {
-  // A socket that does not share fails beside a second server, which those that do would join.
-  std::vector<Fd> inlets(1);
-  TIDEGATE_ASSIGN(inlets[0], bind_udp(listen, use));
-  if (count == 1) return inlets;
-  const Endpoint bound = Endpoint::of_socket(inlets[0].get());
-  for (inlets.clear(); inlets.size() < count;) {
-    TIDEGATE_ASSIGN(Fd inlet, bind_shared(bound, use));
-    inlets.push_back(std::move(inlet));
-  }
-  return inlets;
-}
-
 }  // namespace
 
 absl::StatusOr<std::vector<DataSocket>> open_data_sockets(const RegionFile::Server& entry, PortUse use) {
   TIDEGATE_ASSIGN(const Endpoint listen, Endpoint::resolve(entry.data));
   TIDEGATE_ASSIGN(std::vector<NextHop> hops, open_next_hops(entry, listen));
   const auto next_hops = std::make_shared<const std::vector<NextHop>>(std::move(hops));
-  TIDEGATE_ASSIGN(std::vector<Fd> inlets, bind_inlets(listen, entry.threads, use));
+  TIDEGATE_ASSIGN(std::vector<Fd> inlets, bind_udp_group(listen, entry.threads, use));
   std::vector<DataSocket> sockets;
   for (Fd& inlet : inlets) {
     // RFC 7348 has senders leave the checksum zero, which Linux otherwise drops over IPv6.

@@ -22,8 +22,8 @@ void DataWriter::follow_mtu(Instant now) {
   std::ranges::transform(hops_, longest_.begin(), &NextHop::longest_datagram);
 }
 
-std::size_t DataWriter::send(std::span<const Datagram> datagrams, Instant deadline,
-                             OwnDeadline own_deadline) {
+std::size_t DataWriter::send(std::span<const Datagram> datagrams, Instant deadline, OwnDeadline own_deadline,
+                             TimelySender::Revoked revoked) {
   static_assert(2 * NextHop::kOutlets <= kNoQueue);
   std::size_t taken = 0;
   for (const Datagram& datagram : datagrams) {
@@ -32,18 +32,20 @@ std::size_t DataWriter::send(std::span<const Datagram> datagrams, Instant deadli
     const std::uint16_t flow = flows_.emplace_back(inner_flow_hash(datagram.bytes));
     const std::uint8_t earlier = std::exchange(queue_of_flow_[flow], index);
     if (earlier != index && earlier != kNoQueue)
-      taken += send_queue(queues_[earlier], deadline, own_deadline);
+      taken += send_queue(queues_[earlier], deadline, own_deadline, revoked);
     if (queues_[index].empty()) in_use_.push_back(index);
     queues_[index].push_back(datagram);
   }
-  for (const std::size_t index : in_use_) taken += send_queue(queues_[index], deadline, own_deadline);
+  for (const std::size_t index : in_use_)
+    taken += send_queue(queues_[index], deadline, own_deadline, revoked);
   for (const std::uint16_t flow : flows_) queue_of_flow_[flow] = kNoQueue;
   in_use_.clear();
   flows_.clear();
   return taken;
 }
 
-std::size_t DataWriter::send_queue(std::vector<Datagram>& queue, Instant deadline, OwnDeadline own_deadline) {
+std::size_t DataWriter::send_queue(std::vector<Datagram>& queue, Instant deadline, OwnDeadline own_deadline,
+                                   TimelySender::Revoked revoked) {
   std::size_t taken = 0;
   for (auto next = queue.begin(); next != queue.end();) {
     const Onward onward = next->onward;
@@ -51,7 +53,7 @@ std::size_t DataWriter::send_queue(std::vector<Datagram>& queue, Instant deadlin
       run_.push_back(view_of(*next));
     const NextHop& hop = hops_[onward.hop];
     const TimelySender::Path path{hop.outlet(onward.outlet), hop.address(), onward.traffic_class};
-    taken += sender_.send(path, run_, deadline);
+    taken += sender_.send(path, run_, deadline, revoked);
     for (const Datagram& late : std::span(queue.begin(), next).last(sender_.late())) {
       if (const Instant own = own_deadline(late); own != kLongAgo)
         taken += sender_.send(path, std::array{view_of(late)}, own);

@@ -28,10 +28,12 @@ class DataWriter {
   // Returns how many the kernel took. Those of one outlet stay in order, and so do those of one inner flow.
   std::size_t send(
       std::span<const Datagram> datagrams, Instant deadline,
-      OwnDeadline own_deadline = [](const Datagram&) { return kLongAgo; });
+      OwnDeadline own_deadline = [](const Datagram&) { return kLongAgo; },
+      TimelySender::Revoked revoked = TimelySender::never);
 
  private:
-  std::size_t send_queue(std::vector<Datagram>& queue, Instant deadline, OwnDeadline own_deadline);
+  std::size_t send_queue(std::vector<Datagram>& queue, Instant deadline, OwnDeadline own_deadline,
+                         TimelySender::Revoked revoked);
 
   const std::vector<NextHop>& hops_;
   TimelySender sender_;

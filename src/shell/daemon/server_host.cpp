@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <thread>
+
 #include "base/status.h"
 #include "daemon/disk_post.h"
 #include "net/clock.h"
@@ -16,6 +18,10 @@ constexpr Duration kStuckAfter = 1s;
 
 // A node that is leaving has no deadline for the moment at which it has left.
 constexpr Duration kLeavingPoll = 1ms;
+
+// Reminders also come when the control thread alone has stalled, and workers must outlast that.
+constexpr Duration kStalledAfter = 50ms;
+constexpr Duration kReminderPoll = 50us;
 
 constexpr Duration kUsagePatience = 1s;
 
@@ -110,6 +116,15 @@ Instant ServerHost::flush() {
   }
   last_flush_.store(now, std::memory_order_relaxed);
   return deadline_;
+}
+
+void ServerHost::heed_reminders() {
+  Transport& transport = control_->transport();
+  while (transport.has_reminders()) {
+    if (!has_workers()) return transport.read_reminders();
+    if (local_now() >= last_flush_.load() + kStalledAfter) return;
+    std::this_thread::sleep_for(kReminderPoll);
+  }
 }
 
 void ServerHost::leave() {

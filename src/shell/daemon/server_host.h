@@ -43,6 +43,10 @@ class ServerHost {
   // Sends the node's messages, and returns when serve() is next due.
   Instant flush();
 
+  // Returns once the node has had the reminders that have come, which may show that its clock has stood
+  // still. Any forwarding thread may call it, in the middle of a batch.
+  void heed_reminders();
+
   void leave();
   [[nodiscard]] bool has_left() const;
 
@@ -75,7 +79,7 @@ class ServerHost {
   Instant exit_at_ = kNever;  // Once the node has left: when its usage is handed in, or given up on.
   std::unique_ptr<Monitor> monitor_;
 
-  // For the HTTP thread.
+  // For other threads.
   std::atomic<Instant> last_flush_ = kLongAgo;
   std::atomic<LeaseState> lease_state_ = LeaseState::kStarting;
   std::atomic<bool> ready_ = false;

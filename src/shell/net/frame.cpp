@@ -1,5 +1,10 @@
 #include "net/frame.h"
 
+#include <linux/filter.h>
+#include <sys/socket.h>
+
+#include <array>
+
 #include "absl/container/fixed_array.h"
 
 namespace tidegate {
@@ -86,6 +91,21 @@ std::optional<Frame> open_frame(const Keyring& keys, NodeId receiver, std::strin
   if (!keys.verifies({covered.data(), covered.size()}, bytes.substr(kHeaderBytes + payload.size())))
     return std::nullopt;
   return Frame{sender, version == kControlVersion ? payload : std::string_view(), version};
+}
+
+// A reminder's Envelope starts with the tag of a LeaseMessage, one byte of length, and the reminder's tag.
+bool set_reminders_apart(const Fd& socket) {
+  const auto tag = [](unsigned field) { return field << 3U | 2U; };
+  auto steps = std::to_array<sock_filter>({
+      BPF_STMT(BPF_LD | BPF_B | BPF_ABS, kHeaderBytes),
+      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, tag(wire::Envelope::kLeaseFieldNumber), 0, 3),
+      BPF_STMT(BPF_LD | BPF_B | BPF_ABS, kHeaderBytes + 2),
+      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, tag(wire::LeaseMessage::kReminderFieldNumber), 0, 1),
+      BPF_STMT(BPF_RET | BPF_K, 1),
+      BPF_STMT(BPF_RET | BPF_K, 0),
+  });
+  const sock_fprog program{steps.size(), steps.data()};
+  return setsockopt(socket.get(), SOL_SOCKET, SO_ATTACH_REUSEPORT_CBPF, &program, sizeof program) == 0;
 }
 
 }  // namespace tidegate

@@ -6,6 +6,7 @@
 #include <string_view>
 
 #include "base/node_id.h"
+#include "net/fd.h"
 #include "net/keyring.h"
 #include "wire/envelope.pb.h"
 
@@ -41,5 +42,8 @@ struct Frame {
 
 // Nothing unless `bytes` is a whole, authentic frame for `receiver`.
 [[nodiscard]] std::optional<Frame> open_frame(const Keyring& keys, NodeId receiver, std::string_view bytes);
+
+// Has the kernel give reminders to the second of two sockets that share a port, and all else to the first.
+[[nodiscard]] bool set_reminders_apart(const Fd& socket);
 
 }  // namespace tidegate

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <vector>
+
 #include "absl/status/statusor.h"
 #include "net/endpoint.h"
 #include "net/fd.h"
@@ -14,6 +16,10 @@ enum class PortUse : std::uint8_t { kExclusive, kReserved };
 [[nodiscard]] Fd open_socket(int family, int type);
 [[nodiscard]] absl::StatusOr<Fd> bind_udp(const Endpoint& local, PortUse use = PortUse::kExclusive);
 [[nodiscard]] absl::StatusOr<Fd> listen_tcp(const Endpoint& local);
+
+// So many UDP sockets on one port, among which the kernel divides the datagrams.
+[[nodiscard]] absl::StatusOr<std::vector<Fd>> bind_udp_group(const Endpoint& local, std::size_t count,
+                                                             PortUse use);
 
 // A UDP socket that sends from the host of `local`. The kernel picks its port when it first does.
 [[nodiscard]] Fd open_udp_sender(const Endpoint& local);

@@ -60,7 +60,7 @@ TimelySender::TimelySender() {
 TimelySender::~TimelySender() { timer_delete(timer_); }
 
 std::size_t TimelySender::send(const Path& path, std::span<const std::string_view> datagrams,
-                               Instant deadline) {
+                               Instant deadline, Revoked revoked) {
   if (retry_segments_at_ != kNever && local_now() >= retry_segments_at_) {
     longest_segment_ = SIZE_MAX;
     retry_segments_at_ = kNever;
@@ -68,7 +68,7 @@ std::size_t TimelySender::send(const Path& path, std::span<const std::string_vie
   std::size_t taken = 0;
   while (!datagrams.empty()) {
     const std::size_t messages = prepare(path, datagrams.first(std::min(kBatchSize, datagrams.size())));
-    const int sent = send_prepared(path.socket, messages, deadline);
+    const int sent = send_prepared(path.socket, messages, deadline, revoked);
     if (sent < 0 && (cancelled_ || errno == EAGAIN)) break;
     if (sent < 0 && run_lengths_[0] > 1 && (errno == EMSGSIZE || errno == EINVAL || errno == EIO)) {
       // The path's MTU is too small for such segments, or its device cannot segment at all.
@@ -108,7 +108,7 @@ std::size_t TimelySender::prepare(const Path& path, std::span<const std::string_
   return messages;
 }
 
-int TimelySender::send_prepared(const Fd& socket, std::size_t messages, Instant deadline) {
+int TimelySender::send_prepared(const Fd& socket, std::size_t messages, Instant deadline, Revoked revoked) {
   cancelled_ = false;
   deadline_ = deadline;
   // An alarm left from an earlier batch will do, as its handler sets the timer again. But putting off one
@@ -117,6 +117,7 @@ int TimelySender::send_prepared(const Fd& socket, std::size_t messages, Instant 
   const Instant now = local_now();
   const bool worth_putting_off = alarm < now + kNearAlarm && deadline > now + kNearAlarm;
   if (alarm > deadline || now >= deadline || worth_putting_off) enforce_deadline();
+  if (revoked()) cancel();
   const int sent = sendmmsg(socket.get(), headers_.data(), messages, MSG_DONTWAIT);
   deadline_ = kNever;
   return sent;
@@ -133,15 +134,16 @@ void TimelySender::on_signal(int /*number*/, siginfo_t* info, void* /*context*/)
 
 void TimelySender::enforce_deadline() {
   const Instant deadline = deadline_;
-  if (local_now() >= deadline) {
-    cancelled_ = true;
-    headers_[0].msg_hdr.msg_iovlen = IOV_MAX + 1;  // sendmmsg() stops at a message that it cannot send.
-    return;
-  }
+  if (local_now() >= deadline) return cancel();
   // The time is absolute, so a pause before this call cannot push the alarm back. It may come early.
   alarm_ = deadline;
   const itimerspec setting{.it_value = to_boot_time(deadline)};
   timer_settime(timer_, TIMER_ABSTIME, &setting, nullptr);
+}
+
+void TimelySender::cancel() {
+  cancelled_ = true;
+  headers_[0].msg_hdr.msg_iovlen = IOV_MAX + 1;  // sendmmsg() stops at a message that it cannot send.
 }
 
 }  // namespace tidegate

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
 #include <sys/socket.h>
 
 #include <array>
@@ -38,8 +39,14 @@ class TimelySender {
   TimelySender& operator=(const TimelySender&) = delete;
   ~TimelySender();
 
+  // Whether the deadline has been withdrawn. It is asked last of all before each system call, because no
+  // timer fires on a clock that has stood still.
+  using Revoked = absl::FunctionRef<bool()>;
+  static bool never() { return false; }
+
   // Sends in order, and returns how many the kernel took.
-  std::size_t send(const Path& path, std::span<const std::string_view> datagrams, Instant deadline);
+  std::size_t send(const Path& path, std::span<const std::string_view> datagrams, Instant deadline,
+                   Revoked revoked = never);
 
   // How many of the last call's datagrams, from the end, missed the deadline.
   [[nodiscard]] std::size_t late() const { return late_; }
@@ -53,8 +60,9 @@ class TimelySender {
 
   static void on_signal(int number, siginfo_t* info, void* context);
   [[nodiscard]] std::size_t prepare(const Path& path, std::span<const std::string_view> datagrams);
-  [[nodiscard]] int send_prepared(const Fd& socket, std::size_t messages, Instant deadline);
+  [[nodiscard]] int send_prepared(const Fd& socket, std::size_t messages, Instant deadline, Revoked revoked);
   void enforce_deadline();
+  void cancel();
 
   timer_t timer_{};
   std::size_t late_ = 0;

@@ -1,9 +1,11 @@
 #include "net/transport.h"
 
 #include <google/protobuf/arena.h>
+#include <poll.h>
 
 #include <array>
 
+#include "base/status.h"
 #include "net/clock.h"
 #include "net/secrets.h"
 
@@ -45,18 +47,23 @@ absl::StatusOr<std::unique_ptr<Transport>> Transport::open(EventLoop& loop, Tran
                                                            Receiver receiver) {
   absl::StatusOr<Fd> listener = listen_tcp(options.listen);
   if (!listener.ok()) return listener.status();
-  absl::StatusOr<Fd> datagrams = bind_udp(Endpoint::of_socket(listener->get()), options.port_use);
-  if (!datagrams.ok()) return datagrams.status();
-  enlarge_buffers(*datagrams, kSocketBufferBytes);
-  return std::make_unique<Transport>(loop, std::move(options), std::move(receiver), *std::move(datagrams),
-                                     *std::move(listener));
+  const bool is_server = options.self.role == Role::kServer;
+  TIDEGATE_ASSIGN(std::vector<Fd> sockets,
+                  bind_udp_group(Endpoint::of_socket(listener->get()), is_server ? 2 : 1, options.port_use));
+  // Where the kernel cannot do that, reminders come with the rest, and are read between turns only.
+  Fd reminders = is_server && set_reminders_apart(sockets[0]) ? std::move(sockets[1]) : Fd();
+  enlarge_buffers(sockets[0], kSocketBufferBytes);
+  return std::make_unique<Transport>(loop, std::move(options), std::move(receiver), std::move(sockets[0]),
+                                     std::move(reminders), *std::move(listener));
 }
 
-Transport::Transport(EventLoop& loop, TransportOptions options, Receiver receiver, Fd datagrams, Fd listener)
+Transport::Transport(EventLoop& loop, TransportOptions options, Receiver receiver, Fd datagrams, Fd reminders,
+                     Fd listener)
     : loop_(loop),
       options_(std::move(options)),
       receiver_(std::move(receiver)),
       socket_(std::move(datagrams)),
+      reminders_(std::move(reminders)),
       incoming_(kBatchSize, kLongestDatagram),
       sender_(socket_, false),
       slice_sender_(socket_, options_.self.role == Role::kAllocator),
@@ -66,10 +73,14 @@ Transport::Transport(EventLoop& loop, TransportOptions options, Receiver receive
       slices_(kMostSliceFrames),
       delayed_(kMostDelayedFrames),
       random_(random_seed()) {
-  loop_.watch(socket_, EventLoop::Lane::kUrgent, [this] { read_datagrams(); });
+  loop_.watch(socket_, EventLoop::Lane::kUrgent, [this] { read_datagrams(socket_); });
+  if (reminders_) loop_.watch(reminders_, EventLoop::Lane::kUrgent, [this] { read_reminders(); });
 }
 
-Transport::~Transport() { loop_.forget(socket_); }
+Transport::~Transport() {
+  loop_.forget(socket_);
+  if (reminders_) loop_.forget(reminders_);
+}
 
 void Transport::send(NodeId to, const wire::Envelope& message) {
   // Cuts are checked at both ends, so that nothing sent during one waits in a socket for the heal.
@@ -112,9 +123,21 @@ void Transport::flush_datagrams() {
   }
 }
 
-void Transport::read_datagrams() {
+// In this order, so that a reminder which is being read shows in one or the other.
+bool Transport::has_reminders() const {
+  pollfd input{.fd = reminders_.get(), .events = POLLIN};
+  return poll(&input, 1, 0) != 0 || reading_reminders_;
+}
+
+void Transport::read_reminders() {
+  reading_reminders_ = true;
+  read_datagrams(reminders_);
+  reading_reminders_ = false;
+}
+
+void Transport::read_datagrams(const Fd& socket) {
   for (int batch = 0; batch < kBatchesPerRound; ++batch) {
-    const std::span<const std::string_view> datagrams = incoming_.read(socket_);
+    const std::span<const std::string_view> datagrams = incoming_.read(socket);
     const Instant now = local_now();
     for (const std::string_view datagram : datagrams) take_frame(datagram, now);
     if (!incoming_.was_full()) break;
@@ -152,7 +175,7 @@ void Transport::deliver_waiting(Duration longest) {
   const Instant end = local_now() + longest;
   deliver_for_a_turn();
   for (Instant now = local_now(); now < end && next_deadline() <= now; now = local_now()) {
-    read_datagrams();
+    read_datagrams(socket_);
     deliver_for_a_turn();
   }
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <cstdint>
 #include <functional>
 #include <memory>
@@ -53,7 +54,8 @@ class Transport final : public Outbox {
   [[nodiscard]] static absl::StatusOr<std::unique_ptr<Transport>> open(EventLoop& loop,
                                                                        TransportOptions options,
                                                                        Receiver receiver);
-  Transport(EventLoop& loop, TransportOptions options, Receiver receiver, Fd datagrams, Fd listener);
+  Transport(EventLoop& loop, TransportOptions options, Receiver receiver, Fd datagrams, Fd reminders,
+            Fd listener);
   ~Transport() override;
 
   // Messages go to this address only, never back to where one came from.
@@ -72,12 +74,17 @@ class Transport final : public Outbox {
     return std::min(slices_.first_time(), delayed_.first_time());
   }
 
+  // A server's reminders have a socket of their own, so that any thread can see at little cost whether one
+  // has come that is not yet delivered. The loop reads that socket too.
+  [[nodiscard]] bool has_reminders() const;
+  void read_reminders();
+
   [[nodiscard]] const TransportCounters& counters() const { return counters_; }
   [[nodiscard]] const VersionWatch& versions() const { return versions_; }
   [[nodiscard]] Endpoint address() const { return Endpoint::of_socket(socket_.get()); }
 
  private:
-  void read_datagrams();
+  void read_datagrams(const Fd& socket);
   std::optional<NodeId> take_frame(std::string_view bytes, Instant now);
   void arrive(const Frame& frame, Instant now);
   void deliver_for_a_turn();
@@ -94,6 +101,8 @@ class Transport final : public Outbox {
   VersionWatch versions_;
 
   Fd socket_;
+  Fd reminders_;  // None on an allocator.
+  std::atomic<bool> reading_reminders_ = false;
   Fd other_family_;  // A socket that is bound to an IPv4 address cannot send to IPv6, nor the reverse.
   DatagramBatch incoming_;
   DatagramSender sender_;
