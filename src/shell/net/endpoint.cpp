@@ -1,5 +1,6 @@
 #include "net/endpoint.h"
 
+#include <arpa/inet.h>
 #include <fmt/core.h>
 #include <netdb.h>
 
@@ -14,6 +15,12 @@ bool is_port(std::string_view text) {
   std::uint16_t port = 0;
   const auto [stop, error] = std::from_chars(text.begin(), text.end(), port);
   return error == std::errc{} && stop == text.end();
+}
+
+// getaddrinfo() reads 10.0.1 as 10.0.0.1, and 010.0.0.1 as 8.0.0.1: see inet_aton(3).
+bool is_irregular_ipv4(const std::string& host) {
+  in_addr address{};
+  return inet_aton(host.c_str(), &address) != 0 && inet_pton(AF_INET, host.c_str(), &address) != 1;
 }
 
 // A name such as localhost often has both kinds of address, while its service listens on IPv4 alone.
@@ -37,6 +44,10 @@ absl::StatusOr<Endpoint> Endpoint::look_up(std::string_view text, int flags) {
   }
   std::string host(text.substr(0, colon));
   if (host.starts_with('[') && host.ends_with(']')) host = host.substr(1, host.size() - 2);
+  if (is_irregular_ipv4(host)) {
+    return absl::InvalidArgumentError(
+        fmt::format("'{}': write an IPv4 address as four decimal numbers without leading zeros", text));
+  }
   const std::string port(text.substr(colon + 1));
 
   const addrinfo hints{.ai_flags = flags | AI_NUMERICSERV, .ai_socktype = SOCK_DGRAM};
