@@ -162,6 +162,44 @@ TEST_F(GateTest, WithoutServersAChangeNeedsEveryReplica) {
   EXPECT_TRUE(writes(first));
 }
 
+// Else that replica, as the only survivor, would attest that there is no such change.
+TEST_F(GateTest, AChangeIsAcknowledgedOnceEveryReplicaKnowsItToBeStableOrTheWitnessesKnowOfIt) {
+  for (const int servers : {0, 5}) {
+    World& world = begin({.servers = servers});
+    world.run_for(100ms);
+    const Index before = world.replica(leader).applied_index();
+    world.filter = [&](NodeId, NodeId to, const Message& message) {
+      const Index stable = std::max(message.heartbeat().stable().index(), message.append().stable());
+      return to != a(second) || stable <= before;
+    };
+    EXPECT_EQ(world.succeeds(world.submit(leader)), servers > 0);
+    EXPECT_GT(world.replica(first).applied_index(), before);
+    EXPECT_EQ(world.replica(second).applied_index(), before);
+  }
+}
+
+TEST_F(GateTest, ALoneReplicaAppliesWhatHalfOfTheWitnessesKnowOfAndNoLess) {
+  for (const int knowing : {2, 3}) {
+    World& world = begin();
+    world.run_for(100ms);
+    world.kill(a(second));
+    const Index before = world.replica(first).applied_index();
+    world.filter = [&](NodeId from, NodeId to, const Message& message) {
+      if (message.has_claim()) return to.index < knowing;
+      return !message.has_testimony() || from.role != Role::kServer || to != a(leader);
+    };
+    std::ignore = world.submit(leader);
+    world.run_for(100ms);
+    world.kill(a(leader));
+    for (int poll = 0; poll < 3; ++poll) {
+      std::ignore = world.replica(first).poll_witnesses(world.now());
+      world.run_for(200ms);
+    }
+    EXPECT_EQ(world.replica(first).applied_index() > before, knowing == 3);
+    EXPECT_EQ(world.replica(first).poll_witnesses(world.now()).acknowledged > 0, knowing == 2);
+  }
+}
+
 TEST_F(GateTest, ChangesMadeWhileNoServerRanSurviveAnOldDisk) {
   World& world = begin();
   const DiskContents old = world.disk(first);

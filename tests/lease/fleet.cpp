@@ -152,6 +152,12 @@ void Fleet::hold_back(NodeId replica) {
   after_event(told);
 }
 
+void Fleet::set_restart_bound(NodeId replica, std::uint64_t version) {
+  Node& told = node(replica);
+  told.service->set_restart_bound(told.now(), version);
+  after_event(told);
+}
+
 void Fleet::set_greeted(NodeId server, bool greeted) {
   Node& told = node(server);
   told.client->set_greeted(told.now(), greeted);

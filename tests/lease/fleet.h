@@ -57,6 +57,7 @@ class Fleet {
 
   // Tells a replica that its configuration is not current.
   void hold_back(NodeId replica);
+  void set_restart_bound(NodeId replica, std::uint64_t version);
 
   void set_region(const Region& region);
   void set_region_of(NodeId replica, const Region& region);

@@ -114,6 +114,20 @@ TEST_F(Lease, AServerThatReliesOnSuchAReplicaMustStillHaveTheOwnersConfiguration
   EXPECT_LT(until_s0_is(LeaseState::kLeased), kHeartbeatGap);
 }
 
+TEST_F(Lease, AReplicaThatHasNotCaughtUpHoldsServersToItsRestartBoundAndOwnsNothing) {
+  fleet.kill(kA0);
+  fleet.start(kA2);
+  fleet.hold_back(kA2);
+  fleet.set_restart_bound(kA2, 2);
+  fleet.run(3s);
+  EXPECT_EQ(fleet.count(LeaseState::kLeased), 0);
+  fleet.set_version(kA1, 2);
+  fleet.set_version(kS0, 2);
+  EXPECT_LT(until_s0_is(LeaseState::kLeased), kLeaseLength);
+  EXPECT_TRUE(fleet.has_owner_lease(1));
+  EXPECT_TRUE(fleet.take_news(2).empty());
+}
+
 // As a server left over from an earlier region would, with the same key.
 TEST_F(Lease, AServerThatClaimsANewerRosterGetsNoLeaseFromCurrentReplicas) {
   const Region region = fleet.region();

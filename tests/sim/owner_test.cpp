@@ -33,6 +33,55 @@ TEST(ScriptedSlowDisks, CostNoLeaseEvenWhenTheLeaderDies) {
   }
 }
 
+// Clients write throughout, and each write takes 450 ms. Twice the cap is offered from 7 s to 8 s, of which
+// even shares would pass a quarter.
+Story with_slow_disks(std::uint64_t seed, std::uint16_t replicas) {
+  Story story(8s, seed, replicas);
+  story.plan.callers = 3;
+  story.plan.time_between_calls = 100ms;
+  story.flood({0, 1}, 7s);
+  story.script.fault(1s, "slow_disk", fmt::format("a0-{}{}", replicas - 1, seed % 2 == 0 ? "" : " s0-3"),
+                     "delay_ms=450");
+  return story;
+}
+
+TEST(ScriptedSlowDisks, TrafficIsAtItsFloorWithinTwoSecondsOfARestartThatCompletesTheMajority) {
+  const char* const wanted = std::getenv("TIDEGATE_SLOW_DISK_SEEDS");  // NOLINT(concurrency-mt-unsafe)
+  for (std::uint64_t seed = 0; seed < (wanted == nullptr ? 60 : std::stoul(wanted)); ++seed) {
+    SCOPED_TRACE(seed);
+    const std::uint16_t replicas = seed % 5 == 0 ? 5 : 3;
+    Story story = with_slow_disks(seed, replicas);
+    scenario::Random& random = story.script.random();
+    const auto first = random.below(replicas);
+    const auto name = [&](std::uint64_t nth) { return fmt::format("a{}", (first + nth) % replicas); };
+    const std::string returns = name(random.below(2));
+    const bool old_disk = random.chance(0.3);
+    if (old_disk) story.script.fault(1500ms, "save_disk", returns);
+    const Duration last_kill = 4s + 1ms * random.below(1900);
+    const Duration head_start = random.chance(0.5) ? 0ms : 1ms * random.below(2000);
+    for (std::uint16_t nth = 0; nth <= replicas / 2; ++nth)
+      story.script.fault(nth == 0 ? last_kill - head_start : last_kill, "kill", name(nth));
+    story.script.fault(6s, old_disk ? "rewind" : "start", returns);
+    const audit::Totals totals = story.play().totals;
+    EXPECT_GT(static_cast<double>(totals.received) / static_cast<double>(totals.sent), 0.45);
+  }
+}
+
+// No server hears of the cut, so only the witnesses can show that it was made.
+TEST(ScriptedOwner, NoneIsChosenWhileOnlyADeadReplicaHoldsAnAcknowledgedChange) {
+  Story story(6s);
+  story.seat_a0();
+  story.script.fault(1500ms, "save_disk", "a1");
+  story.mishap(1900ms, Mishap::Kind::kLostFeed, "s0-3", 10s);
+  story.script.fault(1900ms, "partition", "a2", "a0-1");
+  story.script.change(2s, {.group = story.group, .caps = {scenario::mbps(10), scenario::mbps(10)}});
+  story.script.fault(2300ms, "kill", "a0-1");
+  story.script.fault(2300ms, "rewind", "a1");
+  story.script.fault(2300ms, "heal");
+  const std::string trace = trace_of(story);
+  EXPECT_THAT(trace.substr(trace.find("FAULT rewind")), testing::Not(HasSubstr(" owns the slices")));
+}
+
 TEST(ScriptedOwner, EachChangeOfLeaderOrOwnerHasItsReason) {
   Story story(9s);
   story.flood({0});

@@ -85,6 +85,7 @@ void Leadership::on_heartbeat_ack(Instant now, NodeIndex from, const wire::RaftH
   follower.can_lead = ack.can_lead();
   follower.well_placed = ack.well_placed();
   follower.stable = ack.stable();
+  follower.evident = ack.evident();
   if (ack.stable() <= log_.last_index()) log_.advance_stable(ack.stable());
 
   // libraft never lowers its idea of what a follower holds, except by starting a new term.
@@ -102,6 +103,7 @@ void Leadership::on_read_ask(NodeIndex from, const wire::ReadAsk& ask) {
 void Leadership::tick(Instant now, const Region& region, bool current) {
   refresh_followers(now);
   advance_stable(now);
+  advance_evident(now);
   if (now < transferring_until_) {
     prompt_transferee(now);
   } else {
@@ -113,7 +115,8 @@ void Leadership::tick(Instant now, const Region& region, bool current) {
   watch_detours(now);
   // Among three, a follower and the leader are a majority, so one heartbeat tells it all.
   const bool newly_settled = members_.voters_size() > 3 && settled_for(link_.self()) > announced_settled_;
-  if (now >= heartbeat_at_ || log_.stable() > announced_stable_ || newly_settled) heartbeat(now);
+  const bool has_news = log_.stable() > announced_stable_ || evident_ > announced_evident_ || newly_settled;
+  if (now >= heartbeat_at_ || has_news) heartbeat(now);
   answer_reads();
 
   deadline_ = heartbeat_at_;
@@ -159,20 +162,33 @@ void Leadership::append_commands(Instant now) {
 // The acknowledgement rule: a committed entry is stable once every voter stores it, or half of the witnesses
 // know of it.
 void Leadership::advance_stable(Instant now) {
+  if (std::exchange(has_new_testimony_, false)) witnessed_ = std::max(witnessed_, panel_.witnessed());
   const Index committed = raft_.commit_index();
   if (committed < first_own_index_ || committed <= log_.stable()) return;
   Index on_all = committed;
   for (const NodeIndex voter : members_.voters()) {
-    const bool excused = trust_disk_ && !in_touch(now, voter) && !panel_.has_quorum(now);
-    if (!excused) on_all = std::min(on_all, stored_by(voter));
+    if (!is_excused(now, voter)) on_all = std::min(on_all, stored_by(voter));
   }
   if (on_all >= first_own_index_) log_.advance_stable(on_all);
-  if (std::exchange(has_new_testimony_, false)) log_.advance_stable(std::min(committed, panel_.witnessed()));
+  log_.advance_stable(std::min(committed, witnessed_));
+}
+
+void Leadership::advance_evident(Instant now) {
+  Index known_to_all = log_.stable();
+  for (const auto& [replica, follower] : followers_) {
+    if (contains(members_.voters(), replica) && !is_excused(now, replica))
+      known_to_all = std::min(known_to_all, follower.stable);
+  }
+  evident_ = std::max({evident_, known_to_all, std::min(log_.stable(), witnessed_)});
+}
+
+bool Leadership::is_excused(Instant now, NodeIndex voter) const {
+  return trust_disk_ && !in_touch(now, voter) && !panel_.has_quorum(now);
 }
 
 Instant Leadership::witnesses_needed_at(Instant now) {
-  if (raft_.commit_index() <= log_.stable()) return awaited_since_ = kNever;
-  if (awaited_commit_ <= log_.stable()) {
+  if (raft_.commit_index() <= evident_) return awaited_since_ = kNever;
+  if (awaited_commit_ <= evident_) {
     awaited_commit_ = raft_.commit_index();
     awaited_since_ = now;
   }
@@ -182,11 +198,13 @@ Instant Leadership::witnesses_needed_at(Instant now) {
 void Leadership::heartbeat(Instant now) {
   heartbeat_at_ = now + kHeartbeatInterval;
   announced_stable_ = log_.stable();
+  announced_evident_ = evident_;
   announced_settled_ = settled_for(link_.self());
   Message message;
   wire::RaftHeartbeat& heartbeat = *message.mutable_heartbeat();
   heartbeat.set_term(term_);
   heartbeat.set_round(++round_);
+  heartbeat.set_evident(evident_);
   set_position(heartbeat.mutable_stable(), log_.position_at(log_.stable()));
   for (const NodeIndex replica : healthy(now)) heartbeat.add_healthy(replica);
   for (const auto& [replica, follower] : followers_) {
@@ -215,7 +233,7 @@ std::uint64_t Leadership::confirmed_round() const {
 Index Leadership::settled_for(NodeIndex replica) const {
   return reached_by_majority([&](NodeIndex voter) {
     const auto follower = followers_.find(voter);
-    return voter == replica || follower == followers_.end() ? log_.stable() : follower->second.stable;
+    return voter == replica || follower == followers_.end() ? evident_ : follower->second.evident;
   });
 }
 
@@ -240,10 +258,11 @@ void Leadership::reconfigure(Instant now, const Region& region) {
   if (std::min(log_.stable(), raft_.commit_index()) < must_be_stable || lacks_witnesses(now)) return;
 
   if (const auto members = next_members(members_, region, healthy(now), link_.self())) {
-    // So every committed entry is on a majority of the voters of both lists, as the gate assumes.
+    // So every committed entry is on a majority of the voters of both lists, as the gate assumes, and a voter
+    // can find out that it is on its way out of the list before any change is saved without it.
     const auto has_all = [&](NodeIndex voter) { return stored_by(voter) == last; };
-    draining_ = raft_.commit_index() < last ||
-                2 * std::ranges::count_if(members->voters(), has_all) <= members->voters_size();
+    draining_ =
+        evident_ < last || 2 * std::ranges::count_if(members->voters(), has_all) <= members->voters_size();
     if (draining_) return;
     raft_.append(now, EntryKind::kMembers, members->SerializeAsString());
     refresh_followers(now);

@@ -17,6 +17,10 @@ namespace tidegate::consensus {
 // What a leader does beyond Raft, for one term: it appends commands, decides what is stable, confirms reads,
 // and changes the lists of members and witnesses. Any call may end the term, so check raft.is_leader() after
 // it.
+//
+// A stable entry is *evident* once every voter knows that it is stable, or half of the witnesses know of it.
+// Any one running voter can then find it without a leader. It is *settled*, and may be acknowledged, once a
+// majority knows that it is evident.
 class Leadership {
  public:
   // With `trust_disk`, replicas that are out of touch do not hold changes up, witnesses or not.
@@ -37,7 +41,7 @@ class Leadership {
   // Hands over, and says so, once a follower has been well placed for a while and this replica has not.
   [[nodiscard]] bool watch_placement(Instant now, bool well_placed);
 
-  // What a majority of the voters knows to be stable, once `replica` knows as much as the leader.
+  // What a majority of the voters knows to be evident, once `replica` knows as much as the leader.
   [[nodiscard]] Index settled_for(NodeIndex replica) const;
 
   [[nodiscard]] Term term() const { return term_; }
@@ -57,6 +61,7 @@ class Leadership {
     bool can_lead = false;
     bool well_placed = false;
     Index stable = 0;
+    Index evident = 0;
     Position acknowledged;
     Index goal = 0;  // The end of the log when it last reached its goal.
     Instant reached_goal_at = kLongAgo;
@@ -72,6 +77,7 @@ class Leadership {
   void refresh_followers(Instant now);
   void append_commands(Instant now);
   void advance_stable(Instant now);
+  void advance_evident(Instant now);
   void answer_reads();
   void heartbeat(Instant now);
   void reconfigure(Instant now, const Region& region);
@@ -87,6 +93,7 @@ class Leadership {
   [[nodiscard]] std::uint64_t confirmed_round() const;
   [[nodiscard]] Index stored_by(NodeIndex replica) const;
   [[nodiscard]] bool in_touch(Instant now, NodeIndex replica) const;
+  [[nodiscard]] bool is_excused(Instant now, NodeIndex voter) const;
   [[nodiscard]] bool all_in_touch(Instant now) const;
 
   bool trust_disk_;
@@ -105,12 +112,15 @@ class Leadership {
   std::deque<Read> reads_;
   WitnessPanel panel_;
   bool has_new_testimony_ = false;
+  Index witnessed_ = 0;
+  Index evident_ = 0;
 
   std::uint64_t round_ = 0;
   Instant heartbeat_at_;
   std::uint64_t judged_round_ = 0;
   Instant judged_at_;
   Index announced_stable_ = 0;
+  Index announced_evident_ = 0;
   Index announced_settled_ = 0;
   Index awaited_commit_ = 0;
   Instant awaited_since_ = kNever;

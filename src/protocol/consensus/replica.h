@@ -66,6 +66,7 @@ struct ReplicaStatus {
 struct Horizon {
   Instant as_of = kLongAgo;
   Index unapplied = 0;
+  Index acknowledged = 0;  // The same for the changes that were acknowledged by then. It is never higher.
 };
 
 // One allocator's part in keeping the configuration. It does no IO and reads no clock. Check next_deadline()
@@ -104,7 +105,7 @@ class Replica {
   [[nodiscard]] bool is_leader() const;
   [[nodiscard]] std::optional<NodeId> leader() const;
 
-  // The state machine has been up to date at some moment since the start, so leases may be answered.
+  // The state machine has been up to date at some moment since the start.
   [[nodiscard]] bool is_current() const;
 
   [[nodiscard]] Index applied_index() const;

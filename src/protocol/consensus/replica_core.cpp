@@ -123,9 +123,11 @@ void Replica::Core::backup(Instant now, Result done) {
 }
 
 Horizon Replica::Core::poll_witnesses(Instant now) {
-  if (!failure_.ok() || !gate_.passed()) return {};
+  if (!failure_.ok()) return {};
   poll_.ask(now);
-  return poll_.horizon(applier_.applied(), own_term_);
+  log_.advance_stable(poll_.shown_stable());
+  if (!gate_.passed()) return {};
+  return poll_.horizon(applier_.applied(), own_term_, current_);
 }
 
 void Replica::Core::retire(Instant now) {
@@ -202,6 +204,7 @@ void Replica::Core::on_heartbeat(Instant now, NodeIndex from, const wire::RaftHe
   ack.set_term(heartbeat.term());
   ack.set_round(heartbeat.round());
   ack.set_stable(log_.stable());
+  ack.set_evident(std::min(heartbeat.evident(), log_.stable()));
   ack.set_lost_entries(!log_.holds(position_of(heartbeat.acknowledged())));
   ack.set_can_lead(current_ && raft_.can_lead());
   ack.set_well_placed(well_placed_ && raft_.can_lead() && applier_.applied() >= log_.stable());

@@ -34,6 +34,10 @@ void WitnessPoll::on_testimony(Instant now, NodeIndex server, const wire::Testim
   Evidence& evidence = testimonies_[server];
   evidence.testified = std::max(evidence.testified, asked);
   if (informed) evidence.informed = std::max(evidence.informed, asked);
+  if (informed && position_of(testimony.position()) > evidence.position) {
+    evidence.position = position_of(testimony.position());
+    evidence.list = position_of(testimony.witnesses().position());
+  }
   witnessed_ = std::max(witnessed_, position_of(testimony.position()));
   learn_witnesses(testimony.witnesses());
 }
@@ -44,16 +48,28 @@ void WitnessPoll::learn_witnesses(const wire::ListEntry& entry) {
   witnesses_ = witness_set_of(entry);
 }
 
-Horizon WitnessPoll::horizon(Index applied, Term led) const {
+Horizon WitnessPoll::horizon(Index applied, Term led, bool current) const {
   if (applied < log_.snapshot().index) return {};
   // A leader knows which of its own entries it made stable. No later one can have done so without witnesses,
   // or it would have put an entry of its own in this log.
   Index held = log_.last_index();
   while (held > log_.stable() && log_.last().term == led && log_.at(held).term == led) --held;
   const bool follows_log = witnessed_.index <= applied || log_.holds(witnessed_);
-  return {answered_as_of(),
-          std::max(last_command(applied, held),
-                   follows_log ? last_command(applied, witnessed_.index) : witnessed_.index)};
+  const Index witnessed = follows_log ? last_command(applied, witnessed_.index) : witnessed_.index;
+  // Unless the witnesses know of an acknowledged change, every voter has been told that it is stable.
+  return {answered_as_of(), std::max(last_command(applied, held), witnessed),
+          std::max(last_command(applied, current ? log_.stable() : held), witnessed)};
+}
+
+Index WitnessPoll::shown_stable() const {
+  if (witnessed_.index <= log_.stable() || !log_.holds(witnessed_)) return 0;
+  const wire::ListEntry& list = log_.witnesses_entry(witnessed_.index);
+  const auto knows = [&](NodeIndex server) {
+    const auto found = testimonies_.find(server);
+    return found != testimonies_.end() && found->second.position == witnessed_ &&
+           found->second.list == position_of(list.position());
+  };
+  return half_of(witness_set_of(list), knows) ? witnessed_.index : 0;
 }
 
 Instant WitnessPoll::answered_as_of() const {

@@ -23,14 +23,21 @@ class WitnessPoll {
   // Asks again, unless it has just done so.
   void ask(Instant now);
 
-  // `led` is the last term in which this process was the leader.
-  [[nodiscard]] Horizon horizon(Index applied, Term led) const;
+  // `led` is the last term in which this process was the leader. If it has been `current`, it knows of all
+  // that its earlier processes knew to be stable.
+  [[nodiscard]] Horizon horizon(Index applied, Term led, bool current) const;
+
+  // The newest entry that a witness has named, if this log holds it and half of them know of it; else zero.
+  // It is stable, though its leader may have died before it said so.
+  [[nodiscard]] Index shown_stable() const;
 
  private:
   // When the newest question that it answered was asked.
   struct Evidence {
     Instant testified = kLongAgo;
     Instant informed = kLongAgo;
+    Position position;  // Its newest as an informed witness, and the list that came with it.
+    Position list;
   };
 
   void learn_witnesses(const wire::ListEntry& entry);

@@ -11,15 +11,16 @@ constexpr Duration kRequestGap = 100ms;
 
 }  // namespace
 
-// A change is saved once every voter or half of the witnesses have it. So only a replica that is sure to be
-// a voter for the next change can attest, and one on its way out of the list is not.
-void AttestationSeeker::set_region(const Region& region) {
-  attesters_.clear();
+std::vector<NodeId> attesters_of(const Region& region) {
+  std::vector<NodeId> attesters;
   for (const ReplicaEntry& replica : region.replicas) {
     if (region.next_replicas.empty() || std::ranges::count(region.next_replicas, replica) > 0)
-      attesters_.push_back(replica.id);
+      attesters.push_back(replica.id);
   }
+  return attesters;
 }
+
+void AttestationSeeker::set_region(const Region& region) { attesters_ = attesters_of(region); }
 
 void AttestationSeeker::version_changed() {
   if (heard_.version <= context_.version) held_ = std::max(held_, heard_);

@@ -10,6 +10,10 @@
 
 namespace tidegate::lease {
 
+// A change is saved once every voter or half of the witnesses have it. So only a replica that is sure to be
+// a voter for the next change can attest, and one on its way out of the list is not.
+[[nodiscard]] std::vector<NodeId> attesters_of(const Region& region);
+
 // Finds out that a server lacks no saved change, when no owner can say so. It takes one replica's
 // attestation, which rests on that replica's log and on most of the witnesses.
 class AttestationSeeker {

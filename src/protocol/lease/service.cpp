@@ -63,8 +63,18 @@ void LeaseService::set_consensus(Instant now, bool current, std::optional<NodeId
   settle(now);
 }
 
+void LeaseService::set_restart_bound(Instant now, std::uint64_t version) {
+  if (std::exchange(restart_bound_, version) == version) return;
+  grantor_.set_least_version(version);
+  settle(now);
+}
+
+bool LeaseService::has_caught_up() const {
+  return current_ || (restart_bound_ && version_ >= *restart_bound_);
+}
+
 Instant LeaseService::opens_at() const {
-  if (!current_ || !quorum_.seat_of(self_)) return kNever;
+  if (!(current_ || restart_bound_) || !quorum_.seat_of(self_)) return kNever;
   return start_ + lease::replica_start_wait(quorum_.members().size());
 }
 
@@ -120,7 +130,7 @@ void LeaseService::settle(Instant now) {
   };
   watch_.step(now);
   watch_.set_ballot(now, grantor_.promised(), open_);
-  open_ = serving(now);
+  open_ = now >= opens_at();
   grantor_.set_open(open_);
   if (now >= next_placement_) {
     next_placement_ = now + lease::kRollCallGap;
@@ -165,7 +175,7 @@ void LeaseService::give_up(std::string_view reason) {
 // A replica that is cut off from consensus may have missed changes to the list of replicas, and count as a
 // majority what is none any more. The servers show it that it is behind before a second change can be made.
 bool LeaseService::is_eligible(Instant now) const {
-  return open_ && quorum_.is_voter(self_) && (leader_ || !lag_.is_behind(now, version_));
+  return open_ && has_caught_up() && quorum_.is_voter(self_) && (leader_ || !lag_.is_behind(now, version_));
 }
 
 // The better placed go first. Among equals, the leader does, and then whoever follows the owner in the list.
@@ -194,10 +204,10 @@ void LeaseService::announce(Instant now) {
   next_presence_ = now + (owner(now) ? kPresenceGap : lease::kRollCallGap);
   lease::Sender sender(outbox_);
   wire::Presence& presence = *sender.message().mutable_presence();
-  presence.set_serving(open_);
+  presence.set_serving(serving(now));
   presence.set_stamp(stamper_.stamp(now));
   presence.set_version(version_);
-  presence.set_placement(current_ && leave_by_ == kNever ? placement_ : 0);
+  presence.set_placement(has_caught_up() && leave_by_ == kNever ? placement_ : 0);
   for (const NodeId replica : quorum_.members()) {
     if (replica != self_) sender.send(replica);
   }

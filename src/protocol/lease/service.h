@@ -54,6 +54,10 @@ class LeaseService {
   // there is no owner. Its changes move no owner lease.
   void set_consensus(Instant now, bool current, std::optional<NodeId> leader);
 
+  // `version` has every change that was acknowledged before the start, and the region that was last set. That
+  // lets this replica take part before it is current. It owns nothing until it has that version itself.
+  void set_restart_bound(Instant now, std::uint64_t version);
+
   void receive(Instant now, NodeId from, const wire::LeaseMessage& message);
   void tick(Instant now);
   [[nodiscard]] Instant next_deadline() const;
@@ -64,7 +68,7 @@ class LeaseService {
   // Each owner lease that this replica has won or lost, and why.
   [[nodiscard]] News& news() { return news_; }
 
-  [[nodiscard]] bool serving(Instant now) const { return now >= opens_at(); }
+  [[nodiscard]] bool serving(Instant now) const { return current_ && now >= opens_at(); }
   [[nodiscard]] std::optional<NodeId> owner(Instant now) const { return grantor_.owner(now); }
   [[nodiscard]] bool is_near_most_servers(Instant now) const { return grantor_.is_near_most_servers(now); }
 
@@ -80,6 +84,7 @@ class LeaseService {
   void review_ballot(Instant now);
   void give_up(std::string_view reason);
   [[nodiscard]] bool is_eligible(Instant now) const;
+  [[nodiscard]] bool has_caught_up() const;
   [[nodiscard]] int turn(Instant now) const;
   void announce(Instant now);
   [[nodiscard]] Instant opens_at() const;
@@ -98,6 +103,7 @@ class LeaseService {
   lease::Introductions introductions_;
 
   bool current_ = false;
+  std::optional<std::uint64_t> restart_bound_;
   bool open_ = false;
   std::optional<NodeId> leader_;
   std::uint64_t version_ = 0;

@@ -12,6 +12,7 @@
 #include "lease/service.h"
 #include "lease/timing.h"
 #include "node/attester.h"
+#include "node/restart_bound.h"
 #include "session/service.h"
 
 namespace tidegate {
@@ -44,7 +45,8 @@ class AllocatorNode::Parts {
         replica(now, options, std::move(contents), disk, config, outbox),
         feed(config, outbox),
         lease(now, options.self, options.seed, outbox),
-        attester(replica, config, lease, outbox),
+        attester(options.self, replica, config, lease, outbox),
+        restart_bound(now, options.self, options.seed, replica, config, attester, outbox),
         slices(options.self, outbox),
         next_fork(options.trust_disk ? now : kNever) {}
 
@@ -94,6 +96,10 @@ class AllocatorNode::Parts {
     if (leader != id) return;
     roster_keeper.set_region(now, config.region(), config.region_version());
     next_roster_check = now;
+  }
+
+  void share_restart_bound(Instant now) {
+    if (const auto version = restart_bound.version()) lease.set_restart_bound(now, *version);
   }
 
   void share_owner_lease(Instant now) {
@@ -198,6 +204,7 @@ class AllocatorNode::Parts {
   ConfigVersion room_version = 0;  // Of this replica's last announcement.
   LeaseService lease;
   Attester attester;
+  RestartBound restart_bound;
   SliceService slices;
 
   // After a start on a trusted disk, servers may be ahead of the log, and must be made to load it afresh.
@@ -243,6 +250,10 @@ void AllocatorNode::receive(Instant now, NodeId from, const wire::Envelope& mess
   if (message.has_lease()) parts.lease.receive(now, from, message.lease());
   if (message.lease().has_attestation_request())
     parts.attester.answer(now, from, message.lease().attestation_request());
+  if (message.lease().has_attestation() && from.role == Role::kAllocator) {
+    parts.restart_bound.on_attestation(now, message.lease().attestation());
+    parts.share_restart_bound(now);
+  }
   parts.share_owner_lease(now);
   if (message.has_slice()) parts.slices.receive(now, from, message.slice());
   if (message.has_feed()) parts.feed.receive(now, from, message.feed());
@@ -263,6 +274,8 @@ void AllocatorNode::tick(Instant now) {
   parts.share_placement(now);
   if (now >= parts.replica.next_deadline()) parts.replica.tick(now);
   parts.follow_consensus(now);
+  parts.restart_bound.tick(now);
+  parts.share_restart_bound(now);
   if (now >= parts.lease.next_deadline()) parts.lease.tick(now);
   parts.share_owner_lease(now);
   if (now >= parts.feed.next_deadline()) parts.feed.tick(now);
@@ -275,6 +288,7 @@ Instant AllocatorNode::next_deadline() const {
   return std::min({parts.replica.next_deadline(), parts.lease.next_deadline(), parts.feed.next_deadline(),
                    parts.slices.next_deadline(), parts.roster_deadline(), parts.fork_deadline(),
                    parts.upgrade_deadline(), parts.heavy_lane.next_deadline(),
+                   parts.restart_bound.next_deadline(),
                    parts.held_changes.empty() ? kNever : parts.replicas_settle});
 }
 

@@ -56,7 +56,7 @@ class AllocatorNode {
   void leave(Instant now);
   [[nodiscard]] bool has_left() const;
 
-  // Whether it has caught up since its start, and so renews leases and answers calls.
+  // Whether it has caught up since its start, and so answers calls. It may renew leases before that.
   [[nodiscard]] bool serving(Instant now) const;
 
   // Its Raft term while it leads; otherwise 0.

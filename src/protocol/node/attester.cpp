@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "lease/attestation_seeker.h"
+
 namespace tidegate {
 namespace {
 
@@ -10,12 +12,16 @@ constexpr Duration kLookGap = 20ms;
 }  // namespace
 
 void Attester::answer(Instant now, NodeId from, const wire::AttestationRequest& request) {
-  if (now >= look_at_) look_again(now);
-  if (now >= bound_.as_of + lease::kMaxConfigLag) return;
-  wire::Attestation& attestation = *sender_.message().mutable_attestation();
-  attestation.set_echo(request.stamp());
-  bound_.write(now, *attestation.mutable_bound());
+  if (micros(attest(now).bound().age_us()) >= lease::kMaxConfigLag) return;
+  sender_.message().mutable_attestation()->set_echo(request.stamp());
   sender_.send(from);
+}
+
+const wire::Attestation& Attester::attest(Instant now) {
+  if (now >= look_at_) look_again(now);
+  wire::Attestation& attestation = *sender_.message().mutable_attestation();
+  bound_.write(now, *attestation.mutable_bound());
+  return attestation;
 }
 
 void Attester::look_again(Instant now) {
@@ -24,6 +30,9 @@ void Attester::look_again(Instant now) {
   bound_ = {config_.version(), horizon.as_of};
   wire::Attestation& attestation = *sender_.message().mutable_attestation();
   attestation.set_index(horizon.unapplied);
+  attestation.set_acknowledged_index(horizon.acknowledged);
+  const bool stays = std::ranges::count(lease::attesters_of(config_.region()), self_) > 0;
+  attestation.set_region_version(stays ? config_.region_version() : 0);
   attestation.set_none_enforces(
       std::ranges::none_of(config_.region().servers, [&](const RosterEntry& server) {
         const lease::ServerRecord record = leases_.record(server.id);

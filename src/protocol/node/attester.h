@@ -9,18 +9,23 @@
 
 namespace tidegate {
 
-// Tells servers without a lease how far the saved changes can reach. It needs no leader and no other replica.
+// Tells servers without a lease, and restarted replicas, how far the saved changes can reach. It needs no
+// leader and no other replica.
 class Attester {
  public:
-  Attester(consensus::Replica& replica, const ConfigMachine& config, const LeaseService& leases,
+  Attester(NodeId self, consensus::Replica& replica, const ConfigMachine& config, const LeaseService& leases,
            Outbox& outbox)
-      : replica_(replica), config_(config), leases_(leases), sender_(outbox) {}
+      : self_(self), replica_(replica), config_(config), leases_(leases), sender_(outbox) {}
 
   void answer(Instant now, NodeId from, const wire::AttestationRequest& request);
+
+  // What it would answer now, without the echo.
+  [[nodiscard]] const wire::Attestation& attest(Instant now);
 
  private:
   void look_again(Instant now);
 
+  NodeId self_;
   consensus::Replica& replica_;
   const ConfigMachine& config_;
   const LeaseService& leases_;
