@@ -24,3 +24,11 @@ servers, found a fault nearly every time. Figures are from the simulator.
 | Take a server's word for the size of its trains | It counts a first large arrival only in part, in case of a stall, so rare trains looked like single packets |
 | Refuse far servers after a quarter of the wait | The desk idled when only they had packets. They are now refused only while near ones have a backlog |
 | Ask beyond the ration after 25 / **35** / 45 ms | 19,600 / 17,700 / 17,100 requests a second, for 0.019 / 0.021 / 0.025% shortfall |
+
+## A cap that is no longer full
+
+A server without a slice hears of a cap's fairness only in answer to an ask. After a flood ended it kept the old figure, and so dropped most of its next train without asking, however much later that came.
+It showed as a lost iperf3 handshake on an idle cap. In the simulator, 10 Mbps on eight servers was flooded for 3 s, left for 5 s, and then offered 200 kbps in trains of ten: 30% of those were lost, against none without the flood.
+
+A server now forgets the figure after a second without a packet, and the same run loses none. Telling every server would need the owner to remember who has asked. A train that comes within that second can still lose packets.
+On 400 `storms`, 400 `loads` and 1,000 `ceilings` schedules, the same seeds missed a floor before and after, less one.

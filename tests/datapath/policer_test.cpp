@@ -431,11 +431,19 @@ TEST_F(PoolStory, ARefusalDropsThePacketAndIsCountedAtThePoolThatRefused) {
 
 TEST_F(PoolStory, ExcessThatIsNotAskedForIsCountedAtTheFullCapAndNotAtOneWithRoom) {
   add_group(3, kTenMegabits, {.parent = 2});
+  offer({1, 3, 1000});
   gates.advise(now, {.cap = in(3), .version = 1, .fairness = {.others = 0.01, .full = true}});
   for (int i = 0; i < 100; ++i) offer({1, 3, 1000});
   EXPECT_GT(usage_of(in(3)).dropped_bytes[static_cast<std::size_t>(DropCause::kOverCap)], 90'000);
   EXPECT_EQ(dropped_by(in(2)), 0);
   EXPECT_EQ(dropped_by(out(1)), 0);
+}
+
+TEST_F(PoolStory, ATrainAfterASilenceIsNotDroppedBecauseTheCapOnceWasFull) {
+  offer({.destination = 1, .length = 1000});
+  gates.advise(now, {.cap = in(1), .version = 1, .fairness = {.others = 0.01, .full = true}});
+  pass(2s);
+  for (int i = 0; i < 10; ++i) EXPECT_EQ(offer({.destination = 1, .length = 1000}), Verdict::kHold);
 }
 
 TEST_F(PoolStory, TokensThatComeOutOfOrderOrTwicePayTheirOwnPacketsInOrder) {

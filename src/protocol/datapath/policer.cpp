@@ -20,6 +20,12 @@ namespace {
   return unplaced_at.fairness.full || full == path.end() ? unplaced_at : **full;
 }
 
+// Without a slice, a server hears that a cap is no longer full only when it next asks.
+[[nodiscard]] bool has_old_advice(Instant now, const Gate& gate) {
+  return gate.fairness.full && gate.allowance.slice() == 0 &&
+         now > gate.demand.last_arrival() + tuning::kAdviceLife;
+}
+
 }  // namespace
 
 void Policer::admit(Instant now, std::span<const PacketHeader> packets, std::span<const Charge> charges,
@@ -67,6 +73,9 @@ Decision Policer::offer(Instant now, QueueKey key, const Path& path, const Packe
                 .length = header.length,
                 .precedence = {.markable = header.markable && !key.ghosts},
                 .keys = {key_of(header.destination), key_of(header.source)}};
+  for (const Gate* const gate : path) {
+    if (has_old_advice(now, *gate)) gates_.advise(now, {.cap = gate->cap});
+  }
   const double excess = classify(now, path, packet);
 
   const Queue* const queue = path[0].held_bytes > 0 ? queues_.find(key) : nullptr;

@@ -41,6 +41,7 @@ inline constexpr double kAskedTimesFair =
 inline constexpr double kSparingTimesFair = 1.4;  // or this where asks are dear or little needed,
 inline constexpr Duration kAskAnyway = 50ms;      // except this often, in case the figure is stale.
 inline constexpr Duration kThinAskGap = 5ms;      // Or this often without a slice: a thin flow is no flood.
+inline constexpr Duration kAdviceLife = 1s;       // Of silence, after which the figure is forgotten.
 inline constexpr double kFullLoad = 0.97;         // Of the cap, offered...
 inline constexpr Duration kFullProof = 30ms;      // ...for longer than a move counts traffic twice.
 inline constexpr double kNoLongerFull = 0.9;      // Of the cap, offered.
