@@ -16,6 +16,7 @@ class RosterSteps : public testing::Test {
 
   void change(const Region& next) {
     fleet.set_region(next);
+    fleet.set_version(allocator_id(0), kChangeVersion);
     keeper.set_region(fleet.clock_of(allocator_id(0)), next, kChangeVersion);
   }
 

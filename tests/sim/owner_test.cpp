@@ -82,6 +82,33 @@ TEST(ScriptedOwner, NoneIsChosenWhileOnlyADeadReplicaHoldsAnAcknowledgedChange) 
   EXPECT_THAT(trace.substr(trace.find("FAULT rewind")), testing::Not(HasSubstr(" owns the slices")));
 }
 
+// The owner prices tokens by its own copy of the cap. Slow paths first make the two replicas that reach the
+// servers slow to challenge each other, and a stuck disk keeps the lead from the last owner.
+TEST(ScriptedOwner, OneThatLagsKeepsNoOldCapInForce) {
+  for (const std::uint32_t mbps : {10, 70}) {
+    SCOPED_TRACE(mbps);
+    Story story(37s);
+    story.script.offer(story.group, {.start = 26s,
+                                     .end = kForever,
+                                     .rate = scenario::mbps(100),
+                                     .bytes = 1500,
+                                     .pacing = scenario::Pacing::kBurst,
+                                     .burst = 8,
+                                     .servers = {0, 1, 2, 3}});
+    story.script.fault(0s, "partition", "a2", "s0-3");
+    for (const Duration at : {1s, 3s, 5s, 7s, 9s, 11s, 14s, 16s, 23s, 25s}) {
+      story.script.fault(at, "degrade", "owner", "delay_ms=40");
+      story.script.fault(at + 1400ms, "heal");
+      story.script.fault(at + 1400ms, "partition", "a2", "s0-3");
+    }
+    story.mishap(27s, Mishap::Kind::kStuckDisk, "owner", 2s);
+    story.script.change(27100ms, {.group = story.group, .caps = {scenario::mbps(41), scenario::mbps(41)}});
+    story.mishap(29s, Mishap::Kind::kSlowLog, "owner", 9s);
+    story.script.change(31s, {.group = story.group, .caps = {scenario::mbps(mbps), scenario::mbps(mbps)}});
+    story.expect_floor_owed_and_kept_to_the_end();
+  }
+}
+
 TEST(ScriptedOwner, EachChangeOfLeaderOrOwnerHasItsReason) {
   Story story(9s);
   story.flood({0});

@@ -43,6 +43,7 @@ void Mishaps::begin(const Mishap& mishap, const std::vector<NodeId>& seats) {
     if (mishap.kind == kStuckDisk) trouble_disk(seat, Disk::Trouble::kStuck, mishap.length);
     if (mishap.kind == kFullDisk) trouble_disk(seat, Disk::Trouble::kFull, mishap.length);
     if (mishap.kind == kLostFeed) lose_feed(seat, mishap.length);
+    if (mishap.kind == kSlowLog) slow_log(seat, mishap.length);
     if (mishap.kind == kTwin) start_twin(seat, mishap.length);
     if (mishap.kind == kDrainServers || mishap.kind == kDeclareOff) remove_server(seat, mishap);
     if (mishap.kind == kReplaceReplica) replace_replica(seat);
@@ -67,6 +68,12 @@ void Mishaps::lose_feed(NodeId seat, Duration length) {
     world_.events.call_after(
         from, [=, this] { world_.events.call_after(std::min<Duration>(1s, length - from), doubt({seat})); });
   }
+}
+
+void Mishaps::slow_log(NodeId seat, Duration length) {
+  Process& replica = fleet_.process(seat);
+  replica.log_slow_from = world_.now();
+  replica.log_slow_until = world_.now() + length;
 }
 
 void Mishaps::stop_clocks(const std::vector<NodeId>& seats, const Mishap& mishap) {

@@ -28,6 +28,7 @@ class Mishaps {
   void begin(const Mishap& mishap, const std::vector<NodeId>& seats);
   void trouble_disk(NodeId seat, Disk::Trouble trouble, Duration length);
   void lose_feed(NodeId seat, Duration length);
+  void slow_log(NodeId seat, Duration length);
   void stop_clocks(const std::vector<NodeId>& seats, const Mishap& mishap);
   void start_twin(NodeId seat, Duration length);
 

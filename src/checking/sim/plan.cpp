@@ -16,7 +16,8 @@ std::string_view to_string(Mishap::Kind kind) {
                               "declare off and re-add",
                               "replace",
                               "stopped clock on",
-                              "stopped clock in a batch on"};
+                              "stopped clock in a batch on",
+                              "slow log to"};
   return kNames.at(static_cast<std::size_t>(kind));
 }
 

@@ -147,7 +147,12 @@ void Process::handle_message(Instant now, NodeId from, const std::string& bytes)
   google::protobuf::Arena arena(room.data(), room.size());
   auto* const message = google::protobuf::Arena::CreateMessage<wire::Envelope>(&arena);
   if (!message->ParseFromString(bytes) || (message->has_feed() && world_.now() < feed_lost_until)) return;
-  receive(now, from, *message);
+  if (world_.now() >= log_slow_until || !message->consensus().has_append())
+    return receive(now, from, *message);
+  const Duration delay = std::min(2 * (world_.now() - log_slow_from), log_slow_until - world_.now());
+  world_.events.call_after(delay, [this, from, late = *message] {
+    post([this, from, late](Instant time) { receive(time, from, late); });
+  });
 }
 
 void Process::send(NodeId to, const wire::Envelope& message) {

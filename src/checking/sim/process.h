@@ -50,6 +50,8 @@ class Process : public Station, protected Outbox, private Sleeper {
 
   Costs costs;
   TrueTime feed_lost_until = -kForever;
+  TrueTime log_slow_from = -kForever;
+  TrueTime log_slow_until = -kForever;
   bool seated = false;  // Whether the auditor means this process when it names the seat.
 
  protected:

@@ -163,7 +163,7 @@ void LeaseService::review_ballot(Instant now) {
   } else if (now >= leave_by_) {
     give_up("it is stopping");
   } else if (!is_eligible(now)) {
-    give_up("it has been removed, or can get no changes");
+    give_up("it has been removed, or lacks changes");
   }
 }
 
@@ -172,10 +172,11 @@ void LeaseService::give_up(std::string_view reason) {
   proposer_.resign();
 }
 
-// A replica that is cut off from consensus may have missed changes to the list of replicas, and count as a
-// majority what is none any more. The servers show it that it is behind before a second change can be made.
+// A replica that is behind would price tokens by old caps. It may also have missed changes to the list of
+// replicas, and count as a majority what is none any more. The servers show it that it is behind before a
+// change must bind, and before a second one of replicas can be made.
 bool LeaseService::is_eligible(Instant now) const {
-  return open_ && has_caught_up() && quorum_.is_voter(self_) && (leader_ || !lag_.is_behind(now, version_));
+  return open_ && has_caught_up() && quorum_.is_voter(self_) && !lag_.is_behind(now, version_);
 }
 
 // The better placed go first. Among equals, the leader does, and then whoever follows the owner in the list.

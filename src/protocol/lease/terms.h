@@ -65,7 +65,8 @@ struct Silence {
 };
 
 // What the owner may rely on, on its own clock. The owner is any one replica, not always the Raft leader. Its
-// roster is no older than any earlier owner's, but its other configuration may be a second or two behind.
+// roster is no older than any earlier owner's, but its other configuration may be a little over a second
+// behind.
 struct OwnerLease {
   Ballot ballot = 0;         // 0 unless a majority of replicas has promised this replica's ballot.
   Instant until = kLongAgo;  // The owner does nothing from then on; if it passes, a new ballot follows.
