@@ -69,17 +69,24 @@ TEST(ScriptedSlowDisks, TrafficIsAtItsFloorWithinTwoSecondsOfARestartThatComplet
 
 // No server hears of the cut, so only the witnesses can show that it was made.
 TEST(ScriptedOwner, NoneIsChosenWhileOnlyADeadReplicaHoldsAnAcknowledgedChange) {
-  Story story(6s);
-  story.seat_a0();
-  story.script.fault(1500ms, "save_disk", "a1");
-  story.mishap(1900ms, Mishap::Kind::kLostFeed, "s0-3", 10s);
-  story.script.fault(1900ms, "partition", "a2", "a0-1");
-  story.script.change(2s, {.group = story.group, .caps = {scenario::mbps(10), scenario::mbps(10)}});
-  story.script.fault(2300ms, "kill", "a0-1");
-  story.script.fault(2300ms, "rewind", "a1");
-  story.script.fault(2300ms, "heal");
-  const std::string trace = trace_of(story);
-  EXPECT_THAT(trace.substr(trace.find("FAULT rewind")), testing::Not(HasSubstr(" owns the slices")));
+  int acknowledged = 0;
+  for (std::uint64_t seed = 1; seed <= 10; ++seed) {
+    Story story(6s, seed);
+    story.seat_a0();
+    story.script.fault(1500ms, "save_disk", "a1");
+    story.mishap(1900ms, Mishap::Kind::kLostFeed, "s0-3", 10s);
+    story.script.fault(1900ms, "partition", "a2", "a0-1");
+    story.script.change(2s, {.group = story.group, .caps = {scenario::mbps(10), scenario::mbps(10)}});
+    story.script.fault(2300ms, "kill", "a0-1");
+    story.script.fault(2300ms, "rewind", "a1");
+    story.script.fault(2300ms, "heal");
+    const std::string trace = trace_of(story);
+    // The client picks a replica at random, and may have waited for the one that is cut off.
+    if (trace.find(" answered at version") > trace.find("FAULT rewind")) continue;
+    ++acknowledged;
+    EXPECT_THAT(trace.substr(trace.find("FAULT rewind")), testing::Not(HasSubstr(" owns the slices")));
+  }
+  EXPECT_GT(acknowledged, 0);
 }
 
 // The owner prices tokens by its own copy of the cap. Slow paths first make the two replicas that reach the
