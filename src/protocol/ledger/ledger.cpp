@@ -156,13 +156,25 @@ bool Ledger::at_rest(Instant now) const {
          now > known_since() + kWindow && (releases_.empty() || releases_.back().free_from + kWindow < now);
 }
 
+// A plan walks the servers in order, several times, so the last place or the next is nearly always right.
+std::size_t Ledger::place_of(ServerIndex server) const {
+  const auto is_place = [&](std::size_t place) {
+    return place <= entries_.size() && (place == entries_.size() || entries_[place].server >= server) &&
+           (place == 0 || entries_[place - 1].server < server);
+  };
+  if (!is_place(last_place_)) ++last_place_;
+  if (!is_place(last_place_))
+    last_place_ = std::ranges::lower_bound(entries_, server, {}, &Entry::server) - entries_.begin();
+  return last_place_;
+}
+
 const Ledger::Entry* Ledger::find(ServerIndex server) const {
-  const auto entry = std::ranges::lower_bound(entries_, server, {}, &Entry::server);
-  return entry != entries_.end() && entry->server == server ? &*entry : nullptr;
+  const std::size_t place = place_of(server);
+  return place < entries_.size() && entries_[place].server == server ? &entries_[place] : nullptr;
 }
 
 Ledger::Entry& Ledger::list(ServerIndex server) {
-  const auto entry = std::ranges::lower_bound(entries_, server, {}, &Entry::server);
+  const auto entry = entries_.begin() + static_cast<std::ptrdiff_t>(place_of(server));
   if (entry != entries_.end() && entry->server == server) return *entry;
   return *entries_.insert(entry, {server, terms_.default_slice, terms_.default_slice});
 }

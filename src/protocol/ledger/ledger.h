@@ -141,6 +141,7 @@ class Ledger {
   [[nodiscard]] std::int32_t listed() const { return static_cast<std::int32_t>(entries_.size()); }
   [[nodiscard]] Instant known_since() const { return std::max(terms_.known_since, pool_debt_until_); }
   [[nodiscard]] std::int64_t balance(Instant now) const;
+  [[nodiscard]] std::size_t place_of(ServerIndex server) const;  // Where its entry is, or belongs.
   [[nodiscard]] const Entry* find(ServerIndex server) const;
   Entry& list(ServerIndex server);
   void lower_charge(Instant now, Entry& entry, Share charged, Instant free_from);
@@ -154,6 +155,7 @@ class Ledger {
   std::int64_t charged_;                      // To servers, listed or not, and to the pool.
   std::vector<Entry> entries_;                // Sorted by server.
   absl::InlinedVector<Release, 1> releases_;  // Of the last window and the future, earliest first.
+  mutable std::size_t last_place_ = 0;        // Only a guess for the next search.
 
   Meter pool_;  // Of `pool_share_` and `overdraft_`.
   Share pool_share_ = 0;

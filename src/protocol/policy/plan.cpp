@@ -10,6 +10,7 @@ namespace {
 
 // Only a dense flow shows its end quickly enough to be given a slice of a cap without room.
 [[nodiscard]] bool is_dense(const Claim& claim) {
+  if (claim.demand.rate == 0) return false;  // As most are, once the default slices have been recalled.
   const double cheapness =
       to_seconds(tuning::kCheapRoundTrip) / to_seconds(std::max(claim.round_trip, tuning::kCheapRoundTrip));
   const double bar = std::max(tuning::kFewestDenseArrivals, tuning::kDenseArrivals * cheapness) *
