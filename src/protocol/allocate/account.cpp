@@ -182,6 +182,8 @@ Fit Account::fit(Instant now, ServerIndex server, const Ask& ask) {
 }
 
 std::ptrdiff_t Account::place_of(ServerIndex server) const {
+  // A busy cap has a claim of every server, and each ask comes here twice.
+  if (server < holders_.size() && holders_[server].server == server) return server;
   const auto holder = std::ranges::lower_bound(holders_, server, {}, &Holder::server);
   return holder != holders_.end() && holder->server == server ? holder - holders_.begin() : -1;
 }
