@@ -17,6 +17,7 @@ constexpr std::size_t kIpAndUdpBytes = 28;
 constexpr std::size_t kSocketMessages = 4096;
 constexpr std::uint32_t kMostIdleTicks = 10'000;
 constexpr std::size_t kLongestTracedMessage = 2048;
+constexpr Duration kStallGap = 1s;
 constexpr Duration kLatestOrigin = 1000h;
 
 Clock draw_clock(World& world) {
@@ -42,6 +43,20 @@ Process::Process(World& world, Network& network, Identity identity, std::vector<
   const Conditions& usual = world.conditions;
   const CodeTime& code_time = identity_.name.role == Role::kServer ? usual.server_code : usual.allocator_code;
   if (code_time != CodeTime{}) processor_.emplace(world, code_time);
+  if (usual.longest_stall > 0ns) stall_now_and_then();
+}
+
+// The auditor is not told, so a stall excuses nothing.
+void Process::stall_now_and_then() {
+  world_.events.call_after(world_.up_to(2 * kStallGap), [this] {
+    stall_now_and_then();
+    if (state_ != State::kRunning) return;
+    pause();
+    stalled_ = true;
+    world_.events.call_after(world_.up_to(world_.conditions.longest_stall), [this] {
+      if (stalled_) resume();
+    });
+  });
 }
 
 void Process::start() {
@@ -79,6 +94,7 @@ void Process::stop() {
 }
 
 void Process::pause() {
+  stalled_ = false;
   if (state_ == State::kRunning) state_ = State::kPaused;
 }
 

@@ -97,6 +97,7 @@ class Process : public Station, protected Outbox, private Sleeper {
  private:
   void send(NodeId to, const wire::Envelope& message) final;
   void wake(std::uint32_t tag) final;
+  void stall_now_and_then();
   void read_message(NodeId from, const std::string& bytes);
   void handle_message(Instant now, NodeId from, const std::string& bytes);
   void handle_timer(Instant now);
@@ -112,6 +113,7 @@ class Process : public Station, protected Outbox, private Sleeper {
   Clock clock_;
   State state_ = State::kDown;
   bool stopping_ = false;
+  bool stalled_ = false;  // Its pause is no fault of the schedule.
   bool booted_ = false;
   bool has_been_ready_ = false;
 
