@@ -66,6 +66,26 @@ TEST_F(PlanStory, AFullCapLosesTheSamePartOnEveryServer) {
   EXPECT_NEAR(slice(2), 0.6, 0.06);
 }
 
+TEST_F(PlanStory, AShareInUseMovesOnlyAsFastAsItsRoundTripAllowsAndAnIdleOneAtOnce) {
+  offer(2).round_trip = 40ms;
+  settle();
+  offer(2).round_trip = 40ms;
+  settle();
+  EXPECT_NEAR(slice(0), 1, 0.01);
+
+  situation.churn = 0.008;
+  situation.claims = claims;
+  const Plan step = plan(situation);
+  EXPECT_NEAR(step.churn, 0.008, 1e-9);
+  EXPECT_NEAR(to_fraction(step.slices[0].share), 0.9, 0.01);
+  EXPECT_NEAR(to_fraction(step.slices[1].share), 0.1, 0.01);
+
+  situation.churn = 0;
+  claims[0].demand.rate = 0;
+  settle();
+  EXPECT_NEAR(slice(1), 1, 0.01);
+}
+
 TEST_F(PlanStory, ThinFlowsOfAFullCapShareThePool) {
   situation.cap = Rate{10'000'000};
   for (int server = 0; server < 96; ++server) offer(1.5 / 96);

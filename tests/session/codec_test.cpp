@@ -48,7 +48,7 @@ TEST_F(Codec, AsksArriveWholeAndAreNumberedInOrder) {
     TokenCodec::write(ask, sender);
   }
   AskId last = 0;
-  deliver([&](const wire::SliceBatch& batch, bool) {
+  deliver([&](const wire::SliceBatch& batch, Instant) {
     reader.read_asks(batch, [&](AskId id, const Ask& ask) {
       ASSERT_EQ(id, ++last);
       EXPECT_EQ(fields_of(ask), fields_of(asks.at(id - 1)));
@@ -62,7 +62,7 @@ TEST_F(Codec, ReceiptsComeInAnyOrderAndShareTheLatestUse) {
   const Receipts sent{{5, true}, {2, false}, {900'000, true}, {3, true}};
   for (const auto& [ask, used] : sent) writer.write(Receipt{ask, used}, kNow - 10us * ask, sender);
   Receipts received;
-  deliver([&](const wire::SliceBatch& batch, bool) {
+  deliver([&](const wire::SliceBatch& batch, Instant) {
     EXPECT_EQ(batch.receipts_used_by(), stamp_of(kNow - 20us));
     reader.read_receipts(batch, [&](const Receipt& one) { received.emplace_back(one.ask, one.used); });
   });
@@ -72,13 +72,13 @@ TEST_F(Codec, ReceiptsComeInAnyOrderAndShareTheLatestUse) {
 TEST_F(Codec, NoTokenOutlivesItsLoan) {
   receiver.batch(0);
   receiver.flush(kNow + 1h,
-                 [&](wire::SliceFrame& frame) { sender.receive(kNow, frame, [](const auto&, bool) {}); });
+                 [&](wire::SliceFrame& frame) { sender.receive(kNow, frame, [](const auto&, Instant) {}); });
   for (const Answer& answer : {Answer{.ask = 3, .fit = Fit::kRoom, .until = kNow + 50ms, .debt = 200ms},
                                Answer{.ask = 1, .fit = Fit::kNoRoom, .refuser = 3},
                                Answer{.ask = 2, .fit = Fit::kMarked, .until = kNow + 30ms}})
     writer.write(answer, sender, kNow);
   std::map<AskId, Answer> answers;
-  deliver([&](const wire::SliceBatch& batch, bool) {
+  deliver([&](const wire::SliceBatch& batch, Instant) {
     reader.read_answers(kNow + 1h, batch, [&](const Answer& answer) { answers[answer.ask] = answer; });
   });
   EXPECT_EQ(answers.at(1).fit, Fit::kNoRoom);

@@ -20,7 +20,7 @@ std::vector<wire::SliceFrame> flush(Link& link, Instant now) {
 int receive(Link& link, Instant now, const std::vector<wire::SliceFrame>& frames) {
   int batches = 0;
   for (const wire::SliceFrame& frame : frames)
-    link.receive(now, frame, [&](const auto&, bool) { ++batches; });
+    link.receive(now, frame, [&](const auto&, Instant) { ++batches; });
   return batches;
 }
 
@@ -57,7 +57,7 @@ TEST(Link, DeliversEverythingOnceAndInOrderOverABadPath) {
       }
       for (; !path.empty() && path.begin()->first <= now; path.erase(path.begin())) {
         const auto& [end, frame] = path.begin()->second;
-        ends[end].receive(now, frame, [&](const wire::SliceBatch& batch, bool) {
+        ends[end].receive(now, frame, [&](const wire::SliceBatch& batch, Instant) {
           for (const wire::SliceGrant& grant : batch.grants()) received.push_back(grant.cap());
         });
       }
@@ -75,7 +75,7 @@ TEST(Link, WithoutAnswersItBecomesOverdueAndCongested) {
   EXPECT_EQ(link.overdue_at(), kNever);
   for (int frame = 0; frame < 1000 && !link.congested(); ++frame) {
     link.batch(0);
-    flush(link, kStart);
+    flush(link, kStart + frame * 1ms);
   }
   EXPECT_TRUE(link.congested());
   EXPECT_LT(link.overdue_at(), kStart + 100ms);
@@ -117,32 +117,66 @@ TEST(Link, KeepsNothingOfAFrameFromFarAhead) {
   EXPECT_FALSE(flush(link, kStart).at(0).gap());
 }
 
-TEST(Link, FailsOnSteadyLossButNotOnOneOutage) {
-  Link link(1ms);
-  std::uint64_t sequence = 0;
-  const auto arrive = [&](int count, bool repeated) {
-    for (int i = 0; i < count; ++i) {
-      wire::SliceFrame frame;
-      frame.set_sequence(++sequence);
-      frame.set_repeated(repeated);
-      receive(link, kStart, {frame});
+// One frame every 5 ms each way, over a path of 20 ms.
+class LinkOnALossyPath : public testing::Test {
+ protected:
+  // Of every `period` datagrams towards `far`, the first `lost` are lost.
+  void run(Duration length, int lost, int period) {
+    for (const Instant end = now + length; now < end; now += 5ms) {
+      near.batch(0);
+      const std::vector<wire::SliceFrame> frames = flush(near, now);
+      copies = std::ranges::count(frames, near.last_sequence(), &wire::SliceFrame::sequence);
+      for (const wire::SliceFrame& frame : frames) {
+        if (sent++ % period >= lost) path.emplace(now + 20ms, std::pair{&far, frame});
+      }
+      for (const wire::SliceFrame& frame : flush(far, now)) path.emplace(now + 20ms, std::pair{&near, frame});
+      for (; !path.empty() && path.begin()->first <= now; path.erase(path.begin())) {
+        const auto& [link, frame] = path.begin()->second;
+        link->receive(now, frame, [&](const auto&, Instant due) { stalls += due < now - 20ms ? 1 : 0; });
+      }
     }
-  };
-  EXPECT_FALSE(link.is_sound());
-  arrive(200, false);
-  EXPECT_TRUE(link.is_sound());
-
-  arrive(20, true);
-  EXPECT_FALSE(link.is_sound());
-  EXPECT_FALSE(link.is_failing());
-
-  for (int i = 0; i < 10; ++i) {
-    arrive(9, false);
-    arrive(1, true);
   }
-  EXPECT_TRUE(link.is_failing());
-  arrive(300, false);
-  EXPECT_TRUE(link.is_sound());
+
+  Link near{40ms};
+  Link far{40ms};
+  Instant now = kStart;
+  std::multimap<Instant, std::pair<Link*, wire::SliceFrame>> path;
+  int sent = 0;
+  int stalls = 0;
+  std::ptrdiff_t copies = 0;
+};
+
+TEST_F(LinkOnALossyPath, SendsCopiesForAsLongAsThePathLosesAny) {
+  run(1s, 0, 1);
+  EXPECT_EQ(copies, 1);
+  run(2s, 1, 25);
+  EXPECT_GT(std::exchange(stalls, 0), 0);
+  run(20s, 1, 25);
+  EXPECT_EQ(stalls, 0);
+  EXPECT_FALSE(near.is_failing());
+  run(10s, 0, 1);
+  EXPECT_EQ(copies, 1);
+}
+
+TEST_F(LinkOnALossyPath, FailsAtBothEndsOnHeavyLossButNotOnOneOutage) {
+  run(1s, 0, 1);
+  run(300ms, 1, 1);
+  for (int i = 0; i < 100; ++i) {
+    run(10ms, 0, 1);
+    ASSERT_FALSE(near.is_failing() || far.is_failing());
+  }
+  run(2s, 1, 4);
+  EXPECT_TRUE(near.is_failing());
+  EXPECT_TRUE(far.is_failing());
+  run(3s, 0, 1);
+  EXPECT_FALSE(near.is_failing() || far.is_failing());
+}
+
+TEST(LossGauge, TakesNeitherReorderingNorTheWrapOfNumbersForLoss) {
+  LossGauge gauge;
+  for (std::uint32_t i = 0; i < 2 * LossGauge::kNumbers; ++i)
+    ASSERT_FALSE(gauge.count(((i ^ 31U) + 1) % LossGauge::kNumbers)) << i;
+  EXPECT_EQ(gauge.loss(), 0);
 }
 
 }  // namespace

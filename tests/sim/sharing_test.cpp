@@ -1,4 +1,5 @@
 // How well a cap is shared, on traffic that is hard to share.
+#include <fmt/format.h>
 #include <gtest/gtest.h>
 
 #include "scenario/script.h"
@@ -45,6 +46,42 @@ struct Region {
   Plan plan;
   scenario::Script script;
 };
+
+class SharingOverPoorPaths : public testing::TestWithParam<std::string_view> {};
+
+TEST_P(SharingOverPoorPaths, EveryFullCapKeepsTheFloor) {
+  Region region(8, 9s);
+  for (const std::uint64_t cap : {10, 25}) {
+    for (const std::uint32_t servers : {1, 4, 8}) {
+      const std::string name = fmt::format("g{}-{}", cap, servers);
+      region.offer(region.script.add_group(name, mbps(cap)), mbps(2 * cap), 1400, server_range(0, servers));
+    }
+  }
+  region.script.fault(2s, "degrade", "s0-7", GetParam());
+  region.expect_floor_above(0.9);
+}
+
+INSTANTIATE_TEST_SUITE_P(WithinThePromise, SharingOverPoorPaths,
+                         testing::Values("delay_ms=10 jitter_ms=5 loss=0.02",
+                                         "delay_ms=19 jitter_ms=5 loss=0.045",
+                                         "delay_ms=0.5 jitter_ms=0.5 loss=0.045"));
+
+// A server that was silent for a while gets its slice back from the pool 1.5 s later.
+TEST(Sharing, AStallAsAFlowMovesFromThePoolToASliceCostsLittleMoreThanItsLength) {
+  const auto mean_rate = [](Duration at, Duration stall) {
+    Region region(6, 4s);
+    region.script.offer(region.script.add_group("narrow", mbps(20)),
+                        {.end = kForever, .rate = mbps(60), .bytes = 1500, .servers = {2}});
+    region.script.fault(1s, "mute", "a0-2", "s2");
+    region.script.fault(1220ms, "heal");
+    region.script.fault(at, "pause", "a0-2");
+    region.script.fault(at + stall, "resume", "a0-2");
+    return region.play().watched.front().mean_rate;
+  };
+  const double unharmed = mean_rate(3500ms, 0ms);  // Over the last 2 s.
+  for (Duration at = 2660ms; at < 2740ms; at += 4ms)
+    EXPECT_LT((unharmed - mean_rate(at, 50ms)) * 2, 0.065) << to_seconds(at);
+}
 
 struct Between {
   std::uint64_t offered_mbps;

@@ -107,7 +107,8 @@ void Account::replan(Instant now, std::vector<Stranded>& stranded) {
     plan = make_plan(now, stranded);
   }
   loaded_since_ = plan.is_loaded ? std::min(loaded_since_, now) : kNever;
-  hand_over(now, plan);
+  if (plan.fairness.full || fairness_.full) full_at_ = now;
+  churned_until_ = std::max(churned_until_, now - kWindow) + from_seconds(plan.churn / tuning::kChurn);
   carry_out(now, plan);
   advise(now, plan);
   if (defaults_stand_) retire_idle(now);
@@ -139,11 +140,15 @@ void Account::note_ask(Instant now, ServerIndex server, const Ask& ask, const As
     std::ranges::rotate(huge_at_, huge_at_.begin() + 1);
     huge_at_.back() = now;
   }
-  asked_.add(now, part.demand > 0 ? ask.bytes : 0, 0, arrives);
+  // Asks that were held up come in a bunch, which would look like a flood. They count when they were due, or
+  // not at all if later ones have been counted since.
+  const Instant due = std::clamp(ask.due, std::min(now, asked_.last_arrival()), now);
+  const bool counts = part.demand > 0 && ask.due != kLongAgo && ask.due > due - tuning::kOverdue / 2;
+  if (counts) asked_.add(due, ask.bytes, 0, arrives);
   const std::ptrdiff_t place = place_of(server);
-  if (place < 0 || !holders_[place].speaks_for_itself) {
+  if (counts && (place < 0 || !holders_[place].speaks_for_itself)) {
     const std::uint32_t restarts = pooled_.restarts();
-    pooled_.add(now, part.demand, part.fairness == kNoFairness ? 0 : part.key, arrives);
+    pooled_.add(due, part.demand, part.fairness == kNoFairness ? 0 : part.key, arrives);
     if (pooled_.restarts() != restarts || now > planned_at_ + tuning::kLongestPlanGap) touch();
   }
   // One answer serves all the asks of a frame.
@@ -157,7 +162,7 @@ Fit Account::fit(Instant now, ServerIndex server, const Ask& ask) {
   const ServerView& view = fleet_.servers[server];
   // A backlog from a time without an owner says nothing of the load, and has waited for too long to be
   // dropped now.
-  const bool is_backlog = ask.age > 0s && !fairness_.full;
+  const bool is_backlog = ask.age > 0s && !was_full_lately(now);
   Duration queue = is_backlog ? tuning::kLongestHold : shaper_.limits().queue;
   // The server must still be holding the packet when its token comes.
   const Duration hold = fairness_.huge_trains ? tuning::kLongestHugeHold : tuning::kLongestHold;
@@ -208,6 +213,7 @@ void Account::erase(std::size_t place) {
 Plan Account::make_plan(Instant now, std::vector<Stranded>& stranded) {
   const LedgerTerms& terms = fleet_.terms;
   const bool vouched = now < terms.vouched_until;
+  const double cap = bytes_per_second(kWholeCap, rate_);
   Share unclaimed = ledger_.unlisted();
   Share recoverable = 0;
   stranded_ = 0;
@@ -217,35 +223,35 @@ Plan Account::make_plan(Instant now, std::vector<Stranded>& stranded) {
     claim.slice = ledger_.granted(server);
     claim.has_own_slice = ledger_.is_listed(server);
     claim.reach = fleet_.servers[server].lapsed ? Reach::kSilent : fleet_.servers[server].reach;
-    claim.round_trip = fleet_.servers[server].sound_round_trip;
+    claim.round_trip = fleet_.servers[server].usual_round_trip;
     if (!vouched && claim.reach != Reach::kSilent) claim.reach = Reach::kFar;
-    holders_[i].speaks_for_itself = claim.speaks_for_itself();
+    follow_source(now, holders_[i], claim);
     if (!claim.has_own_slice) unclaimed -= terms.default_slice;
     if (claim.reach != Reach::kSilent) continue;
     stranded_ += ledger_.charged(server);
     if (!fleet_.servers[server].gone) recoverable += ledger_.charged(server);
   }
-  Demand pooled = pooled_.demand();
-  if (now < handed_over_until_) pooled.rate = std::max(pooled.rate, handed_over_);
+  const bool trains_recur = now < huge_at_.front() + 3 * tuning::kLongestMemory;
+  const bool pool_is_short = asked_.rate() > bytes_per_second(planned_pool_ + ledger_.overdraft(), rate_) &&
+                             planned_pool_ > to_share(tuning::kFinestChange);
   const Plan plan = fleet_.planner(
       {.cap = rate_,
        .claims = claims_,
-       .pooled = pooled,
+       .pooled = pooled_demand(now),
        .asked = asked_.demand(),
        .capacity = std::max(0, kLedgerLimit - stranded_),
+       .pool = ledger_.pool_share(),
        .overdraft = ledger_.overdraft(),
        .unclaimed = defaults_stand_ ? unclaimed : 0,
        .least_slice = defaults_stand_ ? terms.default_slice : 0,
        .largest_slice = vouched ? kLedgerLimit : terms.even,
        .round_trip = round_trip_,
-       .huge_trains =
-           asked_.lump() > tuning::kHugeLump * bytes_per_second(kWholeCap, rate_) &&
-           now<huge_at_.front() + 3 * tuning::kLongestMemory, .swamped = asked_.rate()> bytes_per_second(
-               planned_pool_ + ledger_.overdraft(), rate_) &&
-           planned_pool_ > to_share(tuning::kFinestChange) &&
-           (shaper_.has_queue() || now < refused_at_ + tuning::kLongestPlanGap),
+       .churn = tuning::kChurn * to_seconds(std::min<Duration>(now - churned_until_, kWindow)),
+       .huge_trains = asked_.lump() > tuning::kHugeLump * cap && trains_recur,
+       .swamped = pool_is_short && (shaper_.has_queue() || now < refused_at_ + tuning::kLongestPlanGap),
+       .was_full_lately = was_full_lately(now),
        .was_full = fairness_.full,
-       .may_be_full = now >= loaded_since_ + tuning::kFullProof});
+       .may_be_full = was_full_lately(now) || now >= loaded_since_ + tuning::kFullProof});
   for (std::size_t i = 0; i < claims_.size() && recoverable > 0 && plan.load > tuning::kFullLoad; ++i) {
     const Share held = ledger_.charged(holders_[i].server);
     if (claims_[i].reach == Reach::kSilent && held > terms.alone)
@@ -255,16 +261,26 @@ Plan Account::make_plan(Instant now, std::vector<Stranded>& stranded) {
   return bounded(plan, claims_.size());
 }
 
-// A flow that loses its slice of a full cap stops being reported before the pool has measured it.
-void Account::hand_over(Instant now, const Plan& plan) {
-  if (!plan.fairness.full) return;
-  double rate = 0;
-  for (std::size_t i = 0; i < claims_.size(); ++i) {
-    if (claims_[i].slice > 0 && plan.slices[i].share == 0) rate += claims_[i].demand.rate;
+// A flow is measured either by its reports or by its asks. It takes its demand along when that changes, or a
+// full cap would count it twice, or not at all, until the pool's estimate has followed.
+void Account::follow_source(Instant now, Holder& holder, const Claim& claim) {
+  const bool speaks = claim.speaks_for_itself(bytes_per_second(kWholeCap, rate_));
+  const bool spoke = std::exchange(holder.speaks_for_itself, speaks);
+  const double pooled = std::exchange(holder.pooled_rate, speaks ? 0 : claim.demand.rate);
+  if (speaks == spoke || !was_full_lately(now)) return;
+  if (speaks && pooled > 0) {
+    pooled_.subtract(pooled);
+    handed_over_ -= pooled;
+  } else if (!speaks && claim.reach != Reach::kSilent && claim.demand.rate > 0) {
+    handed_over_ = pooled_demand(now).rate + claim.demand.rate;
+    handed_over_until_ = now + tuning::kHandOver;
   }
-  if (rate == 0) return;
-  handed_over_ = rate + (now < handed_over_until_ ? handed_over_ : 0);
-  handed_over_until_ = now + tuning::kHandOver;
+}
+
+Demand Account::pooled_demand(Instant now) const {
+  Demand pooled = pooled_.demand();
+  if (now < handed_over_until_) pooled.rate = std::max(pooled.rate, handed_over_);
+  return pooled;
 }
 
 // Gives every server a claim, so that its default slice can be cut like any other.

@@ -76,6 +76,7 @@ class Account {
     FairnessVersion told_version = kNoFairness;
     bool slice_is_all = false;
     bool speaks_for_itself = false;
+    double pooled_rate = 0;  // What it last reported while it did not.
   };
 
   [[nodiscard]] static Duration grain(const FleetView& fleet) { return fleet.frame_gap + tuning::kPoolQueue; }
@@ -84,7 +85,11 @@ class Account {
   void erase(std::size_t place);
   [[nodiscard]] Plan make_plan(Instant now, std::vector<Stranded>& stranded);
   void recall_defaults(Instant now);
-  void hand_over(Instant now, const Plan& plan);
+  void follow_source(Instant now, Holder& holder, const Claim& claim);
+  [[nodiscard]] Demand pooled_demand(Instant now) const;
+  [[nodiscard]] bool was_full_lately(Instant now) const {
+    return fairness_.full || now < full_at_ + tuning::kFullMemory;
+  }
   void carry_out(Instant now, const Plan& plan);
   void advise(Instant now, const Plan& plan);
   void advise(Instant now, ServerIndex server, bool slice_is_all);
@@ -126,7 +131,9 @@ class Account {
   bool wants_share_ = false;  // Somebody is waiting for a share to come free.
   Instant planned_at_ = kLongAgo;
   Instant loaded_since_ = kNever;  // To about the cap.
-  Instant busy_at_ = kLongAgo;     // Last seen too busy for the default slices.
+  Instant full_at_ = kLongAgo;
+  Instant churned_until_ = kLongAgo;  // Past moves have used the allowance for churn up to then.
+  Instant busy_at_ = kLongAgo;        // Last seen too busy for the default slices.
 };
 
 }  // namespace tidegate

@@ -11,6 +11,7 @@ namespace tidegate {
   constexpr double kMostBytes = 1e15;
   plan.slices.resize(claims);
   for (Plan::Slice& slice : plan.slices) slice.share = within(slice.share, 0, kLedgerLimit);
+  plan.churn = within(plan.churn, 0, tuning::kChurn);
   Limits& pool = plan.pool;
   for (double* const bytes : {&pool.burst, &pool.lump, &pool.spread}) *bytes = within(*bytes, 0, kMostBytes);
   for (Duration* const span : {&pool.queue, &pool.catch_up, &pool.debt}) *span = within(*span, 0s, kWindow);

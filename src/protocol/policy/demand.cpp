@@ -28,6 +28,13 @@ void DemandEstimator::add(Instant now, double bytes, MemberKey key, bool arrives
   count_member(bytes, key);
 }
 
+void DemandEstimator::subtract(double rate) {
+  rate_ = std::max(0.0, rate_ - rate);
+  bytes_ = rate_ * seconds_;
+  arrival_ = 0;
+  rise_ = fall_ = {};
+}
+
 void DemandEstimator::update(Instant now) {
   if (now < silent_at()) return;
   restart({});
@@ -82,7 +89,7 @@ void DemandEstimator::close_arrival() {
   const double kept = fade(gap / memory_seconds());
   bytes_ = bytes_ * kept + bytes;
   seconds_ = seconds_ * kept + gap;
-  rate_ = bytes_ / std::max(seconds_, to_seconds(tuning::kTrainSpan));
+  rate_ = bytes_ / std::max<double>(seconds_, grain_);
   for (MemberPart& member : members_) member.part *= static_cast<float>(kept);
   member_bytes_ *= static_cast<float>(kept);
 
@@ -104,7 +111,7 @@ void DemandEstimator::restart(Evidence evidence) {
   member_bytes_ *= kept;
   bytes_ = evidence.bytes;
   seconds_ = evidence.seconds;
-  rate_ = bytes_ / std::max(seconds_, to_seconds(tuning::kTrainSpan));
+  rate_ = bytes_ / std::max<double>(seconds_, grain_);
   scatter_ = std::min(scatter_, lump_);
   weight_ = std::min(weight_, tuning::kRiseLumps * peak_);
   rise_ = fall_ = {};

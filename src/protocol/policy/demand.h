@@ -61,6 +61,9 @@ class DemandEstimator {
   // For a caller that knows itself whether these bytes begin an arrival.
   void add(Instant now, double bytes, MemberKey key, bool arrives);
 
+  // So much of the rate is counted elsewhere from now on.
+  void subtract(double rate);
+
   // Takes silence up to `now` into account.
   void update(Instant now);
 

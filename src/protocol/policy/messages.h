@@ -55,6 +55,7 @@ struct Ask {
   Precedence precedence;
   Duration age{};         // Of a backlog; 0 if it was asked for at once.
   bool in_train = false;  // It came with the packets of the ask before.
+  Instant due = kNever;   // At the owner, had nothing held it up on the way.
 };
 
 struct Answer {

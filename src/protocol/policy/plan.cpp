@@ -9,10 +9,12 @@ namespace {
 [[nodiscard]] bool has_large_slice(const Claim& claim) { return claim.has_own_slice && claim.slice > 0; }
 
 // Only a dense flow shows its end quickly enough to be given a slice of a cap without room.
-[[nodiscard]] bool is_dense(const Claim& claim) {
+[[nodiscard]] bool is_dense(const Claim& claim, double cap) {
   if (claim.demand.rate == 0) return false;  // As most are, once the default slices have been recalled.
+  // Trains need the pool's long queue, however dear its tokens are.
+  const Duration round_trip = claim.demand.lump < tuning::kLumpy * cap ? claim.round_trip : 0s;
   const double cheapness =
-      to_seconds(tuning::kCheapRoundTrip) / to_seconds(std::max(claim.round_trip, tuning::kCheapRoundTrip));
+      to_seconds(tuning::kCheapRoundTrip) / to_seconds(std::max(round_trip, tuning::kCheapRoundTrip));
   const double bar = std::max(tuning::kFewestDenseArrivals, tuning::kDenseArrivals * cheapness) *
                      (has_large_slice(claim) ? tuning::kStillDense : 1);
   return claim.reach == Reach::kNear && claim.demand.arrivals() >= bar;
@@ -53,6 +55,7 @@ class Division {
     own_part_ = capacity_ / std::max(1.0, lendable);
     judge_load(lendable);
     divide();
+    if (plan_.fairness.full) limit_churn();
     double pool = lendable;
     for (std::size_t i = 0; i < plan_.slices.size(); ++i) {
       if (situation_.claims[i].reach != Reach::kSilent)
@@ -75,8 +78,8 @@ class Division {
 
   void limit_pool(double share, double lendable) {
     Limits& pool = plan_.pool;
-    const bool is_busy =
-        plan_.fairness.full || plan_.is_loaded || dense_ + thin_ >= tuning::kFullLoad * lendable;
+    const bool is_busy = plan_.fairness.full || situation_.was_full_lately || plan_.is_loaded ||
+                         dense_ + thin_ >= tuning::kFullLoad * lendable;
     if (is_busy) {
       // A pool that has just opened has only the servers' reports to go by.
       Demand asked = situation_.asked;
@@ -86,7 +89,7 @@ class Division {
       pool.burst = tuning::kMostLumps * situation_.asked.lump + cap_ * to_seconds(tuning::kPoolBurst);
     }
     if (!situation_.huge_trains) pool.burst = std::min(pool.burst, cap_ * to_seconds(tuning::kLongestBurst));
-    if (plan_.fairness.full) return;
+    if (plan_.fairness.full || situation_.was_full_lately) return;
     // On a cap with room, a packet that must wait is waiting for a share to come free. One that only looks
     // full may have had a burst, or a move that is counted twice.
     const Duration in_doubt =
@@ -106,11 +109,11 @@ class Division {
         far += claim.demand.rate;
         continue;
       }
-      if (!is_dense(claim)) thin_reports += claim.demand.rate;
-      if (!claim.speaks_for_itself()) continue;
+      if (!is_dense(claim, cap_)) thin_reports += claim.demand.rate;
+      if (!claim.speaks_for_itself(cap_)) continue;
       demands_.push_back(claim.demand);
       total_ += claim.demand.rate;
-      (is_dense(claim) ? dense_ : thin_) += claim.demand.rate;
+      (is_dense(claim, cap_) ? dense_ : thin_) += claim.demand.rate;
     }
     const double far_room = std::max(capacity_ - total_, tuning::kFarPart * capacity_);
     far_part_ = std::min(1.0, far_room / std::max(1.0, far));
@@ -135,7 +138,7 @@ class Division {
       const Claim& claim = situation_.claims[i];
       if (claim.reach == Reach::kSilent) {
         plan_.slices[i].share = claim.slice;
-      } else if (is_dense(claim) || claim.reach == Reach::kFar) {
+      } else if (is_dense(claim, cap_) || claim.reach == Reach::kFar) {
         plan_.slices[i] = dense_slice(claim);
       } else if (claim.reach == Reach::kNear && claim.demand.rate > 0) {
         thin.push_back(i);
@@ -155,6 +158,58 @@ class Division {
       const bool fits = wanted * (has_large_slice(claim) ? tuning::kStillDense : 1) <= spare;
       plan_.slices[i].share = settle(claim, fits ? wanted : 0, 1 - tuning::kStillDense);
       if (fits) spare -= bytes_per_second(plan_.slices[i].share, situation_.cap);
+    }
+  }
+
+  // A share lies idle for two round trips when it changes hands. One that is in use moves only to be fairer
+  // or cheaper, so on long paths it moves a little at a time.
+  void limit_churn() {
+    struct Move {
+      double held = 0;  // These are fractions of the cap.
+      double used = 0;
+      double planned = 0;
+      double seconds = 0;
+    };
+    std::vector<Move> moves;
+    double capacity = to_fraction(situation_.capacity - (plan_.needs_defaults ? 0 : situation_.unclaimed));
+    double rest = capacity;
+    for (std::size_t i = 0; i < plan_.slices.size(); ++i) {
+      const Claim& claim = situation_.claims[i];
+      const bool is_near = claim.reach == Reach::kNear;
+      const bool is_silent = claim.reach == Reach::kSilent;
+      moves.push_back({is_silent ? 0 : to_fraction(claim.slice), is_near ? claim.demand.rate / cap_ : 0,
+                       is_silent ? 0 : to_fraction(plan_.slices[i].share), to_seconds(claim.round_trip)});
+      rest -= moves.back().planned;
+    }
+    moves.push_back({to_fraction(situation_.pool), situation_.asked.rate / cap_, std::max(0.0, rest),
+                     to_seconds(situation_.round_trip)});
+
+    const auto costly = [](const Move& move) {
+      return std::max(0.0, std::min(move.held, move.used) - move.planned);
+    };
+    double cost = 0;
+    for (const Move& move : moves) cost += costly(move) * 2 * move.seconds;
+    // Small steps would cost many messages.
+    plan_.churn =
+        situation_.churn >= std::min(cost, tuning::kChurn / 4) ? std::min(cost, situation_.churn) : 0;
+    if (plan_.churn == cost) return;
+
+    double raises = 0;
+    for (Move& move : moves) {
+      move.planned += (1 - plan_.churn / cost) * costly(move);
+      capacity -= std::min(move.held, move.planned);
+      raises += std::max(0.0, move.planned - move.held);
+    }
+    const double raised = capacity >= raises ? 1 : std::max(0.0, capacity) / raises;
+    for (std::size_t i = 0; i < plan_.slices.size(); ++i) {
+      if (situation_.claims[i].reach == Reach::kSilent) continue;
+      const Move& move = moves[i];
+      const double share =
+          std::min(move.planned, move.held + raised * std::max(0.0, move.planned - move.held));
+      Plan::Slice& slice = plan_.slices[i];
+      slice.is_all = slice.is_all && to_share(share) >= slice.share * (1 - tuning::kFinestChange);
+      slice.share = std::abs(to_share(share) - situation_.claims[i].slice) <= 2 ? situation_.claims[i].slice
+                                                                                : to_share(share);
     }
   }
 
@@ -197,7 +252,7 @@ class Division {
 
 }  // namespace
 
-bool Claim::speaks_for_itself() const { return is_dense(*this) || has_large_slice(*this); }
+bool Claim::speaks_for_itself(double cap) const { return is_dense(*this, cap) || has_large_slice(*this); }
 
 Plan plan(const Situation& situation) { return Division(situation).run(); }
 

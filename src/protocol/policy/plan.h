@@ -25,24 +25,27 @@ struct Claim {
   Duration round_trip{};
 
   // Whether its reports count as the cap's demand. Otherwise its asks do.
-  [[nodiscard]] bool speaks_for_itself() const;
+  [[nodiscard]] bool speaks_for_itself(double cap) const;  // In bytes a second.
 };
 
 // All that a plan depends on.
 struct Situation {
   Rate cap;
   std::span<const Claim> claims;
-  Demand pooled;            // Of the servers that do not speak for themselves.
-  Demand asked;             // Of the pool, by any server.
-  Share capacity = 0;       // All but what is stranded.
+  Demand pooled;       // Of the servers that do not speak for themselves.
+  Demand asked;        // Of the pool, by any server.
+  Share capacity = 0;  // All but what is stranded.
+  Share pool = 0;
   Share overdraft = 0;      // The pool has this besides.
   Share unclaimed = 0;      // The default slices of servers without a claim.
   Share least_slice = 0;    // The default slice while those stand, and otherwise 0.
   Share largest_slice = 0;  // That a server can use.
   Duration round_trip{};    // To the servers that ask.
+  double churn = 0;         // Seconds of the cap that may now be lost to moving shares that are in use.
   bool huge_trains = false;
   bool swamped =
       false;  // The pool is asked for more than its planned share, and packets wait or are refused.
+  bool was_full_lately = false;
   bool was_full = false;
   bool may_be_full = false;  // The load has been high for long enough.
 };
@@ -57,6 +60,7 @@ struct Plan {
   bool needs_defaults = false;
   double load = 0;         // Demand over capacity.
   bool is_loaded = false;  // To about the cap.
+  double churn = 0;        // What it uses of that allowance.
   Fairness fairness;
   Limits pool;
 };

@@ -44,6 +44,7 @@ inline constexpr Duration kThinAskGap = 5ms;      // Or this often without a sli
 inline constexpr Duration kAdviceLife = 1s;       // Of silence, after which the figure is forgotten.
 inline constexpr double kFullLoad = 0.97;         // Of the cap, offered...
 inline constexpr Duration kFullProof = 30ms;      // ...for longer than a move counts traffic twice.
+inline constexpr Duration kFullMemory = 400ms;    // A cap that was full so lately may only have had a stall.
 inline constexpr double kNoLongerFull = 0.9;      // Of the cap, offered.
 
 // ---- Slices
@@ -57,8 +58,9 @@ inline constexpr double kMostHeadroom = 1;   // Times the demand, on a cap with 
 inline constexpr double kThinSlice = 3;      // Times a thin flow's demand, on a cap with room for that.
 inline constexpr double kPoolReserve = 1.3;  // Times all thin demand, which may move faster than its slices.
 inline constexpr double kFarPart = 0.03;     // Of a full cap, for all servers that are too far for tokens.
-inline constexpr double kQuietLoad = 0.15;   // Of the cap. Below it...
-inline constexpr Duration kQuietTime = 10s;  // ...for this long, the default slices return.
+inline constexpr double kChurn = 0.015;  // Of a full cap, that may lie idle while shares in use change hands.
+inline constexpr double kQuietLoad = 0.15;            // Of the cap. Below it...
+inline constexpr Duration kQuietTime = 10s;           // ...for this long, the default slices return.
 inline constexpr Duration kPlanTimePerServer = 20us;  // A cap is planned no more often than this allows...
 inline constexpr Duration kShortestPlanGap = 500us;   // ...or this...
 inline constexpr Duration kLongestPlanGap = 100ms;    // ...and at least this often while its pool is asked.
@@ -139,11 +141,13 @@ inline constexpr Duration kShortestFrameGap = 500us;
 inline constexpr int kFramesPerRoundTrip = 8;  // At most, so that an owner that falls behind gets fewer.
 inline constexpr std::size_t kMostFramesInFlight = 24;
 inline constexpr Duration kAcknowledgementDelay = 8ms;  // Most find a frame to ride on sooner.
-inline constexpr Duration kOverdue = 20ms;   // Beyond a slow round trip, a server counts as not answering.
-inline constexpr Duration kLossMemory = 5s;  // Frames are sent twice for this long: a repeat comes too late.
-inline constexpr double kFailingLoss = 0.035;  // A server is shaky if it loses this part...
-inline constexpr double kLossFrames = 64;      // ...of about so many frames.
-inline constexpr double kSoundLoss = 0.005;    // With more, its distance earns it no slice.
+inline constexpr Duration kOverdue = 20ms;    // Beyond a slow round trip, a server counts as not answering.
+inline constexpr Duration kLossMemory = 5s;   // Frames are sent in copies for this long after a loss.
+inline constexpr double kStallChance = 2e-5;  // That all are lost: once in some minutes.
+inline constexpr double kBriefStallChance = 0.005;  // On a short path, where a repeat comes soon.
+inline constexpr std::uint32_t kMostCopies = 4;     // They do for a path that loses 5%.
+inline constexpr double kLossDatagrams = 256;       // Loss is averaged over so many, to about a point.
+inline constexpr double kFailingLoss = 0.12;        // A server is shaky if its path loses this part.
 inline constexpr Duration kKnockGap = 10ms;
 
 }  // namespace tidegate::tuning

@@ -42,7 +42,7 @@ void Agent::receive(Instant now, const wire::SliceMessage& message) {
     return;
   if (message.frame().acknowledged() >= session_->greeting) session_->greeting = 0;
   session_->link.receive(now, message.frame(),
-                         [&](const wire::SliceBatch& batch, bool) { apply(now, batch); });
+                         [&](const wire::SliceBatch& batch, Instant) { apply(now, batch); });
 }
 
 void Agent::tick(Instant now) {
@@ -128,7 +128,8 @@ void Agent::accept(Instant now, const wire::Invite& invite) {
   update_ladder(now);
   if (!policer_.is_settled()) return;  // The next knock brings another invitation.
   policer_.gates().set_pool_far(never_holds_);
-  session_.emplace(invite.session(), Link{std::clamp<Duration>(now - first_knock_, 0s, tuning::kOverdue)});
+  session_.emplace(invite.session(),
+                   Link{std::clamp<Duration>(now - first_knock_, 0s, tuning::kOverdue), frame_gap_});
   next_knock_ = kNever;
   greet(now);
 }

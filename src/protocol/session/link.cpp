@@ -1,6 +1,8 @@
 #include "session/link.h"
 
 #include <algorithm>
+#include <cmath>
+#include <tuple>
 
 #include "policy/tuning.h"
 
@@ -12,6 +14,15 @@ constexpr std::size_t kWindowFrames = 64;
 constexpr std::size_t kMostRepeatedFrames = 4;
 constexpr Duration kLongestTimeout = 200ms;
 constexpr Duration kOldestStamp = 2s;
+
+// A repeat comes too late for the tokens behind it, so a path that loses some gets each frame several times.
+[[nodiscard]] std::uint32_t copies_for(double loss, Duration round_trip) {
+  const double allowed =
+      round_trip < tuning::kCheapRoundTrip ? tuning::kBriefStallChance : tuning::kStallChance;
+  std::uint32_t copies = 1;
+  for (double all_lost = loss; all_lost > allowed && copies < tuning::kMostCopies; all_lost *= loss) ++copies;
+  return copies;
+}
 
 }  // namespace
 
@@ -47,7 +58,7 @@ void Link::flush(Instant now, Send send) {
     repeat_at_ = std::min(repeat_at_, now + timeout());
   }
   if (sent_ == outgoing_.size()) due_ = kNever;
-  if (now >= acknowledge_at_) {
+  if (now >= paced(acknowledge_at_)) {
     wire::SliceFrame bare;
     transmit(now, bare, send);
   }
@@ -58,7 +69,8 @@ void Link::receive(Instant now, const wire::SliceFrame& frame, Deliver deliver) 
   if (!heard_ || static_cast<std::int32_t>(frame.stamp() - heard_->stamp) > 0 || now > heard_->at + 1s)
     heard_ = {frame.stamp(), now};
   acknowledge(now, frame);
-  if (frame.lossy()) double_until_ = now + 1s;
+  others_lost_ = frame.lost();
+  if (gauge_.count(frame.number())) lossy_until_ = now + tuning::kLossMemory;
   if (frame.gap() && sent_ > 0 && !outgoing_.front().frame.repeated() &&
       outgoing_.front().frame.sequence() == frame.acknowledged() + 1) {
     repeat_at_ = std::min(repeat_at_, std::max(now, outgoing_.front().first_sent + slow_round_trip()));
@@ -68,27 +80,22 @@ void Link::receive(Instant now, const wire::SliceFrame& frame, Deliver deliver) 
   acknowledge_by(frame.repeated() || sequence > delivered_ + 1 ? now : now + tuning::kAcknowledgementDelay);
   if (sequence <= delivered_ || sequence > delivered_ + kWindowFrames) return;
   if (frame.repeated()) lossy_until_ = now + tuning::kLossMemory;
-  if (!early_.contains(sequence)) {
-    // One outage counts once, however many frames it took.
-    const bool is_loss = !std::exchange(was_repeated_, frame.repeated()) && frame.repeated();
-    loss_ += ((is_loss ? 1 : 0) - loss_) / tuning::kLossFrames;
-  }
+  Instant due = frame.has_echo() ? std::min(now, instant_of(frame.echo(), now) + round_trip_) : now;
+  if (frame.repeated()) due = kLongAgo;
   if (sequence > delivered_ + 1) {
-    if (early_.empty()) stalled_at_ = now;
-    early_.try_emplace(sequence, frame.batch());
+    early_.try_emplace(sequence, frame.batch(), due);
     return;
   }
   ++delivered_;
-  const bool late = frame.repeated() || (!early_.empty() && now > stalled_at_ + tuning::kOverdue);
-  deliver(frame.batch(), late);
+  deliver(frame.batch(), due);
   for (; !early_.empty() && early_.begin()->first == delivered_ + 1; early_.erase(early_.begin())) {
     ++delivered_;
-    deliver(early_.begin()->second, late);
+    std::apply(deliver, early_.begin()->second);
   }
 }
 
 Instant Link::next_deadline() const {
-  return std::min(repeat_at_, sent_ < kWindowFrames ? next_departure() : acknowledge_at_);
+  return std::min(repeat_at_, sent_ < kWindowFrames ? next_departure() : paced(acknowledge_at_));
 }
 
 bool Link::congested() const { return outgoing_.size() >= tuning::kMostFramesInFlight; }
@@ -109,12 +116,17 @@ Instant Link::passed_by(Stamp stamp) const {
 void Link::transmit(Instant now, wire::SliceFrame& frame, Send send) {
   frame.set_acknowledged(delivered_);
   frame.set_gap(!early_.empty());
-  frame.set_lossy(now < lossy_until_);
+  const auto lost = static_cast<std::uint32_t>(std::ceil(gauge_.loss() * tuning::kLossDatagrams));
+  frame.set_lost(now < lossy_until_ ? std::max(1U, lost) : 0);
   frame.set_stamp(stamp_of(now));
   if (heard_) frame.set_echo(other_clock(now));
   acknowledge_at_ = kNever;
-  send(frame);
-  if (now < double_until_ && frame.sequence() != 0) send(frame);
+  departed_at_ = now;
+  copies_ = copies_for(std::max(others_lost_, frame.lost()) / tuning::kLossDatagrams, round_trip_);
+  for (std::uint32_t i = 0; i < copies_; ++i) {
+    frame.set_number(++datagrams_ % LossGauge::kNumbers);
+    send(frame);
+  }
 }
 
 void Link::acknowledge(Instant now, const wire::SliceFrame& frame) {

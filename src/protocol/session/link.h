@@ -9,6 +9,7 @@
 
 #include "base/time.h"
 #include "policy/tuning.h"
+#include "session/loss_gauge.h"
 #include "wire/slice.pb.h"
 
 namespace tidegate {
@@ -28,9 +29,12 @@ using Stamp = std::uint32_t;
 class Link {
  public:
   using Send = absl::FunctionRef<void(wire::SliceFrame&)>;
-  using Deliver = absl::FunctionRef<void(const wire::SliceBatch&, bool late)>;
+  // `due` is when the batch would have come if nothing had held it up; kLongAgo if that is not known.
+  using Deliver = absl::FunctionRef<void(const wire::SliceBatch&, Instant due)>;
 
-  explicit Link(Duration round_trip) : round_trip_(round_trip), spread_(round_trip / 4) {}
+  // Copies of frames make them rarer, so that there are at most two datagrams in each `frame_gap`.
+  explicit Link(Duration round_trip, Duration frame_gap = {})
+      : frame_gap_(frame_gap), round_trip_(round_trip), spread_(round_trip / 4) {}
 
   // The batch to which to add an entry of at most `bytes`, which must leave by `due`. A batch fits a
   // datagram.
@@ -44,7 +48,7 @@ class Link {
   [[nodiscard]] Instant next_deadline() const;
 
   // When a frame will leave anyway.
-  [[nodiscard]] Instant next_departure() const { return std::min(due_, acknowledge_at_); }
+  [[nodiscard]] Instant next_departure() const { return paced(std::min(due_, acknowledge_at_)); }
 
   // Whether so much is unacknowledged that the sender should keep its news until later.
   [[nodiscard]] bool congested() const;
@@ -57,11 +61,10 @@ class Link {
 
   [[nodiscard]] Duration round_trip() const { return round_trip_; }
 
-  // Whether so many of the other end's frames are lost, even when sent twice, that the stream keeps stalling.
-  [[nodiscard]] bool is_failing() const { return loss_ > tuning::kFailingLoss; }
-
-  // Whether it has gone without such a loss for a while. A new link has yet to show that.
-  [[nodiscard]] bool is_sound() const { return loss_ < tuning::kSoundLoss; }
+  // Whether the path loses so much, either way, that the stream stalls in spite of the copies.
+  [[nodiscard]] bool is_failing() const {
+    return std::max(gauge_.loss(), others_lost_ / tuning::kLossDatagrams) > tuning::kFailingLoss;
+  }
 
   // Nearly every round trip is shorter.
   [[nodiscard]] Duration slow_round_trip() const { return round_trip_ + 4 * spread_; }
@@ -87,6 +90,12 @@ class Link {
   void acknowledge(Instant now, const wire::SliceFrame& frame);
   [[nodiscard]] Duration timeout() const;
 
+  // More frames would fill the window on a long path, and each is one more chance of a loss.
+  [[nodiscard]] Instant paced(Instant due) const {
+    return std::max(due, departed_at_ + std::max<Duration>(round_trip_ / (2 * tuning::kFramesPerRoundTrip),
+                                                           (copies_ - 1) * frame_gap_));
+  }
+
   std::deque<Outgoing> outgoing_;  // Unacknowledged, oldest first. The first `sent_` have been sent.
   std::size_t sent_ = 0;
   wire::SliceFrame spare_;  // The memory of an acknowledged one.
@@ -94,19 +103,21 @@ class Link {
   std::size_t open_bytes_ = 0;
   std::uint64_t last_sequence_ = 0;
   Instant due_ = kNever;  // Of the batches not yet sent.
+  Instant departed_at_ = kLongAgo;
   Instant repeat_at_ = kNever;
-  Instant double_until_ = kLongAgo;
+  std::uint32_t datagrams_ = 0;
+  std::uint32_t others_lost_ = 0;  // See SliceFrame.
+  std::uint32_t copies_ = 1;
+  Duration frame_gap_;
   Duration round_trip_;
   Duration spread_;
 
-  std::map<std::uint64_t, wire::SliceBatch> early_;
-  Instant stalled_at_;  // Since when some of those have waited.
+  std::map<std::uint64_t, std::pair<wire::SliceBatch, Instant>> early_;
   std::uint64_t delivered_ = 0;
   std::optional<Heard> heard_;
   Instant acknowledge_at_ = kNever;
   Instant lossy_until_ = kLongAgo;
-  double loss_ = 1 / tuning::kLossFrames;  // The part of recent frames that the stream had to wait for.
-  bool was_repeated_ = false;
+  LossGauge gauge_;
 };
 
 }  // namespace tidegate

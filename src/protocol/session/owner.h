@@ -76,7 +76,7 @@ class Owner final : private FleetView {
   // ---- Sessions (owner_sessions.cpp)
   void invite(Instant now, NodeId from, const wire::SliceMessage& knock);
   [[nodiscard]] bool start_session(Instant now, ServerIndex server, std::int64_t session);
-  void take_batch(Instant now, ServerIndex server, const wire::SliceBatch& batch, bool late);
+  void take_batch(Instant now, ServerIndex server, const wire::SliceBatch& batch, Instant due);
   void take_ask(Instant now, ServerIndex server, AskId id, const Ask& ask);
   void judge_reach(Instant now, ServerIndex server);
   void attend(Instant now, ServerIndex server);

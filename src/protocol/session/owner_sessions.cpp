@@ -16,8 +16,8 @@ void Owner::receive(Instant now, NodeId from, const wire::SliceMessage& message)
   if (message.channel() != channel_of(ballot_, session)) return;
   if ((!peer.link || session != peer.session) && !start_session(now, server, session)) return;
   peer.route = from;
-  peer.link->receive(now, frame,
-                     [&](const wire::SliceBatch& batch, bool late) { take_batch(now, server, batch, late); });
+  peer.link->receive(
+      now, frame, [&](const wire::SliceBatch& batch, Instant due) { take_batch(now, server, batch, due); });
   judge_reach(now, server);
   timers_.wake(server, peer, peer.link->next_deadline());
 }
@@ -43,7 +43,7 @@ bool Owner::start_session(Instant now, ServerIndex server, std::int64_t session)
     return false;
   peer.live = peer.too_far = false;
   peer.session = session;
-  peer.link.emplace(std::min<Duration>(now - instant_at_micros(session), tuning::kOverdue));
+  peer.link.emplace(std::min<Duration>(now - instant_at_micros(session), tuning::kOverdue), frame_gap);
   peer.tokens = {};
   peer.greeting.clear();
   peer.overdue_since = kNever;
@@ -54,7 +54,7 @@ bool Owner::start_session(Instant now, ServerIndex server, std::int64_t session)
   return true;
 }
 
-void Owner::take_batch(Instant now, ServerIndex server, const wire::SliceBatch& batch, bool late) {
+void Owner::take_batch(Instant now, ServerIndex server, const wire::SliceBatch& batch, Instant due) {
   Peer& peer = peers_[server];
   if (servers[server].gone) return;
   for (const wire::SliceHolding& holding : batch.holdings()) {
@@ -76,8 +76,7 @@ void Owner::take_batch(Instant now, ServerIndex server, const wire::SliceBatch& 
   peer.tokens.read_receipts(batch,
                             [&](const Receipt& receipt) { tokens_.take(now, server, receipt, used_by); });
   peer.tokens.read_asks(batch, [&](AskId id, Ask ask) {
-    // Asks that were held up come in a bunch, which would look like a flood.
-    for (Ask::Part& part : ask.parts) part.demand = late ? 0 : part.demand;
+    ask.due = due;
     take_ask(now, server, id, ask);
   });
   // The answers leave at once, with whatever else is waiting.
@@ -113,7 +112,7 @@ void Owner::judge_reach(Instant now, ServerIndex server) {
   Reach reach = now < peer.shaky_until ? Reach::kShaky : Reach::kNear;
   if (too_far) reach = Reach::kFar;
   if (overdue || !serving) reach = Reach::kSilent;
-  servers[server].sound_round_trip = link.is_sound() ? link.round_trip() : 0s;
+  servers[server].usual_round_trip = link.round_trip();
   servers[server].round_trip = link.slow_round_trip();
   if (std::exchange(servers[server].reach, reach) != reach)
     accounts_.for_each_claimed_by(now, server, [](Account& account) { account.touch(); });
