@@ -82,7 +82,7 @@ class Process : public Station, protected Outbox, private Sleeper {
   // Those that came while its clock stood still, from replicas that had heard this server.
   [[nodiscard]] const std::vector<Reminder>& reminders() const { return reminders_; }
 
-  // It is reading the messages that came while its clock stood still, and has yet to admit a packet.
+  // It has yet to read all the messages that came while its clock stood still.
   [[nodiscard]] bool catching_up() const { return catching_up_; }
 
   void arm_timer();

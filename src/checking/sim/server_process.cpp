@@ -96,9 +96,7 @@ void ServerProcess::admit(Instant now, std::size_t first, std::size_t count) {
   }
 }
 
-// Like the daemon, a server that wakes reads all that has waited before it releases anything.
 void ServerProcess::release(Instant now) {
-  if (catching_up()) return;
   decisions_.clear();
   node_->release(now, decisions_);
   for (const Decision decision : decisions_) {
@@ -124,6 +122,10 @@ void ServerProcess::send_batch(Instant now) {
     world().trace("{} freezes with {} packets admitted", identity().address, batch_.size());
     freeze();
     return;
+  }
+  // Like the daemon, it looks for reminders before it sends, whatever else is still unread.
+  if (catching_up()) {
+    for (const Reminder& reminder : reminders()) node_->receive(now, reminder.from, reminder.message);
   }
   if (now <= node_->send_deadline()) {
     const auto received_us = static_cast<std::uint32_t>(to_micros(world().now()));
@@ -166,16 +168,10 @@ void ServerProcess::resume() {
   Process::resume();
 }
 
-// A daemon that was between two turns reads its control socket first. Only a stopped clock makes that matter,
-// so other pauses also try the other order. One that was in a batch looks only for reminders before it sends.
+// A daemon may have frozen anywhere in its turn, so its packets may come before its messages or after them.
 void ServerProcess::thaw() {
-  if (catching_up() && !batch_.empty()) {
-    for (const Reminder& reminder : reminders()) node_->receive(now(), reminder.from, reminder.message);
-    send_batch(now());
-    read_socket();
-  }
   send_batch(now());
-  if (!catching_up() && world().random.chance(0.5)) read_socket();
+  if (world().random.chance(0.5)) read_socket();
   world().events.call_after(0ns, [this] { read_socket(); });
 }
 
