@@ -61,8 +61,8 @@ struct Host {
   std::string take_port() {
     const std::string ip = to_string(address);
     return fmt::format("{}:{}", address.family == Family::kIpv6 ? "[" + ip + "]" : ip, next_port++);
-  }  // namespace
-};  // namespace tidegate::lab
+  }
+};
 
 class HostPlan {
  public:

@@ -40,11 +40,7 @@ absl::StatusOr<Servers> parse_servers(std::string_view text) {
   return servers;
 }
 
-bool is_on_this_host(const Endpoint& endpoint) {
-  const std::string text = endpoint.to_string();
-  const auto any_port = Endpoint::parse(text.substr(0, text.rfind(':')) + ":0");
-  return any_port.ok() && bind_udp(*any_port).ok();
-}
+bool is_on_this_host(const Endpoint& endpoint) { return bind_udp(endpoint.with_port(0)).ok(); }
 
 class Tap {
  public:
