@@ -45,5 +45,5 @@ In each, the packets also pay a cap that has huge trains. The auditor calls a mi
 ## Whose drop it is
 
 An operator's trial gave an address that was offered 81 Mbps a ceiling of 20, in a group of 50. `explain` then blamed lagging slices for 22 Mbps, and over half of the drops reached the metric behind
-`TidegateDropsBelowCap`. A server does not ask for a packet that a full cap is likely to refuse, and it counted that drop at the last cap whose slice had no room, here the group. It now counts it at the full cap,
-and the same trial shows nothing dropped below the cap. The same fault made a full sender's drops appear under its receiver.
+`TidegateDropsBelowCap`. A server does not ask for a packet that a full cap is likely to refuse, and it counted that drop at the last cap whose slice had no room, here the group. Counting it at a full cap mended that on a quiet host.
+On a busy one the group, which had just been full, still counted as full, and took the blame again. So an excess packet's drop now counts at the full cap that gave it the least chance. The same fault made a full sender's drops appear under its receiver.

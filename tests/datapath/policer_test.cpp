@@ -439,6 +439,16 @@ TEST_F(PoolStory, ExcessThatIsNotAskedForIsCountedAtTheFullCapAndNotAtOneWithRoo
   EXPECT_EQ(dropped_by(out(1)), 0);
 }
 
+TEST_F(PoolStory, OfTwoFullCapsTheOneThatRanksAPacketAsExcessCountsItsDrop) {
+  add_group(3, kTenMegabits, {.parent = 2});
+  offer({.destination = 3, .length = 1000});
+  gates.advise(now, {.cap = in(3), .version = 1, .fairness = {.others = 0.01, .full = true}});
+  gates.advise(now, {.cap = in(2), .version = 1, .fairness = {.full = true}});
+  for (int i = 0; i < 100; ++i) offer({.destination = 3, .length = 1000});
+  EXPECT_GT(dropped_by(in(3)), 90'000);
+  EXPECT_EQ(dropped_by(in(2)), 0);
+}
+
 TEST_F(PoolStory, ATrainAfterASilenceIsNotDroppedBecauseTheCapOnceWasFull) {
   offer({.destination = 1, .length = 1000});
   gates.advise(now, {.cap = in(1), .version = 1, .fairness = {.others = 0.01, .full = true}});

@@ -244,7 +244,7 @@ void Policer::drop(Ticket ticket, std::size_t refuser, bool for_room) {
   for (std::size_t i = 0; i < path.size; ++i) {
     if (!has(packet.unplaced, i)) path[i].shaper.withdraw(packet.length);
   }
-  count_drop(path[refuser], packet.length, for_room || packet.in_burst);
+  count_drop(path, packet, path[refuser], for_room || packet.in_burst);
   finish(ticket, Verdict::kDrop);
 }
 
@@ -255,9 +255,16 @@ void Policer::finish(Ticket ticket, Verdict verdict) {
   queues_.remove(ticket);
 }
 
-// Only the cap that refuses a packet counts it: the others were neither charged for it nor short.
-void Policer::count_drop(Gate& refuser, std::uint32_t length, bool for_room) const {
-  refuser.dropped_bytes[static_cast<std::size_t>(gates_.drop_cause(refuser, for_room))] += length;
+// Only one cap counts a drop: the others were neither charged for the packet nor short. An excess packet is
+// turned away early by every cap on its path, so it counts at the full one that gave it the least chance.
+void Policer::count_drop(const Path& path, const Packet& packet, Gate& refuser, bool for_room) const {
+  const auto chance = [&](const Gate* gate) {
+    return gate->fairness.full ? gate->fairness.chance(packet.key_at(*gate)) : 1;
+  };
+  Gate* const strictest = *std::ranges::min_element(path, {}, chance);
+  const bool is_excess = packet.precedence.priority == Priority::kExcess && gates_.has_pool();
+  Gate& blamed = is_excess && chance(strictest) < chance(&refuser) ? *strictest : refuser;
+  blamed.dropped_bytes[static_cast<std::size_t>(gates_.drop_cause(blamed, for_room))] += packet.length;
 }
 
 }  // namespace tidegate

@@ -13,13 +13,6 @@ namespace {
   return static_cast<double>(state >> 11U) * 0x1p-53;
 }
 
-// A cap with room asks for every packet, unless a full cap on the path is likely to refuse it. The drop is
-// then that cap's.
-[[nodiscard]] Gate& why_unasked(Gate& unplaced_at, const Path& path) {
-  const auto* const full = std::ranges::find_if(path, [](const Gate* gate) { return gate->fairness.full; });
-  return unplaced_at.fairness.full || full == path.end() ? unplaced_at : **full;
-}
-
 // Without a slice, a server hears that a cap is no longer full only when it next asks.
 [[nodiscard]] bool has_old_advice(Instant now, const Gate& gate) {
   return gate.fairness.full && gate.allowance.slice() == 0 &&
@@ -101,15 +94,14 @@ Decision Policer::offer(Instant now, QueueKey key, const Path& path, const Packe
                                           : !meets_full(path) || excess < (sparing ? tuning::kSparingTimesFair
                                                                                    : tuning::kAskedTimesFair);
     const bool asks = wanted || now >= gate.asked_at + (sparing ? tuning::kAskAnyway : tuning::kThinAskGap);
-    if (!gates_.has_pool()) refuser = &gate;
-    if (gates_.has_pool() && !asks) refuser = &why_unasked(gate, path);
+    if (!asks || !gates_.has_pool()) refuser = &gate;
   }
   if (refuser != nullptr) {
     for (std::size_t i = 0; i < path.size && gates_.has_pool(); ++i) {
       if (has(packet.unplaced, i) && !path[i].slice_is_all)
         path[i].unasked_demand += packet.weights[i] * packet.length;
     }
-    count_drop(*refuser, packet.length, false);
+    count_drop(path, packet, *refuser, false);
     return {Verdict::kDrop};
   }
 
@@ -157,7 +149,7 @@ Decision Policer::hold(Instant now, QueueKey key, const Path& path, const Packet
     for (std::size_t i = 0; i < path.size; ++i) {
       if (!has(packet.unplaced, i)) path[i].shaper.withdraw(packet.length);
     }
-    count_drop(path[0], packet.length, true);
+    count_drop(path, packet, path[0], true);
     return {Verdict::kDrop};
   }
   Queue& queue = queues_.open(key, path);

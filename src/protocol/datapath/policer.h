@@ -82,7 +82,7 @@ class Policer {
   void wake(Queue& queue, Instant at);
   void drop(Ticket ticket, std::size_t refuser, bool for_room = false);
   void finish(Ticket ticket, Verdict verdict);
-  void count_drop(Gate& refuser, std::uint32_t length, bool for_room) const;
+  void count_drop(const Path& path, const Packet& packet, Gate& refuser, bool for_room) const;
 
   GateTable gates_;
   Queues queues_;
