@@ -1,8 +1,13 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
 
 namespace tidegate {
+
+// How many turns of an event loop took more CPU time than each of these.
+inline constexpr std::array kLongTurnMillis{2, 3, 5, 8, 12, 20, 50};
+using LongTurns = std::array<std::uint64_t, kLongTurnMillis.size()>;
 
 // Totals that only rise.
 struct NodeCounters {
@@ -24,6 +29,7 @@ struct NodeCounters {
   std::uint64_t packets_finished = 0;  // Their senders had left checksums or segmentation to a network card.
   std::uint64_t arp_passed = 0;
   std::uint64_t arp_limited = 0;
+  LongTurns long_turns{};
 };
 
 }  // namespace tidegate

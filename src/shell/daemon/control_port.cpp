@@ -61,6 +61,7 @@ NodeCounters ControlPort::with_own_counters(NodeCounters others) const {
   others.control_messages_received = own.messages_received;
   others.control_messages_refused = own.messages_refused;
   others.control_messages_shed = own.messages_shed;
+  others.long_turns = turns_.long_turns();
   return others;
 }
 

@@ -7,6 +7,7 @@
 #include "base/region.h"
 #include "daemon/gauges.h"
 #include "daemon/region_file.h"
+#include "daemon/turn_meter.h"
 #include "http/watched_file.h"
 #include "net/clock.h"
 #include "net/transport.h"
@@ -27,7 +28,7 @@ class ControlPort {
 
   [[nodiscard]] Transport& transport() const { return *transport_; }
 
-  // `others`, with the counters of control messages filled in.
+  // `others`, with the counters of control messages and of long turns filled in.
   [[nodiscard]] NodeCounters with_own_counters(NodeCounters others) const;
 
   // Delivers the messages that have waited, and does the node's timed work. Call it after the loop has served
@@ -53,6 +54,7 @@ class ControlPort {
   template <typename Node>
   [[nodiscard]] Instant flush(const Node& node) {
     transport_->flush();
+    turns_.end_turn(local_now());
     return std::min(node.next_deadline(), transport_->next_deadline());
   }
 
@@ -68,6 +70,7 @@ class ControlPort {
 
   std::unique_ptr<Transport> transport_;
   http::WatchedFile key_file_;
+  TurnMeter turns_;
   Instant next_key_check_ = kLongAgo;
   std::uint64_t region_changes_ = 0;
   std::vector<std::string> version_problems_;         // As last logged.

@@ -69,6 +69,9 @@ void add_common(Exposition& out, NodeId self, std::uint64_t version, const NodeC
   out.counter("control_shed_messages_total",
               "Control messages lost in this node, to overload or a missing route.")
       .add(counters.control_messages_shed);
+  out.counter("long_turns_total", "Turns of the event loop that took more CPU time than the label says.");
+  for (std::size_t i = 0; i < kLongTurnMillis.size(); ++i)
+    out.add(counters.long_turns[i], {{"over_ms", std::to_string(kLongTurnMillis[i])}});
   out.counter("telemetry_storage_errors_total", "Failed reads and writes of the telemetry file.")
       .add(health.storage_errors);
   if (health.ahead_of_wall_clock) {
