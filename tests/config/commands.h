@@ -106,6 +106,24 @@ inline std::unique_ptr<ConfigMachine> created_machine() {
   return machine;
 }
 
+// The first message that a server gets if it lacks only the last change.
+inline wire::Envelope last_delta(const ConfigMachine& machine) {
+  wire::DeltaRequest request;
+  request.set_after(machine.version() - 1);
+  return machine.deltas().answer(request).front();
+}
+
+// A group of IPv6 /125s that do not compress.
+inline wire::GroupChange put_scattered(const std::string& name, std::size_t members, std::uint64_t seed) {
+  wire::GroupChange change = put(name, "");
+  std::mt19937_64 random(seed);
+  while (members-- > 0) {
+    const std::uint64_t high = random();
+    append_member(*change.mutable_put()->mutable_members(), {Address::ipv6(high, random() << 3U), 125});
+  }
+  return change;
+}
+
 // What an update tells enforcement, if the limits of a switch come from `source`.
 inline std::map<GroupId, GroupLimits> limits_in(const ConfigUpdate& update, const auto& source) {
   std::map<GroupId, GroupLimits> told;

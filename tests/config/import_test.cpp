@@ -48,7 +48,7 @@ TEST_F(Importing, ShowsNothingBeforeOneSmallLastChange) {
   stage(import);
   EXPECT_EQ(machine->find("g5"), before);
   ASSERT_TRUE(finish(import, *machine).ok());
-  EXPECT_LT(machine->deltas().answer(machine->version() - 1).ByteSizeLong(), 32);
+  EXPECT_LT(last_delta(*machine).ByteSizeLong(), 32);
   EXPECT_EQ(machine->find("g5")->member_count, 11);
   EXPECT_EQ(machine->find("g5")->id, before->id);
   EXPECT_EQ(machine->find("g2999"), untouched);

@@ -86,7 +86,7 @@ class Run {
     EXPECT_EQ(twin_.apply(command.SerializeAsString()), result.SerializeAsString());
     EXPECT_EQ(twin_.capture()->serialize(), machine_->capture()->serialize());
     wire::Delta delta;
-    delta.ParseFromString(machine_->deltas().answer(machine_->version() - 1).feed().deltas().deltas(0));
+    delta.ParseFromString(last_delta(*machine_).feed().deltas().deltas(0));
     ConfigUpdate on_server;
     server_.apply(delta, on_server);
     for (const auto& [id, limits] : limits_in(on_server, server_)) policed_[id] = limits;

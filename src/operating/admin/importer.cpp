@@ -20,27 +20,38 @@ constexpr std::size_t kStepsAhead = 128;
 constexpr auto kLongestWait = 500ms;
 constexpr auto kLongestLastWait = 10s;
 
+constexpr auto kLongestProgress = 90s;  // A stage that is idle for two minutes is discarded.
+
 constexpr int kTriesOfAStep = 3;
 
 absl::StatusOr<wire::CommandResult> submit_step(const NodeLink& link, const wire::Command& command) {
   absl::StatusOr<wire::CommandResult> result;
   for (int i = 0; i < kTriesOfAStep && !result.ok(); ++i) {
-    result = link.await<wire::CommandResult>([command](Instant now, AllocatorNode& node, const auto& finish) {
-      node.submit(now, command, [finish](Instant, auto outcome) { finish(std::move(outcome)); });
-    });
+    result = link.await<wire::CommandResult>(
+        [copy = command](Instant now, AllocatorNode& node, const auto& finish) mutable {
+          node.submit(now, std::move(copy), [finish](Instant, auto outcome) { finish(std::move(outcome)); });
+        });
   }
   return result;
 }
 
+// Patience runs out only while the slowest server makes no progress.
 void wait_for_servers(const NodeLink& link, ConfigVersion version, Duration patience) {
-  const auto has_laggard = [version](Instant now, AllocatorNode& node, const auto& finish) {
-    finish(std::ranges::any_of(node.status(now).servers, [version](const FleetServer& server) {
-      return server.leased && server.prepared_version < version;
-    }));
+  const auto slowest = [version](Instant now, AllocatorNode& node, const auto& finish) {
+    ConfigVersion least = version;
+    for (const FleetServer& server : node.status(now).servers) {
+      if (server.leased) least = std::min(least, server.prepared_version);
+    }
+    finish(least);
   };
-  const auto deadline = std::chrono::steady_clock::now() + patience;
-  while (link.await<bool>(has_laggard).value_or(false) && std::chrono::steady_clock::now() < deadline) {
-    std::this_thread::sleep_for(5ms);
+  const auto start = std::chrono::steady_clock::now();
+  auto moved_at = start;
+  for (ConfigVersion reached = 0;; std::this_thread::sleep_for(5ms)) {
+    const ConfigVersion least = link.await<ConfigVersion>(slowest).value_or(version);
+    const auto now = std::chrono::steady_clock::now();
+    if (least > reached) moved_at = now;
+    reached = std::max(reached, least);
+    if (least == version || now >= moved_at + patience || now >= start + kLongestProgress) return;
   }
 }
 

@@ -20,8 +20,8 @@ void NodeLink::read_in_turn(http::Reply reply, NodeTask task) const {
 }
 
 void NodeLink::submit(wire::Command command, Submitted done) const {
-  peek([command = std::move(command), done = std::move(done)](Instant now, AllocatorNode& node) {
-    node.submit(now, command,
+  peek([command = std::move(command), done = std::move(done)](Instant now, AllocatorNode& node) mutable {
+    node.submit(now, std::move(command),
                 [done](Instant, absl::StatusOr<wire::CommandResult> result) { done(std::move(result)); });
   });
 }

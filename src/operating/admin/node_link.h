@@ -39,7 +39,7 @@ class NodeLink {
   [[nodiscard]] absl::StatusOr<Result> await(auto start) const {
     auto promise = std::make_shared<std::promise<absl::StatusOr<Result>>>();
     auto future = promise->get_future();
-    peek([promise, start = std::move(start)](Instant now, AllocatorNode& node) {
+    peek([promise, start = std::move(start)](Instant now, AllocatorNode& node) mutable {
       start(now, node, [promise](absl::StatusOr<Result> result) { promise->set_value(std::move(result)); });
     });
     while (future.wait_for(50ms) != std::future_status::ready) {

@@ -36,7 +36,8 @@ std::optional<Refusal> Customers::change(Plan plan, Effects& effects) {
     if (!revision.before) effects.result.set_created(true);
     note_limits(revision.before, revision.after, effects.update);
   }
-  if (!plan.live.revisions.empty()) *effects.delta.mutable_live() = std::move(plan.live.edit);
+  append_pieces(std::move(plan.live.edit), effects.edits);
+  effects.live_weight = plan.live.weight;
   live_.revise(std::move(plan.live.revisions));
   take_records(plan, effects);
   if (plan.stage_conflict) {
@@ -112,8 +113,8 @@ void Customers::commit(const Plan& plan, Effects& effects) {
 
 void Customers::revise_stage(Plan::Amendment amendment, Effects& effects) {
   if (amendment.revisions.empty()) return;
-  for (const wire::GroupEdit& group : amendment.edit.groups()) effects.update.expect_slot(group.id());
-  *effects.delta.mutable_staged() = std::move(amendment.edit);
+  effects.update.expect_slot(amendment.highest_slot);
+  append_pieces(std::move(amendment.edit), effects.edits);
   stage_->catalog.revise(std::move(amendment.revisions));
 }
 

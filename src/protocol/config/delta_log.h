@@ -2,8 +2,9 @@
 
 #include <cstddef>
 #include <deque>
-#include <string>
+#include <vector>
 
+#include "config/delta_pieces.h"
 #include "config/group.h"
 #include "wire/envelope.pb.h"
 
@@ -16,18 +17,21 @@ class DeltaLog {
 
   // Forgets everything. The next delta leads from `version`.
   void reset(ConfigVersion version);
-  void append(std::string delta);
+  void append(DeltaPieces delta);
 
   [[nodiscard]] ConfigVersion newest() const { return base_ + deltas_.size(); }
 
-  // The answer to a request for what follows `after`, which is below newest().
-  [[nodiscard]] wire::Envelope answer(ConfigVersion after) const;
+  // The answer to a request for what follows a version below newest(): a batch of whole deltas, or some
+  // pieces of one.
+  [[nodiscard]] std::vector<wire::Envelope> answer(const wire::DeltaRequest& request) const;
+
+  [[nodiscard]] bool has_deltas_after(ConfigVersion version) const { return version >= base_; }
 
  private:
   std::size_t budget_bytes_;
   std::size_t bytes_ = 0;
   ConfigVersion base_ = 0;
-  std::deque<std::string> deltas_;
+  std::deque<DeltaPieces> deltas_;
 };
 
 }  // namespace tidegate

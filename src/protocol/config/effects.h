@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "config/delta_pieces.h"
 #include "config/group.h"
 #include "config/update.h"
 #include "wire/config.pb.h"
@@ -22,10 +23,12 @@ struct Effects {
   ConfigVersion version = 0;
   std::int64_t unix_ms = 0;
 
-  wire::CommandResult result;  // For the caller.
-  wire::Delta delta;           // For servers.
-  ConfigUpdate& update;        // For this replica's slices and leases.
-  std::vector<Note> notes;     // For the record of changes.
+  wire::CommandResult result;   // For the caller.
+  wire::Delta delta;            // For servers,
+  DeltaPieces edits;            // with its edits of the tables, which were serialized beforehand.
+  std::size_t live_weight = 0;  // Of the edit of the live one.
+  ConfigUpdate& update;         // For this replica's slices and leases.
+  std::vector<Note> notes;      // For the record of changes.
 };
 
 }  // namespace tidegate

@@ -1,6 +1,7 @@
 #include "config/feed_client.h"
 
 #include <algorithm>
+#include <atomic>
 
 namespace tidegate {
 namespace {
@@ -31,13 +32,25 @@ constexpr Duration kBuiltCheckGap = 1ms;
 
 }  // namespace
 
+struct FeedClient::Incoming {
+  DeltaPieces pieces;
+  wire::Delta delta;  // Empty if they are malformed.
+  std::atomic<bool> parsed = false;
+
+  void parse() {
+    if (!parse_delta(pieces, delta)) delta.Clear();
+    parsed = true;
+  }
+};
+
 FeedClient::FeedClient(NodeId self, const std::vector<NodeId>& seeds, std::uint64_t random, Outbox& outbox,
                        Offload offload, Offload urgent)
     : self_(self),
       next_peer_(self.index),
       outbox_(outbox),
       offload_(std::move(offload)),
-      tables_(offload_, std::move(urgent)),
+      urgent_(std::move(urgent)),
+      tables_(offload_, urgent_),
       lender_(tables_, random, outbox),
       log_(kDeltaBudgetBytes) {
   for (const NodeId seed : seeds) {
@@ -49,6 +62,8 @@ FeedClient::FeedClient(NodeId self, const std::vector<NodeId>& seeds, std::uint6
 void FeedClient::receive(Instant now, NodeId from, const wire::FeedMessage& message) {
   if (message.has_deltas()) {
     on_deltas(now, from, message.deltas());
+  } else if (message.has_piece()) {
+    on_piece(now, from, message.piece());
   } else if (message.has_chunk()) {
     on_chunk(now, from, message.chunk());
   } else if (message.has_delta_request()) {
@@ -61,8 +76,8 @@ void FeedClient::receive(Instant now, NodeId from, const wire::FeedMessage& mess
 // A peer that hears that the deltas are gone asks for the tables, so it hears that only if it can have them.
 void FeedClient::on_delta_request(Instant now, NodeId from, const wire::DeltaRequest& request) {
   if (request.after() >= version()) return;
-  const wire::Envelope answer = log_.answer(request.after());
-  if (!answer.feed().deltas().deltas().empty() || lender_.is_free_for(now, from)) outbox_.send(from, answer);
+  if (!log_.has_deltas_after(request.after()) && !lender_.is_free_for(now, from)) return;
+  for (const wire::Envelope& message : log_.answer(request)) outbox_.send(from, message);
 }
 
 void FeedClient::tick(Instant now) {
@@ -97,6 +112,7 @@ void FeedClient::start_download(ConfigVersion version, std::uint64_t edition) {
 
 void FeedClient::resume_if_built(Instant now) {
   check_built_at_ = now + kBuiltCheckGap;
+  tables_.close_some(update_);
   if (unapplied_.empty()) tables_.grow_some();
   if (!resume_from_) return;
   if (!unapplied_.empty()) {
@@ -110,11 +126,13 @@ void FeedClient::resume_if_built(Instant now) {
 // Stops after a millisecond or two, or at a delta whose table is not ready.
 void FeedClient::apply_some() {
   for (std::size_t weight = 0; !unapplied_.empty() && weight < kLightWeight; unapplied_.pop_front()) {
-    auto& [delta, bytes] = unapplied_.front();
+    auto& [pieces, delta, parsed] = *unapplied_.front();
+    if (!parsed) return;
+    if (delta.version() != version() + 1) return unapplied_.clear();
     if (!tables_.prepare(delta, update_)) return;
     weight += delta.live().weight() + delta.live().groups_size();
     tables_.apply(std::move(delta), update_);
-    log_.append(std::move(bytes));
+    log_.append(std::move(pieces));
   }
 }
 
@@ -132,7 +150,7 @@ void FeedClient::heard_of(Instant now, NodeId holder, ConfigVersion version) {
   const bool peer = holder.role == Role::kServer;
   if (ask_again_ == kNever) {
     ask_again_ = peer ? now : now + kDeltaPatience;
-  } else if (peer && !download_) {
+  } else if (peer && !download_ && !assembly_.begun()) {
     // Its pledge is of no use until this server has caught up, and the grace is short.
     ask_again_ = std::min(ask_again_, now + kDeltaPatience);
   }
@@ -146,16 +164,33 @@ void FeedClient::on_deltas(Instant now, NodeId from, const wire::DeltaBatch& bat
   }
   if (!loaded()) return;
   for (auto i = version() - batch.after(); i < static_cast<std::size_t>(batch.deltas_size()); ++i) {
-    const std::string& bytes = batch.deltas(static_cast<int>(i));
-    wire::Delta delta;
-    if (!delta.ParseFromString(bytes) || delta.version() != version() + 1 + unapplied_.size()) break;
-    unapplied_.emplace_back(std::move(delta), bytes);
+    const auto incoming = std::make_shared<Incoming>(DeltaPieces{batch.deltas(static_cast<int>(i))});
+    incoming->parse();
+    if (incoming->delta.version() != version() + 1 + unapplied_.size()) break;
+    unapplied_.push_back(incoming);
   }
   if (unapplied_.empty()) return;
   ahead_[from] = batch.newest();
   download_.reset();
   resume_from_ = from;
   resume_if_built(now);
+}
+
+void FeedClient::on_piece(Instant now, NodeId from, const wire::DeltaPiece& piece) {
+  if (!loaded() || piece.after() != version() || !unapplied_.empty() || !assembly_.add(piece)) return;
+  ahead_[from] = piece.newest();
+  download_.reset();
+  resume_from_.reset();
+  unanswered_ = 0;
+  ask_again_ = now + kChunkPatience;
+  if (assembly_.whole()) {
+    unapplied_.push_back(std::make_shared<Incoming>(assembly_.take()));
+    urgent_([incoming = unapplied_.back()] { incoming->parse(); });
+    resume_from_ = from;
+    resume_if_built(now);
+  } else if (assembly_.first_missing() >= asked_below_) {
+    ask(now, from);
+  }
 }
 
 void FeedClient::on_deltas_gone(Instant now, NodeId from) {
@@ -198,6 +233,7 @@ void FeedClient::on_chunk(Instant now, NodeId from, const wire::TableChunk& chun
 
 void FeedClient::advanced(Instant now, NodeId source) {
   download_.reset();
+  assembly_ = {};
   resume_from_.reset();
   chunk_asked_at_ = kNever;
   unanswered_ = 0;
@@ -223,8 +259,11 @@ void FeedClient::ask(Instant now, NodeId source) {
   } else {
     wire::DeltaRequest& request = *envelope.mutable_feed()->mutable_delta_request();
     request.set_after(version());
-    const bool behind = !ahead_.empty() || download_;
-    ask_again_ = behind ? now + kDeltaPatience * (1 << std::min(unanswered_, kMaxDoublings)) : kNever;
+    request.set_piece(assembly_.first_missing());
+    asked_below_ = end_of_window(request.piece());
+    const bool behind = !ahead_.empty() || download_ || assembly_.begun();
+    const Duration patience = assembly_.begun() ? kChunkPatience : kDeltaPatience;
+    ask_again_ = behind ? now + patience * (1 << std::min(unanswered_, kMaxDoublings)) : kNever;
   }
   // A holder that does not deliver is forgotten until it is heard from again.
   if (unanswered_ > 0) ahead_.erase(source);
@@ -259,7 +298,8 @@ NodeId FeedClient::next_source() const {
     const auto first_replica = ahead_.lower_bound(allocator_id(0));
     const auto first = first_replica == ahead_.end() ? ahead_.begin() : first_replica;
     const auto count = std::distance(first, ahead_.end());
-    return std::next(first, (self_.index + unanswered_) % count)->first;
+    const auto holder = [&](int turn) { return std::next(first, (self_.index + turn) % count)->first; };
+    return holder(unanswered_ > 0 && holder(unanswered_) == source_ ? unanswered_ + 1 : unanswered_);
   }
   const std::vector<NodeId> replicas = this->replicas();
   const auto last = std::ranges::find(replicas, source_.value_or(self_));

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <cstdint>
 #include <deque>
+#include <memory>
 #include <optional>
 #include <utility>
 #include <vector>
@@ -67,6 +68,9 @@ class FeedClient {
     SnapshotLoad tables;
   };
 
+  struct Incoming;
+
+  void on_piece(Instant now, NodeId from, const wire::DeltaPiece& piece);
   void on_deltas(Instant now, NodeId from, const wire::DeltaBatch& batch);
   void on_chunk(Instant now, NodeId from, const wire::TableChunk& chunk);
   void on_deltas_gone(Instant now, NodeId from);
@@ -89,12 +93,15 @@ class FeedClient {
   std::size_t next_peer_;
   Outbox& outbox_;
   Offload offload_;
+  Offload urgent_;
   ServerTables tables_;
   TableLender lender_;
   DeltaLog log_;
   ConfigUpdate update_;
 
-  std::deque<std::pair<wire::Delta, std::string>> unapplied_;  // The next deltas, parsed and as they came.
+  std::deque<std::shared_ptr<Incoming>> unapplied_;  // The next deltas.
+  DeltaAssembly assembly_;                           // Of the one after version().
+  std::size_t asked_below_ = 0;                      // Of its pieces.
   std::optional<Download> download_;
   std::optional<NodeId> source_;                  // Whom it asked last.
   absl::btree_map<NodeId, ConfigVersion> ahead_;  // Who is known to hold a newer version.

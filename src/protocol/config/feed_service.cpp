@@ -1,6 +1,7 @@
 #include "config/feed_service.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace tidegate {
 namespace {
@@ -11,10 +12,6 @@ constexpr Duration kRoundGap = 20ms;
 // A round of an import to hundreds of servers is sent in parts of a millisecond or two.
 constexpr std::size_t kBytesPerTurn = std::size_t{1} << 20U;
 constexpr Duration kPauseInRound = 500us;
-
-// A server asks again after 30 ms. Sending it a large answer twice would only delay the others' first.
-constexpr std::size_t kLargeAnswerBytes = std::size_t{256} << 10U;
-constexpr Duration kLargeAnswerTime = 200ms;
 
 // A snapshot pins the groups that have changed since, so few are kept, and not for long.
 constexpr Duration kSnapshotIdleLifetime = 5s;
@@ -33,9 +30,6 @@ void FeedService::receive(Instant now, NodeId from, const wire::FeedMessage& mes
     send_chunk(now, from, message.chunk_request());
   } else if (message.has_delta_request()) {
     const wire::DeltaRequest& request = message.delta_request();
-    const auto sent = large_answers_.find(from);
-    if (sent != large_answers_.end() && sent->second.first == request.after() && now < sent->second.second)
-      return;
     waiting_[from] = request;
     // One that has missed only what the coming round holds can wait for it.
     if (request.after() < std::min(answered_version_, machine_.version()) && go_on_at_ == kNever)
@@ -51,10 +45,15 @@ void FeedService::tick(Instant now) {
     go_on_at_ = now;
   }
   if (now >= go_on_at_) {
-    const bool more = answer_some(now);
+    const bool more = answer_some();
     go_on_at_ = more ? now + kPauseInRound : kNever;
     in_round_ &= more;
     next_round_ = std::max(next_round_, now + kPauseInRound);
+  }
+  if (!seeking_.empty() && now >= seek_at_) {
+    const auto first = seeking_.extract(seeking_.begin());
+    send_chunk(now, first.key(), first.mapped());
+    seek_at_ = now + kPauseInRound;
   }
   std::erase_if(offered_,
                 [&](const Offered& offered) { return now >= offered.last_used + kSnapshotIdleLifetime; });
@@ -62,15 +61,16 @@ void FeedService::tick(Instant now) {
 
 Instant FeedService::next_deadline() const {
   Instant deadline = go_on_at_ == kNever && answered_version_ != machine_.version() ? next_round_ : go_on_at_;
+  if (!seeking_.empty()) deadline = std::min(deadline, seek_at_);
   for (const Offered& offered : offered_)
     deadline = std::min(deadline, offered.last_used + kSnapshotIdleLifetime);
   return deadline;
 }
 
 // Says whether the round has more to send.
-bool FeedService::answer_some(Instant now) {
+bool FeedService::answer_some() {
   std::size_t bytes = 0;
-  absl::btree_map<ConfigVersion, wire::Envelope> answers;
+  absl::btree_map<std::pair<ConfigVersion, std::uint32_t>, std::vector<wire::Envelope>> answers;
   for (auto entry = waiting_.begin(); entry != waiting_.end();) {
     const auto& [server, request] = *entry;
     if (request.after() >= std::min(answered_version_, machine_.version())) {
@@ -78,12 +78,12 @@ bool FeedService::answer_some(Instant now) {
       continue;
     }
     if (bytes >= kBytesPerTurn) return true;
-    wire::Envelope& answer = answers[request.after()];
-    if (!answer.has_feed()) answer = machine_.deltas().answer(request.after());
-    outbox_.send(server, answer);
-    const std::size_t size = answer.ByteSizeLong();
-    if (size > kLargeAnswerBytes) large_answers_[server] = {request.after(), now + kLargeAnswerTime};
-    bytes += size;
+    std::vector<wire::Envelope>& answer = answers[{request.after(), request.piece()}];
+    if (answer.empty()) answer = machine_.deltas().answer(request);
+    for (const wire::Envelope& message : answer) {
+      outbox_.send(server, message);
+      bytes += message.ByteSizeLong();
+    }
     entry = waiting_.erase(entry);
   }
   return false;
@@ -100,6 +100,10 @@ void FeedService::send_chunk(Instant now, NodeId to, const wire::ChunkRequest& r
   offered.last_used = now;
   const bool resumes = offered.snapshot.version() == request.version() && request.edition() == 0;
   const std::size_t index = resumes ? request.index() : 0;
+  if (!offered.snapshot.seek(index)) {
+    seeking_[to] = request;
+    return;
+  }
   const auto chunk = offered.snapshot.chunk(index, kept_bytes() < kMostKeptBytes);
   if (chunk) outbox_.send(to, *chunk);
 }

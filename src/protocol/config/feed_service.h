@@ -2,7 +2,6 @@
 
 #include <absl/container/btree_map.h>
 
-#include <utility>
 #include <vector>
 
 #include "base/node_id.h"
@@ -32,7 +31,7 @@ class FeedService {
     Instant last_used;
   };
 
-  [[nodiscard]] bool answer_some(Instant now);
+  [[nodiscard]] bool answer_some();
   void send_chunk(Instant now, NodeId to, const wire::ChunkRequest& request);
   [[nodiscard]] std::size_t kept_bytes() const;
   Offered& recent_snapshot(Instant now, ConfigVersion at_least);
@@ -40,8 +39,8 @@ class FeedService {
   const ConfigMachine& machine_;
   Outbox& outbox_;
   absl::btree_map<NodeId, wire::DeltaRequest> waiting_;
-  absl::btree_map<NodeId, std::pair<ConfigVersion, Instant>>
-      large_answers_;  // What each follows, and when it is overdue.
+  absl::btree_map<NodeId, wire::ChunkRequest> seeking_;  // For chunks whose place is still being found.
+  Instant seek_at_ = kLongAgo;
   ConfigVersion answered_version_ = 0;
   bool in_round_ = false;
   Instant next_round_ = kLongAgo;

@@ -97,9 +97,13 @@ void GroupTable::set_limits(const wire::TableEdit& edit, bool in_use, ConfigUpda
     if (in_use != (group.ingress_cap() != 0)) continue;
     GroupLimits next = limits_of(group, group.serial());
     next.parent = group.parent();
-    if (std::exchange(limits_[group.id()], next) != next && update != nullptr)
-      update->set_limits(group.id(), next);
+    set_limits(group.id(), next, update);
   }
+}
+
+void GroupTable::set_limits(GroupId id, const GroupLimits& limits, ConfigUpdate* update) {
+  cover_slot(limits_, id);
+  if (std::exchange(limits_[id], limits) != limits && update != nullptr) update->set_limits(id, limits);
 }
 
 void GroupTable::regroup(const wire::TableEdit& edit) {

@@ -34,6 +34,8 @@ class GroupTable {
     return id < limits_.size() ? limits_[id] : GroupLimits{};
   }
 
+  void set_limits(GroupId id, const GroupLimits& limits, ConfigUpdate* update);
+
  private:
   void set_limits(const wire::TableEdit& edit, bool in_use, ConfigUpdate* update);
   void regroup(const wire::TableEdit& edit);

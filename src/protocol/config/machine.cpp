@@ -12,6 +12,13 @@
 #include "config/state.h"
 
 namespace tidegate {
+
+struct PlannedCommand {
+  wire::Command command;  // Once planned, it lacks its lists of groups.
+  Plan plan;
+  std::uint64_t fingerprint = 0;
+};
+
 namespace {
 
 // Enough for a server to catch up after a pause of many seconds at the highest rate of change.
@@ -62,6 +69,19 @@ Planner planner_for(const ConfigState& state) {
   return state.customers.planner(state.fleet.region.min_cap, state.version + 1);
 }
 
+// All the work that grows with the command, freeing it included.
+void plan_command(const ConfigState& state, PlannedCommand& planned) {
+  wire::Command& command = planned.command;
+  planned.plan = planner_for(state).plan(command);
+  if (uses_key(command)) planned.fingerprint = fingerprint(command);
+  if (command.has_groups()) wire::GroupChanges().Swap(command.mutable_groups());
+  if (command.stage().has_add()) wire::GroupChanges().Swap(command.mutable_stage()->mutable_add());
+}
+
+consensus::StateMachine::Application answer_with(wire::CommandResult result) {
+  return {.finish = [result = std::move(result)] { return result.SerializeAsString(); }};
+}
+
 std::optional<Refusal> dispatch(const wire::Command& command, Plan plan, ConfigState& state,
                                 Effects& effects) {
   switch (command.body_case()) {
@@ -83,6 +103,8 @@ std::optional<Refusal> dispatch(const wire::Command& command, Plan plan, ConfigS
       effects.notes.push_back(
           {"", "resumed from a disk that may lack the last changes; servers load the groups anew"});
       return std::nullopt;
+    case wire::Command::kPart:
+    case wire::Command::kJoin:
     case wire::Command::BODY_NOT_SET:
       break;
   }
@@ -91,7 +113,8 @@ std::optional<Refusal> dispatch(const wire::Command& command, Plan plan, ConfigS
 
 // A refusal is remembered too: a late copy of a command must not succeed after its caller was told that it
 // failed.
-void remember(const wire::Command& command, Effects& effects, History& history) {
+void remember(const PlannedCommand& planned, Effects& effects, History& history) {
+  const wire::Command& command = planned.command;
   wire::HistoryEntry entry;
   for (Effects::Note& note : effects.notes) {
     if (entry.has_record()) history.append(entry);
@@ -105,14 +128,14 @@ void remember(const wire::Command& command, Effects& effects, History& history) 
   }
   if (uses_key(command)) {
     entry.set_key(command.idempotency_key());
-    entry.set_fingerprint(fingerprint(command));
+    entry.set_fingerprint(planned.fingerprint);
     *entry.mutable_result() = effects.result;
   }
   if (entry.has_record() || entry.has_result()) history.append(entry);
 }
 
-wire::CommandResult replay(const wire::Command& command, const wire::HistoryEntry& first) {
-  if (first.fingerprint() != fingerprint(command)) {
+wire::CommandResult replay(const PlannedCommand& planned, const wire::HistoryEntry& first) {
+  if (first.fingerprint() != planned.fingerprint) {
     return to_result({.field = "idempotency_key", .message = "it was already used for a different change"});
   }
   wire::CommandResult result = first.result();
@@ -120,18 +143,19 @@ wire::CommandResult replay(const wire::Command& command, const wire::HistoryEntr
   return result;
 }
 
-void run(const wire::Command& command, Plan plan, ConfigState& state, Effects& effects) {
+void run(PlannedCommand& planned, ConfigState& state, Effects& effects) {
+  const wire::Command& command = planned.command;
   if (const auto first = uses_key(command) ? state.history.find(command.idempotency_key()) : std::nullopt) {
     if (command.has_stage()) state.customers.discard_stage(command.stage().stage(), effects);
-    effects.result = replay(command, *first);
+    effects.result = replay(planned, *first);
     return;
   }
-  if (const auto refusal = dispatch(command, std::move(plan), state, effects)) {
+  if (const auto refusal = dispatch(command, std::move(planned.plan), state, effects)) {
     effects.result = to_result(*refusal);
   } else {
     effects.result.set_version(effects.version);
   }
-  if (state.fleet.version != 0) remember(command, effects, state.history);
+  if (state.fleet.version != 0) remember(planned, effects, state.history);
 }
 
 }  // namespace
@@ -142,12 +166,15 @@ ConfigMachine::~ConfigMachine() = default;
 wire::CommandResult ConfigMachine::execute(const wire::Command& command) {
   if (is_overtaken(command, *state_)) return overtaken();
   state_->customers.settle(SIZE_MAX);
-  wire::CommandResult result = enact(command, planner_for(*state_).plan(command));
+  PlannedCommand planned{command};
+  plan_command(*state_, planned);
+  wire::CommandResult result = enact(planned);
   state_->customers.settle(SIZE_MAX);
   return result;
 }
 
-wire::CommandResult ConfigMachine::enact(const wire::Command& command, Plan plan) {
+wire::CommandResult ConfigMachine::enact(PlannedCommand& planned) {
+  const wire::Command& command = planned.command;
   if (std::max(command.idempotency_key().size(), command.actor().size()) > kMaxLabelBytes) {
     return to_result({.field = command.actor().size() > kMaxLabelBytes ? "actor" : "idempotency_key",
                       .message = fmt::format("it is longer than {} bytes", kMaxLabelBytes)});
@@ -156,15 +183,17 @@ wire::CommandResult ConfigMachine::enact(const wire::Command& command, Plan plan
     return to_result({.code = absl::StatusCode::kAborted, .message = "the region has not been created"});
   }
   Effects effects{.version = version() + 1, .unix_ms = command.unix_ms(), .update = update_};
-  run(command, std::move(plan), *state_, effects);
+  run(planned, *state_, effects);
   if (region_version() == 0) return effects.result;
   state_->customers.expire_stage(effects);
+  state_->uploads.expire(effects.unix_ms);
   state_->version = effects.version;
   effects.delta.set_version(effects.version);
-  if (command.has_after_heavy_version() && effects.delta.live().weight() > kLightWeight)
+  if (command.has_after_heavy_version() && effects.live_weight > kLightWeight)
     state_->last_heavy_version = effects.version;
   if (effects.version == deltas_.newest() + 1) {
-    deltas_.append(effects.delta.SerializeAsString());
+    append_pieces(cut_delta(effects.delta), effects.edits);
+    deltas_.append(std::move(effects.edits));
   } else {
     deltas_.reset(effects.version);
   }
@@ -181,23 +210,47 @@ std::string ConfigMachine::apply(std::string_view command) {
 }
 
 ConfigMachine::Application ConfigMachine::begin(std::string_view command) {
-  struct Work {
-    wire::Command command;
-    Plan plan;
-  };
-  const auto work = std::make_shared<Work>();
+  const auto planned = std::make_shared<PlannedCommand>();
   if (command.size() > INT_MAX ||
-      !work->command.ParseFromArray(command.data(), static_cast<int>(command.size())))
-    return {.finish = [] { return to_result({.message = "the command is malformed"}).SerializeAsString(); }};
-  if (is_overtaken(work->command, *state_)) return {.finish = [] { return overtaken().SerializeAsString(); }};
-
-  const std::size_t weight = planner_for(*state_).weigh(work->command);
-  Application application{
-      .prepare = [work, state = state_] { work->plan = planner_for(*state).plan(work->command); },
-      .finish = [this, work] { return enact(work->command, std::move(work->plan)).SerializeAsString(); },
-      .cost = kMemberCost * std::min(weight, kLightWeight)};
+      !planned->command.ParseFromArray(command.data(), static_cast<int>(command.size())))
+    return answer_with(to_result({.message = "the command is malformed"}));
+  if (is_overtaken(planned->command, *state_)) return answer_with(overtaken());
+  if (planned->command.has_join()) return begin_joined(planned);
+  if (planned->command.has_part()) {
+    return {.finish = [this, planned] {
+      state_->uploads.add(std::move(*planned->command.mutable_part()));
+      return wire::CommandResult().SerializeAsString();
+    }};
+  }
+  const std::size_t weight = planner_for(*state_).weigh(planned->command);
+  Application application{.prepare = [planned, state = state_] { plan_command(*state, *planned); },
+                          .finish = [this, planned] { return enact(*planned).SerializeAsString(); },
+                          .cost = kMemberCost * std::min(weight, kLightWeight)};
   if (weight <= kLightWeight) std::exchange(application.prepare, nullptr)();
   return application;
+}
+
+ConfigMachine::Application ConfigMachine::begin_joined(const std::shared_ptr<PlannedCommand>& planned) {
+  const wire::Upload upload = planned->command.join();
+  std::vector<consensus::Blob> parts = state_->uploads.parts_of(upload);
+  if (parts.empty()) {
+    wire::CommandResult result = overtaken();
+    result.set_lacks_parts(true);
+    return answer_with(std::move(result));
+  }
+  const auto prepare = [planned, upload, parts = std::move(parts), state = state_] {
+    std::optional<wire::Command> whole = join_command(upload, parts);
+    if (!whole) return;  // The joiner is then refused as an unknown command.
+    if (planned->command.has_after_heavy_version())
+      whole->set_after_heavy_version(planned->command.after_heavy_version());
+    planned->command = *std::move(whole);
+    plan_command(*state, *planned);
+  };
+  const auto finish = [this, planned, upload] {
+    state_->uploads.erase(upload);
+    return enact(*planned).SerializeAsString();
+  };
+  return {prepare, finish, kMemberCost * kLightWeight};
 }
 
 bool ConfigMachine::settled() const { return state_->customers.settled(); }

@@ -20,7 +20,7 @@
 namespace tidegate {
 
 struct ConfigState;
-struct Plan;
+struct PlannedCommand;
 
 // The configuration as of one version. Later commands leave it untouched, and any thread may read it.
 struct ConfigView {
@@ -104,7 +104,8 @@ class ConfigMachine final : public consensus::StateMachine {
   [[nodiscard]] const DeltaLog& deltas() const { return deltas_; }
 
  private:
-  [[nodiscard]] wire::CommandResult enact(const wire::Command& command, Plan plan);
+  [[nodiscard]] wire::CommandResult enact(PlannedCommand& planned);
+  [[nodiscard]] Application begin_joined(const std::shared_ptr<PlannedCommand>& planned);
 
   std::shared_ptr<ConfigState> state_;  // Shared with a command that is being prepared.
   DeltaLog deltas_;

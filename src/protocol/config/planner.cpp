@@ -33,13 +33,6 @@ std::size_t weigh_list(std::string_view packed, std::size_t extra_each = 0) {
   return weight;
 }
 
-std::optional<Refusal> amend(const Catalog& catalog, std::vector<Revision> revisions, Plan::Amendment& into) {
-  if (auto refusal = catalog.check(revisions)) return refusal;
-  for (const Revision& revision : revisions) append_edit(revision, into.edit);
-  into.revisions = std::move(revisions);
-  return std::nullopt;
-}
-
 // What an import does to the live groups.
 struct Differences {
   std::size_t created = 0;
@@ -132,6 +125,18 @@ Plan Planner::plan(const wire::Command& command) && {
   return std::move(plan_);
 }
 
+std::optional<Refusal> Planner::amend(const Catalog& catalog, std::vector<Revision> revisions) {
+  if (auto refusal = catalog.check(revisions); refusal || revisions.empty()) return refusal;
+  const bool live = &catalog == &live_;
+  wire::Delta delta;
+  wire::TableEdit& edit = live ? *delta.mutable_live() : *delta.mutable_staged();
+  for (const Revision& revision : revisions) append_edit(revision, edit);
+  Plan::Amendment& amendment = live ? plan_.live : plan_.staged;
+  amendment = {std::move(revisions), cut_delta(delta), edit.weight(),
+               std::ranges::max_element(edit.groups(), {}, &wire::GroupEdit::id)->id()};
+  return std::nullopt;
+}
+
 std::optional<Refusal> Planner::change(const wire::GroupChanges& changes) {
   Draft draft(live_, min_cap_);
   if (auto refusal = draft.change_all(changes)) return refusal;
@@ -139,15 +144,14 @@ std::optional<Refusal> Planner::change(const wire::GroupChanges& changes) {
     group.version = version_;
     number(group);
   });
-  if (auto refusal = amend(live_, std::move(revisions), plan_.live)) return refusal;
+  if (auto refusal = amend(live_, std::move(revisions))) return refusal;
   for (const Revision& revision : plan_.live.revisions) {
     plan_.notes.push_back({revision.either().name, summarize(revision)});
     const GroupPtr& before = revision.before;
     if (before && (!revision.after || revision.after->limits.serial != before->limits.serial))
       plan_.departures.push_back({before->name, before->limits.serial});
   }
-  if (stage_ != nullptr)
-    plan_.stage_conflict = amend(stage_->catalog, mirror(plan_.live.revisions), plan_.staged);
+  if (stage_ != nullptr) plan_.stage_conflict = amend(stage_->catalog, mirror(plan_.live.revisions));
   return std::nullopt;
 }
 
@@ -224,7 +228,7 @@ std::optional<Refusal> Planner::stage_groups(const wire::GroupChanges& changes) 
     if (live && live->limits.serial != group.limits.serial)
       plan_.departures.push_back({live->name, live->limits.serial});
   });
-  return amend(stage_->catalog, std::move(revisions), plan_.staged);
+  return amend(stage_->catalog, std::move(revisions));
 }
 
 std::pair<std::vector<GroupPtr>, GroupId> Planner::walk() const {
@@ -250,7 +254,7 @@ std::optional<Refusal> Planner::carry() {
       revisions.emplace_back(nullptr, group);
     }
   }
-  return amend(stage_->catalog, std::move(revisions), plan_.staged);
+  return amend(stage_->catalog, std::move(revisions));
 }
 
 std::optional<Refusal> Planner::commit() {

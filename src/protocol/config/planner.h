@@ -22,7 +22,9 @@ struct Numbering {
 struct Plan {
   struct Amendment {
     std::vector<Revision> revisions;  // They have passed Catalog::check().
-    wire::TableEdit edit;
+    DeltaPieces edit;
+    std::size_t weight = 0;
+    GroupId highest_slot = kNoGroup;
   };
 
   std::optional<Refusal> refusal;
@@ -56,6 +58,7 @@ class Planner {
   [[nodiscard]] std::size_t weigh_holders(std::string_view moved) const;
   [[nodiscard]] std::size_t weight_of_group(std::string_view name) const;
 
+  [[nodiscard]] std::optional<Refusal> amend(const Catalog& catalog, std::vector<Revision> revisions);
   [[nodiscard]] std::optional<Refusal> change(const wire::GroupChanges& changes);
   [[nodiscard]] std::optional<Refusal> advance(const wire::StageStep& step);
   [[nodiscard]] std::optional<Refusal> stage_groups(const wire::GroupChanges& changes);

@@ -60,6 +60,19 @@ void describe_ceilings(const Group& before, const Group& after, std::vector<std:
   parts.back() += fmt::format(" to ingress {}, egress {}", to_string(caps[0]), to_string(caps[1]));
 }
 
+void append_ceilings(const Group* before, const Group* after, wire::TableEdit& edit) {
+  compare_ceilings(before, after, [&](const PlacedCeiling* was, const PlacedCeiling* is) {
+    if (is == nullptr) {
+      append_member(*edit.mutable_removed_ceilings(), was->member);
+      append_limits(was->id, {}, edit);
+    } else if (was == nullptr) {
+      append_new_ceiling(*after, *is, edit);
+    } else {
+      append_limits(is->id, after->limits_of(*is), edit);
+    }
+  });
+}
+
 }  // namespace
 
 Revision::Revision(GroupPtr before_change, GroupPtr after_change, std::vector<Prefix> cover)
@@ -122,16 +135,9 @@ void append_edit(const Revision& revision, wire::TableEdit& edit) {
   edit.set_weight(edit.weight() + kSlotWeight * (edit.groups_size() - slots));
 }
 
-void append_ceilings(const Group* before, const Group* after, wire::TableEdit& edit) {
-  compare_ceilings(before, after, [&](const PlacedCeiling* was, const PlacedCeiling* is) {
-    if (is == nullptr) {
-      append_member(*edit.mutable_removed_ceilings(), was->member);
-      append_limits(was->id, {}, edit);
-      return;
-    }
-    wire::GroupEdit& added = append_limits(is->id, after->limits_of(*is), edit);
-    if (was == nullptr) added.set_added_gaps(to_gaps(pack_members({&is->member, 1})));
-  });
+void append_new_ceiling(const Group& group, const PlacedCeiling& ceiling, wire::TableEdit& edit) {
+  append_limits(ceiling.id, group.limits_of(ceiling), edit)
+      .set_added_gaps(to_gaps(pack_members({&ceiling.member, 1})));
 }
 
 }  // namespace tidegate

@@ -32,7 +32,7 @@ void note_limits(const GroupPtr& before, const GroupPtr& after, ConfigUpdate& up
 
 // For servers.
 void append_edit(const Revision& revision, wire::TableEdit& edit);
-void append_ceilings(const Group* before, const Group* after, wire::TableEdit& edit);
+void append_new_ceiling(const Group& group, const PlacedCeiling& ceiling, wire::TableEdit& edit);
 wire::GroupEdit& append_limits(GroupId id, const GroupLimits& limits, wire::TableEdit& edit);
 
 }  // namespace tidegate

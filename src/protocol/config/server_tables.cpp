@@ -56,16 +56,19 @@ void ServerTables::grow_some() {
   start_job([table = live_, room = growth_->room](bool& more) { return table->grow_from_afar(room, more); });
 }
 
-bool ServerTables::prepare(const wire::Delta& delta, ConfigUpdate& update) {
+bool ServerTables::prepare(wire::Delta& delta, ConfigUpdate& update) {
+  if (switch_.closing()) return false;
   if (!heavy_ && delta.live().weight() > kLightWeight) {
     // A slot's limits must be in force before an address leads to it, so the job waits for the next call.
-    heavy_ = std::make_shared<wire::TableEdit>(delta.live());
+    heavy_ = std::make_shared<wire::TableEdit>(std::move(*delta.mutable_live()));
     live_->open_slots(*heavy_, &update);
     return false;
   }
   if (heavy_ && end_job() && !std::exchange(heavy_begun_, true))
     start_job([table = live_, edit = heavy_](bool&) { return table->write_from_afar(*edit); });
-  return end_job() && (!heavy_ || heavy_begun_) && !(delta.stage_end() == wire::Delta::COMMIT && backlog());
+  if (!end_job() || (heavy_ && !heavy_begun_)) return false;
+  return delta.stage_end() != wire::Delta::COMMIT ||
+         (!backlog() && switch_.approach(*live_, staged(), update));
 }
 
 void ServerTables::apply(wire::Delta delta, ConfigUpdate& update) {
@@ -77,8 +80,8 @@ void ServerTables::apply(wire::Delta delta, ConfigUpdate& update) {
     live_->edit(delta.live(), &update);
   }
   if (delta.stage_end() == wire::Delta::COMMIT) {
-    staged_->table().edit(delta.staged());
-    switch_to(*staged_, update);
+    // The old table goes with the builder, so it too is freed on the other thread.
+    switch_.finish(*live_, staged_->table(), update);
   } else if (delta.has_staged()) {
     staged_->add(delta.version(), std::move(*delta.mutable_staged()), update);
   }
@@ -94,19 +97,14 @@ void ServerTables::apply(wire::Delta delta, ConfigUpdate& update) {
 void ServerTables::replace_with(SnapshotLoad next, ConfigUpdate& update) {
   check(!changing(), "a table is not replaced while another thread writes to it");
   set_region(std::move(next.region_), update);
-  switch_to(*next.live_, update);
+  live_->compare(next.live_->table(), update);
+  live_->replace_with(next.live_->table());
   staged_ = std::move(next.staged_);
 }
 
 void ServerTables::set_region(Region next, ConfigUpdate& update) {
   update.region_changed |= next != region_;
   region_ = std::move(next);
-}
-
-// The old table goes with the builder, so it too is freed on the other thread.
-void ServerTables::switch_to(TableBuilder& next, ConfigUpdate& update) {
-  live_->compare(next.table(), update);
-  live_->replace_with(next.table());
 }
 
 }  // namespace tidegate

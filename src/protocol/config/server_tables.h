@@ -6,6 +6,7 @@
 
 #include "base/region.h"
 #include "config/table_builder.h"
+#include "config/table_switch.h"
 
 namespace tidegate {
 
@@ -38,8 +39,8 @@ class ServerTables {
   ServerTables(Offload offload, Offload urgent);
 
   // Whether the next delta can be applied at once. If not, ask again later: what it needs is being done. Put
-  // `update` in force before that.
-  [[nodiscard]] bool prepare(const wire::Delta& delta, ConfigUpdate& update);
+  // `update` in force before that. It may take the live edit out of `delta`.
+  [[nodiscard]] bool prepare(wire::Delta& delta, ConfigUpdate& update);
 
   // Once it is prepared. Adds what it changed to `update`.
   void apply(wire::Delta delta, ConfigUpdate& update);
@@ -51,7 +52,13 @@ class ServerTables {
   [[nodiscard]] std::optional<ConfigVersion> backlog() const { return staged_->backlog(); }
 
   // While this is so, live() is good only for look-ups and limits.
-  [[nodiscard]] bool changing() const { return heavy_ != nullptr || growth_.has_value(); }
+  [[nodiscard]] bool changing() const {
+    return heavy_ != nullptr || growth_.has_value() || switch_.approaching() || switch_.closing();
+  }
+
+  // Goes on with clearing the limits of groups that an import deleted. Call it every millisecond while
+  // changing().
+  void close_some(ConfigUpdate& update) { switch_.close_some(update); }
 
   // Goes on with the growing that a delta asked for. Call it every millisecond while there is some and no
   // delta waits.
@@ -77,7 +84,6 @@ class ServerTables {
   void start_job(std::function<Garbage(bool& more)> work);
   [[nodiscard]] bool end_job();
   void set_region(Region next, ConfigUpdate& update);
-  void switch_to(TableBuilder& next, ConfigUpdate& update);
 
   Offload offload_;
   Offload urgent_;
@@ -88,6 +94,7 @@ class ServerTables {
   bool heavy_begun_ = false;
   std::shared_ptr<const wire::TableEdit> heavy_;  // Of the next delta.
   std::unique_ptr<TableBuilder> staged_;
+  TableSwitch switch_;
 };
 
 }  // namespace tidegate

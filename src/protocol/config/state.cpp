@@ -51,7 +51,8 @@ class StateImage final : public consensus::StateMachine::Image {
       : live_(state.customers.live().slots().share()),
         staged_(state.customers.share_staged()),
         departures_(state.customers.departures().share()),
-        history_(state.history.share()) {
+        history_(state.history.share()),
+        uploads_(state.uploads) {
     head_.set_format(kImageFormat);
     head_.set_version(state.version);
     head_.set_last_heavy_version(state.last_heavy_version);
@@ -61,7 +62,9 @@ class StateImage final : public consensus::StateMachine::Image {
   }
 
   [[nodiscard]] std::string serialize() const override {
-    std::string bytes = head_.SerializeAsString();
+    wire::ConfigImage head = head_;
+    uploads_.save(head);
+    std::string bytes = head.SerializeAsString();
     append_groups(live_, false, bytes);
     append_groups(staged_, true, bytes);
     append_departures(departures_, bytes);
@@ -80,6 +83,7 @@ class StateImage final : public consensus::StateMachine::Image {
   GroupSlots staged_;
   Departures departures_;
   History::Entries history_;
+  Uploads uploads_;
 };
 
 std::optional<Refusal> load_group(const wire::GroupImage& image, Rate min_cap, Catalog::Loader& loader) {
@@ -118,6 +122,7 @@ std::optional<Refusal> load_customers(const wire::ConfigImage& image, ConfigStat
 std::optional<Refusal> load(const wire::ConfigImage& image, ConfigState& state) {
   state.version = image.version();
   state.last_heavy_version = image.last_heavy_version();
+  for (const wire::CommandPart& part : image.command_parts()) state.uploads.add(part);
   if (state.version == 0) return std::nullopt;
   state.fleet = {to_region(image.region()), image.region_version()};
   if (auto refusal = check_region(state.fleet.region)) return refusal;

@@ -8,6 +8,7 @@
 #include "config/customers.h"
 #include "config/fleet.h"
 #include "config/history.h"
+#include "config/uploads.h"
 #include "consensus/state_machine.h"
 
 namespace tidegate {
@@ -19,6 +20,7 @@ struct ConfigState {
   Fleet fleet;
   Customers customers;
   History history;
+  Uploads uploads;
 };
 
 // Shares the groups and the history rather than copying them.

@@ -5,13 +5,12 @@
 
 #include "base/check.h"
 #include "config/feed_service.h"
-#include "config/heavy_lane.h"
 #include "config/machine.h"
-#include "config/table_room.h"
 #include "lease/roster_keeper.h"
 #include "lease/service.h"
 #include "lease/timing.h"
 #include "node/attester.h"
+#include "node/heavy_calls.h"
 #include "node/restart_bound.h"
 #include "session/service.h"
 
@@ -113,51 +112,14 @@ class AllocatorNode::Parts {
     replica.set_well_placed(lease.is_near_most_servers(now));
   }
 
+  void save(Instant now, std::string command, Submitted done) {
+    replica.submit(now, std::move(command), [done = std::move(done)](Instant then, const auto& bytes) {
+      done(then, parse_result(bytes));
+    });
+  }
+
   void submit(Instant now, const wire::Command& command, Submitted done) {
-    replica.submit(
-        now, command.SerializeAsString(),
-        [done = std::move(done)](Instant then, const auto& bytes) { done(then, parse_result(bytes)); });
-  }
-
-  void submit_heavy(Instant now, wire::Command command, Submitted done) {
-    std::optional<wire::Command> announcement = room_command(command);
-    heavy_lane.enter(now, [this, command = std::move(command), announcement, done = std::move(done),
-                           announced_after = std::optional<ConfigVersion>()](
-                              Instant then, const absl::Status& status) mutable {
-      if (!status.ok()) return done(then, status);
-      // Each heavy change may use up the room.
-      const ConfigVersion last = config.last_heavy_version();
-      if (announcement && std::exchange(announced_after, last) != last)
-        return announce(then, *announcement, done);
-      if (command.has_groups()) command.set_after_heavy_version(last);
-      submit(then, command, [this, done](Instant at, absl::StatusOr<wire::CommandResult> result) {
-        if (result.ok() && result->overtaken()) return heavy_lane.go_back(at);
-        heavy_lane.leave(at);
-        done(at, std::move(result));
-      });
-    });
-  }
-
-  void announce(Instant now, const wire::Command& announcement, Submitted done) {
-    submit(now, announcement, [this, done = std::move(done)](Instant then, const auto& result) {
-      if (result.ok()) {
-        room_version = result->version();
-        return heavy_lane.go_back(then);
-      }
-      heavy_lane.leave(then);
-      done(then, result);
-    });
-  }
-
-  [[nodiscard]] HeavyLane::Servers state_of_servers(Instant now) const {
-    auto state = HeavyLane::Servers::kReady;
-    for (const RosterEntry& entry : config.region().servers) {
-      const lease::ServerRecord record = lease.record(entry.id);
-      if (!record.is_leased(now)) continue;
-      if (record.prepared_version < room_version) return HeavyLane::Servers::kMakingRoom;
-      if (record.version < config.last_heavy_version()) state = HeavyLane::Servers::kLagging;
-    }
-    return state;
+    save(now, command.SerializeAsString(), std::move(done));
   }
 
   [[nodiscard]] Instant roster_deadline() const {
@@ -200,9 +162,8 @@ class AllocatorNode::Parts {
   ConfigMachine config;
   consensus::Replica replica;
   FeedService feed;
-  HeavyLane heavy_lane;
-  ConfigVersion room_version = 0;  // Of this replica's last announcement.
   LeaseService lease;
+  HeavyCalls heavy_calls{id, config, lease, disk, std::bind_front(&Parts::save, this)};
   Attester attester;
   RestartBound restart_bound;
   SliceService slices;
@@ -269,8 +230,7 @@ void AllocatorNode::tick(Instant now) {
     for (auto& [command, done] : std::exchange(parts.held_changes, {}))
       parts.submit(now, command, std::move(done));
   }
-  if (now >= parts.heavy_lane.next_deadline())
-    parts.heavy_lane.tick(now, [&] { return parts.state_of_servers(now); });
+  parts.heavy_calls.tick(now);
   parts.share_placement(now);
   if (now >= parts.replica.next_deadline()) parts.replica.tick(now);
   parts.follow_consensus(now);
@@ -287,20 +247,20 @@ Instant AllocatorNode::next_deadline() const {
   if (parts.is_behind_consensus()) return kLongAgo;
   return std::min({parts.replica.next_deadline(), parts.lease.next_deadline(), parts.feed.next_deadline(),
                    parts.slices.next_deadline(), parts.roster_deadline(), parts.fork_deadline(),
-                   parts.upgrade_deadline(), parts.heavy_lane.next_deadline(),
+                   parts.upgrade_deadline(), parts.heavy_calls.next_deadline(),
                    parts.restart_bound.next_deadline(),
                    parts.held_changes.empty() ? kNever : parts.replicas_settle});
 }
 
-void AllocatorNode::submit(Instant now, const wire::Command& command, Submitted done) {
+void AllocatorNode::submit(Instant now, wire::Command command, Submitted done) {
   parts_->follow_consensus(now);
   // A replica that has not seen the last change of the list cannot tell how long ago that was.
   if (command.has_replicas() && command.replicas().if_region_version() > parts_->config.region_version()) {
     done(now, absl::UnavailableError("this allocator has not yet seen the last change of the fleet"));
   } else if (command.has_replicas() && now < parts_->replicas_settle) {
     parts_->held_changes.emplace_back(command, std::move(done));
-  } else if (parts_->config.is_heavy(command)) {
-    parts_->submit_heavy(now, command, std::move(done));
+  } else if (parts_->heavy_calls.takes(command)) {
+    parts_->heavy_calls.submit(now, std::move(command), std::move(done));
   } else {
     parts_->submit(now, command, std::move(done));
   }

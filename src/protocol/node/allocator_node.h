@@ -42,7 +42,7 @@ class AllocatorNode {
   [[nodiscard]] Instant next_deadline() const;
 
   // `done` gets a result once the change is saved. The result may be a refusal.
-  void submit(Instant now, const wire::Command& command, Submitted done);
+  void submit(Instant now, wire::Command command, Submitted done);
 
   // Inside a successful `done`, config() holds every change acknowledged before this call.
   void read(Instant now, Done done);

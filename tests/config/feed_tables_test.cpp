@@ -1,0 +1,136 @@
+#include "config/feed.h"
+
+// How a server loads whole tables, from a replica or from a peer.
+namespace tidegate::test {
+namespace {
+
+TEST_F(Feed, AServerThatHasMissedMoreThanItsPeersDeltasCopiesTheirTables) {
+  run(60ms);
+  cut_off = {server_id(0)};
+  import_mixed_members();
+  restart(servers[1]);
+  restart(servers[2]);
+  run(200ms);
+  cut_off = {allocator_id(0), allocator_id(1), allocator_id(2)};
+  pledging = true;
+  run(300ms);
+  expect_all_current();
+}
+
+TEST_F(Feed, RestartedServersCopyAPeerAndThenFollowChangesAsIfFedByAReplica) {
+  import_mixed_members();
+  Import import(many_rows(1000, 2, 0x65400000), ImportMode::kMerge, {});
+  for (int i = 0; i < 2; ++i) import.on_result(commit(import.next_command()));
+  run(200ms);
+  cut_off = {allocator_id(0), allocator_id(1), allocator_id(2)};
+  restart(servers[0]);
+  restart(servers[1]);
+  run(800ms);
+  expect_all_current();
+
+  cut_off.clear();
+  chunks_sent = 0;
+  for (const bool imported : {false, true}) {
+    while (imported && !import.done()) import.on_result(commit(import.next_command()));
+    commit(batch({erase("paged"), erase("wide"), erase("six")}));
+    run(300ms);
+    expect_all_current();
+    for (const char* address :
+         {"100.64.0.5", "100.64.0.129", "13.0.0.1", "11.1.3.9", "2001:db8:1::1", "7000::1"})
+      EXPECT_EQ(servers[0].client.addresses().find(parse_address(address).value()), kNoGroup) << address;
+  }
+  EXPECT_EQ(chunks_sent, 0);
+}
+
+TEST_F(Feed, ACopyIsNotPiecedTogetherFromTwoPeers) {
+  import(many_rows(100, 1000, 0x64400000));
+  run(200ms);
+  for (int i = 0; i < 300; ++i) commit(random.command());
+  restart(servers[2]);
+  run(300ms);
+  cut_off = {allocator_id(0), allocator_id(1), allocator_id(2), server_id(2)};
+  restart(servers[0]);
+  while (chunks_from[server_id(1)] < 10) run(1ms);
+  ASSERT_FALSE(servers[0].client.loaded());
+  cut_off = {allocator_id(0), allocator_id(1), allocator_id(2), server_id(1)};
+  run(2s);
+  expect_current(servers[0]);
+}
+
+TEST_F(Feed, ADownloadResumesAtAnotherReplica) {
+  import(many_rows(400, 1000, 0x64400000));
+  run(8ms);
+  EXPECT_FALSE(servers[0].client.loaded());
+  cut_off = {allocator_id(0)};
+  run(1500ms);
+  expect_all_current();
+  EXPECT_LE(chunks_sent, 3 * 8 + 1);
+}
+
+TEST_F(Feed, ChunksThatAreSlowToComeAreNotAskedForAgain) {
+  import(many_rows(1000, 1000, 0x64400000));
+  latency = 300ms;
+  run(20s);
+  expect_all_current();
+  // Twenty chunks each, and the first from each replica twice, before anything is known of the delay.
+  EXPECT_LE(chunks_sent, servers.size() * (20 + 6));
+}
+
+TEST_F(Feed, DownloadsSpreadToReplicasThatCameUpLater) {
+  import(many_rows(1300, 1000, 0x64400000));
+  cut_off = {allocator_id(1), allocator_id(2)};
+  overloaded = allocator_id(0);
+  while (chunks_from[allocator_id(0)] < 20) run(1ms);
+  cut_off.clear();
+  run(3s);
+  expect_all_current();
+  EXPECT_GT(chunks_from[allocator_id(1)], 8);
+  EXPECT_GT(chunks_from[allocator_id(2)], 8);
+}
+
+TEST_F(Feed, AServerTooFarBehindKeepsItsTableUntilTheNextIsWhole) {
+  commit(batch({put("acme", "10.0.0.1")}));
+  run(60ms);
+  cut_off = {server_id(0)};
+  import(many_rows(400, 1000, 0x64400000));
+  for (Replica& replica : replicas) restart(replica);
+  cut_off.clear();
+  const FeedClient& client = servers[0].client;
+  for (int i = 0; i < 1000 && client.version() < replicas[0].machine->version(); ++i) {
+    ASSERT_NE(client.addresses().find(parse_address("10.0.0.1").value()), kNoGroup);
+    run(1ms);
+  }
+  expect_current(servers[0]);
+}
+
+TEST_F(Feed, AServerThatStartsDuringAnImportGetsTheStage) {
+  Import import(many_rows(1000, 2, 0x64400000), ImportMode::kMerge, {});
+  for (int i = 0; i < 2; ++i) import.on_result(commit(import.next_command()));
+  run(60ms);
+  expect_all_current();
+  while (!import.done()) import.on_result(commit(import.next_command()));
+  run(60ms);
+  expect_all_current();
+  EXPECT_EQ(chunks_sent, 3);
+}
+
+TEST_F(Feed, CopiesOfCopiesStayTrueThroughRandomChanges) {
+  pledging = true;
+  for (int round = 0; round < 30; ++round) {
+    SCOPED_TRACE(round);
+    cut_off.clear();
+    for (int i = 0; i < 40; ++i) commit(random.command());
+    run(300ms);
+    expect_all_current();
+    cut_off = {allocator_id(0), allocator_id(1), allocator_id(2)};
+    restart(servers[round % 3]);
+    faulty = true;
+    run(600ms);
+    faulty = false;
+    run(1s);
+    expect_all_current();
+  }
+}
+
+}  // namespace
+}  // namespace tidegate::test
