@@ -5,7 +5,6 @@
 #include <algorithm>
 
 #include "base/check.h"
-#include "base/slots.h"
 #include "config/ceilings.h"
 #include "config/members.h"
 
@@ -114,15 +113,9 @@ void Catalog::put(GroupId id, GroupPtr group) {
   if (group && group->has_mapped_members) with_mapped_members_.insert(id);
   ceiling_count_ += ceilings_in(group) - ceilings_in(before);
   compare_ceilings(before.get(), group.get(), [&](const PlacedCeiling* was, const PlacedCeiling* is) {
-    if (is == nullptr) {
-      outlines_[was->id] = {};
-    } else {
-      cover_slot(outlines_, is->id);
-      outlines_[is->id] = {group->limits_of(*is)};
-    }
+    is == nullptr ? outlines_.set(was->id, {}) : outlines_.set(is->id, {group->limits_of(*is)});
   });
-  cover_slot(outlines_, id);
-  outlines_[id] = group ? Outline{group->limits, group->version} : Outline{};
+  outlines_.set(id, group ? Outline{group->limits, group->version} : Outline{});
   slots_.set(id, std::move(group));
 }
 

@@ -28,9 +28,7 @@ class Catalog {
     ConfigVersion version = 0;  // Zero unless the slot is a group's.
   };
 
-  [[nodiscard]] Outline outline(GroupId id) const {
-    return id < outlines_.size() ? outlines_[id] : Outline{};
-  }
+  [[nodiscard]] Outline outline(GroupId id) const { return outlines_[id]; }
 
   // Null if there is none, as in a ceiling's slot.
   [[nodiscard]] const GroupPtr& find(GroupId id) const { return slots_[id]; }
@@ -41,7 +39,9 @@ class Catalog {
 
   [[nodiscard]] std::vector<GroupPtr> list(std::string_view after, std::size_t limit) const;
   [[nodiscard]] const GroupSlots& slots() const { return slots_; }
-  [[nodiscard]] GroupId extent() const { return static_cast<GroupId>(outlines_.size()); }  // Past every slot.
+  [[nodiscard]] GroupId extent() const {
+    return static_cast<GroupId>(outlines_.extent());
+  }                                                // Past every slot.
   [[nodiscard]] const MemberIndex& index() const;  // Only while settled.
   [[nodiscard]] TablePlan table_plan() const { return index_.census().plan(); }
   [[nodiscard]] std::size_t group_count() const { return names_.size(); }
@@ -73,7 +73,7 @@ class Catalog {
   [[nodiscard]] std::optional<Refusal> check_against_index(std::span<const Revision> revisions) const;
 
   GroupSlots slots_;
-  std::vector<Outline> outlines_;  // By GroupId.
+  PagedArray<Outline> outlines_;  // By GroupId.
   absl::btree_map<std::string, GroupId, std::less<>> names_;
   absl::btree_set<GroupId> with_mapped_members_;
   MemberIndex index_;

@@ -10,7 +10,7 @@ namespace {
 constexpr std::size_t kBatchBytes = std::size_t{128} << 10U;
 
 std::size_t cost(const DeltaPieces& delta) {
-  std::size_t bytes = sizeof delta;
+  std::size_t bytes = sizeof(DeltaPieces);
   for (const std::string& piece : delta) bytes += sizeof(std::string) + piece.size();
   return bytes;
 }

@@ -236,7 +236,7 @@ std::pair<std::vector<GroupPtr>, GroupId> Planner::walk() const {
   std::size_t members = 0;
   GroupId id = std::max<GroupId>(stage_->replace ? stage_->departed_below : stage_->carried_below, 1);
   for (; id < live_.slots().extent() && members < kMembersPerCarry && groups.size() < kGroupsPerCarry; ++id) {
-    if (!live_.find(id) || stage_->is_imported(id)) continue;
+    if (stage_->is_imported(id) || !live_.find(id)) continue;
     groups.push_back(live_.find(id));
     if (!stage_->replace) members += groups.back()->member_count + groups.back()->ceilings.size();
   }

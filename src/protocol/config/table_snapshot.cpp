@@ -1,5 +1,7 @@
 #include "config/table_snapshot.h"
 
+#include <google/protobuf/arena.h>
+
 #include "config/fleet.h"
 #include "config/gap_code.h"
 #include "config/members.h"
@@ -59,8 +61,10 @@ TableSnapshot::Cut TableSnapshot::cut_after(Cut cut) const {
   return cut;
 }
 
-wire::Delta TableSnapshot::delta_of(std::size_t index) const {
-  wire::Delta delta;
+std::string TableSnapshot::delta_of(std::size_t index) const {
+  google::protobuf::Arena
+      arena;  // Thousands of small allocations are slow in a heap that imports have churned.
+  wire::Delta& delta = *google::protobuf::Arena::CreateMessage<wire::Delta>(&arena);
   delta.set_version(view_.version);
   if (index == 0) {
     *delta.mutable_region() = to_spec(view_.region);
@@ -76,7 +80,7 @@ wire::Delta TableSnapshot::delta_of(std::size_t index) const {
                 position == to.position ? to.offset : size_of(*group),
                 is_live(position) ? *delta.mutable_live() : *delta.mutable_staged());
   }
-  return delta;
+  return delta.SerializeAsString();
 }
 
 bool TableSnapshot::seek(std::size_t index) {
@@ -89,6 +93,8 @@ bool TableSnapshot::seek(std::size_t index) {
 }
 
 std::shared_ptr<const wire::Envelope> TableSnapshot::chunk(std::size_t index, bool keep) {
+  while (!seek(index)) {
+  }
   if (cuts_.size() - 1 <= index) return nullptr;
   kept_.resize(cuts_.size());
   if (kept_[index]) return kept_[index];
@@ -96,7 +102,7 @@ std::shared_ptr<const wire::Envelope> TableSnapshot::chunk(std::size_t index, bo
   wire::TableChunk& chunk = *envelope->mutable_feed()->mutable_chunk();
   chunk.set_index(static_cast<std::uint32_t>(index));
   chunk.set_next(cuts_[index + 1].position == end() ? 0 : chunk.index() + 1);
-  chunk.set_delta(delta_of(index).SerializeAsString());
+  chunk.set_delta(delta_of(index));
   if (keep) {
     kept_[index] = envelope;
     kept_bytes_ += chunk.delta().size();

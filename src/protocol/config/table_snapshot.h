@@ -18,7 +18,7 @@ class TableSnapshot {
 
   [[nodiscard]] ConfigVersion version() const { return view_.version; }
 
-  // Finds where a few more chunks begin. Call it until it is true, before asking for that chunk.
+  // Finds where a few more chunks begin. Once it is true, chunk() has only that chunk's work to do.
   [[nodiscard]] bool seek(std::size_t index);
 
   // Null if there is no such chunk. One that is kept is not built again.
@@ -37,7 +37,7 @@ class TableSnapshot {
   [[nodiscard]] bool is_live(std::size_t position) const { return position < view_.groups.extent(); }
   [[nodiscard]] const GroupPtr& group_at(std::size_t position) const;
   [[nodiscard]] Cut cut_after(Cut cut) const;
-  [[nodiscard]] wire::Delta delta_of(std::size_t index) const;
+  [[nodiscard]] std::string delta_of(std::size_t index) const;
 
   ConfigView view_;
   TablePlans plans_;

@@ -134,7 +134,7 @@ void Applier::save(Blob snapshot, const wire::SnapshotHeader& header, std::funct
 }
 
 void Applier::install(Instant now, Blob snapshot) {
-  if (can_install(now)) decode(std::move(snapshot), false);
+  can_install(now) ? decode(std::move(snapshot), false) : disk_.dispose(std::move(snapshot));
 }
 
 void Applier::decode(Blob snapshot, bool from_disk) {
@@ -156,10 +156,13 @@ void Applier::decode(Blob snapshot, bool from_disk) {
     if (status.ok() && from_disk) {
       snapshot_bytes_ = decoding->bytes->size();
       restore(std::move(*decoding));
-    } else if (!status.ok()) {
+      return;
+    }
+    if (!status.ok()) {
       (from_disk ? failure_ : save_status_) =
           absl::DataLossError(absl::StrCat("cannot load a snapshot: ", status.message()));
     }
+    disk_.dispose(std::make_shared<Decoding>(std::move(*decoding)));
   });
 }
 
@@ -172,9 +175,7 @@ void Applier::restore(Decoding decoding) {
     bytes_since_snapshot_ = 0;
     calls_.on_snapshot(position.term);
   }
-  // The job takes what is large, so that it is freed on the other thread.
-  auto spent = std::make_shared<Decoding>(std::move(decoding));
-  disk_.offload([spent = std::move(spent)] { return absl::OkStatus(); }, [](Instant, const absl::Status&) {});
+  disk_.dispose(std::make_shared<Decoding>(std::move(decoding)));
 }
 
 }  // namespace tidegate::consensus

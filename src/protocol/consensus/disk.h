@@ -90,6 +90,12 @@ class Disk {
   virtual void offload_urgently(std::function<absl::Status()> job, Done done) {
     offload(std::move(job), std::move(done));
   }
+
+  // Lets go of something large on another thread, as freeing a snapshot takes tens of milliseconds.
+  void dispose(std::shared_ptr<const void> spent) {
+    if (spent)
+      offload([spent = std::move(spent)] { return absl::OkStatus(); }, [](Instant, const absl::Status&) {});
+  }
 };
 
 }  // namespace tidegate::consensus

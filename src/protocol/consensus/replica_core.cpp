@@ -37,7 +37,7 @@ Replica::Core::Core(Instant now, ReplicaOptions options, const Recovered& recove
       applier_(recovered.contents.snapshot, options_.snapshot_after_bytes, log_, raft_, calls_, machine,
                disk),
       sender_(options_.snapshot_chunk_bytes, disk, link_),
-      receiver_(link_),
+      receiver_(disk, link_),
       addresses_(link_),
       now_(now),
       ticked_at_(now - kYield) {

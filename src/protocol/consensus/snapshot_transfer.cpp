@@ -26,7 +26,7 @@ void SnapshotSender::on_pull(Instant now, NodeIndex from, const wire::SnapshotPu
     loading_ = false;
     status_ = snapshot.status();
     if (!snapshot.ok() || *snapshot == nullptr) return;
-    transfers_[from].snapshot = *std::move(snapshot);
+    disk_.dispose(std::exchange(transfers_[from].snapshot, *std::move(snapshot)));
     send_window(loaded_at, from, 0);
   });
 }
@@ -48,7 +48,10 @@ void SnapshotSender::send_window(Instant now, NodeIndex to, std::size_t offset) 
 }
 
 void SnapshotSender::tick(Instant now) {
-  std::erase_if(transfers_, [&](const auto& transfer) { return now >= transfer.second.expires_at; });
+  for (auto& [replica, transfer] : transfers_) {
+    if (now >= transfer.expires_at) disk_.dispose(std::move(transfer.snapshot));
+  }
+  std::erase_if(transfers_, [](const auto& transfer) { return !transfer.second.snapshot; });
 }
 
 Instant SnapshotSender::next_deadline() const {
@@ -71,8 +74,7 @@ Blob SnapshotReceiver::on_chunk(Instant now, NodeIndex from, const wire::Snapsho
     // Only a transfer from the start may change to another snapshot.
     if (checksum_ != 0 && chunk.offset() != 0) return nullptr;
     checksum_ = chunk.checksum();
-    early_.clear();
-    bytes_.clear();
+    drop_bytes();
     bytes_.reserve(std::min(chunk.size(), kMaxReservedBytes));
   }
   if (early_.size() >= 2 * kChunksPerPull) early_.erase(std::prev(early_.end()));
@@ -87,7 +89,7 @@ Blob SnapshotReceiver::on_chunk(Instant now, NodeIndex from, const wire::Snapsho
     if (window_ended) pull(now);
     return nullptr;
   }
-  Blob snapshot = make_blob(std::move(bytes_));
+  Blob snapshot = make_blob(std::exchange(bytes_, {}));
   reset();
   return snapshot;
 }
@@ -113,8 +115,12 @@ void SnapshotReceiver::pull(Instant now) {
 void SnapshotReceiver::reset() {
   source_.reset();
   checksum_ = 0;
+  drop_bytes();
+}
+
+void SnapshotReceiver::drop_bytes() {
   early_.clear();
-  std::string().swap(bytes_);
+  if (!bytes_.empty()) disk_.dispose(make_blob(std::exchange(bytes_, {})));
 }
 
 }  // namespace tidegate::consensus

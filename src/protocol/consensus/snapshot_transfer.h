@@ -42,7 +42,7 @@ class SnapshotSender {
 // Pulls a snapshot from whoever offers one, and gives up when the offers stop.
 class SnapshotReceiver {
  public:
-  explicit SnapshotReceiver(Link& link) : link_(link) {}
+  SnapshotReceiver(Disk& disk, Link& link) : disk_(disk), link_(link) {}
 
   void on_offer(Instant now, NodeIndex from);
 
@@ -55,7 +55,9 @@ class SnapshotReceiver {
  private:
   void pull(Instant now);
   void reset();
+  void drop_bytes();
 
+  Disk& disk_;
   Link& link_;
   std::optional<NodeIndex> source_;
   std::uint64_t checksum_ = 0;

@@ -74,10 +74,7 @@ class AllocatorNode::Parts {
     update.apply(config,
                  [&](GroupId group, const GroupLimits& limits) { slices.set_limits(now, group, limits); });
     if (update.region_changed) apply_region(now);
-    if (!update.spent.empty()) {
-      disk.offload([spent = std::move(update.spent)] { return absl::OkStatus(); },
-                   [](Instant, const absl::Status&) {});
-    }
+    for (auto& spent : update.spent) disk.dispose(std::move(spent));
     applied_version = config.version();
     lease.set_version(applied_version);
   }
