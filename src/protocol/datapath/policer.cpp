@@ -107,7 +107,7 @@ Decision Policer::offer(Instant now, QueueKey key, const Path& path, const Packe
 
   for (std::size_t i = 0; i < path.size; ++i) {
     if (has(packet.unplaced, i)) {
-      packet.in_train = path[i].asked_at >= path[i].demand.last_arrival();
+      packet.in_train &= path[i].asked_at >= path[i].demand.last_arrival();
       path[i].asked_at = now;
     } else {
       packet.places[i] = path[i].shaper.join(now, packet.length);
