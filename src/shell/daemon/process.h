@@ -1,5 +1,9 @@
 #pragma once
 
+#include <spdlog/async.h>
+
+#include <memory>
+
 #include "base/node_id.h"
 #include "daemon/gauges.h"
 #include "daemon/supervisor.h"
@@ -12,6 +16,9 @@ class Process {
  public:
   // Must come before any thread is started, as threads inherit its signal mask.
   Process(EventLoop& loop, NodeId self, Supervisor* supervisor);
+  Process(const Process&) = delete;
+  Process& operator=(const Process&) = delete;
+  ~Process();
 
   // Whether SIGTERM or SIGINT has come.
   [[nodiscard]] bool stop_requested() const { return stop_requested_; }
@@ -28,6 +35,7 @@ class Process {
   Fd signals_;
   bool stop_requested_ = false;
   Supervisor* supervisor_;
+  std::shared_ptr<spdlog::details::thread_pool> log_thread_;
 };
 
 }  // namespace tidegate
