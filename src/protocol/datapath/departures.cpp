@@ -10,11 +10,14 @@ namespace {
 // Queues are served on this grid, so that a dense one sends in batches.
 constexpr Duration kTimerGrain = 200us;
 
+// A true second is shorter than the guard's window, and the timer is late.
+constexpr Duration kHoleWidth = 3ms;
+
 [[nodiscard]] Instant hold_ends(const Path& path, const HeldPacket& packet) {
   // Only a pool knows whether the trains are still huge, and it says so before it answers.
   const bool huge = packet.ask != 0 &&
                     std::ranges::any_of(path, [](const Gate* gate) { return gate->fairness.huge_trains; });
-  return packet.arrived + (huge ? tuning::kLongestHugeHold : tuning::kLongestHold);
+  return packet.arrived - packet.unread + (huge ? tuning::kLongestHugeHold : tuning::kLongestHold);
 }
 
 // The place of the cap that the packet is waiting for.
@@ -29,7 +32,7 @@ constexpr Duration kTimerGrain = 200us;
 }  // namespace
 
 void Policer::release(Instant now, std::vector<Decision>& decisions) {
-  gates_.keep_up(now);
+  keep_up(now);
   gates_.tick(now);
   if (gates_.take_path_change()) drop_diverted(now);
   // At a full pool a second ask would be answered last, while the tokens of the packets behind ran out too.
@@ -180,11 +183,33 @@ Instant Policer::serve_first(Instant now, Queue& queue) {
   if (next == now) {
     if (ask != nullptr) tokens_.note_use(*ask, queue.path);
     finish(ticket, packet.marked ? Verdict::kMark : Verdict::kForward);
-  } else if (now >= hold_ends(queue.path, packet)) {
+  } else if (now >= hold_ends(queue.path, packet) || (!gates_.has_pool() && would_leave_hole(now, packet))) {
     drop(ticket, slowest(now, queue.path, packet));
     return now;
   }
   return next;
+}
+
+// While a long packet waits for the guard, the last second lacks nearly its length. Just before the guard
+// opens it also lacks the old packet that makes the room. A shorter one from behind could fill it meanwhile.
+bool Policer::would_leave_hole(Instant now, const HeldPacket& packet) {
+  return std::ranges::any_of(packet.queue->path, [&](const Gate* gate) {
+    const Meter& meter = gate->allowance.meter();
+    const Price& price = gate->allowance.price();
+    const auto hole =
+        static_cast<Area>(tuning::kLargestHole * static_cast<double>(area(meter.share(), kWindow)));
+    const Area cost = price.of(packet.length);
+    // With little else to send, dropping it would leave a hole of its own.
+    if (cost <= hole || gate->held_bytes - packet.length < packet.length / 2) return false;
+    const Instant opens = meter.guard_opens(now, cost);
+    if (opens == now || opens == kNever || !meter.guard_allows(opens - 1ns, hole) ||
+        !meter.guard_allows(opens + kHoleWidth, cost + hole))
+      return false;
+    for (Ticket ticket = packet.next; ticket != kNoTicket; ticket = queues_[ticket].next) {
+      if (meter.guard_allows(opens - 1ns, price.of(queues_[ticket].length))) return true;
+    }
+    return false;
+  });
 }
 
 // For a packet without its token: a slice may have been granted since, or have room by now.

@@ -46,6 +46,7 @@ struct Gate {
   double unasked_demand = 0;     // Bytes dropped without an ask since the last one.
   Instant raised_at = kLongAgo;  // When the slice last grew.
   Instant cut_at = kLongAgo;
+  Instant overloaded_at = kLongAgo;  // When demand last passed the present share.
   Instant asked_at = kLongAgo;
   Instant tokens_paid_by = kLongAgo;
 

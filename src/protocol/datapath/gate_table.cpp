@@ -231,8 +231,11 @@ void GateTable::follow_ladder(Instant now) {
 
 // With a pool, what would wait for long at a slice is asked for instead.
 void GateTable::retune(Instant now, Gate& gate) const {
+  const double rate_before = gate.shaper.rate();
   gate.shaper.follow(now, gate.allowance.meter(), gate.allowance.cap());
   const double rate = gate.shaper.rate();
+  if (rate != rate_before) gate.overloaded_at = kLongAgo;
+  if (gate.demand.rate() > rate) gate.overloaded_at = now;
   const double lumps = buffer_for(gate.demand.rate(), gate.demand.lump(), rate);
   const double cap = std::max(1.0, bytes_per_second(kWholeCap, gate.allowance.cap()));
   Duration queue = std::clamp(from_seconds(tuning::kSliceQueueBytes / cap), tuning::kShortestSliceQueue,
@@ -248,8 +251,8 @@ void GateTable::retune(Instant now, Gate& gate) const {
   const double burst =
       gate.fairness.full && has_pool()
           ? std::min(lumps, std::max(2 * gate.demand.lump(), rate * 2 * to_seconds(tuning::kLongestCatchUp)))
-      : !has_pool() && gate.demand.rate() > rate ? gate.demand.lump()
-                                                 : lumps;
+      : !has_pool() && now < gate.overloaded_at + tuning::kOverloadMemory ? gate.demand.lump()
+                                                                          : lumps;
   gate.shaper.set_limits({burst + rate * to_seconds(tuning::kSliceBurst), queue, 0, 0,
                           tuning::kLongestCatchUp,
                           is_leased(state_) ? tuning::kLongestDebt : tuning::kLongestHeadlessDebt});

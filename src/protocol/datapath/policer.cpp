@@ -23,9 +23,16 @@ namespace {
 
 void Policer::admit(Instant now, std::span<const PacketHeader> packets, std::span<const Charge> charges,
                     std::span<Decision> decisions) {
-  gates_.keep_up(now);
+  keep_up(now);
   if (gates_.take_path_change()) drop_diverted(now);
   for (std::size_t i = 0; i < charges.size(); ++i) decisions[i] = admit(now, packets[i], charges[i]);
+}
+
+void Policer::keep_up(Instant now) {
+  gates_.keep_up(now);
+  if (now <= timers_.next() + tuning::kTimerSlack / 2) return;
+  stall_ = std::min(now - timers_.next(), tuning::kLongestStall);
+  stall_ended_ = now;
 }
 
 Decision Policer::admit(Instant now, const PacketHeader& header, const Charge& charge) {
@@ -63,6 +70,7 @@ void Policer::drop_diverted(Instant now) {
 Decision Policer::offer(Instant now, QueueKey key, const Path& path, const PacketHeader& header) {
   if (path.size == 0) return {Verdict::kForward};
   Packet packet{.arrived = now,
+                .unread = now < stall_ended_ + tuning::kBacklogTime ? stall_ : 0s,
                 .length = header.length,
                 .precedence = {.markable = header.markable && !key.ghosts},
                 .keys = {key_of(header.destination), key_of(header.source)}};

@@ -68,6 +68,7 @@ class Policer {
   // ---- Arrivals (policer.cpp)
   [[nodiscard]] Decision admit(Instant now, const PacketHeader& header, const Charge& charge);
   [[nodiscard]] Path path_of(Instant now, QueueKey key);
+  void keep_up(Instant now);
   void drop_diverted(Instant now);
   [[nodiscard]] Decision offer(Instant now, QueueKey key, const Path& path, const PacketHeader& header);
   [[nodiscard]] double classify(Instant now, const Path& path, Packet& packet);
@@ -78,6 +79,7 @@ class Policer {
   void serve(Instant now, Queue& queue);
   [[nodiscard]] Instant serve_first(Instant now, Queue& queue);
   [[nodiscard]] bool try_slices_instead(Instant now, HeldPacket& packet, bool overdue);
+  [[nodiscard]] bool would_leave_hole(Instant now, const HeldPacket& packet);
   void leave_cut_slices(Instant now, Queue& queue);
   void wake(Queue& queue, Instant at);
   void drop(Ticket ticket, std::size_t refuser, bool for_room = false);
@@ -92,6 +94,8 @@ class Policer {
   Timers<QueueKey> timers_;
   std::vector<Decision> released_;
   Duration answer_time_{};
+  Duration stall_{};  // The last one, as far as a timer showed it.
+  Instant stall_ended_ = kLongAgo;
   std::uint64_t random_ = 0;
 };
 

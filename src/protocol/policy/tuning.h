@@ -87,14 +87,21 @@ inline constexpr Duration kLongestSliceQueue = 5ms;      // ...and at most this.
 inline constexpr Duration kPoolQueue = 2ms;              // For smooth traffic, on top of its round trip.
 inline constexpr double kFairLumps =
     1.5;  // Kept for fair packets, or a quarter of a short queue if that is more.
-inline constexpr Duration kLightQueue = 15ms;        // More, for light addresses: few enough to delay nobody.
-inline constexpr Duration kLongestHold = 280ms;      // The promise is 300 ms; the rest is for late timers.
-inline constexpr Duration kTimerSlack = 10ms;        // A packet that is found this much later is not sent.
+inline constexpr Duration kLightQueue = 15ms;    // More, for light addresses: few enough to delay nobody.
+inline constexpr Duration kLongestHold = 280ms;  // The promise is 300 ms; the rest is for late timers.
+inline constexpr Duration kTimerSlack = 10ms;    // A packet that is found this much later is not sent.
+inline constexpr Duration kLongestStall = 50ms;  // Of a server, that comes off the holds of the packets...
+inline constexpr Duration kBacklogTime = 2ms;    // ...which it reads within this time afterwards.
 inline constexpr Duration kLongestHugeHold = 960ms;  // Likewise 1 s, for huge trains.
 inline constexpr double kHugeLump = 0.03;  // Of a second's cap. Trains over 2.5% are huge; estimates err.
 inline constexpr Duration kShortestRetry = 1ms;  // A waiting packet is looked at again after this...
 inline constexpr int kRetriesPerAge = 4;         // ...or a quarter of its age.
 inline constexpr std::size_t kMostHeldBytes = std::size_t{30} << 20;  // On one server.
+
+// ---- Shares without a pool
+
+inline constexpr Duration kOverloadMemory = 2s;  // A thin flow's measured rate dips for less than this.
+inline constexpr double kLargestHole = 0.095;    // Of a second, beyond one packet. Such a share owes 90%.
 
 // ---- Lanes, in which workers serve themselves
 
