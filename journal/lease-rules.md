@@ -50,7 +50,8 @@ A hypervisor stops a guest's clocks while it pauses or migrates it, so the guest
 
 | rule | effect |
 | --- | --- |
-| Every 50 ms, each replica reminds a server that has been silent for 200 ms how long ago its last heartbeat came | The reminders wait in the socket. The server reads them before its packets, and sees that its clock is behind |
+| Each replica reminds a server that has been silent for 120 ms how long ago its last heartbeat came: every 20 ms, and after L every 60 ms | The reminders wait in a socket of their own. The server looks there before each send, and sees that its clock is behind |
+| A token without a receipt stays reserved for 160 ms and a round trip after its end | It cannot be used later than its pool books it |
 | Each answer says how late the heartbeat came, and a restarted replica says how long it has run | A shorter stop, from 5 ms and a round trip, shows at the next heartbeat |
 | A server whose clock has stood still ends its lease and its grace at once | It has a new lease, which starts with nothing, about 20 ms later |
 | A replica that has counted no heartbeat for L helps to extend that lease only after others have renewed it | A lease that was proved over is never renewed, whatever the server's clock says |
@@ -74,10 +75,10 @@ and each next one 30 ms later. A replica's *placement* is how many of each serve
 | is dead or out of touch | 80 ms. Where roll calls have lately been late, or an owner has only stalled, twice the longest such gap, up to 240 ms. A replica leaves out its own stalls |
 | has under half of another's placement, as on a slow path | 150 ms of that |
 | has under three quarters of it, as on a lossy path | 1 s of that. One replica's challenges for placement lie 1 s apart at first, and up to 32 s if they go on |
-| has lacked a saved change for 1 s, as with a stuck disk | its placement is zero |
+| has lacked a saved change for 1 s | it gives up at once |
 
-No replica promises a ballot to one whose roster is older than its own, or than the last owner's. A replica that is 1 s behind the servers and
-reaches no leader owns nothing, since it may have missed a change of replicas. Each replica logs when it wins or loses the slices or the lead, and why:
+No replica promises a ballot to one whose roster is older than its own, or than the last owner's. A replica that is 1 s behind the servers
+owns nothing, since it would price tokens by old caps and may have missed a change of replicas. Each replica logs when it wins or loses the slices or the lead, and why:
 
 ```
 a1 info: owns the slices under ballot 2b907e9001: a0 had been out of touch for 80 ms

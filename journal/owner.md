@@ -17,8 +17,8 @@ One run of `tidegate lab run` on eight servers, with 450 ms added to each alloca
 | --- | --- |
 | A replica that is cut off does not depose anybody | It canvasses before it takes a ballot. Among five replicas, two would otherwise second each other, and the servers would carry that ballot to the owner |
 | The owner's roster is the newest | Replicas refuse a new ballot with an older one |
-| The owner's list of replicas is recent | A replica that is 1 s behind the servers, and has no leader, owns nothing |
-| A stuck disk ends a tenure | It makes the placement zero |
+| The owner's list of replicas is recent | A replica that is 1 s behind the servers owns nothing |
+| Its caps are recent | The same rule |
 
 A comment had called the leader "only a hint". The wait of a restarted replica rested on it all the same: a candidate must refuse older ballots from the moment
 that it stands. That is now a rule of its own.
@@ -50,3 +50,15 @@ on the same heartbeats, and each server sets its length from its own recent wait
 and 5 ms of jitter. With 5% loss, a 50 ms round trip and one replica dead, they had none after the first 30 s. A fixed 170 ms was not tried there, as it would not outlast one lost heartbeat.
 
 It does not resume after a lapse, because the server cannot know whether the owner has had a proof meanwhile.
+
+## An owner that lags
+
+The owner prices tokens by its own copy of each cap. At first one that lagged by 1 s only had its placement set to zero, and stayed until it was challenged. A stuck or full disk did not
+show the fault, as a replica applies from memory. A log that came at a third of the speed did, after ten slow paths had raised the gap between challenges to 16 s:
+
+| `ScriptedOwner.OneThatLagsKeepsNoOldCapInForce`, from 2 s after the answer | before | 3b5e26e |
+| --- | --- | --- |
+| a cut from 41 to 10 Mbps | 411% of the cap | held |
+| a raise to 70 Mbps | 58% | held |
+
+It now gives up by itself, which needs no challenge. Having servers state their caps in each ask would remove the lag altogether, but costs bytes in the commonest message and leaves the plans on old caps. That was not built.

@@ -103,3 +103,25 @@ arrivals that outlast the longest hold cost another packet. On 96 real servers (
 
 **Seed 3378 was a false alarm.** Its server's only train came during the grace, when nothing is owed, and the check spread what it owed evenly over the spell. It now owes no
 more than cap ÷ N would have passed from the grace's end, which changes nothing for steady traffic.
+
+## Poor seconds
+
+The second checker found seconds of 83 to 88% on 24 servers. We first blamed lulls. One headless policer, fed the same traffic for 3,000 s on each of three seeds, showed two other causes.
+The table counts seconds in which some window holds under 90% less one packet, among about 2,900 with steady demand (800 in the last row). `ThinShare` in `tests/datapath` plays the first two rows.
+
+| traffic | before | after | cause |
+| --- | --- | --- | --- |
+| 9,000, 1,500 and 64 bytes, on 24 servers | 24, 17, 31 | 0, 1, 3 | A jumbo packet waited for the guard with shorter ones behind it, and the second lacked it and the old one that made its room. It is now dropped in that case. Jumbo packets' part of the bytes stayed at 18 to 19% |
+| two full caps that share packets, on 24 servers | 24, 33, 37 | 6, 8, 9 | The measured demand dipped under the share, which ended the pacing, and the burst left a hole in each later second. An overload is now remembered for 2 s |
+| 1,400 bytes at random, on 96 servers | 58, 43, 48 | 34, 20, 36 | The same. The rest are lulls |
+
+| tried and not kept | result |
+| --- | --- |
+| Drop the waiting packet whenever any shorter one fits | 1,400 and 200 bytes on 96 servers: 230 poor seconds fell to about 50, but the queue ran dry, and seconds that are 11 ms longer began to miss too |
+| Let a packet pass those that wait for another cap | 8 or 9 poor seconds against 5 to 12, and poorer ones |
+| Catch up by 100 ms, not 20 | over 1,000 poor seconds |
+
+**The bench's 68% cannot be mended.** It is 9,000-byte packets on 96 servers, where a second has room for one. Each must leave between 1.001 and 1.011 s after the last, so it must have arrived in the 300 ms before.
+At 4.3 random arrivals a second, one such span in four has none. That second is empty, and one packet is 68% of the share. Only a longer hold would help.
+
+**Holds of 302 ms** were 280 ms after a stall of 22 ms, in which the packet lay in the socket. A stall that a late timer shows now comes off the hold, up to 50 ms.

@@ -37,8 +37,39 @@ The first guess was that a replica's stopped clock is harmless, because it only 
 have gone headless hold vouches that seem to be in force. They now make the same comparison with the age of each echo.
 The owner also joins reports of one silence, and a stop could have made the sum longer than any replica had measured. It is now cut to that.
 
+## Short stops
+
+The second checker then saw 101.48% after a stop of 140 ms. Its record shows stale tokens, not an admitted batch: the server first forwarded packets that had come during the stop, and the train
+left 1.2 ms after those. The simulator had missed it, because its clocks stopped only if a reminder came. `ShortStops` stops one for 20 to 400 ms, between turns and within batches. It failed 10 of 12 seeds,
+with up to 101.6%, and passed 300 of 300 after 2543ce4 and 10c5de7. There were four faults:
+
+| fault | remedy |
+| --- | --- |
+| The owner booked a token at its end, at the latest. A stopped clock outlives that | The receipt's stamp dates the use. Without one, the token stays reserved until the server must have been reminded |
+| Reminders began after 200 to 250 ms of silence, but the short lease is reused after 170 | They begin after 120 to 140 ms |
+| A stop within a turn let the rest of that turn leave before any message was read | Reminders have their own socket on the control port, chosen by a kernel filter, and each send polls it first |
+| Verdicts that waited for a worker outlived the revocation | They carry the count of revocations |
+
+A receipt used to give its age when it was first sent, so a repeat dated it too late, and only the token's end bounded that. A stamp does not age, so lossy paths lose nothing by the change.
+
+| the same seeds, before and after | `storms`, 800 | `loads`, 800 |
+| --- | --- | --- |
+| floors missed | 0; 0 | 1; 1 |
+| under huge trains | 2; 2 | 9; 7 |
+
+These were weighed on paper:
+
+| option | why not |
+| --- | --- |
+| Reserve a token until its server is heard again | A dead server's would cost every later second, and a pool cannot be cut while a token is out |
+| Bound what one wake may release to the cap's slack | One jumbo packet is 0.7% of the smallest cap, and many servers can wake together |
+| A signal from the reminders' socket, which spoils the call as the deadline's timer does | It reaches only one thread, and a pause inside the call stays open anyway |
+| Workers look at the one control socket | It is often not empty, and they would wait for the control thread |
+
 ## What is left
 
 A server that wakes cut off keeps its slices for a lease and its grace. In the simulator's random schedules, a server's clock therefore stops only if a reminder
-has reached its socket; scripted histories cover short stops and the cut-off bound. With several forwarding threads, the control thread races them after a
-wake, so a server's unspent credit can leave first.
+has reached its socket; scripted histories cover shorter stops and the cut-off bound.
+
+A pause between the last look and the end of the system call sends that call's packets late. A worker waits for the control thread to read a reminder for 50 ms at most, as reminders also come when that thread alone has stalled.
+Workers of the library make no such look. All stops here were emulated: a real hypervisor may run the guest a moment before it hands over the packets that it has kept, and that was not measured.
