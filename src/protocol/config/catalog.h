@@ -39,9 +39,8 @@ class Catalog {
 
   [[nodiscard]] std::vector<GroupPtr> list(std::string_view after, std::size_t limit) const;
   [[nodiscard]] const GroupSlots& slots() const { return slots_; }
-  [[nodiscard]] GroupId extent() const {
-    return static_cast<GroupId>(outlines_.extent());
-  }                                                // Past every slot.
+  // Past every slot.
+  [[nodiscard]] GroupId extent() const { return static_cast<GroupId>(outlines_.extent()); }
   [[nodiscard]] const MemberIndex& index() const;  // Only while settled.
   [[nodiscard]] TablePlan table_plan() const { return index_.census().plan(); }
   [[nodiscard]] std::size_t group_count() const { return names_.size(); }
