@@ -79,6 +79,33 @@ TEST_F(Succession, AnOwnerThatStopsHandsOverAtOnce) {
   EXPECT_THAT(fleet.take_news(1), ElementsAre(HasSubstr("a0 is stopping")));
 }
 
+TEST_F(Succession, AnOwnerThatIsBeingRemovedHandsOverAtOnceAndForGood) {
+  Region region = fleet.region();
+  region.next_replicas = {region.replicas[1], region.replicas[2]};
+  fleet.set_region(region);
+  EXPECT_LT(until_replaced(), 5ms);
+  const Ballot second = ballot();
+  fleet.run(3s);
+  EXPECT_EQ(ballot(), second);
+}
+
+// a1 has promised it, and learns from a0's next roll call that a0 has not heard of it.
+TEST_F(Succession, ABallotWhoseReplicaIsGoneUnseatsTheOwnerOnlyForAMoment) {
+  for (const NodeId replica : {kA1, kA2}) fleet.mute(replica, kA0);
+  for (std::uint16_t server = 0; server < 8; ++server) fleet.cut(server_id(server), kA0);
+  fleet.mute(kA0, kA1);
+  fleet.mute(kA0, kA2);
+  until_replaced();
+  const NodeId gone = owner_of(ballot());
+  const Ballot phantom = ballot();
+  fleet.kill(gone);
+  fleet.run(kLeastPatience);
+  ASSERT_TRUE(fleet.has_owner_lease(0));
+  fleet.heal();
+  EXPECT_LT(fleet.run_until([&] { return ballot() > phantom && fleet.server(7).terms().via; }),
+            kRollCallGap + 35ms);
+}
+
 TEST_F(Succession, AnOwnerOnASlowPathIsReplacedThoughMostServersAreOutOfReach) {
   for (std::uint16_t server = 0; server < 6; ++server) fleet.kill(server_id(server));
   fleet.run(1s);

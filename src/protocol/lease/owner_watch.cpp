@@ -65,7 +65,9 @@ bool OwnerWatch::is_outdone_by(Placement placement) const {
   return placement_ && outdoes(placement, *placement_);
 }
 
+// A ballot that is known only by hearsay gets no time: if its replica stands, a majority has its roll calls.
 Instant OwnerWatch::vacant_from(Instant now) const {
+  if (!stamp_ && ballot_ != 0) return called_at_;
   return std::min({leaving_since_, called_at_ + patience(now),
                    quiet_since_ + (in_office_ ? patience(now) : kOwnerLeaseLength)});
 }

@@ -34,6 +34,9 @@ void LeaseService::set_region(Instant now, const Region& region) {
   roster_ = lease::Roster(region);
   quorum_ = lease::Quorum(region);
   proposer_.set_quorum(quorum_);
+  being_removed_ = !region.next_replicas.empty() &&
+                   std::ranges::count(region.next_replicas, self_, &ReplicaEntry::id) == 0;
+  if (being_removed_) proposer_.call_soon(now);
   if (!same_roster) grantor_.roster_changed();
   settle(now);
 }
@@ -134,9 +137,9 @@ void LeaseService::settle(Instant now) {
   grantor_.set_open(open_);
   if (now >= next_placement_) {
     next_placement_ = now + lease::kRollCallGap;
-    placement_ = lag_.is_behind(now, version_) ? 0 : grantor_.quick_answers(now);
+    placement_ = being_removed_ || lag_.is_behind(now, version_) ? 0 : grantor_.quick_answers(now);
   }
-  proposer_.set_profile({version_, placement_, leave_by_ != kNever});
+  proposer_.set_profile({version_, placement_, being_removed_ || leave_by_ != kNever});
   review_ballot(now);
 
   const bool free = proposer_.ballot() == 0 && leave_by_ == kNever;

@@ -105,6 +105,7 @@ class LeaseService {
   bool current_ = false;
   std::optional<std::uint64_t> restart_bound_;
   bool open_ = false;
+  bool being_removed_ = false;  // It hands over while the others still listen to it.
   std::optional<NodeId> leader_;
   std::uint64_t version_ = 0;
   absl::btree_map<NodeId, PeerRecord> peers_;
