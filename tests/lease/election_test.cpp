@@ -116,6 +116,14 @@ TEST_F(Succession, AnOwnerOnASlowPathIsReplacedThoughMostServersAreOutOfReach) {
   EXPECT_EQ(ballot(), second);
 }
 
+TEST_F(Succession, AnOwnerMakesWayForAMuchNearerReplicaOnly) {
+  fleet.set_delay_of(kA0, 2ms);
+  fleet.run(20s);
+  EXPECT_EQ(ballot(), first);
+  fleet.set_delay_of(kA0, 12ms);
+  EXPECT_LT(until_replaced(), 1600ms);
+}
+
 TEST_F(Succession, AnOwnerOnALossyPathIsReplaced) {
   fleet.set_loss_of(kA0, 0.25);
   EXPECT_LT(until_replaced(), 2s);

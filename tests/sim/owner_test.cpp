@@ -134,6 +134,25 @@ TEST(ScriptedOwner, EachChangeOfLeaderOrOwnerHasItsReason) {
   }
 }
 
+// Most of its answers come within 50 ms, but a pool behind such a path misses the floor.
+TEST(ScriptedOwner, ThinFlowsKeepTheFloorWhenItsPathIsALittleSlowAndLossy) {
+  for (const char* path : {"delay_ms=12 jitter_ms=20", "delay_ms=12 jitter_ms=5 loss=0.1"}) {
+    for (std::uint64_t seed = 1; seed <= 5; ++seed) {
+      Story story(8s, seed);
+      story.plan.scenario.servers = 12;
+      story.script.set_cap(story.group, scenario::mbps(10));
+      story.script.offer(story.group, {.end = kForever,
+                                       .rate = scenario::mbps(14),
+                                       .bytes = 4000,
+                                       .pacing = scenario::Pacing::kPoisson,
+                                       .servers = scenario::server_range(0, 12)});
+      story.script.fault(1s, "degrade", "owner", path);
+      EXPECT_THAT(trace_of(story), HasSubstr("graded their paths")) << path << seed;
+      story.expect_floor_owed_and_kept_to_the_end();
+    }
+  }
+}
+
 // In these the owner is on a slow path while half of the servers are out of reach.
 TEST(Trial, AnOwnerOnASlowPathStarvesNobody) {
   for (const std::uint64_t seed : {9'094'262, 9'137'389}) {

@@ -102,8 +102,8 @@ std::string Election::explain(Instant now) const {
     return fmt::format("{} had been out of touch for {} ms", to_string(*owner),
                        (now - watch_.quiet_since()) / 1ms);
   if (watch_.placement() == 0) return to_string(*owner) + " reached no server quickly, or lacked changes";
-  return fmt::format("{} answered {} recent heartbeats quickly, and this replica {}", to_string(*owner),
-                     watch_.placement(), fitness_.placement);
+  return fmt::format("the servers graded their paths to {} at {}, and those to this replica at {}",
+                     to_string(*owner), watch_.placement(), fitness_.placement);
 }
 
 }  // namespace tidegate::lease

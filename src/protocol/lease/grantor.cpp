@@ -112,7 +112,7 @@ void Grantor::note(Instant now, Instant echoed, ServerRecord& record, const wire
   record.stamp = heartbeat.stamp();
   if (!heartbeat.distant()) record.near = echoed;
   record.echoed = echoed;
-  record.quick_answers = kJudgedBeats - std::min(kJudgedBeats, heartbeat.missed());
+  record.grade = std::min(kJudgedBeats, heartbeat.grade());
   record.version = heartbeat.version();
   record.prepared_version = record.version - std::min<std::uint64_t>(record.version, heartbeat.unprepared());
   const bool known = heartbeat.lease_state() <= static_cast<std::uint32_t>(LeaseState::kStopped);
@@ -196,12 +196,12 @@ bool Grantor::is_near_most_servers(Instant now) const {
   return 2 * std::ranges::count_if(roster_.servers(), is_near) > std::ssize(roster_.servers());
 }
 
-std::uint32_t Grantor::quick_answers(Instant now) const {
+std::uint32_t Grantor::sum_of_grades(Instant now) const {
   std::uint32_t sum = 0;
   for (const NodeId server : roster_.servers()) {
     const ServerRecord& record = records_[server.index];
     // A server without a lease gains nothing from an owner that it can reach, and a takeover costs the rest.
-    if (now - record.echoed < kEchoLife && record.is_leased(now)) sum += record.quick_answers;
+    if (now - record.echoed < kEchoLife && record.is_leased(now)) sum += record.grade;
   }
   return sum;
 }

@@ -29,7 +29,7 @@ struct ServerRecord {
   std::uint64_t stamp = 0;           // Of the heartbeat that was `heard`.
   std::uint64_t version = 0;
   std::uint64_t prepared_version = 0;
-  std::uint32_t quick_answers = 0;  // To its last kJudgedBeats heartbeats.
+  std::uint32_t grade = 0;  // Of its path to this replica.
   LeaseState lease_state = LeaseState::kStarting;
   Duration idle{};
   bool ready = false;
@@ -91,7 +91,7 @@ class Grantor {
   [[nodiscard]] bool is_current(Instant now) const;
 
   [[nodiscard]] bool is_near_most_servers(Instant now) const;
-  [[nodiscard]] std::uint32_t quick_answers(Instant now) const;
+  [[nodiscard]] std::uint32_t sum_of_grades(Instant now) const;
 
   [[nodiscard]] ServerRecord record(NodeId server) const {
     return server.index < records_.size() ? records_[server.index] : ServerRecord{};

@@ -51,7 +51,7 @@ void Holder::on_answer(Instant now, NodeId from, const wire::HeartbeatAnswer& an
   }
   // Stamps round down, so the first beat from `sent` on is the one that was answered.
   const auto age = static_cast<std::size_t>(beats_.end() - std::ranges::lower_bound(beats_, *sent)) - 1;
-  if (now - *sent <= kQuickRoundTrip && age < kJudgedBeats) link.missed.reset(age);
+  link.path.on_answer(age, now - *sent);
   judge_path(now, *sent, answer.version() != 0 || answer.counts_early(), link);
   if (*sent >= link.relays_as_of) {
     link.relays = answer.relays() ? answer.ballot() : 0;
@@ -275,12 +275,14 @@ void Holder::tick(Instant now, LeaseState lease_state, bool ready) {
   heartbeat.set_idle_ms(std::min<Duration>(context_.idle, 24h) / 1ms);
   heartbeat.set_vouched(now < terms.vouched_until);
 
+  Duration nearest = Duration::max();
+  for (const Link& link : links_) nearest = std::min(nearest, link.path.round_trip());
   for (std::size_t seat = 0; seat < links_.size(); ++seat) {
     heartbeat.set_echo(links_[seat].echo);
     heartbeat.set_held_us(to_wire(now - links_[seat].heard));
     heartbeat.set_distant(links_[seat].heard - links_[seat].answered > kQuickRoundTrip);
-    heartbeat.set_missed(links_[seat].missed.count());
-    (links_[seat].missed <<= 1U).set(0);
+    heartbeat.set_grade(links_[seat].path.grade(nearest));
+    links_[seat].path.on_beat();
     heartbeat.set_address(now - links_[seat].heard > kLately ? address_ : "");
     sender_.send(quorum_.members()[seat]);
   }

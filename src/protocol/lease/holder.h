@@ -1,7 +1,6 @@
 #pragma once
 
 #include <array>
-#include <bitset>
 #include <cstddef>
 #include <cstdint>
 #include <deque>
@@ -11,6 +10,7 @@
 
 #include "base/lease_state.h"
 #include "lease/fading_peak.h"
+#include "lease/path_grade.h"
 #include "lease/quorum.h"
 #include "lease/sender.h"
 #include "lease/server_context.h"
@@ -72,7 +72,7 @@ class Holder {
     VersionGate current;       // This server has all the configuration that the replica had by then.
     Ballot relays = 0;         // The ballot whose owner it reaches, as of `relays_as_of`.
     Instant relays_as_of = kLongAgo;
-    std::bitset<kJudgedBeats> missed;  // Heartbeats without a quick answer; bit 0 is the last.
+    PathGrade path;
   };
 
   // One replica has counted the heartbeat that would make the lease last `until`.

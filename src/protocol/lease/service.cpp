@@ -137,7 +137,7 @@ void LeaseService::settle(Instant now) {
   grantor_.set_open(open_);
   if (now >= next_placement_) {
     next_placement_ = now + lease::kRollCallGap;
-    placement_ = being_removed_ || lag_.is_behind(now, version_) ? 0 : grantor_.quick_answers(now);
+    placement_ = being_removed_ || lag_.is_behind(now, version_) ? 0 : grantor_.sum_of_grades(now);
   }
   proposer_.set_profile({version_, placement_, being_removed_ || leave_by_ != kNever});
   review_ballot(now);

@@ -64,7 +64,7 @@ inline constexpr Duration kRollCallGap = 20ms;
 inline constexpr Duration kLeastPatience = 4 * kRollCallGap;
 inline constexpr Duration kMostPatience = 12 * kRollCallGap;
 
-// A server tells each replica how many of this many heartbeats it did not answer within kQuickRoundTrip.
+// A server grades its path to each replica by the answers to this many heartbeats.
 inline constexpr std::uint32_t kJudgedBeats = 8;
 
 // A replica's earlier process may have promised a ballot, so it stays out until any older owner lease has
