@@ -97,11 +97,11 @@ region acknowledged 4,921 changes a second. With one follower killed, so that ev
 
 The leader sends a heartbeat every 20 ms. If the heartbeats stop, its followers campaign in turn: the first after 120 ms, the next
 50 ms later. One that is still loading its state campaigns last. A replica that was cut off does not depose the leader on
-its return, but one on a slow path that campaigned during the election can force one more. A candidate repeats its requests every 40 ms, and waits longer after each vote that was too slow, up to 3.2 s. The leader hands over when
+its return, but one on a slow path that campaigned during the election can force one more. A candidate repeats its requests every 40 ms, and waits while a voter says that it is syncing. It waits longer after each vote that was too slow, up to 3.2 s. The leader hands over when
 
 - it is stopped on purpose, or removed;
 - it has heard no majority for 200 ms;
-- its disk fails a write or is 500 ms behind, and the others have gone on without it;
+- the others have gone on without its disk, which has failed a write or been behind them for 500 ms;
 - its links to a majority answer under 40% of its heartbeats;
 - for 150 ms a follower has heard over half of the servers on round trips under 50 ms, and it has not. Overload looks the
   same, so a replica that was well placed as a follower does this at most once in 10 s. If no follower has taken over 100 ms later and the others are a
@@ -112,8 +112,16 @@ hands over to that third.
 
 ## Votes on slow disks
 
-With every sync taking 287 ms and two replicas of three up, a candidate gave up before its voter had synced the vote. Its patience grew by half each term, so the election took over 4 s.
-One of the two had just restarted, and cannot serve without a leader, so traffic stopped (`loads`, seed 7002947). A candidate now waits twice as long as its own sync took, and that election takes 1.3 s.
+From a leader's death until another leads, in 100 seeds where each sync takes 290 to 580 ms (`ReplacesALeaderWithinTwoSecondsAndOneTermOnSlowDisks`):
 
-Over 100 seeds with 290 ms disks, the mean time to replace a killed leader fell from 5.9 s to 3.9 s. We had hoped for under 2 s. What is left is probably split votes, which were not mended,
-so a restart that meets slow disks and a dead replica can still stop traffic for seconds.
+| The candidate | Mean | Worst |
+| --- | --- | --- |
+| asks once its own vote is synced, and its patience grows by half each term | 5.9 s | |
+| the same, but waits twice as long as its own sync took | 3.9 s | |
+| **asks at once, and waits while a voter says that it is syncing** (b0c8f8e) | 0.84 s | 1.2 s |
+
+The first two figures come from an earlier test, with no write in flight. A candidate that was silent while it synced let the next follower time out, so nearly every vote was split. Asking at once also
+runs the two syncs side by side. It is safe because the candidate leads only once its own vote is synced. A process that crashes before that may campaign in the same term
+again with a shorter log, so each vote names the voter's log, and counts only for one that reaches it.
+
+The test then showed a second election in some runs. A leader handed over whenever a write took 500 ms and a follower's had ended a moment sooner. It now measures how long it has been behind them.

@@ -15,7 +15,7 @@ L and G are in `terms.h`, and the rest in `timing.h`. They are fixed at build ti
 | owner lease | 300 ms | From a roll call that a majority has confirmed; the owner calls every 20 ms |
 | pledge | 400 ms | Given from 200 ms after a lease ends, and polled every 50 ms. Up to 900 ms for [thin shares](#thin-even-shares) |
 | a server's start | 1 s | Before it asks for a lease, so that whatever its last process promised or sent is over |
-| a replica's start | 300 ms | Before it counts or promises anything; 600 ms with more than three replicas, or if it has not caught up |
+| a replica's start | 300 ms | Before it counts or promises anything; 600 ms with more than three replicas, or if it has neither caught up nor a [restart bound](slow-disks.md) |
 
 ## When a server has no lease
 
@@ -67,11 +67,12 @@ ballot, so replicas that have all restarted learn it from the servers. A server 
 sends its slice messages through a replica that can, so every replica announces a new owner to the servers.
 
 A replica stands only once a majority has said that it would promise, as in Raft's pre-vote. The best placed goes first, the leader among equals,
-and each next one 30 ms later. A replica's *placement* is how many of each server's last eight heartbeats it answered within 50 ms, in sum.
+and each next one 30 ms later. A replica's *placement* is how many of each server's last eight heartbeats it answered within 50 ms, in sum. Each server discounts its count by (20 ms + its shortest round trip to any replica) ÷ (20 ms + this one's).
 
 | the owner | is replaced after |
 | --- | --- |
-| is stopped on purpose | two round trips |
+| is stopped on purpose, or is being removed | two round trips |
+| is known only by hearsay | no wait, if a majority has had none of its roll calls |
 | is dead or out of touch | 80 ms. Where roll calls have lately been late, or an owner has only stalled, twice the longest such gap, up to 240 ms. A replica leaves out its own stalls |
 | has under half of another's placement, as on a slow path | 150 ms of that |
 | has under three quarters of it, as on a lossy path | 1 s of that. One replica's challenges for placement lie 1 s apart at first, and up to 32 s if they go on |

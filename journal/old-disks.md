@@ -39,6 +39,7 @@ change for as long as the cut lasted.
 An acknowledgement now waits until a majority knows that the entry is stable (89cb5e5), so every later majority has a replica
 that can apply it. That costs a call on the leader one more round trip between replicas, and no sync. A replica saves that
 knowledge lazily, so a restart right after it can still forget it; the change then waits for witnesses as before.
+[Slow disks](slow-disks.md) later added one more round trip.
 
 ## Why it holds
 

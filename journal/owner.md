@@ -43,6 +43,29 @@ The mandate stays at 300 ms, and one that lapses still takes a new ballot. A sta
 between replicas. The first version ordered candidates by placements up to 200 ms old, so in 9 of 20 simulated starts the leader was passed over. Replicas now
 exchange them every 20 ms while there is no owner, which makes that 1 of 20.
 
+Counting answers within 50 ms left an owner in place on a path that was only fairly bad. With 12 servers and thin flows over two caps of 10 Mbps (`sim run`, one seed), the owner's path was degraded, each way:
+
+| the path | emptiest second, by the count alone | with each server's discount for distance |
+| --- | --- | --- |
+| 12 ms, and up to 20 ms of jitter | 87.3% | 97.9% |
+| 12 ms, 5 ms of jitter, and 6% loss | 88.2% | 97.9% |
+| 12 ms | 96.6% | 92.8% |
+| 5 ms | 97.6% | 95.4% |
+
+The last two rows are the price: the takeover itself cost 4 to 6% of a second, and came late enough to be scored. The discount rests on the least of four round trips, so that an owner's stalls do not
+count as distance, and on the server's nearest replica, so that a delay which all paths share changes nothing.
+
+## Needless gaps
+
+400 storms had 1,296 takeovers, 94 of them over a second after the last fault. In a sample of those, an owner's removal was the commonest cause: it fell silent, and the others waited 80 to 215 ms for it. It now hands over
+as soon as the change is announced. A higher ballot that a replica knew only by hearsay was also given 80 ms, though its replica might be long dead. It now gets none, since a live candidate's roll calls reach a majority before any rumour does.
+
+Two gaps remain:
+
+- **The owner's death** costs 0.6 to 0.8% of that second at peak (`scripts/bench steady --only leader-kill --simulate`, seed 9410), against a target of 0.25%. A full cap cannot make up for a pause, so
+  the loss follows the 80 ms of patience. The target would need about 25 ms, which is no longer than a busy host's stalls.
+- **An owner and a server that die together** stop the pools for 800 ms. Charging the silent server its even share would not help much: it may hold the old owner's tokens, which can be lent for 300 ms and be in debt for 400 ms more.
+
 ## The short lease
 
 A shorter lease for everything was [measured and refused](leases.md#the-length): it doubles the heartbeats, and overload ends it. The short lease (6608ade) rides

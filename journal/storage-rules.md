@@ -13,8 +13,8 @@ The witnesses are the servers that answer the leader, at most 128. Each keeps on
 follows the fleet within about a second, so it can shrink to the last few servers that run. A server whose disk fails
 leaves the list, and forwards as before.
 
-The acknowledgement also waits until a majority of replicas knows that the change is stable, so that any later leader
-can send it to the servers.
+A stable change is **evident** once every replica knows that it is stable, or half of the witnesses know of it. The acknowledgement waits until a
+majority of replicas knows that, so that any later leader can send it to the servers, and [any one survivor can find it](slow-disks.md).
 
 A stable change survives any crashes and losses of power, together with
 
@@ -35,7 +35,7 @@ It cannot tell whether its disk is old, so it neither votes nor answers until it
 - every other replica, or
 - enough replicas to make a majority, and more than half of the witnesses. This costs one election.
 
-It then votes for no log that is behind what they have seen, and serves once it has caught up. `tidegate status` and
+It then votes for no log that is behind what they have seen, and answers calls once it has caught up. [Leases need less](slow-disks.md). `tidegate status` and
 the replica's log say what it waits for.
 
 Witnesses that have restarted since there was a leader may be on old disks, so up to a quarter more are needed: 73 of 96

@@ -1,0 +1,57 @@
+# A restart on slow disks
+
+## The problem
+
+A restarted replica took no part in leases until it had read from a leader. If it completed the majority, that took a fence, an election and a barrier: five or more synced writes in a row.
+With 287 ms disks, a group got nothing in a second for which the floor was owed (`loads`, seed 7002947).
+
+Leases need less than that. A running replica may be far behind, and is still counted. What they rest on is that **any majority has a replica that names a version with every acknowledged change**.
+So a restarted replica needs only a number to name, its *restart bound*, and not the changes themselves.
+
+## Options
+
+| Option | Why not |
+| --- | --- |
+| Quicker elections alone | [Built](consensus.md#votes-on-slow-disks). The writes still come one after another, and outlast 2 s on slow enough disks |
+| Take the survivor's version | The dead leader and the restarted replica may have acknowledged a change of which the survivor does not know |
+| Use the attestation that servers get | It covers every entry in the survivor's log. While clients write to slow disks there is always one in flight, and only a leader can decide it |
+| Sync the stable position before acknowledging | It doubles each write's time, and an old disk forgets it all the same |
+| **Acknowledge only what one survivor can find** | Chosen (f9a009d). It costs a write one more round trip between replicas, and no sync |
+
+## The rule
+
+A change is acknowledged once a majority knows that it is *evident*: every voter knows it to be stable, or half of the witnesses know of it. A replica that has been current since its own start
+can then poll the witnesses, and leave out the rest of its log. Its answer holds for a restarted replica if the poll began after that start.
+
+- **Why a majority must know that it is evident**, and not only that it is stable: a leader could otherwise count the word of a replica's last process for a change that became evident after the poll.
+- **An entry that half of the witnesses know of is stable**, though its leader died before saying so. With slow disks on the servers too, that is common. A replica that holds it applies it.
+- **The restarted replica must have the attester's roster and list of replicas.** It may lack other changes, and owns nothing until it has them.
+- **Voters change only once the whole log is evident**, so a replica that is being removed can tell, and attests to nothing.
+
+This is an argument, not a machine-checked proof. `tests/sim/safety_rules.toml` has the rules that tests guard.
+
+## Figures
+
+Each sync takes 450 ms. Three clients write, a majority is killed, and one replica starts again, on an old disk in three runs of ten.
+In 1,000 seeds of `TrafficIsAtItsFloorWithinTwoSecondsOfARestartThatCompletesTheMajority`, with three or five replicas, the second from 1 s to 2 s after that start held at least 98.8% of the cap.
+
+On real processes, with six servers on a busy machine and a change in flight, one run each:
+
+| from the restart until | before | after |
+| --- | --- | --- |
+| there is an owner | 2.08 s | 0.30 s |
+| there is a leader | 1.62 s | 1.16 s |
+
+## What still needs an election
+
+A replica that has restarted too knows only what its disk says, so it must attest to its whole log. These are the times from a power cut of all three until slices may pass the even share,
+as the median and worst of 20 seeds, with the same disks:
+
+| starts again | servers' disks | no writes | clients writing |
+| --- | --- | --- | --- |
+| all three | quick | 0.7 s (0.7) | 1.5 s (2.6) |
+| all three | slow | 0.7 s (0.7) | 1.9 s (2.6) |
+| two | quick | 1.0 s (1.0) | 2.0 s (2.5) |
+| two | slow | 1.5 s (1.5) | 1.9 s (3.5) |
+
+Servers keep their even shares meanwhile. A replica on an empty disk also waits for a leader, as it has no roster.
