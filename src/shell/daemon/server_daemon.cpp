@@ -1,5 +1,6 @@
 #include <spdlog/spdlog.h>
 
+#include <optional>
 #include <utility>
 
 #include "base/status.h"
@@ -55,8 +56,10 @@ void run_on_one_thread(Process& process, ServerHost& host, DataPort& port, const
 
 absl::Status run_server(const RegionFile& file, NodeId self, Supervisor* supervisor) {
   TIDEGATE_ASSIGN(const RegionFile::Server entry, file.server(self));
+  // It ends after the host's threads, as spdlog's default logger may not be replaced while one could use it.
+  std::optional<Process> outliving;
   ServerHost host(self, {.workers = entry.threads > 1 ? static_cast<std::size_t>(entry.threads) : 0});
-  Process process(host.loop(), self, supervisor);
+  Process& process = outliving.emplace(host.loop(), self, supervisor);
   TIDEGATE_TRY(host.start(file, process.faults()));
   TIDEGATE_ASSIGN(const std::vector<DataSocket> sockets,
                   open_data_sockets(entry, port_use(process.faults())));
