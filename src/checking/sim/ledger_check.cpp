@@ -15,16 +15,16 @@ constexpr double kRounding = 1e-9;
 constexpr double kTracedChange = 0.002;
 
 // Null for a server that drops everything, whatever its policer would allow.
-const Policer* policer_of(const ServerProcess& server, Instant now) {
+const ServerNode* node_of(const ServerProcess& server, Instant now) {
   if (server.node() == nullptr) return nullptr;
   const LeaseState lease_state = server.node()->status(now).lease_state;
   return lease_state == LeaseState::kStarting || lease_state == LeaseState::kStopped
              ? nullptr
-             : &server.node()->policer();
+             : server.node();
 }
 
-double fraction_of(const Policer* policer, Instant now, CapId cap) {
-  return policer == nullptr ? 0 : policer->gates().usable_fraction(now, cap);
+double fraction_of(const ServerNode* node, Instant now, CapId cap) {
+  return node == nullptr ? 0 : node->usable_fraction(now, cap);
 }
 
 }  // namespace
@@ -33,10 +33,10 @@ void LedgerCheck::stepped(const ServerProcess& server) {
   const auto [entry, is_new] = positions_.try_emplace(&server, servers_.size());
   if (is_new) servers_.push_back(&server);
   const Instant now = server.now();
-  const Policer* const policer = policer_of(server, now);
+  const ServerNode* const node = node_of(server, now);
   for (Cap& cap : caps_) {
     cap.fractions.resize(servers_.size());
-    const double fraction = fraction_of(policer, now, cap.id);
+    const double fraction = fraction_of(node, now, cap.id);
     const double before = std::exchange(cap.fractions[entry->second], fraction);
     if (fraction == before) continue;
     if (world_.tracing_messages() && std::abs(fraction - before) > kTracedChange) {
@@ -51,7 +51,7 @@ void LedgerCheck::recount(Cap& cap) {
   cap.sum = 0;
   for (std::size_t i = 0; i < servers_.size(); ++i) {
     const Instant now = servers_[i]->now();
-    cap.fractions[i] = fraction_of(policer_of(*servers_[i], now), now, cap.id);
+    cap.fractions[i] = fraction_of(node_of(*servers_[i], now), now, cap.id);
     cap.sum += cap.fractions[i];
   }
   highest_sum_ = std::max(highest_sum_, cap.sum);

@@ -29,6 +29,8 @@ void Account::confirm(Instant now, ServerIndex server, Instant free_from) {
 
 void Account::forget(Instant now, ServerIndex server) {
   if (ledger_.is_listed(server)) ledger_.adopt(now, server, 0);
+  ledger_.adopt_hosted(now, server, 0);
+  if (server == host_) host_told_at_ = kLongAgo;
   report(server, {.fairness = kStaleFairness});
 }
 
@@ -63,18 +65,23 @@ void Account::adopt_short_default(Instant now, ServerIndex server, Share held) {
 
 void Account::restate(Instant now, ServerIndex server) {
   if (const std::optional<Grant> grant = ledger_.restate(now, server)) fleet_.send(now, cap_, *grant);
+  if (server != host_ && ledger_.hosted(server).charged > 0) fleet_.send(now, server, cap_, std::nullopt);
+  if (const std::optional<Grant> grant = ledger_.restate_hosted(now, server)) fleet_.send(now, cap_, *grant);
   touch();
 }
 
 void Account::reclaim(Instant now, ServerIndex server, bool even_unlisted) {
   if (even_unlisted || ledger_.is_listed(server))
     ledger_.reclaim(now, server, fleet_.servers[server].lease_ended_by, kGraceLength);
+  if (ledger_.reclaim_hosted(now, server, fleet_.servers[server].lease_ended_by))
+    ledger_.confirm_hosted(now, server, now);
   report(server, {});
 }
 
 void Account::reclaim_excess(Instant now, ServerIndex server, Instant ended_by) {
   if (const std::optional<Grant> cut = ledger_.reclaim_excess(now, server, ended_by))
     fleet_.send(now, cap_, *cut);
+  if (const std::optional<Grant> cut = ledger_.reclaim_hosted(now, server, ended_by)) fleet_.send(now, cap_, *cut);
   touch();
 }
 
@@ -86,6 +93,7 @@ void Account::admit(ServerIndex server) {
 
 void Account::dismiss(Instant now, ServerIndex server) {
   ledger_.dismiss(now, server);
+  if (server == host_) move_pool(now, kAtOwner);
   if (const std::ptrdiff_t place = place_of(server); place >= 0) erase(place);
   touch();
 }
@@ -93,11 +101,11 @@ void Account::dismiss(Instant now, ServerIndex server) {
 void Account::replan(Instant now, std::vector<Stranded>& stranded) {
   has_news_ = false;
   planned_at_ = now;
-  pooled_.update(now);
-  asked_.update(now);
+  const PoolLoad own = measure(now);
+  if (host_ == kAtOwner && now >= moved_at_ + tuning::kHostWarmUp) load_ = own;
   if (!defaults_stand_ && now > busy_at_ + tuning::kQuietTime) defaults_stand_ = true;
   Plan plan = make_plan(now, stranded);
-  if (std::exchange(pressed_, false) || plan.needs_defaults) {
+  if (std::exchange(load_.pressed, false) || plan.needs_defaults) {
     busy_at_ = now;
     defaults_stand_ = false;
   }
@@ -108,8 +116,14 @@ void Account::replan(Instant now, std::vector<Stranded>& stranded) {
   }
   loaded_since_ = plan.is_loaded ? std::min(loaded_since_, now) : kNever;
   hand_over(now, plan);
+  choose_host(now);
+  if (host_ != kAtOwner && place_of(host_) < 0) {
+    claim(host_);
+    plan = make_plan(now, stranded);
+  }
   carry_out(now, plan);
   advise(now, plan);
+  if (host_ != kAtOwner && host_lacks_terms()) tell_host(now);
   if (defaults_stand_) retire_idle(now);
 }
 
@@ -118,8 +132,10 @@ Instant Account::next_plan(Instant now) const {
   if (has_news_) return planned_at_ + gap;
   Instant next = std::min(planned_at_ + 2 * kWindow, ledger_.next_change(planned_at_));
   if (ledger_.is_cutting_pool() || (wants_share_ && ledger_.free(now) > 0)) next = planned_at_;
-  if (!fairness_.full) next = std::min(next, loaded_since_ + tuning::kFullProof);
-  if (pooled_.rate() > tuning::kQuietLoad * bytes_per_second(kWholeCap, rate_) || version_ != kNoFairness)
+  if (!terms_.fairness.full) next = std::min(next, loaded_since_ + tuning::kFullProof);
+  if (host_ != kAtOwner || now < moved_at_ + tuning::kHostWarmUp)
+    return std::max(std::min(next, planned_at_ + (host_ == kAtOwner ? tuning::kHostWarmUp : kWindow)), planned_at_ + gap);
+  if (pooled_.rate() > tuning::kQuietLoad * bytes_per_second(kWholeCap, rate_) || terms_.version != kNoFairness)
     next = std::min({next, planned_at_ + tuning::kLongestPlanGap, pooled_.silent_at()});
   return std::max(next, planned_at_ + gap);
 }
@@ -129,56 +145,16 @@ bool Account::at_rest(Instant now) const {
          ledger_.at_rest(now);
 }
 
-void Account::note_ask(Instant now, ServerIndex server, const Ask& ask, const Ask::Part& part) {
-  const bool arrives = std::exchange(last_asker_, server) != server || !ask.in_train;
-  if (arrives) round_trip_ += (fleet_.servers[server].round_trip - round_trip_) / 8;
-  // A stall also merges trains into huge ones, but only once.
-  train_bytes_ = (arrives ? 0 : train_bytes_) + ask.bytes;
-  if (train_bytes_ > tuning::kHugeLump * bytes_per_second(kWholeCap, rate_) &&
-      now > huge_at_.back() + tuning::kLumpGrowthTime) {
-    std::ranges::rotate(huge_at_, huge_at_.begin() + 1);
-    huge_at_.back() = now;
-  }
-  asked_.add(now, part.demand > 0 ? ask.bytes : 0, 0, arrives);
+Pool::Standing Account::standing(ServerIndex server, const Ask::Part& /*part*/) const {
   const std::ptrdiff_t place = place_of(server);
-  if (place < 0 || !holders_[place].speaks_for_itself) {
-    const std::uint32_t restarts = pooled_.restarts();
-    pooled_.add(now, part.demand, part.fairness == kNoFairness ? 0 : part.key, arrives);
-    if (pooled_.restarts() != restarts || now > planned_at_ + tuning::kLongestPlanGap) touch();
-  }
-  // One answer serves all the asks of a frame.
-  if (part.fairness == version_ || (server == last_advised_ && now == advised_at_)) return;
-  last_advised_ = server;
-  advised_at_ = now;
-  advise(now, server, place >= 0 && holders_[place].slice_is_all);
+  return place < 0 ? Standing{} : Standing{holders_[place].speaks_for_itself, claims_[place].slice > 0};
 }
 
-Fit Account::fit(Instant now, ServerIndex server, const Ask& ask) {
-  const ServerView& view = fleet_.servers[server];
-  // A backlog from a time without an owner says nothing of the load, and has waited for too long to be
-  // dropped now.
-  const bool is_backlog = ask.age > 0s && !fairness_.full;
-  Duration queue = is_backlog ? tuning::kLongestHold : shaper_.limits().queue;
-  // The server must still be holding the packet when its token comes.
-  const Duration hold = fairness_.huge_trains ? tuning::kLongestHugeHold : tuning::kLongestHold;
-  queue = std::min(queue,
-                   hold - ask.age - std::min(view.round_trip, tuning::kFarRoundTrip) - tuning::kTimerSlack);
-  if (queue < 0s) return Fit::kNoRoom;
-  // On a cap with room, the pool can count on getting the share that it lacks.
-  if (!fairness_.full) {
-    const double capacity = bytes_per_second(kLedgerLimit - stranded_ + ledger_.overdraft(), rate_);
-    return shaper_.wait(now, capacity) <= queue ? Fit::kRoom : Fit::kNoRoom;
-  }
-  // Its tokens may well be lost, so it gets only what the others leave.
-  const bool shaky = view.reach == Reach::kShaky;
-  if (shaky && !shaper_.is_slack(now) && now < refused_at_ + tuning::kAskAnyway) return Fit::kNoRoom;
-  // A long queue is for the trains of thin flows. A dense one's slice would stand still behind it.
+void Account::advise(Instant now, ServerIndex server) {
   const std::ptrdiff_t place = place_of(server);
-  if (place >= 0 && holders_[place].speaks_for_itself && claims_[place].slice > 0)
-    queue = std::min(queue, tuning::kPoolQueue);
-  const Fit fit = shaper_.fit(now, ledger_.pool(), ask.bytes, ask.precedence, queue);
-  if (fit == Fit::kNoRoom && view.reach == Reach::kNear) refused_at_ = now;
-  return fit;
+  advise(now, server, place >= 0 && holders_[place].slice_is_all);
+  // The server may have given up on the host. Only a message to that shows whether it is silent.
+  if (host_ != kAtOwner && now > host_told_at_ + tuning::kOverdue) tell_host(now);
 }
 
 std::ptrdiff_t Account::place_of(ServerIndex server) const {
@@ -223,26 +199,29 @@ Plan Account::make_plan(Instant now, std::vector<Stranded>& stranded) {
     stranded_ += ledger_.charged(server);
     if (!fleet_.servers[server].gone) recoverable += ledger_.charged(server);
   }
-  Demand pooled = pooled_.demand();
+  for (const Ledger::Entry& host : ledger_.hosts()) {
+    const ServerView& view = fleet_.servers[host.server];
+    if (view.reach != Reach::kSilent) continue;
+    stranded_ += host.charged;
+    if (!view.gone) recoverable += host.charged;
+  }
+  Demand pooled = load_.pooled;
   if (now < handed_over_until_) pooled.rate = std::max(pooled.rate, handed_over_);
   const Plan plan = fleet_.planner(
       {.cap = rate_,
        .claims = claims_,
        .pooled = pooled,
-       .asked = asked_.demand(),
+       .asked = load_.asked,
        .capacity = std::max(0, kLedgerLimit - stranded_),
        .overdraft = ledger_.overdraft(),
        .unclaimed = defaults_stand_ ? unclaimed : 0,
        .least_slice = defaults_stand_ ? terms.default_slice : 0,
        .largest_slice = vouched ? kLedgerLimit : terms.even,
-       .round_trip = round_trip_,
-       .huge_trains =
-           asked_.lump() > tuning::kHugeLump * bytes_per_second(kWholeCap, rate_) &&
-           now<huge_at_.front() + 3 * tuning::kLongestMemory, .swamped = asked_.rate()> bytes_per_second(
-               planned_pool_ + ledger_.overdraft(), rate_) &&
-           planned_pool_ > to_share(tuning::kFinestChange) &&
-           (shaper_.has_queue() || now < refused_at_ + tuning::kLongestPlanGap),
-       .was_full = fairness_.full,
+       .round_trip = load_.round_trip,
+       .huge_trains = load_.huge_trains,
+       .swamped = load_.asked.rate > bytes_per_second(planned_pool_ + ledger_.overdraft(), rate_) &&
+                  planned_pool_ > to_share(tuning::kFinestChange) && load_.strained,
+       .was_full = terms_.fairness.full,
        .may_be_full = now >= loaded_since_ + tuning::kFullProof});
   for (std::size_t i = 0; i < claims_.size() && recoverable > 0 && plan.load > tuning::kFullLoad; ++i) {
     const Share held = ledger_.charged(holders_[i].server);
@@ -289,9 +268,10 @@ void Account::carry_out(Instant now, const Plan& plan) {
   const bool is_short = plan.load * to_fraction(kLedgerLimit - stranded_ + ledger_.overdraft()) >
                         to_fraction(kLedgerLimit - stranded_);
   const Share overdraft = is_short && recoverable_ > to_share(tuning::kFinestChange) ? recoverable_ : 0;
-  ledger_.propose_pool(now, static_cast<Share>(std::max<std::int64_t>(0, rest)), overdraft, mode_);
+  for (const Ledger::Entry& host : ledger_.hosts())
+    rest -= fleet_.servers[host.server].reach == Reach::kSilent ? host.charged : 0;
   planned_pool_ = static_cast<Share>(std::max<std::int64_t>(0, rest));
-  wants_share_ = ledger_.pool_share() < rest;
+  place_pool(now, overdraft);
   for (std::size_t i = 0; i < claims_.size(); ++i) {
     if (claims_[i].reach == Reach::kSilent || plan.slices[i].share <= claims_[i].slice) continue;
     propose(i);
@@ -301,14 +281,16 @@ void Account::carry_out(Instant now, const Plan& plan) {
   }
   shaper_.follow(now, ledger_.pool(), rate_);
   shaper_.set_limits(plan.pool);
+  terms_.limits = plan.pool;
+  terms_.capacity = kLedgerLimit - stranded_ + ledger_.overdraft();
 }
 
 // Servers with slices are told of a change. The others hear of it when they next ask.
 void Account::advise(Instant now, const Plan& plan) {
-  if (plan.fairness.differs_from(fairness_)) {
-    fairness_ = plan.fairness;
+  if (plan.fairness.differs_from(terms_.fairness)) {
+    terms_.fairness = plan.fairness;
     last_version_ = last_version_ % (kStaleFairness - 1) + 1;
-    version_ = fairness_ == Fairness{} ? kNoFairness : last_version_;
+    terms_.version = terms_.fairness == Fairness{} ? kNoFairness : last_version_;
   }
   for (std::size_t i = 0; i < claims_.size(); ++i) {
     Holder& holder = holders_[i];
@@ -316,21 +298,22 @@ void Account::advise(Instant now, const Plan& plan) {
     if (slice == 0) holder.slice_is_all = false;
     if (claims_[i].reach == Reach::kSilent || slice == 0 || claims_[i].demand.rate == 0) continue;
     const bool is_all = plan.slices[i].is_all && slice >= plan.slices[i].share * (1 - tuning::kFinestChange);
-    if (holder.told_version == version_ && holder.slice_is_all == is_all) continue;
-    holder.told_version = version_;
+    if (holder.told_version == terms_.version && holder.slice_is_all == is_all) continue;
+    holder.told_version = terms_.version;
     holder.slice_is_all = is_all;
     advise(now, holder.server, is_all);
   }
 }
 
 void Account::advise(Instant now, ServerIndex server, bool slice_is_all) {
-  fleet_.send(now, server, Advice{cap_, version_, fairness_, slice_is_all});
+  fleet_.send(now, server, Advice{cap_, terms_.version, terms_.fairness, slice_is_all, host_});
 }
 
 void Account::retire_idle(Instant now) {
   for (std::size_t i = claims_.size(); i-- > 0;) {
     const ServerIndex server = holders_[i].server;
     const ServerView& view = fleet_.servers[server];
+    if (server == host_ || ledger_.hosted(server).charged > 0) continue;
     if (claims_[i].demand.rate > 0 || (view.reach == Reach::kSilent && !view.gone)) continue;
     // A server that is gone will be welcomed back with the default slice.
     if (view.gone && now > view.lease_ended_by + tuning::kQuietTime && ledger_.is_listed(server))

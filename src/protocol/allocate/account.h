@@ -2,18 +2,16 @@
 
 #include <vector>
 
-#include "allocate/fleet_view.h"
+#include "allocate/pool.h"
 
 namespace tidegate {
 
 // All that the owner knows of one cap that is not simply on its default slices: the servers' claims, the
 // ledger and the pool. It asks the planner what to do, and the ledger whether it may.
-class Account {
+class Account final : public Pool {
  public:
   Account(CapId cap, FleetView& fleet)
-      : cap_(cap), fleet_(fleet), ledger_(fleet.terms), pooled_(grain(fleet)), asked_(grain(fleet)) {}
-
-  [[nodiscard]] CapId cap() const { return cap_; }
+      : Pool(cap, fleet), fleet_(fleet), ledger_(fleet.terms) {}
 
   // ---- News. Each calls for a plan soon: see next_plan().
 
@@ -43,6 +41,12 @@ class Account {
   void admit(ServerIndex server);
   void dismiss(Instant now, ServerIndex server);
 
+  // ---- News from a server that hosts the pool, or did
+
+  void adopt(Instant now, ServerIndex host, const HostedHolding& holding);
+  void report(Instant now, ServerIndex host, const PoolLoad& load);
+  void confirm_hosted(Instant now, ServerIndex host, Instant free_from);
+
   // ---- Planning
 
   void replan(Instant now, std::vector<Stranded>& stranded);
@@ -52,21 +56,18 @@ class Account {
 
   // ---- The pool, for the token server
 
-  // Counts an ask as demand, and tells the server if its figure is stale.
-  void note_ask(Instant now, ServerIndex server, const Ask& ask, const Ask::Part& part);
-
-  [[nodiscard]] Fit fit(Instant now, ServerIndex server, const Ask& ask);
-  [[nodiscard]] Duration longest_wait() const {
-    return fairness_.full ? shaper_.limits().queue + tuning::kLightQueue : tuning::kLongestHold;
+  void advise(Instant now, ServerIndex server) override;
+  [[nodiscard]] bool is_here() const override { return host_ == kAtOwner; }
+  [[nodiscard]] const Meter& meter() const override { return ledger_.pool(); }
+  [[nodiscard]] std::optional<Meter::Reservation> try_lend(Instant now, std::uint32_t bytes,
+                                                           Instant until) override {
+    return ledger_.try_lend(now, price_.of(bytes), until);
   }
-  [[nodiscard]] Area cost(std::uint32_t bytes) const { return price_.of(bytes); }
-  [[nodiscard]] Shaper& shaper() { return shaper_; }
+  void settle(Instant now, Meter::Reservation loan, Instant used_by) override {
+    ledger_.settle(now, loan, used_by);
+  }
+  void cancel(Instant now, Meter::Reservation loan) override { ledger_.cancel(now, loan); }
   [[nodiscard]] Ledger& ledger() { return ledger_; }
-
-  // Packets are waiting for the pool although the cap has room.
-  void note_wait() {
-    if (!fairness_.full) pressed_ = has_news_ = true;
-  }
 
   Instant wake_at = kNever;
 
@@ -78,7 +79,7 @@ class Account {
     bool speaks_for_itself = false;
   };
 
-  [[nodiscard]] static Duration grain(const FleetView& fleet) { return fleet.frame_gap + tuning::kPoolQueue; }
+  [[nodiscard]] Standing standing(ServerIndex server, const Ask::Part& part) const override;
   [[nodiscard]] std::ptrdiff_t place_of(ServerIndex server) const;  // Negative if it has no claim.
   std::size_t claim(ServerIndex server);
   void erase(std::size_t place);
@@ -90,9 +91,14 @@ class Account {
   void advise(Instant now, ServerIndex server, bool slice_is_all);
   void retire_idle(Instant now);
 
-  CapId cap_;
+  // ---- account_hosting.cpp
+  void choose_host(Instant now);
+  void move_pool(Instant now, Host host);
+  void place_pool(Instant now, Share overdraft);
+  [[nodiscard]] bool host_lacks_terms() const;
+  void tell_host(Instant now);
+
   FleetView& fleet_;
-  Rate rate_;
   Price price_;
   Mode mode_ = Mode::kStrict;
 
@@ -102,26 +108,18 @@ class Account {
   Share stranded_ = 0;           // On servers that are silent or gone.
   Share recoverable_ = 0;        // On the silent ones.
 
-  Shaper shaper_;
-  DemandEstimator pooled_;
-  DemandEstimator asked_;
-  Duration round_trip_{};
-  Instant refused_at_ = kLongAgo;  // A server that is near.
   double handed_over_ = 0;         // The demand of flows that have just lost their slices.
   Instant handed_over_until_ = kLongAgo;
-  double train_bytes_ = 0;
-  std::array<Instant, 3> huge_at_{kLongAgo, kLongAgo, kLongAgo};  // The last such trains, oldest first.
   Share planned_pool_ = 0;
-  ServerIndex last_asker_ = 0;
-
-  Fairness fairness_;
-  FairnessVersion version_ = kNoFairness;
   FairnessVersion last_version_ = kNoFairness;
-  ServerIndex last_advised_ = 0;
-  Instant advised_at_ = kLongAgo;
 
-  bool has_news_ = true;
-  bool pressed_ = false;
+  Host host_ = kAtOwner;
+  PoolLoad load_;
+  PoolTerms host_terms_;
+  Instant host_told_at_ = kLongAgo;
+  Instant moved_at_ = kLongAgo;
+  Instant asked_often_at_ = kLongAgo;
+
   bool defaults_stand_ = true;
   bool wants_share_ = false;  // Somebody is waiting for a share to come free.
   Instant planned_at_ = kLongAgo;

@@ -23,19 +23,30 @@ struct ServerView {
   absl::btree_set<CapId> claims;
 };
 
-// The servers as every cap's account sees them, and its way to reach them. Messages arrive in order, or their
-// session ends.
-class FleetView {
+// The servers as a pool sees them.
+class Askers {
  public:
-  virtual ~FleetView() = default;
-  virtual void send(Instant now, CapId cap, const Grant& grant) = 0;
+  virtual ~Askers() = default;
   virtual void send(Instant now, ServerIndex server, const Advice& advice) = 0;
   virtual void send(Instant now, ServerIndex server, const Answer& answer) = 0;
 
-  LedgerTerms terms;
-  Duration frame_gap{};  // Between a busy server's batches of asks.
-  std::vector<ServerIndex> roster;
+  Duration frame_gap{};             // Between a busy server's batches of asks.
   std::vector<ServerView> servers;  // By index.
+};
+
+// The servers as every cap's account sees them, and its way to reach them. Messages arrive in order, or their
+// session ends.
+class FleetView : public Askers {
+ public:
+  using Askers::send;
+  virtual void send(Instant now, CapId cap, const Grant& grant) = 0;
+
+  // With no terms, the server no longer hosts the pool.
+  virtual void send(Instant now, ServerIndex host, CapId cap, const std::optional<PoolTerms>& pool) = 0;
+
+  LedgerTerms terms;
+  std::vector<ServerIndex> roster;
+  double hosted_arrivals = tuning::kHostedArrivals;
   Planner planner = plan;
 };
 

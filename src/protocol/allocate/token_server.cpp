@@ -12,8 +12,9 @@ namespace {
 }  // namespace
 
 void TokenServer::ask(Instant now, ServerIndex server, AskId id, const Ask& ask, const Pools& pools) {
+  if (redirect(now, server, id, pools)) return;
   Waiter waiter{
-      .server = server, .key = {fleet_.servers[server].session, id}, .bytes = ask.bytes, .since = now};
+      .server = server, .key = {askers_.servers[server].session, id}, .bytes = ask.bytes, .since = now};
   QueueKey key{};
   for (std::size_t i = 0; i < pools.size(); ++i) {
     key[i] = ask.parts[i].cap;
@@ -21,13 +22,13 @@ void TokenServer::ask(Instant now, ServerIndex server, AskId id, const Ask& ask,
   }
   for (std::size_t i = 0; i < pools.size(); ++i) {
     waiter.deadline = std::max(waiter.deadline, now + pools[i]->longest_wait());
-    waiter.fit = std::min(waiter.fit, pools[i]->fit(now, server, ask));
+    waiter.fit = std::min(waiter.fit, pools[i]->fit(now, server, ask, ask.parts[i]));
     if (waiter.fit == Fit::kNoRoom)
-      return fleet_.send(now, server, Answer{.ask = id, .refuser = static_cast<std::uint8_t>(i)});
+      return askers_.send(now, server, Answer{.ask = id, .refuser = static_cast<std::uint8_t>(i)});
   }
   const auto queue = pools[0]->shaper().has_queue() ? queues_.find(key) : queues_.end();
   Duration wait{};
-  for (Account* const pool : pools) wait = std::max(wait, pool->shaper().wait(now, pool->shaper().rate()));
+  for (Pool* const pool : pools) wait = std::max(wait, pool->shaper().wait(now, pool->shaper().rate()));
   for (std::size_t i = 0; i < pools.size(); ++i) {
     Shaper& shaper = pools[i]->shaper();
     waiter.postponed[i] = wait > shaper.wait(now, shaper.rate()) + shaper.limits().queue;
@@ -46,11 +47,24 @@ void TokenServer::ask(Instant now, ServerIndex server, AskId id, const Ask& ask,
   timers_.wake(key, fresh, next);
 }
 
-void TokenServer::take(Instant now, ServerIndex server, const Receipt& receipt, Instant used_by) {
-  close(now, {fleet_.servers[server].session, receipt.ask}, receipt.used, used_by);
+bool TokenServer::redirect(Instant now, ServerIndex server, AskId id, const Pools& pools) {
+  if (std::ranges::all_of(pools, &Pool::is_here)) return false;
+  for (Pool* const pool : pools) {
+    if (!pool->is_here()) pool->advise(now, server);
+  }
+  askers_.send(now, server, Answer{.ask = id, .ask_again = true});
+  return true;
 }
 
-void TokenServer::tick(Instant now, absl::FunctionRef<void(Account&)> waited) {
+void TokenServer::close_all(Instant now) {
+  for (; !expiries_.empty(); expiries_.pop_front()) close(now, expiries_.front().second, true, kNever);
+}
+
+void TokenServer::take(Instant now, ServerIndex server, const Receipt& receipt, Instant used_by) {
+  close(now, {askers_.servers[server].session, receipt.ask}, receipt.used, used_by);
+}
+
+void TokenServer::tick(Instant now, absl::FunctionRef<void(Pool&)> waited) {
   for (; !expiries_.empty(); expiries_.pop_front()) {
     const auto [at, key] = expiries_.front();
     if (now < at && loans_.contains(key)) break;
@@ -63,7 +77,7 @@ void TokenServer::tick(Instant now, absl::FunctionRef<void(Account&)> waited) {
   timers_.run(now, find, [&](const QueueKey& key, Queue& queue) {
     const Pools pools = queue.pools;
     serve(now, key, queue);
-    for (Account* const pool : pools) waited(*pool);
+    for (Pool* const pool : pools) waited(*pool);
   });
 }
 
@@ -80,7 +94,7 @@ void TokenServer::serve(Instant now, const QueueKey& key, Queue& queue) {
 }
 
 Instant TokenServer::serve(Instant now, const Pools& pools, const Waiter& waiter) {
-  const ServerView& server = fleet_.servers[waiter.server];
+  const ServerView& server = askers_.servers[waiter.server];
   const bool in_session = server.session == waiter.key.first;
 
   const auto leave = [&] {
@@ -91,7 +105,8 @@ Instant TokenServer::serve(Instant now, const Pools& pools, const Waiter& waiter
   };
 
   std::size_t slowest = 0;
-  if (in_session && may_have_tokens(server) && now <= waiter.deadline) {
+  const bool moved = in_session && redirect(now, waiter.server, waiter.key.second, pools);
+  if (in_session && !moved && may_have_tokens(server) && now <= waiter.deadline) {
     const Instant turn = try_lend(now, pools, waiter, slowest);
     if (turn == now) return leave();
     pools[slowest]->note_wait();
@@ -99,8 +114,8 @@ Instant TokenServer::serve(Instant now, const Pools& pools, const Waiter& waiter
     return std::min(turn,
                     now + std::max(tuning::kShortestRetry, (now - waiter.since) / tuning::kRetriesPerAge));
   }
-  for (Account* const pool : pools) pool->shaper().withdraw(waiter.bytes);
-  if (in_session) fleet_.send(now, waiter.server, Answer{.ask = waiter.key.second});
+  for (Pool* const pool : pools) pool->shaper().withdraw(waiter.bytes);
+  if (in_session && !moved) askers_.send(now, waiter.server, Answer{.ask = waiter.key.second});
   return leave();
 }
 
@@ -108,26 +123,26 @@ Instant TokenServer::try_lend(Instant now, const Pools& pools, const Waiter& wai
   Instant turn = now;
   for (std::size_t i = 0; i < pools.size(); ++i) {
     const Instant own =
-        pools[i]->shaper().turn(now, pools[i]->ledger().pool(), waiter.places[i], waiter.bytes);
+        pools[i]->shaper().turn(now, pools[i]->meter(), waiter.places[i], waiter.bytes);
     if (own > turn) std::tie(turn, slowest) = std::pair(own, i);
   }
   if (turn > now) return turn;
 
-  const Duration round_trip = std::min(fleet_.servers[waiter.server].round_trip, 2 * tuning::kFarRoundTrip);
+  const Duration round_trip = std::min(askers_.servers[waiter.server].round_trip, 2 * tuning::kFarRoundTrip);
   Loan loan{.pools = pools, .bytes = waiter.bytes, .until = now + round_trip + tuning::kTokenLife};
   Duration debt{};
-  for (Account* const pool : pools) {
-    const auto reservation = pool->ledger().try_lend(now, pool->cost(waiter.bytes), loan.until);
+  for (Pool* const pool : pools) {
+    const auto reservation = pool->try_lend(now, waiter.bytes, loan.until);
     if (!reservation) {
       slowest = loan.reservations.size();
-      for (std::size_t i = 0; i < slowest; ++i) pools[i]->ledger().cancel(now, loan.reservations[i]);
+      for (std::size_t i = 0; i < slowest; ++i) pools[i]->cancel(now, loan.reservations[i]);
       return kNever;
     }
     loan.reservations.push_back(*reservation);
-    debt = std::max(debt, pool->ledger().pool().debt(now));
+    debt = std::max(debt, pool->meter().debt(now));
   }
-  for (Account* const pool : pools) pool->shaper().send(now, waiter.bytes);
-  fleet_.send(now, waiter.server,
+  for (Pool* const pool : pools) pool->shaper().send(now, waiter.bytes);
+  askers_.send(now, waiter.server,
               Answer{.ask = waiter.key.second, .fit = waiter.fit, .until = loan.until, .debt = debt});
   expiries_.push_back({loan.until + round_trip + tuning::kAcknowledgementDelay, waiter.key});
   loans_.emplace(waiter.key, std::move(loan));
@@ -139,11 +154,11 @@ void TokenServer::close(Instant now, LoanKey key, bool used, Instant used_by) {
   if (found == loans_.end()) return;
   const Loan& loan = found->second;
   for (std::size_t i = 0; i < loan.pools.size(); ++i) {
-    Account& pool = *loan.pools[i];
+    Pool& pool = *loan.pools[i];
     if (used) {
-      pool.ledger().settle(now, loan.reservations[i], std::min(used_by, loan.until));
+      pool.settle(now, loan.reservations[i], std::min(used_by, loan.until));
     } else {
-      pool.ledger().cancel(now, loan.reservations[i]);
+      pool.cancel(now, loan.reservations[i]);
       pool.shaper().refund(loan.bytes);
     }
   }

@@ -5,7 +5,7 @@
 
 #include <map>
 
-#include "allocate/account.h"
+#include "allocate/pool.h"
 #include "base/ring.h"
 #include "base/timers.h"
 
@@ -15,17 +15,20 @@ namespace tidegate {
 // Most are answered at once; the others wait in a queue for each list of caps.
 class TokenServer {
  public:
-  using Pools = absl::InlinedVector<Account*, 2>;  // They stay in place while they have asks or tokens out.
+  using Pools = absl::InlinedVector<Pool*, 2>;  // They stay in place while they have asks or tokens out.
 
-  explicit TokenServer(FleetView& fleet) : fleet_(fleet) {}
+  explicit TokenServer(Askers& askers) : askers_(askers) {}
 
   void ask(Instant now, ServerIndex server, AskId id, const Ask& ask, const Pools& pools);
 
   // Without a receipt, a token counts as used at the end of its life.
   void take(Instant now, ServerIndex server, const Receipt& receipt, Instant used_by);
 
+  // Waits for no more receipts.
+  void close_all(Instant now);
+
   // Calls `waited` for pools whose queues it has served.
-  void tick(Instant now, absl::FunctionRef<void(Account&)> waited);
+  void tick(Instant now, absl::FunctionRef<void(Pool&)> waited);
   [[nodiscard]] Instant next_deadline() const;
 
  private:
@@ -54,13 +57,15 @@ class TokenServer {
     Instant until;
   };
 
+  [[nodiscard]] bool redirect(Instant now, ServerIndex server, AskId id, const Pools& pools);
+
   // Both return `now` if the waiter has its answer, and otherwise when to try again.
   [[nodiscard]] Instant serve(Instant now, const Pools& pools, const Waiter& waiter);
   [[nodiscard]] Instant try_lend(Instant now, const Pools& pools, const Waiter& waiter, std::size_t& slowest);
   void serve(Instant now, const QueueKey& key, Queue& queue);
   void close(Instant now, LoanKey key, bool used, Instant used_by);
 
-  FleetView& fleet_;
+  Askers& askers_;
   std::map<QueueKey, Queue> queues_;
   Timers<QueueKey> timers_;
   absl::flat_hash_map<LoanKey, Loan> loans_;

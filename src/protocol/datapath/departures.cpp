@@ -77,6 +77,10 @@ void Policer::take(Instant now, const Answer& answer) {
   for (const Ticket ticket : tokens_.take(answer)) {
     const HeldPacket& packet = queues_[ticket];
     Queue& queue = *packet.queue;
+    if (answer.ask_again) {
+      tokens_.ask_again(queues_[ticket]);
+      continue;
+    }
     if (queue.first == ticket) timers_.wake(queue.key, queue, now);
     if (answer.fit != Fit::kNoRoom && queue.paid == kNoTicket) {
       queue.paid = ticket;
@@ -162,7 +166,7 @@ Instant Policer::serve_first(Instant now, Queue& queue) {
   }
   TokenClient::OpenAsk* ask = tokens_.ask_of(packet);
   if (packet.unplaced != 0 && (ask == nullptr || !ask->answered || !gates_.has_pool())) {
-    const bool overdue = now > packet.arrived + answer_time_ + tuning::kOverdue / 2;
+    const bool overdue = now > packet.arrived + answer_time(queue.path) + tuning::kOverdue / 2;
     const bool raised =
         std::ranges::any_of(queue.path, [&](const Gate* gate) { return gate->raised_at >= packet.arrived; });
     if (!(overdue || raised || !gates_.has_pool()) || !try_slices_instead(now, packet, overdue)) {

@@ -33,6 +33,7 @@ struct Gate {
   bool slice_is_all = false;   // See Advice.
   bool report_due = false;
   FairnessVersion fairness_version = kNoFairness;
+  Host host = kAtOwner;
   std::uint64_t held_bytes = 0;
 
   Allowance allowance;

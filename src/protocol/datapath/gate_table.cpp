@@ -100,6 +100,7 @@ void GateTable::advise(Instant now, const Advice& advice) {
   gate.fairness = advice.fairness;
   gate.fairness_version = advice.version;
   gate.slice_is_all = advice.slice_is_all;
+  gate.host = advice.host;
   if (lanes_ != nullptr) lanes_->review(now, gate);
 }
 

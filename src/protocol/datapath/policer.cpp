@@ -63,7 +63,7 @@ Decision Policer::offer(Instant now, QueueKey key, const Path& path, const Packe
   const double excess = classify(now, path, packet);
 
   const Queue* const queue = path[0].held_bytes > 0 ? queues_.find(key) : nullptr;
-  const Duration held_up = queue != nullptr && queue->unplaced > 0 ? answer_time_ : 0s;
+  const Duration held_up = queue != nullptr && queue->unplaced > 0 ? answer_time(path) : 0s;
 
   Gate* refuser = nullptr;
   for (std::size_t i = 0; i < path.size; ++i) {
@@ -80,7 +80,7 @@ Decision Policer::offer(Instant now, QueueKey key, const Path& path, const Packe
         bytes_per_second(kWholeCap, gate.allowance.cap()) * to_seconds(tuning::kLongestHold) / 2;
     // Asks spare a stale figure from costing bandwidth, but a slice does that too, and a slow owner needs
     // relief.
-    const bool sparing = (gate.has_own_slice && gate.shaper.rate() > 0) || answer_time_ > tuning::kOverdue;
+    const bool sparing = (gate.has_own_slice && gate.shaper.rate() > 0) || answer_time(path) > tuning::kOverdue;
     const bool wanted = gate.slice_is_all ? precedence.priority == Priority::kLight
                                           : !meets_full(path) || excess < (sparing ? tuning::kSparingTimesFair
                                                                                    : tuning::kAskedTimesFair);
@@ -146,7 +146,7 @@ Decision Policer::hold(Instant now, QueueKey key, const Path& path, const Packet
   Queue& queue = queues_.open(key, path);
   const Ticket ticket = queues_.push(queue, packet);
   if (packet.unplaced != 0) tokens_.want(queue);
-  if (queue.first == ticket) wake(queue, now + (packet.unplaced != 0 ? answer_time_ : 1ns));
+  if (queue.first == ticket) wake(queue, now + (packet.unplaced != 0 ? answer_time(path) : 1ns));
   if (queues_.is_crowded()) {
     for (const Ticket surplus : queues_.surplus()) drop(surplus, 0, true);
   }

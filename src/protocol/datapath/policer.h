@@ -63,8 +63,14 @@ class Policer {
 
   // How long an ask takes to be answered, unless it waits at its pool.
   void set_answer_time(Duration span) { answer_time_ = span; }
+  void set_hosts_answer_time(Duration span) { hosts_answer_time_ = span; }
 
  private:
+  [[nodiscard]] Duration answer_time(const Path& path) const {
+    const bool hosted = std::ranges::all_of(path, [](const Gate* gate) { return gate->host != kAtOwner; });
+    return hosted ? hosts_answer_time_ : answer_time_;
+  }
+
   // ---- Arrivals (policer.cpp)
   [[nodiscard]] Decision admit(Instant now, const PacketHeader& header, const Charge& charge);
   [[nodiscard]] Path path_of(Instant now, QueueKey key);
@@ -92,6 +98,7 @@ class Policer {
   Timers<QueueKey> timers_;
   std::vector<Decision> released_;
   Duration answer_time_{};
+  Duration hosts_answer_time_{};
   std::uint64_t random_ = 0;
 };
 

@@ -17,6 +17,13 @@ constexpr double kMostRunBytes = 1 << 28;
   return bytes;
 }
 
+[[nodiscard]] bool needs_owner(const Path& path, const Packet& packet) {
+  for (std::size_t i = 0; i < path.size; ++i) {
+    if (has(packet.unplaced, i) && path[i].host == kAtOwner) return true;
+  }
+  return false;
+}
+
 [[nodiscard]] Ask describe(const Path& path, const Packet& first, std::uint32_t bytes, Duration age) {
   Ask ask{.bytes = bytes, .precedence = first.precedence, .age = age, .in_train = first.in_train};
   for (std::size_t i = 0; i < path.size; ++i) {
@@ -38,9 +45,9 @@ void TokenClient::want(Queue& queue) {
   if (!std::exchange(queue.ask_due, true)) due_.push_back(queue.key);
 }
 
-void TokenClient::ask(Instant now, Duration gap, absl::FunctionRef<void(const Ask&)> send) {
-  Queue* const queue = queues_.find(due_.front());
-  due_.pop_front();
+void TokenClient::ask(Instant now, Duration gap, Ring<QueueKey>& due, bool owner_too, absl::FunctionRef<void(const Ask&)> send) {
+  Queue* const queue = queues_.find(due.front());
+  due.pop_front();
   if (queue == nullptr || !std::exchange(queue->ask_due, false)) return;
 
   const std::size_t first_new = asks_.size();
@@ -49,6 +56,11 @@ void TokenClient::ask(Instant now, Duration gap, absl::FunctionRef<void(const As
   for (; next != kNoTicket && asks_.size() < first_new + kAsksPerTurn; next = queues_[next].next) {
     HeldPacket& packet = queues_[next];
     if (packet.unplaced == 0 || packet.ask != 0) continue;
+    if (!owner_too && needs_owner(queue->path, packet)) {
+      queue->ask_due = true;
+      due_to_owner_.push_back(queue->key);
+      break;
+    }
     const auto is_alike = [&](const OpenAsk& run) {
       const HeldPacket& first = queues_[run.packets.front()];
       return first.unplaced == packet.unplaced && first.precedence == packet.precedence;

@@ -30,11 +30,19 @@ class TokenClient {
 
   // Notes that the queue has packets that need an ask.
   void want(Queue& queue);
-  [[nodiscard]] bool has_asks() const { return !due_.empty(); }
+  [[nodiscard]] bool has_asks() const { return !due_.empty() || !due_to_owner_.empty(); }
+  [[nodiscard]] bool may_have_asks_for_hosts() const { return !due_.empty(); }
 
   // Makes the asks of the queue that has waited longest. A long one takes several turns.
   // Packets that are well over `gap` old are a backlog, and do not count as demand.
-  void ask(Instant now, Duration gap, absl::FunctionRef<void(const Ask&)> send);
+  void ask(Instant now, Duration gap, absl::FunctionRef<void(const Ask&)> send) {
+    ask(now, gap, due_to_owner_.empty() ? due_ : due_to_owner_, true, send);
+  }
+
+  // The same, but a packet that needs the owner waits for ask(), with those behind it.
+  void ask_hosts(Instant now, Duration gap, absl::FunctionRef<void(const Ask&)> send) {
+    ask(now, gap, due_, false, send);
+  }
 
   // Null if the packet has none.
   [[nodiscard]] OpenAsk* ask_of(const HeldPacket& packet) { return find(packet.ask); }
@@ -74,12 +82,14 @@ class TokenClient {
   void take_receipts(absl::FunctionRef<void(const Receipt&)> send);
 
  private:
+  void ask(Instant now, Duration gap, Ring<QueueKey>& due, bool owner_too, absl::FunctionRef<void(const Ask&)> send);
   [[nodiscard]] OpenAsk* find(AskId id);
   [[nodiscard]] absl::InlinedVector<Ticket, 2> waiting_for(AskId id);
   void close_if_done(AskId id);
 
   Queues& queues_;
   Ring<QueueKey> due_;
+  Ring<QueueKey> due_to_owner_;
   std::deque<OpenAsk> asks_;
   AskId first_ask_ = 1;
   std::uint64_t resets_ = 0;

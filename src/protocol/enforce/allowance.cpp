@@ -68,6 +68,22 @@ Instant Allowance::resize(Instant now, const Ladder& ladder, Instant since) {
   return cutting_ ? kLongAgo : *meter_.cuts_free_from();
 }
 
+std::optional<Meter::Reservation> Allowance::try_lend_token(Instant now, const Ladder& ladder,
+                                                            std::uint32_t bytes, Instant until) {
+  if (is_lent() || state_ != LeaseState::kLeased || ladder.state(now) != state_) return std::nullopt;
+  return meter_.try_reserve(now, price_.of(bytes), until, ladder.end_of(state_));
+}
+
+void Allowance::settle_token(Meter::Reservation token, Instant used_by) {
+  meter_.settle(token, used_by);
+  date_cuts();
+}
+
+void Allowance::cancel_token(Meter::Reservation token) {
+  meter_.cancel(token);
+  date_cuts();
+}
+
 void Allowance::date_cuts() {
   const std::optional<Instant> free_from = cutting_ ? meter_.cuts_free_from() : std::nullopt;
   if (!free_from) return;

@@ -41,6 +41,13 @@ class Allowance {
     return !is_lent() && meter_.at_rest(now) && owed_until_ + kWindow < now;
   }
 
+  // ---- Lending the share as tokens, which other servers use by `until`. Such a share is never lent to workers.
+
+  [[nodiscard]] std::optional<Meter::Reservation> try_lend_token(Instant now, const Ladder& ladder,
+                                                                 std::uint32_t bytes, Instant until);
+  void settle_token(Meter::Reservation token, Instant used_by);
+  void cancel_token(Meter::Reservation token);
+
   // ---- Lending the share to workers (lending.cpp). The bucket follows every change of the share and the
   // cap.
 

@@ -31,6 +31,13 @@ struct Ladder {
   // Until when `share`, a result of usable(), is sure to be held. No debt may reach past it.
   [[nodiscard]] Instant held_until(LeaseState state, Share share) const;
 
+  // For the pools that a server hosts. None of them outlasts the short lease.
+  [[nodiscard]] Ladder for_pools() const {
+    Ladder ladder = *this;
+    ladder.even = ladder.grace_share = ladder.alone = 0;
+    return ladder;
+  }
+
   [[nodiscard]] bool has_same_shares(const Ladder& other) const {
     return even == other.even && grace_share == other.grace_share && alone == other.alone &&
            min_cap == other.min_cap;

@@ -107,11 +107,68 @@ void Ledger::adopt_debt(Instant now, Share amount, Instant until) {
   release(now, amount, until);
 }
 
+std::optional<Grant> Ledger::propose_hosted(Instant now, ServerIndex host, Share share) {
+  const Entry before = hosted(host);
+  if (share > before.granted) share = before.granted + std::min(share - before.granted, free(now));
+  if (share < 0 || share == before.granted || before.charged != before.granted) return std::nullopt;
+  Entry& entry = list_host(host);
+  entry.granted = share;
+  if (share < before.granted) return Grant(host, share, now, true, false, true);
+  const Instant since = take(now, share - before.granted);
+  entry = {host, share, share, std::max(entry.since, since)};
+  return Grant(host, share, since, false, false, true);
+}
+
+void Ledger::confirm_hosted(Instant now, ServerIndex host, Instant free_from) {
+  Entry& entry = list_host(host);
+  lower_charge(now, entry, entry.granted, free_from);
+  forget_empty_hosts();
+}
+
+std::optional<Grant> Ledger::reclaim_hosted(Instant now, ServerIndex host, Instant ended_by) {
+  if (hosted(host).charged == 0) return std::nullopt;
+  Entry& entry = list_host(host);
+  // As in reclaim_excess(), a cut that is on its way stays open.
+  lower_charge(now, entry, entry.charged > entry.granted ? 1 : 0, ended_by);
+  entry.granted = 0;
+  forget_empty_hosts();
+  return Grant(host, 0, now, false, false, true);
+}
+
+void Ledger::adopt_hosted(Instant now, ServerIndex host, Share share) {
+  Entry& entry = list_host(host);
+  lower_charge(now, entry, std::min(entry.charged, share), now < terms_.known_since ? kLongAgo : now);
+  charged_ += share - entry.charged;
+  entry.granted = entry.charged = share;
+  forget_empty_hosts();
+}
+
+std::optional<Grant> Ledger::restate_hosted(Instant now, ServerIndex host) const {
+  const Entry entry = hosted(host);
+  if (entry.charged == 0) return std::nullopt;
+  return Grant(host, entry.granted, now, entry.charged > entry.granted, false, true);
+}
+
+Ledger::Entry Ledger::hosted(ServerIndex host) const {
+  const auto entry = std::ranges::find(hosts_, host, &Entry::server);
+  return entry == hosts_.end() ? Entry{host} : *entry;
+}
+
+Ledger::Entry& Ledger::list_host(ServerIndex host) {
+  const auto entry = std::ranges::find(hosts_, host, &Entry::server);
+  return entry == hosts_.end() ? hosts_.emplace_back(Entry{host}) : *entry;
+}
+
+void Ledger::forget_empty_hosts() {
+  std::erase_if(hosts_, [](const Entry& entry) { return entry.charged == 0; });
+}
+
 void Ledger::admit(ServerIndex server) {
   entries_.insert(std::ranges::lower_bound(entries_, server, {}, &Entry::server), {.server = server});
 }
 
 void Ledger::dismiss(Instant now, ServerIndex server) {
+  adopt_hosted(now, server, 0);
   release(now, charged(server), now);
   std::erase_if(entries_, [server](const Entry& entry) { return entry.server == server; });
 }
@@ -152,7 +209,7 @@ Instant Ledger::next_change(Instant now) const {
 }
 
 bool Ledger::at_rest(Instant now) const {
-  return entries_.empty() && pool_.at_rest(now) && now > overdraft_until_ + kOverdraftPause &&
+  return entries_.empty() && hosts_.empty() && pool_.at_rest(now) && now > overdraft_until_ + kOverdraftPause &&
          now > known_since() + kWindow && (releases_.empty() || releases_.back().free_from + kWindow < now);
 }
 
@@ -225,6 +282,7 @@ void Ledger::follow_pool(Instant now) {
 void Ledger::check_sum() const {
   std::int64_t sum = std::int64_t{unlisted()} + pool_share_ + pool_cut_;
   for (const Entry& entry : entries_) sum += entry.charged;
+  for (const Entry& entry : hosts_) sum += entry.charged;
   check(sum == charged_, "the books add up");
 }
 

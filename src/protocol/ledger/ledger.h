@@ -41,11 +41,12 @@ class Grant {
   const Instant since;    // A raise has belonged to nobody else from then on.
   const bool is_cut;      // It wants confirming.
   const bool is_default;  // The server is no longer listed.
+  const bool is_pool;     // It is for a pool that the server hosts.
 
  private:
   friend class Ledger;
-  Grant(ServerIndex server, Share slice, Instant since, bool is_cut, bool is_default)
-      : server(server), slice(slice), since(since), is_cut(is_cut), is_default(is_default) {}
+  Grant(ServerIndex server, Share slice, Instant since, bool is_cut, bool is_default, bool is_pool = false)
+      : server(server), slice(slice), since(since), is_cut(is_cut), is_default(is_default), is_pool(is_pool) {}
 };
 
 // The owner's books for one cap. A server that is not listed holds the default slice. The pool is a holder
@@ -102,6 +103,26 @@ class Ledger {
   void admit(ServerIndex server);
   void dismiss(Instant now, ServerIndex server);
 
+  // ---- Pools that servers host. Each is like a slice that has no default, and ends with the short lease.
+
+  struct Entry {
+    ServerIndex server = 0;
+    Share granted = 0;
+    Share charged = 0;         // At least what the server could still be using. A cut can be lost in transit.
+    Instant since = kLongAgo;  // Of the latest raise.
+  };
+
+  [[nodiscard]] std::optional<Grant> propose_hosted(Instant now, ServerIndex host, Share share);
+  void confirm_hosted(Instant now, ServerIndex host, Instant free_from);
+
+  // The host's short lease is proved to have ended by then. The result must reach it before its next short
+  // lease is confirmed.
+  [[nodiscard]] std::optional<Grant> reclaim_hosted(Instant now, ServerIndex host, Instant ended_by);
+  void adopt_hosted(Instant now, ServerIndex host, Share share);
+  [[nodiscard]] std::optional<Grant> restate_hosted(Instant now, ServerIndex host) const;
+  [[nodiscard]] const std::vector<Entry>& hosts() const { return hosts_; }
+  [[nodiscard]] Entry hosted(ServerIndex host) const;
+
   // ---- Inspection
 
   // The server's present terms, to be sent again; none if it is not listed.
@@ -127,12 +148,6 @@ class Ledger {
   [[nodiscard]] bool at_rest(Instant now) const;
 
  private:
-  struct Entry {
-    ServerIndex server = 0;
-    Share granted = 0;
-    Share charged = 0;         // At least what the server could still be using. A cut can be lost in transit.
-    Instant since = kLongAgo;  // Of the latest raise.
-  };
   struct Release {
     Instant free_from;
     std::int64_t amount = 0;
@@ -143,6 +158,8 @@ class Ledger {
   [[nodiscard]] std::int64_t balance(Instant now) const;
   [[nodiscard]] const Entry* find(ServerIndex server) const;
   Entry& list(ServerIndex server);
+  Entry& list_host(ServerIndex host);
+  void forget_empty_hosts();
   void lower_charge(Instant now, Entry& entry, Share charged, Instant free_from);
   void release(Instant now, Share amount, Instant free_from);
   Instant take(Instant now, Share amount);  // Returns since when it has been free.
@@ -153,6 +170,7 @@ class Ledger {
   const LedgerTerms& terms_;
   std::int64_t charged_;                      // To servers, listed or not, and to the pool.
   std::vector<Entry> entries_;                // Sorted by server.
+  std::vector<Entry> hosts_;  // Those that are charged for a pool.
   absl::InlinedVector<Release, 1> releases_;  // Of the last window and the future, earliest first.
 
   Meter pool_;  // Of `pool_share_` and `overdraft_`.

@@ -22,7 +22,7 @@ class ServerNode::Parts {
                      .lanes = {.threaded = options.workers > 0, .never_holds = options.never_hold},
                      .seed = options.seed,
                      .sample_talkers = options.sample_talkers}),
-        slices(options.id, policer, outbox, options.never_hold),
+        slices(options.id, policer, outbox, options.never_hold, options.seed),
         threaded(options.workers > 0) {
     if (options.trial) lease.set_override(now, {OverrideMode::kTrial});
     post_bulletin(now);
@@ -34,6 +34,7 @@ class ServerNode::Parts {
     update.apply(feed, [&](GroupId group, const GroupLimits& limits) {
       coordinator.gather_bypassed(group);
       policer.gates().set_limits(now, group, limits);
+      slices.limits_changed(now, group);
     });
     if (feed.version() == applied_version) return;
     coordinator.follow_table(now);
@@ -137,7 +138,11 @@ void ServerNode::receive(Instant now, NodeId from, const wire::Envelope& message
         parts.feed.heard_of(now, from, version);
       break;
     case wire::Envelope::kSlice:
-      if (from.role == Role::kAllocator) parts.slices.receive(now, message.slice());
+      if (message.slice().has_to_host()) {
+        parts.slices.receive_hosted(now, from, message.slice());
+      } else if (from.role == Role::kAllocator) {
+        parts.slices.receive(now, message.slice());
+      }
       break;
     case wire::Envelope::kFeed:
       parts.feed.receive(now, from, message.feed());
@@ -255,6 +260,10 @@ const LeaseTerms& ServerNode::terms() const { return parts_->lease.terms(); }
 const AddressTable& ServerNode::addresses() const { return parts_->feed.addresses(); }
 
 const Policer& ServerNode::policer() const { return parts_->policer; }
+
+double ServerNode::usable_fraction(Instant now, CapId cap) const {
+  return parts_->policer.gates().usable_fraction(now, cap) + parts_->slices.host().usable_fraction(now, cap);
+}
 
 void ServerNode::collect_usage(Instant /*now*/, std::vector<Usage>& usage) {
   parts_->coordinator.collect_usage(usage);

@@ -88,6 +88,9 @@ class ServerNode {
   [[nodiscard]] const AddressTable& addresses() const;
   [[nodiscard]] const Policer& policer() const;
 
+  // Of a cap, by its slice and as the host of its pool.
+  [[nodiscard]] double usable_fraction(Instant now, CapId cap) const;
+
   // Appends each cap's traffic since the last call.
   void collect_usage(Instant now, std::vector<Usage>& usage);
 

@@ -3,6 +3,7 @@
 #include <absl/container/inlined_vector.h>
 
 #include <cstdint>
+#include <optional>
 
 #include "base/group.h"
 #include "enforce/share.h"
@@ -31,11 +32,43 @@ struct Holding {
   Instant tokens_paid_by = kLongAgo;  // By an earlier owner's pool.
 };
 
+// The server that holds a cap's pool, if the owner does not.
+using Host = std::uint16_t;
+inline constexpr Host kAtOwner = 0xffff;
+
+// What a pool has measured, for the plan.
+struct PoolLoad {
+  Demand pooled;  // Of the servers that do not speak for themselves.
+  Demand asked;
+  Duration round_trip{};
+  bool huge_trains = false;
+  bool strained = false;  // Packets wait, or have lately been refused.
+  bool pressed = false;   // They have waited although the cap has room.
+};
+
+// What the plan tells a pool, besides its share.
+struct PoolTerms {
+  FairnessVersion version = kNoFairness;
+  Fairness fairness;
+  Limits limits;
+  Share capacity = 0;  // What it can count on getting while the cap has room.
+};
+
+// What a host tells an owner that it meets.
+struct HostedHolding {
+  CapId cap = 0;
+  Share share = 0;
+  Share owed = 0;
+  Instant owed_until = kLongAgo;
+  PoolLoad load;
+};
+
 struct Advice {
   CapId cap = 0;
   FairnessVersion version = kNoFairness;
   Fairness fairness;
   bool slice_is_all = false;  // The slice is this server's whole part, so it need not ask for excess packets.
+  Host host = kAtOwner;
 };
 
 // Counts a session's asks, from 1.
@@ -48,6 +81,10 @@ struct Ask {
     std::uint32_t demand = 0;  // Bytes that the slice could not take since the last ask, these included.
     FairnessVersion fairness = kNoFairness;
     MemberKey key = 0;
+
+    // For a host, which does not see the server's reports.
+    bool is_reported = false;
+    bool has_slice = false;
   };
 
   absl::InlinedVector<Part, 2> parts;
@@ -63,6 +100,7 @@ struct Answer {
   std::uint8_t refuser = 0;  // Which of the ask's parts had no room.
   Instant until = kLongAgo;  // Of a token.
   Duration debt{};  // The pools have paid for it this long after its use, which a new owner must know.
+  bool ask_again = false;  // With kNoRoom: the pool is elsewhere.
 };
 
 // A token is used up, or never will be.

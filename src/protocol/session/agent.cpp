@@ -32,6 +32,7 @@ void Agent::set_lease_terms(Instant now, const LeaseTerms& terms) {
   if (session_ && terms.short_lease != terms_.short_lease)
     session_->link.batch(kEntryBytes).set_short_lease(terms.short_lease);
   terms_ = terms;
+  lenders_.set_relay(terms.ballot == 0 ? std::nullopt : std::optional(terms.via.value_or(owner_of(terms.ballot))));
   update_ladder(now);
 }
 
@@ -45,14 +46,22 @@ void Agent::receive(Instant now, const wire::SliceMessage& message) {
                          [&](const wire::SliceBatch& batch, bool) { apply(now, batch); });
 }
 
+void Agent::receive_hosted(Instant now, NodeId from, const wire::SliceMessage& message) {
+  message.to_host().from_host() ? lenders_.receive(now, from, message) : host_.receive(now, from, message);
+}
+
 void Agent::tick(Instant now) {
   if (now >= terms_.lease_until) {
     end_session(now);
     next_knock_ = kNever;
   }
+  host_.tick(now);
+  if (policer_.tokens().has_receipts()) lenders_.send_receipts(now, frame_gap_);
+  if (session_ && now >= news_due()) add_news(now);
+  if (now >= hosts_due()) ask_hosts(now);
+  lenders_.tick(now);
   if (session_) {
     if (now >= session_->confirm_at) confirm(now);
-    if (now >= news_due()) add_news(now);
     flush(now);
   } else if (now >= next_knock_) {
     first_knock_ = std::min(first_knock_, now);
@@ -64,8 +73,10 @@ void Agent::tick(Instant now) {
 }
 
 Instant Agent::next_deadline() const {
-  return session_ ? std::min({news_due(), session_->confirm_at, session_->link.next_deadline()})
-                  : next_knock_;
+  const Instant pools = std::min({host_.next_deadline(), lenders_.next_deadline(), hosts_due(),
+                                  policer_.tokens().receipts_since() + tuning::kHostedAskGap});
+  if (!session_) return std::min(pools, next_knock_);
+  return std::min({pools, news_due(), session_->confirm_at, session_->link.next_deadline()});
 }
 
 bool Agent::ready(Instant now) const {
@@ -76,6 +87,7 @@ bool Agent::ready(Instant now) const {
 void Agent::leave(Instant now) {
   if (std::exchange(leaving_, true)) return;
   policer_.gates().forfeit(now);
+  host_.forfeit(now);
   welcomed_ = false;
   update_ladder(now);
   next_knock_ = kNever;
@@ -104,10 +116,14 @@ void Agent::update_ladder(Instant now) {
   ladder_.vouched_until = terms_.vouched_until;
   ladder_.headless_until = terms_.headless_until;
   policer_.gates().set_ladder(now, leaving_ ? Ladder{} : ladder_);
+  host_.set_ladder(now, policer_.gates().ladder());
 }
 
 void Agent::end_session(Instant now) {
-  if (session_) policer_.tokens().reset();
+  if (session_) {
+    policer_.tokens().reset();
+    lenders_.end_session();
+  }
   session_.reset();
   first_knock_ = kNever;
   next_knock_ = leaving_ ? kNever : now;
@@ -119,11 +135,13 @@ void Agent::accept(Instant now, const wire::Invite& invite) {
   if (held_lease_ != terms_.lease) {
     // The owner may have taken back anything of the old lease by the time that it reads the greeting.
     policer_.gates().forfeit(now);
+    host_.forfeit(now);
     held_lease_ = terms_.lease;
     welcomed_ = false;
   }
   // An earlier owner may have given that part to others, and this one would confirm it.
   policer_.gates().forfeit_lapsed(now);
+  host_.forfeit_lapsed(now);
   ladder_.grace_share = ladder_.even;
   update_ladder(now);
   if (!policer_.is_settled()) return;  // The next knock brings another invitation.
@@ -138,6 +156,7 @@ void Agent::greet(Instant now) {
     write(now, holding, *session_->link.batch(kEntryBytes).add_holdings());
     ++stats_.demand_entries;
   }
+  host_.list_holdings(now, session_->link);
   wire::SliceBatch& batch = session_->link.batch(kEntryBytes);
   batch.set_short_lease(terms_.short_lease);
   wire::Greeting& greeting = *batch.mutable_greeting();
@@ -156,7 +175,9 @@ void Agent::apply(Instant now, const wire::SliceBatch& batch) {
     const Share slice = std::min(granted_share(batch.welcome().default_slice()), default_slice_);
     gates.set_default_slice(now, slice, now - micros(batch.welcome().age_us()));
     welcomed_ = session_->welcomed = true;
+    lenders_.start_session(session_->link);
   }
+  for (const wire::PoolTerms& terms : batch.pool_terms()) host_.apply(now, terms);
   for (const wire::SliceAdvice& advice : batch.advice()) {
     if (is_cap(advice.cap())) gates.advise(now, read(advice));
   }
@@ -165,11 +186,12 @@ void Agent::apply(Instant now, const wire::SliceBatch& batch) {
     update_ladder(now);
   }
   if (batch.has_too_far()) gates.set_pool_far(batch.too_far());
-  session_->tokens.read_answers(now, batch, [&](const Answer& answer) { policer_.take(now, answer); });
+  if (session_->welcomed) lenders_.take_from_owner(now, batch);
 }
 
 void Agent::apply(Instant now, const wire::SliceGrant& grant) {
   if (!is_cap(grant.cap())) return;
+  if (grant.is_pool()) return host_.apply(now, grant);
   GateTable& gates = policer_.gates();
   const Instant free_from = gates.grant(now, grant.cap(), granted_share(grant.slice()),
                                         now - micros(grant.age_us()), grant.is_default());
@@ -204,11 +226,9 @@ Instant Agent::news_due() const {
   if (!session_->welcomed || session_->link.congested()) return kNever;
   const TokenClient& tokens = policer_.tokens();
   Instant due = kNever;
-  // Until its receipt comes, a token keeps its pool from being cut. Most find a frame of asks to ride on.
-  if (tokens.has_receipts()) due = tokens.receipts_since() + frame_gap_;
   if (tokens.has_asks() || policer_.gates().has_reports()) due = std::min(due, next_news_);
   // News rides on any frame that is leaving.
-  return due == kNever ? kNever : std::min(due, session_->link.next_departure());
+  return std::min(host_.news_due(), due == kNever ? kNever : std::min(due, session_->link.next_departure()));
 }
 
 void Agent::add_news(Instant now) {
@@ -216,21 +236,35 @@ void Agent::add_news(Instant now) {
   TokenClient& tokens = policer_.tokens();
   GateTable& gates = policer_.gates();
   const Duration gap = std::max(frame_gap_, link.round_trip() / tuning::kFramesPerRoundTrip);
-  const std::uint32_t age_us = micros_since(now, tokens.last_use());
-  tokens.take_receipts([&](const Receipt& receipt) { session_->tokens.write(receipt, age_us, link); });
+  host_.add_news(now, link);
+  if (now < std::min(next_news_, link.next_departure())) return;
   while (!link.congested() && (gates.has_reports() || tokens.has_asks())) {
     if (gates.has_reports()) {
       if (const std::optional<Report> report = gates.next_report(now)) add(*report);
     }
     if (!tokens.has_asks()) continue;
     tokens.ask(now, gap, [&](const Ask& ask) {
-      TokenCodec::write(ask, link);
+      lenders_.ask(now, ask);
       ++stats_.token_requests;
     });
   }
 
   if (link.next_departure() <= now) next_news_ = now + gap;
   policer_.set_answer_time(link.slow_round_trip() + gap);
+}
+
+Instant Agent::hosts_due() const { return policer_.tokens().may_have_asks_for_hosts() ? next_host_asks_ : kNever; }
+
+// These need no owner.
+void Agent::ask_hosts(Instant now) {
+  TokenClient& tokens = policer_.tokens();
+  while (tokens.may_have_asks_for_hosts()) {
+    tokens.ask_hosts(now, tuning::kHostedAskGap, [&](const Ask& ask) {
+      lenders_.ask(now, ask);
+      ++stats_.token_requests;
+    });
+  }
+  next_host_asks_ = now + tuning::kHostedAskGap;
 }
 
 wire::SliceReport& Agent::add(const Report& report) {

@@ -6,7 +6,8 @@
 #include "base/region.h"
 #include "datapath/policer.h"
 #include "lease/terms.h"
-#include "session/codec.h"
+#include "session/lenders.h"
+#include "session/pool_host.h"
 #include "wire/outbox.h"
 
 namespace tidegate {
@@ -26,12 +27,14 @@ struct AgentStats {
 class Agent {
  public:
   // A server that `never_holds` a packet has no use for tokens.
-  Agent(NodeId self, Policer& policer, Outbox& outbox, bool never_holds = false)
-      : self_(self), never_holds_(never_holds), policer_(policer), outbox_(outbox) {}
+  Agent(NodeId self, Policer& policer, Outbox& outbox, bool never_holds = false, std::uint64_t seed = 0)
+      : self_(self), never_holds_(never_holds), policer_(policer), outbox_(outbox), lenders_(self, seed, policer, outbox), host_(self, seed, policer.gates(), outbox) {}
 
   void set_region(Instant now, const Region& region);
   void set_lease_terms(Instant now, const LeaseTerms& terms);
   void receive(Instant now, const wire::SliceMessage& message);
+  void receive_hosted(Instant now, NodeId from, const wire::SliceMessage& message);  // With `to_host`.
+  void limits_changed(Instant now, GroupId group) { host_.limits_changed(now, group); }
   void tick(Instant now);
 
   // Any call on the Policer may bring this forward.
@@ -48,13 +51,13 @@ class Agent {
   void rejoin(Instant now);  // Undoes leave(), for a drained server that is added again.
   [[nodiscard]] bool has_left() const;
 
+  [[nodiscard]] const PoolHost& host() const { return host_; }
   [[nodiscard]] const AgentStats& stats() const { return stats_; }
 
  private:
   struct Session {
     std::int64_t number = 0;
     Link link;
-    TokenCodec tokens;
     std::uint64_t greeting = 0;  // Its last frame, until that is acknowledged.
     bool welcomed = false;
 
@@ -73,6 +76,8 @@ class Agent {
   void confirm(Instant now);
   [[nodiscard]] Instant news_due() const;
   void add_news(Instant now);
+  [[nodiscard]] Instant hosts_due() const;
+  void ask_hosts(Instant now);
   wire::SliceReport& add(const Report& report);
   void flush(Instant now);
   void send();
@@ -81,6 +86,8 @@ class Agent {
   bool never_holds_;
   Policer& policer_;
   Outbox& outbox_;
+  Lenders lenders_;
+  PoolHost host_;
 
   std::optional<std::uint64_t> roster_version_;
   Share default_slice_ = 0;
@@ -97,6 +104,7 @@ class Agent {
   Instant first_knock_ = kNever;
   Instant next_knock_ = kNever;
   Instant next_news_ = kLongAgo;
+  Instant next_host_asks_ = kLongAgo;
   AgentStats stats_;
 };
 

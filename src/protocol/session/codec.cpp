@@ -1,6 +1,6 @@
 // Asks, answers and receipts are lists of small numbers, with the lowest bits first here:
 //
-//   ask      priority:2 markable:1 in_train:1 parts-1:2 has_age:1, bytes, [age in ms], and for each part:
+//   ask      priority:2 markable:1 in_train:1 parts-1:2 has_age:1 (is_reported:1 has_slice:1)x4, bytes, [age in ms], and for each part:
 //            has_demand:1 has_fairness:1 cap, [demand], [fairness version, member key]
 //   answer   fit:2 step, and then the refusing part, or the milliseconds of debt
 //   receipt  used:1 step
@@ -24,6 +24,8 @@ using Words = google::protobuf::RepeatedField<std::uint32_t>;
 
 constexpr Duration kLongestSpan = 2 * kWindow;
 constexpr std::size_t kWordBytes = 5;
+constexpr std::uint32_t kAskAgain = kMostCaps;  // In place of the refusing part.
+constexpr unsigned kStandingShift = 7;
 
 class WordReader {
  public:
@@ -68,6 +70,8 @@ void write(const MemberParts& parts, wire::MemberParts& out) {
     const std::uint32_t word = words.next();
     Ask::Part& part =
         ask.parts.emplace_back(Ask::Part{word >> 2U, (word & 1U) != 0 ? words.next() : ask.bytes});
+    part.is_reported = (head >> (kStandingShift + 2 * i) & 1U) != 0;
+    part.has_slice = (head >> (kStandingShift + 2 * i) & 2U) != 0;
     if ((word & 2U) == 0) continue;
     part.fairness = static_cast<FairnessVersion>(words.next());
     part.key = static_cast<MemberKey>(words.next());
@@ -118,6 +122,7 @@ void write(Instant now, const Holding& holding, wire::SliceHolding& out) {
 void write(const Advice& advice, wire::SliceAdvice& out) {
   out.set_cap(advice.cap);
   out.set_slice_is_all(advice.slice_is_all);
+  if (advice.host != kAtOwner) out.set_host(advice.host);
   if (advice.version == kNoFairness) return;
   out.set_version(advice.version);
   write(advice.fairness.chances, *out.mutable_chances());
@@ -149,15 +154,74 @@ Holding read(Instant now, const wire::SliceHolding& in) {
 Advice read(const wire::SliceAdvice& in) {
   Advice advice{.cap = in.cap(),
                 .version = static_cast<FairnessVersion>(in.version()),
-                .slice_is_all = in.slice_is_all()};
+                .slice_is_all = in.slice_is_all(),
+ .host = in.has_host() && in.host() < kMaxNodeIndex ? static_cast<Host>(in.host()) : kAtOwner};
   if (advice.version != kNoFairness)
     advice.fairness = {read(in.chances()), within(in.others(), 0, 1), in.full(), in.huge_trains()};
   return advice;
 }
 
+void write(CapId cap, const PoolLoad& load, wire::PoolReport& out) {
+  write(Report{cap, load.pooled}, *out.mutable_pooled());
+  write(Report{0, load.asked}, *out.mutable_asked());
+  out.set_train(static_cast<std::uint32_t>(load.asked.train));
+  out.set_round_trip_us(static_cast<std::uint32_t>(to_micros(load.round_trip)));
+  out.set_huge_trains(load.huge_trains);
+  out.set_strained(load.strained);
+  out.set_pressed(load.pressed);
+}
+
+void write(Instant now, const HostedHolding& holding, wire::PoolReport& out) {
+  write(holding.cap, holding.load, out);
+  out.set_share(holding.share);
+  out.set_owed(holding.owed);
+  out.set_owed_for_us(std::max(0, micros_until(now, holding.owed_until)));
+}
+
+void write(CapId cap, const PoolTerms& terms, wire::PoolTerms& out) {
+  write(Advice{cap, terms.version, terms.fairness}, *out.mutable_advice());
+  out.set_is_hosted(true);
+  out.set_burst(static_cast<float>(terms.limits.burst));
+  out.set_queue_us(static_cast<std::uint32_t>(to_micros(terms.limits.queue)));
+  out.set_lump(static_cast<float>(terms.limits.lump));
+  out.set_spread(static_cast<float>(terms.limits.spread));
+  out.set_catch_up_us(static_cast<std::uint32_t>(to_micros(terms.limits.catch_up)));
+  out.set_capacity(std::max(0, terms.capacity));
+}
+
+PoolLoad read(const wire::PoolReport& in) {
+  PoolLoad load{.pooled = read(in.pooled()).demand,
+                .asked = read(in.asked()).demand,
+                .round_trip = std::min(micros(in.round_trip_us()), kLongestSpan),
+                .huge_trains = in.huge_trains(),
+                .strained = in.strained(),
+                .pressed = in.pressed()};
+  load.asked.train = std::max<double>(1, in.train());
+  return load;
+}
+
+HostedHolding read(Instant now, const wire::PoolReport& in) {
+  return {in.pooled().cap(), held_share(in.share()), held_share(in.owed()),
+          now + std::min(micros(in.owed_for_us()), at_least(kLongestSpan)), read(in)};
+}
+
+PoolTerms read(const wire::PoolTerms& in) {
+  constexpr float kMostBytes = 1e15F;
+  const Advice advice = read(in.advice());
+  return {advice.version,
+          advice.fairness,
+          {within(in.burst(), 0, kMostBytes), std::min(micros(in.queue_us()), kLongestSpan),
+           within(in.lump(), 0, kMostBytes), within(in.spread(), 0, kMostBytes),
+           std::min(micros(in.catch_up_us()), kLongestSpan)},
+          held_share(in.capacity())};
+}
+
 void TokenCodec::write(const Ask& ask, Link& link) {
   Words& words = *link.batch(kWordBytes * (3 + 4 * ask.parts.size())).mutable_asks();
-  words.Add(static_cast<std::uint32_t>(ask.precedence.priority) | (ask.precedence.markable ? 4U : 0U) |
+  std::uint32_t standing = 0;
+  for (std::size_t i = 0; i < ask.parts.size(); ++i)
+    standing |= ((ask.parts[i].is_reported ? 1U : 0U) | (ask.parts[i].has_slice ? 2U : 0U)) << 2 * i;
+  words.Add(standing << kStandingShift | static_cast<std::uint32_t>(ask.precedence.priority) | (ask.precedence.markable ? 4U : 0U) |
             (ask.in_train ? 8U : 0U) | (ask.age > 0s ? 64U : 0U) |
             static_cast<std::uint32_t>(ask.parts.size() - 1) << 4U);
   words.Add(ask.bytes);
@@ -173,8 +237,8 @@ void TokenCodec::write(const Ask& ask, Link& link) {
   }
 }
 
-void TokenCodec::write(const Receipt& receipt, std::uint32_t age_us, Link& link) {
-  wire::SliceBatch& batch = link.batch(kWordBytes);
+void TokenCodec::write(const Receipt& receipt, std::uint32_t age_us, Link& link, Instant due) {
+  wire::SliceBatch& batch = link.batch(kWordBytes, due);
   batch.set_receipts_age_us(batch.receipts().empty() ? age_us : std::min(age_us, batch.receipts_age_us()));
   batch.add_receipts(step(last_receipt_, receipt.ask) << 1U | (receipt.used ? 1U : 0U));
 }
@@ -183,7 +247,7 @@ void TokenCodec::write(const Receipt& receipt, std::uint32_t age_us, Link& link)
 void TokenCodec::write(const Answer& answer, Link& link, Instant due) {
   wire::SliceBatch& batch = link.batch(2 * kWordBytes, due);
   batch.add_answers(step(last_answer_, answer.ask) << 2U | static_cast<std::uint32_t>(answer.fit));
-  if (answer.fit == Fit::kNoRoom) return batch.add_answers(answer.refuser);
+  if (answer.fit == Fit::kNoRoom) return batch.add_answers(answer.ask_again ? kAskAgain : answer.refuser);
   batch.add_answers(std::chrono::ceil<std::chrono::milliseconds>(at_least(answer.debt)).count());
   const Stamp until = link.other_clock(answer.until);
   if (!batch.has_tokens_until() || static_cast<std::int32_t>(until - batch.tokens_until()) < 0)
@@ -208,6 +272,7 @@ void TokenCodec::read_answers(Instant now, const wire::SliceBatch& batch,
     Answer answer{take_step(last_answer_, head >> 2U), std::min(static_cast<Fit>(head & 3U), Fit::kRoom)};
     if (answer.fit == Fit::kNoRoom) {
       answer.refuser = static_cast<std::uint8_t>(detail);
+      answer.ask_again = detail == kAskAgain;
     } else {
       answer.until = until;
       answer.debt = std::min<Duration>(1ms * detail, kLongestSpan);

@@ -13,7 +13,7 @@
 namespace tidegate {
 
 // No entry but an ask, an answer or a receipt is larger.
-inline constexpr std::size_t kEntryBytes = 96;
+inline constexpr std::size_t kEntryBytes = 140;
 
 // Ties a frame to its ballot and session. owner_of() still holds for it.
 [[nodiscard]] std::uint64_t channel_of(Ballot ballot, std::int64_t session);
@@ -34,6 +34,12 @@ inline constexpr std::size_t kEntryBytes = 96;
 void write(const Report& report, wire::SliceReport& out);
 void write(Instant now, const Holding& holding, wire::SliceHolding& out);
 void write(const Advice& advice, wire::SliceAdvice& out);
+void write(CapId cap, const PoolLoad& load, wire::PoolReport& out);
+void write(Instant now, const HostedHolding& holding, wire::PoolReport& out);
+void write(CapId cap, const PoolTerms& terms, wire::PoolTerms& out);
+[[nodiscard]] PoolLoad read(const wire::PoolReport& in);
+[[nodiscard]] HostedHolding read(Instant now, const wire::PoolReport& in);
+[[nodiscard]] PoolTerms read(const wire::PoolTerms& in);
 [[nodiscard]] Report read(const wire::SliceReport& in);
 [[nodiscard]] Holding read(Instant now, const wire::SliceHolding& in);
 [[nodiscard]] Advice read(const wire::SliceAdvice& in);
@@ -42,7 +48,7 @@ void write(const Advice& advice, wire::SliceAdvice& out);
 class TokenCodec {
  public:
   static void write(const Ask& ask, Link& link);
-  void write(const Receipt& receipt, std::uint32_t age_us, Link& link);
+  void write(const Receipt& receipt, std::uint32_t age_us, Link& link, Instant due = kLongAgo);
   void write(const Answer& answer, Link& link, Instant due);
 
   void read_asks(const wire::SliceBatch& batch, absl::FunctionRef<void(AskId, const Ask&)> take);

@@ -74,7 +74,7 @@ bool Owner::follow_roster(Instant now, const Region& region) {
 void Owner::tick(Instant now) {
   if (!is_open() && now >= open_at_) open(now);
   if (is_open()) accounts_.tick(now);
-  tokens_.tick(now, [&](Account& account) { accounts_.schedule(now, account); });
+  tokens_.tick(now, [&](Pool& pool) { accounts_.schedule(now, accounts_.open(pool.cap())); });
   timers_.run(
       now, [&](ServerIndex server) { return &peers_[server]; },
       [&](ServerIndex server, Peer&) { attend(now, server); });
@@ -103,6 +103,7 @@ void Owner::take_silence(Instant now, const Silence& silence) {
   peer.void_through = silence.proved_at;
   peer.link.reset();
   peer.greeting.clear();
+  peer.hosted.clear();
   if (servers[silence.server].gone) return;
   if (peer.live) peer.shaky_until = now + tuning::kShakyTime;
   set_gone(now, silence.server, silence.lease_ended_by);
@@ -131,6 +132,8 @@ void Owner::take_greeting(Instant now, ServerIndex server, const wire::Greeting&
   accounts_.for_each_claimed_by(now, server, [&](Account& account) { account.forget(now, server); });
   for (const Holding& holding : std::exchange(peer.greeting, {}))
     accounts_.visit(now, holding.report.cap, [&](Account& account) { account.adopt(now, server, holding); });
+  for (const HostedHolding& holding : std::exchange(peer.hosted, {}))
+    accounts_.visit(now, holding.cap, [&](Account& account) { account.adopt(now, server, holding); });
   peer.live = peer.has_greeted = true;
   peer.takes_no_tokens = greeting.takes_no_tokens();
   peer.default_slice = held_share(greeting.default_slice());

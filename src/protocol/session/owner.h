@@ -50,6 +50,7 @@ class Owner final : private FleetView {
     std::optional<Link> link;
     TokenCodec tokens;
     std::vector<Holding> greeting;
+    std::vector<HostedHolding> hosted;  // Likewise.
     bool has_greeted = false;            // In any session.
     Instant void_through = kLongAgo;     // Sessions offered by then belong to a lease that is over.
     Instant short_lease_heard = kNever;  // When it last named one.
@@ -84,6 +85,7 @@ class Owner final : private FleetView {
   void send(Instant now, CapId cap, const Grant& grant) override;
   void send(Instant now, ServerIndex server, const Advice& advice) override;
   void send(Instant now, ServerIndex server, const Answer& answer) override;
+  void send(Instant now, ServerIndex host, CapId cap, const std::optional<PoolTerms>& pool) override;
 
   Ballot ballot_;
   std::uint64_t roster_version_;

@@ -46,6 +46,7 @@ bool Owner::start_session(Instant now, ServerIndex server, std::int64_t session)
   peer.link.emplace(std::min<Duration>(now - instant_at_micros(session), tuning::kOverdue));
   peer.tokens = {};
   peer.greeting.clear();
+  peer.hosted.clear();
   peer.overdue_since = kNever;
   peer.far_until = kLongAgo;
   servers[server].gone = false;
@@ -61,6 +62,10 @@ void Owner::take_batch(Instant now, ServerIndex server, const wire::SliceBatch& 
     if (is_cap(holding.report().cap()) && peer.greeting.size() < 2 * std::size_t{kMaxGroups})
       peer.greeting.push_back(read(now, holding));
   }
+  for (const wire::PoolReport& holding : batch.pool_holdings()) {
+    if (is_cap(holding.pooled().cap()) && peer.hosted.size() < 2 * std::size_t{kMaxGroups})
+      peer.hosted.push_back(read(now, holding));
+  }
   if (batch.has_short_lease()) confirm_short_lease(now, server, batch.short_lease());
   if (batch.has_greeting()) take_greeting(now, server, batch.greeting());
   if (!peer.live || !is_open()) return;
@@ -70,6 +75,13 @@ void Owner::take_batch(Instant now, ServerIndex server, const wire::SliceBatch& 
     accounts_.visit(now, entry.cap(), [&](Account& account) {
       account.report(server, read(entry));
       if (entry.has_released_in_us()) account.confirm(now, server, now + micros(entry.released_in_us()));
+    });
+  }
+  for (const wire::PoolReport& entry : batch.pool_reports()) {
+    if (!is_cap(entry.pooled().cap())) continue;
+    accounts_.visit(now, entry.pooled().cap(), [&](Account& account) {
+      if (!entry.pooled().has_released_in_us()) return account.report(now, server, read(entry));
+      account.confirm_hosted(now, server, now + micros(entry.pooled().released_in_us()));
     });
   }
   const Instant used_by = now - micros(batch.receipts_age_us());
@@ -89,11 +101,12 @@ void Owner::take_ask(Instant now, ServerIndex server, AskId id, const Ask& ask) 
     return send(now, server, Answer{.ask = id});
   TokenServer::Pools pools;
   for (const Ask::Part& part : ask.parts) {
-    pools.push_back(&accounts_.open(part.cap));
-    if (!pools.back()->has_plan()) accounts_.plan_now(now, *pools.back());
+    Account& account = accounts_.open(part.cap);
+    if (!account.has_plan()) accounts_.plan_now(now, account);
+    pools.push_back(&account);
   }
   tokens_.ask(now, server, id, ask, pools);
-  for (Account* const pool : pools) accounts_.schedule(now, *pool);
+  for (const Ask::Part& part : ask.parts) accounts_.schedule(now, accounts_.open(part.cap));
 }
 
 void Owner::judge_reach(Instant now, ServerIndex server) {
@@ -147,18 +160,26 @@ wire::SliceBatch& Owner::batch(ServerIndex server, Instant due) {
 
 void Owner::send(Instant now, CapId cap, const Grant& grant) {
   // A large slice costs its cap more for each moment that it is on its way.
-  const bool urgent = grant.is_cut || grant.slice > terms.even;
+  const bool urgent = grant.is_cut || grant.is_pool || grant.slice > terms.even;
   wire::SliceGrant& entry = *batch(grant.server, urgent ? now : now + frame_gap).add_grants();
   entry.set_cap(cap);
   entry.set_slice(grant.slice);
   entry.set_age_us(micros_since(now, grant.since));
   entry.set_is_cut(grant.is_cut);
   entry.set_is_default(grant.is_default);
+  entry.set_is_pool(grant.is_pool);
   ++stats_.slice_entries;
 }
 
 void Owner::send(Instant now, ServerIndex server, const Advice& advice) {
   write(advice, *batch(server, now + frame_gap).add_advice());
+  ++stats_.slice_entries;
+}
+
+void Owner::send(Instant now, ServerIndex host, CapId cap, const std::optional<PoolTerms>& pool) {
+  if (!peers_[host].link) return;
+  wire::PoolTerms& entry = *batch(host, now).add_pool_terms();
+  pool ? write(cap, *pool, entry) : entry.mutable_advice()->set_cap(cap);
   ++stats_.slice_entries;
 }
 

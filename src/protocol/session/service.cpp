@@ -31,6 +31,7 @@ void SliceService::set_owner_lease(Instant now, const OwnerLease& owner_lease) {
 }
 
 void SliceService::receive(Instant now, NodeId from, const wire::SliceMessage& message) {
+  if (message.has_to_host()) return relay(from, message);
   const bool from_server = from.role == Role::kServer;
   if (message.server() >= kMaxNodeIndex || (from_server && from.index != message.server())) return;
   const NodeId owner = owner_of(message.channel());
@@ -41,6 +42,17 @@ void SliceService::receive(Instant now, NodeId from, const wire::SliceMessage& m
     *envelope.mutable_slice() = message;
     outbox_.send(from_server ? owner : server_id(static_cast<std::uint16_t>(message.server())), envelope);
   }
+}
+
+// Between a server and a host that cannot reach each other.
+void SliceService::relay(NodeId from, const wire::SliceMessage& message) {
+  std::uint32_t sender = message.server();
+  std::uint32_t receiver = message.to_host().host();
+  if (message.to_host().from_host()) std::swap(sender, receiver);
+  if (from.role != Role::kServer || from.index != sender || receiver >= kMaxNodeIndex) return;
+  wire::Envelope envelope;
+  *envelope.mutable_slice() = message;
+  outbox_.send(server_id(static_cast<std::uint16_t>(receiver)), envelope);
 }
 
 void SliceService::tick(Instant now) {

@@ -34,6 +34,8 @@ class SliceService {
   void collect_stranded(std::vector<Stranded>& stranded);
 
  private:
+  void relay(NodeId from, const wire::SliceMessage& message);
+
   NodeId self_;
   Outbox& outbox_;
   Planner planner_ = plan;
