@@ -137,6 +137,7 @@ inline constexpr double kHostedArrivals = 100;  // A second. A pool that is aske
 inline constexpr Duration kHostedIdle = 2s;     // It returns after this long with under a quarter of them.
 inline constexpr Duration kHostWarmUp = 60ms;   // A pool that has moved needs this long to measure its load.
 inline constexpr Duration kHostedAskGap = 1ms;  // Between a server's batches of asks to hosts.
+inline constexpr Duration kHostGapPerAsker = 100us;  // So a host gets at most 10,000 frames a second.
 inline constexpr Duration kReceiptDelay = 4ms;  // A receipt waits so long for an ask to the same host.
 inline constexpr Duration kHostPatience = 30ms;  // An overdue host is tried through a replica for this long,
 inline constexpr Duration kHostShunned = 50ms;   // and then left alone for this.

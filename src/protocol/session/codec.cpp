@@ -216,8 +216,8 @@ PoolTerms read(const wire::PoolTerms& in) {
           held_share(in.capacity())};
 }
 
-void TokenCodec::write(const Ask& ask, Link& link) {
-  Words& words = *link.batch(kWordBytes * (3 + 4 * ask.parts.size())).mutable_asks();
+void TokenCodec::write(const Ask& ask, Link& link, Instant due) {
+  Words& words = *link.batch(kWordBytes * (3 + 4 * ask.parts.size()), due).mutable_asks();
   std::uint32_t standing = 0;
   for (std::size_t i = 0; i < ask.parts.size(); ++i)
     standing |= ((ask.parts[i].is_reported ? 1U : 0U) | (ask.parts[i].has_slice ? 2U : 0U)) << 2 * i;

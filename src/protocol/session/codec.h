@@ -47,7 +47,7 @@ void write(CapId cap, const PoolTerms& terms, wire::PoolTerms& out);
 // One end's place in the numbering of a session's asks, answers and receipts.
 class TokenCodec {
  public:
-  static void write(const Ask& ask, Link& link);
+  static void write(const Ask& ask, Link& link, Instant due = kLongAgo);
   void write(const Receipt& receipt, std::uint32_t age_us, Link& link, Instant due = kLongAgo);
   void write(const Answer& answer, Link& link, Instant due);
 

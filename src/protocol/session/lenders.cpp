@@ -63,6 +63,7 @@ void Lenders::receive(Instant now, NodeId from, const wire::SliceMessage& messag
     return deliver(now);
   }
   remote.host_session = route.host_session();
+  remote.gap = std::min(std::max(micros(route.gap_us()), remote.link->round_trip() / tuning::kFramesPerRoundTrip), tuning::kLongestHold);
   if (direct && route.heard_directly()) remote.relayed = false;
   remote.link->receive(now, message.frame(), [&](const wire::SliceBatch& batch, bool) {
     for (const wire::SliceAdvice& entry : batch.advice()) {
@@ -77,7 +78,7 @@ void Lenders::receive(Instant now, NodeId from, const wire::SliceMessage& messag
       take(now, host, answer);
     });
   });
-  policer_.set_hosts_answer_time(remote.link->slow_round_trip() + tuning::kHostedAskGap);
+  policer_.set_hosts_answer_time(remote.link->slow_round_trip() + std::max(remote.gap, tuning::kHostedAskGap));
   timers_.wake(host, remote, remote.link->next_deadline());
   deliver(now);
 }
@@ -116,12 +117,12 @@ void Lenders::advance(Instant now, AskId id) {
     for (std::size_t i = 0; i < errand.ask.parts.size(); ++i) {
       if (has(leg.parts, i)) ask.parts.push_back(errand.ask.parts[i]);
     }
-    TokenCodec::write(ask, *to.link);
+    TokenCodec::write(ask, *to.link, to.next_frame);
     leg.state = Leg::State::kAsked;
     leg.channel = to.channel;
     leg.id = ++to.last_ask;
     to.unanswered.emplace_hint(to.unanswered.end(), leg.id, id);
-    if (leg.lender != kAtOwner) timers_.wake(leg.lender, *hosts_[leg.lender], now);
+    if (leg.lender != kAtOwner) timers_.wake(leg.lender, *hosts_[leg.lender], std::max(now, to.link->next_departure()));
   }
 }
 
@@ -161,7 +162,7 @@ void Lenders::refuse(Instant now, AskId id, Answer answer) {
 void Lenders::hand_back(Instant now, const Leg& leg, bool used, std::uint32_t age_us, Duration owner_gap) {
   Lender& to = lender(leg.lender);
   if (leg.state != Leg::State::kGranted || to.link == nullptr || to.channel != leg.channel) return;
-  const Instant due = now + (leg.lender == kAtOwner ? owner_gap : tuning::kReceiptDelay);
+  const Instant due = std::max(to.next_frame, now + (leg.lender == kAtOwner ? owner_gap : tuning::kReceiptDelay));
   to.tokens.write(Receipt{leg.id, used}, age_us, *to.link, due);
   if (leg.lender != kAtOwner) timers_.wake(leg.lender, *hosts_[leg.lender], due);
 }
@@ -182,6 +183,7 @@ void Lenders::attend(Instant now, Host host) {
   }
   // A frame that needs repeating goes both ways.
   link.flush(now, [&](wire::SliceFrame& frame) {
+    if (!frame.batch().asks().empty()) remote.next_frame = now + remote.gap;
     remote.relayed |= frame.repeated();
     wire::SliceMessage& message = *outgoing_.mutable_slice();
     message.set_channel(remote.channel);

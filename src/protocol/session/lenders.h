@@ -56,12 +56,14 @@ class Lenders {
     std::uint64_t channel = 0;
     TokenCodec tokens;
     AskId last_ask = 0;
+    Instant next_frame = kLongAgo;
     std::map<AskId, AskId> unanswered;  // Their errands, or 0 for those that are off.
   };
   struct Remote : Lender {
     std::optional<Link> own_link;
     std::uint32_t host_session = 0;
     Duration round_trip{};  // For the next session.
+    Duration gap{};
     bool relayed = false;
     Instant shunned_until = kLongAgo;
     Instant wake_at = kNever;

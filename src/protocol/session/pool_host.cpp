@@ -152,6 +152,7 @@ void PoolHost::take_batch(Instant now, ServerIndex server, const wire::SliceBatc
   Asker& asker = *askers_[server];
   servers[server].reach = asker.link.is_failing() ? Reach::kShaky : Reach::kNear;
   servers[server].round_trip = asker.link.slow_round_trip();
+  if (!batch.asks().empty()) count(now, asker);
   const Instant used_by = now - micros(batch.receipts_age_us());
   asker.tokens.read_receipts(batch, [&](const Receipt& receipt) { tokens_.take(now, server, receipt, used_by); });
   asker.tokens.read_asks(batch, [&](AskId id, Ask ask) {
@@ -167,6 +168,15 @@ void PoolHost::take_batch(Instant now, ServerIndex server, const wire::SliceBatc
   });
 }
 
+// The span is short, so that only servers which ask often are counted together.
+void PoolHost::count(Instant now, Asker& asker) {
+  if (now > counting_since_ + std::max(tuning::kAcknowledgementDelay, 2 * gap_)) {
+    gap_ = tuning::kHostGapPerAsker * std::exchange(counted_, 0);
+    counting_since_ = now;
+  }
+  if (std::exchange(asker.counted_at, now) < counting_since_) ++counted_;
+}
+
 void PoolHost::attend(Instant now, ServerIndex server) {
   Asker& asker = *askers_[server];
   if (now > asker.link.overdue_at() + kLeaseLength) {
@@ -177,6 +187,7 @@ void PoolHost::attend(Instant now, ServerIndex server) {
   asker.link.flush(now, [&](wire::SliceFrame& frame) {
     wire::SliceMessage& message = address(server, asker.channel, servers[server].session);
     message.mutable_to_host()->set_heard_directly(asker.heard_directly > lately);
+    message.mutable_to_host()->set_gap_us(static_cast<std::uint32_t>(to_micros(gap_)));
     message.mutable_frame()->Swap(&frame);
     outbox_.send(server_id(server), outgoing_);
     if (asker.heard_by_relay > lately) outbox_.send(asker.relay, outgoing_);

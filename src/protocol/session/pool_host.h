@@ -52,6 +52,7 @@ class PoolHost final : private Askers {
     TokenCodec tokens;
     Instant heard_directly = kLongAgo;
     Instant heard_by_relay = kLongAgo;
+    Instant counted_at = kLongAgo;
     NodeId relay;
     Instant wake_at = kNever;
   };
@@ -61,6 +62,7 @@ class PoolHost final : private Askers {
   [[nodiscard]] HostedPool& open(Instant now, CapId cap);
   void schedule(HostedPool& pool) { reports_.wake(pool.cap(), pool, pool.next_news()); }
   void take_batch(Instant now, ServerIndex server, const wire::SliceBatch& batch, bool late);
+  void count(Instant now, Asker& asker);
   void attend(Instant now, ServerIndex server);
   wire::SliceMessage& address(ServerIndex server, std::uint64_t channel, std::uint32_t session);
   void send(Instant now, ServerIndex server, const Advice& advice) override;
@@ -81,6 +83,9 @@ class PoolHost final : private Askers {
 
   std::vector<std::unique_ptr<Asker>> askers_;  // By index.
   Timers<ServerIndex> timers_;
+  Instant counting_since_ = kLongAgo;
+  std::int64_t counted_ = 0;  // Servers that have asked since then.
+  Duration gap_{};
   TokenServer tokens_{*this};
   wire::Envelope outgoing_;  // Kept for its memory.
 };
