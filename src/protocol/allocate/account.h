@@ -118,6 +118,7 @@ class Account final : public Pool {
   PoolTerms host_terms_;
   Instant host_told_at_ = kLongAgo;
   Instant moved_at_ = kLongAgo;
+  Instant huge_seen_at_ = kLongAgo;
   Instant asked_often_at_ = kLongAgo;
 
   bool defaults_stand_ = true;

@@ -43,13 +43,16 @@ void Account::choose_host(Instant now) {
   if (is_busy || arrivals > fleet_.hosted_arrivals / 4) asked_often_at_ = now;
   // Only the owner's own pool can overdraw.
   const bool overdraws = mode_ == Mode::kLoose && recoverable_ > to_share(tuning::kFinestChange);
+  // A host's debt must end with its short lease, which is too soon for huge trains.
+  if (load_.huge_trains) huge_seen_at_ = now;
+  const bool needs_owner = overdraws || now < huge_seen_at_ + tuning::kHostedIdle;
   if (host_ != kAtOwner) {
     const ServerView& view = fleet_.servers[host_];
     // A host that is late once keeps its pool: the share could not follow before the short lease ends.
     const bool stays = !view.gone && !view.lapsed && view.reach != Reach::kFar && view.reach != Reach::kShaky;
-    if (overdraws || !stays || now > asked_often_at_ + tuning::kHostedIdle) move_pool(now, kAtOwner);
+    if (needs_owner || !stays || now > asked_often_at_ + tuning::kHostedIdle) move_pool(now, kAtOwner);
   }
-  if (host_ != kAtOwner || !is_busy || overdraws || fleet_.roster.empty()) return;
+  if (host_ != kAtOwner || !is_busy || needs_owner || fleet_.roster.empty()) return;
   const std::uint64_t hash = cap_ * 0x9e37'79b9'7f4a'7c15 >> 32U;
   const auto step = static_cast<std::size_t>(hash % 7 + 1);
   for (std::size_t i = 0; i < std::min<std::size_t>(fleet_.roster.size(), 16); ++i) {

@@ -38,6 +38,7 @@ void HostedPool::set_rate(Instant now, Rate rate) {
 }
 
 void HostedPool::follow_ladder(Instant now) {
+  is_leased_ = ladder_.state(now) == LeaseState::kLeased;
   allowance_.follow(now, ladder_);
   shaper_.follow(now, meter(), rate_);
 }
@@ -75,7 +76,7 @@ bool HostedPool::at_rest(Instant now) const {
 }
 
 void HostedPool::advise(Instant now, ServerIndex server) {
-  askers_.send(now, server, Advice{cap_, terms_.version, terms_.fairness, false, is_here_ ? self_ : kAtOwner});
+  askers_.send(now, server, Advice{cap_, terms_.version, terms_.fairness, false, is_here() ? self_ : kAtOwner});
 }
 
 }  // namespace tidegate

@@ -11,6 +11,7 @@ class HostedPool final : public Pool {
   // `ladder` is the one for pools, and outlives this.
   HostedPool(Instant now, CapId cap, Rate rate, Host self, Askers& askers, const Ladder& ladder)
       : Pool(cap, askers), self_(self), ladder_(ladder), allowance_(now, ladder, rate, 0, now) {
+    is_leased_ = ladder.state(now) == LeaseState::kLeased;
     rate_ = rate == kUnlimited ? Rate{} : rate;
   }
 
@@ -30,7 +31,7 @@ class HostedPool final : public Pool {
   [[nodiscard]] bool at_rest(Instant now) const;
 
   void advise(Instant now, ServerIndex server) override;
-  [[nodiscard]] bool is_here() const override { return is_here_; }
+  [[nodiscard]] bool is_here() const override { return is_here_ && is_leased_; }
   [[nodiscard]] const Meter& meter() const override { return allowance_.meter(); }
   [[nodiscard]] std::optional<Meter::Reservation> try_lend(Instant now, std::uint32_t bytes,
                                                            Instant until) override {
@@ -55,6 +56,7 @@ class HostedPool final : public Pool {
   const Ladder& ladder_;
   Allowance allowance_;
   bool is_here_ = false;
+  bool is_leased_ = false;  // Otherwise the owner may have moved it, and cannot say so.
   Instant here_since_ = kLongAgo;
   PoolLoad told_;
 };
