@@ -18,9 +18,8 @@ constexpr double kTracedChange = 0.002;
 const ServerNode* node_of(const ServerProcess& server, Instant now) {
   if (server.node() == nullptr) return nullptr;
   const LeaseState lease_state = server.node()->status(now).lease_state;
-  return lease_state == LeaseState::kStarting || lease_state == LeaseState::kStopped
-             ? nullptr
-             : server.node();
+  return lease_state == LeaseState::kStarting || lease_state == LeaseState::kStopped ? nullptr
+                                                                                     : server.node();
 }
 
 double fraction_of(const ServerNode* node, Instant now, CapId cap) {

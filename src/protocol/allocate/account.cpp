@@ -81,7 +81,8 @@ void Account::reclaim(Instant now, ServerIndex server, bool even_unlisted) {
 void Account::reclaim_excess(Instant now, ServerIndex server, Instant ended_by) {
   if (const std::optional<Grant> cut = ledger_.reclaim_excess(now, server, ended_by))
     fleet_.send(now, cap_, *cut);
-  if (const std::optional<Grant> cut = ledger_.reclaim_hosted(now, server, ended_by)) fleet_.send(now, cap_, *cut);
+  if (const std::optional<Grant> cut = ledger_.reclaim_hosted(now, server, ended_by))
+    fleet_.send(now, cap_, *cut);
   touch();
 }
 
@@ -134,8 +135,10 @@ Instant Account::next_plan(Instant now) const {
   if (ledger_.is_cutting_pool() || (wants_share_ && ledger_.free(now) > 0)) next = planned_at_;
   if (!terms_.fairness.full) next = std::min(next, loaded_since_ + tuning::kFullProof);
   if (host_ != kAtOwner || now < moved_at_ + tuning::kHostWarmUp)
-    return std::max(std::min(next, planned_at_ + (host_ == kAtOwner ? tuning::kHostWarmUp : kWindow)), planned_at_ + gap);
-  if (pooled_.rate() > tuning::kQuietLoad * bytes_per_second(kWholeCap, rate_) || terms_.version != kNoFairness)
+    return std::max(std::min(next, planned_at_ + (host_ == kAtOwner ? tuning::kHostWarmUp : kWindow)),
+                    planned_at_ + gap);
+  if (pooled_.rate() > tuning::kQuietLoad * bytes_per_second(kWholeCap, rate_) ||
+      terms_.version != kNoFairness)
     next = std::min({next, planned_at_ + tuning::kLongestPlanGap, pooled_.silent_at()});
   return std::max(next, planned_at_ + gap);
 }

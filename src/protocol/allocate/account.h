@@ -10,8 +10,7 @@ namespace tidegate {
 // ledger and the pool. It asks the planner what to do, and the ledger whether it may.
 class Account final : public Pool {
  public:
-  Account(CapId cap, FleetView& fleet)
-      : Pool(cap, fleet), fleet_(fleet), ledger_(fleet.terms) {}
+  Account(CapId cap, FleetView& fleet) : Pool(cap, fleet), fleet_(fleet), ledger_(fleet.terms) {}
 
   // ---- News. Each calls for a plan soon: see next_plan().
 
@@ -108,7 +107,7 @@ class Account final : public Pool {
   Share stranded_ = 0;           // On servers that are silent or gone.
   Share recoverable_ = 0;        // On the silent ones.
 
-  double handed_over_ = 0;         // The demand of flows that have just lost their slices.
+  double handed_over_ = 0;  // The demand of flows that have just lost their slices.
   Instant handed_over_until_ = kLongAgo;
   Share planned_pool_ = 0;
   FairnessVersion last_version_ = kNoFairness;

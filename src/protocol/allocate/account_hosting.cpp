@@ -6,7 +6,9 @@
 namespace tidegate {
 namespace {
 
-[[nodiscard]] bool can_host(const ServerView& server) { return server.reach == Reach::kNear && !server.lapsed; }
+[[nodiscard]] bool can_host(Instant now, const ServerView& server) {
+  return server.reach == Reach::kNear && !server.lapsed && now >= server.unfit_until;
+}
 
 [[nodiscard]] bool differ(double one, double other) {
   return std::abs(one - other) > tuning::kFairnessChange * std::max(one, other);
@@ -25,6 +27,7 @@ void Account::adopt(Instant now, ServerIndex host, const HostedHolding& holding)
 }
 
 void Account::report(Instant now, ServerIndex host, const PoolLoad& load) {
+  if (load.lapsed) fleet_.servers[host].unfit_until = now + tuning::kUnfitTime;
   if (host != host_) return fleet_.send(now, host, cap_, std::nullopt);
   const bool pressed = load_.pressed;
   load_ = load;
@@ -49,7 +52,8 @@ void Account::choose_host(Instant now) {
   if (host_ != kAtOwner) {
     const ServerView& view = fleet_.servers[host_];
     // A host that is late once keeps its pool: the share could not follow before the short lease ends.
-    const bool stays = !view.gone && !view.lapsed && view.reach != Reach::kFar && view.reach != Reach::kShaky;
+    const bool stays = !view.gone && !view.lapsed && now >= view.unfit_until && view.reach != Reach::kFar &&
+                       view.reach != Reach::kShaky;
     if (needs_owner || !stays || now > asked_often_at_ + tuning::kHostedIdle) move_pool(now, kAtOwner);
   }
   if (host_ != kAtOwner || !is_busy || needs_owner || fleet_.roster.empty()) return;
@@ -57,7 +61,7 @@ void Account::choose_host(Instant now) {
   const auto step = static_cast<std::size_t>(hash % 7 + 1);
   for (std::size_t i = 0; i < std::min<std::size_t>(fleet_.roster.size(), 16); ++i) {
     const ServerIndex server = fleet_.roster[(hash / 7 + i * step) % fleet_.roster.size()];
-    if (can_host(fleet_.servers[server])) return move_pool(now, server);
+    if (can_host(now, fleet_.servers[server])) return move_pool(now, server);
   }
 }
 
@@ -75,11 +79,12 @@ void Account::place_pool(Instant now, Share overdraft) {
       fleet_.send(now, cap_, *grant);
   };
   for (const Ledger::Entry& entry : std::vector(ledger_.hosts())) {
-    if (entry.server != host_ && fleet_.servers[entry.server].reach != Reach::kSilent) propose(entry.server, 0);
+    if (entry.server != host_ && fleet_.servers[entry.server].reach != Reach::kSilent)
+      propose(entry.server, 0);
   }
   ledger_.propose_pool(now, host_ == kAtOwner ? planned_pool_ : 0, overdraft, mode_);
   wants_share_ = host_ == kAtOwner && ledger_.pool_share() < planned_pool_;
-  if (host_ == kAtOwner || !can_host(fleet_.servers[host_])) return;
+  if (host_ == kAtOwner || !can_host(now, fleet_.servers[host_])) return;
   propose(host_, planned_pool_);
   const Ledger::Entry entry = ledger_.hosted(host_);
   wants_share_ = entry.granted < planned_pool_ && entry.charged == entry.granted;

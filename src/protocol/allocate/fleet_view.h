@@ -17,9 +17,10 @@ struct ServerView {
   bool gone = false;    // Proved to have no lease, or stopped.
   bool lapsed = false;  // Proved to have no short lease. Its slices stay as they are, and it may have tokens.
   Instant lease_ended_by = kLongAgo;
-  std::uint32_t session = 0;    // Never reused by this owner.
-  Duration round_trip{};        // Nearly every one is shorter.
-  Duration sound_round_trip{};  // The usual one, or 0 while the path loses frames.
+  Instant unfit_until = kLongAgo;  // To host a pool.
+  std::uint32_t session = 0;       // Never reused by this owner.
+  Duration round_trip{};           // Nearly every one is shorter.
+  Duration sound_round_trip{};     // The usual one, or 0 while the path loses frames.
   absl::btree_set<CapId> claims;
 };
 

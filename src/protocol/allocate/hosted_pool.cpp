@@ -38,6 +38,7 @@ void HostedPool::set_rate(Instant now, Rate rate) {
 }
 
 void HostedPool::follow_ladder(Instant now) {
+  if (is_here()) has_lapsed_ = has_news_ = true;
   is_leased_ = ladder_.state(now) == LeaseState::kLeased;
   allowance_.follow(now, ladder_);
   shaper_.follow(now, meter(), rate_);
@@ -56,9 +57,11 @@ HostedHolding HostedPool::holding(Instant now) {
 
 std::optional<PoolLoad> HostedPool::news(Instant now) {
   has_news_ = false;
-  const PoolLoad load = measure(now);
-  if (!is_here_ || !(load.pressed || load.strained != told_.strained || load.huge_trains != told_.huge_trains ||
-                     differ(load.pooled, told_.pooled) || differ(load.asked, told_.asked)))
+  PoolLoad load = measure(now);
+  load.lapsed = std::exchange(has_lapsed_, false);
+  if (!is_here_ || !(load.pressed || load.lapsed || load.strained != told_.strained ||
+                     load.huge_trains != told_.huge_trains || differ(load.pooled, told_.pooled) ||
+                     differ(load.asked, told_.asked)))
     return std::nullopt;
   return told_ = load;
 }
@@ -76,7 +79,8 @@ bool HostedPool::at_rest(Instant now) const {
 }
 
 void HostedPool::advise(Instant now, ServerIndex server) {
-  askers_.send(now, server, Advice{cap_, terms_.version, terms_.fairness, false, is_here() ? self_ : kAtOwner});
+  askers_.send(now, server,
+               Advice{cap_, terms_.version, terms_.fairness, false, is_here() ? self_ : kAtOwner});
 }
 
 }  // namespace tidegate

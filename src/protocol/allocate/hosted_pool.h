@@ -57,6 +57,7 @@ class HostedPool final : public Pool {
   Allowance allowance_;
   bool is_here_ = false;
   bool is_leased_ = false;  // Otherwise the owner may have moved it, and cannot say so.
+  bool has_lapsed_ = false;
   Instant here_since_ = kLongAgo;
   PoolLoad told_;
 };

@@ -8,7 +8,8 @@ namespace tidegate {
 // fit. Whoever derives from it has the share, and the last word.
 class Pool {
  public:
-  Pool(CapId cap, Askers& askers) : cap_(cap), askers_(askers), pooled_(grain(askers)), asked_(grain(askers)) {}
+  Pool(CapId cap, Askers& askers)
+      : cap_(cap), askers_(askers), pooled_(grain(askers)), asked_(grain(askers)) {}
   virtual ~Pool() = default;
 
   [[nodiscard]] CapId cap() const { return cap_; }

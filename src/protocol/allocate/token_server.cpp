@@ -122,8 +122,7 @@ Instant TokenServer::serve(Instant now, const Pools& pools, const Waiter& waiter
 Instant TokenServer::try_lend(Instant now, const Pools& pools, const Waiter& waiter, std::size_t& slowest) {
   Instant turn = now;
   for (std::size_t i = 0; i < pools.size(); ++i) {
-    const Instant own =
-        pools[i]->shaper().turn(now, pools[i]->meter(), waiter.places[i], waiter.bytes);
+    const Instant own = pools[i]->shaper().turn(now, pools[i]->meter(), waiter.places[i], waiter.bytes);
     if (own > turn) std::tie(turn, slowest) = std::pair(own, i);
   }
   if (turn > now) return turn;
@@ -143,7 +142,7 @@ Instant TokenServer::try_lend(Instant now, const Pools& pools, const Waiter& wai
   }
   for (Pool* const pool : pools) pool->shaper().send(now, waiter.bytes);
   askers_.send(now, waiter.server,
-              Answer{.ask = waiter.key.second, .fit = waiter.fit, .until = loan.until, .debt = debt});
+               Answer{.ask = waiter.key.second, .fit = waiter.fit, .until = loan.until, .debt = debt});
   expiries_.push_back({loan.until + round_trip + tuning::kAcknowledgementDelay, waiter.key});
   loans_.emplace(waiter.key, std::move(loan));
   return now;

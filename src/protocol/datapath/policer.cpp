@@ -80,7 +80,8 @@ Decision Policer::offer(Instant now, QueueKey key, const Path& path, const Packe
         bytes_per_second(kWholeCap, gate.allowance.cap()) * to_seconds(tuning::kLongestHold) / 2;
     // Asks spare a stale figure from costing bandwidth, but a slice does that too, and a slow owner needs
     // relief.
-    const bool sparing = (gate.has_own_slice && gate.shaper.rate() > 0) || answer_time(path) > tuning::kOverdue;
+    const bool sparing =
+        (gate.has_own_slice && gate.shaper.rate() > 0) || answer_time(path) > tuning::kOverdue;
     const bool wanted = gate.slice_is_all ? precedence.priority == Priority::kLight
                                           : !meets_full(path) || excess < (sparing ? tuning::kSparingTimesFair
                                                                                    : tuning::kAskedTimesFair);

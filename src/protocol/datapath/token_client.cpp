@@ -45,7 +45,8 @@ void TokenClient::want(Queue& queue) {
   if (!std::exchange(queue.ask_due, true)) due_.push_back(queue.key);
 }
 
-void TokenClient::ask(Instant now, Duration gap, Ring<QueueKey>& due, bool owner_too, absl::FunctionRef<void(const Ask&)> send) {
+void TokenClient::ask(Instant now, Duration gap, Ring<QueueKey>& due, bool owner_too,
+                      absl::FunctionRef<void(const Ask&)> send) {
   Queue* const queue = queues_.find(due.front());
   due.pop_front();
   if (queue == nullptr || !std::exchange(queue->ask_due, false)) return;

@@ -82,7 +82,8 @@ class TokenClient {
   void take_receipts(absl::FunctionRef<void(const Receipt&)> send);
 
  private:
-  void ask(Instant now, Duration gap, Ring<QueueKey>& due, bool owner_too, absl::FunctionRef<void(const Ask&)> send);
+  void ask(Instant now, Duration gap, Ring<QueueKey>& due, bool owner_too,
+           absl::FunctionRef<void(const Ask&)> send);
   [[nodiscard]] OpenAsk* find(AskId id);
   [[nodiscard]] absl::InlinedVector<Ticket, 2> waiting_for(AskId id);
   void close_if_done(AskId id);

@@ -41,7 +41,8 @@ class Allowance {
     return !is_lent() && meter_.at_rest(now) && owed_until_ + kWindow < now;
   }
 
-  // ---- Lending the share as tokens, which other servers use by `until`. Such a share is never lent to workers.
+  // ---- Lending the share as tokens, which other servers use by `until`. Such a share is never lent to
+  // workers.
 
   [[nodiscard]] std::optional<Meter::Reservation> try_lend_token(Instant now, const Ladder& ladder,
                                                                  std::uint32_t bytes, Instant until);

@@ -209,8 +209,9 @@ Instant Ledger::next_change(Instant now) const {
 }
 
 bool Ledger::at_rest(Instant now) const {
-  return entries_.empty() && hosts_.empty() && pool_.at_rest(now) && now > overdraft_until_ + kOverdraftPause &&
-         now > known_since() + kWindow && (releases_.empty() || releases_.back().free_from + kWindow < now);
+  return entries_.empty() && hosts_.empty() && pool_.at_rest(now) &&
+         now > overdraft_until_ + kOverdraftPause && now > known_since() + kWindow &&
+         (releases_.empty() || releases_.back().free_from + kWindow < now);
 }
 
 const Ledger::Entry* Ledger::find(ServerIndex server) const {

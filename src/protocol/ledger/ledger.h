@@ -46,7 +46,12 @@ class Grant {
  private:
   friend class Ledger;
   Grant(ServerIndex server, Share slice, Instant since, bool is_cut, bool is_default, bool is_pool = false)
-      : server(server), slice(slice), since(since), is_cut(is_cut), is_default(is_default), is_pool(is_pool) {}
+      : server(server),
+        slice(slice),
+        since(since),
+        is_cut(is_cut),
+        is_default(is_default),
+        is_pool(is_pool) {}
 };
 
 // The owner's books for one cap. A server that is not listed holds the default slice. The pool is a holder
@@ -170,7 +175,7 @@ class Ledger {
   const LedgerTerms& terms_;
   std::int64_t charged_;                      // To servers, listed or not, and to the pool.
   std::vector<Entry> entries_;                // Sorted by server.
-  std::vector<Entry> hosts_;  // Those that are charged for a pool.
+  std::vector<Entry> hosts_;                  // Those that are charged for a pool.
   absl::InlinedVector<Release, 1> releases_;  // Of the last window and the future, earliest first.
 
   Meter pool_;  // Of `pool_share_` and `overdraft_`.

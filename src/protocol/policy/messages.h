@@ -44,6 +44,7 @@ struct PoolLoad {
   bool huge_trains = false;
   bool strained = false;  // Packets wait, or have lately been refused.
   bool pressed = false;   // They have waited although the cap has room.
+  bool lapsed = false;    // Its host has been without the share for a while.
 };
 
 // What the plan tells a pool, besides its share.
@@ -99,7 +100,7 @@ struct Answer {
   Fit fit = Fit::kNoRoom;
   std::uint8_t refuser = 0;  // Which of the ask's parts had no room.
   Instant until = kLongAgo;  // Of a token.
-  Duration debt{};  // The pools have paid for it this long after its use, which a new owner must know.
+  Duration debt{};         // The pools have paid for it this long after its use, which a new owner must know.
   bool ask_again = false;  // With kNoRoom: the pool is elsewhere.
 };
 

@@ -135,13 +135,15 @@ inline constexpr Duration kLongSilence = 120ms;       // ...for this long.
 
 inline constexpr double kHostedArrivals = 100;  // A second. A pool that is asked so often moves to a server.
 inline constexpr Duration kHostedIdle = 2s;     // It returns after this long with under a quarter of them.
+inline constexpr Duration kUnfitTime = 10s;     // A host whose share has lapsed gets no pool for this long.
 inline constexpr Duration kHostWarmUp = 60ms;   // A pool that has moved needs this long to measure its load.
 inline constexpr Duration kHostedAskGap = 1ms;  // Between a server's batches of asks to hosts.
 inline constexpr Duration kHostGapPerAsker = 100us;  // So a host gets at most 10,000 frames a second.
-inline constexpr Duration kReceiptDelay = 4ms;  // A receipt waits so long for an ask to the same host.
+inline constexpr Duration kReceiptDelay = 4ms;       // A receipt waits so long for an ask to the same host.
 inline constexpr Duration kHostPatience = 30ms;  // An overdue host is tried through a replica for this long,
 inline constexpr Duration kHostShunned = 50ms;   // and then left alone for this.
-inline constexpr Duration kRouteMemory = 100ms;  // A host answers along each route that it has heard so lately.
+inline constexpr Duration kRouteMemory =
+    100ms;  // A host answers along each route that it has heard so lately.
 
 // ---- The session
 

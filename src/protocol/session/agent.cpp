@@ -32,7 +32,8 @@ void Agent::set_lease_terms(Instant now, const LeaseTerms& terms) {
   if (session_ && terms.short_lease != terms_.short_lease)
     session_->link.batch(kEntryBytes).set_short_lease(terms.short_lease);
   terms_ = terms;
-  lenders_.set_relay(terms.ballot == 0 ? std::nullopt : std::optional(terms.via.value_or(owner_of(terms.ballot))));
+  lenders_.set_relay(terms.ballot == 0 ? std::nullopt
+                                       : std::optional(terms.via.value_or(owner_of(terms.ballot))));
   update_ladder(now);
 }
 
@@ -253,7 +254,9 @@ void Agent::add_news(Instant now) {
   policer_.set_answer_time(link.slow_round_trip() + gap);
 }
 
-Instant Agent::hosts_due() const { return policer_.tokens().may_have_asks_for_hosts() ? next_host_asks_ : kNever; }
+Instant Agent::hosts_due() const {
+  return policer_.tokens().may_have_asks_for_hosts() ? next_host_asks_ : kNever;
+}
 
 // These need no owner.
 void Agent::ask_hosts(Instant now) {

@@ -28,7 +28,12 @@ class Agent {
  public:
   // A server that `never_holds` a packet has no use for tokens.
   Agent(NodeId self, Policer& policer, Outbox& outbox, bool never_holds = false, std::uint64_t seed = 0)
-      : self_(self), never_holds_(never_holds), policer_(policer), outbox_(outbox), lenders_(self, seed, policer, outbox), host_(self, seed, policer.gates(), outbox) {}
+      : self_(self),
+        never_holds_(never_holds),
+        policer_(policer),
+        outbox_(outbox),
+        lenders_(self, seed, policer, outbox),
+        host_(self, seed, policer.gates(), outbox) {}
 
   void set_region(Instant now, const Region& region);
   void set_lease_terms(Instant now, const LeaseTerms& terms);

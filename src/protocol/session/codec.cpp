@@ -1,6 +1,7 @@
 // Asks, answers and receipts are lists of small numbers, with the lowest bits first here:
 //
-//   ask      priority:2 markable:1 in_train:1 parts-1:2 has_age:1 (is_reported:1 has_slice:1)x4, bytes, [age in ms], and for each part:
+//   ask      priority:2 markable:1 in_train:1 parts-1:2 has_age:1 (is_reported:1 has_slice:1)x4, bytes, [age
+//   in ms], and for each part:
 //            has_demand:1 has_fairness:1 cap, [demand], [fairness version, member key]
 //   answer   fit:2 step, and then the refusing part, or the milliseconds of debt
 //   receipt  used:1 step
@@ -155,7 +156,7 @@ Advice read(const wire::SliceAdvice& in) {
   Advice advice{.cap = in.cap(),
                 .version = static_cast<FairnessVersion>(in.version()),
                 .slice_is_all = in.slice_is_all(),
- .host = in.has_host() && in.host() < kMaxNodeIndex ? static_cast<Host>(in.host()) : kAtOwner};
+                .host = in.has_host() && in.host() < kMaxNodeIndex ? static_cast<Host>(in.host()) : kAtOwner};
   if (advice.version != kNoFairness)
     advice.fairness = {read(in.chances()), within(in.others(), 0, 1), in.full(), in.huge_trains()};
   return advice;
@@ -169,6 +170,7 @@ void write(CapId cap, const PoolLoad& load, wire::PoolReport& out) {
   out.set_huge_trains(load.huge_trains);
   out.set_strained(load.strained);
   out.set_pressed(load.pressed);
+  out.set_lapsed(load.lapsed);
 }
 
 void write(Instant now, const HostedHolding& holding, wire::PoolReport& out) {
@@ -195,7 +197,8 @@ PoolLoad read(const wire::PoolReport& in) {
                 .round_trip = std::min(micros(in.round_trip_us()), kLongestSpan),
                 .huge_trains = in.huge_trains(),
                 .strained = in.strained(),
-                .pressed = in.pressed()};
+                .pressed = in.pressed(),
+                .lapsed = in.lapsed()};
   load.asked.train = std::max<double>(1, in.train());
   return load;
 }
@@ -221,8 +224,8 @@ void TokenCodec::write(const Ask& ask, Link& link, Instant due) {
   std::uint32_t standing = 0;
   for (std::size_t i = 0; i < ask.parts.size(); ++i)
     standing |= ((ask.parts[i].is_reported ? 1U : 0U) | (ask.parts[i].has_slice ? 2U : 0U)) << 2 * i;
-  words.Add(standing << kStandingShift | static_cast<std::uint32_t>(ask.precedence.priority) | (ask.precedence.markable ? 4U : 0U) |
-            (ask.in_train ? 8U : 0U) | (ask.age > 0s ? 64U : 0U) |
+  words.Add(standing << kStandingShift | static_cast<std::uint32_t>(ask.precedence.priority) |
+            (ask.precedence.markable ? 4U : 0U) | (ask.in_train ? 8U : 0U) | (ask.age > 0s ? 64U : 0U) |
             static_cast<std::uint32_t>(ask.parts.size() - 1) << 4U);
   words.Add(ask.bytes);
   if (ask.age > 0s) words.Add(static_cast<std::uint32_t>(ask.age / 1ms));

@@ -28,7 +28,8 @@ void Lenders::ask(Instant now, const Ask& ask) {
     if (host == kAtOwner) continue;
     Ask::Part& part = errand.ask.parts[i];
     part.has_slice = gate.allowance.slice() > 0;
-    part.is_reported = (gate.has_own_slice && part.has_slice) || gate.told.arrivals() >= tuning::kDenseArrivals;
+    part.is_reported =
+        (gate.has_own_slice && part.has_slice) || gate.told.arrivals() >= tuning::kDenseArrivals;
   }
   advance(now, last_errand_);
 }
@@ -52,18 +53,22 @@ void Lenders::take_from_owner(Instant now, const wire::SliceBatch& batch) {
 void Lenders::receive(Instant now, NodeId from, const wire::SliceMessage& message) {
   const wire::HostRoute& route = message.to_host();
   const bool direct = from.role == Role::kServer;
-  if (message.server() != self_.index || route.host() >= hosts_.size() || (direct && from.index != route.host()))
+  if (message.server() != self_.index || route.host() >= hosts_.size() ||
+      (direct && from.index != route.host()))
     return;
   const auto host = static_cast<Host>(route.host());
   if (!hosts_[host] || hosts_[host]->link == nullptr || hosts_[host]->channel != message.channel()) return;
   Remote& remote = *hosts_[host];
   // Answers of two of the host's sessions must never mix: they are numbered by the steps between them.
-  if (route.host_session() == 0 || (remote.host_session != 0 && remote.host_session != route.host_session())) {
+  if (route.host_session() == 0 ||
+      (remote.host_session != 0 && remote.host_session != route.host_session())) {
     give_up(now, host);
     return deliver(now);
   }
   remote.host_session = route.host_session();
-  remote.gap = std::min(std::max(micros(route.gap_us()), remote.link->round_trip() / tuning::kFramesPerRoundTrip), tuning::kLongestHold);
+  remote.gap =
+      std::min(std::max(micros(route.gap_us()), remote.link->round_trip() / tuning::kFramesPerRoundTrip),
+               tuning::kLongestHold);
   if (direct && route.heard_directly()) remote.relayed = false;
   remote.link->receive(now, message.frame(), [&](const wire::SliceBatch& batch, bool) {
     for (const wire::SliceAdvice& entry : batch.advice()) {
@@ -78,7 +83,8 @@ void Lenders::receive(Instant now, NodeId from, const wire::SliceMessage& messag
       take(now, host, answer);
     });
   });
-  policer_.set_hosts_answer_time(remote.link->slow_round_trip() + std::max(remote.gap, tuning::kHostedAskGap));
+  policer_.set_hosts_answer_time(remote.link->slow_round_trip() +
+                                 std::max(remote.gap, tuning::kHostedAskGap));
   timers_.wake(host, remote, remote.link->next_deadline());
   deliver(now);
 }
@@ -107,7 +113,8 @@ void Lenders::advance(Instant now, AskId id) {
   const auto any = [&](const auto& is) { return std::ranges::any_of(errand.legs, is); };
   if (!any([](const Leg& leg) { return leg.state != Leg::State::kGranted; }))
     return answers_.push_back(errand.answer);
-  const bool awaits_full = any([](const Leg& leg) { return leg.is_full && leg.state != Leg::State::kGranted; });
+  const bool awaits_full =
+      any([](const Leg& leg) { return leg.is_full && leg.state != Leg::State::kGranted; });
   for (Leg& leg : errand.legs) {
     if (leg.state != Leg::State::kUnsent || (awaits_full && !leg.is_full)) continue;
     Lender& to = lender(leg.lender);
@@ -122,7 +129,8 @@ void Lenders::advance(Instant now, AskId id) {
     leg.channel = to.channel;
     leg.id = ++to.last_ask;
     to.unanswered.emplace_hint(to.unanswered.end(), leg.id, id);
-    if (leg.lender != kAtOwner) timers_.wake(leg.lender, *hosts_[leg.lender], std::max(now, to.link->next_departure()));
+    if (leg.lender != kAtOwner)
+      timers_.wake(leg.lender, *hosts_[leg.lender], std::max(now, to.link->next_departure()));
   }
 }
 
@@ -162,7 +170,8 @@ void Lenders::refuse(Instant now, AskId id, Answer answer) {
 void Lenders::hand_back(Instant now, const Leg& leg, bool used, std::uint32_t age_us, Duration owner_gap) {
   Lender& to = lender(leg.lender);
   if (leg.state != Leg::State::kGranted || to.link == nullptr || to.channel != leg.channel) return;
-  const Instant due = std::max(to.next_frame, now + (leg.lender == kAtOwner ? owner_gap : tuning::kReceiptDelay));
+  const Instant due =
+      std::max(to.next_frame, now + (leg.lender == kAtOwner ? owner_gap : tuning::kReceiptDelay));
   to.tokens.write(Receipt{leg.id, used}, age_us, *to.link, due);
   if (leg.lender != kAtOwner) timers_.wake(leg.lender, *hosts_[leg.lender], due);
 }
@@ -191,7 +200,8 @@ void Lenders::attend(Instant now, Host host) {
     wire::HostRoute& route = *message.mutable_to_host();
     route.set_host(host);
     route.set_host_session(remote.host_session);
-    route.set_round_trip_us(remote.host_session == 0 ? static_cast<std::uint32_t>(to_micros(link.round_trip())) : 0);
+    route.set_round_trip_us(
+        remote.host_session == 0 ? static_cast<std::uint32_t>(to_micros(link.round_trip())) : 0);
     message.mutable_frame()->Swap(&frame);
     outbox_.send(server_id(host), outgoing_);
     if (remote.relayed && relay_) outbox_.send(*relay_, outgoing_);

@@ -13,9 +13,9 @@
 
 namespace tidegate {
 
-// Takes a server's asks to wherever their pools are: the owner, or hosts. An ask for pools in several places is
-// split into legs, and is granted once all of them are. Full pools are asked first, as the others' tokens would
-// run out while those queue. A leg that is of no use is handed back.
+// Takes a server's asks to wherever their pools are: the owner, or hosts. An ask for pools in several places
+// is split into legs, and is granted once all of them are. Full pools are asked first, as the others' tokens
+// would run out while those queue. A leg that is of no use is handed back.
 class Lenders {
  public:
   Lenders(NodeId self, std::uint64_t seed, Policer& policer, Outbox& outbox)

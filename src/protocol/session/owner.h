@@ -50,7 +50,7 @@ class Owner final : private FleetView {
     std::optional<Link> link;
     TokenCodec tokens;
     std::vector<Holding> greeting;
-    std::vector<HostedHolding> hosted;  // Likewise.
+    std::vector<HostedHolding> hosted;   // Likewise.
     bool has_greeted = false;            // In any session.
     Instant void_through = kLongAgo;     // Sessions offered by then belong to a lease that is over.
     Instant short_lease_heard = kNever;  // When it last named one.

@@ -108,8 +108,9 @@ void PoolHost::receive(Instant now, NodeId from, const wire::SliceMessage& messa
   }
   (direct ? asker->heard_directly : asker->heard_by_relay) = now;
   if (!direct) asker->relay = from;
-  asker->link.receive(now, message.frame(),
-                      [&](const wire::SliceBatch& batch, bool late) { take_batch(now, server, batch, late); });
+  asker->link.receive(now, message.frame(), [&](const wire::SliceBatch& batch, bool late) {
+    take_batch(now, server, batch, late);
+  });
   timers_.wake(server, *asker, asker->link.next_deadline());
 }
 
@@ -123,14 +124,19 @@ void PoolHost::tick(Instant now) {
 
 double PoolHost::usable_fraction(Instant now, CapId cap) const {
   const HostedPool* const pool = find(cap);
-  return pool == nullptr || ladder_.state(now) != LeaseState::kLeased ? 0 : to_fraction(pool->allowance().slice());
+  return pool == nullptr || ladder_.state(now) != LeaseState::kLeased
+             ? 0
+             : to_fraction(pool->allowance().slice());
 }
 
 void PoolHost::keep_up(Instant now) {
   const LeaseState state = ladder_.state(now);
   if (std::exchange(state_, state) == state) return;
   state_since_ = now;
-  for (const auto& [cap, pool] : pools_) pool->follow_ladder(now);
+  for (const auto& [cap, pool] : pools_) {
+    pool->follow_ladder(now);
+    schedule(*pool);
+  }
   tokens_.close_all(now);
 }
 
@@ -154,7 +160,8 @@ void PoolHost::take_batch(Instant now, ServerIndex server, const wire::SliceBatc
   servers[server].round_trip = asker.link.slow_round_trip();
   if (!batch.asks().empty()) count(now, asker);
   const Instant used_by = now - micros(batch.receipts_age_us());
-  asker.tokens.read_receipts(batch, [&](const Receipt& receipt) { tokens_.take(now, server, receipt, used_by); });
+  asker.tokens.read_receipts(batch,
+                             [&](const Receipt& receipt) { tokens_.take(now, server, receipt, used_by); });
   asker.tokens.read_asks(batch, [&](AskId id, Ask ask) {
     if (ask.bytes == 0 || !std::ranges::all_of(ask.parts, is_cap, &Ask::Part::cap))
       return send(now, server, Answer{.ask = id});

@@ -11,8 +11,8 @@
 
 namespace tidegate {
 
-// The pools that the owner has put on this server, and its sessions with the servers that ask them. It goes on
-// lending without an owner, for as long as the short lease lasts.
+// The pools that the owner has put on this server, and its sessions with the servers that ask them. It goes
+// on lending without an owner, for as long as the short lease lasts.
 class PoolHost final : private Askers {
  public:
   PoolHost(NodeId self, std::uint64_t seed, const GateTable& gates, Outbox& outbox)
