@@ -31,13 +31,15 @@ class AccountStory : public testing::Test, public FleetView {
     frame_gap = 1ms;
     for (ServerIndex server = 0; server < kServers; ++server) {
       roster.push_back(server);
-      servers.push_back({.reach = Reach::kNear, .session = server + 1U, .round_trip = 1ms});
+      servers.push_back(
+          {.reach = Reach::kNear, .unfit_until = kNever, .session = server + 1U, .round_trip = 1ms});
     }
   }
 
   void send(Instant, CapId cap, const Grant& grant) override {
     if (grant.is_cut) cuts.emplace_back(cap, grant.server);
   }
+  void send(Instant, ServerIndex, CapId, const std::optional<PoolTerms>&) override { FAIL() << "no host"; }
   void send(Instant, ServerIndex, const Advice& advice) override { last_advice = advice; }
   void send(Instant, ServerIndex server, const Answer& answer) override {
     EXPECT_TRUE(answers.emplace(answer.ask, answer).second) << "an ask has one answer";
@@ -55,7 +57,7 @@ class AccountStory : public testing::Test, public FleetView {
           tokens.take(now, server, {id, true}, now);
       }
       accounts.tick(now);
-      tokens.tick(now, [&](Account& account) { accounts.schedule(now, account); });
+      tokens.tick(now, [&](Pool& pool) { accounts.schedule(now, accounts.open(pool.cap())); });
     }
   }
 
@@ -64,11 +66,12 @@ class AccountStory : public testing::Test, public FleetView {
     TokenServer::Pools pools;
     for (const CapId cap : caps) {
       ask.parts.push_back({cap, bytes});
-      pools.push_back(&accounts.open(cap));
-      if (!pools.back()->has_plan()) accounts.plan_now(now, *pools.back());
+      Account& account = accounts.open(cap);
+      if (!account.has_plan()) accounts.plan_now(now, account);
+      pools.push_back(&account);
     }
     tokens.ask(now, server, ++last_ask, ask, pools);
-    for (Account* const pool : pools) accounts.schedule(now, *pool);
+    for (const CapId cap : caps) accounts.schedule(now, accounts.open(cap));
     return last_ask;
   }
 
