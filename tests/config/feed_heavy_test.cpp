@@ -1,5 +1,4 @@
 #include "config/feed.h"
-#include "config/table_room.h"
 
 // How large changes and imports reach servers without holding up a loop.
 namespace tidegate::test {
@@ -57,9 +56,10 @@ TEST_F(Feed, ServersMakeRoomBetweenOtherChangesAndSayWhenTheyHave) {
   };
   commit(prefixes("first", 1));
   run(100ms);
-  EXPECT_FALSE(room_command(batch({put("acme", "10.0.0.1")})));
+  wire::Command announcement = prefixes("second", 2);
+  announcement.set_announce(true);
   const FeedClient& client = servers[0].client;
-  const ConfigVersion announced = commit(room_command(prefixes("second", 2)).value()).version();
+  const ConfigVersion announced = commit(announcement).version();
   const ConfigVersion other = commit(batch({put("acme", "10.0.0.1")})).version();
   for (int i = 0; i < 50 && client.version() < other; ++i) run(1ms);
   EXPECT_EQ(client.version(), other);

@@ -71,6 +71,33 @@ TEST(HeavyChanges, OfTwoThatFollowTheSameOneTheSecondIsSentBackWithItsKeyUnspent
   }
 }
 
+TEST(HeavyChanges, AreAnnouncedIfTheyGrowTheTableByWhateverMeans) {
+  const auto machine = created_machine();
+  ASSERT_EQ(machine->execute(batch({put("wide", "2001:db8::/32"), put("other", "10.0.0.1")})).code(), 0);
+  const auto is_announced = [&](const wire::GroupChange& change) {
+    wire::Command command = batch({change}, std::to_string(machine->version()));
+    command.set_announce(true);
+    const std::size_t members = machine->member_count();
+    if (!machine->execute(command).announced()) return false;
+    EXPECT_EQ(machine->member_count(), members);
+    command.set_announce(false);
+    const wire::CommandResult result = machine->execute(command);
+    EXPECT_TRUE(result.code() == 0 && !result.replayed());
+    return true;
+  };
+  std::string holes;
+  std::string moved;
+  for (int i = 0; i < 1'000; ++i) {
+    holes += fmt::format("2001:db8:{:x}::1 ", 2 * i);
+    moved += fmt::format("2001:db8:{:x}::1 ", 2 * i + 1);
+  }
+  EXPECT_TRUE(is_announced(put_scattered("large", 40'000, 1)));
+  EXPECT_FALSE(is_announced(put_scattered("large", 40'000, 2)));
+  EXPECT_TRUE(is_announced(patch("wide", {.remove = holes})));
+  EXPECT_TRUE(is_announced(patch("other", {.move = moved})));
+  EXPECT_FALSE(is_announced(put_many("new", 20'000, kFirst)));
+}
+
 class Lane : public testing::Test {
  protected:
   void enter() {

@@ -47,6 +47,7 @@ std::uint64_t fingerprint(wire::Command command) {
   command.clear_unix_ms();
   command.clear_actor();
   command.clear_after_heavy_version();
+  command.clear_announce();
   if (command.has_stage()) command.mutable_stage()->clear_stage();
   if (command.has_groups()) {
     for (wire::GroupChange& change : *command.mutable_groups()->mutable_changes()) change.clear_serial();
@@ -95,9 +96,6 @@ std::optional<Refusal> dispatch(const wire::Command& command, Plan plan, ConfigS
       return state.customers.change(std::move(plan), effects);
     case wire::Command::kStage:
       return state.customers.step(command.stage(), std::move(plan), effects);
-    case wire::Command::kRoom:
-      *effects.delta.mutable_room() = command.room();
-      return std::nullopt;
     case wire::Command::kFork:
       effects.version += kForkLeap;
       effects.notes.push_back(
@@ -148,6 +146,13 @@ void run(PlannedCommand& planned, ConfigState& state, Effects& effects) {
   if (const auto first = uses_key(command) ? state.history.find(command.idempotency_key()) : std::nullopt) {
     if (command.has_stage()) state.customers.discard_stage(command.stage().stage(), effects);
     effects.result = replay(planned, *first);
+    return;
+  }
+  if (command.announce() && planned.plan.room) {
+    *effects.delta.mutable_room() = *planned.plan.room;
+    effects.result = overtaken();
+    effects.result.set_announced(true);
+    effects.result.set_version(effects.version);
     return;
   }
   if (const auto refusal = dispatch(command, std::move(planned.plan), state, effects)) {
@@ -243,12 +248,14 @@ ConfigMachine::Application ConfigMachine::begin_joined(const std::shared_ptr<Pla
     if (!whole) return;  // The joiner is then refused as an unknown command.
     if (planned->command.has_after_heavy_version())
       whole->set_after_heavy_version(planned->command.after_heavy_version());
+    whole->set_announce(planned->command.announce());
     planned->command = *std::move(whole);
     plan_command(*state, *planned);
   };
   const auto finish = [this, planned, upload] {
-    state_->uploads.erase(upload);
-    return enact(*planned).SerializeAsString();
+    const wire::CommandResult result = enact(*planned);
+    if (!result.announced()) state_->uploads.erase(upload);
+    return result.SerializeAsString();
   };
   return {prepare, finish, kMemberCost * kLightWeight};
 }

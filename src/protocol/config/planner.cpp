@@ -7,6 +7,7 @@
 
 #include "config/draft.h"
 #include "config/members.h"
+#include "config/table_room.h"
 
 namespace tidegate {
 namespace {
@@ -145,6 +146,7 @@ std::optional<Refusal> Planner::change(const wire::GroupChanges& changes) {
     number(group);
   });
   if (auto refusal = amend(live_, std::move(revisions))) return refusal;
+  plan_.room = room_for(plan_.live.revisions);
   for (const Revision& revision : plan_.live.revisions) {
     plan_.notes.push_back({revision.either().name, summarize(revision)});
     const GroupPtr& before = revision.before;

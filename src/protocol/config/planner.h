@@ -30,6 +30,7 @@ struct Plan {
   std::optional<Refusal> refusal;
   Numbering numbering;  // It holds even after a refusal.
   Amendment live;
+  std::optional<wire::TableRoom> room;  // What `live` needs announced.
   Amendment staged;
   std::optional<Refusal> stage_conflict;  // Why a live change ends the stage.
   std::vector<Departure> departures;

@@ -4,7 +4,6 @@
 #include <numeric>
 
 #include "config/group.h"
-#include "config/members.h"
 
 namespace tidegate {
 namespace {
@@ -17,19 +16,20 @@ constexpr std::size_t kMostEntries = 8 * kMaxCommandMembers;
 
 }  // namespace
 
-std::optional<wire::Command> room_command(const wire::Command& command) {
-  TableRoom room;
-  for (const wire::GroupChange& change : command.groups().changes()) {
-    const auto lists = {&change.put().members(), &change.patch().add(), &change.patch().move()};
-    for (const std::string* list : lists) {
-      for (std::string_view packed = *list; const auto member = take_member(packed);) room.add(*member);
-    }
+std::optional<wire::TableRoom> room_for(std::span<const Revision> revisions) {
+  TableRoom added;
+  TableRoom removed;
+  for (const Revision& revision : revisions) {
+    for (const Prefix& member : revision.added) added.add(member);
+    for (const Prefix& member : revision.removed) removed.add(member);
   }
-  if (std::reduce(room.entries.begin(), room.entries.end()) <= kMostUnannounced) return std::nullopt;
-  wire::Command announcement;
-  for (const std::size_t entries : room.entries)
-    announcement.mutable_room()->add_entries(static_cast<std::uint32_t>(entries));
-  return announcement;
+  wire::TableRoom room;
+  for (std::size_t i = 0; i < added.entries.size(); ++i)
+    room.add_entries(
+        static_cast<std::uint32_t>(added.entries[i] - std::min(added.entries[i], removed.entries[i])));
+  if (std::reduce(room.entries().begin(), room.entries().end(), std::size_t{0}) <= kMostUnannounced)
+    return std::nullopt;
+  return room;
 }
 
 TableRoom to_room(const wire::TableRoom& message) {

@@ -1,17 +1,19 @@
 #pragma once
 
 #include <optional>
+#include <span>
 
+#include "config/revision.h"
 #include "packet/table_plan.h"
 #include "wire/config.pb.h"
 
-// A server's lease ends if one change takes it a second, and growing a large table takes longer. So the
-// largest changes are announced by a command of their own. Servers grow their tables between other changes,
-// and count that command as prepared once they have.
+// A server's lease ends if one change takes it a second, and growing a large table takes longer. So a change
+// that would add many entries is first only announced, and its sender repeats it. Servers grow their tables
+// between other changes, and count the announcement as prepared once they have.
 namespace tidegate {
 
-// The announcement that should go before `command`, if it needs one.
-[[nodiscard]] std::optional<wire::Command> room_command(const wire::Command& command);
+// By how much the revisions grow a server's table, if that should be announced.
+[[nodiscard]] std::optional<wire::TableRoom> room_for(std::span<const Revision> revisions);
 
 // Asks for no more than one change could need.
 [[nodiscard]] TableRoom to_room(const wire::TableRoom& message);

@@ -4,7 +4,6 @@
 
 #include <optional>
 
-#include "config/table_room.h"
 #include "config/uploads.h"
 
 namespace tidegate {
@@ -21,23 +20,20 @@ struct HeavyCalls::Call {
   wire::Command command;  // Or the joiner of its parts.
   Submitted done;
   bool changes_groups = command.has_groups();
-  std::optional<wire::Command> announcement;
   std::optional<ConfigVersion> announced_after;
   std::vector<std::string> parts;
   std::size_t parts_sent = 0;
   std::size_t parts_saved = 0;
 
-  absl::Status prepare(NodeId replica) {
+  absl::Status cut(NodeId replica) {
     if (const std::size_t size = command.ByteSizeLong(); size > kMaxUploadBytes) {
       command = {};
       return absl::InvalidArgumentError(
           fmt::format("the change takes {} bytes, and the limit is {}", size, kMaxUploadBytes));
     }
-    announcement = room_command(command);
-    if (!is_large(command)) return absl::OkStatus();
-    CutCommand cut = cut_command(command, replica);
-    parts = std::move(cut.parts);
-    command.Swap(&cut.joiner);
+    CutCommand pieces = cut_command(command, replica);
+    parts = std::move(pieces.parts);
+    command.Swap(&pieces.joiner);
     return absl::OkStatus();
   }
 };
@@ -48,8 +44,8 @@ bool HeavyCalls::takes(const wire::Command& command) const {
 
 void HeavyCalls::submit(Instant now, wire::Command command, Submitted done) {
   const auto call = std::make_shared<Call>(Call{std::move(command), std::move(done)});
-  if (!is_large(call->command) && call->prepare(self_).ok()) return enter(now, call);
-  disk_.offload_urgently([call, self = self_] { return call->prepare(self); },
+  if (!is_large(call->command)) return enter(now, call);
+  disk_.offload_urgently([call, self = self_] { return call->cut(self); },
                          [this, call](Instant then, const absl::Status& status) {
                            status.ok() ? enter(then, call) : call->done(then, status);
                          });
@@ -69,16 +65,11 @@ void HeavyCalls::tick(Instant now) {
 }
 
 void HeavyCalls::take_turn(Instant now) {
-  // Each heavy change may use up the room.
-  const ConfigVersion last = config_.last_heavy_version();
-  if (call_->announcement && std::exchange(call_->announced_after, last) != last) {
-    return save_(now, call_->announcement->SerializeAsString(), [this](Instant then, const auto& result) {
-      if (!result.ok()) return finish(then, result);
-      room_version_ = result->version();
-      lane_.go_back(then);
-    });
+  if (call_->changes_groups) {
+    const ConfigVersion last = config_.last_heavy_version();
+    call_->command.set_after_heavy_version(last);
+    call_->command.set_announce(call_->announced_after != last);  // Each heavy change may use up the room.
   }
-  if (call_->changes_groups) call_->command.set_after_heavy_version(last);
   if (call_->parts_saved == call_->parts.size()) return send_command(now);
   next_part_at_ = now;
 }
@@ -98,6 +89,10 @@ void HeavyCalls::send_part(Instant now) {
 void HeavyCalls::send_command(Instant now) {
   save_(now, call_->command.SerializeAsString(), [this](Instant then, auto result) {
     if (!result.ok() || !result->overtaken()) return finish(then, std::move(result));
+    if (result->announced()) {
+      room_version_ = result->version();
+      call_->announced_after = call_->command.after_heavy_version();
+    }
     if (result->lacks_parts()) call_->parts_sent = call_->parts_saved = 0;
     lane_.go_back(then);
   });

@@ -13,8 +13,8 @@
 
 namespace tidegate {
 
-// Takes the heavy changes that were submitted to one replica through its HeavyLane and into the log: first an
-// announcement if servers need room, then the parts of a large command, and then the command.
+// Takes the heavy changes that were submitted to one replica through its HeavyLane and into the log: first
+// the parts of a large command, then the command, and that once more if servers had to make room.
 class HeavyCalls {
  public:
   using Submitted = std::function<void(Instant now, absl::StatusOr<wire::CommandResult> result)>;
