@@ -43,6 +43,7 @@ void Processor::wake(std::uint32_t /*tag*/) {
 
 void Processor::run(Lane lane, const Work& work) {
   busy_ = true;
+  last_lane_ = lane;
   cost_ = code_time_.step;
   const bool measured = code_time_.slowdown > 0;
   const Duration start = measured ? thread_time() : 0ns;
@@ -59,10 +60,12 @@ void Processor::wake_for_next() {
 }
 
 std::optional<Processor::Lane> Processor::next_lane() const {
-  const auto& [urgent, timer, ordinary] = lanes_;
+  const auto& [urgent, timer, ordinary, packets] = lanes_;
+  if (!packets.empty() && last_lane_ != Lane::kPackets) return Lane::kPackets;
   if (!urgent.empty()) return Lane::kUrgent;
   if (!ordinary.empty() && (timer.empty() || world_.now() < turn_ends_)) return Lane::kOrdinary;
-  return timer.empty() ? std::nullopt : std::optional(Lane::kTimer);
+  if (!timer.empty()) return Lane::kTimer;
+  return packets.empty() ? std::nullopt : std::optional(Lane::kPackets);
 }
 
 }  // namespace tidegate::sim

@@ -12,10 +12,11 @@ namespace tidegate::sim {
 
 // A core on which a node's code takes time, so that it can be overloaded. A step has its effects at once, and
 // the next waits until its time has passed. The region starts up at no cost. As in the daemon, urgent work
-// goes first, and the timer gets a turn between runs of other messages.
+// goes first, and the timer gets a turn between runs of other messages, and other work gets one between
+// batches of packets.
 class Processor final : private Sleeper {
  public:
-  enum class Lane : std::uint8_t { kUrgent, kTimer, kOrdinary };
+  enum class Lane : std::uint8_t { kUrgent, kTimer, kOrdinary, kPackets };
   using Work = std::function<void()>;
 
   Processor(World& world, const CodeTime& code_time) : world_(world), code_time_(code_time) {}
@@ -39,8 +40,9 @@ class Processor final : private Sleeper {
 
   World& world_;
   CodeTime code_time_;
-  std::array<std::deque<Work>, 3> lanes_;
+  std::array<std::deque<Work>, 4> lanes_;
   bool busy_ = false;  // A step is under way, or a wake-up is set.
+  Lane last_lane_ = Lane::kUrgent;
   Duration cost_{};
   TrueTime free_at_ = -kForever;
   TrueTime turn_ends_ = -kForever;

@@ -55,7 +55,7 @@ void ServerProcess::offer(std::uint32_t record, const PacketHeader& header) {
 void ServerProcess::read_socket() {
   if (processor() == nullptr) return police(socket_records_.size());
   if (std::exchange(awaits_core_, true)) return;
-  processor()->add(Processor::Lane::kUrgent, [this] {
+  processor()->add(Processor::Lane::kPackets, [this] {
     awaits_core_ = false;
     const std::size_t count = std::min(kBatchPackets, socket_records_.size());
     processor()->count_packets(count);
