@@ -42,16 +42,25 @@ On real processes, with six servers on a busy machine and a change in flight, on
 | there is an owner | 2.08 s | 0.30 s |
 | there is a leader | 1.62 s | 1.16 s |
 
-## What still needs an election
+## When every replica has restarted
 
-A replica that has restarted too knows only what its disk says, so it must attest to its whole log. These are the times from a power cut of all three until slices may pass the even share,
-as the median and worst of 20 seeds, with the same disks:
+Such a replica knows only what its disk says, so at first it had to attest to its whole log, and a change in flight meant an election. Requiring the witnesses for every acknowledgement would remove that doubt,
+but nearly [triple a write's time](old-disks.md#the-price) on quick disks, where an election costs little. So a leader whose disk is slow marks the set of witnesses in the log as *required*, and takes the mark away when they are gone.
+No entry behind such a set is acknowledged unless the witnesses know of it.
 
-| starts again | servers' disks | no writes | clients writing |
+From a power cut of all three replicas, with clients writing, until slices may pass the even share; the median and worst of 20 seeds, with the same disks:
+
+| start again | servers' disks | without the mark | with it |
 | --- | --- | --- | --- |
-| all three | quick | 0.7 s (0.7) | 1.5 s (2.6) |
-| all three | slow | 0.7 s (0.7) | 1.9 s (2.6) |
-| two | quick | 1.0 s (1.0) | 2.0 s (2.5) |
-| two | slow | 1.5 s (1.5) | 1.9 s (3.5) |
+| all three | quick | 1.5 s (2.6) | 0.7 s (0.7) |
+| all three | slow | 1.9 s (2.6) | 0.7 s (0.7) |
+| two | quick | 2.0 s (2.5) | 1.4 s (1.5) |
+| two | slow | 1.9 s (3.5) | 1.9 s (1.9) |
 
-Servers keep their even shares meanwhile. A replica on an empty disk also waits for a leader, as it has no roster.
+The traces also showed a replica that had just voted setting a fence, which undid the election. It now waits while it syncs.
+
+## What still needs a disk
+
+- Two replicas that have both restarted must pass the gate by a fence: up to three writes in a row. Slower disks than these would take over 2 s.
+- A replica whose disk lacks the last change of the fleet, as an empty one does, waits for a leader.
+- Witnesses that have restarted cannot show an entry to be stable, so a power cut of the whole region during a write needs an election.

@@ -178,6 +178,19 @@ TEST_F(GateTest, AChangeIsAcknowledgedOnceEveryReplicaKnowsItToBeStableOrTheWitn
   }
 }
 
+TEST_F(GateTest, OnSlowDisksAChangeWaitsForTheWitnessesUntilTheyAreGone) {
+  World& world = begin();
+  world.options().disk_time = 200ms;
+  ASSERT_TRUE(writes(leader, 3));
+  world.options().disk_time = 1ms;
+  world.run_for(1s);
+  kill_servers(0, 5);
+  const World::Outcome outcome = world.submit(leader);
+  world.run_for(400ms);
+  EXPECT_FALSE(outcome->has_value());
+  EXPECT_TRUE(world.succeeds(outcome));
+}
+
 TEST_F(GateTest, ALoneReplicaAppliesWhatHalfOfTheWitnessesKnowOfAndNoLess) {
   for (const int knowing : {2, 3}) {
     World& world = begin();

@@ -33,21 +33,30 @@ TEST(ScriptedSlowDisks, CostNoLeaseEvenWhenTheLeaderDies) {
   }
 }
 
-// Clients write throughout, and each write takes 450 ms. Twice the cap is offered from 7 s to 8 s, of which
-// even shares would pass a quarter.
-Story with_slow_disks(std::uint64_t seed, std::uint16_t replicas) {
-  Story story(8s, seed, replicas);
+// Clients write throughout, and each write takes 450 ms. Twice the cap is offered for the last second, of
+// which even shares would pass a quarter.
+Story with_slow_disks(std::uint64_t seed, std::uint16_t replicas, Duration length = 8s) {
+  Story story(length, seed, replicas);
   story.plan.callers = 3;
   story.plan.time_between_calls = 100ms;
-  story.flood({0, 1}, 7s);
+  story.flood({0, 1}, length - 1s);
   story.script.fault(1s, "slow_disk", fmt::format("a0-{}{}", replicas - 1, seed % 2 == 0 ? "" : " s0-3"),
                      "delay_ms=450");
   return story;
 }
 
-TEST(ScriptedSlowDisks, TrafficIsAtItsFloorWithinTwoSecondsOfARestartThatCompletesTheMajority) {
+std::uint64_t slow_disk_seeds(std::uint64_t usual) {
   const char* const wanted = std::getenv("TIDEGATE_SLOW_DISK_SEEDS");  // NOLINT(concurrency-mt-unsafe)
-  for (std::uint64_t seed = 0; seed < (wanted == nullptr ? 60 : std::stoul(wanted)); ++seed) {
+  return wanted == nullptr ? usual : std::stoul(wanted);
+}
+
+void expect_floor(const Story& story) {
+  const audit::Totals totals = story.play().totals;
+  EXPECT_GT(static_cast<double>(totals.received) / static_cast<double>(totals.sent), 0.45);
+}
+
+TEST(ScriptedSlowDisks, TrafficIsAtItsFloorWithinTwoSecondsOfARestartThatCompletesTheMajority) {
+  for (std::uint64_t seed = 0; seed < slow_disk_seeds(60); ++seed) {
     SCOPED_TRACE(seed);
     const std::uint16_t replicas = seed % 5 == 0 ? 5 : 3;
     Story story = with_slow_disks(seed, replicas);
@@ -62,8 +71,17 @@ TEST(ScriptedSlowDisks, TrafficIsAtItsFloorWithinTwoSecondsOfARestartThatComplet
     for (std::uint16_t nth = 0; nth <= replicas / 2; ++nth)
       story.script.fault(nth == 0 ? last_kill - head_start : last_kill, "kill", name(nth));
     story.script.fault(6s, old_disk ? "rewind" : "start", returns);
-    const audit::Totals totals = story.play().totals;
-    EXPECT_GT(static_cast<double>(totals.received) / static_cast<double>(totals.sent), 0.45);
+    expect_floor(story);
+  }
+}
+
+TEST(ScriptedSlowDisks, TrafficIsAtItsFloorTwoSecondsAfterAPowerCutOfEveryReplica) {
+  for (std::uint64_t seed = 0; seed < slow_disk_seeds(24); ++seed) {
+    SCOPED_TRACE(seed);
+    Story story = with_slow_disks(seed, 3, 9s);
+    story.script.fault(4s + 1ms * story.script.random().below(1900), "kill", "a0-2");
+    story.script.fault(6s, "start", seed % 4 < 2 ? "a0-2" : "a0-1");
+    expect_floor(story);
   }
 }
 

@@ -179,6 +179,7 @@ void Leadership::advance_evident(Instant now) {
     if (contains(members_.voters(), replica) && !is_excused(now, replica))
       known_to_all = std::min(known_to_all, follower.stable);
   }
+  if (known_to_all > evident_) known_to_all = log_.acknowledgeable_without_witnesses(known_to_all);
   evident_ = std::max({evident_, known_to_all, std::min(log_.stable(), witnessed_)});
 }
 
@@ -192,7 +193,8 @@ Instant Leadership::witnesses_needed_at(Instant now) {
     awaited_commit_ = raft_.commit_index();
     awaited_since_ = now;
   }
-  return all_in_touch(now) ? awaited_since_ + kWaitForAllReplicas : awaited_since_;
+  const bool required = log_.acknowledgeable_without_witnesses(raft_.commit_index()) < raft_.commit_index();
+  return all_in_touch(now) && !required ? awaited_since_ + kWaitForAllReplicas : awaited_since_;
 }
 
 void Leadership::heartbeat(Instant now) {
@@ -257,7 +259,9 @@ void Leadership::reconfigure(Instant now, const Region& region) {
                                          log_.witnesses_entry(last).position().index()});
   if (std::min(log_.stable(), raft_.commit_index()) < must_be_stable || lacks_witnesses(now)) return;
 
-  if (const auto members = next_members(members_, region, healthy(now), link_.self())) {
+  // No log can be drained while it requires witnesses that are gone.
+  const bool drains = log_.acknowledgeable_without_witnesses(last) == last || panel_.has_quorum(now);
+  if (const auto members = next_members(members_, region, healthy(now), link_.self()); members && drains) {
     // So every committed entry is on a majority of the voters of both lists, as the gate assumes, and a voter
     // can find out that it is on its way out of the list before any change is saved without it.
     const auto has_all = [&](NodeIndex voter) { return stored_by(voter) == last; };

@@ -4,6 +4,7 @@
 #include <iterator>
 
 #include "base/check.h"
+#include "consensus/witness_quorum.h"
 
 namespace tidegate::consensus {
 namespace {
@@ -12,6 +13,10 @@ constexpr Duration kRetryAfter = 200ms;
 
 // The stable index rides on other writes. This long after the last of them, it gets one of its own.
 constexpr Duration kSaveStableAfter = 200ms;
+
+// An election and its first entry take several writes in a row, which then come to about a second.
+constexpr Duration kSlowWrite = 150ms;
+constexpr Duration kCountsAsSlowFor = 30s;
 
 }  // namespace
 
@@ -85,6 +90,11 @@ void Log::note_list_entry(Index index, const Entry& entry) {
   wire::ListEntry& list_entry = (entry.kind == EntryKind::kMembers ? members_ : witnesses_)[index];
   set_position(list_entry.mutable_position(), {entry.term, index});
   list_entry.set_data(*entry.data);
+}
+
+Index Log::acknowledgeable_without_witnesses(Index up_to) const {
+  const wire::ListEntry& entry = witnesses_entry(up_to);
+  return witness_set_of(entry).required() ? entry.position().index() : up_to;
 }
 
 wire::MemberList Log::members(Index up_to) const {
@@ -174,6 +184,7 @@ void Log::on_written(Instant now, const absl::Status& status, const HardState& s
   if (status.ok()) {
     on_disk_ = state;
     durable_ = written_;
+    if (now - kSlowWrite > waiting_since_) slow_until_ = now + kCountsAsSlowFor;
     waiting_since_ = kNever;
   } else {
     written_ = durable_;

@@ -49,6 +49,9 @@ class Log {
   [[nodiscard]] const wire::ListEntry& witnesses_entry(Index up_to) const {
     return newest(witnesses_, up_to);
   }
+
+  // The same index, or that of the set of witnesses before it if that set is required.
+  [[nodiscard]] Index acknowledgeable_without_witnesses(Index up_to) const;
   [[nodiscard]] wire::MemberList members(Index up_to) const;
 
   [[nodiscard]] wire::SnapshotHeader header_at(Index index) const;
@@ -70,6 +73,7 @@ class Log {
 
   // Since when a write has waited to succeed, or kNever.
   [[nodiscard]] Instant waiting_since() const { return waiting_since_; }
+  [[nodiscard]] bool is_disk_slow(Instant now) const { return now < slow_until_; }
   [[nodiscard]] const absl::Status& disk_status() const { return disk_status_; }
 
  private:
@@ -99,6 +103,7 @@ class Log {
   bool writing_ = false;
   Instant finished_at_ = kLongAgo;
   Instant waiting_since_ = kNever;
+  Instant slow_until_ = kLongAgo;
   absl::Status disk_status_;
 };
 

@@ -153,7 +153,9 @@ void RestartGate::ask() {
 
 void RestartGate::judge(Instant now) {
   if (voters_.empty()) return;
-  if (raft_.leader(now)) fence_after_ = now + kHeadStartUnderLeader;
+  // A replica that has joined syncs when it votes, and a fence would undo that election.
+  if (raft_.leader(now) || (min_log_ && fence_ == 0 && log_.awaiting_sync()))
+    fence_after_ = now + kHeadStartUnderLeader;
   try_replicas(now);
   if (!min_log_ || log_.last() < *min_log_) try_witnesses(now);
   if (min_log_ && log_.last() >= *min_log_) {

@@ -127,12 +127,14 @@ bool WitnessPanel::has_quorum(Instant now) const {
 std::optional<wire::WitnessSet> WitnessPanel::next_set(Instant now, const Region& region) const {
   const wire::WitnessSet newest = witness_set_of(log_.witnesses_entry(log_.last_index()));
   wire::WitnessSet next;
+  // A new leader has not heard from anybody yet, which is no reason to drop them.
+  const bool too_early = now < started_at_ + poll_every_ * kMissedPollsWhenDead;
+  // Replicas that have all restarted can then tell without an election what was acknowledged.
+  next.set_required(log_.is_disk_slow(now) && (has_quorum(now) || (too_early && newest.required())));
   if (newest.joint()) {
     *next.mutable_current() = newest.current();
     return next;
   }
-  // A new leader has not heard from anybody yet, which is no reason to drop them.
-  const bool too_early = now < started_at_ + poll_every_ * kMissedPollsWhenDead;
   std::vector<NodeIndex> alive;
   for (const RosterEntry& server : region.servers) {
     const NodeIndex index = server.id.index;
@@ -141,7 +143,10 @@ std::optional<wire::WitnessSet> WitnessPanel::next_set(Instant now, const Region
   // Spread over the roster, whose neighbours tend to share a rack.
   const std::size_t count = std::min(alive.size(), kMaxWitnesses);
   for (std::size_t i = 0; i < count; ++i) next.add_current(alive[i * alive.size() / count]);
-  if (count == 0 || std::ranges::equal(next.current(), newest.current())) return std::nullopt;
+  if (count == 0 || std::ranges::equal(next.current(), newest.current())) {
+    *next.mutable_current() = newest.current();
+    return next.required() == newest.required() ? std::nullopt : std::optional(next);
+  }
   next.set_joint(true);
   *next.mutable_previous() = newest.current();
   return next;

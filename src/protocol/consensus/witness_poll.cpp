@@ -57,8 +57,10 @@ Horizon WitnessPoll::horizon(Index applied, Term led, bool current) const {
   const bool follows_log = witnessed_.index <= applied || log_.holds(witnessed_);
   const Index witnessed = follows_log ? last_command(applied, witnessed_.index) : witnessed_.index;
   // Unless the witnesses know of an acknowledged change, every voter has been told that it is stable.
+  const Index told =
+      current ? log_.stable() : std::max(log_.stable(), log_.acknowledgeable_without_witnesses(held));
   return {answered_as_of(), std::max(last_command(applied, held), witnessed),
-          std::max(last_command(applied, current ? log_.stable() : held), witnessed)};
+          std::max(last_command(applied, told), witnessed)};
 }
 
 Index WitnessPoll::shown_stable() const {
