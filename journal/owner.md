@@ -55,10 +55,12 @@ Counting answers within 50 ms left an owner in place on a path that was only fai
 The last two rows are the price: the takeover itself cost 4 to 6% of a second, and came late enough to be scored. The discount rests on the least of four round trips, so that an owner's stalls do not
 count as distance, and on the server's nearest replica, so that a delay which all paths share changes nothing.
 
+A takeover for a small gain then cost storm 41001614 a fifth of a second, as the new owner waited for a server on a slow and lossy path. Unless the owner has under half of its placement, a replica now challenges it only while every server would greet quickly.
+
 ## Needless gaps
 
 400 storms had 1,296 takeovers, 94 of them over a second after the last fault. In a sample of those, an owner's removal was the commonest cause: it fell silent, and the others waited 80 to 215 ms for it. It now hands over
-as soon as the change is announced. A higher ballot that a replica knew only by hearsay was also given 80 ms, though its replica might be long dead. It now gets none, since a live candidate's roll calls reach a majority before any rumour does.
+as soon as the change is announced, and one that gives up for lack of changes says so (storm 41001006). A higher ballot that a replica knew only by hearsay was also given 80 ms, though its replica might be long dead. It now gets none, since a live candidate's roll calls reach a majority before any rumour does.
 
 Two gaps remain:
 

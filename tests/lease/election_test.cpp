@@ -124,6 +124,22 @@ TEST_F(Succession, AnOwnerMakesWayForAMuchNearerReplicaOnly) {
   EXPECT_LT(until_replaced(), 1600ms);
 }
 
+TEST_F(Succession, ASmallGainWaitsUntilEveryServerWouldGreetQuickly) {
+  fleet.set_delay_of(server_id(0), 35ms);
+  fleet.set_delay_of(kA0, 6ms);
+  fleet.run(5s);
+  EXPECT_EQ(ballot(), first);
+  fleet.set_delay_of(server_id(0), 0s);
+  EXPECT_LT(until_replaced(), 1s);
+}
+
+TEST_F(Succession, AnOwnerThatGivesUpForLackOfChangesSaysSo) {
+  for (const NodeId replica : {kA1, kA2}) fleet.set_version(replica, 2);
+  for (std::uint16_t server = 0; server < 8; ++server) fleet.set_version(server_id(server), 2);
+  fleet.run_until([&] { return !fleet.has_owner_lease(0); });
+  EXPECT_LT(until_replaced(), 5ms);
+}
+
 TEST_F(Succession, AnOwnerOnALossyPathIsReplaced) {
   fleet.set_loss_of(kA0, 0.25);
   EXPECT_LT(until_replaced(), 2s);

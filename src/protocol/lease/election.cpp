@@ -52,8 +52,11 @@ Election::Cause Election::find_cause(Instant now) {
   const Instant vacancy = std::max(watch_.vacant_from(now), eligible_since_) + wait;
   if (now >= vacancy) return Cause::kVacancy;
   const bool far = 2 * watch_.placement() < fitness_.placement;
+  // The pools stop until a new owner has heard from every server, which a small gain is not worth.
   const Instant challenge =
-      std::max(outdoing_since_ + (far ? kFarOutdoneFor : kOutdoneFor) + wait, next_challenge_);
+      !far && fitness_.has_stragglers
+          ? kNever
+          : std::max(outdoing_since_ + (far ? kFarOutdoneFor : kOutdoneFor) + wait, next_challenge_);
   if (now >= challenge) return Cause::kPlacement;
   deadline_ = std::min(vacancy, challenge);
   return Cause::kNone;

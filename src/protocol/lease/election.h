@@ -26,6 +26,7 @@ class Election {
     Placement placement = 0;
     std::uint64_t roster_version = 0;
     int turn = 0;  // How many replicas should be given the chance first.
+    bool has_stragglers = false;
   };
 
   Election(NodeId self, const Quorum& quorum, const OwnerWatch& watch, const Stamper& stamper, Outbox& outbox)

@@ -206,6 +206,14 @@ std::uint32_t Grantor::sum_of_grades(Instant now) const {
   return sum;
 }
 
+bool Grantor::has_stragglers(Instant now) const {
+  return std::ranges::any_of(roster_.servers(), [&](NodeId server) {
+    const ServerRecord& record = records_[server.index];
+    return now - record.counted < kLeaseLength + kGraceLength &&
+           (now - record.counted > kLately || record.grade < kJudgedBeats / 2);
+  });
+}
+
 std::optional<NodeId> Grantor::owner(Instant now) const {
   if (in_touch_with_ != promised_ || now >= in_touch_until_) return std::nullopt;
   return owner_of(promised_);

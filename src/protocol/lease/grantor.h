@@ -93,6 +93,9 @@ class Grantor {
   [[nodiscard]] bool is_near_most_servers(Instant now) const;
   [[nodiscard]] std::uint32_t sum_of_grades(Instant now) const;
 
+  // Whether a server that may hold slices would be slow to greet this replica.
+  [[nodiscard]] bool has_stragglers(Instant now) const;
+
   [[nodiscard]] ServerRecord record(NodeId server) const {
     return server.index < records_.size() ? records_[server.index] : ServerRecord{};
   }

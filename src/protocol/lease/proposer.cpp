@@ -38,6 +38,12 @@ void Proposer::call_soon(Instant now) {
   if (ballot_ != 0) next_call_ = std::min(next_call_, std::max(now, last_call_ + kMinRollCallGap));
 }
 
+void Proposer::take_leave(Instant now) {
+  if (owner_lease_.ballot == 0) return;
+  profile_.leaving = true;
+  for (std::size_t seat = 0; seat < links_.size(); ++seat) call(now, seat);
+}
+
 void Proposer::resign() {
   if (ballot_ == 0) return;
   changed_ |= owner_lease_.ballot != 0;

@@ -37,6 +37,9 @@ class Proposer {
   void set_profile(const Profile& profile) { profile_ = profile; }
   void call_soon(Instant now);
 
+  // Call it before resign() if this replica will not stand again, so that the others need not wait for it.
+  void take_leave(Instant now);
+
   [[nodiscard]] Ballot ballot() const { return ballot_; }  // Zero unless it stands.
   [[nodiscard]] Ballot highest() const { return highest_; }
 

@@ -138,12 +138,13 @@ void LeaseService::settle(Instant now) {
   if (now >= next_placement_) {
     next_placement_ = now + lease::kRollCallGap;
     placement_ = being_removed_ || lag_.is_behind(now, version_) ? 0 : grantor_.sum_of_grades(now);
+    has_stragglers_ = grantor_.has_stragglers(now);
   }
   proposer_.set_profile({version_, placement_, being_removed_ || leave_by_ != kNever});
   review_ballot(now);
 
   const bool free = proposer_.ballot() == 0 && leave_by_ == kNever;
-  election_.tick(now, {free && is_eligible(now), placement_, roster_.version(), turn(now)});
+  election_.tick(now, {free && is_eligible(now), placement_, roster_.version(), turn(now), has_stragglers_});
   deliver_own();
   if (std::optional<lease::Election::Win> win = election_.take_win(now)) {
     proposer_.stand(now, std::max(win->highest, grantor_.promised()));
@@ -166,6 +167,7 @@ void LeaseService::review_ballot(Instant now) {
   } else if (now >= leave_by_) {
     give_up("it is stopping");
   } else if (!is_eligible(now)) {
+    proposer_.take_leave(now);
     give_up("it has been removed, or lacks changes");
   }
 }

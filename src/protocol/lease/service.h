@@ -112,6 +112,7 @@ class LeaseService {
   Instant next_presence_;
 
   lease::Placement placement_ = 0;
+  bool has_stragglers_ = false;
   Instant next_placement_;
   Instant leave_by_ = kNever;
   std::string stood_because_;  // Empty once the owner lease has been won, and told of.
