@@ -33,6 +33,18 @@ TEST_F(DemandStory, FollowsAStepEitherWay) {
   }
 }
 
+TEST_F(DemandStory, KnowsAFloodFromNothingWithinTwoMilliseconds) {
+  offer_evenly(160'000, 2ms);
+  EXPECT_NEAR(packets_per_second(), 160'000, 40'000);
+}
+
+TEST_F(DemandStory, JitterInASteadyFlowLeavesLittleDoubtOfItsRate) {
+  Dice dice(1);
+  for (int i = 0; i < 4000; ++i) estimator.add(now + i * 700us + 1us * dice.below(300), 70 * kBytes, 1);
+  EXPECT_LT(estimator.demand().noise, 0.015);
+  EXPECT_NEAR(packets_per_second(), 100'000, 1500);
+}
+
 TEST_F(DemandStory, ATrainIsOneArrival) {
   offer_evenly(50, 5s, 40);
   EXPECT_NEAR(estimator.lump(), 40 * kBytes, 4 * kBytes);

@@ -86,6 +86,23 @@ TEST_F(PlanStory, AShareInUseMovesOnlyAsFastAsItsRoundTripAllowsAndAnIdleOneAtOn
   EXPECT_NEAR(slice(1), 1, 0.01);
 }
 
+TEST_F(PlanStory, FastFlowsOfANearlyFullCapShareAllOfIt) {
+  offer(0.32).demand.noise = 0.03;
+  offer(0.64).demand.noise = 0.03;
+  const Plan plan = settle();
+  EXPECT_NEAR(slice(0), 1.0 / 3, 0.003);
+  EXPECT_NEAR(slice(1), 2.0 / 3, 0.005);
+  EXPECT_TRUE(plan.slices[0].is_all && plan.slices[1].is_all);
+}
+
+TEST_F(PlanStory, ALightAddressLeavesNoShareUnusedInThePool) {
+  offer(0.2).demand.members[0] = {1, 1};
+  offer(2).demand.members[0] = {3, 1};
+  settle();
+  EXPECT_GE(slice(0), 0.2);
+  EXPECT_NEAR(all_slices(), 1, 0.005);
+}
+
 TEST_F(PlanStory, ThinFlowsOfAFullCapShareThePool) {
   situation.cap = Rate{10'000'000};
   for (int server = 0; server < 96; ++server) offer(1.5 / 96);

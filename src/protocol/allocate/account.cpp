@@ -333,7 +333,9 @@ void Account::advise(Instant now, const Plan& plan) {
     const Share slice = ledger_.granted(holder.server);
     if (slice == 0) holder.slice_is_all = false;
     if (claims_[i].reach == Reach::kSilent || slice == 0 || claims_[i].demand.rate == 0) continue;
-    const bool is_all = plan.slices[i].is_all && slice >= plan.slices[i].share * (1 - tuning::kFinestChange);
+    // While a raise waits for other slices' cuts, the pool has nothing to give either.
+    const bool is_all = plan.slices[i].is_all &&
+                        (holder.slice_is_all || slice >= plan.slices[i].share * (1 - tuning::kFinestChange));
     if (holder.told_version == version_ && holder.slice_is_all == is_all) continue;
     holder.told_version = version_;
     holder.slice_is_all = is_all;

@@ -20,6 +20,7 @@ struct LaneState {
   Instant checked_at = kLongAgo;
   Duration idle_then{};
   std::uint64_t dropped_then = 0;
+  float stalls = 0;  // Checks that found it idle and dropping, in about the last second.
   Instant too_shallow_at = kLongAgo;
   Duration too_shallow{};  // Its depth then.
 };

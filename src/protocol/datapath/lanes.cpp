@@ -37,6 +37,10 @@ constexpr GroupId kMostGroupsOpenedAhead = 131'072;
                   from_seconds(std::min(1.0, 2 * bytes / rate)) + tuning::kShallowestLane / 2);
 }
 
+[[nodiscard]] Duration shallow_depth(const Gate& gate) {
+  return std::max(std::min(busy_depth(gate), tuning::kDeepestFullLane), jumbo_depth(gate));
+}
+
 [[nodiscard]] Duration roomy_depth(const Gate& gate) {
   const double seconds = tuning::kRoomyLaneBytes / std::max(tuning::kRoomyLaneBytes, rate_of(gate));
   return std::clamp(from_seconds(seconds), tuning::kShallowestRoomyLane, kDeepestBucket);
@@ -175,8 +179,9 @@ bool Lanes::has_room(Instant now, const Gate& gate) const {
          tuning::kLaneLumps * gate.demand.lump() < depth;
 }
 
-// A lane that both drops and lies idle is too shallow for its trains, or for its workers' stalls. A cut can
-// make one too shallow for a packet.
+// A lane that both drops and lies idle is too shallow for its trains, or for its workers' stalls. But more
+// depth is lost from every second and saves only as much from each stall, so one stall is no reason for it. A
+// cut can make a lane too shallow for a packet.
 void Lanes::check_depth(Instant now, Gate& gate) {
   LaneState& lane = gate.lane;
   const Bucket& bucket = buckets_[gate.cap];
@@ -188,7 +193,15 @@ void Lanes::check_depth(Instant now, Gate& gate) {
   const double lost = std::min(to_seconds(idle - std::exchange(lane.idle_then, idle)),
                                static_cast<double>(dropped - std::exchange(lane.dropped_then, dropped)) /
                                    std::max(1.0, rate_of(gate)));
-  if (lost < tuning::kMostIdle * to_seconds(now - since) || bucket.depth() == kDeepestBucket) return;
+  const double elapsed = to_seconds(std::min<Duration>(now - since, kWindow));
+  const bool stalled = since != kLongAgo && lost >= tuning::kMostIdle * elapsed;
+  lane.stalls = static_cast<float>(lane.stalls * (1 - elapsed / to_seconds(kWindow)) + (stalled ? 1 : 0));
+  if (lane.stalls < tuning::kMostStalls || bucket.depth() == kDeepestBucket) {
+    const bool calm = lane.stalls < 1 && now >= std::max(lane.tried_at + tuning::kShallowingGap,
+                                                         lane.too_shallow_at + tuning::kStallMemory);
+    if (calm && shallow_depth(gate) < tuning::kStillDense * bucket.depth()) close(now, gate);
+    return;
+  }
   lane.too_shallow_at = now;
   lane.too_shallow = bucket.depth();
   close(now, gate);
@@ -214,9 +227,7 @@ void Lanes::review(Instant now, Gate& gate) {
 }
 
 void Lanes::open(Instant now, Gate& gate) {
-  Duration depth = gate.lane.shallow
-                       ? std::max(std::min(busy_depth(gate), tuning::kDeepestFullLane), jumbo_depth(gate))
-                       : roomy_depth(gate);
+  Duration depth = gate.lane.shallow ? shallow_depth(gate) : roomy_depth(gate);
   if (now < gate.lane.too_shallow_at + tuning::kStallMemory)
     depth = std::clamp(3 * gate.lane.too_shallow, depth, kDeepestBucket);
   gate.lane.checked_at = kLongAgo;

@@ -51,7 +51,7 @@ Instant DemandEstimator::silent_at() const {
 Demand DemandEstimator::demand() const {
   Demand demand{.rate = rate_, .lump = lump_, .train = train_};
   if (rate_ <= 0) return demand;
-  demand.noise = std::sqrt(scatter_ / (rate_ * memory_seconds()));
+  demand.noise = std::sqrt(lasting_scatter() / (rate_ * memory_seconds()));
   for (std::size_t i = 0; i < members_.size(); ++i) {
     if (members_[i].part > 0) demand.members[i] = {members_[i].key, members_[i].part / member_bytes_};
   }
@@ -59,7 +59,7 @@ Demand DemandEstimator::demand() const {
 }
 
 double DemandEstimator::error() const {
-  return bytes_ <= 0 ? 0 : std::sqrt(scatter_ / bytes_) + lump_ / bytes_;
+  return bytes_ <= 0 ? 0 : std::sqrt(lasting_scatter() / bytes_) + lump_ / bytes_;
 }
 
 // Books the last arrival with the gap before it, so that a stall and its backlog cancel out.
@@ -80,6 +80,7 @@ void DemandEstimator::close_arrival() {
   train_weight_ = train_weight_ * faded * faded + counted * counted;
   train_ += (counted - train_) * counted * counted / train_weight_;
   scatter_ += (surprise * surprise - scatter_ * counted) / weight_;
+  count_block(bytes, gap, largest);
   peak_ = std::max({peak_ * faded, counted, tuning::kFullPacket});
   if (arrived_at_ >= largest_set_at_ + tuning::kLumpGrowthTime) {
     largest_arrival_ = tuning::kLumpGrowth * peak_;
@@ -101,8 +102,30 @@ void DemandEstimator::close_arrival() {
   };
   weigh(rise_, rise_.level + counted - kRiseReference * expected);
   weigh(fall_, fall_.level - bytes + kFallReference * expected);
-  if (rise_.level > threshold(tuning::kRiseLumps)) restart(rise_);
+  // Arrivals are clipped in case they are a stall's backlog. A flood that outweighs all before it is none.
+  const bool flood = rise_.seconds > to_seconds(tuning::kFloodProof) &&
+                     rise_.bytes > threshold(tuning::kRiseLumps) && rise_.bytes > bytes_ / 2 &&
+                     rise_.bytes > tuning::kFloodRise * rate_ * rise_.seconds;
+  if (flood || rise_.level > threshold(tuning::kRiseLumps)) restart(rise_);
   if (fall_.level > threshold(tuning::kFallLumps)) restart(fall_);
+}
+
+void DemandEstimator::count_block(double bytes, double gap, double largest) {
+  blocks_.surprise += bytes - rate_ * gap;
+  blocks_.bytes += bytes;
+  blocks_.seconds += gap;
+  if (blocks_.seconds < to_seconds(tuning::kScatterBlock)) return;
+  const double kept = fade(blocks_.seconds / to_seconds(tuning::kLongestMemory));
+  const double surprise = std::min(std::abs(blocks_.surprise), largest);
+  blocks_ = {.squares = blocks_.squares * kept + surprise * surprise,
+             .weight = blocks_.weight * kept + blocks_.bytes};
+}
+
+// What bears on the average. A few blocks may be calm by chance, so the arrivals' scatter counts as one more.
+double DemandEstimator::lasting_scatter() const {
+  const double block = rate_ * to_seconds(tuning::kScatterBlock);
+  if (block < tuning::kBlockLumps * lump_) return scatter_;
+  return std::min(scatter_, (blocks_.squares + scatter_ * block) / (blocks_.weight + block));
 }
 
 void DemandEstimator::restart(Evidence evidence) {
@@ -115,6 +138,7 @@ void DemandEstimator::restart(Evidence evidence) {
   scatter_ = std::min(scatter_, lump_);
   weight_ = std::min(weight_, tuning::kRiseLumps * peak_);
   rise_ = fall_ = {};
+  blocks_ = {};
   ++restarts_;
 }
 

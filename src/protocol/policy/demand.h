@@ -90,7 +90,18 @@ class DemandEstimator {
     double seconds = 0;
   };
 
+  // Arrivals that are late or early make up for each other, so their sum over a while scatters less.
+  struct Blocks {
+    double surprise = 0;  // These three are of the open block.
+    double bytes = 0;
+    double seconds = 0;
+    double squares = 0;  // Both fade.
+    double weight = 0;
+  };
+
   void close_arrival();
+  void count_block(double bytes, double gap, double largest);
+  [[nodiscard]] double lasting_scatter() const;
   void restart(Evidence evidence);
   void count_member(double bytes, MemberKey key);
   [[nodiscard]] double memory_seconds() const;
@@ -111,7 +122,8 @@ class DemandEstimator {
   double lump_ = tuning::kFullPacket;
   double scatter_ = tuning::kFullPacket;  // Variance over mean: the lump if arrivals are random, 0 if even.
   double weight_ = 0;                     // Bytes behind those two.
-  double train_ = tuning::kFullPacket;    // Weighted by the square of the size, as the lump is by the size.
+  Blocks blocks_;
+  double train_ = tuning::kFullPacket;  // Weighted by the square of the size, as the lump is by the size.
   double train_weight_ = 0;
   double peak_ = tuning::kFullPacket;                                   // The largest recent arrival.
   double largest_arrival_ = tuning::kLumpGrowth * tuning::kFullPacket;  // That is believed.

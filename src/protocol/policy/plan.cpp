@@ -132,6 +132,8 @@ class Division {
     headroom_ = std::min(tuning::kMostHeadroom, spare / 2 / std::max(1.0, dense_));
     spare -= headroom_ * dense_;
 
+    stretch_ = find_stretch();
+
     plan_.slices.resize(situation_.claims.size());
     std::vector<std::size_t> thin;
     for (std::size_t i = 0; i < situation_.claims.size(); ++i) {
@@ -213,6 +215,19 @@ class Division {
     }
   }
 
+  // By how much the dense flows' fair parts could all grow, with a trickle left for the pool. A share that
+  // stays there is lost if nobody asks for it.
+  [[nodiscard]] double find_stretch() const {
+    double parts = 0;
+    for (const Claim& claim : situation_.claims) {
+      if (claim.reach == Reach::kFar) parts += claim.demand.rate * far_part_ * (1 + headroom_);
+      if (is_dense(claim, cap_)) parts += plan_.fairness.passing(claim.demand) * own_part_;
+    }
+    const double room =
+        cap_ * (to_fraction(situation_.capacity) - tuning::kLeastPool) - tuning::kPoolReserve * thin_;
+    return std::clamp(room / std::max(1.0, parts), 1.0, 1 / tuning::kNoLongerFull);
+  }
+
   // A slice of a full cap is so far below its demand that it never idles. The pool has the difference.
   [[nodiscard]] Plan::Slice dense_slice(const Claim& claim) const {
     if (claim.reach == Reach::kFar)
@@ -220,9 +235,13 @@ class Division {
     const double fair = plan_.fairness.passing(claim.demand) * own_part_;
     const double overload = claim.demand.rate / std::max(1.0, fair) - 1;
     const double margin = std::clamp(tuning::kErrors * claim.demand.noise - overload, 0.0, 0.5);
-    const bool is_all = plan_.fairness.full && margin < tuning::kFinestChange &&
+    const bool is_tight =
+        plan_.fairness.full || (plan_.load > tuning::kNoLongerFull && situation_.least_slice == 0);
+    // What overflows the slice of such a flow is more than a server's control thread can ask for.
+    const bool is_fast = claim.demand.rate > tuning::kDensePackets * tuning::kFullPacket;
+    const bool is_all = is_tight && (is_fast || margin < tuning::kFinestChange) &&
                         thin_ < tuning::kFinestChange * capacity_ && situation_.overdraft == 0;
-    if (is_all) return {settle(claim, fair, tuning::kFinestChange / 4), true};
+    if (is_all) return {settle(claim, fair * stretch_, tuning::kFinestChange / 4), true};
     const double tightness =
         std::clamp((plan_.load - tuning::kNoLongerFull) / (1 - tuning::kNoLongerFull), 0.0, 1.0);
     const double kept = std::max(margin, tuning::kErrors * claim.demand.noise / 2) + tuning::kFinestChange;
@@ -248,6 +267,7 @@ class Division {
   double far_part_ = 1;  // Of their demand.
   double own_part_ = 1;  // Of what can be lent, that is no overdraft.
   double headroom_ = 0;
+  double stretch_ = 1;
 };
 
 }  // namespace
