@@ -70,6 +70,28 @@ TEST(Link, DeliversEverythingOnceAndInOrderOverABadPath) {
   }
 }
 
+// The server's news rides on any frame, and the owner answers it at once and has urgent news of its own.
+TEST(Link, InALargeRegionAcknowledgementsAndUrgentNewsKeepToTheFrameGap) {
+  constexpr Duration kGap = 35ms;
+  Link server(1ms, kGap);
+  Link owner(1ms, kGap);
+  Instant news_due = kStart;
+  std::size_t frames = 0;
+  for (Instant now = kStart; now < kStart + 100 * kGap; now += 1ms) {
+    if (now >= std::min(news_due, server.next_departure())) server.batch(0);
+    const std::vector<wire::SliceFrame> asks = flush(server, now);
+    if (!asks.empty()) news_due = now + kGap;
+    if (receive(owner, now, asks) > 0) owner.acknowledge_by(now);
+    owner.batch(0);
+    const std::vector<wire::SliceFrame> answers = flush(owner, now);
+    receive(server, now, answers);
+    frames += asks.size() + answers.size();
+    ASSERT_LT(now, owner.overdue_at());
+  }
+  EXPECT_GE(frames, 200);
+  EXPECT_LE(frames, 310);
+}
+
 TEST(Link, WithoutAnswersItBecomesOverdueAndCongested) {
   Link link(1ms);
   EXPECT_EQ(link.overdue_at(), kNever);

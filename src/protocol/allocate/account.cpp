@@ -223,7 +223,7 @@ Plan Account::make_plan(Instant now, std::vector<Stranded>& stranded) {
     claim.slice = ledger_.granted(server);
     claim.has_own_slice = ledger_.is_listed(server);
     claim.reach = fleet_.servers[server].lapsed ? Reach::kSilent : fleet_.servers[server].reach;
-    claim.round_trip = fleet_.servers[server].usual_round_trip;
+    claim.round_trip = fleet_.servers[server].usual_round_trip + tuning::leeway(fleet_.frame_gap);
     if (!vouched && claim.reach != Reach::kSilent) claim.reach = Reach::kFar;
     follow_source(now, holders_[i], claim);
     if (!claim.has_own_slice) unclaimed -= terms.default_slice;

@@ -116,7 +116,9 @@ Instant TokenServer::try_lend(Instant now, const Pools& pools, const Waiter& wai
   if (turn > now) return turn;
 
   const Duration round_trip = std::min(fleet_.servers[waiter.server].round_trip, 2 * tuning::kFarRoundTrip);
-  const Instant until = now + round_trip + tuning::kTokenLife;
+  // One that has waited in a queue waits for a frame too.
+  const Duration leeway = tuning::leeway(fleet_.frame_gap);
+  const Instant until = now + round_trip + tuning::kTokenLife + (waiter.since < now ? leeway : 0s);
   Loan loan{.pools = pools, .bytes = waiter.bytes};
   Duration debt{};
   for (Account* const pool : pools) {

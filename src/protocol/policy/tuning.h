@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
 #include <cstdint>
 
@@ -167,5 +168,13 @@ inline constexpr std::uint32_t kMostCopies = 4;     // They do for a path that l
 inline constexpr double kLossDatagrams = 256;       // Loss is averaged over so many, to about a point.
 inline constexpr double kFailingLoss = 0.12;        // A server is shaky if its path loses this part.
 inline constexpr Duration kKnockGap = 10ms;
+inline constexpr int kBacklogLeeways = 5;  // Of delay, that the owner does not hold against a server...
+inline constexpr Duration kLongestBacklog = 130ms;  // ...as long as a token can still come in time.
+
+// How much longer anything may wait for its frame in a large region. If acknowledgements did not, each would
+// carry asks and draw an answer, and the frame gap would bound nothing.
+[[nodiscard]] constexpr Duration leeway(Duration frame_gap) {
+  return std::max<Duration>(0s, frame_gap - kAcknowledgementDelay);
+}
 
 }  // namespace tidegate::tuning

@@ -77,7 +77,8 @@ void Link::receive(Instant now, const wire::SliceFrame& frame, Deliver deliver) 
   }
   const std::uint64_t sequence = frame.sequence();
   if (sequence == 0) return;
-  acknowledge_by(frame.repeated() || sequence > delivered_ + 1 ? now : now + tuning::kAcknowledgementDelay);
+  const bool is_awaited = frame.repeated() || sequence > delivered_ + 1;
+  acknowledge_by(is_awaited ? now : now + tuning::kAcknowledgementDelay + leeway());
   if (sequence <= delivered_ || sequence > delivered_ + kWindowFrames) return;
   if (frame.repeated()) lossy_until_ = now + tuning::kLossMemory;
   Instant due = frame.has_echo() ? std::min(now, instant_of(frame.echo(), now) + round_trip_) : now;
@@ -101,7 +102,8 @@ Instant Link::next_deadline() const {
 bool Link::congested() const { return outgoing_.size() >= tuning::kMostFramesInFlight; }
 
 Instant Link::overdue_at() const {
-  return sent_ == 0 ? kNever : outgoing_.front().first_sent + slow_round_trip() + tuning::kOverdue;
+  return sent_ == 0 ? kNever
+                    : outgoing_.front().first_sent + slow_round_trip() + backlog() + tuning::kOverdue;
 }
 
 Stamp Link::other_clock(Instant time) const {
@@ -122,7 +124,9 @@ void Link::transmit(Instant now, wire::SliceFrame& frame, Send send) {
   if (heard_) frame.set_echo(other_clock(now));
   acknowledge_at_ = kNever;
   departed_at_ = now;
-  copies_ = copies_for(std::max(others_lost_, frame.lost()) / tuning::kLossDatagrams, round_trip_);
+  // Where frames are rare anyway, a repeat comes as soon as the next would.
+  const double loss = leeway() > 0s ? 0 : std::max(others_lost_, frame.lost()) / tuning::kLossDatagrams;
+  copies_ = copies_for(loss, round_trip_);
   for (std::uint32_t i = 0; i < copies_; ++i) {
     frame.set_number(++datagrams_ % LossGauge::kNumbers);
     send(frame);
@@ -150,7 +154,7 @@ void Link::acknowledge(Instant now, const wire::SliceFrame& frame) {
 }
 
 Duration Link::timeout() const {
-  return std::min(slow_round_trip() + tuning::kAcknowledgementDelay * 3 / 2, kLongestTimeout);
+  return std::min(slow_round_trip() + tuning::kAcknowledgementDelay * 3 / 2, kLongestTimeout) + leeway();
 }
 
 }  // namespace tidegate

@@ -48,7 +48,9 @@ class Link {
   [[nodiscard]] Instant next_deadline() const;
 
   // When a frame will leave anyway.
-  [[nodiscard]] Instant next_departure() const { return paced(std::min(due_, acknowledge_at_)); }
+  [[nodiscard]] Instant next_departure() const {
+    return paced(std::min(std::max(due_, departed_at_ + leeway()), acknowledge_at_));
+  }
 
   // Whether so much is unacknowledged that the sender should keep its news until later.
   [[nodiscard]] bool congested() const;
@@ -64,6 +66,11 @@ class Link {
   // Whether the path loses so much, either way, that the stream stalls in spite of the copies.
   [[nodiscard]] bool is_failing() const {
     return std::max(gauge_.loss(), others_lost_ / tuning::kLossDatagrams) > tuning::kFailingLoss;
+  }
+
+  // A large region's news comes in bursts, and this much delay may be only the owner's work on one.
+  [[nodiscard]] Duration backlog() const {
+    return std::max(leeway(), std::min(tuning::kBacklogLeeways * leeway(), tuning::kLongestBacklog));
   }
 
   // Nearly every round trip is shorter.
@@ -95,6 +102,8 @@ class Link {
     return std::max(due, departed_at_ + std::max<Duration>(round_trip_ / (2 * tuning::kFramesPerRoundTrip),
                                                            (copies_ - 1) * frame_gap_));
   }
+
+  [[nodiscard]] Duration leeway() const { return tuning::leeway(frame_gap_); }
 
   std::deque<Outgoing> outgoing_;  // Unacknowledged, oldest first. The first `sent_` have been sent.
   std::size_t sent_ = 0;

@@ -104,7 +104,8 @@ void Owner::judge_reach(Instant now, ServerIndex server) {
   peer.overdue_since = overdue ? std::min(peer.overdue_since, now) : kNever;
 
   const bool serving = peer.live && is_open();
-  if (link.round_trip() > tuning::kFarRoundTrip || link.slow_round_trip() > tuning::kFarSlowRoundTrip)
+  if (link.round_trip() > tuning::kFarRoundTrip + link.backlog() ||
+      link.slow_round_trip() > tuning::kFarSlowRoundTrip + 2 * link.backlog())
     peer.far_until = now + tuning::kFarTime;
   const bool too_far = peer.takes_no_tokens || now < peer.far_until;
   if (serving && std::exchange(peer.too_far, too_far) != too_far) batch(server, now).set_too_far(too_far);
