@@ -141,6 +141,18 @@ TEST_F(MeterStory, SpendingReturnsAWindowLater) {
   EXPECT_EQ(meter.guard_opens(kStart + 1002ms, whole_cap_for(2s)), kNever);
 }
 
+TEST_F(MeterStory, ABurstReturnsAMarginLater) {
+  hold_whole_cap();
+  meter.settle(reserve(0ms, 700ms), kStart, 3ms);
+  EXPECT_EQ(meter.guard_opens(kStart + 1000ms, whole_cap_for(400ms)), kStart + kWindow + 3ms);
+}
+
+TEST_F(MeterStory, EvenSpendingPaysNoMargin) {
+  hold_whole_cap();
+  for (Duration at = 0ms; at < 1s; at += 1ms) meter.settle(reserve(at, 1ms), kStart + at, 3ms);
+  EXPECT_EQ(room(1011ms), 11ms);
+}
+
 TEST_F(MeterStory, NoDebtOutlastsTheShare) {
   hold_whole_cap();
   spend(0ms, 60ms);

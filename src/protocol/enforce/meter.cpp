@@ -96,12 +96,12 @@ std::optional<Meter::Reservation> Meter::try_reserve(Instant now, Area cost, Ins
   return Reservation{cost, cuts_};
 }
 
-void Meter::settle(Reservation reservation, Instant left_by) {
+void Meter::settle(Reservation reservation, Instant left_by, Duration margin) {
   if (reservation.cuts != cuts_) cuts_paid_until_ = std::max(cuts_paid_until_, left_by);
   const Area cost = close(reservation);
   if (cost == 0) return;
   paid_until_ = debt_start(left_by) + time_to_pay(cost);
-  record(left_by, cost);
+  record(margin > 0s && is_burst(left_by, cost, margin) ? left_by + margin : left_by, cost);
 }
 
 void Meter::cancel(Reservation reservation) { close(reservation); }
@@ -196,6 +196,13 @@ Area Meter::close(Reservation reservation) {
   earlier->cost -= reservation.cost;
   if (earlier->cost == 0) earlier_.erase(earlier);
   return cost;
+}
+
+// Whether the `span` up to `at` would hold half as much again as the share's worth.
+bool Meter::is_burst(Instant at, Area cost, Duration span) const {
+  for (std::uint32_t i = log_.size(); i > 0 && log_[i - 1].at > at - span; --i)
+    cost += log_[i - 1].at <= at + kLogSlot ? log_[i - 1].cost : 0;
+  return cost > area(share_, span * 3 / 2);
 }
 
 void Meter::record(Instant at, Area cost) {

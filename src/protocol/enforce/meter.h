@@ -49,7 +49,9 @@ class Meter {
   // Refuses unless both rules hold for traffic that leaves between `now` and `latest_use`.
   [[nodiscard]] std::optional<Reservation> try_reserve(Instant now, Area cost, Instant latest_use,
                                                        Instant held_until);
-  void settle(Reservation reservation, Instant left_by);
+
+  // The guard remembers a burst for `margin` longer than a window.
+  void settle(Reservation reservation, Instant left_by, Duration margin = {});
   void cancel(Reservation reservation);
 
   // A reservation that neither rule can refuse, for traffic that a Bucket has paid for. uncover() closes it
@@ -97,6 +99,7 @@ class Meter {
   [[nodiscard]] Instant debt_start(Instant use) const { return std::max({paid_until_, raised_at_, use}); }
   [[nodiscard]] Duration time_to_pay(Area cost) const;
   Area close(Reservation reservation);
+  [[nodiscard]] bool is_burst(Instant at, Area cost, Duration span) const;
   void record(Instant at, Area cost);
   void forget_before(Instant start);
 

@@ -63,7 +63,7 @@ std::optional<Meter::Reservation> Ledger::try_lend(Instant now, Area cost, Insta
 }
 
 void Ledger::settle(Instant now, Meter::Reservation loan, Instant used_by) {
-  pool_.settle(loan, used_by);
+  pool_.settle(loan, used_by, kBurstMargin);
   follow_pool(now);
 }
 
