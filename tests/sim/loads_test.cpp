@@ -128,7 +128,8 @@ TEST(CodeTime, AServerForwardsNoFasterThanItsCore) {
   plan.conditions.server_code.packet = 500us;
   EXPECT_NEAR(simulate(plan, {}).report.totals.received, 4000, 10);
   plan.conditions.server_code.packet = 2ms;
-  EXPECT_LT(simulate(plan, {}).report.totals.received, 2400);
+  // The run goes on for 1.1 s after the traffic, and the last batch of 64 may begin at its very end.
+  EXPECT_NEAR(simulate(plan, {}).report.totals.received, 5100ms / 2ms, 64);
 }
 
 }  // namespace

@@ -43,7 +43,6 @@ void Processor::wake(std::uint32_t /*tag*/) {
 
 void Processor::run(Lane lane, const Work& work) {
   busy_ = true;
-  last_lane_ = lane;
   cost_ = code_time_.step;
   const bool measured = code_time_.slowdown > 0;
   const Duration start = measured ? thread_time() : 0ns;
@@ -51,6 +50,7 @@ void Processor::run(Lane lane, const Work& work) {
   if (measured) cost_ += from_seconds(to_seconds(thread_time() - start) * code_time_.slowdown);
   free_at_ = world_.now() + (world_.now() < 0ns ? 0ns : cost_);
   if (lane == Lane::kTimer) turn_ends_ = free_at_ + kTurnLength;
+  if (lane == Lane::kPackets) batch_due_ = free_at_ + kTurnLength;
   wake_for_next();
 }
 
@@ -61,7 +61,7 @@ void Processor::wake_for_next() {
 
 std::optional<Processor::Lane> Processor::next_lane() const {
   const auto& [urgent, timer, ordinary, packets] = lanes_;
-  if (!packets.empty() && last_lane_ != Lane::kPackets) return Lane::kPackets;
+  if (!packets.empty() && world_.now() >= batch_due_) return Lane::kPackets;
   if (!urgent.empty()) return Lane::kUrgent;
   if (!ordinary.empty() && (timer.empty() || world_.now() < turn_ends_)) return Lane::kOrdinary;
   if (!timer.empty()) return Lane::kTimer;

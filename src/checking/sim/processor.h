@@ -42,10 +42,10 @@ class Processor final : private Sleeper {
   CodeTime code_time_;
   std::array<std::deque<Work>, 4> lanes_;
   bool busy_ = false;  // A step is under way, or a wake-up is set.
-  Lane last_lane_ = Lane::kUrgent;
   Duration cost_{};
   TrueTime free_at_ = -kForever;
   TrueTime turn_ends_ = -kForever;
+  TrueTime batch_due_ = -kForever;  // From then on, packets go before whatever else waits.
 };
 
 }  // namespace tidegate::sim
