@@ -86,8 +86,20 @@ TEST_F(ShaperStory, BytesThatWaitForAnotherCapLeaveTheGuardsRoomToOthers) {
   EXPECT_EQ(fit(), Fit::kNoRoom);
   shaper.postpone(kTwoSeconds);
   EXPECT_EQ(fit(), Fit::kRoom);
-  shaper.resume(kTwoSeconds);
+  shaper.resume(now, kTwoSeconds);
   EXPECT_EQ(fit(), Fit::kNoRoom);
+}
+
+TEST_F(ShaperStory, BytesThatWaitForAnotherCapTakeTheirTimeWhenTheyLeave) {
+  constexpr std::uint32_t kTenthOfASecond = 100 * kPacket;
+  shaper.join(now, kTenthOfASecond);
+  const Duration wait = shaper.wait(now, shaper.rate());
+  ASSERT_GT(wait, 50ms);
+  shaper.postpone(kTenthOfASecond);
+  EXPECT_EQ(shaper.wait(now, shaper.rate()), 0s);
+  now += 200ms;
+  shaper.resume(now, kTenthOfASecond);
+  EXPECT_EQ(shaper.wait(now, shaper.rate()), wait);
 }
 
 }  // namespace

@@ -87,7 +87,7 @@ Instant TokenServer::serve(Instant now, const Pools& pools, const Waiter& waiter
 
   const auto leave = [&] {
     for (std::size_t i = 0; i < pools.size(); ++i) {
-      if (waiter.postponed[i]) pools[i]->shaper().resume(waiter.bytes);
+      if (waiter.postponed[i]) pools[i]->shaper().resume(now, waiter.bytes);
     }
     return now;
   };
@@ -101,9 +101,10 @@ Instant TokenServer::serve(Instant now, const Pools& pools, const Waiter& waiter
     return std::min(turn,
                     now + std::max(tuning::kShortestRetry, (now - waiter.since) / tuning::kRetriesPerAge));
   }
+  leave();
   for (Account* const pool : pools) pool->shaper().withdraw(waiter.bytes);
   if (in_session) fleet_.send(now, waiter.server, Answer{.ask = waiter.key.second});
-  return leave();
+  return now;
 }
 
 Instant TokenServer::try_lend(Instant now, const Pools& pools, const Waiter& waiter, std::size_t& slowest) {

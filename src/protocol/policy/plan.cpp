@@ -88,7 +88,12 @@ class Division {
     } else {
       pool.burst = tuning::kMostLumps * situation_.asked.lump + cap_ * to_seconds(tuning::kPoolBurst);
     }
-    if (!situation_.huge_trains) pool.burst = std::min(pool.burst, cap_ * to_seconds(tuning::kLongestBurst));
+    if (!situation_.huge_trains) {
+      pool.burst = std::min(pool.burst, cap_ * to_seconds(tuning::kLongestBurst));
+      // Both together return as one hole a second later.
+      pool.catch_up = std::min(
+          pool.catch_up, tuning::kLongestBurst + tuning::kLongestCatchUp - from_seconds(pool.burst / cap_));
+    }
     if (plan_.fairness.full || situation_.was_full_lately) return;
     // On a cap with room, a packet that must wait is waiting for a share to come free. One that only looks
     // full may have had a burst, or a move that is counted twice.

@@ -66,6 +66,12 @@ Shaper::Place Shaper::join(Instant now, std::uint32_t bytes) {
   return std::exchange(joined_, joined_ + bytes);
 }
 
+void Shaper::resume(Instant now, std::uint32_t bytes) {
+  postponed_ -= bytes;
+  drained_ = drained(now) - bytes;
+  drained_at_ = now;
+}
+
 Instant Shaper::turn(Instant now, const Meter& meter, Place place, std::uint32_t bytes) const {
   const double ahead = burst(now, bytes);
   if (ahead < 0) return kNever;

@@ -54,9 +54,12 @@ class Shaper {
 
   Place join(Instant now, std::uint32_t bytes);
 
-  // Bytes that have joined but wait far longer for another cap take none of the guard's room before then.
-  void postpone(std::uint32_t bytes) { postponed_ += bytes; }
-  void resume(std::uint32_t bytes) { postponed_ -= bytes; }
+  // Bytes that have joined but wait far longer for another cap take none of the share's time before then.
+  void postpone(std::uint32_t bytes) {
+    postponed_ += bytes;
+    drained_ += bytes;
+  }
+  void resume(Instant now, std::uint32_t bytes);
 
   // When to try to pay for a packet that has joined; kNever if the share will not do as it is.
   [[nodiscard]] Instant turn(Instant now, const Meter& meter, Place place, std::uint32_t bytes) const;
