@@ -69,5 +69,5 @@ The first version (58021da) had a shortfall of 0.11 to 0.24% at peak, floors of 
 
 - A second can fall a few points under 90% when faults pile up, such as a new owner waiting for lossy servers. The remedies above were found on CI's seeds, so only new seeds give the rate; `docs/performance.md` has it.
 - Without an owner the pool stands still. An 80 ms handover takes 8 points from that second of a cap with only thin flows, and a strict cap cannot make it up.
-- Unfairness between servers is 20 to 45 points against a target of 10. In all three runs above, the worst cap had flows of different pacing on different servers: trains beside smooth traffic in two, and Poisson beside even in one. They have different queues and ways to pay, and we expect that this sets who loses. We did not prove it.
+- Unfairness between servers is over its target of 10 points. We had blamed the two ways to pay; the cause was [too little room for fair packets](lossy-paths.md#fairness-between-servers), and more costs shortfall.
 - The core has about 7,500 lines with the workers, against an aim of 4,000.

@@ -97,7 +97,7 @@ throughout. They waive only the floor, which the manual does not promise then. T
 | 14 | **90% of cap ÷ N in single seconds,** 85.6% on 16 servers with Poisson arrivals. With no pool the queue is about 150 ms, so a lull idles the share. The mean held | b3167fd on | **Open.** The longer queue of ab2448e left 87.5% and 82.9% on 24 servers. The queue is now at its limit. [Two other causes](safe-share.md#poor-seconds) are mended, and lulls remain |
 | 15 | Single packets without a cap are lost on headless servers, up to 13 of about 80,000. Probably their batch is cancelled at another packet's deadline | b3167fd on | That cause is mended in 8d84909. None was lost at 15f069b |
 | 16 | Trains worth over 300 ms of cap ÷ N get 85 to 89% of it without allocators | cda3a63 | The manual now states that limit, and the checker only prints the figure |
-| 17 | **The floor, 86.8% and 88.3% in two runs of two,** one second after every server's path got 10 ms of delay, 5 ms of jitter and 2% loss | 15f069b | **Open**, and not traced. Other packets took at most 9 ms, so the host is no excuse. ddea178 changed who has a slice on such paths, and may be the cause |
+| 17 | **The floor, 86.8% and 88.3% in two runs of two,** one second after every server's path got 10 ms of delay, 5 ms of jitter and 2% loss | 15f069b | Mended in c8b0258: see [lossy paths](lossy-paths.md) |
 | 18 | **The strict cap, 101.48%.** A reachable server's clock stood still for about 150 ms. On waking it sent 35 packets of one train at once, 1.4% of a second of the cap | eebad5c | They were [tokens that had run out for the owner](stopped-clocks.md#short-stops). Fixed in 2543ce4 and 10c5de7 |
 
 The simulator's auditor also held a leased server to cap ÷ N (`loads`, seed 457). A replica was resumed and paused at one instant, and answered its backlog between. Fixed in 8d186f8.
