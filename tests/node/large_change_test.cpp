@@ -37,7 +37,16 @@ class LargeChange : public testing::Test {
       test.due.emplace_back([=, this] { done(test.now, job()); });
     }
 
+    void offload_urgently(std::function<absl::Status()> job, Done done) override {
+      finish_at(test.now + planning_time, job, done);
+    }
+    void finish_at(Instant end, const std::function<absl::Status()>& job, const Done& done) {
+      if (test.now >= end) return offload(job, done);
+      test.due.emplace_back([=, this] { finish_at(end, job, done); });
+    }
+
     LargeChange& test;
+    Duration planning_time{};
     NodeId self;
     consensus::Blob snapshot;
     std::size_t bytes_in_turn = 0;
@@ -114,6 +123,23 @@ TEST_F(LargeChange, IsMadeOnceThoughAReplicaIsCutOffMidway) {
     expect_everywhere(change);
     EXPECT_EQ(hosts[0].node.config().history({.group = "large"}).size(), round + 1);
   }
+}
+
+TEST_F(LargeChange, AStreamOfThemWaitsForASlowReplicaButNotForOneThatIsStuck) {
+  submit(hosts[0], batch({put_scattered("large", 2'000, 1)}));
+  run(100ms);
+  const auto edit = [&](int count) {
+    for (int i = 0; i < count; ++i)
+      submit(hosts[0], batch({patch("large", {.add = fmt::format("10.0.{}.{}", count, i)})}));
+  };
+  hosts[2].planning_time = 100ms;
+  edit(10);
+  for (int i = 0; i < 200; ++i, run(10ms))
+    ASSERT_LE(hosts[0].node.applied_version(), hosts[2].node.applied_version() + 1);
+  hosts[2].planning_time = 1h;
+  edit(8);
+  run(2s);
+  EXPECT_EQ(outcomes, std::vector(19, absl::OkStatus()));
 }
 
 TEST_F(LargeChange, ThatCannotBeSavedIsRefusedAndLeavesTheLaneFree) {

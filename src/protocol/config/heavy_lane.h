@@ -12,9 +12,9 @@
 
 namespace tidegate {
 
-// Lets one replica's heavy changes into the log one at a time, each once the servers have followed the last.
-// A flood of them would otherwise leave the servers too far behind to renew their leases, and hold up every
-// other change.
+// Lets one replica's heavy changes into the log one at a time, each once the other nodes have followed the
+// last. A flood of them would otherwise leave the servers too far behind to renew their leases, and hold up
+// every other change.
 //
 // Each replica has a lane of its own. So a change says which heavy change it follows, and one that another
 // replica's has overtaken goes back to the head of its lane.

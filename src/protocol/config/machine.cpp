@@ -229,7 +229,11 @@ ConfigMachine::Application ConfigMachine::begin(std::string_view command) {
   }
   const std::size_t weight = planner_for(*state_).weigh(planned->command);
   Application application{.prepare = [planned, state = state_] { plan_command(*state, *planned); },
-                          .finish = [this, planned] { return enact(*planned).SerializeAsString(); },
+                          .finish =
+                              [this, planned, weight] {
+                                update_.heavy |= weight > kLightWeight;
+                                return enact(*planned).SerializeAsString();
+                              },
                           .cost = kMemberCost * std::min(weight, kLightWeight)};
   if (weight <= kLightWeight) std::exchange(application.prepare, nullptr)();
   return application;
@@ -253,6 +257,7 @@ ConfigMachine::Application ConfigMachine::begin_joined(const std::shared_ptr<Pla
     plan_command(*state, *planned);
   };
   const auto finish = [this, planned, upload] {
+    update_.heavy = true;
     const wire::CommandResult result = enact(*planned);
     if (!result.announced()) state_->uploads.erase(upload);
     return result.SerializeAsString();

@@ -14,6 +14,7 @@ namespace tidegate {
 class ConfigUpdate {
  public:
   bool region_changed = false;
+  bool heavy = false;  // A replica has applied a heavy change, and the next may be waiting to hear of that.
 
   // What is no longer needed, and would take an event loop too long to free.
   std::vector<std::shared_ptr<const void>> spent;

@@ -46,6 +46,7 @@ class LeaseService {
   [[nodiscard]] bool has_left() const { return proposer_.ballot() == 0; }
 
   void set_version(std::uint64_t version);
+  void announce_soon(Instant now) { next_presence_ = now; }  // Tells the other replicas its version.
 
   // How far the log is applied. Set the version that goes with it first.
   void set_index(std::uint64_t index) { grantor_.set_index(index); }

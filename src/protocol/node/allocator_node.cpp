@@ -77,6 +77,7 @@ class AllocatorNode::Parts {
     for (auto& spent : update.spent) disk.dispose(std::move(spent));
     applied_version = config.version();
     lease.set_version(applied_version);
+    if (update.heavy) lease.announce_soon(now);
   }
 
   void apply_region(Instant now) {

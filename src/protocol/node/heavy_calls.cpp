@@ -60,7 +60,7 @@ void HeavyCalls::enter(Instant now, const std::shared_ptr<Call>& call) {
 }
 
 void HeavyCalls::tick(Instant now) {
-  if (now >= lane_.next_deadline()) lane_.tick(now, [&] { return state_of_servers(now); });
+  if (now >= lane_.next_deadline()) lane_.tick(now, [&] { return state_of_others(now); });
   if (now >= next_part_at_) send_part(now);
 }
 
@@ -100,17 +100,25 @@ void HeavyCalls::send_command(Instant now) {
 
 void HeavyCalls::finish(Instant now, absl::StatusOr<wire::CommandResult> result) {
   next_part_at_ = kNever;
+  if (result.ok() && result->version() > last_version_)
+    previous_version_ = std::exchange(last_version_, result->version());
   lane_.leave(now);
   std::exchange(call_, nullptr)->done(now, std::move(result));
 }
 
-HeavyLane::Servers HeavyCalls::state_of_servers(Instant now) const {
+HeavyLane::Servers HeavyCalls::state_of_others(Instant now) const {
   auto state = HeavyLane::Servers::kReady;
   for (const RosterEntry& entry : config_.region().servers) {
     const lease::ServerRecord record = lease_.record(entry.id);
     if (!record.is_leased(now)) continue;
     if (record.prepared_version < room_version_) return HeavyLane::Servers::kMakingRoom;
     if (record.version < config_.last_heavy_version()) state = HeavyLane::Servers::kLagging;
+  }
+  // A replica that falls a second behind gives up the slices. One that was waited for in vain is left behind.
+  for (const NodeId replica : lease_.replicas()) {
+    const PeerRecord peer = lease_.peer(replica);
+    if (peer.is_serving(now) && peer.version >= previous_version_ && peer.version < last_version_)
+      state = HeavyLane::Servers::kLagging;
   }
   return state;
 }

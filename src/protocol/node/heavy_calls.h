@@ -38,7 +38,7 @@ class HeavyCalls {
   void send_part(Instant now);
   void send_command(Instant now);
   void finish(Instant now, absl::StatusOr<wire::CommandResult> result);
-  [[nodiscard]] HeavyLane::Servers state_of_servers(Instant now) const;
+  [[nodiscard]] HeavyLane::Servers state_of_others(Instant now) const;
 
   NodeId self_;
   const ConfigMachine& config_;
@@ -49,7 +49,9 @@ class HeavyCalls {
   HeavyLane lane_;
   std::shared_ptr<Call> call_;  // Whose turn it is.
   Instant next_part_at_ = kNever;
-  ConfigVersion room_version_ = 0;  // Of this replica's last announcement.
+  ConfigVersion room_version_ = 0;      // Of this replica's last announcement.
+  ConfigVersion last_version_ = 0;      // Of its last heavy change,
+  ConfigVersion previous_version_ = 0;  // and of the one before.
 };
 
 }  // namespace tidegate
