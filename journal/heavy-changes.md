@@ -6,7 +6,7 @@ One `PUT` of 200,000 IPv6 /125s took each replica's loop 66 to 163 ms, against a
 server's loop most of a second, as a /125 is eight entries of the address table. A small command could do the same: deleting such a
 group, or cutting 2,000 addresses out of a /32.
 
-All figures are from `scripts/bench-limits`: two servers, three allocators and 30,000 other groups, on a 32-core virtual machine with
+The first figures are from `scripts/bench-limits`: two servers, three allocators and 30,000 other groups, on a 32-core virtual machine with
 a load average of 15 to 30 from other work. Each is one run. A cell gives another customer's emptiest second, then leases lost and
 elections.
 
@@ -47,10 +47,54 @@ and a server may be behind for only a second.
 One heavy change at a time from each replica was not enough. With 449,000 groups, three at once left servers a second behind, and 24
 `PUT`s ended four leases. So a heavy change names the one that it follows, and the log sends back the losers.
 
-A loser's 3.4 MB still pass through the log. That is the likely reason why a flood costs up to 4%, but it was not traced.
+The lanes first waited only for servers. In a stream of edits to the largest group the fastest replica set the pace, and an owner that
+planned more slowly fell a second behind and gave up the slices: other groups' emptiest second was 67 to 86% in 3 of 11 floods. No turn was
+long, and the replicas' logs gave the reason. Lanes now wait for replicas too. Replicas tell each other their version only every 200 ms,
+which would have made that the time of every heavy change, so they also do so after each. In ten floods since, the worst was 88%, while the generator itself stood still for 53 ms.
 
-## More servers
+## Pieces
 
-With 16 servers, replacing the /125s left 80 to 95%. A timer on the replicas' loops showed turns of 64 to 80 ms of CPU. Servers ask
-again after 30 ms, and a late request was answered at once, with 4 MB. Pacing those answers, not repeating them, and sending removed
-members as gaps brought it to 92 to 96%. That is still more than 2% lost. The next step is to cut large log entries and deltas into pieces.
+With 16 servers, the largest `PUT` still took the replicas turns of over 50 ms of CPU, and pools live on that loop. The command was one log entry
+and its delta one message. By reading, a leader's loop copied the 3.4 MB about ten times, and every answer to a server was copied and signed anew.
+
+| option | why or why not |
+| --- | --- |
+| Pace the answers and do not repeat them (96e0a68) | 92 to 96% left, from 80 to 95%. Each answer is still one turn |
+| Sign and parse long frames on another thread | Not built. It leaves the copies in consensus and on servers, and the simulator would not run it |
+| Cut one entry over several in Raft | Not built. Snapshots and a change of leader would have to know about half an entry |
+| **Save a command as parts in the state, and cut deltas and table chunks (1ef4998)** | Consensus is untouched, and a command that is overtaken does not pass through the log again |
+
+Parts are paced by a timer. A window would bound a turn as well, but would wait for a slow disk once for each window. Servers pull a delta 1 MB at a time, so a
+repeated request costs one window and a download resumes at any node.
+
+One run each with 16 servers, at a load average of 45 to 70. A cell gives the emptiest second of a thin and of a dense customer, and a replica's longest turn.
+
+| call | before (a50f1ab) | now |
+| --- | --- | --- |
+| none | 99.1, 99.1%, under 2 ms | 99.2, 98.2%, under 2 ms |
+| `PUT` 200,000 scattered /125s | 87.7, 92.6%, over 50 ms | 99.1, 99.2%, under 5 ms |
+| replace them | 76.3, 73.0%, over 50 ms | 99.0, 98.7%, under 3 ms |
+| 24 such `PUT`s at once | 91.8, 69.2%, under 50 ms | 98.6, 97.3%, under 5 ms |
+| restore | 97.1, 97.4%, under 50 ms | 98.9, 98.0%, under 3 ms |
+
+The earlier benchmark's /125s were evenly spaced, so their delta was under half the size.
+
+## What else was in long turns
+
+Samples from `perf` were matched with the turns that the loop reported, with 349,000 groups.
+
+| turn | cause | now |
+| --- | --- | --- |
+| 57 ms, leader | freeing a snapshot that it had sent | freed on another thread |
+| 33 ms, replica | a table chunk with 10,000 ceilings | chunks cut through members and ceilings, and are built in an arena |
+| 34 ms, server | the limits of all groups at an import's switch | set ahead of it and cleared after it, 4,096 at a time |
+| 14 ms, replica | page faults for a stage's first group in a high slot | unwritten pages take no memory |
+| 6 to 10 ms, replica | the same limits, for the owner's accounts | unchanged |
+
+Cutting 2,000 holes in a /32 ended 5 and 11 leases of 16. It adds about a million entries, and only lists of added members were announced. The plan
+now decides, by the net growth. That plans such a change twice, and spares a replacement the growth that it did not need.
+
+## What is left
+
+Writing the largest replacement into a server's table takes about 260 ms of CPU, and a server may be behind for a second. With 96 servers on one busy
+machine, their threads waited 15 to 40 times as long as they ran, and nearly all leases ended. Replicas' turns stayed under 8 to 12 ms. It has not been run on separate machines.
