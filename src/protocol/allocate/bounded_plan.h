@@ -14,7 +14,8 @@ namespace tidegate {
   plan.churn = within(plan.churn, 0, tuning::kChurn);
   Limits& pool = plan.pool;
   for (double* const bytes : {&pool.burst, &pool.lump, &pool.spread}) *bytes = within(*bytes, 0, kMostBytes);
-  for (Duration* const span : {&pool.queue, &pool.catch_up, &pool.debt}) *span = within(*span, 0s, kWindow);
+  for (Duration* const span : {&pool.queue, &pool.catch_up, &pool.debt, &pool.most_ahead})
+    *span = within(*span, 0s, kWindow);
   return plan;
 }
 

@@ -90,9 +90,7 @@ class Division {
     }
     if (!situation_.huge_trains) {
       pool.burst = std::min(pool.burst, cap_ * to_seconds(tuning::kLongestBurst));
-      // Both together return as one hole a second later.
-      pool.catch_up = std::min(
-          pool.catch_up, tuning::kLongestBurst + tuning::kLongestCatchUp - from_seconds(pool.burst / cap_));
+      pool.most_ahead = tuning::kLongestBurst + tuning::kLongestCatchUp;
     }
     if (plan_.fairness.full || situation_.was_full_lately) return;
     // On a cap with room, a packet that must wait is waiting for a share to come free. One that only looks

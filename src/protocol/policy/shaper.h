@@ -15,6 +15,7 @@ struct Limits {
   double spread = 0;  // Bytes a second at which even a burst leaves; 0 for no limit.
   Duration catch_up = tuning::kPoolQueue;  // Beyond the burst, for packets that were held up.
   Duration debt = tuning::kLongestDebt;    // Neither a burst nor a packet may take longer to pay.
+  Duration most_ahead = kWindow;  // Burst and catch-up together, which return as one hole a second later.
 };
 
 // The buffer, in bytes, that keeps a share of `rate` busy, or passes all that is offered if that is less.

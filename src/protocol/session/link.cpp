@@ -127,7 +127,9 @@ void Link::transmit(Instant now, wire::SliceFrame& frame, Send send) {
   // Where frames are rare anyway, a repeat comes as soon as the next would.
   const double loss = leeway() > 0s ? 0 : std::max(others_lost_, frame.lost()) / tuning::kLossDatagrams;
   copies_ = copies_for(loss, round_trip_);
-  for (std::uint32_t i = 0; i < copies_; ++i) {
+  // A new link knows nothing of its path, and a new owner's pools wait for the slowest greeting.
+  const std::uint32_t copies = std::max(copies_, frame.sequence() == 1 ? 2U : 1U);
+  for (std::uint32_t i = 0; i < copies; ++i) {
     frame.set_number(++datagrams_ % LossGauge::kNumbers);
     send(frame);
   }
