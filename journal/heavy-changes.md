@@ -49,7 +49,7 @@ One heavy change at a time from each replica was not enough. With 449,000 groups
 
 The lanes first waited only for servers. In a stream of edits to the largest group the fastest replica set the pace, and an owner that
 planned more slowly fell a second behind and gave up the slices: other groups' emptiest second was 67 to 86% in 3 of 11 floods. No turn was
-long, and the replicas' logs gave the reason. Lanes now wait for replicas too. Replicas tell each other their version only every 200 ms,
+long, and the replicas' logs of one flood gave the reason. Lanes now wait for replicas too. Replicas tell each other their version only every 200 ms,
 which would have made that the time of every heavy change, so they also do so after each. In ten floods since, the worst was 88%, while the generator itself stood still for 53 ms.
 
 ## Pieces
@@ -64,7 +64,7 @@ and its delta one message. By reading, a leader's loop copied the 3.4 MB about t
 | Cut one entry over several in Raft | Not built. Snapshots and a change of leader would have to know about half an entry |
 | **Save a command as parts in the state, and cut deltas and table chunks (1ef4998)** | Consensus is untouched, and a command that is overtaken does not pass through the log again |
 
-Parts are paced by a timer. A window would bound a turn as well, but would wait for a slow disk once for each window. Servers pull a delta 1 MB at a time, so a
+Parts are paced by a timer. A window would bound a turn as well, but would wait for a slow disk once for each window. Even so the largest `PUT` takes about 3.6 s instead of 2.1 s where a write takes 400 ms. Servers pull a delta 1 MB at a time, so a
 repeated request costs one window and a download resumes at any node.
 
 One run each with 16 servers, at a load average of 45 to 70. A cell gives the emptiest second of a thin and of a dense customer, and a replica's longest turn.

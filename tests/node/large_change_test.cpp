@@ -24,7 +24,7 @@ class LargeChange : public testing::Test {
         logged_bytes += entry.data->size();
         test.longest_entry = std::max(test.longest_entry, entry.data->size());
       }
-      offload(absl::OkStatus, done);
+      finish_at(test.now + test.write_time, absl::OkStatus, done);
     }
     void save_snapshot(consensus::Blob bytes, Done done) override {
       snapshot = bytes;
@@ -89,6 +89,7 @@ class LargeChange : public testing::Test {
   Instant now;
   std::vector<std::function<void()>> due;
   std::optional<NodeId> cut_off;
+  Duration write_time{};
   std::size_t longest_entry = 0;
   std::size_t most_bytes_in_turn = 0;
   std::vector<absl::Status> outcomes;
@@ -140,6 +141,15 @@ TEST_F(LargeChange, AStreamOfThemWaitsForASlowReplicaButNotForOneThatIsStuck) {
   edit(8);
   run(2s);
   EXPECT_EQ(outcomes, std::vector(19, absl::OkStatus()));
+}
+
+TEST_F(LargeChange, IsNotRefusedForTheTimeThatSlowDisksTookOverItsParts) {
+  write_time = 900ms;
+  const wire::GroupChange change = put_scattered("large", 60'000, 1);
+  submit(hosts[0], batch({change}));
+  run(6s);
+  EXPECT_EQ(outcomes, std::vector(1, absl::OkStatus()));
+  expect_everywhere(change);
 }
 
 TEST_F(LargeChange, ThatCannotBeSavedIsRefusedAndLeavesTheLaneFree) {

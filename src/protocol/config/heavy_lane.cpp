@@ -47,6 +47,7 @@ void HeavyLane::tick(Instant now, absl::FunctionRef<Servers()> servers) {
   if (state == Servers::kMakingRoom ||
       (state == Servers::kLagging && now < held_since_ + kPatienceWithServers))
     return;
+  turn_began_ = now;
   occupant_.emplace(take_first()).turn(now, absl::OkStatus());
 }
 

@@ -28,6 +28,9 @@ class HeavyLane {
   void leave(Instant now);
   void go_back(Instant now);
 
+  // The present turn was of use, so the time that it has taken does not count as waiting.
+  void excuse_turn(Instant now) { occupant_.value().since += now - turn_began_; }
+
   // Nobody gets a turn while servers make room. For servers that only lag, there is a limit.
   enum class Servers : std::uint8_t { kReady, kLagging, kMakingRoom };
   void tick(Instant now, absl::FunctionRef<Servers()> servers);
@@ -41,6 +44,7 @@ class HeavyLane {
 
   std::deque<Waiter> waiting_;
   std::optional<Waiter> occupant_;
+  Instant turn_began_;
   Instant held_since_ = kNever;  // For the servers alone.
   Instant next_check_ = kLongAgo;
 };

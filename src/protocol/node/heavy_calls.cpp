@@ -90,6 +90,7 @@ void HeavyCalls::send_command(Instant now) {
   save_(now, call_->command.SerializeAsString(), [this](Instant then, auto result) {
     if (!result.ok() || !result->overtaken()) return finish(then, std::move(result));
     if (result->announced()) {
+      lane_.excuse_turn(then);
       room_version_ = result->version();
       call_->announced_after = call_->command.after_heavy_version();
     }
