@@ -35,12 +35,11 @@ TEST_F(Explain, AGroupOverItsCapOnEveryReplicaAndByAddress) {
 }
 
 TEST_F(Explain, AShareStrandedOnASilentServerWhoseDataIsMissing) {
-  // Only a dense flow holds a slice of a cap that it nearly fills, and a busy machine bunches a slower one.
-  ASSERT_TRUE(set_cap(Rate{100'000'000}));
-  auto traffic = flow(0, 90);
+  // A light flow holds a slice however it is paced. One that nearly fills the cap may be served by the pool.
+  auto traffic = flow(0, 2);
   sleep_for(2s);
   fault({"pause", "s0"});
-  traffic = flow(1, 90);
+  traffic = flow(1, 9);
   sleep_for(2s);
   let_seconds_end();
   const json answer = get("/v1/explain/acme", {}, (cluster->leader()->index + 1) % 3);
