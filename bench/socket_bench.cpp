@@ -1,5 +1,6 @@
-// Packets a second through one server's data port, beside a forwarder that uses the same socket calls but
-// neither parses nor polices. Both are flooded with more than they can take.
+// Packets a second through one server's data port, beside two forwarders that do not police. The bare one
+// uses the same socket calls, but sends all from one port and with one traffic class. The other has the
+// server's reader and writer, which keep those. All are flooded with more than they can take.
 //
 //   socket_bench TIDEGATE_PROGRAM [ROUNDS [THREADS]]
 #include <fmt/core.h>
@@ -14,7 +15,8 @@
 
 #include "client/api_client.h"
 #include "cluster/cluster.h"
-#include "daemon/data_socket.h"
+#include "daemon/data_reader.h"
+#include "daemon/data_writer.h"
 #include "net/clock.h"
 #include "net/datagram_batch.h"
 #include "net/socket.h"
@@ -30,6 +32,7 @@ constexpr std::uint32_t kBusyGroups = 700;
 constexpr std::uint32_t kFullGroups = 2;
 constexpr std::uint32_t kFirstMember = 0x64400000;
 constexpr std::uint32_t kSpareFloodThreads = 3;
+constexpr std::uint32_t kInterleavingThreads = 16;  // Each is slow without segmentation.
 constexpr std::size_t kFlowsPerFlood = 16;
 constexpr Duration kWarmUp = 500ms;
 constexpr Duration kMeasured = 1s;
@@ -39,6 +42,7 @@ struct Mix {
   std::vector<std::uint32_t> lengths;
   std::uint32_t groups = kBusyGroups;
   std::uint32_t first_group = 0;
+  bool interleaved = false;  // Flows take turns packet by packet, not in trains.
 };
 
 // The caps are unscaled, so that every packet is policed and passes, but for the last few groups'.
@@ -73,7 +77,7 @@ void flood(const std::stop_token& stop, const Endpoint& to, const Mix& mix, int 
   std::vector<Fd> flows(kFlowsPerFlood);
   for (Fd& flow : flows) flow = open_socket(to.family(), SOCK_DGRAM);
   TimelySender sender;
-  const std::size_t each = views.size() / flows.size();
+  const std::size_t each = mix.interleaved ? 1 : views.size() / flows.size();
   while (!stop.stop_requested()) {
     for (std::size_t i = 0; i < flows.size(); ++i)
       sender.send({flows[i], to}, std::span(views).subspan(i * each, each), local_now() + 1h);
@@ -90,9 +94,27 @@ void forward_bare(const std::stop_token& stop, const Fd& socket, const Endpoint&
   }
 }
 
+void forward_unpoliced(const std::stop_token& stop, const DataSocket& socket) {
+  DataReader reader(socket);
+  DataWriter writer(*socket.next_hops);
+  while (!stop.stop_requested()) {
+    pollfd input{.fd = socket.inlet.get(), .events = POLLIN};
+    if (!reader.was_full()) poll(&input, 1, 100);
+    reader.read(UINT16_MAX);
+    writer.send(reader.packets().datagrams, local_now() + 1h);
+  }
+}
+
+std::vector<DataSocket> open_forwarder(const Endpoint& next_hop, std::uint32_t threads) {
+  const Endpoint free = Endpoint::of_socket(bind_udp(Endpoint::loopback(0))->get());
+  return open_data_sockets({.data = free.to_string(), .next_hop = next_hop.to_string(), .threads = threads},
+                           PortUse::kExclusive)
+      .value();
+}
+
 double packets_per_second(const Endpoint& forwarder, const std::function<std::uint32_t()>& count,
                           const Mix& mix, std::uint32_t threads) {
-  std::vector<std::jthread> senders(threads + kSpareFloodThreads);
+  std::vector<std::jthread> senders(mix.interleaved ? kInterleavingThreads : threads + kSpareFloodThreads);
   for (int seed = 0; std::jthread & sender : senders) sender = std::jthread(flood, forwarder, mix, seed++);
   std::this_thread::sleep_for(kWarmUp);
   const Instant start = local_now();
@@ -124,36 +146,49 @@ void compare(const std::filesystem::path& program, const std::filesystem::path& 
   }
   const Endpoint policed = Endpoint::parse(cluster->manifest().servers[0].data).value();
 
-  const Endpoint bare = Endpoint::of_socket(bind_udp(Endpoint::loopback(0))->get());
-  const auto bare_sockets =
-      open_data_sockets({.data = bare.to_string(), .next_hop = next_hop.to_string(), .threads = threads},
-                        PortUse::kExclusive)
-          .value();
-  std::deque<std::jthread> bare_threads;
-  for (const DataSocket& socket : bare_sockets)
-    bare_threads.emplace_back(forward_bare, std::cref(socket.inlet), next_hop);
+  const std::vector<DataSocket> bare_sockets = open_forwarder(next_hop, threads);
+  const std::vector<DataSocket> unpoliced_sockets = open_forwarder(next_hop, threads);
+  const Endpoint bare = Endpoint::of_socket(bare_sockets[0].inlet.get());
+  const Endpoint unpoliced = Endpoint::of_socket(unpoliced_sockets[0].inlet.get());
+  std::deque<std::jthread> forwarders;
+  for (std::uint32_t i = 0; i < threads; ++i) {
+    forwarders.emplace_back(forward_bare, std::cref(bare_sockets[i].inlet), next_hop);
+    forwarders.emplace_back(forward_unpoliced, std::cref(unpoliced_sockets[i]));
+  }
 
-  const std::vector<Mix> mixes = {{"64 bytes", {64}},
-                                  {"1,500 bytes", {1500}},
-                                  {"imix", {64, 64, 64, 64, 64, 64, 64, 576, 576, 576, 576, 1500}},
-                                  {"one group", {64}, 1},
-                                  {"a third full", {1500}, 3 * kFullGroups, kGroups - 3 * kFullGroups}};
+  const std::vector<std::uint32_t> imix = {64, 64, 64, 64, 64, 64, 64, 576, 576, 576, 576, 1500};
+  std::vector<Mix> mixes = {{"64 bytes", {64}},
+                            {"1,500 bytes", {1500}},
+                            {"imix", imix},
+                            {"one group", {64}, 1},
+                            {"a third full", {1500}, 3 * kFullGroups, kGroups - 3 * kFullGroups}};
+  // Such senders cannot flood more threads.
+  if (threads == 1) {
+    mixes.push_back({.name = "interleaved", .lengths = {1500}, .interleaved = true});
+    mixes.push_back({.name = "its imix", .lengths = imix, .interleaved = true});
+  }
   // Nobody reads the sink, so its count of drops is the count of arrivals. Full caps' drops never get there.
   const std::function<std::uint32_t()> arrived = [&] { return datagrams_overflowed(sink); };
   const std::function<std::uint32_t()> decided = [&] {
     return static_cast<std::uint32_t>(cluster->report(server_id(0)).gauges.counters.packets_received);
   };
-  fmt::print("{:<12} {:<20} {:<20} ratio of medians\n", "packets", "bare, a second", "tidegate, a second");
+  fmt::print("{:<12} {:<18} {:<18} {:<18} of bare; of unpoliced\n", "a second", "bare", "unpoliced",
+             "tidegate");
   for (const Mix& mix : mixes) {
     std::vector<double> bare_rates;
+    std::vector<double> unpoliced_rates;
     std::vector<double> policed_rates;
     for (int round = 0; round < rounds; ++round) {
       bare_rates.push_back(packets_per_second(bare, arrived, mix, threads));
+      unpoliced_rates.push_back(packets_per_second(unpoliced, arrived, mix, threads));
       policed_rates.push_back(
           packets_per_second(policed, mix.first_group == 0 ? arrived : decided, mix, threads));
     }
-    fmt::print("{:<12} {:<20} {:<20} ", mix.name, summary(bare_rates), summary(policed_rates));
-    fmt::print("{:.0f}%\n", 100 * policed_rates[rounds / 2] / bare_rates[rounds / 2]);
+    fmt::print("{:<12} {:<18} {:<18} {:<18} ", mix.name, summary(bare_rates), summary(unpoliced_rates),
+               summary(policed_rates));
+    const double median = policed_rates[rounds / 2];
+    fmt::print("{:.0f}%; {:.0f}%\n", 100 * median / bare_rates[rounds / 2],
+               100 * median / unpoliced_rates[rounds / 2]);
   }
   fmt::print("leases lost: {}\n", cluster->report(server_id(0)).gauges.counters.leases_lost);
 }

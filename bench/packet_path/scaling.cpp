@@ -20,15 +20,22 @@ constexpr Duration kMeasured = 2s;
 constexpr Duration kControlGap = 100us;
 constexpr Duration kChangeGap = 1ms;
 
+// The last two write nothing that threads share, so they show how far the machine itself scales.
+enum class Work : std::uint8_t { kPolice, kLookUp, kLookUpOneBatch };
+
 struct Case {
   const char* name = "";
   std::optional<Rate> hot_cap;  // Then every packet is for one group.
   bool times_calls = false;     // Caps and members then change all the time.
+  Work work = Work::kPolice;
 };
 
-constexpr std::array kCases = {Case{"uniform"}, Case{"one-group", kHighestCap},
+constexpr std::array kCases = {Case{"uniform"},
+                               Case{"one-group", kHighestCap},
                                Case{"one-full-group", Rate{10'000'000'000}},
-                               Case{"changes", std::nullopt, true}};
+                               Case{"changes", std::nullopt, true},
+                               Case{.name = "look-up-only", .work = Work::kLookUp},
+                               Case{.name = "cached-look-up", .work = Work::kLookUpOneBatch}};
 
 struct alignas(64) Tally {
   std::uint64_t packets = 0;
@@ -42,11 +49,14 @@ void forward(Worker& worker, std::span<const PacketHeader> packets, const Case& 
              Tally& tally) {
   std::array<Decision, kBatch> decisions;
   std::array<Decision, 8 * kBatch> released;
+  std::array<Charge, kBatch> charges;
+  if (kind.work == Work::kLookUpOneBatch) packets = packets.first(kBatch);
   std::size_t first = 0;
   for (Instant now = local_now(); now < start + kMeasured; first = (first + kBatch) % packets.size()) {
     const Duration before = kind.times_calls ? cpu_time() : 0ns;
     std::ignore = worker.release(now, released);
-    worker.admit(now, packets.subspan(first, kBatch), decisions);
+    kind.work == Work::kPolice ? worker.admit(now, packets.subspan(first, kBatch), decisions)
+                               : worker.classify(packets.subspan(first, kBatch), charges);
     now = local_now();
     worker.sent(now);
     if (now < start) continue;
