@@ -88,6 +88,49 @@ TEST(SharedTable, MembersStayWhileOthersComeAndGo) {
   }
 }
 
+// A small, full table, in which each slot soon serves another key and most insertions evict.
+TEST(SharedTable, AReusedSlotLendsItsOldKeyNoGroup) {
+  for (const char* text : {"10.0.0.0", "10.0.0.0/28", "2001:db8::", "2001:db8::/124"}) {
+    const Prefix first = parse_prefix(text).value();
+    const auto nth = [&](GroupId n) {
+      return Prefix{Address::of(first.base.family, first.base.value() + Uint128{n} * 16), first.length};
+    };
+    constexpr GroupId kMembers = 900;
+    AddressTable table;
+    std::vector<Watch> watches;
+    for (GroupId n = 1; n <= kMembers; ++n) {
+      if (n % 3 == 0) table.insert(nth(n), n);
+      watches.push_back({nth(n).base, n, n % 3 == 0 ? n : kNoGroup});
+    }
+    const Readers readers = watch(table, watches);
+    std::mt19937 random(1);
+    for (int step = 0; step < (kThreadSanitizer ? 20'000 : 1'000'000); ++step) {
+      const GroupId n = 1 + random() % kMembers;
+      if (n % 3 != 0) random() % 2 == 0 ? table.insert(nth(n), n) : table.erase(nth(n));
+    }
+  }
+}
+
+TEST(ChangeLog, NamesTheShardsWrittenSinceAStampOrElseAll) {
+  using Shards = std::bitset<ChangeLog::kShards>;
+  ChangeLog log;
+  log.write(1, [] {});
+  const std::uint64_t before = log.stamp();
+  EXPECT_TRUE(log.is_still(before));
+  std::uint64_t during = 0;
+  log.write(2, [&] {
+    during = log.stamp();
+    EXPECT_FALSE(log.is_still(during));
+    EXPECT_EQ(log.written_since(during), Shards().set(2));
+  });
+  log.write(255, [] {});
+  EXPECT_FALSE(log.is_still(before));
+  EXPECT_EQ(log.written_since(before), Shards().set(2).set(255));
+  EXPECT_EQ(log.written_since(during), Shards().set(2).set(255));
+  for (std::size_t i = 0; i < ChangeLog::kKept; ++i) log.write(3, [] {});
+  EXPECT_TRUE(log.written_since(before).all());
+}
+
 // A range goes back and forth between one prefix and its single addresses. The planned array empties on the
 // way.
 TEST(SharedTable, AnAddressThatMovesIsNeverInNoGroup) {

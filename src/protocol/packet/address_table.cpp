@@ -3,7 +3,6 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <algorithm>
-#include <atomic>
 #include <bit>
 
 #include "base/check.h"
@@ -36,8 +35,9 @@ GroupId find_in(const Leaving& leaving, const Address& address) {
 
 // Each IPv4 member is in either `dense` or `ipv4`.
 //
-// A batch is looked up by the tables' fast passes. If an update overlapped those, it is looked up again, an
-// address at a time, by code that is right during updates. That finds all that it needs in the cache.
+// A batch is looked up by the tables' fast passes. If members moved from one place to another meanwhile, it
+// is looked up again, an address at a time, by code that is right during such moves. That finds all that it
+// needs in the cache.
 struct AddressTable::Families {
   Garbage garbage;
   Ipv4Table ipv4{garbage};
@@ -51,9 +51,17 @@ struct AddressTable::Families {
   const Families* visible_ceilings = nullptr;
   std::vector<std::uint64_t> parents;  // There, a bit for each group. A stale one only costs a look-up.
 
-  alignas(64) std::uint64_t sequence = 0;                            // Odd during an update.
-  absl::flat_hash_map<std::uint32_t, std::uint32_t> hashed_members;  // By /16.
+  alignas(64) std::uint64_t sequence = 0;                                        // Odd during a move().
+  alignas(64) absl::flat_hash_map<std::uint32_t, std::uint32_t> hashed_members;  // By /16.
   std::size_t insertions_since_move = 0;
+
+  // For updates during which one pass may lose an address that another has not found yet. These nest.
+  void move(absl::FunctionRef<void()> updates) {
+    const bool outermost = sequence % 2 == 0;
+    if (outermost) publish(sequence, sequence + 1);
+    updates();
+    if (outermost) publish(sequence, sequence + 1);
+  }
 
   // Members move from `ipv4` to `dense`, so it looks in that order.
   [[nodiscard]] GroupId find(const Address& address) const {
@@ -80,10 +88,7 @@ struct AddressTable::Families {
     if (mapped != 0) return false;
     ipv6_pass.finish();
     ipv4_pass.finish();
-    dense_pass.finish();
-    if constexpr (!kThreadSanitizer)
-      std::atomic_thread_fence(std::memory_order_acquire);  // For vector loads.
-    if (before % 2 != 0 || observe(sequence) != before) [[unlikely]] {
+    if (!dense_pass.finish() || before % 2 != 0 || observe(sequence) != before) [[unlikely]] {
       for_each_end(packets, charges,
                    [&](const Address& address, GroupId& answer) { answer = find(address); });
     }
@@ -162,8 +167,10 @@ struct AddressTable::Families {
     members = 0;
     insertions_since_move = 0;
     const Prefix range{Address::ipv4(prefix.base.low & 0xffff0000U), DenseTable::kPageLength};
-    dense.add_page(range);
-    ipv4.extract(range, [&](const Prefix& block, GroupId holder) { dense.set(block, holder); });
+    move([&] {
+      dense.add_page(range);
+      ipv4.extract(range, [&](const Prefix& block, GroupId holder) { dense.set(block, holder); });
+    });
   }
 
   void erase_ipv4(const Prefix& prefix, bool may_shrink) {
@@ -183,13 +190,8 @@ AddressTable::AddressTable()
       quiescence_(std::make_unique<Quiescence>()) {}
 AddressTable::~AddressTable() = default;
 
-// These nest.
 void AddressTable::update(Families& families, absl::FunctionRef<void()> change) {
-  std::uint64_t& sequence = families.sequence;
-  const bool outermost = sequence % 2 == 0;
-  if (outermost) publish(sequence, sequence + 1);
   change();
-  if (outermost) publish(sequence, sequence + 1);
   for (Quiescence::Disposal& dispose : families.garbage)
     withheld_ != nullptr ? withheld_->push_back(std::move(dispose)) : quiescence_->retire(std::move(dispose));
   families.garbage.clear();
@@ -274,10 +276,12 @@ void AddressTable::regroup(std::vector<Prefix> leaving, absl::FunctionRef<void()
     old->emplace_back(leaving[i], families_->find(leaving[i].base));
   }
   update([&] {
-    publish(families_->leaving, old.get());
-    updates();
-    families_->regroupings.raise();
-    publish(families_->leaving, nullptr);
+    families_->move([&] {
+      publish(families_->leaving, old.get());
+      updates();
+      families_->regroupings.raise();
+      publish(families_->leaving, nullptr);
+    });
     families_->garbage.emplace_back([old] {});
   });
 }

@@ -9,6 +9,7 @@
 #include <utility>
 
 #include "packet/bucket.h"
+#include "packet/change_log.h"
 #include "packet/quiescence.h"
 #include "packet/shared_word.h"
 #include "packet/stash.h"
@@ -66,11 +67,13 @@ class CuckooTable {
   [[nodiscard]] const Layout& layout() const { return *observe(visible_); }
   [[nodiscard]] bool empty() const { return observe(size_) == 0; }
 
-  // Fast, but it leaves out the stash, and its answer is rubbish if an update overlaps it.
+  // Fast, but it leaves out the stash, and its answer is rubbish if changes() has the key's shard.
   [[nodiscard]] static GroupId peek(Key key, const Places& places) {
     return group_in(places[0]->match(key) | places[1]->match(key));
   }
   [[nodiscard]] const Stash& stash() const { return stash_; }
+  [[nodiscard]] const ChangeLog& changes() const { return changes_; }
+  [[nodiscard]] static std::size_t shard_of(Key key) { return Bucket::hash(key) >> kShardShift; }
 
   [[nodiscard]] GroupId find(Key key) const {
     return vacated_[shard_of(key)].undisturbed([&] {
@@ -109,10 +112,13 @@ class CuckooTable {
 
   void insert(Key key, GroupId group) {
     if (array_ == nullptr) start_with(1);
+    // One word changes, so these mislead no reader.
     if (const Slot slot = slot_of(key); slot.bucket != nullptr)
       return publish(slot.bucket->groups[slot.index], group);
     if (is_stashed(key)) return stash_.set(key, group);
-    if (!place(*layout_, key, group)) stash_.set(key, group);
+    changes_.write(shard_of(key), [&] {
+      if (!place(*layout_, key, group)) stash_.set(key, group);
+    });
     publish(size_, size_ + 1);
     resize_a_little(/*may_shrink=*/false);
   }
@@ -120,7 +126,7 @@ class CuckooTable {
   void erase(Key key, bool may_shrink = true) {
     if (size_ == 0) return;
     if (const Slot slot = slot_of(key); slot.bucket != nullptr) {
-      vacate(slot);
+      changes_.write(shard_of(key), [&] { vacate(slot); });
     } else if (is_stashed(key)) {
       stash_.set(key, kNoGroup);
     } else {
@@ -155,7 +161,7 @@ class CuckooTable {
 
  private:
   static constexpr unsigned kShardShift = 56;
-  static constexpr std::size_t kShards = 256;
+  static constexpr std::size_t kShards = ChangeLog::kShards;
   // About 14 keys. The last shard then gets 7% fuller before its turn; a faster pace would pack a whole move
   // into the few thousand insertions of one message, and stall the thread for tens of milliseconds.
   static constexpr std::size_t kBucketsMovedPerUpdate = (16 + Bucket::kSlots - 1) / Bucket::kSlots;
@@ -182,8 +188,6 @@ class CuckooTable {
   static std::size_t buckets_for(std::size_t keys, std::size_t load_percent) {
     return 1 + keys * 100 / (kShards * Bucket::kSlots * load_percent);
   }
-
-  static std::size_t shard_of(Key key) { return Bucket::hash(key) >> kShardShift; }
 
   [[nodiscard]] std::size_t sections_per_shard() const {
     return std::max(layout_->extents[0].shard_buckets, layout_->extents[1].shard_buckets) / kSectionBuckets +
@@ -312,10 +316,13 @@ class CuckooTable {
   void finish_resize() {
     show({.extents = {next_->extent}});
     garbage_.emplace_back([old = std::exchange(array_, std::exchange(next_, nullptr))] {});
-    for (const auto& [key, group] : stash_.entries()) {
-      if (!place(*layout_, static_cast<Key>(key), group)) continue;
-      vacated_[shard_of(static_cast<Key>(key))].raise();
-      stash_.set(key, kNoGroup);
+    for (const auto& entry : stash_.entries()) {
+      const auto key = static_cast<Key>(entry.first);
+      changes_.write(shard_of(key), [&] {
+        if (!place(*layout_, key, entry.second)) return;
+        vacated_[shard_of(key)].raise();
+        stash_.set(key, kNoGroup);
+      });
     }
   }
 
@@ -328,7 +335,8 @@ class CuckooTable {
         if (!place(next, key, group)) stash_.set(key, group);
       });
     }
-    show(next);
+    // A reader of the new layout must know of the keys that went to the stash.
+    changes_.write(layout_->moved_shards, [&] { show(next); });
     garbage_.emplace_back([array = array_, end] { array->memory.release_before(end * sizeof(Bucket)); });
   }
 
@@ -337,7 +345,8 @@ class CuckooTable {
   const Layout* visible_ = layout_.get();
   Stash stash_;  // Resizing houses its keys again.
   alignas(64) std::size_t size_ = 0;
-  std::shared_ptr<Array> array_;
+  ChangeLog changes_;  // In the same cache line, as each pass reads both.
+  alignas(64) std::shared_ptr<Array> array_;
   std::shared_ptr<Array> next_;  // While resizing.
   std::size_t move_credit_ = 0;
   alignas(64) std::array<ChangeCount, kShards> vacated_;

@@ -55,24 +55,29 @@ std::vector<std::uint16_t> DenseTable::ranges() const {
   return tops;
 }
 
-DenseTable::Pass::Pass(const DenseTable& table, std::span<const PacketHeader> packets, Charge* charges) {
+DenseTable::Pass::Pass(const DenseTable& table, std::span<const PacketHeader> packets, Charge* charges)
+    : freed_pages_(table.freed_pages_), freed_before_(freed_pages_.get()) {
   const Index* const index = observe(table.index_);
   if (index == nullptr) return;
   Query* end = queries_.data();
   for_each_end(packets, charges, [&](const Address& address, GroupId& answer) {
     const std::size_t page = observe(index->directory[address.low >> 16U & 0xffffU]) &
                              -static_cast<std::size_t>(address.family == Family::kIpv4);
-    const Word* const word =
-        index->pages[page] + (word_of(address.low) & -static_cast<std::uint32_t>(page != 0));
-    __builtin_prefetch(word);
-    *end = {word, &answer, shift_of(address.low)};
+    *end = {index->pages[page], &answer, static_cast<std::uint16_t>(address.low)};
     end += page != 0;
   });
   open_ = {queries_.data(), end};
+  // Only now, as prefetching an address that is not mapped walks the page tables every time.
+  for (Query& query : open_) {
+    query.word += word_of(query.place);
+    __builtin_prefetch(query.word);
+  }
 }
 
-void DenseTable::Pass::finish() const {
-  for (const Query& query : open_) *query.answer |= observe(*query.word) >> query.shift & kEntryMask;
+bool DenseTable::Pass::finish() const {
+  for (const Query& query : open_)
+    *query.answer |= observe(*query.word) >> shift_of(query.place) & kEntryMask;
+  return freed_pages_.get() == freed_before_;
 }
 
 }  // namespace tidegate

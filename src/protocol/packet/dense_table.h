@@ -82,15 +82,19 @@ class DenseTable {
 class DenseTable::Pass {
  public:
   Pass(const DenseTable& table, std::span<const PacketHeader> packets, Charge* charges);
-  void finish() const;
+
+  // ORs the groups into the charges. They are rubbish if it returns false, as a page was freed meanwhile.
+  [[nodiscard]] bool finish() const;
 
  private:
   struct Query {
     const Word* word;
     GroupId* answer;
-    std::uint32_t shift;
+    std::uint32_t place;  // In its page.
   };
 
+  const ChangeCount& freed_pages_;
+  std::uint64_t freed_before_;
   std::array<Query, 2 * kPacketsPerPass> queries_;
   std::span<Query> open_;
 };

@@ -156,12 +156,12 @@ class PrefixTable {
 };
 
 // A look-up of at most kPacketsPerPass packets. Making it starts all of its first reads from memory, so that
-// one wait serves them all. Its answers are rubbish if an update overlaps it.
+// one wait serves them all. Its answers are rubbish if extract() overlaps it.
 template <typename Bucket>
 class PrefixTable<Bucket>::Pass {
  public:
   [[gnu::flatten]] Pass(const PrefixTable& table, std::span<const PacketHeader> packets, Charge* charges)
-      : tables_(table.tables_) {
+      : tables_(table.tables_), stamps_{tables_[0].changes().stamp(), tables_[1].changes().stamp()} {
     if (tables_[0].empty() && tables_[1].empty()) return;
     Query* end = queries_.data();
     std::uint32_t all_levels = 0;
@@ -182,13 +182,17 @@ class PrefixTable<Bucket>::Pass {
     singles_ ? fetch_singles() : fetch_next_level();
   }
 
-  // ORs the group of each address that the table holds into its charge.
+  // Puts the group of each address that the table holds into its charge, which must have none.
   [[gnu::flatten]] void finish() {
     if (singles_) {
-      for (const Query& query : open_) *query.answer |= Table::peek(query.key(0), query.places);
-      return;
+      for (const Query& query : open_) *query.answer = Table::peek(query.key(0), query.places);
+      return mend();
     }
-    for (; !open_.empty(); fetch_next_level()) compare_level();
+    for (; !open_.empty(); fetch_next_level()) {
+      compare_level();
+      mend();
+      keep_open();
+    }
   }
 
  private:
@@ -219,24 +223,46 @@ class PrefixTable<Bucket>::Pass {
     for (Query& query : open_) query.places = layouts[query.level() != 0]->fetch(query.key(query.level()));
   }
 
-  // Branches on no result. Keeps the queries that are still open.
   void compare_level() {
-    Query* end = queries_.data();
     for (const Query& query : open_) {
       const Key key = query.key(query.level());
       const Stash& stash = tables_[query.level() != 0].stash();
-      const GroupId group = Table::peek(key, query.places) | (stash.empty() ? kNoGroup : stash.find(key));
+      *query.answer = Table::peek(key, query.places) | (stash.empty() ? kNoGroup : stash.find(key));
+    }
+  }
+
+  // Asks again, by the slow code that is right during updates, wherever one has overlapped the pass.
+  void mend() {
+    for (const bool blocks : {false, true}) {
+      if (!open_.empty() && !tables_[blocks].changes().is_still(stamps_[blocks])) [[unlikely]]
+        mend(blocks);
+    }
+  }
+
+  [[gnu::noinline]] void mend(bool blocks) {
+    const auto written = tables_[blocks].changes().written_since(stamps_[blocks]);
+    for (const Query& query : open_) {
+      const Key key = singles_ ? query.key(0) : query.key(query.level());
+      if (written[Table::shard_of(key)] && (query.level() != 0) == blocks)
+        *query.answer = tables_[blocks].find(key);
+    }
+  }
+
+  // Branches on no result.
+  void keep_open() {
+    Query* end = queries_.data();
+    for (const Query& query : open_) {
       const std::uint32_t rest = query.levels & (query.levels - 1U);
-      *query.answer |= group;
       end->address = query.address;
       end->answer = query.answer;
       end->levels = rest;
-      end += static_cast<std::size_t>(group == kNoGroup) & static_cast<std::size_t>(rest != 0);
+      end += static_cast<std::size_t>(*end->answer == kNoGroup) & static_cast<std::size_t>(rest != 0);
     }
     open_ = {queries_.data(), end};
   }
 
   const std::array<Table, 2>& tables_;
+  std::array<std::uint64_t, 2> stamps_;
   std::array<Query, 2 * kPacketsPerPass> queries_;
   std::span<Query> open_;
   bool singles_ = true;

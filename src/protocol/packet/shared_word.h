@@ -30,6 +30,7 @@ void publish(Word& word, Value value) {
 class ChangeCount {
  public:
   void raise() { publish(count_, count_ + 1); }
+  [[nodiscard]] std::uint64_t get() const { return observe(count_); }
 
   // Returns the result of a `read` during which the count stood still.
   template <typename Read>
