@@ -58,8 +58,11 @@ std::size_t DataReader::read(std::size_t longest_datagram) {
 std::size_t DataReader::take_chunk(DatagramBatch& chunk, std::size_t longest_datagram) {
   const std::size_t count = chunk.read(socket_.inlet).size();
   was_full_ = chunk.was_full();
+  Onward onward;
   for (std::size_t i = 0; i < count; ++i) {
-    const Datagram datagram{chunk.writable(i), onward_of(chunk.sender(i), chunk.traffic_class(i))};
+    if (i == 0 || chunk.sender(i) != chunk.sender(i - 1) || chunk.traffic_class(i) != onward.traffic_class)
+      onward = onward_of(chunk.sender(i), chunk.traffic_class(i));
+    const Datagram datagram{chunk.writable(i), onward};
     bytes_ += datagram.bytes.size();
     outlets_.set(datagram.onward.outlet);
     PacketHeader header;

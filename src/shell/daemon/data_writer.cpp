@@ -11,6 +11,10 @@ constexpr Duration kMtuCheckInterval = 200ms;
   return {reinterpret_cast<const char*>(datagram.bytes.data()), datagram.bytes.size()};
 }
 
+[[nodiscard]] std::size_t queue_of(const Datagram& datagram) {
+  return datagram.onward.hop * NextHop::kOutlets + datagram.onward.outlet;
+}
+
 }  // namespace
 
 DataWriter::DataWriter(const std::vector<NextHop>& hops)
@@ -25,27 +29,36 @@ void DataWriter::follow_mtu(Instant now) {
 std::size_t DataWriter::send(std::span<const Datagram> datagrams, Instant deadline, OwnDeadline own_deadline,
                              TimelySender::Revoked revoked) {
   static_assert(2 * NextHop::kOutlets <= kNoQueue);
+  const auto differ = [](const Datagram& one, const Datagram& other) {
+    return queue_of(one) != queue_of(other);
+  };
+  if (std::ranges::adjacent_find(datagrams, differ) == datagrams.end())
+    return send_in_order(datagrams, deadline, own_deadline, revoked);
+
   std::size_t taken = 0;
+  const auto flush = [&](std::size_t index) {
+    taken += send_in_order(queues_[index], deadline, own_deadline, revoked);
+    queues_[index].clear();
+  };
   for (const Datagram& datagram : datagrams) {
-    const std::size_t index = datagram.onward.hop * NextHop::kOutlets + datagram.onward.outlet;
+    const std::size_t index = queue_of(datagram);
     // A flow whose outer source port has changed must not overtake itself through another outlet.
     const std::uint16_t flow = flows_.emplace_back(inner_flow_hash(datagram.bytes));
     const std::uint8_t earlier = std::exchange(queue_of_flow_[flow], index);
-    if (earlier != index && earlier != kNoQueue)
-      taken += send_queue(queues_[earlier], deadline, own_deadline, revoked);
+    if (earlier != index && earlier != kNoQueue) flush(earlier);
     if (queues_[index].empty()) in_use_.push_back(index);
     queues_[index].push_back(datagram);
   }
-  for (const std::size_t index : in_use_)
-    taken += send_queue(queues_[index], deadline, own_deadline, revoked);
+  for (const std::size_t index : in_use_) flush(index);
   for (const std::uint16_t flow : flows_) queue_of_flow_[flow] = kNoQueue;
   in_use_.clear();
   flows_.clear();
   return taken;
 }
 
-std::size_t DataWriter::send_queue(std::vector<Datagram>& queue, Instant deadline, OwnDeadline own_deadline,
-                                   TimelySender::Revoked revoked) {
+// All have the same hop and outlet.
+std::size_t DataWriter::send_in_order(std::span<const Datagram> queue, Instant deadline,
+                                      OwnDeadline own_deadline, TimelySender::Revoked revoked) {
   std::size_t taken = 0;
   for (auto next = queue.begin(); next != queue.end();) {
     const Onward onward = next->onward;
@@ -59,7 +72,6 @@ std::size_t DataWriter::send_queue(std::vector<Datagram>& queue, Instant deadlin
         taken += sender_.send(path, std::array{view_of(late)}, own);
     }
   }
-  queue.clear();
   return taken;
 }
 

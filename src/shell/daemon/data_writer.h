@@ -32,8 +32,8 @@ class DataWriter {
       TimelySender::Revoked revoked = TimelySender::never);
 
  private:
-  std::size_t send_queue(std::vector<Datagram>& queue, Instant deadline, OwnDeadline own_deadline,
-                         TimelySender::Revoked revoked);
+  std::size_t send_in_order(std::span<const Datagram> queue, Instant deadline, OwnDeadline own_deadline,
+                            TimelySender::Revoked revoked);
 
   const std::vector<NextHop>& hops_;
   TimelySender sender_;

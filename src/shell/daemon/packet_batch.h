@@ -10,7 +10,7 @@
 namespace tidegate {
 
 // How a datagram goes on: what its new outer header keeps of the old one, and where to.
-struct Onward {
+struct alignas(4) Onward {
   // Places among a DataSocket's next hops.
   static constexpr std::uint8_t kMainHop = 0;
   static constexpr std::uint8_t kIngressHop = 1;
