@@ -17,7 +17,9 @@ class PolicedPath : public Path {
   std::size_t police(Instant now, std::span<const PacketHeader> packets,
                      std::span<const Charge> charges) final {
     const auto passing = [](std::span<const Decision> decisions) {
-      return static_cast<std::size_t>(std::ranges::count_if(decisions, passes, &Decision::verdict));
+      std::size_t count = 0;
+      for (const Decision decision : decisions) count += static_cast<std::size_t>(passes(decision.verdict));
+      return count;
     };
     std::size_t forwarded = passing(std::span(released_).first(worker.release(now, released_)));
     worker.admit(now, packets, charges, decisions_);

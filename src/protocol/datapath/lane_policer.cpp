@@ -46,6 +46,12 @@ void LanePolicer::begin(Instant now, bool current) {
     purse_.waive(cap_id(kNoGroup, direction), false);
 }
 
+void LanePolicer::prefetch(CapId cap) const {
+  __builtin_prefetch(&lanes_.terms(cap));
+  __builtin_prefetch(&notes_[cap], 1);
+  purse_.prefetch_draw(cap);
+}
+
 inline Priority LanePolicer::classify(const PacketHeader& header, auto& route) {
   std::uint32_t chance = LaneTerms::kCertain;
   for (Stop& stop : route) {

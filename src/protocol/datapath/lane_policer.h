@@ -41,7 +41,9 @@ class LanePolicer {
   [[nodiscard]] bool is_current() const { return current_; }
   [[nodiscard]] bool may_draw() const { return may_draw_; }
 
-  // For a packet that the credit in hand does not simply pay for.
+  // These are for a packet that the credit in hand does not simply pay for. The first starts reading what the
+  // second will need.
+  void prefetch(CapId cap) const;
   [[nodiscard]] Ruling police(Instant now, const PacketHeader& header, const Charge& charge);
 
   [[nodiscard]] bool has_lanes(const Charge& charge) const;

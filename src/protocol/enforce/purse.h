@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <atomic>
 #include <cstdint>
 
@@ -29,17 +30,29 @@ class Purse {
   // Only before the batch has spent anything.
   void void_credit() { epoch_ = std::max(epoch_ + 2, 2U); }
 
-  void prefetch(CapId cap) const { __builtin_prefetch(&credits_[cap], 1); }
+  // These start reading what try_spend() and try_draw() will need.
+  [[gnu::always_inline]] void prefetch(CapId cap) const { __builtin_prefetch(&credits_[cap], 1); }
+  [[gnu::always_inline]] void prefetch_draw(CapId cap) const {
+    __builtin_prefetch(&loans_[cap], 1);
+    __builtin_prefetch(&buckets_[cap]);
+  }
 
-  // Pays two different caps from credit that is in hand and not set aside, or pays neither.
-  [[nodiscard]] bool try_spend(CapId first, CapId second, std::uint32_t length) {
-    Credit& one = credits_[first];
-    Credit& other = credits_[second];
-    if (((one.tag ^ epoch_) | (other.tag ^ epoch_)) != 0 || std::min(one.left, other.left) < length)
-      return false;
-    take(one, length);
-    take(other, length);
-    return true;
+  // Pays all of some different caps from credit that is in hand and not set aside, or pays none. Credit that
+  // falls short is set aside, so that no shorter packet overtakes this one. It has no branch.
+  template <std::size_t kCaps>
+  [[nodiscard, gnu::always_inline]] bool try_spend(std::array<CapId, kCaps> caps, std::uint32_t length,
+                                                   bool allowed) {
+    Credit* const credits = &credits_[0];
+    auto pays = static_cast<std::uint32_t>(allowed);
+#pragma GCC unroll 2
+    for (const CapId cap : caps) {
+      Credit& credit = credits[cap];
+      credit.tag |= credit.left < length ? kSetAside : 0;
+      pays &= static_cast<std::uint32_t>(credit.tag == epoch_);
+    }
+#pragma GCC unroll 2
+    for (const CapId cap : caps) take(credits[cap], length & -pays);
+    return pays != 0;
   }
 
   [[nodiscard]] bool has(CapId cap, std::uint32_t length) const {

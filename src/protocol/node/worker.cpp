@@ -1,6 +1,7 @@
 #include "node/worker.h"
 
 #include <algorithm>
+#include <bit>
 
 namespace tidegate {
 namespace {
@@ -16,6 +17,16 @@ constexpr std::size_t kMostWaitersServed = 256;  // Keeps a release short.
 [[nodiscard]] CapId source_cap(const Charge& charge) { return cap_id(charge.source, Direction::kEgress); }
 [[nodiscard]] CapId destination_cap(const Charge& charge) {
   return cap_id(charge.destination, Direction::kIngress);
+}
+
+// With one end, the packet's other end must be in no group.
+template <std::size_t kEnds>
+[[nodiscard]] std::array<CapId, kEnds> caps_of(const Charge& charge) {
+  if constexpr (kEnds == 2) {
+    return {source_cap(charge), destination_cap(charge)};
+  } else {
+    return {cap_id(charge.source | charge.destination, static_cast<Direction>(charge.source != kNoGroup))};
+  }
 }
 
 }  // namespace
@@ -53,10 +64,6 @@ void Worker::classify(std::span<const PacketHeader> packets, std::span<Charge> c
 void Worker::admit(Instant now, std::span<const PacketHeader> packets, std::span<const Charge> charges,
                    std::span<Decision> decisions) {
   if (packets.empty()) return;
-  for (const Charge& charge : charges) {
-    policer_.purse().prefetch(source_cap(charge));
-    policer_.purse().prefetch(destination_cap(charge));
-  }
   begin(now);
   counters_.last_packet.set(now);
   if (bulletin_.is_open(now)) {
@@ -73,27 +80,54 @@ void Worker::admit(Instant now, std::span<const PacketHeader> packets, std::span
   if (talkers_) talkers_->admit(now, packets, charges, decisions);
 }
 
+// Returns a bit for each packet that is left. It does not branch on a packet's fate, which in a flood would
+// be guessed wrong every other time.
+template <std::size_t kEnds>
+std::uint64_t Worker::spend_credit(std::span<const Charge> charges) {
+  Purse& purse = policer_.purse();
+  for (const Charge& charge : charges) {
+    for (const CapId cap : caps_of<kEnds>(charge)) purse.prefetch(cap);
+  }
+  const bool holds = held_.size() > 0;
+  std::uint64_t left = 0;
+  std::uint64_t bit = 1;
+  for (const Charge& charge : charges) {
+    bool allowed = (charge.source | charge.destination) != kNoGroup;
+    if (holds) allowed &= !held_.may_have_line(charge);
+    left |= bit & (std::uint64_t{purse.try_spend(caps_of<kEnds>(charge), charge.length, allowed)} - 1);
+    bit <<= 1U;
+  }
+  return left;
+}
+
+// Of the packets between two groups, those that credit in hand pays for come first, so taking the others last
+// keeps their order.
+template <std::size_t kEnds>
+void Worker::police_run(Instant now, std::span<const PacketHeader> packets, std::span<const Charge> charges,
+                        std::span<Decision> decisions, std::size_t first) {
+  const std::uint64_t all = ~std::uint64_t{0} >> (kRun - charges.size());
+  std::uint64_t left = policer_.may_draw() ? spend_credit<kEnds>(charges) : all;
+  used_credit_ |= left != all;
+  for (std::uint64_t rest = left; rest != 0; rest &= rest - 1) {
+    for (const CapId cap : caps_of<kEnds>(charges[std::countr_zero(rest)])) policer_.prefetch(cap);
+  }
+  for (; left != 0; left &= left - 1) {
+    const std::size_t i = first + std::countr_zero(left);
+    decisions[i] = police_one(now, packets[i], charges[i - first]);
+    if (decisions[i].verdict == Verdict::kHold) held_[decisions[i].ticket].place = i;
+  }
+}
+
 void Worker::police(Instant now, std::span<const PacketHeader> packets, std::span<const Charge> charges,
                     std::span<Decision> decisions) {
-  Purse& purse = policer_.purse();
-  const bool may_draw = policer_.may_draw();
-  bool holds = held_.size() > 0;
-  std::size_t others = 0;
-  for (std::size_t i = 0; i < charges.size(); ++i) {
-    const Charge charge = charges[i];
-    if (may_draw && (charge.source | charge.destination) != kNoGroup &&
-        !(holds && held_.may_have_line(charge)) &&
-        purse.try_spend(source_cap(charge), destination_cap(charge), charge.length)) [[likely]] {
-      decisions[i] = {Verdict::kForward};
-      continue;
-    }
-    ++others;
-    decisions[i] = police_one(now, packets[i], charge);
-    if (decisions[i].verdict != Verdict::kHold) continue;
-    holds = true;
-    held_[decisions[i].ticket].place = i;
+  std::ranges::fill(decisions.first(charges.size()), Decision{Verdict::kForward});
+  for (std::size_t first = 0; first < charges.size(); first += kRun) {
+    const auto run = charges.subspan(first, std::min(kRun, charges.size() - first));
+    GroupId second_ends = kNoGroup;
+    for (const Charge& charge : run) second_ends |= std::min(charge.source, charge.destination);
+    second_ends == kNoGroup ? police_run<1>(now, packets, run, decisions, first)
+                            : police_run<2>(now, packets, run, decisions, first);
   }
-  used_credit_ |= others < charges.size();
 }
 
 inline Decision Worker::police_one(Instant now, const PacketHeader& header, const Charge& charge) {

@@ -101,6 +101,11 @@ class Worker {
   void begin(Instant now);
   void police(Instant now, std::span<const PacketHeader> packets, std::span<const Charge> charges,
               std::span<Decision> decisions);
+  template <std::size_t kEnds>
+  void police_run(Instant now, std::span<const PacketHeader> packets, std::span<const Charge> charges,
+                  std::span<Decision> decisions, std::size_t first);
+  template <std::size_t kEnds>
+  [[nodiscard]] std::uint64_t spend_credit(std::span<const Charge> charges);
   [[nodiscard]] Decision police_one(Instant now, const PacketHeader& header, const Charge& charge);
   [[nodiscard]] std::optional<Verdict> decide_unknown(const Charge& charge);
   [[nodiscard]] Decision hold(Instant now, const PacketHeader& header, const Charge& charge,

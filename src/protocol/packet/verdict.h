@@ -19,7 +19,9 @@ struct Charge {
 enum class Verdict : std::uint8_t { kForward, kDrop, kHold, kMark };
 
 [[nodiscard]] constexpr bool passes(Verdict verdict) {
-  return verdict == Verdict::kForward || verdict == Verdict::kMark;
+  constexpr unsigned kPassing =
+      1U << static_cast<unsigned>(Verdict::kForward) | 1U << static_cast<unsigned>(Verdict::kMark);
+  return (kPassing >> static_cast<unsigned>(verdict) & 1U) != 0;  // No branch, which a flood would defeat.
 }
 
 // Names a held packet until it is released. Below kMaxHeldPackets, so it can index the caller's buffers.
