@@ -275,11 +275,14 @@ void Lanes::publish(const Gate& gate) {
   const double report = watched && !quiet
                             ? std::min(demand * to_seconds(tuning::kLaneReport), tuning::kDrawBytes)
                             : tuning::kDrawBytes;
-  const double idle_limit =
-      rate * to_seconds(depth) / (tuning::kCreditParts * static_cast<double>(workers_.size()));
+  const double bucket = rate * to_seconds(depth);
+  const auto workers = static_cast<double>(workers_.size());
+  const double idle_limit = bucket / (tuning::kCreditParts * (watched ? workers : 1));
   terms.report_bytes.update(watched && !quiet ? rounded(std::min(report / 2, tuning::kDrawBytes / 4)) : 0);
+  const double draw =
+      rounded(std::min(idle_limit, std::max(report, demand * to_seconds(tuning::kLongestDraw))));
   terms.draw_bytes.update(
-      rounded(std::min(idle_limit, std::max(report, demand * to_seconds(tuning::kLongestDraw)))));
+      static_cast<std::uint32_t>(std::min(draw, bucket / (tuning::kQuietCreditParts * workers))));
   terms.depth.update(depth);
   terms.others.update(to_chance(gate.fairness.others));
   for (std::size_t i = 0; i < terms.chances.size(); ++i)
