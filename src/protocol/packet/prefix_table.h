@@ -185,7 +185,16 @@ class PrefixTable<Bucket>::Pass {
   // Puts the group of each address that the table holds into its charge, which must have none.
   [[gnu::flatten]] void finish() {
     if (singles_) {
-      for (const Query& query : open_) *query.answer = Table::peek(query.key(0), query.places);
+      std::array<const Query*, 2 * kPacketsPerPass> missed;
+      std::size_t count = 0;
+      for (const Query& query : open_) {
+        const GroupId group = *query.answer = group_in(query.places[0]->match(query.key(0)));
+        __builtin_prefetch(query.places[group == kNoGroup]);
+        missed[count] = &query;
+        count += group == kNoGroup;
+      }
+      for (const Query* query : std::span(missed).first(count))
+        *query->answer = group_in(query->places[1]->match(query->key(0)));
       return mend();
     }
     for (; !open_.empty(); fetch_next_level()) {
@@ -211,7 +220,10 @@ class PrefixTable<Bucket>::Pass {
   // The usual batch needs no masks and no second round.
   void fetch_singles() {
     const auto fetch_all = [&](const typename Table::Layout layout) {
-      for (Query& query : open_) query.places = layout.fetch(query.key(0));
+      for (Query& query : open_) {
+        query.places = layout.places(query.key(0));
+        __builtin_prefetch(query.places[0]);
+      }
     };
     // The compiler makes a shorter loop for a table that is not being resized.
     const typename Table::Layout& layout = tables_[0].layout();
