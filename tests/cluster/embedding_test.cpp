@@ -24,7 +24,7 @@ TEST_F(Embedding, TheInstalledExampleJoinsARegionAndKeepsTheCap) {
   ASSERT_TRUE(cmake({"--build", build}));
   const std::string script = R"sh(export PKG_CONFIG_PATH=$(dirname $(find "$0" -name tidegate.pc)) &&
       cc $1 "$0/share/tidegate/forwarder/forwarder.c" -o "$0/out" $(pkg-config --cflags --libs tidegate) &&
-      ! readelf -d $(find "$0" -name libtidegate.so) | grep -e libraft -e libcsv)sh";
+      ! ldd $(find "$0" -name libtidegate.so) | grep -e libraft -e libcsv -e libssl -e libcrypto)sh";
   const Program::Outcome by_pkg_config =
       Program({"-c", script, prefix, TIDEGATE_C_FLAGS}, "/bin/sh").finish();
   EXPECT_EQ(by_pkg_config.exit_code, 0) << by_pkg_config.output;

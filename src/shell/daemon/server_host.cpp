@@ -86,7 +86,7 @@ absl::Status ServerHost::open_health_port(const std::string& address, const std:
   TIDEGATE_ASSIGN(const Endpoint listen, Endpoint::resolve(address));
   const http::ServerOptions options{
       .listen = listen.to_string(), .allow_plain_http = true, .limits = {.connections = 64}};
-  TIDEGATE_ASSIGN(health_, http::Server::start(options, std::move(router)));
+  TIDEGATE_ASSIGN(health_, http::Server::start_plain(options, std::move(router)));
   return absl::OkStatus();
 }
 

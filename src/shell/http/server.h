@@ -50,6 +50,10 @@ class Server {
  public:
   [[nodiscard]] static absl::StatusOr<std::unique_ptr<Server>> start(ServerOptions options, Router router);
 
+  // For options without TLS. A program that calls only this does not link OpenSSL.
+  [[nodiscard]] static absl::StatusOr<std::unique_ptr<Server>> start_plain(ServerOptions options,
+                                                                           Router router);
+
   // Closes every connection and waits for running handlers. A Reply that is called later does nothing.
   virtual ~Server() = default;
 

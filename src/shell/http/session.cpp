@@ -4,14 +4,10 @@
 #include <poll.h>
 #include <spdlog/spdlog.h>
 
-#include <boost/asio/as_tuple.hpp>
 #include <boost/asio/co_spawn.hpp>
 #include <boost/asio/detached.hpp>
 #include <boost/asio/steady_timer.hpp>
-#include <boost/asio/write.hpp>
 #include <limits>
-
-#include "http/stream.h"
 
 namespace tidegate::http {
 namespace {
@@ -19,13 +15,10 @@ namespace {
 using asio::awaitable;
 using asio::use_awaitable;
 using asio::ip::tcp;
-using Parser = beast::http::request_parser<beast::http::string_body>;
+using Parser = Channel::Parser;
 
 constexpr std::chrono::seconds kLinger{2};
 constexpr std::chrono::milliseconds kHangUpCheck{20};
-
-// Completes with an error code instead of throwing it.
-constexpr asio::as_tuple_t<asio::use_awaitable_t<>> kWithError;
 
 // A request that its handler has yet to answer. Touched only on its connection's strand.
 struct Waiter {
@@ -80,8 +73,7 @@ bool is_head(const Parser& parser) { return parser.get().method() == beast::http
 // One connection. Its coroutines throw when it breaks or times out, which ends it.
 class Session {
  public:
-  Session(Shared& shared, tcp::socket socket, std::shared_ptr<asio::ssl::context> tls)
-      : shared_(shared), stream_(std::move(socket), std::move(tls)) {}
+  Session(Shared& shared, std::unique_ptr<Channel> channel) : shared_(shared), channel_(std::move(channel)) {}
 
   awaitable<void> serve() {
     co_await shake_hands(shared_.limits.idle);
@@ -99,10 +91,9 @@ class Session {
 
  private:
   awaitable<void> shake_hands(std::chrono::milliseconds timeout) {
-    stream_.tcp().socket().set_option(tcp::no_delay(true));
-    if (stream_.tls() == nullptr) co_return;
-    stream_.tcp().expires_after(timeout);
-    co_await stream_.tls()->async_handshake(asio::ssl::stream_base::server, use_awaitable);
+    channel_->tcp().socket().set_option(tcp::no_delay(true));
+    channel_->tcp().expires_after(timeout);
+    co_await channel_->shake_hands();
   }
 
   // Returns whether the connection can carry another request.
@@ -110,8 +101,8 @@ class Session {
     Parser parser;
     parser.header_limit(shared_.limits.header_bytes);
     parser.body_limit(std::numeric_limits<std::uint64_t>::max());  // Until the route is known.
-    stream_.tcp().expires_after(shared_.limits.idle);
-    const auto [error, bytes] = co_await beast::http::async_read_header(stream_, buffer_, parser, kWithError);
+    channel_->tcp().expires_after(shared_.limits.idle);
+    const beast::error_code error = co_await channel_->read_header(buffer_, parser);
     if (error == beast::http::error::end_of_stream || error == beast::error::timeout) co_return false;
 
     Response response;
@@ -152,15 +143,14 @@ class Session {
   }
 
   awaitable<beast::error_code> read_body(Parser& parser, std::size_t limit) {
-    stream_.tcp().expires_after(shared_.limits.transfer);
+    channel_->tcp().expires_after(shared_.limits.transfer);
     if (beast::iequals(parser.get()[beast::http::field::expect], "100-continue")) {
       constexpr std::string_view kGoOn = "HTTP/1.1 100 Continue\r\n\r\n";
-      co_await asio::async_write(stream_, asio::buffer(kGoOn), use_awaitable);
+      co_await channel_->write(kGoOn);
     }
     parser.body_limit(limit);
     buffer_.reserve(std::min(parser.content_length().value_or(kBodyBufferBytes), kBodyBufferBytes));
-    const auto [error, bytes] = co_await beast::http::async_read(stream_, buffer_, parser, kWithError);
-    co_return error;
+    co_return co_await channel_->read_body(buffer_, parser);
   }
 
   awaitable<Response> call(const Route& route, Request request) {
@@ -197,13 +187,13 @@ class Session {
   }
 
   bool has_hung_up() {
-    pollfd socket{stream_.tcp().socket().native_handle(), POLLRDHUP, 0};
+    pollfd socket{channel_->tcp().socket().native_handle(), POLLRDHUP, 0};
     return ::poll(&socket, 1, 0) > 0;
   }
 
   // Runs `work` with a Reply: here, or on `threads` unless the call has ended by its turn.
   std::shared_ptr<Waiter> start(asio::thread_pool* threads, auto work) {
-    auto waiter = std::make_shared<Waiter>(asio::steady_timer(stream_.get_executor()));
+    auto waiter = std::make_shared<Waiter>(asio::steady_timer(channel_->tcp().get_executor()));
     Reply reply = reply_to(shared_.door, waiter);
     if (threads == nullptr) {
       work(reply);
@@ -216,7 +206,7 @@ class Session {
   }
 
   awaitable<void> write(Response response, bool keep_alive, bool with_body = true) {
-    beast::http::response<beast::http::string_body> message;
+    Channel::Answer message;
     message.result(static_cast<unsigned>(response.status));
     message.keep_alive(keep_alive);
     message.set(beast::http::field::content_type, response.content_type);
@@ -226,20 +216,20 @@ class Session {
     message.body() = std::move(response.body);
     message.prepare_payload();
     if (!with_body) message.body().clear();
-    stream_.tcp().expires_after(shared_.limits.transfer);
-    co_await beast::http::async_write(stream_, message, use_awaitable);
+    channel_->tcp().expires_after(shared_.limits.transfer);
+    co_await channel_->write(message);
   }
 
   // Closing with unread input would reset the connection, and the peer could lose the answer that says why.
   awaitable<void> linger() {
-    stream_.tcp().socket().shutdown(tcp::socket::shutdown_send);
-    stream_.tcp().expires_after(kLinger);
+    channel_->tcp().socket().shutdown(tcp::socket::shutdown_send);
+    channel_->tcp().expires_after(kLinger);
     buffer_.clear();
-    for (;;) co_await stream_.tcp().async_read_some(buffer_.prepare(buffer_.max_size()), use_awaitable);
+    for (;;) co_await channel_->tcp().async_read_some(buffer_.prepare(buffer_.max_size()), use_awaitable);
   }
 
   Shared& shared_;
-  Stream stream_;
+  std::unique_ptr<Channel> channel_;
   beast::flat_buffer buffer_{kBodyBufferBytes};
 };
 
@@ -254,10 +244,9 @@ awaitable<void> run_session(std::unique_ptr<Session> session, [[maybe_unused]] B
 
 }  // namespace
 
-void start_session(Shared& shared, tcp::socket socket, std::shared_ptr<asio::ssl::context> tls,
-                   Budget::Share place, bool served) {
-  const auto strand = socket.get_executor();
-  auto session = std::make_unique<Session>(shared, std::move(socket), std::move(tls));
+void start_session(Shared& shared, std::unique_ptr<Channel> channel, Budget::Share place, bool served) {
+  const auto strand = channel->tcp().get_executor();
+  auto session = std::make_unique<Session>(shared, std::move(channel));
   asio::co_spawn(strand, run_session(std::move(session), std::move(place), served), asio::detached);
 }
 

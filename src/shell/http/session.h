@@ -3,16 +3,16 @@
 // Private to this component: it pulls in Asio.
 
 #include <boost/asio/ip/tcp.hpp>
-#include <boost/asio/ssl/context.hpp>
 #include <boost/asio/thread_pool.hpp>
+#include <functional>
 #include <memory>
 #include <mutex>
 
+#include "http/channel.h"
 #include "http/gatekeeper.h"
+#include "http/server.h"
 
 namespace tidegate::http {
-
-namespace asio = boost::asio;
 
 // Replies may outlive the server. They reach into it only while this is open.
 struct Door {
@@ -31,7 +31,12 @@ struct Shared {
 
 // Serves a connection on its socket's strand or, unless `served`, says that there are too many. Holds `place`
 // for as long as the connection lasts.
-void start_session(Shared& shared, asio::ip::tcp::socket socket, std::shared_ptr<asio::ssl::context> tls,
-                   Budget::Share place, bool served);
+void start_session(Shared& shared, std::unique_ptr<Channel> channel, Budget::Share place, bool served);
+
+// Starts a server that calls `make_channel` for one new connection at a time.
+using MakeChannel = std::function<std::unique_ptr<Channel>(asio::ip::tcp::socket)>;
+[[nodiscard]] absl::StatusOr<std::unique_ptr<Server>> start_server(ServerOptions options, Router router,
+                                                                   std::string_view scheme,
+                                                                   MakeChannel make_channel);
 
 }  // namespace tidegate::http

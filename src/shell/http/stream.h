@@ -2,22 +2,14 @@
 
 // Private to this component: it pulls in Asio and Beast.
 
-#include <boost/asio/awaitable.hpp>
 #include <boost/asio/ssl.hpp>
-#include <boost/asio/use_awaitable.hpp>
-#include <boost/beast/core.hpp>
-#include <boost/beast/http.hpp>
 #include <memory>
 #include <optional>
 #include <utility>
 
-#include "absl/strings/ascii.h"
-#include "http/message.h"
+#include "http/channel.h"
 
 namespace tidegate::http {
-
-namespace asio = boost::asio;
-namespace beast = boost::beast;
 
 // A TCP connection, under TLS if given a context. One type for both halves the code that Beast generates.
 class Stream {
@@ -31,6 +23,7 @@ class Stream {
   }
 
   [[nodiscard]] beast::tcp_stream& tcp() { return tcp_; }
+  [[nodiscard]] beast::tcp_stream& next_layer() { return tcp_; }  // Asio's name.
   [[nodiscard]] asio::ssl::stream<beast::tcp_stream&>* tls() { return tls_ ? &*tls_ : nullptr; }
   [[nodiscard]] executor_type get_executor() { return tcp_.get_executor(); }
 
@@ -51,16 +44,5 @@ class Stream {
   std::shared_ptr<asio::ssl::context> context_;
   std::optional<asio::ssl::stream<beast::tcp_stream&>> tls_;
 };
-
-// Beast reads no more than its buffer has room for, which starts at 512 bytes.
-inline constexpr std::size_t kBodyBufferBytes = std::size_t{64} * 1024;
-
-[[nodiscard]] inline Fields headers_of(const beast::http::fields& fields) {
-  Fields headers;
-  for (const auto& field : fields) {
-    headers.emplace(absl::AsciiStrToLower(std::string(field.name_string())), std::string(field.value()));
-  }
-  return headers;
-}
 
 }  // namespace tidegate::http
