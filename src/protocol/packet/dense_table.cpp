@@ -18,8 +18,6 @@ GroupId DenseTable::find(const Address& address) const {
 void DenseTable::add_page(const Prefix& range) {
   if (index_ == nullptr) {
     index_memory_ = TableMemory(sizeof(Index));
-    // A pass prefetches this for each non-member. An unmapped address would walk the page tables every time.
-    static_cast<Index*>(index_memory_.data())->pages[0] = static_cast<Word*>(index_memory_.data());
     publish(index_, index_memory_.data());
   }
   if (unused_pages_.empty()) {
@@ -65,17 +63,20 @@ DenseTable::Pass::Pass(const DenseTable& table, std::span<const PacketHeader> pa
   for_each_end(packets, charges, [&](const Address& address, GroupId& answer) {
     const std::size_t page = observe(index->directory[address.low >> 16U & 0xffffU]) &
                              -static_cast<std::size_t>(address.family == Family::kIpv4);
-    const Word* const word =
-        index->pages[page] + (word_of(address.low) & -static_cast<std::uint32_t>(page != 0));
-    __builtin_prefetch(word);
-    *end = {word, &answer, shift_of(address.low)};
+    *end = {index->pages[page], &answer, static_cast<std::uint16_t>(address.low)};
     end += page != 0;
   });
   open_ = {queries_.data(), end};
+  // Only now, as prefetching an address that is not mapped walks the page tables every time.
+  for (Query& query : open_) {
+    query.word += word_of(query.place);
+    __builtin_prefetch(query.word);
+  }
 }
 
 bool DenseTable::Pass::finish() const {
-  for (const Query& query : open_) *query.answer |= observe(*query.word) >> query.shift & kEntryMask;
+  for (const Query& query : open_)
+    *query.answer |= observe(*query.word) >> shift_of(query.place) & kEntryMask;
   return freed_pages_.get() == freed_before_;
 }
 
