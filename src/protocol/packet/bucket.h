@@ -43,6 +43,7 @@ struct alignas(64) Ipv4Bucket {
   static constexpr Family kFamily = Family::kIpv4;
   static constexpr std::size_t kSlots = 8;
   static constexpr std::size_t kMaxLoadPercent = 85;
+  static constexpr bool kOneAtATime = false;
 
   std::array<Key, kSlots> keys;
   std::array<GroupId, kSlots> groups;
@@ -65,6 +66,10 @@ struct alignas(64) Ipv6Bucket {
   static constexpr Family kFamily = Family::kIpv6;
   static constexpr std::size_t kSlots = 3;
   static constexpr std::size_t kMaxLoadPercent = 82;
+
+  // A key's second bucket is read only if the first lacks it. That waits twice but reads fewer lines, which
+  // pays where the table outgrows the cache and the filter lets few non-members through.
+  static constexpr bool kOneAtATime = true;
 
   // The first word of each key, then the second of each, and so on, so that one comparison serves all slots.
   // Its fourth lane is rubbish, which the last of `groups`, always zero, masks.

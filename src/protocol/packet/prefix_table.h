@@ -185,16 +185,7 @@ class PrefixTable<Bucket>::Pass {
   // Puts the group of each address that the table holds into its charge, which must have none.
   [[gnu::flatten]] void finish() {
     if (singles_) {
-      std::array<const Query*, 2 * kPacketsPerPass> missed;
-      std::size_t count = 0;
-      for (const Query& query : open_) {
-        const GroupId group = *query.answer = group_in(query.places[0]->match(query.key(0)));
-        __builtin_prefetch(query.places[group == kNoGroup]);
-        missed[count] = &query;
-        count += group == kNoGroup;
-      }
-      for (const Query* query : std::span(missed).first(count))
-        *query->answer = group_in(query->places[1]->match(query->key(0)));
+      compare_singles();
       return mend();
     }
     for (; !open_.empty(); fetch_next_level()) {
@@ -223,11 +214,29 @@ class PrefixTable<Bucket>::Pass {
       for (Query& query : open_) {
         query.places = layout.places(query.key(0));
         __builtin_prefetch(query.places[0]);
+        if constexpr (!Bucket::kOneAtATime) __builtin_prefetch(query.places[1]);
       }
     };
     // The compiler makes a shorter loop for a table that is not being resized.
     const typename Table::Layout& layout = tables_[0].layout();
     layout.moved_shards > 0 ? fetch_all(layout) : fetch_all({.extents = {layout.extents[0]}});
+  }
+
+  void compare_singles() {
+    if constexpr (Bucket::kOneAtATime) {
+      std::array<const Query*, 2 * kPacketsPerPass> missed;
+      std::size_t count = 0;
+      for (const Query& query : open_) {
+        const GroupId group = *query.answer = group_in(query.places[0]->match(query.key(0)));
+        __builtin_prefetch(query.places[group == kNoGroup]);
+        missed[count] = &query;
+        count += group == kNoGroup;
+      }
+      for (const Query* query : std::span(missed).first(count))
+        *query->answer = group_in(query->places[1]->match(query->key(0)));
+    } else {
+      for (const Query& query : open_) *query.answer = Table::peek(query.key(0), query.places);
+    }
   }
 
   void fetch_next_level() {
