@@ -1,6 +1,6 @@
 // Workers and their coordinator, with the test in the owner's place. `worker_races` runs it under the thread
 // sanitizer.
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
 #include <thread>
 
@@ -18,6 +18,8 @@ constexpr CapId kIn = cap_id(1, Direction::kIngress);
 PacketHeader packet_to(GroupId group, std::uint32_t length, std::uint32_t host = 1) {
   return {Address::ipv4(0xc0000201), Address::ipv4(0x0a000000 + (group << 8U) + host), length};
 }
+
+auto has(Verdict verdict) { return testing::Field(&Decision::verdict, verdict); }
 
 class Server {
  public:
@@ -151,6 +153,37 @@ TEST(Worker, ServesAQuietCapByItselfAndItsBytesAreBilled) {
   EXPECT_EQ(plane.passed_bytes[1], 1'000'000);
   EXPECT_EQ(server.usage_of(kIn).forwarded_bytes, 1'000'000);
   EXPECT_EQ(server.usage_of(kIn).forwarded_bytes, 0);
+}
+
+TEST(Worker, CreditLetsNoShortPacketOvertakeAHeldOneInItsBatch) {
+  for (const bool from_member : {false, true}) {
+    Server server(1);
+    std::array packets = {packet_to(1, 64), packet_to(1, 2'000'000), packet_to(1, 64), packet_to(3, 64)};
+    for (PacketHeader& packet : packets) {
+      if (from_member) packet.source = packet_to(2, 0).destination;
+    }
+    ASSERT_EQ(server.offer(packets[0]), Verdict::kForward);
+    std::array<Decision, 4> decisions;
+    server.coordinator.worker(0).admit(server.now, packets, decisions);
+    EXPECT_THAT(decisions, testing::ElementsAre(has(Verdict::kForward), has(Verdict::kHold),
+                                                has(Verdict::kHold), has(Verdict::kForward)));
+  }
+}
+
+// The default slice's bucket holds 750 kB.
+TEST(Worker, ManyWithIdleCreditLeaveOneHalfTheBucketAndTheWholeSlice) {
+  Server server(16);
+  for (std::size_t i = 1; i < 16; ++i) {
+    Plane idle(server.coordinator.worker(i));
+    play(server, idle, 100us, {packet_to(1, 64)});
+    EXPECT_EQ(idle.holds, 0);
+  }
+  Plane plane(server.coordinator.worker(0));
+  play(server, plane, 100us, std::vector(350, packet_to(1, 1000)));
+  play(server, plane, 10ms, {});
+  play(server, plane, 100ms, std::vector(11, packet_to(1, 1000)));
+  EXPECT_EQ(plane.holds, 0);
+  EXPECT_EQ(plane.passed_bytes[1], 1000 * plane.offered);
 }
 
 TEST(Worker, KeepsAFlowInOrderAsItsLaneClosesAndOpens) {
