@@ -1,5 +1,6 @@
 #include "daemon/data_reader.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "absl/hash/hash.h"
@@ -12,9 +13,9 @@ namespace {
 
 constexpr std::size_t kChunkSize = 64;
 
-// Each outlet takes a system call and a trip through the stack of its own. So a backlog of many flows is read
-// on until the outlets have this many packets each, or there are this many bytes.
-constexpr std::size_t kPacketsPerOutlet = 8;
+// Each outlet takes a system call and a trip through the stack of its own. So a backlog is read on until
+// there is a chunk for each outlet, or this much.
+constexpr std::size_t kEnoughPackets = 512;
 constexpr std::size_t kEnoughBytes = std::size_t{2} << 20;
 
 // Only the last chunk can take a read beyond kEnoughBytes.
@@ -45,7 +46,8 @@ std::size_t DataReader::read(std::size_t longest_datagram) {
     if (chunk == chunks_.size())
       chunks_.emplace_back(kChunkSize, kLongestDatagram, DatagramBatch::Headers::kKept);
     count += take_chunk(chunks_[chunk], longest_datagram);
-  } while (was_full_ && count < kPacketsPerOutlet * outlets_.count() && bytes_ < kEnoughBytes);
+  } while (was_full_ && count < std::min(kChunkSize * outlets_.count(), kEnoughPackets) &&
+           bytes_ < kEnoughBytes);
 
   tally_.received += count;
   if (count >= kCrowdedPackets || bytes_ >= kCrowdedBytes) {
