@@ -63,20 +63,17 @@ DenseTable::Pass::Pass(const DenseTable& table, std::span<const PacketHeader> pa
   for_each_end(packets, charges, [&](const Address& address, GroupId& answer) {
     const std::size_t page = observe(index->directory[address.low >> 16U & 0xffffU]) &
                              -static_cast<std::size_t>(address.family == Family::kIpv4);
-    *end = {index->pages[page], &answer, static_cast<std::uint16_t>(address.low)};
+    const Word* const word =
+        index->pages[page] + (word_of(address.low) & -static_cast<std::uint32_t>(page != 0));
+    __builtin_prefetch(word);
+    *end = {word, &answer, shift_of(address.low)};
     end += page != 0;
   });
   open_ = {queries_.data(), end};
-  // Only now, as prefetching an address that is not mapped walks the page tables every time.
-  for (Query& query : open_) {
-    query.word += word_of(query.place);
-    __builtin_prefetch(query.word);
-  }
 }
 
 bool DenseTable::Pass::finish() const {
-  for (const Query& query : open_)
-    *query.answer |= observe(*query.word) >> shift_of(query.place) & kEntryMask;
+  for (const Query& query : open_) *query.answer |= observe(*query.word) >> query.shift & kEntryMask;
   return freed_pages_.get() == freed_before_;
 }
 

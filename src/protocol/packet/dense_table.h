@@ -90,7 +90,7 @@ class DenseTable::Pass {
   struct Query {
     const Word* word;
     GroupId* answer;
-    std::uint32_t place;  // In its page.
+    std::uint32_t shift;
   };
 
   const ChangeCount& freed_pages_;
