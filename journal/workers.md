@@ -51,3 +51,56 @@ after 3 ms in a deep lane the estimate was 5 MB/s of a true 234, and the slice w
 | A revocation left the batch in hand its old deadline | The lowest rung has no end, so the earlier of two deadlines was the old one | Revocations are counted |
 | A 64-byte flood left a 10 Mbps cap at 76-88% (`loads` 729) | A lane's depth followed the mean packet: 2.5 ms, or 650 bytes. A held packet of 1,500 bytes could never be paid for, and the lane idled behind it for 280 ms. The swinging reports, suspected first, were not the cause | A full lane holds three jumbo packets, or the slice keeps its queue. A packet longer than its bucket is dropped at once |
 | Four of 14 safety rules could be removed unnoticed | Random changes left too few windows full | A second test makes one change in steady, greedy traffic |
+
+## Speed
+
+One core was at 0.7 to 3.3 times DPDK's speed, 16 workers at 7 times one, and the socket at 67 to 93% of a bare forwarder. The machine is an idle 32-core EPYC virtual machine without
+hardware counters, so causes come from ablations. Old and new ran in turn, three times each.
+
+### Workers
+
+Look-ups alone scaled 13 to 16 times, so the machine was not the limit. All workers' idle credit had to fit an eighth of a bucket, so with 16 a draw was 0.5 to 8 kB. Each waited for four cache lines
+in turn, one of them last written by another core.
+
+| Uniform traffic, million packets a second | 1 worker | 8 | 16 |
+| --- | --- | --- | --- |
+| As it was (c7645f6), six runs | 29-34 | 155-180 | 203-249 |
+| A batch spends its credit first, then prefetches for all its draws (85b9036) | 28-31 | 173-208 | 113-312 |
+| **That, and an unwatched bucket lends half of itself (211f071, 40f7f4d)** | 27-34 | 213-244 | 370-377 |
+
+The 113 came with 0.2% of packets held, and was not traced. The same draws gave 340 to 429 in nine other runs. The price is that idle workers can leave a train only half of the bucket, which then
+goes to the control thread's queue. A lane that drops, or is watched, still lends an eighth.
+
+### One core
+
+| Change | Nanoseconds a packet, before and after | Kept |
+| --- | --- | --- |
+| No branch on a packet's fate (85b9036). The benchmark's count of verdicts lost its branch too | Policing a flood: 28 to 22 | Yes |
+| Repeat only the look-ups in shards that were written (8f43e23) | Look-up in a changing IPv6 table: 99 to 47 | Yes |
+| Read the second bucket only after a miss (ac3c573) | IPv6: 29 to 24, and 51 to 36 between members. With few addresses in use: 19.7 to 22 | Yes |
+| The same for IPv4 | Scattered: 30 (26-45) to 33 | No |
+| Prefetch an array's entries in a second loop (4446226) | IPv4: 12 to 15.5, and 14 to 24 between members | No |
+
+The last was a wrong guess: a profile on a crowded host blamed the prefetch of a null pointer for non-members. [An earlier trial](address-table.md#one-wait-for-memory-a-batch) had rejected reading
+one bucket first. Here a bare loop pays about 10 ns for each random line from memory and 7 in a table of 40 MB, whether or not the lines share a page, so fewer lines win.
+
+### The socket
+
+`socket_bench` now also times the server's reader and writer without a policer. Hashing a train's sender once (b493d56) changed nothing that the noise did not hide. Reading on until each outlet
+has 64 packets (d5de887) took one thread from 71 to 79% of the bare forwarder with 64 bytes, and from 79 to 93% with full caps. Not built: `UDP_GRO`, which would speed up the bare forwarder as much, and fewer
+outlets, which [give up the ports' variety](ordinary-network.md#source-ports).
+
+### What still misses
+
+| Target | Measured cause |
+| --- | --- |
+| 16 workers, uniform | Draws on shared buckets: with one hot group, whose draws are large, it is 15 times. Look-ups alone gave 11.2 to 16.4 in the same runs |
+| Floods | Half the packets meet a full cap and get a priority, which takes policing from 12 to 22-25 ns. `rte_meter` gives none |
+| Scattered IPv4, and IPv6 between members | The look-up alone takes 39 and 36 ns of the 40 and 42 allowed. It reads four and about three random lines, at 7 to 10 ns each |
+| A changing IPv6 table | The writer adds 11 ns to the look-up. DPDK's table is timed at rest; with both at rest it is 2.2 times |
+| The socket | Keeping each datagram's source port and traffic class. Without any policing that forwarder has 75 to 100% of the bare one's rate, and the server 89 to 120% of that |
+
+## What the library links
+
+OpenSSL came in because the plain health port shared a class with the admin port's TLS (2d0e956). `ldd` now lists 43 entries, of which 29 are the pieces into which Debian cuts Abseil. Its
+static archives cannot go into a shared library: `raw_hash_set` fails with `R_X86_64_TPOFF32`.
