@@ -97,4 +97,4 @@ now decides, by the net growth. That plans such a change twice, and spares a rep
 ## What is left
 
 Writing the largest replacement into a server's table takes about 260 ms of CPU, and a server may be behind for a second. With 96 servers on one busy
-machine, their threads waited 15 to 40 times as long as they ran, and nearly all leases ended. Replicas' turns stayed under 8 to 12 ms. It has not been run on separate machines.
+machine, their threads waited 15 to 40 times as long as they ran, and nearly all leases ended. At a load average of 40 to 50, one `PUT` still ended 62 to 84 leases, while replicas' turns stayed under 5 ms. It has not been run on separate machines.
