@@ -103,6 +103,14 @@ TEST_F(PlanStory, ALightAddressLeavesNoShareUnusedInThePool) {
   EXPECT_NEAR(all_slices(), 1, 0.005);
 }
 
+TEST_F(PlanStory, AFloodOfWhichLittlePassesOnEachServerSharesThePool) {
+  situation.cap = Rate{10'000'000};
+  for (int server = 0; server < 96; ++server) offer(1).passing = 1.0 / 96;
+  situation.pooled = situation.asked = {.rate = 96 * cap()};
+  settle();
+  EXPECT_EQ(all_slices(), 0);
+}
+
 TEST_F(PlanStory, ThinFlowsOfAFullCapShareThePool) {
   situation.cap = Rate{10'000'000};
   for (int server = 0; server < 96; ++server) offer(1.5 / 96);

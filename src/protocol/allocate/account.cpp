@@ -225,6 +225,7 @@ Plan Account::make_plan(Instant now, std::vector<Stranded>& stranded) {
     claim.reach = fleet_.servers[server].lapsed ? Reach::kSilent : fleet_.servers[server].reach;
     claim.round_trip = fleet_.servers[server].usual_round_trip + tuning::leeway(fleet_.frame_gap);
     if (!vouched && claim.reach != Reach::kSilent) claim.reach = Reach::kFar;
+    if (claim.demand.rate > 0) claim.passing = fairness_.passing(claim.demand) / claim.demand.rate;
     follow_source(now, holders_[i], claim);
     if (!claim.has_own_slice) unclaimed -= terms.default_slice;
     if (claim.reach != Reach::kSilent) continue;

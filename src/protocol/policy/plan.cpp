@@ -15,8 +15,10 @@ namespace {
   const Duration round_trip = claim.demand.lump < tuning::kLumpy * cap ? claim.round_trip : 0s;
   const double cheapness =
       to_seconds(tuning::kCheapRoundTrip) / to_seconds(std::max(round_trip, tuning::kCheapRoundTrip));
-  const double bar = std::max(tuning::kFewestDenseArrivals, tuning::kDenseArrivals * cheapness) *
-                     (has_large_slice(claim) ? tuning::kStillDense : 1);
+  // What passes of a flood may be thin too.
+  const double bar =
+      std::max(tuning::kFewestDenseArrivals / claim.passing, tuning::kDenseArrivals * cheapness) *
+      (has_large_slice(claim) ? tuning::kStillDense : 1);
   return claim.reach == Reach::kNear && claim.demand.arrivals() >= bar;
 }
 

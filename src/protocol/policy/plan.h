@@ -23,6 +23,7 @@ struct Claim {
   bool has_own_slice = false;  // Rather than the default one.
   Reach reach = Reach::kNear;
   Duration round_trip{};
+  double passing = 1;  // The part of its demand that the cap has lately had room for.
 
   // Whether its reports count as the cap's demand. Otherwise its asks do.
   [[nodiscard]] bool speaks_for_itself(double cap) const;  // In bytes a second.
