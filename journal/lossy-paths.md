@@ -33,6 +33,7 @@ A 50 ms stall of the owner at the moment of a move cost up to 137 ms of the cap 
 ## What failed
 
 - **Copies without fewer frames.** Three copies of every frame overloaded a slow owner of 68 servers, and its longer round trip then asked for more copies (45%). Copies now stretch the gap between frames, and a short path gets them only above 0.5% loss.
+- **Copies by the session's round trip.** A backlog at the owner lengthens it too, and copies then fed the backlog. In four overloaded `loads` schedules, no copies left one miss where there had been three. The server now compares it with its heartbeats' round trip, which no backlog delays, and chooses for both ends.
 - **Judging loss within 24 datagrams.** Jitter reordered more than that, which read as 12% loss and took every slice away.
 - **Ignoring late asks by a threshold.** The last 20 ms of a backlog still came in one instant, and read as a load of 28.
 
@@ -44,7 +45,8 @@ A 50 ms stall of the owner at the moment of a move cost up to 137 ms of the cap 
 ## Still weak
 
 - A token counts against its cap for a round trip, so at 45 ms a pooled cap starts from 95.5%. There is little room for anything else.
-- An owner that is short of CPU looks like a long path to every server. Slices would relieve it, but the limit on churn now hands them out slowly, and all servers then swing between near and far together (`loads` 8101258: 18%, and 48% before).
+- An owner that is short of CPU makes all servers count as far together. When it has caught up they all ask again at once, with a stale figure. Under a flood of 84 times a cap on 95 servers, that never settles (`loads` 42000192: 11%).
+- With later changes (room for fair packets, tokens reserved until their receipt), the 19 ms column reads 90 and 88. The loss is the guard's echo, one second after the round trip jumps.
 
 ## Fairness between servers
 

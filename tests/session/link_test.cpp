@@ -145,7 +145,9 @@ class LinkOnALossyPath : public testing::Test {
   // Of every `period` datagrams towards `far`, the first `lost` are lost.
   void run(Duration length, int lost, int period) {
     for (const Instant end = now + length; now < end; now += 5ms) {
+      far.set_path(path_round_trip);
       near.batch(0);
+      far.batch(0);
       const std::vector<wire::SliceFrame> frames = flush(near, now);
       copies = std::ranges::count(frames, near.last_sequence(), &wire::SliceFrame::sequence);
       for (const wire::SliceFrame& frame : frames) {
@@ -159,6 +161,7 @@ class LinkOnALossyPath : public testing::Test {
     }
   }
 
+  Duration path_round_trip = 40ms;
   Link near{40ms};
   Link far{40ms};
   Instant now = kStart;
@@ -177,6 +180,14 @@ TEST_F(LinkOnALossyPath, SendsCopiesForAsLongAsThePathLosesAny) {
   EXPECT_EQ(stalls, 0);
   EXPECT_FALSE(near.is_failing());
   run(10s, 0, 1);
+  EXPECT_EQ(copies, 1);
+}
+
+TEST_F(LinkOnALossyPath, SendsNoCopiesIntoABacklog) {
+  run(2s, 1, 25);
+  EXPECT_GT(copies, 1);
+  path_round_trip = 1ms;
+  run(100ms, 1, 25);
   EXPECT_EQ(copies, 1);
 }
 

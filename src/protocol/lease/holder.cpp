@@ -217,6 +217,7 @@ void Holder::choose_route(Instant now) {
     if (rank > best_rank) {
       best = replica;
       best_rank = rank;
+      terms.round_trip = link.answered == kLongAgo ? 0s : link.heard - link.answered;
     }
   }
   terms.via = best;

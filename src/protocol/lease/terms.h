@@ -52,6 +52,7 @@ struct LeaseTerms {
 
   Ballot ballot = 0;          // The highest heard of. Grants under a lower one must be ignored.
   std::optional<NodeId> via;  // The replica to send slice messages to: the owner, or one that reaches it.
+  Duration round_trip{};  // Of the last heartbeat to that replica. Those never queue behind slice messages.
 
   bool operator==(const LeaseTerms&) const = default;
   [[nodiscard]] bool is_open(Instant now) const { return now < open_until && now >= open_from; }

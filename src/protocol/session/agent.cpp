@@ -242,6 +242,7 @@ wire::SliceReport& Agent::add(const Report& report) {
 }
 
 void Agent::flush(Instant now) {
+  session_->link.set_path(terms_.round_trip);
   session_->link.flush(now, [&](wire::SliceFrame& frame) {
     wire::SliceMessage& message = *outgoing_.mutable_slice();
     message.set_channel(channel_of(terms_.ballot, session_->number));

@@ -70,6 +70,7 @@ void Link::receive(Instant now, const wire::SliceFrame& frame, Deliver deliver) 
     heard_ = {frame.stamp(), now};
   acknowledge(now, frame);
   others_lost_ = frame.lost();
+  if (!path_) copies_ = 1 + std::min(frame.more_copies(), tuning::kMostCopies - 1);
   if (gauge_.count(frame.number())) lossy_until_ = now + tuning::kLossMemory;
   if (frame.gap() && sent_ > 0 && !outgoing_.front().frame.repeated() &&
       outgoing_.front().frame.sequence() == frame.acknowledged() + 1) {
@@ -124,9 +125,12 @@ void Link::transmit(Instant now, wire::SliceFrame& frame, Send send) {
   if (heard_) frame.set_echo(other_clock(now));
   acknowledge_at_ = kNever;
   departed_at_ = now;
-  // Where frames are rare anyway, a repeat comes as soon as the next would.
-  const double loss = leeway() > 0s ? 0 : std::max(others_lost_, frame.lost()) / tuning::kLossDatagrams;
-  copies_ = copies_for(loss, round_trip_);
+  if (path_) {
+    // Copies would add to the owner's backlog. And where frames are rare, a repeat comes as soon as the next.
+    const bool helps = round_trip_ < 2 * *path_ + tuning::kCheapRoundTrip && leeway() == 0s;
+    copies_ = helps ? copies_for(std::max(others_lost_, frame.lost()) / tuning::kLossDatagrams, *path_) : 1;
+    frame.set_more_copies(copies_ - 1);
+  }
   // A new link knows nothing of its path, and a new owner's pools wait for the slowest greeting.
   const std::uint32_t copies = std::max(copies_, frame.sequence() == 1 ? 2U : 1U);
   for (std::uint32_t i = 0; i < copies; ++i) {

@@ -42,6 +42,9 @@ class Link {
   void close_batch() { batch_open_ = false; }
   void acknowledge_by(Instant time) { acknowledge_at_ = std::min(acknowledge_at_, time); }
 
+  // The round trip without any backlog. The end that knows it chooses the number of copies for both.
+  void set_path(Duration round_trip) { path_ = round_trip; }
+
   // Sends new batches, repeats lost ones, and acknowledges, as each is due.
   void flush(Instant now, Send send);
   void receive(Instant now, const wire::SliceFrame& frame, Deliver deliver);
@@ -117,6 +120,7 @@ class Link {
   std::uint32_t datagrams_ = 0;
   std::uint32_t others_lost_ = 0;  // See SliceFrame.
   std::uint32_t copies_ = 1;
+  std::optional<Duration> path_;
   Duration frame_gap_;
   Duration round_trip_;
   Duration spread_;
