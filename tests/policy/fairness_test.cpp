@@ -34,6 +34,19 @@ TEST(Fairness, HeavyAddressesOfLikeSizeGetOneRate) {
     EXPECT_NEAR(share_fairly(demands, kCap).passing(demand), kCap / 2, 0.02 * kCap);
 }
 
+TEST(Fairness, LikeDownloadsBesideAFloodGetOneRate) {
+  const std::array demands{from(kFlood, 20), from(kDownload, 0.8), from(7, 0.8), from(9, 0.8)};
+  const Fairness fairness = share_fairly(demands, kCap);
+  for (const Demand& download : std::span(demands).subspan(1))
+    EXPECT_NEAR(fairness.passing(download), 5.0 / 18 * kCap, 0.005 * kCap);
+  EXPECT_NEAR(fairness.passing(demands[0]), 3.0 / 18 * kCap, 0.005 * kCap);
+}
+
+TEST(Fairness, ACrowdLeavesABusyAddressAShare) {
+  const std::array demands{from(kFlood, 1), Demand{.rate = kCap}};
+  EXPECT_GT(share_fairly(demands, kCap).passing(demands[0]), kCap / 8);
+}
+
 TEST(Fairness, AnAddressGainsNothingBySpreadingOverServers) {
   std::vector<Demand> demands(50, from(kFlood, 0.1));
   demands.push_back(from(kDownload, 2));

@@ -65,16 +65,18 @@ Fairness share_fairly(std::span<const Demand> demands, double capacity) {
 
   Members members = busiest_of(demands, total);
   std::ranges::stable_sort(members, {}, [](const Member& member) { return member.rate / member.weight; });
+  // TCP swings about its mean, and would get much less than a flood beside it if it were held to the same.
+  // Only the first members gain weight, so the order stands.
+  const double busiest = members.back().rate / members.back().weight;
   double weights = 0;
-  for (const Member& member : members) weights += member.weight;
+  for (Member& member : members) {
+    if (member.rate / member.weight * tuning::kDwarfed < busiest) member.weight *= tuning::kSwing;
+    weights += member.weight;
+  }
   Fairness fairness;
   std::size_t listed = 0;
   for (const Member& member : members) {
-    // TCP swings about its mean, and would get much less than a flood beside it if it were held to the same.
-    const bool dwarfed =
-        member.rate / member.weight * tuning::kDwarfed < members.back().rate / members.back().weight;
-    const double rate =
-        std::min(member.rate, left * member.weight / weights * (dwarfed ? tuning::kSwing : 1));
+    const double rate = std::min(member.rate, left * member.weight / weights);
     left = std::max(1.0, left - rate);
     weights -= member.weight;
     const auto chance = static_cast<float>(rate < member.rate ? rate / member.rate : 1);

@@ -41,7 +41,7 @@ inline constexpr double kFairnessChange = 0.08;  // Of a chance to pass, before 
 
 inline constexpr double kFairPart = 0.9;  // Of the cap, in fair packets. Excess ones fill it, and drop first.
 inline constexpr double kDwarfed = 2;     // Beside an address that sends so many times as much,
-inline constexpr double kSwing = 1.25;    // one may have so many times the fair rate.
+inline constexpr double kSwing = 5.0 / 3;  // one may have so many times its rate.
 inline constexpr double kAskedTimesFair =
     2.5;  // No more packets than so many times the fair ones are asked for,
 inline constexpr double kSparingTimesFair = 1.4;  // or this where asks are dear or little needed,
