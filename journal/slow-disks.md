@@ -6,7 +6,7 @@ A restarted replica took no part in leases until it had read from a leader. If i
 With 287 ms disks, a group got nothing in a second for which the floor was owed (`loads`, seed 7002947).
 
 Leases need less than that. A running replica may be far behind, and is still counted. What they rest on is that **any majority has a replica that names a version with every acknowledged change**.
-So a restarted replica needs only a number to name, its *restart bound*, and not the changes themselves.
+So a restarted replica needs to learn such a version, its *restart bound*, and no leader has to tell it.
 
 ## Options
 
@@ -25,7 +25,8 @@ can then poll the witnesses, and leave out the rest of its log. Its answer holds
 
 - **Why a majority must know that it is evident**, and not only that it is stable: a leader could otherwise count the word of a replica's last process for a change that became evident after the poll.
 - **An entry that half of the witnesses know of is stable**, though its leader died before saying so. With slow disks on the servers too, that is common. A replica that holds it applies it.
-- **The restarted replica must have the attester's roster and list of replicas.** It may lack other changes, and owns nothing until it has them.
+- **The restarted replica must have that version, and the attester's roster and list of replicas.** At first it only had to name the version (f9a009d), which kept traffic flowing from an old disk too.
+  But it then renewed leases and promised ballots before it had caught up, which the project rules out. Of 60 seeds of the test below, 16 with old disks and 3 with intact ones that had missed the last change now wait for the election.
 - **Voters change only once the whole log is evident**, so a replica that is being removed can tell, and attests to nothing.
 
 This is an argument, not a machine-checked proof. `tests/sim/safety_rules.toml` has the rules that tests guard.
@@ -33,7 +34,7 @@ This is an argument, not a machine-checked proof. `tests/sim/safety_rules.toml` 
 ## Figures
 
 Each sync takes 450 ms. Three clients write, a majority is killed, and one replica starts again, on an old disk in three runs of ten.
-In 1,000 seeds of `TrafficIsAtItsFloorWithinTwoSecondsOfARestartThatCompletesTheMajority`, with three or five replicas, the second from 1 s to 2 s after that start held at least 98.8% of the cap.
+At f9a009d, in 1,000 seeds of `TrafficIsAtItsFloorWithinTwoSecondsOfARestartThatCompletesTheMajority`, with three or five replicas, the second from 1 s to 2 s after that start held at least 98.8% of the cap.
 
 On real processes, with six servers on a busy machine and a change in flight, one run each:
 
@@ -62,5 +63,5 @@ The traces also showed a replica that had just voted setting a fence, which undi
 ## What still needs a disk
 
 - Two replicas that have both restarted must pass the gate by a fence: up to three writes in a row. Slower disks than these would take over 2 s.
-- A replica whose disk lacks the last change of the fleet, as an empty one does, waits for a leader.
+- A replica whose disk lacks an acknowledged change, as an old or empty one does, waits for a leader.
 - Witnesses that have restarted cannot show an entry to be stable, so a power cut of the whole region during a write needs an election.

@@ -114,7 +114,7 @@ TEST_F(Lease, AServerThatReliesOnSuchAReplicaMustStillHaveTheOwnersConfiguration
   EXPECT_LT(until_s0_is(LeaseState::kLeased), kHeartbeatGap);
 }
 
-TEST_F(Lease, AReplicaThatHasNotCaughtUpHoldsServersToItsRestartBoundAndOwnsNothing) {
+TEST_F(Lease, ARestartedReplicaCountsForNothingUntilItHasItsRestartBound) {
   fleet.kill(kA0);
   fleet.start(kA2);
   fleet.hold_back(kA2);
@@ -123,9 +123,11 @@ TEST_F(Lease, AReplicaThatHasNotCaughtUpHoldsServersToItsRestartBoundAndOwnsNoth
   EXPECT_EQ(fleet.count(LeaseState::kLeased), 0);
   fleet.set_version(kA1, 2);
   fleet.set_version(kS0, 2);
+  fleet.run(3s);
+  EXPECT_EQ(fleet.count(LeaseState::kLeased), 0);
+  EXPECT_FALSE(fleet.has_owner_lease(1));
+  fleet.set_version(kA2, 2);
   EXPECT_LT(until_s0_is(LeaseState::kLeased), kLeaseLength);
-  EXPECT_TRUE(fleet.has_owner_lease(1));
-  EXPECT_TRUE(fleet.take_news(2).empty());
 }
 
 // As a server left over from an earlier region would, with the same key.

@@ -77,7 +77,7 @@ void Grantor::on_heartbeat(Instant now, NodeId from, const wire::Heartbeat& hear
   answer.set_echo(heartbeat.stamp());
   answer.set_stamp(stamper_.stamp(now));
   answer.set_ballot(promised_);
-  answer.set_version(open_ ? known_version() : 0);
+  answer.set_version(open_ ? version_ : 0);
   answer.set_index(index_);
   answer.set_counted(counts);
   answer.set_relays(owner(now).has_value());
@@ -148,7 +148,7 @@ void Grantor::on_roll_call(Instant now, NodeId from, const wire::RollCall& call,
   reply.Clear();
   reply.set_echo(call.stamp());
   reply.set_stamp(stamper_.stamp(now));
-  reply.set_version(known_version());
+  reply.set_version(version_);
   reply.set_promised(promised_);
   reply.set_confirmed(confirmed);
   reply.set_vouched_us(to_wire(vouches_.until() - now));

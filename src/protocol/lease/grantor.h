@@ -61,9 +61,6 @@ class Grantor {
   // reach.
   void set_open(bool open) { open_ = open; }
   void set_version(std::uint64_t version) { version_ = version; }
-
-  // An earlier process may have been counted as knowing this version, so this one names none lower.
-  void set_least_version(std::uint64_t version) { least_version_ = version; }
   void set_index(std::uint64_t index) { index_ = index; }
   void roster_changed();
 
@@ -104,7 +101,6 @@ class Grantor {
   static void note(Instant now, Instant echoed, ServerRecord& record, const wire::Heartbeat& heartbeat);
   static void count(Instant now, ServerRecord& record, const wire::Heartbeat& heartbeat);
   static void uncount(Instant now, ServerRecord& record, const wire::Heartbeat& heartbeat);
-  [[nodiscard]] std::uint64_t known_version() const { return std::max(version_, least_version_); }
   void notify_servers();
   void send_silences(Instant now, NodeId to, wire::RollCallReply& reply);
 
@@ -119,7 +115,6 @@ class Grantor {
   std::uint64_t reminder_rounds_ = 0;
   bool open_ = false;
   std::uint64_t version_ = 0;
-  std::uint64_t least_version_ = 0;
   std::uint64_t index_ = 0;
   VersionBound bound_;
 

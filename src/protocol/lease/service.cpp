@@ -68,7 +68,6 @@ void LeaseService::set_consensus(Instant now, bool current, std::optional<NodeId
 
 void LeaseService::set_restart_bound(Instant now, std::uint64_t version) {
   if (std::exchange(restart_bound_, version) == version) return;
-  grantor_.set_least_version(version);
   settle(now);
 }
 
@@ -77,7 +76,7 @@ bool LeaseService::has_caught_up() const {
 }
 
 Instant LeaseService::opens_at() const {
-  if (!(current_ || restart_bound_) || !quorum_.seat_of(self_)) return kNever;
+  if (!has_caught_up() || !quorum_.seat_of(self_)) return kNever;
   return start_ + lease::replica_start_wait(quorum_.members().size());
 }
 
@@ -181,7 +180,7 @@ void LeaseService::give_up(std::string_view reason) {
 // replicas, and count as a majority what is none any more. The servers show it that it is behind before a
 // change must bind, and before a second one of replicas can be made.
 bool LeaseService::is_eligible(Instant now) const {
-  return open_ && has_caught_up() && quorum_.is_voter(self_) && !lag_.is_behind(now, version_);
+  return open_ && quorum_.is_voter(self_) && !lag_.is_behind(now, version_);
 }
 
 // The better placed go first. Among equals, the leader does, and then whoever follows the owner in the list.

@@ -55,8 +55,8 @@ class LeaseService {
   // there is no owner. Its changes move no owner lease.
   void set_consensus(Instant now, bool current, std::optional<NodeId> leader);
 
-  // `version` has every change that was acknowledged before the start, and the region that was last set. That
-  // lets this replica take part before it is current. It owns nothing until it has that version itself.
+  // `version` has every change that was acknowledged before the start, and the region that was last set. Once
+  // this replica has that version itself, it takes part, though it is not yet current.
   void set_restart_bound(Instant now, std::uint64_t version);
 
   void receive(Instant now, NodeId from, const wire::LeaseMessage& message);
