@@ -21,13 +21,13 @@ TEST(Rehearsal, PlaysEveryActOnOneMachine) {
   const ScratchDir dir;
   const Program::Outcome outcome =
       run_tidegate({"lab", "rehearse", "--out", dir / "out", "--servers", "6", "--groups", "300", "--rate",
-                    "1Gbps", "--cap-scale", "5", "--act-seconds", "3"});
+                    "4Gbps", "--cap-scale", "20", "--act-seconds", "3"});
   ASSERT_EQ(outcome.exit_code, 0) << outcome.output;
   for (const char* text : {"pause s5", "partition s4 from a0-2", "kill a", "no bytes of them crossed a wire"})
     EXPECT_THAT(outcome.output, HasSubstr(text));
   EXPECT_THAT(outcome.output, testing::Not(HasSubstr("\nunscored"))) << "every promise is put to the test";
   const nlohmann::json report = report_in(dir);
-  EXPECT_NEAR(report["rehearsal"]["offered_bits_per_second"].get<double>(), 1.08e9, 0.1e9);
+  EXPECT_NEAR(report["rehearsal"]["offered_bits_per_second"].get<double>(), 4.4e9, 0.3e9);
   EXPECT_NEAR(report["worst_strict_window"].get<double>(), 1, 0.01);
   EXPECT_GT(report["rehearsal"]["acts"]["peak"]["costs"]["control_bytes_per_second"].get<double>(), 1e4);
   EXPECT_GT(report["costs"]["busiest_allocator_cores"].get<double>(), 0);

@@ -198,7 +198,7 @@ TEST_F(LinkOnALossyPath, FailsAtBothEndsOnHeavyLossButNotOnOneOutage) {
     run(10ms, 0, 1);
     ASSERT_FALSE(near.is_failing() || far.is_failing());
   }
-  run(2s, 1, 4);
+  run(2s, 1, 7);
   EXPECT_TRUE(near.is_failing());
   EXPECT_TRUE(far.is_failing());
   run(3s, 0, 1);
