@@ -71,7 +71,7 @@ bool returns_behind(const std::string& trace, const std::string& replica) {
   return own_log.value_or(0) < applied;
 }
 
-// One that lacks an acknowledged change must catch up first, which takes an election.
+// One that lacks an acknowledged change must catch up first, which takes an election, and two seconds more.
 TEST(ScriptedSlowDisks, TrafficIsAtItsFloorWithinTwoSecondsOfARestartThatCompletesTheMajority) {
   int behind = 0;
   for (std::uint64_t seed = 0; seed < slow_disk_seeds(60); ++seed) {
@@ -97,6 +97,9 @@ TEST(ScriptedSlowDisks, TrafficIsAtItsFloorWithinTwoSecondsOfARestartThatComplet
     ++behind;
     const std::string after = trace.substr(trace.find("  6.000000 FAULT"));
     EXPECT_GE(after.find(" owns the slices under"), after.find(" leads in term"));
+    Story longer = with_slow_disks(seed, replicas, 10s);
+    longer.plan.scenario.events = story.plan.scenario.events;
+    expect_floor(longer);
   }
   EXPECT_GT(behind, 0);
   EXPECT_LT(behind, slow_disk_seeds(60) / 2);
