@@ -1,6 +1,5 @@
 // One server of a rehearsal. It knows tidegate only through the C library, as a provider's data plane does.
 #include <absl/strings/numbers.h>
-#include <sys/resource.h>
 
 #include <array>
 #include <chrono>
@@ -13,8 +12,6 @@
 
 namespace tidegate::rehearsal {
 namespace {
-
-constexpr int kControlNiceness = -10;
 
 class Worker final : public DataPlane {
  public:
@@ -40,12 +37,23 @@ class Worker final : public DataPlane {
   void sent() override { tidegate_worker_sent(worker_, tidegate_now_ns()); }
 
  private:
-  static constexpr Duration kHoldingNap = 100us;
+  static constexpr Duration kHoldingNap = 700us;
 
   tidegate_worker* worker_;
   std::int64_t now_ns_ = 0;
   std::vector<tidegate_decision> released_{TIDEGATE_MAX_TICKETS};
 };
+
+// A data plane gives its control thread a core. Here many may share one, and waking costs more than a short
+// round, so short rounds are kept apart.
+void serve_round(tidegate_server* server) {
+  constexpr Duration kRoundGap = 800us;
+  tidegate_wait(server);
+  const std::int64_t begun_ns = tidegate_now_ns();
+  tidegate_serve(server);
+  const Duration length{tidegate_now_ns() - begun_ns};
+  if (tidegate_timeout_ns(server) > 0) std::this_thread::sleep_for(kRoundGap - 4 * length);
+}
 
 // Runs until the host ends it, as the other servers may not have finished.
 absl::Status run(const char* region_file, const char* id, std::span<char*> descriptors) {
@@ -69,12 +77,8 @@ absl::Status run(const char* region_file, const char* id, std::span<char*> descr
       play(loads[i], boards[i], worker);
     });
   }
-  // A data plane gives this thread a core. Here it may share one, so it goes first if the process may ask
-  // that.
-  setpriority(PRIO_PROCESS, 0, kControlNiceness);
   while (true) {
-    tidegate_wait(server);
-    tidegate_serve(server);
+    serve_round(server);
     for (const Board& board : boards) {
       if (board.notes().waiting && !board.notes().ready) board.notes().ready = tidegate_ready(server);
     }

@@ -179,9 +179,9 @@ bool Lanes::has_room(Instant now, const Gate& gate) const {
          tuning::kLaneLumps * gate.demand.lump() < depth;
 }
 
-// A lane that both drops and lies idle is too shallow for its trains, or for its workers' stalls. But more
-// depth is lost from every second and saves only as much from each stall, so one stall is no reason for it. A
-// cut can make a lane too shallow for a packet.
+// A lane that both drops and lies idle is too shallow for its trains, or for its workers' stalls. One stall
+// sends a slow flow back to its queue. A fast one gets more depth, which is lost from every second and saves
+// only as much from each stall, so that takes more. A cut can make a lane too shallow for a packet.
 void Lanes::check_depth(Instant now, Gate& gate) {
   LaneState& lane = gate.lane;
   const Bucket& bucket = buckets_[gate.cap];
@@ -196,7 +196,8 @@ void Lanes::check_depth(Instant now, Gate& gate) {
   const double elapsed = to_seconds(std::min<Duration>(now - since, kWindow));
   const bool stalled = since != kLongAgo && lost >= tuning::kMostIdle * elapsed;
   lane.stalls = static_cast<float>(lane.stalls * (1 - elapsed / to_seconds(kWindow)) + (stalled ? 1 : 0));
-  if (lane.stalls < tuning::kMostStalls || bucket.depth() == kDeepestBucket) {
+  const bool queue_is_cheap = !is_flood(gate) && packets_per_second(gate) < tuning::kCheapPackets;
+  if (lane.stalls < (queue_is_cheap ? 1 : tuning::kMostStalls) || bucket.depth() == kDeepestBucket) {
     const bool calm = lane.stalls < 1 && now >= std::max(lane.tried_at + tuning::kShallowingGap,
                                                          lane.too_shallow_at + tuning::kStallMemory);
     if (calm && shallow_depth(gate) < tuning::kStillDense * bucket.depth()) close(now, gate);

@@ -5,8 +5,11 @@
 namespace tidegate {
 namespace {
 
-// Workers wake nobody, so the control thread looks this often: while they have packets, and otherwise.
-constexpr Duration kBusyPoll = 100us;
+// Workers wake nobody, so the control thread looks this often: while each look finds many requests, while
+// they have packets, and otherwise. Waking costs as much as some 30 requests.
+constexpr Duration kPressedPoll = 100us;
+constexpr std::size_t kManyRequests = 64;
+constexpr Duration kBusyPoll = 400us;
 constexpr Duration kIdlePoll = 1ms;
 constexpr Duration kIdleAfter = 1s;
 
@@ -40,6 +43,7 @@ void WorkerCoordinator::take_requests(Instant now, OnHold on_hold) {
   behind_ = false;
   std::size_t backlog = 0;
   for (const auto& worker : workers_) backlog += worker->requests_.read_available();
+  many_requests_ = backlog >= kManyRequests;
   for (std::uint32_t i = 0; i < workers_.size(); ++i) take_requests(now, i, on_hold);
   if (backlog > kPressingRequests && threaded_) lanes_.press(now);
   reply();
@@ -164,7 +168,8 @@ Instant WorkerCoordinator::next_deadline() const {
   if (!threaded_) return workers_.front()->has_releases() ? kLongAgo : lanes_.next_deadline();
   if (behind_) return served_at_;
   const bool busy = flying_ > 0 || last_packet() + kIdleAfter > served_at_;
-  return std::min(served_at_ + (busy ? kBusyPoll : kIdlePoll), lanes_.next_deadline());
+  const Duration gap = many_requests_ ? kPressedPoll : busy ? kBusyPoll : kIdlePoll;
+  return std::min(served_at_ + gap, lanes_.next_deadline());
 }
 
 bool WorkerCoordinator::serves(Instant now) const {

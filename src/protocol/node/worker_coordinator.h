@@ -100,6 +100,7 @@ class WorkerCoordinator {
   std::size_t flying_ = 0;
   Instant served_at_ = kLongAgo;
   bool behind_ = false;  // Requests are left over.
+  bool many_requests_ = false;
 
   BypassTally bypassed_;
   CapArray<Gathered> gathered_;

@@ -123,6 +123,7 @@ inline constexpr double kLaneLoad = 0.93;           // Of a slice, offered, belo
 inline constexpr double kWatchedLoad = 0.4;         // Of a default slice, above which workers report demand.
 inline constexpr Duration kLaneRest = 100ms;        // After a deep bucket has been taken back.
 inline constexpr double kDensePackets = 25'000;     // A second. A full cap's denser flows need no queue.
+inline constexpr double kCheapPackets = 100'000;    // A second. The control thread easily carries fewer.
 inline constexpr double kFloodPackets = 2'000'000;  // A second. Denser ones keep their lane whatever happens.
 inline constexpr Duration kPressTime =
     2s;  // Dense flows do too, for this long after the control thread has lagged.
