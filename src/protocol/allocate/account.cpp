@@ -225,7 +225,10 @@ Plan Account::make_plan(Instant now, std::vector<Stranded>& stranded) {
     claim.reach = fleet_.servers[server].lapsed ? Reach::kSilent : fleet_.servers[server].reach;
     claim.round_trip = fleet_.servers[server].usual_round_trip + tuning::leeway(fleet_.frame_gap);
     if (!vouched && claim.reach != Reach::kSilent) claim.reach = Reach::kFar;
-    if (claim.demand.rate > 0) claim.passing = fairness_.passing(claim.demand) / claim.demand.rate;
+    // What is stranded will come back, so it makes no flow thin.
+    if (claim.demand.rate > 0)
+      claim.passing =
+          std::max(fairness_.passing(claim.demand) / claim.demand.rate, 1 / std::max(1.0, offered_));
     follow_source(now, holders_[i], claim);
     if (!claim.has_own_slice) unclaimed -= terms.default_slice;
     if (claim.reach != Reach::kSilent) continue;
@@ -305,8 +308,8 @@ void Account::carry_out(Instant now, const Plan& plan) {
     const Share planned = claims_[i].reach == Reach::kSilent ? ledger_.charged(server) : plan.slices[i].share;
     rest -= planned - (ledger_.is_listed(server) ? 0 : fleet_.terms.default_slice);
   }
-  const bool is_short = plan.load * to_fraction(kLedgerLimit - stranded_ + ledger_.overdraft()) >
-                        to_fraction(kLedgerLimit - stranded_);
+  offered_ = plan.load * to_fraction(kLedgerLimit - stranded_ + ledger_.overdraft());
+  const bool is_short = offered_ > to_fraction(kLedgerLimit - stranded_);
   const Share overdraft = is_short && recoverable_ > to_share(tuning::kFinestChange) ? recoverable_ : 0;
   ledger_.propose_pool(now, static_cast<Share>(std::max<std::int64_t>(0, rest)), overdraft, mode_);
   planned_pool_ = static_cast<Share>(std::max<std::int64_t>(0, rest));

@@ -104,6 +104,7 @@ class Account {
   Ledger ledger_;
   std::vector<Holder> holders_;  // Sorted by server. At least those that the ledger lists.
   std::vector<Claim> claims_;    // In the same order.
+  double offered_ = 0;           // Times the cap, at the last plan.
   Share stranded_ = 0;           // On servers that are silent or gone.
   Share recoverable_ = 0;        // On the silent ones.
 
