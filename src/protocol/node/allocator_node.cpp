@@ -210,7 +210,7 @@ void AllocatorNode::receive(Instant now, NodeId from, const wire::Envelope& mess
   if (message.lease().has_attestation_request())
     parts.attester.answer(now, from, message.lease().attestation_request());
   if (message.lease().has_attestation() && from.role == Role::kAllocator) {
-    parts.restart_bound.on_attestation(now, message.lease().attestation());
+    parts.restart_bound.on_attestation(now, from, message.lease().attestation());
     parts.share_restart_bound(now);
   }
   parts.share_owner_lease(now);

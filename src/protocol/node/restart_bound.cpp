@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "lease/attestation_seeker.h"
 #include "lease/version_bound.h"
 
 namespace tidegate {
@@ -34,7 +35,9 @@ void RestartBound::tick(Instant now) {
   }
 }
 
-void RestartBound::on_attestation(Instant now, const wire::Attestation& attestation) {
+void RestartBound::on_attestation(Instant now, NodeId from, const wire::Attestation& attestation) {
+  // One that is being removed may not have heard of that, nor of the changes since.
+  if (std::ranges::count(lease::attesters_of(config_.region()), from) == 0) return;
   if (const auto asked = stamper_.read(now, attestation.echo())) judge(*asked, attestation);
 }
 

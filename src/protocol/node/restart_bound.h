@@ -21,7 +21,7 @@ class RestartBound {
   void tick(Instant now);
   [[nodiscard]] Instant next_deadline() const { return version_ || replica_.is_current() ? kNever : ask_at_; }
 
-  void on_attestation(Instant now, const wire::Attestation& attestation);
+  void on_attestation(Instant now, NodeId from, const wire::Attestation& attestation);
 
   // It may be above the version that this replica has applied, but has the same roster and replicas.
   [[nodiscard]] std::optional<std::uint64_t> version() const { return version_; }
