@@ -115,7 +115,7 @@ void Allowance::cancel(const Payment& payment) {
 void Allowance::settle(const Payment& payment, Instant left_by) {
   --payments_;
   if (!is_lent()) {
-    meter_.settle(payment.reservation, left_by);
+    meter_.settle(payment.reservation, left_by, is_leased(state_) ? kBurstMargin : 0s);
   } else {
     Bucket& bucket = loan_.bucket();
     if (payment.generation == loan_.generation) {

@@ -11,6 +11,10 @@
 
 namespace tidegate {
 
+// A leased share's guard remembers a burst this much longer. Otherwise it would let the next through exactly
+// a window later, and a little jitter on the way to the next hop could put both into one second.
+inline constexpr Duration kBurstMargin = 3ms;
+
 // Keeps one holder's traffic within the area that it owns, in every window of kWindow, past and future.
 //
 // Two rules do that. The *guard*: what was spent in the trailing window never passes what the share was worth

@@ -17,10 +17,6 @@ using ServerIndex = std::uint16_t;
 // that it cannot ask.
 inline constexpr Duration kLongestTokenDebt = 400ms;
 
-// A pool's guard remembers a burst this much longer. Otherwise it would let the next through exactly a window
-// later, and a little jitter on the way to the next hop could put both into one second.
-inline constexpr Duration kBurstMargin = 3ms;
-
 // Loose mode: an overdraft lasts at most this long, and the next begins at least that much later.
 inline constexpr Duration kOverdraftLength = 380ms;
 inline constexpr Duration kOverdraftPause = 2s;
