@@ -43,7 +43,27 @@ The 200 Gbps move is exempt, as its four servers are the point.
 ## Starved control threads
 
 On two cores with two spinning neighbours and a host load of 60 to 110, the small rehearsal missed the floor in four runs of ten, though no worker was 16 ms late.
-In each of the four, a control thread had waited for a core for 90 to 96% of a second. It now runs ahead of other work where it may, and the report gives its wait.
+In each of the four, a control thread had waited for a core for 90 to 96% of a second. The report gives that wait.
+
+The test was first cut from 4 to 1 Gbps, and the thread given a raised priority. Both are undone. A profile put half of the CPU time into waking: each control thread and each holding worker looked every 100 µs.
+With fewer looks the six servers need 0.7 to 1.0 cores, not 1.3 to 1.7. Every later miss was of one flow of 26,000 packets a second in a lane 2.8 ms deep, which loses any longer stall of its worker. One stall now sends such a flow back to its queue.
+
+On two cores of idle machines it passed 68 of 69 runs. The other got 64.5% of that flow's cap, with no thread starved and no packet 14 ms late. So a fault remains, perhaps where the lane closes; it was not found.
+
+## Where the shortfall was
+
+The first full run held every promise, and lost 0.89%. A line for each busy cap and second, from 12 servers at 400 Gbps, showed why.
+
+| finding | change | shortfall of that run |
+| --- | --- | --- |
+| | | 1.04% |
+| Every fast flow claimed 3.2% of noise, even at a million packets a second, so figures were left 8% stale. It was the jitter of workers' reports, which cancels out | Scatter is also measured over 16 ms. Slices that are all that a server gets are stretched to fill the cap | 0.91% |
+| A cap at 96% load lost 5%: its slices were kept under demand for the pool to make up, but lanes that fast drop and do not ask. And one stall tripled a lane's depth for good | Fast flows share all of a cap over 90% load. Depth grows only after repeated stalls, and shrinks again | 0.35%; 0.15% after the first second |
+
+We expected the first change to be enough. It cut the noise to 1%, which was still over the bar.
+
+At full size, flows over a second old went from 0.33% to 0.09%, and delay at p99 from 10.5 to 3.6 ms. What remains is in a flow's first 250 ms. A part cannot be had: the ideal policer starts with 10 ms in its bucket,
+which is 1% of a second, and a strict cap is handed out to 100.2%. Control traffic and the owner's CPU time are two to three times their targets, and were not traced.
 
 ## How verdicts are counted
 

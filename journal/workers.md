@@ -38,6 +38,7 @@ smaller one decides. Without lanes both estimators see the same packets at the s
 
 That is the lesser part, though. After its first second the pair loses 0.37%, of which 0.2% is the depth. Three fifths of its loss come in the first 250 ms:
 after 3 ms in a deep lane the estimate was 5 MB/s of a true 234, and the slice was cut to nothing for 5 ms. Halving the depth gave 0.80% for 0.88%, and was not kept.
+[The rehearsal](rehearsal.md#where-the-shortfall-was) led to a quicker estimate, and 0.66%.
 
 ## What went wrong on the way
 
