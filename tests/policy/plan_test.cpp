@@ -111,6 +111,17 @@ TEST_F(PlanStory, AFloodOfWhichLittlePassesOnEachServerSharesThePool) {
   EXPECT_EQ(all_slices(), 0);
 }
 
+TEST_F(PlanStory, AFarServerGetsNothingThatASwampedPoolIsAskedFor) {
+  offer(1, Reach::kFar);
+  situation.pooled = {.rate = 0.6 * cap()};
+  situation.asked = {.rate = 1.1 * cap()};
+  settle();
+  EXPECT_GT(slice(0), 0.3);
+  situation.swamped = true;
+  settle();
+  EXPECT_LT(slice(0), 0.05);
+}
+
 TEST_F(PlanStory, ThinFlowsOfAFullCapShareThePool) {
   situation.cap = Rate{10'000'000};
   for (int server = 0; server < 96; ++server) offer(1.5 / 96);

@@ -120,7 +120,10 @@ class Division {
       total_ += claim.demand.rate;
       (is_dense(claim, cap_) ? dense_ : thin_) += claim.demand.rate;
     }
-    const double far_room = std::max(capacity_ - total_, tuning::kFarPart * capacity_);
+    // While the pool is swamped, what it is asked for is a surer measure of the others than the estimate.
+    const double unseen =
+        situation_.swamped ? std::max(0.0, situation_.asked.rate - situation_.pooled.rate) : 0;
+    const double far_room = std::max(capacity_ - total_ - unseen, tuning::kFarPart * capacity_);
     far_part_ = std::min(1.0, far_room / std::max(1.0, far));
     demands_.push_back({.rate = far * far_part_});
     total_ += far * far_part_;
