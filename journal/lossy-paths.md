@@ -27,6 +27,7 @@ Emptiest second of any cap, %, on two seeds. The first row had caps of up to 100
 | A flow that lost its slice was added to the pool's demand at every plan, until the cut was confirmed | A load of 2.5 read 7.2, and all other slices were cut to a third | Its demand moves once, when its source changes, and in both directions |
 | Any change of plan was carried out at once | Each move leaves its share idle for two round trips: 9% of a second at 45 ms | A share in use moves at a cost of at most 1.5% of the cap. An idle one moves at once |
 | A stalled owner read a backlog of asks in one instant | The load read 0, then 378. The cap counted as having room, and queued for 120 ms | Asks count when they were due, and a cap that was full within 400 ms keeps its short queue |
+| Each pause of a server merged its backlog into a train, and three made the cap's trains count as huge | A smooth cap queued for 960 ms and burst for 250, which came back as a hole (87.1% in the independent check). Of 32 simulated runs the worst had 90% | What comes as a server answers again is no train. The worst then had 98% |
 
 A 50 ms stall of the owner at the moment of a move cost up to 137 ms of the cap before, and 65 ms after. That may be what CI saw. We could not repeat its failure in 60 runs on real processes, so this is not proved.
 

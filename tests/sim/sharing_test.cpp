@@ -13,8 +13,8 @@ using scenario::Pacing;
 using scenario::server_range;
 
 struct Region {
-  Region(std::uint16_t servers, Duration length)
-      : plan(plan_for({.servers = servers, .allocators = 3, .duration = length, .seed = 1})),
+  Region(std::uint16_t servers, Duration length, std::uint64_t seed = 1)
+      : plan(plan_for({.servers = servers, .allocators = 3, .duration = length, .seed = seed})),
         script(plan.scenario, "sharing") {}
 
   void offer(std::uint32_t group, Rate rate, std::uint16_t bytes, std::vector<std::uint16_t> servers) {
@@ -81,6 +81,19 @@ TEST(Sharing, AStallAsAFlowMovesFromThePoolToASliceCostsLittleMoreThanItsLength)
   const double unharmed = mean_rate(3500ms, 0ms);  // Over the last 2 s.
   for (Duration at = 2660ms; at < 2740ms; at += 4ms)
     EXPECT_LT((unharmed - mean_rate(at, 50ms)) * 2, 0.065) << to_seconds(at);
+}
+
+TEST(Sharing, RepeatedPausesDoNotMakeSmoothTrafficBurstLikeHugeTrains) {
+  for (std::uint64_t seed = 1; seed <= 12; ++seed) {
+    SCOPED_TRACE(seed);
+    Region region(12, 8s, seed);
+    region.offer(region.script.add_group("acme", mbps(10)), mbps(18), 1250, {0, 1});
+    for (Duration at = 1s; at < 4s; at += 550ms) {
+      region.script.fault(at, "pause", "s0-3");
+      region.script.fault(at + 250ms, "resume", "s0-3");
+    }
+    region.expect_floor_above(0.95);
+  }
 }
 
 struct Between {

@@ -133,8 +133,10 @@ bool Account::at_rest(Instant now) const {
 void Account::note_ask(Instant now, ServerIndex server, const Ask& ask, const Ask::Part& part) {
   const bool arrives = std::exchange(last_asker_, server) != server || !ask.in_train;
   if (arrives) round_trip_ += (fleet_.servers[server].round_trip - round_trip_) / 8;
-  // A stall also merges trains into huge ones, but only once.
-  train_bytes_ = (arrives ? 0 : train_bytes_) + ask.bytes;
+  // A stall also merges packets into a huge train. A long one shows, and a short one is rare.
+  const ServerView& view = fleet_.servers[server];
+  const bool has_stalled = view.reach == Reach::kSilent || now < view.answered_again_at + tuning::kOverdue;
+  train_bytes_ = (arrives || has_stalled ? 0 : train_bytes_) + ask.bytes;
   if (train_bytes_ > tuning::kHugeLump * bytes_per_second(kWholeCap, rate_) &&
       now > huge_at_.back() + tuning::kLumpGrowthTime) {
     std::ranges::rotate(huge_at_, huge_at_.begin() + 1);

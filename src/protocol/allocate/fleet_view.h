@@ -17,8 +17,9 @@ struct ServerView {
   bool gone = false;    // Proved to have no lease, or stopped.
   bool lapsed = false;  // Proved to have no short lease. Its slices stay as they are, and it may have tokens.
   Instant lease_ended_by = kLongAgo;
-  std::uint32_t session = 0;  // Never reused by this owner.
-  Duration round_trip{};      // Nearly every one is shorter.
+  Instant answered_again_at = kLongAgo;  // After it had last been overdue.
+  std::uint32_t session = 0;             // Never reused by this owner.
+  Duration round_trip{};                 // Nearly every one is shorter.
   Duration usual_round_trip{};
   absl::btree_set<CapId> claims;
 };

@@ -101,6 +101,7 @@ void Owner::judge_reach(Instant now, ServerIndex server) {
   const bool overdue = now >= link.overdue_at();
   if (now > peer.overdue_since + tuning::kLongSilence || link.is_failing())
     peer.shaky_until = now + tuning::kShakyTime;
+  if (!overdue && peer.overdue_since != kNever) servers[server].answered_again_at = now;
   peer.overdue_since = overdue ? std::min(peer.overdue_since, now) : kNever;
 
   const bool serving = peer.live && is_open();
