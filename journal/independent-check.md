@@ -6,7 +6,7 @@ outside interface. [The docs](../docs/checking.md) say how to run it. A second m
 listed the promises again at eea6527, and added roster changes, holds and two full caps that share packets (bb68d2b). A seed means other
 traffic and faults from that commit on. A third listed them at 9ebb577, and added unequal caps, packets of 64 to 9,000 bytes, rolling upgrades and
 the checks *alone*, *majority* and *outage floor* (356c993), which changed the traffic once more. A fourth listed them for the new core, and added trains, ceilings,
-`unlimited`, cordons, slow disks, large writes, stopped clocks, cold starts and restarts without a majority. A fifth listed them at 5c69182, changed nothing in the checker, and made [the last check](#the-last-check). The runs of those two are under [The new core](#the-new-core); the other sections are about the old one.
+`unlimited`, cordons, slow disks, large writes, stopped clocks, cold starts and restarts without a majority. A fifth listed them at 5c69182, changed nothing in the checker, and made [the last check](#the-last-check). A sixth [repeated it](#repeated-after-one-fix) at 77b9313. The runs of those three are under [The new core](#the-new-core); the other sections are about the old one.
 
 ## What is promised
 
@@ -95,13 +95,14 @@ throughout. They waive only the floor, which the manual does not promise then. T
 | 11 | **The strict cap, 151%,** until the cut was healed. A server without a lease passed an `unlimited` direction for ever, and the group was given a cap meanwhile | cda3a63 | Fixed in 2ab1a5c. The simulator gave 150% before and 100.1% after |
 | 12 | **The floor, 72 to 85%.** After a gap of 30 ms and a burst, a cap on dense slices passed nothing for 280 ms | 5543bdf, cda3a63 | Not seen after dddde45, which mended a queue that blocked for that long |
 | 13 | One packet overtook a held one of its flow as its cap became `unlimited` | 1f85dc2 | Not seen since workers keep their own lines. No fix was aimed at it |
-| 14 | **90% of cap ÷ N in single seconds,** 85.6% on 16 servers with Poisson arrivals. With no pool the queue is about 150 ms, so a lull idles the share. The mean held | b3167fd on | **Open.** The longer queue of ab2448e left 87.5% and 82.9% on 24 servers. The queue is now at its limit. [Two other causes](safe-share.md#poor-seconds) are mended, and lulls remain. At 5c69182, 87.3% on 24 servers, in four places of 3,823 server-seconds; three were on a cap that shares packets with another full one |
+| 14 | **90% of cap ÷ N in single seconds,** 85.6% on 16 servers with Poisson arrivals. With no pool the queue is about 150 ms, so a lull idles the share. The mean held | b3167fd on | **Open.** The longer queue of ab2448e left 87.5% and 82.9% on 24 servers. The queue is now at its limit. [Two other causes](safe-share.md#poor-seconds) are mended, and lulls remain. At 5c69182, 87.3% on 24 servers, in four places of 3,823 server-seconds; three were on a cap that shares packets with another full one. At 77b9313 the same seed gave 87.9%, in four places of 3,825. The host was not starved: packets in no group took 5 ms at most |
 | 15 | Single packets without a cap are lost on headless servers, up to 13 of about 80,000. Probably their batch is cancelled at another packet's deadline | b3167fd on | That cause is mended in 8d84909. None was lost at 15f069b |
 | 16 | Trains worth over 300 ms of cap ÷ N get 85 to 89% of it without allocators | cda3a63 | The manual now states that limit, and the checker only prints the figure |
-| 17 | **The floor, 86.8% and 88.3% in two runs of two,** one second after every server's path got 10 ms of delay, 5 ms of jitter and 2% loss | 15f069b | Mended in c8b0258: see [lossy paths](lossy-paths.md). Two runs of `paths` at 5c69182 gave 92.7% or more |
+| 17 | **The floor, 86.8% and 88.3% in two runs of two,** one second after every server's path got 10 ms of delay, 5 ms of jitter and 2% loss | 15f069b | Mended in c8b0258: see [lossy paths](lossy-paths.md). Two runs of `paths` at 5c69182 gave 92.7% or more, but see 21 |
 | 18 | **The strict cap, 101.48%.** A reachable server's clock stood still for about 150 ms. On waking it sent 35 packets of one train at once, 1.4% of a second of the cap | eebad5c | They were [tokens that had run out for the owner](stopped-clocks.md#short-stops). Fixed in 2543ce4 and 10c5de7. Two runs of `nodes` at 5c69182 gave 100.20% |
-| 19 | **The floor, 87.1%,** on a loose 10 Mbps cap whose two servers had been paused six times for 250 ms. It passed next to nothing for 0.3 s, and then a quarter of a second's cap within 0.1 s. That hole and burst came back a second later, and a smaller hole after two. `nodes`, seed 68401, in the second that ends 2.8 s after the last pause. Packets in no group took 3 ms | 5c69182 | **Open.** Seen in one run of two |
-| 20 | Holds of up to 366 ms, in both runs of `nodes`, just as the whole region woke from stopped clocks. Packets in no group took 109 to 190 ms then | 5c69182 | The host was starved by the checker's rule, probably by that waking itself. Not judged on a host with room |
+| 19 | **The floor, 87.1%,** on a loose 10 Mbps cap whose two servers had been paused six times for 250 ms. It passed next to nothing for 0.3 s, and then a quarter of a second's cap within 0.1 s. That hole and burst came back a second later, and a smaller hole after two. `nodes`, seed 68401, in the second that ends 2.8 s after the last pause. Packets in no group took 3 ms | 5c69182 | Mended in 77b9313: the pauses' backlogs had [counted as huge trains](lossy-paths.md). The same seed then gave 93.0%, and another 93.8%. It had shown in one run of two, so two runs are weak evidence alone |
+| 20 | Holds of up to 366 ms, in both runs of `nodes`, just as the whole region woke from stopped clocks. Packets in no group took 109 to 190 ms then | 5c69182 on | The host was starved by the checker's rule, probably by that waking itself. At 77b9313, one run of two held packets for up to 370 ms, starved again. The other held none for over 299.7 ms. Not judged on a host with room |
+| 21 | **The floor, 89.1%,** on a strict 30 Mbps cap with packets of 576 to 9,000 bytes, under the fault of 17. The second began 3 s after the paths turned bad. It had no hole: its tenths held 80 to 110% of the cap. `paths`, seed 71904, 8 servers, at 61.5 s. The host was not starved by the checker's rule: packets in no group took 5 ms, though an allocator waited 210 ms for a core | 77b9313 | **Open.** Seen in one run of two. Cause not found |
 
 The simulator's auditor also held a leased server to cap ÷ N (`loads`, seed 457). A replica was resumed and paused at one instant, and answered its backlog between. Fixed in 8d186f8.
 
@@ -175,6 +176,27 @@ Over a stretch of an outage, the worst mean was 97.2% of cap ÷ N. No packet wit
 that the remaining voters had acknowledged within 200 ms of the leader's death. 1835cc6 refuses that attester, and no test guards it yet. No history was found that loses a saved change, or that breaks [the rule for tokens](stopped-clocks.md#short-stops) within the stated assumptions.
 
 Since ba5d6bf a replica that returns behind waits for an election. With syncs of 450 ms, 19 of the simulator's 60 restarts that complete a majority then miss the floor, at 39 to 74% of the cap in the second that ends 2 s after the start. All reach it within 4 s, which the test now requires.
+
+#### Repeated after one fix
+
+Two runs of `--whole` at 77b9313, which mends 19: seed 68401 again, and then 71903. Neither was rerun. Other work was held off, and the load average reached 35 and 50.
+Both exited with 1. The checker sent 49.8 million packets and lost none itself, and 152,636 writes were saved.
+
+| run | servers | worst strict second | floor | lost-majority floor | longest hold | verdict |
+| --- | --- | --- | --- | --- | --- | --- |
+| `nodes`, seed 68401 | 12 | 100.20% | 93.0% | | **370 ms** | invalid: 20 |
+| `paths`, seed 68402 | 16 | 100.20% | 93.8% | | 282 ms | held |
+| `outages`, seed 68403 | 24 | 100.20% | 97.4% | **87.9%** | 288 ms | 14 |
+| `fleet`, seed 68404 | 8 | 100.20% | 93.6% | 94.3% | 286 ms | held |
+| random, seed 68405 | 12 | 100.20% | 95.9% | | 283 ms | held |
+| `nodes`, seed 71903 | 24 | 100.20% | 93.8% | | 299.7 ms | held |
+| `paths`, seed 71904 | 8 | 100.20% | **89.1%** | | 283 ms | 21 |
+| `outages`, seed 71905 | 12 | 100.20% | 97.2% | 91.6% | 290 ms | held |
+| `fleet`, seed 71906 | 16 | 100.20% | 94.7% | 90.6% | 287 ms | held |
+| random, seed 71907 | 24 | 100.20% | 95.7% | | 285 ms | held |
+
+No write was lost or answered without a majority, every history was linearizable, and no server without a lease passed cap ÷ N. The longest loose excess was 94 ms.
+Over a stretch of an outage, the worst mean was 96.1% of cap ÷ N. No packet without a cap was lost, no huge train waited over 964 ms, and an added server forwarded within 2.5 s.
 
 ## The last check of the old core
 
