@@ -83,3 +83,63 @@ The other four promises held in both.
 
 Recovery lasts until the last short window under 90%, so one late dip makes it seconds long. In the first run, 40% of the loss came over a second after the traffic last changed.
 With no long queue, a stall of 10 ms is such a dip. The simulator, which has no stalls, gives 114 to 243 ms on [smaller workloads](core.md). We did not match dips to stalls one by one.
+
+## Seeds 73601 to 73603
+
+`5c69182` wrote the scenarios and audited both, on an idle machine. All six runs were valid, and every promise held.
+
+| figure | `39e22d0` | `5c69182` |
+| --- | --- | --- |
+| the cores' wait for the host, s | 4, 21, 1 | at most 6, 29, 7 |
+| the generators' lateness, p99, ms | 0.11, 0.13, 0.11 | 0.13, 0.14, 0.12 |
+| the same at worst | 0.38, 0.33, 0.32 | 0.32, 0.45, 0.54 |
+| the emptiest second, % | 98.08, 96.50, 92.55 | 96.00, 95.26, 90.72 |
+| the fullest strict second, % | 100.8 in each | 100.2 in each |
+| the fullest loose second, % | 102.1, 101.8, 100.8 | 100.2 in each |
+| shortfall, % | 0.036, 0.056, 0.029 | 0.228, 0.144, 0.152 |
+| of the worst busy group, % | 1.14, 0.82, 2.07 | 1.85, 1.44, 1.72 |
+| loss under the cap, % | 0.002, 0.004, 0.003 | 0.004, 0.001, 0.002 |
+| delay of smooth caps p50, ms | 0.8, 0.9, 0.8 | 1.2, 2.0, 1.2 |
+| the same at p99 | 188, 188, 107 | 21.0, 29.2, 10.2 |
+| of the worst busy smooth cap, p99 | 270 in each | 104, 92, 70 |
+| of lumpy caps that are full, p99 | 262, 270, 270 | 193, 143, 188 |
+| of lumpy caps under 90%, p99 | 72, 74, 72 | 9.2, 10.8, 7.0 |
+| packets that waited too long; leases lost | none | none |
+| unfairness, points | 43, 34, 31 | 7.0, 15.2, 14.2 |
+| recovery p99, ms | 970, 937, 1,004 | 1,060, 3,262, 2,926 |
+| slice and demand entries a second | 6,908, 9,033, 7,232 | 5,939, 6,224, 5,218 |
+| token requests a second, thousands | 18, 18, 16 | 177, 224, 158 |
+| control traffic, MB/s | 1.67, 1.68, 1.59 | 6.81, 6.99, 6.62 |
+| the busiest allocator, cores | 0.39, 0.42, 0.37 | 1.30, 1.31, 1.14 |
+| CPU time of all nodes, s | 202, 191, 200 | 305, 286, 289 |
+| the largest server; allocator, MB | 45; 124 | 53; 133 |
+
+By the medians, the new core cut the p99 delay of smooth caps to a ninth, and the unfairness to two fifths. It has four times the shortfall and the control traffic,
+three times the recovery time and the allocator's CPU time, and a lower floor on every seed.
+
+## Moves on seeds 73610 to 73613
+
+    scripts/bench targets --only move --seed SEED --program PROGRAM
+
+`5c69182` took 2 s to recover on seed 73610, where `3720c59` had taken 17 ms on seed 9504. To tell a regression from chance, both ran in turn on three more seeds.
+Both have such moves, so the 17 ms was a lucky run. Seven runs are too few to rank them, and we did not trace the late dips. The six paired runs were valid, as was the first.
+
+| figure | `3720c59`, from 73611 | `5c69182`, from 73610 |
+| --- | --- | --- |
+| the median of 3 moves from 4 servers to 90, ms | 7, 7, 1,464 | 1,970, 6, 928, 1,945 |
+| the worst of them | 1,989, 14, 1,961 | 1,999, 6, 1,955, 1,948 |
+| the worst of 2 moves back | 37, 34, 958 | not read, 54, 32, 36 |
+| the emptiest second of any cap, % | 96.68, 97.31, **89.90**, which broke the floor | 95.34, 96.21, 97.44, 93.14 |
+| shortfall, % | 0.162, 0.145, 0.156 | 0.223, 0.216, 0.160, 0.215 |
+
+## Figures that got worse
+
+Each is one or two runs, on different seeds, and we did not look for the commits that caused them.
+
+| figure | before | `5c69182` |
+| --- | --- | --- |
+| the worst goodput of a TCP download, Mbps | 89.5 on `4fd3076` | 71.9 |
+| the worst ping beside one: p99, ms; loss, % | 16; 0.4 on `4fd3076` | 50; 4.8 |
+| `move-dead`, the median of 5 moves, ms | 149 on `99f7786` | 2,089 |
+| `leader-kill`, shortfall of the worst second, % | 1.8 on `99f7786` | 2.4 |
+| `pair-10g`, shortfall, % | 0.66 on `ce97e00` | 1.41, 1.04 |
