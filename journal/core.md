@@ -69,5 +69,5 @@ The first version (58021da) had a shortfall of 0.11 to 0.24% at peak, floors of 
 
 - A second can fall a few points under 90% when faults pile up, such as a new owner waiting for lossy servers. The remedies above were found on CI's seeds, so only new seeds give the rate; `docs/performance.md` has it.
 - Without an owner the pool stands still. An 80 ms handover takes 8 points from that second of a cap with only thin flows, and a strict cap cannot make it up.
-- Unfairness between servers is over its target of 10 points. We had blamed the two ways to pay; the cause was [too little room for fair packets](lossy-paths.md#fairness-between-servers), and more costs shortfall.
+- Unfairness between servers is over its target of 10 points. We had blamed the two ways to pay; the cause was [too little room for fair packets](lossy-paths.md#fairness-between-servers), and more costs shortfall and TCP goodput.
 - The core has about 7,500 lines with the workers, against an aim of 4,000.

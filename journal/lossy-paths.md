@@ -47,7 +47,7 @@ A 50 ms stall of the owner at the moment of a move cost up to 137 ms of the cap 
 
 - A token counts against its cap for a round trip, so at 45 ms a pooled cap starts from 95.5%. There is little room for anything else.
 - An owner that is short of CPU makes all servers count as far together. When it has caught up they all ask again at once, with a stale figure. Under a flood of 84 times a cap on 95 servers, that never settles (`loads` 42000192: 11%).
-- With later changes (room for fair packets, tokens reserved until their receipt), the 19 ms column reads 90 and 88. The loss is the guard's echo, one second after the round trip jumps.
+- With a third of the buffer kept for fair packets, and tokens reserved until their receipt, the 19 ms column read 90 and 88. The loss is the guard's echo, one second after the round trip jumps.
 
 ## Fairness between servers
 
@@ -59,4 +59,7 @@ A full cap kept only 1.5 trains of its buffer for fair packets. Where trains com
 | a quarter | 26, 11 | 13, 17 | 0.104, 0.108 | 0.26 |
 | half | 11, 10 | 10, 10 | 0.139, 0.138 | 0.56 |
 
-Excess packets are what keeps a share busy, so room for fair ones costs shortfall. We ship a third (d69c826), between the last two rows.
+Excess packets are what keeps a share busy, so room for fair ones costs shortfall. We first shipped a third (d69c826), and measured 14 points at peak on real processes.
+
+**It ruined TCP, which we had not run.** A lone CUBIC download got 14 to 66 Mbps of a 100 Mbps cap in eight runs. Without it, eleven of twelve runs got 83 to 96, and one 42.
+Presumably a sender that hovers at its cap has a tenth of its packets counted as excess, and those then found too little buffer. So it is taken out again, and the target for unfairness is missed.

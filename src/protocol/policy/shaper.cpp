@@ -34,9 +34,8 @@ Fit Shaper::fit(Instant now, const Meter& meter, std::uint32_t bytes, Precedence
   const double backlog = joined_ - drained(now);
   const double short_queue = rate_ * to_seconds(std::min(queue, tuning::kLongestSliceQueue));
   const double buffer = ahead + rate_ * to_seconds(queue);
-  const double reserve =
-      std::min(buffer / 2, std::max({tuning::kFairRoom * buffer, short_queue / 4,
-                                     tuning::kFairLumps * (limits_.lump - tuning::kFullPacket)}));
+  const double reserve = std::min(
+      buffer / 2, std::max(short_queue / 4, tuning::kFairLumps * (limits_.lump - tuning::kFullPacket)));
   // `kept` is how much of the reserve for fair packets this one must leave.
   // Or the last of the guard's room would always go to small packets.
   const auto needed =

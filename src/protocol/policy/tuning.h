@@ -92,10 +92,7 @@ inline constexpr double kSliceQueueBytes = 120'000;      // At the cap's rate. T
 inline constexpr Duration kShortestSliceQueue = 3ms;     // ...of at least this...
 inline constexpr Duration kLongestSliceQueue = 5ms;      // ...and at most this.
 inline constexpr Duration kPoolQueue = 2ms;              // For smooth traffic, on top of its round trip.
-inline constexpr double kFairRoom =
-    0.33;  // Of a buffer, kept for fair packets. Less lets timing pick the losers.
-inline constexpr double kFairLumps =
-    1.5;  // Or so many lumps, or a quarter of a short queue, if that is more.
+inline constexpr double kFairLumps = 1.5;  // Kept for fair packets, or a quarter of a short queue if more.
 inline constexpr Duration kLightQueue = 15ms;    // More, for light addresses: few enough to delay nobody.
 inline constexpr Duration kLongestHold = 280ms;  // The promise is 300 ms; the rest is for late timers.
 inline constexpr Duration kTimerSlack = 10ms;    // A packet that is found this much later is not sent.
