@@ -6,7 +6,7 @@ outside interface. [The docs](../docs/checking.md) say how to run it. A second m
 listed the promises again at eea6527, and added roster changes, holds and two full caps that share packets (bb68d2b). A seed means other
 traffic and faults from that commit on. A third listed them at 9ebb577, and added unequal caps, packets of 64 to 9,000 bytes, rolling upgrades and
 the checks *alone*, *majority* and *outage floor* (356c993), which changed the traffic once more. A fourth listed them for the new core, and added trains, ceilings,
-`unlimited`, cordons, slow disks, large writes, stopped clocks, cold starts and restarts without a majority. A fifth listed them at 5c69182, changed nothing in the checker, and made [the last check](#the-last-check). A sixth [repeated it](#repeated-after-one-fix) at 77b9313. The runs of those three are under [The new core](#the-new-core); the other sections are about the old one.
+`unlimited`, cordons, slow disks, large writes, stopped clocks, cold starts and restarts without a majority. A fifth listed them at 5c69182, changed nothing in the checker, and made [the last check](#the-last-check). A sixth [repeated it](#repeated-after-one-fix) at 77b9313, and a seventh [again](#repeated-after-a-second-fix) at 0e74eb7. The runs of those four are under [The new core](#the-new-core); the other sections are about the old one.
 
 ## What is promised
 
@@ -95,14 +95,14 @@ throughout. They waive only the floor, which the manual does not promise then. T
 | 11 | **The strict cap, 151%,** until the cut was healed. A server without a lease passed an `unlimited` direction for ever, and the group was given a cap meanwhile | cda3a63 | Fixed in 2ab1a5c. The simulator gave 150% before and 100.1% after |
 | 12 | **The floor, 72 to 85%.** After a gap of 30 ms and a burst, a cap on dense slices passed nothing for 280 ms | 5543bdf, cda3a63 | Not seen after dddde45, which mended a queue that blocked for that long |
 | 13 | One packet overtook a held one of its flow as its cap became `unlimited` | 1f85dc2 | Not seen since workers keep their own lines. No fix was aimed at it |
-| 14 | **90% of cap ÷ N in single seconds,** 85.6% on 16 servers with Poisson arrivals. With no pool the queue is about 150 ms, so a lull idles the share. The mean held | b3167fd on | **Open.** The longer queue of ab2448e left 87.5% and 82.9% on 24 servers. The queue is now at its limit. [Two other causes](safe-share.md#poor-seconds) are mended, and lulls remain. At 5c69182, 87.3% on 24 servers, in four places of 3,823 server-seconds; three were on a cap that shares packets with another full one. At 77b9313 the same seed gave 87.9%, in four places of 3,825. The host was not starved: packets in no group took 5 ms at most |
+| 14 | **90% of cap ÷ N in single seconds,** 85.6% on 16 servers with Poisson arrivals. With no pool the queue is about 150 ms, so a lull idles the share. The mean held | b3167fd on | **Open.** The longer queue of ab2448e left 87.5% and 82.9% on 24 servers. The queue is now at its limit. [Two other causes](safe-share.md#poor-seconds) are mended, and lulls remain. At 5c69182, 87.3% on 24 servers, in four places of 3,823 server-seconds; three were on a cap that shares packets with another full one. At 77b9313 the same seed gave 87.9%, in four places of 3,825. The host was not starved: packets in no group took 5 ms at most. At 0e74eb7, `outages` ran only on 12 servers, which does not show a fix |
 | 15 | Single packets without a cap are lost on headless servers, up to 13 of about 80,000. Probably their batch is cancelled at another packet's deadline | b3167fd on | That cause is mended in 8d84909. None was lost at 15f069b |
 | 16 | Trains worth over 300 ms of cap ÷ N get 85 to 89% of it without allocators | cda3a63 | The manual now states that limit, and the checker only prints the figure |
 | 17 | **The floor, 86.8% and 88.3% in two runs of two,** one second after every server's path got 10 ms of delay, 5 ms of jitter and 2% loss | 15f069b | Mended in c8b0258: see [lossy paths](lossy-paths.md). Two runs of `paths` at 5c69182 gave 92.7% or more, but see 21 |
 | 18 | **The strict cap, 101.48%.** A reachable server's clock stood still for about 150 ms. On waking it sent 35 packets of one train at once, 1.4% of a second of the cap | eebad5c | They were [tokens that had run out for the owner](stopped-clocks.md#short-stops). Fixed in 2543ce4 and 10c5de7. Two runs of `nodes` at 5c69182 gave 100.20% |
 | 19 | **The floor, 87.1%,** on a loose 10 Mbps cap whose two servers had been paused six times for 250 ms. It passed next to nothing for 0.3 s, and then a quarter of a second's cap within 0.1 s. That hole and burst came back a second later, and a smaller hole after two. `nodes`, seed 68401, in the second that ends 2.8 s after the last pause. Packets in no group took 3 ms | 5c69182 | Mended in 77b9313: the pauses' backlogs had [counted as huge trains](lossy-paths.md). The same seed then gave 93.0%, and another 93.8%. It had shown in one run of two, so two runs are weak evidence alone |
-| 20 | Holds of up to 366 ms, in both runs of `nodes`, just as the whole region woke from stopped clocks. Packets in no group took 109 to 190 ms then | 5c69182 on | The host was starved by the checker's rule, probably by that waking itself. At 77b9313, one run of two held packets for up to 370 ms, starved again. The other held none for over 299.7 ms. Not judged on a host with room |
-| 21 | **The floor, 89.1%,** on a strict 30 Mbps cap with packets of 576 to 9,000 bytes, under the fault of 17. The second began 3 s after the paths turned bad. It had no hole: its tenths held 80 to 110% of the cap. `paths`, seed 71904, 8 servers, at 61.5 s. The host was not starved by the checker's rule: packets in no group took 5 ms, though an allocator waited 210 ms for a core | 77b9313 | **Open.** Seen in one run of two. Cause not found |
+| 20 | Holds of up to 366 ms, in both runs of `nodes`, just as the whole region woke from stopped clocks. Packets in no group took 109 to 190 ms then | 5c69182 on | The host was starved by the checker's rule, probably by that waking itself. At 77b9313, one run of two held packets for up to 370 ms, starved again. The other held none for over 299.7 ms. At 0e74eb7, one run of two held packets for up to 409 ms, starved too: packets in no group took 220 ms, and a server waited 394 ms for a core. Not judged on a host with room |
+| 21 | **The floor, 89.1%,** on a strict 30 Mbps cap with packets of 576 to 9,000 bytes, under the fault of 17. The second began 3 s after the paths turned bad. It had no hole: its tenths held 80 to 110% of the cap. `paths`, seed 71904, 8 servers, at 61.5 s. The host was not starved by the checker's rule: packets in no group took 5 ms, though an allocator waited 210 ms for a core | 77b9313 on | **Open.** Seen in one run of two. Cause not found. At 0e74eb7 that seed gave 95.2%, but seed 74520 gave **89.8%** on the same cap, at 61.6 s, also on 8 servers. The host was not starved: packets in no group took 5 ms, and an allocator waited 178 ms |
 
 The simulator's auditor also held a leased server to cap ÷ N (`loads`, seed 457). A replica was resumed and paused at one instant, and answered its backlog between. Fixed in 8d186f8.
 
@@ -197,6 +197,29 @@ Both exited with 1. The checker sent 49.8 million packets and lost none itself, 
 
 No write was lost or answered without a majority, every history was linearizable, and no server without a lease passed cap ÷ N. The longest loose excess was 94 ms.
 Over a stretch of an outage, the worst mean was 96.1% of cap ÷ N. No packet without a cap was lost, no huge train waited over 964 ms, and an added server forwarded within 2.5 s.
+
+#### Repeated after a second fix
+
+Two runs of `--whole` at 0e74eb7, which gives excess packets their room in the buffer back: seed 71903 again, and then 74519. Neither was rerun. Other work was held off, and the load average was 40 and 42 as they ended.
+The first exited with 0, and the second with 1. The checker sent 49.9 million packets and lost none itself, and 156,826 writes were saved.
+
+| run | servers | worst strict second | floor | lost-majority floor | longest hold | verdict |
+| --- | --- | --- | --- | --- | --- | --- |
+| `nodes`, seed 71903 | 24 | 100.20% | 96.9% | | 288 ms | held |
+| `paths`, seed 71904 | 8 | 100.20% | 95.2% | | 282 ms | held |
+| `outages`, seed 71905 | 12 | 100.20% | 97.5% | 91.4% | 286 ms | held |
+| `fleet`, seed 71906 | 16 | 100.20% | 94.2% | 91.6% | 288 ms | held |
+| random, seed 71907 | 24 | 100.20% | 96.0% | | 285 ms | held |
+| `nodes`, seed 74519 | 24 | 100.20% | 93.8% | | **409 ms** | invalid: 20 |
+| `paths`, seed 74520 | 8 | 100.20% | **89.8%** | | 281 ms | 21 |
+| `outages`, seed 74521 | 12 | 100.20% | 96.2% | 91.4% | 288 ms | held |
+| `fleet`, seed 74522 | 16 | 100.20% | 93.1% | 91.4% | 286 ms | held |
+| random, seed 74523 | 24 | 100.20% | 95.0% | 94.1% | 288 ms | held |
+
+No write was lost or answered without a majority, every history was linearizable, and no server without a lease passed cap ÷ N. The longest loose excess was 1.0 s.
+Over a stretch of an outage, the worst mean was 97.2% of cap ÷ N. No packet without a cap was lost, no huge train waited over 968 ms, and an added server forwarded within 2.5 s.
+
+Both seeds happen to give each part the same number of servers. So `outages` did not run on 24, where 14 showed at the last two checks, and 14 stays open.
 
 ## The last check of the old core
 
