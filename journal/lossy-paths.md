@@ -48,6 +48,15 @@ A 50 ms stall of the owner at the moment of a move cost up to 137 ms of the cap 
 - A token counts against its cap for a round trip, so at 45 ms a pooled cap starts from 95.5%. There is little room for anything else.
 - An owner that is short of CPU makes all servers count as far together. When it has caught up they all ask again at once, with a stale figure. Under a flood of 84 times a cap on 95 servers, that never settles (`loads` 42000192: 11%).
 - With a third of the buffer kept for fair packets, and tokens reserved until their receipt, the 19 ms column read 90 and 88. The loss is the guard's echo, one second after the round trip jumps.
+- On real processes the checker's mixed packet sizes still get 89.1% and 89.8% in two runs of six, three seconds into 10 ms and 2% loss. That is not traced.
+
+## New seeds
+
+10,000 storms from 9000000, on 77b9313, passed no cap. Seeds 9002251, 9002946, 9003468, 9003956, 9007011 and 9009944 miss the floor, and 9004999 the headless floor; none is traced.
+Seed 9009107 reports 108.8% of cap ÷ N from a server without a lease. By its trace the server had one: a replica was stopped just as another took its seat, and the auditor counts that seat as down from then on. That is not mended.
+
+Two kinds recur in other seeds. Jumbo packets between two full caps leave one of them at 85 to 92%. And a new owner waits about a second for a server whose path has just failed (746, 3959217).
+It could open 300 ms sooner by charging that server the even share of every cap through its grace. That is not built.
 
 ## Fairness between servers
 
@@ -61,5 +70,5 @@ A full cap kept only 1.5 trains of its buffer for fair packets. Where trains com
 
 Excess packets are what keeps a share busy, so room for fair ones costs shortfall. We first shipped a third (d69c826), and measured 14 points at peak on real processes.
 
-**It ruined TCP, which we had not run.** A lone CUBIC download got 14 to 66 Mbps of a 100 Mbps cap in eight runs. Without it, eleven of twelve runs got 83 to 96, and one 42.
+**It ruined TCP, which we had not run.** A lone CUBIC download got 14 to 66 Mbps of a 100 Mbps cap in eight runs. Without it, fourteen of fifteen runs got 83 to 96, and one 42.
 Presumably a sender that hovers at its cap has a tenth of its packets counted as excess, and those then found too little buffer. So it is taken out again, and the target for unfairness is missed.

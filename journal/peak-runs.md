@@ -143,3 +143,15 @@ Each is one or two runs, on different seeds, and we did not look for the commits
 | `move-dead`, the median of 5 moves, ms | 149 on `99f7786` | 2,089 |
 | `leader-kill`, shortfall of the worst second, % | 1.8 on `99f7786` | 2.4 |
 | `pair-10g`, shortfall, % | 0.66 on `ce97e00` | 1.41, 1.04 |
+
+The worse TCP came from [the room kept for fair packets](lossy-paths.md#fairness-between-servers), which 0e74eb7 takes out again. Its peak runs, on another 32-core machine with nothing else running:
+
+| figure | 77101 | 77102 | 77103 |
+| --- | --- | --- | --- |
+| shortfall, % | 0.153 | 0.155 | 0.150 |
+| emptiest second, % | 95.4 | 95.3 | 97.0 |
+| smooth caps' delay p99, ms | 12.0 | 12.0 | 11.3 |
+| unfairness, points | 29 | 30 | 19 |
+| recovery p99, ms | 904 | 5,027 | 5,027 |
+
+Stalls can make such a tail. In the simulator, peak 101 has a p99 of 143 ms. With each node stalled for up to 20 ms once a second, it has 1,161 ms, and single recoveries of 8 s, since each later dip extends one.
