@@ -1,0 +1,153 @@
+// What a Policer asks of the pools, and does with their answers.
+#include "datapath/policer_story.h"
+
+namespace tidegate {
+namespace {
+
+class PoolStory : public PolicerStory {
+ protected:
+  PoolStory() {
+    gates.set_pool_far(false);
+    policer.set_answer_time(1ms);
+    add_group(1);
+    add_group(2);
+  }
+
+  std::vector<std::pair<AskId, bool>> take_receipts() {
+    std::vector<std::pair<AskId, bool>> receipts;
+    policer.tokens().take_receipts([&](const Receipt& one) { receipts.emplace_back(one.ask, one.used); });
+    return receipts;
+  }
+};
+
+TEST_F(PoolStory, AsksOnlyForTheCapsThatItsSlicesCannotPay) {
+  grant(out(1), 1);
+  pass(1s);
+  ASSERT_EQ(offer({1, 2, 1000}), Verdict::kHold);
+  const std::vector<Ask> asks = take_asks();
+  ASSERT_EQ(asks.size(), 1);
+  ASSERT_EQ(asks[0].parts.size(), 1);
+  EXPECT_EQ(asks[0].parts[0].cap, in(2));
+  EXPECT_EQ(asks[0].bytes, 1000);
+  lend(1, 5ms, Fit::kRoom);
+  pass(1ms);
+  EXPECT_EQ(bytes, 1000);
+  EXPECT_EQ(take_receipts(), (std::vector{std::pair(AskId{1}, true)}));
+  EXPECT_GT(gates.open(now, out(1)).allowance.meter().debt(now - 1ms), 0s);
+}
+
+TEST_F(PoolStory, TheNextOwnerIsToldOfThePoolsDebtFromWhenThePacketLeft) {
+  ASSERT_EQ(offer({1, 2, 1000}), Verdict::kHold);
+  take_asks();
+  policer.take(now, {.ask = 1, .fit = Fit::kRoom, .until = now + 50ms, .debt = 100ms});
+  std::vector<Decision> released;
+  policer.release(now, released);
+  policer.sent(now += 20ms);
+  const std::vector<Holding> holdings = gates.holdings(now);
+  ASSERT_EQ(holdings.size(), 2);
+  for (const Holding& holding : holdings) EXPECT_EQ(holding.tokens_paid_by, now + 100ms);
+}
+
+TEST_F(PoolStory, ARefusalDropsThePacketAndIsCountedAtThePoolThatRefused) {
+  ASSERT_EQ(offer({1, 2, 1000}), Verdict::kHold);
+  ASSERT_EQ(take_asks().at(0).parts.size(), 2);
+  policer.take(now, {.ask = 1, .refuser = 1});
+  pass(1ms);
+  EXPECT_TRUE(held.empty() && log.empty());
+  EXPECT_EQ(dropped_by(out(1)), 0);
+  EXPECT_EQ(dropped_by(in(2)), 1000);
+}
+
+TEST_F(PoolStory, ExcessThatIsNotAskedForIsCountedAtTheFullCapAndNotAtOneWithRoom) {
+  add_group(3, kTenMegabits, {.parent = 2});
+  offer({1, 3, 1000});
+  gates.advise(now, {.cap = in(3), .version = 1, .fairness = {.others = 0.01, .full = true}});
+  for (int i = 0; i < 100; ++i) offer({1, 3, 1000});
+  EXPECT_GT(usage_of(in(3)).dropped_bytes[static_cast<std::size_t>(DropCause::kOverCap)], 90'000);
+  EXPECT_EQ(dropped_by(in(2)), 0);
+  EXPECT_EQ(dropped_by(out(1)), 0);
+}
+
+TEST_F(PoolStory, OfTwoFullCapsTheOneThatRanksAPacketAsExcessCountsItsDrop) {
+  add_group(3, kTenMegabits, {.parent = 2});
+  offer({.destination = 3, .length = 1000});
+  gates.advise(now, {.cap = in(3), .version = 1, .fairness = {.others = 0.01, .full = true}});
+  gates.advise(now, {.cap = in(2), .version = 1, .fairness = {.full = true}});
+  for (int i = 0; i < 100; ++i) offer({.destination = 3, .length = 1000});
+  EXPECT_GT(dropped_by(in(3)), 90'000);
+  EXPECT_EQ(dropped_by(in(2)), 0);
+}
+
+TEST_F(PoolStory, ATrainAfterASilenceIsNotDroppedBecauseTheCapOnceWasFull) {
+  offer({.destination = 1, .length = 1000});
+  gates.advise(now, {.cap = in(1), .version = 1, .fairness = {.others = 0.01, .full = true}});
+  pass(2s);
+  for (int i = 0; i < 10; ++i) EXPECT_EQ(offer({.destination = 1, .length = 1000}), Verdict::kHold);
+}
+
+TEST_F(PoolStory, TokensThatComeOutOfOrderOrTwicePayTheirOwnPacketsInOrder) {
+  for (int i = 0; i < 3; ++i) ASSERT_EQ(offer({1, 2, 1500}), Verdict::kHold);
+  ASSERT_EQ(take_asks().size(), 3);
+  for (const AskId ask : {2, 2, 1, 1, 7}) {
+    lend(ask);
+    pass(1ms);
+  }
+  ASSERT_EQ(log.size(), 2);
+  EXPECT_EQ(log[0].number, 0);
+  EXPECT_EQ(log[1].number, 1);
+}
+
+TEST_F(PoolStory, ATokenThatHasRunOutPaysNothingAndIsGivenBack) {
+  ASSERT_EQ(offer({1, 2, 1500}), Verdict::kHold);
+  take_asks();
+  lend(1, 0ms);
+  pass(300ms);
+  EXPECT_TRUE(held.empty() && log.empty());
+  EXPECT_EQ(take_receipts(), (std::vector{std::pair(AskId{1}, false)}));
+}
+
+TEST_F(PoolStory, ANewOwnerVoidsTokensAndIsAskedAgain) {
+  ASSERT_EQ(offer({1, 2, 1500}), Verdict::kHold);
+  take_asks();
+  lend(1, 1s);
+  policer.tokens().reset();
+  pass(1ms);
+  EXPECT_TRUE(log.empty());
+  EXPECT_EQ(take_asks().size(), 1);
+}
+
+TEST_F(PoolStory, ASliceThatComesLaterSendsWhatWaitsForThePool) {
+  ASSERT_EQ(offer({.destination = 1, .length = 1500}), Verdict::kHold);
+  pass(20ms);
+  grant(in(1), 1);
+  pass(20ms);
+  EXPECT_EQ(bytes, 1500);
+}
+
+TEST_F(PoolStory, AnEvictedPacketIsDroppedOnce) {
+  ASSERT_EQ(offer({1, 2, 1500}), Verdict::kHold);
+  const Ticket ticket = held.begin()->first;
+  take_asks();
+  for (const Ticket evicted : {ticket, ticket, kMaxHeldPackets}) policer.evict(now, evicted);
+  lend(1);
+  pass(1s);
+  EXPECT_TRUE(held.empty() && log.empty());
+}
+
+TEST_F(PoolStory, MemoryIsBoundedAndTheLongestQueuePays) {
+  for (const std::uint32_t length : {64U, 9000U}) {
+    for (int i = 0; i < 100'000; ++i) {
+      offer({.destination = 1, .length = length});
+      if (i % 1000 == 0) offer({.destination = 2, .length = length});
+      if (i % 64 != 0) continue;
+      pass(1us);
+      ASSERT_LE(held.size() * length, tuning::kMostHeldBytes);
+    }
+    const auto is_bystander = [](const auto& entry) { return entry.second.charge.destination == 2; };
+    EXPECT_EQ(std::ranges::count_if(held, is_bystander), 100);
+    pass(1s);
+  }
+}
+
+}  // namespace
+}  // namespace tidegate

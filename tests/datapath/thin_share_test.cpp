@@ -1,0 +1,95 @@
+// Even shares of a few packets a second, with no pool behind them.
+#include "datapath/policer_story.h"
+
+namespace tidegate {
+namespace {
+
+// A tenth of a megabit a second, of which a burst would leave a hole in every later second.
+TEST_F(PolicerStory, AThinHeadlessShareOfMixedSizesIsUsedInEverySecond) {
+  add_group(1);
+  Dice dice(1);
+  const Instant start = now;
+  for (int ms = 0; ms < 20'000; ++ms, pass(1ms)) {
+    if (ms % 50 == 0) gates.set_ladder(now, {.headless_until = now + 790ms, .even = kWholeCap / 96});
+    if (ms % 90 == 0) offer({.destination = 1, .length = 1400});
+    if (dice.one_in(77)) offer({.destination = 1, .length = 200});
+  }
+  const double share = 10e6 / 8 / 96;
+  EXPECT_LE(worst_second_bits() / 8, share);
+  double emptiest = share;
+  for (Instant from = start + 2s; from + 1s < now; from += 2ms) {
+    double sum = 0;
+    for (const Packet& packet : log)
+      sum += packet.at >= from && packet.at < from + 1s ? packet.charge.length : 0;
+    emptiest = std::min(emptiest, sum);
+  }
+  EXPECT_GE(emptiest, 0.9 * share - 1400);
+}
+
+// One server of 24 through 3,000 s of an outage, with the last owner's advice still in force.
+class ThinShare : public PolicerStory {
+ protected:
+  static constexpr int kServers = 24;
+  static constexpr int kSeconds = 3000;
+
+  struct Flow {
+    Charge charge;
+    double mbps = 0;  // On all servers.
+    bool poisson = true;
+    Instant next = kLongAgo;
+  };
+
+  void play(std::vector<Flow> flows) {
+    Dice dice(1);
+    for (Flow& flow : flows) flow.next = now;
+    for (Instant poll = now; poll < start + 1s * kSeconds; poll += 50ms) {
+      gates.set_ladder(now, {.headless_until = now + 390ms, .even = kWholeCap / kServers});
+      if (poll == start + 1s) gates.advise(now, {out(2), 1, {.others = 0.6F, .full = true}});
+      for (;;) {
+        Flow& flow = *std::ranges::min_element(flows, {}, &Flow::next);
+        run_until(std::min(flow.next, poll + 50ms));
+        if (now < flow.next) break;
+        offer(flow.charge);
+        const double luck = flow.poisson ? -std::log((1.0 + dice.below(1'000'000)) / 1e6) : 1;
+        flow.next += from_seconds(luck * flow.charge.length * 8 * kServers / flow.mbps / 1e6);
+      }
+    }
+  }
+
+  // In how many seconds some window starts that holds under 90% of group 1's share, less one packet.
+  [[nodiscard]] int poor_seconds(Rate cap, double packet) const {
+    std::vector<double> sums(kSeconds * 1000 + 2);
+    for (const Packet& sent : log)
+      sums[(sent.at - start) / 1ms + 1] += sent.charge.destination == 1 ? sent.charge.length : 0;
+    std::partial_sum(sums.begin(), sums.end(), sums.begin());
+    const double least = 0.9 * bytes_per_second(kWholeCap / kServers, cap) - packet;
+    int poor = 0;
+    for (int ms = 3000; ms < (kSeconds - 2) * 1000; ++ms) {
+      if (sums[ms + 1000] - sums[ms] >= least) continue;
+      ++poor;
+      ms += 999 - ms % 1000;
+    }
+    return poor;
+  }
+
+  const Instant start = now;
+};
+
+TEST_F(ThinShare, OfJumboAndShortPacketsSeldomHasAPoorSecond) {
+  add_group(1);
+  play({{{kNoGroup, 1, 9000}, 6, false}, {{kNoGroup, 1, 1500}, 9}, {{kNoGroup, 1, 64}, 0.5}});
+  EXPECT_LE(poor_seconds(kTenMegabits, 9000), 8);
+  const auto jumbos = std::ranges::count(log, 9000, [](const Packet& sent) { return sent.charge.length; });
+  EXPECT_GT(9000 * static_cast<double>(jumbos) / bytes, 0.15) << "they must not starve";
+}
+
+TEST_F(ThinShare, ThatSharesPacketsWithAnotherFullCapSeldomHasAPoorSecond) {
+  constexpr Rate kCap{12'000'000};
+  add_group(1, kCap);
+  add_group(2);
+  play({{{2, 1, 1250}, 8.7}, {{2, kNoGroup, 1400}, 7, false}, {{kNoGroup, 1, 1400}, 10}});
+  EXPECT_LE(poor_seconds(kCap, 1400), 24);
+}
+
+}  // namespace
+}  // namespace tidegate
