@@ -50,6 +50,18 @@ A 50 ms stall of the owner at the moment of a move cost up to 137 ms of the cap 
 - With a third of the buffer kept for fair packets, and tokens reserved until their receipt, the 19 ms column read 90 and 88. The loss is the guard's echo, one second after the round trip jumps.
 - On real processes the checker's mixed packet sizes still get 89.1% and 89.8% in two runs of six, three seconds into 10 ms and 2% loss. That is not traced.
 
+## Other faults that single seeds showed
+
+Each figure is one simulated schedule's emptiest second.
+
+| fault | before | remedy | after |
+| --- | --- | --- | --- |
+| A packet that waited at one cap was charged to the other on arrival, which then idled (820027) | 85.7% | It is charged when it leaves (6a5cdaf) | over 93% |
+| A pool's burst and its catch-up came back as one hole (`loads` 63000132, 1273) | 89.3%, 88.4% | Both together are 70 ms at most. Limiting the planned burst alone left the second seed, so the shaper does it (c1b9cd6) | 92.9%, 91.6% |
+| A flood had slices worth 15 packets a second (`loads` 820373) | 54% | It uses the pool (9fc7064). Judging that by the present capacity sent dense flows there when shares were stranded (8953a3c) | over 90% |
+| Far servers got what a swamped pool was asked for (329) | 89.3% | Asks count as near demand then (7389fbf) | 95.0% |
+| One lost greeting held up a new owner (3389) | 87.1% | A link's first frame is sent twice (c1b9cd6) | 92.2% |
+
 ## New seeds
 
 10,000 storms from 9000000, on 77b9313, passed no cap. Seeds 9002251, 9002946, 9003468, 9003956, 9007011 and 9009944 miss the floor, and 9004999 the headless floor; none is traced.

@@ -63,7 +63,7 @@ The first full run held every promise, and lost 0.89%. A line for each busy cap 
 We expected the first change to be enough. It cut the noise to 1%, which was still over the bar.
 
 At full size, flows over a second old went from 0.33% to 0.09%, and delay at p99 from 10.5 to 3.6 ms. What remains is in a flow's first 250 ms. A part cannot be had: the ideal policer starts with 10 ms in its bucket,
-which is 1% of a second, and a strict cap is handed out to 100.2%. Control traffic and the owner's CPU time are two to three times their targets, and were not traced.
+which is 1% of a second, and a strict cap is handed out to 100.2%. Control traffic and the owner's CPU time are two to three times their targets. On 12 servers at the same rate each, about 95% of the owner's bytes were for tokens.
 
 ## How verdicts are counted
 
