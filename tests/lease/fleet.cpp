@@ -92,7 +92,7 @@ void Fleet::pause_machine(NodeId id, Duration span) {
   pause(id, span);
   node(id).started += span;
   node(id).stopped_until = now_ + span;
-  clocks_stopped_ = true;
+  checks_waived_ = true;
 }
 
 void Fleet::set_loss_of(NodeId id, double loss) { node(id).loss = loss; }
@@ -164,6 +164,13 @@ void Fleet::set_greeted(NodeId server, bool greeted) {
   after_event(told);
 }
 
+void Fleet::set_override(NodeId server, const Override& override) {
+  checks_waived_ = true;
+  Node& told = node(server);
+  told.client->set_override(told.now(), override);
+  after_event(told);
+}
+
 void Fleet::set_version(NodeId id, std::uint64_t version) {
   Node& told = node(id);
   told.version = version;
@@ -228,8 +235,8 @@ void Fleet::step() {
 
 void Fleet::after_event(Node& node) {
   if (!is_running(node.id)) return;
-  if (node.client && !clocks_stopped_) observe_server(node);
-  if (node.service && node.service->take_owner_lease_change() && !clocks_stopped_) observe_replica(node);
+  if (node.client && !checks_waived_) observe_server(node);
+  if (node.service && node.service->take_owner_lease_change() && !checks_waived_) observe_replica(node);
   ASSERT_FALSE(now_ < vouched_until_ && now_ < headless_until_) << "vouched and headless at " << now_.count();
 
   const Instant deadline = node.client ? node.client->next_deadline() : node.service->next_deadline();

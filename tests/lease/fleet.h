@@ -64,6 +64,7 @@ class Fleet {
   void set_region_of_replicas(const Region& region);
   void set_version(NodeId id, std::uint64_t version);
   void set_greeted(NodeId server, bool greeted);
+  void set_override(NodeId server, const Override& override);
 
   [[nodiscard]] const Region& region() const { return region_; }
   [[nodiscard]] bool is_running(NodeId id) const;
@@ -118,7 +119,7 @@ class Fleet {
   std::multimap<Duration, Event> events_;
   std::set<std::pair<NodeId, NodeId>> muted_;
 
-  bool clocks_stopped_ = false;  // The checks against true time end then.
+  bool checks_waived_ = false;  // A stopped clock or an override ends the checks against true time.
   Duration vouched_until_{};
   Duration headless_until_{};
   Spells spells_;

@@ -17,6 +17,9 @@ constexpr int kSilencesPerReply = 128;
 // A new owner waits for the last server, so one lost notice would hold up the region for a heartbeat.
 constexpr int kNotices = 3;
 
+// No lease that can still be renewed reaches further back.
+constexpr Duration kLongestCount = 2 * kLeaseLength;
+
 // On the server's clock. Zero unless one process made both stamps, in that order.
 Duration between(std::uint64_t earlier, std::uint64_t later) {
   return Stamper::follows(later, earlier) ? micros(static_cast<std::int64_t>(later - earlier)) : 0s;
@@ -84,7 +87,7 @@ void Grantor::on_heartbeat(Instant now, NodeId from, const wire::Heartbeat& hear
   answer.set_vouched_us(to_wire(vouches_.until() - now));
   answer.set_counts_early(!open_ && eligible);
   answer.set_counted_for_us(
-      to_wire(std::min(between(record.first_counted, heartbeat.stamp()), 2 * kLeaseLength)));
+      to_wire(std::min(between(record.first_counted, heartbeat.stamp()), kLongestCount)));
   answer.set_short_lease_ms(heartbeat.short_lease_ms());
   answer.set_late_us(to_wire(late));
   answer.set_up_us(record.heard == kLongAgo ? to_wire(now - start_) : 0);
@@ -93,7 +96,12 @@ void Grantor::on_heartbeat(Instant now, NodeId from, const wire::Heartbeat& hear
 }
 
 void Grantor::count(Instant now, ServerRecord& record, const wire::Heartbeat& heartbeat) {
-  if (now - record.counted >= at_most(kLeaseLength)) record.first_counted = heartbeat.stamp();
+  // A clock that has stood still shows no silence, though the server has restarted or hours have passed.
+  if (now - record.counted >= at_most(kLeaseLength) ||
+      !Stamper::are_related(record.first_counted, heartbeat.stamp()))
+    record.first_counted = heartbeat.stamp();
+  if (between(record.first_counted, heartbeat.stamp()) > kLongestCount)
+    record.first_counted = heartbeat.stamp() - to_micros(kLongestCount);
   record.counted = now;
   record.short_until = std::max(record.short_until, now + heartbeat.short_lease_ms() * 1ms);
   if (!Stamper::follows(record.newest_counted, heartbeat.stamp())) record.newest_counted = heartbeat.stamp();

@@ -25,7 +25,7 @@ struct ServerRecord {
   Instant short_until = kLongAgo;    // No heartbeat that it counted gives a short lease beyond this.
   Instant echoed = kLongAgo;         // The heartbeat was sent after this.
   std::uint64_t newest_counted = 0;  // The server's stamp, as are the next two.
-  std::uint64_t first_counted = 0;   // After the last silence that may have gone into a proof.
+  std::uint64_t first_counted = 0;   // A recent one, after the last silence that may have gone into a proof.
   std::uint64_t stamp = 0;           // Of the heartbeat that was `heard`.
   std::uint64_t version = 0;
   std::uint64_t prepared_version = 0;

@@ -74,11 +74,10 @@ bool Holder::has_clock_stopped(Instant now, Instant sent, const Link& link,
                                const wire::HeartbeatAnswer& answer) const {
   if (shows_stopped_clock(now - sent, answer.late_us())) return true;
   // A replica's new process cannot be older than the last answer of its old one.
-  const bool restarted = sent > link.answered && !Stamper::follows(answer.stamp(), link.echo) &&
-                         !Stamper::follows(link.echo, answer.stamp()) && link.echo != answer.stamp();
+  const bool restarted = sent > link.answered && !Stamper::are_related(answer.stamp(), link.echo);
   if (restarted && shows_stopped_clock(now - link.answered, answer.up_us())) return true;
   // On running clocks, nobody is vouched for and headless at once.
-  return now < std::min(holds_until(sent, answer.vouched_us()), context_.terms.headless_until);
+  return now < std::min(holds_until(sent, answer.vouched_us()), context_.proved_headless_until);
 }
 
 void Holder::on_reminder(Instant now, NodeId from, const wire::Reminder& reminder) {
@@ -95,6 +94,7 @@ void Holder::revoke(Instant now) {
   LeaseTerms& terms = context_.terms;
   terms.lease_until = std::min(terms.lease_until, now - kGraceLength);
   terms.short_lease_until = terms.vouched_until = terms.headless_until = kLongAgo;
+  context_.proved_headless_until = kLongAgo;
   context_.stamper.void_stamps(now);
   std::ranges::fill(links_, Link{});
   counts_.clear();

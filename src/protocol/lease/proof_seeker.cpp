@@ -63,6 +63,7 @@ void ProofSeeker::on_proof(Instant now, NodeId from, const wire::Pledges& proof)
 }
 
 void ProofSeeker::publish() {
+  context_.proved_headless_until = std::max(context_.proved_headless_until, proof_.passed());
   context_.terms.headless_until = std::max(context_.terms.headless_until, proof_.passed());
 }
 

@@ -24,6 +24,9 @@ struct ServerContext {
   Override override;                 // Likewise.
   std::uint64_t outage_version = 0;  // See wire::PledgeRequest.
   LeaseTerms terms;
+
+  // As much of the terms' `headless_until` as pledges prove. An override adds to that without proof.
+  Instant proved_headless_until = kLongAgo;
 };
 
 }  // namespace tidegate::lease

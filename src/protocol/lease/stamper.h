@@ -35,10 +35,16 @@ class Stamper {
     start_us_ = to_micros(now);
   }
 
-  // Whether one process made both stamps, `stamp` after `other`.
+  // Whether one process made both stamps, `stamp` after `other` and within an hour of it. A longer reach
+  // would mistake the stamps of other processes more often, so whoever keeps a stamp must renew it.
   [[nodiscard]] static bool follows(std::uint64_t stamp, std::uint64_t other) {
     constexpr auto kLongestGap = static_cast<std::uint64_t>(to_micros(Duration{1h}));
     return stamp != other && stamp - other < kLongestGap;
+  }
+
+  // Whether the order of two stamps is known.
+  [[nodiscard]] static bool are_related(std::uint64_t one, std::uint64_t other) {
+    return one == other || follows(one, other) || follows(other, one);
   }
 
  private:

@@ -21,8 +21,9 @@ struct VersionBound {
   }
 
   void write(Instant now, wire::VersionBound& bound) const {
-    bound.set_version(as_of == kLongAgo ? 0 : version);
     bound.set_age_us(to_wire(now - as_of));
+    // An age that does not fit would pass for a shorter one.
+    bound.set_version(bound.age_us() == UINT32_MAX ? 0 : version);
   }
 };
 
