@@ -30,7 +30,7 @@ typedef struct tidegate_server tidegate_server;
 typedef struct tidegate_packet {
   uint8_t source[16]; /* In network order. An IPv4 address takes the first four bytes. */
   uint8_t destination[16];
-  uint32_t length; /* Of the IP packet, its header included. One over 128 KiB is dropped. */
+  uint32_t length; /* Of the IP packet, its header included. One under 20 or over 128 KiB is dropped. */
   bool is_ipv6;
   bool ecn_capable; /* Its ECN field is not zero, so it may get TIDEGATE_MARK. Only workers read this. */
 } tidegate_packet;
@@ -140,7 +140,8 @@ void tidegate_worker_admit(tidegate_worker* worker, int64_t now_ns, const tidega
                            size_t count, tidegate_decision* decisions);
 
 /* Writes up to `room` held packets whose fate is now decided, in the order in which to send them, and returns
- * how many. Their tickets may be given out again by the next admission. */
+ * how many. Their tickets may be given out again by the next admission. Give it room for more packets than a
+ * batch admits, or repeat it until it leaves room unused. */
 size_t tidegate_worker_release(tidegate_worker* worker, int64_t now_ns, tidegate_decision* released,
                                size_t room);
 
@@ -161,7 +162,7 @@ typedef struct tidegate_groups {
 } tidegate_groups;
 
 /* Like tidegate_worker_admit(), but it looks up only the packets whose `groups` entry is out of date, and
- * rewrites those entries. Keep each entry with its pair of addresses. */
+ * rewrites those entries. Keep each entry with its pair of addresses. It may outlive its server. */
 void tidegate_worker_admit_known(tidegate_worker* worker, int64_t now_ns, const tidegate_packet* packets,
                                  tidegate_groups* groups, size_t count, tidegate_decision* decisions);
 

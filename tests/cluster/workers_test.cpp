@@ -1,23 +1,13 @@
 // The library's workers, in a region with a real allocator.
 #include <thread>
 
-#include "cluster/by_hand.h"
-#include "tidegate/tidegate.h"
+#include "cluster/embedded_server.h"
 
 namespace tidegate {
 namespace {
 
 constexpr std::int64_t kSecond = 1'000'000'000;
 constexpr std::uint32_t kLength = 1250;  // A thousand a second are 10 Mbps.
-
-std::int64_t own_clock() { return std::chrono::steady_clock::now().time_since_epoch() / 1ns + 77 * kSecond; }
-
-tidegate_packet packet_to_member() {
-  tidegate_packet packet{.length = kLength};
-  store_address(kOutsider, packet.source);
-  store_address(kMember, packet.destination);
-  return packet;
-}
 
 struct Outcome {
   std::vector<std::int64_t> departures;
@@ -27,7 +17,7 @@ struct Outcome {
 
 // Offers 15 Mbps, and keeps the packets' groups as a flow table would.
 void forward(tidegate_worker* worker, std::int64_t start, std::int64_t end, Outcome& outcome) {
-  const tidegate_packet packet = packet_to_member();
+  const tidegate_packet packet = packet_to_member(kLength);
   std::array<tidegate_decision, 64> decisions{};
   for (std::int64_t due = start; own_clock() < end; std::this_thread::sleep_for(100us)) {
     const std::int64_t now = own_clock();

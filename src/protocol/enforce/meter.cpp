@@ -39,6 +39,7 @@ void Meter::raise(Instant now, Share share, Instant since, Instant held_until) {
       since = paid_until_;
     }
   }
+  forget_before(now - kWindow);  // A meter that is lent, or a pool that is never asked, reserves nothing.
   if (since > now - kWindow) raises_.push_back({since, share - share_});
   raised_at_ = std::max(raised_at_, since);
   share_ = share;

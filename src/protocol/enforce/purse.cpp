@@ -13,6 +13,13 @@ constexpr Duration kLongestBatch = 400ms;  // No recall waits longer for a worke
 
 constexpr std::uint32_t kWaivedBytes = 1U << 31U;
 
+// What `left` of a loan's `bytes` keep open. Never nothing: a bucket that closes with nothing open recalls
+// nothing, and the loan would go on naming it.
+[[nodiscard]] Duration part_of(Duration cost, std::uint64_t left, std::uint64_t bytes) {
+  if (left == 0) return {};
+  return std::max(Duration{static_cast<std::uint64_t>(cost.count()) * left / bytes}, Duration{1});
+}
+
 }  // namespace
 
 Purse::Purse(Buckets& buckets) : buckets_(buckets) { buckets.purses_.push_back(this); }
@@ -49,6 +56,7 @@ void Purse::land(Instant time) {
     const CapId cap = std::exchange(to_settle_, loans_[to_settle_].next);
     loans_[cap].listed = false;
     settle(cap, time);
+    trim(cap);
   }
   landed_at_.store(time, std::memory_order_release);
   busy_until_.store(kLongAgo, std::memory_order_release);
@@ -65,6 +73,7 @@ bool Purse::try_draw(Instant now, CapId cap, std::uint32_t length, std::uint32_t
     loan.generation = bucket.generation();
   }
   if (!std::exchange(loan.listed, true)) loan.next = std::exchange(to_settle_, cap);
+  loan.most_kept = bytes;
   bytes = std::max(bytes, length);
   const Bucket::Tariff tariff = bucket.tariff();
   if (tariff.is_large() && !may_draw_large_) return false;
@@ -90,9 +99,25 @@ void Purse::settle(CapId cap, Instant left_by) {
   Loan& loan = loans_[cap];
   const std::uint32_t left = credits_[cap].left;
   if (loan.bytes <= left) return;
-  const Duration kept{static_cast<std::uint64_t>(loan.cost.count()) * left / loan.bytes};
+  const Duration kept = part_of(loan.cost, left, loan.bytes);
   buckets_[cap].settle(loan.generation, loan.cost - kept, left_by);
   loan.bytes = left;
+  loan.cost = kept;
+}
+
+// Credit takes room in its bucket until this worker next sees the cap, which may be never. So it gives back
+// what it drew for a packet that did not pass, and all workers together keep no more than half the bucket.
+void Purse::trim(CapId cap) {
+  Loan& loan = loans_[cap];
+  if (loan.bytes == 0) return;
+  Bucket& bucket = buckets_[cap];
+  std::uint64_t left = std::min<std::uint64_t>(loan.bytes, loan.most_kept);
+  if (const Duration all = 2 * std::ssize(buckets_.purses_) * loan.cost; all > bucket.depth())
+    left = std::min(left, loan.bytes * bucket.depth().count() / all.count());
+  if (left == loan.bytes) return;
+  const Duration kept = part_of(loan.cost, left, loan.bytes);
+  bucket.cancel(loan.generation, loan.cost - kept);
+  loan.bytes = credits_[cap].left = left;
   loan.cost = kept;
 }
 

@@ -59,8 +59,8 @@ class Purse {
     return is_current(credits_[cap]) && credits_[cap].left >= length;
   }
 
-  // Draws enough for `length` bytes, and at least `bytes`, unless the backlog would pass `limit`. Credit that
-  // is `set_aside` is only for spend().
+  // Draws enough for `length` bytes, and at least `bytes`, unless the backlog would pass `limit`. No more
+  // than `bytes` outlast the batch. Credit that is `set_aside` is only for spend().
   [[nodiscard]] bool try_draw(Instant now, CapId cap, std::uint32_t length, std::uint32_t bytes,
                               Duration limit, bool set_aside);
 
@@ -98,7 +98,8 @@ class Purse {
     std::uint64_t bytes;
     Duration cost;
     Bucket::Generation generation;
-    CapId next;  // In the list of those to settle when this batch has left.
+    std::uint32_t most_kept;  // Of its bytes, between batches.
+    CapId next;               // In the list of those to settle when this batch has left.
     bool listed;
   };
 
@@ -110,6 +111,7 @@ class Purse {
   [[nodiscard]] bool is_current(const Credit& credit) const { return (credit.tag & ~kSetAside) == epoch_; }
   void read_recalls();
   void settle(CapId cap, Instant left_by);
+  void trim(CapId cap);
   void give_back(Instant now, CapId cap);
 
   Buckets& buckets_;

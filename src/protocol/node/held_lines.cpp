@@ -53,10 +53,21 @@ void HeldLines::wait(Ticket ticket) {
   Line& line = *packets_[ticket].line;
   (line.first_waiting == kNone ? line.first_waiting : packets_[line.last_waiting].next_waiting) = ticket;
   line.last_waiting = ticket;
+  ++line.waiting;
   if (!std::exchange(line.listed, true)) with_waiters_.push_back(&line);
 }
 
-void HeldLines::stop_waiting(Line& line) { line.first_waiting = packets_[line.first_waiting].next_waiting; }
+void HeldLines::stop_waiting(Line& line) {
+  line.first_waiting = packets_[line.first_waiting].next_waiting;
+  --line.waiting;
+  if (line.abandoned) --abandoned_;
+}
+
+void HeldLines::abandon(Line& line) {
+  unlink(line);
+  line.abandoned = true;
+  abandoned_ += line.waiting;
+}
 
 void HeldLines::remove(Ticket ticket) {
   free_tickets_.push_back(ticket);
@@ -74,11 +85,14 @@ void HeldLines::prune() {
 
 void HeldLines::close_if_empty(Line& line) {
   if (line.deferred > 0 || line.listed) return;
-  const auto index = static_cast<std::uint16_t>(&line - lines_.data());
+  if (!line.abandoned) unlink(line);
+  free_lines_.push_back(static_cast<std::uint16_t>(&line - lines_.data()));
+}
+
+void HeldLines::unlink(const Line& line) {
   std::uint16_t* link = &heads_[hash(line.source, line.destination)];
-  while (*link != index + 1) link = &lines_[*link - 1].next;
+  while (&lines_[*link - 1] != &line) link = &lines_[*link - 1].next;
   *link = line.next;
-  free_lines_.push_back(index);
 }
 
 }  // namespace tidegate

@@ -20,11 +20,13 @@ class HeldLines {
     GroupId source = kNoGroup;
     GroupId destination = kNoGroup;
     std::uint32_t deferred = 0;  // How many the control thread has.
+    std::uint32_t waiting = 0;
     Ticket first_waiting = kNone;
     Ticket last_waiting = kNone;
     Instant overflowed_at = kLongAgo;  // The batch in which a lane last had no room for it.
     std::uint16_t next = 0;            // With the same hash.
     bool listed = false;               // In with_waiters().
+    bool abandoned = false;
   };
 
   struct Packet {
@@ -51,6 +53,10 @@ class HeldLines {
   void wait(Ticket ticket);
   void stop_waiting(Line& line);  // For the first that waits.
 
+  // Its packets, which must all be waiting, are to be dropped. Later ones no longer find the line.
+  void abandon(Line& line);
+  [[nodiscard]] std::size_t abandoned() const { return abandoned_; }  // Packets.
+
   // Requires that it no longer counts in its line.
   void remove(Ticket ticket);
 
@@ -65,6 +71,7 @@ class HeldLines {
     return (source * 0x9e37'79b1U + destination * 0x85eb'ca6bU) >> (32U - kHashBits);
   }
   void close_if_empty(Line& line);
+  void unlink(const Line& line);
 
   std::array<std::uint16_t, 1U << kHashBits> heads_{};  // These and Line::next count from 1.
   std::vector<Line> lines_;
@@ -72,6 +79,7 @@ class HeldLines {
   std::vector<Packet> packets_;  // By ticket.
   std::vector<Ticket> free_tickets_;
   std::vector<Line*> with_waiters_;
+  std::size_t abandoned_ = 0;
 };
 
 }  // namespace tidegate

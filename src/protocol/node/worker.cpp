@@ -12,7 +12,11 @@ constexpr std::size_t kRun = 64;  // Packets whose waits for memory overlap.
 constexpr std::size_t kCrowdedRequests = kMaxHeldPackets / 2;
 constexpr std::uint32_t kLongLine = kMaxHeldPackets / 8;
 
-constexpr std::size_t kMostWaitersServed = 256;  // Keeps a release short.
+// A release with little room still passes so many waiters on to the control thread.
+constexpr std::size_t kFewestWaitersServed = 256;
+
+// A worker that holds so many is not being asked for its waiters as fast as they come.
+constexpr std::size_t kCrowdedTickets = kMaxHeldPackets / 4 * 3;
 
 [[nodiscard]] CapId source_cap(const Charge& charge) { return cap_id(charge.source, Direction::kEgress); }
 [[nodiscard]] CapId destination_cap(const Charge& charge) {
@@ -132,7 +136,7 @@ void Worker::police(Instant now, std::span<const PacketHeader> packets, std::spa
 
 inline Decision Worker::police_one(Instant now, const PacketHeader& header, const Charge& charge) {
   if (const std::optional<Verdict> verdict = decide_unknown(charge)) return {*verdict};
-  if (held_.size() > 0 && held_.find(charge) != nullptr) return hold(now, header, charge, {});
+  if (held_.size() > 0 && is_behind_line(now, charge)) return hold(now, header, charge, {});
   const LanePolicer::Ruling ruling = policer_.police(now, header, charge);
   if (ruling.verdict == Verdict::kHold) return hold(now, header, charge, ruling.overflowed);
   used_credit_ |= passes(ruling.verdict) && policer_.may_draw();
@@ -148,6 +152,17 @@ inline std::optional<Verdict> Worker::decide_unknown(const Charge& charge) {
   (current ? counters_.unknown_passed_packets : counters_.unknown_dropped_packets).add(1);
   (current ? counters_.unknown_passed_bytes : counters_.unknown_dropped_bytes).add(charge.length);
   return current ? Verdict::kForward : Verdict::kDrop;
+}
+
+// A line that only the releases' lack of room keeps from its lanes would grow for as long as its flow lasts.
+// It is given up, so that the flow loses those packets once.
+bool Worker::is_behind_line(Instant now, const Charge& charge) {
+  HeldLines::Line* const line = held_.find(charge);
+  if (line == nullptr) return false;
+  if (held_.size() - held_.abandoned() < kCrowdedTickets || line->deferred > 0 || must_defer(now, *line))
+    return true;
+  held_.abandon(*line);
+  return false;
 }
 
 // A packet whose lanes are open waits here for its line, or a dense flow would never get back to them.
@@ -193,7 +208,7 @@ std::size_t Worker::release(Instant now, std::span<Decision> released) {
   begin(now);
   std::size_t count = 0;
   for (Reply reply; count < released.size() && replies_.pop(reply);) released[count++] = take_reply(reply);
-  steps_left_ = kMostWaitersServed;
+  steps_left_ = std::max(kFewestWaitersServed, released.size() - count);
   for (HeldLines::Line* const line : held_.with_waiters()) {
     if (steps_left_ == 0) break;
     count += serve_waiters(now, *line, released.subspan(count));
@@ -234,9 +249,12 @@ std::size_t Worker::serve_waiters(Instant now, HeldLines::Line& line, std::span<
     if (line.deferred == 0) policer_.stop_waiting({line.source, line.destination, header.length});
     // Order is kept only within a line, so a packet whose address has changed group must not leave.
     LanePolicer::Ruling ruling{Verdict::kDrop};
-    if (charge.source == line.source && charge.destination == line.destination &&
-        now < bulletin_.serves_until.get())
+    if (line.abandoned) {
+      policer_.drop(now, header, charge);
+    } else if (charge.source == line.source && charge.destination == line.destination &&
+               now < bulletin_.serves_until.get()) {
       ruling = line.deferred > 0 ? LanePolicer::Ruling{Verdict::kHold} : policer_.police(now, header, charge);
+    }
     if (ruling.verdict == Verdict::kHold) {
       defer(now, ticket, ruling.overflowed);
       continue;

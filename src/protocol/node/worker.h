@@ -108,6 +108,7 @@ class Worker {
   [[nodiscard]] std::uint64_t spend_credit(std::span<const Charge> charges);
   [[nodiscard]] Decision police_one(Instant now, const PacketHeader& header, const Charge& charge);
   [[nodiscard]] std::optional<Verdict> decide_unknown(const Charge& charge);
+  [[nodiscard]] bool is_behind_line(Instant now, const Charge& charge);
   [[nodiscard]] Decision hold(Instant now, const PacketHeader& header, const Charge& charge,
                               Overflows overflowed);
   void defer(Instant now, Ticket ticket, Overflows overflowed);

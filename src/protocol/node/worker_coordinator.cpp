@@ -27,6 +27,8 @@ WorkerCoordinator::WorkerCoordinator(Instant now, Policer& policer, const Addres
       lanes_(policer.gates(), options.lanes),
       threaded_(options.lanes.threaded),
       replies_(options.workers) {
+  // A data plane's flows may outlive this server, or be shared with another, and so may the versions in them.
+  bulletin_.table_version = std::max(static_cast<std::uint32_t>(options.seed), 1U);
   for (std::size_t i = 0; i < options.workers; ++i) {
     workers_.push_back(std::make_unique<Worker>(now, lanes_, addresses, bulletin_, options.seed + i,
                                                 options.sample_talkers));

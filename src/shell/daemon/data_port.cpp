@@ -8,7 +8,8 @@ namespace {
 
 constexpr std::size_t kMaxHeldBytes = std::size_t{48} << 20;
 
-constexpr std::size_t kMostReleased = 512;  // In one batch of a worker.
+// In one batch of a worker, beyond as many as the last batch may have added. So every line gets shorter.
+constexpr std::size_t kMostReleased = 512;
 
 // ARP and uncapped packets use no share, so they need not leave before one ends.
 constexpr Duration kUnpaidPatience = 1s;
@@ -122,7 +123,7 @@ void DataPort::release(Instant now) {
   if (node_ != nullptr) {
     node_->release(now, released_);
   } else {
-    released_.resize(std::min(worker_.held(), kMostReleased));
+    released_.resize(std::min(worker_.held(), decisions_.size() + kMostReleased));
     released_.resize(worker_.release(now, released_));
   }
   for (const Decision& decision : released_) {

@@ -17,8 +17,22 @@ static_assert(TIDEGATE_FORWARD == static_cast<int>(Verdict::kForward) &&
 
 inline constexpr std::size_t kRun = 32;
 
+// An IP header. A packet that costs nothing could not be accounted for.
+inline constexpr std::uint32_t kShortestPacket = 20;
+
 // Far more would overflow the meters' arithmetic on a small cap.
 inline constexpr std::uint32_t kLongestPacket = 1U << 17U;
+
+// A data plane may have left any byte in a flag, and a `bool` may be read only if it is 0 or 1.
+[[nodiscard]] inline bool is_set(const bool& flag) {
+  return reinterpret_cast<const unsigned char&>(flag) != 0;
+}
+
+[[nodiscard]] inline PacketHeader header_of(const tidegate_packet& packet, bool may_mark) {
+  const Family family = is_set(packet.is_ipv6) ? Family::kIpv6 : Family::kIpv4;
+  return {load_address(family, packet.source), load_address(family, packet.destination), packet.length,
+          may_mark && is_set(packet.ecn_capable)};
+}
 
 // The library cannot see what the data plane does with a packet, so it counts those that pass as forwarded.
 inline void hand_over(std::span<const Decision> decisions, tidegate_decision* out, PacketCounters& counters) {
@@ -30,7 +44,7 @@ inline void hand_over(std::span<const Decision> decisions, tidegate_decision* ou
   counters.forwarded.add(passed);
 }
 
-// Calls `admit(first, headers, decisions)` for each run of packets that are short enough.
+// Calls `admit(first, headers, decisions)` for each run of packets whose lengths make sense.
 inline void admit_runs(std::span<const tidegate_packet> packets, bool may_mark, tidegate_decision* out,
                        PacketCounters& counters, const auto& admit) {
   std::array<PacketHeader, kRun> headers;
@@ -38,10 +52,8 @@ inline void admit_runs(std::span<const tidegate_packet> packets, bool may_mark, 
   for (std::size_t first = 0; first < packets.size();) {
     std::size_t count = 0;
     for (const tidegate_packet& packet : packets.subspan(first, std::min(kRun, packets.size() - first))) {
-      if (packet.length > kLongestPacket) break;
-      const Family family = packet.is_ipv6 ? Family::kIpv6 : Family::kIpv4;
-      headers[count++] = {load_address(family, packet.source), load_address(family, packet.destination),
-                          packet.length, may_mark && packet.ecn_capable};
+      if (packet.length < kShortestPacket || packet.length > kLongestPacket) break;
+      headers[count++] = header_of(packet, may_mark);
     }
     if (count == 0) {
       out[first++] = {TIDEGATE_DROP, 0};

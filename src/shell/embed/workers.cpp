@@ -61,10 +61,13 @@ size_t tidegate_worker_release(tidegate_worker* worker, int64_t now_ns, tidegate
                                size_t room) {
   if (worker->worker.held() == 0) return 0;
   std::array<Decision, 512> run;
-  const std::size_t count = worker->worker.release(worker->origin + Duration{now_ns},
-                                                   std::span(run).first(std::min(room, run.size())));
-  embed::hand_over(std::span(run).first(count), released, worker->counters);
-  return count;
+  std::size_t total = 0;
+  for (std::size_t count = run.size(); count == run.size() && total < room; total += count) {
+    count = worker->worker.release(worker->origin + Duration{now_ns},
+                                   std::span(run).first(std::min(room - total, run.size())));
+    embed::hand_over(std::span(run).first(count), released + total, worker->counters);
+  }
+  return total;
 }
 
 size_t tidegate_worker_held(const tidegate_worker* worker) { return worker->worker.held(); }
