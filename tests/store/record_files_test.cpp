@@ -12,7 +12,7 @@ namespace {
 class RecordFilesTest : public testing::Test {
  protected:
   ServerDisk& start(NodeId self = server_id(1)) {
-    disk = open_server_disk(scratch.path(), self, [this](std::function<void(Instant)> task) {
+    disk = open_server_disk(scratch.path(), self, {self, address}, [this](std::function<void(Instant)> task) {
       loop.post([task = std::move(task)] { task(local_now()); });
     });
     return *disk;
@@ -27,6 +27,7 @@ class RecordFilesTest : public testing::Test {
   }
 
   ScratchDir scratch;
+  std::string address = scratch.path().filename();  // No other test has it.
   EventLoop loop;
   std::unique_ptr<ServerDisk> disk;
 };
@@ -58,6 +59,17 @@ TEST_F(RecordFilesTest, ADamagedRecordOrAnotherServersIsEmpty) {
   }
   ASSERT_TRUE(write("one", "second").ok());
   EXPECT_EQ(start().read("one"), "second");
+}
+
+TEST_F(RecordFilesTest, ANumberOutlivesTheProcessWhateverBecomesOfItsDirectory) {
+  EXPECT_EQ(start().recall(), 0);
+  disk->remember(7);
+  disk->remember(8);
+  EXPECT_TRUE(std::filesystem::is_empty(scratch.path()));
+  EXPECT_EQ(start(server_id(2)).recall(), 0);
+  EXPECT_EQ(start().recall(), 8);
+  disk->remember(0);
+  EXPECT_EQ(start().recall(), 0);
 }
 
 TEST_F(RecordFilesTest, AFailedWriteSaysSoAndKeepsTheRecord) {

@@ -20,6 +20,8 @@ class RecordDisk final : public ServerDisk {
 
   std::string read(const std::string& name) override { return contents[name]; }
   void write(const std::string& name, std::string bytes, Done done) override;
+  std::uint64_t recall() override { return memory_; }
+  void remember(std::uint64_t number) override { memory_ = number; }
 
   // It draws on no other source of chance, so its writes do not shift the rest of a run.
   void start(std::uint64_t seed) { random_ = scenario::Random(seed); }
@@ -37,6 +39,7 @@ class RecordDisk final : public ServerDisk {
   scenario::Random random_{0};
   std::uint64_t crashes_ = 0;
   Contents unsynced_;
+  std::uint64_t memory_ = 0;
 };
 
 }  // namespace tidegate::sim

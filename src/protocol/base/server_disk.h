@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstdint>
 #include <functional>
 #include <string>
 
@@ -24,6 +25,11 @@ class ServerDisk {
   // is cut short by a crash, has taken effect wholly or not at all. `done` runs later on the event loop, as a
   // message would: never from within the call, and never once the node is gone.
   virtual void write(const std::string& name, std::string bytes, Done done) = 0;
+
+  // One number in the machine's memory, for the server's next process. Unlike a record, it changes at once,
+  // and is never an old one. It may be lost, as in a reboot, and is then zero.
+  [[nodiscard]] virtual std::uint64_t recall() { return 0; }
+  virtual void remember(std::uint64_t /*number*/) {}
 };
 
 }  // namespace tidegate

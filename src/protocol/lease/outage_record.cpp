@@ -3,6 +3,7 @@
 #include <absl/strings/numbers.h>
 
 #include <string>
+#include <utility>
 
 namespace tidegate::lease {
 namespace {
@@ -12,12 +13,13 @@ constexpr Duration kRetryGap = 1s;
 
 }  // namespace
 
-OutageRecord::OutageRecord(ServerDisk& disk) : disk_(disk) {
-  if (!absl::SimpleAtoi(disk.read(kRecordName), &inherited_)) inherited_ = 0;
-  written_ = inherited_;
+OutageRecord::OutageRecord(ServerDisk& disk) : disk_(disk), remembered_(disk.recall()) {
+  if (!absl::SimpleAtoi(disk.read(kRecordName), &written_)) written_ = 0;
+  if (written_ == remembered_) inherited_ = written_;
 }
 
 void OutageRecord::keep(Instant now, std::uint64_t version) {
+  if (std::exchange(remembered_, version) != version) disk_.remember(version);
   if ((version == written_ && synced_) || now < write_from_) return;
   written_ = version;
   synced_ = false;

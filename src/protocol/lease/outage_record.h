@@ -9,6 +9,9 @@ namespace tidegate::lease {
 
 // The version that a server enforces during an outage of the allocators, on its disk, where the next process
 // finds it. At other times it is zero, so changes cost no write, and a disk from then proves nothing.
+//
+// A disk can go back, and a write can fail or be cut short. So the next process believes the disk only if the
+// machine's memory, which changes at once, says the same.
 class OutageRecord {
  public:
   explicit OutageRecord(ServerDisk& disk);
@@ -24,6 +27,7 @@ class OutageRecord {
 
  private:
   ServerDisk& disk_;
+  std::uint64_t remembered_;
   std::uint64_t inherited_ = 0;
   std::uint64_t written_ = 0;
   bool synced_ = true;

@@ -14,7 +14,7 @@ namespace tidegate::lease {
 // - A lease, or other proof that the server has every change from before its start.
 // - A proof of N - K pledges from others. If K + 1 servers had a version, one of those others did.
 // - The version in its OutageRecord, together with a peer's word that the same outage still lasts. Without
-//   that word, the disk could be an old one from an earlier outage.
+//   that word, the record could be from an earlier outage, and the server have run on another machine since.
 class Recovery {
  public:
   Recovery(Instant now, ServerContext& context, ServerDisk& disk)

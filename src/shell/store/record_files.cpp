@@ -20,8 +20,11 @@ namespace fs = std::filesystem;
 // A file is sealed as a snapshot is, round the server's name and the record.
 class RecordFiles final : public ServerDisk {
  public:
-  RecordFiles(fs::path directory, NodeId self, Post post)
-      : directory_(std::move(directory)), label_(to_string(self) + "\n"), post_(std::move(post)) {}
+  RecordFiles(fs::path directory, NodeId self, SharedNumber memory, Post post)
+      : directory_(std::move(directory)),
+        label_(to_string(self) + "\n"),
+        memory_(std::move(memory)),
+        post_(std::move(post)) {}
 
   std::string read(const std::string& name) override {
     writers_.try_emplace(name);
@@ -46,6 +49,9 @@ class RecordFiles final : public ServerDisk {
     });
   }
 
+  std::uint64_t recall() override { return memory_.get(); }
+  void remember(std::uint64_t number) override { memory_.set(number); }
+
  private:
   struct Writer {
     absl::Status last_status;
@@ -65,6 +71,7 @@ class RecordFiles final : public ServerDisk {
 
   fs::path directory_;
   std::string label_;
+  SharedNumber memory_;
   Post post_;
   std::shared_ptr<bool> alive_ = std::make_shared<bool>();
   std::map<std::string, Writer> writers_;  // Last, so that the threads are joined first.
@@ -72,8 +79,9 @@ class RecordFiles final : public ServerDisk {
 
 }  // namespace
 
-std::unique_ptr<ServerDisk> open_server_disk(fs::path directory, NodeId self, Post post) {
-  return std::make_unique<RecordFiles>(std::move(directory), self, std::move(post));
+std::unique_ptr<ServerDisk> open_server_disk(fs::path directory, NodeId self, SharedNumber memory,
+                                             Post post) {
+  return std::make_unique<RecordFiles>(std::move(directory), self, std::move(memory), std::move(post));
 }
 
 }  // namespace tidegate::store

@@ -6,6 +6,7 @@
 #include "base/node_id.h"
 #include "base/server_disk.h"
 #include "store/file_disk.h"
+#include "store/shared_number.h"
 
 namespace tidegate::store {
 
@@ -13,6 +14,6 @@ namespace tidegate::store {
 // of its own. Destroying the disk waits for a write that has begun, and drops one that has not. A server
 // forwards whatever the state of its disk, so trouble is logged and is never fatal.
 [[nodiscard]] std::unique_ptr<ServerDisk> open_server_disk(std::filesystem::path directory, NodeId self,
-                                                           Post post);
+                                                           SharedNumber memory, Post post);
 
 }  // namespace tidegate::store
