@@ -56,6 +56,10 @@ struct Plan {
 
   // Whether the plan ends by repairing everything, so that the region must come back in full.
   bool heals = false;
+
+  // The region runs for so long before the traffic starts. Faults and mishaps in that time have negative
+  // times.
+  Duration age{};
 };
 
 // The plan that `tidegate lab run` would follow.

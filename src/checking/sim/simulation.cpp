@@ -37,7 +37,7 @@ class Simulation {
  public:
   Simulation(const Plan& plan, TraceOptions trace)
       : plan_(plan),
-        world_(-warm_up(plan), plan.scenario.seed, plan.conditions, std::move(trace)),
+        world_(-warm_up(plan) - plan.age, plan.scenario.seed, plan.conditions, std::move(trace)),
         ledger_(world_),
         fleet_(world_, plan, [this](const ServerProcess& server) { ledger_.stepped(server); }),
         admin_(world_, fleet_),
@@ -51,6 +51,8 @@ class Simulation {
 
  private:
   [[nodiscard]] bool come_up();
+  void grow_old();
+  void clear_costs();
   void watch_busiest_caps(const ConfigMachine& state);
   void play_traffic();
   void sample_slice_traffic();
@@ -76,6 +78,7 @@ Outcome Simulation::run(const audit::AuditOptions& audit_options) {
   if (come_up()) {
     player_.start();
     mishaps_.start();
+    if (plan_.age > 0ns) grow_old();
     excuses_.start();
     versions_.start();
     callers_.start(plan_.callers, plan_.time_between_calls, plan_.scenario.duration);
@@ -100,13 +103,23 @@ Outcome Simulation::run(const audit::AuditOptions& audit_options) {
 bool Simulation::come_up() {
   player_.load_groups(
       [this] { admin_.read([this](const ConfigMachine& state) { watch_busiest_caps(state); }); });
-  world_.events.run_until(0ns);
+  world_.events.run_until(-plan_.age);
   if (const std::optional<std::string> cause = what_is_unsettled()) {
     world_.report({"start", "the region did not come up: " + *cause, world_.now()});
   }
+  clear_costs();
+  return world_.violations().empty();
+}
+
+// The story's own faults, from time zero on, must find the checks running.
+void Simulation::grow_old() {
+  world_.events.run_until(-1ns);
+  clear_costs();
+}
+
+void Simulation::clear_costs() {
   for (Process* server : fleet_.servers()) server->costs = {};
   for (Process* allocator : fleet_.allocators()) allocator->costs = {};
-  return world_.violations().empty();
 }
 
 void Simulation::watch_busiest_caps(const ConfigMachine& state) {
