@@ -196,6 +196,61 @@ TEST_F(Succession, OwnersThatOftenStallAreGivenMoreTime) {
   expect_no_lease_lost();
 }
 
+// No stall outlasts the others' patience, but the pools stand still in each.
+TEST_F(Succession, AnOwnerThatKeepsStallingBrieflyIsReplacedForGood) {
+  using Stalls = std::pair<Duration, Duration>;
+  for (const auto& [stall, period] : {Stalls{60ms, 300ms}, Stalls{55ms, 500ms}, Stalls{25ms, 103ms}}) {
+    const NodeId owner = owner_of(ballot());
+    const auto stall_for = [&](Duration span) {
+      for (Duration passed = 0s; passed < span; passed += period) {
+        fleet.pause(owner, stall);
+        fleet.run(period);
+      }
+    };
+    stall_for(stall * 5 < period ? 4s : 2s);
+    EXPECT_NE(owner_of(ballot()), owner) << stall / 1ms;
+    const Ballot second = ballot();
+    stall_for(20s);
+    EXPECT_EQ(ballot(), second);
+    fleet.run(60s);
+  }
+  expect_no_lease_lost();
+}
+
+TEST_F(Succession, StallsThatEveryReplicaSharesUnseatNobody) {
+  for (int round = 0; round < 100; ++round) {
+    for (const NodeId replica : {kA0, kA1, kA2}) {
+      fleet.pause(replica, 55ms);
+      fleet.run(101ms);
+    }
+  }
+  EXPECT_EQ(ballot(), first);
+}
+
+// a1 takes the office to be vacant, and canvasses without pause. Now and then the grades favour it.
+TEST_F(Succession, AReplicaThatIsCutFromTheOwnerGainsNothingFromAMomentsLead) {
+  fleet.cut(kA0, kA1);
+  fleet.cut(kA0, server_id(0));
+  fleet.run(2s);
+  for (int round = 0; round < 10; ++round) {
+    for (const std::uint16_t server : {1, 2}) fleet.mute(kA0, server_id(server));
+    fleet.run(400ms);
+    fleet.heal();
+    fleet.cut(kA0, kA1);
+    fleet.cut(kA0, server_id(0));
+    fleet.run(2s);
+  }
+  EXPECT_EQ(ballot(), first);
+}
+
+TEST_F(Succession, AReplicaThatIsCutFromTheOwnerTakesOverOnALastingLead) {
+  fleet.cut(kA0, kA1);
+  fleet.set_delay_of(kA2, 12ms);
+  fleet.set_delay_of(kA0, 12ms);
+  EXPECT_LT(until_replaced(), 2s);
+  EXPECT_EQ(owner_of(ballot()), kA1);
+}
+
 TEST_F(Succession, LossAndDelayThatEveryPathSharesUnseatNobody) {
   fleet.network = {.delay = 10ms, .jitter = 10ms, .loss = 0.05, .replay = 0.02};
   fleet.run(600s);

@@ -16,6 +16,7 @@ constexpr Duration kTurnGap = 30ms;
 // How long the owner must have been outdone: by over a half of the better placement, or by over a quarter.
 constexpr Duration kFarOutdoneFor = 150ms;
 constexpr Duration kOutdoneFor = 1s;
+constexpr Duration kSeenOutdoneFor = 800ms;  // By another replica, which hears of it up to 200 ms later.
 
 // If the work itself is what makes an owner slow, each successor is outdone in turn. So a replica's
 // challenges lie further and further apart.
@@ -51,7 +52,7 @@ Election::Cause Election::find_cause(Instant now) {
   const Duration wait = fitness_.turn * kTurnGap;
   const Instant vacancy = std::max(watch_.vacant_from(now), eligible_since_) + wait;
   if (now >= vacancy) return Cause::kVacancy;
-  const bool far = 2 * watch_.placement() < fitness_.placement;
+  const bool far = is_far_better(fitness_.placement);
   // The pools stop until a new owner has heard from every server, which a small gain is not worth.
   const Instant challenge =
       !far && fitness_.has_stragglers
@@ -62,8 +63,26 @@ Election::Cause Election::find_cause(Instant now) {
   return Cause::kNone;
 }
 
+void Election::note_placement(Instant now, NodeId replica, Placement placement) {
+  if (watch_.is_outdone_by(placement)) {
+    leads_.try_emplace(replica, now);
+  } else {
+    leads_.erase(replica);
+  }
+}
+
+// A replica that is cut from the owner takes the office to be vacant, and canvasses without a challenger's
+// restraint. So its supporters must have that.
+bool Election::is_worth_a_takeover(Instant now, NodeId candidate, Placement placement) const {
+  const auto lead = leads_.find(candidate);
+  if (lead == leads_.end()) return false;
+  return is_far_better(placement) || (!fitness_.has_stragglers && now - lead->second >= kSeenOutdoneFor);
+}
+
 void Election::on_canvass(Instant now, NodeId from, const wire::Canvass& canvass, Ballot promised) {
-  if (watch_.owner() != from && now < watch_.vacant_from(now) && !watch_.is_outdone_by(canvass.placement()))
+  note_placement(now, from, canvass.placement());
+  if (watch_.owner() != from && now < watch_.vacant_from(now) &&
+      !is_worth_a_takeover(now, from, canvass.placement()))
     return;
   wire::Support& support = *supports_.message().mutable_support();
   support.set_echo(canvass.stamp());

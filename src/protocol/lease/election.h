@@ -40,6 +40,7 @@ class Election {
   void tick(Instant now, const Fitness& fitness);
   [[nodiscard]] Instant next_deadline() const { return deadline_; }
 
+  void note_placement(Instant now, NodeId replica, Placement placement);
   void on_canvass(Instant now, NodeId from, const wire::Canvass& canvass, Ballot promised);
   void on_support(Instant now, NodeId from, const wire::Support& support);
 
@@ -54,6 +55,8 @@ class Election {
   enum class Cause : std::uint8_t { kNone, kOwnBallot, kVacancy, kPlacement };
 
   [[nodiscard]] Cause find_cause(Instant now);
+  [[nodiscard]] bool is_far_better(Placement placement) const { return 2 * watch_.placement() < placement; }
+  [[nodiscard]] bool is_worth_a_takeover(Instant now, NodeId candidate, Placement placement) const;
   [[nodiscard]] std::string explain(Instant now) const;
 
   NodeId self_;
@@ -69,6 +72,7 @@ class Election {
   Instant next_canvass_ = kLongAgo;
   absl::btree_map<NodeId, Instant> supported_at_;
   Ballot highest_ = 0;
+  absl::btree_map<NodeId, Instant> leads_;  // Since when each has outdone the owner, if it does.
 
   Instant eligible_since_ = kNever;
   Instant outdoing_since_ = kNever;

@@ -113,6 +113,7 @@ void LeaseService::dispatch(Instant now, NodeId from, const wire::LeaseMessage& 
     peers_[from] = {now, presence.serving(), presence.version(), presence.placement()};
     lag_.shown(now, presence.version(), version_);
     watch_.on_presence(now, presence);
+    election_.note_placement(now, from, presence.placement());
   }
 }
 
@@ -135,8 +136,9 @@ void LeaseService::settle(Instant now) {
   open_ = now >= opens_at();
   grantor_.set_open(open_);
   if (now >= next_placement_) {
-    next_placement_ = now + lease::kRollCallGap;
-    placement_ = being_removed_ || lag_.is_behind(now, version_) ? 0 : grantor_.sum_of_grades(now);
+    stalls_.note(now, std::exchange(next_placement_, now + lease::kRollCallGap));
+    placement_ =
+        being_removed_ || lag_.is_behind(now, version_) ? 0 : stalls_.discount(grantor_.sum_of_grades(now));
     has_stragglers_ = grantor_.has_stragglers(now);
   }
   proposer_.set_profile({version_, placement_, being_removed_ || leave_by_ != kNever});

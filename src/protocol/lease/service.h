@@ -15,6 +15,7 @@
 #include "lease/introductions.h"
 #include "lease/loopback.h"
 #include "lease/proposer.h"
+#include "lease/stall_meter.h"
 
 namespace tidegate {
 
@@ -112,6 +113,7 @@ class LeaseService {
   absl::btree_map<NodeId, PeerRecord> peers_;
   Instant next_presence_;
 
+  lease::StallMeter stalls_;
   lease::Placement placement_ = 0;
   bool has_stragglers_ = false;
   Instant next_placement_;
