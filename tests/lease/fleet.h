@@ -50,6 +50,7 @@ class Fleet {
   void set_delay_of(NodeId id, Duration delay);
   void leave(NodeId replica);
   void heal() { muted_.clear(); }
+  void transmit(NodeId from, NodeId to, const wire::LeaseMessage& message);
 
   // Tells every replica, or just one, who leads.
   void elect(std::optional<NodeId> leader);
@@ -104,7 +105,6 @@ class Fleet {
   [[nodiscard]] Node& node(NodeId id) const { return *nodes_.at(id); }
   [[nodiscard]] bool chance(double probability);
   [[nodiscard]] Duration up_to(Duration limit);
-  void transmit(NodeId from, NodeId to, const wire::LeaseMessage& message);
   void step();
   void after_event(Node& node);
   void observe_server(const Node& node);

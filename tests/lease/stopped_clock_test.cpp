@@ -96,6 +96,63 @@ TEST_F(StoppedClock, AServerThatSleptThroughTheAllocatorsReturnIsNotHeadless) {
             kHeartbeatGap + 1ms);
 }
 
+class HeadlessStoppedClock : public StoppedClock {
+ protected:
+  void expect_s0_to_know_on_waking(Duration pause, const std::function<void()>& meanwhile) {
+    ASSERT_EQ(fleet.lease_state(0), LeaseState::kHeadless);
+    fleet.pause_machine(kS0, pause);
+    meanwhile();
+    fleet.run(pause - 1us);
+    EXPECT_LE(fleet.run_until([&] { return fleet.lease_state(0) != LeaseState::kHeadless; }), 1us);
+  }
+
+  void cut_all() {
+    for (std::uint16_t server = 0; server < 4; ++server) {
+      for (const NodeId replica : kReplicas) fleet.cut(server_id(server), replica);
+    }
+  }
+};
+
+// The allowance for drift over the partition is longer than the stop.
+TEST_F(HeadlessStoppedClock, WordOfTheVouchesIsEnoughAfterALongPartition) {
+  cut_all();
+  fleet.run(20min);
+  expect_s0_to_know_on_waking(800ms, [&] {
+    fleet.heal();
+    for (const NodeId replica : kReplicas) fleet.cut(kS0, replica);
+  });
+}
+
+// They could fill its socket, and leave no room for those that tell of vouches.
+TEST_F(HeadlessStoppedClock, ABacklogOfRemindersIsEnough) {
+  for (const NodeId replica : kReplicas) fleet.kill(replica);
+  fleet.run(10s);
+  expect_s0_to_know_on_waking(2s, [&] { fleet.start(kReplicas[0]); });
+}
+
+TEST_F(HeadlessStoppedClock, RemindersCostNoEvenShareOnARunningClock) {
+  for (const NodeId replica : kReplicas) fleet.kill(replica);
+  fleet.run(10s);
+  fleet.network = {.delay = 1ms, .jitter = 40ms, .loss = 0.02, .replay = 0.1};
+  fleet.mute(kS0, kReplicas[0]);
+  fleet.start(kReplicas[0]);
+  EXPECT_EQ(fleet.run_until([&] { return fleet.lease_state(0) != LeaseState::kHeadless; }, 60s), 60s);
+}
+
+TEST_F(StoppedClock, TheReplayedRemindersOfOneOutageCostOneLeaseAtMost) {
+  fleet.run(1s);
+  fleet.pause_machine(kS0, 0s);  // Only so that the rig allows a revocation.
+  wire::LeaseMessage old;
+  old.mutable_reminder()->set_headless(true);
+  old.mutable_reminder()->set_spell(7);
+  for (int replay = 0; replay < 5; ++replay) {
+    old.mutable_reminder()->set_stamp(7 + replay);
+    fleet.transmit(server_id(1), kS0, old);
+    fleet.run(1s);
+  }
+  EXPECT_EQ(terms().lease, lease + 1);
+}
+
 TEST_F(StoppedClock, ReplicasThatWakePassOnNoOldVouches) {
   for (const NodeId replica : kReplicas) fleet.pause_machine(replica, 3s);
   fleet.run(3s - 1ms);

@@ -152,7 +152,7 @@ void Process::read_message(NodeId from, const std::string& bytes) {
     post([this, &message](Instant now) { handle_message(now, message.first, *message.second); });
   } else if (state_ == State::kPaused && backlog_messages_++ < kSocketMessages) {
     if (wire::Envelope message;
-        clock_stopped_at_ && message.ParseFromString(bytes) && message.lease().reminder().echo() != 0)
+        clock_stopped_at_ && message.ParseFromString(bytes) && message.lease().has_reminder())
       reminders_.push_back({from, std::move(message)});
     post([this, from, bytes](Instant now) { handle_message(now, from, bytes); });
   }

@@ -91,10 +91,8 @@ void LeaseClient::dispatch(Instant now, NodeId from, const wire::LeaseMessage& m
   if (message.has_reminder()) holder_.on_reminder(now, from, message.reminder());
   if (message.has_answer() && from.role == Role::kAllocator) attestations_.on_answer(message.answer());
   if (message.has_attestation()) attestations_.on_attestation(now, from, message.attestation());
-  if (holder_.take_revocation()) {
-    forget_pledges();
-    attestations_.forget();
-  }
+  if (message.has_errands() && from.role == Role::kAllocator) run_errands(now, message.errands());
+  follow_revocation();
   recovery_.on_request(message.has_pledge_request() ? message.pledge_request() : message.proof_request());
   if (!context_.roster.contains(from) || now < seeks_from()) return;
   if (message.has_pledge_request() && now >= recovery_.pledges_from())
@@ -102,6 +100,30 @@ void LeaseClient::dispatch(Instant now, NodeId from, const wire::LeaseMessage& m
   if (message.has_pledge()) collector_.on_pledge(now, from, message.pledge());
   if (message.has_proof_request()) collector_.on_request(now, from, message.proof_request());
   if (message.has_proof()) seeker_.on_proof(now, from, message.proof());
+}
+
+void LeaseClient::run_errands(Instant now, const wire::Errands& errands) {
+  // What waited here through a pause would raise a false alarm.
+  const auto beat = context_.stamper.read(now, errands.echo());
+  if (!beat || now - *beat > lease::kRemindAfter + lease::kReminderMargin) return;
+  lease::Sender sender(outbox_);
+  for (int i = 0; i < std::min(errands.servers_size(), errands.reminders_size()); ++i) {
+    if (errands.servers(i) >= context_.roster.index_limit()) continue;
+    *sender.message().mutable_reminder() = errands.reminders(i);
+    sender.send(server_id(static_cast<std::uint16_t>(errands.servers(i))));
+  }
+}
+
+void LeaseClient::clock_stopped(Instant now) {
+  holder_.revoke(now);
+  follow_revocation();
+  settle(now);
+}
+
+void LeaseClient::follow_revocation() {
+  if (!holder_.take_revocation()) return;
+  forget_pledges();
+  attestations_.forget();
 }
 
 void LeaseClient::deliver_own(Instant now) {

@@ -48,6 +48,9 @@ class LeaseClient {
 
   void receive(Instant now, NodeId from, const wire::LeaseMessage& message);
 
+  // Another of the machine's clocks shows that this one has stood still.
+  void clock_stopped(Instant now);
+
   // `ready` is only passed on, for operators.
   void tick(Instant now, bool ready);
   [[nodiscard]] Instant next_deadline() const;
@@ -63,6 +66,8 @@ class LeaseClient {
 
  private:
   void dispatch(Instant now, NodeId from, const wire::LeaseMessage& message);
+  void run_errands(Instant now, const wire::Errands& errands);
+  void follow_revocation();
   void forget_pledges();
   void deliver_own(Instant now);
   void pledge(Instant now, NodeId collector, const wire::PledgeRequest& request);

@@ -38,10 +38,27 @@ void Collector::on_pledge(Instant now, NodeId from, const wire::Pledges& pledge)
 }
 
 void Collector::count(Instant now, std::uint16_t server) {
+  const bool had_proof = now < tally_.until();
   tally_.add(server, pledges_[server].passed());
   if (now >= tally_.until()) return;
+  if (!had_proof) {
+    spell_ = context_.stamper.stamp(now);
+    remind(now);
+  }
   for (const auto& [asker, stamp] : waiting_) answer(now, asker, stamp);
   waiting_.clear();
+}
+
+// A server that has not pledged may be asleep with its slices, and the replicas with it.
+void Collector::remind(Instant now) {
+  if (tally_.until() <= now + kReminderMargin) return;
+  wire::Reminder& reminder = *reminders_.message().mutable_reminder();
+  reminder.set_stamp(context_.stamper.stamp(now));
+  reminder.set_headless(true);
+  reminder.set_spell(spell_);
+  for (const NodeId server : context_.roster.servers()) {
+    if (now >= pledges_[server.index].passed()) reminders_.send(server);
+  }
 }
 
 void Collector::answer(Instant now, NodeId asker, std::uint64_t stamp) {
@@ -62,6 +79,7 @@ void Collector::tick(Instant now) {
   request.set_outage_version(context_.outage_version);
   request.set_wanted_us(to_wire(wanted_length_.at(now)));
   for (const NodeId server : context_.roster.servers()) polls_.send(server);
+  remind(now);
 }
 
 }  // namespace tidegate::lease

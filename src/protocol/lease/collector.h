@@ -18,7 +18,7 @@ namespace tidegate::lease {
 class Collector {
  public:
   explicit Collector(ServerContext& context)
-      : context_(context), polls_(context.outbox), proofs_(context.outbox) {}
+      : context_(context), polls_(context.outbox), proofs_(context.outbox), reminders_(context.outbox) {}
 
   // Pledges count only within one roster: in another, the same name may be another process, which vouches.
   void roster_changed();
@@ -32,14 +32,17 @@ class Collector {
 
  private:
   void count(Instant now, std::uint16_t server);
+  void remind(Instant now);
   void answer(Instant now, NodeId asker, std::uint64_t stamp);
 
   ServerContext& context_;
   Sender polls_;
   Sender proofs_;
+  Sender reminders_;
   std::vector<VersionGate> pledges_;  // By server.
   std::uint64_t newest_version_ = 0;  // Among the pledges.
   Tally tally_;
+  std::uint64_t spell_ = 0;                         // See wire::Reminder.
   absl::btree_map<NodeId, std::uint64_t> waiting_;  // The stamps of askers that were told "not yet".
   Peak wanted_length_{3 * kPledgeGap};
   Instant wanted_until_ = kLongAgo;

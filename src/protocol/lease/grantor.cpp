@@ -20,13 +20,11 @@ constexpr int kNotices = 3;
 // No lease that can still be renewed reaches further back.
 constexpr Duration kLongestCount = 2 * kLeaseLength;
 
-// On the server's clock. Zero unless one process made both stamps, in that order.
-Duration between(std::uint64_t earlier, std::uint64_t later) {
-  return Stamper::follows(later, earlier) ? micros(static_cast<std::int64_t>(later - earlier)) : 0s;
-}
+// Keeps a list of errands within one datagram.
+constexpr int kMostErrands = 24;
 
 Duration lateness(Instant now, const ServerRecord& record, std::uint64_t stamp) {
-  const Duration sent_after = between(record.stamp, stamp);
+  const Duration sent_after = Stamper::between(record.stamp, stamp);
   return sent_after == 0s ? 0s : at_most(now - record.heard) - sent_after;
 }
 
@@ -48,6 +46,10 @@ void Grantor::tick(Instant now) {
   next_reminder_ = now + kReminderGap;
   const bool reminds_all = ++reminder_rounds_ % kRoundsPerLateReminder == 0;
   wire::Reminder& reminder = *reminders_.message().mutable_reminder();
+  reminder.set_stamp(stamper_.stamp(now));
+  reminder.set_vouched(vouches_.until() > now + kReminderMargin);
+  reminder.set_spell(spell_);
+  wire::Errands& errands = *errands_.message().mutable_errands();
   for (const NodeId server : roster_.servers()) {
     const ServerRecord& record = records_[server.index];
     const Duration silence = now - std::max(start_, record.heard);
@@ -55,7 +57,34 @@ void Grantor::tick(Instant now) {
     reminder.set_echo(record.stamp);
     reminder.set_held_us(to_wire(silence));
     reminders_.send(server);
+    errands.add_servers(server.index);
+    *errands.add_reminders() = reminder;
+    if (errands.servers_size() == kMostErrands) send_errands(now);
   }
+  if (errands.servers_size() > 0) send_errands(now);
+}
+
+// To each server in turn that it hears, as a silent one may be in reach of only a few.
+void Grantor::send_errands(Instant now) {
+  const std::vector<NodeId>& servers = roster_.servers();
+  for (std::size_t tried = 0; tried < servers.size(); ++tried) {
+    const NodeId server = servers[++messenger_ % servers.size()];
+    if (now - records_[server.index].heard >= kRemindAfter) continue;
+    errands_.message().mutable_errands()->set_echo(records_[server.index].stamp);
+    errands_.send(server);
+    break;
+  }
+  errands_.message().mutable_errands()->Clear();
+}
+
+// Others may be given a headless server's share from now on, so it is told at once.
+void Grantor::add_vouch(Instant now, std::uint16_t server, Instant until) {
+  const bool was_vouched = now < vouches_.until();
+  vouches_.add(server, until);
+  if (was_vouched || now >= vouches_.until()) return;
+  spell_ = stamper_.stamp(now);
+  next_reminder_ = now;
+  reminder_rounds_ = kRoundsPerLateReminder - 1;
 }
 
 void Grantor::on_heartbeat(Instant now, NodeId from, const wire::Heartbeat& heartbeat) {
@@ -73,7 +102,7 @@ void Grantor::on_heartbeat(Instant now, NodeId from, const wire::Heartbeat& hear
   const Duration late = lateness(now, record, heartbeat.stamp());
   if (fresh) note(now, *echoed, record, heartbeat);
   if (fresh && open_ && roster_.is_active(from))
-    vouches_.add(from.index, holds_until(*echoed, heartbeat.vouch_us()));
+    add_vouch(now, from.index, holds_until(*echoed, heartbeat.vouch_us()));
   counts ? count(now, record, heartbeat) : uncount(now, record, heartbeat);
 
   wire::HeartbeatAnswer& answer = *answers_.message().mutable_answer();
@@ -87,7 +116,7 @@ void Grantor::on_heartbeat(Instant now, NodeId from, const wire::Heartbeat& hear
   answer.set_vouched_us(to_wire(vouches_.until() - now));
   answer.set_counts_early(!open_ && eligible);
   answer.set_counted_for_us(
-      to_wire(std::min(between(record.first_counted, heartbeat.stamp()), kLongestCount)));
+      to_wire(std::min(Stamper::between(record.first_counted, heartbeat.stamp()), kLongestCount)));
   answer.set_short_lease_ms(heartbeat.short_lease_ms());
   answer.set_late_us(to_wire(late));
   answer.set_up_us(record.heard == kLongAgo ? to_wire(now - start_) : 0);
@@ -100,7 +129,7 @@ void Grantor::count(Instant now, ServerRecord& record, const wire::Heartbeat& he
   if (now - record.counted >= at_most(kLeaseLength) ||
       !Stamper::are_related(record.first_counted, heartbeat.stamp()))
     record.first_counted = heartbeat.stamp();
-  if (between(record.first_counted, heartbeat.stamp()) > kLongestCount)
+  if (Stamper::between(record.first_counted, heartbeat.stamp()) > kLongestCount)
     record.first_counted = heartbeat.stamp() - to_micros(kLongestCount);
   record.counted = now;
   record.short_until = std::max(record.short_until, now + heartbeat.short_lease_ms() * 1ms);

@@ -53,8 +53,10 @@ class Grantor {
         replies_(outbox),
         notices_(outbox),
         reminders_(outbox),
+        errands_(outbox),
         start_(now),
-        next_reminder_(now + kRemindAfter) {}
+        next_reminder_(now + kRemindAfter),
+        spell_(stamper.stamp(now)) {}
 
   // Until it is open, it promises no ballot, and speaks for neither the configuration nor the vouches. It
   // counts heartbeats all the same after kLongestStartWait, since a server may have no other majority in
@@ -101,6 +103,8 @@ class Grantor {
   static void note(Instant now, Instant echoed, ServerRecord& record, const wire::Heartbeat& heartbeat);
   static void count(Instant now, ServerRecord& record, const wire::Heartbeat& heartbeat);
   static void uncount(Instant now, ServerRecord& record, const wire::Heartbeat& heartbeat);
+  void add_vouch(Instant now, std::uint16_t server, Instant until);
+  void send_errands(Instant now);
   void notify_servers();
   void send_silences(Instant now, NodeId to, wire::RollCallReply& reply);
 
@@ -110,9 +114,12 @@ class Grantor {
   Sender replies_;
   Sender notices_;
   Sender reminders_;
+  Sender errands_;
   Instant start_;
   Instant next_reminder_;
   std::uint64_t reminder_rounds_ = 0;
+  std::uint64_t spell_;        // See wire::Reminder.
+  std::size_t messenger_ = 0;  // The place in the roster of the server that had the last errands.
   bool open_ = false;
   std::uint64_t version_ = 0;
   std::uint64_t index_ = 0;

@@ -16,6 +16,7 @@ constexpr std::size_t kRememberedBeats = kLeaseLength / kHurriedGap;
 Holder::Holder(Instant now, ServerContext& context, std::uint64_t random)
     : context_(context),
       sender_(context.outbox),
+      stop_signs_(now, context),
       renew_from_(now + kServerStartWait),
       // Servers that start together spread their heartbeats over the whole gap.
       next_beat_(now + Duration{random % kHeartbeatGap.count()}),
@@ -47,6 +48,7 @@ void Holder::on_answer(Instant now, NodeId from, const wire::HeartbeatAnswer& an
   if (*sent > link.answered) {
     link.answered = *sent;
     link.heard = now;
+    if (!Stamper::are_related(link.echo, answer.stamp())) link.met = now;
     link.echo = answer.stamp();
   }
   // Stamps round down, so the first beat from `sent` on is the one that was answered.
@@ -73,21 +75,15 @@ void Holder::on_answer(Instant now, NodeId from, const wire::HeartbeatAnswer& an
 bool Holder::has_clock_stopped(Instant now, Instant sent, const Link& link,
                                const wire::HeartbeatAnswer& answer) const {
   if (shows_stopped_clock(now - sent, answer.late_us())) return true;
-  // A replica's new process cannot be older than the last answer of its old one.
-  const bool restarted = sent > link.answered && !Stamper::are_related(answer.stamp(), link.echo);
-  if (restarted && shows_stopped_clock(now - link.answered, answer.up_us())) return true;
+  if (sent > link.answered && link.is_outlived_by(now, answer.stamp(), answer.up_us())) return true;
   // On running clocks, nobody is vouched for and headless at once.
   return now < std::min(holds_until(sent, answer.vouched_us()), context_.proved_headless_until);
 }
 
 void Holder::on_reminder(Instant now, NodeId from, const wire::Reminder& reminder) {
   const auto seat = quorum_.seat_of(from);
-  if (!seat) return;
-  if (const auto sent = context_.stamper.read(now, reminder.echo())) {
-    if (shows_stopped_clock(now - *sent, reminder.held_us())) revoke(now);
-  } else if (shows_stopped_clock(now - links_[*seat].answered, reminder.held_us())) {
-    beat_soon(now);  // It may be a replay, but an answer will tell.
-  }
+  if (!seat && !context_.roster.contains(from)) return;
+  if (stop_signs_.are_in(now, reminder, seat ? &links_[*seat] : nullptr)) revoke(now);
 }
 
 void Holder::revoke(Instant now) {
@@ -252,6 +248,7 @@ void Holder::tick(Instant now, LeaseState lease_state, bool ready) {
   last_beat_ = now;
   if (beats_.size() == kRememberedBeats) beats_.pop_front();
   beats_.push_back(now);
+  stop_signs_.step(now);
   note_progress(now);
   choose_route(now);
 

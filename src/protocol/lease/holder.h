@@ -14,6 +14,7 @@
 #include "lease/quorum.h"
 #include "lease/sender.h"
 #include "lease/server_context.h"
+#include "lease/stop_signs.h"
 #include "lease/timing.h"
 #include "lease/version_gate.h"
 
@@ -43,6 +44,9 @@ class Holder {
   void on_takeover(Instant now, NodeId from, const wire::Takeover& takeover);
   void on_reminder(Instant now, NodeId from, const wire::Reminder& reminder);
 
+  // For a clock that has stood still.
+  void revoke(Instant now);
+
   // Whether it has revoked the LeaseTerms since the last call. Every instant that peers gave is void then.
   [[nodiscard]] bool take_revocation() { return std::exchange(revoked_, false); }
 
@@ -62,10 +66,8 @@ class Holder {
   [[nodiscard]] std::uint64_t leases_won() const { return leases_won_; }
 
  private:
-  struct Link {
-    std::uint64_t echo = 0;
-    Instant answered = kLongAgo;  // When the newest heartbeat that it answered was sent.
-    Instant heard = kLongAgo;     // When `answered` last moved.
+  struct Link : Contact {
+    Instant heard = kLongAgo;                                               // When `answered` last moved.
     std::array<Instant, 4> recent{kLongAgo, kLongAgo, kLongAgo, kLongAgo};  // Answered in time; newest first.
     Instant sound = kLongAgo;  // The path was good enough for a lease then.
     Instant clean = kLongAgo;  // It had answered four heartbeats of five then.
@@ -84,7 +86,6 @@ class Holder {
 
   [[nodiscard]] bool has_clock_stopped(Instant now, Instant sent, const Link& link,
                                        const wire::HeartbeatAnswer& answer) const;
-  void revoke(Instant now);
   void beat_soon(Instant now);
   void judge_path(Instant now, Instant sent, bool counts, Link& link) const;
   void extend_lease(Instant now, std::size_t counter, Instant sent, const wire::HeartbeatAnswer& answer);
@@ -98,6 +99,7 @@ class Holder {
 
   ServerContext& context_;
   Sender sender_;
+  StopSigns stop_signs_;
   Quorum quorum_;
   std::vector<Link> links_;  // By seat.
   std::vector<Count> counts_;

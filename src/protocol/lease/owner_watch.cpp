@@ -40,9 +40,8 @@ void OwnerWatch::set_ballot(Instant now, Ballot promised, bool open) {
 }
 
 void OwnerWatch::on_roll_call(Instant now, const wire::RollCall& call) {
-  // A replay must not keep a dead owner in office. One process makes all of a ballot's stamps, so their order
-  // is known however far apart they are.
-  if (call.ballot() != ballot_ || (stamp_ && static_cast<std::int64_t>(call.stamp() - *stamp_) <= 0)) return;
+  // A replay must not keep a dead owner in office. One process makes all of a ballot's stamps.
+  if (call.ballot() != ballot_ || (stamp_ && !Stamper::is_later(call.stamp(), *stamp_))) return;
   stamp_ = call.stamp();
   called_at_ = now;
   placement_ = call.placement();

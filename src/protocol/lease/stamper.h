@@ -42,6 +42,16 @@ class Stamper {
     return stamp != other && stamp - other < kLongestGap;
   }
 
+  // For stamps that one process is known to have made, however far apart.
+  [[nodiscard]] static bool is_later(std::uint64_t stamp, std::uint64_t other) {
+    return static_cast<std::int64_t>(stamp - other) > 0;
+  }
+
+  // On their maker's clock. Zero unless `later` follows `earlier`.
+  [[nodiscard]] static Duration between(std::uint64_t earlier, std::uint64_t later) {
+    return follows(later, earlier) ? micros(static_cast<std::int64_t>(later - earlier)) : 0s;
+  }
+
   // Whether the order of two stamps is known.
   [[nodiscard]] static bool are_related(std::uint64_t one, std::uint64_t other) {
     return one == other || follows(one, other) || follows(other, one);

@@ -94,6 +94,10 @@ inline constexpr unsigned kRoundsPerLateReminder = 3;
 static_assert(kRemindAfter + 2 * kReminderGap <= kRemindedWithin && kRemindedWithin < kShortestLease,
               "a server must hear that its clock has stood still before anything that it holds is reused");
 
+// A reminder tells of vouches or pledges only if they hold for so much longer, and so still do when it
+// arrives.
+inline constexpr Duration kReminderMargin = kMaxRoundTrip;
+
 // Whether this node's clock has stood still, as a paused virtual machine's does: a peer has measured
 // `their_us` of a span that lasted only `own` here. Drift cannot explain that, and delays only hide it.
 [[nodiscard]] constexpr bool shows_stopped_clock(Duration own, std::uint32_t their_us) {

@@ -1,0 +1,63 @@
+#include "lease/stop_signs.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "lease/timing.h"
+
+namespace tidegate::lease {
+namespace {
+
+// What a bad network may do to a message: deliver it so late, keep it and its successors for so long and
+// then deliver them all at once, or deliver a copy so late.
+constexpr Duration kLongestDelay = 600ms;
+constexpr Duration kLongestBacklog = 300ms;
+constexpr Duration kOldestCopy = 2s;
+
+constexpr std::size_t kMostSpells = 4096;
+
+}  // namespace
+
+bool Contact::is_outlived_by(Instant now, std::uint64_t stamp, std::uint32_t up_us) const {
+  return !Stamper::are_related(stamp, echo) && shows_stopped_clock(now - answered, up_us);
+}
+
+// After a stall, one step may come before the socket is read.
+void StopSigns::step(Instant now) {
+  read_through_ = std::exchange(last_step_, now);
+  if (now >= context_.terms.vouched_until) last_unvouched_ = now;
+  if (now >= context_.proved_headless_until) last_unproved_ = now;
+}
+
+bool StopSigns::are_in(Instant now, const wire::Reminder& reminder, const Contact* contact) {
+  const auto sent = context_.stamper.read(now, reminder.echo());
+  if (sent && shows_stopped_clock(now - *sent, reminder.held_us())) return true;
+
+  if (spells_.size() == kMostSpells) spells_.clear();
+  Spell& spell = spells_.try_emplace(reminder.spell(), reminder.spell() - 1).first->second;
+  if (!Stamper::is_later(reminder.stamp(), spell.newest)) return false;
+  const Duration gap = Stamper::between(std::exchange(spell.newest, reminder.stamp()), reminder.stamp());
+
+  const bool headless = now < context_.proved_headless_until;
+  const bool vouched = now < context_.terms.vouched_until;
+  const Instant sent_after = now - kLongestDelay;
+  // On running clocks, nobody is vouched for and headless at once.
+  const bool contradicts = (reminder.vouched() && headless && last_unproved_ < sent_after) ||
+                           (reminder.headless() && vouched && last_unvouched_ < sent_after);
+  const bool restarted = contact != nullptr && reminder.echo() == 0 && contact->met < sent_after &&
+                         contact->is_outlived_by(now, reminder.stamp(), reminder.held_us());
+  const bool at_stake = headless || (!sent && now < context_.terms.lease_until);
+  const bool suspect = (at_stake && ends_backlog(now, gap, spell)) || contradicts || restarted;
+  // A process that has just started does not know which reminders its predecessor had.
+  return suspect && now >= started_ + kOldestCopy && !std::exchange(spell.heeded, true);
+}
+
+// Whether more reminders have come at once than there was time for. Such a backlog may have filled the
+// socket, and kept out those that say more. This one was sent `gap` after the last.
+bool StopSigns::ends_backlog(Instant now, Duration gap, Spell& spell) const {
+  const Duration pace = at_most(std::min(gap, kRoundsPerLateReminder * kReminderGap));
+  spell.due = std::max(spell.due + pace, read_through_);
+  return spell.due > now + kLongestBacklog;
+}
+
+}  // namespace tidegate::lease

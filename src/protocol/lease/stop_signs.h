@@ -1,0 +1,58 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <cstdint>
+
+#include "lease/server_context.h"
+#include "wire/lease.pb.h"
+
+namespace tidegate::lease {
+
+// What a server has had from one replica.
+struct Contact {
+  std::uint64_t echo = 0;       // The stamp of its newest answer.
+  Instant answered = kLongAgo;  // When the heartbeat that it answered so was sent.
+  Instant met = kLongAgo;       // When that process first answered.
+
+  // Whether a process that makes `stamp` is another, and has run for longer than running clocks allow: it
+  // began after this one's last answer.
+  [[nodiscard]] bool is_outlived_by(Instant now, std::uint64_t stamp, std::uint32_t up_us) const;
+};
+
+// Tells from reminders whether a server's clock has stood still.
+//
+// A reminder that echoes a recent stamp of the server's proves it. Others cannot: a replica that has
+// restarted has no stamp, nor has a peer, and the allowance for drift since an old stamp hides a stop. Those
+// are signs if they could not have been sent lately on running clocks. A long delay or a replay looks the
+// same, and a false alarm costs a lease. So only the newest reminder of a sender's spell counts, and each
+// spell raises one alarm at most.
+class StopSigns {
+ public:
+  StopSigns(Instant now, const ServerContext& context) : context_(context), started_(now) {}
+
+  // Call it at each heartbeat.
+  void step(Instant now);
+
+  // `contact` is null for a peer.
+  [[nodiscard]] bool are_in(Instant now, const wire::Reminder& reminder, const Contact* contact);
+
+ private:
+  struct Spell {
+    std::uint64_t newest = 0;  // The stamp of its newest reminder.
+    Instant due = kLongAgo;    // Its reminders so far take until then to send, if none was late.
+    bool heeded = false;
+  };
+
+  [[nodiscard]] bool ends_backlog(Instant now, Duration gap, Spell& spell) const;
+
+  const ServerContext& context_;
+  Instant started_;
+  Instant last_step_ = started_;
+  Instant read_through_ = started_;  // All that came before then has been read.
+  Instant last_unvouched_ = started_;
+  Instant last_unproved_ = started_;  // Without proof of the pledges.
+  absl::flat_hash_map<std::uint64_t, Spell> spells_;
+};
+
+}  // namespace tidegate::lease

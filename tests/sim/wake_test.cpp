@@ -1,0 +1,72 @@
+// Servers that wake on a stopped clock, where no replica can tell them directly how long they were silent.
+#include <gtest/gtest.h>
+
+#include "sim/story.h"
+
+namespace tidegate::sim {
+namespace {
+
+using enum Mishap::Kind;
+using scenario::mbps;
+
+// Each is played on several seeds, as a server that wakes reads its packets first only by chance.
+class ScriptedWake : public testing::TestWithParam<std::uint64_t> {
+ protected:
+  ScriptedWake() {
+    story.plan.conditions.delay = 10ms;
+    story.plan.conditions.clocks_stop_out_of_reach = true;
+  }
+
+  void expect_no_leak() const {
+    const audit::Report report = simulate(story.plan, {}).report;
+    EXPECT_GT(report.worst_strict_window.value, 0.95);
+    EXPECT_LE(report.worst_strict_window.value, 1.0025);
+  }
+
+  // s0 sleeps on its even share from 3 s to 7 s, and s1 is offered the whole cap.
+  void stop_headless_server() {
+    story.plan.scenario.servers = 2;
+    story.flood({0, 1});
+    story.mishap(3s, kStoppedClock, "s0", 4s);
+  }
+
+  Story story{9s, GetParam()};
+};
+
+TEST_P(ScriptedWake, AHeadlessServerLeaksNothingAfterTheReplicasRestarted) {
+  story.script.fault(1s, "kill", "a0-2");
+  story.script.fault(3100ms, "start", "a0-2");
+  stop_headless_server();
+  expect_no_leak();
+}
+
+TEST_P(ScriptedWake, ALeasedServerLeaksNothingAfterTheReplicasRestarted) {
+  story.flood({0, 1});
+  story.mishap(3s, kStoppedClock, "s0", 4s);
+  story.script.fault(3s, "kill", "a0-2");
+  story.script.fault(3100ms, "start", "a0-2");
+  expect_no_leak();
+}
+
+// The other servers go headless meanwhile. s0 and the replicas have lost the same time, so they agree.
+TEST_P(ScriptedWake, AServerThatWasPausedWithTheReplicasLeaksNothing) {
+  story.plan.scenario.servers = 8;
+  story.plan.tolerated_dead = 1;
+  story.plan.conditions.delay = 20ms;
+  story.flood({0});
+  story.flood(scenario::server_range(1, 7), 3s);
+  story.mishap(2s, kStoppedClock, "s0 a0-2", 3s);
+  expect_no_leak();
+}
+
+TEST_P(ScriptedWake, AServerThatOnlyAPeerCanReachLeaksNothing) {
+  story.flood({0, 1});
+  story.script.fault(2s, "partition", "s0", "a0-2 s1-2");
+  story.mishap(2s, kStoppedClock, "s0", 3s);
+  expect_no_leak();
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, ScriptedWake, testing::Range<std::uint64_t>(1, 4));
+
+}  // namespace
+}  // namespace tidegate::sim
