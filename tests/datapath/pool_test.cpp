@@ -85,6 +85,11 @@ TEST_F(PoolStory, ATrainAfterASilenceIsNotDroppedBecauseTheCapOnceWasFull) {
   for (int i = 0; i < 10; ++i) EXPECT_EQ(offer({.destination = 1, .length = 1000}), Verdict::kHold);
 }
 
+TEST_F(PoolStory, AServerWithoutASliceAsksThoughItWasToldThatItsSliceIsAll) {
+  gates.advise(now, {.cap = in(1), .slice_is_all = true});
+  for (int i = 0; i < 10; ++i) EXPECT_EQ(offer({.destination = 1, .length = 1000}), Verdict::kHold);
+}
+
 TEST_F(PoolStory, TokensThatComeOutOfOrderOrTwicePayTheirOwnPacketsInOrder) {
   for (int i = 0; i < 3; ++i) ASSERT_EQ(offer({1, 2, 1500}), Verdict::kHold);
   ASSERT_EQ(take_asks().size(), 3);

@@ -1,56 +1,15 @@
 // How well a cap is shared, on traffic that is hard to share.
 #include <fmt/format.h>
-#include <gtest/gtest.h>
 
-#include "scenario/script.h"
-#include "sim/simulation.h"
+#include "sim/sharing_story.h"
 
 namespace tidegate::sim {
 namespace {
 
-using scenario::mbps;
-using scenario::Pacing;
-using scenario::server_range;
-
-struct Region {
-  Region(std::uint16_t servers, Duration length, std::uint64_t seed = 1)
-      : plan(plan_for({.servers = servers, .allocators = 3, .duration = length, .seed = seed})),
-        script(plan.scenario, "sharing") {}
-
-  void offer(std::uint32_t group, Rate rate, std::uint16_t bytes, std::vector<std::uint16_t> servers) {
-    script.offer(group, {.end = kForever,
-                         .rate = rate,
-                         .bytes = bytes,
-                         .pacing = Pacing::kPoisson,
-                         .servers = std::move(servers)});
-  }
-
-  void send_last_row_from(std::uint32_t group) {
-    plan.scenario.rows.back().source = script.member(group, 0).base;
-  }
-
-  [[nodiscard]] audit::Report play() const {
-    Outcome outcome = simulate(plan, {});
-    for (const Violation& violation : outcome.violations) {
-      ADD_FAILURE() << violation.check << " at " << to_seconds(violation.at) << " s: " << violation.detail;
-    }
-    return std::move(outcome.report);
-  }
-
-  void expect_floor_above(double share) const {
-    const audit::Report report = play();
-    ASSERT_TRUE(report.floor);
-    EXPECT_GT(report.floor->value, share);
-  }
-
-  Plan plan;
-  scenario::Script script;
-};
-
 class SharingOverPoorPaths : public testing::TestWithParam<std::string_view> {};
 
 TEST_P(SharingOverPoorPaths, EveryFullCapKeepsTheFloor) {
-  Region region(8, 9s);
+  Sharers region(8, 9s);
   for (const std::uint64_t cap : {10, 25}) {
     for (const std::uint32_t servers : {1, 4, 8}) {
       const std::string name = fmt::format("g{}-{}", cap, servers);
@@ -69,7 +28,7 @@ INSTANTIATE_TEST_SUITE_P(WithinThePromise, SharingOverPoorPaths,
 // A server that was silent for a while gets its slice back from the pool 1.5 s later.
 TEST(Sharing, AStallAsAFlowMovesFromThePoolToASliceCostsLittleMoreThanItsLength) {
   const auto mean_rate = [](Duration at, Duration stall) {
-    Region region(6, 4s);
+    Sharers region(6, 4s);
     region.script.offer(region.script.add_group("narrow", mbps(20)),
                         {.end = kForever, .rate = mbps(60), .bytes = 1500, .servers = {2}});
     region.script.fault(1s, "mute", "a0-2", "s2");
@@ -86,7 +45,7 @@ TEST(Sharing, AStallAsAFlowMovesFromThePoolToASliceCostsLittleMoreThanItsLength)
 TEST(Sharing, RepeatedPausesDoNotMakeSmoothTrafficBurstLikeHugeTrains) {
   for (std::uint64_t seed = 1; seed <= 12; ++seed) {
     SCOPED_TRACE(seed);
-    Region region(12, 8s, seed);
+    Sharers region(12, 8s, seed);
     region.offer(region.script.add_group("acme", mbps(10)), mbps(18), 1250, {0, 1});
     for (Duration at = 1s; at < 4s; at += 550ms) {
       region.script.fault(at, "pause", "s0-3");
@@ -105,7 +64,7 @@ struct Between {
 class SharingBetweenTwoGroups : public testing::TestWithParam<Between> {};
 
 TEST_P(SharingBetweenTwoGroups, BothFullCapsKeepTheFloor) {
-  Region region(24, 8s);
+  Sharers region(24, 8s);
   const std::uint32_t sender = region.script.add_group("sender", mbps(10));
   region.offer(region.script.add_group("receiver", mbps(10)), mbps(GetParam().offered_mbps), GetParam().bytes,
                server_range(0, GetParam().servers));
@@ -119,7 +78,7 @@ INSTANTIATE_TEST_SUITE_P(Sharing, SharingBetweenTwoGroups,
                                          Between{20, scenario::kImix, 4}));
 
 TEST(Sharing, PacketsFromAnotherGroupDoNotCrowdOutACapsOwn) {
-  Region region(12, 8s);
+  Sharers region(12, 8s);
   const std::uint32_t sender = region.script.add_group("sender", mbps(10));
   const std::uint32_t receiver = region.script.add_group("receiver", mbps(10));
   region.offer(receiver, mbps(15), 1500, server_range(0, 12));
@@ -132,7 +91,7 @@ TEST(Sharing, PacketsFromAnotherGroupDoNotCrowdOutACapsOwn) {
 }
 
 TEST(Sharing, ThinTrafficDoesNotNoticeAChangeOfRoster) {
-  Region region(16, 12s);
+  Sharers region(16, 12s);
   region.offer(region.script.add_group("acme", mbps(10)), mbps(30), 1500, server_range(1, 15));
   region.plan.mishaps.push_back({Mishap::Kind::kDrainServers, 2s, 200ms, *scenario::parse_node_list("s0")});
   region.expect_floor_above(0.98);
@@ -140,7 +99,7 @@ TEST(Sharing, ThinTrafficDoesNotNoticeAChangeOfRoster) {
 
 // The drained server's traffic goes on arriving, so the other can fill the cap only with its slice.
 TEST(Sharing, ADrainedServerHandsItsSliceBackAtOnce) {
-  Region region(4, 6s);
+  Sharers region(4, 6s);
   region.offer(region.script.add_group("acme", mbps(100)), mbps(300), 1500, {0, 1});
   region.plan.mishaps.push_back({Mishap::Kind::kDrainServers, 3100ms, 1h, *scenario::parse_node_list("s0")});
   const audit::Report report = region.play();
@@ -148,7 +107,7 @@ TEST(Sharing, ADrainedServerHandsItsSliceBackAtOnce) {
 }
 
 TEST(Sharing, TwoCapsThatAreEachFullOfTheirOwnTrafficTooKeepTheFloor) {
-  Region region(24, 8s);
+  Sharers region(24, 8s);
   const std::uint32_t sender = region.script.add_group("sender", mbps(20));
   const std::uint32_t receiver = region.script.add_group("receiver", mbps(20));
   region.offer(receiver, mbps(28), scenario::kImix, {4});
@@ -162,7 +121,7 @@ TEST(Sharing, TwoCapsThatAreEachFullOfTheirOwnTrafficTooKeepTheFloor) {
 
 // Each second, all traffic moves to servers that carried none, and nothing is queued to make up for that.
 TEST(Sharing, AMoveCostsAFullCapUnder20MsAndAddsLittleDelay) {
-  Region region(48, 6s);
+  Sharers region(48, 6s);
   const std::uint32_t group = region.script.add_group("acme", mbps(100));
   for (std::uint32_t second = 0; second < 6; ++second) {
     region.offer(group, mbps(150), 1250, server_range(8 * second, 8));
@@ -175,7 +134,7 @@ TEST(Sharing, AMoveCostsAFullCapUnder20MsAndAddsLittleDelay) {
 }
 
 TEST(Sharing, ANearlyFullCapOfSlicesAndTokensLosesNextToNothing) {
-  Region region(64, 8s);
+  Sharers region(64, 8s);
   const std::uint32_t group = region.script.add_group("acme", mbps(100));
   region.offer(group, mbps(80), 1500, server_range(0, 32));
   region.offer(group, mbps(14), 1500, server_range(32, 32));
@@ -186,7 +145,7 @@ TEST(Sharing, ANearlyFullCapOfSlicesAndTokensLosesNextToNothing) {
 TEST(Sharing, ThousandsOfTinyCapsLoseNothingAndNeedFewGrants) {
   constexpr std::uint64_t kGroups = 2000;
   constexpr std::uint64_t kPackets = kGroups * 10 * 4;
-  Region region(96, 4s);
+  Sharers region(96, 4s);
   for (std::uint64_t i = 0; i < kGroups; ++i)
     region.offer(region.script.add_group("g" + std::to_string(i), mbps(1)), {120'000}, 1500,
                  server_range(0, 8));
@@ -199,7 +158,7 @@ TEST(Sharing, ThousandsOfTinyCapsLoseNothingAndNeedFewGrants) {
 }
 
 TEST(Sharing, PacketsBetweenTwoGroupsPassOnAPathTooLongForTokens) {
-  Region region(4, 8s);
+  Sharers region(4, 8s);
   region.plan.conditions.delay = 50ms;
   const std::uint32_t sender = region.script.add_group("sender", mbps(10));
   region.offer(region.script.add_group("receiver", mbps(40)), mbps(30), 1500, server_range(0, 4));
@@ -208,7 +167,7 @@ TEST(Sharing, PacketsBetweenTwoGroupsPassOnAPathTooLongForTokens) {
 }
 
 TEST(Sharing, TokensOutlastLateTimers) {
-  Region region(48, 8s);
+  Sharers region(48, 8s);
   region.plan.conditions.timer_lateness = 7ms;
   region.offer(region.script.add_group("acme", mbps(10)), mbps(20), 1500, server_range(0, 48));
   EXPECT_LT(region.play().shortfall.by_second.back().shortfall(), 0.02);
@@ -217,7 +176,7 @@ TEST(Sharing, TokensOutlastLateTimers) {
 // Recalled default slices leave debts, and a loose group gets an overdraft for those.
 TEST(Sharing, ALooseGroupThatWakesIsNoSlowerThanAStrictOne) {
   const auto first_second = [](Mode mode) {
-    Region region(96, 2s);
+    Sharers region(96, 2s);
     const std::uint32_t group = region.script.add_group("acme", mbps(100), mode);
     region.offer(group, mbps(35), 1250, {15, 90, 94});
     region.offer(group, mbps(91), scenario::kImix, {63, 87});

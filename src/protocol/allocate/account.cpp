@@ -30,6 +30,7 @@ void Account::confirm(Instant now, ServerIndex server, Instant free_from) {
 void Account::forget(Instant now, ServerIndex server) {
   if (ledger_.is_listed(server)) ledger_.adopt(now, server, 0);
   report(server, {.fairness = kStaleFairness});
+  holders_[claim(server)].slice_is_all = false;
 }
 
 void Account::adopt(Instant now, ServerIndex server, const Holding& holding) {

@@ -99,7 +99,8 @@ void GateTable::advise(Instant now, const Advice& advice) {
   Gate& gate = open(now, advice.cap);
   gate.fairness = advice.fairness;
   gate.fairness_version = advice.version;
-  gate.slice_is_all = advice.slice_is_all;
+  // Advice can outlive its slice. Without one, only asks tell the owner of the demand.
+  gate.slice_is_all = advice.slice_is_all && gate.allowance.slice() > 0;
   if (lanes_ != nullptr) lanes_->review(now, gate);
 }
 

@@ -19,6 +19,9 @@ namespace tidegate {
 // between. `now` never goes back.
 class Policer {
  public:
+  // Servers need different seeds, or under like traffic they all ask, or all drop, at the same moments.
+  explicit Policer(std::uint64_t seed = 0) : random_(seed) {}
+
   // ---- The packet path
 
   // Fills in one decision for each packet. `charges` has their groups.
@@ -96,7 +99,7 @@ class Policer {
   Duration answer_time_{};
   Duration stall_{};  // The last one, as far as a timer showed it.
   Instant stall_ended_ = kLongAgo;
-  std::uint64_t random_ = 0;
+  std::uint64_t random_;
 };
 
 }  // namespace tidegate

@@ -17,6 +17,7 @@ class ServerNode::Parts {
         feed(options.id, options.seeds, options.seed, outbox, options.offload, options.offload_urgently),
         witness(options.seed, options.disk, outbox),
         lease(now, options.id, options.seed, options.disk, outbox),
+        policer(options.seed),
         coordinator(now, policer, feed.addresses(),
                     {.workers = std::max<std::size_t>(1, options.workers),
                      .lanes = {.threaded = options.workers > 0, .never_holds = options.never_hold},
