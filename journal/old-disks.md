@@ -51,7 +51,8 @@ forgotten nothing.
   others reports it. If X passes by witnesses, it has fenced more than half of them, so one either reports the entry or
   would have refused it. X then votes for no log behind that position, which is all that holding the entry would do.
 
-The fence assumes fewer than 10,000 elections that no answering replica or witness has seen. This is an argument, not a
+The fence assumes fewer than 10,000 elections that no answering replica or witness has seen, and
+[no election follows a fence that they may have missed](bug-fence-chosen-twice.md). This is an argument, not a
 machine-checked proof.
 
 ## Evidence

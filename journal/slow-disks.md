@@ -27,7 +27,7 @@ can then poll the witnesses, and leave out the rest of its log. Its answer holds
 - **An entry that half of the witnesses know of is stable**, though its leader died before saying so. With slow disks on the servers too, that is common. A replica that holds it applies it.
 - **The restarted replica must have that version, and the attester's roster and list of replicas.** At first it only had to name the version (f9a009d), which kept traffic flowing from an old disk too.
   But it then renewed leases and promised ballots before it had caught up, which the project rules out. Of 60 seeds of the test below, 16 with old disks and 3 with intact ones that had missed the last change now wait for the election.
-- **Voters change only once the whole log is evident**, so a replica that is being removed can tell, and attests to nothing. If it is cut off it may not know, so the restarted replica does not believe one that its own list is removing. A reviewer found that by reading, and no test reaches it.
+- **Voters change only once the whole log is evident**, so a replica that is being removed can tell, and attests to nothing. If it is cut off it may not know, so the restarted replica does not believe one that its own list is removing. `RestartBound.NeverFromOneThatIsBeingRemoved` tests it.
 
 This is an argument, not a machine-checked proof. `tests/sim/safety_rules.toml` has the rules that tests guard.
 

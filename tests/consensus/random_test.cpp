@@ -2,10 +2,9 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include <cstdlib>
 #include <map>
 
-#include "absl/strings/str_split.h"
+#include "consensus/seeds.h"
 #include "consensus/witness_quorum.h"
 #include "consensus/world.h"
 
@@ -290,19 +289,17 @@ class Schedule {
 };
 
 void play_seeds(bool power_cuts) {
-  const char* range = std::getenv("TIDEGATE_SEEDS");  // NOLINT(concurrency-mt-unsafe)
-  const std::pair<std::string, std::string> seeds = absl::StrSplit(range != nullptr ? range : "1-300", '-');
+  const auto seeds = seeds_to_play("1-300");
   std::size_t applied = 0;
-  std::size_t runs = 0;
-  for (std::uint64_t seed = std::stoull(seeds.first); seed <= std::stoull(seeds.second); ++seed, ++runs) {
+  for (const std::uint64_t seed : seeds) {
     Schedule schedule(seed, power_cuts);
     schedule.play();
     applied += schedule.world().history().size();
     EXPECT_TRUE(schedule.recovers()) << "seed " << seed << "\n" << schedule.world().describe();
     EXPECT_THAT(schedule.world().violations(), testing::IsEmpty()) << "seed " << seed;
   }
-  EXPECT_GT(applied, 50 * runs) << "the faults left too little running to prove anything";
-  std::cout << runs << " schedules applied " << applied << " commands under faults\n";
+  EXPECT_GT(applied, 50 * seeds.size()) << "the faults left too little running to prove anything";
+  std::cout << seeds.size() << " schedules applied " << applied << " commands under faults\n";
 }
 
 TEST(RandomFaults, LoseNothingAndHeal) { play_seeds(false); }

@@ -195,6 +195,7 @@ bool World::run_until(const std::function<bool()>& done, Duration limit) {
 }
 
 void World::transmit(NodeId from, NodeId to, const wire::ConsensusMessage& message) {
+  if (message.has_heartbeat()) on_lead(from, message.heartbeat().term());
   if (filter && !filter(from, to, message)) return;
   if (!hosts_.contains(to) || cuts_.contains({from, to}) || chance(options_.loss)) return;
 
@@ -211,6 +212,12 @@ void World::transmit(NodeId from, NodeId to, const wire::ConsensusMessage& messa
       }
     });
   }
+}
+
+void World::on_lead(NodeId replica, Term term) {
+  std::set<NodeId>& leaders = leaders_[term];
+  if (leaders.insert(replica).second && leaders.size() > 1)
+    violations_.push_back(fmt::format("term {} has two leaders", term));
 }
 
 void World::on_apply(std::size_t position, const std::string& command) {

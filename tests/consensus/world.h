@@ -27,9 +27,9 @@ struct WorldOptions {
   std::size_t snapshot_after_bytes = std::size_t{2} << 20;
 };
 
-// Replicas and witnesses on a simulated network, clock and disks. Whatever a test does, it checks that all
-// replicas apply one sequence, that no command is applied twice or after its refusal, and that reads are
-// fresh.
+// Replicas and witnesses on a simulated network, clock and disks. Whatever a test does, it checks that no
+// term has two leaders, that all replicas apply one sequence, that no command is applied twice or after its
+// refusal, and that reads are fresh.
 class World {
  public:
   static constexpr int kReplicaSlots = 8;
@@ -97,6 +97,7 @@ class World {
   [[nodiscard]] bool chance(double probability);
   void at(Instant time, Task task) { events_.emplace(time, std::move(task)); }
   void transmit(NodeId from, NodeId to, const wire::ConsensusMessage& message);
+  void on_lead(NodeId replica, Term term);
   void on_apply(std::size_t position, const std::string& command);
 
   WorldOptions options_;
@@ -106,6 +107,7 @@ class World {
   std::map<NodeId, std::unique_ptr<Host>> hosts_;
   std::set<std::pair<NodeId, NodeId>> cuts_;
 
+  std::map<Term, std::set<NodeId>> leaders_;
   std::uint64_t submitted_ = 0;
   std::vector<std::string> history_;
   std::set<std::string> applied_;

@@ -93,7 +93,18 @@ void RaftAdapter::abstain_through(Instant now, Term term) {
   log_.set_vote(term, term == 0 ? 0 : LibRaft::raft_id_of(link_.self()));
   if (!raft_) return;
   restart(now);
-  if (led) campaign(now);
+  if (!led) return;
+  deposed_by_ = term;
+  campaign(now);
+}
+
+bool RaftAdapter::has_unconfirmed_fence() const {
+  return log_.term() % kEpoch == 0 && log_.term() > confirmed_fence_;
+}
+
+void RaftAdapter::confirm_fence(Instant now) {
+  confirmed_fence_ = log_.term();
+  if (deposed_by_ == log_.term() || is_sole_voter()) campaign(now);
 }
 
 void RaftAdapter::campaign_again(Instant now) {
@@ -103,7 +114,7 @@ void RaftAdapter::campaign_again(Instant now) {
 
 // libraft campaigns without waiting only on its leader's order, so this plays that leader.
 void RaftAdapter::campaign(Instant now) {
-  if (!in_state(State::kFollower) || !can_lead()) return;
+  if (!in_state(State::kFollower) || !may_campaign()) return;
   if (is_sole_voter()) {
     // libraft would lead without a new term, and could then write one position twice.
     log_.set_vote(log_.term() + 1, LibRaft::raft_id_of(link_.self()));
@@ -129,7 +140,7 @@ void RaftAdapter::receive(Instant now, NodeIndex from, const Message& message) {
     receive_vote(now, from, message);
   } else if (message.has_vote_result()) {
     receive_vote_result(now, from, message);
-  } else if (message.timeout_now().term() == log_.term() && can_lead()) {
+  } else if (message.timeout_now().term() == log_.term() && may_campaign()) {
     raft_->receive(now, from, message);
   }
   after_step(now);
@@ -355,7 +366,7 @@ void RaftAdapter::send_timeout_now(NodeIndex follower) {
 }
 
 Instant RaftAdapter::timer_deadline() const {
-  const bool runs = !log_.awaiting_sync() && (is_leader() || can_lead());
+  const bool runs = !log_.awaiting_sync() && (is_leader() || may_campaign());
   return runs ? std::max(raft_->deadline(), timed_out_at_ + 1ms) : kNever;
 }
 

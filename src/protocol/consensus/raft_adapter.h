@@ -15,6 +15,9 @@ namespace tidegate::consensus {
 // A replica that knows of no leader campaigns after between one and two of these.
 inline constexpr Duration kElectionTimeout = 100ms;
 
+// The restart gate's fences are the multiples of this, above the first, in which a region is founded.
+inline constexpr Term kEpoch = 10'000;
+
 // Elections and replication: libraft, with every workaround for its faults, and with no vote, append or
 // acknowledgement leaving before the term and vote behind it are on disk.
 //
@@ -28,8 +31,15 @@ class RaftAdapter {
   void join(Instant now, Position min_log);
   [[nodiscard]] bool joined() const { return raft_.has_value(); }
 
-  // Gives up the vote in `term` and all before it. A leader that this deposes campaigns again at once.
+  // Gives up the vote in `term` and all before it. A leader that this deposes campaigns again as soon as it
+  // may.
   void abstain_through(Instant now, Term term);
+
+  // Whether the present term is a fence that a later gate might not see. That gate could choose it again, or
+  // a lower one, so nobody campaigns from it until it is confirmed.
+  [[nodiscard]] bool has_unconfirmed_fence() const;
+  void confirm_fence(Instant now);
+
   void stop_campaigning() { retired_ = true; }
 
   // While its state is still loading, a replica could not do a leader's other work. It campaigns last.
@@ -90,6 +100,7 @@ class RaftAdapter {
   void fill_append(Instant now, RaftOutput::Send& send);
   void send(NodeIndex to, Message message);
   [[nodiscard]] bool in_state(LibRaft::State state) const { return raft_ && raft_->state() == state; }
+  [[nodiscard]] bool may_campaign() const { return can_lead() && !has_unconfirmed_fence(); }
   [[nodiscard]] bool is_sole_voter() const;
   [[nodiscard]] bool has_voted_for_another() const;
   [[nodiscard]] std::optional<NodeIndex> best_follower() const;
@@ -102,6 +113,8 @@ class RaftAdapter {
   std::minstd_rand random_;
   std::optional<LibRaft> raft_;
   Position min_log_;
+  Term confirmed_fence_ = kEpoch;
+  Term deposed_by_ = 0;  // The term whose adoption ended this replica's lead.
   bool retired_ = false;
   bool loading_ = false;
   bool diverged_ = false;

@@ -1,6 +1,7 @@
 #include "consensus/restart_gate.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "absl/strings/str_cat.h"
 #include "consensus/witness_quorum.h"
@@ -15,9 +16,6 @@ constexpr Duration kHeadStart = 100ms;
 constexpr Duration kHeadStartUnderLeader = 400ms;
 
 constexpr Duration kAnswerIsRecent = 500ms;
-
-// Fences are multiples of this. It is far more than the elections that can pass unseen by most witnesses.
-constexpr Term kEpoch = 10'000;
 
 // Each founder writes its first command in a term of its own, below that of any leader.
 static_assert(kMaxNodeIndex + 2 < kEpoch);
@@ -76,7 +74,7 @@ void RestartGate::on_ask(Instant now, NodeIndex from, const wire::GateAsk& ask) 
 }
 
 void RestartGate::on_answer(Instant now, NodeIndex from, const wire::GateAnswer& answer) {
-  if (passed_ || answer.nonce() != options_.seed) return;
+  if (!has_questions() || answer.nonce() != options_.seed) return;
   peers_[from] = {answer, now};
   learn(answer);
   judge(now);
@@ -92,7 +90,7 @@ void RestartGate::on_testimony(Instant now, NodeId from, const wire::Testimony& 
     link_.to_replica(testimony.ask().asker(), std::move(relayed));
     return;
   }
-  if (passed_ || testimony.ask().nonce() != options_.seed) return;
+  if (!has_questions() || testimony.ask().nonce() != options_.seed) return;
   const bool informed = testimony.uninformed() == 0;
   if (!informed && !testimony.restored()) return;
   Evidence& evidence = testimonies_[direct ? from.index : testimony.relayed_from()];
@@ -104,7 +102,7 @@ void RestartGate::on_testimony(Instant now, NodeId from, const wire::Testimony& 
 }
 
 void RestartGate::note_peer(NodeIndex peer) {
-  if (!passed_ && peer != link_.self()) to_ask_.insert(peer);
+  if (has_questions() && peer != link_.self()) to_ask_.insert(peer);
 }
 
 void RestartGate::learn(const wire::GateAnswer& answer) {
@@ -136,7 +134,7 @@ void RestartGate::tick(Instant now) {
   if (now < next_deadline()) return;
   judge(now);
   ask_at_ = now + kAskEvery;
-  if (!passed_) ask();
+  if (has_questions()) ask();
 }
 
 void RestartGate::ask() {
@@ -152,6 +150,7 @@ void RestartGate::ask() {
 }
 
 void RestartGate::judge(Instant now) {
+  if (passed_) return try_confirming(now);
   if (voters_.empty()) return;
   // A replica that has joined syncs when it votes, and a fence would undo that election.
   if (raft_.leader(now) || (min_log_ && fence_ == 0 && log_.awaiting_sync()))
@@ -161,6 +160,8 @@ void RestartGate::judge(Instant now) {
   if (min_log_ && log_.last() >= *min_log_) {
     passed_ = true;
     raft_.join(now, {});
+    confirming_ = log_.term();
+    try_confirming(now);
   }
 }
 
@@ -184,22 +185,41 @@ void RestartGate::try_replicas(Instant now) {
 }
 
 void RestartGate::try_witnesses(Instant now) {
-  const auto witnesses_agree = [&](Term term) { return options_.trust_disk || witnesses_reached(term); };
   if (fence_ == 0) {
     const Instant not_before =
         std::max(fence_after_, leader_answered() ? started_at_ + kHeadStartUnderLeader : now);
-    if (now < not_before || voters_position_.index == 0 || !replicas_reached(now, 0) || !witnesses_agree(0))
+    if (now < not_before || voters_position_.index == 0 || !replicas_reached(now, 0) || !witnesses_agree(0)) {
       return;
-    fence_ = (highest_term() / kEpoch + 2) * kEpoch;
+    }
+    // Far more than the elections that can pass unseen. The operator's word needs no confirming.
+    fence_ = (highest_term() / kEpoch + 2) * kEpoch + (options_.trust_disk ? 1 : 0);
     raft_.abstain_through(now, fence_);
     ask_at_ = now;
   }
+  if (spread_fence(now)) join(now, options_.trust_disk ? Position{} : witnessed_position());
+}
+
+void RestartGate::try_confirming(Instant now) {
+  if (!raft_.has_unconfirmed_fence()) return;
+  if (std::exchange(confirming_, log_.term()) != log_.term()) {
+    // A list that was named long ago may never have become stable.
+    voters_position_ = witnesses_position_ = {};
+    to_ask_.clear();
+    peers_.clear();
+    learn(describe_self());
+  }
+  if (std::exchange(fence_, log_.term()) != log_.term()) replicas_fenced_ = false;
+  if (spread_fence(now) || count_replicas(now, fence_) == voters_.size()) raft_.confirm_fence(now);
+}
+
+// Whether a majority of replicas, and then most witnesses, have synced it.
+bool RestartGate::spread_fence(Instant now) {
   if (!replicas_fenced_) {
-    if (!replicas_reached(now, fence_)) return;
+    if (!replicas_reached(now, fence_)) return false;
     replicas_fenced_ = true;
     ask_at_ = now;
   }
-  if (witnesses_agree(fence_)) join(now, options_.trust_disk ? Position{} : witnessed_position());
+  return witnesses_agree(fence_);
 }
 
 void RestartGate::join(Instant now, Position min_log) {
@@ -252,14 +272,18 @@ bool RestartGate::witnesses_reached(Term term) const {
       [&](NodeIndex server) { return has_testified_informed(server, term); });
 }
 
-bool RestartGate::replicas_reached(Instant now, Term term) const {
+std::size_t RestartGate::count_replicas(Instant now, Term term) const {
   const auto reached = [&](NodeIndex voter) {
     if (voter == link_.self()) return log_.durable_term() >= term;
     const auto peer = peers_.find(voter);
     return peer != peers_.end() && now < peer->second.heard_at + kAnswerIsRecent &&
            peer->second.answer.durable_term() >= term;
   };
-  return 2 * std::ranges::count_if(voters_, reached) > std::ssize(voters_);
+  return std::ranges::count_if(voters_, reached);
+}
+
+bool RestartGate::replicas_reached(Instant now, Term term) const {
+  return 2 * count_replicas(now, term) > voters_.size();
 }
 
 bool RestartGate::leader_answered() const {
@@ -267,7 +291,9 @@ bool RestartGate::leader_answered() const {
 }
 
 std::string RestartGate::problem() const {
-  if (passed_) return {};
+  if (!has_questions()) return {};
+  if (passed_)
+    return "no leader can be elected until every replica, or a majority and most of the servers, answer";
   if (voters_.empty()) return "the data directory is empty, and no other replica has answered with a region";
   if (min_log_) {
     return absl::StrCat("catching up: the log ends at entry ", log_.last_index(),

@@ -25,6 +25,11 @@ namespace tidegate::consensus {
 // has first a majority of replicas, then most witnesses, adopt it. What those witnesses then know is the
 // minimum log. In that order, no leader below the fence can inform a witness that restarts and forgets it. A
 // witness that has restarted speaks from its disk, which may be old too, so it takes more of those.
+//
+// A fence must lie above every term that has had an election, though it sees only some replicas and
+// witnesses. So no election follows a fence until it is *confirmed*: synced by every voter, or by a majority
+// and then by most witnesses. Whoever set it may be gone, so each replica that is left at a fence sees to
+// that itself.
 class RestartGate {
  public:
   RestartGate(Instant now, const ReplicaOptions& options, Log& log, RaftAdapter& raft, Link& link);
@@ -38,7 +43,7 @@ class RestartGate {
   void note_peer(NodeIndex peer);
 
   void tick(Instant now);
-  [[nodiscard]] Instant next_deadline() const { return passed_ ? kNever : ask_at_; }
+  [[nodiscard]] Instant next_deadline() const { return has_questions() ? ask_at_ : kNever; }
 
   [[nodiscard]] bool passed() const { return passed_; }
 
@@ -63,14 +68,21 @@ class RestartGate {
   void judge(Instant now);
   void try_replicas(Instant now);
   void try_witnesses(Instant now);
+  void try_confirming(Instant now);
+  [[nodiscard]] bool spread_fence(Instant now);
   void join(Instant now, Position min_log);
   void found_region();
 
+  [[nodiscard]] bool has_questions() const { return !passed_ || raft_.has_unconfirmed_fence(); }
   [[nodiscard]] Term highest_term() const;
   [[nodiscard]] Position witnessed_position() const;
   [[nodiscard]] bool has_testified(NodeIndex server, Term term) const;
   [[nodiscard]] bool has_testified_informed(NodeIndex server, Term term) const;
   [[nodiscard]] bool witnesses_reached(Term term) const;
+  [[nodiscard]] bool witnesses_agree(Term term) const {
+    return options_.trust_disk || witnesses_reached(term);
+  }
+  [[nodiscard]] std::size_t count_replicas(Instant now, Term term) const;
   [[nodiscard]] bool replicas_reached(Instant now, Term term) const;
   [[nodiscard]] bool leader_answered() const;
 
@@ -94,6 +106,7 @@ class RestartGate {
 
   Term fence_ = 0;
   bool replicas_fenced_ = false;
+  Term confirming_ = 0;  // The fence for which the lists and answers above were gathered, once it has passed.
   std::optional<Position> min_log_;
   bool passed_ = false;  // The log has reached the minimum log.
 };
