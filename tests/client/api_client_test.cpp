@@ -92,11 +92,12 @@ TEST(ApiClient, DoesNotTakeAStrangersAnswerForSuccess) {
 }
 
 TEST(TokenFile, ReadsBothFormsAndKeepsSecretsOutOfErrors) {
+  const std::string from_init(64, 'a');
   const auto tokens =
-      parse_tokens("# On call\r\n0123456789abcdef\r\n\r\ngrafana read fedcba9876543210\n").value();
-  EXPECT_EQ(write_tokens(tokens), "admin write 0123456789abcdef\ngrafana read fedcba9876543210\n");
-  for (const char* text :
-       {"\nme own hush-hush-hush-hush", "\nhush", "hush-hush-hush-hush\nme read hush-hush-hush-hush"}) {
+      parse_tokens("# On call\r\n" + from_init + "\r\n\r\ngrafana read fedcba9876543210\n").value();
+  EXPECT_EQ(write_tokens(tokens), "admin write " + from_init + "\ngrafana read fedcba9876543210\n");
+  for (const char* text : {"\nme own hush-hush-hush-hush", "\nhush",
+                           "you read hush-hush-hush-hush\nme read hush-hush-hush-hush"}) {
     EXPECT_THAT(parse_tokens(text).status().ToString(),
                 ::testing::AllOf(HasSubstr("line 2"), Not(HasSubstr("hush"))));
   }

@@ -66,5 +66,10 @@ TEST(Keyring, RefusesAWeakKeyWithoutQuotingIt) {
   EXPECT_FALSE(Keyring::parse("").ok());
 }
 
+TEST(Keyring, ARowOfDashesIsNoKey) {
+  EXPECT_THAT(message_of(Keyring::parse(std::string(32, 'k') + "\n" + std::string(40, '-')).status()),
+              testing::HasSubstr("line 2"));
+}
+
 }  // namespace
 }  // namespace tidegate

@@ -8,6 +8,7 @@
 #include "absl/strings/str_split.h"
 #include "base/status.h"
 #include "net/fd.h"
+#include "net/secrets.h"
 
 namespace tidegate {
 namespace {
@@ -15,8 +16,13 @@ namespace {
 constexpr std::size_t kShortestSecret = 16;
 constexpr std::size_t kLongestName = 64;
 
-absl::StatusOr<Token> parse_token(std::vector<std::string> words) {
-  if (words.size() == 1) words.insert(words.begin(), {"admin", "write"});
+// Any other lone word is a slip or a decoration, which others may guess.
+bool is_bare_secret(const std::string& word, const std::string& file) {
+  if (word.size() == kSecretCharacters && std::ranges::all_of(word, absl::ascii_isxdigit)) return true;
+  return absl::StripAsciiWhitespace(file) == word && !is_decoration(word);
+}
+
+absl::StatusOr<Token> parse_token(const std::vector<std::string>& words) {
   if (words.size() != 3 || (words[1] != "read" && words[1] != "write")) {
     return absl::InvalidArgumentError("write NAME read|write SECRET");
   }
@@ -39,7 +45,9 @@ absl::StatusOr<std::vector<Token>> parse_tokens(const std::string& text) {
     ++number;
     std::vector<std::string> words = absl::StrSplit(line, absl::ByAnyChar(" \t\r"), absl::SkipEmpty());
     if (words.empty() || words.front().starts_with('#')) continue;
-    auto token = parse_token(std::move(words));
+    if (tokens.empty() && words.size() == 1 && is_bare_secret(words[0], text))
+      words.insert(words.begin(), {"admin", "write"});
+    auto token = parse_token(words);
     if (token.ok() && std::ranges::count(tokens, token->secret, &Token::secret) > 0) {
       token = absl::InvalidArgumentError("an earlier line has the same secret");
     }

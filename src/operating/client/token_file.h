@@ -16,8 +16,9 @@ struct Token {
   std::string secret;
 };
 
-// Each line is `NAME read|write SECRET`, or just a secret, which is named `admin` and may write. Blank lines
-// and those that start with # are skipped. Errors never quote the text.
+// Each line is `NAME read|write SECRET`. Blank lines and those that start with # are skipped. The first token
+// may be just a secret, if it is as `init` writes it or is all of the file; it is named `admin` and may
+// write. Errors never quote the text.
 [[nodiscard]] absl::StatusOr<std::vector<Token>> parse_tokens(const std::string& text);
 
 // Has at least one token.

@@ -32,6 +32,8 @@ absl::StatusOr<Keyring> Keyring::parse(std::string_view text) {
       return absl::InvalidArgumentError(
           fmt::format("the key on line {} is shorter than {} characters", number, kShortestKey));
     }
+    if (is_decoration({line.data(), line.size()}))
+      return absl::InvalidArgumentError(fmt::format("line {} is no key; start a comment with #", number));
     Key& key = ring.keys_.emplace_back();
     crypto_generichash(key.data(), key.size(), as_bytes(line.data()), line.size(), nullptr, 0);
   }

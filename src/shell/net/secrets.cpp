@@ -2,6 +2,9 @@
 
 #include <sodium.h>
 
+#include <algorithm>
+
+#include "absl/strings/ascii.h"
 #include "absl/strings/escaping.h"
 #include "base/check.h"
 
@@ -18,9 +21,11 @@ std::uint64_t random_seed() {
 
 std::string random_secret() {
   start_sodium();
-  std::string bytes(32, '\0');
+  std::string bytes(kSecretCharacters / 2, '\0');
   randombytes_buf(bytes.data(), bytes.size());
   return absl::BytesToHexString(bytes);
 }
+
+bool is_decoration(std::string_view line) { return std::ranges::none_of(line, absl::ascii_isalnum); }
 
 }  // namespace tidegate

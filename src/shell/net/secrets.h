@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <string>
+#include <string_view>
 
 namespace tidegate {
 
@@ -12,5 +13,9 @@ void start_sodium();
 
 // 256 random bits in hexadecimal, fit for a cluster key or an API token.
 [[nodiscard]] std::string random_secret();
+inline constexpr std::size_t kSecretCharacters = 64;
+
+// Whether a line of a file of secrets has no letter or digit, like a row of dashes, and so is none.
+[[nodiscard]] bool is_decoration(std::string_view line);
 
 }  // namespace tidegate

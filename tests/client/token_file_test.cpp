@@ -1,0 +1,29 @@
+#include "client/token_file.h"
+
+#include <gmock/gmock.h>
+
+#include "net/secrets.h"
+
+namespace tidegate {
+namespace {
+
+using ::testing::HasSubstr;
+
+TEST(TokenFile, AStrayWordIsNoToken) {
+  const std::string named = "grafana read fedcba9876543210\n";
+  const std::string founding = random_secret() + "\n";
+  for (const std::string word : {"--------------------\n", "REVOKED-on-2024-01-01\n"}) {
+    for (const std::string& text : {named + word, word + named, founding + word, "# " + named + word})
+      EXPECT_THAT(parse_tokens(text).status().ToString(), HasSubstr("NAME read|write SECRET")) << text;
+  }
+  EXPECT_FALSE(parse_tokens("--------------------\n").ok());
+  EXPECT_FALSE(parse_tokens(named + founding).ok());
+}
+
+TEST(TokenFile, ASecretThatIsAllOfTheFileIsAToken) {
+  EXPECT_EQ(write_tokens(parse_tokens("\n+chosen/by+the/operator=\r\n\r\n").value()),
+            "admin write +chosen/by+the/operator=\n");
+}
+
+}  // namespace
+}  // namespace tidegate
