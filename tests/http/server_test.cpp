@@ -1,17 +1,14 @@
 #include "http/server.h"
 
-#include <arpa/inet.h>
 #include <fmt/format.h>
 #include <gmock/gmock.h>
-#include <sys/socket.h>
-#include <unistd.h>
 
-#include <array>
 #include <future>
 #include <semaphore>
 
 #include "base/time.h"
 #include "http/connection.h"
+#include "http/server_fixture.h"
 #include "support/scratch_dir.h"
 
 namespace tidegate::http {
@@ -20,57 +17,6 @@ namespace {
 using ::testing::ContainsRegex;
 using ::testing::HasSubstr;
 using ::testing::StartsWith;
-
-class HttpServer : public ::testing::Test {
- protected:
-  HttpServer() {
-    options.authenticate = [](std::string_view token) -> std::optional<Caller> {
-      if (token == "pen") return Caller{"writer", Access::kWrite};
-      if (token == "eye") return Caller{"reader", Access::kRead};
-      return std::nullopt;
-    };
-    const Handler echo = [](const Request& request, const Reply& reply) {
-      reply({.body = fmt::format("{}|{}|{}|{}", request.caller,
-                                 find(request.path_parameters, "name").value_or(""),
-                                 find(request.query, "q").value_or(""), request.body)});
-    };
-    router.add({"PUT", "/things/{name}", Access::kWrite, echo, /*max_body=*/10});
-    router.add({"GET", "/open", Access::kPublic, echo});
-  }
-
-  void start() { server = Server::start(options, router).value(); }
-
-  [[nodiscard]] absl::StatusOr<Response> send(const Request& request,
-                                              const ConnectionOptions& trust = {}) const {
-    return Connection::create(server->url(), trust).value()->send(request, 30s);
-  }
-
-  [[nodiscard]] static Request put(const std::string& token, std::string body = "") {
-    return {.method = "PUT",
-            .path = "/things/a",
-            .headers = {{"authorization", "Bearer " + token}},
-            .body = std::move(body)};
-  }
-
-  // Sends the bytes as they are, and returns all that comes back.
-  [[nodiscard]] std::string send_raw(const std::string& bytes) const {
-    const int port = std::stoi(server->url().substr(server->url().rfind(':') + 1));
-    const sockaddr_in address{AF_INET, htons(port), {htonl(INADDR_LOOPBACK)}};
-    const int fd = ::socket(AF_INET, SOCK_STREAM, 0);
-    EXPECT_EQ(::connect(fd, reinterpret_cast<const sockaddr*>(&address), sizeof address), 0);
-    EXPECT_EQ(::send(fd, bytes.data(), bytes.size(), MSG_NOSIGNAL), std::ssize(bytes));
-    std::string answer;
-    std::array<char, 4096> block{};
-    for (ssize_t count = 0; (count = ::read(fd, block.data(), block.size())) > 0;)
-      answer.append(block.data(), count);
-    ::close(fd);
-    return answer;
-  }
-
-  ServerOptions options;
-  Router router;
-  std::unique_ptr<Server> server;
-};
 
 TEST_F(HttpServer, DecodesParametersAndNamesTheCaller) {
   start();
@@ -133,16 +79,6 @@ TEST_F(HttpServer, DropsAConnectionThatStalls) {
   EXPECT_EQ(send_raw("GET /open HTT"), "");
 }
 
-TEST_F(HttpServer, TurnsAwayConnectionsPastTheLimit) {
-  options.limits.connections = 1;
-  start();
-  const Request request{.method = "GET", .path = "/open"};
-  const auto first = Connection::create(server->url(), {}).value();
-  EXPECT_EQ(first->send(request, 30s)->status, 200);
-  EXPECT_EQ(send(request)->status, 429);
-  EXPECT_EQ(first->send(request, 30s)->status, 200);
-}
-
 TEST_F(HttpServer, RefusesCallsPastTheRateAndTheMemory) {
   options.limits.body_bytes_in_flight = 4;
   router.add({"GET", "/large", Access::kPublic, [](const Request&, const Reply& reply) {
@@ -179,14 +115,6 @@ TEST_F(HttpServer, AnswersForAHandlerThatIsLateOrThrows) {
 TEST_F(HttpServer, RefusesPlainHttpBeyondLoopback) {
   options.listen = "0.0.0.0:0";
   EXPECT_THAT(Server::start(options, router).status().ToString(), HasSubstr("TLS certificate"));
-}
-
-void make_certificate(const std::string& stem, const std::string& address, const char* kind = "ed25519") {
-  const std::string command = fmt::format(
-      "openssl req -x509 -newkey {2} -nodes -subj /CN=test -addext subjectAltName=IP:{1} -keyout {0}.key "
-      "-out {0}.pem 2>/dev/null",
-      stem, address, kind);
-  ASSERT_EQ(std::system(command.c_str()), 0);
 }
 
 TEST_F(HttpServer, ChecksCertificatesAndFollowsARenewal) {

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "base/status.h"
 #include "client/token_file.h"
 
 namespace tidegate::admin {
@@ -12,7 +13,7 @@ namespace tidegate::admin {
 absl::Status TokenStore::status() {
   const std::lock_guard lock(mutex_);
   follow_file();
-  return *loaded_;
+  return file_.status();
 }
 
 std::optional<http::Caller> TokenStore::authenticate(std::string_view secret) {
@@ -41,15 +42,22 @@ TokenStore::Digest TokenStore::digest_of(std::string_view secret) {
 }
 
 void TokenStore::follow_file() {
-  if (!file_.changed() && loaded_) return;
-  const auto tokens = load_tokens(file_.path());
-  if (loaded_ && tokens.ok()) spdlog::info("read {} API tokens from {}", tokens->size(), file_.path());
-  if (loaded_ && !tokens.ok())
-    spdlog::warn("keeping the old API tokens: {}", std::string(tokens.status().message()));
-  loaded_ = tokens.status();
-  if (!tokens.ok()) return;
-  callers_.clear();
-  for (const Token& token : *tokens) callers_[digest_of(token.secret)] = {token.name, token.access};
+  const bool first = callers_.empty();
+  const std::optional<absl::Status> news = file_.follow([this] { return load(); });
+  if (first || !news) return;
+  if (news->ok()) {
+    spdlog::info("read {} API tokens from {}", callers_.size(), file_.path().string());
+  } else {
+    spdlog::warn("keeping the old API tokens: {}", message_of(*news));
+  }
+}
+
+absl::Status TokenStore::load() {
+  TIDEGATE_ASSIGN(const std::vector<Token> tokens, load_tokens(file_.path()));
+  std::map<Digest, http::Caller> callers;
+  for (const Token& token : tokens) callers[digest_of(token.secret)] = {token.name, token.access};
+  callers_ = std::move(callers);
+  return absl::OkStatus();
 }
 
 }  // namespace tidegate::admin

@@ -15,7 +15,7 @@
 namespace tidegate::admin {
 
 // The tokens in a file, followed as it changes. A file that cannot be read leaves the last good tokens in
-// force, so that a slip of the editor locks nobody out. Any thread may call it.
+// force until it can, so that a slip of the editor locks nobody out. Any thread may call it.
 class TokenStore {
  public:
   explicit TokenStore(std::string path) : file_(std::move(path)) {}
@@ -32,10 +32,10 @@ class TokenStore {
 
   [[nodiscard]] static Digest digest_of(std::string_view secret);
   void follow_file();
+  [[nodiscard]] absl::Status load();
 
   std::mutex mutex_;
   http::WatchedFile file_;
-  std::optional<absl::Status> loaded_;
   std::map<Digest, http::Caller> callers_;
 };
 

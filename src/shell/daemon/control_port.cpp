@@ -34,12 +34,13 @@ void set_addresses(Transport& transport, const std::vector<Entry>& entries) {
 absl::StatusOr<ControlPort> ControlPort::open(EventLoop& loop, const RegionFile& file, NodeId self,
                                               const Faults* faults, Transport::Receiver receiver) {
   http::WatchedFile key_file(file.key_file);
-  std::ignore = key_file.changed();
-  TIDEGATE_ASSIGN(Keyring keys, Keyring::load(file.key_file));
+  absl::StatusOr<Keyring> keys;
+  key_file.follow([&] { return (keys = Keyring::load(file.key_file)).status(); });
+  TIDEGATE_TRY(keys.status());
   TIDEGATE_ASSIGN(const Endpoint listen, control_address(file, self));
   TIDEGATE_ASSIGN(
       std::unique_ptr<Transport> transport,
-      Transport::open(loop, {self, listen, std::move(keys), port_use(faults), faults}, std::move(receiver)));
+      Transport::open(loop, {self, listen, *std::move(keys), port_use(faults), faults}, std::move(receiver)));
 
   // One seed whose name is gone must not keep a node from starting.
   for (const NodeId seed : file.seeds_of(self)) {
@@ -90,13 +91,13 @@ void ControlPort::log_other_versions(Instant now) {
 
 void ControlPort::reload_keys(Instant now) {
   next_key_check_ = now + kKeyCheckInterval;
-  if (!key_file_.changed()) return;
-  absl::StatusOr<Keyring> keys = Keyring::load(key_file_.path());
+  absl::StatusOr<Keyring> keys;
+  if (!key_file_.follow([&] { return (keys = Keyring::load(key_file_.path())).status(); })) return;
   if (!keys.ok()) {
     spdlog::error("keeping the present cluster keys: {}", message_of(keys.status()));
     return;
   }
-  spdlog::info("loaded {} cluster key(s) from {}", keys->size(), key_file_.path());
+  spdlog::info("loaded {} cluster key(s) from {}", keys->size(), key_file_.path().string());
   transport_->set_keys(*std::move(keys));
 }
 

@@ -26,15 +26,13 @@ inline constexpr asio::as_tuple_t<asio::use_awaitable_t<>> kWithError;
 // A server's end of one connection.
 class Channel {
  public:
-  using Parser = beast::http::request_parser<beast::http::string_body>;
   using Answer = beast::http::response<beast::http::string_body>;
 
   virtual ~Channel() = default;
 
   [[nodiscard]] virtual beast::tcp_stream& tcp() = 0;
   virtual asio::awaitable<void> shake_hands() { co_return; }
-  virtual asio::awaitable<beast::error_code> read_header(beast::flat_buffer& buffer, Parser& parser) = 0;
-  virtual asio::awaitable<beast::error_code> read_body(beast::flat_buffer& buffer, Parser& parser) = 0;
+  virtual asio::awaitable<beast::error_code> read_some(beast::flat_buffer& buffer) = 0;
   virtual asio::awaitable<void> write(std::string_view text) = 0;
   virtual asio::awaitable<void> write(Answer& answer) = 0;
 };
@@ -48,12 +46,10 @@ class ChannelOver : public Channel {
 
   [[nodiscard]] beast::tcp_stream& tcp() final { return beast::get_lowest_layer(stream_); }
 
-  asio::awaitable<beast::error_code> read_header(beast::flat_buffer& buffer, Parser& parser) final {
-    const auto [error, bytes] = co_await beast::http::async_read_header(stream_, buffer, parser, kWithError);
-    co_return error;
-  }
-  asio::awaitable<beast::error_code> read_body(beast::flat_buffer& buffer, Parser& parser) final {
-    const auto [error, bytes] = co_await beast::http::async_read(stream_, buffer, parser, kWithError);
+  asio::awaitable<beast::error_code> read_some(beast::flat_buffer& buffer) final {
+    const auto room = buffer.prepare(beast::read_size(buffer, buffer.max_size()));
+    const auto [error, bytes] = co_await receive(room);
+    buffer.commit(bytes);
     co_return error;
   }
   asio::awaitable<void> write(std::string_view text) final {
@@ -67,6 +63,11 @@ class ChannelOver : public Channel {
   [[nodiscard]] Transport& stream() { return stream_; }
 
  private:
+  auto receive(asio::mutable_buffer room) {
+    return asio::async_initiate<decltype(kWithError), void(beast::error_code, std::size_t)>(
+        [this, room](auto handler) { stream_.async_read_some(room, std::move(handler)); }, kWithError);
+  }
+
   Transport stream_;
 };
 

@@ -45,8 +45,10 @@ class Gatekeeper {
   // Bodies of requests and of answers share one budget, so that slow readers cannot pile up exports.
   [[nodiscard]] absl::StatusOr<Budget::Share> take_memory(std::size_t bytes);
 
- private:
+  // The part of admit() that judges the token, which may be revoked while a body comes.
   [[nodiscard]] absl::Status authorize(const Route& route, Request& request) const;
+
+ private:
   [[nodiscard]] absl::Status count_call();
 
   Router router_;

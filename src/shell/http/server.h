@@ -23,7 +23,7 @@ struct Caller {
 using Authenticator = std::function<std::optional<Caller>(std::string_view token)>;
 
 struct ServerLimits {
-  std::size_t connections = 1024;
+  std::size_t connections = 1024;  // Past it, one that is idle or has shown no token gives way.
   std::uint32_t header_bytes = 16 * 1024;
   std::size_t body_bytes_in_flight = std::size_t{1024} * 1024 * 1024;  // Over all requests together.
   std::uint32_t calls_per_second = 100'000;

@@ -7,7 +7,8 @@
 #include <boost/asio/co_spawn.hpp>
 #include <boost/asio/detached.hpp>
 #include <boost/asio/steady_timer.hpp>
-#include <limits>
+
+#include "http/request_reader.h"
 
 namespace tidegate::http {
 namespace {
@@ -15,7 +16,8 @@ namespace {
 using asio::awaitable;
 using asio::use_awaitable;
 using asio::ip::tcp;
-using Parser = Channel::Parser;
+using Parser = RequestReader::Parser;
+using Standing = Places::Standing;
 
 constexpr std::chrono::seconds kLinger{2};
 constexpr std::chrono::milliseconds kHangUpCheck{20};
@@ -60,9 +62,11 @@ Response rendered(Response response) {
   }
 }
 
-Response unreadable(beast::error_code error) {
+Response unreadable(beast::error_code error, const ServerLimits& limits) {
   if (error == beast::http::error::header_limit) {
-    return error_response(431, absl::OutOfRangeError("the request's headers are too long"));
+    return error_response(
+        431, absl::OutOfRangeError(fmt::format(
+                 "headers, chunk extensions and trailers may each take {} bytes", limits.header_bytes)));
   }
   return error_response(absl::InvalidArgumentError("malformed HTTP: " + error.message()));
 }
@@ -75,19 +79,22 @@ class Session {
  public:
   Session(Shared& shared, std::unique_ptr<Channel> channel) : shared_(shared), channel_(std::move(channel)) {}
 
-  awaitable<void> serve() {
+  awaitable<void> serve(std::unique_ptr<Places::Place> place) {
+    place_ = std::move(place);
     co_await shake_hands(shared_.limits.idle);
     for (bool more = true; more;) more = co_await serve_request();
     co_await linger();
   }
 
-  awaitable<void> turn_away() {
+  awaitable<void> turn_away([[maybe_unused]] Budget::Share refusal) {
     co_await shake_hands(kLinger);
     Response response = error_response(absl::ResourceExhaustedError(
         fmt::format("a replica takes {} connections at once", shared_.limits.connections)));
     co_await write(std::move(response), /*keep_alive=*/false);
     co_await linger();
   }
+
+  void close() { channel_->tcp().close(); }
 
  private:
   awaitable<void> shake_hands(std::chrono::milliseconds timeout) {
@@ -98,18 +105,18 @@ class Session {
 
   // Returns whether the connection can carry another request.
   awaitable<bool> serve_request() {
-    Parser parser;
-    parser.header_limit(shared_.limits.header_bytes);
-    parser.body_limit(std::numeric_limits<std::uint64_t>::max());  // Until the route is known.
+    RequestReader reader(shared_.limits.header_bytes);
+    const Parser& parser = reader.parser();
+    known_ = false;
     channel_->tcp().expires_after(shared_.limits.idle);
-    const beast::error_code error = co_await channel_->read_header(buffer_, parser);
+    const beast::error_code error = co_await read(reader);
     if (error == beast::http::error::end_of_stream || error == beast::error::timeout) co_return false;
 
     Response response;
     if (error) {
-      response = unreadable(error);
+      response = unreadable(error, shared_.limits);
     } else {
-      response = co_await answer(parser);
+      response = co_await answer(reader);
     }
     // Only a read may be refused this late: the answer to a write must tell what happened.
     absl::StatusOr<Budget::Share> memory;
@@ -119,10 +126,30 @@ class Session {
     }
     const bool keep_alive = !error && parser.is_done() && parser.keep_alive();
     co_await write(std::move(response), keep_alive, /*with_body=*/!is_head(parser));
+    become(known_ ? Standing::kIdle : Standing::kStranger);
     co_return keep_alive;
   }
 
-  awaitable<Response> answer(Parser& parser) {
+  void become(Standing standing) {
+    if (!place_->become(standing)) throw beast::system_error(asio::error::operation_aborted);
+  }
+
+  // Reads the header or, after that, the body.
+  awaitable<beast::error_code> read(RequestReader& reader) {
+    for (;;) {
+      beast::error_code error = reader.take(buffer_);
+      if (error != beast::http::error::need_more) co_return error;
+      error = co_await channel_->read_some(buffer_);
+      if (error == asio::error::eof) {
+        co_return reader.parser().got_some() ? beast::http::error::partial_message
+                                             : beast::http::error::end_of_stream;
+      }
+      if (error) co_return error;
+    }
+  }
+
+  awaitable<Response> answer(RequestReader& reader) {
+    Parser& parser = reader.parser();
     Request request;
     request.method = is_head(parser) ? "GET" : std::string(parser.get().method_string());
     request.headers = headers_of(parser.get());
@@ -132,17 +159,22 @@ class Session {
     Admission admission = shared_.gatekeeper.admit(
         request, parser.chunked() ? std::nullopt : std::optional(parser.content_length().value_or(0)));
     if (admission.route == nullptr) co_return std::move(admission.refusal);
+    known_ = admission.route->access != Access::kPublic;
+    become(known_ ? Standing::kCall : Standing::kStrangerCall);
 
     if (!parser.is_done()) {
-      const beast::error_code error = co_await read_body(parser, admission.route->max_body);
+      const beast::error_code error = co_await read_body(reader, admission.route->max_body);
       if (error == beast::http::error::body_limit) co_return error_response(body_too_large(*admission.route));
-      if (error) co_return unreadable(error);
+      if (error) co_return unreadable(error, shared_.limits);
+      const absl::Status still_allowed = shared_.gatekeeper.authorize(*admission.route, request);
+      if (!still_allowed.ok()) co_return error_response(still_allowed);
       request.body = std::move(parser.get().body());
     }
     co_return co_await call(*admission.route, std::move(request));
   }
 
-  awaitable<beast::error_code> read_body(Parser& parser, std::size_t limit) {
+  awaitable<beast::error_code> read_body(RequestReader& reader, std::size_t limit) {
+    Parser& parser = reader.parser();
     channel_->tcp().expires_after(shared_.limits.transfer);
     if (beast::iequals(parser.get()[beast::http::field::expect], "100-continue")) {
       constexpr std::string_view kGoOn = "HTTP/1.1 100 Continue\r\n\r\n";
@@ -150,7 +182,7 @@ class Session {
     }
     parser.body_limit(limit);
     buffer_.reserve(std::min(parser.content_length().value_or(kBodyBufferBytes), kBodyBufferBytes));
-    co_return co_await channel_->read_body(buffer_, parser);
+    co_return co_await read(reader);
   }
 
   awaitable<Response> call(const Route& route, Request request) {
@@ -199,7 +231,11 @@ class Session {
       work(reply);
     } else {
       asio::post(*threads, [wanted = std::weak_ptr(waiter), work = std::move(work), reply]() mutable {
-        if (!wanted.expired()) work(reply);
+        try {
+          if (!wanted.expired()) work(reply);
+        } catch (const std::exception& error) {
+          spdlog::error("a call gets no answer: {}", error.what());
+        }
       });
     }
     return waiter;
@@ -229,25 +265,31 @@ class Session {
   }
 
   Shared& shared_;
+  std::unique_ptr<Places::Place> place_;
+  bool known_ = false;  // Whether the present call has been admitted with a token.
   std::unique_ptr<Channel> channel_;
   beast::flat_buffer buffer_{kBodyBufferBytes};
 };
 
-awaitable<void> run_session(std::unique_ptr<Session> session, [[maybe_unused]] Budget::Share place,
-                            bool served) {
-  if (served) {
-    co_await session->serve();
-  } else {
-    co_await session->turn_away();
-  }
+awaitable<void> run_session([[maybe_unused]] std::shared_ptr<Session> session, awaitable<void> work) {
+  co_await std::move(work);
 }
 
 }  // namespace
 
-void start_session(Shared& shared, std::unique_ptr<Channel> channel, Budget::Share place, bool served) {
+void start_session(Shared& shared, std::unique_ptr<Channel> channel) {
   const auto strand = channel->tcp().get_executor();
-  auto session = std::make_unique<Session>(shared, std::move(channel));
-  asio::co_spawn(strand, run_session(std::move(session), std::move(place), served), asio::detached);
+  const auto session = std::make_shared<Session>(shared, std::move(channel));
+  const auto close = [strand, weak = std::weak_ptr(session)] {
+    asio::post(strand, [weak] {
+      if (const auto open = weak.lock()) open->close();
+    });
+  };
+  if (std::unique_ptr<Places::Place> place = shared.places.take(close)) {
+    asio::co_spawn(strand, run_session(session, session->serve(std::move(place))), asio::detached);
+  } else if (Budget::Share refusal = shared.refusals.take(1)) {
+    asio::co_spawn(strand, run_session(session, session->turn_away(std::move(refusal))), asio::detached);
+  }
 }
 
 }  // namespace tidegate::http

@@ -10,6 +10,7 @@
 
 #include "http/channel.h"
 #include "http/gatekeeper.h"
+#include "http/places.h"
 #include "http/server.h"
 
 namespace tidegate::http {
@@ -20,18 +21,21 @@ struct Door {
   bool open = true;
 };
 
+inline constexpr std::size_t kRefusalsAtOnce = 64;
+
 // What every connection shares.
 struct Shared {
   ServerLimits limits;
   Gatekeeper gatekeeper;
+  Places places{limits.connections};
+  Budget refusals{kRefusalsAtOnce};
   std::shared_ptr<Door> door = std::make_shared<Door>();
   asio::thread_pool* slow_threads = nullptr;
   asio::thread_pool* body_threads = nullptr;  // They parse and render the large bodies of other routes.
 };
 
-// Serves a connection on its socket's strand or, unless `served`, says that there are too many. Holds `place`
-// for as long as the connection lasts.
-void start_session(Shared& shared, std::unique_ptr<Channel> channel, Budget::Share place, bool served);
+// Serves a connection on its socket's strand or, if it gets no place, says that there are too many.
+void start_session(Shared& shared, std::unique_ptr<Channel> channel);
 
 // Starts a server that calls `make_channel` for one new connection at a time.
 using MakeChannel = std::function<std::unique_ptr<Channel>(asio::ip::tcp::socket)>;

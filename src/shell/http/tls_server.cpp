@@ -23,36 +23,38 @@ class TlsChannel final : public ChannelOver<Stream> {
 class Certificate {
  public:
   explicit Certificate(const ServerOptions& options)
-      : certificate_(options.tls_certificate_file), key_(options.tls_key_file) {}
+      : files_(options.tls_certificate_file, options.tls_key_file) {}
 
   [[nodiscard]] const std::shared_ptr<asio::ssl::context>& context() const { return tls_; }
 
+  // A failure is returned once, and tried again at every call.
   absl::Status reload() {
-    const bool certificate_changed = certificate_.changed();
-    if (!key_.changed() && !certificate_changed) return absl::OkStatus();
+    return files_.follow([this] { return load(files_.path(), files_.companion()); })
+        .value_or(absl::OkStatus());
+  }
+
+ private:
+  absl::Status load(const std::string& certificate, const std::string& key) {
     auto context = std::make_shared<asio::ssl::context>(asio::ssl::context::tls_server);
     SSL_CTX_set_min_proto_version(context->native_handle(), TLS1_2_VERSION);
     try {
-      context->use_certificate_chain_file(certificate_.path());
-      context->use_private_key_file(key_.path(), asio::ssl::context::pem);
+      context->use_certificate_chain_file(certificate);
+      context->use_private_key_file(key, asio::ssl::context::pem);
     } catch (const boost::system::system_error& error) {
       return absl::InvalidArgumentError(fmt::format("cannot use the TLS certificate {} with the key {}: {}",
-                                                    certificate_.path(), key_.path(),
-                                                    error.code().message()));
+                                                    certificate, key, error.code().message()));
     }
     // OpenSSL has compared the two only if they are of one kind.
     if (SSL_CTX_check_private_key(context->native_handle()) != 1) {
       ERR_clear_error();
       return absl::InvalidArgumentError(
-          fmt::format("{} is not the key of the TLS certificate {}", key_.path(), certificate_.path()));
+          fmt::format("{} is not the key of the TLS certificate {}", key, certificate));
     }
     tls_ = std::move(context);
     return absl::OkStatus();
   }
 
- private:
-  WatchedFile certificate_;
-  WatchedFile key_;
+  WatchedFile files_;
   std::shared_ptr<asio::ssl::context> tls_;
 };
 
@@ -65,10 +67,6 @@ absl::StatusOr<std::unique_ptr<Server>> Server::start(ServerOptions options, Rou
   if (options.tls_key_file.empty()) return start_plain(std::move(options), std::move(router));
   const auto certificate = std::make_shared<Certificate>(options);
   TIDEGATE_TRY(certificate->reload());
-  if (!certificate->context()) {
-    return absl::NotFoundError(
-        fmt::format("cannot read the TLS certificate {}", options.tls_certificate_file));
-  }
   return start_server(std::move(options), std::move(router), "https://",
                       [certificate](asio::ip::tcp::socket socket) {
                         if (const absl::Status loaded = certificate->reload(); !loaded.ok()) {

@@ -1,0 +1,12 @@
+# idle-connections-lock-out
+
+**Showed.** 64 silent connections made a healthy server's `/readyz` answer 429, and 1,024 shut operators out of a replica.
+
+**Cause.** At the limit the newcomer was refused, whoever held the places.
+
+**Fix.** `http/places` closes the oldest connection of the most numerous kind: waiting strangers, strangers in a call, or idle connections that showed a token. A call with a token never gives way.
+The same happens when descriptors run out. One queue by last use would let busy strangers push out a newcomer before its request is read, and strangers always first would let idle operators' connections leave one place for all newcomers.
+
+**Tests.** `HttpPlaces.*`. They replace `TurnsAwayConnectionsPastTheLimit`, which asked for the lock-out; `OnlyCallsWithATokenTurnANewcomerAway` keeps its check of the 429.
+
+**Cost.** At the limit an idle connection may be closed before its 30 s. A call takes a lock twice more.

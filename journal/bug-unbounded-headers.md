@@ -1,0 +1,15 @@
+# unbounded-headers
+
+**Showed.** Header lines sent in pieces passed the 16 KiB limit on the API and on health ports, with no token. 60 MB took a node to 1.1 GB.
+
+**Cause.** Beast 1.81 applies `header_limit` only to bytes that it has yet to consume, and consumes whole fields as they come. It also left the request line out of the count,
+and bounds neither chunk extensions nor trailers. An exception from a completion handler ended the process, and one in the accepting coroutine ended accepting for good.
+
+**Fix.** `http/request_reader` feeds the parser itself and never offers more than the limit has left. Extensions together, and trailers, have the same limit.
+The server's threads catch what handlers throw, and accepting starts anew if its handler was lost.
+
+**Tests.** `HttpPieces.*`, `HttpServer.AFailedAllocationEndsOneConnectionAtMost` (fails each allocation of a call in turn), and the fuzz target `http_request`.
+
+**Cost.** The request line now counts towards the 16 KiB, and trailers get 16 KiB where the buffer allowed 64. Speed was not measured.
+
+**Tried.** A flag that each step of accepting clears when it throws missed Asio's own allocations, which destroy a handler without running it. The handlers now carry a token instead.

@@ -1,0 +1,61 @@
+#include "http/places.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace tidegate::http {
+namespace {
+
+// One that is told to close waits for its handler, so this bounds the work that strangers can queue.
+constexpr std::size_t kMostLeaving = 256;
+
+}  // namespace
+
+Places::Place::~Place() {
+  const std::lock_guard lock(places_.mutex_);
+  std::ignore = places_.extract(serial_);
+}
+
+bool Places::Place::become(Standing standing) {
+  const std::lock_guard lock(places_.mutex_);
+  if (places_.holders(Standing::kLeaving).contains(serial_)) return false;
+  places_.holders(standing).insert(places_.extract(serial_));
+  return true;
+}
+
+std::unique_ptr<Places::Place> Places::take(std::function<void()> close) {
+  std::unique_ptr<Place> place;  // If it must be destroyed, then after the lock.
+  const std::lock_guard lock(mutex_);
+  std::size_t held = 0;
+  for (const Holders& each : holders_) held += each.size();
+  if (held - holders(Standing::kLeaving).size() >= count_ && !displace()) return nullptr;
+  const std::uint64_t serial = next_serial_++;
+  place = std::make_unique<Place>(*this, serial);
+  holders(Standing::kStranger).emplace(serial, std::move(close));
+  return place;
+}
+
+bool Places::make_room() {
+  const std::lock_guard lock(mutex_);
+  return displace();
+}
+
+Places::Holders::node_type Places::extract(std::uint64_t serial) {
+  for (Holders& each : holders_) {
+    if (Holders::node_type node = each.extract(serial)) return node;
+  }
+  return {};
+}
+
+bool Places::displace() {
+  Holders& most =
+      holders(std::ranges::max({Standing::kStranger, Standing::kStrangerCall, Standing::kIdle}, {},
+                               [this](Standing standing) { return holders(standing).size(); }));
+  Holders& leaving = holders(Standing::kLeaving);
+  if (most.empty() || leaving.size() >= kMostLeaving) return false;
+  most.begin()->second();
+  leaving.insert(most.extract(most.begin()));
+  return true;
+}
+
+}  // namespace tidegate::http

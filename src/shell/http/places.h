@@ -1,0 +1,62 @@
+#pragma once
+
+#include <array>
+#include <cstddef>
+#include <cstdint>
+#include <functional>
+#include <map>
+#include <memory>
+#include <mutex>
+
+namespace tidegate::http {
+
+// A server's bounded set of connections. When it is full, one gives way to a newcomer, so that holding
+// connections open shuts nobody out: the oldest, of whichever standing has the most. So a flood displaces
+// its own kind, and a newcomer last. Any thread may call it.
+class Places {
+ public:
+  enum class Standing : std::uint8_t {
+    kStranger,      // No call is in progress, and the last showed no token.
+    kStrangerCall,  // From the header of a call without a token to the end of its answer.
+    kIdle,          // After a call with a token.
+    kCall,          // Likewise with a token. It never gives way.
+    kLeaving,       // It has been told to close.
+  };
+
+  class Place {
+   public:
+    Place(Places& places, std::uint64_t serial) : places_(places), serial_(serial) {}
+    Place(const Place&) = delete;
+    Place& operator=(const Place&) = delete;
+    ~Place();
+
+    // Returns false if the connection has had to give way.
+    [[nodiscard]] bool become(Standing standing);
+
+   private:
+    Places& places_;
+    std::uint64_t serial_;
+  };
+
+  explicit Places(std::size_t count) : count_(count) {}
+
+  // A stranger's place, or null if nobody can give way. `close` is called, on any thread, if it must in turn.
+  [[nodiscard]] std::unique_ptr<Place> take(std::function<void()> close);
+
+  // Has one connection give way, and returns whether any could.
+  bool make_room();
+
+ private:
+  using Holders = std::map<std::uint64_t, std::function<void()>>;  // Oldest first.
+
+  [[nodiscard]] Holders& holders(Standing standing) { return holders_[static_cast<std::size_t>(standing)]; }
+  [[nodiscard]] Holders::node_type extract(std::uint64_t serial);
+  [[nodiscard]] bool displace();
+
+  std::size_t count_;
+  std::mutex mutex_;
+  std::uint64_t next_serial_ = 0;
+  std::array<Holders, 5> holders_;
+};
+
+}  // namespace tidegate::http

@@ -1,0 +1,38 @@
+#include "http/request_reader.h"
+
+#include <limits>
+
+namespace tidegate::http {
+
+namespace beast = boost::beast;
+using Error = beast::http::error;
+
+RequestReader::RequestReader(std::uint32_t header_bytes)
+    : limit_(header_bytes),
+      on_chunk_([this](std::uint64_t /*size*/, beast::string_view extensions, beast::error_code& error) {
+        extension_bytes_ += extensions.size();
+        if (extension_bytes_ > limit_) error = Error::header_limit;
+      }) {
+  parser_.header_limit(header_bytes);
+  parser_.body_limit(std::numeric_limits<std::uint64_t>::max());  // Until the route is known.
+  parser_.on_chunk_header(on_chunk_);
+}
+
+// The parser never sees more than is allowed. It consumes a chunk's first line, or the trailers, only whole.
+beast::error_code RequestReader::take(beast::flat_buffer& input) {
+  const bool in_header = !parser_.is_header_done();
+  while (!(in_header ? parser_.is_header_done() : parser_.is_done())) {
+    if (input.size() == 0) return Error::need_more;
+    const std::size_t room = in_header ? limit_ - header_bytes_ : limit_;
+    const bool fills_room = input.size() >= room;
+    beast::error_code error;
+    const std::size_t used = parser_.put(boost::asio::buffer(input.cdata(), room), error);
+    input.consume(used);
+    if (in_header) header_bytes_ += used;
+    if (error == Error::need_more && fills_room) return Error::header_limit;
+    if (error) return error;
+  }
+  return {};
+}
+
+}  // namespace tidegate::http

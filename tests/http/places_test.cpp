@@ -1,0 +1,97 @@
+// Who gives way when a server has all the connections that it takes.
+#include <deque>
+#include <semaphore>
+
+#include "http/server_fixture.h"
+#include "support/few_descriptors.h"
+
+namespace tidegate::http {
+namespace {
+
+using ::testing::StartsWith;
+
+constexpr std::size_t kPlaces = 8;
+constexpr std::string_view kWaitingPut =
+    "PUT /things/a HTTP/1.1\r\nAuthorization: Bearer pen\r\nExpect: 100-continue\r\nContent-Length: "
+    "2\r\n\r\n";
+
+class HttpPlaces : public HttpServer {
+ protected:
+  HttpPlaces() {
+    options.limits.connections = kPlaces;
+    const Handler never = [this](const Request&, const Reply&) { called.release(); };
+    router.add({"GET", "/never", Access::kPublic, never, /*max_body=*/0, /*timeout=*/60s});
+    start();
+  }
+
+  const RawClient& hold(std::string_view bytes) {
+    EXPECT_TRUE(held.emplace_back(*server).send(bytes));
+    return held.back();
+  }
+
+  [[nodiscard]] int status_of_newcomer() const {
+    return send({.method = "GET", .path = "/open"}).value_or(Response{.status = 0}).status;
+  }
+
+  std::counting_semaphore<> called{0};
+  std::deque<RawClient> held;
+};
+
+TEST_F(HttpPlaces, SilentAndSlowStrangersGiveWayOldestFirst) {
+  for (const std::string_view bytes : {"", "GET /op", "GET /open HTTP/1.1\r\nContent-Length: 5\r\n\r\nx"}) {
+    held.clear();
+    start();
+    for (std::size_t i = 0; i < 3 * kPlaces; ++i) hold(bytes);
+    EXPECT_EQ(status_of_newcomer(), 200) << bytes;
+    EXPECT_EQ(send(put("pen"))->status, 200) << bytes;
+    EXPECT_EQ(held.front().read_some(), "");
+    EXPECT_TRUE(held.front().has_input());
+    EXPECT_FALSE(held.back().has_input());
+  }
+}
+
+TEST_F(HttpPlaces, StrangersWhoseCallsAreRunningGiveWay) {
+  for (std::size_t i = 0; i < kPlaces; ++i) {
+    hold("GET /never HTTP/1.1\r\n\r\n");
+    ASSERT_TRUE(called.try_acquire_for(20s));
+  }
+  EXPECT_EQ(status_of_newcomer(), 200);
+}
+
+TEST_F(HttpPlaces, ConnectionsWithATokenGiveWayBetweenCalls) {
+  for (std::size_t i = 0; i < 2 * kPlaces; ++i) {
+    EXPECT_THAT(hold("PUT /things/a HTTP/1.1\r\nAuthorization: Bearer pen\r\n\r\n").read_some(),
+                StartsWith("HTTP/1.1 200"));
+  }
+}
+
+TEST_F(HttpPlaces, AFloodOfStrangersClosesNoConnectionOfAnOperator) {
+  const RawClient& idle = hold("PUT /things/a HTTP/1.1\r\nAuthorization: Bearer pen\r\n\r\n");
+  ASSERT_THAT(idle.read_some(), StartsWith("HTTP/1.1 200"));
+  const RawClient& busy = hold(kWaitingPut);
+  ASSERT_THAT(busy.read_some(), StartsWith("HTTP/1.1 100"));
+  for (std::size_t i = 0; i < 10 * kPlaces; ++i) hold("");
+  EXPECT_EQ(status_of_newcomer(), 200);
+  EXPECT_TRUE(busy.send("hi") && idle.send("GET /open HTTP/1.1\r\n\r\n"));
+  EXPECT_THAT(busy.read_some(), StartsWith("HTTP/1.1 200"));
+  EXPECT_THAT(idle.read_some(), StartsWith("HTTP/1.1 200"));
+}
+
+TEST_F(HttpPlaces, AStrangerGivesWayWhenDescriptorsRunOut) {
+  ASSERT_THAT(hold("GET /open HTTP/1.1\r\n\r\n").read_some(), StartsWith("HTTP/1.1 200"));
+  const FewDescriptors only_the_clients(1);
+  EXPECT_THAT(hold("GET /open HTTP/1.1\r\n\r\n").read_some(), StartsWith("HTTP/1.1 200"));
+}
+
+TEST_F(HttpPlaces, OnlyCallsWithATokenTurnANewcomerAway) {
+  for (std::size_t i = 0; i < kPlaces; ++i)
+    ASSERT_THAT(hold(kWaitingPut).read_some(), StartsWith("HTTP/1.1 100"));
+  EXPECT_EQ(status_of_newcomer(), 429);
+  for (const RawClient& client : held) {
+    EXPECT_TRUE(client.send("hi"));
+    EXPECT_THAT(client.read_some(), StartsWith("HTTP/1.1 200"));
+  }
+}
+
+}  // namespace
+}  // namespace tidegate::http
