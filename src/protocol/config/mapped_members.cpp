@@ -8,11 +8,11 @@ namespace {
 constexpr std::size_t kMembersPerCommand = 2'000;
 
 // What other groups hold of the group's mapped members, as a cover.
-std::vector<Prefix> held_by_others(const Group& group, std::span<const Prefix> members,
+std::vector<Prefix> held_by_others(const Group& group, std::vector<Prefix> members,
                                    const MemberIndex& index) {
+  std::erase_if(members, [](const Prefix& member) { return !is_mapped(member.base); });
   std::vector<Prefix> held;
-  for (const Prefix& member : members) {
-    if (!is_mapped(member.base)) continue;
+  for (const Prefix& member : cover_of(std::move(members))) {
     for (const auto& entry : index.overlapping(unmapped(member), kMaxRegionMembers)) {
       if (entry.group != group.id) held.push_back(entry.prefix);
     }

@@ -42,14 +42,15 @@ inline bool read_member(std::string_view& packed, Prefix& member) {
 
 // Halves a prefix until each piece is clear of the holes or inside one. False once `kept` passes the limit.
 bool append_remainder(const Prefix& member, std::span<const Prefix> cover, std::size_t limit,
-                      std::vector<Prefix>& kept) {
+                      MappedPiece mapped, std::vector<Prefix>& kept) {
   std::vector<Prefix> pending = {member};
   while (!pending.empty() && kept.size() <= limit) {
     const Prefix piece = pending.back();
     pending.pop_back();
     const auto holes = overlapping(cover, piece);
     if (holes.empty()) {
-      kept.push_back(piece);
+      if (mapped == MappedPiece::kKept || !is_mapped(piece.base) || is_mapped(member.base))
+        kept.push_back(piece);
     } else if (!holes.front().contains(piece)) {
       const Prefix lower{piece.base, static_cast<std::uint8_t>(piece.length + 1)};
       pending.push_back({Address::of(piece.base.family, lower.last().value() + 1), lower.length});
@@ -115,18 +116,33 @@ std::span<const Prefix> overlapping(std::span<const Prefix> cover, const Prefix&
   return {first, std::ranges::upper_bound(first, cover.end(), prefix.last(), {}, &Prefix::base)};
 }
 
+bool intersect(std::span<const Prefix> cover, std::span<const Prefix> other) {
+  if (other.size() < cover.size()) std::swap(cover, other);
+  return std::ranges::any_of(cover,
+                             [&](const Prefix& member) { return !overlapping(other, member).empty(); });
+}
+
 std::optional<std::vector<Prefix>> cut_out(std::span<const Prefix> members, std::span<const Prefix> holes,
-                                           std::size_t limit) {
+                                           std::size_t limit, MappedPiece mapped) {
+  std::vector<bool> is_holed;
+  std::vector<Prefix> holed;
+  for (const Prefix& member : members) {
+    is_holed.push_back(!overlapping(holes, member).empty());
+    if (is_holed.back()) holed.push_back(member);
+  }
+  // Only the outermost are cut. What is left of a member inside one is the pieces that lie in it.
+  std::vector<Prefix> pieces;
+  for (const Prefix& member : cover_of(std::move(holed))) {
+    if (!append_remainder(member, holes, limit, mapped, pieces)) return std::nullopt;
+  }
   std::vector<Prefix> kept;
   kept.reserve(members.size());
-  for (const Prefix& member : members) {
-    if (overlapping(holes, member).empty()) {
-      kept.push_back(member);
-    } else if (!append_remainder(member, holes, limit, kept)) {
-      return std::nullopt;
-    }
+  for (std::size_t i = 0; i < members.size(); ++i) {
+    const std::span<const Prefix> rest =
+        is_holed[i] ? overlapping(pieces, members[i]) : members.subspan(i, 1);
+    if (kept.size() + rest.size() > limit) return std::nullopt;
+    kept.insert(kept.end(), rest.begin(), rest.end());
   }
-  if (kept.size() > limit) return std::nullopt;
   return kept;
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstddef>
+#include <cstdint>
 #include <optional>
 #include <span>
 #include <string>
@@ -33,9 +34,17 @@ void append_member(std::string& packed, const Prefix& member);
 // The prefixes of a cover that overlap `prefix`.
 [[nodiscard]] std::span<const Prefix> overlapping(std::span<const Prefix> cover, const Prefix& prefix);
 
+// Whether two covers share an address. The work grows with the shorter.
+[[nodiscard]] bool intersect(std::span<const Prefix> cover, std::span<const Prefix> other);
+
+// Cutting a wide IPv6 prefix can leave the piece ::ffff:0:0/96, which as a member means all of IPv4.
+enum class MappedPiece : std::uint8_t { kDropped, kKept };
+
 // `members` less the addresses of the cover `holes`, in the same order. A prefix with a hole in it gives way
-// to the fewest prefixes that hold the rest. Empty if that takes more than `limit` members.
+// to the fewest prefixes that hold the rest. Empty if that takes more than `limit` members. However the
+// members overlap, the work grows only with their number, the holes inside them and the outcome.
 [[nodiscard]] std::optional<std::vector<Prefix>> cut_out(std::span<const Prefix> members,
-                                                         std::span<const Prefix> holes, std::size_t limit);
+                                                         std::span<const Prefix> holes, std::size_t limit,
+                                                         MappedPiece mapped = MappedPiece::kDropped);
 
 }  // namespace tidegate
