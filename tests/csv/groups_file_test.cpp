@@ -44,7 +44,7 @@ TEST(GroupsFile, ReadsWhatSpreadsheetsSave) {
                                 "Customers, \"Q3\",,,\r\n,,,,\r\n" + clean + ",,,,\r\n\r\n",
                                 "sep=;\r\nName;Mode;Ingress Cap;EGRESS-CAP;Members;;\r\nacme; STRICT ;200 "
                                 "Mbps;100mbps;\"100.64.0.1\r\n2001:DB8::/64\"\r\n"
-                                ";;;;\r\nzeta;Loose;1.5\u00a0Gbps;10Mbps",
+                                ";;;;\r\nzeta;Loose;1.5\u00a0Gbps;10Mbps;",
                                 "members\tnotes\tname\tegress_cap\tingress_cap\tmode\r100.64.0.1, "
                                 "2001:db8::/64\tcaf\xE9\tacme\t100Mbps\t200Mbps\tstrict\r"
                                 "\t\tzeta\t10Mbps\t1500Mbps\tloose\r"}) {
@@ -87,6 +87,15 @@ TEST(GroupsFile, NamesEveryBadLineAndItsColumn) {
                           "line 8: members: 10.0.0.7 overlaps 10.0.0.0/24 of group 'a' on line 3",
                           "line 9: name: 'a' is already on line 3", StartsWith("line 10: 6 cells"),
                           StartsWith("line 11: members: '10.3.0.256'")));
+}
+
+TEST(GroupsFile, RefusesARowThatEndsBeforeItsMembers) {
+  for (const char* end : {"", "\n", "\r\nb,strict,10Mbps,10Mbps,\n"}) {
+    EXPECT_THAT(problems_in(kHeader + "a,strict,10Mbps,10Mbps" + end),
+                ElementsAre(StartsWith("line 2: the row ends before its members cell")));
+  }
+  EXPECT_THAT(problems_in(groups_header(/*with_ceilings=*/true) + "a,strict,10Mbps,10Mbps,\n,,\n"),
+              IsEmpty());
 }
 
 TEST(GroupsFile, StopsAtAnEndlessRow) {

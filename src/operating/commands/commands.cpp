@@ -1,10 +1,31 @@
 #include "commands/commands.h"
 
+#include <CLI/CLI.hpp>
+#include <span>
+
 #include "commands/families.h"
 
 namespace tidegate {
+namespace {
+
+// An unset shell variable must not pass for an option that was left out. `--after ""` starts a list.
+void refuse_empty_values(CLI::App& command) {
+  const CLI::Validator filled(
+      [](const std::string& value) {
+        return value.empty() ? "the value is empty; give one, or leave the option out" : "";
+      },
+      "");
+  for (CLI::Option* option : command.get_options()) {
+    if (option->nonpositional() && option->get_expected_min() > 0 && !option->check_lname("after"))
+      option->check(filled);
+  }
+  for (CLI::App* subcommand : command.get_subcommands({})) refuse_empty_values(*subcommand);
+}
+
+}  // namespace
 
 void add_operator_commands(CLI::App& app) {
+  const std::size_t others = app.get_subcommands({}).size();
   commands::add_group_commands(app);
   commands::add_status_commands(app);
   commands::add_bulk_commands(app);
@@ -12,6 +33,8 @@ void add_operator_commands(CLI::App& app) {
   commands::add_token_commands(app);
   commands::add_explain_command(app);
   commands::add_usage_command(app);
+  const std::vector<CLI::App*> all = app.get_subcommands({});
+  for (CLI::App* command : std::span(all).subspan(others)) refuse_empty_values(*command);
 }
 
 }  // namespace tidegate

@@ -24,7 +24,7 @@ constexpr std::array<Column, 7> kColumns{{{"name"},
                                           {"mode"},
                                           {"ingress_cap"},
                                           {"egress_cap"},
-                                          {"members"},
+                                          {.name = "members", .in_every_row = true},
                                           {"shadow", false},
                                           {"ceilings", false}}};
 

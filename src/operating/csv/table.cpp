@@ -144,14 +144,25 @@ class RowArranger {
   RowArranger(const Header& header, std::span<const Column> columns) : header_(header) {
     for (const Column& column : columns) {
       positions_.push_back(std::ranges::find(header.names, fold(column.name)) - header.names.begin());
+      if (column.in_every_row && positions_.back() >= fewest_cells_) {
+        fewest_cells_ = positions_.back() + 1;
+        last_needed_ = column.name;
+      }
     }
     while (header_.names.back().empty()) header_.names.pop_back();
   }
 
   [[nodiscard]] absl::Status read(std::size_t line, std::vector<std::string> cells,
                                   const RowReader& read_row) const {
+    const std::size_t written = cells.size();
     while (!cells.empty() && cells.back().empty()) cells.pop_back();
     if (cells.empty()) return absl::OkStatus();
+    if (written < fewest_cells_) {
+      return absl::InvalidArgumentError(
+          fmt::format("the row ends before its {} cell. Check that the file is whole; for an empty cell, "
+                      "write the '{}' before it",
+                      last_needed_, header_.separator));
+    }
     if (cells.size() > header_.names.size()) {
       return absl::InvalidArgumentError(
           fmt::format("{} cells under a header of {}; put quotes round a cell that holds '{}'", cells.size(),
@@ -167,6 +178,8 @@ class RowArranger {
  private:
   Header header_;
   std::vector<std::size_t> positions_;  // Past the header's end for an absent column.
+  std::size_t fewest_cells_ = 0;
+  std::string_view last_needed_;  // The column that sets it.
 };
 
 std::vector<Problem> read_text(std::string_view text, std::span<const Column> columns,

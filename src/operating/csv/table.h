@@ -25,6 +25,7 @@ struct Problem {
 struct Column {
   std::string_view name;  // Matched whatever the header's letter case, spaces, hyphens and underscores.
   bool required = true;
+  bool in_every_row = false;  // A row may leave its cell empty, but not end before it.
 };
 
 struct Row {
