@@ -83,6 +83,22 @@ TEST_F(RosterSteps, ALeaverIsRemovedTwoSecondsAfterItHasConfirmed) {
   EXPECT_EQ(step->step(), wire::ServerChange::REMOVE);
 }
 
+// An earlier release let such a drain begin.
+TEST_F(RosterSteps, ARemovalThatWouldLeaveTooFewWaitsForANewcomer) {
+  region.servers.resize(2);
+  region.servers[1].state = ServerState::kLeaving;
+  region.servers[1].stopped = true;
+  change(region);
+  until_step();
+  EXPECT_FALSE(step);
+
+  region.servers.push_back({server_id(2), ""});
+  change(region);
+  until_step();
+  ASSERT_TRUE(step);
+  EXPECT_EQ(step->step(), wire::ServerChange::REMOVE);
+}
+
 TEST_F(RosterSteps, ARemovalWaitsForAnotherServersGraceToEnd) {
   region.servers[3].state = ServerState::kLeaving;
   region.servers[3].stopped = true;

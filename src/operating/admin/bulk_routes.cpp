@@ -3,6 +3,7 @@
 
 #include <mutex>
 #include <nlohmann/json.hpp>
+#include <span>
 
 #include "absl/cleanup/cleanup.h"
 #include "admin/calls.h"
@@ -71,13 +72,14 @@ void add_faults(Load& load, const ImportPreview& preview) {
   load.problems.resize(std::min(load.problems.size(), csv::kMaxProblems));
 }
 
-http::Response refusal_of(const std::vector<csv::Problem>& problems) {
-  http::Response response = http::error_response(absl::InvalidArgumentError(to_string(problems.front())));
-  Json body = Json::parse(response.body);
-  for (const csv::Problem& problem : problems) {
-    body["error"]["problems"].push_back({{"line", problem.line}, {"message", problem.cause}});
-  }
-  return json_response(body, response.status);
+// Its answer lists the first `most` problems.
+wire::CommandResult refusal_of(const std::vector<csv::Problem>& problems, std::size_t most = SIZE_MAX) {
+  wire::CommandResult refusal = refusal_for(absl::InvalidArgumentError(to_string(problems.front())));
+  Json list = Json::array();
+  for (const csv::Problem& problem : std::span(problems).first(std::min(most, problems.size())))
+    list.push_back({{"line", problem.line}, {"message", problem.cause}});
+  refusal.set_answer(to_text(list));
+  return refusal;
 }
 
 // A file that was cut short looks like one that means to delete the rest.
@@ -108,6 +110,28 @@ Json describe(const Load& load, const ImportPreview& preview, bool dry_run) {
     }
   }
   return json;
+}
+
+wire::CommandResult unchanged_at(ConfigVersion version, const std::string& answer) {
+  wire::CommandResult result;
+  result.set_version(version);
+  result.set_answer(answer);
+  return result;
+}
+
+http::Response response_to(const wire::CommandResult& result) {
+  if (const absl::Status outcome = outcome_of(result); !outcome.ok()) {
+    http::Response response = http::error_response(outcome);
+    if (result.answer().empty()) return response;
+    Json body = Json::parse(response.body);
+    body["error"]["problems"] = Json::parse(result.answer());
+    return json_response(body, response.status);
+  }
+  // Earlier releases kept no counts.
+  Json answer = result.answer().empty() ? describe({}, {}, /*dry_run=*/false) : Json::parse(result.answer());
+  answer["version"] = result.version();
+  answer["replayed"] = result.replayed();
+  return json_response(answer);
 }
 
 // Runs one import or restore at a time, which bounds the memory that they take.
@@ -142,27 +166,43 @@ class Loader {
     TIDEGATE_ASSIGN(const bool dry_run, query_flag(request, "dry_run"));
     TIDEGATE_ASSIGN(wire::Command stamp, command_for(request));
     TIDEGATE_ASSIGN(const ConfigView view, current_view(link));
+    if (!dry_run && !stamp.idempotency_key().empty()) {
+      TIDEGATE_ASSIGN(const auto first, earlier_result(link, stamp.idempotency_key()));
+      if (first) return response_to(*first);
+    }
     // The group of an unreadable line would keep its present members, and feign overlaps with other lines.
-    const ImportMode mode = load.problems.empty() ? load.mode : ImportMode::kReplace;
+    const bool readable = load.problems.empty();
     keep_identities(view, load.rows);
-    const ImportPreview preview = preview_import(view, load.rows, mode);
+    const ImportPreview preview =
+        preview_import(view, load.rows, readable ? load.mode : ImportMode::kReplace);
     add_faults(load, preview);
-    if (!load.problems.empty()) return refusal_of(load.problems);
+    if (!load.problems.empty()) {
+      if (dry_run || !readable) return response_to(refusal_of(load.problems));
+      TIDEGATE_ASSIGN(const wire::CommandResult first,
+                      save_verdict(link, std::move(stamp), refusal_of(load.problems, kProblemsKept)));
+      return response_to(first.replayed() ? first : refusal_of(load.problems));
+    }
 
     Json answer = describe(load, preview, dry_run);
-    if (absl::Status allowed = check_deletions(load, preview); !allowed.ok()) {
-      if (!dry_run) return allowed;
-      answer["warning"] = message_of(allowed);
+    const absl::Status allowed = check_deletions(load, preview);
+    if (dry_run) {
+      if (!allowed.ok()) answer["warning"] = message_of(allowed);
+      answer["version"] = view.version;
+      return json_response(answer);
     }
-    ConfigVersion version = view.version;
-    if (!dry_run && preview.created.size() + preview.changed.size() + preview.deleted.size() > 0) {
-      TIDEGATE_ASSIGN(version, run_import(link,
-                                          Import(std::move(load.rows), load.mode, std::move(stamp),
-                                                 preview.plan, view.last_serial),
-                                          progress_, request.abandoned));
+    stamp.set_answer(to_text(answer));
+    if (!allowed.ok() || preview.created.size() + preview.changed.size() + preview.deleted.size() == 0) {
+      wire::CommandResult verdict =
+          allowed.ok() ? unchanged_at(view.version, stamp.answer()) : refusal_for(allowed);
+      TIDEGATE_ASSIGN(const wire::CommandResult first,
+                      save_verdict(link, std::move(stamp), std::move(verdict)));
+      return response_to(first);
     }
-    answer["version"] = version;
-    return json_response(answer);
+    if (stamp.idempotency_key().empty()) stamp.set_idempotency_key(random_key());
+    Import import(std::move(load.rows), load.mode, std::move(stamp), preview.plan, view.last_serial);
+    TIDEGATE_ASSIGN(const wire::CommandResult first,
+                    run_import(link, std::move(import), progress_, request.abandoned));
+    return response_to(first);
   }
 
   std::mutex busy_;

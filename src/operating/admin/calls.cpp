@@ -10,6 +10,8 @@
 #include "absl/strings/numbers.h"
 #include "admin/limits.h"
 #include "base/excerpt.h"
+#include "base/status.h"
+#include "config/group.h"
 #include "config/refusal.h"
 
 namespace tidegate::admin {
@@ -65,6 +67,8 @@ absl::StatusOr<std::size_t> page_size(const http::Request& request) {
 
 absl::StatusOr<wire::Command> command_for(const http::Request& request) {
   wire::Command command;
+  command.set_rules(kPresentRules);
+  command.set_key_names_call(true);
   command.set_actor(request.caller);
   const auto since_epoch = std::chrono::system_clock::now().time_since_epoch();
   command.set_unix_ms(std::chrono::floor<std::chrono::milliseconds>(since_epoch).count());
@@ -76,6 +80,10 @@ absl::StatusOr<wire::Command> command_for(const http::Request& request) {
     command.set_idempotency_key(fingerprint(*key, request));
   }
   return command;
+}
+
+wire::CommandResult refusal_for(const absl::Status& error) {
+  return to_result({.code = error.code(), .message = message_of(error)});
 }
 
 absl::Status outcome_of(const absl::StatusOr<wire::CommandResult>& result) {
@@ -96,6 +104,13 @@ void save(const NodeLink& link, wire::Command command, http::Reply reply) {
                                            "\n",
                                            result->version(), result->created(), result->replayed())});
               });
+}
+
+void refuse(const NodeLink& link, wire::Command stamp, const absl::Status& error, http::Reply reply) {
+  if (stamp.idempotency_key().empty() || absl::IsUnavailable(error))
+    return reply(http::error_response(error));
+  *stamp.mutable_verdict() = refusal_for(error);
+  save(link, std::move(stamp), std::move(reply));
 }
 
 http::Response json_response(const Json& json, int status) {

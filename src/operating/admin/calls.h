@@ -31,11 +31,17 @@ using Action = std::function<absl::Status(const NodeLink&, const http::Request&,
 // A command with no body yet: who asks, when, and under which idempotency key.
 [[nodiscard]] absl::StatusOr<wire::Command> command_for(const http::Request& request);
 
+[[nodiscard]] wire::CommandResult refusal_for(const absl::Status& error);
+
 // OK, or why the command changed nothing or may not have been saved.
 [[nodiscard]] absl::Status outcome_of(const absl::StatusOr<wire::CommandResult>& result);
 
 // Submits the command, and answers with the version at which it was saved.
 void save(const NodeLink& link, wire::Command command, http::Reply reply);
+
+// Answers a write that does not fit the state as this replica has read it. Under a key, that goes through the
+// log: the call may have been made before, and no copy of it may be made afterwards.
+void refuse(const NodeLink& link, wire::Command stamp, const absl::Status& error, http::Reply reply);
 
 [[nodiscard]] http::Response json_response(const Json& json, int status = 200);
 

@@ -78,10 +78,11 @@ absl::Status remove_server(const NodeLink& link, const Request& request, const R
   TIDEGATE_ASSIGN(const NodeId id, node_in(request, Role::kServer));
   TIDEGATE_ASSIGN(const bool powered_off, query_flag(request, "powered_off"));
   if (!powered_off) return drain_server(link, request, reply);
+  TIDEGATE_ASSIGN(const wire::Command stamp, command_for(request));
   link.read(reply, [=](Instant now, AllocatorNode& node) {
     absl::Status status = check_silent(node.status(now), id);
     if (status.ok()) status = step_server(link, request, wire::ServerChange::MARK_STOPPED, "", reply);
-    if (!status.ok()) reply(http::error_response(status));
+    if (!status.ok()) refuse(link, stamp, status, reply);
   });
   return absl::OkStatus();
 }
@@ -145,7 +146,7 @@ absl::Status change_replicas(const NodeLink& link, const Request& request, const
   link.read(reply, [=](Instant now, AllocatorNode& node) {
     wire::Command command = stamp;
     const absl::Status planned = plan_replicas(now, node, id, address, *command.mutable_replicas());
-    planned.ok() ? save(link, std::move(command), reply) : reply(http::error_response(planned));
+    planned.ok() ? save(link, std::move(command), reply) : refuse(link, stamp, planned, reply);
   });
   return absl::OkStatus();
 }

@@ -4,7 +4,7 @@
 #include <deque>
 #include <thread>
 
-#include "admin/calls.h"
+#include "admin/step_submitter.h"
 #include "base/status.h"
 #include "config/machine.h"
 #include "node/allocator_node.h"
@@ -22,17 +22,19 @@ constexpr auto kLongestLastWait = 10s;
 
 constexpr auto kLongestProgress = 90s;  // A stage that is idle for two minutes is discarded.
 
-constexpr int kTriesOfAStep = 3;
-
-absl::StatusOr<wire::CommandResult> submit_step(const NodeLink& link, const wire::Command& command) {
-  absl::StatusOr<wire::CommandResult> result;
-  for (int i = 0; i < kTriesOfAStep && !result.ok(); ++i) {
-    result = link.await<wire::CommandResult>(
+StepSubmitter submitter_for(const NodeLink& link) {
+  return StepSubmitter([link](const wire::Command& command) {
+    return link.await<wire::CommandResult>(
         [copy = command](Instant now, AllocatorNode& node, const auto& finish) mutable {
           node.submit(now, std::move(copy), [finish](Instant, auto outcome) { finish(std::move(outcome)); });
-        });
-  }
-  return result;
+        },
+        absl::StatusCode::kDeadlineExceeded);
+  });
+}
+
+wire::Command with_verdict(wire::Command stamp, wire::CommandResult verdict) {
+  *stamp.mutable_verdict() = std::move(verdict);
+  return stamp;
 }
 
 // Patience runs out only while the slowest server makes no progress.
@@ -65,8 +67,25 @@ absl::StatusOr<ConfigView> current_view(const NodeLink& link) {
   });
 }
 
-absl::StatusOr<ConfigVersion> run_import(const NodeLink& link, Import import, ImportProgress& progress,
-                                         const std::stop_token& abandoned) {
+absl::StatusOr<std::optional<wire::CommandResult>> earlier_result(const NodeLink& link,
+                                                                  const std::string& key) {
+  return link.await<std::optional<wire::CommandResult>>(
+      [key](Instant, AllocatorNode& node, const auto& finish) { finish(node.config().result_under(key)); });
+}
+
+absl::StatusOr<wire::CommandResult> save_verdict(const NodeLink& link, wire::Command stamp,
+                                                 wire::CommandResult verdict) {
+  if (stamp.idempotency_key().empty()) return verdict;
+  return submitter_for(link).submit(with_verdict(std::move(stamp), std::move(verdict)));
+}
+
+absl::StatusOr<wire::CommandResult> run_import(const NodeLink& link, Import import, ImportProgress& progress,
+                                               const std::stop_token& abandoned) {
+  StepSubmitter submitter = submitter_for(link);
+  const auto submit = [&](const wire::Command& command) -> absl::StatusOr<wire::CommandResult> {
+    if (!abandoned.stop_requested()) return submitter.submit(command);
+    return submitter.failure(absl::AbortedError("the caller hung up, so nothing was changed"));
+  };
   std::deque<ConfigVersion> recent;  // Of the last steps. Other changes may lie between them.
   // One step at a time leaves the replicas' event loops free while it is saved, and slows down when they are
   // busy.
@@ -78,9 +97,7 @@ absl::StatusOr<ConfigVersion> run_import(const NodeLink& link, Import import, Im
       wait_for_servers(link, last ? recent.back() : recent.front(), last ? kLongestLastWait : kLongestWait);
       recent.pop_front();
     }
-    const auto result = abandoned.stop_requested()
-                            ? absl::AbortedError("the caller hung up, so nothing was changed")
-                            : submit_step(link, command);
+    const auto result = submit(command);
     if (!result.ok()) {
       if (command.has_stage()) link.submit(import.abort_command(), [](const auto&) {});
       return result.status();
@@ -89,8 +106,9 @@ absl::StatusOr<ConfigVersion> run_import(const NodeLink& link, Import import, Im
     import.on_result(*result);
     progress.staged = import.rows_staged();
   }
-  TIDEGATE_TRY(outcome_of(import.result()));
-  return import.result().version();
+  if (import.result().code() == 0) return import.result();
+  // A refused step has not spent the key, unless it was the last.
+  return submit(with_verdict(import.stamp(), import.result()));
 }
 
 }  // namespace tidegate::admin

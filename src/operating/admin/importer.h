@@ -2,7 +2,9 @@
 
 #include <atomic>
 #include <cstddef>
+#include <optional>
 #include <stop_token>
+#include <string>
 
 #include "absl/status/statusor.h"
 #include "admin/node_link.h"
@@ -20,10 +22,19 @@ struct ImportProgress {
   std::atomic<std::size_t> staged = 0;
 };
 
-// Stages the rows no faster than the servers follow, then switches them on. It blocks, and returns the
-// version at which they were saved.
-[[nodiscard]] absl::StatusOr<ConfigVersion> run_import(const NodeLink& link, Import import,
-                                                       ImportProgress& progress,
-                                                       const std::stop_token& abandoned);
+// What an earlier call under this key came to, if this replica has applied it. It blocks.
+[[nodiscard]] absl::StatusOr<std::optional<wire::CommandResult>> earlier_result(const NodeLink& link,
+                                                                                const std::string& key);
+
+// For a call that has nothing to change, or is refused: spends the stamp's key, if any, on that. It blocks,
+// and returns the key's first result.
+[[nodiscard]] absl::StatusOr<wire::CommandResult> save_verdict(const NodeLink& link, wire::Command stamp,
+                                                               wire::CommandResult verdict);
+
+// Stages the rows no faster than the servers follow, then switches them on. It blocks, and returns the first
+// result of the import's key, which it must have.
+[[nodiscard]] absl::StatusOr<wire::CommandResult> run_import(const NodeLink& link, Import import,
+                                                             ImportProgress& progress,
+                                                             const std::stop_token& abandoned);
 
 }  // namespace tidegate::admin

@@ -34,16 +34,17 @@ class NodeLink {
   void submit(wire::Command command, Submitted done) const;
 
   // For slow routes only: runs `start(now, node, finish)` on the node's thread, and blocks until something
-  // there calls `finish` with the result.
+  // there calls `finish` with the result. If the replica stops first, the error has the code `if_closed`.
   template <typename Result>
-  [[nodiscard]] absl::StatusOr<Result> await(auto start) const {
+  [[nodiscard]] absl::StatusOr<Result> await(
+      auto start, absl::StatusCode if_closed = absl::StatusCode::kUnavailable) const {
     auto promise = std::make_shared<std::promise<absl::StatusOr<Result>>>();
     auto future = promise->get_future();
     peek([promise, start = std::move(start)](Instant now, AllocatorNode& node) mutable {
       start(now, node, [promise](absl::StatusOr<Result> result) { promise->set_value(std::move(result)); });
     });
     while (future.wait_for(50ms) != std::future_status::ready) {
-      if (state_->closed) return absl::UnavailableError("this replica is stopping");
+      if (state_->closed) return absl::Status(if_closed, "this replica is stopping");
     }
     return future.get();
   }

@@ -101,6 +101,14 @@ std::vector<std::string> problems_of(const Overview& overview, const Json& alloc
   } else if (!overview.fleet.owner) {
     problems.emplace_back("no allocator is rebalancing slices");
   }
+  const std::size_t staying = std::ranges::count_if(overview.region.servers, [](const RosterEntry& server) {
+    return server.state != ServerState::kLeaving;
+  });
+  if (!allocators.empty() && staying <= overview.region.tolerated_dead) {
+    problems.push_back(
+        fmt::format("the region needs {} or more servers that are not leaving, and has {}; add one",
+                    overview.region.tolerated_dead + 1, staying));
+  }
   const auto name_those = [&problems](const Json& nodes, std::string_view what, const auto& is_wrong) {
     std::vector<std::string> names;
     for (const Json& node : nodes) {

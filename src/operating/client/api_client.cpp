@@ -21,11 +21,6 @@ using Clock = std::chrono::steady_clock;
 
 constexpr auto kProbeTimeout = 300ms;
 
-std::string random_key() {
-  std::random_device random;
-  return fmt::format("{:08x}{:08x}{:08x}{:08x}", random(), random(), random(), random());
-}
-
 http::Request group_request(std::string method, std::string_view name, const WriteOptions& options = {}) {
   http::Request request{.method = std::move(method), .path = "/v1/groups/" + http::percent_encode(name)};
   if (options.if_version == 0) {
@@ -99,6 +94,11 @@ class Failures {
 };
 
 }  // namespace
+
+std::string random_key() {
+  std::random_device random;
+  return fmt::format("{:08x}{:08x}{:08x}{:08x}", random(), random(), random(), random());
+}
 
 absl::StatusOr<ClientOptions> local_cluster_options(const std::string& dir) {
   const std::string path = dir + "/cluster.json";

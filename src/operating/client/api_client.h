@@ -42,6 +42,9 @@ struct GroupEdit {
   std::vector<Ceiling> set_ceilings;  // A cap of zero stays as it is, or is unlimited in a new ceiling.
 };
 
+// An idempotency key that no other call has.
+[[nodiscard]] std::string random_key();
+
 struct WriteOptions {
   std::optional<std::uint64_t> if_version;  // Zero: the group must not exist.
   std::string idempotency_key;              // Drawn at random if empty. Give one to retry across calls.

@@ -7,9 +7,11 @@
 
 #include "base/excerpt.h"
 #include "base/node_id.h"
+#include "base/status.h"
 #include "base/time.h"
 #include "commands/families.h"
 #include "commands/output.h"
+#include "commands/text_table.h"
 
 namespace tidegate::commands {
 namespace {
@@ -20,6 +22,7 @@ constexpr std::string_view kRemoved = "removed";
 
 // A replica holds a change of replicas back until the one before has settled.
 constexpr auto kStepAttempt = 8s;
+constexpr auto kStepRetryGap = 500ms;
 
 // Filled in when the command is parsed.
 struct Arguments {
@@ -90,17 +93,20 @@ class FleetChange {
     if (old_entry.is_null())
       fail(absl::NotFoundError(to_string(old_id) + " is not an allocator of this region"));
     const bool alive = old_entry.at("healthy") == true;
-    if (!alive) remove(old_id);
-    add(new_id);
-    if (alive) remove(old_id);
+    const std::string adding = fmt::format("add {} {}", to_string(new_id), arguments_.address);
+    left_to_do_ = alive ? "remove " + to_string(old_id) : adding;
+    alive ? add(new_id) : remove(old_id);
+    saved_step_ = alive ? to_string(new_id) + " was added" : to_string(old_id) + " was removed";
+    alive ? remove(old_id) : add(new_id);
   }
 
  private:
   // The request's path is what follows the node's.
   void step(NodeId id, http::Request request, std::string_view goal) {
     request.path = fmt::format("/v1/{}/{}{}", collection_of(id), to_string(id), request.path);
-    const std::uint64_t version =
-        Json::parse(or_fail(client_.call(std::move(request), kStepAttempt)).body).at("version");
+    const http::Response saved = saved_step_.empty() ? or_fail(client_.call(std::move(request), kStepAttempt))
+                                                     : insist(std::move(request));
+    const std::uint64_t version = Json::parse(saved.body).at("version");
     saved_version_ = version;
     const bool json = arguments_.target->json;
     if (!json) print(fmt::format("Saved at version {}.\n", version));
@@ -109,7 +115,27 @@ class FleetChange {
     if (state == goal) return;
     fmt::print(stderr, "tidegate: {} is not {} yet, and the change goes on. {}\n", to_string(id), goal,
                advice(id, goal));
+    if (!left_to_do_.empty() && saved_step_.empty())
+      fmt::print(stderr, "tidegate: afterwards, finish with `tidegate fleet {}`.\n", left_to_do_);
     still_pending();
+  }
+
+  // For the second half of a replacement. After an election it is refused until the leader has heard the
+  // others.
+  http::Response insist(http::Request request) {
+    const auto deadline = std::chrono::steady_clock::now() + from_seconds(arguments_.wait_s);
+    for (;; std::this_thread::sleep_for(kStepRetryGap)) {
+      request.headers.try_emplace("idempotency-key", random_key());
+      auto response = client_.call(request, kStepAttempt);
+      if (response.ok()) return *std::move(response);
+      const absl::Status& error = response.status();
+      const bool refused = absl::IsAborted(error) || absl::IsFailedPrecondition(error);
+      if (refused) request.headers.erase("idempotency-key");  // It would get the same refusal.
+      if ((refused || absl::IsUnavailable(error)) && std::chrono::steady_clock::now() < deadline) continue;
+      fmt::print(stderr, "tidegate: {}, but the next step failed: {}. Finish with `tidegate fleet {}`.\n",
+                 saved_step_, printable(message_of(error)), left_to_do_);
+      still_pending();
+    }
   }
 
   // A server's word from before this cordon, or from before it fell silent, says nothing of its traffic now.
@@ -191,6 +217,10 @@ class FleetChange {
   const Arguments& arguments_;
   ApiClient client_;
   std::uint64_t saved_version_ = 0;  // Of the last step.
+
+  // Of a replacement: the command that makes its second half, and its first half once that is complete.
+  std::string left_to_do_;
+  std::string saved_step_;
 };
 
 void add_common_options(CLI::App& command, Arguments& arguments) {

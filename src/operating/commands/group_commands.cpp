@@ -16,6 +16,7 @@ namespace {
 
 constexpr int kTriesAgainstOtherWriters = 5;
 constexpr std::size_t kMembersShown = 50;
+constexpr const char* kNoMemberNamed = "no address is named; to remove every member, give --no-members";
 
 // A command that changes one group. Its fields are filled in when it is parsed.
 struct Write {
@@ -64,9 +65,10 @@ struct MemberList {
     return valid("members", csv::parse_members(text));
   }
 
-  [[nodiscard]] std::vector<Prefix> read_some() const {
+  [[nodiscard]] std::vector<Prefix> read_some(
+      const char* complaint = "name at least one address or prefix") const {
     std::vector<Prefix> members = read();
-    if (members.empty()) fail(absl::InvalidArgumentError("name at least one address or prefix"));
+    if (members.empty()) fail(absl::InvalidArgumentError(complaint));
     return members;
   }
 };
@@ -84,7 +86,14 @@ struct Settings {
   std::optional<std::string> cap;
   std::optional<bool> shadow;
   MemberList members;
+  bool no_members = false;
   bool replace = false;
+
+  // Nothing if they are not named.
+  [[nodiscard]] std::optional<std::vector<Prefix>> all_members() const {
+    if (no_members) return std::vector<Prefix>();
+    return members.given() ? std::optional(members.read_some(kNoMemberNamed)) : std::nullopt;
+  }
 
   [[nodiscard]] GroupEdit edit() const {
     GroupEdit edit{.shadow = shadow};
@@ -126,27 +135,38 @@ absl::StatusOr<std::uint64_t> put_over(ApiClient& client, GroupDefinition base, 
   return client.put_group(base, options);
 }
 
+// Edits the group, or creates it. No call depends on a read, so a repeat under one key makes the same calls,
+// and each gets its first result.
+absl::StatusOr<std::uint64_t> edit_or_create(ApiClient& client, const Write& write, const GroupEdit& edit) {
+  WriteOptions options = write.options;
+  for (int tries = 1;; ++tries) {
+    auto edited = client.edit_group(write.group, edit, options);
+    if (!absl::IsNotFound(edited.status())) return edited;
+    auto created = put_over(client, {write.group}, edit, std::nullopt, {0, options.idempotency_key});
+    if (!absl::IsFailedPrecondition(created.status()) || tries == kTriesAgainstOtherWriters) return created;
+    if (!options.idempotency_key.empty()) options.idempotency_key += '+';
+  }
+}
+
 // Never overwrites a setting that the command did not name, even one that another writer has just changed.
 absl::StatusOr<std::uint64_t> set_group(ApiClient& client, const Write& write, const Settings& settings) {
   const GroupEdit edit = settings.edit();
-  const auto members = settings.members.given() ? std::optional(settings.members.read()) : std::nullopt;
+  const auto members = settings.all_members();
   if (settings.replace || write.options.if_version == 0)
     return put_over(client, {write.group}, edit, members, write.options);
   if (!members) {
     if (to_json(edit).empty())
       return absl::InvalidArgumentError("name a setting, such as --cap or --members");
-    auto edited = client.edit_group(write.group, edit, write.options);
-    if (!absl::IsNotFound(edited.status())) return edited;
-  } else if (!write.options.idempotency_key.empty()) {
-    return absl::InvalidArgumentError("--idempotency-key with a list of members needs --replace");
+    return edit_or_create(client, write, edit);
   }
+  if (!write.options.idempotency_key.empty())
+    return absl::InvalidArgumentError("--idempotency-key with a list of members needs --replace");
 
   for (int tries = 1;; ++tries) {
     auto stored = client.get_group(write.group);
     if (absl::IsNotFound(stored.status())) stored = StoredGroup{{write.group}, 0};
     TIDEGATE_TRY(stored.status());
-    const WriteOptions unchanged_since{write.options.if_version.value_or(stored->version),
-                                       write.options.idempotency_key};
+    const WriteOptions unchanged_since{write.options.if_version.value_or(stored->version)};
     auto saved = put_over(client, stored->definition, edit, members, unchanged_since);
     const bool raced = absl::IsFailedPrecondition(saved.status()) && !write.options.if_version;
     if (!raced || tries == kTriesAgainstOtherWriters) return saved;
@@ -165,10 +185,14 @@ void add_set(CLI::App& parent) {
              "--no-shadow", [settings] { settings->shadow = false; }, "Enforce the caps")
       ->excludes(shadow);
   command.add_option("--members,--member", settings->members.words, "All its addresses and prefixes")
-      ->type_name("IP");
+      ->type_name("IP")
+      ->check([](const std::string& word) { return word.empty() ? kNoMemberNamed : ""; });
   command
       .add_option("--members-file", settings->members.file, "The same from a file, or - for standard input")
       ->type_name("FILE");
+  command
+      .add_flag("--no-members", settings->no_members, "Remove every member; the addresses become unlimited")
+      ->excludes("--members", "--members-file");
   command.add_flag("--replace", settings->replace,
                    "Reset whatever is not named, members and ceilings included");
   const auto write = add_write_options(command);

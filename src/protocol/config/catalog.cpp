@@ -127,7 +127,7 @@ std::optional<Refusal> Catalog::check_room(std::span<const Revision> revisions) 
     groups += ceilings_in(revision.after) - ceilings_in(revision.before);
     members += members_in(revision.after) - members_in(revision.before);
   }
-  if (groups <= kMaxGroupCount && members <= kMaxRegionMembers) return std::nullopt;
+  if (RegionSize{groups, members}.fits()) return std::nullopt;
   return region_full();
 }
 

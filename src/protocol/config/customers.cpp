@@ -8,6 +8,10 @@ namespace {
 
 constexpr std::int64_t kStageLifetimeMs = 120'000;  // Since its last step.
 
+std::int64_t time_of_step(const Effects& effects) {
+  return effects.rules == wire::FIRST_RULES ? effects.unix_ms : kUntimed;
+}
+
 void retire(Catalog catalog, Effects& effects) {
   constexpr std::size_t kMostFreedAtOnce = 1'000;
   if (catalog.group_count() + catalog.member_count() > kMostFreedAtOnce)
@@ -19,6 +23,10 @@ void retire(Catalog catalog, Effects& effects) {
 GroupSlots Customers::share_staged() const { return stage_ ? stage_->catalog.slots().share() : GroupSlots(); }
 
 TablePlan Customers::staged_plan() const { return stage_ ? stage_->catalog.table_plan() : TablePlan(); }
+
+StageProgress Customers::stage_progress() const {
+  return stage_ ? StageProgress{stage_->id, stage_->last_step} : StageProgress{};
+}
 
 Planner Customers::planner(Rate min_cap, ConfigVersion version) const {
   return {live_, stage_ ? &*stage_ : nullptr, numbering_, min_cap, version};
@@ -83,13 +91,15 @@ std::optional<Refusal> Customers::begin(const wire::StageStep::Begin& begin, Eff
     return out_of_order("a group was created while the backup was read; try again");
   numbering_.serial = std::max(numbering_.serial, begin.reserve_through());
   if (stage_) discard_stage(stage_->id, effects);
-  stage_ = Stage{.id = effects.version, .replace = begin.replace(), .last_step_unix_ms = effects.unix_ms};
+  stage_ =
+      Stage{.id = effects.version, .replace = begin.replace(), .last_step_unix_ms = time_of_step(effects)};
   if (begin.has_shape()) *effects.delta.mutable_next_stage() = begin.shape();
   return std::nullopt;
 }
 
 void Customers::advance(const wire::StageStep& step, Plan plan, Effects& effects) {
-  stage_->last_step_unix_ms = effects.unix_ms;
+  stage_->last_step_unix_ms = time_of_step(effects);
+  stage_->last_step = effects.version;
   take_records(plan, effects);
   if (step.commit()) return commit(plan, effects);
   if (step.carry()) {

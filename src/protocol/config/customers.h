@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "config/planner.h"
+#include "config/stage_watch.h"
 #include "wire/config.pb.h"
 #include "wire/image.pb.h"
 
@@ -14,6 +15,7 @@ class Customers {
   [[nodiscard]] const Catalog& live() const { return live_; }
   [[nodiscard]] GroupSlots share_staged() const;
   [[nodiscard]] TablePlan staged_plan() const;
+  [[nodiscard]] StageProgress stage_progress() const;
   [[nodiscard]] const Departures& departures() const { return departures_; }
   [[nodiscard]] std::uint64_t last_serial() const { return numbering_.serial; }
 
@@ -26,7 +28,7 @@ class Customers {
   [[nodiscard]] bool settled() const { return live_.settled() && (!stage_ || stage_->catalog.settled()); }
   std::size_t settle(std::size_t most_members);
 
-  // Run with every command: discards a stage whose importer has gone.
+  // Run with every command: discards an idle stage that an earlier release began. See also StageWatch.
   void expire_stage(Effects& effects);
   void discard_stage(ConfigVersion stage, Effects& effects);
 

@@ -174,18 +174,18 @@ std::optional<Refusal> Draft::take_from_others(std::vector<Prefix> members, cons
     }
   }
   for (auto& [name, sketch] : sketches_) {
-    const auto held = [&](const Prefix& hole) { return !overlapping(sketch.cover, hole).empty(); };
-    if (&sketch == &taker || !std::ranges::any_of(holes, held)) continue;
+    if (&sketch == &taker || !intersect(sketch.cover, holes)) continue;
     if (auto refusal = cut(holes, sketch)) return refusal;
   }
   return std::nullopt;
 }
 
 std::optional<Refusal> Draft::cut(std::span<const Prefix> holes, Sketch& sketch) {
-  const auto rest = cut_out(sketch.group->members(), holes, kMaxGroupMembers);
+  const MappedPiece mapped = rules_ == wire::FIRST_RULES ? MappedPiece::kKept : MappedPiece::kDropped;
+  const auto rest = cut_out(sketch.group->members(), holes, kMaxGroupMembers, mapped);
   if (!rest) return too_many_members(sketch.group->name);
   const std::size_t pieces_gained = rest->size() - std::min(rest->size(), sketch.group->member_count);
-  sketch.cover = cut_out(sketch.cover, holes, kMaxGroupMembers).value();
+  sketch.cover = cut_out(sketch.cover, holes, kMaxGroupMembers, mapped).value();
   sketch.group->set_members(*rest, sketch.cover);
   if (auto refusal = prune_ceilings(sketch.cover, *sketch.group)) return refusal;
   return count_work(pieces_gained);

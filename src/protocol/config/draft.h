@@ -14,7 +14,8 @@ namespace tidegate {
 // Works out what a list of changes would make of each group, without touching the catalog.
 class Draft {
  public:
-  Draft(const Catalog& catalog, Rate min_cap) : catalog_(catalog), min_cap_(min_cap) {}
+  Draft(const Catalog& catalog, Rate min_cap, wire::Rules rules)
+      : catalog_(catalog), min_cap_(min_cap), rules_(rules) {}
 
   // After a refusal, the draft is of no further use.
   [[nodiscard]] std::optional<Refusal> change_all(const wire::GroupChanges& changes);
@@ -41,6 +42,7 @@ class Draft {
 
   const Catalog& catalog_;
   Rate min_cap_;
+  wire::Rules rules_;
   std::map<std::string, Sketch> sketches_;  // A std::map, as references to sketches outlive insertions.
   std::size_t members_handled_ = 0;
 };

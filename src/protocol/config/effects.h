@@ -22,6 +22,7 @@ struct Effects {
 
   ConfigVersion version = 0;
   std::int64_t unix_ms = 0;
+  wire::Rules rules = wire::FIRST_RULES;
 
   wire::CommandResult result;   // For the caller.
   wire::Delta delta;            // For servers,

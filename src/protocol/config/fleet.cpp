@@ -115,6 +115,20 @@ std::optional<Refusal> take_step(const wire::ServerChange& change, Region& regio
   }
 }
 
+// A server that has begun to leave cannot come back, and stays in the roster until check_region() lets it go.
+std::optional<Refusal> check_enough_stay(const Region& before, const Region& after) {
+  const auto staying = [](const Region& region) -> std::size_t {
+    return std::ranges::count_if(
+        region.servers, [](const RosterEntry& server) { return server.state != ServerState::kLeaving; });
+  };
+  if (staying(after) >= staying(before) || staying(after) > after.tolerated_dead) return std::nullopt;
+  return Refusal{
+      .code = absl::StatusCode::kAborted,
+      .message = fmt::format(
+          "a region keeps at least one server more than the {} that may be dead; add another first",
+          after.tolerated_dead)};
+}
+
 const char* step_name(wire::ServerChange::Step step) {
   constexpr std::array kNames = {"added",   "admitted", "draining",  "stopped",
                                  "removed", "cordoned", "uncordoned"};
@@ -208,6 +222,9 @@ std::optional<Refusal> Fleet::change(const wire::ServerChange& change, Effects& 
   if (auto refusal = check_version(change, version)) return refusal;
   Region next = region;
   if (auto refusal = take_step(change, next)) return refusal;
+  if (effects.rules != wire::FIRST_RULES) {
+    if (auto refusal = check_enough_stay(region, next)) return refusal;
+  }
   return adopt(std::move(next), fmt::format("server s{} {}", change.index(), step_name(change.step())), *this,
                effects);
 }

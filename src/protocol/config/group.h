@@ -21,6 +21,12 @@ namespace tidegate {
 // Counts the commands applied, so it means the same on every replica and server.
 using ConfigVersion = std::uint64_t;
 
+// What the API's commands ask for.
+inline constexpr wire::Rules kPresentRules = wire::SECOND_RULES;
+
+// In place of a time, for a stage or an upload that no wall clock ends.
+inline constexpr std::int64_t kUntimed = INT64_MAX;
+
 // A prefix counts as one member.
 inline constexpr std::size_t kMaxGroupCount = 450'000;  // Ceilings included.
 inline constexpr std::size_t kMaxRegionMembers = 25'000'000;
@@ -81,6 +87,18 @@ struct Group {
 using GroupPtr = std::shared_ptr<const Group>;
 
 [[nodiscard]] inline std::size_t members_in(const GroupPtr& group) { return group ? group->member_count : 0; }
+
+// What the limits of a region count.
+struct RegionSize {
+  std::size_t slots = 0;  // Groups and ceilings.
+  std::size_t members = 0;
+
+  void add(const Group& group) {
+    slots += 1 + group.ceilings.size();
+    members += group.member_count;
+  }
+  [[nodiscard]] bool fits() const { return slots <= kMaxGroupCount && members <= kMaxRegionMembers; }
+};
 
 // Groups by GroupId.
 using GroupSlots = PagedVector<Group>;

@@ -42,13 +42,16 @@ class OverlapFinder {
 using Claim = std::function<std::optional<Refusal>(const std::string& name, std::span<const Prefix> cover)>;
 
 std::optional<Refusal> preview_row(const ImportRow& row, const GroupPtr& before, Rate min_cap,
-                                   const Claim& claim, ImportPreview& preview) {
+                                   const Claim& claim, RegionSize& size, ImportPreview& preview) {
   auto after =
       std::make_shared<Group>(Group{.name = row.name, .limits = before ? before->limits : GroupLimits{}});
   if (row.serial != 0) after->limits.serial = row.serial;
   std::vector<Prefix> cover;
   if (auto refusal = fill_group(row.spec, min_cap, *after, cover)) return refusal;
   if (auto refusal = claim(row.name, cover)) return refusal;
+  const bool fitted = size.fits();
+  size.add(*after);
+  if (fitted && !size.fits()) return region_full();
   if (before && before->is_like(*after)) {
     ++preview.unchanged;
   } else {
@@ -68,6 +71,7 @@ ImportPreview preview_rows(const ConfigView& current, const std::vector<ImportRo
   absl::flat_hash_map<std::string, std::size_t> first_rows;
   for (std::size_t row = 0; row < rows.size(); ++row) first_rows.try_emplace(rows[row].name, row);
 
+  RegionSize size;  // Of the outcome.
   std::vector<GroupPtr> befores(rows.size());
   for (const GroupPtr& group : sorted_by_name(current.groups)) {
     if (const auto named = first_rows.find(group->name); named != first_rows.end()) {
@@ -76,13 +80,14 @@ ImportPreview preview_rows(const ConfigView& current, const std::vector<ImportRo
       preview.deleted.push_back({group->name, summarize({group, nullptr})});
     } else {
       claim(group->name, group->cover());
+      size.add(*group);
     }
   }
   for (std::size_t row = 0; row < rows.size(); ++row) {
     const std::string& name = rows[row].name;
     auto refusal =
         first_rows.at(name) == row
-            ? preview_row(rows[row], befores[row], current.region.min_cap, claim, preview)
+            ? preview_row(rows[row], befores[row], current.region.min_cap, claim, size, preview)
             : Refusal{.field = "name", .message = "an earlier row has the same name", .group = name};
     if (refusal) preview.faults.push_back({row, *std::move(refusal)});
   }
@@ -125,6 +130,7 @@ wire::Command Import::next_command() const {
   wire::Command command = stamp_;
   if (phase_ == Phase::kSingleBatch) {
     add_chunk(*command.mutable_groups());
+    command.set_may_be_staged(true);
     return command;
   }
   wire::StageStep& step = *command.mutable_stage();
@@ -139,8 +145,7 @@ wire::Command Import::next_command() const {
 void Import::on_result(const wire::CommandResult& result) {
   result_ = result;
   if (phase_ == Phase::kSingleBatch && absl::IsResourceExhausted(to_status(result))) {
-    // A few short rows can replace groups too large for one command. The key is spent on that refusal.
-    if (!stamp_.idempotency_key().empty()) stamp_.mutable_idempotency_key()->push_back('+');
+    // A few short rows can replace groups too large for one command.
     phase_ = Phase::kBegin;
     return;
   }

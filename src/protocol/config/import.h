@@ -53,7 +53,7 @@ struct ImportPreview {
 //   while (!import.done()) import.on_result(submit(import.next_command()));
 //
 // Between steps, let the servers come within a few versions, so that the last step finds them ready. A step
-// whose outcome is unknown may be submitted again.
+// whose outcome is unknown may be submitted again, if the stamp has an idempotency key.
 class Import {
  public:
   // `stamp` gives the actor, the time and the idempotency key. The preview's `plan` saves the servers most of
@@ -67,6 +67,8 @@ class Import {
   [[nodiscard]] bool done() const { return phase_ == Phase::kDone; }
   [[nodiscard]] const wire::CommandResult& result() const { return result_; }  // Once done.
   [[nodiscard]] std::size_t rows_staged() const { return next_row_; }
+
+  [[nodiscard]] const wire::Command& stamp() const { return stamp_; }
 
   // For giving up midway. A refused step discards the stage by itself, as does a later import.
   [[nodiscard]] wire::Command abort_command() const;

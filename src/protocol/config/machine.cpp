@@ -74,7 +74,7 @@ Planner planner_for(const ConfigState& state) {
 void plan_command(const ConfigState& state, PlannedCommand& planned) {
   wire::Command& command = planned.command;
   planned.plan = planner_for(state).plan(command);
-  if (uses_key(command)) planned.fingerprint = fingerprint(command);
+  if (uses_key(command) && !command.key_names_call()) planned.fingerprint = fingerprint(command);
   if (command.has_groups()) wire::GroupChanges().Swap(command.mutable_groups());
   if (command.stage().has_add()) wire::GroupChanges().Swap(command.mutable_stage()->mutable_add());
 }
@@ -101,6 +101,8 @@ std::optional<Refusal> dispatch(const wire::Command& command, Plan plan, ConfigS
       effects.notes.push_back(
           {"", "resumed from a disk that may lack the last changes; servers load the groups anew"});
       return std::nullopt;
+    case wire::Command::kVerdict:
+      return std::nullopt;
     case wire::Command::kPart:
     case wire::Command::kJoin:
     case wire::Command::BODY_NOT_SET:
@@ -124,7 +126,8 @@ void remember(const PlannedCommand& planned, Effects& effects, History& history)
     record.set_summary(std::move(note.summary));
     record.set_any_group(note.any_group);
   }
-  if (uses_key(command)) {
+  const bool goes_on = command.may_be_staged() && absl::IsResourceExhausted(to_status(effects.result));
+  if (uses_key(command) && !goes_on) {
     entry.set_key(command.idempotency_key());
     entry.set_fingerprint(planned.fingerprint);
     *entry.mutable_result() = effects.result;
@@ -132,13 +135,16 @@ void remember(const PlannedCommand& planned, Effects& effects, History& history)
   if (entry.has_record() || entry.has_result()) history.append(entry);
 }
 
-wire::CommandResult replay(const PlannedCommand& planned, const wire::HistoryEntry& first) {
-  if (first.fingerprint() != planned.fingerprint) {
-    return to_result({.field = "idempotency_key", .message = "it was already used for a different change"});
-  }
-  wire::CommandResult result = first.result();
+wire::CommandResult replayed(wire::CommandResult result) {
   result.set_replayed(true);
   return result;
+}
+
+wire::CommandResult replay(const PlannedCommand& planned, const wire::HistoryEntry& first) {
+  if (!planned.command.key_names_call() && first.fingerprint() != planned.fingerprint) {
+    return to_result({.field = "idempotency_key", .message = "it was already used for a different change"});
+  }
+  return replayed(first.result());
 }
 
 void run(PlannedCommand& planned, ConfigState& state, Effects& effects) {
@@ -157,8 +163,11 @@ void run(PlannedCommand& planned, ConfigState& state, Effects& effects) {
   }
   if (const auto refusal = dispatch(command, std::move(planned.plan), state, effects)) {
     effects.result = to_result(*refusal);
+  } else if (command.has_verdict()) {
+    effects.result = command.verdict();
   } else {
     effects.result.set_version(effects.version);
+    effects.result.set_answer(command.answer());
   }
   if (state.fleet.version != 0) remember(planned, effects, state.history);
 }
@@ -187,11 +196,12 @@ wire::CommandResult ConfigMachine::enact(PlannedCommand& planned) {
   if (version() == 0 && !command.has_create_region()) {
     return to_result({.code = absl::StatusCode::kAborted, .message = "the region has not been created"});
   }
-  Effects effects{.version = version() + 1, .unix_ms = command.unix_ms(), .update = update_};
+  Effects effects{
+      .version = version() + 1, .unix_ms = command.unix_ms(), .rules = command.rules(), .update = update_};
   run(planned, *state_, effects);
   if (region_version() == 0) return effects.result;
   state_->customers.expire_stage(effects);
-  state_->uploads.expire(effects.unix_ms);
+  state_->uploads.expire(effects.unix_ms, region());
   state_->version = effects.version;
   effects.delta.set_version(effects.version);
   if (command.has_after_heavy_version() && effects.live_weight > kLightWeight)
@@ -345,6 +355,15 @@ wire::Command ConfigMachine::upgrade_command() const {
 HistoryPage ConfigMachine::history_page(const HistoryQuery& query) const {
   return state_->history.query(query);
 }
+
+std::optional<wire::CommandResult> ConfigMachine::result_under(std::string_view key) const {
+  // Earlier releases spent an import's key on finding it too large for one command, and went on under this.
+  std::optional<wire::HistoryEntry> first = state_->history.find(std::string(key) + '+');
+  if (!first) first = state_->history.find(key);
+  return first ? std::optional(replayed(first->result())) : std::nullopt;
+}
+
+StageProgress ConfigMachine::stage_progress() const { return state_->customers.stage_progress(); }
 
 ConfigView ConfigMachine::view() const {
   return {version(),

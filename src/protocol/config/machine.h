@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <memory>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -12,6 +13,7 @@
 #include "config/departures.h"
 #include "config/group.h"
 #include "config/history.h"
+#include "config/stage_watch.h"
 #include "config/update.h"
 #include "consensus/state_machine.h"
 #include "packet/table_plan.h"
@@ -86,6 +88,11 @@ class ConfigMachine final : public consensus::StateMachine {
     return history_page(query).records();
   }
   [[nodiscard]] HistoryPage history_page(const HistoryQuery& query) const;
+
+  // What a repeat under this idempotency key would get, if the key is spent.
+  [[nodiscard]] std::optional<wire::CommandResult> result_under(std::string_view key) const;
+
+  [[nodiscard]] StageProgress stage_progress() const;
 
   // Whether the command is likely to take the replicas or the servers long, and the last change that did take
   // the servers long. See heavy_lane.h.

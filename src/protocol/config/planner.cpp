@@ -121,6 +121,7 @@ std::size_t Planner::weight_of_group(std::string_view name) const {
 }
 
 Plan Planner::plan(const wire::Command& command) && {
+  rules_ = command.rules();
   if (command.has_groups()) plan_.refusal = change(command.groups());
   if (is_staging(command)) plan_.refusal = advance(command.stage());
   return std::move(plan_);
@@ -139,7 +140,7 @@ std::optional<Refusal> Planner::amend(const Catalog& catalog, std::vector<Revisi
 }
 
 std::optional<Refusal> Planner::change(const wire::GroupChanges& changes) {
-  Draft draft(live_, min_cap_);
+  Draft draft(live_, min_cap_, rules_);
   if (auto refusal = draft.change_all(changes)) return refusal;
   std::vector<Revision> revisions = std::move(draft).revisions([&](Group& group) {
     group.version = version_;
@@ -221,7 +222,7 @@ std::optional<Refusal> Planner::stage_groups(const wire::GroupChanges& changes) 
   if (!std::ranges::all_of(changes.changes(), &wire::GroupChange::has_put)) {
     return Refusal{.message = "only whole groups can be staged"};
   }
-  Draft draft(stage_->catalog, min_cap_);
+  Draft draft(stage_->catalog, min_cap_, rules_);
   if (auto refusal = draft.change_all(changes)) return refusal;
   std::vector<Revision> revisions = std::move(draft).revisions([&](Group& group) {
     number(group);

@@ -79,6 +79,7 @@ class Planner {
   Rate min_cap_;
   ConfigVersion version_;
   Plan plan_;
+  wire::Rules rules_ = kPresentRules;
   absl::flat_hash_set<GroupId> given_;  // Slots that this command has handed out.
 };
 

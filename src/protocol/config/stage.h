@@ -16,11 +16,12 @@ namespace tidegate {
 struct Stage {
   ConfigVersion id = 0;
   bool replace = false;
-  std::int64_t last_step_unix_ms = 0;
-  GroupId carried_below = 0;  // Zero until the carrying starts, and kMaxGroups after it.
+  std::int64_t last_step_unix_ms = 0;  // kUntimed, unless an earlier release began it.
+  GroupId carried_below = 0;           // Zero until the carrying starts, and kMaxGroups after it.
   GroupId departed_below = 0;
   std::vector<bool> imported;  // By GroupId.
   Catalog catalog;
+  ConfigVersion last_step = 0;  // Only for a StageWatch, so a snapshot lacks it.
 
   [[nodiscard]] bool is_imported(GroupId slot) const { return slot < imported.size() && imported[slot]; }
 };

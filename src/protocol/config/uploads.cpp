@@ -2,7 +2,10 @@
 
 #include <xxhash.h>
 
+#include <algorithm>
 #include <utility>
+
+#include "config/group.h"
 
 namespace tidegate {
 namespace {
@@ -18,7 +21,7 @@ CutCommand cut_command(const wire::Command& command, NodeId replica) {
   upload.set_replica(replica.index);
   upload.set_checksum(XXH3_64bits(bytes.data(), bytes.size()));
   upload.set_parts(static_cast<std::uint32_t>((bytes.size() + kCommandPartBytes - 1) / kCommandPartBytes));
-  upload.set_unix_ms(command.unix_ms());
+  upload.set_unix_ms(command.rules() == wire::FIRST_RULES ? command.unix_ms() : kUntimed);
 
   wire::Command carrier;
   *carrier.mutable_part()->mutable_upload() = upload;
@@ -60,9 +63,13 @@ std::vector<consensus::Blob> Uploads::parts_of(const wire::Upload& upload) const
 
 void Uploads::erase(const wire::Upload& upload) { by_replica_.erase(upload.replica()); }
 
-void Uploads::expire(std::int64_t unix_ms) {
+void Uploads::expire(std::int64_t unix_ms, const Region& region) {
   absl::erase_if(by_replica_, [&](const auto& entry) {
-    return unix_ms > kLifetimeMs && unix_ms - kLifetimeMs > entry.second.upload.unix_ms();
+    const std::int64_t begun = entry.second.upload.unix_ms();
+    if (begun != kUntimed) return unix_ms > kLifetimeMs && unix_ms - kLifetimeMs > begun;
+    const auto sent_it = [&](const ReplicaEntry& replica) { return replica.id.index == entry.first; };
+    return std::ranges::none_of(region.replicas, sent_it) &&
+           std::ranges::none_of(region.next_replicas, sent_it);
   });
 }
 

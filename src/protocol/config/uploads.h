@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "base/node_id.h"
+#include "base/region.h"
 #include "consensus/disk.h"
 #include "wire/image.pb.h"
 
@@ -41,7 +42,10 @@ class Uploads {
   [[nodiscard]] std::vector<consensus::Blob> parts_of(const wire::Upload& upload) const;
 
   void erase(const wire::Upload& upload);
-  void expire(std::int64_t unix_ms);
+
+  // Forgets those of replicas that have left the region, and old ones that an earlier release began.
+  void expire(std::int64_t unix_ms, const Region& region);
+
   void save(wire::ConfigImage& image) const;
 
  private:

@@ -46,6 +46,8 @@ std::optional<wire::ServerChange::Step> RosterKeeper::step_for(Instant now, cons
     return now >= mover.due ? std::optional(wire::ServerChange::ADMIT) : std::nullopt;
   }
   if (mover.entry.stopped) {
+    if (tolerated_dead_ > 0 && servers_.size() <= tolerated_dead_ + 1)
+      return std::nullopt;  // It would be refused.
     const bool waits =
         now < mover.due || (now < mover.due + lease::kSettleTime && a_lease_is_ending(now, leases));
     return waits ? std::nullopt : std::optional(wire::ServerChange::REMOVE);

@@ -25,7 +25,7 @@ using Authenticator = std::function<std::optional<Caller>(std::string_view token
 struct ServerLimits {
   std::size_t connections = 1024;
   std::uint32_t header_bytes = 16 * 1024;
-  std::size_t body_bytes_in_flight = std::size_t{1024} * 1024 * 1024;  // Over all requests together.
+  std::size_t body_bytes_in_flight = std::size_t{2} << 30U;  // Over all requests together.
   std::uint32_t calls_per_second = 100'000;
   std::chrono::milliseconds idle{30'000};       // For a handshake, or the next request's headers.
   std::chrono::milliseconds transfer{120'000};  // For one body, in either direction.

@@ -1,0 +1,22 @@
+# `fleet replace` stopped halfway and said that nothing had changed
+
+## How it showed
+
+The leader died during a replacement. The new replica was added, the removal of the old was refused, and the command exited with 1.
+
+## Cause
+
+A new leader counts a replica as healthy only once it has heard from it, so for a moment it refuses any removal. The command treated its second step like a first.
+
+## Fix
+
+The second step is tried until `--wait-timeout`: under the same key while its outcome is unknown, and under a new one after a refusal. If it still fails, or cannot succeed, the command says what was saved and
+how to finish, and exits with 4. So does one whose first step is not complete in time.
+
+## Tests
+
+`Slips.AReplacementOutlastsAnElection`, against a scripted replica, and `AReplacementThatStopsHalfwaySaysWhatWasSaved`.
+
+## Cost
+
+A second step that stays refused takes `--wait-timeout` to fail.

@@ -1,0 +1,118 @@
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+
+#include <mutex>
+
+#include "admin/live_region.h"
+#include "http/server.h"
+
+// Commands that would do harm, or cannot finish, say so.
+namespace tidegate {
+namespace {
+
+using nlohmann::json;
+using ::testing::AllOf;
+using ::testing::HasSubstr;
+
+class Slips : public LiveRegion {
+ protected:
+  std::string exit_with(int code, const std::string& command) {
+    const Outcome outcome = run(command);
+    EXPECT_EQ(outcome.exit_code, code) << command << ": " << outcome.output;
+    return outcome.output;
+  }
+};
+
+TEST_F(Slips, AnEmptyValueChangesNothing) {
+  exit_with(0, "tidegate group set acme --cap 100Mbps --members 100.64.0.1 && : > empty");
+  const std::string before = call("GET", "/v1/groups/acme").body;
+  for (const char* members :
+       {"--members ''", "--members ' '", "--members-file empty", "--replace --cap 1Gbps --members ''"})
+    EXPECT_THAT(exit_with(2, fmt::format("tidegate group set acme {}", members)), HasSubstr("--no-members"));
+  for (const char* option :
+       {"--if-version", "--idempotency-key", "--members-file", "--egress-cap", "--dir"}) {
+    EXPECT_THAT(exit_with(2, fmt::format("tidegate group set acme --shadow {} ''", option)),
+                AllOf(HasSubstr(option), HasSubstr("empty")));
+  }
+  exit_with(2, "tidegate group delete acme --if-version ''");
+  EXPECT_EQ(call("GET", "/v1/groups/acme").body, before);
+
+  exit_with(0, "tidegate group list --after '' && tidegate group set acme --no-members");
+  EXPECT_EQ(call("GET", "/v1/groups/acme").json["members"], json::array());
+}
+
+TEST_F(Slips, TheLastServerCannotBeDrained) {
+  for (const char* server : {"s0", "s1"})
+    EXPECT_EQ(call("DELETE", fmt::format("/v1/servers/{}", server)).status, 200);
+  EXPECT_THAT(exit_with(1, "tidegate fleet drain s2"), HasSubstr("add another first"));
+}
+
+TEST_F(Slips, AReplacementThatStopsHalfwaySaysWhatWasSaved) {
+  fault("kill", "a2");
+  ASSERT_TRUE(eventually([&] {
+    const json allocators = call("GET", "/v1/status").json["allocators"];
+    return allocators[0]["healthy"] == true && allocators[1]["healthy"] == true &&
+           allocators[2]["healthy"] == false;
+  }));
+  const std::string taken = cluster->manifest().servers[0].control;
+  EXPECT_THAT(
+      exit_with(4, "tidegate fleet replace a2 a3 " + taken),
+      AllOf(HasSubstr("a2 was removed"), HasSubstr("cannot both be at"), HasSubstr("tidegate fleet add a3")));
+}
+
+// A replica whose leader dies once a3 has joined. The first removal is refused, and the second is saved but
+// not answered.
+class ReplicaInAnElection {
+ public:
+  ReplicaInAnElection() {
+    http::Router router;
+    const auto serve = [&](const char* method, const char* path,
+                           std::function<http::Response(const http::Request&)> answer) {
+      router.add({method, path, http::Access::kPublic,
+                  [this, answer = std::move(answer)](const http::Request& request, const http::Reply& reply) {
+                    const std::lock_guard lock(mutex_);
+                    reply(answer(request));
+                  }});
+    };
+    serve("GET", "/v1/status", [this](const http::Request&) { return status(); });
+    serve("PUT", "/v1/allocators/a3", [](const http::Request&) { return saved(); });
+    serve("DELETE", "/v1/allocators/a0",
+          [this](const http::Request& request) { return remove(request.headers.at("idempotency-key")); });
+    server_ = http::Server::start({}, std::move(router)).value();
+  }
+
+  [[nodiscard]] std::string url() const { return server_->url(); }
+
+ private:
+  static http::Response saved() { return {.body = R"({"version": 1})"}; }
+
+  [[nodiscard]] http::Response status() const {
+    json allocators = json::array({{{"id", "a3"}, {"state", "active"}, {"healthy", true}}});
+    if (saved_key_.empty()) allocators.push_back({{"id", "a0"}, {"state", "active"}, {"healthy", true}});
+    return {.body = json{{"version", 1}, {"allocators", allocators}}.dump()};
+  }
+
+  http::Response remove(const std::string& key) {
+    if (refused_key_.empty()) refused_key_ = key;
+    if (key == refused_key_) return http::error_response(absl::AbortedError("no majority"));
+    if (key == saved_key_) return saved();
+    if (!saved_key_.empty()) return http::error_response(absl::NotFoundError("a0 is not an allocator"));
+    saved_key_ = key;
+    return http::error_response(absl::DeadlineExceededError("the change may still be made"));
+  }
+
+  std::mutex mutex_;
+  std::string refused_key_;
+  std::string saved_key_;
+  std::unique_ptr<http::Server> server_;
+};
+
+TEST_F(Slips, AReplacementOutlastsAnElection) {
+  ReplicaInAnElection replica;
+  EXPECT_THAT(exit_with(0, "tidegate fleet replace a0 a3 127.0.0.1:1 --dir cluster --timeout 0 --endpoint " +
+                               replica.url()),
+              HasSubstr("a0 is removed"));
+}
+
+}  // namespace
+}  // namespace tidegate

@@ -1,0 +1,43 @@
+#include "admin/step_submitter.h"
+
+#include <gtest/gtest.h>
+
+#include <deque>
+
+namespace tidegate::admin {
+namespace {
+
+class StepSubmitterTest : public testing::Test {
+ protected:
+  StepSubmitterTest() { command.set_idempotency_key("key"); }
+
+  const absl::Status undecided = absl::DeadlineExceededError("may still be made");
+  const absl::Status not_made = absl::UnavailableError("was not made");
+  std::deque<absl::StatusOr<wire::CommandResult>> tries;
+  wire::Command command;
+  StepSubmitter submitter{[this](const wire::Command&) {
+    auto outcome = std::move(tries.front());
+    tries.pop_front();
+    return outcome;
+  }};
+};
+
+TEST_F(StepSubmitterTest, NeverDeniesACommitThatMayStillBeMade) {
+  command.mutable_stage()->set_commit(true);
+  tries = {not_made, not_made, not_made, undecided, not_made, absl::ResourceExhaustedError("busy")};
+  EXPECT_EQ(submitter.submit(command).status(), not_made);
+  EXPECT_EQ(submitter.submit(command).status(), undecided);
+}
+
+// The batch was then found too large for one command, but a late copy may meet smaller groups.
+TEST_F(StepSubmitterTest, RemembersAnUndecidedBatchThroughLaterSteps) {
+  command.mutable_groups();
+  tries = {undecided, wire::CommandResult(), not_made, not_made, not_made};
+  EXPECT_TRUE(submitter.submit(command).ok());
+  command.mutable_stage()->mutable_begin();
+  EXPECT_EQ(submitter.submit(command).status(), undecided);
+  EXPECT_EQ(submitter.failure(absl::AbortedError("hung up")), undecided);
+}
+
+}  // namespace
+}  // namespace tidegate::admin
