@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "sim/random_plan.h"
+#include "sim/render.h"
 #include "sim/story.h"
 #include "sim/trial.h"
 
@@ -11,7 +12,7 @@ namespace {
 
 using scenario::mbps;
 
-// The first from `seed` on that has few servers, since an hour of each takes a second to play.
+// The first from `seed` on that has few servers, since an hour of each takes over a second to play.
 Plan small_plan(std::uint64_t seed, Family family) {
   while (random_plan(seed, family).scenario.servers > 6) ++seed;
   return random_plan(seed, family);
@@ -30,6 +31,15 @@ void play_after(Duration age, std::uint64_t seed, Family family) {
 TEST(Aged, AStormPassesAfter61Minutes) { play_after(61min, 0, Family::kStorms); }
 TEST(Aged, ALoadPassesAfter61Minutes) { play_after(61min, 0, Family::kLoads); }
 TEST(Aged, AStormPassesAfter73Minutes) { play_after(73min, 100, Family::kStorms); }
+
+// The smallest region, as a larger one takes minutes to get that old.
+TEST(Aged, TheFloorHoldsAfter26Hours) {
+  Story story(4s, 1, 1);
+  story.plan.scenario.servers = 1;
+  story.plan.age = 26h;
+  story.flood({0});
+  story.expect_floor_owed_and_kept_to_the_end();
+}
 
 TEST(Aged, AStormPassesAfterEveryNodeWasPausedFor26Hours) {
   Plan plan = small_plan(200, Family::kStorms);
@@ -96,23 +106,26 @@ TEST(Aged, AnOutageOf26HoursLeavesNoTrace) {
   story.expect_no_trace();
 }
 
-// The cap is cut from 40 to 10 Mbps, which only a0, a1 and s0 hear of. Those replicas die, that server
-// restarts, and the network heals. All that a2 knows is as old as the outage.
+// The cap is cut from 40 to 10 Mbps, which only a0, a1, s0 and s1 hear of. Those replicas die, those servers
+// restart, and the network heals. All that a2 knows is as old as the outage.
 TEST(Aged, ACutIsNotUndone73MinutesIntoAnOutage) {
   Story story(2s);
+  story.plan.scenario.servers = 8;
+  story.plan.tolerated_dead = 1;
   story.plan.age = 73min;
   const Duration start = -story.plan.age;
   story.script.fault(start, "partition", "a1 a2", "s0-3");
   story.script.fault(start + 700ms, "heal");
-  story.script.fault(start + 2s, "partition", "s1-3", "s0 a0-2");
-  story.script.fault(start + 4s, "partition", "a2", "s0 a0-1");
+  story.script.fault(start + 2s, "partition", "s2-7", "s0-1 a0-2");
+  story.script.fault(start + 4s, "partition", "a2", "s0-1 a0-1");
   story.script.change(start + 5s, {.group = story.group, .caps = {mbps(10), mbps(10)}});
-  story.script.fault(start + 7s, "kill", "a0-1 s0");
-  story.script.fault(start + 7100ms, "start", "s0");
+  story.script.fault(start + 7s, "kill", "a0-1 s0-1");
+  story.script.fault(start + 7100ms, "start", "s0-1");
   story.script.fault(start + 7100ms, "heal");
-  story.flood({0, 1, 2, 3});
+  story.flood(scenario::server_range(0, 8));
   const audit::Totals totals = simulate(story.plan, {}).report.totals;
-  EXPECT_LE(80.0 * static_cast<double>(totals.received) / static_cast<double>(totals.sent), 10.1);
+  // What is held at the end leaves within 300 ms.
+  EXPECT_LE(80.0 * static_cast<double>(totals.received) / static_cast<double>(totals.sent), 10.1 * 1.15);
 }
 
 }  // namespace
