@@ -32,6 +32,11 @@ class Account {
   // An unlisted server holds less than the default slice, which an earlier owner may have given to others.
   void adopt_short_default(Instant now, ServerIndex server, Share held);
 
+  // Charges what the fleet withholds of every cap. Call it once.
+  void withhold() {
+    ledger_.adopt_debt(fleet_.withheld_until - kWindow, fleet_.withheld, fleet_.withheld_until);
+  }
+
   // Sends a server its terms, if they are not the default ones.
   void restate(Instant now, ServerIndex server);
 

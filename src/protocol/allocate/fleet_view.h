@@ -34,6 +34,11 @@ class FleetView {
   virtual void send(Instant now, ServerIndex server, const Answer& answer) = 0;
 
   LedgerTerms terms;
+
+  // Of every cap, for servers that had not greeted when the books were opened, and were still in their grace.
+  Share withheld = 0;
+  Instant withheld_until = kLongAgo;
+
   Duration frame_gap{};  // Between a busy server's batches of asks.
   std::vector<ServerIndex> roster;
   std::vector<ServerView> servers;  // By index.

@@ -155,7 +155,7 @@ void Holder::extend_lease(Instant now, std::size_t counter, Instant sent,
   if (now >= terms.lease_until) terms.lease = begin_lease(now);
   terms.lease_until = until;
   vouches_until_ = until + kPledgeDelay;
-  renewed_at_ = now;
+  renewed_at_ = sent;
   if (renewed_by != kNever) renewal_wait_.note(now, now - renewed_by);
   extend_short_lease(now, std::min(until, sent + at_most(answer.short_lease_ms() * 1ms)));
 }

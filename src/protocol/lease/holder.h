@@ -120,8 +120,8 @@ class Holder {
   Instant next_beat_;
   Instant last_beat_ = kLongAgo;
   Instant lease_won_ = kLongAgo;
-  Instant renewed_at_ = kNever;
-  FadingPeak renewal_wait_;  // From sending one heartbeat that renewed the lease to hearing of the next.
+  Instant renewed_at_ = kNever;  // When the last heartbeat that renewed the lease was sent.
+  FadingPeak renewal_wait_;      // From sending one heartbeat that renewed the lease to hearing of the next.
   Instant waived_through_ = kLongAgo;  // Heartbeats sent by then win nothing any more.
   std::uint64_t first_lease_;
   std::uint64_t leases_won_ = 0;

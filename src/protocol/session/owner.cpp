@@ -3,9 +3,23 @@
 
 #include <algorithm>
 
+#include "lease/timing.h"
 #include "session/agent.h"
 
 namespace tidegate {
+namespace {
+
+// An earlier owner may lend until its mandate ends. No wait for a server that died with it is any longer.
+constexpr Duration kLongestInheritance = kLeaseLength + kGraceLength;
+static_assert(kLongestInheritance > lease::kOwnerLeaseLength + kLongestTokenDebt);
+
+// A server may go by an older roster, but no lease or grace rests on one that lacks an active server.
+Share largest_grace_share(const Region& region) {
+  const auto active = std::ranges::count(region.servers, ServerState::kActive, &RosterEntry::state);
+  return kWholeCap / static_cast<Share>(std::max<std::ptrdiff_t>(1, active));
+}
+
+}  // namespace
 
 Owner::Owner(Instant now, Ballot ballot, const Region& region, const std::vector<GroupLimits>& limits,
              Outbox& outbox, OwnerStats& stats, Planner chosen)
@@ -13,6 +27,8 @@ Owner::Owner(Instant now, Ballot ballot, const Region& region, const std::vector
       roster_version_(region.roster_version),
       outbox_(outbox),
       stats_(stats),
+      inherited_debts_end_(now + at_least(kLongestInheritance)),
+      largest_grace_share_(largest_grace_share(region)),
       accounts_(*this, limits),
       tokens_(*this) {
   planner = chosen;
@@ -73,6 +89,7 @@ bool Owner::follow_roster(Instant now, const Region& region) {
 
 void Owner::tick(Instant now) {
   if (!is_open() && now >= open_at_) open(now);
+  if (now > withheld_until + kWindow) withheld = 0;
   if (is_open()) accounts_.tick(now);
   tokens_.tick(now, [&](Account& account) { accounts_.schedule(now, account); });
   timers_.run(
@@ -154,8 +171,8 @@ void Owner::set_gone(Instant now, ServerIndex server, Instant lease_ended_by) {
 }
 
 // A server that never greeted may have held anything until its lease ended, and the even share through its
-// grace. Waiting for that is simpler than charging for it, and costs time only when a server and an owner
-// fail together.
+// grace. Every cap is charged for that, but only time covers what it may have had of an earlier owner's
+// tokens.
 void Owner::plan_opening(Instant now) {
   static_assert(kGraceLength >= kLongestTokenDebt, "the wait must cover an earlier owner's tokens too");
   if (is_open()) return;
@@ -163,17 +180,25 @@ void Owner::plan_opening(Instant now) {
   for (const ServerIndex server : roster) {
     if (peers_[server].has_greeted) continue;
     const ServerView& view = servers[server];
-    open_at_ = std::max(open_at_, view.gone ? view.lease_ended_by + at_least(kGraceLength) : kNever);
+    const Instant paid_by =
+        std::clamp(inherited_debts_end_, view.lease_ended_by, view.lease_ended_by + at_least(kGraceLength));
+    open_at_ = std::max(open_at_, view.gone ? paid_by : kNever);
   }
 }
 
 void Owner::open(Instant now) {
   std::vector<ServerIndex> short_of_default;
   for (const ServerIndex server : roster) {
+    const Instant grace_ends = servers[server].lease_ended_by + at_least(kGraceLength);
+    if (!peers_[server].has_greeted && grace_ends > open_at_) {
+      withheld = std::min(kWholeCap, withheld + largest_grace_share_);
+      withheld_until = std::max(withheld_until, grace_ends);
+    }
     if (!peers_[server].live || peers_[server].default_slice < terms.default_slice)
       short_of_default.push_back(server);
   }
   accounts_.for_each(now, [&](Account& account) {
+    if (withheld > 0) account.withhold();
     if (account.has_room_for_defaults(open_at_)) return;
     for (const ServerIndex server : short_of_default)
       account.adopt_short_default(now, server, peers_[server].default_slice);

@@ -94,6 +94,8 @@ class Owner final : private FleetView {
   Timers<ServerIndex> timers_;
   std::uint32_t sessions_ = 0;
   Instant open_at_ = kNever;
+  Instant inherited_debts_end_;  // Those of an earlier owner's tokens.
+  Share largest_grace_share_;
   Accounts accounts_;
   TokenServer tokens_;
   wire::Envelope outgoing_;  // Kept for its memory.
