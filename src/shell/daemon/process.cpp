@@ -1,6 +1,10 @@
 #include "daemon/process.h"
 
+#include <fcntl.h>
+#include <google/protobuf/stubs/logging.h>
 #include <link.h>
+#include <poll.h>
+#include <spdlog/pattern_formatter.h>
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
 #include <sys/mman.h>
@@ -14,7 +18,23 @@
 namespace tidegate {
 namespace {
 
-constexpr std::size_t kMostWaitingLines = 1024;
+constexpr const char* kLogPattern = "%Y-%m-%dT%H:%M:%S.%e%z %n %l: %v";
+
+// Not through stdio, whose lock a stuck thread would keep.
+LogThread::Write to_standard_error() {
+  return [formatter = std::make_shared<spdlog::pattern_formatter>(kLogPattern)](
+             const spdlog::details::log_msg& line) {
+    spdlog::memory_buf_t text;
+    formatter->format(line, text);
+    std::ignore = write_all(STDERR_FILENO, {text.data(), text.size()});
+  };
+}
+
+// By itself it would write to standard error, on whichever thread called it.
+void log_for_protobuf(google::protobuf::LogLevel /*level*/, const char* /*file*/, int /*line*/,
+                      const std::string& message) {
+  spdlog::error("protobuf: {}", message);
+}
 
 // A page of code that had to be read from a slow disk would stall the loop, and traffic with it. So each is
 // read ahead now, and stays once it is used, as far as the limit on locked memory allows.
@@ -37,12 +57,9 @@ int keep_in_memory(dl_phdr_info* object, std::size_t /*size*/, void* /*data*/) {
 Process::Process(EventLoop& loop, NodeId self, Supervisor* supervisor)
     : signals_(open_signals({SIGTERM, SIGINT, SIGHUP})),
       supervisor_(supervisor),
-      log_thread_(std::make_shared<spdlog::details::thread_pool>(kMostWaitingLines, 1)) {
-  // A log that is slow to take its lines must not stall the loop either. It loses the oldest instead.
-  spdlog::set_default_logger(std::make_shared<spdlog::async_logger>(
-      to_string(self), std::make_shared<spdlog::sinks::stderr_sink_mt>(), log_thread_,
-      spdlog::async_overflow_policy::overrun_oldest));
-  spdlog::set_pattern("%Y-%m-%dT%H:%M:%S.%e%z %n %l: %v");
+      log_thread_(log_, to_standard_error()) {
+  spdlog::set_default_logger(std::make_shared<spdlog::logger>(to_string(self), log_));
+  google::protobuf::SetLogHandler(log_for_protobuf);
   std::signal(SIGPIPE, SIG_IGN);
   raise_descriptor_limit();
   dl_iterate_phdr(keep_in_memory, nullptr);
@@ -54,10 +71,14 @@ Process::Process(EventLoop& loop, NodeId self, Supervisor* supervisor)
   });
 }
 
-// The thread writes its last lines as it ends. Later ones are written at once.
+// Later lines, and the program's last error, are written at once. So a log that is stuck is given up.
 Process::~Process() {
-  const std::shared_ptr<spdlog::logger> log = spdlog::default_logger();
-  spdlog::set_default_logger(std::make_shared<spdlog::logger>(log->name(), log->sinks().front()));
+  pollfd log{.fd = STDERR_FILENO, .events = POLLOUT};
+  if (!log_thread_.finish() || poll(&log, 1, kLogPatience / 1ms) == 0)
+    dup2(Fd(open("/dev/null", O_WRONLY | O_CLOEXEC)).get(), STDERR_FILENO);
+  spdlog::set_default_logger(std::make_shared<spdlog::logger>(
+      spdlog::default_logger()->name(), std::make_shared<spdlog::sinks::stderr_sink_mt>()));
+  spdlog::set_pattern(kLogPattern);
 }
 
 void Process::publish(const Gauges& gauges) {

@@ -1,11 +1,10 @@
 #pragma once
 
-#include <spdlog/async.h>
-
 #include <memory>
 
 #include "base/node_id.h"
 #include "daemon/gauges.h"
+#include "daemon/log_queue.h"
 #include "daemon/supervisor.h"
 #include "net/event_loop.h"
 
@@ -35,7 +34,8 @@ class Process {
   Fd signals_;
   bool stop_requested_ = false;
   Supervisor* supervisor_;
-  std::shared_ptr<spdlog::details::thread_pool> log_thread_;
+  std::shared_ptr<LogQueue> log_ = std::make_shared<LogQueue>();
+  LogThread log_thread_;
 };
 
 }  // namespace tidegate

@@ -1,8 +1,10 @@
 # libtidegate exports the C interface alone, so its users need none of its dependencies' headers.
-add_library(tidegate_library SHARED library.cpp workers.cpp)
+add_library(tidegate_library SHARED library.cpp library_log.cpp workers.cpp)
 target_link_libraries(tidegate_library PRIVATE tidegate_daemon)
 # mold would also take in archive members that nothing calls, and with them libraft and libcsv.
 target_link_options(tidegate_library PRIVATE -fuse-ld=bfd LINKER:--exclude-libs,ALL LINKER:--as-needed)
+# Its log goes through a queue, whose thread may be stuck for good: see library_log.cpp.
+target_link_options(tidegate_library PRIVATE LINKER:--wrap=_ZN6spdlog18default_logger_rawEv LINKER:-z,nodelete)
 target_include_directories(tidegate_library PUBLIC
   $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include> $<INSTALL_INTERFACE:include>)
 set_target_properties(tidegate_library PROPERTIES

@@ -3,6 +3,7 @@
 #include <vector>
 
 #include "daemon/server_host.h"
+#include "embed/library_log.h"
 #include "node/worker.h"
 
 #pragma GCC visibility push(default)
@@ -22,6 +23,7 @@ struct tidegate_server {  // NOLINT(readability-identifier-naming): C's name.
   tidegate_server(tidegate::NodeId self, const tidegate::ServerHost::Options& options)
       : host(self, options) {}
 
+  std::shared_ptr<tidegate::LogThread> log = tidegate::embed::open_log();
   mutable tidegate::ServerHost host;
   tidegate::Instant deadline = tidegate::kLongAgo;
   std::vector<tidegate_worker> workers;

@@ -6,6 +6,7 @@
 
 #include "absl/strings/numbers.h"
 #include "base/excerpt.h"
+#include "config/group.h"
 #include "config/members.h"
 #include "monitor/words.h"
 
@@ -40,7 +41,7 @@ wire::Question::Holder Subject::question(telemetry::Second second) const {
   question.set_second(second);
   if (prefix_.ok()) {
     append_member(*question.mutable_prefix(), *prefix_);
-  } else {
+  } else if (!check_name(text_)) {  // Nothing else can have been a group's, and it may not be UTF-8.
     question.set_name(text_);
   }
   return question;

@@ -1,2 +1,3 @@
 find_library(SODIUM sodium REQUIRED)
-tidegate_component(net LINK tidegate_wire ${SODIUM} Threads::Threads TEST_LINK tidegate_cluster)
+find_package(spdlog REQUIRED)
+tidegate_component(net LINK tidegate_wire ${SODIUM} spdlog::spdlog Threads::Threads TEST_LINK tidegate_cluster)

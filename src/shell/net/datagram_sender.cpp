@@ -7,6 +7,7 @@
 #include <array>
 #include <cerrno>
 #include <iterator>
+#include <system_error>
 
 #include "net/socket.h"
 
@@ -39,10 +40,17 @@ void DatagramSender::add(const Endpoint& to, std::string bytes) {
 
 void DatagramSender::flush() {
   if (added_.empty()) return;
-  if (!may_use_thread_ || !hand_over()) return send(added_);
+  if (!has_thread() || !hand_over()) return send(added_);
   added_.clear();
-  if (!thread_.joinable()) thread_ = std::thread(&DatagramSender::serve, this);
   wake_.notify_one();
+}
+
+bool DatagramSender::has_thread() try {
+  if (may_use_thread_ && !thread_.joinable() && added_.size() >= kWorthHandingOver)
+    thread_ = std::thread(&DatagramSender::serve, this);
+  return thread_.joinable();
+} catch (const std::system_error&) {
+  return false;
 }
 
 bool DatagramSender::hand_over() {

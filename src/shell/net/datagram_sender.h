@@ -14,7 +14,7 @@
 namespace tidegate {
 
 // Sends datagrams in order, and in batches. The kernel's part of that is a large leader's biggest cost, so
-// large batches may go to a thread, which starts when first needed.
+// large batches may go to a thread, which starts when first needed. If it cannot, the caller sends.
 //
 // What waits for a dead neighbour's link address stays charged to the socket that sent it, for seconds. So
 // when the socket is full, the rest goes through a spare one, which is replaced whenever it is full too. The
@@ -36,6 +36,7 @@ class DatagramSender {
     std::string bytes;
   };
 
+  [[nodiscard]] bool has_thread();
   [[nodiscard]] bool hand_over();
   void serve();
   void send(std::vector<Datagram>& datagrams);

@@ -1,17 +1,20 @@
 #include "net/event_loop.h"
 
 #include <poll.h>
+#include <spdlog/spdlog.h>
 #include <sys/eventfd.h>
 
 #include <array>
 #include <cerrno>
 #include <span>
+#include <utility>
 
-#include "base/check.h"
 #include "net/clock.h"
 
 namespace tidegate {
 namespace {
+
+constexpr const char* kNoLoop = "cannot open an event loop";
 
 int wait_for_events(const Fd& poller, std::span<epoll_event> events, Duration patience) {
   const timespec timeout = to_timespec(patience);
@@ -30,10 +33,9 @@ int wait_for_events(const Fd& poller, std::span<epoll_event> events, Duration pa
 }  // namespace
 
 EventLoop::EventLoop()
-    : urgent_(epoll_create1(EPOLL_CLOEXEC)),
-      bulk_(epoll_create1(EPOLL_CLOEXEC)),
-      wake_(eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC)) {
-  check(urgent_ && bulk_ && wake_, "a starting process can open three descriptors");
+    : urgent_(required(epoll_create1(EPOLL_CLOEXEC), kNoLoop)),
+      bulk_(required(epoll_create1(EPOLL_CLOEXEC), kNoLoop)),
+      wake_(required(eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC), kNoLoop)) {
   watch(bulk_, Lane::kUrgent, [this] { serve_bulk(); });
   watch(wake_, Lane::kBulk, [this] { serve_tasks(); });
 }
@@ -41,19 +43,43 @@ EventLoop::EventLoop()
 void EventLoop::watch(const Fd& fd, Lane lane, Handler handler, std::uint32_t events) {
   if (fd.get() >= std::ssize(watches_)) watches_.resize(fd.get() + 1);
   const int poller = (lane == Lane::kUrgent ? urgent_ : bulk_).get();
-  watches_[fd.get()] = {poller, std::make_shared<Handler>(std::move(handler))};
-  epoll_event event{.events = events, .data = {.fd = fd.get()}};
-  check(epoll_ctl(poller, EPOLL_CTL_ADD, fd.get(), &event) == 0, "a new descriptor can be watched");
+  watches_[fd.get()] = {poller, events, std::make_shared<Handler>(std::move(handler))};
+  if (tell_kernel(EPOLL_CTL_ADD, fd.get())) return;
+  const absl::Status refusal = errno_status("polling sockets until the kernel can watch them");
+  if (unwatched_.empty()) spdlog::error("{}", std::string(refusal.message()));
+  set_aside(fd.get());
 }
 
 void EventLoop::change(const Fd& fd, std::uint32_t events) {
-  epoll_event event{.events = events, .data = {.fd = fd.get()}};
-  epoll_ctl(watches_[fd.get()].poller, EPOLL_CTL_MOD, fd.get(), &event);
+  watches_[fd.get()].events = events;
+  if (!tell_kernel(EPOLL_CTL_MOD, fd.get())) rest(fd);
 }
 
 void EventLoop::forget(const Fd& fd) {
-  epoll_ctl(watches_[fd.get()].poller, EPOLL_CTL_DEL, fd.get(), nullptr);
+  std::ignore = tell_kernel(EPOLL_CTL_DEL, fd.get());
   watches_[fd.get()] = {};
+  unwatched_.erase(fd.get());
+}
+
+void EventLoop::rest(const Fd& fd) {
+  std::ignore = tell_kernel(EPOLL_CTL_DEL, fd.get());
+  set_aside(fd.get());
+}
+
+bool EventLoop::tell_kernel(int operation, int fd) {
+  epoll_event event{.events = watches_[fd].events, .data = {.fd = fd}};
+  return epoll_ctl(watches_[fd].poller, operation, fd, &event) == 0;
+}
+
+void EventLoop::set_aside(int fd) {
+  unwatched_.insert(fd);
+  next_retry_ = std::min(next_retry_, local_now() + kTurnLength);
+}
+
+void EventLoop::serve_unwatched() {
+  std::erase_if(unwatched_, [this](int fd) { return tell_kernel(EPOLL_CTL_ADD, fd); });
+  for (const int fd : std::set(unwatched_)) dispatch(fd);  // Handlers change the set.
+  next_retry_ = unwatched_.empty() ? kNever : local_now() + kTurnLength;
 }
 
 void EventLoop::post(Handler task) {
@@ -64,9 +90,10 @@ void EventLoop::post(Handler task) {
 
 Instant EventLoop::run_once(Instant deadline) {
   std::array<epoll_event, 16> events;
-  const int count = wait_for_events(urgent_, events, deadline - local_now());
+  const int count = wait_for_events(urgent_, events, std::min(deadline, next_retry_) - local_now());
   const Instant woke = local_now();
   for (int i = 0; i < count; ++i) dispatch(events[i].data.fd);
+  if (woke >= next_retry_) serve_unwatched();
   return woke;
 }
 

@@ -6,6 +6,7 @@
 #include <functional>
 #include <memory>
 #include <mutex>
+#include <set>
 #include <vector>
 
 #include "base/time.h"
@@ -25,11 +26,16 @@ class EventLoop {
   // share one turn a round, so no number of them can hold up a lease.
   enum class Lane : std::uint8_t { kUrgent, kBulk };
 
-  EventLoop();
+  EventLoop();  // Throws std::system_error without descriptors.
 
+  // While the kernel has no room to watch a descriptor, its handler is called every kTurnLength instead.
   void watch(const Fd& fd, Lane lane, Handler handler, std::uint32_t events = EPOLLIN);
   void change(const Fd& fd, std::uint32_t events);
   void forget(const Fd& fd);  // Call it before closing `fd`. A handler may forget itself.
+
+  // For a descriptor that is ready but cannot be served now, and would keep the loop spinning. It is not
+  // watched for kTurnLength.
+  void rest(const Fd& fd);
 
   // Queues a task for the loop's thread. This alone may be called from other threads.
   void post(Handler task);
@@ -43,9 +49,13 @@ class EventLoop {
  private:
   struct Watch {
     int poller = -1;
+    std::uint32_t events = 0;
     std::shared_ptr<Handler> handler;
   };
 
+  [[nodiscard]] bool tell_kernel(int operation, int fd);
+  void set_aside(int fd);
+  void serve_unwatched();
   void dispatch(int fd);
   void serve_bulk();
   void serve_tasks();
@@ -55,6 +65,8 @@ class EventLoop {
   Fd bulk_;  // Nested in `urgent_`.
   Fd wake_;  // Readable while there are tasks.
   std::vector<Watch> watches_;
+  std::set<int> unwatched_;  // Those of `watches_` that the kernel does not have.
+  Instant next_retry_ = kNever;
 
   std::mutex tasks_mutex_;
   std::deque<Handler> tasks_;

@@ -17,16 +17,6 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// A short write sets no errno. The next one says what is wrong.
-bool write_all(const Fd& file, std::string_view bytes) {
-  while (!bytes.empty()) {
-    const ssize_t written = write(file.get(), bytes.data(), bytes.size());
-    if (written < 0) return false;
-    bytes.remove_prefix(written);
-  }
-  return true;
-}
-
 fs::path folder_of(const fs::path& path) { return path.has_parent_path() ? path.parent_path() : "."; }
 
 // A folder that may be written but not read cannot be synced, nor can one on some network file systems.
@@ -51,7 +41,7 @@ absl::Status replace_file(const fs::path& path, std::string_view contents, const
   } else if (fchown(file.get(), old->st_uid, old->st_gid) == 0) {
     fchmod(file.get(), S_IRUSR | S_IWUSR | (old->st_mode & S_IRGRP));
   }
-  if (write_all(file, contents) && fsync(file.get()) == 0 && rename(draft.c_str(), path.c_str()) == 0 &&
+  if (write_all(file.get(), contents) && fsync(file.get()) == 0 && rename(draft.c_str(), path.c_str()) == 0 &&
       sync_folder_of(path)) {
     return absl::OkStatus();
   }
@@ -84,6 +74,21 @@ absl::Status errno_status(std::string_view what) {
   return {absl::ErrnoToStatusCode(error), std::string(what) + ": " + std::generic_category().message(error)};
 }
 
+Fd required(int fd, const char* what) {
+  if (fd < 0) throw std::system_error(errno, std::generic_category(), what);
+  return Fd(fd);
+}
+
+// A short write sets no errno. The next one says what is wrong.
+bool write_all(int fd, std::string_view bytes) {
+  while (!bytes.empty()) {
+    const ssize_t written = write(fd, bytes.data(), bytes.size());
+    if (written < 0) return false;
+    bytes.remove_prefix(written);
+  }
+  return true;
+}
+
 absl::StatusOr<std::string> read_small_file(const std::filesystem::path& path) {
   constexpr std::size_t kLimit = std::size_t{16} << 20;
   const Fd file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
@@ -111,8 +116,8 @@ absl::Status write_private_file(const fs::path& path, std::string_view contents)
     return replace_file(error ? path : target, contents, &old);
   }
   const Fd device(open(path.c_str(), O_WRONLY | O_CLOEXEC));
-  return device && write_all(device, contents) ? absl::OkStatus()
-                                               : errno_status("cannot write " + path.string());
+  return device && write_all(device.get(), contents) ? absl::OkStatus()
+                                                     : errno_status("cannot write " + path.string());
 }
 
 absl::Status make_private_directory(const fs::path& directory) {

@@ -31,6 +31,13 @@ class Fd {
 // "`what`: " and the description of errno.
 [[nodiscard]] absl::Status errno_status(std::string_view what);
 
+// For a constructor that cannot do without the descriptor. Throws std::system_error if there is none, which
+// the program and the library report as a failed start.
+[[nodiscard]] Fd required(int fd, const char* what);
+
+// Sets errno if it fails.
+[[nodiscard]] bool write_all(int fd, std::string_view bytes);
+
 // Refuses a file of over 16 MiB.
 [[nodiscard]] absl::StatusOr<std::string> read_small_file(const std::filesystem::path& path);
 

@@ -5,8 +5,6 @@
 
 #include <csignal>
 
-#include "base/check.h"
-
 namespace tidegate {
 
 Fd open_signals(std::initializer_list<int> numbers) {
@@ -14,9 +12,7 @@ Fd open_signals(std::initializer_list<int> numbers) {
   sigemptyset(&set);
   for (const int number : numbers) sigaddset(&set, number);
   pthread_sigmask(SIG_BLOCK, &set, nullptr);
-  Fd signals(signalfd(-1, &set, SFD_NONBLOCK | SFD_CLOEXEC));
-  check(static_cast<bool>(signals), "a starting process can open a descriptor");
-  return signals;
+  return required(signalfd(-1, &set, SFD_NONBLOCK | SFD_CLOEXEC), "cannot receive signals");
 }
 
 int take_signal(const Fd& signals) {

@@ -35,9 +35,11 @@ StreamListener::~StreamListener() {
 
 void StreamListener::accept_one() {
   Fd socket(accept4(listener_.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
-  const bool out_of_descriptors = !socket && errno == EMFILE;
-  if (strangers_.size() >= (out_of_descriptors ? 1 : kMaxStrangers)) drop(*strangers_.begin());
-  if (!socket) return;
+  if (!socket) {
+    if (errno == EAGAIN) return;
+    return errno == EMFILE && !strangers_.empty() ? drop(*strangers_.begin()) : loop_.rest(listener_);
+  }
+  if (strangers_.size() >= kMaxStrangers) drop(*strangers_.begin());
   const Serial serial = next_serial_++;
   loop_.watch(socket, EventLoop::Lane::kBulk, [this, serial] { read(serial); });
   streams_[serial].socket = std::move(socket);

@@ -37,8 +37,12 @@ absl::StatusOr<consensus::Blob> read_snapshot(const std::filesystem::path& path)
   std::ifstream file(path, std::ios::binary | std::ios::ate);
   if (!file && errno == ENOENT) return nullptr;
   if (!file) return errno_status("cannot open " + path.string());
-  if (!std::filesystem::is_regular_file(path)) return damaged(path, "it is not a file");
-  std::string bytes(static_cast<std::size_t>(file.tellg()), '\0');
+  std::error_code error;
+  const bool regular = std::filesystem::is_regular_file(path, error);
+  if (!error && !regular) return damaged(path, "it is not a file");
+  const std::streamoff size = file.tellg();
+  if (error || size < 0) return errno_status("cannot read " + path.string());
+  std::string bytes(static_cast<std::size_t>(size), '\0');
   if (!file.seekg(0).read(bytes.data(), std::ssize(bytes)))
     return errno_status("cannot read " + path.string());
 

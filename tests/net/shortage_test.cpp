@@ -1,0 +1,101 @@
+// The machine refuses something, and the node goes on.
+#include <gtest/gtest.h>
+#include <linux/filter.h>
+#include <linux/seccomp.h>
+#include <poll.h>
+#include <sys/prctl.h>
+#include <sys/syscall.h>
+
+#include <thread>
+
+#include "net/clock.h"
+#include "net/peer.h"
+#include "net/transport.h"
+#include "support/few_descriptors.h"
+
+namespace tidegate {
+namespace {
+
+// Runs `work` on a thread for which these system calls fail.
+void without(std::initializer_list<unsigned> calls, unsigned error, const std::function<void()>& work) {
+  std::vector<sock_filter> steps = {BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(seccomp_data, nr))};
+  for (const unsigned call : calls) {
+    steps.push_back(BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, call, 0, 1));
+    steps.push_back(BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ERRNO | error));
+  }
+  steps.push_back(BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW));
+  const sock_fprog program{static_cast<std::uint16_t>(steps.size()), steps.data()};
+  const std::jthread thread([&] {
+    if (prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0) != 0 ||
+        prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &program) != 0)
+      GTEST_SKIP() << "it takes seccomp";
+    work();
+  });
+}
+
+class Shortage : public testing::Test {
+ protected:
+  Shortage() { left->set_address(allocator_id(1), right->address()); }
+
+  std::unique_ptr<Transport> open(NodeId self) {
+    const TransportOptions options{self, Endpoint::loopback(0), Keyring::parse(std::string(32, 'k')).value()};
+    for (int attempt = 0;; ++attempt) {
+      auto opened =
+          Transport::open(loop, options, [this](Instant, NodeId, const wire::Envelope&) { ++arrived; });
+      if (opened.ok() || attempt == 100) return std::move(opened).value();
+    }
+  }
+
+  void expect_a_message_over_tcp() {
+    wire::Envelope message;
+    message.mutable_feed();
+    arrived = 0;
+    for (const Instant end = local_now() + 20s; arrived == 0 && local_now() < end;) {
+      left->send(allocator_id(1), message);
+      left->flush();
+      loop.run_once(local_now() + 20ms);
+    }
+    EXPECT_GT(arrived, 0);
+  }
+
+  EventLoop loop;
+  int arrived = 0;
+  std::unique_ptr<Transport> left = open(allocator_id(0));
+  std::unique_ptr<Transport> right = open(allocator_id(1));
+};
+
+TEST_F(Shortage, MessagesPassWhileTheKernelCanWatchNoMoreAndAfterwards) {
+  without({SYS_epoll_ctl}, ENOSPC, [this] { expect_a_message_over_tcp(); });
+  expect_a_message_over_tcp();
+  int rounds = 0;
+  for (const Instant end = local_now() + 300ms; local_now() < end; ++rounds) loop.run_once(end);
+  EXPECT_LT(rounds, 100) << "it has stopped polling";
+}
+
+TEST_F(Shortage, ALoopWithoutDescriptorsDoesNotSpin) {
+  const Fd waiting = send_stream(right->address(), "");
+  int rounds = 0;
+  {
+    const FewDescriptors none(0);
+    for (const Instant end = local_now() + 200ms; local_now() < end; ++rounds) loop.run_once(end);
+    EXPECT_THROW(EventLoop(), std::system_error);
+  }
+  EXPECT_LT(rounds, 1000);
+  expect_a_message_over_tcp();
+}
+
+TEST_F(Shortage, ALargeBatchIsSentWithoutAThread) {
+  const Fd socket = *bind_udp(Endpoint::loopback(0));
+  without({SYS_clone, SYS_clone3}, EAGAIN, [&] {
+    DatagramSender sender(socket, /*may_use_thread=*/true);
+    for (int i = 0; i < 40; ++i) sender.add(Endpoint::of_socket(socket.get()), "x");
+    sender.flush();
+    pollfd input{.fd = socket.get(), .events = POLLIN};
+    int count = 0;
+    for (char byte = 0; count < 40 && poll(&input, 1, 5000) == 1; ++count) recv(socket.get(), &byte, 1, 0);
+    EXPECT_EQ(count, 40);
+  });
+}
+
+}  // namespace
+}  // namespace tidegate
