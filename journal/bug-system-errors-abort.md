@@ -1,0 +1,15 @@
+# system-errors-abort
+
+**Showed.** ENOSPC or ENOMEM from `epoll_ctl` aborted a running node, and `tidegate_open()` aborted its host when descriptors ran out. A node without descriptors spun on a core.
+By reading, a sender's thread that could not start, and a failed `stat` of a snapshot, threw.
+
+**Cause.** These were checked as invariants. The spin was a control listener that stayed readable while `accept` failed.
+
+**Fix.** The event loop polls, every millisecond, what the kernel will not watch, and keeps asking it to. So no caller needs a failure path, and traffic goes on. A listener that cannot accept rests for a millisecond.
+A loop that cannot be made throws, which the program and the library report as a failed start. A batch without a thread is sent by its caller, and the snapshot's errors are returned.
+
+**Tests.** `Shortage.*`, `LibraryHost.GetsAnErrorWheneverDescriptorsRunOut`. The snapshot's `stat` has none.
+
+**Cost.** Up to 1 ms more for a socket that is polled.
+
+**Left.** `tidegate server` still aborts, at its start only, if it can get no timer, or no descriptor for stopping its data threads.
