@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "config/planner.h"
+#include "consensus/history.h"
 #include "wire/config.pb.h"
 #include "wire/image.pb.h"
 
@@ -16,6 +17,11 @@ class Customers {
   [[nodiscard]] TablePlan staged_plan() const;
   [[nodiscard]] const Departures& departures() const { return departures_; }
   [[nodiscard]] std::uint64_t last_serial() const { return numbering_.serial; }
+
+  // See consensus/history.h.
+  void leap_serials(std::int64_t unix_ms) {
+    numbering_.serial = consensus::leap(numbering_.serial, consensus::kSerialStretch, unix_ms);
+  }
 
   // For the next command, once the last one has settled. Its plan goes to change() or step().
   [[nodiscard]] Planner planner(Rate min_cap, ConfigVersion version) const;

@@ -29,9 +29,11 @@ void keep_identities(const ConfigView& current, std::vector<ImportRow>& rows) {
   }
   for (ImportRow& row : rows) {
     const bool exists = live.contains(row.name);
-    // A serial that this region has not reached is another region's, and none of the group's usage is under
+    // A serial that this region has never given is another region's, and none of the group's usage is under
     // it.
-    const bool foreign = row.serial > (exists ? current.last_serial : kHighestSerial);
+    const bool never_given = row.serial > current.last_serial ||
+                             (current.departures.oldest() == 0 && !name_of.contains(row.serial));
+    const bool foreign = exists ? never_given : row.serial > kHighestSerial;
     if (row.serial != 0 && (foreign || name_of.try_emplace(row.serial, row.name).first->second != row.name))
       row.serial = 0;
     if (const auto found = lost.find(row.name); row.serial == 0 && !exists && found != lost.end())

@@ -185,7 +185,8 @@ void Import::begin(wire::StageStep::Begin& step) const {
   const auto highest = std::ranges::max_element(rows_, {}, &ImportRow::serial);
   if (highest == rows_.end() || highest->serial <= last_serial_) return;
   step.set_reserve_from(last_serial_ + 1);
-  step.set_reserve_through(highest->serial);
+  // The backup's region may have given out more, also after the backup.
+  step.set_reserve_through(consensus::stretch_after(highest->serial, consensus::kSerialStretch));
 }
 
 void Import::add_chunk(wire::GroupChanges& changes) const {

@@ -53,6 +53,8 @@ class Leadership {
   // Committed entries cannot become stable, for want of both a replica and the witnesses.
   [[nodiscard]] bool lacks_witnesses(Instant now) const;
 
+  [[nodiscard]] std::set<NodeIndex> witnesses_of_loss() const { return panel_.witnesses_of_loss(); }
+
  private:
   struct Follower {
     Instant heard_at = kLongAgo;

@@ -9,6 +9,8 @@
 namespace tidegate::consensus {
 namespace {
 
+constexpr Index kFoundingIndex = 2;
+
 constexpr Duration kRetryAfter = 200ms;
 
 // The stable index rides on other writes. This long after the last of them, it gets one of its own.
@@ -31,6 +33,7 @@ Log::Log(DiskContents contents, const wire::SnapshotHeader& snapshot, Disk& disk
   }
   durable_ = written_ = last_index();
   state_.stable = std::min(state_.stable, last_index());
+  learn_region();
   if (snapshot.position().index() == 0) return;
 
   if (first_ == snapshot.position().index() + 1) {
@@ -78,6 +81,15 @@ void Log::replace(Index from, std::vector<Entry> entries) {
 void Log::advance_stable(Index index) {
   check(index <= last_index(), "the stable index lies within the log");
   state_.stable = std::max(state_.stable, index);
+  learn_region();
+}
+
+void Log::learn_region() {
+  if (region_ != kUnknownRegion || stable() < kFoundingIndex || first_ > kFoundingIndex) return;
+  wire::CommandBatch founding;
+  const Entry& entry = at(kFoundingIndex);
+  const bool parsed = entry.kind == EntryKind::kCommands && founding.ParseFromString(*entry.data);
+  region_ = stored_region_id(parsed ? founding.region() : kUnknownRegion);
 }
 
 const wire::ListEntry& Log::newest(const ListEntries& list_entries, Index up_to) {
@@ -108,6 +120,7 @@ wire::SnapshotHeader Log::header_at(Index index) const {
   set_position(header.mutable_position(), position_at(index));
   *header.mutable_members() = members_entry(index);
   *header.mutable_witnesses() = witnesses_entry(index);
+  header.set_region(region_);
   return header;
 }
 
@@ -131,6 +144,7 @@ void Log::adopt_snapshot(const wire::SnapshotHeader& header) {
 
 void Log::rebase(const wire::SnapshotHeader& header) {
   snapshot_ = position_of(header.position());
+  if (snapshot_.index >= kFoundingIndex) region_ = stored_region_id(header.region());
   const auto keep_from = [](ListEntries& list_entries, const wire::ListEntry& base) {
     list_entries.erase(list_entries.begin(), list_entries.lower_bound(base.position().index()));
     list_entries[base.position().index()] = base;

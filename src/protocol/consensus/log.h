@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "consensus/disk.h"
+#include "consensus/history.h"
 #include "consensus/link.h"
 
 namespace tidegate::consensus {
@@ -44,6 +45,9 @@ class Log {
   [[nodiscard]] Index stable() const { return state_.stable; }
   void advance_stable(Index index);
 
+  // Unknown until the founding entry is stable, since each founder may propose its own.
+  [[nodiscard]] RegionId region() const { return region_; }
+
   // The newest entry of its kind up to an index. Empty if there is none.
   [[nodiscard]] const wire::ListEntry& members_entry(Index up_to) const { return newest(members_, up_to); }
   [[nodiscard]] const wire::ListEntry& witnesses_entry(Index up_to) const {
@@ -81,6 +85,7 @@ class Log {
 
   static const wire::ListEntry& newest(const ListEntries& list_entries, Index up_to);
   void note_list_entry(Index index, const Entry& entry);
+  void learn_region();
   void rebase(const wire::SnapshotHeader& header);
   [[nodiscard]] bool has_urgent_work() const;
   [[nodiscard]] DiskWrite next_write();
@@ -93,6 +98,7 @@ class Log {
   std::deque<Entry> entries_;
   ListEntries members_;
   ListEntries witnesses_;
+  RegionId region_ = kUnknownRegion;
 
   HardState on_disk_;
   Index durable_ = 0;  // The disk agrees with memory up to here,

@@ -47,6 +47,8 @@ bool Replica::is_leader() const { return core_->is_leader(); }
 std::optional<NodeId> Replica::leader() const { return core_->leader(); }
 bool Replica::is_current() const { return core_->is_current(); }
 Index Replica::applied_index() const { return core_->applied_index(); }
+RegionId Replica::region() const { return core_->region(); }
+std::set<std::uint32_t> Replica::witnesses_of_loss() const { return core_->witnesses_of_loss(); }
 Horizon Replica::poll_witnesses(Instant now) { return core_->poll_witnesses(now); }
 absl::Status Replica::check_replica_change(const std::vector<NodeId>& next) const {
   return core_->check_change(next);

@@ -5,6 +5,7 @@
 #include <functional>
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -14,6 +15,7 @@
 #include "base/region.h"
 #include "base/time.h"
 #include "consensus/disk.h"
+#include "consensus/history.h"
 #include "consensus/state_machine.h"
 #include "wire/outbox.h"
 
@@ -36,6 +38,7 @@ struct ReplicaOptions {
   // The operator's word that the replicas now running hold every acknowledged change, for when neither the
   // missing replicas nor the servers can say so. If it is wrong, changes are lost. Never a default.
   bool trust_disk = false;
+  std::int64_t unix_ms = 0;  // The wall clock at the start, for leap().
 
   Duration call_timeout = 3s;
   std::size_t snapshot_after_bytes = std::size_t{2} << 20;  // Of log; more for a large state.
@@ -109,6 +112,10 @@ class Replica {
   [[nodiscard]] bool is_current() const;
 
   [[nodiscard]] Index applied_index() const;
+  [[nodiscard]] RegionId region() const;
+
+  // Empty unless this replica leads, and these servers prove that its log lacks saved changes.
+  [[nodiscard]] std::set<std::uint32_t> witnesses_of_loss() const;
 
   // Needs no other replica. It returns what earlier calls have found, so keep calling it.
   [[nodiscard]] Horizon poll_witnesses(Instant now);

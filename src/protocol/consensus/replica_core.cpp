@@ -41,6 +41,8 @@ Replica::Core::Core(Instant now, ReplicaOptions options, const Recovered& recove
       addresses_(link_),
       now_(now),
       ticked_at_(now - kYield) {
+  // The first term of a stretch would be taken for a fence.
+  if (options_.trust_disk) raft_.abstain_through(now, leap(log_.term(), kTermStretch, options_.unix_ms) + 1);
   become_current(now);
 }
 

@@ -46,6 +46,10 @@ class Replica::Core {
   [[nodiscard]] bool is_leader() const { return raft_.is_leader(); }
   [[nodiscard]] bool is_current() const { return current_; }
   [[nodiscard]] Index applied_index() const { return applier_.applied(); }
+  [[nodiscard]] RegionId region() const { return log_.region(); }
+  [[nodiscard]] std::set<NodeIndex> witnesses_of_loss() const {
+    return leadership_ ? leadership_->witnesses_of_loss() : std::set<NodeIndex>{};
+  }
   [[nodiscard]] Horizon poll_witnesses(Instant now);
   [[nodiscard]] const AddressBook& addresses() const { return addresses_; }
   [[nodiscard]] const absl::Status& failure() const { return failure_; }

@@ -17,7 +17,17 @@ Witness::Witness(std::uint64_t seed, ServerDisk& disk, Outbox& outbox)
   synced_ = latest_ = {.term = record.term(),
                        .position = position_of(record.position()),
                        .set_position = position_of(record.witnesses().position()),
-                       .set = record.witnesses().data()};
+                       .set = record.witnesses().data(),
+                       .region = stored_region_id(record.region()),
+                       .stable = position_of(record.stable()),
+                       .stable_from_disk = true};
+}
+
+void Witness::set_region(RegionId region) {
+  if (region == latest_.region) return;
+  restored_ = false;
+  synced_ = latest_ = {.region = region};
+  waiting_.clear();
 }
 
 void Witness::receive(Instant now, NodeId from, const wire::ConsensusMessage& message) {
@@ -45,6 +55,10 @@ void Witness::note(const wire::WitnessClaim& claim) {
   if (claim.term() < latest_.term) return;
   latest_.term = claim.term();
   latest_.informed |= claim.informs() == incarnation_;
+  if (claim.has_stable()) {
+    latest_.stable = std::max(latest_.stable, position_of(claim.stable()));
+    latest_.stable_from_disk &= latest_.stable != position_of(claim.stable());
+  }
   const Position committed = position_of(claim.committed());
   if (committed < latest_.position) return;
   latest_.position = committed;
@@ -61,12 +75,14 @@ void Witness::save(Instant now) {
   set_position(record.mutable_position(), latest_.position);
   set_position(record.mutable_witnesses()->mutable_position(), latest_.set_position);
   record.mutable_witnesses()->set_data(latest_.set);
+  record.set_region(latest_.region);
+  set_position(record.mutable_stable(), latest_.stable);
   writing_ = true;
   synced_by_ = std::min(synced_by_, now + kDiskIsBrokenAfter);
   disk_.write(kRecordName, record.SerializeAsString(),
               [this, mark = latest_](Instant at, const absl::Status& status) {
                 writing_ = false;
-                if (status.ok()) on_saved(at, mark);
+                if (status.ok() && mark.region == latest_.region) on_saved(at, mark);
               });
 }
 
@@ -87,6 +103,8 @@ void Witness::testify(NodeId to, const std::optional<wire::GateAsk>& ask) {
   testimony.set_term(synced_.term);
   set_position(testimony.mutable_position(), synced_.position);
   set_position(testimony.mutable_witnesses()->mutable_position(), synced_.set_position);
+  set_position(testimony.mutable_stable(), synced_.stable);
+  testimony.set_stable_from_disk(synced_.stable_from_disk);
   if (!synced_.informed) {
     testimony.set_uninformed(incarnation_);
     testimony.set_restored(restored_);

@@ -8,6 +8,7 @@
 
 #include "base/node_id.h"
 #include "base/server_disk.h"
+#include "consensus/history.h"
 #include "consensus/link.h"
 #include "wire/outbox.h"
 
@@ -29,6 +30,10 @@ class Witness {
 
   void receive(Instant now, NodeId from, const wire::ConsensusMessage& message);
 
+  // At first, that of its record. For another region it is as a witness on an empty disk.
+  [[nodiscard]] RegionId region() const { return latest_.region; }
+  void set_region(RegionId region);
+
  private:
   struct Mark {
     bool informed = false;  // The fields below are at least what this server said before it last started.
@@ -36,6 +41,11 @@ class Witness {
     Position position;
     Position set_position;
     std::string set;  // The newest list of witnesses that it was told of, as it came.
+    RegionId region = kUnknownRegion;
+
+    // Unlike `position`, it is in the log of every later leader, unless saved changes have been lost.
+    Position stable;
+    bool stable_from_disk = false;
 
     bool operator==(const Mark&) const = default;
   };

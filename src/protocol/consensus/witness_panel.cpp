@@ -27,6 +27,7 @@ WitnessPanel::WitnessPanel(Instant now, const Log& log, Link& link)
 void WitnessPanel::on_testimony(Instant now, NodeIndex server, const wire::Testimony& testimony,
                                 std::uint64_t next_round) {
   if (testimony.term() != log_.term()) return;
+  check_stable(server, testimony);
   Server& state = servers_[server];
   state.set_position = position_of(testimony.witnesses().position());
   if (testimony.uninformed() != state.uninformed) {
@@ -43,6 +44,23 @@ void WitnessPanel::on_testimony(Instant now, NodeIndex server, const wire::Testi
       state.set_position == position_of(log_.witnesses_entry(position.index).position())) {
     state.witnessed = std::max(state.witnessed, position.index);
   }
+}
+
+void WitnessPanel::check_stable(NodeIndex server, const wire::Testimony& testimony) {
+  const Position stable = position_of(testimony.stable());
+  const bool given_up = stable.term / kTermStretch < log_.term() / kTermStretch;
+  servers_[server].agrees = given_up || log_.holds(stable);
+  if (servers_[server].agrees) {
+    ahead_.erase(server);
+    return;
+  }
+  ahead_.insert(server);
+  const auto is_ahead = [&](NodeIndex index) { return ahead_.contains(index); };
+  loss_is_proved_ |= !testimony.stable_from_disk() || most_of(set_, is_ahead, is_ahead);
+}
+
+std::set<NodeIndex> WitnessPanel::witnesses_of_loss() const {
+  return loss_is_proved_ ? ahead_ : std::set<NodeIndex>{};
 }
 
 void WitnessPanel::tick(Instant now, const Region& region, Index committed, Instant needed_at,
@@ -89,6 +107,7 @@ void WitnessPanel::claim(NodeIndex index, Index committed, std::uint64_t confirm
   wire::WitnessClaim& claim = *message.mutable_claim();
   claim.set_term(log_.term());
   set_position(claim.mutable_committed(), log_.position_at(committed));
+  if (server.agrees) set_position(claim.mutable_stable(), log_.position_at(log_.stable()));
   if (server.set_position != position_of(set_entry_.position())) *claim.mutable_witnesses() = set_entry_;
 
   // Confirmed after the server started, this leader has all that the server can have forgotten.

@@ -2,6 +2,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 
 #include "base/region.h"
 #include "consensus/link.h"
@@ -31,6 +32,10 @@ class WitnessPanel {
   [[nodiscard]] Index witnessed() const;
   [[nodiscard]] bool has_quorum(Instant now) const;
 
+  // The servers that know of a stable entry which this log lacks, or none unless they prove a loss. One that
+  // was told while it ran does. A disk may have been in another early region, so it takes most of those.
+  [[nodiscard]] std::set<NodeIndex> witnesses_of_loss() const;
+
   // The entry to append next, if the set should change. Call only while the newest one is stable.
   [[nodiscard]] std::optional<wire::WitnessSet> next_set(Instant now, const Region& region) const;
 
@@ -41,8 +46,10 @@ class WitnessPanel {
     Position set_position;
     std::uint64_t uninformed = 0;
     std::uint64_t inform_after_round = 0;
+    bool agrees = false;  // Its stable mark is no sign of a loss, and so may be replaced.
   };
 
+  void check_stable(NodeIndex server, const wire::Testimony& testimony);
   void claim(NodeIndex index, Index committed, std::uint64_t confirmed_round);
   void claim_from_set(Instant now, Index committed, std::uint64_t confirmed_round);
   [[nodiscard]] bool is_alive(Instant now, NodeIndex index) const;
@@ -52,6 +59,8 @@ class WitnessPanel {
   Link& link_;
   Instant started_at_;
   std::map<NodeIndex, Server> servers_;
+  std::set<NodeIndex> ahead_;
+  bool loss_is_proved_ = false;
 
   wire::ListEntry set_entry_;  // The newest that is committed.
   wire::WitnessSet set_;

@@ -11,6 +11,8 @@
 #include "lease/timing.h"
 #include "node/attester.h"
 #include "node/heavy_calls.h"
+#include "node/loss_guard.h"
+#include "node/region_filter.h"
 #include "node/restart_bound.h"
 #include "session/service.h"
 
@@ -47,7 +49,12 @@ class AllocatorNode::Parts {
         attester(options.self, replica, config, lease, outbox),
         restart_bound(now, options.self, options.seed, replica, config, attester, outbox),
         slices(options.self, outbox),
+        loss_guard(options.self, replica, config, outbox),
+        started_unix_ms(options.unix_ms),
+        must_fork(options.trust_disk),
         next_fork(options.trust_disk ? now : kNever) {}
+
+  [[nodiscard]] AllocatorFilter::Standing standing() const { return {replica.region(), current && leader}; }
 
   // Consensus also moves on disk completions, which do not pass through this node.
   [[nodiscard]] bool is_behind_consensus() const {
@@ -136,12 +143,15 @@ class AllocatorNode::Parts {
     submit(now, command, [this](Instant, const auto&) { roster_step_in_flight = false; });
   }
 
-  [[nodiscard]] Instant fork_deadline() const { return current ? next_fork : kNever; }
+  [[nodiscard]] Instant fork_deadline() const { return current && must_fork ? next_fork : kNever; }
 
   void fork(Instant now) {
     next_fork = kNever;
-    submit(now, fork_command(), [this](Instant then, const auto& result) {
-      if (!result.ok()) next_fork = then + kForkRetryGap;
+    wire::Command command = fork_command();
+    command.set_unix_ms(started_unix_ms);
+    submit(now, command, [this](Instant then, const auto& result) {
+      must_fork &= !result.ok();
+      next_fork = then + kForkRetryGap;
     });
   }
 
@@ -165,8 +175,12 @@ class AllocatorNode::Parts {
   Attester attester;
   RestartBound restart_bound;
   SliceService slices;
+  AllocatorFilter filter;
+  LossGuard loss_guard;
 
   // After a start on a trusted disk, servers may be ahead of the log, and must be made to load it afresh.
+  std::int64_t started_unix_ms;
+  bool must_fork;
   Instant next_fork;
   Instant next_upgrade = kLongAgo;
   Instant next_placement_check = kLongAgo;
@@ -187,8 +201,10 @@ class AllocatorNode::Parts {
   std::vector<std::pair<wire::Command, Submitted>> held_changes;
 };
 
-consensus::Bootstrap bootstrap_of(const Region& region) {
-  consensus::Bootstrap bootstrap{.first_command = create_region_command(region).SerializeAsString()};
+consensus::Bootstrap bootstrap_of(const Region& region, std::int64_t unix_ms) {
+  wire::Command command = create_region_command(region);
+  command.set_unix_ms(unix_ms);
+  consensus::Bootstrap bootstrap{.first_command = command.SerializeAsString()};
   for (const ReplicaEntry& replica : region.replicas) bootstrap.replicas.push_back(replica.id);
   return bootstrap;
 }
@@ -201,9 +217,29 @@ AllocatorNode::AllocatorNode(Instant now, const consensus::ReplicaOptions& optio
 
 AllocatorNode::~AllocatorNode() = default;
 
+bool AllocatorNode::admits(Instant now, NodeId from, const wire::Envelope& message) {
+  return parts_->filter.admits(now, parts_->standing(), from, message);
+}
+
+void AllocatorNode::stamp(wire::Envelope& message) const {
+  parts_->filter.stamp(parts_->standing(), message);
+}
+
+std::vector<std::string> AllocatorNode::problems(Instant now) const {
+  std::vector<std::string> lines = parts_->filter.strangers().problems(now);
+  if (const absl::Status& loss = parts_->loss_guard.status(); !loss.ok()) lines.emplace_back(loss.message());
+  return lines;
+}
+
+const absl::Status& AllocatorNode::failure() const {
+  return parts_->filter.failure().ok() ? parts_->replica.failure() : parts_->filter.failure();
+}
+
 void AllocatorNode::receive(Instant now, NodeId from, const wire::Envelope& message) {
   Parts& parts = *parts_;
+  if (!parts.loss_guard.status().ok()) return;
   if (message.has_consensus()) parts.replica.receive(now, from, message.consensus());
+  if (!parts.must_fork) parts.loss_guard.receive(now, from, message);
   parts.follow_consensus(now);
   parts.lease.set_index(parts.replica.applied_index());
   if (message.has_lease()) parts.lease.receive(now, from, message.lease());
@@ -252,6 +288,9 @@ Instant AllocatorNode::next_deadline() const {
 
 void AllocatorNode::submit(Instant now, wire::Command command, Submitted done) {
   parts_->follow_consensus(now);
+  if (const absl::Status& loss = parts_->loss_guard.status(); !loss.ok()) return done(now, loss);
+  // A change that came first would be numbered as one that was given up.
+  if (parts_->must_fork) parts_->fork(now);
   // A replica that has not seen the last change of the list cannot tell how long ago that was.
   if (command.has_replicas() && command.replicas().if_region_version() > parts_->config.region_version()) {
     done(now, absl::UnavailableError("this allocator has not yet seen the last change of the fleet"));
@@ -264,9 +303,13 @@ void AllocatorNode::submit(Instant now, wire::Command command, Submitted done) {
   }
 }
 
-void AllocatorNode::read(Instant now, Done done) { parts_->replica.read(now, std::move(done)); }
+void AllocatorNode::read(Instant now, Done done) {
+  if (const absl::Status& loss = parts_->loss_guard.status(); !loss.ok()) return done(now, loss);
+  parts_->replica.read(now, std::move(done));
+}
 
 void AllocatorNode::backup(Instant now, consensus::Replica::Result done) {
+  if (const absl::Status& loss = parts_->loss_guard.status(); !loss.ok()) return done(now, loss);
   parts_->replica.backup(now, std::move(done));
 }
 
@@ -284,7 +327,9 @@ void AllocatorNode::leave(Instant now) {
 
 bool AllocatorNode::has_left() const { return parts_->replica.can_stop() && parts_->lease.has_left(); }
 
-bool AllocatorNode::serving(Instant now) const { return parts_->lease.serving(now); }
+bool AllocatorNode::serving(Instant now) const {
+  return parts_->loss_guard.status().ok() && parts_->lease.serving(now);
+}
 
 std::uint64_t AllocatorNode::leader_term() const {
   return parts_->replica.is_leader() ? parts_->replica.status().term : 0;

@@ -21,7 +21,7 @@ class ConfigMachine;
 class SliceService;
 
 // What a region's first replicas pass as ReplicaOptions::bootstrap.
-[[nodiscard]] consensus::Bootstrap bootstrap_of(const Region& region);
+[[nodiscard]] consensus::Bootstrap bootstrap_of(const Region& region, std::int64_t unix_ms = 0);
 
 // One allocator replica without its sockets and files. The daemon and the simulator drive it from one thread,
 // with a `now` that never goes back. After any call that is not const, and after any completion of the disk,
@@ -36,6 +36,17 @@ class AllocatorNode {
   AllocatorNode(Instant now, const consensus::ReplicaOptions& options, consensus::DiskContents contents,
                 consensus::Disk& disk, Outbox& outbox);
   ~AllocatorNode();
+
+  // Ask before a message goes to this node or to its telemetry, and stamp what either sends. See
+  // region_filter.h.
+  [[nodiscard]] bool admits(Instant now, NodeId from, const wire::Envelope& message);
+  void stamp(wire::Envelope& message) const;
+
+  // Lines for an operator about nodes of another history.
+  [[nodiscard]] std::vector<std::string> problems(Instant now) const;
+
+  // Not OK once the node cannot go on. Report it and exit.
+  [[nodiscard]] const absl::Status& failure() const;
 
   void receive(Instant now, NodeId from, const wire::Envelope& message);
   void tick(Instant now);

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <memory>
 #include <span>
+#include <string>
 #include <vector>
 
 #include "base/offload.h"
@@ -41,6 +42,11 @@ class ServerNode {
  public:
   ServerNode(Instant now, const ServerOptions& options, Outbox& outbox);
   ~ServerNode();
+
+  // As an AllocatorNode's.
+  [[nodiscard]] bool admits(Instant now, NodeId from, const wire::Envelope& message);
+  void stamp(wire::Envelope& message) const;
+  [[nodiscard]] std::vector<std::string> problems(Instant now) const;
 
   void receive(Instant now, NodeId from, const wire::Envelope& message);
   void tick(Instant now);

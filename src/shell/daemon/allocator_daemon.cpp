@@ -2,6 +2,7 @@
 #include <spdlog/spdlog.h>
 #include <sys/resource.h>
 
+#include <chrono>
 #include <optional>
 #include <thread>
 
@@ -101,17 +102,22 @@ absl::Status AllocatorDaemon::start(const RegionFile& file, bool trust_disk) {
 }
 
 absl::Status AllocatorDaemon::open_node(const RegionFile& file, bool trust_disk) {
-  consensus::ReplicaOptions options{
-      .self = self_, .seed = random_seed(), .peers = file.allocator_ids(), .trust_disk = trust_disk};
+  const std::int64_t unix_ms = std::chrono::system_clock::now().time_since_epoch() / 1ms;
+  consensus::ReplicaOptions options{.self = self_,
+                                    .seed = random_seed(),
+                                    .peers = file.allocator_ids(),
+                                    .trust_disk = trust_disk,
+                                    .unix_ms = unix_ms};
   if (std::filesystem::exists(founding_mark(file, self_))) {
     founding_mark_ = founding_mark(file, self_);
     TIDEGATE_ASSIGN(const Region region, founding_region(file));
-    options.bootstrap = bootstrap_of(region);
+    options.bootstrap = bootstrap_of(region, unix_ms);
   }
   TIDEGATE_ASSIGN(store::OpenedDisk opened, store::open_disk(file.directory_of(self_), self_,
                                                              disk_post(loop_, process_.faults(), self_)));
   disk_ = std::move(opened.disk);
   node_.emplace(local_now(), options, std::move(opened.contents), *disk_, control_->transport());
+  control_->transport().set_stamper(std::bind_front(&AllocatorNode::stamp, &*node_));
   return absl::OkStatus();
 }
 
@@ -123,7 +129,7 @@ absl::Status AllocatorDaemon::open_admin_port(const RegionFile& file, const Regi
                                 .allow_plain_http = file.allow_plain_http,
                                 .threads = 2},
                        .token_file = file.token_file};
-  options.host_problems = [this](Instant now) { return control_->transport().versions().problems(now); };
+  options.host_problems = [this](Instant now) { return control_->problems(now, *node_); };
   http::Router router;
   monitor_->add_routes(router);
   TIDEGATE_ASSIGN(admin_,
@@ -135,8 +141,8 @@ absl::Status AllocatorDaemon::open_admin_port(const RegionFile& file, const Regi
 absl::Status AllocatorDaemon::run() {
   // Every lease in the region waits on this thread. On Linux this raises it alone, if the process may.
   setpriority(PRIO_PROCESS, 0, kLoopNiceness);
-  while (!process_.stop_requested() && node_->replica().failure().ok()) turn(kNever);
-  TIDEGATE_TRY(node_->replica().failure());
+  while (!process_.stop_requested() && node_->failure().ok()) turn(kNever);
+  TIDEGATE_TRY(node_->failure());
   spdlog::info("stopping: handing leadership over");
   node_->leave(local_now());
   deadline_ = kLongAgo;
@@ -146,6 +152,7 @@ absl::Status AllocatorDaemon::run() {
 }
 
 void AllocatorDaemon::receive(Instant now, NodeId from, const wire::Envelope& message) {
+  if (!node_->admits(now, from, message)) return;
   if (message.has_telemetry()) return monitor_->receive(from, message.telemetry());
   node_->receive(now, from, message);
 }

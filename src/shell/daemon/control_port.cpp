@@ -81,11 +81,10 @@ void ControlPort::log_ignored_limits(const Region& region) {
     spdlog::warn("{}", warning);
 }
 
-void ControlPort::log_other_versions(Instant now) {
-  std::vector<std::string> problems = transport_->versions().problems(now);
-  if (problems == version_problems_) return;
+void ControlPort::log_problems(std::vector<std::string> problems) {
+  if (problems == problems_) return;
   for (const std::string& problem : problems) spdlog::warn("{}", problem);
-  version_problems_ = std::move(problems);
+  problems_ = std::move(problems);
 }
 
 void ControlPort::reload_keys(Instant now) {

@@ -1,6 +1,8 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
+#include <iterator>
 #include <memory>
 
 #include "absl/status/statusor.h"
@@ -31,6 +33,14 @@ class ControlPort {
   // `others`, with the counters of control messages and of long turns filled in.
   [[nodiscard]] NodeCounters with_own_counters(NodeCounters others) const;
 
+  // Lines for an operator about nodes of another release or history.
+  template <typename Node>
+  [[nodiscard]] std::vector<std::string> problems(Instant now, const Node& node) const {
+    std::vector<std::string> lines = transport_->versions().problems(now);
+    std::ranges::move(node.problems(now), std::back_inserter(lines));
+    return lines;
+  }
+
   // Delivers the messages that have waited, and does the node's timed work. Call it after the loop has served
   // the sockets, so that a node that was delayed does not act on the lack of what has in fact come.
   template <typename Node>
@@ -46,7 +56,7 @@ class ControlPort {
     if (now >= node.next_deadline()) node.tick(now);
     if (now >= next_key_check_) {
       reload_keys(now);
-      log_other_versions(now);
+      log_problems(problems(now, node));
     }
   }
 
@@ -66,14 +76,14 @@ class ControlPort {
   void learn_addresses(const std::vector<ReplicaEntry>& replicas);
   void log_ignored_limits(const Region& region);
   void reload_keys(Instant now);
-  void log_other_versions(Instant now);
+  void log_problems(std::vector<std::string> problems);
 
   std::unique_ptr<Transport> transport_;
   http::WatchedFile key_file_;
   TurnMeter turns_;
   Instant next_key_check_ = kLongAgo;
   std::uint64_t region_changes_ = 0;
-  std::vector<std::string> version_problems_;         // As last logged.
+  std::vector<std::string> problems_;                 // As last logged.
   std::map<std::string, std::string> stated_limits_;  // Until they have been compared with the region's.
 };
 

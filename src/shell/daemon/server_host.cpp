@@ -49,6 +49,7 @@ absl::Status ServerHost::start(const RegionFile& file, const Faults* faults) {
                               .workers = options_.workers,
                               .never_hold = options_.never_hold},
                 control_->transport());
+  control_->transport().set_stamper(std::bind_front(&ServerNode::stamp, &*node_));
   start_monitor(file);
   TIDEGATE_TRY(open_health_port(entry.health, file.key_file));
   if (file.trial) spdlog::warn("the region is on trial: without a lease this server forwards everything");
@@ -91,6 +92,7 @@ absl::Status ServerHost::open_health_port(const std::string& address, const std:
 }
 
 void ServerHost::receive(Instant now, NodeId from, const wire::Envelope& message) {
+  if (!node_->admits(now, from, message)) return;
   if (message.has_telemetry()) return monitor_->receive(from, message.telemetry());
   node_->receive(now, from, message);
 }

@@ -62,13 +62,14 @@ bool Frame::is_slice_message() const {
 }
 
 std::string seal_frame(const Keyring& keys, NodeId sender, NodeId receiver, const wire::Envelope& message,
-                       unsigned version) {
-  const std::size_t size = message.ByteSizeLong();
+                       unsigned version, const wire::Envelope& stamp) {
+  const std::size_t size = message.ByteSizeLong() + stamp.ByteSizeLong();
   std::string frame;
   frame.reserve(kCoveredHeaderBytes + size + Keyring::kShortTagBytes);
   frame.resize(kCoveredHeaderBytes + size);
   put_covered_header(frame.data(), version, sender, receiver);
-  message.SerializeWithCachedSizesToArray(reinterpret_cast<std::uint8_t*>(&frame[kCoveredHeaderBytes]));
+  stamp.SerializeWithCachedSizesToArray(
+      message.SerializeWithCachedSizesToArray(reinterpret_cast<std::uint8_t*>(&frame[kCoveredHeaderBytes])));
 
   const Keyring::Tag tag = keys.sign(frame);
   frame.erase(0, kCoveredHeaderBytes - kHeaderBytes);
@@ -84,8 +85,8 @@ std::optional<Frame> open_frame(const Keyring& keys, NodeId receiver, std::strin
   const NodeId sender = node_of(get_word(bytes.data()), kAllocatorBit);
   const std::string_view payload = bytes.substr(kHeaderBytes, bytes.size() - kFrameOverhead);
 
-  absl::FixedArray<char, kCoveredHeaderBytes + kLongestDatagramPayload> covered(kCoveredHeaderBytes +
-                                                                                payload.size());
+  absl::FixedArray<char, kCoveredHeaderBytes + kLongestDatagramPayload + kLongestStamp> covered(
+      kCoveredHeaderBytes + payload.size());
   put_covered_header(covered.data(), version, sender, receiver);
   payload.copy(covered.data() + kCoveredHeaderBytes, payload.size());
   if (!keys.verifies({covered.data(), covered.size()}, bytes.substr(kHeaderBytes + payload.size())))

@@ -26,7 +26,10 @@ inline constexpr std::size_t kFrameOverhead = 2 + Keyring::kShortTagBytes;
 // A connection opens with an empty frame, which is no longer than this in any version.
 inline constexpr std::size_t kLongestGreeting = 5 + Keyring::kTagBytes;
 
-// In a frame, with UDP and IPv6, it fits 1,500 bytes.
+// Envelope's `region` and `led`.
+inline constexpr std::size_t kLongestStamp = 7;
+
+// Stamped and in a frame, with UDP and IPv6, it fits 1,500 bytes.
 inline constexpr std::size_t kLongestDatagramPayload = 1400;
 
 struct Frame {
@@ -37,8 +40,10 @@ struct Frame {
   [[nodiscard]] bool is_slice_message() const;
 };
 
+// The receiver reads `message` and `stamp` as one Envelope, which spares a copy of the message.
 [[nodiscard]] std::string seal_frame(const Keyring& keys, NodeId sender, NodeId receiver,
-                                     const wire::Envelope& message, unsigned version = kControlVersion);
+                                     const wire::Envelope& message, unsigned version = kControlVersion,
+                                     const wire::Envelope& stamp = wire::Envelope::default_instance());
 
 // Nothing unless `bytes` is a whole, authentic frame for `receiver`.
 [[nodiscard]] std::optional<Frame> open_frame(const Keyring& keys, NodeId receiver, std::string_view bytes);

@@ -12,7 +12,7 @@
 namespace tidegate {
 namespace {
 
-constexpr std::size_t kLongestDatagram = kLongestDatagramPayload + kFrameOverhead;
+constexpr std::size_t kLongestDatagram = kLongestDatagramPayload + kLongestStamp + kFrameOverhead;
 constexpr std::size_t kBatchSize = 64;
 constexpr int kBatchesPerRound = 32;
 constexpr int kSocketBufferBytes = 4 << 20;
@@ -91,7 +91,9 @@ void Transport::send(NodeId to, const wire::Envelope& message) {
     return;
   }
   const Endpoint& address = route->second;
-  std::string frame = seal_frame(options_.keys, options_.self, to, message);
+  wire::Envelope stamp;
+  if (stamper_) stamper_(stamp);
+  std::string frame = seal_frame(options_.keys, options_.self, to, message, kControlVersion, stamp);
   const std::size_t size = frame.size();
   if (is_urgent(message) && size <= kLongestDatagram) {
     counters_.bytes_sent += datagram_cost(address, size);

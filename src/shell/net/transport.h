@@ -50,6 +50,7 @@ struct TransportCounters {
 class Transport final : public Outbox {
  public:
   using Receiver = std::function<void(Instant now, NodeId from, const wire::Envelope& message)>;
+  using Stamper = std::function<void(wire::Envelope& stamp)>;
 
   [[nodiscard]] static absl::StatusOr<std::unique_ptr<Transport>> open(EventLoop& loop,
                                                                        TransportOptions options,
@@ -61,6 +62,9 @@ class Transport final : public Outbox {
   // Messages go to this address only, never back to where one came from.
   void set_address(NodeId node, const Endpoint& address) { routes_[node] = address; }
   void set_keys(Keyring keys) { options_.keys = std::move(keys); }
+
+  // It is asked for what to add to each message.
+  void set_stamper(Stamper stamper) { stamper_ = std::move(stamper); }
 
   void send(NodeId to, const wire::Envelope& message) override;
 
@@ -96,6 +100,7 @@ class Transport final : public Outbox {
   EventLoop& loop_;
   TransportOptions options_;
   Receiver receiver_;
+  Stamper stamper_;
   absl::flat_hash_map<NodeId, Endpoint> routes_;
   TransportCounters counters_;
   VersionWatch versions_;

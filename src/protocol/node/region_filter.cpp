@@ -1,0 +1,78 @@
+#include "node/region_filter.h"
+
+namespace tidegate {
+namespace {
+
+using consensus::kUnknownRegion;
+
+// A node that gets no answer tries again well within this.
+constexpr Duration kMemory = 10s;
+
+// A leader that wakes from a pause without its majority has stepped down by then.
+constexpr Duration kRivalLasts = 500ms;
+
+}  // namespace
+
+bool Strangers::note(Instant now, NodeId node, bool belongs) {
+  if (belongs) {
+    heard_.erase(node);
+  } else {
+    heard_[node] = now;
+  }
+  return belongs;
+}
+
+std::vector<std::string> Strangers::problems(Instant now) const {
+  std::string names;
+  for (const auto& [node, at] : heard_) {
+    if (now < at + kMemory) names += " " + to_string(node);
+  }
+  if (names.empty()) return {};
+  return {
+      "of another region's history, and refused (restart a server; give an allocator an empty directory):" +
+      names};
+}
+
+bool ServerFilter::admits(Instant now, NodeId from, const wire::Envelope& message) {
+  if (message.region() == kUnknownRegion) return true;
+  if (!has_table_ && (region_ == kUnknownRegion || message.led())) region_ = message.region();
+  if (!strangers_.note(now, from, message.region() == region_)) return false;
+  has_table_ |= message.feed().has_chunk();
+  return true;
+}
+
+void ServerFilter::stamp(wire::Envelope& message) const {
+  if (has_table_) message.set_region(region_);
+}
+
+consensus::RegionId AllocatorFilter::region(Standing own) const {
+  return own.of_log == kUnknownRegion ? first_heard_ : own.of_log;
+}
+
+bool AllocatorFilter::admits(Instant now, Standing own, NodeId from, const wire::Envelope& message) {
+  if (message.region() == kUnknownRegion) return true;
+  if (region(own) == kUnknownRegion) {
+    // Servers may have outlived the region that this replica is to create anew.
+    if (from.role == Role::kServer) return false;
+    first_heard_ = message.region();
+  }
+  if (strangers_.note(now, from, message.region() == region(own))) return true;
+  if (message.led() && !own.led) on_rival(now, from);
+  return false;
+}
+
+void AllocatorFilter::on_rival(Instant now, NodeId rival) {
+  if (now >= rival_heard_ + kRivalLasts) rival_since_ = now;
+  rival_heard_ = now;
+  if (now < rival_since_ + kRivalLasts) return;
+  failure_.Update(absl::DataLossError(
+      "this replica has another region's history than " + to_string(rival) +
+      ", which has a leader; keep this data directory for reference, and start the replica on an empty one"));
+}
+
+void AllocatorFilter::stamp(Standing own, wire::Envelope& message) const {
+  message.set_region(region(own));
+  message.set_led(own.led);
+}
+
+}  // namespace tidegate

@@ -1,0 +1,75 @@
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "absl/status/status.h"
+#include "base/node_id.h"
+#include "base/time.h"
+#include "consensus/history.h"
+#include "wire/envelope.pb.h"
+
+// A region that is created anew may have the names, addresses and key of a lost one, some of whose nodes
+// return. So each message is stamped with its sender's region, unless the sender holds nothing yet, and a
+// node takes a message of another region for a lost one. An allocator with a leader in reach also says so.
+namespace tidegate {
+
+// The nodes that lately spoke for another region.
+class Strangers {
+ public:
+  // Returns `belongs`.
+  bool note(Instant now, NodeId node, bool belongs);
+
+  // For an operator. Empty if there are none.
+  [[nodiscard]] std::vector<std::string> problems(Instant now) const;
+
+ private:
+  std::map<NodeId, Instant> heard_;
+};
+
+// A server belongs to the region of its table, for as long as its process lasts. Until it is sent one, it
+// expects the region that its disk names, but follows an allocator that has a leader.
+class ServerFilter {
+ public:
+  explicit ServerFilter(consensus::RegionId on_disk) : region_(on_disk) {}
+
+  [[nodiscard]] bool admits(Instant now, NodeId from, const wire::Envelope& message);
+  void stamp(wire::Envelope& message) const;
+
+  [[nodiscard]] consensus::RegionId region() const { return region_; }
+  [[nodiscard]] const Strangers& strangers() const { return strangers_; }
+
+ private:
+  consensus::RegionId region_;
+  bool has_table_ = false;
+  Strangers strangers_;
+};
+
+// An allocator belongs to the region of its log. With an empty log, it takes that of the first allocator that
+// it hears. It gives up its place if another region has a leader there while its own has none.
+class AllocatorFilter {
+ public:
+  struct Standing {
+    consensus::RegionId of_log = consensus::kUnknownRegion;
+    bool led = false;
+  };
+
+  [[nodiscard]] bool admits(Instant now, Standing own, NodeId from, const wire::Envelope& message);
+  void stamp(Standing own, wire::Envelope& message) const;
+
+  [[nodiscard]] const absl::Status& failure() const { return failure_; }
+  [[nodiscard]] const Strangers& strangers() const { return strangers_; }
+
+ private:
+  [[nodiscard]] consensus::RegionId region(Standing own) const;
+  void on_rival(Instant now, NodeId rival);
+
+  consensus::RegionId first_heard_ = consensus::kUnknownRegion;
+  Instant rival_since_ = kLongAgo;
+  Instant rival_heard_ = kLongAgo;
+  absl::Status failure_;
+  Strangers strangers_;
+};
+
+}  // namespace tidegate
