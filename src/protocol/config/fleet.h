@@ -15,6 +15,9 @@ namespace tidegate {
 // What must hold of every Region.
 [[nodiscard]] std::optional<Refusal> check_region(const Region& region);
 
+// The same and more, for a roster that is created or grows. Earlier releases saved some that this refuses.
+[[nodiscard]] std::optional<Refusal> check_new_region(const Region& region);
+
 // The Region, and the commands that change it.
 struct Fleet {
   Region region;

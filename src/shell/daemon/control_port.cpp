@@ -41,17 +41,40 @@ absl::StatusOr<ControlPort> ControlPort::open(EventLoop& loop, const RegionFile&
       std::unique_ptr<Transport> transport,
       Transport::open(loop, {self, listen, std::move(keys), port_use(faults), faults}, std::move(receiver)));
 
+  ControlPort port(std::move(transport), std::move(key_file));
+  port.stated_limits_ = file.stated_limits;
+  port.suggest_addresses(file, self);
+  return port;
+}
+
+void ControlPort::suggest_addresses(const RegionFile& file, NodeId self) {
   // One seed whose name is gone must not keep a node from starting.
-  for (const NodeId seed : file.seeds_of(self)) {
+  const std::vector<NodeId> seeds = file.seeds_of(self);
+  for (const NodeId seed : seeds) {
     if (const absl::StatusOr<Endpoint> address = control_address(file, seed); address.ok()) {
-      transport->set_address(seed, *address);
+      transport_->suggest_address(seed, *address);
     } else {
       spdlog::warn("{} cannot be reached: {}", to_string(seed), message_of(address.status()));
     }
   }
-  ControlPort port(std::move(transport), std::move(key_file));
-  port.stated_limits_ = file.stated_limits;
-  return port;
+  NameLookups::Names names;
+  for (const RegionFile::Server& server : file.servers) {
+    if (server.id == self || std::ranges::count(seeds, server.id) > 0) continue;
+    if (const absl::StatusOr<Endpoint> address = Endpoint::parse(server.control); address.ok()) {
+      transport_->suggest_address(server.id, *address);
+    } else {
+      names.emplace_back(server.id, server.control);
+    }
+  }
+  lookups_ = NameLookups(std::move(names));
+}
+
+void ControlPort::follow_moves() {
+  for (const auto& [node, address] : lookups_.take()) transport_->suggest_address(node, address);
+  for (const auto& [node, address] : transport_->take_moves()) {
+    spdlog::warn("{} is at {}, as the configuration file says, and not at its address in the roster",
+                 to_string(node), address.to_string());
+  }
 }
 
 NodeCounters ControlPort::with_own_counters(NodeCounters others) const {

@@ -8,6 +8,7 @@
 #include "absl/status/statusor.h"
 #include "base/region.h"
 #include "daemon/gauges.h"
+#include "daemon/name_lookups.h"
 #include "daemon/region_file.h"
 #include "daemon/turn_meter.h"
 #include "http/watched_file.h"
@@ -57,6 +58,7 @@ class ControlPort {
     if (now >= next_key_check_) {
       reload_keys(now);
       log_problems(problems(now, node));
+      follow_moves();
     }
   }
 
@@ -72,6 +74,8 @@ class ControlPort {
   ControlPort(std::unique_ptr<Transport> transport, http::WatchedFile key_file)
       : transport_(std::move(transport)), key_file_(std::move(key_file)) {}
 
+  void suggest_addresses(const RegionFile& file, NodeId self);
+  void follow_moves();
   void learn_addresses(const Region& region);
   void learn_addresses(const std::vector<ReplicaEntry>& replicas);
   void log_ignored_limits(const Region& region);
@@ -80,6 +84,7 @@ class ControlPort {
 
   std::unique_ptr<Transport> transport_;
   http::WatchedFile key_file_;
+  NameLookups lookups_;
   TurnMeter turns_;
   Instant next_key_check_ = kLongAgo;
   std::uint64_t region_changes_ = 0;

@@ -13,7 +13,7 @@ constexpr int kSocketBufferBytes = 4 << 20;
 
 // The kernel reaches an address of this machine from that same address. Connecting sends nothing.
 bool is_this_machine(const Endpoint& address) {
-  if (address.is_loopback() || address.is_wildcard()) return true;
+  if (address.is_loopback()) return true;
   const Fd probe = open_socket(address.family(), SOCK_DGRAM);
   return connect(probe.get(), address.data(), address.size()) == 0 &&
          Endpoint::of_socket(probe.get()).has_host_of(address);
@@ -21,9 +21,9 @@ bool is_this_machine(const Endpoint& address) {
 
 // A datagram goes on unchanged, so one that came back would circle for ever.
 bool comes_back(const Endpoint& listen, const Endpoint& next_hop) {
-  const bool hears_family = listen.family() == AF_INET6 || next_hop.family() == AF_INET;
-  return listen == next_hop || (listen.port() == next_hop.port() && listen.is_wildcard() && hears_family &&
-                                is_this_machine(next_hop));
+  const bool hears_family = listen.family() == AF_INET6 || next_hop.host().family == Family::kIpv4;
+  return listen.port() == next_hop.port() &&
+         (listen.host() == next_hop.host() || (listen.is_wildcard() && hears_family && is_this_machine(next_hop)));
 }
 
 absl::StatusOr<std::vector<NextHop>> open_next_hops(const RegionFile::Server& entry, const Endpoint& listen) {
@@ -31,10 +31,11 @@ absl::StatusOr<std::vector<NextHop>> open_next_hops(const RegionFile::Server& en
   if (!entry.ingress_next_hop.empty()) names.push_back(entry.ingress_next_hop);
   std::vector<NextHop> hops;
   for (const std::string& name : names) {
-    TIDEGATE_ASSIGN(const Endpoint address, Endpoint::resolve(name));
-    if (comes_back(listen, address))
+    const absl::StatusOr<Endpoint> address = Endpoint::resolve_destination(name);
+ if (!address.ok()) return in_context("the next hop", address.status());
+    if (comes_back(listen, *address))
       return absl::InvalidArgumentError("the next hop is this server's own data port");
-    TIDEGATE_ASSIGN(NextHop hop, NextHop::open(listen, address, kSocketBufferBytes));
+    TIDEGATE_ASSIGN(NextHop hop, NextHop::open(listen, *address, kSocketBufferBytes));
     hops.push_back(std::move(hop));
   }
   return hops;

@@ -9,6 +9,7 @@
 
 #include "base/status.h"
 #include "base/units.h"
+#include "config/fleet.h"
 #include "net/endpoint.h"
 #include "net/fd.h"
 
@@ -142,11 +143,22 @@ absl::StatusOr<Node> find_node(const std::vector<Node>& nodes, NodeId id, std::s
   return absl::NotFoundError(fmt::format("{} is not among the configuration file's {}", to_string(id), list));
 }
 
+// A name is left to the server, on whose machine it may mean something else.
+absl::Status check_next_hops(const RegionFile::Server& server) {
+  for (const std::string& hop : {server.next_hop, server.ingress_next_hop}) {
+    if (!Endpoint::parse(hop).ok()) continue;
+    if (const absl::Status status = Endpoint::resolve_destination(hop).status(); !status.ok())
+      return in_context(to_string(server.id) + ": the next hop", status);
+  }
+  return absl::OkStatus();
+}
+
 template <typename Entry, typename Node>
 absl::Status add_resolved(const std::vector<Node>& nodes, std::vector<Entry>& entries) {
   for (const Node& node : nodes) {
-    TIDEGATE_ASSIGN(const Endpoint address, Endpoint::resolve(node.control));
-    entries.push_back({node.id, address.to_string()});
+    const absl::StatusOr<Endpoint> address = Endpoint::resolve_destination(node.control);
+    if (!address.ok()) return in_context(to_string(node.id) + ": control", address.status());
+    entries.push_back({node.id, address->to_string()});
   }
   std::ranges::sort(entries, {}, &Entry::id);
   return absl::OkStatus();
@@ -213,6 +225,9 @@ absl::StatusOr<Region> founding_region(const RegionFile& file) {
       .min_cap = file.min_cap, .max_servers = file.max_servers, .tolerated_dead = file.tolerated_dead};
   TIDEGATE_TRY(add_resolved(file.servers, region.servers));
   TIDEGATE_TRY(add_resolved(file.allocators, region.replicas));
+  for (const RegionFile::Server& server : file.servers) TIDEGATE_TRY(check_next_hops(server));
+  if (const std::optional<Refusal> refusal = check_new_region(region))
+    return absl::InvalidArgumentError(refusal->field + ": " + refusal->message);
   return region;
 }
 

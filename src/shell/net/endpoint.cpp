@@ -37,6 +37,15 @@ absl::StatusOr<Endpoint> Endpoint::parse(std::string_view text) { return look_up
 
 absl::StatusOr<Endpoint> Endpoint::resolve(std::string_view text) { return look_up(text, 0); }
 
+absl::StatusOr<Endpoint> Endpoint::resolve_destination(std::string_view text) {
+  absl::StatusOr<Endpoint> endpoint = resolve(text);
+  if (!endpoint.ok()) return endpoint;
+  if (endpoint->port() == 0) return absl::InvalidArgumentError(fmt::format("'{}': the port must not be 0", text));
+  if (endpoint->is_wildcard() || endpoint->host() == Address::ipv4(0))
+    return absl::InvalidArgumentError(fmt::format("'{}': it must name one host, not every address", text));
+  return endpoint;
+}
+
 absl::StatusOr<Endpoint> Endpoint::look_up(std::string_view text, int flags) {
   const std::size_t colon = text.rfind(':');
   if (colon == std::string_view::npos || colon == 0 || !is_port(text.substr(colon + 1))) {

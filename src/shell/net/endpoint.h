@@ -21,6 +21,9 @@ class Endpoint {
   // Also takes NAME:PORT, so it may wait for DNS. If DNS gives no answer, the error is Unavailable.
   [[nodiscard]] static absl::StatusOr<Endpoint> resolve(std::string_view text);
 
+  // As resolve(), for somewhere to send to: it refuses port 0 and the wildcard address.
+  [[nodiscard]] static absl::StatusOr<Endpoint> resolve_destination(std::string_view text);
+
   [[nodiscard]] static Endpoint loopback(std::uint16_t port);
   [[nodiscard]] static Endpoint of_socket(int fd);
 

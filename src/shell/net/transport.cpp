@@ -64,7 +64,7 @@ Transport::Transport(EventLoop& loop, TransportOptions options, Receiver receive
       receiver_(std::move(receiver)),
       socket_(std::move(datagrams)),
       reminders_(std::move(reminders)),
-      incoming_(kBatchSize, kLongestDatagram),
+      incoming_(kBatchSize, kLongestDatagram, DatagramBatch::Headers::kKept),
       sender_(socket_, false),
       slice_sender_(socket_, options_.self.role == Role::kAllocator),
       stream_sender_(loop, [this](NodeId to) { return seal_frame(options_.keys, options_.self, to, {}); }),
@@ -85,17 +85,18 @@ Transport::~Transport() {
 void Transport::send(NodeId to, const wire::Envelope& message) {
   // Cuts are checked at both ends, so that nothing sent during one waits in a socket for the heal.
   if (is_cut(options_.self, to)) return;
-  const auto route = routes_.find(to);
-  if (route == routes_.end()) {
+  const std::optional<Routes::Route> route = routes_.find(to);
+  if (!route) {
     ++counters_.messages_shed;
     return;
   }
-  const Endpoint& address = route->second;
+  const Endpoint& address = route->address;
   wire::Envelope stamp;
   if (stamper_) stamper_(stamp);
   std::string frame = seal_frame(options_.keys, options_.self, to, message, kControlVersion, stamp);
   const std::size_t size = frame.size();
   if (is_urgent(message) && size <= kLongestDatagram) {
+    if (route->perhaps) queue_datagram(sender_, *route->perhaps, frame);
     counters_.bytes_sent += datagram_cost(address, size);
     queue_datagram(message.has_slice() ? slice_sender_ : sender_, address, std::move(frame));
   } else if (size <= kLongestStreamFrame && stream_sender_.queue(to, address, std::move(frame))) {
@@ -141,7 +142,10 @@ void Transport::read_datagrams(const Fd& socket) {
   for (int batch = 0; batch < kBatchesPerRound; ++batch) {
     const std::span<const std::string_view> datagrams = incoming_.read(socket);
     const Instant now = local_now();
-    for (const std::string_view datagram : datagrams) take_frame(datagram, now);
+    for (std::size_t i = 0; i < datagrams.size(); ++i) {
+      const std::optional<NodeId> sender = take_frame(datagrams[i], now);
+      if (sender && routes_.hear(*sender, incoming_.sender(i))) moves_.emplace_back(*sender, incoming_.sender(i));
+    }
     if (!incoming_.was_full()) break;
   }
   flush_datagrams();

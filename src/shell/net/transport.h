@@ -7,15 +7,16 @@
 #include <optional>
 #include <random>
 #include <string>
+#include <utility>
 #include <vector>
 
-#include "absl/container/flat_hash_map.h"
 #include "absl/status/statusor.h"
 #include "net/datagram_batch.h"
 #include "net/datagram_sender.h"
 #include "net/event_loop.h"
 #include "net/faults.h"
 #include "net/frame_queue.h"
+#include "net/routes.h"
 #include "net/socket.h"
 #include "net/stream_listener.h"
 #include "net/stream_sender.h"
@@ -59,8 +60,13 @@ class Transport final : public Outbox {
             Fd listener);
   ~Transport() override;
 
-  // Messages go to this address only, never back to where one came from.
-  void set_address(NodeId node, const Endpoint& address) { routes_[node] = address; }
+  // The roster's address for a node, and the file's. See net/routes.h.
+  void set_address(NodeId node, const Endpoint& address) { routes_.list(node, address); }
+  void suggest_address(NodeId node, const Endpoint& address) { routes_.state(node, address); }
+
+  // The nodes that have been found at a suggested address instead, since the last call.
+  [[nodiscard]] std::vector<std::pair<NodeId, Endpoint>> take_moves() { return std::exchange(moves_, {}); }
+
   void set_keys(Keyring keys) { options_.keys = std::move(keys); }
 
   // It is asked for what to add to each message.
@@ -101,7 +107,8 @@ class Transport final : public Outbox {
   TransportOptions options_;
   Receiver receiver_;
   Stamper stamper_;
-  absl::flat_hash_map<NodeId, Endpoint> routes_;
+  Routes routes_;
+  std::vector<std::pair<NodeId, Endpoint>> moves_;
   TransportCounters counters_;
   VersionWatch versions_;
 

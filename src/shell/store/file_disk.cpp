@@ -4,6 +4,8 @@
 #include <sys/file.h>
 #include <sys/stat.h>
 
+#include <array>
+#include <atomic>
 #include <boost/asio/post.hpp>
 #include <boost/asio/thread_pool.hpp>
 #include <cerrno>
@@ -12,6 +14,7 @@
 #include "base/status.h"
 #include "net/fd.h"
 #include "store/damage.h"
+#include "store/file_watch.h"
 #include "store/log_file.h"
 #include "store/snapshot_file.h"
 
@@ -24,24 +27,30 @@ using consensus::Blob;
 constexpr const char* kLogName = "log.sqlite";
 constexpr const char* kSnapshotName = "snapshot";
 constexpr const char* kLockName = "lock";
+constexpr const char* kTelemetryName = "telemetry.db";
 
 // The log, the snapshot file and plain computing each have a thread, so none waits for another.
 class FileDisk final : public consensus::Disk {
  public:
-  FileDisk(Fd lock, std::unique_ptr<LogFile> log, fs::path snapshot, Post post)
+  FileDisk(Fd lock, std::unique_ptr<LogFile> log, const fs::path& directory, bool has_snapshot, Post post)
       : lock_(std::move(lock)),
         log_(std::move(log)),
-        snapshot_(std::move(snapshot)),
+        log_files_{FileWatch(directory / kLogName), FileWatch((directory / kLogName).concat("-wal"))},
+        snapshot_(directory / kSnapshotName),
+        has_snapshot_(has_snapshot),
         post_(std::move(post)) {}
 
   void write(consensus::DiskWrite write, Done done) override {
-    run(log_thread_, [this, write = std::move(write)] { return log_->write(write); }, std::move(done));
+    run(log_thread_, [this, write = std::move(write)] { return write_log(write); }, std::move(done));
   }
 
   void save_snapshot(Blob snapshot, Done done) override {
     run(
         snapshot_thread_,
-        [this, snapshot = std::move(snapshot)] { return write_snapshot(snapshot_, *snapshot); },
+        [this, snapshot = std::move(snapshot)] {
+TIDEGATE_TRY(write_snapshot(snapshot_, *snapshot));
+has_snapshot_ = true;
+return absl::OkStatus(); },
         std::move(done));
   }
 
@@ -58,6 +67,14 @@ class FileDisk final : public consensus::Disk {
   }
 
  private:
+  // A write is saved only if the next start would find it, and all that it builds on.
+  absl::Status write_log(const consensus::DiskWrite& write) {
+    TIDEGATE_TRY(log_->write(write));
+    for (const FileWatch& file : log_files_) TIDEGATE_TRY(file.check());
+    std::error_code ignored;
+    return has_snapshot_ && !fs::exists(snapshot_, ignored) ? FileWatch::gone(snapshot_) : absl::OkStatus();
+  }
+
   // The job and all that it holds are gone before `done` runs.
   template <typename Job, typename Callback>
   void run(boost::asio::thread_pool& thread, Job job, Callback done) {
@@ -71,7 +88,9 @@ class FileDisk final : public consensus::Disk {
 
   Fd lock_;
   std::unique_ptr<LogFile> log_;
+  std::array<FileWatch, 2> log_files_;
   fs::path snapshot_;
+  std::atomic<bool> has_snapshot_;
   Post post_;
   std::shared_ptr<bool> alive_ = std::make_shared<bool>();
 
@@ -91,6 +110,18 @@ absl::StatusOr<Fd> lock_directory(const fs::path& directory) {
   return errno_status("cannot lock " + path.string());
 }
 
+// The other files are made only once the log is synced.
+absl::Status check_log_is_there(const fs::path& directory) {
+  std::error_code error;
+  const bool empty = fs::file_size(directory / kLogName, error) == 0;
+  if (!empty && error != std::errc::no_such_file_or_directory) return absl::OkStatus();
+  for (const char* name : {kSnapshotName, kTelemetryName}) {
+    if (fs::exists(directory / name, error))
+      return damaged(directory / kLogName, "it is missing or empty, though this replica has run here");
+  }
+  return absl::OkStatus();
+}
+
 }  // namespace
 
 absl::StatusOr<OpenedDisk> open_disk(const fs::path& directory, NodeId self, Post post) {
@@ -99,6 +130,7 @@ absl::StatusOr<OpenedDisk> open_disk(const fs::path& directory, NodeId self, Pos
   // parent.
   sync_directory(directory / "..").IgnoreError();
   TIDEGATE_ASSIGN(Fd lock, lock_directory(directory));
+  TIDEGATE_TRY(check_log_is_there(directory));
   TIDEGATE_ASSIGN(std::unique_ptr<LogFile> log, LogFile::open(directory / kLogName, self));
   TIDEGATE_TRY(sync_directory(directory));
 
@@ -109,7 +141,7 @@ absl::StatusOr<OpenedDisk> open_disk(const fs::path& directory, NodeId self, Pos
     return damaged(directory / kSnapshotName, "it is missing, and the log needs it");
   }
   opened.disk =
-      std::make_unique<FileDisk>(std::move(lock), std::move(log), directory / kSnapshotName, std::move(post));
+      std::make_unique<FileDisk>(std::move(lock), std::move(log), directory, opened.contents.snapshot != nullptr, std::move(post));
   return opened;
 }
 
