@@ -37,7 +37,14 @@ TEST(DataSocket, RefusesANextHopThatIsItself) {
     EXPECT_EQ(open(data, "127.0.0.1:4789").status().message(), "the next hop is this server's own data port")
         << data;
   }
-  EXPECT_TRUE(open("127.0.0.1:0", "127.0.0.2:0").ok());
+  const Fd neighbour = bind_udp(*Endpoint::parse("127.0.0.3:0")).value();
+  const Endpoint hop = Endpoint::of_socket(neighbour.get());
+  EXPECT_TRUE(open("127.0.0.2:" + std::to_string(hop.port()), hop.to_string()).ok());
+}
+
+TEST(DataSocket, RefusesANextHopThatIsNowhereOrItselfInDisguise) {
+  for (const char* hop : {"0.0.0.0:4789", "[::]:4789", "[::ffff:0.0.0.0]:4789", "[::ffff:127.0.0.1]:4789", "127.0.0.2:0"})
+    EXPECT_TRUE(absl::IsInvalidArgument(open("127.0.0.1:4789", hop).status())) << hop;
 }
 
 }  // namespace

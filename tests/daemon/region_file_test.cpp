@@ -51,6 +51,36 @@ TEST(RegionFile, FoundsASortedRoster) {
   EXPECT_EQ(region.min_cap, Rate{10'000'000'000});
 }
 
+TEST(RegionFile, FoundsNoRegionThatCannotWork) {
+  const auto refusal = [](const json& file) { return message_of(founding_region(parsed(file)).status()); };
+  const std::vector<std::tuple<std::string, json, std::string>> mistakes = {
+      {"/servers/0/control", "198.51.100.0:7400", "address: s0 and s1 cannot both be at"},
+      {"/servers/0/control", "198.51.100.1:0", "s1: control: '198.51.100.1:0': the port must not be 0"},
+      {"/allocators/0/control", "[::]:7400", "a0: control: '[::]:7400': it must name one host"},
+      {"/next_hop", "0.0.0.0:4789", "s1: the next hop: '0.0.0.0:4789': it must name one host"},
+      {"/ingress_next_hop", "192.0.2.2:0", "s1: the next hop: '192.0.2.2:0': the port must not be 0"},
+  };
+  for (const auto& [place, value, expected] : mistakes) {
+    json file = region_with(2);
+    file[json::json_pointer(place)] = value;
+    EXPECT_THAT(refusal(file), testing::StartsWith(expected));
+  }
+
+  json file = region_with(1);
+  for (int i = 1; i < 10; ++i) {
+    const std::string host = "192.0.2." + std::to_string(i);
+    file["allocators"].push_back(
+        {{"id", "a" + std::to_string(i)}, {"control", host + ":7400"}, {"admin", host + ":7443"}});
+  }
+  EXPECT_THAT(refusal(file), testing::HasSubstr("a region has 1 to 9 allocators"));
+
+  file = region_with(1025);
+  for (int port = 1; json & server : file["servers"]) server["control"] = "192.0.2.9:" + std::to_string(port++);
+  EXPECT_THAT(refusal(file), testing::HasSubstr("at most 1024 servers"));
+  file["servers"].erase(0);
+  EXPECT_EQ(refusal(file), "");
+}
+
 TEST(RegionFile, NamesTheFieldAndTheCause) {
   const std::vector<std::tuple<std::string, json, std::string>> mistakes = {
       {"/nexthop", "x", "nexthop: there is no such setting"},

@@ -16,7 +16,10 @@ namespace tidegate {
 [[nodiscard]] std::optional<Refusal> check_region(const Region& region);
 
 // The same and more, for a roster that is created or grows. Earlier releases saved some that this refuses.
-[[nodiscard]] std::optional<Refusal> check_new_region(const Region& region);
+[[nodiscard]] inline std::optional<Refusal> check_new_region(const Region& region) {
+  if (region.servers.size() <= 1024) return check_region(region);
+  return Refusal{.field = "servers"};
+}
 
 // The Region, and the commands that change it.
 struct Fleet {

@@ -10,6 +10,7 @@
 #include "config/member_index.h"
 #include "config/revision.h"
 #include "config/table_shape.h"
+#include "consensus/history.h"
 
 namespace tidegate {
 namespace {

@@ -5,6 +5,7 @@
 #include "config/feed_client.h"
 #include "consensus/witness.h"
 #include "lease/client.h"
+#include "node/region_filter.h"
 #include "node/worker_coordinator.h"
 #include "session/agent.h"
 
@@ -107,6 +108,7 @@ class ServerNode::Parts {
   NodeId id;
   FeedClient feed;
   consensus::Witness witness;
+  ServerFilter filter{witness.region()};
   LeaseClient lease;
   Policer policer;
   WorkerCoordinator coordinator;
@@ -127,6 +129,18 @@ ServerNode::ServerNode(Instant now, const ServerOptions& options, Outbox& outbox
     : parts_(std::make_unique<Parts>(now, options, outbox)) {}
 
 ServerNode::~ServerNode() = default;
+
+bool ServerNode::admits(Instant now, NodeId from, const wire::Envelope& message) {
+  if (!parts_->filter.admits(now, from, message)) return false;
+  parts_->witness.set_region(parts_->filter.region());
+  return true;
+}
+
+void ServerNode::stamp(wire::Envelope& message) const { parts_->filter.stamp(message); }
+
+std::vector<std::string> ServerNode::problems(Instant now) const {
+  return parts_->filter.strangers().problems(now);
+}
 
 void ServerNode::receive(Instant now, NodeId from, const wire::Envelope& message) {
   Parts& parts = *parts_;

@@ -1,0 +1,276 @@
+// Nodes and disks that return from a history which the region has left.
+#include <gmock/gmock.h>
+
+#include "base/status.h"
+#include "node/small_region.h"
+
+namespace tidegate::test {
+namespace {
+
+using testing::Contains;
+using testing::ContainsRegex;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+class OtherHistory : public SmallRegion {
+ protected:
+  OtherHistory() { found(); }
+
+  void set_cap(std::uint64_t mbps, int times = 1, int replica = 0) {
+    for (int i = 0; i < times; ++i)
+      ASSERT_EQ(save(put("acme", "100.64.0.1", mbps * kMbps), replica), absl::OkStatus());
+    run(500ms);
+  }
+
+  std::uint64_t create(const std::string& name, int replica = 0) {
+    EXPECT_EQ(save(put(name, ""), replica), absl::OkStatus());
+    const GroupPtr group = a(replica).allocator->config().find(name);
+    return group ? group->limits.serial : 0;
+  }
+
+  void expect_enforces(int server, std::uint64_t mbps, int replica = 0) {
+    const ConfigMachine& config = a(replica).allocator->config();
+    const ServerNode& node = *s(server).server;
+    EXPECT_EQ(node.status(now).applied_version, config.version()) << server;
+    EXPECT_EQ(node.status(now).lease_state, LeaseState::kLeased) << server;
+    EXPECT_EQ(node.limits(config.find("acme")->id).caps[0], Rate{mbps * kMbps}) << server;
+  }
+
+  void expect_waits() {
+    for (int replica = 0; replica < 3; ++replica) {
+      EXPECT_THAT(message_of(read(replica)), HasSubstr("on old disks"));
+      EXPECT_THAT(message_of(save(put("new", ""), replica)), HasSubstr("on old disks"));
+      EXPECT_THAT(a(replica).allocator->problems(now), Contains(ContainsRegex("known to: s[0-2]")));
+      EXPECT_FALSE(a(replica).allocator->serving(now));
+    }
+  }
+
+  void save_disks() {
+    for (const NodeId id : allocators) old[id] = hosts.at(id).log;
+  }
+  void rewind(const std::vector<NodeId>& ids) {
+    kill(ids);
+    for (const NodeId id : ids) hosts.at(id).log = old.at(id);
+  }
+  void freeze_servers(bool frozen) {
+    for (const NodeId id : servers) hosts.at(id).frozen = frozen;
+  }
+
+  std::map<NodeId, consensus::DiskContents> old;
+};
+
+TEST_F(OtherHistory, AServerThatSleptThroughANewRegionIsRefusedAndNamed) {
+  set_cap(100, 50);
+  s(2).frozen = true;
+  kill({servers[0], servers[1]});
+  found();
+  set_cap(50);
+  s(2).frozen = false;
+  run(2s);
+  set_cap(20);
+  start({servers[1]});
+  run(3s);
+  expect_enforces(0, 20);
+  expect_enforces(1, 20);
+  EXPECT_FALSE(s(2).server->ready(now));
+  EXPECT_EQ(a(0).allocator->status(now).servers[2].applied_version, 0);
+  EXPECT_THAT(a(0).allocator->problems(now), Contains(ContainsRegex("another region.*: s2$")));
+
+  start({servers[2]});
+  run(3s);
+  expect_enforces(2, 20);
+  EXPECT_THAT(a(0).allocator->problems(now), IsEmpty());
+}
+
+TEST_F(OtherHistory, AnAllocatorOfTheLostRegionFeedsNobodyAndExits) {
+  for (const bool from_snapshot : {false, true}) {
+    if (from_snapshot) snapshot_after_bytes = 500;
+    start(allocators);
+    run(2s);
+    set_cap(100, 50);
+    save_disks();
+    kill(all);
+    found();
+    set_cap(20);
+    rewind({allocators[2]});
+    start({allocators[2], servers[2]});
+    run(3s);
+    ASSERT_FALSE(a(2).allocator);
+    EXPECT_THAT(message_of(a(2).exit_status), HasSubstr("another region's history"));
+    EXPECT_THAT(a(0).allocator->problems(now), Contains(ContainsRegex("another region.*: a2$")));
+    for (int server = 0; server < 3; ++server) expect_enforces(server, 20);
+
+    a(2).log = {};
+    start({allocators[2]});
+    run(2s);
+    EXPECT_EQ(read(2), absl::OkStatus());
+  }
+}
+
+TEST_F(OtherHistory, TheRecordsOfTheLostRegionHoldNothingUp) {
+  set_cap(100, 300);
+  kill(all);
+  found();
+  const int follower = a(1).allocator->replica().is_leader() ? 2 : 1;
+  kill({allocators[follower]});
+  run(1s);
+  set_cap(20);
+  start(allocators);
+  run(3s);
+  set_cap(30);
+}
+
+TEST_F(OtherHistory, ARegionOfAnEarlierReleaseKeepsItsChangesAndIsNoLaterOne) {
+  set_cap(100, 50);
+  kill(all);
+  for (const NodeId id : allocators) {
+    consensus::Entry& founding = hosts.at(id).log.entries.at(1);
+    wire::CommandBatch batch;
+    ASSERT_TRUE(batch.ParseFromString(*founding.data));
+    batch.clear_region();
+    founding.data = consensus::make_blob(batch.SerializeAsString());
+  }
+  for (const NodeId id : servers) {
+    wire::WitnessRecord record;
+    ASSERT_TRUE(record.ParseFromString(hosts.at(id).records.at("witness")));
+    record.clear_region();
+    record.clear_stable();
+    hosts.at(id).records["witness"] = record.SerializeAsString();
+  }
+  // Without a2, it takes the servers' records.
+  start({allocators[0], allocators[1], servers[0], servers[1], servers[2]});
+  run(4s);
+  ASSERT_EQ(read(0), absl::OkStatus());
+  expect_enforces(0, 100);
+
+  save_disks();
+  kill(all);
+  found();
+  rewind({allocators[2]});
+  start({allocators[2]});
+  run(2s);
+  EXPECT_FALSE(a(2).allocator);
+}
+
+TEST_F(OtherHistory, ATrustedDiskNeverUsesALostTermAgain) {
+  set_cap(100);
+  save_disks();
+  // A restart without a2 sets a fence, as the recovery will.
+  kill(allocators);
+  start({allocators[0], allocators[1]});
+  run(3s);
+  create("given-up");
+  set_cap(200, 10);
+  const consensus::Term lost = a(0).allocator->replica().status().term;
+
+  kill({allocators[0], servers[0], servers[1]});
+  s(2).frozen = true;
+  rewind({allocators[1], allocators[2]});
+  start({allocators[1], allocators[2]}, {.trust_disk = true});
+  run(3s);
+  EXPECT_GT(a(1).allocator->replica().status().term, lost + 1'000'000);
+  set_cap(20, 30, 1);
+  start({servers[0], servers[1], allocators[0]});
+  s(2).frozen = false;
+  run(3s);
+  EXPECT_THAT(message_of(a(0).exit_status), HasSubstr("the region has lost them"));
+  for (int server = 0; server < 3; ++server) expect_enforces(server, 20, 1);
+}
+
+TEST_F(OtherHistory, ASecondRecoveryFromTheSameDisksComesAfterTheFirst) {
+  set_cap(100);
+  save_disks();
+  std::uint64_t serial = create("lost");
+  for (const std::uint64_t mbps : {30, 20}) {
+    s(2).frozen = true;
+    kill({servers[0], servers[1]});
+    rewind(allocators);
+    start(allocators, {.trust_disk = true});
+    const std::uint64_t next = create("first");
+    EXPECT_GT(next, std::exchange(serial, next));
+    run(2s);
+    start(allocators);
+    start({servers[0], servers[1]});
+    s(2).frozen = false;
+    run(3s);
+    set_cap(mbps, static_cast<int>(mbps));
+    for (int server = 0; server < 3; ++server) expect_enforces(server, mbps);
+    run(20s);
+  }
+}
+
+TEST_F(OtherHistory, ANewRegionGivesNoSerialOfTheLostOne) {
+  const std::uint64_t lost = create("bigco");
+  kill(all);
+  found();
+  EXPECT_GT(create("tiny"), lost);
+}
+
+TEST_F(OtherHistory, OldDisksWaitThoughTheServersAnswerLate) {
+  set_cap(100);
+  save_disks();
+  // No witness has yet been told that this is stable.
+  ASSERT_EQ(save(put("later", "")), absl::OkStatus());
+  run(5ms);
+  ASSERT_EQ(s(0).server->status(now).applied_version, a(0).allocator->applied_version());
+  freeze_servers(true);
+  rewind(allocators);
+  start(allocators);
+  run(1s);
+  freeze_servers(false);
+  run(1s);
+  expect_waits();
+
+  kill(servers);
+  start(allocators, {.trust_disk = true});
+  run(2s);
+  start(servers);
+  run(3s);
+  set_cap(20);
+  expect_enforces(0, 20);
+}
+
+TEST_F(OtherHistory, OldDisksWaitThoughTheirVersionHasPassedAServers) {
+  save_disks();
+  set_cap(100, 5);
+  kill({servers[0], servers[1]});
+  s(2).frozen = true;
+  rewind(allocators);
+  start(allocators);
+  run(1s);
+  set_cap(20, 10);
+  s(2).frozen = false;
+  run(1s);
+  expect_waits();
+}
+
+TEST_F(OtherHistory, OldDisksWaitOnceMostServersHaveStartedAndAgainAfterARestart) {
+  save_disks();
+  set_cap(100, 5);
+  const std::vector newest{a(0).log, a(1).log, a(2).log};
+  kill(servers);
+  rewind(allocators);
+  start(allocators);
+  run(1s);
+  start({servers[0]});
+  run(1s);
+  EXPECT_EQ(read(0), absl::OkStatus()) << "one disk may come from elsewhere";
+  start({servers[1]});
+  run(1s);
+  expect_waits();
+  start(all);
+  run(2s);
+  expect_waits();
+
+  for (int replica = 0; replica < 3; ++replica) a(replica).log = newest[replica];
+  kill(servers);
+  start(allocators);
+  run(1s);
+  start(servers);
+  run(3s);
+  expect_enforces(0, 100);
+  EXPECT_EQ(read(0), absl::OkStatus());
+}
+
+}  // namespace
+}  // namespace tidegate::test
