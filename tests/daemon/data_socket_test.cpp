@@ -43,7 +43,8 @@ TEST(DataSocket, RefusesANextHopThatIsItself) {
 }
 
 TEST(DataSocket, RefusesANextHopThatIsNowhereOrItselfInDisguise) {
-  for (const char* hop : {"0.0.0.0:4789", "[::]:4789", "[::ffff:0.0.0.0]:4789", "[::ffff:127.0.0.1]:4789", "127.0.0.2:0"})
+  for (const char* hop :
+       {"0.0.0.0:4789", "[::]:4789", "[::ffff:0.0.0.0]:4789", "[::ffff:127.0.0.1]:4789", "127.0.0.2:0"})
     EXPECT_TRUE(absl::IsInvalidArgument(open("127.0.0.1:4789", hop).status())) << hop;
 }
 

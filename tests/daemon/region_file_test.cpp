@@ -75,7 +75,8 @@ TEST(RegionFile, FoundsNoRegionThatCannotWork) {
   EXPECT_THAT(refusal(file), testing::HasSubstr("a region has 1 to 9 allocators"));
 
   file = region_with(1025);
-  for (int port = 1; json & server : file["servers"]) server["control"] = "192.0.2.9:" + std::to_string(port++);
+  for (int port = 1; json & server : file["servers"])
+    server["control"] = "192.0.2.9:" + std::to_string(port++);
   EXPECT_THAT(refusal(file), testing::HasSubstr("at most 1024 servers"));
   file["servers"].erase(0);
   EXPECT_EQ(refusal(file), "");

@@ -18,7 +18,8 @@ class NewPlace : public ByHand {
   }
 
   std::string ask(std::vector<std::string> words) {
-    words.insert(words.end(), {"--endpoint", "http://" + ports[1], "--token-file", scratch.path() / "tokens"});
+    words.insert(words.end(),
+                 {"--endpoint", "http://" + ports[1], "--token-file", scratch.path() / "tokens"});
     return run_tidegate(words).output;
   }
 

@@ -93,7 +93,8 @@ class SmallRegion : public testing::Test {
       if (id.role == Role::kAllocator) {
         host.allocator.emplace(now, options, host.log, host, host);
       } else {
-        host.server.emplace(now, ServerOptions{.id = id, .seeds = all, .seed = options.seed, .disk = host}, host);
+        host.server.emplace(now, ServerOptions{.id = id, .seeds = all, .seed = options.seed, .disk = host},
+                            host);
       }
     }
   }
@@ -158,7 +159,8 @@ class SmallRegion : public testing::Test {
 
   const std::vector<NodeId> allocators{allocator_id(0), allocator_id(1), allocator_id(2)};
   const std::vector<NodeId> servers{server_id(0), server_id(1), server_id(2)};
-  const std::vector<NodeId> all{allocators[0], allocators[1], allocators[2], servers[0], servers[1], servers[2]};
+  const std::vector<NodeId> all{allocators[0], allocators[1], allocators[2],
+                                servers[0],    servers[1],    servers[2]};
   std::size_t snapshot_after_bytes = consensus::ReplicaOptions{}.snapshot_after_bytes;
   Instant now{1h};
   std::mt19937_64 random{1};

@@ -23,7 +23,8 @@ bool is_this_machine(const Endpoint& address) {
 bool comes_back(const Endpoint& listen, const Endpoint& next_hop) {
   const bool hears_family = listen.family() == AF_INET6 || next_hop.host().family == Family::kIpv4;
   return listen.port() == next_hop.port() &&
-         (listen.host() == next_hop.host() || (listen.is_wildcard() && hears_family && is_this_machine(next_hop)));
+         (listen.host() == next_hop.host() ||
+          (listen.is_wildcard() && hears_family && is_this_machine(next_hop)));
 }
 
 absl::StatusOr<std::vector<NextHop>> open_next_hops(const RegionFile::Server& entry, const Endpoint& listen) {
@@ -32,7 +33,7 @@ absl::StatusOr<std::vector<NextHop>> open_next_hops(const RegionFile::Server& en
   std::vector<NextHop> hops;
   for (const std::string& name : names) {
     const absl::StatusOr<Endpoint> address = Endpoint::resolve_destination(name);
- if (!address.ok()) return in_context("the next hop", address.status());
+    if (!address.ok()) return in_context("the next hop", address.status());
     if (comes_back(listen, *address))
       return absl::InvalidArgumentError("the next hop is this server's own data port");
     TIDEGATE_ASSIGN(NextHop hop, NextHop::open(listen, *address, kSocketBufferBytes));

@@ -40,7 +40,8 @@ absl::StatusOr<Endpoint> Endpoint::resolve(std::string_view text) { return look_
 absl::StatusOr<Endpoint> Endpoint::resolve_destination(std::string_view text) {
   absl::StatusOr<Endpoint> endpoint = resolve(text);
   if (!endpoint.ok()) return endpoint;
-  if (endpoint->port() == 0) return absl::InvalidArgumentError(fmt::format("'{}': the port must not be 0", text));
+  if (endpoint->port() == 0)
+    return absl::InvalidArgumentError(fmt::format("'{}': the port must not be 0", text));
   if (endpoint->is_wildcard() || endpoint->host() == Address::ipv4(0))
     return absl::InvalidArgumentError(fmt::format("'{}': it must name one host, not every address", text));
   return endpoint;

@@ -144,7 +144,8 @@ void Transport::read_datagrams(const Fd& socket) {
     const Instant now = local_now();
     for (std::size_t i = 0; i < datagrams.size(); ++i) {
       const std::optional<NodeId> sender = take_frame(datagrams[i], now);
-      if (sender && routes_.hear(*sender, incoming_.sender(i))) moves_.emplace_back(*sender, incoming_.sender(i));
+      if (sender && routes_.hear(*sender, incoming_.sender(i)))
+        moves_.emplace_back(*sender, incoming_.sender(i));
     }
     if (!incoming_.was_full()) break;
   }

@@ -48,9 +48,10 @@ class FileDisk final : public consensus::Disk {
     run(
         snapshot_thread_,
         [this, snapshot = std::move(snapshot)] {
-TIDEGATE_TRY(write_snapshot(snapshot_, *snapshot));
-has_snapshot_ = true;
-return absl::OkStatus(); },
+          TIDEGATE_TRY(write_snapshot(snapshot_, *snapshot));
+          has_snapshot_ = true;
+          return absl::OkStatus();
+        },
         std::move(done));
   }
 
@@ -140,8 +141,8 @@ absl::StatusOr<OpenedDisk> open_disk(const fs::path& directory, NodeId self, Pos
   if (opened.contents.first_index > 1 && !opened.contents.snapshot) {
     return damaged(directory / kSnapshotName, "it is missing, and the log needs it");
   }
-  opened.disk =
-      std::make_unique<FileDisk>(std::move(lock), std::move(log), directory, opened.contents.snapshot != nullptr, std::move(post));
+  opened.disk = std::make_unique<FileDisk>(std::move(lock), std::move(log), directory,
+                                           opened.contents.snapshot != nullptr, std::move(post));
   return opened;
 }
 

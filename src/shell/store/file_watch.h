@@ -27,7 +27,7 @@ class FileWatch {
   using Identity = std::pair<dev_t, ino_t>;
 
   [[nodiscard]] Identity identity() const {
-    struct stat file {};
+    struct stat file{};
     return ::stat(path_.c_str(), &file) == 0 ? Identity{file.st_dev, file.st_ino} : Identity{};
   }
 
