@@ -237,6 +237,7 @@ void RestartGate::found_region() {
   wire::MemberList members;
   for (const NodeIndex voter : voters_) members.add_voters(voter);
   wire::CommandBatch batch;
+  batch.set_region(new_region_id(options_.seed));
   batch.add_items()->set_command(options_.bootstrap->first_command);
   log_.replace(1, {{1, EntryKind::kMembers, make_blob(members.SerializeAsString())},
                    {Term{2} + link_.self(), EntryKind::kCommands, make_blob(batch.SerializeAsString())}});
