@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "config/commands.h"
+#include "consensus/history.h"
 
 namespace tidegate::test {
 namespace {
@@ -72,7 +73,20 @@ TEST_F(Identity, ANewRegionTakesABackupsSerialsAndNeverGivesThemOutAgain) {
   load(saved);
   EXPECT_EQ(serials(), before);
   must(put("next", ""));
-  EXPECT_EQ(serials().at("next"), 6);
+  EXPECT_EQ(serials().at("next"), 2 * consensus::kSerialStretch + 1);
+}
+
+TEST_F(Identity, AnOlderRegionsBackupLeavesAGroupThatExistsItsSerial) {
+  load(many_rows(2, 1, 1));
+  const std::vector<ImportRow> saved = backup();
+  wire::Command create = create_region_command(small_region());
+  create.set_unix_ms(1'800'000'000'000);
+  machine = std::make_unique<ConfigMachine>();
+  ASSERT_EQ(machine->execute(create).code(), 0);
+  must(put("g1", ""));
+  const std::uint64_t own = serials().at("g1");
+  load(saved);
+  EXPECT_EQ(serials(), (std::map<std::string, std::uint64_t>{{"g0", 1}, {"g1", own}}));
 }
 
 TEST_F(Identity, AnotherRegionsBackupTakesNoSerialThatIsSpokenFor) {

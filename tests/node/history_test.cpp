@@ -244,7 +244,7 @@ TEST_F(OtherHistory, OldDisksWaitThoughTheirVersionHasPassedAServers) {
   expect_waits();
 }
 
-TEST_F(OtherHistory, OldDisksWaitOnceMostServersHaveStartedAndAgainAfterARestart) {
+TEST_F(OtherHistory, OldDisksWaitOnceTheServersHaveStartedAndAgainAfterARestart) {
   save_disks();
   set_cap(100, 5);
   const std::vector newest{a(0).log, a(1).log, a(2).log};
@@ -252,10 +252,7 @@ TEST_F(OtherHistory, OldDisksWaitOnceMostServersHaveStartedAndAgainAfterARestart
   rewind(allocators);
   start(allocators);
   run(1s);
-  start({servers[0]});
-  run(1s);
-  EXPECT_EQ(read(0), absl::OkStatus()) << "one disk may come from elsewhere";
-  start({servers[1]});
+  start(servers);
   run(1s);
   expect_waits();
   start(all);
@@ -270,6 +267,18 @@ TEST_F(OtherHistory, OldDisksWaitOnceMostServersHaveStartedAndAgainAfterARestart
   run(3s);
   expect_enforces(0, 100);
   EXPECT_EQ(read(0), absl::OkStatus());
+}
+
+TEST_F(OtherHistory, OneServersDiskFromElsewhereStopsNothing) {
+  kill({servers[0]});
+  wire::WitnessRecord record;
+  ASSERT_TRUE(record.ParseFromString(s(0).records.at("witness")));
+  record.mutable_stable()->set_index(1000);
+  s(0).records["witness"] = record.SerializeAsString();
+  start({servers[0]});
+  run(3s);
+  set_cap(20);
+  expect_enforces(0, 20);
 }
 
 }  // namespace
