@@ -17,6 +17,9 @@ using NodeSpecs = google::protobuf::RepeatedPtrField<wire::NodeSpec>;
 constexpr std::size_t kMaxAddressBytes = 255;
 constexpr std::size_t kMaxReplicas = 9;
 
+// The largest fleet that is known to work. Four times as many overload the allocators with no traffic at all.
+constexpr std::size_t kMaxRoster = 1024;
+
 // An index out of range stays out of range, for check_region() to refuse.
 NodeId node_id(Role role, std::uint32_t index) {
   return {role, static_cast<std::uint16_t>(std::min<std::uint32_t>(index, kMaxNodeIndex))};
@@ -115,6 +118,20 @@ std::optional<Refusal> take_step(const wire::ServerChange& change, Region& regio
   }
 }
 
+// A server that has begun to leave cannot come back, and stays in the roster until check_region() lets it go.
+std::optional<Refusal> check_enough_stay(const Region& before, const Region& after) {
+  const auto staying = [](const Region& region) -> std::size_t {
+    return std::ranges::count_if(
+        region.servers, [](const RosterEntry& server) { return server.state != ServerState::kLeaving; });
+  };
+  if (staying(after) >= staying(before) || staying(after) > after.tolerated_dead) return std::nullopt;
+  return Refusal{
+      .code = absl::StatusCode::kAborted,
+      .message = fmt::format(
+          "a region keeps at least one server more than the {} that may be dead; add another first",
+          after.tolerated_dead)};
+}
+
 const char* step_name(wire::ServerChange::Step step) {
   constexpr std::array kNames = {"added",   "admitted", "draining",  "stopped",
                                  "removed", "cordoned", "uncordoned"};
@@ -196,6 +213,12 @@ std::optional<Refusal> check_region(const Region& region) {
   return std::nullopt;
 }
 
+std::optional<Refusal> check_new_region(const Region& region) {
+  if (region.servers.size() <= kMaxRoster) return check_region(region);
+  return Refusal{absl::StatusCode::kResourceExhausted, "servers",
+                 fmt::format("a region has at most {} servers, as more overload its allocators", kMaxRoster)};
+}
+
 std::optional<Refusal> Fleet::create(const wire::RegionSpec& spec, Effects& effects) {
   if (version != 0) return Refusal{.code = absl::StatusCode::kAlreadyExists, .message = "the region exists"};
   return adopt(to_region(spec),
@@ -208,6 +231,10 @@ std::optional<Refusal> Fleet::change(const wire::ServerChange& change, Effects& 
   if (auto refusal = check_version(change, version)) return refusal;
   Region next = region;
   if (auto refusal = take_step(change, next)) return refusal;
+  if (effects.rules != wire::FIRST_RULES) {
+    if (auto refusal = check_enough_stay(region, next)) return refusal;
+    if (auto refusal = change.step() == wire::ServerChange::ADD ? check_new_region(next) : std::nullopt) return refusal;
+  }
   return adopt(std::move(next), fmt::format("server s{} {}", change.index(), step_name(change.step())), *this,
                effects);
 }

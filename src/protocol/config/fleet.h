@@ -16,10 +16,7 @@ namespace tidegate {
 [[nodiscard]] std::optional<Refusal> check_region(const Region& region);
 
 // The same and more, for a roster that is created or grows. Earlier releases saved some that this refuses.
-[[nodiscard]] inline std::optional<Refusal> check_new_region(const Region& region) {
-  if (region.servers.size() <= 1024) return check_region(region);
-  return Refusal{.field = "servers"};
-}
+[[nodiscard]] std::optional<Refusal> check_new_region(const Region& region);
 
 // The Region, and the commands that change it.
 struct Fleet {

@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <memory>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -12,6 +13,7 @@
 #include "config/departures.h"
 #include "config/group.h"
 #include "config/history.h"
+#include "config/stage_watch.h"
 #include "config/update.h"
 #include "consensus/state_machine.h"
 #include "packet/table_plan.h"
@@ -87,6 +89,11 @@ class ConfigMachine final : public consensus::StateMachine {
   }
   [[nodiscard]] HistoryPage history_page(const HistoryQuery& query) const;
 
+  // What a repeat under this idempotency key would get, if the key is spent.
+  [[nodiscard]] std::optional<wire::CommandResult> result_under(std::string_view key) const;
+
+  [[nodiscard]] StageProgress stage_progress() const;
+
   // Whether the command is likely to take the replicas or the servers long, and the last change that did take
   // the servers long. See heavy_lane.h.
   [[nodiscard]] bool is_heavy(const wire::Command& command) const;
@@ -112,12 +119,12 @@ class ConfigMachine final : public consensus::StateMachine {
   ConfigUpdate update_;
 };
 
-// The first command of a region's log.
+// The first command of a region's log. Given a time, it makes serials leap, as fork_command() does.
 [[nodiscard]] wire::Command create_region_command(const Region& region);
 
 // For a log that may have lost its end, as when an operator trusts an old disk. Servers may then hold
 // versions that the replicas will number again, and would skip those changes for good. This command leaps
-// past any such version, so that every server loads a snapshot. It changes nothing else, and may be repeated.
+// past any such version, so that every server loads a snapshot, and past any such serial. It needs a time (see consensus/history.h), and may be repeated.
 [[nodiscard]] wire::Command fork_command();
 
 // The configuration in what Image::serialize() wrote, such as an opened backup. Keep it off the event loop.
