@@ -3,8 +3,8 @@
 #include <optional>
 
 #include "config/planner.h"
-#include "consensus/history.h"
 #include "config/stage_watch.h"
+#include "consensus/history.h"
 #include "wire/config.pb.h"
 #include "wire/image.pb.h"
 

@@ -233,7 +233,8 @@ std::optional<Refusal> Fleet::change(const wire::ServerChange& change, Effects& 
   if (auto refusal = take_step(change, next)) return refusal;
   if (effects.rules != wire::FIRST_RULES) {
     if (auto refusal = check_enough_stay(region, next)) return refusal;
-    if (auto refusal = change.step() == wire::ServerChange::ADD ? check_new_region(next) : std::nullopt) return refusal;
+    if (auto refusal = change.step() == wire::ServerChange::ADD ? check_new_region(next) : std::nullopt)
+      return refusal;
   }
   return adopt(std::move(next), fmt::format("server s{} {}", change.index(), step_name(change.step())), *this,
                effects);

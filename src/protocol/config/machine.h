@@ -124,7 +124,8 @@ class ConfigMachine final : public consensus::StateMachine {
 
 // For a log that may have lost its end, as when an operator trusts an old disk. Servers may then hold
 // versions that the replicas will number again, and would skip those changes for good. This command leaps
-// past any such version, so that every server loads a snapshot, and past any such serial. It needs a time (see consensus/history.h), and may be repeated.
+// past any such version, so that every server loads a snapshot, and past any such serial. It needs a time
+// (see consensus/history.h), and may be repeated.
 [[nodiscard]] wire::Command fork_command();
 
 // The configuration in what Image::serialize() wrote, such as an opened backup. Keep it off the event loop.
