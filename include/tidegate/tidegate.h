@@ -77,11 +77,15 @@ void tidegate_admit(tidegate_server* server, const tidegate_packet* packets, siz
  * The array is valid until the next release. The tickets may be given out again by the next admission. */
 const tidegate_decision* tidegate_release(tidegate_server* server, size_t* count);
 
-/* The CLOCK_BOOTTIME, in nanoseconds, by which what has passed must have left. Drop whatever has not. */
+/* The CLOCK_BOOTTIME, in nanoseconds, by which what has passed must have left. Drop whatever has not. Ask
+ * just before each send: the deadline is withdrawn if the machine turns out to have been paused. */
 int64_t tidegate_send_deadline_ns(const tidegate_server* server);
 
 /* Whether that deadline still lies ahead. */
 bool tidegate_may_send(const tidegate_server* server);
+
+/* Names packets that have passed in this cycle but did not leave, so that they are not billed. */
+void tidegate_unsent(tidegate_server* server, const tidegate_packet* packets, size_t count);
 
 /* Ends the cycle: everything that passed has been sent or dropped. */
 void tidegate_sent(tidegate_server* server);
@@ -102,7 +106,7 @@ bool tidegate_has_left(const tidegate_server* server);
  *
  *   now = tidegate_now_ns()
  *   tidegate_worker_release(), tidegate_worker_admit()
- *   send those that pass, released ones first, before tidegate_worker_deadline_ns()
+ *   send those that pass, released ones first, while tidegate_worker_may_send()
  *   tidegate_worker_sent()
  *
  * A worker's calls take no lock, make no system call and allocate nothing. Give all packets of a flow to one
@@ -148,8 +152,15 @@ size_t tidegate_worker_release(tidegate_worker* worker, int64_t now_ns, tidegate
 /* How many packets the worker holds. Until that is none, run a batch at least every 200 us. */
 size_t tidegate_worker_held(const tidegate_worker* worker);
 
-/* When the packets that have passed in this batch must have left. Drop whatever has not. */
+/* When the packets that have passed in this batch must have left. Drop whatever has not. Ask just before each
+ * send: the deadline is withdrawn if the machine may have been paused. To learn that, it may spin for 2 ms. */
 int64_t tidegate_worker_deadline_ns(const tidegate_worker* worker);
+
+/* Whether that deadline still lies ahead. */
+bool tidegate_worker_may_send(const tidegate_worker* worker);
+
+/* Names packets that have passed in this batch but did not leave, so that they are not billed. */
+void tidegate_worker_unsent(tidegate_worker* worker, const tidegate_packet* packets, size_t count);
 
 /* Ends the batch, even an empty one. Read `now_ns` after its last packet has been sent or dropped. */
 void tidegate_worker_sent(tidegate_worker* worker, int64_t now_ns);

@@ -48,10 +48,14 @@ TEST(HarvestTest, ACeilingIsNeitherBilledNorListedButItsDropsAreItsGroups) {
               testing::HasSubstr("0.0.0.9 was offered more than its ceiling"));
 }
 
-TEST(HarvestTest, AShadowGroupIsBilledForWhatItsCeilingWouldHaveDropped) {
+TEST(HarvestTest, AShadowGroupIsBilledOnceForWhatItsCeilingWouldHaveDropped) {
   Harvest harvest = harvest_with_a_ceiling();
   harvest.groups[1].shadow = harvest.usage[0].limits.shadow = harvest.usage[1].limits.shadow = true;
-  EXPECT_EQ(sample_of(harvest).lines.at(0).forwarded, 4500);
+  harvest.usage[1].offered_bytes = harvest.usage[1].forwarded_bytes = 4500;  // All that left.
+  const telemetry::Line line = sample_of(harvest).lines.at(0);
+  EXPECT_EQ(line.forwarded, 4500);
+  EXPECT_EQ(line.offered, 4500);
+  EXPECT_EQ(line.over_ceiling, 3000);
 }
 
 TEST(HarvestTest, APacketThatIsTooBigCountsOnce) {

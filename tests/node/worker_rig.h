@@ -29,7 +29,6 @@ class WorkerRig {
   }
 
   void set_limits(GroupId slot, const GroupLimits& limits) {
-    coordinator.gather_bypassed(slot);
     policer.gates().set_limits(now, slot, limits);
   }
 

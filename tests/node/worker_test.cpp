@@ -19,6 +19,8 @@ PacketHeader packet_to(GroupId group, std::uint32_t length, std::uint32_t host =
   return {Address::ipv4(0xc0000201), Address::ipv4(0x0a000000 + (group << 8U) + host), length};
 }
 
+bool no_reminders(Instant /*until*/) { return true; }
+
 auto has(Verdict verdict) { return testing::Field(&Decision::verdict, verdict); }
 
 class Server {
@@ -96,7 +98,7 @@ class Plane {
       }
     }
     const Instant left = clock();
-    if (leaving_ > 0 && left < worker_.send_deadline()) sent.emplace_back(left, leaving_);
+    if (leaving_ > 0 && left < worker_.send_deadline(no_reminders)) sent.emplace_back(left, leaving_);
     leaving_ = 0;
     worker_.sent(clock());
   }
@@ -332,7 +334,7 @@ TEST(Worker, SendsNothingOnAVerdictFromBeforeARevocation) {
     Decision decision;
     ASSERT_EQ(worker.release(server.now, {&decision, 1}), 1);
     ASSERT_EQ(decision.verdict, Verdict::kForward);
-    EXPECT_EQ(worker.send_deadline() > server.now, !revoked);
+    EXPECT_EQ(worker.send_deadline(no_reminders) > server.now, !revoked);
   }
 }
 

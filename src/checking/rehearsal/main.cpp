@@ -33,7 +33,7 @@ class Worker final : public DataPlane {
     tidegate_worker_admit(worker_, now_ns_, packets.data(), packets.size(), decisions.data());
   }
 
-  bool may_send() override { return tidegate_now_ns() < tidegate_worker_deadline_ns(worker_); }
+  bool may_send() override { return tidegate_worker_may_send(worker_); }
   void sent() override { tidegate_worker_sent(worker_, tidegate_now_ns()); }
 
  private:

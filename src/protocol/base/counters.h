@@ -26,6 +26,7 @@ struct NodeCounters {
   std::uint64_t packets_overflowed = 0;  // Dropped by the kernel because the data socket was full.
   std::uint64_t packets_cancelled = 0;   // Admitted, but not sent in time or not accepted by the kernel.
   std::uint64_t packets_too_big = 0;     // For the MTU towards the next hop.
+  std::uint64_t packets_no_route = 0;    // To the next hop.
   std::uint64_t packets_finished = 0;  // Their senders had left checksums or segmentation to a network card.
   std::uint64_t arp_passed = 0;
   std::uint64_t arp_limited = 0;

@@ -207,6 +207,23 @@ bool LanePolicer::meets_full_lane(const Charge& charge) const {
       route, [](const Stop& stop) { return stop.is(LaneTerms::kFull) && !stop.is(LaneTerms::kShadow); });
 }
 
+// Caps that share a place in `bytes` only make a call shorter.
+std::size_t LanePolicer::fit_in_one_call(std::span<const Charge> charges) const {
+  if (charges.size() <= 1) return charges.size();
+  std::array<std::uint32_t, 1021> bytes{};
+  const float part = lanes_.call_part();
+  for (std::size_t i = 0; i < charges.size(); ++i) {
+    for (const Stop& stop : route_of(charges[i])) {
+      if (stop.is(LaneTerms::kShadow | LaneTerms::kUncapped)) continue;
+      std::uint32_t& sum = bytes[stop.cap % bytes.size()];
+      const bool is_first = i == 0 || sum == 0;
+      sum += charges[i].length;
+      if (!is_first && static_cast<float>(sum) > part * stop.terms->cap_bytes.get()) return i;
+    }
+  }
+  return charges.size();
+}
+
 void LanePolicer::start_waiting(Instant now, const PacketHeader& header, const Charge& charge) {
   for (Stop& stop : route_of(charge)) {
     if (stop.is(LaneTerms::kUncapped)) continue;

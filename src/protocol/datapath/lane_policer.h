@@ -1,6 +1,7 @@
 #pragma once
 
 #include <boost/lockfree/spsc_queue.hpp>
+#include <span>
 
 #include "datapath/lane_terms.h"
 #include "enforce/purse.h"
@@ -49,6 +50,9 @@ class LanePolicer {
   [[nodiscard]] bool has_lanes(const Charge& charge) const;
   [[nodiscard]] bool is_enforced(const Charge& charge) const;
   [[nodiscard]] bool meets_full_lane(const Charge& charge) const;
+
+  // See Worker.
+  [[nodiscard]] std::size_t fit_in_one_call(std::span<const Charge> charges) const;
 
   // Counts a packet as demand while it waits for police(), which stop_waiting() must precede.
   void start_waiting(Instant now, const PacketHeader& header, const Charge& charge);

@@ -10,6 +10,10 @@ constexpr Duration kRecallPoll = 100us;
 constexpr Duration kRetryGap = 4ms;
 constexpr std::size_t kMostOpenedAtOnce = 1024;
 
+// No deadline stops a thread that freezes inside a system call. This much of a cap's second is left for all such
+// calls of a region, of the 1% by which a strict cap may be passed.
+constexpr double kCallSlack = 0.0075;
+
 // Each costs a gate. In a larger region, the other groups get theirs with their first packet.
 constexpr GroupId kMostGroupsOpenedAhead = 131'072;
 
@@ -52,11 +56,14 @@ constexpr GroupId kMostGroupsOpenedAhead = 131'072;
 
 }  // namespace
 
-Lanes::Lanes(GateTable& gates, Options options) : gates_(gates), options_(options) { gates.attach(*this); }
+Lanes::Lanes(GateTable& gates, Options options, OnLimits on_limits) : gates_(gates), options_(options), on_limits_(std::move(on_limits)) { gates.attach(*this); }
+
+bool Lanes::prepares(GroupId slot) const { return options_.threaded && slot < kMostGroupsOpenedAhead; }
 
 void Lanes::poll(Instant now) {
   polled_at_ = now;
   gates_.keep_up(now);
+  call_part_.update(static_cast<float>(kCallSlack * to_fraction(gates_.ladder().even) / static_cast<double>(workers_.size())));
   buckets_.conclude(now);
   read_arrivals(now);
   open_ahead(now);
@@ -113,14 +120,16 @@ void Lanes::overflow(Instant now, CapId cap) {
 }
 
 void Lanes::set_limits(Instant now, GroupId group, const GroupLimits& before) {
+  on_limits_(group);
   const GroupLimits& limits = gates_.limits(group);
   for (const Direction direction : {Direction::kIngress, Direction::kEgress}) {
     const CapId cap = cap_id(group, direction);
-    if (options_.threaded && group < kMostGroupsOpenedAhead) {
+    if (prepares(group)) {
       for (LanePolicer* const worker : workers_) worker->populate(cap);
     }
     if (before.cap(direction) == kUnlimited) gathered_[cap] = count(cap);
     LaneTerms& terms = terms_[cap];
+    terms.cap_bytes.update(static_cast<float>(limits.cap(direction).bits_per_second) / 8);
     const std::uint8_t was = terms.flags.get();
     const std::uint8_t flags = (was & ~(LaneTerms::kUncapped | LaneTerms::kShadow)) |
                                (limits.cap(direction) == kUnlimited ? LaneTerms::kUncapped : 0) |
@@ -132,7 +141,7 @@ void Lanes::set_limits(Instant now, GroupId group, const GroupLimits& before) {
     }
     if (Gate* const gate = gates_.find(cap)) {
       review(now, *gate);
-    } else if (options_.never_holds || (options_.threaded && group < kMostGroupsOpenedAhead)) {
+    } else if (options_.never_holds || prepares(group)) {
       new_caps_.push_back(cap);
     }
   }

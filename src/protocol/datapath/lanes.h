@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <vector>
 
 #include "datapath/gate_table.h"
@@ -19,7 +20,9 @@ class Lanes {
     bool never_holds = false;  // Every cap has a lane, and nothing is passed to the control thread.
   };
 
-  Lanes(GateTable& gates, Options options);
+  using OnLimits = std::function<void(GroupId)>;  // Follows each change of a slot's limits.
+
+  Lanes(GateTable& gates, Options options, OnLimits on_limits);
   Lanes(const Lanes&) = delete;
   Lanes& operator=(const Lanes&) = delete;
 
@@ -29,10 +32,16 @@ class Lanes {
   [[nodiscard]] const LaneTerms& terms(CapId cap) const { return terms_[cap]; }
   [[nodiscard]] bool never_holds() const { return options_.never_holds; }
 
+  // The part of a cap's second that one worker may have inside one system call.
+  [[nodiscard]] float call_part() const { return call_part_.get(); }
+
   // ---- The control thread
 
   [[nodiscard]] Buckets& buckets() { return buckets_; }
   void add(LanePolicer& worker) { workers_.push_back(&worker); }
+
+  // Whether workers' memory for the slot is made ready before its first packet.
+  [[nodiscard]] bool prepares(GroupId slot) const;
 
   // Reads the workers' reports, and follows up on recalls and on lanes that could not open yet.
   void poll(Instant now);
@@ -77,6 +86,8 @@ class Lanes {
 
   GateTable& gates_;
   Options options_;
+  OnLimits on_limits_;
+  Published<float> call_part_;
   Buckets buckets_;
   CapArray<LaneTerms> terms_;
   CapArray<Totals> gathered_;

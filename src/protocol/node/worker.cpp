@@ -47,7 +47,9 @@ Worker::Worker(Instant now, Lanes& lanes, const AddressTable& addresses, const B
       replies_(kMaxHeldPackets) {}
 
 void Worker::begin(Instant now) {
-  if (!std::exchange(in_batch_, true)) policer_.begin(now, now < bulletin_.uncapped_until.get());
+  if (std::exchange(in_batch_, true)) return;
+  policer_.begin(now, now < bulletin_.uncapped_until.get());
+  trusts_table_ = policer_.is_current() && !bulletin_.is_open(now);
 }
 
 void Worker::admit(Instant now, std::span<const PacketHeader> packets, std::span<Decision> decisions) {
@@ -73,7 +75,6 @@ void Worker::admit(Instant now, std::span<const PacketHeader> packets, std::span
   if (bulletin_.is_open(now)) {
     std::ranges::fill(decisions.first(packets.size()), Decision{Verdict::kForward});
     counters_.unpoliced_packets.add(packets.size());
-    for (const Charge& charge : charges) bypass(charge, &Bypassed::forwarded_bytes);
   } else if (now < bulletin_.serves_until.get()) {
     police(now, packets, charges, decisions);
   } else {
@@ -81,6 +82,7 @@ void Worker::admit(Instant now, std::span<const PacketHeader> packets, std::span
     counters_.out_of_service_packets.add(packets.size());
     return;
   }
+  fates_.pass(charges, decisions);
   if (talkers_) talkers_->admit(now, packets, charges, decisions);
 }
 
@@ -151,6 +153,7 @@ inline std::optional<Verdict> Worker::decide_unknown(const Charge& charge) {
     return std::nullopt;
   (current ? counters_.unknown_passed_packets : counters_.unknown_dropped_packets).add(1);
   (current ? counters_.unknown_passed_bytes : counters_.unknown_dropped_bytes).add(charge.length);
+  if (!current) fates_.lose(charge, Fates::kUnknown);
   return current ? Verdict::kForward : Verdict::kDrop;
 }
 
@@ -220,9 +223,12 @@ std::size_t Worker::release(Instant now, std::span<Decision> released) {
 
 Decision Worker::take_reply(const Reply& reply) {
   ++replies_taken_;
-  --held_[reply.decision.ticket].line->deferred;
+  const HeldLines::Packet& packet = held_[reply.decision.ticket];
+  const Charge charge{packet.line->source, packet.line->destination, packet.header.length};
+  --packet.line->deferred;
   held_.remove(reply.decision.ticket);
   if (!passes(reply.decision.verdict)) return reply.decision;
+  fates_.pass(charge);
   if (deadline_ == kNever) revocations_ = reply.revocations;
   deadline_ = std::min(deadline_, reply.deadline);
   return reply.decision;
@@ -244,8 +250,7 @@ std::size_t Worker::serve_waiters(Instant now, HeldLines::Line& line, std::span<
     const Ticket ticket = line.first_waiting;
     const PacketHeader& header = held_[ticket].header;
     held_.stop_waiting(line);
-    Charge charge;
-    classify({&header, 1}, {&charge, 1});
+    const Charge charge = charge_of(header);
     if (line.deferred == 0) policer_.stop_waiting({line.source, line.destination, header.length});
     // Order is kept only within a line, so a packet whose address has changed group must not leave.
     LanePolicer::Ruling ruling{Verdict::kDrop};
@@ -260,6 +265,7 @@ std::size_t Worker::serve_waiters(Instant now, HeldLines::Line& line, std::span<
       continue;
     }
     used_credit_ |= passes(ruling.verdict) && policer_.may_draw();
+    if (passes(ruling.verdict)) fates_.pass(charge);
     held_.remove(ticket);
     released[count++] = {ruling.verdict, ticket};
   }
@@ -273,41 +279,44 @@ bool Worker::has_releases() const {
          });
 }
 
-Instant Worker::send_deadline() const {
+Instant Worker::send_deadline(Heed heed) const {
+  const Instant until = paid_until();
+  if (until == kNever) return kNever;
+  return heed(until) ? paid_until() : kLongAgo;
+}
+
+Instant Worker::paid_until() const {
   if (deadline_ != kNever && revocations_ != lanes_.buckets().revocations()) return kLongAgo;
-  return used_credit_ ? std::min(deadline_, policer_.purse().deadline()) : deadline_;
+  return std::min({deadline_, used_credit_ ? policer_.purse().deadline() : kNever,
+                   trusts_table_ ? bulletin_.uncapped_until.get() : kNever});
 }
 
 bool Worker::is_uncapped(Instant now, const PacketHeader& header) {
   if (now >= std::min(bulletin_.uncapped_until.get(), bulletin_.serves_until.get())) return false;
-  Charge charge;
-  classify({&header, 1}, {&charge, 1});
-  return !policer_.is_enforced(charge);
+  return !policer_.is_enforced(charge_of(header));
 }
 
 void Worker::sent(Instant now) {
   if (!std::exchange(in_batch_, false)) return;
   policer_.purse().land(now);
+  fates_.land();
   replies_sent_.store(replies_taken_, std::memory_order_release);
-  used_credit_ = false;
+  used_credit_ = trusts_table_ = false;
   table_version_ = table_version();
   deadline_ = kNever;
 }
 
-void Worker::count_too_big(Instant now, std::span<const PacketHeader> packets) {
+void Worker::count_unsent(const PacketHeader& header) { fates_.withdraw(charge_of(header)); }
+
+void Worker::count_lost(Instant now, const PacketHeader& header, Fates::Loss loss) {
   counters_.last_packet.set(now);
-  for (const PacketHeader& packet : packets) {
-    Charge charge;
-    classify({&packet, 1}, {&charge, 1});
-    bypass(charge, &Bypassed::too_big_bytes);
-  }
+  fates_.lose(charge_of(header), loss);
 }
 
-void Worker::bypass(const Charge& charge, Published<std::uint64_t> Bypassed::* fate) {
-  counters_.has_bypassed.set(true);
-  for (const CapId cap : {source_cap(charge), destination_cap(charge)}) {
-    if (group_of(cap) != kNoGroup) (bypassed_[cap].*fate).add(charge.length);
-  }
+Charge Worker::charge_of(const PacketHeader& header) {
+  Charge charge;
+  classify({&header, 1}, {&charge, 1});
+  return charge;
 }
 
 }  // namespace tidegate

@@ -1,11 +1,14 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <atomic>
 #include <memory>
 #include <optional>
 #include <span>
 
 #include "datapath/lanes.h"
+#include "node/fates.h"
 #include "node/held_lines.h"
 #include "node/talker_sampler.h"
 #include "packet/address_table.h"
@@ -51,15 +54,27 @@ class Worker {
   [[nodiscard]] std::size_t held() const { return held_.size(); }
   [[nodiscard]] bool has_releases() const;
 
-  // What has passed in this batch must have left by then, or be dropped.
-  [[nodiscard]] Instant send_deadline() const;
+  // Returns whether the node has had every reminder that has come. It may wait for that, until the given time.
+  using Heed = absl::FunctionRef<bool(Instant)>;
+
+  // What has passed in this batch must have left by then, or be dropped. Ask last of all before each send: only
+  // a reminder can show that the clock has stood still.
+  [[nodiscard]] Instant send_deadline(Heed heed) const;
+
+  // How many of these packets, from the first, one system call may send. At least one.
+  [[nodiscard]] std::size_t fit_in_one_call(std::span<const Charge> charges) const { return policer_.fit_in_one_call(charges); }
+
   void sent(Instant now);
 
   // Whether no cap pays for such a packet, so that one which has passed may leave after the deadline too.
   [[nodiscard]] bool is_uncapped(Instant now, const PacketHeader& header);
 
-  // Books packets that the caller drops, in place of admit(), because they are too big for the next hop.
-  void count_too_big(Instant now, std::span<const PacketHeader> packets);
+  // These book packets that have passed in this batch, but will not leave. They are not billed.
+  void count_unsent(const PacketHeader& header);
+  void count_all_unsent() { fates_.withdraw_all(); }
+
+  // Books a packet that the caller drops in place of admit(), because it cannot reach the next hop.
+  void count_lost(Instant now, const PacketHeader& header, Fates::Loss loss);
 
   // Call it between batches before sleeping, or old address tables are not freed.
   void rest() { reader_.offline(); }
@@ -82,11 +97,6 @@ class Worker {
     std::uint64_t revocations = 0;  // A later one voids the deadline.
   };
 
-  // Bytes that never meet a cap, by the slot of their address.
-  struct Bypassed {
-    Published<std::uint64_t> forwarded_bytes;
-    Published<std::uint64_t> too_big_bytes;
-  };
   struct Counters {
     Published<std::uint64_t> unknown_passed_packets;
     Published<std::uint64_t> unknown_passed_bytes;
@@ -95,10 +105,10 @@ class Worker {
     Published<std::uint64_t> out_of_service_packets;
     Published<std::uint64_t> unpoliced_packets;
     Published<Instant> last_packet{kLongAgo};
-    Published<bool> has_bypassed;
   };
 
   void begin(Instant now);
+  [[nodiscard]] Instant paid_until() const;
   void police(Instant now, std::span<const PacketHeader> packets, std::span<const Charge> charges,
               std::span<Decision> decisions);
   template <std::size_t kEnds>
@@ -116,7 +126,7 @@ class Worker {
   [[nodiscard]] Decision take_reply(const Reply& reply);
   void take_prompt_replies(std::span<Decision> decisions);
   [[nodiscard]] std::size_t serve_waiters(Instant now, HeldLines::Line& line, std::span<Decision> released);
-  void bypass(const Charge& charge, Published<std::uint64_t> Bypassed::* fate);
+  [[nodiscard]] Charge charge_of(const PacketHeader& header);
 
   const Lanes& lanes_;
   const AddressTable& addresses_;
@@ -125,11 +135,12 @@ class Worker {
   LanePolicer policer_;
   HeldLines held_;
   std::unique_ptr<TalkerSampler> talkers_;
-  CapArray<Bypassed> bypassed_;
+  Fates fates_;
 
   // The batch in hand.
   bool in_batch_ = false;
   bool used_credit_ = false;
+  bool trusts_table_ = false;  // To say which packets have no cap.
   std::uint32_t table_version_ = 0;  // As the last batch ended.
   Instant deadline_ = kNever;
   std::uint64_t revocations_ = 0;  // Of the first reply that set it.

@@ -24,14 +24,16 @@ WorkerCoordinator::WorkerCoordinator(Instant now, Policer& policer, const Addres
                                      const Options& options)
     : policer_(policer),
       addresses_(addresses),
-      lanes_(policer.gates(), options.lanes),
+      lanes_(policer.gates(), options.lanes, [this](GroupId slot) { follow_limits(slot); }),
       threaded_(options.lanes.threaded),
-      replies_(options.workers) {
+      replies_(options.workers),
+      usage_(policer.gates()) {
   // A data plane's flows may outlive this server, or be shared with another, and so may the versions in them.
   bulletin_.table_version = std::max(static_cast<std::uint32_t>(options.seed), 1U);
   for (std::size_t i = 0; i < options.workers; ++i) {
     workers_.push_back(std::make_unique<Worker>(now, lanes_, addresses, bulletin_, options.seed + i,
                                                 options.sample_talkers));
+    usage_.add(workers_.back()->fates_);
   }
 }
 
@@ -178,31 +180,10 @@ bool WorkerCoordinator::serves(Instant now) const {
   return now < bulletin_.serves_until.get() || bulletin_.is_open(now);
 }
 
-bool WorkerCoordinator::has_bypassed() const {
-  return std::ranges::any_of(workers_,
-                             [](const auto& worker) { return worker->counters_.has_bypassed.get(); });
-}
-
-void WorkerCoordinator::gather_bypassed(GroupId slot) {
-  highest_slot_ = std::max(highest_slot_, slot);
-  if (!has_bypassed()) return;
-  for (const Direction direction : {Direction::kIngress, Direction::kEgress}) {
-    const CapId cap = cap_id(slot, direction);
-    Gathered totals{};
-    for (const auto& worker : workers_) {
-      totals.forwarded_bytes += worker->bypassed_[cap].forwarded_bytes.get();
-      totals.too_big_bytes += worker->bypassed_[cap].too_big_bytes.get();
-    }
-    Gathered& before = gathered_[cap];
-    if (totals.forwarded_bytes == before.forwarded_bytes && totals.too_big_bytes == before.too_big_bytes)
-      continue;
-    for (GroupId payer = slot; payer != kNoGroup; payer = policer_.gates().limits(payer).parent) {
-      bypassed_.add(cap_id(payer, direction), policer_.gates().limits(payer),
-                    totals.forwarded_bytes - before.forwarded_bytes,
-                    totals.too_big_bytes - before.too_big_bytes);
-    }
-    before = totals;
-  }
+void WorkerCoordinator::follow_limits(GroupId slot) {
+  usage_.follow_limits(slot);
+  if (!lanes_.prepares(slot)) return;
+  for (const auto& worker : workers_) worker->fates_.populate(cap_id(slot, Direction::kEgress));
 }
 
 void WorkerCoordinator::follow_table(Instant now) {
@@ -211,10 +192,7 @@ void WorkerCoordinator::follow_table(Instant now) {
 }
 
 void WorkerCoordinator::collect_usage(std::vector<Usage>& usage) {
-  for (GroupId slot = has_bypassed() ? highest_slot_ : kNoGroup; slot != kNoGroup; --slot)
-    gather_bypassed(slot);
-  bypassed_.collect(usage);  // First, as the last entry of a cap gives its slice.
-  policer_.gates().collect_usage(usage);
+  usage_.collect(usage);
   addresses_.quiescence().reclaim();
 }
 

@@ -6,9 +6,9 @@
 #include <vector>
 
 #include "datapath/policer.h"
-#include "node/bypass_tally.h"
 #include "node/held_addresses.h"
 #include "node/status.h"
+#include "node/usage_tally.h"
 #include "node/worker.h"
 
 namespace tidegate {
@@ -51,8 +51,7 @@ class WorkerCoordinator {
   // Beside the Policer's own.
   [[nodiscard]] Instant next_deadline() const;
 
-  // Call the first before a slot's limits change, and the second after the address table has.
-  void gather_bypassed(GroupId slot);
+  // Call it after the address table has changed.
   void follow_table(Instant now);
 
   void collect_usage(std::vector<Usage>& usage);
@@ -74,15 +73,11 @@ class WorkerCoordinator {
     Instant deadline;
     std::vector<std::uint64_t> replies;  // By worker: how many it must have sent.
   };
-  struct Gathered {
-    std::uint64_t forwarded_bytes;
-    std::uint64_t too_big_bytes;
-  };
 
   void take_requests(Instant now, std::uint32_t index, OnHold on_hold);
   void reply();
   [[nodiscard]] bool serves(Instant now) const;
-  [[nodiscard]] bool has_bypassed() const;
+  void follow_limits(GroupId slot);
 
   Policer& policer_;
   const AddressTable& addresses_;
@@ -102,9 +97,7 @@ class WorkerCoordinator {
   bool behind_ = false;  // Requests are left over.
   bool many_requests_ = false;
 
-  BypassTally bypassed_;
-  CapArray<Gathered> gathered_;
-  GroupId highest_slot_ = kNoGroup;
+  UsageTally usage_;
 };
 
 }  // namespace tidegate

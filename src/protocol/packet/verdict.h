@@ -56,6 +56,7 @@ struct Usage {
   Duration longest_wait{};
 
   std::uint64_t too_big_bytes = 0;  // Offered, but dropped before policing, in shadow mode too.
+  std::uint64_t unsent_bytes = 0;   // Offered, but the server failed to send them, in shadow mode too.
 };
 
 }  // namespace tidegate

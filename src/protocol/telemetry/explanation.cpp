@@ -25,7 +25,7 @@ std::uint64_t cap_bytes(const Line& line) { return line.cap.bits_per_second / 8;
 
 // What enforcing lets through, in shadow mode too.
 std::uint64_t passed_bytes(const Line& line) {
-  return minus(line.forwarded, line.shadow ? line.all_dropped() - line.too_big : 0);
+  return minus(line.forwarded, line.shadow ? line.all_dropped() - line.too_big - line.unsent : 0);
 }
 
 Second second_of(const Line& line) { return static_cast<Second>(line.key / 2); }
@@ -220,7 +220,7 @@ std::vector<Talker> talkers_in(const Answers& answers, Direction direction) {
 std::string_view to_string(Cause cause) {
   constexpr std::array<std::string_view, kCauses.size()> kNames = {
       "over_cap", "over_ceiling", "slice_lag",   "stranded_share",
-      "no_lease", "burst",        "full_socket", "too_big"};
+      "no_lease", "burst",        "full_socket", "too_big", "not_sent"};
   return kNames[static_cast<std::size_t>(cause)];
 }
 
@@ -283,6 +283,7 @@ Traffic attribute(const Line& sum, std::uint64_t socket_bytes, bool stranded) {
   }
   traffic.dropped_by(Cause::kOverCap) = labelled.all_dropped() - traffic.all_dropped();
   traffic.dropped_by(Cause::kOverCeiling) = sum.over_ceiling;
+  traffic.dropped_by(Cause::kNotSent) = sum.unsent;
   traffic.dropped_by(Cause::kTooBig) = sum.too_big;  // No cap would have let these through.
   return traffic;
 }

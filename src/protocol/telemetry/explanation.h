@@ -22,13 +22,18 @@ enum class Cause : std::uint8_t {
   kNoLease,
   kBurst,
   kFullSocket,
-  kTooBig
+  kTooBig,
+  kNotSent
 };
 inline constexpr std::array kCauses = {Cause::kOverCap,       Cause::kOverCeiling, Cause::kSliceLag,
                                        Cause::kStrandedShare, Cause::kNoLease,     Cause::kBurst,
-                                       Cause::kFullSocket,    Cause::kTooBig};
+                                       Cause::kFullSocket,    Cause::kTooBig, Cause::kNotSent};
 
 [[nodiscard]] std::string_view to_string(Cause cause);
+
+// Whether a shadow group really loses such packets.
+[[nodiscard]] constexpr bool hits_shadow(Cause cause) { return cause == Cause::kTooBig || cause == Cause::kNotSent; }
+
 [[nodiscard]] Cause cause_of(DropCause cause);
 
 // In bytes. In shadow mode `dropped` is what enforcing would have dropped.

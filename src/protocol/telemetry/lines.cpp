@@ -16,6 +16,7 @@ struct SparseColumn {
 constexpr std::array kSparseColumns = {
     SparseColumn{&Line::over_ceiling, &wire::Lines::mutable_over_ceiling},
     SparseColumn{&Line::too_big, &wire::Lines::mutable_too_big},
+    SparseColumn{&Line::unsent, &wire::Lines::mutable_unsent},
     SparseColumn{&Line::marked, &wire::Lines::mutable_marked},
     SparseColumn{&Line::waited_byte_millis, &wire::Lines::mutable_waited_byte_millis},
     SparseColumn{&Line::longest_wait_micros, &wire::Lines::mutable_longest_wait_micros}};
@@ -30,7 +31,7 @@ bool is_rectangular(const wire::Lines& columns) {
 }  // namespace
 
 std::uint64_t Line::all_dropped() const {
-  return std::reduce(dropped.begin(), dropped.end(), over_ceiling + too_big);
+  return std::reduce(dropped.begin(), dropped.end(), over_ceiling + too_big + unsent);
 }
 
 void Line::add(const Line& other) {
@@ -38,6 +39,7 @@ void Line::add(const Line& other) {
   forwarded += other.forwarded;
   for (std::size_t cause = 0; cause < kDropCauses; ++cause) dropped[cause] += other.dropped[cause];
   too_big += other.too_big;
+  unsent += other.unsent;
   over_ceiling += other.over_ceiling;
   marked += other.marked;
   waited_byte_millis += other.waited_byte_millis;

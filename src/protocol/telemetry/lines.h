@@ -63,6 +63,7 @@ struct Line {
   bool shadow = false;
   std::uint64_t too_big = 0;       // Dropped before policing, in shadow mode too.
   std::uint64_t over_ceiling = 0;  // Dropped as well, at ceilings inside the group.
+  std::uint64_t unsent = 0;        // The server failed to send them, in shadow mode too.
 
   // Of the forwarded bytes.
   std::uint64_t marked = 0;

@@ -40,6 +40,7 @@ Sample take_part(Sample& rest, std::uint64_t parts) {
     line.offered = take(whole.offered);
     line.forwarded = take(whole.forwarded);
     line.too_big = take(whole.too_big);
+    line.unsent = take(whole.unsent);
     line.over_ceiling = take(whole.over_ceiling);
     line.marked = take(whole.marked);
     line.waited_byte_millis = take(whole.waited_byte_millis);

@@ -14,6 +14,13 @@ constexpr std::size_t kMostReleased = 512;
 // ARP and uncapped packets use no share, so they need not leave before one ends.
 constexpr Duration kUnpaidPatience = 1s;
 
+// For one that has been parsed before.
+[[nodiscard]] PacketHeader header_of(const Datagram& datagram) {
+  PacketHeader header;
+  std::ignore = parse_vxlan(datagram.bytes, header);
+  return header;
+}
+
 }  // namespace
 
 DataPort::DataPort(const DataSocket& socket, ServerHost& host, std::size_t worker)
@@ -55,13 +62,13 @@ void DataPort::admit(Instant now) {
   pass_arp(now);
   PacketBatch& batch = reader_.packets();
   choose_hops(batch);
-  drop_too_big(now);
+  drop_undeliverable(now);
   decisions_.resize(batch.headers.size());
   node_ != nullptr ? node_->admit(now, batch.headers, decisions_)
                    : worker_.admit(now, batch.headers, decisions_);
   for (std::size_t i = 0; i < decisions_.size(); ++i) {
-    if (passes(decisions_[i].verdict)) pass(batch.datagrams[i], decisions_[i].verdict);
-    if (decisions_[i].verdict == Verdict::kHold) hold(decisions_[i].ticket, batch.datagrams[i]);
+    if (passes(decisions_[i].verdict)) pass(batch.datagrams[i], batch.headers[i], decisions_[i].verdict);
+    if (decisions_[i].verdict == Verdict::kHold) hold(decisions_[i].ticket, batch.datagrams[i], batch.headers[i]);
   }
 }
 
@@ -87,34 +94,35 @@ void DataPort::pass_arp(Instant now) {
 }
 
 // Before policing, so that what can never arrive is neither charged nor billed.
-void DataPort::drop_too_big(Instant now) {
+void DataPort::drop_undeliverable(Instant now) {
   PacketBatch& batch = reader_.packets();
   std::size_t kept = 0;
   for (std::size_t i = 0; i < batch.datagrams.size(); ++i) {
     const Datagram& datagram = batch.datagrams[i];
-    if (datagram.bytes.size() > writer_.longest_datagram(datagram.onward.hop)) {
-      too_big_.push_back(batch.headers[i]);
+    if (!writer_.has_route(datagram.onward.hop)) {
+      worker_.count_lost(now, batch.headers[i], Fates::kUnsent);
+      counters_.no_route.add(1);
+    } else if (datagram.bytes.size() > writer_.longest_datagram(datagram.onward.hop)) {
+      worker_.count_lost(now, batch.headers[i], Fates::kTooBig);
+      counters_.too_big.add(1);
     } else if (kept++ != i) {
       batch.datagrams[kept - 1] = datagram;
       batch.headers[kept - 1] = batch.headers[i];
     }
   }
-  if (too_big_.empty()) return;
   batch.resize(kept);
-  worker_.count_too_big(now, too_big_);
-  counters_.too_big.add(too_big_.size());
-  too_big_.clear();
 }
 
-void DataPort::pass(Datagram datagram, Verdict verdict) {
+void DataPort::pass(Datagram datagram, const PacketHeader& header, Verdict verdict) {
   if (verdict == Verdict::kMark) mark_congestion(datagram);
-  outgoing_.push_back(datagram);
+  outgoing_.add(datagram, header);
 }
 
-void DataPort::hold(Ticket ticket, const Datagram& datagram) {
+void DataPort::hold(Ticket ticket, const Datagram& datagram, const PacketHeader& header) {
   if (ticket >= held_.size()) held_.resize(ticket + 1);
+  held_[ticket] = {.onward = datagram.onward, .header = header};
   if (held_bytes_ + datagram.bytes.size() > kMaxHeldBytes) return;
-  held_[ticket] = {{datagram.bytes.begin(), datagram.bytes.end()}, datagram.onward};
+  held_[ticket].bytes.assign(datagram.bytes.begin(), datagram.bytes.end());
   held_bytes_ += datagram.bytes.size();
 }
 
@@ -131,37 +139,45 @@ void DataPort::release(Instant now) {
     held_bytes_ -= copy.bytes.size();
     if (!passes(decision.verdict)) continue;
     if (copy.bytes.empty()) {
+      worker_.count_unsent(copy.header);
       counters_.cancelled.add(1);
     } else {
-      pass({copy.bytes, copy.onward}, decision.verdict);
+      pass({copy.bytes, copy.onward}, copy.header, decision.verdict);
       leaving_.push_back(std::move(copy));  // Moving a vector leaves its bytes where they are.
     }
   }
 }
 
+// Returns how many the kernel took.
+std::size_t DataPort::send_in_one_call(std::span<const Datagram> datagrams) {
+  const auto wait = [&](Instant until) { return host_.reminders().sleep_until_read(until); };
+  const Instant deadline = worker_.send_deadline(wait);
+  const auto revoked = [&] { return worker_.send_deadline(wait) < deadline; };
+  const auto own_deadline = [&](const Datagram& late) {
+    if (!wait(kLongAgo)) return kLongAgo;
+    const Instant time = local_now();
+    return worker_.is_uncapped(time, header_of(late)) ? time + kUnpaidPatience : kLongAgo;
+  };
+  const std::size_t taken = writer_.send(datagrams, deadline, own_deadline, revoked);
+  for (const Datagram& unsent : writer_.unsent()) worker_.count_unsent(header_of(unsent));
+  return taken;
+}
+
 Instant DataPort::send(Instant now) {
   std::size_t taken = 0;
-  if (!outgoing_.empty()) {
-    const Instant deadline = worker_.send_deadline();
-    const auto revoked = [&] {
-      if (deadline == kNever) return false;
-      host_.heed_reminders();
-      return worker_.send_deadline() < deadline;
-    };
-    const auto own_deadline = [&](const Datagram& late) {
-      const Instant time = local_now();
-      PacketHeader header;
-      const bool unpaid =
-          parse_vxlan(late.bytes, header) == PacketFault::kNone && worker_.is_uncapped(time, header);
-      return unpaid ? time + kUnpaidPatience : kLongAgo;
-    };
-    taken = writer_.send(outgoing_, deadline, own_deadline, revoked);
+  if (!outgoing_.datagrams.empty()) {
+    groups_.resize(outgoing_.headers.size());
+    worker_.classify(outgoing_.headers, groups_);
+    for (std::size_t first = 0, count = 0; first < groups_.size(); first += count) {
+      count = worker_.fit_in_one_call(std::span(groups_).subspan(first));
+      taken += send_in_one_call(std::span(outgoing_.datagrams).subspan(first, count));
+    }
     now = local_now();
   }
   node_ != nullptr ? node_->sent(now) : worker_.sent(now);
   counters_.forwarded.add(taken);
-  counters_.cancelled.add(outgoing_.size() - taken);
-  outgoing_.clear();
+  counters_.cancelled.add(outgoing_.datagrams.size() - taken);
+  outgoing_.resize(0);
   leaving_.clear();
   return now;
 }

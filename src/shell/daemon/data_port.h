@@ -35,17 +35,19 @@ class DataPort {
   struct Copy {
     std::vector<std::byte> bytes;  // Empty if there was no room to keep the packet.
     Onward onward;
+    PacketHeader header;
   };
 
   Instant read();  // Returns the time afterwards, as does send().
   void admit(Instant now);
   void choose_hops(PacketBatch& batch);
   void pass_arp(Instant now);
-  void drop_too_big(Instant now);
-  void pass(Datagram datagram, Verdict verdict);
-  void hold(Ticket ticket, const Datagram& datagram);
+  void drop_undeliverable(Instant now);
+  void pass(Datagram datagram, const PacketHeader& header, Verdict verdict);
+  void hold(Ticket ticket, const Datagram& datagram, const PacketHeader& header);
   void release(Instant now);
   Instant send(Instant now);
+  std::size_t send_in_one_call(std::span<const Datagram> datagrams);
 
   ServerHost& host_;
   ServerNode* node_;  // Null unless this is the node's own thread, which then does the worker's control work.
@@ -60,11 +62,10 @@ class DataPort {
 
   // The batch in hand.
   std::vector<Charge> groups_;
-  std::vector<PacketHeader> too_big_;
   std::vector<Decision> decisions_;
   std::vector<Decision> released_;
   std::vector<Copy> leaving_;  // Released packets, whose tickets may already be in use again.
-  std::vector<Datagram> outgoing_;
+  PacketBatch outgoing_;
 };
 
 }  // namespace tidegate

@@ -5,8 +5,6 @@
 namespace tidegate {
 namespace {
 
-constexpr Duration kMtuCheckInterval = 200ms;
-
 [[nodiscard]] std::string_view view_of(const Datagram& datagram) {
   return {reinterpret_cast<const char*>(datagram.bytes.data()), datagram.bytes.size()};
 }
@@ -18,17 +16,22 @@ constexpr Duration kMtuCheckInterval = 200ms;
 }  // namespace
 
 DataWriter::DataWriter(const std::vector<NextHop>& hops)
-    : hops_(hops), longest_(hops.size()), queues_(hops.size() * NextHop::kOutlets) {}
+    : hops_(hops), longest_(hops.size()), routed_(hops.size()), queues_(hops.size() * NextHop::kOutlets) {}
 
 void DataWriter::follow_mtu(Instant now) {
   if (now < next_mtu_check_) return;
-  next_mtu_check_ = now + kMtuCheckInterval;
-  std::ranges::transform(hops_, longest_.begin(), &NextHop::longest_datagram);
+  next_mtu_check_ = now + NextHop::kRouteCheckGap;
+  for (std::size_t hop = 0; hop < hops_.size(); ++hop) {
+    const std::optional<std::size_t> longest = hops_[hop].longest_datagram();
+    routed_[hop] = longest.has_value();
+    longest_[hop] = longest.value_or(UINT16_MAX);
+  }
 }
 
 std::size_t DataWriter::send(std::span<const Datagram> datagrams, Instant deadline, OwnDeadline own_deadline,
                              TimelySender::Revoked revoked) {
   static_assert(2 * NextHop::kOutlets <= kNoQueue);
+  unsent_.clear();
   const auto differ = [](const Datagram& one, const Datagram& other) {
     return queue_of(one) != queue_of(other);
   };
@@ -67,9 +70,15 @@ std::size_t DataWriter::send_in_order(std::span<const Datagram> queue, Instant d
     const NextHop& hop = hops_[onward.hop];
     const TimelySender::Path path{hop.outlet(onward.outlet), hop.address(), onward.traffic_class};
     taken += sender_.send(path, run_, deadline, revoked);
-    for (const Datagram& late : std::span(queue.begin(), next).last(sender_.late())) {
-      if (const Instant own = own_deadline(late); own != kLongAgo)
-        taken += sender_.send(path, std::array{view_of(late)}, own);
+    const std::span run = std::span(queue.begin(), next).last(run_.size());
+    for (const std::size_t place : sender_.refused()) unsent_.push_back(run[place]);
+    for (const Datagram& late : run.last(sender_.late())) {
+      const Instant own = own_deadline(late);
+      if (own != kLongAgo && sender_.send(path, std::array{view_of(late)}, own) == 1) {
+        ++taken;
+      } else {
+        unsent_.push_back(late);
+      }
     }
   }
   return taken;

@@ -17,8 +17,9 @@ class DataWriter {
  public:
   explicit DataWriter(const std::vector<NextHop>& hops);
 
-  // Keeps the next two in step with the routes. Call it for each batch.
+  // Keeps the next three in step with the routes. Call it for each batch.
   void follow_mtu(Instant now);
+  [[nodiscard]] bool has_route(std::size_t hop) const { return routed_[hop]; }
   [[nodiscard]] std::size_t longest_datagram(std::size_t hop) const { return longest_[hop]; }
   [[nodiscard]] std::size_t longest_datagram() const { return std::ranges::min(longest_); }
 
@@ -31,6 +32,9 @@ class DataWriter {
       OwnDeadline own_deadline = [](const Datagram&) { return kLongAgo; },
       TimelySender::Revoked revoked = TimelySender::never);
 
+  // The others of the last call.
+  [[nodiscard]] std::span<const Datagram> unsent() const { return unsent_; }
+
  private:
   std::size_t send_in_order(std::span<const Datagram> queue, Instant deadline, OwnDeadline own_deadline,
                             TimelySender::Revoked revoked);
@@ -38,7 +42,9 @@ class DataWriter {
   const std::vector<NextHop>& hops_;
   TimelySender sender_;
   std::vector<std::size_t> longest_;  // By hop.
+  std::vector<bool> routed_;
   Instant next_mtu_check_ = kLongAgo;
+  std::vector<Datagram> unsent_;
 
   std::vector<std::vector<Datagram>> queues_;  // By hop and outlet. Empty between calls.
   std::vector<std::size_t> in_use_;

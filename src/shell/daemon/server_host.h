@@ -11,6 +11,7 @@
 #include "daemon/override_route.h"
 #include "daemon/packet_counters.h"
 #include "daemon/region_file.h"
+#include "daemon/reminders.h"
 #include "http/server.h"
 #include "monitor/monitor.h"
 #include "net/event_loop.h"
@@ -38,14 +39,15 @@ class ServerHost {
   void serve(Instant latest);
 
   // serve() for a caller that has run the loop itself.
-  void drive() { control_->drive(*node_); }
+  void drive() {
+    reminders_->answer();
+    control_->drive(*node_);
+  }
 
   // Sends the node's messages, and returns when serve() is next due.
   Instant flush();
 
-  // Returns once the node has had the reminders that have come, which may show that its clock has stood
-  // still. Any forwarding thread may call it, in the middle of a batch.
-  void heed_reminders();
+  [[nodiscard]] Reminders& reminders() { return *reminders_; }
 
   void leave();
   [[nodiscard]] bool has_left() const;
@@ -69,6 +71,7 @@ class ServerHost {
   std::vector<PacketCounters> counters_;
   EventLoop loop_;
   std::optional<ControlPort> control_;
+  std::optional<Reminders> reminders_;
   std::optional<BackgroundThread> table_thread_;
   std::optional<BackgroundThread> change_thread_;  // The lease ends if a change takes it a second.
   std::unique_ptr<ServerDisk> disk_;

@@ -27,8 +27,11 @@ absl::StatusOr<std::unique_ptr<tidegate_server>> open_server(const char* region_
   auto server =
       std::make_unique<tidegate_server>(*self, ServerHost::Options{options.workers, options.never_hold});
   TIDEGATE_TRY(server->host.start(file, nullptr));
-  for (std::uint32_t i = 0; i < options.workers; ++i)
-    server->workers.push_back({server->host.node().worker(i), server->host.counters(i), clock_origin()});
+  const auto worker_at = [&host = server->host](std::uint32_t index) {
+    return tidegate_worker{host.node().worker(index), host.counters(index), host.reminders(), clock_origin()};
+  };
+  for (std::uint32_t i = 0; i < options.workers; ++i) server->workers.push_back(worker_at(i));
+  if (options.workers == 0) server->own_worker.emplace(worker_at(0));
   return server;
 } catch (const std::exception& error) {
   return absl::InternalError(error.what());
@@ -37,6 +40,11 @@ absl::StatusOr<std::unique_ptr<tidegate_server>> open_server(const char* region_
 ServerNode& node_without_workers(const tidegate_server* server) {
   check(server->workers.empty(), "a server with workers polices through them alone");
   return server->host.node();
+}
+
+auto& own_worker(auto* server) {
+  check(server->own_worker.has_value(), "a server with workers polices through them alone");
+  return *server->own_worker;
 }
 
 }  // namespace
@@ -100,14 +108,18 @@ const tidegate_decision* tidegate_release(tidegate_server* server, size_t* count
 }
 
 int64_t tidegate_send_deadline_ns(const tidegate_server* server) {
-  return to_duration(to_boot_time(node_without_workers(server).send_deadline())).count();
+  return to_duration(to_boot_time(own_worker(server).deadline())).count();
 }
 
 bool tidegate_may_send(const tidegate_server* server) {
-  return local_now() < node_without_workers(server).send_deadline();
+  return tidegate_worker_may_send(&own_worker(server));
 }
 
-void tidegate_sent(tidegate_server* server) { node_without_workers(server).sent(local_now()); }
+void tidegate_unsent(tidegate_server* server, const tidegate_packet* packets, size_t count) {
+  tidegate_worker_unsent(&own_worker(server), packets, count);
+}
+
+void tidegate_sent(tidegate_server* server) { own_worker(server).close_books(); node_without_workers(server).sent(local_now()); }
 
 bool tidegate_ready(const tidegate_server* server) { return server->host.node().ready(local_now()); }
 

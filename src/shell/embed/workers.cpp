@@ -1,5 +1,6 @@
 // The C interface of a worker.
 #include "embed/batch.h"
+#include "net/clock.h"
 
 using namespace tidegate;  // NOLINT(google-build-using-namespace): C's functions must stand outside it.
 
@@ -28,6 +29,19 @@ void refresh(Worker& worker, std::span<const PacketHeader> headers, std::span<ti
 }
 
 }  // namespace
+
+Instant tidegate_worker::deadline() const {
+  const Instant deadline =
+      worker.send_deadline([this](Instant until) { return reminders.spin_until_read(until, waited_for); });
+  const bool allowed = local_now() < deadline;
+  (allowed ? was_allowed : was_refused) = true;
+  return allowed ? deadline : kLongAgo;
+}
+
+void tidegate_worker::close_books() {
+  if (was_refused && !was_allowed) worker.count_all_unsent();
+  was_allowed = was_refused = false;
+}
 
 tidegate_worker* tidegate_worker_at(tidegate_server* server, uint32_t index) {
   return index < server->workers.size() ? &server->workers[index] : nullptr;
@@ -73,10 +87,18 @@ size_t tidegate_worker_release(tidegate_worker* worker, int64_t now_ns, tidegate
 size_t tidegate_worker_held(const tidegate_worker* worker) { return worker->worker.held(); }
 
 int64_t tidegate_worker_deadline_ns(const tidegate_worker* worker) {
-  return (worker->worker.send_deadline() - worker->origin).count();
+  return (worker->deadline() - worker->origin).count();
+}
+
+bool tidegate_worker_may_send(const tidegate_worker* worker) { return worker->deadline() != kLongAgo; }
+
+void tidegate_worker_unsent(tidegate_worker* worker, const tidegate_packet* packets, size_t count) {
+  for (const tidegate_packet& packet : std::span(packets, count))
+    worker->worker.count_unsent(embed::header_of(packet, false));
 }
 
 void tidegate_worker_sent(tidegate_worker* worker, int64_t now_ns) {
+  worker->close_books();
   worker->worker.sent(worker->origin + Duration{now_ns});
   if (!std::exchange(worker->has_admitted, false)) worker->worker.rest();
 }

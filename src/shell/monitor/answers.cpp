@@ -132,10 +132,10 @@ Json direction_json(const telemetry::Explanation& explanation, const ExplainedGr
   const bool shadow = std::ranges::any_of(direction.seconds, &ExplainedSecond::shadow);
   const Json caps = caps_by_second(direction, current_cap);
   std::uint64_t shadow_bytes = 0;
-  for (const ExplainedSecond& second : direction.seconds)
-    shadow_bytes += second.shadow
-                        ? second.traffic.all_dropped() - second.traffic.dropped_by(telemetry::Cause::kTooBig)
-                        : 0;
+  for (const ExplainedSecond& second : direction.seconds) {
+    for (const telemetry::Cause cause : telemetry::kCauses)
+      shadow_bytes += second.shadow && !hits_shadow(cause) ? second.traffic.dropped_by(cause) : 0;
+  }
 
   const CeilingNames ceilings = names_of(direction.talkers.ceilings, group.present);
   std::string summary = summarise(direction, shadow && !dropping(false), ceilings);

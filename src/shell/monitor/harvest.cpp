@@ -19,6 +19,7 @@ Line line_of(const Usage& usage) {
   line.forwarded = usage.forwarded_bytes;
   line.dropped = usage.dropped_bytes;
   line.too_big = usage.too_big_bytes;
+  line.unsent = usage.unsent_bytes;
   line.slice_ppm = static_cast<std::uint32_t>(std::lround(usage.slice * 1e6));
   line.marked = usage.marked_bytes;
   line.waited_byte_millis = std::llround(usage.waited_byte_seconds * 1e3);
@@ -26,13 +27,12 @@ Line line_of(const Usage& usage) {
   return line;
 }
 
-// A packet that a ceiling refuses is the only one of its packets that the group has not counted.
+// A packet that a ceiling drops is the only one of its packets that the group has not counted.
 Line losses_of_ceiling(const Usage& usage, const GroupLimits& group) {
   Line line = empty_line(group, direction_of(usage.cap));
   line.dropped = usage.dropped_bytes;
   line.over_ceiling = std::exchange(line.dropped[static_cast<std::size_t>(DropCause::kOverCap)], 0);
-  line.offered = line.all_dropped();
-  line.forwarded = usage.limits.shadow ? line.offered : 0;
+  line.offered = usage.limits.shadow ? 0 : line.all_dropped();
   return line;
 }
 
@@ -41,7 +41,7 @@ void add_ceilings(const Harvest& harvest, telemetry::Sample& sample) {
   for (const Usage& usage : harvest.usage) {
     if (usage.limits.parent == kNoGroup) continue;
     const Line lost = losses_of_ceiling(usage, harvest.groups.at(usage.limits.parent));
-    if (lost.offered == 0 || telemetry::serial_of(lost.key) == 0) continue;
+    if (lost.all_dropped() == 0 || telemetry::serial_of(lost.key) == 0) continue;
     losses.try_emplace(lost.key, Line{.key = lost.key}).first->second.add(lost);
     sample.talkers.push_back({.key = lost.key, .ceiling = usage.limits.serial, .dropped = lost.over_ceiling});
   }

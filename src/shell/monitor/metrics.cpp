@@ -96,6 +96,7 @@ void add_bytes(Exposition& out, const ByteTotals& bytes) {
       const std::string name(to_string(telemetry::cause_of(static_cast<DropCause>(cause))));
       out.add(bytes.dropped[direction][cause], {direction_label(direction), {"cause", name}});
     }
+    out.add(bytes.unsent[direction], {direction_label(direction), {"cause", "not_sent"}});
   }
   add_by_direction(
       out.counter("server_ceiling_dropped_bytes_total", "Bytes dropped over ceilings inside groups."),
@@ -139,6 +140,7 @@ void add_packets(Exposition& out, const NodeCounters& counters, const ServerCoun
   out.add(counters.packets_cancelled, {{"cause", "not_sent"}});
   out.add(counters.packets_malformed, {{"cause", "malformed"}});
   out.add(counters.packets_too_big, {{"cause", "too_big"}});
+  out.add(counters.packets_no_route, {{"cause", "no_route"}});
   out.add(counters.arp_limited, {{"cause", "arp_limit"}});
   out.add(server.unknown_dropped_packets, {{"cause", "unknown_address"}});
 }
@@ -189,6 +191,7 @@ void ByteTotals::add_second(std::span<const telemetry::Line> lines) {
       (line.shadow ? shadow_dropped[direction] : dropped[direction][cause]) += line.dropped[cause];
     }
     (line.shadow ? shadow_dropped : over_ceiling)[direction] += line.over_ceiling;
+    unsent[direction] += line.unsent;
     marked[direction] += line.marked;
     waited_byte_seconds[direction] += line.waited_byte_millis / 1e3;
     longest[direction] = std::max(longest[direction], line.longest_wait_micros);

@@ -60,6 +60,9 @@ std::string reason(Cause cause, const telemetry::ExplainedDirection& direction,
       return fmt::format(
           "packets were too big for the MTU from {} to the next hop",
           name_carriers(direction, [](const Carrier& carrier) { return carrier.sum.too_big > 0; }));
+    case Cause::kNotSent:
+      return fmt::format("{} could not send them to the next hop",
+                         name_carriers(direction, [](const Carrier& carrier) { return carrier.sum.unsent > 0; }));
     case Cause::kFullSocket:
       break;
   }
@@ -98,7 +101,7 @@ std::string summarise(const telemetry::ExplainedDirection& direction, bool shado
   const auto dropped = static_cast<double>(total.all_dropped());
   std::string text = fmt::format(
       "{} {} ({:.3g}% of the traffic), {}because {}.",
-      shadow && *cause != Cause::kTooBig ? "Enforcing the cap would have dropped" : "Dropped",
+      shadow && !hits_shadow(*cause) ? "Enforcing the cap would have dropped" : "Dropped",
       format_bytes(dropped), 100 * dropped / static_cast<double>(total.offered),
       total.dropped_by(*cause) == total.all_dropped() ? "" : "mostly ", reason(*cause, direction, ceilings));
   const std::string below_cap = format_bytes(static_cast<double>(total.dropped_below_cap()));

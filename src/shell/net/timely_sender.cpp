@@ -65,7 +65,9 @@ std::size_t TimelySender::send(const Path& path, std::span<const std::string_vie
     longest_segment_ = SIZE_MAX;
     retry_segments_at_ = kNever;
   }
+  const std::size_t count = datagrams.size();
   std::size_t taken = 0;
+  refused_.clear();
   while (!datagrams.empty()) {
     const std::size_t messages = prepare(path, datagrams.first(std::min(kBatchSize, datagrams.size())));
     const int sent = send_prepared(path.socket, messages, deadline, revoked);
@@ -79,9 +81,11 @@ std::size_t TimelySender::send(const Path& path, std::span<const std::string_vie
     std::size_t passed = 0;
     for (int i = 0; i < sent; ++i) passed += run_lengths_[i];
     taken += passed;
+    if (passed == 0) refused_.push_back(count - datagrams.size());
     datagrams = datagrams.subspan(std::max<std::size_t>(passed, 1));
   }
   late_ = cancelled_ ? datagrams.size() : 0;
+  for (std::size_t i = count - datagrams.size(); i < count - late_; ++i) refused_.push_back(i);
   return taken;
 }
 

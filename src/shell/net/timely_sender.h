@@ -10,6 +10,7 @@
 #include <ctime>
 #include <span>
 #include <string_view>
+#include <vector>
 
 #include "base/time.h"
 #include "net/endpoint.h"
@@ -51,6 +52,9 @@ class TimelySender {
   // How many of the last call's datagrams, from the end, missed the deadline.
   [[nodiscard]] std::size_t late() const { return late_; }
 
+  // The places of the others that the kernel did not take.
+  [[nodiscard]] std::span<const std::size_t> refused() const { return refused_; }
+
  private:
   static constexpr std::size_t kBatchSize = 64;
 
@@ -66,6 +70,7 @@ class TimelySender {
 
   timer_t timer_{};
   std::size_t late_ = 0;
+  std::vector<std::size_t> refused_;
   std::size_t longest_segment_ = SIZE_MAX;
   Instant retry_segments_at_ = kNever;
   std::array<iovec, kBatchSize> parts_{};

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <utility>
+#include <vector>
+
+#include "absl/container/btree_set.h"
+#include "datapath/gate_table.h"
+#include "node/fates.h"
+
+namespace tidegate {
+
+// Makes a server's usage of its workers' Fates, and of the drops and delays that its gates have counted. What
+// the gates let through is not what is billed: that may yet be dropped, and some traffic meets no gate.
+class UsageTally {
+ public:
+  explicit UsageTally(GateTable& gates) : gates_(gates) {}
+
+  void add(const Fates& worker) { workers_.push_back(&worker); }
+
+  // Call it whenever the gates have been given a slot's limits.
+  void follow_limits(GroupId slot);
+
+  // Appends each cap's traffic since the last call.
+  void collect(std::vector<Usage>& usage);
+
+ private:
+  struct Bytes {
+    std::uint64_t forwarded;
+    std::uint64_t too_big;
+    std::uint64_t unsent;
+    std::uint64_t unknown;
+
+    bool operator==(const Bytes&) const = default;
+    [[nodiscard]] std::uint64_t sum() const { return forwarded + too_big + unsent + unknown; }
+  };
+
+  void gather(GroupId slot);
+  void hand_in(Usage& usage);
+  void hand_in(GroupId slot, std::vector<Usage>& usage);
+
+  GateTable& gates_;
+  std::vector<const Fates*> workers_;
+
+  // By slot. A deleted group's stay until the slot is used again, for the packets that were just leaving.
+  std::vector<GroupLimits> limits_{1};
+  absl::btree_set<std::pair<GroupId, GroupId>> ceilings_;  // Each after its group.
+
+  CapArray<Bytes> gathered_;   // The workers' totals, as last read.
+  CapArray<Bytes> pending_;    // Not handed in yet. A group's include its ceilings'.
+  std::vector<Usage> parked_;  // Of slots whose limits have changed.
+};
+
+}  // namespace tidegate

@@ -1,0 +1,36 @@
+#pragma once
+
+#include <cstdint>
+
+#include "base/time.h"
+#include "net/socket_bell.h"
+#include "net/transport.h"
+
+namespace tidegate {
+
+// The forwarding threads' view of a server's reminders, which may show that its clock has stood still. Nothing
+// may leave while one is unread. They also come when only the control thread has stalled, but nobody can tell
+// that without reading them.
+class Reminders {
+ public:
+  // Unless `threaded`, the one forwarding thread is the node's own, and reads them instead of waiting.
+  Reminders(Transport& transport, bool threaded)
+      : transport_(transport), bell_(transport.reminder_socket()), threaded_(threaded) {}
+
+  // On the node's thread, in every turn.
+  void answer();
+
+  // These are each a Worker::Heed. The second makes no system call if the bell works, and waits for each ring
+  // only once, and briefly. `waited_for` is its own to keep, for one thread.
+  [[nodiscard]] bool sleep_until_read(Instant until);
+  [[nodiscard]] bool spin_until_read(Instant until, std::uint64_t& waited_for);
+
+ private:
+  [[nodiscard]] bool wait(Instant until, std::optional<std::uint64_t> rings, Duration nap);
+
+  Transport& transport_;
+  SocketBell bell_;
+  bool threaded_;
+};
+
+}  // namespace tidegate
