@@ -63,5 +63,51 @@ TEST_F(Library, TakesAnyByteButZeroInAFlagAsTrue) {
   EXPECT_NE(groups.destination, 0);
 }
 
+// The test's one thread is the control thread too, so that does not run between the wake and the batch.
+class PausedLibrary : public Library, public testing::WithParamInterface<std::uint32_t> {
+ protected:
+  // A batch of one packet. Returns whether it may leave.
+  static bool forwards(const EmbeddedServer& server, const tidegate_packet& packet, const auto& before_sending) {
+    tidegate_decision decision;
+    tidegate_worker* const worker = server.worker();
+    worker != nullptr ? tidegate_worker_admit(worker, tidegate_now_ns(), &packet, 1, &decision)
+                      : tidegate_admit(server.get(), &packet, 1, &decision);
+    if (decision.verdict == TIDEGATE_FORWARD) before_sending();
+    const bool in_time = worker != nullptr ? tidegate_now_ns() < tidegate_worker_deadline_ns(worker)
+                                           : tidegate_may_send(server.get());
+    worker != nullptr ? tidegate_worker_sent(worker, tidegate_now_ns()) : tidegate_sent(server.get());
+    return decision.verdict == TIDEGATE_FORWARD && in_time;
+  }
+
+  static void pause_with_the_clock() {
+    const std::int64_t paused_at = own_clock();
+    std::this_thread::sleep_for(1s);
+    own_clock_lead_ns -= own_clock() - paused_at;
+  }
+
+  void expect_a_pause_to_stop(const tidegate_packet& packet) {
+    ASSERT_TRUE(api(30s).put_group(group_with_cap(Rate{10'000'000'000})).ok());
+    const EmbeddedServer server(config, {.workers = GetParam(), .never_hold = true});
+    ASSERT_TRUE(server.serve_until_ready());
+    const auto serve_and_forward = [&](const auto& before_sending) {
+      tidegate_serve(server.get());
+      return forwards(server, packet, before_sending);
+    };
+    ASSERT_TRUE(wait_until(kPatience, [&] { return serve_and_forward([] {}); }));
+    EXPECT_FALSE(serve_and_forward(pause_with_the_clock));
+    EXPECT_TRUE(wait_until(kPatience, [&] { return serve_and_forward([] {}); }));
+  }
+};
+
+TEST_P(PausedLibrary, SendsNothingThatItsOldSlicePaidFor) { expect_a_pause_to_stop(packet_to_member(1000)); }
+
+TEST_P(PausedLibrary, SendsNothingThatMayHaveBeenGivenACapMeanwhile) {
+  tidegate_packet packet = packet_to_member(1000);
+  store_address(kOutsider, packet.destination);
+  expect_a_pause_to_stop(packet);
+}
+
+INSTANTIATE_TEST_SUITE_P(Workers, PausedLibrary, testing::Values(0, 1));
+
 }  // namespace
 }  // namespace tidegate

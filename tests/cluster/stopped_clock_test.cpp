@@ -82,8 +82,7 @@ TEST_P(MachinePausedInABatch, DropsWhatItHadAdmitted) {
       kPatience, [&] { return cluster_->report(server_id(0)).gauges.counters.packets_cancelled > 0; }));
 }
 
-// With workers it would depend on how soon the control thread runs.
-INSTANTIATE_TEST_SUITE_P(Threads, MachinePausedInABatch, testing::Values(1));
+INSTANTIATE_TEST_SUITE_P(Threads, MachinePausedInABatch, testing::Values(1, 4));
 
 }  // namespace
 }  // namespace tidegate

@@ -60,6 +60,9 @@ TEST(DataWriter, SendsOfALateBatchOnlyWhatHasTimeOfItsOwn) {
   };
   EXPECT_EQ(writer.send(batch, local_now()), 0);
   ASSERT_EQ(writer.send(batch, local_now(), own_deadline), 3);
+  std::vector<std::uint32_t> unsent;
+  for (const Datagram& datagram : writer.unsent()) unsent.push_back(octets::read32(datagram.bytes, kNumberAt));
+  EXPECT_EQ(unsent, (std::vector<std::uint32_t>{0, 2, 3, 5, 6, 8}));
   DatagramBatch arrivals(bytes.size(), 100);
   std::vector<std::uint32_t> numbers;
   while (numbers.size() < 3) {
@@ -68,6 +71,18 @@ TEST(DataWriter, SendsOfALateBatchOnlyWhatHasTimeOfItsOwn) {
   }
   EXPECT_EQ(numbers, (std::vector<std::uint32_t>{1, 4, 7}));
   EXPECT_EQ(writer.send(batch, local_now() + 1h, own_deadline), bytes.size());
+}
+
+TEST(DataWriter, NamesTheDatagramThatTheKernelRefused) {
+  const Fd sink = bind_udp(Endpoint::loopback(0)).value();
+  std::vector<NextHop> hops;
+  hops.push_back(NextHop::open(Endpoint::loopback(0), Endpoint::of_socket(sink.get()), 1 << 20).value());
+  DataWriter writer(hops);
+  std::vector<std::byte> small(100);
+  std::vector<std::byte> too_long(70'000);
+  EXPECT_EQ(writer.send(std::vector<Datagram>{{small}, {too_long}, {small}}, local_now() + 1h), 2);
+  ASSERT_EQ(writer.unsent().size(), 1);
+  EXPECT_EQ(writer.unsent()[0].bytes.size(), too_long.size());
 }
 
 }  // namespace

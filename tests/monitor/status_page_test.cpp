@@ -221,7 +221,19 @@ TEST_F(StatusPage, ARefreshEatsNoClickOrFocusAndBackLeaves) {
   EXPECT_EQ(browser.evaluate("history.length"), history);
 }
 
-TEST_F(StatusPage, DrawsDelayCeilingsAndAnUnlimitedCap) {
+TEST_F(StatusPage, ShowsTheTrafficOfAnUnlimitedDirection) {
+  ASSERT_TRUE(set_cap(kUnlimited));
+  const auto traffic = flow(0, 2);
+  sign_in();
+  EXPECT_TRUE(reads("#busiest", "acme.*Mbps.*unlimited"));
+  EXPECT_TRUE(reads("#ingress h3", "cap unlimited"));
+  EXPECT_TRUE(reads("#ingress .rates", "forwarded.*Mbps"));
+  EXPECT_TRUE(reads("#ingress .talkers", "100.64.0.1"));
+  EXPECT_TRUE(reads("#summary", "Ingress: Nothing was dropped"));
+  EXPECT_EQ(browser.evaluate("/NaN|undefined|Infinity/.test(ingress.innerHTML + busiest.innerHTML)"), false);
+}
+
+TEST_F(StatusPage, DrawsDelayAndCeilings) {
   const auto traffic = flow(0, 2);
   sign_in();
   ASSERT_TRUE(reads("#ingress .rates", "Mbps"));
@@ -232,7 +244,6 @@ TEST_F(StatusPage, DrawsDelayCeilingsAndAnUnlimitedCap) {
       if (!answer.ingress) return Response.json(answer);
       const each = (value) => Array(answer.seconds).fill(value);
       Object.assign(answer.ingress, {
-        cap: "unlimited", current_cap: "unlimited", each_second_cap: each("unlimited"),
         delay: {mean_ms: 4.25, longest_ms: 80, each_second_mean_ms: each(4.25), each_second_longest_ms: each(80)},
         ceilings: [{member: "100.64.0.0/30", dropped_bytes: 9, dropped_bps: 3e6}]});
       return Response.json(answer);
@@ -240,7 +251,6 @@ TEST_F(StatusPage, DrawsDelayCeilingsAndAnUnlimitedCap) {
   EXPECT_TRUE(reads("#ingress .rates", "added delay4.3 ms80 ms"));
   EXPECT_TRUE(reads("#ingress .delay-plot", "50 ms"));
   EXPECT_TRUE(reads("#ingress .ceilings", "100.64.0.0.303 Mbps"));
-  EXPECT_TRUE(reads("#ingress h3", "cap unlimited"));
   EXPECT_EQ(browser.evaluate("/NaN|undefined/.test(ingress.innerHTML)"), false);
 }
 

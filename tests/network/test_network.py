@@ -153,6 +153,26 @@ class StockTunnels(unittest.TestCase):
         for server in SERVERS:
             self.assertRegex(run("nstat -asz IpFragCreates", server), r"IpFragCreates +0 ")
 
+    def test_a_server_without_a_route_is_not_ready_and_bills_nothing_that_it_loses(self):
+        def egress():
+            return json.loads(network.tidegate("explain lost --json"))["egress"]
+
+        network.tidegate("group set lost --cap 1Gbps --members 100.64.9.1 --wait")
+        lost_route = f"unreachable {outer('border')}"
+        run(f"ip route add {lost_route}", "s1")
+        try:
+            eventually(lambda: network.routed == ["s0", "s2"], patience_s=20)
+            eventually(lambda: '"healthy": false' in json.dumps(json.loads(network.tidegate("status --json"))))
+            with made_on("s1", lambda: socket.socket(type=socket.SOCK_DGRAM)) as tunnel:
+                tunnel.sendto(bytes.fromhex("0800000000000100 ffffffffffff 020000000001 0800 4500001c 00000000"
+                                            "4011a852 64400901 644000fe 00090009 00080000"), ("10.9.9.9", 4789))
+            eventually(lambda: egress()["dropped_bytes_by_cause"]["not_sent"] == 28)
+            self.assertEqual(egress()["forwarded"]["bytes"], 0)
+            self.assertEqual(egress()["dropped_below_cap"]["bytes"], 28)
+        finally:
+            run(f"ip route del {lost_route}", "s1")
+        eventually(lambda: network.routed == list(SERVERS))
+
     def test_a_rolling_restart_loses_no_packet(self):
         run(f"ping -c 1 -w 30 {INNER['border'][0]}", "customer")
         with Flows() as flows:

@@ -45,10 +45,12 @@ const std::map<std::string, Family> kFamilies{
 struct Schedules {
   std::string family = "storms";
   bool random_planner = false;
+  Workers workers;
 
   [[nodiscard]] Plan plan(std::uint64_t seed) const {
     Plan plan = random_plan(seed, kFamilies.at(family));
     plan.conditions.random_planner = random_planner;
+    plan.conditions.workers = workers;
     return plan;
   }
 };
@@ -111,6 +113,12 @@ void run(const RunArguments& arguments) {
   conclude(outcome->violations);
 }
 
+std::string options_of(const Workers& workers) {
+  return (workers.count > 0 ? fmt::format("--workers {} ", workers.count) : "") +
+         (workers.never_hold ? "--never-hold " : "") +
+         (workers.longest_stall > 0s ? fmt::format("--worker-stall-ms {} ", to_millis(workers.longest_stall)) : "");
+}
+
 void fuzz(const FuzzArguments& arguments) {
   Tally tally;
   std::uint64_t failed = 0;
@@ -136,8 +144,8 @@ void fuzz(const FuzzArguments& arguments) {
   fmt::print("{}{} failed\n", to_string(tally), failed);
   for (const auto& [check, seeds] : failures) fmt::print("{:>8} {}\n", seeds, check);
   if (failed == 0) return;
-  fmt::print("To see one again: tidegate sim replay --family {} {}SEED\n", arguments.schedules.family,
-             arguments.schedules.random_planner ? "--random-planner " : "");
+  fmt::print("To see one again: tidegate sim replay --family {} {}{}SEED\n", arguments.schedules.family,
+             arguments.schedules.random_planner ? "--random-planner " : "", options_of(arguments.schedules.workers));
   throw CLI::RuntimeError(kFailedCheck);
 }
 
@@ -173,6 +181,13 @@ void add_slowdown(CLI::App& command, const std::string& role, CodeTime& target) 
       ->check(CLI::Range(0.0, 1000.0));
 }
 
+void add_workers(CLI::App& command, Workers& target) {
+  CLI::Option* const count = command.add_option("--workers", target.count, "Give each server so many forwarding threads")->check(CLI::Range(1, 64));
+  command.add_flag("--never-hold", target.never_hold, "As the library's option. Random schedules then check no floor");
+  add_millis(command, "--worker-stall-ms", target.longest_stall,
+             "One batch in a thousand takes up to this long to leave. Random schedules then check no floor")->needs(count);
+}
+
 void add_schedules(CLI::App& command, Schedules& target) {
   command
       .add_option(
@@ -183,6 +198,7 @@ void add_schedules(CLI::App& command, Schedules& target) {
       ->check(CLI::IsMember(kFamilies));
   command.add_flag("--random-planner", target.random_planner,
                    "Divide the caps at random, and check no floor and no delay");
+  add_workers(command, target.workers);
 }
 
 void add_run(CLI::App& sim) {
@@ -200,6 +216,7 @@ void add_run(CLI::App& sim) {
       ->check(CLI::Range(0.0, 1.0));
   add_slowdown(command, "allocator", arguments->conditions.allocator_code);
   add_slowdown(command, "server", arguments->conditions.server_code);
+  add_workers(command, arguments->conditions.workers);
   command.add_flag("--trace", arguments->trace, "Print each fault, and each change in a node's state");
   CLI::Option* const rival = command
                                  .add_option("--rival", arguments->rival_name,

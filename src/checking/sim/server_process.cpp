@@ -4,11 +4,17 @@
 #include <span>
 #include <utility>
 
+#include "node/worker.h"
+
 namespace tidegate::sim {
 namespace {
 
-constexpr std::size_t kSocketPackets = 2048;
 constexpr std::size_t kBatchPackets = 64;
+
+// A worker follows the manual's loop.
+constexpr std::size_t kReleaseRoom = 256;
+constexpr Duration kReleasePoll = 200us;
+constexpr double kStallChance = 0.001;
 
 }  // namespace
 
@@ -16,11 +22,15 @@ ServerProcess::ServerProcess(World& world, Network& network, Identity identity,
                              std::vector<ReplicaEntry> seeds, Observer stepped)
     : Process(world, network, std::move(identity), std::move(seeds)),
       disk(world, [this](Step step) { post(std::move(step)); }),
-      stepped_(std::move(stepped)) {}
+      stepped_(std::move(stepped)) {
+  while (threads_.size() < std::max<std::size_t>(1, world.conditions.workers.count))
+    threads_.push_back({Core(world, this->identity().address)});
+}
 
 void ServerProcess::boot(Instant now, std::uint64_t seed) {
   disk.start(seed);
-  node_.emplace(now, ServerOptions{.id = identity().name, .seeds = seed_names(), .seed = seed, .disk = disk},
+  const Workers& workers = world().conditions.workers;
+  node_.emplace(now, ServerOptions{.id = identity().name, .seeds = seed_names(), .seed = seed, .disk = disk, .workers = workers.count, .never_hold = workers.never_hold},
                 static_cast<Outbox&>(*this));
 }
 
@@ -29,38 +39,48 @@ void ServerProcess::crash() {
   node_.reset();
   pause_in_batch_ = false;
   awaits_core_ = false;
-  socket_headers_.clear();
-  socket_records_.clear();
-  batch_.clear();
+  ++crashes_;
+  for (Thread& thread : threads_) {
+    thread.core.crash();
+    thread.is_sending = thread.is_frozen = thread.will_poll = false;
+  }
 }
 
 void ServerProcess::receive(Instant now, NodeId from, const wire::Envelope& message) {
   node_->receive(now, from, message);
+  if (has_workers()) return;
   release(now);
   send_batch(now);
 }
 
 void ServerProcess::tick(Instant now) {
   node_->tick(now);
+  if (has_workers()) return;
   release(now);
   send_batch(now);
 }
 
+// Each row of traffic is spread over all the workers, as many flows would be.
 void ServerProcess::offer(std::uint32_t record, const PacketHeader& header) {
-  if (state() == State::kDown || socket_records_.size() == kSocketPackets) return;
-  socket_headers_.push_back(header);
-  socket_records_.push_back(record);
+  if (state() != State::kDown) threads_[(record * 0x9e37'79b1U >> 16U) % threads_.size()].core.offer(record, header);
 }
 
 void ServerProcess::read_socket() {
-  if (processor() == nullptr) return police(socket_records_.size());
+  if (has_workers()) {
+    for (std::size_t index = 0; index < threads_.size(); ++index) {
+      if (threads_[index].core.unread() > 0 || !threads_[index].will_poll) begin_batch(index);
+    }
+    return;
+  }
+  const Core& core = threads_[0].core;
+  if (processor() == nullptr) return police(core.unread());
   if (std::exchange(awaits_core_, true)) return;
-  processor()->add(Processor::Lane::kPackets, [this] {
+  processor()->add(Processor::Lane::kPackets, [this, &core] {
     awaits_core_ = false;
-    const std::size_t count = std::min(kBatchPackets, socket_records_.size());
+    const std::size_t count = std::min(kBatchPackets, core.unread());
     processor()->count_packets(count);
     police(count);
-    if (state() == State::kRunning && !socket_records_.empty()) read_socket();
+    if (state() == State::kRunning && core.unread() > 0) read_socket();
   });
 }
 
@@ -68,84 +88,88 @@ void ServerProcess::police(std::size_t packets) {
   if (state() != State::kRunning) return;
   const Stopwatch stopwatch = meter(costs.packet_cpu);
   const Instant time = now();
-  std::size_t taken = 0;
-  while (taken < packets && state() == State::kRunning) {
-    const std::size_t count = std::min(kBatchPackets, packets - taken);
+  while (packets > 0 && state() == State::kRunning) {
+    const std::size_t count = std::min(kBatchPackets, packets);
     release(time);
-    admit(time, taken, count);
+    threads_[0].core.admit(count, [&](auto headers, auto decisions) { node_->admit(time, headers, decisions); });
     send_batch(time);
-    taken += count;
+    packets -= count;
   }
-  socket_headers_.erase(socket_headers_.begin(),
-                        socket_headers_.begin() + static_cast<std::ptrdiff_t>(taken));
-  socket_records_.erase(socket_records_.begin(),
-                        socket_records_.begin() + static_cast<std::ptrdiff_t>(taken));
   arm_timer();
-}
-
-void ServerProcess::admit(Instant now, std::size_t first, std::size_t count) {
-  decisions_.resize(count);
-  node_->admit(now, std::span(socket_headers_).subspan(first, count), decisions_);
-  for (std::size_t i = 0; i < count; ++i) {
-    const Decision decision = decisions_[i];
-    const Outgoing packet{socket_records_[first + i], socket_headers_[first + i].markable};
-    add_to_batch(packet, decision.verdict);
-    if (decision.verdict != Verdict::kHold) continue;
-    if (decision.ticket >= held_.size()) held_.resize(decision.ticket + 1);
-    held_[decision.ticket] = packet;
-  }
 }
 
 void ServerProcess::release(Instant now) {
   decisions_.clear();
   node_->release(now, decisions_);
-  for (const Decision decision : decisions_) {
-    add_to_batch(held_[decision.ticket], decision.verdict);
-  }
-}
-
-void ServerProcess::add_to_batch(Outgoing packet, Verdict verdict) {
-  if (!passes(verdict)) return;
-  packet.marked = verdict == Verdict::kMark;
-  if (packet.marked && !packet.markable)
-    world().report({"mark", fmt::format("{} marked a packet that does not allow it", identity().address),
-                    world().now()});
-  batch_.push_back(packet);
+  threads_[0].core.release(decisions_);
 }
 
 void ServerProcess::send_batch(Instant now) {
-  if (batch_.empty()) {
-    if (node_) node_->sent(now);
-    return;
-  }
-  if (std::exchange(pause_in_batch_, false)) {
-    world().trace("{} freezes with {} packets admitted", identity().address, batch_.size());
-    freeze();
-    return;
-  }
-  // Like the daemon, it looks for reminders before it sends, whatever else is still unread.
-  if (catching_up()) {
-    for (const Reminder& reminder : reminders()) node_->receive(now, reminder.from, reminder.message);
-  }
-  if (now <= node_->send_deadline()) {
-    const auto received_us = static_cast<std::uint32_t>(to_micros(world().now()));
-    for (const Outgoing packet : batch_) {
-      world().packets[packet.record].received_us = received_us;
-      world().marked_packets += packet.marked ? 1 : 0;
-      check_order(packet.record);
-    }
-  }
-  batch_.clear();
+  if (!node_ || freezes_with(threads_[0].core)) return;
+  send(now, 0);
   node_->sent(now);
 }
 
-void ServerProcess::check_order(std::uint32_t record) {
-  const std::uint32_t row = world().packets[record].row;
-  if (row >= last_sent_.size()) last_sent_.resize(row + 1);
-  if (std::exchange(last_sent_[row], record) <= record) return;
-  world().report(
-      {"order", fmt::format("{} sent a packet of traffic row {} after a later one", identity().address, row),
-       world().now()});
+void ServerProcess::begin_batch(std::size_t index) {
+  Thread& thread = threads_[index];
+  if (state() != State::kRunning || thread.is_sending) return;
+  Worker& worker = node_->worker(index);
+  if (thread.core.unread() == 0 && worker.held() == 0) return;
+  const Instant time = now();
+  {
+    const Stopwatch stopwatch = meter(costs.packet_cpu);
+    decisions_.resize(std::min(worker.held(), kReleaseRoom));
+    decisions_.resize(worker.release(time, decisions_));
+    thread.core.release(decisions_);
+    thread.core.admit(thread.core.unread(), [&](auto headers, auto decisions) { worker.admit(time, headers, decisions); });
+  }
+  thread.is_sending = true;
+  if (thread.core.batch_size() == 0 || freezes_with(thread.core)) return end_batch(index);
+  const Workers& workers = world().conditions.workers;
+  const bool stalls = workers.longest_stall > 0s && world().random.chance(kStallChance);
+  call_after(world().up_to(stalls ? workers.longest_stall : workers.longest_send), [this, index] { end_batch(index); });
+}
+
+void ServerProcess::end_batch(std::size_t index) {
+  Thread& thread = threads_[index];
+  thread.is_frozen = state() != State::kRunning;
+  if (thread.is_frozen) return;
+  Worker& worker = node_->worker(index);
+  send(now(), index);
+  worker.sent(now());
+  worker.rest();
+  thread.is_sending = false;
+  if (thread.core.unread() > 0) return begin_batch(index);
+  if (worker.held() == 0 || std::exchange(thread.will_poll, true)) return;
+  call_after(kReleasePoll, [this, index] {
+    threads_[index].will_poll = false;
+    begin_batch(index);
+  });
+}
+
+void ServerProcess::call_after(Duration span, std::function<void()> step) {
+  world().events.call_after(span, [this, crashes = crashes_, step = std::move(step)] {
+    if (crashes == crashes_) step();
+  });
+}
+
+bool ServerProcess::freezes_with(const Core& core) {
+  if (core.batch_size() == 0 || !std::exchange(pause_in_batch_, false)) return false;
+  world().trace("{} freezes with {} packets admitted", identity().address, core.batch_size());
+  freeze();
+  return true;
+}
+
+void ServerProcess::send(Instant now, std::size_t index) {
+  Core& core = threads_[index].core;
+  if (core.batch_size() == 0) return;
+  // As in the daemon, reminders are read first, whatever else is still unread.
+  const auto heed = [&](Instant /*until*/) {
+    if (!catching_up()) return true;
+    for (const Reminder& reminder : reminders()) node_->receive(now, reminder.from, reminder.message);
+    return true;
+  };
+  now < node_->worker(index).send_deadline(heed) ? core.send_batch() : core.drop_batch();
 }
 
 void ServerProcess::pause_in_next_batch(Duration patience) {
@@ -170,7 +194,10 @@ void ServerProcess::resume() {
 
 // A daemon may have frozen anywhere in its turn, so its packets may come before its messages or after them.
 void ServerProcess::thaw() {
-  send_batch(now());
+  if (!has_workers()) send_batch(now());
+  for (std::size_t index = 0; index < threads_.size(); ++index) {
+    if (threads_[index].is_frozen) end_batch(index);
+  }
   if (world().random.chance(0.5)) read_socket();
   world().events.call_after(0ns, [this] { read_socket(); });
 }

@@ -7,12 +7,13 @@
 
 #include "node/server_node.h"
 #include "packet/header.h"
+#include "sim/core.h"
 #include "sim/process.h"
 #include "sim/record_disk.h"
 
 namespace tidegate::sim {
 
-// A forwarding server with its data socket. It writes the fate of each packet into World::packets.
+// A forwarding server with its data sockets, and with threads for them if Conditions::workers says so.
 class ServerProcess final : public Process {
  public:
   using Observer = std::function<void(const ServerProcess& server)>;
@@ -21,7 +22,7 @@ class ServerProcess final : public Process {
   ServerProcess(World& world, Network& network, Identity identity, std::vector<ReplicaEntry> seeds,
                 Observer stepped);
 
-  // Puts a packet in the socket, unless that is full. read_socket() then polices all that is there.
+  // Puts a packet in a socket, unless that is full. read_socket() then polices all that is there.
   void offer(std::uint32_t record, const PacketHeader& header);
   void read_socket();
 
@@ -38,10 +39,13 @@ class ServerProcess final : public Process {
   TrueTime disk_lost_at = -kForever;  // When it was last wiped or rewound.
 
  private:
-  struct Outgoing {
-    std::uint32_t record = 0;
-    bool markable = false;
-    bool marked = false;
+  struct Thread {
+    Core core;
+
+    // Of a worker.
+    bool is_sending = false;
+    bool is_frozen = false;  // As it was about to send.
+    bool will_poll = false;
   };
 
   void boot(Instant now, std::uint64_t seed) override;
@@ -56,13 +60,21 @@ class ServerProcess final : public Process {
   void observe(Instant now) override;
   void thaw() override;
 
+  [[nodiscard]] bool has_workers() const { return world().conditions.workers.count > 0; }
+
+  // ---- Without workers
   void police(std::size_t packets);
-  void admit(Instant now, std::size_t first, std::size_t count);
   void release(Instant now);
-  void add_to_batch(Outgoing packet, Verdict verdict);
   void send_batch(Instant now);
+
+  // ---- With them
+  void begin_batch(std::size_t index);
+  void end_batch(std::size_t index);
+  void call_after(Duration span, std::function<void()> step);  // Unless the process has ended by then.
+
+  [[nodiscard]] bool freezes_with(const Core& core);
+  void send(Instant now, std::size_t index);
   void freeze();
-  void check_order(std::uint32_t record);
   void trace_state(Instant now);
 
   Observer stepped_;
@@ -72,12 +84,8 @@ class ServerProcess final : public Process {
   bool awaits_core_ = false;     // To read its socket.
   std::string traced_state_;
 
-  // Packets are known by their index in World::packets.
-  std::vector<PacketHeader> socket_headers_;
-  std::vector<std::uint32_t> socket_records_;
-  std::vector<Outgoing> held_;            // By ticket.
-  std::vector<Outgoing> batch_;           // Admitted, and not yet sent.
-  std::vector<std::uint32_t> last_sent_;  // By row of the scenario.
+  std::uint64_t crashes_ = 0;
+  std::vector<Thread> threads_;
   std::vector<Decision> decisions_;
 };
 

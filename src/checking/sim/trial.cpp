@@ -94,7 +94,8 @@ Trial run_trial(const Plan& plan, const TraceOptions& trace) {
     trial.tally.scored_at_end += probe.floor_scored_until > last_repair ? 1 : 0;
   }
   // Apart, so that a miss under huge trains cannot hide a smaller one without them.
-  if (plan.conditions.random_planner) {
+  const Workers& workers = plan.conditions.workers;
+  if (plan.conditions.random_planner || workers.never_hold || workers.longest_stall > 0s) {
     std::erase_if(trial.violations, [](const Violation& violation) {
       return violation.check == to_string(audit::Promise::kFloor) || violation.check == kHugeTrainsCheck;
     });

@@ -29,6 +29,14 @@ struct CodeTime {
   bool operator==(const CodeTime&) const = default;
 };
 
+// A server's forwarding threads. With none, its control thread forwards.
+struct Workers {
+  std::size_t count = 0;
+  bool never_hold = false;
+  Duration longest_send = 30us;  // Of a batch. Meanwhile the other threads go on.
+  Duration longest_stall{};      // One batch in a thousand takes up to this long instead.
+};
+
 // How the machines and the network behave while nothing is broken. The defaults resemble loopback.
 struct Conditions {
   Duration delay = 50us;   // Of a control message, one way.
@@ -53,6 +61,7 @@ struct Conditions {
 
   bool random_planner = false;  // Whether owners plan at random. Only the upper bounds are then promised.
 
+  Workers workers;
   CodeTime allocator_code;
   CodeTime server_code;
 

@@ -1,0 +1,68 @@
+#include "sim/core.h"
+
+#include <utility>
+
+namespace tidegate::sim {
+namespace {
+
+constexpr std::size_t kSocketPackets = 2048;
+
+}  // namespace
+
+void Core::offer(std::uint32_t record, const PacketHeader& header) {
+  if (records_.size() == kSocketPackets) return;
+  headers_.push_back(header);
+  records_.push_back(record);
+}
+
+void Core::admit(std::size_t count, Police police) {
+  decisions_.resize(count);
+  police(std::span(headers_).first(count), decisions_);
+  for (std::size_t i = 0; i < count; ++i) {
+    const Decision decision = decisions_[i];
+    const Outgoing packet{records_[i], headers_[i].markable};
+    add_to_batch(packet, decision.verdict);
+    if (decision.verdict != Verdict::kHold) continue;
+    if (decision.ticket >= held_.size()) held_.resize(decision.ticket + 1);
+    held_[decision.ticket] = packet;
+  }
+  headers_.erase(headers_.begin(), headers_.begin() + static_cast<std::ptrdiff_t>(count));
+  records_.erase(records_.begin(), records_.begin() + static_cast<std::ptrdiff_t>(count));
+}
+
+void Core::release(std::span<const Decision> decisions) {
+  for (const Decision decision : decisions) add_to_batch(held_[decision.ticket], decision.verdict);
+}
+
+void Core::add_to_batch(Outgoing packet, Verdict verdict) {
+  if (!passes(verdict)) return;
+  packet.marked = verdict == Verdict::kMark;
+  if (packet.marked && !packet.markable)
+    world_.report({"mark", fmt::format("{} marked a packet that does not allow it", server_), world_.now()});
+  batch_.push_back(packet);
+}
+
+void Core::send_batch() {
+  const auto received_us = static_cast<std::uint32_t>(to_micros(world_.now()));
+  for (const Outgoing packet : batch_) {
+    world_.packets[packet.record].received_us = received_us;
+    world_.marked_packets += packet.marked ? 1 : 0;
+    check_order(packet.record);
+  }
+  batch_.clear();
+}
+
+void Core::check_order(std::uint32_t record) {
+  const std::uint32_t row = world_.packets[record].row;
+  if (row >= last_sent_.size()) last_sent_.resize(row + 1);
+  if (std::exchange(last_sent_[row], record) <= record) return;
+  world_.report({"order", fmt::format("{} sent a packet of traffic row {} after a later one", server_, row), world_.now()});
+}
+
+void Core::crash() {
+  headers_.clear();
+  records_.clear();
+  batch_.clear();
+}
+
+}  // namespace tidegate::sim
