@@ -39,7 +39,8 @@ static void transmit(struct worker* worker, struct rte_mbuf** frames, uint16_t c
   for (uint16_t i = sent; i < count; ++i) {
     const struct datagram datagram = frame_datagram(frames[i]);
     tidegate_packet packet;
-    if (tidegate_parse_vxlan(datagram.bytes, datagram.size, &packet)) tidegate_worker_unsent(worker->policer, &packet, 1);
+    if (tidegate_parse_vxlan(datagram.bytes, datagram.size, &packet))
+      tidegate_worker_unsent(worker->policer, &packet, 1);
   }
   rte_pktmbuf_free_bulk(frames + sent, count - sent);
   worker->sent += sent;

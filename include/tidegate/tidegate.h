@@ -153,7 +153,8 @@ size_t tidegate_worker_release(tidegate_worker* worker, int64_t now_ns, tidegate
 size_t tidegate_worker_held(const tidegate_worker* worker);
 
 /* When the packets that have passed in this batch must have left. Drop whatever has not. Ask just before each
- * send: the deadline is withdrawn if the machine may have been paused. To learn that, it may spin for 2 ms. */
+ * send: the deadline is withdrawn if the machine may have been paused. To learn that, it may spin for 2 ms.
+ */
 int64_t tidegate_worker_deadline_ns(const tidegate_worker* worker);
 
 /* Whether that deadline still lies ahead. */

@@ -67,7 +67,8 @@ TEST_F(Library, TakesAnyByteButZeroInAFlagAsTrue) {
 class PausedLibrary : public Library, public testing::WithParamInterface<std::uint32_t> {
  protected:
   // A batch of one packet. Returns whether it may leave.
-  static bool forwards(const EmbeddedServer& server, const tidegate_packet& packet, const auto& before_sending) {
+  static bool forwards(const EmbeddedServer& server, const tidegate_packet& packet,
+                       const auto& before_sending) {
     tidegate_decision decision;
     tidegate_worker* const worker = server.worker();
     worker != nullptr ? tidegate_worker_admit(worker, tidegate_now_ns(), &packet, 1, &decision)

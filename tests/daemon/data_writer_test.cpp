@@ -61,7 +61,8 @@ TEST(DataWriter, SendsOfALateBatchOnlyWhatHasTimeOfItsOwn) {
   EXPECT_EQ(writer.send(batch, local_now()), 0);
   ASSERT_EQ(writer.send(batch, local_now(), own_deadline), 3);
   std::vector<std::uint32_t> unsent;
-  for (const Datagram& datagram : writer.unsent()) unsent.push_back(octets::read32(datagram.bytes, kNumberAt));
+  for (const Datagram& datagram : writer.unsent())
+    unsent.push_back(octets::read32(datagram.bytes, kNumberAt));
   EXPECT_EQ(unsent, (std::vector<std::uint32_t>{0, 2, 3, 5, 6, 8}));
   DatagramBatch arrivals(bytes.size(), 100);
   std::vector<std::uint32_t> numbers;

@@ -21,7 +21,8 @@ Usage ingress_of(WorkerRig& rig, std::uint64_t serial = 1) {
     sum.offered_bytes += entry.offered_bytes;
     sum.forwarded_bytes += entry.forwarded_bytes;
     sum.unsent_bytes += entry.unsent_bytes;
-    for (std::size_t cause = 0; cause < kDropCauses; ++cause) sum.dropped_bytes[cause] += entry.dropped_bytes[cause];
+    for (std::size_t cause = 0; cause < kDropCauses; ++cause)
+      sum.dropped_bytes[cause] += entry.dropped_bytes[cause];
   }
   return sum;
 }
@@ -51,7 +52,8 @@ TEST_P(Billing, WaitsForTheBatchAndLeavesOutWhatItDidNotSend) {
   WorkerRig rig(1, /*never_holds=*/false, kCap);
   rig.set_limits(1, GetParam());
   Worker& worker = rig.coordinator.worker(0);
-  const std::array<PacketHeader, 3> packets = {{{kOutside, kSecond, 700}, {kOutside, kFirst, 700}, {kOutside, kFirst, 100}}};
+  const std::array<PacketHeader, 3> packets = {
+      {{kOutside, kSecond, 700}, {kOutside, kFirst, 700}, {kOutside, kFirst, 100}}};
   std::array<Decision, 3> decisions;
   worker.admit(rig.now, packets, decisions);
   EXPECT_EQ(ingress_of(rig).forwarded_bytes, 0);

@@ -9,7 +9,9 @@ namespace {
 // 0.75% of a second of 10 Mbps, shared by two threads on each of four servers, are 1,171 bytes.
 TEST(OneCall, TakesOfEachCapOnlyItsPartOfTheSlackOrOnePacket) {
   WorkerRig rig(2, /*never_holds=*/false, Rate{10'000'000});
-  const auto fit = [&](const std::vector<Charge>& charges) { return rig.coordinator.worker(0).fit_in_one_call(charges); };
+  const auto fit = [&](const std::vector<Charge>& charges) {
+    return rig.coordinator.worker(0).fit_in_one_call(charges);
+  };
   EXPECT_EQ(fit(std::vector(64, Charge{kNoGroup, 1, 1500})), 1);
   EXPECT_EQ(fit(std::vector(64, Charge{kNoGroup, 1, 100})), 11);
   EXPECT_EQ(fit({{kNoGroup, 1, 1500}, {kNoGroup, 2, 1500}, {1, kNoGroup, 1500}, {2, 1, 64}}), 3);

@@ -28,9 +28,7 @@ class WorkerRig {
     idle(2s);
   }
 
-  void set_limits(GroupId slot, const GroupLimits& limits) {
-    policer.gates().set_limits(now, slot, limits);
-  }
+  void set_limits(GroupId slot, const GroupLimits& limits) { policer.gates().set_limits(now, slot, limits); }
 
   void control() {
     GateTable& gates = policer.gates();

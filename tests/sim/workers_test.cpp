@@ -18,7 +18,9 @@ void expect_no_violation(std::uint64_t seed, Family family, const Workers& worke
 
 class RandomWorkers : public testing::TestWithParam<std::uint64_t> {};
 
-TEST_P(RandomWorkers, KeepEveryPromiseThroughStorms) { expect_no_violation(GetParam(), Family::kStorms, {.count = 3}); }
+TEST_P(RandomWorkers, KeepEveryPromiseThroughStorms) {
+  expect_no_violation(GetParam(), Family::kStorms, {.count = 3});
+}
 
 TEST_P(RandomWorkers, PassNoCapOrCeilingThoughTheyStall) {
   expect_no_violation(GetParam(), Family::kCeilings, {.count = 4, .longest_stall = 900ms});
@@ -37,8 +39,10 @@ TEST_P(NeverHolding, OrNotWorkersFollowAMoveAtTrueRates) {
   Story story(8s);
   story.plan.conditions.workers = {.count = 4, .never_hold = GetParam()};
   story.script.set_cap(story.group, mbps(20'000));
-  for (const auto& [start, end, server] : {std::tuple<Duration, Duration, std::uint16_t>{0s, 2500ms, 0}, {2500ms, 5s, 1}, {5s, kForever, 0}})
-    story.script.offer(story.group, {.start = start, .end = end, .rate = mbps(26'000), .bytes = 8000, .servers = {server}});
+  for (const auto& [start, end, server] :
+       {std::tuple<Duration, Duration, std::uint16_t>{0s, 2500ms, 0}, {2500ms, 5s, 1}, {5s, kForever, 0}})
+    story.script.offer(
+        story.group, {.start = start, .end = end, .rate = mbps(26'000), .bytes = 8000, .servers = {server}});
   story.expect_floor_owed_and_kept_to_the_end();
 }
 
@@ -60,7 +64,8 @@ TEST_P(NeverHolding, OrNotAGroupGetsItsFloorAfterANeighboursRefusedPackets) {
   story.script.send(neighbour, kOutsider, {.end = 1s, .rate = mbps(100), .bytes = 64, .servers = {0}});
   story.script.send(neighbour, story.script.member(story.group, 0).base,
                     {.start = 500ms, .end = 1s, .rate = mbps(1), .bytes = 1000, .servers = {0}});
-  story.script.offer(story.group, {.start = 2s, .end = kForever, .rate = mbps(15), .bytes = 1500, .servers = {0}});
+  story.script.offer(story.group,
+                     {.start = 2s, .end = kForever, .rate = mbps(15), .bytes = 1500, .servers = {0}});
   story.expect_floor_owed_and_kept_to_the_end();
 }
 

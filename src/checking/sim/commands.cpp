@@ -116,7 +116,8 @@ void run(const RunArguments& arguments) {
 std::string options_of(const Workers& workers) {
   return (workers.count > 0 ? fmt::format("--workers {} ", workers.count) : "") +
          (workers.never_hold ? "--never-hold " : "") +
-         (workers.longest_stall > 0s ? fmt::format("--worker-stall-ms {} ", to_millis(workers.longest_stall)) : "");
+         (workers.longest_stall > 0s ? fmt::format("--worker-stall-ms {} ", to_millis(workers.longest_stall))
+                                     : "");
 }
 
 void fuzz(const FuzzArguments& arguments) {
@@ -145,7 +146,8 @@ void fuzz(const FuzzArguments& arguments) {
   for (const auto& [check, seeds] : failures) fmt::print("{:>8} {}\n", seeds, check);
   if (failed == 0) return;
   fmt::print("To see one again: tidegate sim replay --family {} {}{}SEED\n", arguments.schedules.family,
-             arguments.schedules.random_planner ? "--random-planner " : "", options_of(arguments.schedules.workers));
+             arguments.schedules.random_planner ? "--random-planner " : "",
+             options_of(arguments.schedules.workers));
   throw CLI::RuntimeError(kFailedCheck);
 }
 
@@ -182,10 +184,14 @@ void add_slowdown(CLI::App& command, const std::string& role, CodeTime& target) 
 }
 
 void add_workers(CLI::App& command, Workers& target) {
-  CLI::Option* const count = command.add_option("--workers", target.count, "Give each server so many forwarding threads")->check(CLI::Range(1, 64));
-  command.add_flag("--never-hold", target.never_hold, "As the library's option. Random schedules then check no floor");
+  CLI::Option* const count =
+      command.add_option("--workers", target.count, "Give each server so many forwarding threads")
+          ->check(CLI::Range(1, 64));
+  command.add_flag("--never-hold", target.never_hold,
+                   "As the library's option. Random schedules then check no floor");
   add_millis(command, "--worker-stall-ms", target.longest_stall,
-             "One batch in a thousand takes up to this long to leave. Random schedules then check no floor")->needs(count);
+             "One batch in a thousand takes up to this long to leave. Random schedules then check no floor")
+      ->needs(count);
 }
 
 void add_schedules(CLI::App& command, Schedules& target) {

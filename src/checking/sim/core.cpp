@@ -56,7 +56,8 @@ void Core::check_order(std::uint32_t record) {
   const std::uint32_t row = world_.packets[record].row;
   if (row >= last_sent_.size()) last_sent_.resize(row + 1);
   if (std::exchange(last_sent_[row], record) <= record) return;
-  world_.report({"order", fmt::format("{} sent a packet of traffic row {} after a later one", server_, row), world_.now()});
+  world_.report({"order", fmt::format("{} sent a packet of traffic row {} after a later one", server_, row),
+                 world_.now()});
 }
 
 void Core::crash() {

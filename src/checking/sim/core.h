@@ -13,8 +13,8 @@
 
 namespace tidegate::sim {
 
-// The packets of one forwarding thread: in its socket, held, and in the batch that is about to leave. It writes
-// the fate of each into World::packets, by whose index it knows them.
+// The packets of one forwarding thread: in its socket, held, and in the batch that is about to leave. It
+// writes the fate of each into World::packets, by whose index it knows them.
 class Core {
  public:
   Core(World& world, std::string server) : world_(world), server_(std::move(server)) {}

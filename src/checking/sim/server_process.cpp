@@ -30,7 +30,13 @@ ServerProcess::ServerProcess(World& world, Network& network, Identity identity,
 void ServerProcess::boot(Instant now, std::uint64_t seed) {
   disk.start(seed);
   const Workers& workers = world().conditions.workers;
-  node_.emplace(now, ServerOptions{.id = identity().name, .seeds = seed_names(), .seed = seed, .disk = disk, .workers = workers.count, .never_hold = workers.never_hold},
+  node_.emplace(now,
+                ServerOptions{.id = identity().name,
+                              .seeds = seed_names(),
+                              .seed = seed,
+                              .disk = disk,
+                              .workers = workers.count,
+                              .never_hold = workers.never_hold},
                 static_cast<Outbox&>(*this));
 }
 
@@ -62,7 +68,8 @@ void ServerProcess::tick(Instant now) {
 
 // Each row of traffic is spread over all the workers, as many flows would be.
 void ServerProcess::offer(std::uint32_t record, const PacketHeader& header) {
-  if (state() != State::kDown) threads_[(record * 0x9e37'79b1U >> 16U) % threads_.size()].core.offer(record, header);
+  if (state() != State::kDown)
+    threads_[(record * 0x9e37'79b1U >> 16U) % threads_.size()].core.offer(record, header);
 }
 
 void ServerProcess::read_socket() {
@@ -91,7 +98,8 @@ void ServerProcess::police(std::size_t packets) {
   while (packets > 0 && state() == State::kRunning) {
     const std::size_t count = std::min(kBatchPackets, packets);
     release(time);
-    threads_[0].core.admit(count, [&](auto headers, auto decisions) { node_->admit(time, headers, decisions); });
+    threads_[0].core.admit(count,
+                           [&](auto headers, auto decisions) { node_->admit(time, headers, decisions); });
     send_batch(time);
     packets -= count;
   }
@@ -121,13 +129,15 @@ void ServerProcess::begin_batch(std::size_t index) {
     decisions_.resize(std::min(worker.held(), kReleaseRoom));
     decisions_.resize(worker.release(time, decisions_));
     thread.core.release(decisions_);
-    thread.core.admit(thread.core.unread(), [&](auto headers, auto decisions) { worker.admit(time, headers, decisions); });
+    thread.core.admit(thread.core.unread(),
+                      [&](auto headers, auto decisions) { worker.admit(time, headers, decisions); });
   }
   thread.is_sending = true;
   if (thread.core.batch_size() == 0 || freezes_with(thread.core)) return end_batch(index);
   const Workers& workers = world().conditions.workers;
   const bool stalls = workers.longest_stall > 0s && world().random.chance(kStallChance);
-  call_after(world().up_to(stalls ? workers.longest_stall : workers.longest_send), [this, index] { end_batch(index); });
+  call_after(world().up_to(stalls ? workers.longest_stall : workers.longest_send),
+             [this, index] { end_batch(index); });
 }
 
 void ServerProcess::end_batch(std::size_t index) {

@@ -10,8 +10,8 @@ constexpr Duration kRecallPoll = 100us;
 constexpr Duration kRetryGap = 4ms;
 constexpr std::size_t kMostOpenedAtOnce = 1024;
 
-// No deadline stops a thread that freezes inside a system call. This much of a cap's second is left for all such
-// calls of a region, of the 1% by which a strict cap may be passed.
+// No deadline stops a thread that freezes inside a system call. This much of a cap's second is left for all
+// such calls of a region, of the 1% by which a strict cap may be passed.
 constexpr double kCallSlack = 0.0075;
 
 // Each costs a gate. In a larger region, the other groups get theirs with their first packet.
@@ -56,14 +56,18 @@ constexpr GroupId kMostGroupsOpenedAhead = 131'072;
 
 }  // namespace
 
-Lanes::Lanes(GateTable& gates, Options options, OnLimits on_limits) : gates_(gates), options_(options), on_limits_(std::move(on_limits)) { gates.attach(*this); }
+Lanes::Lanes(GateTable& gates, Options options, OnLimits on_limits)
+    : gates_(gates), options_(options), on_limits_(std::move(on_limits)) {
+  gates.attach(*this);
+}
 
 bool Lanes::prepares(GroupId slot) const { return options_.threaded && slot < kMostGroupsOpenedAhead; }
 
 void Lanes::poll(Instant now) {
   polled_at_ = now;
   gates_.keep_up(now);
-  call_part_.update(static_cast<float>(kCallSlack * to_fraction(gates_.ladder().even) / static_cast<double>(workers_.size())));
+  call_part_.update(static_cast<float>(kCallSlack * to_fraction(gates_.ladder().even) /
+                                       static_cast<double>(workers_.size())));
   buckets_.conclude(now);
   read_arrivals(now);
   open_ahead(now);

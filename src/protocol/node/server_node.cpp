@@ -33,7 +33,6 @@ class ServerNode::Parts {
   void apply_config(Instant now) {
     const ConfigUpdate update = feed.take_update();
     update.apply(feed, [&](GroupId group, const GroupLimits& limits) {
-      coordinator.gather_bypassed(group);
       policer.gates().set_limits(now, group, limits);
     });
     if (feed.version() == applied_version) return;
@@ -118,6 +117,7 @@ class ServerNode::Parts {
   LeaseTerms shared_terms;
   bool leaving = false;
   bool drained = false;
+  bool can_send = true;
   bool cordoned = false;
   Instant cordoned_at;
   ServerCounters counters;
@@ -201,16 +201,16 @@ void ServerNode::release(Instant now, std::vector<Decision>& released) {
                                  [&](const Charge& charge) { parts.ask_for_time(now, charge); });
 }
 
-Instant ServerNode::send_deadline() const { return parts_->coordinator.worker(0).send_deadline(); }
-
 void ServerNode::sent(Instant now) { parts_->coordinator.sent_here(now); }
 
 bool ServerNode::ready(Instant now) const {
   const Parts& parts = *parts_;
-  if (parts.cordoned || !parts.forwards(now)) return false;
+  if (parts.cordoned || !parts.can_send || !parts.forwards(now)) return false;
   return terms().is_open(now) || parts.lease.is_last_resort(now) ||
          (parts.lease.is_active() && parts.slices.ready(now));
 }
+
+void ServerNode::set_can_send(bool can_send) { parts_->can_send = can_send; }
 
 void ServerNode::set_override(Instant now, const Override& override) {
   parts_->lease.set_override(now, override);

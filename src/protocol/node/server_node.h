@@ -59,10 +59,8 @@ class ServerNode {
   // while any are due, next_deadline() stays in the past.
   void release(Instant now, std::vector<Decision>& released);
 
-  // What admit() and release() let pass must reach the kernel by this time, or be dropped.
-  [[nodiscard]] Instant send_deadline() const;
-
-  // Says that all of it has been sent or dropped. Neither tick() nor receive() may come before this.
+  // Says that all that they let pass has been sent by that worker's send_deadline(), or dropped. Neither
+  // tick() nor receive() may come before this.
   void sent(Instant now);
 
   // ---- Either way
@@ -70,6 +68,9 @@ class ServerNode {
   // Whether routers should send this server traffic. A cordoned server says no, and forwards what still
   // comes.
   [[nodiscard]] bool ready(Instant now) const;
+
+  // A server that cannot send to its next hop is not ready, whatever else holds.
+  void set_can_send(bool can_send);
 
   // The operator's switch. It lasts no longer than the process.
   void set_override(Instant now, const Override& override);

@@ -54,15 +54,18 @@ class Worker {
   [[nodiscard]] std::size_t held() const { return held_.size(); }
   [[nodiscard]] bool has_releases() const;
 
-  // Returns whether the node has had every reminder that has come. It may wait for that, until the given time.
+  // Returns whether the node has had every reminder that has come. It may wait for that, until the given
+  // time.
   using Heed = absl::FunctionRef<bool(Instant)>;
 
-  // What has passed in this batch must have left by then, or be dropped. Ask last of all before each send: only
-  // a reminder can show that the clock has stood still.
+  // What has passed in this batch must have left by then, or be dropped. Ask last of all before each send:
+  // only a reminder can show that the clock has stood still.
   [[nodiscard]] Instant send_deadline(Heed heed) const;
 
   // How many of these packets, from the first, one system call may send. At least one.
-  [[nodiscard]] std::size_t fit_in_one_call(std::span<const Charge> charges) const { return policer_.fit_in_one_call(charges); }
+  [[nodiscard]] std::size_t fit_in_one_call(std::span<const Charge> charges) const {
+    return policer_.fit_in_one_call(charges);
+  }
 
   void sent(Instant now);
 
@@ -140,7 +143,7 @@ class Worker {
   // The batch in hand.
   bool in_batch_ = false;
   bool used_credit_ = false;
-  bool trusts_table_ = false;  // To say which packets have no cap.
+  bool trusts_table_ = false;        // To say which packets have no cap.
   std::uint32_t table_version_ = 0;  // As the last batch ended.
   Instant deadline_ = kNever;
   std::uint64_t revocations_ = 0;  // Of the first reply that set it.

@@ -219,8 +219,8 @@ std::vector<Talker> talkers_in(const Answers& answers, Direction direction) {
 
 std::string_view to_string(Cause cause) {
   constexpr std::array<std::string_view, kCauses.size()> kNames = {
-      "over_cap", "over_ceiling", "slice_lag",   "stranded_share",
-      "no_lease", "burst",        "full_socket", "too_big", "not_sent"};
+      "over_cap", "over_ceiling", "slice_lag", "stranded_share", "no_lease",
+      "burst",    "full_socket",  "too_big",   "not_sent"};
   return kNames[static_cast<std::size_t>(cause)];
 }
 

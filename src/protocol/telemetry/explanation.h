@@ -27,12 +27,14 @@ enum class Cause : std::uint8_t {
 };
 inline constexpr std::array kCauses = {Cause::kOverCap,       Cause::kOverCeiling, Cause::kSliceLag,
                                        Cause::kStrandedShare, Cause::kNoLease,     Cause::kBurst,
-                                       Cause::kFullSocket,    Cause::kTooBig, Cause::kNotSent};
+                                       Cause::kFullSocket,    Cause::kTooBig,      Cause::kNotSent};
 
 [[nodiscard]] std::string_view to_string(Cause cause);
 
 // Whether a shadow group really loses such packets.
-[[nodiscard]] constexpr bool hits_shadow(Cause cause) { return cause == Cause::kTooBig || cause == Cause::kNotSent; }
+[[nodiscard]] constexpr bool hits_shadow(Cause cause) {
+  return cause == Cause::kTooBig || cause == Cause::kNotSent;
+}
 
 [[nodiscard]] Cause cause_of(DropCause cause);
 

@@ -68,7 +68,8 @@ void DataPort::admit(Instant now) {
                    : worker_.admit(now, batch.headers, decisions_);
   for (std::size_t i = 0; i < decisions_.size(); ++i) {
     if (passes(decisions_[i].verdict)) pass(batch.datagrams[i], batch.headers[i], decisions_[i].verdict);
-    if (decisions_[i].verdict == Verdict::kHold) hold(decisions_[i].ticket, batch.datagrams[i], batch.headers[i]);
+    if (decisions_[i].verdict == Verdict::kHold)
+      hold(decisions_[i].ticket, batch.datagrams[i], batch.headers[i]);
   }
 }
 

@@ -32,13 +32,15 @@ std::optional<std::size_t> NextHop::longest_datagram() const {
   const Fd probe = open_udp_sender(source_);
   if (connect(probe.get(), address_.data(), address_.size()) != 0) {
     // No route, or one of the types unreachable, prohibit and blackhole.
-    if (errno == ENETUNREACH || errno == EHOSTUNREACH || errno == EACCES || errno == EINVAL) return std::nullopt;
+    if (errno == ENETUNREACH || errno == EHOSTUNREACH || errno == EACCES || errno == EINVAL)
+      return std::nullopt;
     return UINT16_MAX;
   }
   const bool ipv4 = address_.family() == AF_INET;
   int mtu = 0;
   socklen_t size = sizeof mtu;
-  if (getsockopt(probe.get(), ipv4 ? SOL_IP : SOL_IPV6, ipv4 ? IP_MTU : IPV6_MTU, &mtu, &size) != 0) return UINT16_MAX;
+  if (getsockopt(probe.get(), ipv4 ? SOL_IP : SOL_IPV6, ipv4 ? IP_MTU : IPV6_MTU, &mtu, &size) != 0)
+    return UINT16_MAX;
   return mtu - (address_.host().family == Family::kIpv4 ? 20 : 40) - 8;
 }
 

@@ -8,9 +8,9 @@
 
 namespace tidegate {
 
-// The forwarding threads' view of a server's reminders, which may show that its clock has stood still. Nothing
-// may leave while one is unread. They also come when only the control thread has stalled, but nobody can tell
-// that without reading them.
+// The forwarding threads' view of a server's reminders, which may show that its clock has stood still.
+// Nothing may leave while one is unread. They also come when only the control thread has stalled, but nobody
+// can tell that without reading them.
 class Reminders {
  public:
   // Unless `threaded`, the one forwarding thread is the node's own, and reads them instead of waiting.

@@ -15,8 +15,8 @@
 namespace tidegate {
 namespace {
 
-// Tells the node whether it can reach its next hops. It does not wait for packets: routers send none to a server
-// that is not ready.
+// Tells the node whether it can reach its next hops. It does not wait for packets: routers send none to a
+// server that is not ready.
 class RouteWatch {
  public:
   explicit RouteWatch(const std::vector<NextHop>& hops) : hops_(hops) {}
@@ -54,7 +54,8 @@ Instant end_round(Process& process, ServerHost& host, RouteWatch& routes, DataPo
 //
 // Packets come after the loop's turn: a machine that wakes from a pause must first read that its lease is
 // over.
-void run_on_one_thread(Process& process, ServerHost& host, RouteWatch& routes, DataPort& port, const Fd& inlet) {
+void run_on_one_thread(Process& process, ServerHost& host, RouteWatch& routes, DataPort& port,
+                       const Fd& inlet) {
   bool watched = false;
   bool readable = false;
   Instant due = kLongAgo;

@@ -2,8 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include <thread>
-
 #include "base/status.h"
 #include "daemon/disk_post.h"
 #include "net/clock.h"
@@ -19,10 +17,6 @@ constexpr Duration kStuckAfter = 1s;
 // A node that is leaving has no deadline for the moment at which it has left.
 constexpr Duration kLeavingPoll = 1ms;
 
-// Reminders also come when the control thread alone has stalled, and workers must outlast that.
-constexpr Duration kStalledAfter = 50ms;
-constexpr Duration kReminderPoll = 50us;
-
 constexpr Duration kUsagePatience = 1s;
 
 http::Response plain_answer(bool good, std::string_view text) {
@@ -36,6 +30,7 @@ absl::Status ServerHost::start(const RegionFile& file, const Faults* faults) {
   TIDEGATE_TRY(make_private_directory(file.directory_of(self_)));
   TIDEGATE_ASSIGN(control_,
                   ControlPort::open(loop_, file, self_, faults, std::bind_front(&ServerHost::receive, this)));
+  reminders_.emplace(control_->transport(), has_workers());
   disk_ = store::open_server_disk(file.directory_of(self_), self_, disk_post(loop_, faults, self_));
   node_.emplace(local_now(),
                 ServerOptions{.id = self_,
@@ -116,15 +111,6 @@ Instant ServerHost::flush() {
   }
   last_flush_.store(now, std::memory_order_relaxed);
   return deadline_;
-}
-
-void ServerHost::heed_reminders() {
-  Transport& transport = control_->transport();
-  while (transport.has_reminders()) {
-    if (!has_workers()) return transport.read_reminders();
-    if (local_now() >= last_flush_.load() + kStalledAfter) return;
-    std::this_thread::sleep_for(kReminderPoll);
-  }
 }
 
 void ServerHost::leave() {

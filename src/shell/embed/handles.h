@@ -23,7 +23,7 @@ struct alignas(64) tidegate_worker {  // NOLINT(readability-identifier-naming): 
   tidegate::Worker& worker;
   tidegate::PacketCounters& counters;
   tidegate::Reminders& reminders;
-  tidegate::Instant origin;   // Of the caller's readings of the clock.
+  tidegate::Instant origin;  // Of the caller's readings of the clock.
   mutable std::uint64_t waited_for = 0;
 
   // In this batch.

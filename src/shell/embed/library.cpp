@@ -119,7 +119,10 @@ void tidegate_unsent(tidegate_server* server, const tidegate_packet* packets, si
   tidegate_worker_unsent(&own_worker(server), packets, count);
 }
 
-void tidegate_sent(tidegate_server* server) { own_worker(server).close_books(); node_without_workers(server).sent(local_now()); }
+void tidegate_sent(tidegate_server* server) {
+  own_worker(server).close_books();
+  node_without_workers(server).sent(local_now());
+}
 
 bool tidegate_ready(const tidegate_server* server) { return server->host.node().ready(local_now()); }
 

@@ -61,8 +61,9 @@ std::string reason(Cause cause, const telemetry::ExplainedDirection& direction,
           "packets were too big for the MTU from {} to the next hop",
           name_carriers(direction, [](const Carrier& carrier) { return carrier.sum.too_big > 0; }));
     case Cause::kNotSent:
-      return fmt::format("{} could not send them to the next hop",
-                         name_carriers(direction, [](const Carrier& carrier) { return carrier.sum.unsent > 0; }));
+      return fmt::format(
+          "{} could not send them to the next hop",
+          name_carriers(direction, [](const Carrier& carrier) { return carrier.sum.unsent > 0; }));
     case Cause::kFullSocket:
       break;
   }

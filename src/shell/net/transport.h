@@ -78,6 +78,7 @@ class Transport final : public Outbox {
   // has come that is not yet delivered. The loop reads that socket too.
   [[nodiscard]] bool has_reminders() const;
   void read_reminders();
+  [[nodiscard]] const Fd& reminder_socket() const { return reminders_; }
 
   [[nodiscard]] const TransportCounters& counters() const { return counters_; }
   [[nodiscard]] const VersionWatch& versions() const { return versions_; }
