@@ -225,7 +225,7 @@ TEST_F(StatusPage, ShowsTheTrafficOfAnUnlimitedDirection) {
   ASSERT_TRUE(set_cap(kUnlimited));
   const auto traffic = flow(0, 2);
   sign_in();
-  EXPECT_TRUE(reads("#busiest", "acme.*Mbps.*unlimited"));
+  EXPECT_TRUE(reads("#busiest", "acme.*unlimited.*Mbps"));
   EXPECT_TRUE(reads("#ingress h3", "cap unlimited"));
   EXPECT_TRUE(reads("#ingress .rates", "forwarded.*Mbps"));
   EXPECT_TRUE(reads("#ingress .talkers", "100.64.0.1"));
