@@ -3,6 +3,8 @@
 #include <optional>
 
 #include "config/planner.h"
+#include "config/stage_watch.h"
+#include "consensus/history.h"
 #include "wire/config.pb.h"
 #include "wire/image.pb.h"
 
@@ -14,8 +16,14 @@ class Customers {
   [[nodiscard]] const Catalog& live() const { return live_; }
   [[nodiscard]] GroupSlots share_staged() const;
   [[nodiscard]] TablePlan staged_plan() const;
+  [[nodiscard]] StageProgress stage_progress() const;
   [[nodiscard]] const Departures& departures() const { return departures_; }
   [[nodiscard]] std::uint64_t last_serial() const { return numbering_.serial; }
+
+  // See consensus/history.h.
+  void leap_serials(std::int64_t unix_ms) {
+    numbering_.serial = consensus::leap(numbering_.serial, consensus::kSerialStretch, unix_ms);
+  }
 
   // For the next command, once the last one has settled. Its plan goes to change() or step().
   [[nodiscard]] Planner planner(Rate min_cap, ConfigVersion version) const;
@@ -26,7 +34,7 @@ class Customers {
   [[nodiscard]] bool settled() const { return live_.settled() && (!stage_ || stage_->catalog.settled()); }
   std::size_t settle(std::size_t most_members);
 
-  // Run with every command: discards a stage whose importer has gone.
+  // Run with every command: discards an idle stage that an earlier release began. See also StageWatch.
   void expire_stage(Effects& effects);
   void discard_stage(ConfigVersion stage, Effects& effects);
 
