@@ -17,6 +17,9 @@ using NodeSpecs = google::protobuf::RepeatedPtrField<wire::NodeSpec>;
 constexpr std::size_t kMaxAddressBytes = 255;
 constexpr std::size_t kMaxReplicas = 9;
 
+// The largest fleet that is known to work. Four times as many overload the allocators with no traffic at all.
+constexpr std::size_t kMaxRoster = 1024;
+
 // An index out of range stays out of range, for check_region() to refuse.
 NodeId node_id(Role role, std::uint32_t index) {
   return {role, static_cast<std::uint16_t>(std::min<std::uint32_t>(index, kMaxNodeIndex))};
@@ -210,6 +213,12 @@ std::optional<Refusal> check_region(const Region& region) {
   return std::nullopt;
 }
 
+std::optional<Refusal> check_new_region(const Region& region) {
+  if (region.servers.size() <= kMaxRoster) return check_region(region);
+  return Refusal{absl::StatusCode::kResourceExhausted, "servers",
+                 fmt::format("a region has at most {} servers, as more overload its allocators", kMaxRoster)};
+}
+
 std::optional<Refusal> Fleet::create(const wire::RegionSpec& spec, Effects& effects) {
   if (version != 0) return Refusal{.code = absl::StatusCode::kAlreadyExists, .message = "the region exists"};
   return adopt(to_region(spec),
@@ -224,6 +233,8 @@ std::optional<Refusal> Fleet::change(const wire::ServerChange& change, Effects& 
   if (auto refusal = take_step(change, next)) return refusal;
   if (effects.rules != wire::FIRST_RULES) {
     if (auto refusal = check_enough_stay(region, next)) return refusal;
+    if (auto refusal = change.step() == wire::ServerChange::ADD ? check_new_region(next) : std::nullopt)
+      return refusal;
   }
   return adopt(std::move(next), fmt::format("server s{} {}", change.index(), step_name(change.step())), *this,
                effects);
