@@ -1,6 +1,7 @@
 // Preloaded into a test's nodes. The file that TIDEGATE_STOPPED_CLOCK names holds a process id and a number
 // of nanoseconds, which that process's raw clock leaves out. Nodes measure every span on that clock. If the
 // number is negative, the process stops itself as it next sets a timer, which it does for a batch's deadline.
+// A third number, if there is one, is added to its wall clock.
 #define _GNU_SOURCE  // NOLINT
 #include <dlfcn.h>
 #include <fcntl.h>
@@ -20,21 +21,23 @@ __attribute__((constructor)) static void map_file(void) {
   const char* path = getenv("TIDEGATE_STOPPED_CLOCK");  // NOLINT(concurrency-mt-unsafe): before main().
   const int fd = path == NULL ? -1 : open(path, O_RDONLY | O_CLOEXEC);
   if (fd < 0) return;
-  void* mapped = mmap(NULL, 2 * sizeof *stop, PROT_READ, MAP_SHARED, fd, 0);
+  void* mapped = mmap(NULL, 3 * sizeof *stop, PROT_READ, MAP_SHARED, fd, 0);
   if (mapped != MAP_FAILED) stop = mapped;
   close(fd);
 }
 
 // NOLINTNEXTLINE(readability-inconsistent-declaration-parameter-name)
 int clock_gettime(clockid_t clock, struct timespec* time) {
-  if (clock != CLOCK_MONOTONIC_RAW || stop == NULL) return (int)syscall(SYS_clock_gettime, clock, time);
-  int64_t left_out = 0;
+  if ((clock != CLOCK_MONOTONIC_RAW && clock != CLOCK_REALTIME) || stop == NULL)
+    return (int)syscall(SYS_clock_gettime, clock, time);
+  const int word = clock == CLOCK_REALTIME ? 2 : 1;
+  int64_t span = 0;
   do {  // The pause may fall between the two readings.
-    left_out = stop[1];
+    span = stop[word];
     syscall(SYS_clock_gettime, clock, time);
-  } while (left_out != stop[1]);
-  if (left_out <= 0 || stop[0] != getpid()) return 0;
-  const int64_t reading = time->tv_sec * 1000000000 + time->tv_nsec - left_out;
+  } while (span != stop[word]);
+  if (span == 0 || (word == 1 && span < 0) || stop[0] != getpid()) return 0;
+  const int64_t reading = time->tv_sec * 1000000000 + time->tv_nsec + (word == 1 ? -span : span);
   *time = (struct timespec){reading / 1000000000, reading % 1000000000};
   return 0;
 }

@@ -20,23 +20,31 @@ class PausedMachine : public FloodedCluster, public testing::WithParamInterface<
     start(Rate{20'000'000}, GetParam());
   }
 
+  // Unless the wall clock runs on, only reminders can show the stop.
   void leave_out(pid_t process, Duration span) const {
-    const std::array<std::int64_t, 2> words{process, span.count()};
+    set_clocks(process, span, wall_clock_runs_ ? 0s : -std::max<Duration>(span, 0s));
+  }
+
+  void set_clocks(pid_t process, Duration left_out, Duration wall_step) const {
+    const std::array<std::int64_t, 3> words{process, left_out.count(), wall_step.count()};
     std::fstream(file_).write(reinterpret_cast<const char*>(words.data()), sizeof words);
   }
 
-  void pause_s0_under_a_flood(const std::vector<std::size_t>& servers) {
+  void pause_s0_under_a_flood(
+      const std::vector<std::size_t>& servers, const std::function<void()>& meanwhile = [] {}) {
     const auto memory = attach_memory({scratch_.path()}).value();
     const NodeProcess& process = memory->process(server_id(0));
     flood(servers, 1500ms);
     process.signal(SIGSTOP);
     while (!process.frozen) flood(servers, 2ms);
     const Instant paused_at = local_now();
+    meanwhile();
     flood(servers, 1500ms);
     leave_out(process.pid, local_now() - paused_at);
     process.signal(SIGCONT);
   }
 
+  bool wall_clock_runs_ = false;
   ScratchDir files_;
   std::string file_ = files_.path() / "stop";
 };
@@ -50,6 +58,17 @@ TEST_P(PausedMachine, LeaksNothingWhenItWakes) {
   EXPECT_LE(worst, 1.01);
   EXPECT_GT(worst, 0.5);
   EXPECT_GE(cluster_->report(server_id(0)).gauges.counters.leases_lost, 1);
+}
+
+TEST_P(PausedMachine, LeaksNothingWhenItWakesCutOffIfItsWallClockSawThePause) {
+  wall_clock_runs_ = true;
+  pause_s0_under_a_flood({0, 1}, [&] {
+    EXPECT_EQ(run_tidegate({"cluster", "fault", "--dir", scratch_.path(), "partition", "s0"}).exit_code, 0);
+  });
+  flood({0, 1}, 2s);
+  collect_the_rest();
+  EXPECT_LE(worst_second(), 1.01);
+  EXPECT_GT(worst_second(), 0.5);
 }
 
 TEST_P(PausedMachine, GetsItsGroupBack) {

@@ -164,6 +164,13 @@ void Fleet::set_greeted(NodeId server, bool greeted) {
   after_event(told);
 }
 
+bool Fleet::judge_clock(NodeId server, bool wall_clock_jumped) {
+  Node& told = node(server);
+  const bool in_doubt = told.client->judge_clock(told.now(), wall_clock_jumped);
+  after_event(told);
+  return in_doubt;
+}
+
 void Fleet::set_override(NodeId server, const Override& override) {
   checks_waived_ = true;
   Node& told = node(server);

@@ -65,6 +65,7 @@ class Fleet {
   void set_region_of_replicas(const Region& region);
   void set_version(NodeId id, std::uint64_t version);
   void set_greeted(NodeId server, bool greeted);
+  bool judge_clock(NodeId server, bool wall_clock_jumped);
   void set_override(NodeId server, const Override& override);
 
   [[nodiscard]] const Region& region() const { return region_; }

@@ -78,6 +78,7 @@ TEST_F(StoppedClock, ALeaseThatWasProvedOverIsNotRenewedByReplicasThatHaveForgot
 }
 
 TEST_F(StoppedClock, AServerThatWakesCutOffStopsAfterALeaseAndItsGrace) {
+  for (const std::uint16_t peer : {1, 2, 3}) fleet.cut(kS0, server_id(peer));
   for (const NodeId replica : kReplicas) fleet.cut(kS0, replica);
   fleet.pause_machine(kS0, 5s);
   fleet.run(5s);
@@ -94,6 +95,27 @@ TEST_F(StoppedClock, AServerThatSleptThroughTheAllocatorsReturnIsNotHeadless) {
   ASSERT_TRUE(fleet.is_vouched(1));
   EXPECT_LT(fleet.run_until([&] { return fleet.lease_state(0) != LeaseState::kHeadless; }),
             kHeartbeatGap + 1ms);
+}
+
+TEST_F(StoppedClock, AWallClockThatWasOnlySetCostsARoundTripAndNoLease) {
+  fleet.network.delay = 20ms;
+  fleet.kill(kReplicas[2]);
+  for (int step = 0; step < 20; ++step) {
+    fleet.run(303ms);
+    ASSERT_TRUE(fleet.judge_clock(kS0, true));
+    EXPECT_LE(fleet.run_until([&] { return !fleet.judge_clock(kS0, false); }), 40ms);
+  }
+  EXPECT_EQ(terms().lease, lease);
+}
+
+TEST_F(StoppedClock, AServerThatWakesCutOffLetsGoIfItsWallClockSawThePause) {
+  for (const NodeId replica : kReplicas) fleet.cut(kS0, replica);
+  for (const std::uint16_t peer : {1, 2, 3}) fleet.cut(kS0, server_id(peer));
+  fleet.pause_machine(kS0, 5s);
+  fleet.run(5s);
+  ASSERT_TRUE(fleet.judge_clock(kS0, true));
+  fleet.run_until([&] { return !fleet.judge_clock(kS0, false); }, kLeaseLength);
+  EXPECT_EQ(fleet.lease_state(0), LeaseState::kAlone);
 }
 
 class HeadlessStoppedClock : public StoppedClock {

@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "sim/story.h"
+#include "support/known_issue.h"
 
 namespace tidegate::sim {
 namespace {
@@ -64,6 +65,17 @@ TEST_P(ScriptedWake, AServerThatOnlyAPeerCanReachLeaksNothing) {
   story.script.fault(2s, "partition", "s0", "a0-2 s1-2");
   story.mishap(2s, kStoppedClock, "s0", 3s);
   expect_no_leak();
+}
+
+// Nothing reaches it, and it has no other clock. To it, this is a partition that began a moment ago.
+TEST(ScriptedWakeKnownIssue, AServerThatNobodyCanReachLeaksNothing) {
+  Story story(8s);
+  story.plan.conditions.clocks_stop_out_of_reach = true;
+  story.flood({0, 1});
+  story.script.fault(2s, "partition", "s0");
+  story.mishap(2s, kStoppedClock, "s0", 2s);
+  const double worst = simulate(story.plan, {}).report.worst_strict_window.value;
+  known_issue::fails("cut-off-wake-leaks", [&] { EXPECT_LE(worst, 1.01); });
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, ScriptedWake, testing::Range<std::uint64_t>(1, 4));

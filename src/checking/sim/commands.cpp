@@ -46,11 +46,13 @@ struct Schedules {
   std::string family = "storms";
   bool random_planner = false;
   Workers workers;
+  std::uint32_t age_minutes = 0;
 
   [[nodiscard]] Plan plan(std::uint64_t seed) const {
     Plan plan = random_plan(seed, kFamilies.at(family));
     plan.conditions.random_planner = random_planner;
     plan.conditions.workers = workers;
+    plan.age = age_minutes * 1min;
     return plan;
   }
 };
@@ -145,9 +147,11 @@ void fuzz(const FuzzArguments& arguments) {
   fmt::print("{}{} failed\n", to_string(tally), failed);
   for (const auto& [check, seeds] : failures) fmt::print("{:>8} {}\n", seeds, check);
   if (failed == 0) return;
-  fmt::print("To see one again: tidegate sim replay --family {} {}{}SEED\n", arguments.schedules.family,
-             arguments.schedules.random_planner ? "--random-planner " : "",
-             options_of(arguments.schedules.workers));
+  fmt::print(
+      "To see one again: tidegate sim replay --family {} {}{}{}SEED\n", arguments.schedules.family,
+      arguments.schedules.random_planner ? "--random-planner " : "", options_of(arguments.schedules.workers),
+      arguments.schedules.age_minutes > 0 ? fmt::format("--age-minutes {} ", arguments.schedules.age_minutes)
+                                          : "");
   throw CLI::RuntimeError(kFailedCheck);
 }
 
@@ -204,6 +208,10 @@ void add_schedules(CLI::App& command, Schedules& target) {
       ->check(CLI::IsMember(kFamilies));
   command.add_flag("--random-planner", target.random_planner,
                    "Divide the caps at random, and check no floor and no delay");
+  command
+      .add_option("--age-minutes", target.age_minutes,
+                  "Let the region run for this long first, with no traffic")
+      ->check(CLI::Range(0, 100'000));
   add_workers(command, target.workers);
 }
 

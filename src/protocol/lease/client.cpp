@@ -114,10 +114,11 @@ void LeaseClient::run_errands(Instant now, const wire::Errands& errands) {
   }
 }
 
-void LeaseClient::clock_stopped(Instant now) {
-  holder_.revoke(now);
+bool LeaseClient::judge_clock(Instant now, bool wall_clock_jumped) {
+  const bool in_doubt = holder_.judge_clock(now, wall_clock_jumped);
   follow_revocation();
   settle(now);
+  return in_doubt;
 }
 
 void LeaseClient::follow_revocation() {

@@ -48,8 +48,10 @@ class LeaseClient {
 
   void receive(Instant now, NodeId from, const wire::LeaseMessage& message);
 
-  // Another of the machine's clocks shows that this one has stood still.
-  void clock_stopped(Instant now);
+  // A wall clock that jumps ahead has been set, or has seen a pause that this clock has missed. So the server
+  // asks the replicas for a reminder, and revokes its terms unless one soon shows no pause. Returns whether
+  // that is still open. While it is, send no packet, and call this again and again.
+  [[nodiscard]] bool judge_clock(Instant now, bool wall_clock_jumped);
 
   // `ready` is only passed on, for operators.
   void tick(Instant now, bool ready);

@@ -64,6 +64,16 @@ void Grantor::tick(Instant now) {
   if (errands.servers_size() > 0) send_errands(now);
 }
 
+void Grantor::on_reminder_request(Instant now, NodeId from, const wire::ReminderRequest& request) {
+  if (!roster_.contains(from) || records_[from.index].heard == kLongAgo) return;
+  Sender sender(outbox_);
+  wire::Reminder& reminder = *sender.message().mutable_reminder();
+  reminder.set_echo(records_[from.index].stamp);
+  reminder.set_held_us(to_wire(now - records_[from.index].heard));
+  reminder.set_request(request.stamp());
+  sender.send(from);
+}
+
 // To each server in turn that it hears, as a silent one may be in reach of only a few.
 void Grantor::send_errands(Instant now) {
   const std::vector<NodeId>& servers = roster_.servers();

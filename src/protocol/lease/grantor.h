@@ -49,6 +49,7 @@ class Grantor {
   Grantor(Instant now, const Roster& roster, const Stamper& stamper, Outbox& outbox)
       : roster_(roster),
         stamper_(stamper),
+        outbox_(outbox),
         answers_(outbox),
         replies_(outbox),
         notices_(outbox),
@@ -73,6 +74,8 @@ class Grantor {
   [[nodiscard]] Instant next_deadline() const { return next_reminder_; }
 
   void on_heartbeat(Instant now, NodeId from, const wire::Heartbeat& heartbeat);
+
+  void on_reminder_request(Instant now, NodeId from, const wire::ReminderRequest& request);
 
   // `own` is the ballot that this replica stands with, if any. It confirms no lower one.
   void on_roll_call(Instant now, NodeId from, const wire::RollCall& call, Ballot own);
@@ -110,6 +113,7 @@ class Grantor {
 
   const Roster& roster_;
   const Stamper& stamper_;
+  Outbox& outbox_;
   Sender answers_;
   Sender replies_;
   Sender notices_;

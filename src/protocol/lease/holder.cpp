@@ -83,7 +83,26 @@ bool Holder::has_clock_stopped(Instant now, Instant sent, const Link& link,
 void Holder::on_reminder(Instant now, NodeId from, const wire::Reminder& reminder) {
   const auto seat = quorum_.seat_of(from);
   if (!seat && !context_.roster.contains(from)) return;
-  if (stop_signs_.are_in(now, reminder, seat ? &links_[*seat] : nullptr)) revoke(now);
+  if (stop_signs_.are_in(now, reminder, seat ? &links_[*seat] : nullptr)) return revoke(now);
+  const auto asked = context_.stamper.read(now, reminder.request());
+  const auto echoed = context_.stamper.read(now, reminder.echo());
+  // Stamps round down. The allowance for drift since an old echo would hide a stop.
+  if (doubted_at_ && asked && *asked + 1us > *doubted_at_ && echoed && now - *echoed < 1s)
+    doubted_at_.reset();
+}
+
+bool Holder::judge_clock(Instant now, bool wall_clock_jumped) {
+  if (wall_clock_jumped) {
+    doubted_at_ = now;
+    Sender sender(context_.outbox);
+    sender.message().mutable_reminder_request()->set_stamp(context_.stamper.stamp(now));
+    for (const NodeId replica : quorum_.members()) sender.send(replica);
+  }
+  // There is no point in waiting for replicas that have long been silent.
+  const auto is_in_touch = [&](const Link& link) { return *doubted_at_ - link.heard < kLeaseLength; };
+  if (doubted_at_ && (now >= *doubted_at_ + kMaxRoundTrip || std::ranges::none_of(links_, is_in_touch)))
+    revoke(now);
+  return doubted_at_.has_value();
 }
 
 void Holder::revoke(Instant now) {
@@ -98,6 +117,7 @@ void Holder::revoke(Instant now) {
   owner_reached_ = lease_won_ = kLongAgo;
   adrift_since_ = kNever;
   revoked_ = true;
+  doubted_at_.reset();
   update_renewal();
   next_beat_ = now;
 }

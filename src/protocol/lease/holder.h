@@ -4,6 +4,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <deque>
+#include <optional>
 #include <string>
 #include <utility>
 #include <vector>
@@ -44,8 +45,8 @@ class Holder {
   void on_takeover(Instant now, NodeId from, const wire::Takeover& takeover);
   void on_reminder(Instant now, NodeId from, const wire::Reminder& reminder);
 
-  // For a clock that has stood still.
-  void revoke(Instant now);
+  // See LeaseClient::judge_clock().
+  [[nodiscard]] bool judge_clock(Instant now, bool wall_clock_jumped);
 
   // Whether it has revoked the LeaseTerms since the last call. Every instant that peers gave is void then.
   [[nodiscard]] bool take_revocation() { return std::exchange(revoked_, false); }
@@ -86,6 +87,7 @@ class Holder {
 
   [[nodiscard]] bool has_clock_stopped(Instant now, Instant sent, const Link& link,
                                        const wire::HeartbeatAnswer& answer) const;
+  void revoke(Instant now);
   void beat_soon(Instant now);
   void judge_path(Instant now, Instant sent, bool counts, Link& link) const;
   void extend_lease(Instant now, std::size_t counter, Instant sent, const wire::HeartbeatAnswer& answer);
@@ -114,6 +116,7 @@ class Holder {
   bool greeted_ = true;
   bool leaving_ = false;
   bool revoked_ = false;
+  std::optional<Instant> doubted_at_;  // Its clock may have stood still before then.
   Instant vouches_until_ = kLongAgo;
 
   std::deque<Instant> beats_;  // The last few, oldest first.

@@ -97,6 +97,7 @@ void LeaseService::dispatch(Instant now, NodeId from, const wire::LeaseMessage& 
       lag_.shown(now, known.version, version_);
     return;
   }
+  if (message.has_reminder_request()) grantor_.on_reminder_request(now, from, message.reminder_request());
   if (!quorum_.seat_of(from)) return;
   if (message.has_roll_call()) {
     check_clock(now, message.roll_call().echo(), message.roll_call().held_us());

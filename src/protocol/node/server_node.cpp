@@ -232,6 +232,14 @@ void ServerNode::set_override(Instant now, const Override& override) {
   parts_->post_bulletin(now);
 }
 
+bool ServerNode::judge_clock(Instant now, bool wall_clock_jumped) {
+  if (parts_->threaded) parts_->coordinator.land(now);
+  const bool in_doubt = parts_->lease.judge_clock(now, wall_clock_jumped);
+  parts_->share_lease_terms(now);
+  parts_->post_bulletin(now);
+  return in_doubt;
+}
+
 void ServerNode::leave(Instant now) {
   if (std::exchange(parts_->leaving, true)) return;
   parts_->lease.stop_renewing();

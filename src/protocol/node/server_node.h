@@ -81,6 +81,9 @@ class ServerNode {
   // The operator's switch. It lasts no longer than the process.
   void set_override(Instant now, const Override& override);
 
+  // See LeaseClient::judge_clock(). Like a reminder, it may come in the middle of a batch.
+  [[nodiscard]] bool judge_clock(Instant now, bool wall_clock_jumped);
+
   // Begins a planned stop: the server stops forwarding and hands its slices back. Keep driving it until
   // has_left(), which comes within a lease's length whatever the network does.
   void leave(Instant now);

@@ -191,7 +191,8 @@ void Owner::open(Instant now) {
   for (const ServerIndex server : roster) {
     const Instant grace_ends = servers[server].lease_ended_by + at_least(kGraceLength);
     if (!peers_[server].has_greeted && grace_ends > open_at_) {
-      withheld = std::min(kWholeCap, withheld + largest_grace_share_);
+      // Every ledger charges it the default slice anyway.
+      withheld = std::min(kWholeCap, withheld + largest_grace_share_ - terms.default_slice);
       withheld_until = std::max(withheld_until, grace_ends);
     }
     if (!peers_[server].live || peers_[server].default_slice < terms.default_slice)

@@ -10,28 +10,40 @@ namespace tidegate {
 namespace {
 
 constexpr Duration kNap = 50us;
-constexpr Duration kLongestSpin = 2ms;  // A data plane's control thread runs every millisecond.
+constexpr Duration kLongestSpin = 2ms;        // A data plane's control thread runs every millisecond.
+constexpr std::uint64_t kDoubt = UINT64_MAX;  // In place of a count of rings.
 
 }  // namespace
 
 void Reminders::answer() {
   bell_.answer([this] { transport_.read_reminders(); });
+  follow_wall_clock();
+}
+
+// The doubt shows before the jump is forgotten, so that no thread sees neither.
+void Reminders::follow_wall_clock() {
+  const bool jumped = wall_clock_.follow([this] { in_doubt_ = true; });
+  if (!in_doubt_) return;
+  in_doubt_ = node_.judge_clock(local_now(), jumped);
+  transport_.flush();
 }
 
 bool Reminders::sleep_until_read(Instant until) { return wait(until, bell_.rings(), kNap); }
 
 bool Reminders::spin_until_read(Instant until, std::uint64_t& waited_for) {
   const std::optional<std::uint64_t> rings = bell_.rings();
-  if (rings && bell_.is_answered(*rings)) return true;
-  const bool again = rings && std::exchange(waited_for, *rings) == *rings;
+  const std::optional<std::uint64_t> cause = is_in_doubt() ? kDoubt : rings;
+  const bool again = cause && std::exchange(waited_for, *cause) == *cause;
+  if (cause && *cause != kDoubt && bell_.is_answered(*cause)) return true;
   return wait(again ? kLongAgo : std::min(until, local_now() + kLongestSpin), rings, 0s);
 }
 
 bool Reminders::wait(Instant until, std::optional<std::uint64_t> rings, Duration nap) {
-  while (rings ? !bell_.is_answered(*rings) : transport_.has_reminders()) {
+  while (is_in_doubt() || (rings ? !bell_.is_answered(*rings) : transport_.has_reminders())) {
     if (!threaded_) {
-      rings ? answer() : transport_.read_reminders();
-      return true;
+      if (!rings) transport_.read_reminders();
+      answer();
+      if (!in_doubt_) return true;
     }
     if (local_now() >= until) return false;
     if (nap > 0s) std::this_thread::sleep_for(nap);

@@ -1,21 +1,25 @@
 #pragma once
 
+#include <atomic>
 #include <cstdint>
 
 #include "base/time.h"
 #include "net/socket_bell.h"
 #include "net/transport.h"
+#include "net/wall_clock_watch.h"
+#include "node/server_node.h"
 
 namespace tidegate {
 
 // The forwarding threads' view of a server's reminders, which may show that its clock has stood still.
 // Nothing may leave while one is unread. They also come when only the control thread has stalled, but nobody
-// can tell that without reading them.
+// can tell that without reading them. A wall clock that has jumped ahead counts as one, until the node has
+// found out why.
 class Reminders {
  public:
   // Unless `threaded`, the one forwarding thread is the node's own, and reads them instead of waiting.
-  Reminders(Transport& transport, bool threaded)
-      : transport_(transport), bell_(transport.reminder_socket()), threaded_(threaded) {}
+  Reminders(Transport& transport, ServerNode& node, bool threaded)
+      : transport_(transport), node_(node), bell_(transport.reminder_socket()), threaded_(threaded) {}
 
   // On the node's thread, in every turn.
   void answer();
@@ -27,9 +31,14 @@ class Reminders {
 
  private:
   [[nodiscard]] bool wait(Instant until, std::optional<std::uint64_t> rings, Duration nap);
+  [[nodiscard]] bool is_in_doubt() const { return wall_clock_.has_jumped() || in_doubt_; }
+  void follow_wall_clock();
 
   Transport& transport_;
+  ServerNode& node_;
   SocketBell bell_;
+  WallClockWatch wall_clock_;
+  std::atomic<bool> in_doubt_ = false;
   bool threaded_;
 };
 

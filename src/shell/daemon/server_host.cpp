@@ -30,8 +30,8 @@ absl::Status ServerHost::start(const RegionFile& file, const Faults* faults) {
   TIDEGATE_TRY(make_private_directory(file.directory_of(self_)));
   TIDEGATE_ASSIGN(control_,
                   ControlPort::open(loop_, file, self_, faults, std::bind_front(&ServerHost::receive, this)));
-  reminders_.emplace(control_->transport(), has_workers());
-  disk_ = store::open_server_disk(file.directory_of(self_), self_, disk_post(loop_, faults, self_));
+  disk_ = store::open_server_disk(file.directory_of(self_), self_, {self_, entry.control},
+                                  disk_post(loop_, faults, self_));
   node_.emplace(local_now(),
                 ServerOptions{.id = self_,
                               .seeds = file.seeds_of(self_),
@@ -44,6 +44,7 @@ absl::Status ServerHost::start(const RegionFile& file, const Faults* faults) {
                               .workers = options_.workers,
                               .never_hold = options_.never_hold},
                 control_->transport());
+  reminders_.emplace(control_->transport(), *node_, has_workers());
   control_->transport().set_stamper(std::bind_front(&ServerNode::stamp, &*node_));
   start_monitor(file);
   TIDEGATE_TRY(open_health_port(entry.health, file.key_file));

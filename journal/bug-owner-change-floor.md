@@ -1,0 +1,27 @@
+# owner-change-floor: needless takeovers, and a new owner's long wait
+
+## A takeover on a moment's lead
+
+**How it showed.** Seconds after the owner was cut from one replica, while a server was lossy, the owner changed, and a cap got as little as 62%.
+
+**Cause.** That replica took the office to be vacant, and canvassed without a challenger's restraint. The others supported it in the first instant in which noisy grades favoured it.
+
+**Fix.** A replica that still hears the owner applies the challenger's rules itself. Unless the candidate is twice as well placed, its lead must have lasted 800 ms, and no server may be hard to reach.
+
+**Tests.** The two `Succession.AReplicaThatIsCutFromTheOwner*`.
+
+## Waiting for a slow server
+
+**How it showed.** The owner died as two servers' paths went bad. Their leases limped on for half a second, and the new owner waited for those and the grace, with the pools shut.
+
+**Fix.** Two parts, measured on 400 seeds of `ScriptedNewOwner.DoesNotWaitOutTheGraceOfServersWhosePathsFailedWithTheOldOwner`:
+
+| | seeds under the floor | worst second |
+| --- | --- | --- |
+| before | 60 | 64.9% |
+| The owner opens once the lease is proved over and it has been in office for 800 ms, and withholds that server's grace of every cap | 1 | 88.1% |
+| A waiver dates the lease from the sending of its last heartbeat, not from the answer, so the proof comes a round trip sooner | 0 | |
+
+The 800 ms cover an earlier owner's tokens: 300 ms of its mandate, and 400 ms of debt. The grace is charged by the number of active servers, not by the roster's size: a server that has not heard of newcomers has a larger even share. `LateSilence.*` tests the charge.
+
+**Cost.** None. An owner and a server that die together still stop the pools for 800 ms, which is within the floor's 2 s.

@@ -1,0 +1,20 @@
+# quorum-limits: three cases in which servers forward less than one would wish
+
+All three stand, as `QuorumLimitsKnownIssue.*`. In each, the nodes cannot tell what they see from a history in which to forward more would pass a strict cap or undo a saved change.
+
+## Without a majority, over K dead servers leave the rest at next to nothing
+
+Let P be the servers that run, and D the dead ones. P sees the same if D and a majority of replicas are alive, and cut off from P. D is then owed 90% of the cap, so P may have a tenth at most, where its even shares are most of the cap.
+
+How long ago D died changes nothing, as it can come back at any time. The allocators could save that D is absent, and count its vouches again only once P has heard of its return. But if P dies and D returns, D is then held to even shares with a majority alive, for good.
+That trades the floor, which is promised, for a share that is only an upper bound. So it is left to the operator, who can know that a server will stay off, and can remove it from the roster.
+
+## With a majority, K or fewer servers stay at cap ÷ N
+
+This is the same partition seen from the other side. If N − K servers may take even shares on their own, K cannot have more than the rest of the cap.
+With `tolerated_dead` at 0 this limit is gone, and one dead server is enough for the first. The default, a twentieth of the roster, gives up the floor only when 95% of the servers are out of reach.
+
+## A cold start with a majority of replicas needs three quarters of the servers
+
+Two replicas of three that start cold look the same if one of them is on an old disk, and the third holds a cut that the two lack. Only the servers that witnessed the cut can tell. Half of them know of it, and some of those may be on old disks too.
+To start on fewer would enforce a cap that had been cut. [`--trust-disk`](../docs/storage.md) is the operator's way to say that the disks are sound.

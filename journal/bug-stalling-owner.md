@@ -1,0 +1,12 @@
+# stalling-owner: an owner that kept stalling briefly was never replaced
+
+**How it showed.** One allocator stopped for 60 ms in every 300, as under a CPU quota. Pooled caps got 78 to 86% for as long as that lasted.
+
+**Cause.** Each stall was shorter than the others' patience, and earned more of it. The servers' grades leave stalls out on purpose.
+
+**Fix.** Each replica adds up how late its own 20 ms timer fires, with a memory of 2 s (`lease/stall_meter.h`), and lowers its placement once that passes 5% of the time. The usual challenge then replaces it, by a replica that stalls less.
+Lateness under 10 ms is a busy loop's, and does not count. One stall counts for 40 ms at most. By arithmetic, full weight would let 120 ms once a second unseat each owner in turn, which `Succession.OwnersThatOftenStallAreGivenMoreTime` forbids.
+
+**Tests.** `Succession.AnOwnerThatKeepsStallingBrieflyIsReplacedForGood`; `Succession.StallsThatEveryReplicaSharesUnseatNobody`.
+
+**Cost.** One takeover, within 2 s for 60 ms in 300 and within 4 s for milder stalls. If the work itself makes each owner stall that much, owners change as they do for any other such cause, up to 32 s apart.
