@@ -93,6 +93,10 @@ Trial run_trial(const Plan& plan, const TraceOptions& trace) {
     const TrueTime last_repair = plan.scenario.events.empty() ? 0s : plan.scenario.events.back().at;
     trial.tally.scored_at_end += probe.floor_scored_until > last_repair ? 1 : 0;
   }
+  if (const double worst = outcome.report.worst_strict_range.highest;
+      plan.conditions.sink_jitter > 0s && worst > audit::kTolerated)
+    trial.violations.push_back(
+        {"jitter", fmt::format("a strict second could hold {:.2f}% at the next hop", 100 * worst)});
   // Apart, so that a miss under huge trains cannot hide a smaller one without them.
   const Workers& workers = plan.conditions.workers;
   if (plan.conditions.random_planner || workers.never_hold || workers.longest_stall > 0s) {

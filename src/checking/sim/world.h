@@ -61,6 +61,9 @@ struct Conditions {
 
   bool random_planner = false;  // Whether owners plan at random. Only the upper bounds are then promised.
 
+  // Packets could reach the next hop up to this much closer together than they left.
+  Duration sink_jitter{};
+
   Workers workers;
   CodeTime allocator_code;
   CodeTime server_code;
@@ -85,7 +88,9 @@ struct Violation {
 class World {
  public:
   World(TrueTime start, std::uint64_t seed, Conditions conditions, TraceOptions trace)
-      : events(start), random(seed), conditions(std::move(conditions)), trace_(std::move(trace)) {}
+      : events(start), random(seed), conditions(std::move(conditions)), trace_(std::move(trace)) {
+    history.clock_error = this->conditions.sink_jitter;
+  }
 
   [[nodiscard]] TrueTime now() const { return events.now(); }
   [[nodiscard]] Duration up_to(Duration most) {
