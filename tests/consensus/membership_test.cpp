@@ -107,6 +107,44 @@ TEST_F(MembershipTest, ANewcomerThatNeverComesGetsNoVote) {
   EXPECT_TRUE(changes_to("012", first));
 }
 
+// The leaver would have the longer log, and may not campaign.
+TEST_F(MembershipTest, ShrinkingToOneSurvivesTheLeadersCrashBeforeItsOwnSync) {
+  World& world = begin({.replicas = 2});
+  std::optional<DiskContents> disk;  // The leader's, when the list without the follower leaves.
+  world.filter = [&](NodeId, NodeId, const wire::ConsensusMessage& message) {
+    for (const auto& entry : message.append().entries()) {
+      if (!disk && entry.kind() == static_cast<std::uint32_t>(EntryKind::kMembers)) disk = world.disk(leader);
+    }
+    return true;
+  };
+  world.submit(leader, "next " + std::to_string(leader));
+  ASSERT_TRUE(world.run_until([&] { return disk.has_value(); }, 2s));
+  world.filter = nullptr;
+  restart_on(leader, disk.value_or(DiskContents{}));
+  EXPECT_TRUE(writes(leader));
+}
+
+TEST_F(MembershipTest, AVoterWhoseAdditionWasCalledOffIsStillReachedAfterARestart) {
+  World& world = begin({.servers = 0, .snapshot_after_bytes = 1000});
+  world.start(a(3));
+  // The call-off overtakes the command that would finish the change.
+  world.submit(leader, "next 0123");
+  ASSERT_TRUE(world.run_until([&] { return voters(leader) == "0123"; }, 2s));
+  world.submit(leader, "next 012");
+  ASSERT_TRUE(world.run_until(
+      [&] { return std::ranges::count(world.machine(leader).commands(), "next 012") > 0; },
+      1s));
+  for (int i = 0; i < 4; ++i) world.isolate(a(i));
+  world.run_for(1s);
+  ASSERT_EQ(voters(leader), "0123");
+
+  world.heal();
+  for (int i = 0; i < 4; ++i) restart_on(i, world.disk(i));
+  world.run_for(2s);
+  EXPECT_TRUE(writes(leader));
+  EXPECT_EQ(voters(leader), "012");
+}
+
 TEST_F(MembershipTest, RefusesAStepThatWouldLoseTheMajority) {
   World& world = begin();
   world.kill(a(second));

@@ -89,6 +89,40 @@ TEST_F(PowerCut, Of96ServersItTakes73) {
   EXPECT_TRUE(serves());
 }
 
+TEST_F(PowerCut, AFleetThatStopsOneServerAtATimeStartsWithoutTheLast) {
+  for (const bool replica_is_down : {false, true}) {
+    World& world = begin({.servers = 8});
+    if (replica_is_down) world.kill(a(second));
+    for (int i = 0; i < 8; ++i) {
+      world.stop_server(s(i));
+      world.run_for(2s);
+    }
+    kill_everything();
+    for (int i = 0; i < 7; ++i) world.start(s(i));
+    world.start(a(leader));
+    world.start(a(first));
+    EXPECT_TRUE(becomes_current(first, 1s));
+    EXPECT_TRUE(writes(first));
+  }
+}
+
+TEST_F(PowerCut, ServersThatStayStoppedCeaseToBeWitnesses) {
+  World& world = begin({.servers = 8});
+  for (int i = 0; i < 7; ++i) world.stop_server(s(i));
+  world.run_for(10min + 2s);
+  world.kill(a(second));
+  EXPECT_TRUE(writes(leader));
+}
+
+TEST_F(PowerCut, AReplicaNamesTheWitnessesThatItWaitsFor) {
+  World& world = begin({.servers = 8});
+  world.run_for(300ms);
+  kill_everything();
+  start_without_leader(6);
+  EXPECT_FALSE(serves());
+  EXPECT_THAT(world.replica(first).status().problem, HasSubstr("no word from s6 s7"));
+}
+
 TEST_F(PowerCut, AnOldOrEmptyReplicaStillWaitsForTheOnlyOtherHolder) {
   for (const bool empty : {false, true}) {
     World& world = begin();

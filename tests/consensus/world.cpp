@@ -202,7 +202,7 @@ void World::transmit(NodeId from, NodeId to, const wire::ConsensusMessage& messa
   // A repeat may come much later, and reach the next life of the process.
   for (const bool repeat : {false, true}) {
     if (repeat && !chance(options_.duplication)) return;
-    at(now_ + options_.delay + up_to(repeat ? 1s : options_.jitter), [this, from, to, message] {
+    at(arrival(from, to, message, repeat), [this, from, to, message] {
       Host& receiver = host(to);
       if (now_ < receiver.paused_until) {
         receiver.later(now_, [&receiver, from, message] { receiver.deliver(from, message); });
@@ -212,6 +212,14 @@ void World::transmit(NodeId from, NodeId to, const wire::ConsensusMessage& messa
       }
     });
   }
+}
+
+Instant World::arrival(NodeId from, NodeId to, const wire::ConsensusMessage& message, bool repeat) {
+  if (options_.stream_rate == 0 || !is_streamed(message))
+    return now_ + options_.delay + up_to(repeat ? 1s : options_.jitter);
+  Instant& free_at = streams_free_at_[{from, to}];
+  free_at = std::max(free_at, now_) + Duration(1s) * static_cast<std::int64_t>(message.ByteSizeLong()) / options_.stream_rate;
+  return free_at + options_.delay;
 }
 
 void World::on_lead(NodeId replica, Term term) {
@@ -239,6 +247,13 @@ void World::start(NodeId node, bool trust_disk) {
 }
 
 void World::kill(NodeId node) { host(node).kill(); }
+
+void World::stop_server(NodeId server) {
+  Region region;
+  for (int i = 0; i < options_.replicas; ++i) region.replicas.push_back({replica_id(i)});
+  host(server).witness.value().leave(region);
+  kill(server);
+}
 
 void World::pause(NodeId node, Duration span) { host(node).paused_until = now_ + span; }
 

@@ -25,7 +25,16 @@ struct WorldOptions {
   double duplication = 0;
   Duration disk_time = 1ms;  // Up to twice this.
   std::size_t snapshot_after_bytes = std::size_t{2} << 20;
+
+  // Unless zero, what TCP carries between two replicas goes in order, at this many bytes a second.
+  std::int64_t stream_rate = 0;
 };
+
+// Whether the transport sends it by TCP.
+[[nodiscard]] inline bool is_streamed(const wire::ConsensusMessage& message) {
+  return message.has_append() || message.has_snapshot_chunk() || message.has_forward() ||
+         message.has_catch_up_answer();
+}
 
 // Replicas and witnesses on a simulated network, clock and disks. Whatever a test does, it checks that no
 // term has two leaders, that all replicas apply one sequence, that no command is applied twice or after its
@@ -51,6 +60,7 @@ class World {
 
   void start(NodeId node, bool trust_disk = false);
   void kill(NodeId node);
+  void stop_server(NodeId server);  // In order.
   void pause(NodeId node, Duration span);
   [[nodiscard]] bool running(NodeId node) const;
 
@@ -97,6 +107,7 @@ class World {
   [[nodiscard]] bool chance(double probability);
   void at(Instant time, Task task) { events_.emplace(time, std::move(task)); }
   void transmit(NodeId from, NodeId to, const wire::ConsensusMessage& message);
+  [[nodiscard]] Instant arrival(NodeId from, NodeId to, const wire::ConsensusMessage& message, bool repeat);
   void on_lead(NodeId replica, Term term);
   void on_apply(std::size_t position, const std::string& command);
 
@@ -106,6 +117,7 @@ class World {
   std::multimap<Instant, Task> events_;
   std::map<NodeId, std::unique_ptr<Host>> hosts_;
   std::set<std::pair<NodeId, NodeId>> cuts_;
+  std::map<std::pair<NodeId, NodeId>, Instant> streams_free_at_;
 
   std::map<Term, std::set<NodeId>> leaders_;
   std::uint64_t submitted_ = 0;

@@ -1,8 +1,6 @@
 // The owner of the slices, under slow disks and slow paths.
 #include <gmock/gmock.h>
 
-#include <regex>
-
 #include "sim/random_plan.h"
 #include "sim/story.h"
 #include "sim/trial.h"
@@ -57,23 +55,7 @@ void expect_floor(const Story& story) {
   EXPECT_GT(static_cast<double>(totals.received) / static_cast<double>(totals.sent), 0.45);
 }
 
-// Whether the log with which `replica` starts at 6 s ends before what another has applied by the time it
-// could serve.
-bool returns_behind(const std::string& trace, const std::string& replica) {
-  const std::regex state(R"(([\d.]+) (a\d) is .*\(log (\d+), applied (\d+)\))");
-  std::optional<int> own_log;
-  int applied = 0;
-  for (std::sregex_iterator line(trace.begin(), trace.end(), state), end; line != end; ++line) {
-    const double at = std::stod((*line)[1]);
-    if ((*line)[2] == replica && at >= 6 && !own_log) own_log = std::stoi((*line)[3]);
-    if ((*line)[2] != replica && at < 6.3) applied = std::max(applied, std::stoi((*line)[4]));
-  }
-  return own_log.value_or(0) < applied;
-}
-
-// One that lacks an acknowledged change must catch up first, which takes an election, and two seconds more.
 TEST(ScriptedSlowDisks, TrafficIsAtItsFloorWithinTwoSecondsOfARestartThatCompletesTheMajority) {
-  int behind = 0;
   for (std::uint64_t seed = 0; seed < slow_disk_seeds(60); ++seed) {
     SCOPED_TRACE(seed);
     const std::uint16_t replicas = seed % 5 == 0 ? 5 : 3;
@@ -89,20 +71,8 @@ TEST(ScriptedSlowDisks, TrafficIsAtItsFloorWithinTwoSecondsOfARestartThatComplet
     for (std::uint16_t nth = 0; nth <= replicas / 2; ++nth)
       story.script.fault(nth == 0 ? last_kill - head_start : last_kill, "kill", name(nth));
     story.script.fault(6s, old_disk ? "rewind" : "start", returns);
-    const std::string trace = trace_of(story);
-    if (!returns_behind(trace, returns)) {
-      expect_floor(story);
-      continue;
-    }
-    ++behind;
-    const std::string after = trace.substr(trace.find("  6.000000 FAULT"));
-    EXPECT_GE(after.find(" owns the slices under"), after.find(" leads in term"));
-    Story longer = with_slow_disks(seed, replicas, 10s);
-    longer.plan.scenario.events = story.plan.scenario.events;
-    expect_floor(longer);
+    expect_floor(story);
   }
-  EXPECT_GT(behind, 0);
-  EXPECT_LT(behind, slow_disk_seeds(60) / 2);
 }
 
 TEST(ScriptedSlowDisks, TrafficIsAtItsFloorTwoSecondsAfterAPowerCutOfEveryReplica) {

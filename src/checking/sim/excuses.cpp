@@ -12,6 +12,10 @@ constexpr Duration kPollInterval = 20ms;
 // How long a leader may take to enlist a server as a witness.
 constexpr Duration kTimeToEnlist = 1s;
 
+// How long an orderly restart must lie after any other fault, and how soon its start must follow its stop.
+constexpr Duration kCalmBeforeStop = 2s;
+constexpr Duration kLongestRestart = 4min;
+
 }  // namespace
 
 Excuses::Excuses(World& world, const Fleet& fleet)
@@ -20,6 +24,7 @@ Excuses::Excuses(World& world, const Fleet& fleet)
       in_touch_since_(fleet.servers().size(), world.now()),
       reachable_(fleet.servers().size()),
       enlisted_(fleet.servers().size()),
+      last_served_(fleet.allocators().size(), -kForever),
       server_doubts_(fleet.servers().size()),
       replica_doubts_(fleet.allocators().size()) {}
 
@@ -44,6 +49,7 @@ void Excuses::wake(std::uint32_t /*tag*/) {
     set(server_doubts_[seat], server, is_excused(server));
   }
   for (std::size_t seat = 0; seat < replicas.size(); ++seat) {
+    if (replicas[seat]->serving()) last_served_[seat] = world_.now();
     set(replica_doubts_[seat], *replicas[seat], is_excused(*replicas[seat]));
   }
   world_.events.wake_at(world_.now() + kPollInterval, *this);
@@ -74,7 +80,33 @@ bool Excuses::is_excused(const AllocatorProcess& replica) const {
   const std::vector<AllocatorProcess*>& replicas = fleet_.allocators();
   if (std::ranges::all_of(replicas, [&](const AllocatorProcess* other) { return linked(replica, *other); }))
     return false;
+  if (was_restarted_in_order(replica)) return false;
   return !has_witnesses() || std::ranges::any_of(replicas, &AllocatorProcess::lost_disk);
+}
+
+// Its stop and its start are the last two faults, its disk is quick, and every other replica that runs serves
+// and is in its reach.
+bool Excuses::was_restarted_in_order(const AllocatorProcess& replica) const {
+  const std::vector<audit::FaultRecord>& faults = world_.history.faults;
+  if (faults.size() < 3 || replica.disk.delay > 0s) return false;
+  const auto is = [&](const audit::FaultRecord& record, scenario::FaultAction action) {
+    return record.fault.action == action && record.fault.target == std::vector{replica.identity().seat};
+  };
+  const audit::FaultRecord& before = faults.end()[-3];
+  const audit::FaultRecord& stop = faults.end()[-2];
+  const audit::FaultRecord& start = faults.back();
+  if (!is(stop, scenario::FaultAction::kStop) || !is(start, scenario::FaultAction::kStart) ||
+      stop.begun < before.in_force + kCalmBeforeStop || start.begun > stop.begun + kLongestRestart ||
+      last_served_[replica.identity().seat.index] + kPollInterval < stop.begun) {
+    return false;
+  }
+  const auto is_dead = [](const Process* other) { return other->state() == Process::State::kDown; };
+  const auto can_sponsor = [&](const AllocatorProcess* other) { return other->serving() && linked(replica, *other); };
+  const auto is_linked = [&](const ServerProcess* server) { return linked(replica, *server); };
+  const std::vector<AllocatorProcess*>& replicas = fleet_.allocators();
+  const std::ptrdiff_t sponsors = std::ranges::count_if(replicas, can_sponsor);
+  return sponsors > 0 && sponsors + std::ranges::count_if(replicas, is_dead) + 1 == std::ssize(replicas) &&
+         std::ranges::any_of(fleet_.servers(), is_linked);
 }
 
 // The list of witnesses may be anything from those surely on it to the whole fleet.

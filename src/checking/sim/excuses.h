@@ -15,7 +15,7 @@ namespace tidegate::sim {
 //
 // A replica must rule out that its disk is old. That takes every other replica, or else intact disks and
 // witnesses: every server on the disk on which it was enlisted, or enough of those that were witnesses when
-// the region last had a leader.
+// the region last had a leader. Leases need none of that of a replica that has merely been restarted in order.
 class Excuses final : private Sleeper {
  public:
   Excuses(World& world, const Fleet& fleet);
@@ -34,6 +34,7 @@ class Excuses final : private Sleeper {
 
   [[nodiscard]] bool is_excused(const ServerProcess& server) const;
   [[nodiscard]] bool is_excused(const AllocatorProcess& replica) const;
+  [[nodiscard]] bool was_restarted_in_order(const AllocatorProcess& replica) const;
   [[nodiscard]] bool has_witnesses() const;
   [[nodiscard]] bool linked(const Process& one, const Process& other) const;
   [[nodiscard]] bool is_majority(std::ptrdiff_t replicas) const;
@@ -46,6 +47,7 @@ class Excuses final : private Sleeper {
   std::vector<TrueTime> in_touch_since_;
   std::vector<bool> reachable_;
   std::vector<Enlistment> enlisted_;
+  std::vector<TrueTime> last_served_;
   std::vector<std::optional<std::size_t>> server_doubts_;
   std::vector<std::optional<std::size_t>> replica_doubts_;
 };

@@ -11,6 +11,10 @@ bool lists(const std::vector<ReplicaEntry>& replicas, const ReplicaEntry& replic
   return std::ranges::find(replicas, replica) != replicas.end();
 }
 
+bool names(const std::vector<ReplicaEntry>& replicas, NodeId replica) {
+  return std::ranges::count(replicas, replica, &ReplicaEntry::id) > 0;
+}
+
 }  // namespace
 
 void AddressBook::on_listing(const wire::ReplicaListing& listing, const Region& region, Index applied) {
@@ -23,11 +27,14 @@ void AddressBook::on_listing(const wire::ReplicaListing& listing, const Region& 
     if (!lists(region.replicas, replica) && !lists(region.next_replicas, replica))
       news.push_back(std::move(replica));
   }
-  set_introduced(std::move(news));
+  listed_ = std::move(news);
+  introduce();
 }
 
 void AddressBook::tick(Instant now, const Region& region, Index applied) {
-  if (applied >= introduced_at_) set_introduced({});
+  if (applied >= introduced_at_) listed_.clear();
+  forgotten_ = forgotten_members(region);
+  introduce();
   if (now < send_at_) return;
   send_at_ = now + kSendEvery;
 
@@ -43,6 +50,7 @@ void AddressBook::tick(Instant now, const Region& region, Index applied) {
   for (const ReplicaEntry& replica : region.next_replicas) {
     if (!lists(region.replicas, replica)) add(replica);
   }
+  std::ranges::for_each(forgotten_, add);
   for (const auto& listed : listing.replicas()) {
     if (listed.index() != link_.self()) link_.to_replica(listed.index(), message);
   }
@@ -57,7 +65,26 @@ std::string AddressBook::address_of(NodeIndex replica, const Region& region) con
   return {};
 }
 
-void AddressBook::set_introduced(std::vector<ReplicaEntry> replicas) {
+std::vector<ReplicaEntry> AddressBook::forgotten_members(const Region& region) const {
+  std::vector<ReplicaEntry> forgotten;
+  if (region.replicas.empty()) return forgotten;
+  for (const Index up_to : {log_.last_index(), log_.stable()}) {
+    const wire::MemberList members = log_.members(up_to);
+    for (const wire::ReplicaAddress& member : members.addresses()) {
+      if (member.index() >= kMaxNodeIndex) continue;
+      const NodeId id = allocator_id(static_cast<std::uint16_t>(member.index()));
+      if (!names(region.replicas, id) && !names(region.next_replicas, id) && !names(forgotten, id))
+        forgotten.push_back({id, member.address()});
+    }
+  }
+  return forgotten;
+}
+
+void AddressBook::introduce() {
+  std::vector<ReplicaEntry> replicas = listed_;
+  for (const ReplicaEntry& replica : forgotten_) {
+    if (!names(listed_, replica.id)) replicas.push_back(replica);
+  }
   if (replicas == introduced_) return;
   introduced_ = std::move(replicas);
   ++changes_;

@@ -5,15 +5,19 @@
 
 #include "base/region.h"
 #include "consensus/link.h"
+#include "consensus/log.h"
 
 namespace tidegate::consensus {
 
 // Tells replicas each other's addresses. They are in the log, but a replica that has missed the arrival of a
 // newcomer could not answer it, and so could not get that log from it. Only applied regions are passed on, so
 // a process still cannot choose where the answers for a name go.
+//
+// A newcomer whose addition is called off leaves the region at once, and the member list only later. Till then
+// it may be needed, so its address is taken from that list.
 class AddressBook {
  public:
-  explicit AddressBook(Link& link) : link_(link) {}
+  AddressBook(const Log& log, Link& link) : log_(log), link_(link) {}
 
   // `region` is this replica's, as of the entry `applied`.
   void on_listing(const wire::ReplicaListing& listing, const Region& region, Index applied);
@@ -27,12 +31,16 @@ class AddressBook {
   [[nodiscard]] std::uint64_t changes() const { return changes_; }
 
  private:
-  void set_introduced(std::vector<ReplicaEntry> replicas);
+  [[nodiscard]] std::vector<ReplicaEntry> forgotten_members(const Region& region) const;
+  void introduce();
 
+  const Log& log_;
   Link& link_;
   Instant send_at_ = kLongAgo;
   Index introduced_at_ = 0;
-  std::vector<ReplicaEntry> introduced_;
+  std::vector<ReplicaEntry> listed_;  // By a replica that has applied more.
+  std::vector<ReplicaEntry> forgotten_;
+  std::vector<ReplicaEntry> introduced_;  // Both.
   std::uint64_t changes_ = 0;
 };
 

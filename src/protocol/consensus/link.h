@@ -25,6 +25,13 @@ inline void set_position(wire::LogPosition* out, Position position) {
   out->set_index(position.index);
 }
 
+inline void add_entry(wire::RaftAppend& append, const Entry& entry) {
+  wire::RaftAppend::Entry* added = append.add_entries();
+  added->set_term(entry.term);
+  added->set_kind(static_cast<std::uint32_t>(entry.kind));
+  added->set_data(*entry.data);
+}
+
 template <typename Range>
 [[nodiscard]] bool contains(const Range& range, NodeIndex node) {
   return std::find(range.begin(), range.end(), node) != range.end();

@@ -1,7 +1,10 @@
 #include "consensus/membership.h"
 
 #include <algorithm>
+#include <functional>
 #include <iterator>
+#include <map>
+#include <string>
 
 #include "absl/strings/str_cat.h"
 
@@ -34,10 +37,23 @@ Replicas without(Replicas replicas, NodeIndex replica) {
   return replicas;
 }
 
-wire::MemberList member_list(const Replicas& voters, const Replicas& learners) {
+// Each address is the region's, or else that of the list `before`.
+wire::MemberList list_after(const wire::MemberList& before, const Region& region, const Replicas& voters,
+                            const Replicas& learners) {
   wire::MemberList members;
   members.mutable_voters()->Add(voters.begin(), voters.end());
   members.mutable_learners()->Add(learners.begin(), learners.end());
+  std::map<NodeIndex, std::string> addresses;
+  for (const wire::ReplicaAddress& replica : before.addresses()) addresses[replica.index()] = replica.address();
+  for (const auto* list : {&region.replicas, &region.next_replicas}) {
+    for (const ReplicaEntry& replica : *list) addresses[replica.id.index] = replica.address;
+  }
+  for (const auto& [replica, address] : addresses) {
+    if (!voters.contains(replica) && !learners.contains(replica)) continue;
+    wire::ReplicaAddress* added = members.add_addresses();
+    added->set_index(replica);
+    added->set_address(address);
+  }
   return members;
 }
 
@@ -53,6 +69,7 @@ std::optional<wire::MemberList> next_members(const wire::MemberList& members, co
   if (wanted.empty()) return std::nullopt;
   const Replicas voters(members.voters().begin(), members.voters().end());
   const Replicas learners(members.learners().begin(), members.learners().end());
+  const auto member_list = std::bind_front(list_after, std::cref(members), std::cref(region));
 
   for (const NodeIndex replica : wanted) {
     if (voters.contains(replica)) continue;

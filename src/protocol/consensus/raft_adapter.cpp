@@ -26,8 +26,10 @@ constexpr Duration kLeaderStickiness = 85ms;
 // waits that long: its repeated requests keep its voters waiting, and a late pre-vote still counts.
 constexpr Duration kLongestElectionTimeout = 1600ms;
 
+constexpr Duration kStandAsideFor = 2s;
+
 constexpr std::size_t kMaxAppendBytes = std::size_t{1} << 20;
-constexpr std::size_t kLargeAppendBytes = std::size_t{64} << 10;
+constexpr std::size_t kLargeAppendBytes = std::size_t{4} << 10;
 constexpr Duration kResendLargeAfter = 250ms;
 constexpr std::size_t kMaxHeldMessages = 256;
 constexpr std::uint64_t kMaxCounter = std::uint64_t{1} << 62;
@@ -110,6 +112,11 @@ void RaftAdapter::confirm_fence(Instant now) {
 void RaftAdapter::campaign_again(Instant now) {
   restart(now);
   campaign(now);
+}
+
+void RaftAdapter::stand_aside(Instant now) {
+  aside_until_ = now + kStandAsideFor;
+  restart(now);
 }
 
 // libraft campaigns without waiting only on its leader's order, so this plays that leader.
@@ -199,6 +206,8 @@ bool RaftAdapter::hear_follower(Instant now, NodeIndex from, Term term) {
 void RaftAdapter::receive_append(Instant now, NodeIndex from, const Message& message) {
   const wire::RaftAppend& append = message.append();
   if (!is_well_formed(append) || !hear_leader(now, from, append.term())) return;
+  append_term_ = append.term();
+  append_serial_ = append.serial();
   if (contradicts_stable_entry(log_, append)) {
     diverged_ = true;
     return;
@@ -219,6 +228,31 @@ void RaftAdapter::receive_append(Instant now, NodeIndex from, const Message& mes
     after_step(now);
     restart(now);
   }
+}
+
+void RaftAdapter::take_stable(Instant now, const wire::RaftAppend& append) {
+  Position position = position_of(append.previous());
+  if (in_state(State::kLeader) || append.term() > kMaxCounter || !is_well_formed(append) ||
+      !log_.holds(position) || contradicts_stable_entry(log_, append)) {
+    return;
+  }
+  Index held = position.index;
+  std::vector<Entry> missing;
+  for (const auto& entry : append.entries()) {
+    position = {entry.term(), position.index + 1};
+    if (missing.empty() && log_.holds(position)) {
+      held = position.index;
+    } else {
+      missing.push_back({entry.term(), static_cast<EntryKind>(entry.kind()), make_blob(entry.data())});
+    }
+  }
+  const bool replaces = !missing.empty();
+  // A newer log may be that of a recovery which has given the sender's entries up.
+  if (replaces && log_.last() >= Position{append.term(), append.stable()}) return;
+  if (replaces) log_.replace(held + 1, std::move(missing));
+  if (position.term > log_.term()) log_.set_vote(position.term, 0);
+  log_.advance_stable(position.index);
+  if (replaces && raft_) restart(now);
 }
 
 void RaftAdapter::acknowledge(NodeIndex leader, Index index) {
@@ -367,7 +401,7 @@ void RaftAdapter::send_timeout_now(NodeIndex follower) {
 
 Instant RaftAdapter::timer_deadline() const {
   const bool runs = !log_.awaiting_sync() && (is_leader() || may_campaign());
-  return runs ? std::max(raft_->deadline(), timed_out_at_ + 1ms) : kNever;
+  return runs ? std::max({raft_->deadline(), timed_out_at_ + 1ms, is_leader() ? kLongAgo : aside_until_}) : kNever;
 }
 
 // libraft asks for each vote once.
@@ -417,24 +451,35 @@ void RaftAdapter::fill_append(Instant now, RaftOutput::Send& send) {
   append.set_stable(log_.stable());
   Follower& follower = followers_[send.to];
   const Index previous = append.previous().index();
-  const bool repeats =
-      previous == follower.large_append_after && now < follower.large_append_at + kResendLargeAfter;
+  append.set_serial(++follower.serial);
+  const bool on_its_way = follower.arrived < follower.large_append_serial;
+  if (on_its_way) follower.large_append_at = now;
+  // Its answer may wait for a disk.
+  const bool recent = previous == follower.large_append_after && now < follower.large_append_at + kResendLargeAfter;
+  const bool repeats = recent || (on_its_way && previous != follower.sent_through);
   const std::size_t budget = now < follower.heard_at + kContactTimeout && !repeats ? kMaxAppendBytes : 0;
 
   std::size_t bytes = 0;
   for (Index index = previous + 1; index <= previous + send.entry_count; ++index) {
     const Entry& entry = log_.at(index);
     if (bytes >= budget && bytes + entry.data->size() > 0) break;
+    if (!is_sendable(index)) break;
     bytes += entry.data->size();
-    auto* added = append.add_entries();
-    added->set_term(entry.term);
-    added->set_kind(static_cast<std::uint32_t>(entry.kind));
-    added->set_data(*entry.data);
+    add_entry(append, entry);
   }
+  if (bytes > 0) follower.sent_through = previous + append.entries_size();
   if (bytes >= kLargeAppendBytes) {
+    follower.large_append_serial = follower.serial;
     follower.large_append_after = previous;
     follower.large_append_at = now;
   }
+}
+
+// If the leader lost the list that leaves it the sole voter, it would need the vote of a replica that has a
+// longer log, and may not campaign.
+bool RaftAdapter::is_sendable(Index index) const {
+  return index <= log_.durable_index() || log_.at(index).kind != EntryKind::kMembers ||
+         log_.members(index).voters_size() > 1;
 }
 
 void RaftAdapter::send(NodeIndex to, Message message) {

@@ -55,6 +55,14 @@ class RaftAdapter {
   // Takes the leader's stable position. False if this replica has diverged().
   bool learn_stable(Position stable);
 
+  // Appends travel in order on a stream, which may be slow. Each follower reports the serial of the last that
+  // has arrived, so that the leader does not repeat what is still on its way.
+  [[nodiscard]] std::uint64_t append_serial() const { return append_term_ == log_.term() ? append_serial_ : 0; }
+  void hear_append_serial(NodeIndex follower, std::uint64_t serial) { followers_[follower].arrived = serial; }
+
+  // Takes entries that another replica knows to be stable, whoever leads. See CatchUpAnswer.
+  void take_stable(Instant now, const wire::RaftAppend& append);
+
   void tick(Instant now);
   [[nodiscard]] Instant next_deadline() const;
 
@@ -65,6 +73,10 @@ class RaftAdapter {
 
   // Stops leading, and leaves it to the followers to notice.
   void step_down(Instant now) { restart(now); }
+
+  // The same, and leaves the election to them, though its own log is the longest.
+  void stand_aside(Instant now);
+
   [[nodiscard]] Index commit_index() const { return raft_->commit_index(); }
   [[nodiscard]] Index match_index(NodeIndex replica) const { return raft_->match_index(replica); }
 
@@ -85,8 +97,13 @@ class RaftAdapter {
  private:
   struct Follower {
     Instant heard_at = kLongAgo;
+    std::uint64_t serial = 0;
+    std::uint64_t arrived = 0;
+    Index sent_through = 0;
+
+    std::uint64_t large_append_serial = 0;
     Index large_append_after = 0;
-    Instant large_append_at = kLongAgo;
+    Instant large_append_at = kLongAgo;  // When it was last on its way.
   };
 
   void restart(Instant now);
@@ -102,6 +119,7 @@ class RaftAdapter {
   [[nodiscard]] bool in_state(LibRaft::State state) const { return raft_ && raft_->state() == state; }
   [[nodiscard]] bool may_campaign() const { return can_lead() && !has_unconfirmed_fence(); }
   [[nodiscard]] bool is_sole_voter() const;
+  [[nodiscard]] bool is_sendable(Index index) const;
   [[nodiscard]] bool has_voted_for_another() const;
   [[nodiscard]] std::optional<NodeIndex> best_follower() const;
   [[nodiscard]] Duration timeout_under(NodeIndex leader) const;
@@ -125,6 +143,8 @@ class RaftAdapter {
   NodeIndex leader_ = 0;
   Term leader_term_ = 0;
   Instant leader_heard_at_ = kLongAgo;
+  Term append_term_ = 0;
+  std::uint64_t append_serial_ = 0;
 
   // Of a candidate that is past the pre-vote.
   std::vector<std::pair<NodeIndex, Message>> vote_requests_;
@@ -138,6 +158,7 @@ class RaftAdapter {
   Instant yield_until_ = kLongAgo;
 
   Instant timed_out_at_ = kLongAgo;
+  Instant aside_until_ = kLongAgo;
   std::map<NodeIndex, Follower> followers_;
 };
 

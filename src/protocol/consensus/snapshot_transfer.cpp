@@ -8,7 +8,7 @@ namespace tidegate::consensus {
 namespace {
 
 constexpr std::size_t kChunksPerPull = 8;
-constexpr Duration kPullAgainAfter = 150ms;
+constexpr Duration kProbeAfter = 150ms;
 constexpr Duration kGiveUpAfter = 2s;
 constexpr std::uint64_t kMaxSnapshotBytes = std::uint64_t{8} << 30;
 constexpr std::uint64_t kMaxReservedBytes = std::uint64_t{1} << 30;
@@ -16,19 +16,31 @@ constexpr std::uint64_t kMaxReservedBytes = std::uint64_t{1} << 30;
 }  // namespace
 
 void SnapshotSender::on_pull(Instant now, NodeIndex from, const wire::SnapshotPull& pull) {
+  if (pull.probe()) return echo(now, from, pull.serial());
   const auto transfer = transfers_.find(from);
   if (transfer != transfers_.end() && pull.checksum() == snapshot_checksum(*transfer->second.snapshot)) {
     send_window(now, from, pull.offset());
     return;
   }
   if (std::exchange(loading_, true)) return;
-  disk_.load_snapshot([this, from](Instant loaded_at, absl::StatusOr<Blob> snapshot) {
+  disk_.load_snapshot([this, from, pull](Instant loaded_at, absl::StatusOr<Blob> snapshot) {
     loading_ = false;
     status_ = snapshot.status();
     if (!snapshot.ok() || *snapshot == nullptr) return;
+    const bool resumes = pull.checksum() == snapshot_checksum(**snapshot);
     disk_.dispose(std::exchange(transfers_[from].snapshot, *std::move(snapshot)));
-    send_window(loaded_at, from, 0);
+    send_window(loaded_at, from, resumes ? pull.offset() : 0);
   });
+}
+
+void SnapshotSender::echo(Instant now, NodeIndex to, std::uint64_t serial) {
+  if (const auto transfer = transfers_.find(to); transfer != transfers_.end())
+    transfer->second.expires_at = now + kGiveUpAfter;
+  // It would overtake the chunks that it is to follow.
+  if (loading_) return;
+  Message message;
+  message.mutable_snapshot_chunk()->set_echo(serial);
+  link_.to_replica(to, std::move(message));
 }
 
 void SnapshotSender::send_window(Instant now, NodeIndex to, std::size_t offset) {
@@ -70,6 +82,10 @@ void SnapshotReceiver::on_offer(Instant now, NodeIndex from) {
 
 Blob SnapshotReceiver::on_chunk(Instant now, NodeIndex from, const wire::SnapshotChunk& chunk) {
   if (source_ != from || chunk.size() > kMaxSnapshotBytes) return nullptr;
+  if (chunk.echo() != 0) {
+    if (chunk.echo() == serial_) pull(now);
+    return nullptr;
+  }
   if (chunk.checksum() != checksum_) {
     // Only a transfer from the start may change to another snapshot.
     if (checksum_ != 0 && chunk.offset() != 0) return nullptr;
@@ -83,7 +99,7 @@ Blob SnapshotReceiver::on_chunk(Instant now, NodeIndex from, const wire::Snapsho
   while (const auto next = early_.extract(bytes_.size())) {
     bytes_ += next.mapped().data();
     window_ended = next.mapped().ends_window();
-    pull_at_ = now + kPullAgainAfter;
+    pull_at_ = now + kProbeAfter;
   }
   if (bytes_.size() < chunk.size()) {
     if (window_ended) pull(now);
@@ -99,16 +115,23 @@ void SnapshotReceiver::tick(Instant now) {
   if (now > offered_at_ + kGiveUpAfter) {
     reset();
   } else {
-    pull(now);
+    send_pull(now, true);
   }
 }
 
 void SnapshotReceiver::pull(Instant now) {
+  ++serial_;
+  send_pull(now, false);
+}
+
+void SnapshotReceiver::send_pull(Instant now, bool probe) {
   if (!source_) return;
-  pull_at_ = now + kPullAgainAfter;
+  pull_at_ = now + kProbeAfter;
   Message message;
   message.mutable_snapshot_pull()->set_checksum(checksum_);
   message.mutable_snapshot_pull()->set_offset(bytes_.size());
+  message.mutable_snapshot_pull()->set_serial(serial_);
+  message.mutable_snapshot_pull()->set_probe(probe);
   link_.to_replica(*source_, std::move(message));
 }
 

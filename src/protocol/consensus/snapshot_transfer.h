@@ -29,6 +29,7 @@ class SnapshotSender {
     Instant expires_at;
   };
 
+  void echo(Instant now, NodeIndex to, std::uint64_t serial);
   void send_window(Instant now, NodeIndex to, std::size_t offset);
 
   std::size_t chunk_bytes_;
@@ -40,6 +41,9 @@ class SnapshotSender {
 };
 
 // Pulls a snapshot from whoever offers one, and gives up when the offers stop.
+//
+// Chunks travel in order on a stream, which may be slow. So when they pause, it sends a probe, whose echo
+// queues behind them, and pulls again only if that arrives first.
 class SnapshotReceiver {
  public:
   SnapshotReceiver(Disk& disk, Link& link) : disk_(disk), link_(link) {}
@@ -54,6 +58,7 @@ class SnapshotReceiver {
 
  private:
   void pull(Instant now);
+  void send_pull(Instant now, bool probe);
   void reset();
   void drop_bytes();
 
@@ -61,6 +66,7 @@ class SnapshotReceiver {
   Link& link_;
   std::optional<NodeIndex> source_;
   std::uint64_t checksum_ = 0;
+  std::uint64_t serial_ = 0;
   std::string bytes_;
   std::map<std::uint64_t, wire::SnapshotChunk> early_;  // By offset: chunks that have overtaken others.
   Instant offered_at_;

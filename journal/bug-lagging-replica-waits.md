@@ -1,0 +1,29 @@
+# A replica that returned behind waited for an election
+
+## How it showed
+
+With syncs of 450 ms, a restarted replica that completed the majority, but lacked the last change, took no part in leases until it had caught up. That took a fence, an election and a barrier.
+In 19 seeds of 60, traffic was at 39 to 74% of the cap two seconds after its start. The test had been loosened to four seconds for those.
+
+## Cause
+
+Only a leader sent entries.
+
+## Fix
+
+Stable entries are the same on every replica, so any may supply them (`consensus/catch_up`). A replica that is not yet current and hears no leader asks a peer that has applied more,
+and gets entries or a snapshot. It applies entries without waiting for its own disk, as it does under a leader. The rule for leases is as it was: it answers only once it has applied every acknowledged change.
+
+It replaces entries only if its own log is older than the peer's stable position. Otherwise a replica whose changes were given up by `--trust-disk` could overwrite those of the recovery.
+
+## Tests
+
+`ScriptedSlowDisks.TrafficIsAtItsFloorWithinTwoSecondsOfARestartThatCompletesTheMajority` is back at two seconds for every seed. `CatchUpTest.*` has the parts.
+
+## Cost
+
+Two new messages. What is fetched must be synced before the replica's next vote, which can put the election off by one write.
+
+## Not covered
+
+A snapshot is saved before it is applied, so that case waits for one write. The run at 20 IOPS on separate machines, with no write for 60 s, was not repeated, and its logs are lost.

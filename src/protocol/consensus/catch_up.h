@@ -1,0 +1,40 @@
+#pragma once
+
+#include <optional>
+
+#include "consensus/link.h"
+#include "consensus/log.h"
+#include "consensus/raft_adapter.h"
+
+namespace tidegate::consensus {
+
+// Lets a restarted replica fetch what it lacks while nobody leads. Stable entries are the same everywhere, so
+// any replica can supply them, and they may be applied before they are synced. An election takes several
+// writes in a row, for which leases would otherwise wait.
+class CatchUp {
+ public:
+  CatchUp(Log& log, RaftAdapter& raft, Link& link) : log_(log), raft_(raft), link_(link) {}
+
+  // Call it while this replica is to catch up, whenever a peer says how much it has applied.
+  void on_peer(Instant now, NodeIndex peer, Index applied);
+
+  void on_ask(NodeIndex from, const wire::CatchUpAsk& ask);
+
+  // Returns whether to pull that replica's snapshot.
+  [[nodiscard]] bool on_answer(Instant now, NodeIndex from, const wire::CatchUpAnswer& answer);
+
+ private:
+  void ask(Instant now, NodeIndex peer);
+
+  Log& log_;
+  RaftAdapter& raft_;
+  Link& link_;
+
+  // One peer is asked at a time, and is given longer each time that it fails to answer.
+  std::optional<NodeIndex> source_;
+  Duration patience_{};
+  Instant waits_until_ = kLongAgo;
+  Instant keeps_source_until_ = kLongAgo;
+};
+
+}  // namespace tidegate::consensus

@@ -1,0 +1,115 @@
+// An orderly restart while a replica and most witnesses are gone.
+#include "consensus/fixture.h"
+
+namespace tidegate::consensus {
+namespace {
+
+using Message = wire::ConsensusMessage;
+
+class PartingTest : public WorldTest {
+ protected:
+  // The second follower and five servers of eight are cut off from the rest.
+  World& begin_without_a_zone() {
+    World& world = begin({.servers = 8});
+    EXPECT_TRUE(writes(leader, 3));
+    world.run_for(300ms);
+    cut_off_the_zone();
+    world.run_for(2s);
+    return world;
+  }
+
+  void cut_off_the_zone() {
+    subject->heal();
+    subject->isolate(a(second));
+    for (int i = 0; i < 5; ++i) subject->isolate(s(i));
+  }
+
+  void stop(int replica, const std::set<std::uint32_t>& servers = {5, 6, 7}) {
+    subject->replica(replica).retire(subject->now());
+    subject->replica(replica).part(subject->now(), servers);
+    subject->read(replica);
+    EXPECT_TRUE(subject->run_until([&] { return subject->replica(replica).can_stop(); }, 500ms));
+    subject->kill(a(replica));
+  }
+
+  bool continues(int replica) {
+    subject->start(a(replica));
+    return subject->run_until([&] { return subject->replica(replica).continues_last_process(); }, 1s);
+  }
+};
+
+TEST_F(PartingTest, EachReplicaInTurnContinuesItsLastProcessAndStaysOutOfRaft) {
+  World& world = begin_without_a_zone();
+  for (const int replica : {first, leader, first}) {
+    stop(replica);
+    world.run_for(2min);
+    EXPECT_TRUE(continues(replica));
+    world.run_for(1s);
+    EXPECT_EQ(world.replica(replica).status().phase, "recovering");
+  }
+  world.heal();
+  EXPECT_TRUE(writes(first));
+}
+
+TEST_F(PartingTest, NotAfterACrashNorOnAnotherDiskNorMuchLater) {
+  begin_without_a_zone().kill(a(first));
+  EXPECT_FALSE(continues(first));
+
+  const DiskContents old = begin_without_a_zone().disk(first);
+  stop(first);
+  subject->disk(first) = old;
+  EXPECT_FALSE(continues(first));
+
+  begin_without_a_zone();
+  stop(first);
+  subject->run_for(5min);
+  EXPECT_FALSE(continues(first));
+}
+
+TEST_F(PartingTest, ACopyOfTheDiskIsNotBelievedOnceAProcessHasRun) {
+  World& world = begin_without_a_zone();
+  std::vector<Message> words;
+  world.filter = [&](NodeId from, NodeId, const Message& message) {
+    if (from == a(first) && message.has_parting()) words.push_back(message);
+    return true;
+  };
+  stop(first);
+  const DiskContents copy = world.disk(first);
+  world.heal();
+  ASSERT_TRUE(continues(first));
+  ASSERT_TRUE(writes(first));
+
+  cut_off_the_zone();
+  for (const bool replayed : {false, true}) {
+    world.kill(a(first));
+    world.disk(first) = copy;
+    if (replayed) {
+      for (const Message& word : words) world.replica(leader).receive(world.now(), a(first), word);
+    }
+    EXPECT_FALSE(continues(first));
+  }
+}
+
+// Else a copy of its disk could go back to the sponsor, which has heard of none of that.
+TEST_F(PartingTest, TheNextProcessSavesNothingBehindItsSponsorsBackWhileTheWordLasts) {
+  World& world = begin_without_a_zone();
+  stop(first);
+  world.heal();
+  world.isolate(a(leader));
+  world.start(a(first));
+  EXPECT_FALSE(world.run_until([&] { return world.replica(first).is_current(); }, 5min));
+  EXPECT_THAT(world.replica(first).status().problem, testing::HasSubstr("saw this replica stop"));
+  EXPECT_TRUE(becomes_current(first, 20s));
+  EXPECT_TRUE(writes(first));
+}
+
+TEST_F(PartingTest, LeavesNoWordIfTheWitnessesWillDoOrNoServerRuns) {
+  for (const std::set<std::uint32_t>& servers : {std::set<std::uint32_t>{}, {3, 4, 5, 6, 7}}) {
+    World& world = begin_without_a_zone();
+    stop(first, servers);
+    EXPECT_EQ(world.disk(first).state.sponsor, std::nullopt);
+  }
+}
+
+}  // namespace
+}  // namespace tidegate::consensus

@@ -1,0 +1,97 @@
+// Paths on which datagrams pass, while streams are slow or stuck.
+#include "consensus/fixture.h"
+
+namespace tidegate::consensus {
+namespace {
+
+using Message = wire::ConsensusMessage;
+
+class PoorStreams : public WorldTest {
+ protected:
+  // The first follower misses ten megabytes, and returns on a path that carries them in 25 s.
+  void expect_catching_up_at_the_paths_rate(std::size_t snapshot_after_bytes, std::size_t command_bytes) {
+    constexpr std::size_t kMissed = 10'000'000;
+    World& world = begin({.snapshot_after_bytes = snapshot_after_bytes});
+    world.kill(a(first));
+    ASSERT_TRUE(writes(leader, static_cast<int>(kMissed / command_bytes), std::string(command_bytes, '#')));
+    world.run_for(1s);
+    world.options().delay = 20ms;
+    world.options().stream_rate = 400'000;
+    std::size_t bytes = 0;
+    world.filter = [&](NodeId, NodeId to, const Message& message) {
+      if (to == a(first) && is_streamed(message)) bytes += message.ByteSizeLong();
+      return true;
+    };
+    world.start(a(first));
+    EXPECT_TRUE(becomes_current(first, 30s));
+    EXPECT_LT(bytes, kMissed * 11 / 10);
+    world.filter = nullptr;
+  }
+};
+
+TEST_F(PoorStreams, ASnapshotTakesTheTimeThatThePathNeeds) {
+  expect_catching_up_at_the_paths_rate(1'000'000, 500'000);
+}
+
+TEST_F(PoorStreams, SoDoesALog) {
+  expect_catching_up_at_the_paths_rate(100'000'000, 500'000);
+  expect_catching_up_at_the_paths_rate(100'000'000, 20'000);
+}
+
+TEST_F(PoorStreams, ASnapshotGoesOnWhereItWasAfterTheSenderHasForgottenIt) {
+  World& world = begin({.snapshot_after_bytes = 4000});
+  world.kill(a(first));
+  ASSERT_TRUE(writes(leader, 500, std::string(20, '#')));
+  int chunks = 0;
+  int from_the_start = 0;
+  Instant silent_until = kNever;
+  world.filter = [&](NodeId, NodeId, const Message& message) {
+    if (!message.snapshot_chunk().data().empty()) {
+      from_the_start += message.snapshot_chunk().offset() == 0 ? 1 : 0;
+      if (++chunks == 8) silent_until = world.now() + 3s;
+    }
+    return !message.has_snapshot_pull() || chunks < 8 || world.now() >= silent_until;
+  };
+  world.start(a(first));
+  EXPECT_TRUE(becomes_current(first, 4s));
+  EXPECT_EQ(from_the_start, 1);
+}
+
+// A firewall drops every stream, and a wrong MTU those with large messages.
+TEST_F(PoorStreams, ALeaderWhoseAppendsDoNotArriveIsReplaced) {
+  for (const int replicas : {3, 5}) {
+    for (const std::size_t longest : {0, 1500}) {
+      World& world = begin({.replicas = replicas});
+      world.filter = [&](NodeId from, NodeId to, const Message& message) {
+        return (from != a(leader) && to != a(leader)) || !is_streamed(message) ||
+               message.ByteSizeLong() <= longest;
+      };
+      world.submit(leader, std::string(20'000, '#'));
+      world.run_for(1500ms);
+      EXPECT_NE(world.leader().value_or(leader), leader);
+      EXPECT_TRUE(writes(first, 1, std::string(20'000, '#')));
+
+      world.run_for(5s);
+      EXPECT_TRUE(writes(second));
+      for (const MemberStatus& member : world.replica(first).status().members)
+        EXPECT_EQ(member.healthy, member.id != a(leader)) << to_string(member.id);
+      world.filter = nullptr;
+    }
+  }
+}
+
+TEST_F(PoorStreams, ALeaderStaysIfItsAppendsWaitForDisksOrAreMerelySlow) {
+  World& world = begin();
+  const Term term = world.replica(leader).status().term;
+  for (const int follower : {first, second}) world.set_disk_fault(follower, World::DiskFault::kStuck);
+  world.submit(leader);
+  world.run_for(5s);
+  for (const int follower : {first, second}) world.set_disk_fault(follower, World::DiskFault::kNone);
+
+  world.options().stream_rate = 400'000;
+  EXPECT_TRUE(writes(leader, 3, std::string(1'000'000, '#')));
+  EXPECT_EQ(world.replica(leader).status().term, term);
+}
+
+}  // namespace
+}  // namespace tidegate::consensus

@@ -1,0 +1,37 @@
+// A replica and most servers die together, and the rest are then restarted in order.
+#include "sim/story.h"
+
+namespace tidegate::sim {
+namespace {
+
+Story without_a_zone(std::uint64_t seed, Duration length) {
+  Story story(length, seed);
+  story.script.fault(1s, "kill", "s1-3 a2");
+  return story;
+}
+
+TEST(ScriptedZoneLoss, TheFloorIsOwedAndKeptAfterAnOrderlyRestart) {
+  for (std::uint64_t seed = 1; seed <= 6; ++seed) {
+    SCOPED_TRACE(seed);
+    Story story = without_a_zone(seed, 9s);
+    story.flood({0});
+    const char* const replica = seed % 2 == 0 ? "a0" : "a1";
+    story.script.fault(4s, "stop", replica);
+    story.script.fault(4500ms, "start", replica);
+    story.expect_floor_owed_and_kept_to_the_end();
+  }
+}
+
+TEST(ScriptedZoneLoss, TrafficReturnsAfterEachReplicaHasBeenRestartedInTurn) {
+  Story story = without_a_zone(1, 12s);
+  story.flood({0}, 10s);
+  story.script.fault(3s, "stop", "a0");
+  story.script.fault(3500ms, "start", "a0");
+  story.script.fault(6s, "stop", "a1");
+  story.script.fault(8s, "start", "a1");
+  const audit::Totals totals = story.play().totals;
+  EXPECT_GT(static_cast<double>(totals.received) / static_cast<double>(totals.sent), 0.45);
+}
+
+}  // namespace
+}  // namespace tidegate::sim
