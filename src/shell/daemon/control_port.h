@@ -1,11 +1,14 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
+#include <iterator>
 #include <memory>
 
 #include "absl/status/statusor.h"
 #include "base/region.h"
 #include "daemon/gauges.h"
+#include "daemon/name_lookups.h"
 #include "daemon/region_file.h"
 #include "daemon/turn_meter.h"
 #include "http/watched_file.h"
@@ -31,6 +34,14 @@ class ControlPort {
   // `others`, with the counters of control messages and of long turns filled in.
   [[nodiscard]] NodeCounters with_own_counters(NodeCounters others) const;
 
+  // Lines for an operator about nodes of another release or history.
+  template <typename Node>
+  [[nodiscard]] std::vector<std::string> problems(Instant now, const Node& node) const {
+    std::vector<std::string> lines = transport_->versions().problems(now);
+    std::ranges::move(node.problems(now), std::back_inserter(lines));
+    return lines;
+  }
+
   // Delivers the messages that have waited, and does the node's timed work. Call it after the loop has served
   // the sockets, so that a node that was delayed does not act on the lack of what has in fact come.
   template <typename Node>
@@ -46,7 +57,8 @@ class ControlPort {
     if (now >= node.next_deadline()) node.tick(now);
     if (now >= next_key_check_) {
       reload_keys(now);
-      log_other_versions(now);
+      log_problems(problems(now, node));
+      follow_moves();
     }
   }
 
@@ -62,18 +74,21 @@ class ControlPort {
   ControlPort(std::unique_ptr<Transport> transport, http::WatchedFile key_file)
       : transport_(std::move(transport)), key_file_(std::move(key_file)) {}
 
+  void suggest_addresses(const RegionFile& file, NodeId self);
+  void follow_moves();
   void learn_addresses(const Region& region);
   void learn_addresses(const std::vector<ReplicaEntry>& replicas);
   void log_ignored_limits(const Region& region);
   void reload_keys(Instant now);
-  void log_other_versions(Instant now);
+  void log_problems(std::vector<std::string> problems);
 
   std::unique_ptr<Transport> transport_;
   http::WatchedFile key_file_;
+  NameLookups lookups_;
   TurnMeter turns_;
   Instant next_key_check_ = kLongAgo;
   std::uint64_t region_changes_ = 0;
-  std::vector<std::string> version_problems_;         // As last logged.
+  std::vector<std::string> problems_;                 // As last logged.
   std::map<std::string, std::string> stated_limits_;  // Until they have been compared with the region's.
 };
 
