@@ -13,7 +13,8 @@ class CatchUpTest : public WorldTest {
   }
 
   bool has_everything(int replica) {
-    return subject->run_until([&] { return subject->machine(replica).commands() == subject->history(); }, 500ms);
+    return subject->run_until([&] { return subject->machine(replica).commands() == subject->history(); },
+                              500ms);
   }
 };
 

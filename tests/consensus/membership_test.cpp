@@ -132,8 +132,7 @@ TEST_F(MembershipTest, AVoterWhoseAdditionWasCalledOffIsStillReachedAfterARestar
   ASSERT_TRUE(world.run_until([&] { return voters(leader) == "0123"; }, 2s));
   world.submit(leader, "next 012");
   ASSERT_TRUE(world.run_until(
-      [&] { return std::ranges::count(world.machine(leader).commands(), "next 012") > 0; },
-      1s));
+      [&] { return std::ranges::count(world.machine(leader).commands(), "next 012") > 0; }, 1s));
   for (int i = 0; i < 4; ++i) world.isolate(a(i));
   world.run_for(1s);
   ASSERT_EQ(voters(leader), "0123");

@@ -46,6 +46,7 @@ TEST_F(PoorStreams, ASnapshotGoesOnWhereItWasAfterTheSenderHasForgottenIt) {
   int from_the_start = 0;
   Instant silent_until = kNever;
   world.filter = [&](NodeId, NodeId, const Message& message) {
+    if (message.has_catch_up_ask()) return false;  // So the leader is the only source.
     if (!message.snapshot_chunk().data().empty()) {
       from_the_start += message.snapshot_chunk().offset() == 0 ? 1 : 0;
       if (++chunks == 8) silent_until = world.now() + 3s;

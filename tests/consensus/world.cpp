@@ -218,7 +218,8 @@ Instant World::arrival(NodeId from, NodeId to, const wire::ConsensusMessage& mes
   if (options_.stream_rate == 0 || !is_streamed(message))
     return now_ + options_.delay + up_to(repeat ? 1s : options_.jitter);
   Instant& free_at = streams_free_at_[{from, to}];
-  free_at = std::max(free_at, now_) + Duration(1s) * static_cast<std::int64_t>(message.ByteSizeLong()) / options_.stream_rate;
+  free_at = std::max(free_at, now_) +
+            Duration(1s) * static_cast<std::int64_t>(message.ByteSizeLong()) / options_.stream_rate;
   return free_at + options_.delay;
 }
 

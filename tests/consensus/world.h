@@ -30,7 +30,7 @@ struct WorldOptions {
   std::int64_t stream_rate = 0;
 };
 
-// Whether the transport sends it by TCP.
+// Whether the transport may send it by TCP.
 [[nodiscard]] inline bool is_streamed(const wire::ConsensusMessage& message) {
   return message.has_append() || message.has_snapshot_chunk() || message.has_forward() ||
          message.has_catch_up_answer();

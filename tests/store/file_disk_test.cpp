@@ -66,6 +66,15 @@ TEST_F(FileDiskTest, AgreesWithTheReferenceOnRandomWrites) {
   }
 }
 
+TEST_F(FileDiskTest, KeepsASponsorBesideTheVote) {
+  for (const std::optional<std::uint32_t> sponsor : {std::optional(0U), std::optional(5U), {}}) {
+    const consensus::HardState state{.term = 7, .voted_for = 2, .sponsor = sponsor};
+    ASSERT_EQ(disk.write({.state = state}), absl::OkStatus());
+    ASSERT_EQ(disk.open(dir), absl::OkStatus());
+    EXPECT_EQ(disk.opened.contents.state, state);
+  }
+}
+
 TEST_F(FileDiskTest, KeepsTheLastSnapshotWhenTheNextDoesNotFit) {
   EXPECT_EQ(disk.load_snapshot().value(), nullptr);
   ASSERT_EQ(disk.save_snapshot(snapshot), absl::OkStatus());

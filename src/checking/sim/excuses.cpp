@@ -101,7 +101,9 @@ bool Excuses::was_restarted_in_order(const AllocatorProcess& replica) const {
     return false;
   }
   const auto is_dead = [](const Process* other) { return other->state() == Process::State::kDown; };
-  const auto can_sponsor = [&](const AllocatorProcess* other) { return other->serving() && linked(replica, *other); };
+  const auto can_sponsor = [&](const AllocatorProcess* other) {
+    return other->serving() && linked(replica, *other);
+  };
   const auto is_linked = [&](const ServerProcess* server) { return linked(replica, *server); };
   const std::vector<AllocatorProcess*>& replicas = fleet_.allocators();
   const std::ptrdiff_t sponsors = std::ranges::count_if(replicas, can_sponsor);

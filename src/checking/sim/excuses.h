@@ -15,7 +15,8 @@ namespace tidegate::sim {
 //
 // A replica must rule out that its disk is old. That takes every other replica, or else intact disks and
 // witnesses: every server on the disk on which it was enlisted, or enough of those that were witnesses when
-// the region last had a leader. Leases need none of that of a replica that has merely been restarted in order.
+// the region last had a leader. Leases need none of that of a replica that has merely been restarted in
+// order.
 class Excuses final : private Sleeper {
  public:
   Excuses(World& world, const Fleet& fleet);

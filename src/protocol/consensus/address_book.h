@@ -13,8 +13,8 @@ namespace tidegate::consensus {
 // newcomer could not answer it, and so could not get that log from it. Only applied regions are passed on, so
 // a process still cannot choose where the answers for a name go.
 //
-// A newcomer whose addition is called off leaves the region at once, and the member list only later. Till then
-// it may be needed, so its address is taken from that list.
+// A newcomer whose addition is called off leaves the region at once, and the member list only later. Till
+// then it may be needed, so its address is taken from that list.
 class AddressBook {
  public:
   AddressBook(const Log& log, Link& link) : log_(log), link_(link) {}

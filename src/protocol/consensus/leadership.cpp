@@ -26,6 +26,11 @@ constexpr std::uint64_t kFewestHeartbeatsInWindow = 12;
 constexpr double kPoorShare = 0.4;
 constexpr Duration kShortestTenure = 1s;
 
+// How long an append may take to arrive. A large one is given the time of a path of 4 Mbit/s.
+constexpr Duration kAppendArrivesWithin = 1s;
+constexpr Duration kTimePerByte = 2us;
+constexpr std::int64_t kMostBytesAllowedFor = 2 << 20;
+
 // After a repair, one replica may hear of the servers a heartbeat or two before another.
 constexpr Duration kOutdoneFor = 150ms;
 constexpr Duration kOldNewsAfter = 600ms;
@@ -39,12 +44,13 @@ constexpr std::size_t kMaxWaitingReads = 10'000;
 }  // namespace
 
 Leadership::Leadership(Instant now, bool trust_disk, Log& log, RaftAdapter& raft, Link& link,
-                       const Detours& detours)
+                       const Detours& detours, const RestingServers& resting)
     : trust_disk_(trust_disk),
       log_(log),
       raft_(raft),
       link_(link),
       detours_(detours),
+      resting_(resting),
       term_(log.term()),
       started_at_(now),
       panel_(now, log, link),
@@ -86,6 +92,9 @@ void Leadership::on_heartbeat_ack(Instant now, NodeIndex from, const wire::RaftH
   follower.well_placed = ack.well_placed();
   follower.stable = ack.stable();
   follower.evident = ack.evident();
+  if (position_of(ack.last()) != follower.last) follower.last_moved_at = now;
+  follower.last = position_of(ack.last());
+  raft_.hear_append_serial(from, ack.append_serial());
   if (ack.stable() <= log_.last_index()) log_.advance_stable(ack.stable());
 
   // libraft never lowers its idea of what a follower holds, except by starting a new term.
@@ -124,6 +133,7 @@ void Leadership::tick(Instant now, const Region& region, bool current) {
     panel_.tick(now, region, raft_.commit_index(), witnesses_needed_at(now), confirmed_round());
     deadline_ = std::min(deadline_, panel_.next_deadline());
   }
+  watch_appends(now);
 }
 
 void Leadership::refresh_followers(Instant now) {
@@ -270,7 +280,7 @@ void Leadership::reconfigure(Instant now, const Region& region) {
     if (draining_) return;
     raft_.append(now, EntryKind::kMembers, members->SerializeAsString());
     refresh_followers(now);
-  } else if (const auto witnesses = panel_.next_set(now, region)) {
+  } else if (const auto witnesses = panel_.next_set(now, region, resting_)) {
     raft_.append(now, EntryKind::kWitnesses, witnesses->SerializeAsString());
   } else if (const auto wanted = wanted_voters(region); !wanted.empty() && !wanted.contains(link_.self())) {
     transfer_leadership(now, "it is being removed");
@@ -311,6 +321,33 @@ void Leadership::watch_detours(Instant now) {
   const auto reached_directly = [&](NodeIndex voter) { return reached(voter) && !detours_.in_use(voter); };
   if (is_majority(reached) && !is_majority(reached_directly) && transferee(now, &Follower::can_lead))
     transfer_leadership(now, "it reaches a majority only through another replica");
+}
+
+// Heartbeats are datagrams, and may pass where the stream of appends does not. Nobody then has the whole log,
+// as a hand-over requires, so it leaves a majority that is starved of entries to elect one of its own.
+void Leadership::watch_appends(Instant now) {
+  const Index first = std::max(raft_.commit_index(), log_.stable()) + 1;
+  if (std::exchange(uncommitted_, first) != first || first > log_.last_index()) uncommitted_since_ = now;
+  if (now - kAppendArrivesWithin < uncommitted_since_) return;
+
+  std::int64_t bytes = 0;
+  for (Index index = first; index <= log_.last_index(); ++index) bytes += std::ssize(*log_.at(index).data);
+  const Instant overdue = now - kAppendArrivesWithin - kTimePerByte * std::min(bytes, kMostBytesAllowedFor);
+  int starved = 0;
+  bool has_heir = false;
+  for (const auto& [replica, follower] : followers_) {
+    const bool has_it = follower.last.index >= std::max(first, first_own_index_) && log_.holds(follower.last);
+    if (has_it || !contains(members_.voters(), replica) || !in_touch(now, replica) ||
+        std::max(uncommitted_since_, follower.last_moved_at) > overdue) {
+      continue;
+    }
+    ++starved;
+    has_heir |= follower.stable >= log_.stable();
+  }
+  if (2 * starved <= members_.voters_size() || !has_heir) return;
+  transfer_leadership(
+      now, "its heartbeats reach a majority, but its entries do not; check its MTU, and TCP to the others");
+  raft_.stand_aside(now);
 }
 
 void Leadership::transfer_leadership(Instant now, const char* reason) {

@@ -24,7 +24,8 @@ namespace tidegate::consensus {
 class Leadership {
  public:
   // With `trust_disk`, replicas that are out of touch do not hold changes up, witnesses or not.
-  Leadership(Instant now, bool trust_disk, Log& log, RaftAdapter& raft, Link& link, const Detours& detours);
+  Leadership(Instant now, bool trust_disk, Log& log, RaftAdapter& raft, Link& link, const Detours& detours,
+             const RestingServers& resting);
 
   void receive(Instant now, NodeId from, const Message& message);
 
@@ -65,6 +66,8 @@ class Leadership {
     Index stable = 0;
     Index evident = 0;
     Position acknowledged;
+    Position last;  // Of its log, synced or not.
+    Instant last_moved_at = kLongAgo;
     Index goal = 0;  // The end of the log when it last reached its goal.
     Instant reached_goal_at = kLongAgo;
   };
@@ -86,6 +89,7 @@ class Leadership {
   void watch_disk(Instant now);
   void watch_links(Instant now);
   void watch_detours(Instant now);
+  void watch_appends(Instant now);
   void prompt_transferee(Instant now);
 
   [[nodiscard]] Instant witnesses_needed_at(Instant now);
@@ -103,6 +107,7 @@ class Leadership {
   RaftAdapter& raft_;
   Link& link_;
   const Detours& detours_;
+  const RestingServers& resting_;
   Term term_;
   Instant started_at_;
   Index first_own_index_;
@@ -127,6 +132,8 @@ class Leadership {
   Index awaited_commit_ = 0;
   Instant awaited_since_ = kNever;
   Instant outrun_since_ = kNever;  // By the followers' disks.
+  Index uncommitted_ = 0;          // The first entry that waits for a majority, and since when.
+  Instant uncommitted_since_ = kNever;
   Instant reconfigure_at_;
   bool draining_ = false;  // No commands are appended, because the member list is about to change.
   Instant transferring_until_ = kLongAgo;

@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <map>
+#include <optional>
 #include <vector>
 
 #include "consensus/disk.h"
@@ -22,6 +23,12 @@ class Log {
   [[nodiscard]] Term term() const { return state_.term; }
   [[nodiscard]] std::uint64_t voted_for() const { return state_.voted_for; }
   void set_vote(Term term, std::uint64_t voted_for);
+
+  [[nodiscard]] std::optional<NodeIndex> sponsor() const { return state_.sponsor; }
+  void set_sponsor(std::optional<NodeIndex> sponsor) {
+    state_.sponsor = sponsor;
+    require_sync();
+  }
 
   [[nodiscard]] Index first_index() const { return first_; }
   [[nodiscard]] Index last_index() const { return first_ + entries_.size() - 1; }

@@ -44,7 +44,8 @@ wire::MemberList list_after(const wire::MemberList& before, const Region& region
   members.mutable_voters()->Add(voters.begin(), voters.end());
   members.mutable_learners()->Add(learners.begin(), learners.end());
   std::map<NodeIndex, std::string> addresses;
-  for (const wire::ReplicaAddress& replica : before.addresses()) addresses[replica.index()] = replica.address();
+  for (const wire::ReplicaAddress& replica : before.addresses())
+    addresses[replica.index()] = replica.address();
   for (const auto* list : {&region.replicas, &region.next_replicas}) {
     for (const ReplicaEntry& replica : *list) addresses[replica.id.index] = replica.address;
   }

@@ -15,8 +15,9 @@ namespace tidegate::consensus {
 //
 // The replica takes a ticket from a *sponsor*, falls silent, syncs the sponsor's name, and tells it what is
 // stable. The sponsor repeats that to the next process that asks, and to no other. A process that finds the
-// name on its disk stays out of Raft until the sponsor has answered or its word has run out. So no process can
-// have helped to save a change in between, even if this disk is a copy, unless it ran on yet another disk.
+// name on its disk stays out of Raft until the sponsor has answered or its word has run out. So no process
+// can have helped to save a change in between, even if this disk is a copy, unless it ran on yet another
+// disk.
 class Parting {
  public:
   // `nonce` is that of this process's gate.
@@ -37,7 +38,9 @@ class Parting {
 
   // The next process.
   void on_gate_answer(NodeIndex from, Index parted_at);
-  [[nodiscard]] std::optional<NodeIndex> awaited_sponsor() const { return is_silent() ? std::nullopt : log_.sponsor(); }
+  [[nodiscard]] std::optional<NodeIndex> awaited_sponsor() const {
+    return is_silent() ? std::nullopt : log_.sponsor();
+  }
 
   // What was stable for the last process, if a sponsor has said so.
   [[nodiscard]] std::optional<Index> inherited() const { return inherited_; }

@@ -401,7 +401,8 @@ void RaftAdapter::send_timeout_now(NodeIndex follower) {
 
 Instant RaftAdapter::timer_deadline() const {
   const bool runs = !log_.awaiting_sync() && (is_leader() || may_campaign());
-  return runs ? std::max({raft_->deadline(), timed_out_at_ + 1ms, is_leader() ? kLongAgo : aside_until_}) : kNever;
+  return runs ? std::max({raft_->deadline(), timed_out_at_ + 1ms, is_leader() ? kLongAgo : aside_until_})
+              : kNever;
 }
 
 // libraft asks for each vote once.
@@ -455,7 +456,8 @@ void RaftAdapter::fill_append(Instant now, RaftOutput::Send& send) {
   const bool on_its_way = follower.arrived < follower.large_append_serial;
   if (on_its_way) follower.large_append_at = now;
   // Its answer may wait for a disk.
-  const bool recent = previous == follower.large_append_after && now < follower.large_append_at + kResendLargeAfter;
+  const bool recent =
+      previous == follower.large_append_after && now < follower.large_append_at + kResendLargeAfter;
   const bool repeats = recent || (on_its_way && previous != follower.sent_through);
   const std::size_t budget = now < follower.heard_at + kContactTimeout && !repeats ? kMaxAppendBytes : 0;
 

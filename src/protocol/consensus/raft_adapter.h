@@ -57,7 +57,9 @@ class RaftAdapter {
 
   // Appends travel in order on a stream, which may be slow. Each follower reports the serial of the last that
   // has arrived, so that the leader does not repeat what is still on its way.
-  [[nodiscard]] std::uint64_t append_serial() const { return append_term_ == log_.term() ? append_serial_ : 0; }
+  [[nodiscard]] std::uint64_t append_serial() const {
+    return append_term_ == log_.term() ? append_serial_ : 0;
+  }
   void hear_append_serial(NodeIndex follower, std::uint64_t serial) { followers_[follower].arrived = serial; }
 
   // Takes entries that another replica knows to be stable, whoever leads. See CatchUpAnswer.

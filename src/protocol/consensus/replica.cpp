@@ -59,6 +59,8 @@ News& Replica::news() { return core_->news(); }
 
 void Replica::set_well_placed(bool well_placed) { core_->set_well_placed(well_placed); }
 void Replica::retire(Instant now) { core_->retire(now); }
+void Replica::part(Instant now, const std::set<std::uint32_t>& servers) { core_->part(now, servers); }
+bool Replica::continues_last_process() const { return core_->continues_last_process(); }
 bool Replica::can_stop() const { return core_->can_stop(); }
 const absl::Status& Replica::failure() const { return core_->failure(); }
 ReplicaStatus Replica::status() const { return core_->status(); }

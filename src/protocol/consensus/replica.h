@@ -138,6 +138,14 @@ class Replica {
   void retire(Instant now);
   [[nodiscard]] bool can_stop() const;
 
+  // Call it with retire() if this replica takes part in leases while another is silent. Unless the `servers`
+  // that are in touch could pass its next process through the gate, it then leaves word with a replica that
+  // stays.
+  void part(Instant now, const std::set<std::uint32_t>& servers);
+
+  // The last process left word, and this one has applied all that was stable for it.
+  [[nodiscard]] bool continues_last_process() const;
+
   // Not OK once the replica cannot go on, as with a snapshot that it cannot read. Report it and exit.
   [[nodiscard]] const absl::Status& failure() const;
 

@@ -31,14 +31,16 @@ Replica::Core::Core(Instant now, ReplicaOptions options, const Recovered& recove
       link_(options_.self, detours_),
       log_(recovered.contents, recovered.header, disk),
       raft_(options_.seed, log_, link_),
-      gate_(now, options_, log_, raft_, link_),
+      parting_(now, options_.seed, log_, link_),
+      gate_(now, options_, log_, raft_, parting_, link_),
+      catch_up_(log_, raft_, link_),
       poll_(now, options_.seed, log_, link_),
       calls_(options_.seed, options_.call_timeout, link_, [this] { return explain_delay(); }),
       applier_(recovered.contents.snapshot, options_.snapshot_after_bytes, log_, raft_, calls_, machine,
                disk),
       sender_(options_.snapshot_chunk_bytes, disk, link_),
       receiver_(disk, link_),
-      addresses_(link_),
+      addresses_(log_, link_),
       now_(now),
       ticked_at_(now - kYield) {
   // The first term of a stretch would be taken for a fence.
@@ -58,9 +60,12 @@ void Replica::Core::receive(Instant now, NodeId from, const Message& message) {
 }
 
 void Replica::Core::dispatch(Instant now, NodeId from, const Message& message) {
+  if (parting_.is_silent() && !message.has_parting()) return;
   has_news_ = true;
   follow_leadership();
-  if (message.has_testimony() && message.testimony().has_ask()) {
+  if (message.has_witness_rests() && from.role == Role::kServer) {
+    resting_.add(now, from.index);
+  } else if (message.has_testimony() && message.testimony().has_ask()) {
     gate_.on_testimony(now, from, message.testimony());
     if (from.role == Role::kServer) poll_.on_testimony(now, from.index, message.testimony());
   } else if ((from.role == Role::kServer) != message.has_testimony()) {
@@ -79,6 +84,8 @@ void Replica::Core::tick(Instant now) {
   note_failure();
   if (!failure_.ok()) return;
   detours_.advance(now, leader().has_value());
+  parting_.tick(now);
+  if (parting_.is_silent()) return log_.flush(now);
   gate_.tick(now);
   raft_.tick(now);
   follow_leadership();
@@ -95,12 +102,16 @@ void Replica::Core::tick(Instant now) {
 
 Instant Replica::Core::next_deadline() const {
   if (!failure_.ok()) return kNever;
+  if (parting_.is_silent()) {
+    const Instant stop_at = now_ < stop_by_ ? stop_by_ : kNever;
+    return std::max(std::min({parting_.next_deadline(), log_.next_deadline(), stop_at}), ticked_at_ + kYield);
+  }
   const bool due = has_news_ || link_.has_own_messages() || applier_.applied() != served_through_ ||
                    !applier_.failure().ok();
   const Instant deadline =
-      std::min({due ? kLongAgo : kNever, gate_.next_deadline(), raft_.next_deadline(), log_.next_deadline(),
-                calls_.next_deadline(), applier_.next_deadline(), sender_.next_deadline(),
-                receiver_.next_deadline(), addresses_.next_deadline(),
+      std::min({due ? kLongAgo : kNever, parting_.next_deadline(), gate_.next_deadline(),
+                raft_.next_deadline(), log_.next_deadline(), calls_.next_deadline(), applier_.next_deadline(),
+                sender_.next_deadline(), receiver_.next_deadline(), addresses_.next_deadline(),
                 leadership_ ? leadership_->next_deadline() : kNever, now_ < stop_by_ ? stop_by_ : kNever});
   return std::max(deadline, ticked_at_ + kYield);
 }
@@ -134,13 +145,28 @@ Horizon Replica::Core::poll_witnesses(Instant now) {
 
 void Replica::Core::retire(Instant now) {
   raft_.stop_campaigning();
+  parting_.retire();
   stop_by_ = std::min(stop_by_, now + kRetireWithin);
   has_news_ = true;
+}
+
+void Replica::Core::part(Instant now, const std::set<NodeIndex>& servers) {
+  const auto in_touch = [&](NodeIndex server) { return servers.contains(server); };
+  const wire::WitnessSet witnesses = witness_set_of(log_.witnesses_entry(log_.last_index()));
+  // Without servers there is no lease to renew, and a cold start should not wait for a sponsor.
+  if (!servers.empty() && !most_of(witnesses, in_touch, in_touch)) parting_.begin(now);
+}
+
+bool Replica::Core::continues_last_process() const {
+  const std::optional<Index> stable = parting_.inherited();
+  return stable && applier_.applied() >= *stable;
 }
 
 // A leader that has just stepped down stays for its vote, which its successor may need.
 bool Replica::Core::can_stop() const {
   if (stop_by_ == kNever) return false;
+  if (parting_.is_under_way()) return now_ >= stop_by_;
+  if (parting_.is_silent()) return true;
   const bool nobody_could_follow = leadership_ && leadership_->healthy(now_).empty();
   return now_ >= stop_by_ || nobody_could_follow || !raft_.joined() || (!leadership_ && leader());
 }
@@ -189,6 +215,18 @@ void Replica::Core::receive_from_replica(Instant now, NodeIndex from, const Mess
       break;
     case Message::kListing:
       addresses_.on_listing(message.listing(), machine_.region(), applier_.applied());
+      if (catches_up_alone()) catch_up_.on_peer(now, from, message.listing().applied());
+      break;
+    case Message::kCatchUpAsk:
+      catch_up_.on_ask(from, message.catch_up_ask());
+      break;
+    case Message::kCatchUpAnswer:
+      if (catches_up_alone() && catch_up_.on_answer(now, from, message.catch_up_answer()) &&
+          applier_.can_install(now))
+        receiver_.on_offer(now, from);
+      break;
+    case Message::kParting:
+      parting_.receive(now, from, message.parting());
       break;
     default:
       break;
@@ -207,6 +245,8 @@ void Replica::Core::on_heartbeat(Instant now, NodeIndex from, const wire::RaftHe
   ack.set_round(heartbeat.round());
   ack.set_stable(log_.stable());
   ack.set_evident(std::min(heartbeat.evident(), log_.stable()));
+  ack.set_append_serial(raft_.append_serial());
+  set_position(ack.mutable_last(), log_.last());
   ack.set_lost_entries(!log_.holds(position_of(heartbeat.acknowledged())));
   ack.set_can_lead(current_ && raft_.can_lead());
   ack.set_well_placed(well_placed_ && raft_.can_lead() && applier_.applied() >= log_.stable());
@@ -228,7 +268,7 @@ void Replica::Core::follow_leadership() {
     leadership_.reset();
   }
   if (!leadership_ && raft_.is_leader()) {
-    leadership_.emplace(now_, options_.trust_disk, log_, raft_, link_, detours_);
+    leadership_.emplace(now_, options_.trust_disk, log_, raft_, link_, detours_, resting_);
     news_.add(absl::StrCat("leads in term ", log_.term(), ": ", why_it_leads()));
   }
   if (leadership_) own_term_ = leadership_->term();

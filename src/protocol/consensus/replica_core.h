@@ -7,6 +7,7 @@
 #include "consensus/address_book.h"
 #include "consensus/applier.h"
 #include "consensus/calls.h"
+#include "consensus/catch_up.h"
 #include "consensus/detours.h"
 #include "consensus/leadership.h"
 #include "consensus/replica.h"
@@ -43,6 +44,8 @@ class Replica::Core {
   }
   void retire(Instant now);
   [[nodiscard]] bool can_stop() const;
+  void part(Instant now, const std::set<NodeIndex>& servers);
+  [[nodiscard]] bool continues_last_process() const;
   [[nodiscard]] bool is_leader() const { return raft_.is_leader(); }
   [[nodiscard]] bool is_current() const { return current_; }
   [[nodiscard]] Index applied_index() const { return applier_.applied(); }
@@ -69,6 +72,7 @@ class Replica::Core {
   void serve_calls(Instant now);
   void become_current(Instant now);
   void note_failure();
+  [[nodiscard]] bool catches_up_alone() const { return !current_ && !leader(); }
   [[nodiscard]] std::set<NodeIndex> healthy() const;
   [[nodiscard]] std::string problem() const;
   [[nodiscard]] std::string explain_delay() const;
@@ -80,13 +84,16 @@ class Replica::Core {
   Link link_;
   Log log_;
   RaftAdapter raft_;
+  Parting parting_;
   RestartGate gate_;
+  CatchUp catch_up_;
   WitnessPoll poll_;
   Calls calls_;
   Applier applier_;
   SnapshotSender sender_;
   SnapshotReceiver receiver_;
   AddressBook addresses_;
+  RestingServers resting_;
   std::optional<Leadership> leadership_;
 
   Instant now_;

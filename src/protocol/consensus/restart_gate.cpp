@@ -30,10 +30,12 @@ Message gate_ask(std::uint64_t nonce, NodeIndex asker, Term fence) {
 
 }  // namespace
 
-RestartGate::RestartGate(Instant now, const ReplicaOptions& options, Log& log, RaftAdapter& raft, Link& link)
+RestartGate::RestartGate(Instant now, const ReplicaOptions& options, Log& log, RaftAdapter& raft,
+                         Parting& parting, Link& link)
     : options_(options),
       log_(log),
       raft_(raft),
+      parting_(parting),
       link_(link),
       started_at_(now),
       ask_at_(now),
@@ -68,6 +70,7 @@ void RestartGate::on_ask(Instant now, NodeIndex from, const wire::GateAsk& ask) 
   Message message;
   *message.mutable_gate_answer() = describe_self();
   message.mutable_gate_answer()->set_nonce(ask.nonce());
+  message.mutable_gate_answer()->set_parted_at(parting_.on_gate_ask(now, from, ask.nonce()));
   link_.to_replica(from, std::move(message));
   for (const NodeIndex server : ask.relay_to())
     link_.to_server(server, gate_ask(ask.nonce(), from, ask.relay_fence()));
@@ -75,6 +78,7 @@ void RestartGate::on_ask(Instant now, NodeIndex from, const wire::GateAsk& ask) 
 
 void RestartGate::on_answer(Instant now, NodeIndex from, const wire::GateAnswer& answer) {
   if (!has_questions() || answer.nonce() != options_.seed) return;
+  parting_.on_gate_answer(from, answer.parted_at());
   peers_[from] = {answer, now};
   learn(answer);
   judge(now);
@@ -151,7 +155,7 @@ void RestartGate::ask() {
 
 void RestartGate::judge(Instant now) {
   if (passed_) return try_confirming(now);
-  if (voters_.empty()) return;
+  if (voters_.empty() || (parting_.awaited_sponsor() && !options_.trust_disk)) return;
   // A replica that has joined syncs when it votes, and a fence would undo that election.
   if (raft_.leader(now) || (min_log_ && fence_ == 0 && log_.awaiting_sync()))
     fence_after_ = now + kHeadStartUnderLeader;
@@ -300,6 +304,8 @@ std::string RestartGate::problem() const {
     return absl::StrCat("catching up: the log ends at entry ", log_.last_index(),
                         ", and others have seen entry ", min_log_->index);
   }
+  if (const std::optional<NodeIndex> sponsor = parting_.awaited_sponsor())
+    return absl::StrCat("waiting up to five minutes for a", *sponsor, ", which saw this replica stop");
   std::string silent;
   for (const NodeIndex voter : voters_) {
     if (voter != link_.self() && !peers_.contains(voter))
@@ -308,7 +314,19 @@ std::string RestartGate::problem() const {
   if (silent.empty()) return "checking that the disk is not old";
   return absl::StrCat("cannot rule out an old disk: waiting for ", silent,
                       ", or for a majority of replicas and most of the servers that ran with them (three "
-                      "quarters, if they have restarted)");
+                      "quarters, if they have restarted)",
+                      silent_witnesses());
+}
+
+std::string RestartGate::silent_witnesses() const {
+  constexpr int kMostNamed = 16;
+  std::string names;
+  int count = 0;
+  for (const NodeIndex server : members_of(witnesses_)) {
+    if (!has_testified(server, 0) && ++count <= kMostNamed) absl::StrAppend(&names, " s", server);
+  }
+  if (count > kMostNamed) absl::StrAppend(&names, " and ", count - kMostNamed, " more");
+  return count == 0 ? "" : "; of those, there is no word from" + names;
 }
 
 }  // namespace tidegate::consensus

@@ -7,6 +7,7 @@
 
 #include "consensus/link.h"
 #include "consensus/log.h"
+#include "consensus/parting.h"
 #include "consensus/raft_adapter.h"
 #include "consensus/replica.h"
 
@@ -32,7 +33,8 @@ namespace tidegate::consensus {
 // that itself.
 class RestartGate {
  public:
-  RestartGate(Instant now, const ReplicaOptions& options, Log& log, RaftAdapter& raft, Link& link);
+  RestartGate(Instant now, const ReplicaOptions& options, Log& log, RaftAdapter& raft, Parting& parting,
+              Link& link);
 
   // Answers another replica's gate.
   void on_ask(Instant now, NodeIndex from, const wire::GateAsk& ask);
@@ -85,10 +87,12 @@ class RestartGate {
   [[nodiscard]] std::size_t count_replicas(Instant now, Term term) const;
   [[nodiscard]] bool replicas_reached(Instant now, Term term) const;
   [[nodiscard]] bool leader_answered() const;
+  [[nodiscard]] std::string silent_witnesses() const;
 
   const ReplicaOptions& options_;
   Log& log_;
   RaftAdapter& raft_;
+  Parting& parting_;
   Link& link_;
   Instant started_at_;
   Instant ask_at_;

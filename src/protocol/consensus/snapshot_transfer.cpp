@@ -75,7 +75,7 @@ Instant SnapshotSender::next_deadline() const {
 void SnapshotReceiver::on_offer(Instant now, NodeIndex from) {
   offered_at_ = now;
   if (source_ == from) return;
-  reset();
+  // Replicas often have the same snapshot, so what has come is kept.
   source_ = from;
   pull(now);
 }

@@ -51,6 +51,12 @@ void Witness::receive(Instant now, NodeId from, const wire::ConsensusMessage& me
   if (now < synced_by_) testify(from, ask);
 }
 
+void Witness::leave(const Region& region) {
+  wire::Envelope envelope;
+  envelope.mutable_consensus()->mutable_witness_rests();
+  for (const ReplicaEntry& replica : region.replicas) outbox_.send(replica.id, envelope);
+}
+
 void Witness::note(const wire::WitnessClaim& claim) {
   if (claim.term() < latest_.term) return;
   latest_.term = claim.term();

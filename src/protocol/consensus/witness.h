@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "base/node_id.h"
+#include "base/region.h"
 #include "base/server_disk.h"
 #include "consensus/history.h"
 #include "consensus/link.h"
@@ -29,6 +30,9 @@ class Witness {
   Witness(std::uint64_t seed, ServerDisk& disk, Outbox& outbox);
 
   void receive(Instant now, NodeId from, const wire::ConsensusMessage& message);
+
+  // A planned stop. It asks to stay on the list of witnesses for a while.
+  void leave(const Region& region);
 
   // At first, that of its record. For another region it is as a witness on an empty disk.
   [[nodiscard]] RegionId region() const { return latest_.region; }

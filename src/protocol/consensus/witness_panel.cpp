@@ -19,7 +19,16 @@ constexpr int kMissedPollsWhenDead = 4;
 constexpr Duration kPausePerClaim = 100us;
 constexpr Duration kRepeatClaimAfter = 40ms;
 
+constexpr Duration kRestLasts = 10min;
+
 }  // namespace
+
+void RestingServers::add(Instant now, NodeIndex server) { since_[server] = now; }
+
+bool RestingServers::contains(Instant now, NodeIndex server) const {
+  const auto found = since_.find(server);
+  return found != since_.end() && now < found->second + kRestLasts;
+}
 
 WitnessPanel::WitnessPanel(Instant now, const Log& log, Link& link)
     : log_(log), link_(link), started_at_(now), poll_every_(kPollEvery), poll_at_(now) {}
@@ -143,7 +152,8 @@ bool WitnessPanel::has_quorum(Instant now) const {
   return half_of(set_, [&](NodeIndex index) { return is_alive(now, index); });
 }
 
-std::optional<wire::WitnessSet> WitnessPanel::next_set(Instant now, const Region& region) const {
+std::optional<wire::WitnessSet> WitnessPanel::next_set(Instant now, const Region& region,
+                                                       const RestingServers& resting) const {
   const wire::WitnessSet newest = witness_set_of(log_.witnesses_entry(log_.last_index()));
   wire::WitnessSet next;
   // A new leader has not heard from anybody yet, which is no reason to drop them.
@@ -157,7 +167,9 @@ std::optional<wire::WitnessSet> WitnessPanel::next_set(Instant now, const Region
   std::vector<NodeIndex> alive;
   for (const RosterEntry& server : region.servers) {
     const NodeIndex index = server.id.index;
-    if (is_alive(now, index) || (too_early && contains(newest.current(), index))) alive.push_back(index);
+    if (is_alive(now, index) || resting.contains(now, index) ||
+        (too_early && contains(newest.current(), index)))
+      alive.push_back(index);
   }
   // Spread over the roster, whose neighbours tend to share a rack.
   const std::size_t count = std::min(alive.size(), kMaxWitnesses);

@@ -10,6 +10,17 @@
 
 namespace tidegate::consensus {
 
+// The servers that have said that they stop in order, which stay witnesses for a while. Otherwise the list
+// would follow a fleet that shuts down to its last few servers, without which it could not start again.
+class RestingServers {
+ public:
+  void add(Instant now, NodeIndex server);
+  [[nodiscard]] bool contains(Instant now, NodeIndex server) const;
+
+ private:
+  std::map<NodeIndex, Instant> since_;
+};
+
 // One leader's dealings with the servers that witness its log.
 //
 // The witnesses are the servers that have been answering, named in the log so that a gate can find them. So
@@ -37,7 +48,8 @@ class WitnessPanel {
   [[nodiscard]] std::set<NodeIndex> witnesses_of_loss() const;
 
   // The entry to append next, if the set should change. Call only while the newest one is stable.
-  [[nodiscard]] std::optional<wire::WitnessSet> next_set(Instant now, const Region& region) const;
+  [[nodiscard]] std::optional<wire::WitnessSet> next_set(Instant now, const Region& region,
+                                                         const RestingServers& resting) const;
 
  private:
   struct Server {

@@ -1,6 +1,7 @@
 #include "node/allocator_node.h"
 
 #include <algorithm>
+#include <set>
 #include <utility>
 
 #include "base/check.h"
@@ -21,6 +22,7 @@ namespace {
 
 constexpr Duration kRosterCheckGap = 50ms;
 constexpr Duration kForkRetryGap = 50ms;
+constexpr Duration kSilentAfter = 500ms;
 constexpr Duration kUpgradeGap = 10ms;
 constexpr Duration kPlacementCheckGap = 30ms;
 
@@ -104,6 +106,19 @@ class AllocatorNode::Parts {
 
   void share_restart_bound(Instant now) {
     if (const auto version = restart_bound.version()) lease.set_restart_bound(now, *version);
+  }
+
+  void part_if_needed(Instant now) {
+    const auto is_silent = [&](NodeId peer) {
+      return peer != id && now >= lease.peer(peer).heard + kSilentAfter;
+    };
+    const bool caught_up = current || restart_bound.version().value_or(UINT64_MAX) <= applied_version;
+    if (!caught_up || std::ranges::none_of(lease.replicas(), is_silent)) return;
+    std::set<std::uint32_t> servers;
+    for (const RosterEntry& server : config.region().servers) {
+      if (now < lease.record(server.id).heard + kSilentAfter) servers.insert(server.id.index);
+    }
+    replica.part(now, servers);
   }
 
   void share_owner_lease(Instant now) {
@@ -321,6 +336,7 @@ absl::Status AllocatorNode::check_replica_change(Instant /*now*/, const std::vec
 
 void AllocatorNode::leave(Instant now) {
   parts_->replica.retire(now);
+  parts_->part_if_needed(now);
   parts_->lease.leave(now);
   parts_->share_owner_lease(now);
 }

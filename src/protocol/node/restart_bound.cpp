@@ -28,6 +28,7 @@ RestartBound::RestartBound(Instant now, NodeId self, std::uint64_t seed, const c
 void RestartBound::tick(Instant now) {
   if (now < next_deadline()) return;
   ask_at_ = now + kAskEvery;
+  if (replica_.continues_last_process()) version_ = config_.version();
   judge(now, attester_.attest(now));
   sender_.message().mutable_attestation_request()->set_stamp(stamper_.stamp(now));
   for (const ReplicaEntry& replica : config_.region().replicas) {

@@ -11,7 +11,8 @@ namespace tidegate {
 
 // Finds a version that has every change acknowledged before this replica's start. That is all that leases
 // need of a restarted replica. Catching up gives as much, but takes a leader, and so an election and several
-// synced writes if this replica completes the majority. An attestation takes neither.
+// synced writes if this replica completes the majority. An attestation takes neither, nor does the word
+// that its last process left on an orderly stop.
 class RestartBound {
  public:
   // `seed` must differ at each start.

@@ -37,7 +37,23 @@ std::uint64_t hash(const std::array<std::uint64_t, 3>& numbers, std::string_view
   return XXH3_64bits_withSeed(data.data(), data.size(), XXH3_64bits(numbers.data(), sizeof numbers));
 }
 
-std::uint64_t checksum(const HardState& state) { return hash({state.term, state.voted_for, state.stable}); }
+// The sponsor shares the column of the vote. To a release that knows of none, the vote in this term is spent.
+constexpr unsigned kSponsorShift = 32;
+
+std::uint64_t vote_column(const HardState& state) {
+  return state.voted_for | (state.sponsor ? (std::uint64_t{*state.sponsor} + 1) << kSponsorShift : 0);
+}
+
+HardState state_of(consensus::Term term, std::uint64_t vote_column, Index stable) {
+  HardState state{.term = term, .voted_for = static_cast<std::uint32_t>(vote_column), .stable = stable};
+  if (const auto sponsor = static_cast<std::uint32_t>(vote_column >> kSponsorShift); sponsor != 0)
+    state.sponsor = sponsor - 1;
+  return state;
+}
+
+std::uint64_t checksum(const HardState& state) {
+  return hash({state.term, vote_column(state), state.stable});
+}
 
 std::uint64_t checksum(Index index, const Entry& entry) {
   return hash({index, entry.term, static_cast<std::uint64_t>(entry.kind)}, *entry.data);
@@ -117,7 +133,7 @@ absl::StatusOr<DiskContents> LogFile::read() {
 absl::Status LogFile::read_state(DiskContents& contents) {
   SQLite::Statement row(*database_, "SELECT term, voted_for, stable, checksum FROM state");
   if (!row.executeStep()) return damaged(path_, "the term and vote are missing");
-  contents.state = {loaded(row.getColumn(0)), loaded(row.getColumn(1)), loaded(row.getColumn(2))};
+  contents.state = state_of(loaded(row.getColumn(0)), loaded(row.getColumn(1)), loaded(row.getColumn(2)));
   if (checksum(contents.state) != loaded(row.getColumn(3)))
     return damaged(path_, "the checksum of the term and vote is wrong");
   return absl::OkStatus();
@@ -164,7 +180,7 @@ absl::Status LogFile::write(const consensus::DiskWrite& write) {
 void LogFile::write_state(const HardState& state) {
   SQLite::Statement update(*database_, "REPLACE INTO state VALUES (0, ?, ?, ?, ?)");
   update.bind(1, stored(state.term));
-  update.bind(2, stored(state.voted_for));
+  update.bind(2, stored(vote_column(state)));
   update.bind(3, stored(state.stable));
   update.bind(4, stored(checksum(state)));
   update.exec();
