@@ -58,13 +58,19 @@ class Program {
     if (pid_ != 0) kill(pid_, number);
   }
 
+  // Reads until the output holds `text`, or ends.
+  [[nodiscard]] bool prints(std::string_view text) {
+    while (printed_.find(text) == std::string::npos) {
+      if (!read_more()) return false;
+    }
+    return true;
+  }
+
   // Reads to the end of the output, so it also waits for any descendant that has kept the pipe.
   Outcome finish() {
-    Outcome outcome;
-    std::array<char, 4096> block{};
-    for (ssize_t count = 0; (count = read(output_.get(), block.data(), block.size())) > 0;) {
-      outcome.output.append(block.data(), count);
+    while (read_more()) {
     }
+    Outcome outcome{.output = std::exchange(printed_, {})};
     int status = 0;
     waitpid(std::exchange(pid_, 0), &status, 0);
     outcome.exit_code = WIFEXITED(status) ? WEXITSTATUS(status) : 128 + WTERMSIG(status);
@@ -72,7 +78,15 @@ class Program {
   }
 
  private:
+  bool read_more() {
+    std::array<char, 4096> block{};
+    const ssize_t count = read(output_.get(), block.data(), block.size());
+    if (count > 0) printed_.append(block.data(), count);
+    return count > 0;
+  }
+
   pid_t pid_ = 0;
+  std::string printed_;
   Fd output_;
 };
 

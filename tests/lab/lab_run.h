@@ -1,5 +1,6 @@
 #pragma once
 
+#include <fstream>
 #include <nlohmann/json.hpp>
 
 #include "cluster/program.h"
@@ -26,6 +27,24 @@ struct LabRun {
 
   ScratchDir dir;
 };
+
+// The processes with both texts in their command lines, whose words end with zeros.
+inline std::vector<pid_t> processes_naming(const std::string& text, const std::string& also = "") {
+  std::vector<pid_t> found;
+  for (const auto& entry : std::filesystem::directory_iterator("/proc")) {
+    std::string words;
+    std::getline(std::ifstream(entry.path() / "cmdline"), words);
+    if (words.find(text) != std::string::npos && words.find(also) != std::string::npos)
+      found.push_back(std::stoi(entry.path().filename()));
+  }
+  return found;
+}
+
+// Ends a node of the run in `out`, as no fault of its scenario asked for.
+inline bool crash_node(const std::string& out, const std::string& id) {
+  const std::vector<pid_t> found = processes_naming(out, std::string("--id") + '\0' + id + '\0');
+  return found.size() == 1 && kill(found.front(), SIGKILL) == 0;
+}
 
 // A strict group of 10 Mbps that is offered 20 on one of three servers.
 inline scenario::Scenario small_scenario(Duration duration) {

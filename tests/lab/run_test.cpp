@@ -13,16 +13,6 @@ namespace {
 
 using testing::HasSubstr;
 
-std::size_t processes_naming(const std::string& text) {
-  std::size_t count = 0;
-  for (const auto& entry : std::filesystem::directory_iterator("/proc")) {
-    std::string words;
-    std::getline(std::ifstream(entry.path() / "cmdline"), words);
-    count += words.find(text) != std::string::npos ? 1 : 0;
-  }
-  return count;
-}
-
 template <typename Holds>
 bool eventually(Holds holds) {
   for (int i = 0; i < 600 && !holds(); ++i) std::this_thread::sleep_for(50ms);
@@ -87,13 +77,24 @@ TEST(LabRun, IsInvalidIfTheGeneratorsFallBehind) {
   EXPECT_EQ(run.report()["valid"], false);
 }
 
+TEST(LabRun, FailsIfANodeCrashes) {
+  const LabRun run(small_scenario(3s));
+  const auto start = std::chrono::system_clock::now() + 6s;
+  Program program(run.command({"--start-at", std::to_string(start.time_since_epoch() / 1ms)}));
+  std::this_thread::sleep_until(start + 1s);
+  ASSERT_TRUE(crash_node(run.dir / "out", "s2"));
+  const Program::Outcome outcome = program.finish();
+  EXPECT_EQ(outcome.exit_code, 1);
+  EXPECT_THAT(outcome.output, HasSubstr("FAILED: 1 nodes ended by themselves"));
+}
+
 TEST(LabRun, LeavesNoProcessAfterCtrlC) {
   const LabRun run(small_scenario(60s));
   Program program(run.command());
-  ASSERT_TRUE(eventually([&] { return processes_naming(run.dir / "out") > 6; }));
+  ASSERT_TRUE(eventually([&] { return processes_naming(run.dir / "out").size() > 6; }));
   program.signal(SIGINT);
   EXPECT_NE(program.finish().exit_code, 0);
-  EXPECT_TRUE(eventually([&] { return processes_naming(run.dir / "out") == 0; }));
+  EXPECT_TRUE(eventually([&] { return processes_naming(run.dir / "out").empty(); }));
 }
 
 // A loopback cluster stands in for an operator's hosts.

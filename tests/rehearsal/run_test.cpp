@@ -65,6 +65,17 @@ TEST(Rehearsal, PlaysOnSeveralHosts) {
       << "the cut was real";
 }
 
+TEST(Rehearsal, FailsIfANodeCrashes) {
+  const ScratchDir dir;
+  ASSERT_TRUE(write_scenario(lab::small_scenario(5s), dir / "scenario").ok());
+  Program program({"lab", "rehearse", "--out", dir / "out", "--scenario", dir / "scenario"});
+  ASSERT_TRUE(program.prints("Ready after"));
+  ASSERT_TRUE(lab::crash_node(dir / "out", "a2"));
+  const Program::Outcome outcome = program.finish();
+  EXPECT_EQ(outcome.exit_code, 1);
+  EXPECT_THAT(outcome.output, HasSubstr("FAILED: a2 ended by itself"));
+}
+
 TEST(Rehearsal, ALoadThatNoCoreCouldCarryMakesTheRunInvalid) {
   scenario::Scenario made{.servers = 1, .allocators = 1, .duration = 1s, .seed = 1};
   scenario::Script script(made, "test");

@@ -14,6 +14,8 @@
 namespace tidegate::audit {
 namespace {
 
+constexpr Duration kTimeToDrain = 1min;
+
 // Whole numbers only, so that it does not matter which thread counts what.
 struct Counts {
   Shortfall shortfall;
@@ -160,6 +162,7 @@ TangleResult audit_tangle(const Run& run, const Tangle& tangle, std::vector<Pack
   TangleResult result;
   check_removals(run, tangle.rows, packets, result.findings.emplace_back());
   const std::vector<Account> accounts = open_accounts(run, tangle, packets);
+  check_moves(run, accounts, result.findings.back());
   count_delays(run, accounts, std::exchange(packets, {}), counts.delays);
   for (const Account& account : accounts) {
     if (account.samples.empty()) continue;
@@ -206,6 +209,8 @@ Report summarize(const Run& run, std::vector<TangleResult> results, std::span<co
 template <typename Record>
 Report audit_records(const scenario::Scenario& scenario, const History& history,
                      std::span<const Record> packets, const AuditOptions& options) {
+  check(scenario.duration + kTimeToDrain < micros(PacketRecord::kLostByHarness),
+        "a run's times fit its records");
   const Fleet fleet = replay_fleet(scenario, history);
   const Contract contract(scenario, history, fleet);
   const Run run{scenario, history, fleet, contract};

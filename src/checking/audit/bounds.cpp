@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <map>
+#include <set>
 
 #include "audit/checks.h"
 #include "audit/ideal.h"
@@ -86,12 +87,16 @@ class LoneServer {
   }
 
   // Windows are cut short at the end of the spell, so that a short spell is scored too.
-  [[nodiscard]] Peak worst_window(Span spell) const {
+  // With `also`, the packets may have paid either account's cap.
+  [[nodiscard]] Peak worst_window(Span spell, const Account* also = nullptr) const {
     Peak worst;
     const Duration width = std::min(window_width(run_), spell.length());
     forwarded_.slide({spell.from, spell.until - width + 1ns}, width, [&](Span starts, std::uint64_t bytes) {
       const Duration last = starts.until - 1ns;
-      if (bytes > 0) worst.offer(static_cast<double>(bytes) / even_share({last, last + width}), last);
+      if (bytes == 0) return;
+      const Span window{last, last + width};
+      const double share = even_share(account_, window) + (also == nullptr ? 0 : even_share(*also, window));
+      worst.offer(static_cast<double>(bytes) / share, last);
     });
     return worst;
   }
@@ -146,17 +151,17 @@ class LoneServer {
       series.slide(starts, kWidth, [&](Span, std::uint64_t held) { bytes = std::min(bytes, held); });
       return static_cast<double>(bytes);
     };
-    const double share = even_share(span) * to_seconds(kWidth);
+    const double share = even_share(account_, span) * to_seconds(kWidth);
     if (least(offered_) <= share) return std::nullopt;
     return (least(forwarded_) + largest_packet(run_, account_)) / share;
   }
 
-  [[nodiscard]] double even_share(Span window) const {
+  [[nodiscard]] double even_share(const Account& account, Span window) const {
     std::uint32_t servers = run_.scenario.servers;
     for (const RosterRecord& roster : run_.history.rosters) {
       if (!window.within({roster.from, roster.until}).empty()) servers = std::min(servers, roster.servers);
     }
-    return highest_known_cap(account_, server_, window) / servers;
+    return highest_known_cap(account, server_, window) / servers;
   }
 
   const Run& run_;
@@ -167,7 +172,100 @@ class LoneServer {
   Series forwarded_;
 };
 
+// A packet sent to a reachable server may still be held, or lie in its socket, when the lease ends.
+bool may_lack_lease(const Sample& sample) {
+  return !sample.reachable || (sample.packet.received() && sample.received() - sample.sent() >= kLease);
+}
+
+Breach safe_share_breach(Place place, std::uint16_t server, double share) {
+  return {
+      Promise::kSafeShare, std::move(place), share, 1,
+      fmt::format("s{} had no lease and forwarded {:.1f}% of cap / N in one second", server, 100 * share)};
+}
+
+// The packets that must have paid one of two groups' caps. None if it is clear of each which it paid.
+std::vector<Sample> pool_samples(const Run& run, const Account& one, const Account& other) {
+  std::vector<Sample> pooled;
+  bool any_uncertain = false;
+  const auto pays_either = [&](const Tenure& tenure) {
+    return tenure.pays(one.group) || tenure.pays(other.group);
+  };
+  for (const Sample& sample : one.samples) {
+    const Tenures& tenures = run.contract.tenures(sample.packet.row, one.direction);
+    if (sample.uncertain && !std::ranges::all_of(possible_tenures(tenures, sample.packet), pays_either))
+      continue;
+    any_uncertain |= sample.uncertain;
+    pooled.push_back(sample);
+  }
+  if (!any_uncertain) return {};
+  std::ranges::copy_if(other.samples, std::back_inserter(pooled),
+                       [](const Sample& sample) { return !sample.uncertain; });
+  std::ranges::stable_sort(pooled, {}, &Sample::sent);
+  return pooled;
+}
+
+void check_pooled_windows(const Run& run, const Account& one, const Account& other,
+                          std::span<const Sample> pooled, Findings& findings) {
+  Series forwarded;
+  for (const Sample& sample : pooled) {
+    if (sample.packet.received()) forwarded.add(sample.received(), sample.packet.bytes);
+  }
+  forwarded.seal();
+  Peak worst;
+  for (const Phase& first : one.phases) {
+    for (const Phase& second : other.phases) {
+      const Span both = first.starts.within(second.starts);
+      if (first.loose || second.loose || both.empty()) continue;
+      forwarded.slide(both, window_width(run), [&](Span starts, std::uint64_t bytes) {
+        worst.offer(static_cast<double>(bytes) / (first.highest_cap + second.highest_cap),
+                    starts.until - 1ns);
+      });
+    }
+  }
+  if (worst.value <= kTolerated) return;
+  findings.breaches.push_back(
+      {Promise::kStrictCap, one.place(run, worst.at), worst.value, kTolerated,
+       fmt::format("as an address moved, one second held {:.2f}% of this cap and that of {} together",
+                   100 * worst.value, run.contract.name_of(other.group))});
+}
+
+void check_pooled_unleased(const Run& run, const Account& one, const Account& other,
+                           std::span<const Sample> pooled, Findings& findings) {
+  std::map<std::uint16_t, std::vector<PacketCount>> by_server;
+  for (const Sample& sample : pooled) {
+    if (may_lack_lease(sample)) by_server[sample.packet.server].push_back(sample.packet);
+  }
+  for (auto& [server, packets] : by_server) {
+    const LoneServer lone(run, one, server, std::move(packets));
+    for (const Span spell : run.fleet.servers[server].unleased) {
+      if (const Peak peak = lone.worst_window(spell, &other); peak.value > 1) {
+        findings.breaches.push_back(safe_share_breach(one.place(run, peak.at), server, peak.value));
+        return;
+      }
+    }
+  }
+}
+
 }  // namespace
+
+void check_moves(const Run& run, std::span<const Account> tangle, Findings& findings) {
+  for (const Account& account : tangle) {
+    std::set<std::uint32_t> partners;  // Each pair is checked from its lower number.
+    for (const std::uint32_t row : account.rows) {
+      const Tenures& tenures = run.contract.tenures(row, account.direction);
+      for (std::size_t i = 1; i < tenures.size(); ++i) {
+        const auto [lower, higher] = std::minmax(tenures[i - 1].group, tenures[i].group);
+        if (lower == account.group && higher != kNone) partners.insert(higher);
+      }
+    }
+    for (const std::uint32_t partner : partners) {
+      const Account& other = account_of(tangle, partner, account.direction);
+      const std::vector<Sample> pooled = pool_samples(run, account, other);
+      check_pooled_windows(run, account, other, pooled, findings);
+      check_pooled_unleased(run, account, other, pooled, findings);
+    }
+  }
+}
 
 void check_windows(const Run& run, const Account& account, Findings& findings) {
   const Series forwarded = account.arrivals([](const Sample& sample) { return !sample.uncertain; });
@@ -209,10 +307,7 @@ void check_windows(const Run& run, const Account& account, Findings& findings) {
 void check_unleased(const Run& run, const Account& account, Findings& findings) {
   std::map<std::uint16_t, std::vector<PacketCount>> by_server;
   for (const Sample& sample : account.samples) {
-    // A packet sent to a reachable server may still be held, or lie in its socket, when the lease ends.
-    const bool prompt_answer = !sample.packet.received() || sample.received() - sample.sent() < kLease;
-    if (sample.uncertain || (sample.reachable && prompt_answer)) continue;
-    by_server[sample.packet.server].push_back(sample.packet);
+    if (!sample.uncertain && may_lack_lease(sample)) by_server[sample.packet.server].push_back(sample.packet);
   }
   Peak worst;
   std::uint16_t culprit = 0;
@@ -231,12 +326,8 @@ void check_unleased(const Run& run, const Account& account, Findings& findings) 
       lone.describe(spell, false, findings.unleased);
     }
   }
-  if (worst.value > 1) {
-    findings.breaches.push_back(
-        {Promise::kSafeShare, account.place(run, worst.at), worst.value, 1,
-         fmt::format("s{} had no lease and forwarded {:.1f}% of cap / N in one second", culprit,
-                     100 * worst.value)});
-  }
+  if (worst.value > 1)
+    findings.breaches.push_back(safe_share_breach(account.place(run, worst.at), culprit, worst.value));
 }
 
 }  // namespace tidegate::audit

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <map>
+#include <set>
 
 #include "audit/checks.h"
 
@@ -82,11 +83,69 @@ const TimedChange* undone_by(const Run& run, const Account& account, const Breac
   return latest;
 }
 
-void report_lost(const TimedChange& change, Place place, std::string_view evidence, Findings& findings) {
+void report_lost(const TimedChange& change, Place place, std::string_view evidence, bool rests_on_absence,
+                 Findings& findings) {
   findings.lost_changes.push_back(&change);
   findings.breaches.push_back({Promise::kChanges, std::move(place), 1, 0,
                                fmt::format("{} as if the change acknowledged at {:.3f} s had not been made",
-                                           evidence, to_seconds(change.acknowledged))});
+                                           evidence, to_seconds(change.acknowledged)),
+                               false, rests_on_absence});
+}
+
+// Demand over the cap is owed the floor. Demand under it must at least be free of an earlier, lower cap.
+template <typename Pick>
+void check_freed(const Run& run, const Account& account, const TimedChange& change, double old_cap, Pick pick,
+                 Findings& findings) {
+  Spans owed;
+  for (const Segment& segment : account.segments) {
+    const bool roomy = segment.cap > old_cap && !exceeds(segment.demand, segment.cap);
+    if (roomy && segment.span.from >= change.acknowledged && run.fleet.floor_owed.contains(segment.settled))
+      owed.add({segment.settled + kTimeToBind, segment.span.until - kWindow + 1ns});
+  }
+  if (owed.empty()) return;
+  const Series offered = account.departures([&](const Sample& sample) {
+    return pick(sample) && sample.prompt && !sample.uncertain && !sample.shared;
+  });
+  const Series forwarded = account.arrivals(pick);
+  std::optional<Duration> held_back;
+  for (const Span span : owed) {
+    offered.slide(span, kWindow, [&](Span starts, std::uint64_t bytes) {
+      if (held_back || kFloorShare * static_cast<double>(bytes) < kPressingLoad * old_cap) return;
+      const Span window{starts.from, starts.from + kWindow};
+      if (!account.huge.overlaps(window) &&
+          static_cast<double>(forwarded.bytes(window)) <= kTolerated * old_cap)
+        held_back = starts.from;
+    });
+  }
+  if (held_back) report_lost(change, account.place(run, *held_back), "servers dropped", true, findings);
+}
+
+void check_raises(const Run& run, const Account& account, Findings& findings) {
+  for (std::size_t i = 1; i < account.settings.size(); ++i) {
+    const double old_cap = account.cap(account.settings[i - 1]);
+    if (account.cap(account.settings[i]) > old_cap) {
+      check_freed(
+          run, account, *account.settings[i].made_by, old_cap, [](const Sample&) { return true; }, findings);
+    }
+  }
+}
+
+void check_moves_in(const Run& run, const Account& account, Findings& findings) {
+  std::map<std::pair<const TimedChange*, std::uint32_t>, std::set<std::uint32_t>>
+      rows;  // By former group too.
+  for (const std::uint32_t row : account.rows) {
+    const Tenures& tenures = run.contract.tenures(row, account.direction);
+    for (std::size_t i = 1; i < tenures.size(); ++i) {
+      if (tenures[i].group == account.group && tenures[i - 1].group != kNone)
+        rows[{tenures[i].made_by, tenures[i - 1].group}].insert(row);
+    }
+  }
+  for (const auto& [move, moved] : rows) {
+    const Account former{move.second, account.direction, {}, run.contract.settings(move.second)};
+    check_freed(
+        run, account, *move.first, former.cap_at(move.first->sent),
+        [&rows = moved](const Sample& sample) { return rows.contains(sample.packet.row); }, findings);
+  }
 }
 
 // The packets of addresses that one change left in no group.
@@ -138,8 +197,10 @@ void check_changes(const Run& run, const Account& account, Findings& findings) {
   for (const Breach& breach : std::vector(findings.breaches)) {
     if (breach.promise == Promise::kSafeShare) continue;
     if (const TimedChange* change = undone_by(run, account, breach))
-      report_lost(*change, breach.place, "servers forwarded", findings);
+      report_lost(*change, breach.place, "servers forwarded", breach.rests_on_absence, findings);
   }
+  check_raises(run, account, findings);
+  check_moves_in(run, account, findings);
 }
 
 void check_removals(const Run& run, std::span<const std::uint32_t> rows, std::span<const PacketCount> packets,
@@ -174,7 +235,8 @@ void check_removals(const Run& run, std::span<const std::uint32_t> rows, std::sp
       const Place place{run.scenario.groups[change->change->group].name, released.direction,
                         change->acknowledged + kTimeToBind};
       report_lost(*change, place,
-                  fmt::format("servers dropped {} of {} packets", released.dropped, released.owed), findings);
+                  fmt::format("servers dropped {} of {} packets", released.dropped, released.owed), true,
+                  findings);
     }
   }
 }

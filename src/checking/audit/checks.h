@@ -49,7 +49,10 @@ void measure_unfairness(const Run& run, const Account& account, Findings& findin
 // Measures how long changes took to bind, and blames earlier breaches on the changes that they show undone.
 void check_changes(const Run& run, const Account& account, Findings& findings);
 
-// The same for addresses that a change left in no group, which no account covers.
+// The upper bounds on addresses that move between two groups, whose packets neither account is sure of.
+void check_moves(const Run& run, std::span<const Account> tangle, Findings& findings);
+
+// The same as check_changes() for addresses that a change left in no group, which no account covers.
 void check_removals(const Run& run, std::span<const std::uint32_t> rows, std::span<const PacketCount> packets,
                     Findings& findings);
 

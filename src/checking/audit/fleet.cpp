@@ -1,6 +1,7 @@
 #include "audit/fleet.h"
 
 #include <functional>
+#include <span>
 #include <utility>
 
 #include "audit/network.h"
@@ -32,6 +33,16 @@ Duration time_seen(const FaultRecord& record, bool optimist) {
   return repair == optimist ? record.begun : record.in_force;
 }
 
+// A stop ends the process that it was aimed at, and not one that has since taken that node's place.
+Duration next_start(const History& history, const FaultRecord& stop, NodeId node) {
+  const auto starts = [&](const FaultRecord& record) {
+    return starts_nodes(record) && std::ranges::count(record.fault.target, node) > 0;
+  };
+  const auto later = std::span(history.faults).subspan(&stop - history.faults.data() + 1);
+  const auto found = std::ranges::find_if(later, starts);
+  return found == later.end() ? kForever : found->begun;
+}
+
 Duration time_ready(const History& history, const FaultRecord& start, NodeId node) {
   std::size_t starts = 0;
   for (const FaultRecord& other : history.faults) {
@@ -48,6 +59,13 @@ Duration time_ready(const History& history, const FaultRecord& start, NodeId nod
 std::vector<Step> steps_of(const History& history, bool optimist, std::vector<Disturbance>& disturbances) {
   std::vector<Step> steps;
   for (const FaultRecord& record : history.faults) {
+    if (record.fault.action == FaultAction::kStop) {
+      for (const NodeId node : record.fault.target) {
+        steps.push_back({std::min(time_seen(record, optimist), next_start(history, record, node)),
+                         [node](Network& network) { network.apply({FaultAction::kStop, {node}}); }});
+      }
+      continue;
+    }
     // A process that wakes may answer what waits in its sockets, however soon it is paused again.
     steps.push_back({time_seen(record, optimist),
                      [&record](Network& network) { network.apply(record.fault); },

@@ -52,8 +52,9 @@ struct Breach {
   Place place;
   double measured = 0;
   double limit = 0;
-  std::string detail;        // A sentence with the figures.
-  bool huge_trains = false;  // The floor was missed under them. A cap may have one breach of each kind.
+  std::string detail;             // A sentence with the figures.
+  bool huge_trains = false;       // The floor was missed under them. A cap may have one breach of each kind.
+  bool rests_on_absence = false;  // On packets that did not arrive, which a weak harness can cause too.
 };
 
 // Seconds in which a promise could have applied, summed over what it covers, and those in which it was
@@ -192,7 +193,7 @@ struct Trace {
   Duration step{};
   std::vector<float> offered;
   std::vector<float> forwarded;
-  std::vector<float> cap;
+  std::vector<float> cap;  // Infinite while it is unlimited.
 };
 
 // A group's recoveries from one number of carrying servers to another. Those cut short before the shortest

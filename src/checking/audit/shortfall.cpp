@@ -111,8 +111,9 @@ Trace trace(const Run& run, const Account& account) {
     if (sample.packet.received()) add(result.forwarded, sample.received(), sample.packet.bytes);
   }
   for (std::size_t i = 0; i < steps; ++i) {
-    result.cap.push_back(
-        static_cast<float>(8 * account.cap_at(step * static_cast<std::int64_t>(i) + step / 2)));
+    const double cap = account.cap_at(step * static_cast<std::int64_t>(i) + step / 2);
+    result.cap.push_back(cap < bytes_per_second(kUnlimited) ? static_cast<float>(8 * cap)
+                                                            : std::numeric_limits<float>::infinity());
   }
   return result;
 }

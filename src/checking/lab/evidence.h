@@ -55,13 +55,20 @@ struct Evidence {
   bool probed = false;         // The scenario's last row is the probes of path_jitter.h.
   audit::History history;
   std::vector<Overflow> overflows;
+  std::vector<std::string> failures;    // Of the region, which the packets' records do not show.
   std::vector<std::string> complaints;  // Each makes the run invalid.
+  bool misleading = false;              // One of them is that times or faults are wrong, not just missing.
   double lateness_p99_ms = 0;           // Of the generators; with taps, of the worst host's.
   double lateness_max_ms = 0;
   std::uint64_t foreign_packets = 0;
   std::uint64_t marked_packets = 0;
   std::optional<Costs> costs;  // Only for a region that the lab started.
   std::vector<TapClock> taps;
+
+  void distrust(std::string reason) {
+    complaints.push_back(std::move(reason));
+    misleading = true;
+  }
 };
 
 }  // namespace tidegate::lab

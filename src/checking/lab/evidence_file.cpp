@@ -153,6 +153,8 @@ nlohmann::json evidence_json(const Evidence& evidence) {
   nlohmann::json json = evidence;
   json["format"] = kFormat;
   json["marked_packets"] = evidence.marked_packets;
+  json["failures"] = evidence.failures;
+  json["misleading"] = evidence.misleading;
   if (!evidence.taps.empty()) json["taps"] = evidence.taps;
   return json;
 }
@@ -162,6 +164,8 @@ absl::StatusOr<Evidence> parse_evidence(const scenario::Scenario& scenario, cons
   if (json.at("format") != kFormat) return invalid("this version of tidegate did not write it");
   auto evidence = json.get<Evidence>();
   evidence.marked_packets = json.value("marked_packets", std::uint64_t{0});
+  evidence.failures = json.value("failures", std::vector<std::string>());
+  evidence.misleading = json.value("misleading", !evidence.complaints.empty());
   if (json.contains("taps")) json["taps"].get_to(evidence.taps);
   TIDEGATE_TRY(check_indexes(scenario, evidence.history));
   return evidence;

@@ -29,7 +29,7 @@ class FaultPlayer {
     const absl::StatusOr<AppliedFault> applied = site_.apply(fault);
     const Duration returned = clock_.now();
     if (!applied.ok()) {
-      notebook_.complain(fmt::format("{} {} failed at {:.1f} s: {}", to_string(fault.action),
+      notebook_.distrust(fmt::format("{} {} failed at {:.1f} s: {}", to_string(fault.action),
                                      to_string(fault.target), to_seconds(returned),
                                      message_of(applied.status())));
       return;

@@ -17,25 +17,7 @@
 namespace tidegate::lab {
 namespace {
 
-constexpr double kMostHarnessLoss = 0.001;
-constexpr std::size_t kReasonsShown = 3;
 constexpr unsigned kMostAuditThreads = 8;  // Each keeps the memory that it has once used.
-
-double harness_loss(const audit::Totals& totals) {
-  return static_cast<double>(totals.lost_by_harness) /
-         static_cast<double>(std::max<std::uint64_t>(1, totals.sent));
-}
-
-std::vector<std::string> reasons_invalid(const Evidence& evidence, const audit::Totals& totals) {
-  std::vector<std::string> reasons = evidence.complaints;
-  if (harness_loss(totals) > kMostHarnessLoss) {
-    reasons.push_back(
-        fmt::format("the harness lost or failed to send {:.2f}% of the packets, and the limit is {}%: the "
-                    "machine is too small or too busy for this load",
-                    100 * harness_loss(totals), 100 * kMostHarnessLoss));
-  }
-  return reasons;
-}
 
 // Those that the host is not to blame for. They count as the servers' drops.
 std::uint64_t server_overflows(const Evidence& evidence) {
@@ -99,19 +81,7 @@ std::string costs_text(const Costs& costs) {
       costs.lab_cpu_seconds);
   text += fmt::format("Memory        largest server {} MB, largest allocator {} MB\n",
                       costs.largest_server_bytes / 1'000'000, costs.largest_allocator_bytes / 1'000'000);
-  if (costs.crashes > 0)
-    text += fmt::format("CRASHES       {} nodes ended by themselves; see cluster/logs\n", costs.crashes);
   return text;
-}
-
-std::string conclusion(Outcome outcome, const std::vector<std::string>& invalid) {
-  if (outcome == Outcome::kInvalid) {
-    const auto shown = std::span(invalid).first(std::min(invalid.size(), kReasonsShown));
-    const std::size_t more = invalid.size() - shown.size();
-    return fmt::format("INVALID RUN: {}{}.\n", fmt::join(shown, "; "),
-                       more == 0 ? "" : fmt::format("; and {} more in report.json", more));
-  }
-  return outcome == Outcome::kHeld ? "Every promise held.\n" : "A PROMISE WAS BROKEN.\n";
 }
 
 // For each server that a fault started, the milliseconds until it was ready.
@@ -130,13 +100,11 @@ std::vector<double> server_start_times(const audit::History& history) {
 }
 
 std::string report_json(const scenario::Scenario& scenario, const audit::Report& report,
-                        const Evidence& evidence, const std::vector<std::string>& invalid,
-                        const Addendum& more) {
-  nlohmann::ordered_json json = {{"valid", invalid.empty()},
-                                 {"invalid_because", invalid},
-                                 {"servers", scenario.servers},
-                                 {"duration_ms", scenario.duration / 1ms},
-                                 {"seed", scenario.seed}};
+                        const Evidence& evidence, const Verdict& verdict, const Addendum& more) {
+  nlohmann::ordered_json json = {
+      {"valid", verdict.invalid.empty()},       {"invalid_because", verdict.invalid},
+      {"failures", verdict.failures},           {"servers", scenario.servers},
+      {"duration_ms", scenario.duration / 1ms}, {"seed", scenario.seed}};
   json.update(audit::to_json(report));
   json["server_start_ms"] = server_start_times(evidence.history);
   json["server_overflows"] = server_overflows(evidence);
@@ -169,11 +137,8 @@ audit::AuditOptions audit_options() {
 absl::StatusOr<Outcome> pronounce(const scenario::Scenario& scenario, const Evidence& evidence,
                                   const audit::Report& report, const Addendum& more,
                                   const std::filesystem::path& out, bool print_breakdown) {
-  const std::vector<std::string> invalid = reasons_invalid(evidence, report.totals);
-  const Outcome outcome = !invalid.empty()          ? Outcome::kInvalid
-                          : report.breaches.empty() ? Outcome::kHeld
-                                                    : Outcome::kBroken;
-  const PageText text{conclusion(outcome, invalid),
+  const Verdict verdict = reach_verdict(evidence, report);
+  const PageText text{verdict.conclusion,
                       verdict_text(report) + harness_text(evidence, report) +
                           (evidence.costs ? costs_text(*evidence.costs) : "") + more.text,
                       breakdown_text(report)};
@@ -181,11 +146,11 @@ absl::StatusOr<Outcome> pronounce(const scenario::Scenario& scenario, const Evid
 
   const Page page(scenario, evidence.history, report);
   TIDEGATE_TRY(
-      scenario::write_file(out / "report.json", report_json(scenario, report, evidence, invalid, more)));
+      scenario::write_file(out / "report.json", report_json(scenario, report, evidence, verdict, more)));
   TIDEGATE_TRY(scenario::write_file(out / "report.html", page.html(text)));
   TIDEGATE_TRY(scenario::write_file(out / "plot.svg", page.picture()));
   fmt::print("Plots: {}\n", (out / "report.html").string());
-  return outcome;
+  return verdict.outcome;
 }
 
 }  // namespace tidegate::lab

@@ -20,6 +20,17 @@ void Notebook::complain(std::string reason) {
   complaints_.push_back(std::move(reason));
 }
 
+void Notebook::distrust(std::string reason) {
+  complain(std::move(reason));
+  const std::scoped_lock lock(mutex_);
+  misleading_ = true;
+}
+
+void Notebook::add_complaints(Evidence& evidence) const {
+  evidence.complaints.insert(evidence.complaints.end(), complaints_.begin(), complaints_.end());
+  evidence.misleading |= misleading_;
+}
+
 void Notebook::announce(std::string_view line) const {
   if (!quiet_) std::fputs(fmt::format("{}{}\n", terminal_ ? kEraseLine : "", line).c_str(), stderr);
 }

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "audit/records.h"
+#include "lab/evidence.h"
 
 namespace tidegate::lab {
 
@@ -23,6 +24,9 @@ class Notebook {
   // Notes a reason why the run is invalid.
   void complain(std::string reason);
 
+  // The same, for a reason that could also make a kept promise look broken.
+  void distrust(std::string reason);
+
   void announce(std::string_view line) const;
 
   // A line that the next one replaces. Unless it goes to a terminal, only every fifth is shown.
@@ -30,7 +34,7 @@ class Notebook {
 
   // Once the other threads have ended.
   [[nodiscard]] audit::History history() const;
-  [[nodiscard]] const std::vector<std::string>& complaints() const { return complaints_; }
+  void add_complaints(Evidence& evidence) const;
 
  private:
   std::mutex mutex_;
@@ -39,6 +43,7 @@ class Notebook {
   unsigned statuses_ = 0;
   audit::History history_;
   std::vector<std::string> complaints_;
+  bool misleading_ = false;
 };
 
 }  // namespace tidegate::lab

@@ -49,7 +49,7 @@ Evidence play(const scenario::Scenario& scenario, Site& site, Traffic& traffic, 
   changes.finish();
   evidence.history = notebook.history();
   evidence.history.tolerated_dead = site.access().tolerated_dead;
-  evidence.complaints = notebook.complaints();
+  notebook.add_complaints(evidence);
   return evidence;
 }
 

@@ -32,8 +32,9 @@ class Canvas {
  public:
   explicit Canvas(const audit::Trace& trace)
       : step_(to_seconds(trace.step)), seconds_(step_ * static_cast<double>(trace.cap.size())) {
-    for (const auto* rates : {&trace.offered, &trace.forwarded, &trace.cap})
-      highest_ = std::max(highest_, 1.05 * std::ranges::max(*rates));
+    for (const auto* rates : {&trace.offered, &trace.forwarded, &trace.cap}) {
+      for (const float rate : *rates) highest_ = std::max(highest_, std::isinf(rate) ? 0 : 1.05 * rate);
+    }
   }
 
   [[nodiscard]] std::string axes() const {
@@ -53,12 +54,16 @@ class Canvas {
     return svg;
   }
 
-  // Each value holds for one step. An area is closed along the axis.
+  // Each value holds for one step. An area is closed along the axis. An infinite value is not drawn.
   [[nodiscard]] std::string steps(std::string_view style, const std::vector<float>& rates, bool area) const {
     std::string path = fmt::format("M{} {:.0f}", kLeft, area ? kBottom : y(rates.front()));
     for (std::size_t i = 0; i < rates.size(); ++i) {
       const bool level = i + 1 < rates.size() && std::lround(y(rates[i])) == std::lround(y(rates[i + 1]));
-      if (!level) path += fmt::format("V{:.0f}H{:.0f}", y(rates[i]), x(static_cast<double>(i + 1) * step_));
+      const double right = x(static_cast<double>(i + 1) * step_);
+      if (!level) {
+        path += std::isinf(rates[i]) ? fmt::format("M{:.0f} {}", right, kTop)
+                                     : fmt::format("V{:.0f}H{:.0f}", y(rates[i]), right);
+      }
     }
     return fmt::format(R"(<path class="{}" d="{}{}"/>)", style, path,
                        area ? fmt::format("V{}z", kBottom) : "");
@@ -91,7 +96,9 @@ class Canvas {
 
  private:
   [[nodiscard]] double x(double seconds) const { return kLeft + (kRight - kLeft) * seconds / seconds_; }
-  [[nodiscard]] double y(double rate) const { return kBottom - (kBottom - kTop) * rate / highest_; }
+  [[nodiscard]] double y(double rate) const {
+    return kBottom - (kBottom - kTop) * std::min(1.0, rate / highest_);
+  }
 
   double step_;
   double seconds_;

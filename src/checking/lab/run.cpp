@@ -86,12 +86,10 @@ void allow_for_paths(const Scenario& scenario, std::span<const audit::PacketReco
                      Evidence& evidence) {
   const std::optional<Duration> jitter = measure_path_jitter(scenario, evidence.history, packets);
   evidence.history.path_jitter = std::min(jitter.value_or(0s), kLargestPathJitter);
-  if (!jitter)
-    evidence.complaints.emplace_back("no probe reached the sink; is --sink every server's next hop?");
+  if (!jitter) evidence.distrust("no probe reached the sink; is --sink every server's next hop?");
   if (jitter > kLargestPathJitter) {
-    evidence.complaints.push_back(
-        fmt::format("the delay on the way to the sink varied by {} ms, and the limit is {}", *jitter / 1ms,
-                    kLargestPathJitter / 1ms));
+    evidence.distrust(fmt::format("the delay on the way to the sink varied by {} ms, and the limit is {}",
+                                  *jitter / 1ms, kLargestPathJitter / 1ms));
   }
 }
 
@@ -121,8 +119,8 @@ void note_clock_error(Evidence& evidence) {
   }
   evidence.history.clock_error = largest[0] + largest[1];
   if (evidence.history.clock_error > kLargestPathJitter) {
-    evidence.complaints.push_back(fmt::format("the taps' clocks are known only to {} ms, and the limit is {}",
-                                              evidence.history.clock_error / 1ms, kLargestPathJitter / 1ms));
+    evidence.distrust(fmt::format("the taps' clocks are known only to {} ms, and the limit is {}",
+                                  evidence.history.clock_error / 1ms, kLargestPathJitter / 1ms));
   }
 }
 

@@ -105,7 +105,7 @@ class Tap {
     }
     Evidence evidence;
     traffic.finish(notebook, evidence);
-    evidence.complaints = notebook.complaints();
+    notebook.add_complaints(evidence);
     return evidence;
   }
 

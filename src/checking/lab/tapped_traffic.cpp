@@ -119,6 +119,8 @@ class TappedTraffic final : public Traffic {
     evidence.lateness_max_ms = std::max(evidence.lateness_max_ms, own.lateness_max_ms);
     evidence.foreign_packets += own.foreign_packets;
     evidence.marked_packets += own.marked_packets;
+    std::ranges::copy(own.failures, std::back_inserter(evidence.failures));
+    evidence.misleading |= own.misleading;
     return absl::OkStatus();
   }
 

@@ -118,15 +118,16 @@ class LocalTraffic final : public Traffic {
     evidence.lateness_max_ms = scenario::to_millis(lateness.quantiles().max);
     evidence.foreign_packets = sinks_.foreign();
     evidence.marked_packets = sinks_.marked();
-    evidence.overflows.insert(evidence.overflows.end(), overflows_.begin(), overflows_.end());
-    std::ranges::stable_sort(evidence.overflows, {}, &Overflow::until);
-    if (sinks_.spoilt() > 0)
-      notebook.complain(
+    if (sinks_.spoilt() > 0) {
+      evidence.failures.push_back(
           fmt::format("{} packets reached the sink twice, with another length, or with a wrong ECN field",
                       sinks_.spoilt()));
+    }
+    evidence.overflows.insert(evidence.overflows.end(), overflows_.begin(), overflows_.end());
+    std::ranges::stable_sort(evidence.overflows, {}, &Overflow::until);
     // The least of a few readings, as this thread may be put aside between the two clocks.
     if (std::min({clock_.step(), clock_.step(), clock_.step()}) > kLargestClockStep)
-      notebook.complain("the wall clock, which times the packets, was stepped");
+      notebook.distrust("the wall clock, which times the packets, was stepped");
   }
 
  private:

@@ -47,6 +47,7 @@ class Host {
     TIDEGATE_TRY(start_nodes(ids));
     TIDEGATE_TRY(link_.receive(kLabPatience).status());
     TIDEGATE_TRY(await_servers(&Board::Notes::ready, "is not ready"));
+    TIDEGATE_TRY(nodes_.check_alive());
     TIDEGATE_TRY(await_clock());
     TIDEGATE_TRY(link_.send(Json::object()));
 
@@ -67,9 +68,10 @@ class Host {
     }
     TIDEGATE_TRY(await_servers(&Board::Notes::finished, "has not finished"));
     TIDEGATE_TRY(await_clock());
+    const absl::Status alive = nodes_.check_alive();
     nodes_.end();
     TIDEGATE_ASSIGN(const lab::TapClock own, relate(clock, lab_start));
-    return send_results(own);
+    return send_results(own, alive);
   }
 
  private:
@@ -101,7 +103,7 @@ class Host {
       if (!node.struck && !wait_until(kNodePatience, settled))
         return absl::DeadlineExceededError(fmt::format("{} {}", to_string(node.id), otherwise));
     }
-    return nodes_.check_alive();
+    return absl::OkStatus();
   }
 
   absl::Status await_clock() {
@@ -144,8 +146,9 @@ class Host {
                          fit->error + uncorrected + clock.step()};
   }
 
-  absl::Status send_results(const lab::TapClock& clock) {
+  absl::Status send_results(const lab::TapClock& clock, const absl::Status& alive) {
     lab::Evidence evidence;
+    if (!alive.ok()) evidence.failures.emplace_back(message_of(alive));
     audit::Histogram lateness;
     std::uint64_t skipped = 0;
     std::vector<std::string> packed;

@@ -153,6 +153,7 @@ void HostLinks::finish(lab::Notebook& notebook, lab::Evidence& evidence) {
     }
     const lab::Evidence& own = delivery->evidence;
     for (const std::string& complaint : own.complaints) notebook.complain(complaint);
+    std::ranges::copy(own.failures, std::back_inserter(evidence.failures));
     std::ranges::copy(own.taps, std::back_inserter(evidence.taps));
     evidence.lateness_p99_ms = std::max(evidence.lateness_p99_ms, own.lateness_p99_ms);
     evidence.lateness_max_ms = std::max(evidence.lateness_max_ms, own.lateness_max_ms);

@@ -1,0 +1,49 @@
+// Records that are odd or large.
+
+#include <gmock/gmock.h>
+
+#include "audit/planted_run.h"
+
+namespace tidegate::audit {
+namespace {
+
+TEST(Records, AStopThatEndsAfterAnotherProcessTookTheSeatLeavesThatOneRunning) {
+  PlantedRun run;
+  run.add_busy_group(Mode::kStrict, {0});
+  run.fault(1s, "kill", "a0");
+  run.fault(2s, "stop", "a1");
+  run.history.faults.back().in_force = 2200ms;
+  run.fault(2100ms, "kill", "a1");
+  run.fault(2100ms, "start", "a1");
+  const Report report = run.limit([](Duration) { return 20; });
+  EXPECT_THAT(broken(report), testing::IsEmpty());
+  EXPECT_TRUE(report.floor.has_value());
+}
+
+TEST(Records, ARunWhoseTimesWouldWrapIsRefused) {
+  PlantedRun run;
+  run.scenario.duration = 73min;
+  EXPECT_DEATH(std::ignore = audit(run.scenario, run.history, run.packets), "times fit");
+}
+
+// Work that grew with reads, changes and members multiplied would not end within the test's time.
+TEST(Records, EachOfManyChangesOfMembersIsReadBack) {
+  PlantedRun run;
+  std::vector<std::vector<Prefix>> members;
+  for (std::uint32_t i = 0; i < 100; ++i)
+    members.push_back(run.scenario.groups[run.script.add_neighbour(mbps(20))].members);
+  for (std::uint32_t i = 0; i < 1400; ++i) {
+    scenario::Change change{.action = scenario::ChangeAction::kAddMember, .group = i % 100};
+    for (std::uint32_t j = 0; j < 15; ++j)
+      change.members.push_back(Prefix::single(Address::ipv4(0x0a000000 + i * 15 + j)));
+    std::ranges::copy(change.members, std::back_inserter(members[change.group]));
+    run.change(i * 8ms, change);
+    run.history.reads.push_back({i * 8ms + 11ms, i * 8ms + 12ms, change.group,
+                                 run.scenario.groups[change.group].limits, members[change.group]});
+  }
+  run.history.reads.back().members.pop_back();
+  EXPECT_EQ(run.limit([](Duration) { return 20; }).lost_changes, 1);
+}
+
+}  // namespace
+}  // namespace tidegate::audit
