@@ -42,6 +42,27 @@ class Doctored(unittest.TestCase):
         self.assertEqual(set(verdict.broken), promises, dict(verdict.broken))
         return verdict.exit_code()
 
+    def expect_missed(self, rate: Callable[[float, int], float]) -> None:
+        """An expected failure: the record is plainly broken, and the checker passes it."""
+        self.assertEqual(self.verdict(rate).exit_code(), 0, 'judges-miss-breaches no longer shows here')
+        print('Known issue judges-miss-breaches shows:', self.id())
+
+    def test_known_issue_raise_that_never_binds_under_a_demand_of_two_thirds(self) -> None:
+        self.record.changes.append(Change(3.9, 4, 'g', 3 * CAP, 'strict'))
+        self.expect_missed(lambda at, _: 0.98)
+
+    def test_known_issue_moving_address_that_pays_neither_cap(self) -> None:
+        self.record.changes = [Change(-3, -3, 'g', CAP // 2, 'strict'),
+                               Change(-3, -3, 'h', CAP // 2, 'strict'),
+                               Change(-3, -3, 'g', address='100.64.0.1'),
+                               Change(3.9, 4, 'h', address='100.64.0.1')]
+        self.expect_missed(lambda at, _: 2 if 4 < at < 5.9 else 0.49)
+
+    def test_known_issue_one_replica_flaps_and_a_hundredth_of_the_cap_passes(self) -> None:
+        self.record.faults = [Fault(1.9 * i, 1.9 * i + 0.01, 'pause' if i % 2 else 'resume', ['a2'])
+                              for i in range(1, 7)]
+        self.expect_missed(lambda at, _: 0.01)
+
     def test_faultless(self) -> None:
         self.assertEqual(self.expect(set()), 0)
 
