@@ -83,13 +83,13 @@ const TimedChange* undone_by(const Run& run, const Account& account, const Breac
   return latest;
 }
 
-void report_lost(const TimedChange& change, Place place, std::string_view evidence, bool rests_on_absence,
+void report_lost(const TimedChange& change, Place place, std::string_view evidence, Proof proof,
                  Findings& findings) {
   findings.lost_changes.push_back(&change);
   findings.breaches.push_back({Promise::kChanges, std::move(place), 1, 0,
                                fmt::format("{} as if the change acknowledged at {:.3f} s had not been made",
                                            evidence, to_seconds(change.acknowledged)),
-                               false, rests_on_absence});
+                               false, proof});
 }
 
 // Demand over the cap is owed the floor. Demand under it must at least be free of an earlier, lower cap.
@@ -117,7 +117,8 @@ void check_freed(const Run& run, const Account& account, const TimedChange& chan
         held_back = starts.from;
     });
   }
-  if (held_back) report_lost(change, account.place(run, *held_back), "servers dropped", true, findings);
+  if (held_back)
+    report_lost(change, account.place(run, *held_back), "servers dropped", Proof::kShortfall, findings);
 }
 
 void check_raises(const Run& run, const Account& account, Findings& findings) {
@@ -197,7 +198,7 @@ void check_changes(const Run& run, const Account& account, Findings& findings) {
   for (const Breach& breach : std::vector(findings.breaches)) {
     if (breach.promise == Promise::kSafeShare) continue;
     if (const TimedChange* change = undone_by(run, account, breach))
-      report_lost(*change, breach.place, "servers forwarded", breach.rests_on_absence, findings);
+      report_lost(*change, breach.place, "servers forwarded", breach.proof, findings);
   }
   check_raises(run, account, findings);
   check_moves_in(run, account, findings);
@@ -235,8 +236,8 @@ void check_removals(const Run& run, std::span<const std::uint32_t> rows, std::sp
       const Place place{run.scenario.groups[change->change->group].name, released.direction,
                         change->acknowledged + kTimeToBind};
       report_lost(*change, place,
-                  fmt::format("servers dropped {} of {} packets", released.dropped, released.owed), true,
-                  findings);
+                  fmt::format("servers dropped {} of {} packets", released.dropped, released.owed),
+                  Proof::kLoss, findings);
     }
   }
 }

@@ -46,15 +46,22 @@ struct Range {
   double highest = 0;
 };
 
+// What a breach rests on. A weak harness can cause the last two as well.
+enum class Proof : std::uint8_t {
+  kSeen,       // Packets that arrived, or an answer.
+  kLoss,       // Packets that no cap should have met, and that did not arrive.
+  kShortfall,  // Too little of a cap.
+};
+
 // The worst breach of one promise by one group and direction.
 struct Breach {
   Promise promise = Promise::kStrictCap;
   Place place;
   double measured = 0;
   double limit = 0;
-  std::string detail;             // A sentence with the figures.
-  bool huge_trains = false;       // The floor was missed under them. A cap may have one breach of each kind.
-  bool rests_on_absence = false;  // On packets that did not arrive, which a weak harness can cause too.
+  std::string detail;        // A sentence with the figures.
+  bool huge_trains = false;  // The floor was missed under them. A cap may have one breach of each kind.
+  Proof proof = Proof::kSeen;
 };
 
 // Seconds in which a promise could have applied, summed over what it covers, and those in which it was

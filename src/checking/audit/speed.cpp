@@ -116,7 +116,7 @@ void check_floor(const Run& run, const Account& account, Findings& findings) {
     findings.breaches.push_back({Promise::kFloor, emptiest->place, emptiest->value, kFloorShare,
                                  fmt::format("steady demand over the cap{} got {:.1f}% of it in one second",
                                              huge ? ", in huge trains," : "", 100 * emptiest->value),
-                                 huge, true});
+                                 huge, Proof::kShortfall});
   }
 }
 

@@ -60,7 +60,7 @@ double harness_loss(const audit::Totals& totals) {
 Verdict reach_verdict(const Evidence& evidence, const audit::Report& report) {
   Verdict verdict{.failures = failures_of(evidence), .invalid = reasons_invalid(evidence, report.totals)};
   const bool breached = std::ranges::any_of(report.breaches, [&](const audit::Breach& breach) {
-    return verdict.invalid.empty() || (!evidence.misleading && !breach.rests_on_absence);
+    return verdict.invalid.empty() || (!evidence.misleading && breach.proof == audit::Proof::kSeen);
   });
   verdict.conclusion = invalid_text(verdict.invalid);
   for (const std::string& failure : verdict.failures) verdict.conclusion += "FAILED: " + failure + ".\n";

@@ -95,9 +95,12 @@ Trial run_trial(const Plan& plan, const TraceOptions& trace) {
   }
   // Apart, so that a miss under huge trains cannot hide a smaller one without them.
   if (plan.conditions.random_planner) {
-    std::erase_if(trial.violations, [](const Violation& violation) {
-      return violation.check == to_string(audit::Promise::kFloor) || violation.check == kHugeTrainsCheck;
-    });
+    for (const audit::Breach& breach : outcome.report.breaches) {
+      if (breach.proof != audit::Proof::kShortfall) continue;
+      std::erase_if(trial.violations, [&](const Violation& violation) {
+        return violation.at == breach.place.at && violation.detail.ends_with(breach.detail);
+      });
+    }
     return trial;
   }
   for (const bool huge_trains : {false, true}) check_headless_floor(outcome.report, huge_trains, trial);
