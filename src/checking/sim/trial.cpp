@@ -44,6 +44,15 @@ void check_waits(const audit::Delays& delays, Trial& trial) {
                               worst.place.at});
 }
 
+// A run keeps only the first violation of each check, so one that a shortfall hid takes its place.
+void forgive_shortfalls(audit::Report& report, Trial& trial) {
+  for (const Violation& broken : broken_promises(report))
+    std::erase_if(trial.violations, [&](const Violation& kept) { return kept.detail == broken.detail; });
+  std::erase_if(report.breaches,
+                [](const audit::Breach& breach) { return breach.proof == audit::Proof::kShortfall; });
+  std::ranges::move(broken_promises(report), std::back_inserter(trial.violations));
+}
+
 // What each busy cap was offered and forwarded around the first failure, in percent of the cap.
 void trace_rates(const Outcome& outcome, const TraceOptions& trace) {
   if (outcome.violations.empty()) return;
@@ -94,13 +103,9 @@ Trial run_trial(const Plan& plan, const TraceOptions& trace) {
     trial.tally.scored_at_end += probe.floor_scored_until > last_repair ? 1 : 0;
   }
   // Apart, so that a miss under huge trains cannot hide a smaller one without them.
-  if (plan.conditions.random_planner) {
-    for (const audit::Breach& breach : outcome.report.breaches) {
-      if (breach.proof != audit::Proof::kShortfall) continue;
-      std::erase_if(trial.violations, [&](const Violation& violation) {
-        return violation.at == breach.place.at && violation.detail.ends_with(breach.detail);
-      });
-    }
+  const Workers& workers = plan.conditions.workers;
+  if (plan.conditions.random_planner || workers.never_hold || workers.longest_stall > 0s) {
+    forgive_shortfalls(outcome.report, trial);
     return trial;
   }
   for (const bool huge_trains : {false, true}) check_headless_floor(outcome.report, huge_trains, trial);

@@ -32,9 +32,8 @@ absl::StatusOr<std::string> address_in(const Request& request) {
     return absl::InvalidArgumentError(
         R"(address: the body must be {"address": "HOST:PORT"}, the node's control port)");
   }
-  const auto endpoint = Endpoint::resolve(body["address"].get<std::string>());
+  const auto endpoint = Endpoint::resolve_destination(body["address"].get<std::string>());
   if (!endpoint.ok()) return in_context("address", absl::InvalidArgumentError(endpoint.status().message()));
-  if (endpoint->port() == 0) return absl::InvalidArgumentError("address: the port must not be 0");
   return endpoint->to_string();
 }
 

@@ -119,12 +119,13 @@ class ConfigMachine final : public consensus::StateMachine {
   ConfigUpdate update_;
 };
 
-// The first command of a region's log.
+// The first command of a region's log. Given a time, it makes serials leap, as fork_command() does.
 [[nodiscard]] wire::Command create_region_command(const Region& region);
 
 // For a log that may have lost its end, as when an operator trusts an old disk. Servers may then hold
 // versions that the replicas will number again, and would skip those changes for good. This command leaps
-// past any such version, so that every server loads a snapshot. It changes nothing else, and may be repeated.
+// past any such version, so that every server loads a snapshot, and past any such serial. It needs a time
+// (see consensus/history.h), and may be repeated.
 [[nodiscard]] wire::Command fork_command();
 
 // The configuration in what Image::serialize() wrote, such as an opened backup. Keep it off the event loop.
