@@ -46,6 +46,13 @@ struct Range {
   double highest = 0;
 };
 
+// What a breach rests on. A weak harness can cause the last two as well.
+enum class Proof : std::uint8_t {
+  kSeen,       // Packets that arrived, or an answer.
+  kLoss,       // Packets that no cap should have met, and that did not arrive.
+  kShortfall,  // Too little of a cap.
+};
+
 // The worst breach of one promise by one group and direction.
 struct Breach {
   Promise promise = Promise::kStrictCap;
@@ -54,6 +61,7 @@ struct Breach {
   double limit = 0;
   std::string detail;        // A sentence with the figures.
   bool huge_trains = false;  // The floor was missed under them. A cap may have one breach of each kind.
+  Proof proof = Proof::kSeen;
 };
 
 // Seconds in which a promise could have applied, summed over what it covers, and those in which it was
@@ -192,7 +200,7 @@ struct Trace {
   Duration step{};
   std::vector<float> offered;
   std::vector<float> forwarded;
-  std::vector<float> cap;
+  std::vector<float> cap;  // Infinite while it is unlimited.
 };
 
 // A group's recoveries from one number of carrying servers to another. Those cut short before the shortest

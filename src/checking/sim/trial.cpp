@@ -44,6 +44,15 @@ void check_waits(const audit::Delays& delays, Trial& trial) {
                               worst.place.at});
 }
 
+// A run keeps only the first violation of each check, so one that a shortfall hid takes its place.
+void forgive_shortfalls(audit::Report& report, Trial& trial) {
+  for (const Violation& broken : broken_promises(report))
+    std::erase_if(trial.violations, [&](const Violation& kept) { return kept.detail == broken.detail; });
+  std::erase_if(report.breaches,
+                [](const audit::Breach& breach) { return breach.proof == audit::Proof::kShortfall; });
+  std::ranges::move(broken_promises(report), std::back_inserter(trial.violations));
+}
+
 // What each busy cap was offered and forwarded around the first failure, in percent of the cap.
 void trace_rates(const Outcome& outcome, const TraceOptions& trace) {
   if (outcome.violations.empty()) return;
@@ -96,9 +105,7 @@ Trial run_trial(const Plan& plan, const TraceOptions& trace) {
   // Apart, so that a miss under huge trains cannot hide a smaller one without them.
   const Workers& workers = plan.conditions.workers;
   if (plan.conditions.random_planner || workers.never_hold || workers.longest_stall > 0s) {
-    std::erase_if(trial.violations, [](const Violation& violation) {
-      return violation.check == to_string(audit::Promise::kFloor) || violation.check == kHugeTrainsCheck;
-    });
+    forgive_shortfalls(outcome.report, trial);
     return trial;
   }
   for (const bool huge_trains : {false, true}) check_headless_floor(outcome.report, huge_trains, trial);
