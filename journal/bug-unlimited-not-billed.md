@@ -1,0 +1,14 @@
+# An unlimited direction was not billed
+
+**How it showed.** 5 MB arrived through a direction that was `unlimited`. `usage` said 0 with no gap, `explain` said that no traffic was recorded, and metrics and the status page showed none.
+
+**Cause.** Usage came from the gates, and a direction without a cap has no gate.
+
+**Fix.** Usage no longer comes from enforcement. Each worker counts what has left it by the slot of each address (`node/fates`), and `node/usage_tally` adds the gates' drops and delays.
+That replaces the separate tally for an open server, and also mends [dropped-packets-billed](bug-dropped-packets-billed.md). Unlimited traffic that a server stops because it may have missed a cap now shows as `no_lease`.
+
+**Tests.** `node_test *Bill*`, and with real packets `monitor_test BilledBytes.OfAnUnlimitedDirection` and `StatusPage.ShowsTheTrafficOfAnUnlimitedDirection`.
+
+**Cost.** COST
+
+**Not chosen.** Reading the credit that a purse waives. It misses packets that go through the control thread, and it counts before the send.
