@@ -246,6 +246,23 @@ TEST(AddressTable, AnotherThreadMakesRoomAndUpdatesWhileThisOneLooksUp) {
   for (std::uint32_t i = 0; i < count; ++i) ASSERT_EQ(table.find(member(i).last()), i + 1);
 }
 
+// A server must write the largest change within a second to keep its lease, and the entries are that work.
+TEST(AddressTable, APrefixOfAnyLengthTakesAtMostTwoEntriesAndTheRoomThatWasMade) {
+  for (const Address& zero : {Address::ipv4(0), Address::ipv6(0, 0)}) {
+    for (std::uint8_t length = 1; length <= address_bits(zero.family); ++length) {
+      const Prefix prefix{zero, length};
+      AddressTable table;
+      table.insert(prefix, 1);
+      std::size_t entries = 0;
+      EXPECT_FALSE(table.scan(0, SIZE_MAX, [&](const Prefix&, GroupId) { ++entries; }));
+      EXPECT_LE(entries, 2) << to_string(prefix);
+      TableRoom room;
+      room.add(prefix);
+      EXPECT_EQ(std::ranges::max(room.entries), entries) << to_string(prefix);
+    }
+  }
+}
+
 TEST(AddressTable, FindsACeilingInPlaceOfItsGroupUntilItIsErased) {
   const auto prefix = [](const char* text) { return parse_prefix(text).value(); };
   AddressTable table;

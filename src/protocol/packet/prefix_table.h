@@ -12,19 +12,20 @@
 #include "base/address.h"
 #include "packet/cuckoo_table.h"
 #include "packet/pass.h"
+#include "packet/table_plan.h"
 
 namespace tidegate {
 
 // Disjoint prefixes of one family.
 //
-// A prefix is stored as the one to eight aligned blocks of 16^level addresses that make it up, so a look-up
+// A prefix is stored as the one or two aligned blocks of 4^level addresses that make it up, so a look-up
 // is one exact probe for each level. A small filter says which levels occur in each part of the address
 // space: usually one or two in the provider's own ranges, and none for the rest of the Internet.
 template <typename Bucket>
 class PrefixTable {
  public:
   using Key = typename Bucket::Key;
-  using Levels = std::conditional_t<sizeof(Key) == 4, std::uint8_t, std::uint32_t>;  // A bit for each.
+  using Levels = std::conditional_t<sizeof(Key) == 4, std::uint16_t, std::uint64_t>;  // A bit for each.
 
   class Pass;
 
@@ -125,7 +126,7 @@ class PrefixTable {
   using Table = CuckooTable<Bucket>;
 
   static constexpr unsigned kBits = 8 * sizeof(Key);
-  static constexpr unsigned kStride = 4;
+  static constexpr unsigned kStride = kBlockStride;
   static constexpr unsigned kFilterKeyBits = kBits == 32 ? 16 : 32;
   static constexpr unsigned kFilterIndexBits = kBits == 32 ? 16 : 12;
 
@@ -164,13 +165,13 @@ class PrefixTable<Bucket>::Pass {
       : tables_(table.tables_), stamps_{tables_[0].changes().stamp(), tables_[1].changes().stamp()} {
     if (tables_[0].empty() && tables_[1].empty()) return;
     Query* end = queries_.data();
-    std::uint32_t all_levels = 0;
+    Mask all_levels = 0;
     for_each_end(packets, charges,
                  [&, filter = observe(table.visible_filter_), everywhere = observe(table.everywhere_)](
                      const Address& address, GroupId& answer) {
-                   const std::uint32_t levels =
+                   const Mask levels =
                        (observe(filter[filter_index(static_cast<Key>(address.value()))]) | everywhere) &
-                       -static_cast<std::uint32_t>(address.family == Bucket::kFamily);
+                       -static_cast<Mask>(address.family == Bucket::kFamily);
                    end->address = &address;
                    end->answer = &answer;
                    end->levels = levels;
@@ -196,10 +197,12 @@ class PrefixTable<Bucket>::Pass {
   }
 
  private:
+  using Mask = std::common_type_t<Levels, std::uint32_t>;
+
   struct Query {
     const Address* address;
     GroupId* answer;
-    std::uint32_t levels;  // Those not yet compared.
+    Mask levels;  // Those not yet compared.
     typename Table::Places places;
 
     [[nodiscard]] unsigned level() const { return static_cast<unsigned>(std::countr_zero(levels)); }
@@ -273,7 +276,7 @@ class PrefixTable<Bucket>::Pass {
   void keep_open() {
     Query* end = queries_.data();
     for (const Query& query : open_) {
-      const std::uint32_t rest = query.levels & (query.levels - 1U);
+      const Mask rest = query.levels & (query.levels - 1U);
       end->address = query.address;
       end->answer = query.answer;
       end->levels = rest;

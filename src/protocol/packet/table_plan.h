@@ -13,7 +13,13 @@ namespace tidegate {
 // From this many members, a /16 as an array takes at most 16 bytes a member, against about 10 hashed.
 inline constexpr std::uint32_t kDenseMembers = 12'288;
 
-// How many entries of a hash table a member takes, which is also what it costs to add or remove.
+// A hash table holds a prefix as the aligned blocks that make it up, whose host bits are a multiple of this.
+// A longer stride means fewer probes for a look-up, but more entries for a server to write while its lease
+// runs.
+inline constexpr unsigned kBlockStride = 2;
+
+// The most that a member costs to add or remove, in entries of a hash table. It decides which commands are
+// heavy, so it must stay as it is for saved ones to replay.
 [[nodiscard]] constexpr std::size_t table_weight(const Prefix& member) {
   return std::size_t{1} << (member.host_bits() % 4);
 }
@@ -22,9 +28,9 @@ inline constexpr std::uint32_t kDenseMembers = 12'288;
 struct TableRoom {
   std::array<std::size_t, 4> entries{};
 
-  void add(const Prefix& member) {
-    entries[(member.base.family == Family::kIpv6 ? 2 : 0) + (member.host_bits() >= 4 ? 1 : 0)] +=
-        table_weight(member);
+  void add(const Prefix& member, unsigned stride = kBlockStride) {
+    entries[(member.base.family == Family::kIpv6 ? 2 : 0) + (member.host_bits() >= stride ? 1 : 0)] +=
+        std::size_t{1} << (member.host_bits() % stride);
   }
 };
 
