@@ -81,6 +81,7 @@ class AllocatorNode::Parts {
     update.apply(config,
                  [&](GroupId group, const GroupLimits& limits) { slices.set_limits(now, group, limits); });
     if (update.region_changed) apply_region(now);
+    stage_watch.follow(now, config.stage_progress());
     for (auto& spent : update.spent) disk.dispose(std::move(spent));
     applied_version = config.version();
     lease.set_version(applied_version);
@@ -155,6 +156,10 @@ class AllocatorNode::Parts {
     });
   }
 
+  [[nodiscard]] Instant stage_deadline() const {
+    return leader == id && current ? stage_watch.next_deadline() : kNever;
+  }
+
   [[nodiscard]] Instant upgrade_deadline() const {
     return leader == id && current && config.needs_upgrade() ? next_upgrade : kNever;
   }
@@ -189,6 +194,8 @@ class AllocatorNode::Parts {
   std::uint64_t applied_version = 0;
   std::optional<NodeId> leader;
   bool current = false;
+
+  StageWatch stage_watch;
 
   RosterKeeper roster_keeper;
   Instant next_roster_check = kNever;
@@ -259,6 +266,8 @@ void AllocatorNode::tick(Instant now) {
   parts.follow_consensus(now);
   if (now >= parts.fork_deadline()) parts.fork(now);
   if (now >= parts.upgrade_deadline()) parts.upgrade(now);
+  if (now >= parts.stage_deadline())
+    parts.submit(now, parts.stage_watch.take_abort(now), [](Instant, const auto&) {});
   if (now >= parts.roster_deadline()) parts.keep_roster(now);
   if (now >= parts.replicas_settle) {
     for (auto& [command, done] : std::exchange(parts.held_changes, {}))
@@ -282,7 +291,7 @@ Instant AllocatorNode::next_deadline() const {
   return std::min({parts.replica.next_deadline(), parts.lease.next_deadline(), parts.feed.next_deadline(),
                    parts.slices.next_deadline(), parts.roster_deadline(), parts.fork_deadline(),
                    parts.upgrade_deadline(), parts.heavy_calls.next_deadline(),
-                   parts.restart_bound.next_deadline(),
+                   parts.restart_bound.next_deadline(), parts.stage_deadline(),
                    parts.held_changes.empty() ? kNever : parts.replicas_settle});
 }
 
