@@ -15,6 +15,7 @@ Stable entries are the same on every replica, so any may supply them (`consensus
 and gets entries or a snapshot. It applies entries without waiting for its own disk, as it does under a leader. The rule for leases is as it was: it answers only once it has applied every acknowledged change.
 
 It replaces entries only if its own log is older than the peer's stable position. Otherwise a replica whose changes were given up by `--trust-disk` could overwrite those of the recovery.
+The peer sends entries only after one that it can match exactly. At first it trusted whatever its snapshot covered, and a replica with changes that were given up joined the two logs.
 
 ## Tests
 

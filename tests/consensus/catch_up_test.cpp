@@ -57,6 +57,32 @@ TEST_F(CatchUpTest, WaitsForNoDiskAndDropsWhatWasNeverCommitted) {
   EXPECT_TRUE(has_everything(leader)) << world.describe();
 }
 
+TEST_F(CatchUpTest, JoinsNoEntriesToThoseThatARecoveryGaveUp) {
+  World& world = begin({.snapshot_after_bytes = 20'000});
+  const DiskContents old = world.disk(first);
+  world.kill(a(second));
+  ASSERT_TRUE(writes(leader, 10));
+  world.run_for(300ms);
+  const std::vector<std::string> given_up = world.machine(leader).commands();
+  world.kill(a(leader));
+  world.kill(a(first));
+  for (int i = 0; i < 5; ++i) world.kill(s(i));
+  world.disk(first) = old;
+  world.start(a(first), true);
+  world.start(a(second), true);
+  // Until a snapshot covers the place where the logs part, while its entries are still kept.
+  ASSERT_TRUE(writes(first, 200));
+  ASSERT_GT(world.replica(first).status().snapshot_index, 20);
+  ASSERT_EQ(world.disk(first).first_index, 1);
+
+  prevent_elections();
+  world.kill(a(world.leader().value_or(first)));
+  world.start(a(leader));
+  world.run_for(1s);
+  EXPECT_EQ(world.machine(leader).commands(), given_up);
+  subject.reset();  // Its checks would report the loss.
+}
+
 TEST_F(CatchUpTest, TakesNothingThatIsNotStable) {
   World& world = begin({.servers = 0});
   world.kill(a(second));

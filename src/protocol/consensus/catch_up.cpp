@@ -32,9 +32,11 @@ void CatchUp::ask(Instant now, NodeIndex peer) {
 
 void CatchUp::on_ask(NodeIndex from, const wire::CatchUpAsk& ask) {
   const Position known = position_of(ask.stable());
-  if (known.index >= log_.stable() || !log_.holds(known)) return;
+  if (known.index >= log_.stable()) return;
   Message message;
-  if (known.index + 1 < log_.first_index()) {
+  if (known.index + 1 < log_.first_index() || log_.position_at(known.index) != known) {
+    // If the entry is here and differs, a recovery has given one of the two up.
+    if (known.index >= log_.first_index()) return;
     set_position(message.mutable_catch_up_answer()->mutable_snapshot(), log_.snapshot());
     return link_.to_replica(from, std::move(message));
   }
