@@ -244,6 +244,23 @@ TEST_F(OtherHistory, OldDisksWaitThoughTheirVersionHasPassedAServers) {
   expect_waits();
 }
 
+TEST_F(OtherHistory, OldDisksWaitThoughTheyHaveUsedTheSameTermAgain) {
+  save_disks();
+  std::set<consensus::Term> terms;
+  for (const int changes : {5, 20}) {
+    freeze_servers(!terms.empty());
+    rewind(allocators);
+    start(allocators);
+    run(1s);
+    set_cap(changes + 10, changes);
+    terms.insert(a(0).allocator->replica().status().term);
+  }
+  ASSERT_EQ(terms.size(), 1);
+  freeze_servers(false);
+  run(1s);
+  expect_waits();
+}
+
 TEST_F(OtherHistory, OldDisksWaitOnceTheServersHaveStartedAndAgainAfterARestart) {
   save_disks();
   set_cap(100, 5);

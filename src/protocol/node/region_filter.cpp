@@ -28,9 +28,7 @@ std::vector<std::string> Strangers::problems(Instant now) const {
     if (now < at + kMemory) names += " " + to_string(node);
   }
   if (names.empty()) return {};
-  return {
-      "of another region's history, and refused (restart a server; give an allocator an empty directory):" +
-      names};
+  return {"of another region's history, and refused:" + names};
 }
 
 bool ServerFilter::admits(Instant now, NodeId from, const wire::Envelope& message) {
