@@ -1,6 +1,8 @@
 // Nodes and disks that return from a history which the region has left.
 #include <gmock/gmock.h>
 
+#include <set>
+
 #include "base/status.h"
 #include "node/small_region.h"
 
@@ -290,7 +292,7 @@ TEST_F(OtherHistory, OneServersDiskFromElsewhereStopsNothing) {
   kill({servers[0]});
   wire::WitnessRecord record;
   ASSERT_TRUE(record.ParseFromString(s(0).records.at("witness")));
-  record.mutable_stable()->set_index(1000);
+  record.mutable_stable()->mutable_position()->set_index(1000);
   s(0).records["witness"] = record.SerializeAsString();
   start({servers[0]});
   run(3s);

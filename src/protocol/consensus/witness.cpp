@@ -19,7 +19,8 @@ Witness::Witness(std::uint64_t seed, ServerDisk& disk, Outbox& outbox)
                        .set_position = position_of(record.witnesses().position()),
                        .set = record.witnesses().data(),
                        .region = stored_region_id(record.region()),
-                       .stable = position_of(record.stable()),
+                       .stable = position_of(record.stable().position()),
+                       .stable_digest = record.stable().digest(),
                        .stable_from_disk = true};
 }
 
@@ -61,9 +62,10 @@ void Witness::note(const wire::WitnessClaim& claim) {
   if (claim.term() < latest_.term) return;
   latest_.term = claim.term();
   latest_.informed |= claim.informs() == incarnation_;
-  if (claim.has_stable()) {
-    latest_.stable = std::max(latest_.stable, position_of(claim.stable()));
-    latest_.stable_from_disk &= latest_.stable != position_of(claim.stable());
+  if (claim.has_stable() && position_of(claim.stable().position()) >= latest_.stable) {
+    latest_.stable = position_of(claim.stable().position());
+    latest_.stable_digest = claim.stable().digest();
+    latest_.stable_from_disk = false;
   }
   const Position committed = position_of(claim.committed());
   if (committed < latest_.position) return;
@@ -82,7 +84,8 @@ void Witness::save(Instant now) {
   set_position(record.mutable_witnesses()->mutable_position(), latest_.set_position);
   record.mutable_witnesses()->set_data(latest_.set);
   record.set_region(latest_.region);
-  set_position(record.mutable_stable(), latest_.stable);
+  set_position(record.mutable_stable()->mutable_position(), latest_.stable);
+  record.mutable_stable()->set_digest(latest_.stable_digest);
   writing_ = true;
   synced_by_ = std::min(synced_by_, now + kDiskIsBrokenAfter);
   disk_.write(kRecordName, record.SerializeAsString(),
@@ -109,7 +112,8 @@ void Witness::testify(NodeId to, const std::optional<wire::GateAsk>& ask) {
   testimony.set_term(synced_.term);
   set_position(testimony.mutable_position(), synced_.position);
   set_position(testimony.mutable_witnesses()->mutable_position(), synced_.set_position);
-  set_position(testimony.mutable_stable(), synced_.stable);
+  set_position(testimony.mutable_stable()->mutable_position(), synced_.stable);
+  testimony.mutable_stable()->set_digest(synced_.stable_digest);
   testimony.set_stable_from_disk(synced_.stable_from_disk);
   if (!synced_.informed) {
     testimony.set_uninformed(incarnation_);

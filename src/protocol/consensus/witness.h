@@ -49,6 +49,7 @@ class Witness {
 
     // Unlike `position`, it is in the log of every later leader, unless saved changes have been lost.
     Position stable;
+    std::uint64_t stable_digest = 0;
     bool stable_from_disk = false;
 
     bool operator==(const Mark&) const = default;

@@ -1,5 +1,7 @@
 #include "consensus/witness_panel.h"
 
+#include <xxhash.h>
+
 #include <algorithm>
 #include <set>
 #include <vector>
@@ -20,6 +22,22 @@ constexpr Duration kPausePerClaim = 100us;
 constexpr Duration kRepeatClaimAfter = 40ms;
 
 constexpr Duration kRestLasts = 10min;
+
+// A batch begins with the random session and the sequence of its first command.
+constexpr std::size_t kDigestedBytes = 32;
+
+// Zero if the entry is not there.
+std::uint64_t digest_of(const Log& log, Index index) {
+  if (index < log.first_index() || index > log.last_index()) return 0;
+  const std::string& data = *log.at(index).data;
+  return XXH3_64bits(data.data(), std::min(data.size(), kDigestedBytes)) | 1U;
+}
+
+bool has_saved(const Log& log, const wire::SavedChange& change) {
+  const std::uint64_t digest = digest_of(log, change.position().index());
+  return log.holds(position_of(change.position())) &&
+         (digest == change.digest() || digest == 0 || change.digest() == 0);
+}
 
 }  // namespace
 
@@ -55,10 +73,16 @@ void WitnessPanel::on_testimony(Instant now, NodeIndex server, const wire::Testi
   }
 }
 
+void WitnessPanel::find_last_saved() {
+  Index index = log_.stable();
+  while (index > log_.snapshot().index && log_.at(index).kind != EntryKind::kCommands) --index;
+  set_position(last_saved_.mutable_position(), log_.position_at(index));
+  last_saved_.set_digest(digest_of(log_, index));
+}
+
 void WitnessPanel::check_stable(NodeIndex server, const wire::Testimony& testimony) {
-  const Position stable = position_of(testimony.stable());
-  const bool given_up = stable.term / kTermStretch < log_.term() / kTermStretch;
-  servers_[server].agrees = given_up || log_.holds(stable);
+  const bool given_up = testimony.stable().position().term() / kTermStretch < log_.term() / kTermStretch;
+  servers_[server].agrees = given_up || has_saved(log_, testimony.stable());
   if (servers_[server].agrees) {
     ahead_.erase(server);
     return;
@@ -80,6 +104,7 @@ void WitnessPanel::tick(Instant now, const Region& region, Index committed, Inst
     set_ = witness_set_of(entry);
   }
   if (now >= poll_at_) {
+    find_last_saved();
     for (const RosterEntry& server : region.servers) claim(server.id.index, committed, confirmed_round);
     poll_every_ = kPollEvery * static_cast<int>(1 + region.servers.size() / kMaxWitnesses);
     poll_at_ = now + poll_every_;
@@ -116,7 +141,7 @@ void WitnessPanel::claim(NodeIndex index, Index committed, std::uint64_t confirm
   wire::WitnessClaim& claim = *message.mutable_claim();
   claim.set_term(log_.term());
   set_position(claim.mutable_committed(), log_.position_at(committed));
-  if (server.agrees) set_position(claim.mutable_stable(), log_.position_at(log_.stable()));
+  if (server.agrees) *claim.mutable_stable() = last_saved_;
   if (server.set_position != position_of(set_entry_.position())) *claim.mutable_witnesses() = set_entry_;
 
   // Confirmed after the server started, this leader has all that the server can have forgotten.

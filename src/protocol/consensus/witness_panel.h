@@ -61,6 +61,7 @@ class WitnessPanel {
     bool agrees = false;  // Its stable mark is no sign of a loss, and so may be replaced.
   };
 
+  void find_last_saved();
   void check_stable(NodeIndex server, const wire::Testimony& testimony);
   void claim(NodeIndex index, Index committed, std::uint64_t confirmed_round);
   void claim_from_set(Instant now, Index committed, std::uint64_t confirmed_round);
@@ -71,6 +72,7 @@ class WitnessPanel {
   Link& link_;
   Instant started_at_;
   std::map<NodeIndex, Server> servers_;
+  wire::SavedChange last_saved_;
   std::set<NodeIndex> ahead_;
   bool loss_is_proved_ = false;
 
