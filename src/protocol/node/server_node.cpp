@@ -242,6 +242,7 @@ bool ServerNode::judge_clock(Instant now, bool wall_clock_jumped) {
 
 void ServerNode::leave(Instant now) {
   if (std::exchange(parts_->leaving, true)) return;
+  parts_->witness.leave(region());
   parts_->lease.stop_renewing();
   parts_->slices.leave(now);
   parts_->post_bulletin(now);
