@@ -47,7 +47,7 @@ Instant FakeRegion::next_event(const Node& node) const {
 void FakeRegion::drive(Node& node) {
   if (node.hub) return node.hub->tick(local(node));
   node.recorder->tick(local(node));
-  if (node.recorder->next_sample() <= local(node)) sample(node, false);
+  if (node.recorder->next_sample() <= local(node)) sample(node, node.drained);
 }
 
 void FakeRegion::deliver(const Delivery& delivery) {
@@ -73,6 +73,7 @@ void FakeRegion::start(NodeId id) {
   Node& node = nodes_[id];
   node.region = this;
   node.id = id;
+  node.drained = false;
   node.origin = 1ns * static_cast<std::int64_t>(random_() >> 14U);
   if (!node.disk) node.disk = std::make_unique<Database>(":memory:");
   const Complain complain = [this](const StorageError&) { ++complaints_; };
@@ -93,9 +94,27 @@ void FakeRegion::stop(NodeId server) {
   kill(server);
 }
 
+void FakeRegion::drain(NodeId server) {
+  nodes_.at(server).traffic.clear();
+  nodes_.at(server).drained = true;
+}
+
 void FakeRegion::wipe(NodeId id) {
   kill(id);
   nodes_.at(id).disk.reset();
+}
+
+void FakeRegion::save_disk(NodeId id) {
+  std::filesystem::remove(images_.path() / to_string(id));
+  disk(id).run("VACUUM INTO ?", (images_.path() / to_string(id)).string());
+}
+
+void FakeRegion::rewind(NodeId id) {
+  wipe(id);
+  const std::filesystem::path copy = images_.path() / std::to_string(random_());
+  std::filesystem::copy(images_.path() / to_string(id), copy);
+  nodes_.at(id).disk = std::make_unique<Database>(copy);
+  disk(id).define("PRAGMA synchronous = OFF");
 }
 
 void FakeRegion::fill_disk(NodeId id, bool full) {
@@ -109,6 +128,17 @@ void FakeRegion::add_server(NodeId server) {
 
 void FakeRegion::remove_server(NodeId server) {
   std::erase(region_.servers, RosterEntry{server});
+  spread_region();
+}
+
+void FakeRegion::add_replica(NodeId replica) {
+  region_.replicas.push_back({replica});
+  start(replica);
+}
+
+void FakeRegion::remove_replica(NodeId replica) {
+  std::erase(region_.replicas, ReplicaEntry{replica});
+  kill(replica);
   spread_region();
 }
 
@@ -145,9 +175,9 @@ absl::StatusOr<Result> FakeRegion::await(std::uint16_t replica, Call call) {
   return *result;
 }
 
-absl::StatusOr<UsagePage> FakeRegion::usage(std::uint16_t replica, const UsageSubject& subject) {
+absl::StatusOr<UsagePage> FakeRegion::usage(std::uint16_t replica, const UsageSubject& subject, Span span) {
   return await<UsagePage>(replica, [&](Instant now, auto done) {
-    hub(replica).usage(now, subject, {kStart - 86400, kStart + 7 * 86400}, done);
+    hub(replica).usage(now, subject, span, done);
   });
 }
 

@@ -7,6 +7,7 @@
 #include <set>
 #include <vector>
 
+#include "support/scratch_dir.h"
 #include "telemetry/hub.h"
 #include "telemetry/recorder.h"
 
@@ -25,12 +26,18 @@ class FakeRegion {
   void start(NodeId id);
   void kill(NodeId id);
   void stop(NodeId server);
+  void drain(NodeId server);  // It runs on, and forwards nothing.
   void wipe(NodeId id);  // And leaves it down.
+  void save_disk(NodeId id);
+  void rewind(NodeId id);  // To the disk that was saved, and leaves it down.
+  [[nodiscard]] Database& disk(NodeId id) { return *nodes_.at(id).disk; }
   void pause(NodeId id, bool paused) { nodes_.at(id).paused = paused; }
   void fill_disk(NodeId id, bool full);
   void step_wall_clock(NodeId id, Duration step) { nodes_.at(id).wall_error += step; }
   void add_server(NodeId server);
   void remove_server(NodeId server);
+  void add_replica(NodeId replica);
+  void remove_replica(NodeId replica);
   void set_loss(double loss) { loss_ = loss; }
 
   // Every second, the server sees this line from now on.
@@ -46,7 +53,8 @@ class FakeRegion {
   [[nodiscard]] Second clock_of(NodeId id);
   void name(const NamedGroup& group);
 
-  [[nodiscard]] absl::StatusOr<UsagePage> usage(std::uint16_t replica, const UsageSubject& subject);
+  [[nodiscard]] absl::StatusOr<UsagePage> usage(std::uint16_t replica, const UsageSubject& subject,
+                                                Span span = {kStart - 86400, kStart + 7 * 86400});
   [[nodiscard]] Explanation explain(std::uint16_t replica, Serial serial, Span span);
   [[nodiscard]] wire::Answer::Holder holder(std::uint16_t replica, const wire::Question::Holder& question);
   [[nodiscard]] Busiest busiest(std::uint16_t replica);
@@ -61,6 +69,7 @@ class FakeRegion {
     Duration origin{};  // Of its monotonic clock.
     Duration wall_error{};
     bool paused = false;
+    bool drained = false;
     std::map<Key, Line> traffic;
     std::vector<Talker> talkers;
     Condition condition;
@@ -86,6 +95,7 @@ class FakeRegion {
   template <typename Result, typename Call>
   absl::StatusOr<Result> await(std::uint16_t replica, Call call);
 
+  ScratchDir images_;
   std::mt19937_64 random_;
   Instant now_{};
   Region region_;

@@ -3,62 +3,14 @@
 
 #include <numeric>
 
-#include "telemetry/fake_region.h"
+#include "telemetry/usage_fixture.h"
 
 namespace tidegate::telemetry {
 namespace {
 
-using testing::Each;
 using testing::ElementsAre;
 using testing::IsEmpty;
-using testing::Le;
 using testing::Pair;
-
-constexpr Key kAcme = key_of(1, Direction::kIngress);
-constexpr std::uint64_t kFullInterval = 4 * 1000 * kInterval;
-constexpr NodeId kA0 = allocator_id(0);
-constexpr NodeId kS1 = server_id(1);
-
-// Four servers, each forwarding 1,000 bytes a second for one group.
-class UsageTest : public testing::Test {
- protected:
-  explicit UsageTest(std::uint64_t seed = 1) : region(4, 3, seed) {
-    region.name({1, "acme"});
-    for (std::uint16_t server = 0; server < 4; ++server)
-      region.offer(server_id(server), passing(kAcme, 1000));
-  }
-
-  UsageReport report(std::uint16_t replica = 0) {
-    return region.usage(replica, {.name = "acme"}).value().report;
-  }
-  static const DirectionUsage& ingress(const UsageReport& report) {
-    return report.groups.at(0).directions[0];
-  }
-
-  static std::map<int, Second> gaps(const UsageReport& report) {
-    std::map<int, Second> seconds;
-    for (const IntervalState& interval : report.intervals) {
-      for (const Gap& gap : interval.gaps) seconds[gap.server] += gap.seconds;
-    }
-    return seconds;
-  }
-
-  void settle() {
-    region.stop_traffic();
-    region.run(3s);
-  }
-
-  void expect_exact_everywhere() {
-    settle();
-    for (std::uint16_t replica = 0; replica < 3; ++replica) {
-      const UsageReport usage = report(replica);
-      EXPECT_EQ(ingress(usage).total_bytes, region.forwarded(kAcme)) << "a" << replica;
-      EXPECT_THAT(ingress(usage).bytes, Each(Le(kFullInterval)));
-    }
-  }
-
-  FakeRegion region;
-};
 
 TEST_F(UsageTest, SumsServersByIntervalAndIncludesTheOpenOne) {
   region.run(700s);

@@ -1,0 +1,303 @@
+#include <numeric>
+
+#include "telemetry/usage_fixture.h"
+
+namespace tidegate::telemetry {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+using testing::Pair;
+
+constexpr Duration kYear = 365 * 24h;
+constexpr NodeId kS0 = server_id(0);
+
+class WrongClockTest : public UsageTest, public testing::WithParamInterface<int> {};
+
+TEST_P(WrongClockTest, OneOfABareMajorityDoesNotSetTheRegionsAtAColdStart) {
+  region.run(400s);
+  stop_everything();
+  region.run(2h);
+  region.step_wall_clock(kA1, GetParam() * 1h);
+  region.start(kA0);
+  region.start(kA1);
+  region.run(10s);
+  EXPECT_EQ(ingress(report(1)).total_bytes, region.forwarded(kAcme));
+  start_the_rest();
+  region.run(40s + 500ms);
+  for (const NodeId node : {kA0, kA1, kA2, kS1}) EXPECT_EQ(region.clock_of(node), region.now());
+  expect_exact_everywhere();
+}
+
+TEST_P(WrongClockTest, OneOfABareMajorityDoesNotDragTheRegionsAlong) {
+  region.kill(kA2);
+  region.step_wall_clock(kA1, GetParam() * 1h);
+  region.run(1000s + 500ms);
+  for (const NodeId node : {kA0, kA1, kS1}) EXPECT_EQ(region.clock_of(node), region.now());
+}
+
+TEST_P(WrongClockTest, ALoneReplicasDoesNotSetTheRegions) {
+  FakeRegion small(2, 1);
+  for (const NodeId node : {kA0, kS0, kS1}) small.kill(node);
+  small.run(2h);
+  small.step_wall_clock(kA0, GetParam() * 1h);
+  small.start(kA0);
+  small.run(10s);
+  for (const NodeId node : {kS0, kS1}) small.start(node);
+  small.run(2s + 500ms);
+  EXPECT_EQ(small.clock_of(kS0), small.now());
+}
+
+INSTANTIATE_TEST_SUITE_P(Hours, WrongClockTest, testing::Values(-1, 8, 365 * 24));
+
+TEST_F(UsageTest, EveryWallClockAYearAheadErasesNothing) {
+  region.run(400s);
+  stop_everything();
+  const std::uint64_t before = region.forwarded(kAcme);
+  for (const NodeId node : {kA0, kA1, kA2}) region.step_wall_clock(node, kYear);
+  for (const NodeId node : {kA0, kA1, kA2}) region.start(node);
+  region.run(100s);
+  for (std::uint16_t replica = 0; replica < 3; ++replica) {
+    EXPECT_EQ(ingress(report(replica)).total_bytes, before);
+  }
+}
+
+TEST_F(UsageTest, TwoEmptyBooksDoNotVouchForEachOther) {
+  region.run(400s);
+  region.stop(kS1);
+  region.remove_server(kS1);
+  region.run(400s);
+  region.kill(kA2);
+  for (const NodeId replica : {kA0, kA1}) region.wipe(replica);
+  for (const NodeId replica : {kA0, kA1}) region.start(replica);
+  region.name({1, "acme"});
+  region.run(60s);
+  EXPECT_EQ(region.usage(0, {.name = "acme"}).status().code(), absl::StatusCode::kUnavailable);
+  region.start(kA2);
+  region.run(10s);
+  expect_exact_everywhere();
+}
+
+TEST_F(UsageTest, ANewRegionNeedsOnlyAMajority) {
+  for (const NodeId node : {kA0, kA1, kA2}) region.wipe(node);
+  for (std::uint16_t server = 0; server < 4; ++server) region.wipe(server_id(server));
+  region.stop_traffic();
+  for (const NodeId node : {kA0, kA1, kS0, kS1}) region.start(node);
+  region.name({1, "acme"});
+  region.run(10s);
+  EXPECT_TRUE(region.usage(0, {.name = "acme"}).ok());
+  EXPECT_TRUE(region.usage(1, {.name = "acme"}).ok());
+}
+
+// The image is made during a planned stop, so it says that the server has been off ever since.
+class OldDiskTest : public UsageTest {
+ protected:
+  OldDiskTest() {
+    region.run(100s);
+    region.stop(kS1);
+    region.save_disk(kS1);
+    region.run(5s);
+  }
+
+  void expect_the_same_everywhere(std::uint64_t least) {
+    region.run(70s);
+    settle();
+    const UsageReport first = report(0);
+    EXPECT_GE(ingress(first).total_bytes, least);
+    EXPECT_LE(region.forwarded(kAcme) - ingress(first).total_bytes, 1000 * gaps(first)[1]);
+    for (const std::uint16_t replica : {1, 2}) {
+      const UsageReport other = report(replica);
+      EXPECT_EQ(ingress(other).bytes, ingress(first).bytes);
+      EXPECT_EQ(gaps(other), gaps(first));
+    }
+  }
+};
+
+TEST_F(OldDiskTest, WhatItLostIsAGap) {
+  region.start(kS1);
+  run_into_next_interval(7);
+  region.rewind(kS1);
+  region.run(3s);
+  region.start(kS1);
+  expect_the_same_everywhere(region.forwarded(kAcme) - 7000);
+}
+
+TEST_F(OldDiskTest, AShortRunThatItLostIsAGap) {
+  region.start(kS1);
+  region.run(1500ms);
+  region.rewind(kS1);
+  region.run(400s);
+  region.start(kS1);
+  expect_the_same_everywhere(0);
+}
+
+TEST_F(OldDiskTest, AReplicaThatMissedTheLostRunTakesItFromTheOthers) {
+  region.kill(kA2);
+  run_into_next_interval(1);
+  region.start(kS1);
+  region.run(7s);
+  region.stop(kS1);
+  region.run(1s);
+  region.rewind(kS1);
+  region.start(kS1);
+  region.run(3s);
+  region.start(kA2);
+  expect_the_same_everywhere(0);
+  EXPECT_EQ(ingress(report(2)).total_bytes, region.forwarded(kAcme));
+}
+
+TEST_F(OldDiskTest, AReplicaThatMissedTheLostRunLearnsOfTheGap) {
+  region.kill(kA2);
+  region.start(kS1);
+  run_into_next_interval(7);
+  region.rewind(kS1);
+  region.run(400s);
+  region.start(kS1);
+  region.start(kA2);
+  expect_the_same_everywhere(0);
+}
+
+TEST(DrainTest, ALargeStatementDoesNotHideTheLastOne) {
+  FakeRegion region(96, 3);
+  region.name({1, "acme"});
+  region.run(280s);
+  for (Serial serial = 2; serial < 40'000; ++serial) {
+    region.offer(kS1, passing(key_of(serial, Direction::kIngress), 100'000));
+  }
+  region.run(1s);
+  region.stop_traffic();
+  region.run(17s);
+  region.offer(kS1, passing(kAcme, 1000));
+  region.run(2s);
+  region.drain(kS1);
+  region.run(2s);
+  region.kill(kS1);
+  region.remove_server(kS1);
+  region.run(1s);
+  for (std::uint16_t replica = 0; replica < 3; ++replica) {
+    const UsageReport report = region.usage(replica, {.name = "acme"}).value().report;
+    EXPECT_EQ(report.groups[0].directions[0].total_bytes, region.forwarded(kAcme));
+    EXPECT_THAT(report.intervals.back().gaps, IsEmpty());
+  }
+}
+
+TEST_F(UsageTest, ADeadServersGapOutlivesItsRemovalAndEndsThere) {
+  region.run(280s);
+  for (const NodeId replica : {kA0, kA1, kA2}) region.kill(replica);
+  run_into_next_interval(15);
+  region.kill(kS1);
+  region.start(kA0);
+  region.start(kA1);
+  run_into_next_interval(15);
+  region.remove_server(kS1);
+  region.run(900s);
+  region.start(kA2);
+  region.run(40s);
+  region.wipe(kA0);
+  region.start(kA0);
+  region.run(40s);
+  for (std::uint16_t replica = 0; replica < 3; ++replica) {
+    std::vector<std::size_t> servers_with_gaps;
+    for (const IntervalState& interval : report(replica).intervals) {
+      servers_with_gaps.push_back(interval.servers_with_gaps);
+    }
+    EXPECT_THAT(servers_with_gaps, ElementsAre(1, 1, 1, 0, 0, 0)) << "a" << replica;
+  }
+  const Second lost = FakeRegion::kStart + kInterval + 5;
+  EXPECT_THAT(region.explain(1, 1, {lost, lost + 5}).blanks, ElementsAre(Blank{kS1, Blank::Kind::kRemoved, 5}));
+}
+
+// The argument is how many replicas stay.
+class OutageTest : public UsageTest, public testing::WithParamInterface<int> {
+ protected:
+  OutageTest() {
+    region.run(100s);
+    for (std::uint16_t replica = GetParam(); replica < 3; ++replica) region.kill(allocator_id(replica));
+  }
+};
+
+TEST_P(OutageTest, ServersThatRestartInItLoseNothingAndKeepToTheirIntervals) {
+  for (int restart = 0; restart < 2; ++restart) {
+    region.stop(kS1);
+    region.start(kS1);
+    region.run(400s);
+  }
+  start_the_rest();
+  region.run(20s);
+  expect_exact_everywhere();
+  EXPECT_EQ(ingress(report()).bytes[1], kFullInterval);
+  EXPECT_THAT(gaps(report()), IsEmpty());
+}
+
+INSTANTIATE_TEST_SUITE_P(Replicas, OutageTest, testing::Values(0, 1));
+
+TEST_F(UsageTest, AServerThatNobodyCanTellTheTimeFilesItsSecondsLater) {
+  region.run(100s);
+  stop_everything();
+  region.start(kS1);
+  region.run(700s);
+  start_the_rest();
+  region.run(20s);
+  expect_exact_everywhere();
+  EXPECT_EQ(ingress(report()).bytes[1], 1000 * kInterval);
+  EXPECT_THAT(gaps(report()), IsEmpty());
+}
+
+TEST_F(UsageTest, AServerThatStopsBeforeItLearnsTheTimeLeavesAGap) {
+  region.run(100s);
+  stop_everything();
+  region.start(kS1);
+  region.run(50s);
+  region.stop(kS1);
+  start_the_rest();
+  region.run(20s);
+  EXPECT_THAT(gaps(report()), ElementsAre(Pair(1, testing::Ge(50))));
+}
+
+// Flips one bit of the blob that `select` finds, and stores it with `update`.
+void flip(Database& disk, const char* select, const char* update, std::size_t bit) {
+  std::string blob;
+  if (Rows rows = disk.query(select); rows.next()) blob = rows.bytes(0);
+  ASSERT_FALSE(blob.empty());
+  char& byte = blob[blob.size() - 1 - bit / 8 % blob.size()];
+  byte = static_cast<char>(static_cast<unsigned char>(byte) ^ (1U << bit % 8));
+  disk.run(update, Blob{blob});
+}
+
+TEST_F(UsageTest, NoFlippedBitOfASumOrItsCoverageChangesABill) {
+  region.run(400s);
+  settle();
+  const std::array<std::array<const char*, 2>, 2> columns = {
+      {{"SELECT tallies FROM sums WHERE start = 1800000000", "UPDATE sums SET tallies = ? WHERE start = 1800000000"},
+       {"SELECT coverage FROM intervals WHERE start = 1800000000",
+        "UPDATE intervals SET coverage = ? WHERE start = 1800000000"}}};
+  for (const auto& [select, update] : columns) {
+    for (std::size_t bit = 0; bit < 400; ++bit) {
+      flip(region.disk(kA1), select, update, bit);
+      ASSERT_EQ(region.usage(1, {.name = "acme"}).status().code(), absl::StatusCode::kUnavailable) << bit;
+      region.run(2s);
+      ASSERT_EQ(ingress(report(1)).total_bytes, region.forwarded(kAcme)) << bit;
+      ASSERT_THAT(gaps(report(1)), IsEmpty()) << bit;
+    }
+  }
+}
+
+TEST_F(UsageTest, AStatementWithAFlippedBitIsNotBooked) {
+  region.run(100s);
+  region.kill(kA0);
+  region.run(30s);
+  region.stop(kS1);
+  flip(region.disk(kS1), "SELECT statement FROM statements ORDER BY until DESC LIMIT 1 OFFSET 1",
+       "UPDATE statements SET statement = ? WHERE until = "
+       "(SELECT until FROM statements ORDER BY until DESC LIMIT 1 OFFSET 1)",
+       2);
+  region.start(kS1);
+  region.start(kA0);
+  region.run(70s);
+  EXPECT_GT(region.complaints(), 0);
+  settle();
+  EXPECT_LE(ingress(report()).total_bytes, region.forwarded(kAcme));
+}
+
+}  // namespace
+}  // namespace tidegate::telemetry
