@@ -287,6 +287,7 @@ TEST_F(UsageTest, AStatementWithAFlippedBitIsNotBooked) {
   region.kill(kA0);
   region.run(30s);
   region.stop(kS1);
+  region.run(1s);
   flip(region.disk(kS1), "SELECT statement FROM statements ORDER BY until DESC LIMIT 1 OFFSET 1",
        "UPDATE statements SET statement = ? WHERE until = "
        "(SELECT until FROM statements ORDER BY until DESC LIMIT 1 OFFSET 1)",

@@ -9,6 +9,7 @@ namespace {
 constexpr Duration kTurn = 200ms;
 constexpr Duration kShortestRound = 2s;
 constexpr Duration kLongestRound = 30s;
+constexpr Duration kRepeatGap = 100ms;  // Keeps repeated answers from each starting an exchange of its own.
 
 }  // namespace
 
@@ -18,17 +19,28 @@ void Bookkeeper::tick(Instant now, Second second) {
   next_question_ = now + std::clamp(kTurn * count, kShortestRound, kLongestRound) / count;
   if (servers_.empty()) return;
 
-  for (const NodeId server : servers_) book_.expect(server.index, second);
-  const NodeId server = servers_[turn_++ % servers_.size()];
+  std::set<std::uint16_t> roster;
+  for (const NodeId server : servers_) roster.insert(server.index);
+  book_.set_roster(roster, second);
+  ask(servers_[turn_++ % servers_.size()]);
+}
+
+void Bookkeeper::receive(Instant now, NodeId server, const wire::Answer::Statements& list) {
+  // Otherwise the list was meant for an earlier disk of this replica, and taking it would skip statements.
+  if (list.after() <= booked_until(server)) {
+    for (const wire::Statement& statement : list.statements()) book_.add(server.index, statement);
+  }
+  if (!list.urgent()) return;
+  Hurry& last = hurries_[server];
+  if (last.after == booked_until(server) && now < last.at + kRepeatGap) return;
+  last = {booked_until(server), now};
+  ask(server);
+}
+
+void Bookkeeper::ask(NodeId server) {
   wire::Envelope envelope;
   envelope.mutable_telemetry()->mutable_question()->mutable_statements()->set_after(booked_until(server));
   outbox_.send(server, envelope);
-}
-
-void Bookkeeper::receive(NodeId server, const wire::Answer::Statements& list) {
-  // Otherwise the list was meant for an earlier disk of this replica, and taking it would skip statements.
-  if (list.after() > booked_until(server)) return;
-  for (const wire::Statement& statement : list.statements()) book_.add(server.index, statement);
 }
 
 Second Bookkeeper::booked_until(NodeId server) const {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <vector>
 
 #include "telemetry/gatherer.h"
@@ -18,14 +19,20 @@ class Bookkeeper {
   [[nodiscard]] Instant next_deadline() const { return next_question_; }
 
   // Takes statements, whether or not they were asked for.
-  void receive(NodeId server, const wire::Answer::Statements& list);
+  void receive(Instant now, NodeId server, const wire::Answer::Statements& list);
 
  private:
+  void ask(NodeId server);
   [[nodiscard]] Second booked_until(NodeId server) const;
 
   UsageBook& book_;
   Outbox& outbox_;
   std::vector<NodeId> servers_;
+  struct Hurry {
+    Second after = 0;
+    Instant at = kLongAgo;
+  };
+  std::map<NodeId, Hurry> hurries_;  // The last question to each server that was out of turn.
   std::size_t turn_ = 0;
   Instant next_question_ = kLongAgo;
 };

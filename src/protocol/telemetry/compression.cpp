@@ -18,8 +18,10 @@ std::string compress(const std::string& plain) {
   thread_local const std::unique_ptr<ZSTD_CCtx, decltype(&ZSTD_freeCCtx)> context(ZSTD_createCCtx(),
                                                                                   ZSTD_freeCCtx);
   std::string packed(ZSTD_compressBound(plain.size()), '\0');
+  ZSTD_CCtx_setParameter(context.get(), ZSTD_c_compressionLevel, 1);
+  ZSTD_CCtx_setParameter(context.get(), ZSTD_c_checksumFlag, 1);  // A crash's statement is summed from these.
   const std::size_t size =
-      ZSTD_compressCCtx(context.get(), packed.data(), packed.size(), plain.data(), plain.size(), 1);
+      ZSTD_compress2(context.get(), packed.data(), packed.size(), plain.data(), plain.size());
   check(!ZSTD_isError(size), "a buffer of zstd's own bound is large enough");
   packed.resize(size);
   return packed;

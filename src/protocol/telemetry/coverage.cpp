@@ -3,8 +3,31 @@
 #include <algorithm>
 
 #include "base/node_id.h"
+#include "telemetry/seal.h"
 
 namespace tidegate::telemetry {
+namespace {
+
+using Seconds = Coverage::Seconds;
+using Edges = google::protobuf::RepeatedField<std::uint32_t>;
+
+Seconds before(Second end) { return ~(Seconds().set() << static_cast<std::size_t>(end)); }
+
+Seconds from_edges(const Edges& edges) {
+  Seconds seconds;
+  for (const std::uint32_t edge : edges) seconds ^= before(edge);
+  return seconds;
+}
+
+void add_edges(const Seconds& seconds, Edges& edges) {
+  for (std::uint32_t second = 0; second <= kInterval; ++second) {
+    if ((second < kInterval && seconds[second]) != (edges.size() % 2 == 1)) edges.Add(second);
+  }
+}
+
+Second count(const Seconds& seconds) { return static_cast<Second>(seconds.count()); }
+
+}  // namespace
 
 bool is_well_formed(const wire::Statement& statement) {
   return 0 < statement.from() && statement.from() < statement.until() &&
@@ -17,7 +40,16 @@ Coverage::Coverage(const wire::Coverage& columns) {
   for (int row = 0; row < rows; ++row) {
     if (columns.servers(row) >= kMaxNodeIndex) continue;
     parts_.emplace_hint(parts_.end(), columns.servers(row),
-                        Part{columns.reached(row), columns.covered(row), columns.stopped(row)});
+                        Part{.reached = std::min<Second>(columns.reached(row), kInterval),
+                             .stopped = columns.stopped(row),
+                             .recorded = before(columns.covered(row))});
+  }
+  for (const wire::Coverage::Seconds& seconds : columns.seconds()) {
+    const auto part = parts_.find(seconds.server());
+    if (part == parts_.end()) continue;
+    part->second.recorded = from_edges(seconds.recorded());
+    part->second.idle = from_edges(seconds.idle());
+    part->second.doubted = from_edges(seconds.doubted());
   }
 }
 
@@ -26,20 +58,30 @@ wire::Coverage Coverage::to_wire() const {
   for (const auto& [server, part] : parts_) {
     columns.add_servers(server);
     columns.add_reached(part.reached);
-    columns.add_covered(part.covered);
+    columns.add_covered(count(part.covered()));
     columns.add_stopped(part.stopped);
+    if (part.recorded == before(count(part.recorded)) && part.idle.none() && part.doubted.none()) continue;
+    wire::Coverage::Seconds& seconds = *columns.add_seconds();
+    seconds.set_server(server);
+    add_edges(part.recorded, *seconds.mutable_recorded());
+    add_edges(part.idle, *seconds.mutable_idle());
+    add_edges(part.doubted, *seconds.mutable_doubted());
   }
   return columns;
 }
 
-bool Coverage::admit(std::uint16_t server, const wire::Statement& statement, bool newcomer, bool partial) {
-  const Second start = interval_of(statement.from());
+bool Coverage::admit(std::uint16_t server, const Entry& entry) {
+  const Second start = interval_of(entry.span.from);
+  const Second from = entry.span.from - start;
+  const Second until = entry.span.until - start;
+  const Seconds seconds = before(until) & ~before(from);
   Part& part = parts_[server];
-  if (statement.from() - start < part.reached) return false;
-  part.reached = statement.until() - start;
-  if (newcomer) part.covered = statement.from() - start;
-  if (!partial) part.covered += statement.until() - statement.from();
-  part.stopped = statement.stopped();
+  if (entry.doubted) part.doubted |= seconds & ~part.recorded;
+  if (from < part.reached) return false;
+  part.reached = until;
+  part.stopped = entry.stopped;
+  (entry.idle ? part.idle : part.recorded) |= seconds;
+  if (entry.newcomer) part.idle |= before(from);
   return true;
 }
 
@@ -47,24 +89,38 @@ Second Coverage::missing_seconds(std::uint16_t server, Second elapsed) const {
   const auto found = parts_.find(server);
   if (found == parts_.end()) return elapsed;
   const Part& part = found->second;
-  return (part.stopped ? part.reached : std::max(part.reached, elapsed)) - part.covered;
+  return count(before(part.stopped ? part.reached : std::max(part.reached, elapsed)) & ~part.covered());
 }
 
 bool Coverage::exceeds(const Coverage& other) const {
-  for (const auto& [server, theirs] : other.parts_) {
-    const auto ours = parts_.find(server);
-    if (ours == parts_.end() || ours->second.covered < theirs.covered ||
-        ours->second.reached < theirs.reached) {
-      return false;
-    }
-  }
-  return covered_seconds() > other.covered_seconds();
+  const auto includes = [](const Coverage& all, const Coverage& some) {
+    return std::ranges::all_of(some.parts_, [&](const auto& theirs) {
+      const auto found = all.parts_.find(theirs.first);
+      const Part ours = found == all.parts_.end() ? Part{} : found->second;
+      return ours.reached >= theirs.second.reached && (theirs.second.recorded & ~ours.recorded).none();
+    });
+  };
+  return includes(*this, other) && !includes(other, *this);
 }
 
-Second Coverage::covered_seconds() const {
-  Second sum = 0;
-  for (const auto& [server, part] : parts_) sum += part.covered;
-  return sum;
+void Coverage::learn(const Coverage& other) {
+  for (const auto& [server, theirs] : other.parts_) {
+    if (theirs.idle.none() && theirs.doubted.none()) continue;
+    parts_[server].idle |= theirs.idle;
+    parts_[server].doubted |= theirs.doubted;
+  }
+}
+
+// With nothing idle or in doubt this is the count of covered seconds, which earlier releases stored.
+std::int64_t Coverage::digest() const {
+  Second recorded = 0;
+  std::string marks;
+  for (const auto& [server, part] : parts_) {
+    recorded += count(part.recorded);
+    if (part.idle.none() && part.doubted.none()) continue;
+    marks += std::to_string(server) + part.idle.to_string() + part.doubted.to_string();
+  }
+  return recorded + (marks.empty() ? 0 : std::int64_t{checksum_of(marks)} * (std::int64_t{1} << 24U));
 }
 
 }  // namespace tidegate::telemetry

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <bitset>
 #include <cstdint>
 
 #include "absl/container/btree_map.h"
@@ -23,23 +24,42 @@ class Coverage {
   explicit Coverage(const wire::Coverage& columns);
   [[nodiscard]] wire::Coverage to_wire() const;
 
-  // Notes the statement and returns true, unless some of its time is covered or passed already. A `newcomer`
-  // did not exist before this statement, so the time before it is no gap. `partial` seconds stay a gap.
-  [[nodiscard]] bool admit(std::uint16_t server, const wire::Statement& statement, bool newcomer,
-                           bool partial);
+  // What a server's account makes of its next statement.
+  struct Entry {
+    Span span;
+    bool idle = false;
+    bool doubted = false;   // Its seconds stay a gap.
+    bool stopped = false;
+    bool newcomer = false;  // The server did not exist before it, so the time before it is no gap.
+  };
+
+  // Notes the entry. True if its bytes are to be added, and false if some of its time is passed already.
+  [[nodiscard]] bool admit(std::uint16_t server, const Entry& entry);
 
   // How many of the interval's first `elapsed` seconds the server has not accounted for.
   [[nodiscard]] Second missing_seconds(std::uint16_t server, Second elapsed) const;
 
-  // Whether this covers all that `other` does, and more.
+  // Whether the sums that go with this include all that those of `other` do, and more.
   [[nodiscard]] bool exceeds(const Coverage& other) const;
-  [[nodiscard]] Second covered_seconds() const;
 
+  // Takes over what does not depend on the sums: which seconds are idle, and which are in doubt.
+  void learn(const Coverage& other);
+
+  // Differs between two books if one of them can take something from the other.
+  [[nodiscard]] std::int64_t digest() const;
+
+  using Seconds = std::bitset<kInterval>;
   struct Part {
     Second reached = 0;  // From the interval's start.
-    Second covered = 0;
     bool stopped = false;
+    Seconds recorded;  // The sums hold the server's bytes of these.
+    Seconds idle;      // The server has said that it was off.
+    Seconds doubted;   // It may have forwarded more than either says.
+
+    bool operator==(const Part&) const = default;
+    [[nodiscard]] Seconds covered() const { return (recorded | idle) & ~doubted; }
   };
+  bool operator==(const Coverage&) const = default;
   [[nodiscard]] const absl::btree_map<std::uint16_t, Part>& parts() const { return parts_; }
 
  private:

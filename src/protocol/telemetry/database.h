@@ -43,13 +43,6 @@ class Rows {
   [[nodiscard]] std::int64_t integer(int column) const { return statement_.getColumn(column).getInt64(); }
   [[nodiscard]] std::string bytes(int column) const { return statement_.getColumn(column).getString(); }
 
-  template <typename Message>
-  [[nodiscard]] Message message(int column) const {
-    Message message;
-    if (!message.ParseFromString(bytes(column))) throw_damaged("a stored record is damaged");
-    return message;
-  }
-
  private:
   SQLite::Statement& statement_;
 };

@@ -25,7 +25,8 @@ void Gatherer::receive(Instant now, NodeId from, const wire::TelemetryMessage& m
   const auto found = calls_.find(message.call());
   if (found == calls_.end() || found->second.unanswered.questions.erase(from) == 0) return;
   found->second.answers[from] = {now, message.answer()};
-  if (!awaits_somebody(found->second.unanswered)) finish(now, found->first);
+  const Inquiry& rest = found->second.unanswered;
+  if (!awaits_somebody(rest) || (rest.suffices && rest.suffices(message.answer()))) finish(now, found->first);
 }
 
 void Gatherer::tick(Instant now) {

@@ -34,6 +34,7 @@ Hub::Hub(NodeId self, Database& database, Outbox& outbox, std::uint64_t seed, Co
       book_(database),
       bookkeeper_(book_, outbox),
       reconciler_(book_, gatherer_),
+      holdings_(self, reconciler_, gatherer_),
       strandings_(database),
       members_(database),
       random_(seed) {
@@ -51,7 +52,8 @@ void Hub::set_region(const Region& region) {
   }
   clock_.set_region(region);
   bookkeeper_.set_servers(servers_);
-  reconciler_.set_peers(peers_);
+  reconciler_.set_region(peers_, servers_);
+  holdings_.set_peers(peers_);
 }
 
 bool Hub::name_groups(std::span<const NamedGroup> groups) {
@@ -88,8 +90,8 @@ void Hub::receive(Instant now, NodeId from, const wire::TelemetryMessage& messag
       send_answer(outbox_, from, message.call(), answer(now, message.question()));
     } else if (message.call() != 0) {
       gatherer_.receive(now, from, message);
-    } else if (from.role == Role::kServer && book_.is_whole()) {
-      bookkeeper_.receive(from, message.answer().statements());
+    } else if (from.role == Role::kServer && reconciler_.has_caught_up()) {
+      bookkeeper_.receive(now, from, message.answer().statements());
     }
   });
 }
@@ -104,21 +106,22 @@ wire::Answer Hub::answer(Instant now, const wire::Question& question) {
 void Hub::tick(Instant now) {
   survive(complain_, [&] {
     clock_.tick(now);
+    holdings_.tick(now);
     gatherer_.tick(now);
     if (clock_.is_set()) reconciler_.tick(now, clock_.second_at(now));
     // An empty book copies from its peers first, which is far less to send than every server's statements.
-    if (clock_.is_set() && book_.is_whole()) bookkeeper_.tick(now, clock_.second_at(now));
+    if (clock_.is_set() && reconciler_.has_caught_up()) bookkeeper_.tick(now, clock_.second_at(now));
   });
 }
 
 Instant Hub::next_deadline() const {
-  return std::min({clock_.next_deadline(), gatherer_.next_deadline(),
+  return std::min({clock_.next_deadline(), gatherer_.next_deadline(), holdings_.next_deadline(),
                    clock_.is_set() ? reconciler_.next_deadline() : kNever,
-                   clock_.is_set() && book_.is_whole() ? bookkeeper_.next_deadline() : kNever});
+                   clock_.is_set() && reconciler_.has_caught_up() ? bookkeeper_.next_deadline() : kNever});
 }
 
 absl::StatusOr<Second> Hub::horizon(Instant now) const {
-  if (!clock_.is_set()) return absl::UnavailableError("this replica has not learnt the region's time yet");
+  if (!clock_.can_be_read()) return absl::UnavailableError("this replica has not learnt the region's time yet");
   if (gatherer_.calls_in_flight() >= kMaxCallsInFlight) {
     return absl::ResourceExhaustedError(
         fmt::format("{} telemetry calls are under way on this replica; try again", kMaxCallsInFlight));
@@ -170,7 +173,7 @@ void Hub::holder(Instant now, const wire::Question::Holder& question, Done<wire:
 }
 
 void Hub::usage(Instant now, const UsageSubject& subject, Span span, Done<UsagePage> done) {
-  if (!book_.is_whole()) {
+  if (!reconciler_.is_whole()) {
     return done(absl::UnavailableError("this replica is still copying usage from the others"));
   }
   UsageQuery query{.span = {interval_of(span.from), interval_of(span.until + kInterval - 1)},
@@ -194,10 +197,7 @@ void Hub::usage(Instant now, const UsageSubject& subject, Span span, Done<UsageP
 
 absl::Status Hub::choose_groups(const UsageSubject& subject, UsageQuery& query, UsagePage& page) {
   if (!subject.name) {
-    Second began = query.horizon;
-    for (const auto& [server, account] : book_.accounts()) began = std::min(began, account.began);
-    const Span held{std::max({query.span.from, began, query.horizon - kBookRetention}),
-                    std::min(query.span.until, query.horizon)};
+    const Span held = book_.held(query.span, book_.accounts(), query.horizon);
     const std::int64_t intervals = std::max<std::int64_t>(held.length() / kInterval, 1);
     const std::int64_t limit = std::min(kUsageCells / intervals, kMostGroupsPerPage);
     query.groups = book_.groups_after(subject.after, limit);

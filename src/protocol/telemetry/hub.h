@@ -10,6 +10,7 @@
 #include "telemetry/bookkeeper.h"
 #include "telemetry/busiest.h"
 #include "telemetry/explanation.h"
+#include "telemetry/holdings.h"
 #include "telemetry/membership_log.h"
 #include "telemetry/reconciler.h"
 #include "telemetry/region_clock.h"
@@ -43,6 +44,7 @@ class Hub {
   void set_region(const Region& region);
   void set_silent(std::set<NodeId> nodes) { silent_ = std::move(nodes); }
   [[nodiscard]] RegionClock& clock() { return clock_; }
+  [[nodiscard]] Holdings holdings() const { return holdings_.holdings(); }
 
   // Returns whether the names are stored.
   bool name_groups(std::span<const NamedGroup> groups);
@@ -62,7 +64,7 @@ class Hub {
   void tick(Instant now);
   [[nodiscard]] Instant next_deadline() const;
 
-  // The end of the last second that running servers have recorded. Unavailable until the clock is set, or
+  // The end of the last second that running servers have recorded. Unavailable until the clock can be read, or
   // ResourceExhausted while too many calls are under way. The calls below need it to have succeeded.
   [[nodiscard]] absl::StatusOr<Second> horizon(Instant now) const;
 
@@ -88,6 +90,7 @@ class Hub {
   UsageBook book_;
   Bookkeeper bookkeeper_;
   Reconciler reconciler_;
+  HoldingsWatch holdings_;
   StrandingLog strandings_;
   MembershipLog members_;
   std::minstd_rand random_;

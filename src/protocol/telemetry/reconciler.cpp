@@ -9,47 +9,87 @@ constexpr Duration kRoundInterval = 30s;
 constexpr Duration kThoroughInterval = 1h;  // Of rounds that look at the whole book.
 constexpr Second kRecent = 2 * 3600;        // What the other rounds look at.
 constexpr Duration kRetryInterval = 500ms;
+constexpr Duration kMissingPeerInterval = 2s;
 constexpr Duration kAnswerTimeout = 3s;
 constexpr Duration kPausePerByte = 1us;  // Copying takes 1 MB a second at most.
 constexpr int kNamesPerAnswer = 2048;
 
 }  // namespace
 
+void Reconciler::set_region(std::vector<NodeId> peers, std::vector<NodeId> servers) {
+  if (peers != peers_ && !in_round_) next_step_ = kLongAgo;
+  peers_ = std::move(peers);
+  servers_ = std::move(servers);
+  std::erase_if(copied_, [this](NodeId peer) { return std::ranges::count(peers_, peer) == 0; });
+}
+
+Instant Reconciler::next_deadline() const {
+  return book_.has_damage() ? std::min(next_step_, next_discard_) : next_step_;
+}
+
 void Reconciler::tick(Instant now, Second second) {
+  if (first_second_ == 0) first_second_ = second;
+  if (book_.has_damage() && now >= next_discard_) discard_damage(now);
   if (now < next_step_) return;
   next_step_ = now + kRoundInterval;  // Stands only if this step throws.
   if (!in_round_) begin_round(now, second);
 
-  for (; !visits_.empty(); visits_.pop_front(), ++completed_visits_) {
+  for (; !visits_.empty(); visits_.pop_front()) {
     Visit& visit = visits_.front();
-    if (visit.names_after) return ask_names(now, second, visit);
+    if (visit.names_after) return ask_names(now, book_.expiry_clock(second), visit);
     if (!visit.wanted.empty()) return ask_interval(now, visit);
     if (visit.inventory_from) return ask_inventory(now, visit);
+    if (std::ranges::count(peers_, visit.peer) > 0) copied_.insert(visit.peer);
+    vouched_ = vouched_ || visit.whole;
   }
   end_round(now);
 }
 
-void Reconciler::begin_round(Instant now, Second second) {
-  in_round_ = true;
-  thorough_ = now >= next_thorough_round_;
-  completed_visits_ = 0;
-  for (const NodeId peer : peers_) {
-    // Intervals that are about to expire are left, lest two books hand them to and fro.
-    Visit visit{.peer = peer, .inventory_from = second - (thorough_ ? kBookRetention - 3600 : kRecent)};
-    if (next_thorough_round_ == kLongAgo) visit.names_after = 0;
-    visits_.push_back(visit);
-  }
-  book_.prune(second);
+void Reconciler::discard_damage(Instant now) {
+  next_discard_ = now + kRetryInterval;
+  book_.discard_damage();
+  rounds_to_mend_ = in_round_ ? 2 : 1;
+  if (next_step_ != kNever) next_step_ = now;
 }
 
+void Reconciler::begin_round(Instant now, Second second) {
+  in_round_ = true;
+  vouched_ = false;
+  if (!is_whole()) copied_.clear();
+  const bool thorough = now >= next_thorough_round_;
+  for (const NodeId peer : peers_) {
+    Visit visit{.peer = peer, .inventory_from = thorough || !copied_.contains(peer) ? 0 : second - kRecent};
+    if (!copied_.contains(peer)) visit.names_after = 0;
+    visits_.push_back(visit);
+  }
+  if (thorough) next_thorough_round_ = now + kThoroughInterval;
+  book_.prune(book_.expiry_clock(second));
+}
+
+// Empty books cannot vouch for each other while a replica that may hold the records is away.
 void Reconciler::end_round(Instant now) {
   in_round_ = false;
+  rounds_to_mend_ = std::max(rounds_to_mend_ - 1, 0);
+  const bool has_all = copied_.size() == peers_.size();
   // With this replica, that many make a majority.
-  if (thorough_ && completed_visits_ >= (peers_.size() + 1) / 2) {
-    book_.mark_whole();
-    next_thorough_round_ = now + kThoroughInterval;
+  if (!book_.is_whole() && copied_.size() >= (peers_.size() + 1) / 2) {
+    caught_up_ = true;
+    vouched_ || has_all ? book_.mark_whole() : ask_whether_region_is_new(now);
   }
-  next_step_ = now + (book_.is_whole() ? kRoundInterval : kRetryInterval);
+  next_step_ = now + (!is_whole() ? kRetryInterval : has_all ? kRoundInterval : kMissingPeerInterval);
+}
+
+// If the servers have recorded nothing from before this book was opened, no other book holds more.
+void Reconciler::ask_whether_region_is_new(Instant now) {
+  Inquiry inquiry;
+  for (const NodeId server : servers_) inquiry.questions[server].mutable_time();
+  gatherer_.ask(now, std::move(inquiry), [this](Instant, const Answers& answers) {
+    const auto is_new = [this](const auto& entry) {
+      const wire::Answer::Time& time = entry.second.answer.time();
+      return time.recorded_until() == 0 || time.first_timed() >= first_second_ - 1;
+    };
+    if (!answers.empty() && std::ranges::all_of(answers, is_new)) book_.mark_whole();
+  });
 }
 
 void Reconciler::ask_names(Instant now, Second second, Visit& visit) {
@@ -70,11 +110,10 @@ void Reconciler::ask_inventory(Instant now, Visit& visit) {
     const wire::Answer::Inventory& inventory = answer.inventory();
     visit.inventory_from.reset();
     if (inventory.names() > book_.name_count()) visit.names_after = 0;
-    for (int row = 0; row < std::min(inventory.starts_size(), inventory.covered_seconds_size()); ++row) {
+    for (const wire::Answer::Removal& removal : inventory.removals()) book_.adopt(removal);
+    for (int row = 0; row < std::min(inventory.starts_size(), inventory.digests_size()); ++row) {
       const Second start = inventory.starts(row);
-      if (std::cmp_greater(inventory.covered_seconds(row), book_.covered_seconds(start))) {
-        visit.wanted.push_back(start);
-      }
+      if (std::cmp_not_equal(inventory.digests(row), book_.digest(start))) visit.wanted.push_back(start);
       if (inventory.more()) visit.inventory_from = start + 1;
     }
   });
@@ -85,9 +124,7 @@ void Reconciler::ask_interval(Instant now, Visit& visit) {
   question.mutable_interval()->set_start(visit.wanted.front());
   *question.mutable_interval()->mutable_held() = book_.coverage(visit.wanted.front()).to_wire();
   ask(now, question, [this, &visit](const wire::Answer& answer) {
-    Tallies tallies;
-    add_to(tallies, answer.interval().tallies());
-    book_.adopt(visit.wanted.front(), Coverage(answer.interval().coverage()), tallies);
+    book_.adopt(visit.wanted.front(), answer.interval());
     visit.wanted.pop_front();
   });
 }
@@ -100,11 +137,13 @@ void Reconciler::ask(Instant now, const wire::Question& question, Take take) {
                 [this, take = std::move(take)](Instant done, const Answers& answers) {
                   next_step_ = done + kRoundInterval;  // Stands only if `take` throws.
                   if (answers.empty()) {
+                    copied_.erase(visits_.front().peer);
                     visits_.pop_front();
                     next_step_ = done;
                     return;
                   }
                   const wire::Answer& answer = answers.begin()->second.answer;
+                  visits_.front().whole = visits_.front().whole && answer.whole();
                   take(answer);
                   next_step_ = done + kPausePerByte * static_cast<std::int64_t>(answer.ByteSizeLong());
                 });
@@ -112,17 +151,21 @@ void Reconciler::ask(Instant now, const wire::Question& question, Take take) {
 
 wire::Answer Reconciler::answer(const wire::Question& question) {
   wire::Answer answer;
+  answer.set_whole(is_whole());
   if (question.has_inventory()) {
     *answer.mutable_inventory() = book_.inventory(question.inventory().from());
   } else if (question.has_interval()) {
     const Second start = question.interval().start();
-    if (const Coverage coverage = book_.coverage(start);
-        coverage.exceeds(Coverage(question.interval().held()))) {
-      *answer.mutable_interval()->mutable_coverage() = coverage.to_wire();
+    const Coverage coverage = book_.coverage(start);
+    *answer.mutable_interval()->mutable_coverage() = coverage.to_wire();
+    if (coverage.exceeds(Coverage(question.interval().held()))) {
       *answer.mutable_interval()->mutable_tallies() = to_wire(book_.tallies(start));
     }
   } else if (question.has_names()) {
     *answer.mutable_names() = book_.names_after(question.names().after(), kNamesPerAnswer);
+  } else if (question.has_holding()) {
+    wire::Answer::Holding& holding = *answer.mutable_holding();
+    for (const NodeId peer : copied_) holding.add_copied(peer.index);
   }
   return answer;
 }

@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <functional>
+#include <set>
 #include <vector>
 
 #include "telemetry/gatherer.h"
@@ -16,9 +17,18 @@ class Reconciler {
  public:
   Reconciler(UsageBook& book, Gatherer& gatherer) : book_(book), gatherer_(gatherer) {}
 
-  void set_peers(std::vector<NodeId> peers) { peers_ = std::move(peers); }
+  void set_region(std::vector<NodeId> peers, std::vector<NodeId> servers);
   void tick(Instant now, Second second);
-  [[nodiscard]] Instant next_deadline() const { return next_step_; }
+  [[nodiscard]] Instant next_deadline() const;
+
+  // Whether the book is fit to bill from, and for an empty one to go by.
+  [[nodiscard]] bool is_whole() const { return book_.is_whole() && !book_.has_damage() && rounds_to_mend_ == 0; }
+
+  // Whether it has what a majority can give it. That may be too little to make it whole.
+  [[nodiscard]] bool has_caught_up() const { return book_.is_whole() || caught_up_; }
+
+  // The peers whose books it has gone through from end to end, and kept up with since.
+  [[nodiscard]] const std::set<NodeId>& copied() const { return copied_; }
 
   // The other side.
   [[nodiscard]] wire::Answer answer(const wire::Question& question);
@@ -31,10 +41,13 @@ class Reconciler {
     std::optional<Serial> names_after;
     std::optional<Second> inventory_from;
     std::deque<Second> wanted;
+    bool whole = true;  // The peer has said so in every answer.
   };
 
   void begin_round(Instant now, Second second);
   void end_round(Instant now);
+  void discard_damage(Instant now);
+  void ask_whether_region_is_new(Instant now);
   void ask_names(Instant now, Second second, Visit& visit);
   void ask_inventory(Instant now, Visit& visit);
   void ask_interval(Instant now, Visit& visit);
@@ -43,10 +56,15 @@ class Reconciler {
   UsageBook& book_;
   Gatherer& gatherer_;
   std::vector<NodeId> peers_;
+  std::vector<NodeId> servers_;
+  std::set<NodeId> copied_;
   std::deque<Visit> visits_;  // What remains of this round. The first is under way.
   bool in_round_ = false;
-  bool thorough_ = false;
-  std::size_t completed_visits_ = 0;
+  bool vouched_ = false;  // A whole book has been copied in this round.
+  bool caught_up_ = false;
+  int rounds_to_mend_ = 0;
+  Second first_second_ = 0;
+  Instant next_discard_ = kLongAgo;
   Instant next_step_ = kLongAgo;
   Instant next_thorough_round_ = kLongAgo;
 };

@@ -8,7 +8,10 @@
 namespace tidegate::telemetry {
 namespace {
 
-constexpr std::int64_t kHandIns = 5;
+constexpr Duration kStartingTime = 50ms;  // No server has a lease and a table sooner.
+constexpr Duration kFirstUrgingGap = 200ms;
+constexpr Duration kLongestUrgingGap = 30s;
+constexpr std::size_t kMostUnfiledLines = 200'000;
 
 std::vector<Line> sorted_and_merged(std::vector<Line> lines) {
   std::ranges::stable_sort(lines, {}, &Line::key);
@@ -78,8 +81,11 @@ void Recorder::set_region(const Region& region) {
 }
 
 void Recorder::receive(Instant now, NodeId from, const wire::TelemetryMessage& message) {
-  if (from.role != Role::kAllocator) return;
   if (!message.has_question()) return gatherer_.receive(now, from, message);
+  if (from.role != Role::kAllocator) {
+    if (message.question().has_time()) send_answer(outbox_, from, message.call(), clock_.answer(now));
+    return;
+  }
 
   survive(complain_, [&] {
     // A question is repeated when its answer is slow, and working that out again would only slow the next.
@@ -91,24 +97,57 @@ void Recorder::receive(Instant now, NodeId from, const wire::TelemetryMessage& m
 }
 
 void Recorder::tick(Instant now) {
+  if (unfiled_from_ == kNever) {
+    unfiled_from_ = now + kStartingTime;
+    // The region's seconds most likely start when the wall clock's do.
+    next_unfiled_ = clock_.next_wall_second(now + 1s);
+  }
   clock_.tick(now);
   gatherer_.tick(now);
-  if (!resumed_ && clock_.is_set()) {
-    resumed_ = true;
-    statements_.resume(std::max(clock_.second_at(now), statements_.until()));
-    survive(complain_, [&] { statements_.save(); });
-  }
+  if (!resumed_ && clock_.is_set()) resume(now);
+  if (now >= next_urging_) urge_replicas(now, false);
 }
 
 Instant Recorder::next_deadline() const {
-  if (!resumed_ && clock_.is_set()) return kLongAgo;
-  return std::min(clock_.next_deadline(), gatherer_.next_deadline());
+  if (unfiled_from_ == kNever || (!resumed_ && clock_.is_set())) return kLongAgo;
+  return std::min({clock_.next_deadline(), gatherer_.next_deadline(), next_urging_});
 }
 
-Instant Recorder::next_sample() const { return resumed_ ? clock_.start_of(statements_.until() + 1) : kNever; }
+Instant Recorder::next_sample() const {
+  return resumed_ ? clock_.start_of(statements_.until() + 1) : next_unfiled_;
+}
+
+bool Recorder::may_exit() const {
+  const auto has_booked = [this](const auto& replica) { return replica.second >= owed_until_; };
+  return booked_until_.empty() ||
+ (resumed_ && std::ranges::count_if(booked_until_, has_booked) > std::ssize(booked_until_) / 2);
+}
+
+void Recorder::hold(Instant taken, Sample sample) {
+  if (unfiled_from_ == kNever) return note_lost_samples();
+  while (next_unfiled_ <= taken) next_unfiled_ += 1s;
+  sample.talkers = {};
+  unfiled_lines_ += sample.lines.size() + 1;
+  unfiled_.push_back({taken, std::move(sample)});
+  for (; unfiled_lines_ > kMostUnfiledLines; unfiled_.pop_front()) {
+    unfiled_lines_ -= unfiled_.front().sample.lines.size() + 1;
+    unfiled_from_ = unfiled_.front().taken;
+    note_lost_samples();
+  }
+}
+
+void Recorder::resume(Instant now) {
+  resumed_ = true;
+  statements_.resume(std::max(clock_.second_at(std::min(unfiled_from_, now)), statements_.until()));
+  survive(complain_, [&] { statements_.save(); });
+  for (Unfiled& held : std::exchange(unfiled_, {})) record(held.taken, std::move(held.sample));
+  owed_until_ = statements_.closed_until();
+  urging_gap_ = {};
+  next_urging_ = now;
+}
 
 void Recorder::record(Instant taken, Sample sample) {
-  if (!resumed_) return;
+  if (!resumed_) return hold(taken, std::move(sample));
   const Second now = clock_.second_at(taken);
   if (now - statements_.until() > kDetailRetention) statements_.resume(now - 1);
 
@@ -117,17 +156,23 @@ void Recorder::record(Instant taken, Sample sample) {
   sample.lines = sorted_and_merged(std::move(sample.lines));
   sample.talkers = condense(std::move(sample.talkers), random_);
   sample.condition.averaged = seconds > 1;
-  for (Second left = seconds; left > 0; --left) record_second(take_part(sample, left));
+  for (Second left = seconds; left > 0; --left) {
+    if (sample.incomplete) statements_.doubt_next();
+    record_second(take_part(sample, left));
+  }
 
-  if (sample.stopping) {
-    statements_.close(true);
+  const bool starts_or_stops = std::exchange(stopped_, sample.stopping) != sample.stopping;
+  if (sample.stopping || starts_or_stops) {
+    statements_.close(sample.stopping);
   } else {
     statements_.close_if_due();
   }
   clock_.set_recorded_until(statements_.until());
   survive(complain_, [&] { statements_.save(); });
-  stopped_samples_ = sample.stopping ? stopped_samples_ + 1 : 0;
-  if (sample.stopping && stopped_samples_ <= kHandIns) survive(complain_, [&] { hand_in_statements(); });
+  if (!starts_or_stops) return;
+  owed_until_ = statements_.closed_until();
+  urging_gap_ = {};
+  urge_replicas(taken, sample.stopping);
 }
 
 void Recorder::record_second(const Sample& sample) {
@@ -141,12 +186,18 @@ void Recorder::record_second(const Sample& sample) {
   });
 }
 
-// The replicas' next question may come too late for a server that is about to exit or leave the roster.
-void Recorder::hand_in_statements() {
+void Recorder::urge_replicas(Instant now, bool with_statements) {
+  urging_gap_ = std::clamp(2 * urging_gap_, kFirstUrgingGap, kLongestUrgingGap);
+  next_urging_ = kNever;
   for (const auto& [replica, until] : booked_until_) {
+    if (until >= owed_until_) continue;
+    next_urging_ = now + urging_gap_;
     wire::Question::Statements question;
     question.set_after(until);
-    send_answer(outbox_, replica, 0, statements_.answer(question));
+    wire::Answer answer;
+    if (with_statements) survive(complain_, [&] { answer = statements_.answer(question); });
+    answer.mutable_statements()->set_urgent(true);
+    send_answer(outbox_, replica, 0, std::move(answer));
   }
 }
 
@@ -155,8 +206,11 @@ wire::Answer Recorder::answer(Instant now, NodeId from, const wire::Question& qu
   if (question.has_detail()) return detail(question.detail());
   if (question.has_busiest()) return busiest(question.busiest());
   if (!question.has_statements()) return {};
-  if (!question.statements().preview()) booked_until_[from] = question.statements().after();
-  return statements_.answer(question.statements());
+  wire::Answer list = statements_.answer(question.statements());
+  if (question.statements().preview()) return list;
+  booked_until_[from] = question.statements().after();
+  list.mutable_statements()->set_urgent(booked_until_[from] < owed_until_ && !list.statements().statements().empty());
+  return list;
 }
 
 wire::Answer Recorder::detail(const wire::Question::Detail& question) {

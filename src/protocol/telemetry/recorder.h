@@ -1,6 +1,8 @@
 #pragma once
 
+#include <deque>
 #include <map>
+#include <optional>
 #include <vector>
 
 #include "telemetry/region_clock.h"
@@ -14,6 +16,7 @@ struct Sample {
   std::vector<Talker> talkers;  // Likewise.
   Condition condition;
   bool stopping = false;  // It has stopped forwarding, on purpose.
+  bool incomplete = false;  // It also forwarded bytes that it could not put down to any group.
 };
 
 // A server's telemetry. It touches nothing but its database, and reads no clock.
@@ -29,13 +32,26 @@ class Recorder {
   void tick(Instant now);
   [[nodiscard]] Instant next_deadline() const;
 
-  // When to take the next sample. While this is kNever, leave the traffic uncollected: it is not lost.
+  // When to take the next sample. Those from before it knows the region's time are held, and filed then.
   [[nodiscard]] Instant next_sample() const;
   void record(Instant taken, Sample sample);
 
+  // Call it before the first sample if this process has taken earlier ones, which are lost.
+  void note_lost_samples() { statements_.note_loss(); }
+
+  // Whether there is no point in waiting after a planned stop: a majority has booked it, or it knows of none.
+  [[nodiscard]] bool may_exit() const;
+
  private:
+  struct Unfiled {
+    Instant taken;
+    Sample sample;
+  };
+
+  void hold(Instant taken, Sample sample);
+  void resume(Instant now);
   void record_second(const Sample& sample);
-  void hand_in_statements();
+  void urge_replicas(Instant now, bool with_statements);
   [[nodiscard]] wire::Answer answer(Instant now, NodeId from, const wire::Question& question);
   [[nodiscard]] wire::Answer detail(const wire::Question::Detail& question);
   [[nodiscard]] wire::Answer busiest(const wire::Question::Busiest& question);
@@ -48,7 +64,17 @@ class Recorder {
   StatementWriter statements_;
   std::minstd_rand random_;
   bool resumed_ = false;
-  std::int64_t stopped_samples_ = 0;
+  std::optional<bool> stopped_;  // As of the last sample.
+  Instant unfiled_from_ = kNever;
+  Instant next_unfiled_ = kNever;
+  std::deque<Unfiled> unfiled_;
+  std::size_t unfiled_lines_ = 0;
+
+  // The replicas' next question may come too late for a server that is about to exit or leave the roster, and
+  // they must know of a run before its disk can be lost. So it urges them until they have booked this far.
+  Second owed_until_ = 0;
+  Instant next_urging_ = kNever;
+  Duration urging_gap_{};
   std::map<NodeId, std::pair<std::uint64_t, wire::Answer>> last_answers_;  // To each replica, with the call.
   std::map<NodeId, Second> booked_until_;  // By each replica, as of its last question.
 };

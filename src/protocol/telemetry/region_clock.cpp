@@ -10,6 +10,8 @@ constexpr Duration kRoundInterval = 5s;
 constexpr Duration kRetryInterval = 100ms;
 constexpr Duration kMostCreep = kRoundInterval / 500;  // Stretches a billing interval by 0.2% at most.
 constexpr Duration kMostDisagreement = 100ms;
+constexpr Duration kMostWallDisagreement = 1s;
+constexpr std::size_t kPeersAsked = 3;  // In each round, by a server that the replicas have not told the time.
 
 // An offset from this node's monotonic clock.
 struct Reading {
@@ -21,6 +23,15 @@ struct Reading {
 Reading median(std::vector<Reading> readings) {
   std::ranges::sort(readings, {}, &Reading::offset);
   return readings[readings.size() / 2];
+}
+
+// Of two middle readings either may be the wrong one, so this goes only as far as both agree.
+Reading median_nearest(Duration offset, std::vector<Reading> readings) {
+  std::ranges::sort(readings, {}, &Reading::offset);
+  const Reading& lower = readings[(readings.size() - 1) / 2];
+  const Reading& upper = readings[readings.size() / 2];
+  if (offset < lower.offset) return lower;
+  return offset > upper.offset ? upper : Reading{offset, {}};
 }
 
 bool differs(Duration offset, const Reading& reading, Duration allowance = {}) {
@@ -54,12 +65,21 @@ void RegionClock::tick(Instant now) {
   if (self_.role == Role::kAllocator && !is_set()) {
     for (const NodeId server : servers_) inquiry.questions[server].mutable_time();
   }
+  if (self_.role == Role::kServer && !is_set() && rounds_ > 0 && !servers_.empty()) {
+    for (std::size_t peer = 0; peer < kPeersAsked; ++peer) {
+      inquiry.questions[servers_[(self_.index + rounds_ * kPeersAsked + peer) % servers_.size()]].mutable_time();
+    }
+  }
+  if (self_.role == Role::kServer && !is_set()) {
+    inquiry.suffices = [](const wire::Answer& answer) { return answer.time().region_micros() != 0; };
+  }
+  ++rounds_;
   inquiry.questions.erase(self_);
 
   gatherer_.ask(now, std::move(inquiry), [this, asked = now](Instant done, const Answers& answers) {
     const Round round = tally(asked, answers);
     if (self_.role == Role::kServer) {
-      follow_replicas(round);
+      follow_replicas(done, round);
     } else if (is_set()) {
       steer_replica(round);
     } else {
@@ -89,26 +109,38 @@ RegionClock::Round RegionClock::tally(Instant asked, const Answers& answers) con
   return round;
 }
 
-void RegionClock::follow_replicas(const Round& round) {
-  if (round.region.size() <= replicas_.size() / 2) return;
-  const Reading agreed = median(round.region);
-  if (!is_set() || differs(*offset_, agreed)) offset_ = agreed.offset;
+void RegionClock::set(Instant now, Duration offset) {
+  offset_ = offset;
+  set_ = true;
+  if (recorded_until_ == 0) first_timed_ = second_at(now);
 }
 
+void RegionClock::follow_replicas(Instant now, const Round& round) {
+  if (round.region.empty()) return;
+  const Reading agreed = median(round.region);
+  if (!is_set()) return set(now, agreed.offset);
+  if (round.region.size() > replicas_.size() / 2 && differs(*offset_, agreed)) offset_ = agreed.offset;
+}
+
+// One wrong wall clock cannot be the median of three, nor agree with a right one.
 void RegionClock::start_replica(Instant now, const Round& round) {
-  if (!round.region.empty()) {
-    offset_ = median(round.region).offset;
-  } else if (round.replicas > replicas_.size() / 2) {
-    const Duration earliest = std::chrono::seconds{round.recorded_until} - now.time_since_epoch();
-    offset_ = std::max(median(round.wall).offset, earliest);
-  }
+  if (!round.region.empty()) return set(now, median(round.region).offset);
+  if (round.replicas <= replicas_.size() / 2) return;
+  const Duration earliest = std::chrono::seconds{round.recorded_until} - now.time_since_epoch();
+  const auto [low, high] = std::ranges::minmax(round.wall, {}, &Reading::offset);
+  const bool agree = round.wall.size() == 2 && !differs(low.offset, high, low.error + kMostWallDisagreement);
+  if (agree || round.wall.size() > 2) return set(now, std::max(median(round.wall).offset, earliest));
+
+  offset_ = low.offset >= earliest ? low.offset : std::max(high.offset, earliest);
+  const bool nobody_else = round.wall.size() >= replicas_.size() + servers_.size();
+  if (nobody_else) set(now, *offset_);
 }
 
 void RegionClock::steer_replica(const Round& round) {
   if (round.region.size() <= replicas_.size() / 2) return;
   if (const Reading agreed = median(round.region); differs(*offset_, agreed, kMostDisagreement)) {
     offset_ = agreed.offset;
-  } else if (const Reading wall = median(round.wall); differs(*offset_, wall)) {
+  } else if (const Reading wall = median_nearest(*offset_, round.wall); differs(*offset_, wall)) {
     *offset_ += std::clamp(wall.offset - *offset_, -kMostCreep, kMostCreep);
   }
 }
@@ -119,7 +151,13 @@ wire::Answer RegionClock::answer(Instant now) const {
   if (is_set()) time.set_region_micros(to_micros(now + *offset_));
   time.set_wall_micros(to_micros(now + wall_offset_));
   time.set_recorded_until(recorded_until_);
+  time.set_first_timed(first_timed_);
   return answer;
+}
+
+Instant RegionClock::next_wall_second(Instant time) const {
+  return Instant{std::chrono::floor<std::chrono::seconds>(time.time_since_epoch() + wall_offset_) + 1s -
+                 wall_offset_};
 }
 
 Second RegionClock::second_at(Instant time) const {

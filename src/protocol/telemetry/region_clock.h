@@ -13,9 +13,9 @@ namespace tidegate::telemetry {
 //
 // Wall clocks will not do: seconds from different servers must line up to be added, and a step would bill one
 // interval twice or not at all. So the region's clock is each node's monotonic clock plus an offset. A
-// starting node takes the offset from those already running. Only a region that starts cold reads its wall
-// clocks, and then never goes back behind what it has recorded. From there the replicas creep towards the
-// median of their wall clocks, and the servers follow the replicas.
+// starting node takes the offset from any that is already running. Only a region that starts cold reads its
+// wall clocks, enough of them that one which is wrong does not count, and never goes back behind what it has
+// recorded. From there the replicas creep towards the median of their wall clocks, and the servers follow them.
 class RegionClock {
  public:
   RegionClock(NodeId self, Gatherer& gatherer) : self_(self), gatherer_(gatherer) {}
@@ -30,8 +30,13 @@ class RegionClock {
   [[nodiscard]] Instant next_deadline() const { return next_round_; }
   [[nodiscard]] wire::Answer answer(Instant now) const;
 
-  // The rest need is_set().
-  [[nodiscard]] bool is_set() const { return offset_.has_value(); }
+  // The first start of a second on this node's wall clock after `time`.
+  [[nodiscard]] Instant next_wall_second(Instant time) const;
+
+  [[nodiscard]] bool is_set() const { return set_; }
+
+  // The rest need this. Until the clock is set they give a guess, by which nothing may be filed or expired.
+  [[nodiscard]] bool can_be_read() const { return offset_.has_value(); }
   [[nodiscard]] Second second_at(Instant time) const;
   [[nodiscard]] Instant start_of(Second second) const;
   [[nodiscard]] Duration ahead_of_wall_clock() const { return *offset_ - wall_offset_; }
@@ -40,7 +45,8 @@ class RegionClock {
   struct Round;
 
   [[nodiscard]] Round tally(Instant asked, const Answers& answers) const;
-  void follow_replicas(const Round& round);
+  void set(Instant now, Duration offset);
+  void follow_replicas(Instant now, const Round& round);
   void start_replica(Instant now, const Round& round);
   void steer_replica(const Round& round);
 
@@ -51,6 +57,9 @@ class RegionClock {
   Duration wall_offset_{};
   Second recorded_until_ = 0;
   std::optional<Duration> offset_;
+  bool set_ = false;
+  Second first_timed_ = 0;
+  std::size_t rounds_ = 0;
   Instant next_round_ = kNever;
 };
 

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "telemetry/seal.h"
+
 namespace tidegate::telemetry {
 namespace {
 
@@ -14,6 +16,12 @@ bool continues(const wire::Spell& spell, const wire::Spell& next) {
   };
   return spell.until() == next.from() && spell.lease_state() == next.lease_state() &&
          spell.averaged() == next.averaged() && !counts(spell) && !counts(next);
+}
+
+wire::Statement statement_in(const Rows& rows) {
+  std::optional<wire::Statement> statement = unseal<wire::Statement>(rows.bytes(0));
+  if (!statement) throw_damaged("a stored statement is damaged");
+  return *std::move(statement);
 }
 
 // A page ends only where the key changes.
@@ -66,7 +74,7 @@ void ServerLog::append(Second second, const Condition& condition, std::span<cons
 
 void ServerLog::append(const wire::Statement& statement) {
   database_.run("INSERT OR REPLACE INTO statements VALUES (?, ?)", statement.until(),
-                Blob{statement.SerializeAsString()});
+                Blob{seal(statement.SerializeAsString())});
 }
 
 bool ServerLog::is_marked_running() {
@@ -138,14 +146,14 @@ Span ServerLog::seconds_from(Second from) {
 
 void ServerLog::statements(Second after, const std::function<bool(wire::Statement)>& visit) {
   Rows rows = database_.query("SELECT statement FROM statements WHERE until > ? ORDER BY until", after);
-  while (rows.next() && visit(rows.message<wire::Statement>(0))) {
+  while (rows.next() && visit(statement_in(rows))) {
   }
 }
 
 std::optional<wire::Statement> ServerLog::last_statement() {
   Rows rows = database_.query("SELECT statement FROM statements ORDER BY until DESC LIMIT 1");
   if (!rows.next()) return std::nullopt;
-  return rows.message<wire::Statement>(0);
+  return statement_in(rows);
 }
 
 }  // namespace tidegate::telemetry

@@ -35,11 +35,19 @@ void StatementWriter::resume(Second second) {
   const bool shares_second = crashed_ && (first_ || second == until());
   if (!crashed_ && !first_) {
     skip_to(std::max(until(), second - kStatementRetention));
-    while (until() < second) add({});
-    close(false);
+    while (until() < second) {
+      open_.until = std::min(interval_of(until()) + kInterval, second);
+      close(until() < second);
+      unsaved_.back().set_idle(true);
+    }
   }
   skip_to(second);
   partial_ = shares_second;
+}
+
+void StatementWriter::doubt_next() {
+  close(false);
+  partial_ = true;
 }
 
 void StatementWriter::add(std::span<const Line> lines) {
@@ -54,8 +62,7 @@ void StatementWriter::close_if_due() {
   const bool worthwhile =
       !tallies_.empty() &&
       open_.length() >= std::max(kShortestStatement, std::ssize(tallies_) / kKeysPerSecond);
-  // The first goes at once, so that the replicas can tell a later empty disk from a new server.
-  if (first_ || partial_ || worthwhile || open_.until % kInterval == 0) close(false);
+  if (partial_ || worthwhile || open_.until % kInterval == 0) close(false);
 }
 
 void StatementWriter::close(bool stopped) {
@@ -90,6 +97,8 @@ wire::Answer StatementWriter::answer(const wire::Question::Statements& question)
   const auto take = [&](wire::Statement statement) {
     more = more && bytes < kMaxAnswerBytes && (!question.preview() || statement.from() < question.until());
     if (!more || statement.until() <= question.after()) return more;
+    // It is from an old disk, and no book would take it. A large one would hold up those that follow.
+    if (statement.from() < question.after() && !statement.idle()) return true;
     if (question.preview()) {
       Tallies wanted;
       add_to(wanted, statement.tallies(), keys);

@@ -18,10 +18,19 @@ class StatementWriter {
   [[nodiscard]] Second until() const { return open_.until; }
 
   // Starts this process's record at `second`, which is not before until(). The time since a planned stop is
-  // recorded as empty, and the time since a crash is left as a gap.
+  // stated to be idle, and the time since a crash is left as a gap.
   void resume(Second second);
 
-  // Whether the next second to be added is one that the last process may have crashed in. It is billed, in a
+  // Before resume(): this process has forwarded bytes that will not be added, so its start is a gap too.
+  void note_loss() { crashed_ = true; }
+
+  // The next second to be added lacks some of its bytes.
+  void doubt_next();
+
+  // The end of the last statement that is closed.
+  [[nodiscard]] Second closed_until() const { return open_.from; }
+
+  // Whether the next second to be added lacks bytes, as when the last process may have crashed in it. It is billed, in a
   // statement of its own, and stays a gap.
   [[nodiscard]] bool next_is_partial() const { return partial_ && open_.length() == 0; }
 

@@ -1,6 +1,10 @@
 #include "telemetry/usage_book.h"
 
 #include <algorithm>
+#include <limits>
+
+#include "base/node_id.h"
+#include "telemetry/seal.h"
 
 namespace tidegate::telemetry {
 namespace {
@@ -11,15 +15,27 @@ constexpr int kInventoryLength = 2016;
 
 }  // namespace
 
+Second Account::served_until() const {
+  if (stopped) return until;
+  return removed == 0 ? std::numeric_limits<Second>::max() : std::max(until, removed);
+}
+
 bool Account::admit(std::uint16_t server, const wire::Statement& statement, Coverage& coverage) {
-  if (!is_well_formed(statement) || statement.from() < until) return false;
-  const bool newcomer = until == 0 && statement.first();
-  // An empty disk cannot know that its server crashed in the very second that it starts with.
-  const bool partial = statement.partial() || (statement.first() && statement.from() == until && !stopped);
-  began = newcomer || began == 0 ? statement.from() : std::min(began, statement.from());
+  const bool overlaps = statement.from() < until;
+  if (!is_well_formed(statement) || statement.until() <= until || (overlaps && !statement.idle())) return false;
+  // An empty disk cannot know that its server crashed in the very second that it starts with, nor an old one
+  // that its server has run since the stop that it remembers.
+  const bool ran_on = overlaps || (statement.from() == until && !stopped);
+  const bool belied = statement.idle() && ran_on;
+  const Coverage::Entry entry{.span = {std::max(statement.from(), until), statement.until()},
+                              .idle = statement.idle(),
+                              .doubted = statement.partial() || belied || (statement.first() && ran_on),
+                              .stopped = statement.stopped() && !belied,
+                              .newcomer = until == 0 && statement.first()};
+  began = entry.newcomer || began == 0 ? statement.from() : std::min(began, statement.from());
   until = statement.until();
-  stopped = statement.stopped();
-  return coverage.admit(server, statement, newcomer, partial);
+  stopped = entry.stopped;
+  return coverage.admit(server, entry);
 }
 
 UsageBook::UsageBook(Database& database) : database_(database) {
@@ -32,10 +48,14 @@ UsageBook::UsageBook(Database& database) : database_(database) {
     CREATE INDEX IF NOT EXISTS serials ON names (name);
     CREATE TABLE IF NOT EXISTS deletions (serial INTEGER PRIMARY KEY, second INTEGER);
     CREATE INDEX IF NOT EXISTS deletions_by_time ON deletions (second);
+    CREATE TABLE IF NOT EXISTS removals (server INTEGER PRIMARY KEY, second INTEGER);
   )");
   whole_ = database_.integer("SELECT count(*) FROM marks WHERE name = 'whole'") > 0;
-  for (Rows rows = database_.query("SELECT * FROM accounts"); rows.next();) {
-    accounts_[rows.integer(0)] = {rows.integer(1), rows.integer(2), rows.integer(3) != 0};
+  // Earlier releases noted no removals, and took a server to have left with its last statement.
+  Rows rows = database_.query(
+      "SELECT accounts.*, coalesce(second, max(until, 1)) FROM accounts LEFT JOIN removals USING (server)");
+  while (rows.next()) {
+    accounts_[rows.integer(0)] = {rows.integer(1), rows.integer(2), rows.integer(3) != 0, rows.integer(4)};
   }
 }
 
@@ -44,29 +64,60 @@ void UsageBook::mark_whole() {
   whole_ = true;
 }
 
-void UsageBook::expect(std::uint16_t server, Second now) {
-  if (accounts_.contains(server)) return;
-  store(server, Account{.began = now});
-  accounts_[server] = {.began = now};
+void UsageBook::set_roster(const std::set<std::uint16_t>& roster, Second now) {
+  for (const std::uint16_t server : roster) {
+    if (!accounts_.contains(server)) update(server, {.began = now});
+  }
+  for (const auto& [server, held] : accounts_) {
+    if (roster.contains(server) == (held.removed == 0)) continue;
+    Account account = held;
+    account.removed = roster.contains(server) ? 0 : now;
+    update(server, account);
+  }
+}
+
+void UsageBook::adopt(const wire::Answer::Removal& removal) {
+  if (removal.server() >= kMaxNodeIndex || removal.began() <= 0) return;
+  const auto held = accounts_.find(removal.server());
+  if (held == accounts_.end()) {
+    return update(removal.server(), {.began = removal.began(), .removed = removal.removed()});
+  }
+  Account account = held->second;
+  // One from before the server's last statement is of an earlier time in the roster.
+  if (removal.removed() < account.until || removal.removed() >= account.removed) return;
+  account.removed = removal.removed();
+  update(removal.server(), account);
 }
 
 void UsageBook::add(std::uint16_t server, const wire::Statement& statement) {
   const Second start = interval_of(statement.from());
   Account account = accounts_.contains(server) ? accounts_.at(server) : Account{};
   auto transaction = database_.begin();
-  if (Coverage covered = coverage(start); account.admit(server, statement, covered)) {
+  const Coverage before = coverage(start);
+  Coverage covered = before;
+  if (account.admit(server, statement, covered)) {
     Tallies more;
     add_to(more, statement.tallies());
     add_tallies(start, more);
-    store(start, covered);
   }
+  if (covered != before) store(start, covered);
   store(server, account);
   transaction.commit();
   accounts_[server] = account;
 }
 
-void UsageBook::adopt(Second start, const Coverage& coverage, const Tallies& tallies) {
-  if (!coverage.exceeds(this->coverage(start))) return;
+void UsageBook::adopt(Second start, const wire::Answer::Interval& theirs) {
+  const Coverage ours = coverage(start);
+  Coverage coverage(theirs.coverage());
+  Tallies tallies;
+  add_to(tallies, theirs.tallies());
+  if (!theirs.has_tallies() || !coverage.exceeds(ours) || lowers_a_sum(start, tallies)) {
+    Coverage wiser = ours;
+    wiser.learn(coverage);
+    if (wiser != ours) store(start, wiser);
+    return;
+  }
+  coverage.learn(ours);
   auto transaction = database_.begin();
   database_.run("DELETE FROM sums WHERE start = ?", start);
   add_tallies(start, tallies);
@@ -74,6 +125,7 @@ void UsageBook::adopt(Second start, const Coverage& coverage, const Tallies& tal
 
   Accounts accounts = accounts_;
   for (const auto& [server, part] : coverage.parts()) {
+    if (part.reached == 0) continue;
     Account& account = accounts[server];
     if (account.began == 0 || account.began >= start + kInterval) account.began = start;
     // A whole book may hold an earlier interval that it could not replace, and still needs statements for it.
@@ -87,9 +139,34 @@ void UsageBook::adopt(Second start, const Coverage& coverage, const Tallies& tal
   accounts_ = std::move(accounts);
 }
 
+bool UsageBook::lowers_a_sum(Second start, const Tallies& tallies) {
+  return std::ranges::any_of(this->tallies(start), [&](const auto& ours) {
+    const auto theirs = tallies.find(ours.first);
+    return ours.second > (theirs == tallies.end() ? 0 : theirs->second);
+  });
+}
+
+void UsageBook::discard_damage() {
+  auto transaction = database_.begin();
+  for (const Second start : damaged_) {
+    database_.run("DELETE FROM intervals WHERE start = ?", start);
+    database_.run("DELETE FROM sums WHERE start = ?", start);
+  }
+  transaction.commit();
+  damaged_.clear();
+}
+
+template <typename Message>
+Message UsageBook::read(Second start, const Rows& rows) {
+  std::optional<Message> message = unseal<Message>(rows.bytes(0));
+  if (message) return *std::move(message);
+  damaged_.insert(start);
+  throw StorageError("the usage of one interval is damaged, and will be copied from the other replicas");
+}
+
 Coverage UsageBook::coverage(Second start) {
   Rows rows = database_.query("SELECT coverage FROM intervals WHERE start = ?", start);
-  return rows.next() ? Coverage(rows.message<wire::Coverage>(0)) : Coverage();
+  return rows.next() ? Coverage(read<wire::Coverage>(start, rows)) : Coverage();
 }
 
 Tallies UsageBook::tallies(Second start, KeyRange keys) {
@@ -97,7 +174,7 @@ Tallies UsageBook::tallies(Second start, KeyRange keys) {
   Rows rows =
       database_.query("SELECT tallies FROM sums WHERE start = ? AND page BETWEEN ? AND ? ORDER BY page",
                       start, keys.first / kKeysPerPage, keys.last / kKeysPerPage);
-  while (rows.next()) add_to(tallies, rows.message<wire::Tallies>(0), keys);
+  while (rows.next()) add_to(tallies, read<wire::Tallies>(start, rows), keys);
   return tallies;
 }
 
@@ -107,15 +184,31 @@ wire::Answer::Inventory UsageBook::inventory(Second from) {
                               from, kInventoryLength);
   while (rows.next()) {
     inventory.add_starts(rows.integer(0));
-    inventory.add_covered_seconds(rows.integer(1));
+    inventory.add_digests(rows.integer(1));
+  }
+  for (const auto& [server, account] : accounts_) {
+    if (account.removed == 0 || account.stopped) continue;
+    wire::Answer::Removal& removal = *inventory.add_removals();
+    removal.set_server(server);
+    removal.set_began(account.began);
+    removal.set_removed(account.removed);
   }
   inventory.set_names(name_count());
   inventory.set_more(inventory.starts_size() == kInventoryLength);
   return inventory;
 }
 
-Second UsageBook::covered_seconds(Second start) {
+std::int64_t UsageBook::digest(Second start) {
   return database_.integer("SELECT covered FROM intervals WHERE start = ?", start);
+}
+
+Span UsageBook::held(Span span, const Accounts& accounts, Second horizon) {
+  Second began = horizon;
+  for (const auto& [server, account] : accounts) began = std::min(began, account.began);
+  const Second oldest = database_.integer("SELECT coalesce(min(start), ?) FROM intervals", horizon);
+  const Second until = std::min(span.until, horizon + 1);
+  const Second kept_from = std::min(oldest, horizon - kBookRetention + kInterval);
+  return {interval_of(std::max({span.from, began, kept_from, until - 1 - kBookRetention + kInterval})), until};
 }
 
 void UsageBook::name(std::span<const NamedGroup> groups) {
@@ -195,6 +288,14 @@ std::optional<std::string> UsageBook::name_of(Serial serial) {
   return rows.bytes(0);
 }
 
+Second UsageBook::expiry_clock(Second now) {
+  const Second oldest = database_.integer("SELECT coalesce(min(start), ?) FROM intervals", now);
+  if (oldest >= now - kBookRetention) return now;
+  const Second last_kept = database_.integer("SELECT start FROM intervals ORDER BY start DESC LIMIT 1 OFFSET ?",
+                                             kBookRetention / kInterval - 1);
+  return std::min(now, std::max(oldest, last_kept) + kBookRetention);
+}
+
 void UsageBook::prune(Second now) {
   auto transaction = database_.begin();
   database_.run("DELETE FROM intervals WHERE start < ?", now - kBookRetention);
@@ -212,18 +313,26 @@ void UsageBook::add_tallies(Second start, const Tallies& more) {
     Tallies sums = tallies(start, keys);
     for (; it != more.end() && keys.contains(it->first); ++it) sums[it->first] += it->second;
     database_.run("INSERT INTO sums VALUES (?, ?, ?) ON CONFLICT DO UPDATE SET tallies = excluded.tallies",
-                  start, page, Blob{to_wire(sums).SerializeAsString()});
+                  start, page, Blob{seal(to_wire(sums).SerializeAsString())});
   }
 }
 
 void UsageBook::store(Second start, const Coverage& coverage) {
-  database_.run("INSERT OR REPLACE INTO intervals VALUES (?, ?, ?)", start, coverage.covered_seconds(),
-                Blob{coverage.to_wire().SerializeAsString()});
+  database_.run("INSERT OR REPLACE INTO intervals VALUES (?, ?, ?)", start, coverage.digest(),
+                Blob{seal(coverage.to_wire().SerializeAsString())});
 }
 
 void UsageBook::store(std::uint16_t server, const Account& account) {
   database_.run("INSERT OR REPLACE INTO accounts VALUES (?, ?, ?, ?)", server, account.began, account.until,
                 account.stopped);
+  database_.run("INSERT OR REPLACE INTO removals VALUES (?, ?)", server, account.removed);
+}
+
+void UsageBook::update(std::uint16_t server, const Account& account) {
+  auto transaction = database_.begin();
+  store(server, account);
+  transaction.commit();
+  accounts_[server] = account;
 }
 
 }  // namespace tidegate::telemetry

@@ -3,6 +3,7 @@
 #include <functional>
 #include <map>
 #include <optional>
+#include <set>
 #include <span>
 #include <string>
 #include <vector>
@@ -27,6 +28,10 @@ struct Account {
   Second began = 0;      // Its first statement's start; before that, when it was first seen in the roster.
   Second until = 0;      // 0 before its first statement.
   bool stopped = false;  // As the last statement said.
+  Second removed = 0;    // It had left the roster by then. 0 while it is not known to have.
+
+  // For a server that is not in the roster: it forwarded nothing from this second on.
+  [[nodiscard]] Second served_until() const;
 
   // Moves past the statement, and notes it in the coverage of its interval. False if it must not be added.
   bool admit(std::uint16_t server, const wire::Statement& statement, Coverage& coverage);
@@ -34,7 +39,7 @@ struct Account {
 using Accounts = std::map<std::uint16_t, Account>;
 
 // One replica's sums of all servers' statements, by interval. Each change is one transaction that covers the
-// sums, their coverage and the server's account. Throws StorageError.
+// sums, their coverage and the server's account. Throws StorageError, also for an interval that is damaged.
 class UsageBook {
  public:
   explicit UsageBook(Database& database);
@@ -44,18 +49,31 @@ class UsageBook {
   void mark_whole();
 
   [[nodiscard]] const Accounts& accounts() const { return accounts_; }
-  void expect(std::uint16_t server, Second now);
+
+  // Opens an account for each newcomer, and notes when the others went.
+  void set_roster(const std::set<std::uint16_t>& roster, Second now);
+
+  // The replica that noticed a removal first knows best when it was.
+  void adopt(const wire::Answer::Removal& removal);
 
   // Adds a server's next statement. One that was added before changes nothing.
   void add(std::uint16_t server, const wire::Statement& statement);
 
-  // Replaces an interval with another replica's, if that includes everything here and more.
-  void adopt(Second start, const Coverage& coverage, const Tallies& tallies);
+  // Replaces an interval with another replica's, if that includes everything here and more, and no sum falls.
+  // Either way it learns what the other knows of idle and doubted seconds.
+  void adopt(Second start, const wire::Answer::Interval& theirs);
+
+  // Intervals that failed their checksums. Once discarded they are gaps, until they are adopted again.
+  [[nodiscard]] bool has_damage() const { return !damaged_.empty(); }
+  void discard_damage();
 
   [[nodiscard]] Coverage coverage(Second start);
   [[nodiscard]] Tallies tallies(Second start, KeyRange keys = {});
   [[nodiscard]] wire::Answer::Inventory inventory(Second from);
-  [[nodiscard]] Second covered_seconds(Second start);
+  [[nodiscard]] std::int64_t digest(Second start);
+
+  // The part of a period that the book can say something about, which is no longer than its retention.
+  [[nodiscard]] Span held(Span span, const Accounts& accounts, Second horizon);
 
   // Names outlive their groups for as long as their usage does. Naming a group again says that it is back.
   void name(std::span<const NamedGroup> groups);
@@ -67,15 +85,23 @@ class UsageBook {
   [[nodiscard]] std::vector<Serial> serials_named(const std::string& name);
   [[nodiscard]] std::optional<std::string> name_of(Serial serial);
 
+  // The time to expire things by: `now`, less whatever would take an interval from a book that is not full. So
+  // a clock that has leapt ahead erases nothing.
+  [[nodiscard]] Second expiry_clock(Second now);
   void prune(Second now);
 
  private:
+  template <typename Message>
+  [[nodiscard]] Message read(Second start, const Rows& rows);
+  [[nodiscard]] bool lowers_a_sum(Second start, const Tallies& tallies);
+  void update(std::uint16_t server, const Account& account);
   void add_tallies(Second start, const Tallies& more);
   void store(Second start, const Coverage& coverage);
   void store(std::uint16_t server, const Account& account);
 
   Database& database_;
   Accounts accounts_;  // As committed.
+  std::set<Second> damaged_;
   bool whole_ = false;
 };
 

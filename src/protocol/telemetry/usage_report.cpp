@@ -32,7 +32,8 @@ std::map<Second, Interval> add_previews(UsageBook& book, const Answers& previews
 // A server that left the roster without a planned stop may have forwarded after its last statement.
 bool may_have_forwarded(const Account& account, bool in_roster, Span elapsed) {
   if (account.began >= elapsed.until) return false;
-  return in_roster || account.until > elapsed.from || (account.until == elapsed.from && !account.stopped);
+  const Second until = account.served_until();
+  return in_roster || until > elapsed.from || (until == elapsed.from && !account.stopped);
 }
 
 IntervalState state_of(Second start, const Coverage& coverage, const Accounts& accounts,
@@ -77,14 +78,11 @@ UsageReport report_usage(UsageBook& book, const UsageQuery& query, const Answers
   const std::map<Second, Interval> previewed = add_previews(book, previews, accounts);
   const KeyRange keys = keys_of(query.groups.front().serial, query.groups.back().serial);
 
-  Second began = query.horizon;
-  for (const auto& [server, account] : accounts) began = std::min(began, account.began);
-  const Second first =
-      std::max(query.span.from, interval_of(std::max(began, query.horizon - kBookRetention + kInterval)));
+  const Span held = book.held(query.span, accounts, query.horizon);
 
   UsageReport report;
   for (const NamedGroup& group : query.groups) report.groups.push_back({.group = group});
-  for (Second start = first; start < query.span.until && start <= query.horizon; start += kInterval) {
+  for (Second start = held.from; start < held.until; start += kInterval) {
     Tallies tallies = book.tallies(start, keys);
     const auto preview = previewed.find(start);
     if (preview == previewed.end()) {

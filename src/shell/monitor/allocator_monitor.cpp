@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <mutex>
 #include <optional>
 
 #include "absl/strings/numbers.h"
@@ -27,6 +28,7 @@ namespace {
 using telemetry::Second;
 
 constexpr Duration kLookInterval = 100ms;
+constexpr Duration kBriefCopying = 5s;  // Every new book takes a moment, which is nothing to report.
 
 struct Look {
   Instant at;
@@ -102,6 +104,21 @@ class AllocatorMonitor final : public Monitor {
     add_route(router, "/v1/usage", &AllocatorMonitor::usage, {"month", "from", "until", "after"});
     add_route(router, "/v1/usage/{name}", &AllocatorMonitor::usage, {"month", "from", "until", "serial"});
     add_status_page(router);
+  }
+
+  [[nodiscard]] std::vector<NodeId> copying_usage() const override {
+    const std::scoped_lock lock(holdings_mutex_);
+    std::vector<NodeId> replicas;
+    for (const auto& [replica, since] : copying_since_) {
+      if (local_now() - since > kBriefCopying) replicas.push_back(replica);
+    }
+    return replicas;
+  }
+
+  [[nodiscard]] absl::Status check_removal(NodeId leaver, const std::vector<NodeId>& remaining,
+                                           bool for_good) const override {
+    const std::scoped_lock lock(holdings_mutex_);
+    return telemetry::check_removal(holdings_, leaver, remaining, for_good);
   }
 
  private:
@@ -252,7 +269,18 @@ class AllocatorMonitor final : public Monitor {
       hub->note_strandings(seen.at, seen.strandings);
       groups_.observe(seen.at, std::exchange(seen.view, std::nullopt), seen.serving, *hub);
     }
+    publish_holdings(seen.at);
     seen_ = std::move(seen);
+  }
+
+  void publish_holdings(Instant now) {
+    const std::scoped_lock lock(holdings_mutex_);
+    holdings_ = keeper_.core() != nullptr ? keeper_.core()->holdings() : telemetry::Holdings{};
+    std::map<NodeId, Instant> copying;
+    for (const auto& [replica, holding] : holdings_) {
+      if (!holding.whole) copying[replica] = copying_since_.contains(replica) ? copying_since_[replica] : now;
+    }
+    copying_since_ = std::move(copying);
   }
 
   Worker<AllocatorNode> worker_;
@@ -264,6 +292,10 @@ class AllocatorMonitor final : public Monitor {
 
   GroupWatch groups_;  // For the file that the keeper opened last.
   std::uint64_t openings_ = 0;
+
+  mutable std::mutex holdings_mutex_;
+  telemetry::Holdings holdings_;
+  std::map<NodeId, Instant> copying_since_;
 };
 
 }  // namespace

@@ -5,7 +5,9 @@
 #include <map>
 #include <memory>
 #include <string>
+#include <vector>
 
+#include "absl/status/status.h"
 #include "base/counters.h"
 #include "base/node_id.h"
 #include "base/time.h"
@@ -48,6 +50,14 @@ class Monitor {
 
   // Adds /metrics and, on an allocator, the status page and the calls behind `explain` and `usage`.
   virtual void add_routes(http::Router& router) = 0;
+
+  // On an allocator, from any thread: the replicas that have been copying usage for a while, and
+  // telemetry::check_removal().
+  [[nodiscard]] virtual std::vector<NodeId> copying_usage() const { return {}; }
+  [[nodiscard]] virtual absl::Status check_removal(NodeId /*leaver*/, const std::vector<NodeId>& /*remaining*/,
+                                                   bool /*for_good*/) const {
+    return absl::OkStatus();
+  }
 
   // Closes a server's usage record in a planned stop, so that its absence is not marked as a gap. Call it
   // once the node has left, and keep the node's thread running until `done` is called there, or for a second.

@@ -12,8 +12,11 @@
 namespace tidegate::monitor {
 namespace {
 
-// Until the region's clock is set there are no seconds to sample, only the region to wait for.
+// Until the region's clock is set, it watches for the region, which says whom to ask.
 constexpr Duration kStartingLookInterval = 100ms;
+
+// How long a server that has stopped waits for the replicas to book its last statements.
+constexpr Duration kBookingPatience = 500ms;
 
 struct Look {
   Instant at;
@@ -72,7 +75,8 @@ class ServerMonitor final : public Monitor {
       finished_ = true;
       look(true, [this, done](const Look& seen) {
         record(seen, true);
-        worker_.host().post([done](Instant, ServerNode&) { done(); });
+        exit_ = done;
+        exit_by_ = local_now() + kBookingPatience;
       });
     });
   }
@@ -80,22 +84,31 @@ class ServerMonitor final : public Monitor {
  private:
   Instant turn(Instant now) {
     const Instant deadline = keeper_.tick(now);
+    if (keeper_.core() != nullptr && std::exchange(lost_samples_, false)) keeper_.core()->note_lost_samples();
+    if (exit_) return std::min(deadline, exit_once_booked(now));
     if (looking_ || finished_) return deadline;
 
     // Without a recorder the totals must still be counted for /metrics.
-    const telemetry::Recorder* recorder = keeper_.core();
+    telemetry::Recorder* recorder = keeper_.core();
     const Instant next_sample = recorder != nullptr ? recorder->next_sample() : last_sampled_.at + 1s;
-    const Instant due = next_sample != kNever ? next_sample : last_look_ + kStartingLookInterval;
+    const bool starting = recorder != nullptr && !recorder->clock().is_set();
+    const Instant due = starting ? std::min(next_sample, last_look_ + kStartingLookInterval) : next_sample;
     if (now < due) return std::min(deadline, due);
 
     looking_ = true;
     last_look_ = now;
-    look(next_sample != kNever, [this](const Look& seen) {
+    look(now >= next_sample, [this](const Look& seen) {
       looking_ = false;
       // A drained server may be out of the roster before the replicas next ask for its statements.
       if (seen.harvest) record(seen, seen.status.lease_state == LeaseState::kStopped);
     });
     return deadline;
+  }
+
+  Instant exit_once_booked(Instant now) {
+    if (now < exit_by_ && keeper_.core() != nullptr && !keeper_.core()->may_exit()) return exit_by_;
+    worker_.host().post([done = std::exchange(exit_, nullptr)](Instant, ServerNode&) { done(); });
+    return kNever;
   }
 
   void look(bool collect, std::function<void(const Look&)> use) {
@@ -120,9 +133,16 @@ class ServerMonitor final : public Monitor {
     telemetry::Sample sample = sample_of(*seen.harvest);
     sample.condition = condition_since_last_sample(seen);
     sample.stopping = stopping;
+    // An override, or a trial, forwards even before there is a table of groups.
+    sample.incomplete = last_sampled_.status.applied_version == 0 &&
+                        seen.status.counters.unpoliced_packets > last_sampled_.status.counters.unpoliced_packets;
     totals_.add_second(sample.lines);
     last_sampled_ = {.at = seen.at, .status = seen.status, .counters = seen.counters};
-    if (telemetry::Recorder* recorder = keeper_.core()) recorder->record(seen.at, std::move(sample));
+    if (telemetry::Recorder* recorder = keeper_.core()) {
+      recorder->record(seen.at, std::move(sample));
+    } else {
+      lost_samples_ = true;
+    }
   }
 
   [[nodiscard]] telemetry::Condition condition_since_last_sample(const Look& seen) const {
@@ -142,6 +162,9 @@ class ServerMonitor final : public Monitor {
   std::uint64_t region_changes_ = 0;
   bool looking_ = false;
   bool finished_ = false;
+  bool lost_samples_ = false;
+  std::function<void()> exit_;
+  Instant exit_by_ = kNever;
 };
 
 }  // namespace

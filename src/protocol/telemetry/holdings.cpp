@@ -1,0 +1,74 @@
+#include "telemetry/holdings.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <string>
+
+namespace tidegate::telemetry {
+namespace {
+
+constexpr Duration kRoundInterval = 500ms;
+
+}  // namespace
+
+absl::Status check_removal(const Holdings& holdings, NodeId leaver, const std::vector<NodeId>& remaining,
+                           bool for_good) {
+  const bool can_give = holdings.contains(leaver) && holdings.at(leaver).whole;
+  std::size_t holders = 0;
+  std::vector<std::string> copying;
+  for (const NodeId replica : remaining) {
+    const auto holding = holdings.find(replica);
+    if (holding == holdings.end()) continue;
+    if (holding->second.whole && (!can_give || holding->second.copied.contains(leaver))) {
+      ++holders;
+    } else {
+      copying.push_back(to_string(replica));
+    }
+  }
+  if (!can_give) {
+    if (holders > 0 || for_good) return absl::OkStatus();
+    return absl::UnavailableError(
+        fmt::format("no other allocator is known to hold the usage records. If {} holds none, or its disk is "
+                    "gone for good, repeat with --powered-off",
+                    to_string(leaver)));
+  }
+  if (!copying.empty()) {
+    return absl::UnavailableError(fmt::format("{} must stay while its usage records are copied to {}",
+                                              to_string(leaver), fmt::join(copying, " ")));
+  }
+  if (holders > remaining.size() / 2) return absl::OkStatus();
+  return absl::UnavailableError(fmt::format(
+      "only {} of the {} other allocators are known to hold the usage records", holders, remaining.size()));
+}
+
+void HoldingsWatch::set_peers(const std::vector<NodeId>& peers) {
+  for (const NodeId peer : peers) {
+    if (std::ranges::count(peers_, peer) == 0) heard_[peer] = {};
+  }
+  peers_ = peers;
+  std::erase_if(heard_, [this](const auto& entry) { return std::ranges::count(peers_, entry.first) == 0; });
+}
+
+void HoldingsWatch::tick(Instant now) {
+  if (now < next_round_) return;
+  next_round_ = kNever;
+  Inquiry inquiry;
+  for (const NodeId peer : peers_) inquiry.questions[peer].mutable_holding();
+  gatherer_.ask(now, std::move(inquiry), [this, asked = peers_](Instant done, const Answers& answers) {
+    next_round_ = done + kRoundInterval;
+    for (const NodeId peer : asked) heard_.erase(peer);
+    for (const auto& [peer, heard] : answers) {
+      Holding& holding = heard_[peer] = {.whole = heard.answer.whole()};
+      for (const std::uint32_t index : heard.answer.holding().copied()) holding.copied.insert(allocator_id(index));
+    }
+  });
+}
+
+Holdings HoldingsWatch::holdings() const {
+  Holdings all = heard_;
+  all[self_] = {reconciler_.is_whole(), reconciler_.copied()};
+  return all;
+}
+
+}  // namespace tidegate::telemetry

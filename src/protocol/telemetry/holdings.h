@@ -1,0 +1,48 @@
+#pragma once
+
+#include <map>
+#include <set>
+#include <vector>
+
+#include "absl/status/status.h"
+#include "telemetry/gatherer.h"
+#include "telemetry/reconciler.h"
+
+namespace tidegate::telemetry {
+
+// How much of the region's usage one replica holds.
+struct Holding {
+  bool whole = false;
+  std::set<NodeId> copied;  // See Reconciler.
+};
+
+// Of the replicas that answer. One that has not been asked yet is taken to hold nothing.
+using Holdings = std::map<NodeId, Holding>;
+
+// Whether the `remaining` replicas would keep all usage without `leaver`. `for_good` is the operator's word
+// that a leaver which does not answer will never be back. Unavailable if waiting may help.
+[[nodiscard]] absl::Status check_removal(const Holdings& holdings, NodeId leaver,
+                                         const std::vector<NodeId>& remaining, bool for_good);
+
+// Keeps asking the other replicas what they hold.
+class HoldingsWatch {
+ public:
+  HoldingsWatch(NodeId self, const Reconciler& reconciler, Gatherer& gatherer)
+      : self_(self), reconciler_(reconciler), gatherer_(gatherer) {}
+
+  void set_peers(const std::vector<NodeId>& peers);
+  void tick(Instant now);
+  [[nodiscard]] Instant next_deadline() const { return next_round_; }
+
+  [[nodiscard]] Holdings holdings() const;
+
+ private:
+  NodeId self_;
+  const Reconciler& reconciler_;
+  Gatherer& gatherer_;
+  std::vector<NodeId> peers_;
+  Holdings heard_;
+  Instant next_round_ = kLongAgo;
+};
+
+}  // namespace tidegate::telemetry
