@@ -29,6 +29,12 @@ class Billing : public WatchedCluster {
     }
     let_seconds_end();
   }
+
+  bool sink_gets_more_via(std::size_t server) {
+    const std::uint64_t before = sunk_bytes;
+    const auto sender = flow(server, 2);
+    return wait_until(kPatience, [&] { return sunk_bytes > before + 200'000; });
+  }
 };
 
 TEST_F(Billing, MatchesTheSinkThroughRestartsANewLeaderAndLostReplicaDisks) {
@@ -74,6 +80,69 @@ TEST_F(Billing, ARemovedServersBytesStay) {
   run({"fleet", "remove", "s2"});
   ASSERT_TRUE(wait_until(kPatience, [&] { return get("/v1/overview")["servers"].size() == 2; }));
   sleep_for(2s);
+  const json answer = usage(0);
+  EXPECT_EQ(answer["ingress"]["bytes"], sunk_bytes.load());
+  EXPECT_EQ(answer["intervals_with_gaps"], 0) << answer;
+}
+
+TEST_F(Billing, TheOnlyReplicaThatHoldsTheRecordsCannotBeRemoved) {
+  send_for(1s);
+  run({"fleet", "remove", "s2"});
+  sleep_for(3s);
+  fault({"stop", "a0-2"});
+  // Now a2 takes part in everything but telemetry, as it cannot open its file.
+  const std::filesystem::path records = layout.disk(allocator_id(2)) / "telemetry.db";
+  std::filesystem::rename(records, scratch.path() / "records");
+  std::filesystem::create_directory(records);
+  for (const std::uint16_t index : {0, 1}) std::filesystem::remove(layout.disk(allocator_id(index)) / "telemetry.db");
+  fault({"start", "a0-2"});
+  ASSERT_TRUE(wait_until(kPatience, [&] {
+    return get("/v1/status").dump().find("copying usage: a0 a1") != std::string::npos;
+  }));
+  EXPECT_EQ(get("/v1/usage/acme")["error"]["code"], "unavailable");
+  EXPECT_THAT(run({"fleet", "remove", "a2"}, 1), HasSubstr("usage records"));
+
+  fault({"stop", "a2"});
+  std::filesystem::remove(records);
+  std::filesystem::rename(scratch.path() / "records", records);
+  fault({"start", "a2"});
+  ASSERT_TRUE(wait_until(kPatience, [&] { return get("/v1/status")["healthy"] == true; }));
+  run({"fleet", "remove", "a2"});
+  for (std::size_t replica = 0; replica < 2; ++replica) {
+    EXPECT_EQ(usage(replica)["ingress"]["bytes"], sunk_bytes.load());
+  }
+}
+
+TEST_F(Billing, WhatIsForwardedWithNoTableIsAGap) {
+  fault({"kill", "a0-2"});
+  fault({"stop", "s0-2"});
+  fault({"start", "s0"});
+  run({"override", "forward-all", "s0"});
+  send_for(1s);
+  ASSERT_GT(sunk_bytes, 0);
+  fault({"start", "all"});
+  ASSERT_TRUE(settles());
+  let_seconds_end();
+  const json answer = usage(0);
+  EXPECT_EQ(answer["ingress"]["bytes"], 0);
+  EXPECT_GT(answer["intervals_with_gaps"], 0);
+}
+
+TEST_F(Billing, ServersThatRestartWithoutAMajorityLoseNothing) {
+  fault({"kill", "a1-2"});
+  ASSERT_TRUE(wait_until(kPatience, [&] {
+    return std::ranges::all_of(cluster->manifest().servers, [&](const auto& one) {
+      return std::filesystem::exists(layout.disk(one.id) / "outage.record");
+    });
+  }));
+  for (int restart = 0; restart < 2; ++restart) {
+    fault({"stop", "s0"});
+    fault({"start", "s0"});
+    ASSERT_TRUE(sink_gets_more_via(0));
+  }
+  fault({"start", "all"});
+  ASSERT_TRUE(settles());
+  let_seconds_end();
   const json answer = usage(0);
   EXPECT_EQ(answer["ingress"]["bytes"], sunk_bytes.load());
   EXPECT_EQ(answer["intervals_with_gaps"], 0) << answer;

@@ -30,9 +30,18 @@ void WatchedCluster::SetUp() {
     for (std::size_t counted = 0; !stop.stop_requested(); std::this_thread::sleep_for(2ms)) {
       for (const auto& arrivals = sink.arrivals(); counted < arrivals.size(); ++counted) {
         sunk_bytes += arrivals[counted].size() - kVxlanOverhead;
+        PacketHeader header;
+        EXPECT_EQ(parse_vxlan(std::as_bytes(std::span(arrivals[counted])), header), PacketFault::kNone);
+        const std::scoped_lock lock(sunk_mutex_);
+        sunk_by_destination_[header.destination] += header.length;
       }
     }
   });
+}
+
+std::uint64_t WatchedCluster::sunk_bytes_for(Address destination) {
+  const std::scoped_lock lock(sunk_mutex_);
+  return sunk_by_destination_[destination];
 }
 
 nlohmann::json WatchedCluster::get(const std::string& path, const http::Fields& query, std::size_t replica) {

@@ -1,7 +1,9 @@
 #pragma once
 
 #include <atomic>
+#include <map>
 #include <memory>
+#include <mutex>
 #include <nlohmann/json.hpp>
 #include <thread>
 
@@ -38,7 +40,11 @@ class WatchedCluster : public RunningCluster {
 
   std::atomic<std::uint64_t> sunk_bytes = 0;
 
+  [[nodiscard]] std::uint64_t sunk_bytes_for(Address destination);
+
  private:
+  std::mutex sunk_mutex_;
+  std::map<Address, std::uint64_t> sunk_by_destination_;
   std::jthread counter_;
 };
 

@@ -52,7 +52,7 @@ void FakeRegion::drive(Node& node) {
 
 void FakeRegion::deliver(const Delivery& delivery) {
   Node& node = nodes_.at(delivery.to);
-  if (node.paused || !is_up(node.id)) return;
+  if (node.paused || !is_up(node.id) || node.cut_off || nodes_.at(delivery.from).cut_off) return;
   RegionClock& clock = node.hub ? node.hub->clock() : node.recorder->clock();
   clock.set_wall_clock(local(node), kStart * 1s + now_.time_since_epoch() + node.wall_error);
   if (node.hub) return node.hub->receive(local(node), delivery.from, delivery.message);
@@ -61,7 +61,7 @@ void FakeRegion::deliver(const Delivery& delivery) {
 
 void FakeRegion::sample(Node& node, bool stopping) {
   if (node.recorder->next_sample() == kNever) return;
-  Sample sample{.talkers = node.talkers, .condition = node.condition, .stopping = stopping};
+  Sample sample{.talkers = node.talkers, .condition = node.condition, .stopping = stopping, .incomplete = node.incomplete};
   for (const auto& [key, line] : node.traffic) {
     sample.lines.push_back(line);
     forwarded_[key] += line.forwarded;

@@ -32,6 +32,7 @@ class FakeRegion {
   void rewind(NodeId id);  // To the disk that was saved, and leaves it down.
   [[nodiscard]] Database& disk(NodeId id) { return *nodes_.at(id).disk; }
   void pause(NodeId id, bool paused) { nodes_.at(id).paused = paused; }
+  void cut_off(NodeId id, bool cut) { nodes_.at(id).cut_off = cut; }
   void fill_disk(NodeId id, bool full);
   void step_wall_clock(NodeId id, Duration step) { nodes_.at(id).wall_error += step; }
   void add_server(NodeId server);
@@ -44,6 +45,7 @@ class FakeRegion {
   void offer(NodeId server, const Line& line) { nodes_.at(server).traffic[line.key] = line; }
   void offer(NodeId server, const Talker& talker) { nodes_.at(server).talkers.push_back(talker); }
   void set_condition(NodeId server, Condition condition) { nodes_.at(server).condition = condition; }
+  void set_incomplete(NodeId server, bool incomplete) { nodes_.at(server).incomplete = incomplete; }
   void stop_traffic();
   [[nodiscard]] std::uint64_t forwarded(Key key) { return forwarded_[key]; }
 
@@ -70,6 +72,8 @@ class FakeRegion {
     Duration wall_error{};
     bool paused = false;
     bool drained = false;
+    bool cut_off = false;
+    bool incomplete = false;
     std::map<Key, Line> traffic;
     std::vector<Talker> talkers;
     Condition condition;

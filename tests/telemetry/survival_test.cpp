@@ -78,6 +78,58 @@ TEST_F(UsageTest, TwoEmptyBooksDoNotVouchForEachOther) {
   expect_exact_everywhere();
 }
 
+TEST_F(UsageTest, ReplicasThatGoAsSoonAsTheyMayTakeNoUsageWithThem) {
+  for (Serial serial = 2; serial < 3000; ++serial) {
+    region.offer(kS1, passing(key_of(serial, Direction::kIngress), 1'000'000));
+  }
+  region.run(5s);
+  settle();
+  region.stop(kS1);
+  region.remove_server(kS1);
+  region.run(300s);
+  // Ten days of such intervals take some 40 s to copy.
+  for (const NodeId replica : {kA0, kA1, kA2}) {
+    region.disk(replica).define(R"(
+      CREATE TEMP TABLE back AS WITH RECURSIVE n(s) AS (SELECT 300 UNION SELECT s + 300 FROM n LIMIT 2880) SELECT s FROM n;
+      INSERT INTO intervals SELECT start - s, covered, coverage FROM intervals, back WHERE start = 1800000000;
+      INSERT INTO sums SELECT start - s, page, tallies FROM sums, back WHERE start = 1800000000;
+    )");
+  }
+  std::vector<NodeId> replicas = {kA0, kA1, kA2};
+  for (std::uint16_t fresh = 3; fresh < 6; ++fresh) {
+    region.add_replica(allocator_id(fresh));
+    replicas.push_back(allocator_id(fresh));
+    const NodeId leaver = replicas.front();
+    replicas.erase(replicas.begin());
+    int waited = 0;
+    for (; !check_removal(region.hub(replicas[0].index).holdings(), leaver, replicas, false).ok(); ++waited) {
+      ASSERT_LT(waited, 300);
+      region.run(1s);
+    }
+    EXPECT_GT(waited, 10);
+    region.remove_replica(leaver);
+  }
+  for (const NodeId replica : replicas) {
+    const Span all{FakeRegion::kStart - 20 * 86400, FakeRegion::kStart + 86400};
+    EXPECT_EQ(ingress(region.usage(replica.index, {.name = "acme"}, all).value().report).total_bytes,
+              2881 * region.forwarded(kAcme));
+  }
+}
+
+TEST(RemovalTest, NeedsTheRecordsElsewhereOrTheOperatorsWord) {
+  const auto allowed = [](const Holdings& holdings, bool for_good = false) {
+    return check_removal(holdings, kA0, {kA1, kA2}, for_good).ok();
+  };
+  const Holding all{true, {kA0}};
+  EXPECT_TRUE(allowed({{kA0, all}, {kA1, all}, {kA2, all}}));
+  EXPECT_FALSE(allowed({{kA0, all}, {kA1, all}}));
+  EXPECT_FALSE(allowed({{kA0, all}, {kA1, all}, {kA2, {}}}, true));
+  EXPECT_FALSE(allowed({{kA0, all}, {kA1, all}, {kA2, {.whole = true}}}));
+  EXPECT_TRUE(allowed({{kA1, {.whole = true}}, {kA2, {}}}));
+  EXPECT_FALSE(allowed({{kA1, {}}, {kA2, {}}}));
+  EXPECT_TRUE(allowed({{kA1, {}}, {kA2, {}}}, true));
+}
+
 TEST_F(UsageTest, ANewRegionNeedsOnlyAMajority) {
   for (const NodeId node : {kA0, kA1, kA2}) region.wipe(node);
   for (std::uint16_t server = 0; server < 4; ++server) region.wipe(server_id(server));
@@ -205,6 +257,26 @@ TEST_F(UsageTest, ADeadServersGapOutlivesItsRemovalAndEndsThere) {
   }
   const Second lost = FakeRegion::kStart + kInterval + 5;
   EXPECT_THAT(region.explain(1, 1, {lost, lost + 5}).blanks, ElementsAre(Blank{kS1, Blank::Kind::kRemoved, 5}));
+}
+
+TEST_F(UsageTest, SecondsWithBytesOfNoKnownGroupAreBilledAndAGap) {
+  region.run(20s + 500ms);
+  region.set_incomplete(kS1, true);
+  region.run(7s);
+  region.set_incomplete(kS1, false);
+  expect_exact_everywhere();
+  EXPECT_THAT(gaps(report()), ElementsAre(Pair(1, 7)));
+}
+
+TEST_F(UsageTest, AServerThatIsCutOffForLongIsAGapUntilItIsBack) {
+  region.run(100s);
+  region.cut_off(kS1, true);
+  region.run(1h);
+  EXPECT_THAT(gaps(report()), ElementsAre(Pair(1, testing::Ge(3600))));
+  region.cut_off(kS1, false);
+  region.run(10s);
+  expect_exact_everywhere();
+  EXPECT_THAT(gaps(report()), IsEmpty());
 }
 
 // The argument is how many replicas stay.

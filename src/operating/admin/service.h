@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "absl/status/statusor.h"
+#include "base/node_id.h"
 #include "base/time.h"
 #include "http/router.h"
 #include "http/server.h"
@@ -23,6 +24,11 @@ using PostToNode = std::function<void(NodeTask)>;
 // What is wrong outside the node, in words for an operator. It is called on the node's thread.
 using HostProblems = std::function<std::vector<std::string>(Instant now)>;
 
+// Whether a replica may go, for what it holds outside the node. `for_good` is the operator's word that it will
+// not be back. It is called on the node's thread.
+using RemovalCheck =
+    std::function<absl::Status(NodeId leaver, const std::vector<NodeId>& remaining, bool for_good)>;
+
 struct AdminOptions {
   http::ServerOptions http;  // The service supplies `authenticate`.
 
@@ -30,6 +36,7 @@ struct AdminOptions {
   std::string token_file;
 
   HostProblems host_problems = [](Instant) { return std::vector<std::string>(); };
+  RemovalCheck check_removal = [](NodeId, const std::vector<NodeId>&, bool) { return absl::OkStatus(); };
 };
 
 // One replica's HTTP API. Parsing and rendering happen on the service's threads, never on the node's.

@@ -106,19 +106,18 @@ class AllocatorMonitor final : public Monitor {
     add_status_page(router);
   }
 
-  [[nodiscard]] std::vector<NodeId> copying_usage() const override {
+  [[nodiscard]] std::vector<std::string> problems() const override {
     const std::scoped_lock lock(holdings_mutex_);
-    std::vector<NodeId> replicas;
-    for (const auto& [replica, since] : copying_since_) {
-      if (local_now() - since > kBriefCopying) replicas.push_back(replica);
-    }
-    return replicas;
+    if (long_copying_.empty()) return {};
+    return {fmt::format("copying usage: {}", fmt::join(long_copying_, " "))};
   }
 
   [[nodiscard]] absl::Status check_removal(NodeId leaver, const std::vector<NodeId>& remaining,
                                            bool for_good) const override {
     const std::scoped_lock lock(holdings_mutex_);
-    return telemetry::check_removal(holdings_, leaver, remaining, for_good);
+    const absl::Status safe = telemetry::check_removal(holdings_, leaver, remaining, for_good);
+    // Clients repeat a call that is unavailable, which helps only with a brief wait.
+    return safe.ok() || long_copying_.empty() ? safe : absl::AbortedError(safe.message());
   }
 
  private:
@@ -281,6 +280,10 @@ class AllocatorMonitor final : public Monitor {
       if (!holding.whole) copying[replica] = copying_since_.contains(replica) ? copying_since_[replica] : now;
     }
     copying_since_ = std::move(copying);
+    long_copying_.clear();
+    for (const auto& [replica, since] : copying_since_) {
+      if (now - since > kBriefCopying) long_copying_.push_back(to_string(replica));
+    }
   }
 
   Worker<AllocatorNode> worker_;
@@ -293,9 +296,11 @@ class AllocatorMonitor final : public Monitor {
   GroupWatch groups_;  // For the file that the keeper opened last.
   std::uint64_t openings_ = 0;
 
-  mutable std::mutex holdings_mutex_;
-  telemetry::Holdings holdings_;
   std::map<NodeId, Instant> copying_since_;
+
+  mutable std::mutex holdings_mutex_;  // For these two.
+  telemetry::Holdings holdings_;
+  std::vector<std::string> long_copying_;
 };
 
 }  // namespace

@@ -1,0 +1,13 @@
+# Replacing the allocators lost the billing history
+
+**How it showed.** Three `fleet replace` calls of 4 s each left 8% of a week's usage, with `status` healthy. Two replicas that had lost their books called each other whole, and billed 0.
+
+**Cause.** Nothing outside the reconciler knew that a book was being copied, and a visit counted whatever the peer held.
+
+**Fix.** Every answer from a book says whether it is whole. A book becomes whole from a majority that includes a whole one, or from all its peers. So that a new region needs no more than a majority, it is also whole if the servers
+have recorded nothing from before it was opened. Replicas ask each other twice a second what they hold (`telemetry/holdings`). `status` names those that have been copying for 5 s, and the API refuses a removal that would lose records.
+A peer that could not be reached is next compared from end to end, not for two hours only.
+
+**Tests.** `UsageTest.ReplicasThatGoAsSoonAsTheyMayTakeNoUsageWithThem`, `TwoEmptyBooksDoNotVouchForEachOther`, `ANewRegionNeedsOnlyAMajority` and `RemovalTest.*` in `telemetry_test`; `Billing.TheOnlyReplicaThatHoldsTheRecordsCannotBeRemoved` in `monitor_test`.
+
+**Cost.** Replacing a live allocator takes as long as the copy. Two empty books answer 503 for as long as the third replica is away. Control messages changed.
