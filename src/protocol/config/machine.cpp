@@ -26,8 +26,8 @@ constexpr std::size_t kDeltaBudgetBytes = std::size_t{16} << 20U;
 
 constexpr std::size_t kMaxLabelBytes = 256;  // Idempotency keys and actors.
 
-// Over two days of changes at the highest rate.
-constexpr ConfigVersion kForkLeap = 1'000'000'000;
+// Of the forks in earlier releases' logs.
+constexpr ConfigVersion kUntimedLeap = 1'000'000'000;
 
 // A member that is planned for, or put in the index, in the units of StateMachine::Application::cost.
 constexpr std::size_t kMemberCost = 3;
@@ -83,10 +83,22 @@ consensus::StateMachine::Application answer_with(wire::CommandResult result) {
   return {.finish = [result = std::move(result)] { return result.SerializeAsString(); }};
 }
 
+void fork(ConfigState& state, Effects& effects) {
+  if (effects.unix_ms == 0) {
+    effects.version += kUntimedLeap;
+  } else {
+    effects.version = consensus::leap(effects.version, consensus::kVersionStretch, effects.unix_ms);
+    state.customers.leap_serials(effects.unix_ms);
+  }
+  effects.notes.push_back(
+      {"", "resumed from a disk that may lack the last changes; servers load the groups anew"});
+}
+
 std::optional<Refusal> dispatch(const wire::Command& command, Plan plan, ConfigState& state,
                                 Effects& effects) {
   switch (command.body_case()) {
     case wire::Command::kCreateRegion:
+      if (command.unix_ms() != 0 && state.version == 0) state.customers.leap_serials(command.unix_ms());
       return state.fleet.create(command.create_region(), effects);
     case wire::Command::kServer:
       return state.fleet.change(command.server(), effects);
@@ -97,9 +109,7 @@ std::optional<Refusal> dispatch(const wire::Command& command, Plan plan, ConfigS
     case wire::Command::kStage:
       return state.customers.step(command.stage(), std::move(plan), effects);
     case wire::Command::kFork:
-      effects.version += kForkLeap;
-      effects.notes.push_back(
-          {"", "resumed from a disk that may lack the last changes; servers load the groups anew"});
+      fork(state, effects);
       return std::nullopt;
     case wire::Command::kVerdict:
       return std::nullopt;
