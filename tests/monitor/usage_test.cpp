@@ -94,11 +94,11 @@ TEST_F(Billing, TheOnlyReplicaThatHoldsTheRecordsCannotBeRemoved) {
   const std::filesystem::path records = layout.disk(allocator_id(2)) / "telemetry.db";
   std::filesystem::rename(records, scratch.path() / "records");
   std::filesystem::create_directory(records);
-  for (const std::uint16_t index : {0, 1}) std::filesystem::remove(layout.disk(allocator_id(index)) / "telemetry.db");
+  for (const std::uint16_t index : {0, 1})
+    std::filesystem::remove(layout.disk(allocator_id(index)) / "telemetry.db");
   fault({"start", "a0-2"});
-  ASSERT_TRUE(wait_until(kPatience, [&] {
-    return get("/v1/status").dump().find("copying usage: a0 a1") != std::string::npos;
-  }));
+  ASSERT_TRUE(wait_until(
+      kPatience, [&] { return get("/v1/status").dump().find("copying usage: a0 a1") != std::string::npos; }));
   EXPECT_EQ(get("/v1/usage/acme")["error"]["code"], "unavailable");
   EXPECT_THAT(run({"fleet", "remove", "a2"}, 1), HasSubstr("usage records"));
 

@@ -61,7 +61,10 @@ void FakeRegion::deliver(const Delivery& delivery) {
 
 void FakeRegion::sample(Node& node, bool stopping) {
   if (node.recorder->next_sample() == kNever) return;
-  Sample sample{.talkers = node.talkers, .condition = node.condition, .stopping = stopping, .incomplete = node.incomplete};
+  Sample sample{.talkers = node.talkers,
+                .condition = node.condition,
+                .stopping = stopping,
+                .incomplete = node.incomplete};
   for (const auto& [key, line] : node.traffic) {
     sample.lines.push_back(line);
     forwarded_[key] += line.forwarded;
@@ -176,9 +179,8 @@ absl::StatusOr<Result> FakeRegion::await(std::uint16_t replica, Call call) {
 }
 
 absl::StatusOr<UsagePage> FakeRegion::usage(std::uint16_t replica, const UsageSubject& subject, Span span) {
-  return await<UsagePage>(replica, [&](Instant now, auto done) {
-    hub(replica).usage(now, subject, span, done);
-  });
+  return await<UsagePage>(replica,
+                          [&](Instant now, auto done) { hub(replica).usage(now, subject, span, done); });
 }
 
 Explanation FakeRegion::explain(std::uint16_t replica, Serial serial, Span span) {

@@ -27,7 +27,7 @@ class FakeRegion {
   void kill(NodeId id);
   void stop(NodeId server);
   void drain(NodeId server);  // It runs on, and forwards nothing.
-  void wipe(NodeId id);  // And leaves it down.
+  void wipe(NodeId id);       // And leaves it down.
   void save_disk(NodeId id);
   void rewind(NodeId id);  // To the disk that was saved, and leaves it down.
   [[nodiscard]] Database& disk(NodeId id) { return *nodes_.at(id).disk; }

@@ -256,7 +256,8 @@ TEST_F(UsageTest, ADeadServersGapOutlivesItsRemovalAndEndsThere) {
     EXPECT_THAT(servers_with_gaps, ElementsAre(1, 1, 1, 0, 0, 0)) << "a" << replica;
   }
   const Second lost = FakeRegion::kStart + kInterval + 5;
-  EXPECT_THAT(region.explain(1, 1, {lost, lost + 5}).blanks, ElementsAre(Blank{kS1, Blank::Kind::kRemoved, 5}));
+  EXPECT_THAT(region.explain(1, 1, {lost, lost + 5}).blanks,
+              ElementsAre(Blank{kS1, Blank::Kind::kRemoved, 5}));
 }
 
 TEST_F(UsageTest, SecondsWithBytesOfNoKnownGroupAreBilledAndAGap) {
@@ -340,7 +341,8 @@ TEST_F(UsageTest, NoFlippedBitOfASumOrItsCoverageChangesABill) {
   region.run(400s);
   settle();
   const std::array<std::array<const char*, 2>, 2> columns = {
-      {{"SELECT tallies FROM sums WHERE start = 1800000000", "UPDATE sums SET tallies = ? WHERE start = 1800000000"},
+      {{"SELECT tallies FROM sums WHERE start = 1800000000",
+        "UPDATE sums SET tallies = ? WHERE start = 1800000000"},
        {"SELECT coverage FROM intervals WHERE start = 1800000000",
         "UPDATE intervals SET coverage = ? WHERE start = 1800000000"}}};
   for (const auto& [select, update] : columns) {

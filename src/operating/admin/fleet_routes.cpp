@@ -123,14 +123,18 @@ void fill(google::protobuf::RepeatedPtrField<wire::NodeSpec>& specs,
   }
 }
 
+// Whether a replica may go, given those that would remain.
+using MayLeave = std::function<absl::Status(NodeId leaver, const std::vector<NodeId>& remaining)>;
+
 absl::Status plan_replicas(Instant now, const AllocatorNode& node, NodeId id, const std::string& address,
-                           wire::ReplicaChange& change) {
+                           const MayLeave& may_leave, wire::ReplicaChange& change) {
   TIDEGATE_ASSIGN(const std::vector<ReplicaEntry> next, replicas_with(node.region(), id, address));
   std::vector<NodeId> ids(next.size());
   std::ranges::transform(next, ids.begin(), &ReplicaEntry::id);
   if (const absl::Status safe = node.check_replica_change(now, ids); !safe.ok()) {
     return absl::IsUnavailable(safe) ? safe : absl::AbortedError(safe.message());
   }
+  if (next.size() < node.region().replicas.size()) TIDEGATE_TRY(may_leave(id, ids));
   fill(*change.mutable_replicas(), node.region().replicas);
   fill(*change.mutable_next_replicas(), next);
   change.set_if_region_version(node.config().region_version());
@@ -139,12 +143,13 @@ absl::Status plan_replicas(Instant now, const AllocatorNode& node, NodeId id, co
 
 // Answers once the change has begun. The leader completes it when the newcomer has caught up.
 absl::Status change_replicas(const NodeLink& link, const Request& request, const std::string& address,
-                             const Reply& reply) {
+                             const MayLeave& may_leave, const Reply& reply) {
   TIDEGATE_ASSIGN(const NodeId id, node_in(request, Role::kAllocator));
   TIDEGATE_ASSIGN(const wire::Command stamp, command_for(request));
   link.read(reply, [=](Instant now, AllocatorNode& node) {
     wire::Command command = stamp;
-    const absl::Status planned = plan_replicas(now, node, id, address, *command.mutable_replicas());
+    const absl::Status planned =
+        plan_replicas(now, node, id, address, may_leave, *command.mutable_replicas());
     planned.ok() ? save(link, std::move(command), reply) : refuse(link, stamp, planned, reply);
   });
   return absl::OkStatus();
@@ -152,16 +157,21 @@ absl::Status change_replicas(const NodeLink& link, const Request& request, const
 
 absl::Status add_allocator(const NodeLink& link, const Request& request, const Reply& reply) {
   TIDEGATE_ASSIGN(const std::string address, address_in(request));
-  return change_replicas(link, request, address, reply);
+  return change_replicas(link, request, address, nullptr, reply);
 }
 
-absl::Status remove_allocator(const NodeLink& link, const Request& request, const Reply& reply) {
-  return change_replicas(link, request, "", reply);
+absl::Status remove_allocator(const RemovalCheck& check, const NodeLink& link, const Request& request,
+                              const Reply& reply) {
+  TIDEGATE_ASSIGN(const bool powered_off, query_flag(request, "powered_off"));
+  const MayLeave may_leave = [check, powered_off](NodeId leaver, const std::vector<NodeId>& remaining) {
+    return check(leaver, remaining, powered_off);
+  };
+  return change_replicas(link, request, "", may_leave, reply);
 }
 
 }  // namespace
 
-void add_fleet_routes(http::Router& router, const NodeLink& link) {
+void add_fleet_routes(http::Router& router, const NodeLink& link, RemovalCheck check_removal) {
   const auto add = [&router](std::string method, std::string pattern, http::Handler handler) {
     router.add({.method = std::move(method),
                 .pattern = std::move(pattern),
@@ -175,7 +185,8 @@ void add_fleet_routes(http::Router& router, const NodeLink& link) {
   add("PUT", "/v1/servers/{id}/cordon", handler(link, cordon_server));
   add("DELETE", "/v1/servers/{id}/cordon", handler(link, uncordon_server));
   add("PUT", "/v1/allocators/{id}", handler(link, add_allocator));
-  add("DELETE", "/v1/allocators/{id}", handler(link, remove_allocator));
+  add("DELETE", "/v1/allocators/{id}",
+      handler(link, std::bind_front(remove_allocator, std::move(check_removal)), {"powered_off"}));
 }
 
 }  // namespace tidegate::admin

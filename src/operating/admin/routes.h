@@ -9,7 +9,9 @@ namespace tidegate::admin {
 
 void add_group_routes(http::Router& router, const NodeLink& link);  // One group at a time, and lists.
 void add_bulk_routes(http::Router& router, const NodeLink& link);   // Import, export, backup and restore.
-void add_fleet_routes(http::Router& router, const NodeLink& link);  // Adding and removing nodes.
+
+// Adding and removing nodes.
+void add_fleet_routes(http::Router& router, const NodeLink& link, RemovalCheck check_removal);
 
 // These work without a majority.
 void add_status_routes(http::Router& router, const NodeLink& link, HostProblems host_problems);

@@ -34,9 +34,11 @@ class RunningService final : public AdminService {
       : tokens_(std::move(token_file)), link_(std::move(post)) {}
   ~RunningService() override { link_.close(); }
 
-  absl::Status listen(http::ServerOptions options, http::Router router, HostProblems host_problems) {
+  absl::Status listen(http::ServerOptions options, http::Router router, HostProblems host_problems,
+                      RemovalCheck check_removal) {
     TIDEGATE_TRY(tokens_.status());
     add_routes(router);
+    admin::add_fleet_routes(router, link_, std::move(check_removal));
     admin::add_status_routes(router, link_, std::move(host_problems));
     options.threads = std::max(options.threads, kHttpThreads);
     options.authenticate = [this](std::string_view secret) { return tokens_.authenticate(secret); };
@@ -50,7 +52,6 @@ class RunningService final : public AdminService {
   void add_routes(http::Router& router) {
     admin::add_group_routes(router, link_);
     admin::add_bulk_routes(router, link_);
-    admin::add_fleet_routes(router, link_);
     const admin::Action tokens = [this](const admin::NodeLink&, const http::Request&,
                                         const http::Reply& reply) {
       reply(admin::json_response(describe_tokens(tokens_)));
@@ -72,7 +73,8 @@ absl::StatusOr<std::unique_ptr<AdminService>> AdminService::start(AdminOptions o
                                                                   http::Router router) {
   start_sodium();
   auto service = std::make_unique<RunningService>(std::move(options.token_file), std::move(post));
-  TIDEGATE_TRY(service->listen(std::move(options.http), std::move(router), std::move(options.host_problems)));
+  TIDEGATE_TRY(service->listen(std::move(options.http), std::move(router), std::move(options.host_problems),
+                               std::move(options.check_removal)));
   return service;
 }
 

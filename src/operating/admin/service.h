@@ -24,8 +24,8 @@ using PostToNode = std::function<void(NodeTask)>;
 // What is wrong outside the node, in words for an operator. It is called on the node's thread.
 using HostProblems = std::function<std::vector<std::string>(Instant now)>;
 
-// Whether a replica may go, for what it holds outside the node. `for_good` is the operator's word that it will
-// not be back. It is called on the node's thread.
+// Whether a replica may go, for what it holds outside the node. `for_good` is the operator's word that it
+// will not be back. It is called on the node's thread.
 using RemovalCheck =
     std::function<absl::Status(NodeId leaver, const std::vector<NodeId>& remaining, bool for_good)>;
 

@@ -70,7 +70,7 @@ class FleetChange {
 
   void remove(NodeId id) {
     http::Request request{.method = "DELETE"};
-    if (arguments_.powered_off && id.role == Role::kServer) request.query["powered_off"] = "true";
+    if (arguments_.powered_off) request.query["powered_off"] = "true";
     step(id, std::move(request), kRemoved);
   }
 
@@ -247,7 +247,7 @@ void add_remove(CLI::App& fleet) {
   const auto arguments = std::make_shared<Arguments>();
   command.add_option("node", arguments->node, "Its name")->required();
   command.add_flag("--powered-off", arguments->powered_off,
-                   "Vouch that a silent server forwards nothing and will not return");
+                   "Vouch that a silent node is off and will not return");
   add_common_options(command, *arguments);
   command.callback([arguments] { FleetChange(*arguments).remove(node_named(arguments->node)); });
 }

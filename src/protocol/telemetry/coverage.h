@@ -28,7 +28,7 @@ class Coverage {
   struct Entry {
     Span span;
     bool idle = false;
-    bool doubted = false;   // Its seconds stay a gap.
+    bool doubted = false;  // Its seconds stay a gap.
     bool stopped = false;
     bool newcomer = false;  // The server did not exist before it, so the time before it is no gap.
   };

@@ -197,7 +197,7 @@ Second find_blanks(Span span, const std::vector<NodeId>& asked, const Answers& a
     }
   }
   for (const auto& [server, account] : accounts) {
-    const Span served{std::max(span.from, account.began), std::min(span.until, account.until)};
+    const Span served{std::max(span.from, account.began), std::min(span.until, account.served_until())};
     if (served.length() <= 0 || std::ranges::count(asked, server_id(server)) > 0) continue;
     blanks.add(server_id(server), Blank::Kind::kRemoved, served);
     earliest = std::min(earliest, served.from);

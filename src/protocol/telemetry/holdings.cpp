@@ -60,7 +60,8 @@ void HoldingsWatch::tick(Instant now) {
     for (const NodeId peer : asked) heard_.erase(peer);
     for (const auto& [peer, heard] : answers) {
       Holding& holding = heard_[peer] = {.whole = heard.answer.whole()};
-      for (const std::uint32_t index : heard.answer.holding().copied()) holding.copied.insert(allocator_id(index));
+      for (const std::uint32_t index : heard.answer.holding().copied())
+        holding.copied.insert(allocator_id(index));
     }
   });
 }

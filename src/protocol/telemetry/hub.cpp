@@ -121,7 +121,8 @@ Instant Hub::next_deadline() const {
 }
 
 absl::StatusOr<Second> Hub::horizon(Instant now) const {
-  if (!clock_.can_be_read()) return absl::UnavailableError("this replica has not learnt the region's time yet");
+  if (!clock_.can_be_read())
+    return absl::UnavailableError("this replica has not learnt the region's time yet");
   if (gatherer_.calls_in_flight() >= kMaxCallsInFlight) {
     return absl::ResourceExhaustedError(
         fmt::format("{} telemetry calls are under way on this replica; try again", kMaxCallsInFlight));

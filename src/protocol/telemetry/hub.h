@@ -64,8 +64,8 @@ class Hub {
   void tick(Instant now);
   [[nodiscard]] Instant next_deadline() const;
 
-  // The end of the last second that running servers have recorded. Unavailable until the clock can be read, or
-  // ResourceExhausted while too many calls are under way. The calls below need it to have succeeded.
+  // The end of the last second that running servers have recorded. Unavailable until the clock can be read,
+  // or ResourceExhausted while too many calls are under way. The calls below need it to have succeeded.
   [[nodiscard]] absl::StatusOr<Second> horizon(Instant now) const;
 
   // Each `done` runs once, perhaps at once, and does not wait long for a node that fails to answer.

@@ -22,7 +22,9 @@ class Reconciler {
   [[nodiscard]] Instant next_deadline() const;
 
   // Whether the book is fit to bill from, and for an empty one to go by.
-  [[nodiscard]] bool is_whole() const { return book_.is_whole() && !book_.has_damage() && rounds_to_mend_ == 0; }
+  [[nodiscard]] bool is_whole() const {
+    return book_.is_whole() && !book_.has_damage() && rounds_to_mend_ == 0;
+  }
 
   // Whether it has what a majority can give it. That may be too little to make it whole.
   [[nodiscard]] bool has_caught_up() const { return book_.is_whole() || caught_up_; }

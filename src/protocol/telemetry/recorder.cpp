@@ -121,7 +121,7 @@ Instant Recorder::next_sample() const {
 bool Recorder::may_exit() const {
   const auto has_booked = [this](const auto& replica) { return replica.second >= owed_until_; };
   return booked_until_.empty() ||
- (resumed_ && std::ranges::count_if(booked_until_, has_booked) > std::ssize(booked_until_) / 2);
+         (resumed_ && std::ranges::count_if(booked_until_, has_booked) > std::ssize(booked_until_) / 2);
 }
 
 void Recorder::hold(Instant taken, Sample sample) {
@@ -210,7 +210,8 @@ wire::Answer Recorder::answer(Instant now, NodeId from, const wire::Question& qu
   wire::Answer list = statements_.answer(question.statements());
   if (question.statements().preview()) return list;
   booked_until_[from] = question.statements().after();
-  list.mutable_statements()->set_urgent(booked_until_[from] < owed_until_ && !list.statements().statements().empty());
+  list.mutable_statements()->set_urgent(booked_until_[from] < owed_until_ &&
+                                        !list.statements().statements().empty());
   return list;
 }
 

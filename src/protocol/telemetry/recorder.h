@@ -15,7 +15,7 @@ struct Sample {
   std::vector<Line> lines;      // In any order, and a key may repeat.
   std::vector<Talker> talkers;  // Likewise.
   Condition condition;
-  bool stopping = false;  // It has stopped forwarding, on purpose.
+  bool stopping = false;    // It has stopped forwarding, on purpose.
   bool incomplete = false;  // It also forwarded bytes that it could not put down to any group.
 };
 

@@ -11,7 +11,8 @@ constexpr Duration kRetryInterval = 100ms;
 constexpr Duration kMostCreep = kRoundInterval / 500;  // Stretches a billing interval by 0.2% at most.
 constexpr Duration kMostDisagreement = 100ms;
 constexpr Duration kMostWallDisagreement = 1s;
-constexpr std::size_t kPeersAsked = 3;  // In each round, by a server that the replicas have not told the time.
+constexpr std::size_t kPeersAsked =
+    3;  // In each round, by a server that the replicas have not told the time.
 
 // An offset from this node's monotonic clock.
 struct Reading {
@@ -67,7 +68,8 @@ void RegionClock::tick(Instant now) {
   }
   if (self_.role == Role::kServer && !is_set() && rounds_ > 0 && !servers_.empty()) {
     for (std::size_t peer = 0; peer < kPeersAsked; ++peer) {
-      inquiry.questions[servers_[(self_.index + rounds_ * kPeersAsked + peer) % servers_.size()]].mutable_time();
+      inquiry.questions[servers_[(self_.index + rounds_ * kPeersAsked + peer) % servers_.size()]]
+          .mutable_time();
     }
   }
   if (self_.role == Role::kServer && !is_set()) {

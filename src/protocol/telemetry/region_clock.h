@@ -15,7 +15,8 @@ namespace tidegate::telemetry {
 // interval twice or not at all. So the region's clock is each node's monotonic clock plus an offset. A
 // starting node takes the offset from any that is already running. Only a region that starts cold reads its
 // wall clocks, enough of them that one which is wrong does not count, and never goes back behind what it has
-// recorded. From there the replicas creep towards the median of their wall clocks, and the servers follow them.
+// recorded. From there the replicas creep towards the median of their wall clocks, and the servers follow
+// them.
 class RegionClock {
  public:
   RegionClock(NodeId self, Gatherer& gatherer) : self_(self), gatherer_(gatherer) {}

@@ -25,7 +25,8 @@ std::string seal(const std::string& serialized) { return seal_of(serialized) + s
 
 std::optional<std::string_view> sealed_body(std::string_view stored) {
   if (!stored.empty() && static_cast<unsigned char>(stored.front()) >> 3U == 1) return stored;
-  if (stored.size() < kSealBytes || !stored.starts_with(seal_of(stored.substr(kSealBytes)))) return std::nullopt;
+  if (stored.size() < kSealBytes || !stored.starts_with(seal_of(stored.substr(kSealBytes))))
+    return std::nullopt;
   return stored.substr(kSealBytes);
 }
 

@@ -30,8 +30,8 @@ class StatementWriter {
   // The end of the last statement that is closed.
   [[nodiscard]] Second closed_until() const { return open_.from; }
 
-  // Whether the next second to be added lacks bytes, as when the last process may have crashed in it. It is billed, in a
-  // statement of its own, and stays a gap.
+  // Whether the next second to be added lacks bytes, as when the last process may have crashed in it. It is
+  // billed, in a statement of its own, and stays a gap.
   [[nodiscard]] bool next_is_partial() const { return partial_ && open_.length() == 0; }
 
   // Adds the second that starts at until().

@@ -22,7 +22,8 @@ Second Account::served_until() const {
 
 bool Account::admit(std::uint16_t server, const wire::Statement& statement, Coverage& coverage) {
   const bool overlaps = statement.from() < until;
-  if (!is_well_formed(statement) || statement.until() <= until || (overlaps && !statement.idle())) return false;
+  if (!is_well_formed(statement) || statement.until() <= until || (overlaps && !statement.idle()))
+    return false;
   // An empty disk cannot know that its server crashed in the very second that it starts with, nor an old one
   // that its server has run since the stop that it remembers.
   const bool ran_on = overlaps || (statement.from() == until && !stopped);
@@ -208,7 +209,8 @@ Span UsageBook::held(Span span, const Accounts& accounts, Second horizon) {
   const Second oldest = database_.integer("SELECT coalesce(min(start), ?) FROM intervals", horizon);
   const Second until = std::min(span.until, horizon + 1);
   const Second kept_from = std::min(oldest, horizon - kBookRetention + kInterval);
-  return {interval_of(std::max({span.from, began, kept_from, until - 1 - kBookRetention + kInterval})), until};
+  return {interval_of(std::max({span.from, began, kept_from, until - 1 - kBookRetention + kInterval})),
+          until};
 }
 
 void UsageBook::name(std::span<const NamedGroup> groups) {
@@ -291,8 +293,8 @@ std::optional<std::string> UsageBook::name_of(Serial serial) {
 Second UsageBook::expiry_clock(Second now) {
   const Second oldest = database_.integer("SELECT coalesce(min(start), ?) FROM intervals", now);
   if (oldest >= now - kBookRetention) return now;
-  const Second last_kept = database_.integer("SELECT start FROM intervals ORDER BY start DESC LIMIT 1 OFFSET ?",
-                                             kBookRetention / kInterval - 1);
+  const Second last_kept = database_.integer(
+      "SELECT start FROM intervals ORDER BY start DESC LIMIT 1 OFFSET ?", kBookRetention / kInterval - 1);
   return std::min(now, std::max(oldest, last_kept) + kBookRetention);
 }
 

@@ -85,8 +85,8 @@ class UsageBook {
   [[nodiscard]] std::vector<Serial> serials_named(const std::string& name);
   [[nodiscard]] std::optional<std::string> name_of(Serial serial);
 
-  // The time to expire things by: `now`, less whatever would take an interval from a book that is not full. So
-  // a clock that has leapt ahead erases nothing.
+  // The time to expire things by: `now`, less whatever would take an interval from a book that is not full.
+  // So a clock that has leapt ahead erases nothing.
   [[nodiscard]] Second expiry_clock(Second now);
   void prune(Second now);
 

@@ -129,7 +129,12 @@ absl::Status AllocatorDaemon::open_admin_port(const RegionFile& file, const Regi
                                 .allow_plain_http = file.allow_plain_http,
                                 .threads = 2},
                        .token_file = file.token_file};
-  options.host_problems = [this](Instant now) { return control_->problems(now, *node_); };
+  options.host_problems = [this](Instant now) {
+    std::vector<std::string> problems = control_->problems(now, *node_);
+    std::ranges::move(monitor_->problems(), std::back_inserter(problems));
+    return problems;
+  };
+  options.check_removal = std::bind_front(&Monitor::check_removal, monitor_.get());
   http::Router router;
   monitor_->add_routes(router);
   TIDEGATE_ASSIGN(admin_,

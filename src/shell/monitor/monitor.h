@@ -51,10 +51,11 @@ class Monitor {
   // Adds /metrics and, on an allocator, the status page and the calls behind `explain` and `usage`.
   virtual void add_routes(http::Router& router) = 0;
 
-  // On an allocator, from any thread: what `status` is to show, and whether a replica's usage records are safe
-  // without it.
+  // On an allocator, from any thread: what `status` is to show, and whether a replica's usage records are
+  // safe without it.
   [[nodiscard]] virtual std::vector<std::string> problems() const { return {}; }
-  [[nodiscard]] virtual absl::Status check_removal(NodeId /*leaver*/, const std::vector<NodeId>& /*remaining*/,
+  [[nodiscard]] virtual absl::Status check_removal(NodeId /*leaver*/,
+                                                   const std::vector<NodeId>& /*remaining*/,
                                                    bool /*for_good*/) const {
     return absl::OkStatus();
   }

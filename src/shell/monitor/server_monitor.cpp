@@ -134,8 +134,9 @@ class ServerMonitor final : public Monitor {
     sample.condition = condition_since_last_sample(seen);
     sample.stopping = stopping;
     // An override, or a trial, forwards even before there is a table of groups.
-    sample.incomplete = last_sampled_.status.applied_version == 0 &&
-                        seen.status.counters.unpoliced_packets > last_sampled_.status.counters.unpoliced_packets;
+    sample.incomplete =
+        last_sampled_.status.applied_version == 0 &&
+        seen.status.counters.unpoliced_packets > last_sampled_.status.counters.unpoliced_packets;
     totals_.add_second(sample.lines);
     last_sampled_ = {.at = seen.at, .status = seen.status, .counters = seen.counters};
     if (telemetry::Recorder* recorder = keeper_.core()) {
