@@ -6,8 +6,10 @@
 
 **Fix.** Every answer from a book says whether it is whole. A book becomes whole from a majority that includes a whole one, or from all its peers. So that a new region needs no more than a majority, it is also whole if the servers
 have recorded nothing from before it was opened. Replicas ask each other twice a second what they hold (`telemetry/holdings`). `status` names those that have been copying for 5 s, and the API refuses a removal that would lose records.
-A peer that could not be reached is next compared from end to end, not for two hours only.
+A peer that could not be reached is next compared from end to end, not for two hours only. One that holds bytes which cannot be adopted yet does not count as copied, for ten minutes at most.
 
 **Tests.** `UsageTest.ReplicasThatGoAsSoonAsTheyMayTakeNoUsageWithThem`, `TwoEmptyBooksDoNotVouchForEachOther`, `ANewRegionNeedsOnlyAMajority` and `RemovalTest.*` in `telemetry_test`; `Billing.TheOnlyReplicaThatHoldsTheRecordsCannotBeRemoved` in `monitor_test`.
 
 **Cost.** Replacing a live allocator takes as long as the copy. Two empty books answer 503 for as long as the third replica is away. Control messages changed.
+
+**Tried.** Letting a book that is not whole take statements meanwhile. It then ran ahead of the returning replica, and could not adopt its last interval.

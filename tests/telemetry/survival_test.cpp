@@ -116,6 +116,28 @@ TEST_F(UsageTest, ReplicasThatGoAsSoonAsTheyMayTakeNoUsageWithThem) {
   }
 }
 
+TEST_F(UsageTest, AReplicaStaysWhileTheOthersCannotYetAdoptWhatOnlyItHeard) {
+  region.run(20s);
+  for (const NodeId replica : {kA1, kA2}) region.kill(replica);
+  region.run(20s);
+  region.stop(kS1);
+  region.remove_server(kS1);
+  region.run(1s);
+  region.kill(kA0);
+  for (const NodeId replica : {kA1, kA2}) region.start(replica);
+  region.run(60s);
+  region.cut_off(kS0, true);
+  region.start(kA0);
+  region.run(60s);
+  const auto may_go = [&] { return check_removal(region.hub(1).holdings(), kA0, {kA1, kA2}, false).ok(); };
+  EXPECT_FALSE(may_go());
+  region.cut_off(kS0, false);
+  for (int waited = 0; !may_go(); region.run(1s)) ASSERT_LT(++waited, kInterval);
+  region.remove_replica(kA0);
+  settle();
+  EXPECT_EQ(ingress(report(1)).total_bytes, region.forwarded(kAcme));
+}
+
 TEST(RemovalTest, NeedsTheRecordsElsewhereOrTheOperatorsWord) {
   const auto allowed = [](const Holdings& holdings, bool for_good = false) {
     return check_removal(holdings, kA0, {kA1, kA2}, for_good).ok();

@@ -85,18 +85,20 @@ bool Coverage::admit(std::uint16_t server, const Entry& entry) {
   return true;
 }
 
-Second Coverage::missing_seconds(std::uint16_t server, Second elapsed) const {
+Coverage::Part Coverage::part(std::uint16_t server) const {
   const auto found = parts_.find(server);
-  if (found == parts_.end()) return elapsed;
-  const Part& part = found->second;
+  return found == parts_.end() ? Part{} : found->second;
+}
+
+Second Coverage::missing_seconds(std::uint16_t server, Second elapsed) const {
+  const Part part = this->part(server);
   return count(before(part.stopped ? part.reached : std::max(part.reached, elapsed)) & ~part.covered());
 }
 
 bool Coverage::exceeds(const Coverage& other) const {
   const auto includes = [](const Coverage& all, const Coverage& some) {
     return std::ranges::all_of(some.parts_, [&](const auto& theirs) {
-      const auto found = all.parts_.find(theirs.first);
-      const Part ours = found == all.parts_.end() ? Part{} : found->second;
+      const Part ours = all.part(theirs.first);
       return ours.reached >= theirs.second.reached && (theirs.second.recorded & ~ours.recorded).none();
     });
   };

@@ -60,6 +60,7 @@ class Coverage {
     [[nodiscard]] Seconds covered() const { return (recorded | idle) & ~doubted; }
   };
   bool operator==(const Coverage&) const = default;
+  [[nodiscard]] Part part(std::uint16_t server) const;  // Empty if it has none.
   [[nodiscard]] const absl::btree_map<std::uint16_t, Part>& parts() const { return parts_; }
 
  private:

@@ -90,7 +90,7 @@ void Hub::receive(Instant now, NodeId from, const wire::TelemetryMessage& messag
       send_answer(outbox_, from, message.call(), answer(now, message.question()));
     } else if (message.call() != 0) {
       gatherer_.receive(now, from, message);
-    } else if (from.role == Role::kServer && reconciler_.has_caught_up()) {
+    } else if (from.role == Role::kServer && book_.is_whole()) {
       bookkeeper_.receive(now, from, message.answer().statements());
     }
   });
@@ -110,14 +110,14 @@ void Hub::tick(Instant now) {
     gatherer_.tick(now);
     if (clock_.is_set()) reconciler_.tick(now, clock_.second_at(now));
     // An empty book copies from its peers first, which is far less to send than every server's statements.
-    if (clock_.is_set() && reconciler_.has_caught_up()) bookkeeper_.tick(now, clock_.second_at(now));
+    if (clock_.is_set() && book_.is_whole()) bookkeeper_.tick(now, clock_.second_at(now));
   });
 }
 
 Instant Hub::next_deadline() const {
   return std::min({clock_.next_deadline(), gatherer_.next_deadline(), holdings_.next_deadline(),
                    clock_.is_set() ? reconciler_.next_deadline() : kNever,
-                   clock_.is_set() && reconciler_.has_caught_up() ? bookkeeper_.next_deadline() : kNever});
+                   clock_.is_set() && book_.is_whole() ? bookkeeper_.next_deadline() : kNever});
 }
 
 absl::StatusOr<Second> Hub::horizon(Instant now) const {

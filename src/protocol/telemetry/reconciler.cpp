@@ -10,6 +10,7 @@ constexpr Duration kThoroughInterval = 1h;  // Of rounds that look at the whole 
 constexpr Second kRecent = 2 * 3600;        // What the other rounds look at.
 constexpr Duration kRetryInterval = 500ms;
 constexpr Duration kMissingPeerInterval = 2s;
+constexpr Duration kMergePatience = 2 * kInterval * 1s;
 constexpr Duration kAnswerTimeout = 3s;
 constexpr Duration kPausePerByte = 1us;  // Copying takes 1 MB a second at most.
 constexpr int kNamesPerAnswer = 2048;
@@ -39,8 +40,7 @@ void Reconciler::tick(Instant now, Second second) {
     if (visit.names_after) return ask_names(now, book_.expiry_clock(second), visit);
     if (!visit.wanted.empty()) return ask_interval(now, visit);
     if (visit.inventory_from) return ask_inventory(now, visit);
-    if (std::ranges::count(peers_, visit.peer) > 0) copied_.insert(visit.peer);
-    vouched_ = vouched_ || visit.whole;
+    end_visit(now, visit);
   }
   end_round(now);
 }
@@ -66,6 +66,31 @@ void Reconciler::begin_round(Instant now, Second second) {
   book_.prune(book_.expiry_clock(second));
 }
 
+// An interval in which this book is ahead for some server can be adopted once the peer has caught up, which
+// it has soon after the interval's end, or else never will.
+void Reconciler::end_visit(Instant now, const Visit& visit) {
+  if (!visit.unmerged) unmerged_since_.erase(visit.peer);
+  const bool waits =
+      visit.unmerged && now < unmerged_since_.try_emplace(visit.peer, now).first->second + kMergePatience;
+  if (waits || std::ranges::count(peers_, visit.peer) == 0) {
+    copied_.erase(visit.peer);
+    return;
+  }
+  copied_.insert(visit.peer);
+  vouched_ = vouched_ || visit.whole;
+}
+
+// Whether they have seconds of a server that has left, or whose statements have gone past them.
+bool Reconciler::lacks_for_good(Second start, const Coverage& theirs) {
+  const Coverage ours = book_.coverage(start);
+  return std::ranges::any_of(theirs.parts(), [&](const auto& entry) {
+    const auto& [server, part] = entry;
+    const Coverage::Part held = ours.part(server);
+    return (part.recorded & ~held.recorded).any() &&
+           (held.reached >= part.reached || std::ranges::count(servers_, server_id(server)) == 0);
+  });
+}
+
 // Empty books cannot vouch for each other while a replica that may hold the records is away.
 void Reconciler::end_round(Instant now) {
   in_round_ = false;
@@ -73,7 +98,6 @@ void Reconciler::end_round(Instant now) {
   const bool has_all = copied_.size() == peers_.size();
   // With this replica, that many make a majority.
   if (!book_.is_whole() && copied_.size() >= (peers_.size() + 1) / 2) {
-    caught_up_ = true;
     vouched_ || has_all ? book_.mark_whole() : ask_whether_region_is_new(now);
   }
   next_step_ = now + (!is_whole() ? kRetryInterval : has_all ? kRoundInterval : kMissingPeerInterval);
@@ -125,6 +149,7 @@ void Reconciler::ask_interval(Instant now, Visit& visit) {
   *question.mutable_interval()->mutable_held() = book_.coverage(visit.wanted.front()).to_wire();
   ask(now, question, [this, &visit](const wire::Answer& answer) {
     book_.adopt(visit.wanted.front(), answer.interval());
+    if (lacks_for_good(visit.wanted.front(), Coverage(answer.interval().coverage()))) visit.unmerged = true;
     visit.wanted.pop_front();
   });
 }

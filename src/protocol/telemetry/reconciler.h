@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <functional>
+#include <map>
 #include <set>
 #include <vector>
 
@@ -26,9 +27,6 @@ class Reconciler {
     return book_.is_whole() && !book_.has_damage() && rounds_to_mend_ == 0;
   }
 
-  // Whether it has what a majority can give it. That may be too little to make it whole.
-  [[nodiscard]] bool has_caught_up() const { return book_.is_whole() || caught_up_; }
-
   // The peers whose books it has gone through from end to end, and kept up with since.
   [[nodiscard]] const std::set<NodeId>& copied() const { return copied_; }
 
@@ -44,9 +42,12 @@ class Reconciler {
     std::optional<Second> inventory_from;
     std::deque<Second> wanted;
     bool whole = true;  // The peer has said so in every answer.
+    bool unmerged = false;  // It has bytes that only it can give, in an interval that could not be adopted.
   };
 
   void begin_round(Instant now, Second second);
+  void end_visit(Instant now, const Visit& visit);
+  [[nodiscard]] bool lacks_for_good(Second start, const Coverage& theirs);
   void end_round(Instant now);
   void discard_damage(Instant now);
   void ask_whether_region_is_new(Instant now);
@@ -60,10 +61,10 @@ class Reconciler {
   std::vector<NodeId> peers_;
   std::vector<NodeId> servers_;
   std::set<NodeId> copied_;
+  std::map<NodeId, Instant> unmerged_since_;
   std::deque<Visit> visits_;  // What remains of this round. The first is under way.
   bool in_round_ = false;
   bool vouched_ = false;  // A whole book has been copied in this round.
-  bool caught_up_ = false;
   int rounds_to_mend_ = 0;
   Second first_second_ = 0;
   Instant next_discard_ = kLongAgo;
