@@ -12,4 +12,4 @@ A peer that could not be reached is next compared from end to end, not for two h
 
 **Cost.** Replacing a live allocator takes as long as the copy. Two empty books answer 503 for as long as the third replica is away. Control messages changed.
 
-**Tried.** Letting a book that is not whole take statements meanwhile. It then ran ahead of the returning replica, and could not adopt its last interval.
+**Tried.** Letting a book that is not whole take statements meanwhile. It then ran ahead of the returning replica, and could not adopt its last interval. Taking a newcomer that had not been asked yet for a dead one let `fleet replace` slip through.

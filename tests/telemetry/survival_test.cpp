@@ -143,13 +143,16 @@ TEST(RemovalTest, NeedsTheRecordsElsewhereOrTheOperatorsWord) {
     return check_removal(holdings, kA0, {kA1, kA2}, for_good).ok();
   };
   const Holding all{true, {kA0}};
+  const Holding silent{.silent = true};
   EXPECT_TRUE(allowed({{kA0, all}, {kA1, all}, {kA2, all}}));
-  EXPECT_FALSE(allowed({{kA0, all}, {kA1, all}}));
+  EXPECT_FALSE(allowed({{kA0, all}, {kA1, all}, {kA2, silent}}));
   EXPECT_FALSE(allowed({{kA0, all}, {kA1, all}, {kA2, {}}}, true));
   EXPECT_FALSE(allowed({{kA0, all}, {kA1, all}, {kA2, {.whole = true}}}));
-  EXPECT_TRUE(allowed({{kA1, {.whole = true}}, {kA2, {}}}));
-  EXPECT_FALSE(allowed({{kA1, {}}, {kA2, {}}}));
-  EXPECT_TRUE(allowed({{kA1, {}}, {kA2, {}}}, true));
+  EXPECT_TRUE(allowed({{kA0, silent}, {kA1, {.whole = true}}, {kA2, {}}}));
+  EXPECT_FALSE(allowed({{kA0, silent}, {kA1, {}}, {kA2, {}}}));
+  EXPECT_TRUE(allowed({{kA0, silent}, {kA1, {}}, {kA2, {}}}, true));
+  EXPECT_FALSE(
+      check_removal({{kA0, all}, {kA1, all}, {kA2, all}}, kA0, {kA1, kA2, allocator_id(3)}, false).ok());
 }
 
 TEST_F(UsageTest, ANewRegionNeedsOnlyAMajority) {

@@ -14,13 +14,16 @@ constexpr Duration kRoundInterval = 500ms;
 
 absl::Status check_removal(const Holdings& holdings, NodeId leaver, const std::vector<NodeId>& remaining,
                            bool for_good) {
-  const bool can_give = holdings.contains(leaver) && holdings.at(leaver).whole;
+  const auto holding_of = [&](NodeId replica) {
+    return holdings.contains(replica) ? holdings.at(replica) : Holding{};
+  };
+  const bool can_give = holding_of(leaver).whole || (!holdings.empty() && !holdings.contains(leaver));
   std::size_t holders = 0;
   std::vector<std::string> copying;
   for (const NodeId replica : remaining) {
-    const auto holding = holdings.find(replica);
-    if (holding == holdings.end()) continue;
-    if (holding->second.whole && (!can_give || holding->second.copied.contains(leaver))) {
+    const Holding holding = holding_of(replica);
+    if (holding.silent) continue;
+    if (holding.whole && (!can_give || holding.copied.contains(leaver))) {
       ++holders;
     } else {
       copying.push_back(to_string(replica));
@@ -42,14 +45,6 @@ absl::Status check_removal(const Holdings& holdings, NodeId leaver, const std::v
       "only {} of the {} other allocators are known to hold the usage records", holders, remaining.size()));
 }
 
-void HoldingsWatch::set_peers(const std::vector<NodeId>& peers) {
-  for (const NodeId peer : peers) {
-    if (std::ranges::count(peers_, peer) == 0) heard_[peer] = {};
-  }
-  peers_ = peers;
-  std::erase_if(heard_, [this](const auto& entry) { return std::ranges::count(peers_, entry.first) == 0; });
-}
-
 void HoldingsWatch::tick(Instant now) {
   if (now < next_round_) return;
   next_round_ = kNever;
@@ -57,7 +52,8 @@ void HoldingsWatch::tick(Instant now) {
   for (const NodeId peer : peers_) inquiry.questions[peer].mutable_holding();
   gatherer_.ask(now, std::move(inquiry), [this, asked = peers_](Instant done, const Answers& answers) {
     next_round_ = done + kRoundInterval;
-    for (const NodeId peer : asked) heard_.erase(peer);
+    heard_.clear();
+    for (const NodeId peer : asked) heard_[peer].silent = true;
     for (const auto& [peer, heard] : answers) {
       Holding& holding = heard_[peer] = {.whole = heard.answer.whole()};
       for (const std::uint32_t index : heard.answer.holding().copied())

@@ -14,9 +14,10 @@ namespace tidegate::telemetry {
 struct Holding {
   bool whole = false;
   std::set<NodeId> copied;  // See Reconciler.
+  bool silent = false;      // It does not answer.
 };
 
-// Of the replicas that answer. One that has not been asked yet is taken to hold nothing.
+// A replica that is missing has not been asked yet, and is taken to be copying.
 using Holdings = std::map<NodeId, Holding>;
 
 // Whether the `remaining` replicas would keep all usage without `leaver`. `for_good` is the operator's word
@@ -30,7 +31,7 @@ class HoldingsWatch {
   HoldingsWatch(NodeId self, const Reconciler& reconciler, Gatherer& gatherer)
       : self_(self), reconciler_(reconciler), gatherer_(gatherer) {}
 
-  void set_peers(const std::vector<NodeId>& peers);
+  void set_peers(std::vector<NodeId> peers) { peers_ = std::move(peers); }
   void tick(Instant now);
   [[nodiscard]] Instant next_deadline() const { return next_round_; }
 

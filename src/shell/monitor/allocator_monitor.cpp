@@ -277,7 +277,8 @@ class AllocatorMonitor final : public Monitor {
     holdings_ = keeper_.core() != nullptr ? keeper_.core()->holdings() : telemetry::Holdings{};
     std::map<NodeId, Instant> copying;
     for (const auto& [replica, holding] : holdings_) {
-      if (!holding.whole) copying[replica] = copying_since_.contains(replica) ? copying_since_[replica] : now;
+      if (holding.whole || holding.silent) continue;
+      copying[replica] = copying_since_.contains(replica) ? copying_since_[replica] : now;
     }
     copying_since_ = std::move(copying);
     long_copying_.clear();
