@@ -234,6 +234,28 @@ TEST_F(OldDiskTest, AReplicaThatMissedTheLostRunLearnsOfTheGap) {
   expect_the_same_everywhere(0);
 }
 
+// As when an earlier release, which did not mark idle time, has booked an old disk's word.
+TEST(BookTest, NoPeerLowersASum) {
+  Database database(":memory:");
+  UsageBook book(database);
+  wire::Statement statement;
+  statement.set_from(FakeRegion::kStart);
+  statement.set_until(FakeRegion::kStart + 10);
+  *statement.mutable_tallies() = to_wire({{kAcme, 7000}});
+  book.add(1, statement);
+
+  Coverage longer;
+  ASSERT_TRUE(longer.admit(1, {.span = {FakeRegion::kStart, FakeRegion::kStart + kInterval}}));
+  wire::Answer::Interval theirs;
+  *theirs.mutable_coverage() = longer.to_wire();
+  for (const std::uint64_t bytes : {6999, 7001}) {
+    *theirs.mutable_tallies() = to_wire({{kAcme, bytes}});
+    book.adopt(FakeRegion::kStart, theirs);
+    EXPECT_THAT(book.tallies(FakeRegion::kStart),
+                ElementsAre(Pair(kAcme, std::max<std::uint64_t>(bytes, 7000))));
+  }
+}
+
 TEST(DrainTest, ALargeStatementDoesNotHideTheLastOne) {
   FakeRegion region(96, 3);
   region.name({1, "acme"});
@@ -378,6 +400,18 @@ TEST_F(UsageTest, NoFlippedBitOfASumOrItsCoverageChangesABill) {
       ASSERT_EQ(ingress(report(1)).total_bytes, region.forwarded(kAcme)) << bit;
       ASSERT_THAT(gaps(report(1)), IsEmpty()) << bit;
     }
+  }
+}
+
+TEST_F(UsageTest, ASumThatIsMissingOrMisplacedIsCopiedAgain) {
+  region.run(700s);
+  settle();
+  for (const char* damage : {"UPDATE sums SET page = page + 4 WHERE start = 1800000000",
+                             "UPDATE sums SET tallies = (SELECT tallies FROM sums WHERE start = 1800000300) "
+                             "WHERE start = 1800000000"}) {
+    region.disk(kA1).define(damage);
+    EXPECT_EQ(region.usage(1, {.name = "acme"}).status().code(), absl::StatusCode::kUnavailable);
+    expect_exact_everywhere();
   }
 }
 

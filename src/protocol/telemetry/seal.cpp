@@ -23,6 +23,8 @@ std::uint32_t checksum_of(std::string_view bytes) { return XXH32(bytes.data(), b
 
 std::string seal(const std::string& serialized) { return seal_of(serialized) + serialized; }
 
+bool is_sealed(std::string_view stored) { return stored.starts_with(kSealTag); }
+
 std::optional<std::string_view> sealed_body(std::string_view stored) {
   if (!stored.empty() && static_cast<unsigned char>(stored.front()) >> 3U == 1) return stored;
   if (stored.size() < kSealBytes || !stored.starts_with(seal_of(stored.substr(kSealBytes))))

@@ -11,6 +11,7 @@ namespace tidegate::telemetry {
 [[nodiscard]] std::uint32_t checksum_of(std::string_view bytes);
 
 [[nodiscard]] std::string seal(const std::string& serialized);
+[[nodiscard]] bool is_sealed(std::string_view stored);
 
 // The serialized message, or nothing if it is damaged. One that an earlier release stored is taken on trust.
 [[nodiscard]] std::optional<std::string_view> sealed_body(std::string_view stored);

@@ -45,6 +45,8 @@ UsageBook::UsageBook(Database& database) : database_(database) {
     CREATE TABLE IF NOT EXISTS accounts (server INTEGER PRIMARY KEY, began INTEGER, until INTEGER, stopped INTEGER);
     CREATE TABLE IF NOT EXISTS intervals (start INTEGER PRIMARY KEY, covered INTEGER, coverage BLOB);
     CREATE TABLE IF NOT EXISTS sums (start INTEGER, page INTEGER, tallies BLOB, PRIMARY KEY (start, page));
+    CREATE TABLE IF NOT EXISTS sum_checks (
+      start INTEGER, page INTEGER, checksum INTEGER, PRIMARY KEY (start, page)) WITHOUT ROWID;
     CREATE TABLE IF NOT EXISTS names (serial INTEGER PRIMARY KEY, name TEXT);
     CREATE INDEX IF NOT EXISTS serials ON names (name);
     CREATE TABLE IF NOT EXISTS deletions (serial INTEGER PRIMARY KEY, second INTEGER);
@@ -120,7 +122,7 @@ void UsageBook::adopt(Second start, const wire::Answer::Interval& theirs) {
   }
   coverage.learn(ours);
   auto transaction = database_.begin();
-  database_.run("DELETE FROM sums WHERE start = ?", start);
+  erase({start, start + 1});
   add_tallies(start, tallies);
   store(start, coverage);
 
@@ -149,33 +151,54 @@ bool UsageBook::lowers_a_sum(Second start, const Tallies& tallies) {
 
 void UsageBook::discard_damage() {
   auto transaction = database_.begin();
-  for (const Second start : damaged_) {
-    database_.run("DELETE FROM intervals WHERE start = ?", start);
-    database_.run("DELETE FROM sums WHERE start = ?", start);
-  }
+  for (const Second start : damaged_) erase({start, start + 1});
   transaction.commit();
   damaged_.clear();
 }
 
-template <typename Message>
-Message UsageBook::read(Second start, const Rows& rows) {
-  std::optional<Message> message = unseal<Message>(rows.bytes(0));
-  if (message) return *std::move(message);
+void UsageBook::erase(Span starts) {
+  database_.run("DELETE FROM intervals WHERE start >= ? AND start < ?", starts.from, starts.until);
+  database_.run("DELETE FROM sums WHERE start >= ? AND start < ?", starts.from, starts.until);
+  database_.run("DELETE FROM sum_checks WHERE start >= ? AND start < ?", starts.from, starts.until);
+}
+
+void UsageBook::throw_damage(Second start) {
   damaged_.insert(start);
   throw StorageError("the usage of one interval is damaged, and will be copied from the other replicas");
 }
 
 Coverage UsageBook::coverage(Second start) {
   Rows rows = database_.query("SELECT coverage FROM intervals WHERE start = ?", start);
-  return rows.next() ? Coverage(read<wire::Coverage>(start, rows)) : Coverage();
+  if (!rows.next()) return {};
+  const std::optional<wire::Coverage> columns = unseal<wire::Coverage>(rows.bytes(0));
+  if (!columns) throw_damage(start);
+  return Coverage(*columns);
 }
 
+// The checksums are kept apart, so that they also show a page that is missing or in another's place. Earlier
+// releases store none, and may have rewritten a page after a downgrade.
 Tallies UsageBook::tallies(Second start, KeyRange keys) {
+  const Key first = keys.first / kKeysPerPage;
+  const Key last = keys.last / kKeysPerPage;
+  std::map<std::int64_t, std::int64_t> expected;
+  for (Rows rows =
+           database_.query("SELECT page, checksum FROM sum_checks WHERE start = ? AND page BETWEEN ? AND ?",
+                           start, first, last);
+       rows.next();) {
+    expected[rows.integer(0)] = rows.integer(1);
+  }
   Tallies tallies;
   Rows rows =
-      database_.query("SELECT tallies FROM sums WHERE start = ? AND page BETWEEN ? AND ? ORDER BY page",
-                      start, keys.first / kKeysPerPage, keys.last / kKeysPerPage);
-  while (rows.next()) add_to(tallies, read<wire::Tallies>(start, rows), keys);
+      database_.query("SELECT page, tallies FROM sums WHERE start = ? AND page BETWEEN ? AND ? ORDER BY page",
+                      start, first, last);
+  while (rows.next()) {
+    const std::string stored = rows.bytes(1);
+    const auto check = expected.extract(rows.integer(0));
+    const std::optional<wire::Tallies> page = unseal<wire::Tallies>(stored);
+    if (!page || (check && is_sealed(stored) && check.mapped() != checksum_of(stored))) throw_damage(start);
+    add_to(tallies, *page, keys);
+  }
+  if (!expected.empty()) throw_damage(start);
   return tallies;
 }
 
@@ -300,8 +323,7 @@ Second UsageBook::expiry_clock(Second now) {
 
 void UsageBook::prune(Second now) {
   auto transaction = database_.begin();
-  database_.run("DELETE FROM intervals WHERE start < ?", now - kBookRetention);
-  database_.run("DELETE FROM sums WHERE start < ?", now - kBookRetention);
+  erase({0, now - kBookRetention});
   database_.run("DELETE FROM names WHERE serial IN (SELECT serial FROM deletions WHERE second < ?)",
                 now - kBookRetention);
   database_.run("DELETE FROM deletions WHERE second < ?", now - kBookRetention);
@@ -314,8 +336,10 @@ void UsageBook::add_tallies(Second start, const Tallies& more) {
     const KeyRange keys{page * kKeysPerPage, (page + 1) * kKeysPerPage - 1};
     Tallies sums = tallies(start, keys);
     for (; it != more.end() && keys.contains(it->first); ++it) sums[it->first] += it->second;
+    const std::string stored = seal(to_wire(sums).SerializeAsString());
     database_.run("INSERT INTO sums VALUES (?, ?, ?) ON CONFLICT DO UPDATE SET tallies = excluded.tallies",
-                  start, page, Blob{seal(to_wire(sums).SerializeAsString())});
+                  start, page, Blob{stored});
+    database_.run("INSERT OR REPLACE INTO sum_checks VALUES (?, ?, ?)", start, page, checksum_of(stored));
   }
 }
 

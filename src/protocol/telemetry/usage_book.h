@@ -91,8 +91,8 @@ class UsageBook {
   void prune(Second now);
 
  private:
-  template <typename Message>
-  [[nodiscard]] Message read(Second start, const Rows& rows);
+  void erase(Span starts);
+  [[noreturn]] void throw_damage(Second start);
   [[nodiscard]] bool lowers_a_sum(Second start, const Tallies& tallies);
   void update(std::uint16_t server, const Account& account);
   void add_tallies(Second start, const Tallies& more);
