@@ -1,4 +1,4 @@
-// A replica and most servers die together, and the rest are then restarted in order.
+// Orderly stops and restarts while a replica and some servers are gone.
 #include "sim/story.h"
 
 namespace tidegate::sim {
@@ -29,6 +29,18 @@ TEST(ScriptedZoneLoss, TrafficReturnsAfterEachReplicaHasBeenRestartedInTurn) {
   story.script.fault(3500ms, "start", "a0");
   story.script.fault(6s, "stop", "a1");
   story.script.fault(8s, "start", "a1");
+  const audit::Totals totals = story.play().totals;
+  EXPECT_GT(static_cast<double>(totals.received) / static_cast<double>(totals.sent), 0.45);
+}
+
+TEST(ScriptedZoneLoss, AColdStartDoesNotNeedTheServerThatStoppedLast) {
+  Story story(12s);
+  story.plan.scenario.servers = 8;
+  story.flood({0}, 10s);
+  story.script.fault(1s, "stop", "s0-6");
+  story.script.fault(4s, "stop", "s7");
+  story.script.fault(5s, "stop", "a0-2");
+  story.script.fault(6s, "start", "a0-1 s0-6");
   const audit::Totals totals = story.play().totals;
   EXPECT_GT(static_cast<double>(totals.received) / static_cast<double>(totals.sent), 0.45);
 }
