@@ -75,6 +75,18 @@ TEST(ScriptedSlowDisks, TrafficIsAtItsFloorWithinTwoSecondsOfARestartThatComplet
   }
 }
 
+TEST(ScriptedSlowDisks, TrafficIsAtItsFloorWithinTwoSecondsOfARestartOnAnEmptyDisk) {
+  for (std::uint64_t seed = 0; seed < slow_disk_seeds(12); ++seed) {
+    SCOPED_TRACE(seed);
+    Story story = with_slow_disks(seed, 3);
+    const std::string returns = fmt::format("a{}", seed % 3);
+    story.script.fault(4s + 1ms * story.script.random().below(1900), "kill",
+                       fmt::format("{} a{}", returns, (seed + 1) % 3));
+    story.script.fault(6s, "wipe", returns);
+    expect_floor(story);
+  }
+}
+
 TEST(ScriptedSlowDisks, TrafficIsAtItsFloorTwoSecondsAfterAPowerCutOfEveryReplica) {
   for (std::uint64_t seed = 0; seed < slow_disk_seeds(24); ++seed) {
     SCOPED_TRACE(seed);
