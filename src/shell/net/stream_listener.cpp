@@ -3,15 +3,18 @@
 #include <netinet/in.h>
 #include <sys/socket.h>
 
+#include <algorithm>
 #include <cerrno>
 #include <cstring>
 
+#include "net/challenge.h"
 #include "net/frame.h"
 
 namespace tidegate {
 namespace {
 
-constexpr std::size_t kMaxStrangers = 256;
+constexpr std::size_t kMaxSilentStrangers = 256;
+constexpr std::size_t kMaxStrangersOfOneName = 32;
 constexpr std::size_t kBlockBytes = std::size_t{64} << 10;
 constexpr std::size_t kLengthBytes = 4;
 
@@ -23,8 +26,14 @@ std::size_t announced_length(std::string_view bytes) {
 
 }  // namespace
 
-StreamListener::StreamListener(EventLoop& loop, Fd listener, FrameHandler handler)
-    : loop_(loop), listener_(std::move(listener)), handler_(std::move(handler)), block_(kBlockBytes, '\0') {
+StreamListener::StreamListener(EventLoop& loop, Fd listener, NodeId self, const Keyring& keys,
+                               FrameHandler handler)
+    : loop_(loop),
+      listener_(std::move(listener)),
+      self_(self),
+      keys_(keys),
+      handler_(std::move(handler)),
+      block_(kBlockBytes, '\0') {
   loop_.watch(listener_, EventLoop::Lane::kBulk, [this] { accept_one(); });
 }
 
@@ -36,14 +45,14 @@ StreamListener::~StreamListener() {
 void StreamListener::accept_one() {
   Fd socket(accept4(listener_.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
   if (!socket) {
-    if (errno == EAGAIN) return;
-    return errno == EMFILE && !strangers_.empty() ? drop(*strangers_.begin()) : loop_.rest(listener_);
+    const bool will_pass = errno == EAGAIN || (errno == EMFILE && drop_a_stranger());
+    if (!will_pass) loop_.rest(listener_);
+    return;
   }
-  if (strangers_.size() >= kMaxStrangers) drop(*strangers_.begin());
   const Serial serial = next_serial_++;
   loop_.watch(socket, EventLoop::Lane::kBulk, [this, serial] { read(serial); });
   streams_[serial].socket = std::move(socket);
-  strangers_.insert(serial);
+  add_stranger(serial, std::nullopt);
   read(serial);
 }
 
@@ -68,30 +77,65 @@ void StreamListener::read(Serial serial) {
 bool StreamListener::take_frames(Serial serial, Stream& stream, std::string_view& bytes) {
   while (bytes.size() >= kLengthBytes) {
     const std::size_t length = announced_length(bytes);
-    if (length > (stream.sender ? kLongestStreamFrame : kLongestGreeting)) {
+    if (length > (stream.proven ? kLongestStreamFrame : kLongestGreeting)) {
       handler_({});
       return false;
     }
     if (bytes.size() < kLengthBytes + length) break;
-    const std::optional<NodeId> sender = handler_(bytes.substr(kLengthBytes, length));
-    if (!sender) return false;
-    if (!stream.sender) recognise(serial, *sender);
+    const std::string_view frame = bytes.substr(kLengthBytes, length);
+    if (stream.proven) {
+      if (!handler_(frame)) return false;
+    } else if (!(stream.sender ? take_proof(serial, stream, frame) : take_greeting(serial, stream, frame))) {
+      return false;
+    }
     bytes.remove_prefix(kLengthBytes + length);
   }
   return true;
 }
 
-void StreamListener::recognise(Serial serial, NodeId sender) {
-  if (const auto old = by_sender_.find(sender); old != by_sender_.end()) drop(old->second);
-  by_sender_[sender] = serial;
-  streams_.at(serial).sender = sender;
-  strangers_.erase(serial);
+bool StreamListener::take_greeting(Serial serial, Stream& stream, std::string_view bytes) {
+  stream.sender = handler_(bytes);
+  if (!stream.sender) return false;
+  strangers_[std::nullopt].erase(serial);
+  add_stranger(serial, stream.sender);
+  stream.challenge = make_challenge();
+  // If that fails, no proof will come.
+  send(stream.socket.get(), stream.challenge.data(), stream.challenge.size(), MSG_NOSIGNAL);
+  return true;
+}
+
+bool StreamListener::take_proof(Serial serial, Stream& stream, std::string_view bytes) {
+  if (!stream.sender || !is_proof(keys_, *stream.sender, self_, stream.challenge, bytes)) {
+    handler_({});
+    return false;
+  }
+  if (const auto old = by_sender_.find(*stream.sender); old != by_sender_.end()) drop(old->second);
+  by_sender_[*stream.sender] = serial;
+  strangers_[stream.sender].erase(serial);
+  stream.proven = true;
+  return true;
+}
+
+// Each name has its own room, so that a flood cannot end the connections of others before their proofs come.
+void StreamListener::add_stranger(Serial serial, std::optional<NodeId> claim) {
+  std::set<Serial>& alike = strangers_[claim];
+  if (alike.size() >= (claim ? kMaxStrangersOfOneName : kMaxSilentStrangers)) drop(*alike.begin());
+  alike.insert(serial);
+}
+
+bool StreamListener::drop_a_stranger() {
+  const auto most =
+      std::ranges::max_element(strangers_, {}, [](const auto& each) { return each.second.size(); });
+  if (most == strangers_.end() || most->second.empty()) return false;
+  drop(*most->second.begin());
+  return true;
 }
 
 void StreamListener::drop(Serial serial) {
   const auto found = streams_.find(serial);
-  if (found->second.sender) by_sender_.erase(*found->second.sender);
-  strangers_.erase(serial);
+  const std::optional<NodeId> sender = found->second.sender;
+  if (sender && found->second.proven) by_sender_.erase(*sender);
+  strangers_[sender].erase(serial);
   loop_.forget(found->second.socket);
   streams_.erase(found);
 }

@@ -10,20 +10,23 @@
 
 #include "base/node_id.h"
 #include "net/event_loop.h"
+#include "net/keyring.h"
 
 namespace tidegate {
 
 inline constexpr std::size_t kLongestStreamFrame = std::size_t{128} << 20;
 
-// Accepts the connections of StreamSenders and cuts them into frames. Until a connection's greeting has been
-// found authentic it gets a few bytes of memory, and only while it is among the newest such strangers.
+// Accepts the connections of StreamSenders and cuts them into frames. Until a connection has proved that it
+// has the key (net/challenge.h) it gets a few bytes of memory, and only while it is among the newest such
+// strangers.
 class StreamListener {
  public:
   // Takes a frame and returns its sender, or nothing if it is not authentic, which ends the connection. It is
-  // also called with no bytes when a connection breaks the framing.
+  // also called with no bytes when a connection breaks the framing or fails its proof.
   using FrameHandler = std::function<std::optional<NodeId>(std::string_view bytes)>;
 
-  StreamListener(EventLoop& loop, Fd listener, FrameHandler handler);
+  // `keys` must outlive it.
+  StreamListener(EventLoop& loop, Fd listener, NodeId self, const Keyring& keys, FrameHandler handler);
   StreamListener(const StreamListener&) = delete;
   StreamListener& operator=(const StreamListener&) = delete;
   ~StreamListener();
@@ -33,24 +36,31 @@ class StreamListener {
 
   struct Stream {
     Fd socket;
-    std::optional<NodeId> sender;
+    std::optional<NodeId> sender;  // As its greeting says.
+    std::string challenge;
+    bool proven = false;
     std::string partial;  // The start of a frame, from its length on.
   };
 
   void accept_one();
   void read(Serial serial);
   [[nodiscard]] bool take_frames(Serial serial, Stream& stream, std::string_view& bytes);
-  void recognise(Serial serial, NodeId sender);
+  [[nodiscard]] bool take_greeting(Serial serial, Stream& stream, std::string_view bytes);
+  [[nodiscard]] bool take_proof(Serial serial, Stream& stream, std::string_view bytes);
+  void add_stranger(Serial serial, std::optional<NodeId> claim);
+  [[nodiscard]] bool drop_a_stranger();
   void drop(Serial serial);
 
   EventLoop& loop_;
   Fd listener_;
+  NodeId self_;
+  const Keyring& keys_;
   FrameHandler handler_;
   std::string block_;
   Serial next_serial_ = 0;
   std::map<Serial, Stream> streams_;
-  std::set<Serial> strangers_;
-  std::map<NodeId, Serial> by_sender_;  // A sender's new connection replaces its old one.
+  std::map<std::optional<NodeId>, std::set<Serial>> strangers_;  // By whom they claim to be.
+  std::map<NodeId, Serial> by_sender_;  // A sender's newly proven connection replaces its old one.
 };
 
 }  // namespace tidegate

@@ -6,6 +6,7 @@
 #include <cerrno>
 
 #include "net/clock.h"
+#include "net/frame.h"
 #include "net/socket.h"
 
 namespace tidegate {
@@ -39,7 +40,7 @@ bool StreamSender::queue(NodeId to, const Endpoint& address, std::string frame) 
   if (stream->queued_bytes > (queued_bytes_ > kTotalQueueBytes ? kShortQueueBytes : kPeerQueueBytes))
     return false;
   if (stream->pieces.empty()) unflushed_.push_back(to);
-  append(*stream, std::move(frame));
+  insert(*stream, stream->pieces.size(), std::move(frame));
   return true;
 }
 
@@ -54,7 +55,8 @@ StreamSender::Stream* StreamSender::stream_to(NodeId to, const Endpoint& address
   if (const auto found = streams_.find(to); found != streams_.end()) {
     Stream& stream = found->second;
     if (!stream.established) stream.established = is_connected(stream.socket);
-    const bool hopeful = stream.established || local_now() < stream.opened + kConnectPatience;
+    const Duration patience = kConnectPatience + (stream.established ? kStallPatienceMs * 1ms : 0ms);
+    const bool hopeful = stream.is_proven() || local_now() < stream.opened + patience;
     if (hopeful && stream.address == address) return &stream;
     drop(to);
   }
@@ -75,17 +77,18 @@ StreamSender::Stream* StreamSender::connect_to(NodeId to, const Endpoint& addres
 
   Stream& stream = streams_[to] = {.socket = std::move(socket), .address = address, .opened = now};
   loop_.watch(stream.socket, EventLoop::Lane::kBulk, [this, to] { on_ready(to); });
-  append(stream, greeter_(to));
+  insert(stream, 0, seal_frame(keys_, self_, to, {}));
   unflushed_.push_back(to);
   return &stream;
 }
 
-void StreamSender::append(Stream& stream, std::string frame) {
+void StreamSender::insert(Stream& stream, std::size_t position, std::string frame) {
   const std::uint32_t length = htonl(frame.size());
   stream.queued_bytes += sizeof length + frame.size();
   queued_bytes_ += sizeof length + frame.size();
-  stream.pieces.emplace_back(reinterpret_cast<const char*>(&length), sizeof length);
-  stream.pieces.push_back(std::move(frame));
+  const auto body =
+      stream.pieces.insert(stream.pieces.begin() + static_cast<std::ptrdiff_t>(position), std::move(frame));
+  stream.pieces.emplace(body, reinterpret_cast<const char*>(&length), sizeof length);
 }
 
 void StreamSender::consume(Stream& stream, std::size_t bytes) {
@@ -95,23 +98,29 @@ void StreamSender::consume(Stream& stream, std::size_t bytes) {
   while (!stream.pieces.empty() && stream.written >= stream.pieces.front().size()) {
     stream.written -= stream.pieces.front().size();
     stream.pieces.pop_front();
+    if (stream.greeting_pieces > 0) --stream.greeting_pieces;
   }
 }
 
 void StreamSender::on_ready(NodeId to) {
-  // A peer never writes, so anything but "try again" means that the connection is over.
   Stream& stream = streams_.at(to);
-  char ignored = 0;
-  if (recv(stream.socket.get(), &ignored, 1, 0) >= 0 || errno != EAGAIN) {
-    drop(to);
-  } else {
-    write(to, stream);
-  }
+  read_challenge(to, stream) ? write(to, stream) : drop(to);
+}
+
+// A peer writes nothing else, so anything more means that the connection is over.
+bool StreamSender::read_challenge(NodeId to, Stream& stream) {
+  std::array<char, kChallengeBytes + 1> bytes{};
+  const ssize_t count = recv(stream.socket.get(), bytes.data(), bytes.size(), 0);
+  if (count <= 0) return count < 0 && errno == EAGAIN;
+  stream.challenge.append(bytes.data(), count);
+  if (stream.is_proven())
+    insert(stream, stream.greeting_pieces, make_proof(keys_, self_, to, stream.challenge));
+  return stream.challenge.size() <= kChallengeBytes;
 }
 
 void StreamSender::write(NodeId to, Stream& stream) {
   std::array<iovec, 256> parts;
-  const std::size_t count = std::min(parts.size(), stream.pieces.size());
+  const std::size_t count = std::min(parts.size(), stream.writable_pieces());
   for (std::size_t i = 0; i < count; ++i) {
     const std::size_t skip = i == 0 ? stream.written : 0;
     parts[i] = {.iov_base = stream.pieces[i].data() + skip, .iov_len = stream.pieces[i].size() - skip};
@@ -123,7 +132,7 @@ void StreamSender::write(NodeId to, Stream& stream) {
     drop(to);
     return;
   }
-  if (const bool blocked = !stream.pieces.empty(); blocked != stream.blocked) {
+  if (const bool blocked = stream.writable_pieces() > 0; blocked != stream.blocked) {
     stream.blocked = blocked;
     loop_.change(stream.socket, blocked ? EPOLLIN | EPOLLOUT : EPOLLIN);
   }

@@ -2,14 +2,15 @@
 
 #include <cstdint>
 #include <deque>
-#include <functional>
 #include <map>
 #include <string>
 #include <vector>
 
 #include "base/node_id.h"
+#include "net/challenge.h"
 #include "net/endpoint.h"
 #include "net/event_loop.h"
+#include "net/keyring.h"
 
 namespace tidegate {
 
@@ -17,10 +18,8 @@ namespace tidegate {
 // connection that fails or stalls is dropped with all that it had queued, and the next frame opens another.
 class StreamSender {
  public:
-  // Makes the frame that opens a connection, and proves that its sender has the cluster key.
-  using Greeter = std::function<std::string(NodeId to)>;
-
-  StreamSender(EventLoop& loop, Greeter greeter) : loop_(loop), greeter_(std::move(greeter)) {}
+  // `keys` must outlive it. Each connection starts with a greeting and a proof: see net/challenge.h.
+  StreamSender(EventLoop& loop, NodeId self, const Keyring& keys) : loop_(loop), self_(self), keys_(keys) {}
   StreamSender(const StreamSender&) = delete;
   StreamSender& operator=(const StreamSender&) = delete;
   ~StreamSender();
@@ -37,22 +36,31 @@ class StreamSender {
     Endpoint address;
     Instant opened;
     bool established = false;
-    bool blocked = false;  // The loop is waiting for the socket to take more.
+    std::string challenge;  // Until it is whole, only the greeting is written.
+    bool blocked = false;   // The loop is waiting for the socket to take more.
     std::deque<std::string> pieces;
     std::size_t written = 0;  // Of the first piece.
     std::size_t queued_bytes = 0;
+    std::size_t greeting_pieces = 2;  // Those of its length and itself that are still to be written.
+
+    [[nodiscard]] bool is_proven() const { return challenge.size() == kChallengeBytes; }
+    [[nodiscard]] std::size_t writable_pieces() const {
+      return is_proven() ? pieces.size() : greeting_pieces;
+    }
   };
 
   [[nodiscard]] Stream* stream_to(NodeId to, const Endpoint& address);
   [[nodiscard]] Stream* connect_to(NodeId to, const Endpoint& address);
-  void append(Stream& stream, std::string frame);
+  void insert(Stream& stream, std::size_t position, std::string frame);
   void consume(Stream& stream, std::size_t bytes);
   void on_ready(NodeId to);
+  [[nodiscard]] bool read_challenge(NodeId to, Stream& stream);
   void write(NodeId to, Stream& stream);
   void drop(NodeId to);
 
   EventLoop& loop_;
-  Greeter greeter_;
+  NodeId self_;
+  const Keyring& keys_;
   std::map<NodeId, Stream> streams_;
   std::map<NodeId, Instant> last_attempts_;
   std::vector<NodeId> unflushed_;
