@@ -21,8 +21,9 @@ void tidegate::fuzz(std::string_view input) {
   const std::size_t flow = inner_flow_hash(datagram);
   if (header.markable) mark_congestion(datagram);
   check(inner_flow_hash(datagram) == flow, "a marked packet stays in its flow");
+  std::ignore = solicited_address(datagram);
   const auto unfinished = UnfinishedPacket::find(datagram, header, 1472);
-  if (!unfinished) return;
+  if (!unfinished || !unfinished->can_be_finished()) return;
   if (unfinished->segments() == 1) return unfinished->finish();
   std::vector<std::byte> room(1472);
   for (std::size_t i = 0; i < unfinished->segments(); ++i) {

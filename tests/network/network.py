@@ -106,14 +106,19 @@ class Network:
         for server in SERVERS:
             run(f"ip address add {ANYCAST}/32 dev lo", server)
         for host, (ipv4, ipv6) in INNER.items():
-            for step in [f"link add vx0 up type vxlan id 1 dev eth0 remote {ANYCAST} dstport 4789",
+            for step in [f"link add vx0 up type vxlan id 1 dev eth0 local {self.side(host)} remote {ANYCAST} "
+                         "dstport 4789",
                          f"address add {ipv4}/24 dev vx0", f"address add {ipv6}/64 dev vx0 nodad"]:
                 run(f"ip {step}", host)
+
+    def side(self, host):
+        """The address that servers send to, and that the side's tunnel sends from."""
+        return outer(host)
 
     def write_region(self):
         (self.folder / "region.json").write_text(json.dumps({
             "data_dir": "disks", "min_cap": "10Mbps",
-            "next_hop": f"{outer('border')}:4789", "ingress_next_hop": f"{outer('customer')}:4789",
+            "next_hop": f"{self.side('border')}:4789", "ingress_next_hop": f"{self.side('customer')}:4789",
             "allocators": [{"id": "a0", "control": "10.0.1.1:7400", "admin": "127.0.0.1:7443"}],
             "servers": [{"id": server, "control": f"{outer(server)}:7400", "data": f"{ANYCAST}:4789",
                          "health": f"{outer(server)}:7480"} for server in SERVERS]}))
@@ -122,6 +127,11 @@ class Network:
         role, host = ("server", node) if node in SERVERS else ("allocator", None)
         command = [self.program, role, "--config", self.folder / "region.json", "--id", node]
         self.nodes[node] = subprocess.Popen(words_for(command, host))
+
+    def close(self):
+        for node in self.nodes.values():
+            node.kill()
+            node.wait()
 
     def restart(self, node):
         self.nodes[node].terminate()

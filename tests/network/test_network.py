@@ -16,7 +16,8 @@ import threading
 import time
 import unittest
 
-from network import INNER, SERVERS, Network, enter_own_namespaces, eventually, health, made_on, run, words_for
+from network import (INNER, SERVERS, Network, enter_own_namespaces, eventually, health, made_on, outer, run,
+                     words_for)
 
 BOTH_WAYS = [("customer", "border"), ("border", "customer")]
 
@@ -191,7 +192,5 @@ if __name__ == "__main__":
     with tempfile.TemporaryDirectory() as scratch:
         network = Network(pathlib.Path(sys.argv.pop(1)).resolve(), pathlib.Path(scratch))
         passed = unittest.main(exit=False, verbosity=2).result.wasSuccessful()
-        for node in network.nodes.values():
-            node.kill()
-            node.wait()
+        network.close()
     sys.exit(0 if passed else 1)

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <array>
 #include <functional>
+#include <vector>
 
 namespace tidegate {
 namespace {
@@ -50,6 +51,39 @@ TEST(ArpLimiter, AFloodUnderEverNewNamesStaysWithinItsTunnelsRoom) {
     sender = {sender.tunnel, static_cast<std::uint16_t>(i), i, Address::ipv4(i)};
   };
   EXPECT_EQ(flood_rate(disguise, Address::ipv4(0x0a000002)), ArpLimiter::kPerTunnel);
+}
+
+// For ten seconds `floods` customers send all they can, and another asks twice a second. Returns how many of
+// each one's packets passed in the second half, the quiet one's first.
+std::vector<int> shares(std::uint32_t floods, const std::function<ArpSender(std::uint32_t host)>& sender_of) {
+  ArpLimiter limiter;
+  std::vector<int> passed(1 + floods);
+  for (std::uint32_t i = 0; i < 100'000; ++i) {
+    const Instant now = Instant{} + i * 100us;
+    const std::uint32_t customer = i % 5000 == 4999 ? 0 : 1 + i % floods;
+    ArpSender sender = sender_of(customer == 0 ? 0 : 1 + i % 97);
+    sender.customer = GroupId{customer + 1};
+    passed[customer] += limiter.admit(now, sender) && now >= Instant{5s} ? 1 : 0;
+  }
+  return passed;
+}
+
+TEST(ArpLimiter, CustomersWhoShareANameUseUpOnlyTheirOwnParts) {
+  const std::vector<std::pair<int, std::function<ArpSender(std::uint32_t)>>> layouts = {
+      {ArpLimiter::kPerHost, [](std::uint32_t) { return kFlooder; }},  // A gateway that answers them all.
+      {ArpLimiter::kPerPort,
+       [](std::uint32_t host) { return ArpSender{kFlooder.tunnel, 1, host, Address::ipv4(host)}; }},
+      {ArpLimiter::kPerTunnel, [](std::uint32_t host) {
+         return ArpSender{kFlooder.tunnel, static_cast<std::uint16_t>(host), host, Address::ipv4(host)};
+       }}};
+  for (const auto& [rate, sender_of] : layouts) {
+    for (const int floods : {1, 2, 8}) {
+      const std::vector<int> passed = shares(floods, sender_of);
+      EXPECT_EQ(passed[0], 10) << floods << " floods at " << rate;
+      for (int flood = 1; flood <= floods; ++flood)
+        EXPECT_NEAR(passed[flood], (5.0 * rate - 10) / floods, 3) << floods << " floods at " << rate;
+    }
+  }
 }
 
 }  // namespace

@@ -56,11 +56,12 @@ struct Packet {
 };
 
 // What goes on in place of the datagram.
-std::vector<std::string> finish(std::string datagram, std::size_t longest = kLongestOnEthernet) {
+std::vector<std::string> finish(std::string datagram, std::size_t longest = kLongestOnEthernet,
+                                std::size_t inner_mtu = kSafeInnerMtu) {
   PacketHeader header;
   if (parse_vxlan(bytes_of(datagram), header) != PacketFault::kNone) return {};
-  const auto packet = UnfinishedPacket::find(bytes_of(datagram), header, longest);
-  if (!packet) return {datagram};
+  const auto packet = UnfinishedPacket::find(bytes_of(datagram), header, longest, inner_mtu);
+  if (!packet || !packet->can_be_finished()) return {datagram};
   if (packet->segments() == 1) {
     packet->finish();
     return {datagram};
@@ -111,7 +112,7 @@ TEST_F(Unfinished, GetsItsChecksumAndAFinishedPacketIsLeftAlone) {
   for (int i = 0; i < 2000; ++i) {
     const Packet packet = any_packet(i % 2 == 0 ? kTcp : kUdp, random() % 1300);
     const std::vector<std::string> right = {packet.datagram(true)};
-    ASSERT_EQ(finish(packet.datagram(false)), right);
+    ASSERT_EQ(finish(packet.datagram(false), kLongestOnEthernet, 1450), right);
     ASSERT_EQ(finish(right[0]), right);
   }
 }
@@ -131,18 +132,27 @@ TEST_F(Unfinished, PaddingIsNoPartOfTheChecksum) {
   EXPECT_EQ(finish(packet.datagram(false) + "padding"), std::vector{packet.datagram(true) + "padding"});
 }
 
-TEST_F(Unfinished, WholeSegmentsOfAUsualMtuComeOutAsTheSenderMeant) {
+TEST_F(Unfinished, SegmentsOfTheInnerMtuComeOutAsTheSenderMeant) {
   for (const auto& [mtu, longest] :
        {std::pair{1450, 1472}, {1450, 8972}, {1500, 8972}, {8950, 8972}, {1350, 1372}}) {
     for (int i = 0; i < 20; ++i) {
       Packet packet = any_packet(kTcp, 0);
       packet.payload = noise((1 + random() % (64'000 / mtu)) * (mtu - packet.header_bytes()));
-      ASSERT_EQ(finish(packet.datagram(false), longest), cut_to(packet, mtu)) << mtu;
+      ASSERT_EQ(finish(packet.datagram(false), longest, mtu), cut_to(packet, mtu)) << mtu;
     }
   }
 }
 
-TEST_F(Unfinished, AnyOtherIsCutToWhatEveryPathCarries) {
+TEST_F(Unfinished, NoPieceIsLongerThanTheInnerMtu) {
+  for (std::size_t size = 1; size < 4500; ++size) {
+    const Packet packet{.payload = std::string(size, 'p')};
+    ASSERT_TRUE(finish(packet.datagram(false), 8972) == cut_to(packet, 1280)) << size;
+    ASSERT_TRUE(finish(packet.datagram(false), 8972, 1400) == cut_to(packet, 1400)) << size;
+    ASSERT_TRUE(finish(packet.datagram(false), kLongestOnEthernet, 9000) == cut_to(packet, 1450)) << size;
+  }
+}
+
+TEST_F(Unfinished, ByDefaultItIsCutToWhatEveryPathCarries) {
   for (const std::size_t size : {1401, 4000, 65'001}) {
     const Packet packet = any_packet(kTcp, size);
     EXPECT_EQ(finish(packet.datagram(false)), cut_to(packet, 1280));

@@ -28,6 +28,7 @@ struct NodeCounters {
   std::uint64_t packets_too_big = 0;     // For the MTU towards the next hop.
   std::uint64_t packets_no_route = 0;    // To the next hop.
   std::uint64_t packets_finished = 0;  // Their senders had left checksums or segmentation to a network card.
+  std::uint64_t packets_unfinishable = 0;  // Passed as they came, as their headers hide whether that is so.
   std::uint64_t arp_passed = 0;
   std::uint64_t arp_limited = 0;
   LongTurns long_turns{};

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 #include <array>
-#include <tuple>
+#include <cmath>
 
 #include "absl/hash/hash.h"
 
@@ -12,25 +12,45 @@ namespace {
 constexpr std::size_t kBucketsPerKind = 16384;
 constexpr std::size_t kKinds = 4;
 
+// A name has room for twice this long at its rate, and a use fades over this long. So a customer that is
+// alone must leave half of the room, and has this much as its burst.
+constexpr Duration kBurst = 1s;
+
 }  // namespace
 
+double ArpLimiter::Use::left_at(Instant now) const {
+  return packets == 0 ? 0 : packets * std::exp(std::chrono::duration<double>(at - now) / kBurst);
+}
+
 bool ArpLimiter::admit(Instant now, const ArpSender& sender) {
-  if (full_at_.empty()) full_at_.assign(kKinds * kBucketsPerKind, kLongAgo);
-  const auto bucket = [&](std::size_t kind, const auto& name) {
-    const auto key = std::make_tuple(sender.tunnel, name);
-    return &full_at_[kind * kBucketsPerKind +
-                     absl::Hash<std::decay_t<decltype(key)>>{}(key) % kBucketsPerKind];
+  if (full_at_.empty()) {
+    full_at_.assign(kKinds * kBucketsPerKind, kLongAgo);
+    uses_.resize(kKinds * kBucketsPerKind);
+  }
+  struct Limit {
+    Instant& full_at;
+    Use& use;
+    Duration each;
   };
-  const std::array<std::pair<Instant*, int>, kKinds> buckets = {{{bucket(0, sender.mac), kPerHost},
-                                                                 {bucket(1, sender.address), kPerHost},
-                                                                 {bucket(2, sender.port), kPerPort},
-                                                                 {bucket(3, 0), kPerTunnel}}};
-  const auto after_one = [now](const std::pair<Instant*, int>& each) {
-    return std::max(*each.first, now) + Duration{1s} / each.second;
+  const auto limit = [&](std::size_t kind, const auto& name, int rate) {
+    const std::size_t first = kind * kBucketsPerKind;
+    const std::size_t hash = absl::HashOf(sender.tunnel, name);
+    return Limit{full_at_[first + hash % kBucketsPerKind],
+                 uses_[first + (hash + static_cast<std::size_t>(sender.customer)) % kBucketsPerKind],
+                 Duration{1s} / rate};
   };
-  if (std::ranges::any_of(buckets, [&](const auto& each) { return after_one(each) > now + 1s; }))
-    return false;
-  for (const auto& each : buckets) *each.first = after_one(each);
+  const std::array<Limit, kKinds> limits = {limit(0, sender.mac, kPerHost),
+                                            limit(1, sender.address, kPerHost),
+                                            limit(2, sender.port, kPerPort), limit(3, 0, kPerTunnel)};
+  const auto after_one = [now](const Limit& one) { return std::max(one.full_at, now) + one.each; };
+  const auto has_room = [&](const Limit& one) {
+    return now + 2 * kBurst - after_one(one) >= one.each * (one.use.left_at(now) + 1);
+  };
+  if (!std::ranges::all_of(limits, has_room)) return false;
+  for (const Limit& one : limits) {
+    one.full_at = after_one(one);
+    one.use = {now, one.use.left_at(now) + 1};
+  }
   return true;
 }
 

@@ -5,6 +5,7 @@
 
 #include "base/address.h"
 #include "base/time.h"
+#include "packet/verdict.h"
 
 namespace tidegate {
 
@@ -13,15 +14,20 @@ struct ArpSender {
   std::uint16_t port = 0;
   std::uint64_t mac = 0;  // What the frame claims.
   Address address;
+  GroupId customer = kNoGroup;  // The group of that address, or else of the one that it asks for or answers.
 };
 
 // ARP is charged to no group, so that a full cap cannot cut its own neighbours off. Instead each sender may
 // pass too little of it to matter. A packet needs room under every name that its sender goes by, and one that
 // is refused takes none. So a flood uses only a part of its tunnel endpoint's room unless it changes all of
 // its names, and none of another endpoint's.
+//
+// Customers share names: an endpoint sends all ARP from one port, and a gateway answers them all. So each
+// must leave as much of a name's room as it has lately used there. Floods then share the rate evenly, and a
+// customer that uses less than they do always finds room.
 class ArpLimiter {
  public:
-  // Packets a second, and the burst. An endpoint's are under 1% of 10 Mbps.
+  // Packets a second, and one customer's burst. An endpoint's are under 1% of 10 Mbps.
   static constexpr int kPerHost = 50;  // Of one MAC address, and of one IP address.
   static constexpr int kPerPort = 100;
   static constexpr int kPerTunnel = 200;
@@ -29,8 +35,17 @@ class ArpLimiter {
   [[nodiscard]] bool admit(Instant now, const ArpSender& sender);
 
  private:
+  // A count of packets that fades.
+  struct Use {
+    Instant at = kLongAgo;
+    double packets = 0;
+
+    [[nodiscard]] double left_at(Instant now) const;
+  };
+
   // When each bucket is full again. Names that hash alike share one. Empty until ARP comes.
   std::vector<Instant> full_at_;
+  std::vector<Use> uses_;  // By name and customer, likewise.
 };
 
 }  // namespace tidegate

@@ -15,6 +15,8 @@ inline constexpr std::size_t kIpv6HeaderBytes = 40;
 inline constexpr std::size_t kIpv4ChecksumOffset = 10;
 inline constexpr unsigned kTcp = 6;
 inline constexpr unsigned kUdp = 17;
+inline constexpr unsigned kGre = 47;
+inline constexpr std::size_t kUdpHeaderBytes = 8;
 
 [[nodiscard]] inline unsigned read8(Bytes bytes, std::size_t offset) {
   return std::to_integer<unsigned>(bytes[offset]);

@@ -1,7 +1,6 @@
 #include "packet/unfinished.h"
 
 #include <algorithm>
-#include <array>
 
 #include "packet/octets.h"
 #include "packet/vxlan.h"
@@ -11,115 +10,135 @@ namespace {
 
 using namespace octets;  // NOLINT(google-build-using-namespace): nearly every line uses it.
 
-constexpr unsigned kHopByHopOptions = 0;
-constexpr unsigned kDestinationOptions = 60;
-constexpr unsigned kFragmentBits = 0x3fff;
-constexpr std::size_t kUdpHeaderBytes = 8;
 constexpr std::size_t kTcpHeaderBytes = 20;
 constexpr std::size_t kTcpFlagsOffset = 13;
 constexpr std::byte kFinAndPush{0x09};
 constexpr std::byte kSynResetAndUrgent{0x26};
 constexpr std::byte kWindowReduced{0x80};
 
-constexpr std::size_t kEthernetMtu = 1500;
-constexpr std::size_t kSafeMtu = 1280;  // IPv6's minimum, which tunnels are built to carry.
+constexpr unsigned kMd5Option = 19;
+constexpr unsigned kAuthenticationOption = 29;
+constexpr int kMostLayers = 4;
 
-// These two bound what repeating the headers adds, and so kMostGrowth.
-constexpr std::size_t kLeastMtu = 576;
+// This and kLeastInnerMtu bound what repeating the headers adds, and so kMostGrowth.
 constexpr std::size_t kMostHeaderBytes = 256;
+
+// The layer has one that covers what it carries.
+bool has_checksum(Bytes datagram, const Layer& tunnel) {
+  return tunnel.protocol == kUdp ? read16(datagram, tunnel.transport + 6) != 0
+                                 : tunnel.protocol == kGre && read8(datagram, tunnel.transport) >= 0x80;
+}
 
 }  // namespace
 
 std::optional<UnfinishedPacket> UnfinishedPacket::find(Writable datagram, const PacketHeader& header,
-                                                       std::size_t longest_datagram) {
-  UnfinishedPacket packet;
-  packet.ip_ = inner_offset(datagram);
-  packet.datagram_ = datagram.first(packet.ip_ + header.length);
-  packet.family_ = header.source.family;
-  if (!packet.find_transport()) return std::nullopt;
-  // A sum is never zero, which in UDP stands for no checksum.
-  const unsigned field = read16(datagram, packet.checksum_offset());
-  if (field == 0 || field != packet.pseudo_header_sum(packet.datagram_.size())) return std::nullopt;
-  if (packet.protocol_ == kTcp) packet.plan_segments(longest_datagram);
-  return packet;
-}
-
-// A sender finishes a packet before it fragments it.
-bool UnfinishedPacket::find_transport() {
-  const std::size_t end = datagram_.size();
-  if (family_ == Family::kIpv4) {
-    if ((read16(datagram_, ip_ + 6) & kFragmentBits) != 0) return false;
-    protocol_ = read8(datagram_, ip_ + 9);
-    transport_ = ip_ + ipv4_header_bytes(datagram_.subspan(ip_));
-  } else {
-    protocol_ = read8(datagram_, ip_ + 6);
-    transport_ = ip_ + kIpv6HeaderBytes;
-    while ((protocol_ == kHopByHopOptions || protocol_ == kDestinationOptions) &&
-           transport_ + 2 <= std::min(end, ip_ + kMostHeaderBytes)) {
-      protocol_ = read8(datagram_, transport_);
-      transport_ += (std::size_t{read8(datagram_, transport_ + 1)} + 1) * 8;
+                                                       std::size_t longest_datagram, std::size_t inner_mtu) {
+  const std::size_t ip = inner_offset(datagram);
+  datagram = datagram.first(ip + header.length);
+  std::optional<Layer> layer = Layer::read(datagram, ip);
+  std::optional<Layer> tunnel;  // The outermost with a checksum.
+  for (int depth = 1; layer; ++depth) {
+    UnfinishedPacket packet(datagram, *layer);
+    if (!packet.can_be_finished()) return packet;
+    if (packet.lacks_checksum()) {
+      if (tunnel && !packet.completes(*tunnel)) break;
+      if (depth == 1 && layer->protocol == kTcp)
+        packet.plan_segments(std::min(inner_mtu, longest_datagram - std::min(longest_datagram, ip)));
+      return packet;
     }
+    const std::optional<Layer> inner = layer->inner(datagram);
+    if (inner && !tunnel && has_checksum(datagram, *layer)) tunnel = layer;
+    layer = inner;
+    if (layer && depth == kMostLayers) layer->destination.reset();
   }
-  if (protocol_ == kUdp) return transport_ + kUdpHeaderBytes <= end;
-  if (protocol_ != kTcp || transport_ + kTcpHeaderBytes > end) return false;
-  payload_ = transport_ + std::size_t{read8(datagram_, transport_ + 12) >> 4U} * 4;
-  return transport_ + kTcpHeaderBytes <= payload_ && payload_ <= end;
+  return std::nullopt;
 }
 
-std::size_t UnfinishedPacket::checksum_offset() const { return transport_ + (protocol_ == kTcp ? 16 : 6); }
-
-unsigned UnfinishedPacket::pseudo_header_sum(std::size_t end) const {
-  const Bytes addresses =
-      family_ == Family::kIpv4 ? datagram_.subspan(ip_ + 12, 8) : datagram_.subspan(ip_ + 8, 32);
-  return ones_sum(addresses, protocol_ + end - transport_);
+bool UnfinishedPacket::lacks_checksum() const {
+  const std::size_t length = datagram_.size() - layer_.transport;
+  if (layer_.protocol == kTcp) {
+    if (length < kTcpHeaderBytes) return false;
+    const std::size_t header = payload_offset() - layer_.transport;
+    if (header < kTcpHeaderBytes || header > length) return false;
+  } else if (layer_.protocol != kUdp || length < kUdpHeaderBytes) {
+    return false;
+  }
+  // A sum is never zero, which in UDP stands for no checksum.
+  return read16(datagram_, checksum_offset()) == layer_.pseudo_header_sum(datagram_, length);
 }
 
-// The size that the sender meant is not passed on, and a larger one may not fit the rest of the path. But a
-// sender that has enough to say hands down a whole number of segments, which gives a usual MTU away.
-void UnfinishedPacket::plan_segments(std::size_t longest_datagram) {
-  const std::size_t hop_mtu = longest_datagram - std::min(longest_datagram, ip_);
-  if (datagram_.size() - ip_ <= std::min(kEthernetMtu, hop_mtu)) return;
-  const std::size_t headers = payload_ - ip_;
-  if (hop_mtu < kLeastMtu || headers > kMostHeaderBytes ||
-      (datagram_[transport_ + kTcpFlagsOffset] & kSynResetAndUrgent) != std::byte{0}) {
+// Whether the tunnel's checksum will be right once this one is. Otherwise this is only data, such as a packet
+// that was captured. A finished packet sums to the complement of its pseudo-header.
+bool UnfinishedPacket::completes(const Layer& tunnel) const {
+  const unsigned finished = ~read16(datagram_, checksum_offset()) & 0xffffU;
+  const unsigned pseudo_header =
+      tunnel.protocol == kUdp ? tunnel.pseudo_header_sum(datagram_, datagram_.size() - tunnel.transport) : 0;
+  const Bytes between = datagram_.subspan(tunnel.transport, layer_.transport - tunnel.transport);
+  return ones_sum(between, finished + pseudo_header) == 0xffff;
+}
+
+std::size_t UnfinishedPacket::checksum_offset() const {
+  return layer_.transport + (layer_.protocol == kTcp ? 16 : 6);
+}
+
+std::size_t UnfinishedPacket::payload_offset() const {
+  return layer_.transport + std::size_t{read8(datagram_, layer_.transport + 12) >> 4U} * 4;
+}
+
+// A signature (RFC 2385, RFC 5925) covers one whole segment, so no sender leaves such a packet to be cut.
+bool UnfinishedPacket::is_signed() const {
+  for (std::size_t at = layer_.transport + kTcpHeaderBytes; at + 2 <= payload_offset();) {
+    const unsigned kind = read8(datagram_, at);
+    if (kind == kMd5Option || kind == kAuthenticationOption) return true;
+    if (kind == 0) break;
+    at += kind == 1 ? 1 : std::max(read8(datagram_, at + 1), 2U);
+  }
+  return false;
+}
+
+// The size that the sender meant is not passed on, and cannot be told from the packet's: one segment for one
+// path is two for another. So whatever is longer than the inner path is known to carry is cut.
+void UnfinishedPacket::plan_segments(std::size_t mtu) {
+  const std::size_t headers = payload_offset() - layer_.ip;
+  if (datagram_.size() - layer_.ip <= mtu || mtu < kLeastInnerMtu || headers > kMostHeaderBytes ||
+      (datagram_[layer_.transport + kTcpFlagsOffset] & kSynResetAndUrgent) != std::byte{0} || is_signed()) {
     return;
   }
-  const std::array<std::size_t, 4> usual = {1450, kEthernetMtu, 9000, hop_mtu};
-  const auto* const meant = std::ranges::find_if(usual, [&](std::size_t mtu) {
-    return mtu <= hop_mtu && (datagram_.size() - payload_) % (mtu - headers) == 0;
-  });
-  segment_payload_ = (meant != usual.end() ? *meant : std::min(kSafeMtu, hop_mtu)) - headers;
+  segment_payload_ = mtu - headers;
 }
 
 std::size_t UnfinishedPacket::segments() const {
-  return segment_payload_ == 0 ? 1 : (datagram_.size() - payload_ + segment_payload_ - 1) / segment_payload_;
+  if (segment_payload_ == 0) return 1;
+  return (datagram_.size() - payload_offset() + segment_payload_ - 1) / segment_payload_;
 }
 
 void UnfinishedPacket::finish() const { set_checksum(datagram_); }
 
 void UnfinishedPacket::set_checksum(Writable datagram) const {
   write16(datagram, checksum_offset(), 0);
+  const Bytes transport = datagram.subspan(layer_.transport);
   const unsigned checksum =
-      ~ones_sum(datagram.subspan(transport_), pseudo_header_sum(datagram.size())) & 0xffffU;
-  write16(datagram, checksum_offset(), checksum == 0 && protocol_ == kUdp ? 0xffff : checksum);
+      ~ones_sum(transport, layer_.pseudo_header_sum(datagram, transport.size())) & 0xffffU;
+  write16(datagram, checksum_offset(), checksum == 0 && layer_.protocol == kUdp ? 0xffff : checksum);
 }
 
 Writable UnfinishedPacket::write_segment(std::size_t index, Writable room, PacketHeader& header) const {
-  const Bytes rest = datagram_.subspan(payload_ + index * segment_payload_);
+  const std::size_t headers = payload_offset();
+  const Bytes rest = datagram_.subspan(headers + index * segment_payload_);
   const Bytes payload = rest.first(std::min(rest.size(), segment_payload_));
-  const Writable segment = room.first(payload_ + payload.size());
-  std::ranges::copy(payload, std::ranges::copy(datagram_.first(payload_), segment.begin()).out);
+  const Writable segment = room.first(headers + payload.size());
+  std::ranges::copy(payload, std::ranges::copy(datagram_.first(headers), segment.begin()).out);
 
-  const Writable ip = segment.subspan(ip_);
+  const Writable ip = segment.subspan(layer_.ip);
   header.length = ip.size();
-  if (family_ == Family::kIpv4) {
+  if (layer_.ipv4) {
     write16(ip, 2, ip.size());
     write16(ip, 4, read16(ip, 4) + index);
     set_ipv4_checksum(ip);
   } else {
     write16(ip, 4, ip.size() - kIpv6HeaderBytes);
   }
-  const Writable tcp = segment.subspan(transport_);
+  const Writable tcp = segment.subspan(layer_.transport);
   write32(tcp, 4, read32(tcp, 4) + index * segment_payload_);
   if (index > 0) tcp[kTcpFlagsOffset] &= ~kWindowReduced;
   if (payload.size() < rest.size()) tcp[kTcpFlagsOffset] &= ~kFinAndPush;

@@ -26,6 +26,9 @@ constexpr int kMaxVlanTags = 2;
 constexpr std::size_t kMinEthernetPayload = 46;
 constexpr std::size_t kFrameChecksumBytes = 4;  // RFC 7348 leaves it out; some senders do not.
 constexpr std::size_t kArpBytes = 28;
+constexpr unsigned kIcmpv6 = 58;
+constexpr unsigned kNeighbourSolicitation = 135;
+constexpr std::size_t kSolicitationBytes = 24;
 constexpr unsigned kHopLimit = 64;
 constexpr unsigned kDiscardPort = 9;
 
@@ -123,6 +126,16 @@ std::size_t inner_offset(Bytes datagram) {
 
 std::uint64_t source_mac(Bytes datagram) {
   return std::uint64_t{read16(datagram, kSourceMacOffset)} << 32U | read32(datagram, kSourceMacOffset + 2);
+}
+
+std::optional<Address> solicited_address(Bytes datagram) {
+  const std::size_t offset = inner_offset(datagram);
+  const Bytes ip = datagram.subspan(offset);
+  if (read16(datagram, offset - 2) != kEtherIpv6 || read8(ip, 24) != 0xff || read8(ip, 6) != kIcmpv6 ||
+      read16(ip, 4) < kSolicitationBytes || read8(ip, kIpv6HeaderBytes) != kNeighbourSolicitation) {
+    return std::nullopt;
+  }
+  return load_address(Family::kIpv6, &ip[kIpv6HeaderBytes + 8]);
 }
 
 std::size_t inner_flow_hash(Bytes datagram) {

@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <optional>
 #include <span>
 
 #include "packet/header.h"
@@ -28,6 +29,10 @@ enum class PacketFault : std::uint8_t {
 
 // The source address of such a datagram's Ethernet frame.
 [[nodiscard]] std::uint64_t source_mac(std::span<const std::byte> datagram);
+
+// The address that such a datagram asks for, if it is an IPv6 neighbour solicitation (RFC 4861) to a
+// multicast address.
+[[nodiscard]] std::optional<Address> solicited_address(std::span<const std::byte> datagram);
 
 // A hash of such a datagram's inner addresses and, for whole TCP and UDP packets, ports. It is 0 for ARP.
 [[nodiscard]] std::size_t inner_flow_hash(std::span<const std::byte> datagram);

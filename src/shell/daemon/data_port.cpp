@@ -80,13 +80,32 @@ void DataPort::choose_hops(PacketBatch& batch) {
   for (std::size_t i = 0; i < groups_.size(); ++i) {
     std::uint8_t& hop = batch.datagrams[i].onward.hop;
     if (hop != Onward::kByDestination) continue;
+    if (const std::optional<Address> wanted = solicited_address(batch.datagrams[i].bytes))
+      worker_.classify(std::array{PacketHeader{.destination = *wanted}}, {&groups_[i], 1});
     hop = groups_[i].destination == kNoGroup ? Onward::kMainHop : Onward::kIngressHop;
   }
+}
+
+void DataPort::limit_arp(Instant now) {
+  PacketBatch& arp = reader_.arp();
+  groups_.resize(arp.headers.size());
+  worker_.classify(arp.headers, groups_);
+  std::size_t kept = 0;
+  for (std::size_t i = 0; i < groups_.size(); ++i) {
+    ArpSender sender = reader_.arp_senders()[i];
+    sender.customer = groups_[i].source != kNoGroup ? groups_[i].source : groups_[i].destination;
+    if (!arp_limiter_.admit(now, sender)) continue;
+    arp.datagrams[kept] = arp.datagrams[i];
+    arp.headers[kept++] = arp.headers[i];
+  }
+  counters_.arp_limited.add(groups_.size() - kept);
+  arp.resize(kept);
 }
 
 void DataPort::pass_arp(Instant now) {
   PacketBatch& arp = reader_.arp();
   if (arp.datagrams.empty()) return;
+  limit_arp(now);
   choose_hops(arp);
   const std::size_t taken = writer_.send(arp.datagrams, now + kUnpaidPatience);
   counters_.arp_passed.add(taken);

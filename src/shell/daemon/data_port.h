@@ -41,6 +41,7 @@ class DataPort {
   Instant read();  // Returns the time afterwards, as does send().
   void admit(Instant now);
   void choose_hops(PacketBatch& batch);
+  void limit_arp(Instant now);
   void pass_arp(Instant now);
   void drop_undeliverable(Instant now);
   void pass(Datagram datagram, const PacketHeader& header, Verdict verdict);
@@ -56,6 +57,7 @@ class DataPort {
   std::vector<Copy> held_;  // By ticket.
   std::size_t held_bytes_ = 0;
   bool has_two_hops_;
+  ArpLimiter arp_limiter_;
   DataReader reader_;
   DataWriter writer_;
   ReadPacer pacer_;

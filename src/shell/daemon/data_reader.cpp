@@ -1,5 +1,7 @@
 #include "daemon/data_reader.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <utility>
 
@@ -37,6 +39,7 @@ DataReader::DataReader(const DataSocket& socket)
 std::size_t DataReader::read(std::size_t longest_datagram) {
   packets_.resize(0);
   arp_.resize(0);
+  arp_senders_.clear();
   segment_room_ = {segments_.get(), kSegmentBytes};
   bytes_ = 0;
   outlets_.reset();
@@ -80,7 +83,7 @@ std::size_t DataReader::take_chunk(DatagramBatch& chunk, std::size_t longest_dat
   return count;
 }
 
-Onward DataReader::onward_of(const Endpoint& sender, std::uint8_t traffic_class) const {
+Onward DataReader::onward_of(const Endpoint& sender, std::uint8_t traffic_class) {
   const Address host = sender.host();
   const std::size_t flow = absl::Hash<std::pair<Address, std::uint16_t>>{}({host, sender.port()});
   Onward onward{.outlet = static_cast<std::uint8_t>(flow % NextHop::kOutlets),
@@ -91,6 +94,12 @@ Onward DataReader::onward_of(const Endpoint& sender, std::uint8_t traffic_class)
   // What one next hop sends is for the other, whatever its addresses.
   const bool from_main = host == hops[Onward::kMainHop].address().host();
   const bool from_ingress = host == hops[Onward::kIngressHop].address().host();
+  if (!from_main && !from_ingress && !std::exchange(has_warned_, true)) {
+    spdlog::warn(
+        "{} is neither next hop, so what it sends to no member goes to next_hop; if it is a side's, give its "
+        "tunnel that side's address as `local`",
+        to_string(host));
+  }
   if (from_main == from_ingress) {
     onward.hop = Onward::kByDestination;
   } else if (from_main) {
@@ -100,8 +109,12 @@ Onward DataReader::onward_of(const Endpoint& sender, std::uint8_t traffic_class)
 }
 
 void DataReader::take_ip(const Datagram& datagram, PacketHeader header, std::size_t longest_datagram) {
-  const auto unfinished = UnfinishedPacket::find(datagram.bytes, header, longest_datagram);
+  const auto unfinished = UnfinishedPacket::find(datagram.bytes, header, longest_datagram, socket_.inner_mtu);
   if (!unfinished) return packets_.add(datagram, header);
+  if (!unfinished->can_be_finished()) {
+    ++tally_.unfinishable;
+    return packets_.add(datagram, header);
+  }
   ++tally_.finished;
   const std::size_t segments = unfinished->segments();
   if (segments == 1) {
@@ -116,12 +129,8 @@ void DataReader::take_ip(const Datagram& datagram, PacketHeader header, std::siz
 }
 
 void DataReader::take_arp(const Datagram& datagram, const PacketHeader& header, const Endpoint& sender) {
-  if (arp_limiter_.admit(local_now(),
-                         {sender.host(), sender.port(), source_mac(datagram.bytes), header.source})) {
-    arp_.add(datagram, header);
-  } else {
-    ++tally_.arp_limited;
-  }
+  arp_.add(datagram, header);
+  arp_senders_.push_back({sender.host(), sender.port(), source_mac(datagram.bytes), header.source});
 }
 
 void DataReader::hand_in(PacketCounters& counters) {
@@ -130,7 +139,7 @@ void DataReader::hand_in(PacketCounters& counters) {
   counters.malformed.add(tally.malformed);
   counters.finished.add(tally.finished);
   counters.overflowed.add(tally.overflowed);
-  counters.arp_limited.add(tally.arp_limited);
+  counters.unfinishable.add(tally.unfinishable);
 }
 
 }  // namespace tidegate

@@ -24,7 +24,8 @@ class DataReader {
 
   // Valid until the next read.
   [[nodiscard]] PacketBatch& packets() { return packets_; }
-  [[nodiscard]] PacketBatch& arp() { return arp_; }  // That is within its senders' limits.
+  [[nodiscard]] PacketBatch& arp() { return arp_; }
+  [[nodiscard]] std::span<const ArpSender> arp_senders() const { return arp_senders_; }  // Without customers.
 
   // Adds what it has counted since the last call.
   void hand_in(PacketCounters& counters);
@@ -34,23 +35,24 @@ class DataReader {
     std::uint64_t received = 0;
     std::uint64_t malformed = 0;
     std::uint64_t finished = 0;
-    std::uint64_t arp_limited = 0;
+    std::uint64_t unfinishable = 0;
     std::uint32_t overflowed = 0;
   };
 
   std::size_t take_chunk(DatagramBatch& chunk, std::size_t longest_datagram);
-  [[nodiscard]] Onward onward_of(const Endpoint& sender, std::uint8_t traffic_class) const;
+  [[nodiscard]] Onward onward_of(const Endpoint& sender, std::uint8_t traffic_class);
   void take_ip(const Datagram& datagram, PacketHeader header, std::size_t longest_datagram);
   void take_arp(const Datagram& datagram, const PacketHeader& header, const Endpoint& sender);
 
   const DataSocket& socket_;
   std::deque<DatagramBatch> chunks_;  // One for each system call of a read.
   bool was_full_ = false;
+  bool has_warned_ = false;
   std::size_t bytes_ = 0;                   // Of this read.
   std::bitset<NextHop::kOutlets> outlets_;  // Likewise.
-  ArpLimiter arp_limiter_;
   PacketBatch packets_;
   PacketBatch arp_;
+  std::vector<ArpSender> arp_senders_;
   std::unique_ptr<std::byte[]> segments_;  // Uninitialised, so only the pages that are used take memory.
   std::span<std::byte> segment_room_;      // The part that this batch has left.
   Tally tally_;

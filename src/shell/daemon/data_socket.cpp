@@ -59,7 +59,7 @@ absl::StatusOr<std::vector<DataSocket>> open_data_sockets(const RegionFile::Serv
       spdlog::warn("the data socket holds only {} bytes; raise net.core.rmem_max and wmem_max to {}", granted,
                    kSocketBufferBytes);
     }
-    sockets.push_back({std::move(inlet), next_hops});
+    sockets.push_back({std::move(inlet), next_hops, entry.inner_mtu});
   }
   for (const NextHop& hop : *next_hops) {
     spdlog::info("forwarding from {} to {} on {} thread(s)", listen.to_string(), hop.address().to_string(),

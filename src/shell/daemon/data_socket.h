@@ -17,6 +17,8 @@ struct DataSocket {
   // `next_hop`, then `ingress_next_hop` if there is one. All threads have the same, so that a flow keeps its
   // source port whichever of them sends it.
   std::shared_ptr<const std::vector<NextHop>> next_hops;
+
+  std::size_t inner_mtu = kSafeInnerMtu;
 };
 
 // One for each of the server's threads. The kernel gives all datagrams from one address and port to the same

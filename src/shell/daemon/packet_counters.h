@@ -17,6 +17,7 @@ struct alignas(64) PacketCounters {
   Published<std::uint64_t> too_big;
   Published<std::uint64_t> no_route;
   Published<std::uint64_t> finished;
+  Published<std::uint64_t> unfinishable;
   Published<std::uint64_t> arp_passed;
   Published<std::uint64_t> arp_limited;
 
@@ -29,6 +30,7 @@ struct alignas(64) PacketCounters {
     totals.packets_too_big += too_big.get();
     totals.packets_no_route += no_route.get();
     totals.packets_finished += finished.get();
+    totals.packets_unfinishable += unfinishable.get();
     totals.arp_passed += arp_passed.get();
     totals.arp_limited += arp_limited.get();
   }

@@ -82,15 +82,18 @@ void read_nodes(const Fields& top, RegionFile& file) {
   if (file.allocators.empty()) top.refuse("allocators", "at least one is needed");
 
   const std::uint32_t common_threads = top.number("threads", 1, 1, kMaxThreads);
+  const std::uint32_t common_mtu = top.number("inner_mtu", kSafeInnerMtu, kLeastInnerMtu, UINT16_MAX);
   const std::string common_hop = top.text("next_hop", "");
   for (const json& entry : top.get("servers", json::value_t::array, "a list")) {
-    const Fields node(entry, fmt::format("servers[{}]: ", file.servers.size()),
-                      {"id", "control", "data", "health", "next_hop", "ingress_next_hop", "threads"});
+    const Fields node(
+        entry, fmt::format("servers[{}]: ", file.servers.size()),
+        {"id", "control", "data", "health", "next_hop", "ingress_next_hop", "threads", "inner_mtu"});
     file.servers.push_back({node.id(Role::kServer, taken), node.text("control"), node.text("data"),
                             node.text("health"),
                             common_hop.empty() ? node.text("next_hop") : node.text("next_hop", common_hop),
                             node.text("ingress_next_hop", top.text("ingress_next_hop", "")),
-                            node.number("threads", common_threads, 1, kMaxThreads)});
+                            node.number("threads", common_threads, 1, kMaxThreads),
+                            node.number("inner_mtu", common_mtu, kLeastInnerMtu, UINT16_MAX)});
   }
   if (file.servers.empty()) top.refuse("servers", "at least one is needed");
 }
@@ -118,7 +121,7 @@ RegionFile read_file(const json& document, const std::filesystem::path& folder) 
   const Fields top(document, "",
                    {"data_dir", "key_file", "token_file", "tls_certificate_file", "tls_key_file",
                     "allow_plain_http", "trial", "min_cap", "max_servers", "tolerated_dead", "next_hop",
-                    "ingress_next_hop", "threads", "allocators", "servers"});
+                    "ingress_next_hop", "threads", "inner_mtu", "allocators", "servers"});
   RegionFile file;
   file.data_dir = folder / top.text("data_dir", "/var/lib/tidegate");
   file.key_file = folder / top.text("key_file", "cluster.key");

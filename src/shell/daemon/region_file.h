@@ -10,6 +10,7 @@
 
 #include "absl/status/statusor.h"
 #include "base/region.h"
+#include "packet/unfinished.h"
 
 namespace tidegate {
 
@@ -30,6 +31,7 @@ struct RegionFile {
     std::string next_hop;
     std::string ingress_next_hop;  // Towards the customers. Empty if `next_hop` takes both directions.
     std::uint32_t threads = 1;     // That forward packets.
+    std::uint32_t inner_mtu = kSafeInnerMtu;  // What offloaded TCP is cut to.
   };
 
   std::filesystem::path data_dir;

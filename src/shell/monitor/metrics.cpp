@@ -135,6 +135,10 @@ void add_packets(Exposition& out, const NodeCounters& counters, const ServerCoun
   out.counter("server_finished_packets_total",
               "Packets whose checksum or segmentation the sender had left undone.")
       .add(counters.packets_finished);
+  out.counter("server_unfinishable_packets_total",
+              "Packets passed with a checksum that could not be checked. If they arrive damaged, run "
+              "`ethtool -K DEVICE tx off` on their sender.")
+      .add(counters.packets_unfinishable);
   out.counter("server_lost_packets_total", "Packets lost other than at a cap.");
   out.add(counters.packets_overflowed, {{"cause", "full_socket"}});
   out.add(counters.packets_cancelled, {{"cause", "not_sent"}});

@@ -1,0 +1,12 @@
+# arp-starvation
+
+**Showed.** Three hosts of one customer silenced all other ARP behind their tunnel endpoint.
+
+**Cause.** The limiter took senders to differ in outer source port, but Linux sends all ARP from one. A gateway's answers likewise shared one host's limit.
+
+**Fix.** A packet is a customer's, by its sender's group or else its target's. In every bucket, a customer must leave as much room as it has lately used there. Floods so share the rate evenly, and a lighter customer finds room.
+A fixed limit for each group would have failed as soon as two or three of them flooded. Keeping the buckets one second deep halved a lone customer's burst.
+
+**Tests.** `ArpLimiter.CustomersWhoShareANameUseUpOnlyTheirOwnParts`, and `test_one_customers_arp_leaves_room_for_anothers` in `tests/network/test_customers.py`.
+
+**Cost.** The rates are as before, and so is one customer's burst; many together may burst to twice that. 1 MiB for each forwarding thread that sees ARP.

@@ -1,0 +1,15 @@
+# inner-tunnel-damaged
+
+**Showed.** With offloads on, TCP in a customer's own overlay, or behind an IPv6 routing header, left with a wrong checksum and never connected.
+
+**Cause.** Only the first transport header was examined, and no source route followed. Linux leaves the innermost checksum undone, and computes the tunnel's as if it were done.
+
+**Fix.** `packet/layer` follows routing headers and IPv4 source routes, and finds a tunnel's packet by its header and length, whatever the port or format. The innermost checksum is finished only if that makes the tunnel's own right,
+so a captured packet that travels as data is left alone. What cannot be followed is counted in `server_unfinishable_packets_total`, whose help names the remedy.
+A capture showed that Linux cuts an overlay's packets before they enter a second tunnel, so they are not cut here.
+
+**Tests.** `InnerTunnel.*`, and `test_tcp_in_an_overlay_or_behind_a_routing_header_arrives_whole` in `tests/network/test_customers.py`. Geneve, GRE and IPIP were tried only on packets that the test builds.
+
+**Cost.** Each finished UDP packet is searched at 33 offsets; the time was not measured.
+
+**Left.** A tunnel of an unknown IP protocol, or with over 64 bytes of header, is neither finished nor counted: it cannot be told from data. The manual says so.
