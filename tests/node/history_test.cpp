@@ -1,6 +1,8 @@
 // Nodes and disks that return from a history which the region has left.
 #include <gmock/gmock.h>
 
+#include <set>
+
 #include "base/status.h"
 #include "node/small_region.h"
 
@@ -244,6 +246,23 @@ TEST_F(OtherHistory, OldDisksWaitThoughTheirVersionHasPassedAServers) {
   expect_waits();
 }
 
+TEST_F(OtherHistory, OldDisksWaitThoughTheyHaveUsedTheSameTermAgain) {
+  save_disks();
+  std::set<consensus::Term> terms;
+  for (const int changes : {5, 20}) {
+    freeze_servers(!terms.empty());
+    rewind(allocators);
+    start(allocators);
+    run(1s);
+    set_cap(changes + 10, changes);
+    terms.insert(a(0).allocator->replica().status().term);
+  }
+  ASSERT_EQ(terms.size(), 1);
+  freeze_servers(false);
+  run(1s);
+  expect_waits();
+}
+
 TEST_F(OtherHistory, OldDisksWaitOnceTheServersHaveStartedAndAgainAfterARestart) {
   save_disks();
   set_cap(100, 5);
@@ -273,7 +292,7 @@ TEST_F(OtherHistory, OneServersDiskFromElsewhereStopsNothing) {
   kill({servers[0]});
   wire::WitnessRecord record;
   ASSERT_TRUE(record.ParseFromString(s(0).records.at("witness")));
-  record.mutable_stable()->set_index(1000);
+  record.mutable_stable()->mutable_position()->set_index(1000);
   s(0).records["witness"] = record.SerializeAsString();
   start({servers[0]});
   run(3s);

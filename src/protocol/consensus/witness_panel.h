@@ -10,6 +10,17 @@
 
 namespace tidegate::consensus {
 
+// The servers that have said that they stop in order, which stay witnesses for a while. Otherwise the list
+// would follow a fleet that shuts down to its last few servers, without which it could not start again.
+class RestingServers {
+ public:
+  void add(Instant now, NodeIndex server);
+  [[nodiscard]] bool contains(Instant now, NodeIndex server) const;
+
+ private:
+  std::map<NodeIndex, Instant> since_;
+};
+
 // One leader's dealings with the servers that witness its log.
 //
 // The witnesses are the servers that have been answering, named in the log so that a gate can find them. So
@@ -37,7 +48,8 @@ class WitnessPanel {
   [[nodiscard]] std::set<NodeIndex> witnesses_of_loss() const;
 
   // The entry to append next, if the set should change. Call only while the newest one is stable.
-  [[nodiscard]] std::optional<wire::WitnessSet> next_set(Instant now, const Region& region) const;
+  [[nodiscard]] std::optional<wire::WitnessSet> next_set(Instant now, const Region& region,
+                                                         const RestingServers& resting) const;
 
  private:
   struct Server {
@@ -49,6 +61,7 @@ class WitnessPanel {
     bool agrees = false;  // Its stable mark is no sign of a loss, and so may be replaced.
   };
 
+  void find_last_saved();
   void check_stable(NodeIndex server, const wire::Testimony& testimony);
   void claim(NodeIndex index, Index committed, std::uint64_t confirmed_round);
   void claim_from_set(Instant now, Index committed, std::uint64_t confirmed_round);
@@ -59,6 +72,7 @@ class WitnessPanel {
   Link& link_;
   Instant started_at_;
   std::map<NodeIndex, Server> servers_;
+  wire::SavedChange last_saved_;
   std::set<NodeIndex> ahead_;
   bool loss_is_proved_ = false;
 

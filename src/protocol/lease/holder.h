@@ -4,6 +4,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <deque>
+#include <optional>
 #include <string>
 #include <utility>
 #include <vector>
@@ -14,6 +15,7 @@
 #include "lease/quorum.h"
 #include "lease/sender.h"
 #include "lease/server_context.h"
+#include "lease/stop_signs.h"
 #include "lease/timing.h"
 #include "lease/version_gate.h"
 
@@ -43,6 +45,9 @@ class Holder {
   void on_takeover(Instant now, NodeId from, const wire::Takeover& takeover);
   void on_reminder(Instant now, NodeId from, const wire::Reminder& reminder);
 
+  // See LeaseClient::judge_clock().
+  [[nodiscard]] bool judge_clock(Instant now, bool wall_clock_jumped);
+
   // Whether it has revoked the LeaseTerms since the last call. Every instant that peers gave is void then.
   [[nodiscard]] bool take_revocation() { return std::exchange(revoked_, false); }
 
@@ -62,10 +67,8 @@ class Holder {
   [[nodiscard]] std::uint64_t leases_won() const { return leases_won_; }
 
  private:
-  struct Link {
-    std::uint64_t echo = 0;
-    Instant answered = kLongAgo;  // When the newest heartbeat that it answered was sent.
-    Instant heard = kLongAgo;     // When `answered` last moved.
+  struct Link : Contact {
+    Instant heard = kLongAgo;                                               // When `answered` last moved.
     std::array<Instant, 4> recent{kLongAgo, kLongAgo, kLongAgo, kLongAgo};  // Answered in time; newest first.
     Instant sound = kLongAgo;  // The path was good enough for a lease then.
     Instant clean = kLongAgo;  // It had answered four heartbeats of five then.
@@ -98,6 +101,7 @@ class Holder {
 
   ServerContext& context_;
   Sender sender_;
+  StopSigns stop_signs_;
   Quorum quorum_;
   std::vector<Link> links_;  // By seat.
   std::vector<Count> counts_;
@@ -112,14 +116,15 @@ class Holder {
   bool greeted_ = true;
   bool leaving_ = false;
   bool revoked_ = false;
+  std::optional<Instant> doubted_at_;  // Its clock may have stood still before then.
   Instant vouches_until_ = kLongAgo;
 
   std::deque<Instant> beats_;  // The last few, oldest first.
   Instant next_beat_;
   Instant last_beat_ = kLongAgo;
   Instant lease_won_ = kLongAgo;
-  Instant renewed_at_ = kNever;
-  FadingPeak renewal_wait_;  // From sending one heartbeat that renewed the lease to hearing of the next.
+  Instant renewed_at_ = kNever;  // When the last heartbeat that renewed the lease was sent.
+  FadingPeak renewal_wait_;      // From sending one heartbeat that renewed the lease to hearing of the next.
   Instant waived_through_ = kLongAgo;  // Heartbeats sent by then win nothing any more.
   std::uint64_t first_lease_;
   std::uint64_t leases_won_ = 0;

@@ -1,6 +1,7 @@
 #include "node/allocator_node.h"
 
 #include <algorithm>
+#include <set>
 #include <utility>
 
 #include "base/check.h"
@@ -21,6 +22,7 @@ namespace {
 
 constexpr Duration kRosterCheckGap = 50ms;
 constexpr Duration kForkRetryGap = 50ms;
+constexpr Duration kSilentAfter = 500ms;
 constexpr Duration kUpgradeGap = 10ms;
 constexpr Duration kPlacementCheckGap = 30ms;
 
@@ -81,6 +83,7 @@ class AllocatorNode::Parts {
     update.apply(config,
                  [&](GroupId group, const GroupLimits& limits) { slices.set_limits(now, group, limits); });
     if (update.region_changed) apply_region(now);
+    stage_watch.follow(now, config.stage_progress());
     for (auto& spent : update.spent) disk.dispose(std::move(spent));
     applied_version = config.version();
     lease.set_version(applied_version);
@@ -104,6 +107,19 @@ class AllocatorNode::Parts {
 
   void share_restart_bound(Instant now) {
     if (const auto version = restart_bound.version()) lease.set_restart_bound(now, *version);
+  }
+
+  void part_if_needed(Instant now) {
+    const auto is_silent = [&](NodeId peer) {
+      return peer != id && now >= lease.peer(peer).heard + kSilentAfter;
+    };
+    const bool caught_up = current || restart_bound.version().value_or(UINT64_MAX) <= applied_version;
+    if (!caught_up || std::ranges::none_of(lease.replicas(), is_silent)) return;
+    std::set<std::uint32_t> servers;
+    for (const RosterEntry& server : config.region().servers) {
+      if (now < lease.record(server.id).heard + kSilentAfter) servers.insert(server.id.index);
+    }
+    replica.part(now, servers);
   }
 
   void share_owner_lease(Instant now) {
@@ -155,6 +171,10 @@ class AllocatorNode::Parts {
     });
   }
 
+  [[nodiscard]] Instant stage_deadline() const {
+    return leader == id && current ? stage_watch.next_deadline() : kNever;
+  }
+
   [[nodiscard]] Instant upgrade_deadline() const {
     return leader == id && current && config.needs_upgrade() ? next_upgrade : kNever;
   }
@@ -189,6 +209,8 @@ class AllocatorNode::Parts {
   std::uint64_t applied_version = 0;
   std::optional<NodeId> leader;
   bool current = false;
+
+  StageWatch stage_watch;
 
   RosterKeeper roster_keeper;
   Instant next_roster_check = kNever;
@@ -259,6 +281,8 @@ void AllocatorNode::tick(Instant now) {
   parts.follow_consensus(now);
   if (now >= parts.fork_deadline()) parts.fork(now);
   if (now >= parts.upgrade_deadline()) parts.upgrade(now);
+  if (now >= parts.stage_deadline())
+    parts.submit(now, parts.stage_watch.take_abort(now), [](Instant, const auto&) {});
   if (now >= parts.roster_deadline()) parts.keep_roster(now);
   if (now >= parts.replicas_settle) {
     for (auto& [command, done] : std::exchange(parts.held_changes, {}))
@@ -282,7 +306,7 @@ Instant AllocatorNode::next_deadline() const {
   return std::min({parts.replica.next_deadline(), parts.lease.next_deadline(), parts.feed.next_deadline(),
                    parts.slices.next_deadline(), parts.roster_deadline(), parts.fork_deadline(),
                    parts.upgrade_deadline(), parts.heavy_calls.next_deadline(),
-                   parts.restart_bound.next_deadline(),
+                   parts.restart_bound.next_deadline(), parts.stage_deadline(),
                    parts.held_changes.empty() ? kNever : parts.replicas_settle});
 }
 
@@ -321,6 +345,7 @@ absl::Status AllocatorNode::check_replica_change(Instant /*now*/, const std::vec
 
 void AllocatorNode::leave(Instant now) {
   parts_->replica.retire(now);
+  parts_->part_if_needed(now);
   parts_->lease.leave(now);
   parts_->share_owner_lease(now);
 }

@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <mutex>
 #include <optional>
 
 #include "absl/strings/numbers.h"
@@ -27,6 +28,7 @@ namespace {
 using telemetry::Second;
 
 constexpr Duration kLookInterval = 100ms;
+constexpr Duration kBriefCopying = 5s;  // Every new book takes a moment, which is nothing to report.
 
 struct Look {
   Instant at;
@@ -102,6 +104,20 @@ class AllocatorMonitor final : public Monitor {
     add_route(router, "/v1/usage", &AllocatorMonitor::usage, {"month", "from", "until", "after"});
     add_route(router, "/v1/usage/{name}", &AllocatorMonitor::usage, {"month", "from", "until", "serial"});
     add_status_page(router);
+  }
+
+  [[nodiscard]] std::vector<std::string> problems() const override {
+    const std::scoped_lock lock(holdings_mutex_);
+    if (long_copying_.empty()) return {};
+    return {fmt::format("copying usage: {}", fmt::join(long_copying_, " "))};
+  }
+
+  [[nodiscard]] absl::Status check_removal(NodeId leaver, const std::vector<NodeId>& remaining,
+                                           bool for_good) const override {
+    const std::scoped_lock lock(holdings_mutex_);
+    const absl::Status safe = telemetry::check_removal(holdings_, leaver, remaining, for_good);
+    // Clients repeat a call that is unavailable, which helps only with a brief wait.
+    return safe.ok() || long_copying_.empty() ? safe : absl::AbortedError(safe.message());
   }
 
  private:
@@ -252,7 +268,23 @@ class AllocatorMonitor final : public Monitor {
       hub->note_strandings(seen.at, seen.strandings);
       groups_.observe(seen.at, std::exchange(seen.view, std::nullopt), seen.serving, *hub);
     }
+    publish_holdings(seen.at);
     seen_ = std::move(seen);
+  }
+
+  void publish_holdings(Instant now) {
+    const std::scoped_lock lock(holdings_mutex_);
+    holdings_ = keeper_.core() != nullptr ? keeper_.core()->holdings() : telemetry::Holdings{};
+    std::map<NodeId, Instant> copying;
+    for (const auto& [replica, holding] : holdings_) {
+      if (holding.whole || holding.silent) continue;
+      copying[replica] = copying_since_.contains(replica) ? copying_since_[replica] : now;
+    }
+    copying_since_ = std::move(copying);
+    long_copying_.clear();
+    for (const auto& [replica, since] : copying_since_) {
+      if (now - since > kBriefCopying) long_copying_.push_back(to_string(replica));
+    }
   }
 
   Worker<AllocatorNode> worker_;
@@ -264,6 +296,12 @@ class AllocatorMonitor final : public Monitor {
 
   GroupWatch groups_;  // For the file that the keeper opened last.
   std::uint64_t openings_ = 0;
+
+  std::map<NodeId, Instant> copying_since_;
+
+  mutable std::mutex holdings_mutex_;  // For these two.
+  telemetry::Holdings holdings_;
+  std::vector<std::string> long_copying_;
 };
 
 }  // namespace
