@@ -8,6 +8,7 @@
 Sums are adopted only from a book whose recorded seconds include ours, and never if one would fall. Idle and doubted seconds are merged by union, so one replica's doubt reaches all. A server has the first statement of each run booked at once,
 so that even a short run is known.
 
-**Tests.** `OldDiskTest.*` in `telemetry_test`, and `BillCheck.*` in `monitor_test`. Two of the four stories failed before the fix.
+**Tests.** `OldDiskTest.*` in `telemetry_test`, and `BillCheck.*` in `monitor_test`. Two of the four stories failed before the fix. `LostDisksTest.*` tries random ones; its seeds 166 and 178 left replicas
+apart while the end of an idle statement still counted against adopting an interval.
 
 **Cost.** The format stays 1: a coverage row without the sets means its first seconds. After an old disk, all the downtime is a gap. A run of which no replica ever heard, and whose disk is then put back, still leaves no trace.

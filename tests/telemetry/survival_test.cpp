@@ -374,6 +374,57 @@ TEST_F(UsageTest, AServerThatStopsBeforeItLearnsTheTimeLeavesAGap) {
   EXPECT_THAT(gaps(report()), ElementsAre(Pair(1, testing::Ge(50))));
 }
 
+class LostDisksTest : public UsageTest, public testing::WithParamInterface<int> {
+ protected:
+  LostDisksTest() : UsageTest(GetParam()) {}
+};
+
+// In each round a server loses its disk or returns on an old one, among other faults that spare one replica.
+TEST_P(LostDisksTest, BillsAreTheSameEverywhereAndLowOnlyByTheirGaps) {
+  std::mt19937 random(GetParam());
+  const auto wait = [&](int most) {
+    region.run(2s + 1ms * static_cast<std::int64_t>(random() % (most * 1000)));
+  };
+  region.set_loss(0.05);
+  for (int round = 0; round < 3; ++round) {
+    const NodeId victim = server_id(random() % 4);
+    const NodeId away = allocator_id(random() % 3);
+    wait(300);
+    if (random() % 4 > 0) region.stop(victim);
+    region.save_disk(victim);
+    for (int fault = 0; fault < 5; ++fault) {
+      const NodeId node = std::array{victim, away, server_id(random() % 4)}.at(random() % 3);
+      if (!region.is_up(node)) {
+        region.start(node);
+      } else if (node.role == Role::kServer) {
+        random() % 2 == 0 ? region.stop(node) : region.kill(node);
+      } else {
+        random() % 4 == 0 ? region.wipe(node) : region.kill(node);
+      }
+      wait(100);
+    }
+    random() % 4 == 0 ? region.wipe(victim) : region.rewind(victim);
+    wait(200);
+    start_the_rest();
+    run_into_next_interval(60);
+  }
+  region.set_loss(0);
+  run_into_next_interval(70);
+  settle();
+  const UsageReport first = report(0);
+  std::uint64_t missing = 0;
+  for (const auto& [server, seconds] : gaps(first)) missing += seconds;
+  EXPECT_LE(ingress(first).total_bytes, region.forwarded(kAcme));
+  EXPECT_LE(region.forwarded(kAcme), ingress(first).total_bytes + 1000 * missing);
+  for (const std::uint16_t replica : {1, 2}) {
+    const UsageReport other = report(replica);
+    EXPECT_EQ(ingress(other).bytes, ingress(first).bytes);
+    EXPECT_EQ(gaps(other), gaps(first));
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, LostDisksTest, testing::Values(1, 2, 3, 4, 5, 6, 7, 8, 166, 178));
+
 // Flips one bit of the blob that `select` finds, and stores it with `update`.
 void flip(Database& disk, const char* select, const char* update, std::size_t bit) {
   std::string blob;

@@ -1,5 +1,7 @@
 #include "telemetry/coverage.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 
 #include "base/node_id.h"
@@ -96,13 +98,25 @@ Second Coverage::missing_seconds(std::uint16_t server, Second elapsed) const {
 }
 
 bool Coverage::exceeds(const Coverage& other) const {
-  const auto includes = [](const Coverage& all, const Coverage& some) {
-    return std::ranges::all_of(some.parts_, [&](const auto& theirs) {
-      const Part ours = all.part(theirs.first);
-      return ours.reached >= theirs.second.reached && (theirs.second.recorded & ~ours.recorded).none();
+  const auto has_more = [](const Coverage& one, const Coverage& another) {
+    return std::ranges::any_of(one.parts_, [&](const auto& entry) {
+      return (entry.second.recorded & ~another.part(entry.first).recorded).any();
     });
   };
-  return includes(*this, other) && !includes(other, *this);
+  const auto reaches_further = [&](const auto& entry) {
+    return entry.second.reached > other.part(entry.first).reached;
+  };
+  return !has_more(other, *this) && (has_more(*this, other) || std::ranges::any_of(parts_, reaches_further));
+}
+
+void Coverage::succeed(const Coverage& replaced) {
+  learn(replaced);
+  for (const auto& [server, earlier] : replaced.parts_) {
+    Part& part = parts_[server];
+    if (earlier.reached <= part.reached) continue;
+    part.reached = earlier.reached;
+    part.stopped = earlier.stopped;
+  }
 }
 
 void Coverage::learn(const Coverage& other) {
@@ -120,7 +134,7 @@ std::int64_t Coverage::digest() const {
   for (const auto& [server, part] : parts_) {
     recorded += count(part.recorded);
     if (part.idle.none() && part.doubted.none()) continue;
-    marks += std::to_string(server) + part.idle.to_string() + part.doubted.to_string();
+    marks += fmt::format("{} {} {}{}", server, part.reached, part.idle.to_string(), part.doubted.to_string());
   }
   return recorded + (marks.empty() ? 0 : std::int64_t{checksum_of(marks)} * (std::int64_t{1} << 24U));
 }

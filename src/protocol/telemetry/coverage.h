@@ -39,11 +39,14 @@ class Coverage {
   // How many of the interval's first `elapsed` seconds the server has not accounted for.
   [[nodiscard]] Second missing_seconds(std::uint16_t server, Second elapsed) const;
 
-  // Whether the sums that go with this include all that those of `other` do, and more.
+  // Whether the sums that go with this include all that those of `other` do, and more or later statements.
   [[nodiscard]] bool exceeds(const Coverage& other) const;
 
   // Takes over what does not depend on the sums: which seconds are idle, and which are in doubt.
   void learn(const Coverage& other);
+
+  // Also keeps how far each server had come in a coverage that this one exceeds and replaces.
+  void succeed(const Coverage& replaced);
 
   // Differs between two books if one of them can take something from the other.
   [[nodiscard]] std::int64_t digest() const;

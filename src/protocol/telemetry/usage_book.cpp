@@ -120,7 +120,7 @@ void UsageBook::adopt(Second start, const wire::Answer::Interval& theirs) {
     if (wiser != ours) store(start, wiser);
     return;
   }
-  coverage.learn(ours);
+  coverage.succeed(ours);
   auto transaction = database_.begin();
   erase({start, start + 1});
   add_tallies(start, tallies);
