@@ -11,7 +11,7 @@
 
 namespace tidegate {
 
-// A leased share's guard remembers a burst this much longer. Otherwise it would let the next through exactly
+// A share's guard remembers a burst this much longer. Otherwise it would let the next through exactly
 // a window later, and a little jitter on the way to the next hop could put both into one second.
 inline constexpr Duration kBurstMargin = 3ms;
 
