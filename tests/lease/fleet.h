@@ -50,6 +50,7 @@ class Fleet {
   void set_delay_of(NodeId id, Duration delay);
   void leave(NodeId replica);
   void heal() { muted_.clear(); }
+  void transmit(NodeId from, NodeId to, const wire::LeaseMessage& message);
 
   // Tells every replica, or just one, who leads.
   void elect(std::optional<NodeId> leader);
@@ -64,6 +65,7 @@ class Fleet {
   void set_region_of_replicas(const Region& region);
   void set_version(NodeId id, std::uint64_t version);
   void set_greeted(NodeId server, bool greeted);
+  bool judge_clock(NodeId server, bool wall_clock_jumped);
   void set_override(NodeId server, const Override& override);
 
   [[nodiscard]] const Region& region() const { return region_; }
@@ -104,7 +106,6 @@ class Fleet {
   [[nodiscard]] Node& node(NodeId id) const { return *nodes_.at(id); }
   [[nodiscard]] bool chance(double probability);
   [[nodiscard]] Duration up_to(Duration limit);
-  void transmit(NodeId from, NodeId to, const wire::LeaseMessage& message);
   void step();
   void after_event(Node& node);
   void observe_server(const Node& node);
