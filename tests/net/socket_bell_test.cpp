@@ -29,5 +29,13 @@ TEST(SocketBell, RingsForEachDatagramWhileItsReaderDoesNotRun) {
   }
 }
 
+TEST(SocketBell, KeepsNoPortBound) {
+  Fd socket = bind_udp(Endpoint::loopback(0)).value();
+  const Endpoint address = Endpoint::of_socket(socket.get());
+  const SocketBell bell(socket);
+  socket = Fd();
+  EXPECT_TRUE(bind_udp(address).ok());
+}
+
 }  // namespace
 }  // namespace tidegate

@@ -1,6 +1,7 @@
 #include "net/socket_bell.h"
 
 #include <poll.h>
+#include <sys/epoll.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
@@ -23,8 +24,13 @@ struct SocketBell::Ring {
   unsigned incompatible_features;
 };
 
-SocketBell::SocketBell(const Fd& socket) : socket_(socket) {
-  if (!socket || syscall(SYS_io_setup, kEvents, &context_) != 0) return;
+// A poll keeps its file open for a moment after the process has ended, and a new process could not bind the
+// port meanwhile. So it polls an epoll instance, which keeps no socket open.
+SocketBell::SocketBell(const Fd& socket) : watcher_(epoll_create1(EPOLL_CLOEXEC)) {
+  epoll_event input{.events = EPOLLIN};
+  if (epoll_ctl(watcher_.get(), EPOLL_CTL_ADD, socket.get(), &input) != 0 ||
+      syscall(SYS_io_setup, kEvents, &context_) != 0)
+    return;
   works_ = ring().magic == kRingMagic && ring().incompatible_features == 0;
   if (works_) arm();
 }
@@ -62,7 +68,7 @@ void SocketBell::answer(absl::FunctionRef<void()> read) {
 void SocketBell::arm() {
   iocb poll{};
   poll.aio_lio_opcode = IOCB_CMD_POLL;
-  poll.aio_fildes = socket_.get();
+  poll.aio_fildes = watcher_.get();
   poll.aio_buf = POLLIN;
   iocb* request = &poll;
   if (syscall(SYS_io_submit, context_, 1, &request) != 1) works_ = false;

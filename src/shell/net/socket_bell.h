@@ -17,7 +17,7 @@ namespace tidegate {
 // it posts a poll's completion only when the thread that asked for it runs.
 class SocketBell {
  public:
-  explicit SocketBell(const Fd& socket);  // The socket must outlive it.
+  explicit SocketBell(const Fd& socket);
   SocketBell(const SocketBell&) = delete;
   SocketBell& operator=(const SocketBell&) = delete;
   ~SocketBell();
@@ -41,7 +41,7 @@ class SocketBell {
   [[nodiscard]] Ring& ring() const;
   void arm();
 
-  const Fd& socket_;
+  Fd watcher_;
   aio_context_t context_ = 0;
   std::atomic<bool> works_ = false;
   std::atomic<std::uint64_t> answered_ = 0;
