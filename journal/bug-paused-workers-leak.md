@@ -14,3 +14,5 @@ A library worker may spin for 2 ms, and the deadline's call reads the clock. Clo
 
 **Not chosen.** io_uring posts a poll's completion only when the thread that asked for it runs, which is the very thread that is late. A packet ring or BPF needs privileges.
 Letting workers go on if the control thread had stalled before the first reminder came would miss a pause during that stall.
+
+**A bug that this fix first had.** Polling the socket itself kept its port bound for a moment after a `SIGKILL`, so a prompt restart failed. The poll is now of an epoll instance that watches the socket. `SocketBell.KeepsNoPortBound` shows it.

@@ -103,5 +103,28 @@ TEST_P(MachinePausedInABatch, DropsWhatItHadAdmitted) {
 
 INSTANTIATE_TEST_SUITE_P(Threads, MachinePausedInABatch, testing::Values(1, 4));
 
+using FrozenSend = PausedMachine;
+
+// On two servers, eight packets are more than one's part of the 0.75% that may leave late.
+TEST_P(FrozenSend, FindsNoCallThatCouldPassTheCap) {
+  const auto memory = attach_memory({scratch_.path()}).value();
+  const NodeProcess& process = memory->process(server_id(0));
+  leave_out(process.pid, -8ns);
+  const Endpoint to = Endpoint::parse(cluster_->manifest().servers[0].data).value();
+  const std::string datagram = vxlan_datagram(kLength, 0);
+  for (int train = 0; train < 40; ++train, collect()) {
+    for (int i = 0; i < 40; ++i)
+      sendto(flows_[0].get(), datagram.data(), datagram.size(), 0, to.data(), to.size());
+    std::this_thread::sleep_for(50ms);
+  }
+  collect_the_rest();
+  EXPECT_FALSE(process.frozen);
+  EXPECT_GT(arrivals_.size(), 400);
+  leave_out(0, 0s);
+  process.signal(SIGCONT);
+}
+
+INSTANTIATE_TEST_SUITE_P(Threads, FrozenSend, testing::Values(1, 4));
+
 }  // namespace
 }  // namespace tidegate

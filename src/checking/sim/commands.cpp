@@ -46,12 +46,14 @@ struct Schedules {
   std::string family = "storms";
   bool random_planner = false;
   Workers workers;
+  Duration sink_jitter{};
   std::uint32_t age_minutes = 0;
 
   [[nodiscard]] Plan plan(std::uint64_t seed) const {
     Plan plan = random_plan(seed, kFamilies.at(family));
     plan.conditions.random_planner = random_planner;
     plan.conditions.workers = workers;
+    plan.conditions.sink_jitter = sink_jitter;
     plan.age = age_minutes * 1min;
     return plan;
   }
@@ -148,8 +150,11 @@ void fuzz(const FuzzArguments& arguments) {
   for (const auto& [check, seeds] : failures) fmt::print("{:>8} {}\n", seeds, check);
   if (failed == 0) return;
   fmt::print(
-      "To see one again: tidegate sim replay --family {} {}{}{}SEED\n", arguments.schedules.family,
+      "To see one again: tidegate sim replay --family {} {}{}{}{}SEED\n", arguments.schedules.family,
       arguments.schedules.random_planner ? "--random-planner " : "", options_of(arguments.schedules.workers),
+      arguments.schedules.sink_jitter > 0s
+          ? fmt::format("--sink-jitter-ms {} ", to_millis(arguments.schedules.sink_jitter))
+          : "",
       arguments.schedules.age_minutes > 0 ? fmt::format("--age-minutes {} ", arguments.schedules.age_minutes)
                                           : "");
   throw CLI::RuntimeError(kFailedCheck);
@@ -213,6 +218,8 @@ void add_schedules(CLI::App& command, Schedules& target) {
                   "Let the region run for this long first, with no traffic")
       ->check(CLI::Range(0, 100'000));
   add_workers(command, target.workers);
+  add_millis(command, "--sink-jitter-ms", target.sink_jitter,
+             "Also check the strict cap in seconds that are this much longer");
 }
 
 void add_run(CLI::App& sim) {

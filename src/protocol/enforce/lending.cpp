@@ -12,10 +12,12 @@ namespace {
 
 // A true second lacks a packet for as long as the guard remembers it beyond one. A share without a lease has
 // no pool to make up for that, so it could miss its floor by a packet that is over a tenth of it. Such
-// packets go without the margin if they leave 3% of the share unused, which is then the slack for jitter.
+// packets go without the margin if they leave 3% of the share unused, and at least five must meet to pass the
+// cap.
 [[nodiscard]] bool needs_margin(LeaseState state, Share share, Area cost) {
   const Area second = area(share, kWindow);
-  return is_leased(state) || cost <= second / 10 || second % cost < second / 33;
+  if (is_leased(state) || cost <= second / 10) return true;
+  return second % cost < second / 33 || cost > area(kWholeCap, kWindow) / 500;
 }
 
 }  // namespace
