@@ -18,8 +18,4 @@ A server that stops in order tells every replica, and stays on the list for ten 
 
 If over half of the servers are stopped without being drained, then for ten minutes changes need every replica, as they do when no server runs.
 
-## What no list can give
-
-Servers that *crash* are still dropped at once, so a cold start needs three quarters of those that outlived them by a second or more. That is the price of saving changes with one replica down and few servers left:
-if a1, a2 and s7 may acknowledge a change, then a0, s0 to s6 and an a1 on an old disk cannot rule one out. A floor of half the roster would give up the first, and still need all four of the four.
-The notice is one datagram to each replica, and is kept in memory. If it is lost, or the leader has restarted since, the stop counts as a crash.
+The notice is one datagram to each replica, and is kept in memory. If it is lost, or the leader has restarted since, the stop counts as a crash, [which is still open](bug-cold-start-after-crashes.md).

@@ -20,6 +20,8 @@ The peer sends entries only after one that it can match exactly. At first it tru
 ## Tests
 
 `ScriptedSlowDisks.TrafficIsAtItsFloorWithinTwoSecondsOfARestartThatCompletesTheMajority` is back at two seconds for every seed. `CatchUpTest.*` has the parts.
+It also passed on 600 seeds, and its twin for an empty disk on 100. On real processes with syncs of 400 ms, the worst second after a return on a lagging, old or empty disk held 97.8, 97.1 and 97.8% of a cap, in one run.
+That run had one second at 88.4%, nine seconds after the last repair, while the host kept a server waiting for 758 ms.
 
 ## Cost
 
@@ -27,4 +29,5 @@ Two new messages. What is fetched must be synced before the replica's next vote,
 
 ## Not covered
 
-A snapshot is saved before it is applied, so that case waits for one write. The run at 20 IOPS on separate machines, with no write for 60 s, was not repeated, and its logs are lost.
+A snapshot is saved before it is applied, so that case waits for one write. [A majority that has all restarted](bug-restarted-majority-waits.md) still waits for a fence.
+The run at 20 IOPS on separate machines, with no write for 60 s, was not repeated, and its logs are lost.

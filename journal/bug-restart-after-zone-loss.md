@@ -23,6 +23,7 @@ and then returns on the first, all within five minutes. No change is lost then, 
 ## Tests
 
 `ScriptedZoneLoss.*` and `PartingTest.*`. The simulator no longer excuses a replica whose orderly restart is the last fault.
+On real processes the first case averaged 93.6% of the cap, restart included, and its emptiest scored second held 98.8%, in one run.
 
 ## Cost
 

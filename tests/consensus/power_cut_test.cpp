@@ -1,5 +1,6 @@
 // Witnesses that speak from their disks.
 #include "consensus/fixture.h"
+#include "support/known_issue.h"
 
 namespace tidegate::consensus {
 namespace {
@@ -104,6 +105,17 @@ TEST_F(PowerCut, AFleetThatStopsOneServerAtATimeStartsWithoutTheLast) {
     EXPECT_TRUE(becomes_current(first, 1s));
     EXPECT_TRUE(writes(first));
   }
+}
+
+TEST_F(PowerCut, KnownIssueAFleetThatCrashesInTwoStepsNeedsTheLastServer) {
+  World& world = begin({.servers = 8});
+  for (int i = 0; i < 7; ++i) world.kill(s(i));
+  world.run_for(2s);
+  kill_everything();
+  start_without_leader(7);
+  known_issue::fails("cold-start-after-crashes", [&] { EXPECT_TRUE(serves()); });
+  world.start(s(7));
+  EXPECT_TRUE(serves());
 }
 
 TEST_F(PowerCut, ServersThatStayStoppedCeaseToBeWitnesses) {

@@ -103,7 +103,7 @@ class Faults {
     const std::optional<int> leader = world_.leader();
     if (!leader || (change_ && !change_->has_value())) return;
     if (change_ && absl::IsDeadlineExceeded(change_->value())) {
-      if (world_.succeeds(world_.submit(*leader))) change_.reset();
+      if (world_.succeeds(world_.submit(*leader))) change_ = nullptr;
       return;
     }
     if (!world_.replica(*leader).is_current() ||

@@ -4,6 +4,7 @@
 #include "sim/random_plan.h"
 #include "sim/story.h"
 #include "sim/trial.h"
+#include "support/known_issue.h"
 
 namespace tidegate::sim {
 namespace {
@@ -95,6 +96,18 @@ TEST(ScriptedSlowDisks, TrafficIsAtItsFloorTwoSecondsAfterAPowerCutOfEveryReplic
     story.script.fault(6s, "start", seed % 4 < 2 ? "a0-2" : "a0-1");
     expect_floor(story);
   }
+}
+
+TEST(ScriptedSlowDisks, KnownIssueTwoRestartedReplicasOnSlowerDisksMissTheFloor) {
+  Story story(9s);
+  story.flood({0, 1}, 8s);
+  story.script.fault(1s, "slow_disk", "a0-2 s0-3", "delay_ms=1200");
+  story.script.fault(4s, "kill", "a0-2");
+  story.script.fault(6s, "start", "a0-1");
+  const audit::Totals totals = story.play().totals;
+  known_issue::fails("restarted-majority-waits", [&] {
+    EXPECT_GT(static_cast<double>(totals.received) / static_cast<double>(totals.sent), 0.45);
+  });
 }
 
 // No server hears of the cut, so only the witnesses can show that it was made.
