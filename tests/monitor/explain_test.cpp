@@ -146,10 +146,10 @@ TEST_F(Explain, TakesAPortOrAPrefix) {
   globex.name = "globex";
   globex.members = {parse_prefix("100.64.1.0/24").value(), parse_prefix("2001:db8::/64").value()};
   ASSERT_TRUE(cluster->wait_until_settled(api->put_group(globex).value(), kPatience).ok());
-  for (const char* subject :
-       {"100.64.1.9:443", "100.64.1.128/25", "[2001:db8::1]:443", "2001:db8::1:443", "2001:db8::/32"}) {
+  for (const char* subject : {"100.64.1.9:443", "100.64.1.128/25", "[2001:db8::1]:443", "2001:db8::1:443"}) {
     EXPECT_THAT(run({"explain", subject}), HasSubstr("is in globex")) << subject;
   }
+  EXPECT_THAT(run({"explain", "2001:db8::/32"}), HasSubstr("is partly in globex"));
   EXPECT_THAT(run({"explain", "100.64.0.0/16"}, 2), HasSubstr("several groups, among them acme and globex"));
   EXPECT_THAT(run({"explain", "100.64.1.9/24"}, 2), HasSubstr("100.64.1.9/24"));
 }

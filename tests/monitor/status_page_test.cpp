@@ -1,52 +1,11 @@
-#include "monitor/browser.h"
-#include "monitor/watched_cluster.h"
+#include "monitor/page_fixture.h"
 
 namespace tidegate::monitor {
 namespace {
 
 using std::this_thread::sleep_for;
-using testing::IsEmpty;
 
 constexpr Address kNeighbour = Address::ipv4(0x64400102);
-
-class StatusPage : public WatchedCluster {
- protected:
-  testing::AssertionResult holds(const std::string& condition) {
-    if (wait_until(kPatience, [&] { return browser.evaluate(condition) == true; }))
-      return testing::AssertionSuccess();
-    return testing::AssertionFailure() << browser.evaluate("document.body.innerText");
-  }
-
-  testing::AssertionResult shows(const std::string& text) {
-    return holds("document.body.innerText.includes(" + nlohmann::json(text).dump() + ")");
-  }
-
-  testing::AssertionResult reads(const std::string& selector, const std::string& pattern) {
-    return holds("/" + pattern + "/.test(document.querySelector('" + selector + "').textContent)");
-  }
-
-  void sign_in(const std::string& link = "", std::size_t replica = 0) {
-    browser.open(cluster->manifest().allocators[replica].admin + "/" + link);
-    ASSERT_TRUE(shows("Sign in"));
-    browser.type_and_enter("#token", cluster->manifest().token);
-    ASSERT_TRUE(shows("Busiest groups"));
-  }
-
-  void add_neighbour() {
-    GroupDefinition group = group_with_cap(Rate{10'000'000});
-    group.name = "globex";
-    group.members = {parse_prefix("100.64.1.0/24").value()};
-    ASSERT_TRUE(cluster->wait_until_settled(api->put_group(group).value(), kPatience).ok());
-  }
-
-  void TearDown() override {
-    EXPECT_THAT(browser.faults(), IsEmpty());
-    WatchedCluster::TearDown();
-  }
-
-  ScratchDir profile;
-  Browser browser{profile.path()};
-};
 
 TEST_F(StatusPage, NeedsATokenAndThenFollowsTheRegion) {
   const std::array flows = {flow(0, 10), flow(1, 10)};

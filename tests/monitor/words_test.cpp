@@ -26,7 +26,7 @@ TEST(WordsTest, ReadsTimesAsPeopleWriteThem) {
 
 TEST(WordsTest, RefusesWhatIsNoTime) {
   for (const char* text :
-       {"", "soon", "2027-02-30", "-5", "1800000000000", "infinite-future", "inf", "99999d"}) {
+       {"", "soon", "2027-02-30", "-5", "1800000000000", "infinite-future", "inf", "99999d", "20270101"}) {
     EXPECT_FALSE(parse_time(text, kNow).ok()) << text;
   }
 }

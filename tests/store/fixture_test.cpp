@@ -115,8 +115,7 @@ TEST(Fixtures, ABackupOfFormat1Opens) {
   expect_fixture_groups(read_image(consensus::open_backup(backup).value()).value());
 }
 
-// Release 0.1.0 wrote these as real processes, and its allocator was killed. The README beside them says how.
-void expect_released_groups(const ConfigView& view) {
+std::vector<std::string> lines_of(const ConfigView& view) {
   std::vector<std::string> lines;
   for (const GroupPtr& group : sorted_by_name(view.groups)) {
     const GroupLimits& limits = group->limits;
@@ -125,10 +124,20 @@ void expect_released_groups(const ConfigView& view) {
                     limits.shadow ? " shadow" : "", to_string(limits.cap(Direction::kIngress)),
                     to_string(limits.cap(Direction::kEgress))));
     for (const Prefix& member : group->members()) line += " " + to_string(member);
+    for (const PlacedCeiling& ceiling : group->ceilings) {
+      line += fmt::format(" {}={}/{}", to_string(ceiling.member), to_string(ceiling.caps[0]),
+                          to_string(ceiling.caps[1]));
+    }
   }
-  EXPECT_THAT(lines, testing::ElementsAre("acme strict 200Mbps 50Mbps 100.64.0.1 2001:db8:1::/48",
-                                          "bolt loose shadow 400Gbps 400Gbps 100.65.0.0/24 100.64.0.2",
-                                          "cove strict 10Mbps 20Mbps 100.66.0.1"));
+  return lines;
+}
+
+// Release 0.1.0 wrote these as real processes, and its allocator was killed. The README beside them says how.
+void expect_released_groups(const ConfigView& view) {
+  EXPECT_THAT(lines_of(view),
+              testing::ElementsAre("acme strict 200Mbps 50Mbps 100.64.0.1 2001:db8:1::/48",
+                                   "bolt loose shadow 400Gbps 400Gbps 100.65.0.0/24 100.64.0.2",
+                                   "cove strict 10Mbps 20Mbps 100.66.0.1"));
   ASSERT_EQ(view.region.servers.size(), 3);
   EXPECT_EQ(view.region.servers[2].address, "127.0.0.1:7401");
 }
@@ -150,6 +159,28 @@ TEST(Fixtures, ALogWithAPlannedImportOpensWhole) {
   const ScratchDir scratch;
   fs::copy(fixtures() / "planned-import/a0", scratch.path());
   expect_released_groups(Solo(scratch.path(), std::nullopt).machine.view());
+}
+
+void expect_groups_of_the_second_release(const ConfigView& view) {
+  EXPECT_THAT(lines_of(view),
+              testing::ElementsAre("acme strict 200Mbps 200Mbps 100.64.0.1 100.64.8.0/24 2001:db8:1::/48 "
+                                   "100.64.0.1=20Mbps/20Mbps 100.64.8.0/26=30Mbps/unlimited",
+                                   "bolt loose unlimited 50Mbps 100.65.0.0/24",
+                                   "cove strict shadow 400Gbps 400Gbps 100.66.0.1"));
+  EXPECT_EQ(sorted_by_name(view.groups).at(1)->limits.serial, 4) << "its usage is kept under this";
+}
+
+TEST(Fixtures, TheDataDirectoryOfTheSecondReleaseOpensWholeAndTakesChanges) {
+  const ScratchDir scratch;
+  fs::copy(fixtures() / "release-0.2.0/a0", scratch.path());
+  Solo solo(scratch.path(), std::nullopt);
+  expect_groups_of_the_second_release(solo.machine.view());
+  EXPECT_EQ(solo.execute(put_group(kGroups)), 0);
+}
+
+TEST(Fixtures, TheBackupOfTheSecondReleaseOpens) {
+  const std::string backup = contents_of(fixtures() / "release-0.2.0/backup");
+  expect_groups_of_the_second_release(read_image(consensus::open_backup(backup).value()).value());
 }
 
 // Run with --gtest_also_run_disabled_tests to write the fixtures of this version into the current directory.

@@ -121,7 +121,13 @@ std::vector<std::string> problems_of(const Overview& overview, const Json& alloc
     name_those(allocators, "out of touch with the leader",
                [](const Json& node) { return node["healthy"] == false; });
   }
-  name_those(servers, "without a lease", [](const Json& node) { return node["lease"] != "leased"; });
+  // A replica that is out of touch cannot tell a silent server from its own deafness.
+  const auto is_unknown = [&](const Json& node) {
+    return !overview.fleet.owner && node["lease"] == "silent";
+  };
+  name_those(servers, "not heard by " + self, is_unknown);
+  name_those(servers, "without a lease",
+             [&](const Json& node) { return node["lease"] != "leased" && !is_unknown(node); });
   name_those(servers, "leased but not ready", [](const Json& node) {
     return node["state"] == "active" && node["lease"] == "leased" && node["ready"] == false;
   });

@@ -123,7 +123,9 @@ void print_missing(const Json& missing) {
       {"no_answer", "did not answer"},
       {"not_recorded", "recorded nothing for part of the time"},
       {"removed", "left the roster"},
-      {"averaged", "stalled, so some seconds are averages"}};
+      {"averaged", "stalled, so some seconds are averages"},
+      {"changes_unknown",
+       "knows of no record of the changes since, so the group and its settings may be today's"}};
   for (const auto& [reason, phrase] : phrases) {
     std::vector<std::string> nodes;
     for (const Json& blank : missing) {
@@ -135,14 +137,21 @@ void print_missing(const Json& missing) {
 }
 
 void print_explanation(const Json& answer, bool all_servers) {
-  const std::string member =
-      answer.at("address").is_null()
-          ? ""
-          : text(answer.at("address")) + (answer.at("moved") ? " was then in " : " is in ");
+  const std::string member = answer.at("address").is_null()
+                                 ? ""
+                                 : text(answer.at("address")) + (answer.at("moved") ? " was then " : " is ") +
+                                       (answer.value("partly", false) ? "partly in " : "in ");
   say("{}{} ({}{}{}), {} s from {} UTC\n", member, text(answer.at("group")), text(answer.at("mode")),
       answer.at("shadow") ? ", SHADOW: the cap is not enforced" : "",
       answer.at("deleted") ? ", since deleted" : "", answer.at("seconds").dump(),
       plain_time(answer.at("from")));
+  for (const Json& other : answer.value("also_in", Json::array())) {
+    if (member.empty()) {
+      say("For part of the time another group had this name, and its traffic is left out.\n");
+    } else {
+      say("For part of the time it was in {}, whose traffic is left out.\n", text(other));
+    }
+  }
   print_missing(answer.at("missing"));
   for (const char* name : kDirectionNames) print_direction(name, answer.at(name), all_servers);
 }

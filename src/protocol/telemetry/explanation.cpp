@@ -4,6 +4,7 @@
 #include <numeric>
 #include <span>
 
+#include "telemetry/backlog.h"
 #include "telemetry/server_log.h"
 
 namespace tidegate::telemetry {
@@ -81,6 +82,7 @@ void add_server(std::uint16_t server, const wire::Answer::Detail& detail, Direct
     return direction_in(line.key) != direction || spell_at(detail, second_of(line)) == nullptr;
   });
   const std::uint64_t socket_dropped_packets = add_socket_drops(detail, all, span, timeline);
+  all = spread_backlogs(detail, std::move(all));
   const std::span<const Line> lines = lines_in(all, span);
   if (lines.empty() && socket_dropped_packets == 0) return;
 

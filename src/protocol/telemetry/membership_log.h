@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <span>
 #include <string>
 
@@ -8,7 +9,7 @@
 
 namespace tidegate::telemetry {
 
-// How one group's members differ between two versions of the configuration.
+// How one group differs between two versions of the configuration.
 struct MemberChange {
   Serial serial = 0;
   std::string name;
@@ -16,10 +17,11 @@ struct MemberChange {
   bool created = false;
   std::string departed;  // Packed members, as in config/members.h. A prefix that was split is among them.
   std::string arrived;
+  std::optional<GroupLimits> former;  // If its caps, mode or shadow setting changed, or it was deleted.
 };
 
-// The changes of membership that a replica has seen, for as long as servers keep their detail. It tells which
-// group an address was in at an earlier time. Throws StorageError.
+// The changes of groups that a replica has seen, for as long as servers keep their detail. It tells which
+// group an address was in at an earlier time, and with what settings. Throws StorageError.
 class MembershipLog {
  public:
   explicit MembershipLog(Database& database);
@@ -31,6 +33,12 @@ class MembershipLog {
   [[nodiscard]] wire::Answer answer(const wire::Question::Holder& question);
 
  private:
+  void find_holder(const wire::Question::Holder& question, wire::Answer::Holder& holder);
+  void find_others(const wire::Question::Holder& question, wire::Answer::Holder& holder);
+  void add_settings(Serial serial, Span span, wire::Answer::Holder& holder);
+  [[nodiscard]] std::int64_t version_at(Second second);
+  [[nodiscard]] bool watched_since(Second second);
+
   Database& database_;
 };
 

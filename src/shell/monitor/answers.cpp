@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <functional>
+#include <limits>
 #include <nlohmann/json.hpp>
 
 #include "client/group_json.h"
@@ -106,15 +107,14 @@ Json carrier_json(const telemetry::Carrier& carrier, telemetry::Span span) {
           {"socket_dropped_packets", carrier.socket_dropped_packets}};
 }
 
-// A second without traffic has no record of the cap, and takes that of the second before.
-Json caps_by_second(const ExplainedDirection& direction, Rate current) {
-  const auto first =
-      std::ranges::find_if(direction.seconds, [](const auto& second) { return second.cap != Rate{}; });
-  Rate cap = first == direction.seconds.end() ? current : first->cap;
+// A second with traffic has the cap that the servers went by.
+Json caps_by_second(const telemetry::Explanation& explanation, const ExplainedGroup& group,
+                    std::size_t index) {
   Json caps = Json::array();
-  for (const ExplainedSecond& second : direction.seconds) {
-    if (second.cap != Rate{}) cap = second.cap;
-    caps.push_back(cap_json(cap));
+  for (telemetry::Second at = explanation.span.from;
+       const ExplainedSecond& second : explanation.directions[index].seconds) {
+    caps.push_back(cap_json(second.cap != Rate{} ? second.cap : group.limits_in(at).caps[index]));
+    ++at;
   }
   return caps;
 }
@@ -129,8 +129,8 @@ Json direction_json(const telemetry::Explanation& explanation, const ExplainedGr
       return second.shadow == shadow && second.traffic.all_dropped() > 0;
     });
   };
-  const bool shadow = std::ranges::any_of(direction.seconds, &ExplainedSecond::shadow);
-  const Json caps = caps_by_second(direction, current_cap);
+  const bool shadow = std::ranges::any_of(direction.seconds, &ExplainedSecond::shadow) && !dropping(false);
+  const Json caps = caps_by_second(explanation, group, index);
   std::uint64_t shadow_bytes = 0;
   for (const ExplainedSecond& second : direction.seconds) {
     for (const telemetry::Cause cause : telemetry::kCauses)
@@ -138,7 +138,7 @@ Json direction_json(const telemetry::Explanation& explanation, const ExplainedGr
   }
 
   const CeilingNames ceilings = names_of(direction.talkers.ceilings, group.present);
-  std::string summary = summarise(direction, shadow && !dropping(false), ceilings);
+  std::string summary = summarise(direction, shadow, ceilings);
   if (dropping(false) && dropping(true)) {
     summary +=
         " Shadow mode forwarded " + format_bytes(static_cast<double>(shadow_bytes)) + " of it all the same.";
@@ -237,24 +237,38 @@ Json fleet_json(const FleetStatus& fleet, const telemetry::Busiest& busiest,
 
 }  // namespace
 
+const GroupLimits& ExplainedGroup::limits_in(telemetry::Second second) const {
+  const auto ended = former.upper_bound(second);
+  if (ended != former.end()) return ended->second;
+  return present || former.empty() ? limits : former.rbegin()->second;
+}
+
 std::string explanation_json(const ExplainedGroup& group, const telemetry::Explanation& explanation) {
+  const GroupLimits& then = group.limits_in(group.at.value_or(std::numeric_limits<telemetry::Second>::max()));
   Json json = {{"group", group.name},
                {"serial", group.limits.serial},
                {"address", group.address ? Json(*group.address) : Json()},
                {"at", group.at ? Json(format_time(*group.at)) : Json()},
                {"moved", group.moved},
+               {"partly", group.partly},
+               {"also_in", group.also_in},
                {"deleted", group.present == nullptr},
-               {"mode", to_string(group.limits.mode)},
-               {"shadow", group.limits.shadow},
+               {"mode", to_string(then.mode)},
+               {"shadow", then.shadow},
                {"from", format_time(explanation.span.from)},
                {"until", format_time(explanation.span.until)},
                {"seconds", explanation.span.length()},
-               {"complete", explanation.blanks.empty()},
+               {"complete", explanation.blanks.empty() && !group.unsure},
                {"each_second_lacking", explanation.lacking},
                {"missing", Json::array()}};
   for (const telemetry::Blank& blank : explanation.blanks) {
     json["missing"].push_back(
         {{"node", to_string(blank.node)}, {"reason", to_string(blank.kind)}, {"seconds", blank.seconds}});
+  }
+  if (group.unsure) {
+    json["missing"].push_back({{"node", to_string(*group.unsure)},
+                               {"reason", "changes_unknown"},
+                               {"seconds", explanation.span.length()}});
   }
   for (std::size_t direction = 0; direction < 2; ++direction) {
     json[kDirectionNames[direction]] = direction_json(explanation, group, direction);

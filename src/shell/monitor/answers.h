@@ -18,6 +18,13 @@ struct ExplainedGroup {
   std::optional<telemetry::Second> at;  // The moment that was asked about.
   bool moved = false;                   // That member has since left the group.
   GroupPtr present;                     // Null if it has been deleted, and then `limits` has no caps.
+  bool partly = false;                  // Only part of that prefix is in the group.
+  std::vector<std::string> also_in;     // Other groups that had the member, or the name, during the period.
+  std::map<telemetry::Second, GroupLimits> former;  // Earlier settings, by the second in which they ended.
+  std::optional<NodeId> unsure;  // This replica, if none can tell how things stood at that moment.
+
+  // At the end of that second. A deleted group keeps its last.
+  [[nodiscard]] const GroupLimits& limits_in(telemetry::Second second) const;
 };
 
 [[nodiscard]] std::string explanation_json(const ExplainedGroup& group,

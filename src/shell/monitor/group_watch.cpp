@@ -29,14 +29,23 @@ bool is_same_group(const GroupPtr& before, const GroupPtr& after) {
 // Of one slot.
 void compare(const GroupPtr& before, const GroupPtr& after, std::vector<MemberChange>& changes) {
   if (!is_same_group(before, after)) {
-    if (before) changes.push_back(change_of(*before, false, std::string(before->disjoint()), ""));
+    if (before) {
+      changes.push_back(change_of(*before, false, std::string(before->disjoint()), ""));
+      changes.back().former = before->limits;
+    }
     if (after) changes.push_back(change_of(*after, true, "", std::string(after->disjoint())));
-  } else if (before->disjoint() != after->disjoint()) {
+    return;
+  }
+  MemberChange change = change_of(*before, false, "", "");
+  if (before->limits != after->limits) change.former = before->limits;
+  const bool members_differ = before->disjoint() != after->disjoint();
+  if (members_differ) {
     const std::vector<Prefix> old_cover = before->cover();
     const std::vector<Prefix> new_cover = after->cover();
-    changes.push_back(
-        change_of(*before, false, lacking_in(old_cover, new_cover), lacking_in(new_cover, old_cover)));
+    change.departed = lacking_in(old_cover, new_cover);
+    change.arrived = lacking_in(new_cover, old_cover);
   }
+  if (members_differ || change.former) changes.push_back(std::move(change));
 }
 
 }  // namespace

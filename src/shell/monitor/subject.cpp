@@ -6,6 +6,7 @@
 
 #include "absl/strings/numbers.h"
 #include "base/excerpt.h"
+#include "base/status.h"
 #include "config/members.h"
 #include "monitor/words.h"
 
@@ -31,13 +32,30 @@ ExplainedGroup as_it_is(const GroupPtr& group, std::optional<std::string> addres
   return {.name = group->name, .limits = group->limits, .address = std::move(address), .present = group};
 }
 
+bool is_all_in(const Group& group, const Prefix& prefix) {
+  if (prefix == Prefix::single(prefix.base)) return true;  // Which spares unpacking a large group.
+  const std::vector<Prefix> cover = group.cover();
+  const auto rest = cut_out({&prefix, 1}, overlapping(cover, prefix), 1);
+  return rest && rest->empty();
+}
+
+absl::Status no_such_group(const std::string& name) {
+  return absl::NotFoundError(fmt::format("there is no group called {}", excerpt(name)));
+}
+
 }  // namespace
 
-Subject::Subject(std::string text) : text_(std::move(text)), prefix_(parse_place(text_)) {}
+Subject::Subject(std::string text, bool by_name)
+    : text_(std::move(text)), prefix_(by_name ? no_such_group(text_) : parse_place(text_)) {}
 
-wire::Question::Holder Subject::question(telemetry::Second second) const {
+wire::Question::Holder Subject::question(const ConfigMachine& config, telemetry::Second second,
+                                         telemetry::Span span) const {
   wire::Question::Holder question;
   question.set_second(second);
+  question.set_from(span.from);
+  question.set_until(span.until);
+  const absl::StatusOr<ExplainedGroup> present = find_present(config);
+  if (present.ok()) question.set_present_serial(present->limits.serial);
   if (prefix_.ok()) {
     append_member(*question.mutable_prefix(), *prefix_);
   } else {
@@ -48,27 +66,57 @@ wire::Question::Holder Subject::question(telemetry::Second second) const {
 
 absl::StatusOr<ExplainedGroup> Subject::find(const ConfigMachine& config, const wire::Answer::Holder& holder,
                                              telemetry::Span span) const {
-  if (holder.serial() == 0) return find_present(config);
-  if (prefix_.ok() && holder.only_since() >= span.until) {
-    return absl::NotFoundError(
-        fmt::format("{} was in no group then, so no cap applied to it; it joined {} at {}",
-                    to_string(*prefix_), holder.name(), format_time(holder.only_since())));
+  TIDEGATE_ASSIGN(ExplainedGroup group, choose(config, holder, span));
+  for (const wire::Answer::Holder::Other& other : holder.others()) {
+    if (other.serial() != group.limits.serial) group.also_in.push_back(other.name());
   }
-  const GroupPtr namesake = config.find(std::string_view(holder.name()));
-  ExplainedGroup group{holder.name(),
-                       {.mode = holder.loose() ? Mode::kLoose : Mode::kStrict, .serial = holder.serial()}};
-  if (namesake && namesake->limits.serial == holder.serial()) group = as_it_is(namesake);
+  for (const wire::Answer::Holder::Settings& settings : holder.settings()) {
+    if (settings.serial() != group.limits.serial || settings.caps_size() != 2) continue;
+    group.former[settings.until()] = {.caps = {Rate{settings.caps(0)}, Rate{settings.caps(1)}},
+                                      .mode = settings.loose() ? Mode::kLoose : Mode::kStrict,
+                                      .shadow = settings.shadow()};
+  }
+  return group;
+}
+
+// A subject that had no group at that moment stands for the last that it had in the period.
+absl::StatusOr<ExplainedGroup> Subject::choose(const ConfigMachine& config,
+                                               const wire::Answer::Holder& holder,
+                                               telemetry::Span span) const {
+  const bool came_later = holder.only_since() >= span.until && (prefix_.ok() || !holder.others().empty());
+  if (holder.serial() != 0 && !came_later)
+    return as_it_was(config, holder.serial(), holder.name(), holder.loose());
+  absl::StatusOr<ExplainedGroup> present =
+      came_later
+          ? absl::NotFoundError(fmt::format(
+                "{} was in no group then, so no cap applied to it; it joined {} at {}",
+                prefix_.ok() ? to_string(*prefix_) : text_, holder.name(), format_time(holder.only_since())))
+          : find_present(config);
+  if (!absl::IsNotFound(present.status()) || holder.others().empty()) return present;
+  return as_it_was(config, holder.others(0).serial(), holder.others(0).name(), false);
+}
+
+ExplainedGroup Subject::as_it_was(const ConfigMachine& config, telemetry::Serial serial,
+                                  const std::string& name, bool loose) const {
+  const GroupPtr namesake = config.find(std::string_view(name));
+  ExplainedGroup group{name, {.mode = loose ? Mode::kLoose : Mode::kStrict, .serial = serial}};
+  if (namesake && namesake->limits.serial == serial) group = as_it_is(namesake);
   if (prefix_.ok()) {
     const absl::StatusOr<ExplainedGroup> present = find_present(config);
     group.address = to_string(*prefix_);
-    group.moved = !present.ok() || present->limits.serial != holder.serial();
+    group.moved = !present.ok() || present->limits.serial != serial;
+    group.partly = !group.moved && present->partly;
   }
   return group;
 }
 
 absl::StatusOr<ExplainedGroup> Subject::find_present(const ConfigMachine& config) const {
   const std::vector<GroupPtr> holders = prefix_.ok() ? config.holders_of(*prefix_) : std::vector<GroupPtr>{};
-  if (holders.size() == 1) return as_it_is(holders[0], to_string(*prefix_));
+  if (holders.size() == 1) {
+    ExplainedGroup group = as_it_is(holders[0], to_string(*prefix_));
+    group.partly = !is_all_in(*holders[0], *prefix_);
+    return group;
+  }
   if (holders.size() > 1) {
     return absl::InvalidArgumentError(
         fmt::format("{} spans several groups, among them {} and {}; give one of them", to_string(*prefix_),
@@ -80,7 +128,7 @@ absl::StatusOr<ExplainedGroup> Subject::find_present(const ConfigMachine& config
         fmt::format("{} is in no group, so no cap applies to it", to_string(*prefix_)));
   }
   if (parse_address(std::string_view(text_).substr(0, text_.find('/'))).ok()) return prefix_.status();
-  return absl::NotFoundError(fmt::format("there is no group called {}", excerpt(text_)));
+  return no_such_group(text_);
 }
 
 }  // namespace tidegate::monitor

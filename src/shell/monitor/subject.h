@@ -12,10 +12,12 @@ namespace tidegate::monitor {
 // What an `explain` call is about: a group's name, an address with or without a port, or a prefix.
 class Subject {
  public:
-  explicit Subject(std::string text);
+  // A group may be named like an address, and is then found only `by_name`, if another has that address.
+  Subject(std::string text, bool by_name);
 
   // For the replicas' logs of membership.
-  [[nodiscard]] wire::Question::Holder question(telemetry::Second second) const;
+  [[nodiscard]] wire::Question::Holder question(const ConfigMachine& config, telemetry::Second second,
+                                                telemetry::Span span) const;
 
   // The group that it stands for now, or as `holder` says, for a look at `span`. It reads this replica's own
   // copy, without a majority's confirmation: an outage is when explain is needed most.
@@ -24,6 +26,11 @@ class Subject {
                                                     telemetry::Span span) const;
 
  private:
+  [[nodiscard]] absl::StatusOr<ExplainedGroup> choose(const ConfigMachine& config,
+                                                      const wire::Answer::Holder& holder,
+                                                      telemetry::Span span) const;
+  [[nodiscard]] ExplainedGroup as_it_was(const ConfigMachine& config, telemetry::Serial serial,
+                                         const std::string& name, bool loose) const;
   [[nodiscard]] absl::StatusOr<ExplainedGroup> find_present(const ConfigMachine& config) const;
 
   std::string text_;

@@ -20,7 +20,8 @@ namespace {
 using telemetry::Second;
 using telemetry::Span;
 
-constexpr Second kLastSecond = 253'402'300'799;  // Of the year 9999.
+constexpr Second kLastSecond = 253'402'300'799;     // Of the year 9999.
+constexpr Second kFirstUnixSecond = 1'000'000'000;  // In 2001. Smaller numbers are dates, such as 20270101.
 constexpr Second kDefaultWindow = 60;
 constexpr Second kDefaultWindowAt = 10;
 constexpr Second kClockAllowance = 5;  // A caller's "now" may be a little ahead of the last recorded second.
@@ -43,7 +44,8 @@ std::optional<Second> parse_length(absl::string_view text) {
 std::optional<Second> parse_any_time(absl::string_view text, Second now) {
   text = absl::StripAsciiWhitespace(text);
   if (text == "now") return now;
-  if (Second second = 0; absl::SimpleAtoi(text, &second)) return second;
+  if (Second second = 0; absl::SimpleAtoi(text, &second))
+    return second == 0 || second >= kFirstUnixSecond ? std::optional(second) : std::nullopt;
   if (const auto age = parse_length(absl::StripPrefix(absl::StripSuffix(text, " ago"), "-")))
     return now - *age;
 
@@ -109,6 +111,12 @@ absl::StatusOr<Span> explain_span(const http::Fields& query, Second horizon) {
 std::optional<Second> explain_moment(const http::Fields& query, Second horizon) {
   const std::optional<std::string> text = http::find(query, "at");
   return text ? parse_any_time(*text, horizon) : std::nullopt;
+}
+
+absl::StatusOr<bool> explain_by_name(const http::Fields& query) {
+  const std::optional<std::string> text = http::find(query, "by");
+  if (text && *text != "name") return invalid("by: {} is not 'name'", excerpt(*text));
+  return text.has_value();
 }
 
 absl::StatusOr<Span> usage_span(const http::Fields& query, Second horizon) {

@@ -23,6 +23,9 @@ namespace tidegate::monitor {
 [[nodiscard]] std::optional<telemetry::Second> explain_moment(const http::Fields& query,
                                                               telemetry::Second horizon);
 
+// Whether `by` says that the subject is a group's name, whatever it looks like.
+[[nodiscard]] absl::StatusOr<bool> explain_by_name(const http::Fields& query);
+
 // The seconds that a `usage` call's `month`, or `from` and `until`, ask about.
 [[nodiscard]] absl::StatusOr<telemetry::Span> usage_span(const http::Fields& query,
                                                          telemetry::Second horizon);

@@ -4,7 +4,10 @@ import { plotDelay, plotRates, plotSlices } from "./plots.js";
 import { formatMillis, formatRate, timeOfDay } from "./words.js";
 
 const DIRECTIONS = { ingress: "Ingress", egress: "Egress" };
-const REASONS = { no_answer: "did not answer", not_recorded: "recorded nothing", removed: "left the roster", averaged: "stalled" };
+const REASONS = {
+  no_answer: "did not answer", not_recorded: "recorded nothing", removed: "left the roster", averaged: "stalled",
+  changes_unknown: "no record of the changes since, so the group and its settings may be today's",
+};
 
 function table(name, headings, rows) {
   const row = (tag, [first, ...numbers]) =>
@@ -74,9 +77,13 @@ function describeMissing(missing) {
 export function showGroup(answer, fleet, live) {
   patch($("group-name"), answer.group, element("span", "pill idle", answer.mode), ...shadowMark(answer.shadow),
     ...(answer.deleted ? [element("span", "pill idle", "since deleted")] : []));
-  const member = answer.address ? `${answer.address} ${answer.moved ? "was then" : "is"} in ${answer.group}. ` : "";
+  const member = !answer.address ? "" :
+    `${answer.address} ${answer.moved ? "was then" : "is"} ${answer.partly ? "partly " : ""}in ${answer.group}. `;
+  const others = answer.also_in.map((name) => element("p", "error", "For part of the time " +
+    (answer.address ? `it was in ${name}, whose` : "another group had this name, and its") + " traffic is left out."));
   patch($("summary"),
     element("p", "quiet", `${member}From ${answer.from.slice(0, 10)} ${timeOfDay(answer.from)} to ${timeOfDay(answer.until)} UTC:`),
+    ...others,
     ...Object.entries(DIRECTIONS).map(([name, title]) => element("p", "", element("b", "", `${title}: `), answer[name].summary)));
   patch($("missing"), describeMissing(answer.missing));
   for (const name in DIRECTIONS) patch($(name), ...details(name, answer, fleet, live));

@@ -3,7 +3,8 @@ import { $, element, lookUp, patch, shadowMark, withData } from "./dom.js";
 import { count, formatMillis, formatRate, names, timeOfDay } from "./words.js";
 
 const TONES = { leased: "good", serving: "good", silent: "bad", starting: "idle", stopped: "idle", unknown: "idle" };
-const TILES = ["leased", "serving", "forwarded", "below", "delay"];
+const TRAFFIC_TILES = ["forwarded", "below", "delay"];
+const TILES = ["leased", "serving", ...TRAFFIC_TILES];
 
 function showTile(id, value, note, tone = "") {
   $(id).className = tone;
@@ -43,7 +44,10 @@ function busyRow(cap, chosen) {
 
 // `reported` are the problems that `tidegate status` lists.
 export function showRegion(region, reported, chosen) {
-  const active = region.servers.filter((server) => server.active);
+  // A replica that is out of touch cannot tell a silent server from its own deafness.
+  const servers = region.servers.map((server) => !region.owner && server.state === "silent" ? { ...server, state: "unknown" } : server);
+  const active = servers.filter((server) => server.active);
+  const unknown = active.filter((server) => server.state === "unknown");
   const unleased = active.filter((server) => server.state !== "leased");
   const down = region.allocators.filter((replica) => replica.state !== "serving");
   const overflowing = region.servers.filter((server) => server.socket_dropped_packets > 0);
@@ -65,7 +69,7 @@ export function showRegion(region, reported, chosen) {
   else showVerdict("Healthy", "good", problems);
 
   patch($("source"), `As seen by ${region.replica}` + (region.at ? ` at ${timeOfDay(region.at)} UTC` : ""));
-  showTile("leased", `${active.length - unleased.length} of ${active.length}`,
+  showTile("leased", unknown.length ? "unknown" : `${active.length - unleased.length} of ${active.length}`,
     `${count(region.groups, "group")}, version ${region.version}`, unleased.length ? "warn" : "");
   showTile("serving", `${region.allocators.length - down.length} of ${region.allocators.length}`,
     region.leader ? `${region.leader} leads` : "no leader", !region.owner ? "bad" : down.length ? "warn" : "");
@@ -74,9 +78,18 @@ export function showRegion(region, reported, chosen) {
   showTile("below", formatRate(region.dropped_below_cap_bps),
     `and ${formatRate(region.dropped_over_cap_bps)} over caps`, losing ? "bad" : "");
   showTile("delay", formatMillis(region.mean_delay_ms), `on average; ${formatMillis(region.longest_delay_ms)} at most`);
-  showFleet(region.allocators, region.servers);
+  const blind = uncounted.length === servers.length;
+  if (blind) for (const id of TRAFFIC_TILES) showTile(id, "unknown", "no server was counted");
+  showFleet(region.allocators, servers);
   patch($("busiest"), ...region.busiest.map((cap) => busyRow(cap, chosen)));
   $("no-traffic").hidden = region.busiest.length > 0;
+  patch($("no-traffic"), blind ? "The traffic is unknown." :
+    `No group had traffic in the last second${uncounted.length ? ", on the servers that were counted" : ""}.`);
+}
+
+// What is shown may be out of date, though the call has not failed yet.
+export function showSlowness(last) {
+  showVerdict(`Waiting for ${last?.replica ?? "this replica"}`, "warn", []);
 }
 
 // Nothing that the replica said earlier may pass for news. `last` is its last overview, if it gave any.

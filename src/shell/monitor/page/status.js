@@ -1,10 +1,11 @@
 // Signs in, keeps the choice in the page's address, and asks the replica again and again.
 import { $, patch, pointerAtRest } from "./dom.js";
 import { clearGroup, showGroup } from "./group.js";
-import { showOutage, showRegion } from "./region.js";
+import { showOutage, showRegion, showSlowness } from "./region.js";
 import { formatTime } from "./words.js";
 
 const REFRESH_MS = 2000;
+const SLOW_MS = 1000;
 const DEFAULT_WINDOW = "60";
 const WRONG_TOKEN = "That token is not known to this region.";
 
@@ -65,9 +66,17 @@ function poller(ask, show) {
   };
 }
 
-const pollRegion = poller(() => Promise.all([call("v1/overview"), call("v1/status")]), (answer) => {
-  const wasDown = $("region").classList.contains("down");
-  const first = !region;
+const isDown = () => $("region").classList.contains("down");
+const statesIn = (overview) => overview && [...overview.allocators, ...overview.servers].map((node) => node.state).join();
+
+function askAboutRegion() {
+  const slow = setTimeout(() => region && !isDown() && showSlowness(region), SLOW_MS);
+  return Promise.all([call("v1/overview"), call("v1/status")]).finally(() => clearTimeout(slow));
+}
+
+const pollRegion = poller(askAboutRegion, (answer) => {
+  const wasDown = isDown();
+  const before = statesIn(region);
   $("region").hidden = $("sign-out").hidden = false;
   $("sign-in").hidden = true;
   $("region").classList.toggle("down", answer instanceof Error);
@@ -78,14 +87,14 @@ const pollRegion = poller(() => Promise.all([call("v1/overview"), call("v1/statu
   }
   region = answer[0];
   showRegion(region, answer[1].problems, shown?.group);
-  if (!choice().group && region.busiest.length > 0) choose({ group: region.busiest[0].group });
-  else if (first || wasDown) pollGroup();
+  if (!choice().group && region.busiest.length > 0) choose({ group: region.busiest[0].group, by: "name" });
+  else if (wasDown || before !== statesIn(region)) pollGroup();  // A node that is back has its history.
 });
 
 async function askAboutGroup() {
-  const { group, at, window } = choice();
+  const { group, by, at, window } = choice();
   if (!group || !region) return null;
-  return call(`v1/explain/${encodeURIComponent(group)}?${new URLSearchParams(at ? { at, window } : { window })}`);
+  return call(`v1/explain/${encodeURIComponent(group)}?${new URLSearchParams({ ...(by && { by }), ...(at && { at }), window })}`);
 }
 
 const pollGroup = poller(askAboutGroup, (answer) => {
@@ -132,12 +141,13 @@ $("sign-in").onsubmit = (event) => {
 };
 $("search").onsubmit = $("time").onsubmit = (event) => {
   event.preventDefault();
-  choose({ group: $("subject").value.trim() || choice().group, at: $("at").value.trim() });
+  const group = $("subject").value.trim();
+  choose({ ...(group && { group, by: "" }), at: $("at").value.trim() });
 };
 $("busiest").onclick = ({ target }) => {
   if (!target.dataset.subject) return;
   $("subject").value = "";
-  choose({ group: target.dataset.subject });
+  choose({ group: target.dataset.subject, by: "name" });
   $("search").scrollIntoView({ block: "nearest" });
 };
 $("window").onchange = () => choose({ window: $("window").value });
@@ -145,7 +155,10 @@ $("earlier").onclick = () => step(-1);
 $("later").onclick = () => step(1);
 $("now").onclick = () => choose({ at: "" });
 $("sign-out").onclick = () => signOut("");
-window.onhashchange = () => choose({});
+window.onhashchange = () => {
+  $("subject").value = "";
+  choose({});
+};
 window.onresize = () => shown && showGroup(shown, region.servers, !shown.at);
 document.onvisibilitychange = () => {
   pollRegion();

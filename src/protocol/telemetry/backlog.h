@@ -1,0 +1,14 @@
+#pragma once
+
+#include <vector>
+
+#include "telemetry/lines.h"
+
+namespace tidegate::telemetry {
+
+// A server that wakes from a stall reads at once all that came meanwhile, and counts it as that second's
+// traffic. This moves what it dropped of it back to the seconds in which it was not reading, as dropped
+// without a lease. `lines` are one server's for one cap, keyed and sorted by second.
+[[nodiscard]] std::vector<Line> spread_backlogs(const wire::Answer::Detail& detail, std::vector<Line> lines);
+
+}  // namespace tidegate::telemetry

@@ -1,0 +1,88 @@
+// What `explain` says of a period in which, or since which, the configuration has changed.
+
+#include "monitor/watched_cluster.h"
+
+namespace tidegate::monitor {
+namespace {
+
+using nlohmann::json;
+using std::this_thread::sleep_for;
+using testing::AllOf;
+using testing::HasSubstr;
+
+class Past : public WatchedCluster {
+ protected:
+  // Returns a moment in the flood.
+  std::string flood() {
+    const auto traffic = flow(0, 20);
+    sleep_for(3s);
+    const std::string then = get("/v1/overview")["at"];
+    sleep_for(1500ms);
+    return then;
+  }
+};
+
+TEST_F(Past, AnAddressThatMovedInThePeriodNamesItsOtherGroup) {
+  run({"group", "set", "globex", "--cap", "30Mbps", "--members", "100.64.1.1"});
+  flood();
+  run({"member", "move", "globex", "100.64.0.1", "--wait"});
+  let_seconds_end();
+  EXPECT_THAT(run({"explain", "100.64.0.1"}),
+              AllOf(HasSubstr("is in globex"), HasSubstr("For part of the time it was in acme")));
+  EXPECT_EQ(get("/v1/explain/100.64.1.1")["also_in"], json::array());
+}
+
+TEST_F(Past, AGroupThatWasDeletedInThePeriodShowsItsDropsAndItsCaps) {
+  flood();
+  run({"group", "delete", "acme", "--wait"});
+  let_seconds_end();
+  for (const std::string subject : {"100.64.0.1", "acme"}) {
+    json answer = get("/v1/explain/" + subject);
+    EXPECT_EQ(answer["deleted"], true) << answer;
+    EXPECT_EQ(answer["ingress"]["cause"], "over_cap");
+    EXPECT_EQ(answer["egress"]["cap"], 10'000'000);
+  }
+}
+
+TEST_F(Past, ShowsTheSettingsOfItsTime) {
+  const std::string then = flood();
+  run({"group", "set", "acme", "--cap", "20Mbps", "--mode", "loose", "--shadow", "--wait"});
+  flood();
+  for (std::size_t replica = 0; replica < 3; ++replica) {
+    json answer = get("/v1/explain/acme", {{"at", then}, {"window", "2"}}, replica);
+    EXPECT_EQ(answer["mode"], "strict") << answer;
+    EXPECT_EQ(answer["shadow"], false);
+    EXPECT_EQ(answer["egress"]["cap"], 10'000'000);
+    EXPECT_EQ(answer["egress"]["current_cap"], 20'000'000);
+    EXPECT_EQ(answer["complete"], true);
+  }
+  EXPECT_EQ(get("/v1/explain/acme")["ingress"]["shadow"], false) << "some of its drops were real";
+}
+
+TEST_F(Past, TheMomentInAnAnswerNamesTheSamePeriodLater) {
+  sleep_for(2s);
+  json first = get("/v1/explain/acme", {{"at", "2s"}, {"window", "60"}});
+  sleep_for(2s);
+  EXPECT_EQ(get("/v1/explain/acme", {{"at", first["at"]}, {"window", "60"}})["until"], first["until"]);
+}
+
+TEST_F(Past, IsUnknownOnceEveryReplicaHasLostItsRecordOfIt) {
+  const std::string then = flood();
+  fault({"kill", "a0-2"});
+  for (const std::string replica : {"a0", "a1", "a2"}) {
+    for (const std::string file : {"telemetry.db", "telemetry.db-wal", "telemetry.db-shm"})
+      std::filesystem::remove(layout.disks() / replica / file);
+  }
+  fault({"start", "a0-2"});
+  ASSERT_TRUE(settles());
+  json answer;
+  ASSERT_TRUE(wait_until(kPatience, [&] {
+    answer = get("/v1/explain/100.64.0.1", {{"at", then}, {"window", "2"}});
+    return answer.contains("missing");
+  }));
+  EXPECT_EQ(answer["complete"], false);
+  EXPECT_THAT(answer["missing"].dump(), HasSubstr("changes_unknown"));
+}
+
+}  // namespace
+}  // namespace tidegate::monitor

@@ -1,0 +1,27 @@
+// A region that release 0.2.0 left on its disks, started with today's programs.
+
+#include <gmock/gmock.h>
+
+#include <filesystem>
+
+#include "cluster/by_hand.h"
+
+namespace tidegate {
+namespace {
+
+TEST_F(ByHand, ARegionOfTheSecondReleaseResumesWithItsGroups) {
+  ASSERT_EQ(run_tidegate(command("init", "a0")).exit_code, 0);
+  const std::filesystem::path released = TIDEGATE_SOURCE_DIR "/tests/fixtures/release-0.2.0";
+  std::filesystem::remove_all(scratch.path() / "disks/a0");
+  for (const char* node : {"a0", "s0"})
+    std::filesystem::copy(released / node, scratch.path() / "disks" / node);
+  const Program allocator(command("allocator", "a0"));
+  const Program server(command("server", "s0"));
+
+  EXPECT_TRUE(sink.gets_packet_via(ports[3]));
+  EXPECT_EQ(api(30s).get("/v1/export", {}).value(), read_small_file(released / "groups.csv").value());
+  EXPECT_TRUE(api(30s).put_group(group_with_cap(Rate{10'000'000})).ok());
+}
+
+}  // namespace
+}  // namespace tidegate
