@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "base/node_id.h"
+#include "base/region.h"
 #include "base/server_disk.h"
 #include "consensus/history.h"
 #include "consensus/link.h"
@@ -30,6 +31,9 @@ class Witness {
 
   void receive(Instant now, NodeId from, const wire::ConsensusMessage& message);
 
+  // A planned stop. It asks to stay on the list of witnesses for a while.
+  void leave(const Region& region);
+
   // At first, that of its record. For another region it is as a witness on an empty disk.
   [[nodiscard]] RegionId region() const { return latest_.region; }
   void set_region(RegionId region);
@@ -45,6 +49,7 @@ class Witness {
 
     // Unlike `position`, it is in the log of every later leader, unless saved changes have been lost.
     Position stable;
+    std::uint64_t stable_digest = 0;
     bool stable_from_disk = false;
 
     bool operator==(const Mark&) const = default;

@@ -49,12 +49,15 @@ class Grantor {
   Grantor(Instant now, const Roster& roster, const Stamper& stamper, Outbox& outbox)
       : roster_(roster),
         stamper_(stamper),
+        outbox_(outbox),
         answers_(outbox),
         replies_(outbox),
         notices_(outbox),
         reminders_(outbox),
+        errands_(outbox),
         start_(now),
-        next_reminder_(now + kRemindAfter) {}
+        next_reminder_(now + kRemindAfter),
+        spell_(stamper.stamp(now)) {}
 
   // Until it is open, it promises no ballot, and speaks for neither the configuration nor the vouches. It
   // counts heartbeats all the same after kLongestStartWait, since a server may have no other majority in
@@ -71,6 +74,8 @@ class Grantor {
   [[nodiscard]] Instant next_deadline() const { return next_reminder_; }
 
   void on_heartbeat(Instant now, NodeId from, const wire::Heartbeat& heartbeat);
+
+  void on_reminder_request(Instant now, NodeId from, const wire::ReminderRequest& request);
 
   // `own` is the ballot that this replica stands with, if any. It confirms no lower one.
   void on_roll_call(Instant now, NodeId from, const wire::RollCall& call, Ballot own);
@@ -101,18 +106,24 @@ class Grantor {
   static void note(Instant now, Instant echoed, ServerRecord& record, const wire::Heartbeat& heartbeat);
   static void count(Instant now, ServerRecord& record, const wire::Heartbeat& heartbeat);
   static void uncount(Instant now, ServerRecord& record, const wire::Heartbeat& heartbeat);
+  void add_vouch(Instant now, std::uint16_t server, Instant until);
+  void send_errands(Instant now);
   void notify_servers();
   void send_silences(Instant now, NodeId to, wire::RollCallReply& reply);
 
   const Roster& roster_;
   const Stamper& stamper_;
+  Outbox& outbox_;
   Sender answers_;
   Sender replies_;
   Sender notices_;
   Sender reminders_;
+  Sender errands_;
   Instant start_;
   Instant next_reminder_;
   std::uint64_t reminder_rounds_ = 0;
+  std::uint64_t spell_;        // See wire::Reminder.
+  std::size_t messenger_ = 0;  // The place in the roster of the server that had the last errands.
   bool open_ = false;
   std::uint64_t version_ = 0;
   std::uint64_t index_ = 0;

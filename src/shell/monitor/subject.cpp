@@ -7,6 +7,7 @@
 #include "absl/strings/numbers.h"
 #include "base/excerpt.h"
 #include "base/status.h"
+#include "config/group.h"
 #include "config/members.h"
 #include "monitor/words.h"
 
@@ -58,7 +59,7 @@ wire::Question::Holder Subject::question(const ConfigMachine& config, telemetry:
   if (present.ok()) question.set_present_serial(present->limits.serial);
   if (prefix_.ok()) {
     append_member(*question.mutable_prefix(), *prefix_);
-  } else {
+  } else if (!check_name(text_)) {  // Nothing else can have been a group's, and it may not be UTF-8.
     question.set_name(text_);
   }
   return question;
