@@ -95,7 +95,7 @@ wire::Answer MembershipLog::answer(const wire::Question::Holder& question) {
   wire::Answer answer;
   wire::Answer::Holder& holder = *answer.mutable_holder();
   holder.set_version(version_at(question.second()));
-  holder.set_watched(watched_since(question.second()));
+  holder.set_watched(watched_since(std::min(question.second(), question.from())));
   find_holder(question, holder);
   find_others(question, holder);
   std::set<Serial> serials = {holder.serial(), question.present_serial()};
@@ -163,7 +163,8 @@ void MembershipLog::add_settings(Serial serial, Span span, wire::Answer::Holder&
       "ORDER BY second, position",
       span.from, serial);
   for (Second reached = span.from - 1; reached < span.until && rows.next(); reached = rows.integer(0)) {
-    if (rows.integer(0) > reached) *holder.add_settings() = rows.message<wire::Answer::Holder::Settings>(1);
+    if (rows.integer(0) > reached && !holder.add_settings()->ParseFromString(rows.bytes(1)))
+      throw_damaged("a stored record is damaged");
   }
 }
 

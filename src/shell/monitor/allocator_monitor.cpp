@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <limits>
 #include <mutex>
 #include <optional>
 
@@ -100,7 +101,7 @@ class AllocatorMonitor final : public Monitor {
   void add_routes(http::Router& router) override {
     add_route(router, "/metrics", &AllocatorMonitor::metrics, {});
     add_route(router, "/v1/overview", &AllocatorMonitor::overview, {});
-    add_route(router, "/v1/explain/{subject}", &AllocatorMonitor::explain, {"at", "window"});
+    add_route(router, "/v1/explain/{subject}", &AllocatorMonitor::explain, {"at", "window", "by"});
     add_route(router, "/v1/usage", &AllocatorMonitor::usage, {"month", "from", "until", "after"});
     add_route(router, "/v1/usage/{name}", &AllocatorMonitor::usage, {"month", "from", "until", "serial"});
     add_status_page(router);
@@ -181,17 +182,21 @@ class AllocatorMonitor final : public Monitor {
   absl::Status explain(Instant now, const http::Request& request, const http::Reply& reply) {
     TIDEGATE_ASSIGN(const Second until, horizon(now));
     TIDEGATE_ASSIGN(const telemetry::Span span, explain_span(request.query, until));
-    const Subject subject(request.path_parameters.at("subject"));
+    TIDEGATE_ASSIGN(const bool by_name, explain_by_name(request.query));
+    const Subject subject(request.path_parameters.at("subject"), by_name);
     const std::optional<Second> moment = explain_moment(request.query, until);
-    if (!moment) {
-      explain_holder(subject, {}, moment, span, reply);
-      return absl::OkStatus();
-    }
-    keeper_.core()->holder(
-        now, subject.question(*moment),
-        [this, subject, moment, span, reply](const absl::StatusOr<wire::Answer::Holder>& holder) {
-          if (!holder.ok()) return reply(http::error_response(holder.status()));
-          explain_holder(subject, *holder, moment, span, reply);
+    worker_.visit_node(
+        [=](Instant, AllocatorNode& node) {
+          return subject.question(node.config(), moment.value_or(std::numeric_limits<Second>::max()), span);
+        },
+        [=, this](Instant later, const wire::Question::Holder& question) {
+          if (const absl::Status status = horizon(later).status(); !status.ok())
+            return reply(http::error_response(status));
+          keeper_.core()->holder(later, question,
+                                 [=, this](const absl::StatusOr<wire::Answer::Holder>& holder) {
+                                   if (!holder.ok()) return reply(http::error_response(holder.status()));
+                                   explain_holder(subject, *holder, moment, span, reply);
+                                 });
         });
     return absl::OkStatus();
   }
@@ -200,10 +205,13 @@ class AllocatorMonitor final : public Monitor {
                       std::optional<Second> moment, telemetry::Span span, const http::Reply& reply) {
     worker_.visit_node(
         [=](Instant, AllocatorNode& node) { return subject.find(node.config(), holder, span); },
-        [this, moment, span, reply](Instant later, absl::StatusOr<ExplainedGroup> group) {
+        [this, moment, span, reply, watched = holder.watched()](Instant later,
+                                                                absl::StatusOr<ExplainedGroup> group) {
           const absl::Status status = group.ok() ? horizon(later).status() : group.status();
           if (!status.ok()) return reply(http::error_response(status));
-          group->at = moment;
+          // A period that would reach into the future ends now, and only its own middle names it for good.
+          if (moment) group->at = std::min(*moment, span.until - (span.length() + 1) / 2);
+          if (moment && !watched) group->unsure = worker_.host().self;
           keeper_.core()->explain(
               later, group->limits.serial, span,
               reply_with<telemetry::Explanation>(reply, std::bind_front(explanation_json, *group)));

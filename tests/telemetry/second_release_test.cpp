@@ -1,0 +1,69 @@
+// The telemetry that release 0.2.0 wrote. The README beside it says how.
+
+#include <gmock/gmock.h>
+
+#include "config/members.h"
+#include "support/scratch_dir.h"
+#include "telemetry/membership_log.h"
+#include "telemetry/statement_writer.h"
+#include "telemetry/usage_book.h"
+
+namespace tidegate::telemetry {
+namespace {
+
+using testing::ElementsAre;
+using testing::Pair;
+
+class SecondRelease : public testing::Test {
+ protected:
+  Database open(const char* node) {
+    std::filesystem::copy(std::filesystem::path(TIDEGATE_SOURCE_DIR) / "tests/fixtures/release-0.2.0" / node,
+                          scratch.path());
+    return Database(scratch.path() / "telemetry.db");
+  }
+
+  static void expect_all_usage(const Tallies& tallies) {
+    EXPECT_THAT(tallies, ElementsAre(Pair(key_of(1, Direction::kIngress), 250'000),
+                                     Pair(key_of(4, Direction::kEgress), 125'000)));
+  }
+
+  ScratchDir scratch;
+};
+
+TEST_F(SecondRelease, AServersStatementsOpenWhole) {
+  Database database = open("s0");
+  ServerLog log(database);
+  Tallies tallies;
+  const wire::Answer answer = StatementWriter(log).answer({});
+  for (const wire::Statement& statement : answer.statements().statements())
+    add_to(tallies, statement.tallies());
+  expect_all_usage(tallies);
+}
+
+TEST_F(SecondRelease, AReplicasBookOpensWhole) {
+  Database database = open("a0");
+  UsageBook book(database);
+  EXPECT_TRUE(book.is_whole());
+  Tallies tallies;
+  const auto& account = book.accounts().at(0);
+  for (Second start = interval_of(account.began); start < account.until; start += kInterval)
+    add_to(tallies, to_wire(book.tallies(start)));
+  expect_all_usage(tallies);
+}
+
+TEST_F(SecondRelease, AReplicasLogOfMembersOpensWholeAndTakesSettings) {
+  Database database = open("a0");
+  MembershipLog members(database);
+  constexpr Second kLater = 4'000'000'000;
+  wire::Question::Holder question;
+  question.set_prefix(pack_members(std::array{parse_prefix("100.65.0.9").value()}));
+  question.set_until(kLater);
+  EXPECT_EQ(members.answer(question).holder().name(), "bolt");
+
+  const MemberChange change{.serial = 4, .name = "bolt", .former = GroupLimits{.serial = 4}};
+  members.append(database.integer("SELECT max(second) FROM member_changes"), 9, {&change, 1});
+  EXPECT_EQ(members.answer(question).holder().settings_size(), 1);
+}
+
+}  // namespace
+}  // namespace tidegate::telemetry
