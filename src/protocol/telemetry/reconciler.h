@@ -41,7 +41,7 @@ class Reconciler {
     std::optional<Serial> names_after;
     std::optional<Second> inventory_from;
     std::deque<Second> wanted;
-    bool whole = true;  // The peer has said so in every answer.
+    bool whole = true;      // The peer has said so in every answer.
     bool unmerged = false;  // It has bytes that only it can give, in an interval that could not be adopted.
   };
 
