@@ -15,9 +15,13 @@ void Account::set_limits(const GroupLimits& limits) {
   touch();
 }
 
-void Account::report(ServerIndex server, const Report& report) {
+void Account::report(Instant now, ServerIndex server, const Report& report) {
   const std::size_t place = claim(server);
-  claims_[place].demand = report.demand;
+  const double before = std::exchange(claims_[place].demand, report.demand).rate;
+  const double surge =
+      std::max(tuning::kSurgeRise * before, tuning::kSurgeLoad * bytes_per_second(kWholeCap, rate_));
+  if (fairness_.full && report.demand.rate > surge)
+    surges_until_ = holders_[place].surges_until = now + tuning::kSurgeProof;
   if (report.fairness == kStaleFairness) holders_[place].told_version = kStaleFairness;
   touch();
 }
@@ -29,7 +33,7 @@ void Account::confirm(Instant now, ServerIndex server, Instant free_from) {
 
 void Account::forget(Instant now, ServerIndex server) {
   if (ledger_.is_listed(server)) ledger_.adopt(now, server, 0);
-  report(server, {.fairness = kStaleFairness});
+  report(now, server, {.fairness = kStaleFairness});
   holders_[claim(server)].slice_is_all = false;
 }
 
@@ -43,7 +47,7 @@ void Account::adopt(Instant now, ServerIndex server, const Holding& holding) {
     defaults_stand_ = false;
     busy_at_ = now;
   }
-  report(server, holding.report);
+  report(now, server, holding.report);
 }
 
 bool Account::has_room_for_defaults(Instant now) {
@@ -70,7 +74,7 @@ void Account::restate(Instant now, ServerIndex server) {
 void Account::reclaim(Instant now, ServerIndex server, bool even_unlisted) {
   if (even_unlisted || ledger_.is_listed(server))
     ledger_.reclaim(now, server, fleet_.servers[server].lease_ended_by, kGraceLength);
-  report(server, {});
+  report(now, server, {});
 }
 
 void Account::reclaim_excess(Instant now, ServerIndex server, Instant ended_by) {
@@ -107,6 +111,10 @@ void Account::replan(Instant now, std::vector<Stranded>& stranded) {
     recall_defaults(now);
     plan = make_plan(now, stranded);
   }
+  // Servers must go on holding the packets that the long queue has taken in, though the trains have ended.
+  if (const Duration queue = shaper_.limits().queue; queue > tuning::kLongestHold)
+    long_waits_until_ = now + std::min(shaper_.wait(now, shaper_.rate()), queue) + round_trip_;
+  plan.fairness.huge_trains |= now < long_waits_until_;
   loaded_since_ = plan.is_loaded ? std::min(loaded_since_, now) : kNever;
   if (plan.fairness.full || fairness_.full) full_at_ = now;
   churned_until_ = std::max(churned_until_, now - kWindow) + from_seconds(plan.churn / tuning::kChurn);
@@ -121,6 +129,9 @@ Instant Account::next_plan(Instant now) const {
   Instant next = std::min(planned_at_ + 2 * kWindow, ledger_.next_change(planned_at_));
   if (ledger_.is_cutting_pool() || (wants_share_ && ledger_.free(now) > 0)) next = planned_at_;
   if (!fairness_.full) next = std::min(next, loaded_since_ + tuning::kFullProof);
+  for (const Instant end : {handed_over_until_, surges_until_}) {
+    if (planned_at_ < end) next = std::min(next, end);
+  }
   if (pooled_.rate() > tuning::kQuietLoad * bytes_per_second(kWholeCap, rate_) || version_ != kNoFairness)
     next = std::min({next, planned_at_ + tuning::kLongestPlanGap, pooled_.silent_at()});
   return std::max(next, planned_at_ + gap);
@@ -132,6 +143,7 @@ bool Account::at_rest(Instant now) const {
 }
 
 void Account::note_ask(Instant now, ServerIndex server, const Ask& ask, const Ask::Part& part) {
+  if (ask.precedence.priority == Priority::kLight) light_asked_at_ = now;
   const bool arrives = std::exchange(last_asker_, server) != server || !ask.in_train;
   if (arrives) round_trip_ += (fleet_.servers[server].round_trip - round_trip_) / 8;
   // A stall also merges packets into a huge train. A long one shows, and a short one is rare.
@@ -144,12 +156,14 @@ void Account::note_ask(Instant now, ServerIndex server, const Ask& ask, const As
     huge_at_.back() = now;
   }
   // Asks that were held up come in a bunch, which would look like a flood. They count when they were due, or
-  // not at all if later ones have been counted since.
+  // not at all if later ones have been counted since. A quiet link learns slowly that its path is long, and
+  // dates its asks too early by up to a round trip.
   const Instant due = std::clamp(ask.due, std::min(now, asked_.last_arrival()), now);
-  const bool counts = part.demand > 0 && ask.due != kLongAgo && ask.due > due - tuning::kOverdue / 2;
+  const bool counts =
+      part.demand > 0 && ask.due != kLongAgo && ask.due > due - tuning::kOverdue / 2 - round_trip_;
   if (counts) asked_.add(due, ask.bytes, 0, arrives);
   const std::ptrdiff_t place = place_of(server);
-  if (counts && (place < 0 || !holders_[place].speaks_for_itself)) {
+  if (counts && (place < 0 || (!holders_[place].speaks_for_itself && now >= holders_[place].surges_until))) {
     const std::uint32_t restarts = pooled_.restarts();
     pooled_.add(due, part.demand, part.fairness == kNoFairness ? 0 : part.key, arrives);
     if (pooled_.restarts() != restarts || now > planned_at_ + tuning::kLongestPlanGap) touch();
@@ -180,8 +194,13 @@ Fit Account::fit(Instant now, ServerIndex server, const Ask& ask) {
   // Its tokens may well be lost, so it gets only what the others leave.
   const bool shaky = view.reach == Reach::kShaky;
   if (shaky && !shaper_.is_slack(now) && now < refused_at_ + tuning::kAskAnyway) return Fit::kNoRoom;
-  // A long queue is for the trains of thin flows. A dense one's slice would stand still behind it.
+  // What such slices leave in the pool is for light addresses first. One packet of a flood fills a small
+  // pool.
   const std::ptrdiff_t place = place_of(server);
+  if (place >= 0 && holders_[place].slice_is_all && ask.precedence.priority != Priority::kLight &&
+      has_light(now) && (planned_pool_ < to_share(tuning::kSmallPool) || !shaper_.is_slack(now)))
+    return Fit::kNoRoom;
+  // A long queue is for the trains of thin flows. A dense one's slice would stand still behind it.
   if (place >= 0 && holders_[place].speaks_for_itself && claims_[place].slice > 0)
     queue = std::min(queue, tuning::kPoolQueue);
   const Fit fit = shaper_.fit(now, ledger_.pool(), ask.bytes, ask.precedence, queue);
@@ -220,6 +239,7 @@ Plan Account::make_plan(Instant now, std::vector<Stranded>& stranded) {
   Share unclaimed = ledger_.unlisted();
   Share recoverable = 0;
   stranded_ = 0;
+  const std::optional<double> steady_load = judge_steadiness(now);
   for (std::size_t i = 0; i < claims_.size(); ++i) {
     const ServerIndex server = holders_[i].server;
     Claim& claim = claims_[i];
@@ -228,10 +248,10 @@ Plan Account::make_plan(Instant now, std::vector<Stranded>& stranded) {
     claim.reach = fleet_.servers[server].lapsed ? Reach::kSilent : fleet_.servers[server].reach;
     claim.round_trip = fleet_.servers[server].usual_round_trip + tuning::leeway(fleet_.frame_gap);
     if (!vouched && claim.reach != Reach::kSilent) claim.reach = Reach::kFar;
-    // What is stranded will come back, so it makes no flow thin.
+    // What is stranded will come back, so it makes no flow thin. Nor does unsteady demand.
+    const double load = claim.is_steady() ? steady_load.value_or(offered_) : offered_;
     if (claim.demand.rate > 0)
-      claim.passing =
-          std::max(fairness_.passing(claim.demand) / claim.demand.rate, 1 / std::max(1.0, offered_));
+      claim.passing = std::max(fairness_.passing(claim.demand) / claim.demand.rate, 1 / std::max(1.0, load));
     follow_source(now, holders_[i], claim);
     if (!claim.has_own_slice) unclaimed -= terms.default_slice;
     if (claim.reach != Reach::kSilent) continue;
@@ -239,8 +259,6 @@ Plan Account::make_plan(Instant now, std::vector<Stranded>& stranded) {
     if (!fleet_.servers[server].gone) recoverable += ledger_.charged(server);
   }
   const bool trains_recur = now < huge_at_.front() + 3 * tuning::kLongestMemory;
-  const bool pool_is_short = asked_.rate() > bytes_per_second(planned_pool_ + ledger_.overdraft(), rate_) &&
-                             planned_pool_ > to_share(tuning::kFinestChange);
   const Plan plan = fleet_.planner(
       {.cap = rate_,
        .claims = claims_,
@@ -255,7 +273,8 @@ Plan Account::make_plan(Instant now, std::vector<Stranded>& stranded) {
        .round_trip = round_trip_,
        .churn = tuning::kChurn * to_seconds(std::min<Duration>(now - churned_until_, kWindow)),
        .huge_trains = asked_.lump() > tuning::kHugeLump * cap && trains_recur,
-       .swamped = pool_is_short && (shaper_.has_queue() || now < refused_at_ + tuning::kLongestPlanGap),
+       .swamped = is_pool_short(now) && (shaper_.has_queue() || now < refused_at_ + tuning::kLongestPlanGap),
+       .has_light = has_light(now),
        .was_full_lately = was_full_lately(now),
        .was_full = fairness_.full,
        .may_be_full = was_full_lately(now) || now >= loaded_since_ + tuning::kFullProof});
@@ -268,12 +287,36 @@ Plan Account::make_plan(Instant now, std::vector<Stranded>& stranded) {
   return bounded(plan, claims_.size());
 }
 
+// Returns the steady claims' demand over the cap, unless that is all of it.
+std::optional<double> Account::judge_steadiness(Instant now) {
+  double steady = 0;
+  double unsteady = 0;
+  for (std::size_t i = 0; i < claims_.size(); ++i) {
+    Claim& claim = claims_[i];
+    claim.surges = now < holders_[i].surges_until;
+    claim.flaps = now < fleet_.servers[holders_[i].server].flaps_until;
+    (claim.is_steady() ? steady : unsteady) += claim.demand.rate;
+  }
+  if (unsteady == 0) return std::nullopt;
+  return steady / std::max(1.0, bytes_per_second(kWholeCap, rate_));
+}
+
+// Servers that ask only because their slices are still on the way do not make a cap full.
+bool Account::is_pool_short(Instant now) const {
+  const Share moving = now < moving_until_ && !fairness_.full ? moving_ : 0;
+  return planned_pool_ > to_share(tuning::kFinestChange) &&
+         asked_.rate() >
+             bytes_per_second(planned_pool_ + ledger_.overdraft(), rate_) + bytes_per_second(moving, rate_);
+}
+
 // A flow is measured either by its reports or by its asks. It takes its demand along when that changes, or a
 // full cap would count it twice, or not at all, until the pool's estimate has followed.
 void Account::follow_source(Instant now, Holder& holder, const Claim& claim) {
   const bool speaks = claim.speaks_for_itself(bytes_per_second(kWholeCap, rate_));
   const bool spoke = std::exchange(holder.speaks_for_itself, speaks);
   const double pooled = std::exchange(holder.pooled_rate, speaks ? 0 : claim.demand.rate);
+  // A hand-over must not keep up the demand of a flow that has ended meanwhile.
+  if (!speaks && !spoke) handed_over_ -= std::max(0.0, pooled - claim.demand.rate);
   if (speaks == spoke || !was_full_lately(now)) return;
   if (speaks && pooled > 0) {
     pooled_.subtract(pooled);
@@ -317,15 +360,21 @@ void Account::carry_out(Instant now, const Plan& plan) {
   ledger_.propose_pool(now, static_cast<Share>(std::max<std::int64_t>(0, rest)), overdraft, mode_);
   planned_pool_ = static_cast<Share>(std::max<std::int64_t>(0, rest));
   wants_share_ = ledger_.pool_share() < rest;
+  Share moving = 0;
   for (std::size_t i = 0; i < claims_.size(); ++i) {
     if (claims_[i].reach == Reach::kSilent || plan.slices[i].share <= claims_[i].slice) continue;
+    moving += std::min(kLedgerLimit - moving, plan.slices[i].share - claims_[i].slice);
     propose(i);
     const ServerIndex server = holders_[i].server;
     wants_share_ |=
         ledger_.granted(server) < plan.slices[i].share && ledger_.charged(server) == ledger_.granted(server);
   }
+  if (moving >= moving_ || now >= moving_until_) {
+    moving_ = moving;
+    moving_until_ = now + 2 * round_trip_;
+  }
   shaper_.follow(now, ledger_.pool(), rate_);
-  shaper_.set_limits(plan.pool);
+  shaper_.set_limits(plan.fairness.full ? bridge_.widen(now, ledger_.pool(), plan.pool) : plan.pool);
 }
 
 // Servers with slices are told of a change. The others hear of it when they next ask.

@@ -3,6 +3,7 @@
 #include <vector>
 
 #include "allocate/fleet_view.h"
+#include "allocate/hole_bridge.h"
 
 namespace tidegate {
 
@@ -18,7 +19,7 @@ class Account {
   // ---- News. Each calls for a plan soon: see next_plan().
 
   void set_limits(const GroupLimits& limits);
-  void report(ServerIndex server, const Report& report);
+  void report(Instant now, ServerIndex server, const Report& report);
   void confirm(Instant now, ServerIndex server, Instant free_from);
   void touch() { has_news_ = true; }
 
@@ -77,6 +78,7 @@ class Account {
     bool slice_is_all = false;
     bool speaks_for_itself = false;
     double pooled_rate = 0;  // What it last reported while it did not.
+    Instant surges_until = kLongAgo;
   };
 
   [[nodiscard]] static Duration grain(const FleetView& fleet) { return fleet.frame_gap + tuning::kPoolQueue; }
@@ -84,12 +86,15 @@ class Account {
   std::size_t claim(ServerIndex server);
   void erase(std::size_t place);
   [[nodiscard]] Plan make_plan(Instant now, std::vector<Stranded>& stranded);
+  [[nodiscard]] std::optional<double> judge_steadiness(Instant now);
   void recall_defaults(Instant now);
   void follow_source(Instant now, Holder& holder, const Claim& claim);
   [[nodiscard]] Demand pooled_demand(Instant now) const;
   [[nodiscard]] bool was_full_lately(Instant now) const {
     return fairness_.full || now < full_at_ + tuning::kFullMemory;
   }
+  [[nodiscard]] bool has_light(Instant now) const { return now < light_asked_at_ + tuning::kLightMemory; }
+  [[nodiscard]] bool is_pool_short(Instant now) const;
   void carry_out(Instant now, const Plan& plan);
   void advise(Instant now, const Plan& plan);
   void advise(Instant now, ServerIndex server, bool slice_is_all);
@@ -109,12 +114,18 @@ class Account {
   Share recoverable_ = 0;        // On the silent ones.
 
   Shaper shaper_;
+  HoleBridge bridge_;
   DemandEstimator pooled_;
   DemandEstimator asked_;
   Duration round_trip_{};
   Instant refused_at_ = kLongAgo;  // A server that is near.
   double handed_over_ = 0;         // The demand of flows that have just lost their slices.
   Instant handed_over_until_ = kLongAgo;
+  Instant surges_until_ = kLongAgo;  // Of any holder.
+  Instant light_asked_at_ = kLongAgo;
+  Instant long_waits_until_ = kLongAgo;  // The queue for huge trains has been served by then.
+  Share moving_ = 0;                     // To slices, whose servers go on asking the pool...
+  Instant moving_until_ = kLongAgo;      // ...until then.
   double train_bytes_ = 0;
   std::array<Instant, 3> huge_at_{kLongAgo, kLongAgo, kLongAgo};  // The last such trains, oldest first.
   Share planned_pool_ = 0;

@@ -18,6 +18,7 @@ struct ServerView {
   bool lapsed = false;  // Proved to have no short lease. Its slices stay as they are, and it may have tokens.
   Instant lease_ended_by = kLongAgo;
   Instant answered_again_at = kLongAgo;  // After it had last been overdue.
+  Instant flaps_until = kLongAgo;        // It has been silent more than once of late.
   std::uint32_t session = 0;             // Never reused by this owner.
   Duration round_trip{};                 // Nearly every one is shorter.
   Duration usual_round_trip{};

@@ -28,12 +28,23 @@ void TokenServer::ask(Instant now, ServerIndex server, AskId id, const Ask& ask,
       return fleet_.send(now, server, Answer{.ask = id, .refuser = static_cast<std::uint8_t>(i)});
   }
   const auto queue = pools[0]->shaper().has_queue() ? queues_.find(key) : queues_.end();
+  // A pool with a short queue cannot make up for the time that its packets spend behind trains at another. So
+  // they wait no longer at a busy pool than their shortest queue allows, and the trains wait for them.
+  Duration shortest = kWindow;
+  for (Account* const pool : pools) shortest = std::min(shortest, pool->shaper().limits().queue);
+  std::array<Duration, kMostCaps> skipped{};
   Duration wait{};
-  for (Account* const pool : pools) wait = std::max(wait, pool->shaper().wait(now, pool->shaper().rate()));
+  for (std::size_t i = 0; i < pools.size(); ++i) {
+    const Shaper& shaper = pools[i]->shaper();
+    const Duration own = shaper.wait(now, shaper.rate());
+    const bool is_busy = shaper.limits().lump > 0;
+    if (is_busy && shaper.limits().queue > shortest) skipped[i] = std::max<Duration>(0s, own - shortest);
+    wait = std::max(wait, own - skipped[i]);
+  }
   for (std::size_t i = 0; i < pools.size(); ++i) {
     Shaper& shaper = pools[i]->shaper();
     waiter.postponed[i] = wait > shaper.wait(now, shaper.rate()) + shaper.limits().queue;
-    waiter.places[i] = shaper.join(now, ask.bytes);
+    waiter.places[i] = shaper.join(now, ask.bytes) - shaper.rate() * to_seconds(skipped[i]);
     if (waiter.postponed[i]) shaper.postpone(ask.bytes);
   }
   // A busy owner's timers come late.

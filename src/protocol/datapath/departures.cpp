@@ -29,6 +29,19 @@ constexpr Duration kHoleWidth = 3ms;
   return 0;
 }
 
+// A pool that takes an excess packet has room that its advice does not know of. So a server asks for ever
+// more until it is refused, and stale advice costs no bandwidth.
+void follow_answer(Gate& gate, const Packet& packet, Fit fit) {
+  if (fit != Fit::kRoom) {
+    gate.ask_credit = 0;
+  } else if (packet.precedence.priority == Priority::kExcess) {
+    const double most =
+        std::max(tuning::kMostCreditPackets * packet.length,
+                 bytes_per_second(kWholeCap, gate.allowance.cap()) * to_seconds(tuning::kLongestCredit));
+    gate.ask_credit = std::min(gate.ask_credit + tuning::kCreditGain * packet.length, most);
+  }
+}
+
 }  // namespace
 
 void Policer::release(Instant now, std::vector<Decision>& decisions) {
@@ -91,6 +104,7 @@ void Policer::take(Instant now, const Answer& answer) {
     for (std::size_t i = 0; i < queue.path.size; ++i) {
       if (!has(packet.unplaced, i)) continue;
       if (part++ <= answer.refuser) refuser = i;
+      follow_answer(queue.path[i], packet, answer.fit);
     }
     if (answer.fit == Fit::kNoRoom) drop(ticket, refuser);
   }
@@ -118,7 +132,10 @@ Instant Policer::try_pay(Instant now, const Path& path, const Packet& packet, To
   const Duration waited = now - packet.arrived;
   for (std::size_t i = 0; i < path.size; ++i) {
     Gate& gate = path[i];
-    if (!has(packet.unplaced, i)) gate.shaper.send(now, packet.length);
+    if (!has(packet.unplaced, i)) {
+      gate.shaper.send(now, packet.length);
+      gate.joint.count_sent(packet.length);
+    }
     gate.forwarded_bytes += packet.length;
     if (packet.marked) gate.marked_bytes += packet.length;
     if (waited == 0s || is_shadow(&gate)) continue;
@@ -134,9 +151,12 @@ void Policer::serve(Instant now, Queue& queue) {
     const Instant next = serve_first(now, queue);
     if (next == now) continue;
     const HeldPacket& packet = queues_[queue.first];
-    // A token that runs out behind this packet is lost to a full cap for as long as it lived.
+    // A token that runs out behind this packet is lost to a full cap for as long as it lived. A light packet
+    // has a longer queue, and is worth that.
+    const Duration patience =
+        tuning::kOverdue / 2 + (packet.precedence.priority == Priority::kLight ? tuning::kLightQueue : 0s);
     const Instant in_the_way = queue.paid != kNoTicket && queue.paid != queue.first && meets_full(queue.path)
-                                   ? queue.paid_at + tuning::kOverdue / 2
+                                   ? queue.paid_at + patience
                                    : kNever;
     if (now >= in_the_way) {
       drop(queue.first, slowest(now, queue.path, packet));

@@ -2,6 +2,7 @@
 
 #include "enforce/allowance.h"
 #include "packet/verdict.h"
+#include "policy/joint_weight.h"
 #include "policy/messages.h"
 
 namespace tidegate {
@@ -42,9 +43,12 @@ struct Gate {
   LaneState lane;
 
   DemandEstimator demand;
+  JointWeight joint;
   Demand told;                   // What the owner last heard.
   Instant wake_at = kNever;      // To look for silence.
   double unasked_demand = 0;     // Bytes dropped without an ask since the last one.
+  MemberKey unasked_key = 0;     // Of the last of them.
+  double ask_credit = 0;         // Bytes that may be asked for beyond the advice, as the pool has shown room.
   Instant raised_at = kLongAgo;  // When the slice last grew.
   Instant cut_at = kLongAgo;
   Instant overloaded_at = kLongAgo;  // When demand last passed the present share.

@@ -236,6 +236,8 @@ void GateTable::retune(Instant now, Gate& gate) const {
   gate.shaper.follow(now, gate.allowance.meter(), gate.allowance.cap());
   const double rate = gate.shaper.rate();
   if (rate != rate_before) gate.overloaded_at = kLongAgo;
+  // A new lease, or the end of an even share, cuts a slice under its queue just as a grant does.
+  if (rate < rate_before) gate.cut_at = now;
   if (gate.demand.rate() > rate) gate.overloaded_at = now;
   const double lumps = buffer_for(gate.demand.rate(), gate.demand.lump(), rate);
   const double cap = std::max(1.0, bytes_per_second(kWholeCap, gate.allowance.cap()));

@@ -31,8 +31,20 @@ void Policer::admit(Instant now, std::span<const PacketHeader> packets, std::spa
 void Policer::keep_up(Instant now) {
   gates_.keep_up(now);
   if (now <= timers_.next() + tuning::kTimerSlack / 2) return;
-  stall_ = std::min(now - timers_.next(), tuning::kLongestStall);
+  const Duration stall = now - timers_.next();
+  stall_ = std::min(stall, tuning::kLongestStall);
   stall_ended_ = now;
+  // The backlog makes timers late too, and is read faster than it came.
+  if (now < backlog_until_) return;
+  backlog_since_ = now;
+  backlog_until_ = now + std::min(stall, tuning::kLongestBacklogTime);
+}
+
+// For how long a packet that is read now may have lain in the socket: first through the stall, and then
+// behind those that did.
+Duration Policer::time_unread(Instant now) const {
+  return std::max(now < stall_ended_ + tuning::kBacklogTime ? stall_ : 0s,
+                  now < backlog_until_ ? std::min(now - backlog_since_, tuning::kLongestUnread) : 0s);
 }
 
 Decision Policer::admit(Instant now, const PacketHeader& header, const Charge& charge) {
@@ -70,7 +82,7 @@ void Policer::drop_diverted(Instant now) {
 Decision Policer::offer(Instant now, QueueKey key, const Path& path, const PacketHeader& header) {
   if (path.size == 0) return {Verdict::kForward};
   Packet packet{.arrived = now,
-                .unread = now < stall_ended_ + tuning::kBacklogTime ? stall_ : 0s,
+                .unread = time_unread(now),
                 .length = header.length,
                 .precedence = {.markable = header.markable && !key.ghosts},
                 .keys = {key_of(header.destination), key_of(header.source)}};
@@ -101,13 +113,17 @@ Decision Policer::offer(Instant now, QueueKey key, const Path& path, const Packe
     const bool wanted = gate.slice_is_all ? precedence.priority == Priority::kLight
                                           : !meets_full(path) || excess < (sparing ? tuning::kSparingTimesFair
                                                                                    : tuning::kAskedTimesFair);
-    const bool asks = wanted || now >= gate.asked_at + (sparing ? tuning::kAskAnyway : tuning::kThinAskGap);
+    const bool on_credit = !wanted && gate.ask_credit > 0;
+    if (on_credit) gate.ask_credit -= packet.length;
+    const bool asks =
+        wanted || on_credit || now >= gate.asked_at + (sparing ? tuning::kAskAnyway : tuning::kThinAskGap);
     if (!asks || !gates_.has_pool()) refuser = &gate;
   }
   if (refuser != nullptr) {
     for (std::size_t i = 0; i < path.size && gates_.has_pool(); ++i) {
-      if (has(packet.unplaced, i) && !path[i].slice_is_all)
-        path[i].unasked_demand += packet.weights[i] * packet.length;
+      if (!has(packet.unplaced, i) || path[i].slice_is_all) continue;
+      path[i].unasked_demand += packet.weights[i] * packet.length;
+      path[i].unasked_key = packet.key_at(path[i]);
     }
     count_drop(path, packet, *refuser, false);
     return {Verdict::kDrop};
@@ -133,10 +149,19 @@ double Policer::classify(Instant now, const Path& path, Packet& packet) {
   bool is_thinned = false;
   for (std::size_t i = 0; i < path.size; ++i) {
     double passing = 1;
-    for (const Gate* const other : path) {
-      if (other != path.gates[i]) passing = std::min(passing, other->fairness.passing(packet.key_at(*other)));
-    }
+    bool is_joint = false;
     Gate& gate = path[i];
+    for (const Gate* const other : path) {
+      if (other == &gate) continue;
+      passing = std::min(passing, other->fairness.passing(packet.key_at(*other)));
+      is_joint |= other->fairness.full && direction_of(other->cap) != direction_of(gate.cap);
+    }
+    if (is_joint) {
+      // A slice above the demand idles whatever the weight. What workers send on a lent one is not seen here.
+      const bool should_be_busy = gate.fairness.full && gate.has_own_slice &&
+                                  gate.demand.rate() > gate.shaper.rate() && !gate.allowance.is_lent();
+      passing *= gate.joint.weigh(now, should_be_busy ? gate.shaper.rate() : 0);
+    }
     packet.weights[i] = static_cast<float>(passing);
     gate.lane.packet_bytes += (static_cast<float>(packet.length) - gate.lane.packet_bytes) / 32;
     gates_.count_demand(now, gate, passing * packet.length, packet.key_at(gate));

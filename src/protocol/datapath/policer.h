@@ -72,6 +72,7 @@ class Policer {
   [[nodiscard]] Decision admit(Instant now, const PacketHeader& header, const Charge& charge);
   [[nodiscard]] Path path_of(Instant now, QueueKey key);
   void keep_up(Instant now);
+  [[nodiscard]] Duration time_unread(Instant now) const;
   void drop_diverted(Instant now);
   [[nodiscard]] Decision offer(Instant now, QueueKey key, const Path& path, const PacketHeader& header);
   [[nodiscard]] double classify(Instant now, const Path& path, Packet& packet);
@@ -99,6 +100,8 @@ class Policer {
   Duration answer_time_{};
   Duration stall_{};  // The last one, as far as a timer showed it.
   Instant stall_ended_ = kLongAgo;
+  Instant backlog_since_ = kLongAgo;  // The packets that came during a stall may be unread between these.
+  Instant backlog_until_ = kLongAgo;
   std::uint64_t random_;
 };
 

@@ -22,12 +22,13 @@ constexpr double kMostRunBytes = 1 << 28;
   for (std::size_t i = 0; i < path.size; ++i) {
     if (!has(first.unplaced, i)) continue;
     Gate& gate = path[i];
-    // Asks count for their own bytes, and the first also for those that were dropped unasked.
-    const double demand =
-        std::min(gate.unasked_demand + (age == 0s ? bytes * first.weights[i] : 0), kMostRunBytes);
+    // Asks count for their own bytes. Those that were dropped unasked wait for an address with the same
+    // chance, or a quiet one would be taken for a part of the flood beside it.
+    double demand = age == 0s ? bytes * first.weights[i] : 0;
+    if (gate.fairness.chance(first.key_at(gate)) == gate.fairness.chance(gate.unasked_key))
+      demand = std::min(demand + std::exchange(gate.unasked_demand, 0), kMostRunBytes);
     ask.parts.push_back(
         {gate.cap, static_cast<std::uint32_t>(demand), gate.fairness_version, first.key_at(gate)});
-    gate.unasked_demand = 0;
   }
   return ask;
 }

@@ -60,7 +60,7 @@ bool Fairness::differs_from(const Fairness& told) const {
 Fairness share_fairly(std::span<const Demand> demands, double capacity) {
   double total = 0;
   for (const Demand& demand : demands) total += demand.rate;
-  double left = std::max(1.0, tuning::kFairPart * capacity);
+  double left = std::max(1.0, capacity);
   if (total <= capacity * tuning::kFullLoad) return {};
 
   Members members = busiest_of(demands, total);
@@ -76,10 +76,12 @@ Fairness share_fairly(std::span<const Demand> demands, double capacity) {
   Fairness fairness;
   std::size_t listed = 0;
   for (const Member& member : members) {
-    const double rate = std::min(member.rate, left * member.weight / weights);
-    left = std::max(1.0, left - rate);
+    // What a light address leaves goes to the heavy ones, so each one's chance says what it will pass.
+    const double part = left * member.weight / weights;
+    left = std::max(1.0, left - std::min(member.rate, part));
     weights -= member.weight;
-    const auto chance = static_cast<float>(rate < member.rate ? rate / member.rate : 1);
+    const double fair = tuning::kFairPart * part;
+    const auto chance = static_cast<float>(fair < member.rate ? fair / member.rate : 1);
     if (member.key == 0) {
       fairness.others = chance;
     } else {

@@ -54,10 +54,11 @@ class Division {
     const double lendable = capacity_ + cap_ * to_fraction(situation_.overdraft);
     plan_.load = total_ / std::max(1.0, lendable);
     plan_.fairness = share_fairly(demands_, lendable);
+    favour_steady_flows(lendable);
     own_part_ = capacity_ / std::max(1.0, lendable);
     judge_load(lendable);
     divide();
-    if (plan_.fairness.full) limit_churn();
+    if (plan_.fairness.full || plan_.load > tuning::kChurnLoad) limit_churn();
     double pool = lendable;
     for (std::size_t i = 0; i < plan_.slices.size(); ++i) {
       if (situation_.claims[i].reach != Reach::kSilent)
@@ -68,6 +69,38 @@ class Division {
   }
 
  private:
+  // A share that follows a pulse or a flapping server lies idle each time that those stop. So the slices of
+  // steady flows are planned without them, and they have what is left.
+  void favour_steady_flows(double lendable) {
+    steady_fairness_ = plan_.fairness;
+    double unsteady = 0;
+    for (const Claim& claim : situation_.claims) unsteady += claim.is_steady() ? 0 : claim.demand.rate;
+    if (unsteady == 0) return;
+    std::vector<Demand> steady;
+    for (const Claim& claim : situation_.claims) {
+      if (claim.is_steady() && claim.reach != Reach::kSilent && claim.reach != Reach::kFar)
+        steady.push_back(claim.demand);
+    }
+    steady_fairness_ = share_fairly(steady, lendable - std::min(unsteady, tuning::kFarPart * lendable));
+    double gained = 0;
+    double yielding = 0;
+    for (const Claim& claim : situation_.claims) {
+      if (!is_dense(claim, cap_)) continue;
+      const double part = plan_.fairness.passing(claim.demand);
+      if (claim.is_steady()) {
+        gained += steady_fairness_.passing(claim.demand) - part;
+      } else {
+        yielding += part;
+      }
+    }
+    unsteady_part_ = std::clamp(1 - gained / std::max(1.0, yielding), 0.0, 1.0);
+  }
+
+  [[nodiscard]] double fair_part(const Claim& claim) const {
+    return own_part_ * (claim.is_steady() ? steady_fairness_.passing(claim.demand)
+                                          : unsteady_part_ * plan_.fairness.passing(claim.demand));
+  }
+
   // Demand that another cap thins is only an estimate. A pool that is swamped is a fact.
   void judge_load(double lendable) {
     const double doubt = situation_.pooled.noise * situation_.pooled.rate / std::max(1.0, lendable);
@@ -140,7 +173,7 @@ class Division {
     headroom_ = std::min(tuning::kMostHeadroom, spare / 2 / std::max(1.0, dense_));
     spare -= headroom_ * dense_;
 
-    stretch_ = find_stretch();
+    find_stretch();
 
     plan_.slices.resize(situation_.claims.size());
     std::vector<std::size_t> thin;
@@ -172,7 +205,7 @@ class Division {
   }
 
   // A share lies idle for two round trips when it changes hands. One that is in use moves only to be fairer
-  // or cheaper, so on long paths it moves a little at a time.
+  // or cheaper, so on long paths it moves a little at a time. A busy cap with room would lose packets too.
   void limit_churn() {
     struct Move {
       double held = 0;  // These are fractions of the cap.
@@ -185,9 +218,11 @@ class Division {
     double rest = capacity;
     for (std::size_t i = 0; i < plan_.slices.size(); ++i) {
       const Claim& claim = situation_.claims[i];
-      const bool is_near = claim.reach == Reach::kNear;
+      // Trains that need the pool's long queue leave a slice idle, however much they offer.
+      const bool uses_slice = claim.reach == Reach::kNear &&
+                              (claim.demand.lump <= tuning::kLumpy * cap_ || is_dense(claim, cap_));
       const bool is_silent = claim.reach == Reach::kSilent;
-      moves.push_back({is_silent ? 0 : to_fraction(claim.slice), is_near ? claim.demand.rate / cap_ : 0,
+      moves.push_back({is_silent ? 0 : to_fraction(claim.slice), uses_slice ? claim.demand.rate / cap_ : 0,
                        is_silent ? 0 : to_fraction(plan_.slices[i].share), to_seconds(claim.round_trip)});
       rest -= moves.back().planned;
     }
@@ -223,24 +258,38 @@ class Division {
     }
   }
 
-  // By how much the dense flows' fair parts could all grow, with a trickle left for the pool. A share that
-  // stays there is lost if nobody asks for it.
-  [[nodiscard]] double find_stretch() const {
+  [[nodiscard]] bool is_spared(const Claim& claim) const {
+    return plan_.fairness.is_thinning() &&
+           fair_part(claim) >= claim.demand.rate * (1 - tuning::kAllTolerance);
+  }
+
+  // By how much the dense flows' fair parts could all grow, or must shrink, with a trickle left for the pool.
+  // A share that stays there is lost if nobody asks for it. Flows that are spared keep a little more than
+  // their demand, if the others can spare that.
+  void find_stretch() {
+    double room =
+        cap_ * (to_fraction(situation_.capacity) - tuning::kLeastPool) - tuning::kPoolReserve * thin_;
+    // A light flow's rate is too rough to plan by, and the slices' tolerance must not come out of its part.
+    if (situation_.has_light)
+      room -= cap_ * tuning::kAllTolerance + std::min(cap_ * tuning::kFinestChange, tuning::kLightRate);
     double parts = 0;
+    double spared = 0;
     for (const Claim& claim : situation_.claims) {
       if (claim.reach == Reach::kFar) parts += claim.demand.rate * far_part_ * (1 + headroom_);
-      if (is_dense(claim, cap_)) parts += plan_.fairness.passing(claim.demand) * own_part_;
+      if (is_dense(claim, cap_)) (is_spared(claim) ? spared : parts) += fair_part(claim);
     }
-    const double room =
-        cap_ * (to_fraction(situation_.capacity) - tuning::kLeastPool) - tuning::kPoolReserve * thin_;
-    return std::clamp(room / std::max(1.0, parts), 1.0, 1 / tuning::kNoLongerFull);
+    const auto stretch = [](double left, double sum) {
+      return std::clamp(left / std::max(1.0, sum), tuning::kNoLongerFull, 1 / tuning::kNoLongerFull);
+    };
+    stretch_ = stretch(room - tuning::kSparedStretch * spared, parts);
+    spared_stretch_ = stretch(room - stretch_ * parts, spared);
   }
 
   // A slice of a full cap is so far below its demand that it never idles. The pool has the difference.
   [[nodiscard]] Plan::Slice dense_slice(const Claim& claim) const {
     if (claim.reach == Reach::kFar)
       return {settle(claim, claim.demand.rate * far_part_ * (1 + headroom_), tuning::kFairnessChange)};
-    const double fair = plan_.fairness.passing(claim.demand) * own_part_;
+    const double fair = fair_part(claim);
     const double overload = claim.demand.rate / std::max(1.0, fair) - 1;
     const double margin = std::clamp(tuning::kErrors * claim.demand.noise - overload, 0.0, 0.5);
     const bool is_tight =
@@ -249,7 +298,9 @@ class Division {
     const bool is_fast = claim.demand.rate > tuning::kDensePackets * tuning::kFullPacket;
     const bool is_all = is_tight && (is_fast || margin < tuning::kFinestChange) &&
                         thin_ < tuning::kFinestChange * capacity_ && situation_.overdraft == 0;
-    if (is_all) return {settle(claim, fair * stretch_, tuning::kFinestChange / 4), true};
+    if (is_all)
+      return {settle(claim, fair * (is_spared(claim) ? spared_stretch_ : stretch_), tuning::kAllTolerance),
+              true};
     const double tightness =
         std::clamp((plan_.load - tuning::kNoLongerFull) / (1 - tuning::kNoLongerFull), 0.0, 1.0);
     const double kept = std::max(margin, tuning::kErrors * claim.demand.noise / 2) + tuning::kFinestChange;
@@ -273,14 +324,19 @@ class Division {
   double dense_ = 0;
   double thin_ = 0;
   double far_part_ = 1;  // Of their demand.
-  double own_part_ = 1;  // Of what can be lent, that is no overdraft.
+  Fairness steady_fairness_;
+  double unsteady_part_ = 1;  // Of their fair parts.
+  double own_part_ = 1;       // Of what can be lent, that is no overdraft.
   double headroom_ = 0;
   double stretch_ = 1;
+  double spared_stretch_ = 1;
 };
 
 }  // namespace
 
-bool Claim::speaks_for_itself(double cap) const { return is_dense(*this, cap) || has_large_slice(*this); }
+bool Claim::speaks_for_itself(double cap) const {
+  return surges || is_dense(*this, cap) || has_large_slice(*this);
+}
 
 Plan plan(const Situation& situation) { return Division(situation).run(); }
 

@@ -22,8 +22,12 @@ struct Claim {
   Share slice = 0;
   bool has_own_slice = false;  // Rather than the default one.
   Reach reach = Reach::kNear;
+  bool surges = false;  // Its demand has only just leapt, and may be a pulse.
+  bool flaps = false;   // The server keeps falling silent.
   Duration round_trip{};
   double passing = 1;  // The part of its demand that the cap has lately had room for.
+
+  [[nodiscard]] bool is_steady() const { return !surges && !flaps; }
 
   // Whether its reports count as the cap's demand. Otherwise its asks do.
   [[nodiscard]] bool speaks_for_itself(double cap) const;  // In bytes a second.
@@ -46,6 +50,7 @@ struct Situation {
   bool huge_trains = false;
   bool swamped =
       false;  // The pool is asked for more than its planned share, and packets wait or are refused.
+  bool has_light = false;  // An address under the fair rate has lately asked the pool.
   bool was_full_lately = false;
   bool was_full = false;
   bool may_be_full = false;  // The load has been high for long enough.

@@ -47,11 +47,32 @@ inline constexpr double kAskedTimesFair =
 inline constexpr double kSparingTimesFair = 1.4;  // or this where asks are dear or little needed,
 inline constexpr Duration kAskAnyway = 50ms;      // except this often, in case the figure is stale.
 inline constexpr Duration kThinAskGap = 5ms;      // Or this often without a slice: a thin flow is no flood.
+inline constexpr double kCreditGain = 2;  // Asks beyond those, for each excess packet that a pool takes,
+inline constexpr double kMostCreditPackets = 8;   // up to so many at once,
+inline constexpr Duration kLongestCredit = 10ms;  // or so much of the cap.
 inline constexpr Duration kAdviceLife = 1s;       // Of silence, after which the figure is forgotten.
 inline constexpr double kFullLoad = 0.97;         // Of the cap, offered...
 inline constexpr Duration kFullProof = 30ms;      // ...for longer than a move counts traffic twice.
 inline constexpr Duration kFullMemory = 400ms;    // A cap that was full so lately may only have had a stall.
 inline constexpr double kNoLongerFull = 0.9;      // Of the cap, offered.
+inline constexpr double kSurgeRise = 4;           // Demand that grows so many times...
+inline constexpr double kSurgeLoad = 0.5;         // ...to this part of a cap that is full already...
+inline constexpr Duration kSurgeProof =
+    30ms;  // ...may be a pulse for so long, and takes no share that is in use.
+inline constexpr Duration kLightMemory =
+    3s;  // For so long after a light address has asked, the pool keeps...
+inline constexpr double kLightRate =
+    24'000;  // ...these bytes a second for it, which lends a few full packets at once.
+inline constexpr double kSmallPool = 0.05;  // Of the cap. A smaller pool is then for light addresses alone.
+
+// ---- Flows between two full caps
+
+inline constexpr Duration kUseCheck = 100ms;     // A slice's use is judged over this time.
+inline constexpr double kWellUsed = 0.95;        // Below this, such flows count for less,
+inline constexpr double kIdleGain = 0.7;         // by this part of what lay idle,
+inline constexpr double kLeastWeight = 0.05;     // down to this.
+inline constexpr double kBusyRegain = 1.01;      // Otherwise they grow back so many times with each check,
+inline constexpr double kUnjudgedRegain = 1.05;  // or so many where there is no slice to judge.
 
 // ---- Slices
 
@@ -65,7 +86,10 @@ inline constexpr double kThinSlice = 3;       // Times a thin flow's demand, on 
 inline constexpr double kPoolReserve = 1.3;   // Times all thin demand, which may move faster than its slices.
 inline constexpr double kFarPart = 0.03;      // Of a full cap, for all servers that are too far for tokens.
 inline constexpr double kLeastPool = 0.0005;  // Of a cap whose slices are all that its servers get.
+inline constexpr double kAllTolerance = 0.005;   // By which such a slice may miss its plan.
+inline constexpr double kSparedStretch = 1.015;  // Times the demand, for such a slice of a light address.
 inline constexpr double kChurn = 0.015;  // Of a full cap, that may lie idle while shares in use change hands.
+inline constexpr double kChurnLoad = 0.5;             // Of a cap with room, above which that holds too.
 inline constexpr double kQuietLoad = 0.15;            // Of the cap. Below it...
 inline constexpr Duration kQuietTime = 10s;           // ...for this long, the default slices return.
 inline constexpr Duration kPlanTimePerServer = 20us;  // A cap is planned no more often than this allows...
@@ -85,6 +109,8 @@ inline constexpr double kLongestBurstBytes = 300'000;  // Wait at a cap that may
 inline constexpr Duration kLongestCatchUp = 20ms;  // Beyond the burst. It returns as a hole a second later.
 inline constexpr double kSpreadLoss = 0.03;        // Of a second, to spreading large lumps too little.
 inline constexpr double kRepayment = 0.02;  // Of a share, to pay back a burst before the guard does at once.
+inline constexpr double kHarmlessHole =
+    0.04;  // Of a second. A pool queues through one that is twice as long.
 inline constexpr Duration kLongestQueue = 240ms;         // For lumps that are not huge.
 inline constexpr Duration kLongestDebt = 250ms;          // A share cannot move while it is in debt.
 inline constexpr Duration kLongestHeadlessDebt = 800ms;  // 9,000 bytes of a thin even share.
@@ -98,6 +124,9 @@ inline constexpr Duration kLongestHold = 280ms;  // The promise is 300 ms; the r
 inline constexpr Duration kTimerSlack = 10ms;    // A packet that is found this much later is not sent.
 inline constexpr Duration kLongestStall = 50ms;  // Of a server, that comes off the holds of the packets...
 inline constexpr Duration kBacklogTime = 2ms;    // ...which it reads within this time afterwards.
+inline constexpr Duration kLongestBacklogTime =
+    500ms;                                           // Those read this much later may have lain behind them,
+inline constexpr Duration kLongestUnread = 150ms;    // which comes off their holds, up to this.
 inline constexpr Duration kLongestHugeHold = 960ms;  // Likewise 1 s, for huge trains.
 inline constexpr double kHugeLump = 0.03;  // Of a second's cap. Trains over 2.5% are huge; estimates err.
 inline constexpr Duration kShortestRetry = 1ms;  // A waiting packet is looked at again after this...
@@ -151,6 +180,8 @@ inline constexpr Duration kFarSlowRoundTrip = 130ms;  // Or its frames wait for 
 inline constexpr Duration kFarTime = 300ms;           // A jittery path looks short now and then.
 inline constexpr Duration kShakyTime = 1500ms;        // No slices for a server that was lately silent...
 inline constexpr Duration kLongSilence = 120ms;       // ...for this long.
+inline constexpr Duration kFlapSilence = 40ms;  // A server flaps if it is twice overdue for this long...
+inline constexpr Duration kFlapMemory = 3s;     // ...within this time, and for this time.
 
 // ---- The session
 

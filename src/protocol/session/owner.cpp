@@ -104,7 +104,10 @@ void Owner::take_silence(Instant now, const Silence& silence) {
   peer.link.reset();
   peer.greeting.clear();
   if (servers[silence.server].gone) return;
-  if (peer.live) peer.shaky_until = now + tuning::kShakyTime;
+  if (peer.live) {
+    peer.shaky_until = now + tuning::kShakyTime;
+    count_silence(now, silence.server);
+  }
   set_gone(now, silence.server, silence.lease_ended_by);
 }
 

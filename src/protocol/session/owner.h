@@ -55,6 +55,7 @@ class Owner final : private FleetView {
     Instant short_lease_heard = kNever;  // When it last named one.
     Instant overdue_since = kNever;
     Instant far_until = kLongAgo;
+    Instant silent_at = kLongAgo;  // The end of its last silence, or the proof of it.
     Instant shaky_until = kLongAgo;
     Instant wake_at = kNever;
   };
@@ -79,6 +80,7 @@ class Owner final : private FleetView {
   void take_batch(Instant now, ServerIndex server, const wire::SliceBatch& batch, Instant due);
   void take_ask(Instant now, ServerIndex server, AskId id, const Ask& ask);
   void judge_reach(Instant now, ServerIndex server);
+  void count_silence(Instant now, ServerIndex server);
   void attend(Instant now, ServerIndex server);
   wire::SliceBatch& batch(ServerIndex server, Instant due);
   void send(Instant now, CapId cap, const Grant& grant) override;

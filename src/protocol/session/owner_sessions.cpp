@@ -68,7 +68,7 @@ void Owner::take_batch(Instant now, ServerIndex server, const wire::SliceBatch& 
   for (const wire::SliceReport& entry : batch.reports()) {
     if (!is_cap(entry.cap())) continue;
     accounts_.visit(now, entry.cap(), [&](Account& account) {
-      account.report(server, read(entry));
+      account.report(now, server, read(entry));
       if (entry.has_released_in_us()) account.confirm(now, server, now + micros(entry.released_in_us()));
     });
   }
@@ -102,6 +102,7 @@ void Owner::judge_reach(Instant now, ServerIndex server) {
   if (now > peer.overdue_since + tuning::kLongSilence || link.is_failing())
     peer.shaky_until = now + tuning::kShakyTime;
   if (!overdue && peer.overdue_since != kNever) servers[server].answered_again_at = now;
+  if (!overdue && now > peer.overdue_since + tuning::kFlapSilence) count_silence(now, server);
   peer.overdue_since = overdue ? std::min(peer.overdue_since, now) : kNever;
 
   const bool serving = peer.live && is_open();
@@ -118,6 +119,11 @@ void Owner::judge_reach(Instant now, ServerIndex server) {
   servers[server].round_trip = link.slow_round_trip();
   if (std::exchange(servers[server].reach, reach) != reach)
     accounts_.for_each_claimed_by(now, server, [](Account& account) { account.touch(); });
+}
+
+void Owner::count_silence(Instant now, ServerIndex server) {
+  if (now < std::exchange(peers_[server].silent_at, now) + tuning::kFlapMemory)
+    servers[server].flaps_until = now + tuning::kFlapMemory;
 }
 
 void Owner::attend(Instant now, ServerIndex server) {

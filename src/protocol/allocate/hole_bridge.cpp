@@ -1,0 +1,26 @@
+#include "allocate/hole_bridge.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace tidegate {
+
+Limits HoleBridge::widen(Instant now, const Meter& pool, Limits limits) {
+  // A smaller pool's hole is a smaller part of the cap.
+  if (pool.share() < kWholeCap / 2) return limits;
+  // Measuring walks the meter's log, which is too slow for every plan.
+  if (now >= measured_at_ + tuning::kLongestPlanGap / 4) {
+    hole_ -= tuning::kHarmlessHole * to_seconds(now - std::max(std::exchange(measured_at_, now), now - 60s));
+    const auto missing = static_cast<double>(-pool.savings(now, 0));
+    hole_ = std::max(hole_, missing / static_cast<double>(area(pool.share(), kWindow)));
+  }
+  if (hole_ < 2 * tuning::kHarmlessHole) return limits;
+  const Duration hole = std::min(from_seconds(hole_), tuning::kLongestQueue);
+  const Duration repeated = hole - from_seconds(tuning::kHarmlessHole);
+  limits.queue = std::max(limits.queue, hole);
+  limits.catch_up = std::max(limits.catch_up, repeated);
+  limits.most_ahead = std::max(limits.most_ahead, repeated);
+  return limits;
+}
+
+}  // namespace tidegate

@@ -1,0 +1,20 @@
+#pragma once
+
+#include "enforce/meter.h"
+#include "policy/shaper.h"
+
+namespace tidegate {
+
+// The guard answers a burst with a hole a second later. The second that has the hole keeps its floor only if
+// most of the burst is repeated after it. So a full pool queues through a long hole, and lets it shrink a
+// little at a time.
+class HoleBridge {
+ public:
+  [[nodiscard]] Limits widen(Instant now, const Meter& pool, Limits limits);
+
+ private:
+  double hole_ = 0;  // Seconds for which the guard will close the pool, or lately did.
+  Instant measured_at_ = kLongAgo;
+};
+
+}  // namespace tidegate
