@@ -83,7 +83,7 @@ class AccountStory : public testing::Test, public FleetView {
 
   void report(ServerIndex server, double load) {
     const Demand demand{.rate = load * kCapBytes, .lump = 100};
-    accounts.visit(now, kFirst, [&](Account& account) { account.report(server, {kFirst, demand}); });
+    accounts.visit(now, kFirst, [&](Account& account) { account.report(now, server, {kFirst, demand}); });
   }
 
   void set_reach(ServerIndex server, Reach reach) {

@@ -90,6 +90,52 @@ TEST_F(PoolStory, AServerWithoutASliceAsksThoughItWasToldThatItsSliceIsAll) {
   for (int i = 0; i < 10; ++i) EXPECT_EQ(offer({.destination = 1, .length = 1000}), Verdict::kHold);
 }
 
+TEST_F(PoolStory, AsksForEverMoreWhileAPoolTakesWhatItsAdviceCallsExcess) {
+  offer({.destination = 1, .length = 1000});
+  gates.advise(now, {.cap = in(1), .version = 1, .fairness = {.others = 0.001, .full = true}});
+  AskId asked = 0;
+  const auto passed_in = [&](int packets, Fit fit) {
+    const double before = bytes;
+    for (int i = 0; i < packets; ++i) {
+      offer({.destination = 1, .length = 1000});
+      for (std::size_t left = take_asks().size(); left > 0; --left) lend(++asked, 5ms, fit);
+      pass(1ms);
+    }
+    return (bytes - before) / 1000;
+  };
+  EXPECT_GT(passed_in(100, Fit::kRoom), 90);
+  const AskId before = asked;
+  passed_in(100, Fit::kNoRoom);
+  EXPECT_LT(asked - before, 25) << "a refusal ends it";
+}
+
+// Left where they were, they would block the queue, and the packets behind would leave in one burst.
+TEST_F(PoolStory, PacketsThatWaitAtASliceThatIsForfeitedAskThePool) {
+  grant(in(1), 0.5);
+  pass(1s);
+  while (offer({.destination = 1, .length = 1000}) == Verdict::kForward) continue;
+  ASSERT_EQ(held.size(), 1);
+  ASSERT_TRUE(take_asks().empty());
+  gates.forfeit(now);
+  pass(5ms);
+  EXPECT_EQ(take_asks().size(), 1);
+}
+
+TEST_F(PoolStory, APacketThatMayHaveLainBehindTheBacklogOfAPauseIsHeldForLess) {
+  ASSERT_EQ(offer({.destination = 1, .length = 1000}), Verdict::kHold);
+  now += 700ms;
+  pass(100ms);
+  ASSERT_TRUE(held.empty());
+  ASSERT_EQ(offer({.destination = 1, .length = 1000}), Verdict::kHold);
+  pass(200ms);
+  EXPECT_TRUE(held.empty()) << "it is 300 ms since the server woke";
+
+  pass(1s);
+  ASSERT_EQ(offer({.destination = 1, .length = 1000}), Verdict::kHold);
+  pass(270ms);
+  EXPECT_EQ(held.size(), 1);
+}
+
 TEST_F(PoolStory, TokensThatComeOutOfOrderOrTwicePayTheirOwnPacketsInOrder) {
   for (int i = 0; i < 3; ++i) ASSERT_EQ(offer({1, 2, 1500}), Verdict::kHold);
   ASSERT_EQ(take_asks().size(), 3);

@@ -42,6 +42,15 @@ TEST(Fairness, LikeDownloadsBesideAFloodGetOneRate) {
   EXPECT_NEAR(fairness.passing(demands[0]), 3.0 / 18 * kCap, 0.005 * kCap);
 }
 
+TEST(Fairness, WhatIsLikelyToPassFillsTheCapThoughMostOfItIsLight) {
+  const std::array demands{from(kFlood, 0.45), from(3, 0.18), from(5, 0.18), from(7, 0.18),
+                           Demand{.rate = 0.2 * kCap}};
+  const Fairness fairness = share_fairly(demands, kCap);
+  double passing = 0;
+  for (const Demand& demand : demands) passing += fairness.passing(demand);
+  EXPECT_NEAR(passing, kCap, 0.001 * kCap);
+}
+
 TEST(Fairness, ACrowdLeavesABusyAddressAShare) {
   const std::array demands{from(kFlood, 1), Demand{.rate = kCap}};
   EXPECT_GT(share_fairly(demands, kCap).passing(demands[0]), kCap / 8);

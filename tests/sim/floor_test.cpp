@@ -22,11 +22,175 @@ TEST(Floor, HoldsForEvenlyPacedTrafficOnALongPath) {
   for (std::uint64_t seed = 1; seed <= 3; ++seed) {
     SCOPED_TRACE(seed);
     Sharers region(48, 10s, seed);
-    region.script.fault(0s, "degrade", "s0-47", "delay_ms=10");
-    region.script.offer(
-        region.script.add_group("acme", mbps(36)),
-        {.start = 2s, .end = kForever, .rate = mbps(144), .bytes = 1500, .servers = server_range(0, 48)});
+    region.script.offer(region.script.add_group("acme", mbps(36)),
+                        {.end = kForever, .rate = mbps(144), .bytes = 1500, .servers = server_range(0, 48)});
+    region.lengthen_paths(10);
     region.expect_floor_above(0.92);
+  }
+}
+
+// Each address's demand, in % of the cap.
+class FloorOfSeveralAddresses : public testing::TestWithParam<std::vector<std::uint64_t>> {};
+
+TEST_P(FloorOfSeveralAddresses, HoldsAsTheHeavyOnesGetWhatTheLightOnesLeave) {
+  Sharers region(12, 5s);
+  const std::uint32_t group = region.script.add_group("acme", mbps(200));
+  std::uint16_t server = 0;
+  for (const std::uint64_t part : GetParam()) {
+    region.offer(group, mbps(2 * part), 1280, {server++});
+    region.send_last_row_to_new_member(group);
+  }
+  region.expect_floor_above(0.97);
+}
+
+INSTANTIATE_TEST_SUITE_P(EachOnItsOwnServer, FloorOfSeveralAddresses,
+                         testing::Values(std::vector<std::uint64_t>{10, 10, 10, 10, 10, 10, 10, 45},
+                                         std::vector<std::uint64_t>{20, 20, 23, 16, 44},
+                                         std::vector<std::uint64_t>{12, 12, 12, 12, 12, 12, 12, 200}));
+
+struct Flow {
+  std::uint64_t offered_mbps;
+  std::uint16_t bytes;
+  Pacing pacing;
+  std::vector<std::uint16_t> servers;
+};
+
+void expect_floors_of_two_caps(Rate receivers_cap, const Flow& between, const Flow& out, const Flow& in) {
+  Sharers region(8, 7s);
+  const std::uint32_t sender = region.script.add_group("sender", mbps(10));
+  const std::uint32_t receiver = region.script.add_group("receiver", receivers_cap);
+  const auto offer = [&](const Flow& flow) {
+    region.offer(receiver, mbps(flow.offered_mbps), flow.bytes, flow.servers);
+    region.last_row().pacing = flow.pacing;
+  };
+  offer(between);
+  region.send_last_row_from(sender);
+  offer(out);
+  region.last_row().destination = region.last_row().source;
+  region.send_last_row_from(sender);
+  offer(in);
+  region.expect_floor_above(0.93);
+}
+
+TEST(FloorOfTwoFullCaps, HoldsThoughTheirSharedFlowCannotFillItsSlices) {
+  expect_floors_of_two_caps(mbps(10), {30, 1500, Pacing::kEven, {0, 1}}, {20, 576, Pacing::kEven, {1, 2}},
+                            {13, 1500, Pacing::kPoisson, {3}});
+}
+
+TEST(FloorOfTwoFullCaps, HoldsThoughTheirSharedJumboPacketsWaitForBothPools) {
+  expect_floors_of_two_caps(mbps(20), {59, 9000, Pacing::kEven, {1, 7}},
+                            {17, scenario::kImix, Pacing::kEven, {0, 5, 6}},
+                            {34, 9000, Pacing::kPoisson, {5}});
+}
+
+struct Pulses {
+  std::uint64_t offered_mbps;
+  std::uint16_t bytes;
+  Duration length;
+  Duration period;
+  std::vector<std::uint16_t> servers;
+  bool from_a_small_group = false;
+};
+
+class FloorBesidePulses : public testing::TestWithParam<Pulses> {};
+
+// Each pulse starts the auditor's 2 s afresh, so this goes by the mean.
+TEST_P(FloorBesidePulses, HoldsForSmoothTrafficThatFillsTheCap) {
+  const Pulses& pulses = GetParam();
+  Sharers region(4, 5s);
+  const std::uint32_t group = region.script.add_group("acme", mbps(100));
+  const std::uint32_t other = region.script.add_neighbour(mbps(10));
+  region.script.offer(group, {.end = kForever, .rate = mbps(120), .bytes = 1250, .servers = {1}});
+  for (Duration at = 1s; at < 5s; at += pulses.period) {
+    region.script.offer(group, {.start = at,
+                                .end = at + pulses.length,
+                                .rate = mbps(pulses.offered_mbps),
+                                .bytes = pulses.bytes,
+                                .servers = pulses.servers});
+    if (pulses.from_a_small_group) region.send_last_row_from(other);
+  }
+  EXPECT_GT(region.play().watched.at(0).mean_rate, 0.94);
+}
+
+INSTANTIATE_TEST_SUITE_P(Floor, FloorBesidePulses,
+                         testing::Values(Pulses{6000, 1500, 5ms, 80ms, {0}},
+                                         Pulses{4000, 9000, 10ms, 250ms, {0}},
+                                         Pulses{4000, 9000, 10ms, 250ms, {0}, true},
+                                         Pulses{4000, 1500, 10ms, 200ms, {0, 1, 2, 3}}));
+
+struct Flaps {
+  bool pauses;
+  Duration down;
+  Duration up;
+};
+
+class FloorBesideAFlappingServer : public testing::TestWithParam<Flaps> {};
+
+// As above, this goes by the mean.
+TEST_P(FloorBesideAFlappingServer, HoldsWhileAHealthyOneCanFillTheCap) {
+  const auto [pauses, down, up] = GetParam();
+  Sharers region(8, 8s);
+  const std::uint32_t group = region.script.add_group("acme", mbps(20));
+  region.script.offer(group, {.end = kForever, .rate = mbps(25), .bytes = 1250, .servers = {1}});
+  region.script.offer(group, {.end = kForever, .rate = mbps(100), .bytes = 1250, .servers = {0}});
+  for (Duration at = 1s; at + down < 8s; at += down + up) {
+    region.script.fault(at, pauses ? "pause" : "partition", "s0");
+    region.script.fault(at + down, pauses ? "resume" : "heal", pauses ? "s0" : "");
+  }
+  EXPECT_GT(region.play().watched.at(0).mean_rate, 0.95);
+}
+
+INSTANTIATE_TEST_SUITE_P(Floor, FloorBesideAFlappingServer,
+                         testing::Values(Flaps{false, 150ms, 150ms}, Flaps{false, 300ms, 700ms},
+                                         Flaps{true, 150ms, 150ms}, Flaps{true, 150ms, 50ms}));
+
+TEST(FloorOnALongPath, HoldsWhenOneServerHasHalfOfTheTraffic) {
+  Sharers region(96, 7s);
+  const std::uint32_t group = region.script.add_group("acme", mbps(200));
+  region.offer_trains(group, mbps(110), 9000, 10, {0});
+  region.offer_trains(group, mbps(110), 9000, 10, server_range(0, 96));
+  region.lengthen_paths(20);
+  region.expect_floor_above(0.9);
+}
+
+TEST(FloorOnALongPath, HoldsForTrainsThatLookedDenseAtFirst) {
+  Sharers region(4, 7s);
+  const std::uint32_t sender = region.script.add_group("sender", mbps(400));
+  region.offer_trains(region.script.add_group("receiver", mbps(400)), mbps(1200), 9000, 45,
+                      server_range(0, 4));
+  region.send_last_row_from(sender);
+  region.lengthen_paths(20);
+  region.expect_floor_above(0.9);
+}
+
+TEST(FloorOnALongPath, AGroupThatIsOnAndOffUnderItsCapLosesLittle) {
+  EXPECT_LT(loss_of_an_on_and_off_group(), 0.02);
+}
+
+TEST(FloorBesideTrains, HoldsForSmoothTrafficThoughTheyAreHuge) {
+  for (std::uint64_t seed = 1; seed <= 4; ++seed) {
+    SCOPED_TRACE(seed);
+    Sharers region(8, 12s, seed);
+    const std::uint32_t group = region.script.add_group("acme", mbps(10));
+    region.offer_trains(group, mbps(5), 1500, 200, server_range(0, 8));
+    region.offer(group, mbps(15), 1250, server_range(0, 8));
+    region.send_last_row_to_new_member(group);
+    EXPECT_GT(region.play().watched.at(0).mean_rate, 0.97);
+  }
+}
+
+// The trains keep a long queue at the group's pool, which the ceiling's packets must pay too.
+TEST(FloorBesideTrains, HoldsForACeilingInTheirGroup) {
+  for (const std::uint32_t train : {5, 20}) {
+    SCOPED_TRACE(train);
+    Sharers region(12, 10s);
+    const std::uint32_t group = region.script.add_group("acme", mbps(20));
+    region.offer_trains(group, mbps(9), 9000, train, server_range(0, 12));
+    region.offer(group, mbps(16), 1250, server_range(0, 12));
+    region.send_last_row_to_new_member(group);
+    region.plan.scenario.groups[group].ceilings = {
+        {Prefix::single(region.last_row().destination), {mbps(10), kUnlimited}}};
+    region.expect_floor_above(0.9);
   }
 }
 

@@ -25,6 +25,29 @@ struct Sharers {
                          .servers = std::move(servers)});
   }
 
+  void offer_trains(std::uint32_t group, Rate rate, std::uint16_t bytes, std::uint32_t train,
+                    std::vector<std::uint16_t> servers) {
+    offer(group, rate, bytes, std::move(servers));
+    last_row().pacing = Pacing::kBurst;
+    last_row().burst = train;
+  }
+
+  [[nodiscard]] scenario::Row& last_row() { return plan.scenario.rows.back(); }
+
+  // The address joins the group.
+  void send_last_row_to_new_member(std::uint32_t group) {
+    last_row().destination =
+        Address::ipv4(0x0a00'0000 + static_cast<std::uint32_t>(plan.scenario.rows.size()));
+    plan.scenario.groups[group].members.push_back(Prefix::single(last_row().destination));
+  }
+
+  // Every control path grows this much longer each way, and the traffic so far starts 2 s later.
+  void lengthen_paths(int millis) {
+    script.fault(0s, "degrade", scenario::server_names(server_range(0, script.servers())),
+                 "delay_ms=" + std::to_string(millis));
+    for (scenario::Row& row : plan.scenario.rows) row.start += 2s;
+  }
+
   void send_last_row_from(std::uint32_t group) {
     plan.scenario.rows.back().source = script.member(group, 0).base;
   }
@@ -46,5 +69,18 @@ struct Sharers {
   Plan plan;
   scenario::Script script;
 };
+
+// It sends 80% of its cap for half of each second, 20 ms from the owner.
+[[nodiscard]] inline double loss_of_an_on_and_off_group() {
+  Sharers region(4, 10s);
+  const std::uint32_t group = region.script.add_group("acme", mbps(100));
+  region.lengthen_paths(20);
+  for (Duration at = 2s; at < 10s; at += 1s) {
+    region.offer(group, mbps(80), 1500, {0, 1});
+    region.last_row().start = at;
+    region.last_row().end = at + 500ms;
+  }
+  return region.play().under_cap.shortfall();
+}
 
 }  // namespace tidegate::sim

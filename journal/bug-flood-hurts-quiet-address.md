@@ -1,0 +1,14 @@
+# flood-hurts-quiet-address: a quiet address kept 6 to 50% of its packets beside a flood
+
+**How it showed.** A flood filled a cap, and another address sent a trickle, on the same server or on others.
+
+**Causes.** On the same server, the flood's bytes that were dropped unasked were added to the next ask, whosever it was, so the quiet address was thinned as a flood.
+On other servers, the flood's slice left the pool 0.2% of the cap or less, and the flood's own occasional asks took that.
+
+**Fix.** Unasked bytes wait for an ask of an address with the same chance. For 3 s after a light address has asked, slices leave the pool 0.5% of the cap and 24 kB a second, at most 2.5% in all. A server whose slice is its whole part gets nothing from so small a pool, except for light packets.
+
+**Test.** `QuietAddress`, which compares with the same traffic and no flood.
+
+**Cost.** What the quiet address does not use lies idle: a 10 Mbps group gets 97.7% where it got 99.9%, and one of 40 Mbps 99%.
+
+**Tried.** The reserve alone left the quiet address 57% on 10 Mbps. Refusing the flood at pools of any size cost groups with several light addresses 1 to 3%.

@@ -1,0 +1,18 @@
+# pulsed-flood: pulses on one server held a smooth, full group at 41 to 81%
+
+**How it showed.** A 100 Mbps group was offered a smooth 120 Mbps on one server, and 4 to 6 Gbps for 5 or 10 ms at a time on another.
+
+**Causes.** Each pulse took the smooth flow's slice, and cut its chance to about 1%. The hand-over from reports to asks then kept the pulse's demand for 50 ms after its end, and nothing planned again for 100 ms.
+All that time the pool was idle, since the smooth flow asked only for 2.5 times its chance.
+
+**Fix.**
+
+- Demand that leaps on a full cap is unsteady for 30 ms. Steady flows' slices are planned without it, and its asks are not counted as pooled demand.
+- A hand-over follows its flow's reports down, and its end calls for a plan.
+- A server earns two more asks for each excess packet that a pool grants, until one is refused. Stale advice thus costs a few round trips, whatever made it stale.
+
+**Test.** `FloorBesidePulses`. In the simulator, nine patterns beside a full cap gave means of 40 to 98%, and now give 97% or more.
+
+**Cost.** A real flood waits 30 ms for its part of a full cap. Pulses cause more asks: 19,000 a second against 5,300 in the worst pattern. The pool takes a pulse for a train, so its packets can wait 250 ms.
+
+**Tried.** Without the first rule the worst pattern got 90%; with it, but with the pulse's asks still counted, 88%.

@@ -1,0 +1,14 @@
+# trains-starve-smooth-traffic: smooth demand got 69 to 88% beside trains
+
+**How it showed.** Smooth traffic that filled a cap by itself got 76 to 83% beside huge trains. Ceilings missed their floor when their group carried trains or jumbo packets.
+
+**Causes.** The owner's verdict of huge trains came and went. When it went, servers cut their holds from 960 to 280 ms, and dropped packets that still had places in the pool's queue.
+A ceiling's packets waited behind each train in the group's pool, and the ceiling's own short queue could not make up for the pause.
+
+**Fix.** The verdict stands until the long queue has been served. A packet waits no longer at any busy pool than the shortest of its pools' queues allows. It is admitted and charged as before, so the trains wait for it.
+
+**Tests.** `FloorBesideTrains`. The first case gets 98.7%. Of the first 400 `ceilings` seeds, five missed a floor without huge trains, and now none does.
+
+**Cost.** Trains wait longer beside a ceiling's traffic. Smooth traffic without a ceiling still shares their queue, and their delay.
+
+**Tried.** Skipping the queue while the short pool still treated the packet as postponed mended the ceilings, but not jumbo packets between two full groups.

@@ -1,0 +1,62 @@
+// Floors that are still missed.
+#include <set>
+
+#include "sim/random_plan.h"
+#include "sim/sharing_story.h"
+#include "support/known_issue.h"
+
+namespace tidegate::sim {
+namespace {
+
+// Only the checks that `bug` is known to fail may fail.
+void expect_known_miss(std::string_view bug, const Plan& plan, const std::set<std::string_view>& checks) {
+  const std::vector<Violation> violations = simulate(plan, {}).violations;
+  for (const Violation& violation : violations)
+    EXPECT_TRUE(checks.contains(violation.check)) << violation.detail;
+  known_issue::fails(bug, [&] {
+    for (const Violation& violation : violations) ADD_FAILURE() << violation.detail;
+  });
+}
+
+// 95 servers ask an owner that is short of CPU for a flood of 84 times one cap, and a bystander starves.
+TEST(FloorKnownIssue, AsksSwampTheOwner) {
+  expect_known_miss("asks-swamp-the-owner", random_plan(42'000'192, Family::kLoads), {"floor"});
+}
+
+// Two holes in one second add up to just over a tenth of it. Any change of timing can tip that.
+TEST(FloorKnownIssue, BurstReturnsAsAHole) {
+  const std::vector<Violation> violations = simulate(random_plan(63'000'132, Family::kLoads), {}).violations;
+  for (const Violation& violation : violations) EXPECT_EQ(violation.check, "floor") << violation.detail;
+  known_issue::may_fail("burst-returns-as-a-hole", [&] { EXPECT_TRUE(violations.empty()); });
+}
+
+TEST(FloorKnownIssue, LossUnderTheCapOnALongPath) {
+  const double loss = loss_of_an_on_and_off_group();
+  known_issue::fails("long-path-floor", [&] { EXPECT_LT(loss, 0.0001); });
+}
+
+// Each train is 47% of a second's cap.
+TEST(FloorKnownIssue, HugeTrains) {
+  Sharers region(8, 30s);
+  region.offer_trains(region.script.add_group("acme", mbps(10)), mbps(11), 1500, 390, server_range(0, 8));
+  expect_known_miss("huge-trains", region.plan, {kHugeTrainsCheck});
+}
+
+// A second of the even share has room for one packet.
+TEST(FloorKnownIssue, ThinEvenShares) {
+  Sharers region(96, 12s);
+  region.offer(region.script.add_group("acme", mbps(10)), mbps(30), 9000, server_range(0, 96));
+  region.script.fault(1s, "kill", "a0-2");
+  double poorest = 1;
+  for (const audit::UnleasedSpell& spell : simulate(region.plan, {}).report.unleased)
+    poorest = std::min(poorest, spell.poorest_second.value_or(1));
+  known_issue::fails("thin-even-shares", [&] { EXPECT_GE(poorest, 0.9); });
+}
+
+// A server that is short of CPU carries some hundreds of caps with trains.
+TEST(FloorKnownIssue, RecordedSeeds) {
+  expect_known_miss("recorded-seeds", random_plan(9'101'000, Family::kLoads), {"floor", kHugeTrainsCheck});
+}
+
+}  // namespace
+}  // namespace tidegate::sim

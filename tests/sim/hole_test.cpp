@@ -1,0 +1,22 @@
+// Random schedules in which a burst came back as a hole, a second later.
+#include <gtest/gtest.h>
+
+#include "sim/random_plan.h"
+#include "sim/simulation.h"
+
+namespace tidegate::sim {
+namespace {
+
+class Holes : public testing::TestWithParam<std::pair<Family, std::uint64_t>> {};
+
+TEST_P(Holes, CostNoFloor) {
+  for (const Violation& violation : simulate(random_plan(GetParam().second, GetParam().first), {}).violations)
+    ADD_FAILURE() << violation.check << ": " << violation.detail;
+}
+
+INSTANTIATE_TEST_SUITE_P(AfterAPoolsLongQueue, Holes,
+                         testing::Values(std::pair(Family::kStorms, 31'000'861),
+                                         std::pair(Family::kCeilings, 33'000'203)));
+
+}  // namespace
+}  // namespace tidegate::sim
