@@ -1,52 +1,11 @@
-#include "monitor/browser.h"
-#include "monitor/watched_cluster.h"
+#include "monitor/page_fixture.h"
 
 namespace tidegate::monitor {
 namespace {
 
 using std::this_thread::sleep_for;
-using testing::IsEmpty;
 
 constexpr Address kNeighbour = Address::ipv4(0x64400102);
-
-class StatusPage : public WatchedCluster {
- protected:
-  testing::AssertionResult holds(const std::string& condition) {
-    if (wait_until(kPatience, [&] { return browser.evaluate(condition) == true; }))
-      return testing::AssertionSuccess();
-    return testing::AssertionFailure() << browser.evaluate("document.body.innerText");
-  }
-
-  testing::AssertionResult shows(const std::string& text) {
-    return holds("document.body.innerText.includes(" + nlohmann::json(text).dump() + ")");
-  }
-
-  testing::AssertionResult reads(const std::string& selector, const std::string& pattern) {
-    return holds("/" + pattern + "/.test(document.querySelector('" + selector + "').textContent)");
-  }
-
-  void sign_in(const std::string& link = "", std::size_t replica = 0) {
-    browser.open(cluster->manifest().allocators[replica].admin + "/" + link);
-    ASSERT_TRUE(shows("Sign in"));
-    browser.type_and_enter("#token", cluster->manifest().token);
-    ASSERT_TRUE(shows("Busiest groups"));
-  }
-
-  void add_neighbour() {
-    GroupDefinition group = group_with_cap(Rate{10'000'000});
-    group.name = "globex";
-    group.members = {parse_prefix("100.64.1.0/24").value()};
-    ASSERT_TRUE(cluster->wait_until_settled(api->put_group(group).value(), kPatience).ok());
-  }
-
-  void TearDown() override {
-    EXPECT_THAT(browser.faults(), IsEmpty());
-    WatchedCluster::TearDown();
-  }
-
-  ScratchDir profile;
-  Browser browser{profile.path()};
-};
 
 TEST_F(StatusPage, NeedsATokenAndThenFollowsTheRegion) {
   const std::array flows = {flow(0, 10), flow(1, 10)};
@@ -221,7 +180,19 @@ TEST_F(StatusPage, ARefreshEatsNoClickOrFocusAndBackLeaves) {
   EXPECT_EQ(browser.evaluate("history.length"), history);
 }
 
-TEST_F(StatusPage, DrawsDelayCeilingsAndAnUnlimitedCap) {
+TEST_F(StatusPage, ShowsTheTrafficOfAnUnlimitedDirection) {
+  ASSERT_TRUE(set_cap(kUnlimited));
+  const auto traffic = flow(0, 2);
+  sign_in();
+  EXPECT_TRUE(reads("#busiest", "acme.*unlimited.*Mbps"));
+  EXPECT_TRUE(reads("#ingress h3", "cap unlimited"));
+  EXPECT_TRUE(reads("#ingress .rates", "forwarded.*Mbps"));
+  EXPECT_TRUE(reads("#ingress .talkers", "100.64.0.1"));
+  EXPECT_TRUE(reads("#summary", "Ingress: Nothing was dropped"));
+  EXPECT_EQ(browser.evaluate("/NaN|undefined|Infinity/.test(ingress.innerHTML + busiest.innerHTML)"), false);
+}
+
+TEST_F(StatusPage, DrawsDelayAndCeilings) {
   const auto traffic = flow(0, 2);
   sign_in();
   ASSERT_TRUE(reads("#ingress .rates", "Mbps"));
@@ -232,7 +203,6 @@ TEST_F(StatusPage, DrawsDelayCeilingsAndAnUnlimitedCap) {
       if (!answer.ingress) return Response.json(answer);
       const each = (value) => Array(answer.seconds).fill(value);
       Object.assign(answer.ingress, {
-        cap: "unlimited", current_cap: "unlimited", each_second_cap: each("unlimited"),
         delay: {mean_ms: 4.25, longest_ms: 80, each_second_mean_ms: each(4.25), each_second_longest_ms: each(80)},
         ceilings: [{member: "100.64.0.0/30", dropped_bytes: 9, dropped_bps: 3e6}]});
       return Response.json(answer);
@@ -240,7 +210,6 @@ TEST_F(StatusPage, DrawsDelayCeilingsAndAnUnlimitedCap) {
   EXPECT_TRUE(reads("#ingress .rates", "added delay4.3 ms80 ms"));
   EXPECT_TRUE(reads("#ingress .delay-plot", "50 ms"));
   EXPECT_TRUE(reads("#ingress .ceilings", "100.64.0.0.303 Mbps"));
-  EXPECT_TRUE(reads("#ingress h3", "cap unlimited"));
   EXPECT_EQ(browser.evaluate("/NaN|undefined/.test(ingress.innerHTML)"), false);
 }
 

@@ -1,11 +1,10 @@
 // The owner of the slices, under slow disks and slow paths.
 #include <gmock/gmock.h>
 
-#include <regex>
-
 #include "sim/random_plan.h"
 #include "sim/story.h"
 #include "sim/trial.h"
+#include "support/known_issue.h"
 
 namespace tidegate::sim {
 namespace {
@@ -57,23 +56,7 @@ void expect_floor(const Story& story) {
   EXPECT_GT(static_cast<double>(totals.received) / static_cast<double>(totals.sent), 0.45);
 }
 
-// Whether the log with which `replica` starts at 6 s ends before what another has applied by the time it
-// could serve.
-bool returns_behind(const std::string& trace, const std::string& replica) {
-  const std::regex state(R"(([\d.]+) (a\d) is .*\(log (\d+), applied (\d+)\))");
-  std::optional<int> own_log;
-  int applied = 0;
-  for (std::sregex_iterator line(trace.begin(), trace.end(), state), end; line != end; ++line) {
-    const double at = std::stod((*line)[1]);
-    if ((*line)[2] == replica && at >= 6 && !own_log) own_log = std::stoi((*line)[3]);
-    if ((*line)[2] != replica && at < 6.3) applied = std::max(applied, std::stoi((*line)[4]));
-  }
-  return own_log.value_or(0) < applied;
-}
-
-// One that lacks an acknowledged change must catch up first, which takes an election, and two seconds more.
 TEST(ScriptedSlowDisks, TrafficIsAtItsFloorWithinTwoSecondsOfARestartThatCompletesTheMajority) {
-  int behind = 0;
   for (std::uint64_t seed = 0; seed < slow_disk_seeds(60); ++seed) {
     SCOPED_TRACE(seed);
     const std::uint16_t replicas = seed % 5 == 0 ? 5 : 3;
@@ -89,20 +72,20 @@ TEST(ScriptedSlowDisks, TrafficIsAtItsFloorWithinTwoSecondsOfARestartThatComplet
     for (std::uint16_t nth = 0; nth <= replicas / 2; ++nth)
       story.script.fault(nth == 0 ? last_kill - head_start : last_kill, "kill", name(nth));
     story.script.fault(6s, old_disk ? "rewind" : "start", returns);
-    const std::string trace = trace_of(story);
-    if (!returns_behind(trace, returns)) {
-      expect_floor(story);
-      continue;
-    }
-    ++behind;
-    const std::string after = trace.substr(trace.find("  6.000000 FAULT"));
-    EXPECT_GE(after.find(" owns the slices under"), after.find(" leads in term"));
-    Story longer = with_slow_disks(seed, replicas, 10s);
-    longer.plan.scenario.events = story.plan.scenario.events;
-    expect_floor(longer);
+    expect_floor(story);
   }
-  EXPECT_GT(behind, 0);
-  EXPECT_LT(behind, slow_disk_seeds(60) / 2);
+}
+
+TEST(ScriptedSlowDisks, TrafficIsAtItsFloorWithinTwoSecondsOfARestartOnAnEmptyDisk) {
+  for (std::uint64_t seed = 0; seed < slow_disk_seeds(12); ++seed) {
+    SCOPED_TRACE(seed);
+    Story story = with_slow_disks(seed, 3);
+    const std::string returns = fmt::format("a{}", seed % 3);
+    story.script.fault(4s + 1ms * story.script.random().below(1900), "kill",
+                       fmt::format("{} a{}", returns, (seed + 1) % 3));
+    story.script.fault(6s, "wipe", returns);
+    expect_floor(story);
+  }
 }
 
 TEST(ScriptedSlowDisks, TrafficIsAtItsFloorTwoSecondsAfterAPowerCutOfEveryReplica) {
@@ -113,6 +96,18 @@ TEST(ScriptedSlowDisks, TrafficIsAtItsFloorTwoSecondsAfterAPowerCutOfEveryReplic
     story.script.fault(6s, "start", seed % 4 < 2 ? "a0-2" : "a0-1");
     expect_floor(story);
   }
+}
+
+TEST(ScriptedSlowDisks, KnownIssueTwoRestartedReplicasOnSlowerDisksMissTheFloor) {
+  Story story(9s);
+  story.flood({0, 1}, 8s);
+  story.script.fault(1s, "slow_disk", "a0-2 s0-3", "delay_ms=1200");
+  story.script.fault(4s, "kill", "a0-2");
+  story.script.fault(6s, "start", "a0-1");
+  const audit::Totals totals = story.play().totals;
+  known_issue::fails("restarted-majority-waits", [&] {
+    EXPECT_GT(static_cast<double>(totals.received) / static_cast<double>(totals.sent), 0.45);
+  });
 }
 
 // No server hears of the cut, so only the witnesses can show that it was made.

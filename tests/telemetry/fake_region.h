@@ -7,6 +7,7 @@
 #include <set>
 #include <vector>
 
+#include "support/scratch_dir.h"
 #include "telemetry/hub.h"
 #include "telemetry/recorder.h"
 
@@ -25,18 +26,26 @@ class FakeRegion {
   void start(NodeId id);
   void kill(NodeId id);
   void stop(NodeId server);
-  void wipe(NodeId id);  // And leaves it down.
+  void drain(NodeId server);  // It runs on, and forwards nothing.
+  void wipe(NodeId id);       // And leaves it down.
+  void save_disk(NodeId id);
+  void rewind(NodeId id);  // To the disk that was saved, and leaves it down.
+  [[nodiscard]] Database& disk(NodeId id) { return *nodes_.at(id).disk; }
   void pause(NodeId id, bool paused) { nodes_.at(id).paused = paused; }
+  void cut_off(NodeId id, bool cut) { nodes_.at(id).cut_off = cut; }
   void fill_disk(NodeId id, bool full);
   void step_wall_clock(NodeId id, Duration step) { nodes_.at(id).wall_error += step; }
   void add_server(NodeId server);
   void remove_server(NodeId server);
+  void add_replica(NodeId replica);
+  void remove_replica(NodeId replica);
   void set_loss(double loss) { loss_ = loss; }
 
   // Every second, the server sees this line from now on.
   void offer(NodeId server, const Line& line) { nodes_.at(server).traffic[line.key] = line; }
   void offer(NodeId server, const Talker& talker) { nodes_.at(server).talkers.push_back(talker); }
   void set_condition(NodeId server, Condition condition) { nodes_.at(server).condition = condition; }
+  void set_incomplete(NodeId server, bool incomplete) { nodes_.at(server).incomplete = incomplete; }
   void stop_traffic();
   [[nodiscard]] std::uint64_t forwarded(Key key) { return forwarded_[key]; }
 
@@ -46,7 +55,8 @@ class FakeRegion {
   [[nodiscard]] Second clock_of(NodeId id);
   void name(const NamedGroup& group);
 
-  [[nodiscard]] absl::StatusOr<UsagePage> usage(std::uint16_t replica, const UsageSubject& subject);
+  [[nodiscard]] absl::StatusOr<UsagePage> usage(std::uint16_t replica, const UsageSubject& subject,
+                                                Span span = {kStart - 86400, kStart + 7 * 86400});
   [[nodiscard]] Explanation explain(std::uint16_t replica, Serial serial, Span span);
   [[nodiscard]] wire::Answer::Holder holder(std::uint16_t replica, const wire::Question::Holder& question);
   [[nodiscard]] Busiest busiest(std::uint16_t replica);
@@ -61,6 +71,9 @@ class FakeRegion {
     Duration origin{};  // Of its monotonic clock.
     Duration wall_error{};
     bool paused = false;
+    bool drained = false;
+    bool cut_off = false;
+    bool incomplete = false;
     std::map<Key, Line> traffic;
     std::vector<Talker> talkers;
     Condition condition;
@@ -86,6 +99,7 @@ class FakeRegion {
   template <typename Result, typename Call>
   absl::StatusOr<Result> await(std::uint16_t replica, Call call);
 
+  ScratchDir images_;
   std::mt19937_64 random_;
   Instant now_{};
   Region region_;

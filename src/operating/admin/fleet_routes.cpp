@@ -32,9 +32,8 @@ absl::StatusOr<std::string> address_in(const Request& request) {
     return absl::InvalidArgumentError(
         R"(address: the body must be {"address": "HOST:PORT"}, the node's control port)");
   }
-  const auto endpoint = Endpoint::resolve(body["address"].get<std::string>());
+  const auto endpoint = Endpoint::resolve_destination(body["address"].get<std::string>());
   if (!endpoint.ok()) return in_context("address", absl::InvalidArgumentError(endpoint.status().message()));
-  if (endpoint->port() == 0) return absl::InvalidArgumentError("address: the port must not be 0");
   return endpoint->to_string();
 }
 
@@ -78,10 +77,11 @@ absl::Status remove_server(const NodeLink& link, const Request& request, const R
   TIDEGATE_ASSIGN(const NodeId id, node_in(request, Role::kServer));
   TIDEGATE_ASSIGN(const bool powered_off, query_flag(request, "powered_off"));
   if (!powered_off) return drain_server(link, request, reply);
+  TIDEGATE_ASSIGN(const wire::Command stamp, command_for(request));
   link.read(reply, [=](Instant now, AllocatorNode& node) {
     absl::Status status = check_silent(node.status(now), id);
     if (status.ok()) status = step_server(link, request, wire::ServerChange::MARK_STOPPED, "", reply);
-    if (!status.ok()) reply(http::error_response(status));
+    if (!status.ok()) refuse(link, stamp, status, reply);
   });
   return absl::OkStatus();
 }
@@ -123,14 +123,18 @@ void fill(google::protobuf::RepeatedPtrField<wire::NodeSpec>& specs,
   }
 }
 
+// Whether a replica may go, given those that would remain.
+using MayLeave = std::function<absl::Status(NodeId leaver, const std::vector<NodeId>& remaining)>;
+
 absl::Status plan_replicas(Instant now, const AllocatorNode& node, NodeId id, const std::string& address,
-                           wire::ReplicaChange& change) {
+                           const MayLeave& may_leave, wire::ReplicaChange& change) {
   TIDEGATE_ASSIGN(const std::vector<ReplicaEntry> next, replicas_with(node.region(), id, address));
   std::vector<NodeId> ids(next.size());
   std::ranges::transform(next, ids.begin(), &ReplicaEntry::id);
   if (const absl::Status safe = node.check_replica_change(now, ids); !safe.ok()) {
     return absl::IsUnavailable(safe) ? safe : absl::AbortedError(safe.message());
   }
+  if (next.size() < node.region().replicas.size()) TIDEGATE_TRY(may_leave(id, ids));
   fill(*change.mutable_replicas(), node.region().replicas);
   fill(*change.mutable_next_replicas(), next);
   change.set_if_region_version(node.config().region_version());
@@ -139,29 +143,35 @@ absl::Status plan_replicas(Instant now, const AllocatorNode& node, NodeId id, co
 
 // Answers once the change has begun. The leader completes it when the newcomer has caught up.
 absl::Status change_replicas(const NodeLink& link, const Request& request, const std::string& address,
-                             const Reply& reply) {
+                             const MayLeave& may_leave, const Reply& reply) {
   TIDEGATE_ASSIGN(const NodeId id, node_in(request, Role::kAllocator));
   TIDEGATE_ASSIGN(const wire::Command stamp, command_for(request));
   link.read(reply, [=](Instant now, AllocatorNode& node) {
     wire::Command command = stamp;
-    const absl::Status planned = plan_replicas(now, node, id, address, *command.mutable_replicas());
-    planned.ok() ? save(link, std::move(command), reply) : reply(http::error_response(planned));
+    const absl::Status planned =
+        plan_replicas(now, node, id, address, may_leave, *command.mutable_replicas());
+    planned.ok() ? save(link, std::move(command), reply) : refuse(link, stamp, planned, reply);
   });
   return absl::OkStatus();
 }
 
 absl::Status add_allocator(const NodeLink& link, const Request& request, const Reply& reply) {
   TIDEGATE_ASSIGN(const std::string address, address_in(request));
-  return change_replicas(link, request, address, reply);
+  return change_replicas(link, request, address, nullptr, reply);
 }
 
-absl::Status remove_allocator(const NodeLink& link, const Request& request, const Reply& reply) {
-  return change_replicas(link, request, "", reply);
+absl::Status remove_allocator(const RemovalCheck& check, const NodeLink& link, const Request& request,
+                              const Reply& reply) {
+  TIDEGATE_ASSIGN(const bool powered_off, query_flag(request, "powered_off"));
+  const MayLeave may_leave = [check, powered_off](NodeId leaver, const std::vector<NodeId>& remaining) {
+    return check(leaver, remaining, powered_off);
+  };
+  return change_replicas(link, request, "", may_leave, reply);
 }
 
 }  // namespace
 
-void add_fleet_routes(http::Router& router, const NodeLink& link) {
+void add_fleet_routes(http::Router& router, const NodeLink& link, RemovalCheck check_removal) {
   const auto add = [&router](std::string method, std::string pattern, http::Handler handler) {
     router.add({.method = std::move(method),
                 .pattern = std::move(pattern),
@@ -175,7 +185,8 @@ void add_fleet_routes(http::Router& router, const NodeLink& link) {
   add("PUT", "/v1/servers/{id}/cordon", handler(link, cordon_server));
   add("DELETE", "/v1/servers/{id}/cordon", handler(link, uncordon_server));
   add("PUT", "/v1/allocators/{id}", handler(link, add_allocator));
-  add("DELETE", "/v1/allocators/{id}", handler(link, remove_allocator));
+  add("DELETE", "/v1/allocators/{id}",
+      handler(link, std::bind_front(remove_allocator, std::move(check_removal)), {"powered_off"}));
 }
 
 }  // namespace tidegate::admin

@@ -101,6 +101,14 @@ std::vector<std::string> problems_of(const Overview& overview, const Json& alloc
   } else if (!overview.fleet.owner) {
     problems.emplace_back("no allocator is rebalancing slices");
   }
+  const std::size_t staying = std::ranges::count_if(overview.region.servers, [](const RosterEntry& server) {
+    return server.state != ServerState::kLeaving;
+  });
+  if (!allocators.empty() && staying <= overview.region.tolerated_dead) {
+    problems.push_back(
+        fmt::format("the region needs {} or more servers that are not leaving, and has {}; add one",
+                    overview.region.tolerated_dead + 1, staying));
+  }
   const auto name_those = [&problems](const Json& nodes, std::string_view what, const auto& is_wrong) {
     std::vector<std::string> names;
     for (const Json& node : nodes) {
@@ -113,7 +121,13 @@ std::vector<std::string> problems_of(const Overview& overview, const Json& alloc
     name_those(allocators, "out of touch with the leader",
                [](const Json& node) { return node["healthy"] == false; });
   }
-  name_those(servers, "without a lease", [](const Json& node) { return node["lease"] != "leased"; });
+  // A replica that is out of touch cannot tell a silent server from its own deafness.
+  const auto is_unknown = [&](const Json& node) {
+    return !overview.fleet.owner && node["lease"] == "silent";
+  };
+  name_those(servers, "not heard by " + self, is_unknown);
+  name_those(servers, "without a lease",
+             [&](const Json& node) { return node["lease"] != "leased" && !is_unknown(node); });
   name_those(servers, "leased but not ready", [](const Json& node) {
     return node["state"] == "active" && node["lease"] == "leased" && node["ready"] == false;
   });

@@ -2,9 +2,11 @@
 
 #include <deque>
 #include <map>
+#include <optional>
 #include <vector>
 
 #include "consensus/disk.h"
+#include "consensus/history.h"
 #include "consensus/link.h"
 
 namespace tidegate::consensus {
@@ -21,6 +23,12 @@ class Log {
   [[nodiscard]] Term term() const { return state_.term; }
   [[nodiscard]] std::uint64_t voted_for() const { return state_.voted_for; }
   void set_vote(Term term, std::uint64_t voted_for);
+
+  [[nodiscard]] std::optional<NodeIndex> sponsor() const { return state_.sponsor; }
+  void set_sponsor(std::optional<NodeIndex> sponsor) {
+    state_.sponsor = sponsor;
+    require_sync();
+  }
 
   [[nodiscard]] Index first_index() const { return first_; }
   [[nodiscard]] Index last_index() const { return first_ + entries_.size() - 1; }
@@ -43,6 +51,9 @@ class Log {
 
   [[nodiscard]] Index stable() const { return state_.stable; }
   void advance_stable(Index index);
+
+  // Unknown until the founding entry is stable, since each founder may propose its own.
+  [[nodiscard]] RegionId region() const { return region_; }
 
   // The newest entry of its kind up to an index. Empty if there is none.
   [[nodiscard]] const wire::ListEntry& members_entry(Index up_to) const { return newest(members_, up_to); }
@@ -81,6 +92,7 @@ class Log {
 
   static const wire::ListEntry& newest(const ListEntries& list_entries, Index up_to);
   void note_list_entry(Index index, const Entry& entry);
+  void learn_region();
   void rebase(const wire::SnapshotHeader& header);
   [[nodiscard]] bool has_urgent_work() const;
   [[nodiscard]] DiskWrite next_write();
@@ -93,6 +105,7 @@ class Log {
   std::deque<Entry> entries_;
   ListEntries members_;
   ListEntries witnesses_;
+  RegionId region_ = kUnknownRegion;
 
   HardState on_disk_;
   Index durable_ = 0;  // The disk agrees with memory up to here,

@@ -48,6 +48,11 @@ class LeaseClient {
 
   void receive(Instant now, NodeId from, const wire::LeaseMessage& message);
 
+  // A wall clock that jumps ahead has been set, or has seen a pause that this clock has missed. So the server
+  // asks the replicas for a reminder, and revokes its terms unless one soon shows no pause. Returns whether
+  // that is still open. While it is, send no packet, and call this again and again.
+  [[nodiscard]] bool judge_clock(Instant now, bool wall_clock_jumped);
+
   // `ready` is only passed on, for operators.
   void tick(Instant now, bool ready);
   [[nodiscard]] Instant next_deadline() const;
@@ -63,6 +68,8 @@ class LeaseClient {
 
  private:
   void dispatch(Instant now, NodeId from, const wire::LeaseMessage& message);
+  void run_errands(Instant now, const wire::Errands& errands);
+  void follow_revocation();
   void forget_pledges();
   void deliver_own(Instant now);
   void pledge(Instant now, NodeId collector, const wire::PledgeRequest& request);

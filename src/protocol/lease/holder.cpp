@@ -16,6 +16,7 @@ constexpr std::size_t kRememberedBeats = kLeaseLength / kHurriedGap;
 Holder::Holder(Instant now, ServerContext& context, std::uint64_t random)
     : context_(context),
       sender_(context.outbox),
+      stop_signs_(now, context),
       renew_from_(now + kServerStartWait),
       // Servers that start together spread their heartbeats over the whole gap.
       next_beat_(now + Duration{random % kHeartbeatGap.count()}),
@@ -47,6 +48,7 @@ void Holder::on_answer(Instant now, NodeId from, const wire::HeartbeatAnswer& an
   if (*sent > link.answered) {
     link.answered = *sent;
     link.heard = now;
+    if (!Stamper::are_related(link.echo, answer.stamp())) link.met = now;
     link.echo = answer.stamp();
   }
   // Stamps round down, so the first beat from `sent` on is the one that was answered.
@@ -73,28 +75,41 @@ void Holder::on_answer(Instant now, NodeId from, const wire::HeartbeatAnswer& an
 bool Holder::has_clock_stopped(Instant now, Instant sent, const Link& link,
                                const wire::HeartbeatAnswer& answer) const {
   if (shows_stopped_clock(now - sent, answer.late_us())) return true;
-  // A replica's new process cannot be older than the last answer of its old one.
-  const bool restarted = sent > link.answered && !Stamper::follows(answer.stamp(), link.echo) &&
-                         !Stamper::follows(link.echo, answer.stamp()) && link.echo != answer.stamp();
-  if (restarted && shows_stopped_clock(now - link.answered, answer.up_us())) return true;
+  if (sent > link.answered && link.is_outlived_by(now, answer.stamp(), answer.up_us())) return true;
   // On running clocks, nobody is vouched for and headless at once.
-  return now < std::min(holds_until(sent, answer.vouched_us()), context_.terms.headless_until);
+  return now < std::min(holds_until(sent, answer.vouched_us()), context_.proved_headless_until);
 }
 
 void Holder::on_reminder(Instant now, NodeId from, const wire::Reminder& reminder) {
   const auto seat = quorum_.seat_of(from);
-  if (!seat) return;
-  if (const auto sent = context_.stamper.read(now, reminder.echo())) {
-    if (shows_stopped_clock(now - *sent, reminder.held_us())) revoke(now);
-  } else if (shows_stopped_clock(now - links_[*seat].answered, reminder.held_us())) {
-    beat_soon(now);  // It may be a replay, but an answer will tell.
+  if (!seat && !context_.roster.contains(from)) return;
+  if (stop_signs_.are_in(now, reminder, seat ? &links_[*seat] : nullptr)) return revoke(now);
+  const auto asked = context_.stamper.read(now, reminder.request());
+  const auto echoed = context_.stamper.read(now, reminder.echo());
+  // Stamps round down. The allowance for drift since an old echo would hide a stop.
+  if (doubted_at_ && asked && *asked + 1us > *doubted_at_ && echoed && now - *echoed < 1s)
+    doubted_at_.reset();
+}
+
+bool Holder::judge_clock(Instant now, bool wall_clock_jumped) {
+  if (wall_clock_jumped) {
+    doubted_at_ = now;
+    Sender sender(context_.outbox);
+    sender.message().mutable_reminder_request()->set_stamp(context_.stamper.stamp(now));
+    for (const NodeId replica : quorum_.members()) sender.send(replica);
   }
+  // There is no point in waiting for replicas that have long been silent.
+  const auto is_in_touch = [&](const Link& link) { return *doubted_at_ - link.heard < kLeaseLength; };
+  if (doubted_at_ && (now >= *doubted_at_ + kMaxRoundTrip || std::ranges::none_of(links_, is_in_touch)))
+    revoke(now);
+  return doubted_at_.has_value();
 }
 
 void Holder::revoke(Instant now) {
   LeaseTerms& terms = context_.terms;
   terms.lease_until = std::min(terms.lease_until, now - kGraceLength);
   terms.short_lease_until = terms.vouched_until = terms.headless_until = kLongAgo;
+  context_.proved_headless_until = kLongAgo;
   context_.stamper.void_stamps(now);
   std::ranges::fill(links_, Link{});
   counts_.clear();
@@ -102,6 +117,7 @@ void Holder::revoke(Instant now) {
   owner_reached_ = lease_won_ = kLongAgo;
   adrift_since_ = kNever;
   revoked_ = true;
+  doubted_at_.reset();
   update_renewal();
   next_beat_ = now;
 }
@@ -159,7 +175,7 @@ void Holder::extend_lease(Instant now, std::size_t counter, Instant sent,
   if (now >= terms.lease_until) terms.lease = begin_lease(now);
   terms.lease_until = until;
   vouches_until_ = until + kPledgeDelay;
-  renewed_at_ = now;
+  renewed_at_ = sent;
   if (renewed_by != kNever) renewal_wait_.note(now, now - renewed_by);
   extend_short_lease(now, std::min(until, sent + at_most(answer.short_lease_ms() * 1ms)));
 }
@@ -252,6 +268,7 @@ void Holder::tick(Instant now, LeaseState lease_state, bool ready) {
   last_beat_ = now;
   if (beats_.size() == kRememberedBeats) beats_.pop_front();
   beats_.push_back(now);
+  stop_signs_.step(now);
   note_progress(now);
   choose_route(now);
 

@@ -1,6 +1,7 @@
 #include "node/allocator_node.h"
 
 #include <algorithm>
+#include <set>
 #include <utility>
 
 #include "base/check.h"
@@ -11,6 +12,8 @@
 #include "lease/timing.h"
 #include "node/attester.h"
 #include "node/heavy_calls.h"
+#include "node/loss_guard.h"
+#include "node/region_filter.h"
 #include "node/restart_bound.h"
 #include "session/service.h"
 
@@ -19,6 +22,7 @@ namespace {
 
 constexpr Duration kRosterCheckGap = 50ms;
 constexpr Duration kForkRetryGap = 50ms;
+constexpr Duration kSilentAfter = 500ms;
 constexpr Duration kUpgradeGap = 10ms;
 constexpr Duration kPlacementCheckGap = 30ms;
 
@@ -47,7 +51,12 @@ class AllocatorNode::Parts {
         attester(options.self, replica, config, lease, outbox),
         restart_bound(now, options.self, options.seed, replica, config, attester, outbox),
         slices(options.self, outbox),
+        loss_guard(options.self, replica, config, outbox),
+        started_unix_ms(options.unix_ms),
+        must_fork(options.trust_disk),
         next_fork(options.trust_disk ? now : kNever) {}
+
+  [[nodiscard]] AllocatorFilter::Standing standing() const { return {replica.region(), current && leader}; }
 
   // Consensus also moves on disk completions, which do not pass through this node.
   [[nodiscard]] bool is_behind_consensus() const {
@@ -74,6 +83,7 @@ class AllocatorNode::Parts {
     update.apply(config,
                  [&](GroupId group, const GroupLimits& limits) { slices.set_limits(now, group, limits); });
     if (update.region_changed) apply_region(now);
+    stage_watch.follow(now, config.stage_progress());
     for (auto& spent : update.spent) disk.dispose(std::move(spent));
     applied_version = config.version();
     lease.set_version(applied_version);
@@ -97,6 +107,19 @@ class AllocatorNode::Parts {
 
   void share_restart_bound(Instant now) {
     if (const auto version = restart_bound.version()) lease.set_restart_bound(now, *version);
+  }
+
+  void part_if_needed(Instant now) {
+    const auto is_silent = [&](NodeId peer) {
+      return peer != id && now >= lease.peer(peer).heard + kSilentAfter;
+    };
+    const bool caught_up = current || restart_bound.version().value_or(UINT64_MAX) <= applied_version;
+    if (!caught_up || std::ranges::none_of(lease.replicas(), is_silent)) return;
+    std::set<std::uint32_t> servers;
+    for (const RosterEntry& server : config.region().servers) {
+      if (now < lease.record(server.id).heard + kSilentAfter) servers.insert(server.id.index);
+    }
+    replica.part(now, servers);
   }
 
   void share_owner_lease(Instant now) {
@@ -136,13 +159,20 @@ class AllocatorNode::Parts {
     submit(now, command, [this](Instant, const auto&) { roster_step_in_flight = false; });
   }
 
-  [[nodiscard]] Instant fork_deadline() const { return current ? next_fork : kNever; }
+  [[nodiscard]] Instant fork_deadline() const { return current && must_fork ? next_fork : kNever; }
 
   void fork(Instant now) {
     next_fork = kNever;
-    submit(now, fork_command(), [this](Instant then, const auto& result) {
-      if (!result.ok()) next_fork = then + kForkRetryGap;
+    wire::Command command = fork_command();
+    command.set_unix_ms(started_unix_ms);
+    submit(now, command, [this](Instant then, const auto& result) {
+      must_fork &= !result.ok();
+      next_fork = then + kForkRetryGap;
     });
+  }
+
+  [[nodiscard]] Instant stage_deadline() const {
+    return leader == id && current ? stage_watch.next_deadline() : kNever;
   }
 
   [[nodiscard]] Instant upgrade_deadline() const {
@@ -165,8 +195,12 @@ class AllocatorNode::Parts {
   Attester attester;
   RestartBound restart_bound;
   SliceService slices;
+  AllocatorFilter filter;
+  LossGuard loss_guard;
 
   // After a start on a trusted disk, servers may be ahead of the log, and must be made to load it afresh.
+  std::int64_t started_unix_ms;
+  bool must_fork;
   Instant next_fork;
   Instant next_upgrade = kLongAgo;
   Instant next_placement_check = kLongAgo;
@@ -175,6 +209,8 @@ class AllocatorNode::Parts {
   std::uint64_t applied_version = 0;
   std::optional<NodeId> leader;
   bool current = false;
+
+  StageWatch stage_watch;
 
   RosterKeeper roster_keeper;
   Instant next_roster_check = kNever;
@@ -187,8 +223,10 @@ class AllocatorNode::Parts {
   std::vector<std::pair<wire::Command, Submitted>> held_changes;
 };
 
-consensus::Bootstrap bootstrap_of(const Region& region) {
-  consensus::Bootstrap bootstrap{.first_command = create_region_command(region).SerializeAsString()};
+consensus::Bootstrap bootstrap_of(const Region& region, std::int64_t unix_ms) {
+  wire::Command command = create_region_command(region);
+  command.set_unix_ms(unix_ms);
+  consensus::Bootstrap bootstrap{.first_command = command.SerializeAsString()};
   for (const ReplicaEntry& replica : region.replicas) bootstrap.replicas.push_back(replica.id);
   return bootstrap;
 }
@@ -201,9 +239,29 @@ AllocatorNode::AllocatorNode(Instant now, const consensus::ReplicaOptions& optio
 
 AllocatorNode::~AllocatorNode() = default;
 
+bool AllocatorNode::admits(Instant now, NodeId from, const wire::Envelope& message) {
+  return parts_->filter.admits(now, parts_->standing(), from, message);
+}
+
+void AllocatorNode::stamp(wire::Envelope& message) const {
+  parts_->filter.stamp(parts_->standing(), message);
+}
+
+std::vector<std::string> AllocatorNode::problems(Instant now) const {
+  std::vector<std::string> lines = parts_->filter.strangers().problems(now);
+  if (const absl::Status& loss = parts_->loss_guard.status(); !loss.ok()) lines.emplace_back(loss.message());
+  return lines;
+}
+
+const absl::Status& AllocatorNode::failure() const {
+  return parts_->filter.failure().ok() ? parts_->replica.failure() : parts_->filter.failure();
+}
+
 void AllocatorNode::receive(Instant now, NodeId from, const wire::Envelope& message) {
   Parts& parts = *parts_;
+  if (!parts.loss_guard.status().ok()) return;
   if (message.has_consensus()) parts.replica.receive(now, from, message.consensus());
+  if (!parts.must_fork) parts.loss_guard.receive(now, from, message);
   parts.follow_consensus(now);
   parts.lease.set_index(parts.replica.applied_index());
   if (message.has_lease()) parts.lease.receive(now, from, message.lease());
@@ -223,6 +281,8 @@ void AllocatorNode::tick(Instant now) {
   parts.follow_consensus(now);
   if (now >= parts.fork_deadline()) parts.fork(now);
   if (now >= parts.upgrade_deadline()) parts.upgrade(now);
+  if (now >= parts.stage_deadline())
+    parts.submit(now, parts.stage_watch.take_abort(now), [](Instant, const auto&) {});
   if (now >= parts.roster_deadline()) parts.keep_roster(now);
   if (now >= parts.replicas_settle) {
     for (auto& [command, done] : std::exchange(parts.held_changes, {}))
@@ -246,12 +306,15 @@ Instant AllocatorNode::next_deadline() const {
   return std::min({parts.replica.next_deadline(), parts.lease.next_deadline(), parts.feed.next_deadline(),
                    parts.slices.next_deadline(), parts.roster_deadline(), parts.fork_deadline(),
                    parts.upgrade_deadline(), parts.heavy_calls.next_deadline(),
-                   parts.restart_bound.next_deadline(),
+                   parts.restart_bound.next_deadline(), parts.stage_deadline(),
                    parts.held_changes.empty() ? kNever : parts.replicas_settle});
 }
 
 void AllocatorNode::submit(Instant now, wire::Command command, Submitted done) {
   parts_->follow_consensus(now);
+  if (const absl::Status& loss = parts_->loss_guard.status(); !loss.ok()) return done(now, loss);
+  // A change that came first would be numbered as one that was given up.
+  if (parts_->must_fork) parts_->fork(now);
   // A replica that has not seen the last change of the list cannot tell how long ago that was.
   if (command.has_replicas() && command.replicas().if_region_version() > parts_->config.region_version()) {
     done(now, absl::UnavailableError("this allocator has not yet seen the last change of the fleet"));
@@ -264,9 +327,13 @@ void AllocatorNode::submit(Instant now, wire::Command command, Submitted done) {
   }
 }
 
-void AllocatorNode::read(Instant now, Done done) { parts_->replica.read(now, std::move(done)); }
+void AllocatorNode::read(Instant now, Done done) {
+  if (const absl::Status& loss = parts_->loss_guard.status(); !loss.ok()) return done(now, loss);
+  parts_->replica.read(now, std::move(done));
+}
 
 void AllocatorNode::backup(Instant now, consensus::Replica::Result done) {
+  if (const absl::Status& loss = parts_->loss_guard.status(); !loss.ok()) return done(now, loss);
   parts_->replica.backup(now, std::move(done));
 }
 
@@ -278,13 +345,16 @@ absl::Status AllocatorNode::check_replica_change(Instant /*now*/, const std::vec
 
 void AllocatorNode::leave(Instant now) {
   parts_->replica.retire(now);
+  parts_->part_if_needed(now);
   parts_->lease.leave(now);
   parts_->share_owner_lease(now);
 }
 
 bool AllocatorNode::has_left() const { return parts_->replica.can_stop() && parts_->lease.has_left(); }
 
-bool AllocatorNode::serving(Instant now) const { return parts_->lease.serving(now); }
+bool AllocatorNode::serving(Instant now) const {
+  return parts_->loss_guard.status().ok() && parts_->lease.serving(now);
+}
 
 std::uint64_t AllocatorNode::leader_term() const {
   return parts_->replica.is_leader() ? parts_->replica.status().term : 0;

@@ -4,6 +4,7 @@
 #include <numeric>
 #include <span>
 
+#include "telemetry/backlog.h"
 #include "telemetry/server_log.h"
 
 namespace tidegate::telemetry {
@@ -25,7 +26,7 @@ std::uint64_t cap_bytes(const Line& line) { return line.cap.bits_per_second / 8;
 
 // What enforcing lets through, in shadow mode too.
 std::uint64_t passed_bytes(const Line& line) {
-  return minus(line.forwarded, line.shadow ? line.all_dropped() - line.too_big : 0);
+  return minus(line.forwarded, line.shadow ? line.all_dropped() - line.too_big - line.unsent : 0);
 }
 
 Second second_of(const Line& line) { return static_cast<Second>(line.key / 2); }
@@ -81,6 +82,7 @@ void add_server(std::uint16_t server, const wire::Answer::Detail& detail, Direct
     return direction_in(line.key) != direction || spell_at(detail, second_of(line)) == nullptr;
   });
   const std::uint64_t socket_dropped_packets = add_socket_drops(detail, all, span, timeline);
+  all = spread_backlogs(detail, std::move(all));
   const std::span<const Line> lines = lines_in(all, span);
   if (lines.empty() && socket_dropped_packets == 0) return;
 
@@ -197,7 +199,7 @@ Second find_blanks(Span span, const std::vector<NodeId>& asked, const Answers& a
     }
   }
   for (const auto& [server, account] : accounts) {
-    const Span served{std::max(span.from, account.began), std::min(span.until, account.until)};
+    const Span served{std::max(span.from, account.began), std::min(span.until, account.served_until())};
     if (served.length() <= 0 || std::ranges::count(asked, server_id(server)) > 0) continue;
     blanks.add(server_id(server), Blank::Kind::kRemoved, served);
     earliest = std::min(earliest, served.from);
@@ -219,8 +221,8 @@ std::vector<Talker> talkers_in(const Answers& answers, Direction direction) {
 
 std::string_view to_string(Cause cause) {
   constexpr std::array<std::string_view, kCauses.size()> kNames = {
-      "over_cap", "over_ceiling", "slice_lag",   "stranded_share",
-      "no_lease", "burst",        "full_socket", "too_big"};
+      "over_cap", "over_ceiling", "slice_lag", "stranded_share", "no_lease",
+      "burst",    "full_socket",  "too_big",   "not_sent"};
   return kNames[static_cast<std::size_t>(cause)];
 }
 
@@ -283,6 +285,7 @@ Traffic attribute(const Line& sum, std::uint64_t socket_bytes, bool stranded) {
   }
   traffic.dropped_by(Cause::kOverCap) = labelled.all_dropped() - traffic.all_dropped();
   traffic.dropped_by(Cause::kOverCeiling) = sum.over_ceiling;
+  traffic.dropped_by(Cause::kNotSent) = sum.unsent;
   traffic.dropped_by(Cause::kTooBig) = sum.too_big;  // No cap would have let these through.
   return traffic;
 }

@@ -35,17 +35,20 @@ class DataPort {
   struct Copy {
     std::vector<std::byte> bytes;  // Empty if there was no room to keep the packet.
     Onward onward;
+    PacketHeader header;
   };
 
   Instant read();  // Returns the time afterwards, as does send().
   void admit(Instant now);
   void choose_hops(PacketBatch& batch);
+  void limit_arp(Instant now);
   void pass_arp(Instant now);
-  void drop_too_big(Instant now);
-  void pass(Datagram datagram, Verdict verdict);
-  void hold(Ticket ticket, const Datagram& datagram);
+  void drop_undeliverable(Instant now);
+  void pass(Datagram datagram, const PacketHeader& header, Verdict verdict);
+  void hold(Ticket ticket, const Datagram& datagram, const PacketHeader& header);
   void release(Instant now);
   Instant send(Instant now);
+  std::size_t send_in_one_call(std::span<const Datagram> datagrams);
 
   ServerHost& host_;
   ServerNode* node_;  // Null unless this is the node's own thread, which then does the worker's control work.
@@ -54,17 +57,17 @@ class DataPort {
   std::vector<Copy> held_;  // By ticket.
   std::size_t held_bytes_ = 0;
   bool has_two_hops_;
+  ArpLimiter arp_limiter_;
   DataReader reader_;
   DataWriter writer_;
   ReadPacer pacer_;
 
   // The batch in hand.
   std::vector<Charge> groups_;
-  std::vector<PacketHeader> too_big_;
   std::vector<Decision> decisions_;
   std::vector<Decision> released_;
   std::vector<Copy> leaving_;  // Released packets, whose tickets may already be in use again.
-  std::vector<Datagram> outgoing_;
+  PacketBatch outgoing_;
 };
 
 }  // namespace tidegate

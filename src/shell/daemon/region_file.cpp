@@ -9,6 +9,7 @@
 
 #include "base/status.h"
 #include "base/units.h"
+#include "config/fleet.h"
 #include "net/endpoint.h"
 #include "net/fd.h"
 
@@ -81,15 +82,18 @@ void read_nodes(const Fields& top, RegionFile& file) {
   if (file.allocators.empty()) top.refuse("allocators", "at least one is needed");
 
   const std::uint32_t common_threads = top.number("threads", 1, 1, kMaxThreads);
+  const std::uint32_t common_mtu = top.number("inner_mtu", kSafeInnerMtu, kLeastInnerMtu, UINT16_MAX);
   const std::string common_hop = top.text("next_hop", "");
   for (const json& entry : top.get("servers", json::value_t::array, "a list")) {
-    const Fields node(entry, fmt::format("servers[{}]: ", file.servers.size()),
-                      {"id", "control", "data", "health", "next_hop", "ingress_next_hop", "threads"});
+    const Fields node(
+        entry, fmt::format("servers[{}]: ", file.servers.size()),
+        {"id", "control", "data", "health", "next_hop", "ingress_next_hop", "threads", "inner_mtu"});
     file.servers.push_back({node.id(Role::kServer, taken), node.text("control"), node.text("data"),
                             node.text("health"),
                             common_hop.empty() ? node.text("next_hop") : node.text("next_hop", common_hop),
                             node.text("ingress_next_hop", top.text("ingress_next_hop", "")),
-                            node.number("threads", common_threads, 1, kMaxThreads)});
+                            node.number("threads", common_threads, 1, kMaxThreads),
+                            node.number("inner_mtu", common_mtu, kLeastInnerMtu, UINT16_MAX)});
   }
   if (file.servers.empty()) top.refuse("servers", "at least one is needed");
 }
@@ -117,7 +121,7 @@ RegionFile read_file(const json& document, const std::filesystem::path& folder) 
   const Fields top(document, "",
                    {"data_dir", "key_file", "token_file", "tls_certificate_file", "tls_key_file",
                     "allow_plain_http", "trial", "min_cap", "max_servers", "tolerated_dead", "next_hop",
-                    "ingress_next_hop", "threads", "allocators", "servers"});
+                    "ingress_next_hop", "threads", "inner_mtu", "allocators", "servers"});
   RegionFile file;
   file.data_dir = folder / top.text("data_dir", "/var/lib/tidegate");
   file.key_file = folder / top.text("key_file", "cluster.key");
@@ -142,11 +146,22 @@ absl::StatusOr<Node> find_node(const std::vector<Node>& nodes, NodeId id, std::s
   return absl::NotFoundError(fmt::format("{} is not among the configuration file's {}", to_string(id), list));
 }
 
+// A name is left to the server, on whose machine it may mean something else.
+absl::Status check_next_hops(const RegionFile::Server& server) {
+  for (const std::string& hop : {server.next_hop, server.ingress_next_hop}) {
+    if (!Endpoint::parse(hop).ok()) continue;
+    if (const absl::Status status = Endpoint::resolve_destination(hop).status(); !status.ok())
+      return in_context(to_string(server.id) + ": the next hop", status);
+  }
+  return absl::OkStatus();
+}
+
 template <typename Entry, typename Node>
 absl::Status add_resolved(const std::vector<Node>& nodes, std::vector<Entry>& entries) {
   for (const Node& node : nodes) {
-    TIDEGATE_ASSIGN(const Endpoint address, Endpoint::resolve(node.control));
-    entries.push_back({node.id, address.to_string()});
+    const absl::StatusOr<Endpoint> address = Endpoint::resolve_destination(node.control);
+    if (!address.ok()) return in_context(to_string(node.id) + ": control", address.status());
+    entries.push_back({node.id, address->to_string()});
   }
   std::ranges::sort(entries, {}, &Entry::id);
   return absl::OkStatus();
@@ -213,6 +228,9 @@ absl::StatusOr<Region> founding_region(const RegionFile& file) {
       .min_cap = file.min_cap, .max_servers = file.max_servers, .tolerated_dead = file.tolerated_dead};
   TIDEGATE_TRY(add_resolved(file.servers, region.servers));
   TIDEGATE_TRY(add_resolved(file.allocators, region.replicas));
+  for (const RegionFile::Server& server : file.servers) TIDEGATE_TRY(check_next_hops(server));
+  if (const std::optional<Refusal> refusal = check_new_region(region))
+    return absl::InvalidArgumentError(refusal->field + ": " + refusal->message);
   return region;
 }
 

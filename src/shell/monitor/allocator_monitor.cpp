@@ -1,6 +1,8 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <limits>
+#include <mutex>
 #include <optional>
 
 #include "absl/strings/numbers.h"
@@ -27,6 +29,7 @@ namespace {
 using telemetry::Second;
 
 constexpr Duration kLookInterval = 100ms;
+constexpr Duration kBriefCopying = 5s;  // Every new book takes a moment, which is nothing to report.
 
 struct Look {
   Instant at;
@@ -98,10 +101,24 @@ class AllocatorMonitor final : public Monitor {
   void add_routes(http::Router& router) override {
     add_route(router, "/metrics", &AllocatorMonitor::metrics, {});
     add_route(router, "/v1/overview", &AllocatorMonitor::overview, {});
-    add_route(router, "/v1/explain/{subject}", &AllocatorMonitor::explain, {"at", "window"});
+    add_route(router, "/v1/explain/{subject}", &AllocatorMonitor::explain, {"at", "window", "by"});
     add_route(router, "/v1/usage", &AllocatorMonitor::usage, {"month", "from", "until", "after"});
     add_route(router, "/v1/usage/{name}", &AllocatorMonitor::usage, {"month", "from", "until", "serial"});
     add_status_page(router);
+  }
+
+  [[nodiscard]] std::vector<std::string> problems() const override {
+    const std::scoped_lock lock(holdings_mutex_);
+    if (long_copying_.empty()) return {};
+    return {fmt::format("copying usage: {}", fmt::join(long_copying_, " "))};
+  }
+
+  [[nodiscard]] absl::Status check_removal(NodeId leaver, const std::vector<NodeId>& remaining,
+                                           bool for_good) const override {
+    const std::scoped_lock lock(holdings_mutex_);
+    const absl::Status safe = telemetry::check_removal(holdings_, leaver, remaining, for_good);
+    // Clients repeat a call that is unavailable, which helps only with a brief wait.
+    return safe.ok() || long_copying_.empty() ? safe : absl::AbortedError(safe.message());
   }
 
  private:
@@ -165,17 +182,21 @@ class AllocatorMonitor final : public Monitor {
   absl::Status explain(Instant now, const http::Request& request, const http::Reply& reply) {
     TIDEGATE_ASSIGN(const Second until, horizon(now));
     TIDEGATE_ASSIGN(const telemetry::Span span, explain_span(request.query, until));
-    const Subject subject(request.path_parameters.at("subject"));
+    TIDEGATE_ASSIGN(const bool by_name, explain_by_name(request.query));
+    const Subject subject(request.path_parameters.at("subject"), by_name);
     const std::optional<Second> moment = explain_moment(request.query, until);
-    if (!moment) {
-      explain_holder(subject, {}, moment, span, reply);
-      return absl::OkStatus();
-    }
-    keeper_.core()->holder(
-        now, subject.question(*moment),
-        [this, subject, moment, span, reply](const absl::StatusOr<wire::Answer::Holder>& holder) {
-          if (!holder.ok()) return reply(http::error_response(holder.status()));
-          explain_holder(subject, *holder, moment, span, reply);
+    worker_.visit_node(
+        [=](Instant, AllocatorNode& node) {
+          return subject.question(node.config(), moment.value_or(std::numeric_limits<Second>::max()), span);
+        },
+        [=, this](Instant later, const wire::Question::Holder& question) {
+          if (const absl::Status status = horizon(later).status(); !status.ok())
+            return reply(http::error_response(status));
+          keeper_.core()->holder(later, question,
+                                 [=, this](const absl::StatusOr<wire::Answer::Holder>& holder) {
+                                   if (!holder.ok()) return reply(http::error_response(holder.status()));
+                                   explain_holder(subject, *holder, moment, span, reply);
+                                 });
         });
     return absl::OkStatus();
   }
@@ -184,10 +205,13 @@ class AllocatorMonitor final : public Monitor {
                       std::optional<Second> moment, telemetry::Span span, const http::Reply& reply) {
     worker_.visit_node(
         [=](Instant, AllocatorNode& node) { return subject.find(node.config(), holder, span); },
-        [this, moment, span, reply](Instant later, absl::StatusOr<ExplainedGroup> group) {
+        [this, moment, span, reply, watched = holder.watched()](Instant later,
+                                                                absl::StatusOr<ExplainedGroup> group) {
           const absl::Status status = group.ok() ? horizon(later).status() : group.status();
           if (!status.ok()) return reply(http::error_response(status));
-          group->at = moment;
+          // A period that would reach into the future ends now, and only its own middle names it for good.
+          if (moment) group->at = std::min(*moment, span.until - (span.length() + 1) / 2);
+          if (moment && !watched) group->unsure = worker_.host().self;
           keeper_.core()->explain(
               later, group->limits.serial, span,
               reply_with<telemetry::Explanation>(reply, std::bind_front(explanation_json, *group)));
@@ -252,7 +276,23 @@ class AllocatorMonitor final : public Monitor {
       hub->note_strandings(seen.at, seen.strandings);
       groups_.observe(seen.at, std::exchange(seen.view, std::nullopt), seen.serving, *hub);
     }
+    publish_holdings(seen.at);
     seen_ = std::move(seen);
+  }
+
+  void publish_holdings(Instant now) {
+    const std::scoped_lock lock(holdings_mutex_);
+    holdings_ = keeper_.core() != nullptr ? keeper_.core()->holdings() : telemetry::Holdings{};
+    std::map<NodeId, Instant> copying;
+    for (const auto& [replica, holding] : holdings_) {
+      if (holding.whole || holding.silent) continue;
+      copying[replica] = copying_since_.contains(replica) ? copying_since_[replica] : now;
+    }
+    copying_since_ = std::move(copying);
+    long_copying_.clear();
+    for (const auto& [replica, since] : copying_since_) {
+      if (now - since > kBriefCopying) long_copying_.push_back(to_string(replica));
+    }
   }
 
   Worker<AllocatorNode> worker_;
@@ -264,6 +304,12 @@ class AllocatorMonitor final : public Monitor {
 
   GroupWatch groups_;  // For the file that the keeper opened last.
   std::uint64_t openings_ = 0;
+
+  std::map<NodeId, Instant> copying_since_;
+
+  mutable std::mutex holdings_mutex_;  // For these two.
+  telemetry::Holdings holdings_;
+  std::vector<std::string> long_copying_;
 };
 
 }  // namespace

@@ -96,6 +96,7 @@ void add_bytes(Exposition& out, const ByteTotals& bytes) {
       const std::string name(to_string(telemetry::cause_of(static_cast<DropCause>(cause))));
       out.add(bytes.dropped[direction][cause], {direction_label(direction), {"cause", name}});
     }
+    out.add(bytes.unsent[direction], {direction_label(direction), {"cause", "not_sent"}});
   }
   add_by_direction(
       out.counter("server_ceiling_dropped_bytes_total", "Bytes dropped over ceilings inside groups."),
@@ -134,11 +135,16 @@ void add_packets(Exposition& out, const NodeCounters& counters, const ServerCoun
   out.counter("server_finished_packets_total",
               "Packets whose checksum or segmentation the sender had left undone.")
       .add(counters.packets_finished);
+  out.counter("server_unfinishable_packets_total",
+              "Packets passed with a checksum that could not be checked. If they arrive damaged, run "
+              "`ethtool -K DEVICE tx off` on their sender.")
+      .add(counters.packets_unfinishable);
   out.counter("server_lost_packets_total", "Packets lost other than at a cap.");
   out.add(counters.packets_overflowed, {{"cause", "full_socket"}});
   out.add(counters.packets_cancelled, {{"cause", "not_sent"}});
   out.add(counters.packets_malformed, {{"cause", "malformed"}});
   out.add(counters.packets_too_big, {{"cause", "too_big"}});
+  out.add(counters.packets_no_route, {{"cause", "no_route"}});
   out.add(counters.arp_limited, {{"cause", "arp_limit"}});
   out.add(server.unknown_dropped_packets, {{"cause", "unknown_address"}});
 }
@@ -189,6 +195,7 @@ void ByteTotals::add_second(std::span<const telemetry::Line> lines) {
       (line.shadow ? shadow_dropped[direction] : dropped[direction][cause]) += line.dropped[cause];
     }
     (line.shadow ? shadow_dropped : over_ceiling)[direction] += line.over_ceiling;
+    unsent[direction] += line.unsent;
     marked[direction] += line.marked;
     waited_byte_seconds[direction] += line.waited_byte_millis / 1e3;
     longest[direction] = std::max(longest[direction], line.longest_wait_micros);

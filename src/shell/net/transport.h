@@ -7,15 +7,16 @@
 #include <optional>
 #include <random>
 #include <string>
+#include <utility>
 #include <vector>
 
-#include "absl/container/flat_hash_map.h"
 #include "absl/status/statusor.h"
 #include "net/datagram_batch.h"
 #include "net/datagram_sender.h"
 #include "net/event_loop.h"
 #include "net/faults.h"
 #include "net/frame_queue.h"
+#include "net/routes.h"
 #include "net/socket.h"
 #include "net/stream_listener.h"
 #include "net/stream_sender.h"
@@ -50,6 +51,7 @@ struct TransportCounters {
 class Transport final : public Outbox {
  public:
   using Receiver = std::function<void(Instant now, NodeId from, const wire::Envelope& message)>;
+  using Stamper = std::function<void(wire::Envelope& stamp)>;
 
   [[nodiscard]] static absl::StatusOr<std::unique_ptr<Transport>> open(EventLoop& loop,
                                                                        TransportOptions options,
@@ -58,9 +60,17 @@ class Transport final : public Outbox {
             Fd listener);
   ~Transport() override;
 
-  // Messages go to this address only, never back to where one came from.
-  void set_address(NodeId node, const Endpoint& address) { routes_[node] = address; }
+  // The roster's address for a node, and the file's. See net/routes.h.
+  void set_address(NodeId node, const Endpoint& address) { routes_.list(node, address); }
+  void suggest_address(NodeId node, const Endpoint& address) { routes_.state(node, address); }
+
+  // The nodes that have been found at a suggested address instead, since the last call.
+  [[nodiscard]] std::vector<std::pair<NodeId, Endpoint>> take_moves() { return std::exchange(moves_, {}); }
+
   void set_keys(Keyring keys) { options_.keys = std::move(keys); }
+
+  // It is asked for what to add to each message.
+  void set_stamper(Stamper stamper) { stamper_ = std::move(stamper); }
 
   void send(NodeId to, const wire::Envelope& message) override;
 
@@ -78,6 +88,7 @@ class Transport final : public Outbox {
   // has come that is not yet delivered. The loop reads that socket too.
   [[nodiscard]] bool has_reminders() const;
   void read_reminders();
+  [[nodiscard]] const Fd& reminder_socket() const { return reminders_; }
 
   [[nodiscard]] const TransportCounters& counters() const { return counters_; }
   [[nodiscard]] const VersionWatch& versions() const { return versions_; }
@@ -96,7 +107,9 @@ class Transport final : public Outbox {
   EventLoop& loop_;
   TransportOptions options_;
   Receiver receiver_;
-  absl::flat_hash_map<NodeId, Endpoint> routes_;
+  Stamper stamper_;
+  Routes routes_;
+  std::vector<std::pair<NodeId, Endpoint>> moves_;
   TransportCounters counters_;
   VersionWatch versions_;
 

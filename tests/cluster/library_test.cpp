@@ -1,0 +1,114 @@
+// What a data plane may hand to the library, in a region with a real allocator.
+#include <cstring>
+#include <thread>
+
+#include "cluster/embedded_server.h"
+
+namespace tidegate {
+namespace {
+
+class Library : public ByHand {
+ protected:
+  void SetUp() override {
+    ASSERT_EQ(run_tidegate(command("init", "a0")).exit_code, 0);
+    allocator.emplace(command("allocator", "a0"));
+  }
+
+  std::optional<Program> allocator;
+};
+
+TEST_F(Library, RefreshesAFlowsGroupsFromBeforeItWasReopened) {
+  tidegate_groups kept{};
+  const auto look_up = [&] {
+    EmbeddedServer server(config, {.workers = 1});
+    ASSERT_TRUE(server.serve_until_ready());
+    const tidegate_packet packet = packet_to_member(1000);
+    tidegate_decision decision;
+    tidegate_worker_admit_known(server.worker(), tidegate_now_ns(), &packet, &kept, 1, &decision);
+    tidegate_worker_sent(server.worker(), tidegate_now_ns());
+  };
+  look_up();
+  EXPECT_EQ(kept.destination, 0);
+  ASSERT_TRUE(api(30s).put_group(group_with_cap(Rate{10'000'000})).ok());
+  look_up();
+  EXPECT_NE(kept.destination, 0);
+}
+
+TEST_F(Library, DropsAPacketOfALengthThatNoIpPacketHas) {
+  ASSERT_TRUE(api(30s).put_group(group_with_cap(Rate{10'000'000'000})).ok());
+  EmbeddedServer server(config, {.workers = 1});
+  ASSERT_TRUE(server.serve_until_ready());
+  for (const std::uint32_t length : {0U, 1U, 19U, 20U, 131'073U, UINT32_MAX}) {
+    const tidegate_packet packet = packet_to_member(length);
+    tidegate_decision decision;
+    tidegate_worker_admit(server.worker(), tidegate_now_ns(), &packet, 1, &decision);
+    tidegate_worker_sent(server.worker(), tidegate_now_ns());
+    EXPECT_EQ(decision.verdict == TIDEGATE_DROP, length != 20) << length;
+  }
+}
+
+TEST_F(Library, TakesAnyByteButZeroInAFlagAsTrue) {
+  GroupDefinition group = group_with_cap(Rate{10'000'000'000});
+  group.members = {parse_prefix("ffff::/16").value()};
+  ASSERT_TRUE(api(30s).put_group(group).ok());
+  EmbeddedServer server(config, {.workers = 1});
+  ASSERT_TRUE(server.serve_until_ready());
+  tidegate_packet packet;
+  std::memset(&packet, 0xff, sizeof packet);
+  packet.length = 1000;
+  tidegate_groups groups{};
+  tidegate_decision decision;
+  tidegate_worker_admit_known(server.worker(), tidegate_now_ns(), &packet, &groups, 1, &decision);
+  tidegate_worker_sent(server.worker(), tidegate_now_ns());
+  EXPECT_NE(groups.destination, 0);
+}
+
+// The test's one thread is the control thread too, so that does not run between the wake and the batch.
+class PausedLibrary : public Library, public testing::WithParamInterface<std::uint32_t> {
+ protected:
+  // A batch of one packet. Returns whether it may leave.
+  static bool forwards(const EmbeddedServer& server, const tidegate_packet& packet,
+                       const auto& before_sending) {
+    tidegate_decision decision;
+    tidegate_worker* const worker = server.worker();
+    worker != nullptr ? tidegate_worker_admit(worker, tidegate_now_ns(), &packet, 1, &decision)
+                      : tidegate_admit(server.get(), &packet, 1, &decision);
+    if (decision.verdict == TIDEGATE_FORWARD) before_sending();
+    const bool in_time = worker != nullptr ? tidegate_now_ns() < tidegate_worker_deadline_ns(worker)
+                                           : tidegate_may_send(server.get());
+    worker != nullptr ? tidegate_worker_sent(worker, tidegate_now_ns()) : tidegate_sent(server.get());
+    return decision.verdict == TIDEGATE_FORWARD && in_time;
+  }
+
+  static void pause_with_the_clock() {
+    const std::int64_t paused_at = own_clock();
+    std::this_thread::sleep_for(1s);
+    own_clock_lead_ns -= own_clock() - paused_at;
+  }
+
+  void expect_a_pause_to_stop(const tidegate_packet& packet) {
+    ASSERT_TRUE(api(30s).put_group(group_with_cap(Rate{10'000'000'000})).ok());
+    const EmbeddedServer server(config, {.workers = GetParam(), .never_hold = true});
+    ASSERT_TRUE(server.serve_until_ready());
+    const auto serve_and_forward = [&](const auto& before_sending) {
+      tidegate_serve(server.get());
+      return forwards(server, packet, before_sending);
+    };
+    ASSERT_TRUE(wait_until(kPatience, [&] { return serve_and_forward([] {}); }));
+    EXPECT_FALSE(serve_and_forward(pause_with_the_clock));
+    EXPECT_TRUE(wait_until(kPatience, [&] { return serve_and_forward([] {}); }));
+  }
+};
+
+TEST_P(PausedLibrary, SendsNothingThatItsOldSlicePaidFor) { expect_a_pause_to_stop(packet_to_member(1000)); }
+
+TEST_P(PausedLibrary, SendsNothingThatMayHaveBeenGivenACapMeanwhile) {
+  tidegate_packet packet = packet_to_member(1000);
+  store_address(kOutsider, packet.destination);
+  expect_a_pause_to_stop(packet);
+}
+
+INSTANTIATE_TEST_SUITE_P(Workers, PausedLibrary, testing::Values(0, 1));
+
+}  // namespace
+}  // namespace tidegate
