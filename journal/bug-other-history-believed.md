@@ -17,8 +17,8 @@ Nothing tied a version or a log position to a history. In five reproductions on 
 - **Two regions differ by an id.** Its founder draws it into the log's second entry, and snapshots and `witness.record` carry it. Every message is stamped with it, and `node/region_filter` drops and names the rest.
   Files without an id read as id 1, so regions that exist need no write and no migration, and differ from every later one.
 - **A recovery leaps.** `--trust-disk` takes terms, versions and serials to a stretch that the wall clock's second chooses, and at least a whole one ahead (`consensus/history.h`). What it gave up is then simply older.
-- **A loss that nobody ordered stops the replicas.** A witness now keeps the position and a digest of the last change that it was told is stable, until a leader has found that in its log. If it is not there, or a server has a version that the leader
-  lacks after a read, `node/loss_guard` makes the replicas deaf, and their calls say why.
+- **A loss that nobody ordered stops the replicas.** A witness now keeps the position and a digest of the last change that it was told is stable, until a leader has found that in its log. If it is not there, or a server has a version that the leader's
+  whole log does not reach, `node/loss_guard` makes the replicas deaf, and their calls say why.
 
 ## Tests
 
@@ -37,6 +37,7 @@ A running server of a lost region has to be restarted. Old disks that a server e
 | A random leap | A second recovery from the same disk could land below the first, whose replicas would then win elections |
 | Versions that start from the clock in a new region | It rests on the clock for the common case, and every user would see it |
 | The witnesses' committed positions as proof of a loss | A committed entry that was not yet stable may rightly be lost |
+| A version that the leader lacks after a read | Tried, and it stopped 2 of 600 sound regions in `storms`: a follower can apply an entry before its leader knows it to be stable |
 | A mark without a digest | Replicas that start twice from the same disks lead in the same term, and write the same positions |
 | One restarted server's record as proof | Early regions share an id, so a disk that was moved between two would stop the second |
 

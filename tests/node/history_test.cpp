@@ -288,6 +288,25 @@ TEST_F(OtherHistory, OldDisksWaitOnceTheServersHaveStartedAndAgainAfterARestart)
   EXPECT_EQ(read(0), absl::OkStatus());
 }
 
+TEST_F(OtherHistory, AServerThatHasAChangeBeforeTheLeaderStopsNothing) {
+  const NodeId leader = a(0).allocator->replica().leader().value_or(NodeId{});
+  AllocatorNode& node = *hosts.at(leader).allocator;
+  wire::Envelope ahead;
+  ahead.mutable_lease()->mutable_heartbeat()->set_version(node.applied_version() + 1);
+  // Without a follower and the witnesses, the change is committed but not stable.
+  hosts.at(allocators[(leader.index + 1) % 3]).frozen = true;
+  freeze_servers(true);
+  node.submit(now, batch({put("early", "")}), [](Instant, const auto&) {});
+  run(20ms);
+  node.receive(now, servers[0], ahead);
+  run(50ms);
+  node.receive(now, servers[0], ahead);
+  freeze_servers(false);
+  run(1s);
+  EXPECT_THAT(node.problems(now), IsEmpty());
+  EXPECT_EQ(read(leader.index), absl::OkStatus());
+}
+
 TEST_F(OtherHistory, OneServersDiskFromElsewhereStopsNothing) {
   kill({servers[0]});
   wire::WitnessRecord record;

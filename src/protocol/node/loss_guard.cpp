@@ -3,8 +3,6 @@
 #include <absl/strings/str_cat.h>
 #include <absl/strings/str_join.h>
 
-#include <utility>
-
 namespace tidegate {
 
 void LossGuard::receive(Instant now, NodeId from, const wire::Envelope& message) {
@@ -17,12 +15,28 @@ void LossGuard::receive(Instant now, NodeId from, const wire::Envelope& message)
   }
 }
 
+// A follower may learn from the witnesses that an entry is stable, and feed it to a server, before its leader
+// knows. So a read only shows that this replica's log has the entry. It must also have applied all of that
+// log.
 void LossGuard::check_version(Instant now, NodeId server, ConfigVersion version) {
-  if (version <= config_.version() || !replica_.is_leader() || std::exchange(reading_, true)) return;
-  replica_.read(now, [this, server, version](Instant, const absl::Status& read) {
-    reading_ = false;
-    if (read.ok() && version > config_.version()) stop_all({server.index});
+  if (doubt_ && doubt_->confirmed) settle_doubt();
+  if (doubt_ || version <= config_.version() || !replica_.is_leader()) return;
+  const consensus::ReplicaStatus status = replica_.status();
+  doubt_ = {server, version, status.term, status.last_index};
+  replica_.read(now, [this](Instant, const absl::Status& read) {
+    if (!read.ok() || !doubt_) return doubt_.reset();
+    doubt_->confirmed = true;
+    settle_doubt();
   });
+}
+
+void LossGuard::settle_doubt() {
+  if (!doubt_) return;
+  const bool open =
+      doubt_->version > config_.version() && replica_.is_leader() && replica_.status().term == doubt_->term;
+  if (open && replica_.applied_index() < doubt_->last_index) return;
+  if (open) stop_all({doubt_->server.index});
+  doubt_.reset();
 }
 
 // A replica that misses the word finds the same for itself if it comes to lead.

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <set>
 
 #include "absl/status/status.h"
@@ -14,7 +15,7 @@ namespace tidegate {
 // afterwards, on the leader, and tells the other replicas. From then on each is to hear nothing and answer no
 // call, as if it still waited at its gate.
 //
-// A server shows it by a version that the leader lacks even after a read, or by its witness's mark.
+// A server shows it by a version that the leader's whole log does not reach, or by its witness's mark.
 class LossGuard {
  public:
   LossGuard(NodeId self, consensus::Replica& replica, const ConfigMachine& config, Outbox& outbox)
@@ -27,7 +28,17 @@ class LossGuard {
   [[nodiscard]] const absl::Status& status() const { return status_; }
 
  private:
+  // A server had this version when this replica led in this term, with a log that ended here.
+  struct Doubt {
+    NodeId server;
+    ConfigVersion version = 0;
+    consensus::Term term = 0;
+    consensus::Index last_index = 0;
+    bool confirmed = false;  // By a read since.
+  };
+
   void check_version(Instant now, NodeId server, ConfigVersion version);
+  void settle_doubt();
   void stop_all(const std::set<std::uint32_t>& servers);
   void stop(const wire::LostChanges& lost);
 
@@ -35,7 +46,7 @@ class LossGuard {
   consensus::Replica& replica_;
   const ConfigMachine& config_;
   Outbox& outbox_;
-  bool reading_ = false;
+  std::optional<Doubt> doubt_;
   absl::Status status_;
 };
 
