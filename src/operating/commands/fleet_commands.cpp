@@ -22,7 +22,10 @@ constexpr std::string_view kRemoved = "removed";
 
 // A replica holds a change of replicas back until the one before has settled.
 constexpr auto kStepAttempt = 8s;
-constexpr auto kStepRetryGap = 500ms;
+
+// Each refusal takes a place among the idempotency keys, and a step may be refused for hours.
+constexpr auto kFirstRetryGap = 250ms;
+constexpr auto kLongestRetryGap = 8'000ms;
 
 // Filled in when the command is parsed.
 struct Arguments {
@@ -124,14 +127,17 @@ class FleetChange {
   // others.
   http::Response insist(http::Request request) {
     const auto deadline = std::chrono::steady_clock::now() + from_seconds(arguments_.wait_s);
-    for (;; std::this_thread::sleep_for(kStepRetryGap)) {
+    for (auto gap = kFirstRetryGap;; gap = std::min(2 * gap, kLongestRetryGap)) {
       request.headers.try_emplace("idempotency-key", random_key());
       auto response = client_.call(request, kStepAttempt);
       if (response.ok()) return *std::move(response);
       const absl::Status& error = response.status();
       const bool refused = absl::IsAborted(error) || absl::IsFailedPrecondition(error);
       if (refused) request.headers.erase("idempotency-key");  // It would get the same refusal.
-      if ((refused || absl::IsUnavailable(error)) && std::chrono::steady_clock::now() < deadline) continue;
+      if ((refused || absl::IsUnavailable(error)) && std::chrono::steady_clock::now() < deadline) {
+        std::this_thread::sleep_until(std::min(deadline, std::chrono::steady_clock::now() + gap));
+        continue;
+      }
       fmt::print(stderr, "tidegate: {}, but the next step failed: {}. Finish with `tidegate fleet {}`.\n",
                  saved_step_, printable(message_of(error)), left_to_do_);
       still_pending();
