@@ -14,6 +14,7 @@ Reminders that say nothing could fill the socket first. So a backlog is a sign t
 
 **False alarms.** These signs rest on no stamp of the server's, so a late message can give them. The first version revoked leases in the rig's random faults, which delay by up to 320 ms and replay for 2 s. Now only the newest reminder of a sender's spell counts,
 a contradiction counts once the server's own state is 600 ms old and its process 2 s, and each spell raises one alarm at most. With those, 3,000 seeds raised none. Within those 600 ms only an echo or a backlog shows a stop.
+Storm 52000175 then showed a twin of a replica, which looks like a new process that is too old, and cost every server its lease. So that sign counts only for a process that is already 300 ms too old when it is first heard.
 
 **Tests.** `ScriptedWake.*`, which leaked up to 105.5% before; `HeadlessStoppedClock.*`. The simulator no longer leaves out stops whose reminders lack an echo.
 

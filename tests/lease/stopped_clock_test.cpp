@@ -32,6 +32,11 @@ class StoppedClock : public testing::Test {
     EXPECT_EQ(terms().lease, lease);
   }
 
+  void isolate_s0() {
+    for (const NodeId replica : kReplicas) fleet.cut(kS0, replica);
+    for (const std::uint16_t peer : {1, 2, 3}) fleet.cut(kS0, server_id(peer));
+  }
+
   Fleet fleet{{}};
   std::uint64_t lease = 0;
 };
@@ -61,6 +66,31 @@ TEST_F(StoppedClock, ReplicasThatRestartedMeanwhileTellItWithinARoundTrip) {
   expect_a_new_lease_within(2 * kHurriedGap);
 }
 
+TEST_F(StoppedClock, OneReminderFromAReplicaThatRestartedMeanwhileIsEnough) {
+  fleet.run(1s);
+  isolate_s0();
+  fleet.pause_machine(kS0, 2s);
+  for (const NodeId replica : kReplicas) fleet.start(replica);
+  fleet.run(1930ms);
+  fleet.heal();
+  fleet.run(70ms - 1us);
+  EXPECT_LE(until_s0_lets_go(), 1us);
+}
+
+// A second process with a replica's name hears no server, and reminds them all.
+TEST_F(StoppedClock, TheRemindersOfAReplicasTwinCostNoLease) {
+  fleet.run(1s);
+  wire::LeaseMessage message;
+  message.mutable_reminder()->set_spell(7);
+  for (Duration up = kRemindAfter; up < 3s; up += kReminderGap) {
+    message.mutable_reminder()->set_stamp(7 + to_wire(up));
+    message.mutable_reminder()->set_held_us(to_wire(up));
+    fleet.transmit(kReplicas[0], kS0, message);
+    fleet.run(kReminderGap);
+  }
+  EXPECT_EQ(terms().lease, lease);
+}
+
 // They start as it wakes, so nothing that they say shows the pause.
 TEST_F(StoppedClock, ALeaseThatWasProvedOverIsNotRenewedByReplicasThatHaveForgottenTheProof) {
   for (int phase = 0; phase < 20; ++phase) {
@@ -78,8 +108,7 @@ TEST_F(StoppedClock, ALeaseThatWasProvedOverIsNotRenewedByReplicasThatHaveForgot
 }
 
 TEST_F(StoppedClock, AServerThatWakesCutOffStopsAfterALeaseAndItsGrace) {
-  for (const std::uint16_t peer : {1, 2, 3}) fleet.cut(kS0, server_id(peer));
-  for (const NodeId replica : kReplicas) fleet.cut(kS0, replica);
+  isolate_s0();
   fleet.pause_machine(kS0, 5s);
   fleet.run(5s);
   EXPECT_LE(until_s0_lets_go(), kLeaseLength + kGraceLength + kHeartbeatGap);
@@ -109,8 +138,7 @@ TEST_F(StoppedClock, AWallClockThatWasOnlySetCostsARoundTripAndNoLease) {
 }
 
 TEST_F(StoppedClock, AServerThatWakesCutOffLetsGoIfItsWallClockSawThePause) {
-  for (const NodeId replica : kReplicas) fleet.cut(kS0, replica);
-  for (const std::uint16_t peer : {1, 2, 3}) fleet.cut(kS0, server_id(peer));
+  isolate_s0();
   fleet.pause_machine(kS0, 5s);
   fleet.run(5s);
   ASSERT_TRUE(fleet.judge_clock(kS0, true));
@@ -120,11 +148,14 @@ TEST_F(StoppedClock, AServerThatWakesCutOffLetsGoIfItsWallClockSawThePause) {
 
 class HeadlessStoppedClock : public StoppedClock {
  protected:
-  void expect_s0_to_know_on_waking(Duration pause, const std::function<void()>& meanwhile) {
+  void expect_s0_to_know_on_waking(Duration pause, Duration heals_after,
+                                   const std::function<void()>& meanwhile) {
     ASSERT_EQ(fleet.lease_state(0), LeaseState::kHeadless);
     fleet.pause_machine(kS0, pause);
     meanwhile();
-    fleet.run(pause - 1us);
+    fleet.run(heals_after);
+    fleet.heal();
+    fleet.run(pause - heals_after - 1us);
     EXPECT_LE(fleet.run_until([&] { return fleet.lease_state(0) != LeaseState::kHeadless; }), 1us);
   }
 
@@ -135,13 +166,13 @@ class HeadlessStoppedClock : public StoppedClock {
   }
 };
 
-// The allowance for drift over the partition is longer than the stop.
+// The age of the echo no longer fits its field, and too few reminders come to make a backlog.
 TEST_F(HeadlessStoppedClock, WordOfTheVouchesIsEnoughAfterALongPartition) {
   cut_all();
-  fleet.run(20min);
-  expect_s0_to_know_on_waking(800ms, [&] {
+  fleet.run(73min);
+  expect_s0_to_know_on_waking(800ms, 730ms, [&] {
     fleet.heal();
-    for (const NodeId replica : kReplicas) fleet.cut(kS0, replica);
+    isolate_s0();
   });
 }
 
@@ -149,7 +180,7 @@ TEST_F(HeadlessStoppedClock, WordOfTheVouchesIsEnoughAfterALongPartition) {
 TEST_F(HeadlessStoppedClock, ABacklogOfRemindersIsEnough) {
   for (const NodeId replica : kReplicas) fleet.kill(replica);
   fleet.run(10s);
-  expect_s0_to_know_on_waking(2s, [&] { fleet.start(kReplicas[0]); });
+  expect_s0_to_know_on_waking(2s, 0s, [&] { fleet.start(kReplicas[0]); });
 }
 
 TEST_F(HeadlessStoppedClock, RemindersCostNoEvenShareOnARunningClock) {

@@ -32,7 +32,7 @@ TEST_F(LateSilence, ANewOwnerOpensAtTheLeasesEndAndWithholdsTheGrace) {
 }
 
 TEST_F(LateSilence, ACapThatWakesDuringTheGraceIsChargedToo) {
-  servers[0].packet = 10'000;
+  servers[0].packet = 1200;  // The others keep their default slices, and so name no cap in their greetings.
   pass(1s);
   servers[0].connected = false;
   new_owner();

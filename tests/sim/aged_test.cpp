@@ -12,10 +12,13 @@ namespace {
 
 using scenario::mbps;
 
-// The first from `seed` on that has few servers, since an hour of each takes over a second to play.
+// The first from `seed` on that has few servers, since an hour of each takes over a second to play. It must
+// lose no message, as each run of losses starts a replica's count of a server afresh.
 Plan small_plan(std::uint64_t seed, Family family) {
-  while (random_plan(seed, family).scenario.servers > 6) ++seed;
-  return random_plan(seed, family);
+  for (;; ++seed) {
+    Plan plan = random_plan(seed, family);
+    if (plan.scenario.servers <= 6 && plan.conditions.loss == 0) return plan;
+  }
 }
 
 void expect_to_pass(const Plan& plan) {

@@ -34,7 +34,8 @@ bool StopSigns::are_in(Instant now, const wire::Reminder& reminder, const Contac
   if (sent && shows_stopped_clock(now - *sent, reminder.held_us())) return true;
 
   if (spells_.size() == kMostSpells) spells_.clear();
-  Spell& spell = spells_.try_emplace(reminder.spell(), reminder.spell() - 1).first->second;
+  const auto [entry, is_first] = spells_.try_emplace(reminder.spell(), reminder.spell() - 1);
+  Spell& spell = entry->second;
   if (!Stamper::is_later(reminder.stamp(), spell.newest)) return false;
   const Duration gap = Stamper::between(std::exchange(spell.newest, reminder.stamp()), reminder.stamp());
 
@@ -44,8 +45,10 @@ bool StopSigns::are_in(Instant now, const wire::Reminder& reminder, const Contac
   // On running clocks, nobody is vouched for and headless at once.
   const bool contradicts = (reminder.vouched() && headless && last_unproved_ < sent_after) ||
                            (reminder.headless() && vouched && last_unvouched_ < sent_after);
-  const bool restarted = contact != nullptr && reminder.echo() == 0 && contact->met < sent_after &&
-                         contact->is_outlived_by(now, reminder.stamp(), reminder.held_us());
+  // A process that was young when it was first heard may be a twin of the replica, which still runs.
+  const bool restarted =
+      is_first && contact != nullptr && reminder.echo() == 0 && contact->met < sent_after &&
+      contact->is_outlived_by(now, reminder.stamp(), to_wire(micros(reminder.held_us()) - kLongestBacklog));
   const bool at_stake = headless || (!sent && now < context_.terms.lease_until);
   const bool suspect = (at_stake && ends_backlog(now, gap, spell)) || contradicts || restarted;
   // A process that has just started does not know which reminders its predecessor had.
