@@ -113,7 +113,20 @@ bool Simulation::come_up() {
 
 // The story's own faults, from time zero on, must find the checks running.
 void Simulation::grow_old() {
+  const auto leases = [&] {
+    std::vector<std::uint64_t> held;
+    for (const ServerProcess* server : fleet_.servers())
+      held.push_back(server->node() == nullptr ? 0 : server->node()->terms().lease);
+    return held;
+  };
+  const auto is_early = [](const auto& trouble) { return trouble.at < 0ns; };
+  const bool calm = plan_.conditions.loss == 0 && plan_.conditions.longest_stall == 0ns &&
+                    std::ranges::none_of(plan_.scenario.events, is_early) &&
+                    std::ranges::none_of(plan_.mishaps, is_early);
+  const std::vector<std::uint64_t> first_leases = leases();
   world_.events.run_until(-1ns);
+  if (calm && leases() != first_leases)
+    world_.report({"age", "a server lost its lease, though nothing had failed", world_.now()});
   clear_costs();
 }
 
