@@ -9,6 +9,6 @@ That replaces the separate tally for an open server, and also mends [dropped-pac
 
 **Tests.** `node_test *Bill*`, and with real packets `monitor_test BilledBytes.OfAnUnlimitedDirection` and `StatusPage.ShowsTheTrafficOfAnUnlimitedDirection`.
 
-**Cost.** COST
+**Cost.** One core takes 5 to 13 ns more for each packet: 36, 47 and 47 ns against 31, 34 and 39 in `packet_path_bench --alone ipv4-uniform`, run alternately on a busy machine. A worker has about 3 MB more.
 
 **Not chosen.** Reading the credit that a purse waives. It misses packets that go through the control thread, and it counts before the send.
