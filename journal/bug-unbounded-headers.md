@@ -8,8 +8,11 @@ and bounds neither chunk extensions nor trailers. An exception from a completion
 **Fix.** `http/request_reader` feeds the parser itself and never offers more than the limit has left. Extensions together, and trailers, have the same limit.
 The server's threads catch what handlers throw, and accepting starts anew if its handler was lost.
 
+The fuzzer then found that a last chunk which comes byte by byte fails an assertion in Beast, in builds that keep those. The reader now waits for five bytes.
+
 **Tests.** `HttpPieces.*`, `HttpServer.AFailedAllocationEndsOneConnectionAtMost` (fails each allocation of a call in turn), and the fuzz target `http_request`.
 
-**Cost.** The request line now counts towards the 16 KiB, and trailers get 16 KiB where the buffer allowed 64. Speed was not measured.
+**Cost.** The request line now counts towards the 16 KiB, and trailers get 16 KiB where the buffer allowed 64. A connection stays with one of the API's two threads. Speed was not measured.
 
 **Tried.** A flag that each step of accepting clears when it throws missed Asio's own allocations, which destroy a handler without running it. The handlers now carry a token instead.
+With a strand for each connection the test crashed in a third of its runs, inside Asio, where a failed allocation leaves a strand or its executor half made. Each thread now has an `io_context` of its own.

@@ -27,6 +27,7 @@ namespace {
 
 TEST_F(HttpServer, AFailedAllocationEndsOneConnectionAtMost) {
   spared = true;
+  options.threads = 2;
   router.add({.method = "PUT",
               .pattern = "/slow",
               .access = Access::kWrite,

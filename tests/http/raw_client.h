@@ -20,8 +20,9 @@ namespace tidegate::http {
 // A connection that sends bytes as they are.
 class RawClient {
  public:
-  explicit RawClient(const Server& server) : socket_(::socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0)) {
-    const Endpoint address = Endpoint::parse(server.url().substr(server.url().rfind('/') + 1)).value();
+  explicit RawClient(const Server& server) : RawClient(server.url().substr(server.url().rfind('/') + 1)) {}
+  explicit RawClient(const std::string& port) : socket_(::socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0)) {
+    const Endpoint address = Endpoint::parse(port).value();
     check(::connect(socket_.get(), address.data(), address.size()) == 0, "the server listens");
     set_option(socket_, IPPROTO_TCP, TCP_NODELAY, 1);
     const timeval patience{.tv_sec = 20};

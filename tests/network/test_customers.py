@@ -2,6 +2,8 @@
 
 Usage: test_customers.py TIDEGATE_PROGRAM [TEST]
 """
+import array
+import fcntl
 import json
 import pathlib
 import random
@@ -18,6 +20,8 @@ from network import (ANYCAST, INNER, SERVERS, SUBNETS, Network, enter_own_namesp
                      made_on, outer, run)
 
 TCP_MD5SIG = 14
+SIOCETHTOOL = 0x8946
+ETHTOOL_SGRO = 0x2c
 SIDES = {"customer": "10.9.9.1", "border": "10.9.9.2"}
 
 
@@ -100,12 +104,9 @@ class Customers(unittest.TestCase):
                     b"secret"))
             except OSError as error:
                 self.skipTest(f"this kernel signs no segments: {error}")
-        with made_on("customer", lambda: socket.socket(socket.AF_PACKET, socket.SOCK_DGRAM)) as tap:
-            tap.bind(("eth0", 0x0800))
-            tap.settimeout(5)
-            self.expect_whole(ends["customer"], ends["border"], INNER["customer"][0], [8000])
-            while len(tap.recv(65536)) < 8000:  # The receiver may have joined pieces again.
-                pass
+        off = array.array("I", [ETHTOOL_SGRO, 0])  # Or the receiver joins the pieces again.
+        fcntl.ioctl(ends["customer"], SIOCETHTOOL, struct.pack("16sP16x", b"vx0", off.buffer_info()[0]))
+        self.expect_whole(ends["customer"], ends["border"], INNER["customer"][0], [1600, 8000])
         self.assertRegex(run("nstat -asz TcpExtTCPMD5Failure", "customer"), r"Failure +0 ")
 
     def test_one_customers_arp_leaves_room_for_anothers(self) -> None:

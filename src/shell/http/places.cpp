@@ -6,7 +6,6 @@
 namespace tidegate::http {
 namespace {
 
-// One that is told to close waits for its handler, so this bounds the work that strangers can queue.
 constexpr std::size_t kMostLeaving = 256;
 
 }  // namespace
@@ -40,6 +39,11 @@ bool Places::make_room() {
   return displace();
 }
 
+bool Places::many_are_leaving() {
+  const std::lock_guard lock(mutex_);
+  return holders(Standing::kLeaving).size() >= kMostLeaving;
+}
+
 Places::Holders::node_type Places::extract(std::uint64_t serial) {
   for (Holders& each : holders_) {
     if (Holders::node_type node = each.extract(serial)) return node;
@@ -51,10 +55,9 @@ bool Places::displace() {
   Holders& most =
       holders(std::ranges::max({Standing::kStranger, Standing::kStrangerCall, Standing::kIdle}, {},
                                [this](Standing standing) { return holders(standing).size(); }));
-  Holders& leaving = holders(Standing::kLeaving);
-  if (most.empty() || leaving.size() >= kMostLeaving) return false;
+  if (most.empty()) return false;
   most.begin()->second();
-  leaving.insert(most.extract(most.begin()));
+  holders(Standing::kLeaving).insert(most.extract(most.begin()));
   return true;
 }
 

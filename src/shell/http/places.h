@@ -46,6 +46,10 @@ class Places {
   // Has one connection give way, and returns whether any could.
   bool make_room();
 
+  // Then newcomers must wait. One that is told to close waits for its handler, so this bounds the work that
+  // strangers can queue.
+  [[nodiscard]] bool many_are_leaving();
+
  private:
   using Holders = std::map<std::uint64_t, std::function<void()>>;  // Oldest first.
 

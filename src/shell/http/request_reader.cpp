@@ -7,6 +7,9 @@ namespace tidegate::http {
 namespace beast = boost::beast;
 using Error = beast::http::error;
 
+// At least this much is left of any body in chunks. Given less, Beast can fail an assertion of its own.
+constexpr std::size_t kLastChunkBytes = 5;
+
 RequestReader::RequestReader(std::uint32_t header_bytes)
     : limit_(header_bytes),
       on_chunk_([this](std::uint64_t /*size*/, beast::string_view extensions, beast::error_code& error) {
@@ -22,7 +25,7 @@ RequestReader::RequestReader(std::uint32_t header_bytes)
 beast::error_code RequestReader::take(beast::flat_buffer& input) {
   const bool in_header = !parser_.is_header_done();
   while (!(in_header ? parser_.is_header_done() : parser_.is_done())) {
-    if (input.size() == 0) return Error::need_more;
+    if (input.size() < (!in_header && parser_.chunked() ? kLastChunkBytes : 1)) return Error::need_more;
     const std::size_t room = in_header ? limit_ - header_bytes_ : limit_;
     const bool fills_room = input.size() >= room;
     beast::error_code error;

@@ -5,8 +5,8 @@
 
 #include <boost/asio/executor_work_guard.hpp>
 #include <boost/asio/steady_timer.hpp>
-#include <boost/asio/strand.hpp>
 #include <cstring>
+#include <deque>
 #include <thread>
 #include <vector>
 
@@ -31,11 +31,18 @@ tcp::endpoint for_asio(const Endpoint& endpoint) {
   return converted;
 }
 
+// One thread's connections. Strands would let threads share them, but do not survive a failed allocation.
+struct Lane {
+  asio::io_context io{1};
+  asio::executor_work_guard<asio::io_context::executor_type> until_stopped{io.get_executor()};
+};
+
 class BeastServer final : public Server {
  public:
   BeastServer(ServerOptions options, Router router, MakeChannel make_channel)
       : shared_{options.limits, {std::move(router), std::move(options.authenticate), options.limits}},
-        make_channel_(std::move(make_channel)) {
+        make_channel_(std::move(make_channel)),
+        lanes_(options.threads) {
     shared_.slow_threads = &slow_threads_;
     shared_.body_threads = &body_threads_;
   }
@@ -45,20 +52,20 @@ class BeastServer final : public Server {
       const std::lock_guard lock(shared_.door->mutex);
       shared_.door->open = false;
     }
-    io_.stop();
+    for (Lane& lane : lanes_) lane.io.stop();
     threads_.clear();
   }
 
-  absl::Status listen(const Endpoint& endpoint, std::string_view scheme, int threads) {
+  absl::Status listen(const Endpoint& endpoint, std::string_view scheme) {
     try {
-      acceptor_ = tcp::acceptor(io_, for_asio(endpoint), /*reuse_addr=*/true);
+      acceptor_ = tcp::acceptor(lanes_.front().io, for_asio(endpoint), /*reuse_addr=*/true);
       acceptor_.non_blocking(true);
     } catch (const boost::system::system_error& error) {
       return absl::UnavailableError(
           fmt::format("cannot listen on {}: {}", endpoint.to_string(), error.code().message()));
     }
     url_ = std::string(scheme) + Endpoint::of_socket(acceptor_.native_handle()).to_string();
-    for (int i = 0; i < threads; ++i) threads_.emplace_back([this] { run(); });
+    for (Lane& lane : lanes_) threads_.emplace_back([this, &lane] { run(lane.io); });
     return absl::OkStatus();
   }
 
@@ -66,11 +73,12 @@ class BeastServer final : public Server {
 
  private:
   // What a handler throws, such as std::bad_alloc, ends only its own connection.
-  void run() {
-    while (!io_.stopped()) {
+  void run(asio::io_context& io) {
+    while (!io.stopped()) {
       try {
-        if (const Budget::Share turn = accepting_.take(1)) await_connection(turn);
-        io_.run();
+        const bool accepts = &io == &lanes_.front().io;
+        if (const Budget::Share turn = accepts ? accepting_.take(1) : nullptr) await_connection(turn);
+        io.run();
       } catch (const std::exception& error) {
         spdlog::error("a connection failed: {}", error.what());
         std::this_thread::sleep_for(kPauseForClosing);
@@ -84,26 +92,31 @@ class BeastServer final : public Server {
   }
 
   void accept(const Budget::Share& turn) {
-    tcp::socket socket(asio::make_strand(io_));
+    if (shared_.places.many_are_leaving()) return pause(kPauseForClosing, turn);
+    tcp::socket socket(lanes_[next_lane_++ % lanes_.size()].io);
     boost::system::error_code error;
     acceptor_.accept(socket, error);
     if (!error) start_session(shared_, make_channel_(std::move(socket)));
     if (!error || error == asio::error::would_block || error == asio::error::connection_aborted)
       return await_connection(turn);
     const bool closing = error == asio::error::no_descriptors && shared_.places.make_room();
-    pause_.expires_after(closing ? kPauseForClosing : kPauseAfterFailure);
+    pause(closing ? kPauseForClosing : kPauseAfterFailure, turn);
+  }
+
+  void pause(std::chrono::milliseconds time, const Budget::Share& turn) {
+    pause_.expires_after(time);
     pause_.async_wait([this, turn](boost::system::error_code) { await_connection(turn); });
   }
 
-  // Sessions die with `io_`, so all that they refer to is declared before it.
+  // Sessions die with `lanes_`, so all that they refer to is declared before it.
   Shared shared_;
   Budget accepting_{1};  // Each step hands it to the next. If one throws, it is free for run() to start anew.
   MakeChannel make_channel_;
   std::string url_;
-  asio::io_context io_;
-  asio::executor_work_guard<asio::io_context::executor_type> until_stopped_{io_.get_executor()};
-  tcp::acceptor acceptor_{io_};
-  asio::steady_timer pause_{io_};
+  std::deque<Lane> lanes_;
+  std::size_t next_lane_ = 0;
+  tcp::acceptor acceptor_{lanes_.front().io};
+  asio::steady_timer pause_{lanes_.front().io};
   asio::thread_pool slow_threads_{kSlowThreads};
   asio::thread_pool body_threads_{kBodyThreads};
   std::vector<std::jthread> threads_;
@@ -114,9 +127,8 @@ class BeastServer final : public Server {
 absl::StatusOr<std::unique_ptr<Server>> start_server(ServerOptions options, Router router,
                                                      std::string_view scheme, MakeChannel make_channel) {
   TIDEGATE_ASSIGN(const Endpoint endpoint, Endpoint::parse(options.listen));
-  const int threads = options.threads;
   auto server = std::make_unique<BeastServer>(std::move(options), std::move(router), std::move(make_channel));
-  TIDEGATE_TRY(server->listen(endpoint, scheme, threads));
+  TIDEGATE_TRY(server->listen(endpoint, scheme));
   return server;
 }
 

@@ -22,7 +22,7 @@ using Standing = Places::Standing;
 constexpr std::chrono::seconds kLinger{2};
 constexpr std::chrono::milliseconds kHangUpCheck{20};
 
-// A request that its handler has yet to answer. Touched only on its connection's strand.
+// A request that its handler has yet to answer. Touched only on its connection's thread.
 struct Waiter {
   asio::steady_timer timeout;
   std::optional<Response> response;
@@ -278,17 +278,17 @@ awaitable<void> run_session([[maybe_unused]] std::shared_ptr<Session> session, a
 }  // namespace
 
 void start_session(Shared& shared, std::unique_ptr<Channel> channel) {
-  const auto strand = channel->tcp().get_executor();
+  const auto executor = channel->tcp().get_executor();
   const auto session = std::make_shared<Session>(shared, std::move(channel));
-  const auto close = [strand, weak = std::weak_ptr(session)] {
-    asio::post(strand, [weak] {
+  const auto close = [executor, weak = std::weak_ptr(session)] {
+    asio::post(executor, [weak] {
       if (const auto open = weak.lock()) open->close();
     });
   };
   if (std::unique_ptr<Places::Place> place = shared.places.take(close)) {
-    asio::co_spawn(strand, run_session(session, session->serve(std::move(place))), asio::detached);
+    asio::co_spawn(executor, run_session(session, session->serve(std::move(place))), asio::detached);
   } else if (Budget::Share refusal = shared.refusals.take(1)) {
-    asio::co_spawn(strand, run_session(session, session->turn_away(std::move(refusal))), asio::detached);
+    asio::co_spawn(executor, run_session(session, session->turn_away(std::move(refusal))), asio::detached);
   }
 }
 

@@ -34,7 +34,7 @@ struct Shared {
   asio::thread_pool* body_threads = nullptr;  // They parse and render the large bodies of other routes.
 };
 
-// Serves a connection on its socket's strand or, if it gets no place, says that there are too many.
+// Serves a connection on its socket's thread or, if it gets no place, says that there are too many.
 void start_session(Shared& shared, std::unique_ptr<Channel> channel);
 
 // Starts a server that calls `make_channel` for one new connection at a time.
