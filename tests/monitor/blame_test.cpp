@@ -1,32 +1,43 @@
 // Whom `explain` blames, against what was really sent.
 
 #include "monitor/watched_cluster.h"
-#include "support/known_issue.h"
 
 namespace tidegate::monitor {
 namespace {
 
 using nlohmann::json;
 using std::this_thread::sleep_for;
+using testing::HasSubstr;
 
 using Blame = WatchedCluster;
 
-TEST_F(Blame, KnownIssueASenderIsToldOfItsLossAtAnotherGroupsCap) {
+TEST_F(Blame, ASenderIsToldOfItsLossAtAnotherGroupsCapAndTheRegionCountsEachPacketOnce) {
   run({"group", "set", "sender", "--cap", "40Mbps", "--members", "100.64.1.2", "--wait"});
+  json region;
   {
     const Flow traffic(server(0).data, Rate{20'000'000}, kMember, Address::ipv4(0x64400102));
     sleep_for(3s);
+    region = get("/v1/overview");
   }
   let_seconds_end();
-  ASSERT_GT(get("/v1/explain/acme")["ingress"]["dropped"]["bytes"], 1'000'000);
-  json egress = get("/v1/explain/sender")["egress"];
-  ASSERT_GT(egress["forwarded"]["bytes"], 0);
-  known_issue::fails("explain-blames-wrongly", [&] { EXPECT_GT(egress["dropped"]["bytes"], 0); });
+  json ingress = get("/v1/explain/acme")["ingress"];
+  json answer = get("/v1/explain/sender");
+  json& egress = answer["egress"];
+  ASSERT_GT(ingress["dropped"]["bytes"], 1'000'000);
+  EXPECT_EQ(egress["dropped"]["bytes"], ingress["dropped"]["bytes"]);
+  EXPECT_EQ(egress["offered"]["bytes"], ingress["offered"]["bytes"]);
+  EXPECT_EQ(egress["cause"], "other_cap");
+  EXPECT_EQ(egress["other_groups"], json::array({"acme"}));
+  EXPECT_THAT(run({"explain", "sender"}), HasSubstr("a cap of acme, at the packets' other end, refused them"));
+
+  const json receiver = *std::ranges::find(region["busiest"], "acme", [](json cap) { return cap["group"]; });
+  EXPECT_EQ(region["forwarded_bps"], receiver["forwarded_bps"]);
+  EXPECT_EQ(region["offered_bps"], receiver["offered_bps"]);
 }
 
 // Of three servers, one passes a third of the ceiling. So it has room for 6.7 of the 16.7 Mbps that are
 // dropped.
-TEST_F(Blame, KnownIssueWithoutAMajorityOnlyWhatACeilingHadRoomForIsBelowTheCap) {
+TEST_F(Blame, WithoutAMajorityOnlyWhatACeilingHadRoomForIsBelowTheCap) {
   ASSERT_TRUE(set_cap(Rate{100'000'000}));
   run({"ceiling", "set", "acme", "100.64.0.1", "--cap", "10Mbps", "--wait"});
   fault({"kill", "a1 a2"});
@@ -34,8 +45,11 @@ TEST_F(Blame, KnownIssueWithoutAMajorityOnlyWhatACeilingHadRoomForIsBelowTheCap)
   sleep_for(5s);
   json ingress = get("/v1/explain/acme", {{"window", "2"}})["ingress"];
   ASSERT_GT(ingress["dropped"]["mean_bps"], 10'000'000);
-  known_issue::fails("explain-blames-wrongly",
-                     [&] { EXPECT_LT(ingress["dropped_below_cap"]["mean_bps"], 10'000'000); });
+  EXPECT_EQ(ingress["dropped_below_cap"]["mean_bps"].get<int>() + ingress["forwarded"]["mean_bps"].get<int>(),
+            10'000'000);
+  EXPECT_EQ(ingress["ceilings"][0]["dropped_bytes"], ingress["dropped_bytes_by_cause"]["over_ceiling"]);
+  json region = get("/v1/overview");
+  EXPECT_LE(region["dropped_below_cap_bps"].get<int>() + region["forwarded_bps"].get<int>(), 10'000'000);
 }
 
 }  // namespace

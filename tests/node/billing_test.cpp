@@ -21,6 +21,8 @@ Usage ingress_of(WorkerRig& rig, std::uint64_t serial = 1) {
     sum.offered_bytes += entry.offered_bytes;
     sum.forwarded_bytes += entry.forwarded_bytes;
     sum.unsent_bytes += entry.unsent_bytes;
+    sum.refused_elsewhere_bytes += entry.refused_elsewhere_bytes;
+    sum.other_group = std::max(sum.other_group, entry.other_group);
     for (std::size_t cause = 0; cause < kDropCauses; ++cause)
       sum.dropped_bytes[cause] += entry.dropped_bytes[cause];
   }
@@ -46,6 +48,19 @@ TEST_P(Billing, LeavesOutWhatTheSendersCapDropped) {
   EXPECT_GT(rig.passed_bytes, 100'000);
   EXPECT_LT(rig.passed_bytes, 500'000);
   EXPECT_EQ(ingress_of(rig).forwarded_bytes, rig.passed_bytes);
+}
+
+TEST_P(Billing, NamesTheSenderWhoseCapDroppedTheRest) {
+  for (const bool never_holds : {false, true}) {
+    WorkerRig rig(1, never_holds, Rate{10'000'000});
+    rig.set_limits(1, GetParam());
+    rig.idle(1s);
+    std::ignore = rig.offer(1s, 1ms, 1, 1000, kSecond);
+    std::ignore = rig.offer(1s, 1ms, 0, 0);
+    const Usage usage = ingress_of(rig);
+    EXPECT_EQ(usage.refused_elsewhere_bytes, 1'000'000 - rig.passed_bytes);
+    EXPECT_EQ(usage.other_group, 2);
+  }
 }
 
 TEST_P(Billing, WaitsForTheBatchAndLeavesOutWhatItDidNotSend) {
@@ -97,6 +112,19 @@ TEST(Bills, ShowUnlimitedTrafficThatStopsForWantOfALease) {
   rig.coordinator.bulletin().uncapped_until.set(rig.now);
   EXPECT_EQ(rig.batch(0, {{kOutside, kFirst, 1000}}), 0);
   EXPECT_EQ(ingress_of(rig).dropped_bytes[static_cast<std::size_t>(DropCause::kNoLease)], 1000);
+}
+
+// The monitor adds a ceiling's drops to its group's.
+TEST(Bills, ShowThatLossOnceBehindACeilingOnTheOtherDirection) {
+  WorkerRig rig(1, /*never_holds=*/false, kCap);
+  rig.set_limits(2, {.caps = {kUnlimited, kCap}, .serial = 2});
+  rig.set_limits(1, {.caps = {kUnlimited, kCap}, .serial = 3, .parent = 2});
+  rig.coordinator.bulletin().uncapped_until.set(rig.now);
+  EXPECT_EQ(rig.batch(0, {{kOutside, kFirst, 1000}}), 0);
+  std::vector<Usage> usage;
+  rig.coordinator.collect_usage(usage);
+  ASSERT_EQ(usage.size(), 1);
+  EXPECT_EQ(usage[0].dropped_bytes[static_cast<std::size_t>(DropCause::kNoLease)], 1000);
 }
 
 }  // namespace

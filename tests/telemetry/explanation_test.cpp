@@ -165,6 +165,45 @@ TEST_F(ExplainTest, AnOverloadedGroupThatGetsTooLittleIsTheProvidersFault) {
   EXPECT_EQ(region.explain(0, 1, span).directions[0].total.dropped_below_cap(), 0);
 }
 
+// Without leases, two servers each pass a quarter of a ceiling that is a tenth of the cap.
+class CeilingRoomTest : public ExplainTest {
+ protected:
+  static constexpr std::uint64_t kCeiling = kCapBytes / 10;
+
+  void offer(std::uint16_t server, std::uint64_t forwarded, std::uint64_t dropped, Serial ceilings = 1) {
+    for (Serial serial = 2; serial < 2 + ceilings; ++serial) {
+      Line line = dropping(forwarded, DropCause::kNoLease, dropped);
+      line.cap = Rate{8 * kCeiling};
+      line.ceiling = serial;
+      region.offer_ceiling(server_id(server), line);
+    }
+    Line group = dropping(ceilings * forwarded, DropCause::kNoLease, ceilings * dropped);
+    group.cap = kUnlimited;
+    region.offer(server_id(server), group);
+  }
+};
+
+TEST_F(CeilingRoomTest, IsWhatAllServersTogetherLeftOfIt) {
+  offer(0, kCeiling / 4, kCeiling);
+  offer(1, kCeiling / 4, kCeiling);
+  offer(2, kCeiling / 10, 0);
+  const ExplainedDirection ingress = region.explain(0, 1, run(5)).directions[0];
+  EXPECT_EQ(ingress.total.dropped_by(Cause::kNoLease), 5 * kCeiling * 4 / 10);
+  EXPECT_EQ(ingress.total.dropped_by(Cause::kOverCeiling), 5 * kCeiling * 16 / 10);
+  ASSERT_EQ(ingress.talkers.ceilings.size(), 1);
+  EXPECT_EQ(ingress.talkers.ceilings[0].dropped, 5 * kCeiling * 16 / 10);
+  EXPECT_EQ(region.busiest(0).dropped_below_cap, kCeiling * 4 / 10);
+  EXPECT_EQ(region.busiest(0).caps.at(0).traffic.main_cause(), Cause::kOverCeiling);
+}
+
+TEST_F(CeilingRoomTest, IsJudgedByEachServerAmongThousandsInBoundedSpace) {
+  offer(0, kCeiling / 4, kCeiling, 2000);
+  const Span span = run(200);
+  const std::uint64_t sent = region.bytes_sent();
+  EXPECT_EQ(region.explain(0, 1, span).directions[0].total.dropped_below_cap(), 200 * 2000 * kCeiling * 3 / 4);
+  EXPECT_LT(region.bytes_sent() - sent, 20'000);
+}
+
 TEST_F(ExplainTest, SaysWhoseDataIsMissing) {
   const Second from = run(15).from;
   region.kill(server_id(0));

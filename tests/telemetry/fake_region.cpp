@@ -64,7 +64,8 @@ void FakeRegion::sample(Node& node, bool stopping) {
   Sample sample{.talkers = node.talkers,
                 .condition = node.condition,
                 .stopping = stopping,
-                .incomplete = node.incomplete};
+                .incomplete = node.incomplete,
+.ceilings = node.ceilings};
   for (const auto& [key, line] : node.traffic) {
     sample.lines.push_back(line);
     forwarded_[key] += line.forwarded;

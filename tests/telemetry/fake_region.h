@@ -44,6 +44,7 @@ class FakeRegion {
   // Every second, the server sees this line from now on.
   void offer(NodeId server, const Line& line) { nodes_.at(server).traffic[line.key] = line; }
   void offer(NodeId server, const Talker& talker) { nodes_.at(server).talkers.push_back(talker); }
+  void offer_ceiling(NodeId server, const Line& line) { nodes_.at(server).ceilings.push_back(line); }
   void set_condition(NodeId server, Condition condition) { nodes_.at(server).condition = condition; }
   void set_incomplete(NodeId server, bool incomplete) { nodes_.at(server).incomplete = incomplete; }
   void stop_traffic();
@@ -53,6 +54,7 @@ class FakeRegion {
   [[nodiscard]] Hub& hub(std::uint16_t replica) { return *nodes_.at(allocator_id(replica)).hub; }
   [[nodiscard]] Instant time_at(NodeId id) const { return local(nodes_.at(id)); }
   [[nodiscard]] Second clock_of(NodeId id);
+  [[nodiscard]] bool knows_time(NodeId server) { return nodes_.at(server).recorder->clock().is_set(); }
   void name(const NamedGroup& group);
 
   [[nodiscard]] absl::StatusOr<UsagePage> usage(std::uint16_t replica, const UsageSubject& subject,
@@ -76,6 +78,7 @@ class FakeRegion {
     bool incomplete = false;
     std::map<Key, Line> traffic;
     std::vector<Talker> talkers;
+    std::vector<Line> ceilings;
     Condition condition;
     std::unique_ptr<Database> disk;
     std::optional<Recorder> recorder;

@@ -44,7 +44,7 @@ void print_rates(const Json& direction) {
     rows.push_back(measure_row(label, direction.at(field)));
   }
   for (const auto& [cause, amount] : direction.at("dropped_bytes_by_cause").items()) {
-    if (cause != "over_cap" && cause != "over_ceiling" && amount != 0)
+    if (cause != "over_cap" && cause != "over_ceiling" && cause != "other_cap" && amount != 0)
       rows.push_back({"  " + cause_in_words(cause), "", "", bytes(amount)});
   }
   if (direction.at("marked").at("bytes") != 0)

@@ -289,7 +289,7 @@ void Policer::drop(Ticket ticket, std::size_t refuser, bool for_room) {
   for (std::size_t i = 0; i < path.size; ++i) {
     if (!has(packet.unplaced, i)) path[i].shaper.withdraw(packet.length);
   }
-  count_drop(path, packet, path[refuser], for_room || packet.in_burst);
+  count_drop(packet.queue->key, path, packet, path[refuser], for_room || packet.in_burst);
   finish(ticket, Verdict::kDrop);
 }
 
@@ -302,7 +302,7 @@ void Policer::finish(Ticket ticket, Verdict verdict) {
 
 // Only one cap counts a drop: the others were neither charged for the packet nor short. An excess packet is
 // turned away early by every cap on its path, so it counts at the full one that gave it the least chance.
-void Policer::count_drop(const Path& path, const Packet& packet, Gate& refuser, bool for_room) const {
+void Policer::count_drop(QueueKey key, const Path& path, const Packet& packet, Gate& refuser, bool for_room) {
   const auto chance = [&](const Gate* gate) {
     return gate->fairness.full ? gate->fairness.chance(packet.key_at(*gate)) : 1;
   };
@@ -310,6 +310,10 @@ void Policer::count_drop(const Path& path, const Packet& packet, Gate& refuser, 
   const bool is_excess = packet.precedence.priority == Priority::kExcess && gates_.has_pool();
   Gate& blamed = is_excess && chance(strictest) < chance(&refuser) ? *strictest : refuser;
   blamed.dropped_bytes[static_cast<std::size_t>(gates_.drop_cause(blamed, for_room))] += packet.length;
+  const CapId other_end = direction_of(blamed.cap) == Direction::kIngress
+                              ? cap_id(key.source, Direction::kEgress)
+                              : cap_id(key.destination, Direction::kIngress);
+  if (group_of(other_end) != kNoGroup) bystanders_.count(other_end, blamed.cap, packet.length);
 }
 
 }  // namespace tidegate

@@ -156,8 +156,12 @@ inline void LanePolicer::book(Instant now, auto& route, std::uint32_t length, Ve
     const bool shadow = stop.is(LaneTerms::kShadow);
     if (pays) purse_.spend(stop.cap, length);
     if (pays && verdict == Verdict::kMark) notes.counts.marked_bytes.add(length);
-    if (stop.refuses && (shadow ? passes(verdict) : !std::exchange(counted, true)))
+    if (stop.refuses && (shadow ? passes(verdict) : !std::exchange(counted, true))) {
       notes.counts.dropped_bytes.add(length);
+      const auto other_end = std::ranges::find_if(
+          route, [&](const Stop& other) { return direction_of(other.cap) != direction_of(stop.cap); });
+      if (!shadow && other_end != route.end()) bystanders_.count(other_end->cap, stop.cap, length);
+    }
 
     std::uint32_t chance = LaneTerms::kCertain;
     for (const Stop& other : route) chance = &other == &stop ? chance : std::min(chance, other.chance);

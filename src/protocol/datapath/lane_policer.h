@@ -3,6 +3,7 @@
 #include <boost/lockfree/spsc_queue.hpp>
 #include <span>
 
+#include "datapath/bystanders.h"
 #include "datapath/lane_terms.h"
 #include "enforce/purse.h"
 #include "packet/header.h"
@@ -65,6 +66,7 @@ class LanePolicer {
 
   [[nodiscard]] const Counts& counts(CapId cap) const { return notes_[cap].counts; }
   [[nodiscard]] boost::lockfree::spsc_queue<Arrival>& arrivals() { return arrivals_; }
+  [[nodiscard]] const Bystanders& bystanders() const { return bystanders_; }
   void populate(CapId cap);
 
  private:
@@ -103,6 +105,7 @@ class LanePolicer {
   void book(Instant now, auto& route, std::uint32_t length, Verdict verdict);
   void report(Instant now, const Stop& stop, std::uint32_t length);
 
+  Bystanders bystanders_;
   const Lanes& lanes_;
   Purse purse_;
   CapArray<Notes> notes_;

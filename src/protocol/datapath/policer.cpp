@@ -125,7 +125,7 @@ Decision Policer::offer(Instant now, QueueKey key, const Path& path, const Packe
       path[i].unasked_demand += packet.weights[i] * packet.length;
       path[i].unasked_key = packet.key_at(path[i]);
     }
-    count_drop(path, packet, *refuser, false);
+    count_drop(key, path, packet, *refuser, false);
     return {Verdict::kDrop};
   }
 
@@ -182,7 +182,7 @@ Decision Policer::hold(Instant now, QueueKey key, const Path& path, const Packet
     for (std::size_t i = 0; i < path.size; ++i) {
       if (!has(packet.unplaced, i)) path[i].shaper.withdraw(packet.length);
     }
-    count_drop(path, packet, path[0], true);
+    count_drop(key, path, packet, path[0], true);
     return {Verdict::kDrop};
   }
   Queue& queue = queues_.open(key, path);

@@ -3,6 +3,7 @@
 #include <span>
 #include <vector>
 
+#include "datapath/bystanders.h"
 #include "datapath/gate_table.h"
 #include "datapath/token_client.h"
 #include "packet/header.h"
@@ -57,6 +58,7 @@ class Policer {
   [[nodiscard]] const GateTable& gates() const { return gates_; }
   [[nodiscard]] TokenClient& tokens() { return tokens_; }
   [[nodiscard]] const TokenClient& tokens() const { return tokens_; }
+  [[nodiscard]] const Bystanders& bystanders() const { return bystanders_; }
 
   // Whether no other thread can be sending on tokens, or on a share that was given up. Holdings are known
   // only then.
@@ -88,8 +90,9 @@ class Policer {
   void wake(Queue& queue, Instant at);
   void drop(Ticket ticket, std::size_t refuser, bool for_room = false);
   void finish(Ticket ticket, Verdict verdict);
-  void count_drop(const Path& path, const Packet& packet, Gate& refuser, bool for_room) const;
+  void count_drop(QueueKey key, const Path& path, const Packet& packet, Gate& refuser, bool for_room);
 
+  Bystanders bystanders_;
   GateTable gates_;
   Queues queues_;
   TokenClient tokens_{queues_};

@@ -1,8 +1,16 @@
 #include "node/fates.h"
 
+#include <algorithm>
 #include <utility>
 
 namespace tidegate {
+namespace {
+
+[[nodiscard]] bool is_between_groups(const Charge& charge) {
+  return std::min(charge.source, charge.destination) != kNoGroup;
+}
+
+}  // namespace
 
 // It does not branch on a packet's fate, which in a flood would be guessed wrong every other time.
 void Fates::pass(std::span<const Charge> charges, std::span<const Decision> decisions) {
@@ -44,16 +52,21 @@ void Fates::withdraw_all() {
 }
 
 void Fates::land() {
+  std::uint64_t between = 0;
   for (const Charge& charge : std::span(batch_.get(), std::exchange(size_, 0))) {
     forwarded_[cap_id(charge.source, Direction::kEgress)].add(charge.length);
     forwarded_[cap_id(charge.destination, Direction::kIngress)].add(charge.length);
+    between += is_between_groups(charge) ? charge.length : 0;
   }
+  forwarded_between_.add(between);
   last_withdrawn_ = 0;
 }
 
 void Fates::lose(const Charge& charge, Loss loss) {
   has_losses_.update(true);
-  (losses_[cap_id(charge.source, Direction::kEgress)].*loss).add(charge.length);
+  if (is_between_groups(charge)) (losses_[kBetweenGroups].*loss).add(charge.length);
+  if (charge.source != kNoGroup)
+    (losses_[cap_id(charge.source, Direction::kEgress)].*loss).add(charge.length);
   (losses_[cap_id(charge.destination, Direction::kIngress)].*loss).add(charge.length);
 }
 

@@ -42,7 +42,10 @@ class Fates {
 
   // ---- The control thread. Each count is of bytes, ever.
 
-  [[nodiscard]] std::uint64_t forwarded(CapId cap) const { return forwarded_[cap].get(); }
+  // Both also take kBetweenGroups.
+  [[nodiscard]] std::uint64_t forwarded(CapId cap) const {
+    return (cap == kBetweenGroups ? forwarded_between_ : forwarded_[cap]).get();
+  }
   [[nodiscard]] Losses<std::uint64_t> losses(CapId cap) const;
   void populate(CapId cap) { forwarded_.populate(cap); }
 
@@ -55,6 +58,7 @@ class Fates {
   std::size_t last_withdrawn_ = 0;
   CapArray<Published<std::uint64_t>> forwarded_;
   CapArray<Losses<Published<std::uint64_t>>> losses_;
+  Published<std::uint64_t> forwarded_between_;
   alignas(64) Published<bool> has_losses_;
 };
 

@@ -42,28 +42,48 @@ void UsageTally::collect(std::vector<Usage>& usage) {
     if (slot < limits_.size() && entry.limits == limits_[slot]) hand_in(entry);
   }
   for (GroupId slot = 1; slot < limits_.size(); ++slot) hand_in(slot, usage);
+  gather(kBetweenGroups, kNoGroup);
+  if (pending_[kBetweenGroups].sum() > 0) hand_in(usage.emplace_back(Usage{.cap = kBetweenGroups}));
 }
 
 void UsageTally::gather(GroupId slot) {
-  for (const Direction direction : kDirections) {
-    const CapId cap = cap_id(slot, direction);
-    Bytes total{};
-    for (const Fates* const worker : workers_) {
-      const Fates::Losses<std::uint64_t> lost = worker->losses(cap);
-      total = {total.forwarded + worker->forwarded(cap), total.too_big + lost.too_big,
-               total.unsent + lost.unsent, total.unknown + lost.unknown};
-    }
-    if (total == gathered_[cap]) continue;
-    const Bytes before = std::exchange(gathered_[cap], total);
-    for (const GroupId payer : {slot, limits_[slot].parent}) {
-      if (payer == kNoGroup) continue;
-      Bytes& pending = pending_[cap_id(payer, direction)];
-      pending.forwarded += total.forwarded - before.forwarded;
-      pending.too_big += total.too_big - before.too_big;
-      pending.unsent += total.unsent - before.unsent;
-      pending.unknown += total.unknown - before.unknown;
-    }
+  for (const Direction direction : kDirections) gather(cap_id(slot, direction), limits_[slot].parent);
+}
+
+void UsageTally::gather(CapId cap, GroupId parent) {
+  Bytes total{};
+  for (const Fates* const worker : workers_) {
+    const Fates::Losses<std::uint64_t> lost = worker->losses(cap);
+    total = {total.forwarded + worker->forwarded(cap), total.too_big + lost.too_big,
+             total.unsent + lost.unsent, total.unknown + lost.unknown};
   }
+  for (const Bystanders* const counts : bystanders_) total.refused_elsewhere += counts->bytes(cap);
+  if (total == gathered_[cap]) return;
+  const Bytes before = std::exchange(gathered_[cap], total);
+  const auto add_news = [&](Bytes& pending) {
+    pending.forwarded += total.forwarded - before.forwarded;
+    pending.too_big += total.too_big - before.too_big;
+    pending.unsent += total.unsent - before.unsent;
+  };
+  add_news(pending_[cap]);
+  Bytes& group = pending_[parent == kNoGroup ? cap : cap_id(parent, direction_of(cap))];
+  if (parent != kNoGroup) add_news(group);
+  group.unknown += total.unknown - before.unknown;
+  if (total.refused_elsewhere == before.refused_elsewhere) return;
+  group.refused_elsewhere += total.refused_elsewhere - before.refused_elsewhere;
+  if (const GroupId refuser = last_refuser(cap); refuser != kNoGroup)
+    group.other_group = limits_[refuser].serial;
+}
+
+// A group, as its ceilings have no names. Asks only the threads that have counted more since the last call.
+GroupId UsageTally::last_refuser(CapId cap) {
+  GroupId slot = kNoGroup;
+  for (const Bystanders* const counts : bystanders_) {
+    const std::uint64_t bytes = counts->bytes(cap);
+    if (bytes > 0 && std::exchange(refusals_[{counts, cap}], bytes) != bytes) slot = counts->blamed(cap);
+  }
+  if (slot >= limits_.size()) return kNoGroup;
+  return limits_[slot].parent == kNoGroup ? slot : limits_[slot].parent;
 }
 
 void UsageTally::hand_in(Usage& usage) {
@@ -72,6 +92,8 @@ void UsageTally::hand_in(Usage& usage) {
   usage.forwarded_bytes += bytes.forwarded;
   usage.too_big_bytes += bytes.too_big;
   usage.unsent_bytes += bytes.unsent;
+  usage.refused_elsewhere_bytes = bytes.refused_elsewhere;
+  usage.other_group = bytes.other_group;
   // A shadow group's drops are those that it did not suffer.
   (usage.limits.shadow ? usage.unsent_bytes
                        : usage.dropped_bytes[static_cast<std::size_t>(DropCause::kNoLease)]) += bytes.unknown;
@@ -80,7 +102,7 @@ void UsageTally::hand_in(Usage& usage) {
 void UsageTally::hand_in(GroupId slot, std::vector<Usage>& usage) {
   for (const Direction direction : kDirections) {
     const CapId cap = cap_id(slot, direction);
-    if (pending_[cap].sum() == 0) continue;
+    if (pending_[cap] == Bytes{}) continue;
     const Gate* const gate = limits_[slot].cap(direction) == kUnlimited ? nullptr : gates_.find(cap);
     usage.push_back({.cap = cap,
                      .limits = limits_[slot],

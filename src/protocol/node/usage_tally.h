@@ -4,6 +4,8 @@
 #include <vector>
 
 #include "absl/container/btree_set.h"
+#include "absl/container/flat_hash_map.h"
+#include "datapath/bystanders.h"
 #include "datapath/gate_table.h"
 #include "node/fates.h"
 
@@ -16,6 +18,7 @@ class UsageTally {
   explicit UsageTally(GateTable& gates) : gates_(gates) {}
 
   void add(const Fates& worker) { workers_.push_back(&worker); }
+  void add(const Bystanders& bystanders) { bystanders_.push_back(&bystanders); }
 
   // Call it whenever the gates have been given a slot's limits.
   void follow_limits(GroupId slot);
@@ -29,17 +32,22 @@ class UsageTally {
     std::uint64_t too_big;
     std::uint64_t unsent;
     std::uint64_t unknown;
+    std::uint64_t refused_elsewhere;
+    std::uint64_t other_group;  // Only in `pending_`.
 
     bool operator==(const Bytes&) const = default;
     [[nodiscard]] std::uint64_t sum() const { return forwarded + too_big + unsent + unknown; }
   };
 
   void gather(GroupId slot);
+  void gather(CapId cap, GroupId parent);
+  [[nodiscard]] GroupId last_refuser(CapId cap);
   void hand_in(Usage& usage);
   void hand_in(GroupId slot, std::vector<Usage>& usage);
 
   GateTable& gates_;
   std::vector<const Fates*> workers_;
+  std::vector<const Bystanders*> bystanders_;
 
   // By slot. A deleted group's stay until the slot is used again, for the packets that were just leaving.
   std::vector<GroupLimits> limits_{1};
@@ -48,6 +56,8 @@ class UsageTally {
   CapArray<Bytes> gathered_;   // The workers' totals, as last read.
   CapArray<Bytes> pending_;    // Not handed in yet. A group's include its ceilings'.
   std::vector<Usage> parked_;  // Of slots whose limits have changed.
+
+  absl::flat_hash_map<std::pair<const Bystanders*, CapId>, std::uint64_t> refusals_;  // As last read.
 };
 
 }  // namespace tidegate

@@ -34,7 +34,9 @@ WorkerCoordinator::WorkerCoordinator(Instant now, Policer& policer, const Addres
     workers_.push_back(std::make_unique<Worker>(now, lanes_, addresses, bulletin_, options.seed + i,
                                                 options.sample_talkers));
     usage_.add(workers_.back()->fates_);
+    usage_.add(workers_.back()->policer_.bystanders());
   }
+  usage_.add(policer.bystanders());
 }
 
 void WorkerCoordinator::catch_up(Instant now) {

@@ -41,6 +41,9 @@ enum class DropCause : std::uint8_t {
 };
 inline constexpr std::size_t kDropCauses = 4;
 
+// Stands in a Usage for the packets between two groups, which the usage of both includes.
+inline constexpr CapId kBetweenGroups = cap_id(kNoGroup, Direction::kEgress);
+
 // One cap's traffic on one server since the last time that it was collected.
 struct Usage {
   CapId cap = 0;
@@ -57,6 +60,10 @@ struct Usage {
 
   std::uint64_t too_big_bytes = 0;  // Offered, but dropped before policing, in shadow mode too.
   std::uint64_t unsent_bytes = 0;   // Offered, but the server failed to send them, in shadow mode too.
+
+  // Not among the offered bytes: a cap at the packets' other end dropped them, and has counted them.
+  std::uint64_t refused_elsewhere_bytes = 0;
+  std::uint64_t other_group = 0;  // The serial of the group that refused the last of them.
 };
 
 }  // namespace tidegate

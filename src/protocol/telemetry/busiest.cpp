@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "telemetry/ceilings.h"
 #include "telemetry/thinning.h"
 
 namespace tidegate::telemetry {
@@ -17,6 +18,7 @@ struct Sum {
   Line line;
   std::uint64_t socket_bytes = 0;
   std::size_t servers = 0;
+  std::vector<Line> ceilings;
 };
 using Sums = std::map<Key, Sum>;  // Key 0 is the sum of all.
 
@@ -25,6 +27,31 @@ Line enforced(Line line) {
   line.dropped = {};
   line.over_ceiling = 0;
   line.shadow = false;
+  return line;
+}
+
+// Takes out the line of the packets between two groups, and counts those once.
+Line take_total(std::vector<Line>& lines) {
+  Line twice;
+  for (const Line& line : lines) {
+    if (line.key == kBetweenGroupsKey) twice = line;
+  }
+  std::erase_if(lines, [](const Line& line) { return serial_of(line.key) == 0; });
+  Line total;
+  for (const Line& line : lines) total.add(enforced(line));
+  const double wait = mean_wait_millis(total);
+  // Threads go on counting while they are read.
+  const auto deduct = [](std::uint64_t& from, std::uint64_t bytes) { from -= std::min(from, bytes); };
+  for (const auto field : {&Line::offered, &Line::forwarded, &Line::too_big, &Line::unsent})
+    deduct(total.*field, twice.*field);
+  for (std::size_t cause = 0; cause < kDropCauses; ++cause) deduct(total.dropped[cause], twice.dropped[cause]);
+  total.waited_byte_millis = std::llround(wait * total.forwarded);
+  return total;
+}
+
+Line with_ceilings_judged(const Sum& sum) {
+  Line line = sum.line;
+  for (const Line& ceiling : sorted_and_merged(sum.ceilings)) blame_ceiling(ceiling, line);
   return line;
 }
 
@@ -77,6 +104,8 @@ Sums sums_of(const Answers& answers) {
       sum.socket_bytes += socket_bytes_of(line, heard.answer.busiest());
       ++sum.servers;
     }
+    for (const Line& line : unpack(heard.answer.busiest().ceilings()).value_or(std::vector<Line>{}))
+      sums[line.key].ceilings.push_back(line);
   }
   return sums;
 }
@@ -86,7 +115,7 @@ std::vector<Key> most_offered(const Sums& sums, std::size_t limit) {
   for (const auto& [key, sum] : sums) {
     if (key != 0) keys.push_back(key);
   }
-  std::ranges::stable_sort(keys, std::greater{}, [&](Key key) { return sums.at(key).line.offered; });
+  std::ranges::stable_sort(keys, std::greater{}, [&](Key key) { return sums.at(key).line.offered + sums.at(key).line.refused_elsewhere; });
   keys.resize(std::min(keys.size(), limit));
   return keys;
 }
@@ -98,9 +127,9 @@ double part_below_cap(const Sums& sums, const std::vector<Suspect>& suspects) {
   for (const Suspect& suspect : suspects) {
     const auto sum = sums.find(suspect.key);
     if (sum == sums.end()) continue;
-    const Line line = enforced(sum->second.line);
-    const std::uint64_t labelled = suspect_bytes(line, sum->second.socket_bytes);
+    const std::uint64_t labelled = suspect_bytes(enforced(sum->second.line), sum->second.socket_bytes);
     if (labelled == 0) continue;
+    const Line line = enforced(with_ceilings_judged(sum->second));
     examined += suspect.bytes;
     below += suspect.bytes * attribute(line, sum->second.socket_bytes, false).dropped_below_cap() / labelled;
   }
@@ -109,22 +138,24 @@ double part_below_cap(const Sums& sums, const std::vector<Suspect>& suspects) {
 
 }  // namespace
 
-wire::Answer answer_busiest(const wire::Question::Busiest& question, std::vector<Line> lines,
+wire::Answer answer_busiest(const wire::Question::Busiest& question, std::vector<Line> lines, std::vector<Line> ceilings,
                             const std::vector<wire::Spell>& spells, double phase) {
   wire::Answer answer;
   wire::Answer::Busiest& busiest = *answer.mutable_busiest();
   describe_socket(question.second(), spells, busiest);
-  Line total;
-  for (const Line& line : lines) total.add(enforced(line));
+  const Line total = take_total(lines);
   if (question.keys().empty()) {
     name_suspects(lines, phase, busiest);
     const auto end = lines.begin() + std::min(std::ssize(lines), kBusiestOffered);
     std::ranges::nth_element(lines, end, std::greater{}, &Line::offered);
     lines.erase(end, lines.end());
-    for (Line& line : lines) line = {.key = line.key, .offered = line.offered};
+    for (Line& line : lines) line = {.key = line.key, .offered = line.offered + line.refused_elsewhere};
   } else {
     const absl::flat_hash_set<Key> wanted(question.keys().begin(), question.keys().end());
-    std::erase_if(lines, [&](const Line& line) { return !wanted.contains(line.key); });
+    const auto is_unwanted = [&](const Line& line) { return !wanted.contains(line.key); };
+    std::erase_if(lines, is_unwanted);
+    std::erase_if(ceilings, is_unwanted);
+    if (!ceilings.empty()) busiest.set_ceilings(pack(ceilings));
   }
   lines.push_back(total);
   std::ranges::sort(lines, {}, &Line::key);
@@ -168,7 +199,7 @@ Busiest rank_busiest(Second second, const Answers& second_round, const std::vect
                             .cap = sum.line.cap,
                             .shadow = sum.line.shadow,
                             .servers = sum.servers,
-                            .traffic = attribute(sum.line, sum.socket_bytes, false)});
+                            .traffic = attribute(with_ceilings_judged(sum), sum.socket_bytes, false)});
   }
   return busiest;
 }

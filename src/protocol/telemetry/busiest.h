@@ -25,7 +25,7 @@ struct HeardServer {
   std::uint64_t socket_dropped_packets = 0;  // In the last kOverflowMemory seconds.
 };
 
-// One second of the whole region. A packet between two groups counts twice.
+// One second of the whole region. A packet between two groups counts once in the totals.
 struct Busiest {
   Second second = 0;
   std::map<std::uint16_t, HeardServer> servers;
@@ -44,7 +44,7 @@ struct Suspect {
 };
 
 // A server's side. `spells` are those of the last kOverflowMemory seconds. Each `phase` is random, in [0, 1).
-[[nodiscard]] wire::Answer answer_busiest(const wire::Question::Busiest& question, std::vector<Line> lines,
+[[nodiscard]] wire::Answer answer_busiest(const wire::Question::Busiest& question, std::vector<Line> lines, std::vector<Line> ceilings,
                                           const std::vector<wire::Spell>& spells, double phase);
 
 [[nodiscard]] std::vector<Suspect> choose_suspects(const Answers& first_round, double phase);

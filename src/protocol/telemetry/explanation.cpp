@@ -5,6 +5,7 @@
 #include <span>
 
 #include "telemetry/backlog.h"
+#include "telemetry/ceilings.h"
 #include "telemetry/server_log.h"
 
 namespace tidegate::telemetry {
@@ -13,11 +14,15 @@ namespace {
 // Servers end their seconds a few milliseconds apart, and more when they are busy.
 constexpr double kSamplingError = 0.03;
 
+constexpr std::size_t kOtherGroupsShown = 10;
+
 // What the servers and the owner said of one cap in one second.
 struct Evidence {
   Line sum;
   std::uint64_t socket_bytes = 0;
   std::vector<std::uint16_t> stranded_on;
+  std::map<Serial, Line> ceilings;
+  std::map<Serial, std::uint64_t> refusals;  // By the other group.
 };
 using Timeline = std::vector<Evidence>;
 
@@ -63,6 +68,7 @@ std::uint64_t add_socket_drops(const wire::Answer::Detail& detail, const std::ve
     }
     Line read;
     for (const Line& line : lines_in(lines, reading)) read.add(line);
+    read.offered += read.refused_elsewhere;
     for (; first != after; ++first) {
       if (read.offered == 0 || received == 0 || !span.contains(first->from())) continue;
       Evidence& evidence = timeline[first->from() - span.from];
@@ -75,12 +81,28 @@ std::uint64_t add_socket_drops(const wire::Answer::Detail& detail, const std::ve
   return packets;
 }
 
-void add_server(std::uint16_t server, const wire::Answer::Detail& detail, Direction direction, Span span,
-                Timeline& timeline, std::vector<Carrier>& carriers) {
-  std::vector<Line> all = unpack(detail.lines()).value_or(std::vector<Line>{});
-  std::erase_if(all, [&](const Line& line) {
+std::vector<Line> recorded_lines(const wire::Answer::Detail& detail, const std::string& packed, Direction direction) {
+  std::vector<Line> lines = unpack(packed).value_or(std::vector<Line>{});
+  std::erase_if(lines, [&](const Line& line) {
     return direction_in(line.key) != direction || spell_at(detail, second_of(line)) == nullptr;
   });
+  return lines;
+}
+
+void add_ceilings(const wire::Answer::Detail& detail, Direction direction, Span span, Timeline& timeline) {
+  std::map<Serial, std::vector<Line>> histories;
+  for (const Line& line : recorded_lines(detail, detail.ceilings(), direction))
+    histories[line.ceiling].push_back(line);
+  for (auto& [ceiling, history] : histories) {
+    history = spread_backlogs(detail, std::move(history));
+    for (const Line& line : lines_in(history, span))
+      timeline[second_of(line) - span.from].ceilings[ceiling].add(line);
+  }
+}
+
+void add_server(std::uint16_t server, const wire::Answer::Detail& detail, Direction direction, Span span,
+                Timeline& timeline, std::vector<Carrier>& carriers) {
+  std::vector<Line> all = recorded_lines(detail, detail.lines(), direction);
   const std::uint64_t socket_dropped_packets = add_socket_drops(detail, all, span, timeline);
   all = spread_backlogs(detail, std::move(all));
   const std::span<const Line> lines = lines_in(all, span);
@@ -96,9 +118,11 @@ void add_server(std::uint16_t server, const wire::Answer::Detail& detail, Direct
                   .lease_state = lease_state_in(*std::prev(beyond)),
                   .socket_dropped_packets = socket_dropped_packets};
   for (const Line& line : lines) {
-    timeline[second_of(line) - span.from].sum.add(line);
+    Evidence& evidence = timeline[second_of(line) - span.from];
+    evidence.sum.add(line);
+    if (line.other_group != 0) evidence.refusals[line.other_group] += line.refused_elsewhere;
     carrier.sum.add(line);
-    carrier.peak_offered = std::max(carrier.peak_offered, line.offered);
+    carrier.peak_offered = std::max(carrier.peak_offered, line.offered + line.refused_elsewhere);
     carrier.seconds_without_lease +=
         lease_state_in(*spell_at(detail, second_of(line))) == LeaseState::kLeased ? 0 : 1;
   }
@@ -124,6 +148,30 @@ std::uint64_t unused_under_overload(const Timeline& timeline, std::size_t index,
   const double seen = complete ? 1 : std::min(1.0, sum.slice_ppm / 1e6);
   const double unused = seen * cap_bytes(sum) - passed_bytes(sum);
   return unused > kSamplingError * cap_bytes(sum) ? static_cast<std::uint64_t>(unused) : 0;
+}
+
+// Adds what each ceiling turns out to have had no room for to the `talkers`.
+void judge_ceilings(Timeline& timeline, Direction direction, std::vector<Talker>& talkers) {
+  std::map<Serial, std::uint64_t> excess;
+  for (Evidence& evidence : timeline) {
+    for (const auto& [ceiling, line] : evidence.ceilings) excess[ceiling] += blame_ceiling(line, evidence.sum);
+  }
+  for (const auto& [ceiling, bytes] : excess) {
+    if (bytes > 0) talkers.push_back({.key = key_of(0, direction), .ceiling = ceiling, .dropped = bytes});
+  }
+}
+
+std::vector<NamedGroup> other_groups_in(const Timeline& timeline) {
+  std::map<Serial, std::uint64_t> bytes;
+  for (const Evidence& evidence : timeline) {
+    for (const auto& [serial, refused] : evidence.refusals) bytes[serial] += refused;
+  }
+  std::vector<NamedGroup> groups;
+  groups.reserve(bytes.size());
+  for (const auto& [serial, refused] : bytes) groups.push_back({.serial = serial});
+  std::ranges::stable_sort(groups, std::greater{}, [&](const NamedGroup& group) { return bytes.at(group.serial); });
+  groups.resize(std::min(groups.size(), kOtherGroupsShown));
+  return groups;
 }
 
 void conclude(const Timeline& timeline, bool complete, ExplainedDirection& direction) {
@@ -214,6 +262,7 @@ std::vector<Talker> talkers_in(const Answers& answers, Direction direction) {
                          std::back_inserter(talkers),
                          [&](const Talker& talker) { return direction_in(talker.key) == direction; });
   }
+  for (Talker& talker : talkers) talker.key = key_of(0, direction);  // All are of one group.
   return talkers;
 }
 
@@ -221,7 +270,7 @@ std::vector<Talker> talkers_in(const Answers& answers, Direction direction) {
 
 std::string_view to_string(Cause cause) {
   constexpr std::array<std::string_view, kCauses.size()> kNames = {
-      "over_cap", "over_ceiling", "slice_lag", "stranded_share", "no_lease",
+      "over_cap", "over_ceiling", "other_cap", "slice_lag", "stranded_share", "no_lease",
       "burst",    "full_socket",  "too_big",   "not_sent"};
   return kNames[static_cast<std::size_t>(cause)];
 }
@@ -246,6 +295,12 @@ Cause cause_of(DropCause cause) {
 }
 
 std::uint64_t Traffic::all_dropped() const { return std::reduce(dropped.begin(), dropped.end()); }
+
+Traffic Traffic::below_cap() const {
+  Traffic below = *this;
+  for (const Cause cause : kCauses) below.dropped_by(cause) = is_below_cap(cause) ? dropped_by(cause) : 0;
+  return below;
+}
 
 std::optional<Cause> Traffic::main_cause() const {
   if (all_dropped() == 0) return std::nullopt;
@@ -273,7 +328,7 @@ Traffic attribute(const Line& sum, std::uint64_t socket_bytes, bool stranded) {
   }
 
   std::uint64_t room = minus(cap_bytes(sum), passed_bytes(sum));
-  Traffic traffic{.offered = sum.offered + socket_bytes,
+  Traffic traffic{.offered = sum.offered + sum.refused_elsewhere + socket_bytes,
                   .forwarded = sum.forwarded,
                   .marked = sum.marked,
                   .waited_byte_millis = sum.waited_byte_millis,
@@ -285,6 +340,7 @@ Traffic attribute(const Line& sum, std::uint64_t socket_bytes, bool stranded) {
   }
   traffic.dropped_by(Cause::kOverCap) = labelled.all_dropped() - traffic.all_dropped();
   traffic.dropped_by(Cause::kOverCeiling) = sum.over_ceiling;
+  traffic.dropped_by(Cause::kOtherCap) = sum.refused_elsewhere;
   traffic.dropped_by(Cause::kNotSent) = sum.unsent;
   traffic.dropped_by(Cause::kTooBig) = sum.too_big;  // No cap would have let these through.
   return traffic;
@@ -310,12 +366,16 @@ Explanation explain(Span span, const std::vector<NodeId>& asked, const Answers& 
       if (node.role == Role::kServer) {
         add_server(node.index, heard.answer.detail(), direction, explanation.span, timeline,
                    explained.carriers);
+        add_ceilings(heard.answer.detail(), direction, explanation.span, timeline);
       } else {
         add_strandings(heard.answer.detail(), direction, explanation.span, timeline);
       }
     }
+    std::vector<Talker> talkers = talkers_in(answers, direction);
+    judge_ceilings(timeline, direction, talkers);
     conclude(timeline, complete, explained);
-    explained.talkers = rank(talkers_in(answers, direction), explained.total.forwarded);
+    explained.talkers = rank(std::move(talkers), explained.total.forwarded);
+    explained.other_groups = other_groups_in(timeline);
   }
   return explanation;
 }

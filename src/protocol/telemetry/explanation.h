@@ -13,10 +13,11 @@
 
 namespace tidegate::telemetry {
 
-// Every cause but the first two drops traffic that the cap had room for.
+// Every cause but the first three drops traffic that the cap had room for.
 enum class Cause : std::uint8_t {
   kOverCap,
   kOverCeiling,
+  kOtherCap,
   kSliceLag,
   kStrandedShare,
   kNoLease,
@@ -25,15 +26,17 @@ enum class Cause : std::uint8_t {
   kTooBig,
   kNotSent
 };
-inline constexpr std::array kCauses = {Cause::kOverCap,       Cause::kOverCeiling, Cause::kSliceLag,
+inline constexpr std::array kCauses = {Cause::kOverCap,       Cause::kOverCeiling, Cause::kOtherCap, Cause::kSliceLag,
                                        Cause::kStrandedShare, Cause::kNoLease,     Cause::kBurst,
                                        Cause::kFullSocket,    Cause::kTooBig,      Cause::kNotSent};
 
 [[nodiscard]] std::string_view to_string(Cause cause);
 
+[[nodiscard]] constexpr bool is_below_cap(Cause cause) { return cause > Cause::kOtherCap; }
+
 // Whether a shadow group really loses such packets.
 [[nodiscard]] constexpr bool hits_shadow(Cause cause) {
-  return cause == Cause::kTooBig || cause == Cause::kNotSent;
+  return cause == Cause::kOtherCap || cause == Cause::kTooBig || cause == Cause::kNotSent;
 }
 
 [[nodiscard]] Cause cause_of(DropCause cause);
@@ -54,9 +57,8 @@ struct Traffic {
     return dropped[static_cast<std::size_t>(cause)];
   }
   [[nodiscard]] std::uint64_t all_dropped() const;
-  [[nodiscard]] std::uint64_t dropped_below_cap() const {
-    return all_dropped() - dropped_by(Cause::kOverCap) - dropped_by(Cause::kOverCeiling);
-  }
+  [[nodiscard]] Traffic below_cap() const;  // With only those of the drops.
+  [[nodiscard]] std::uint64_t dropped_below_cap() const { return below_cap().all_dropped(); }
   [[nodiscard]] std::optional<Cause> main_cause() const;
   void add(const Traffic& other);
 };
@@ -95,6 +97,7 @@ struct ExplainedDirection {
   std::vector<Carrier> carriers;
   std::set<std::uint16_t> stranded_on;
   Ranking talkers;
+  std::vector<NamedGroup> other_groups;  // Behind kOtherCap, the most often seen first. The Hub adds the names.
 };
 
 // A node whose part of the picture is absent or blurred.

@@ -153,7 +153,11 @@ void Hub::explain(Instant now, Serial serial, Span span, Done<Explanation> done)
     if (!survive(complain_, [&] { answers[self_] = {at, strandings_.answer(question.detail())}; })) {
       return done(storage_failure());
     }
-    done(telemetry::explain(span, asked, answers, book_.accounts()));
+    Explanation explanation = telemetry::explain(span, asked, answers, book_.accounts());
+    for (ExplainedDirection& direction : explanation.directions) {
+      for (NamedGroup& group : direction.other_groups) group.name = name_of(group.serial);
+    }
+    done(std::move(explanation));
   });
 }
 
@@ -261,12 +265,15 @@ void Hub::busiest(Instant now, Done<Busiest> done) {
   });
 }
 
+std::string Hub::name_of(Serial serial) {
+  std::string name = fmt::format("#{}", serial);
+  survive(complain_, [&] { name = book_.name_of(serial).value_or(name); });
+  return name;
+}
+
 void Hub::finish_busiest(Second second, const Answers& answers, const std::vector<Suspect>& suspects) {
   busiest_ = rank_busiest(second, answers, suspects);
-  for (BusyCap& cap : busiest_.caps) {
-    cap.name = fmt::format("#{}", serial_of(cap.key));
-    survive(complain_, [&] { cap.name = book_.name_of(serial_of(cap.key)).value_or(cap.name); });
-  }
+  for (BusyCap& cap : busiest_.caps) cap.name = name_of(serial_of(cap.key));
   for (const Done<Busiest>& done : std::exchange(awaiting_busiest_, {})) done(busiest_);
 }
 

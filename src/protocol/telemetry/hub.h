@@ -80,6 +80,7 @@ class Hub {
   [[nodiscard]] Second horizon_at(Instant now) const;
   [[nodiscard]] absl::Status choose_groups(const UsageSubject& subject, UsageQuery& query, UsagePage& page);
   [[nodiscard]] Inquiry ask_for_previews(const UsageQuery& query) const;
+  [[nodiscard]] std::string name_of(Serial serial);
   void finish_busiest(Second second, const Answers& answers, const std::vector<Suspect>& suspects);
 
   NodeId self_;

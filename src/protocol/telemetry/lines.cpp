@@ -19,7 +19,10 @@ constexpr std::array kSparseColumns = {
     SparseColumn{&Line::unsent, &wire::Lines::mutable_unsent},
     SparseColumn{&Line::marked, &wire::Lines::mutable_marked},
     SparseColumn{&Line::waited_byte_millis, &wire::Lines::mutable_waited_byte_millis},
-    SparseColumn{&Line::longest_wait_micros, &wire::Lines::mutable_longest_wait_micros}};
+    SparseColumn{&Line::longest_wait_micros, &wire::Lines::mutable_longest_wait_micros},
+    SparseColumn{&Line::refused_elsewhere, &wire::Lines::mutable_refused_elsewhere},
+    SparseColumn{&Line::other_group, &wire::Lines::mutable_other_group},
+    SparseColumn{&Line::ceiling, &wire::Lines::mutable_ceiling}};
 
 bool is_rectangular(const wire::Lines& columns) {
   const int rows = columns.key_steps_size();
@@ -41,12 +44,30 @@ void Line::add(const Line& other) {
   too_big += other.too_big;
   unsent += other.unsent;
   over_ceiling += other.over_ceiling;
+  if (other.refused_elsewhere > refused_elsewhere) other_group = other.other_group;
+  refused_elsewhere += other.refused_elsewhere;
   marked += other.marked;
   waited_byte_millis += other.waited_byte_millis;
   longest_wait_micros = std::max(longest_wait_micros, other.longest_wait_micros);
   slice_ppm += other.slice_ppm;
   cap = std::max(cap, other.cap);
   shadow = shadow || other.shadow;
+}
+
+std::vector<Line> sorted_and_merged(std::vector<Line> lines) {
+  const auto identity = [](const Line& line) { return std::pair(line.key, line.ceiling); };
+  std::ranges::stable_sort(lines, {}, identity);
+  std::size_t kept = 0;
+  for (const Line& line : lines) {
+    if (kept > 0 && identity(lines[kept - 1]) == identity(line)) {
+      lines[kept - 1].add(line);
+      lines[kept - 1].slice_ppm = line.slice_ppm;
+    } else {
+      lines[kept++] = line;
+    }
+  }
+  lines.resize(kept);
+  return lines;
 }
 
 std::string pack(std::span<const Line> lines) {

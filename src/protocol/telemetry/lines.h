@@ -31,6 +31,9 @@ using Key = std::uint64_t;
 [[nodiscard]] constexpr Serial serial_of(Key key) { return key / 2; }
 [[nodiscard]] constexpr Direction direction_in(Key key) { return static_cast<Direction>(key % 2); }
 
+// Of the line for the packets between two groups, which the lines of both include.
+inline constexpr Key kBetweenGroupsKey = key_of(0, direction_of(kBetweenGroups));
+
 struct KeyRange {
   Key first = 0;
   Key last = std::numeric_limits<std::int64_t>::max();
@@ -70,12 +73,21 @@ struct Line {
   std::uint64_t waited_byte_millis = 0;
   std::uint64_t longest_wait_micros = 0;
 
+  // Not among the offered or dropped bytes: a cap at the packets' other end has counted them.
+  std::uint64_t refused_elsewhere = 0;
+  Serial other_group = 0;  // One of those that refused them.
+
+  Serial ceiling = 0;  // Unless 0, the line is of this ceiling inside the key's cap.
+
   bool operator==(const Line&) const = default;
   [[nodiscard]] std::uint64_t all_dropped() const;
 
   // Adds the other's bytes and slice, and keeps the more generous setting.
   void add(const Line& other);
 };
+
+// Sorts lines by key and ceiling, and sums those that have both in common. The last one's slice stands.
+[[nodiscard]] std::vector<Line> sorted_and_merged(std::vector<Line> lines);
 
 // `lines` must be sorted by key.
 [[nodiscard]] std::string pack(std::span<const Line> lines);

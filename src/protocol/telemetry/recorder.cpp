@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "telemetry/busiest.h"
+#include "telemetry/ceilings.h"
 
 namespace tidegate::telemetry {
 namespace {
@@ -12,21 +13,7 @@ constexpr Duration kStartingTime = 50ms;  // No server has a lease and a table s
 constexpr Duration kFirstUrgingGap = 200ms;
 constexpr Duration kLongestUrgingGap = 30s;
 constexpr std::size_t kMostUnfiledLines = 200'000;
-
-std::vector<Line> sorted_and_merged(std::vector<Line> lines) {
-  std::ranges::stable_sort(lines, {}, &Line::key);
-  std::size_t kept = 0;
-  for (const Line& line : lines) {
-    if (kept > 0 && lines[kept - 1].key == line.key) {
-      lines[kept - 1].add(line);
-      lines[kept - 1].slice_ppm = line.slice_ppm;
-    } else {
-      lines[kept++] = line;
-    }
-  }
-  lines.resize(kept);
-  return lines;
-}
+constexpr Second kCeilingLinesPerAnswer = 8192;  // In each direction.
 
 // Takes one of `parts` even parts out of `rest`, rounded up, so that the last part leaves nothing.
 Sample take_part(Sample& rest, std::uint64_t parts) {
@@ -38,18 +25,25 @@ Sample take_part(Sample& rest, std::uint64_t parts) {
   Sample part{.condition = rest.condition};
   part.condition.received_packets = take(rest.condition.received_packets);
   part.condition.socket_dropped_packets = take(rest.condition.socket_dropped_packets);
-  for (Line& whole : rest.lines) {
+  const auto take_lines = [&](std::vector<Line>& wholes) {
+    std::vector<Line> lines;
+  for (Line& whole : wholes) {
     Line line = whole;
     line.offered = take(whole.offered);
     line.forwarded = take(whole.forwarded);
     line.too_big = take(whole.too_big);
     line.unsent = take(whole.unsent);
     line.over_ceiling = take(whole.over_ceiling);
+    line.refused_elsewhere = take(whole.refused_elsewhere);
     line.marked = take(whole.marked);
     line.waited_byte_millis = take(whole.waited_byte_millis);
     std::ranges::transform(whole.dropped, line.dropped.begin(), take);
-    if (line.offered + line.forwarded + line.all_dropped() > 0) part.lines.push_back(line);
+    if (line.offered + line.forwarded + line.all_dropped() + line.refused_elsewhere > 0) lines.push_back(line);
   }
+    return lines;
+  };
+  part.lines = take_lines(rest.lines);
+  part.ceilings = take_lines(rest.ceilings);
   for (Talker& whole : rest.talkers) {
     Talker talker = whole;
     talker.forwarded = take(whole.forwarded);
@@ -128,6 +122,9 @@ void Recorder::hold(Instant taken, Sample sample) {
   if (unfiled_from_ == kNever) return note_lost_samples();
   while (next_unfiled_ <= taken) next_unfiled_ += 1s;
   sample.talkers = {};
+  sample.lines = sorted_and_merged(std::move(sample.lines));
+  thin_ceilings(sample.ceilings, 0, sample.lines);
+  sample.ceilings.shrink_to_fit();
   unfiled_lines_ += sample.lines.size() + 1;
   unfiled_.push_back({taken, std::move(sample)});
   for (; unfiled_lines_ > kMostUnfiledLines; unfiled_.pop_front()) {
@@ -155,6 +152,7 @@ void Recorder::record(Instant taken, Sample sample) {
   // After a stall nobody knows which second had the traffic, and giving it all to one would invent a peak.
   const Second seconds = std::max<Second>(now - statements_.until(), 1);
   sample.lines = sorted_and_merged(std::move(sample.lines));
+  sample.ceilings = sorted_and_merged(std::move(sample.ceilings));
   sample.talkers = condense(std::move(sample.talkers), random_);
   sample.condition.averaged = seconds > 1;
   for (Second left = seconds; left > 0; --left) {
@@ -176,14 +174,15 @@ void Recorder::record(Instant taken, Sample sample) {
   urge_replicas(taken, sample.stopping);
 }
 
-void Recorder::record_second(const Sample& sample) {
+void Recorder::record_second(Sample sample) {
   const Second second = statements_.until();
   const bool partial = statements_.next_is_partial();
   statements_.add(sample.lines);
   if (partial) return;  // The log lists only whole seconds.
+  thin_ceilings(sample.ceilings, kMostCeilingLines, sample.lines);
   survive(complain_, [&] {
     if (second % 60 == 0) log_.prune(second);
-    log_.append(second, sample.condition, sample.lines, sample.talkers);
+    log_.append(second, sample.condition, sample.lines, sample.talkers, sample.ceilings);
   });
 }
 
@@ -221,25 +220,32 @@ wire::Answer Recorder::detail(const wire::Question::Detail& question) {
   wire::Answer answer;
   const KeyRange keys = keys_of(question.serial(), question.serial());
   std::vector<Line> history;
+  std::vector<Line> ceilings;
   std::vector<Talker> talkers;
   for (wire::Spell& spell : log_.spells(span)) {
     for (Second second = spell.from(); second < spell.until(); ++second) {
-      for (Line line : log_.lines(second, keys)) {
+      std::vector<Line> lines = log_.lines(second, keys);
+      std::vector<Line> inside = log_.ceilings(second, keys);
+      thin_ceilings(inside, kCeilingLinesPerAnswer / std::max<Second>(span.length(), 1), lines);
+      const auto by_second = [second](Line line) {
         line.key = key_of(second, direction_in(line.key));
-        history.push_back(line);
-      }
+        return line;
+      };
+      std::ranges::transform(lines, std::back_inserter(history), by_second);
+      std::ranges::transform(inside, std::back_inserter(ceilings), by_second);
       if (span.contains(second)) std::ranges::copy(log_.talkers(second, keys), std::back_inserter(talkers));
     }
     *answer.mutable_detail()->add_spells() = std::move(spell);
   }
   answer.mutable_detail()->set_lines(pack(history));
+  if (!ceilings.empty()) answer.mutable_detail()->set_ceilings(pack(ceilings));
   if (!talkers.empty()) answer.mutable_detail()->set_talkers(pack(largest(std::move(talkers))));
   return answer;
 }
 
 wire::Answer Recorder::busiest(const wire::Question::Busiest& question) {
   const Second second = std::clamp<Second>(question.second(), 0, statements_.until());
-  return answer_busiest(question, log_.lines(second), log_.spells({second + 1 - kOverflowMemory, second + 1}),
+  return answer_busiest(question, log_.lines(second), question.keys().empty() ? std::vector<Line>{} : log_.ceilings(second), log_.spells({second + 1 - kOverflowMemory, second + 1}),
                         std::uniform_real_distribution<double>()(random_));
 }
 

@@ -17,6 +17,7 @@ struct Sample {
   Condition condition;
   bool stopping = false;    // It has stopped forwarding, on purpose.
   bool incomplete = false;  // It also forwarded bytes that it could not put down to any group.
+  std::vector<Line> ceilings;  // As `lines`, which include their traffic.
 };
 
 // A server's telemetry. It touches nothing but its database, and reads no clock.
@@ -50,7 +51,7 @@ class Recorder {
 
   void hold(Instant taken, Sample sample);
   void resume(Instant now);
-  void record_second(const Sample& sample);
+  void record_second(Sample sample);
   void urge_replicas(Instant now, bool with_statements);
   [[nodiscard]] wire::Answer answer(Instant now, NodeId from, const wire::Question& question);
   [[nodiscard]] wire::Answer detail(const wire::Question::Detail& question);

@@ -57,18 +57,20 @@ ServerLog::ServerLog(Database& database) : database_(database) {
       second INTEGER PRIMARY KEY, footing INTEGER, averaged INTEGER, received INTEGER, socket_dropped INTEGER);
     CREATE TABLE IF NOT EXISTS pages (second INTEGER, last_key INTEGER, lines BLOB, PRIMARY KEY (second, last_key));
     CREATE TABLE IF NOT EXISTS talkers (second INTEGER, last_key INTEGER, page BLOB, PRIMARY KEY (second, last_key));
+    CREATE TABLE IF NOT EXISTS ceilings (second INTEGER, last_key INTEGER, lines BLOB, PRIMARY KEY (second, last_key));
     CREATE TABLE IF NOT EXISTS statements (until INTEGER PRIMARY KEY, statement BLOB);
     CREATE TABLE IF NOT EXISTS marks (name TEXT PRIMARY KEY);
   )");
 }
 
 void ServerLog::append(Second second, const Condition& condition, std::span<const Line> lines,
-                       std::span<const Talker> talkers) {
+                       std::span<const Talker> talkers, std::span<const Line> ceilings) {
   auto transaction = database_.begin();
   database_.run("INSERT INTO seconds VALUES (?, ?, ?, ?, ?)", second, condition.lease_state,
                 condition.averaged, condition.received_packets, condition.socket_dropped_packets);
   write_pages(database_, "INSERT INTO pages VALUES (?, ?, ?)", second, lines);
   write_pages(database_, "INSERT INTO talkers VALUES (?, ?, ?)", second, talkers);
+  write_pages(database_, "INSERT INTO ceilings VALUES (?, ?, ?)", second, ceilings);
   transaction.commit();
 }
 
@@ -101,10 +103,16 @@ void ServerLog::prune_detail(Second before) {
   database_.run("DELETE FROM seconds WHERE second < ?", before);
   database_.run("DELETE FROM pages WHERE second < ?", before);
   database_.run("DELETE FROM talkers WHERE second < ?", before);
+  database_.run("DELETE FROM ceilings WHERE second < ?", before);
 }
 
 std::vector<Line> ServerLog::lines(Second second, KeyRange keys) {
   return read_pages(database_, "SELECT lines FROM pages WHERE second = ? AND last_key >= ? ORDER BY last_key",
+                    second, keys, unpack);
+}
+
+std::vector<Line> ServerLog::ceilings(Second second, KeyRange keys) {
+  return read_pages(database_, "SELECT lines FROM ceilings WHERE second = ? AND last_key >= ? ORDER BY last_key",
                     second, keys, unpack);
 }
 

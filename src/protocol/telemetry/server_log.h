@@ -34,9 +34,9 @@ class ServerLog {
  public:
   explicit ServerLog(Database& database);
 
-  // Both lists must be sorted by key.
+  // The lists must be sorted by key.
   void append(Second second, const Condition& condition, std::span<const Line> lines,
-              std::span<const Talker> talkers = {});
+              std::span<const Talker> talkers = {}, std::span<const Line> ceilings = {});
   void append(const wire::Statement& statement);
 
   // Set for as long as a process may forward bytes that are not recorded yet.
@@ -47,6 +47,7 @@ class ServerLog {
   void prune(Second now);
 
   [[nodiscard]] std::vector<Line> lines(Second second, KeyRange keys = {});
+  [[nodiscard]] std::vector<Line> ceilings(Second second, KeyRange keys = {});
   [[nodiscard]] std::vector<Talker> talkers(Second second, KeyRange keys);
 
   // Runs on past the span as far as the backlog of a socket that overflowed in it.

@@ -53,7 +53,7 @@ void StatementWriter::doubt_next() {
 void StatementWriter::add(std::span<const Line> lines) {
   if (partial_ || open_.until % kInterval == 0) close(false);
   for (const Line& line : lines) {
-    if (line.forwarded > 0) tallies_[line.key] += line.forwarded;
+    if (line.forwarded > 0 && line.key != kBetweenGroupsKey) tallies_[line.key] += line.forwarded;
   }
   ++open_.until;
 }

@@ -97,11 +97,11 @@ Json carrier_json(const telemetry::Carrier& carrier, telemetry::Span span) {
           {"slice", slice},
           {"slice_bps", std::llround(slice * static_cast<double>(cap.bits_per_second))},
           {"last_traffic_at", format_time(carrier.last_second)},
-          {"last_offered_bps", carrier.last.offered * 8},
-          {"offered_bps", mean(carrier.sum.offered)},
+          {"last_offered_bps", (carrier.last.offered + carrier.last.refused_elsewhere) * 8},
+          {"offered_bps", mean(carrier.sum.offered + carrier.sum.refused_elsewhere)},
           {"peak_offered_bps", carrier.peak_offered * 8},
           {"forwarded_bps", mean(carrier.sum.forwarded)},
-          {"dropped_bps", mean(carrier.sum.all_dropped())},
+          {"dropped_bps", mean(carrier.sum.all_dropped() + carrier.sum.refused_elsewhere)},
           {"mean_delay_ms", mean_delay_ms(carrier.sum)},
           {"longest_delay_ms", carrier.sum.longest_wait_micros / 1e3},
           {"socket_dropped_packets", carrier.socket_dropped_packets}};
@@ -154,6 +154,7 @@ Json direction_json(const telemetry::Explanation& explanation, const ExplainedGr
                {"shadow", shadow},
                {"shadow_dropped_bytes", shadow_bytes},
                {"stranded_on", Json::array()},
+               {"other_groups", Json::array()},
                {"episodes", Json::array()},
                {"servers", Json::array()}};
   for (const telemetry::Cause cause : telemetry::kCauses) {
@@ -161,6 +162,7 @@ Json direction_json(const telemetry::Explanation& explanation, const ExplainedGr
   }
   for (const std::uint16_t server : direction.stranded_on)
     json["stranded_on"].push_back(to_string(server_id(server)));
+  for (const telemetry::NamedGroup& other : direction.other_groups) json["other_groups"].push_back(other.name);
   for (const Episode& episode : episodes_of(direction, span.from)) {
     json["episodes"].push_back({{"from", format_time(episode.span.from)},
                                 {"seconds", episode.span.length()},

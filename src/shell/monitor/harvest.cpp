@@ -20,6 +20,8 @@ Line line_of(const Usage& usage) {
   line.dropped = usage.dropped_bytes;
   line.too_big = usage.too_big_bytes;
   line.unsent = usage.unsent_bytes;
+  line.refused_elsewhere = usage.refused_elsewhere_bytes;
+  line.other_group = usage.other_group;
   line.slice_ppm = static_cast<std::uint32_t>(std::lround(usage.slice * 1e6));
   line.marked = usage.marked_bytes;
   line.waited_byte_millis = std::llround(usage.waited_byte_seconds * 1e3);
@@ -36,12 +38,26 @@ Line losses_of_ceiling(const Usage& usage, const GroupLimits& group) {
   return line;
 }
 
+// With just what shows how much room it had.
+Line line_of_ceiling(const Usage& usage, telemetry::Key key) {
+  return {.key = key,
+          .offered = usage.offered_bytes,
+          .forwarded = usage.forwarded_bytes,
+          .dropped = usage.dropped_bytes,
+          .cap = usage.limits.cap(direction_of(usage.cap)),
+          .shadow = usage.limits.shadow,
+          .ceiling = usage.limits.serial};
+}
+
 void add_ceilings(const Harvest& harvest, telemetry::Sample& sample) {
   absl::flat_hash_map<telemetry::Key, Line> losses;
   for (const Usage& usage : harvest.usage) {
     if (usage.limits.parent == kNoGroup) continue;
     const Line lost = losses_of_ceiling(usage, harvest.groups.at(usage.limits.parent));
-    if (lost.all_dropped() == 0 || telemetry::serial_of(lost.key) == 0) continue;
+    if (telemetry::serial_of(lost.key) == 0) continue;
+    if (usage.limits.cap(direction_of(usage.cap)) != kUnlimited)
+      sample.ceilings.push_back(line_of_ceiling(usage, lost.key));
+    if (lost.all_dropped() == 0) continue;
     losses.try_emplace(lost.key, Line{.key = lost.key}).first->second.add(lost);
     sample.talkers.push_back({.key = lost.key, .ceiling = usage.limits.serial, .dropped = lost.over_ceiling});
   }
@@ -57,7 +73,8 @@ telemetry::Sample sample_of(const Harvest& harvest) {
   telemetry::Sample sample;
   sample.lines.reserve(harvest.usage.size());
   for (const Usage& usage : harvest.usage) {
-    if (usage.limits.parent == kNoGroup) sample.lines.push_back(line_of(usage));
+    const bool has_key = usage.limits.serial != 0 || usage.cap == kBetweenGroups;
+    if (usage.limits.parent == kNoGroup && has_key) sample.lines.push_back(line_of(usage));
   }
   add_ceilings(harvest, sample);
   for (const Talk& talk : harvest.talks) {

@@ -37,6 +37,12 @@ std::string ceilings_reason(const std::vector<telemetry::Talker>& ceilings, cons
   return fmt::format("{} and other members were offered more than their ceilings", name->second);
 }
 
+std::string other_caps_reason(const std::vector<telemetry::NamedGroup>& groups) {
+  if (groups.empty()) return "a cap at the packets' other end refused them";
+  return fmt::format("a cap of {}{}, at the packets' other end, refused them", groups.front().name,
+                     groups.size() > 1 ? " or of another group" : "");
+}
+
 std::string reason(Cause cause, const telemetry::ExplainedDirection& direction,
                    const CeilingNames& ceilings) {
   switch (cause) {
@@ -44,6 +50,8 @@ std::string reason(Cause cause, const telemetry::ExplainedDirection& direction,
       return "the group was offered more than its cap";
     case Cause::kOverCeiling:
       return ceilings_reason(direction.talkers.ceilings, ceilings);
+    case Cause::kOtherCap:
+      return other_caps_reason(direction.other_groups);
     case Cause::kSliceLag:
       return "slices lagged behind traffic that rose or moved";
     case Cause::kStrandedShare:
@@ -106,17 +114,14 @@ std::string summarise(const telemetry::ExplainedDirection& direction, bool shado
       format_bytes(dropped), 100 * dropped / static_cast<double>(total.offered),
       total.dropped_by(*cause) == total.all_dropped() ? "" : "mostly ", reason(*cause, direction, ceilings));
   const std::string below_cap = format_bytes(static_cast<double>(total.dropped_below_cap()));
-  if (const std::uint64_t bytes = total.dropped_by(Cause::kOverCeiling);
-      bytes > 0 && *cause != Cause::kOverCeiling) {
-    text += fmt::format(" For {} of it, {}.", format_bytes(static_cast<double>(bytes)),
-                        reason(Cause::kOverCeiling, direction, ceilings));
+  for (const Cause lesser : {Cause::kOverCeiling, Cause::kOtherCap}) {
+    if (lesser == *cause || total.dropped_by(lesser) == 0) continue;
+    text += fmt::format(" For {} of it, {}.", format_bytes(static_cast<double>(total.dropped_by(lesser))),
+                        reason(lesser, direction, ceilings));
   }
-  if (*cause != Cause::kOverCap && *cause != Cause::kOverCeiling)
-    return fmt::format("{} The cap had room for {} of that.", text, below_cap);
+  if (is_below_cap(*cause)) return fmt::format("{} The cap had room for {} of that.", text, below_cap);
 
-  telemetry::Traffic rest = total;
-  rest.dropped_by(Cause::kOverCap) = rest.dropped_by(Cause::kOverCeiling) = 0;
-  if (const std::optional<Cause> other = rest.main_cause()) {
+  if (const std::optional<Cause> other = total.below_cap().main_cause()) {
     text +=
         fmt::format(" The cap had room for {} of that: {}.", below_cap, reason(*other, direction, ceilings));
   }

@@ -31,7 +31,7 @@ function busyRow(cap, chosen) {
     title: `${formatRate(cap.forwarded_bps)} of ${formatRate(cap.cap)}, on ${count(cap.servers, "server")}`,
   });
   const dropped = cap.dropped_bps === 0 ? "–" : cap.shadow ? `(${formatRate(cap.dropped_bps)})` : formatRate(cap.dropped_bps);
-  const blamed = cap.cause && !cap.cause.startsWith("over_") && !cap.shadow;
+  const blamed = cap.cause && !["over_cap", "over_ceiling", "other_cap"].includes(cap.cause) && !cap.shadow;
   return withData(element("tr", cap.group === chosen ? "chosen" : "",
     element("td", "", lookUp(cap.group), ...shadowMark(cap.shadow)),
     element("td", "quiet", cap.direction),
