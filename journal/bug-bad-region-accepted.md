@@ -12,3 +12,5 @@ next hops and `fleet add`. A next hop that is the data port's own address in IPv
 
 **Cost.** A roster cannot grow past 1,024, whatever `max_servers` says; a larger one that exists still opens. A next hop of `0.0.0.0` that meant this machine must be written `127.0.0.1`.
 Directories that an earlier release wedged in this way hold nothing, and have to be emptied.
+
+`Hosts.TheLargestRegionFitsAndUsesTlsUnlessTold` wrote the files for 4,096 servers, which this fix refuses. It now writes 1,024, and `Hosts.ALargerRegionIsRefusedWithTheLimit` tries one more.

@@ -20,7 +20,7 @@ void tidegate::fuzz(std::string_view input) {
   // From s1 to s0.
   const std::string covered = std::string{kControlVersion, 0, 1, 0, 0}.append(input);
   const Keyring::Tag tag = keys.sign(covered);
-  std::string sealed = std::string{kControlVersion << 5U, 1}.append(input);
+  std::string sealed = std::string{static_cast<char>(kControlVersion << 5U), 1}.append(input);
   sealed.append(tag.begin(), tag.begin() + Keyring::kShortTagBytes);
   const std::optional<Frame> frame = open_frame(keys, server_id(0), sealed);
   check(frame && frame->sender == server_id(1) && frame->payload == input, "a frame with a true tag opens");

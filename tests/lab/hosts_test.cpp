@@ -57,15 +57,24 @@ TEST(Hosts, TheirFilesAloneMakeARegionThatTheLabCanPlayOn) {
 
 TEST(Hosts, TheLargestRegionFitsAndUsesTlsUnlessTold) {
   const ScratchDir dir;
-  ASSERT_EQ(write_hosts(dir / "region", {"--servers", "4096", "--server-hosts", "127.0.7.3,127.0.7.4",
+  ASSERT_EQ(write_hosts(dir / "region", {"--servers", "1024", "--server-hosts", "127.0.7.3,127.0.7.4",
                                          "--lab", "127.0.0.1:7000"})
                 .exit_code,
             0);
   const RegionFile file = load_region_file(dir / "region/region.json").value();
-  EXPECT_EQ(file.max_servers, 4096);
-  EXPECT_EQ(file.servers.at(2048).next_hop, "127.0.7.4:20000");
+  EXPECT_EQ(file.max_servers, 1024);
+  EXPECT_EQ(file.servers.at(512).next_hop, "127.0.7.4:20000");
   EXPECT_FALSE(file.allow_plain_http);
   EXPECT_THAT(*scenario::read_file(dir / "region/cluster.json"), HasSubstr("https://127.0.7.2:"));
+}
+
+TEST(Hosts, ALargerRegionIsRefusedWithTheLimit) {
+  const ScratchDir dir;
+  const Program::Outcome outcome = write_hosts(
+      dir / "region", {"--servers", "1025", "--server-hosts", "127.0.7.3", "--lab", "127.0.0.1:7000"});
+  EXPECT_EQ(outcome.exit_code, 2);
+  EXPECT_THAT(outcome.output, HasSubstr("at most 1024 servers"));
+  EXPECT_FALSE(std::filesystem::exists(dir / "region"));
 }
 
 TEST(Hosts, BadInputWritesNothing) {

@@ -21,8 +21,6 @@ namespace fs = std::filesystem;
 using Json = nlohmann::ordered_json;
 using scenario::invalid;
 
-constexpr std::uint32_t kUsualMaxServers = 1024;
-
 constexpr std::string_view kScript = R"sh(#!/bin/sh
 # Runs one host's part of a test region. TIDEGATE names the program, if it is not on the path.
 usage() {{ echo "usage: $0 IP start|tap|stop, with the IP of one of the region's hosts" >&2; exit 2; }}
@@ -69,9 +67,7 @@ class HostPlan {
   explicit HostPlan(const HostsOptions& options) : options_(options) {}
 
   absl::StatusOr<Json> describe_region() {
-    Json region = {{"data_dir", ClusterLayout{}.disks()},
-                   {"min_cap", options_.min_cap},
-                   {"max_servers", std::max<std::uint32_t>(kUsualMaxServers, options_.servers)}};
+    Json region = {{"data_dir", ClusterLayout{}.disks()}, {"min_cap", options_.min_cap}};
     region.update(options_.allow_plain_http
                       ? Json{{"allow_plain_http", true}}
                       : Json{{"tls_certificate_file", "api.crt"}, {"tls_key_file", "api.key"}});
