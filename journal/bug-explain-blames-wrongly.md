@@ -1,16 +1,17 @@
 # explain-blames-wrongly
 
-**Open in part.** One case of three is fixed.
-
-| how it showed | cause | state |
+| how it showed | cause | fix |
 | --- | --- | --- |
-| 8 Mbps under a cap of 10, with its server paused for 3 s: "offered more than its cap", with a peak of 19 to 32 Mbps | The socket's backlog is read, and mostly dropped, in the second after the stall | Fixed. `telemetry/backlog` moves those drops back to the seconds of the stall, up to the mean rate, as dropped without a lease. A stall is known by its averaged seconds, or by a lease that ran out |
-| 20 Mbps from a 40 Mbps group to a 10 Mbps one: the sender has "Nothing was dropped", and the region forwards 19.9 of 30 Mbps | Only the cap that refuses a packet counts it, and the region's total adds both ends of a packet | Open |
-| 20 Mbps at a ceiling of 10 without a majority: 17.5 Mbps "below the cap", where 7.5 are | A ceiling's drops are folded into its group's line, and judged by the group's room | Open |
+| 8 Mbps under a cap of 10, with its server paused for 3 s: "offered more than its cap", with a peak of 19 to 32 Mbps | The socket's backlog is read, and mostly dropped, in the second after the stall | `telemetry/backlog` moves those drops back to the seconds of the stall, up to the mean rate, as dropped without a lease. A stall is known by its averaged seconds, or by a lease that ran out |
+| 20 Mbps from a 40 Mbps group to a 10 Mbps one: the sender has "Nothing was dropped" | Only the cap that refuses a packet counted it | Where a drop is put down to a cap, `datapath/bystanders` counts it for the other end, with the group that refused it. The cause is `other_cap` |
+| The same traffic: the region forwards 19.9 of 30 Mbps | The total added both ends of a packet | Workers count the bytes between two groups, and each server takes them out of its total once |
+| 20 Mbps at a ceiling of 10 without a majority: 17.5 Mbps "below the cap", where 7.5 are | A ceiling's drops were folded into its group's line, and judged by the group's room | Servers keep a line for each busy ceiling and second. `telemetry/ceilings` judges its drops by the sum of all servers' lines |
 
-**Tests.** `Backlog.*` in `telemetry_test`. The open cases are `Blame.KnownIssue*` in `monitor_test`.
+On the way, one more showed: unlimited traffic that was stopped for want of a lease counted twice if its address had a ceiling in the other direction.
 
-**Cost.** None to the packet path. The page's tiles, which show a single second, still count that one second's backlog as over the cap.
+**Tests.** `Backlog.*` and `CeilingRoomTest.*` in `telemetry_test`, `*NamesTheSenderWhoseCapDroppedTheRest*` and `Bills.ShowThatLossOnceBehindACeilingOnTheOtherDirection` in `node_test`, and with real packets `Blame.*` in `monitor_test`.
 
-**What was considered for the rest.** Nothing was built. A server can bound a ceiling's room by itself, which is right for one carrier and wrong for several. One more column for the
-sum of the ceilings is wrong when servers carry different ones. An exact answer needs a row for each ceiling and second. The pair needs two more counters on the packet path.
+**Cost.** An addition for each forwarded packet, and two stores for each dropped one between two groups. Up to 64 more lines a second for a cap with ceilings. Further ceilings are judged by each server alone, which is exact only if one server carries them.
+The other group's name is a sample: one for each server and second. The page's tiles, which show a single second, still count a stall's backlog in that second as over the cap.
+
+**Ruled out.** One column for the sum of a group's ceilings is wrong when servers carry different ones. The difference between all of a group's drops and its own would need no counter, but two threads count those at different moments, so it invents losses.

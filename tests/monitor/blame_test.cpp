@@ -28,7 +28,8 @@ TEST_F(Blame, ASenderIsToldOfItsLossAtAnotherGroupsCapAndTheRegionCountsEachPack
   EXPECT_EQ(egress["offered"]["bytes"], ingress["offered"]["bytes"]);
   EXPECT_EQ(egress["cause"], "other_cap");
   EXPECT_EQ(egress["other_groups"], json::array({"acme"}));
-  EXPECT_THAT(run({"explain", "sender"}), HasSubstr("a cap of acme, at the packets' other end, refused them"));
+  EXPECT_THAT(run({"explain", "sender"}),
+              HasSubstr("a cap of acme, at the packets' other end, refused them"));
 
   const json receiver = *std::ranges::find(region["busiest"], "acme", [](json cap) { return cap["group"]; });
   EXPECT_EQ(region["forwarded_bps"], receiver["forwarded_bps"]);

@@ -200,7 +200,8 @@ TEST_F(CeilingRoomTest, IsJudgedByEachServerAmongThousandsInBoundedSpace) {
   offer(0, kCeiling / 4, kCeiling, 2000);
   const Span span = run(200);
   const std::uint64_t sent = region.bytes_sent();
-  EXPECT_EQ(region.explain(0, 1, span).directions[0].total.dropped_below_cap(), 200 * 2000 * kCeiling * 3 / 4);
+  EXPECT_EQ(region.explain(0, 1, span).directions[0].total.dropped_below_cap(),
+            200 * 2000 * kCeiling * 3 / 4);
   EXPECT_LT(region.bytes_sent() - sent, 20'000);
 }
 

@@ -65,7 +65,7 @@ void FakeRegion::sample(Node& node, bool stopping) {
                 .condition = node.condition,
                 .stopping = stopping,
                 .incomplete = node.incomplete,
-.ceilings = node.ceilings};
+                .ceilings = node.ceilings};
   for (const auto& [key, line] : node.traffic) {
     sample.lines.push_back(line);
     forwarded_[key] += line.forwarded;

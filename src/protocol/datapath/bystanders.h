@@ -18,7 +18,9 @@ class Bystanders {
   }
 
   // Ever.
-  [[nodiscard]] std::uint64_t bytes(CapId cap) const { return has_any_.get() ? entries_[cap].bytes.get() : 0; }
+  [[nodiscard]] std::uint64_t bytes(CapId cap) const {
+    return has_any_.get() ? entries_[cap].bytes.get() : 0;
+  }
 
   // The slot that refused the last of them.
   [[nodiscard]] GroupId blamed(CapId cap) const { return entries_[cap].blamed.get(); }

@@ -44,7 +44,8 @@ Line take_total(std::vector<Line>& lines) {
   const auto deduct = [](std::uint64_t& from, std::uint64_t bytes) { from -= std::min(from, bytes); };
   for (const auto field : {&Line::offered, &Line::forwarded, &Line::too_big, &Line::unsent})
     deduct(total.*field, twice.*field);
-  for (std::size_t cause = 0; cause < kDropCauses; ++cause) deduct(total.dropped[cause], twice.dropped[cause]);
+  for (std::size_t cause = 0; cause < kDropCauses; ++cause)
+    deduct(total.dropped[cause], twice.dropped[cause]);
   total.waited_byte_millis = std::llround(wait * total.forwarded);
   return total;
 }
@@ -115,7 +116,9 @@ std::vector<Key> most_offered(const Sums& sums, std::size_t limit) {
   for (const auto& [key, sum] : sums) {
     if (key != 0) keys.push_back(key);
   }
-  std::ranges::stable_sort(keys, std::greater{}, [&](Key key) { return sums.at(key).line.offered + sums.at(key).line.refused_elsewhere; });
+  std::ranges::stable_sort(keys, std::greater{}, [&](Key key) {
+    return sums.at(key).line.offered + sums.at(key).line.refused_elsewhere;
+  });
   keys.resize(std::min(keys.size(), limit));
   return keys;
 }
@@ -138,8 +141,9 @@ double part_below_cap(const Sums& sums, const std::vector<Suspect>& suspects) {
 
 }  // namespace
 
-wire::Answer answer_busiest(const wire::Question::Busiest& question, std::vector<Line> lines, std::vector<Line> ceilings,
-                            const std::vector<wire::Spell>& spells, double phase) {
+wire::Answer answer_busiest(const wire::Question::Busiest& question, std::vector<Line> lines,
+                            std::vector<Line> ceilings, const std::vector<wire::Spell>& spells,
+                            double phase) {
   wire::Answer answer;
   wire::Answer::Busiest& busiest = *answer.mutable_busiest();
   describe_socket(question.second(), spells, busiest);

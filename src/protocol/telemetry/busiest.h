@@ -44,8 +44,9 @@ struct Suspect {
 };
 
 // A server's side. `spells` are those of the last kOverflowMemory seconds. Each `phase` is random, in [0, 1).
-[[nodiscard]] wire::Answer answer_busiest(const wire::Question::Busiest& question, std::vector<Line> lines, std::vector<Line> ceilings,
-                                          const std::vector<wire::Spell>& spells, double phase);
+[[nodiscard]] wire::Answer answer_busiest(const wire::Question::Busiest& question, std::vector<Line> lines,
+                                          std::vector<Line> ceilings, const std::vector<wire::Spell>& spells,
+                                          double phase);
 
 [[nodiscard]] std::vector<Suspect> choose_suspects(const Answers& first_round, double phase);
 [[nodiscard]] std::vector<Key> likeliest_keys(const Answers& first_round,

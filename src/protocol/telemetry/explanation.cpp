@@ -81,7 +81,8 @@ std::uint64_t add_socket_drops(const wire::Answer::Detail& detail, const std::ve
   return packets;
 }
 
-std::vector<Line> recorded_lines(const wire::Answer::Detail& detail, const std::string& packed, Direction direction) {
+std::vector<Line> recorded_lines(const wire::Answer::Detail& detail, const std::string& packed,
+                                 Direction direction) {
   std::vector<Line> lines = unpack(packed).value_or(std::vector<Line>{});
   std::erase_if(lines, [&](const Line& line) {
     return direction_in(line.key) != direction || spell_at(detail, second_of(line)) == nullptr;
@@ -154,7 +155,8 @@ std::uint64_t unused_under_overload(const Timeline& timeline, std::size_t index,
 void judge_ceilings(Timeline& timeline, Direction direction, std::vector<Talker>& talkers) {
   std::map<Serial, std::uint64_t> excess;
   for (Evidence& evidence : timeline) {
-    for (const auto& [ceiling, line] : evidence.ceilings) excess[ceiling] += blame_ceiling(line, evidence.sum);
+    for (const auto& [ceiling, line] : evidence.ceilings)
+      excess[ceiling] += blame_ceiling(line, evidence.sum);
   }
   for (const auto& [ceiling, bytes] : excess) {
     if (bytes > 0) talkers.push_back({.key = key_of(0, direction), .ceiling = ceiling, .dropped = bytes});
@@ -169,7 +171,8 @@ std::vector<NamedGroup> other_groups_in(const Timeline& timeline) {
   std::vector<NamedGroup> groups;
   groups.reserve(bytes.size());
   for (const auto& [serial, refused] : bytes) groups.push_back({.serial = serial});
-  std::ranges::stable_sort(groups, std::greater{}, [&](const NamedGroup& group) { return bytes.at(group.serial); });
+  std::ranges::stable_sort(groups, std::greater{},
+                           [&](const NamedGroup& group) { return bytes.at(group.serial); });
   groups.resize(std::min(groups.size(), kOtherGroupsShown));
   return groups;
 }
@@ -270,8 +273,8 @@ std::vector<Talker> talkers_in(const Answers& answers, Direction direction) {
 
 std::string_view to_string(Cause cause) {
   constexpr std::array<std::string_view, kCauses.size()> kNames = {
-      "over_cap", "over_ceiling", "other_cap", "slice_lag", "stranded_share", "no_lease",
-      "burst",    "full_socket",  "too_big",   "not_sent"};
+      "over_cap", "over_ceiling", "other_cap",   "slice_lag", "stranded_share",
+      "no_lease", "burst",        "full_socket", "too_big",   "not_sent"};
   return kNames[static_cast<std::size_t>(cause)];
 }
 

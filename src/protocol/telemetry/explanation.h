@@ -26,9 +26,9 @@ enum class Cause : std::uint8_t {
   kTooBig,
   kNotSent
 };
-inline constexpr std::array kCauses = {Cause::kOverCap,       Cause::kOverCeiling, Cause::kOtherCap, Cause::kSliceLag,
-                                       Cause::kStrandedShare, Cause::kNoLease,     Cause::kBurst,
-                                       Cause::kFullSocket,    Cause::kTooBig,      Cause::kNotSent};
+inline constexpr std::array kCauses = {
+    Cause::kOverCap, Cause::kOverCeiling, Cause::kOtherCap,   Cause::kSliceLag, Cause::kStrandedShare,
+    Cause::kNoLease, Cause::kBurst,       Cause::kFullSocket, Cause::kTooBig,   Cause::kNotSent};
 
 [[nodiscard]] std::string_view to_string(Cause cause);
 
@@ -97,7 +97,8 @@ struct ExplainedDirection {
   std::vector<Carrier> carriers;
   std::set<std::uint16_t> stranded_on;
   Ranking talkers;
-  std::vector<NamedGroup> other_groups;  // Behind kOtherCap, the most often seen first. The Hub adds the names.
+  std::vector<NamedGroup>
+      other_groups;  // Behind kOtherCap, the most often seen first. The Hub adds the names.
 };
 
 // A node whose part of the picture is absent or blurred.

@@ -27,19 +27,20 @@ Sample take_part(Sample& rest, std::uint64_t parts) {
   part.condition.socket_dropped_packets = take(rest.condition.socket_dropped_packets);
   const auto take_lines = [&](std::vector<Line>& wholes) {
     std::vector<Line> lines;
-  for (Line& whole : wholes) {
-    Line line = whole;
-    line.offered = take(whole.offered);
-    line.forwarded = take(whole.forwarded);
-    line.too_big = take(whole.too_big);
-    line.unsent = take(whole.unsent);
-    line.over_ceiling = take(whole.over_ceiling);
-    line.refused_elsewhere = take(whole.refused_elsewhere);
-    line.marked = take(whole.marked);
-    line.waited_byte_millis = take(whole.waited_byte_millis);
-    std::ranges::transform(whole.dropped, line.dropped.begin(), take);
-    if (line.offered + line.forwarded + line.all_dropped() + line.refused_elsewhere > 0) lines.push_back(line);
-  }
+    for (Line& whole : wholes) {
+      Line line = whole;
+      line.offered = take(whole.offered);
+      line.forwarded = take(whole.forwarded);
+      line.too_big = take(whole.too_big);
+      line.unsent = take(whole.unsent);
+      line.over_ceiling = take(whole.over_ceiling);
+      line.refused_elsewhere = take(whole.refused_elsewhere);
+      line.marked = take(whole.marked);
+      line.waited_byte_millis = take(whole.waited_byte_millis);
+      std::ranges::transform(whole.dropped, line.dropped.begin(), take);
+      if (line.offered + line.forwarded + line.all_dropped() + line.refused_elsewhere > 0)
+        lines.push_back(line);
+    }
     return lines;
   };
   part.lines = take_lines(rest.lines);
@@ -245,7 +246,9 @@ wire::Answer Recorder::detail(const wire::Question::Detail& question) {
 
 wire::Answer Recorder::busiest(const wire::Question::Busiest& question) {
   const Second second = std::clamp<Second>(question.second(), 0, statements_.until());
-  return answer_busiest(question, log_.lines(second), question.keys().empty() ? std::vector<Line>{} : log_.ceilings(second), log_.spells({second + 1 - kOverflowMemory, second + 1}),
+  return answer_busiest(question, log_.lines(second),
+                        question.keys().empty() ? std::vector<Line>{} : log_.ceilings(second),
+                        log_.spells({second + 1 - kOverflowMemory, second + 1}),
                         std::uniform_real_distribution<double>()(random_));
 }
 

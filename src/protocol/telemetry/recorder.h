@@ -15,8 +15,8 @@ struct Sample {
   std::vector<Line> lines;      // In any order, and a key may repeat.
   std::vector<Talker> talkers;  // Likewise.
   Condition condition;
-  bool stopping = false;    // It has stopped forwarding, on purpose.
-  bool incomplete = false;  // It also forwarded bytes that it could not put down to any group.
+  bool stopping = false;       // It has stopped forwarding, on purpose.
+  bool incomplete = false;     // It also forwarded bytes that it could not put down to any group.
   std::vector<Line> ceilings;  // As `lines`, which include their traffic.
 };
 

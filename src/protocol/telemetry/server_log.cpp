@@ -112,8 +112,9 @@ std::vector<Line> ServerLog::lines(Second second, KeyRange keys) {
 }
 
 std::vector<Line> ServerLog::ceilings(Second second, KeyRange keys) {
-  return read_pages(database_, "SELECT lines FROM ceilings WHERE second = ? AND last_key >= ? ORDER BY last_key",
-                    second, keys, unpack);
+  return read_pages(database_,
+                    "SELECT lines FROM ceilings WHERE second = ? AND last_key >= ? ORDER BY last_key", second,
+                    keys, unpack);
 }
 
 std::vector<Talker> ServerLog::talkers(Second second, KeyRange keys) {

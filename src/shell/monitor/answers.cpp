@@ -162,7 +162,8 @@ Json direction_json(const telemetry::Explanation& explanation, const ExplainedGr
   }
   for (const std::uint16_t server : direction.stranded_on)
     json["stranded_on"].push_back(to_string(server_id(server)));
-  for (const telemetry::NamedGroup& other : direction.other_groups) json["other_groups"].push_back(other.name);
+  for (const telemetry::NamedGroup& other : direction.other_groups)
+    json["other_groups"].push_back(other.name);
   for (const Episode& episode : episodes_of(direction, span.from)) {
     json["episodes"].push_back({{"from", format_time(episode.span.from)},
                                 {"seconds", episode.span.length()},
