@@ -1,1 +1,4 @@
-tidegate_component(daemon LINK tidegate_admin tidegate_http tidegate_monitor tidegate_net tidegate_node tidegate_packet tidegate_store)
+tidegate_component(daemon LINK tidegate_admin tidegate_http tidegate_monitor tidegate_net tidegate_node tidegate_packet tidegate_store
+  TEST_LINK tidegate_client tidegate_cluster)
+tidegate_test_needs_program(daemon)
+tidegate_test_preloads(daemon few_threads)

@@ -5,8 +5,9 @@
 
 #include <algorithm>
 #include <array>
+#include <future>
+#include <optional>
 
-#include "base/check.h"
 #include "net/clock.h"
 
 namespace tidegate {
@@ -17,14 +18,25 @@ constexpr Duration kReleasePoll = 200us;
 
 }  // namespace
 
-DataThreads::DataThreads(std::span<const DataSocket> sockets, ServerHost& host)
-    : stopped_(eventfd(0, EFD_CLOEXEC)) {
-  check(static_cast<bool>(stopped_), "a starting process can open an eventfd");
+DataThreads::DataThreads() : stopped_(required(eventfd(0, EFD_CLOEXEC), "cannot start the data threads")) {}
+
+// It delegates, so that the destructor ends the earlier threads if one fails.
+DataThreads::DataThreads(std::span<const DataSocket> sockets, ServerHost& host) : DataThreads() {
   for (std::size_t i = 0; i < sockets.size(); ++i) {
-    threads_.emplace_back([this, &socket = sockets[i], &host, i](const std::stop_token& stop) {
-      DataPort port(socket, host, i);
-      forward(stop, port, socket.inlet);
+    std::promise<void> opened;
+    std::future<void> outcome = opened.get_future();
+    threads_.emplace_back([this, &socket = sockets[i], &host, i,
+                           opened = std::move(opened)](const std::stop_token& stop) mutable {
+      std::optional<DataPort> port;
+      try {
+        port.emplace(socket, host, i);
+      } catch (const std::exception&) {
+        return opened.set_exception(std::current_exception());
+      }
+      opened.set_value();
+      forward(stop, *port, socket.inlet);
     });
+    outcome.get();
   }
 }
 

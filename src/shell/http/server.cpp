@@ -53,6 +53,8 @@ class BeastServer final : public Server {
       shared_.door->open = false;
     }
     for (Lane& lane : lanes_) lane.io.stop();
+    slow_threads_.stop();
+    body_threads_.stop();
     threads_.clear();
   }
 
@@ -65,6 +67,8 @@ class BeastServer final : public Server {
           fmt::format("cannot listen on {}: {}", endpoint.to_string(), error.code().message()));
     }
     url_ = std::string(scheme) + Endpoint::of_socket(acceptor_.native_handle()).to_string();
+    for (std::size_t i = 0; i < kSlowThreads; ++i) threads_.emplace_back([this] { slow_threads_.attach(); });
+    for (std::size_t i = 0; i < kBodyThreads; ++i) threads_.emplace_back([this] { body_threads_.attach(); });
     for (Lane& lane : lanes_) threads_.emplace_back([this, &lane] { run(lane.io); });
     return absl::OkStatus();
   }
@@ -117,8 +121,9 @@ class BeastServer final : public Server {
   std::size_t next_lane_ = 0;
   tcp::acceptor acceptor_{lanes_.front().io};
   asio::steady_timer pause_{lanes_.front().io};
-  asio::thread_pool slow_threads_{kSlowThreads};
-  asio::thread_pool body_threads_{kBodyThreads};
+  // They are lent their threads: a pool that cannot start all of its own waits for the others for good.
+  asio::thread_pool slow_threads_{0};
+  asio::thread_pool body_threads_{0};
   std::vector<std::jthread> threads_;
 };
 

@@ -7,8 +7,8 @@
 #include <cerrno>
 #include <climits>
 #include <cstring>
+#include <system_error>
 
-#include "base/check.h"
 #include "net/clock.h"
 
 namespace tidegate {
@@ -54,7 +54,8 @@ TimelySender::TimelySender() {
   sigevent event{
       .sigev_value = {.sival_ptr = this}, .sigev_signo = SIGRTMIN, .sigev_notify = SIGEV_THREAD_ID};
   event._sigev_un._tid = gettid();
-  check(timer_create(CLOCK_BOOTTIME, &event, &timer_) == 0, "a starting process can create a timer");
+  if (timer_create(CLOCK_BOOTTIME, &event, &timer_) != 0)
+    throw std::system_error(errno, std::generic_category(), "cannot create a timer");
 }
 
 TimelySender::~TimelySender() { timer_delete(timer_); }
