@@ -9,4 +9,7 @@ A fixed limit for each group would have failed as soon as two or three of them f
 
 **Tests.** `ArpLimiter.CustomersWhoShareANameUseUpOnlyTheirOwnParts`, and `test_one_customers_arp_leaves_room_for_anothers` in `tests/network/test_customers.py`.
 
-**Cost.** The rates are as before, and so is one customer's burst; many together may burst to twice that. 1 MiB for each forwarding thread that sees ARP.
+**Cost.** The rates are as before, and so is one customer's burst; many together may burst to twice that. 2 MiB for each forwarding thread that sees ARP.
+
+**Review.** Customers whose numbers differ by 16,384 shared every count, so among 30,000 groups a flood still silenced one. Each use is now counted in two rows of coprime lengths, and the lower counts.
+`ArpLimiter.AFloodSilencesNoneOfThirtyThousandCustomers` failed before. A host whose address is in no group still uses the part of the customer that it asks for, as a gateway must.

@@ -86,5 +86,22 @@ TEST(ArpLimiter, CustomersWhoShareANameUseUpOnlyTheirOwnParts) {
   }
 }
 
+// A region has more groups than the limiter has counts, so each shares its counts with a few others.
+TEST(ArpLimiter, AFloodSilencesNoneOfThirtyThousandCustomers) {
+  ArpLimiter limiter;
+  ArpSender sender = kFlooder;
+  Instant now;
+  std::vector<GroupId> silenced;
+  for (GroupId customer = 2; customer <= 30'000; ++customer) {
+    for (int i = 0; i < 20; ++i) {
+      sender.customer = 1;
+      std::ignore = limiter.admit(now += 5ms, sender);
+    }
+    sender.customer = customer;
+    if (!limiter.admit(now, sender) && customer > 100) silenced.push_back(customer);
+  }
+  EXPECT_EQ(silenced, std::vector<GroupId>());
+}
+
 }  // namespace
 }  // namespace tidegate

@@ -25,18 +25,21 @@ double ArpLimiter::Use::left_at(Instant now) const {
 bool ArpLimiter::admit(Instant now, const ArpSender& sender) {
   if (full_at_.empty()) {
     full_at_.assign(kKinds * kBucketsPerKind, kLongAgo);
-    uses_.resize(kKinds * kBucketsPerKind);
+    uses_.resize(2 * kKinds * kBucketsPerKind);
   }
   struct Limit {
     Instant& full_at;
-    Use& use;
+    std::array<Use*, 2> uses;
     Duration each;
   };
   const auto limit = [&](std::size_t kind, const auto& name, int rate) {
     const std::size_t first = kind * kBucketsPerKind;
     const std::size_t hash = absl::HashOf(sender.tunnel, name);
+    const auto use = [&](std::size_t row, std::size_t places) {
+      return &uses_[2 * (first + (hash % places + sender.customer) % places) + row];
+    };
     return Limit{full_at_[first + hash % kBucketsPerKind],
-                 uses_[first + (hash + static_cast<std::size_t>(sender.customer)) % kBucketsPerKind],
+                 {use(0, kBucketsPerKind), use(1, kBucketsPerKind - 1)},
                  Duration{1s} / rate};
   };
   const std::array<Limit, kKinds> limits = {limit(0, sender.mac, kPerHost),
@@ -44,12 +47,13 @@ bool ArpLimiter::admit(Instant now, const ArpSender& sender) {
                                             limit(2, sender.port, kPerPort), limit(3, 0, kPerTunnel)};
   const auto after_one = [now](const Limit& one) { return std::max(one.full_at, now) + one.each; };
   const auto has_room = [&](const Limit& one) {
-    return now + 2 * kBurst - after_one(one) >= one.each * (one.use.left_at(now) + 1);
+    const double used = std::min(one.uses[0]->left_at(now), one.uses[1]->left_at(now));
+    return now + 2 * kBurst - after_one(one) >= one.each * (used + 1);
   };
   if (!std::ranges::all_of(limits, has_room)) return false;
   for (const Limit& one : limits) {
     one.full_at = after_one(one);
-    one.use = {now, one.use.left_at(now) + 1};
+    for (Use* use : one.uses) *use = {now, use->left_at(now) + 1};
   }
   return true;
 }

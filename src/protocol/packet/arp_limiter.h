@@ -45,7 +45,10 @@ class ArpLimiter {
 
   // When each bucket is full again. Names that hash alike share one. Empty until ARP comes.
   std::vector<Instant> full_at_;
-  std::vector<Use> uses_;  // By name and customer, likewise.
+
+  // By name and customer, likewise. Each is counted in two places, of which the lower is believed, and no two
+  // customers of a name share both.
+  std::vector<Use> uses_;
 };
 
 }  // namespace tidegate
