@@ -19,3 +19,8 @@ Every option of the operator commands refuses an empty value, except `--after`. 
 ## Cost
 
 A file whose groups without members lack the last separator is refused, with the line. A file that is cut inside or after its last members cell still cannot be told from a whole one.
+
+## Review
+
+A review found two twins. `override forward-all --all --dir ""` went to the region in `/etc/tidegate`, and `usage ""` printed every customer's bill, as `changes ""` and `rollout ""` likewise took the name for absent.
+All are refused now; `Slips.AnEmptyNameIsNoAbsentOne` failed before.

@@ -20,3 +20,8 @@ how to finish, and exits with 4. So does one whose first step is not complete in
 ## Cost
 
 A second step that stays refused takes `--wait-timeout` to fail.
+
+## Review
+
+A review found a twin: any write whose output could not be written, as on a full disk, exited with 1 although it was saved. It now says so and exits with 4, and a replacement still names its second half.
+`Slips.AChangeThatIsSavedButCannotBePrinted*` failed before. `AReplacementWhoseFirstStepIsNotCompleteSaysHowToFinish` covers a message that had no test.

@@ -5,6 +5,7 @@
 
 #include "admin/live_region.h"
 #include "http/server.h"
+#include "net/socket.h"
 
 // Commands that would do harm, or cannot finish, say so.
 namespace tidegate {
@@ -41,6 +42,23 @@ TEST_F(Slips, AnEmptyValueChangesNothing) {
   EXPECT_EQ(call("GET", "/v1/groups/acme").json["members"], json::array());
 }
 
+// Each of these would otherwise act on more than was meant: the region of /etc/tidegate, or every customer.
+TEST_F(Slips, AnEmptyNameIsNoAbsentOne) {
+  for (const char* command : {"override show --dir ''", "usage ''", "changes ''", "rollout ''"})
+    EXPECT_THAT(exit_with(2, fmt::format("tidegate {}", command)), HasSubstr("the value is empty"));
+}
+
+TEST_F(Slips, AChangeThatIsSavedButCannotBePrintedDoesNotExitAsIfNothingHadChanged) {
+  std::ignore = run("tidegate export > groups.csv && echo other,strict,10Mbps,10Mbps, >> groups.csv");
+  for (const char* command :
+       {"group set acme --cap 100Mbps", "group delete acme --json", "import groups.csv", "fleet cordon s0",
+        "fleet uncordon s0 --json", "token add new-tokens deploy write"}) {
+    EXPECT_THAT(exit_with(4, fmt::format("(tidegate {} > /dev/full)", command)),
+                AllOf(HasSubstr("cannot write the output"), HasSubstr("saved")));
+  }
+  exit_with(1, "(tidegate group list > /dev/full)");
+}
+
 TEST_F(Slips, TheLastServerCannotBeDrained) {
   for (const char* server : {"s0", "s1"})
     EXPECT_EQ(call("DELETE", fmt::format("/v1/servers/{}", server)).status, 200);
@@ -58,6 +76,14 @@ TEST_F(Slips, AReplacementThatStopsHalfwaySaysWhatWasSaved) {
   EXPECT_THAT(
       exit_with(4, "tidegate fleet replace a2 a3 " + taken),
       AllOf(HasSubstr("a2 was removed"), HasSubstr("cannot both be at"), HasSubstr("tidegate fleet add a3")));
+}
+
+TEST_F(Slips, AReplacementWhoseFirstStepIsNotCompleteSaysHowToFinish) {
+  ASSERT_TRUE(eventually([&] { return call("GET", "/v1/status").json["healthy"] == true; }));
+  const Fd unanswered = bind_udp(Endpoint::loopback(0)).value();
+  EXPECT_THAT(exit_with(4, "tidegate fleet replace a2 a3 --wait-timeout 0 " +
+                               Endpoint::of_socket(unanswered.get()).to_string()),
+              AllOf(HasSubstr("a3 is not active yet"), HasSubstr("finish with `tidegate fleet remove a2`")));
 }
 
 // A replica whose leader dies once a3 has joined. The first removal is refused, and the second is saved but

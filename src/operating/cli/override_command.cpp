@@ -12,6 +12,7 @@
 
 #include "base/status.h"
 #include "cluster/layout.h"
+#include "commands/commands.h"
 #include "commands/output.h"
 #include "commands/target.h"
 #include "commands/text_table.h"
@@ -172,6 +173,7 @@ void add_override_command(CLI::App& app) {
   add_action(parent, "forward-all", OverrideMode::kForwardAll,
              "Without a lease, forward everything. Waives those, and the safe share too");
   add_action(parent, "clear", OverrideMode::kNone, "End an override now");
+  refuse_empty_values(parent);
 }
 
 }  // namespace tidegate

@@ -6,23 +6,18 @@
 #include "commands/families.h"
 
 namespace tidegate {
-namespace {
 
-// An unset shell variable must not pass for an option that was left out. `--after ""` starts a list.
 void refuse_empty_values(CLI::App& command) {
   const CLI::Validator filled(
       [](const std::string& value) {
-        return value.empty() ? "the value is empty; give one, or leave the option out" : "";
+        return value.empty() ? "the value is empty; give one, or leave it out" : "";
       },
       "");
   for (CLI::Option* option : command.get_options()) {
-    if (option->nonpositional() && option->get_expected_min() > 0 && !option->check_lname("after"))
-      option->check(filled);
+    if (option->get_expected_min() > 0 && !option->check_lname("after")) option->check(filled);
   }
   for (CLI::App* subcommand : command.get_subcommands({})) refuse_empty_values(*subcommand);
 }
-
-}  // namespace
 
 void add_operator_commands(CLI::App& app) {
   const std::size_t others = app.get_subcommands({}).size();

@@ -98,7 +98,13 @@ class FleetChange {
     const bool alive = old_entry.at("healthy") == true;
     const std::string adding = fmt::format("add {} {}", to_string(new_id), arguments_.address);
     left_to_do_ = alive ? "remove " + to_string(old_id) : adding;
-    alive ? add(new_id) : remove(old_id);
+    try {
+      alive ? add(new_id) : remove(old_id);
+    } catch (const CLI::RuntimeError&) {
+      if (saved_version_ != 0)
+        fmt::print(stderr, "tidegate: afterwards, finish with `tidegate fleet {}`.\n", left_to_do_);
+      throw;
+    }
     saved_step_ = alive ? to_string(new_id) + " was added" : to_string(old_id) + " was removed";
     alive ? remove(old_id) : add(new_id);
   }
@@ -112,14 +118,12 @@ class FleetChange {
     const std::uint64_t version = Json::parse(saved.body).at("version");
     saved_version_ = version;
     const bool json = arguments_.target->json;
-    if (!json) print(fmt::format("Saved at version {}.\n", version));
+    if (!json) print_saved(fmt::format("Saved at version {}.\n", version));
     const std::string state = follow(id, version, goal);
-    if (json) print(to_text({{"id", to_string(id)}, {"version", version}, {"state", state}}));
+    if (json) print_saved(to_text({{"id", to_string(id)}, {"version", version}, {"state", state}}));
     if (state == goal) return;
     fmt::print(stderr, "tidegate: {} is not {} yet, and the change goes on. {}\n", to_string(id), goal,
                advice(id, goal));
-    if (!left_to_do_.empty() && saved_step_.empty())
-      fmt::print(stderr, "tidegate: afterwards, finish with `tidegate fleet {}`.\n", left_to_do_);
     still_pending();
   }
 
@@ -161,7 +165,7 @@ class FleetChange {
       still_pending();
     }
     if (!arguments_.target->json)
-      print(fmt::format("{} has had no packet for {} s.\n", to_string(id), arguments_.idle_s));
+      print_saved(fmt::format("{} has had no packet for {} s.\n", to_string(id), arguments_.idle_s));
   }
 
   // A server becomes active on the others' word, whether or not it runs.
@@ -172,7 +176,7 @@ class FleetChange {
       return entry.is_object() && (entry.at("ready") == true || entry.at("last_heard_ms").is_null());
     });
     if (entry.is_object() && entry.at("ready") == true) {
-      if (!arguments_.target->json) print(fmt::format("{} is ready for traffic.\n", to_string(id)));
+      if (!arguments_.target->json) print_saved(fmt::format("{} is ready for traffic.\n", to_string(id)));
       return;
     }
     if (entry.is_object() && entry.at("last_heard_ms").is_null()) {
@@ -194,7 +198,8 @@ class FleetChange {
       if (status.at("version") < version) return false;
       const Json entry = entry_of(status, id);
       const std::string seen = entry.is_null() ? std::string(kRemoved) : cell(entry.at("state"));
-      if (seen != state && !arguments_.target->json) print(fmt::format("{} is {}.\n", to_string(id), seen));
+      if (seen != state && !arguments_.target->json)
+        print_saved(fmt::format("{} is {}.\n", to_string(id), seen));
       state = seen;
       return state == goal;
     });

@@ -9,6 +9,7 @@
 #include <cstdio>
 #include <nlohmann/json.hpp>
 
+#include "base/status.h"
 #include "base/time.h"
 #include "net/fd.h"
 
@@ -30,6 +31,12 @@ std::string describe(const Rollout& rollout) {
                      late > named.size() ? fmt::format(" and {} more", late - named.size()) : "");
 }
 
+absl::Status write_out(const std::string& text) {
+  if (std::fwrite(text.data(), 1, text.size(), stdout) == text.size() && std::fflush(stdout) == 0)
+    return absl::OkStatus();
+  return absl::DataLossError(errno_status("cannot write the output").message());
+}
+
 }  // namespace
 
 std::shared_ptr<WaitOptions> add_wait_options(CLI::App& command) {
@@ -46,7 +53,7 @@ std::shared_ptr<WaitOptions> add_wait_options(CLI::App& command) {
 
 void report_rollout(ApiClient& client, const Target& target, const WaitOptions& wait,
                     const std::string& headline, Json answer) {
-  if (!target.json) print(headline);
+  if (!target.json) print_saved(headline);
   const auto timeout = wait.wait ? from_seconds(wait.timeout_s) : (target.json ? 0ms : kGlance);
   const auto rollout =
       client.wait_until_applied(answer.at("version"), std::chrono::ceil<std::chrono::milliseconds>(timeout));
@@ -56,9 +63,10 @@ void report_rollout(ApiClient& client, const Target& target, const WaitOptions& 
     answer["stragglers"] = rollout->stragglers;
   }
   if (target.json) {
-    print(to_text(answer));
+    print_saved(to_text(answer));
   } else {
-    print(rollout.ok() ? describe(*rollout) : "No allocator could say which servers have applied it.\n");
+    print_saved(rollout.ok() ? describe(*rollout)
+                             : "No allocator could say which servers have applied it.\n");
   }
   if (wait.wait && !(rollout.ok() && rollout->stragglers.empty())) still_pending();
 }
@@ -83,9 +91,14 @@ std::string read_input(const std::string& path) {
 }
 
 void print(const std::string& text) {
-  if (std::fwrite(text.data(), 1, text.size(), stdout) != text.size() || std::fflush(stdout) != 0) {
-    fail(absl::DataLossError(errno_status("cannot write the output").message()));
-  }
+  if (const absl::Status written = write_out(text); !written.ok()) fail(written);
+}
+
+void print_saved(const std::string& text) {
+  const absl::Status written = write_out(text);
+  if (written.ok()) return;
+  fmt::print(stderr, "tidegate: the change is saved, but {}\n", message_of(written));
+  still_pending();
 }
 
 std::string cell(const Json& value) {

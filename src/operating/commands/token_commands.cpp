@@ -41,7 +41,7 @@ void add_add(CLI::App& parent) {
     }
     tokens.push_back(token);
     store(path, tokens);
-    print(token.secret + "\n");
+    print_saved(token.secret + "\n");
   });
 }
 
