@@ -10,3 +10,6 @@ Without a table nothing but the sender's address tells the direction, so a tunne
 **Tests.** `test_anycast_sides_get_none_of_their_own_packets_back` and `test_an_endpoint_that_is_no_next_hop_finds_a_member_over_ipv6` in `tests/network/test_customers.py`, and `Solicitation.NamesTheAddressThatItAsksFor`.
 
 **Cost.** Existing anycast sides need `ip link set vx0 type vxlan local ADDRESS`.
+
+**Review.** The first reproduction still failed without a table, because the tests' network made its tunnels before it knew the next hops, and so not as the manual says. It now takes `local` from the region's file, and the reproduction passes.
+No server can mend a tunnel without `local`: with no table, its datagram is the same whichever side sent it. Sending it to both next hops would break "at most once", and teach a bridge that its own hosts are behind the tunnel.

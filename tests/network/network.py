@@ -86,6 +86,7 @@ class Network:
         self.routed = []
         self.lay_links()
         self.write_region()
+        self.lay_tunnels()
         run([program, "init", "--config", folder / "region.json", "--id", "a0"])
         for node in ["a0", *SERVERS]:
             self.start(node)
@@ -105,20 +106,21 @@ class Network:
                 run(f"ip {step}", host)
         for server in SERVERS:
             run(f"ip address add {ANYCAST}/32 dev lo", server)
+
+    def lay_tunnels(self):
+        """Each sends from the address that the servers know as its next hop."""
+        region = json.loads((self.folder / "region.json").read_text())
         for host, (ipv4, ipv6) in INNER.items():
-            for step in [f"link add vx0 up type vxlan id 1 dev eth0 local {self.side(host)} remote {ANYCAST} "
+            local = region["next_hop" if host == "border" else "ingress_next_hop"].rpartition(":")[0]
+            for step in [f"link add vx0 up type vxlan id 1 dev eth0 local {local} remote {ANYCAST} "
                          "dstport 4789",
                          f"address add {ipv4}/24 dev vx0", f"address add {ipv6}/64 dev vx0 nodad"]:
                 run(f"ip {step}", host)
 
-    def side(self, host):
-        """The address that servers send to, and that the side's tunnel sends from."""
-        return outer(host)
-
     def write_region(self):
         (self.folder / "region.json").write_text(json.dumps({
             "data_dir": "disks", "min_cap": "10Mbps",
-            "next_hop": f"{self.side('border')}:4789", "ingress_next_hop": f"{self.side('customer')}:4789",
+            "next_hop": f"{outer('border')}:4789", "ingress_next_hop": f"{outer('customer')}:4789",
             "allocators": [{"id": "a0", "control": "10.0.1.1:7400", "admin": "127.0.0.1:7443"}],
             "servers": [{"id": server, "control": f"{outer(server)}:7400", "data": f"{ANYCAST}:4789",
                          "health": f"{outer(server)}:7480"} for server in SERVERS]}))

@@ -34,13 +34,12 @@ class AnycastSides(Network):
             run(f"ip address add {address}/32 dev lo", host)
             run(f"ip route add {address} via {outer(host)}")
 
-    def side(self, host: str) -> str:
-        return SIDES[host]
-
     def write_region(self) -> None:
         super().write_region()
         file = self.folder / "region.json"
-        file.write_text(json.dumps({**json.loads(file.read_text()), "trial": True}))
+        file.write_text(json.dumps({**json.loads(file.read_text()), "trial": True,
+                                    "next_hop": f"{SIDES['border']}:4789",
+                                    "ingress_next_hop": f"{SIDES['customer']}:4789"}))
 
 
 class Customers(unittest.TestCase):
