@@ -163,6 +163,8 @@ void Account::note_ask(Instant now, ServerIndex server, const Ask& ask, const As
       part.demand > 0 && ask.due != kLongAgo && ask.due > due - tuning::kOverdue / 2 - round_trip_;
   if (counts) asked_.add(due, ask.bytes, 0, arrives);
   const std::ptrdiff_t place = place_of(server);
+  if (place < 0 || !holders_[place].speaks_for_itself || (ask.age == 0s && part.demand < ask.bytes))
+    unreported_at_ = now;
   if (counts && (place < 0 || (!holders_[place].speaks_for_itself && now >= holders_[place].surges_until))) {
     const std::uint32_t restarts = pooled_.restarts();
     pooled_.add(due, part.demand, part.fairness == kNoFairness ? 0 : part.key, arrives);
@@ -273,7 +275,7 @@ Plan Account::make_plan(Instant now, std::vector<Stranded>& stranded) {
        .round_trip = round_trip_,
        .churn = tuning::kChurn * to_seconds(std::min<Duration>(now - churned_until_, kWindow)),
        .huge_trains = asked_.lump() > tuning::kHugeLump * cap && trains_recur,
-       .swamped = is_pool_short(now) && (shaper_.has_queue() || now < refused_at_ + tuning::kLongestPlanGap),
+       .swamped = judge_pool(now),
        .has_light = has_light(now),
        .was_full_lately = was_full_lately(now),
        .was_full = fairness_.full,
@@ -301,12 +303,14 @@ std::optional<double> Account::judge_steadiness(Instant now) {
   return steady / std::max(1.0, bytes_per_second(kWholeCap, rate_));
 }
 
-// Servers that ask only because their slices are still on the way do not make a cap full.
-bool Account::is_pool_short(Instant now) const {
-  const Share moving = now < moving_until_ && !fairness_.full ? moving_ : 0;
-  return planned_pool_ > to_share(tuning::kFinestChange) &&
-         asked_.rate() >
-             bytes_per_second(planned_pool_ + ledger_.overdraft(), rate_) + bytes_per_second(moving, rate_);
+// Returns whether it is swamped. Servers also swamp it while shares are on their way to them, which does not
+// make a cap full.
+bool Account::judge_pool(Instant now) {
+  const bool is_short = planned_pool_ > to_share(tuning::kFinestChange) && now < unreported_at_ + tuning::kLongestPlanGap &&
+                        asked_.rate() > bytes_per_second(planned_pool_ + ledger_.overdraft(), rate_) &&
+                        (shaper_.has_queue() || now < refused_at_ + tuning::kLongestPlanGap);
+  swamped_since_ = is_short ? std::min(swamped_since_, now) : kNever;
+  return is_short && (fairness_.full || now >= swamped_since_ + tuning::kMoveRoundTrips * round_trip_);
 }
 
 // A flow is measured either by its reports or by its asks. It takes its demand along when that changes, or a
@@ -360,18 +364,12 @@ void Account::carry_out(Instant now, const Plan& plan) {
   ledger_.propose_pool(now, static_cast<Share>(std::max<std::int64_t>(0, rest)), overdraft, mode_);
   planned_pool_ = static_cast<Share>(std::max<std::int64_t>(0, rest));
   wants_share_ = ledger_.pool_share() < rest;
-  Share moving = 0;
   for (std::size_t i = 0; i < claims_.size(); ++i) {
     if (claims_[i].reach == Reach::kSilent || plan.slices[i].share <= claims_[i].slice) continue;
-    moving += std::min(kLedgerLimit - moving, plan.slices[i].share - claims_[i].slice);
     propose(i);
     const ServerIndex server = holders_[i].server;
     wants_share_ |=
         ledger_.granted(server) < plan.slices[i].share && ledger_.charged(server) == ledger_.granted(server);
-  }
-  if (moving >= moving_ || now >= moving_until_) {
-    moving_ = moving;
-    moving_until_ = now + 2 * round_trip_;
   }
   shaper_.follow(now, ledger_.pool(), rate_);
   shaper_.set_limits(plan.fairness.full ? bridge_.widen(now, ledger_.pool(), plan.pool) : plan.pool);

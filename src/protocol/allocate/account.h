@@ -62,6 +62,7 @@ class Account {
   void note_ask(Instant now, ServerIndex server, const Ask& ask, const Ask::Part& part);
 
   [[nodiscard]] Fit fit(Instant now, ServerIndex server, const Ask& ask);
+  [[nodiscard]] bool is_full() const { return fairness_.full; }
   [[nodiscard]] Duration longest_wait() const {
     return fairness_.full ? shaper_.limits().queue + tuning::kLightQueue : tuning::kLongestHold;
   }
@@ -99,7 +100,7 @@ class Account {
     return fairness_.full || now < full_at_ + tuning::kFullMemory;
   }
   [[nodiscard]] bool has_light(Instant now) const { return now < light_asked_at_ + tuning::kLightMemory; }
-  [[nodiscard]] bool is_pool_short(Instant now) const;
+  [[nodiscard]] bool judge_pool(Instant now);
   void carry_out(Instant now, const Plan& plan);
   void advise(Instant now, const Plan& plan);
   void advise(Instant now, ServerIndex server, bool slice_is_all);
@@ -129,8 +130,8 @@ class Account {
   Instant surges_until_ = kLongAgo;  // Of any holder.
   Instant light_asked_at_ = kLongAgo;
   Instant long_waits_until_ = kLongAgo;  // The queue for huge trains has been served by then.
-  Share moving_ = 0;                     // To slices, whose servers go on asking the pool...
-  Instant moving_until_ = kLongAgo;      // ...until then.
+  Instant swamped_since_ = kNever;
+  Instant unreported_at_ = kLongAgo;  // The last ask for bytes that no report counts in full.
   double train_bytes_ = 0;
   std::array<Instant, 3> huge_at_{kLongAgo, kLongAgo, kLongAgo};  // The last such trains, oldest first.
   Share planned_pool_ = 0;

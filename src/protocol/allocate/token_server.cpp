@@ -7,8 +7,11 @@
 namespace tidegate {
 namespace {
 
-[[nodiscard]] bool may_have_tokens(const ServerView& server) {
-  return server.reach == Reach::kNear || server.reach == Reach::kShaky;
+// A server also looks silent until its link has learnt that the path has grown longer. A cap with room can
+// afford the tokens that are lost if it really is.
+[[nodiscard]] bool may_have_tokens(const ServerView& server, const TokenServer::Pools& pools) {
+  if (server.reach == Reach::kSilent) return std::ranges::none_of(pools, &Account::is_full);
+  return server.reach != Reach::kFar;
 }
 
 }  // namespace
@@ -52,7 +55,8 @@ void TokenServer::ask(Instant now, ServerIndex server, AskId id, const Ask& ask,
     queue->second.waiters.push_back(waiter);
     return serve(now, key, queue->second);
   }
-  const Instant next = serve(now, pools, waiter);
+  std::size_t slowest = 0;
+  const Instant next = serve(now, pools, waiter, slowest);
   if (next == now) return;
   Queue& fresh = queues_[key] = {pools};
   fresh.waiters.push_back(waiter);
@@ -86,13 +90,29 @@ Instant TokenServer::next_deadline() const {
 
 void TokenServer::serve(Instant now, const QueueKey& key, Queue& queue) {
   for (; !queue.waiters.empty(); queue.waiters.pop_front()) {
-    const Instant next = serve(now, queue.pools, queue.waiters.front());
-    if (next != now) return timers_.wake(key, queue, next);
+    std::size_t slowest = 0;
+    const Instant next = serve(now, queue.pools, queue.waiters.front(), slowest);
+    if (next == now) continue;
+    if (queue.pools.size() > 1) postpone_overdue(now, queue, slowest);
+    return timers_.wake(key, queue, next);
   }
   queues_.erase(key);
 }
 
-Instant TokenServer::serve(Instant now, const Pools& pools, const Waiter& waiter) {
+// Packets can wait at one pool for longer than was foreseen. They must not keep others out of the rest.
+void TokenServer::postpone_overdue(Instant now, Queue& queue, std::size_t slowest) {
+  for (std::size_t i = 0; i < queue.pools.size(); ++i) {
+    if (i == slowest) continue;
+    Shaper& shaper = queue.pools[i]->shaper();
+    for (std::uint32_t place = 0; place < queue.waiters.size(); ++place) {
+      Waiter& waiter = queue.waiters[place];
+      if (now <= waiter.since + shaper.limits().queue) break;
+      if (!std::exchange(waiter.postponed[i], true)) shaper.postpone(waiter.bytes);
+    }
+  }
+}
+
+Instant TokenServer::serve(Instant now, const Pools& pools, const Waiter& waiter, std::size_t& slowest) {
   const ServerView& server = fleet_.servers[waiter.server];
   const bool in_session = server.session == waiter.key.first;
 
@@ -103,8 +123,7 @@ Instant TokenServer::serve(Instant now, const Pools& pools, const Waiter& waiter
     return now;
   };
 
-  std::size_t slowest = 0;
-  if (in_session && may_have_tokens(server) && now <= waiter.deadline) {
+  if (in_session && may_have_tokens(server, pools) && now <= waiter.deadline) {
     const Instant turn = try_lend(now, pools, waiter, slowest);
     if (turn == now) return leave();
     pools[slowest]->note_wait();

@@ -55,9 +55,10 @@ class TokenServer {
   };
 
   // Both return `now` if the waiter has its answer, and otherwise when to try again.
-  [[nodiscard]] Instant serve(Instant now, const Pools& pools, const Waiter& waiter);
+  [[nodiscard]] Instant serve(Instant now, const Pools& pools, const Waiter& waiter, std::size_t& slowest);
   [[nodiscard]] Instant try_lend(Instant now, const Pools& pools, const Waiter& waiter, std::size_t& slowest);
   void serve(Instant now, const QueueKey& key, Queue& queue);
+  static void postpone_overdue(Instant now, Queue& queue, std::size_t slowest);
   void close(Instant now, LoanKey key, bool used, Instant used_by);
 
   FleetView& fleet_;

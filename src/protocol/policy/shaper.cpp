@@ -96,6 +96,7 @@ void Shaper::send(Instant now, std::uint32_t bytes) {
 void Shaper::refund(std::uint32_t bytes) {
   drained_ += bytes;
   sent_until_ -= time_for(bytes, rate_);
+  if (limits_.spread > 0) spread_until_ -= time_for(bytes, limits_.spread);
 }
 
 double Shaper::drained(Instant now) const {

@@ -53,6 +53,7 @@ inline constexpr Duration kLongestCredit = 10ms;  // or so much of the cap.
 inline constexpr Duration kAdviceLife = 1s;       // Of silence, after which the figure is forgotten.
 inline constexpr double kFullLoad = 0.97;         // Of the cap, offered...
 inline constexpr Duration kFullProof = 30ms;      // ...for longer than a move counts traffic twice.
+inline constexpr int kMoveRoundTrips = 4;         // From the pool to a slice, until its server stops asking.
 inline constexpr Duration kFullMemory = 400ms;    // A cap that was full so lately may only have had a stall.
 inline constexpr double kNoLongerFull = 0.9;      // Of the cap, offered.
 inline constexpr double kSurgeRise = 4;           // Demand that grows so many times...
