@@ -29,9 +29,9 @@ TEST(Records, ARunWhoseTimesWouldWrapIsRefused) {
 // Work that grew with reads, changes and members multiplied would not end within the test's time.
 TEST(Records, EachOfManyChangesOfMembersIsReadBack) {
   PlantedRun run;
-  std::vector<std::vector<Prefix>> members;
-  for (std::uint32_t i = 0; i < 100; ++i)
-    members.push_back(run.scenario.groups[run.script.add_neighbour(mbps(20))].members);
+  std::vector<std::vector<Prefix>> members(100);
+  for (std::vector<Prefix>& own : members)
+    own = run.scenario.groups[run.script.add_neighbour(mbps(20))].members;
   for (std::uint32_t i = 0; i < 1400; ++i) {
     scenario::Change change{.action = scenario::ChangeAction::kAddMember, .group = i % 100};
     for (std::uint32_t j = 0; j < 15; ++j)

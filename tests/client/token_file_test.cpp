@@ -12,8 +12,9 @@ using ::testing::HasSubstr;
 TEST(TokenFile, AStrayWordIsNoToken) {
   const std::string named = "grafana read fedcba9876543210\n";
   const std::string founding = random_secret() + "\n";
+  const std::string commented = "# " + named;
   for (const std::string word : {"--------------------\n", "REVOKED-on-2024-01-01\n"}) {
-    for (const std::string& text : {named + word, word + named, founding + word, "# " + named + word})
+    for (const std::string& text : {named + word, word + named, founding + word, commented + word})
       EXPECT_THAT(parse_tokens(text).status().ToString(), HasSubstr("NAME read|write SECRET")) << text;
   }
   EXPECT_FALSE(parse_tokens("--------------------\n").ok());

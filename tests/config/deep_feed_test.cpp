@@ -105,8 +105,8 @@ class DeepFeed : public Feed, public testing::WithParamInterface<int> {
     keep_identities(view, rows);
     const ImportPreview preview =
         preview_import(view, rows, replace ? ImportMode::kReplace : ImportMode::kMerge);
-    for (auto fault = preview.faults.rbegin(); fault != preview.faults.rend(); ++fault)
-      rows.erase(rows.begin() + static_cast<std::ptrdiff_t>(fault->row));
+    for (std::size_t i = preview.faults.size(); i > 0; --i)
+      rows.erase(rows.begin() + static_cast<std::ptrdiff_t>(preview.faults[i - 1].row));
     wire::Command begin =
         Import(rows, ImportMode::kReplace, {}, preview.plan, view.last_serial).next_command();
     begin.mutable_stage()->mutable_begin()->set_replace(replace);

@@ -163,10 +163,12 @@ class StockTunnels(unittest.TestCase):
         run(f"ip route add {lost_route}", "s1")
         try:
             eventually(lambda: network.routed == ["s0", "s2"], patience_s=20)
-            eventually(lambda: '"healthy": false' in json.dumps(json.loads(network.tidegate("status --json"))))
+            eventually(
+                lambda: '"healthy": false' in json.dumps(json.loads(network.tidegate("status --json"))))
             with made_on("s1", lambda: socket.socket(type=socket.SOCK_DGRAM)) as tunnel:
-                tunnel.sendto(bytes.fromhex("0800000000000100 ffffffffffff 020000000001 0800 4500001c 00000000"
-                                            "4011a852 64400901 644000fe 00090009 00080000"), ("10.9.9.9", 4789))
+                datagram = bytes.fromhex("0800000000000100 ffffffffffff 020000000001 0800 4500001c 00000000"
+                                         "4011a852 64400901 644000fe 00090009 00080000")
+                tunnel.sendto(datagram, ("10.9.9.9", 4789))
             eventually(lambda: egress()["dropped_bytes_by_cause"]["not_sent"] == 28)
             self.assertEqual(egress()["forwarded"]["bytes"], 0)
             self.assertEqual(egress()["dropped_below_cap"]["bytes"], 28)

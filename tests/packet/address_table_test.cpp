@@ -249,7 +249,8 @@ TEST(AddressTable, AnotherThreadMakesRoomAndUpdatesWhileThisOneLooksUp) {
 // A server must write the largest change within a second to keep its lease, and the entries are that work.
 TEST(AddressTable, APrefixOfAnyLengthTakesAtMostTwoEntriesAndTheRoomThatWasMade) {
   for (const Address& zero : {Address::ipv4(0), Address::ipv6(0, 0)}) {
-    for (std::uint8_t length = 1; length <= address_bits(zero.family); ++length) {
+    const auto bits = static_cast<std::uint8_t>(address_bits(zero.family));
+    for (std::uint8_t length = 1; length <= bits; ++length) {
       const Prefix prefix{zero, length};
       AddressTable table;
       table.insert(prefix, 1);

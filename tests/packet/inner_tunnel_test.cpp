@@ -97,8 +97,8 @@ TEST(InnerTunnel, TheInnermostChecksumIsFinished) {
         expect_finished(outer.around(inner.source.size() == 4 ? 4 : 41, tcp));
         expect_finished(outer.around(47, tcp.after(HexStringToBytes("00000800"))));
         const std::string gre = HexStringToBytes("80000800");
-        expect_finished(
-            outer.around(47, tcp.after(gre + big_endian(~slow_sum(gre + tcp.finished) << 16U, 4))));
+        const std::string sum = big_endian(~slow_sum(gre + tcp.finished) << 16U, 4);
+        expect_finished(outer.around(47, tcp.after(gre + sum)));
         expect_finished(outer.udp(4789, inner.udp(8472, tcp.after(kVxlan)).after(kVxlan)));
       }
     }

@@ -46,7 +46,8 @@ TEST(Jitter, PassesNoCapThroughStorms) {
   for (const std::uint64_t seed : {19, 49, 104, 124, 128}) {
     Plan plan = random_plan(seed);
     plan.conditions.sink_jitter = kJitter;
-    for (const Violation& violation : run_trial(plan).violations) ADD_FAILURE() << "seed " << seed << ": " << to_string(violation);
+    for (const Violation& violation : run_trial(plan).violations)
+      ADD_FAILURE() << "seed " << seed << ": " << to_string(violation);
   }
 }
 

@@ -114,7 +114,7 @@ void ServerProcess::release(Instant now) {
 
 void ServerProcess::send_batch(Instant now) {
   if (!node_ || freezes_with(threads_[0].core)) return;
-  send(now, 0);
+  send_batch(now, 0);
   node_->sent(now);
 }
 
@@ -145,7 +145,7 @@ void ServerProcess::end_batch(std::size_t index) {
   thread.is_frozen = state() != State::kRunning;
   if (thread.is_frozen) return;
   Worker& worker = node_->worker(index);
-  send(now(), index);
+  send_batch(now(), index);
   worker.sent(now());
   worker.rest();
   thread.is_sending = false;
@@ -170,7 +170,7 @@ bool ServerProcess::freezes_with(const Core& core) {
   return true;
 }
 
-void ServerProcess::send(Instant now, std::size_t index) {
+void ServerProcess::send_batch(Instant now, std::size_t index) {
   Core& core = threads_[index].core;
   if (core.batch_size() == 0) return;
   // As in the daemon, reminders are read first, whatever else is still unread.

@@ -73,7 +73,7 @@ class ServerProcess final : public Process {
   void call_after(Duration span, std::function<void()> step);  // Unless the process has ended by then.
 
   [[nodiscard]] bool freezes_with(const Core& core);
-  void send(Instant now, std::size_t index);
+  void send_batch(Instant now, std::size_t index);
   void freeze();
   void trace_state(Instant now);
 

@@ -95,7 +95,7 @@ class BeastServer final : public Server {
     if (shared_.places.many_are_leaving()) return pause(kPauseForClosing, turn);
     tcp::socket socket(lanes_[next_lane_++ % lanes_.size()].io);
     boost::system::error_code error;
-    acceptor_.accept(socket, error);
+    std::ignore = acceptor_.accept(socket, error);
     if (!error) start_session(shared_, make_channel_(std::move(socket)));
     if (!error || error == asio::error::would_block || error == asio::error::connection_aborted)
       return await_connection(turn);

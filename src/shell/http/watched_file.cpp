@@ -8,7 +8,7 @@ std::optional<absl::Status> WatchedFile::follow(absl::FunctionRef<absl::Status()
   // Taken before the reading, so that a change during it shows at the next call.
   const std::array<Stamp, 2> stamps = {stamp_of(path_), stamp_of(companion_)};
   if (stamps == stamps_ && status_.ok()) return std::nullopt;
-  const absl::Status outcome = load();
+  absl::Status outcome = load();
   if (stamps == stamps_ && outcome == status_) return std::nullopt;
   stamps_ = stamps;
   status_ = outcome;
