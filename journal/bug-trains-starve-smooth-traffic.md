@@ -11,4 +11,7 @@ A ceiling's packets waited behind each train in the group's pool, and the ceilin
 
 **Cost.** Trains wait longer beside a ceiling's traffic. Smooth traffic without a ceiling still shares their queue, and their delay.
 
+**Review.** `storms` 1100 got 87.8% with that fix. A packet that skips a queue still needs that pool's guard to be open, and the trains take each opening. So it waited for up to 255 ms, while its place at the other pool kept packets out that were ready.
+Now a packet that has outstayed a pool's queue, because another pool holds it up, gives its place back and is charged when it leaves. `FloorBesideTrains.HoldsForAGroupThatGetsSomeOfItsPacketsFromTheirs` has the shape: 83 to 91% before, and 92 to 96% after, in twelve runs.
+
 **Tried.** Skipping the queue while the short pool still treated the packet as postponed mended the ceilings, but not jumbo packets between two full groups.

@@ -182,11 +182,15 @@ TEST_F(AccountStory, ATokenCountsFromItsReceiptOrFromWhenAStoppedClockWouldShow)
   }
 }
 
-TEST_F(AccountStory, AServerThatIsSilentOrFarGetsNoToken) {
-  for (const Reach reach : {Reach::kSilent, Reach::kFar}) {
-    set_reach(0, reach);
-    EXPECT_EQ(answers.at(ask(0, {kFirst})).fit, Fit::kNoRoom);
-  }
+TEST_F(AccountStory, AFarServerGetsNoTokenAndASilentOneNoneOfAFullCap) {
+  set_reach(2, Reach::kFar);
+  EXPECT_EQ(answers.at(ask(2, {kFirst})).fit, Fit::kNoRoom);
+  set_reach(2, Reach::kSilent);
+  EXPECT_TRUE(is_granted(ask(2, {kFirst})));
+  flood({kFirst}, 1s);
+  pass(3ms);
+  EXPECT_EQ(answers.at(ask(2, {kFirst})).fit, Fit::kNoRoom);
+  EXPECT_TRUE(is_granted(ask(0, {kFirst})));
 }
 
 TEST_F(AccountStory, AnAskOfAnEndedSessionIsNeverAnswered) {

@@ -23,18 +23,6 @@ TEST(FloorKnownIssue, AsksSwampTheOwner) {
   expect_known_miss("asks-swamp-the-owner", random_plan(42'000'192, Family::kLoads), {"floor"});
 }
 
-// Two holes in one second add up to just over a tenth of it. Any change of timing can tip that.
-TEST(FloorKnownIssue, BurstReturnsAsAHole) {
-  const std::vector<Violation> violations = simulate(random_plan(63'000'132, Family::kLoads), {}).violations;
-  for (const Violation& violation : violations) EXPECT_EQ(violation.check, "floor") << violation.detail;
-  known_issue::may_fail("burst-returns-as-a-hole", [&] { EXPECT_TRUE(violations.empty()); });
-}
-
-TEST(FloorKnownIssue, LossUnderTheCapOnALongPath) {
-  const double loss = loss_of_an_on_and_off_group();
-  known_issue::fails("long-path-floor", [&] { EXPECT_LT(loss, 0.0001); });
-}
-
 // Each train is 47% of a second's cap.
 TEST(FloorKnownIssue, HugeTrains) {
   Sharers region(8, 30s);

@@ -163,8 +163,20 @@ TEST(FloorOnALongPath, HoldsForTrainsThatLookedDenseAtFirst) {
   region.expect_floor_above(0.9);
 }
 
-TEST(FloorOnALongPath, AGroupThatIsOnAndOffUnderItsCapLosesLittle) {
-  EXPECT_LT(loss_of_an_on_and_off_group(), 0.02);
+// It sends 80% of its cap for half of each second.
+TEST(FloorOnALongPath, AGroupThatIsOnAndOffUnderItsCapLosesNextToNothing) {
+  for (std::uint64_t seed = 1; seed <= 3; ++seed) {
+    SCOPED_TRACE(seed);
+    Sharers region(4, 10s, seed);
+    const std::uint32_t group = region.script.add_group("acme", mbps(100));
+    region.lengthen_paths(20);
+    for (Duration at = 2s; at < 10s; at += 1s) {
+      region.offer(group, mbps(80), 1500, {0, 1});
+      region.last_row().start = at;
+      region.last_row().end = at + 500ms;
+    }
+    EXPECT_LT(region.play().under_cap.shortfall(), 0.0001);
+  }
 }
 
 TEST(FloorBesideTrains, HoldsForSmoothTrafficThoughTheyAreHuge) {
@@ -176,6 +188,25 @@ TEST(FloorBesideTrains, HoldsForSmoothTrafficThoughTheyAreHuge) {
     region.offer(group, mbps(15), 1250, server_range(0, 8));
     region.send_last_row_to_new_member(group);
     EXPECT_GT(region.play().watched.at(0).mean_rate, 0.97);
+  }
+}
+
+// The shared packets wait far longer at the sender's pool than their places at the receiver's last.
+TEST(FloorBesideTrains, HoldsForAGroupThatGetsSomeOfItsPacketsFromTheirs) {
+  for (std::uint64_t seed = 1; seed <= 3; ++seed) {
+    SCOPED_TRACE(seed);
+    Sharers region(12, 8s, seed);
+    const std::uint32_t sender = region.script.add_group("sender", mbps(40));
+    const std::uint32_t receiver = region.script.add_group("receiver", mbps(10));
+    region.offer_trains(receiver, mbps(80), 9000, 10, {0, 1});
+    region.last_row().destination = region.last_row().source;
+    region.send_last_row_from(sender);
+    region.offer(receiver, mbps(20), 9000, server_range(0, 12));
+    region.last_row().pacing = Pacing::kEven;
+    region.send_last_row_from(sender);
+    region.offer(receiver, mbps(20), 9000, server_range(0, 12));
+    region.plan.conditions.timer_lateness = 1900us;
+    region.expect_floor_above(0.92);
   }
 }
 

@@ -16,6 +16,7 @@ TEST_P(Holes, CostNoFloor) {
 
 INSTANTIATE_TEST_SUITE_P(AfterAPoolsLongQueue, Holes,
                          testing::Values(std::pair(Family::kStorms, 31'000'861),
+                                         std::pair(Family::kLoads, 63'000'132),
                                          std::pair(Family::kCeilings, 33'000'203)));
 
 }  // namespace

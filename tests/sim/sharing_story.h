@@ -70,17 +70,4 @@ struct Sharers {
   scenario::Script script;
 };
 
-// It sends 80% of its cap for half of each second, 20 ms from the owner.
-[[nodiscard]] inline double loss_of_an_on_and_off_group() {
-  Sharers region(4, 10s);
-  const std::uint32_t group = region.script.add_group("acme", mbps(100));
-  region.lengthen_paths(20);
-  for (Duration at = 2s; at < 10s; at += 1s) {
-    region.offer(group, mbps(80), 1500, {0, 1});
-    region.last_row().start = at;
-    region.last_row().end = at + 500ms;
-  }
-  return region.play().under_cap.shortfall();
-}
-
 }  // namespace tidegate::sim

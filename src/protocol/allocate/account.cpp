@@ -261,25 +261,25 @@ Plan Account::make_plan(Instant now, std::vector<Stranded>& stranded) {
     if (!fleet_.servers[server].gone) recoverable += ledger_.charged(server);
   }
   const bool trains_recur = now < huge_at_.front() + 3 * tuning::kLongestMemory;
-  const Plan plan = fleet_.planner(
-      {.cap = rate_,
-       .claims = claims_,
-       .pooled = pooled_demand(now),
-       .asked = asked_.demand(),
-       .capacity = std::max(0, kLedgerLimit - stranded_),
-       .pool = ledger_.pool_share(),
-       .overdraft = ledger_.overdraft(),
-       .unclaimed = defaults_stand_ ? unclaimed : 0,
-       .least_slice = defaults_stand_ ? terms.default_slice : 0,
-       .largest_slice = vouched ? kLedgerLimit : terms.even,
-       .round_trip = round_trip_,
-       .churn = tuning::kChurn * to_seconds(std::min<Duration>(now - churned_until_, kWindow)),
-       .huge_trains = asked_.lump() > tuning::kHugeLump * cap && trains_recur,
-       .swamped = judge_pool(now),
-       .has_light = has_light(now),
-       .was_full_lately = was_full_lately(now),
-       .was_full = fairness_.full,
-       .may_be_full = was_full_lately(now) || now >= loaded_since_ + tuning::kFullProof});
+  const Plan plan =
+      fleet_.planner({.cap = rate_,
+                      .claims = claims_,
+                      .pooled = pooled_demand(now),
+                      .asked = asked_.demand(),
+                      .capacity = std::max(0, kLedgerLimit - stranded_),
+                      .pool = ledger_.pool_share(),
+                      .overdraft = ledger_.overdraft(),
+                      .unclaimed = defaults_stand_ ? unclaimed : 0,
+                      .least_slice = defaults_stand_ ? terms.default_slice : 0,
+                      .largest_slice = vouched ? kLedgerLimit : terms.even,
+                      .round_trip = round_trip_,
+                      .churn = tuning::kChurn * to_seconds(std::min<Duration>(now - churned_until_, kWindow)),
+                      .huge_trains = asked_.lump() > tuning::kHugeLump * cap && trains_recur,
+                      .swamped = judge_pool(now),
+                      .has_light = has_light(now),
+                      .was_full_lately = was_full_lately(now),
+                      .was_full = fairness_.full,
+                      .may_be_full = was_full_lately(now) || now >= loaded_since_ + tuning::kFullProof});
   for (std::size_t i = 0; i < claims_.size() && recoverable > 0 && plan.load > tuning::kFullLoad; ++i) {
     const Share held = ledger_.charged(holders_[i].server);
     if (claims_[i].reach == Reach::kSilent && held > terms.alone)
@@ -303,10 +303,11 @@ std::optional<double> Account::judge_steadiness(Instant now) {
   return steady / std::max(1.0, bytes_per_second(kWholeCap, rate_));
 }
 
-// Returns whether it is swamped. Servers also swamp it while shares are on their way to them, which does not
-// make a cap full.
+// Returns whether it is swamped in a way that tells more than the reports do. Servers also ask while shares
+// are on their way to them, and for a backlog that their slices will carry. Neither makes a cap full.
 bool Account::judge_pool(Instant now) {
-  const bool is_short = planned_pool_ > to_share(tuning::kFinestChange) && now < unreported_at_ + tuning::kLongestPlanGap &&
+  const bool is_short = planned_pool_ > to_share(tuning::kFinestChange) &&
+                        now < unreported_at_ + tuning::kLongestPlanGap &&
                         asked_.rate() > bytes_per_second(planned_pool_ + ledger_.overdraft(), rate_) &&
                         (shaper_.has_queue() || now < refused_at_ + tuning::kLongestPlanGap);
   swamped_since_ = is_short ? std::min(swamped_since_, now) : kNever;
