@@ -6,7 +6,8 @@
 
 namespace tidegate::telemetry {
 
-FakeRegion::FakeRegion(std::uint16_t servers, std::uint16_t replicas, std::uint64_t seed) : random_(seed) {
+FakeRegion::FakeRegion(std::uint16_t servers, std::uint16_t replicas, std::uint64_t seed, bool on_files)
+    : on_files_(on_files), random_(seed) {
   for (std::uint16_t index = 0; index < replicas; ++index) region_.replicas.push_back({allocator_id(index)});
   for (std::uint16_t index = 0; index < servers; ++index) region_.servers.push_back({server_id(index)});
   for (const ReplicaEntry& replica : region_.replicas) start(replica.id);
@@ -41,13 +42,14 @@ void FakeRegion::run(Duration span) {
 Instant FakeRegion::next_event(const Node& node) const {
   if (node.paused || !is_up(node.id)) return kNever;
   if (node.hub) return node.hub->next_deadline() - node.origin;
-  return std::min(node.recorder->next_deadline(), node.recorder->next_sample()) - node.origin;
+  const Instant next_sample = node.exiting ? kNever : node.recorder->next_sample();
+  return std::min(node.recorder->next_deadline(), next_sample) - node.origin;
 }
 
 void FakeRegion::drive(Node& node) {
   if (node.hub) return node.hub->tick(local(node));
   node.recorder->tick(local(node));
-  if (node.recorder->next_sample() <= local(node)) sample(node, node.drained);
+  if (!node.exiting && node.recorder->next_sample() <= local(node)) sample(node, node.drained);
 }
 
 void FakeRegion::deliver(const Delivery& delivery) {
@@ -79,6 +81,7 @@ void FakeRegion::start(NodeId id) {
   node.id = id;
   node.drained = false;
   node.origin = 1ns * static_cast<std::int64_t>(random_() >> 14U);
+  if (!node.disk && on_files_) open_file(node, std::nullopt);
   if (!node.disk) node.disk = std::make_unique<Database>(":memory:");
   const Complain complain = [this](const StorageError&) { ++complaints_; };
   RegionClock& clock = id.role == Role::kServer
@@ -94,7 +97,12 @@ void FakeRegion::kill(NodeId id) {
 }
 
 void FakeRegion::stop(NodeId server) {
-  sample(nodes_.at(server), true);
+  Node& node = nodes_.at(server);
+  sample(node, true);
+  // The daemon waits this long before it exits, and can file what it holds if it learns the time meanwhile.
+  node.exiting = true;
+  for (const Instant end = now_ + 500ms; !node.recorder->clock().is_set() && now_ < end;) run(10ms);
+  node.exiting = false;
   kill(server);
 }
 
@@ -114,11 +122,21 @@ void FakeRegion::save_disk(NodeId id) {
 }
 
 void FakeRegion::rewind(NodeId id) {
-  wipe(id);
-  const std::filesystem::path copy = images_.path() / std::to_string(random_());
-  std::filesystem::copy(images_.path() / to_string(id), copy);
-  nodes_.at(id).disk = std::make_unique<Database>(copy);
-  disk(id).define("PRAGMA synchronous = OFF");
+  kill(id);
+  open_file(nodes_.at(id), images_.path() / to_string(id));
+}
+
+void FakeRegion::cut_power(NodeId id) {
+  kill(id);
+  open_file(nodes_.at(id), nodes_.at(id).file);
+}
+
+// A copy lacks the original's write-ahead log.
+void FakeRegion::open_file(Node& node, std::optional<std::filesystem::path> original) {
+  node.file = images_.path() / std::to_string(random_());
+  if (original) std::filesystem::copy(*original, node.file);
+  node.disk = std::make_unique<Database>(node.file);
+  node.disk->define("PRAGMA synchronous = OFF; PRAGMA wal_autocheckpoint = 0");
 }
 
 void FakeRegion::fill_disk(NodeId id, bool full) {

@@ -13,12 +13,12 @@
 
 namespace tidegate::telemetry {
 
-// Recorders and hubs on a made-up network and clock, with their databases in memory.
+// Recorders and hubs on a made-up network and clock, with their databases in memory unless told.
 class FakeRegion {
  public:
   static constexpr Second kStart = 1'800'000'000;  // The start of an interval.
 
-  FakeRegion(std::uint16_t servers, std::uint16_t replicas, std::uint64_t seed = 1);
+  FakeRegion(std::uint16_t servers, std::uint16_t replicas, std::uint64_t seed = 1, bool on_files = false);
 
   void run(Duration span);
   [[nodiscard]] Second now() const { return kStart + now_.time_since_epoch() / 1s; }
@@ -29,7 +29,8 @@ class FakeRegion {
   void drain(NodeId server);  // It runs on, and forwards nothing.
   void wipe(NodeId id);       // And leaves it down.
   void save_disk(NodeId id);
-  void rewind(NodeId id);  // To the disk that was saved, and leaves it down.
+  void rewind(NodeId id);     // To the disk that was saved, and leaves it down.
+  void cut_power(NodeId id);  // It loses all that SQLite has not flushed, and is left down. Needs `on_files`.
   [[nodiscard]] Database& disk(NodeId id) { return *nodes_.at(id).disk; }
   void pause(NodeId id, bool paused) { nodes_.at(id).paused = paused; }
   void cut_off(NodeId id, bool cut) { nodes_.at(id).cut_off = cut; }
@@ -74,12 +75,14 @@ class FakeRegion {
     Duration wall_error{};
     bool paused = false;
     bool drained = false;
+    bool exiting = false;
     bool cut_off = false;
     bool incomplete = false;
     std::map<Key, Line> traffic;
     std::vector<Talker> talkers;
     std::vector<Line> ceilings;
     Condition condition;
+    std::filesystem::path file;
     std::unique_ptr<Database> disk;
     std::optional<Recorder> recorder;
     std::optional<Hub> hub;
@@ -98,10 +101,12 @@ class FakeRegion {
   void deliver(const Delivery& delivery);
   void sample(Node& node, bool stopping);
   void spread_region();
+  void open_file(Node& node, std::optional<std::filesystem::path> original);
 
   template <typename Result, typename Call>
   absl::StatusOr<Result> await(std::uint16_t replica, Call call);
 
+  bool on_files_;
   ScratchDir images_;
   std::mt19937_64 random_;
   Instant now_{};

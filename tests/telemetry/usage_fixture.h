@@ -17,7 +17,7 @@ inline constexpr NodeId kS1 = server_id(1);
 // Four servers, each forwarding 1,000 bytes a second for one group.
 class UsageTest : public testing::Test {
  protected:
-  explicit UsageTest(std::uint64_t seed = 1) : region(4, 3, seed) {
+  explicit UsageTest(std::uint64_t seed = 1, bool on_files = false) : region(4, 3, seed, on_files) {
     region.name({1, "acme"});
     for (std::uint16_t server = 0; server < 4; ++server)
       region.offer(server_id(server), passing(kAcme, 1000));

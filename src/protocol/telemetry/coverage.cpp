@@ -83,7 +83,6 @@ bool Coverage::admit(std::uint16_t server, const Entry& entry) {
   part.reached = until;
   part.stopped = entry.stopped;
   (entry.idle ? part.idle : part.recorded) |= seconds;
-  if (entry.newcomer) part.idle |= before(from);
   return true;
 }
 
@@ -92,9 +91,9 @@ Coverage::Part Coverage::part(std::uint16_t server) const {
   return found == parts_.end() ? Part{} : found->second;
 }
 
-Second Coverage::missing_seconds(std::uint16_t server, Second elapsed) const {
+Second Coverage::missing_seconds(std::uint16_t server, Span owed) const {
   const Part part = this->part(server);
-  return count(before(part.stopped ? part.reached : std::max(part.reached, elapsed)) & ~part.covered());
+  return count(before(std::max(part.reached, owed.until)) & ~before(owed.from) & ~part.covered());
 }
 
 bool Coverage::exceeds(const Coverage& other) const {

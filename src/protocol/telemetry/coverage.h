@@ -30,14 +30,14 @@ class Coverage {
     bool idle = false;
     bool doubted = false;  // Its seconds stay a gap.
     bool stopped = false;
-    bool newcomer = false;  // The server did not exist before it, so the time before it is no gap.
   };
 
   // Notes the entry. True if its bytes are to be added, and false if some of its time is passed already.
   [[nodiscard]] bool admit(std::uint16_t server, const Entry& entry);
 
-  // How many of the interval's first `elapsed` seconds the server has not accounted for.
-  [[nodiscard]] Second missing_seconds(std::uint16_t server, Second elapsed) const;
+  // How many of these seconds, counted from the interval's start, the server has not accounted for. Any that
+  // its later statements have passed over count too.
+  [[nodiscard]] Second missing_seconds(std::uint16_t server, Span owed) const;
 
   // Whether the sums that go with this include all that those of `other` do, and more or later statements.
   [[nodiscard]] bool exceeds(const Coverage& other) const;

@@ -51,6 +51,12 @@ std::int64_t Database::used_bytes() {
   return (integer("PRAGMA page_count") - integer("PRAGMA freelist_count")) * integer("PRAGMA page_size");
 }
 
+void Database::flush() {
+  if (sqlite_.getTotalChanges() == flushed_changes_) return;
+  sqlite_.exec("PRAGMA wal_checkpoint");
+  flushed_changes_ = sqlite_.getTotalChanges();
+}
+
 SQLite::Statement& Database::prepared(const char* sql) {
   std::unique_ptr<SQLite::Statement>& statement = statements_[sql];
   if (!statement) statement = std::make_unique<SQLite::Statement>(sqlite_, sql);

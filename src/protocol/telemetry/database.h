@@ -47,8 +47,7 @@ class Rows {
   SQLite::Statement& statement_;
 };
 
-// A node's telemetry file. A commit survives the process at once, and a power loss after the next checkpoint;
-// other nodes hold or can rebuild what matters for longer.
+// A node's telemetry file. A commit survives the process at once, and a power loss after the next flush().
 class Database {
  public:
   // Renames a closed database to PATH.damaged, so that an empty one can take its place.
@@ -59,6 +58,9 @@ class Database {
   void define(const char* schema) { sqlite_.exec(schema); }
   [[nodiscard]] SQLite::Transaction begin() { return SQLite::Transaction(sqlite_); }
   [[nodiscard]] std::int64_t used_bytes();
+
+  // Waits for the disk, if any row has changed since the last call. No query may be open.
+  void flush();
 
   // `sql` must be a literal: its address names the prepared statement.
   template <typename... Values>
@@ -96,6 +98,7 @@ class Database {
   SQLite::Statement& prepared(const char* sql);
 
   SQLite::Database sqlite_;
+  int flushed_changes_ = -1;  // The last process may have left some.
   absl::flat_hash_map<const void*, std::unique_ptr<SQLite::Statement>> statements_;
 };
 

@@ -11,6 +11,7 @@ namespace tidegate::telemetry {
 namespace {
 
 constexpr Duration kRecordingDelay = 200ms;
+constexpr Duration kFlushInterval = 2s;
 constexpr Duration kTimePerSecondAsked = 500us;  // For servers that are short of CPU.
 constexpr Duration kBusiestRoundTimeout = 400ms;
 constexpr std::size_t kMaxCallsInFlight = 32;
@@ -27,6 +28,7 @@ absl::Status storage_failure() {
 
 Hub::Hub(NodeId self, Database& database, Outbox& outbox, std::uint64_t seed, Complain complain)
     : self_(self),
+      database_(database),
       outbox_(outbox),
       complain_(std::move(complain)),
       gatherer_(outbox, seed),
@@ -112,10 +114,13 @@ void Hub::tick(Instant now) {
     // An empty book copies from its peers first, which is far less to send than every server's statements.
     if (clock_.is_set() && book_.is_whole()) bookkeeper_.tick(now, clock_.second_at(now));
   });
+  if (now < next_flush_) return;
+  next_flush_ = now + kFlushInterval;
+  survive(complain_, [&] { database_.flush(); });
 }
 
 Instant Hub::next_deadline() const {
-  return std::min({clock_.next_deadline(), gatherer_.next_deadline(), holdings_.next_deadline(),
+  return std::min({clock_.next_deadline(), gatherer_.next_deadline(), holdings_.next_deadline(), next_flush_,
                    clock_.is_set() ? reconciler_.next_deadline() : kNever,
                    clock_.is_set() && book_.is_whole() ? bookkeeper_.next_deadline() : kNever});
 }
@@ -196,6 +201,7 @@ void Hub::usage(Instant now, const UsageSubject& subject, Span span, Done<UsageP
                   if (!survive(complain_, [&] { page.report = report_usage(book_, query, previews); })) {
                     return done(storage_failure());
                   }
+                  survive(complain_, [&] { database_.flush(); });  // Or a power cut could lower this bill.
                   done(std::move(page));
                 });
 }

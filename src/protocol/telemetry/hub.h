@@ -84,6 +84,7 @@ class Hub {
   void finish_busiest(Second second, const Answers& answers, const std::vector<Suspect>& suspects);
 
   NodeId self_;
+  Database& database_;
   Outbox& outbox_;
   Complain complain_;
   Gatherer gatherer_;
@@ -99,6 +100,7 @@ class Hub {
   std::vector<NodeId> servers_;
   std::vector<NodeId> peers_;
   std::set<NodeId> silent_;
+  Instant next_flush_ = kLongAgo;
 
   // However many pages and scrapers want the busiest caps, the servers are asked once a second at most.
   Busiest busiest_;

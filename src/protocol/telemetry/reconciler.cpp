@@ -18,7 +18,7 @@ constexpr int kNamesPerAnswer = 2048;
 }  // namespace
 
 void Reconciler::set_region(std::vector<NodeId> peers, std::vector<NodeId> servers) {
-  if (peers != peers_ && !in_round_) next_step_ = kLongAgo;
+  if ((peers != peers_ || servers != servers_) && !in_round_) next_step_ = kLongAgo;
   peers_ = std::move(peers);
   servers_ = std::move(servers);
   std::erase_if(copied_, [this](NodeId peer) { return std::ranges::count(peers_, peer) == 0; });
@@ -134,7 +134,7 @@ void Reconciler::ask_inventory(Instant now, Visit& visit) {
     const wire::Answer::Inventory& inventory = answer.inventory();
     visit.inventory_from.reset();
     if (inventory.names() > book_.name_count()) visit.names_after = 0;
-    for (const wire::Answer::Removal& removal : inventory.removals()) book_.adopt(removal);
+    for (const wire::Answer::Tenure& tenure : inventory.tenures()) book_.adopt(tenure);
     for (int row = 0; row < std::min(inventory.starts_size(), inventory.digests_size()); ++row) {
       const Second start = inventory.starts(row);
       if (std::cmp_not_equal(inventory.digests(row), book_.digest(start))) visit.wanted.push_back(start);

@@ -58,7 +58,8 @@ Sample take_part(Sample& rest, std::uint64_t parts) {
 }  // namespace
 
 Recorder::Recorder(NodeId self, Database& database, Outbox& outbox, std::uint64_t seed, Complain complain)
-    : outbox_(outbox),
+    : database_(database),
+      outbox_(outbox),
       complain_(std::move(complain)),
       gatherer_(outbox, seed),
       clock_(self, gatherer_),
@@ -66,7 +67,15 @@ Recorder::Recorder(NodeId self, Database& database, Outbox& outbox, std::uint64_
       statements_(log_),
       random_(seed) {
   clock_.set_recorded_until(statements_.until());
-  survive(complain_, [&] { statements_.save(); });
+  save(/*durably=*/true);
+}
+
+// A power cut must leave the mark that it was running, its beginning, and the intervals that have ended.
+void Recorder::save(bool durably) {
+  survive(complain_, [&] {
+    statements_.save();
+    if (durably) database_.flush();
+  });
 }
 
 void Recorder::set_region(const Region& region) {
@@ -138,7 +147,7 @@ void Recorder::hold(Instant taken, Sample sample) {
 void Recorder::resume(Instant now) {
   resumed_ = true;
   statements_.resume(std::max(clock_.second_at(std::min(unfiled_from_, now)), statements_.until()));
-  survive(complain_, [&] { statements_.save(); });
+  save(/*durably=*/false);
   for (Unfiled& held : std::exchange(unfiled_, {})) record(held.taken, std::move(held.sample));
   owed_until_ = statements_.closed_until();
   urging_gap_ = {};
@@ -148,6 +157,7 @@ void Recorder::resume(Instant now) {
 void Recorder::record(Instant taken, Sample sample) {
   if (!resumed_) return hold(taken, std::move(sample));
   const Second now = clock_.second_at(taken);
+  const Second interval = interval_of(statements_.until());
   if (now - statements_.until() > kDetailRetention) statements_.resume(now - 1);
 
   // After a stall nobody knows which second had the traffic, and giving it all to one would invent a peak.
@@ -168,7 +178,7 @@ void Recorder::record(Instant taken, Sample sample) {
     statements_.close_if_due();
   }
   clock_.set_recorded_until(statements_.until());
-  survive(complain_, [&] { statements_.save(); });
+  save(starts_or_stops || interval_of(statements_.until()) != interval);
   if (!starts_or_stops) return;
   owed_until_ = statements_.closed_until();
   urging_gap_ = {};

@@ -51,12 +51,14 @@ class Recorder {
 
   void hold(Instant taken, Sample sample);
   void resume(Instant now);
+  void save(bool durably);
   void record_second(Sample sample);
   void urge_replicas(Instant now, bool with_statements);
   [[nodiscard]] wire::Answer answer(Instant now, NodeId from, const wire::Question& question);
   [[nodiscard]] wire::Answer detail(const wire::Question::Detail& question);
   [[nodiscard]] wire::Answer busiest(const wire::Question::Busiest& question);
 
+  Database& database_;
   Outbox& outbox_;
   Complain complain_;
   Gatherer gatherer_;

@@ -58,7 +58,9 @@ void RegionClock::set_region(const Region& region) {
 
 void RegionClock::tick(Instant now) {
   if (now < next_round_) return;
-  next_round_ = now + kRoundInterval;
+  // A server can file nothing without the time, so it does not wait for a round that has been lost.
+  const bool hurries = self_.role == Role::kServer && !is_set();
+  next_round_ = now + (hurries ? kRetryInterval : kRoundInterval);
 
   // A repeated question would spoil the round trip.
   Inquiry inquiry{.timeout = kRoundTimeout, .repeat_after = kRoundInterval};
@@ -66,13 +68,13 @@ void RegionClock::tick(Instant now) {
   if (self_.role == Role::kAllocator && !is_set()) {
     for (const NodeId server : servers_) inquiry.questions[server].mutable_time();
   }
-  if (self_.role == Role::kServer && !is_set() && rounds_ > 0 && !servers_.empty()) {
+  if (hurries && rounds_ > 0 && !servers_.empty()) {
     for (std::size_t peer = 0; peer < kPeersAsked; ++peer) {
       inquiry.questions[servers_[(self_.index + rounds_ * kPeersAsked + peer) % servers_.size()]]
           .mutable_time();
     }
   }
-  if (self_.role == Role::kServer && !is_set()) {
+  if (hurries) {
     inquiry.suffices = [](const wire::Answer& answer) { return answer.time().region_micros() != 0; };
   }
   ++rounds_;
@@ -87,7 +89,7 @@ void RegionClock::tick(Instant now) {
     } else {
       start_replica(done, round);
     }
-    if (!is_set()) next_round_ = done + kRetryInterval;
+    if (!is_set()) next_round_ = std::min(next_round_, done + kRetryInterval);
   });
 }
 

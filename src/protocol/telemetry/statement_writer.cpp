@@ -69,6 +69,8 @@ void StatementWriter::close(bool stopped) {
   if (open_.length() == 0) return;
   unsaved_.push_back(open_statement());
   unsaved_.back().set_stopped(stopped);
+  // A drained server goes on stating its stop. Books can learn idle seconds from each other without the sums.
+  unsaved_.back().set_idle(stopped_ && stopped && tallies_.empty() && !partial_);
   open_.from = open_.until;
   tallies_.clear();
   first_ = false;

@@ -1,7 +1,8 @@
 #include "telemetry/usage_book.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
-#include <limits>
 
 #include "base/node_id.h"
 #include "telemetry/seal.h"
@@ -13,31 +14,12 @@ namespace {
 constexpr Key kKeysPerPage = 256;
 constexpr int kInventoryLength = 2016;
 
+std::uint32_t check_of(const Account& account) {
+  return checksum_of(fmt::format("{} {} {} {} {} {}", account.began, account.until, account.stopped,
+                                 account.removed, account.hearsay.until, account.hearsay.stopped));
+}
+
 }  // namespace
-
-Second Account::served_until() const {
-  if (stopped) return until;
-  return removed == 0 ? std::numeric_limits<Second>::max() : std::max(until, removed);
-}
-
-bool Account::admit(std::uint16_t server, const wire::Statement& statement, Coverage& coverage) {
-  const bool overlaps = statement.from() < until;
-  if (!is_well_formed(statement) || statement.until() <= until || (overlaps && !statement.idle()))
-    return false;
-  // An empty disk cannot know that its server crashed in the very second that it starts with, nor an old one
-  // that its server has run since the stop that it remembers.
-  const bool ran_on = overlaps || (statement.from() == until && !stopped);
-  const bool belied = statement.idle() && ran_on;
-  const Coverage::Entry entry{.span = {std::max(statement.from(), until), statement.until()},
-                              .idle = statement.idle(),
-                              .doubted = statement.partial() || belied || (statement.first() && ran_on),
-                              .stopped = statement.stopped() && !belied,
-                              .newcomer = until == 0 && statement.first()};
-  began = entry.newcomer || began == 0 ? statement.from() : std::min(began, statement.from());
-  until = statement.until();
-  stopped = entry.stopped;
-  return coverage.admit(server, entry);
-}
 
 UsageBook::UsageBook(Database& database) : database_(database) {
   database_.define(R"(
@@ -51,14 +33,22 @@ UsageBook::UsageBook(Database& database) : database_(database) {
     CREATE INDEX IF NOT EXISTS serials ON names (name);
     CREATE TABLE IF NOT EXISTS deletions (serial INTEGER PRIMARY KEY, second INTEGER);
     CREATE INDEX IF NOT EXISTS deletions_by_time ON deletions (second);
-    CREATE TABLE IF NOT EXISTS removals (server INTEGER PRIMARY KEY, second INTEGER);
+    CREATE TABLE IF NOT EXISTS tenures (
+      server INTEGER PRIMARY KEY, removed INTEGER, heard_until INTEGER, heard_stopped INTEGER, checksum INTEGER);
   )");
   whole_ = database_.integer("SELECT count(*) FROM marks WHERE name = 'whole'") > 0;
   // Earlier releases noted no removals, and took a server to have left with its last statement.
   Rows rows = database_.query(
-      "SELECT accounts.*, coalesce(second, max(until, 1)) FROM accounts LEFT JOIN removals USING (server)");
+      "SELECT accounts.*, coalesce(removed, max(until, 1)), heard_until, heard_stopped, checksum IS NULL, "
+      "checksum FROM accounts LEFT JOIN tenures USING (server)");
   while (rows.next()) {
-    accounts_[rows.integer(0)] = {rows.integer(1), rows.integer(2), rows.integer(3) != 0, rows.integer(4)};
+    const Account account{rows.integer(1),
+                          rows.integer(2),
+                          rows.integer(3) != 0,
+                          rows.integer(4),
+                          {rows.integer(5), rows.integer(6) != 0}};
+    // A damaged account is opened anew, and the intervals' coverage keeps statements from counting twice.
+    if (rows.integer(7) != 0 || rows.integer(8) == check_of(account)) accounts_[rows.integer(0)] = account;
   }
 }
 
@@ -79,17 +69,12 @@ void UsageBook::set_roster(const std::set<std::uint16_t>& roster, Second now) {
   }
 }
 
-void UsageBook::adopt(const wire::Answer::Removal& removal) {
-  if (removal.server() >= kMaxNodeIndex || removal.began() <= 0) return;
-  const auto held = accounts_.find(removal.server());
-  if (held == accounts_.end()) {
-    return update(removal.server(), {.began = removal.began(), .removed = removal.removed()});
-  }
-  Account account = held->second;
-  // One from before the server's last statement is of an earlier time in the roster.
-  if (removal.removed() < account.until || removal.removed() >= account.removed) return;
-  account.removed = removal.removed();
-  update(removal.server(), account);
+void UsageBook::adopt(const wire::Answer::Tenure& tenure) {
+  if (tenure.server() >= kMaxNodeIndex || tenure.began() <= 0) return;
+  const Account held = accounts_.contains(tenure.server()) ? accounts_.at(tenure.server()) : Account{};
+  Account account = held;
+  account.learn(tenure);
+  if (account != held) update(tenure.server(), account);
 }
 
 void UsageBook::add(std::uint16_t server, const wire::Statement& statement) {
@@ -210,13 +195,7 @@ wire::Answer::Inventory UsageBook::inventory(Second from) {
     inventory.add_starts(rows.integer(0));
     inventory.add_digests(rows.integer(1));
   }
-  for (const auto& [server, account] : accounts_) {
-    if (account.removed == 0 || account.stopped) continue;
-    wire::Answer::Removal& removal = *inventory.add_removals();
-    removal.set_server(server);
-    removal.set_began(account.began);
-    removal.set_removed(account.removed);
-  }
+  for (const auto& [server, account] : accounts_) *inventory.add_tenures() = account.tenure(server);
   inventory.set_names(name_count());
   inventory.set_more(inventory.starts_size() == kInventoryLength);
   return inventory;
@@ -351,7 +330,8 @@ void UsageBook::store(Second start, const Coverage& coverage) {
 void UsageBook::store(std::uint16_t server, const Account& account) {
   database_.run("INSERT OR REPLACE INTO accounts VALUES (?, ?, ?, ?)", server, account.began, account.until,
                 account.stopped);
-  database_.run("INSERT OR REPLACE INTO removals VALUES (?, ?)", server, account.removed);
+  database_.run("INSERT OR REPLACE INTO tenures VALUES (?, ?, ?, ?, ?)", server, account.removed,
+                account.hearsay.until, account.hearsay.stopped, check_of(account));
 }
 
 void UsageBook::update(std::uint16_t server, const Account& account) {

@@ -9,7 +9,7 @@
 #include <vector>
 
 #include "absl/container/flat_hash_set.h"
-#include "telemetry/coverage.h"
+#include "telemetry/account.h"
 #include "telemetry/database.h"
 
 namespace tidegate::telemetry {
@@ -22,21 +22,6 @@ struct NamedGroup {
 
   bool operator==(const NamedGroup&) const = default;
 };
-
-// How far a server's statements have been booked.
-struct Account {
-  Second began = 0;      // Its first statement's start; before that, when it was first seen in the roster.
-  Second until = 0;      // 0 before its first statement.
-  bool stopped = false;  // As the last statement said.
-  Second removed = 0;    // It had left the roster by then. 0 while it is not known to have.
-
-  // For a server that is not in the roster: it forwarded nothing from this second on.
-  [[nodiscard]] Second served_until() const;
-
-  // Moves past the statement, and notes it in the coverage of its interval. False if it must not be added.
-  bool admit(std::uint16_t server, const wire::Statement& statement, Coverage& coverage);
-};
-using Accounts = std::map<std::uint16_t, Account>;
 
 // One replica's sums of all servers' statements, by interval. Each change is one transaction that covers the
 // sums, their coverage and the server's account. Throws StorageError, also for an interval that is damaged.
@@ -53,8 +38,7 @@ class UsageBook {
   // Opens an account for each newcomer, and notes when the others went.
   void set_roster(const std::set<std::uint16_t>& roster, Second now);
 
-  // The replica that noticed a removal first knows best when it was.
-  void adopt(const wire::Answer::Removal& removal);
+  void adopt(const wire::Answer::Tenure& tenure);
 
   // Adds a server's next statement. One that was added before changes nothing.
   void add(std::uint16_t server, const wire::Statement& statement);

@@ -29,11 +29,16 @@ std::map<Second, Interval> add_previews(UsageBook& book, const Answers& previews
   return intervals;
 }
 
-// A server that left the roster without a planned stop may have forwarded after its last statement.
-bool may_have_forwarded(const Account& account, bool in_roster, Span elapsed) {
-  if (account.began >= elapsed.until) return false;
-  const Second until = account.served_until();
-  return in_roster || until > elapsed.from || (until == elapsed.from && !account.stopped);
+// The part of `elapsed` in which a server may have forwarded, counted from its start. One that is in the
+// roster may have started again since its planned stop. For one that left without, the interval counts to its
+// end.
+Span owed_part(const Account& account, bool in_roster, Span elapsed) {
+  const auto offset = [&](Second second) {
+    return std::clamp(second, elapsed.from, elapsed.until) - elapsed.from;
+  };
+  Second until = in_roster ? elapsed.until : account.served_until();
+  if (!account.last().stopped && until >= elapsed.from) until = elapsed.until;
+  return {offset(account.began), offset(until)};
 }
 
 IntervalState state_of(Second start, const Coverage& coverage, const Accounts& accounts,
@@ -41,11 +46,8 @@ IntervalState state_of(Second start, const Coverage& coverage, const Accounts& a
   const Span elapsed{start, std::min(start + kInterval, query.horizon)};
   IntervalState state{.start = start, .open = elapsed.length() < kInterval};
   for (const auto& [server, account] : accounts) {
-    if (!coverage.parts().contains(server) &&
-        !may_have_forwarded(account, query.roster.contains(server), elapsed)) {
-      continue;
-    }
-    if (const Second missing = coverage.missing_seconds(server, elapsed.length()); missing > 0) {
+    const Span owed = owed_part(account, query.roster.contains(server), elapsed);
+    if (const Second missing = coverage.missing_seconds(server, owed); missing > 0) {
       if (++state.servers_with_gaps <= kMostGapsListed) state.gaps.push_back({server, missing});
     }
   }

@@ -1,0 +1,13 @@
+# A power cut erased usage, and left no gap
+
+**How it showed.** With real power cuts of every node in a young region, `usage` said 18.0 MB of the 144.9 MB that had arrived, with no gap, on all replicas. A closed interval was gone altogether.
+
+**Cause.** SQLite syncs `telemetry.db` only at its checkpoints, which come by size. Statements, sums and the mark of a running server could all be lost together, and the servers then passed for new ones.
+
+**Fix.** A server flushes when it starts, when it stops and at each interval's end. A replica flushes every 2 s if anything has changed, and before it answers a usage call.
+
+**Tests.** `PowerCutTest.*` in `telemetry_test`, which restarts nodes without their write-ahead logs.
+
+**Cost.** Those syncs, on the monitor's thread. A usage call waits for a slow disk.
+
+**Ruled out.** Syncing every commit: each server would sync every second, on the disk that also holds its witness record.

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <map>
+
+#include "telemetry/coverage.h"
+
+namespace tidegate::telemetry {
+
+// The end of one of a server's statements.
+struct Ending {
+  Second until = 0;      // 0 before its first statement.
+  bool stopped = false;  // A planned stop followed.
+
+  bool operator==(const Ending&) const = default;
+};
+
+// How far a server's statements have been booked, and in what time it may have forwarded.
+struct Account {
+  Second began = 0;  // Its first statement's start; before that, when it was first seen in the roster.
+  Second until = 0;  // These two are the Ending of the last statement that this book has taken.
+  bool stopped = false;
+  Second removed = 0;  // It had left the roster by then. 0 while it is not known to have.
+  Ending hearsay;      // Of the last that another book has taken, if this one may never get it.
+
+  bool operator==(const Account&) const = default;
+
+  // Of the last statement that is known of.
+  [[nodiscard]] Ending last() const { return hearsay.until > until ? hearsay : Ending{until, stopped}; }
+
+  // For a server that is not in the roster: it forwarded nothing from this second on.
+  [[nodiscard]] Second served_until() const;
+
+  // Moves past the statement, and notes it in the coverage of its interval. False if it must not be added.
+  bool admit(std::uint16_t server, const wire::Statement& statement, Coverage& coverage);
+
+  // A replica that was away has missed when a server came and went.
+  [[nodiscard]] wire::Answer::Tenure tenure(std::uint16_t server) const;
+  void learn(const wire::Answer::Tenure& theirs);
+};
+using Accounts = std::map<std::uint16_t, Account>;
+
+}  // namespace tidegate::telemetry

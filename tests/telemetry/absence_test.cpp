@@ -1,0 +1,101 @@
+// What a replica bills when it has missed a server's coming or going.
+#include "support/known_issue.h"
+#include "telemetry/usage_fixture.h"
+
+namespace tidegate::telemetry {
+namespace {
+
+using testing::ElementsAre;
+using testing::Ge;
+using testing::IsEmpty;
+using testing::Pair;
+
+using AbsenceTest = UsageTest;
+
+constexpr NodeId kS4 = server_id(4);
+
+TEST_F(AbsenceTest, AServerThatWasDrainedMeanwhileLeavesNoGap) {
+  region.run(100s);
+  region.kill(kA0);
+  region.run(300s);
+  region.drain(kS1);
+  region.run(3s);
+  region.stop(kS1);
+  region.remove_server(kS1);
+  region.run(900s);
+  region.start(kA0);
+  region.run(70s);
+  expect_exact_everywhere();
+  EXPECT_THAT(gaps(report()), IsEmpty());
+}
+
+TEST_F(AbsenceTest, AStopSaysNothingOfTheRestOfItsInterval) {
+  region.run(20s);
+  region.stop(kS1);
+  region.run(5s);
+  region.cut_off(kS1, true);
+  region.start(kS1);
+  region.run(100s);
+  EXPECT_THAT(gaps(report()), ElementsAre(Pair(1, Ge(100))));
+}
+
+TEST_F(AbsenceTest, AServerThatJoinedMeanwhileIsAGapFromItsBeginning) {
+  region.kill(kA0);
+  region.add_server(kS4);
+  region.offer(kS4, passing(kAcme, 1000));
+  region.run(5s);
+  region.cut_off(kS4, true);
+  region.run(700s);
+  region.start(kA0);
+  region.run(70s);
+  EXPECT_THAT(gaps(report(0)), ElementsAre(Pair(4, Ge(765))));
+}
+
+TEST_F(AbsenceTest, AnEmptyDiskThatItTakesForANewServerErasesNobodysGap) {
+  region.kill(kA0);
+  region.add_server(kS4);
+  region.offer(kS4, passing(kAcme, 1000));
+  region.run(9s);
+  region.wipe(kS4);
+  for (const NodeId replica : {kA1, kA2}) region.kill(replica);
+  region.run(20s);
+  region.start(kS4);
+  region.start(kA0);
+  region.run(20s);
+  start_the_rest();
+  run_into_next_interval(70);
+  for (std::uint16_t replica = 0; replica < 3; ++replica)
+    EXPECT_THAT(gaps(report(replica)), ElementsAre(Pair(4, Ge(27)))) << "a" << replica;
+}
+
+// A book keeps only sums over all servers, so neither can take the other's without losing its own.
+TEST_F(AbsenceTest, KnownIssueTwoReplicasThatEachAloneHeardAServerThatIsGoneAgree) {
+  for (const auto& [replica, server] : {std::pair{kA0, server_id(0)}, {kA1, kS1}}) {
+    region.run(15s);
+    for (const NodeId other : {kA0, kA1, kA2}) region.cut_off(other, other != replica);
+    region.run(15s);
+    region.kill(server);
+    region.remove_server(server);
+    region.cut_off(replica, true);
+    region.cut_off(kA1, false);
+  }
+  for (const NodeId replica : {kA0, kA1, kA2}) region.cut_off(replica, false);
+  run_into_next_interval(100);
+  known_issue::fails("books-cannot-be-merged",
+                     [&] { EXPECT_THAT(gaps(report(0)), testing::ContainerEq(gaps(report(1)))); });
+}
+
+// Otherwise it would ask for no statement for 68 years, and a cold start would move the clock as far.
+TEST_F(UsageTest, AnAccountWithAFlippedBitIsOpenedAnew) {
+  region.run(400s);
+  stop_everything();
+  region.disk(kA0).define("UPDATE accounts SET until = until | 1 << 31 WHERE server = 1");
+  start_the_rest();
+  region.run(40s + 500ms);
+  EXPECT_EQ(region.clock_of(kA0), region.now());
+  expect_exact_everywhere();
+  EXPECT_THAT(gaps(report()), IsEmpty());
+}
+
+}  // namespace
+}  // namespace tidegate::telemetry
