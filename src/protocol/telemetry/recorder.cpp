@@ -162,6 +162,8 @@ void Recorder::record(Instant taken, Sample sample) {
 
   // After a stall nobody knows which second had the traffic, and giving it all to one would invent a peak.
   const Second seconds = std::max<Second>(now - statements_.until(), 1);
+  std::erase_if(sample.lines, [](const Line& line) { return serial_of(line.key) == 0; });  // Just deleted.
+  if (sample.between_groups) sample.lines.push_back(*sample.between_groups);
   sample.lines = sorted_and_merged(std::move(sample.lines));
   sample.ceilings = sorted_and_merged(std::move(sample.ceilings));
   sample.talkers = condense(std::move(sample.talkers), random_);

@@ -18,6 +18,7 @@ struct Sample {
   bool stopping = false;       // It has stopped forwarding, on purpose.
   bool incomplete = false;     // It also forwarded bytes that it could not put down to any group.
   std::vector<Line> ceilings;  // As `lines`, which include their traffic.
+  std::optional<Line> between_groups;
 };
 
 // A server's telemetry. It touches nothing but its database, and reads no clock.

@@ -73,8 +73,11 @@ telemetry::Sample sample_of(const Harvest& harvest) {
   telemetry::Sample sample;
   sample.lines.reserve(harvest.usage.size());
   for (const Usage& usage : harvest.usage) {
-    const bool has_key = usage.limits.serial != 0 || usage.cap == kBetweenGroups;
-    if (usage.limits.parent == kNoGroup && has_key) sample.lines.push_back(line_of(usage));
+    if (usage.cap == kBetweenGroups) {
+      sample.between_groups = line_of(usage);
+    } else if (usage.limits.parent == kNoGroup) {
+      sample.lines.push_back(line_of(usage));
+    }
   }
   add_ceilings(harvest, sample);
   for (const Talk& talk : harvest.talks) {

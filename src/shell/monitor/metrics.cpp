@@ -188,7 +188,6 @@ void ByteTotals::add_second(std::span<const telemetry::Line> lines) {
   if (longest_wait_micros.size() == kLongestWaitSeconds) longest_wait_micros.pop_front();
   std::array<std::uint64_t, 2>& longest = longest_wait_micros.emplace_back();
   for (const telemetry::Line& line : lines) {
-    if (line.key == telemetry::kBetweenGroupsKey) continue;
     const auto direction = static_cast<std::size_t>(telemetry::direction_in(line.key));
     offered[direction] += line.offered;
     forwarded[direction] += line.forwarded;
