@@ -1,6 +1,7 @@
 #include <fstream>
 
 #include "monitor/watched_cluster.h"
+#include "telemetry/usage_book.h"
 
 namespace tidegate::monitor {
 namespace {
@@ -111,6 +112,33 @@ TEST_F(Billing, TheOnlyReplicaThatHoldsTheRecordsCannotBeRemoved) {
   for (std::size_t replica = 0; replica < 2; ++replica) {
     EXPECT_EQ(usage(replica)["ingress"]["bytes"], sunk_bytes.load());
   }
+}
+
+TEST_F(Billing, StatusNamesAReplicaFromTheStartOfItsCopying) {
+  send_for(1s);
+  fault({"stop", "a0-2"});
+  // A history that takes some 3 s to copy.
+  for (std::uint16_t index = 0; index < 3; ++index) {
+    telemetry::Database book(layout.disk(allocator_id(index)) / "telemetry.db");
+    telemetry::UsageBook usage(book);
+    wire::Statement statement;
+    telemetry::Tallies tallies;
+    for (telemetry::Key key = 2; key < 20'000; ++key) tallies[key] = 1'000'000;
+    *statement.mutable_tallies() = telemetry::to_wire(tallies);
+    const telemetry::Second began = telemetry::interval_of(usage.accounts().at(0).began);
+    for (telemetry::Second start = began - 40 * telemetry::kInterval; start < began;
+         start += telemetry::kInterval) {
+      statement.set_from(start);
+      statement.set_until(start + telemetry::kInterval);
+      usage.add(9, statement);
+    }
+  }
+  fault({"start", "a0-2"});
+  ASSERT_TRUE(settles());
+  fault({"wipe", "a2"});
+  ASSERT_TRUE(wait_until(
+      kPatience, [&] { return get("/v1/status").dump().find("copying usage: a2") != std::string::npos; }));
+  EXPECT_TRUE(wait_until(kPatience, [&] { return get("/v1/status")["healthy"] == true; }));
 }
 
 TEST_F(Billing, WhatIsForwardedWithNoTableIsAGap) {

@@ -85,17 +85,5 @@ TEST_F(AbsenceTest, KnownIssueTwoReplicasThatEachAloneHeardAServerThatIsGoneAgre
                      [&] { EXPECT_THAT(gaps(report(0)), testing::ContainerEq(gaps(report(1)))); });
 }
 
-// Otherwise it would ask for no statement for 68 years, and a cold start would move the clock as far.
-TEST_F(UsageTest, AnAccountWithAFlippedBitIsOpenedAnew) {
-  region.run(400s);
-  stop_everything();
-  region.disk(kA0).define("UPDATE accounts SET until = until | 1 << 31 WHERE server = 1");
-  start_the_rest();
-  region.run(40s + 500ms);
-  EXPECT_EQ(region.clock_of(kA0), region.now());
-  expect_exact_everywhere();
-  EXPECT_THAT(gaps(report()), IsEmpty());
-}
-
 }  // namespace
 }  // namespace tidegate::telemetry

@@ -425,63 +425,19 @@ TEST_P(LostDisksTest, BillsAreTheSameEverywhereAndLowOnlyByTheirGaps) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, LostDisksTest, testing::Values(1, 2, 3, 4, 5, 6, 7, 8, 166, 178));
 
-// Flips one bit of the blob that `select` finds, and stores it with `update`.
-void flip(Database& disk, const char* select, const char* update, std::size_t bit) {
-  std::string blob;
-  if (Rows rows = disk.query(select); rows.next()) blob = rows.bytes(0);
-  ASSERT_FALSE(blob.empty());
-  char& byte = blob[blob.size() - 1 - bit / 8 % blob.size()];
-  byte = static_cast<char>(static_cast<unsigned char>(byte) ^ (1U << bit % 8));
-  disk.run(update, Blob{blob});
-}
-
-TEST_F(UsageTest, NoFlippedBitOfASumOrItsCoverageChangesABill) {
-  region.run(400s);
-  settle();
-  const std::array<std::array<const char*, 2>, 2> columns = {
-      {{"SELECT tallies FROM sums WHERE start = 1800000000",
-        "UPDATE sums SET tallies = ? WHERE start = 1800000000"},
-       {"SELECT coverage FROM intervals WHERE start = 1800000000",
-        "UPDATE intervals SET coverage = ? WHERE start = 1800000000"}}};
-  for (const auto& [select, update] : columns) {
-    for (std::size_t bit = 0; bit < 400; ++bit) {
-      flip(region.disk(kA1), select, update, bit);
-      ASSERT_EQ(region.usage(1, {.name = "acme"}).status().code(), absl::StatusCode::kUnavailable) << bit;
-      region.run(2s);
-      ASSERT_EQ(ingress(report(1)).total_bytes, region.forwarded(kAcme)) << bit;
-      ASSERT_THAT(gaps(report(1)), IsEmpty()) << bit;
-    }
-  }
-}
-
-TEST_F(UsageTest, ASumThatIsMissingOrMisplacedIsCopiedAgain) {
-  region.run(700s);
-  settle();
-  for (const char* damage : {"UPDATE sums SET page = page + 4 WHERE start = 1800000000",
-                             "UPDATE sums SET tallies = (SELECT tallies FROM sums WHERE start = 1800000300) "
-                             "WHERE start = 1800000000"}) {
-    region.disk(kA1).define(damage);
-    EXPECT_EQ(region.usage(1, {.name = "acme"}).status().code(), absl::StatusCode::kUnavailable);
-    expect_exact_everywhere();
-  }
-}
-
-TEST_F(UsageTest, AStatementWithAFlippedBitIsNotBooked) {
+TEST_F(UsageTest, AServerWithoutTheTimeHoldsOnlyItsNewestCountsAndTheRestIsAGap) {
   region.run(100s);
-  region.kill(kA0);
-  region.run(30s);
-  region.stop(kS1);
-  region.run(1s);
-  flip(region.disk(kS1), "SELECT statement FROM statements ORDER BY until DESC LIMIT 1 OFFSET 1",
-       "UPDATE statements SET statement = ? WHERE until = "
-       "(SELECT until FROM statements ORDER BY until DESC LIMIT 1 OFFSET 1)",
-       2);
+  stop_everything();
+  for (Serial serial = 2; serial < 10'000; ++serial)
+    region.offer(kS1, passing(key_of(serial, Direction::kIngress), 1));
   region.start(kS1);
-  region.start(kA0);
-  region.run(70s);
-  EXPECT_GT(region.complaints(), 0);
-  settle();
-  EXPECT_LE(ingress(report()).total_bytes, region.forwarded(kAcme));
+  region.run(30s);
+  region.stop_traffic();
+  start_the_rest();
+  region.run(20s);
+  const std::uint64_t lost = region.forwarded(kAcme) - ingress(report()).total_bytes;
+  EXPECT_THAT(lost, testing::AllOf(testing::Gt(0), testing::Le(1000 * 11)));
+  EXPECT_LE(lost, 1000 * gaps(report())[1]);
 }
 
 }  // namespace

@@ -58,6 +58,12 @@ void Hub::set_region(const Region& region) {
   holdings_.set_peers(peers_);
 }
 
+bool Hub::has_history(Instant now) const {
+  return clock_.can_be_read() && std::ranges::any_of(book_.accounts(), [&](const auto& entry) {
+           return entry.second.began < clock_.second_at(now) - kInterval;
+         });
+}
+
 bool Hub::name_groups(std::span<const NamedGroup> groups) {
   return groups.empty() || survive(complain_, [&] { book_.name(groups); });
 }

@@ -46,6 +46,9 @@ class Hub {
   [[nodiscard]] RegionClock& clock() { return clock_; }
   [[nodiscard]] Holdings holdings() const { return holdings_.holdings(); }
 
+  // Whether the region is past its first minutes, as far as this book knows.
+  [[nodiscard]] bool has_history(Instant now) const;
+
   // Returns whether the names are stored.
   bool name_groups(std::span<const NamedGroup> groups);
 

@@ -137,7 +137,9 @@ void Reconciler::ask_inventory(Instant now, Visit& visit) {
     for (const wire::Answer::Tenure& tenure : inventory.tenures()) book_.adopt(tenure);
     for (int row = 0; row < std::min(inventory.starts_size(), inventory.digests_size()); ++row) {
       const Second start = inventory.starts(row);
-      if (std::cmp_not_equal(inventory.digests(row), book_.digest(start))) visit.wanted.push_back(start);
+      const bool sound = start == interval_of(start);  // No flipped bit leaves it so.
+      if (sound && std::cmp_not_equal(inventory.digests(row), book_.digest(start)))
+        visit.wanted.push_back(start);
       if (inventory.more()) visit.inventory_from = start + 1;
     }
   });

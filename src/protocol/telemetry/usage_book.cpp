@@ -14,9 +14,10 @@ namespace {
 constexpr Key kKeysPerPage = 256;
 constexpr int kInventoryLength = 2016;
 
+// Of the fields that decide which statements are asked for, and where gaps end.
 std::uint32_t check_of(const Account& account) {
-  return checksum_of(fmt::format("{} {} {} {} {} {}", account.began, account.until, account.stopped,
-                                 account.removed, account.hearsay.until, account.hearsay.stopped));
+  return checksum_of(fmt::format("{} {} {} {} {}", account.until, account.stopped, account.removed,
+                                 account.hearsay.until, account.hearsay.stopped));
 }
 
 }  // namespace
@@ -48,7 +49,8 @@ UsageBook::UsageBook(Database& database) : database_(database) {
                           rows.integer(4),
                           {rows.integer(5), rows.integer(6) != 0}};
     // A damaged account is opened anew, and the intervals' coverage keeps statements from counting twice.
-    if (rows.integer(7) != 0 || rows.integer(8) == check_of(account)) accounts_[rows.integer(0)] = account;
+    const bool sound = rows.integer(7) != 0 || rows.integer(8) == check_of(account);
+    accounts_[rows.integer(0)] = sound ? account : Account{.began = account.began};
   }
 }
 

@@ -29,7 +29,7 @@ namespace {
 using telemetry::Second;
 
 constexpr Duration kLookInterval = 100ms;
-constexpr Duration kBriefCopying = 5s;  // Every new book takes a moment, which is nothing to report.
+constexpr Duration kBriefCopying = 5s;  // A new region's books take a moment, which is nothing to report.
 
 struct Look {
   Instant at;
@@ -109,8 +109,8 @@ class AllocatorMonitor final : public Monitor {
 
   [[nodiscard]] std::vector<std::string> problems() const override {
     const std::scoped_lock lock(holdings_mutex_);
-    if (long_copying_.empty()) return {};
-    return {fmt::format("copying usage: {}", fmt::join(long_copying_, " "))};
+    if (reported_copying_.empty()) return {};
+    return {fmt::format("copying usage: {}", fmt::join(reported_copying_, " "))};
   }
 
   [[nodiscard]] absl::Status check_removal(NodeId leaver, const std::vector<NodeId>& remaining,
@@ -118,7 +118,7 @@ class AllocatorMonitor final : public Monitor {
     const std::scoped_lock lock(holdings_mutex_);
     const absl::Status safe = telemetry::check_removal(holdings_, leaver, remaining, for_good);
     // Clients repeat a call that is unavailable, which helps only with a brief wait.
-    return safe.ok() || long_copying_.empty() ? safe : absl::AbortedError(safe.message());
+    return safe.ok() || !has_long_copying_ ? safe : absl::AbortedError(safe.message());
   }
 
  private:
@@ -289,9 +289,14 @@ class AllocatorMonitor final : public Monitor {
       copying[replica] = copying_since_.contains(replica) ? copying_since_[replica] : now;
     }
     copying_since_ = std::move(copying);
-    long_copying_.clear();
+    reported_copying_.clear();
+    has_long_copying_ = false;
+    // An operator who replaces one disk after another goes by the status.
+    const bool has_history = keeper_.core() != nullptr && keeper_.core()->has_history(now);
     for (const auto& [replica, since] : copying_since_) {
-      if (now - since > kBriefCopying) long_copying_.push_back(to_string(replica));
+      const bool is_long = now - since > kBriefCopying;
+      has_long_copying_ = has_long_copying_ || is_long;
+      if (is_long || has_history) reported_copying_.push_back(to_string(replica));
     }
   }
 
@@ -307,9 +312,10 @@ class AllocatorMonitor final : public Monitor {
 
   std::map<NodeId, Instant> copying_since_;
 
-  mutable std::mutex holdings_mutex_;  // For these two.
+  mutable std::mutex holdings_mutex_;  // For these three.
   telemetry::Holdings holdings_;
-  std::vector<std::string> long_copying_;
+  std::vector<std::string> reported_copying_;
+  bool has_long_copying_ = false;
 };
 
 }  // namespace
