@@ -18,6 +18,7 @@ struct Sample {
   bool stopping = false;       // It has stopped forwarding, on purpose.
   bool incomplete = false;     // It also forwarded bytes that it could not put down to any group.
   std::vector<Line> ceilings;  // As `lines`, which include their traffic.
+  std::optional<Line> between_groups;
 };
 
 // A server's telemetry. It touches nothing but its database, and reads no clock.
@@ -51,12 +52,14 @@ class Recorder {
 
   void hold(Instant taken, Sample sample);
   void resume(Instant now);
+  void save(bool durably);
   void record_second(Sample sample);
   void urge_replicas(Instant now, bool with_statements);
   [[nodiscard]] wire::Answer answer(Instant now, NodeId from, const wire::Question& question);
   [[nodiscard]] wire::Answer detail(const wire::Question::Detail& question);
   [[nodiscard]] wire::Answer busiest(const wire::Question::Busiest& question);
 
+  Database& database_;
   Outbox& outbox_;
   Complain complain_;
   Gatherer gatherer_;
