@@ -46,6 +46,9 @@ class Hub {
   [[nodiscard]] RegionClock& clock() { return clock_; }
   [[nodiscard]] Holdings holdings() const { return holdings_.holdings(); }
 
+  // Whether the region is past its first minutes, as far as this book knows.
+  [[nodiscard]] bool has_history(Instant now) const;
+
   // Returns whether the names are stored.
   bool name_groups(std::span<const NamedGroup> groups);
 
@@ -84,6 +87,7 @@ class Hub {
   void finish_busiest(Second second, const Answers& answers, const std::vector<Suspect>& suspects);
 
   NodeId self_;
+  Database& database_;
   Outbox& outbox_;
   Complain complain_;
   Gatherer gatherer_;
@@ -99,6 +103,7 @@ class Hub {
   std::vector<NodeId> servers_;
   std::vector<NodeId> peers_;
   std::set<NodeId> silent_;
+  Instant next_flush_ = kLongAgo;
 
   // However many pages and scrapers want the busiest caps, the servers are asked once a second at most.
   Busiest busiest_;
