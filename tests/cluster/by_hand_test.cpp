@@ -78,6 +78,8 @@ TEST_F(ByHand, ThePackageRaisesSocketLimitsAndNeverLowersThem) {
 
 TEST_F(ByHand, ANodeMustBeInTheFile) {
   EXPECT_THAT(run_tidegate(command("server", "s7")).output, HasSubstr("s7 is not among"));
+  EXPECT_EQ(run_tidegate(command("server", "s7")).exit_code, 2);
+  EXPECT_EQ(run_tidegate(command("allocator", "a7")).exit_code, 2);
   EXPECT_EQ(run_tidegate(command("server", "a0")).exit_code, 2);
 }
 

@@ -143,7 +143,8 @@ template <typename Node>
 absl::StatusOr<Node> find_node(const std::vector<Node>& nodes, NodeId id, std::string_view list) {
   const auto found = std::ranges::find(nodes, id, &Node::id);
   if (found != nodes.end()) return *found;
-  return absl::NotFoundError(fmt::format("{} is not among the configuration file's {}", to_string(id), list));
+  return absl::InvalidArgumentError(
+      fmt::format("{} is not among the configuration file's {}", to_string(id), list));
 }
 
 // A name is left to the server, on whose machine it may mean something else.
