@@ -12,7 +12,7 @@
 
 void tidegate::fuzz(std::string_view input) {
   if (const auto rate = parse_rate(input); rate.ok()) {
-    check(*parse_rate(to_string(*rate)) == *rate, "a rate survives being written");
+    check(*parse_cap(to_string(*rate)) == *rate, "a rate survives being written");
   }
   if (const auto prefix = parse_prefix(input); prefix.ok()) {
     check(*parse_prefix(to_string(*prefix)) == *prefix, "a prefix survives being written");
