@@ -10,3 +10,7 @@ The same happens when descriptors run out. One queue by last use would let busy 
 **Tests.** `HttpPlaces.*`. They replace `TurnsAwayConnectionsPastTheLimit`, which asked for the lock-out; `OnlyCallsWithATokenTurnANewcomerAway` keeps its check of the 429.
 
 **Cost.** At the limit an idle connection may be closed before its 30 s. A call takes a lock twice more.
+
+**Review.** Silent and busy floods cost a health port's probes 0.4 s at most. But 2,000 strangers who kept calling the API left a newcomer in the listener's queue for over 5 s:
+one connection was accepted for each turn of all the busy ones. A turn now takes up to a thirty-second of the places, and the slowest of 12 probes took 0.55 s. `HttpServer.ANewcomerDoesNotWaitATurn*` failed before.
+A flood that opens as many connections as the port has places, within one caller's handshake, still displaces that caller. Only a filter in front of the port can tell them apart.

@@ -9,3 +9,6 @@
 **Tests.** `TokenStore.ReadsAFileAgainThatItCouldNotRead`, `HttpServer.LoadsARenewedCertificateThatItCouldNotReadAtFirst`, `HttpServer.RefusesAWriteWhoseTokenIsRevokedWhileItsBodyComes`.
 
 **Cost.** While a file is bad, each call (tokens) or connection (certificate) reads it. A call with a body looks its token up twice.
+
+**Review.** Under `ulimit -n 1024`, 1,100 silent connections took every descriptor, so the token file could not be read and a revoked token worked for as long as they stayed.
+A port now takes at most a quarter of the limit, and that token gets 401. `HttpPlaces.StrangersLeaveDescriptorsForOtherWork` failed before. The earlier tests fail without their fixes.

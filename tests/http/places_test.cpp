@@ -83,6 +83,49 @@ TEST_F(HttpPlaces, AStrangerGivesWayWhenDescriptorsRunOut) {
   EXPECT_THAT(hold("GET /open HTTP/1.1\r\n\r\n").read_some(), StartsWith("HTTP/1.1 200"));
 }
 
+// Or strangers could keep the process from reading a token file that revokes one, and from writing its own.
+TEST_F(HttpPlaces, StrangersLeaveDescriptorsForOtherWork) {
+  constexpr int kSpare = 100;
+  options.limits.connections = 1024;
+  server.reset();
+  {
+    const FewDescriptors few(kSpare);
+    start();
+  }
+  for (int i = 0; i < kSpare / 2; ++i) hold("");
+  EXPECT_EQ(status_of_newcomer(), 200);
+  EXPECT_EQ(held.front().read_some(), "");
+  EXPECT_TRUE(held.front().has_input());
+}
+
+// Each connection that is busy gets a turn between two of the listener's.
+TEST_F(HttpServer, ANewcomerDoesNotWaitATurnForEachConnectionBeforeIt) {
+  constexpr int kQueued = 120;
+  std::binary_semaphore entered{0};
+  std::binary_semaphore go_on{0};
+  int turns = 0;
+  router.add({"GET", "/turn", Access::kPublic, [&](const Request&, const Reply& reply) {
+                if (turns++ == 0) {
+                  entered.release();
+                  go_on.acquire();
+                }
+                reply({.body = fmt::format("turn {}", turns)});
+              }});
+  start();
+  const RawClient busy(*server);
+  std::string calls;
+  for (int i = 0; i < kQueued; ++i) calls += "GET /turn HTTP/1.1\r\n\r\n";
+  ASSERT_TRUE(busy.send(calls));
+  entered.acquire();
+  std::deque<RawClient> queued;
+  for (int i = 0; i < kQueued; ++i) queued.emplace_back(*server);
+  EXPECT_TRUE(queued.back().send("GET /turn HTTP/1.1\r\nConnection: close\r\n\r\n"));
+  go_on.release();
+  const std::string answer = queued.back().read_to_end();
+  server.reset();
+  EXPECT_LT(std::stoi(answer.substr(answer.rfind(' '))), kQueued / 10);
+}
+
 TEST_F(HttpPlaces, OnlyCallsWithATokenTurnANewcomerAway) {
   for (std::size_t i = 0; i < kPlaces; ++i)
     ASSERT_THAT(hold(kWaitingPut).read_some(), StartsWith("HTTP/1.1 100"));

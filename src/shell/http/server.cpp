@@ -1,7 +1,9 @@
 #include "http/server.h"
 
 #include <fmt/format.h>
+#include <poll.h>
 #include <spdlog/spdlog.h>
+#include <sys/resource.h>
 
 #include <boost/asio/executor_work_guard.hpp>
 #include <boost/asio/steady_timer.hpp>
@@ -24,6 +26,16 @@ constexpr std::size_t kSlowThreads = 4;
 constexpr std::size_t kBodyThreads = 2;
 constexpr std::chrono::milliseconds kPauseForClosing{1};
 constexpr std::chrono::milliseconds kPauseAfterFailure{100};
+
+// Every busy connection runs between two turns of accepting. With one newcomer a turn, a flood keeps the
+// others queued for seconds. With too many, they lose their places before they have been read.
+constexpr std::size_t kTurnsToFill = 32;
+
+// Strangers must leave the process enough for its files and its other ports.
+std::size_t most_connections() {
+  rlimit descriptors{};
+  return getrlimit(RLIMIT_NOFILE, &descriptors) == 0 ? descriptors.rlim_cur / 4 : SIZE_MAX;
+}
 
 tcp::endpoint for_asio(const Endpoint& endpoint) {
   tcp::endpoint converted;
@@ -96,15 +108,23 @@ class BeastServer final : public Server {
   }
 
   void accept(const Budget::Share& turn) {
-    if (shared_.places.many_are_leaving()) return pause(kPauseForClosing, turn);
-    tcp::socket socket(lanes_[next_lane_++ % lanes_.size()].io);
     boost::system::error_code error;
-    std::ignore = acceptor_.accept(socket, error);
-    if (!error) start_session(shared_, make_channel_(std::move(socket)));
+    for (std::size_t taken = 0; !error && taken <= shared_.limits.connections / kTurnsToFill; ++taken) {
+      if (taken > 0 && !has_newcomer()) break;
+      if (shared_.places.many_are_leaving()) return pause(kPauseForClosing, turn);
+      tcp::socket socket(lanes_[next_lane_++ % lanes_.size()].io);
+      std::ignore = acceptor_.accept(socket, error);
+      if (!error) start_session(shared_, make_channel_(std::move(socket)));
+    }
     if (!error || error == asio::error::would_block || error == asio::error::connection_aborted)
       return await_connection(turn);
     const bool closing = error == asio::error::no_descriptors && shared_.places.make_room();
     pause(closing ? kPauseForClosing : kPauseAfterFailure, turn);
+  }
+
+  bool has_newcomer() {
+    pollfd listener{acceptor_.native_handle(), POLLIN, 0};
+    return ::poll(&listener, 1, 0) > 0;
   }
 
   void pause(std::chrono::milliseconds time, const Budget::Share& turn) {
@@ -132,6 +152,7 @@ class BeastServer final : public Server {
 absl::StatusOr<std::unique_ptr<Server>> start_server(ServerOptions options, Router router,
                                                      std::string_view scheme, MakeChannel make_channel) {
   TIDEGATE_ASSIGN(const Endpoint endpoint, Endpoint::parse(options.listen));
+  options.limits.connections = std::min(options.limits.connections, most_connections());
   auto server = std::make_unique<BeastServer>(std::move(options), std::move(router), std::move(make_channel));
   TIDEGATE_TRY(server->listen(endpoint, scheme));
   return server;
