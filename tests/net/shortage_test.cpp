@@ -6,6 +6,7 @@
 #include <sys/prctl.h>
 #include <sys/syscall.h>
 
+#include <ctime>
 #include <thread>
 
 #include "net/clock.h"
@@ -74,13 +75,14 @@ TEST_F(Shortage, MessagesPassWhileTheKernelCanWatchNoMoreAndAfterwards) {
 
 TEST_F(Shortage, ALoopWithoutDescriptorsDoesNotSpin) {
   const Fd waiting = send_stream(right->address(), "");
-  int rounds = 0;
   {
     const FewDescriptors none(0);
-    for (const Instant end = local_now() + 200ms; local_now() < end; ++rounds) loop.run_once(end);
+    // Rounds cannot tell: one that spins takes a whole turn, which is as long as one that rests.
+    const std::clock_t cpu_start = std::clock();
+    for (int round = 0; round < 200; ++round) loop.run_once(local_now() + 20ms);
+    EXPECT_LT(std::clock() - cpu_start, CLOCKS_PER_SEC / 20);
     EXPECT_THROW(EventLoop(), std::system_error);
   }
-  EXPECT_LT(rounds, 1000);
   expect_a_message_over_tcp();
 }
 

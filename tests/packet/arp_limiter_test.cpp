@@ -1,6 +1,6 @@
 #include "packet/arp_limiter.h"
 
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
 #include <algorithm>
 #include <array>
@@ -12,24 +12,26 @@ namespace {
 
 constexpr ArpSender kFlooder{Address::ipv4(0x0a000001), 50'000, 0x020000000001, Address::ipv4(0x64400001)};
 
-// Floods for ten seconds, while ten others ask twice a second through `tunnel`. Returns the flood's rate
-// after its first burst.
+// Floods for ten seconds, while ten others ask twice a second through `tunnel`. Returns the rate at which
+// the flood then goes on alone.
 int flood_rate(const std::function<void(ArpSender&, std::uint32_t)>& disguise, const Address& tunnel) {
   ArpLimiter limiter;
-  int passed = 0;
+  std::array<int, 4> passed{};  // In each five seconds.
   std::array<int, 10> others_passed{};
-  for (std::uint32_t i = 0; i < 100'000; ++i) {
+  for (std::uint32_t i = 0; i < 200'000; ++i) {
     const Instant now = Instant{} + i * 100us;
     ArpSender sender = kFlooder;
     disguise(sender, i);
-    passed += limiter.admit(now, sender) && now >= Instant{5s} ? 1 : 0;
-    if (i % 500 != 0) continue;
+    passed[i / 50'000] += limiter.admit(now, sender) ? 1 : 0;
+    if (i % 500 != 0 || now >= Instant{10s}) continue;
     const std::uint16_t other = i / 500 % 10;
     others_passed[other] += limiter.admit(now, {tunnel, other, other, Address::ipv4(other)}) ? 1 : 0;
   }
   // The hash is seeded anew in each process, and one of them may share a bucket with the flood.
   EXPECT_GE(std::ranges::count(others_passed, 20), 9);
-  return passed / 5;
+  const int alone = passed[3] / 5;
+  EXPECT_THAT(passed[1] / 5, testing::AllOf(testing::Le(alone), testing::Ge(alone - 2)));
+  return alone;
 }
 
 TEST(ArpLimiter, AFloodUnderAnyOneFixedNameLeavesRoomForItsNeighbours) {
