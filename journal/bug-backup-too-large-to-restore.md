@@ -20,3 +20,7 @@ Leaving the stage out of backups would not have helped the exports, nor the back
 ## Cost
 
 Callers with a token can make a replica hold 2 GiB of bodies, where it was 1.
+
+## Review
+
+With 25 million IPv6 members on real processes, a backup of 830 MB from the middle of an import was restored and applied. Exports of 988 MB and 1,088 MB were taken, and their dry runs found every group unchanged.

@@ -14,3 +14,5 @@ next hops and `fleet add`. A next hop that is the data port's own address in IPv
 Directories that an earlier release wedged in this way hold nothing, and have to be emptied.
 
 `Hosts.TheLargestRegionFitsAndUsesTlsUnlessTold` wrote the files for 4,096 servers, which this fix refuses. It now writes 1,024, and `Hosts.ALargerRegionIsRefusedWithTheLimit` tries one more.
+
+**Review.** Both tests fail without the fix. A node whose name the file lacks exited with 1, so its unit restarted it for ever; it now exits with 2 (`ByHand.ANodeMustBeInTheFile`).

@@ -20,3 +20,7 @@ another or leaves the region. Commands in older logs expire as they did.
 ## Cost
 
 A replica that dies during a large `PUT` leaves up to 8 MiB in the state for longer.
+
+## Review
+
+The tests of stages and uploads fail when those are timed by commands again. Nothing new was found.

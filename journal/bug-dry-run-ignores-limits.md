@@ -19,3 +19,7 @@ It totals the outcome in a `RegionSize`, which the catalog's own check uses too,
 ## Cost
 
 The import is now refused before it is staged, with 400 and the line in place of 413.
+
+## Review
+
+The reproduction passes, and both tests fail without the check. A dry run of a mass deletion says that the import would be refused and exits with 0, as it did before.

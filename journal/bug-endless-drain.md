@@ -20,3 +20,7 @@ Drains in older logs replay as they ran. For a region that is stuck so, the lead
 ## Cost
 
 Nothing.
+
+## Review
+
+The reproduction passes, and all three tests fail without the fix. Nothing new was found.

@@ -22,3 +22,7 @@ that holds such a command now replays quickly, to the same state. Refusing the c
 ## Cost
 
 Nothing.
+
+## Review
+
+Lists of up to 199,000 copies, holes, nested prefixes, moves and ceilings each cost a replica at most 0.35 s of CPU, saved or refused. Both tests of cost fail with the old loops.

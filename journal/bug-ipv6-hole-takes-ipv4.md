@@ -20,3 +20,7 @@ otherwise a replica that replays and one that loads a snapshot would differ. A g
 ## Cost
 
 A new field in commands.
+
+## Review
+
+The reproduction passes, and the test fails under the first rules. Nothing new was found.

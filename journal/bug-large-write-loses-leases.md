@@ -39,3 +39,7 @@ A server that cannot get 0.15 s of CPU within a second still loses its lease unt
 
 - Staging the call as an import copies every group, and there is only one stage.
 - Putting the change in force as sorted lists beside the table, and writing the table afterwards, adds two binary searches to every customer's look-ups meanwhile.
+
+## Review
+
+A review read the table for masks and shifts that still assume 32 levels, and found none. The lost leases were not measured again.

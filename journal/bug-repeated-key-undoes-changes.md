@@ -26,3 +26,7 @@ Looking the key up first was not enough by itself: two copies can both find it u
 ## Cost
 
 Such calls now raise the version by one, and get 503 while nothing can be saved. Commands have new fields, and old ones replay as before. A key that 0.2.0 spent on an import replays with counts of zero.
+
+## Review
+
+The [same runs](bug-import-applied-twice.md#review) repeated keyed calls, and found nothing. `Repeats.Of*` fail without the verdicts. Two copies of one staged import that run at once on two replicas can end each other, and then both get 409.

@@ -25,3 +25,5 @@ A second step that stays refused takes `--wait-timeout` to fail.
 
 A review found a twin: any write whose output could not be written, as on a full disk, exited with 1 although it was saved. It now says so and exits with 4, and a replacement still names its second half.
 `Slips.AChangeThatIsSavedButCannotBePrinted*` failed before. `AReplacementWhoseFirstStepIsNotCompleteSaysHowToFinish` covers a message that had no test.
+
+The leader was killed at chosen moments of 24 replacements on real processes. 23 finished. One was refused its first step just after the election, exited with 1, and had changed nothing.

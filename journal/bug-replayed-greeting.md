@@ -11,3 +11,5 @@ The greeting itself is unchanged, so nodes of different releases still name each
 **Tests.** `Greeting.*`.
 
 **Cost.** A change of the control protocol, and one more round trip for each new TCP connection. A connection that is not challenged in 1.3 s is dropped with its queue, as a stalled one is.
+
+**Review.** With a fixed challenge `Greeting.ARepeatedConnection*` fails. On real nodes a stranger's frame of 22 bytes, and a 257th silent connection, each closed one.

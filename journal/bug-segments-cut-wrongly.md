@@ -10,3 +10,5 @@
 The test of the guess became `SegmentsOfTheInnerMtuComeOutAsTheSenderMeant`, with the same sizes and the setting.
 
 **Cost.** Until `inner_mtu` is set, offloaded TCP makes more packets, and its headers take 4.1% of the cap (52 bytes in 1,280), where they took 3.6% at 1,450 and 0.6% at 8,950. A lone unfinished segment of over 1,280 bytes becomes two.
+
+**Review.** Both reproductions pass. The tests fail when signed segments are cut, the one on kernel tunnels too, and when packets of up to 1,500 bytes stay whole.

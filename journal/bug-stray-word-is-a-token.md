@@ -10,3 +10,5 @@ Allowing a bare secret only as the sole line would have broken files in which op
 **Tests.** `TokenFile.AStrayWordIsNoToken`, `Keyring.ARowOfDashesIsNoKey`. `TokenFile.ReadsBothFormsAndKeepsSecretsOutOfErrors` now uses `init`'s form.
 
 **Cost.** A file with another bare secret beside other lines stops an allocator at its start, with the line's number. Write it as `admin write SECRET`.
+
+**Review.** Both tests fail without the fix. Any line of 32 characters with a letter in it is still a cluster key, since a key may be a phrase.

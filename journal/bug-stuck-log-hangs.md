@@ -12,3 +12,5 @@ Protobuf's handler belongs to the whole process, so the library leaves it alone;
 **Tests.** `ProcessDeathTest.ALogThatIsStuck*`, `LibraryHost.IsNotStalledByAnOutputThatNobodyReads`, `LibraryHost.GetsNoSignalFromAnOutputThatIsClosed`.
 
 **Cost.** One more thread in a process that embeds the library, which `dlclose()` no longer unloads. Its lines reach the logger from that thread.
+
+**Review.** The three reproductions pass, and the tests of the daemons and of the library fail with the queue bypassed. Nothing new was found.

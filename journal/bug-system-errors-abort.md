@@ -15,3 +15,4 @@ A loop that cannot be made throws, which the program and the library report as a
 **Review.** A review started each kind of node with ever more descriptors, threads and timers. With too few threads, 14 of 43 limits hung the start, deaf to SIGTERM: an Asio pool that cannot start all its threads
 waits for the others, and so did the data threads. The library's open shares the first. Without a timer, or a descriptor for its data threads, a server aborted.
 The HTTP server now lends its pools their threads, and a data thread's failure is thrown by the constructor. Every limit then gave exit 1 or a running node. `ShortStart.*` hung before.
+`Shortage.ALoopWithoutDescriptorsDoesNotSpin` passed without its fix, as it counted rounds, and one that spins lasts as long as one that rests. It now measures CPU time, and fails without it.

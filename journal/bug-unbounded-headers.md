@@ -16,3 +16,6 @@ The fuzzer then found that a last chunk which comes byte by byte fails an assert
 
 **Tried.** A flag that each step of accepting clears when it throws missed Asio's own allocations, which destroy a handler without running it. The handlers now carry a token instead.
 With a strand for each connection the test crashed in a third of its runs, inside Asio, where a failed allocation leaves a strand or its executor half made. Each thread now has an `io_context` of its own.
+
+**Review.** Headers, extensions, trailers and bodies were tried at their limits and one byte past them, on both ports, whole and in pieces, under 1 GiB of memory. Each got its 200 or its refusal.
+The test of failed allocations passed 7,000 of 7,000 runs, and aborts without the catch. The others fail without their limits.

@@ -10,3 +10,5 @@ and chooses the address family. No abort was seen from those. Every address is v
 **Tests.** `cluster_test Library.DropsAPacketOfALengthThatNoIpPacketHas`. `Library.TakesAnyByteButZeroInAFlagAsTrue` passed before too.
 
 **Cost.** None.
+
+**Review.** The reproduction passes, and the test fails without the lower bound. Nothing new was found.
