@@ -19,3 +19,6 @@ A server that stops in order tells every replica, and stays on the list for ten 
 If over half of the servers are stopped without being drained, then for ten minutes changes need every replica, as they do when no server runs.
 
 The notice is one datagram to each replica, and is kept in memory. If it is lost, or the leader has restarted since, the stop counts as a crash, [which is still open](bug-cold-start-after-crashes.md).
+
+**Review.** The first reproduction passes, and the test fails without the fix. The fix had caused a bug: a server counted as stopped in order for ten minutes even if it had started again. So after a rolling restart, servers that crashed stayed on the list,
+and the loss of one replica then stopped changes. The leader now forgets the notice when it hears the next process (`PowerCut.ServersThatCrashAfterARollingRestartCeaseToBeWitnesses`). Followers do not hear that, so a change of leader within the ten minutes brings the notice back.

@@ -33,3 +33,7 @@ until either returns. Changes waited in that state already, and leases need no l
 
 Having the witnesses sync a *proposed* fence first. A proposal does not stop the leader, which can meanwhile move the list of witnesses, or inform those
 that have lost their disks. The proposal is then forgotten, while the gate can still act on it.
+
+**Review.** With the rule taken out, `RepeatedFence.NeverGivesTwoLeadersOneTerm` fails. It plays the five steps of the first reproduction, and fails on two leaders in a term as well as on replicas that differ.
+That reproduction waits for a leader under the unconfirmed fence, and so can no longer set its scene. Played on without one, twice on real processes, the write to 900 Mbps was refused and all three replicas had the cut.
+`SharpFaults.AfterChosenMessages*` passed seeds 200,001 to 220,000.

@@ -13,3 +13,5 @@ Nodes now look up every server of their file, those that are not seeds on anothe
 A node that moves to the other address family is not followed. Whoever can replay a moved node's datagram from its old address cuts it off from that peer until the peer restarts.
 
 **Rejected.** Letting the file always win: a file that is out of date would cut a node off from one that was replaced under its name, which works today. Storing names: the regions that exist have none.
+
+**Review.** The first reproduction passes, and `RoutesTest.*` fails without the fix. Nothing was found.

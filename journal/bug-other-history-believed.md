@@ -45,3 +45,10 @@ A running server of a lost region has to be restarted. Old disks that a server e
 
 Old disks still go unnoticed if no server is heard until the replicas have numbered past it, and either a snapshot has replaced that part of their log, or only the last 200 ms of changes were lost, which no mark has yet.
 Two regions that were both created by 0.2.0 or earlier cannot be told apart.
+
+**Review.** Each of its eight rules was taken out, and a test failed. Both recoveries were followed from the manual on real processes, with a frozen server and an old allocator that returned afterwards: the allocator exited, and no server passed over 2.0 of a cap of 2 Mbps.
+`SharpFaults.NoAttestationLeavesAChangeOut` also fails if witnesses ever take a sound log for an old one.
+
+The fix had caused one wedge. A founder with an empty log that heard a single message of the lost region kept that id, passed it on, and refused the new region's leader. It now follows an allocator that has a leader, as a server does
+(`OtherHistory.FoundersThatHaveHeardOfTheLostRegionStillFoundTheirOwn`).
+By reading, a server that starts before the new region has a leader can still borrow the table of a running server of the lost one. It is then refused and named like that one, and the manual gives the order that avoids it.

@@ -12,3 +12,5 @@ A replica refuses to start without a log if its snapshot or its `telemetry.db` s
 **Cost.** Three `stat` calls for each write of the log, beside its sync. A removal shows at the next write, not before. A damaged WAL still reads as an old disk, which the restart gate handles.
 
 **Rejected.** The lock file as the sign of an earlier run: it is made before the log, so a crash between the two would stop the first start for good.
+
+**Review.** The first reproduction passes, and the test fails without the check. A witness writes by rename, which fails in a removed directory. Nothing was found.

@@ -23,3 +23,7 @@ lack it and still open, and older programs ignore it.
 `MembershipTest.AVoterWhoseAdditionWasCalledOffIsStillReachedAfterARestart` shows it, as did seed 272 of `SharpFaults.AfterChosenMessages*`.
 
 Taking the address from the newcomer's own listing was not built: it forgets it too, once it has applied the call-off.
+
+**Review.** Both tests fail without their fixes. Of seeds 300,001 to 310,000 of `SharpFaults.WhileReplicasComeAndGo*`, none lost a change, and 300511 had no leader in the end: an addition to a single replica was called off after the newcomer had its vote,
+the first replica crashed, and the newcomer stayed off because the region no longer named it. Two voters cannot go on without one, so that seed still fails, until the newcomer is started.
+The fault was that `status` had ceased to list the newcomer, so that `fleet remove` called it removed. It is now `leaving` until the change ends (`AllocatorList.*`).

@@ -30,3 +30,5 @@ On real processes the first case averaged 93.6% of the cap, restart included, an
 - A new message, and the sponsor's name in the upper half of the vote's column in `log.sqlite`. The format version is unchanged, and an older program reads it as a vote that is spent.
 - If the zone returns and the sponsor is gone, the replica saves no change for five minutes and a quarter.
 - Reads still wait for the zone, and the replica is not ready. A crash, a stop of over five minutes, or a disk that cannot sync within the 400 ms of a stop still costs the traffic.
+
+**Review.** The first reproduction passes, and tests fail without the parting and without each of its three rules. The change to the simulator only takes an excuse away. Nothing was found.

@@ -1,8 +1,16 @@
 # A majority that has all restarted, on slow disks
 
-Open. `ScriptedSlowDisks.KnownIssueTwoRestartedReplicasOnSlowerDisksMissTheFloor` shows it, with syncs of 1.2 s. At 900 ms the second after the first two holds 84% of the cap, and at 450 ms the floor is kept.
+**How it showed.** All three replicas were killed and two started again. With syncs of 900 ms, the second after the first two held 84% of the cap, and slower disks made it worse.
 
-[Catching up without a leader](bug-lagging-replica-waits.md) does not help here, as nothing is missing. A replica attests only once it has passed its gate, and with the third replica down that takes a fence: up to three
-synced writes in a row.
+**Cause.** A replica attested only once it had passed its gate. With the third replica down that takes a fence: up to three synced writes in a row.
 
-A lead that was not built: of a majority, at least one disk is not old, so the attestations of a whole majority could give a restart bound with no gate. That needs an argument for replicas whose old disks name an old list of voters.
+**Fix.** Leases need no fence. An acknowledged change is known to half of the witnesses, which the poll finds, or every voter knew it to be stable. Then it was on every disk before this replica started, and one disk of any majority is not old.
+So a replica attests as soon as a majority has answered its gate and [none has a longer log](bug-old-disk-attests.md). The others take their restart bound from it.
+
+Until its gate is passed, its word covers only what was *acknowledged*: a leader may still save a change by an acknowledgement that this disk has forgotten. Servers need the wider word, and wait as before.
+
+An old disk may name an old list of voters. A voter that has left that list holds the command that removed it, or the witnesses know of that command, so the old disk has the shorter log or fails the poll.
+
+**Tests.** `ScriptedSlowDisks.TwoRestartedReplicasNeedNoWriteToReachTheFloor`, with syncs of 1.2 and 5 s. `SharpFaults.NoAttestationLeavesAChangeOut` checks every attestation against the history.
+
+**Cost.** No message changed. A change in flight that the witnesses cannot decide still needs an election.

@@ -14,3 +14,5 @@ A backup's serials can now be lower than any of the region's own, so being lower
 **Cost.** Serials of new regions have 15 digits, which adds 4 to 6 bytes for each group to the feed and to snapshots. Regions that exist count on as before.
 
 **Rejected.** Reserving up to the backup's `last_serial` misses the groups that were created after the backup, which are the ones at stake.
+
+**Review.** Both first reproductions pass, and the test fails without the leap. `Identity.ANewRegionTakes*` now expects the first serial of a later stretch in place of 6, and is as exact as before. Nothing was found.

@@ -27,3 +27,5 @@ On real processes over that path, the replica was ready after 35 s and 12 MB, in
 ## Cost
 
 Four new fields in messages between replicas. An append of 4 to 64 KiB that is lost with its connection is repeated after 250 ms, not 40.
+
+**Review.** The tests fail without the probe, and without the serial. In one more run of the first reproduction, on a busy machine, the replica was ready after 43 s and 13 MB. Nothing was found.

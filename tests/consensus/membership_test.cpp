@@ -144,6 +144,23 @@ TEST_F(MembershipTest, AVoterWhoseAdditionWasCalledOffIsStillReachedAfterARestar
   EXPECT_EQ(voters(leader), "012");
 }
 
+// Changes are saved without it, though the region lists it as before.
+TEST_F(MembershipTest, OneWhoseRemovalWasCalledOffAttestsToNothingUntilItVotesAgain) {
+  World& world = begin({.replicas = 4, .attests = true});
+  // It never counts as healthy again.
+  world.filter = [&](NodeId from, NodeId, const wire::ConsensusMessage& message) {
+    return from != a(first) || !message.has_heartbeat_ack();
+  };
+  world.run_for(200ms);
+  world.submit(leader, "next " + without("0123", first));
+  ASSERT_TRUE(world.run_until([&] { return voters(leader).ends_with('?'); }, 2s));
+  ASSERT_TRUE(writes(leader, 1, "next 0123"));
+  world.run_for(1s);
+  ASSERT_TRUE(voters(first).ends_with('?')) << world.describe();
+  ASSERT_EQ(world.machine(first).region().replicas.size(), 4);
+  EXPECT_EQ(world.replica(first).poll_witnesses(world.now()).as_of, kLongAgo);
+}
+
 TEST_F(MembershipTest, RefusesAStepThatWouldLoseTheMajority) {
   World& world = begin();
   world.kill(a(second));

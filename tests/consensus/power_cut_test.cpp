@@ -126,6 +126,19 @@ TEST_F(PowerCut, ServersThatStayStoppedCeaseToBeWitnesses) {
   EXPECT_TRUE(writes(leader));
 }
 
+TEST_F(PowerCut, ServersThatCrashAfterARollingRestartCeaseToBeWitnesses) {
+  World& world = begin({.servers = 8});
+  for (int i = 0; i < 8; ++i) {
+    world.stop_server(s(i));
+    world.start(s(i));
+    world.run_for(2s);
+  }
+  for (int i = 0; i < 7; ++i) world.kill(s(i));
+  world.run_for(2s);
+  world.kill(a(second));
+  EXPECT_TRUE(writes(leader));
+}
+
 TEST_F(PowerCut, AReplicaNamesTheWitnessesThatItWaitsFor) {
   World& world = begin({.servers = 8});
   world.run_for(300ms);

@@ -213,6 +213,92 @@ TEST_F(GateTest, ALoneReplicaAppliesWhatHalfOfTheWitnessesKnowOfAndNoLess) {
   }
 }
 
+TEST_F(GateTest, BeforeItsGateAReplicaRulesOutNoChangeThatIsSavedByAForgottenAcknowledgement) {
+  World& world = begin({.attests = true});
+  world.run_for(1s);
+  const DiskContents old = world.disk(first);
+  bool second_is_late = true;
+  world.filter = [&](NodeId from, NodeId to, const Message& message) {
+    if (message.has_claim() || message.has_detour()) return false;
+    if (second_is_late) return to != a(second) || !message.has_append();
+    return from != a(first) || to.role == Role::kServer;
+  };
+  const std::size_t before = world.history().size();
+  world.submit(leader);
+  world.run_for(10ms);
+  restart_on(first, old);
+  world.cut(a(leader), a(first));
+  world.run_for(10ms);
+  second_is_late = false;
+  world.run_for(500ms);
+  ASSERT_GT(world.history().size(), before);
+  EXPECT_GT(world.replica(first).poll_witnesses(world.now()).as_of, kLongAgo);
+}
+
+TEST_F(GateTest, AStaleLeaderTakesNoCommandForOneThatWasAppliedElsewhere) {
+  World& world = begin();
+  world.run_for(1s);
+  world.kill(a(second));
+  world.filter = [](NodeId, NodeId, const Message& message) { return !message.has_claim(); };
+  world.submit(leader, "#inherited");
+  world.run_for(50ms);
+  // A later term inherits the command, and commits it, but cannot make it stable.
+  world.cut(a(leader), a(first));
+  world.run_for(300ms);
+  world.heal();
+  world.run_for(1s);
+  const int stale = world.leader().value_or(-1);
+  ASSERT_GE(stale, 0);
+  const Index before = world.replica(stale).applied_index();
+  world.isolate(a(stale));
+  world.run_for(1ms);
+  world.replica(stale).note_applied_elsewhere();
+  world.run_for(100ms);
+  EXPECT_EQ(world.replica(stale).applied_index(), before);
+  world.heal();
+  world.run_for(100ms);
+  EXPECT_GT(world.replica(stale).applied_index(), before) << "a round of heartbeats has confirmed it";
+}
+
+TEST_F(GateTest, NoReadShowsWhatALaterOneAtTheLeaderLacks) {
+  World& world = begin({.replicas = 5, .attests = true});
+  world.run_for(100ms);
+  world.kill(a(second));
+  // One follower learns from the witnesses that the change is stable, and the leader from nobody.
+  world.filter = [&](NodeId from, NodeId to, const Message& message) {
+    if (message.has_testimony()) return to == a(first);
+    return from != a(first) || !message.has_heartbeat_ack();
+  };
+  const Index before = world.replica(leader).applied_index();
+  world.submit(leader);
+  world.run_for(400ms);
+  ASSERT_GT(world.replica(first).applied_index(), before);
+  const World::Outcome early = world.read(first);
+  world.run_for(50ms);
+  ASSERT_TRUE(world.succeeds(world.read(leader)));
+  ASSERT_EQ(world.replica(leader).applied_index(), before);
+  EXPECT_FALSE(early->has_value());
+  world.filter = nullptr;
+  EXPECT_TRUE(world.succeeds(early));
+}
+
+// A change that every replica has synced needs no witness, so they let the old disk pass its gate.
+TEST_F(GateTest, AnOldDiskDoesNotAttestWhileAnotherHasTheLongerLog) {
+  World& world = begin({.attests = true});
+  world.run_for(1s);
+  const DiskContents old = world.disk(first);
+  // The gate passes, and no leader is elected.
+  world.filter = [](NodeId, NodeId, const wire::ConsensusMessage& message) {
+    return !message.has_claim() && !message.has_vote() && !message.has_catch_up_answer();
+  };
+  ASSERT_TRUE(writes(leader));
+  world.kill(a(leader));
+  restart_on(first, old);
+  world.run_for(2s);
+  ASSERT_EQ(world.replica(first).status().phase, "candidate");
+  EXPECT_EQ(world.replica(first).poll_witnesses(world.now()).as_of, kLongAgo);
+}
+
 TEST_F(GateTest, ChangesMadeWhileNoServerRanSurviveAnOldDisk) {
   World& world = begin();
   const DiskContents old = world.disk(first);

@@ -22,7 +22,7 @@ constexpr int kNames = 6;  // Replicas come and go under these few, so names are
 NodeId a(int index) { return allocator_id(static_cast<std::uint16_t>(index)); }
 NodeId s(int index) { return server_id(static_cast<std::uint16_t>(index)); }
 
-WorldOptions draw_options(std::uint64_t seed) {
+WorldOptions draw_options(std::uint64_t seed, bool attests) {
   std::mt19937_64 random(seed);
   const auto pick = [&]<typename T>(std::initializer_list<T> choices) {
     return choices.begin()[random() % choices.size()];
@@ -35,7 +35,8 @@ WorldOptions draw_options(std::uint64_t seed) {
           .loss = pick({0.0, 0.0, 0.01, 0.1}),
           .duplication = pick({0.0, 0.05}),
           .disk_time = pick({200us, 2000us, 15'000us, 120'000us}),
-          .snapshot_after_bytes = pick({std::size_t{1'000}, std::size_t{20'000}, std::size_t{1'000'000}})};
+          .snapshot_after_bytes = pick({std::size_t{1'000}, std::size_t{20'000}, std::size_t{1'000'000}}),
+          .attests = attests};
 }
 
 // What both kinds of schedule are made of.
@@ -45,7 +46,8 @@ class Faults {
 
  protected:
   // Unless it `loses_disks`, the region may shrink to one replica.
-  Faults(std::uint64_t seed, bool loses_disks) : world_(draw_options(seed)), loses_disks_(loses_disks) {}
+  Faults(std::uint64_t seed, bool loses_disks, bool attests = false)
+      : world_(draw_options(seed, attests)), loses_disks_(loses_disks) {}
 
   int below(std::int64_t bound) { return static_cast<int>(world_.random()() % bound); }
   int any_name() { return below(kNames); }
@@ -263,7 +265,8 @@ class ChangingReplicas : public Faults {
 // Each burst of faults waits for a message of one kind, and often strikes its sender or its receiver.
 class AfterMessages : public Faults {
  public:
-  explicit AfterMessages(std::uint64_t seed) : Faults(seed, true), changes_replicas_(seed % 4 == 0) {
+  explicit AfterMessages(std::uint64_t seed, bool attests = false)
+      : Faults(seed, true, attests), changes_replicas_(seed % 4 == 0) {
     world_.filter = [this](NodeId from, NodeId to, const Message& message) {
       if (!struck_ && is_awaited(message)) struck_ = {from, to};
       return true;
@@ -409,6 +412,10 @@ class AfterMessages : public Faults {
   std::optional<std::pair<NodeId, NodeId>> struck_;  // The awaited message's sender and receiver.
 };
 
+struct WithAttesters : AfterMessages {
+  explicit WithAttesters(std::uint64_t seed) : AfterMessages(seed, true) {}
+};
+
 // Returns how many commands it applied under faults.
 template <typename Schedule>
 std::size_t play(std::uint64_t seed) {
@@ -432,6 +439,8 @@ void play_seeds(const char* usual) {
 }
 
 TEST(SharpFaults, AfterChosenMessagesLoseNothingAndHeal) { play_seeds<AfterMessages>("1-200"); }
+
+TEST(SharpFaults, NoAttestationLeavesAChangeOut) { play_seeds<WithAttesters>("1-200"); }
 
 TEST(SharpFaults, WhileReplicasComeAndGoLoseNothingAndHeal) { play_seeds<ChangingReplicas>("1-100"); }
 

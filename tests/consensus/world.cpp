@@ -32,10 +32,19 @@ class World::Host final : public Outbox, public Disk, public ServerDisk {
       options.bootstrap = {
           options.peers, fmt::format("create {} {}", std::string("01234567", world.replicas), world.servers)};
     }
-    machine.emplace(
-        [this](std::size_t position, const std::string& command) { world_.on_apply(position, command); });
+    machine.emplace([this](std::size_t position, const std::string& command) {
+      world_.on_apply(position, command, replica->applied_index() + 1);
+    });
     replica.emplace(world_.now_, options, contents, *this, *machine, *this);
     rearm();
+    if (world.attests) keep_attesting();
+  }
+
+  void keep_attesting() {
+    later(world_.now_ + 20ms, [this] {
+      world_.attest(id_);
+      keep_attesting();
+    });
   }
 
   // Each write in flight has taken effect or not, at random.
@@ -229,13 +238,42 @@ void World::on_lead(NodeId replica, Term term) {
     violations_.push_back(fmt::format("term {} has two leaders", term));
 }
 
-void World::on_apply(std::size_t position, const std::string& command) {
+void World::attest(NodeId replica) {
+  Host& attester = host(replica);
+  Replica& node = attester.replica.value();
+  const ListMachine& own = attester.machine.value();
+  const Horizon horizon = node.poll_witnesses(now_);
+  if (own.commands().size() < history_.size()) node.note_applied_elsewhere();
+  if (!node.witnesses_of_loss().empty()) violations_.emplace_back("a sound log was taken for an old one");
+
+  // Nobody believes one that is not, or will not be, of the region.
+  const auto stays = [&](const Region& region) {
+    const auto lists = [&](const auto& list) {
+      return std::ranges::count(list, replica, &ReplicaEntry::id) > 0;
+    };
+    return lists(region.replicas) && (region.next_replicas.empty() || lists(region.next_replicas));
+  };
+  if (!stays(own.region()) || !stays(newest_.region())) return;
+  for (std::size_t position = own.commands().size(); position < fates_.size(); ++position) {
+    const Fate& fate = fates_[position];
+    if ((fate.applied_at < horizon.as_of && fate.index > horizon.unapplied) ||
+        (fate.acknowledged_at < horizon.as_of && fate.index > horizon.acknowledged)) {
+      violations_.push_back(
+          fmt::format("{} attested without {:.20}", to_string(replica), history_[position]));
+      return;
+    }
+  }
+}
+
+void World::on_apply(std::size_t position, const std::string& command, Index index) {
   if (position < history_.size()) {
     if (history_[position] != command)
       violations_.push_back(fmt::format("{:.20} was lost", history_[position]));
     return;
   }
   history_.push_back(command);
+  fates_.push_back({index, now_});
+  newest_.apply(command);
   if (!command.starts_with('#')) return;
   if (!applied_.insert(command).second)
     violations_.push_back(fmt::format("{:.20} was applied twice", command));
@@ -287,6 +325,10 @@ World::Outcome World::submit(int replica, std::string command) {
     *outcome = result.status();
     if (result.ok() && history_.at(std::stoul(*result)) != command)
       violations_.emplace_back("a result went to the wrong caller");
+    if (result.ok()) {
+      fates_.at(std::stoul(*result)).acknowledged_at = now_;
+      shown_ = std::max(shown_, std::stoul(*result) + 1);
+    }
     if (result.ok() || absl::IsDeadlineExceeded(result.status())) return;
     refused_.insert(command);
     if (applied_.contains(command))
@@ -304,12 +346,14 @@ World::Outcome World::read(int replica) {
   Host& origin = host(replica_id(replica));
   origin.later(now_, [this, &origin, outcome] {
     if (!origin.replica) return;
-    origin.replica->read(
-        now_, [this, &origin, outcome, known = history_.size()](Instant, const absl::Status& status) {
-          *outcome = status;
-          if (status.ok() && origin.machine->commands().size() < known)
-            violations_.emplace_back("a read was stale");
-        });
+    // A poll lets a replica apply a command before its leader does, though not show it to a caller.
+    const std::size_t known = options_.attests ? shown_ : history_.size();
+    origin.replica->read(now_, [this, &origin, outcome, known](Instant, const absl::Status& status) {
+      *outcome = status;
+      if (!status.ok()) return;
+      if (origin.machine->commands().size() < known) violations_.emplace_back("a read was stale");
+      shown_ = std::max(shown_, origin.machine->commands().size());
+    });
   });
   return outcome;
 }

@@ -28,6 +28,9 @@ struct WorldOptions {
 
   // Unless zero, what TCP carries between two replicas goes in order, at this many bytes a second.
   std::int64_t stream_rate = 0;
+
+  // Each replica keeps polling the witnesses, as for servers without a lease. What it finds is checked.
+  bool attests = false;
 };
 
 // Whether the transport may send it by TCP.
@@ -102,6 +105,13 @@ class World {
   class Host;
   using Task = std::function<void()>;
 
+  // Of a command of the history.
+  struct Fate {
+    Index index = 0;
+    Instant applied_at;
+    Instant acknowledged_at = kNever;
+  };
+
   [[nodiscard]] Host& host(NodeId node) const { return *hosts_.at(node); }
   [[nodiscard]] Duration up_to(Duration span);
   [[nodiscard]] bool chance(double probability);
@@ -109,7 +119,8 @@ class World {
   void transmit(NodeId from, NodeId to, const wire::ConsensusMessage& message);
   [[nodiscard]] Instant arrival(NodeId from, NodeId to, const wire::ConsensusMessage& message, bool repeat);
   void on_lead(NodeId replica, Term term);
-  void on_apply(std::size_t position, const std::string& command);
+  void on_apply(std::size_t position, const std::string& command, Index index);
+  void attest(NodeId replica);
 
   WorldOptions options_;
   std::mt19937_64 random_;
@@ -122,6 +133,9 @@ class World {
   std::map<Term, std::set<NodeId>> leaders_;
   std::uint64_t submitted_ = 0;
   std::vector<std::string> history_;
+  std::vector<Fate> fates_;
+  std::size_t shown_ = 0;  // How much of the history a caller has seen.
+  ListMachine newest_;     // Has the whole history.
   std::set<std::string> applied_;
   std::set<std::string> refused_;
   std::vector<std::string> violations_;

@@ -109,6 +109,21 @@ TEST_F(OtherHistory, AnAllocatorOfTheLostRegionFeedsNobodyAndExits) {
   }
 }
 
+TEST_F(OtherHistory, FoundersThatHaveHeardOfTheLostRegionStillFoundTheirOwn) {
+  wire::Envelope late;
+  a(2).allocator->stamp(late);
+  kill(all);
+  for (const NodeId id : allocators) hosts.at(id).log = {};
+  start(allocators, {.bootstrap = bootstrap_of(small_region(), unix_ms())});
+  late.clear_led();
+  std::ignore = a(0).allocator->admits(now, allocators[2], late);
+  start(servers);
+  run(3s);
+  for (int replica = 0; replica < 3; ++replica) ASSERT_TRUE(a(replica).allocator) << a(replica).exit_status;
+  set_cap(20);
+  expect_enforces(0, 20);
+}
+
 TEST_F(OtherHistory, TheRecordsOfTheLostRegionHoldNothingUp) {
   set_cap(100, 300);
   kill(all);

@@ -4,7 +4,6 @@
 #include "sim/random_plan.h"
 #include "sim/story.h"
 #include "sim/trial.h"
-#include "support/known_issue.h"
 
 namespace tidegate::sim {
 namespace {
@@ -98,16 +97,15 @@ TEST(ScriptedSlowDisks, TrafficIsAtItsFloorTwoSecondsAfterAPowerCutOfEveryReplic
   }
 }
 
-TEST(ScriptedSlowDisks, KnownIssueTwoRestartedReplicasOnSlowerDisksMissTheFloor) {
-  Story story(9s);
-  story.flood({0, 1}, 8s);
-  story.script.fault(1s, "slow_disk", "a0-2 s0-3", "delay_ms=1200");
-  story.script.fault(4s, "kill", "a0-2");
-  story.script.fault(6s, "start", "a0-1");
-  const audit::Totals totals = story.play().totals;
-  known_issue::fails("restarted-majority-waits", [&] {
-    EXPECT_GT(static_cast<double>(totals.received) / static_cast<double>(totals.sent), 0.45);
-  });
+TEST(ScriptedSlowDisks, TwoRestartedReplicasNeedNoWriteToReachTheFloor) {
+  for (const char* delay : {"delay_ms=1200", "delay_ms=5000"}) {
+    Story story(8s);
+    story.flood({0, 1}, 7s);
+    story.script.fault(1s, "slow_disk", "a0-2 s0-3", delay);
+    story.script.fault(4s, "kill", "a0-2");
+    story.script.fault(6s, "start", "a0-1");
+    expect_floor(story);
+  }
 }
 
 // No server hears of the cut, so only the witnesses can show that it was made.

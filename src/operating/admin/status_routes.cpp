@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <nlohmann/json.hpp>
 
+#include "admin/allocator_list.h"
 #include "admin/calls.h"
 #include "admin/routes.h"
 #include "base/status.h"
@@ -21,6 +22,7 @@ struct Overview {
   FleetStatus fleet;
   consensus::ReplicaStatus consensus;
   Region region;
+  std::vector<ReplicaEntry> introduced;
   std::size_t groups = 0;
   std::size_t members = 0;
   std::vector<std::string> host_problems;
@@ -62,30 +64,6 @@ Json describe_servers(const Overview& overview) {
                        {"last_heard_ms", millis_or_null(server.last_heard)}});
   }
   return servers;
-}
-
-Json describe_allocator(const Overview& overview, const ReplicaEntry& entry) {
-  const auto listed = [&entry](const std::vector<ReplicaEntry>& list) {
-    return std::ranges::count(list, entry) > 0;
-  };
-  const bool leaving = !overview.region.next_replicas.empty() && !listed(overview.region.next_replicas);
-  const auto& members = overview.consensus.members;
-  const auto member = std::ranges::find(members, entry.id, &consensus::MemberStatus::id);
-  return {{"id", to_string(entry.id)},
-          {"address", entry.address},
-          {"state", leaving ? "leaving" : (listed(overview.region.replicas) ? "active" : "joining")},
-          {"healthy", member != members.end() && member->healthy}};
-}
-
-Json describe_allocators(const Overview& overview) {
-  Json allocators = Json::array();
-  for (const ReplicaEntry& entry : overview.region.replicas)
-    allocators.push_back(describe_allocator(overview, entry));
-  for (const ReplicaEntry& entry : overview.region.next_replicas) {
-    if (std::ranges::count(overview.region.replicas, entry) == 0)
-      allocators.push_back(describe_allocator(overview, entry));
-  }
-  return allocators;
 }
 
 std::vector<std::string> problems_of(const Overview& overview, const Json& allocators, const Json& servers) {
@@ -139,7 +117,8 @@ std::vector<std::string> problems_of(const Overview& overview, const Json& alloc
 }
 
 Json describe(const Overview& overview) {
-  const Json allocators = describe_allocators(overview);
+  const Json allocators =
+      describe_allocators(overview.region, overview.consensus.members, overview.introduced);
   const Json servers = describe_servers(overview);
   const std::vector<std::string> problems = problems_of(overview, allocators, servers);
   return {{"healthy", problems.empty()},
@@ -163,6 +142,7 @@ absl::Status get_status(const HostProblems& host_problems, const NodeLink& link,
     Overview overview{node.status(now),
                       node.replica().status(),
                       node.region(),
+                      node.replica().introduced(),
                       node.config().group_count(),
                       node.config().member_count(),
                       host_problems(now)};

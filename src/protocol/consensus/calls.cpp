@@ -107,7 +107,7 @@ void Calls::give_answers(Instant now) {
   }
 }
 
-void Calls::tick(Instant now, std::optional<Leader> leader, Index applied) {
+void Calls::tick(Instant now, std::optional<Leader> leader, std::optional<Index> applied) {
   for (auto& [status, done] : std::exchange(refused_, {})) done(now, std::move(status));
   give_answers(now);
   finish_reads(now, applied);
@@ -125,7 +125,7 @@ void Calls::tick(Instant now, std::optional<Leader> leader, Index applied) {
   if (!reads_.empty()) deadline_ = std::min(deadline_, reads_.front().expires_at);
 }
 
-void Calls::finish_reads(Instant now, Index applied) {
+void Calls::finish_reads(Instant now, std::optional<Index> applied) {
   while (!reads_.empty()) {
     Read& read = reads_.front();
     const bool ready = read.index && *read.index <= applied;

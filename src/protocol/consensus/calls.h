@@ -46,7 +46,8 @@ class Calls {
 
   void on_settled(Index index) { settled_ = std::max(settled_, index); }
 
-  void tick(Instant now, std::optional<Leader> leader, Index applied);
+  // Without `applied`, the state is not to be read.
+  void tick(Instant now, std::optional<Leader> leader, std::optional<Index> applied);
   [[nodiscard]] Instant next_deadline() const { return deadline_; }
 
  private:
@@ -75,7 +76,7 @@ class Calls {
   [[nodiscard]] absl::Status undecided() const;
   void give_answers(Instant now);
   void expire(Instant now);
-  void finish_reads(Instant now, Index applied);
+  void finish_reads(Instant now, std::optional<Index> applied);
   void forward(Instant now, Leader leader);
   void ask_for_reads(Instant now, Leader leader);
 

@@ -109,6 +109,14 @@ void Leadership::on_read_ask(NodeIndex from, const wire::ReadAsk& ask) {
   heartbeat_at_ = kLongAgo;
 }
 
+void Leadership::note_next_command_is_stable() {
+  if (applied_elsewhere_ > log_.stable() || inherited_command_ <= log_.stable()) return;
+  applied_elsewhere_ = log_.stable() + 1;
+  while (log_.at(applied_elsewhere_).kind != EntryKind::kCommands) ++applied_elsewhere_;
+  applied_elsewhere_round_ = round_ + 1;
+  deadline_ = heartbeat_at_ = kLongAgo;
+}
+
 void Leadership::tick(Instant now, const Region& region, bool current) {
   refresh_followers(now);
   advance_stable(now);
@@ -175,6 +183,8 @@ void Leadership::advance_stable(Instant now) {
   if (std::exchange(has_new_testimony_, false)) witnessed_ = std::max(witnessed_, panel_.witnessed());
   const Index committed = raft_.commit_index();
   if (committed < first_own_index_ || committed <= log_.stable()) return;
+  if (applied_elsewhere_ > log_.stable() && confirmed_round() >= applied_elsewhere_round_)
+    log_.advance_stable(applied_elsewhere_);
   Index on_all = committed;
   for (const NodeIndex voter : members_.voters()) {
     if (!is_excused(now, voter)) on_all = std::min(on_all, stored_by(voter));

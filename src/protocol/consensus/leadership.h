@@ -33,6 +33,10 @@ class Leadership {
   void tick(Instant now, const Region& region, bool current);
   [[nodiscard]] Instant next_deadline() const { return deadline_; }
 
+  // The first command that is not known to be stable is, since some node has applied it. That is this log's
+  // command if nobody has led since, which the next round of heartbeats shows.
+  void note_next_command_is_stable();
+
   // Stops appending for a moment, and tells the best follower to campaign.
   void transfer_leadership(Instant now, const char* reason);
 
@@ -121,6 +125,8 @@ class Leadership {
   bool has_new_testimony_ = false;
   Index witnessed_ = 0;
   Index evident_ = 0;
+  Index applied_elsewhere_ = 0;  // An inherited command, and the round that is to confirm it.
+  std::uint64_t applied_elsewhere_round_ = 0;
 
   std::uint64_t round_ = 0;
   Instant heartbeat_at_;

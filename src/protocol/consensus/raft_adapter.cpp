@@ -193,6 +193,7 @@ Duration RaftAdapter::timeout_under(NodeIndex leader) const {
 }
 
 bool RaftAdapter::learn_stable(Position stable) {
+  announced_stable_ = std::max(announced_stable_, stable.index);
   diverged_ |= log_.contradicts(stable);
   if (log_.holds(stable)) log_.advance_stable(stable.index);
   return !diverged_;
@@ -206,6 +207,7 @@ bool RaftAdapter::hear_follower(Instant now, NodeIndex from, Term term) {
 void RaftAdapter::receive_append(Instant now, NodeIndex from, const Message& message) {
   const wire::RaftAppend& append = message.append();
   if (!is_well_formed(append) || !hear_leader(now, from, append.term())) return;
+  announced_stable_ = std::max(announced_stable_, append.stable());
   append_term_ = append.term();
   append_serial_ = append.serial();
   if (contradicts_stable_entry(log_, append)) {

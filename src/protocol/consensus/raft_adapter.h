@@ -55,6 +55,9 @@ class RaftAdapter {
   // Takes the leader's stable position. False if this replica has diverged().
   bool learn_stable(Position stable);
 
+  // The most that a leader has called stable.
+  [[nodiscard]] Index announced_stable() const { return announced_stable_; }
+
   // Appends travel in order on a stream, which may be slow. Each follower reports the serial of the last that
   // has arrived, so that the leader does not repeat what is still on its way.
   [[nodiscard]] std::uint64_t append_serial() const {
@@ -145,6 +148,7 @@ class RaftAdapter {
   NodeIndex leader_ = 0;
   Term leader_term_ = 0;
   Instant leader_heard_at_ = kLongAgo;
+  Index announced_stable_ = 0;
   Term append_term_ = 0;
   std::uint64_t append_serial_ = 0;
 

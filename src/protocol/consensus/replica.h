@@ -98,8 +98,8 @@ class Replica {
   // after it did. Commands in flight together may be applied in any order.
   void submit(Instant now, std::string command, Result done);
 
-  // Works on any replica. When `done` gets OK, the state machine holds every command that any replica had
-  // applied before this call.
+  // Works on any replica. When `done` gets OK, the state machine holds every command that a leader had
+  // applied, or that any caller had seen, before this call.
   void read(Instant now, Done done);
 
   // The bytes of a checksummed backup, as fresh as a read. open_backup() undoes it.
@@ -119,6 +119,11 @@ class Replica {
 
   // Needs no other replica. It returns what earlier calls have found, so keep calling it.
   [[nodiscard]] Horizon poll_witnesses(Instant now);
+
+  // Another node has the outcome of a command that this replica has not applied. The leader that saved it may
+  // have told no other replica so, and the present one may lack the means to save it again. Call it for as
+  // long as that holds.
+  void note_applied_elsewhere();
 
   // Whether `next` may become Region::next_replicas: it differs from the present list by one replica at most,
   // and keeps a healthy majority. Setting it to the present list abandons a change.

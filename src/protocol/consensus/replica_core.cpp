@@ -72,6 +72,7 @@ void Replica::Core::dispatch(Instant now, NodeId from, const Message& message) {
     return;
   } else if (message.has_testimony() || message.has_heartbeat_ack() || message.has_forward() ||
              message.has_read_ask()) {
+    if (message.testimony().uninformed() != 0) resting_.remove(from.index);
     if (leadership_) leadership_->receive(now, from, message);
   } else {
     receive_from_replica(now, from.index, message);
@@ -139,8 +140,17 @@ Horizon Replica::Core::poll_witnesses(Instant now) {
   if (!failure_.ok()) return {};
   poll_.ask(now);
   log_.advance_stable(poll_.shown_stable());
-  if (!gate_.passed()) return {};
-  return poll_.horizon(applier_.applied(), own_term_, current_);
+  const auto is_voter = [&](Index up_to) { return contains(log_.members(up_to).voters(), link_.self()); };
+  if (!is_voter(log_.stable()) || !is_voter(log_.last_index())) return {};
+  if (!current_ && !gate_.has_longest_log()) return {};
+  Horizon horizon = poll_.horizon(applier_.applied(), own_term_, current_);
+  // A leader may yet save a change by what the last process had synced. It cannot acknowledge it so.
+  if (!gate_.passed()) horizon.unapplied = UINT64_MAX;
+  return horizon;
+}
+
+void Replica::Core::note_applied_elsewhere() {
+  if (leadership_ && applier_.applied() >= log_.stable()) leadership_->note_next_command_is_stable();
 }
 
 void Replica::Core::retire(Instant now) {
@@ -310,8 +320,10 @@ void Replica::Core::lead(Instant now) {
 void Replica::Core::serve_calls(Instant now) {
   const std::optional<NodeIndex> leader = raft_.leader(now);
   served_through_ = applier_.applied();
+  // The witnesses may have shown it more than the leader knows, which a later read elsewhere would lack.
+  const bool ahead_of_leader = !raft_.is_leader() && served_through_ > raft_.announced_stable();
   calls_.tick(now, leader ? std::optional(Calls::Leader{*leader, log_.term()}) : std::nullopt,
-              served_through_);
+              ahead_of_leader ? std::nullopt : std::optional(served_through_));
   has_news_ = false;
   for (const Message& message : link_.take_own_messages()) receive(now, options_.self, message);
 }

@@ -291,6 +291,16 @@ bool RestartGate::replicas_reached(Instant now, Term term) const {
   return 2 * count_replicas(now, term) > voters_.size();
 }
 
+bool RestartGate::has_longest_log() const {
+  std::size_t answers = 0;
+  for (const NodeIndex voter : voters_) {
+    const auto peer = peers_.find(voter);
+    if (peer != peers_.end() && log_.last() < position_of(peer->second.answer.last())) return false;
+    answers += peer != peers_.end() || voter == link_.self() ? 1 : 0;
+  }
+  return 2 * answers > voters_.size();
+}
+
 bool RestartGate::leader_answered() const {
   return std::ranges::any_of(peers_, [](const auto& peer) { return peer.second.answer.leads(); });
 }

@@ -49,6 +49,10 @@ class RestartGate {
 
   [[nodiscard]] bool passed() const { return passed_; }
 
+  // A majority of the voters has answered, and none with a longer log. One of them is on no old disk, so this
+  // log has what was on every voter at the start. A gate that is passed by witnesses does not show that.
+  [[nodiscard]] bool has_longest_log() const;
+
   // Why the gate is not passed yet. Empty once it is.
   [[nodiscard]] std::string problem() const;
 

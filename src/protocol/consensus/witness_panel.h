@@ -15,6 +15,7 @@ namespace tidegate::consensus {
 class RestingServers {
  public:
   void add(Instant now, NodeIndex server);
+  void remove(NodeIndex server) { since_.erase(server); }  // It has started again.
   [[nodiscard]] bool contains(Instant now, NodeIndex server) const;
 
  private:

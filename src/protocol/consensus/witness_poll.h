@@ -9,7 +9,7 @@
 namespace tidegate::consensus {
 
 // Finds out, without a leader or a majority, how far the stable entries can reach. Such an entry is on every
-// voter, and so in this log once the restart gate is passed, or else half of the witnesses know of it.
+// voter, and so in this log if it is the longest of a majority, or else half of the witnesses know of it.
 //
 // It asks the witnesses as a gate does, but sets no fence, so what it finds holds only as of the asking.
 class WitnessPoll {

@@ -210,6 +210,7 @@ class AllocatorNode::Parts {
   std::optional<NodeId> leader;
   bool current = false;
 
+  std::uint64_t servers_version = 0;  // The highest that one has shown.
   StageWatch stage_watch;
 
   RosterKeeper roster_keeper;
@@ -262,6 +263,7 @@ void AllocatorNode::receive(Instant now, NodeId from, const wire::Envelope& mess
   if (!parts.loss_guard.status().ok()) return;
   if (message.has_consensus()) parts.replica.receive(now, from, message.consensus());
   if (!parts.must_fork) parts.loss_guard.receive(now, from, message);
+  parts.servers_version = std::max(parts.servers_version, message.lease().heartbeat().version());
   parts.follow_consensus(now);
   parts.lease.set_index(parts.replica.applied_index());
   if (message.has_lease()) parts.lease.receive(now, from, message.lease());
@@ -290,6 +292,7 @@ void AllocatorNode::tick(Instant now) {
   }
   parts.heavy_calls.tick(now);
   parts.share_placement(now);
+  if (parts.servers_version > parts.config.version()) parts.replica.note_applied_elsewhere();
   if (now >= parts.replica.next_deadline()) parts.replica.tick(now);
   parts.follow_consensus(now);
   parts.restart_bound.tick(now);

@@ -44,7 +44,7 @@ void ServerFilter::stamp(wire::Envelope& message) const {
 }
 
 consensus::RegionId AllocatorFilter::region(Standing own) const {
-  return own.of_log == kUnknownRegion ? first_heard_ : own.of_log;
+  return own.of_log == kUnknownRegion ? heard_ : own.of_log;
 }
 
 bool AllocatorFilter::admits(Instant now, Standing own, NodeId from, const wire::Envelope& message) {
@@ -52,8 +52,9 @@ bool AllocatorFilter::admits(Instant now, Standing own, NodeId from, const wire:
   if (region(own) == kUnknownRegion) {
     // Servers may have outlived the region that this replica is to create anew.
     if (from.role == Role::kServer) return false;
-    first_heard_ = message.region();
+    heard_ = message.region();
   }
+  if (from.role == Role::kAllocator && message.led()) heard_ = message.region();
   if (strangers_.note(now, from, message.region() == region(own))) return true;
   if (message.led() && !own.led) on_rival(now, from);
   return false;

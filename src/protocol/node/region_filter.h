@@ -47,7 +47,8 @@ class ServerFilter {
 };
 
 // An allocator belongs to the region of its log. With an empty log, it takes that of the first allocator that
-// it hears. It gives up its place if another region has a leader there while its own has none.
+// it hears, but follows one that has a leader. It gives up its place if another region has a leader there
+// while its own has none.
 class AllocatorFilter {
  public:
   struct Standing {
@@ -65,7 +66,7 @@ class AllocatorFilter {
   [[nodiscard]] consensus::RegionId region(Standing own) const;
   void on_rival(Instant now, NodeId rival);
 
-  consensus::RegionId first_heard_ = consensus::kUnknownRegion;
+  consensus::RegionId heard_ = consensus::kUnknownRegion;
   Instant rival_since_ = kLongAgo;
   Instant rival_heard_ = kLongAgo;
   absl::Status failure_;
