@@ -119,7 +119,7 @@ TEST_F(PlanStory, AFarServerGetsNothingThatASwampedPoolIsAskedFor) {
   EXPECT_GT(slice(0), 0.3);
   situation.swamped = true;
   settle();
-  EXPECT_LT(slice(0), 0.1);
+  EXPECT_LT(slice(0), 0.05);
 }
 
 TEST_F(PlanStory, ThinFlowsOfAFullCapShareThePool) {

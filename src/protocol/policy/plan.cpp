@@ -96,6 +96,10 @@ class Division {
     unsteady_part_ = std::clamp(1 - gained / std::max(1.0, yielding), 0.0, 1.0);
   }
 
+  [[nodiscard]] double far_rate(const Claim& claim) const {
+    return claim.demand.rate * (far_part_ < 1 ? far_part_ : 1 + headroom_);
+  }
+
   [[nodiscard]] double fair_part(const Claim& claim) const {
     return own_part_ * (claim.is_steady() ? steady_fairness_.passing(claim.demand)
                                           : unsteady_part_ * plan_.fairness.passing(claim.demand));
@@ -275,7 +279,7 @@ class Division {
     double parts = 0;
     double spared = 0;
     for (const Claim& claim : situation_.claims) {
-      if (claim.reach == Reach::kFar) parts += claim.demand.rate * far_part_ * (1 + headroom_);
+      if (claim.reach == Reach::kFar) parts += far_rate(claim);
       if (is_dense(claim, cap_)) (is_spared(claim) ? spared : parts) += fair_part(claim);
     }
     const auto stretch = [](double left, double sum) {
@@ -287,8 +291,7 @@ class Division {
 
   // A slice of a full cap is so far below its demand that it never idles. The pool has the difference.
   [[nodiscard]] Plan::Slice dense_slice(const Claim& claim) const {
-    if (claim.reach == Reach::kFar)
-      return {settle(claim, claim.demand.rate * far_part_ * (1 + headroom_), tuning::kFairnessChange)};
+    if (claim.reach == Reach::kFar) return {settle(claim, far_rate(claim), tuning::kFairnessChange)};
     const double fair = fair_part(claim);
     const double overload = claim.demand.rate / std::max(1.0, fair) - 1;
     const double margin = std::clamp(tuning::kErrors * claim.demand.noise - overload, 0.0, 0.5);
