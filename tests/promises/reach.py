@@ -2,12 +2,13 @@
 
 import itertools
 from dataclasses import dataclass, field
-from typing import Callable
+from typing import Callable, Iterator
 
 from record import NEVER, Fault, Record
 
 START_UP = 2.0
 HEARTBEAT = 0.1
+REPAIRS = ('start', 'resume', 'heal', 'save_disk')
 Span = tuple[float, float]
 
 
@@ -24,7 +25,7 @@ class World:
     veterans: set[str] = field(default_factory=set)
     # The replica that led as the majority was lost, while it runs.
     survivor: str = ''
-    # Replicas on an old or empty disk, or rolled back, that have not yet had a whole region to catch up from.
+    # Replicas on an old or empty disk, or rolled back, that have not yet had all the others to catch up from.
     stale: set[str] = field(default_factory=set)
     # Servers that were told to leave the roster, and those that were added and have not yet forwarded.
     drained: set[str] = field(default_factory=set)
@@ -99,9 +100,11 @@ class World:
                 or len(peers) >= most and bool(self.survivor)
                 and all(self.prompt(peer, self.survivor) for peer in peers))
 
-    def whole(self) -> bool:
+    def replicas_whole(self) -> bool:
         going_back = self.upgraded and not self.new_installed
-        return not (self.down or self.paused or self.lost or self.slow or self.slow_disks or going_back)
+        troubled = self.down | self.paused | self.slow_disks | {node for node, _, _ in self.slow}
+        return not (going_back or any(node[0] == 'a' for node in troubled)
+                    or any(one[0] == other[0] == 'a' for one, other in self.lost))
 
     def runs(self, node: str) -> bool:
         return node not in self.down and node not in self.paused
@@ -194,7 +197,7 @@ def periods(record: Record, first_packet: Callable[[int, float], float]) -> list
     world, result, at = World(), [], -NEVER
     for fault in sorted(faults, key=lambda fault: fault.begun):
         before = describe(world, record, at, max(at, fault.begun))
-        if before.end - at > START_UP and world.whole():
+        if before.end - at > START_UP and world.replicas_whole():
             world.stale = set()
             before = describe(world, record, at, before.end)
         if before.majority and before.end - at > START_UP:
@@ -215,7 +218,7 @@ def periods(record: Record, first_packet: Callable[[int, float], float]) -> list
                                   before.absent | after.absent, before.leaving & after.leaving,
                                   before.joining & after.joining, before.served & after.served,
                                   before.cordoned & after.cordoned, before.writable and after.writable)]
-    if world.whole():
+    if world.replicas_whole():
         world.stale = set()
     return result + [describe(world, record, at, NEVER)]
 
@@ -226,17 +229,31 @@ def spans(timeline: list[Period], holds: Callable[[Period], bool]) -> list[Span]
     return [(run[0].begin, run[-1].end) for run in runs]
 
 
-def blind_wakings(record: Record, timeline: list[Period], server: int) -> list[float]:
+def blind_wakings(record: Record, timeline: list[Period], server: int) -> list[Fault]:
     """When the server woke with a stopped clock, and was out of reach before its next heartbeat."""
     reachable = spans(timeline, lambda period: server in period.reachable)
     wakings, frozen = [], False
     for fault in sorted((f for f in record.faults if f's{server}' in f.nodes), key=lambda f: f.begun):
         if fault.action == 'resume' and frozen:
             if not any(begin <= fault.done and fault.done + HEARTBEAT <= end for begin, end in reachable):
-                wakings.append(fault.done)
+                wakings.append(fault)
         if fault.action in ('freeze', 'resume', 'kill', 'wipe', 'rewind'):
             frozen = fault.action == 'freeze'
     return wakings
+
+
+def new_faults(record: Record) -> list[Span]:
+    """When a fault took hold on other nodes than the last one did."""
+    faults = sorted((fault for fault in record.faults if fault.action not in REPAIRS), key=lambda f: f.begun)
+    firsts = (next(same) for _, same in itertools.groupby(faults, lambda fault: set(fault.nodes)))
+    return [(fault.begun, fault.done) for fault in firsts]
+
+
+def between(breaks: list[Span], begin: float, end: float) -> Iterator[Span]:
+    for since, until in sorted(breaks) + [(end, end)]:
+        if begin < min(since, end):
+            yield begin, min(since, end)
+        begin = max(begin, until)
 
 
 def after_lasting(times: list[Span], since: float, length: float) -> float:

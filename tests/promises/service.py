@@ -28,7 +28,8 @@ def wrong_readiness(record: Record, timeline: list[reach.Period]) -> Iterator[tu
         probes = [probe for probe in record.probes if probe[2] == server]
         toggles = [(fault.begun, fault.done + SETTLES) for fault in record.faults
                    if fault.action in ('cordon', 'uncordon') and f's{server}' in fault.nodes]
-        toggles += [(at - FALLS, at + SETTLES) for at in reach.blind_wakings(record, timeline, server)]
+        toggles += [(wake.begun, wake.done + SETTLES)
+                    for wake in reach.blind_wakings(record, timeline, server)]
         for state, expected, delay, holds in (
                 ('in service', True, SETTLES, lambda p: p.calm and server in p.served - p.cordoned),
                 ('on an even share', True, SETTLES, lambda p: server in p.headless - p.cordoned),

@@ -42,26 +42,46 @@ class Doctored(unittest.TestCase):
         self.assertEqual(set(verdict.broken), promises, dict(verdict.broken))
         return verdict.exit_code()
 
-    def expect_missed(self, rate: Callable[[float, int], float]) -> None:
-        """An expected failure: the record is plainly broken, and the checker passes it."""
-        self.assertEqual(self.verdict(rate).exit_code(), 0, 'judges-miss-breaches no longer shows here')
-        print('Known issue judges-miss-breaches shows:', self.id())
-
-    def test_known_issue_raise_that_never_binds_under_a_demand_of_two_thirds(self) -> None:
+    def test_raise_that_never_binds_under_a_demand_of_two_thirds(self) -> None:
         self.record.changes.append(Change(3.9, 4, 'g', 3 * CAP, 'strict'))
-        self.expect_missed(lambda at, _: 0.98)
+        self.expect(set(), lambda at, _: 0.98 if at < 5.9 else 2)
+        self.expect({'room under the cap'})
 
-    def test_known_issue_moving_address_that_pays_neither_cap(self) -> None:
+    def test_moving_address_that_pays_neither_cap(self) -> None:
         self.record.changes = [Change(-3, -3, 'g', CAP // 2, 'strict'),
                                Change(-3, -3, 'h', CAP // 2, 'strict'),
                                Change(-3, -3, 'g', address='100.64.0.1'),
                                Change(3.9, 4, 'h', address='100.64.0.1')]
-        self.expect_missed(lambda at, _: 2 if 4 < at < 5.9 else 0.49)
+        self.expect(set(), lambda at, _: 0.98 if 4 < at < 5.9 else 0.49)
+        self.expect({'strict cap'}, lambda at, _: 1.05 if 4 < at < 5.9 else 0.49)
 
-    def test_known_issue_one_replica_flaps_and_a_hundredth_of_the_cap_passes(self) -> None:
+    def test_moved_address_that_a_server_without_a_lease_never_limits(self) -> None:
+        self.record.changes += [Change(-3, -3, 'h', CAP // 2, 'strict'),
+                                Change(3.9, 4, 'h', address='100.64.0.1')]
+        self.record.faults = [Fault(1, 1.01, 'mute', ['s0'], NODES[:3])]
+        self.record.held_back = ['g ingress', 'h ingress']
+        self.expect(set(), lambda at, server: 1.4 * (at > 4 and server == 0))
+        self.expect({'safe share'}, lambda at, server: 1.6 * (at > 4 and server == 0))
+
+    def test_one_replica_flaps_and_a_hundredth_of_the_cap_passes(self) -> None:
         self.record.faults = [Fault(1.9 * i, 1.9 * i + 0.01, 'pause' if i % 2 else 'resume', ['a2'])
                               for i in range(1, 7)]
-        self.expect_missed(lambda at, _: 0.01)
+        self.expect({'floor'}, lambda at, _: 0.01)
+        self.expect(set(), lambda at, _: 0 if at > 1.9 and at % 3.8 > 1.9 and at % 3.8 < 2.9 else 0.98)
+
+    def test_faults_on_one_replica_after_another_each_have_their_two_seconds(self) -> None:
+        self.record.faults = [Fault(4 + i / 2, 4.01 + i / 2, 'resume' if i % 2 else 'pause', [f'a{i // 2}'])
+                              for i in range(6)]
+        self.expect(set(), lambda at, _: 0.5 if 4 < at < 7.5 else 0.98)
+        for fault in self.record.faults:
+            fault.nodes = ['a0']
+        self.expect({'floor'}, lambda at, _: 0.5 if 4 < at < 7.5 else 0.98)
+
+    def test_wiped_replica_counts_though_a_server_is_down(self) -> None:
+        self.record.faults = [Fault(-5, -5, 'kill', ['s0']), Fault(1, 1.01, 'wipe', ['a0']),
+                              Fault(5, 5.01, 'kill', ['a1'])]
+        self.expect(set(), lambda at, server: 1.3 * (server > 0))
+        self.expect({'floor'}, lambda at, server: 1.3 * (server > 0 and at < 5))
 
     def test_faultless(self) -> None:
         self.assertEqual(self.expect(set()), 0)
@@ -134,6 +154,7 @@ class Doctored(unittest.TestCase):
     def test_safe_share_follows_the_roster(self) -> None:
         self.record.faults = [Fault(-9, -9, 'drain', ['s3']), cut(4, 's0')]
         self.record.faults[1].others = ['a0', 'a1', 'a2']
+        self.record.held_back = ['g ingress']
         self.expect(set(), lambda at, server: 1.3 * (server < 3))
         self.expect({'safe share'}, lambda at, server: [1.4, 1.25, 1.25, 0][server])
 
@@ -158,6 +179,7 @@ class Doctored(unittest.TestCase):
         self.record.changes[0].cap = 3 * CAP
         self.record.changes += [Change(-3, -3, 'g/100.64.0.0/30', CAP, 'strict'),
                                 Change(-3, -3, 'g/100.64.0.0/30', address='100.64.0.0/30')]
+        self.record.held_back = ['g ingress']
         self.expect(set())
         self.expect({'strict cap'}, lambda at, _: 1.02 if 4.5 < at < 5.5 else 0.98)
         self.expect({'floor'}, lambda at, _: 0.8)
@@ -189,10 +211,10 @@ class Doctored(unittest.TestCase):
 
     def test_trains_without_a_majority(self) -> None:
         self.record.faults = [Fault(0, 0.01, 'kill', ['a0', 'a1'])]
-        self.record.flows[0].train = 37
-        self.expect({'outage floor'}, lambda at, _: 0.85)
-        self.record.flows[0].train = 38  # Over 300 ms of the even share.
-        self.expect(set(), lambda at, _: 0.85)
+        self.record.flows[0].train = 12
+        self.expect(set())
+        self.expect({'safe share floor in trains'}, lambda at, _: 0.85 if 6 < at < 7 else 0.98)
+        self.expect({'safe share floor in trains', 'outage floor'}, lambda at, _: 0.85)
 
     def test_unlimited(self) -> None:
         self.record.changes[0].cap = UNLIMITED

@@ -5,7 +5,8 @@ from dataclasses import dataclass, field
 from functools import partial
 
 # The checker's own losses can fake a breach of these. They can only hide a breach of the others.
-LOWER_BOUNDS = {'floor', 'safe share floor', 'outage floor', 'room under the cap', 'no cap', 'joining'}
+LOWER_BOUNDS = {'floor', 'safe share floor', 'safe share floor in trains', 'outage floor',
+                'room under the cap', 'no cap', 'joining'}
 STARVED = ' on a starved host'
 
 
