@@ -28,6 +28,8 @@ class Disk final : public consensus::Disk {
   void crash();
 
   void suffer(Trouble trouble, TrueTime until);
+  [[nodiscard]] bool is_troubled() const { return delay > 0s || suffers(trouble_); }
+  [[nodiscard]] bool has_mishap() const { return suffers(trouble_); }
 
   // What is synced. Change it only while the replica is down.
   consensus::DiskContents contents;

@@ -55,9 +55,9 @@ void Mishaps::begin(const Mishap& mishap, const std::vector<NodeId>& seats) {
   }
 }
 
+// Leases need no disk, so the floor is owed throughout.
 void Mishaps::trouble_disk(NodeId seat, Disk::Trouble trouble, Duration length) {
   fleet_.allocator(seat.index).disk.suffer(trouble, world_.now() + length);
-  world_.events.call_after(length, doubt({seat}));
 }
 
 // The server drops out whenever the next change comes, so each second of the spell counts as a disturbance.
