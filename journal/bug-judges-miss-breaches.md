@@ -1,20 +1,33 @@
 # judges-miss-breaches
 
-**Open in part.**
+**How it showed.** The auditor passed 11 planted breaches of 11, and the second checker 3 of 3. The simulator's excuses asked the nodes whether they served or led.
 
-**How it showed.** The auditor passed 11 planted breaches of 11, and the second checker 3 of 3.
-
-**Causes, and what is mended.**
-
-| planted | cause | state |
+| planted | cause | fix |
 | --- | --- | --- |
-| A raise, or a move to a roomy group, binds late, never, or is undone (4 cases) | Only the floor could show it, and that needs demand over the new cap | Fixed: from 2 s on, demand under the new cap must not be held to the old one |
-| A moving address pays no cap, with a lease or without (2) | Its packets were charged to neither group | Fixed: they are held to the sum of both caps, or of both even shares |
-| Nothing passes while a trickle comes and goes, an idle server flaps, or a change is unanswered (3) | Each restarts the group's 2 s | Open |
-| Nothing passes without a majority | Only `sim fuzz` judges safe shares and holds | Open |
-| A cap that is never scored does not show in the unscored share | A second counts if any cap was scored | Open |
-| The second checker's three | It shares these definitions | Open |
+| A raise, or a move to a roomy group, binds late, never, or is undone | Only the floor could show it, and that needs demand over the new cap | From 2 s on, demand under the new cap must not be held to the old one. The second checker owes 90% of any demand under the cap, not only of one under half of it |
+| A moving address pays no cap, with a lease or without | Its packets were charged to neither group | Both checkers hold them to the sum of both caps, or of both even shares |
+| Nothing passes while a trickle comes and goes, an idle server or one replica flaps, or a change is unanswered | Each restarted the group's 2 s | Both checkers fail a run of poor seconds that start over more than 2 s, under demand that lasts |
+| Nothing passes without a majority; packets wait too long | Only `sim fuzz` judged these, and the first only for its probe group | The auditor judges both, so the lab, the rehearsal and every simulated story do. The even share is judged for every cap, and second by second unless it is thin |
+| A cap that is never scored does not show in the unscored share | A second counted if any cap was scored | It counts the seconds that each cap is offered more |
 
-**Tests.** `PlainBreaches.*` in `audit_test`, where the open ones are expected failures, and `test_known_issue_*` in `tests/promises/test_doctored.py`.
+**Excuses.** `sim/excuses.cpp` now works out from the faults when replicas must serve and must have a leader. All that it asks a node is whether it has been ready, which ends an excuse. Two were wider than any known issue:
 
-**Cost.** None to the product.
+- Once any replica had lost its disk, every starting replica was excused until all were in reach. Now one that holds every change is enough.
+- A replica with a slow, stuck or full disk counted as down. Now only one that starts meanwhile is excused.
+
+The second checker counted a wiped replica as down until every node was whole, and now until the replicas are. It no longer skips the packets before a stopped clock's wake, or a calm in which demand dips for one second.
+
+**Loosened tests.** `RandomOutages` and `RandomCeilings` no longer discard missed floors, and pass. The far server's slice is back under 5%, by [a fix](bug-far-server-headroom.md). `ThinShare.*` allow no poor second, and the second checker allows for one
+packet on an even share, not for a train. The system fails both: see [thin even shares](bug-thin-even-shares.md).
+
+**Tests.** `PlainBreaches.*` and `Promises.*` in `audit_test`, `Excuses.*` in `sim_test`, and `tests/promises/test_doctored.py`.
+
+**Cost.** None to the product. `report.json` has a sixth promise, `wait`, and the floor's `unscored` is of another whole.
+
+**Tried.**
+
+- Holding every second of an even share to 90% from the end of the grace failed 8 of 600 storms, in the second after a fault or a change of traffic. The floor owes nothing there, so the rule now starts as the floor's does.
+- Allowing for one packet of the mean length failed 2 of 600, on bursts of 64-byte packets that only a bucket of two jumbo packets passes. It now allows for one of the row with the longest.
+
+**What is still not judged.** A fault on other nodes than the last, among those that carry a cap or are replicas, gives the cap two more seconds. Without that, 3 of 500 storms failed, all as [one owner after another](bug-owner-after-owner.md) was lost.
+Demand that moves every second or two is not steady, and most of the storms' traffic moves so: 40% of their over-cap time is scored.

@@ -4,7 +4,6 @@
 
 #include "audit/planted_run.h"
 #include "audit/render.h"
-#include "support/known_issue.h"
 
 namespace tidegate::audit {
 namespace {
@@ -15,10 +14,6 @@ void expect_broken(const Report& report, Promise promise) {
   const std::string text = verdict_text(report);
   EXPECT_FALSE(report.held(promise)) << text.substr(0, text.find("\n\n"))
                                      << "\nchange delay: " << to_seconds(report.change_delay.max) << " s";
-}
-
-void expect_missed_floor(const Report& report) {
-  known_issue::fails("judges-miss-breaches", [&] { expect_broken(report, Promise::kFloor); });
 }
 
 // The group is offered 60 Mbps. Its cap goes from 20 to 100.
@@ -69,52 +64,68 @@ TEST(PlainBreaches, AMovedAddressThatAMutedServerNeverLimits) {
 }
 
 // In the next three, a steady 60 Mbps on a cap of 20 gets nothing at all.
-TEST(PlainBreaches, KnownIssueATrickleThatComesAndGoesBesideASteadyFlow) {
+TEST(PlainBreaches, ATrickleThatComesAndGoesBesideASteadyFlow) {
   PlantedRun run;
   const std::uint32_t group = run.add_busy_group();
   for (Duration at = 1900ms; at + 1900ms < 12s; at += 3800ms)
     run.script.offer(group,
                      {.start = at, .end = at + 1900ms, .rate = Rate{8000}, .bytes = 500, .servers = {0}});
-  expect_missed_floor(run.limit([](Duration) { return 0; }));
+  expect_broken(run.limit([](Duration) { return 0; }), Promise::kFloor);
 }
 
-TEST(PlainBreaches, KnownIssueAServerThatFlapsAndCarriesNoneOfTheTraffic) {
+TEST(PlainBreaches, AServerThatFlapsAndCarriesNoneOfTheTraffic) {
   PlantedRun run;
   run.add_busy_group(Mode::kStrict, {0, 1});
   for (int i = 1; i <= 6; ++i) run.fault(i * 1900ms, i % 2 == 1 ? "pause" : "resume", "s3");
-  expect_missed_floor(run.limit([](Duration) { return 0; }));
+  expect_broken(run.limit([](Duration) { return 0; }), Promise::kFloor);
 }
 
-TEST(PlainBreaches, KnownIssueAChangeThatIsNeverAnsweredInAHealthyRegion) {
+TEST(PlainBreaches, AChangeThatIsNeverAnsweredInAHealthyRegion) {
   PlantedRun run;
   run.cap_change(1s, run.add_busy_group(), mbps(30));
   run.history.changes[0].acknowledged.reset();
-  expect_missed_floor(run.limit([](Duration) { return 0; }));
+  expect_broken(run.limit([](Duration) { return 0; }), Promise::kFloor);
 }
 
 // Every server runs and reaches every other, so each is owed cap / N.
-TEST(PlainBreaches, KnownIssueARegionThatForwardsNothingOnceTheMajorityIsLost) {
+TEST(PlainBreaches, ARegionThatForwardsNothingOnceTheMajorityIsLost) {
   PlantedRun run;
   run.add_busy_group();
   run.fault(3s, "kill", "a0-1");
-  expect_missed_floor(run.limit([](Duration at) { return at < 3s ? 20 : 0; }));
+  expect_broken(run.limit([](Duration at) { return at < 3s ? 20 : 0; }), Promise::kFloor);
 }
 
-// One cap is scored throughout, and another that is always over its cap never.
-TEST(PlainBreaches, KnownIssueTheUnscoredShareOfTheFloorCountsEveryCap) {
+// One cap is scored throughout. The demand of another hops between servers, and is never steady for 2 s.
+TEST(PlainBreaches, TheUnscoredShareOfTheFloorCountsEveryCap) {
+  for (const bool hops : {false, true}) {
+    PlantedRun run;
+    run.add_busy_group();
+    const std::uint32_t other = run.script.add_group("other", mbps(20));
+    for (std::uint16_t i = 0; i < 8; ++i) {
+      run.script.offer(other, {.start = i * 1500ms,
+                               .end = (i + 1) * 1500ms,
+                               .rate = mbps(60),
+                               .bytes = 500,
+                               .servers = server_range(hops ? i % 2 : 0, 1)});
+    }
+    Limiter limiter;
+    const Report report =
+        run.forward([&](const TimedPacket& packet) { return packet.row == 0 && limiter.pass(packet, 20e6); });
+    EXPECT_EQ(report.held(Promise::kFloor), hops);
+    EXPECT_NEAR(report.coverage[static_cast<std::size_t>(Promise::kFloor)].unscored(),
+                (hops ? 13.0 : 2.0) / 24, 0.001);
+  }
+}
+
+TEST(PlainBreaches, PacketsThatWaitForHalfASecond) {
   PlantedRun run;
   run.add_busy_group();
-  const std::uint32_t other = run.script.add_group("other", mbps(20));
-  for (Duration at{}; at < 12s; at += 1500ms)
-    run.script.offer(other,
-                     {.start = at, .end = at + 1500ms, .rate = mbps(60), .bytes = 500, .servers = {0}});
-  Limiter limiter;
-  const Report report =
-      run.forward([&](const TimedPacket& packet) { return packet.row == 0 && limiter.pass(packet, 20e6); });
-  const double unscored = report.coverage[static_cast<std::size_t>(Promise::kFloor)].unscored();
-  known_issue::fails("judges-miss-breaches", [&] {
-    EXPECT_TRUE(!report.held(Promise::kFloor) || unscored >= 0.5) << "held, with " << unscored << " unscored";
-  });
+  std::ignore = run.limit([](Duration) { return 20; });
+  for (PacketRecord& packet : run.packets) packet.received_us += packet.received() ? 500'000 : 0;
+  run.history.longest_stall = 200ms;
+  expect_broken(audit(run.scenario, run.history, run.packets), Promise::kWait);
+  run.history.longest_stall = 201ms;
+  EXPECT_THAT(broken(audit(run.scenario, run.history, run.packets)), testing::IsEmpty());
 }
 
 }  // namespace

@@ -79,8 +79,8 @@ TEST(Promises, TheFloorIsOwedFromTheSecondThatEndsTwoSecondsAfterAFault) {
               ElementsAre(Promise::kFloor));
 }
 
-TEST(Promises, TheFloorIsNotOwedWithoutAMajorityOrOnBadPaths) {
-  for (const auto& [action, target, value] : {std::tuple{"kill", "a0-1", ""},
+TEST(Promises, TheFloorIsNotOwedWithoutAMajorityAndOverKServersOrOnBadPaths) {
+  for (const auto& [action, target, value] : {std::tuple{"kill", "a0-1 s3", ""},
                                               {"degrade", "s0-3", "delay_ms=30"},
                                               {"degrade", "s1-3", "loss=0.05"}}) {
     PlantedRun run;
@@ -90,6 +90,60 @@ TEST(Promises, TheFloorIsNotOwedWithoutAMajorityOrOnBadPaths) {
     EXPECT_THAT(broken(report), IsEmpty()) << action << value;
     EXPECT_NEAR(unscored(report, Promise::kFloor), 8.0 / 12, 0.001);
   }
+}
+
+// A replica is paused three times, 1 s apart, and half of the cap passes until a second after the last.
+TEST(Promises, OnlyAFaultOnOtherNodesThanTheLastGivesACapTwoMoreSeconds) {
+  for (const bool same : {false, true}) {
+    PlantedRun run;
+    run.add_busy_group();
+    for (int i = 0; i < 3; ++i) {
+      const std::string replica = "a" + std::to_string(same ? 0 : i);
+      run.fault(4s + i * 1s, "pause", replica);
+      run.fault(4500ms + i * 1s, "resume", replica);
+    }
+    const auto poor_until = [](Duration end) {
+      return [=](Duration at) { return at >= 4s && at < end ? 10 : 20; };
+    };
+    EXPECT_THAT(broken(run.limit(poor_until(6100ms))), IsEmpty());
+    EXPECT_EQ(run.limit(poor_until(6300ms)).held(Promise::kFloor), !same);
+  }
+}
+
+TEST(Promises, FaultsOnServersThatCarryNothingGiveACapNoMoreTime) {
+  for (const bool idle : {false, true}) {
+    PlantedRun run;
+    run.add_busy_group(Mode::kStrict, idle ? server_range(0, 2) : server_range(0, 4));
+    for (int i = 0; i < 4; ++i) run.fault(4s + i * 1s, "degrade", i % 2 == 0 ? "s2" : "s3", "delay_ms=1");
+    const Report report = run.limit([](Duration at) { return at >= 4s && at < 8s ? 10 : 20; });
+    EXPECT_EQ(report.held(Promise::kFloor), !idle);
+  }
+}
+
+TEST(Promises, WithoutAMajorityEachSecondIsOwedMostOfTheEvenShare) {
+  PlantedRun run;
+  run.add_busy_group(Mode::kStrict, {3});
+  run.fault(4s, "kill", "a0-1");
+  const auto gap = [](Duration length) {
+    return [=](Duration at) { return at < 4s ? 20 : at < 4800ms || (at > 8s && at < 8s + length) ? 0 : 4.9; };
+  };
+  const Report within = run.limit(gap(70ms));
+  EXPECT_THAT(broken(within), IsEmpty());
+  EXPECT_NEAR(unscored(within, Promise::kFloor), 1.8 / 12, 0.001);
+  const Report report = run.limit(gap(100ms));
+  ASSERT_THAT(broken(report), ElementsAre(Promise::kFloor));
+  EXPECT_TRUE(report.breaches[0].headless);
+}
+
+TEST(Promises, AServerThatStartsWithoutAMajorityIsOwedItsShareOnlyOnceItIsReady) {
+  PlantedRun run;
+  run.add_busy_group(Mode::kStrict, {3});
+  run.fault(2s, "kill", "a0-1 s0");
+  run.fault(3s, "start", "s0");
+  const auto silent = [](Duration at) { return at < 2s ? 20 : 0; };
+  EXPECT_THAT(broken(run.limit(silent)), IsEmpty());
+  run.history.readies.push_back({6s, server_id(0)});
+  EXPECT_THAT(broken(run.limit(silent)), ElementsAre(Promise::kFloor));
 }
 
 TEST(Promises, LooseExcessMayLastThreeSecondsOfWindowStarts) {
@@ -152,8 +206,8 @@ TEST(Promises, AReplicaThatWakesForNoTimeMayRenewLeasesFromItsBacklog) {
   run.fault(4s, "pause", "a0-1");
   run.fault(4300ms, "resume", "a1");
   run.fault(4300ms, "pause", "a1");
-  EXPECT_THAT(broken(run.limit([](Duration at) { return at < 4700ms ? 20 : 4; })), IsEmpty());
-  EXPECT_THAT(broken(run.limit([](Duration at) { return at < 4800ms ? 20 : 4; })),
+  EXPECT_THAT(broken(run.limit([](Duration at) { return at < 4700ms ? 20 : 4.9; })), IsEmpty());
+  EXPECT_THAT(broken(run.limit([](Duration at) { return at < 4800ms ? 20 : 4.9; })),
               ElementsAre(Promise::kSafeShare));
 }
 
@@ -164,7 +218,8 @@ TEST(Promises, ABatchThatLeavesAfterAPauseCountsWhenItArrives) {
   for (PacketRecord& packet : run.packets) {
     if (packet.received() && packet.sent_us / 20'000 == 200) packet.received_us += 3'000'000;
   }
-  EXPECT_THAT(broken(audit(run.scenario, run.history, run.packets)), ElementsAre(Promise::kStrictCap));
+  EXPECT_THAT(broken(audit(run.scenario, run.history, run.packets)),
+              ElementsAre(Promise::kStrictCap, Promise::kWait));
 }
 
 TEST(Promises, AStartingServerCountsFromReadinessOrAfterTwoSeconds) {

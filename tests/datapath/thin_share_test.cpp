@@ -1,5 +1,6 @@
 // Even shares of a few packets a second, with no pool behind them.
 #include "datapath/policer_story.h"
+#include "support/known_issue.h"
 
 namespace tidegate {
 namespace {
@@ -72,23 +73,29 @@ class ThinShare : public PolicerStory {
     return poor;
   }
 
+  // The known issue must not grow past `at_most`.
+  static void expect_none(int poor, int at_most) {
+    EXPECT_LE(poor, at_most);
+    known_issue::fails("thin-even-shares", [&] { EXPECT_EQ(poor, 0); });
+  }
+
   const Instant start = now;
 };
 
-TEST_F(ThinShare, OfJumboAndShortPacketsSeldomHasAPoorSecond) {
+TEST_F(ThinShare, KnownIssueOfJumboAndShortPacketsHasNoPoorSecond) {
   add_group(1);
   play({{{kNoGroup, 1, 9000}, 6, false}, {{kNoGroup, 1, 1500}, 9}, {{kNoGroup, 1, 64}, 0.5}});
-  EXPECT_LE(poor_seconds(kTenMegabits, 9000), 8);
+  expect_none(poor_seconds(kTenMegabits, 9000), 8);
   const auto jumbos = std::ranges::count(log, 9000, [](const Packet& sent) { return sent.charge.length; });
   EXPECT_GT(9000 * static_cast<double>(jumbos) / bytes, 0.15) << "they must not starve";
 }
 
-TEST_F(ThinShare, ThatSharesPacketsWithAnotherFullCapSeldomHasAPoorSecond) {
+TEST_F(ThinShare, KnownIssueThatSharesPacketsWithAnotherFullCapHasNoPoorSecond) {
   constexpr Rate kCap{12'000'000};
   add_group(1, kCap);
   add_group(2);
   play({{{2, 1, 1250}, 8.7}, {{2, kNoGroup, 1400}, 7, false}, {{kNoGroup, 1, 1400}, 10}});
-  EXPECT_LE(poor_seconds(kCap, 1400), 24);
+  expect_none(poor_seconds(kCap, 1400), 24);
 }
 
 }  // namespace

@@ -60,8 +60,7 @@ TEST(RandomCeilings, AreReachedAndHeldThroughFaults) {
     EXPECT_TRUE(std::ranges::any_of(outcome.report.traces, [](const audit::Trace& trace) {
       return trace.group == "tenant 100.66.0.0/28";
     })) << seed;
-    for (const Violation& violation : outcome.violations)
-      EXPECT_TRUE(violation.check.find("floor") != std::string::npos) << seed << ": " << violation.detail;
+    for (const Violation& violation : outcome.violations) ADD_FAILURE() << seed << ": " << violation.detail;
   }
 }
 

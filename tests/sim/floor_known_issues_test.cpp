@@ -53,6 +53,29 @@ TEST(FloorKnownIssue, ThinEvenShares) {
   known_issue::fails("thin-even-shares", [&] { EXPECT_GE(poorest, 0.9); });
 }
 
+// Each train is 2.4% of a second's cap, and 58% of a second's even share.
+TEST(FloorKnownIssue, TrainsOnEvenShares) {
+  Sharers region(24, 12s);
+  region.offer_trains(region.script.add_group("acme", mbps(10)), mbps(20), 1500, 20, server_range(0, 24));
+  region.script.fault(1s, "kill", "a0-2");
+  double poorest = 1;
+  for (const audit::UnleasedSpell& spell : region.play().unleased)
+    poorest = std::min(poorest, spell.poorest_calm_second.value_or(1));
+  known_issue::fails("thin-even-shares", [&] { EXPECT_GE(poorest, 0.9); });
+}
+
+// The auditor gives each new owner two more seconds, so this goes by the mean.
+TEST(FloorKnownIssue, OneOwnerAfterAnother) {
+  Sharers region(16, 8s);
+  region.offer(region.script.add_group("acme", mbps(10)), mbps(20), 4000, server_range(0, 16));
+  for (Duration at = 1s; at < 8s; at += 700ms) {
+    region.script.fault(at, "pause", "owner");
+    region.script.fault(at + 300ms, "resume", "all");
+  }
+  const double mean = region.play().watched.at(0).mean_rate;
+  known_issue::fails("owner-after-owner", [&] { EXPECT_GE(mean, 0.9); });
+}
+
 // A server that is short of CPU carries some hundreds of caps with trains.
 TEST(FloorKnownIssue, RecordedSeeds) {
   expect_known_miss("recorded-seeds", random_plan(9'101'000, Family::kLoads), {"floor", kHugeTrainsCheck});

@@ -302,8 +302,6 @@ TEST(RandomOutages, BreakNoCapAndLeaveNoServerStale) {
     for (Duration at = 2s; at < 18s; at += 1ms * story.script.random().below(1500))
       add_random_fault(story, at);
     for (const Violation& violation : simulate(story.plan, {}).violations) {
-      // The floors under 9,000-byte packets are for other tests.
-      if (violation.check.find("floor") != std::string::npos) continue;
       ADD_FAILURE() << "seed " << seed << ": " << violation.check << " at " << to_seconds(violation.at)
                     << " s: " << violation.detail;
     }

@@ -47,7 +47,7 @@ Tenure acknowledged(const Tenures& tenures, Duration time) {
 class DemandMeter {
  public:
   DemandMeter(const Run& run, const Account& account)
-      : run_(run), account_(account), by_server_(run.scenario.servers) {}
+      : run_(run), account_(account), by_server_(run.scenario.servers), prompt_(run.scenario.servers) {}
 
   // Segments must come in order, and the account's rows in order of starting.
   void measure(Segment& segment) {
@@ -68,8 +68,10 @@ class DemandMeter {
       if (other.ceiling != kNone) segment.shared.try_emplace(other.group);
       if (other.group != kNone) segment.shared[other.holders().back()] += segment.demand - before;
     }
+    if (exceeds(segment.prompt_demand, segment.cap)) segment.prompt_by_server = prompt_;
     double even_split = 0;
     for (const std::uint16_t server : carrying_) {
+      prompt_[server] = 0;
       even_split += std::min(std::exchange(by_server_[server], 0), segment.cap / run_.scenario.servers);
     }
     segment.servers = static_cast<std::uint32_t>(carrying_.size());
@@ -109,13 +111,16 @@ class DemandMeter {
     const double offered = bytes_per_second(row.rate) / static_cast<double>(row.servers.size());
     const double each = offered * std::min(1.0, room);
     for (const std::uint16_t server : row.servers) {
+      segment.offered += each;
       if (each == 0 || !run_.fleet.servers[server].reachable.contains(at)) continue;
       if (by_server_[server] == 0) carrying_.push_back(server);
       by_server_[server] += each;
       segment.demand += each;
       segment.packet_rate += each / row.mean_bytes();
-      if (run_.fleet.servers[server].prompt.contains(at))
-        segment.prompt_demand += offered * std::min(1.0, kFloorShare * room);
+      if (!run_.fleet.servers[server].prompt.contains(at)) continue;
+      const double owed = offered * std::min(1.0, kFloorShare * room);
+      segment.prompt_demand += owed;
+      prompt_[server] += owed;
     }
   }
 
@@ -124,6 +129,7 @@ class DemandMeter {
   std::size_t next_ = 0;
   std::vector<std::uint32_t> active_;
   std::vector<double> by_server_;
+  std::vector<double> prompt_;
   std::vector<std::uint16_t> carrying_;
 };
 

@@ -40,9 +40,11 @@ struct Segment {
   Span span;
   Duration settled{};  // When every disturbance so far had surely taken hold.
   Cause cause = Cause::kTraffic;
-  double cap = 0;     // Bytes a second, as are the next two.
+  double cap = 0;     // Bytes a second, as are the next four.
   double demand = 0;  // At reachable servers, and for a group as far as its ceilings let through.
   double prompt_demand = 0;
+  double offered = 0;                    // At any server.
+  std::vector<double> prompt_by_server;  // Empty unless their sum is over the cap.
   double packet_rate = 0;
   std::uint32_t servers = 0;
   bool even_split_fails = false;

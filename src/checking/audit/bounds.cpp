@@ -60,17 +60,19 @@ void measure_coverage(const Run& run, const Account& account, Findings& findings
   }
 }
 
-// The highest cap that a server may know of during a window.
-double highest_known_cap(const Account& account, std::uint16_t server, Span window) {
-  double highest = 0;
+// The caps that a server may know of during a window.
+Range known_caps(const Account& account, std::uint16_t server, Span window) {
+  Range caps{.lowest = std::numeric_limits<double>::infinity()};
   for (std::size_t i = 0; i < account.settings.size(); ++i) {
     const TimedChange* const made_by = account.settings[i].made_by;
     const bool begun = made_by == nullptr || made_by->may_know[server] < window.until;
     const bool over =
         i + 1 < account.settings.size() && account.settings[i + 1].made_by->must_know[server] <= window.from;
-    if (begun && !over) highest = std::max(highest, account.cap(account.settings[i]));
+    if (!begun || over) continue;
+    const double cap = account.cap(account.settings[i]);
+    caps = {std::min(caps.lowest, cap), std::max(caps.highest, cap)};
   }
-  return highest;
+  return caps;
 }
 
 // One server's part of an account, while it had no lease.
@@ -101,20 +103,22 @@ class LoneServer {
     return worst;
   }
 
-  void describe(Span spell, bool majority_lost, std::vector<UnleasedSpell>& spells) const {
+  [[nodiscard]] std::optional<UnleasedSpell> describe(Span spell, bool majority_lost) const {
     const Sums sums = add_up(spell);
-    if (sums.allowed_bytes == 0) return;
+    if (sums.allowed_bytes == 0) return std::nullopt;
     const Span after_grace{spell.from + kGrace, spell.until};
-    spells.push_back({.place = account_.place(run_, spell.from),
-                      .server = server_,
-                      .length = spell.length(),
-                      .majority_lost = majority_lost,
-                      .huge_trains = account_.huge.overlaps(spell),
-                      .worst_window = worst_window(spell).value,
-                      .mean_share = sums.passed_bytes / sums.allowed_bytes,
-                      .allowed_packets = sums.allowed_packets,
-                      .after_grace = add_up(after_grace).allowed_bytes / sums.allowed_bytes,
-                      .poorest_second = poorest_second(after_grace)});
+    return UnleasedSpell{.place = account_.place(run_, spell.from),
+                         .server = server_,
+                         .length = spell.length(),
+                         .majority_lost = majority_lost,
+                         .huge_trains = account_.huge.overlaps(spell),
+                         .worst_window = worst_window(spell).value,
+                         .mean_share = sums.passed_bytes / sums.allowed_bytes,
+                         .allowed_packets = sums.allowed_packets,
+                         .allowed_bytes = sums.allowed_bytes,
+                         .after_grace = add_up(after_grace).allowed_bytes / sums.allowed_bytes,
+                         .poorest_second = poorest_second(after_grace),
+                         .poorest_calm_second = poorest_calm_second(after_grace)};
   }
 
  private:
@@ -130,8 +134,8 @@ class LoneServer {
     auto packet = std::ranges::lower_bound(packets_, to_micros(sent.from), {}, &PacketCount::sent_us);
     for (; packet != packets_.end() && micros(packet->sent_us) < sent.until; ++packet) {
       if (packet->received()) sums.passed_bytes += packet->bytes;
-      bucket.refill(micros(packet->sent_us),
-                    account_.cap_at(micros(packet->sent_us)) / run_.scenario.servers);
+      const Duration at = micros(packet->sent_us);
+      bucket.refill(at, lowest_share({at, at + 1ns}));
       const PacketCount allowed = packet->first(bucket.room(*packet));
       bucket.take(allowed.bytes);
       sums.allowed_bytes += allowed.bytes;
@@ -151,9 +155,25 @@ class LoneServer {
       series.slide(starts, kWidth, [&](Span, std::uint64_t held) { bytes = std::min(bytes, held); });
       return static_cast<double>(bytes);
     };
-    const double share = even_share(account_, span) * to_seconds(kWidth);
+    const double share = lowest_share(span) * to_seconds(kWidth);
     if (least(offered_) <= share) return std::nullopt;
     return (least(forwarded_) + largest_packet(run_, account_)) / share;
+  }
+
+  // A change that awaits its answer is none to a server without a lease.
+  [[nodiscard]] std::optional<double> poorest_calm_second(Span span) const {
+    std::optional<double> poorest;
+    for (const Segment& segment : account_.segments) {
+      const Duration settled = segment.settled < segment.span.until ? segment.settled : segment.span.from;
+      if (const auto found =
+              poorest_second(span.within({settled + kTimeToFloor - kWindow, segment.span.until})))
+        poorest = std::min(*found, poorest.value_or(*found));
+    }
+    return poorest;
+  }
+
+  [[nodiscard]] double lowest_share(Span window) const {
+    return known_caps(account_, server_, window).lowest / run_.scenario.servers;
   }
 
   [[nodiscard]] double even_share(const Account& account, Span window) const {
@@ -161,7 +181,7 @@ class LoneServer {
     for (const RosterRecord& roster : run_.history.rosters) {
       if (!window.within({roster.from, roster.until}).empty()) servers = std::min(servers, roster.servers);
     }
-    return highest_known_cap(account, server_, window) / servers;
+    return known_caps(account, server_, window).highest / servers;
   }
 
   const Run& run_;
@@ -320,10 +340,13 @@ void check_unleased(const Run& run, const Account& account, Findings& findings) 
       worst.offer(peak.value, peak.at);
     }
     const Span traffic{{}, run.scenario.duration};
-    for (const Span spell : timeline.headless) lone.describe(spell.within(traffic), true, findings.unleased);
+    for (const Span spell : timeline.headless) {
+      if (const auto described = lone.describe(spell.within(traffic), true))
+        findings.unleased.push_back(*described);
+    }
     for (const Span spell :
          timeline.unleased.within(timeline.running).within(timeline.headless.gaps(traffic))) {
-      lone.describe(spell, false, findings.unleased);
+      if (const auto described = lone.describe(spell, false)) findings.unleased.push_back(*described);
     }
   }
   if (worst.value > 1)

@@ -196,7 +196,7 @@ void check_changes(const Run& run, const Account& account, Findings& findings) {
   for (const TimedChange* change : tightenings) time_tightening(account, forwarded, *change, findings);
 
   for (const Breach& breach : std::vector(findings.breaches)) {
-    if (breach.promise == Promise::kSafeShare) continue;
+    if (breach.promise == Promise::kSafeShare || breach.headless) continue;
     if (const TimedChange* change = undone_by(run, account, breach))
       report_lost(*change, breach.place, "servers forwarded", breach.proof, findings);
   }

@@ -24,7 +24,9 @@ struct Findings {
   std::vector<UnleasedSpell> unleased;
 
   std::optional<Finding> floor;
-  Spans floor_scored;
+  Spans floor_scored;  // Second by second, under a majority.
+  Spans floor_judged;  // By any of the floor's rules.
+  Coverage floor_coverage;
 
   std::vector<Recovery> recoveries;
   GroupLoss loss;
@@ -39,6 +41,7 @@ struct Findings {
 
 void check_windows(const Run& run, const Account& account, Findings& findings);
 void check_unleased(const Run& run, const Account& account, Findings& findings);
+void check_headless_floor(const Run& run, const Account& account, Findings& findings);
 void check_floor(const Run& run, const Account& account, Findings& findings);
 void measure_recoveries(const Run& run, const Account& account, Findings& findings);
 void measure_shortfall(const Run& run, const Account& account, Findings& findings, Shortfall& breakdown);

@@ -56,10 +56,18 @@ Classes classes_of(const Run& run, std::span<const Account> tangle, const Packet
   return classes;
 }
 
+// A row so brief is one train, however it is paced.
+bool is_huge_pulse(const scenario::Row& row, double cap) {
+  const double seconds = to_seconds(row.end - row.start);
+  return seconds <= kHugeSeconds && exceeds(seconds * bytes_per_second(row.rate), kHugeSeconds * cap);
+}
+
 // The limit on waiting binds a server that is cut off too. Such a server may go by an old cap or an old
 // member list, under which the trains are huge.
 bool is_overdue(const Run& run, std::span<const Account> tangle, const PacketCount& packet) {
-  if (!packet.received() || micros(packet.received_us) - micros(packet.sent_us) <= kLongestWait) return false;
+  const Duration held = micros(packet.received_us) - micros(packet.sent_us) - run.history.longest_stall -
+                        run.history.path_jitter;
+  if (!packet.received() || held <= kLongestWait) return false;
   const ServerTimeline& server = run.fleet.servers[packet.server];
   if (!delay_within(server.running, packet)) return false;
   const Span wait{micros(packet.sent_us), micros(packet.received_us)};
@@ -67,9 +75,10 @@ bool is_overdue(const Run& run, std::span<const Account> tangle, const PacketCou
   for_each_cap(run, tangle, packet, [&](const Account& account) {
     const bool changes =
         account.settings.size() > 1 || run.contract.tenures(packet.row, account.direction).size() > 1;
-    huge |= account.huge.overlaps(wait) || (changes && !server.informed.covers(wait));
+    huge |= account.huge.overlaps(wait) || (changes && !server.informed.covers(wait)) ||
+            is_huge_pulse(run.scenario.rows[packet.row], account.cap_at(wait.from));
   });
-  return !huge || wait.length() > kLongestHugeWait;
+  return !huge || held > kLongestHugeWait;
 }
 
 }  // namespace

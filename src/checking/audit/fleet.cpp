@@ -12,8 +12,6 @@ namespace {
 
 using scenario::FaultAction;
 
-constexpr Span kAlways{-kForever, kForever};
-
 struct Step {
   Duration at;
   std::function<void(Network&)> apply;
@@ -80,6 +78,8 @@ std::vector<Step> steps_of(const History& history, bool optimist, std::vector<Di
                        }});
     }
   }
+  for (const ReadyRecord& ready : history.readies)
+    steps.push_back({ready.at, [&ready](Network& network) { network.process(ready.node).has_table = true; }});
   for (const DoubtRecord& doubt : history.doubts) {
     steps.push_back({doubt.from, [&doubt](Network& network) { ++network.process(doubt.node).doubts; }});
     steps.push_back({std::min(doubt.until, kForever),
@@ -121,7 +121,7 @@ void observe_surely(const Network& network, Span span, std::uint32_t tolerated_d
     fleet.floor_owed.add(span);
   }
   for (std::size_t s = 0; prompt == 0 && s < servers; ++s) {
-    if (network.works(s) && network.servers_reached_promptly(s) + tolerated_dead >= servers)
+    if (network.can_pledge(s) && network.pledges_in_reach(s) + tolerated_dead >= servers)
       fleet.servers[s].headless.add(span);
   }
 }
@@ -174,17 +174,16 @@ class Inbox {
 
 void add_disturbances(const History& history, std::vector<Disturbance>& disturbances) {
   for (const FaultRecord& record : history.faults) {
-    if (record.fault.action != FaultAction::kSaveDisk)
-      disturbances.push_back({record.begun, record.in_force});
+    if (record.fault.action == FaultAction::kSaveDisk) continue;
+    disturbances.push_back({record.begun, record.in_force});
+    if (!is_repair(record.fault.action)) disturbances.back().struck = record.fault.target;
   }
-  const auto add_both_ends = [&](const auto& spells) {
-    for (const auto& spell : spells) {
-      disturbances.push_back({spell.from, spell.from});
-      disturbances.push_back({spell.until, spell.until});
-    }
+  const auto add_both_ends = [&](const auto& spell, std::span<const NodeId> struck) {
+    disturbances.push_back({spell.from, spell.from, Cause::kFault, struck});
+    disturbances.push_back({spell.until, spell.until});
   };
-  add_both_ends(history.doubts);
-  add_both_ends(history.rosters);
+  for (const DoubtRecord& doubt : history.doubts) add_both_ends(doubt, {&doubt.node, 1});
+  for (const RosterRecord& roster : history.rosters) add_both_ends(roster, {});
   std::ranges::stable_sort(disturbances, {}, &Disturbance::begun);
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <span>
 #include <vector>
 
 #include "audit/records.h"
@@ -15,6 +16,7 @@ struct Disturbance {
   Duration begun{};
   Duration settled{};
   Cause cause = Cause::kFault;
+  std::span<const NodeId> struck;  // In the History. A repair strikes none.
 };
 
 // A fault takes a while to take hold. Whatever is owed to customers goes by when a server surely worked, and
@@ -25,7 +27,7 @@ struct ServerTimeline {
   Spans prompt;     // Reachable, over paths quick enough for the promises of speed.
   Spans informed;   // It had been prompt for as long as a change may take to bind.
   Spans unleased;   // It had surely been unreachable for longer than a lease.
-  Spans headless;   // Every server was unleased, and this one surely reached all but K of them.
+  Spans headless;   // Every server was unleased, and this one had been ready and surely reached all but K.
   Spans may_run;
   Spans may_hear;    // It may have been able to learn of a change from a replica.
   Spans may_pledge;  // It may have been between leases, and only then does it tell a running server.

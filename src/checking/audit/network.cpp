@@ -55,7 +55,7 @@ void Network::apply_to_process(const scenario::ResolvedFault& fault, Process& pr
     case FaultAction::kWipe:
     case FaultAction::kRewind:
       if (fault.action == FaultAction::kStart && process.alive) break;
-      process = {.ready = optimist_, .doubts = process.doubts, .started_by = &fault};
+      process = {.ready = optimist_, .has_table = false, .doubts = process.doubts, .started_by = &fault};
       break;
     default:
       break;
@@ -103,9 +103,10 @@ bool Network::replicas_have_majority() const {
   return count_replicas([&](std::size_t replica) { return reaches_majority_promptly(replica); }) > 0;
 }
 
-std::size_t Network::servers_reached_promptly(std::size_t node) const {
+std::size_t Network::pledges_in_reach(std::size_t node) const {
   std::size_t count = 0;
-  for (std::size_t server = 0; server < servers_; ++server) count += linked_promptly(node, server) ? 1 : 0;
+  for (std::size_t server = 0; server < servers_; ++server)
+    count += can_pledge(server) && linked_promptly(node, server) ? 1 : 0;
   return count;
 }
 

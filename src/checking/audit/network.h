@@ -14,6 +14,7 @@ class Network {
     bool alive = true;
     bool paused = false;
     bool ready = true;
+    bool has_table = true;  // It said that it was ready. Without a majority, one may rightly never be.
     int doubts = 0;
     const void* started_by = nullptr;  // Tells a late sign of readiness from one that belongs to this start.
   };
@@ -34,7 +35,10 @@ class Network {
   [[nodiscard]] bool reached_by_a_replica(std::size_t node) const;  // Whether or not the node runs.
   [[nodiscard]] bool linked(std::size_t a, std::size_t b) const { return reaches(a, b) && reaches(b, a); }
   [[nodiscard]] bool replicas_have_majority() const;
-  [[nodiscard]] std::size_t servers_reached_promptly(std::size_t node) const;  // Itself included.
+  [[nodiscard]] bool can_pledge(std::size_t server) const {
+    return works(server) && process(server).has_table;
+  }
+  [[nodiscard]] std::size_t pledges_in_reach(std::size_t node) const;  // Its own included.
 
  private:
   void apply_to_process(const scenario::ResolvedFault& fault, Process& process) const;

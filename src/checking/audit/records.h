@@ -126,6 +126,9 @@ struct History {
   // How far apart two packets' times may be that are really the same, if several hosts took them. No verdict
   // allows for it.
   Duration clock_error{};
+
+  // The longest that the host may have kept a server from running. A packet may wait that much longer.
+  Duration longest_stall{};
 };
 
 }  // namespace tidegate::audit

@@ -6,7 +6,7 @@ namespace tidegate::audit {
 
 std::string_view to_string(Promise promise) {
   constexpr std::array<std::string_view, kPromiseCount> kNames = {"strict_cap", "loose_excess", "safe_share",
-                                                                  "changes", "floor"};
+                                                                  "changes",    "floor",        "wait"};
   return kNames.at(static_cast<std::size_t>(promise));
 }
 

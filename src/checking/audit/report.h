@@ -19,9 +19,10 @@ enum class Promise : std::uint8_t {
   kLooseExcess,  // Any excess ends within 3 s.
   kSafeShare,    // A server without a lease forwards at most cap / N.
   kChanges,      // An acknowledged change binds within 2 s and is never undone.
-  kFloor,        // Steady demand over the cap gets 90% of it within 2 s.
+  kFloor,        // Steady demand over the cap gets 90% of it within 2 s, or of cap / N without a majority.
+  kWait,         // No packet is held for over 300 ms, or for over 1 s under huge trains.
 };
-inline constexpr std::size_t kPromiseCount = 5;
+inline constexpr std::size_t kPromiseCount = 6;
 
 [[nodiscard]] std::string_view to_string(Promise promise);
 
@@ -50,7 +51,7 @@ struct Range {
 enum class Proof : std::uint8_t {
   kSeen,       // Packets that arrived, or an answer.
   kLoss,       // Packets that no cap should have met, and that did not arrive.
-  kShortfall,  // Too little of a cap.
+  kShortfall,  // Too little of a cap, or too late.
 };
 
 // The worst breach of one promise by one group and direction.
@@ -62,6 +63,7 @@ struct Breach {
   std::string detail;        // A sentence with the figures.
   bool huge_trains = false;  // The floor was missed under them. A cap may have one breach of each kind.
   Proof proof = Proof::kSeen;
+  bool headless = false;  // The floor was that of one server's even share.
 };
 
 // Seconds in which a promise could have applied, summed over what it covers, and those in which it was
@@ -186,10 +188,13 @@ struct UnleasedSpell {
   double worst_window = 0;
   double mean_share = 0;       // Its bytes over those that cap / N would have passed.
   double allowed_packets = 0;  // The number that cap / N would have passed.
-  double after_grace = 0;      // What it would have passed from the end of the grace, over all of that.
+  double allowed_bytes = 0;
+  double after_grace = 0;  // What it would have passed from the end of the grace, over all of that.
+  bool floor_scored = false;
 
   // After the grace, and with one packet allowed for. None unless every second was offered over cap / N.
   std::optional<double> poorest_second;
+  std::optional<double> poorest_calm_second;  // Likewise, of those that end 2 s after the last disturbance.
 };
 
 // Offered and forwarded rates in bits a second, and the cap, for each step of a run.

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <vector>
 
+#include "audit/terms.h"
 #include "base/time.h"
 
 namespace tidegate::audit {
@@ -20,6 +21,8 @@ struct Span {
     return {std::max(from, other.from), std::min(until, other.until)};
   }
 };
+
+inline constexpr Span kAlways{-kForever, kForever};
 
 // A set of moments, as sorted spans that neither overlap nor touch.
 class Spans {

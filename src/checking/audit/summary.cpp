@@ -1,5 +1,7 @@
 #include "audit/summary.h"
 
+#include <fmt/format.h>
+
 namespace tidegate::audit {
 namespace {
 
@@ -55,7 +57,7 @@ void Summary::add(Findings findings) {
   add_coverage(coverage_of(report_, Promise::kLooseExcess), findings.loose_coverage);
   if (findings.floor && (!report_.floor || findings.floor->value < report_.floor->value))
     report_.floor = findings.floor;
-  floor_scored_.add(findings.floor_scored);
+  add_coverage(coverage_of(report_, Promise::kFloor), findings.floor_coverage);
   add_delays(findings);
   report_.under_cap += findings.under_cap.loss;
   if (findings.under_cap.loss.short_bytes > 0) report_.worst_under_cap.push_back(findings.under_cap);
@@ -140,6 +142,22 @@ void Summary::measure_safe_share_coverage() {
   }
 }
 
+void Summary::judge_waits() {
+  const Delays& delays = report_.delays;
+  if (delays.by_class[kAllPackets].count == 0 && delays.overdue == 0) return;
+  for (const ServerTimeline& server : run_.fleet.servers) {
+    const Spans down = server.running.gaps({{}, run_.scenario.duration});
+    add_coverage(coverage_of(report_, Promise::kWait),
+                 {to_seconds(run_.scenario.duration), to_seconds(run_.scenario.duration - down.length())});
+  }
+  if (delays.overdue == 0) return;
+  const Finding& worst = delays.most_overdue;
+  report_.breaches.push_back({Promise::kWait, worst.place, worst.value, to_seconds(kLongestWait),
+                              fmt::format("a packet waited {:.1f} ms, and {} in all were overdue",
+                                          1000 * worst.value, delays.overdue),
+                              false, Proof::kShortfall});
+}
+
 Report Summary::finish() && {
   rank_losses();
   rank_recoveries();
@@ -147,8 +165,7 @@ Report Summary::finish() && {
   report_.delays.overdue = delays_.overdue;
   count_changes();
   measure_safe_share_coverage();
-  coverage_of(report_, Promise::kFloor) = {to_seconds(run_.scenario.duration),
-                                           to_seconds(floor_scored_.length())};
+  judge_waits();
   std::ranges::stable_sort(report_.breaches, {},
                            [](const Breach& breach) { return std::pair{breach.promise, breach.place.at}; });
   return std::move(report_);

@@ -25,11 +25,11 @@ class Summary {
   void rank_recoveries();
   void count_changes();
   void measure_safe_share_coverage();
+  void judge_waits();
 
   const Run& run_;
   Report report_;
   DelayCounts delays_;
-  Spans floor_scored_;
   std::vector<GroupLoss> losses_;
   std::vector<Recovery> recoveries_;
   std::map<const TimedChange*, Duration> change_delays_;

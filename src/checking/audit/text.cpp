@@ -91,7 +91,10 @@ std::string evidence(const Report& report, Promise promise) {
     case Promise::kChanges:
       return fmt::format("{} acknowledged, {} lost", report.changes_acknowledged, report.lost_changes);
     case Promise::kFloor:
-      return report.floor ? fmt::format("emptiest second {} of the cap", percent(report.floor->value)) : "";
+      return report.floor ? fmt::format("emptiest second {} of the cap", percent(report.floor->value))
+                          : "no calm second under a majority";
+    case Promise::kWait:
+      return fmt::format("{} overdue", report.delays.overdue);
   }
   return {};
 }
@@ -115,7 +118,7 @@ std::string classes_text(std::string_view title, const std::array<std::string_vi
 std::string verdict_text(const Report& report) {
   constexpr std::array<std::string_view, kPromiseCount> kTitles = {
       "Strict: no second over the cap + 1%", "Loose: excess ends within 3 s", "No lease: at most cap / N",
-      "Changes bind in 2 s and stay", "Demand gets 90% within 2 s"};
+      "Changes bind in 2 s and stay",        "Demand gets 90% within 2 s",    "No packet waits over 300 ms"};
   std::string text;
   for (std::size_t i = 0; i < kPromiseCount; ++i) {
     const auto promise = static_cast<Promise>(i);

@@ -60,6 +60,7 @@ struct Evidence {
   bool misleading = false;              // One of them is that times or faults are wrong, not just missing.
   double lateness_p99_ms = 0;           // Of the generators; with taps, of the worst host's.
   double lateness_max_ms = 0;
+  double core_wait_max_ms = 0;  // Of any server, in any 400 ms.
   std::uint64_t foreign_packets = 0;
   std::uint64_t marked_packets = 0;
   std::optional<Costs> costs;  // Only for a region that the lab started.

@@ -155,6 +155,7 @@ nlohmann::json evidence_json(const Evidence& evidence) {
   json["marked_packets"] = evidence.marked_packets;
   json["failures"] = evidence.failures;
   json["misleading"] = evidence.misleading;
+  json["core_wait_max_ms"] = evidence.core_wait_max_ms;
   if (!evidence.taps.empty()) json["taps"] = evidence.taps;
   return json;
 }
@@ -166,6 +167,7 @@ absl::StatusOr<Evidence> parse_evidence(const scenario::Scenario& scenario, cons
   evidence.marked_packets = json.value("marked_packets", std::uint64_t{0});
   evidence.failures = json.value("failures", std::vector<std::string>());
   evidence.misleading = json.value("misleading", !evidence.complaints.empty());
+  evidence.core_wait_max_ms = json.value("core_wait_max_ms", 0.0);
   if (json.contains("taps")) json["taps"].get_to(evidence.taps);
   TIDEGATE_TRY(check_indexes(scenario, evidence.history));
   return evidence;

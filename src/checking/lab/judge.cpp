@@ -32,6 +32,9 @@ std::string harness_text(const Evidence& evidence, const audit::Report& report) 
   std::string text =
       fmt::format("Harness       {} packets sent, {} lost; sent {:.2f} ms late at p99, {:.1f} at worst\n",
                   totals.sent, totals.lost_by_harness, evidence.lateness_p99_ms, evidence.lateness_max_ms);
+  text += fmt::format(
+      "Stalls        the host kept a sender or a server waiting for up to {:.1f} ms, which holds may add\n",
+      scenario::to_millis(evidence.history.longest_stall));
   if (const std::uint64_t packets = server_overflows(evidence); packets > 0)
     text += fmt::format("Full sockets  servers that were not short of CPU lost {} packets unread\n", packets);
   if (evidence.history.path_jitter > 0s) {
@@ -112,6 +115,7 @@ std::string report_json(const scenario::Scenario& scenario, const audit::Report&
                      {"startup_seconds", evidence.startup_seconds},
                      {"loss", harness_loss(report.totals)},
                      {"lateness_ms", {{"p99", evidence.lateness_p99_ms}, {"max", evidence.lateness_max_ms}}},
+                     {"longest_stall_ms", scenario::to_millis(evidence.history.longest_stall)},
                      {"foreign_packets", evidence.foreign_packets},
                      {"path_jitter_ms", scenario::to_millis(evidence.history.path_jitter)}};
   if (!evidence.taps.empty()) json["harness"]["taps"] = taps_json(evidence, report);

@@ -40,10 +40,12 @@ Observer::Look Observer::take_look(Duration now) const {
   return look;
 }
 
+Duration Observer::core_wait(std::size_t server, const Look& now) const {
+  return now.nodes[server].cpu_wait - recent_.front().nodes[server].cpu_wait;
+}
+
 bool Observer::was_starved(std::size_t server, const Look& now) const {
-  const Look& before = recent_.front();
-  const Duration waited = now.nodes[server].cpu_wait - before.nodes[server].cpu_wait;
-  return to_seconds(waited) >= kStarvedShare * to_seconds(now.at - before.at);
+  return to_seconds(core_wait(server, now)) >= kStarvedShare * to_seconds(now.at - recent_.front().at);
 }
 
 void Observer::look(Duration now) {
@@ -53,6 +55,7 @@ void Observer::look(Duration now) {
     const std::uint64_t before = last.nodes[s].gauges.counters.packets_overflowed;
     std::uint64_t& after = next.nodes[s].gauges.counters.packets_overflowed;
     after = std::max(before, after);
+    longest_core_wait_ = std::max(longest_core_wait_, core_wait(s, next));
     if (after > before)
       overflows_.push_back(
           {static_cast<std::int32_t>(s), false, last.at, now, after - before, was_starved(s, next)});

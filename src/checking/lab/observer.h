@@ -19,6 +19,7 @@ class Observer {
   void look(Duration now);
 
   [[nodiscard]] const std::vector<Overflow>& overflows() const { return overflows_; }
+  [[nodiscard]] Duration longest_core_wait() const { return longest_core_wait_; }
   [[nodiscard]] std::optional<Costs> costs() const;  // From the first look to the last.
 
  private:
@@ -29,6 +30,8 @@ class Observer {
   };
 
   [[nodiscard]] Look take_look(Duration now) const;
+  [[nodiscard]] Duration core_wait(std::size_t server,
+                                   const Look& now) const;  // Since the oldest recent look.
   [[nodiscard]] bool was_starved(std::size_t server, const Look& now) const;
 
   const scenario::Scenario& scenario_;
@@ -36,6 +39,7 @@ class Observer {
   Look first_;
   std::deque<Look> recent_;  // The last, and those up to Overflow::kCounterLag before it.
   std::vector<Overflow> overflows_;
+  Duration longest_core_wait_{};
   std::vector<std::uint64_t> entries_;  // The total at each look.
 };
 

@@ -5,6 +5,7 @@
 #include "lab/change_player.h"
 #include "lab/fault_player.h"
 #include "lab/observer.h"
+#include "scenario/words.h"
 
 namespace tidegate::lab {
 namespace {
@@ -29,6 +30,7 @@ void observe(const scenario::Scenario& scenario, const Site& site, const RunCloc
   evidence.costs = observer.costs();
   look_at(scenario.duration + Traffic::kDrainTime);
   evidence.overflows = observer.overflows();
+  evidence.core_wait_max_ms = scenario::to_millis(observer.longest_core_wait());
 }
 
 }  // namespace

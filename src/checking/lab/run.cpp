@@ -111,7 +111,9 @@ absl::Status load_groups(const Scenario& scenario, Site& site) {
 }
 
 // Two hosts' records can be wrong in opposite directions.
-void note_clock_error(Evidence& evidence) {
+void note_timing_errors(Evidence& evidence) {
+  evidence.history.longest_stall =
+      scenario::from_millis(std::max(evidence.lateness_max_ms, evidence.core_wait_max_ms));
   std::array<Duration, 2> largest{};
   for (const TapClock& tap : evidence.taps) {
     Duration& smaller = *std::ranges::min_element(largest);
@@ -141,7 +143,7 @@ absl::StatusOr<Outcome> run(const RunOptions& options) {
   auto saved =
       std::async(std::launch::async, [&] { return write_packets(packets, options.out / "records"); });
   if (evidence.probed) allow_for_paths(scenario, packets, evidence);
-  note_clock_error(evidence);
+  note_timing_errors(evidence);
   auto outcome = judge(scenario, evidence, packets, options.out, options.breakdown);
   TIDEGATE_TRY(saved.get());
   return outcome;
@@ -156,7 +158,7 @@ absl::StatusOr<Outcome> reaudit(const ReauditOptions& options) {
   }
   TIDEGATE_ASSIGN(const std::vector<audit::PacketRecord> packets, read_packets(scenario, records));
   if (evidence.probed) allow_for_paths(scenario, packets, evidence);
-  note_clock_error(evidence);
+  note_timing_errors(evidence);
   return judge(scenario, evidence, packets, options.dir, options.breakdown);
 }
 

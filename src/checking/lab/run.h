@@ -37,7 +37,8 @@ struct ReauditOptions {
 // Returns once every server has them.
 [[nodiscard]] absl::Status load_groups(const scenario::Scenario& scenario, Site& site);
 
-// Sets the history's clock error from the hosts' own, and complains if it is too large.
-void note_clock_error(Evidence& evidence);
+// Sets the history's longest stall and its clock error from the hosts' own, and complains if that is too
+// large.
+void note_timing_errors(Evidence& evidence);
 
 }  // namespace tidegate::lab

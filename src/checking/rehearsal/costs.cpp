@@ -31,7 +31,7 @@ std::optional<std::string> starvation(const Costs& costs, const audit::Report& r
   constexpr double kStarvedShare = 0.75;
   const bool only_floor =
       !report.breaches.empty() && std::ranges::all_of(report.breaches, [](const audit::Breach& breach) {
-        return breach.promise == audit::Promise::kFloor;
+        return breach.promise == audit::Promise::kFloor || breach.promise == audit::Promise::kWait;
       });
   if (!only_floor || costs.longest_control_wait < kStarvedShare) return std::nullopt;
   return fmt::format(

@@ -132,13 +132,14 @@ absl::StatusOr<lab::Outcome> rehearse(const Scenario& scenario, const std::vecto
   notebook.announce(fmt::format("Auditing {} counts", played.results.counts.size()));
 
   lab::Evidence& evidence = played.evidence;
-  note_clock_error(evidence);
+  const Costs costs = costs_between(played.results.spending, 0, scenario.duration / 1s);
+  evidence.core_wait_max_ms = 1000 * costs.longest_control_wait;
+  note_timing_errors(evidence);
   evidence.history.clock_error += kFinestStep;  // A count does not say when in its step a packet passed.
   audit::Report report =
       audit_counts(scenario, evidence.history, played.results.counts, lab::audit_options());
   report.totals.sent += played.results.skipped_packets;
   report.totals.lost_by_harness += played.results.skipped_packets;
-  const Costs costs = costs_between(played.results.spending, 0, scenario.duration / 1s);
   if (auto reason = starvation(costs, report)) evidence.complaints.push_back(*std::move(reason));
   return pronounce(scenario, evidence, report, describe(scenario, acts, report, played.results.spending),
                    options.out, options.breakdown);

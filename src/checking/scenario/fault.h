@@ -28,6 +28,11 @@ enum class FaultAction : std::uint8_t {
   kSlowDisk,
 };
 
+[[nodiscard]] constexpr bool is_repair(FaultAction action) {
+  using enum FaultAction;
+  return action == kStart || action == kResume || action == kHeal || action == kSaveDisk;
+}
+
 // Nodes by name and by role. Roles are resolved when the fault fires.
 struct NodeList {
   std::vector<NodeId> nodes;  // Sorted, without repeats.

@@ -21,11 +21,6 @@ std::string_view to_string(Mishap::Kind kind) {
   return kNames.at(static_cast<std::size_t>(kind));
 }
 
-bool is_repair(scenario::FaultAction action) {
-  using enum scenario::FaultAction;
-  return action == kStart || action == kResume || action == kHeal || action == kSaveDisk;
-}
-
 Plan plan_for(scenario::Scenario scenario) {
   Plan plan{.scenario = std::move(scenario)};
   plan.tolerated_dead = default_tolerated_dead(plan.scenario.servers);

@@ -35,8 +35,6 @@ struct Mishap {
 
 [[nodiscard]] std::string_view to_string(Mishap::Kind kind);
 
-[[nodiscard]] bool is_repair(scenario::FaultAction action);
-
 // Everything that decides a simulation.
 struct Plan {
   scenario::Scenario scenario;

@@ -235,7 +235,8 @@ std::vector<Violation> broken_promises(const audit::Report& report) {
   std::vector<Violation> violations;
   violations.reserve(report.breaches.size());
   for (const audit::Breach& breach : report.breaches) {
-    violations.push_back({std::string(breach.huge_trains ? kHugeTrainsCheck : to_string(breach.promise)),
+    const std::string_view check = breach.headless ? "headless floor" : to_string(breach.promise);
+    violations.push_back({std::string(breach.huge_trains ? kHugeTrainsCheck : check),
                           describe(breach.place) + ": " + breach.detail, breach.place.at});
   }
   return violations;

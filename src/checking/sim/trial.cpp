@@ -3,46 +3,9 @@
 #include <algorithm>
 
 #include "audit/terms.h"
-#include "lease/terms.h"
-#include "sim/random_plan.h"
 
 namespace tidegate::sim {
 namespace {
-
-constexpr Duration kShortestHeadlessSpell = 1s;
-
-// Without allocators, each connected server gets 90% of cap / N, less one packet a second, from the end of
-// its grace: until then it keeps its own slice, which may be nothing. Only the probe is scored, because
-// another group's packets may be refused by a second cap, or be changing group.
-void check_headless_floor(const audit::Report& report, bool huge_trains, Trial& trial) {
-  const audit::UnleasedSpell* worst = nullptr;
-  double worst_margin = 0;
-  for (const audit::UnleasedSpell& spell : report.unleased) {
-    if (spell.huge_trains != huge_trains) continue;
-    if (!spell.majority_lost || spell.length < kShortestHeadlessSpell || spell.place.group != kProbeGroup)
-      continue;
-    ++trial.tally.headless_spells;
-    const double owed = audit::kFloorShare *
-                        std::min(spell.after_grace, 1 - to_seconds(kGraceLength) / to_seconds(spell.length));
-    const double margin = spell.mean_share - owed + to_seconds(spell.length) / spell.allowed_packets;
-    if (margin < worst_margin) std::tie(worst, worst_margin) = std::pair(&spell, margin);
-  }
-  if (worst == nullptr) return;
-  trial.violations.push_back(
-      {std::string(huge_trains ? kHugeTrainsCheck : "headless floor"),
-       fmt::format("s{} forwarded {:.1f}% of the {} packets that cap / N allows in {:.2f} s", worst->server,
-                   100 * worst->mean_share, worst->allowed_packets, to_seconds(worst->length)),
-       worst->place.at});
-}
-
-void check_waits(const audit::Delays& delays, Trial& trial) {
-  if (delays.overdue == 0) return;
-  const audit::Finding& worst = delays.most_overdue;
-  trial.violations.push_back({"wait",
-                              fmt::format("{}: a packet waited {:.1f} ms, and {} in all were overdue",
-                                          describe(worst.place), 1000 * worst.value, delays.overdue),
-                              worst.place.at});
-}
 
 // A run keeps only the first violation of each check, so one that a shortfall hid takes its place.
 void forgive_shortfalls(audit::Report& report, Trial& trial) {
@@ -82,6 +45,7 @@ void Tally::operator+=(const Tally& other) {
   headless_spells += other.headless_spells;
   scored_at_end += other.scored_at_end;
   seconds += other.seconds;
+  over_cap_seconds += other.over_cap_seconds;
   floor_seconds += other.floor_seconds;
   worst_strict_window = std::max(worst_strict_window, other.worst_strict_window);
 }
@@ -98,7 +62,6 @@ Trial run_trial(const Plan& plan, const TraceOptions& trace) {
                         .worst_strict_window = outcome.report.worst_strict_window.value},
               .violations = std::move(outcome.violations)};
   for (const audit::Watched& probe : outcome.report.watched) {
-    trial.tally.floor_seconds += probe.floor_seconds;
     const TrueTime last_repair = plan.scenario.events.empty() ? 0s : plan.scenario.events.back().at;
     trial.tally.scored_at_end += probe.floor_scored_until > last_repair ? 1 : 0;
   }
@@ -106,14 +69,16 @@ Trial run_trial(const Plan& plan, const TraceOptions& trace) {
       plan.conditions.sink_jitter > 0s && worst > audit::kTolerated)
     trial.violations.push_back(
         {"jitter", fmt::format("a strict second could hold {:.2f}% at the next hop", 100 * worst)});
-  // Apart, so that a miss under huge trains cannot hide a smaller one without them.
   const Workers& workers = plan.conditions.workers;
   if (plan.conditions.random_planner || workers.never_hold || workers.longest_stall > 0s) {
     forgive_shortfalls(outcome.report, trial);
     return trial;
   }
-  for (const bool huge_trains : {false, true}) check_headless_floor(outcome.report, huge_trains, trial);
-  check_waits(outcome.report.delays, trial);
+  trial.tally.headless_spells =
+      std::ranges::count_if(outcome.report.unleased, &audit::UnleasedSpell::floor_scored);
+  const audit::Coverage& floor = outcome.report.coverage[static_cast<std::size_t>(audit::Promise::kFloor)];
+  trial.tally.over_cap_seconds = floor.possible_seconds;
+  trial.tally.floor_seconds = floor.scored_seconds;
   return trial;
 }
 

@@ -18,7 +18,8 @@ struct Tally {
   std::uint64_t headless_spells = 0;  // Of one server and one cap, whose floor was scored.
   std::uint64_t scored_at_end = 0;    // Schedules whose 90% promise was scored after the last repair.
   double seconds = 0;
-  double floor_seconds = 0;  // In which the 90% promise was scored for the probe.
+  double over_cap_seconds = 0;  // Summed over the caps.
+  double floor_seconds = 0;     // Those of them in which the 90% promise was scored.
   double worst_strict_window = 0;
 
   void operator+=(const Tally& other);
@@ -29,7 +30,7 @@ struct Trial {
   std::vector<Violation> violations;
 };
 
-// Plays a plan from random_plan(), and makes the checks that only such a plan allows.
+// Plays a plan from random_plan(), and leaves out the checks that its conditions waive.
 [[nodiscard]] Trial run_trial(const Plan& plan, const TraceOptions& trace = {});
 
 }  // namespace tidegate::sim
