@@ -39,8 +39,10 @@ struct RunArguments {
   bool trace = false;
 };
 
-const std::map<std::string, Family> kFamilies{
-    {"storms", Family::kStorms}, {"loads", Family::kLoads}, {"ceilings", Family::kCeilings}};
+const std::map<std::string, Family> kFamilies{{"storms", Family::kStorms},
+                                              {"loads", Family::kLoads},
+                                              {"ceilings", Family::kCeilings},
+                                              {"shapes", Family::kShapes}};
 
 struct Schedules {
   std::string family = "storms";
@@ -208,7 +210,7 @@ void add_schedules(CLI::App& command, Schedules& target) {
       .add_option(
           "--family", target.family,
           "storms: many faults. loads: hard traffic, with few faults or none. ceilings: addresses with "
-          "ceilings, through one storm")
+          "ceilings, through one storm. shapes: plain cases that once missed the floor")
       ->capture_default_str()
       ->check(CLI::IsMember(kFamilies));
   command.add_flag("--random-planner", target.random_planner,

@@ -37,11 +37,19 @@ struct Mishap {
 
 [[nodiscard]] bool is_repair(scenario::FaultAction action);
 
+// Traffic that must pass although trouble keeps recurring, which starts the auditor's 2 s afresh each time.
+struct Owed {
+  Prefix destination;
+  double bytes = 0;  // In every second that ends between `from` and the end of the traffic.
+  TrueTime from{};
+};
+
 // Everything that decides a simulation.
 struct Plan {
   scenario::Scenario scenario;
   std::vector<Mishap> mishaps;
   Conditions conditions;
+  std::vector<Owed> owed;
 
   std::uint32_t tolerated_dead = 0;
   std::uint32_t max_servers = Region{}.max_servers;

@@ -117,9 +117,25 @@ Plan ceilings_plan(std::uint64_t seed) {
   return plan;
 }
 
+Plan shapes_plan(std::uint64_t seed) {
+  using enum Shape;
+  Random random(seed, 5);
+  const auto shape = static_cast<Shape>(seed % kShapeCount);
+  const bool swamps = shape == kFullCeilings || shape == kFloodEverywhere;
+  const double large = swamps ? 0.5 : shape == kLongPath || shape == kLapsedLease ? 0.3 : 0.03;
+  const auto servers =
+      static_cast<std::uint16_t>(random.chance(large) ? 48 + random.below(49) : 4 + random.below(21));
+  Plan plan =
+      healing_plan(random, {.servers = servers, .allocators = 3, .duration = swamps ? 5s : 7s, .seed = seed});
+  add_shape(random, shape, plan);
+  if (swamps) plan.conditions.allocator_code = random_code_time(random);
+  return plan;
+}
+
 }  // namespace
 
 Plan random_plan(std::uint64_t seed, Family family) {
+  if (family == Family::kShapes) return shapes_plan(seed);
   if (family == Family::kCeilings) return ceilings_plan(seed);
   return family == Family::kStorms ? storms_plan(seed) : loads_plan(seed);
 }

@@ -20,9 +20,12 @@ enum class Family : std::uint8_t {
   kLoads,
   // The customers of kStorms with ceilings on their addresses, through one storm of any kind of fault.
   kCeilings,
+  // Plain cases that once missed the floor, with random numbers. A seed's shape is its remainder by
+  // kShapeCount.
+  kShapes,
 };
 
-// A region, its traffic and its faults. It ends with every fault repaired.
+// A region, its traffic and its faults. It ends with every fault repaired, unless it says otherwise.
 [[nodiscard]] Plan random_plan(std::uint64_t seed, Family family = Family::kStorms);
 
 // ---- The parts of a plan of kStorms, in the order in which they are drawn.
@@ -53,6 +56,27 @@ void add_scene(scenario::Random& random, Scene scene, scenario::Scenario& scenar
 // Ceilings for some addresses of add_random_groups(), and one more group with an address that is over its
 // ceiling from start to end.
 void add_random_ceilings(scenario::Random& random, scenario::Scenario& scenario);
+
+// ---- The part of a plan of kShapes.
+
+enum class Shape : std::uint8_t {
+  kSeveralAddresses,
+  kTwoFullCaps,
+  kPulses,
+  kQuietAddress,
+  kFullCeilings,
+  kFloodEverywhere,
+  kLongPath,
+  kSmoothBesideTrains,
+  kLapsedLease,
+  kFlappingServer,
+  kStallingReplica,
+  kNewOwner,
+};
+inline constexpr std::size_t kShapeCount = 12;
+
+// The groups, the traffic and the faults. The probe is group 0.
+void add_shape(scenario::Random& random, Shape shape, Plan& plan);
 
 // ---- For all.
 

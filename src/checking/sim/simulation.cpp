@@ -13,6 +13,7 @@
 #include "sim/fleet.h"
 #include "sim/ledger_check.h"
 #include "sim/mishaps.h"
+#include "sim/owed_check.h"
 #include "sim/version_check.h"
 
 namespace tidegate::sim {
@@ -91,6 +92,7 @@ Outcome Simulation::run(const audit::AuditOptions& audit_options) {
     outcome_.report = audit::audit(plan_.scenario, world_.history, world_.packets, audit_options);
     outcome_.report.totals.marked = world_.marked_packets;
     for (Violation& violation : broken_promises(outcome_.report)) world_.report(std::move(violation));
+    for (const Owed& owed : plan_.owed) check_owed(owed, plan_.scenario, world_);
   }
   outcome_.violations = world_.violations();
   outcome_.steps = world_.events.steps();

@@ -4,6 +4,7 @@
 
 #include "audit/terms.h"
 #include "lease/terms.h"
+#include "sim/owed_check.h"
 #include "sim/random_plan.h"
 
 namespace tidegate::sim {
@@ -46,6 +47,7 @@ void check_waits(const audit::Delays& delays, Trial& trial) {
 
 // A run keeps only the first violation of each check, so one that a shortfall hid takes its place.
 void forgive_shortfalls(audit::Report& report, Trial& trial) {
+  std::erase_if(trial.violations, [](const Violation& kept) { return kept.check == kOwedCheck; });
   for (const Violation& broken : broken_promises(report))
     std::erase_if(trial.violations, [&](const Violation& kept) { return kept.detail == broken.detail; });
   std::erase_if(report.breaches,
