@@ -1,13 +1,30 @@
-# asks-swamp-the-owner: one customer can overload the owner (open)
+# asks-swamp-the-owner: one customer could overload the owner
 
-**How it shows.** With an owner that is short of CPU, a flood of one cap, or a group with many full ceilings, takes a bystander to 0 to 50%. `FloorKnownIssue.AsksSwampTheOwner` plays `loads` 42000192.
+**How it showed.** With an owner that was short of CPU, a flood of one cap, or a group with many full ceilings, took a bystander to 0 to 50%, for as long as it lasted.
 
-**Cause.** Nothing bounds a group's asks. Traces show more than that, once the owner is behind:
+**Causes.** Nothing bounded a group's asks, and once the owner was behind, each of these kept it there:
 
-- It counts no ask that comes late or in a repeated frame. So it sees no load, sends no advice, and servers go on asking for everything.
-- Longer round trips lower the bar for slices and make servers far by turns. With 60 full ceilings on 96 servers it then sent 320,000 grants a second, as many as it got asks.
-- Its queue stays long even when few asks come, presumably from repeated frames.
+- Its backlog made servers look silent and far by turns, and each change moved every cap's slices.
+- Asks came late and in bunches, so its estimates fell to nothing and leapt again. Each leap sent new advice to every server.
+- After each acknowledgement a server repeated its next four frames. Two frames in three were repeats.
+- Its late timers counted as stalls, so another replica took over, and was swamped in turn.
 
-**Tried.** Each server rationed each group's asks, with its ceilings', once its session's round trip passed twice the heartbeat's by 10 ms, and halved the ration for each further 10 ms. Fair chances were worked out from far servers' unscaled demand.
-One traced server then made under 100 asks a second, but bystanders still got 0 to 41% in three scenarios, and a tighter ration did no better on five seeds. The round trip is measured only when a frame is acknowledged, which a swamped owner did not do for over a second.
-Neither change was kept. A brake by the age of the oldest frame would act sooner, but would drop the packets that now wait out a change of owner. Grants and repeats need a bound as well.
+**Fix.**
+
+- `AskBrake` bounds what a server has on its way to the owner. The bound halves for each 4 ms by which an ask takes longer than a heartbeat. The age of the oldest frame counts too, so it acts before the first answer.
+- `AskOrder` gives the room to groups in turn. A group that stays behind asks for longer runs, and loses what has waited 80 ms. Time without an owner does not count, so packets still wait out a takeover.
+- `BacklogGauge` measures the owner's backlog as the delay that all frames share. It replaces the fixed allowance of five leeways, widens the estimators' grain, and spaces out plans and advice.
+- A frame is repeated a timeout after its last sending, and alone if a repeat has brought no answer.
+- A timer that is late behind slice messages is no stall.
+
+`leeway()` stays, but only to space out the frames of regions of over 228 servers. A brake would find that spacing only by keeping the owner saturated.
+
+**Tests.** `SwampedOwner.*`, `AskTurns.*`, `Brake.*`, `BacklogGauge.*`, `Link.RepeatsLittleToAnEndThatHasFallenBehind`, and two shapes of the `shapes` family.
+
+**Cost.** The group that causes the overload waits up to 80 ms longer for tokens, and may miss its own floor. Its caps' advice can be a second old.
+
+**Tried.**
+
+- A ration for each group, by the session's round trip, left bystanders at 0 to 41%: that is measured only when a frame is acknowledged, which a swamped owner did not do for over a second.
+- The brake alone mended the flood, but left full ceilings at 6 to 16%: reports, advice and repeats still swamped the owner.
+- Spacing plans by the backlog's peak made one stall of 50 ms cost 97 ms of a cap. They go by its mean.

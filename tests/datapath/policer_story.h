@@ -130,7 +130,7 @@ class PolicerStory : public testing::Test {
   std::vector<Ask> take_asks() {
     std::vector<Ask> asks;
     while (policer.tokens().has_asks())
-      policer.tokens().ask(now, 1s, [&](const Ask& ask) { asks.push_back(ask); });
+      EXPECT_TRUE(policer.tokens().ask(now, 1s, 1000, [&](const Ask& ask) { asks.push_back(ask); }).empty());
     return asks;
   }
   void lend(AskId ask, Duration life = 5ms, Fit fit = Fit::kRoom) {

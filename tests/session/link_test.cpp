@@ -92,6 +92,27 @@ TEST(Link, InALargeRegionAcknowledgementsAndUrgentNewsKeepToTheFrameGap) {
   EXPECT_LE(frames, 310);
 }
 
+// Nothing is lost, but the other end reads each frame 60 ms late.
+TEST(Link, RepeatsLittleToAnEndThatHasFallenBehind) {
+  Link server(1ms);
+  Link owner(1ms);
+  std::multimap<Instant, wire::SliceFrame> unread;
+  int repeats = 0;
+  for (Instant now = kStart; now < kStart + 300ms; now += 1ms) {
+    if (!server.congested() && (now - kStart) % 3ms == 0s) server.batch(0);
+    for (const wire::SliceFrame& frame : flush(server, now)) {
+      repeats += frame.repeated() ? 1 : 0;
+      unread.emplace(now + (now < kStart + 100ms ? 0ms : 60ms), frame);
+    }
+    for (; !unread.empty() && unread.begin()->first <= now; unread.erase(unread.begin())) {
+      receive(owner, now, {unread.begin()->second});
+      owner.acknowledge_by(now);
+    }
+    receive(server, now, flush(owner, now));
+  }
+  EXPECT_LE(repeats, 8);
+}
+
 TEST(Link, WithoutAnswersItBecomesOverdueAndCongested) {
   Link link(1ms);
   EXPECT_EQ(link.overdue_at(), kNever);

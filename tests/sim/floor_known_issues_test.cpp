@@ -18,11 +18,6 @@ void expect_known_miss(std::string_view bug, const Plan& plan, const std::set<st
   });
 }
 
-// 95 servers ask an owner that is short of CPU for a flood of 84 times one cap, and a bystander starves.
-TEST(FloorKnownIssue, AsksSwampTheOwner) {
-  expect_known_miss("asks-swamp-the-owner", random_plan(42'000'192, Family::kLoads), {"floor"});
-}
-
 // Each train is 47% of a second's cap.
 TEST(FloorKnownIssue, HugeTrains) {
   Sharers region(8, 30s);
@@ -39,11 +34,6 @@ TEST(FloorKnownIssue, ThinEvenShares) {
   for (const audit::UnleasedSpell& spell : simulate(region.plan, {}).report.unleased)
     poorest = std::min(poorest, spell.poorest_second.value_or(1));
   known_issue::fails("thin-even-shares", [&] { EXPECT_GE(poorest, 0.9); });
-}
-
-// A server that is short of CPU carries some hundreds of caps with trains.
-TEST(FloorKnownIssue, RecordedSeeds) {
-  expect_known_miss("recorded-seeds", random_plan(9'101'000, Family::kLoads), {"floor", kHugeTrainsCheck});
 }
 
 }  // namespace

@@ -144,6 +144,23 @@ INSTANTIATE_TEST_SUITE_P(Floor, FloorBesideAFlappingServer,
                          testing::Values(Flaps{false, 150ms, 150ms}, Flaps{false, 300ms, 700ms},
                                          Flaps{true, 150ms, 150ms}, Flaps{true, 150ms, 50ms}));
 
+// Its first pause has lengthened its short lease, and it has nothing to answer meanwhile.
+TEST(FloorBesideAPausingServer, HoldsThoughNoPauseOutlastsALease) {
+  for (std::uint64_t seed = 1; seed <= 6; ++seed) {
+    SCOPED_TRACE(seed);
+    Sharers region(18, 7s, seed);
+    const std::uint32_t group = region.script.add_group("acme", mbps(12));
+    region.script.offer(group, {.end = kForever, .rate = mbps(23), .bytes = 1500, .servers = {1}});
+    region.script.offer(group, {.end = kForever, .rate = mbps(40), .bytes = 1500, .servers = {0}});
+    for (Duration at = 1s; at < 6500ms; at += 300ms) {
+      region.script.fault(at, "pause", "s0");
+      region.script.fault(at + 150ms, "resume", "s0");
+    }
+    region.plan.owed = {{region.script.member(group, 0), 0.9 * 1'500'000, 3s}};
+    std::ignore = region.play();
+  }
+}
+
 TEST(FloorOnALongPath, HoldsWhenOneServerHasHalfOfTheTraffic) {
   Sharers region(96, 7s);
   const std::uint32_t group = region.script.add_group("acme", mbps(200));

@@ -20,9 +20,16 @@ void Account::report(Instant now, ServerIndex server, const Report& report) {
   const double before = std::exchange(claims_[place].demand, report.demand).rate;
   const double surge =
       std::max(tuning::kSurgeRise * before, tuning::kSurgeLoad * bytes_per_second(kWholeCap, rate_));
-  if (fairness_.full && report.demand.rate > surge)
-    surges_until_ = holders_[place].surges_until = now + tuning::kSurgeProof;
-  if (report.fairness == kStaleFairness) holders_[place].told_version = kStaleFairness;
+  Holder& holder = holders_[place];
+  if (fairness_.full && report.demand.rate > surge) {
+    holder.surged_at = now;
+    surges_until_ = now + tuning::kSurgeProof;
+    holder.surges_until = std::max(holder.surges_until, surges_until_);
+  }
+  // It was a pulse, so more may follow, and their first asks will come before their reports.
+  if (now < holder.surged_at + tuning::kLongestPulse && tuning::kSurgeRise * report.demand.rate < before)
+    holder.surges_until = now + tuning::kPulseMemory;
+  if (report.fairness == kStaleFairness) holder.told_version = kStaleFairness;
   touch();
 }
 
@@ -98,8 +105,10 @@ void Account::dismiss(Instant now, ServerIndex server) {
 void Account::replan(Instant now, std::vector<Stranded>& stranded) {
   has_news_ = false;
   planned_at_ = now;
-  pooled_.update(now);
-  asked_.update(now);
+  for (DemandEstimator* const estimator : {&pooled_, &asked_}) {
+    estimator->set_grain(grain(fleet_));
+    estimator->update(now);
+  }
   if (!defaults_stand_ && now > busy_at_ + tuning::kQuietTime) defaults_stand_ = true;
   Plan plan = make_plan(now, stranded);
   if (std::exchange(pressed_, false) || plan.needs_defaults) {
@@ -124,7 +133,8 @@ void Account::replan(Instant now, std::vector<Stranded>& stranded) {
 }
 
 Instant Account::next_plan(Instant now) const {
-  const Duration gap = std::max(tuning::kShortestPlanGap, tuning::kPlanTimePerServer * std::ssize(claims_));
+  const Duration gap = std::max({tuning::kShortestPlanGap, tuning::kPlanTimePerServer * std::ssize(claims_),
+                                 tuning::kPlanGapBacklogs * fleet_.lasting_backlog});
   if (has_news_) return planned_at_ + gap;
   Instant next = std::min(planned_at_ + 2 * kWindow, ledger_.next_change(planned_at_));
   if (ledger_.is_cutting_pool() || (wants_share_ && ledger_.free(now) > 0)) next = planned_at_;
@@ -299,7 +309,11 @@ std::optional<double> Account::judge_steadiness(Instant now) {
     claim.flaps = now < fleet_.servers[holders_[i].server].flaps_until;
     (claim.is_steady() ? steady : unsteady) += claim.demand.rate;
   }
-  if (unsteady == 0) return std::nullopt;
+  // With nobody to protect, asks are the better measure of a server that flaps.
+  if (steady == 0) {
+    for (Claim& claim : claims_) claim.flaps = false;
+  }
+  if (unsteady == 0 || steady == 0) return std::nullopt;
   return steady / std::max(1.0, bytes_per_second(kWholeCap, rate_));
 }
 
@@ -356,6 +370,8 @@ void Account::carry_out(Instant now, const Plan& plan) {
   for (std::size_t i = 0; i < claims_.size(); ++i) {
     const ServerIndex server = holders_[i].server;
     if (claims_[i].reach != Reach::kSilent && plan.slices[i].share < claims_[i].slice) propose(i);
+    if (plan.fairness.full && plan.slices[i].share > to_share(tuning::kWatchedSlice))
+      fleet_.servers[server].watched_until = now + 2 * tuning::kLongestPlanGap;
     const Share planned = claims_[i].reach == Reach::kSilent ? ledger_.charged(server) : plan.slices[i].share;
     rest -= planned - (ledger_.is_listed(server) ? 0 : fleet_.terms.default_slice);
   }
@@ -378,7 +394,12 @@ void Account::carry_out(Instant now, const Plan& plan) {
 
 // Servers with slices are told of a change. The others hear of it when they next ask.
 void Account::advise(Instant now, const Plan& plan) {
-  if (plan.fairness.differs_from(fairness_)) {
+  // New chances go to every server that asks, and stale ones cost little but fairness.
+  const bool can_wait = plan.fairness.full == fairness_.full &&
+                        plan.fairness.huge_trains == fairness_.huge_trains &&
+                        now < fairness_since_ + tuning::kAdviceGapBacklogs * fleet_.lasting_backlog;
+  if (!can_wait && plan.fairness.differs_from(fairness_)) {
+    fairness_since_ = now;
     fairness_ = plan.fairness;
     last_version_ = last_version_ % (kStaleFairness - 1) + 1;
     version_ = fairness_ == Fairness{} ? kNoFairness : last_version_;

@@ -84,10 +84,13 @@ class Account {
     bool slice_is_all = false;
     bool speaks_for_itself = false;
     double pooled_rate = 0;  // What it last reported while it did not.
+    Instant surged_at = kLongAgo;
     Instant surges_until = kLongAgo;
   };
 
-  [[nodiscard]] static Duration grain(const FleetView& fleet) { return fleet.frame_gap + tuning::kPoolQueue; }
+  [[nodiscard]] static Duration grain(const FleetView& fleet) {
+    return fleet.frame_gap + tuning::kPoolQueue + fleet.backlog;
+  }
   [[nodiscard]] std::ptrdiff_t place_of(ServerIndex server) const;  // Negative if it has no claim.
   std::size_t claim(ServerIndex server);
   void erase(std::size_t place);
@@ -138,6 +141,7 @@ class Account {
   ServerIndex last_asker_ = 0;
 
   Fairness fairness_;
+  Instant fairness_since_ = kLongAgo;
   FairnessVersion version_ = kNoFairness;
   FairnessVersion last_version_ = kNoFairness;
   ServerIndex last_advised_ = 0;

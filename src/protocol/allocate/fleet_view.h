@@ -19,6 +19,7 @@ struct ServerView {
   Instant lease_ended_by = kLongAgo;
   Instant answered_again_at = kLongAgo;  // After it had last been overdue.
   Instant flaps_until = kLongAgo;        // It has been silent more than once of late.
+  Instant watched_until = kLongAgo;      // It holds so much of a full cap that its silence must show.
   std::uint32_t session = 0;             // Never reused by this owner.
   Duration round_trip{};                 // Nearly every one is shorter.
   Duration usual_round_trip{};
@@ -40,7 +41,9 @@ class FleetView {
   Share withheld = 0;
   Instant withheld_until = kLongAgo;
 
-  Duration frame_gap{};  // Between a busy server's batches of asks.
+  Duration frame_gap{};        // Between a busy server's batches of asks.
+  Duration backlog{};          // For so long frames have lately lain unread, at most...
+  Duration lasting_backlog{};  // ...and on average. One stall hardly raises that.
   std::vector<ServerIndex> roster;
   std::vector<ServerView> servers;  // By index.
   Planner planner = plan;

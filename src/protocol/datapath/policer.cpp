@@ -120,11 +120,7 @@ Decision Policer::offer(Instant now, QueueKey key, const Path& path, const Packe
     if (!asks || !gates_.has_pool()) refuser = &gate;
   }
   if (refuser != nullptr) {
-    for (std::size_t i = 0; i < path.size && gates_.has_pool(); ++i) {
-      if (!has(packet.unplaced, i) || path[i].slice_is_all) continue;
-      path[i].unasked_demand += packet.weights[i] * packet.length;
-      path[i].unasked_key = packet.key_at(path[i]);
-    }
+    if (gates_.has_pool()) count_unasked(path, packet);
     count_drop(key, path, packet, *refuser, false);
     return {Verdict::kDrop};
   }
@@ -187,6 +183,9 @@ Decision Policer::hold(Instant now, QueueKey key, const Path& path, const Packet
   }
   Queue& queue = queues_.open(key, path);
   const Ticket ticket = queues_.push(queue, packet);
+  const GroupId slot = group_of(path[packet.unplaced != 0 ? std::countr_zero(packet.unplaced) : 0].cap);
+  const GroupId parent = gates_.limits(slot).parent;
+  queue.asker = parent != kNoGroup ? parent : slot;
   if (packet.unplaced != 0) tokens_.want(queue);
   if (queue.first == ticket) wake(queue, now + (packet.unplaced != 0 ? answer_time_ : 1ns));
   if (queues_.is_crowded()) {

@@ -31,6 +31,15 @@ struct Packet {
   }
 };
 
+// The packet is dropped without an ask, so a later one must tell the pools of it.
+inline void count_unasked(const Path& path, const Packet& packet) {
+  for (std::size_t i = 0; i < path.size; ++i) {
+    if (!has(packet.unplaced, i) || path[i].slice_is_all) continue;
+    path[i].unasked_demand += packet.weights[i] * packet.length;
+    path[i].unasked_key = packet.key_at(path[i]);
+  }
+}
+
 // Names the packets between two slots, which stay in order. A shadow cap has a queue of its own, of ghosts:
 // they stand for packets that have been forwarded already.
 struct QueueKey {
@@ -44,6 +53,7 @@ struct QueueKey {
 struct Queue {
   QueueKey key;
   Path path;
+  GroupId asker = kNoGroup;  // The group whose turns its asks take.
   Ticket first = kNoTicket;
   Ticket last = kNoTicket;
   Ticket next_to_ask = kNoTicket;  // None before it still needs an ask.

@@ -6,25 +6,36 @@ namespace tidegate {
 namespace {
 
 // So that one queue's flood does not keep the others' asks waiting.
-constexpr std::size_t kAsksPerTurn = 64;
+constexpr std::size_t kMostAsksPerTurn = 64;
+constexpr std::size_t kTurnsForRoom = 8;
+constexpr std::size_t kFewestAsksPerTurn = 4;  // Runs of several kinds of packet fill side by side.
 
 constexpr double kMostRunBytes = 1 << 28;
 
-[[nodiscard]] double longest_run(const Path& path) {
+[[nodiscard]] double longest_run(const Path& path, bool is_behind) {
+  const double part = is_behind ? tuning::kLongestBrakedRun : tuning::kLongestRun;
   double bytes = kMostRunBytes;
-  for (const Gate* const gate : path)
-    bytes = std::min(bytes, tuning::kLongestRun * bytes_per_second(kWholeCap, gate->allowance.cap()));
+  for (const Gate* const gate : path) {
+    const double cap = bytes_per_second(kWholeCap, gate->allowance.cap());
+    // A pool that takes large trains has room for large runs.
+    const double lump = gate->demand.lump();
+    const double of_train =
+        lump < tuning::kLumpy * cap ? 0 : std::min(lump, tuning::kHugeLump * cap) / tuning::kRunsPerTrain;
+    bytes = std::min(bytes, std::max(part * cap, of_train));
+  }
   return bytes;
 }
 
-[[nodiscard]] Ask describe(const Path& path, const Packet& first, std::uint32_t bytes, Duration age) {
+[[nodiscard]] Ask describe(const Path& path, const Packet& first, std::uint32_t bytes, Duration age,
+                           bool is_demand) {
   Ask ask{.bytes = bytes, .precedence = first.precedence, .age = age, .in_train = first.in_train};
   for (std::size_t i = 0; i < path.size; ++i) {
     if (!has(first.unplaced, i)) continue;
     Gate& gate = path[i];
     // Asks count for their own bytes. Those that were dropped unasked wait for an address with the same
     // chance, or a quiet one would be taken for a part of the flood beside it.
-    double demand = age == 0s ? bytes * first.weights[i] : 0;
+    if (!is_demand) gate.unasked_demand = 0;  // As old as the backlog, and would look like a flood.
+    double demand = is_demand ? bytes * first.weights[i] : 0;
     if (gate.fairness.chance(first.key_at(gate)) == gate.fairness.chance(gate.unasked_key))
       demand = std::min(demand + std::exchange(gate.unasked_demand, 0), kMostRunBytes);
     ask.parts.push_back(
@@ -36,20 +47,28 @@ constexpr double kMostRunBytes = 1 << 28;
 }  // namespace
 
 void TokenClient::want(Queue& queue) {
-  if (!std::exchange(queue.ask_due, true)) due_.push_back(queue.key);
+  if (!std::exchange(queue.ask_due, true)) order_.add(queue.asker, queue.key);
 }
 
-void TokenClient::ask(Instant now, Duration gap, absl::FunctionRef<void(const Ask&)> send) {
-  Queue* const queue = queues_.find(due_.front());
-  due_.pop_front();
-  if (queue == nullptr || !std::exchange(queue->ask_due, false)) return;
+std::vector<Ticket> TokenClient::ask(Instant now, Duration gap, std::size_t room,
+                                     absl::FunctionRef<void(const Ask&)> send) {
+  const AskOrder::Turn turn = order_.next(now);
+  Queue* const queue = queues_.find(turn.queue);
+  if (queue == nullptr || !queue->ask_due) return {};
 
+  std::vector<Ticket> late;
   const std::size_t first_new = asks_.size();
-  const double most = longest_run(queue->path);
+  const std::size_t most_asks = std::clamp(room / kTurnsForRoom, kFewestAsksPerTurn, kMostAsksPerTurn);
+  const double most = longest_run(queue->path, turn.behind_since < now);
   Ticket& next = queue->next_to_ask;
-  for (; next != kNoTicket && asks_.size() < first_new + kAsksPerTurn; next = queues_[next].next) {
+  for (; next != kNoTicket; next = queues_[next].next) {
     HeldPacket& packet = queues_[next];
     if (packet.unplaced == 0 || packet.ask != 0) continue;
+    if (now > std::max(packet.arrived, turn.behind_since) + tuning::kLongestAskWait) {
+      count_unasked(queue->path, packet);
+      late.push_back(next);
+      continue;
+    }
     const auto is_alike = [&](const OpenAsk& run) {
       const HeldPacket& first = queues_[run.packets.front()];
       return first.unplaced == packet.unplaced && first.precedence == packet.precedence;
@@ -57,20 +76,25 @@ void TokenClient::ask(Instant now, Duration gap, absl::FunctionRef<void(const As
     const auto newest = asks_.rend() - static_cast<std::ptrdiff_t>(first_new);
     auto run = std::find_if(asks_.rbegin(), newest, is_alike);
     if (run == newest || run->token.bytes + packet.length > most) {
+      if (asks_.size() == first_new + most_asks) break;
       asks_.emplace_back().token.pays = packet.unplaced;
       run = asks_.rbegin();
     }
     run->packets.push_back(next);
+    queues_[run->packets.front()].in_train &= packet.in_train;  // Or two trains would look like one.
     ++run->waiting;
     run->token.bytes += packet.length;
     packet.ask = first_ask_ + static_cast<AskId>(asks_.rend() - run - 1);
   }
   for (std::size_t i = first_new; i < asks_.size(); ++i) {
     const HeldPacket& first = queues_[asks_[i].packets.front()];
-    const Duration age = now - first.arrived;
-    send(describe(queue->path, first, asks_[i].token.bytes, age > gap + tuning::kOverdue ? age : 0s));
+    const Duration age = now > first.arrived + gap + tuning::kOverdue ? now - first.arrived : 0s;
+    send(describe(queue->path, first, asks_[i].token.bytes, age,
+                  age == 0s || first.arrived > turn.behind_since));
   }
-  if (next != kNoTicket) want(*queue);
+  queue->ask_due = next != kNoTicket;
+  if (queue->ask_due) order_.again(turn);
+  return late;
 }
 
 absl::InlinedVector<Ticket, 2> TokenClient::take(const Answer& answer) {

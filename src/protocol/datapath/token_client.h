@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "base/ring.h"
-#include "datapath/queues.h"
+#include "datapath/ask_order.h"
 #include "enforce/flight.h"
 
 namespace tidegate {
@@ -30,11 +30,13 @@ class TokenClient {
 
   // Notes that the queue has packets that need an ask.
   void want(Queue& queue);
-  [[nodiscard]] bool has_asks() const { return !due_.empty(); }
+  [[nodiscard]] bool has_asks() const { return !order_.empty(); }
 
-  // Makes the asks of the queue that has waited longest. A long one takes several turns.
-  // Packets that are well over `gap` old are a backlog, and do not count as demand.
-  void ask(Instant now, Duration gap, absl::FunctionRef<void(const Ask&)> send);
+  // Makes the asks of the queue whose turn it is: a few, or a part of the `room` that the brake leaves.
+  // Packets that are well over `gap` old are a backlog, and count as demand only if their own group held them
+  // up. Returns those that it has held up for too long, which must be dropped.
+  [[nodiscard]] std::vector<Ticket> ask(Instant now, Duration gap, std::size_t room,
+                                        absl::FunctionRef<void(const Ask&)> send);
 
   // Null if the packet has none.
   [[nodiscard]] OpenAsk* ask_of(const HeldPacket& packet) { return find(packet.ask); }
@@ -79,7 +81,7 @@ class TokenClient {
   void close_if_done(AskId id);
 
   Queues& queues_;
-  Ring<QueueKey> due_;
+  AskOrder order_;
   std::deque<OpenAsk> asks_;
   AskId first_ask_ = 1;
   std::uint64_t resets_ = 0;

@@ -13,10 +13,12 @@ namespace tidegate::lease {
 // slow path.
 class StallMeter {
  public:
-  // A timer that was due at `due` has fired.
+  // The replica runs, and has a timer that is due at `due`. A timer that is late behind other work shows no
+  // stall: any owner would have that work.
   void note(Instant now, Instant due) {
+    const Duration stall = now - std::max(due, noted_at_);
     lost_ *= std::exp(-to_seconds(now - std::exchange(noted_at_, now)) / to_seconds(kMemory));
-    if (now - due > kShortest) lost_ += to_seconds(std::min(now - due, kLongest)) / to_seconds(kMemory);
+    if (stall > kShortest) lost_ += to_seconds(std::min(stall, kLongest)) / to_seconds(kMemory);
   }
 
   // It falls by a quarter at 5.8% of the time, and by half at 7.1%.

@@ -265,6 +265,7 @@ void AllocatorNode::receive(Instant now, NodeId from, const wire::Envelope& mess
   parts.follow_consensus(now);
   parts.lease.set_index(parts.replica.applied_index());
   if (message.has_lease()) parts.lease.receive(now, from, message.lease());
+  if (message.has_slice()) parts.lease.note_other_work(now);
   if (message.lease().has_attestation_request())
     parts.attester.answer(now, from, message.lease().attestation_request());
   if (message.lease().has_attestation() && from.role == Role::kAllocator) {

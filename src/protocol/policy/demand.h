@@ -51,6 +51,8 @@ class DemandEstimator {
   explicit DemandEstimator(Duration grain = tuning::kTrainSpan)
       : grain_(static_cast<float>(to_seconds(grain))) {}
 
+  void set_grain(Duration grain) { grain_ = static_cast<float>(to_seconds(grain)); }
+
   // Returns whether the estimate may have changed: it does so only between arrivals.
   bool add(Instant now, double bytes, MemberKey key) {
     const bool arrives = now >= arrived_at_ + tuning::kTrainSpan;

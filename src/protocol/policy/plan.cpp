@@ -335,7 +335,7 @@ class Division {
 }  // namespace
 
 bool Claim::speaks_for_itself(double cap) const {
-  return surges || is_dense(*this, cap) || has_large_slice(*this);
+  return !is_steady() || is_dense(*this, cap) || has_large_slice(*this);
 }
 
 Plan plan(const Situation& situation) { return Division(situation).run(); }

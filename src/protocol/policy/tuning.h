@@ -60,6 +60,8 @@ inline constexpr double kSurgeRise = 4;           // Demand that grows so many t
 inline constexpr double kSurgeLoad = 0.5;         // ...to this part of a cap that is full already...
 inline constexpr Duration kSurgeProof =
     30ms;  // ...may be a pulse for so long, and takes no share that is in use.
+inline constexpr Duration kLongestPulse = 150ms;  // If it falls again within this time,
+inline constexpr Duration kPulseMemory = 1200ms;  // that server takes none for this long.
 inline constexpr Duration kLightMemory =
     3s;  // For so long after a light address has asked, the pool keeps...
 inline constexpr double kLightRate =
@@ -175,14 +177,33 @@ inline constexpr Duration kLongestDraw = 80us;  // ...and at least this much.
 // ---- Tokens
 
 inline constexpr double kLongestRun = 0.0002;  // Of a second's cap, in one ask. So asks follow the cap.
+inline constexpr double kRunsPerTrain = 4;     // Or so many for a lumpy train, if that is fewer.
 inline constexpr Duration kTokenLife = 30ms;   // Beyond a slow round trip. Only a lost token costs its life.
 inline constexpr Duration kFarRoundTrip = 70ms;       // A token costs the cap its round trip, of each second.
 inline constexpr Duration kFarSlowRoundTrip = 130ms;  // Or its frames wait for the slowest among them.
 inline constexpr Duration kFarTime = 300ms;           // A jittery path looks short now and then.
 inline constexpr Duration kShakyTime = 1500ms;        // No slices for a server that was lately silent...
 inline constexpr Duration kLongSilence = 120ms;       // ...for this long.
-inline constexpr Duration kFlapSilence = 40ms;  // A server flaps if it is twice overdue for this long...
+inline constexpr double kWatchedSlice = 0.1;    // Of a full cap. A server with more is asked for an answer...
+inline constexpr Duration kWatchGap = 60ms;     // ...once it has been quiet for this long.
+inline constexpr Duration kFlapSilence = 60ms;  // A server flaps if it is twice silent for this long...
 inline constexpr Duration kFlapMemory = 3s;     // ...within this time, and for this time.
+
+// ---- The brake on asks
+
+inline constexpr double kMostOpenAsks = 262'144;  // Of a region, on their way to an owner with no backlog.
+inline constexpr Duration kAskHalving = 4ms;      // Each so much backlog halves them...
+inline constexpr double kFewestOpenAsks = 1024;   // ...down to these.
+inline constexpr Duration kUsualBacklog = 10ms;   // A path of this length doubles them.
+inline constexpr int kBacklogRounds = 6;          // The backlog is averaged over so many round trips,
+inline constexpr Duration kLongestBacklogSample = 100ms;  // each of which counts for this at most.
+inline constexpr int kBrakeRelease = 25;                  // The average takes so many times as long to fall.
+inline constexpr std::size_t kAsksForReport = 3;          // A report counts as so many,
+inline constexpr std::size_t kAsksForFrame = 8;           // and their frame as so many more.
+inline constexpr int kFramesPerBacklog = 2;  // A server sends so many in the time of the backlog.
+inline constexpr double kLongestBrakedRun =
+    0.0025;                                        // Of a second's cap, in one ask of a group that is behind.
+inline constexpr Duration kLongestAskWait = 80ms;  // Such a group loses the packets that have waited so long.
 
 // ---- The session
 
@@ -199,8 +220,17 @@ inline constexpr std::uint32_t kMostCopies = 4;     // They do for a path that l
 inline constexpr double kLossDatagrams = 256;       // Loss is averaged over so many, to about a point.
 inline constexpr double kFailingLoss = 0.12;        // A server is shaky if its path loses this part.
 inline constexpr Duration kKnockGap = 10ms;
-inline constexpr int kBacklogLeeways = 5;  // Of delay, that the owner does not hold against a server...
-inline constexpr Duration kLongestBacklog = 130ms;  // ...as long as a token can still come in time.
+
+// ---- The owner's backlog
+
+inline constexpr int kBacklogFrames = 8;            // So many in a row must show it.
+inline constexpr Duration kHarmlessBacklog = 5ms;   // This much does not count,
+inline constexpr Duration kLongestBacklog = 130ms;  // nor so much that no token could come in time.
+inline constexpr int kBacklogFade = 10;             // Its peak is forgotten over so many times its length.
+inline constexpr Duration kBacklogMemory = 200ms;   // Of its mean.
+inline constexpr int kPathGrowth = 20;      // A delay that lasts for so many times its length is the path's.
+inline constexpr int kPlanGapBacklogs = 4;  // A cap is planned once in so many times the mean,
+inline constexpr int kAdviceGapBacklogs = 40;  // and its chances change once in so many.
 
 // How much longer anything may wait for its frame in a large region. If acknowledgements did not, each would
 // carry asks and draw an answer, and the frame gap would bound nothing.

@@ -15,6 +15,7 @@ void Agent::set_region(Instant now, const Region& region) {
   roster_version_ = region.roster_version;
   default_slice_ = default_slice(region);
   frame_gap_ = frame_gap_of(region);
+  servers_ = std::max<std::size_t>(1, region.servers.size());
   ladder_.even = even_share(region);
   ladder_.grace_share = std::min(ladder_.grace_share, ladder_.even);
   ladder_.alone = alone_share(region);
@@ -43,6 +44,10 @@ void Agent::receive(Instant now, const wire::SliceMessage& message) {
   if (message.frame().acknowledged() >= session_->greeting) session_->greeting = 0;
   session_->link.receive(now, message.frame(),
                          [&](const wire::SliceBatch& batch, Instant) { apply(now, batch); });
+  session_->brake.set_terms(servers_, terms_.round_trip);
+  session_->brake.acknowledge(now, session_->link.acknowledged());
+  session_->link.set_backlog(session_->brake.backlog());
+  session_->braked = session_->brake.room(now) == 0;
 }
 
 void Agent::tick(Instant now) {
@@ -206,29 +211,45 @@ Instant Agent::news_due() const {
   const TokenClient& tokens = policer_.tokens();
   Instant due = kNever;
   // Until its receipt comes, a token keeps its pool from being cut. Most find a frame of asks to ride on.
-  if (tokens.has_receipts()) due = tokens.receipts_since() + frame_gap_;
-  if (tokens.has_asks() || policer_.gates().has_reports()) due = std::min(due, next_news_);
+  if (tokens.has_receipts()) due = tokens.receipts_since() + frame_gap();
+  if (!session_->braked && (tokens.has_asks() || policer_.gates().has_reports()))
+    due = std::min(due, next_news_);
   // News rides on any frame that is leaving.
   return due == kNever ? kNever : std::min(due, session_->link.next_departure());
+}
+
+Duration Agent::frame_gap() const {
+  return std::max(frame_gap_, session_->brake.backlog() / tuning::kFramesPerBacklog);
 }
 
 void Agent::add_news(Instant now) {
   Link& link = session_->link;
   TokenClient& tokens = policer_.tokens();
   GateTable& gates = policer_.gates();
-  const Duration gap = std::max(frame_gap_, link.round_trip() / tuning::kFramesPerRoundTrip);
+  const Duration gap = std::max(frame_gap(), link.round_trip() / tuning::kFramesPerRoundTrip);
   const Instant used_by = std::max(tokens.last_use(), now - kWindow);
   tokens.take_receipts([&](const Receipt& receipt) { session_->tokens.write(receipt, used_by, link); });
-  while (!link.congested() && (gates.has_reports() || tokens.has_asks())) {
+  const std::size_t room = session_->brake.room(now);
+  std::size_t asks = 0;
+  std::size_t reports = 0;
+  const auto work = [&] { return asks + tuning::kAsksForReport * reports; };
+  while (!link.congested() && work() < room && (gates.has_reports() || tokens.has_asks())) {
     if (gates.has_reports()) {
-      if (const std::optional<Report> report = gates.next_report(now)) add(*report);
+      if (const std::optional<Report> report = gates.next_report(now)) {
+        add(*report);
+        ++reports;
+      }
     }
     if (!tokens.has_asks()) continue;
-    tokens.ask(now, gap, [&](const Ask& ask) {
+    const std::vector<Ticket> late = tokens.ask(now, gap, room, [&](const Ask& ask) {
       TokenCodec::write(ask, link);
-      ++stats_.token_requests;
+      ++asks;
     });
+    for (const Ticket ticket : late) policer_.evict(now, ticket);
   }
+  stats_.token_requests += asks;
+  session_->brake.count(now, link.last_sequence(), work());
+  session_->braked = work() >= room;
 
   if (link.next_departure() <= now) next_news_ = now + gap;
   policer_.set_answer_time(link.slow_round_trip() + gap);

@@ -6,6 +6,7 @@
 #include "base/region.h"
 #include "datapath/policer.h"
 #include "lease/terms.h"
+#include "session/ask_brake.h"
 #include "session/codec.h"
 #include "wire/outbox.h"
 
@@ -55,6 +56,8 @@ class Agent {
     std::int64_t number = 0;
     Link link;
     TokenCodec tokens;
+    AskBrake brake;
+    bool braked = false;         // No ask or report may be made before the next acknowledgement.
     std::uint64_t greeting = 0;  // Its last frame, until that is acknowledged.
     bool welcomed = false;
 
@@ -72,6 +75,7 @@ class Agent {
   void apply(Instant now, const wire::SliceGrant& grant);
   void confirm(Instant now);
   [[nodiscard]] Instant news_due() const;
+  [[nodiscard]] Duration frame_gap() const;  // Longer while the owner is behind.
   void add_news(Instant now);
   wire::SliceReport& add(const Report& report);
   void flush(Instant now);
@@ -85,6 +89,7 @@ class Agent {
   std::optional<std::uint64_t> roster_version_;
   Share default_slice_ = 0;
   Duration frame_gap_{};
+  std::size_t servers_ = 1;
   LeaseTerms terms_;
   Ladder ladder_;
   std::uint64_t held_lease_ = 0;        // The lease under which the Policer's slices were granted.

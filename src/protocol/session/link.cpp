@@ -45,7 +45,10 @@ wire::SliceBatch& Link::batch(std::size_t bytes, Instant due) {
 
 void Link::flush(Instant now, Send send) {
   if (now >= repeat_at_) {
-    for (std::size_t i = 0; i < std::min(sent_, kMostRepeatedFrames); ++i) {
+    // If a repeat has brought no answer either, they may all be waiting to be read.
+    const std::size_t most = outgoing_.front().frame.repeated() ? 1 : kMostRepeatedFrames;
+    for (std::size_t i = 0; i < std::min(sent_, most); ++i) {
+      outgoing_[i].last_sent = now;
       outgoing_[i].frame.set_repeated(true);
       transmit(now, outgoing_[i].frame, send);
     }
@@ -53,7 +56,7 @@ void Link::flush(Instant now, Send send) {
   }
   for (const bool departs = now >= next_departure();
        departs && sent_ < std::min(outgoing_.size(), kWindowFrames); ++sent_) {
-    outgoing_[sent_].first_sent = now;
+    outgoing_[sent_].first_sent = outgoing_[sent_].last_sent = now;
     transmit(now, outgoing_[sent_].frame, send);
     repeat_at_ = std::min(repeat_at_, now + timeout());
   }
@@ -68,6 +71,7 @@ void Link::receive(Instant now, const wire::SliceFrame& frame, Deliver deliver) 
   // Only the newest stamp is kept, as the other clock may have stood still since an older one.
   if (!heard_ || static_cast<std::int32_t>(frame.stamp() - heard_->stamp) > 0 || now > heard_->at + 1s)
     heard_ = {frame.stamp(), now};
+  if (frame.has_echo()) measure_delay(now, now - instant_of(frame.echo(), now));
   acknowledge(now, frame);
   others_lost_ = frame.lost();
   if (!path_) copies_ = 1 + std::min(frame.more_copies(), tuning::kMostCopies - 1);
@@ -103,8 +107,9 @@ Instant Link::next_deadline() const {
 bool Link::congested() const { return outgoing_.size() >= tuning::kMostFramesInFlight; }
 
 Instant Link::overdue_at() const {
-  return sent_ == 0 ? kNever
-                    : outgoing_.front().first_sent + slow_round_trip() + backlog() + tuning::kOverdue;
+  return sent_ == 0
+             ? kNever
+             : outgoing_.front().first_sent + slow_round_trip() + leeway() + backlog_ + tuning::kOverdue;
 }
 
 Stamp Link::other_clock(Instant time) const {
@@ -139,6 +144,15 @@ void Link::transmit(Instant now, wire::SliceFrame& frame, Send send) {
   }
 }
 
+// A path that has grown longer stops counting as delay by and by.
+void Link::measure_delay(Instant now, Duration round_trip) {
+  const Instant before = std::exchange(delay_measured_at_, now);
+  best_round_trip_ = before == kLongAgo
+                         ? round_trip
+                         : std::min(round_trip, best_round_trip_ + (now - before) / tuning::kPathGrowth);
+  delay_ = round_trip - best_round_trip_;
+}
+
 void Link::acknowledge(Instant now, const wire::SliceFrame& frame) {
   const std::size_t before = sent_;
   for (; sent_ > 0 && outgoing_.front().frame.sequence() <= frame.acknowledged(); --sent_) {
@@ -148,7 +162,7 @@ void Link::acknowledge(Instant now, const wire::SliceFrame& frame) {
     outgoing_.pop_front();
   }
   if (sent_ == before) return;
-  repeat_at_ = sent_ == 0 ? kNever : std::max(now, outgoing_.front().first_sent + timeout());
+  repeat_at_ = sent_ == 0 ? kNever : std::max(now, outgoing_.front().last_sent + timeout());
 
   // Clocks drift, so only an answer to something recent times the path. And one stall says little about it.
   if (!frame.has_echo()) return;
@@ -160,7 +174,9 @@ void Link::acknowledge(Instant now, const wire::SliceFrame& frame) {
 }
 
 Duration Link::timeout() const {
-  return std::min(slow_round_trip() + tuning::kAcknowledgementDelay * 3 / 2, kLongestTimeout) + leeway();
+  // The mean follows a backlog too slowly.
+  const Duration round_trip = std::max(slow_round_trip(), best_round_trip_ + delay_);
+  return std::min(round_trip + tuning::kAcknowledgementDelay * 3 / 2, kLongestTimeout) + leeway() + backlog_;
 }
 
 }  // namespace tidegate

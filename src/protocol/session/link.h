@@ -45,6 +45,9 @@ class Link {
   // The round trip without any backlog. The end that knows it chooses the number of copies for both.
   void set_path(Duration round_trip) { path_ = round_trip; }
 
+  // Frames may lie unread at the owner for so long. That is neither loss nor silence.
+  void set_backlog(Duration backlog) { backlog_ = backlog; }
+
   // Sends new batches, repeats lost ones, and acknowledges, as each is due.
   void flush(Instant now, Send send);
   void receive(Instant now, const wire::SliceFrame& frame, Deliver deliver);
@@ -59,6 +62,7 @@ class Link {
   [[nodiscard]] bool congested() const;
 
   [[nodiscard]] std::uint64_t last_sequence() const { return last_sequence_; }
+  [[nodiscard]] std::uint64_t acknowledged() const { return last_sequence_ - outgoing_.size(); }
   [[nodiscard]] bool drained() const { return outgoing_.empty(); }
 
   // From when the other end counts as not answering; kNever if nothing awaits an answer.
@@ -71,10 +75,8 @@ class Link {
     return std::max(gauge_.loss(), others_lost_ / tuning::kLossDatagrams) > tuning::kFailingLoss;
   }
 
-  // A large region's news comes in bursts, and this much delay may be only the owner's work on one.
-  [[nodiscard]] Duration backlog() const {
-    return std::max(leeway(), std::min(tuning::kBacklogLeeways * leeway(), tuning::kLongestBacklog));
-  }
+  // How much longer than the path's recent best the last frame took, with what it answered.
+  [[nodiscard]] Duration delay() const { return delay_; }
 
   // Nearly every round trip is shorter.
   [[nodiscard]] Duration slow_round_trip() const { return round_trip_ + 4 * spread_; }
@@ -90,6 +92,7 @@ class Link {
   struct Outgoing {
     wire::SliceFrame frame;
     Instant first_sent;
+    Instant last_sent;
   };
   struct Heard {
     Stamp stamp = 0;
@@ -97,6 +100,7 @@ class Link {
   };
 
   void transmit(Instant now, wire::SliceFrame& frame, Send send);
+  void measure_delay(Instant now, Duration round_trip);
   void acknowledge(Instant now, const wire::SliceFrame& frame);
   [[nodiscard]] Duration timeout() const;
 
@@ -124,6 +128,10 @@ class Link {
   Duration frame_gap_;
   Duration round_trip_;
   Duration spread_;
+  Duration backlog_{};
+  Duration best_round_trip_{};
+  Duration delay_{};
+  Instant delay_measured_at_ = kLongAgo;
 
   std::map<std::uint64_t, std::pair<wire::SliceBatch, Instant>> early_;
   std::uint64_t delivered_ = 0;

@@ -88,6 +88,7 @@ bool Owner::follow_roster(Instant now, const Region& region) {
 }
 
 void Owner::tick(Instant now) {
+  lasting_backlog = backlog_gauge_.lasting(now);
   if (!is_open() && now >= open_at_) open(now);
   if (now > withheld_until + kWindow) withheld = 0;
   if (is_open()) accounts_.tick(now);
@@ -123,7 +124,7 @@ void Owner::take_silence(Instant now, const Silence& silence) {
   if (servers[silence.server].gone) return;
   if (peer.live) {
     peer.shaky_until = now + tuning::kShakyTime;
-    count_silence(now, silence.server);
+    count_silence(now, silence.server, kLeaseLength);
   }
   set_gone(now, silence.server, silence.lease_ended_by);
 }

@@ -7,6 +7,7 @@
 #include "allocate/token_server.h"
 #include "base/region.h"
 #include "lease/terms.h"
+#include "session/backlog_gauge.h"
 #include "session/codec.h"
 #include "wire/outbox.h"
 
@@ -53,9 +54,10 @@ class Owner final : private FleetView {
     bool has_greeted = false;            // In any session.
     Instant void_through = kLongAgo;     // Sessions offered by then belong to a lease that is over.
     Instant short_lease_heard = kNever;  // When it last named one.
+    Instant heard_at = kLongAgo;
     Instant overdue_since = kNever;
     Instant far_until = kLongAgo;
-    Instant silent_at = kLongAgo;  // The end of its last silence, or the proof of it.
+    Instant flaps_remembered_until = kLongAgo;  // Each silence moves it on.
     Instant shaky_until = kLongAgo;
     Instant wake_at = kNever;
   };
@@ -80,7 +82,7 @@ class Owner final : private FleetView {
   void take_batch(Instant now, ServerIndex server, const wire::SliceBatch& batch, Instant due);
   void take_ask(Instant now, ServerIndex server, AskId id, const Ask& ask);
   void judge_reach(Instant now, ServerIndex server);
-  void count_silence(Instant now, ServerIndex server);
+  void count_silence(Instant now, ServerIndex server, Duration length);
   void attend(Instant now, ServerIndex server);
   wire::SliceBatch& batch(ServerIndex server, Instant due);
   void send(Instant now, CapId cap, const Grant& grant) override;
@@ -94,6 +96,7 @@ class Owner final : private FleetView {
 
   std::vector<Peer> peers_;  // By index.
   Timers<ServerIndex> timers_;
+  BacklogGauge backlog_gauge_;
   std::uint32_t sessions_ = 0;
   Instant open_at_ = kNever;
   Instant inherited_debts_end_;  // Those of an earlier owner's tokens.

@@ -1,5 +1,6 @@
 // The owner's end of its sessions.
 #include <algorithm>
+#include <cmath>
 
 #include "session/owner.h"
 
@@ -16,8 +17,10 @@ void Owner::receive(Instant now, NodeId from, const wire::SliceMessage& message)
   if (message.channel() != channel_of(ballot_, session)) return;
   if ((!peer.link || session != peer.session) && !start_session(now, server, session)) return;
   peer.route = from;
+  peer.heard_at = now;
   peer.link->receive(
       now, frame, [&](const wire::SliceBatch& batch, Instant due) { take_batch(now, server, batch, due); });
+  backlog_gauge_.count(now, peer.link->delay());
   judge_reach(now, server);
   timers_.wake(server, peer, peer.link->next_deadline());
 }
@@ -97,17 +100,21 @@ void Owner::take_ask(Instant now, ServerIndex server, AskId id, const Ask& ask) 
 
 void Owner::judge_reach(Instant now, ServerIndex server) {
   Peer& peer = peers_[server];
-  const Link& link = *peer.link;
+  Link& link = *peer.link;
+  backlog = backlog_gauge_.peak(now);
+  link.set_backlog(backlog);
   const bool overdue = now >= link.overdue_at();
   if (now > peer.overdue_since + tuning::kLongSilence || link.is_failing())
     peer.shaky_until = now + tuning::kShakyTime;
-  if (!overdue && peer.overdue_since != kNever) servers[server].answered_again_at = now;
-  if (!overdue && now > peer.overdue_since + tuning::kFlapSilence) count_silence(now, server);
+  if (!overdue && peer.overdue_since != kNever) {
+    servers[server].answered_again_at = now;
+    count_silence(now, server, now - peer.overdue_since + tuning::kOverdue);
+  }
   peer.overdue_since = overdue ? std::min(peer.overdue_since, now) : kNever;
 
   const bool serving = peer.live && is_open();
-  if (link.round_trip() > tuning::kFarRoundTrip + link.backlog() ||
-      link.slow_round_trip() > tuning::kFarSlowRoundTrip + 2 * link.backlog())
+  if (link.round_trip() > tuning::kFarRoundTrip + backlog ||
+      link.slow_round_trip() > tuning::kFarSlowRoundTrip + 2 * backlog)
     peer.far_until = now + tuning::kFarTime;
   const bool too_far = peer.takes_no_tokens || now < peer.far_until;
   if (serving && std::exchange(peer.too_far, too_far) != too_far) batch(server, now).set_too_far(too_far);
@@ -121,8 +128,14 @@ void Owner::judge_reach(Instant now, ServerIndex server) {
     accounts_.for_each_claimed_by(now, server, [](Account& account) { account.touch(); });
 }
 
-void Owner::count_silence(Instant now, ServerIndex server) {
-  if (now < std::exchange(peers_[server].silent_at, now) + tuning::kFlapMemory)
+// Two long silences make a server flap, or more brief ones.
+void Owner::count_silence(Instant now, ServerIndex server, Duration length) {
+  Peer& peer = peers_[server];
+  const double weight = std::min(1.0, std::pow(to_seconds(length) / to_seconds(tuning::kFlapSilence), 2));
+  const Instant before = std::max(peer.flaps_remembered_until, now);
+  const Duration memory = from_seconds(weight * to_seconds(tuning::kFlapMemory));
+  peer.flaps_remembered_until = std::min(before + memory, now + 2 * tuning::kFlapMemory);
+  if (peer.flaps_remembered_until > now + tuning::kFlapMemory)
     servers[server].flaps_until = now + tuning::kFlapMemory;
 }
 
@@ -132,6 +145,10 @@ void Owner::attend(Instant now, ServerIndex server) {
   judge_reach(now, server);
   // Only traffic shows that a slow path has recovered.
   if (peer.too_far && peer.link->drained()) peer.link->batch(0, now + tuning::kLongestPlanGap);
+  // A server that needs nothing could keep pausing unseen, each time within its lease.
+  const Instant probe_at =
+      peer.live && now < servers[server].watched_until ? peer.heard_at + tuning::kWatchGap : kNever;
+  if (now >= probe_at && peer.link->drained()) peer.link->batch(0);
   peer.link->flush(now, [&](wire::SliceFrame& frame) {
     wire::SliceMessage& message = *outgoing_.mutable_slice();
     message.set_channel(channel_of(ballot_, peer.session));
@@ -142,6 +159,7 @@ void Owner::attend(Instant now, ServerIndex server) {
   });
   Instant next = std::min(peer.link->next_deadline(), now < peer.shaky_until ? peer.shaky_until : kNever);
   if (now < peer.link->overdue_at()) next = std::min(next, peer.link->overdue_at());
+  if (probe_at != kNever) next = std::min(next, now < probe_at ? probe_at : now + tuning::kWatchGap);
   if (peer.too_far) next = std::min(next, now + tuning::kLongestPlanGap);
   timers_.wake(server, peer, next);
 }
