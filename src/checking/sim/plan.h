@@ -35,9 +35,8 @@ struct Mishap {
 
 [[nodiscard]] std::string_view to_string(Mishap::Kind kind);
 
-[[nodiscard]] bool is_repair(scenario::FaultAction action);
-
-// Traffic that must pass although trouble keeps recurring, which starts the auditor's 2 s afresh each time.
+// More than the auditor asks for: every second's floor while trouble keeps recurring, or one address's
+// traffic.
 struct Owed {
   Prefix destination;
   double bytes = 0;  // In every second that ends between `from` and the end of the traffic.
