@@ -18,3 +18,8 @@ The name is made of the server's id, control address and network namespace, so a
 **Tests.** `OutageRecordTest.*`; `ScriptedOutageRecord.ADiskThatGoesBackIntoTheOutageUndoesNoCut`; `RecordFilesTest.ANumberOutlivesTheProcessWhateverBecomesOfItsDirectory`.
 
 **Cost.** A server that reboots during an outage, or whose container gets a new `/dev/shm`, needs one of the [other two proofs](outage-proofs.md). So does the first start after an upgrade. A server that is stopped for good during an outage leaves a file of 8 bytes in `/dev/shm` until the next boot.
+
+**Review.** A process that could not read the copy at its start took it for zero and never cleared it, so a later one could believe it. Each process now clears it once: `OutageRecordTest.AProcessThatCouldNotReadTheMemoryVoidsItAllTheSame`.
+Local clusters that ended in an outage left their copies behind. The keeper now removes them: `Outage.AClusterThatEndsInOneLeavesNothingInSharedMemory`.
+The rest was read, not run. Another user can take the name first, which voids the record and is logged, but cannot forge one. A stale copy proves nothing without the same version on disk and a peer in that outage.
+Two regions cannot share a name, as it holds the control address. The systemd unit's `PrivateDevices=` and `ProtectSystem=strict` leave `/dev/shm` writable.

@@ -19,3 +19,14 @@ Storm 52000175 then showed a twin of a replica, which looks like a new process t
 **Tests.** `ScriptedWake.*`, which leaked up to 105.5% before; `HeadlessStoppedClock.*`. The simulator no longer leaves out stops whose reminders lack an echo.
 
 **Cost.** Three more fields in a reminder, and in an outage 20 reminders a second from each collector to each server that has not pledged. Whoever has recorded old reminders can cost a server one lease for each spell recorded.
+
+**Review.** 1,800 simulated wakes at random moments of an outage, with everybody in reach, found three more ways in. None of 1,800 leaks now.
+
+| way in | worst second | fix | test |
+| --- | --- | --- | --- |
+| The server had started under 2 s before, and so ignored a backlog | 102.5% | That wait holds only for the other signs | `ScriptedWake.AHeadlessServerThatHasJustStartedLeaksNothing` |
+| It was in its grace, where no backlog counted | 100.5%, and the ledger's limit | A backlog counts in any state | `ScriptedWake.AServerInItsGraceLeaksNothingAfterTheReplicasRestarted` |
+| The replicas' clocks had stood still just before, which hid as much of its own stop | 101.04% | A reminder echoes the stamp that shows a stop best, fresh or not | `StoppedClock.ReplicasWhoseOwnClocksStoodStillJustBeforeTellItToo` |
+
+A fourth was found by reading. A real server read its control socket before its reminders, so a collector that woke gave its peers proofs from pledges that had long run out.
+Reminders are now delivered first, for one `poll(2)` with each read of that socket: `TransportTest.DeliversAServersRemindersBeforeMessagesThatCameEarlier`.

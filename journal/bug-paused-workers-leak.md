@@ -16,3 +16,7 @@ A library worker may spin for 2 ms, and the deadline's call reads the clock. Clo
 Letting workers go on if the control thread had stalled before the first reminder came would miss a pause during that stall.
 
 **A bug that this fix first had.** Polling the socket itself kept its port bound for a moment after a `SIGKILL`, so a prompt restart failed. The poll is now of an epoll instance that watches the socket. `SocketBell.KeepsNoPortBound` shows it.
+
+**Review.** The deadline of a batch of uncapped packets was read afresh at each send. So a worker that stalled while its control thread went on, or won a new lease after a stop, sent by a table of any age.
+The batch now keeps the deadline that it began with, and a revocation voids it: `node_test StalledWorker.*`.
+Once servers looked at the wall clock, `PausedLibrary.*` no longer needed a reminder, as the test's wall clock ran on. It now stands still too.

@@ -1,8 +1,26 @@
 // What a data plane may hand to the library, in a region with a real allocator.
+#include <dlfcn.h>
+
 #include <cstring>
+#include <ctime>
 #include <thread>
 
 #include "cluster/embedded_server.h"
+
+namespace {
+
+std::atomic<std::int64_t> wall_clock_lag_s = 0;
+
+}  // namespace
+
+// The library's calls come here too.
+// NOLINTNEXTLINE(readability-inconsistent-declaration-parameter-name)
+extern "C" [[gnu::visibility("default")]] int clock_gettime(clockid_t clock, timespec* time) noexcept {
+  static const auto read = reinterpret_cast<int (*)(clockid_t, timespec*)>(dlsym(RTLD_NEXT, "clock_gettime"));
+  const int result = read(clock, time);
+  if (clock == CLOCK_REALTIME) time->tv_sec -= wall_clock_lag_s;
+  return result;
+}
 
 namespace tidegate {
 namespace {
@@ -80,10 +98,15 @@ class PausedLibrary : public Library, public testing::WithParamInterface<std::ui
     return decision.verdict == TIDEGATE_FORWARD && in_time;
   }
 
+  void TearDown() override { wall_clock_lag_s = 0; }
+
+  // The wall clock loses at least as much, so that only reminders can show the stop.
   static void pause_with_the_clock() {
     const std::int64_t paused_at = own_clock();
     std::this_thread::sleep_for(1s);
-    own_clock_lead_ns -= own_clock() - paused_at;
+    const std::int64_t lost_ns = own_clock() - paused_at;
+    own_clock_lead_ns -= lost_ns;
+    wall_clock_lag_s += std::chrono::ceil<std::chrono::seconds>(Duration{lost_ns}).count();
   }
 
   void expect_a_pause_to_stop(const tidegate_packet& packet) {

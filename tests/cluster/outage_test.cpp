@@ -5,6 +5,7 @@
 #include "cluster/fixture.h"
 #include "daemon/override_route.h"
 #include "daemon/region_file.h"
+#include "store/shared_number.h"
 
 namespace tidegate {
 namespace {
@@ -68,6 +69,15 @@ TEST_F(Outage, RestartedServersCopyAPeerAndTakeEvenSharesWithNoAllocator) {
   expect_flood_is_cut_to_10_mbps(server(0).data, sink);
   fault({"start", "a0-2"});
   EXPECT_TRUE(settles());
+}
+
+TEST_F(Outage, AClusterThatEndsInOneLeavesNothingInSharedMemory) {
+  const std::string address = load_region_file(layout.region_file()).value().servers[0].control;
+  const store::SharedNumber memory(server_id(0), address);
+  fault({"kill", "a0-2"});
+  ASSERT_TRUE(wait_until(kPatience, [&] { return memory.get() != 0; }));
+  cluster.reset();
+  EXPECT_EQ(memory.get(), 0);
 }
 
 TEST_F(Outage, OneReplicaAndMostServersKeepUncappedTrafficFlowing) {

@@ -71,6 +71,23 @@ TEST_P(PausedMachine, LeaksNothingWhenItWakesCutOffIfItsWallClockSawThePause) {
   EXPECT_GT(worst_second(), 0.5);
 }
 
+TEST_P(PausedMachine, KeepsItsLeaseOnALongPathWhenOnlyItsWallClockIsSet) {
+  ASSERT_EQ(
+      run_tidegate({"cluster", "fault", "--dir", scratch_.path(), "degrade", "s0", "delay_ms=10"}).exit_code,
+      0);
+  const pid_t process = attach_memory({scratch_.path()}).value()->process(server_id(0)).pid;
+  const auto lost = [&] { return cluster_->report(server_id(0)).gauges.counters.leases_lost; };
+  // A busy machine may cost a lease now and then, but not at every step.
+  Duration lead{};
+  EXPECT_TRUE(wait_until(kPatience, [&] {
+    flood({0}, 500ms);
+    const std::uint64_t before = lost();
+    set_clocks(process, 0s, lead += 1s);
+    flood({0}, 500ms);
+    return lost() == before;
+  }));
+}
+
 TEST_P(PausedMachine, GetsItsGroupBack) {
   pause_s0_under_a_flood({0});
   flood({0}, 500ms);

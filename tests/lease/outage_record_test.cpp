@@ -79,5 +79,14 @@ TEST_F(OutageRecordTest, AProcessOnAnEmptyDiskVoidsTheRecordOnTheOldOne) {
   EXPECT_EQ(next_process_inherits(), 0);
 }
 
+// As when it is short of descriptors at its start, or runs as another user.
+TEST_F(OutageRecordTest, AProcessThatCouldNotReadTheMemoryVoidsItAllTheSame) {
+  machine.memory = 0;
+  OutageRecord next(machine);
+  machine.memory = 7;
+  next.keep(kNow, 0);
+  EXPECT_EQ(next_process_inherits(), 0);
+}
+
 }  // namespace
 }  // namespace tidegate::lease

@@ -77,6 +77,15 @@ TEST_F(StoppedClock, OneReminderFromAReplicaThatRestartedMeanwhileIsEnough) {
   EXPECT_LE(until_s0_lets_go(), 1us);
 }
 
+TEST_F(StoppedClock, ReplicasWhoseOwnClocksStoodStillJustBeforeTellItToo) {
+  fleet.run(1s);
+  for (const NodeId replica : kReplicas) fleet.pause_machine(replica, 500ms);
+  fleet.run(450ms);
+  fleet.pause_machine(kS0, 400ms);
+  fleet.run(400ms - 1us);
+  EXPECT_LE(until_s0_lets_go(), 1us);
+}
+
 // A second process with a replica's name hears no server, and reminds them all.
 TEST_F(StoppedClock, TheRemindersOfAReplicasTwinCostNoLease) {
   fleet.run(1s);
@@ -146,6 +155,30 @@ TEST_F(StoppedClock, AServerThatWakesCutOffLetsGoIfItsWallClockSawThePause) {
   EXPECT_EQ(fleet.lease_state(0), LeaseState::kAlone);
 }
 
+// They were on one host, which is still cut off. That replica has lost the same time, and so sees no stop.
+TEST_F(StoppedClock, AReplicaThatSleptWithTheServerDoesNotExplainItsWallClock) {
+  for (const NodeId other : {kReplicas[1], kReplicas[2], server_id(1), server_id(2), server_id(3)}) {
+    fleet.cut(kS0, other);
+    fleet.cut(kReplicas[0], other);
+  }
+  fleet.pause_machine(kS0, 5s);
+  fleet.pause_machine(kReplicas[0], 5s);
+  fleet.run(5s);
+  ASSERT_TRUE(fleet.judge_clock(kS0, true));
+  fleet.run_until([&] { return !fleet.judge_clock(kS0, false); }, kLeaseLength);
+  EXPECT_EQ(fleet.lease_state(0), LeaseState::kAlone);
+}
+
+TEST_F(StoppedClock, AWallClockThatWasOnlySetCostsNoLeaseThoughTheFirstQuestionsAreLost) {
+  fleet.run(1s);
+  isolate_s0();
+  ASSERT_TRUE(fleet.judge_clock(kS0, true));
+  fleet.heal();
+  fleet.run_until([&] { return !fleet.judge_clock(kS0, false); }, kLeaseLength);
+  fleet.run(1s);
+  EXPECT_EQ(terms().lease, lease);
+}
+
 class HeadlessStoppedClock : public StoppedClock {
  protected:
   void expect_s0_to_know_on_waking(Duration pause, Duration heals_after,
@@ -181,6 +214,19 @@ TEST_F(HeadlessStoppedClock, ABacklogOfRemindersIsEnough) {
   for (const NodeId replica : kReplicas) fleet.kill(replica);
   fleet.run(10s);
   expect_s0_to_know_on_waking(2s, 0s, [&] { fleet.start(kReplicas[0]); });
+}
+
+TEST_F(HeadlessStoppedClock, AWallClockThatWasOnlySetHoldsPacketsUntilTheEvenShareIsProvedAnew) {
+  fleet.network.delay = 20ms;
+  for (const NodeId replica : kReplicas) fleet.kill(replica);
+  fleet.run(10s);
+  fleet.pause_machine(kS0, 0s);  // Only so that the rig allows a revocation.
+  for (int step = 0; step < 20; ++step) {
+    fleet.run(303ms);
+    ASSERT_TRUE(fleet.judge_clock(kS0, true));
+    EXPECT_LE(fleet.run_until([&] { return !fleet.judge_clock(kS0, false); }), kMaxRoundTrip);
+    EXPECT_EQ(fleet.lease_state(0), LeaseState::kHeadless);
+  }
 }
 
 TEST_F(HeadlessStoppedClock, RemindersCostNoEvenShareOnARunningClock) {

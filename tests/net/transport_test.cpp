@@ -138,6 +138,19 @@ TEST_F(TransportTest, KeepsAServersRemindersApartFromItsOtherMessages) {
   EXPECT_TRUE(receive(5)) << "the loop reads both sockets";
 }
 
+// A server that wakes must not answer a peer by what it knew before its clock stood still.
+TEST_F(TransportTest, DeliversAServersRemindersBeforeMessagesThatCameEarlier) {
+  wire::Envelope reminder;
+  reminder.mutable_lease()->mutable_reminder()->set_echo(1);
+  right->set_address(kLeft, left->address());
+  right->send(kLeft, lease_message());
+  right->send(kLeft, reminder);
+  right->flush();
+  for (const Instant end = local_now() + 20s; !left->has_reminders();) ASSERT_LT(local_now(), end);
+  ASSERT_TRUE(receive(2));
+  EXPECT_TRUE(arrivals[0].message.lease().has_reminder());
+}
+
 TEST_F(TransportTest, CountsADatagramWithItsHeaders) {
   left->send(kRight, lease_message(10));
   EXPECT_EQ(left->counters().bytes_sent, 28 + kFrameOverhead + lease_message(10).ByteSizeLong());

@@ -33,5 +33,38 @@ TEST(SendDeadline, IsPastWhileAReminderIsUnread) {
   EXPECT_LT(worker.send_deadline([](Instant) { return false; }), rig.now);
 }
 
+// A packet in no group passes, and its worker stalls while the control thread goes on.
+class StalledWorker : public testing::Test {
+ protected:
+  StalledWorker() {
+    rig.coordinator.bulletin().uncapped_until.set(rig.now + 1s);
+    const PacketHeader packet{WorkerRig::kOutside, WorkerRig::member_of(3), 1000};
+    Decision decision;
+    worker.admit(rig.now, {&packet, 1}, {&decision, 1});
+    EXPECT_EQ(decision.verdict, Verdict::kForward);
+    EXPECT_TRUE(may_send());
+  }
+
+  [[nodiscard]] bool may_send() const {
+    return rig.now < worker.send_deadline([](Instant) { return true; });
+  }
+
+  WorkerRig rig{1, /*never_holds=*/true, Rate{10'000'000}};
+  Worker& worker = rig.coordinator.worker(0);
+};
+
+TEST_F(StalledWorker, SendsNothingByATableThatIsTooOld) {
+  rig.idle(3s);
+  rig.coordinator.bulletin().uncapped_until.set(rig.now + 1s);
+  EXPECT_FALSE(may_send());
+}
+
+TEST_F(StalledWorker, SendsNothingByATableFromBeforeItsClockStoodStill) {
+  rig.policer.gates().set_ladder(rig.now, {});
+  rig.idle(20ms);
+  rig.coordinator.bulletin().uncapped_until.set(rig.now + 1s);
+  EXPECT_FALSE(may_send());
+}
+
 }  // namespace
 }  // namespace tidegate

@@ -8,7 +8,6 @@ namespace tidegate::sim {
 namespace {
 
 using enum Mishap::Kind;
-using scenario::mbps;
 
 // Each is played on several seeds, as a server that wakes reads its packets first only by chance.
 class ScriptedWake : public testing::TestWithParam<std::uint64_t> {
@@ -64,6 +63,36 @@ TEST_P(ScriptedWake, AServerThatOnlyAPeerCanReachLeaksNothing) {
   story.flood({0, 1});
   story.script.fault(2s, "partition", "s0", "a0-2 s1-2");
   story.mishap(2s, kStoppedClock, "s0", 3s);
+  expect_no_leak();
+}
+
+// The peer has no replica's reminders to pass on.
+TEST_P(ScriptedWake, AServerThatIsCutOffTogetherWithAPeerLeaksNothing) {
+  story.plan.scenario.servers = 8;
+  story.plan.tolerated_dead = 1;
+  story.flood({0, 1});
+  story.script.fault(2s, "partition", "s0 s7");
+  story.mishap(2s, kStoppedClock, "s0", 3s);
+  expect_no_leak();
+}
+
+TEST_P(ScriptedWake, AServerInItsGraceLeaksNothingAfterTheReplicasRestarted) {
+  story.plan.scenario.servers = 2;
+  story.plan.conditions.delay = 20ms;
+  story.flood({0, 1});
+  story.script.fault(1s, "kill", "a0-2");
+  story.mishap(1450ms, kStoppedClock, "s0", 4s);
+  story.script.fault(2s, "start", "a0-2");
+  expect_no_leak();
+}
+
+TEST_P(ScriptedWake, AHeadlessServerThatHasJustStartedLeaksNothing) {
+  story.plan.conditions.delay = 20ms;
+  story.script.fault(10ms, "kill", "a0-2");
+  story.script.fault(1200ms, "kill", "s0");
+  story.script.fault(1300ms, "start", "s0");
+  story.script.fault(3100ms, "start", "a0-2");
+  stop_headless_server();
   expect_no_leak();
 }
 

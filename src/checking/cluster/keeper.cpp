@@ -20,6 +20,7 @@
 #include "cluster/process.h"
 #include "net/fd.h"
 #include "net/signals.h"
+#include "store/shared_number.h"
 
 namespace tidegate {
 namespace {
@@ -53,6 +54,7 @@ class Keeper {
   Fd signals_ = open_signals({SIGTERM, SIGINT, SIGHUP, SIGCHLD, kStartSignal});
   std::filesystem::path program_ = std::filesystem::read_symlink("/proc/self/exe");
   ClusterLayout layout_;
+  RegionFile region_;
   KeeperClaim claim_;
   PortReservations ports_;
   std::map<pid_t, NodeId> children_;
@@ -65,7 +67,9 @@ absl::Status Keeper::lay_out(const ClusterOptions& options) try {
   claim_.memory->servers = options.servers;
   claim_.memory->allocators = options.allocators;
   setenv(Harness::kDescriptorVariable, std::to_string(claim_.descriptor.get()).c_str(), 1);
-  return lay_out_cluster(options, ports_);
+  TIDEGATE_TRY(lay_out_cluster(options, ports_));
+  TIDEGATE_ASSIGN(region_, load_region_file(layout_.region_file()));
+  return absl::OkStatus();
 } catch (const std::filesystem::filesystem_error& error) {
   return absl::FailedPreconditionError(error.what());
 }
@@ -93,6 +97,9 @@ void Keeper::end_all() {
   }
   while (note_change(0)) {
   }
+  // What servers keep through an outage would stay until the machine's next boot.
+  for (const RegionFile::Server& server : region_.servers)
+    store::SharedNumber(server.id, server.control).set(0);
 }
 
 void Keeper::start_requested() {

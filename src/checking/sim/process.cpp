@@ -111,7 +111,11 @@ void Process::resume() {
   backlog_messages_ = 0;
   std::vector<Step> backlog = std::exchange(backlog_, {});
   const std::optional<TrueTime> stopped_at = std::exchange(clock_stopped_at_, std::nullopt);
-  catching_up_ = stopped_at && (!reminders_.empty() || identity_.name.role == Role::kAllocator ||
+  // A collector's other reminders show a stop only when there are many.
+  const bool is_told = std::ranges::any_of(reminders_, [](const Reminder& waiting) {
+    return waiting.message.lease().reminder().held_us() != 0 || waiting.message.lease().reminder().headless();
+  });
+  catching_up_ = stopped_at && (is_told || identity_.name.role == Role::kAllocator ||
                                 world_.conditions.clocks_stop_out_of_reach);
   if (catching_up_) {
     world_.trace("{} wakes on a clock that has stood still", identity_.address);

@@ -94,9 +94,12 @@ void LeaseClient::dispatch(Instant now, NodeId from, const wire::LeaseMessage& m
   if (message.has_errands() && from.role == Role::kAllocator) run_errands(now, message.errands());
   follow_revocation();
   recovery_.on_request(message.has_pledge_request() ? message.pledge_request() : message.proof_request());
-  if (!context_.roster.contains(from) || now < seeks_from()) return;
-  if (message.has_pledge_request() && now >= recovery_.pledges_from())
-    pledge(now, from, message.pledge_request());
+  if (!context_.roster.contains(from)) return;
+  if (message.has_pledge_request()) {
+    now >= std::max(seeks_from(), recovery_.pledges_from()) ? pledge(now, from, message.pledge_request())
+                                                            : decline(from, message.pledge_request());
+  }
+  if (now < seeks_from()) return;
   if (message.has_pledge()) collector_.on_pledge(now, from, message.pledge());
   if (message.has_proof_request()) collector_.on_request(now, from, message.proof_request());
   if (message.has_proof()) seeker_.on_proof(now, from, message.proof());
@@ -115,15 +118,17 @@ void LeaseClient::run_errands(Instant now, const wire::Errands& errands) {
 }
 
 bool LeaseClient::judge_clock(Instant now, bool wall_clock_jumped) {
+  if (wall_clock_jumped && now < context_.proved_headless_until) proves_anew_by_ = now + lease::kMaxRoundTrip;
   const bool in_doubt = holder_.judge_clock(now, wall_clock_jumped);
   follow_revocation();
   settle(now);
-  return in_doubt;
+  return in_doubt || (now < proves_anew_by_ && now >= context_.proved_headless_until);
 }
 
 void LeaseClient::follow_revocation() {
   if (!holder_.take_revocation()) return;
   forget_pledges();
+  seeker_.ask_at_once();
   attestations_.forget();
 }
 
@@ -158,6 +163,13 @@ void LeaseClient::pledge(Instant now, NodeId collector, const wire::PledgeReques
   pledge.set_hold_us(lease::to_wire(length));
   pledge.set_roster_version(context_.roster.version());
   pledge.set_version(context_.version);
+  pledges_.send(collector);
+}
+
+// So that the collector does not take this server to be asleep, and remind it.
+void LeaseClient::decline(NodeId collector, const wire::PledgeRequest& request) {
+  pledges_.message().mutable_pledge()->Clear();
+  pledges_.message().mutable_pledge()->set_echo(request.stamp());
   pledges_.send(collector);
 }
 

@@ -49,8 +49,9 @@ class LeaseClient {
   void receive(Instant now, NodeId from, const wire::LeaseMessage& message);
 
   // A wall clock that jumps ahead has been set, or has seen a pause that this clock has missed. So the server
-  // asks the replicas for a reminder, and revokes its terms unless one soon shows no pause. Returns whether
-  // that is still open. While it is, send no packet, and call this again and again.
+  // asks the replicas for reminders, and revokes its terms unless a majority's soon show no pause. In an
+  // outage it revokes them at once, and proves its even share anew. Returns whether either is still open.
+  // While it is, send no packet, and call this again and again.
   [[nodiscard]] bool judge_clock(Instant now, bool wall_clock_jumped);
 
   // `ready` is only passed on, for operators.
@@ -73,6 +74,7 @@ class LeaseClient {
   void forget_pledges();
   void deliver_own(Instant now);
   void pledge(Instant now, NodeId collector, const wire::PledgeRequest& request);
+  void decline(NodeId collector, const wire::PledgeRequest& request);
   void settle(Instant now);
   [[nodiscard]] bool is_leaving() const;
   [[nodiscard]] Instant current_until() const;
@@ -92,6 +94,7 @@ class LeaseClient {
   bool has_had_even_share_ = false;
   OverrideMode override_mode_ = OverrideMode::kNone;
   Instant override_until_ = kLongAgo;
+  Instant proves_anew_by_ = kLongAgo;
 };
 
 // The configuration version that the sender of `message` holds, or 0 if the message does not say.

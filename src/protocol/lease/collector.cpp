@@ -5,9 +5,16 @@
 #include "lease/timing.h"
 
 namespace tidegate::lease {
+namespace {
+
+// Servers that find no proof go round the collectors. Each turn alone has too few reminders for a backlog.
+constexpr Duration kLongestBreak = 10s;
+
+}  // namespace
 
 void Collector::roster_changed() {
-  pledges_.clear();
+  pledges_.assign(context_.roster.index_limit(), {});
+  answered_.resize(pledges_.size(), kLongAgo);
   waiting_.clear();
   tally_ = Tally(context_.roster.pledges_needed());
 }
@@ -21,7 +28,11 @@ void Collector::version_changed(Instant now) {
 }
 
 void Collector::on_request(Instant now, NodeId from, const wire::PledgeRequest& request) {
-  if (now >= wanted_until_) next_poll_ = std::max(next_poll_, now);
+  if (now >= wanted_until_) {
+    next_poll_ = std::max(next_poll_, now);
+    std::ranges::fill(answered_, now);
+  }
+  if (now >= wanted_until_ + kLongestBreak) spell_ = context_.stamper.stamp(now);
   wanted_until_ = now + 3 * kPledgeGap;
   wanted_length_.note(now, micros(request.wanted_us()));
   if (now >= tally_.until()) waiting_[from] = request.stamp();
@@ -30,8 +41,9 @@ void Collector::on_request(Instant now, NodeId from, const wire::PledgeRequest& 
 
 void Collector::on_pledge(Instant now, NodeId from, const wire::Pledges& pledge) {
   const auto asked = context_.stamper.read(now, pledge.echo());
+  if (asked) answered_[from.index] = std::max(answered_[from.index], *asked);
+  if (pledge.hold_us() == 0) return;
   if (!asked || pledge.roster_version() != context_.roster.version()) return;
-  pledges_.resize(context_.roster.index_limit());
   pledges_[from.index].offer(pledge.version(), holds_until(*asked, pledge.hold_us()), context_.version);
   newest_version_ = std::max(newest_version_, pledge.version());
   count(now, from.index);
@@ -49,14 +61,16 @@ void Collector::count(Instant now, std::uint16_t server) {
   waiting_.clear();
 }
 
-// A server that has not pledged may be asleep with its slices, and the replicas with it.
+// A server that has not pledged may be asleep with its slices, and the replicas with it. So may one that does
+// not even decline, on this side of a partition, where no replica's reminders come.
 void Collector::remind(Instant now) {
-  if (tally_.until() <= now + kReminderMargin) return;
+  const bool headless = tally_.until() > now + kReminderMargin;
   wire::Reminder& reminder = *reminders_.message().mutable_reminder();
   reminder.set_stamp(context_.stamper.stamp(now));
-  reminder.set_headless(true);
+  reminder.set_headless(headless);
   reminder.set_spell(spell_);
   for (const NodeId server : context_.roster.servers()) {
+    if (!headless && now - answered_[server.index] < kLately) continue;
     if (now >= pledges_[server.index].passed()) reminders_.send(server);
   }
 }

@@ -54,8 +54,8 @@ void Grantor::tick(Instant now) {
     const ServerRecord& record = records_[server.index];
     const Duration silence = now - std::max(start_, record.heard);
     if (silence < kRemindAfter || (silence > kLeaseLength && !reminds_all)) continue;
-    reminder.set_echo(record.stamp);
-    reminder.set_held_us(to_wire(silence));
+    reminder.set_echo(record.best_stamp);
+    reminder.set_held_us(to_wire(now - std::max(start_, record.best_stamp_heard)));
     reminders_.send(server);
     errands.add_servers(server.index);
     *errands.add_reminders() = reminder;
@@ -111,6 +111,12 @@ void Grantor::on_heartbeat(Instant now, NodeId from, const wire::Heartbeat& hear
   const bool counts = fresh && eligible && heartbeat.renew();
   const Duration late = lateness(now, record, heartbeat.stamp());
   if (fresh) note(now, *echoed, record, heartbeat);
+  // Whatever time this replica's own clock has lost would hide as much of the server's.
+  if ((fresh && record.stamp == heartbeat.stamp()) ||
+      Stamper::between(record.best_stamp, heartbeat.stamp()) > now - record.best_stamp_heard) {
+    record.best_stamp = heartbeat.stamp();
+    record.best_stamp_heard = now;
+  }
   if (fresh && open_ && roster_.is_active(from))
     add_vouch(now, from.index, holds_until(*echoed, heartbeat.vouch_us()));
   counts ? count(now, record, heartbeat) : uncount(now, record, heartbeat);

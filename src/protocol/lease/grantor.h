@@ -27,6 +27,8 @@ struct ServerRecord {
   std::uint64_t newest_counted = 0;  // The server's stamp, as are the next two.
   std::uint64_t first_counted = 0;   // A recent one, after the last silence that may have gone into a proof.
   std::uint64_t stamp = 0;           // Of the heartbeat that was `heard`.
+  std::uint64_t best_stamp = 0;      // That one, or a later one that shows a stop better, for reminders.
+  Instant best_stamp_heard = kLongAgo;
   std::uint64_t version = 0;
   std::uint64_t prepared_version = 0;
   std::uint32_t grade = 0;  // Of its path to this replica.

@@ -85,24 +85,29 @@ void Holder::on_reminder(Instant now, NodeId from, const wire::Reminder& reminde
   if (!seat && !context_.roster.contains(from)) return;
   if (stop_signs_.are_in(now, reminder, seat ? &links_[*seat] : nullptr)) return revoke(now);
   const auto asked = context_.stamper.read(now, reminder.request());
-  const auto echoed = context_.stamper.read(now, reminder.echo());
-  // Stamps round down. The allowance for drift since an old echo would hide a stop.
-  if (doubted_at_ && asked && *asked + 1us > *doubted_at_ && echoed && now - *echoed < 1s)
-    doubted_at_.reset();
+  if (!seat || !asked || !stop_signs_.has_recent_echo(now, reminder)) return;
+  links_[*seat].saw_no_stop = std::max(links_[*seat].saw_no_stop, *asked + 1us);  // Stamps round down.
+  // One replica may have been paused with this server, on the same host.
+  const Instant cleared = quorum_.latest([&](std::size_t other) { return links_[other].saw_no_stop; });
+  if (doubted_at_ && cleared > *doubted_at_) doubted_at_.reset();
 }
 
 bool Holder::judge_clock(Instant now, bool wall_clock_jumped) {
-  if (wall_clock_jumped) {
-    doubted_at_ = now;
-    Sender sender(context_.outbox);
-    sender.message().mutable_reminder_request()->set_stamp(context_.stamper.stamp(now));
-    for (const NodeId replica : quorum_.members()) sender.send(replica);
-  }
+  if (wall_clock_jumped) doubted_at_ = next_question_ = now;
+  if (!doubted_at_) return false;
   // There is no point in waiting for replicas that have long been silent.
-  const auto is_in_touch = [&](const Link& link) { return *doubted_at_ - link.heard < kLeaseLength; };
-  if (doubted_at_ && (now >= *doubted_at_ + kMaxRoundTrip || std::ranges::none_of(links_, is_in_touch)))
-    revoke(now);
+  const Instant heard = quorum_.latest([&](std::size_t seat) { return links_[seat].heard; });
+  if (now >= *doubted_at_ + kMaxRoundTrip || heard + kLeaseLength <= *doubted_at_) revoke(now);
+  ask_for_reminders(now);
   return doubted_at_.has_value();
+}
+
+void Holder::ask_for_reminders(Instant now) {
+  if (!doubted_at_ || now < next_question_) return;
+  next_question_ = now + kHurriedGap;
+  Sender sender(context_.outbox);
+  sender.message().mutable_reminder_request()->set_stamp(context_.stamper.stamp(now));
+  for (const NodeId replica : quorum_.members()) sender.send(replica);
 }
 
 void Holder::revoke(Instant now) {
@@ -254,9 +259,12 @@ Instant Holder::next_hurry() const {
   return !leaving_ && at < renew_until_ ? at : kNever;
 }
 
-Instant Holder::next_deadline() const { return std::min(next_beat_, next_hurry()); }
+Instant Holder::next_deadline() const {
+  return std::min({next_beat_, next_hurry(), doubted_at_ ? next_question_ : kNever});
+}
 
 void Holder::tick(Instant now, LeaseState lease_state, bool ready) {
+  ask_for_reminders(now);
   if (now < next_deadline()) return;
   const LeaseTerms& terms = context_.terms;
   if (now >= next_beat_) {

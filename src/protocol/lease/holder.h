@@ -75,6 +75,7 @@ class Holder {
     VersionGate current;       // This server has all the configuration that the replica had by then.
     Ballot relays = 0;         // The ballot whose owner it reaches, as of `relays_as_of`.
     Instant relays_as_of = kLongAgo;
+    Instant saw_no_stop = kLongAgo;  // Of this server's clock, before then.
     PathGrade path;
   };
 
@@ -87,6 +88,7 @@ class Holder {
 
   [[nodiscard]] bool has_clock_stopped(Instant now, Instant sent, const Link& link,
                                        const wire::HeartbeatAnswer& answer) const;
+  void ask_for_reminders(Instant now);
   void revoke(Instant now);
   void beat_soon(Instant now);
   void judge_path(Instant now, Instant sent, bool counts, Link& link) const;
@@ -117,6 +119,7 @@ class Holder {
   bool leaving_ = false;
   bool revoked_ = false;
   std::optional<Instant> doubted_at_;  // Its clock may have stood still before then.
+  Instant next_question_ = kLongAgo;   // About that.
   Instant vouches_until_ = kLongAgo;
 
   std::deque<Instant> beats_;  // The last few, oldest first.

@@ -13,9 +13,9 @@ constexpr Duration kRetryGap = 1s;
 
 }  // namespace
 
-OutageRecord::OutageRecord(ServerDisk& disk) : disk_(disk), remembered_(disk.recall()) {
+OutageRecord::OutageRecord(ServerDisk& disk) : disk_(disk) {
   if (!absl::SimpleAtoi(disk.read(kRecordName), &written_)) written_ = 0;
-  if (written_ == remembered_) inherited_ = written_;
+  if (written_ == disk.recall()) inherited_ = written_;
 }
 
 void OutageRecord::keep(Instant now, std::uint64_t version) {

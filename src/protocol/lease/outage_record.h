@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 
 #include "base/server_disk.h"
 #include "base/time.h"
@@ -27,7 +28,7 @@ class OutageRecord {
 
  private:
   ServerDisk& disk_;
-  std::uint64_t remembered_;
+  std::optional<std::uint64_t> remembered_;  // By this process, which may have failed to read the last one's.
   std::uint64_t inherited_ = 0;
   std::uint64_t written_ = 0;
   bool synced_ = true;

@@ -22,6 +22,7 @@ class ProofSeeker {
 
   void roster_changed();
   void version_changed();
+  void ask_at_once() { next_request_ = kLongAgo; }
 
   void want_to_owe(Instant now, Duration debt);
   void on_proof(Instant now, NodeId from, const wire::Pledges& proof);

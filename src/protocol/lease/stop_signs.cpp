@@ -14,6 +14,9 @@ constexpr Duration kLongestDelay = 600ms;
 constexpr Duration kLongestBacklog = 300ms;
 constexpr Duration kOldestCopy = 2s;
 
+// The allowance for drift since an older one would hide a stop.
+constexpr Duration kOldestEcho = 1s;
+
 constexpr std::size_t kMostSpells = 4096;
 
 }  // namespace
@@ -49,10 +52,16 @@ bool StopSigns::are_in(Instant now, const wire::Reminder& reminder, const Contac
   const bool restarted =
       is_first && contact != nullptr && reminder.echo() == 0 && contact->met < sent_after &&
       contact->is_outlived_by(now, reminder.stamp(), to_wire(micros(reminder.held_us()) - kLongestBacklog));
-  const bool at_stake = headless || (!sent && now < context_.terms.lease_until);
-  const bool suspect = (at_stake && ends_backlog(now, gap, spell)) || contradicts || restarted;
+  // In any state, as the answer that would give the server a share may be waiting behind these.
+  const bool backlog = !has_recent_echo(now, reminder) && ends_backlog(now, gap, spell);
   // A process that has just started does not know which reminders its predecessor had.
-  return suspect && now >= started_ + kOldestCopy && !std::exchange(spell.heeded, true);
+  const bool suspect = backlog || ((contradicts || restarted) && now >= started_ + kOldestCopy);
+  return suspect && !std::exchange(spell.heeded, true);
+}
+
+bool StopSigns::has_recent_echo(Instant now, const wire::Reminder& reminder) const {
+  const auto sent = context_.stamper.read(now, reminder.echo());
+  return sent && now - *sent < kOldestEcho;
 }
 
 // Whether more reminders have come at once than there was time for. Such a backlog may have filled the

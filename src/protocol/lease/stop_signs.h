@@ -37,6 +37,9 @@ class StopSigns {
   // `contact` is null for a peer.
   [[nodiscard]] bool are_in(Instant now, const wire::Reminder& reminder, const Contact* contact);
 
+  // If so, and it shows no stop, then there was none that its sender did not share.
+  [[nodiscard]] bool has_recent_echo(Instant now, const wire::Reminder& reminder) const;
+
  private:
   struct Spell {
     std::uint64_t newest = 0;  // The stamp of its newest reminder.

@@ -48,8 +48,10 @@ Worker::Worker(Instant now, Lanes& lanes, const AddressTable& addresses, const B
 
 void Worker::begin(Instant now) {
   if (std::exchange(in_batch_, true)) return;
-  policer_.begin(now, now < bulletin_.uncapped_until.get());
-  trusts_table_ = policer_.is_current() && !bulletin_.is_open(now);
+  table_revocations_ = lanes_.buckets().revocations();
+  const Instant uncapped_until = bulletin_.uncapped_until.get();
+  policer_.begin(now, now < uncapped_until);
+  trusts_table_until_ = policer_.is_current() && !bulletin_.is_open(now) ? uncapped_until : kNever;
 }
 
 void Worker::admit(Instant now, std::span<const PacketHeader> packets, std::span<Decision> decisions) {
@@ -287,8 +289,14 @@ Instant Worker::send_deadline(Heed heed) const {
 
 Instant Worker::paid_until() const {
   if (deadline_ != kNever && revocations_ != lanes_.buckets().revocations()) return kLongAgo;
-  return std::min({deadline_, used_credit_ ? policer_.purse().deadline() : kNever,
-                   trusts_table_ ? bulletin_.uncapped_until.get() : kNever});
+  return std::min({deadline_, used_credit_ ? policer_.purse().deadline() : kNever, table_deadline()});
+}
+
+// A later word that the table is current says nothing of the table that this batch went by.
+Instant Worker::table_deadline() const {
+  if (trusts_table_until_ == kNever) return kNever;
+  if (table_revocations_ != lanes_.buckets().revocations()) return kLongAgo;
+  return std::min(trusts_table_until_, bulletin_.uncapped_until.get());
 }
 
 bool Worker::is_uncapped(Instant now, const PacketHeader& header) {
@@ -301,9 +309,9 @@ void Worker::sent(Instant now) {
   policer_.purse().land(now);
   fates_.land();
   replies_sent_.store(replies_taken_, std::memory_order_release);
-  used_credit_ = trusts_table_ = false;
+  used_credit_ = false;
   table_version_ = table_version();
-  deadline_ = kNever;
+  deadline_ = trusts_table_until_ = kNever;
 }
 
 void Worker::count_unsent(const PacketHeader& header) { fates_.withdraw(charge_of(header)); }

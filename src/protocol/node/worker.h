@@ -112,6 +112,7 @@ class Worker {
 
   void begin(Instant now);
   [[nodiscard]] Instant paid_until() const;
+  [[nodiscard]] Instant table_deadline() const;
   void police(Instant now, std::span<const PacketHeader> packets, std::span<const Charge> charges,
               std::span<Decision> decisions);
   template <std::size_t kEnds>
@@ -143,8 +144,9 @@ class Worker {
   // The batch in hand.
   bool in_batch_ = false;
   bool used_credit_ = false;
-  bool trusts_table_ = false;        // To say which packets have no cap.
-  std::uint32_t table_version_ = 0;  // As the last batch ended.
+  Instant trusts_table_until_ = kNever;  // To say which packets have no cap, if it does at all.
+  std::uint64_t table_revocations_ = 0;  // As it began.
+  std::uint32_t table_version_ = 0;      // As the last batch ended.
   Instant deadline_ = kNever;
   std::uint64_t revocations_ = 0;  // Of the first reply that set it.
   std::uint64_t replies_taken_ = 0;

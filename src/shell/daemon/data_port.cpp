@@ -33,6 +33,7 @@ DataPort::DataPort(const DataSocket& socket, ServerHost& host, std::size_t worke
       writer_(*socket.next_hops) {}
 
 void DataPort::serve() {
+  if (host_.reminders().nap_if_in_doubt()) return;
   Instant turn_end = kNever;
   Instant now;
   do {
@@ -45,6 +46,7 @@ void DataPort::serve() {
 }
 
 Instant DataPort::send_released(Instant now) {
+  if (host_.reminders().nap_if_in_doubt()) return now;
   release(now);
   return send(now);
 }

@@ -28,7 +28,16 @@ void Reminders::follow_wall_clock() {
   transport_.flush();
 }
 
-bool Reminders::sleep_until_read(Instant until) { return wait(until, bell_.rings(), kNap); }
+bool Reminders::nap_if_in_doubt() const {
+  if (!is_in_doubt()) return false;
+  std::this_thread::sleep_for(kNap);
+  return true;
+}
+
+// The node's own thread must not wait for the replicas: its lease would run down meanwhile.
+bool Reminders::sleep_until_read(Instant until) {
+  return threaded_ ? wait(until, bell_.rings(), kNap) : spin_until_read(until, waited_for_);
+}
 
 bool Reminders::spin_until_read(Instant until, std::uint64_t& waited_for) {
   const std::optional<std::uint64_t> rings = bell_.rings();

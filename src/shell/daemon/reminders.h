@@ -24,6 +24,9 @@ class Reminders {
   // On the node's thread, in every turn.
   void answer();
 
+  // Returns whether the wall clock's jump is still unexplained. Packets had better stay unread meanwhile.
+  [[nodiscard]] bool nap_if_in_doubt() const;
+
   // These are each a Worker::Heed. The second makes no system call if the bell works, and waits for each ring
   // only once, and briefly. `waited_for` is its own to keep, for one thread.
   [[nodiscard]] bool sleep_until_read(Instant until);
@@ -40,6 +43,7 @@ class Reminders {
   WallClockWatch wall_clock_;
   std::atomic<bool> in_doubt_ = false;
   bool threaded_;
+  std::uint64_t waited_for_ = 0;  // By the node's own thread.
 };
 
 }  // namespace tidegate

@@ -65,6 +65,7 @@ Transport::Transport(EventLoop& loop, TransportOptions options, Receiver receive
       socket_(std::move(datagrams)),
       reminders_(std::move(reminders)),
       incoming_(kBatchSize, kLongestDatagram, DatagramBatch::Headers::kKept),
+      incoming_reminders_(kBatchSize, kLongestDatagram, DatagramBatch::Headers::kKept),
       sender_(socket_, false),
       slice_sender_(socket_, options_.self.role == Role::kAllocator),
       stream_sender_(loop, options_.self, options_.keys),
@@ -73,7 +74,7 @@ Transport::Transport(EventLoop& loop, TransportOptions options, Receiver receive
       slices_(kMostSliceFrames),
       delayed_(kMostDelayedFrames),
       random_(random_seed()) {
-  loop_.watch(socket_, EventLoop::Lane::kUrgent, [this] { read_datagrams(socket_); });
+  loop_.watch(socket_, EventLoop::Lane::kUrgent, [this] { read_datagrams(socket_, incoming_); });
   if (reminders_) loop_.watch(reminders_, EventLoop::Lane::kUrgent, [this] { read_reminders(); });
 }
 
@@ -134,20 +135,21 @@ bool Transport::has_reminders() const {
 
 void Transport::read_reminders() {
   reading_reminders_ = true;
-  read_datagrams(reminders_);
+  read_datagrams(reminders_, incoming_reminders_);
   reading_reminders_ = false;
 }
 
-void Transport::read_datagrams(const Fd& socket) {
-  for (int batch = 0; batch < kBatchesPerRound; ++batch) {
-    const std::span<const std::string_view> datagrams = incoming_.read(socket);
+void Transport::read_datagrams(const Fd& socket, DatagramBatch& batch) {
+  for (int round = 0; round < kBatchesPerRound; ++round) {
+    const std::span<const std::string_view> datagrams = batch.read(socket);
+    // A server whose clock has stood still would answer these by pledges that have long run out.
+    if (&socket != &reminders_ && reminders_ && has_reminders()) read_reminders();
     const Instant now = local_now();
     for (std::size_t i = 0; i < datagrams.size(); ++i) {
       const std::optional<NodeId> sender = take_frame(datagrams[i], now);
-      if (sender && routes_.hear(*sender, incoming_.sender(i)))
-        moves_.emplace_back(*sender, incoming_.sender(i));
+      if (sender && routes_.hear(*sender, batch.sender(i))) moves_.emplace_back(*sender, batch.sender(i));
     }
-    if (!incoming_.was_full()) break;
+    if (!batch.was_full()) break;
   }
   flush_datagrams();
 }
@@ -182,7 +184,7 @@ void Transport::deliver_waiting(Duration longest) {
   const Instant end = local_now() + longest;
   deliver_for_a_turn();
   for (Instant now = local_now(); now < end && next_deadline() <= now; now = local_now()) {
-    read_datagrams(socket_);
+    read_datagrams(socket_, incoming_);
     deliver_for_a_turn();
   }
 }

@@ -95,7 +95,7 @@ class Transport final : public Outbox {
   [[nodiscard]] Endpoint address() const { return Endpoint::of_socket(socket_.get()); }
 
  private:
-  void read_datagrams(const Fd& socket);
+  void read_datagrams(const Fd& socket, DatagramBatch& batch);
   std::optional<NodeId> take_frame(std::string_view bytes, Instant now);
   void arrive(const Frame& frame, Instant now);
   void deliver_for_a_turn();
@@ -118,6 +118,7 @@ class Transport final : public Outbox {
   std::atomic<bool> reading_reminders_ = false;
   Fd other_family_;  // A socket that is bound to an IPv4 address cannot send to IPv6, nor the reverse.
   DatagramBatch incoming_;
+  DatagramBatch incoming_reminders_;
   DatagramSender sender_;
   DatagramSender slice_sender_;  // Apart, so that no lease waits behind its backlog.
   DatagramSender other_family_sender_{other_family_, false};
