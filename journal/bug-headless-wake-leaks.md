@@ -25,7 +25,7 @@ Storm 52000175 then showed a twin of a replica, which looks like a new process t
 | way in | worst second | fix | test |
 | --- | --- | --- | --- |
 | The server had started under 2 s before, and so ignored a backlog | 102.5% | That wait holds only for the other signs | `ScriptedWake.AHeadlessServerThatHasJustStartedLeaksNothing` |
-| It was in its grace, where no backlog counted | 100.5%, and the ledger's limit | A backlog counts in any state | `ScriptedWake.AServerInItsGraceLeaksNothingAfterTheReplicasRestarted` |
+| It was in its grace, where no backlog counted | 100.5%, and the ledger's limit | A backlog counts in any state | `StoppedClock.AServerInItsGraceLearnsFromTheBacklogOfAReplicaThatRestarted` |
 | The replicas' clocks had stood still just before, which hid as much of its own stop | 101.04% | A reminder echoes the stamp that shows a stop best, fresh or not | `StoppedClock.ReplicasWhoseOwnClocksStoodStillJustBeforeTellItToo` |
 
 A fourth was found by reading. A real server read its control socket before its reminders, so a collector that woke gave its peers proofs from pledges that had long run out.

@@ -73,17 +73,19 @@ TEST_P(PausedMachine, LeaksNothingWhenItWakesCutOffIfItsWallClockSawThePause) {
 
 TEST_P(PausedMachine, KeepsItsLeaseOnALongPathWhenOnlyItsWallClockIsSet) {
   ASSERT_EQ(
-      run_tidegate({"cluster", "fault", "--dir", scratch_.path(), "degrade", "s0", "delay_ms=10"}).exit_code,
+      run_tidegate({"cluster", "fault", "--dir", scratch_.path(), "degrade", "s0", "delay_ms=20"}).exit_code,
       0);
   const pid_t process = attach_memory({scratch_.path()}).value()->process(server_id(0)).pid;
   const auto lost = [&] { return cluster_->report(server_id(0)).gauges.counters.leases_lost; };
-  // A busy machine may cost a lease now and then, but not at every step.
+  // A busy machine may cost a lease now and then, but not in every round.
   Duration lead{};
   EXPECT_TRUE(wait_until(kPatience, [&] {
-    flood({0}, 500ms);
+    flood({0, 1}, 1s);
     const std::uint64_t before = lost();
-    set_clocks(process, 0s, lead += 1s);
-    flood({0}, 500ms);
+    for (int step = 0; step < 12; ++step) {
+      set_clocks(process, 0s, lead += 1s);
+      flood({0, 1}, 230ms);
+    }
     return lost() == before;
   }));
 }

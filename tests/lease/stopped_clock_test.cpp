@@ -86,6 +86,19 @@ TEST_F(StoppedClock, ReplicasWhoseOwnClocksStoodStillJustBeforeTellItToo) {
   EXPECT_LE(until_s0_lets_go(), 1us);
 }
 
+TEST_F(StoppedClock, AServerInItsGraceLearnsFromTheBacklogOfAReplicaThatRestarted) {
+  fleet.run(1s);
+  for (const NodeId replica : kReplicas) fleet.kill(replica);
+  fleet.run(kLeaseLength);
+  ASSERT_EQ(fleet.lease_state(0), LeaseState::kGrace);
+  fleet.pause_machine(kS0, 3s);
+  fleet.start(kReplicas[0]);
+  for (const std::uint16_t peer : {1, 2, 3}) fleet.cut(kS0, server_id(peer));
+  fleet.network.delay = 20ms;
+  fleet.run(3s - 1us);
+  EXPECT_LE(until_s0_lets_go(), 1us);
+}
+
 // A second process with a replica's name hears no server, and reminds them all.
 TEST_F(StoppedClock, TheRemindersOfAReplicasTwinCostNoLease) {
   fleet.run(1s);

@@ -76,16 +76,6 @@ TEST_P(ScriptedWake, AServerThatIsCutOffTogetherWithAPeerLeaksNothing) {
   expect_no_leak();
 }
 
-TEST_P(ScriptedWake, AServerInItsGraceLeaksNothingAfterTheReplicasRestarted) {
-  story.plan.scenario.servers = 2;
-  story.plan.conditions.delay = 20ms;
-  story.flood({0, 1});
-  story.script.fault(1s, "kill", "a0-2");
-  story.mishap(1450ms, kStoppedClock, "s0", 4s);
-  story.script.fault(2s, "start", "a0-2");
-  expect_no_leak();
-}
-
 TEST_P(ScriptedWake, AHeadlessServerThatHasJustStartedLeaksNothing) {
   story.plan.conditions.delay = 20ms;
   story.script.fault(10ms, "kill", "a0-2");
