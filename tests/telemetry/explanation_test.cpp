@@ -196,6 +196,25 @@ TEST_F(CeilingRoomTest, IsWhatAllServersTogetherLeftOfIt) {
   EXPECT_EQ(region.busiest(0).caps.at(0).traffic.main_cause(), Cause::kOverCeiling);
 }
 
+TEST_F(CeilingRoomTest, ExplainsWhatWasDroppedWhileASilentServerHeldPartOfIt) {
+  Line ceiling = dropping(kCeiling / 2, DropCause::kOverCap, kCeiling * 4 / 10);
+  ceiling.cap = Rate{8 * kCeiling};
+  ceiling.ceiling = 2;
+  Line group = passing(kAcme, ceiling.forwarded);
+  group.offered = ceiling.offered;
+  group.over_ceiling = ceiling.all_dropped();
+  region.offer_ceiling(server_id(0), ceiling);
+  region.offer(server_id(0), group);
+  region.offer(server_id(0), Talker{.key = kAcme, .ceiling = 2, .dropped = group.over_ceiling});
+  const std::vector<Stranding> strandings = {{kAcme, 3}};
+  region.hub(1).note_strandings(region.time_at(allocator_id(1)), strandings);
+
+  const ExplainedDirection ingress = region.explain(0, 1, run(1)).directions[0];
+  EXPECT_EQ(ingress.total.dropped_by(Cause::kStrandedShare), kCeiling * 4 / 10);
+  EXPECT_EQ(ingress.total.dropped_by(Cause::kOverCeiling), 0);
+  EXPECT_THAT(ingress.talkers.ceilings, IsEmpty());
+}
+
 TEST_F(CeilingRoomTest, IsJudgedByEachServerAmongThousandsInBoundedSpace) {
   offer(0, kCeiling / 4, kCeiling, 2000);
   const Span span = run(200);

@@ -30,6 +30,14 @@ std::uint64_t blame_ceiling(const Line& ceiling, Line& group) {
   return bytes;
 }
 
+std::uint64_t excuse_ceiling(const Line& ceiling, Line& group) {
+  const auto below = [&](bool stranded) { return attribute(ceiling, 0, stranded).dropped_below_cap(); };
+  const std::uint64_t bytes = std::min(below(true) - below(false), group.over_ceiling);
+  group.over_ceiling -= bytes;
+  group.dropped[static_cast<std::size_t>(DropCause::kSliceLag)] += bytes;
+  return bytes;
+}
+
 void thin_ceilings(std::vector<Line>& ceilings, std::size_t limit, std::vector<Line>& groups) {
   std::ranges::stable_sort(ceilings, [](const Line& one, const Line& other) {
     return one.key != other.key ? one.key < other.key : weight(one) > weight(other);

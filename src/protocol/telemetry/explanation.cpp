@@ -151,15 +151,24 @@ std::uint64_t unused_under_overload(const Timeline& timeline, std::size_t index,
   return unused > kSamplingError * cap_bytes(sum) ? static_cast<std::uint64_t>(unused) : 0;
 }
 
-// Adds what each ceiling turns out to have had no room for to the `talkers`.
+// Corrects the drops of the group, and those of its ceilings among the `talkers`, by each ceiling's room.
 void judge_ceilings(Timeline& timeline, Direction direction, std::vector<Talker>& talkers) {
-  std::map<Serial, std::uint64_t> excess;
+  std::map<Serial, std::uint64_t> blamed;
+  std::map<Serial, std::uint64_t> excused;
   for (Evidence& evidence : timeline) {
-    for (const auto& [ceiling, line] : evidence.ceilings)
-      excess[ceiling] += blame_ceiling(line, evidence.sum);
+    for (const auto& [ceiling, line] : evidence.ceilings) {
+      blamed[ceiling] += blame_ceiling(line, evidence.sum);
+      if (!evidence.stranded_on.empty()) excused[ceiling] += excuse_ceiling(line, evidence.sum);
+    }
   }
-  for (const auto& [ceiling, bytes] : excess) {
-    if (bytes > 0) talkers.push_back({.key = key_of(0, direction), .ceiling = ceiling, .dropped = bytes});
+  const auto is_ceiling = [](const Talker& talker) { return talker.ceiling != 0; };
+  for (const Talker& talker : talkers) {
+    if (is_ceiling(talker)) blamed[talker.ceiling] += talker.dropped;
+  }
+  std::erase_if(talkers, is_ceiling);
+  for (const auto& [ceiling, bytes] : blamed) {
+    if (const std::uint64_t dropped = minus(bytes, excused[ceiling]); dropped > 0)
+      talkers.push_back({.key = key_of(0, direction), .ceiling = ceiling, .dropped = dropped});
   }
 }
 

@@ -107,14 +107,19 @@ Json carrier_json(const telemetry::Carrier& carrier, telemetry::Span span) {
           {"socket_dropped_packets", carrier.socket_dropped_packets}};
 }
 
-// A second with traffic has the cap that the servers went by.
+// A second with traffic has the cap that the servers went by. The last such also stands for a deleted group
+// whose settings are not on record.
 Json caps_by_second(const telemetry::Explanation& explanation, const ExplainedGroup& group,
                     std::size_t index) {
+  const std::vector<ExplainedSecond>& seconds = explanation.directions[index].seconds;
+  const auto has_cap = [](const ExplainedSecond& second) { return second.cap != Rate{}; };
+  const auto first = std::ranges::find_if(seconds, has_cap);
+  Rate seen = first == seconds.end() ? Rate{} : first->cap;
   Json caps = Json::array();
-  for (telemetry::Second at = explanation.span.from;
-       const ExplainedSecond& second : explanation.directions[index].seconds) {
-    caps.push_back(cap_json(second.cap != Rate{} ? second.cap : group.limits_in(at).caps[index]));
-    ++at;
+  for (telemetry::Second at = explanation.span.from; const ExplainedSecond& second : seconds) {
+    if (has_cap(second)) seen = second.cap;
+    const Rate recorded = group.limits_in(at++).caps[index];
+    caps.push_back(cap_json(has_cap(second) || recorded == Rate{} ? seen : recorded));
   }
   return caps;
 }
