@@ -11,3 +11,5 @@
 **Cost.** A planned stop with no majority takes half a second longer to exit, after the slices are handed back.
 
 **Ruled out.** Sending every statement unasked: large and small messages travel apart, and a replica cannot take the last one first.
+
+**Review.** The first reproduction passes. Six random runs on real packets, with one thread and three, drained servers and added them again with and without a restart: every bill was exact. A replica that missed the drain showed false gaps, which [absent-replica-misjudges-gaps](bug-absent-replica-misjudges-gaps.md) mends.

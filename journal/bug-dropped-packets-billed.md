@@ -15,3 +15,5 @@ or `tidegate_unsent()`. If the library has told a batch only that its deadline h
 
 **Left as it is.** A shadow cap still judges a packet that another cap holds and later drops, so its "would have dropped" can be too high. That is not billed.
 A data plane that drops only part of a batch and does not say so is billed for all of it.
+
+**Review.** Both reproductions pass. Traffic between every pair of an unlimited, a capped, a shadow and a ceiling group was billed exactly in both directions, through pauses, stops, drains and outages, in six runs of six.

@@ -7,11 +7,14 @@
 | The same traffic: the region forwards 19.9 of 30 Mbps | The total added both ends of a packet | Workers count the bytes between two groups, and each server takes them out of its total once |
 | 20 Mbps at a ceiling of 10 without a majority: 17.5 Mbps "below the cap", where 7.5 are | A ceiling's drops were folded into its group's line, and judged by the group's room | Servers keep a line for each busy ceiling and second. `telemetry/ceilings` judges its drops by the sum of all servers' lines |
 
-On the way, one more showed: unlimited traffic that was stopped for want of a lease counted twice if its address had a ceiling in the other direction.
+Two more showed on the way. A member that sent 9 Mbps under a ceiling of 10 "was offered more than its ceiling" while part of that was stranded on a dead server; the ceilings' lines now show the room.
+And unlimited traffic that was stopped for want of a lease counted twice if its address had a ceiling in the other direction.
 
 **Tests.** `Backlog.*` and `CeilingRoomTest.*` in `telemetry_test`, `*NamesTheSenderWhoseCapDroppedTheRest*` and `Bills.ShowThatLossOnceBehindACeilingOnTheOtherDirection` in `node_test`, and with real packets `Blame.*` in `monitor_test`.
 
 **Cost.** An addition for each forwarded packet, and two stores for each dropped one between two groups. Up to 64 more lines a second for a cap with ceilings. Further ceilings are judged by each server alone, which is exact only if one server carries them.
 The other group's name is a sample: one for each server and second. The page's tiles, which show a single second, still count a stall's backlog in that second as over the cap.
+
+Servers' metrics still label a ceiling's drops as each server saw them.
 
 **Ruled out.** One column for the sum of a group's ceilings is wrong when servers carry different ones. The difference between all of a group's drops and its own would need no counter, but two threads count those at different moments, so it invents losses.

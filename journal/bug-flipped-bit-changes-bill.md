@@ -8,6 +8,8 @@
 
 **Tests.** `UsageTest.NoFlippedBitOfASumOrItsCoverageChangesABill`, `ASumThatIsMissingOrMisplacedIsCopiedAgain` and `AStatementWithAFlippedBitIsNotBooked` in `telemetry_test`.
 
-**Cost.** Five bytes a row, as a field that earlier releases skip, and a small row for each page. Rows that they wrote have no checksum, and are taken on trust until they expire. Names and accounts have none.
+**Cost.** Five bytes a row, as a field that earlier releases skip, and a small row for each page. Rows that they wrote have no checksum, and are taken on trust until they expire.
 
 **Ruled out.** Setting the whole file aside, as for grosser damage: a bit flipped on each replica would then lose everything.
+
+**Review.** The first reproduction passes. Two other bits did harm. One in an account's last second stopped the booking of that server, and set the region's clock at a cold start: accounts now have a checksum, and a damaged one is opened anew. One in an interval's start was copied to the other books, which now pass over such a start. The tests are in `tests/telemetry/damage_test.cpp`. Names, and an account's beginning, still have no checksum.

@@ -12,3 +12,5 @@ so that even a short run is known.
 apart while the end of an idle statement still counted against adopting an interval.
 
 **Cost.** The format stays 1: a coverage row without the sets means its first seconds. After an old disk, all the downtime is a gap. A run of which no replica ever heard, and whose disk is then put back, still leaves no trace.
+
+**Review.** The tests fail with their rules removed, and both reproductions pass. The union of idle seconds let one replica erase the others' gap ([absent-replica-misjudges-gaps](bug-absent-replica-misjudges-gaps.md)), and a power cut made an old disk of every node ([power-cut-erases-usage](bug-power-cut-erases-usage.md)). Both are fixed.

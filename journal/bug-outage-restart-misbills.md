@@ -10,3 +10,5 @@ A second in which it forwarded with no table is a gap, and so is the time in whi
 **Tests.** `OutageTest.*`, `UsageTest.AServerThatNobodyCanTellTheTimeFilesItsSecondsLater` and `SecondsWithBytesOfNoKnownGroupAreBilledAndAGap` in `telemetry_test`; `Billing.WhatIsForwardedWithNoTableIsAGap` and `ServersThatRestartWithoutAMajorityLoseNothing` in `monitor_test`.
 
 **Cost.** Up to about 30 MB on a server that nobody can tell the time. Those seconds are cut by its wall clock, so they can be up to a second off the region's.
+
+**Review.** The three reproductions pass. A server whose first question about the time was lost waited 500 ms to ask again, as long as a stop waits, so a quick stop lost what it held. It now asks every 100 ms. The model's stop did not wait as the daemon's does, and now does. The limit of 200,000 counts had no test, and has `AServerWithoutTheTimeHoldsOnlyItsNewestCountsAndTheRestIsAGap`.

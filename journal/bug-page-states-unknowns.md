@@ -12,3 +12,5 @@
 **Tests.** `tests/monitor/page_doubts_test.cpp`. `Explain.TakesAPortOrAPrefix` expected "is in" of a wider prefix, and now expects "is partly in".
 
 **Cost.** None.
+
+**Review.** All six tests fail on the page's earlier scripts, each at the check of its own case. The changed `Explain.TakesAPortOrAPrefix` still checks all five subjects.

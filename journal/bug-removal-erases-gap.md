@@ -9,3 +9,5 @@
 **Test.** `UsageTest.ADeadServersGapOutlivesItsRemovalAndEndsThere` in `telemetry_test`.
 
 **Cost.** One more table, in format 1. Servers that an earlier release removed read as they did.
+
+**Review.** The fix gave a replica that had missed an orderly removal a gap for good, which the others lacked. See [absent-replica-misjudges-gaps](bug-absent-replica-misjudges-gaps.md). The first reproduction passes, and books that release 0.2.0 wrote round a drain, a crash and a removal give the same bytes and gaps after the upgrade.

@@ -13,3 +13,5 @@ A peer that could not be reached is next compared from end to end, not for two h
 **Cost.** Replacing a live allocator takes as long as the copy. Two empty books answer 503 for as long as the third replica is away. Control messages changed.
 
 **Tried.** Letting a book that is not whole take statements meanwhile. It then ran ahead of the returning replica, and could not adopt its last interval. Taking a newcomer that had not been asked yet for a dead one let `fleet replace` slip through.
+
+**Review.** The tests fail with their rules removed, and both reproductions pass. So did random replacements among other faults, in the model and on real packets. But `status` was healthy for the first 5 s of a copy, which is long enough to go on to the next disk. A region that is older than one interval now reports it as soon as a replica hears of it (`Billing.StatusNamesAReplicaFromTheStartOfItsCopying`).

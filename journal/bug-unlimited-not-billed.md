@@ -12,3 +12,5 @@ That replaces the separate tally for an open server, and also mends [dropped-pac
 **Cost.** One core takes 5 to 13 ns more for each packet: 36, 47 and 47 ns against 31, 34 and 39 in `packet_path_bench --alone ipv4-uniform`, run alternately on a busy machine. A worker has about 3 MB more.
 
 **Not chosen.** Reading the credit that a purse waives. It misses packets that go through the control thread, and it counts before the send.
+
+**Review.** Bills were exact to the byte through some 80 imports in 25 s that replaced the groups, and changed caps, shadow settings and ceilings under load, with one thread and three. A loss behind a ceiling counted twice in `explain`, which is [fixed](bug-explain-blames-wrongly.md).

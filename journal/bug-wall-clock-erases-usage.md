@@ -12,3 +12,5 @@ readings agree. An interval expires only if it is both old and outside the newes
 **Cost.** Booking at a cold start waits for a third clock when two disagree. There is still no way to set back a clock that a majority got wrong.
 
 **Ruled out.** The earliest reading that is not behind the record: a clock that is an hour slow would win after a longer stop. A bound on each prune: it only delays the loss.
+
+**Review.** Both tests fail with their rule removed, and the first reproduction passes. A twin was left: one flipped bit in an account's last second moved the region's clock by 62 years at a cold start (see [flipped-bit-changes-bill](bug-flipped-bit-changes-bill.md)).
