@@ -47,7 +47,7 @@ Old disks still go unnoticed if no server is heard until the replicas have numbe
 Two regions that were both created by 0.2.0 or earlier cannot be told apart.
 
 **Review.** Each of its eight rules was taken out, and a test failed. Both recoveries were followed from the manual on real processes, with a frozen server and an old allocator that returned afterwards: the allocator exited, and no server passed over 2.0 of a cap of 2 Mbps.
-`SharpFaults.NoAttestationLeavesAChangeOut` also fails if witnesses ever take a sound log for an old one.
+`RandomRecovery.*` plays both while old nodes return at random moments, and passed 5,000 seeds of each. `SharpFaults.NoAttestationLeavesAChangeOut` also fails if witnesses ever take a sound log for an old one.
 
 The fix had caused one wedge. A founder with an empty log that heard a single message of the lost region kept that id, passed it on, and refused the new region's leader. It now follows an allocator that has a leader, as a server does
 (`OtherHistory.FoundersThatHaveHeardOfTheLostRegionStillFoundTheirOwn`).

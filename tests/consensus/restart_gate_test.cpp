@@ -260,6 +260,31 @@ TEST_F(GateTest, AStaleLeaderTakesNoCommandForOneThatWasAppliedElsewhere) {
   EXPECT_GT(world.replica(stale).applied_index(), before) << "a round of heartbeats has confirmed it";
 }
 
+// Whoever replaces disks one at a time goes on to the next when this replica is ready.
+TEST_F(GateTest, AnOldDiskIsNotCurrentUntilItHasAllThatItMayHaveForgotten) {
+  World& world = begin();
+  world.run_for(1s);
+  world.set_disk_fault(second, World::DiskFault::kFull);
+  const Index stable = world.replica(leader).applied_index();
+  // It is committed on this replica's word, and the witnesses could make it stable at any time.
+  world.filter = [](NodeId, NodeId, const Message& message) { return !message.has_claim(); };
+  world.submit(leader);
+  world.run_for(50ms);
+  DiskContents old = world.disk(first);
+  old.entries.pop_back();
+  // The leader is not to notice the loss, which would end its term.
+  world.filter = [&](NodeId, NodeId to, const Message& message) {
+    return !message.has_claim() && (to != a(first) || !message.has_append()) &&
+           !message.heartbeat_ack().lost_entries();
+  };
+  restart_on(first, old);
+  world.run_for(500ms);
+  ASSERT_EQ(world.replica(first).applied_index(), stable);
+  EXPECT_FALSE(world.replica(first).is_current());
+  world.filter = nullptr;
+  EXPECT_TRUE(becomes_current(first, 2s));
+}
+
 TEST_F(GateTest, NoReadShowsWhatALaterOneAtTheLeaderLacks) {
   World& world = begin({.replicas = 5, .attests = true});
   world.run_for(100ms);

@@ -511,9 +511,7 @@ bool RaftAdapter::is_candidate() const {
   return in_state(State::kPreCandidate) || in_state(State::kCandidate);
 }
 
-bool RaftAdapter::can_lead() const {
-  return raft_ && !retired_ && log_.last() >= min_log_ && log_.disk_status().ok();
-}
+bool RaftAdapter::can_lead() const { return has_min_log() && !retired_ && log_.disk_status().ok(); }
 
 std::optional<NodeIndex> RaftAdapter::leader(Instant now) const {
   if (is_leader()) return link_.self();

@@ -30,6 +30,7 @@ class RaftAdapter {
   // Takes part in Raft from now on, but neither campaigns with nor votes for a log behind `min_log`.
   void join(Instant now, Position min_log);
   [[nodiscard]] bool joined() const { return raft_.has_value(); }
+  [[nodiscard]] bool has_min_log() const { return raft_ && log_.last() >= min_log_; }
 
   // Gives up the vote in `term` and all before it. A leader that this deposes campaigns again as soon as it
   // may.

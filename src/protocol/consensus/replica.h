@@ -108,7 +108,8 @@ class Replica {
   [[nodiscard]] bool is_leader() const;
   [[nodiscard]] std::optional<NodeId> leader() const;
 
-  // The state machine has been up to date at some moment since the start.
+  // The state machine has been up to date at some moment since the start, and the log has all that an old
+  // disk may have forgotten.
   [[nodiscard]] bool is_current() const;
 
   [[nodiscard]] Index applied_index() const;

@@ -324,6 +324,8 @@ void Replica::Core::serve_calls(Instant now) {
   const bool ahead_of_leader = !raft_.is_leader() && served_through_ > raft_.announced_stable();
   calls_.tick(now, leader ? std::optional(Calls::Leader{*leader, log_.term()}) : std::nullopt,
               ahead_of_leader ? std::nullopt : std::optional(served_through_));
+  // A change that it has forgotten may become stable after that read.
+  current_ |= has_read_ && raft_.has_min_log();
   has_news_ = false;
   for (const Message& message : link_.take_own_messages()) receive(now, options_.self, message);
 }
@@ -331,9 +333,9 @@ void Replica::Core::serve_calls(Instant now) {
 void Replica::Core::become_current(Instant now) {
   raft_.set_loading(true);
   read(now, [this](Instant at, const absl::Status& status) {
-    current_ = status.ok();
+    has_read_ = status.ok();
     raft_.set_loading(false);
-    if (!current_) become_current(at);
+    if (!has_read_) become_current(at);
   });
 }
 

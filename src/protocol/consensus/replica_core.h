@@ -101,6 +101,7 @@ class Replica::Core {
   Instant ticked_at_;
   bool has_news_ = true;
   Index served_through_ = 0;
+  bool has_read_ = false;
   bool current_ = false;
   bool finishing_replica_change_ = false;
   Instant stop_by_ = kNever;
