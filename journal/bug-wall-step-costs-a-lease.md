@@ -9,4 +9,5 @@ In an outage it revoked at once, and dropped all traffic until its next proof.
 
 **Tests.** `PausedMachine.KeepsItsLeaseOnALongPathWhenOnlyItsWallClockIsSet`; the three `*StoppedClock.AWallClockThatWasOnlySet*`.
 
-**Cost.** A server with one thread may drop the batch in hand. A data plane that embeds the library still drops what it admits during that round trip.
+**Cost.** The hold is still a hole in that second. On paths with a round trip of 40 ms, on a busy machine, a step on every server left two small pooled caps at 82 and 89% for one second; on loopback the worst was 97.8%.
+To send during the hold would pass a strict cap by as much after a real stop, which is worse. A server with one thread may drop the batch in hand. A data plane that embeds the library still drops what it admits during that round trip.

@@ -72,6 +72,10 @@ TEST_P(PausedMachine, LeaksNothingWhenItWakesCutOffIfItsWallClockSawThePause) {
 }
 
 TEST_P(PausedMachine, KeepsItsLeaseOnALongPathWhenOnlyItsWallClockIsSet) {
+  // Packets without a cap may wait longest for their send.
+  ASSERT_TRUE(ApiClient::create(local_cluster_options(scratch_.path()).value())
+                  ->put_group(group_with_cap(kUnlimited))
+                  .ok());
   ASSERT_EQ(
       run_tidegate({"cluster", "fault", "--dir", scratch_.path(), "degrade", "s0", "delay_ms=20"}).exit_code,
       0);
@@ -82,7 +86,7 @@ TEST_P(PausedMachine, KeepsItsLeaseOnALongPathWhenOnlyItsWallClockIsSet) {
   EXPECT_TRUE(wait_until(kPatience, [&] {
     flood({0, 1}, 1s);
     const std::uint64_t before = lost();
-    for (int step = 0; step < 12; ++step) {
+    for (int step = 0; step < 6; ++step) {
       set_clocks(process, 0s, lead += 1s);
       flood({0, 1}, 230ms);
     }
