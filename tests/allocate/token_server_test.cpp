@@ -193,6 +193,17 @@ TEST_F(AccountStory, AFarServerGetsNoTokenAndASilentOneNoneOfAFullCap) {
   EXPECT_TRUE(is_granted(ask(0, {kFirst})));
 }
 
+// A server that reads its packets in batches makes such trains of a smooth flood.
+TEST_F(AccountStory, OnlyHugeTrainsWithLongPausesGetTheLongHold) {
+  const auto gets_long_hold = [&](CapId cap, Duration pause) {
+    for (const Instant end = now + 2s; now < end; pass(pause)) ask(0, {cap}, 40'000);
+    return last_advice.fairness.huge_trains;
+  };
+  EXPECT_FALSE(gets_long_hold(kFirst, 2ms));
+  pass(5s);
+  EXPECT_TRUE(gets_long_hold(kSecond, 25ms));
+}
+
 TEST_F(AccountStory, AnAskOfAnEndedSessionIsNeverAnswered) {
   terms.vouched_until = now;
   const AskId id = ask(0, {kFirst});

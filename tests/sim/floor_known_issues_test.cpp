@@ -23,6 +23,27 @@ TEST(FloorKnownIssue, AsksSwampTheOwner) {
   expect_known_miss("asks-swamp-the-owner", random_plan(42'000'192, Family::kLoads), {"floor"});
 }
 
+// The flow between them leaves its slices of each cap idle, and on such a path shares move slowly.
+TEST(FloorKnownIssue, TwoFullCapsOnALongPath) {
+  double least = 1;
+  for (std::uint64_t seed = 1; seed <= 6; ++seed) {
+    Sharers region(8, 6s, seed);
+    const std::uint32_t sender = region.script.add_group("sender", mbps(10));
+    const std::uint32_t receiver = region.script.add_group("receiver", mbps(20));
+    region.offer(receiver, mbps(42), 1500, {3, 4, 6});
+    region.send_last_row_from(sender);
+    region.offer(receiver, mbps(12), scenario::kImix, {0});
+    region.last_row().destination = region.last_row().source;
+    region.send_last_row_from(sender);
+    region.offer(receiver, mbps(27), scenario::kImix, {1, 6});
+    region.lengthen_paths(20);
+    const Outcome outcome = simulate(region.plan, {});
+    for (const Violation& violation : outcome.violations) EXPECT_EQ(violation.check, "floor");
+    least = std::min(least, outcome.report.floor.value().value);
+  }
+  known_issue::fails("long-path-floor", [&] { EXPECT_GE(least, 0.9); });
+}
+
 // Each train is 47% of a second's cap.
 TEST(FloorKnownIssue, HugeTrains) {
   Sharers region(8, 30s);

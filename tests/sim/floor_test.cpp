@@ -163,6 +163,37 @@ TEST(FloorOnALongPath, HoldsForTrainsThatLookedDenseAtFirst) {
   region.expect_floor_above(0.9);
 }
 
+TEST(FloorOnALongPath, HoldsForTrainsWhoseFirstReportMadeThemSmall) {
+  for (std::uint64_t seed = 1; seed <= 3; ++seed) {
+    SCOPED_TRACE(seed);
+    Sharers region(4, 8s, seed);
+    region.offer_trains(region.script.add_group("acme", mbps(100)), mbps(115), 9000, 30, server_range(0, 4));
+    region.lengthen_paths(20);
+    region.expect_floor_above(0.9);
+  }
+}
+
+// What is asked for of each train is too little to count as lumpy, and its bursts cost a round trip.
+TEST(FloorOnALongPath, HoldsForTrainsThatAreThinnedOut) {
+  Sharers region(24, 6s);
+  region.offer_trains(region.script.add_group("acme", mbps(100)), mbps(300), 1500, 45, server_range(0, 24));
+  region.lengthen_paths(20);
+  region.expect_floor_above(0.91);
+}
+
+TEST(FloorOnALongPath, HoldsForThinFlowsBetweenTwoFullCaps) {
+  for (std::uint64_t seed = 1; seed <= 3; ++seed) {
+    SCOPED_TRACE(seed);
+    Sharers region(24, 8s, seed);
+    const std::uint32_t sender = region.script.add_group("sender", mbps(20));
+    region.offer(region.script.add_group("receiver", mbps(20)), mbps(40), 1500, server_range(0, 24));
+    region.send_last_row_from(sender);
+    region.lengthen_paths(20);
+    region.plan.conditions.loss = 0.02;
+    region.expect_floor_above(0.92);
+  }
+}
+
 // It sends 80% of its cap for half of each second.
 TEST(FloorOnALongPath, AGroupThatIsOnAndOffUnderItsCapLosesNextToNothing) {
   for (std::uint64_t seed = 1; seed <= 3; ++seed) {

@@ -237,7 +237,6 @@ void Account::erase(std::size_t place) {
 Plan Account::make_plan(Instant now, std::vector<Stranded>& stranded) {
   const LedgerTerms& terms = fleet_.terms;
   const bool vouched = now < terms.vouched_until;
-  const double cap = bytes_per_second(kWholeCap, rate_);
   Share unclaimed = ledger_.unlisted();
   Share recoverable = 0;
   stranded_ = 0;
@@ -260,7 +259,6 @@ Plan Account::make_plan(Instant now, std::vector<Stranded>& stranded) {
     stranded_ += ledger_.charged(server);
     if (!fleet_.servers[server].gone) recoverable += ledger_.charged(server);
   }
-  const bool trains_recur = now < huge_at_.front() + 3 * tuning::kLongestMemory;
   const Plan plan =
       fleet_.planner({.cap = rate_,
                       .claims = claims_,
@@ -274,7 +272,7 @@ Plan Account::make_plan(Instant now, std::vector<Stranded>& stranded) {
                       .largest_slice = vouched ? kLedgerLimit : terms.even,
                       .round_trip = round_trip_,
                       .churn = tuning::kChurn * to_seconds(std::min<Duration>(now - churned_until_, kWindow)),
-                      .huge_trains = asked_.lump() > tuning::kHugeLump * cap && trains_recur,
+                      .huge_trains = has_huge_trains(now),
                       .swamped = judge_pool(now),
                       .has_light = has_light(now),
                       .was_full_lately = was_full_lately(now),
@@ -301,6 +299,13 @@ std::optional<double> Account::judge_steadiness(Instant now) {
   }
   if (unsteady == 0) return std::nullopt;
   return steady / std::max(1.0, bytes_per_second(kWholeCap, rate_));
+}
+
+// A flood looks like huge trains too, when its server reads a backlog. But only long pauses need a long queue.
+bool Account::has_huge_trains(Instant now) const {
+  const double seconds = asked_.lump() / std::max(1.0, bytes_per_second(kWholeCap, rate_));
+  return seconds > std::max(tuning::kHugeLump, (offered_ - 1) * to_seconds(tuning::kHugePause)) &&
+         now < huge_at_.front() + 3 * tuning::kLongestMemory;
 }
 
 // Returns whether it is swamped in a way that tells more than the reports do. Servers also ask while shares
@@ -373,7 +378,7 @@ void Account::carry_out(Instant now, const Plan& plan) {
         ledger_.granted(server) < plan.slices[i].share && ledger_.charged(server) == ledger_.granted(server);
   }
   shaper_.follow(now, ledger_.pool(), rate_);
-  shaper_.set_limits(plan.fairness.full ? bridge_.widen(now, ledger_.pool(), plan.pool) : plan.pool);
+  shaper_.set_limits(plan.fairness.full ? bridge_.widen(now, ledger_.pool(), round_trip_, plan.pool) : plan.pool);
 }
 
 // Servers with slices are told of a change. The others hear of it when they next ask.

@@ -100,6 +100,7 @@ class Account {
     return fairness_.full || now < full_at_ + tuning::kFullMemory;
   }
   [[nodiscard]] bool has_light(Instant now) const { return now < light_asked_at_ + tuning::kLightMemory; }
+  [[nodiscard]] bool has_huge_trains(Instant now) const;
   [[nodiscard]] bool judge_pool(Instant now);
   void carry_out(Instant now, const Plan& plan);
   void advise(Instant now, const Plan& plan);

@@ -5,18 +5,20 @@
 
 namespace tidegate {
 
-Limits HoleBridge::widen(Instant now, const Meter& pool, Limits limits) {
+Limits HoleBridge::widen(Instant now, const Meter& pool, Duration round_trip, Limits limits) {
   // A smaller pool's hole is a smaller part of the cap.
   if (pool.share() < kWholeCap / 2) return limits;
+  // Tokens cost each second their round trip already.
+  const double harmless = std::max(tuning::kHarmlessHole / 4, tuning::kHarmlessHole - to_seconds(round_trip) / 2);
   // Measuring walks the meter's log, which is too slow for every plan.
   if (now >= measured_at_ + tuning::kLongestPlanGap / 4) {
-    hole_ -= tuning::kHarmlessHole * to_seconds(now - std::max(std::exchange(measured_at_, now), now - 60s));
+    hole_ -= harmless * to_seconds(now - std::max(std::exchange(measured_at_, now), now - 60s));
     const auto missing = static_cast<double>(-pool.savings(now, 0));
-    hole_ = std::max(hole_, missing / static_cast<double>(area(pool.share(), kWindow)));
+    hole_ = std::max(hole_, missing / static_cast<double>(area(kWholeCap, kWindow)));
   }
-  if (hole_ < 2 * tuning::kHarmlessHole) return limits;
-  const Duration hole = std::min(from_seconds(hole_), tuning::kLongestQueue);
-  const Duration repeated = hole - from_seconds(tuning::kHarmlessHole);
+  if (hole_ < 2 * harmless) return limits;
+  const Duration hole = std::min(from_seconds(hole_ / to_fraction(pool.share())), tuning::kLongestQueue);
+  const Duration repeated = hole - from_seconds(harmless);
   limits.queue = std::max(limits.queue, hole);
   limits.catch_up = std::max(limits.catch_up, repeated);
   limits.most_ahead = std::max(limits.most_ahead, repeated);

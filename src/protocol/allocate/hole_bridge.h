@@ -10,7 +10,7 @@ namespace tidegate {
 // little at a time.
 class HoleBridge {
  public:
-  [[nodiscard]] Limits widen(Instant now, const Meter& pool, Limits limits);
+  [[nodiscard]] Limits widen(Instant now, const Meter& pool, Duration round_trip, Limits limits);
 
  private:
   double hole_ = 0;  // Seconds for which the guard will close the pool, or lately did.

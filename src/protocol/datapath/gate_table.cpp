@@ -25,8 +25,10 @@ constexpr std::int64_t kMostClosedAtOnce = 128;
   // The further the slice is from the demand, the less a change matters.
   const double tolerance = std::max(tuning::kFinestChange * told, std::min(told, std::abs(slice - told)) / 3);
   if (std::abs(rate - told) > std::max(tolerance, doubt * rate)) return true;
-  if (told == 0 || doubt > tuning::kMemberChange) return false;
+  if (told == 0) return false;
+  // The first trains are taken for smaller ones, and must not keep the slice that this got them.
   const double lumps = gate.demand.lump() / gate.told.lump;
+  if (doubt > tuning::kMemberChange) return lumps > 2 && gate.has_own_slice && slice > 0 && gate.fairness.full;
   if (lumps > 2 || lumps < 0.5) return true;
   return gate.fairness_version != kNoFairness &&
          std::ranges::any_of(gate.demand.demand().members, [&](const MemberPart& member) {

@@ -28,18 +28,18 @@ namespace {
 
   const double buffer =
       std::max(buffer_for(asked.rate, asked.lump, share), tuning::kFewestLumps * asked.train);
-  if (asked.train < tuning::kLumpy * cap) return {buffer + batches, tuning::kPoolQueue, asked.train};
-  const Duration longest = fairness.huge_trains ? tuning::kLongestHugeHold : tuning::kLongestQueue;
-  // A pause is lost for good unless the pool catches up, and with little overload there are many.
-  const double catching_up = std::max(0.0, buffer - 1.5 * tuning::kFewestLumps * asked.train);
   // A token counts for a round trip longer than a second, and so keeps that much of a burst out of some
   // second.
   const double spread =
-      std::clamp(tuning::kSpreadLoss / to_seconds(round_trip + tuning::kPoolQueue), 1.2, 3.0) * cap;
+      std::max(tuning::kSpreadLoss / to_seconds(round_trip + tuning::kPoolQueue), 1.2) * cap;
+  if (asked.train < tuning::kLumpy * cap) return {buffer + batches, tuning::kPoolQueue, asked.train, spread};
+  const Duration longest = fairness.huge_trains ? tuning::kLongestHugeHold : tuning::kLongestQueue;
+  // A pause is lost for good unless the pool catches up, and with little overload there are many.
+  const double catching_up = std::max(0.0, buffer - 1.5 * tuning::kFewestLumps * asked.train);
   return {catching_up,
           std::min(longest,
                    from_seconds(std::min(2 * buffer, tuning::kMostHeldBytes / 3.0) / std::max(1.0, share))),
-          asked.train, spread, tuning::kLongestBurst};
+          asked.train, std::min(spread, 3 * cap), tuning::kLongestBurst};
 }
 
 class Division {
