@@ -315,7 +315,8 @@ std::optional<double> Account::judge_steadiness(Instant now) {
   return steady / std::max(1.0, bytes_per_second(kWholeCap, rate_));
 }
 
-// A flood looks like huge trains too, when its server reads a backlog. But only long pauses need a long queue.
+// A flood looks like huge trains too, when its server reads a backlog. But only long pauses need a long
+// queue.
 bool Account::has_huge_trains(Instant now) const {
   const double seconds = asked_.lump() / std::max(1.0, bytes_per_second(kWholeCap, rate_));
   return seconds > std::max(tuning::kHugeLump, (offered_ - 1) * to_seconds(tuning::kHugePause)) &&
@@ -394,7 +395,8 @@ void Account::carry_out(Instant now, const Plan& plan) {
         ledger_.granted(server) < plan.slices[i].share && ledger_.charged(server) == ledger_.granted(server);
   }
   shaper_.follow(now, ledger_.pool(), rate_);
-  shaper_.set_limits(plan.fairness.full ? bridge_.widen(now, ledger_.pool(), round_trip_, plan.pool) : plan.pool);
+  shaper_.set_limits(plan.fairness.full ? bridge_.widen(now, ledger_.pool(), round_trip_, plan.pool)
+                                        : plan.pool);
 }
 
 // Servers with slices are told of a change. The others hear of it when they next ask.

@@ -9,7 +9,8 @@ Limits HoleBridge::widen(Instant now, const Meter& pool, Duration round_trip, Li
   // A smaller pool's hole is a smaller part of the cap.
   if (pool.share() < kWholeCap / 2) return limits;
   // Tokens cost each second their round trip already.
-  const double harmless = std::max(tuning::kHarmlessHole / 4, tuning::kHarmlessHole - to_seconds(round_trip) / 2);
+  const double harmless =
+      std::max(tuning::kHarmlessHole / 4, tuning::kHarmlessHole - to_seconds(round_trip) / 2);
   // Measuring walks the meter's log, which is too slow for every plan.
   if (now >= measured_at_ + tuning::kLongestPlanGap / 4) {
     hole_ -= harmless * to_seconds(now - std::max(std::exchange(measured_at_, now), now - 60s));

@@ -28,7 +28,8 @@ constexpr std::int64_t kMostClosedAtOnce = 128;
   if (told == 0) return false;
   // The first trains are taken for smaller ones, and must not keep the slice that this got them.
   const double lumps = gate.demand.lump() / gate.told.lump;
-  if (doubt > tuning::kMemberChange) return lumps > 2 && gate.has_own_slice && slice > 0 && gate.fairness.full;
+  if (doubt > tuning::kMemberChange)
+    return lumps > 2 && gate.has_own_slice && slice > 0 && gate.fairness.full;
   if (lumps > 2 || lumps < 0.5) return true;
   return gate.fairness_version != kNoFairness &&
          std::ranges::any_of(gate.demand.demand().members, [&](const MemberPart& member) {

@@ -131,7 +131,7 @@ inline constexpr Duration kLongestBacklogTime =
     500ms;                                           // Those read this much later may have lain behind them,
 inline constexpr Duration kLongestUnread = 150ms;    // which comes off their holds, up to this.
 inline constexpr Duration kLongestHugeHold = 960ms;  // Likewise 1 s, for huge trains.
-inline constexpr double kHugeLump = 0.03;  // Of a second's cap. Trains over 2.5% are huge; estimates err.
+inline constexpr double kHugeLump = 0.03;     // Of a second's cap. Trains over 2.5% are huge; estimates err.
 inline constexpr Duration kHugePause = 20ms;  // Unless the excess brings one as often as this.
 inline constexpr Duration kShortestRetry = 1ms;  // A waiting packet is looked at again after this...
 inline constexpr int kRetriesPerAge = 4;         // ...or a quarter of its age.
