@@ -156,7 +156,9 @@ double Policer::classify(Instant now, const Path& path, Packet& packet) {
       // A slice above the demand idles whatever the weight. What workers send on a lent one is not seen here.
       const bool should_be_busy = gate.fairness.full && gate.fairness.is_thinning() && gate.has_own_slice &&
                                   gate.demand.rate() > gate.shaper.rate() && !gate.allowance.is_lent();
-      passing *= gate.joint.weigh(now, should_be_busy ? gate.shaper.rate() : 0, gate.demand.lump());
+      // A thin slice is an arrival behind at many a check, and more if its packets queue behind slow tokens.
+      const double late = gate.demand.lump() * (answer_time_ > tuning::kOverdue ? 2 : 1);
+      passing *= gate.joint.weigh(now, should_be_busy ? gate.shaper.rate() : 0, late);
     }
     packet.weights[i] = static_cast<float>(passing);
     gate.lane.packet_bytes += (static_cast<float>(packet.length) - gate.lane.packet_bytes) / 32;

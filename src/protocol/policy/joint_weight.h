@@ -12,8 +12,8 @@ class JointWeight {
  public:
   void count_sent(std::uint32_t bytes) { sent_ += bytes; }
 
-  // `rate` is the slice's, in bytes a second, or 0 if it need not be busy. `lump` is the size of an arrival.
-  [[nodiscard]] double weigh(Instant now, double rate, double lump);
+  // `rate` is the slice's, in bytes a second, or 0 if it need not be busy. `late` bytes count as sent.
+  [[nodiscard]] double weigh(Instant now, double rate, double late);
 
  private:
   double weight_ = 1;
