@@ -9,8 +9,10 @@ A review played random faults while servers and replicas came and went, and chec
 | A server joined while a replica was away, and was then out of reach. That replica billed 0 for it, with no gap | The account began when the replica first saw the server | The same exchange |
 | That replica took the server's empty disk for a new server, and so erased the others' gap too | It marked the earlier seconds as idle, and idle seconds spread | The time before a server's beginning is left out when a report is made, and is not stored |
 
-**Tests.** `AbsenceTest.*` and `FleetChangesTest.*` in `telemetry_test`. Of 3,000 seeds of the latter one fails, by [books-cannot-be-merged](bug-books-cannot-be-merged.md).
+**Tests.** `AbsenceTest.*` and `FleetChangesTest.*` in `telemetry_test`. Of 4,500 seeds of the latter one fails, by [books-cannot-be-merged](bug-books-cannot-be-merged.md).
 
 **Cost.** A server that is stopped shows as a gap from its stop, where it did so only from the next interval. The gap still closes when it is back or removed. Each inventory lists every server, in about 20 bytes.
+
+**Tried.** An adopted interval first set a beginning to its own start. The exchange spread that, as a false gap in 2 seeds, so it now gives the second (`AdoptionTest.*`).
 
 **Not covered.** A replica that has heard nothing of a server's addition, or of its last run before its removal, shows no gap for it until it meets a replica that has. The random test leaves those moments out.

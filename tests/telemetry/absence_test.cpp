@@ -68,6 +68,18 @@ TEST_F(AbsenceTest, AnEmptyDiskThatItTakesForANewServerErasesNobodysGap) {
     EXPECT_THAT(gaps(report(replica)), ElementsAre(Pair(4, Ge(27)))) << "a" << replica;
 }
 
+TEST(AdoptionTest, AnIntervalShowsTheSecondInWhichAServerBegan) {
+  Database database(":memory:");
+  UsageBook book(database);
+  Coverage coverage;
+  ASSERT_TRUE(coverage.admit(4, {.span = {FakeRegion::kStart + 250, FakeRegion::kStart + kInterval}}));
+  wire::Answer::Interval theirs;
+  *theirs.mutable_coverage() = coverage.to_wire();
+  theirs.mutable_tallies();
+  book.adopt(FakeRegion::kStart, theirs);
+  EXPECT_EQ(book.accounts().at(4).began, FakeRegion::kStart + 250);
+}
+
 // A book keeps only sums over all servers, so neither can take the other's without losing its own.
 TEST_F(AbsenceTest, KnownIssueTwoReplicasThatEachAloneHeardAServerThatIsGoneAgree) {
   for (const auto& [replica, server] : {std::pair{kA0, server_id(0)}, {kA1, kS1}}) {

@@ -97,6 +97,17 @@ class FleetChangesTest : public testing::TestWithParam<int> {
     if (dice == 5 || !region.knows_time(server)) lossy.insert(server.index);
     note(dice == 5 ? "kill" : "stop", server);
     dice == 5 ? region.kill(server) : region.stop(server);
+    if (!may_lose_disk || unheard.contains(server)) return;
+    if (!saved.insert(server).second) return lose_disk(server);
+    region.save_disk(server);
+  }
+
+  void lose_disk(NodeId server) {
+    may_lose_disk = false;
+    lossy.insert(server.index);
+    const bool wipes = random() % 2 == 0;
+    note(wipes ? "wipe" : "rewind", server);
+    wipes ? region.wipe(server) : region.rewind(server);
   }
 
   void disturb_a_replica() {
@@ -159,8 +170,10 @@ class FleetChangesTest : public testing::TestWithParam<int> {
   bool wiped = false;
 
   // Sums cannot be merged if each replica alone has heard a different server that is gone.
-  const bool drains = GetParam() % 2 == 0;
-  bool may_remove_dead = !drains;
+  const bool drains = GetParam() % 3 == 0;
+  bool may_remove_dead = GetParam() % 3 == 1;
+  bool may_lose_disk = GetParam() % 3 == 2;
+  std::set<NodeId> saved;
   std::string history;
 };
 
@@ -204,7 +217,7 @@ TEST_P(FleetChangesTest, BillsAreTrueAllAlongAndEndTheSameEverywhereWithGapsOnly
   }
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, FleetChangesTest, testing::Range(0, 40));
+INSTANTIATE_TEST_SUITE_P(Seeds, FleetChangesTest, testing::Range(0, 60));
 
 }  // namespace
 }  // namespace tidegate::telemetry

@@ -86,6 +86,13 @@ bool Coverage::admit(std::uint16_t server, const Entry& entry) {
   return true;
 }
 
+Second Coverage::Part::first_second() const {
+  const Seconds known = recorded | idle | doubted;
+  Second second = 0;
+  while (second < reached && !known[second]) ++second;
+  return second;
+}
+
 Coverage::Part Coverage::part(std::uint16_t server) const {
   const auto found = parts_.find(server);
   return found == parts_.end() ? Part{} : found->second;

@@ -61,6 +61,7 @@ class Coverage {
 
     bool operator==(const Part&) const = default;
     [[nodiscard]] Seconds covered() const { return (recorded | idle) & ~doubted; }
+    [[nodiscard]] Second first_second() const;  // That a statement has spoken of.
   };
   bool operator==(const Coverage&) const = default;
   [[nodiscard]] Part part(std::uint16_t server) const;  // Empty if it has none.

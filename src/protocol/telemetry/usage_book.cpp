@@ -117,7 +117,8 @@ void UsageBook::adopt(Second start, const wire::Answer::Interval& theirs) {
   for (const auto& [server, part] : coverage.parts()) {
     if (part.reached == 0) continue;
     Account& account = accounts[server];
-    if (account.began == 0 || account.began >= start + kInterval) account.began = start;
+    const Second first = start + part.first_second();
+    account.began = account.began == 0 ? first : std::min(account.began, first);
     // A whole book may hold an earlier interval that it could not replace, and still needs statements for it.
     if (!whole_ && start + part.reached > account.until) {
       account.until = start + part.reached;
