@@ -3,12 +3,14 @@
 #include <algorithm>
 
 #include "audit/terms.h"
+#include "sim/owed_check.h"
 
 namespace tidegate::sim {
 namespace {
 
 // A run keeps only the first violation of each check, so one that a shortfall hid takes its place.
 void forgive_shortfalls(audit::Report& report, Trial& trial) {
+  std::erase_if(trial.violations, [](const Violation& kept) { return kept.check == kOwedCheck; });
   for (const Violation& broken : broken_promises(report))
     std::erase_if(trial.violations, [&](const Violation& kept) { return kept.detail == broken.detail; });
   std::erase_if(report.breaches,
