@@ -20,9 +20,16 @@ void Account::report(Instant now, ServerIndex server, const Report& report) {
   const double before = std::exchange(claims_[place].demand, report.demand).rate;
   const double surge =
       std::max(tuning::kSurgeRise * before, tuning::kSurgeLoad * bytes_per_second(kWholeCap, rate_));
-  if (fairness_.full && report.demand.rate > surge)
-    surges_until_ = holders_[place].surges_until = now + tuning::kSurgeProof;
-  if (report.fairness == kStaleFairness) holders_[place].told_version = kStaleFairness;
+  Holder& holder = holders_[place];
+  if (fairness_.full && report.demand.rate > surge) {
+    holder.surged_at = now;
+    surges_until_ = now + tuning::kSurgeProof;
+    holder.surges_until = std::max(holder.surges_until, surges_until_);
+  }
+  // It was a pulse, so more may follow, and their first asks will come before their reports.
+  if (now < holder.surged_at + tuning::kLongestPulse && tuning::kSurgeRise * report.demand.rate < before)
+    holder.surges_until = now + tuning::kPulseMemory;
+  if (report.fairness == kStaleFairness) holder.told_version = kStaleFairness;
   touch();
 }
 
@@ -98,8 +105,10 @@ void Account::dismiss(Instant now, ServerIndex server) {
 void Account::replan(Instant now, std::vector<Stranded>& stranded) {
   has_news_ = false;
   planned_at_ = now;
-  pooled_.update(now);
-  asked_.update(now);
+  for (DemandEstimator* const estimator : {&pooled_, &asked_}) {
+    estimator->set_grain(grain(fleet_));
+    estimator->update(now);
+  }
   if (!defaults_stand_ && now > busy_at_ + tuning::kQuietTime) defaults_stand_ = true;
   Plan plan = make_plan(now, stranded);
   if (std::exchange(pressed_, false) || plan.needs_defaults) {
@@ -124,7 +133,8 @@ void Account::replan(Instant now, std::vector<Stranded>& stranded) {
 }
 
 Instant Account::next_plan(Instant now) const {
-  const Duration gap = std::max(tuning::kShortestPlanGap, tuning::kPlanTimePerServer * std::ssize(claims_));
+  const Duration gap = std::max({tuning::kShortestPlanGap, tuning::kPlanTimePerServer * std::ssize(claims_),
+                                 tuning::kPlanGapBacklogs * fleet_.lasting_backlog});
   if (has_news_) return planned_at_ + gap;
   Instant next = std::min(planned_at_ + 2 * kWindow, ledger_.next_change(planned_at_));
   if (ledger_.is_cutting_pool() || (wants_share_ && ledger_.free(now) > 0)) next = planned_at_;
@@ -237,7 +247,6 @@ void Account::erase(std::size_t place) {
 Plan Account::make_plan(Instant now, std::vector<Stranded>& stranded) {
   const LedgerTerms& terms = fleet_.terms;
   const bool vouched = now < terms.vouched_until;
-  const double cap = bytes_per_second(kWholeCap, rate_);
   Share unclaimed = ledger_.unlisted();
   Share recoverable = 0;
   stranded_ = 0;
@@ -260,7 +269,6 @@ Plan Account::make_plan(Instant now, std::vector<Stranded>& stranded) {
     stranded_ += ledger_.charged(server);
     if (!fleet_.servers[server].gone) recoverable += ledger_.charged(server);
   }
-  const bool trains_recur = now < huge_at_.front() + 3 * tuning::kLongestMemory;
   const Plan plan =
       fleet_.planner({.cap = rate_,
                       .claims = claims_,
@@ -274,7 +282,7 @@ Plan Account::make_plan(Instant now, std::vector<Stranded>& stranded) {
                       .largest_slice = vouched ? kLedgerLimit : terms.even,
                       .round_trip = round_trip_,
                       .churn = tuning::kChurn * to_seconds(std::min<Duration>(now - churned_until_, kWindow)),
-                      .huge_trains = asked_.lump() > tuning::kHugeLump * cap && trains_recur,
+                      .huge_trains = has_huge_trains(now),
                       .swamped = judge_pool(now),
                       .has_light = has_light(now),
                       .was_full_lately = was_full_lately(now),
@@ -299,8 +307,20 @@ std::optional<double> Account::judge_steadiness(Instant now) {
     claim.flaps = now < fleet_.servers[holders_[i].server].flaps_until;
     (claim.is_steady() ? steady : unsteady) += claim.demand.rate;
   }
-  if (unsteady == 0) return std::nullopt;
+  // With nobody to protect, asks are the better measure of a server that flaps.
+  if (steady == 0) {
+    for (Claim& claim : claims_) claim.flaps = false;
+  }
+  if (unsteady == 0 || steady == 0) return std::nullopt;
   return steady / std::max(1.0, bytes_per_second(kWholeCap, rate_));
+}
+
+// A flood looks like huge trains too, when its server reads a backlog. But only long pauses need a long
+// queue.
+bool Account::has_huge_trains(Instant now) const {
+  const double seconds = asked_.lump() / std::max(1.0, bytes_per_second(kWholeCap, rate_));
+  return seconds > std::max(tuning::kHugeLump, (offered_ - 1) * to_seconds(tuning::kHugePause)) &&
+         now < huge_at_.front() + 3 * tuning::kLongestMemory;
 }
 
 // Returns whether it is swamped in a way that tells more than the reports do. Servers also ask while shares
@@ -356,6 +376,8 @@ void Account::carry_out(Instant now, const Plan& plan) {
   for (std::size_t i = 0; i < claims_.size(); ++i) {
     const ServerIndex server = holders_[i].server;
     if (claims_[i].reach != Reach::kSilent && plan.slices[i].share < claims_[i].slice) propose(i);
+    if (plan.fairness.full && plan.slices[i].share > to_share(tuning::kWatchedSlice))
+      fleet_.servers[server].watched_until = now + 2 * tuning::kLongestPlanGap;
     const Share planned = claims_[i].reach == Reach::kSilent ? ledger_.charged(server) : plan.slices[i].share;
     rest -= planned - (ledger_.is_listed(server) ? 0 : fleet_.terms.default_slice);
   }
@@ -373,12 +395,18 @@ void Account::carry_out(Instant now, const Plan& plan) {
         ledger_.granted(server) < plan.slices[i].share && ledger_.charged(server) == ledger_.granted(server);
   }
   shaper_.follow(now, ledger_.pool(), rate_);
-  shaper_.set_limits(plan.fairness.full ? bridge_.widen(now, ledger_.pool(), plan.pool) : plan.pool);
+  shaper_.set_limits(plan.fairness.full ? bridge_.widen(now, ledger_.pool(), round_trip_, plan.pool)
+                                        : plan.pool);
 }
 
 // Servers with slices are told of a change. The others hear of it when they next ask.
 void Account::advise(Instant now, const Plan& plan) {
-  if (plan.fairness.differs_from(fairness_)) {
+  // New chances go to every server that asks, and stale ones cost little but fairness.
+  const bool can_wait = plan.fairness.full == fairness_.full &&
+                        plan.fairness.huge_trains == fairness_.huge_trains &&
+                        now < fairness_since_ + tuning::kAdviceGapBacklogs * fleet_.lasting_backlog;
+  if (!can_wait && plan.fairness.differs_from(fairness_)) {
+    fairness_since_ = now;
     fairness_ = plan.fairness;
     last_version_ = last_version_ % (kStaleFairness - 1) + 1;
     version_ = fairness_ == Fairness{} ? kNoFairness : last_version_;

@@ -120,11 +120,7 @@ Decision Policer::offer(Instant now, QueueKey key, const Path& path, const Packe
     if (!asks || !gates_.has_pool()) refuser = &gate;
   }
   if (refuser != nullptr) {
-    for (std::size_t i = 0; i < path.size && gates_.has_pool(); ++i) {
-      if (!has(packet.unplaced, i) || path[i].slice_is_all) continue;
-      path[i].unasked_demand += packet.weights[i] * packet.length;
-      path[i].unasked_key = packet.key_at(path[i]);
-    }
+    if (gates_.has_pool()) count_unasked(path, packet);
     count_drop(key, path, packet, *refuser, false);
     return {Verdict::kDrop};
   }
@@ -158,9 +154,11 @@ double Policer::classify(Instant now, const Path& path, Packet& packet) {
     }
     if (is_joint) {
       // A slice above the demand idles whatever the weight. What workers send on a lent one is not seen here.
-      const bool should_be_busy = gate.fairness.full && gate.has_own_slice &&
+      const bool should_be_busy = gate.fairness.full && gate.fairness.is_thinning() && gate.has_own_slice &&
                                   gate.demand.rate() > gate.shaper.rate() && !gate.allowance.is_lent();
-      passing *= gate.joint.weigh(now, should_be_busy ? gate.shaper.rate() : 0);
+      // A thin slice is an arrival behind at many a check, and more if its packets queue behind slow tokens.
+      const double late = gate.demand.lump() * (answer_time_ > tuning::kOverdue ? 2 : 1);
+      passing *= gate.joint.weigh(now, should_be_busy ? gate.shaper.rate() : 0, late);
     }
     packet.weights[i] = static_cast<float>(passing);
     gate.lane.packet_bytes += (static_cast<float>(packet.length) - gate.lane.packet_bytes) / 32;
@@ -187,6 +185,9 @@ Decision Policer::hold(Instant now, QueueKey key, const Path& path, const Packet
   }
   Queue& queue = queues_.open(key, path);
   const Ticket ticket = queues_.push(queue, packet);
+  const GroupId slot = group_of(path[packet.unplaced != 0 ? std::countr_zero(packet.unplaced) : 0].cap);
+  const GroupId parent = gates_.limits(slot).parent;
+  queue.asker = parent != kNoGroup ? parent : slot;
   if (packet.unplaced != 0) tokens_.want(queue);
   if (queue.first == ticket) wake(queue, now + (packet.unplaced != 0 ? answer_time_ : 1ns));
   if (queues_.is_crowded()) {
