@@ -18,9 +18,25 @@ void expect_known_miss(std::string_view bug, const Plan& plan, const std::set<st
   });
 }
 
-// 95 servers ask an owner that is short of CPU for a flood of 84 times one cap, and a bystander starves.
-TEST(FloorKnownIssue, AsksSwampTheOwner) {
-  expect_known_miss("asks-swamp-the-owner", random_plan(42'000'192, Family::kLoads), {"floor"});
+// The flow between them leaves its slices of each cap idle, and on such a path shares move slowly.
+TEST(FloorKnownIssue, TwoFullCapsOnALongPath) {
+  double least = 1;
+  for (std::uint64_t seed = 1; seed <= 6; ++seed) {
+    Sharers region(8, 6s, seed);
+    const std::uint32_t sender = region.script.add_group("sender", mbps(10));
+    const std::uint32_t receiver = region.script.add_group("receiver", mbps(20));
+    region.offer(receiver, mbps(42), 1500, {3, 4, 6});
+    region.send_last_row_from(sender);
+    region.offer(receiver, mbps(12), scenario::kImix, {0});
+    region.last_row().destination = region.last_row().source;
+    region.send_last_row_from(sender);
+    region.offer(receiver, mbps(27), scenario::kImix, {1, 6});
+    region.lengthen_paths(20);
+    const Outcome outcome = simulate(region.plan, {});
+    for (const Violation& violation : outcome.violations) EXPECT_EQ(violation.check, "floor");
+    least = std::min(least, outcome.report.floor.value().value);
+  }
+  known_issue::fails("long-path-floor", [&] { EXPECT_GE(least, 0.9); });
 }
 
 // Each train is 47% of a second's cap.
@@ -41,9 +57,27 @@ TEST(FloorKnownIssue, ThinEvenShares) {
   known_issue::fails("thin-even-shares", [&] { EXPECT_GE(poorest, 0.9); });
 }
 
-// A server that is short of CPU carries some hundreds of caps with trains.
-TEST(FloorKnownIssue, RecordedSeeds) {
-  expect_known_miss("recorded-seeds", random_plan(9'101'000, Family::kLoads), {"floor", kHugeTrainsCheck});
+// Each train is 2.4% of a second's cap, and 58% of a second's even share.
+TEST(FloorKnownIssue, TrainsOnEvenShares) {
+  Sharers region(24, 12s);
+  region.offer_trains(region.script.add_group("acme", mbps(10)), mbps(20), 1500, 20, server_range(0, 24));
+  region.script.fault(1s, "kill", "a0-2");
+  double poorest = 1;
+  for (const audit::UnleasedSpell& spell : region.play().unleased)
+    poorest = std::min(poorest, spell.poorest_calm_second.value_or(1));
+  known_issue::fails("thin-even-shares", [&] { EXPECT_GE(poorest, 0.9); });
+}
+
+// The auditor gives each new owner two more seconds, so this goes by the mean.
+TEST(FloorKnownIssue, OneOwnerAfterAnother) {
+  Sharers region(16, 8s);
+  region.offer(region.script.add_group("acme", mbps(10)), mbps(20), 4000, server_range(0, 16));
+  for (Duration at = 1s; at < 8s; at += 700ms) {
+    region.script.fault(at, "pause", "owner");
+    region.script.fault(at + 300ms, "resume", "all");
+  }
+  const double mean = region.play().watched.at(0).mean_rate;
+  known_issue::fails("owner-after-owner", [&] { EXPECT_GE(mean, 0.9); });
 }
 
 }  // namespace

@@ -35,13 +35,20 @@ struct Mishap {
 
 [[nodiscard]] std::string_view to_string(Mishap::Kind kind);
 
-[[nodiscard]] bool is_repair(scenario::FaultAction action);
+// More than the auditor asks for: every second's floor while trouble keeps recurring, or one address's
+// traffic.
+struct Owed {
+  Prefix destination;
+  double bytes = 0;  // In every second that ends between `from` and the end of the traffic.
+  TrueTime from{};
+};
 
 // Everything that decides a simulation.
 struct Plan {
   scenario::Scenario scenario;
   std::vector<Mishap> mishaps;
   Conditions conditions;
+  std::vector<Owed> owed;
 
   std::uint32_t tolerated_dead = 0;
   std::uint32_t max_servers = Region{}.max_servers;

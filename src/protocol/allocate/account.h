@@ -84,10 +84,13 @@ class Account {
     bool slice_is_all = false;
     bool speaks_for_itself = false;
     double pooled_rate = 0;  // What it last reported while it did not.
+    Instant surged_at = kLongAgo;
     Instant surges_until = kLongAgo;
   };
 
-  [[nodiscard]] static Duration grain(const FleetView& fleet) { return fleet.frame_gap + tuning::kPoolQueue; }
+  [[nodiscard]] static Duration grain(const FleetView& fleet) {
+    return fleet.frame_gap + tuning::kPoolQueue + fleet.backlog;
+  }
   [[nodiscard]] std::ptrdiff_t place_of(ServerIndex server) const;  // Negative if it has no claim.
   std::size_t claim(ServerIndex server);
   void erase(std::size_t place);
@@ -100,6 +103,7 @@ class Account {
     return fairness_.full || now < full_at_ + tuning::kFullMemory;
   }
   [[nodiscard]] bool has_light(Instant now) const { return now < light_asked_at_ + tuning::kLightMemory; }
+  [[nodiscard]] bool has_huge_trains(Instant now) const;
   [[nodiscard]] bool judge_pool(Instant now);
   void carry_out(Instant now, const Plan& plan);
   void advise(Instant now, const Plan& plan);
@@ -138,6 +142,7 @@ class Account {
   ServerIndex last_asker_ = 0;
 
   Fairness fairness_;
+  Instant fairness_since_ = kLongAgo;
   FairnessVersion version_ = kNoFairness;
   FairnessVersion last_version_ = kNoFairness;
   ServerIndex last_advised_ = 0;

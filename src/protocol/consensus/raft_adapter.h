@@ -30,6 +30,7 @@ class RaftAdapter {
   // Takes part in Raft from now on, but neither campaigns with nor votes for a log behind `min_log`.
   void join(Instant now, Position min_log);
   [[nodiscard]] bool joined() const { return raft_.has_value(); }
+  [[nodiscard]] bool has_min_log() const { return raft_ && log_.last() >= min_log_; }
 
   // Gives up the vote in `term` and all before it. A leader that this deposes campaigns again as soon as it
   // may.
@@ -54,6 +55,9 @@ class RaftAdapter {
 
   // Takes the leader's stable position. False if this replica has diverged().
   bool learn_stable(Position stable);
+
+  // The most that a leader has called stable.
+  [[nodiscard]] Index announced_stable() const { return announced_stable_; }
 
   // Appends travel in order on a stream, which may be slow. Each follower reports the serial of the last that
   // has arrived, so that the leader does not repeat what is still on its way.
@@ -145,6 +149,7 @@ class RaftAdapter {
   NodeIndex leader_ = 0;
   Term leader_term_ = 0;
   Instant leader_heard_at_ = kLongAgo;
+  Index announced_stable_ = 0;
   Term append_term_ = 0;
   std::uint64_t append_serial_ = 0;
 

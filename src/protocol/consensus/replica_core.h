@@ -54,6 +54,7 @@ class Replica::Core {
     return leadership_ ? leadership_->witnesses_of_loss() : std::set<NodeIndex>{};
   }
   [[nodiscard]] Horizon poll_witnesses(Instant now);
+  void note_applied_elsewhere();
   [[nodiscard]] const AddressBook& addresses() const { return addresses_; }
   [[nodiscard]] const absl::Status& failure() const { return failure_; }
 
@@ -100,6 +101,7 @@ class Replica::Core {
   Instant ticked_at_;
   bool has_news_ = true;
   Index served_through_ = 0;
+  bool has_read_ = false;
   bool current_ = false;
   bool finishing_replica_change_ = false;
   Instant stop_by_ = kNever;

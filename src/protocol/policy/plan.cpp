@@ -28,18 +28,18 @@ namespace {
 
   const double buffer =
       std::max(buffer_for(asked.rate, asked.lump, share), tuning::kFewestLumps * asked.train);
-  if (asked.train < tuning::kLumpy * cap) return {buffer + batches, tuning::kPoolQueue, asked.train};
-  const Duration longest = fairness.huge_trains ? tuning::kLongestHugeHold : tuning::kLongestQueue;
-  // A pause is lost for good unless the pool catches up, and with little overload there are many.
-  const double catching_up = std::max(0.0, buffer - 1.5 * tuning::kFewestLumps * asked.train);
   // A token counts for a round trip longer than a second, and so keeps that much of a burst out of some
   // second.
   const double spread =
-      std::clamp(tuning::kSpreadLoss / to_seconds(round_trip + tuning::kPoolQueue), 1.2, 3.0) * cap;
+      std::max(tuning::kSpreadLoss / to_seconds(round_trip + tuning::kPoolQueue), 1.2) * cap;
+  if (asked.train < tuning::kLumpy * cap) return {buffer + batches, tuning::kPoolQueue, asked.train, spread};
+  const Duration longest = fairness.huge_trains ? tuning::kLongestHugeHold : tuning::kLongestQueue;
+  // A pause is lost for good unless the pool catches up, and with little overload there are many.
+  const double catching_up = std::max(0.0, buffer - 1.5 * tuning::kFewestLumps * asked.train);
   return {catching_up,
           std::min(longest,
                    from_seconds(std::min(2 * buffer, tuning::kMostHeldBytes / 3.0) / std::max(1.0, share))),
-          asked.train, spread, tuning::kLongestBurst};
+          asked.train, std::min(spread, 3 * cap), tuning::kLongestBurst};
 }
 
 class Division {
@@ -94,6 +94,10 @@ class Division {
       }
     }
     unsteady_part_ = std::clamp(1 - gained / std::max(1.0, yielding), 0.0, 1.0);
+  }
+
+  [[nodiscard]] double far_rate(const Claim& claim) const {
+    return claim.demand.rate * (far_part_ < 1 ? far_part_ : 1 + headroom_);
   }
 
   [[nodiscard]] double fair_part(const Claim& claim) const {
@@ -275,7 +279,7 @@ class Division {
     double parts = 0;
     double spared = 0;
     for (const Claim& claim : situation_.claims) {
-      if (claim.reach == Reach::kFar) parts += claim.demand.rate * far_part_ * (1 + headroom_);
+      if (claim.reach == Reach::kFar) parts += far_rate(claim);
       if (is_dense(claim, cap_)) (is_spared(claim) ? spared : parts) += fair_part(claim);
     }
     const auto stretch = [](double left, double sum) {
@@ -287,8 +291,7 @@ class Division {
 
   // A slice of a full cap is so far below its demand that it never idles. The pool has the difference.
   [[nodiscard]] Plan::Slice dense_slice(const Claim& claim) const {
-    if (claim.reach == Reach::kFar)
-      return {settle(claim, claim.demand.rate * far_part_ * (1 + headroom_), tuning::kFairnessChange)};
+    if (claim.reach == Reach::kFar) return {settle(claim, far_rate(claim), tuning::kFairnessChange)};
     const double fair = fair_part(claim);
     const double overload = claim.demand.rate / std::max(1.0, fair) - 1;
     const double margin = std::clamp(tuning::kErrors * claim.demand.noise - overload, 0.0, 0.5);
@@ -335,7 +338,7 @@ class Division {
 }  // namespace
 
 bool Claim::speaks_for_itself(double cap) const {
-  return surges || is_dense(*this, cap) || has_large_slice(*this);
+  return !is_steady() || is_dense(*this, cap) || has_large_slice(*this);
 }
 
 Plan plan(const Situation& situation) { return Division(situation).run(); }
