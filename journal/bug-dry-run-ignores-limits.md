@@ -22,4 +22,4 @@ The import is now refused before it is staged, with 400 and the line in place of
 
 ## Review
 
-The reproduction passes, and both tests fail without the check. A dry run of a mass deletion says that the import would be refused and exits with 0, as it did before.
+The reproduction passes, and both tests fail without the check. A dry run of a mass deletion said that the import would be refused, yet exited with 0. It now exits with 1, as `Commands.AFileCutShort*` asks; that test used to ask for 0.

@@ -166,7 +166,10 @@ TEST_F(Commands, ImportIsAllOrNothing) {
 TEST_F(Commands, AFileCutShortDeletesNothingUnlessAllowed) {
   write_large_file("all.csv");
   succeed("tidegate import all.csv && head -n 4500 all.csv > cut.csv");
-  EXPECT_THAT(succeed("tidegate import cut.csv --replace --dry-run"), HasSubstr("would be refused"));
+  EXPECT_THAT(refuse("tidegate import cut.csv --replace --dry-run", 1),
+              AllOf(HasSubstr("501 deleted"), HasSubstr("would be refused")));
+  refuse("tidegate import cut.csv --replace --dry-run --json", 1);
+  succeed("tidegate import cut.csv --replace --dry-run --allow-mass-delete");
   EXPECT_THAT(refuse("tidegate import cut.csv --replace", 1),
               AllOf(HasSubstr("501 of the 5000"), HasSubstr("--allow-mass-delete")));
   EXPECT_THAT(succeed("head -n 4501 all.csv | tidegate import - --replace"), HasSubstr("500 deleted"));

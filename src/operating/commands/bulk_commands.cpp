@@ -106,6 +106,7 @@ void run_load(const Load& load, http::Request request) {
   const Json answer = Json::parse(response.body);
   if (load.dry_run) {
     load.target->json ? print(response.body) : print_differences(answer, load.all);
+    if (answer.contains("warning")) throw CLI::RuntimeError(1);  // As the import would.
     return;
   }
   report_rollout(client, *load.target, *load.wait,
