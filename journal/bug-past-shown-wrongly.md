@@ -14,3 +14,4 @@
 **Cost.** Every `explain` call asks the other replicas once more. `telemetry.db` gains a column at its first opening. Changes from before that have no former settings.
 
 **Review.** Each of the five `Past.*` tests fails with its part of the fix taken out. A group that an earlier release had deleted showed "cap 0" where that release showed its cap. It now has the cap of its traffic (`AnswersTest.*`).
+It also still showed today's cap for up to 100 ms after a change, until the monitor next looked. `explain` now looks first (`Past.ShowsThemRightAfterAChangeToo`).

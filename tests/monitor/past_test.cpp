@@ -59,6 +59,24 @@ TEST_F(Past, ShowsTheSettingsOfItsTime) {
   EXPECT_EQ(get("/v1/explain/acme")["ingress"]["shadow"], false) << "some of its drops were real";
 }
 
+TEST_F(Past, ShowsThemRightAfterAChangeToo) {
+  sleep_for(3s);
+  const std::string then = get("/v1/overview")["at"];
+  for (int group = 0; group < 10; ++group) {
+    GroupDefinition definition = group_with_cap(Rate{10'000'000});
+    definition.name = "g" + std::to_string(group);
+    definition.members.clear();
+    json answer;
+    for (const Rate cap : {Rate{10'000'000}, Rate{20'000'000}}) {
+      definition.limits.caps[1] = cap;
+      ASSERT_TRUE(api->put_group(definition).ok());
+      ASSERT_EQ(get("/v1/groups/" + definition.name)["name"], definition.name);
+      answer = get("/v1/explain/" + definition.name, {{"at", then}, {"window", "2"}});
+    }
+    EXPECT_EQ(answer["egress"]["cap"], 10'000'000) << answer;
+  }
+}
+
 TEST_F(Past, TheMomentInAnAnswerNamesTheSamePeriodLater) {
   sleep_for(2s);
   json first = get("/v1/explain/acme", {{"at", "2s"}, {"window", "60"}});

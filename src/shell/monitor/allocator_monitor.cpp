@@ -185,6 +185,13 @@ class AllocatorMonitor final : public Monitor {
     TIDEGATE_ASSIGN(const bool by_name, explain_by_name(request.query));
     const Subject subject(request.path_parameters.at("subject"), by_name);
     const std::optional<Second> moment = explain_moment(request.query, until);
+    // The look brings a change of a moment ago into the log of earlier settings.
+    look([=, this](Instant) { explain_subject(subject, moment, span, reply); });
+    return absl::OkStatus();
+  }
+
+  void explain_subject(const Subject& subject, std::optional<Second> moment, telemetry::Span span,
+                       const http::Reply& reply) {
     worker_.visit_node(
         [=](Instant, AllocatorNode& node) {
           return subject.question(node.config(), moment.value_or(std::numeric_limits<Second>::max()), span);
@@ -198,7 +205,6 @@ class AllocatorMonitor final : public Monitor {
                                    explain_holder(subject, *holder, moment, span, reply);
                                  });
         });
-    return absl::OkStatus();
   }
 
   void explain_holder(const Subject& subject, const wire::Answer::Holder& holder,
