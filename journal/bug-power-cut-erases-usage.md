@@ -8,6 +8,8 @@
 
 **Tests.** `PowerCutTest.*` in `telemetry_test`, which restarts nodes without their write-ahead logs.
 
+With real power cuts afterwards, the closed interval stayed and the loss was a gap. A node that is back within the second of its crash does not count that second, so a gap can read a second short. At an interval's start it now does, or there would be none.
+
 **Cost.** Those syncs, on the monitor's thread. A usage call waits for a slow disk.
 
 **Ruled out.** Syncing every commit: each server would sync every second, on the disk that also holds its witness record.

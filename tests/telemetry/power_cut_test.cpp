@@ -52,6 +52,18 @@ TEST_F(PowerCutTest, OfAServerThatStartedUnheardAfterAPlannedStopIsAGap) {
   EXPECT_GE(gaps(restart_and_expect_gaps_for_the_loss())[1], 50);
 }
 
+TEST_F(PowerCutTest, WithinTheFirstSecondOfAnIntervalLeavesItAGap) {
+  region.run(200s);
+  region.pause(kS1, true);  // Its monitor, which is waiting for the disk.
+  run_into_next_interval(0);
+  region.run(300ms);
+  region.cut_power(kS1);
+  region.pause(kS1, false);
+  region.start(kS1);
+  region.run(20s);
+  EXPECT_THAT(report().intervals.at(1).gaps, testing::ElementsAre(Gap{1, 1}));
+}
+
 TEST_F(PowerCutTest, LowersNoBillThatWasBookedAndShown) {
   for (int phase = 0; phase < 4; ++phase) {
     region.run(10s + 500ms * phase);

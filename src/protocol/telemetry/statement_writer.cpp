@@ -32,7 +32,9 @@ StatementWriter::StatementWriter(ServerLog& log) : log_(log), crashed_(log.is_ma
 }
 
 void StatementWriter::resume(Second second) {
-  const bool shares_second = crashed_ && (first_ || second == until());
+  // The last process may have run into this second. That must be said unless a gap in its interval precedes
+  // it.
+  const bool shares_second = crashed_ && (first_ || second == until() || second == interval_of(second));
   if (!crashed_ && !first_) {
     skip_to(std::max(until(), second - kStatementRetention));
     while (until() < second) {
