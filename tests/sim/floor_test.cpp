@@ -83,6 +83,12 @@ TEST(FloorOfTwoFullCaps, HoldsThoughTheirSharedJumboPacketsWaitForBothPools) {
                             {34, 9000, Pacing::kPoisson, {5}});
 }
 
+// The sender's pool refuses most of them, and the receiver's dense flow must get what they leave.
+TEST(FloorOfTwoFullCaps, HoldsThoughTheirSharedJumboPacketsLeaveOnePoolIdle) {
+  expect_floors_of_two_caps(mbps(10), {8, 9000, Pacing::kEven, server_range(0, 8)},
+                            {20, 1500, Pacing::kEven, server_range(0, 8)}, {16, 1500, Pacing::kPoisson, {4}});
+}
+
 struct Pulses {
   std::uint64_t offered_mbps;
   std::uint16_t bytes;

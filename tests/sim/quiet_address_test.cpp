@@ -40,7 +40,8 @@ INSTANTIATE_TEST_SUITE_P(OnTheSameServer, QuietAddress,
 INSTANTIATE_TEST_SUITE_P(OnOtherServers, QuietAddress,
                          testing::Values(Neighbours{40, 80, {80'000}, 250, {1, 2, 3}},
                                          Neighbours{10, 20, {40'000}, 250, {1, 2, 3}},
-                                         Neighbours{40, 80, {100'000}, 1500, {1, 2, 3}}));
+                                         Neighbours{40, 80, {100'000}, 1500, {1, 2, 3}},
+                                         Neighbours{10, 90, {400'000}, 1500, {1, 2, 3}}));
 
 }  // namespace
 }  // namespace tidegate::sim

@@ -177,7 +177,11 @@ void Account::note_ask(Instant now, ServerIndex server, const Ask& ask, const As
     unreported_at_ = now;
   if (counts && (place < 0 || (!holders_[place].speaks_for_itself && now >= holders_[place].surges_until))) {
     const std::uint32_t restarts = pooled_.restarts();
-    pooled_.add(due, part.demand, part.fairness == kNoFairness ? 0 : part.key, arrives);
+    const bool is_joint = std::ranges::any_of(ask.parts, [&](const Ask::Part& other) {
+      return direction_of(other.cap) != direction_of(cap_) && other.fairness != kNoFairness;
+    });
+    const double weight = is_joint ? joint_.weigh(now, pool_should_be_busy_ ? shaper_.rate() : 0) : 1;
+    pooled_.add(due, weight * part.demand, part.fairness == kNoFairness ? 0 : part.key, arrives);
     if (pooled_.restarts() != restarts || now > planned_at_ + tuning::kLongestPlanGap) touch();
   }
   // One answer serves all the asks of a frame.
@@ -213,8 +217,13 @@ Fit Account::fit(Instant now, ServerIndex server, const Ask& ask) {
       has_light(now) && (planned_pool_ < to_share(tuning::kSmallPool) || !shaper_.is_slack(now)))
     return Fit::kNoRoom;
   // A long queue is for the trains of thin flows. A dense one's slice would stand still behind it.
-  if (place >= 0 && holders_[place].speaks_for_itself && claims_[place].slice > 0)
-    queue = std::min(queue, tuning::kPoolQueue);
+  const bool has_slice = place >= 0 && holders_[place].speaks_for_itself && claims_[place].slice > 0;
+  if (has_slice) queue = std::min(queue, tuning::kPoolQueue);
+  // A light packet's longer queue is no use at a modest pool, unless its guard has room too.
+  if (has_slice && ask.precedence.priority != Priority::kLight && has_light(now) &&
+      planned_pool_ < to_share(tuning::kModestPool) &&
+      (!shaper_.is_slack(now) || !ledger_.pool().guard_allows(now, cost(ask.bytes + tuning::kLightBytes))))
+    return Fit::kNoRoom;
   const Fit fit = shaper_.fit(now, ledger_.pool(), ask.bytes, ask.precedence, queue);
   if (fit == Fit::kNoRoom && view.reach == Reach::kNear) refused_at_ = now;
   return fit;
@@ -381,6 +390,11 @@ void Account::carry_out(Instant now, const Plan& plan) {
   ledger_.propose_pool(now, static_cast<Share>(std::max<std::int64_t>(0, rest)), overdraft, mode_);
   planned_pool_ = static_cast<Share>(std::max<std::int64_t>(0, rest));
   wants_share_ = ledger_.pool_share() < rest;
+  const auto is_thinned = [&](const Claim& claim) {
+    return claim.slice > 0 && claim.passing < tuning::kWellUsed;
+  };
+  pool_should_be_busy_ = plan.fairness.full && planned_pool_ > to_share(2 * tuning::kSmallPool) &&
+                         std::ranges::any_of(claims_, is_thinned);
   for (std::size_t i = 0; i < claims_.size(); ++i) {
     if (claims_[i].reach == Reach::kSilent || plan.slices[i].share <= claims_[i].slice) continue;
     propose(i);

@@ -4,6 +4,7 @@
 
 #include "allocate/fleet_view.h"
 #include "allocate/hole_bridge.h"
+#include "policy/joint_weight.h"
 
 namespace tidegate {
 
@@ -70,6 +71,11 @@ class Account {
   [[nodiscard]] Shaper& shaper() { return shaper_; }
   [[nodiscard]] Ledger& ledger() { return ledger_; }
 
+  void send(Instant now, std::uint32_t bytes) {
+    shaper_.send(now, bytes);
+    joint_.count_sent(bytes);
+  }
+
   // Packets are waiting for the pool although the cap has room.
   void note_wait() {
     if (!fairness_.full) pressed_ = has_news_ = true;
@@ -126,6 +132,8 @@ class Account {
   HoleBridge bridge_;
   DemandEstimator pooled_;
   DemandEstimator asked_;
+  JointWeight joint_;                 // Of asks that another group's pool must grant too.
+  bool pool_should_be_busy_ = false;  // It is large, and a slice could use what it leaves.
   Duration round_trip_{};
   Instant refused_at_ = kLongAgo;  // A server that is near.
   double handed_over_ = 0;         // The demand of flows that have just lost their slices.

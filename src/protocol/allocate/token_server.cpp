@@ -162,7 +162,7 @@ Instant TokenServer::try_lend(Instant now, const Pools& pools, const Waiter& wai
     loan.reservations.push_back(*reservation);
     debt = std::max(debt, pool->ledger().pool().debt(now));
   }
-  for (Account* const pool : pools) pool->shaper().send(now, waiter.bytes);
+  for (Account* const pool : pools) pool->send(now, waiter.bytes);
   fleet_.send(now, waiter.server,
               Answer{.ask = waiter.key.second, .fit = waiter.fit, .until = until, .debt = debt});
   expiries_.push_back({until + round_trip + at_least(kRemindedWithin), waiter.key});

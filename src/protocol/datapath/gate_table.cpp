@@ -23,7 +23,10 @@ constexpr std::int64_t kMostClosedAtOnce = 128;
   if (!gate.has_own_slice && told == 0 && rate < tuning::kDefaultSliceUse * slice) return false;
   const double doubt = tuning::kErrors * gate.demand.error();
   // The further the slice is from the demand, the less a change matters.
-  const double tolerance = std::max(tuning::kFinestChange * told, std::min(told, std::abs(slice - told)) / 3);
+  // But a flow that pays two full caps passes only the lesser of its slices, so both must follow it.
+  const double slack =
+      gate.joint.is_in_use(gate.demand.last_arrival()) ? 0 : std::min(told, std::abs(slice - told)) / 3;
+  const double tolerance = std::max(tuning::kFinestChange * told, slack);
   if (std::abs(rate - told) > std::max(tolerance, doubt * rate)) return true;
   if (told == 0 || doubt > tuning::kMemberChange) return false;
   const double lumps = gate.demand.lump() / gate.told.lump;

@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "policy/tuning.h"
-
 namespace tidegate {
 
 double JointWeight::weigh(Instant now, double rate) {

@@ -2,7 +2,7 @@
 
 #include <cstdint>
 
-#include "base/time.h"
+#include "policy/tuning.h"
 
 namespace tidegate {
 
@@ -14,6 +14,8 @@ class JointWeight {
 
   // `rate` is the slice's, in bytes a second, or 0 if it need not be busy.
   [[nodiscard]] double weigh(Instant now, double rate);
+
+  [[nodiscard]] bool is_in_use(Instant now) const { return now < since_ + 2 * tuning::kUseCheck; }
 
  private:
   double weight_ = 1;

@@ -66,7 +66,9 @@ inline constexpr Duration kLightMemory =
     3s;  // For so long after a light address has asked, the pool keeps...
 inline constexpr double kLightRate =
     24'000;  // ...these bytes a second for it, which lends a few full packets at once.
-inline constexpr double kSmallPool = 0.05;  // Of the cap. A smaller pool is then for light addresses alone.
+inline constexpr double kSmallPool = 0.05;   // Of the cap. A smaller pool is then for light addresses alone.
+inline constexpr double kModestPool = 0.25;  // In one under this, flows with slices leave them...
+inline constexpr std::uint32_t kLightBytes = 6000;  // ...these bytes of each second.
 
 // ---- Flows between two full caps
 
