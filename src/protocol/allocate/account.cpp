@@ -177,11 +177,7 @@ void Account::note_ask(Instant now, ServerIndex server, const Ask& ask, const As
     unreported_at_ = now;
   if (counts && (place < 0 || (!holders_[place].speaks_for_itself && now >= holders_[place].surges_until))) {
     const std::uint32_t restarts = pooled_.restarts();
-    const bool is_joint = std::ranges::any_of(ask.parts, [&](const Ask::Part& other) {
-      return direction_of(other.cap) != direction_of(cap_) && other.fairness != kNoFairness;
-    });
-    const double weight = is_joint ? joint_.weigh(now, pool_should_be_busy_ ? shaper_.rate() : 0) : 1;
-    pooled_.add(due, weight * part.demand, part.fairness == kNoFairness ? 0 : part.key, arrives);
+    pooled_.add(due, weight_of(now, ask) * part.demand, part.fairness == kNoFairness ? 0 : part.key, arrives);
     if (pooled_.restarts() != restarts || now > planned_at_ + tuning::kLongestPlanGap) touch();
   }
   // One answer serves all the asks of a frame.
@@ -189,6 +185,17 @@ void Account::note_ask(Instant now, ServerIndex server, const Ask& ask, const As
   last_advised_ = server;
   advised_at_ = now;
   advise(now, server, place >= 0 && holders_[place].slice_is_all);
+}
+
+// An ask that another group's full pool must grant too counts for less, while such asks leave this pool idle.
+double Account::weight_of(Instant now, const Ask& ask) {
+  const auto is_joint = [&](const Ask::Part& other) {
+    return direction_of(other.cap) != direction_of(cap_) && other.fairness != kNoFairness;
+  };
+  if (std::ranges::none_of(ask.parts, is_joint)) return 1;
+  // On a long path any pool idles, since a token costs it a round trip.
+  const bool judged = pool_should_be_busy_ && round_trip_ < tuning::kOverdue;
+  return joint_.weigh(now, judged ? shaper_.rate() : 0, 0);
 }
 
 Fit Account::fit(Instant now, ServerIndex server, const Ask& ask) {

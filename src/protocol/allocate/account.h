@@ -104,6 +104,7 @@ class Account {
   [[nodiscard]] std::optional<double> judge_steadiness(Instant now);
   void recall_defaults(Instant now);
   void follow_source(Instant now, Holder& holder, const Claim& claim);
+  [[nodiscard]] double weight_of(Instant now, const Ask& ask);
   [[nodiscard]] Demand pooled_demand(Instant now) const;
   [[nodiscard]] bool was_full_lately(Instant now) const {
     return fairness_.full || now < full_at_ + tuning::kFullMemory;
