@@ -25,3 +25,5 @@ The simulator now judges seconds that are longer by `--sink-jitter-ms`. With 2 m
 | The same, unless such packets leave under 3% unused | 103.0% in one storm |
 
 **Not proved.** The exception is measured, not bounded: short packets can fill the slack that long ones leave. The 3% lies just under the 3.2% that the test above leaves. Nothing was rerun on separate machines.
+
+**Review.** With 2 ms of jitter, 400 new storms, 100 of them with workers, and 100 new loads passed no cap.

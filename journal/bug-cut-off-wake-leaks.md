@@ -20,7 +20,7 @@ All stops were emulated. A real hypervisor may set the wall clock only some time
 **Review.** The argument below holds. It gives no excuse where a peer or a clock could tell, and three such cases were open or harmful:
 
 - A server that was cut off together with some peers got no reminder: 43 of about 170 simulated wakes leaked. Collectors now remind it. A peer has no stamp of the server's to echo, so that works only
-  once the partition is about 1.6 s old and the stop has lasted 0.7 s of that, and only if one of the nine or more collectors is on its side. Shorter stops still leak there, up to 121%. To close them, every server would have to exchange heartbeats with every other.
+  once the partition is about 1.6 s old and the stop has lasted 0.7 s of that, and only if one of the nine or more collectors is on its side. Shorter stops still leak there, up to 121%, as a second `ScriptedWakeKnownIssue` shows. To close them, every server would have to exchange heartbeats with every other.
 - One replica that had slept on the same host could explain a jump of the wall clock. It now takes a majority, which is asked again every 20 ms: `StoppedClock.AReplicaThatSleptWithTheServerDoesNotExplainItsWallClock`. A majority that has slept with the server still can.
 - [A wall clock that was only set could cost the lease](bug-wall-step-costs-a-lease.md).
 

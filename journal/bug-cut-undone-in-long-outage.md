@@ -9,3 +9,5 @@
 **Tests.** `LongRun.AVersionBoundNeverArrivesYoungerThanItIs`; `Aged.ACutIsNotUndone73MinutesIntoAnOutage`.
 
 **Cost.** None.
+
+**Review.** The first reproduction passes. Every bound is written by the mended code.

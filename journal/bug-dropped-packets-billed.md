@@ -17,3 +17,5 @@ or `tidegate_unsent()`. If the library has told a batch only that its deadline h
 A data plane that drops only part of a batch and does not say so is billed for all of it.
 
 **Review.** Both reproductions pass. Traffic between every pair of an unlimited, a capped, a shadow and a ceiling group was billed exactly in both directions, through pauses, stops, drains and outages, in six runs of six.
+
+**Review.** Both first reproductions pass. Each way in which a passed packet is lost in the daemon was read, and each withdraws it.

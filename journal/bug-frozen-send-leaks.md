@@ -12,3 +12,5 @@
 
 **What remains.** One packet for each frozen thread, where that is more than its part: 1,500 bytes are 0.12% of 10 Mbps, so it takes seven threads that freeze inside their calls and wake within one second to pass 101% there. Below 1.5 Mbps one is enough.
 To close that, the owner would have to keep a packet a second back for each thread of every silent server, for as long as it is silent. On small caps that breaks the floor after a zone is lost.
+
+**Review.** The bound was read again, and the first reproduction passes. Nothing new was found.

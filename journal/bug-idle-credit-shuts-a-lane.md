@@ -14,3 +14,5 @@ that raced with a cut. It does not ask why the credit was left, so it holds for 
 **Cost.** Two comparisons for each cap that a batch has drawn from.
 
 **Not needed.** Reopening a lane that drops while it lies idle: a dropping lane's usual draws add up to an eighth of its bucket at most.
+
+**Review.** `IdleCredit.*` fails without the fix; the simulated story of a neighbour's refused packets does not. 120 new schedules with `never_hold`, half of them with stalls, passed no cap, but those judge no floor.

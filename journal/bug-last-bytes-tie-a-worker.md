@@ -12,3 +12,5 @@ The loan still had bytes, so it kept the closed bucket's generation, and every l
 **Cost.** None.
 
 **Not chosen.** Rounding every remainder up. At high rates that puts off the payment for short packets, and a recall would then forgive it.
+
+**Review.** Both tests fail without the fix. `Purse::trim()`, which also splits a loan, rounds in the same way.

@@ -13,3 +13,5 @@
 73 minutes and 26 hours, and faults that last that long. An hour of four servers takes about 5 s, so only a region of one server runs through the 26 hours; larger ones are paused or down for them.
 
 **Cost.** None.
+
+**Review.** With this fix and [the next](bug-stopped-replica-stops-renewing.md) taken out, its tests fail, and so does the simulator's `age` check. 16 storms after 62 minutes passed. So did 144 regions in which each node had been stopped, paused, dead or cut off for 10 s to 75 minutes, at random.

@@ -10,3 +10,5 @@ An old entry now matches by a chance of one in 2³².
 **Tests.** `cluster_test Library.RefreshesAFlowsGroupsFromBeforeItWasReopened` and `node_test TableVersion.*`.
 
 **Cost.** None.
+
+**Review.** `TableVersion.*` fails without the fix, and the first reproduction passes. [A stalled batch](bug-paused-workers-leak.md) could still go by an old table.

@@ -12,3 +12,5 @@ The control thread probes by itself, since routers send nothing to a server that
 **Cost.** One more probe of each next hop every 200 ms. A server with two next hops is not ready while either has no route.
 
 **Not covered.** A firewall that refuses the sends leaves the server ready, though nothing is billed and the drops are named. A next hop that is routed but dead cannot be seen from here.
+
+**Review.** The first reproduction passes. Nothing was found beyond the two cases above.

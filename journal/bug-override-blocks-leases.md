@@ -9,3 +9,5 @@
 **Tests.** `Override.*` in `tests/lease`.
 
 **Cost.** None. As before, the unproved even share lasts for up to 900 ms into a lease that nobody vouches for yet.
+
+**Review.** Both tests fail without the fix, and the first reproduction passes. The new signs of a stopped clock also go by the proved even share alone.

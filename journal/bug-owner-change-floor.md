@@ -25,3 +25,5 @@
 The 800 ms cover an earlier owner's tokens: 300 ms of its mandate, and 400 ms of debt. The grace is charged by the number of active servers, not by the roster's size: a server that has not heard of newcomers has a larger even share. `LateSilence.*` tests the charge.
 
 **Cost.** None. An owner and a server that die together still stop the pools for 800 ms, which is within the floor's 2 s.
+
+**Review.** The test of a moment's lead fails without the fix. In about 480 simulated stories, the owner failed and two or three servers followed within 0.7 s. No cap or ledger was passed. Six missed the floor, at 84 to 90%, all with the owner cut from four servers on paths of 20 ms or more.

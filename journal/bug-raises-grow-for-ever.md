@@ -9,3 +9,5 @@
 **Tests.** `enforce_test Raises.AreForgottenByAMeterThatReservesNothing`.
 
 **Cost.** None.
+
+**Review.** The test fails without the fix.

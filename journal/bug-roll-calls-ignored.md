@@ -9,3 +9,5 @@
 **Test.** `LongRun.AReplicaFollowsAnOwnerThatItHasNotHeardForOverAnHour`.
 
 **Cost.** None.
+
+**Review.** The test fails without the fix. The other comparisons of stamps were read again, and none is wrong.

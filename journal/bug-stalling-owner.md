@@ -10,3 +10,5 @@ Lateness under 10 ms is a busy loop's, and does not count. One stall counts for 
 **Tests.** `Succession.AnOwnerThatKeepsStallingBrieflyIsReplacedForGood`; `Succession.StallsThatEveryReplicaSharesUnseatNobody`.
 
 **Cost.** One takeover, within 2 s for 60 ms in 300 and within 4 s for milder stalls. If the work itself makes each owner stall that much, owners change as they do for any other such cause, up to 32 s apart.
+
+**Review.** Its first test fails without the fix, and the first reproduction passes.

@@ -9,3 +9,5 @@
 **Tests.** The two `LongRun.AReplicaWhoseClockStoodStill*`; `Aged.ClocksThatStoodStillFor61MinutesLeaveNoTrace`.
 
 **Cost.** None.
+
+**Review.** Its tests fail with this fix and [the hour's](bug-lease-after-an-hour.md) taken out. That review's long faults include stopped replicas, and found nothing.

@@ -14,3 +14,5 @@ That replaces the separate tally for an open server, and also mends [dropped-pac
 **Not chosen.** Reading the credit that a purse waives. It misses packets that go through the control thread, and it counts before the send.
 
 **Review.** Bills were exact to the byte through some 80 imports in 25 s that replaced the groups, and changed caps, shadow settings and ceilings under load, with one thread and three. A loss behind a ceiling counted twice in `explain`, which is [fixed](bug-explain-blames-wrongly.md).
+
+**Review.** Both first reproductions pass. A reading of each way in which a packet passes found none that is left out or counted twice.

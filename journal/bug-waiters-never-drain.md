@@ -11,3 +11,5 @@ So when a worker holds three quarters of its tickets, a line that only the lack 
 **Tests.** `node_test Rooms/Waiters.*`, with large and small rooms.
 
 **Cost.** A data plane with too little room loses up to 24,576 packets once after such a stall. A release with much room may take longer.
+
+**Review.** Three of the four tests fail without the fix, and the first reproduction passes. By the code, a line is given up only after a release that lacked room for it.

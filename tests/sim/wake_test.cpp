@@ -97,6 +97,17 @@ TEST(ScriptedWakeKnownIssue, AServerThatNobodyCanReachLeaksNothing) {
   known_issue::fails("cut-off-wake-leaks", [&] { EXPECT_LE(worst, 1.01); });
 }
 
+// The peer's lease has only just ended when it wakes, so too few reminders have come.
+TEST(ScriptedWakeKnownIssue, AServerThatWakesSoonAfterItWasCutOffWithAPeerLeaksNothing) {
+  Story story(8s);
+  story.plan.conditions.clocks_stop_out_of_reach = true;
+  story.flood({0, 1});
+  story.script.fault(2s, "partition", "s0 s3");
+  story.mishap(2s, kStoppedClock, "s0", 700ms);
+  const double worst = simulate(story.plan, {}).report.worst_strict_window.value;
+  known_issue::fails("cut-off-wake-leaks", [&] { EXPECT_LE(worst, 1.01); });
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, ScriptedWake, testing::Range<std::uint64_t>(1, 4));
 
 }  // namespace
