@@ -19,5 +19,10 @@ INSTANTIATE_TEST_SUITE_P(AfterAPoolsLongQueue, Holes,
                                          std::pair(Family::kLoads, 63'000'132),
                                          std::pair(Family::kCeilings, 33'000'203)));
 
+// Smooth traffic fills a cap or a ceiling, beside huge trains to another address.
+INSTANTIATE_TEST_SUITE_P(AfterAHugeTrain, Holes,
+                         testing::Values(std::pair(Family::kShapes, 43), std::pair(Family::kShapes, 223),
+                                         std::pair(Family::kShapes, 271), std::pair(Family::kShapes, 559)));
+
 }  // namespace
 }  // namespace tidegate::sim

@@ -213,8 +213,9 @@ Fit Account::fit(Instant now, ServerIndex server, const Ask& ask) {
       has_light(now) && (planned_pool_ < to_share(tuning::kSmallPool) || !shaper_.is_slack(now)))
     return Fit::kNoRoom;
   // A long queue is for the trains of thin flows. A dense one's slice would stand still behind it.
+  // But it must be able to fill their pauses, and a pool for trains may allow no burst.
   if (place >= 0 && holders_[place].speaks_for_itself && claims_[place].slice > 0)
-    queue = std::min(queue, tuning::kPoolQueue);
+    queue = std::min(queue, tuning::kPoolQueue + (shaper_.limits().burst == 0 ? tuning::kPoolBurst : 0ms));
   const Fit fit = shaper_.fit(now, ledger_.pool(), ask.bytes, ask.precedence, queue);
   if (fit == Fit::kNoRoom && view.reach == Reach::kNear) refused_at_ = now;
   return fit;

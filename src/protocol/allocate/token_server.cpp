@@ -32,7 +32,7 @@ void TokenServer::ask(Instant now, ServerIndex server, AskId id, const Ask& ask,
   }
   const auto queue = pools[0]->shaper().has_queue() ? queues_.find(key) : queues_.end();
   // A pool with a short queue cannot make up for the time that its packets spend behind trains at another. So
-  // they wait no longer at a busy pool than their shortest queue allows, and the trains wait for them.
+  // they wait no longer at any pool than their shortest queue allows, and the trains wait for them.
   Duration shortest = kWindow;
   for (Account* const pool : pools) shortest = std::min(shortest, pool->shaper().limits().queue);
   std::array<Duration, kMostCaps> skipped{};
@@ -40,8 +40,7 @@ void TokenServer::ask(Instant now, ServerIndex server, AskId id, const Ask& ask,
   for (std::size_t i = 0; i < pools.size(); ++i) {
     const Shaper& shaper = pools[i]->shaper();
     const Duration own = shaper.wait(now, shaper.rate());
-    const bool is_busy = shaper.limits().lump > 0;
-    if (is_busy && shaper.limits().queue > shortest) skipped[i] = std::max<Duration>(0s, own - shortest);
+    if (shaper.limits().queue > shortest) skipped[i] = std::max<Duration>(0s, own - shortest);
     wait = std::max(wait, own - skipped[i]);
   }
   for (std::size_t i = 0; i < pools.size(); ++i) {

@@ -127,7 +127,8 @@ class Division {
     } else {
       pool.burst = tuning::kMostLumps * situation_.asked.lump + cap_ * to_seconds(tuning::kPoolBurst);
     }
-    if (!situation_.huge_trains) {
+    // On a cap with room, huge trains could not be held for long enough to spread them.
+    if (!situation_.huge_trains || plan_.fairness.full) {
       pool.burst = std::min(pool.burst, cap_ * to_seconds(tuning::kLongestBurst));
       pool.most_ahead = tuning::kLongestBurst + tuning::kLongestCatchUp;
     }
@@ -176,6 +177,8 @@ class Division {
     double spare = std::max(0.0, capacity_ - needed - (plan_.needs_defaults ? 0 : defaults));
     headroom_ = std::min(tuning::kMostHeadroom, spare / 2 / std::max(1.0, dense_));
     spare -= headroom_ * dense_;
+    // The next huge train will need all of the pool, however low the mean has sunk.
+    if (situation_.asked.train > tuning::kHugeLump * cap_) spare = 0;
 
     find_stretch();
 
