@@ -224,8 +224,10 @@ Fit Account::fit(Instant now, ServerIndex server, const Ask& ask) {
       has_light(now) && (planned_pool_ < to_share(tuning::kSmallPool) || !shaper_.is_slack(now)))
     return Fit::kNoRoom;
   // A long queue is for the trains of thin flows. A dense one's slice would stand still behind it.
+  // But it must be able to fill their pauses, and a pool for trains may allow no burst.
   const bool has_slice = place >= 0 && holders_[place].speaks_for_itself && claims_[place].slice > 0;
-  if (has_slice) queue = std::min(queue, tuning::kPoolQueue);
+  if (has_slice)
+    queue = std::min(queue, tuning::kPoolQueue + (shaper_.limits().burst == 0 ? tuning::kPoolBurst : 0ms));
   // A light packet's longer queue is no use at a modest pool, unless its guard has room too.
   if (has_slice && ask.precedence.priority != Priority::kLight && has_light(now) &&
       planned_pool_ < to_share(tuning::kModestPool) &&
