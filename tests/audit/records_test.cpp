@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <ctime>
+
 #include "audit/planted_run.h"
 
 namespace tidegate::audit {
@@ -26,7 +28,7 @@ TEST(Records, ARunWhoseTimesWouldWrapIsRefused) {
   EXPECT_DEATH(std::ignore = audit(run.scenario, run.history, run.packets), "times fit");
 }
 
-// Work that grew with reads, changes and members multiplied would not end within the test's time.
+// Work that grew with reads, changes and members multiplied took minutes. It needs under a second.
 TEST(Records, EachOfManyChangesOfMembersIsReadBack) {
   PlantedRun run;
   std::vector<std::vector<Prefix>> members(100);
@@ -42,7 +44,34 @@ TEST(Records, EachOfManyChangesOfMembersIsReadBack) {
                                  run.scenario.groups[change.group].limits, members[change.group]});
   }
   run.history.reads.back().members.pop_back();
+  const std::clock_t begun = std::clock();
   EXPECT_EQ(run.limit([](Duration) { return 20; }).lost_changes, 1);
+  EXPECT_LT(std::clock() - begun, 30 * CLOCKS_PER_SEC);
+}
+
+// They took 14 to 20 times as long while every packet was compared with every change.
+TEST(Records, ManyChangesOfOneCapOrOneAddressCostLittleMoreThanFew) {
+  for (const bool moves : {false, true}) {
+    const auto cpu_seconds = [&](int changes) {
+      PlantedRun run;
+      run.scenario.duration = 600s;
+      const std::uint32_t group = run.script.add_group("acme", mbps(1));
+      const std::uint32_t other = run.script.add_group("other", mbps(1));
+      run.script.offer(group, {.end = 600s, .rate = mbps(2), .bytes = 500, .servers = {0}});
+      for (int i = 0; i < changes; ++i) {
+        const Duration at = i * Duration{500s} / changes;
+        if (!moves) run.cap_change(at, group, mbps(i % 2 == 0 ? 1 : 4));
+        if (!moves) continue;
+        run.change(at, {.action = scenario::ChangeAction::kMoveMember,
+                        .group = i % 2 == 0 ? other : group,
+                        .members = {run.script.member(group, 0)}});
+      }
+      const std::clock_t begun = std::clock();
+      std::ignore = run.limit([](Duration) { return 1; });
+      return static_cast<double>(std::clock() - begun);
+    };
+    EXPECT_LT(cpu_seconds(1000), 8 * cpu_seconds(10)) << moves;
+  }
 }
 
 }  // namespace

@@ -141,6 +141,9 @@ Mode Account::mode_at(Duration time) const {
 }
 
 double Account::cap_at(Duration time) const {
+  const auto segment =
+      std::ranges::upper_bound(segments, time, {}, [](const Segment& s) { return s.span.until; });
+  if (segment != segments.end() && segment->span.contains(time)) return segment->cap;
   double lowest = std::numeric_limits<double>::infinity();
   for (const Setting& setting : settings) {
     if (setting.latest.contains(time)) lowest = std::min(lowest, cap(setting));

@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include <map>
-#include <set>
 
 #include "audit/checks.h"
 
@@ -93,59 +92,65 @@ void report_lost(const TimedChange& change, Place place, std::string_view eviden
 }
 
 // Demand over the cap is owed the floor. Demand under it must at least be free of an earlier, lower cap.
-template <typename Pick>
-void check_freed(const Run& run, const Account& account, const TimedChange& change, double old_cap, Pick pick,
-                 Findings& findings) {
-  Spans owed;
+// `samples` are those that the change frees, until the next one that concerns them.
+void check_freed(const Run& run, const Account& account, const TimedChange& change, double old_cap,
+                 std::span<const Sample> samples, Findings& findings) {
+  Series offered;
+  Series forwarded;
+  Span sent{kForever, -kForever};
+  for (const Sample& sample : samples) {
+    if (sample.prompt && !sample.uncertain && !sample.shared) offered.add(sample.sent(), sample.packet.bytes);
+    if (sample.packet.received()) forwarded.add(sample.received(), sample.packet.bytes);
+    sent = {std::min(sent.from, sample.sent()), std::max(sent.until, sample.sent())};
+  }
+  offered.seal();
+  forwarded.seal();
   for (const Segment& segment : account.segments) {
     const bool roomy = segment.cap > old_cap && !exceeds(segment.demand, segment.cap);
-    if (roomy && segment.span.from >= change.acknowledged && run.fleet.floor_owed.contains(segment.settled))
-      owed.add({segment.settled + kTimeToBind, segment.span.until - kWindow + 1ns});
-  }
-  if (owed.empty()) return;
-  const Series offered = account.departures([&](const Sample& sample) {
-    return pick(sample) && sample.prompt && !sample.uncertain && !sample.shared;
-  });
-  const Series forwarded = account.arrivals(pick);
-  std::optional<Duration> held_back;
-  for (const Span span : owed) {
-    offered.slide(span, kWindow, [&](Span starts, std::uint64_t bytes) {
+    const Span owed = sent.within({segment.settled + kTimeToBind, segment.span.until - kWindow + 1ns});
+    if (!roomy || owed.empty() || segment.span.from < change.acknowledged ||
+        !run.fleet.floor_owed.contains(segment.settled))
+      continue;
+    std::optional<Duration> held_back;
+    offered.slide(owed, kWindow, [&](Span starts, std::uint64_t bytes) {
       if (held_back || kFloorShare * static_cast<double>(bytes) < kPressingLoad * old_cap) return;
       const Span window{starts.from, starts.from + kWindow};
       if (!account.huge.overlaps(window) &&
           static_cast<double>(forwarded.bytes(window)) <= kTolerated * old_cap)
         held_back = starts.from;
     });
-  }
-  if (held_back)
+    if (!held_back) continue;
     report_lost(change, account.place(run, *held_back), "servers dropped", Proof::kShortfall, findings);
+    return;
+  }
 }
 
 void check_raises(const Run& run, const Account& account, Findings& findings) {
-  for (std::size_t i = 1; i < account.settings.size(); ++i) {
+  Duration until = kForever;  // When the cap is next set to another.
+  for (std::size_t i = account.settings.size() - 1; i > 0; --i) {
+    const TimedChange& change = *account.settings[i].made_by;
     const double old_cap = account.cap(account.settings[i - 1]);
-    if (account.cap(account.settings[i]) > old_cap) {
-      check_freed(
-          run, account, *account.settings[i].made_by, old_cap, [](const Sample&) { return true; }, findings);
-    }
+    const double cap = account.cap(account.settings[i]);
+    if (cap > old_cap)
+      check_freed(run, account, change, old_cap, account.sent_in({change.sent, until}), findings);
+    if (cap != old_cap) until = change.sent;
   }
 }
 
 void check_moves_in(const Run& run, const Account& account, Findings& findings) {
-  std::map<std::pair<const TimedChange*, std::uint32_t>, std::set<std::uint32_t>>
-      rows;  // By former group too.
-  for (const std::uint32_t row : account.rows) {
-    const Tenures& tenures = run.contract.tenures(row, account.direction);
-    for (std::size_t i = 1; i < tenures.size(); ++i) {
-      if (tenures[i].group == account.group && tenures[i - 1].group != kNone)
-        rows[{tenures[i].made_by, tenures[i - 1].group}].insert(row);
-    }
+  std::map<std::pair<const TimedChange*, std::uint32_t>, std::vector<Sample>> moved;  // By former group too.
+  for (const Sample& sample : account.samples) {
+    const Tenures& tenures = run.contract.tenures(sample.packet.row, account.direction);
+    const std::size_t i = latest_sent(tenures, sample.sent());
+    if (i > 0 && tenures[i].group == account.group && tenures[i - 1].group != kNone)
+      moved[{tenures[i].made_by, tenures[i - 1].group}].push_back(sample);
   }
-  for (const auto& [move, moved] : rows) {
-    const Account former{move.second, account.direction, {}, run.contract.settings(move.second)};
-    check_freed(
-        run, account, *move.first, former.cap_at(move.first->sent),
-        [&rows = moved](const Sample& sample) { return rows.contains(sample.packet.row); }, findings);
+  std::map<std::uint32_t, Account> formers;
+  for (const auto& [move, samples] : moved) {
+    const auto& [change, group] = move;
+    if (!formers.contains(group))
+      formers[group] = {group, account.direction, {}, run.contract.settings(group)};
+    check_freed(run, account, *change, formers[group].cap_at(change->sent), samples, findings);
   }
 }
 
@@ -218,7 +223,9 @@ void check_removals(const Run& run, std::span<const std::uint32_t> rows, std::sp
       const Tenures& tenures = run.contract.tenures(packet.row, direction);
       const Tenures& far_end = run.contract.tenures(packet.row, opposite(direction));
       if (far_end.size() > 1 || far_end.front().group != kNone) continue;
-      for (std::size_t i = 1; i < tenures.size(); ++i) {
+      const Duration sent = micros(packet.sent_us);
+      const std::size_t last = latest_sent(tenures, sent + kWindow);
+      for (std::size_t i = std::max<std::size_t>(1, latest_sent(tenures, sent)); i <= last; ++i) {
         if (tenures[i].group != kNone) continue;
         Released& released = by_change[tenures[i].made_by];
         released.direction = direction;

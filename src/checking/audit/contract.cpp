@@ -109,16 +109,21 @@ Spans Contract::tolerated(Duration from, const TimedChange& next) const {
   return result;
 }
 
+std::size_t latest_sent(const Tenures& tenures, Duration time) {
+  const auto changed = std::span(tenures).subspan(1);
+  return std::ranges::upper_bound(changed, time, {},
+                                  [](const Tenure& tenure) { return tenure.made_by->sent; }) -
+         changed.begin();
+}
+
 std::span<const Tenure> possible_tenures(const Tenures& tenures, const PacketCount& packet) {
   const Duration sent = micros(packet.sent_us);
   const Duration policed_by = packet.received() ? micros(packet.received_us) : sent;
-  std::size_t first = 0;
-  std::size_t last = 0;
-  for (std::size_t i = 1; i < tenures.size(); ++i) {
-    if (tenures[i].made_by->must_know[packet.server] <= sent) first = i;
-    if (tenures[i].made_by->may_know[packet.server] <= policed_by) last = i;
-  }
-  return std::span(tenures).subspan(first, std::max(first, last) - first + 1);
+  std::size_t last = latest_sent(tenures, std::max(sent, policed_by));
+  std::size_t first = last;
+  while (first > 0 && tenures[first].made_by->must_know[packet.server] > sent) --first;
+  while (last > first && tenures[last].made_by->may_know[packet.server] > policed_by) --last;
+  return std::span(tenures).subspan(first, last - first + 1);
 }
 
 }  // namespace tidegate::audit

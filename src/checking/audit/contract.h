@@ -89,6 +89,9 @@ class Contract {
   std::vector<Tenures> tenures_;
 };
 
+// The index of the last tenure whose change had been sent by then.
+[[nodiscard]] std::size_t latest_sent(const Tenures& tenures, Duration time);
+
 // The tenures that the packet's server may have gone by.
 [[nodiscard]] std::span<const Tenure> possible_tenures(const Tenures& tenures, const PacketCount& packet);
 
