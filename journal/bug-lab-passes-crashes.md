@@ -12,3 +12,15 @@ unless the complaint is one that can fake it: a fault that failed, a stepped wal
 
 **Cost.** `report.json` has the new list `failures`. Records of earlier runs still open, and each of their complaints is taken as one that could fake a breach.
 A run in which nothing was scored still exits with 0, and says "No promise was scored".
+
+**Review.** Four more ways to pass a broken region were found, and mended:
+
+| what passed with exit 0 | fix | test |
+| --- | --- | --- |
+| A node that crashed while a scripted `stop` ended it | Only exit 0 or SIGKILL ends a node as asked. Crashes are also counted after the last reads, not at the end of traffic | `LabRun.FailsIfANodeCrashesAsItIsStopped` |
+| In a rehearsal, a crash of a node that the script later killed or paused | A node that has ended is not struck | `Rehearsal.FailsIfANodeCrashes` |
+| A packet with another address or port | Its identity carries a digest of them | `Sinks.RefuseAPacketWhoseAddressHasChanged` |
+| A region that hung, or dropped everything, under demand below the cap | Such demand is owed 90% of what the ideal policer passes | `PlainBreaches.SteadyDemandUnderTheCapThatIsDropped` |
+
+A node that ends before the traffic starts still gives exit 2, as a port in use does. The lab reads no payload past the identity; the second checker does.
+Counting that demand by its sending alone raised two false alarms in the first 900 random schedules, where a queue was shrinking.

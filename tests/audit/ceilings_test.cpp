@@ -48,7 +48,9 @@ TEST_F(Ceilings, ALeakPastOneIsABreachThoughTheGroupKeepsItsCap) {
 
 TEST_F(Ceilings, OneIsOwedItsFloorWhileItsGroupHasRoom) {
   offer_the_other(mbps(2));
-  EXPECT_THAT(broken(pass(8.5, 1000)), ElementsAre(Promise::kFloor));
+  const Report report = pass(8.5, 1000);
+  ASSERT_THAT(broken(report), ElementsAre(Promise::kFloor, Promise::kFloor)) << "its group lacks as much";
+  EXPECT_NE(report.breaches[0].place.group, report.breaches[1].place.group);
 }
 
 TEST_F(Ceilings, InAFullGroupOnlyTheGroupIsOwedItsFloor) {

@@ -117,6 +117,14 @@ TEST(PlainBreaches, TheUnscoredShareOfTheFloorCountsEveryCap) {
   }
 }
 
+TEST(PlainBreaches, SteadyDemandUnderTheCapThatIsDropped) {
+  PlantedRun run;
+  run.script.set_cap(run.add_busy_group(), mbps(120));
+  expect_broken(run.limit([](Duration) { return 0; }), Promise::kFloor);
+  expect_broken(run.limit([](Duration at) { return at > 6s && at < 7100ms ? 53 : 61; }), Promise::kFloor);
+  EXPECT_THAT(broken(run.limit([](Duration at) { return at < 1s ? 0 : 55; })), testing::IsEmpty());
+}
+
 TEST(PlainBreaches, PacketsThatWaitForHalfASecond) {
   PlantedRun run;
   run.add_busy_group();

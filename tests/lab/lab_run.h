@@ -41,9 +41,9 @@ inline std::vector<pid_t> processes_naming(const std::string& text, const std::s
 }
 
 // Ends a node of the run in `out`, as no fault of its scenario asked for.
-inline bool crash_node(const std::string& out, const std::string& id) {
+inline bool crash_node(const std::string& out, const std::string& id, int signal = SIGKILL) {
   const std::vector<pid_t> found = processes_naming(out, std::string("--id") + '\0' + id + '\0');
-  return found.size() == 1 && kill(found.front(), SIGKILL) == 0;
+  return found.size() == 1 && kill(found.front(), signal) == 0;
 }
 
 // A strict group of 10 Mbps that is offered 20 on one of three servers.

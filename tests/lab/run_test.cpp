@@ -88,6 +88,20 @@ TEST(LabRun, FailsIfANodeCrashes) {
   EXPECT_THAT(outcome.output, HasSubstr("FAILED: 1 nodes ended by themselves"));
 }
 
+TEST(LabRun, FailsIfANodeCrashesAsItIsStopped) {
+  scenario::Scenario made = small_scenario(3s);
+  scenario::Script script(made, "faults");
+  script.fault(0s, "pause", "s2");
+  script.fault(2s, "stop", "s2");
+  const LabRun run(made);
+  Program program(run.command());
+  ASSERT_TRUE(program.prints("pause s2"));
+  ASSERT_TRUE(crash_node(run.dir / "out", "s2", SIGUSR2));  // It takes the signal as the stop wakes it.
+  const Program::Outcome outcome = program.finish();
+  EXPECT_EQ(outcome.exit_code, 1);
+  EXPECT_THAT(outcome.output, HasSubstr("FAILED: 1 nodes ended by themselves"));
+}
+
 TEST(LabRun, LeavesNoProcessAfterCtrlC) {
   const LabRun run(small_scenario(60s));
   Program program(run.command());

@@ -167,7 +167,7 @@ TEST_F(Planted, AShortfallOfAThousandthIsMeasured) {
 TEST_F(Planted, DropsUnderALightCapAreMeasuredInItsLongerSteps) {
   for (const std::uint64_t cap : {10'000, 100'000}) {
     script_.set_cap(0, mbps(cap));
-    EXPECT_THAT(broken({}), IsEmpty());
+    EXPECT_THAT(broken({}), ElementsAre(Promise::kFloor));
     EXPECT_NEAR(report_.shortfall.total.shortfall(), 0.5, 0.005);
     EXPECT_NEAR(report_.under_cap.shortfall(), 0.5, 0.005);
   }

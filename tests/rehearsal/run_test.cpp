@@ -67,7 +67,9 @@ TEST(Rehearsal, PlaysOnSeveralHosts) {
 
 TEST(Rehearsal, FailsIfANodeCrashes) {
   const ScratchDir dir;
-  ASSERT_TRUE(write_scenario(lab::small_scenario(5s), dir / "scenario").ok());
+  scenario::Scenario made = lab::small_scenario(5s);
+  scenario::Script(made, "faults").fault(4s, "kill", "a2");  // It must not hide the crash.
+  ASSERT_TRUE(write_scenario(made, dir / "scenario").ok());
   Program program({"lab", "rehearse", "--out", dir / "out", "--scenario", dir / "scenario"});
   ASSERT_TRUE(program.prints("Ready after"));
   ASSERT_TRUE(lab::crash_node(dir / "out", "a2"));

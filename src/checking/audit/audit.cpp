@@ -170,6 +170,7 @@ TangleResult audit_tangle(const Run& run, const Tangle& tangle, std::vector<Pack
     check_windows(run, account, findings);
     check_unleased(run, account, findings);
     check_headless_floor(run, account, findings);
+    check_room(run, account, findings);
     check_floor(run, account, findings);
     measure_recoveries(run, account, findings);
     measure_shortfall(run, account, findings, counts.shortfall);

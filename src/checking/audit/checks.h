@@ -42,6 +42,7 @@ struct Findings {
 void check_windows(const Run& run, const Account& account, Findings& findings);
 void check_unleased(const Run& run, const Account& account, Findings& findings);
 void check_headless_floor(const Run& run, const Account& account, Findings& findings);
+void check_room(const Run& run, const Account& account, Findings& findings);  // The floor under the cap.
 void check_floor(const Run& run, const Account& account, Findings& findings);
 void measure_recoveries(const Run& run, const Account& account, Findings& findings);
 void measure_shortfall(const Run& run, const Account& account, Findings& findings, Shortfall& breakdown);

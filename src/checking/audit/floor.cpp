@@ -5,9 +5,13 @@
 #include <numeric>
 
 #include "audit/checks.h"
+#include "audit/ideal.h"
 
 namespace tidegate::audit {
 namespace {
+
+constexpr double kRoomPackets = 50;  // In a second. Of fewer, a few losses are a tenth.
+constexpr Duration kRoomStep = 100ms;
 
 bool owes_floor(const Run& run, const Segment& segment) {
   return exceeds(segment.prompt_demand, segment.cap) && run.fleet.floor_owed.contains(segment.settled);
@@ -258,6 +262,40 @@ void check_headless_floor(const Run& run, const Account& account, Findings& find
   for (std::optional<Breach>& breach : worst) {
     if (breach) findings.breaches.push_back(*std::move(breach));
   }
+}
+
+void check_room(const Run& run, const Account& account, Findings& findings) {
+  const auto counts = [](const Sample& sample) { return sample.prompt && !sample.uncertain; };
+  const auto is_lost = [&](const Sample& sample) { return counts(sample) && !sample.packet.received(); };
+  if (std::ranges::none_of(account.samples, is_lost)) return;
+  const Series ideal =
+      account.departures([&](const Sample& sample) { return counts(sample) && sample.ideal; });
+  const Series passed =
+      account.departures([&](const Sample& sample) { return counts(sample) && sample.packet.received(); });
+  const Series forwarded = account.arrivals(counts);
+  const double least_bytes = kRoomPackets * largest_packet(run, account);
+  double lowest = kFloorShare;
+  Duration lowest_at{};
+  for (const Segment& segment : account.segments) {
+    if (exceeds(segment.demand, segment.cap) || !run.fleet.floor_owed.contains(segment.settled)) continue;
+    // A packet that still waits may be lost to the next disturbance.
+    const Span starts = floor_starts(segment);
+    for (Duration start = starts.from; start + kLongestWait < starts.until; start += kRoomStep) {
+      const Span window{start, start + kWindow};
+      const auto owed = static_cast<double>(ideal.bytes(window));
+      if (owed < least_bytes || account.hampered.overlaps(window) || account.huge.overlaps(window)) continue;
+      // While a queue shrinks, more leaves than was let in. While it grows, less.
+      const double share =
+          static_cast<double>(std::max(passed.bytes(window), forwarded.bytes(window))) / owed;
+      if (share < lowest) std::tie(lowest, lowest_at) = std::pair{share, start};
+    }
+  }
+  if (lowest == kFloorShare) return;
+  findings.breaches.push_back(
+      {Promise::kFloor, account.place(run, lowest_at), lowest, kFloorShare,
+       fmt::format("steady demand under the cap got {:.1f}% of what the ideal policer passes in one second",
+                   100 * lowest),
+       false, Proof::kShortfall});
 }
 
 void check_floor(const Run& run, const Account& account, Findings& findings) {

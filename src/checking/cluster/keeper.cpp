@@ -159,7 +159,8 @@ bool Keeper::note_change(int wait_flags) {
     process.earlier_cpu_time += (std::chrono::seconds{time.tv_sec} + micros(time.tv_usec)).count();
   }
   process.earlier_peak_memory = std::max<std::uint64_t>(process.earlier_peak_memory, usage.ru_maxrss * 1024);
-  if (process.wanted != ProcessState::kDown) ++process.crashes;
+  const bool as_asked = WIFEXITED(status) ? WEXITSTATUS(status) == 0 : WTERMSIG(status) == SIGKILL;
+  if (process.wanted != ProcessState::kDown || !as_asked) ++process.crashes;
   claim_.memory->harness.gauges_of(node).reset();
   process.pid = 0;
   children_.erase(pid);

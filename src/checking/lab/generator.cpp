@@ -50,14 +50,15 @@ std::size_t Generator::fill_batch(const Dispatcher::Batch& dealt, Duration now) 
   for (std::uint32_t number = dealt.first; number < dealt.end; ++number) {
     const scenario::TimedPacket packet = log_.note_sent(number, now);
     const scenario::Row& row = scenario_.rows[packet.row];
-    const Identity identity{log_.run(), number, packet.bytes, row.ecn};
     lateness_.add(static_cast<std::uint32_t>(to_micros(now - packet.at)));
     if (now - packet.at > kTooLate) {
-      log_.note_unsent(identity.number);
+      log_.note_unsent(number);
       continue;
     }
     const std::span buffer = std::span(buffers_).subspan(count * kBufferBytes, kBufferBytes);
     const std::size_t length = build_vxlan({row.source, row.destination, packet.bytes, row.ecn}, buffer);
+    const Identity identity{log_.run(), number, packet.bytes, row.ecn,
+                            seal_of(buffer.data(), row.source.family)};
     std::memcpy(&buffer[vxlan_payload_offset(row.source.family)], &identity, sizeof identity);
     batch_[count++] = {packet.server, identity.number, {buffer.data(), length}};
     bytes += packet.bytes;

@@ -65,6 +65,12 @@ void Observer::look(Duration now) {
   if (std::ssize(recent_) > 1 + Overflow::kCounterLag / kPeriod) recent_.pop_front();
 }
 
+std::uint64_t Observer::crashes() const {
+  std::uint64_t crashes = 0;
+  for (const NodeReport& node : take_look({}).nodes) crashes += node.crashes;
+  return crashes;
+}
+
 std::optional<Costs> Observer::costs() const {
   const Look& last = recent_.back();
   if (last.nodes.empty()) return std::nullopt;
@@ -95,7 +101,6 @@ std::optional<Costs> Observer::costs() const {
     if (!server) costs.busiest_allocator_cores = std::max(costs.busiest_allocator_cores, cpu / seconds);
     std::uint64_t& largest = server ? costs.largest_server_bytes : costs.largest_allocator_bytes;
     largest = std::max(largest, node.peak_memory_bytes);
-    costs.crashes += node.crashes;
   }
   return costs;
 }

@@ -20,6 +20,7 @@ class Observer {
 
   [[nodiscard]] const std::vector<Overflow>& overflows() const { return overflows_; }
   [[nodiscard]] Duration longest_core_wait() const { return longest_core_wait_; }
+  [[nodiscard]] std::uint64_t crashes() const;       // Up to now, and not only to the last look.
   [[nodiscard]] std::optional<Costs> costs() const;  // From the first look to the last.
 
  private:

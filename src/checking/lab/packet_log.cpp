@@ -1,14 +1,23 @@
 #include "lab/packet_log.h"
 
+#include <string_view>
+
 #include "base/check.h"
 #include "net/secrets.h"
+#include "packet/vxlan.h"
 
 namespace tidegate::lab {
 
 using audit::PacketRecord;
 
+std::uint32_t seal_of(const void* datagram, Family family) {
+  const std::size_t addresses = kVxlanOverhead + (family == Family::kIpv4 ? 12 : 8);
+  const std::string_view headers(static_cast<const char*>(datagram), vxlan_payload_offset(family));
+  return static_cast<std::uint32_t>(std::hash<std::string_view>{}(headers.substr(addresses)));
+}
+
 PacketLog::PacketLog(std::size_t capacity)
-    : run_(random_seed()),
+    : run_(static_cast<std::uint32_t>(random_seed())),
       capacity_(capacity),
       records_(static_cast<PacketRecord*>(std::calloc(capacity, sizeof(PacketRecord)))) {
   if (records_ == nullptr) throw std::bad_alloc();

@@ -13,19 +13,23 @@ namespace tidegate::lab {
 
 // What each packet carries as its payload. It fits a 64-byte IPv6 packet.
 struct Identity {
-  std::uint64_t run = 0;
+  std::uint32_t run = 0;
   std::uint32_t number = 0;  // Of its record.
   std::uint16_t bytes = 0;
   std::uint16_t markable = 0;
+  std::uint32_t seal = 0;
 };
 static_assert(sizeof(Identity) == 16);
+
+// A digest of the inner packet's addresses and ports, which no server may change.
+[[nodiscard]] std::uint32_t seal_of(const void* datagram, Family family);
 
 // A record of every packet of a run. Generators and sinks write to it at once, never to the same field.
 class PacketLog {
  public:
   explicit PacketLog(std::size_t capacity);
 
-  [[nodiscard]] std::uint64_t run() const { return run_; }
+  [[nodiscard]] std::uint32_t run() const { return run_; }
 
   // Adds a record. They are numbered from 0, and one thread adds them all.
   void note_due(const scenario::TimedPacket& packet);
@@ -51,7 +55,7 @@ class PacketLog {
     void operator()(audit::PacketRecord* records) const { std::free(records); }
   };
 
-  std::uint64_t run_;
+  std::uint32_t run_;
   std::size_t capacity_;
   std::size_t size_ = 0;
   // Zeroed pages that take memory only once used. Until finish(), `received_us` is kept inverted, so that

@@ -10,8 +10,8 @@
 namespace tidegate::lab {
 namespace {
 
-void observe(const scenario::Scenario& scenario, const Site& site, const RunClock& clock, Traffic& traffic,
-             Notebook& notebook, Evidence& evidence) {
+Observer observe(const scenario::Scenario& scenario, const Site& site, const RunClock& clock,
+                 Traffic& traffic, Notebook& notebook, Evidence& evidence) {
   std::this_thread::sleep_until(clock.steady(-1ms));
   Observer observer(scenario, site, clock.now());
   const auto look_at = [&](Duration at) {
@@ -31,6 +31,7 @@ void observe(const scenario::Scenario& scenario, const Site& site, const RunCloc
   look_at(scenario.duration + Traffic::kDrainTime);
   evidence.overflows = observer.overflows();
   evidence.core_wait_max_ms = scenario::to_millis(observer.longest_core_wait());
+  return observer;
 }
 
 }  // namespace
@@ -42,13 +43,14 @@ Evidence play(const scenario::Scenario& scenario, Site& site, Traffic& traffic, 
   evidence.started_unix_ns = Duration{clock.wall_start().time_since_epoch()}.count();
   traffic.start(clock);
   ChangePlayer changes(scenario, site.access().api, clock, notebook);
-  {
+  const Observer observer = [&] {
     const std::jthread faults(
         [&](const std::stop_token& stop) { play_faults(scenario, site, clock, notebook, stop); });
-    observe(scenario, site, clock, traffic, notebook, evidence);
-  }
+    return observe(scenario, site, clock, traffic, notebook, evidence);
+  }();
   traffic.finish(notebook, evidence);
   changes.finish();
+  if (evidence.costs) evidence.costs->crashes = observer.crashes();
   evidence.history = notebook.history();
   evidence.history.tolerated_dead = site.access().tolerated_dead;
   notebook.add_complaints(evidence);

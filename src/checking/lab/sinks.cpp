@@ -59,11 +59,11 @@ class Sinks::Reader {
 
   std::uint16_t note(const Slot& slot, const mmsghdr& message) {
     const cmsghdr* const stamp = CMSG_FIRSTHDR(&message.msg_hdr);
+    const Family family = slot.start[kVxlanOverhead] >> 4U == 6 ? Family::kIpv6 : Family::kIpv4;
     Identity identity;
     timespec time{};
     unsigned ecn = kNotCapable;
     if (stamp != nullptr && message.msg_len >= kVxlanOverhead + scenario::kSmallestPacket) {
-      const Family family = slot.start[kVxlanOverhead] >> 4U == 6 ? Family::kIpv6 : Family::kIpv4;
       std::memcpy(&identity, &slot.start[vxlan_payload_offset(family)], sizeof identity);
       std::memcpy(&time, CMSG_DATA(stamp), sizeof time);
       ecn = (slot.start[kVxlanOverhead + 1] >> (family == Family::kIpv6 ? 4U : 0U)) & 3U;
@@ -76,7 +76,7 @@ class Sinks::Reader {
     }
     const bool ecn_right = identity.markable != 0 ? ecn >= kCapable : ecn == kNotCapable;
     if (arrival == PacketLog::Arrival::kRepeat || message.msg_len != kVxlanOverhead + identity.bytes ||
-        !ecn_right)
+        !ecn_right || identity.seal != seal_of(slot.start.data(), family))
       ++sinks_.spoilt_;
     if (ecn == kCongested) ++sinks_.marked_;
     return identity.bytes;

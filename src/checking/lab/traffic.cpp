@@ -120,7 +120,8 @@ class LocalTraffic final : public Traffic {
     evidence.marked_packets = sinks_.marked();
     if (sinks_.spoilt() > 0) {
       evidence.failures.push_back(
-          fmt::format("{} packets reached the sink twice, with another length, or with a wrong ECN field",
+          fmt::format("{} packets reached the sink twice, with another length, address or port, or with a "
+                      "wrong ECN field",
                       sinks_.spoilt()));
     }
     evidence.overflows.insert(evidence.overflows.end(), overflows_.begin(), overflows_.end());

@@ -28,6 +28,11 @@ std::optional<double> scrape_control_bytes(http::Connection& health) {
   return std::strtod(&answer->body[found + kMetric.size()], nullptr);
 }
 
+bool has_ended(pid_t pid) {
+  siginfo_t ended{};
+  return waitid(P_PID, pid, &ended, WEXITED | WNOHANG | WNOWAIT) == 0 && ended.si_pid != 0;
+}
+
 }  // namespace
 
 absl::Status Nodes::start_allocator(NodeId id) {
@@ -86,7 +91,7 @@ absl::Status Nodes::spawn(Node& node, std::vector<std::string> words, const std:
 void Nodes::apply(const scenario::ResolvedFault& fault) {
   if (fault.action == FaultAction::kKill || fault.action == FaultAction::kPause) {
     for (Node& node : nodes_) {
-      if (std::ranges::count(fault.target, node.id) == 0) continue;
+      if (std::ranges::count(fault.target, node.id) == 0 || has_ended(node.pid)) continue;
       node.struck = true;
       kill(node.pid, fault.action == FaultAction::kKill ? SIGKILL : SIGSTOP);
     }
@@ -104,9 +109,7 @@ void Nodes::apply(const scenario::ResolvedFault& fault) {
 
 absl::Status Nodes::check_alive() const {
   for (const Node& node : nodes_) {
-    siginfo_t ended{};
-    if (!node.struck && waitid(P_PID, node.pid, &ended, WEXITED | WNOHANG | WNOWAIT) == 0 &&
-        ended.si_pid != 0)
+    if (!node.struck && has_ended(node.pid))
       return absl::AbortedError(to_string(node.id) + " ended by itself; " + last_words(layout_, node.id));
   }
   return absl::OkStatus();
