@@ -30,8 +30,9 @@ LeaseService::LeaseService(Instant now, NodeId self, std::uint64_t seed, Outbox&
       next_placement_(now) {}
 
 void LeaseService::set_region(Instant now, const Region& region) {
-  const bool same_roster = roster_.version() == region.roster_version && !quorum_.members().empty();
-  roster_ = lease::Roster(region);
+  const lease::Roster old = std::exchange(roster_, lease::Roster(region));
+  const bool same_roster =
+      old.version() == roster_.version() && old.servers() == roster_.servers() && !quorum_.members().empty();
   quorum_ = lease::Quorum(region);
   proposer_.set_quorum(quorum_);
   being_removed_ = !region.next_replicas.empty() &&
