@@ -122,7 +122,8 @@ INSTANTIATE_TEST_SUITE_P(Floor, FloorBesidePulses,
                          testing::Values(Pulses{6000, 1500, 5ms, 80ms, {0}},
                                          Pulses{4000, 9000, 10ms, 250ms, {0}},
                                          Pulses{4000, 9000, 10ms, 250ms, {0}, true},
-                                         Pulses{4000, 1500, 10ms, 200ms, {0, 1, 2, 3}}));
+                                         Pulses{4000, 1500, 10ms, 200ms, {0, 1, 2, 3}},
+                                         Pulses{4000, 9000, 5ms, 70ms, {1}}));
 
 struct Flaps {
   bool pauses;

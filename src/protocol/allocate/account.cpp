@@ -139,7 +139,7 @@ Instant Account::next_plan(Instant now) const {
   Instant next = std::min(planned_at_ + 2 * kWindow, ledger_.next_change(planned_at_));
   if (ledger_.is_cutting_pool() || (wants_share_ && ledger_.free(now) > 0)) next = planned_at_;
   if (!fairness_.full) next = std::min(next, loaded_since_ + tuning::kFullProof);
-  for (const Instant end : {handed_over_until_, surges_until_}) {
+  for (const Instant end : {handed_over_until_, surges_until_, leaps_.proved_at()}) {
     if (planned_at_ < end) next = std::min(next, end);
   }
   if (pooled_.rate() > tuning::kQuietLoad * bytes_per_second(kWholeCap, rate_) || version_ != kNoFairness)
@@ -287,10 +287,17 @@ Plan Account::make_plan(Instant now, std::vector<Stranded>& stranded) {
     stranded_ += ledger_.charged(server);
     if (!fleet_.servers[server].gone) recoverable += ledger_.charged(server);
   }
+  const Demand pooled =
+      leaps_.steady(now, {.pooled = pooled_demand(now),
+                          .asked_at = std::max(pooled_.last_arrival(), handed_over_until_),
+                          .has_long_queue = shaper_.wait(now, shaper_.rate()) > tuning::kOverdue,
+                          .claims = claims_,
+                          .cap = bytes_per_second(kWholeCap, rate_),
+                          .is_full = fairness_.full});
   const Plan plan =
       fleet_.planner({.cap = rate_,
                       .claims = claims_,
-                      .pooled = pooled_demand(now),
+                      .pooled = pooled,
                       .asked = asked_.demand(),
                       .capacity = std::max(0, kLedgerLimit - stranded_),
                       .pool = ledger_.pool_share(),

@@ -4,6 +4,7 @@
 
 #include "allocate/fleet_view.h"
 #include "allocate/hole_bridge.h"
+#include "allocate/leap_filter.h"
 #include "policy/joint_weight.h"
 
 namespace tidegate {
@@ -134,6 +135,7 @@ class Account {
   HoleBridge bridge_;
   DemandEstimator pooled_;
   DemandEstimator asked_;
+  LeapFilter leaps_;
   JointWeight joint_;                 // Of asks that another group's pool must grant too.
   bool pool_should_be_busy_ = false;  // It is large, and a slice could use what it leaves.
   Duration round_trip_{};

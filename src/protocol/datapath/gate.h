@@ -4,6 +4,7 @@
 #include "packet/verdict.h"
 #include "policy/joint_weight.h"
 #include "policy/messages.h"
+#include "policy/pulse_filter.h"
 
 namespace tidegate {
 
@@ -43,6 +44,7 @@ struct Gate {
   LaneState lane;
 
   DemandEstimator demand;
+  PulseFilter pulse;
   JointWeight joint;
   Demand told;                   // What the owner last heard.
   Instant wake_at = kNever;      // To look for silence.

@@ -15,8 +15,14 @@ namespace {
 constexpr Duration kClosingRound = 2s;
 constexpr std::int64_t kMostClosedAtOnce = 128;
 
+void filter_pulse(Instant now, Gate& gate) {
+  const double slice = bytes_per_second(gate.allowance.slice(), gate.allowance.cap());
+  gate.pulse.follow(now, gate.demand, gate.told, gate.fairness.full && slice > 0 && gate.told.rate > slice);
+}
+
 // Whether the owner would plan differently if it knew.
-[[nodiscard]] bool has_news(const Gate& gate) {
+[[nodiscard]] bool has_news(Instant now, const Gate& gate) {
+  if (gate.pulse.is_holding(now)) return false;
   const double rate = gate.demand.rate();
   const double told = gate.told.rate;
   const double slice = bytes_per_second(gate.allowance.slice(), gate.allowance.cap());
@@ -168,13 +174,15 @@ std::optional<Report> GateTable::next_report(Instant now) {
   reports_due_.pop_front();
   gate->report_due = false;
   gate->demand.update(now);
-  if (has_news(*gate)) return report(now, gate->cap);
+  filter_pulse(now, *gate);
+  if (has_news(now, *gate)) return report(now, gate->cap);
   if (gate->told.rate > 0) silences_.wake(gate->cap, *gate, gate->demand.silent_at());
   return std::nullopt;
 }
 
 Report GateTable::report(Instant now, CapId cap) {
   Gate& gate = open(now, cap);
+  if (gate.pulse.is_holding(now)) return {cap, gate.told, gate.fairness_version};
   // A few packets say too little to plan by.
   return tell(gate, tuning::kErrors * gate.demand.error() < 1);
 }
@@ -187,8 +195,9 @@ Report GateTable::tell(Gate& gate, bool has_demand) {
 
 void GateTable::count_demand(Instant now, Gate& gate, double bytes, MemberKey key, Instant arrived) {
   if (!gate.demand.add(arrived, bytes, key)) return;
+  filter_pulse(now, gate);
   retune(now, gate);
-  if (!gate.report_due && has_news(gate)) queue_report(gate);
+  if (!gate.report_due && has_news(now, gate)) queue_report(gate);
 }
 
 // Silence is judged only when the report is made, so that a server which was stalled reads its packets first.

@@ -35,6 +35,21 @@ void DemandEstimator::subtract(double rate) {
   rise_ = fall_ = {};
 }
 
+void DemandEstimator::resume(const Demand& earlier) {
+  lump_ = earlier.lump;
+  train_ = earlier.train;
+  peak_ = std::max(train_, tuning::kFullPacket);
+  largest_arrival_ = tuning::kLumpGrowth * peak_;
+  arrival_ = 0;
+  const double seconds = to_seconds(tuning::kLongestMemory) / 4;
+  restart({.bytes = earlier.rate * seconds, .seconds = seconds});
+  weight_ = bytes_;
+  train_weight_ = bytes_ * train_;
+  member_bytes_ = static_cast<float>(bytes_);
+  members_ = earlier.members;
+  for (MemberPart& member : members_) member.part *= member_bytes_;
+}
+
 void DemandEstimator::update(Instant now) {
   if (now < silent_at()) return;
   restart({});

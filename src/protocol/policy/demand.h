@@ -66,6 +66,9 @@ class DemandEstimator {
   // So much of the rate is counted elsewhere from now on.
   void subtract(double rate);
 
+  // Forgets all since the estimate was this.
+  void resume(const Demand& earlier);
+
   // Takes silence up to `now` into account.
   void update(Instant now);
 

@@ -8,6 +8,10 @@ namespace {
 
 [[nodiscard]] bool has_large_slice(const Claim& claim) { return claim.has_own_slice && claim.slice > 0; }
 
+[[nodiscard]] bool is_steady_and_near(const Claim& claim) {
+  return claim.is_steady() && claim.reach != Reach::kSilent && claim.reach != Reach::kFar;
+}
+
 // Only a dense flow shows its end quickly enough to be given a slice of a cap without room.
 [[nodiscard]] bool is_dense(const Claim& claim, double cap) {
   if (claim.demand.rate == 0) return false;  // As most are, once the default slices have been recalled.
@@ -78,20 +82,15 @@ class Division {
     if (unsteady == 0) return;
     std::vector<Demand> steady;
     for (const Claim& claim : situation_.claims) {
-      if (claim.is_steady() && claim.reach != Reach::kSilent && claim.reach != Reach::kFar)
-        steady.push_back(claim.demand);
+      if (is_steady_and_near(claim)) steady.push_back(claim.demand);
     }
     steady_fairness_ = share_fairly(steady, lendable - std::min(unsteady, tuning::kFarPart * lendable));
     double gained = 0;
     double yielding = 0;
     for (const Claim& claim : situation_.claims) {
-      if (!is_dense(claim, cap_)) continue;
       const double part = plan_.fairness.passing(claim.demand);
-      if (claim.is_steady()) {
-        gained += steady_fairness_.passing(claim.demand) - part;
-      } else {
-        yielding += part;
-      }
+      if (is_steady_and_near(claim)) gained += steady_fairness_.passing(claim.demand) - part;
+      if (!claim.is_steady() && is_dense(claim, cap_)) yielding += part;
     }
     unsteady_part_ = std::clamp(1 - gained / std::max(1.0, yielding), 0.0, 1.0);
   }

@@ -60,7 +60,10 @@ inline constexpr double kSurgeRise = 4;           // Demand that grows so many t
 inline constexpr double kSurgeLoad = 0.5;         // ...to this part of a cap that is full already...
 inline constexpr Duration kSurgeProof =
     30ms;  // ...may be a pulse for so long, and takes no share that is in use.
-inline constexpr Duration kLongestPulse = 150ms;  // If it falls again within this time,
+inline constexpr double kPulseRise =
+    1.25;  // A server whose slice is overloaded keeps such a rise to itself...
+inline constexpr Duration kPulseHold = 40ms;      // ...for this long.
+inline constexpr Duration kLongestPulse = 150ms;  // If a surge falls again within this time,
 inline constexpr Duration kPulseMemory = 1200ms;  // that server takes none for this long.
 inline constexpr Duration kLightMemory =
     3s;  // For so long after a light address has asked, the pool keeps...
