@@ -15,4 +15,4 @@ that raced with a cut. It does not ask why the credit was left, so it holds for 
 
 **Not needed.** Reopening a lane that drops while it lies idle: a dropping lane's usual draws add up to an eighth of its bucket at most.
 
-**Review.** `IdleCredit.*` fails without the fix; the simulated story of a neighbour's refused packets does not. 120 new schedules with `never_hold`, half of them with stalls, passed no cap, but those judge no floor.
+**Review.** `IdleCredit.*` fails without the fix; the simulated story of a neighbour's refused packets does not. 120 new schedules with `never_hold`, half of them with stalls, passed no cap, but those judge no floor. 450 random histories of workers with `never_hold` left none stuck, where four were without the fix; `IdleCredit.NoHistoryKeepsAWorkerFromTheWholeSlice` plays 96.

@@ -1,6 +1,8 @@
 // Nothing that a worker keeps may shut a cap's lane, or keep a flow out of it, for good.
 #include <gtest/gtest.h>
 
+#include <random>
+
 #include "node/worker_rig.h"
 
 namespace tidegate {
@@ -30,6 +32,36 @@ TEST(IdleCredit, ARefusedPacketLeavesAThinLaneRoomForAFullOne) {
   EXPECT_EQ(rig.batch(1, {{kSecond, kFirst, 600}}), 0);
   rig.idle(2s);
   EXPECT_GT(rig.offer(5s, 1ms, 1, 2000), 1e6) << "the slice is 1.25 Mbps";
+}
+
+// Workers see packets of any size, with and without another cap, while the slice moves. Then only one has
+// any.
+TEST(IdleCredit, NoHistoryKeepsAWorkerFromTheWholeSlice) {
+  for (std::uint64_t seed = 0; seed < 96; ++seed) {
+    std::mt19937_64 random(seed);
+    const Rate cap = std::array{Rate{10'000'000}, Rate{1'000'000'000}, Rate{20'000'000'000}}.at(seed % 3);
+    const std::size_t workers = 2 + random() % 7;
+    WorkerRig rig(workers, /*never_holds=*/true, cap);
+    for (int step = 0; step < 200; ++step) {
+      if (random() % 16 == 0) rig.grant(kWholeCap >> (random() % 8));
+      std::vector packets(random() % 2 * 100, PacketHeader{kSecond, kOutside, 64U << (random() % 8)});
+      for (std::uint64_t count = 1 + random() % 3; count > 0; --count) {
+        const auto length = static_cast<std::uint32_t>(20 + random() % (64U << (random() % 8)));
+        packets.push_back({random() % 4 == 0 ? kOutside : kSecond, kFirst, length});
+      }
+      rig.batch(random() % workers, packets);
+      rig.idle(1ms * (random() % 3));
+    }
+    for (int round = 0; round < 500; ++round, rig.idle(1ms)) {
+      for (std::size_t worker = 0; worker < workers; ++worker) rig.batch(worker, {});
+    }
+    rig.grant(kWholeCap);
+    const std::uint32_t length = seed % 3 == 0 ? 1500 : 9000;
+    const std::size_t count = 1 + cap.bits_per_second / 7000 / length;
+    rig.offer(500ms, 1ms, count, length);
+    EXPECT_GT(rig.offer(1s, 1ms, count, length), 0.9 * static_cast<double>(cap.bits_per_second))
+        << "seed " << seed;
+  }
 }
 
 class LastBytes : public testing::TestWithParam<bool> {};
