@@ -113,7 +113,8 @@ void Process::resume() {
   const std::optional<TrueTime> stopped_at = std::exchange(clock_stopped_at_, std::nullopt);
   // A collector's other reminders show a stop only when there are many.
   const bool is_told = std::ranges::any_of(reminders_, [](const Reminder& waiting) {
-    return waiting.message.lease().reminder().held_us() != 0 || waiting.message.lease().reminder().headless();
+    const wire::Reminder& reminder = waiting.message.lease().reminder();
+    return reminder.echo() != 0 || reminder.held_us() != 0 || reminder.headless();
   });
   catching_up_ = stopped_at && (is_told || identity_.name.role == Role::kAllocator ||
                                 world_.conditions.clocks_stop_out_of_reach);

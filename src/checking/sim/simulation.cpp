@@ -44,7 +44,7 @@ class Simulation {
         admin_(world_, fleet_),
         player_(world_, fleet_, admin_, plan.scenario),
         mishaps_(world_, fleet_, admin_, plan),
-        versions_(world_, fleet_, admin_),
+        versions_(world_, fleet_, admin_, plan.scenario),
         excuses_(world_, fleet_),
         callers_(world_, admin_) {}
 

@@ -8,13 +8,20 @@
 namespace tidegate::sim {
 namespace {
 
+bool may_miss_floors(const Workers& workers) { return workers.never_hold || workers.longest_stall > 0s; }
+
+// A random planner may starve any cap, even as if a raise had not been made: VersionCheck answers for those.
+// Even shares go by no plan, so only the workers can excuse their floor.
+bool is_forgiven(const audit::Breach& breach, const Workers& workers) {
+  return breach.proof == audit::Proof::kShortfall && (!breach.headless || may_miss_floors(workers));
+}
+
 // A run keeps only the first violation of each check, so one that a shortfall hid takes its place.
-void forgive_shortfalls(audit::Report& report, Trial& trial) {
+void forgive_shortfalls(const Workers& workers, audit::Report& report, Trial& trial) {
   std::erase_if(trial.violations, [](const Violation& kept) { return kept.check == kOwedCheck; });
   for (const Violation& broken : broken_promises(report))
     std::erase_if(trial.violations, [&](const Violation& kept) { return kept.detail == broken.detail; });
-  std::erase_if(report.breaches,
-                [](const audit::Breach& breach) { return breach.proof == audit::Proof::kShortfall; });
+  std::erase_if(report.breaches, [&](const audit::Breach& breach) { return is_forgiven(breach, workers); });
   std::ranges::move(broken_promises(report), std::back_inserter(trial.violations));
 }
 
@@ -72,8 +79,8 @@ Trial run_trial(const Plan& plan, const TraceOptions& trace) {
     trial.violations.push_back(
         {"jitter", fmt::format("a strict second could hold {:.2f}% at the next hop", 100 * worst)});
   const Workers& workers = plan.conditions.workers;
-  if (plan.conditions.random_planner || workers.never_hold || workers.longest_stall > 0s) {
-    forgive_shortfalls(outcome.report, trial);
+  if (plan.conditions.random_planner || may_miss_floors(workers)) {
+    forgive_shortfalls(workers, outcome.report, trial);
     return trial;
   }
   trial.tally.headless_spells =

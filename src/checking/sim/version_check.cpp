@@ -3,6 +3,8 @@
 #include <algorithm>
 
 #include "audit/terms.h"
+#include "datapath/policer.h"
+#include "session/service.h"
 
 namespace tidegate::sim {
 namespace {
@@ -14,6 +16,15 @@ constexpr std::size_t kUncappedLag = 1s / kSampleGap;
 
 }  // namespace
 
+VersionCheck::VersionCheck(World& world, const Fleet& fleet, const Admin& admin,
+                           const scenario::Scenario& scenario)
+    : world_(world), fleet_(fleet), admin_(admin) {
+  for (const scenario::Event& event : scenario.events) {
+    if (const auto* const change = std::get_if<scenario::Change>(&event.what))
+      changed_groups_.insert(scenario.groups[change->group].name);
+  }
+}
+
 void VersionCheck::wake(std::uint32_t /*tag*/) {
   Sample& sample = samples_.emplace_front(Sample{.acknowledged = admin_.newest_version()});
   for (const ServerProcess* server : fleet_.servers()) {
@@ -21,6 +32,7 @@ void VersionCheck::wake(std::uint32_t /*tag*/) {
                                                       : 0);
   }
   note_spread();
+  for (AllocatorProcess* replica : fleet_.allocators()) check_caps(*replica);
   if (samples_.size() > kLeasedLag) {
     for (const ServerProcess* server : fleet_.servers()) {
       if (server->node() != nullptr) check(*server);
@@ -38,6 +50,39 @@ void VersionCheck::note_spread() {
                          std::ranges::min);
   std::ranges::sort(held, std::greater{});
   samples_[0].spread = std::max(samples_[1].spread, held.at(world_.history.tolerated_dead));
+}
+
+void VersionCheck::check_caps(AllocatorProcess& replica) {
+  if (replica.node() == nullptr) return;
+  for (const std::string& name : changed_groups_) {
+    const GroupPtr group = replica.node()->config().find(name);
+    if (!group) continue;
+    for (const Direction direction : audit::kDirections) check_cap(replica, *group, direction);
+  }
+}
+
+// Of the replica, and of each server that has its version.
+void VersionCheck::check_cap(AllocatorProcess& replica, const Group& group, Direction direction) {
+  const std::uint64_t version = replica.node()->config().version();
+  const Rate due = group.limits.cap(direction);
+  const CapId cap = cap_id(group.id, direction);
+  const auto compare = [&](const Process& process, Rate used) {
+    if (used == due) return;
+    world_.report(
+        {"stale cap",
+         fmt::format("{} holds {} to {} bit/s at version {}, which says {}", process.identity().address,
+                     group.name, used.bits_per_second, version, due.bits_per_second),
+         world_.now()});
+  };
+  if (const Account* const account = replica.node()->slices().account(cap))
+    compare(replica, account->rate() == Rate{} ? kUnlimited : account->rate());
+  for (std::size_t seat = 0; seat < fleet_.servers().size(); ++seat) {
+    if (samples_[0].applied[seat] != version) continue;
+    const ServerProcess& server = *fleet_.servers()[seat];
+    const GateTable& gates = server.node()->policer().gates();
+    compare(server, gates.rate_of(cap));
+    if (const Gate* const gate = gates.find(cap)) compare(server, gate->allowance.cap());
+  }
 }
 
 void VersionCheck::check(const ServerProcess& server) {

@@ -2,6 +2,8 @@
 
 #include <cstdint>
 #include <deque>
+#include <set>
+#include <string>
 #include <vector>
 
 #include "sim/admin.h"
@@ -18,10 +20,11 @@ namespace tidegate::sim {
 //
 // One that has neither passes unknown addresses only if it has applied all that was acknowledged a second
 // ago.
+//
+// A node that has applied a change goes by its caps: a server in its meters, and the owner in its accounts.
 class VersionCheck final : private Sleeper {
  public:
-  VersionCheck(World& world, const Fleet& fleet, const Admin& admin)
-      : world_(world), fleet_(fleet), admin_(admin) {}
+  VersionCheck(World& world, const Fleet& fleet, const Admin& admin, const scenario::Scenario& scenario);
 
   void start() { wake(0); }
 
@@ -36,10 +39,13 @@ class VersionCheck final : private Sleeper {
   void wake(std::uint32_t tag) override;
   void note_spread();
   void check(const ServerProcess& server);
+  void check_caps(AllocatorProcess& replica);
+  void check_cap(AllocatorProcess& replica, const Group& group, Direction direction);
 
   World& world_;
   const Fleet& fleet_;
   const Admin& admin_;
+  std::set<std::string> changed_groups_;
   std::deque<Sample> samples_;  // Of the last two seconds, newest first.
 };
 

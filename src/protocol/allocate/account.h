@@ -17,6 +17,7 @@ class Account {
       : cap_(cap), fleet_(fleet), ledger_(fleet.terms), pooled_(grain(fleet)), asked_(grain(fleet)) {}
 
   [[nodiscard]] CapId cap() const { return cap_; }
+  [[nodiscard]] Rate rate() const { return rate_; }  // Zero if it is unlimited.
 
   // ---- News. Each calls for a plan soon: see next_plan().
 

@@ -40,9 +40,9 @@ class Accounts {
 
   void collect_stranded(std::vector<Stranded>& stranded);
 
- private:
   [[nodiscard]] Account* find(CapId cap) const { return cap < by_cap_.size() ? by_cap_[cap].get() : nullptr; }
 
+ private:
   FleetView& fleet_;
   const std::vector<GroupLimits>& limits_;
   std::vector<std::unique_ptr<Account>> by_cap_;

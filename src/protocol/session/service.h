@@ -29,6 +29,9 @@ class SliceService {
   // Whether this replica is the owner, and knows enough of what the servers hold to hand out shares.
   [[nodiscard]] bool allocating() const { return owner_ && owner_->is_open(); }
   [[nodiscard]] const OwnerStats& stats() const { return stats_; }
+  [[nodiscard]] const Account* account(CapId cap) const {
+    return owner_ ? owner_->accounts().find(cap) : nullptr;
+  }
 
   // Appends the shares that a cap was short of since the last call, because a silent server held them.
   void collect_stranded(std::vector<Stranded>& stranded);
