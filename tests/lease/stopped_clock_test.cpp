@@ -182,6 +182,45 @@ TEST_F(StoppedClock, AReplicaThatSleptWithTheServerDoesNotExplainItsWallClock) {
   EXPECT_EQ(fleet.lease_state(0), LeaseState::kAlone);
 }
 
+// The stop outlasts a short lease, but not the echo. So the replicas take the first heartbeat after it, and
+// only their answers to that one would say that it was late.
+class StoppedClockWithLostAnswers : public StoppedClock {
+ protected:
+  static constexpr Duration kStop = kShortestLease + 20ms;
+
+  // Calls `on_wake` at several points between two heartbeats.
+  void wake_and_lose_the_first_answers(const std::function<void()>& on_wake,
+                                       const std::function<void()>& check) {
+    for (int phase = 0; phase < 10; ++phase) {
+      SCOPED_TRACE(phase);
+      fleet.run(3s + 11ms);
+      lease = terms().lease;
+      isolate_s0();
+      fleet.pause_machine(kS0, kStop);
+      fleet.run(kStop);
+      fleet.heal();
+      for (const NodeId replica : kReplicas) fleet.mute(replica, kS0);
+      for (const std::uint16_t peer : {1, 2, 3}) fleet.cut(kS0, server_id(peer));
+      on_wake();
+      fleet.run(2 * kHeartbeatGap + 1ms);
+      fleet.heal();
+      check();
+    }
+  }
+};
+
+TEST_F(StoppedClockWithLostAnswers, TheNextAnswerShowsIt) {
+  wake_and_lose_the_first_answers([] {}, [&] { EXPECT_LT(until_s0_lets_go(), 2 * kHeartbeatGap + 1ms); });
+}
+
+TEST_F(StoppedClockWithLostAnswers, ALaterHeartbeatDoesNotExplainTheWallClock) {
+  wake_and_lose_the_first_answers([&] { ASSERT_TRUE(fleet.judge_clock(kS0, true)); },
+                                  [&] {
+                                    fleet.run_until([&] { return !fleet.judge_clock(kS0, false); });
+                                    EXPECT_EQ(until_s0_lets_go(), 0s);
+                                  });
+}
+
 TEST_F(StoppedClock, AWallClockThatWasOnlySetCostsNoLeaseThoughTheFirstQuestionsAreLost) {
   fleet.run(1s);
   isolate_s0();

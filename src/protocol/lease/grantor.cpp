@@ -70,6 +70,8 @@ void Grantor::on_reminder_request(Instant now, NodeId from, const wire::Reminder
   wire::Reminder& reminder = *sender.message().mutable_reminder();
   reminder.set_echo(records_[from.index].stamp);
   reminder.set_held_us(to_wire(now - records_[from.index].heard));
+  reminder.set_stamp(stamper_.stamp(now));
+  reminder.set_spell(spell_);
   reminder.set_request(request.stamp());
   sender.send(from);
 }

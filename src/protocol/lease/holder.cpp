@@ -74,7 +74,8 @@ void Holder::on_answer(Instant now, NodeId from, const wire::HeartbeatAnswer& an
 
 bool Holder::has_clock_stopped(Instant now, Instant sent, const Link& link,
                                const wire::HeartbeatAnswer& answer) const {
-  if (shows_stopped_clock(now - sent, answer.late_us())) return true;
+  if (shows_stopped_clock(now - sent, answer.late_us()) || link.is_outrun_by(now, answer.stamp()))
+    return true;
   if (sent > link.answered && link.is_outlived_by(now, answer.stamp(), answer.up_us())) return true;
   // On running clocks, nobody is vouched for and headless at once.
   return now < std::min(holds_until(sent, answer.vouched_us()), context_.proved_headless_until);

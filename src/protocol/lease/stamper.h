@@ -15,6 +15,8 @@ namespace tidegate::lease {
 // each process shifts its stamps by a random amount, and those of any other process read as nothing.
 class Stamper {
  public:
+  static constexpr Duration kLeap = 10min;  // See void_stamps().
+
   Stamper(Instant start, std::uint64_t random) : start_us_(to_micros(start)), shift_(random) {}
 
   [[nodiscard]] std::uint64_t stamp(Instant now) const {
@@ -31,7 +33,7 @@ class Stamper {
   // For a clock that has stood still: no stamp made so far can be read any more. Later stamps leap ahead, so
   // that a peer does not take the same pause for a new one.
   void void_stamps(Instant now) {
-    shift_ = stamp(now + 10min);
+    shift_ = stamp(now + kLeap);
     start_us_ = to_micros(now);
   }
 

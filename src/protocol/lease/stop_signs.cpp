@@ -25,6 +25,11 @@ bool Contact::is_outlived_by(Instant now, std::uint64_t stamp, std::uint32_t up_
   return !Stamper::are_related(stamp, echo) && shows_stopped_clock(now - answered, up_us);
 }
 
+bool Contact::is_outrun_by(Instant now, std::uint64_t stamp) const {
+  const Duration since = Stamper::between(echo, stamp);
+  return since < Stamper::kLeap && shows_stopped_clock(now - answered, to_wire(since));
+}
+
 // After a stall, one step may come before the socket is read.
 void StopSigns::step(Instant now) {
   read_through_ = std::exchange(last_step_, now);
@@ -35,6 +40,7 @@ void StopSigns::step(Instant now) {
 bool StopSigns::are_in(Instant now, const wire::Reminder& reminder, const Contact* contact) {
   const auto sent = context_.stamper.read(now, reminder.echo());
   if (sent && shows_stopped_clock(now - *sent, reminder.held_us())) return true;
+  if (contact != nullptr && contact->is_outrun_by(now, reminder.stamp())) return true;
 
   if (spells_.size() == kMostSpells) spells_.clear();
   const auto [entry, is_first] = spells_.try_emplace(reminder.spell(), reminder.spell() - 1);

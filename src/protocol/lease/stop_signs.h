@@ -18,6 +18,10 @@ struct Contact {
   // Whether a process that makes `stamp` is another, and has run for longer than running clocks allow: it
   // began after this one's last answer.
   [[nodiscard]] bool is_outlived_by(Instant now, std::uint64_t stamp, std::uint32_t up_us) const;
+
+  // Whether that process has run for longer, from its answer to `stamp`, than running clocks allow. This
+  // needs no word of the replica's, which forgets a stop once it has taken a later heartbeat.
+  [[nodiscard]] bool is_outrun_by(Instant now, std::uint64_t stamp) const;
 };
 
 // Tells from reminders whether a server's clock has stood still.
