@@ -1,5 +1,7 @@
 # A majority that has all restarted, on slow disks
 
+Fixed, unless a write was in flight. `ScriptedSlowDisks.KnownIssueTwoReplicasThatRestartDuringAWriteMissTheFloor` shows what is left.
+
 **How it showed.** All three replicas were killed and two started again. With syncs of 900 ms, the second after the first two held 84% of the cap, and slower disks made it worse.
 
 **Cause.** A replica attested only once it had passed its gate. With the third replica down that takes a fence: up to three synced writes in a row.
@@ -13,4 +15,10 @@ An old disk may name an old list of voters. A voter that has left that list hold
 
 **Tests.** `ScriptedSlowDisks.TwoRestartedReplicasNeedNoWriteToReachTheFloor`, with syncs of 1.2 and 5 s. `SharpFaults.NoAttestationLeavesAChangeOut` checks every attestation against the history.
 
-**Cost.** No message changed. A change in flight that the witnesses cannot decide still needs an election.
+At first the fix made `TrafficIsAtItsFloorTwoSecondsAfterAPowerCutOfEveryReplica` fail in 2 of 400 seeds. With leases back so soon, nobody polled the witnesses any more, and a change that they were still syncing stayed unapplied until the election.
+A replica now [polls while a server is ahead of it](bug-unannounced-commit.md).
+
+**Cost.** No message changed.
+
+**What is left.** A change that is on the disks of the two that return, and of which the witnesses do not know, may have been acknowledged, or may yet be lost. Deciding it takes a fence and an election.
+With syncs of 1.2 s, the second after the first one held 53% of the cap. With 450 ms, 1,200 seeds with clients writing all kept the floor from two seconds after the start.

@@ -5,7 +5,8 @@
 **Cause.** The new leader held the entry, but could not make it stable without the old leader or half of the witnesses. The server kept showing its version, so after a second both replicas took themselves to lack a change, and neither would own the slices.
 
 **Fix.** A server's version shows that the next command is stable. Once a round of heartbeats has shown that nobody has led since, the leader knows that command to be the one in its own log, and applies it. It repeats that until it has the server's version.
-It does so only for entries that it inherited and has committed, so a version of another history cannot make it skip the replication of its own.
+It does so only for entries that it inherited, and never under `--trust-disk`, so a version of another history cannot make it skip the replication of its own.
+A replica without a leader polls the witnesses instead, for as long as a server is ahead of it.
 
 **Tests.** `ScriptedUnannouncedCommit.*`, and `GateTest.AStaleLeaderTakesNoCommandForOneThatWasAppliedElsewhere`. `SharpFaults.NoAttestationLeavesAChangeOut` gives every replica that word whenever it is true.
 

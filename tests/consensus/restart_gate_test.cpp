@@ -252,7 +252,7 @@ TEST_F(GateTest, AStaleLeaderTakesNoCommandForOneThatWasAppliedElsewhere) {
   const Index before = world.replica(stale).applied_index();
   world.isolate(a(stale));
   world.run_for(1ms);
-  world.replica(stale).note_applied_elsewhere();
+  world.replica(stale).note_applied_elsewhere(world.now());
   world.run_for(100ms);
   EXPECT_EQ(world.replica(stale).applied_index(), before);
   world.heal();

@@ -243,7 +243,7 @@ void World::attest(NodeId replica) {
   Replica& node = attester.replica.value();
   const ListMachine& own = attester.machine.value();
   const Horizon horizon = node.poll_witnesses(now_);
-  if (own.commands().size() < history_.size()) node.note_applied_elsewhere();
+  if (own.commands().size() < history_.size()) node.note_applied_elsewhere(now_);
   if (!node.witnesses_of_loss().empty()) violations_.emplace_back("a sound log was taken for an old one");
 
   // Nobody believes one that is not, or will not be, of the region.

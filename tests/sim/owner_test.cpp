@@ -1,9 +1,12 @@
 // The owner of the slices, under slow disks and slow paths.
 #include <gmock/gmock.h>
 
+#include <set>
+
 #include "sim/random_plan.h"
 #include "sim/story.h"
 #include "sim/trial.h"
+#include "support/known_issue.h"
 
 namespace tidegate::sim {
 namespace {
@@ -88,13 +91,30 @@ TEST(ScriptedSlowDisks, TrafficIsAtItsFloorWithinTwoSecondsOfARestartOnAnEmptyDi
 }
 
 TEST(ScriptedSlowDisks, TrafficIsAtItsFloorTwoSecondsAfterAPowerCutOfEveryReplica) {
-  for (std::uint64_t seed = 0; seed < slow_disk_seeds(24); ++seed) {
+  // In these, the witnesses are still syncing a change that the servers have when the replicas first ask.
+  std::set<std::uint64_t> seeds = {59, 387, 639};
+  for (std::uint64_t seed = 0; seed < slow_disk_seeds(24); ++seed) seeds.insert(seed);
+  for (const std::uint64_t seed : seeds) {
     SCOPED_TRACE(seed);
     Story story = with_slow_disks(seed, 3, 9s);
     story.script.fault(4s + 1ms * story.script.random().below(1900), "kill", "a0-2");
     story.script.fault(6s, "start", seed % 4 < 2 ? "a0-2" : "a0-1");
     expect_floor(story);
   }
+}
+
+// The change is on both disks, and the witnesses have not synced it. Only an election can decide it.
+TEST(ScriptedSlowDisks, KnownIssueTwoReplicasThatRestartDuringAWriteMissTheFloor) {
+  Story story(8s);
+  story.flood({0, 1}, 7s);
+  story.script.fault(1s, "slow_disk", "a0-2 s0-3", "delay_ms=1200");
+  story.script.change(4200ms, {.group = story.group, .caps = {scenario::mbps(41), scenario::mbps(41)}});
+  story.script.fault(5900ms, "kill", "a0-2");
+  story.script.fault(6s, "start", "a0-1");
+  const audit::Totals totals = story.play().totals;
+  known_issue::fails("restarted-majority-waits", [&] {
+    EXPECT_GT(static_cast<double>(totals.received) / static_cast<double>(totals.sent), 0.45);
+  });
 }
 
 TEST(ScriptedSlowDisks, TwoRestartedReplicasNeedNoWriteToReachTheFloor) {

@@ -110,7 +110,8 @@ void Leadership::on_read_ask(NodeIndex from, const wire::ReadAsk& ask) {
 }
 
 void Leadership::note_next_command_is_stable() {
-  if (applied_elsewhere_ > log_.stable() || inherited_command_ <= log_.stable()) return;
+  // After a recovery, that node may have what was given up.
+  if (trust_disk_ || applied_elsewhere_ > log_.stable() || inherited_command_ <= log_.stable()) return;
   applied_elsewhere_ = log_.stable() + 1;
   while (log_.at(applied_elsewhere_).kind != EntryKind::kCommands) ++applied_elsewhere_;
   applied_elsewhere_round_ = round_ + 1;
@@ -181,10 +182,10 @@ void Leadership::append_commands(Instant now) {
 // know of it.
 void Leadership::advance_stable(Instant now) {
   if (std::exchange(has_new_testimony_, false)) witnessed_ = std::max(witnessed_, panel_.witnessed());
-  const Index committed = raft_.commit_index();
-  if (committed < first_own_index_ || committed <= log_.stable()) return;
   if (applied_elsewhere_ > log_.stable() && confirmed_round() >= applied_elsewhere_round_)
     log_.advance_stable(applied_elsewhere_);
+  const Index committed = raft_.commit_index();
+  if (committed < first_own_index_ || committed <= log_.stable()) return;
   Index on_all = committed;
   for (const NodeIndex voter : members_.voters()) {
     if (!is_excused(now, voter)) on_all = std::min(on_all, stored_by(voter));

@@ -50,7 +50,7 @@ Index Replica::applied_index() const { return core_->applied_index(); }
 RegionId Replica::region() const { return core_->region(); }
 std::set<std::uint32_t> Replica::witnesses_of_loss() const { return core_->witnesses_of_loss(); }
 Horizon Replica::poll_witnesses(Instant now) { return core_->poll_witnesses(now); }
-void Replica::note_applied_elsewhere() { core_->note_applied_elsewhere(); }
+void Replica::note_applied_elsewhere(Instant now) { core_->note_applied_elsewhere(now); }
 absl::Status Replica::check_replica_change(const std::vector<NodeId>& next) const {
   return core_->check_change(next);
 }

@@ -124,7 +124,7 @@ class Replica {
   // Another node has the outcome of a command that this replica has not applied. The leader that saved it may
   // have told no other replica so, and the present one may lack the means to save it again. Call it for as
   // long as that holds.
-  void note_applied_elsewhere();
+  void note_applied_elsewhere(Instant now);
 
   // Whether `next` may become Region::next_replicas: it differs from the present list by one replica at most,
   // and keeps a healthy majority. Setting it to the present list abandons a change.

@@ -149,7 +149,8 @@ Horizon Replica::Core::poll_witnesses(Instant now) {
   return horizon;
 }
 
-void Replica::Core::note_applied_elsewhere() {
+void Replica::Core::note_applied_elsewhere(Instant now) {
+  if (!raft_.leader(now)) std::ignore = poll_witnesses(now);
   if (leadership_ && applier_.applied() >= log_.stable()) leadership_->note_next_command_is_stable();
 }
 

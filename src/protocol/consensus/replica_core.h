@@ -54,7 +54,7 @@ class Replica::Core {
     return leadership_ ? leadership_->witnesses_of_loss() : std::set<NodeIndex>{};
   }
   [[nodiscard]] Horizon poll_witnesses(Instant now);
-  void note_applied_elsewhere();
+  void note_applied_elsewhere(Instant now);
   [[nodiscard]] const AddressBook& addresses() const { return addresses_; }
   [[nodiscard]] const absl::Status& failure() const { return failure_; }
 

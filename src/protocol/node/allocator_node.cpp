@@ -293,7 +293,7 @@ void AllocatorNode::tick(Instant now) {
   }
   parts.heavy_calls.tick(now);
   parts.share_placement(now);
-  if (parts.servers_version > parts.config.version()) parts.replica.note_applied_elsewhere();
+  if (parts.servers_version > parts.config.version()) parts.replica.note_applied_elsewhere(now);
   if (now >= parts.replica.next_deadline()) parts.replica.tick(now);
   parts.follow_consensus(now);
   parts.restart_bound.tick(now);
