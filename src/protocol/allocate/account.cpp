@@ -213,9 +213,9 @@ Fit Account::fit(Instant now, ServerIndex server, const Ask& ask) {
       has_light(now) && (planned_pool_ < to_share(tuning::kSmallPool) || !shaper_.is_slack(now)))
     return Fit::kNoRoom;
   // A long queue is for the trains of thin flows. A dense one's slice would stand still behind it.
-  // But it must be able to fill their pauses, and a pool for trains may allow no burst.
+  // But it must be able to fill their pauses.
   if (place >= 0 && holders_[place].speaks_for_itself && claims_[place].slice > 0)
-    queue = std::min(queue, tuning::kPoolQueue + (shaper_.limits().burst == 0 ? tuning::kPoolBurst : 0ms));
+    queue = std::min(queue, tuning::kPoolQueue + tuning::kPoolBurst);
   const Fit fit = shaper_.fit(now, ledger_.pool(), ask.bytes, ask.precedence, queue);
   if (fit == Fit::kNoRoom && view.reach == Reach::kNear) refused_at_ = now;
   return fit;
@@ -270,25 +270,27 @@ Plan Account::make_plan(Instant now, std::vector<Stranded>& stranded) {
     stranded_ += ledger_.charged(server);
     if (!fleet_.servers[server].gone) recoverable += ledger_.charged(server);
   }
-  const Plan plan =
-      fleet_.planner({.cap = rate_,
-                      .claims = claims_,
-                      .pooled = pooled_demand(now),
-                      .asked = asked_.demand(),
-                      .capacity = std::max(0, kLedgerLimit - stranded_),
-                      .pool = ledger_.pool_share(),
-                      .overdraft = ledger_.overdraft(),
-                      .unclaimed = defaults_stand_ ? unclaimed : 0,
-                      .least_slice = defaults_stand_ ? terms.default_slice : 0,
-                      .largest_slice = vouched ? kLedgerLimit : terms.even,
-                      .round_trip = round_trip_,
-                      .churn = tuning::kChurn * to_seconds(std::min<Duration>(now - churned_until_, kWindow)),
-                      .huge_trains = has_huge_trains(now),
-                      .swamped = judge_pool(now),
-                      .has_light = has_light(now),
-                      .was_full_lately = was_full_lately(now),
-                      .was_full = fairness_.full,
-                      .may_be_full = was_full_lately(now) || now >= loaded_since_ + tuning::kFullProof});
+  const Plan plan = fleet_.planner(
+      {.cap = rate_,
+       .claims = claims_,
+       .pooled = pooled_demand(now),
+       .asked = asked_.demand(),
+       .capacity = std::max(0, kLedgerLimit - stranded_),
+       .pool = ledger_.pool_share(),
+       .overdraft = ledger_.overdraft(),
+       .unclaimed = defaults_stand_ ? unclaimed : 0,
+       .least_slice = defaults_stand_ ? terms.default_slice : 0,
+       .largest_slice = vouched ? kLedgerLimit : terms.even,
+       .round_trip = round_trip_,
+       .churn = bridge_.is_long(now)
+                    ? 0
+                    : tuning::kChurn * to_seconds(std::min<Duration>(now - churned_until_, kWindow)),
+       .huge_trains = has_huge_trains(now),
+       .swamped = judge_pool(now),
+       .has_light = has_light(now),
+       .was_full_lately = was_full_lately(now),
+       .was_full = fairness_.full,
+       .may_be_full = was_full_lately(now) || now >= loaded_since_ + tuning::kFullProof});
   for (std::size_t i = 0; i < claims_.size() && recoverable > 0 && plan.load > tuning::kFullLoad; ++i) {
     const Share held = ledger_.charged(holders_[i].server);
     if (claims_[i].reach == Reach::kSilent && held > terms.alone)

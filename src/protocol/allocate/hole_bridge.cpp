@@ -17,9 +17,15 @@ Limits HoleBridge::widen(Instant now, const Meter& pool, Duration round_trip, Li
     const auto missing = static_cast<double>(-pool.savings(now, 0));
     hole_ = std::max(hole_, missing / static_cast<double>(area(kWholeCap, kWindow)));
   }
-  if (hole_ < 2 * harmless) return limits;
+  if (now >= aged_at_ + tuning::kHoleAge) {
+    old_hole_ = std::exchange(aging_hole_, hole_);
+    aged_at_ = now;
+  }
+  if (hole_ < tuning::kBridgedHole * harmless) return limits;
   const Duration hole = std::min(from_seconds(hole_ / to_fraction(pool.share())), tuning::kLongestQueue);
-  const Duration repeated = hole - from_seconds(harmless);
+  // Catching up at once would enlarge the burst that is still going on.
+  const Duration repeated =
+      std::min(hole, from_seconds(old_hole_ / to_fraction(pool.share()))) - from_seconds(harmless);
   limits.queue = std::max(limits.queue, hole);
   limits.catch_up = std::max(limits.catch_up, repeated);
   limits.most_ahead = std::max(limits.most_ahead, repeated);

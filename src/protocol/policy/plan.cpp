@@ -36,7 +36,7 @@ namespace {
   const Duration longest = fairness.huge_trains ? tuning::kLongestHugeHold : tuning::kLongestQueue;
   // A pause is lost for good unless the pool catches up, and with little overload there are many.
   const double catching_up = std::max(0.0, buffer - 1.5 * tuning::kFewestLumps * asked.train);
-  return {catching_up,
+  return {catching_up + batches,
           std::min(longest,
                    from_seconds(std::min(2 * buffer, tuning::kMostHeldBytes / 3.0) / std::max(1.0, share))),
           asked.train, std::min(spread, 3 * cap), tuning::kLongestBurst};
@@ -130,7 +130,7 @@ class Division {
     // On a cap with room, huge trains could not be held for long enough to spread them.
     if (!situation_.huge_trains || plan_.fairness.full) {
       pool.burst = std::min(pool.burst, cap_ * to_seconds(tuning::kLongestBurst));
-      pool.most_ahead = tuning::kLongestBurst + tuning::kLongestCatchUp;
+      pool.most_ahead = tuning::kLongestBurst;
     }
     if (plan_.fairness.full || situation_.was_full_lately) return;
     // On a cap with room, a packet that must wait is waiting for a share to come free. One that only looks
@@ -177,8 +177,8 @@ class Division {
     double spare = std::max(0.0, capacity_ - needed - (plan_.needs_defaults ? 0 : defaults));
     headroom_ = std::min(tuning::kMostHeadroom, spare / 2 / std::max(1.0, dense_));
     spare -= headroom_ * dense_;
-    // The next huge train will need all of the pool, however low the mean has sunk.
-    if (situation_.asked.train > tuning::kHugeLump * cap_) spare = 0;
+    // The pool needs it all on a full cap, or for the next huge train, however low the estimates have sunk.
+    if (plan_.fairness.full || situation_.asked.train > tuning::kHugeLump * cap_) spare = 0;
 
     find_stretch();
 

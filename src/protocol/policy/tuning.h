@@ -112,8 +112,9 @@ inline constexpr double kLongestBurstBytes = 300'000;  // Wait at a cap that may
 inline constexpr Duration kLongestCatchUp = 20ms;  // Beyond the burst. It returns as a hole a second later.
 inline constexpr double kSpreadLoss = 0.03;        // Of a second, to spreading large lumps too little.
 inline constexpr double kRepayment = 0.02;  // Of a share, to pay back a burst before the guard does at once.
-inline constexpr double kHarmlessHole =
-    0.04;  // Of a second. A pool queues through one that is twice as long.
+inline constexpr double kHarmlessHole = 0.04;            // Of a second. A pool queues through one...
+inline constexpr double kBridgedHole = 1.5;              // ...that is so many times as long.
+inline constexpr Duration kHoleAge = 300ms;              // A burst has ended by then.
 inline constexpr Duration kLongestQueue = 240ms;         // For lumps that are not huge.
 inline constexpr Duration kLongestDebt = 250ms;          // A share cannot move while it is in debt.
 inline constexpr Duration kLongestHeadlessDebt = 800ms;  // 9,000 bytes of a thin even share.
