@@ -136,6 +136,19 @@ TEST_F(PoolStory, APacketThatMayHaveLainBehindTheBacklogOfAPauseIsHeldForLess) {
   EXPECT_EQ(held.size(), 1);
 }
 
+TEST_F(PoolStory, APauseIsNoticedThoughNoPacketWasHeld) {
+  grant(in(1), 1);
+  pass(1s);
+  offer_evenly({.destination = 1, .length = 1000}, 5e6, 200ms);
+  ASSERT_GT(gates.report(now, in(1)).demand.rate, 0);
+  ASSERT_TRUE(held.empty());
+  now += 700ms;
+  pass(100ms);
+  ASSERT_EQ(offer({.destination = 2, .length = 1000}), Verdict::kHold);
+  pass(200ms);
+  EXPECT_TRUE(held.empty()) << "it is 300 ms since the server woke";
+}
+
 TEST_F(PoolStory, TokensThatComeOutOfOrderOrTwicePayTheirOwnPacketsInOrder) {
   for (int i = 0; i < 3; ++i) ASSERT_EQ(offer({1, 2, 1500}), Verdict::kHold);
   ASSERT_EQ(take_asks().size(), 3);

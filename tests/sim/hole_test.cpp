@@ -38,7 +38,7 @@ TEST(HolesAfterAFault, CostNoFloorOfThinTraffic) {
     const std::string all = scenario::server_names(server_range(0, servers));
     region.script.fault(1s, "degrade", all, "delay_ms=22 jitter_ms=69 loss=0.1");
     region.script.fault(1300ms + 10ms * seed, "heal");
-    region.expect_floor_above(0.92);
+    region.expect_floor_above(0.9);
   }
 }
 

@@ -10,8 +10,8 @@ namespace {
 // Queues are served on this grid, so that a dense one sends in batches.
 constexpr Duration kTimerGrain = 200us;
 
-// A true second is shorter than the guard's window, and the timer is late.
-constexpr Duration kHoleWidth = 3ms;
+// A true second is shorter than the guard's window and its margin, and the timer is late.
+constexpr Duration kHoleWidth = 3ms + kBurstMargin;
 
 [[nodiscard]] Instant hold_ends(const Path& path, const HeldPacket& packet) {
   // Only a pool knows whether the trains are still huge, and it says so before it answers.
@@ -222,9 +222,7 @@ bool Policer::would_leave_hole(Instant now, const HeldPacket& packet) {
     // With little else to send, dropping it would leave a hole of its own.
     if (cost <= hole || gate->held_bytes - packet.length < packet.length / 2) return false;
     const Instant opens = meter.guard_opens(now, cost);
-    if (opens == now || opens == kNever || !meter.guard_allows(opens - 1ns, hole) ||
-        !meter.guard_allows(opens + kHoleWidth, cost + hole))
-      return false;
+    if (opens == now || opens == kNever || !meter.guard_allows(opens + kHoleWidth, cost + hole)) return false;
     for (Ticket ticket = packet.next; ticket != kNoTicket; ticket = queues_[ticket].next) {
       if (meter.guard_allows(opens - 1ns, price.of(queues_[ticket].length))) return true;
     }

@@ -153,7 +153,7 @@ std::vector<Holding> GateTable::holdings(Instant now) {
     gate->told = {};
     gate->unasked_demand = 0;
     if (!gate->has_own_slice && !is_busy && allowance.owed(now) == 0 && gate->tokens_paid_by <= now) continue;
-    holdings.push_back({.report = tell(*gate, is_busy),
+    holdings.push_back({.report = tell(now, *gate, is_busy),
                         .has_own_slice = gate->has_own_slice,
                         .slice = allowance.slice(),
                         .owed = allowance.owed(now),
@@ -176,12 +176,13 @@ std::optional<Report> GateTable::next_report(Instant now) {
 Report GateTable::report(Instant now, CapId cap) {
   Gate& gate = open(now, cap);
   // A few packets say too little to plan by.
-  return tell(gate, tuning::kErrors * gate.demand.error() < 1);
+  return tell(now, gate, tuning::kErrors * gate.demand.error() < 1);
 }
 
-Report GateTable::tell(Gate& gate, bool has_demand) {
+Report GateTable::tell(Instant now, Gate& gate, bool has_demand) {
   gate.told = has_demand ? gate.demand.demand() : Demand{};
-  if (gate.told.rate > 0) silences_.wake(gate.cap, gate, gate.demand.silent_at());
+  // A deadline in the past would look like a stall.
+  if (gate.told.rate > 0) silences_.wake(gate.cap, gate, std::max(now, gate.demand.silent_at()));
   return {gate.cap, gate.told, gate.fairness_version};
 }
 

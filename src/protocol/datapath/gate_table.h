@@ -103,7 +103,7 @@ class GateTable {
   Gate& create(Instant now, CapId cap);
   void follow_ladder(Instant now);
   void retune(Instant now, Gate& gate) const;
-  Report tell(Gate& gate, bool has_demand);
+  Report tell(Instant now, Gate& gate, bool has_demand);
   void queue_report(Gate& gate);
   void close_some(Instant now);
   void take_usage(Gate& gate, std::vector<Usage>& usage) const;

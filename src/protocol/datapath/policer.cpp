@@ -30,8 +30,9 @@ void Policer::admit(Instant now, std::span<const PacketHeader> packets, std::spa
 
 void Policer::keep_up(Instant now) {
   gates_.keep_up(now);
-  if (now <= timers_.next() + tuning::kTimerSlack / 2) return;
-  const Duration stall = now - timers_.next();
+  const Instant due = std::min(timers_.next(), gates_.next_deadline());
+  if (now <= due + tuning::kTimerSlack / 2) return;
+  const Duration stall = now - due;
   stall_ = std::min(stall, tuning::kLongestStall);
   stall_ended_ = now;
   // The backlog makes timers late too, and is read faster than it came.
@@ -110,9 +111,12 @@ Decision Policer::offer(Instant now, QueueKey key, const Path& path, const Packe
     // Asks spare a stale figure from costing bandwidth, but a slice does that too, and a slow owner needs
     // relief.
     const bool sparing = (gate.has_own_slice && gate.shaper.rate() > 0) || answer_time_ > tuning::kOverdue;
-    const bool wanted = gate.slice_is_all ? precedence.priority == Priority::kLight
-                                          : !meets_full(path) || excess < (sparing ? tuning::kSparingTimesFair
-                                                                                   : tuning::kAskedTimesFair);
+    // Huge trains leave their part of the pool idle for long, and a dense flow's excess can fill it.
+    const bool fills_pauses = gate.fairness.huge_trains && gate.has_own_slice && gate.shaper.rate() > 0;
+    const bool wanted = gate.slice_is_all
+                            ? precedence.priority == Priority::kLight
+                            : !meets_full(path) || fills_pauses ||
+                                  excess < (sparing ? tuning::kSparingTimesFair : tuning::kAskedTimesFair);
     const bool on_credit = !wanted && gate.ask_credit > 0;
     if (on_credit) gate.ask_credit -= packet.length;
     const bool asks =

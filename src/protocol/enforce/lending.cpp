@@ -8,19 +8,6 @@
 #include "enforce/allowance.h"
 
 namespace tidegate {
-namespace {
-
-// A true second lacks a packet for as long as the guard remembers it beyond one. A share without a lease has
-// no pool to make up for that, so it could miss its floor by a packet that is over a tenth of it. Such
-// packets go without the margin if they leave 3% of the share unused, and at least five must meet to pass the
-// cap.
-[[nodiscard]] bool needs_margin(LeaseState state, Share share, Area cost) {
-  const Area second = area(share, kWindow);
-  if (is_leased(state) || cost <= second / 10) return true;
-  return second % cost < second / 33 || cost > area(kWholeCap, kWindow) / 500;
-}
-
-}  // namespace
 
 Bucket::Tariff Allowance::tariff(Share share, Duration depth) const {
   using Wide = unsigned __int128;
@@ -128,8 +115,7 @@ void Allowance::cancel(const Payment& payment) {
 void Allowance::settle(const Payment& payment, Instant left_by) {
   --payments_;
   if (!is_lent()) {
-    meter_.settle(payment.reservation, left_by,
-                  needs_margin(state_, meter_.share(), payment.reservation.cost) ? kBurstMargin : 0s);
+    meter_.settle(payment.reservation, left_by, kBurstMargin);
   } else {
     Bucket& bucket = loan_.bucket();
     if (payment.generation == loan_.generation) {
