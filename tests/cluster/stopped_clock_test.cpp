@@ -4,6 +4,7 @@
 #include <fstream>
 
 #include "cluster/flooded_cluster.h"
+#include "support/known_issue.h"
 #include "support/preload.h"
 
 namespace tidegate {
@@ -92,6 +93,27 @@ TEST_P(PausedMachine, KeepsItsLeaseOnALongPathWhenOnlyItsWallClockIsSet) {
     }
     return lost() == before;
   }));
+}
+
+// Until the replicas answer, the step looks like a pause that ended behind a partition.
+TEST_P(PausedMachine, KnownIssueAStepOfTheWallClockLeavesAHoleOnALongPath) {
+  ASSERT_EQ(
+      run_tidegate({"cluster", "fault", "--dir", scratch_.path(), "degrade", "s0", "delay_ms=20"}).exit_code,
+      0);
+  const pid_t process = attach_memory({scratch_.path()}).value()->process(server_id(0)).pid;
+  const auto longest_hole_in_ms = [&](Duration step) {
+    arrivals_.clear();
+    flood({0}, 300ms);
+    set_clocks(process, 0s, step);
+    flood({0}, 700ms);
+    std::ranges::sort(arrivals_, {}, &Arrival::at);
+    Duration longest = arrivals_.empty() ? 1s : 0s;
+    for (std::size_t i = 1; i < arrivals_.size(); ++i)
+      longest = std::max(longest, arrivals_[i].at - arrivals_[i - 1].at);
+    return longest / 1ms;
+  };
+  ASSERT_TRUE(wait_until(kPatience, [&] { return longest_hole_in_ms(0s) < 30; }));
+  known_issue::may_fail("wall-step-costs-a-lease", [&] { EXPECT_LT(longest_hole_in_ms(1s), 30); });
 }
 
 TEST_P(PausedMachine, GetsItsGroupBack) {

@@ -6,6 +6,7 @@
 
 #include "sim/random_plan.h"
 #include "sim/render.h"
+#include "sim/story.h"
 
 namespace tidegate::sim {
 namespace {
@@ -32,6 +33,17 @@ TEST(Trial, ARandomPlannerReplaysExactlyAndPassesNoCap) {
     for (const Violation& violation : trial.violations) ADD_FAILURE() << to_string(violation);
     EXPECT_EQ(encode(trial), encode(run_trial(plan)));
     EXPECT_NE(encode(trial), with_the_real_one);
+  }
+}
+
+// Too little traffic proves nothing under it, so it is for the check of each node's caps to fail.
+TEST(Trial, ARaiseBindsUnderARandomPlanner) {
+  for (const std::uint64_t seed : {1, 2, 3}) {
+    Story story(5s, seed);
+    story.plan.conditions.random_planner = true;
+    story.flood({0, 1});
+    story.script.change(1s, {.group = story.group, .caps = {scenario::mbps(60), scenario::mbps(60)}});
+    for (const Violation& violation : run_trial(story.plan).violations) ADD_FAILURE() << to_string(violation);
   }
 }
 
