@@ -182,6 +182,13 @@ TEST_F(StoppedClock, AReplicaThatSleptWithTheServerDoesNotExplainItsWallClock) {
   EXPECT_EQ(fleet.lease_state(0), LeaseState::kAlone);
 }
 
+// Its stamps leap ahead once it knows.
+TEST_F(StoppedClock, AReplicasOwnStopCostsNoServerItsLease) {
+  fleet.pause_machine(kReplicas[2], 500ms);
+  fleet.run(3s);
+  EXPECT_EQ(terms().lease, lease);
+}
+
 // The stop outlasts a short lease, but not the echo. So the replicas take the first heartbeat after it, and
 // only their answers to that one would say that it was late.
 class StoppedClockWithLostAnswers : public StoppedClock {
@@ -202,7 +209,9 @@ class StoppedClockWithLostAnswers : public StoppedClock {
       for (const NodeId replica : kReplicas) fleet.mute(replica, kS0);
       for (const std::uint16_t peer : {1, 2, 3}) fleet.cut(kS0, server_id(peer));
       on_wake();
-      fleet.run(2 * kHeartbeatGap + 1ms);
+      const Instant heard = fleet.replica(0).record(kS0).heard;
+      fleet.run_until([&] { return fleet.replica(0).record(kS0).heard > heard; });
+      fleet.run(1ms);
       fleet.heal();
       check();
     }

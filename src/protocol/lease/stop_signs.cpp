@@ -40,7 +40,9 @@ void StopSigns::step(Instant now) {
 bool StopSigns::are_in(Instant now, const wire::Reminder& reminder, const Contact* contact) {
   const auto sent = context_.stamper.read(now, reminder.echo());
   if (sent && shows_stopped_clock(now - *sent, reminder.held_us())) return true;
-  if (contact != nullptr && contact->is_outrun_by(now, reminder.stamp())) return true;
+  // One that was asked for may echo a heartbeat from after the stop.
+  if (reminder.request() != 0 && contact != nullptr && contact->is_outrun_by(now, reminder.stamp()))
+    return true;
 
   if (spells_.size() == kMostSpells) spells_.clear();
   const auto [entry, is_first] = spells_.try_emplace(reminder.spell(), reminder.spell() - 1);
