@@ -125,6 +125,17 @@ INSTANTIATE_TEST_SUITE_P(Floor, FloorBesidePulses,
                                          Pulses{4000, 1500, 10ms, 200ms, {0, 1, 2, 3}},
                                          Pulses{4000, 9000, 5ms, 70ms, {1}}));
 
+// The pulses are too brief for their servers to report.
+TEST(FloorBesideBriefPulses, HoldsThoughOnlyTheirAsksShow) {
+  Sharers region(5, 6s);
+  const std::uint32_t group = region.script.add_group("acme", mbps(12));
+  region.offer(group, mbps(17), 1250, {4});
+  for (Duration at = 1s; at < 6s; at += 80ms)
+    region.script.offer(
+        group, {.start = at, .end = at + 5ms, .rate = mbps(130), .bytes = 1500, .servers = {0, 1, 2}});
+  EXPECT_GT(region.play().watched.at(0).mean_rate, 0.94);
+}
+
 struct Flaps {
   bool pauses;
   Duration down;
@@ -149,7 +160,8 @@ TEST_P(FloorBesideAFlappingServer, HoldsWhileAHealthyOneCanFillTheCap) {
 
 INSTANTIATE_TEST_SUITE_P(Floor, FloorBesideAFlappingServer,
                          testing::Values(Flaps{false, 150ms, 150ms}, Flaps{false, 300ms, 700ms},
-                                         Flaps{true, 150ms, 150ms}, Flaps{true, 150ms, 50ms}));
+                                         Flaps{true, 150ms, 150ms}, Flaps{true, 150ms, 50ms},
+                                         Flaps{true, 45ms, 100ms}));
 
 // Its first pause has lengthened its short lease, and it has nothing to answer meanwhile.
 TEST(FloorBesideAPausingServer, HoldsThoughNoPauseOutlastsALease) {

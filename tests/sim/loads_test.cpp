@@ -6,6 +6,7 @@
 
 #include "audit/terms.h"
 #include "scenario/script.h"
+#include "sim/owed_check.h"
 #include "sim/random_plan.h"
 #include "sim/render.h"
 
@@ -79,6 +80,24 @@ TEST(Loads, OweNoFloorThatACentralShaperMisses) {
     for (const Violation& violation : broken_promises(report))
       EXPECT_NE(violation.check, "floor") << "seed " << seed << ": " << violation.detail;
   }
+}
+
+// Whatever else they draw, the probe's floor is at stake.
+TEST(Shapes, EachScoresAFloorOrOwesTraffic) {
+  for (std::uint64_t seed = 0; seed < kShapeCount; ++seed) {
+    Plan plan = random_plan(seed, Family::kShapes);
+    plan.scenario.events.clear();
+    const audit::Report report = shape_centrally(plan.scenario);
+    EXPECT_TRUE(report.floor || !plan.owed.empty()) << "seed " << seed;
+  }
+}
+
+TEST(Shapes, FailASecondThatHoldsLessThanIsOwed) {
+  Plan plan = random_plan(static_cast<std::uint64_t>(Shape::kQuietAddress), Family::kShapes);
+  plan.owed.at(0).bytes = 1.5 * audit::bytes_per_second(plan.scenario.rows.at(1).rate);
+  const std::vector<Violation> violations = simulate(plan, {}).violations;
+  ASSERT_EQ(violations.size(), 1);
+  EXPECT_EQ(violations[0].check, kOwedCheck);
 }
 
 TEST(Loads, CoverWhatTheStormsLeaveOut) {
