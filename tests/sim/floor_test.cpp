@@ -85,8 +85,18 @@ TEST(FloorOfTwoFullCaps, HoldsThoughTheirSharedJumboPacketsWaitForBothPools) {
 
 // The sender's pool refuses most of them, and the receiver's dense flow must get what they leave.
 TEST(FloorOfTwoFullCaps, HoldsThoughTheirSharedJumboPacketsLeaveOnePoolIdle) {
-  expect_floors_of_two_caps(mbps(10), {8, 9000, Pacing::kEven, server_range(0, 8)},
-                            {20, 1500, Pacing::kEven, server_range(0, 8)}, {16, 1500, Pacing::kPoisson, {4}});
+  Sharers region(19, 7s);
+  const std::uint32_t sender = region.script.add_group("sender", mbps(15));
+  const std::uint32_t receiver = region.script.add_group("receiver", mbps(11));
+  region.script.offer(receiver,
+                      {.end = kForever, .rate = mbps(17), .bytes = 9000, .servers = server_range(2, 9)});
+  region.send_last_row_from(sender);
+  region.script.offer(receiver, {.end = kForever, .rate = mbps(18), .bytes = 1500, .servers = {1}}, 1);
+  region.offer(receiver, mbps(22), 576, server_range(0, 19));
+  region.last_row().destination = region.last_row().source;
+  region.last_row().source = region.script.member(sender, 1).base;
+  region.plan.conditions.delay = 1200us;
+  region.expect_floor_above(0.9);
 }
 
 struct Pulses {
