@@ -30,3 +30,5 @@ Storm 52000175 then showed a twin of a replica, which looks like a new process t
 
 A fourth was found by reading. A real server read its control socket before its reminders, so a collector that woke gave its peers proofs from pledges that had long run out.
 Reminders are now delivered first, for one `poll(2)` with each read of that socket: `TransportTest.DeliversAServersRemindersBeforeMessagesThatCameEarlier`.
+
+**Review.** A second one read the declined pledges, the collectors' spells and the choice of a stamp for reminders. It found nothing in those, but [a short stop could be forgotten](bug-short-stop-forgotten.md).

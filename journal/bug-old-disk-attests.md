@@ -12,3 +12,6 @@ One seed in 10,000 then showed a twin. A replica whose removal was called off af
 **Tests.** `GateTest.AnOldDiskDoesNotAttestWhileAnotherHasTheLongerLog`, `MembershipTest.OneWhoseRemovalWasCalledOff*` and `SharpFaults.NoAttestationLeavesAChangeOut`.
 
 **Cost.** Of replicas that have all restarted, only those with the longest log attest.
+
+**Review.** `ScriptedOldDisk.NoLeaseIsRenewedOnTheOldCap` cuts a cap that no server hears of, kills every node 20 to 320 ms later, and starts two replicas on slow disks, one of them rewound.
+Without the test of the longest log it has 8 breaches in seeds 1 to 40. With it, seeds 1 to 300 have none. By reading, an old log cannot seem the longer one by a higher term, since an entry is stable without witnesses only once every voter has one of its leader's.

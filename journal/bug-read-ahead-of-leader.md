@@ -11,3 +11,5 @@
 **Cost.** Such a read waits for two heartbeats. A server may still enforce a change, not yet acknowledged, a moment before reads show it.
 
 **Rejected.** Making reads wait for every entry that the witnesses were told of. With a replica and the servers gone, one pending write would then stop all reads.
+
+**Review.** By reading only. A former leader, or a replica that starts on a snapshot, also waits just until a leader has announced as much. Nothing was found.

@@ -22,3 +22,5 @@ A replica now [polls while a server is ahead of it](bug-unannounced-commit.md).
 
 **What is left.** A change that is on the disks of the two that return, and of which the witnesses do not know, may have been acknowledged, or may yet be lost. Deciding it takes a fence and an election.
 With syncs of 1.2 s, the second after the first one held 53% of the cap. With 450 ms, 1,200 seeds with clients writing all kept the floor from two seconds after the start.
+
+**Review.** No old disk passed a cap that was cut in [300 stories](bug-old-disk-attests.md) whose disks were too slow for a fence. Those stories still pass if the attestation ignores what the witnesses know, so they say nothing of that part.

@@ -13,3 +13,5 @@ A replica without a leader polls the witnesses instead, for as long as a server 
 **Cost.** No message changed. A round of heartbeats for each such entry.
 
 **Rejected.** Feeding servers only once a majority knows that a change is stable. A replica saves that knowledge lazily, and each change would reach the servers a round trip later.
+
+**Review.** By reading, the leader need not have committed anything: it was elected with every stable entry, and the round rules out a later leader. A false version could only make an inherited entry stable early, and an acknowledgement still needs every voter or half of the witnesses. Nothing was found.

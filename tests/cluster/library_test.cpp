@@ -1,11 +1,13 @@
 // What a data plane may hand to the library, in a region with a real allocator.
 #include <dlfcn.h>
 
+#include <csignal>
 #include <cstring>
 #include <ctime>
 #include <thread>
 
 #include "cluster/embedded_server.h"
+#include "support/known_issue.h"
 
 namespace {
 
@@ -129,6 +131,25 @@ TEST_P(PausedLibrary, SendsNothingThatMayHaveBeenGivenACapMeanwhile) {
   tidegate_packet packet = packet_to_member(1000);
   store_address(kOutsider, packet.destination);
   expect_a_pause_to_stop(packet);
+}
+
+// The allocator's answer takes 40 ms.
+TEST_P(PausedLibrary, KnownIssueAStepOfTheWallClockDropsPacketsOnALongPath) {
+  tidegate_packet packet = packet_to_member(1000);
+  store_address(kOutsider, packet.destination);
+  const EmbeddedServer server(config, {.workers = GetParam(), .never_hold = true});
+  ASSERT_TRUE(server.serve_until_ready());
+  ASSERT_TRUE(wait_until(kPatience, [&] {
+    tidegate_serve(server.get());
+    return forwards(server, packet, [] {});
+  }));
+  allocator->signal(SIGSTOP);
+  const std::jthread path([&] {
+    std::this_thread::sleep_for(40ms);
+    allocator->signal(SIGCONT);
+  });
+  known_issue::may_fail("wall-step-costs-a-lease",
+                        [&] { EXPECT_TRUE(forwards(server, packet, [] { --wall_clock_lag_s; })); });
 }
 
 INSTANTIATE_TEST_SUITE_P(Workers, PausedLibrary, testing::Values(0, 1));

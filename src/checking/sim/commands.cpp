@@ -214,7 +214,7 @@ void add_schedules(CLI::App& command, Schedules& target) {
       ->capture_default_str()
       ->check(CLI::IsMember(kFamilies));
   command.add_flag("--random-planner", target.random_planner,
-                   "Divide the caps at random, and check no floor and no delay");
+                   "Divide the caps at random, and check no delay, and no floor but that of even shares");
   command
       .add_option("--age-minutes", target.age_minutes,
                   "Let the region run for this long first, with no traffic")

@@ -79,12 +79,13 @@ Trial run_trial(const Plan& plan, const TraceOptions& trace) {
     trial.violations.push_back(
         {"jitter", fmt::format("a strict second could hold {:.2f}% at the next hop", 100 * worst)});
   const Workers& workers = plan.conditions.workers;
+  if (!may_miss_floors(workers))
+    trial.tally.headless_spells =
+        std::ranges::count_if(outcome.report.unleased, &audit::UnleasedSpell::floor_scored);
   if (plan.conditions.random_planner || may_miss_floors(workers)) {
     forgive_shortfalls(workers, outcome.report, trial);
     return trial;
   }
-  trial.tally.headless_spells =
-      std::ranges::count_if(outcome.report.unleased, &audit::UnleasedSpell::floor_scored);
   const audit::Coverage& floor = outcome.report.coverage[static_cast<std::size_t>(audit::Promise::kFloor)];
   trial.tally.over_cap_seconds = floor.possible_seconds;
   trial.tally.floor_seconds = floor.scored_seconds;

@@ -1,0 +1,16 @@
+# short-stop-forgotten: a few lost answers hid a stop of the clock for good
+
+**How it showed.** A review stopped a server with its clock for 190 ms behind a partition, and dropped the answers to its first heartbeat after the wake. In 10 of 10 tries the server never learned of the stop, even where its wall clock had seen it.
+Its short lease had by then ended for the owner, who may give that part of its slice to others.
+
+**Cause.** After a stop of under 300 ms, a heartbeat still counts as fresh. A replica calls it late in one answer, and measures from it afterwards. Its next reminder showed no stop, and so explained the wall clock's jump.
+
+**Fix.** The server compares the stamps of a replica's answers with its own clock, so any later answer shows the stop. A reminder that it asked for now carries a stamp, and is judged in the same way.
+A leap of a replica's stamps, after its own stop, does not count.
+
+**Tests.** `StoppedClockWithLostAnswers.*` and `StoppedClock.AReplicasOwnStopCostsNoServerItsLease`. One fails for each of the three parts that is taken out.
+
+**Cost.** Two more fields are set in the answer to a request for a reminder. No format changed.
+
+**What is left.** Without a wall clock that saw the stop, the server sends until the first answer reaches it, which is [the cut-off wake](bug-cut-off-wake-leaks.md).
+With 30 to 110 ms of answers lost, the worst simulated second was 107.9% of a strict cap before the fix, and 107.6% after it.
