@@ -15,4 +15,4 @@ A review played random faults while servers and replicas came and went, and chec
 
 **Tried.** An adopted interval first set a beginning to its own start. The exchange spread that, as a false gap in 2 seeds, so it now gives the second (`AdoptionTest.*`).
 
-**Not covered.** A replica that has heard nothing of a server's addition, or of its last run before its removal, shows no gap for it until it meets a replica that has. The random test leaves those moments out.
+**Review.** Two cases were left, in which a bill was too low with no gap. They are [unheard-run-leaves-no-gap](bug-unheard-run-leaves-no-gap.md) and [missed-server-leaves-no-gap](bug-missed-server-leaves-no-gap.md).

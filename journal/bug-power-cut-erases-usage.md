@@ -8,8 +8,11 @@
 
 **Tests.** `PowerCutTest.*` in `telemetry_test`, which restarts nodes without their write-ahead logs.
 
-With real power cuts afterwards, the closed interval stayed and the loss was a gap. A node that is back within the second of its crash does not count that second, so a gap can read a second short. At an interval's start it now does, or there would be none.
+With real power cuts afterwards, the closed interval stayed and the loss was a gap. But a gap of 2.5 s read as 2 s: a server that was back within the second of its crash counted that second as whole. The first second after a crash is now always a gap, in `explain` too (`CountsTheSecondInWhichTheServerIsBack`).
 
 **Cost.** Those syncs, on the monitor's thread. A usage call waits for a slow disk.
+
+**Review.** Leases and packets have other threads, which share no lock with the monitor's while it syncs. One fault was new: a server synced its stop before it sent its last statement, and neither its removal nor its exit waits for that.
+It now sends first (`AServerSendsItsLastStatementBeforeItWaitsForItsDisk`).
 
 **Ruled out.** Syncing every commit: each server would sync every second, on the disk that also holds its witness record.

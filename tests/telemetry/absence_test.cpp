@@ -5,9 +5,12 @@
 namespace tidegate::telemetry {
 namespace {
 
+using testing::AllOf;
+using testing::Contains;
 using testing::ElementsAre;
 using testing::Ge;
 using testing::IsEmpty;
+using testing::Le;
 using testing::Pair;
 
 using AbsenceTest = UsageTest;
@@ -66,6 +69,90 @@ TEST_F(AbsenceTest, AnEmptyDiskThatItTakesForANewServerErasesNobodysGap) {
   run_into_next_interval(70);
   for (std::uint16_t replica = 0; replica < 3; ++replica)
     EXPECT_THAT(gaps(report(replica)), ElementsAre(Pair(4, Ge(27)))) << "a" << replica;
+}
+
+TEST_F(AbsenceTest, AServerThatIsRemovedUndrainedMayHaveRunSinceItsStop) {
+  region.run(20s);
+  region.stop(kS1);
+  region.run(5s);
+  region.cut_off(kS1, true);
+  region.start(kS1);
+  region.run(400s);
+  region.kill(kS1);
+  region.remove_server(kS1);
+  region.run(900s);
+  for (std::uint16_t replica = 0; replica < 3; ++replica)
+    EXPECT_THAT(gaps(report(replica)), ElementsAre(Pair(1, AllOf(Ge(400), Le(2 * kInterval)))));
+}
+
+TEST_F(AbsenceTest, ADrainIsRememberedThroughRestartsAndByANewBook) {
+  region.run(20s);
+  region.drain(kS1);
+  region.run(2s);
+  region.kill(kS1);
+  region.remove_server(kS1);
+  for (const NodeId replica : {kA0, kA1, kA2}) region.kill(replica);
+  region.wipe(kA0);
+  start_the_rest();
+  region.kill(kS1);
+  region.run(400s);
+  for (std::uint16_t replica = 0; replica < 3; ++replica) EXPECT_THAT(gaps(report(replica)), IsEmpty());
+}
+
+// a0 is down while s4 joins and forwards, and is back with its old list of servers.
+class MissedServerTest : public UsageTest {
+ protected:
+  MissedServerTest() {
+    region.run(10s);
+    region.kill(kA0);
+    region.freeze_region(kA0, true);
+    region.add_server(kS4);
+    region.offer(kS4, passing(kAcme, 1000));
+    region.run(100s);
+    region.cut_off(kS4, true);
+  }
+};
+
+TEST_F(MissedServerTest, AReplicaThatMeetsNoOtherGivesNoBill) {
+  for (const NodeId replica : {kA1, kA2}) region.kill(replica);
+  region.start(kA0);
+  region.run(60s);
+  for (const Second until : {region.now() + kInterval, region.now() - 60}) {
+    EXPECT_EQ(region.usage(0, {.name = "acme"}, {FakeRegion::kStart, until}).status().code(),
+              absl::StatusCode::kUnavailable);
+  }
+  region.freeze_region(kA0, false);
+  region.start(kA1);
+  region.run(5s);
+  EXPECT_THAT(gaps(report()), ElementsAre(Pair(4, Ge(60))));
+}
+
+TEST_F(MissedServerTest, AReplicaAsksTheOthersBeforeItGivesABill) {
+  region.cut_off(kA1, true);
+  region.cut_off(kA2, true);
+  region.start(kA0);
+  region.run(1s);
+  region.cut_off(kA2, false);  // Its books are still waiting for a1.
+  EXPECT_THAT(gaps(report()), Contains(Pair(4, Ge(100))));
+}
+
+// The disk and every book are then the same as if the server had stayed off.
+TEST_F(AbsenceTest, KnownIssueARunThatNobodyHeardAndAnOldDiskForgotIsAGap) {
+  region.run(20s);
+  region.stop(kS1);
+  region.save_disk(kS1);
+  region.cut_off(kS1, true);
+  region.start(kS1);
+  region.run(100s);
+  region.rewind(kS1);
+  region.cut_off(kS1, false);
+  region.start(kS1);
+  region.run(20s);
+  settle();
+  const UsageReport usage = report();
+  ASSERT_GE(region.forwarded(kAcme), ingress(usage).total_bytes + 99'000);
+  known_issue::fails("old-disk-hides-unheard-run",
+                     [&] { EXPECT_THAT(gaps(usage), ElementsAre(Pair(1, Ge(99)))); });
 }
 
 TEST(AdoptionTest, AnIntervalShowsTheSecondInWhichAServerBegan) {

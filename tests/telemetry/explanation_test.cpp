@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "config/members.h"
+#include "telemetry/ceilings.h"
 #include "telemetry/fake_region.h"
 
 namespace tidegate::telemetry {
@@ -224,10 +225,25 @@ TEST_F(CeilingRoomTest, IsJudgedByEachServerAmongThousandsInBoundedSpace) {
   EXPECT_LT(region.bytes_sent() - sent, 20'000);
 }
 
+// A server that does not know the time keeps none, and does not count them against its memory.
+TEST(ThinCeilings, KeepsTheLimitForEachOfSeveralCaps) {
+  for (const std::size_t limit : {0, 1, 2}) {
+    std::vector<Line> groups;
+    std::vector<Line> ceilings;
+    for (Key key = 2; key < 6; ++key) {
+      groups.push_back({.key = key});
+      for (Serial serial = 10; serial < 15; ++serial) ceilings.push_back({.key = key, .ceiling = serial});
+    }
+    thin_ceilings(ceilings, limit, groups);
+    EXPECT_EQ(ceilings.size(), 4 * limit);
+  }
+}
+
 TEST_F(ExplainTest, SaysWhoseDataIsMissing) {
   const Second from = run(15).from;
   region.kill(server_id(0));
   region.kill(server_id(1));
+  region.drain(server_id(2));
   region.stop(server_id(2));
   region.remove_server(server_id(2));
   region.pause(server_id(3), true);
@@ -239,7 +255,7 @@ TEST_F(ExplainTest, SaysWhoseDataIsMissing) {
   using Kind = Blank::Kind;
   EXPECT_THAT(
       region.explain(0, 1, {from, until}).blanks,
-      ElementsAre(Blank{server_id(0), Kind::kNoAnswer, 25}, Blank{server_id(1), Kind::kNotRecorded, 5},
+      ElementsAre(Blank{server_id(0), Kind::kNoAnswer, 25}, Blank{server_id(1), Kind::kNotRecorded, 6},
                   Blank{server_id(3), Kind::kAveraged, 5}, Blank{server_id(2), Kind::kRemoved, 16}));
 }
 
@@ -247,9 +263,9 @@ TEST_F(ExplainTest, MarksJustTheSecondsThatLackAServer) {
   const Second from = run(2).from;
   region.kill(server_id(1));
   run(2);
-  region.start(server_id(1));
-  EXPECT_THAT(region.explain(0, 1, {from, run(1).until}).lacking,
-              ElementsAre(false, false, true, true, false));
+  region.start(server_id(1));  // It cannot know that its crash was not in this second.
+  EXPECT_THAT(region.explain(0, 1, {from, run(2).until}).lacking,
+              ElementsAre(false, false, true, true, true, false));
 }
 
 TEST_F(ExplainTest, WeighsDelayByBytesOverServers) {

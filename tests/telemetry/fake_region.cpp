@@ -16,6 +16,7 @@ FakeRegion::FakeRegion(std::uint16_t servers, std::uint16_t replicas, std::uint6
 }
 
 void FakeRegion::Node::send(NodeId to, const wire::Envelope& message) {
+  if (region->watch_) region->watch_(id);
   region->bytes_sent_ += message.ByteSizeLong();
   const int copies = region->random_() % 20 == 0 ? 2 : 1;
   for (int copy = 0; copy < copies; ++copy) {
@@ -109,6 +110,8 @@ void FakeRegion::stop(NodeId server) {
 void FakeRegion::drain(NodeId server) {
   nodes_.at(server).traffic.clear();
   nodes_.at(server).drained = true;
+  std::ranges::find(region_.servers, server, &RosterEntry::id)->state = ServerState::kLeaving;
+  spread_region();
 }
 
 void FakeRegion::wipe(NodeId id) {
@@ -145,11 +148,13 @@ void FakeRegion::fill_disk(NodeId id, bool full) {
 
 void FakeRegion::add_server(NodeId server) {
   region_.servers.push_back({server});
+  ++region_.roster_version;
   start(server);
 }
 
 void FakeRegion::remove_server(NodeId server) {
-  std::erase(region_.servers, RosterEntry{server});
+  std::erase_if(region_.servers, [&](const RosterEntry& entry) { return entry.id == server; });
+  ++region_.roster_version;
   spread_region();
 }
 
@@ -164,10 +169,15 @@ void FakeRegion::remove_replica(NodeId replica) {
   spread_region();
 }
 
+void FakeRegion::freeze_region(NodeId id, bool frozen) {
+  nodes_.at(id).frozen_region = frozen ? std::optional(region_) : std::nullopt;
+  spread_region();
+}
+
 void FakeRegion::spread_region() {
   for (auto& [id, node] : nodes_) {
-    if (node.hub) node.hub->set_region(region_);
-    if (node.recorder) node.recorder->set_region(region_);
+    if (node.hub) node.hub->set_region(node.frozen_region.value_or(region_));
+    if (node.recorder) node.recorder->set_region(node.frozen_region.value_or(region_));
   }
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <memory>
 #include <optional>
@@ -40,6 +41,8 @@ class FakeRegion {
   void remove_server(NodeId server);
   void add_replica(NodeId replica);
   void remove_replica(NodeId replica);
+  void freeze_region(NodeId id, bool frozen);  // It learns of no change meanwhile, through restarts too.
+  void watch_sends(std::function<void(NodeId from)> watch) { watch_ = std::move(watch); }
   void set_loss(double loss) { loss_ = loss; }
 
   // Every second, the server sees this line from now on.
@@ -78,6 +81,7 @@ class FakeRegion {
     bool exiting = false;
     bool cut_off = false;
     bool incomplete = false;
+    std::optional<Region> frozen_region;
     std::map<Key, Line> traffic;
     std::vector<Talker> talkers;
     std::vector<Line> ceilings;
@@ -114,6 +118,7 @@ class FakeRegion {
   std::map<NodeId, Node> nodes_;
   std::multimap<Instant, Delivery> in_flight_;
   std::map<Key, std::uint64_t> forwarded_;
+  std::function<void(NodeId)> watch_;
   double loss_ = 0;
   std::uint64_t bytes_sent_ = 0;
   int complaints_ = 0;

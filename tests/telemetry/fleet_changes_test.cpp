@@ -72,7 +72,7 @@ class FleetChangesTest : public testing::TestWithParam<int> {
   void disturb_a_server() {
     const NodeId server = pick(servers);
     if (!is_well(server)) {
-      if (!may_remove_dead || unheard.contains(server) || random() % 4 > 0) return mend(server);
+      if (!may_remove_dead || random() % 4 > 0) return mend(server);
       may_remove_dead = false;
       region.kill(server);
       lossy.insert(server.index);
@@ -190,9 +190,6 @@ TEST_P(FleetChangesTest, BillsAreTrueAllAlongAndEndTheSameEverywhereWithGapsOnly
     for (const NodeId replica : replicas) {
       for (std::uint16_t server = 0;
            server < (behind.contains(replica) ? 3 : next_server) && region.is_up(replica); ++server) {
-        // A replica that knows only of an earlier stop takes the removal to have followed that.
-        if (unheard.contains(server_id(server)) && std::ranges::count(servers, server_id(server)) == 0)
-          continue;
         if (const std::optional<Bill> seen = bill(replica, server)) expect_true(replica, server, *seen, 3);
       }
     }

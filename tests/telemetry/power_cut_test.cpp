@@ -64,6 +64,30 @@ TEST_F(PowerCutTest, WithinTheFirstSecondOfAnIntervalLeavesItAGap) {
   EXPECT_THAT(report().intervals.at(1).gaps, testing::ElementsAre(Gap{1, 1}));
 }
 
+TEST_F(PowerCutTest, CountsTheSecondInWhichTheServerIsBack) {
+  region.run(20s + 100ms);
+  const Second from = region.now();
+  region.pause(kS1, true);  // Its monitor, while it forwards on for 2.5 s.
+  region.run(2500ms);
+  region.kill(kS1);
+  region.pause(kS1, false);
+  region.start(kS1);
+  const Second until = region.now() + 1;
+  region.run(20s);
+  EXPECT_EQ(gaps(report())[1], until - from);
+}
+
+// A drained server is removed, and a stopped one exits, however slow its disk is.
+TEST_F(PowerCutTest, AServerSendsItsLastStatementBeforeItWaitsForItsDisk) {
+  region.run(15s + 500ms);
+  std::vector<bool> stop_is_stored;
+  region.watch_sends(
+      [&](NodeId from) { stop_is_stored.push_back(!ServerLog(region.disk(from)).is_marked_running()); });
+  region.stop(kS1);
+  EXPECT_THAT(stop_is_stored, testing::ElementsAre(false, false, false));
+  EXPECT_FALSE(ServerLog(region.disk(kS1)).is_marked_running());
+}
+
 TEST_F(PowerCutTest, LowersNoBillThatWasBookedAndShown) {
   for (int phase = 0; phase < 4; ++phase) {
     region.run(10s + 500ms * phase);

@@ -73,7 +73,7 @@ TEST_F(UsageTest, ACrashBeforeTheFirstSampleAfterAPlannedStopIsAGap) {
   region.start(kS1);
   region.run(20s);
   expect_exact_everywhere();
-  EXPECT_THAT(gaps(report()), ElementsAre(Pair(1, 5)));
+  EXPECT_THAT(gaps(report()), ElementsAre(Pair(1, 6)));  // With the second in which it is back.
 }
 
 TEST_F(UsageTest, ANewServersCrashBeforeItsFirstSampleIsAGap) {
@@ -114,6 +114,7 @@ TEST_F(UsageTest, AWipedServersLostSecondsAreAGap) {
 
 TEST_F(UsageTest, AWipedReplicaGetsBackEvenARemovedServersUsage) {
   region.run(650s);
+  region.drain(kS1);
   region.stop(kS1);
   region.remove_server(kS1);
   region.run(400s);

@@ -6,7 +6,7 @@
 namespace tidegate::telemetry {
 
 Second Account::served_until() const {
-  if (last().stopped) return last().until;
+  if (last().drained) return last().until;
   return removed == 0 ? std::numeric_limits<Second>::max() : std::max(last().until, removed);
 }
 
@@ -35,7 +35,7 @@ wire::Answer::Tenure Account::tenure(std::uint16_t server) const {
   tenure.set_began(began);
   tenure.set_removed(removed == 0 ? 0 : std::max(removed, last().until));
   tenure.set_until(last().until);
-  tenure.set_stopped(last().stopped);
+  tenure.set_stopped(last().drained);
   return tenure;
 }
 
@@ -47,8 +47,8 @@ void Account::learn(const wire::Answer::Tenure& theirs) {
   } else if (last().until == 0 || theirs.until() != 0) {
     began = std::min(began, theirs.began());
   }
-  if ((removed != 0 || last().until == 0) && theirs.until() > last().until)
-    hearsay = {theirs.until(), theirs.stopped()};
+  const Ending ending{theirs.until(), theirs.stopped()};
+  if ((removed != 0 || last().until == 0) && ending > last()) hearsay = ending;
   // The replica that noticed a removal first knows best when it was. One from before the server's last
   // statement is of an earlier time in the roster.
   if (theirs.removed() != 0 && theirs.removed() >= last().until)

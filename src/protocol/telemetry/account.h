@@ -1,5 +1,6 @@
 #pragma once
 
+#include <compare>
 #include <map>
 
 #include "telemetry/coverage.h"
@@ -9,23 +10,23 @@ namespace tidegate::telemetry {
 // The end of one of a server's statements.
 struct Ending {
   Second until = 0;      // 0 before its first statement.
-  bool stopped = false;  // A planned stop followed.
+  bool drained = false;  // It forwarded nothing afterwards. After any other stop it may have run unheard.
 
-  bool operator==(const Ending&) const = default;
+  auto operator<=>(const Ending&) const = default;
 };
 
 // How far a server's statements have been booked, and in what time it may have forwarded.
 struct Account {
-  Second began = 0;  // Its first statement's start; before that, when it was first seen in the roster.
-  Second until = 0;  // These two are the Ending of the last statement that this book has taken.
-  bool stopped = false;
-  Second removed = 0;  // It had left the roster by then. 0 while it is not known to have.
-  Ending hearsay;      // Of the last that another book has taken, if this one may never get it.
+  Second began = 0;      // Its first statement's start; before that, when it was first seen in the roster.
+  Second until = 0;      // The end of the last statement that this book has taken.
+  bool stopped = false;  // A planned stop followed that.
+  Second removed = 0;    // It had left the roster by then. 0 while it is not known to have.
+  Ending hearsay;  // A drained server's word, or that of a book with statements that this one may never get.
 
   bool operator==(const Account&) const = default;
 
   // Of the last statement that is known of.
-  [[nodiscard]] Ending last() const { return hearsay.until > until ? hearsay : Ending{until, stopped}; }
+  [[nodiscard]] Ending last() const { return hearsay.until >= until ? hearsay : Ending{until}; }
 
   // For a server that is not in the roster: it forwarded nothing from this second on.
   [[nodiscard]] Second served_until() const;

@@ -25,10 +25,12 @@ void Bookkeeper::tick(Instant now, Second second) {
   ask(servers_[turn_++ % servers_.size()]);
 }
 
-void Bookkeeper::receive(Instant now, NodeId server, const wire::Answer::Statements& list) {
+void Bookkeeper::receive(Instant now, NodeId server, const wire::Answer& answer) {
+  const wire::Answer::Statements& list = answer.statements();
   // Otherwise the list was meant for an earlier disk of this replica, and taking it would skip statements.
   if (list.after() <= booked_until(server)) {
     for (const wire::Statement& statement : list.statements()) book_.add(server.index, statement);
+    if (answer.whole()) book_.note_drained(server.index);
   }
   if (!list.urgent()) return;
   Hurry& last = hurries_[server];

@@ -19,7 +19,7 @@ class Bookkeeper {
   [[nodiscard]] Instant next_deadline() const { return next_question_; }
 
   // Takes statements, whether or not they were asked for.
-  void receive(Instant now, NodeId server, const wire::Answer::Statements& list);
+  void receive(Instant now, NodeId server, const wire::Answer& answer);
 
  private:
   void ask(NodeId server);

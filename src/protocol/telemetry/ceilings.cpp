@@ -44,7 +44,7 @@ void thin_ceilings(std::vector<Line>& ceilings, std::size_t limit, std::vector<L
   });
   std::size_t kept = 0;
   for (const Line& ceiling : ceilings) {
-    if (kept < limit || ceilings[kept - limit].key != ceiling.key) {
+    if (limit > 0 && (kept < limit || ceilings[kept - limit].key != ceiling.key)) {
       ceilings[kept++] = ceiling;
     } else if (const auto group = std::ranges::lower_bound(groups, ceiling.key, {}, &Line::key);
                group != groups.end() && group->key == ceiling.key) {

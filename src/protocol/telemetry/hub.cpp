@@ -3,9 +3,11 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <limits>
 
 #include "base/excerpt.h"
 #include "lease/terms.h"
+#include "telemetry/roster_check.h"
 
 namespace tidegate::telemetry {
 namespace {
@@ -14,6 +16,7 @@ constexpr Duration kRecordingDelay = 200ms;
 constexpr Duration kFlushInterval = 2s;
 constexpr Duration kTimePerSecondAsked = 500us;  // For servers that are short of CPU.
 constexpr Duration kBusiestRoundTimeout = 400ms;
+constexpr Duration kRosterCheckTimeout = 200ms;
 constexpr std::size_t kMaxCallsInFlight = 32;
 
 // A page of a usage report holds about this many groups times intervals, which bounds its time and memory.
@@ -52,6 +55,7 @@ void Hub::set_region(const Region& region) {
   for (const ReplicaEntry& replica : region.replicas) {
     if (replica.id != self_) peers_.push_back(replica.id);
   }
+  roster_version_ = region.roster_version;
   clock_.set_region(region);
   bookkeeper_.set_servers(servers_);
   reconciler_.set_region(peers_, servers_);
@@ -99,7 +103,7 @@ void Hub::receive(Instant now, NodeId from, const wire::TelemetryMessage& messag
     } else if (message.call() != 0) {
       gatherer_.receive(now, from, message);
     } else if (from.role == Role::kServer && book_.is_whole()) {
-      bookkeeper_.receive(now, from, message.answer().statements());
+      bookkeeper_.receive(now, from, message.answer());
     }
   });
 }
@@ -202,14 +206,52 @@ void Hub::usage(Instant now, const UsageSubject& subject, Span span, Done<UsageP
   if (query.groups.empty()) return done(page);
 
   Inquiry inquiry = ask_for_previews(query);
+  for (const NodeId peer : peers_) {
+    // That leaves only the tenures.
+    if (!silent_.contains(peer))
+      inquiry.questions[peer].mutable_inventory()->set_from(std::numeric_limits<Second>::max());
+  }
   gatherer_.ask(now, std::move(inquiry),
-                [this, query, page, done = std::move(done)](Instant, const Answers& previews) mutable {
-                  if (!survive(complain_, [&] { page.report = report_usage(book_, query, previews); })) {
-                    return done(storage_failure());
-                  }
+                [this, query, page, done = std::move(done)](Instant at, const Answers& answers) mutable {
+                  const bool reported = survive(complain_, [&] {
+                    learn_tenures(answers, query);
+                    page.report = report_usage(book_, query, answers);
+                  });
+                  if (!reported) return done(storage_failure());
                   survive(complain_, [&] { database_.flush(); });  // Or a power cut could lower this bill.
-                  done(std::move(page));
+                  check_roster(
+                      at, answers,
+                      [page = std::move(page), done = std::move(done)](const absl::Status& status) mutable {
+                        status.ok() ? done(std::move(page)) : done(status);
+                      });
                 });
+}
+
+// This replica may have been away when a server joined, and its roster may still be from before.
+void Hub::learn_tenures(const Answers& answers, UsageQuery& query) {
+  for (const auto& [node, heard] : answers) {
+    for (const wire::Answer::Tenure& tenure : heard.answer.inventory().tenures()) {
+      survive(complain_, [&] { book_.adopt(tenure); });
+      if (tenure.removed() == 0 && !tenure.stopped()) query.roster.insert(tenure.server());
+    }
+  }
+}
+
+// Some replica of any majority has seen each server join.
+void Hub::check_roster(Instant now, const Answers& heard, std::function<void(absl::Status)> then) {
+  const auto answered = std::ranges::count_if(peers_, [&](NodeId peer) { return heard.contains(peer); });
+  if (answered >= (std::ssize(peers_) + 1) / 2) return then(absl::OkStatus());
+  wire::Question question;
+  question.mutable_inventory();
+  Inquiry inquiry = to_servers(question);
+  inquiry.timeout = kRosterCheckTimeout;
+  inquiry.repeat_after = kRosterCheckTimeout / 3;
+  gatherer_.ask(now, std::move(inquiry), [this, then = std::move(then)](Instant, const Answers& answers) {
+    then(has_newer_roster(answers, roster_version_)
+             ? absl::UnavailableError(
+                   "servers have joined or left without this replica's knowledge; ask another")
+             : absl::OkStatus());
+  });
 }
 
 absl::Status Hub::choose_groups(const UsageSubject& subject, UsageQuery& query, UsagePage& page) {

@@ -83,6 +83,8 @@ class Hub {
   [[nodiscard]] Second horizon_at(Instant now) const;
   [[nodiscard]] absl::Status choose_groups(const UsageSubject& subject, UsageQuery& query, UsagePage& page);
   [[nodiscard]] Inquiry ask_for_previews(const UsageQuery& query) const;
+  void learn_tenures(const Answers& answers, UsageQuery& query);
+  void check_roster(Instant now, const Answers& heard, std::function<void(absl::Status)> then);
   [[nodiscard]] std::string name_of(Serial serial);
   void finish_busiest(Second second, const Answers& answers, const std::vector<Suspect>& suspects);
 
@@ -102,6 +104,7 @@ class Hub {
 
   std::vector<NodeId> servers_;
   std::vector<NodeId> peers_;
+  std::uint64_t roster_version_ = 0;
   std::set<NodeId> silent_;
   Instant next_flush_ = kLongAgo;
 

@@ -5,6 +5,7 @@
 
 #include "telemetry/busiest.h"
 #include "telemetry/ceilings.h"
+#include "telemetry/roster_check.h"
 
 namespace tidegate::telemetry {
 namespace {
@@ -58,7 +59,8 @@ Sample take_part(Sample& rest, std::uint64_t parts) {
 }  // namespace
 
 Recorder::Recorder(NodeId self, Database& database, Outbox& outbox, std::uint64_t seed, Complain complain)
-    : database_(database),
+    : self_(self),
+      database_(database),
       outbox_(outbox),
       complain_(std::move(complain)),
       gatherer_(outbox, seed),
@@ -80,6 +82,10 @@ void Recorder::save(bool durably) {
 
 void Recorder::set_region(const Region& region) {
   clock_.set_region(region);
+  roster_version_ = region.roster_version;
+  const auto own = std::ranges::find(region.servers, self_, &RosterEntry::id);
+  statements_.set_leaving(own == region.servers.end() ? !region.servers.empty()
+                                                      : own->state == ServerState::kLeaving);
   std::map<NodeId, Second> known;
   for (const ReplicaEntry& replica : region.replicas) known[replica.id] = booked_until_[replica.id];
   booked_until_ = std::move(known);
@@ -180,11 +186,13 @@ void Recorder::record(Instant taken, Sample sample) {
     statements_.close_if_due();
   }
   clock_.set_recorded_until(statements_.until());
+  // The replicas come first: a drained server's removal does not wait for its disk.
+  if (starts_or_stops) {
+    owed_until_ = statements_.closed_until();
+    urging_gap_ = {};
+    urge_replicas(taken, sample.stopping);
+  }
   save(starts_or_stops || interval_of(statements_.until()) != interval);
-  if (!starts_or_stops) return;
-  owed_until_ = statements_.closed_until();
-  urging_gap_ = {};
-  urge_replicas(taken, sample.stopping);
 }
 
 void Recorder::record_second(Sample sample) {
@@ -218,6 +226,7 @@ wire::Answer Recorder::answer(Instant now, NodeId from, const wire::Question& qu
   if (question.has_time()) return clock_.answer(now);
   if (question.has_detail()) return detail(question.detail());
   if (question.has_busiest()) return busiest(question.busiest());
+  if (question.has_inventory()) return roster_inventory(roster_version_);
   if (!question.has_statements()) return {};
   wire::Answer list = statements_.answer(question.statements());
   if (question.statements().preview()) return list;

@@ -59,6 +59,7 @@ class Recorder {
   [[nodiscard]] wire::Answer detail(const wire::Question::Detail& question);
   [[nodiscard]] wire::Answer busiest(const wire::Question::Busiest& question);
 
+  NodeId self_;
   Database& database_;
   Outbox& outbox_;
   Complain complain_;
@@ -67,6 +68,7 @@ class Recorder {
   ServerLog log_;
   StatementWriter statements_;
   std::minstd_rand random_;
+  std::uint64_t roster_version_ = 0;
   bool resumed_ = false;
   std::optional<bool> stopped_;  // As of the last sample.
   Instant unfiled_from_ = kNever;

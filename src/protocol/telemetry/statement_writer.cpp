@@ -32,9 +32,6 @@ StatementWriter::StatementWriter(ServerLog& log) : log_(log), crashed_(log.is_ma
 }
 
 void StatementWriter::resume(Second second) {
-  // The last process may have run into this second. That must be said unless a gap in its interval precedes
-  // it.
-  const bool shares_second = crashed_ && (first_ || second == until() || second == interval_of(second));
   if (!crashed_ && !first_) {
     skip_to(std::max(until(), second - kStatementRetention));
     while (until() < second) {
@@ -44,7 +41,7 @@ void StatementWriter::resume(Second second) {
     }
   }
   skip_to(second);
-  partial_ = shares_second;
+  partial_ = crashed_;  // The last process may have run into this second.
 }
 
 void StatementWriter::doubt_next() {
@@ -115,6 +112,7 @@ wire::Answer StatementWriter::answer(const wire::Question::Statements& question)
   log_.statements(question.after(), take);
   for (const wire::Statement& statement : unsaved_) take(statement);
   if (question.preview() && open_.length() > 0) take(open_statement(keys));
+  answer.set_whole(more && stopped_ && leaving_);
   return answer;
 }
 

@@ -45,6 +45,10 @@ class StatementWriter {
   // traffic is forwarded too: it leaves the mark by which the next process knows of a crash.
   void save();
 
+  // The server is leaving the roster, so once it has stopped it forwards nothing more.
+  void set_leaving(bool leaving) { leaving_ = leaving; }
+
+  // The answer is `whole` if it reaches the end of all that the server will ever forward.
   [[nodiscard]] wire::Answer answer(const wire::Question::Statements& question);
 
  private:
@@ -58,6 +62,7 @@ class StatementWriter {
   bool first_ = true;
   bool partial_ = false;
   bool stopped_ = false;
+  bool leaving_ = false;
   std::deque<wire::Statement> unsaved_;
 };
 

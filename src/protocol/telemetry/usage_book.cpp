@@ -17,7 +17,7 @@ constexpr int kInventoryLength = 2016;
 // Of the fields that decide which statements are asked for, and where gaps end.
 std::uint32_t check_of(const Account& account) {
   return checksum_of(fmt::format("{} {} {} {} {}", account.until, account.stopped, account.removed,
-                                 account.hearsay.until, account.hearsay.stopped));
+                                 account.hearsay.until, account.hearsay.drained));
 }
 
 }  // namespace
@@ -40,8 +40,9 @@ UsageBook::UsageBook(Database& database) : database_(database) {
   whole_ = database_.integer("SELECT count(*) FROM marks WHERE name = 'whole'") > 0;
   // Earlier releases noted no removals, and took a server to have left with its last statement.
   Rows rows = database_.query(
-      "SELECT accounts.*, coalesce(removed, max(until, 1)), heard_until, heard_stopped, checksum IS NULL, "
-      "checksum FROM accounts LEFT JOIN tenures USING (server)");
+      "SELECT accounts.*, coalesce(removed, max(until, 1)), coalesce(heard_until, until), "
+      "coalesce(heard_stopped, stopped), checksum IS NULL, checksum FROM accounts LEFT JOIN tenures USING "
+      "(server)");
   while (rows.next()) {
     const Account account{rows.integer(1),
                           rows.integer(2),
@@ -94,6 +95,13 @@ void UsageBook::add(std::uint16_t server, const wire::Statement& statement) {
   store(server, account);
   transaction.commit();
   accounts_[server] = account;
+}
+
+void UsageBook::note_drained(std::uint16_t server) {
+  if (!accounts_.contains(server)) return;
+  Account account = accounts_.at(server);
+  account.hearsay = std::max(account.hearsay, {account.until, /*drained=*/true});
+  if (account != accounts_.at(server)) update(server, account);
 }
 
 void UsageBook::adopt(Second start, const wire::Answer::Interval& theirs) {
@@ -334,7 +342,7 @@ void UsageBook::store(std::uint16_t server, const Account& account) {
   database_.run("INSERT OR REPLACE INTO accounts VALUES (?, ?, ?, ?)", server, account.began, account.until,
                 account.stopped);
   database_.run("INSERT OR REPLACE INTO tenures VALUES (?, ?, ?, ?, ?)", server, account.removed,
-                account.hearsay.until, account.hearsay.stopped, check_of(account));
+                account.hearsay.until, account.hearsay.drained, check_of(account));
 }
 
 void UsageBook::update(std::uint16_t server, const Account& account) {

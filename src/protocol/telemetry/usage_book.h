@@ -43,6 +43,9 @@ class UsageBook {
   // Adds a server's next statement. One that was added before changes nothing.
   void add(std::uint16_t server, const wire::Statement& statement);
 
+  // The server has said that it forwards nothing after the statements that have been added.
+  void note_drained(std::uint16_t server);
+
   // Replaces an interval with another replica's, if that includes everything here and more, and no sum falls.
   // Either way it learns what the other knows of idle and doubted seconds.
   void adopt(Second start, const wire::Answer::Interval& theirs);

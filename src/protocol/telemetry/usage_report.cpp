@@ -30,14 +30,14 @@ std::map<Second, Interval> add_previews(UsageBook& book, const Answers& previews
 }
 
 // The part of `elapsed` in which a server may have forwarded, counted from its start. One that is in the
-// roster may have started again since its planned stop. For one that left without, the interval counts to its
-// end.
+// roster may have started again since its planned stop. For one that left undrained, the interval counts to
+// its end.
 Span owed_part(const Account& account, bool in_roster, Span elapsed) {
   const auto offset = [&](Second second) {
     return std::clamp(second, elapsed.from, elapsed.until) - elapsed.from;
   };
   Second until = in_roster ? elapsed.until : account.served_until();
-  if (!account.last().stopped && until >= elapsed.from) until = elapsed.until;
+  if (!account.last().drained && until >= elapsed.from) until = elapsed.until;
   return {offset(account.began), offset(until)};
 }
 
