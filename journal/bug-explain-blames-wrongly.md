@@ -18,3 +18,6 @@ The other group's name is a sample: one for each server and second. The page's t
 Servers' metrics still label a ceiling's drops as each server saw them.
 
 **Ruled out.** One column for the sum of a group's ceilings is wrong when servers carry different ones. The difference between all of a group's drops and its own would need no counter, but two threads count those at different moments, so it invents losses.
+
+**Review.** The code was read for shadow groups, unlimited ends, ceilings at either end and sums that could wrap. One fault showed: asked to keep no ceilings, `thin_ceilings` kept some once there were two caps.
+A server that did not know the time held those beyond its limit on memory. `ThinCeilings.*` shows it. A drop that is the provider's fault at one end still reads `other_cap` at the other, and only the named group's explanation says so.
