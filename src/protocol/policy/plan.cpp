@@ -8,6 +8,10 @@ namespace {
 
 [[nodiscard]] bool has_large_slice(const Claim& claim) { return claim.has_own_slice && claim.slice > 0; }
 
+[[nodiscard]] bool is_steady_and_near(const Claim& claim) {
+  return claim.is_steady() && claim.reach != Reach::kSilent && claim.reach != Reach::kFar;
+}
+
 // Only a dense flow shows its end quickly enough to be given a slice of a cap without room.
 [[nodiscard]] bool is_dense(const Claim& claim, double cap) {
   if (claim.demand.rate == 0) return false;  // As most are, once the default slices have been recalled.
@@ -36,7 +40,7 @@ namespace {
   const Duration longest = fairness.huge_trains ? tuning::kLongestHugeHold : tuning::kLongestQueue;
   // A pause is lost for good unless the pool catches up, and with little overload there are many.
   const double catching_up = std::max(0.0, buffer - 1.5 * tuning::kFewestLumps * asked.train);
-  return {catching_up,
+  return {catching_up + batches,
           std::min(longest,
                    from_seconds(std::min(2 * buffer, tuning::kMostHeldBytes / 3.0) / std::max(1.0, share))),
           asked.train, std::min(spread, 3 * cap), tuning::kLongestBurst};
@@ -78,20 +82,15 @@ class Division {
     if (unsteady == 0) return;
     std::vector<Demand> steady;
     for (const Claim& claim : situation_.claims) {
-      if (claim.is_steady() && claim.reach != Reach::kSilent && claim.reach != Reach::kFar)
-        steady.push_back(claim.demand);
+      if (is_steady_and_near(claim)) steady.push_back(claim.demand);
     }
     steady_fairness_ = share_fairly(steady, lendable - std::min(unsteady, tuning::kFarPart * lendable));
     double gained = 0;
     double yielding = 0;
     for (const Claim& claim : situation_.claims) {
-      if (!is_dense(claim, cap_)) continue;
       const double part = plan_.fairness.passing(claim.demand);
-      if (claim.is_steady()) {
-        gained += steady_fairness_.passing(claim.demand) - part;
-      } else {
-        yielding += part;
-      }
+      if (is_steady_and_near(claim)) gained += steady_fairness_.passing(claim.demand) - part;
+      if (!claim.is_steady() && is_dense(claim, cap_)) yielding += part;
     }
     unsteady_part_ = std::clamp(1 - gained / std::max(1.0, yielding), 0.0, 1.0);
   }
@@ -130,7 +129,7 @@ class Division {
     // On a cap with room, huge trains could not be held for long enough to spread them.
     if (!situation_.huge_trains || plan_.fairness.full) {
       pool.burst = std::min(pool.burst, cap_ * to_seconds(tuning::kLongestBurst));
-      pool.most_ahead = tuning::kLongestBurst + tuning::kLongestCatchUp;
+      pool.most_ahead = tuning::kLongestBurst;
     }
     if (plan_.fairness.full || situation_.was_full_lately) return;
     // On a cap with room, a packet that must wait is waiting for a share to come free. One that only looks
@@ -177,8 +176,8 @@ class Division {
     double spare = std::max(0.0, capacity_ - needed - (plan_.needs_defaults ? 0 : defaults));
     headroom_ = std::min(tuning::kMostHeadroom, spare / 2 / std::max(1.0, dense_));
     spare -= headroom_ * dense_;
-    // The next huge train will need all of the pool, however low the mean has sunk.
-    if (situation_.asked.train > tuning::kHugeLump * cap_) spare = 0;
+    // The pool needs it all on a full cap, or for the next huge train, however low the estimates have sunk.
+    if (plan_.fairness.full || situation_.asked.train > tuning::kHugeLump * cap_) spare = 0;
 
     find_stretch();
 

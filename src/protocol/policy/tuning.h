@@ -60,7 +60,10 @@ inline constexpr double kSurgeRise = 4;           // Demand that grows so many t
 inline constexpr double kSurgeLoad = 0.5;         // ...to this part of a cap that is full already...
 inline constexpr Duration kSurgeProof =
     30ms;  // ...may be a pulse for so long, and takes no share that is in use.
-inline constexpr Duration kLongestPulse = 150ms;  // If it falls again within this time,
+inline constexpr double kPulseRise =
+    1.25;  // A server whose slice is overloaded keeps such a rise to itself...
+inline constexpr Duration kPulseHold = 40ms;      // ...for this long.
+inline constexpr Duration kLongestPulse = 150ms;  // If a surge falls again within this time,
 inline constexpr Duration kPulseMemory = 1200ms;  // that server takes none for this long.
 inline constexpr Duration kLightMemory =
     3s;  // For so long after a light address has asked, the pool keeps...
@@ -114,8 +117,9 @@ inline constexpr double kLongestBurstBytes = 300'000;  // Wait at a cap that may
 inline constexpr Duration kLongestCatchUp = 20ms;  // Beyond the burst. It returns as a hole a second later.
 inline constexpr double kSpreadLoss = 0.03;        // Of a second, to spreading large lumps too little.
 inline constexpr double kRepayment = 0.02;  // Of a share, to pay back a burst before the guard does at once.
-inline constexpr double kHarmlessHole =
-    0.04;  // Of a second. A pool queues through one that is twice as long.
+inline constexpr double kHarmlessHole = 0.04;            // Of a second. A pool queues through one...
+inline constexpr double kBridgedHole = 1.5;              // ...that is so many times as long.
+inline constexpr Duration kHoleAge = 300ms;              // A burst has ended by then.
 inline constexpr Duration kLongestQueue = 240ms;         // For lumps that are not huge.
 inline constexpr Duration kLongestDebt = 250ms;          // A share cannot move while it is in debt.
 inline constexpr Duration kLongestHeadlessDebt = 800ms;  // 9,000 bytes of a thin even share.
