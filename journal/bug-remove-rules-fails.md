@@ -9,3 +9,6 @@
 | `frames-of-another-session-are-ignored` | Its test replayed old frames, whose numbers the new session had already passed | `SessionStory.AGrantOfAnEarlierSessionIsIgnoredWhateverItsNumber` fails without the rule |
 
 **Cost.** None.
+
+A later full run, of 198 rules, showed three more faults. `outage-record-needs-a-peers-word` was hidden by [the copy in memory](bug-cut-undone-by-outage-record.md), and `clocks-may-drift` named a seed that
+had taken another course. Each now has a unit test. The search also broke off at expected failures, which it now leaves out.

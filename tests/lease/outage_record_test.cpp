@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "lease/recovery.h"
+
 namespace tidegate::lease {
 namespace {
 
@@ -41,6 +43,25 @@ class OutageRecordTest : public testing::Test {
 };
 
 TEST_F(OutageRecordTest, OutlivesItsProcess) { EXPECT_EQ(next_process_inherits(), 7); }
+
+// The server may have run on another machine since, and have been counted as having a later version there.
+TEST_F(OutageRecordTest, LetsAServerPledgeOnlyOnceAPeerSaysThatTheSameOutageLasts) {
+  struct : Outbox {
+    void send(NodeId /*to*/, const wire::Envelope& /*message*/) override {}
+  } outbox;
+  ServerContext context{.self = server_id(0), .stamper = {kNow, 1}, .outbox = outbox, .version = 7};
+  Recovery recovery(kNow, context, machine);
+  const auto pledges_after_hearing_of = [&](std::uint64_t outage) {
+    wire::PledgeRequest request;
+    request.set_outage_version(outage);
+    recovery.on_request(request);
+    recovery.update(kNow, kLongAgo, false);
+    return recovery.pledges_from() <= kNow;
+  };
+  EXPECT_FALSE(pledges_after_hearing_of(0));
+  EXPECT_FALSE(pledges_after_hearing_of(8));
+  EXPECT_TRUE(pledges_after_hearing_of(7));
+}
 
 TEST_F(OutageRecordTest, IsVoidOnceTheOutageEndsThoughTheWriteHangsOrFails) {
   record.keep(kNow, 0);
