@@ -53,7 +53,8 @@ void VersionCheck::note_spread() {
 }
 
 void VersionCheck::check_caps(AllocatorProcess& replica) {
-  if (replica.node() == nullptr) return;
+  // A change that its disk has just completed reaches the accounts with the next tick.
+  if (replica.node() == nullptr || replica.node()->next_deadline() == kLongAgo) return;
   for (const std::string& name : changed_groups_) {
     const GroupPtr group = replica.node()->config().find(name);
     if (!group) continue;
