@@ -1,4 +1,4 @@
-# asks-swamp-the-owner: one customer could overload the owner
+# asks-swamp-the-owner: one customer could overload the owner (open in part)
 
 **How it showed.** With an owner that was short of CPU, a flood of one cap, or a group with many full ceilings, took a bystander to 0 to 50%, for as long as it lasted.
 
@@ -22,6 +22,20 @@
 **Tests.** `SwampedOwner.*`, `AskTurns.*`, `Brake.*`, `BacklogGauge.*`, `Link.RepeatsLittleToAnEndThatHasFallenBehind`, and two shapes of the `shapes` family.
 
 **Cost.** The group that causes the overload waits up to 80 ms longer for tokens, and may miss its own floor. Its caps' advice can be a second old.
+
+**Results.** All are simulated. Those at a measured slowdown ran on a busy machine, which makes the owner slower still.
+
+| case | bystanders' emptiest second, before | after |
+| --- | --- | --- |
+| `loads` 42000192 | 16 to 42% | over 90% |
+| 30 full ceilings in 64-byte packets, 96 servers, slowdown 1 | 20 to 29% | 92 to 96%. The ceilings can miss their own floor |
+| 200 full groups, 96 servers, slowdown 1 | 25 to 28% | 95% in one run, and 89% for the worst of the 200 |
+| A flood on 96 servers, slowdown 8 | 0 to 1% | 80 to 85% |
+| The same at fixed prices, 4, 6, 8 and 10 times the usual | | 91, 86, 73 and 35% |
+| 1,000 servers, slowdown 1: the shortfall of all | 79% | 43%, in one run each |
+
+**Still open.** An owner that is over four times too slow for 96 servers is saturated by frames and heartbeats alone (`FloorKnownIssue.AFloodOnAnOwnerWithAnEighthOfACore`). So is one with 1,000 servers at 4 Gbps.
+The brake was not measured under overload on real processes.
 
 **Tried.**
 

@@ -9,3 +9,11 @@
 **Test.** `FloorBesideAFlappingServer`. Six simulated patterns gave means of 56 to 93%, and now give 97% or more.
 
 **Cost.** On a full cap, traffic through a flapping server gets little until it has been calm for 3 s. One silence changes nothing.
+
+**Review.** The test fails without the fix, and the first reproduction passes. Random patterns still got as little as 75%:
+
+- A paused server that needed nothing from the owner was never overdue, and its first pause lengthened its short lease past the next. The owner now asks a quiet server for an answer every 60 ms while it holds over a tenth of a full cap (`FloorBesideAPausingServer`).
+- Pauses of under 60 ms never counted. They now add up, each by the square of its length (the case of 45 ms).
+- What a flapping server had saved up counted as pooled demand, and took the healthy server's slice. Only its reports count now, unless nobody else has demand.
+
+The checks cost up to 17 round trips a second for each such server.

@@ -12,3 +12,7 @@ On other servers, the flood's slice left the pool 0.2% of the cap or less, and t
 **Cost.** What the quiet address does not use lies idle: a 10 Mbps group gets 97.7% where it got 99.9%, and one of 40 Mbps 99%.
 
 **Tried.** The reserve alone left the quiet address 57% on 10 Mbps. Refusing the flood at pools of any size cost groups with several light addresses 1 to 3%.
+
+**Review.** The tests fail with either part reverted, and both first reproductions pass. But a quiet address that sends over 2% of the cap in thin flows had no protection: the flood's slice is then not all, and its asks filled the pool's guard.
+In 8 of 150 random cases that address lost over a tenth, and in the worst about three quarters. While a light address asks, flows with slices now leave a pool of under a quarter of the cap half of its burst, and 6 kB of each second.
+The new case of `QuietAddress` fails without that. A large quiet address can still take 3 s to get its whole part, as shares that are in use move slowly.

@@ -16,3 +16,14 @@ All that time the pool was idle, since the smooth flow asked only for 2.5 times 
 **Cost.** A real flood waits 30 ms for its part of a full cap. Pulses cause more asks: 19,000 a second against 5,300 in the worst pattern. The pool takes a pulse for a train, so its packets can wait 250 ms.
 
 **Tried.** Without the first rule the worst pattern got 90%; with it, but with the pulse's asks still counted, 88%.
+
+**Review.** The test fails without the first rule, and the first reproduction passes. But the fix held only for some timings, and only for pulses on another server. Of 100 new random patterns 7 missed the floor, down to 65%.
+
+| cause | fix | test |
+| --- | --- | --- |
+| A pulse's first asks came before its report, and stayed in the pooled demand | A server whose surge ends within 150 ms stays unsteady for 1.2 s | `FloorBesidePulses` |
+| A pulse on the smooth flow's own server wiped out its estimate, and the next report gave up the slice | `PulseFilter` keeps a rise from the owner for 40 ms, and puts the old estimate back if it ends | its case on server 1 |
+| A pulse too brief to be reported showed only in asks | `LeapFilter` plans without such a leap until it has lasted 30 ms | `FloorBesideBriefPulses` |
+| Only steady flows with slices were protected | Those in the pool count too | `shapes` 1000994 |
+
+These cost a real flood up to 70 ms of its part. Huge trains get little of a cap that smooth traffic fills by itself. Pulses of over 20 ms were not drawn.

@@ -9,3 +9,5 @@
 **Test.** `Floor.HoldsForEvenlyPacedTrafficOnALongPath`.
 
 **Cost.** None, but every simulated schedule with a full cap now takes another course.
+
+**Review.** The test fails with the seed put back to 0, and the first reproduction gets 97%. The `shapes` family draws even pacing on paths of 5 to 19 ms each way.

@@ -14,3 +14,5 @@
 **Cost.** More asks where light addresses have slices: 1,400 a second against 360 in this case.
 
 **Tried.** With the first cause mended, letting the heavy address take up the idle pool by asking gave 99% at 200 Mbps, and hid the second cause. At 1 Gbps the heavy flow is in a lane and cannot ask, and the group got 93%.
+
+**Review.** Reverting the first cause fails only the `Fairness` test, and reverting the second fails `FloorOfSeveralAddresses`. The first reproduction passes, at 10 Gbps too. The `shapes` family draws mixes of 3 to 11 addresses.

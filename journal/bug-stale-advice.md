@@ -10,3 +10,5 @@ without a word. The server asked for one packet in 5 ms and did not count the ot
 **Tests.** `Floor.ReturnsAfterTheLeaseOfADenseFlowsServerHasLapsed`; `PoolStory.AServerWithoutASliceAsksThoughItWasToldThatItsSliceIsAll`.
 
 **Cost.** None.
+
+**Review.** The simulated test fails with both ends reverted, and the first reproduction passes. Reading found no other way for the flag to outlive its slice. The `shapes` family draws lapsed leases under dense flows on up to 96 servers.

@@ -12,3 +12,7 @@ Lateness under 10 ms is a busy loop's, and does not count. One stall counts for 
 **Cost.** One takeover, within 2 s for 60 ms in 300 and within 4 s for milder stalls. If the work itself makes each owner stall that much, owners change as they do for any other such cause, up to 32 s apart.
 
 **Review.** Its first test fails without the fix, and the first reproduction passes.
+
+**Review.** A timer that was late behind slice messages counted too, so an overloaded owner was replaced for nothing: see [asks-swamp-the-owner](bug-asks-swamp-the-owner.md). That is mended.
+Still open: stalls of about 20 ms can fall into step with the timer, which is then never 10 ms late, and a thin cap stays at 86 to 90% (`FloorKnownIssue.AnOwnerWhoseStallsAreTooBriefToShow`). Nothing was tried.
+Of 100 random patterns, a third of them on the owner, 7 had a second of 82 to 89% that ended over 2 s after the first stall. The auditor allows that while the run of such seconds is under 2 s.

@@ -15,3 +15,6 @@ A ceiling's packets waited behind each train in the group's pool, and the ceilin
 Now a packet that has outstayed a pool's queue, because another pool holds it up, gives its place back and is charged when it leaves. `FloorBesideTrains.HoldsForAGroupThatGetsSomeOfItsPacketsFromTheirs` has the shape: 83 to 91% before, and 92 to 96% after, in twelve runs.
 
 **Tried.** Skipping the queue while the short pool still treated the packet as postponed mended the ceilings, but not jumbo packets between two full groups.
+
+**Review.** The ceiling's test fails without the shorter wait, and the first reproduction gets 99%. No test fails any longer without the rule that the verdict stands until the queue has been served.
+The `shapes` family found smooth traffic at 71 to 87% beside huge trains: see [burst-returns-as-a-hole](bug-burst-returns-as-a-hole.md), and `LeapFilter` in [pulsed-flood](bug-pulsed-flood.md).

@@ -12,3 +12,11 @@ With jumbo packets it used the pools instead, and held its place at one while it
 **Cost.** The shared flow may get less of each cap than its fair part. The weight does not see what workers send in lanes, and is not judged while a slice is lent to them.
 
 **Tried.** Reporting such a flow to within 4% left 5 misses by itself, and added nothing to the weight. Judging every slice of a full cap made storm 49 miss (87%): the lower weight made the cap look roomy, which gave thin flows generous slices, which idled and lowered the weight again.
+
+**Review.** The test fails without the weight, and the first reproduction passes. But 5 of 200 new random cases missed the floor, down to 77%, for two more causes:
+
+- Shared jumbo packets were planned a large pool, and the other cap's pool refused most of them. A dense flow could not fill the gaps. The owner now weighs such asks as a server weighs them at a slice, on paths under 20 ms (`FloorOfTwoFullCaps.HoldsThoughTheirSharedJumboPacketsLeaveOnePoolIdle`).
+- Each cap planned from reports that could be a third off, so one flow's two slices differed. Such a flow is now reported to within its noise.
+
+About 1 case in 100 still gets 85 to 90%, mostly in its second second: a dense shared flow's slice shrinks only once the weight has brought its demand under it (`FloorKnownIssue.TwoFullCapsThatShareADenseFlow`).
+Dropping the weight to that point at once gave 4 misses in 300, against 2. Judging only slices that are all gave 11 in 200, and judging only thinned addresses 12.

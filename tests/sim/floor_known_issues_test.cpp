@@ -18,6 +18,16 @@ void expect_known_miss(std::string_view bug, const Plan& plan, const std::set<st
   });
 }
 
+// It stops for 22 ms in every 88, and each time its timer is under 10 ms late.
+TEST(FloorKnownIssue, AnOwnerWhoseStallsAreTooBriefToShow) {
+  expect_known_miss("stalling-owner", random_plan(61'000'186, Family::kShapes), {"floor"});
+}
+
+// The flow that they share is dense, and keeps too large a slice of one for most of a second.
+TEST(FloorKnownIssue, TwoFullCapsThatShareADenseFlow) {
+  expect_known_miss("two-full-caps", random_plan(229, Family::kShapes), {"floor"});
+}
+
 // The flow between them leaves its slices of each cap idle, and on such a path shares move slowly.
 TEST(FloorKnownIssue, TwoFullCapsOnALongPath) {
   double least = 1;

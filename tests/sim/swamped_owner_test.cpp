@@ -1,6 +1,7 @@
 // Customers that ask for more tokens than the owner can answer.
 #include "sim/random_plan.h"
 #include "sim/sharing_story.h"
+#include "support/known_issue.h"
 
 namespace tidegate::sim {
 namespace {
@@ -39,13 +40,28 @@ TEST(SwampedOwner, CostsOnlyTheGroupWhoseCeilingsSwampIt) {
   EXPECT_LT(outcome.report.shortfall.total.shortfall(), 0.5);
 }
 
-TEST(SwampedOwner, GetsOverAFloodOnEveryServer) {
-  Sharers region(96, 4s);
-  region.plan.conditions.allocator_code = slow_code(3);
+void add_flood_everywhere(Sharers& region, int slowdown) {
+  region.plan.conditions.allocator_code = slow_code(slowdown);
   region.offer(region.script.add_group("bystander", mbps(10)), mbps(15), 1250, server_range(0, 96));
   region.offer(region.script.add_group("flooded", mbps(10)), mbps(840), 576, server_range(0, 96));
   region.last_row().start = 600ms;
+}
+
+TEST(SwampedOwner, GetsOverAFloodOnEveryServer) {
+  Sharers region(96, 4s);
+  add_flood_everywhere(region, 3);
   region.expect_floor_above(0.9);
+}
+
+// Heartbeats and frames alone then take all of its time, and the flood's onset stops every pool for a moment.
+TEST(FloorKnownIssue, AFloodOnAnOwnerWithAnEighthOfACore) {
+  Sharers region(96, 5s);
+  add_flood_everywhere(region, 8);
+  const Outcome outcome = simulate(region.plan, {});
+  for (const Violation& violation : outcome.violations)
+    EXPECT_EQ(violation.check, "floor") << violation.detail;
+  const double floor = outcome.report.watched.at(0).floor.value_or(1);
+  known_issue::fails("asks-swamp-the-owner", [&] { EXPECT_GE(floor, 0.9); });
 }
 
 // The case that first showed it.
