@@ -6,7 +6,7 @@ outside interface. [The docs](../docs/checking.md) say how to run it. A second m
 listed the promises again at eea6527, and added roster changes, holds and two full caps that share packets (bb68d2b). A seed means other
 traffic and faults from that commit on. A third listed them at 9ebb577, and added unequal caps, packets of 64 to 9,000 bytes, rolling upgrades and
 the checks *alone*, *majority* and *outage floor* (356c993), which changed the traffic once more. A fourth listed them for the new core, and added trains, ceilings,
-`unlimited`, cordons, slow disks, large writes, stopped clocks, cold starts and restarts without a majority. A fifth listed them at 5c69182, changed nothing in the checker, and made [the last check](#the-last-check). A sixth [repeated it](#repeated-after-one-fix) at 77b9313, and a seventh [again](#repeated-after-a-second-fix) at 0e74eb7. The runs of those four are under [The new core](#the-new-core); the other sections are about the old one.
+`unlimited`, cordons, slow disks, large writes, stopped clocks, cold starts and restarts without a majority. A fifth listed them at 5c69182, changed nothing in the checker, and made [the last check](#the-last-check). A sixth [repeated it](#repeated-after-one-fix) at 77b9313, and a seventh [again](#repeated-after-a-second-fix) at 0e74eb7. The runs of those four are under [The new core](#the-new-core); the sections after it are about the old one, but for [the check of 0.3.0](#the-check-of-030).
 
 ## What is promised
 
@@ -344,3 +344,204 @@ CPU was measured outside the machines over about half a minute, tunnels included
 | the median machine, a server | 7% of 2 cores | 11% of 2 cores |
 | the busiest allocator | 26% of 4 cores | 32% of 4 cores |
 | peak resident memory, from `/proc` | allocators 157 to 241 MB, after four imports | one server, 43 MB |
+
+## The check of 0.3.0
+
+A model that wrote none of the product checked the fixes since 0f7d257 while they were still coming in, so each result names its commit. It used this checker, and a third one that is not in the repository.
+That one runs scripted *plans* on real processes, and judges packets, admin calls, `/readyz`, usage and `explain` against 53 numbered promises. P1 to P5 are [the five](../docs/promises.md), judged without the manual's exceptions.
+Its record was widened to 64-bit times, and it then still named all 19 falsified records. There were eight cores, so some runs were starved; none of those counts as a pass.
+
+No run lost an acknowledged change, gave a stale read, or billed too much on the new program. A strict cap was passed only by a server that woke unreminded with all its clocks behind.
+
+### What broke
+
+| | promise | what | seen at | state |
+| --- | --- | --- | --- | --- |
+| 22 | P48, P49 | **A power cut of every node erased usage, with no gap:** a closed interval, and 84% of the bytes in all. Nothing in `telemetry.db` had been synced | 5b657d1 | [Fixed](bug-power-cut-erases-usage.md). The interval survived at 127c0de |
+| 23 | P48 | A gap counted too few seconds: 2 s for each server, where 2.5 s of traffic was missing | 127c0de, f759007 | **Open** at f759007 |
+| 24 | P21 | Holds of 518 ms after a cap was cut from 400 to 10 Mbps, and of 379 ms during a restore, with no trains | 5b657d1 | Fixed in c30f9d3. The same three seeds held at 392b582 |
+| 25 | P42, P49 | `explain` gave a past cap of 0 for a group that was deleted before the upgrade, and today's cap for an idle direction just after a change | 5b657d1, 890bda7 | The first was gone at 392b582 |
+| 26 | P46, P47 | A node whose name its file lacks exited with 1, so its unit would restart for ever. A dry run that would be refused exited with 0 | 5b657d1 | Fixed at f759007 |
+| 27 | P17, P5, P13, P27 | On paths of 40 ms, **a wall clock's step of 1 s cost each server its lease:** seconds of 58% | 5b657d1 | The lease is kept at 392b582. **Open:** seconds of 89% with one thread and 80% with two, one packet without a cap lost, and one 503 from a headless server |
+| 28 | P21 | While one server's forwarding threads stalled again and again, a healthy one held smooth traffic of a cap that they shared for **762 ms**. Its packets in no group took 2 ms. A cap on the stalling servers stayed at 82% for 4 s | 392b582; 360 ms at 5b657d1 | **Open** |
+| 29 | P5 | With every server on an even path of 48 ms, **the owner moved ten times in 20 s** to replicas whose paths were graded twice as good. Ten caps had seconds of 74 to 76% | 392b582; one move and 69% at 5b657d1 | **Open.** Seen in two runs of four |
+| 30 | P5 | Demand that moves between servers every 0.25 s gets 54% on a path of 48 ms, and 87% with 20 ms and 2% loss | 5b657d1 | **Open,** as at 0f7d257. It is arguably not steady |
+| 31 | P1, P3 | A server that wakes unreminded with all its clocks behind: up to 114.5% of a strict cap, and 114% of cap ÷ N. With a wall clock that saw the stop, nothing leaked | 5b657d1 on | [Known](bug-cut-off-wake-leaks.md) |
+| 32 | P5, P13, P27 | 12% with one server of eight left, and 0% with over K servers and the majority gone, or in a cold start that lacks a replica and three servers | 5b657d1 on | [Known](bug-quorum-limits.md) |
+| 33 | P11 | Single seconds of 63 to 89% of cap ÷ N, for trains without a majority | 127c0de | [Known](bug-thin-even-shares.md) |
+
+### 92 minutes at true speed
+
+At 80da4dc, five servers and three allocators shared one core with the checker. Five caps of 10 to 15 Mbps were full, and writes went on: 30 million packets and 67,130 acknowledged writes. After 88 minutes without a fault came twelve faults, each with a change of cap.
+
+| | result |
+| --- | --- |
+| leases | None lapsed in the 88 minutes. All 257,854 probes of `/readyz` passed, and the leader and the owner stayed |
+| P1, P2, P3 | 100.2% at most; no excess; 99.6% of cap ÷ N |
+| P4 | No write lost and no stale read |
+| P5, mean | 99.5% or more on four caps in the first hour, and 99.4% or more from then to minute 85 |
+| P5, single seconds | **Missed on a starved core.** Eight spells of up to 3 s before minute 85, four of them in the first hour, down to 59%; a server then waited 0.56 to 0.79 s a second for the core, against 0.23 s in a calm second. From minute 85 the writers ran eight times as fast and filled the core: down to 41% in calm and 19% after a repair, with holds of up to 379 ms. So this run does not show the floor under faults at that age |
+| P48 | Each of 18 closed intervals was within 0.01% of the packets, for five caps, and the same on every replica |
+| memory | A server grew from 29 to 35 MB. An allocator grew from 27 to 63 MB, as groups and changes were added. Descriptors were steady |
+
+### The upgrade from 0f7d257
+
+Regions of six servers and 3,700 groups were upgraded under traffic and writes: stopped in order, killed, with an allocator and a server left behind, and during an outage. Groups, ceilings, the record of changes, idempotency keys, a cordon,
+closed intervals of usage and the past of `explain` were the same on every replica afterwards, but for finding 25. The old backup restored, and `status` named the nodes that were left behind.
+Going back is not refused: 0f7d257 ran on the new files in one run, lost no change, and logged that it could not write to `telemetry.db`.
+
+[Running a region](../docs/running.md) and [operations](../docs/operations.md) were followed with the package, TLS and the user `tidegate`, through both recoveries of [storage](../docs/storage.md). At 5b657d1 that gave finding 26. Ten other differences were the script's own wrong expectations. At f759007 every step did what the manual says.
+There was no systemd, so the units were only verified, and nodes were started by hand.
+
+### Each promise
+
+| | promise | result |
+| --- | --- | --- |
+| P1 | The strict cap | Held at 100.2%, but for finding 31 |
+| P2, P18 | Loose mode | Held. The overdraft's own bounds were not measured |
+| P3, P9 | Cap ÷ N without a lease, then next to nothing | Held, but for finding 31 |
+| P4, P28, P29, P30 | Changes are saved, bind in 2 s, read back anywhere, and apply once | Held |
+| P5 | The floor | **Missed:** findings 27, 29, 30 and 32 |
+| P6, P23, P34, P35, P36 | Members, moves, imports and restores | Held. A model of the API agreed with 5,563 random calls under kills and partitions (5b657d1, f759007), and usage rose by exactly the packets sent to each address. That a moving address is never uncharged was seen only through P1 |
+| P7 | 96 servers and 30,000 groups | Caps and changes held under light traffic. One second of 89.9% on a starved host. Not checked at peak |
+| P8 | Idle groups cost no messages | Held: 82.5 kB a second with 300 groups, and 81.5 with 30,300 |
+| P10 | A lost server's share is reused | Held: 80% of the cap after 0.14 s, and 95% after 0.76 s; 0.01 s after an orderly stop |
+| P11, P12 | Even shares without a majority | Held over an outage. Single seconds missed: finding 33 |
+| P13, P20 | Traffic without a cap, and shadow groups | Held, but for findings 27 and 32 |
+| P14, P15 | Slow disks, elections and a lost owner | Held: a pooled cap was silent for 83 ms after a kill, and 11 ms after a stop. See finding 29 |
+| P16 | Stopped clocks | Held within the manual's bound |
+| P17 | Wall clocks may jump | **Broke:** finding 27. Steps of up to 200 days changed no cap and no bill |
+| P19 | Ceilings | Held |
+| P21 | Holds of 300 ms at most | **Broke:** findings 24 and 28 |
+| P22, P25 | Datagrams are unchanged and in order; malformed ones are counted | Held, for twelve kinds of malformed datagram |
+| P24 | A full cap is fair | Held: offers of 90, 40 and 3 Mbps at a cap of 30 got 12.8, 14.1 and 3.0 |
+| P26 | Linux tunnels | Only through the first reproductions, below |
+| P27 | `/readyz` | Held, but for findings 27 and 32 |
+| P31, P32 | Power cuts, old and empty disks | Held. Each node had an ext4 image that was shut down without a flush. Service after a cold start: finding 32 |
+| P33 | Full, corrupt, foreign and newer files | Held, with every disk full at once too |
+| P37 to P40 | Rollouts, and changes of the fleet | Held |
+| P41 | Limits | Held for six limits of size. Those of a region's size were not tried |
+| P42 | The upgrade | Held, but for finding 25 |
+| P43, P44, P45 | Overrides, tokens and keys | Held: rotations under traffic, read tokens, and overrides that lapse and leave leased servers alone. Unsigned and replayed orders were not tried |
+| P46, P47 | Exit codes | Finding 26 |
+| P48 | Usage | **Broke:** findings 22 and 23. Otherwise never too high, and too low only with a gap |
+| P49 | `explain` | Totals were within 1% of the packets, but for finding 22, and 7% too many offered bytes once, in an answer that said it had averaged them. Causes were not checked |
+| P50, P51, P52 | Monitoring, the library and the tools | Only through the first reproductions |
+| P53 | The package | Built, installed and removed, keeping data and secrets. The examples were not tried |
+
+Separate machines, clock drift and the peak load were not checked.
+
+### The first reproductions
+
+The scripts that first showed the bugs were run again: the simulated ones at 5b657d1, and the others at 890bda7. Of 90 commands, 83 passed.
+
+| bug | result |
+| --- | --- |
+| `asks-swamp-the-owner` (two commands), `recorded-seeds` | Still showed |
+| `past-shown-wrongly` | Still showed, twice: finding 25 |
+| `anycast-sends-back` | Still shows on trial with no table, as its tunnels lack [the `local` address](bug-anycast-sends-back.md) that the manual now asks for |
+| `pulsed-flood` | 87% on two cores, one of them taken by its sender, and 97% on four |
+| `fence-chosen-twice` | Cannot set its scene: it waits for a leader that the fix forbids |
+
+### Runs
+
+This checker ran the parts of `--whole --seed 86100` one after another, on seven cores, at 127c0de. No cap was passed (100.2%), and no change was lost.
+
+| part, seed, servers | exit | |
+| --- | --- | --- |
+| `nodes`, 86100, 8; `paths`, 86101, 12 | 0 | floors of 93.8% and 92.4% |
+| `outages`, 86102, 16; `random`, 86104, 8 | 1 | finding 33: 71% and 85% |
+| `fleet`, 86103, 24 | 1 | finding 33: 63%. Five floors missed on a starved host |
+
+The third checker's runs follow. A `+` means that a stopped clock's wall clock stopped too. A promise in bold broke with no such mark: (k) is an exception that the manual states, (r) is under 5 s of faults that follow one another, and (s) is a starved host.
+`P5a-run` is over 3 s with no second at 90%, `P5b` the fall to safe shares, and `room` traffic under its cap. Six runs, marked †, shared seven cores four or more at a time, and their missed floors and holds are put down to that.
+So are those of `storm:112`, where servers waited for a core but packets in no group were not always slow enough for the mark.
+
+| commit | plan and seed | cores | fullest strict second, % | floor, % | broke |
+| --- | --- | --- | --- | --- | --- |
+| 5b657d1 | `clean:1` | 4 | 100.2 | 97.4 | none |
+| 5b657d1 | `power:101` | 3 | 100.2 | 97.4 | **P48**, **P49** |
+| 5b657d1 | `walls:102` | 4 | 100.2 | 58.4 | P13/P20 (k), P27 (k), P5a (k), room (k) |
+| 5b657d1 | `rotate:105` | † | 100.2 | 85.6 | **P5a** |
+| 5b657d1 | `full:103` | † | 100.2 | 83.8 | **P21**, P5a (s) |
+| 5b657d1 | `upgrade:104` | † | 100.2 | 81.5 | **P21**, **P36**, **P42**, **P48**, P5a (k, s) |
+| 5b657d1 | `upgrade:106` | † | 100.2 | 76.7 | P21 (s), **P36**, **P42**, **P48**, **P5a** |
+| 5b657d1 | `aged:108` | † | 100.2 | 89.7 | **P5a** |
+| 5b657d1 | `roster:107` | † | 100.2 | 81.8 | **P5a** |
+| 5b657d1 | `power_once:140` | 7 | 100.2 | 98.6 | **P48** |
+| 5b657d1 | `aged:108` | 2 | 100.2 | 97.1 | none |
+| 5b657d1 | `replace:109` | 2 | 100.2 | 96.6 | none |
+| 5b657d1 | `+clocks:110` | 3 | 100.2 | 96.1 | P21 (s) |
+| 5b657d1 | `+waking:111` | 2 | 102.8 | 97.4 | P1 (k), **P49** |
+| 5b657d1 | `ghosts:113` | 3 | 100.2 | 97.9 | P5b (k) |
+| 5b657d1 | `storm:112` | 2 | 100.2 | 63.7 | **P21**, **P5a**, P5a-run (r, s), P5b (k) |
+| 5b657d1 | `restore:114` | 2 | 100.2 | 91.9 | **P21** |
+| 5b657d1 | `threads:115` | 3 | 100.2 | 91.8 | P21 (s), **P5a-run** |
+| 5b657d1 | `five:116` | 2 | 100.2 | 94.4 | none |
+| 5b657d1 | `completing:117` | 2 | 100.2 | 95.5 | none |
+| 5b657d1 | `owner:118` | 3 | 100.2 | 96.5 | none |
+| 5b657d1 | `shadow:121` | 2 | 100.1 | 98.7 | none |
+| 5b657d1 | `ceilings:122` | 2 | 100.2 | 95.2 | none |
+| 5b657d1 | `overdraft:123` | 3 | 100.2 | 98.2 | none |
+| 5b657d1 | `few:125` | 2 | 100.2 | 0.0 | P13/P20 (k), P27 (k), P5a (k), P5a-run (k), room (k) |
+| 5b657d1 | `recreate:124` | 2 | 100.1 | 98.0 | none |
+| 5b657d1 | `extremes:128` | 2 | 100.2 | 91.2 | **P21** |
+| 5b657d1 | `churn:126` | 3 | 100.2 | 97.9 | none |
+| 5b657d1 | `leaps:127` | 2 | 100.2 | 96.0 | none |
+| 5b657d1 | `lossy:130` | 3 | 100.2 | 91.0 | none |
+| 5b657d1 | `flapping:129` | 2 | 100.2 | 97.1 | none |
+| 5b657d1 | `stutter:133` | 2 | 100.2 | 98.8 | none |
+| 5b657d1 | `hopping:132` | 3 | 100.1 | 96.7 | **P5a-run** |
+| 5b657d1 | `mixed:131` | 2 | 100.2 | 87.8 | P5a (s) |
+| 5b657d1 | `thin:119` | 3 | 100.2 | 96.3 | P5b (k) |
+| 5b657d1 | `cuts:134` | 2 | 100.2 | 95.0 | none |
+| 5b657d1 | `clocks_threads:120` | 2 | 100.2 | 94.9 | P21 (s) |
+| 5b657d1 | `shadow_threads:135` | 3 | 100.1 | 95.8 | none |
+| 5b657d1 | `recreate_threads:136` | 2 | 100.2 | 97.4 | none |
+| 5b657d1 | `restore_threads:137` | 2 | 100.2 | 96.7 | **P21** |
+| 5b657d1 | `churn_threads:138` | 3 | 100.2 | 97.7 | none |
+| 5b657d1 | `back:142` | 4 | 100.2 | 97.3 | none |
+| 5b657d1 | `bounds:141` | 3 | 100.2 | 98.0 | none |
+| 5b657d1 | `upgrade:105` | 4 | 100.2 | 96.5 | **P36**, **P42** |
+| 5b657d1 | `upgrade:107` | 3 | 100.2 | 96.9 | **P36**, **P42** |
+| 5b657d1 | `far:160` | 3 | 100.2 | 69.3 | **P5a** |
+| 127c0de | `power_once:140` | 4 | 100.2 | 98.5 | **P48** |
+| 127c0de | `power:101` | 3 | 100.2 | 97.6 | none |
+| 392b582 | `large:143` | 7 | 100.2 | 89.9 | P21 (s), P5a (s) |
+| 392b582 | `walls:102` | 3 | 100.2 | 89.2 | P13/P20 (k), P5a (k) |
+| 392b582 | `walls:145` | 4 | 100.2 | 79.8 | **P27**, P5a (k) |
+| 392b582 | `extremes:128` | 3 | 100.2 | 91.8 | none |
+| 392b582 | `restore:114` | 4 | 100.2 | 97.1 | none |
+| 392b582 | `storm:112` | 3 | 100.2 | 85.0 | **P21**, **P5a**, P5a-run (r), P5b (k) |
+| 392b582 | `threads:115` | 4 | 100.2 | 94.5 | **P21**, **P5a-run** |
+| 392b582 | `+clocks_threads:120` | 4 | 100.2 | 96.6 | none |
+| 392b582 | `mixed:131` | 3 | 100.2 | 73.8 | **P5a**, P5a-run (r) |
+| 392b582 | `+clocks:110` | 4 | 114.5 | 97.5 | P1 (k), P3 (k) |
+| 392b582 | `waking:147` | 3 | 100.2 | 95.4 | none |
+| 392b582 | `rotate:148` | 4 | 100.2 | 94.5 | none |
+| 392b582 | `roster:149` | 3 | 100.2 | 94.6 | none |
+| 392b582 | `full:150` | 4 | 100.2 | 96.7 | none |
+| 392b582 | `upgrade:154` | 3 | 100.2 | 95.2 | none |
+| 392b582 | `replace:151` | 4 | 100.2 | 95.9 | none |
+| 392b582 | `restore_threads:137` | 3 | 100.2 | 94.8 | none |
+| 392b582 | `storm:152` | 4 | 100.2 | 93.0 | P5a-run (k, r), P5b (k) |
+| f759007 | `far:160` | 4 | 100.2 | 90.4 | none |
+| f759007 | `aged:201` | 4 | 100.2 | 96.4 | none |
+| f759007 | `replace:202` | 3 | 100.2 | 96.4 | none |
+| f759007 | `+waking:203` | 4 | 102.2 | 97.6 | P1 (k) |
+| f759007 | `ghosts:204` | 3 | 100.2 | 97.7 | **P48**, P5b (k) |
+| f759007 | `storm:205` | 4 | 100.2 | 95.5 | P5a (k), P5a-run (k), P5b (k) |
+| f759007 | `five:206` | 3 | 100.2 | 95.0 | none |
+| f759007 | `owner:208` | 3 | 100.2 | 96.2 | none |
+| f759007 | `completing:207` | 4 | 100.2 | 97.3 | none |
+| f759007 | `shadow:209` | 3 | 100.1 | 98.1 | none |
+| f759007 | `ceilings:210` | 4 | 100.2 | 95.2 | none |
+| f759007 | `recreate:212` | 4 | 100.2 | 97.8 | none |
+| f759007 | `overdraft:211` | 3 | 100.2 | 98.3 | none |
+
+Notes on the table, and runs that it lacks:
+
+- The (k) of the `walls` runs is chance: a replica had restarted within 10 s, which the judge marks. Those misses are finding 27.
+- A trial of the long run at 80da4dc failed on the checker's own idle connection, and two runs of the API's model on its own misreading of an answer.
+- Four runs (`replace:109`, `+clocks:110`, `+waking:111`, `storm:112`) were ended unfinished because they starved one another, and were played again.
+- P48 in `upgrade:104` and `:106` is 7,000 and 2,800 bytes too many that 0f7d257 billed before the upgrade. P49 in `+waking:111` is the averaged answer above; the check now allows for that mark.
