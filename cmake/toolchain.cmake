@@ -4,7 +4,8 @@ set(TIDEGATE_SANITIZE "" CACHE STRING "Sanitizers to build with, such as address
 set(CMAKE_CXX_FLAGS_RELEASE "-O2 -g1 -DNDEBUG")
 add_compile_options(-Wall -Wextra -Wno-missing-field-initializers)
 if(TIDEGATE_SANITIZE)
-  add_compile_options(-fsanitize=${TIDEGATE_SANITIZE} -fno-sanitize-recover=all -fno-omit-frame-pointer)
+  # The check of dynamic types opens a pipe, so it raises false alarms in tests that run out of descriptors.
+  add_compile_options(-fsanitize=${TIDEGATE_SANITIZE} -fno-sanitize=vptr -fno-sanitize-recover=all -fno-omit-frame-pointer)
   add_link_options(-fsanitize=${TIDEGATE_SANITIZE})
 endif()
 

@@ -11,4 +11,4 @@
 **Cost.** One comparison of two lists for each change of the region.
 
 **Tried.** The same run gave two false alarms. The sanitizer checks the arguments of `sendmmsg` after the call, when the alarm of a deadline may have spoilt them, so that check is off.
-It also needs a descriptor to check a type for the first time, so a test that has none now shows it the types beforehand.
+Its check of dynamic types needs a descriptor, which four tests take away. Showing it the types beforehand had to be repeated in each, so that check is off too.
