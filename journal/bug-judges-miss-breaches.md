@@ -10,10 +10,11 @@
 | Nothing passes without a majority; packets wait too long | Only `sim fuzz` judged these, and the first only for its probe group | The auditor judges both, so the lab, the rehearsal and every simulated story do. The even share is judged for every cap, and second by second unless it is thin |
 | A cap that is never scored does not show in the unscored share | A second counted if any cap was scored | It counts the seconds that each cap is offered more |
 
-**Excuses.** `sim/excuses.cpp` now works out from the faults when replicas must serve and must have a leader. All that it asks a node is whether it has been ready, which ends an excuse. Two were wider than any known issue:
+**Excuses.** `sim/excuses.cpp` now works out from the faults when replicas must serve and must have a leader. All that it asks a node is whether it has been ready, which ends an excuse. Three were wider than any known issue:
 
 - Once any replica had lost its disk, every starting replica was excused until all were in reach. Now one that holds every change is enough.
 - A replica with a slow, stuck or full disk counted as down. Now only one that starts meanwhile is excused.
+- No floor was scored for as long as the product took to replace a replica. Now it is, until a fault strikes that seat.
 
 The second checker counted a wiped replica as down until every node was whole, and now until the replicas are. It no longer skips the packets before a stopped clock's wake, or a calm in which demand dips for one second.
 
@@ -30,4 +31,5 @@ packet on an even share, not for a train. The system fails both: see [thin even 
 - Allowing for one packet of the mean length failed 2 of 600, on bursts of 64-byte packets that only a bucket of two jumbo packets passes. It now allows for one of the row with the longest.
 
 **What is still not judged.** A fault on other nodes than the last, among those that carry a cap or are replicas, gives the cap two more seconds. Without that, 3 of 500 storms failed, all as [one owner after another](bug-owner-after-owner.md) was lost.
+A server that joins or leaves counts as absent until it has, which may take up to 15 s after the last repair. In trains, a thin even share is held only to what a bucket of two packets would pass.
 Demand that moves every second or two is not steady, and most of the storms' traffic moves so: 40% of their over-cap time is scored.

@@ -52,7 +52,7 @@ TEST(FloorKnownIssue, ThinEvenShares) {
   region.offer(region.script.add_group("acme", mbps(10)), mbps(30), 9000, server_range(0, 96));
   region.script.fault(1s, "kill", "a0-2");
   double poorest = 1;
-  for (const audit::UnleasedSpell& spell : simulate(region.plan, {}).report.unleased)
+  for (const audit::UnleasedSpell& spell : region.play().unleased)
     poorest = std::min(poorest, spell.poorest_second.value_or(1));
   known_issue::fails("thin-even-shares", [&] { EXPECT_GE(poorest, 0.9); });
 }

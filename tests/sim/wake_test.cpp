@@ -94,6 +94,8 @@ TEST(ScriptedWakeKnownIssue, AServerThatNobodyCanReachLeaksNothing) {
   story.script.fault(2s, "partition", "s0");
   story.mishap(2s, kStoppedClock, "s0", 2s);
   const double worst = simulate(story.plan, {}).report.worst_strict_window.value;
+  EXPECT_LE(worst, 1.01 + 0.4 / 2 + 0.4 / 4)
+      << "more than its slice for a lease, and its even share for a grace";
   known_issue::fails("cut-off-wake-leaks", [&] { EXPECT_LE(worst, 1.01); });
 }
 
@@ -105,6 +107,8 @@ TEST(ScriptedWakeKnownIssue, AServerThatWakesSoonAfterItWasCutOffWithAPeerLeaksN
   story.script.fault(2s, "partition", "s0 s3");
   story.mishap(2s, kStoppedClock, "s0", 700ms);
   const double worst = simulate(story.plan, {}).report.worst_strict_window.value;
+  EXPECT_LE(worst, 1.01 + 0.4 / 2 + 0.4 / 4)
+      << "more than its slice for a lease, and its even share for a grace";
   known_issue::fails("cut-off-wake-leaks", [&] { EXPECT_LE(worst, 1.01); });
 }
 

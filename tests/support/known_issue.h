@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 
 #include <iostream>
+#include <string>
 #include <string_view>
 
 // Expected failures, for the README's known issues. Such a test has KnownIssue in its name, which is how
@@ -14,6 +15,9 @@ namespace tidegate::known_issue {
 // Runs `check`, prints its failures in place of reporting them, and says whether it had any.
 template <typename Check>
 bool shows(std::string_view bug, const Check& check) {
+  const testing::TestInfo& test = *testing::UnitTest::GetInstance()->current_test_info();
+  EXPECT_NE((std::string(test.test_suite_name()) + test.name()).find("KnownIssue"), std::string::npos)
+      << "scripts/known-issues would not find this test";
   testing::TestPartResultArray results;
   {
     const testing::ScopedFakeTestPartResultReporter reporter(

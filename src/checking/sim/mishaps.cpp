@@ -11,6 +11,7 @@ namespace {
 using scenario::FaultAction;
 
 constexpr Duration kPollInterval = 100ms;
+constexpr Duration kFaultPollInterval = 5ms;
 
 void set_nodes(const std::vector<ReplicaEntry>& replicas,
                google::protobuf::RepeatedPtrField<wire::NodeSpec>& out) {
@@ -155,18 +156,35 @@ void Mishaps::change_server(NodeId seat, wire::ServerChange::Step step, Then the
   });
 }
 
-// The auditor knows only the founding number of replicas, so all are in doubt until it is that number again.
+// The auditor knows only the founding number of replicas. While there is one more, the others make a majority
+// only with one of the seat's two processes, so all are in doubt once a fault has struck that seat.
+void Mishaps::doubt_all_once_struck(NodeId seat, const std::shared_ptr<Then>& end_doubt) {
+  if (!*end_doubt) return;
+  const auto is_apart = [&](const Process* other) {
+    return !fleet_.network().is_prompt(seat, other->identity().seat);
+  };
+  if (fleet_.process(seat).state() == Process::State::kRunning &&
+      std::ranges::none_of(fleet_.allocators(), is_apart) &&
+      std::ranges::none_of(fleet_.servers(), is_apart)) {
+    world_.events.call_after(kFaultPollInterval, [=, this] { doubt_all_once_struck(seat, end_doubt); });
+    return;
+  }
+  std::vector<NodeId> seats;
+  for (const AllocatorProcess* replica : fleet_.allocators()) seats.push_back(replica->identity().seat);
+  *end_doubt = doubt(seats);
+}
+
 // The old replica is left running after its removal.
 void Mishaps::replace_replica(NodeId seat) {
   ++unfinished_;
-  std::vector<NodeId> seats;
-  for (const AllocatorProcess* replica : fleet_.allocators()) seats.push_back(replica->identity().seat);
+  const auto end_doubt_of_all = std::make_shared<Then>([] {});
+  doubt_all_once_struck(seat, end_doubt_of_all);
   const NodeId old_name = fleet_.allocator(seat.index).identity().name;
   const auto new_name = allocator_id(static_cast<std::uint16_t>(fleet_.every_allocator().size()));
   AllocatorProcess& newcomer = fleet_.add_allocator(new_name, seat);
   newcomer.start();
 
-  const Then replaced = [this, seat, &newcomer, end_doubt = doubt(seats)] {
+  const Then replaced = [this, seat, &newcomer, end_doubt_of_all, end_doubt = doubt({seat})] {
     world_.trace("{} has the seat of {}", newcomer.identity().address, to_string(seat));
     fleet_.process(seat).resume();
     fleet_.give_seat(newcomer);
@@ -174,6 +192,7 @@ void Mishaps::replace_replica(NodeId seat) {
     record(FaultAction::kStart, seat);
     if (newcomer.serving()) world_.history.readies.push_back({world_.now(), seat});
     end_doubt();
+    std::exchange(*end_doubt_of_all, nullptr)();
     --unfinished_;
   };
   const auto add = [entry = ReplicaEntry{new_name, newcomer.identity().address}](Replicas& replicas) {

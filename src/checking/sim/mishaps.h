@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <functional>
+#include <memory>
 
 #include "sim/admin.h"
 #include "sim/fleet.h"
@@ -37,6 +38,7 @@ class Mishaps {
   void change_server(NodeId seat, wire::ServerChange::Step step, Then then);
 
   void replace_replica(NodeId seat);
+  void doubt_all_once_struck(NodeId seat, const std::shared_ptr<Then>& end_doubt);  // Until that is null.
   void change_replicas(const std::function<void(Replicas&)>& edit, const Then& then);
 
   void when_region(const std::function<bool(const Region&)>& holds, const Then& then);
