@@ -23,4 +23,4 @@ A run in which nothing was scored still exits with 0, and says "No promise was s
 | A region that hung, or dropped everything, under demand below the cap | Such demand is owed 90% of what the ideal policer passes | `PlainBreaches.SteadyDemandUnderTheCapThatIsDropped` |
 
 A node that ends before the traffic starts still gives exit 2, as a port in use does. The lab reads no payload past the identity; the second checker does.
-Counting that demand by its sending alone raised two false alarms in the first 900 random schedules, where a queue was shrinking.
+Counting that demand by its sending alone raised two false alarms in the first 900 random schedules, where a queue was shrinking. Leaving out what servers in doubt forwarded raised another.

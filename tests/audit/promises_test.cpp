@@ -146,6 +146,18 @@ TEST(Promises, AServerThatStartsWithoutAMajorityIsOwedItsShareOnlyOnceItIsReady)
   EXPECT_THAT(broken(run.limit(silent)), ElementsAre(Promise::kFloor));
 }
 
+TEST(Promises, DemandUnderTheCapMayShareItWithAServerInDoubt) {
+  PlantedRun run;
+  run.script.offer(run.add_busy_group(Mode::kStrict, {0}),
+                   {.end = 12s, .rate = mbps(10), .bytes = 500, .servers = {1}});
+  run.history.doubts.push_back({server_id(0), 0s, 12s});
+  std::array<Limiter, 2> rows;
+  const Report report = run.forward([&](const TimedPacket& packet) {
+    return rows.at(packet.row).pass(packet, packet.row == 0 ? 17e6 : 3e6);
+  });
+  EXPECT_THAT(broken(report), IsEmpty());
+}
+
 TEST(Promises, LooseExcessMayLastThreeSecondsOfWindowStarts) {
   PlantedRun run;
   run.add_busy_group(Mode::kLoose);

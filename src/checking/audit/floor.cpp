@@ -272,7 +272,8 @@ void check_room(const Run& run, const Account& account, Findings& findings) {
       account.departures([&](const Sample& sample) { return counts(sample) && sample.ideal; });
   const Series passed =
       account.departures([&](const Sample& sample) { return counts(sample) && sample.packet.received(); });
-  const Series forwarded = account.arrivals(counts);
+  // A server that is not surely in reach may still be using the cap.
+  const Series forwarded = account.arrivals([](const Sample&) { return true; });
   const double least_bytes = kRoomPackets * largest_packet(run, account);
   double lowest = kFloorShare;
   Duration lowest_at{};
