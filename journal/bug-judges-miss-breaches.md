@@ -28,6 +28,8 @@ packet on an even share, not for a train. The system fails both: see [thin even 
 **Tried.**
 
 - Holding every second of an even share to 90% from the end of the grace failed 8 of 600 storms, in the second after a fault or a change of traffic. The floor owes nothing there, so the rule now starts as the floor's does.
+- Holding each such second to 90% under any demand over the share failed `storms` 51000844, where 84 random packets a second met a share of 77. It now takes a quarter more than the share; the mean is judged under any demand.
+- With the steps of a replacement not counted as disturbances, `storms` 1641 got 89.9% during one.
 - Allowing for one packet of the mean length failed 2 of 600, on bursts of 64-byte packets that only a bucket of two jumbo packets passes. It now allows for one of the row with the longest.
 
 **What is still not judged.** A fault on other nodes than the last, among those that carry a cap or are replicas, gives the cap two more seconds. Without that, 3 of 500 storms failed, all as [one owner after another](bug-owner-after-owner.md) was lost.

@@ -50,13 +50,13 @@ TEST(Excuses, TroubledDisksOfReplicasThatRunAreNone) {
   }
 }
 
-// On such disks it takes several seconds.
+// On such disks it takes several seconds. Only the second after each step is not scored.
 TEST(Excuses, TheReplacementOfAReplicaIsNone) {
   Story story(8s);
   story.flood({0, 1});
   story.script.fault(0s, "slow_disk", "a0-2", "delay_ms=900");
   story.mishap(1s, Mishap::Kind::kReplaceReplica, "a2", 0s);
-  EXPECT_GT(story.play().watched.at(0).floor_seconds, 4.9);
+  EXPECT_GT(story.play().watched.at(0).floor_seconds, 3.9);
 }
 
 }  // namespace

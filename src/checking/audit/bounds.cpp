@@ -11,6 +11,9 @@
 namespace tidegate::audit {
 namespace {
 
+// A second of an even share has so few packets that chance leaves gaps in any demand below this.
+constexpr double kAmpleLoad = 1.25;
+
 struct Peak {
   double value = 0;
   Duration at{};
@@ -146,7 +149,7 @@ class LoneServer {
 
   // A full second has room for the next packet only once an old one has surely left it. In between, one of
   // exactly a second lacks both, so these are a little longer.
-  [[nodiscard]] std::optional<double> poorest_second(Span span) const {
+  [[nodiscard]] std::optional<double> poorest_second(Span span, double load = 1) const {
     constexpr Duration kWidth = kWindow + 10ms;
     const Span starts{span.from, span.until - kWidth};
     if (starts.empty()) return std::nullopt;
@@ -156,7 +159,7 @@ class LoneServer {
       return static_cast<double>(bytes);
     };
     const double share = lowest_share(span) * to_seconds(kWidth);
-    if (least(offered_) <= share) return std::nullopt;
+    if (least(offered_) <= load * share) return std::nullopt;
     return (least(forwarded_) + largest_packet(run_, account_)) / share;
   }
 
@@ -166,7 +169,7 @@ class LoneServer {
     for (const Segment& segment : account_.segments) {
       const Duration settled = segment.settled < segment.span.until ? segment.settled : segment.span.from;
       if (const auto found =
-              poorest_second(span.within({settled + kTimeToFloor - kWindow, segment.span.until})))
+              poorest_second(span.within({settled + kTimeToFloor - kWindow, segment.span.until}), kAmpleLoad))
         poorest = std::min(*found, poorest.value_or(*found));
     }
     return poorest;

@@ -194,7 +194,7 @@ struct UnleasedSpell {
 
   // After the grace, and with one packet allowed for. None unless every second was offered over cap / N.
   std::optional<double> poorest_second;
-  std::optional<double> poorest_calm_second;  // Likewise, of those that end 2 s after the last disturbance.
+  std::optional<double> poorest_calm_second;  // Of those with ample demand, 2 s after a disturbance.
 };
 
 // Offered and forwarded rates in bits a second, and the cap, for each step of a run.

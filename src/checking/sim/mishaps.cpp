@@ -225,6 +225,7 @@ void Mishaps::change_replicas(const std::function<void(Replicas&)>& edit, const 
       set_nodes(region.replicas, *command.mutable_replicas()->mutable_replicas());
       set_nodes(next, *command.mutable_replicas()->mutable_next_replicas());
       command.mutable_replicas()->set_if_region_version(node.config().region_version());
+      doubt({allocator_id(0)})();  // For no time: each step is a disturbance, as it may unseat the owner.
       admin_.submit(std::move(command), [again](const wire::CommandResult&) { again(); });
     });
   });
