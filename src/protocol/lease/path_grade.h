@@ -18,9 +18,12 @@ class PathGrade {
 
   // `age` is the number of heartbeats that have followed the one that was answered.
   void on_answer(std::size_t age, Duration round_trip) {
-    if (round_trip <= kQuickRoundTrip && age < kJudgedBeats) missed_.reset(age);
     std::ranges::rotate(round_trips_, round_trips_.end() - 1);
     round_trips_.front() = round_trip;
+    // On a path that is only just quick, the owner's own work would make its answers alone late.
+    constexpr Duration kWork = 5ms;
+    const Duration usual = std::min(std::ranges::min(round_trips_), kQuickRoundTrip);
+    if (round_trip <= std::max(kQuickRoundTrip, usual + kWork) && age < kJudgedBeats) missed_.reset(age);
   }
 
   // The least of the last few, which a stall does not move. A second if none was quick.
