@@ -5,6 +5,7 @@
 
 #include "base/status.h"
 #include "node/small_region.h"
+#include "support/known_issue.h"
 
 namespace tidegate::test {
 namespace {
@@ -82,6 +83,30 @@ TEST_F(OtherHistory, AServerThatSleptThroughANewRegionIsRefusedAndNamed) {
   run(3s);
   expect_enforces(2, 20);
   EXPECT_THAT(a(0).allocator->problems(now), IsEmpty());
+}
+
+TEST_F(OtherHistory, KnownIssueAServerThatStartsBeforeTheNewLeaderKeepsALostTable) {
+  set_cap(100, 50);
+  kill(allocators);
+  kill({servers[0], servers[1]});
+  start({servers[0]});
+  run(2s);
+  for (const NodeId id : allocators) hosts.at(id).log = {};
+  start(allocators, {.bootstrap = bootstrap_of(small_region(), unix_ms())});
+  run(3s);
+  start({servers[1]});
+  run(3s);
+  set_cap(20);
+  run(10s);
+  expect_enforces(1, 20);
+  known_issue::fails("early-server-borrows-lost-table", [&] { expect_enforces(0, 20); });
+  EXPECT_FALSE(s(0).server->ready(now));
+  EXPECT_THAT(a(0).allocator->problems(now), Contains(ContainsRegex("another region.*: s0 s2$")));
+
+  // A restart mends it, though the lender still runs.
+  start({servers[0]});
+  run(3s);
+  expect_enforces(0, 20);
 }
 
 TEST_F(OtherHistory, AnAllocatorOfTheLostRegionFeedsNobodyAndExits) {
