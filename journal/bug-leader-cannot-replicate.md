@@ -21,6 +21,6 @@ The new leader then reports it as the unhealthy one.
 ## Cost
 
 Two numbers more in each answer to a heartbeat. A leader whose paths to a majority carry less than about 4 Mbit/s may step down during a large write, which then fails.
-If another replica is down as well, the rest are no majority, and the leader stays.
+If another replica is down as well, the rest are no majority, and the leader stays. Among five it then [sends its entries through a follower](bug-leader-of-five-starves-two.md).
 
-**Review.** The first reproduction passes, and the test fails without the fix. By reading, a leader of five stays if one follower is down and only two of the other three are starved; writes then fail until either is mended.
+**Review.** The first reproduction passes, and the test fails without the fix. It missed [a leader of five with one follower down and two starved](bug-leader-of-five-starves-two.md).

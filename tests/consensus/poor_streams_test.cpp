@@ -81,6 +81,78 @@ TEST_F(PoorStreams, ALeaderWhoseAppendsDoNotArriveIsReplaced) {
   }
 }
 
+// The starved are no majority, but neither are the leader and the one follower that it can feed.
+TEST_F(PoorStreams, ALeaderOfFiveSavesChangesIfOneFollowerIsDownAndTwoAreStarved) {
+  for (const int missed : {0, 5}) {
+    for (int down = 1; down < 5; ++down) {
+      SCOPED_TRACE(testing::Message() << missed << " writes missed, follower " << down << " down");
+      World& world = begin({.replicas = 5});
+      const auto follower = [&](int turn) { return (leader + 1 + (down - 1 + turn) % 4) % 5; };
+      const auto is_cut = [&](NodeId one, NodeId other) {
+        return one == a(leader) && (other == a(follower(1)) || other == a(follower(2)));
+      };
+      world.filter = [&](NodeId from, NodeId to, const Message& message) {
+        return !is_streamed(message) || !(is_cut(from, to) || is_cut(to, from));
+      };
+      EXPECT_TRUE(writes(leader, missed));
+      world.run_for(3s);
+      EXPECT_EQ(world.leader(), leader);
+
+      world.kill(a(follower(0)));
+      if (missed > 0) {  // Followers that are behind are given longer.
+        world.submit(leader);
+        world.run_for(5s);
+      }
+      for (const int replica : {leader, follower(1), follower(2), follower(3)})
+        EXPECT_TRUE(writes(replica, 1, std::string(20'000, '#')));
+      world.run_for(70s);
+      EXPECT_TRUE(writes(leader));
+      world.filter = nullptr;
+    }
+  }
+}
+
+TEST_F(PoorStreams, ALeaderOfFiveStaysIfOneFollowerIsDownAndTwoAreCatchingUp) {
+  for (const std::size_t snapshot_after_bytes : {1'000'000, 100'000'000}) {
+    World& world = begin({.replicas = 5, .snapshot_after_bytes = snapshot_after_bytes});
+    const Term term = world.replica(leader).status().term;
+    for (const int follower : {first, second}) world.kill(a(follower));
+    ASSERT_TRUE(writes(leader, 20, std::string(500'000, '#')));
+    world.run_for(1s);
+    world.options().stream_rate = 400'000;
+    for (const int follower : {first, second}) world.start(a(follower));
+    world.run_for(1s);
+    world.kill(a((leader + 3) % 5));
+    std::size_t bytes = 0;
+    world.filter = [&](NodeId, NodeId to, const Message& message) {
+      if (to == a(first) && is_streamed(message)) bytes += message.ByteSizeLong();
+      return true;
+    };
+    world.submit(leader);
+    EXPECT_TRUE(becomes_current(first, 30s));
+    EXPECT_LT(bytes, 11'000'000);
+    world.filter = nullptr;
+    EXPECT_TRUE(writes(leader));
+    EXPECT_EQ(world.replica(leader).status().term, term);
+  }
+}
+
+// As behind a wrong MTU between two zones, with the third one down.
+TEST_F(PoorStreams, ALeaderOfFiveStillAnswersReadsIfNobodyCanFeedTheStarved) {
+  World& world = begin({.replicas = 5});
+  const auto is_beyond = [&](NodeId node) { return node == a(first) || node == a(second); };
+  world.filter = [&](NodeId from, NodeId to, const Message& message) {
+    return !is_streamed(message) || is_beyond(from) == is_beyond(to);
+  };
+  world.kill(a((leader + 3) % 5));
+  world.submit(leader, std::string(20'000, '#'));
+  for (int i = 0; i < 20; ++i) {
+    world.run_for(400ms);
+    ASSERT_TRUE(world.succeeds(world.read(leader))) << i;
+  }
+  world.filter = nullptr;
+}
+
 TEST_F(PoorStreams, ALeaderStaysIfItsAppendsWaitForDisksOrAreMerelySlow) {
   World& world = begin();
   const Term term = world.replica(leader).status().term;

@@ -35,6 +35,7 @@ struct WorldOptions {
 
 // Whether the transport may send it by TCP.
 [[nodiscard]] inline bool is_streamed(const wire::ConsensusMessage& message) {
+  if (message.has_detour()) return message.ByteSizeLong() > 1400;  // What a datagram holds.
   return message.has_append() || message.has_snapshot_chunk() || message.has_forward() ||
          message.has_catch_up_answer();
 }

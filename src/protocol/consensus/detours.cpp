@@ -15,6 +15,9 @@ constexpr Duration kPeerIsAliveFor = 500ms;
 constexpr Duration kUnheardAfter = 100ms;
 constexpr Duration kDetourLife = 150ms;
 
+// Nothing shows that the direct stream works again. If it does not, one write is held up after this time.
+constexpr Duration kAppendDetourLife = 60s;
+
 }  // namespace
 
 Detours::Detours(Instant now, NodeIndex self, AddressOf address_of, Outbox& outbox)
@@ -55,6 +58,7 @@ void Detours::send(NodeId to, const wire::Envelope& envelope) {
   outbox_.send(to, envelope);
   if (to.role != Role::kAllocator) return;
   const Message& message = envelope.consensus();
+  const bool starved = message.has_append() && now_ < peers_[to.index].append_relay_until;
   std::vector<NodeIndex> relays;
   if ((message.has_gate_ask() || message.has_vote()) && now_ >= led_at_ + kSeekAfter &&
       now_ >= peers_[to.index].answered_at + kPeerIsAliveFor) {
@@ -63,6 +67,8 @@ void Detours::send(NodeId to, const wire::Envelope& envelope) {
     }
   } else if (in_use(to.index)) {
     relays.push_back(peers_.at(to.index).relay);
+  } else if (starved) {
+    relays.push_back(peers_.at(to.index).append_relay);
   }
   if (relays.empty()) return;
 
@@ -70,7 +76,7 @@ void Detours::send(NodeId to, const wire::Envelope& envelope) {
   detour.set_from(self_);
   detour.set_to(to.index);
   detour.set_address(address_of_(to.index));
-  detour.set_unheard(!hears(to.index));
+  detour.set_unheard(starved || !hears(to.index));
   detour.set_message(message.SerializeAsString());
   for (const NodeIndex relay : relays) post(relay, detour);
 }
@@ -79,6 +85,11 @@ void Detours::post(NodeIndex to, const wire::Detour& detour) {
   wire::Envelope envelope;
   *envelope.mutable_consensus()->mutable_detour() = detour;
   outbox_.send(allocator_id(static_cast<std::uint16_t>(to)), envelope);
+}
+
+void Detours::relay_appends(NodeIndex replica, NodeIndex relay) {
+  peers_[replica].append_relay = relay;
+  peers_[replica].append_relay_until = now_ + kAppendDetourLife;
 }
 
 bool Detours::in_use(NodeIndex replica) const {

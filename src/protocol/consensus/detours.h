@@ -32,6 +32,10 @@ class Detours final : public Outbox {
 
   void send(NodeId to, const wire::Envelope& envelope) override;
 
+  // For a while, appends to a replica that is heard directly also go through `relay`, and it answers that
+  // way.
+  void relay_appends(NodeIndex replica, NodeIndex relay);
+
   [[nodiscard]] bool in_use(NodeIndex replica) const;
 
  private:
@@ -40,6 +44,8 @@ class Detours final : public Outbox {
     Instant answered_at = kLongAgo;  // Likewise, so the direct way worked in both directions.
     NodeIndex relay = 0;
     Instant relay_until = kLongAgo;
+    NodeIndex append_relay = 0;
+    Instant append_relay_until = kLongAgo;
   };
 
   [[nodiscard]] bool hears(NodeIndex replica) const;

@@ -44,7 +44,7 @@ constexpr std::size_t kMaxWaitingReads = 10'000;
 }  // namespace
 
 Leadership::Leadership(Instant now, bool trust_disk, Log& log, RaftAdapter& raft, Link& link,
-                       const Detours& detours, const RestingServers& resting)
+                       Detours& detours, const RestingServers& resting)
     : trust_disk_(trust_disk),
       log_(log),
       raft_(raft),
@@ -336,6 +336,9 @@ void Leadership::watch_detours(Instant now) {
 
 // Heartbeats are datagrams, and may pass where the stream of appends does not. Nobody then has the whole log,
 // as a hand-over requires, so it leaves a majority that is starved of entries to elect one of its own.
+// If fewer are starved, but the rest are no majority either, their entries go through a follower that has
+// them. That one may reach them no better, and as a leader that can commit nothing it could not even answer
+// reads.
 void Leadership::watch_appends(Instant now) {
   const Index first = std::max(raft_.commit_index(), log_.stable()) + 1;
   if (std::exchange(uncommitted_, first) != first || first > log_.last_index()) uncommitted_since_ = now;
@@ -343,17 +346,33 @@ void Leadership::watch_appends(Instant now) {
 
   std::int64_t bytes = 0;
   for (Index index = first; index <= log_.last_index(); ++index) bytes += std::ssize(*log_.at(index).data);
-  const Instant overdue = now - kAppendArrivesWithin - kTimePerByte * std::min(bytes, kMostBytesAllowedFor);
+  const auto is_overdue = [&](const Follower& follower, std::int64_t size) {
+    return std::max(uncommitted_since_, follower.last_moved_at) <=
+           now - kAppendArrivesWithin - kTimePerByte * std::min(size, kMostBytesAllowedFor);
+  };
   int starved = 0;
+  std::vector<NodeIndex> stalled;
+  std::optional<NodeIndex> fed;
+  int able = contains(members_.voters(), link_.self()) ? 1 : 0;
   bool has_heir = false;
   for (const auto& [replica, follower] : followers_) {
     const bool has_it = follower.last.index >= std::max(first, first_own_index_) && log_.holds(follower.last);
-    if (has_it || !contains(members_.voters(), replica) || !in_touch(now, replica) ||
-        std::max(uncommitted_since_, follower.last_moved_at) > overdue) {
+    if (!contains(members_.voters(), replica) || !in_touch(now, replica)) continue;
+    if (has_it) fed = replica;
+    if (has_it || !is_overdue(follower, bytes)) {
+      ++able;
       continue;
     }
     ++starved;
-    has_heir |= follower.stable >= log_.stable();
+    const bool is_heir = follower.stable >= log_.stable();
+    has_heir |= is_heir;
+    // One that is behind may be receiving a snapshot or a large append, which repeats would only slow down.
+    const bool needs_snapshot = follower.last.index + 1 < log_.first_index();
+    if (is_heir || (!needs_snapshot && is_overdue(follower, kMostBytesAllowedFor)))
+      stalled.push_back(replica);
+  }
+  if (fed && 2 * able <= members_.voters_size()) {
+    for (const NodeIndex replica : stalled) detours_.relay_appends(replica, *fed);
   }
   if (2 * starved <= members_.voters_size() || !has_heir) return;
   transfer_leadership(

@@ -24,7 +24,7 @@ namespace tidegate::consensus {
 class Leadership {
  public:
   // With `trust_disk`, replicas that are out of touch do not hold changes up, witnesses or not.
-  Leadership(Instant now, bool trust_disk, Log& log, RaftAdapter& raft, Link& link, const Detours& detours,
+  Leadership(Instant now, bool trust_disk, Log& log, RaftAdapter& raft, Link& link, Detours& detours,
              const RestingServers& resting);
 
   void receive(Instant now, NodeId from, const Message& message);
@@ -110,7 +110,7 @@ class Leadership {
   Log& log_;
   RaftAdapter& raft_;
   Link& link_;
-  const Detours& detours_;
+  Detours& detours_;
   const RestingServers& resting_;
   Term term_;
   Instant started_at_;
