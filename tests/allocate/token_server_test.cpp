@@ -5,6 +5,7 @@
 
 #include "allocate/accounts.h"
 #include "lease/terms.h"
+#include "support/known_issue.h"
 
 namespace tidegate {
 namespace {
@@ -202,6 +203,15 @@ TEST_F(AccountStory, OnlyHugeTrainsWithLongPausesGetTheLongHold) {
   EXPECT_FALSE(gets_long_hold(kFirst, 2ms));
   pass(5s);
   EXPECT_TRUE(gets_long_hold(kSecond, 25ms));
+}
+
+// The workers of server 0 keep stalling while it answers, so its backlogs pass for huge trains.
+TEST_F(AccountStory, KnownIssueASmoothPacketWaitsBehindAnotherServersBacklogs) {
+  for (const Instant end = now + 3s; now < end; pass(60ms)) ask(0, {kFirst}, 80'000);
+  const Instant asked_at = now;
+  const AskId id = ask(1, {kFirst});
+  while (!answers.contains(id)) pass(1ms);
+  known_issue::fails("long-holds", [&] { EXPECT_LE(now - asked_at, 300ms); });
 }
 
 TEST_F(AccountStory, AnAskOfAnEndedSessionIsNeverAnswered) {

@@ -58,6 +58,15 @@ TEST_F(PlanStory, DenseFlowsOfACapWithRoomGetMoreThanTheyAskAndIdleServersNothin
   EXPECT_EQ(plan.fairness, Fairness{});
 }
 
+TEST_F(PlanStory, AThinFlowGetsNoSliceWhileThePoolIsSwampedHoweverLowTheReports) {
+  offer(0.05).demand.lump = 0.001 * cap();
+  settle();
+  ASSERT_GT(slice(0), 0.05);
+  situation.swamped = true;
+  EXPECT_TRUE(settle().fairness.full);
+  EXPECT_EQ(slice(0), 0);
+}
+
 TEST_F(PlanStory, AFullCapLosesTheSamePartOnEveryServer) {
   for (const double load : {0.3, 0.9, 1.8}) offer(load);
   EXPECT_TRUE(settle().fairness.full);

@@ -46,6 +46,25 @@ TEST(FloorKnownIssue, HugeTrains) {
   expect_known_miss("huge-trains", region.plan, {kHugeTrainsCheck});
 }
 
+// Smooth traffic fills a ceiling, and its group has room but for moments.
+TEST(FloorKnownIssue, ACeilingBesideHugeTrains) {
+  double least = 1;
+  for (std::uint64_t seed = 1; seed <= 20; ++seed) {
+    Sharers region(24, 7s, seed);
+    const std::uint32_t group = region.script.add_group("acme", mbps(21));
+    region.offer_trains(group, mbps(6), 1500, 172, server_range(0, 12));
+    region.offer(group, mbps(16), 1250, {5, 6});
+    region.send_last_row_to_new_member(group);
+    region.plan.scenario.groups[group].ceilings = {
+        {Prefix::single(region.last_row().destination), {mbps(10), kUnlimited}}};
+    for (const audit::Breach& breach : simulate(region.plan, {}).report.breaches) {
+      EXPECT_EQ(breach.promise, audit::Promise::kFloor) << breach.detail;
+      if (!breach.huge_trains) least = std::min(least, breach.measured);
+    }
+  }
+  known_issue::fails("trains-starve-smooth-traffic", [&] { EXPECT_GE(least, 0.9); });
+}
+
 // A second of the even share has room for one packet.
 TEST(FloorKnownIssue, ThinEvenShares) {
   Sharers region(96, 12s);
