@@ -85,8 +85,18 @@ TEST(FloorOfTwoFullCaps, HoldsThoughTheirSharedJumboPacketsWaitForBothPools) {
 
 // The sender's pool refuses most of them, and the receiver's dense flow must get what they leave.
 TEST(FloorOfTwoFullCaps, HoldsThoughTheirSharedJumboPacketsLeaveOnePoolIdle) {
-  expect_floors_of_two_caps(mbps(10), {8, 9000, Pacing::kEven, server_range(0, 8)},
-                            {20, 1500, Pacing::kEven, server_range(0, 8)}, {16, 1500, Pacing::kPoisson, {4}});
+  Sharers region(19, 7s);
+  const std::uint32_t sender = region.script.add_group("sender", mbps(15));
+  const std::uint32_t receiver = region.script.add_group("receiver", mbps(11));
+  region.script.offer(receiver,
+                      {.end = kForever, .rate = mbps(17), .bytes = 9000, .servers = server_range(2, 9)});
+  region.send_last_row_from(sender);
+  region.script.offer(receiver, {.end = kForever, .rate = mbps(18), .bytes = 1500, .servers = {1}}, 1);
+  region.offer(receiver, mbps(22), 576, server_range(0, 19));
+  region.last_row().destination = region.last_row().source;
+  region.last_row().source = region.script.member(sender, 1).base;
+  region.plan.conditions.delay = 1200us;
+  region.expect_floor_above(0.9);
 }
 
 struct Pulses {
@@ -125,6 +135,17 @@ INSTANTIATE_TEST_SUITE_P(Floor, FloorBesidePulses,
                                          Pulses{4000, 1500, 10ms, 200ms, {0, 1, 2, 3}},
                                          Pulses{4000, 9000, 5ms, 70ms, {1}}));
 
+// The pulses are too brief for their servers to report.
+TEST(FloorBesideBriefPulses, HoldsThoughOnlyTheirAsksShow) {
+  Sharers region(5, 6s);
+  const std::uint32_t group = region.script.add_group("acme", mbps(12));
+  region.offer(group, mbps(17), 1250, {4});
+  for (Duration at = 1s; at < 6s; at += 80ms)
+    region.script.offer(
+        group, {.start = at, .end = at + 5ms, .rate = mbps(130), .bytes = 1500, .servers = {0, 1, 2}});
+  EXPECT_GT(region.play().watched.at(0).mean_rate, 0.94);
+}
+
 struct Flaps {
   bool pauses;
   Duration down;
@@ -149,7 +170,8 @@ TEST_P(FloorBesideAFlappingServer, HoldsWhileAHealthyOneCanFillTheCap) {
 
 INSTANTIATE_TEST_SUITE_P(Floor, FloorBesideAFlappingServer,
                          testing::Values(Flaps{false, 150ms, 150ms}, Flaps{false, 300ms, 700ms},
-                                         Flaps{true, 150ms, 150ms}, Flaps{true, 150ms, 50ms}));
+                                         Flaps{true, 150ms, 150ms}, Flaps{true, 150ms, 50ms},
+                                         Flaps{true, 45ms, 100ms}));
 
 // Its first pause has lengthened its short lease, and it has nothing to answer meanwhile.
 TEST(FloorBesideAPausingServer, HoldsThoughNoPauseOutlastsALease) {
