@@ -2,15 +2,21 @@
 
 **How it showed.** Single seconds of 85 to 90% in random schedules, and perhaps a lone CUBIC flow's timeouts.
 
-**Causes.** A packet that waited at a share which a new lease or the end of an even share took away blocked its queue for 280 ms, and all behind it then left at once.
-And a long burst repeated itself each second only while the pool's queue was long. When that shrank, the hole came without its burst.
+A second that holds a hole keeps its floor only if most of the burst is repeated after it. So each cause is either a burst that was too long, or something that kept it from being repeated.
 
-**Fix.** Any fall of a slice's rate sends the packets that wait for it to the pool. `HoleBridge` keeps a full pool's queue as long as a hole of 8% or more that its meter foresees, and shrinks that by 4% a second.
+| cause | fix | test |
+| --- | --- | --- |
+| A packet that waited at a share which a new lease or the end of an even share took away blocked its queue for 280 ms. All behind it then left at once | Any fall of a slice's rate sends its waiting packets to the pool | `PoolStory.PacketsThatWaitAtASliceThatIsForfeitedAskThePool` |
+| When the pool's queue shrank, the hole came without its burst | `HoleBridge` keeps a full pool's queue as long as a hole of 6% or more that its meter foresees, and shrinks that by 4% a second. On a long path both figures are smaller | `Holes` |
+| The bridge let the burst that it had just measured grow, from 92 to 146 ms in `storms` 259. An owner change then kept it from being repeated | Only a hole that is 300 ms old may be repeated. A pool runs ahead by 50 ms in all, not 70 | `HoleBridge.*`; that seed gets 91.4% |
+| A server ran out of memory for held packets, and the tokens that it gave back had used up the pool's time for spreading (`loads` 63000132) | A refund gives that time back too | `Holes` |
+| A new slice made its server drop the packets that waited in the bridge's queue | No share in use moves while that queue is long | none of its own |
+| A full cap kept a third of itself in thin slices, since their reports were stale and low | A full cap gives thin flows no slice | `PlanStory.AThinFlowGetsNoSliceWhileThePoolIsSwampedHoweverLowTheReports` |
 
-**Tests.** `PoolStory.PacketsThatWaitAtASliceThatIsForfeitedAskThePool`; `Holes`.
+In 600 simulated stories of thin traffic at 10 Mbps after one or two faults, 37 had a second under 94% before the third, fifth and sixth fixes. After them 18 of 900 did, and the worst was 90.6%.
 
-**Cost.** After such a burst, smooth traffic at the pool can wait as long as the hole, up to 240 ms, for some seconds.
+**Cost.** After such a burst, smooth traffic at the pool can wait as long as the hole, up to 240 ms, for some seconds. Dense flows stay on the pool meanwhile.
 
-**Still open.** Two shorter holes in one second can add up to just over 10%: `loads` 63000132 gets 89.3% (`FloorKnownIssue.BurstReturnsAsAHole`). Slices still drop through a hole, so nothing here is aimed at the lone CUBIC flow.
-
-**Tried.** Shortening the pool's burst and catch-up by 10 or 20 ms passed that seed, but only moved the like miss of `loads` 32000056.
+**Not mended: the lone CUBIC flow.** On a busy host, the flow's segments count as trains and use the pool's long queue, so the first reproduction's timeouts at a slice did not show: ten downloads had no second under 82 Mbps of 100.
+With a round trip of 20 ms, one download of six got 17, 7, 58 and 96 Mbps. That was no hole. Slow start overshot, the pool's queue fell from 280 to 58 ms as the cap turned full, and about 500 packets were refused within 60 ms.
+A sender that backs off is owed no floor, and nothing was tried for it. Slices still drop through a hole. [What the fixes cost TCP](floor-costs.md) has the runs.

@@ -11,7 +11,7 @@ The simulator now judges seconds that are longer by `--sink-jitter-ms`. With 2 m
 
 **Cause.** Even shares and shares in grace had no margin, because thin ones missed their floor with it. Giving it to them mended all seven storms, so the margin of leased shares does hold under faults.
 
-**Fix.** They have the margin now. One kind of packet goes without: one that is over a tenth of its share's second, if packets of its size leave 3% of the share unused and it is at most 0.2% of the cap's. The margin would leave that share a hole that costs its floor, and the unused part is its slack.
+**Fix.** Every share has the margin now, for every packet. A long packet on a thin share is dropped if waiting for the guard and its margin would leave too large a hole, and a shorter one can fill it.
 
 **Tests.** `sim_test Jitter.*`.
 
@@ -19,11 +19,11 @@ The simulator now judges seconds that are longer by `--sink-jitter-ms`. With 2 m
 
 | tried | result |
 | --- | --- |
-| A margin of 3 ms, or of 2 ms, for every packet | `AThinHeadlessShareOfMixedSizesIsUsedInEverySecond` fails: 77 and 78% in its emptiest second, where 79% is owed |
+| A margin of 3 ms, or of 2 ms, for every packet, with the old rule for dropping | `AThinHeadlessShareOfMixedSizesIsUsedInEverySecond` fails: 77 and 78% in its emptiest second, where 79% is owed |
 | None for any packet over a tenth of its share | 101.8% with jumbo packets on 24 servers |
 | The same, unless the packet is over 0.2% of the cap | 101.3% on 64 servers, at sizes that fill the share exactly |
 | The same, unless such packets leave under 3% unused | 103.0% in one storm |
+| The last two together, which was the first fix | 101.3%: see below |
 
-**Not proved.** The exception is measured, not bounded: short packets can fill the slack that long ones leave. The 3% lies just under the 3.2% that the test above leaves. Nothing was rerun on separate machines.
-
-**Review.** With 2 ms of jitter, 400 new storms, 100 of them with workers, and 100 new loads passed no cap.
+**Review.** The first fix left the margin out for packets over a tenth of their share, if packets of their size left 3% of it unused. But short packets fill that slack. With two sizes in step on 64 or 96 servers, 3 of 180 mixes passed 101%, by up to 0.3 points.
+`Jitter.PutsNoExtraPacketOfMixedSizesIntoOneSecond` has such mixes. The exception is gone, and the thin share's test passes because the rule for dropping now counts all that the second will lack. Nothing was rerun on separate machines.

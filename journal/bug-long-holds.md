@@ -1,4 +1,4 @@
-# long-holds: packets waited up to 364 ms after a pause
+# long-holds: packets waited up to 364 ms after a pause (partly open)
 
 **How it showed.** In `loads` 32007171, servers that are short of CPU wake from a pause of 0.7 s into a flood.
 
@@ -13,3 +13,12 @@
 **Not mended.** This is an estimate. A server that falls behind without a stall, or by more than 150 ms, still adds its hold to the time in the socket; only the kernel's time of arrival would show that. The 27,000 long waits in the rehearsal at 4 Tbps were not traced, and it was not run again.
 
 **Tried.** Allowing for only 150 ms after the stall left 336 ms in that seed.
+
+**Review.** The seed holds a packet for 364 ms on `0f7d257`, and passes with the fix. But only a held packet's timer showed a stall, so a server that held none as it paused allowed for nothing.
+Now the timer of any flow that it has reported shows one too: `PoolStory.APauseIsNoticedThoughNoPacketWasHeld`. A server that was idle still notices none.
+
+**Floods that passed for huge trains.** The second checker saw smooth traffic held for 374 to 518 ms, at 4.5 and 50 times its cap. A server reads such a flood in batches that are over 3% of a second's cap, so the owner allowed the hold of 1 s.
+Only long pauses need that. Now trains are huge only if the excess takes over 20 ms to bring one: `AccountStory.OnlyHugeTrainsWithLongPausesGetTheLongHold`. Both cases then held on real processes.
+
+**Still open.** A server whose workers stall again and again, while its control thread answers, sends backlogs that have the long pauses too. Smooth packets of the same cap on a healthy server then waited up to 762 ms:
+`AccountStory.KnownIssueASmoothPacketWaitsBehindAnotherServersBacklogs`. Only the kernel's times of arrival tell such a backlog from a train.

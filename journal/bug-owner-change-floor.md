@@ -27,3 +27,6 @@ The 800 ms cover an earlier owner's tokens: 300 ms of its mandate, and 400 ms of
 **Cost.** None. An owner and a server that die together still stop the pools for 800 ms, which is within the floor's 2 s.
 
 **Review.** The test of a moment's lead fails without the fix. In about 480 simulated stories, the owner failed and two or three servers followed within 0.7 s. No cap or ledger was passed. Six missed the floor, at 84 to 90%, all with the owner cut from four servers on paths of 20 ms or more.
+
+A second review read the charge against each way that a cap's account is opened, and found no gap. In 600 more stories the owner died, paused or stopped as the paths of up to a third of 3 to 12 servers failed, with trains on those servers, and half with the random planner.
+No second held over 100.2%, and the ledger's check never failed.

@@ -5,7 +5,7 @@
 **Causes.** The owner's verdict of huge trains came and went. When it went, servers cut their holds from 960 to 280 ms, and dropped packets that still had places in the pool's queue.
 A ceiling's packets waited behind each train in the group's pool, and the ceiling's own short queue could not make up for the pause.
 
-**Fix.** The verdict stands until the long queue has been served. A packet waits no longer at any busy pool than the shortest of its pools' queues allows. It is admitted and charged as before, so the trains wait for it.
+**Fix.** The verdict stands until the long queue has been served. A packet waits no longer at any pool than the shortest of its pools' queues allows. It is admitted and charged as before, so the trains wait for it.
 
 **Tests.** `FloorBesideTrains`. The first case gets 98.7%. Of the first 400 `ceilings` seeds, five missed a floor without huge trains, and now none does.
 
@@ -13,5 +13,14 @@ A ceiling's packets waited behind each train in the group's pool, and the ceilin
 
 **Review.** `storms` 1100 got 87.8% with that fix. A packet that skips a queue still needs that pool's guard to be open, and the trains take each opening. So it waited for up to 255 ms, while its place at the other pool kept packets out that were ready.
 Now a packet that has outstayed a pool's queue, because another pool holds it up, gives its place back and is charged when it leaves. `FloorBesideTrains.HoldsForAGroupThatGetsSomeOfItsPacketsFromTheirs` has the shape: 83 to 91% before, and 92 to 96% after, in twelve runs.
+
+**Smooth traffic beside sparse huge trains** got 73 to 88% in 8 of 200 `shapes` schedules of that kind. Four things left its share idle:
+
+- A full pool let a train through as one burst. It now spreads huge trains like any others.
+- A cap with room gave its pool away to thin slices between trains. One that has huge trains gives none.
+- A dense flow had 2 ms of queue at a pool for trains, and asked for little of its excess. It has 8 ms, and asks for all.
+- A ceiling's packets skipped the group's queue only while the group was busy.
+
+`AfterAHugeTrain/Holes` plays four of those seeds. **Still open:** 7 of 400 such schedules miss, down to 83%, six of them at a ceiling. `FloorKnownIssue.ACeilingBesideHugeTrains` gets 68%.
 
 **Tried.** Skipping the queue while the short pool still treated the packet as postponed mended the ceilings, but not jumbo packets between two full groups.
