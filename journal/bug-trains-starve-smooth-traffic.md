@@ -24,3 +24,6 @@ Now a packet that has outstayed a pool's queue, because another pool holds it up
 `AfterAHugeTrain/Holes` plays four of those seeds. **Still open:** 7 of 400 such schedules miss, down to 83%, six of them at a ceiling. `FloorKnownIssue.ACeilingBesideHugeTrains` gets 68%.
 
 **Tried.** Skipping the queue while the short pool still treated the packet as postponed mended the ceilings, but not jumbo packets between two full groups.
+
+**Review.** The ceiling's test fails without the shorter wait, and the first reproduction gets 99%. No test fails any longer without the rule that the verdict stands until the queue has been served.
+The `shapes` family found smooth traffic at 71 to 87% beside huge trains: see [burst-returns-as-a-hole](bug-burst-returns-as-a-hole.md), and `LeapFilter` in [pulsed-flood](bug-pulsed-flood.md).
