@@ -18,6 +18,16 @@ void expect_known_miss(std::string_view bug, const Plan& plan, const std::set<st
   });
 }
 
+// It stops for 22 ms in every 88, and each time its timer is under 10 ms late.
+TEST(FloorKnownIssue, AnOwnerWhoseStallsAreTooBriefToShow) {
+  expect_known_miss("stalling-owner", random_plan(61'000'186, Family::kShapes), {"floor"});
+}
+
+// The flow that they share is dense, and keeps too large a slice of one for most of a second.
+TEST(FloorKnownIssue, TwoFullCapsThatShareADenseFlow) {
+  expect_known_miss("two-full-caps", random_plan(229, Family::kShapes), {"floor"});
+}
+
 // The flow between them leaves its slices of each cap idle, and on such a path shares move slowly.
 TEST(FloorKnownIssue, TwoFullCapsOnALongPath) {
   double least = 1;
@@ -46,13 +56,32 @@ TEST(FloorKnownIssue, HugeTrains) {
   expect_known_miss("huge-trains", region.plan, {kHugeTrainsCheck});
 }
 
+// Smooth traffic fills a ceiling, and its group has room but for moments.
+TEST(FloorKnownIssue, ACeilingBesideHugeTrains) {
+  double least = 1;
+  for (std::uint64_t seed = 1; seed <= 20; ++seed) {
+    Sharers region(24, 7s, seed);
+    const std::uint32_t group = region.script.add_group("acme", mbps(21));
+    region.offer_trains(group, mbps(6), 1500, 172, server_range(0, 12));
+    region.offer(group, mbps(16), 1250, {5, 6});
+    region.send_last_row_to_new_member(group);
+    region.plan.scenario.groups[group].ceilings = {
+        {Prefix::single(region.last_row().destination), {mbps(10), kUnlimited}}};
+    for (const audit::Breach& breach : simulate(region.plan, {}).report.breaches) {
+      EXPECT_EQ(breach.promise, audit::Promise::kFloor) << breach.detail;
+      if (!breach.huge_trains) least = std::min(least, breach.measured);
+    }
+  }
+  known_issue::fails("trains-starve-smooth-traffic", [&] { EXPECT_GE(least, 0.9); });
+}
+
 // A second of the even share has room for one packet.
 TEST(FloorKnownIssue, ThinEvenShares) {
   Sharers region(96, 12s);
   region.offer(region.script.add_group("acme", mbps(10)), mbps(30), 9000, server_range(0, 96));
   region.script.fault(1s, "kill", "a0-2");
   double poorest = 1;
-  for (const audit::UnleasedSpell& spell : simulate(region.plan, {}).report.unleased)
+  for (const audit::UnleasedSpell& spell : region.play().unleased)
     poorest = std::min(poorest, spell.poorest_second.value_or(1));
   known_issue::fails("thin-even-shares", [&] { EXPECT_GE(poorest, 0.9); });
 }
