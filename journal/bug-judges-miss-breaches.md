@@ -35,3 +35,12 @@ packet on an even share, not for a train. The system fails both: see [thin even 
 **What is still not judged.** A fault on other nodes than the last, among those that carry a cap or are replicas, gives the cap two more seconds. Without that, 3 of 500 storms failed, all as [one owner after another](bug-owner-after-owner.md) was lost.
 A server that joins or leaves counts as absent until it has, which may take up to 15 s after the last repair. In trains, a thin even share is held only to what a bucket of two packets would pass.
 Demand that moves every second or two is not steady, and most of the storms' traffic moves so: 40% of their over-cap time is scored.
+
+**Review.** Two changes to the simulator were checked against release 0f7d257.
+
+- *Stopped clocks.* A random schedule let a server's clock stop if a reminder with an echo waited for it. That had become one with a span of silence, which is the same unless the span is zero. It now takes either, so no case is lost.
+  New reminders could only crowd an old one out of a full socket. In 400 loads, all 53 wakes of servers stopped the clock, as the old rule would have, and the fullest socket held 336 of 4,096 messages.
+- *Shortfalls under the random planner.* It was looser: it also forgave "as if the raise had not been made". That much is right, since such a planner may starve any cap, and did so in 1 of 120 storms. But nothing else looked past a server's version.
+  The new check `stale cap` compares each server's meters and the owner's accounts with the configuration of their version, under any planner. With raises ignored by the meters, or by the accounts, `Trial.ARaiseBindsUnderARandomPlanner` fails on it 100 ms after the raise.
+  Random storms are a weak net for those two faults: of 20, one caught the first and none the second. The check does not reach a worker's bucket, or ceilings. A raise lost there shows only under the real planner.
+  The floor of even shares goes by no plan, and is now owed under the random planner too, which the release did not ask. 200 schedules each of storms, loads and ceilings pass. Waits stay forgiven, as in the release: 35 caps of 120 storms had one.

@@ -20,4 +20,7 @@ The hold itself cannot go. Until an answer comes, a step looks exactly like a pa
 That argument accounts for 4 points of the second, and not for the other 7 to 16. Tokens that expire during the hold are the likely cause, which was not traced. Asking for them again as the doubt ends was not built.
 Nor was a longer wait in the library: it would stop a polling thread for up to 150 ms.
 
+With four threads, a flooded cap's longest hole after a step was about 90 to 170 ms, against 42 to 52 ms with one. Having a worker wake the control thread did not shorten it, and was undone:
+traffic with no cap has a hole of 40 or 41 ms either way, so the longer ones come after the hold, from the cap.
+
 The review also found that a replica could [explain a jump that was a real stop](bug-short-stop-forgotten.md).
