@@ -127,6 +127,17 @@ TEST_F(MissedServerTest, AReplicaThatMeetsNoOtherGivesNoBill) {
   EXPECT_THAT(gaps(report()), ElementsAre(Pair(4, Ge(60))));
 }
 
+TEST_F(MissedServerTest, AReplicaThatKnowsOnlyItsNameGivesNoBillUntilItHearsIt) {
+  for (const NodeId replica : {kA1, kA2}) region.kill(replica);
+  region.freeze_region(kA0, false);
+  region.start(kA0);
+  region.run(10s);
+  EXPECT_EQ(region.usage(0, {.name = "acme"}).status().code(), absl::StatusCode::kUnavailable);
+  region.cut_off(kS4, false);
+  settle();
+  EXPECT_EQ(ingress(report()).total_bytes, region.forwarded(kAcme));
+}
+
 TEST_F(MissedServerTest, AReplicaAsksTheOthersBeforeItGivesABill) {
   region.cut_off(kA1, true);
   region.cut_off(kA2, true);
@@ -134,6 +145,19 @@ TEST_F(MissedServerTest, AReplicaAsksTheOthersBeforeItGivesABill) {
   region.run(1s);
   region.cut_off(kA2, false);  // Its books are still waiting for a1.
   EXPECT_THAT(gaps(report()), Contains(Pair(4, Ge(100))));
+}
+
+// It has the newest roster, but lost the others before their books could tell it of s4.
+TEST_F(MissedServerTest, KnownIssueAReplicaThatMissedItsRemovalTooShowsAGapOrNoBill) {
+  region.kill(kS4);
+  region.remove_server(kS4);
+  for (const NodeId replica : {kA1, kA2}) region.kill(replica);
+  region.freeze_region(kA0, false);
+  region.start(kA0);
+  region.run(10s);
+  const auto page = region.usage(0, {.name = "acme"});
+  known_issue::fails("missed-server-leaves-no-gap",
+                     [&] { EXPECT_TRUE(!page.ok() || gaps(page->report).contains(4)); });
 }
 
 // The disk and every book are then the same as if the server had stayed off.

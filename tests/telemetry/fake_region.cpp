@@ -43,14 +43,13 @@ void FakeRegion::run(Duration span) {
 Instant FakeRegion::next_event(const Node& node) const {
   if (node.paused || !is_up(node.id)) return kNever;
   if (node.hub) return node.hub->next_deadline() - node.origin;
-  const Instant next_sample = node.exiting ? kNever : node.recorder->next_sample();
-  return std::min(node.recorder->next_deadline(), next_sample) - node.origin;
+  return std::min(node.recorder->next_deadline(), node.recorder->next_sample()) - node.origin;
 }
 
 void FakeRegion::drive(Node& node) {
   if (node.hub) return node.hub->tick(local(node));
   node.recorder->tick(local(node));
-  if (!node.exiting && node.recorder->next_sample() <= local(node)) sample(node, node.drained);
+  if (node.recorder->next_sample() <= local(node)) sample(node, node.drained);
 }
 
 void FakeRegion::deliver(const Delivery& delivery) {
@@ -98,12 +97,7 @@ void FakeRegion::kill(NodeId id) {
 }
 
 void FakeRegion::stop(NodeId server) {
-  Node& node = nodes_.at(server);
-  sample(node, true);
-  // The daemon waits this long before it exits, and can file what it holds if it learns the time meanwhile.
-  node.exiting = true;
-  for (const Instant end = now_ + 500ms; !node.recorder->clock().is_set() && now_ < end;) run(10ms);
-  node.exiting = false;
+  sample(nodes_.at(server), true);
   kill(server);
 }
 

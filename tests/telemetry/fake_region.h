@@ -78,7 +78,6 @@ class FakeRegion {
     Duration wall_error{};
     bool paused = false;
     bool drained = false;
-    bool exiting = false;
     bool cut_off = false;
     bool incomplete = false;
     std::optional<Region> frozen_region;

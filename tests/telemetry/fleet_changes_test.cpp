@@ -82,9 +82,6 @@ class FleetChangesTest : public testing::TestWithParam<int> {
     if (dice == 0) return cut(server);
     if (dice <= 2 && next_server < kMostServers && majority_can_book()) {
       note("add", servers.emplace_back(server_id(next_server++)));
-      for (const NodeId replica : replicas) {
-        if (!is_well(replica)) behind.insert(replica);
-      }
       region.add_server(servers.back());
       return carry(servers.back());
     }
@@ -119,7 +116,6 @@ class FleetChangesTest : public testing::TestWithParam<int> {
       return replace(replica);
     // One disk may go, as a majority has booked whatever no server holds.
     const bool wipes = dice == 2 && !std::exchange(wiped, true);
-    if (wipes) behind.insert(replica);
     note(wipes ? "wipe" : "kill", replica);
     wipes ? region.wipe(replica) : region.kill(replica);
   }
@@ -164,7 +160,6 @@ class FleetChangesTest : public testing::TestWithParam<int> {
   std::uint16_t next_server = 3;
   std::uint16_t next_replica = 3;
   std::set<NodeId> cut_off;
-  std::set<NodeId> behind;        // Replicas that cannot have heard of the newest server.
   std::set<std::uint16_t> lossy;  // Servers that may leave a gap.
   std::set<NodeId> unheard;       // They may have had a run that a replica knows nothing of.
   bool wiped = false;
@@ -184,12 +179,8 @@ TEST_P(FleetChangesTest, BillsAreTrueAllAlongAndEndTheSameEverywhereWithGapsOnly
     const Duration wait =
         1s + 1ms * static_cast<std::int64_t>(random() % (random() % 3 == 0 ? 300'000 : 10'000));
     region.run(wait);
-    const auto is_current = [&](NodeId replica) { return is_well(replica) && !behind.contains(replica); };
-    if (wait > 40s && std::ranges::any_of(replicas, is_current))
-      std::erase_if(behind, [&](NodeId replica) { return is_well(replica); });
     for (const NodeId replica : replicas) {
-      for (std::uint16_t server = 0;
-           server < (behind.contains(replica) ? 3 : next_server) && region.is_up(replica); ++server) {
+      for (std::uint16_t server = 0; server < next_server && region.is_up(replica); ++server) {
         if (const std::optional<Bill> seen = bill(replica, server)) expect_true(replica, server, *seen, 3);
       }
     }

@@ -241,6 +241,13 @@ void Hub::learn_tenures(const Answers& answers, UsageQuery& query) {
 void Hub::check_roster(Instant now, const Answers& heard, std::function<void(absl::Status)> then) {
   const auto answered = std::ranges::count_if(peers_, [&](NodeId peer) { return heard.contains(peer); });
   if (answered >= (std::ssize(peers_) + 1) / 2) return then(absl::OkStatus());
+  for (const NodeId server : servers_) {
+    const auto account = book_.accounts().find(server.index);
+    if (heard.contains(server) || (account != book_.accounts().end() && account->second.last().until != 0))
+      continue;
+    return then(absl::UnavailableError(
+        fmt::format("this replica cannot tell since when {} has forwarded; ask another", to_string(server))));
+  }
   wire::Question question;
   question.mutable_inventory();
   Inquiry inquiry = to_servers(question);
