@@ -35,7 +35,7 @@
 | 1,000 servers, slowdown 1: the shortfall of all | 79% | 43%, in one run each |
 
 **Still open.** An owner that is over four times too slow for 96 servers is saturated by frames and heartbeats alone (`FloorKnownIssue.AFloodOnAnOwnerWithAnEighthOfACore`). So is one with 1,000 servers at 4 Gbps.
-The brake was not measured under overload on real processes.
+The brake is not measured under overload on real processes: one rehearsal of 350 ceilings on four busy cores was invalid.
 
 **Tried.**
 

@@ -27,3 +27,5 @@ All that time the pool was idle, since the smooth flow asked only for 2.5 times 
 | Only steady flows with slices were protected | Those in the pool count too | `shapes` 1000994 |
 
 These cost a real flood up to 70 ms of its part. Huge trains get little of a cap that smooth traffic fills by itself. Pulses of over 20 ms were not drawn.
+
+**Still open.** Of 200 new patterns 2 missed the floor, one with 81 to 90% throughout (`FloorKnownIssue.SomePulses`). Neither was traced.

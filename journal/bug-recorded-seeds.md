@@ -19,3 +19,27 @@ Each mended cause has a scripted test of its own, which does not depend on a see
 The 77% at peak and the 74 to 85% in a soak, both on real processes, were not traced or measured again.
 
 `scripts/check-seeds` now also plays `loads`, `ceilings` and `shapes` with the real planner.
+
+## New seeds
+
+These were played on 5a1200b. None passed a cap, and every failure is a missed floor. Only 61000186 was traced.
+
+| family | seeds | under huge trains | other misses |
+| --- | --- | --- | --- |
+| `storms`, from 62000000 | 1,000 | 2 | none |
+| `loads`, from 63100000 | 600 | 7 | none |
+| `ceilings`, from 64000000 | 1,000 | 0 | 64000126 (89.7%) |
+| `shapes`, from 61000000 | 2,400 | 0 | 13, below |
+
+| shape | seeds, with the emptiest second |
+| --- | --- |
+| Full ceilings on a slow owner: the ceilings' own floor | 61000444, 61001080, 61001248, 61001944 (88 to 89.8%) |
+| Pulses | 61001006 (89%), 61001186 (81%) |
+| A ceiling beside trains | 61001491 (87%), 61001527 (84%) |
+| A flapping server | 61002033, 61002249 (89%) |
+| Two full caps | 61000141 (88%) |
+| A long path | 61001082 (78%) |
+| A stalling replica | 61000186 (86%) |
+
+Shortly before, 1,000 storms from 51000000 had two: 51000772 (77%, a flow between two groups beside far servers) and 51000844 (the headless floor, 87.5%).
+With three workers, 120 shapes from 66000000 had two: 66000009 (87%) and 66000030 (89.9%).

@@ -23,6 +23,10 @@ TEST(FloorKnownIssue, AnOwnerWhoseStallsAreTooBriefToShow) {
   expect_known_miss("stalling-owner", random_plan(61'000'186, Family::kShapes), {"floor"});
 }
 
+TEST(FloorKnownIssue, SomePulses) {
+  expect_known_miss("pulsed-flood", random_plan(61'001'186, Family::kShapes), {"floor", "owed"});
+}
+
 // The flow that they share is dense, and keeps too large a slice of one for most of a second.
 TEST(FloorKnownIssue, TwoFullCapsThatShareADenseFlow) {
   expect_known_miss("two-full-caps", random_plan(229, Family::kShapes), {"floor"});
