@@ -12,12 +12,12 @@ namespace {
 
 using scenario::mbps;
 
-// The first from `seed` on that has few servers, since an hour of each takes over a second to play. It must
-// lose no message, as each run of losses starts a replica's count of a server afresh.
-Plan small_plan(std::uint64_t seed, Family family) {
+// The first from `seed` on that has few servers, since an hour of each takes over a second to play. Each run
+// of losses starts a replica's count of a server afresh, so only a plan without them shows its age in full.
+Plan small_plan(std::uint64_t seed, Family family, bool may_lose) {
   for (;; ++seed) {
     Plan plan = random_plan(seed, family);
-    if (plan.scenario.servers <= 6 && plan.conditions.loss == 0) return plan;
+    if (plan.scenario.servers <= 6 && (may_lose || plan.conditions.loss == 0)) return plan;
   }
 }
 
@@ -26,9 +26,11 @@ void expect_to_pass(const Plan& plan) {
 }
 
 void play_after(Duration age, std::uint64_t seed, Family family) {
-  Plan plan = small_plan(seed, family);
-  plan.age = age;
-  expect_to_pass(plan);
+  for (const bool may_lose : {false, true}) {
+    Plan plan = small_plan(seed, family, may_lose);
+    plan.age = age;
+    expect_to_pass(plan);
+  }
 }
 
 TEST(Aged, AStormPassesAfter61Minutes) { play_after(61min, 0, Family::kStorms); }
@@ -45,7 +47,7 @@ TEST(Aged, TheFloorHoldsAfter26Hours) {
 }
 
 TEST(Aged, AStormPassesAfterEveryNodeWasPausedFor26Hours) {
-  Plan plan = small_plan(200, Family::kStorms);
+  Plan plan = small_plan(200, Family::kStorms, true);
   plan.age = 26h + 10s;
   scenario::Script script(plan.scenario, "age");
   const std::string nodes =

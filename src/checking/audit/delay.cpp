@@ -56,12 +56,6 @@ Classes classes_of(const Run& run, std::span<const Account> tangle, const Packet
   return classes;
 }
 
-// A row so brief is one train, however it is paced.
-bool is_huge_pulse(const scenario::Row& row, double cap) {
-  const double seconds = to_seconds(row.end - row.start);
-  return seconds <= kHugeSeconds && exceeds(seconds * bytes_per_second(row.rate), kHugeSeconds * cap);
-}
-
 // The limit on waiting binds a server that is cut off too. Such a server may go by an old cap or an old
 // member list, under which the trains are huge.
 bool is_overdue(const Run& run, std::span<const Account> tangle, const PacketCount& packet) {
@@ -75,8 +69,7 @@ bool is_overdue(const Run& run, std::span<const Account> tangle, const PacketCou
   for_each_cap(run, tangle, packet, [&](const Account& account) {
     const bool changes =
         account.settings.size() > 1 || run.contract.tenures(packet.row, account.direction).size() > 1;
-    huge |= account.huge.overlaps(wait) || (changes && !server.informed.covers(wait)) ||
-            is_huge_pulse(run.scenario.rows[packet.row], account.cap_at(wait.from));
+    huge |= account.huge.overlaps(wait) || (changes && !server.informed.covers(wait));
   });
   return !huge || held > kLongestHugeWait;
 }

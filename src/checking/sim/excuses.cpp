@@ -99,13 +99,14 @@ bool Excuses::is_excused(const ServerProcess& server) const {
 bool Excuses::is_excused(const AllocatorProcess& replica) const {
   if (!runs(replica) || replica.has_been_ready()) return false;
   const std::vector<AllocatorProcess*>& replicas = fleet_.allocators();
-  if (std::ranges::any_of(replicas, [](const AllocatorProcess* any) { return any->disk.has_mishap(); }))
-    return true;
-  if (std::ranges::all_of(replicas, [&](const AllocatorProcess* other) { return linked(replica, *other); }))
-    return false;
+  if (replica.disk.has_mishap()) return true;
+  const auto can_help = [&](const AllocatorProcess* other) {
+    return linked(replica, *other) && !other->disk.has_mishap();
+  };
+  if (std::ranges::all_of(replicas, can_help)) return false;
   if (was_restarted_in_order(replica)) return false;
   const auto can_teach = [&](const AllocatorProcess* other) {
-    return seat_of(*other).holds_all && linked(replica, *other);
+    return seat_of(*other).holds_all && can_help(other);
   };
   return !has_witnesses() || (std::ranges::any_of(replicas, &AllocatorProcess::lost_disk) &&
                               std::ranges::none_of(replicas, can_teach));
