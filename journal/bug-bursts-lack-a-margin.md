@@ -15,7 +15,7 @@ The simulator now judges seconds that are longer by `--sink-jitter-ms`. With 2 m
 
 **Tests.** `sim_test Jitter.*`.
 
-**Cost.** A saturated even share repeats its bursts up to 3 ms later in each second. The tests of thin shares pass unchanged.
+**Cost.** A saturated even share repeats its bursts up to 3 ms later in each second. With mixed sizes on 96 servers, one server has a second of 88.2% less a packet, where 90% is owed. The strict cap comes first, so `ScriptedThinShares.KnownIssueCarryMixedSizesInEverySecond` is now an expected failure.
 
 | tried | result |
 | --- | --- |

@@ -12,7 +12,7 @@ A token costs the cap its round trip of each second, so a pool on such a path st
 | Trains at three times the cap | What was asked for of each was too small to count as lumpy. So bursts were not spread, and each cost a round trip at its own rate | Every busy pool spreads its bursts by its round trip | 88.6%; over 91% |
 | Thin flows between two full caps, with 2% loss | The [fix for two full caps](bug-two-full-caps.md) took a thin slice's chance lulls for idleness, and wore the flows' weight down. The release before it got 94% | The weight allows for an arrival or two, and falls only while the cap thins | 87%; over 92% |
 
-**Tests.** `FloorOnALongPath`.
+**Tests.** `FloorOnALongPath`. The second checker's `--scripted paths --servers 8 --seed 74520` had given 89% on real processes, with 10 ms and 2% loss. One run now gave 93.8%.
 
 **Cost.** On a long path, flows stay on the pool for longer: twice the asks for the on-and-off group. A cap with room loses the tokens that it lends to a server that has just died.
 

@@ -1,0 +1,51 @@
+# What the fixes to the floor cost
+
+`0f7d257` is the release before them, `e2c5f63` has the first round, and `3436fe7` nearly all. That last was built with lines for tracing, which were switched off.
+
+## TCP
+
+    scripts/bench-tcp --seconds 3 --flows 1 64 --seed SEED
+
+Seeds 81001 to 81003, in two series of alternate runs on four cores, while other work filled the machine. Figures are goodput in Mbps unless the row says otherwise.
+
+| run | `0f7d257` | `e2c5f63` | `0f7d257` again | `3436fe7` |
+| --- | --- | --- | --- | --- |
+| 1 cubic, round trip 0 ms | 96.2, 94.7, 93.1 | 95.7, 89.2, 96.2 | 93.6, 88.8, 95 | 96.4, 94.8, 96 |
+| 1 cubic, round trip 0 ms, delay p50 in ms | 169.3, 4.9, 5.5 | 13.1, 69.8, 21.6 | 1.5, 4.5, 5.4 | 161.4, 3.1, 142.9 |
+| 64 cubic, round trip 0 ms | 96.1, 96.3, 96.2 | 95.4, 96.2, 96 | 96.5, 96.2, 96.2 | 95.9, 95.7, 96 |
+| 1 bbr, round trip 0 ms | 96.5, 96.3, 96.6 | 96.5, 96.5, 96.4 | 96.5, 96.5, 96.4 | 96.2, 96.2, 96.2 |
+| 1 bbr, round trip 0 ms, delay p50 in ms | 24.4, 8.2, 24.8 | 16.7, 13.7, 7.5 | 11.6, 14.4, 7.9 | 8, 10.4, 15.3 |
+| 64 bbr, round trip 0 ms | 96, 96.2, 95.7 | 95.7, 96.3, 95.6 | 96.3, 96.5, 95.9 | 96.7, 96.3, 97 |
+| 1 cubic, round trip 20 ms | 85.8, 84.4, 95.9 | 96.2, 89.5, 73.8 | 90.3, 86.7, 92 | 91.1, 93.7, 68.1 |
+| 1 cubic, round trip 20 ms, delay p50 in ms | 5.4, 3, 10.2 | 113.8, 1.4, 1.2 | 2.9, 1.3, 3.9 | 1.6, 5.3, 0.4 |
+| 64 cubic, round trip 20 ms | 93.2, 96.6, 95.2 | 95.3, 96.4, 95.9 | 95.5, 95.6, 96.2 | 93.6, 96.4, 95.6 |
+| 1 bbr, round trip 20 ms | 96.5, 91, 92.5 | 96.2, 93.1, 95.8 | 95.3, 96.1, 94.6 | 94.6, 94.8, 96.3 |
+| 1 bbr, round trip 20 ms, delay p50 in ms | 60.2, 4.6, 3 | 54.9, 2.3, 0.8 | 3, 43.3, 4 | 4.1, 0.5, 52.7 |
+| 64 bbr, round trip 20 ms | 95.9, 96.7, 95.6 | 96.6, 96.8, 96.8 | 96.4, 96.9, 97.1 | 96.8, 96.2, 96.9 |
+| a UDP flood on the same server, % of the cap | 16.2, 28, 68.7 | 19.2, 33.1, 33.3 | 89.2, 6.1, 38.7 | 24.6, 55.6, 20.3 |
+| a UDP flood on another server, % of the cap | 38.1, 14.2, 18.4 | 17, 19.5, 52 | 29.5, 17.8, 0.1 | 38.2, 35.4, 21.1 |
+| a UDP flood on all servers, % of the cap | 42.1, 43.2, 40.5 | 36.6, 49.9, 35.1 | 42.5, 20.5, 46.2 | 51.1, 55.4, 40.8 |
+
+No harm stands out from the noise, which is large for a lone flow and beside a flood. Two things may be real:
+
+- A lone CUBIC flow with a round trip of 20 ms got 74 and 68 Mbps once each after the fixes, and never under 84 before.
+- A lone flow whose segments come in trains lives on the pool, and fills its queue of 240 ms. That happened on each commit while the host was busiest, in 2 of 3 runs of the last. In 32 alternate downloads on a quieter host it happened to neither.
+
+[The lone flow's poor seconds](bug-burst-returns-as-a-hole.md) remain.
+
+## The peak workload, simulated
+
+    scripts/bench peak --simulate --seconds 10 --seed SEED
+
+Seeds 101, 102 and 103.
+
+| figure | `0f7d257` | `e2c5f63` | `3436fe7` |
+| --- | --- | --- | --- |
+| shortfall, % | 0.099, 0.087, 0.094 | 0.110, 0.103, 0.095 | 0.115, 0.106, 0.095 |
+| loss under the cap, % | 0.000, 0.001, 0.009 | 0.000, 0.000, 0.007 | 0.000, 0.000, 0.007 |
+| delay of smooth caps, p99, ms | 7.9, 7.3, 7.9 | 7.8, 7.4, 7.9 | 8.1, 7.4, 7.9 |
+| of the worst busy one | 28, 21, 27 | 28, 22, 29 | 29, 21, 26 |
+| of lumpy caps that are full | 156, 209, 188 | 156, 209, 188 | 156, 213, 188 |
+| unfairness between servers, points | 18, 36, 32 | 21, 37, 37 | 22, 42, 31 |
+
+Shortfall rose by up to 0.02 points, and its target is 0.25%. Delay is unchanged.
