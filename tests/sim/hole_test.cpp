@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "sim/random_plan.h"
+#include "sim/sharing_story.h"
 #include "sim/simulation.h"
 
 namespace tidegate::sim {
