@@ -44,5 +44,21 @@ TEST(FloorKnownIssue, DemandThatHopsOnALongPath) {
   known_issue::fails("hopping-demand", [&] { EXPECT_GE(of_the_cap, 0.9); });
 }
 
+TEST(FloorKnownIssue, SmallCapsOnLongAndLossyPaths) {
+  double least = 1;
+  for (std::uint64_t seed = 1; seed <= 6; ++seed) {
+    Sharers region(8, 20s, seed);
+    const std::uint32_t sender = region.script.add_group("sender", mbps(10));
+    region.offer(region.script.add_group("acme", mbps(10)), mbps(15), scenario::kImix, server_range(0, 8));
+    region.offer(region.script.add_group("receiver", mbps(10)), mbps(15), 1500, server_range(0, 8));
+    region.send_last_row_from(sender);
+    region.script.fault(1s, "degrade", "s0-7", "delay_ms=20 jitter_ms=4 loss=0.045");
+    const Outcome outcome = simulate(region.plan, {});
+    for (const Violation& violation : outcome.violations) EXPECT_EQ(violation.check, "floor");
+    least = std::min(least, outcome.report.floor.value().value);
+  }
+  known_issue::fails("long-path-floor", [&] { EXPECT_GE(least, 0.9); });
+}
+
 }  // namespace
 }  // namespace tidegate::sim
