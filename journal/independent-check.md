@@ -358,17 +358,19 @@ No run lost an acknowledged change, gave a stale read, or billed too much on the
 | | promise | what | seen at | state |
 | --- | --- | --- | --- | --- |
 | 22 | P48, P49 | **A power cut of every node erased usage, with no gap:** a closed interval, and 84% of the bytes in all. Nothing in `telemetry.db` had been synced | 5b657d1 | [Fixed](bug-power-cut-erases-usage.md). The interval survived at 127c0de |
-| 23 | P48 | A gap counted too few seconds: 2 s for each server, where 2.5 s of traffic was missing | 127c0de, f759007 | **Open** at f759007 |
+| 23 | P48 | A gap counted too few seconds: 2 s for each server, where 2.5 s of traffic was missing | 127c0de | That case held at b9e6439. **Open** there: when every server lost its disk and two replicas were killed, 3.1 s were missing, and five of the six servers' gaps said 1 s (`ghosts:204`, two runs of two) |
 | 24 | P21 | Holds of 518 ms after a cap was cut from 400 to 10 Mbps, and of 379 ms during a restore, with no trains | 5b657d1 | Fixed in c30f9d3. The same three seeds held at 392b582 |
-| 25 | P42, P49 | `explain` gave a past cap of 0 for a group that was deleted before the upgrade, and today's cap for an idle direction just after a change | 5b657d1, 890bda7 | The first was gone at 392b582 |
+| 25 | P42, P49 | `explain` gave a past cap of 0 for a group that was deleted before the upgrade, and today's cap for an idle direction just after a change | 5b657d1, 890bda7 | Fixed. Both held at b9e6439 |
 | 26 | P46, P47 | A node whose name its file lacks exited with 1, so its unit would restart for ever. A dry run that would be refused exited with 0 | 5b657d1 | Fixed at f759007 |
-| 27 | P17, P5, P13, P27 | On paths of 40 ms, **a wall clock's step of 1 s cost each server its lease:** seconds of 58% | 5b657d1 | The lease is kept at 392b582. **Open:** seconds of 89% with one thread and 80% with two, one packet without a cap lost, and one 503 from a headless server |
-| 28 | P21 | While one server's forwarding threads stalled again and again, a healthy one held smooth traffic of a cap that they shared for **762 ms**. Its packets in no group took 2 ms. A cap on the stalling servers stayed at 82% for 4 s | 392b582; 360 ms at 5b657d1 | **Open** |
-| 29 | P5 | With every server on an even path of 48 ms, **the owner moved ten times in 20 s** to replicas whose paths were graded twice as good. Ten caps had seconds of 74 to 76% | 392b582; one move and 69% at 5b657d1 | **Open.** Seen in two runs of four |
-| 30 | P5 | Demand that moves between servers every 0.25 s gets 54% on a path of 48 ms, and 87% with 20 ms and 2% loss | 5b657d1 | **Open,** as at 0f7d257. It is arguably not steady |
+| 27 | P17, P5, P13, P27 | On paths of 40 ms, **a wall clock's step of 1 s cost each server its lease:** seconds of 58% | 5b657d1 | The lease is kept from 392b582 on. [Known](bug-wall-step-costs-a-lease.md): seconds of 89% with one thread and 76 to 80% with two, one packet without a cap lost, and stray 503s from headless servers |
+| 28 | P21 | While one server's forwarding threads stalled again and again, a healthy one held smooth traffic of a cap that they shared for **762 ms**. Its packets in no group took 2 ms. A cap on the stalling servers stayed at 82% for 4 s | 392b582; 360 ms at 5b657d1 | [Known](bug-long-holds.md). At b9e6439 the same seed held no packet for over 295 ms, and the 82% lasted 3 s |
+| 29 | P5 | With every server on an even path of 48 ms, **the owner moved ten times in 20 s** to replicas whose paths were graded twice as good. Ten caps had seconds of 74 to 76% | 392b582; one move and 69% at 5b657d1 | **Open.** Seen in two of five runs with this traffic, and not in the one at b9e6439 |
+| 30 | P5 | Demand that moves between servers every 0.25 s gets 54% on a path of 48 ms, and 87% with 20 ms and 2% loss | 5b657d1; 54% and 84% at b9e6439 | [Known](bug-hopping-demand.md), and as at 0f7d257 |
 | 31 | P1, P3 | A server that wakes unreminded with all its clocks behind: up to 114.5% of a strict cap, and 114% of cap ÷ N. With a wall clock that saw the stop, nothing leaked | 5b657d1 on | [Known](bug-cut-off-wake-leaks.md) |
 | 32 | P5, P13, P27 | 12% with one server of eight left, and 0% with over K servers and the majority gone, or in a cold start that lacks a replica and three servers | 5b657d1 on | [Known](bug-quorum-limits.md) |
 | 33 | P11 | Single seconds of 63 to 89% of cap ÷ N, for trains without a majority | 127c0de | [Known](bug-thin-even-shares.md) |
+| 34 | P5 | Single seconds of 89.0% and 89.1% on small caps, with a round trip of 40 to 48 ms and 4.5% loss. Packets in no group took 2 ms at most | b9e6439, two runs of two | **Open.** The same plans gave 91% on those paths at 5b657d1 |
+| 35 | P49 | `explain` counted 1.4% too many offered bytes after stalls of forwarding threads, and did not say that it had averaged any. Forwarded bytes were exact | b9e6439 | Not traced. It may be the estimate for a full socket |
 
 ### 92 minutes at true speed
 
@@ -401,7 +403,7 @@ There was no systemd, so the units were only verified, and nodes were started by
 | P2, P18 | Loose mode | Held. The overdraft's own bounds were not measured |
 | P3, P9 | Cap ÷ N without a lease, then next to nothing | Held, but for finding 31 |
 | P4, P28, P29, P30 | Changes are saved, bind in 2 s, read back anywhere, and apply once | Held |
-| P5 | The floor | **Missed:** findings 27, 29, 30 and 32 |
+| P5 | The floor | **Missed:** findings 27 to 30, 32 and 34 |
 | P6, P23, P34, P35, P36 | Members, moves, imports and restores | Held. A model of the API agreed with 5,563 random calls under kills and partitions (5b657d1, f759007), and usage rose by exactly the packets sent to each address. That a moving address is never uncharged was seen only through P1 |
 | P7 | 96 servers and 30,000 groups | Caps and changes held under light traffic. One second of 89.9% on a starved host. Not checked at peak |
 | P8 | Idle groups cost no messages | Held: 82.5 kB a second with 300 groups, and 81.5 with 30,300 |
@@ -425,7 +427,7 @@ There was no systemd, so the units were only verified, and nodes were started by
 | P43, P44, P45 | Overrides, tokens and keys | Held: rotations under traffic, read tokens, and overrides that lapse and leave leased servers alone. Unsigned and replayed orders were not tried |
 | P46, P47 | Exit codes | Finding 26 |
 | P48 | Usage | **Broke:** findings 22 and 23. Otherwise never too high, and too low only with a gap |
-| P49 | `explain` | Totals were within 1% of the packets, but for finding 22, and 7% too many offered bytes once, in an answer that said it had averaged them. Causes were not checked |
+| P49 | `explain` | Totals were within 1% of the packets, but for findings 22 and 35, and 7% too many offered bytes once, in an answer that said it had averaged them. Causes were not checked |
 | P50, P51, P52 | Monitoring, the library and the tools | Only through the first reproductions |
 | P53 | The package | Built, installed and removed, keeping data and secrets. The examples were not tried |
 
@@ -433,15 +435,16 @@ Separate machines, clock drift and the peak load were not checked.
 
 ### The first reproductions
 
-The scripts that first showed the bugs were run again: the simulated ones at 5b657d1, and the others at 890bda7. Of 90 commands, 83 passed.
+The scripts that first showed the bugs were run again: the simulated ones at 5b657d1, and the others at 890bda7. Of 90 commands, 83 passed. The simulated ones and two others were repeated at b9e6439, and no new one failed.
 
-| bug | result |
-| --- | --- |
-| `asks-swamp-the-owner` (two commands), `recorded-seeds` | Still showed |
-| `past-shown-wrongly` | Still showed, twice: finding 25 |
-| `anycast-sends-back` | Still shows on trial with no table, as its tunnels lack [the `local` address](bug-anycast-sends-back.md) that the manual now asks for |
-| `pulsed-flood` | 87% on two cores, one of them taken by its sender, and 97% on four |
-| `fence-chosen-twice` | Cannot set its scene: it waits for a leader that the fix forbids |
+| bug | first | at b9e6439 |
+| --- | --- | --- |
+| `asks-swamp-the-owner`, two commands | Still showed: bystanders got 0.5% and 20% | **Still shows:** 78.5% with a slow owner. On 96 servers bystanders get 93%, and in the one seed that was traced the flooded customer's ceilings got 86% |
+| `recorded-seeds` | Still showed, in four seeds | **Still shows,** in `storms` 9004999 |
+| `past-shown-wrongly` | Still showed, twice: finding 25 | Passes |
+| `anycast-sends-back` | Still showed, on trial with no table | Passes |
+| `pulsed-flood` | 87% on two cores, one of them taken by its sender, and 97% on four | Not run |
+| `fence-chosen-twice` | Cannot set its scene: it waits for a leader that the fix forbids | Not run |
 
 ### Runs
 
@@ -538,10 +541,28 @@ So are those of `storm:112`, where servers waited for a core but packets in no g
 | f759007 | `ceilings:210` | 4 | 100.2 | 95.2 | none |
 | f759007 | `recreate:212` | 4 | 100.2 | 97.8 | none |
 | f759007 | `overdraft:211` | 3 | 100.2 | 98.3 | none |
+| f759007 | `churn:213` | 4 | 100.1 | 98.0 | none |
+| b9e6439 | `power_once:140` | 4 | 100.2 | 98.1 | none |
+| b9e6439 | `upgrade:232` | 4 | 100.2 | 96.5 | none |
+| b9e6439 | `mixed:131` | 4 | 100.2 | 89.1 | **P5a** |
+| b9e6439 | `threads:115` | 4 | 100.2 | 92.8 | **P49**, **P5a-run** |
+| b9e6439 | `ghosts:204` | 4 | 100.2 | 96.9 | **P48**, P5b (k) |
+| b9e6439 | `power:220` | 4 | 100.2 | 97.5 | none |
+| b9e6439 | `restore:219` | 4 | 100.2 | 94.0 | none |
+| b9e6439 | `clocks:222` | 4 | 100.2 | 96.9 | none |
+| b9e6439 | `lossy:216` | 4 | 100.2 | 88.5 | **P5a** |
+| b9e6439 | `flapping:215` | 4 | 100.2 | 98.0 | none |
+| b9e6439 | `extremes:225` | 4 | 100.2 | 93.6 | none |
+| b9e6439 | `stutter:223` | 4 | 100.2 | 98.9 | none |
+| b9e6439 | `walls:145` | 4 | 100.2 | 76.1 | **P27**, P5a (k) |
+| b9e6439 | `cuts:218` | 4 | 100.2 | 97.6 | none |
+| b9e6439 | `few:233` | 4 | 100.2 | 0.0 | P13/P20 (k), P27 (k), P5a (k), P5a-run (k), room (k) |
+| b9e6439 | `hopping:234` | 4 | 100.2 | 96.7 | **P5a-run** |
 
 Notes on the table, and runs that it lacks:
 
 - The (k) of the `walls` runs is chance: a replica had restarted within 10 s, which the judge marks. Those misses are finding 27.
 - A trial of the long run at 80da4dc failed on the checker's own idle connection, and two runs of the API's model on its own misreading of an answer.
+- A trial at b9e6439 of the script that repeats the whole check passed `clean:1`, `stutter:300`, the falsified records and 15 s of the model.
 - Four runs (`replace:109`, `+clocks:110`, `+waking:111`, `storm:112`) were ended unfinished because they starved one another, and were played again.
 - P48 in `upgrade:104` and `:106` is 7,000 and 2,800 bytes too many that 0f7d257 billed before the upgrade. P49 in `+waking:111` is the averaged answer above; the check now allows for that mark.
