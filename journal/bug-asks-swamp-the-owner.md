@@ -42,3 +42,6 @@ The brake is not measured under overload on real processes: one rehearsal of 350
 - A ration for each group, by the session's round trip, left bystanders at 0 to 41%: that is measured only when a frame is acknowledged, which a swamped owner did not do for over a second.
 - The brake alone mended the flood, but left full ceilings at 6 to 16%: reports, advice and repeats still swamped the owner.
 - Spacing plans by the backlog's peak made one stall of 50 ms cost 97 ms of a cap. They go by its mean.
+
+**On real processes the brake did not help.** A rehearsal of one group with 350 full ceilings on 8 servers, on eight cores of a busy host, three seeds each: bystanders' floors were 74 to 83% at 0f7d257 and 66 to 84% at 8c13863.
+Traffic under its cap lost 12 to 19% before, and 13 to 25% after. Whether the owner or the servers were short of CPU was not traced.

@@ -44,3 +44,6 @@ Demand that moves every second or two is not steady, and most of the storms' tra
   The new check `stale cap` compares each server's meters and the owner's accounts with the configuration of their version, under any planner. With raises ignored by the meters, or by the accounts, `Trial.ARaiseBindsUnderARandomPlanner` fails on it 100 ms after the raise.
   Random storms are a weak net for those two faults: of 20, one caught the first and none the second. The check does not reach a worker's bucket, or ceilings. A raise lost there shows only under the real planner.
   The floor of even shares goes by no plan, and is now owed under the random planner too, which the release did not ask. 200 schedules each of storms, loads and ceilings pass. Waits stay forgiven, as in the release: 35 caps of 120 storms had one.
+
+**Taken back after a review.** The new check of holds had let any row of 25 ms or less count as a huge train, for a case that later fixes mended. And one replica's disk trouble had excused every replica that was not ready.
+Both are gone, and CI's seeds pass without them. What stays: the floor of an even share is judged by the second only where it is offered 125% or more.

@@ -23,3 +23,6 @@ A token costs the cap its round trip of each second, so a pool on such a path st
 - A flow of 80% of its cap that changes server every second loses up to 1.4%, where it lost up to 5.2%. Its first report is a fifth too high, and makes the cap full for 100 ms.
 
 **Tried.** Adding two round trips to the proof that a cap is full hardly helped that last case, and took the grid's misses from 8 to 17 of 96. Giving smooth traffic a queue in place of its burst mended the trains, and took a pair of groups down to 79%.
+
+**Also open.** With a round trip of 40 to 48 ms and 4.5% loss, small caps have single seconds of 88 to 89% (`FloorKnownIssue.SmallCapsOnLongAndLossyPaths`; finding 34 of the [independent check](independent-check.md)).
+The same plans gave 91% before the last fixes to the floor, so one of those may have caused it. No fix was tried.

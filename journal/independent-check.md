@@ -364,7 +364,7 @@ No run lost an acknowledged change, gave a stale read, or billed too much on the
 | 26 | P46, P47 | A node whose name its file lacks exited with 1, so its unit would restart for ever. A dry run that would be refused exited with 0 | 5b657d1 | Fixed at f759007 |
 | 27 | P17, P5, P13, P27 | On paths of 40 ms, **a wall clock's step of 1 s cost each server its lease:** seconds of 58% | 5b657d1 | The lease is kept from 392b582 on. [Known](bug-wall-step-costs-a-lease.md): seconds of 89% with one thread and 76 to 80% with two, one packet without a cap lost, and stray 503s from headless servers |
 | 28 | P21 | While one server's forwarding threads stalled again and again, a healthy one held smooth traffic of a cap that they shared for **762 ms**. Its packets in no group took 2 ms. A cap on the stalling servers stayed at 82% for 4 s | 392b582; 360 ms at 5b657d1 | [Known](bug-long-holds.md). At b9e6439 the same seed held no packet for over 295 ms, and the 82% lasted 3 s |
-| 29 | P5 | With every server on an even path of 48 ms, **the owner moved ten times in 20 s** to replicas whose paths were graded twice as good. Ten caps had seconds of 74 to 76% | 392b582; one move and 69% at 5b657d1 | **Open.** Seen in two of five runs with this traffic, and not in the one at b9e6439 |
+| 29 | P5 | With every server on an even path of 48 ms, **the owner moved ten times in 20 s** to replicas whose paths were graded twice as good. Ten caps had seconds of 74 to 76% | 392b582; one move and 69% at 5b657d1 | [Fixed](bug-even-paths-move-the-owner.md) in ae1bda7. Seen in two of five runs with this traffic, and not in the one at b9e6439 |
 | 30 | P5 | Demand that moves between servers every 0.25 s gets 54% on a path of 48 ms, and 87% with 20 ms and 2% loss | 5b657d1; 54% and 84% at b9e6439 | [Known](bug-hopping-demand.md), and as at 0f7d257 |
 | 31 | P1, P3 | A server that wakes unreminded with all its clocks behind: up to 114.5% of a strict cap, and 114% of cap ÷ N. With a wall clock that saw the stop, nothing leaked | 5b657d1 on | [Known](bug-cut-off-wake-leaks.md) |
 | 32 | P5, P13, P27 | 12% with one server of eight left, and 0% with over K servers and the majority gone, or in a cold start that lacks a replica and three servers | 5b657d1 on | [Known](bug-quorum-limits.md) |
