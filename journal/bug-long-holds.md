@@ -22,3 +22,5 @@ Only long pauses need that. Now trains are huge only if the excess takes over 20
 
 **Still open.** A server whose workers stall again and again, while its control thread answers, sends backlogs that have the long pauses too. Smooth packets of the same cap on a healthy server then waited up to 762 ms:
 `AccountStory.KnownIssueASmoothPacketWaitsBehindAnotherServersBacklogs`. Only the kernel's times of arrival tell such a backlog from a train.
+
+Holds of 356 and 578 ms were also seen on real processes just after every node had been frozen. They were not traced, and no test shows them.

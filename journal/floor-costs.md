@@ -49,3 +49,20 @@ Seeds 101, 102 and 103.
 | unfairness between servers, points | 18, 36, 32 | 21, 37, 37 | 22, 42, 31 |
 
 Shortfall rose by up to 0.02 points, and its target is 0.25%. Delay is unchanged.
+
+## The peak workload on real processes
+
+    scripts/bench peak --seconds 20 --seed SEED --program PROGRAM
+
+Seeds 88201 to 88203, alternately, on an idle machine of 32 cores, and all judged by 8c13863.
+
+| figure | `0f7d257` | `8c13863` |
+| --- | --- | --- |
+| verdict | held, held, held | **broke, broke**, held: [drops under the cap](bug-quiet-cap-drops-at-peak.md) |
+| the emptiest second of a full cap, % | 95.1, 95.6, 96.9 | 95.3, 93.8, 97.0 |
+| shortfall, % | 0.182, 0.149, 0.145 | 0.178, 0.171, 0.140 |
+| loss under the cap, % | 0.011, 0.006, 0.013 | 0.013, 0.004, 0.008 |
+| delay of smooth caps, p99, ms | 45, 13, 13 | 38, 16, 16 |
+| control traffic, MB/s | 7.1, 7.4, 7.2 | 7.4, 7.8, 7.6 |
+| the servers' CPU, s | 279, 286, 301 | 291, 304, 311 |
+| the largest server, MB | 51, 52, 51 | 62, 62, 62 |

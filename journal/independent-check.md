@@ -566,3 +566,62 @@ Notes on the table, and runs that it lacks:
 - A trial at b9e6439 of the script that repeats the whole check passed `clean:1`, `stutter:300`, the falsified records and 15 s of the model.
 - Four runs (`replace:109`, `+clocks:110`, `+waking:111`, `storm:112`) were ended unfinished because they starved one another, and were played again.
 - P48 in `upgrade:104` and `:106` is 7,000 and 2,800 bytes too many that 0f7d257 billed before the upgrade. P49 in `+waking:111` is the averaged answer above; the check now allows for that mark.
+
+### After the last fix
+
+The whole check was repeated on the program of 8c13863, after which no product code changed. It ran on new seeds, ten plans at a time on three cores each.
+No change was lost, no read was stale and no bill was too high. A strict cap was passed only as in finding 31 (114.3% and 101.04%). The API's model agreed with 5,163 calls.
+
+| promise | what broke |
+| --- | --- |
+| P5 | Findings 27, 30, 32 and 34 again. With the first owner cut off for 0.12 s in every 0.62, a small cap stayed at [81%](bug-owner-after-owner.md). On even paths of 48 ms one cap had seconds of 88.3% |
+| P21 | 168 packets were held for up to 356 ms after every node had been frozen. Not traced |
+| P27 | Two 503s from a headless server, when every wall clock stepped 200 days (finding 27) |
+| P48 | Finding 23 again |
+
+`large:340` and this checker's `--whole --seed 340` ran side by side on a starved host, so neither counts as a pass. The latter exited with 1: thin shares in trains (finding 33), and, with servers that waited 0.4 to 0.8 s a second for a core,
+three floors of 89%, two even shares of 86 and 88%, and two holds of 445 ms. `clean:1` starved on two cores, so the falsified records were not judged again. The package was not tried again.
+
+| commit | plan and seed | cores | fullest strict second, % | floor, % | broke |
+| --- | --- | --- | --- | --- | --- |
+| 8c13863 | `power:309` | 3 | 100.2 | 95.7 | none |
+| 8c13863 | `overdraft:308` | 3 | 100.2 | 98.4 | none |
+| 8c13863 | `churn:306` | 3 | 100.2 | 96.8 | none |
+| 8c13863 | `churn_threads:307` | 3 | 100.2 | 91.2 | none |
+| 8c13863 | `owner:305` | 3 | 100.2 | 96.7 | none |
+| 8c13863 | `storm:304` | 3 | 100.2 | 94.3 | P5b (k) |
+| 8c13863 | `cuts:303` | 3 | 100.2 | 97.6 | none |
+| 8c13863 | `five:302` | 3 | 100.2 | 94.9 | none |
+| 8c13863 | `flapping:301` | 3 | 100.2 | 98.1 | **P5a-run** |
+| 8c13863 | `completing:300` | 3 | 100.2 | 97.4 | none |
+| 8c13863 | `+waking:310` | 3 | 102.0 | 97.1 | P1 (k) |
+| 8c13863 | `threads:311` | 3 | 100.2 | 93.7 | P5a-run (r) |
+| 8c13863 | `walls:316` | 3 | 100.2 | 84.4 | **P27**, P5a (k) |
+| 8c13863 | `mixed:312` | 3 | 100.2 | 88.3 | **P5a** |
+| 8c13863 | `upgrade:314` | 3 | 100.2 | 96.4 | none |
+| 8c13863 | `lossy:317` | 3 | 100.2 | 89.4 | **P5a** |
+| 8c13863 | `upgrade:315` | 3 | 100.2 | 97.0 | none |
+| 8c13863 | `leaps:313` | 3 | 100.2 | 95.0 | none |
+| 8c13863 | `clocks_threads:319` | 3 | 100.2 | 96.6 | **P21** |
+| 8c13863 | `+clocks:318` | 3 | 114.3 | 95.6 | P1 (k), P3 (k) |
+| 8c13863 | `shadow:320` | 3 | 100.1 | 98.8 | none |
+| 8c13863 | `ghosts:329` | 3 | 100.2 | 97.7 | **P48**, P5b (k) |
+| 8c13863 | `shadow_threads:321` | 3 | 100.1 | 98.6 | none |
+| 8c13863 | `replace:328` | 3 | 100.2 | 97.1 | none |
+| 8c13863 | `thin:327` | 3 | 100.2 | 93.4 | P5b (k) |
+| 8c13863 | `recreate:322` | 3 | 100.1 | 98.0 | none |
+| 8c13863 | `recreate_threads:323` | 3 | 100.1 | 97.9 | none |
+| 8c13863 | `ceilings:326` | 3 | 100.2 | 95.4 | none |
+| 8c13863 | `restore:324` | 3 | 100.2 | 94.6 | none |
+| 8c13863 | `restore_threads:325` | 3 | 100.2 | 97.8 | none |
+| 8c13863 | `stutter:339` | 3 | 100.2 | 99.0 | none |
+| 8c13863 | `hopping:336` | 3 | 100.2 | 92.2 | **P5a-run** |
+| 8c13863 | `few:337` | 3 | 100.2 | 0.0 | P13/P20 (k), P27 (k), P5a (k), P5a-run (k), room (k) |
+| 8c13863 | `aged:338` | 3 | 100.2 | 96.0 | none |
+| 8c13863 | `power_once:331` | 3 | 100.2 | 97.5 | none |
+| 8c13863 | `rotate:332` | 3 | 100.2 | 96.0 | none |
+| 8c13863 | `full:330` | 3 | 100.2 | 95.3 | none |
+| 8c13863 | `roster:335` | 3 | 100.2 | 94.7 | none |
+| 8c13863 | `extremes:334` | 3 | 100.2 | 93.6 | none |
+| 8c13863 | `bounds:333` | 3 | 100.2 | 96.9 | none |
+| 8c13863 | `large:340` | 10 | 100.2 | 81.5 | P21 (s), P5a (s) |
