@@ -625,3 +625,5 @@ three floors of 89%, two even shares of 86 and 88%, and two holds of 445 ms. `cl
 | 8c13863 | `extremes:334` | 3 | 100.2 | 93.6 | none |
 | 8c13863 | `bounds:333` | 3 | 100.2 | 96.9 | none |
 | 8c13863 | `large:340` | 10 | 100.2 | 81.5 | P21 (s), P5a (s) |
+
+The first reproductions were then run again, within a time limit that left one of the 90 commands without a verdict. 86 pass. `asks-swamp-the-owner` (the slow owner) and `recorded-seeds` (storms 9004999) still show, and `fence-chosen-twice` cannot set its scene.
