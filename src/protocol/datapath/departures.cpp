@@ -29,6 +29,13 @@ constexpr Duration kHoleWidth = 3ms + kBurstMargin;
   return 0;
 }
 
+// Whether the slice would take a packet from this place within its usual queue, and so much `more`.
+[[nodiscard]] bool has_turn_soon(Instant now, const Gate& gate, Shaper::Place place, std::uint32_t length,
+                                 Duration more) {
+  return gate.shaper.turn(now, gate.allowance.meter(), place, length) <=
+         now + gate.shaper.limits().queue + more;
+}
+
 // A pool that takes an excess packet has room that its advice does not know of. So a server asks for ever
 // more until it is refused, and stale advice costs no bandwidth.
 void follow_answer(Gate& gate, const Packet& packet, Fit fit) {
@@ -176,7 +183,7 @@ Instant Policer::serve_first(Instant now, Queue& queue) {
     drop(ticket, slowest(now, queue.path, packet));
     return now;
   }
-  if (gates_.has_pool()) leave_cut_slices(now, queue);
+  if (gates_.has_pool()) leave_slow_slices(now, queue);
   // A flood keeps its lane on any slice, and the lane would idle behind a packet that it can never take.
   for (std::size_t i = 0; i < queue.path.size; ++i) {
     if (has(packet.unplaced, i) || !queue.path[i].allowance.is_too_long(packet.length)) continue;
@@ -238,7 +245,8 @@ bool Policer::try_slices_instead(Instant now, HeldPacket& packet, bool overdue) 
   for (std::size_t i = 0; i < path.size; ++i) {
     if (!has(packet.unplaced, i)) continue;
     const Gate& gate = path[i];
-    const bool blocks = overdue && !gate.fairness.full && gate.shaper.has_queue();
+    const bool blocks = overdue && !gate.fairness.full && gate.shaper.has_queue() &&
+                        has_turn_soon(now, gate, 0, packet.length, answer_time_);
     const Duration queue = blocks ? time_left : gate.shaper.limits().queue;
     if (gate.shaper.fit(now, gate.allowance.meter(), packet.length, {packet.precedence.priority}, queue) ==
         Fit::kNoRoom)
@@ -256,15 +264,15 @@ bool Policer::try_slices_instead(Instant now, HeldPacket& packet, bool overdue) 
   return true;
 }
 
-// A slice that was cut under the queue would keep its packets for long, or for ever. They ask the pool
-// instead.
-void Policer::leave_cut_slices(Instant now, Queue& queue) {
+// A slice that was cut under the queue would keep its packets for long, or for ever. And a small one would
+// set the pace of all that is behind them, though the cap has room. They ask the pool instead.
+void Policer::leave_slow_slices(Instant now, Queue& queue) {
   const HeldPacket& first = queues_[queue.first];
   for (std::size_t i = 0; i < queue.path.size; ++i) {
     Gate& gate = queue.path[i];
-    if (has(first.unplaced, i) || gate.cut_at < first.arrived ||
-        gate.shaper.turn(now, gate.allowance.meter(), first.places[i], first.length) <=
-            now + gate.shaper.limits().queue)
+    const bool was_cut = gate.cut_at >= first.arrived;
+    if (has(first.unplaced, i) || (!was_cut && meets_full(queue.path)) ||
+        has_turn_soon(now, gate, first.places[i], first.length, was_cut ? 0s : answer_time_))
       continue;
     for (Ticket ticket = queue.first; ticket != kNoTicket; ticket = queues_[ticket].next) {
       HeldPacket& packet = queues_[ticket];
