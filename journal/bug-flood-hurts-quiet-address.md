@@ -16,3 +16,5 @@ On other servers, the flood's slice left the pool 0.2% of the cap or less, and t
 **Review.** The tests fail with either part reverted, and both first reproductions pass. But a quiet address that sends over 2% of the cap in thin flows had no protection: the flood's slice is then not all, and its asks filled the pool's guard.
 In 8 of 150 random cases that address lost over a tenth, and in the worst about three quarters. While a light address asks, flows with slices now leave a pool of under a quarter of the cap half of its burst, and 6 kB of each second.
 The new case of `QuietAddress` fails without that. A large quiet address can still take 3 s to get its whole part, as shares that are in use move slowly.
+
+**Still open.** In 5 of 480 seeds of `shapes`, the quiet address has a second with 77 to 89% of its packets, in four of them the one that ends 2 s after its start. `FloorKnownIssue.AQuietAddressThatStartsBesideAFlood` shows one.

@@ -46,4 +46,8 @@ Demand that moves every second or two is not steady, and most of the storms' tra
   The floor of even shares goes by no plan, and is now owed under the random planner too, which the release did not ask. 200 schedules each of storms, loads and ceilings pass. Waits stay forgiven, as in the release: 35 caps of 120 storms had one.
 
 **Taken back after a review.** The new check of holds had let any row of 25 ms or less count as a huge train, for a case that later fixes mended. And one replica's disk trouble had excused every replica that was not ready.
-Both are gone, and CI's seeds pass without them. What stays: the floor of an even share is judged by the second only where it is offered 125% or more.
+Both are gone, and CI's seeds pass without them.
+
+**Put back.** Two checks of the `shapes` family had been eased after they failed. A quiet address is again owed its packets 2 s after its start, not 3, and a cap beside a stalling replica is owed every second from 2 s after the first stall.
+On `4214c7f`, 5 of 480 and 4 of 80 such seeds fail, and one of each is an expected failure. An even share was judged by the second only if it was offered a quarter more; now the margin is what chance needs, 6% for a share of 1,250 packets.
+`LateSilenceAtLoad.*` plays its first load again, beside the second.

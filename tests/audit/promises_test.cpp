@@ -135,6 +135,17 @@ TEST(Promises, WithoutAMajorityEachSecondIsOwedMostOfTheEvenShare) {
   EXPECT_TRUE(report.breaches[0].headless);
 }
 
+TEST(Promises, AnEvenShareOfManyPacketsIsOwedEachSecondUnderSlightOverloadToo) {
+  PlantedRun run;
+  run.add_busy_group(Mode::kStrict, {3});
+  run.scenario.rows[0].rate = mbps(6);
+  run.fault(4s, "kill", "a0-1");
+  const Report report = run.limit([](Duration at) {
+    return at < 4s ? 20 : at > 8s && at < 8200ms ? 0 : 4.9;
+  });
+  EXPECT_TRUE(std::ranges::any_of(report.breaches, [](const Breach& breach) { return breach.headless; }));
+}
+
 TEST(Promises, AServerThatStartsWithoutAMajorityIsOwedItsShareOnlyOnceItIsReady) {
   PlantedRun run;
   run.add_busy_group(Mode::kStrict, {3});

@@ -31,8 +31,12 @@ TEST_F(LateSilence, ANewOwnerOpensAtTheLeasesEndAndWithholdsTheGrace) {
   EXPECT_LE(highest_sum, to_fraction(kLedgerLimit));
 }
 
-TEST_F(LateSilence, ACapThatWakesDuringTheGraceIsChargedToo) {
-  servers[0].packet = 1200;  // The others keep their default slices, and so name no cap in their greetings.
+// At the lighter load the others keep their default slices, and so name no cap in their greetings.
+struct LateSilenceAtLoad : LateSilence, testing::WithParamInterface<int> {};
+INSTANTIATE_TEST_SUITE_P(Loads, LateSilenceAtLoad, testing::Values(1200, 10'000));
+
+TEST_P(LateSilenceAtLoad, ACapThatWakesDuringTheGraceIsChargedToo) {
+  servers[0].packet = GetParam();
   pass(1s);
   servers[0].connected = false;
   new_owner();

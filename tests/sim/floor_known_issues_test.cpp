@@ -20,7 +20,16 @@ void expect_known_miss(std::string_view bug, const Plan& plan, const std::set<st
 
 // It stops for 22 ms in every 88, and each time its timer is under 10 ms late.
 TEST(FloorKnownIssue, AnOwnerWhoseStallsAreTooBriefToShow) {
-  expect_known_miss("stalling-owner", random_plan(61'000'186, Family::kShapes), {"floor"});
+  expect_known_miss("stalling-owner", random_plan(61'000'186, Family::kShapes), {"floor", "owed"});
+}
+
+// It stops for 64 ms in every 389, and is replaced only 2 s after the first stall.
+TEST(FloorKnownIssue, AnOwnerWhoseStallsAreNoticedLate) {
+  expect_known_miss("stalling-owner", random_plan(262, Family::kShapes), {"owed"});
+}
+
+TEST(FloorKnownIssue, AQuietAddressThatStartsBesideAFlood) {
+  expect_known_miss("flood-hurts-quiet-address", random_plan(2475, Family::kShapes), {"owed"});
 }
 
 TEST(FloorKnownIssue, SomePulses) {

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <cmath>
 #include <map>
 #include <set>
 
@@ -11,8 +12,8 @@
 namespace tidegate::audit {
 namespace {
 
-// A second of an even share has so few packets that chance leaves gaps in any demand below this.
-constexpr double kAmpleLoad = 1.25;
+// Chance leaves gaps in a demand that is under two standard deviations above a share of so many packets.
+double ample_load(double packets) { return 1 + std::min(0.25, 2 / std::sqrt(packets)); }
 
 struct Peak {
   double value = 0;
@@ -168,8 +169,10 @@ class LoneServer {
     std::optional<double> poorest;
     for (const Segment& segment : account_.segments) {
       const Duration settled = segment.settled < segment.span.until ? segment.settled : segment.span.from;
+      const Span calm = span.within({settled + kTimeToFloor - kWindow, segment.span.until});
+      if (calm.empty()) continue;
       if (const auto found =
-              poorest_second(span.within({settled + kTimeToFloor - kWindow, segment.span.until}), kAmpleLoad))
+              poorest_second(calm, ample_load(lowest_share(calm) / largest_packet(run_, account_))))
         poorest = std::min(*found, poorest.value_or(*found));
     }
     return poorest;

@@ -136,12 +136,12 @@ void Shapes::quiet_address() {
       send(group, random_.log_between(0.002, 0.2), one_of<std::uint16_t>(random_, {250, 1500}), carriers());
   quiet.pacing = Pacing::kEven;
   quiet.start = kFirstTrouble;
-  // Shares that are in use move to it slowly. And each server's packets may all fall just outside a second.
+  // Each server's packets may all fall just outside a second.
   const double packets =
       audit::kFloorShare * quiet.packets_per_second() - static_cast<double>(quiet.servers.size());
   plan_.owed.push_back({.destination = Prefix::single(quiet.destination),
                         .bytes = packets * quiet.bytes,
-                        .from = kFirstTrouble + kSettlingTime + 1s});
+                        .from = kFirstTrouble + kSettlingTime});
 }
 
 // One customer's many ceilings are full, both ways, beside a bystander. The owner's code takes time.
@@ -238,9 +238,10 @@ void Shapes::flapping_server() {
   }
 }
 
-// It is the owner in a third of the seeds. The auditor bounds the run of poor seconds until it is replaced.
+// It is the owner in a third of the seeds.
 void Shapes::stalling_replica() {
   add_thin_probe();
+  owe_floor_through_trouble();
   const std::string replica = fmt::format("a{}", random_.below(scenario_.allocators));
   const Duration stall = random_span(random_, 15ms, 80ms);
   const Duration period = random_span(random_, 4 * stall, 600ms);
