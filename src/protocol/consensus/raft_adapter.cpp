@@ -1,7 +1,6 @@
 #include "consensus/raft_adapter.h"
 
 #include <algorithm>
-#include <set>
 
 namespace tidegate::consensus {
 namespace {
@@ -10,9 +9,6 @@ using State = LibRaft::State;
 
 // How often libraft repeats an append. Heartbeats, not these, keep followers from campaigning.
 constexpr Duration kResendAfter = 40ms;
-
-// A leader steps down after this long without a majority, and a follower forgets a leader.
-constexpr Duration kContactTimeout = 200ms;
 
 // The followers of a silent leader campaign in turn, not at random times, so they do not split the vote.
 constexpr Duration kFirstCampaignsAfter = 120ms;
@@ -28,41 +24,7 @@ constexpr Duration kLongestElectionTimeout = 1600ms;
 
 constexpr Duration kStandAsideFor = 2s;
 
-constexpr std::size_t kMaxAppendBytes = std::size_t{1} << 20;
-constexpr std::size_t kLargeAppendBytes = std::size_t{4} << 10;
-constexpr Duration kResendLargeAfter = 250ms;
 constexpr std::size_t kMaxHeldMessages = 256;
-constexpr std::uint64_t kMaxCounter = std::uint64_t{1} << 62;
-
-bool is_valid_member_list(const std::string& data) {
-  wire::MemberList members;
-  if (!members.ParseFromString(data) || members.voters().empty()) return false;
-  std::set<NodeIndex> all(members.voters().begin(), members.voters().end());
-  all.insert(members.learners().begin(), members.learners().end());
-  return std::ssize(all) == members.voters_size() + members.learners_size() && *all.rbegin() < kMaxNodeIndex;
-}
-
-// libraft asserts all this rather than checking it.
-bool is_well_formed(const wire::RaftAppend& append) {
-  Position position = position_of(append.previous());
-  if ((position.index == 0) != (position.term == 0) || position.index > kMaxCounter) return false;
-  for (const auto& entry : append.entries()) {
-    const bool is_members = entry.kind() == static_cast<std::uint32_t>(EntryKind::kMembers);
-    if (entry.term() < std::max<Term>(position.term, 1) || entry.term() > append.term()) return false;
-    if (entry.kind() == 0 || entry.kind() > static_cast<std::uint32_t>(EntryKind::kWitnesses)) return false;
-    if (is_members ? !is_valid_member_list(entry.data()) : position.index == 0) return false;
-    position = {entry.term(), position.index + 1};
-  }
-  return true;
-}
-
-bool contradicts_stable_entry(const Log& log, const wire::RaftAppend& append) {
-  Position position = position_of(append.previous());
-  return log.contradicts(position) || std::ranges::any_of(append.entries(), [&](const auto& entry) {
-           position = {entry.term(), position.index + 1};
-           return log.contradicts(position);
-         });
-}
 
 Message append_result(Term term, Index last_index) {
   Message message;
@@ -73,7 +35,8 @@ Message append_result(Term term, Index last_index) {
 
 }  // namespace
 
-RaftAdapter::RaftAdapter(std::uint64_t seed, Log& log, Link& link) : log_(log), link_(link), random_(seed) {}
+RaftAdapter::RaftAdapter(std::uint64_t seed, Log& log, Link& link)
+    : log_(log), link_(link), random_(seed), appends_(log) {}
 
 void RaftAdapter::join(Instant now, Position min_log) {
   min_log_ = min_log;
@@ -265,7 +228,7 @@ void RaftAdapter::acknowledge(NodeIndex leader, Index index) {
 void RaftAdapter::receive_append_result(Instant now, NodeIndex from, Message message) {
   wire::RaftAppendResult& result = *message.mutable_append_result();
   if (!in_state(State::kLeader) || result.term() > kMaxCounter) return;
-  followers_[from].heard_at = now;
+  appends_.hear(now, from);
 
   // A late refusal would set libraft's next index at or below the match index.
   const Index match = raft_->match_index(from);
@@ -430,7 +393,7 @@ void RaftAdapter::after_step(Instant now) {
   sync_began_ = was_awaiting_sync_ ? std::min(sync_began_, now) : kNever;
 
   for (RaftOutput::Send& out : raft_->take_output().sends) {
-    if (out.message.has_append()) fill_append(now, out);
+    if (out.message.has_append()) appends_.fill(now, out);
     if (campaigns && out.message.has_vote()) {
       vote_requests_.emplace_back(out.to, out.message);
       asked_at_ = now;
@@ -446,44 +409,6 @@ void RaftAdapter::after_step(Instant now) {
     }
     send(out.to, std::move(out.message));
   }
-}
-
-// libraft counts entries, not bytes, and repeats them to a follower that is slow or dead.
-void RaftAdapter::fill_append(Instant now, RaftOutput::Send& send) {
-  wire::RaftAppend& append = *send.message.mutable_append();
-  append.set_stable(log_.stable());
-  Follower& follower = followers_[send.to];
-  const Index previous = append.previous().index();
-  append.set_serial(++follower.serial);
-  const bool on_its_way = follower.arrived < follower.large_append_serial;
-  if (on_its_way) follower.large_append_at = now;
-  // Its answer may wait for a disk.
-  const bool recent =
-      previous == follower.large_append_after && now < follower.large_append_at + kResendLargeAfter;
-  const bool repeats = recent || (on_its_way && previous != follower.sent_through);
-  const std::size_t budget = now < follower.heard_at + kContactTimeout && !repeats ? kMaxAppendBytes : 0;
-
-  std::size_t bytes = 0;
-  for (Index index = previous + 1; index <= previous + send.entry_count; ++index) {
-    const Entry& entry = log_.at(index);
-    if (bytes >= budget && bytes + entry.data->size() > 0) break;
-    if (!is_sendable(index)) break;
-    bytes += entry.data->size();
-    add_entry(append, entry);
-  }
-  if (bytes > 0) follower.sent_through = previous + append.entries_size();
-  if (bytes >= kLargeAppendBytes) {
-    follower.large_append_serial = follower.serial;
-    follower.large_append_after = previous;
-    follower.large_append_at = now;
-  }
-}
-
-// If the leader lost the list that leaves it the sole voter, it would need the vote of a replica that has a
-// longer log, and may not campaign.
-bool RaftAdapter::is_sendable(Index index) const {
-  return index <= log_.durable_index() || log_.at(index).kind != EntryKind::kMembers ||
-         log_.members(index).voters_size() > 1;
 }
 
 void RaftAdapter::send(NodeIndex to, Message message) {

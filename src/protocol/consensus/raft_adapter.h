@@ -1,11 +1,11 @@
 #pragma once
 
-#include <map>
 #include <optional>
 #include <random>
 #include <utility>
 #include <vector>
 
+#include "consensus/appends.h"
 #include "consensus/libraft.h"
 #include "consensus/link.h"
 #include "consensus/log.h"
@@ -64,7 +64,9 @@ class RaftAdapter {
   [[nodiscard]] std::uint64_t append_serial() const {
     return append_term_ == log_.term() ? append_serial_ : 0;
   }
-  void hear_append_serial(NodeIndex follower, std::uint64_t serial) { followers_[follower].arrived = serial; }
+  void hear_append_serial(NodeIndex follower, std::uint64_t serial) {
+    appends_.hear_serial(follower, serial);
+  }
 
   // Takes entries that another replica knows to be stable, whoever leads. See CatchUpAnswer.
   void take_stable(Instant now, const wire::RaftAppend& append);
@@ -101,17 +103,6 @@ class RaftAdapter {
   [[nodiscard]] bool diverged() const { return diverged_; }
 
  private:
-  struct Follower {
-    Instant heard_at = kLongAgo;
-    std::uint64_t serial = 0;
-    std::uint64_t arrived = 0;
-    Index sent_through = 0;
-
-    std::uint64_t large_append_serial = 0;
-    Index large_append_after = 0;
-    Instant large_append_at = kLongAgo;  // When it was last on its way.
-  };
-
   void restart(Instant now);
   void campaign(Instant now);
   void receive_append(Instant now, NodeIndex from, const Message& message);
@@ -120,12 +111,10 @@ class RaftAdapter {
   void yield_to_better(Instant now, NodeIndex rival, Position last);
   void receive_vote_result(Instant now, NodeIndex from, const Message& message);
   void after_step(Instant now);
-  void fill_append(Instant now, RaftOutput::Send& send);
   void send(NodeIndex to, Message message);
   [[nodiscard]] bool in_state(LibRaft::State state) const { return raft_ && raft_->state() == state; }
   [[nodiscard]] bool may_campaign() const { return can_lead() && !has_unconfirmed_fence(); }
   [[nodiscard]] bool is_sole_voter() const;
-  [[nodiscard]] bool is_sendable(Index index) const;
   [[nodiscard]] bool has_voted_for_another() const;
   [[nodiscard]] std::optional<NodeIndex> best_follower() const;
   [[nodiscard]] Duration timeout_under(NodeIndex leader) const;
@@ -166,7 +155,7 @@ class RaftAdapter {
 
   Instant timed_out_at_ = kLongAgo;
   Instant aside_until_ = kLongAgo;
-  std::map<NodeIndex, Follower> followers_;
+  AppendFiller appends_;
 };
 
 }  // namespace tidegate::consensus
