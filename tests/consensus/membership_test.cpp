@@ -161,6 +161,19 @@ TEST_F(MembershipTest, OneWhoseRemovalWasCalledOffAttestsToNothingUntilItVotesAg
   EXPECT_EQ(world.replica(first).poll_witnesses(world.now()).as_of, kLongAgo);
 }
 
+// A new leader counts nobody as healthy until it has heard that they hold its first entry.
+TEST_F(MembershipTest, ASafeStepIsNotRefusedForAnElection) {
+  World& world = begin();
+  world.kill(a(leader));
+  for (int ms = 0; ms < 1500; ++ms) {
+    world.run_for(1ms);
+    for (const int asked : {first, second}) {
+      const absl::Status status = world.replica(asked).check_replica_change({a(first), a(second)});
+      ASSERT_TRUE(status.ok() || (ms < 1000 && absl::IsUnavailable(status))) << ms << " ms: " << status;
+    }
+  }
+}
+
 TEST_F(MembershipTest, RefusesAStepThatWouldLoseTheMajority) {
   World& world = begin();
   world.kill(a(second));

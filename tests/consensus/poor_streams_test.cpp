@@ -112,6 +112,35 @@ TEST_F(PoorStreams, ALeaderOfFiveSavesChangesIfOneFollowerIsDownAndTwoAreStarved
   }
 }
 
+// The two missed ten megabytes, which the path through the fourth replica carries in 25 s for each.
+TEST_F(PoorStreams, ALeaderOfFiveFeedsStarvedFollowersThatAreFarBehindAtTheRateOfTheDetour) {
+  for (const std::size_t snapshot_after_bytes : {1'000'000, 100'000'000}) {
+    for (const int rate : {0, 400'000}) {
+      SCOPED_TRACE(testing::Message() << "snapshot after " << snapshot_after_bytes << ", rate " << rate);
+      World& world = begin({.replicas = 5, .snapshot_after_bytes = snapshot_after_bytes});
+      const auto is_cut = [&](NodeId one, NodeId other) {
+        return one == a(leader) && (other == a(first) || other == a(second));
+      };
+      std::size_t bytes = 0;
+      world.filter = [&](NodeId from, NodeId to, const Message& message) {
+        if (!is_streamed(message)) return true;
+        if (is_cut(from, to) || is_cut(to, from)) return false;
+        if (to == a(first)) bytes += message.ByteSizeLong();
+        return true;
+      };
+      ASSERT_TRUE(writes(leader, 20, std::string(500'000, '#')));
+      world.run_for(1s);
+      world.options().stream_rate = rate;
+      world.kill(a((leader + 3) % 5));
+      world.submit(leader);
+      world.run_for(rate == 0 ? 8s : 70s);
+      EXPECT_TRUE(writes(leader));
+      EXPECT_LT(bytes, 12'000'000);
+      world.filter = nullptr;
+    }
+  }
+}
+
 TEST_F(PoorStreams, ALeaderOfFiveStaysIfOneFollowerIsDownAndTwoAreCatchingUp) {
   for (const std::size_t snapshot_after_bytes : {1'000'000, 100'000'000}) {
     World& world = begin({.replicas = 5, .snapshot_after_bytes = snapshot_after_bytes});

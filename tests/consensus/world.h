@@ -12,6 +12,7 @@
 #include "consensus/list_machine.h"
 #include "consensus/replica.h"
 #include "consensus/witness.h"
+#include "wire/streams.h"
 
 namespace tidegate::consensus {
 
@@ -35,9 +36,8 @@ struct WorldOptions {
 
 // Whether the transport may send it by TCP.
 [[nodiscard]] inline bool is_streamed(const wire::ConsensusMessage& message) {
-  if (message.has_detour()) return message.ByteSizeLong() > 1400;  // What a datagram holds.
-  return message.has_append() || message.has_snapshot_chunk() || message.has_forward() ||
-         message.has_catch_up_answer();
+  if (message.has_detour() && message.ByteSizeLong() > 1400) return true;  // What a datagram holds.
+  return keeps_its_order(message) || message.has_catch_up_answer();
 }
 
 // Replicas and witnesses on a simulated network, clock and disks. Whatever a test does, it checks that no

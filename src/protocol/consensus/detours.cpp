@@ -58,7 +58,8 @@ void Detours::send(NodeId to, const wire::Envelope& envelope) {
   outbox_.send(to, envelope);
   if (to.role != Role::kAllocator) return;
   const Message& message = envelope.consensus();
-  const bool starved = message.has_append() && now_ < peers_[to.index].append_relay_until;
+  const bool starved =
+      (message.has_append() || message.has_snapshot_chunk()) && now_ < peers_[to.index].append_relay_until;
   std::vector<NodeIndex> relays;
   if ((message.has_gate_ask() || message.has_vote()) && now_ >= led_at_ + kSeekAfter &&
       now_ >= peers_[to.index].answered_at + kPeerIsAliveFor) {

@@ -32,8 +32,8 @@ class Detours final : public Outbox {
 
   void send(NodeId to, const wire::Envelope& envelope) override;
 
-  // For a while, appends to a replica that is heard directly also go through `relay`, and it answers that
-  // way.
+  // For a while, appends and snapshots for a replica that is heard directly also go through `relay`, and it
+  // answers that way.
   void relay_appends(NodeIndex replica, NodeIndex relay);
 
   [[nodiscard]] bool in_use(NodeIndex replica) const;

@@ -101,6 +101,12 @@ void Leadership::on_heartbeat_ack(Instant now, NodeIndex from, const wire::RaftH
   if (ack.lost_entries()) raft_.campaign_again(now);
 }
 
+void Leadership::note_snapshot_pull(Instant now, NodeIndex from, const wire::SnapshotPull& pull) {
+  const auto found = followers_.find(from);
+  if (found != followers_.end() && std::exchange(found->second.pulled, pull.offset()) != pull.offset())
+    found->second.last_moved_at = now;
+}
+
 void Leadership::on_read_ask(NodeIndex from, const wire::ReadAsk& ask) {
   if (reads_.size() >= kMaxWaitingReads) return;
   Read& read = reads_.emplace_back(Read{.round = round_ + 1, .asker = from});
@@ -366,10 +372,8 @@ void Leadership::watch_appends(Instant now) {
     ++starved;
     const bool is_heir = follower.stable >= log_.stable();
     has_heir |= is_heir;
-    // One that is behind may be receiving a snapshot or a large append, which repeats would only slow down.
-    const bool needs_snapshot = follower.last.index + 1 < log_.first_index();
-    if (is_heir || (!needs_snapshot && is_overdue(follower, kMostBytesAllowedFor)))
-      stalled.push_back(replica);
+    // One that is behind may be receiving a large append, which repeats would only slow down.
+    if (is_heir || is_overdue(follower, kMostBytesAllowedFor)) stalled.push_back(replica);
   }
   if (fed && 2 * able <= members_.voters_size()) {
     for (const NodeIndex replica : stalled) detours_.relay_appends(replica, *fed);

@@ -29,6 +29,9 @@ class Leadership {
 
   void receive(Instant now, NodeId from, const Message& message);
 
+  // A follower whose snapshot is arriving is not starved, though its log stands still.
+  void note_snapshot_pull(Instant now, NodeIndex from, const wire::SnapshotPull& pull);
+
   // `region` is that of the applied state. Lists change only while that state is `current`.
   void tick(Instant now, const Region& region, bool current);
   [[nodiscard]] Instant next_deadline() const { return deadline_; }
@@ -70,9 +73,10 @@ class Leadership {
     Index stable = 0;
     Index evident = 0;
     Position acknowledged;
-    Position last;  // Of its log, synced or not.
-    Instant last_moved_at = kLongAgo;
-    Index goal = 0;  // The end of the log when it last reached its goal.
+    Position last;                     // Of its log, synced or not.
+    std::uint64_t pulled = 0;          // Bytes of a snapshot.
+    Instant last_moved_at = kLongAgo;  // Either of those.
+    Index goal = 0;                    // The end of the log when it last reached its goal.
     Instant reached_goal_at = kLongAgo;
   };
   struct Read {

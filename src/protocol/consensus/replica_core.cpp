@@ -18,6 +18,9 @@ constexpr Duration kDiskIsSlowAfter = 1s;
 // way, unless it stayed ill placed as a follower.
 constexpr Duration kMakeWayEvery = 10s;
 
+// A new leader counts no replica as healthy until that has synced its first entry.
+constexpr Duration kHealthIsKnownAfter = 2s;
+
 }  // namespace
 
 Replica::Core::Core(Instant now, ReplicaOptions options, const Recovered& recovered, Disk& disk,
@@ -188,7 +191,15 @@ std::optional<NodeId> Replica::Core::leader() const {
 }
 
 absl::Status Replica::Core::check_change(const std::vector<NodeId>& next) const {
-  return consensus::check_replica_change(machine_.region(), next, healthy());
+  std::set<NodeIndex> well = healthy();
+  absl::Status verdict = consensus::check_replica_change(machine_.region(), next, well);
+  if (verdict.ok() || (leader() && now_ >= led_since_ + kHealthIsKnownAfter)) return verdict;
+  for (const NodeId replica : next) {
+    const bool is_member = std::ranges::count(machine_.region().replicas, replica, &ReplicaEntry::id) > 0;
+    if (is_member && (!leader() || !seen_healthy_.contains(replica.index))) well.insert(replica.index);
+  }
+  if (!consensus::check_replica_change(machine_.region(), next, well).ok()) return verdict;
+  return absl::UnavailableError("so soon after an election, it is not known which replicas are healthy");
 }
 
 void Replica::Core::receive_from_replica(Instant now, NodeIndex from, const Message& message) {
@@ -210,6 +221,7 @@ void Replica::Core::receive_from_replica(Instant now, NodeIndex from, const Mess
       break;
     case Message::kSnapshotPull:
       sender_.on_pull(now, from, message.snapshot_pull());
+      if (leadership_) leadership_->note_snapshot_pull(now, from, message.snapshot_pull());
       break;
     case Message::kSnapshotChunk:
       if (Blob snapshot = receiver_.on_chunk(now, from, message.snapshot_chunk()))
@@ -287,7 +299,10 @@ void Replica::Core::follow_leadership() {
     ++leader_changes_;
     last_leader_ = leader();
     urged_ = false;
+    led_since_ = now_;
+    seen_healthy_.clear();
   }
+  if (now_ < led_since_ + kHealthIsKnownAfter) seen_healthy_.merge(healthy());
 }
 
 std::string Replica::Core::why_it_leads() const {

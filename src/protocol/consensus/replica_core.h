@@ -112,7 +112,9 @@ class Replica::Core {
   bool placed_well_since_making_way_ = false;
 
   std::set<NodeIndex> reported_healthy_;
-  Term own_term_ = 0;  // The last in which this process led.
+  Instant led_since_ = kLongAgo;      // By the present leader.
+  std::set<NodeIndex> seen_healthy_;  // In the first moments of its term.
+  Term own_term_ = 0;                 // The last in which this process led.
   Term last_led_term_ = 0;
   std::uint64_t leader_changes_ = 0;
 

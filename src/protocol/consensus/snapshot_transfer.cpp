@@ -17,6 +17,8 @@ constexpr std::uint64_t kMaxReservedBytes = std::uint64_t{1} << 30;
 
 void SnapshotSender::on_pull(Instant now, NodeIndex from, const wire::SnapshotPull& pull) {
   if (pull.probe()) return echo(now, from, pull.serial());
+  // On a detour each pull comes twice. A restarted receiver that repeats a serial will probe, and pull anew.
+  if (std::exchange(last_pull_[from], pull.serial()) == pull.serial()) return;
   const auto transfer = transfers_.find(from);
   if (transfer != transfers_.end() && pull.checksum() == snapshot_checksum(*transfer->second.snapshot)) {
     send_window(now, from, pull.offset());

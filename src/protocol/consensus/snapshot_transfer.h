@@ -36,6 +36,7 @@ class SnapshotSender {
   Disk& disk_;
   Link& link_;
   std::map<NodeIndex, Transfer> transfers_;
+  std::map<NodeIndex, std::uint64_t> last_pull_;  // Its serial.
   bool loading_ = false;
   absl::Status status_;
 };

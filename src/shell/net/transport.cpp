@@ -8,6 +8,7 @@
 #include "base/status.h"
 #include "net/clock.h"
 #include "net/secrets.h"
+#include "wire/streams.h"
 
 namespace tidegate {
 namespace {
@@ -37,8 +38,7 @@ std::size_t stream_cost(const Endpoint& to, std::size_t frame_bytes) {
 // Whether the message is of a kind that must not wait behind a bulk transfer or a retransmission.
 bool is_urgent(const wire::Envelope& message) {
   if (!message.has_consensus()) return message.has_lease() || message.has_slice();
-  const wire::ConsensusMessage& body = message.consensus();
-  return !body.has_append() && !body.has_snapshot_chunk() && !body.has_forward();
+  return !keeps_its_order(message.consensus());
 }
 
 }  // namespace
