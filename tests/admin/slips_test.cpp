@@ -86,58 +86,98 @@ TEST_F(Slips, AReplacementWhoseFirstStepIsNotCompleteSaysHowToFinish) {
               AllOf(HasSubstr("a3 is not active yet"), HasSubstr("finish with `tidegate fleet remove a2`")));
 }
 
-// A replica whose leader dies once a3 has joined. The first removal is refused, and the second is saved but
-// not answered.
-class ReplicaInAnElection {
+// Answers the calls that replace a0 with a3, one at a time.
+class ScriptedReplica {
  public:
-  ReplicaInAnElection() {
+  using Answer = std::function<http::Response(const http::Request&)>;
+
+  ScriptedReplica(Answer status, Answer add, Answer remove) {
     http::Router router;
-    const auto serve = [&](const char* method, const char* path,
-                           std::function<http::Response(const http::Request&)> answer) {
+    const auto serve = [&](const char* method, const char* path, Answer answer) {
       router.add({method, path, http::Access::kPublic,
                   [this, answer = std::move(answer)](const http::Request& request, const http::Reply& reply) {
                     const std::lock_guard lock(mutex_);
                     reply(answer(request));
                   }});
     };
-    serve("GET", "/v1/status", [this](const http::Request&) { return status(); });
-    serve("PUT", "/v1/allocators/a3", [](const http::Request&) { return saved(); });
-    serve("DELETE", "/v1/allocators/a0",
-          [this](const http::Request& request) { return remove(request.headers.at("idempotency-key")); });
+    serve("GET", "/v1/status", std::move(status));
+    serve("PUT", "/v1/allocators/a3", std::move(add));
+    serve("DELETE", "/v1/allocators/a0", std::move(remove));
     server_ = http::Server::start({}, std::move(router)).value();
   }
 
-  [[nodiscard]] std::string url() const { return server_->url(); }
+  [[nodiscard]] std::string replace_command() const {
+    return "tidegate fleet replace a0 a3 127.0.0.1:1 --dir cluster --timeout 0 --endpoint " + server_->url();
+  }
 
  private:
-  static http::Response saved() { return {.body = R"({"version": 1})"}; }
-
-  [[nodiscard]] http::Response status() const {
-    json allocators = json::array({{{"id", "a3"}, {"state", "active"}, {"healthy", true}}});
-    if (saved_key_.empty()) allocators.push_back({{"id", "a0"}, {"state", "active"}, {"healthy", true}});
-    return {.body = json{{"version", 1}, {"allocators", allocators}}.dump()};
-  }
-
-  http::Response remove(const std::string& key) {
-    if (refused_key_.empty()) refused_key_ = key;
-    if (key == refused_key_) return http::error_response(absl::AbortedError("no majority"));
-    if (key == saved_key_) return saved();
-    if (!saved_key_.empty()) return http::error_response(absl::NotFoundError("a0 is not an allocator"));
-    saved_key_ = key;
-    return http::error_response(absl::DeadlineExceededError("the change may still be made"));
-  }
-
   std::mutex mutex_;
-  std::string refused_key_;
-  std::string saved_key_;
   std::unique_ptr<http::Server> server_;
 };
 
+http::Response saved() { return {.body = R"({"version": 1})"}; }
+
+// `old_health` is none once a0 has been removed.
+http::Response status_with(std::optional<bool> old_health, bool has_leader = true) {
+  json allocators = json::array({{{"id", "a3"}, {"state", "active"}, {"healthy", has_leader}}});
+  if (old_health) allocators.push_back({{"id", "a0"}, {"state", "active"}, {"healthy", *old_health}});
+  return {.body = json{{"version", 1}, {"allocators", allocators}}.dump()};
+}
+
+// The leader dies once a3 has joined. The first removal is refused, and the second is saved but not answered.
 TEST_F(Slips, AReplacementOutlastsAnElection) {
-  ReplicaInAnElection replica;
-  EXPECT_THAT(exit_with(0, "tidegate fleet replace a0 a3 127.0.0.1:1 --dir cluster --timeout 0 --endpoint " +
-                               replica.url()),
-              HasSubstr("a0 is removed"));
+  std::string refused_key;
+  std::string saved_key;
+  const ScriptedReplica replica(
+      [&](const auto&) { return status_with(saved_key.empty() ? std::optional(true) : std::nullopt); },
+      [](const auto&) { return saved(); },
+      [&](const http::Request& request) {
+        const std::string& key = request.headers.at("idempotency-key");
+        if (refused_key.empty()) refused_key = key;
+        if (key == refused_key) return http::error_response(absl::AbortedError("no majority"));
+        if (key == saved_key) return saved();
+        if (!saved_key.empty()) return http::error_response(absl::NotFoundError("a0 is not an allocator"));
+        saved_key = key;
+        return http::error_response(absl::DeadlineExceededError("the change may still be made"));
+      });
+  EXPECT_THAT(exit_with(0, replica.replace_command()), HasSubstr("a0 is removed"));
+}
+
+TEST_F(Slips, ALiveAllocatorDoesNotGoFirstForAnElection) {
+  int looks = 0;
+  bool added = false;
+  bool removed = false;
+  const ScriptedReplica replica(
+      [&](const auto&) {
+        ++looks;  // Nobody leads, and then the leader has not heard a0 yet.
+        return removed ? status_with(std::nullopt) : status_with(looks > 3, looks > 2);
+      },
+      [&](const auto&) {
+        added = true;
+        return saved();
+      },
+      [&](const auto&) {
+        EXPECT_TRUE(added);
+        removed = true;
+        return saved();
+      });
+  exit_with(0, replica.replace_command());
+}
+
+TEST_F(Slips, AnAllocatorThatHasJustDiedGoesFirst) {
+  bool missed = false;
+  bool removed = false;
+  const ScriptedReplica replica(
+      [&](const auto&) { return removed ? status_with(std::nullopt) : status_with(!missed); },
+      [&](const auto&) {
+        missed = true;
+        return removed ? saved() : http::error_response(absl::AbortedError("remove a dead replica first"));
+      },
+      [&](const auto&) {
+        removed = true;
+        return saved();
+      });
+  EXPECT_THAT(exit_with(0, replica.replace_command()), HasSubstr("a3 is active"));
 }
 
 }  // namespace

@@ -155,6 +155,19 @@ TEST(RemovalTest, NeedsTheRecordsElsewhereOrTheOperatorsWord) {
       check_removal({{kA0, all}, {kA1, all}, {kA2, all}}, kA0, {kA1, kA2, allocator_id(3)}, false).ok());
 }
 
+TEST(RemovalTest, AReplicaThatRunsIsNotDeadForAnsweringLate) {
+  const Holding all{true, {kA0}};
+  const Holding late{.silent = true, .runs = true};
+  const auto allowed = [&](const Holding& third, bool for_good = false) {
+    return check_removal({{kA0, late}, {kA1, all}, {kA2, third}}, kA0, {kA1, kA2}, for_good).ok();
+  };
+  EXPECT_TRUE(allowed(all));
+  EXPECT_FALSE(allowed({}));
+  EXPECT_FALSE(allowed({.whole = true}));
+  EXPECT_FALSE(allowed(late));
+  EXPECT_TRUE(allowed({}, true));
+}
+
 TEST_F(UsageTest, ANewRegionNeedsOnlyAMajority) {
   for (const NodeId node : {kA0, kA1, kA2}) region.wipe(node);
   for (std::uint16_t server = 0; server < 4; ++server) region.wipe(server_id(server));

@@ -1,8 +1,10 @@
 #include <fmt/format.h>
 
 #include <CLI/CLI.hpp>
+#include <algorithm>
 #include <functional>
 #include <nlohmann/json.hpp>
+#include <optional>
 #include <thread>
 
 #include "base/excerpt.h"
@@ -22,6 +24,9 @@ constexpr std::string_view kRemoved = "removed";
 
 // A replica holds a change of replicas back until the one before has settled.
 constexpr auto kStepAttempt = 8s;
+
+constexpr auto kDeadAfter = 1s;
+constexpr auto kLongestElection = 5s;
 
 // Each refusal takes a place among the idempotency keys, and a step may be refused for hours.
 constexpr auto kFirstRetryGap = 250ms;
@@ -52,6 +57,8 @@ NodeId server_only(NodeId id) {
 
 std::string collection_of(NodeId id) { return id.role == Role::kServer ? "servers" : "allocators"; }
 
+std::string path_of(NodeId id) { return fmt::format("/v1/{}/{}", collection_of(id), to_string(id)); }
+
 // Null if the node is not in the region.
 Json entry_of(const Json& status, NodeId id) {
   for (const Json& entry : status.at(collection_of(id))) {
@@ -67,23 +74,19 @@ class FleetChange {
       : arguments_(arguments), client_(connect(*arguments.target)) {}
 
   void add(NodeId id) {
-    step(id, {.method = "PUT", .body = to_text({{"address", arguments_.address}})}, kActive);
+    step(id, adding(id), kActive);
     if (id.role == Role::kServer) await_ready(id);
   }
 
-  void remove(NodeId id) {
-    http::Request request{.method = "DELETE"};
-    if (arguments_.powered_off) request.query["powered_off"] = "true";
-    step(id, std::move(request), kRemoved);
-  }
+  void remove(NodeId id) { step(id, removing(id), kRemoved); }
 
   void cordon(NodeId id) {
-    step(server_only(id), {.method = "PUT", .path = "/cordon"}, kCordoned);
+    step(server_only(id), {.method = "PUT", .path = path_of(id) + "/cordon"}, kCordoned);
     if (arguments_.wait) await_idle(id);
   }
 
   void uncordon(NodeId id) {
-    step(server_only(id), {.method = "DELETE", .path = "/cordon"}, kActive);
+    step(server_only(id), {.method = "DELETE", .path = path_of(id) + "/cordon"}, kActive);
     await_ready(id);
   }
 
@@ -92,14 +95,19 @@ class FleetChange {
     if (old_id.role != Role::kAllocator || new_id.role != Role::kAllocator || old_id == new_id) {
       fail(absl::InvalidArgumentError("name two different allocators, such as a2 and a3"));
     }
-    const Json old_entry = entry_of(get_json(client_, "/v1/status"), old_id);
-    if (old_entry.is_null())
+    if (entry_of(get_json(client_, "/v1/status"), old_id).is_null())
       fail(absl::NotFoundError(to_string(old_id) + " is not an allocator of this region"));
-    const bool alive = old_entry.at("healthy") == true;
-    const std::string adding = fmt::format("add {} {}", to_string(new_id), arguments_.address);
-    left_to_do_ = alive ? "remove " + to_string(old_id) : adding;
+    bool alive = is_alive(old_id);
+    auto saved = send(alive ? adding(new_id) : removing(old_id));
+    // One that has only just died still looked healthy.
+    if (alive && absl::IsAborted(saved.status()) && !is_alive(old_id)) {
+      alive = false;
+      saved = send(removing(old_id));
+    }
+    left_to_do_ = alive ? "remove " + to_string(old_id)
+                        : fmt::format("add {} {}", to_string(new_id), arguments_.address);
     try {
-      alive ? add(new_id) : remove(old_id);
+      see_through(alive ? new_id : old_id, or_fail(std::move(saved)), alive ? kActive : kRemoved);
     } catch (const CLI::RuntimeError&) {
       if (saved_version_ != 0)
         fmt::print(stderr, "tidegate: afterwards, finish with `tidegate fleet {}`.\n", left_to_do_);
@@ -110,11 +118,45 @@ class FleetChange {
   }
 
  private:
-  // The request's path is what follows the node's.
+  [[nodiscard]] http::Request adding(NodeId id) const {
+    return {.method = "PUT", .path = path_of(id), .body = to_text({{"address", arguments_.address}})};
+  }
+
+  [[nodiscard]] http::Request removing(NodeId id) const {
+    http::Request request{.method = "DELETE", .path = path_of(id)};
+    if (arguments_.powered_off) request.query["powered_off"] = "true";
+    return request;
+  }
+
+  // During an election nobody is healthy, so an allocator is dead only once a leader has missed it for a
+  // while.
+  bool is_alive(NodeId id) {
+    bool healthy = false;
+    std::optional<std::chrono::steady_clock::time_point> missed_since;
+    watch_status(
+        [&](const Json& status) {
+          const Json entry = entry_of(status, id);
+          healthy = entry.is_object() && entry.at("healthy") == true;
+          const auto now = std::chrono::steady_clock::now();
+          const auto is_healthy = [](const Json& allocator) { return allocator.at("healthy") == true; };
+          if (std::ranges::none_of(status.at("allocators"), is_healthy)) return false;
+          if (!missed_since) missed_since = now;
+          return healthy || now >= *missed_since + kDeadAfter;
+        },
+        kLongestElection);
+    return healthy;
+  }
+
+  absl::StatusOr<http::Response> send(http::Request request) {
+    return client_.call(std::move(request), kStepAttempt);
+  }
+
   void step(NodeId id, http::Request request, std::string_view goal) {
-    request.path = fmt::format("/v1/{}/{}{}", collection_of(id), to_string(id), request.path);
-    const http::Response saved = saved_step_.empty() ? or_fail(client_.call(std::move(request), kStepAttempt))
-                                                     : insist(std::move(request));
+    see_through(id, saved_step_.empty() ? or_fail(send(std::move(request))) : insist(std::move(request)),
+                goal);
+  }
+
+  void see_through(NodeId id, const http::Response& saved, std::string_view goal) {
     const std::uint64_t version = Json::parse(saved.body).at("version");
     saved_version_ = version;
     const bool json = arguments_.target->json;
@@ -127,13 +169,12 @@ class FleetChange {
     still_pending();
   }
 
-  // For the second half of a replacement. After an election it is refused until the leader has heard the
-  // others.
+  // For the second half of a replacement, which may have to wait for a copy of the usage records.
   http::Response insist(http::Request request) {
     const auto deadline = std::chrono::steady_clock::now() + from_seconds(arguments_.wait_s);
     for (auto gap = kFirstRetryGap;; gap = std::min(2 * gap, kLongestRetryGap)) {
       request.headers.try_emplace("idempotency-key", random_key());
-      auto response = client_.call(request, kStepAttempt);
+      auto response = send(request);
       if (response.ok()) return *std::move(response);
       const absl::Status& error = response.status();
       const bool refused = absl::IsAborted(error) || absl::IsFailedPrecondition(error);
@@ -207,8 +248,8 @@ class FleetChange {
   }
 
   // Until `enough` says so, or the time is up.
-  void watch_status(const std::function<bool(const Json&)>& enough) {
-    const auto deadline = std::chrono::steady_clock::now() + from_seconds(arguments_.wait_s);
+  void watch_status(const std::function<bool(const Json&)>& enough, std::optional<Duration> time = {}) {
+    const auto deadline = std::chrono::steady_clock::now() + time.value_or(from_seconds(arguments_.wait_s));
     for (;; std::this_thread::sleep_for(50ms)) {
       const Json status = Json::parse(client_.get("/v1/status").value_or(""), nullptr, false);
       if ((status.is_object() && enough(status)) || std::chrono::steady_clock::now() >= deadline) return;

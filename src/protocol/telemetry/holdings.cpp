@@ -17,7 +17,9 @@ absl::Status check_removal(const Holdings& holdings, NodeId leaver, const std::v
   const auto holding_of = [&](NodeId replica) {
     return holdings.contains(replica) ? holdings.at(replica) : Holding{};
   };
-  const bool can_give = holding_of(leaver).whole || (!holdings.empty() && !holdings.contains(leaver));
+  const Holding leaving = holding_of(leaver);
+  const bool is_late = leaving.silent && leaving.runs && !for_good;
+  const bool can_give = leaving.whole || is_late || (!holdings.empty() && !holdings.contains(leaver));
   std::size_t holders = 0;
   std::vector<std::string> copying;
   for (const NodeId replica : remaining) {
@@ -35,6 +37,12 @@ absl::Status check_removal(const Holdings& holdings, NodeId leaver, const std::v
         fmt::format("no other allocator is known to hold the usage records. If {} holds none, or its disk is "
                     "gone for good, repeat with --powered-off",
                     to_string(leaver)));
+  }
+  if (is_late && (!copying.empty() || holders <= remaining.size() / 2)) {
+    return absl::UnavailableError(fmt::format(
+        "{} runs, but does not say which usage records it holds, and not all the others have them. "
+        "If it holds none, or its disk is gone for good, repeat with --powered-off",
+        to_string(leaver)));
   }
   if (!copying.empty()) {
     return absl::UnavailableError(fmt::format("{} must stay while its usage records are copied to {}",

@@ -15,6 +15,7 @@ struct Holding {
   bool whole = false;
   std::set<NodeId> copied;  // See Reconciler.
   bool silent = false;      // It does not answer.
+  bool runs = false;        // Its node is heard, so if it is silent, its disk may only be slow.
 };
 
 // A replica that is missing has not been asked yet, and is taken to be copying.

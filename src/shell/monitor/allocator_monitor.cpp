@@ -282,13 +282,16 @@ class AllocatorMonitor final : public Monitor {
       hub->note_strandings(seen.at, seen.strandings);
       groups_.observe(seen.at, std::exchange(seen.view, std::nullopt), seen.serving, *hub);
     }
-    publish_holdings(seen.at);
+    publish_holdings(seen.at, seen.fleet);
     seen_ = std::move(seen);
   }
 
-  void publish_holdings(Instant now) {
+  void publish_holdings(Instant now, const FleetStatus& fleet) {
     const std::scoped_lock lock(holdings_mutex_);
     holdings_ = keeper_.core() != nullptr ? keeper_.core()->holdings() : telemetry::Holdings{};
+    for (const FleetReplica& replica : fleet.replicas) {
+      if (holdings_.contains(replica.id)) holdings_[replica.id].runs = is_heard(replica.last_heard);
+    }
     std::map<NodeId, Instant> copying;
     for (const auto& [replica, holding] : holdings_) {
       if (holding.whole || holding.silent) continue;
