@@ -13,4 +13,7 @@ The same happens when descriptors run out. One queue by last use would let busy 
 
 **Review.** Silent and busy floods cost a health port's probes 0.4 s at most. But 2,000 strangers who kept calling the API left a newcomer in the listener's queue for over 5 s:
 one connection was accepted for each turn of all the busy ones. A turn now takes up to a thirty-second of the places, and the slowest of 12 probes took 0.55 s. `HttpServer.ANewcomerDoesNotWaitATurn*` failed before.
-A flood that opens as many connections as the port has places, within one caller's handshake, still displaces that caller. Only a filter in front of the port can tell them apart.
+
+**Review.** A flood that opened as many connections as a port has places, within one caller's handshake, displaced that caller, on HTTP and control ports alike. Now a host that holds over an eighth of a kind loses its own first (`net/crowd.h`).
+Always choosing the busiest host would let idle connections from many hosts push out a router that probes twice at once. `HttpPlaces.AFloodFromOtherHosts*` and `Greeting.AFloodFromAnotherHost*` fail without the rule.
+Each displacement now counts the hosts of up to 1,024 connections. A flood from eight or more hosts still looks like callers.

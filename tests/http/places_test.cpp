@@ -77,6 +77,15 @@ TEST_F(HttpPlaces, AFloodOfStrangersClosesNoConnectionOfAnOperator) {
   EXPECT_THAT(idle.read_some(), StartsWith("HTTP/1.1 200"));
 }
 
+TEST_F(HttpPlaces, AFloodFromOtherHostsDisplacesNoCallerWhoIsStillSending) {
+  const RawClient& caller = hold("GET /op");
+  for (std::size_t i = 0; i < 10 * kPlaces; ++i)
+    held.emplace_back(*server, Endpoint::parse(fmt::format("127.0.0.{}:0", 2 + i % 3)).value());
+  EXPECT_EQ(status_of_newcomer(), 200);
+  EXPECT_TRUE(caller.send("en HTTP/1.1\r\n\r\n"));
+  EXPECT_THAT(caller.read_some(), StartsWith("HTTP/1.1 200"));
+}
+
 TEST_F(HttpPlaces, AStrangerGivesWayWhenDescriptorsRunOut) {
   ASSERT_THAT(hold("GET /open HTTP/1.1\r\n\r\n").read_some(), StartsWith("HTTP/1.1 200"));
   const FewDescriptors only_the_clients(1);

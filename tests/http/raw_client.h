@@ -5,6 +5,7 @@
 #include <sys/socket.h>
 
 #include <array>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <thread>
@@ -20,9 +21,12 @@ namespace tidegate::http {
 // A connection that sends bytes as they are.
 class RawClient {
  public:
-  explicit RawClient(const Server& server) : RawClient(server.url().substr(server.url().rfind('/') + 1)) {}
-  explicit RawClient(const std::string& port) : socket_(::socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0)) {
+  explicit RawClient(const Server& server, std::optional<Endpoint> from = {})
+      : RawClient(server.url().substr(server.url().rfind('/') + 1), from) {}
+  explicit RawClient(const std::string& port, std::optional<Endpoint> from = {})
+      : socket_(::socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0)) {
     const Endpoint address = Endpoint::parse(port).value();
+    check(!from || ::bind(socket_.get(), from->data(), from->size()) == 0, "the address is local");
     check(::connect(socket_.get(), address.data(), address.size()) == 0, "the server listens");
     set_option(socket_, IPPROTO_TCP, TCP_NODELAY, 1);
     const timeval patience{.tv_sec = 20};

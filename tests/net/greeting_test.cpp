@@ -93,6 +93,27 @@ TEST_F(Greeting, SilentConnectionsDoNotEndOneThatAwaitsItsProof) {
   EXPECT_TRUE(run_until([&] { return arrived == 1; }));
 }
 
+TEST_F(Greeting, AFloodFromAnotherHostEndsNoHandshake) {
+  raise_descriptor_limit();
+  const Fd real = send_stream(receiver->address(), "");
+  const auto flood = [&](const std::string& bytes, int count) {
+    std::vector<Fd> strangers;
+    for (int i = 0; i < count; ++i) {
+      strangers.push_back(send_stream(receiver->address(), bytes, Endpoint::parse("127.0.0.2:0").value()));
+      loop.run_once(kLongAgo);
+    }
+    if (!bytes.empty()) read(strangers.front());  // Its challenge.
+    EXPECT_EQ(read(strangers.front()), "");
+  };
+  flood("", 300);
+  write(real, greeting);
+  const std::string challenge = read(real);
+  ASSERT_EQ(challenge.size(), kChallengeBytes);
+  flood(greeting, 100);
+  write(real, with_length(make_proof(keys, kSender, kReceiver, challenge)) + message);
+  EXPECT_TRUE(run_until([&] { return arrived == 1; }));
+}
+
 TEST_F(Greeting, ASenderThatIsNeverChallengedTriesANewConnection) {
   const Fd mute = listen_tcp(Endpoint::loopback(0)).value();
   const std::unique_ptr<Transport> sender = open(kSender);

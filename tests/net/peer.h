@@ -16,8 +16,9 @@ inline void send_datagram(const Endpoint& to, std::string_view bytes) {
 }
 
 // The connection stays open as long as the result does. The peer may close it before it has taken everything.
-inline Fd send_stream(const Endpoint& to, std::string_view bytes) {
+inline Fd send_stream(const Endpoint& to, std::string_view bytes, std::optional<Endpoint> from = {}) {
   Fd sender(socket(to.family(), SOCK_STREAM | SOCK_CLOEXEC, 0));
+  EXPECT_TRUE(!from || bind(sender.get(), from->data(), from->size()) == 0);
   EXPECT_EQ(connect(sender.get(), to.data(), to.size()), 0);
   send(sender.get(), bytes.data(), bytes.size(), MSG_NOSIGNAL);
   return sender;

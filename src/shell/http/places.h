@@ -8,11 +8,13 @@
 #include <memory>
 #include <mutex>
 
+#include "base/address.h"
+
 namespace tidegate::http {
 
 // A server's bounded set of connections. When it is full, one gives way to a newcomer, so that holding
-// connections open shuts nobody out: the oldest, of whichever standing has the most. So a flood displaces
-// its own kind, and a newcomer last. Any thread may call it.
+// connections open shuts nobody out: one of whichever standing has the most, chosen by net/crowd.h. So a
+// flood displaces its own kind, and a newcomer last. Any thread may call it.
 class Places {
  public:
   enum class Standing : std::uint8_t {
@@ -41,7 +43,7 @@ class Places {
   explicit Places(std::size_t count) : count_(count) {}
 
   // A stranger's place, or null if nobody can give way. `close` is called, on any thread, if it must in turn.
-  [[nodiscard]] std::unique_ptr<Place> take(std::function<void()> close);
+  [[nodiscard]] std::unique_ptr<Place> take(const Address& host, std::function<void()> close);
 
   // Has one connection give way, and returns whether any could.
   bool make_room();
@@ -51,7 +53,11 @@ class Places {
   [[nodiscard]] bool many_are_leaving();
 
  private:
-  using Holders = std::map<std::uint64_t, std::function<void()>>;  // Oldest first.
+  struct Holder {
+    Address host;
+    std::function<void()> close;
+  };
+  using Holders = std::map<std::uint64_t, Holder>;  // Oldest first.
 
   [[nodiscard]] Holders& holders(Standing standing) { return holders_[static_cast<std::size_t>(standing)]; }
   [[nodiscard]] Holders::node_type extract(std::uint64_t serial);

@@ -9,6 +9,7 @@
 #include <boost/asio/steady_timer.hpp>
 
 #include "http/request_reader.h"
+#include "net/crowd.h"
 
 namespace tidegate::http {
 namespace {
@@ -279,13 +280,14 @@ awaitable<void> run_session([[maybe_unused]] std::shared_ptr<Session> session, a
 
 void start_session(Shared& shared, std::unique_ptr<Channel> channel) {
   const auto executor = channel->tcp().get_executor();
+  const Address host = peer_of(channel->tcp().socket().native_handle());
   const auto session = std::make_shared<Session>(shared, std::move(channel));
   const auto close = [executor, weak = std::weak_ptr(session)] {
     asio::post(executor, [weak] {
       if (const auto open = weak.lock()) open->close();
     });
   };
-  if (std::unique_ptr<Places::Place> place = shared.places.take(close)) {
+  if (std::unique_ptr<Places::Place> place = shared.places.take(host, close)) {
     asio::co_spawn(executor, run_session(session, session->serve(std::move(place))), asio::detached);
   } else if (Budget::Share refusal = shared.refusals.take(1)) {
     asio::co_spawn(executor, run_session(session, session->turn_away(std::move(refusal))), asio::detached);

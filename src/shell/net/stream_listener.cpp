@@ -8,6 +8,7 @@
 #include <cstring>
 
 #include "net/challenge.h"
+#include "net/crowd.h"
 #include "net/frame.h"
 
 namespace tidegate {
@@ -51,6 +52,7 @@ void StreamListener::accept_one() {
   }
   const Serial serial = next_serial_++;
   loop_.watch(socket, EventLoop::Lane::kBulk, [this, serial] { read(serial); });
+  streams_[serial].host = peer_of(socket.get());
   streams_[serial].socket = std::move(socket);
   add_stranger(serial, std::nullopt);
   read(serial);
@@ -119,7 +121,7 @@ bool StreamListener::take_proof(Serial serial, Stream& stream, std::string_view 
 // Each name has its own room, so that a flood cannot end the connections of others before their proofs come.
 void StreamListener::add_stranger(Serial serial, std::optional<NodeId> claim) {
   std::set<Serial>& alike = strangers_[claim];
-  if (alike.size() >= (claim ? kMaxStrangersOfOneName : kMaxSilentStrangers)) drop(*alike.begin());
+  if (alike.size() >= (claim ? kMaxStrangersOfOneName : kMaxSilentStrangers)) drop_one_of(alike);
   alike.insert(serial);
 }
 
@@ -127,8 +129,12 @@ bool StreamListener::drop_a_stranger() {
   const auto most =
       std::ranges::max_element(strangers_, {}, [](const auto& each) { return each.second.size(); });
   if (most == strangers_.end() || most->second.empty()) return false;
-  drop(*most->second.begin());
+  drop_one_of(most->second);
   return true;
+}
+
+void StreamListener::drop_one_of(const std::set<Serial>& strangers) {
+  drop(*next_to_give_way(strangers, [this](Serial serial) { return streams_.at(serial).host; }));
 }
 
 void StreamListener::drop(Serial serial) {

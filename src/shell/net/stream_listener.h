@@ -8,6 +8,7 @@
 #include <string>
 #include <string_view>
 
+#include "base/address.h"
 #include "base/node_id.h"
 #include "net/event_loop.h"
 #include "net/keyring.h"
@@ -36,6 +37,7 @@ class StreamListener {
 
   struct Stream {
     Fd socket;
+    Address host;
     std::optional<NodeId> sender;  // As its greeting says.
     std::string challenge;
     bool proven = false;
@@ -49,6 +51,7 @@ class StreamListener {
   [[nodiscard]] bool take_proof(Serial serial, Stream& stream, std::string_view bytes);
   void add_stranger(Serial serial, std::optional<NodeId> claim);
   [[nodiscard]] bool drop_a_stranger();
+  void drop_one_of(const std::set<Serial>& strangers);
   void drop(Serial serial);
 
   EventLoop& loop_;
