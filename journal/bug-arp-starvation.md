@@ -14,3 +14,6 @@ A fixed limit for each group would have failed as soon as two or three of them f
 **Review.** Customers whose numbers differ by 16,384 shared every count, so among 30,000 groups a flood still silenced one. Each use is now counted in two rows of coprime lengths, and the lower counts.
 `ArpLimiter.AFloodSilencesNoneOfThirtyThousandCustomers` failed before. A host whose address is in no group still uses the part of the customer that it asks for, as a gateway must.
 `AFloodUnderAnyOneFixedName*` failed 3 of 1,500 runs, when a neighbour hashed to the flood's bucket and took 2 of its 50. It now asks for the exact rate once the neighbours are silent.
+
+**Review.** `ArpLimiter.AFloodUnder*` failed in one run of 500, when the process's hash put a neighbour in the flood's bucket, and its bound had been eased for that. The limiter now takes the key of its hash, which the tests fix.
+They ask the exact rate again, and every packet of all ten neighbours, where nine were enough.

@@ -2,7 +2,6 @@
 
 #include <gmock/gmock.h>
 
-#include <algorithm>
 #include <array>
 #include <functional>
 #include <vector>
@@ -10,12 +9,13 @@
 namespace tidegate {
 namespace {
 
+constexpr std::uint64_t kKey = 1;
 constexpr ArpSender kFlooder{Address::ipv4(0x0a000001), 50'000, 0x020000000001, Address::ipv4(0x64400001)};
 
-// Floods for ten seconds, while ten others ask twice a second through `tunnel`. Returns the rate at which
-// the flood then goes on alone.
+// Floods for ten seconds, while ten others ask twice a second through `tunnel`. Returns the flood's rate
+// after its first burst, which stays the same when it then goes on alone.
 int flood_rate(const std::function<void(ArpSender&, std::uint32_t)>& disguise, const Address& tunnel) {
-  ArpLimiter limiter;
+  ArpLimiter limiter(kKey);
   std::array<int, 4> passed{};  // In each five seconds.
   std::array<int, 10> others_passed{};
   for (std::uint32_t i = 0; i < 200'000; ++i) {
@@ -27,11 +27,9 @@ int flood_rate(const std::function<void(ArpSender&, std::uint32_t)>& disguise, c
     const std::uint16_t other = i / 500 % 10;
     others_passed[other] += limiter.admit(now, {tunnel, other, other, Address::ipv4(other)}) ? 1 : 0;
   }
-  // The hash is seeded anew in each process, and one of them may share a bucket with the flood.
-  EXPECT_GE(std::ranges::count(others_passed, 20), 9);
-  const int alone = passed[3] / 5;
-  EXPECT_THAT(passed[1] / 5, testing::AllOf(testing::Le(alone), testing::Ge(alone - 2)));
-  return alone;
+  EXPECT_THAT(others_passed, testing::Each(20));
+  EXPECT_EQ(passed[3] / 5, passed[1] / 5);
+  return passed[1] / 5;
 }
 
 TEST(ArpLimiter, AFloodUnderAnyOneFixedNameLeavesRoomForItsNeighbours) {
@@ -58,7 +56,7 @@ TEST(ArpLimiter, AFloodUnderEverNewNamesStaysWithinItsTunnelsRoom) {
 // For ten seconds `floods` customers send all they can, and another asks twice a second. Returns how many of
 // each one's packets passed in the second half, the quiet one's first.
 std::vector<int> shares(std::uint32_t floods, const std::function<ArpSender(std::uint32_t host)>& sender_of) {
-  ArpLimiter limiter;
+  ArpLimiter limiter(kKey);
   std::vector<int> passed(1 + floods);
   for (std::uint32_t i = 0; i < 100'000; ++i) {
     const Instant now = Instant{} + i * 100us;
@@ -90,7 +88,7 @@ TEST(ArpLimiter, CustomersWhoShareANameUseUpOnlyTheirOwnParts) {
 
 // A region has more groups than the limiter has counts, so each shares its counts with a few others.
 TEST(ArpLimiter, AFloodSilencesNoneOfThirtyThousandCustomers) {
-  ArpLimiter limiter;
+  ArpLimiter limiter(kKey);
   ArpSender sender = kFlooder;
   Instant now;
   std::vector<GroupId> silenced;

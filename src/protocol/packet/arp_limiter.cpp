@@ -4,8 +4,6 @@
 #include <array>
 #include <cmath>
 
-#include "absl/hash/hash.h"
-
 namespace tidegate {
 namespace {
 
@@ -15,6 +13,18 @@ constexpr std::size_t kKinds = 4;
 // A name has room for twice this long at its rate, and a use fades over this long. So a customer that is
 // alone must leave half of the room, and has this much as its burst.
 constexpr Duration kBurst = 1s;
+
+// SplitMix64's finalizer, of the two together.
+std::uint64_t mix(std::uint64_t hash, std::uint64_t word) {
+  hash ^= word;
+  hash = (hash ^ hash >> 30U) * 0xbf58476d1ce4e5b9;
+  hash = (hash ^ hash >> 27U) * 0x94d049bb133111eb;
+  return hash ^ hash >> 31U;
+}
+
+std::uint64_t mix(std::uint64_t hash, const Address& address) {
+  return mix(mix(mix(hash, address_bits(address.family)), address.high), address.low);
+}
 
 }  // namespace
 
@@ -32,9 +42,10 @@ bool ArpLimiter::admit(Instant now, const ArpSender& sender) {
     std::array<Use*, 2> uses;
     Duration each;
   };
+  const std::uint64_t tunnel = mix(key_, sender.tunnel);
   const auto limit = [&](std::size_t kind, const auto& name, int rate) {
     const std::size_t first = kind * kBucketsPerKind;
-    const std::size_t hash = absl::HashOf(sender.tunnel, name);
+    const std::size_t hash = mix(tunnel, name);
     const auto use = [&](std::size_t row, std::size_t places) {
       return &uses_[2 * (first + (hash % places + sender.customer) % places) + row];
     };

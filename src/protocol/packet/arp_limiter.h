@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <vector>
 
+#include "absl/hash/hash.h"
 #include "base/address.h"
 #include "base/time.h"
 #include "packet/verdict.h"
@@ -32,6 +33,9 @@ class ArpLimiter {
   static constexpr int kPerPort = 100;
   static constexpr int kPerTunnel = 200;
 
+  // Which names share a bucket depends on `key`. By default it differs in each process, so no sender can aim.
+  explicit ArpLimiter(std::uint64_t key = absl::HashOf(0)) : key_(key) {}
+
   [[nodiscard]] bool admit(Instant now, const ArpSender& sender);
 
  private:
@@ -42,6 +46,8 @@ class ArpLimiter {
 
     [[nodiscard]] double left_at(Instant now) const;
   };
+
+  std::uint64_t key_;
 
   // When each bucket is full again. Names that hash alike share one. Empty until ARP comes.
   std::vector<Instant> full_at_;
