@@ -154,27 +154,56 @@ class StockTunnels(unittest.TestCase):
         for server in SERVERS:
             self.assertRegex(run("nstat -asz IpFragCreates", server), r"IpFragCreates +0 ")
 
-    def test_a_server_without_a_route_is_not_ready_and_bills_nothing_that_it_loses(self):
+    def check_that_s1_withdraws(self, group, spoil, mend, unprompted=False):
+        """While `spoil` keeps its datagrams from leaving, it is not ready and bills nothing."""
         def egress():
-            return json.loads(network.tidegate("explain lost --json"))["egress"]
+            return json.loads(network.tidegate(f"explain lost-{group} --json"))["egress"]
 
-        network.tidegate("group set lost --cap 1Gbps --members 100.64.9.1 --wait")
-        lost_route = f"unreachable {outer('border')}"
-        run(f"ip route add {lost_route}", "s1")
-        try:
-            eventually(lambda: network.routed == ["s0", "s2"], patience_s=20)
-            eventually(
-                lambda: '"healthy": false' in json.dumps(json.loads(network.tidegate("status --json"))))
+        def send_from(last_byte):
             with made_on("s1", lambda: socket.socket(type=socket.SOCK_DGRAM)) as tunnel:
                 datagram = bytes.fromhex("0800000000000100 ffffffffffff 020000000001 0800 4500001c 00000000"
-                                         "4011a852 64400901 644000fe 00090009 00080000")
+                                         f"4011{0xa853 - last_byte:04x} 644009{last_byte:02x} 644000fe"
+                                         "00090009 00080000")
                 tunnel.sendto(datagram, ("10.9.9.9", 4789))
+
+        def has_withdrawn():
+            if not unprompted:
+                send_from(100)  # In no group.
+            return network.routed == ["s0", "s2"]
+
+        network.tidegate(f"group set lost-{group} --cap 1Gbps --members 100.64.9.{group} --wait")
+        for command in spoil:
+            run(command, "s1")
+        try:
+            eventually(has_withdrawn, patience_s=20)
+            eventually(
+                lambda: '"healthy": false' in json.dumps(json.loads(network.tidegate("status --json"))))
+            send_from(group)
             eventually(lambda: egress()["dropped_bytes_by_cause"]["not_sent"] == 28)
             self.assertEqual(egress()["forwarded"]["bytes"], 0)
             self.assertEqual(egress()["dropped_below_cap"]["bytes"], 28)
+            self.assertEqual(network.routed, ["s0", "s2"])
         finally:
-            run(f"ip route del {lost_route}", "s1")
-        eventually(lambda: network.routed == list(SERVERS))
+            run(*mend)
+        eventually(lambda: network.routed == list(SERVERS), patience_s=20)
+
+    def test_a_server_without_a_route_is_not_ready_and_bills_nothing_that_it_loses(self):
+        route = f"unreachable {outer('border')}"
+        self.check_that_s1_withdraws(1, [f"ip route add {route}"], (f"ip route del {route}", "s1"),
+                                     unprompted=True)
+
+    def test_a_server_whose_gateway_is_dead_is_not_ready_and_bills_no_more(self):
+        route = f"{outer('border')} via 10.0.11.77"
+        self.addCleanup(run, "ip address del 10.0.11.77/24 dev s1")
+        self.addCleanup(run, f"ip route del {route}", "s1")
+        revive = ("ip address add 10.0.11.77/24 dev s1", None)
+        self.check_that_s1_withdraws(2, [f"ip route add {route}"], revive)
+
+    def test_a_server_whose_firewall_forbids_a_next_hop_is_not_ready(self):
+        self.check_that_s1_withdraws(3, ["nft add table ip wall",
+                                         "nft add chain ip wall out { type filter hook output priority 0 ; }",
+                                         f"nft add rule ip wall out ip daddr {outer('border')} drop"],
+                                     ("nft delete table ip wall", "s1"))
 
     def test_a_rolling_restart_loses_no_packet(self):
         run(f"ping -c 1 -w 30 {INNER['border'][0]}", "customer")

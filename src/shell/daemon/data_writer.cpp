@@ -13,6 +13,11 @@ namespace {
   return datagram.onward.hop * NextHop::kOutlets + datagram.onward.outlet;
 }
 
+// Threads share the flag, so it is written only when it changes.
+void set_flag(std::atomic<bool>& flag) {
+  if (!flag.load(std::memory_order_relaxed)) flag.store(true, std::memory_order_relaxed);
+}
+
 }  // namespace
 
 DataWriter::DataWriter(const std::vector<NextHop>& hops)
@@ -23,7 +28,7 @@ void DataWriter::follow_mtu(Instant now) {
   next_mtu_check_ = now + NextHop::kRouteCheckGap;
   for (std::size_t hop = 0; hop < hops_.size(); ++hop) {
     const std::optional<std::size_t> longest = hops_[hop].longest_datagram();
-    routed_[hop] = longest.has_value();
+    routed_[hop] = longest && !hops_[hop].signs().unanswered;
     longest_[hop] = longest.value_or(UINT16_MAX);
   }
 }
@@ -69,7 +74,10 @@ std::size_t DataWriter::send_in_order(std::span<const Datagram> queue, Instant d
       run_.push_back(view_of(*next));
     const NextHop& hop = hops_[onward.hop];
     const TimelySender::Path path{hop.outlet(onward.outlet), hop.address(), onward.traffic_class};
-    taken += sender_.send(path, run_, deadline, revoked);
+    const std::size_t sent = sender_.send(path, run_, deadline, revoked);
+    taken += sent;
+    if (sent > 0) set_flag(hop.signs().taken);
+    if (!sender_.refused().empty()) set_flag(hop.signs().refused);
     const std::span run = std::span(queue.begin(), next).last(run_.size());
     for (const std::size_t place : sender_.refused()) unsent_.push_back(run[place]);
     for (const Datagram& late : run.last(sender_.late())) {

@@ -27,6 +27,10 @@ absl::StatusOr<NextHop> NextHop::open(const Endpoint& listen, const Endpoint& ad
   return hop;
 }
 
+bool NextHop::knock() const {
+  return sendto(outlets_[0].get(), "", 0, 0, address_.data(), address_.size()) == 0 || errno != EPERM;
+}
+
 // Connecting sends nothing. A probe that fails for want of descriptors or memory says nothing of the route.
 std::optional<std::size_t> NextHop::longest_datagram() const {
   const Fd probe = open_udp_sender(source_);

@@ -1,6 +1,8 @@
 #pragma once
 
+#include <atomic>
 #include <cstddef>
+#include <memory>
 #include <optional>
 #include <vector>
 
@@ -14,6 +16,13 @@ namespace tidegate {
 // Where datagrams go on to, and the sockets that they leave from. Threads may share it.
 class NextHop {
  public:
+  // What forwarding threads and the HopWatch tell each other.
+  struct Signs {
+    std::atomic<bool> taken = false;  // A datagram, since the watch last looked.
+    std::atomic<bool> refused = false;
+    std::atomic<bool> unanswered = false;  // The kernel would take datagrams, and send none.
+  };
+
   // Each has a source port of its own, by which the next hop spreads flows over its links and cores.
   static constexpr std::size_t kOutlets = 64;
 
@@ -23,6 +32,8 @@ class NextHop {
   [[nodiscard]] static absl::StatusOr<NextHop> open(const Endpoint& listen, const Endpoint& address,
                                                     int buffer_bytes);
 
+  [[nodiscard]] const Endpoint& source() const { return source_; }
+  [[nodiscard]] Signs& signs() const { return *signs_; }
   [[nodiscard]] const Endpoint& address() const { return address_; }
   [[nodiscard]] const Fd& outlet(std::size_t index) const { return outlets_[index]; }
 
@@ -30,10 +41,14 @@ class NextHop {
   // one, as RFC 7348 forbids fragments. None if there is no route.
   [[nodiscard]] std::optional<std::size_t> longest_datagram() const;
 
+  // Sends an empty datagram, which no tunnel accepts. Returns false if a firewall of this machine forbids it.
+  bool knock() const;  // NOLINT(modernize-use-nodiscard)
+
  private:
   Endpoint source_;
   Endpoint address_;
   std::vector<Fd> outlets_;
+  std::unique_ptr<Signs> signs_ = std::make_unique<Signs>();
 };
 
 }  // namespace tidegate

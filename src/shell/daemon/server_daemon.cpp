@@ -1,6 +1,5 @@
 #include <spdlog/spdlog.h>
 
-#include <algorithm>
 #include <optional>
 #include <utility>
 
@@ -8,6 +7,7 @@
 #include "daemon/daemons.h"
 #include "daemon/data_port.h"
 #include "daemon/data_threads.h"
+#include "daemon/hop_watch.h"
 #include "daemon/process.h"
 #include "daemon/server_host.h"
 #include "net/clock.h"
@@ -15,32 +15,9 @@
 namespace tidegate {
 namespace {
 
-// Tells the node whether it can reach its next hops. It does not wait for packets: routers send none to a
-// server that is not ready.
-class RouteWatch {
- public:
-  explicit RouteWatch(const std::vector<NextHop>& hops) : hops_(hops) {}
-
-  void follow(Instant now, ServerNode& node) {
-    if (now < next_check_) return;
-    next_check_ = now + NextHop::kRouteCheckGap;
-    const auto lost = std::ranges::find_if(hops_, [](const NextHop& hop) { return !hop.longest_datagram(); });
-    const bool routed = lost == hops_.end();
-    if (std::exchange(routed_, routed) == routed) return;
-    node.set_can_send(routed);
-    routed ? spdlog::info("there is a route to the next hop again")
-           : spdlog::error("there is no route to the next hop {}", lost->address().to_string());
-  }
-
- private:
-  const std::vector<NextHop>& hops_;
-  Instant next_check_ = kLongAgo;
-  bool routed_ = true;
-};
-
 // Follows a turn of the loop, and returns when the next is due.
-Instant end_round(Process& process, ServerHost& host, RouteWatch& routes, DataPort* port) {
-  routes.follow(local_now(), host.node());
+Instant end_round(Process& process, ServerHost& host, HopWatch& hops, DataPort* port) {
+  host.node().set_can_send(hops.can_send(local_now()));
   host.drive();
   if (process.stop_requested()) host.leave();
   if (port != nullptr) port->send_released(local_now());
@@ -54,8 +31,7 @@ Instant end_round(Process& process, ServerHost& host, RouteWatch& routes, DataPo
 //
 // Packets come after the loop's turn: a machine that wakes from a pause must first read that its lease is
 // over.
-void run_on_one_thread(Process& process, ServerHost& host, RouteWatch& routes, DataPort& port,
-                       const Fd& inlet) {
+void run_on_one_thread(Process& process, ServerHost& host, HopWatch& hops, DataPort& port, const Fd& inlet) {
   bool watched = false;
   bool readable = false;
   Instant due = kLongAgo;
@@ -74,7 +50,7 @@ void run_on_one_thread(Process& process, ServerHost& host, RouteWatch& routes, D
     const Instant woke = host.loop().run_once(alarm);
     if (now < alarm && alarm <= woke) port.note_oversleep(woke - alarm);
     if (std::exchange(readable, false) || !watched) port.serve();
-    due = end_round(process, host, routes, &port);
+    due = end_round(process, host, hops, &port);
   }
 }
 
@@ -90,14 +66,14 @@ absl::Status run_server(const RegionFile& file, NodeId self, Supervisor* supervi
   TIDEGATE_ASSIGN(const std::vector<DataSocket> sockets,
                   open_data_sockets(entry, port_use(process.faults())));
 
-  RouteWatch routes(*sockets[0].next_hops);
+  HopWatch hops(*sockets[0].next_hops);
   if (host.has_workers()) {
     const DataThreads threads(sockets, host);
-    for (Instant due = kLongAgo; !host.has_left(); due = end_round(process, host, routes, nullptr))
+    for (Instant due = kLongAgo; !host.has_left(); due = end_round(process, host, hops, nullptr))
       host.loop().run_once(due);
   } else {
     DataPort port(sockets[0], host, 0);
-    run_on_one_thread(process, host, routes, port, sockets[0].inlet);
+    run_on_one_thread(process, host, hops, port, sockets[0].inlet);
   }
   spdlog::info("stopped");
   return absl::OkStatus();
