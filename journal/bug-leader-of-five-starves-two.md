@@ -11,11 +11,11 @@ A review found it by reading, and a simulated test confirmed it. Of five replica
 ## Fix
 
 When too few can be fed, the leader also sends the starved followers' appends through one that has the entry, by the existing detours, and they answer and forward writes that way. A detour only repeats messages, so no safety rule changes.
-It lasts a minute. A follower that is behind gets one only after 5 s without progress, and not at all if it needs a snapshot.
+It lasts a minute. A follower that is behind gets one only after 5 s without progress. The offsets of its snapshot pulls count as progress.
 
 ## Tests
 
-`PoorStreams.ALeaderOfFiveSavesChangesIfOneFollowerIsDownAndTwoAreStarved` fails without the fix. The other two `PoorStreams.ALeaderOfFive*` guard against the attempts below. None uses real processes.
+`PoorStreams.ALeaderOfFiveSavesChangesIfOneFollowerIsDownAndTwoAreStarved` fails without the fix. `ALeaderOfFiveStays*` and `ALeaderOfFiveStill*` guard against the attempts below. None uses real processes.
 
 ## Tried and failed
 
@@ -27,4 +27,11 @@ It lasts a minute. A follower that is behind gets one only after 5 s without pro
 ## Cost and what is left
 
 While the fault lasts, one write each minute waits a second, or up to 5 s if it is large, and may then time out. The first write after the fault fails if the starved were already behind.
-By reading, large appends are repeated every 250 ms on a detour that takes longer than that, and writes still fail if both starved followers need a snapshot, until the path is mended or another replica leads.
+
+## Review
+
+A review put both starved followers 10 MB behind. If they needed a snapshot, writes failed for good. If they needed only the log, and the detour carried 400 kB/s, they had not caught up after 70 s, of which 50 were needed:
+small detours were datagrams, which overtook the large appends, so those were repeated.
+
+Snapshot chunks now take the detour too, and a detour goes by stream whenever the message in it would. Each pull then came twice, which doubled the bytes, so the sender ignores a repeated one.
+`PoorStreams.ALeaderOfFiveFeedsStarvedFollowers*` failed in three of its four cases before. A detour still only repeats messages.

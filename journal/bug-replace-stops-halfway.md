@@ -27,3 +27,9 @@ A review found a twin: any write whose output could not be written, as on a full
 `Slips.AChangeThatIsSavedButCannotBePrinted*` failed before. `AReplacementWhoseFirstStepIsNotCompleteSaysHowToFinish` covers a message that had no test.
 
 The leader was killed at chosen moments of 24 replacements on real processes. 23 finished. One was refused its first step just after the election, exited with 1, and had changed nothing.
+
+A later review traced that refusal, and found three faults:
+
+- A replica refused a safe change of replicas during an election and just after it. It now answers 503, which clients repeat, if the verdict hangs on a replica that a leader of under 2 s has not yet seen healthy (`MembershipTest.ASafeStepIsNotRefusedForAnElection`).
+- The command chose its order from one look at `status`. An allocator that had just died still looked healthy, so the addition came first and was refused. It now looks again after a refusal (`Slips.AnAllocatorThatHasJustDiedGoesFirst`).
+- During an election a live allocator looked dead, and was removed before its successor voted. It now counts as dead only 1 s after a leader has first missed it (`Slips.ALiveAllocatorDoesNotGoFirst*`). Replacing a dead one takes that second longer.

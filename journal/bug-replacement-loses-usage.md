@@ -15,3 +15,6 @@ A peer that could not be reached is next compared from end to end, not for two h
 **Tried.** Letting a book that is not whole take statements meanwhile. It then ran ahead of the returning replica, and could not adopt its last interval. Taking a newcomer that had not been asked yet for a dead one let `fleet replace` slip through.
 
 **Review.** The tests fail with their rules removed, and both reproductions pass. So did random replacements among other faults, in the model and on real packets. But `status` was healthy for the first 5 s of a copy, which is long enough to go on to the next disk. A region that is older than one interval now reports it as soon as a replica hears of it (`Billing.StatusNamesAReplicaFromTheStartOfItsCopying`).
+
+**Review.** A replica whose book took over 700 ms to answer, as in a slow sync, counted as dead, so its removal needed only one other whole book. If its node is still heard, the others must now have copied from it, or the operator must give `--powered-off`,
+which `fleet replace` now takes too. `RemovalTest.AReplicaThatRunsIsNotDead*` and `Billing.AReplicaThatRunsButDoesNotShowItsBook*` fail without that. The second uses a book that cannot be opened in place of a slow one.

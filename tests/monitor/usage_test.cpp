@@ -114,6 +114,19 @@ TEST_F(Billing, TheOnlyReplicaThatHoldsTheRecordsCannotBeRemoved) {
   }
 }
 
+// To the others, a book that cannot be opened looks like one on a slow disk.
+TEST_F(Billing, AReplicaThatRunsButDoesNotShowItsBookGoesOnlyOnTheOperatorsWord) {
+  send_for(1s);
+  fault({"stop", "a0-2"});
+  const std::filesystem::path records = layout.disk(allocator_id(2)) / "telemetry.db";
+  std::filesystem::remove(records);
+  std::filesystem::create_directory(records);
+  fault({"start", "a0-2"});
+  std::ignore = usage(0);
+  EXPECT_THAT(run({"fleet", "remove", "a2", "--timeout", "4"}, 3), HasSubstr("usage records"));
+  run({"fleet", "remove", "a2", "--powered-off"});
+}
+
 TEST_F(Billing, StatusNamesAReplicaFromTheStartOfItsCopying) {
   send_for(1s);
   fault({"stop", "a0-2"});

@@ -284,6 +284,11 @@ void add_common_options(CLI::App& command, Arguments& arguments) {
   arguments.target = add_target_options(command);
 }
 
+void add_powered_off(CLI::App& command, Arguments& arguments) {
+  command.add_flag("--powered-off", arguments.powered_off,
+                   "Vouch that a silent node is off and will not return");
+}
+
 void add_add(CLI::App& fleet) {
   CLI::App& command = *fleet.add_subcommand("add", "Add a server or an allocator");
   const auto arguments = std::make_shared<Arguments>();
@@ -298,8 +303,7 @@ void add_remove(CLI::App& fleet) {
   command.alias("drain");
   const auto arguments = std::make_shared<Arguments>();
   command.add_option("node", arguments->node, "Its name")->required();
-  command.add_flag("--powered-off", arguments->powered_off,
-                   "Vouch that a silent node is off and will not return");
+  add_powered_off(command, *arguments);
   add_common_options(command, *arguments);
   command.callback([arguments] { FleetChange(*arguments).remove(node_named(arguments->node)); });
 }
@@ -336,6 +340,7 @@ void add_replace(CLI::App& fleet) {
   command.add_option("address", arguments->address, "The new one's control port")
       ->type_name("HOST:PORT")
       ->required();
+  add_powered_off(command, *arguments);
   add_common_options(command, *arguments);
   command.callback([arguments] {
     FleetChange(*arguments).replace(node_named(arguments->old_node), node_named(arguments->node));
