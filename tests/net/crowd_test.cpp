@@ -13,8 +13,8 @@ std::ptrdiff_t place_of_leaver(const std::vector<Address>& hosts) {
 
 // Or connections that many hosts merely keep open would push out a caller who makes several at once.
 TEST(Crowd, TheOldestGivesWayUntilOneHostHoldsOverAnEighth) {
-  std::vector<Address> hosts;
-  for (std::uint32_t i = 0; i < 64; ++i) hosts.push_back(Address::ipv4(std::min(i, 56U)));
+  std::vector<Address> hosts(64);
+  for (std::uint32_t i = 0; i < 64; ++i) hosts[i] = Address::ipv4(std::min(i, 56U));
   EXPECT_EQ(place_of_leaver(hosts), 0);
   hosts[55] = hosts[56];
   EXPECT_EQ(place_of_leaver(hosts), 55);

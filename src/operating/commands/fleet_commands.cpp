@@ -147,13 +147,12 @@ class FleetChange {
     return healthy;
   }
 
-  absl::StatusOr<http::Response> send(http::Request request) {
-    return client_.call(std::move(request), kStepAttempt);
+  absl::StatusOr<http::Response> send(const http::Request& request) {
+    return client_.call(request, kStepAttempt);
   }
 
   void step(NodeId id, http::Request request, std::string_view goal) {
-    see_through(id, saved_step_.empty() ? or_fail(send(std::move(request))) : insist(std::move(request)),
-                goal);
+    see_through(id, saved_step_.empty() ? or_fail(send(request)) : insist(std::move(request)), goal);
   }
 
   void see_through(NodeId id, const http::Response& saved, std::string_view goal) {
