@@ -85,6 +85,11 @@ TEST(FloorOfTwoFullCaps, HoldsThoughTheirSharedJumboPacketsWaitForBothPools) {
 
 // The sender's pool refuses most of them, and the receiver's dense flow must get what they leave.
 TEST(FloorOfTwoFullCaps, HoldsThoughTheirSharedJumboPacketsLeaveOnePoolIdle) {
+  expect_floors_of_two_caps(mbps(10), {8, 9000, Pacing::kEven, server_range(0, 8)},
+                            {20, 1500, Pacing::kEven, server_range(0, 8)}, {16, 1500, Pacing::kPoisson, {4}});
+}
+
+TEST(FloorOfTwoFullCaps, HoldsThoughMostOfTheirSharedJumboPacketsAreRefusedByOnePool) {
   Sharers region(19, 7s);
   const std::uint32_t sender = region.script.add_group("sender", mbps(15));
   const std::uint32_t receiver = region.script.add_group("receiver", mbps(11));
