@@ -51,3 +51,6 @@ Both are gone, and CI's seeds pass without them.
 **Put back.** Two checks of the `shapes` family had been eased after they failed. A quiet address is again owed its packets 2 s after its start, not 3, and a cap beside a stalling replica is owed every second from 2 s after the first stall.
 On `4214c7f`, 5 of 480 and 4 of 80 such seeds fail, and one of each is an expected failure. An even share was judged by the second only if it was offered a quarter more; now the margin is what chance needs, 6% for a share of 1,250 packets.
 `LateSilenceAtLoad.*` plays its first load again, beside the second.
+
+**A stall that was none.** The allowance for the host's stalls added up the waits of all of a server's threads, the background ones too. At peak on 32 idle cores it read 63 to 81 ms, and about 1 s in 2 runs of 8, so that no hold under 1.3 s could fail.
+It now leaves out threads of lowered priority. `CoreWait.LeavesOutBackgroundThreads` fails without that.

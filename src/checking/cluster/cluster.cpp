@@ -29,19 +29,6 @@ constexpr Duration kStartPatiencePerServer = 100ms;
 
 static_assert(kMaxClusterServers <= LinkFaults::kServers && kMaxClusterAllocators <= LinkFaults::kAllocators);
 
-Duration cpu_wait_of(pid_t pid) {
-  Duration total{};
-  std::error_code gone;
-  for (std::filesystem::directory_iterator task(fmt::format("/proc/{}/task", pid), gone), end; task != end;
-       task.increment(gone)) {
-    std::int64_t running_ns = 0;
-    std::int64_t waiting_ns = 0;
-    std::ifstream(task->path() / "schedstat") >> running_ns >> waiting_ns;
-    total += Duration{waiting_ns};
-  }
-  return total;
-}
-
 std::uint64_t peak_memory_of(pid_t pid) {
   std::ifstream status(fmt::format("/proc/{}/status", pid));
   std::uint64_t kibibytes = 0;

@@ -56,7 +56,7 @@ struct NodeReport {
   scenario::ProcessState state = scenario::ProcessState::kDown;
   Gauges gauges;  // As of a few milliseconds ago. The counters are totals over all of the node's starts.
   Duration cpu_time{};  // Likewise.
-  Duration cpu_wait{};  // How long its present threads have been ready to run without a core, in all.
+  Duration cpu_wait{};  // Of its present process. See cpu_wait_of().
   std::uint64_t peak_memory_bytes = 0;
   std::uint32_t crashes = 0;  // Exits that no fault asked for.
 };

@@ -15,4 +15,8 @@ namespace tidegate {
 // Of all its threads. Zero if there is no such process.
 [[nodiscard]] Duration cpu_time_of(pid_t pid);
 
+// How long its threads have been ready to run without a core, in all. Those of a lower priority than the
+// first are left out: they wait by design, and no packet waits for them.
+[[nodiscard]] Duration cpu_wait_of(pid_t pid);
+
 }  // namespace tidegate
