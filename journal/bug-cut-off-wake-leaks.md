@@ -8,7 +8,8 @@
 | --- | --- | --- |
 | a peer reaches it | Each round, a replica also hands its reminders to one server that it hears, in turn, which passes them on | `ScriptedWake.AServerThatOnlyAPeerCanReachLeaksNothing`, 117 to 120% before |
 | peers reach it, and no replica runs | [Collectors remind it](bug-headless-wake-leaks.md) | `ScriptedWake.AServerThatWasPausedWithTheReplicasLeaksNothing` |
-| it is cut off together with a collector | That reminds each server that neither pledges nor declines, and the backlog shows the stop | `ScriptedWake.AServerThatIsCutOffTogetherWithAPeerLeaksNothing` |
+| it is cut off together with any peer | [That peer reminds it](#peers-on-the-same-side) | `ScriptedWake.AServerThatWakesSoonAfterItWasCutOffWithAPeerLeaksNothing`, `*APeerThatLostTheReplicas*`; `StoppedClock.APeer*` |
+| only a collector reaches it | That reminds each server that neither pledges nor declines, and the backlog shows the stop | `ScriptedWake.ACollectorTellsAServerThatNoOtherCanReach` |
 | its wall clock saw the stop | Before each send it looks whether that has jumped 5 ms ahead of its own clock. If so, it sends nothing until the reminders of a majority of replicas show no stop, and revokes if they have not within 150 ms | `PausedMachine.LeaksNothingWhenItWakesCutOffIfItsWallClockSawThePause`; `StoppedClock.*WallClock*` |
 
 To revoke at every jump would have been simpler, but a wall clock may be set at any time, and a new lease takes several round trips.
@@ -20,19 +21,51 @@ All stops were emulated. A real hypervisor may set the wall clock only some time
 **Review.** The argument below holds. It gives no excuse where a peer or a clock could tell, and three such cases were open or harmful:
 
 - A server that was cut off together with some peers got no reminder: 43 of about 170 simulated wakes leaked. Collectors now remind it. A peer has no stamp of the server's to echo, so that works only
-  once the partition is about 1.6 s old and the stop has lasted 0.7 s of that, and only if one of the nine or more collectors is on its side. Shorter stops still leak there, up to 121%, as a second `ScriptedWakeKnownIssue` shows. To close them, every server would have to exchange heartbeats with every other.
+  once the partition is about 1.6 s old and the stop has lasted 0.7 s of that, and only if one of the nine or more collectors is on its side. Shorter stops still leaked there. That was thought to need heartbeats between all servers, and does not.
 - One replica that had slept on the same host could explain a jump of the wall clock. It now takes a majority, which is asked again every 20 ms: `StoppedClock.AReplicaThatSleptWithTheServerDoesNotExplainItsWallClock`. A majority that has slept with the server still can.
 - [A wall clock that was only set could cost the lease](bug-wall-step-costs-a-lease.md).
+
+### Peers on the same side
+
+A server whose heartbeat a majority has not answered reminds those that follow it in the roster, up to the first that answers (`lease/peer_watch`). So each sleeper has a watcher on its own side, and a side sends about N messages a round in all.
+The watcher seldom has a stamp of the sleeper's. It echoes a replica's instead, which the sleeper compares with that replica's earlier answers to itself. An answer that comes 8 ms late gets a reminder too, for a stop between two rounds.
+
+Each row is 600 simulated wakes of a server that is cut off with one peer: on 4, 8 and 24 servers, with up to 20 ms of delay, and stops of 10 ms to 2.1 s that begin up to 0.8 s after the cut.
+
+| | over 101% | worst second |
+| --- | --- | --- |
+| before | 368 | 129.2% |
+| after | 0 | 100.17% |
+| the server was headless | 0 | 100.17% |
+| only stops of under 160 ms, in the first 100 ms | 0 | 100.83% |
+| those, and the peer had lost the replicas 2 s earlier | 0 | 100.98% |
+
+**Cost.** None while a majority answers in time. In an outage each server sends 50 more messages a second, and 100 for the first 0.8 s. One that is cut off alone sends 25 a second to each peer. A heartbeat that a majority misses costs eight reminders and their answers.
+
+**Tried.** Servers first checked in with the last peer to remind them. One reminder then took a server from its watcher, which reminded eight more, and that never settled: 421 messages a second for each of 1,000 servers, where 300 are allowed.
+
+## Open: few peers reach it, and none of them can know that
+
+`ScriptedWakeKnownIssue.AServerThatOnlyOnePeerOfManyCanReachLeaksNothing`: 102.3%. Reach is not transitive here. The one peer also reaches a replica, or another server that it leaves the watch to, so all that it sees is normal.
+The server finds that peer by itself once it has missed a heartbeat, within about 180 ms on 96 servers, if the peer hears a majority.
+
+To be told sooner, a reminder must be waiting at the wake, over whichever one link is up. So every peer would have to remind every silent server every 20 ms: 4,750 messages a second for each, on 96 servers.
+That is possible, but a server is silent after one lost heartbeat or a stall of 20 ms, and its workers wait while a reminder is unread. It would turn an overloaded region's stalls into a flood, so it was not built.
 
 ## Open: nothing reaches it, and all its clocks stood still
 
 `ScriptedWakeKnownIssue.AServerThatNobodyCanReachLeaksNothing` keeps this case. No design has the strict cap, the floor and usable leases in it.
 
-To the server, the wake is a partition that began a moment ago. Let B be what it will still send of a cap without hearing from anyone; a lease that is bounded in bytes makes B explicit. To the owner it is a dead server, which may wake in any later second.
-So the owner must keep B back in every second, for good, and for each such server.
+Let a server that carries a whole cap go on for T after the last message that it gets. A lease that is bounded in bytes only states T in other units. Take three histories that are the same until server s is cut off:
 
-- **The floor** leaves 10% of a second for all of them together. If a group's traffic moves from each server that dies to the next, up to N − 1 die holding the whole cap. On 96 servers that allows a B of 1 ms of the cap; on 4, 33 ms.
-- **A server that carries the whole cap** must have a round trip's worth in hand, or it stops between renewals. The floor is owed up to 50 ms, which is already too much for three dead servers.
-- **Servers keep using their leases** when the majority is lost, which is a B of 400 ms.
+1. The majority is lost at that instant. s sends for T.
+2. s dies. The traffic moves to another server, which is owed 90% of the cap from 2 s on.
+3. s stops with its clocks, the traffic moves, and s wakes in a later second with traffic of its own.
 
-A bound that shrinks with each death would keep the cap by giving up the floor for good after a few crashes, which are far commoner than this. So it was not built.
+s has the same state, clock readings and messages in 3 as in 1, so it sends for T. All others have the same in 3 as in 2, so they send 90%. That second holds 90% + T, and the promise allows 101%: T is at most 110 ms.
+
+The same steps can be repeated, with the traffic moving on from each server that stops, and all wake in one second. With m of them, the sum of their T is at most 110 ms, and the floor is owed until only K + 1 servers are left.
+On 96 servers that is 1.2 ms each. A server would then stop whenever the allocators were silent for 1.2 ms, which is no lease to keep using, and keeps no floor on a path with jitter or loss.
+
+A T that halves with each death fits that sum, but is under a round trip of 50 ms from the second death on, for good: a dead server's T can be given out again only once it is heard, or the operator says that it is off.
+Crashes are far commoner than this, so it was not built.

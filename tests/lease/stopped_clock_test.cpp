@@ -77,6 +77,29 @@ TEST_F(StoppedClock, OneReminderFromAReplicaThatRestartedMeanwhileIsEnough) {
   EXPECT_LE(until_s0_lets_go(), 1us);
 }
 
+TEST_F(StoppedClock, APeerTellsItOfAStopBetweenTwoRollCalls) {
+  for (const NodeId replica : kReplicas) fleet.kill(replica);
+  fleet.run(2s);
+  for (int stop = 0; stop < 8; ++stop) {
+    ASSERT_EQ(fleet.lease_state(0), LeaseState::kHeadless);
+    fleet.pause_machine(kS0, 45ms);
+    EXPECT_LT(fleet.run_until([&] { return terms().headless_until == kLongAgo; }), 90ms);
+    fleet.run(1005ms);
+  }
+}
+
+// s3 passes on a stamp from before a0's stop, and has had it for longer than a0's later stamps allow.
+TEST_F(StoppedClock, APeersWordOfAReplicaThatHasStoppedSinceCostsNoLease) {
+  for (const NodeId replica : {kReplicas[1], kReplicas[2]}) fleet.cut(server_id(3), replica);
+  fleet.mute(kS0, server_id(3));
+  for (const std::uint16_t peer : {1, 2}) fleet.cut(server_id(3), server_id(peer));
+  fleet.run(1s);
+  fleet.cut(server_id(3), kReplicas[0]);
+  fleet.pause_machine(kReplicas[0], 50ms);
+  fleet.run(3s);
+  EXPECT_EQ(terms().lease, lease);
+}
+
 TEST_F(StoppedClock, ReplicasWhoseOwnClocksStoodStillJustBeforeTellItToo) {
   fleet.run(1s);
   for (const NodeId replica : kReplicas) fleet.pause_machine(replica, 500ms);

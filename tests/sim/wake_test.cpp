@@ -76,6 +76,34 @@ TEST_P(ScriptedWake, AServerThatIsCutOffTogetherWithAPeerLeaksNothing) {
   expect_no_leak();
 }
 
+// The peer has no stamp of s0's, and no backlog builds up.
+TEST_P(ScriptedWake, AServerThatWakesSoonAfterItWasCutOffWithAPeerLeaksNothing) {
+  story.plan.scenario.servers = 24;
+  story.flood({0, 1});
+  story.script.fault(2s, "partition", "s0 s3");
+  story.mishap(2s, kStoppedClock, "s0", 300ms);
+  expect_no_leak();
+}
+
+// The peer's own stamps of the replicas are older than any that s0 remembers.
+TEST_P(ScriptedWake, APeerThatLostTheReplicasLongBeforeTellsItToo) {
+  story.plan.scenario.servers = 24;
+  story.flood({0, 1});
+  story.script.fault(500ms, "partition", "s3", "a0-2");
+  story.script.fault(3s, "partition", "s0 s3");
+  story.mishap(3s, kStoppedClock, "s0", 300ms);
+  expect_no_leak();
+}
+
+// s1 watches no further than s2, which cannot reach s0.
+TEST_P(ScriptedWake, ACollectorTellsAServerThatNoOtherCanReach) {
+  story.flood({0, 3});
+  story.script.fault(2s, "partition", "s0", "a0-2 s2-3");
+  story.script.fault(2s, "partition", "s1", "a0-2");
+  story.mishap(2s, kStoppedClock, "s0", 3s);
+  expect_no_leak();
+}
+
 TEST_P(ScriptedWake, AHeadlessServerThatHasJustStartedLeaksNothing) {
   story.plan.conditions.delay = 20ms;
   story.script.fault(10ms, "kill", "a0-2");
@@ -84,6 +112,16 @@ TEST_P(ScriptedWake, AHeadlessServerThatHasJustStartedLeaksNothing) {
   story.script.fault(3100ms, "start", "a0-2");
   stop_headless_server();
   expect_no_leak();
+}
+
+double worst_second_with_one_peer_of_many_in_reach() {
+  Story story(5s);
+  story.plan.scenario.servers = 64;
+  story.plan.conditions.clocks_stop_out_of_reach = true;
+  story.flood({0, 1});
+  story.script.fault(2s, "partition", "s0", "a0-2 s1-59 s61-63");
+  story.mishap(2s, kStoppedClock, "s0", 900ms);
+  return simulate(story.plan, {}).report.worst_strict_window.value;
 }
 
 // Nothing reaches it, and it has no other clock. To it, this is a partition that began a moment ago.
@@ -99,17 +137,15 @@ TEST(ScriptedWakeKnownIssue, AServerThatNobodyCanReachLeaksNothing) {
   known_issue::fails("cut-off-wake-leaks", [&] { EXPECT_LE(worst, 1.01); });
 }
 
-// The peer's lease has only just ended when it wakes, so too few reminders have come.
-TEST(ScriptedWakeKnownIssue, AServerThatWakesSoonAfterItWasCutOffWithAPeerLeaksNothing) {
-  Story story(8s);
-  story.plan.conditions.clocks_stop_out_of_reach = true;
-  story.flood({0, 1});
-  story.script.fault(2s, "partition", "s0 s3");
-  story.mishap(2s, kStoppedClock, "s0", 700ms);
-  const double worst = simulate(story.plan, {}).report.worst_strict_window.value;
-  EXPECT_LE(worst, 1.01 + 0.4 / 2 + 0.4 / 4)
-      << "more than its slice for a lease, and its even share for a grace";
+// No peer can know that it is the one, and the replicas' errands come to it only in its turn.
+TEST(ScriptedWakeKnownIssue, AServerThatOnlyOnePeerOfManyCanReachLeaksNothing) {
+  const double worst = worst_second_with_one_peer_of_many_in_reach();
   known_issue::fails("cut-off-wake-leaks", [&] { EXPECT_LE(worst, 1.01); });
+}
+
+// It has its next heartbeat to miss, and three rounds of reminders to send.
+TEST(ScriptedWakeBound, AServerThatOnlyOnePeerOfManyCanReachFindsThatPeer) {
+  EXPECT_LE(worst_second_with_one_peer_of_many_in_reach(), 1.01 + 0.16 / 2);
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, ScriptedWake, testing::Range<std::uint64_t>(1, 4));

@@ -10,6 +10,7 @@ LeaseClient::LeaseClient(Instant now, NodeId self, std::uint64_t seed, ServerDis
     : outbox_(self, outbox),
       context_{.self = self, .stamper = {now, lease::scramble(seed)}, .outbox = outbox_},
       holder_(now, context_, lease::scramble(~seed)),
+      watch_(context_),
       collector_(context_),
       seeker_(context_),
       attestations_(context_),
@@ -89,12 +90,15 @@ void LeaseClient::dispatch(Instant now, NodeId from, const wire::LeaseMessage& m
   if (message.has_answer()) holder_.on_answer(now, from, message.answer());
   if (message.has_takeover()) holder_.on_takeover(now, from, message.takeover());
   if (message.has_reminder()) holder_.on_reminder(now, from, message.reminder());
+  if (message.has_roll_call_reply()) holder_.on_passed_stamp(now, message.roll_call_reply().echo(), 0);
   if (message.has_answer() && from.role == Role::kAllocator) attestations_.on_answer(message.answer());
   if (message.has_attestation()) attestations_.on_attestation(now, from, message.attestation());
   if (message.has_errands() && from.role == Role::kAllocator) run_errands(now, message.errands());
   follow_revocation();
   recovery_.on_request(message.has_pledge_request() ? message.pledge_request() : message.proof_request());
   if (!context_.roster.contains(from)) return;
+  if (message.has_reminder() || message.has_roll_call()) watch_.answer(now, from, holder_.majority());
+  if (message.has_roll_call_reply()) watch_.on_reply(now, from, message.roll_call_reply());
   if (message.has_pledge_request()) {
     now >= std::max(seeks_from(), recovery_.pledges_from()) ? pledge(now, from, message.pledge_request())
                                                             : decline(from, message.pledge_request());
@@ -176,6 +180,7 @@ void LeaseClient::decline(NodeId collector, const wire::PledgeRequest& request) 
 void LeaseClient::tick(Instant now, bool ready) {
   settle(now);
   holder_.tick(now, lease_state(now), ready);
+  watch_.tick(now, holder_.majority());
   if (now >= attests_from()) attestations_.tick(now);
   if (now < seeks_from()) return;
   seeker_.tick(now);
@@ -187,7 +192,8 @@ void LeaseClient::tick(Instant now, bool ready) {
 
 Instant LeaseClient::next_deadline() const {
   const Instant pledging = std::min(seeker_.next_deadline(), collector_.next_deadline());
-  return std::min({holder_.next_deadline(), std::max(seeks_from(), pledging),
+  return std::min({holder_.next_deadline(), watch_.next_deadline(holder_.majority()),
+                   std::max(seeks_from(), pledging),
                    std::max(attests_from(), attestations_.next_deadline())});
 }
 

@@ -8,6 +8,7 @@
 #include "lease/holder.h"
 #include "lease/loopback.h"
 #include "lease/override.h"
+#include "lease/peer_watch.h"
 #include "lease/proof_seeker.h"
 #include "lease/recovery.h"
 
@@ -84,6 +85,7 @@ class LeaseClient {
   lease::Loopback outbox_;
   lease::ServerContext context_;
   lease::Holder holder_;
+  lease::PeerWatch watch_;
   lease::Collector collector_;
   lease::ProofSeeker seeker_;
   lease::AttestationSeeker attestations_;

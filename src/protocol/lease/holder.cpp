@@ -50,6 +50,10 @@ void Holder::on_answer(Instant now, NodeId from, const wire::HeartbeatAnswer& an
     link.heard = now;
     if (!Stamper::are_related(link.echo, answer.stamp())) link.met = now;
     link.echo = answer.stamp();
+    std::shift_right(link.answers.begin(), link.answers.end(), 1);
+    link.answers.front() = {answer.stamp(), *sent};
+    majority_.newest = {answer.stamp(), now};
+    follow_majority();
   }
   // Stamps round down, so the first beat from `sent` on is the one that was answered.
   const auto age = static_cast<std::size_t>(beats_.end() - std::ranges::lower_bound(beats_, *sent)) - 1;
@@ -72,6 +76,15 @@ void Holder::on_answer(Instant now, NodeId from, const wire::HeartbeatAnswer& an
   choose_route(now);
 }
 
+void Holder::follow_majority() {
+  const Instant answered = quorum_.latest([&](std::size_t seat) { return links_[seat].answered; });
+  const Instant heard = quorum_.latest([&](std::size_t seat) { return links_[seat].heard; });
+  majority_.round_trip = answered == kLongAgo ? 0s : heard - answered;
+  const auto unanswered = std::ranges::lower_bound(beats_, answered + 1us);  // Stamps round down.
+  majority_.overdue_at =
+      unanswered == beats_.end() ? kNever : *unanswered + majority_.round_trip + kReminderGap;
+}
+
 bool Holder::has_clock_stopped(Instant now, Instant sent, const Link& link,
                                const wire::HeartbeatAnswer& answer) const {
   if (shows_stopped_clock(now - sent, answer.late_us()) || link.is_outrun_by(now, answer.stamp()))
@@ -85,12 +98,18 @@ void Holder::on_reminder(Instant now, NodeId from, const wire::Reminder& reminde
   const auto seat = quorum_.seat_of(from);
   if (!seat && !context_.roster.contains(from)) return;
   if (stop_signs_.are_in(now, reminder, seat ? &links_[*seat] : nullptr)) return revoke(now);
+  if (!seat) return on_passed_stamp(now, reminder.echo(), reminder.held_us());
   const auto asked = context_.stamper.read(now, reminder.request());
-  if (!seat || !asked || !stop_signs_.has_recent_echo(now, reminder)) return;
+  if (!asked || !stop_signs_.has_recent_echo(now, reminder)) return;
   links_[*seat].saw_no_stop = std::max(links_[*seat].saw_no_stop, *asked + 1us);  // Stamps round down.
   // One replica may have been paused with this server, on the same host.
   const Instant cleared = quorum_.latest([&](std::size_t other) { return links_[other].saw_no_stop; });
   if (doubted_at_ && cleared > *doubted_at_) doubted_at_.reset();
+}
+
+void Holder::on_passed_stamp(Instant now, std::uint64_t stamp, std::uint32_t held_us) {
+  const auto is_outrun = [&](const Link& link) { return link.is_outrun_by(now, stamp, held_us); };
+  if (std::ranges::any_of(links_, is_outrun)) revoke(now);
 }
 
 bool Holder::judge_clock(Instant now, bool wall_clock_jumped) {
@@ -277,6 +296,7 @@ void Holder::tick(Instant now, LeaseState lease_state, bool ready) {
   last_beat_ = now;
   if (beats_.size() == kRememberedBeats) beats_.pop_front();
   beats_.push_back(now);
+  follow_majority();
   stop_signs_.step(now);
   note_progress(now);
   choose_route(now);

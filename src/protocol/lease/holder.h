@@ -45,6 +45,9 @@ class Holder {
   void on_takeover(Instant now, NodeId from, const wire::Takeover& takeover);
   void on_reminder(Instant now, NodeId from, const wire::Reminder& reminder);
 
+  // A peer has had this stamp, which may be a replica's, for at least so long.
+  void on_passed_stamp(Instant now, std::uint64_t stamp, std::uint32_t held_us);
+
   // See LeaseClient::judge_clock().
   [[nodiscard]] bool judge_clock(Instant now, bool wall_clock_jumped);
 
@@ -63,6 +66,8 @@ class Holder {
 
   // Whether or not they count its heartbeats.
   [[nodiscard]] bool hears_majority(Instant now) const;
+
+  [[nodiscard]] const Majority& majority() const { return majority_; }
 
   [[nodiscard]] std::uint64_t leases_won() const { return leases_won_; }
 
@@ -88,6 +93,7 @@ class Holder {
 
   [[nodiscard]] bool has_clock_stopped(Instant now, Instant sent, const Link& link,
                                        const wire::HeartbeatAnswer& answer) const;
+  void follow_majority();
   void ask_for_reminders(Instant now);
   void revoke(Instant now);
   void beat_soon(Instant now);
@@ -108,6 +114,7 @@ class Holder {
   std::vector<Link> links_;  // By seat.
   std::vector<Count> counts_;
   std::string address_;
+  Majority majority_;
 
   VersionGate bound_;  // This server has every change that was acknowledged by then.
   Instant current_until_ = kLongAgo;

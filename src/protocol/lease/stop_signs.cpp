@@ -30,6 +30,14 @@ bool Contact::is_outrun_by(Instant now, std::uint64_t stamp) const {
   return since < Stamper::kLeap && shows_stopped_clock(now - answered, to_wire(since));
 }
 
+bool Contact::is_outrun_by(Instant now, std::uint64_t stamp, std::uint32_t held_us) const {
+  return std::ranges::any_of(answers, [&](const Sighting& answer) {
+    const Duration since = Stamper::between(answer.stamp, stamp);
+    return answer.at != kLongAgo && since > 0s && since < Stamper::kLeap &&
+           shows_stopped_clock(now - answer.at, to_wire(since + micros(held_us)));
+  });
+}
+
 // After a stall, one step may come before the socket is read.
 void StopSigns::step(Instant now) {
   read_through_ = std::exchange(last_step_, now);

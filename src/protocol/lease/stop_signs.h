@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <array>
 #include <cstdint>
 
 #include "lease/server_context.h"
@@ -9,11 +10,27 @@
 
 namespace tidegate::lease {
 
+// Another node's stamp, and an instant on this server's clock.
+struct Sighting {
+  std::uint64_t stamp = 0;
+  Instant at = kLongAgo;
+};
+
+// How a server stands with the replicas.
+struct Majority {
+  Instant overdue_at = kNever;  // It should have answered a heartbeat by then, and has not.
+  Duration round_trip{};        // Of the last that it did answer.
+  Sighting newest;              // The last answer of any replica, as it arrived.
+};
+
 // What a server has had from one replica.
 struct Contact {
   std::uint64_t echo = 0;       // The stamp of its newest answer.
   Instant answered = kLongAgo;  // When the heartbeat that it answered so was sent.
   Instant met = kLongAgo;       // When that process first answered.
+
+  // Its last answers, newest first, each with the sending of its heartbeat.
+  std::array<Sighting, 8> answers;
 
   // Whether a process that makes `stamp` is another, and has run for longer than running clocks allow: it
   // began after this one's last answer.
@@ -22,6 +39,10 @@ struct Contact {
   // Whether that process has run for longer, from its answer to `stamp`, than running clocks allow. This
   // needs no word of the replica's, which forgets a stop once it has taken a later heartbeat.
   [[nodiscard]] bool is_outrun_by(Instant now, std::uint64_t stamp) const;
+
+  // The same for a peer's word that it has had this replica's `stamp` for `held_us`. It goes by an answer
+  // from before that stamp, as the replica's own clock may have stood still since.
+  [[nodiscard]] bool is_outrun_by(Instant now, std::uint64_t stamp, std::uint32_t held_us) const;
 };
 
 // Tells from reminders whether a server's clock has stood still.

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <algorithm>
+#include <cstddef>
+#include <cstdint>
+#include <vector>
+
+#include "lease/sender.h"
+#include "lease/server_context.h"
+#include "lease/stop_signs.h"
+
+namespace tidegate::lease {
+
+// Reminds the peers that may be asleep on this side of a partition, where no replica's reminders come.
+//
+// A server that misses its majority cannot tell those from the peers on the other side. So it reminds all
+// that follow it in the roster, up to the first that answers, and leaves the rest to that one. A side then
+// sends about one message a round for each server. One that answers gets roll calls instead of reminders,
+// which would hold up its workers.
+class PeerWatch {
+ public:
+  explicit PeerWatch(ServerContext& context)
+      : context_(context), reminders_(context.outbox), calls_(context.outbox), replies_(context.outbox) {}
+
+  // To a peer's reminder or roll call.
+  void answer(Instant now, NodeId peer, const Majority& majority);
+  void on_reply(Instant now, NodeId peer, const wire::RollCallReply& reply);
+
+  void tick(Instant now, const Majority& majority);
+  [[nodiscard]] Instant next_deadline(const Majority& majority) const {
+    return std::max(next_round_, majority.overdue_at);
+  }
+
+ private:
+  void remind(Instant now, NodeId peer, const Sighting& newest);
+
+  ServerContext& context_;
+  Sender reminders_;
+  Sender calls_;
+  Sender replies_;
+
+  std::vector<Sighting> peers_;  // By server: its newest reply, as it arrived.
+  Sighting passed_on_;           // The newest of a replica's stamps in any reply, as it first arrived.
+  Instant next_round_ = kLongAgo;
+  std::uint64_t spell_ = 0;   // See wire::Reminder.
+  Instant began_ = kNever;    // That spell.
+  std::int64_t unheard_ = 0;  // Its last rounds that came to no peer who answers.
+  std::size_t found_at_ = 0;  // How far along the roster the round before those did.
+};
+
+}  // namespace tidegate::lease
