@@ -5,7 +5,6 @@
 
 #include "base/status.h"
 #include "node/small_region.h"
-#include "support/known_issue.h"
 
 namespace tidegate::test {
 namespace {
@@ -85,28 +84,44 @@ TEST_F(OtherHistory, AServerThatSleptThroughANewRegionIsRefusedAndNamed) {
   EXPECT_THAT(a(0).allocator->problems(now), IsEmpty());
 }
 
-TEST_F(OtherHistory, KnownIssueAServerThatStartsBeforeTheNewLeaderKeepsALostTable) {
+TEST_F(OtherHistory, ServersThatStartBeforeTheNewLeaderGiveUpALostTable) {
   set_cap(100, 50);
   kill(allocators);
-  kill({servers[0], servers[1]});
-  start({servers[0]});
   run(2s);
+  start({servers[0]});
+  run(3s);
+  ASSERT_EQ(s(0).server->status(now).lease_state, LeaseState::kHeadless);
+  start({servers[1]});
+  run(3s);
+  ASSERT_EQ(s(1).server->status(now).lease_state, LeaseState::kHeadless);
+
   for (const NodeId id : allocators) hosts.at(id).log = {};
   start(allocators, {.bootstrap = bootstrap_of(small_region(), unix_ms())});
   run(3s);
-  start({servers[1]});
-  run(3s);
   set_cap(20);
-  run(10s);
+  expect_enforces(0, 20);
   expect_enforces(1, 20);
-  known_issue::fails("early-server-borrows-lost-table", [&] { expect_enforces(0, 20); });
-  EXPECT_FALSE(s(0).server->ready(now));
-  EXPECT_THAT(a(0).allocator->problems(now), Contains(ContainsRegex("another region.*: s0 s2$")));
+  run(10s);
+  EXPECT_TRUE(s(0).server->ready(now));
+  EXPECT_FALSE(s(2).server->ready(now));
+  EXPECT_THAT(a(0).allocator->problems(now), Contains(ContainsRegex("another region.*: s2$")));
+}
 
-  // A restart mends it, though the lender still runs.
+TEST_F(OtherHistory, AServerThatBorrowedItsTableOutlastsAStaleLeadersWord) {
+  set_cap(100);
+  kill(allocators);
   start({servers[0]});
   run(3s);
-  expect_enforces(0, 20);
+  const std::uint64_t version = s(0).server->status(now).applied_version;
+  ASSERT_GT(version, 0);
+  wire::Envelope stale;
+  stale.set_region(12345);
+  stale.set_led(true);
+  for (int i = 0; i < 20; ++i) {
+    EXPECT_FALSE(s(0).server->admits(now, allocators[0], stale));
+    run(20ms);
+  }
+  EXPECT_EQ(s(0).server->status(now).applied_version, version);
 }
 
 TEST_F(OtherHistory, AnAllocatorOfTheLostRegionFeedsNobodyAndExits) {

@@ -140,5 +140,25 @@ TEST_P(RandomRecovery, IntoANewRegion) {
   finish();
 }
 
+TEST_P(RandomRecovery, IntoANewRegionWithServersThatStartEarly) {
+  live_a_while();
+  kill(allocators);
+  dawdle();
+  kill({servers[0], servers[1]});
+  returns = {[this] { start({servers[0]}); }, [this] { start({servers[1]}); }};
+  let_something_return();
+  for (const NodeId id : allocators) hosts.at(id).log = {};
+  for (const NodeId id : allocators) {
+    start({id}, {.bootstrap = bootstrap_of(small_region(), unix_ms())});
+    let_something_return();
+  }
+  run(2s);
+  cut_and_expect_it_to_bind();
+  expect_cut(servers[0]);
+  expect_cut(servers[1]);
+  start({servers[2]});
+  finish();
+}
+
 }  // namespace
 }  // namespace tidegate::test

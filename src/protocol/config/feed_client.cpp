@@ -95,6 +95,18 @@ Instant FeedClient::next_deadline() const {
                    resume_from_ || tables_.changing() ? check_built_at_ : kNever});
 }
 
+bool FeedClient::start_over() {
+  if (resume_from_ || tables_.changing()) return false;
+  log_.reset(0);
+  assembly_ = {};
+  ahead_.clear();
+  download_.reset();
+  start_download(0);
+  unanswered_ = 0;
+  ask_again_ = kLongAgo;
+  return true;
+}
+
 void FeedClient::look_for_lender() {
   wire::Envelope envelope;
   envelope.mutable_feed()->mutable_delta_request();
@@ -288,7 +300,7 @@ void FeedClient::try_own_replica(NodeId source, wire::Envelope& request) {
 std::vector<NodeId> FeedClient::replicas() const {
   std::vector<NodeId> replicas;
   for (const ReplicaEntry& replica : region().replicas) replicas.push_back(replica.id);
-  return replicas.empty() ? seeds_ : replicas;
+  return loaded() && !replicas.empty() ? replicas : seeds_;
 }
 
 // Those known to be ahead in turn, replicas before peers. Failing that, every replica in turn, with each

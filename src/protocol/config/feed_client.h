@@ -38,7 +38,11 @@ class FeedClient {
   // Call it with every version that a replica or a peer server says that it has.
   void heard_of(Instant now, NodeId holder, ConfigVersion version);
 
-  // Zero until the first snapshot is complete. It never goes back.
+  // Loads a snapshot of any version, as at the start. Returns false, and does nothing, while a change is
+  // being applied.
+  [[nodiscard]] bool start_over();
+
+  // Zero until the first snapshot is complete. Only start_over() takes it back.
   [[nodiscard]] ConfigVersion version() const { return log_.newest(); }
   [[nodiscard]] bool loaded() const { return version() > 0; }
 

@@ -26,6 +26,7 @@ class AttestationSeeker {
   void on_answer(const wire::HeartbeatAnswer& answer);
   void on_attestation(Instant now, NodeId from, const wire::Attestation& attestation);
   void forget() { as_of_ = none_enforces_as_of_ = kLongAgo; }
+  void start_over() { held_ = heard_ = {}; }
 
   // Call it only while the server has no other proof.
   void tick(Instant now);

@@ -40,6 +40,17 @@ void LeaseClient::set_version(Instant now, std::uint64_t version) {
   settle(now);
 }
 
+void LeaseClient::start_over(Instant now) {
+  holder_.revoke(now);
+  follow_revocation();
+  context_.version = context_.terms.ballot = 0;
+  set_region({});
+  attestations_.start_over();
+  recovery_.start_over();
+  has_had_even_share_ = false;
+  settle(now);
+}
+
 void LeaseClient::set_greeted(Instant now, bool greeted) {
   greeted_ = greeted;
   holder_.set_greeted(now, greeted);

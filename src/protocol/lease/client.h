@@ -26,6 +26,9 @@ class LeaseClient {
   void set_region(const Region& region);
   void set_version(Instant now, std::uint64_t version);
 
+  // Gives up the configuration, which was a lost region's, and revokes all that rested on it.
+  void start_over(Instant now);
+
   // Only passed on, to pace imports.
   void set_prepared_version(std::uint64_t version) {
     context_.unprepared = static_cast<std::uint32_t>(context_.version - version);

@@ -51,6 +51,8 @@ class Holder {
   // See LeaseClient::judge_clock().
   [[nodiscard]] bool judge_clock(Instant now, bool wall_clock_jumped);
 
+  void revoke(Instant now);
+
   // Whether it has revoked the LeaseTerms since the last call. Every instant that peers gave is void then.
   [[nodiscard]] bool take_revocation() { return std::exchange(revoked_, false); }
 
@@ -95,7 +97,6 @@ class Holder {
                                        const wire::HeartbeatAnswer& answer) const;
   void follow_majority();
   void ask_for_reminders(Instant now);
-  void revoke(Instant now);
   void beat_soon(Instant now);
   void judge_path(Instant now, Instant sent, bool counts, Link& link) const;
   void extend_lease(Instant now, std::size_t counter, Instant sent, const wire::HeartbeatAnswer& answer);

@@ -26,6 +26,12 @@ class Recovery {
   // The server has every change that was saved before `current_as_of`. `has_proof` is of N - K pledges, now.
   void update(Instant now, Instant current_as_of, bool has_proof);
 
+  // What showed a version to be new enough says nothing of another region's.
+  void start_over() {
+    pledges_from_ = kNever;
+    same_outage_ = context_.outage_version = 0;
+  }
+
   // A process that has had no lease gathers pledges from then on.
   [[nodiscard]] Instant seeks_from() const;
   [[nodiscard]] Instant pledges_from() const { return pledges_from_; }

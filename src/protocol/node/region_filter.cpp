@@ -1,5 +1,7 @@
 #include "node/region_filter.h"
 
+#include <utility>
+
 namespace tidegate {
 namespace {
 
@@ -31,11 +33,20 @@ std::vector<std::string> Strangers::problems(Instant now) const {
   return {"of another region's history, and refused:" + names};
 }
 
+bool Rival::persists(Instant now) {
+  if (now >= std::exchange(heard_, now) + kRivalLasts) since_ = now;
+  return now >= since_ + kRivalLasts;
+}
+
 bool ServerFilter::admits(Instant now, NodeId from, const wire::Envelope& message) {
   if (message.region() == kUnknownRegion) return true;
   if (!has_table_ && (region_ == kUnknownRegion || message.led())) region_ = message.region();
-  if (!strangers_.note(now, from, message.region() == region_)) return false;
+  if (!strangers_.note(now, from, message.region() == region_)) {
+    is_table_lost_ = message.led() && !has_been_led_ && rival_.persists(now);
+    return false;
+  }
   has_table_ |= message.feed().has_chunk();
+  has_been_led_ |= has_table_ && message.led();
   return true;
 }
 
@@ -56,17 +67,12 @@ bool AllocatorFilter::admits(Instant now, Standing own, NodeId from, const wire:
   }
   if (from.role == Role::kAllocator && message.led()) heard_ = message.region();
   if (strangers_.note(now, from, message.region() == region(own))) return true;
-  if (message.led() && !own.led) on_rival(now, from);
+  if (message.led() && !own.led && rival_.persists(now)) {
+    failure_.Update(absl::DataLossError("this replica has another region's history than " + to_string(from) +
+                                        ", which has a leader; keep this data directory for reference, and "
+                                        "start the replica on an empty one"));
+  }
   return false;
-}
-
-void AllocatorFilter::on_rival(Instant now, NodeId rival) {
-  if (now >= rival_heard_ + kRivalLasts) rival_since_ = now;
-  rival_heard_ = now;
-  if (now < rival_since_ + kRivalLasts) return;
-  failure_.Update(absl::DataLossError(
-      "this replica has another region's history than " + to_string(rival) +
-      ", which has a leader; keep this data directory for reference, and start the replica on an empty one"));
 }
 
 void AllocatorFilter::stamp(Standing own, wire::Envelope& message) const {

@@ -28,8 +28,20 @@ class Strangers {
   std::map<NodeId, Instant> heard_;
 };
 
-// A server belongs to the region of its table, for as long as its process lasts. Until it is sent one, it
-// expects the region that its disk names, but follows an allocator that has a leader.
+// Allocators of another region that say that they have a leader.
+class Rival {
+ public:
+  // Call it with each such message. Returns whether they have come for longer than a stale leader lasts.
+  [[nodiscard]] bool persists(Instant now);
+
+ private:
+  Instant since_ = kLongAgo;
+  Instant heard_ = kLongAgo;
+};
+
+// A server belongs to the region of its table. Until it is sent one, it expects the region that its disk
+// names, but follows an allocator that has a leader. A table may come from a survivor of a lost region, so it
+// binds the process for good only once that has heard of a leader of the same region.
 class ServerFilter {
  public:
   explicit ServerFilter(consensus::RegionId on_disk) : region_(on_disk) {}
@@ -37,12 +49,19 @@ class ServerFilter {
   [[nodiscard]] bool admits(Instant now, NodeId from, const wire::Envelope& message);
   void stamp(wire::Envelope& message) const;
 
+  // Whether the message that was just refused shows that the table should be given up.
+  [[nodiscard]] bool is_table_lost() const { return is_table_lost_; }
+  void forget_table() { has_table_ = false; }
+
   [[nodiscard]] consensus::RegionId region() const { return region_; }
   [[nodiscard]] const Strangers& strangers() const { return strangers_; }
 
  private:
   consensus::RegionId region_;
   bool has_table_ = false;
+  bool has_been_led_ = false;
+  bool is_table_lost_ = false;
+  Rival rival_;
   Strangers strangers_;
 };
 
@@ -64,11 +83,9 @@ class AllocatorFilter {
 
  private:
   [[nodiscard]] consensus::RegionId region(Standing own) const;
-  void on_rival(Instant now, NodeId rival);
 
   consensus::RegionId heard_ = consensus::kUnknownRegion;
-  Instant rival_since_ = kLongAgo;
-  Instant rival_heard_ = kLongAgo;
+  Rival rival_;
   absl::Status failure_;
   Strangers strangers_;
 };

@@ -38,7 +38,7 @@ class ServerNode::Parts {
     });
     if (feed.version() == applied_version) return;
     coordinator.follow_table(now);
-    if (update.region_changed) {
+    if (update.region_changed || applied_version == 0) {
       ++region_changes;
       slices.set_region(now, feed.region());
       lease.set_region(feed.region());
@@ -46,6 +46,17 @@ class ServerNode::Parts {
     }
     applied_version = feed.version();
     lease.set_version(now, applied_version);
+  }
+
+  // The old table stays in place until another is whole, but nothing is forwarded by it.
+  void start_over(Instant now) {
+    if (!feed.start_over()) return;
+    if (threaded) coordinator.land(now);
+    filter.forget_table();
+    applied_version = 0;
+    lease.start_over(now);
+    share_lease_terms(now);
+    post_bulletin(now);
   }
 
   // A drained server hands its slices back as one that is stopped does, but may be added again.
@@ -131,7 +142,10 @@ ServerNode::ServerNode(Instant now, const ServerOptions& options, Outbox& outbox
 ServerNode::~ServerNode() = default;
 
 bool ServerNode::admits(Instant now, NodeId from, const wire::Envelope& message) {
-  if (!parts_->filter.admits(now, from, message)) return false;
+  if (!parts_->filter.admits(now, from, message)) {
+    if (parts_->filter.is_table_lost()) parts_->start_over(now);
+    return false;
+  }
   parts_->witness.set_region(parts_->filter.region());
   return true;
 }
