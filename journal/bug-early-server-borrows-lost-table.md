@@ -1,22 +1,19 @@
-# A server that starts before a new region's leader keeps a lost table
+# A server that started before a new region's leader kept a lost table
 
-Open. `OtherHistory.KnownIssueAServerThatStartsBeforeTheNewLeaderKeepsALostTable` shows it.
+**How it showed.** A review found it. Every allocator's disk is lost, and one server cannot be stopped. Another server starts before the region that is created anew has a leader. No replica answers it, so it copies the first one's table,
+and [belonged to the lost region](bug-other-history-believed.md) from then on. It held the old caps, took no change and got no lease. With enough such servers, they were ready on even shares of the old caps.
 
-## How it shows
+**Cause.** The first table bound a process to its region for good. The copy cannot be refused: until a new allocator speaks, the server sees just what it sees after a restart in an outage.
 
-Every allocator's disk is lost, and one server cannot be stopped. Another server starts before the region that is created anew has a leader. No replica answers it, so it copies the first one's table,
-and [belongs to the lost region](bug-other-history-believed.md) from then on. It holds the old caps, takes no change and gets no lease. In the test it is not ready, and `status` names it as of another region's history.
-It did the same with none, one and two of the three new allocators running when it started.
+**Fix.** A table binds only once the process has heard of a leader of its region. Before that, half a second of another region's leader makes the server start over: it revokes its terms as after a stopped clock,
+forgets its version and its right to pledge, and loads a snapshot. The old table stays in memory until the new one replaces it, as for any snapshot, so workers need nothing new. Nothing is forwarded by it meanwhile.
 
-Restart it once `status` shows a leader. The lender may go on running. [The manual](../docs/storage.md#after-the-loss-of-every-allocators-disk) gives the order that avoids it.
+**Tests.** `OtherHistory.ServersThatStartBeforeTheNewLeaderGiveUpALostTable`, `OtherHistory.AServerThatBorrowedItsTableOutlastsAStaleLeadersWord` and `RandomRecovery.IntoANewRegionWithServersThatStartEarly`.
 
-## Why it is open
-
-The copy cannot be refused. Until a new allocator speaks, the server sees just what it sees after a restart in an outage, where it must copy a peer's table to forward anything. So a fix has to give the table up afterwards.
+**Cost.** A server that restarted in an outage follows a region that is created anew in its place, as it would after one more restart. A server that ran in the lost region still has to be restarted.
 
 | Considered | Why not |
 | --- | --- |
 | Copy nothing while an allocator of another region is heard | It does not help a server that starts before them, and one old allocator could keep servers from starting in an outage |
-| Let the filter follow the new leader while the table is only a copy | The feed takes no version below its own, and the lease client would report the lost region's version as applied |
-| Start the node afresh inside the process | The likely fix, but not a small one: workers read the table and the gates from other threads, and leases and pledges were given by that table |
-| Exit, and let the supervisor restart it | A server has no such failure today, and a program that embeds the library would have to handle it |
+| Start the whole node afresh inside the process | Workers read the table and the gates from other threads |
+| Exit, and let the supervisor restart it | A program that embeds the library would have to handle it |

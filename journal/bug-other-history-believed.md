@@ -51,4 +51,4 @@ Two regions that were both created by 0.2.0 or earlier cannot be told apart.
 
 The fix had caused one wedge. A founder with an empty log that heard a single message of the lost region kept that id, passed it on, and refused the new region's leader. It now follows an allocator that has a leader, as a server does
 (`OtherHistory.FoundersThatHaveHeardOfTheLostRegionStillFoundTheirOwn`).
-A server that starts before the new region has a leader can [still borrow the table](bug-early-server-borrows-lost-table.md) of a running server of the lost one. It is then refused and named like that one, and the manual gives the order that avoids it.
+A server that starts before the new region has a leader can still borrow the table of a running server of the lost one, and [gives it up later](bug-early-server-borrows-lost-table.md).

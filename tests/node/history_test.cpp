@@ -86,14 +86,15 @@ TEST_F(OtherHistory, AServerThatSleptThroughANewRegionIsRefusedAndNamed) {
 
 TEST_F(OtherHistory, ServersThatStartBeforeTheNewLeaderGiveUpALostTable) {
   set_cap(100, 50);
-  kill(allocators);
+  kill({allocators[1], allocators[2]});
   run(2s);
   start({servers[0]});
   run(3s);
   ASSERT_EQ(s(0).server->status(now).lease_state, LeaseState::kHeadless);
+  kill({allocators[0]});
   start({servers[1]});
   run(3s);
-  ASSERT_EQ(s(1).server->status(now).lease_state, LeaseState::kHeadless);
+  ASSERT_EQ(s(1).server->status(now).applied_version, s(2).server->status(now).applied_version);
 
   for (const NodeId id : allocators) hosts.at(id).log = {};
   start(allocators, {.bootstrap = bootstrap_of(small_region(), unix_ms())});
