@@ -22,8 +22,9 @@ namespace {
 }  // namespace
 
 void Policer::admit(Instant now, std::span<const PacketHeader> packets, std::span<const Charge> charges,
-                    std::span<Decision> decisions) {
+                    std::span<Decision> decisions, Duration waited) {
   keep_up(now);
+  waited_ = waited;
   if (gates_.take_path_change()) drop_diverted(now);
   for (std::size_t i = 0; i < charges.size(); ++i) decisions[i] = admit(now, packets[i], charges[i]);
 }
@@ -83,7 +84,7 @@ void Policer::drop_diverted(Instant now) {
 Decision Policer::offer(Instant now, QueueKey key, const Path& path, const PacketHeader& header) {
   if (path.size == 0) return {Verdict::kForward};
   Packet packet{.arrived = now,
-                .unread = time_unread(now),
+                .unread = std::max(waited_, time_unread(now)),
                 .length = header.length,
                 .precedence = {.markable = header.markable && !key.ghosts},
                 .keys = {key_of(header.destination), key_of(header.source)}};
@@ -95,7 +96,7 @@ Decision Policer::offer(Instant now, QueueKey key, const Path& path, const Packe
   const Queue* const queue = path[0].held_bytes > 0 ? queues_.find(key) : nullptr;
   const Duration held_up = queue != nullptr && queue->unplaced > 0 ? answer_time_ : 0s;
 
-  Gate* refuser = nullptr;
+  Gate* refuser = waited_ > tuning::kLongestHold ? &path[0] : nullptr;
   for (std::size_t i = 0; i < path.size; ++i) {
     Gate& gate = path[i];
     // A slice that overflows is no sign of congestion while its cap has room.

@@ -25,9 +25,10 @@ class Policer {
 
   // ---- The packet path
 
-  // Fills in one decision for each packet. `charges` has their groups.
+  // Fills in one decision for each packet. `charges` has their groups. They have `waited` so long for this
+  // call, which comes off their holds.
   void admit(Instant now, std::span<const PacketHeader> packets, std::span<const Charge> charges,
-             std::span<Decision> decisions);
+             std::span<Decision> decisions, Duration waited = {});
 
   // Appends the verdict for each held packet whose wait has ended. Due at next_deadline().
   void release(Instant now, std::vector<Decision>& decisions);
@@ -101,7 +102,8 @@ class Policer {
   Timers<QueueKey> timers_;
   std::vector<Decision> released_;
   Duration answer_time_{};
-  Duration stall_{};  // The last one, as far as a timer showed it.
+  Duration waited_{};  // By the packets that are being admitted.
+  Duration stall_{};   // The last one, as far as a timer showed it.
   Instant stall_ended_ = kLongAgo;
   Instant backlog_since_ = kLongAgo;  // The packets that came during a stall may be unread between these.
   Instant backlog_until_ = kLongAgo;

@@ -15,7 +15,7 @@ inline constexpr Ticket kNoTicket = kMaxHeldPackets;
 // A packet that its caps have taken in.
 struct Packet {
   Instant arrived;
-  Duration unread{};  // For how long before that it may have lain in the socket of a stalled server.
+  Duration unread{};  // For how long before that it may have lain in a socket, or in a worker's queue.
   std::uint32_t length = 0;
   Precedence precedence;
   bool marked = false;

@@ -1,5 +1,6 @@
 #include "node/held_lines.h"
 
+#include <algorithm>
 #include <utility>
 
 namespace tidegate {
@@ -35,17 +36,25 @@ HeldLines::Line* HeldLines::find(const Charge& charge) {
   return nullptr;
 }
 
-Ticket HeldLines::add(const PacketHeader& header, const Charge& charge) {
+std::size_t HeldLines::size_of(const Customers& customers) const {
+  const auto own = [&](GroupId group) { return group == kNoGroup ? 0 : by_customer_[hash(group, kNoGroup)]; };
+  return std::max(own(customers[0]), own(customers[1]));
+}
+
+Ticket HeldLines::add(const PacketHeader& header, const Charge& charge, const Customers& customers) {
   Line* line = find(charge);
   if (line == nullptr) {
     const std::uint16_t index = take_slot(lines_, free_lines_);
     std::uint16_t& head = heads_[hash(charge.source, charge.destination)];
     line = &lines_[index];
-    *line = {
-        .source = charge.source, .destination = charge.destination, .next = std::exchange(head, index + 1)};
+    *line = {.source = charge.source,
+             .destination = charge.destination,
+             .customers = customers,
+             .next = std::exchange(head, index + 1)};
   }
   const Ticket ticket = take_slot(packets_, free_tickets_);
   packets_[ticket] = {header, line};
+  count(line->customers, 1);
   return ticket;
 }
 
@@ -71,6 +80,7 @@ void HeldLines::abandon(Line& line) {
 
 void HeldLines::remove(Ticket ticket) {
   free_tickets_.push_back(ticket);
+  count(packets_[ticket].line->customers, -1);
   close_if_empty(*packets_[ticket].line);
 }
 
@@ -81,6 +91,12 @@ void HeldLines::prune() {
     close_if_empty(*line);
     return true;
   });
+}
+
+void HeldLines::count(const Customers& customers, int change) {
+  if (customers[0] != kNoGroup) by_customer_[hash(customers[0], kNoGroup)] += change;
+  if (customers[1] != kNoGroup && customers[1] != customers[0])
+    by_customer_[hash(customers[1], kNoGroup)] += change;
 }
 
 void HeldLines::close_if_empty(Line& line) {

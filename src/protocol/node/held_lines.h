@@ -16,9 +16,13 @@ class HeldLines {
  public:
   static constexpr Ticket kNone = kMaxHeldPackets;
 
+  // The groups of a packet's two ends, for which their ceilings count too. Either may be kNoGroup.
+  using Customers = std::array<GroupId, 2>;
+
   struct Line {
     GroupId source = kNoGroup;
     GroupId destination = kNoGroup;
+    Customers customers{};
     std::uint32_t deferred = 0;  // How many the control thread has.
     std::uint32_t waiting = 0;
     Ticket first_waiting = kNone;
@@ -39,7 +43,6 @@ class HeldLines {
   HeldLines();
 
   [[nodiscard]] std::size_t size() const { return packets_.size() - free_tickets_.size(); }
-  [[nodiscard]] bool is_full() const { return size() == kMaxHeldPackets; }
   [[nodiscard]] Packet& operator[](Ticket ticket) { return packets_[ticket]; }
 
   // Quick, and sometimes true of a line that does not exist.
@@ -48,8 +51,11 @@ class HeldLines {
   }
   [[nodiscard]] Line* find(const Charge& charge);
 
+  // The packets of whichever has more. Rarely, another customer's count too.
+  [[nodiscard]] std::size_t size_of(const Customers& customers) const;
+
   // Requires room. The caller must then count it as deferred, or make it wait().
-  [[nodiscard]] Ticket add(const PacketHeader& header, const Charge& charge);
+  [[nodiscard]] Ticket add(const PacketHeader& header, const Charge& charge, const Customers& customers);
   void wait(Ticket ticket);
   void stop_waiting(Line& line);  // For the first that waits.
 
@@ -70,10 +76,12 @@ class HeldLines {
   [[nodiscard]] static std::size_t hash(GroupId source, GroupId destination) {
     return (source * 0x9e37'79b1U + destination * 0x85eb'ca6bU) >> (32U - kHashBits);
   }
+  void count(const Customers& customers, int change);
   void close_if_empty(Line& line);
   void unlink(const Line& line);
 
   std::array<std::uint16_t, 1U << kHashBits> heads_{};  // These and Line::next count from 1.
+  std::array<std::uint32_t, 1U << kHashBits> by_customer_{};
   std::vector<Line> lines_;
   std::vector<std::uint16_t> free_lines_;
   std::vector<Packet> packets_;  // By ticket.

@@ -8,10 +8,6 @@ namespace {
 
 constexpr std::size_t kRun = 64;  // Packets whose waits for memory overlap.
 
-// When the control thread is this far behind, a line with so many packets there gets no more.
-constexpr std::size_t kCrowdedRequests = kMaxHeldPackets / 2;
-constexpr std::uint32_t kLongLine = kMaxHeldPackets / 8;
-
 // A release with little room still passes so many waiters on to the control thread.
 constexpr std::size_t kFewestWaitersServed = 256;
 
@@ -173,15 +169,19 @@ bool Worker::is_behind_line(Instant now, const Charge& charge) {
 // A packet whose lanes are open waits here for its line, or a dense flow would never get back to them.
 Decision Worker::hold(Instant now, const PacketHeader& header, const Charge& charge, Overflows overflowed) {
   const HeldLines::Line* const line = held_.find(charge);
-  const bool is_flooding = line != nullptr && line->deferred > kLongLine &&
-                           requests_.write_available() < kMaxHeldPackets - kCrowdedRequests;
   const bool waits = line != nullptr && (line->first_waiting != HeldLines::kNone || !must_defer(now, *line));
+  const HeldLines::Customers customers{customer_of(charge.source), customer_of(charge.destination)};
+  const std::size_t own = held_.size_of(customers);
+  const bool is_flooding =
+      own >= HoldQuota::of_tickets(held_.size()) ||
+      ((line == nullptr || must_defer(now, *line)) &&
+       own > quota_.of_queue(now, held_.size(), kMaxHeldPackets - requests_.write_available()));
   // A full lane keeps no queue, and is busy with the one that it has inherited.
-  if (held_.is_full() || is_flooding || (waits && policer_.meets_full_lane(charge))) {
+  if (is_flooding || (waits && policer_.meets_full_lane(charge))) {
     policer_.drop(now, header, charge);
     return {Verdict::kDrop};
   }
-  const Ticket ticket = held_.add(header, charge);
+  const Ticket ticket = held_.add(header, charge, customers);
   if (waits) {
     held_.wait(ticket);
     policer_.start_waiting(now, header, charge);
@@ -189,6 +189,12 @@ Decision Worker::hold(Instant now, const PacketHeader& header, const Charge& cha
     defer(now, ticket, overflowed);
   }
   return {Verdict::kHold, ticket};
+}
+
+GroupId Worker::customer_of(GroupId slot) const {
+  const GroupId parent =
+      slot == kNoGroup ? slot : lanes_.terms(cap_id(slot, Direction::kIngress)).parent.get();
+  return parent == kNoGroup ? slot : parent;
 }
 
 bool Worker::must_defer(Instant now, const HeldLines::Line& line) const {
@@ -205,7 +211,8 @@ void Worker::defer(Instant now, Ticket ticket, Overflows overflowed) {
                   {line.source, line.destination, packet.header.length},
                   ticket,
                   overflowed,
-                  table_version_});
+                  table_version_,
+                  now});
 }
 
 std::size_t Worker::release(Instant now, std::span<Decision> released) {

@@ -10,6 +10,7 @@
 #include "datapath/lanes.h"
 #include "node/fates.h"
 #include "node/held_lines.h"
+#include "node/hold_quota.h"
 #include "node/talker_sampler.h"
 #include "packet/address_table.h"
 
@@ -93,6 +94,7 @@ class Worker {
     Ticket ticket = 0;
     Overflows overflowed{};
     std::uint32_t table_version = 0;  // No later than that of `charge`.
+    Instant at;
   };
   struct Reply {
     Decision decision;
@@ -125,6 +127,7 @@ class Worker {
   [[nodiscard]] bool is_behind_line(Instant now, const Charge& charge);
   [[nodiscard]] Decision hold(Instant now, const PacketHeader& header, const Charge& charge,
                               Overflows overflowed);
+  [[nodiscard]] GroupId customer_of(GroupId slot) const;
   void defer(Instant now, Ticket ticket, Overflows overflowed);
   [[nodiscard]] bool must_defer(Instant now, const HeldLines::Line& line) const;
   [[nodiscard]] Decision take_reply(const Reply& reply);
@@ -138,6 +141,7 @@ class Worker {
   Quiescence::Reader reader_;
   LanePolicer policer_;
   HeldLines held_;
+  HoldQuota quota_;
   std::unique_ptr<TalkerSampler> talkers_;
   Fates fates_;
 

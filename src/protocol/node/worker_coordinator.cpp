@@ -71,7 +71,7 @@ void WorkerCoordinator::take_requests(Instant now, std::uint32_t index, OnHold o
     Decision decision;
     if (charge.source == request.charge.source && charge.destination == request.charge.destination &&
         serves(now))
-      policer_.admit(now, {&request.header, 1}, {&charge, 1}, {&decision, 1});
+      policer_.admit(now, {&request.header, 1}, {&charge, 1}, {&decision, 1}, now - request.at);
     if (decision.verdict != Verdict::kHold) {
       answers_.push_back({{index, request.ticket}, decision.verdict});
       continue;

@@ -1,0 +1,109 @@
+// Packets that need the control thread come faster than it can take them.
+#include <gtest/gtest.h>
+
+#include "node/worker_rig.h"
+
+namespace tidegate {
+namespace {
+
+constexpr Rate kCap{10'000'000'000};
+constexpr GroupId kFirstOther = 3;
+constexpr GroupId kOthers = 400;
+constexpr std::size_t kFloodPerRound = 1000;  // The control thread takes 512.
+
+// Group 1 sends one packet in each round. No cap has a slice, and the pool grants all that it is asked for.
+class CrowdedWorker : public testing::Test {
+ protected:
+  CrowdedWorker() { rig.policer.gates().set_default_slice(rig.now, 0, rig.now); }
+
+  void add_others(GroupId parent) {
+    for (GroupId slot = kFirstOther; slot < kFirstOther + kOthers; ++slot) {
+      rig.table.insert(Prefix::single(WorkerRig::member_of(slot)), slot);
+      rig.set_limits(slot, {.caps = {kCap, kCap}, .serial = slot, .parent = parent});
+    }
+    rig.idle(10ms);
+  }
+
+  void control() {
+    rig.control();
+    TokenClient& tokens = rig.policer.tokens();
+    const AskId before = asks_;
+    while (tokens.has_asks()) std::ignore = tokens.ask(rig.now, 1s, 1000, [&](const Ask&) { ++asks_; });
+    for (AskId ask = before + 1; ask <= asks_; ++ask)
+      rig.policer.take(rig.now, {.ask = ask, .fit = Fit::kRoom, .until = rig.now + 30ms});
+  }
+
+  void batch(const std::vector<PacketHeader>& packets) {
+    Worker& worker = rig.coordinator.worker(0);
+    std::vector<Decision> decisions(worker.held());
+    decisions.resize(worker.release(rig.now, decisions));
+    for (const Decision& decision : decisions) {
+      const auto [at, is_quiet] = held_[decision.ticket];
+      if (!passes(decision.verdict)) continue;
+      longest_hold = std::max(longest_hold, rig.now - at);
+      quiet_passed += is_quiet ? 1 : 0;
+      if (is_quiet) last_quiet_hold = rig.now - at;
+    }
+    decisions.resize(packets.size());
+    worker.admit(rig.now, packets, decisions);
+    for (std::size_t i = 0; i < packets.size(); ++i) {
+      if (decisions[i].verdict == Verdict::kHold)
+        held_[decisions[i].ticket] = {rig.now, packets[i].destination == WorkerRig::member_of(1)};
+    }
+    worker.sent(rig.now);
+  }
+
+  void flood(int rounds, Duration gap) {
+    for (int round = 0; round < rounds; ++round, rig.now += gap) {
+      std::vector<PacketHeader> packets;
+      for (std::size_t i = 0; i < kFloodPerRound; ++i, next_ = (next_ + 1) % kOthers)
+        packets.push_back({WorkerRig::kOutside, WorkerRig::member_of(kFirstOther + next_), 576});
+      packets.push_back({WorkerRig::kOutside, WorkerRig::member_of(1), 1500});
+      batch(packets);
+      control();
+    }
+  }
+
+  void drain(Duration gap) {
+    for (int round = 0; round < 100; ++round, rig.now += gap) {
+      batch({});
+      control();
+    }
+  }
+
+  WorkerRig rig{1, /*never_holds=*/false, kCap};
+  int quiet_passed = 0;
+  Duration last_quiet_hold{};
+  Duration longest_hold{};
+
+ private:
+  std::vector<std::pair<Instant, bool>> held_{kMaxHeldPackets};
+  AskId asks_ = 0;
+  GroupId next_ = 0;
+};
+
+TEST_F(CrowdedWorker, OneCustomersCeilingsCostAnotherNoPacketAndLittleTime) {
+  add_others(2);
+  flood(300, 2ms);
+  drain(2ms);
+  EXPECT_EQ(quiet_passed, 300);
+  EXPECT_LT(last_quiet_hold, 20ms);
+}
+
+TEST_F(CrowdedWorker, ManyBusyCustomersLeaveTicketsForAQuietOne) {
+  add_others(kNoGroup);
+  flood(300, 2ms);
+  drain(2ms);
+  EXPECT_GT(quiet_passed, 0.95 * 300);
+}
+
+TEST_F(CrowdedWorker, TheWaitForTheControlThreadComesOffAPacketsHold) {
+  add_others(kNoGroup);
+  flood(200, 8ms);
+  drain(8ms);
+  EXPECT_GT(longest_hold, 200ms);
+  EXPECT_LE(longest_hold, 300ms);
+}
+
+}  // namespace
+}  // namespace tidegate
