@@ -70,6 +70,65 @@ TEST(ApiClient, NeverDeniesAChangeThatMayBeSaved) {
   }
 }
 
+TEST(ApiClient, TakesAProxysFailureForAChangeThatMayBeSaved) {
+  FakeReplica sure(http::error_response(absl::UnavailableError("it was not made")));
+  for (const int status : {500, 502, 503, 504}) {
+    FakeReplica proxy({.status = status, .body = "<html>"});
+    ApiClient client = ApiClient::create({.endpoints = {proxy.url(), sure.url()}, .patience = 100ms}).value();
+    const absl::Status error = client.delete_group("acme").status();
+    EXPECT_TRUE(absl::IsUnavailable(error)) << error;
+    EXPECT_THAT(error.message(), HasSubstr("the change may or may not be saved"));
+  }
+}
+
+// Its export takes as long as `probes` checks of its health. With none, it freezes as the export begins.
+class ExportingReplica {
+ public:
+  explicit ExportingReplica(int probes) : probes_left_(probes) {
+    http::Router router;
+    const auto add = [&](const char* path, auto handler) {
+      router.add({"GET", path, http::Access::kPublic,
+                  [this, handler](const http::Request&, const http::Reply& reply) {
+                    const std::lock_guard lock(mutex_);
+                    handler(reply);
+                  },
+                  /*max_body=*/0, /*timeout=*/1min});
+    };
+    add("/readyz", [this](const http::Reply& reply) { kept_.empty() ? reply({}) : kept_.push_back(reply); });
+    add("/v1/export", [this](const http::Reply& reply) { kept_.push_back(reply); });
+    add("/healthz", [this](const http::Reply& reply) {
+      if (probes_left_ == 0) return kept_.push_back(reply);
+      if (!kept_.empty() && --probes_left_ == 0) kept_.front()({.body = "groups"});
+      reply({});
+    });
+    server_ = http::Server::start({}, std::move(router)).value();
+  }
+  ExportingReplica(const ExportingReplica&) = delete;
+  ExportingReplica& operator=(const ExportingReplica&) = delete;
+  ~ExportingReplica() {
+    const std::lock_guard lock(mutex_);
+    kept_.clear();
+  }
+
+  [[nodiscard]] std::string url() const { return server_->url(); }
+
+ private:
+  std::mutex mutex_;
+  int probes_left_;
+  std::vector<http::Reply> kept_;
+  std::unique_ptr<http::Server> server_;
+};
+
+TEST(ApiClient, LeavesAFrozenReplicaInALongCallAndWaitsForOneThatWorks) {
+  const ExportingReplica frozen(0);
+  const ExportingReplica slow(6);
+  ApiClient client =
+      ApiClient::create({.endpoints = {frozen.url(), slow.url()}, .patience = 1s, .attempt = 1s}).value();
+  const auto answer = client.call({.method = "GET", .path = "/v1/export"}, 20s);
+  ASSERT_TRUE(answer.ok()) << answer.status();
+  EXPECT_EQ(answer->body, "groups");
+}
+
 TEST(ApiClient, AsksEachReplicaOnceAboutATokenThatOneDoesNotKnow) {
   FakeReplica behind(http::error_response(absl::UnauthenticatedError("who?")));
   FakeReplica well({.body = R"({"version": 7})"});

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <fstream>
+#include <future>
 #include <nlohmann/json.hpp>
 #include <random>
 #include <thread>
@@ -20,6 +21,7 @@ namespace {
 using Clock = std::chrono::steady_clock;
 
 constexpr auto kProbeTimeout = 300ms;
+constexpr auto kProbeGap = 250ms;
 
 http::Request group_request(std::string method, std::string_view name, const WriteOptions& options = {}) {
   http::Request request{.method = std::move(method), .path = "/v1/groups/" + http::percent_encode(name)};
@@ -48,11 +50,18 @@ absl::StatusOr<std::uint64_t> version_in(const absl::StatusOr<http::Response>& r
                                     [](const Json& json) { return json.at("version").get<std::uint64_t>(); });
 }
 
+// Such as a proxy's 504, which says nothing of what the replica behind it did.
+bool is_proxys_failure(const http::Response& response) {
+  return response.status >= 500 &&
+         !Json::parse(response.body, nullptr, false).contains("/error/code"_json_pointer);
+}
+
 // Why an attempt is worth making again elsewhere. Nothing if it has its result.
 std::optional<absl::Status> setback_in(const absl::StatusOr<http::Response>& response) {
   if (!response.ok()) {
     return absl::IsInvalidArgument(response.status()) ? std::nullopt : std::optional(response.status());
   }
+  if (is_proxys_failure(*response)) return absl::DeadlineExceededError(http::status_of(*response).message());
   const bool passing = response->status == 401 || response->status == 429 || response->status >= 502;
   return passing ? std::optional(http::status_of(*response)) : std::nullopt;
 }
@@ -137,20 +146,46 @@ void ApiClient::prefer_ready() {
   }
 }
 
+// A long call is silent while it works, so only a second connection shows that its replica has frozen.
+absl::StatusOr<http::Response> ApiClient::send_while_alive(http::Request& request,
+                                                           std::chrono::milliseconds attempt) {
+  TIDEGATE_ASSIGN(const auto probe,
+                  http::Connection::create(options_.endpoints[current_], options_.connection));
+  const std::stop_source abandon;
+  request.abandoned = abandon.get_token();
+  auto response =
+      std::async(std::launch::async, [&] { return connections_[current_]->send(request, attempt); });
+  const auto longest_silence = std::max(options_.patience, options_.attempt);
+  for (auto heard_at = Clock::now(); response.wait_for(kProbeGap) != std::future_status::ready;) {
+    const auto left = std::chrono::ceil<std::chrono::milliseconds>(heard_at + longest_silence - Clock::now());
+    if (left <= 0ms) {
+      abandon.request_stop();
+      break;
+    }
+    const auto health = probe->send({.method = "GET", .path = "/healthz"}, std::min(left, options_.attempt));
+    if (health.ok() && health->status < 500) heard_at = Clock::now();
+  }
+  return response.get();
+}
+
 absl::StatusOr<http::Response> ApiClient::exchange(http::Request request,
                                                    std::optional<std::chrono::milliseconds> attempt) {
   request.headers["authorization"] = "Bearer " + options_.token;
   if (request.method != "GET") request.headers.try_emplace("idempotency-key", random_key());
   if (!request.body.empty()) request.headers.try_emplace("content-type", "application/json");
 
-  const auto deadline = Clock::now() + options_.patience;
+  auto deadline = Clock::now() + options_.patience;
   Failures failures(request.method != "GET");
   for (std::size_t tries = 1;; ++tries) {
     if (attempt) prefer_ready();
-    auto response = connections_[current_]->send(request, attempt.value_or(options_.attempt));
+    auto response = attempt ? send_while_alive(request, *attempt)
+                            : connections_[current_]->send(request, options_.attempt);
     const std::optional<absl::Status> setback = setback_in(response);
     if (!setback) return response;
-    failures.add(*setback, response.ok());
+    failures.add(*setback, response.ok() && !is_proxys_failure(*response));
+    // Waiting for one replica must not use up the time of those that have not been tried.
+    if (request.abandoned.stop_requested() && tries < connections_.size())
+      deadline = Clock::now() + options_.patience;
     prefer_next();
     const bool tried_all = tries % connections_.size() == 0;
     if (Clock::now() >= deadline || (tried_all && failures.only_distrust())) return failures.summary();

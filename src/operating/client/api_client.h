@@ -87,6 +87,7 @@ class ApiClient {
   absl::StatusOr<std::string> get(std::string path, http::Fields query = {});
 
   // Any call. An answer that is not 2xx becomes an error. `attempt` replaces the option, for a long call.
+  // Such a call leaves a replica that has shown no sign of life for the longer of the two options.
   absl::StatusOr<http::Response> call(http::Request request,
                                       std::optional<std::chrono::milliseconds> attempt = std::nullopt);
 
@@ -108,6 +109,9 @@ class ApiClient {
 
  private:
   ApiClient() = default;
+
+  [[nodiscard]] absl::StatusOr<http::Response> send_while_alive(http::Request& request,
+                                                                std::chrono::milliseconds attempt);
 
   ClientOptions options_;
   std::vector<std::unique_ptr<http::Connection>> connections_;  // By endpoint.

@@ -22,6 +22,8 @@ constexpr std::uint64_t kMaxAnswerBytes = std::uint64_t{2} << 30;
 // A machine that is off must not use up the time that a long call is given.
 constexpr std::chrono::seconds kConnectTimeout{3};
 
+constexpr std::chrono::milliseconds kAbandonCheck{100};
+
 struct Origin {
   std::string url;
   std::string authority;
@@ -49,7 +51,10 @@ class BeastConnection final : public Connection {
                      result = thrown ? failure(thrown) : std::move(answer);
                    });
     io_.restart();
-    io_.run();
+    while (!io_.stopped()) {
+      if (request.abandoned.stop_requested() && stream_) stream_->tcp().close();
+      io_.run_for(kAbandonCheck);
+    }
     if (!result.ok()) stream_.reset();
     return result;
   }
@@ -121,8 +126,9 @@ class BeastConnection final : public Connection {
     try {
       std::rethrow_exception(thrown);
     } catch (const boost::system::system_error& error) {
-      const std::string cause =
-          error.code() == beast::error::timeout ? "no answer in time" : error.code().message();
+      const bool late =
+          error.code() == beast::error::timeout || error.code() == asio::error::operation_aborted;
+      const std::string cause = late ? "no answer in time" : error.code().message();
       const std::string message = fmt::format("{}: {}", origin_.url, cause);
       if (sent_) return absl::DeadlineExceededError(message);
       // Trying again mends a broken connection, but not a certificate.

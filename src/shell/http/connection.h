@@ -25,6 +25,7 @@ class Connection {
 
   // Any HTTP answer is a success. DeadlineExceeded means that no answer came, though the request may have
   // been acted on. After any other error it was not sent; Unauthenticated is for a failure of TLS.
+  // Another thread may end the wait through `request.abandoned`.
   [[nodiscard]] virtual absl::StatusOr<Response> send(const Request& request,
                                                       std::chrono::milliseconds timeout) = 0;
 };
