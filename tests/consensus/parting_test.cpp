@@ -75,8 +75,8 @@ TEST_F(PartingTest, ACopyOfTheDiskIsNotBelievedOnceAProcessHasRun) {
   };
   stop(first);
   const DiskContents copy = world.disk(first);
-  world.heal();
   ASSERT_TRUE(continues(first));
+  world.heal();
   ASSERT_TRUE(writes(first));
 
   cut_off_the_zone();
@@ -90,17 +90,46 @@ TEST_F(PartingTest, ACopyOfTheDiskIsNotBelievedOnceAProcessHasRun) {
   }
 }
 
-// Else a copy of its disk could go back to the sponsor, which has heard of none of that.
+// Else a copy of its disk could go back to the sponsor and that witness, which have heard of none of that.
 TEST_F(PartingTest, TheNextProcessSavesNothingBehindItsSponsorsBackWhileTheWordLasts) {
   World& world = begin_without_a_zone();
   stop(first);
   world.heal();
   world.isolate(a(leader));
+  world.isolate(s(7));
   world.start(a(first));
   EXPECT_FALSE(world.run_until([&] { return world.replica(first).is_current(); }, 5min));
   EXPECT_THAT(world.replica(first).status().problem, testing::HasSubstr("saw this replica stop"));
   EXPECT_TRUE(becomes_current(first, 20s));
   EXPECT_TRUE(writes(first));
+}
+
+TEST_F(PartingTest, AColdStartWithEveryServerDoesNotWaitForTheSponsor) {
+  World& world = begin_without_a_zone();
+  stop(first);
+  for (const int replica : {leader, second}) world.kill(a(replica));
+  for (int i = 0; i < 8; ++i) world.kill(s(i));
+  world.heal();
+  for (const int replica : {first, second}) world.start(a(replica));
+  for (int i = 0; i < 8; ++i) world.start(s(i));
+  EXPECT_TRUE(becomes_current(first, 2s));
+  EXPECT_TRUE(writes(first));
+}
+
+TEST_F(PartingTest, ACopyOfTheDiskIsNotBelievedOnceTheWordIsRevoked) {
+  World& world = begin_without_a_zone();
+  stop(first);
+  const DiskContents copy = world.disk(first);
+  world.heal();
+  world.isolate(a(leader));
+  world.start(a(first));
+  ASSERT_TRUE(becomes_current(first, 2s));
+  ASSERT_TRUE(writes(first));
+
+  world.kill(a(first));
+  world.disk(first) = copy;
+  cut_off_the_zone();
+  EXPECT_FALSE(continues(first));
 }
 
 TEST_F(PartingTest, LeavesNoWordIfTheWitnessesWillDoOrNoServerRuns) {

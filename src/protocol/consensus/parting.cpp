@@ -1,6 +1,10 @@
 #include "consensus/parting.h"
 
+#include <algorithm>
 #include <utility>
+
+#include "consensus/raft_adapter.h"
+#include "consensus/witness_quorum.h"
 
 namespace tidegate::consensus {
 namespace {
@@ -14,7 +18,12 @@ constexpr Duration kWaitForSponsor = kWordLasts + 15s;
 }  // namespace
 
 Parting::Parting(Instant now, std::uint64_t nonce, Log& log, Link& link)
-    : nonce_(nonce), log_(log), link_(link), next_ticket_(nonce), waits_until_(now + kWaitForSponsor) {}
+    : nonce_(nonce),
+      log_(log),
+      link_(link),
+      next_ticket_(nonce),
+      waits_until_(now + kWaitForSponsor),
+      witnesses_(members_of(witness_set_of(log.witnesses_entry(log.last_index())))) {}
 
 void Parting::begin(Instant now) {
   // The disk has room for one name, and the last sponsor's word must be spent first.
@@ -64,8 +73,18 @@ Index Parting::on_gate_ask(Instant now, NodeIndex from, std::uint64_t nonce) {
 
 void Parting::on_gate_answer(NodeIndex from, Index parted_at) {
   if (from != awaited_sponsor()) return;
-  if (parted_at != 0) inherited_ = parted_at;
+  if (parted_at != 0) inherited_ = log_.position_at(parted_at);
   log_.set_sponsor(std::nullopt);
+}
+
+void Parting::on_informed_witness(NodeIndex server, Term term) {
+  if (witnesses_.contains(server)) lowest_witnessed_ = std::min(lowest_witnessed_.value_or(term), term);
+}
+
+std::optional<Index> Parting::inherited() const {
+  if (!inherited_ || !lowest_witnessed_ || *lowest_witnessed_ / kEpoch > inherited_->term / kEpoch)
+    return std::nullopt;
+  return inherited_->index;
 }
 
 void Parting::tick(Instant now) {

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <map>
 #include <optional>
+#include <set>
 
 #include "consensus/link.h"
 #include "consensus/log.h"
@@ -18,6 +19,9 @@ namespace tidegate::consensus {
 // name on its disk stays out of Raft until the sponsor has answered or its word has run out. So no process
 // can have helped to save a change in between, even if this disk is a copy, unless it ran on yet another
 // disk.
+//
+// The sponsor may be down for good, so its word can also be *revoked*: by a fence that every witness has
+// adopted. For that, the word is believed only together with one informed witness that has seen no new fence.
 class Parting {
  public:
   // `nonce` is that of this process's gate.
@@ -42,8 +46,14 @@ class Parting {
     return is_silent() ? std::nullopt : log_.sponsor();
   }
 
-  // What was stable for the last process, if a sponsor has said so.
-  [[nodiscard]] std::optional<Index> inherited() const { return inherited_; }
+  void on_informed_witness(NodeIndex server, Term term);
+
+  // Those that could bear the word out. Call revoke() once all have synced a new fence.
+  [[nodiscard]] const std::set<NodeIndex>& witnesses() const { return witnesses_; }
+  void revoke() { log_.set_sponsor(std::nullopt); }
+
+  // What was stable for the last process, if a sponsor has said so and a witness bears it out.
+  [[nodiscard]] std::optional<Index> inherited() const;
 
  private:
   struct Ward {
@@ -70,7 +80,9 @@ class Parting {
   std::uint64_t next_ticket_;
 
   Instant waits_until_;
-  std::optional<Index> inherited_;
+  std::set<NodeIndex> witnesses_;
+  std::optional<Position> inherited_;
+  std::optional<Term> lowest_witnessed_;
 };
 
 }  // namespace tidegate::consensus

@@ -97,9 +97,11 @@ void RestartGate::on_testimony(Instant now, NodeId from, const wire::Testimony& 
   if (!has_questions() || testimony.ask().nonce() != options_.seed) return;
   const bool informed = testimony.uninformed() == 0;
   if (!informed && !testimony.restored()) return;
-  Evidence& evidence = testimonies_[direct ? from.index : testimony.relayed_from()];
+  const NodeIndex server = direct ? from.index : testimony.relayed_from();
+  Evidence& evidence = testimonies_[server];
   evidence.term = std::max(evidence.term, testimony.term());
   if (informed) evidence.informed_term = std::max(evidence.informed_term.value_or(0), testimony.term());
+  if (informed) parting_.on_informed_witness(server, testimony.term());
   evidence.position = std::max(evidence.position, position_of(testimony.position()));
   learn_witnesses(testimony.witnesses());
   judge(now);
@@ -145,7 +147,7 @@ void RestartGate::ask() {
   const Term witness_fence = replicas_fenced_ ? fence_ : 0;
   Message to_peers = gate_ask(options_.seed, link_.self(), fence_);
   to_peers.mutable_gate_ask()->set_relay_fence(witness_fence);
-  for (const NodeIndex server : members_of(witnesses_)) {
+  for (const NodeIndex server : servers_to_ask()) {
     if (has_testified_informed(server, witness_fence)) continue;
     link_.to_server(server, gate_ask(options_.seed, link_.self(), witness_fence));
     if (!peers_.empty()) to_peers.mutable_gate_ask()->add_relay_to(server);
@@ -155,11 +157,11 @@ void RestartGate::ask() {
 
 void RestartGate::judge(Instant now) {
   if (passed_) return try_confirming(now);
-  if (voters_.empty() || (parting_.awaited_sponsor() && !options_.trust_disk)) return;
+  if (voters_.empty()) return;
   // A replica that has joined syncs when it votes, and a fence would undo that election.
   if (raft_.leader(now) || (min_log_ && fence_ == 0 && log_.awaiting_sync()))
     fence_after_ = now + kHeadStartUnderLeader;
-  try_replicas(now);
+  if (!awaits_sponsor()) try_replicas(now);
   if (!min_log_ || log_.last() < *min_log_) try_witnesses(now);
   if (min_log_ && log_.last() >= *min_log_) {
     passed_ = true;
@@ -200,7 +202,9 @@ void RestartGate::try_witnesses(Instant now) {
     raft_.abstain_through(now, fence_);
     ask_at_ = now;
   }
-  if (spread_fence(now)) join(now, options_.trust_disk ? Position{} : witnessed_position());
+  if (!spread_fence(now)) return;
+  if (awaits_sponsor()) parting_.revoke();
+  join(now, options_.trust_disk ? Position{} : witnessed_position());
 }
 
 void RestartGate::try_confirming(Instant now) {
@@ -271,6 +275,18 @@ bool RestartGate::has_testified_informed(NodeIndex server, Term term) const {
   return found != testimonies_.end() && found->second.informed_term >= term;
 }
 
+std::set<NodeIndex> RestartGate::servers_to_ask() const {
+  std::set<NodeIndex> servers = members_of(witnesses_);
+  if (awaits_sponsor()) servers.insert(parting_.witnesses().begin(), parting_.witnesses().end());
+  return servers;
+}
+
+bool RestartGate::witnesses_agree(Term term) const {
+  const auto testified = [&](NodeIndex server) { return has_testified(server, term); };
+  if (awaits_sponsor() && !std::ranges::all_of(servers_to_ask(), testified)) return false;
+  return options_.trust_disk || witnesses_reached(term);
+}
+
 bool RestartGate::witnesses_reached(Term term) const {
   return most_of(
       witnesses_, [&](NodeIndex server) { return has_testified(server, term); },
@@ -315,7 +331,10 @@ std::string RestartGate::problem() const {
                         ", and others have seen entry ", min_log_->index);
   }
   if (const std::optional<NodeIndex> sponsor = parting_.awaited_sponsor())
-    return absl::StrCat("waiting up to five minutes for a", *sponsor, ", which saw this replica stop");
+    return absl::StrCat(
+        "waiting up to five minutes for a", *sponsor,
+        ", which saw this replica stop, or for a majority of replicas and every server that ran with them",
+        silent_witnesses());
   std::string silent;
   for (const NodeIndex voter : voters_) {
     if (voter != link_.self() && !peers_.contains(voter))
@@ -332,7 +351,7 @@ std::string RestartGate::silent_witnesses() const {
   constexpr int kMostNamed = 16;
   std::string names;
   int count = 0;
-  for (const NodeIndex server : members_of(witnesses_)) {
+  for (const NodeIndex server : servers_to_ask()) {
     if (!has_testified(server, 0) && ++count <= kMostNamed) absl::StrAppend(&names, " s", server);
   }
   if (count > kMostNamed) absl::StrAppend(&names, " and ", count - kMostNamed, " more");

@@ -85,9 +85,9 @@ class RestartGate {
   [[nodiscard]] bool has_testified(NodeIndex server, Term term) const;
   [[nodiscard]] bool has_testified_informed(NodeIndex server, Term term) const;
   [[nodiscard]] bool witnesses_reached(Term term) const;
-  [[nodiscard]] bool witnesses_agree(Term term) const {
-    return options_.trust_disk || witnesses_reached(term);
-  }
+  [[nodiscard]] bool witnesses_agree(Term term) const;
+  [[nodiscard]] bool awaits_sponsor() const { return parting_.awaited_sponsor() && !options_.trust_disk; }
+  [[nodiscard]] std::set<NodeIndex> servers_to_ask() const;
   [[nodiscard]] std::size_t count_replicas(Instant now, Term term) const;
   [[nodiscard]] bool replicas_reached(Instant now, Term term) const;
   [[nodiscard]] bool leader_answered() const;
