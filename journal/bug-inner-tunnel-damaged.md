@@ -15,3 +15,8 @@ A capture showed that Linux cuts an overlay's packets before they enter a second
 **Left.** A tunnel of an unknown IP protocol, or with over 64 bytes of header, is neither finished nor counted: it cannot be told from data. The manual says so.
 
 **Review.** The reproduction passes. The unit tests and the one on kernel tunnels fail when no inner layer is followed. Nothing new was found.
+
+**Review.** An independent tester found flows in a customer's VXLAN of which every datagram arrived damaged. A tunnel's checksum is constant for a flow and a size, and for one in 65,536 it equals the pseudo-header's sum, so the search stopped at the tunnel.
+It now goes on inside, and takes the innermost checksum that completes the tunnel's. `InnerTunnel.ATunnelsChecksumThatLooksUndone*` tries every port, at two depths.
+That test found a twin: a port or a MAC address could pass for an IPv6 header at one packet size. A header that no EtherType or protocol announces now counts only if no better one follows (`AMacAddressDoesNotPass*`).
+By the same chance a finished TCP packet over `inner_mtu` is cut. No field tells it from an offloaded one and the pieces are sound, so the manual now says so.

@@ -105,6 +105,24 @@ TEST(InnerTunnel, TheInnermostChecksumIsFinished) {
   }
 }
 
+// Among all ports, each level's checksum comes to equal the sum of its pseudo-header.
+TEST(InnerTunnel, ATunnelsChecksumThatLooksUndoneHidesNothingInside) {
+  const Both tcp = kIpv4.tcp(1).after(kVxlan);
+  for (unsigned port = 0; port < 65'536; ++port) {
+    if (port == 6081) continue;  // Geneve's, whose header is another.
+    for (const Both& packet : {kIpv4.udp(port, tcp), kIpv4.udp(4789, kIpv4.udp(port, tcp).after(kVxlan))})
+      ASSERT_TRUE(forwarded(packet.unfinished) == packet.finished) << port;
+  }
+}
+
+TEST(InnerTunnel, AMacAddressDoesNotPassForAnIpv6Header) {
+  for (const Ip& inner : {kIpv4, kIpv6}) {
+    const Both tcp = inner.tcp();
+    const std::string mac = HexStringToBytes("6a000000") + big_endian(14 + tcp.finished.size() - 40, 2);
+    expect_finished(kIpv4.udp(4789, tcp.after(datagram_of(tcp.finished).substr(0, 22).replace(8, 6, mac))));
+  }
+}
+
 TEST(InnerTunnel, AnUnfinishedPacketThatIsOnlyDataStaysAsItIs) {
   const Both captured{kIpv4.tcp().unfinished, kIpv4.tcp().unfinished};
   expect_finished(kIpv4.udp(4789, captured.after(kVxlan)));

@@ -20,6 +20,7 @@ constexpr std::size_t kIpv6AddressBytes = 16;
 constexpr unsigned kIpv4InIp = 4;
 constexpr unsigned kIpv6InIp = 41;
 constexpr unsigned kEthernetInIp = 143;
+constexpr unsigned kIpv6EtherType = 0x86dd;
 constexpr unsigned kGenevePort = 6081;
 
 // Room for UDP, VXLAN, Ethernet and two VLAN tags, or their like. Geneve's options come on top.
@@ -101,10 +102,17 @@ std::optional<Layer> Layer::inner(Bytes datagram) const {
   if (protocol == kUdp && read16(datagram, transport + 2) == kGenevePort)
     start += std::size_t{read8(datagram, transport + kUdpHeaderBytes) & 0x3fU} * 4;
   const std::size_t last = std::min(start + kMostTunnelBytes, datagram.size() - kIpv4HeaderBytes);
+  // An IPv6 header has no checksum, so a port or a MAC address can pass for the start of one. Unless the
+  // protocol or an EtherType announces it, it counts only if nothing better follows.
+  std::optional<std::size_t> likely;
   for (std::size_t at = start; at <= last; at += 2) {
-    if (is_ip_packet(datagram.subspan(at))) return read(datagram, at);
+    if (!is_ip_packet(datagram.subspan(at))) continue;
+    const bool announced =
+        at == transport ? protocol == kIpv6InIp : read16(datagram, at - 2) == kIpv6EtherType;
+    if (announced || read8(datagram, at) >> 4U == 4) return read(datagram, at);
+    if (!likely) likely = at;
   }
-  return std::nullopt;
+  return likely ? read(datagram, *likely) : std::nullopt;
 }
 
 unsigned Layer::pseudo_header_sum(Bytes datagram, std::size_t length) const {

@@ -37,21 +37,22 @@ std::optional<UnfinishedPacket> UnfinishedPacket::find(Writable datagram, const 
   datagram = datagram.first(ip + header.length);
   std::optional<Layer> layer = Layer::read(datagram, ip);
   std::optional<Layer> tunnel;  // The outermost with a checksum.
+  // A tunnel's own checksum looks undone by chance for one flow and size in 65,536, so the inside goes first.
+  std::optional<UnfinishedPacket> found;
   for (int depth = 1; layer; ++depth) {
     UnfinishedPacket packet(datagram, *layer);
-    if (!packet.can_be_finished()) return packet;
-    if (packet.lacks_checksum()) {
-      if (tunnel && !packet.completes(*tunnel)) break;
+    if (!packet.can_be_finished()) return found.value_or(packet);
+    if (packet.lacks_checksum() && (!tunnel || packet.completes(*tunnel))) {
       if (depth == 1 && layer->protocol == kTcp)
         packet.plan_segments(std::min(inner_mtu, longest_datagram - std::min(longest_datagram, ip)));
-      return packet;
+      found = packet;
     }
     const std::optional<Layer> inner = layer->inner(datagram);
     if (inner && !tunnel && has_checksum(datagram, *layer)) tunnel = layer;
     layer = inner;
     if (layer && depth == kMostLayers) layer->destination.reset();
   }
-  return std::nullopt;
+  return found;
 }
 
 bool UnfinishedPacket::lacks_checksum() const {
