@@ -52,6 +52,13 @@ void for_each_removed(const wire::TableEdit& edit, const auto& visit) {
   }
 }
 
+std::vector<Prefix> removed_ceilings(const wire::TableEdit& edit) {
+  std::vector<Prefix> members;
+  for (std::string_view gone = edit.removed_ceilings(); const auto member = take_member(gone);)
+    members.push_back(*member);
+  return members;
+}
+
 // The members that the edit adds, leaving out ceilings.
 std::vector<Prefix> additions(const wire::TableEdit& edit) {
   std::vector<Prefix> members;
@@ -107,7 +114,8 @@ void GroupTable::set_limits(GroupId id, const GroupLimits& limits, ConfigUpdate*
 }
 
 void GroupTable::regroup(const wire::TableEdit& edit) {
-  addresses_.regroup(moving(edit), [&] { write(edit); });
+  addresses_.regroup(moving(edit),
+                     [&] { addresses_.regroup_ceilings(removed_ceilings(edit), [&] { write(edit); }); });
 }
 
 void GroupTable::write(const wire::TableEdit& edit) {
@@ -117,8 +125,7 @@ void GroupTable::write(const wire::TableEdit& edit) {
     const GroupId parent = limits_[slot].parent;
     parent == kNoGroup ? writer.write(member, slot) : addresses_.insert_ceiling(member, slot, parent);
   };
-  for (std::string_view gone = edit.removed_ceilings(); const auto member = take_member(gone);)
-    addresses_.erase_ceiling(*member);
+  for (const Prefix& member : removed_ceilings(edit)) addresses_.erase_ceiling(member);
   for_each_removed(edit, [&](const Prefix& member) { writer.write(member, kNoGroup); });
   for (const wire::GroupEdit& group : edit.groups()) {
     GapReader added(group.added_gaps());

@@ -265,7 +265,13 @@ void AddressTable::erase_ceiling(const Prefix& prefix) {
   });
 }
 
-void AddressTable::regroup(std::vector<Prefix> leaving, absl::FunctionRef<void()> updates) {
+void AddressTable::regroup_ceilings(std::vector<Prefix> leaving, absl::FunctionRef<void()> updates) {
+  if (leaving.empty()) return updates();
+  bridge(families_->make_ceilings(), std::move(leaving), updates);
+}
+
+void AddressTable::bridge(Families& families, std::vector<Prefix> leaving,
+                          absl::FunctionRef<void()> updates) {
   if (leaving.empty()) return updates();
   constexpr std::size_t kLookAhead = 32;
   std::ranges::sort(leaving);
@@ -273,16 +279,16 @@ void AddressTable::regroup(std::vector<Prefix> leaving, absl::FunctionRef<void()
   old->reserve(leaving.size());
   for (std::size_t i = 0; i < leaving.size(); ++i) {
     if (i + kLookAhead < leaving.size()) prefetch(leaving[i + kLookAhead]);
-    old->emplace_back(leaving[i], families_->find(leaving[i].base));
+    old->emplace_back(leaving[i], families.find(leaving[i].base));
   }
-  update([&] {
-    families_->move([&] {
-      publish(families_->leaving, old.get());
+  update(families, [&] {
+    families.move([&] {
+      publish(families.leaving, old.get());
       updates();
-      families_->regroupings.raise();
-      publish(families_->leaving, nullptr);
+      families.regroupings.raise();
+      publish(families.leaving, nullptr);
     });
-    families_->garbage.emplace_back([old] {});
+    families.garbage.emplace_back([old] {});
   });
 }
 

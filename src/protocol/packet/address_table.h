@@ -8,6 +8,7 @@
 #include <memory>
 #include <optional>
 #include <span>
+#include <utility>
 #include <vector>
 
 #include "base/address.h"
@@ -63,7 +64,12 @@ class AddressTable {
 
   // Runs `updates`, which erases `leaving` and inserts others. Until it returns, an address of `leaving` that
   // has no new group is found in its old one, so one that moves is never in none.
-  void regroup(std::vector<Prefix> leaving, absl::FunctionRef<void()> updates);
+  void regroup(std::vector<Prefix> leaving, absl::FunctionRef<void()> updates) {
+    bridge(*families_, std::move(leaving), updates);
+  }
+
+  // The same for ceilings, so an address that goes from one to another is never under none.
+  void regroup_ceilings(std::vector<Prefix> leaving, absl::FunctionRef<void()> updates);
 
   // Takes on all that `next` holds, at one instant. `next` is left with the old memory, and may only be
   // destroyed.
@@ -94,6 +100,8 @@ class AddressTable {
 
   void update(absl::FunctionRef<void()> change) { update(*families_, change); }
   void update(Families& families, absl::FunctionRef<void()> change);
+
+  void bridge(Families& families, std::vector<Prefix> leaving, absl::FunctionRef<void()> updates);
 
   std::shared_ptr<Families> families_;
   const Families* visible_;
