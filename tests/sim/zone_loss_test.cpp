@@ -45,5 +45,18 @@ TEST(ScriptedZoneLoss, AColdStartDoesNotNeedTheServerThatStoppedLast) {
   EXPECT_GT(static_cast<double>(totals.received) / static_cast<double>(totals.sent), 0.45);
 }
 
+// Its table names no replica that is left, so only its peers can tell it of the others.
+TEST(ScriptedAbsence, AServerThatWasCutOffWhileEveryReplicaWasReplacedComesBack) {
+  Story story(20s);
+  story.flood({0}, 16s);
+  story.script.fault(1s, "partition", "s0");
+  story.mishap(2s, Mishap::Kind::kReplaceReplica, "a0", 0s);
+  story.mishap(6s, Mishap::Kind::kReplaceReplica, "a1", 0s);
+  story.mishap(10s, Mishap::Kind::kReplaceReplica, "a2", 0s);
+  story.script.fault(15s, "heal");
+  const audit::Totals totals = story.play().totals;
+  EXPECT_GT(static_cast<double>(totals.received) / static_cast<double>(totals.sent), 0.45);
+}
+
 }  // namespace
 }  // namespace tidegate::sim

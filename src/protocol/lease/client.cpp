@@ -233,6 +233,7 @@ std::uint64_t version_in(const wire::LeaseMessage& message) {
   if (message.has_answer()) return message.answer().version();
   if (message.has_pledge()) return message.pledge().version();
   if (message.has_proof()) return message.proof().version();
+  if (message.has_roll_call_reply()) return message.roll_call_reply().version();
   return message.attestation().bound().version();
 }
 

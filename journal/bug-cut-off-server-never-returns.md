@@ -1,0 +1,11 @@
+# A server that missed the replacement of every allocator never came back
+
+**How it showed.** An independent tester cut a server off, replaced all three allocators, and mended the path. The server stayed `alone`.
+
+**Cause.** It sent heartbeats only to the replicas of its own table, and nothing that its peers said carried a version.
+
+**Fix.** A peer's answer to its reminders gives the peer's version, so it fetches the missing changes from that peer, as headless servers do.
+
+**Test.** `ScriptedAbsence.*`. The tester's steps now end at 99% of the cap, in one run.
+
+**What is left.** It needs one peer that it knows to be still in the fleet. Otherwise restart it with the present file.
