@@ -42,8 +42,8 @@ Outcome LiveRegion::run(const std::string& command) {
   return {WEXITSTATUS(status), read_small_file(scratch / "output").value()};
 }
 
-void LiveRegion::fault(const std::string& action, const std::string& target) {
-  const auto applied = cluster->apply(scenario::parse_fault(action, target, "").value());
+void LiveRegion::fault(const std::string& action, const std::string& target, const std::string& value) {
+  const auto applied = cluster->apply(scenario::parse_fault(action, target, value).value());
   ASSERT_TRUE(applied.ok()) << applied.status();
 }
 

@@ -40,7 +40,7 @@ class LiveRegion : public ::testing::Test {
   // Runs the shell command in the scratch folder, where `tidegate` is the program and calls this region.
   Outcome run(const std::string& command);
 
-  void fault(const std::string& action, const std::string& target = "");
+  void fault(const std::string& action, const std::string& target = "", const std::string& value = "");
 
   // Whether `holds` comes true within half a minute.
   static bool eventually(const std::function<bool()>& holds);

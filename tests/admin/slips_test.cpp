@@ -59,6 +59,37 @@ TEST_F(Slips, AChangeThatIsSavedButCannotBePrintedDoesNotExitAsIfNothingHadChang
   exit_with(1, "(tidegate group list > /dev/full)");
 }
 
+TEST_F(Slips, AFlagThatIsGivenAsFalseMeansItsOpposite) {
+  for (const auto& [flag, shadow] : {std::pair{"--shadow", true},
+                                     {"--shadow=false", false},
+                                     {"--no-shadow=false", true},
+                                     {"--no-shadow", false}}) {
+    exit_with(0, fmt::format("tidegate group set acme --cap 100Mbps {}", flag));
+    EXPECT_EQ(call("GET", "/v1/groups/acme").json["shadow"], shadow) << flag;
+  }
+}
+
+TEST_F(Slips, AWriteThatCannotHonourAConditionIsRefused) {
+  const std::string groups = "name,mode,ingress_cap,egress_cap,members\nacme,strict,10Mbps,10Mbps,\n";
+  for (const auto& [header, value] : {std::pair{"if-match", "\"1\""}, {"if-none-match", "*"}}) {
+    EXPECT_THAT(call("POST", "/v1/import", groups, {{header, value}}).error(), HasSubstr(header));
+    EXPECT_EQ(call("PUT", "/v1/servers/s0/cordon", "", {{header, value}}).status, 400);
+  }
+  EXPECT_EQ(call("GET", "/v1/groups/acme").status, 404);
+  EXPECT_EQ(call("POST", "/v1/import", groups).status, 200);
+}
+
+// Else that server would be left with one replica of three, or two of four.
+TEST_F(Slips, NoChangeOfAllocatorsCutsAServerOffFromItsMajority) {
+  fault("partition", "s1", "a2");
+  ASSERT_TRUE(eventually(
+      [&] { return testing::Value(call("GET", "/v1/status").body, HasSubstr("out of touch with a2: s1")); }));
+  EXPECT_THAT(exit_with(1, "tidegate fleet remove a1"), HasSubstr("s1 would not reach a majority"));
+  EXPECT_THAT(exit_with(1, "tidegate fleet add a3 127.0.0.1:1"), HasSubstr("s1 would not reach a majority"));
+  exit_with(0, "tidegate fleet remove a2");
+  EXPECT_TRUE(eventually([&] { return call("GET", "/v1/status").json["healthy"] == true; }));
+}
+
 TEST_F(Slips, TheLastServerCannotBeDrained) {
   for (const char* server : {"s0", "s1"})
     EXPECT_EQ(call("DELETE", fmt::format("/v1/servers/{}", server)).status, 200);

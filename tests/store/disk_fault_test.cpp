@@ -73,6 +73,22 @@ TEST_F(DiskFault, ALeaderWithAFullOrStuckDiskSaysSoAndHandsOver) {
   EXPECT_EQ(cap_at(leader), 40);
 }
 
+TEST_F(DiskFault, AReplicaWithAFullDiskIsNotReadyAndTellsNoRolloutOfWhatItLacks) {
+  overwrite(mark(first, "full"), "");
+  ApiClient full = only(first, 0s);
+  ApiClient sound = only(second, 20s);
+  // It goes on for a few hundred entries, which it holds in memory.
+  for (std::uint64_t megabits = 20; megabits < 420; ++megabits)
+    version = sound.put_group(group_with_cap(Rate{megabits * 1'000'000})).value();
+  EXPECT_TRUE(absl::IsUnavailable(full.rollout(version).status()));
+  EXPECT_FALSE(full.get("/v1/rollout/newest").ok());
+  EXPECT_THAT(full.get("/readyz").status().message(), HasSubstr("disk"));
+  EXPECT_THAT(sound.get("/v1/rollout/newest").value_or(""), HasSubstr(std::to_string(version)));
+
+  fs::remove(mark(first, "full"));
+  EXPECT_TRUE(wait_until(kPatience, [&] { return full.get("/readyz").ok() && full.rollout(version).ok(); }));
+}
+
 TEST_F(DiskFault, WithEveryDiskFullAChangeFailsClearlyAndTrafficGoesOn) {
   for (const NodeId node : {leader, first, second}) overwrite(mark(node, "full"), "");
   EXPECT_THAT(message_of(only(leader, 1ms).put_group(group_with_cap(Rate{20'000'000})).status()),

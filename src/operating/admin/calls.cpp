@@ -65,7 +65,12 @@ absl::StatusOr<std::size_t> page_size(const http::Request& request) {
   return absl::InvalidArgumentError(fmt::format("limit: must be from 1 to {}", kMaxPage));
 }
 
-absl::StatusOr<wire::Command> command_for(const http::Request& request) {
+absl::StatusOr<wire::Command> command_for(const http::Request& request, Conditions conditions) {
+  for (const char* header : {"if-match", "if-none-match"}) {
+    if (conditions == Conditions::kRefused && request.headers.contains(header))
+      return absl::InvalidArgumentError(
+          fmt::format("{}: only a write to one group takes this header", header));
+  }
   wire::Command command;
   command.set_rules(kPresentRules);
   command.set_key_names_call(true);

@@ -28,8 +28,12 @@ using Action = std::function<absl::Status(const NodeLink&, const http::Request&,
 // The parameter `limit`.
 [[nodiscard]] absl::StatusOr<std::size_t> page_size(const http::Request& request);
 
+// Whether the route honours If-Match and If-None-Match. A write must not go ahead as if it had.
+enum class Conditions : std::uint8_t { kRefused, kHonoured };
+
 // A command with no body yet: who asks, when, and under which idempotency key.
-[[nodiscard]] absl::StatusOr<wire::Command> command_for(const http::Request& request);
+[[nodiscard]] absl::StatusOr<wire::Command> command_for(const http::Request& request,
+                                                        Conditions conditions = Conditions::kRefused);
 
 [[nodiscard]] wire::CommandResult refusal_for(const absl::Status& error);
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <nlohmann/json.hpp>
+#include <set>
 
 #include "admin/calls.h"
 #include "admin/routes.h"
@@ -123,6 +124,32 @@ void fill(google::protobuf::RepeatedPtrField<wire::NodeSpec>& specs,
   }
 }
 
+// Leases need a majority too, and a newcomer may not reach a server that another replica misses.
+absl::Status check_reach(const FleetStatus& fleet, const std::vector<NodeId>& next) {
+  std::vector<NodeId> present;
+  std::set<NodeId> missed;
+  for (const FleetReplica& replica : fleet.replicas) {
+    present.push_back(replica.id);
+    missed.insert(replica.missed.begin(), replica.missed.end());
+  }
+  for (const NodeId server : missed) {
+    const auto has_majority_of = [&](const std::vector<NodeId>& list) {
+      const auto reaches = [&](const FleetReplica& replica) {
+        return replica.serving && std::ranges::count(list, replica.id) > 0 &&
+               std::ranges::count(replica.missed, server) == 0;
+      };
+      return 2 * std::ranges::count_if(fleet.replicas, reaches) > std::ssize(list);
+    };
+    if (!has_majority_of(present) || has_majority_of(next)) continue;
+    return absl::AbortedError(
+        fmt::format("{0} would not reach a majority of the allocators. `tidegate status` names those that "
+                    "miss it: check their "
+                    "firewalls, and that their files give {0}'s address if it has moved",
+                    to_string(server)));
+  }
+  return absl::OkStatus();
+}
+
 // Whether a replica may go, given those that would remain.
 using MayLeave = std::function<absl::Status(NodeId leaver, const std::vector<NodeId>& remaining)>;
 
@@ -134,6 +161,7 @@ absl::Status plan_replicas(Instant now, const AllocatorNode& node, NodeId id, co
   if (const absl::Status safe = node.check_replica_change(now, ids); !safe.ok()) {
     return absl::IsUnavailable(safe) ? safe : absl::AbortedError(safe.message());
   }
+  if (next != node.region().replicas) TIDEGATE_TRY(check_reach(node.status(now), ids));
   if (next.size() < node.region().replicas.size()) TIDEGATE_TRY(may_leave(id, ids));
   fill(*change.mutable_replicas(), node.region().replicas);
   fill(*change.mutable_next_replicas(), next);

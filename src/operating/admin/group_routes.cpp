@@ -44,7 +44,7 @@ absl::Status save_change(const NodeLink& link, const Request& request, wire::Gro
   TIDEGATE_ASSIGN(*change.mutable_name(), name_in(request));
   TIDEGATE_ASSIGN(const auto if_version, precondition_of(request));
   if (if_version) change.set_if_version(*if_version);
-  TIDEGATE_ASSIGN(wire::Command command, command_for(request));
+  TIDEGATE_ASSIGN(wire::Command command, command_for(request, Conditions::kHonoured));
   *command.mutable_groups()->add_changes() = std::move(change);
   save(link, std::move(command), reply);
   return absl::OkStatus();

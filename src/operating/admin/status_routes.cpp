@@ -99,6 +99,11 @@ std::vector<std::string> problems_of(const Overview& overview, const Json& alloc
     name_those(allocators, "out of touch with the leader",
                [](const Json& node) { return node["healthy"] == false; });
   }
+  for (const FleetReplica& replica : overview.fleet.replicas) {
+    name_those(servers, "out of touch with " + to_string(replica.id), [&](const Json& node) {
+      return std::ranges::count(replica.missed, parse_node_id(node["id"].get<std::string>())) > 0;
+    });
+  }
   // A replica that is out of touch cannot tell a silent server from its own deafness.
   const auto is_unknown = [&](const Json& node) {
     return !overview.fleet.owner && node["lease"] == "silent";
@@ -166,15 +171,23 @@ Json describe_rollout(const FleetStatus& fleet, ConfigVersion version) {
 }
 
 absl::Status get_rollout(const NodeLink& link, const Request& request, const Reply& reply) {
-  TIDEGATE_ASSIGN(const ConfigVersion version,
-                  parse_number("version", request.path_parameters.at("version")));
-  link.peek([reply, version](Instant now, AllocatorNode& node) {
+  std::optional<ConfigVersion> version;
+  if (const std::string& text = request.path_parameters.at("version"); text != "newest") {
+    TIDEGATE_ASSIGN(version, parse_number("version", text));
+  }
+  const auto answer = [reply, version](Instant now, AllocatorNode& node) {
     // A replica that has not caught up may not know the roster, and would find no straggler in an empty one.
     if (!node.serving(now)) {
       reply(http::error_response(absl::UnavailableError("this replica is catching up")));
       return;
     }
-    reply(deferred_json([fleet = node.status(now), version] { return describe_rollout(fleet, version); }));
+    reply(deferred_json([fleet = node.status(now), version] {
+      return describe_rollout(fleet, version.value_or(fleet.version));
+    }));
+  };
+  link.peek([link, reply, version, answer](Instant now, AllocatorNode& node) {
+    // Nor need one that has fallen behind know the roster of a later version.
+    version && *version <= node.applied_version() ? answer(now, node) : link.read(reply, answer);
   });
   return absl::OkStatus();
 }
@@ -185,14 +198,18 @@ absl::Status get_health(const NodeLink& link, const Request& /*request*/, const 
   return absl::OkStatus();
 }
 
+absl::Status readiness(Instant now, const AllocatorNode& node) {
+  if (!node.serving(now)) return absl::UnavailableError("this replica is catching up");
+  if (!node.replica().leader()) return absl::UnavailableError("this replica knows of no leader");
+  if (!node.replica().status().can_write)
+    return absl::UnavailableError("this replica cannot write to its disk");
+  return absl::OkStatus();
+}
+
 absl::Status get_readiness(const NodeLink& link, const Request& /*request*/, const Reply& reply) {
   link.peek([reply](Instant now, AllocatorNode& node) {
-    if (node.serving(now) && node.replica().leader()) {
-      reply(json_response({{"ok", true}}));
-      return;
-    }
-    reply(http::error_response(absl::UnavailableError(node.serving(now) ? "this replica knows of no leader"
-                                                                        : "this replica is catching up")));
+    const absl::Status ready = readiness(now, node);
+    reply(ready.ok() ? json_response({{"ok", true}}) : http::error_response(ready));
   });
   return absl::OkStatus();
 }

@@ -178,11 +178,14 @@ void add_set(CLI::App& parent) {
   const auto settings = std::make_shared<Settings>();
   add_cap_options(command, *settings);
   command.add_option("--mode", settings->mode, "A new group is strict")->type_name("strict|loose");
-  auto* shadow = command.add_flag_callback(
-      "--shadow", [settings] { settings->shadow = true; },
+  // The count is negative for `=false`, where add_flag_callback() would do nothing.
+  auto* shadow = command.add_flag_function(
+      "--shadow", [settings](std::int64_t count) { settings->shadow = count > 0; },
       "Forward everything, and count what would be dropped");
-  command.add_flag_callback(
-             "--no-shadow", [settings] { settings->shadow = false; }, "Enforce the caps")
+  command
+      .add_flag_function(
+          "--no-shadow", [settings](std::int64_t count) { settings->shadow = count <= 0; },
+          "Enforce the caps")
       ->excludes(shadow);
   command.add_option("--members,--member", settings->members.words, "All its addresses and prefixes")
       ->type_name("IP")

@@ -105,7 +105,7 @@ void add_rollout(CLI::App& app) {
   const auto wait = add_wait_options(command);
   command.callback([version, wait, target = add_target_options(command)] {
     ApiClient client = connect(*target);
-    const Json wanted = *version ? Json(**version) : get_json(client, "/v1/status").at("version");
+    const Json wanted = *version ? Json(**version) : get_json(client, "/v1/rollout/newest").at("version");
     or_fail(client.rollout(wanted));  // With nothing saved, no answer is an error.
     report_rollout(client, *target, *wait, fmt::format("Version {}. ", cell(wanted)), {{"version", wanted}});
   });

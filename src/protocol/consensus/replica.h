@@ -56,6 +56,7 @@ struct ReplicaStatus {
   std::string problem;  // What holds this replica up, in words for an operator. Empty when nothing does.
   std::optional<NodeId> leader;
   bool current = false;
+  bool can_write = true;  // Otherwise it falls behind with the next change.
   Term term = 0;
   Index last_index = 0;
   Index applied_index = 0;

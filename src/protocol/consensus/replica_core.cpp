@@ -396,6 +396,7 @@ ReplicaStatus Replica::Core::status() const {
                        .problem = problem(),
                        .leader = leader(),
                        .current = current_,
+                       .can_write = log_.disk_status().ok(),
                        .term = log_.term(),
                        .last_index = log_.last_index(),
                        .applied_index = applier_.applied(),

@@ -11,6 +11,7 @@ namespace tidegate {
 namespace {
 
 constexpr Duration kPresenceGap = 200ms;
+constexpr Duration kUnreachedAfter = 1s;
 constexpr Duration kHandOverWithin = 100ms;
 
 }  // namespace
@@ -114,6 +115,7 @@ void LeaseService::dispatch(Instant now, NodeId from, const wire::LeaseMessage& 
     const wire::Presence& presence = message.presence();
     peers_[from] = {now, presence.serving(), presence.version(), presence.placement()};
     lag_.shown(now, presence.version(), version_);
+    if (presence.serving()) reach_.note(now, from, presence.unreached(), roster_.servers());
     watch_.on_presence(now, presence);
     election_.note_placement(now, from, presence.placement());
   }
@@ -217,6 +219,12 @@ void LeaseService::announce(Instant now) {
   presence.set_stamp(stamper_.stamp(now));
   presence.set_version(version_);
   presence.set_placement(has_caught_up() && leave_by_ == kNever ? placement_ : 0);
+  if (presence.serving()) {
+    std::vector<NodeId> unreached = roster_.servers();
+    std::erase_if(unreached, [&](NodeId server) { return now < record(server).heard + kUnreachedAfter; });
+    presence.set_unreached(lease::Reach::to_bits(unreached));
+    reach_.note(now, self_, presence.unreached(), roster_.servers());
+  }
   for (const NodeId replica : quorum_.members()) {
     if (replica != self_) sender.send(replica);
   }

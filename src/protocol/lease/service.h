@@ -15,6 +15,7 @@
 #include "lease/introductions.h"
 #include "lease/loopback.h"
 #include "lease/proposer.h"
+#include "lease/reach.h"
 #include "lease/stall_meter.h"
 
 namespace tidegate {
@@ -78,6 +79,7 @@ class LeaseService {
   [[nodiscard]] lease::ServerRecord record(NodeId server) const { return grantor_.record(server); }
   [[nodiscard]] PeerRecord peer(NodeId replica) const;
   [[nodiscard]] const std::vector<NodeId>& replicas() const { return quorum_.members(); }
+  [[nodiscard]] const lease::Reach& reach() const { return reach_; }
   [[nodiscard]] const lease::Introductions& introductions() const { return introductions_; }
 
  private:
@@ -112,6 +114,7 @@ class LeaseService {
   std::optional<NodeId> leader_;
   std::uint64_t version_ = 0;
   absl::btree_map<NodeId, PeerRecord> peers_;
+  lease::Reach reach_;
   Instant next_presence_;
 
   lease::StallMeter stalls_;

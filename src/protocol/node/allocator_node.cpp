@@ -400,7 +400,8 @@ FleetStatus AllocatorNode::status(Instant now) const {
   for (const NodeId replica : parts.lease.replicas()) {
     const PeerRecord peer =
         replica == parts.id ? PeerRecord{now, serving(now), applied_version()} : parts.lease.peer(replica);
-    fleet.replicas.push_back({replica, age(now, peer.heard), peer.is_serving(now), peer.version});
+    fleet.replicas.push_back({replica, age(now, peer.heard), peer.is_serving(now), peer.version,
+                              parts.lease.reach().missed_by(now, replica)});
   }
   return fleet;
 }

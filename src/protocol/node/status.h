@@ -58,6 +58,7 @@ struct FleetReplica {
   std::optional<Duration> last_heard;
   bool serving = false;  // It has caught up since its start, and renews leases.
   std::uint64_t applied_version = 0;
+  std::vector<NodeId> missed;  // Servers that it is out of touch with, and another replica is not.
 };
 
 struct FleetStatus {

@@ -1,0 +1,15 @@
+# Replacing allocators cut servers off, while `status` said healthy
+
+**How it showed.** An independent tester moved the servers to other addresses, and later replaced two allocators with ones whose files did not list them. After the first, `status` was healthy. After the second, two servers of three had no lease.
+
+**Cause.** The roster keeps a moved server's first address, so a newcomer answered to that one. Nothing showed that a replica was out of touch with a server while the others made a majority. A firewall has the same effect.
+
+**Fix.** Each replica's `Presence` lists the servers that have not answered it for a second. `lease/reach` keeps those that another replica does reach. After one more second `status` names them, on every replica,
+and a change of allocators is refused if it would take such a server's majority. A newcomer counts as not reaching it. The manual says that a later node's file must list the servers that have moved.
+
+**Test.** `Slips.NoChangeOfAllocatorsCutsAServerOffFromItsMajority`. In the tester's steps the second `fleet replace` is now refused.
+
+**Cost.** A bit for each server in a `Presence`, only while one is silent.
+
+**Rejected.** Answering wherever a server speaks from: a second process under its name would get answers. Writing a move into the roster by itself: a stale file and a replaced server's old process would change the roster for good.
+So the newcomer still needs the right file.
