@@ -35,7 +35,6 @@
 | 1,000 servers, slowdown 1: the shortfall of all | 79% | 43%, in one run each |
 
 **Still open.** An owner that is over four times too slow for 96 servers is saturated by frames and heartbeats alone (`FloorKnownIssue.AFloodOnAnOwnerWithAnEighthOfACore`). So is one with 1,000 servers at 4 Gbps.
-The brake is not measured under overload on real processes: one rehearsal of 350 ceilings on four busy cores was invalid.
 
 **Tried.**
 
@@ -43,5 +42,31 @@ The brake is not measured under overload on real processes: one rehearsal of 350
 - The brake alone mended the flood, but left full ceilings at 6 to 16%: reports, advice and repeats still swamped the owner.
 - Spacing plans by the backlog's peak made one stall of 50 ms cost 97 ms of a cap. They go by its mean.
 
-**On real processes the brake did not help.** A rehearsal of one group with 350 full ceilings on 8 servers, on eight cores of a busy host, three seeds each: bystanders' floors were 74 to 83% at 0f7d257 and 66 to 84% at 8c13863.
-Traffic under its cap lost 12 to 19% before, and 13 to 25% after. Whether the owner or the servers were short of CPU was not traced.
+## On real processes
+
+A rehearsal of one group with 350 full ceilings on 8 servers, on eight cores of a busy host, gave bystanders 74 to 83% at 0f7d257 and 66 to 84% with the brake. Traffic under its cap lost 12 to 25% on both.
+
+**Cause.** A trace showed that the servers ran short before the owner did. All of a worker's packets share one queue to the control thread, and 32,768 tickets. The guard against a flood went by one pair of groups, so 700 thin lines passed it.
+The queue then stood at 30,000, and every customer's packets were dropped alike for want of a ticket. Those that passed had waited up to 870 ms, since a hold began only when the control thread read the packet.
+
+**Fix.** `HoldQuota` goes by customer, with its ceilings, and replaces that guard. It shortens the queue once it has stood for 100 ms. The time in the queue comes off the hold.
+
+**Tests.** `CrowdedWorker.*`. Without the fix a quiet customer passes 64 of 300 packets, and holds reach 512 ms.
+
+**Cost.** The group that floods loses more: its shortfall rose from 31 to 34% to 37 to 42% with 900 ceilings. A dense flow without a lane loses packets sooner if the control thread stalls for over 100 ms.
+
+**Results.** `tidegate lab rehearse` on 8 servers, three seeds each, alternately, on an idle machine of 32 cores. Both commits have the brake.
+
+| case | figure | before the quota | after |
+| --- | --- | --- | --- |
+| 350 ceilings | the two full bystanders' floors | 94 to 95% | 92 to 96% |
+| | the quiet one's loss | 0.1 to 0.3% | 0 to 0.5% |
+| the same, confined to eight cores | floors | 76 to 96% | 84 to 91% |
+| | loss | 0.6 to 9.8% | 0.7 to 1.4% |
+| 900 ceilings | floors | 71 to 87% | 46 to 92% |
+| | means | 89 to 94% | 92 to 98% |
+| | loss | 35 to 37% | 0.2 to 0.5% |
+| 600 full groups | floors | 21 to 76% | 49 to 92% |
+| | loss | 17 to 23% | 16 to 34% |
+
+So the first case holds for bystanders where the servers have their cores. In all of these the owner uses a whole core.
