@@ -57,6 +57,23 @@ TEST_F(Feed, ACopyIsNotPiecedTogetherFromTwoPeers) {
   expect_current(servers[0]);
 }
 
+// A server that is started before it is added hears from a peer first, whose copy each change starts over.
+TEST_F(Feed, ACopyThatChangesKeepOvertakingIsLeftForAReplicasSnapshot) {
+  import(many_rows(100, 1000, 0x64400000));
+  run(300ms);
+  cut_off = {allocator_id(0), allocator_id(1), allocator_id(2)};
+  restart(servers[0]);
+  while (chunks_from[server_id(1)] + chunks_from[server_id(2)] == 0) run(1ms);
+  cut_off.clear();
+  for (int i = 0; i < 100; ++i) {
+    commit(batch({put("busy", fmt::format("10.0.0.{}", i))}));
+    run(20ms);
+  }
+  EXPECT_TRUE(servers[0].client.loaded());
+  run(100ms);
+  expect_all_current();
+}
+
 TEST_F(Feed, ADownloadResumesAtAnotherReplica) {
   import(many_rows(400, 1000, 0x64400000));
   run(8ms);

@@ -459,5 +459,18 @@ TEST_F(GateTest, FiveReplicasSurviveTwoOldDisks) {
   EXPECT_TRUE(becomes_current(first, 1s));
 }
 
+// Its terms have 19 digits, and libraft prints two of them and three indexes into 64 bytes at each start.
+TEST_F(GateTest, ReplicasStartLongAfterARecovery) {
+  World& world = begin({.servers = 0, .snapshot_after_bytes = 40'000});
+  for (const int replica : {leader, first, second}) world.kill(a(replica));
+  for (const int replica : {leader, first, second}) world.start(a(replica), /*trust_disk=*/true);
+  ASSERT_TRUE(becomes_current(first, 5s));
+  ASSERT_TRUE(writes(first, 12'000));
+  for (const int replica : {leader, first, second}) world.kill(a(replica));
+  for (const int replica : {leader, first, second}) world.start(a(replica));
+  ASSERT_TRUE(becomes_current(first, 5s));
+  EXPECT_TRUE(writes(first));
+}
+
 }  // namespace
 }  // namespace tidegate::consensus

@@ -230,6 +230,15 @@ void FeedClient::on_chunk(Instant now, NodeId from, const wire::TableChunk& chun
   const auto belongs = [&] {
     return chunk_version == download_->version && chunk.edition() == download_->edition;
   };
+  // Changes are being made, so a peer's copy may never end. A replica keeps its snapshot still.
+  if (from == download_->lender && chunk.edition() == download_->edition &&
+      chunk_version > download_->version) {
+    download_->lender.reset();
+    start_download(0);
+    resume_from_.reset();
+    unanswered_ = 0;
+    return ask(now, next_source());
+  }
   const bool starts_over = download_->next_index == 0 || (from == source_ && unanswered_ > 0) ||
                            chunk_version > download_->version;
   if (chunk.index() == 0 && !belongs() && starts_over) start_download(chunk_version, chunk.edition());

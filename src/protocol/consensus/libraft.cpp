@@ -182,7 +182,14 @@ LibRaft::~LibRaft() { raft_close(raft_.get(), nullptr); }
 
 void LibRaft::start(Instant now) {
   RaftEntries entries;
-  for (Index index = log_.first_index(); index <= log_.last_index(); ++index) entries.add(log_.at(index));
+  // libraft prints the first and last terms into a buffer that those after a recovery overflow, whether or
+  // not anybody reads it. So it starts with the terms numbered from one, and is then given the real ones.
+  Term rank = 0;
+  for (Index index = log_.first_index(); index <= log_.last_index(); ++index) {
+    const Entry& entry = log_.at(index);
+    if (rank == 0 || entry.term != log_.at(index - 1).term) ++rank;
+    entries.add({rank, entry.kind, entry.data});
+  }
   raft_snapshot_metadata metadata{};
   raft_event event = event_of(RAFT_START);
   event.start = {log_.term(), log_.voted_for(), nullptr, log_.first_index(), entries.data(), entries.size()};
@@ -194,6 +201,9 @@ void LibRaft::start(Instant now) {
   const raft_id id = std::exchange(raft_->id, raft_id_of(kMaxNodeIndex));
   step(now, event);
   raft_->id = id;
+  raft_trail& trail = raft_->trail;
+  for (unsigned at = trail.front; at != trail.back; at = (at + 1) % trail.size)
+    trail.records[at].term = log_.at(trail.records[at].index).term;
 }
 
 bool LibRaft::step(Instant now, raft_event& event, std::span<const Entry> offered, Index offered_from) {
