@@ -1,6 +1,6 @@
 # wall-step-costs-a-lease: a wall clock that was only set stopped a server's traffic
 
-No lease is lost any more. The hole of one round trip is open: `PausedMachine.KnownIssue*` and `PausedLibrary.KnownIssue*` show it.
+No lease is lost any more, and caps of 10 Mbps or more keep their floor. The hole of one round trip is open: `PausedMachine.KnownIssue*` and `PausedLibrary.KnownIssue*` show it.
 
 **How it showed.** With 20 ms of injected delay each way, each step of +1 s made a server with one thread give up its lease: nothing left it for 300 ms. It came with [the look at the wall clock](bug-cut-off-wake-leaks.md).
 
@@ -17,10 +17,16 @@ To send during the hold would pass a strict cap by as much after a real stop, wh
 **Review.** Later runs on 40 ms paths had seconds of 89% with one thread and 80 to 88% with two, and lost one packet that had no cap.
 The hold itself cannot go. Until an answer comes, a step looks exactly like a pause that ended behind a partition, and a server that sent for those 40 ms would pass a strict cap by up to 4%.
 
-That argument accounts for 4 points of the second, and not for the other 7 to 16. Tokens that expire during the hold are the likely cause, which was not traced. Asking for them again as the doubt ends was not built.
-Nor was a longer wait in the library: it would stop a polling thread for up to 150 ms.
+That argument accounts for 4 points of the second. The simulator now plays such steps, and showed where the rest went. These are its worst seconds on 40 ms paths, with four workers:
 
-With four threads, a flooded cap's longest hole after a step was about 90 to 170 ms, against 42 to 52 ms with one. Having a worker wake the control thread did not shorten it, and was undone:
-traffic with no cap has a hole of 40 or 41 ms either way, so the longer ones come after the hold, from the cap.
+| cause | before | after | fix | test |
+| --- | --- | --- | --- | --- |
+| The control thread went on spending tokens and slices on verdicts that no worker took. They expired, and took their whole batch with them | 86.4% | 94.9% | It decides nothing while in doubt, as with one thread | `WallStep.CostsNoSecondItsFloor` |
+| In an outage, a worker still had packets in hand when the even share came back. Its cut had no date yet, so the raise was put off for a whole second | 43% of cap ÷ N | 89.2% | The raise is brought forward once the cut has a date | `AllowanceStory.AShareThatReturnsBeforeAFlightLands*` |
+| A collector that had stepped too waited up to 50 ms for its next poll | 89.2% | over 90% | It polls at once | `WallStep.CostsAnEvenShareOnlyTheTimeToProveItAnew` |
+
+A headless server also failed `/readyz` until its new proof came, and a time daemon may step a whole fleet at once. It now keeps its answer while in doubt: `WallStep.AHeadlessServerStaysReady*`.
+
+**What is left.** With a round trip of 48 ms, caps of 10 and 40 Mbps had 93% or more, and one of 2 Mbps fell from 92.6% to 89.8%. The library drops what it admits during a round trip of over 2 ms: a longer wait would stop a polling thread for up to 150 ms.
 
 The review also found that a replica could [explain a jump that was a real stop](bug-short-stop-forgotten.md).

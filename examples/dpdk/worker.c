@@ -35,14 +35,20 @@ static size_t receive(struct worker* worker, struct rte_mbuf** frames, tidegate_
 /* It never retries: a packet that leaves after the deadline may use a share that another server now has. */
 static void transmit(struct worker* worker, struct rte_mbuf** frames, uint16_t count) {
   const bool in_time = tidegate_worker_may_send(worker->policer);
-  const uint16_t sent = in_time ? rte_eth_tx_burst(kPort, worker->queue, frames, count) : 0;
+  uint16_t sent = in_time ? rte_eth_tx_burst(kPort, worker->queue, frames, count) : 0;
   for (uint16_t i = sent; i < count; ++i) {
     const struct datagram datagram = frame_datagram(frames[i]);
     tidegate_packet packet;
-    if (tidegate_parse_vxlan(datagram.bytes, datagram.size, &packet))
+    if (tidegate_parse_vxlan(datagram.bytes, datagram.size, &packet)) {
+      if (!in_time && tidegate_worker_may_send_late(worker->policer, &packet) &&
+          rte_eth_tx_burst(kPort, worker->queue, &frames[i], 1) == 1) {
+        ++sent;
+        continue;
+      }
       tidegate_worker_unsent(worker->policer, &packet, 1);
+    }
+    rte_pktmbuf_free(frames[i]);
   }
-  rte_pktmbuf_free_bulk(frames + sent, count - sent);
   worker->sent += sent;
   worker->losses.unsent += count - sent;
 }

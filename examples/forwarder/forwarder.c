@@ -28,11 +28,12 @@ static struct sockaddr_in loopback(const char* port) {
 }
 
 static void forward(const void* datagram, size_t size) {
-  if (tidegate_may_send(server) && sendto(data_socket, datagram, size, MSG_DONTWAIT,
-                                          (const struct sockaddr*)&next_hop, sizeof next_hop) >= 0)
-    return;
   tidegate_packet packet;
-  if (tidegate_parse_vxlan(datagram, size, &packet)) tidegate_unsent(server, &packet, 1);
+  if (!tidegate_parse_vxlan(datagram, size, &packet)) return;
+  const bool may_leave = tidegate_may_send(server) || tidegate_may_send_late(server, &packet);
+  if (!may_leave || sendto(data_socket, datagram, size, MSG_DONTWAIT, (const struct sockaddr*)&next_hop,
+                           sizeof next_hop) < 0)
+    tidegate_unsent(server, &packet, 1);
 }
 
 static void send_released_packets(void) {

@@ -84,6 +84,9 @@ int64_t tidegate_send_deadline_ns(const tidegate_server* server);
 /* Whether that deadline still lies ahead. */
 bool tidegate_may_send(const tidegate_server* server);
 
+/* Whether a packet that has passed may leave after that deadline too, as no cap pays for it. */
+bool tidegate_may_send_late(const tidegate_server* server, const tidegate_packet* packet);
+
 /* Names packets that have passed in this cycle but did not leave, so that they are not billed. */
 void tidegate_unsent(tidegate_server* server, const tidegate_packet* packets, size_t count);
 
@@ -159,6 +162,9 @@ int64_t tidegate_worker_deadline_ns(const tidegate_worker* worker);
 
 /* Whether that deadline still lies ahead. */
 bool tidegate_worker_may_send(const tidegate_worker* worker);
+
+/* Whether a packet that has passed may leave after that deadline too, as no cap pays for it. */
+bool tidegate_worker_may_send_late(const tidegate_worker* worker, const tidegate_packet* packet);
 
 /* Names packets that have passed in this batch but did not leave, so that they are not billed. */
 void tidegate_worker_unsent(tidegate_worker* worker, const tidegate_packet* packets, size_t count);

@@ -83,6 +83,23 @@ TEST_F(Library, TakesAnyByteButZeroInAFlagAsTrue) {
   EXPECT_NE(groups.destination, 0);
 }
 
+TEST_F(Library, LetsOnlyAPacketWithoutACapLeaveAfterItsBatchsDeadline) {
+  ASSERT_TRUE(api(30s).put_group(group_with_cap(Rate{10'000'000'000})).ok());
+  const EmbeddedServer server(config, {.workers = 1, .never_hold = true});
+  ASSERT_TRUE(server.serve_until_ready());
+  std::array packets{packet_to_member(1000), packet_to_member(1000)};
+  store_address(kOutsider, packets[1].destination);
+  std::array<tidegate_decision, 2> decisions{};
+  tidegate_worker_admit(server.worker(), tidegate_now_ns(), packets.data(), 2, decisions.data());
+  ASSERT_TRUE(wait_until(kPatience, [&] {
+    tidegate_serve(server.get());
+    return !tidegate_worker_may_send(server.worker()) &&
+           tidegate_worker_may_send_late(server.worker(), &packets[1]);
+  }));
+  EXPECT_FALSE(tidegate_worker_may_send_late(server.worker(), packets.data()));
+  tidegate_worker_sent(server.worker(), tidegate_now_ns());
+}
+
 // The test's one thread is the control thread too, so that does not run between the wake and the batch.
 class PausedLibrary : public Library, public testing::WithParamInterface<std::uint32_t> {
  protected:
@@ -94,8 +111,10 @@ class PausedLibrary : public Library, public testing::WithParamInterface<std::ui
     worker != nullptr ? tidegate_worker_admit(worker, tidegate_now_ns(), &packet, 1, &decision)
                       : tidegate_admit(server.get(), &packet, 1, &decision);
     if (decision.verdict == TIDEGATE_FORWARD) before_sending();
-    const bool in_time = worker != nullptr ? tidegate_now_ns() < tidegate_worker_deadline_ns(worker)
-                                           : tidegate_may_send(server.get());
+    const bool in_time =
+        worker != nullptr ? tidegate_now_ns() < tidegate_worker_deadline_ns(worker) ||
+                                tidegate_worker_may_send_late(worker, &packet)
+                          : tidegate_may_send(server.get()) || tidegate_may_send_late(server.get(), &packet);
     worker != nullptr ? tidegate_worker_sent(worker, tidegate_now_ns()) : tidegate_sent(server.get());
     return decision.verdict == TIDEGATE_FORWARD && in_time;
   }

@@ -1,6 +1,7 @@
 // A server's slice on the ladder of safe shares, spent through flights.
 #include <gtest/gtest.h>
 
+#include <functional>
 #include <set>
 
 #include "enforce/flight.h"
@@ -60,12 +61,14 @@ class Server {
   }
 
   // The packet leaves `lateness` later, unless its flight's deadline has passed by then.
-  bool send(std::uint32_t bytes, Duration lateness = {}) {
+  bool send(
+      std::uint32_t bytes, Duration lateness = {}, const std::function<void()>& before_landing = [] {}) {
     Flight flight;
     if (!flight.try_spend(now, ladder, std::array{&allowance}, nullptr, bytes)) return false;
     const Instant deadline = flight.deadline();
     const Area cost = allowance.price().of(bytes);
     pass(lateness);
+    before_landing();
     flight.land(now);
     if (now <= deadline) spent.push_back({now, cost});
     return true;
@@ -134,7 +137,7 @@ void change_at_random(Server& server, Dice& dice) {
   }
 }
 
-TEST(Allowance, NoWindowPassesWhatTheBooksAndTheLadderLeave) {
+void expect_random_windows_covered(const std::function<void(Server&, Dice&)>& in_flight) {
   for (std::uint64_t seed = 0; seed < 1500; ++seed) {
     Dice dice(seed);
     Server server;
@@ -143,12 +146,27 @@ TEST(Allowance, NoWindowPassesWhatTheBooksAndTheLadderLeave) {
       change_at_random(server, dice);
       const double most = to_fraction(server.allowance.meter().share()) * (dice.one_in(3) ? 600'000 : 40'000);
       server.send(1 + dice.below(1 + static_cast<std::size_t>(most)),
-                  dice.one_in(40) ? dice.between(0s, 500ms) : 0s);
+                  dice.one_in(40) ? dice.between(0s, 500ms) : 0s, [&] { in_flight(server, dice); });
     }
     server.pass(2s);
     ASSERT_GT(server.spent.size(), 5) << "seed " << seed;
     ASSERT_TRUE(every_window_is_covered(server.spent, server.owned())) << "seed " << seed;
   }
+}
+
+TEST(Allowance, NoWindowPassesWhatTheBooksAndTheLadderLeave) {
+  expect_random_windows_covered([](Server&, Dice&) {});
+}
+
+TEST(Allowance, NorIfTheLadderIsClimbedWhilePacketsAreInFlight) {
+  expect_random_windows_covered([](Server& server, Dice& dice) {
+    if (!server.allowance.is_cutting()) return;
+    if (server.now >= server.ladder.vouched_until && dice.one_in(2)) {
+      server.go_headless(dice.between(20ms, 800ms));
+    } else if (server.now < server.ladder.lease_until && server.now >= server.ladder.headless_until) {
+      server.renew(400ms, 400ms);
+    }
+  });
 }
 
 class AllowanceStory : public testing::Test, protected Server {
@@ -245,6 +263,19 @@ TEST_F(AllowanceStory, AHeadlessServerNamesTheDebtOfASliceThatItForfeits) {
   go_headless(100ms);
   forfeit();
   EXPECT_EQ(allowance.owed(now + 199ms), kEven);
+}
+
+TEST_F(AllowanceStory, AShareThatReturnsBeforeAFlightLandsWaitsOnlyForItsDebt) {
+  hold(kEven, -1s, -1s);
+  go_headless(1s);
+  pass(900ms);
+  ASSERT_TRUE(send(10'000, 110ms, [&] {
+    go_headless(1s);
+    pass(100ms);
+  }));
+  EXPECT_GE(allowance.meter().raised_at(), now + 39ms);
+  pass(140ms);
+  EXPECT_GT(send_all(), 20'000);
 }
 
 TEST_F(AllowanceStory, TheAloneRateIsTheSameOnEveryCap) {

@@ -343,7 +343,8 @@ TEST(Worker, TellsWhichPacketsNeedNoDeadline) {
   server.gates().set_limits(server.now, 2, {.caps = {kUnlimited, kCap}, .serial = 2, .parent = 1});
   server.gates().set_limits(server.now, 4, {.caps = {kUnlimited, kCap}, .serial = 4});
   const auto is_uncapped = [&](GroupId group) {
-    return server.coordinator.worker(0).is_uncapped(server.now, packet_to(group, 100));
+    return server.coordinator.worker(0).may_leave_late(server.now, packet_to(group, 100),
+                                                       [](Instant) { return true; });
   };
   EXPECT_FALSE(is_uncapped(1));
   EXPECT_FALSE(is_uncapped(2)) << "its group has a cap";

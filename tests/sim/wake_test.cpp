@@ -99,7 +99,7 @@ TEST_P(ScriptedWake, APeerThatLostTheReplicasLongBeforeTellsItToo) {
 TEST_P(ScriptedWake, ACollectorTellsAServerThatNoOtherCanReach) {
   story.flood({0, 3});
   story.script.fault(2s, "partition", "s0", "a0-2 s2-3");
-  story.script.fault(2s, "partition", "s1", "a0-2");
+  story.script.fault(1s, "partition", "s1", "a0-2");
   story.mishap(2s, kStoppedClock, "s0", 3s);
   expect_no_leak();
 }

@@ -32,6 +32,17 @@ TEST_P(RandomWorkers, PassNoCapWithoutHolding) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, RandomWorkers, testing::Range<std::uint64_t>(0, 4));
 
+// Their batches also hold packets of a cap, whose deadline passes in a stall.
+TEST(StallingWorkers, LoseNoPacketThatHasNoCap) {
+  Story story(10s);
+  story.plan.conditions.workers = {.count = 1, .longest_stall = 400ms};
+  story.script.offer(story.group, {.end = 8s, .rate = mbps(20), .bytes = 1500, .servers = {0}});
+  story.script.send(kOutsider, kOutsider, {.end = 8s, .rate = mbps(1), .bytes = 100, .servers = {0}});
+  const audit::Totals totals = simulate(story.plan, {}).report.totals;
+  EXPECT_LT(totals.received, totals.sent);
+  EXPECT_EQ(totals.sent_bytes - totals.received_bytes, 1500 * (totals.sent - totals.received));
+}
+
 class NeverHolding : public testing::TestWithParam<bool> {};
 
 // A cap of 20 Gbps moves to another server and back.

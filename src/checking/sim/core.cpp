@@ -20,7 +20,7 @@ void Core::admit(std::size_t count, Police police) {
   police(std::span(headers_).first(count), decisions_);
   for (std::size_t i = 0; i < count; ++i) {
     const Decision decision = decisions_[i];
-    const Outgoing packet{records_[i], headers_[i].markable};
+    const Outgoing packet{records_[i], headers_[i]};
     add_to_batch(packet, decision.verdict);
     if (decision.verdict != Verdict::kHold) continue;
     if (decision.ticket >= held_.size()) held_.resize(decision.ticket + 1);
@@ -37,14 +37,18 @@ void Core::release(std::span<const Decision> decisions) {
 void Core::add_to_batch(Outgoing packet, Verdict verdict) {
   if (!passes(verdict)) return;
   packet.marked = verdict == Verdict::kMark;
-  if (packet.marked && !packet.markable)
+  if (packet.marked && !packet.header.markable)
     world_.report({"mark", fmt::format("{} marked a packet that does not allow it", server_), world_.now()});
   batch_.push_back(packet);
 }
 
+void Core::keep_in_batch(absl::FunctionRef<bool(const PacketHeader&)> may_leave) {
+  std::erase_if(batch_, [&](const Outgoing& packet) { return !may_leave(packet.header); });
+}
+
 void Core::send_batch() {
   const auto received_us = static_cast<std::uint32_t>(to_micros(world_.now()));
-  for (const Outgoing packet : batch_) {
+  for (const Outgoing& packet : batch_) {
     world_.packets[packet.record].received_us = received_us;
     world_.marked_packets += packet.marked ? 1 : 0;
     check_order(packet.record);

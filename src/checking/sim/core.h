@@ -29,14 +29,14 @@ class Core {
 
   [[nodiscard]] std::size_t batch_size() const { return batch_.size(); }
   void send_batch();
-  void drop_batch() { batch_.clear(); }
+  void keep_in_batch(absl::FunctionRef<bool(const PacketHeader&)> may_leave);
 
   void crash();
 
  private:
   struct Outgoing {
     std::uint32_t record = 0;
-    bool markable = false;
+    PacketHeader header;
     bool marked = false;
   };
 

@@ -45,6 +45,7 @@ void Mishaps::begin(const Mishap& mishap, const std::vector<NodeId>& seats) {
     if (mishap.kind == kFullDisk) trouble_disk(seat, Disk::Trouble::kFull, mishap.length);
     if (mishap.kind == kLostFeed) lose_feed(seat, mishap.length);
     if (mishap.kind == kSlowLog) slow_log(seat, mishap.length);
+    if (mishap.kind == kWallStep) fleet_.server(seat.index).step_wall_clock();
     if (mishap.kind == kTwin) start_twin(seat, mishap.length);
     if (mishap.kind == kDrainServers || mishap.kind == kDeclareOff) remove_server(seat, mishap);
     if (mishap.kind == kReplaceReplica) replace_replica(seat);

@@ -17,7 +17,8 @@ std::string_view to_string(Mishap::Kind kind) {
                               "replace",
                               "stopped clock on",
                               "stopped clock in a batch on",
-                              "slow log to"};
+                              "slow log to",
+                              "step of the wall clock on"};
   return kNames.at(static_cast<std::size_t>(kind));
 }
 

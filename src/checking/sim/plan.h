@@ -24,7 +24,8 @@ struct Mishap {
     kReplaceReplica,       // A replica with a new name is added, and this one removed.
     kStoppedClock,         // A pause in which the node's clock stands still, as a virtual machine's does.
     kStoppedClockInBatch,  // The same on servers, between the verdicts on a batch and its sending.
-    kSlowLog,  // A replica's log comes at a third of the speed, as over a congested TCP connection.
+    kSlowLog,   // A replica's log comes at a third of the speed, as over a congested TCP connection.
+    kWallStep,  // A server's wall clock is set ahead.
   };
 
   Kind kind = Kind::kSlowDisk;

@@ -44,7 +44,7 @@ void ServerProcess::crash() {
   disk.crash();
   node_.reset();
   pause_in_batch_ = false;
-  awaits_core_ = false;
+  awaits_core_ = in_doubt_ = false;
   ++crashes_;
   for (Thread& thread : threads_) {
     thread.core.crash();
@@ -73,6 +73,7 @@ void ServerProcess::offer(std::uint32_t record, const PacketHeader& header) {
 }
 
 void ServerProcess::read_socket() {
+  if (in_doubt_) return;
   if (has_workers()) {
     for (std::size_t index = 0; index < threads_.size(); ++index) {
       if (threads_[index].core.unread() > 0 || !threads_[index].will_poll) begin_batch(index);
@@ -107,6 +108,7 @@ void ServerProcess::police(std::size_t packets) {
 }
 
 void ServerProcess::release(Instant now) {
+  if (in_doubt_) return;
   decisions_.clear();
   node_->release(now, decisions_);
   threads_[0].core.release(decisions_);
@@ -120,7 +122,7 @@ void ServerProcess::send_batch(Instant now) {
 
 void ServerProcess::begin_batch(std::size_t index) {
   Thread& thread = threads_[index];
-  if (state() != State::kRunning || thread.is_sending) return;
+  if (state() != State::kRunning || thread.is_sending || in_doubt_) return;
   Worker& worker = node_->worker(index);
   if (thread.core.unread() == 0 && worker.held() == 0) return;
   const Instant time = now();
@@ -179,7 +181,10 @@ void ServerProcess::send_batch(Instant now, std::size_t index) {
     for (const Reminder& reminder : reminders()) node_->receive(now, reminder.from, reminder.message);
     return true;
   };
-  now < node_->worker(index).send_deadline(heed) ? core.send_batch() : core.drop_batch();
+  Worker& worker = node_->worker(index);
+  if (now >= worker.send_deadline(heed))
+    core.keep_in_batch([&](const PacketHeader& header) { return worker.may_leave_late(now, header, heed); });
+  core.send_batch();
 }
 
 void ServerProcess::pause_in_next_batch(Duration patience) {
@@ -193,6 +198,20 @@ void ServerProcess::pause_in_next_batch(Duration patience) {
 void ServerProcess::pause_machine_in_next_batch(Duration patience) {
   pause_in_next_batch(patience);
   pauses_machine_ = true;
+}
+
+void ServerProcess::step_wall_clock() {
+  post([this](Instant now) { in_doubt_ = node_->judge_clock(now, true); });
+  follow_doubt();
+}
+
+// As in the daemon, packets stay unread and held until the step is explained.
+void ServerProcess::follow_doubt() {
+  if (!in_doubt_) return read_socket();
+  call_after(kReleasePoll, [this] {
+    post([this](Instant now) { in_doubt_ = node_->judge_clock(now, false); });
+    follow_doubt();
+  });
 }
 
 void ServerProcess::freeze() { pauses_machine_ ? pause_machine() : pause(); }

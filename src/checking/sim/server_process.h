@@ -29,6 +29,8 @@ class ServerProcess final : public Process {
   // A pause that falls between admitting a batch and sending it, or after `patience` if no batch comes.
   void pause_in_next_batch(Duration patience);
   void pause_machine_in_next_batch(Duration patience);
+
+  void step_wall_clock();
   void resume() override;
 
   // Null while it is down.
@@ -74,6 +76,7 @@ class ServerProcess final : public Process {
 
   [[nodiscard]] bool freezes_with(const Core& core);
   void send_batch(Instant now, std::size_t index);
+  void follow_doubt();
   void freeze();
   void trace_state(Instant now);
 
@@ -81,6 +84,7 @@ class ServerProcess final : public Process {
   std::optional<ServerNode> node_;
   bool pause_in_batch_ = false;
   bool pauses_machine_ = false;  // That pause stops its clock too.
+  bool in_doubt_ = false;        // Of its clock.
   bool awaits_core_ = false;     // To read its socket.
   std::string traced_state_;
 

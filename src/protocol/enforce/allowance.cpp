@@ -26,6 +26,7 @@ void Allowance::set_cap(Instant now, const Ladder& ladder, Rate cap) {
 Instant Allowance::grant(Instant now, const Ladder& ladder, Share slice, Instant since) {
   if (ladder.state(now) != state_) follow(now, ladder);
   slice_ = slice;
+  postponed_ = {};
   // The meter of a headless server does not follow its slice, so it cannot say when a part was last used.
   if (state_ == LeaseState::kHeadless) return unless_cutting(now, std::max(now + debt(now), owed_until_));
   // Without a lease or vouches there is room for one even share, and none for a second that is still in debt.
@@ -44,7 +45,10 @@ void Allowance::replace(Instant now, const Ladder& ladder, Share slice, Instant 
     owed_until_ = std::max(owed_until_, paid);
   }
   const Share before = meter_.share();
-  const Instant free_from = resize(now, ladder, unless_cutting(now, std::max(since, owed_until_)));
+  since = std::max(since, owed_until_);
+  if (cutting_ && ladder.usable(state_, slice_, cap_) > before)
+    postponed_ = {now + kWindow, std::max({now + debt(now), since, meter_.raised_at()})};
+  const Instant free_from = resize(now, ladder, unless_cutting(now, since));
   owed_unseen_until_ = std::max(owed_unseen_until_, free_from);
   cutting_unseen_ |= cutting_ && meter_.share() < before;
 }
@@ -73,6 +77,8 @@ void Allowance::date_cuts() {
   if (!free_from) return;
   cutting_ = false;
   owed_until_ = std::max(owed_until_, *free_from);
+  const Postponed raise = std::exchange(postponed_, {});
+  meter_.hasten_raise(raise.until, std::max(raise.earliest, owed_until_));
   if (std::exchange(cutting_unseen_, false)) owed_unseen_until_ = std::max(owed_unseen_until_, *free_from);
 }
 

@@ -108,6 +108,12 @@ class Allowance {
   bool cutting_ = false;
   bool cutting_unseen_ = false;
 
+  // A raise that nobody granted, put off for a window because the end of a cut was not known.
+  struct Postponed {
+    Instant until = kNever;
+    Instant earliest;
+  } postponed_;
+
   Loan loan_;
   Share small_share_ = 0;       // The most that outlasts a short lease.
   std::uint32_t payments_ = 0;  // In flights.

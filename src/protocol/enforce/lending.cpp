@@ -47,6 +47,7 @@ bool Allowance::is_too_long(std::uint32_t length) const {
 void Allowance::take_back(Instant now) {
   const Duration open = loan_.bucket().close();
   meter_.void_savings(std::max(loan_.bucket().paid_until(), meter_.paid_until()));
+  postponed_.earliest = std::max(postponed_.earliest, loan_.bucket().paid_until());
   const Loan loan = std::exchange(loan_, {});
   if (open > 0ns) recall(now, loan, area(loan.share, open), true);
 }

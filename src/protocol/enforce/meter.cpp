@@ -45,6 +45,13 @@ void Meter::raise(Instant now, Share share, Instant since, Instant held_until) {
   share_ = share;
 }
 
+void Meter::hasten_raise(Instant planned, Instant since) {
+  if (raised_at_ != planned || raises_.empty() || raises_.back().since != planned) return;
+  since = std::min(since, planned);
+  if (paid_until_ > planned) paid_until_ -= planned - since;
+  raised_at_ = raises_.back().since = since;
+}
+
 void Meter::cut(Share share) {
   check(share >= 0 && share < share_, "a cut takes from the share");
   if (earlier_.empty()) {

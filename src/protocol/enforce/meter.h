@@ -38,6 +38,11 @@ class Meter {
 
   // The added part has been this holder's since `since`, which may be past or future.
   void raise(Instant now, Share share, Instant since, Instant held_until);
+
+  // If the last raise is still to begin at `planned`, it begins at `since` instead, and so does the paying
+  // for what was spent since it was made. Older debts must be paid by then.
+  void hasten_raise(Instant planned, Instant since);
+
   void cut(Share share);
 
   // Scales the share and all that was spent of it alike, so the debt takes as long as before. Unlike raise(),

@@ -16,6 +16,7 @@ void Collector::roster_changed() {
   pledges_.assign(context_.roster.index_limit(), {});
   answered_.resize(pledges_.size(), kLongAgo);
   waiting_.clear();
+  next_poll_ = kLongAgo;
   tally_ = Tally(context_.roster.pledges_needed());
 }
 

@@ -130,6 +130,8 @@ class ServerNode::Parts {
   LeaseTerms shared_terms;
   bool leaving = false;
   bool drained = false;
+  bool in_doubt = false;  // Of its clock. No packet may leave, so a verdict would only waste what it spends.
+  bool ready_before_doubt = false;
   bool can_send = true;
   bool cordoned = false;
   Instant cordoned_at;
@@ -185,7 +187,7 @@ void ServerNode::receive(Instant now, NodeId from, const wire::Envelope& message
 
 void ServerNode::tick(Instant now) {
   Parts& parts = *parts_;
-  if (parts.threaded) serve_workers(now);
+  if (parts.threaded && !parts.in_doubt) serve_workers(now);
   if (now >= parts.lease.next_deadline()) {
     parts.lease.set_prepared_version(parts.feed.prepared_version());
     parts.lease.set_idle(
@@ -211,8 +213,10 @@ void ServerNode::serve_workers(Instant now) {
 
 Instant ServerNode::next_deadline() const {
   const Parts& parts = *parts_;
-  return std::min({parts.lease.next_deadline(), parts.feed.next_deadline(), parts.slices.next_deadline(),
-                   parts.policer.next_deadline(), parts.coordinator.next_deadline()});
+  const Instant packets =
+      parts.in_doubt ? kNever : std::min(parts.policer.next_deadline(), parts.coordinator.next_deadline());
+  return std::min(
+      {parts.lease.next_deadline(), parts.feed.next_deadline(), parts.slices.next_deadline(), packets});
 }
 
 Worker& ServerNode::worker(std::size_t index) { return parts_->coordinator.worker(index); }
@@ -233,7 +237,10 @@ void ServerNode::sent(Instant now) { parts_->coordinator.sent_here(now); }
 
 bool ServerNode::ready(Instant now) const {
   const Parts& parts = *parts_;
-  if (parts.cordoned || !parts.can_send || !parts.forwards(now)) return false;
+  if (parts.cordoned || !parts.can_send) return false;
+  // Its packets are only waiting, and a time daemon may have stepped every other server's clock too.
+  if (parts.in_doubt && !parts.leaving) return parts.ready_before_doubt;
+  if (!parts.forwards(now)) return false;
   return terms().is_open(now) || parts.lease.is_last_resort(now) ||
          (parts.lease.is_active() && parts.slices.ready(now));
 }
@@ -248,10 +255,11 @@ void ServerNode::set_override(Instant now, const Override& override) {
 
 bool ServerNode::judge_clock(Instant now, bool wall_clock_jumped) {
   if (parts_->threaded) parts_->coordinator.land(now);
-  const bool in_doubt = parts_->lease.judge_clock(now, wall_clock_jumped);
+  if (!parts_->in_doubt) parts_->ready_before_doubt = ready(now);
+  parts_->in_doubt = parts_->lease.judge_clock(now, wall_clock_jumped);
   parts_->share_lease_terms(now);
   parts_->post_bulletin(now);
-  return in_doubt;
+  return parts_->in_doubt;
 }
 
 void ServerNode::leave(Instant now) {

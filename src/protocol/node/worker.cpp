@@ -299,8 +299,9 @@ Instant Worker::table_deadline() const {
   return std::min(trusts_table_until_, bulletin_.uncapped_until.get());
 }
 
-bool Worker::is_uncapped(Instant now, const PacketHeader& header) {
-  if (now >= std::min(bulletin_.uncapped_until.get(), bulletin_.serves_until.get())) return false;
+bool Worker::may_leave_late(Instant now, const PacketHeader& header, Heed heed) {
+  if (!heed(kLongAgo) || now >= std::min(bulletin_.uncapped_until.get(), bulletin_.serves_until.get()))
+    return false;
   return !policer_.is_enforced(charge_of(header));
 }
 

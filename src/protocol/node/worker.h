@@ -69,8 +69,9 @@ class Worker {
 
   void sent(Instant now);
 
-  // Whether no cap pays for such a packet, so that one which has passed may leave after the deadline too.
-  [[nodiscard]] bool is_uncapped(Instant now, const PacketHeader& header);
+  // Whether a packet that has passed may leave after that deadline too, as no cap pays for it. It waits for
+  // nothing.
+  [[nodiscard]] bool may_leave_late(Instant now, const PacketHeader& header, Heed heed);
 
   // These book packets that have passed in this batch, but will not leave. They are not billed.
   void count_unsent(const PacketHeader& header);

@@ -176,9 +176,8 @@ std::size_t DataPort::send_in_one_call(std::span<const Datagram> datagrams) {
   const Instant deadline = worker_.send_deadline(wait);
   const auto revoked = [&] { return worker_.send_deadline(wait) < deadline; };
   const auto own_deadline = [&](const Datagram& late) {
-    if (!wait(kLongAgo)) return kLongAgo;
     const Instant time = local_now();
-    return worker_.is_uncapped(time, header_of(late)) ? time + kUnpaidPatience : kLongAgo;
+    return worker_.may_leave_late(time, header_of(late), wait) ? time + kUnpaidPatience : kLongAgo;
   };
   const std::size_t taken = writer_.send(datagrams, deadline, own_deadline, revoked);
   for (const Datagram& unsent : writer_.unsent()) worker_.count_unsent(header_of(unsent));

@@ -115,6 +115,10 @@ bool tidegate_may_send(const tidegate_server* server) {
   return tidegate_worker_may_send(&own_worker(server));
 }
 
+bool tidegate_may_send_late(const tidegate_server* server, const tidegate_packet* packet) {
+  return tidegate_worker_may_send_late(&own_worker(server), packet);
+}
+
 void tidegate_unsent(tidegate_server* server, const tidegate_packet* packets, size_t count) {
   tidegate_worker_unsent(&own_worker(server), packets, count);
 }

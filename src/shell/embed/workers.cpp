@@ -92,6 +92,15 @@ int64_t tidegate_worker_deadline_ns(const tidegate_worker* worker) {
 
 bool tidegate_worker_may_send(const tidegate_worker* worker) { return worker->deadline() != kLongAgo; }
 
+bool tidegate_worker_may_send_late(const tidegate_worker* worker, const tidegate_packet* packet) {
+  const auto heed = [worker](Instant until) {
+    return worker->reminders.spin_until_read(until, worker->waited_for);
+  };
+  const bool allowed = worker->worker.may_leave_late(local_now(), embed::header_of(*packet, false), heed);
+  worker->was_allowed |= allowed;
+  return allowed;
+}
+
 void tidegate_worker_unsent(tidegate_worker* worker, const tidegate_packet* packets, size_t count) {
   for (const tidegate_packet& packet : std::span(packets, count))
     worker->worker.count_unsent(embed::header_of(packet, false));
