@@ -77,6 +77,48 @@ TEST_F(UsageTest, AnAccountWithAFlippedBitIsOpenedAnew) {
   EXPECT_THAT(gaps(report()), IsEmpty());
 }
 
+TEST_F(UsageTest, AFlippedBitInAnAccountsBeginningNeitherHidesNorInventsAGap) {
+  region.run(100s);
+  region.kill(kS1);
+  region.run(100s);
+  const std::map<int, Second> before = gaps(report());
+  region.kill(kA0);
+  region.disk(kA0).define("UPDATE accounts SET began = began + 4096 WHERE server = 1");
+  region.disk(kA0).define("UPDATE accounts SET began = began - 4096 WHERE server = 2");
+  region.start(kA0);
+  region.run(70s);
+  for (std::uint16_t replica = 0; replica < 3; ++replica) {
+    EXPECT_THAT(gaps(report(replica)), testing::ElementsAre(testing::Pair(1, testing::Ge(before.at(1) + 69))))
+        << "a" << replica;
+  }
+}
+
+TEST_F(UsageTest, ANameThatIsDamagedIsCopiedAgain) {
+  region.run(100s);
+  for (const char* damage : {"UPDATE names SET name = 'acmd'", "UPDATE names SET serial = 5",
+                             "UPDATE name_checks SET checksum = checksum + 1"}) {
+    for (const UsageSubject& subject : {UsageSubject{.name = "acme"}, UsageSubject{}}) {
+      SCOPED_TRACE(damage);
+      region.disk(kA1).define(damage);
+      ASSERT_EQ(region.usage(1, subject).status().code(), absl::StatusCode::kUnavailable);
+      expect_exact_everywhere();
+      const UsageReport all = region.usage(1, {}).value().report;
+      ASSERT_EQ(all.groups.size(), 1);
+      EXPECT_EQ(all.groups[0].group, (NamedGroup{1, "acme"}));
+    }
+  }
+}
+
+TEST_F(UsageTest, ANameThatIsDamagedInEveryBookLeavesItsUsageUnderItsSerial) {
+  region.run(100s);
+  settle();
+  for (const NodeId replica : {kA0, kA1, kA2}) region.disk(replica).define("UPDATE names SET name = 'acmd'");
+  for (int waited = 0; !region.usage(0, {}).ok(); region.run(1s)) ASSERT_LT(++waited, 30);
+  const UsageReport all = region.usage(0, {}).value().report;
+  EXPECT_EQ(all.groups.at(0).group.name, "#1");
+  EXPECT_EQ(ingress(all).total_bytes, region.forwarded(kAcme));
+}
+
 TEST_F(UsageTest, AnIntervalWithAFlippedBitInItsStartSpreadsToNoOtherBook) {
   region.run(400s);
   region.disk(kA0).define("UPDATE intervals SET start = start & ~(1 << 14) WHERE start = 1800000000");

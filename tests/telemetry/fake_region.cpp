@@ -55,6 +55,7 @@ void FakeRegion::drive(Node& node) {
 void FakeRegion::deliver(const Delivery& delivery) {
   Node& node = nodes_.at(delivery.to);
   if (node.paused || !is_up(node.id) || node.cut_off || nodes_.at(delivery.from).cut_off) return;
+  if (cut_links_.contains(std::minmax(delivery.from, delivery.to))) return;
   RegionClock& clock = node.hub ? node.hub->clock() : node.recorder->clock();
   clock.set_wall_clock(local(node), kStart * 1s + now_.time_since_epoch() + node.wall_error);
   if (node.hub) return node.hub->receive(local(node), delivery.from, delivery.message);
@@ -134,6 +135,14 @@ void FakeRegion::open_file(Node& node, std::optional<std::filesystem::path> orig
   if (original) std::filesystem::copy(*original, node.file);
   node.disk = std::make_unique<Database>(node.file);
   node.disk->define("PRAGMA synchronous = OFF; PRAGMA wal_autocheckpoint = 0");
+}
+
+void FakeRegion::cut_link(NodeId one, NodeId other, bool cut) {
+  if (cut) {
+    cut_links_.insert(std::minmax(one, other));
+  } else {
+    cut_links_.erase(std::minmax(one, other));
+  }
 }
 
 void FakeRegion::fill_disk(NodeId id, bool full) {

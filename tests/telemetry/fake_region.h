@@ -35,6 +35,7 @@ class FakeRegion {
   [[nodiscard]] Database& disk(NodeId id) { return *nodes_.at(id).disk; }
   void pause(NodeId id, bool paused) { nodes_.at(id).paused = paused; }
   void cut_off(NodeId id, bool cut) { nodes_.at(id).cut_off = cut; }
+  void cut_link(NodeId one, NodeId other, bool cut);
   void fill_disk(NodeId id, bool full);
   void step_wall_clock(NodeId id, Duration step) { nodes_.at(id).wall_error += step; }
   void add_server(NodeId server);
@@ -115,6 +116,7 @@ class FakeRegion {
   Instant now_{};
   Region region_;
   std::map<NodeId, Node> nodes_;
+  std::set<std::pair<NodeId, NodeId>> cut_links_;
   std::multimap<Instant, Delivery> in_flight_;
   std::map<Key, std::uint64_t> forwarded_;
   std::function<void(NodeId)> watch_;

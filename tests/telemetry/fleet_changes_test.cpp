@@ -10,6 +10,7 @@ namespace {
 
 constexpr std::uint16_t kMostServers = 8;  // Each carries a group of its own.
 constexpr std::uint64_t kRate = 1000;
+constexpr int kFirstHarshSeed = 1'000'000;  // From here on, any number of servers and their disks are lost.
 
 constexpr Key key_at(std::uint16_t server) { return key_of(server + 1, Direction::kIngress); }
 
@@ -72,8 +73,8 @@ class FleetChangesTest : public testing::TestWithParam<int> {
   void disturb_a_server() {
     const NodeId server = pick(servers);
     if (!is_well(server)) {
-      if (!may_remove_dead || random() % 4 > 0) return mend(server);
-      may_remove_dead = false;
+      if (!may_remove_dead || random() % 4 > 0 || servers.size() == 1) return mend(server);
+      may_remove_dead = harsh;
       region.kill(server);
       lossy.insert(server.index);
       return remove(server);
@@ -100,7 +101,7 @@ class FleetChangesTest : public testing::TestWithParam<int> {
   }
 
   void lose_disk(NodeId server) {
-    may_lose_disk = false;
+    may_lose_disk = harsh;
     lossy.insert(server.index);
     const bool wipes = random() % 2 == 0;
     note(wipes ? "wipe" : "rewind", server);
@@ -164,10 +165,10 @@ class FleetChangesTest : public testing::TestWithParam<int> {
   std::set<NodeId> unheard;       // They may have had a run that a replica knows nothing of.
   bool wiped = false;
 
-  // Sums cannot be merged if each replica alone has heard a different server that is gone.
-  const bool drains = GetParam() % 3 == 0;
-  bool may_remove_dead = GetParam() % 3 == 1;
-  bool may_lose_disk = GetParam() % 3 == 2;
+  const bool harsh = GetParam() >= kFirstHarshSeed;
+  const bool drains = harsh || GetParam() % 3 == 0;
+  bool may_remove_dead = harsh || GetParam() % 3 == 1;
+  bool may_lose_disk = harsh || GetParam() % 3 == 2;
   std::set<NodeId> saved;
   std::string history;
 };
@@ -206,6 +207,7 @@ TEST_P(FleetChangesTest, BillsAreTrueAllAlongAndEndTheSameEverywhereWithGapsOnly
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, FleetChangesTest, testing::Range(0, 60));
+INSTANTIATE_TEST_SUITE_P(HarshSeeds, FleetChangesTest, testing::Range(kFirstHarshSeed, kFirstHarshSeed + 30));
 
 }  // namespace
 }  // namespace tidegate::telemetry

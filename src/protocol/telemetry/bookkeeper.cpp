@@ -13,16 +13,19 @@ constexpr Duration kRepeatGap = 100ms;  // Keeps repeated answers from each star
 
 }  // namespace
 
+void Bookkeeper::set_roster(wire::Roster roster) {
+  if (roster.version() != roster_.version()) next_question_ = kLongAgo;
+  roster_ = std::move(roster);
+}
+
 void Bookkeeper::tick(Instant now, Second second) {
   if (now < next_question_) return;
-  const std::int64_t count = std::max<std::int64_t>(std::ssize(servers_), 1);
+  const std::int64_t count = std::max<std::int64_t>(roster_.servers_size(), 1);
   next_question_ = now + std::clamp(kTurn * count, kShortestRound, kLongestRound) / count;
-  if (servers_.empty()) return;
+  if (roster_.servers().empty()) return;
 
-  std::set<std::uint16_t> roster;
-  for (const NodeId server : servers_) roster.insert(server.index);
-  book_.set_roster(roster, second);
-  ask(servers_[turn_++ % servers_.size()]);
+  book_.set_roster(roster_, second);
+  ask(server_id(roster_.servers(static_cast<int>(turn_++ % count))));
 }
 
 void Bookkeeper::receive(Instant now, NodeId server, const wire::Answer& answer) {

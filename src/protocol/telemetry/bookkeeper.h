@@ -1,7 +1,6 @@
 #pragma once
 
 #include <map>
-#include <vector>
 
 #include "telemetry/gatherer.h"
 #include "telemetry/usage_book.h"
@@ -14,7 +13,7 @@ class Bookkeeper {
  public:
   Bookkeeper(UsageBook& book, Outbox& outbox) : book_(book), outbox_(outbox) {}
 
-  void set_servers(std::vector<NodeId> servers) { servers_ = std::move(servers); }
+  void set_roster(wire::Roster roster);
   void tick(Instant now, Second second);
   [[nodiscard]] Instant next_deadline() const { return next_question_; }
 
@@ -27,7 +26,7 @@ class Bookkeeper {
 
   UsageBook& book_;
   Outbox& outbox_;
-  std::vector<NodeId> servers_;
+  wire::Roster roster_;
   struct Hurry {
     Second after = 0;
     Instant at = kLongAgo;

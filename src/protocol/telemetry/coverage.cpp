@@ -1,7 +1,5 @@
 #include "telemetry/coverage.h"
 
-#include <fmt/format.h>
-
 #include <algorithm>
 
 #include "base/node_id.h"
@@ -29,6 +27,14 @@ void add_edges(const Seconds& seconds, Edges& edges) {
 
 Second count(const Seconds& seconds) { return static_cast<Second>(seconds.count()); }
 
+Seconds seconds_in(Span span) {
+  const Second start = interval_of(span.from);
+  return before(span.until - start) & ~before(span.from - start);
+}
+
+// Of a part that is stored as a count.
+Second vagueness_of(const Coverage::Part& part) { return count(part.recorded) < part.reached ? part.reached : 0; }
+
 }  // namespace
 
 bool is_well_formed(const wire::Statement& statement) {
@@ -41,10 +47,11 @@ Coverage::Coverage(const wire::Coverage& columns) {
       {columns.servers_size(), columns.reached_size(), columns.covered_size(), columns.stopped_size()});
   for (int row = 0; row < rows; ++row) {
     if (columns.servers(row) >= kMaxNodeIndex) continue;
-    parts_.emplace_hint(parts_.end(), columns.servers(row),
-                        Part{.reached = std::min<Second>(columns.reached(row), kInterval),
-                             .stopped = columns.stopped(row),
-                             .recorded = before(columns.covered(row))});
+    Part part{.reached = std::min<Second>(columns.reached(row), kInterval),
+              .stopped = columns.stopped(row),
+              .recorded = before(columns.covered(row))};
+    part.vague_until = vagueness_of(part);
+    parts_.emplace_hint(parts_.end(), columns.servers(row), part);
   }
   for (const wire::Coverage::Seconds& seconds : columns.seconds()) {
     const auto part = parts_.find(seconds.server());
@@ -52,6 +59,7 @@ Coverage::Coverage(const wire::Coverage& columns) {
     part->second.recorded = from_edges(seconds.recorded());
     part->second.idle = from_edges(seconds.idle());
     part->second.doubted = from_edges(seconds.doubted());
+    part->second.vague_until = seconds.vague_until();
   }
 }
 
@@ -62,12 +70,14 @@ wire::Coverage Coverage::to_wire() const {
     columns.add_reached(part.reached);
     columns.add_covered(count(part.covered()));
     columns.add_stopped(part.stopped);
-    if (part.recorded == before(count(part.recorded)) && part.idle.none() && part.doubted.none()) continue;
+    const bool plain = part.recorded == before(count(part.recorded)) && part.idle.none() && part.doubted.none();
+    if (plain && part.vague_until == vagueness_of(part)) continue;
     wire::Coverage::Seconds& seconds = *columns.add_seconds();
     seconds.set_server(server);
     add_edges(part.recorded, *seconds.mutable_recorded());
     add_edges(part.idle, *seconds.mutable_idle());
     add_edges(part.doubted, *seconds.mutable_doubted());
+    seconds.set_vague_until(part.vague_until);
   }
   return columns;
 }
@@ -76,14 +86,21 @@ bool Coverage::admit(std::uint16_t server, const Entry& entry) {
   const Second start = interval_of(entry.span.from);
   const Second from = entry.span.from - start;
   const Second until = entry.span.until - start;
-  const Seconds seconds = before(until) & ~before(from);
+  const Seconds seconds = seconds_in(entry.span);
   Part& part = parts_[server];
   if (entry.doubted) part.doubted |= seconds & ~part.recorded;
-  if (from < part.reached) return false;
-  part.reached = until;
-  part.stopped = entry.stopped;
+  if (entry.idle ? from < part.reached : !can_take(server, entry.span)) return false;
+  if (until > part.reached) {
+    part.reached = until;
+    part.stopped = entry.stopped;
+  }
   (entry.idle ? part.idle : part.recorded) |= seconds;
   return true;
+}
+
+bool Coverage::can_take(std::uint16_t server, Span span) const {
+  const Part part = this->part(server);
+  return span.from % kInterval >= part.vague_until && (part.recorded & seconds_in(span)).none();
 }
 
 Second Coverage::Part::first_second() const {
@@ -103,16 +120,17 @@ Second Coverage::missing_seconds(std::uint16_t server, Span owed) const {
   return count(before(std::max(part.reached, owed.until)) & ~before(owed.from) & ~part.covered());
 }
 
+bool Coverage::has_more_than(const Coverage& other) const {
+  return std::ranges::any_of(parts_, [&](const auto& entry) {
+    return (entry.second.recorded & ~other.part(entry.first).recorded).any();
+  });
+}
+
 bool Coverage::exceeds(const Coverage& other) const {
-  const auto has_more = [](const Coverage& one, const Coverage& another) {
-    return std::ranges::any_of(one.parts_, [&](const auto& entry) {
-      return (entry.second.recorded & ~another.part(entry.first).recorded).any();
-    });
-  };
   const auto reaches_further = [&](const auto& entry) {
     return entry.second.reached > other.part(entry.first).reached;
   };
-  return !has_more(other, *this) && (has_more(*this, other) || std::ranges::any_of(parts_, reaches_further));
+  return !other.has_more_than(*this) && (has_more_than(other) || std::ranges::any_of(parts_, reaches_further));
 }
 
 void Coverage::succeed(const Coverage& replaced) {
@@ -133,16 +151,13 @@ void Coverage::learn(const Coverage& other) {
   }
 }
 
-// With nothing idle or in doubt this is the count of covered seconds, which earlier releases stored.
+// Earlier releases stored only the count of covered seconds, which two different books can have in common.
 std::int64_t Coverage::digest() const {
   Second recorded = 0;
-  std::string marks;
-  for (const auto& [server, part] : parts_) {
-    recorded += count(part.recorded);
-    if (part.idle.none() && part.doubted.none()) continue;
-    marks += fmt::format("{} {} {}{}", server, part.reached, part.idle.to_string(), part.doubted.to_string());
-  }
-  return recorded + (marks.empty() ? 0 : std::int64_t{checksum_of(marks)} * (std::int64_t{1} << 24U));
+  for (const auto& [server, part] : parts_) recorded += count(part.recorded);
+  wire::Coverage columns = to_wire();
+  columns.clear_stopped();  // Books do not exchange it.
+  return recorded + std::int64_t{checksum_of(columns.SerializeAsString())} * (std::int64_t{1} << 24U);
 }
 
 }  // namespace tidegate::telemetry

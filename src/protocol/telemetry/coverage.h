@@ -10,6 +10,7 @@ namespace tidegate::telemetry {
 
 // Usage is billed in intervals of this length, which start on its multiples.
 inline constexpr Second kInterval = 300;
+inline constexpr Second kBookRetention = 100 * 86400;
 
 [[nodiscard]] constexpr Second interval_of(Second second) { return second - second % kInterval; }
 
@@ -32,12 +33,20 @@ class Coverage {
     bool stopped = false;
   };
 
-  // Notes the entry. True if its bytes are to be added, and false if some of its time is passed already.
+  // Notes the entry. True if its bytes are to be added, and false if the sums may have some of its time.
   [[nodiscard]] bool admit(std::uint16_t server, const Entry& entry);
+
+  // Whether the sums are sure to have none of these seconds, which lie in this interval.
+  [[nodiscard]] bool can_take(std::uint16_t server, Span span) const;
+
+  void doubt(std::uint16_t server, Second second) { parts_[server].doubted.set(second % kInterval); }
 
   // How many of these seconds, counted from the interval's start, the server has not accounted for. Any that
   // its later statements have passed over count too.
   [[nodiscard]] Second missing_seconds(std::uint16_t server, Span owed) const;
+
+  // Whether the sums that go with this have seconds that those of `other` lack.
+  [[nodiscard]] bool has_more_than(const Coverage& other) const;
 
   // Whether the sums that go with this include all that those of `other` do, and more or later statements.
   [[nodiscard]] bool exceeds(const Coverage& other) const;
@@ -58,6 +67,7 @@ class Coverage {
     Seconds recorded;  // The sums hold the server's bytes of these.
     Seconds idle;      // The server has said that it was off.
     Seconds doubted;   // It may have forwarded more than either says.
+    Second vague_until = 0;  // Earlier releases kept only a count of the recorded seconds before this.
 
     bool operator==(const Part&) const = default;
     [[nodiscard]] Seconds covered() const { return (recorded | idle) & ~doubted; }

@@ -55,10 +55,10 @@ void Hub::set_region(const Region& region) {
   for (const ReplicaEntry& replica : region.replicas) {
     if (replica.id != self_) peers_.push_back(replica.id);
   }
-  roster_version_ = region.roster_version;
+  roster_ = roster_of(region);
   clock_.set_region(region);
-  bookkeeper_.set_servers(servers_);
-  reconciler_.set_region(peers_, servers_);
+  bookkeeper_.set_roster(roster_);
+  reconciler_.set_region(peers_, roster_);
   holdings_.set_peers(peers_);
 }
 
@@ -230,18 +230,22 @@ void Hub::usage(Instant now, const UsageSubject& subject, Span span, Done<UsageP
 // This replica may have been away when a server joined, and its roster may still be from before.
 void Hub::learn_tenures(const Answers& answers, UsageQuery& query) {
   for (const auto& [node, heard] : answers) {
+    survive(complain_, [&] { book_.adopt_tenures(heard.answer.inventory()); });
     for (const wire::Answer::Tenure& tenure : heard.answer.inventory().tenures()) {
-      survive(complain_, [&] { book_.adopt(tenure); });
       if (tenure.removed() == 0 && !tenure.stopped()) query.roster.insert(tenure.server());
     }
   }
 }
 
-// Some replica of any majority has seen each server join.
+// Some replica of any majority has seen each server join, but it may have lost its disk since.
 void Hub::check_roster(Instant now, const Answers& heard, std::function<void(absl::Status)> then) {
+  const absl::Status outdated =
+      absl::UnavailableError("servers have joined or left without this replica's knowledge; ask another");
   const auto answered = std::ranges::count_if(peers_, [&](NodeId peer) { return heard.contains(peer); });
-  if (answered >= (std::ssize(peers_) + 1) / 2) return then(absl::OkStatus());
+  if (answered == std::ssize(peers_)) return then(absl::OkStatus());
+  if (!book_.known_roster().leads_to(roster_)) return then(outdated);
   for (const NodeId server : servers_) {
+    if (answered >= (std::ssize(peers_) + 1) / 2) break;
     const auto account = book_.accounts().find(server.index);
     if (heard.contains(server) || (account != book_.accounts().end() && account->second.last().until != 0))
       continue;
@@ -253,11 +257,9 @@ void Hub::check_roster(Instant now, const Answers& heard, std::function<void(abs
   Inquiry inquiry = to_servers(question);
   inquiry.timeout = kRosterCheckTimeout;
   inquiry.repeat_after = kRosterCheckTimeout / 3;
-  gatherer_.ask(now, std::move(inquiry), [this, then = std::move(then)](Instant, const Answers& answers) {
-    then(has_newer_roster(answers, roster_version_)
-             ? absl::UnavailableError(
-                   "servers have joined or left without this replica's knowledge; ask another")
-             : absl::OkStatus());
+  const std::uint64_t known = std::max(roster_.version(), book_.known_roster().version());
+  gatherer_.ask(now, std::move(inquiry), [=, then = std::move(then)](Instant, const Answers& answers) {
+    then(has_newer_roster(answers, known) ? outdated : absl::OkStatus());
   });
 }
 

@@ -104,7 +104,7 @@ class Hub {
 
   std::vector<NodeId> servers_;
   std::vector<NodeId> peers_;
-  std::uint64_t roster_version_ = 0;
+  wire::Roster roster_;
   std::set<NodeId> silent_;
   Instant next_flush_ = kLongAgo;
 

@@ -11,16 +11,17 @@ constexpr Second kRecent = 2 * 3600;        // What the other rounds look at.
 constexpr Duration kRetryInterval = 500ms;
 constexpr Duration kMissingPeerInterval = 2s;
 constexpr Duration kMergePatience = 2 * kInterval * 1s;
+constexpr Second kBookingTime = 60;  // After an interval's end, every server in reach has been asked for it.
 constexpr Duration kAnswerTimeout = 3s;
 constexpr Duration kPausePerByte = 1us;  // Copying takes 1 MB a second at most.
 constexpr int kNamesPerAnswer = 2048;
 
 }  // namespace
 
-void Reconciler::set_region(std::vector<NodeId> peers, std::vector<NodeId> servers) {
-  if ((peers != peers_ || servers != servers_) && !in_round_) next_step_ = kLongAgo;
+void Reconciler::set_region(std::vector<NodeId> peers, wire::Roster roster) {
+  if ((peers != peers_ || roster.version() != roster_.version()) && !in_round_) next_step_ = kLongAgo;
   peers_ = std::move(peers);
-  servers_ = std::move(servers);
+  roster_ = std::move(roster);
   std::erase_if(copied_, [this](NodeId peer) { return std::ranges::count(peers_, peer) == 0; });
 }
 
@@ -38,7 +39,7 @@ void Reconciler::tick(Instant now, Second second) {
   for (; !visits_.empty(); visits_.pop_front()) {
     Visit& visit = visits_.front();
     if (visit.names_after) return ask_names(now, book_.expiry_clock(second), visit);
-    if (!visit.wanted.empty()) return ask_interval(now, visit);
+    if (!visit.wanted.empty()) return ask_interval(now, second, visit);
     if (visit.inventory_from) return ask_inventory(now, visit);
     end_visit(now, visit);
   }
@@ -55,6 +56,9 @@ void Reconciler::discard_damage(Instant now) {
 void Reconciler::begin_round(Instant now, Second second) {
   in_round_ = true;
   vouched_ = false;
+  roster_of_round_ = roster_;
+  digests_.clear();
+  for (const Second start : book_.spares().intervals()) digests_[start];
   if (!is_whole()) copied_.clear();
   const bool thorough = now >= next_thorough_round_;
   for (const NodeId peer : peers_) {
@@ -87,7 +91,7 @@ bool Reconciler::lacks_for_good(Second start, const Coverage& theirs) {
     const auto& [server, part] = entry;
     const Coverage::Part held = ours.part(server);
     return (part.recorded & ~held.recorded).any() &&
-           (held.reached >= part.reached || std::ranges::count(servers_, server_id(server)) == 0);
+           (held.reached >= part.reached || !std::ranges::binary_search(roster_.servers(), server));
   });
 }
 
@@ -101,12 +105,25 @@ void Reconciler::end_round(Instant now) {
     vouched_ || has_all ? book_.mark_whole() : ask_whether_region_is_new(now);
   }
   next_step_ = now + (!is_whole() ? kRetryInterval : has_all ? kRoundInterval : kMissingPeerInterval);
+  // No book knows of a server that this one does not. Its own roster's accounts may be yet to open.
+  const bool has_accounts = std::ranges::all_of(
+      roster_of_round_.servers(), [this](std::uint32_t server) { return book_.accounts().contains(server); });
+  if (has_all && has_accounts && !roster_of_round_.servers().empty()) book_.known_roster().raise(roster_of_round_);
+  drop_shared_spares();
+}
+
+void Reconciler::drop_shared_spares() {
+  for (const auto& [start, theirs] : digests_) {
+    const std::int64_t ours = book_.digest(start);
+    const auto agrees = [&](NodeId peer) { return theirs.contains(peer) && theirs.at(peer) == ours; };
+    if (std::ranges::all_of(peers_, agrees)) book_.spares().drop({start, start + 1});
+  }
 }
 
 // If the servers have recorded nothing from before this book was opened, no other book holds more.
 void Reconciler::ask_whether_region_is_new(Instant now) {
   Inquiry inquiry;
-  for (const NodeId server : servers_) inquiry.questions[server].mutable_time();
+  for (const std::uint32_t server : roster_.servers()) inquiry.questions[server_id(server)].mutable_time();
   gatherer_.ask(now, std::move(inquiry), [this](Instant, const Answers& answers) {
     const auto is_new = [this](const auto& entry) {
       const wire::Answer::Time& time = entry.second.answer.time();
@@ -134,9 +151,10 @@ void Reconciler::ask_inventory(Instant now, Visit& visit) {
     const wire::Answer::Inventory& inventory = answer.inventory();
     visit.inventory_from.reset();
     if (inventory.names() > book_.name_count()) visit.names_after = 0;
-    for (const wire::Answer::Tenure& tenure : inventory.tenures()) book_.adopt(tenure);
+    book_.adopt_tenures(inventory);
     for (int row = 0; row < std::min(inventory.starts_size(), inventory.digests_size()); ++row) {
       const Second start = inventory.starts(row);
+      if (digests_.contains(start)) digests_[start][visit.peer] = static_cast<std::int64_t>(inventory.digests(row));
       const bool sound = start == interval_of(start);  // No flipped bit leaves it so.
       if (sound && std::cmp_not_equal(inventory.digests(row), book_.digest(start)))
         visit.wanted.push_back(start);
@@ -145,13 +163,24 @@ void Reconciler::ask_inventory(Instant now, Visit& visit) {
   });
 }
 
-void Reconciler::ask_interval(Instant now, Visit& visit) {
+void Reconciler::ask_interval(Instant now, Second second, Visit& visit) {
+  const Second start = visit.wanted.front();
   wire::Question question;
-  question.mutable_interval()->set_start(visit.wanted.front());
-  *question.mutable_interval()->mutable_held() = book_.coverage(visit.wanted.front()).to_wire();
-  ask(now, question, [this, &visit](const wire::Answer& answer) {
-    book_.adopt(visit.wanted.front(), answer.interval());
-    if (lacks_for_good(visit.wanted.front(), Coverage(answer.interval().coverage()))) visit.unmerged = true;
+  question.mutable_interval()->set_start(start);
+  *question.mutable_interval()->mutable_held() = book_.coverage(start).to_wire();
+  question.mutable_interval()->set_spares(visit.merging);
+  ask(now, question, [this, start, second, &visit](const wire::Answer& answer) {
+    book_.adopt(start, answer.interval());
+    bool gained = false;
+    for (const wire::Spare& spare : answer.interval().spares()) gained = book_.merge(spare) || gained;
+
+    // Books differ all the time in what the servers are about to give them anyway.
+    const Coverage theirs(answer.interval().coverage());
+    const bool for_good = lacks_for_good(start, theirs);
+    const bool overdue = second >= start + kInterval + kBookingTime && theirs.has_more_than(book_.coverage(start));
+    visit.merging = (for_good || overdue) && (gained || !visit.merging);
+    if (visit.merging) return;
+    if (for_good) visit.unmerged = true;
     visit.wanted.pop_front();
   });
 }
@@ -185,7 +214,10 @@ wire::Answer Reconciler::answer(const wire::Question& question) {
     const Second start = question.interval().start();
     const Coverage coverage = book_.coverage(start);
     *answer.mutable_interval()->mutable_coverage() = coverage.to_wire();
-    if (coverage.exceeds(Coverage(question.interval().held()))) {
+    const Coverage held(question.interval().held());
+    if (question.interval().spares()) {
+      book_.spares().offer(start, held, *answer.mutable_interval());
+    } else if (coverage.exceeds(held)) {
       *answer.mutable_interval()->mutable_tallies() = to_wire(book_.tallies(start));
     }
   } else if (question.has_names()) {

@@ -13,6 +13,7 @@ namespace {
 constexpr Duration kStartingTime = 50ms;  // No server has a lease and a table sooner.
 constexpr Duration kFirstUrgingGap = 200ms;
 constexpr Duration kLongestUrgingGap = 30s;
+constexpr std::size_t kPeersToldAtOnce = 16;
 constexpr std::size_t kMostUnfiledLines = 200'000;
 constexpr Second kCeilingLinesPerAnswer = 8192;  // In each direction.
 
@@ -89,9 +90,14 @@ void Recorder::set_region(const Region& region) {
   std::map<NodeId, Second> known;
   for (const ReplicaEntry& replica : region.replicas) known[replica.id] = booked_until_[replica.id];
   booked_until_ = std::move(known);
+  peers_.clear();
+  for (const RosterEntry& server : region.servers) {
+    if (server.id != self_) peers_.push_back(server.id);
+  }
 }
 
 void Recorder::receive(Instant now, NodeId from, const wire::TelemetryMessage& message) {
+  if (message.answer().has_running_since()) return note_sighting(from, message.answer().running_since());
   if (!message.has_question()) return gatherer_.receive(now, from, message);
   if (from.role != Role::kAllocator) {
     if (message.question().has_time()) send_answer(outbox_, from, message.call(), clock_.answer(now));
@@ -116,7 +122,10 @@ void Recorder::tick(Instant now) {
   clock_.tick(now);
   gatherer_.tick(now);
   if (!resumed_ && clock_.is_set()) resume(now);
-  if (now >= next_urging_) urge_replicas(now, false);
+  if (now < next_urging_) return;
+  const bool ignored = urging_gap_ > Duration{} && !majority_has_booked(std::min(owed_until_, running_since_ + 1));
+  if (ignored) tell_peers();
+  urge_replicas(now, false);
 }
 
 Instant Recorder::next_deadline() const {
@@ -128,10 +137,23 @@ Instant Recorder::next_sample() const {
   return resumed_ ? clock_.start_of(statements_.until() + 1) : next_unfiled_;
 }
 
-bool Recorder::may_exit() const {
-  const auto has_booked = [this](const auto& replica) { return replica.second >= owed_until_; };
-  return booked_until_.empty() ||
-         (resumed_ && std::ranges::count_if(booked_until_, has_booked) > std::ssize(booked_until_) / 2);
+bool Recorder::may_exit() const { return booked_until_.empty() || (resumed_ && majority_has_booked(owed_until_)); }
+
+bool Recorder::majority_has_booked(Second until) const {
+  const auto has_booked = [until](const auto& replica) { return replica.second >= until; };
+  return std::ranges::count_if(booked_until_, has_booked) > std::ssize(booked_until_) / 2;
+}
+
+void Recorder::tell_peers() {
+  wire::Answer answer;
+  answer.set_running_since(running_since_);
+  for (std::size_t told = 0; told < std::min(kPeersToldAtOnce, peers_.size()); ++told)
+    send_answer(outbox_, peers_[(self_.index + peers_told_++) % peers_.size()], 0, answer);
+}
+
+void Recorder::note_sighting(NodeId peer, Second second) {
+  if (peer.role == Role::kServer && std::exchange(sighted_[peer], second) != second)
+    statements_.note_sighting(peer.index, second);
 }
 
 void Recorder::hold(Instant taken, Sample sample) {
@@ -153,6 +175,7 @@ void Recorder::hold(Instant taken, Sample sample) {
 void Recorder::resume(Instant now) {
   resumed_ = true;
   statements_.resume(std::max(clock_.second_at(std::min(unfiled_from_, now)), statements_.until()));
+  running_since_ = statements_.until();
   save(/*durably=*/false);
   for (Unfiled& held : std::exchange(unfiled_, {})) record(held.taken, std::move(held.sample));
   owed_until_ = statements_.closed_until();
@@ -164,6 +187,7 @@ void Recorder::record(Instant taken, Sample sample) {
   if (!resumed_) return hold(taken, std::move(sample));
   const Second now = clock_.second_at(taken);
   const Second interval = interval_of(statements_.until());
+  const bool sighted = statements_.has_sightings();
   if (now - statements_.until() > kDetailRetention) statements_.resume(now - 1);
 
   // After a stall nobody knows which second had the traffic, and giving it all to one would invent a peak.
@@ -192,7 +216,7 @@ void Recorder::record(Instant taken, Sample sample) {
     urging_gap_ = {};
     urge_replicas(taken, sample.stopping);
   }
-  save(starts_or_stops || interval_of(statements_.until()) != interval);
+  save(starts_or_stops || sighted || interval_of(statements_.until()) != interval);
 }
 
 void Recorder::record_second(Sample sample) {

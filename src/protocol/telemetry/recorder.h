@@ -54,6 +54,9 @@ class Recorder {
   void resume(Instant now);
   void save(bool durably);
   void record_second(Sample sample);
+  [[nodiscard]] bool majority_has_booked(Second until) const;
+  void tell_peers();
+  void note_sighting(NodeId peer, Second second);
   void urge_replicas(Instant now, bool with_statements);
   [[nodiscard]] wire::Answer answer(Instant now, NodeId from, const wire::Question& question);
   [[nodiscard]] wire::Answer detail(const wire::Question::Detail& question);
@@ -83,6 +86,12 @@ class Recorder {
   Duration urging_gap_{};
   std::map<NodeId, std::pair<std::uint64_t, wire::Answer>> last_answers_;  // To each replica, with the call.
   std::map<NodeId, Second> booked_until_;  // By each replica, as of its last question.
+
+  // See telemetry/sightings.h.
+  Second running_since_ = 0;
+  std::vector<NodeId> peers_;
+  std::size_t peers_told_ = 0;
+  std::map<NodeId, Second> sighted_;  // The last start that each peer has told of.
 };
 
 }  // namespace tidegate::telemetry

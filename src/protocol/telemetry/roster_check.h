@@ -5,7 +5,7 @@
 
 #include "telemetry/gatherer.h"
 
-// A replica that cannot compare its book with a majority asks the servers whether it has missed one of them.
+// A replica that cannot compare its book with all the others asks the servers whether it has missed one of them.
 namespace tidegate::telemetry {
 
 // A server's answer to a question for its inventory. The only digest is the version of its roster.

@@ -61,7 +61,7 @@ void StatementWriter::close_if_due() {
   const bool worthwhile =
       !tallies_.empty() &&
       open_.length() >= std::max(kShortestStatement, std::ssize(tallies_) / kKeysPerSecond);
-  if (partial_ || worthwhile || open_.until % kInterval == 0) close(false);
+  if (partial_ || worthwhile || has_sightings() || open_.until % kInterval == 0) close(false);
 }
 
 void StatementWriter::close(bool stopped) {
@@ -72,6 +72,7 @@ void StatementWriter::close(bool stopped) {
   unsaved_.back().set_idle(stopped_ && stopped && tallies_.empty() && !partial_);
   open_.from = open_.until;
   tallies_.clear();
+  sightings_.clear();
   first_ = false;
   partial_ = false;
   stopped_ = stopped;
@@ -123,6 +124,11 @@ wire::Statement StatementWriter::open_statement(KeyRange keys) const {
   statement.set_first(first_);
   statement.set_partial(partial_);
   *statement.mutable_tallies() = to_wire(tallies_, keys);
+  for (const auto& [server, second] : sightings_) {
+    wire::Statement::Sighting& sighting = *statement.add_sightings();
+    sighting.set_server(server);
+    sighting.set_second(second);
+  }
   return statement;
 }
 

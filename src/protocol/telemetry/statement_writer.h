@@ -4,6 +4,7 @@
 #include <span>
 
 #include "telemetry/server_log.h"
+#include "telemetry/sightings.h"
 
 namespace tidegate::telemetry {
 
@@ -26,6 +27,10 @@ class StatementWriter {
 
   // The next second to be added lacks some of its bytes.
   void doubt_next();
+
+  // Another server has started in this second. The next statement says so, and is due at once.
+  void note_sighting(std::uint16_t server, Second second) { sightings_.emplace(server, second); }
+  [[nodiscard]] bool has_sightings() const { return !sightings_.empty(); }
 
   // The end of the last statement that is closed.
   [[nodiscard]] Second closed_until() const { return open_.from; }
@@ -58,6 +63,7 @@ class StatementWriter {
   ServerLog& log_;
   Span open_;
   Tallies tallies_;
+  Sightings sightings_;
   bool crashed_;  // The last process did.
   bool first_ = true;
   bool partial_ = false;

@@ -15,14 +15,18 @@ constexpr Key kKeysPerPage = 256;
 constexpr int kInventoryLength = 2016;
 
 // Of the fields that decide which statements are asked for, and where gaps end.
+std::string ending_of(const Account& account) {
+  return fmt::format("{} {} {} {} {}", account.until, account.stopped, account.removed, account.hearsay.until,
+                     account.hearsay.drained);
+}
+
 std::uint32_t check_of(const Account& account) {
-  return checksum_of(fmt::format("{} {} {} {} {}", account.until, account.stopped, account.removed,
-                                 account.hearsay.until, account.hearsay.drained));
+  return checksum_of(fmt::format("{} {}", account.began, ending_of(account)));
 }
 
 }  // namespace
 
-UsageBook::UsageBook(Database& database) : database_(database) {
+UsageBook::UsageBook(Database& database) : database_(database), known_roster_(database), spares_(database) {
   database_.define(R"(
     CREATE TABLE IF NOT EXISTS marks (name TEXT PRIMARY KEY);
     CREATE TABLE IF NOT EXISTS accounts (server INTEGER PRIMARY KEY, began INTEGER, until INTEGER, stopped INTEGER);
@@ -30,14 +34,18 @@ UsageBook::UsageBook(Database& database) : database_(database) {
     CREATE TABLE IF NOT EXISTS sums (start INTEGER, page INTEGER, tallies BLOB, PRIMARY KEY (start, page));
     CREATE TABLE IF NOT EXISTS sum_checks (
       start INTEGER, page INTEGER, checksum INTEGER, PRIMARY KEY (start, page)) WITHOUT ROWID;
-    CREATE TABLE IF NOT EXISTS names (serial INTEGER PRIMARY KEY, name TEXT);
-    CREATE INDEX IF NOT EXISTS serials ON names (name);
-    CREATE TABLE IF NOT EXISTS deletions (serial INTEGER PRIMARY KEY, second INTEGER);
-    CREATE INDEX IF NOT EXISTS deletions_by_time ON deletions (second);
     CREATE TABLE IF NOT EXISTS tenures (
       server INTEGER PRIMARY KEY, removed INTEGER, heard_until INTEGER, heard_stopped INTEGER, checksum INTEGER);
+    CREATE TABLE IF NOT EXISTS sightings (server INTEGER, second INTEGER, PRIMARY KEY (server, second)) WITHOUT ROWID;
   )");
   whole_ = database_.integer("SELECT count(*) FROM marks WHERE name = 'whole'") > 0;
+  for (Rows rows = database_.query("SELECT * FROM sightings WHERE second > 0"); rows.next();)
+    sightings_.emplace(rows.integer(0), rows.integer(1));
+  open_names();
+  open_accounts();
+}
+
+void UsageBook::open_accounts() {
   // Earlier releases noted no removals, and took a server to have left with its last statement.
   Rows rows = database_.query(
       "SELECT accounts.*, coalesce(removed, max(until, 1)), coalesce(heard_until, until), "
@@ -49,10 +57,24 @@ UsageBook::UsageBook(Database& database) : database_(database) {
                           rows.integer(3) != 0,
                           rows.integer(4),
                           {rows.integer(5), rows.integer(6) != 0}};
+    const bool is_checked = rows.integer(8) == check_of(account) ||
+                            rows.integer(8) == checksum_of(ending_of(account));  // As it once was.
+    const bool sound = rows.integer(7) != 0 || is_checked;
     // A damaged account is opened anew, and the intervals' coverage keeps statements from counting twice.
-    const bool sound = rows.integer(7) != 0 || rows.integer(8) == check_of(account);
-    accounts_[rows.integer(0)] = sound ? account : Account{.began = account.began};
+    if (sound) {
+      accounts_[rows.integer(0)] = account;
+    } else if (const Second began = first_booked(rows.integer(0)); began != 0) {
+      accounts_[rows.integer(0)] = {.began = began};
+    }
   }
+}
+
+Second UsageBook::first_booked(std::uint16_t server) {
+  for (Rows rows = database_.query("SELECT start, coverage FROM intervals ORDER BY start"); rows.next();) {
+    const Coverage coverage(unseal<wire::Coverage>(rows.bytes(1)).value_or(wire::Coverage{}));
+    if (coverage.part(server).reached > 0) return rows.integer(0) + coverage.part(server).first_second();
+  }
+  return 0;
 }
 
 void UsageBook::mark_whole() {
@@ -60,41 +82,85 @@ void UsageBook::mark_whole() {
   whole_ = true;
 }
 
-void UsageBook::set_roster(const std::set<std::uint16_t>& roster, Second now) {
-  for (const std::uint16_t server : roster) {
+void UsageBook::set_roster(const wire::Roster& roster, Second now) {
+  for (const std::uint32_t server : roster.servers()) {
     if (!accounts_.contains(server)) update(server, {.began = now});
   }
+  // A server that an old roster lacks has not left.
+  if (roster.version() < known_roster_.version()) return;
   for (const auto& [server, held] : accounts_) {
-    if (roster.contains(server) == (held.removed == 0)) continue;
+    const bool listed = std::ranges::binary_search(roster.servers(), server);
+    if (listed == (held.removed == 0)) continue;
     Account account = held;
-    account.removed = roster.contains(server) ? 0 : now;
+    account.removed = listed ? 0 : now;
     update(server, account);
   }
+  if (known_roster_.leads_to(roster)) known_roster_.raise(roster);
 }
 
-void UsageBook::adopt(const wire::Answer::Tenure& tenure) {
-  if (tenure.server() >= kMaxNodeIndex || tenure.began() <= 0) return;
-  const Account held = accounts_.contains(tenure.server()) ? accounts_.at(tenure.server()) : Account{};
-  Account account = held;
-  account.learn(tenure);
-  if (account != held) update(tenure.server(), account);
+void UsageBook::adopt_tenures(const wire::Answer::Inventory& theirs) {
+  for (const wire::Answer::Tenure& tenure : theirs.tenures()) {
+    if (tenure.server() >= kMaxNodeIndex || tenure.began() <= 0) continue;
+    const Account held = accounts_.contains(tenure.server()) ? accounts_.at(tenure.server()) : Account{};
+    Account account = held;
+    account.learn(tenure);
+    if (account != held) update(tenure.server(), account);
+  }
+  if (theirs.has_known_roster()) known_roster_.raise(theirs.known_roster());
 }
 
 void UsageBook::add(std::uint16_t server, const wire::Statement& statement) {
+  book(server, statement,
+       [&](Account& account, Coverage& coverage) { return account.admit(server, statement, coverage); });
+}
+
+// The account stays where it is, since the server may still give the statements before this one.
+bool UsageBook::merge(const wire::Spare& spare) {
+  const wire::Statement& statement = spare.statement();
+  if (spare.server() >= kMaxNodeIndex || !accounts_.contains(spare.server())) return false;
+  return book(spare.server(), statement, [&](Account&, Coverage& coverage) {
+    return coverage.admit(spare.server(),
+                          {.span = {statement.from(), statement.until()}, .stopped = statement.stopped()});
+  });
+}
+
+bool UsageBook::book(std::uint16_t server, const wire::Statement& statement,
+                     const std::function<bool(Account&, Coverage&)>& admit) {
+  if (!is_well_formed(statement)) return false;
+  std::map<Second, Coverage> coverages;
+  const auto coverage_of = [&](Second start) -> Coverage& {
+    if (!coverages.contains(start)) coverages[start] = coverage(start);
+    return coverages[start];
+  };
+  Accounts accounts = accounts_;
+  Sightings sightings = sightings_;
   const Second start = interval_of(statement.from());
-  Account account = accounts_.contains(server) ? accounts_.at(server) : Account{};
+  const bool is_new = admit(accounts[server], coverage_of(start));
+  note_sightings(server, statement, coverage_of(start), sightings);
+  settle_sightings(sightings, accounts, coverage_of);
+
   auto transaction = database_.begin();
-  const Coverage before = coverage(start);
-  Coverage covered = before;
-  if (account.admit(server, statement, covered)) {
+  if (is_new && !statement.idle()) {
     Tallies more;
     add_to(more, statement.tallies());
     add_tallies(start, more);
+    spares_.keep(server, statement);
   }
-  if (covered != before) store(start, covered);
-  store(server, account);
+  for (const auto& [changed, covered] : coverages) {
+    if (covered != coverage(changed)) store(changed, covered);
+  }
+  for (const auto& [changed, account] : accounts) {
+    if (!accounts_.contains(changed) || account != accounts_.at(changed)) store(changed, account);
+  }
+  if (sightings != sightings_) {
+    database_.run("DELETE FROM sightings");
+    for (const auto& [seen, second] : sightings)
+      database_.run("INSERT INTO sightings VALUES (?, ?)", seen, second);
+  }
   transaction.commit();
-  accounts_[server] = account;
+  accounts_ = std::move(accounts);
+  sightings_ = std::move(sightings);
+  return is_new;
 }
 
 void UsageBook::note_drained(std::uint16_t server) {
@@ -112,7 +178,7 @@ void UsageBook::adopt(Second start, const wire::Answer::Interval& theirs) {
   if (!theirs.has_tallies() || !coverage.exceeds(ours) || lowers_a_sum(start, tallies)) {
     Coverage wiser = ours;
     wiser.learn(coverage);
-    if (wiser != ours) store(start, wiser);
+    if (wiser != Coverage{} && wiser.digest() != digest(start)) store(start, wiser);
     return;
   }
   coverage.succeed(ours);
@@ -148,8 +214,10 @@ bool UsageBook::lowers_a_sum(Second start, const Tallies& tallies) {
 void UsageBook::discard_damage() {
   auto transaction = database_.begin();
   for (const Second start : damaged_) erase({start, start + 1});
+  for (const Serial serial : damaged_names_) discard_name(serial);
   transaction.commit();
   damaged_.clear();
+  damaged_names_.clear();
 }
 
 void UsageBook::erase(Span starts) {
@@ -207,6 +275,7 @@ wire::Answer::Inventory UsageBook::inventory(Second from) {
     inventory.add_digests(rows.integer(1));
   }
   for (const auto& [server, account] : accounts_) *inventory.add_tenures() = account.tenure(server);
+  if (known_roster_.get()) *inventory.mutable_known_roster() = *known_roster_.get();
   inventory.set_names(name_count());
   inventory.set_more(inventory.starts_size() == kInventoryLength);
   return inventory;
@@ -226,83 +295,6 @@ Span UsageBook::held(Span span, const Accounts& accounts, Second horizon) {
           until};
 }
 
-void UsageBook::name(std::span<const NamedGroup> groups) {
-  auto transaction = database_.begin();
-  for (const NamedGroup& group : groups) {
-    database_.run("INSERT OR IGNORE INTO names VALUES (?, ?)", group.serial, group.name);
-    database_.run("DELETE FROM deletions WHERE serial = ?", group.serial);
-  }
-  transaction.commit();
-}
-
-void UsageBook::keep_only(const absl::flat_hash_set<Serial>& existing, Second now) {
-  auto transaction = database_.begin();
-  std::vector<Serial> misfiled;
-  for (Rows rows = database_.query("SELECT serial, second FROM names LEFT JOIN deletions USING (serial)");
-       rows.next();) {
-    if (existing.contains(rows.integer(0)) == (rows.integer(1) != 0)) misfiled.push_back(rows.integer(0));
-  }
-  for (const Serial serial : misfiled) {
-    if (existing.contains(serial)) {
-      database_.run("DELETE FROM deletions WHERE serial = ?", serial);
-    } else {
-      database_.run("INSERT INTO deletions VALUES (?, ?)", serial, now);
-    }
-  }
-  transaction.commit();
-}
-
-wire::Answer::Names UsageBook::names_after(Serial after, std::size_t limit) {
-  wire::Answer::Names names;
-  Rows rows = database_.query(
-      "SELECT serial, name, second FROM names LEFT JOIN deletions USING (serial) WHERE serial > ? "
-      "ORDER BY serial LIMIT ?",
-      after, limit);
-  while (rows.next()) {
-    names.add_serials(rows.integer(0));
-    names.add_names(rows.bytes(1));
-    names.add_deleted_at(rows.integer(2));
-  }
-  return names;
-}
-
-// A name comes with its time of deletion, or the books would hand an expired one to and fro for good.
-void UsageBook::adopt(const wire::Answer::Names& names, Second now) {
-  auto transaction = database_.begin();
-  for (int row = 0; row < std::min({names.serials_size(), names.names_size(), names.deleted_at_size()});
-       ++row) {
-    const bool expired = names.deleted_at(row) != 0 && names.deleted_at(row) < now - kBookRetention;
-    if (expired || name_of(names.serials(row))) continue;
-    database_.run("INSERT INTO names VALUES (?, ?)", names.serials(row), names.names(row));
-    if (names.deleted_at(row) == 0) continue;
-    database_.run("INSERT OR REPLACE INTO deletions VALUES (?, ?)", names.serials(row),
-                  names.deleted_at(row));
-  }
-  transaction.commit();
-}
-
-std::int64_t UsageBook::name_count() { return database_.integer("SELECT count(*) FROM names"); }
-
-std::vector<NamedGroup> UsageBook::groups_after(Serial after, std::size_t limit) {
-  std::vector<NamedGroup> groups;
-  Rows rows = database_.query("SELECT * FROM names WHERE serial > ? ORDER BY serial LIMIT ?", after, limit);
-  while (rows.next()) groups.push_back({static_cast<Serial>(rows.integer(0)), rows.bytes(1)});
-  return groups;
-}
-
-std::vector<Serial> UsageBook::serials_named(const std::string& name) {
-  std::vector<Serial> serials;
-  Rows rows = database_.query("SELECT serial FROM names WHERE name = ? ORDER BY serial", name);
-  while (rows.next()) serials.push_back(rows.integer(0));
-  return serials;
-}
-
-std::optional<std::string> UsageBook::name_of(Serial serial) {
-  Rows rows = database_.query("SELECT name FROM names WHERE serial = ?", serial);
-  if (!rows.next()) return std::nullopt;
-  return rows.bytes(0);
-}
-
 Second UsageBook::expiry_clock(Second now) {
   const Second oldest = database_.integer("SELECT coalesce(min(start), ?) FROM intervals", now);
   if (oldest >= now - kBookRetention) return now;
@@ -314,6 +306,10 @@ Second UsageBook::expiry_clock(Second now) {
 void UsageBook::prune(Second now) {
   auto transaction = database_.begin();
   erase({0, now - kBookRetention});
+  spares_.drop({0, now - kBookRetention});
+  spares_.trim();
+  database_.run("DELETE FROM name_checks WHERE serial IN (SELECT serial FROM deletions WHERE second < ?)",
+                now - kBookRetention);
   database_.run("DELETE FROM names WHERE serial IN (SELECT serial FROM deletions WHERE second < ?)",
                 now - kBookRetention);
   database_.run("DELETE FROM deletions WHERE second < ?", now - kBookRetention);

@@ -11,10 +11,11 @@
 #include "absl/container/flat_hash_set.h"
 #include "telemetry/account.h"
 #include "telemetry/database.h"
+#include "telemetry/known_roster.h"
+#include "telemetry/sightings.h"
+#include "telemetry/spares.h"
 
 namespace tidegate::telemetry {
-
-inline constexpr Second kBookRetention = 100 * 86400;
 
 struct NamedGroup {
   Serial serial = 0;
@@ -34,11 +35,15 @@ class UsageBook {
   void mark_whole();
 
   [[nodiscard]] const Accounts& accounts() const { return accounts_; }
+  [[nodiscard]] const Sightings& sightings() const { return sightings_; }
+  [[nodiscard]] KnownRoster& known_roster() { return known_roster_; }
+  [[nodiscard]] Spares& spares() { return spares_; }
 
   // Opens an account for each newcomer, and notes when the others went.
-  void set_roster(const std::set<std::uint16_t>& roster, Second now);
+  void set_roster(const wire::Roster& roster, Second now);
 
-  void adopt(const wire::Answer::Tenure& tenure);
+  // Learns when servers came and went.
+  void adopt_tenures(const wire::Answer::Inventory& theirs);
 
   // Adds a server's next statement. One that was added before changes nothing.
   void add(std::uint16_t server, const wire::Statement& statement);
@@ -50,8 +55,12 @@ class UsageBook {
   // Either way it learns what the other knows of idle and doubted seconds.
   void adopt(Second start, const wire::Answer::Interval& theirs);
 
-  // Intervals that failed their checksums. Once discarded they are gaps, until they are adopted again.
-  [[nodiscard]] bool has_damage() const { return !damaged_.empty(); }
+  // Adds another replica's spare statement, and returns whether that was new.
+  bool merge(const wire::Spare& spare);
+
+  // Intervals and names that failed their checksums. Once discarded the intervals are gaps, and the groups are
+  // called #SERIAL, until they are adopted again.
+  [[nodiscard]] bool has_damage() const { return !damaged_.empty() || !damaged_names_.empty(); }
   void discard_damage();
 
   [[nodiscard]] Coverage coverage(Second start);
@@ -78,6 +87,16 @@ class UsageBook {
   void prune(Second now);
 
  private:
+  void open_accounts();
+  [[nodiscard]] Second first_booked(std::uint16_t server);
+  bool book(std::uint16_t server, const wire::Statement& statement,
+            const std::function<bool(Account&, Coverage&)>& admit);
+  void open_names();
+  [[nodiscard]] std::vector<NamedGroup> unchecked_names();
+  void store_name(Serial serial, const std::string& name);
+  [[nodiscard]] std::string checked_name(Serial serial, std::string name);
+  [[noreturn]] void throw_name_damage(Serial serial);
+  void discard_name(Serial serial);
   void erase(Span starts);
   [[noreturn]] void throw_damage(Second start);
   [[nodiscard]] bool lowers_a_sum(Second start, const Tallies& tallies);
@@ -87,8 +106,12 @@ class UsageBook {
   void store(std::uint16_t server, const Account& account);
 
   Database& database_;
+  KnownRoster known_roster_;
+  Spares spares_;
   Accounts accounts_;  // As committed.
+  Sightings sightings_;  // Likewise.
   std::set<Second> damaged_;
+  std::set<Serial> damaged_names_;
   bool whole_ = false;
 };
 

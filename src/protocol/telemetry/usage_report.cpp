@@ -16,16 +16,21 @@ struct Interval {
 // Does to copies what the book will do when it gets the same statements.
 std::map<Second, Interval> add_previews(UsageBook& book, const Answers& previews, Accounts& accounts) {
   std::map<Second, Interval> intervals;
+  const auto coverage_of = [&](Second start) -> Coverage& {
+    const auto [it, fresh] = intervals.try_emplace(start);
+    if (fresh) it->second.coverage = book.coverage(start);
+    return it->second.coverage;
+  };
+  Sightings sightings = book.sightings();
   for (const auto& [server, heard] : previews) {
     for (const wire::Statement& statement : heard.answer.statements().statements()) {
       const Second start = interval_of(statement.from());
-      const auto [it, fresh] = intervals.try_emplace(start);
-      if (fresh) it->second.coverage = book.coverage(start);
-      if (accounts[server.index].admit(server.index, statement, it->second.coverage)) {
-        add_to(it->second.unbooked, statement.tallies());
-      }
+      if (accounts[server.index].admit(server.index, statement, coverage_of(start)))
+        add_to(intervals[start].unbooked, statement.tallies());
+      note_sightings(server.index, statement, coverage_of(start), sightings);
     }
   }
+  settle_sightings(sightings, accounts, coverage_of);
   return intervals;
 }
 

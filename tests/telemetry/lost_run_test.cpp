@@ -1,0 +1,143 @@
+// The gap that a server leaves when it loses the record of a run.
+#include "support/known_issue.h"
+#include "telemetry/usage_fixture.h"
+
+namespace tidegate::telemetry {
+namespace {
+
+using testing::ElementsAre;
+using testing::Ge;
+using testing::IsEmpty;
+using testing::Pair;
+
+class LostRunTest : public UsageTest {
+ protected:
+  void stop_and_copy_its_disk() {
+    region.run(20s);
+    region.stop(kS1);
+    region.run(1s);
+    region.save_disk(kS1);
+    region.run(10s);
+  }
+
+  void cut_from_replicas(NodeId server, bool cut) {
+    for (const NodeId replica : {kA0, kA1, kA2}) region.cut_link(server, replica, cut);
+  }
+
+  // Returns how many seconds there are from the one in which it starts to the present one.
+  Second run_unheard(Duration length) {
+    const Second began = region.now();
+    cut_from_replicas(kS1, true);
+    region.start(kS1);
+    region.run(length);
+    region.rewind(kS1);
+    cut_from_replicas(kS1, false);
+    return region.now() - began + 1;
+  }
+
+  void expect_gap_everywhere(Second seconds) {
+    for (std::uint16_t replica = 0; replica < 3; ++replica)
+      EXPECT_THAT(gaps(report(replica)), ElementsAre(Pair(1, seconds))) << "a" << replica;
+  }
+};
+
+TEST_F(LostRunTest, AnEmptyDiskLeavesTheSecondOfTheCrashInTheGap) {
+  run_into_next_interval(2);
+  region.run(500ms);
+  region.wipe(kS1);
+  region.start(kS1);
+  region.run(10s);
+  expect_gap_everywhere(3);
+}
+
+TEST_F(LostRunTest, AnOldDiskLeavesTheSecondOfTheCrashInTheGap) {
+  stop_and_copy_its_disk();
+  region.start(kS1);
+  run_into_next_interval(2);
+  region.run(500ms);
+  region.rewind(kS1);
+  region.start(kS1);
+  region.run(10s);
+  expect_gap_everywhere(3);
+}
+
+TEST_F(LostRunTest, OneThatOnlyItsPeersHeardIsAGap) {
+  stop_and_copy_its_disk();
+  const Second seconds = run_unheard(700s + 500ms);
+  region.start(kS1);
+  region.run(10s);
+  expect_gap_everywhere(seconds);
+}
+
+TEST_F(LostRunTest, TheBooksRememberItUntilTheServerIsBack) {
+  stop_and_copy_its_disk();
+  const Second seconds = run_unheard(100s + 500ms);
+  for (const NodeId replica : {kA0, kA1, kA2}) {
+    region.kill(replica);
+    region.start(replica);
+  }
+  region.run(20s);
+  region.start(kS1);
+  region.run(10s);
+  expect_gap_everywhere(seconds + 20);
+}
+
+TEST_F(LostRunTest, PeersThatAreHeardOnlyAfterItsReturnStillMakeItAGap) {
+  stop_and_copy_its_disk();
+  const std::array peers = {server_id(0), server_id(2), server_id(3)};
+  for (const NodeId peer : peers) cut_from_replicas(peer, true);
+  const Second seconds = run_unheard(400s + 500ms);
+  region.start(kS1);
+  region.run(10s);
+  for (const NodeId peer : peers) cut_from_replicas(peer, false);
+  expect_gap_everywhere(seconds);  // From their previews.
+  region.run(10s);
+  expect_gap_everywhere(seconds);
+}
+
+TEST_F(LostRunTest, AFirstRunThatOnlyItsPeersHeardIsAGap) {
+  constexpr NodeId kS4 = server_id(4);
+  cut_from_replicas(kS4, true);
+  region.add_server(kS4);
+  region.run(100s);
+  region.wipe(kS4);
+  cut_from_replicas(kS4, false);
+  region.start(kS4);
+  region.run(10s);
+  EXPECT_THAT(gaps(report()), ElementsAre(Pair(4, Ge(100))));
+}
+
+TEST_F(LostRunTest, ARunThatOnlyItsPeersHeardAndThatIsNotLostLeavesNoGap) {
+  stop_and_copy_its_disk();
+  cut_from_replicas(kS1, true);
+  for (int restart = 0; restart < 3; ++restart) {
+    region.start(kS1);
+    region.run(200s + 300ms);
+    region.stop(kS1);
+    region.run(5s);
+  }
+  cut_from_replicas(kS1, false);
+  region.start(kS1);
+  region.run(10s);
+  expect_exact_everywhere();
+  EXPECT_THAT(gaps(report()), IsEmpty());
+}
+
+// Every disk is then the same as if the server had stayed off. Such a server has no table of groups, so only
+// `forward-all` or a trial lets it forward.
+TEST_F(LostRunTest, KnownIssueARunThatNoNodeHeardAndAnOldDiskForgotIsAGap) {
+  stop_and_copy_its_disk();
+  region.cut_off(kS1, true);
+  const Second seconds = run_unheard(100s);
+  region.cut_off(kS1, false);
+  region.start(kS1);
+  region.run(20s);
+  settle();
+  const UsageReport usage = report();
+  ASSERT_GE(region.forwarded(kAcme), ingress(usage).total_bytes + 99'000);
+  known_issue::fails("old-disk-hides-unheard-run",
+                     [&] { EXPECT_THAT(gaps(usage), ElementsAre(Pair(1, Ge(seconds - 2)))); });
+}
+
+}  // namespace
+}  // namespace tidegate::telemetry
