@@ -98,6 +98,8 @@ bool Coverage::admit(std::uint16_t server, const Entry& entry) {
   return true;
 }
 
+void Coverage::excuse(std::uint16_t server, Span span) { parts_[server].idle |= seconds_in(span); }
+
 bool Coverage::can_take(std::uint16_t server, Span span) const {
   const Part part = this->part(server);
   return span.from % kInterval >= part.vague_until && (part.recorded & seconds_in(span)).none();

@@ -39,6 +39,7 @@ class Coverage {
   // Whether the sums are sure to have none of these seconds, which lie in this interval.
   [[nodiscard]] bool can_take(std::uint16_t server, Span span) const;
 
+  void excuse(std::uint16_t server, Span span);  // It was not in the roster.
   void doubt(std::uint16_t server, Second second) { parts_[server].doubted.set(second % kInterval); }
 
   // How many of these seconds, counted from the interval's start, the server has not accounted for. Any that

@@ -27,6 +27,13 @@ absl::Status storage_failure() {
   return absl::UnavailableError("this replica cannot read its telemetry file; its log has the cause");
 }
 
+absl::Status missed(std::string_view what) {
+  return absl::UnavailableError(fmt::format("{} without this replica's knowledge; ask another", what));
+}
+
+absl::Status missed_servers() { return missed("servers have joined or left"); }
+absl::Status missed_groups() { return missed("groups have been created"); }
+
 }  // namespace
 
 Hub::Hub(NodeId self, Database& database, Outbox& outbox, std::uint64_t seed, Complain complain)
@@ -60,6 +67,10 @@ void Hub::set_region(const Region& region) {
   bookkeeper_.set_roster(roster_);
   reconciler_.set_region(peers_, roster_);
   holdings_.set_peers(peers_);
+}
+
+void Hub::note_current(Instant now) {
+  if (clock_.is_set()) book_.note_current(roster_, clock_.second_at(now));
 }
 
 bool Hub::has_history(Instant now) const {
@@ -202,29 +213,27 @@ void Hub::usage(Instant now, const UsageSubject& subject, Span span, Done<UsageP
   UsagePage page;
   absl::Status chosen = storage_failure();
   survive(complain_, [&] { chosen = choose_groups(subject, query, page); });
-  if (!chosen.ok()) return done(chosen);
-  if (query.groups.empty()) return done(page);
+  if (!chosen.ok() && !absl::IsNotFound(chosen)) return done(chosen);
 
-  Inquiry inquiry = ask_for_previews(query);
+  Inquiry inquiry = query.groups.empty() ? Inquiry{} : ask_for_previews(query);
   for (const NodeId peer : peers_) {
-    // That leaves only the tenures.
+    // That leaves only the tenures and the count of names.
     if (!silent_.contains(peer))
       inquiry.questions[peer].mutable_inventory()->set_from(std::numeric_limits<Second>::max());
   }
-  gatherer_.ask(now, std::move(inquiry),
-                [this, query, page, done = std::move(done)](Instant at, const Answers& answers) mutable {
-                  const bool reported = survive(complain_, [&] {
-                    learn_tenures(answers, query);
-                    page.report = report_usage(book_, query, answers);
-                  });
-                  if (!reported) return done(storage_failure());
-                  survive(complain_, [&] { database_.flush(); });  // Or a power cut could lower this bill.
-                  check_roster(
-                      at, answers,
-                      [page = std::move(page), done = std::move(done)](const absl::Status& status) mutable {
-                        status.ok() ? done(std::move(page)) : done(status);
-                      });
-                });
+  gatherer_.ask(now, std::move(inquiry), [=, this, done = std::move(done)](Instant at, const Answers& answers) mutable {
+    const bool reported = survive(complain_, [&] {
+      if (!chosen.ok() && lacks_names(answers)) chosen = missed_groups();
+      learn_tenures(answers, query);
+      if (!query.groups.empty()) page.report = report_usage(book_, query, answers);
+    });
+    if (!reported) return done(storage_failure());
+    survive(complain_, [&] { database_.flush(); });  // Or a power cut could lower this bill.
+    check_not_behind(at, answers, [chosen, page = std::move(page), done = std::move(done)](absl::Status status) mutable {
+      status.Update(chosen);
+      status.ok() ? done(std::move(page)) : done(status);
+    });
+  });
 }
 
 // This replica may have been away when a server joined, and its roster may still be from before.
@@ -237,15 +246,22 @@ void Hub::learn_tenures(const Answers& answers, UsageQuery& query) {
   }
 }
 
+bool Hub::lacks_names(const Answers& heard) {
+  const std::int64_t names = book_.name_count();
+  return std::ranges::any_of(heard, [&](const auto& entry) { return entry.second.answer.inventory().names() > names; });
+}
+
 // Some replica of any majority has seen each server join, but it may have lost its disk since.
-void Hub::check_roster(Instant now, const Answers& heard, std::function<void(absl::Status)> then) {
-  const absl::Status outdated =
-      absl::UnavailableError("servers have joined or left without this replica's knowledge; ask another");
+void Hub::check_not_behind(Instant now, const Answers& heard, std::function<void(absl::Status)> then) {
   const auto answered = std::ranges::count_if(peers_, [&](NodeId peer) { return heard.contains(peer); });
-  if (answered == std::ssize(peers_)) return then(absl::OkStatus());
-  if (!book_.known_roster().leads_to(roster_)) return then(outdated);
+  const bool all = answered == std::ssize(peers_);
+  const bool majority = answered >= (std::ssize(peers_) + 1) / 2;
+  bool may_lack_names = true;
+  survive(complain_, [&] { may_lack_names = !majority || lacks_names(heard); });
+  if (all && !may_lack_names) return then(absl::OkStatus());
+  if (!all && !book_.known_roster().leads_to(roster_)) return then(missed_servers());
   for (const NodeId server : servers_) {
-    if (answered >= (std::ssize(peers_) + 1) / 2) break;
+    if (majority) break;
     const auto account = book_.accounts().find(server.index);
     if (heard.contains(server) || (account != book_.accounts().end() && account->second.last().until != 0))
       continue;
@@ -258,8 +274,11 @@ void Hub::check_roster(Instant now, const Answers& heard, std::function<void(abs
   inquiry.timeout = kRosterCheckTimeout;
   inquiry.repeat_after = kRosterCheckTimeout / 3;
   const std::uint64_t known = std::max(roster_.version(), book_.known_roster().version());
-  gatherer_.ask(now, std::move(inquiry), [=, then = std::move(then)](Instant, const Answers& answers) {
-    then(has_newer_roster(answers, known) ? outdated : absl::OkStatus());
+  gatherer_.ask(now, std::move(inquiry), [=, this, then = std::move(then)](Instant, const Answers& answers) {
+    const ServersKnow newest = newest_in(answers);
+    if (!all && newest.roster_version > known) return then(missed_servers());
+    const bool unnamed = newest.newest_serial != 0 && name_of(newest.newest_serial) == stand_in_for(newest.newest_serial);
+    then(may_lack_names && unnamed ? missed_groups() : absl::OkStatus());
   });
 }
 
@@ -277,7 +296,9 @@ absl::Status Hub::choose_groups(const UsageSubject& subject, UsageQuery& query, 
   if (page.namesakes.empty()) {
     return absl::NotFoundError(fmt::format("no group has been called {}", excerpt(*subject.name)));
   }
-  const Serial serial = subject.serial.value_or(page.namesakes.back());
+  // A restored group has its old serial back, so it need not be the newest of its name.
+  const Serial newest = page.namesakes.back();
+  const Serial serial = subject.serial.value_or(newest > subject.last_given ? newest : subject.present.value_or(newest));
   if (std::ranges::count(page.namesakes, serial) == 0) {
     return absl::NotFoundError(
         fmt::format("serial: no group called {} has had serial {}", *subject.name, serial));
@@ -329,7 +350,7 @@ void Hub::busiest(Instant now, Done<Busiest> done) {
 }
 
 std::string Hub::name_of(Serial serial) {
-  std::string name = fmt::format("#{}", serial);
+  std::string name = stand_in_for(serial);
   survive(complain_, [&] { name = book_.name_of(serial).value_or(name); });
   return name;
 }

@@ -24,6 +24,10 @@ struct UsageSubject {
   std::optional<std::string> name;  // The newest group that has had this name, or else a page of all groups.
   std::optional<Serial> serial;     // An earlier group of that name.
   Serial after = 0;
+
+  // By this replica's configuration, which may be old: the group that has the name, and the last serial given.
+  std::optional<Serial> present;
+  Serial last_given = 0;
 };
 
 struct UsagePage {
@@ -43,6 +47,8 @@ class Hub {
 
   void set_region(const Region& region);
   void set_silent(std::set<NodeId> nodes) { silent_ = std::move(nodes); }
+  // The region that was set last is known to be the newest.
+  void note_current(Instant now);
   [[nodiscard]] RegionClock& clock() { return clock_; }
   [[nodiscard]] Holdings holdings() const { return holdings_.holdings(); }
 
@@ -84,7 +90,8 @@ class Hub {
   [[nodiscard]] absl::Status choose_groups(const UsageSubject& subject, UsageQuery& query, UsagePage& page);
   [[nodiscard]] Inquiry ask_for_previews(const UsageQuery& query) const;
   void learn_tenures(const Answers& answers, UsageQuery& query);
-  void check_roster(Instant now, const Answers& heard, std::function<void(absl::Status)> then);
+  [[nodiscard]] bool lacks_names(const Answers& heard);
+  void check_not_behind(Instant now, const Answers& heard, std::function<void(absl::Status)> then);
   [[nodiscard]] std::string name_of(Serial serial);
   void finish_busiest(Second second, const Answers& answers, const std::vector<Suspect>& suspects);
 

@@ -1,6 +1,7 @@
 #include "telemetry/recorder.h"
 
 #include <algorithm>
+#include <functional>
 #include <utility>
 
 #include "telemetry/busiest.h"
@@ -17,13 +18,17 @@ constexpr std::size_t kPeersToldAtOnce = 16;
 constexpr std::size_t kMostUnfiledLines = 200'000;
 constexpr Second kCeilingLinesPerAnswer = 8192;  // In each direction.
 
-// Takes one of `parts` even parts out of `rest`, rounded up, so that the last part leaves nothing.
-Sample take_part(Sample& rest, std::uint64_t parts) {
-  const auto take = [parts](std::uint64_t& count) {
-    const std::uint64_t part = (count + parts - 1) / parts;
-    count -= part;
-    return part;
-  };
+// Takes one of `parts` even parts out of `count`, rounded up, so that the last part leaves nothing.
+std::uint64_t take_one_of(std::uint64_t parts, std::uint64_t& count) {
+  const std::uint64_t part = (count + parts - 1) / parts;
+  count -= part;
+  return part;
+}
+
+// The forwarded bytes are gone after `billed_parts`.
+Sample take_part(Sample& rest, std::uint64_t parts, std::uint64_t billed_parts) {
+  const auto take = std::bind_front(take_one_of, parts);
+  const auto take_billed = std::bind_front(take_one_of, billed_parts);
   Sample part{.condition = rest.condition};
   part.condition.received_packets = take(rest.condition.received_packets);
   part.condition.socket_dropped_packets = take(rest.condition.socket_dropped_packets);
@@ -31,14 +36,16 @@ Sample take_part(Sample& rest, std::uint64_t parts) {
     std::vector<Line> lines;
     for (Line& whole : wholes) {
       Line line = whole;
-      line.offered = take(whole.offered);
-      line.forwarded = take(whole.forwarded);
+      std::uint64_t refused = whole.offered - std::min(whole.offered, whole.forwarded);
+      line.forwarded = take_billed(whole.forwarded);
+      line.offered = std::min(whole.offered, line.forwarded + take(refused));
+      whole.offered -= line.offered;
       line.too_big = take(whole.too_big);
       line.unsent = take(whole.unsent);
       line.over_ceiling = take(whole.over_ceiling);
       line.refused_elsewhere = take(whole.refused_elsewhere);
-      line.marked = take(whole.marked);
-      line.waited_byte_millis = take(whole.waited_byte_millis);
+      line.marked = take_billed(whole.marked);
+      line.waited_byte_millis = take_billed(whole.waited_byte_millis);
       std::ranges::transform(whole.dropped, line.dropped.begin(), take);
       if (line.offered + line.forwarded + line.all_dropped() + line.refused_elsewhere > 0)
         lines.push_back(line);
@@ -137,6 +144,10 @@ Instant Recorder::next_sample() const {
   return resumed_ ? clock_.start_of(statements_.until() + 1) : next_unfiled_;
 }
 
+Instant Recorder::interval_end() const {
+  return resumed_ ? clock_.start_of(interval_of(statements_.until()) + kInterval) : kNever;
+}
+
 bool Recorder::may_exit() const { return booked_until_.empty() || (resumed_ && majority_has_booked(owed_until_)); }
 
 bool Recorder::majority_has_booked(Second until) const {
@@ -195,12 +206,15 @@ void Recorder::record(Instant taken, Sample sample) {
   std::erase_if(sample.lines, [](const Line& line) { return serial_of(line.key) == 0; });  // Just deleted.
   if (sample.between_groups) sample.lines.push_back(*sample.between_groups);
   sample.lines = sorted_and_merged(std::move(sample.lines));
+  if (!sample.lines.empty()) newest_serial_ = std::max(newest_serial_, serial_of(sample.lines.back().key));
   sample.ceilings = sorted_and_merged(std::move(sample.ceilings));
   sample.talkers = condense(std::move(sample.talkers), random_);
   sample.condition.averaged = seconds > 1;
+  // A server that could not even be sampled at its interval's end has forwarded nothing since.
+  const Second billed_until = interval_of(statements_.until()) + kInterval;
   for (Second left = seconds; left > 0; --left) {
     if (sample.incomplete) statements_.doubt_next();
-    record_second(take_part(sample, left));
+    record_second(take_part(sample, left, std::clamp<Second>(billed_until - statements_.until(), 1, left)));
   }
 
   const bool starts_or_stops = std::exchange(stopped_, sample.stopping) != sample.stopping;
@@ -250,7 +264,7 @@ wire::Answer Recorder::answer(Instant now, NodeId from, const wire::Question& qu
   if (question.has_time()) return clock_.answer(now);
   if (question.has_detail()) return detail(question.detail());
   if (question.has_busiest()) return busiest(question.busiest());
-  if (question.has_inventory()) return roster_inventory(roster_version_);
+  if (question.has_inventory()) return server_inventory(roster_version_, newest_serial_);
   if (!question.has_statements()) return {};
   wire::Answer list = statements_.answer(question.statements());
   if (question.statements().preview()) return list;

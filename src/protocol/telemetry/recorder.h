@@ -38,6 +38,9 @@ class Recorder {
   [[nodiscard]] Instant next_sample() const;
   void record(Instant taken, Sample sample);
 
+  // A sample must be taken then, even if it cannot be recorded until later, and so at each interval's end.
+  [[nodiscard]] Instant interval_end() const;
+
   // Call it before the first sample if this process has taken earlier ones, which are lost.
   void note_lost_samples() { statements_.note_loss(); }
 
@@ -72,6 +75,7 @@ class Recorder {
   StatementWriter statements_;
   std::minstd_rand random_;
   std::uint64_t roster_version_ = 0;
+  Serial newest_serial_ = 0;  // Of the groups that have had traffic.
   bool resumed_ = false;
   std::optional<bool> stopped_;  // As of the last sample.
   Instant unfiled_from_ = kNever;

@@ -91,11 +91,42 @@ void UsageBook::set_roster(const wire::Roster& roster, Second now) {
   for (const auto& [server, held] : accounts_) {
     const bool listed = std::ranges::binary_search(roster.servers(), server);
     if (listed == (held.removed == 0)) continue;
-    Account account = held;
-    account.removed = listed ? 0 : now;
-    update(server, account);
+    if (listed) {
+      readmit(server);
+    } else {
+      Account account = held;
+      account.removed = now;
+      update(server, account);
+    }
   }
   if (known_roster_.leads_to(roster)) known_roster_.raise(roster);
+}
+
+void UsageBook::note_current(const wire::Roster& roster, Second now) {
+  if (roster.version() != known_roster_.version()) return;
+  current_ = roster;
+  current_until_ = now;
+}
+
+// An account has one tenure, so the time between two is booked as idle. That needs a replica that watched: one
+// that was away cannot tell how long the server has been back.
+void UsageBook::readmit(std::uint16_t server) {
+  Account account = accounts_.at(server);
+  const Second left = account.served_until();
+  Span absent{account.last().drained ? left : interval_of(left) + kInterval, current_until_};
+  absent.from = std::max(absent.from, absent.until - kBookRetention);
+  if (std::ranges::binary_search(current_.servers(), server)) absent = {};
+  auto transaction = database_.begin();
+  for (Second from = absent.from; from < absent.until; from = interval_of(from) + kInterval) {
+    Coverage covered = coverage(interval_of(from));
+    covered.excuse(server, {from, std::min(absent.until, interval_of(from) + kInterval)});
+    store(interval_of(from), covered);
+  }
+  if (account.last().drained) account.hearsay = {account.last().until + 1};  // It may forward again.
+  account.removed = 0;
+  store(server, account);
+  transaction.commit();
+  accounts_[server] = account;
 }
 
 void UsageBook::adopt_tenures(const wire::Answer::Inventory& theirs) {
@@ -144,6 +175,7 @@ bool UsageBook::book(std::uint16_t server, const wire::Statement& statement,
     Tallies more;
     add_to(more, statement.tallies());
     add_tallies(start, more);
+    list_unnamed(more);
     spares_.keep(server, statement);
   }
   for (const auto& [changed, covered] : coverages) {
@@ -308,6 +340,7 @@ void UsageBook::prune(Second now) {
   erase({0, now - kBookRetention});
   spares_.drop({0, now - kBookRetention});
   spares_.trim();
+  listed_.clear();
   database_.run("DELETE FROM name_checks WHERE serial IN (SELECT serial FROM deletions WHERE second < ?)",
                 now - kBookRetention);
   database_.run("DELETE FROM names WHERE serial IN (SELECT serial FROM deletions WHERE second < ?)",

@@ -24,6 +24,9 @@ struct NamedGroup {
   bool operator==(const NamedGroup&) const = default;
 };
 
+// What a group is called while its name is not known. No group can be given such a name.
+[[nodiscard]] std::string stand_in_for(Serial serial);
+
 // One replica's sums of all servers' statements, by interval. Each change is one transaction that covers the
 // sums, their coverage and the server's account. Throws StorageError, also for an interval that is damaged.
 class UsageBook {
@@ -41,6 +44,9 @@ class UsageBook {
 
   // Opens an account for each newcomer, and notes when the others went.
   void set_roster(const wire::Roster& roster, Second now);
+
+  // A server that this roster lacks owes nothing up to now, should its name come back.
+  void note_current(const wire::Roster& roster, Second now);
 
   // Learns when servers came and went.
   void adopt_tenures(const wire::Answer::Inventory& theirs);
@@ -91,8 +97,10 @@ class UsageBook {
   [[nodiscard]] Second first_booked(std::uint16_t server);
   bool book(std::uint16_t server, const wire::Statement& statement,
             const std::function<bool(Account&, Coverage&)>& admit);
+  void readmit(std::uint16_t server);
   void open_names();
   [[nodiscard]] std::vector<NamedGroup> unchecked_names();
+  void list_unnamed(const Tallies& tallies);
   void store_name(Serial serial, const std::string& name);
   [[nodiscard]] std::string checked_name(Serial serial, std::string name);
   [[noreturn]] void throw_name_damage(Serial serial);
@@ -112,6 +120,9 @@ class UsageBook {
   Sightings sightings_;  // Likewise.
   std::set<Second> damaged_;
   std::set<Serial> damaged_names_;
+  absl::flat_hash_set<Serial> listed_;  // Saves looking each group up again until the next pruning.
+  wire::Roster current_;  // The region had this roster until `current_until_`.
+  Second current_until_ = 0;
   bool whole_ = false;
 };
 

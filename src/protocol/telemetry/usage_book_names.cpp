@@ -8,12 +8,8 @@
 #include "telemetry/usage_book.h"
 
 namespace tidegate::telemetry {
-namespace {
 
-// No group can be given such a name.
 std::string stand_in_for(Serial serial) { return fmt::format("#{}", serial); }
-
-}  // namespace
 
 void UsageBook::open_names() {
   database_.define(R"(
@@ -41,6 +37,20 @@ std::vector<NamedGroup> UsageBook::unchecked_names() {
 void UsageBook::store_name(Serial serial, const std::string& name) {
   database_.run("INSERT OR REPLACE INTO names VALUES (?, ?)", serial, name);
   database_.run("INSERT OR REPLACE INTO name_checks VALUES (?, ?)", serial, checksum_of(name));
+}
+
+// A group may have come and gone unseen, or be of a region that was lost.
+void UsageBook::list_unnamed(const Tallies& tallies) {
+  for (const auto& [key, bytes] : tallies) {
+    const Serial serial = serial_of(key);
+    if (listed_.contains(serial)) continue;
+    if (database_.integer("SELECT count(*) FROM name_checks WHERE serial = ?", serial) == 0 &&
+        database_.integer("SELECT count(*) FROM names WHERE serial = ?", serial) == 0) {
+      store_name(serial, stand_in_for(serial));
+    } else {
+      listed_.insert(serial);
+    }
+  }
 }
 
 std::string UsageBook::checked_name(Serial serial, std::string name) {

@@ -55,6 +55,7 @@ void GroupWatch::observe(Instant now, std::optional<ConfigView> view, bool servi
     if (!tell_changes(now, *view, hub)) return;
     groups_ = std::move(view->groups);
     version_ = view->version;
+    last_serial_ = view->last_serial;
   }
   if (!serving || version_ == 0) return;
   if (!following_) following_ = hub.begin_member_changes(now, version_);

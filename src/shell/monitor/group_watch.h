@@ -19,6 +19,7 @@ class GroupWatch {
   // `view` is given if it is of another version. While a replica is not `serving` it replays old changes.
   void observe(Instant now, std::optional<ConfigView> view, bool serving, telemetry::Hub& hub);
 
+  [[nodiscard]] telemetry::Serial last_serial() const { return last_serial_; }
   [[nodiscard]] Serials in_shadow() const;
   [[nodiscard]] std::optional<telemetry::Serial> serial_of(const std::string& name) const;
 
@@ -28,6 +29,7 @@ class GroupWatch {
 
   GroupSlots groups_;
   ConfigVersion version_ = 0;
+  telemetry::Serial last_serial_ = 0;
   bool following_ = false;  // The hub has every change of membership since it was told that the log begins.
   Instant next_sweep_ = kLongAgo;
 };

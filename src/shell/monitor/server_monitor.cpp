@@ -1,4 +1,5 @@
 #include <algorithm>
+#include <atomic>
 #include <optional>
 
 #include "monitor/harvest.h"
@@ -17,6 +18,9 @@ constexpr Duration kStartingLookInterval = 100ms;
 
 // How long a server that has stopped waits for the replicas to book its last statements.
 constexpr Duration kBookingPatience = 500ms;
+
+// Lets the monitor's own sample at an interval's end come first.
+constexpr Duration kAlarmDelay = 20ms;
 
 struct Look {
   Instant at;
@@ -46,10 +50,14 @@ Harvest harvest_of(Instant now, ServerNode& node) {
 class ServerMonitor final : public Monitor {
  public:
   explicit ServerMonitor(MonitorHost<ServerNode> host)
-      : worker_(std::move(host)), keeper_(worker_.host().self, worker_.host().directory, worker_) {
+      : worker_(std::move(host)), alarm_(worker_.host()), keeper_(worker_.host().self, worker_.host().directory, worker_) {
     worker_.start([this](Instant now) { return turn(now); });
+    alarm_.start([this](Instant now) { return sample_at_interval_end(now); });
   }
-  ~ServerMonitor() override { worker_.stop(); }
+  ~ServerMonitor() override {
+    alarm_.stop();
+    worker_.stop();
+  }
 
   void receive(NodeId from, const wire::TelemetryMessage& message) override {
     worker_.offer([this, from, message](Instant now) {
@@ -62,7 +70,7 @@ class ServerMonitor final : public Monitor {
     router.add(
         {"GET", "/metrics", http::Access::kPublic, [this](const http::Request&, const http::Reply& reply) {
            const bool taken = worker_.offer([this, reply](Instant) {
-             look(false, [this, reply](const Look& seen) {
+             look(Collect::kNothing, [this, reply](const Look& seen) {
                reply(render_metrics(ServerMetrics{seen.status, seen.counters, totals_, keeper_.health()}));
              });
            });
@@ -73,8 +81,8 @@ class ServerMonitor final : public Monitor {
   void finish(std::function<void()> done) override {
     worker_.offer([this, done = std::move(done)](Instant) {
       finished_ = true;
-      look(true, [this, done](const Look& seen) {
-        record(seen, true);
+      look(Collect::kForTheLastTime, [this, done](const Look& seen) {
+        record(seen, /*exiting=*/true);
         exit_ = done;
         exit_by_ = local_now() + kBookingPatience;
       });
@@ -82,9 +90,14 @@ class ServerMonitor final : public Monitor {
   }
 
  private:
+  enum class Collect : std::uint8_t { kNothing, kUnlessOneIsOnItsWay, kForTheLastTime };
+
   Instant turn(Instant now) {
     const Instant deadline = keeper_.tick(now);
-    if (keeper_.core() != nullptr && std::exchange(lost_samples_, false)) keeper_.core()->note_lost_samples();
+    // What an earlier recorder of this process held is lost too.
+    const bool reopened = std::exchange(openings_, keeper_.openings()) != keeper_.openings();
+    if (reopened && keeper_.core() != nullptr && last_sampled_.at != kLongAgo) keeper_.core()->note_lost_samples();
+    interval_end_ = keeper_.core() != nullptr ? keeper_.core()->interval_end() : kNever;
     if (exit_) return std::min(deadline, exit_once_booked(now));
     if (looking_ || finished_) return deadline;
 
@@ -97,10 +110,9 @@ class ServerMonitor final : public Monitor {
 
     looking_ = true;
     last_look_ = now;
-    look(now >= next_sample, [this](const Look& seen) {
+    look(now >= next_sample ? Collect::kUnlessOneIsOnItsWay : Collect::kNothing, [this](const Look& seen) {
       looking_ = false;
-      // A drained server may be out of the roster before the replicas next ask for its statements.
-      if (seen.harvest) record(seen, seen.status.lease_state == LeaseState::kStopped);
+      if (seen.harvest) record(seen);
     });
     return deadline;
   }
@@ -111,15 +123,41 @@ class ServerMonitor final : public Monitor {
     return kNever;
   }
 
-  void look(bool collect, std::function<void(const Look&)> use) {
+  // On a thread of its own. While the monitor waits for its disk, the server forwards on, and one sample that
+  // spanned two intervals could not be billed.
+  Instant sample_at_interval_end(Instant now) {
+    Instant end = interval_end_;
+    while (end != kNever && end <= alarm_rang_) end += telemetry::kInterval * 1s;
+    if (end > now - kAlarmDelay) return std::min(end, now + 1s) + kAlarmDelay;
+    alarm_rang_ = now;
     worker_.visit_node(
-        [this, collect, known = region_changes_](Instant now, ServerNode& node) {
-          Look seen{.at = now,
-                    .status = node.status(now),
-                    .counters = worker_.host().counters(),
-                    .region_changes = node.region_changes()};
+        [this, end](Instant at, ServerNode& node) { return look_at(at, node, harvested_at_ < end - kAlarmDelay); },
+        [this](Instant, const Look& seen) {
+          if (seen.harvest) record(seen);
+        });
+    return now;
+  }
+
+  // On the node's thread.
+  Look look_at(Instant now, ServerNode& node, bool collect) {
+    Look seen{.at = now,
+              .status = node.status(now),
+              .counters = worker_.host().counters(),
+              .region_changes = node.region_changes()};
+    if (!collect) return seen;
+    seen.harvest = harvest_of(now, node);
+    harvested_at_ = now;
+    ++harvests_;
+    return seen;
+  }
+
+  void look(Collect collect, std::function<void(const Look&)> use) {
+    worker_.visit_node(
+        [this, collect, known = region_changes_, recorded = recorded_](Instant now, ServerNode& node) {
+          const bool last = collect == Collect::kForTheLastTime;
+          Look seen = look_at(now, node, last || (collect != Collect::kNothing && harvests_ == recorded));
+          if (last) harvested_at_ = kNever;
           if (seen.region_changes != known) seen.region = node.region();
-          if (collect) seen.harvest = harvest_of(now, node);
           return seen;
         },
         [this, use = std::move(use)](Instant, Look seen) {
@@ -129,21 +167,19 @@ class ServerMonitor final : public Monitor {
         });
   }
 
-  void record(const Look& seen, bool stopping) {
+  void record(const Look& seen, bool exiting = false) {
+    ++recorded_;
     telemetry::Sample sample = sample_of(*seen.harvest);
     sample.condition = condition_since_last_sample(seen);
-    sample.stopping = stopping;
+    // A drained server may be out of the roster before the replicas next ask for its statements.
+    sample.stopping = exiting || seen.status.lease_state == LeaseState::kStopped;
     // An override, or a trial, forwards even before there is a table of groups.
     sample.incomplete =
         last_sampled_.status.applied_version == 0 &&
         seen.status.counters.unpoliced_packets > last_sampled_.status.counters.unpoliced_packets;
     totals_.add_second(sample.lines);
     last_sampled_ = {.at = seen.at, .status = seen.status, .counters = seen.counters};
-    if (telemetry::Recorder* recorder = keeper_.core()) {
-      recorder->record(seen.at, std::move(sample));
-    } else {
-      lost_samples_ = true;
-    }
+    if (telemetry::Recorder* recorder = keeper_.core()) recorder->record(seen.at, std::move(sample));
   }
 
   [[nodiscard]] telemetry::Condition condition_since_last_sample(const Look& seen) const {
@@ -156,6 +192,7 @@ class ServerMonitor final : public Monitor {
   }
 
   Worker<ServerNode> worker_;
+  Worker<ServerNode> alarm_;
   Keeper<telemetry::Recorder> keeper_;
   ByteTotals totals_;
   Look last_sampled_{.at = kLongAgo};
@@ -163,9 +200,17 @@ class ServerMonitor final : public Monitor {
   std::uint64_t region_changes_ = 0;
   bool looking_ = false;
   bool finished_ = false;
-  bool lost_samples_ = false;
+  std::uint64_t openings_ = 0;
+  std::uint64_t recorded_ = 0;
   std::function<void()> exit_;
   Instant exit_by_ = kNever;
+
+  std::atomic<Instant> interval_end_ = kNever;
+  Instant alarm_rang_ = kLongAgo;  // On the alarm's thread.
+
+  // On the node's thread.
+  Instant harvested_at_ = kLongAgo;
+  std::uint64_t harvests_ = 0;
 };
 
 }  // namespace
