@@ -198,6 +198,92 @@ TEST_F(AbsenceTest, AReplicaThatSawEveryChangeBillsAlone) {
   EXPECT_EQ(ingress(report()).total_bytes, region.forwarded(kAcme));
 }
 
+// s1 is out of the roster for 1,000 s, and then an empty machine joins under its name.
+class ReusedNameTest : public UsageTest {
+ protected:
+  void stay_out_and_return() {
+    region.wipe(kS1);
+    region.remove_server(kS1);
+    region.run(1000s);
+    region.hub(0).note_current(region.time_at(kA0));
+    region.add_server(kS1);
+    region.run(70s);
+  }
+};
+
+TEST_F(ReusedNameTest, TheTimeSinceADrainIsNoGap) {
+  region.run(20s);
+  region.drain(kS1);
+  region.run(3s);
+  stay_out_and_return();
+  for (std::uint16_t replica = 0; replica < 3; ++replica)
+    EXPECT_THAT(gaps(report(replica)), testing::Each(Pair(1, Le(1)))) << "a" << replica;
+}
+
+TEST_F(ReusedNameTest, ACrashKeepsItsGapAndNoMore) {
+  region.run(20s);
+  stay_out_and_return();
+  EXPECT_THAT(gaps(report(1)), ElementsAre(Pair(1, AllOf(Ge(277), Le(kInterval)))));
+}
+
+TEST_F(ReusedNameTest, TheEarlierDrainDoesNotSpeakForALaterRun) {
+  region.run(20s);
+  region.drain(kS1);
+  region.run(3s);
+  region.cut_off(kS1, true);
+  stay_out_and_return();
+  region.kill(kS1);
+  region.remove_server(kS1);
+  region.run(10s);
+  EXPECT_THAT(gaps(report()), ElementsAre(Pair(1, Ge(70))));
+}
+
+// Only a1 and a2 have seen acme deleted and created again, as serial 2.
+class MissedGroupTest : public UsageTest {
+ protected:
+  MissedGroupTest() {
+    region.run(10s);
+    for (const NodeId other : {kA1, kA2}) region.cut_link(kA0, other, true);
+    const std::array<NamedGroup, 2> created = {{{2, "acme"}, {3, "new"}}};
+    for (const std::uint16_t replica : {1, 2}) region.hub(replica).name_groups(created);
+    region.offer(kS1, passing(kAgain, 1000));
+    region.run(30s);
+    settle();
+  }
+
+  void expect_no_bill() {
+    for (const UsageSubject& subject : {UsageSubject{}, stale, UsageSubject{.name = "new"}})
+      EXPECT_EQ(region.usage(0, subject).status().code(), absl::StatusCode::kUnavailable);
+  }
+
+  static constexpr Key kAgain = key_of(2, Direction::kIngress);
+  const UsageSubject stale{.name = "acme", .present = 1, .last_given = 1};
+};
+
+TEST_F(MissedGroupTest, AReplicaGivesNoBillUntilItHasTheNames) {
+  expect_no_bill();
+  for (const NodeId other : {kA1, kA2}) region.cut_link(kA0, other, false);
+  region.run(40s);
+  EXPECT_EQ(ingress(region.usage(0, stale).value().report).total_bytes, region.forwarded(kAgain));
+  EXPECT_EQ(region.usage(0, {.name = "never"}).status().code(), absl::StatusCode::kNotFound);
+}
+
+TEST_F(MissedGroupTest, NorDoesOneWhoseDiskHasNoRoomForThem) {
+  region.fill_disk(kA0, true);
+  for (const NodeId other : {kA1, kA2}) region.cut_link(kA0, other, false);
+  region.run(40s);
+  expect_no_bill();
+}
+
+TEST_F(AbsenceTest, AGroupThatNoReplicaCanNameIsListedByItsSerial) {
+  region.offer(kS1, passing(key_of(7, Direction::kIngress), 1000));
+  region.run(30s);
+  settle();
+  const GroupUsage unnamed = region.usage(0, {}).value().report.groups.at(1);
+  EXPECT_EQ(unnamed.group.name, "#7");
+  EXPECT_EQ(unnamed.directions[0].total_bytes, 30'000);
+}
+
 TEST(AdoptionTest, AnIntervalShowsTheSecondInWhichAServerBegan) {
   Database database(":memory:");
   UsageBook book(database);

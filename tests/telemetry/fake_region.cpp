@@ -150,7 +150,7 @@ void FakeRegion::fill_disk(NodeId id, bool full) {
 }
 
 void FakeRegion::add_server(NodeId server) {
-  region_.servers.push_back({server});
+  region_.servers.insert(std::ranges::lower_bound(region_.servers, server, {}, &RosterEntry::id), {server});
   ++region_.roster_version;
   start(server);
 }

@@ -38,6 +38,7 @@ class FakeRegion {
   void cut_link(NodeId one, NodeId other, bool cut);
   void fill_disk(NodeId id, bool full);
   void step_wall_clock(NodeId id, Duration step) { nodes_.at(id).wall_error += step; }
+  void step_monotonic_clock(NodeId id, Duration step) { nodes_.at(id).origin += step; }
   void add_server(NodeId server);
   void remove_server(NodeId server);
   void add_replica(NodeId replica);

@@ -124,6 +124,7 @@ TEST_F(UsageTest, AReplicaStaysWhileTheOthersCannotYetAdoptWhatOnlyItHeard) {
   region.remove_server(kS1);
   region.run(1s);
   region.kill(kA0);
+  region.disk(kA0).define("DELETE FROM spares");  // As if there had been too many.
   for (const NodeId replica : {kA1, kA2}) region.start(replica);
   region.run(60s);
   region.cut_off(kS0, true);

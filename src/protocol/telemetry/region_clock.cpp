@@ -1,6 +1,7 @@
 #include "telemetry/region_clock.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace tidegate::telemetry {
 namespace {
@@ -13,6 +14,8 @@ constexpr Duration kMostDisagreement = 100ms;
 constexpr Duration kMostWallDisagreement = 1s;
 constexpr std::size_t kPeersAsked =
     3;  // In each round, by a server that the replicas have not told the time.
+constexpr std::size_t kServersAsked = 8;  // In each round, by a replica that has the time.
+constexpr int kRoundsToCatchUp = 3;
 
 // An offset from this node's monotonic clock.
 struct Reading {
@@ -39,11 +42,19 @@ bool differs(Duration offset, const Reading& reading, Duration allowance = {}) {
   return std::chrono::abs(reading.offset - offset) > reading.error + allowance;
 }
 
+// The latest reading, as far as a second node or the wall clock bears it out.
+Reading latest_vouched(std::vector<Reading> readings, const Reading& wall) {
+  std::ranges::sort(readings, std::greater{}, &Reading::offset);
+  const Reading latest = std::ranges::min(readings.front(), wall, {}, &Reading::offset);
+  return readings.size() < 2 ? latest : std::ranges::max(readings[1], latest, {}, &Reading::offset);
+}
+
 }  // namespace
 
 struct RegionClock::Round {
   std::vector<Reading> region;
   std::vector<Reading> wall;
+  std::vector<Reading> servers;  // Of the region's clock. A replica that has the time keeps these apart.
   std::size_t replicas = 0;
   Second recorded_until = 0;
 };
@@ -56,6 +67,12 @@ void RegionClock::set_region(const Region& region) {
   if (next_round_ == kNever && !replicas_.empty()) next_round_ = kLongAgo;
 }
 
+void RegionClock::set_wall_clock(Instant now, Duration since_epoch) {
+  const Duration before = std::exchange(wall_offset_, since_epoch - now.time_since_epoch());
+  // It may be the monotonic clock that has stood still.
+  if (is_set() && wall_offset_ > before + kMostWallDisagreement) next_round_ = now;
+}
+
 void RegionClock::tick(Instant now) {
   if (now < next_round_) return;
   // A server can file nothing without the time, so it does not wait for a round that has been lost.
@@ -65,15 +82,10 @@ void RegionClock::tick(Instant now) {
   // A repeated question would spoil the round trip.
   Inquiry inquiry{.timeout = kRoundTimeout, .repeat_after = kRoundInterval};
   for (const NodeId replica : replicas_) inquiry.questions[replica].mutable_time();
-  if (self_.role == Role::kAllocator && !is_set()) {
-    for (const NodeId server : servers_) inquiry.questions[server].mutable_time();
-  }
-  if (hurries && rounds_ > 0 && !servers_.empty()) {
-    for (std::size_t peer = 0; peer < kPeersAsked; ++peer) {
-      inquiry.questions[servers_[(self_.index + rounds_ * kPeersAsked + peer) % servers_.size()]]
-          .mutable_time();
-    }
-  }
+  std::size_t servers = hurries && rounds_ > 0 ? kPeersAsked : 0;
+  if (self_.role == Role::kAllocator) servers = is_set() ? kServersAsked : servers_.size();
+  for (std::size_t each = 0; each < std::min(servers, servers_.size()); ++each)
+    inquiry.questions[servers_[(self_.index + rounds_ * servers + each) % servers_.size()]].mutable_time();
   if (hurries) {
     inquiry.suffices = [](const wire::Answer& answer) { return answer.time().region_micros() != 0; };
   }
@@ -105,7 +117,10 @@ RegionClock::Round RegionClock::tally(Instant asked, const Answers& answers) con
     const wire::Answer::Time& time = heard.answer.time();
     const Duration error = (heard.at - asked) / 2;
     const Duration midway = (asked + error).time_since_epoch();
-    if (time.region_micros() != 0) round.region.push_back({micros(time.region_micros()) - midway, error});
+    const bool apart = self_.role == Role::kAllocator && is_set() && node.role == Role::kServer;
+    if (time.region_micros() != 0)
+      (apart ? round.servers : round.region).push_back({micros(time.region_micros()) - midway, error});
+    if (apart) continue;
     round.wall.push_back({micros(time.wall_micros()) - midway, error});
     round.replicas += node.role == Role::kAllocator ? 1 : 0;
     round.recorded_until = std::max(round.recorded_until, time.recorded_until());
@@ -123,7 +138,10 @@ void RegionClock::follow_replicas(Instant now, const Round& round) {
   if (round.region.empty()) return;
   const Reading agreed = median(round.region);
   if (!is_set()) return set(now, agreed.offset);
-  if (round.region.size() > replicas_.size() / 2 && differs(*offset_, agreed)) offset_ = agreed.offset;
+  if (round.region.size() <= replicas_.size() / 2) return;
+  rounds_ahead_ = agreed.offset < *offset_ && differs(*offset_, agreed, kMostDisagreement) ? rounds_ahead_ + 1 : 0;
+  if (rounds_ahead_ > 0 && rounds_ahead_ <= kRoundsToCatchUp) return;
+  if (differs(*offset_, agreed)) offset_ = agreed.offset;
 }
 
 // One wrong wall clock cannot be the median of three, nor agree with a right one.
@@ -141,10 +159,15 @@ void RegionClock::start_replica(Instant now, const Round& round) {
 }
 
 void RegionClock::steer_replica(const Round& round) {
-  if (round.region.size() <= replicas_.size() / 2) return;
-  if (const Reading agreed = median(round.region); differs(*offset_, agreed, kMostDisagreement)) {
+  const bool majority = round.region.size() > replicas_.size() / 2;
+  Reading agreed = majority ? median(round.region) : Reading{*offset_, {}};
+  std::vector<Reading> all = round.servers;
+  all.insert(all.end(), round.region.begin(), round.region.end());
+  const Reading latest = latest_vouched(std::move(all), median(round.wall));
+  if (latest.offset > agreed.offset && differs(agreed.offset, latest, kMostDisagreement)) agreed = latest;
+  if (differs(*offset_, agreed, kMostDisagreement)) {
     offset_ = agreed.offset;
-  } else if (const Reading wall = median_nearest(*offset_, round.wall); differs(*offset_, wall)) {
+  } else if (const Reading wall = median_nearest(*offset_, round.wall); majority && differs(*offset_, wall)) {
     *offset_ += std::clamp(wall.offset - *offset_, -kMostCreep, kMostCreep);
   }
 }

@@ -16,15 +16,13 @@ namespace tidegate::telemetry {
 // starting node takes the offset from any that is already running. Only a region that starts cold reads its
 // wall clocks, enough of them that one which is wrong does not count, and never goes back behind what it has
 // recorded. From there the replicas creep towards the median of their wall clocks, and the servers follow
-// them.
+// them. A monotonic clock stands still while its machine is paused, so where nodes differ the later are right.
 class RegionClock {
  public:
   RegionClock(NodeId self, Gatherer& gatherer) : self_(self), gatherer_(gatherer) {}
 
   void set_region(const Region& region);
-  void set_wall_clock(Instant now, Duration since_epoch) {
-    wall_offset_ = since_epoch - now.time_since_epoch();
-  }
+  void set_wall_clock(Instant now, Duration since_epoch);
   void set_recorded_until(Second second) { recorded_until_ = second; }
 
   void tick(Instant now);
@@ -61,6 +59,7 @@ class RegionClock {
   bool set_ = false;
   Second first_timed_ = 0;
   std::size_t rounds_ = 0;
+  int rounds_ahead_ = 0;  // In a row, of a server that the replicas are far behind.
   Instant next_round_ = kNever;
 };
 

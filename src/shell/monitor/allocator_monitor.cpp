@@ -234,8 +234,8 @@ class AllocatorMonitor final : public Monitor {
     look([this, subject, span, reply](Instant later) mutable {
       if (const absl::Status status = horizon(later).status(); !status.ok())
         return reply(http::error_response(status));
-      // A restored group has its old serial back, so it need not be the newest of its name.
-      if (subject.name && !subject.serial) subject.serial = groups_.serial_of(*subject.name);
+      if (subject.name) subject.present = groups_.serial_of(*subject.name);
+      subject.last_given = groups_.last_serial();
       keeper_.core()->usage(later, subject, span,
                             reply_with<telemetry::UsagePage>(
                                 reply, std::bind_front(subject.name ? group_usage_json : usage_list_json,
@@ -279,6 +279,8 @@ class AllocatorMonitor final : public Monitor {
     if (telemetry::Hub* hub = keeper_.core()) {
       // A replica that has just started has heard from nobody yet.
       if (seen.at - started_ > 3s) hub->set_silent(silent_nodes(seen.fleet));
+      // A leader that wakes from a pause may have been deposed.
+      if (seen.serving && seen.fleet.leader == seen.fleet.self && seen.at - seen_.at < 1s) hub->note_current(seen_.at);
       hub->note_strandings(seen.at, seen.strandings);
       groups_.observe(seen.at, std::exchange(seen.view, std::nullopt), seen.serving, *hub);
     }

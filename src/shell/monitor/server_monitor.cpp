@@ -52,7 +52,7 @@ class ServerMonitor final : public Monitor {
   explicit ServerMonitor(MonitorHost<ServerNode> host)
       : worker_(std::move(host)), alarm_(worker_.host()), keeper_(worker_.host().self, worker_.host().directory, worker_) {
     worker_.start([this](Instant now) { return turn(now); });
-    alarm_.start([this](Instant now) { return sample_at_interval_end(now); });
+    alarm_.start([this](Instant now) { return sample_at_interval_end(now); }, "alarm");
   }
   ~ServerMonitor() override {
     alarm_.stop();

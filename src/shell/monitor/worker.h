@@ -23,9 +23,9 @@ class Worker final : public Outbox {
   [[nodiscard]] const MonitorHost<Node>& host() const { return host_; }
 
   // `turn` runs after each batch of tasks, and at the time that it last returned.
-  void start(std::function<Instant(Instant now)> turn) {
-    thread_ = std::thread([this, turn = std::move(turn)] {
-      pthread_setname_np(pthread_self(), "monitor");
+  void start(std::function<Instant(Instant now)> turn, const char* name = "monitor") {
+    thread_ = std::thread([this, name, turn = std::move(turn)] {
+      pthread_setname_np(pthread_self(), name);
       while (!stopping_) loop_.run_once(turn(local_now()));
     });
   }

@@ -1,0 +1,112 @@
+// The bills of a server whose disk is stuck, or cannot be written.
+#include <sys/ptrace.h>
+#include <sys/wait.h>
+
+#include <fstream>
+
+#include "monitor/watched_cluster.h"
+#include "telemetry/usage_book.h"
+
+namespace tidegate::monitor {
+namespace {
+
+using nlohmann::json;
+using std::this_thread::sleep_for;
+using telemetry::kInterval;
+using telemetry::Second;
+
+class BadDisk : public WatchedCluster {
+ protected:
+  json usage() {
+    json answer;
+    EXPECT_TRUE(wait_until(kPatience, [&] {
+      answer = get("/v1/usage/acme", {{"from", "1h"}});
+      return answer.contains("ingress");
+    })) << answer;
+    return answer;
+  }
+
+  void send_for(Duration span) {
+    const auto sender = flow(0, 2);
+    sleep_for(span);
+  }
+
+  // A cold start never sets the region's clock behind what is booked.
+  void restart_before_an_intervals_end(Second seconds) {
+    let_seconds_end();
+    fault({"stop", "all"});
+    for (std::uint16_t index = 0; index < 3; ++index) {
+      telemetry::Database database(layout.disk(allocator_id(index)) / "telemetry.db");
+      wire::Statement statement;
+      statement.set_until(telemetry::interval_of(began_) + 2 * kInterval - seconds);
+      statement.set_from(statement.until() - 1);
+      telemetry::UsageBook(database).add(9, statement);
+    }
+    fault({"start", "all"});
+  }
+
+  // The thread that writes the telemetry file.
+  pid_t monitor_of(NodeId node) {
+    const pid_t pid = attach_memory(layout).value()->process(node).pid;
+    for (const auto& task : std::filesystem::directory_iterator("/proc/" + std::to_string(pid) + "/task")) {
+      std::string name;
+      std::ifstream(task.path() / "comm") >> name;
+      if (name == "monitor") return std::stoi(task.path().filename());
+    }
+    return 0;
+  }
+
+ private:
+  Second began_ = std::time(nullptr);
+};
+
+TEST_F(BadDisk, AServerThatCannotOpenItsFileIsBilledAndItsLostTimeStaysAGap) {
+  const std::filesystem::path file = layout.disk(server_id(0)) / "telemetry.db";
+  let_seconds_end();
+  fault({"stop", "s0"});
+  std::filesystem::rename(file, scratch.path() / "file");
+  std::filesystem::create_directory(file);
+  fault({"start", "s0"});
+  ASSERT_TRUE(settles());
+  send_for(2s);
+  let_seconds_end();
+  ASSERT_GT(sunk_bytes, 0);
+  EXPECT_EQ(usage()["ingress"]["bytes"], sunk_bytes.load());
+
+  send_for(1s);
+  fault({"kill", "s0"});
+  std::filesystem::remove(file);
+  std::filesystem::rename(scratch.path() / "file", file);
+  fault({"start", "s0"});
+  ASSERT_TRUE(settles());
+  let_seconds_end();
+  EXPECT_GT(usage()["intervals_with_gaps"], 0);
+}
+
+TEST_F(BadDisk, AServerWhoseDiskIsStuckBillsEachIntervalItsOwnBytes) {
+  restart_before_an_intervals_end(12);
+  const Instant earliest_end = local_now() + 11s;
+  ASSERT_TRUE(settles());
+  const Instant latest_end = local_now() + 13s;
+  let_seconds_end();
+  const pid_t thread = monitor_of(server_id(0));
+  if (ptrace(PTRACE_SEIZE, thread, nullptr, nullptr) != 0) GTEST_SKIP() << "ptrace is not allowed here";
+  ptrace(PTRACE_INTERRUPT, thread, nullptr, nullptr);
+  waitpid(thread, nullptr, __WALL);
+  send_for(1s);
+  const bool in_time = local_now() + 1s < earliest_end;
+  sleep_for(latest_end - local_now());
+  const std::uint64_t early = sunk_bytes;
+  send_for(1s);
+  ptrace(PTRACE_DETACH, thread, nullptr, nullptr);
+  if (!in_time) GTEST_SKIP() << "the region took too long to start";
+
+  let_seconds_end();
+  const json intervals = usage()["intervals"];
+  ASSERT_GT(early, 0);
+  EXPECT_EQ(intervals.at(intervals.size() - 2)["ingress_bytes"], early) << intervals;
+  EXPECT_EQ(intervals.back()["ingress_bytes"], sunk_bytes - early) << intervals;
+}
+
+}  // namespace
+}  // namespace tidegate::monitor

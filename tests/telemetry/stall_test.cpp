@@ -1,0 +1,68 @@
+// Nodes that stand still, and their clocks with them.
+#include "telemetry/usage_fixture.h"
+
+namespace tidegate::telemetry {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+class StallTest : public UsageTest {
+ protected:
+  void freeze(const std::vector<NodeId>& nodes, Duration length) {
+    for (const NodeId node : nodes) region.pause(node, true);
+    region.run(length);
+    for (const NodeId node : nodes) {
+      region.step_monotonic_clock(node, -length);
+      region.pause(node, false);
+    }
+  }
+
+  void expect_servers_keep_time_for(Second seconds) {
+    for (; seconds > 0; --seconds) {
+      region.run(1s);
+      ASSERT_EQ(region.clock_of(server_id(0)), region.now());
+    }
+    for (const NodeId node : {kA0, kA1, kA2, kS1}) EXPECT_EQ(region.clock_of(node), region.now());
+  }
+};
+
+TEST_F(StallTest, PausedReplicasDoNotTurnTheRegionsClockBack) {
+  region.run(20s + 500ms);
+  for (const std::vector<NodeId>& paused : {std::vector{kA0, kA1}, {kA0, kA1, kA2}}) {
+    freeze(paused, 30s);
+    expect_servers_keep_time_for(30);
+  }
+  expect_exact_everywhere();
+  EXPECT_THAT(gaps(report()), IsEmpty());
+}
+
+TEST_F(StallTest, NorDoTheyIfTheirWallClocksStoodStillToo) {
+  region.run(20s + 500ms);
+  freeze({kA0, kA1, kA2}, 30s);
+  for (const NodeId replica : {kA0, kA1, kA2}) region.step_wall_clock(replica, -30s);
+  expect_servers_keep_time_for(30);
+}
+
+TEST_F(StallTest, OneClockThatLeapsAheadDoesNotTakeTheRegionsAlong) {
+  region.run(20s + 500ms);
+  for (const NodeId node : {kS1, kA1}) {
+    region.step_monotonic_clock(node, 1h);
+    expect_servers_keep_time_for(30);
+  }
+}
+
+TEST_F(StallTest, WhatAServerForwardedBeforeItsPauseIsBilledToThatInterval) {
+  run_into_next_interval(-5);
+  region.run(500ms);
+  const std::uint64_t before = region.forwarded(kAcme);
+  for (std::uint16_t server = 0; server < 4; ++server) region.pause(server_id(server), true);
+  region.run(20s);
+  for (std::uint16_t server = 0; server < 4; ++server) region.pause(server_id(server), false);
+  region.run(1ms);
+  settle();
+  EXPECT_THAT(ingress(report()).bytes, ElementsAre(before + 4 * 1000, 0));
+}
+
+}  // namespace
+}  // namespace tidegate::telemetry
