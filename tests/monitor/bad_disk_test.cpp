@@ -34,7 +34,8 @@ class BadDisk : public WatchedCluster {
   // A cold start never sets the region's clock behind what is booked.
   void restart_before_an_intervals_end(Second seconds) {
     let_seconds_end();
-    fault({"stop", "all"});
+    fault({"stop", "s0-2"});
+    fault({"stop", "a0-2"});
     for (std::uint16_t index = 0; index < 3; ++index) {
       telemetry::Database database(layout.disk(allocator_id(index)) / "telemetry.db");
       wire::Statement statement;

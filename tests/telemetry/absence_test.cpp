@@ -173,6 +173,16 @@ TEST_F(MissedServerTest, AnEmptyBookMakesNoMajorityThatKnowsOfIt) {
   EXPECT_TRUE(!page.ok() || gaps(page->report).contains(4));
 }
 
+TEST_F(MissedServerTest, IfTheOnlyBookThatHeardItIsAwayItIsAGapForAllTheTimeMissed) {
+  region.kill(kA1);
+  region.wipe(kA2);
+  region.freeze_region(kA0, false);
+  for (const NodeId replica : {kA0, kA2}) region.start(replica);
+  region.run(15s);
+  for (const std::uint16_t replica : {0, 2})
+    EXPECT_THAT(gaps(report(replica)), ElementsAre(Pair(4, Ge(110))));
+}
+
 TEST_F(MissedServerTest, AnOldRosterEndsNobodysGap) {
   region.start(kA0);
   region.run(1000s);

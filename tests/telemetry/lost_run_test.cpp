@@ -61,6 +61,16 @@ TEST_F(LostRunTest, AnOldDiskLeavesTheSecondOfTheCrashInTheGap) {
   expect_gap_everywhere(3);
 }
 
+TEST_F(LostRunTest, AnEmptyDiskThatStartsInTheSecondOfAStopLosesNothing) {
+  region.run(20s + 200ms);
+  region.stop(kS1);
+  region.run(100ms);
+  region.wipe(kS1);
+  region.start(kS1);
+  region.run(5s);
+  expect_exact_everywhere();
+}
+
 TEST_F(LostRunTest, OneThatOnlyItsPeersHeardIsAGap) {
   stop_and_copy_its_disk();
   const Second seconds = run_unheard(700s + 500ms);

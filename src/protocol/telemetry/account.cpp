@@ -20,10 +20,11 @@ bool Account::admit(std::uint16_t server, const wire::Statement& statement, Cove
   const bool belied = statement.idle() && ran_on;
   // Nor is it known when the run on the lost disk ended.
   const bool ran_before = last().until != 0 && began < statement.from() && !last().drained;
-  const Coverage::Entry entry{.span = {std::max(statement.from(), until), statement.until()},
-                              .idle = statement.idle(),
-                              .doubted = statement.partial() || belied || (statement.first() && (ran_on || ran_before)),
-                              .stopped = statement.stopped() && !belied};
+  const Coverage::Entry entry{
+      .span = {std::max(statement.from(), until), statement.until()},
+      .idle = statement.idle(),
+      .doubted = statement.partial() || belied || (statement.first() && (ran_on || ran_before)),
+      .stopped = statement.stopped() && !belied};
   const bool newcomer = last().until == 0 && statement.first();
   began = newcomer || began == 0 ? statement.from() : std::min(began, statement.from());
   until = statement.until();

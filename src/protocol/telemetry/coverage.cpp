@@ -33,7 +33,9 @@ Seconds seconds_in(Span span) {
 }
 
 // Of a part that is stored as a count.
-Second vagueness_of(const Coverage::Part& part) { return count(part.recorded) < part.reached ? part.reached : 0; }
+Second vagueness_of(const Coverage::Part& part) {
+  return count(part.recorded) < part.reached ? part.reached : 0;
+}
 
 }  // namespace
 
@@ -70,7 +72,8 @@ wire::Coverage Coverage::to_wire() const {
     columns.add_reached(part.reached);
     columns.add_covered(count(part.covered()));
     columns.add_stopped(part.stopped);
-    const bool plain = part.recorded == before(count(part.recorded)) && part.idle.none() && part.doubted.none();
+    const bool plain =
+        part.recorded == before(count(part.recorded)) && part.idle.none() && part.doubted.none();
     if (plain && part.vague_until == vagueness_of(part)) continue;
     wire::Coverage::Seconds& seconds = *columns.add_seconds();
     seconds.set_server(server);
@@ -132,7 +135,8 @@ bool Coverage::exceeds(const Coverage& other) const {
   const auto reaches_further = [&](const auto& entry) {
     return entry.second.reached > other.part(entry.first).reached;
   };
-  return !other.has_more_than(*this) && (has_more_than(other) || std::ranges::any_of(parts_, reaches_further));
+  return !other.has_more_than(*this) &&
+         (has_more_than(other) || std::ranges::any_of(parts_, reaches_further));
 }
 
 void Coverage::succeed(const Coverage& replaced) {

@@ -65,9 +65,9 @@ class Coverage {
   struct Part {
     Second reached = 0;  // From the interval's start.
     bool stopped = false;
-    Seconds recorded;  // The sums hold the server's bytes of these.
-    Seconds idle;      // The server has said that it was off.
-    Seconds doubted;   // It may have forwarded more than either says.
+    Seconds recorded;        // The sums hold the server's bytes of these.
+    Seconds idle;            // The server has said that it was off.
+    Seconds doubted;         // It may have forwarded more than either says.
     Second vague_until = 0;  // Earlier releases kept only a count of the recorded seconds before this.
 
     bool operator==(const Part&) const = default;

@@ -221,19 +221,22 @@ void Hub::usage(Instant now, const UsageSubject& subject, Span span, Done<UsageP
     if (!silent_.contains(peer))
       inquiry.questions[peer].mutable_inventory()->set_from(std::numeric_limits<Second>::max());
   }
-  gatherer_.ask(now, std::move(inquiry), [=, this, done = std::move(done)](Instant at, const Answers& answers) mutable {
-    const bool reported = survive(complain_, [&] {
-      if (!chosen.ok() && lacks_names(answers)) chosen = missed_groups();
-      learn_tenures(answers, query);
-      if (!query.groups.empty()) page.report = report_usage(book_, query, answers);
-    });
-    if (!reported) return done(storage_failure());
-    survive(complain_, [&] { database_.flush(); });  // Or a power cut could lower this bill.
-    check_not_behind(at, answers, [chosen, page = std::move(page), done = std::move(done)](absl::Status status) mutable {
-      status.Update(chosen);
-      status.ok() ? done(std::move(page)) : done(status);
-    });
-  });
+  gatherer_.ask(now, std::move(inquiry),
+                [=, this, done = std::move(done)](Instant at, const Answers& answers) mutable {
+                  const bool reported = survive(complain_, [&] {
+                    if (!chosen.ok() && lacks_names(answers)) chosen = missed_groups();
+                    learn_tenures(answers, query);
+                    if (!query.groups.empty()) page.report = report_usage(book_, query, answers);
+                  });
+                  if (!reported) return done(storage_failure());
+                  survive(complain_, [&] { database_.flush(); });  // Or a power cut could lower this bill.
+                  check_not_behind(
+                      at, answers,
+                      [chosen, page = std::move(page), done = std::move(done)](absl::Status status) mutable {
+                        status.Update(chosen);
+                        status.ok() ? done(std::move(page)) : done(status);
+                      });
+                });
 }
 
 // This replica may have been away when a server joined, and its roster may still be from before.
@@ -248,7 +251,8 @@ void Hub::learn_tenures(const Answers& answers, UsageQuery& query) {
 
 bool Hub::lacks_names(const Answers& heard) {
   const std::int64_t names = book_.name_count();
-  return std::ranges::any_of(heard, [&](const auto& entry) { return entry.second.answer.inventory().names() > names; });
+  return std::ranges::any_of(
+      heard, [&](const auto& entry) { return entry.second.answer.inventory().names() > names; });
 }
 
 // Some replica of any majority has seen each server join, but it may have lost its disk since.
@@ -277,7 +281,8 @@ void Hub::check_not_behind(Instant now, const Answers& heard, std::function<void
   gatherer_.ask(now, std::move(inquiry), [=, this, then = std::move(then)](Instant, const Answers& answers) {
     const ServersKnow newest = newest_in(answers);
     if (!all && newest.roster_version > known) return then(missed_servers());
-    const bool unnamed = newest.newest_serial != 0 && name_of(newest.newest_serial) == stand_in_for(newest.newest_serial);
+    const bool unnamed =
+        newest.newest_serial != 0 && name_of(newest.newest_serial) == stand_in_for(newest.newest_serial);
     then(may_lack_names && unnamed ? missed_groups() : absl::OkStatus());
   });
 }
@@ -298,7 +303,8 @@ absl::Status Hub::choose_groups(const UsageSubject& subject, UsageQuery& query, 
   }
   // A restored group has its old serial back, so it need not be the newest of its name.
   const Serial newest = page.namesakes.back();
-  const Serial serial = subject.serial.value_or(newest > subject.last_given ? newest : subject.present.value_or(newest));
+  const Serial serial =
+      subject.serial.value_or(newest > subject.last_given ? newest : subject.present.value_or(newest));
   if (std::ranges::count(page.namesakes, serial) == 0) {
     return absl::NotFoundError(
         fmt::format("serial: no group called {} has had serial {}", *subject.name, serial));

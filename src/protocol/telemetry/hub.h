@@ -25,7 +25,8 @@ struct UsageSubject {
   std::optional<Serial> serial;     // An earlier group of that name.
   Serial after = 0;
 
-  // By this replica's configuration, which may be old: the group that has the name, and the last serial given.
+  // By this replica's configuration, which may be old: the group that has the name, and the last serial
+  // given.
   std::optional<Serial> present;
   Serial last_given = 0;
 };

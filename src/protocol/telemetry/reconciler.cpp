@@ -43,7 +43,7 @@ void Reconciler::tick(Instant now, Second second) {
     if (visit.inventory_from) return ask_inventory(now, visit);
     end_visit(now, visit);
   }
-  end_round(now);
+  end_round(now, second);
 }
 
 void Reconciler::discard_damage(Instant now) {
@@ -96,19 +96,24 @@ bool Reconciler::lacks_for_good(Second start, const Coverage& theirs) {
 }
 
 // Empty books cannot vouch for each other while a replica that may hold the records is away.
-void Reconciler::end_round(Instant now) {
+void Reconciler::end_round(Instant now, Second second) {
   in_round_ = false;
   rounds_to_mend_ = std::max(rounds_to_mend_ - 1, 0);
   const bool has_all = copied_.size() == peers_.size();
   // With this replica, that many make a majority.
-  if (!book_.is_whole() && copied_.size() >= (peers_.size() + 1) / 2) {
-    vouched_ || has_all ? book_.mark_whole() : ask_whether_region_is_new(now);
+  const bool has_majority = copied_.size() >= (peers_.size() + 1) / 2;
+  if (has_majority && (vouched_ || has_all)) {
+    book_.note_compared(second);
+    if (!book_.is_whole()) book_.mark_whole();
+  } else if (has_majority && !book_.is_whole()) {
+    ask_whether_region_is_new(now);
   }
   next_step_ = now + (!is_whole() ? kRetryInterval : has_all ? kRoundInterval : kMissingPeerInterval);
   // No book knows of a server that this one does not. Its own roster's accounts may be yet to open.
   const bool has_accounts = std::ranges::all_of(
       roster_of_round_.servers(), [this](std::uint32_t server) { return book_.accounts().contains(server); });
-  if (has_all && has_accounts && !roster_of_round_.servers().empty()) book_.known_roster().raise(roster_of_round_);
+  if (has_all && has_accounts && !roster_of_round_.servers().empty())
+    book_.known_roster().raise(roster_of_round_);
   drop_shared_spares();
 }
 
@@ -154,7 +159,8 @@ void Reconciler::ask_inventory(Instant now, Visit& visit) {
     book_.adopt_tenures(inventory);
     for (int row = 0; row < std::min(inventory.starts_size(), inventory.digests_size()); ++row) {
       const Second start = inventory.starts(row);
-      if (digests_.contains(start)) digests_[start][visit.peer] = static_cast<std::int64_t>(inventory.digests(row));
+      if (digests_.contains(start))
+        digests_[start][visit.peer] = static_cast<std::int64_t>(inventory.digests(row));
       const bool sound = start == interval_of(start);  // No flipped bit leaves it so.
       if (sound && std::cmp_not_equal(inventory.digests(row), book_.digest(start)))
         visit.wanted.push_back(start);
@@ -177,7 +183,8 @@ void Reconciler::ask_interval(Instant now, Second second, Visit& visit) {
     // Books differ all the time in what the servers are about to give them anyway.
     const Coverage theirs(answer.interval().coverage());
     const bool for_good = lacks_for_good(start, theirs);
-    const bool overdue = second >= start + kInterval + kBookingTime && theirs.has_more_than(book_.coverage(start));
+    const bool overdue =
+        second >= start + kInterval + kBookingTime && theirs.has_more_than(book_.coverage(start));
     visit.merging = (for_good || overdue) && (gained || !visit.merging);
     if (visit.merging) return;
     if (for_good) visit.unmerged = true;

@@ -41,7 +41,7 @@ class Reconciler {
     std::optional<Serial> names_after;
     std::optional<Second> inventory_from;
     std::deque<Second> wanted;
-    bool merging = false;  // The first of those could not be adopted, so its spares are wanted.
+    bool merging = false;   // The first of those could not be adopted, so its spares are wanted.
     bool whole = true;      // The peer has said so in every answer.
     bool unmerged = false;  // It has bytes that only it can give, in an interval that could not be adopted.
   };
@@ -49,7 +49,7 @@ class Reconciler {
   void begin_round(Instant now, Second second);
   void end_visit(Instant now, const Visit& visit);
   [[nodiscard]] bool lacks_for_good(Second start, const Coverage& theirs);
-  void end_round(Instant now);
+  void end_round(Instant now, Second second);
   void drop_shared_spares();
   void discard_damage(Instant now);
   void ask_whether_region_is_new(Instant now);
@@ -63,7 +63,8 @@ class Reconciler {
   std::vector<NodeId> peers_;
   wire::Roster roster_;
   wire::Roster roster_of_round_;  // As it began.
-  std::map<Second, std::map<NodeId, std::int64_t>> digests_;  // The peers', in this round, where spares are kept.
+  std::map<Second, std::map<NodeId, std::int64_t>>
+      digests_;  // The peers', in this round, where spares are kept.
   std::set<NodeId> copied_;
   std::map<NodeId, Instant> unmerged_since_;
   std::deque<Visit> visits_;  // What remains of this round. The first is under way.

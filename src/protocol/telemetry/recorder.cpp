@@ -130,7 +130,8 @@ void Recorder::tick(Instant now) {
   gatherer_.tick(now);
   if (!resumed_ && clock_.is_set()) resume(now);
   if (now < next_urging_) return;
-  const bool ignored = urging_gap_ > Duration{} && !majority_has_booked(std::min(owed_until_, running_since_ + 1));
+  const bool ignored =
+      urging_gap_ > Duration{} && !majority_has_booked(std::min(owed_until_, running_since_ + 1));
   if (ignored) tell_peers();
   urge_replicas(now, false);
 }
@@ -148,7 +149,9 @@ Instant Recorder::interval_end() const {
   return resumed_ ? clock_.start_of(interval_of(statements_.until()) + kInterval) : kNever;
 }
 
-bool Recorder::may_exit() const { return booked_until_.empty() || (resumed_ && majority_has_booked(owed_until_)); }
+bool Recorder::may_exit() const {
+  return booked_until_.empty() || (resumed_ && majority_has_booked(owed_until_));
+}
 
 bool Recorder::majority_has_booked(Second until) const {
   const auto has_booked = [until](const auto& replica) { return replica.second >= until; };
@@ -189,7 +192,8 @@ void Recorder::resume(Instant now) {
   running_since_ = statements_.until();
   save(/*durably=*/false);
   for (Unfiled& held : std::exchange(unfiled_, {})) record(held.taken, std::move(held.sample));
-  owed_until_ = statements_.closed_until();
+  owed_until_ =
+      std::max<Second>(statements_.closed_until(), 1);  // An empty disk too wants to be asked at once.
   urging_gap_ = {};
   next_urging_ = now;
 }
@@ -269,6 +273,11 @@ wire::Answer Recorder::answer(Instant now, NodeId from, const wire::Question& qu
   wire::Answer list = statements_.answer(question.statements());
   if (question.statements().preview()) return list;
   booked_until_[from] = question.statements().after();
+  // A stop on another disk has taken the present second, and no book would take it again.
+  if (resumed_ && !stopped_.has_value() && booked_until_[from] == statements_.until() + 1) {
+    running_since_ = booked_until_[from];
+    statements_.skip_to(running_since_);
+  }
   list.mutable_statements()->set_urgent(booked_until_[from] < owed_until_ &&
                                         !list.statements().statements().empty());
   return list;

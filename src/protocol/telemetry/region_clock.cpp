@@ -139,7 +139,8 @@ void RegionClock::follow_replicas(Instant now, const Round& round) {
   const Reading agreed = median(round.region);
   if (!is_set()) return set(now, agreed.offset);
   if (round.region.size() <= replicas_.size() / 2) return;
-  rounds_ahead_ = agreed.offset < *offset_ && differs(*offset_, agreed, kMostDisagreement) ? rounds_ahead_ + 1 : 0;
+  rounds_ahead_ =
+      agreed.offset < *offset_ && differs(*offset_, agreed, kMostDisagreement) ? rounds_ahead_ + 1 : 0;
   if (rounds_ahead_ > 0 && rounds_ahead_ <= kRoundsToCatchUp) return;
   if (differs(*offset_, agreed)) offset_ = agreed.offset;
 }

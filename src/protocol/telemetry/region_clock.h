@@ -16,7 +16,8 @@ namespace tidegate::telemetry {
 // starting node takes the offset from any that is already running. Only a region that starts cold reads its
 // wall clocks, enough of them that one which is wrong does not count, and never goes back behind what it has
 // recorded. From there the replicas creep towards the median of their wall clocks, and the servers follow
-// them. A monotonic clock stands still while its machine is paused, so where nodes differ the later are right.
+// them. A monotonic clock stands still while its machine is paused, so where nodes differ the later are
+// right.
 class RegionClock {
  public:
   RegionClock(NodeId self, Gatherer& gatherer) : self_(self), gatherer_(gatherer) {}

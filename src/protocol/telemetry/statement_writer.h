@@ -22,6 +22,9 @@ class StatementWriter {
   // stated to be idle, and the time since a crash is left as a gap.
   void resume(Second second);
 
+  // Leaves the time up to `second` unstated.
+  void skip_to(Second second);
+
   // Before resume(): this process has forwarded bytes that will not be added, so its start is a gap too.
   void note_loss() { crashed_ = true; }
 
@@ -58,7 +61,6 @@ class StatementWriter {
 
  private:
   [[nodiscard]] wire::Statement open_statement(KeyRange keys = {}) const;
-  void skip_to(Second second);
 
   ServerLog& log_;
   Span open_;

@@ -13,6 +13,7 @@ namespace {
 // A row for each group and interval would be 260 million rows a month at 30,000 groups.
 constexpr Key kKeysPerPage = 256;
 constexpr int kInventoryLength = 2016;
+constexpr Second kBriefAbsence = 40;  // Books are compared every 30 s.
 
 // Of the fields that decide which statements are asked for, and where gaps end.
 std::string ending_of(const Account& account) {
@@ -43,6 +44,7 @@ UsageBook::UsageBook(Database& database) : database_(database), known_roster_(da
     sightings_.emplace(rows.integer(0), rows.integer(1));
   open_names();
   open_accounts();
+  for (const auto& [server, account] : accounts_) compared_at_ = std::max(compared_at_, account.until);
 }
 
 void UsageBook::open_accounts() {
@@ -83,8 +85,11 @@ void UsageBook::mark_whole() {
 }
 
 void UsageBook::set_roster(const wire::Roster& roster, Second now) {
+  // If this replica has been away, a newcomer may have forwarded all that time. Its first statement will
+  // tell.
+  const Second began = compared_at_ != 0 && compared_at_ < now - kBriefAbsence ? compared_at_ : now;
   for (const std::uint32_t server : roster.servers()) {
-    if (!accounts_.contains(server)) update(server, {.began = now});
+    if (!accounts_.contains(server)) update(server, {.began = began});
   }
   // A server that an old roster lacks has not left.
   if (roster.version() < known_roster_.version()) return;
@@ -108,8 +113,8 @@ void UsageBook::note_current(const wire::Roster& roster, Second now) {
   current_until_ = now;
 }
 
-// An account has one tenure, so the time between two is booked as idle. That needs a replica that watched: one
-// that was away cannot tell how long the server has been back.
+// An account has one tenure, so the time between two is booked as idle. That needs a replica that watched:
+// one that was away cannot tell how long the server has been back.
 void UsageBook::readmit(std::uint16_t server) {
   Account account = accounts_.at(server);
   const Second left = account.served_until();

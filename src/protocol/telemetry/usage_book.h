@@ -45,6 +45,9 @@ class UsageBook {
   // Opens an account for each newcomer, and notes when the others went.
   void set_roster(const wire::Roster& roster, Second now);
 
+  // It has the tenures of a majority's books, as of now.
+  void note_compared(Second now) { compared_at_ = now; }
+
   // A server that this roster lacks owes nothing up to now, should its name come back.
   void note_current(const wire::Roster& roster, Second now);
 
@@ -64,8 +67,8 @@ class UsageBook {
   // Adds another replica's spare statement, and returns whether that was new.
   bool merge(const wire::Spare& spare);
 
-  // Intervals and names that failed their checksums. Once discarded the intervals are gaps, and the groups are
-  // called #SERIAL, until they are adopted again.
+  // Intervals and names that failed their checksums. Once discarded the intervals are gaps, and the groups
+  // are called #SERIAL, until they are adopted again.
   [[nodiscard]] bool has_damage() const { return !damaged_.empty() || !damaged_names_.empty(); }
   void discard_damage();
 
@@ -116,13 +119,14 @@ class UsageBook {
   Database& database_;
   KnownRoster known_roster_;
   Spares spares_;
-  Accounts accounts_;  // As committed.
+  Accounts accounts_;    // As committed.
   Sightings sightings_;  // Likewise.
   std::set<Second> damaged_;
   std::set<Serial> damaged_names_;
   absl::flat_hash_set<Serial> listed_;  // Saves looking each group up again until the next pruning.
-  wire::Roster current_;  // The region had this roster until `current_until_`.
+  wire::Roster current_;                // The region had this roster until `current_until_`.
   Second current_until_ = 0;
+  Second compared_at_ = 0;
   bool whole_ = false;
 };
 

@@ -28,8 +28,8 @@ void UsageBook::open_names() {
 
 std::vector<NamedGroup> UsageBook::unchecked_names() {
   std::vector<NamedGroup> groups;
-  Rows rows =
-      database_.query("SELECT serial, name FROM names LEFT JOIN name_checks USING (serial) WHERE checksum IS NULL");
+  Rows rows = database_.query(
+      "SELECT serial, name FROM names LEFT JOIN name_checks USING (serial) WHERE checksum IS NULL");
   while (rows.next()) groups.push_back({static_cast<Serial>(rows.integer(0)), rows.bytes(1)});
   return groups;
 }
@@ -71,9 +71,11 @@ void UsageBook::throw_name_damage(Serial serial) {
 }
 
 void UsageBook::discard_name(Serial serial) {
-  const std::int64_t checksum = database_.integer("SELECT checksum FROM name_checks WHERE serial = ?", serial);
+  const std::int64_t checksum =
+      database_.integer("SELECT checksum FROM name_checks WHERE serial = ?", serial);
   for (const NamedGroup& stray : unchecked_names()) {
-    if (checksum_of(stray.name) == checksum) database_.run("DELETE FROM names WHERE serial = ?", stray.serial);
+    if (checksum_of(stray.name) == checksum)
+      database_.run("DELETE FROM names WHERE serial = ?", stray.serial);
   }
   store_name(serial, stand_in_for(serial));
 }
@@ -82,8 +84,9 @@ void UsageBook::name(std::span<const NamedGroup> groups) {
   auto transaction = database_.begin();
   for (const NamedGroup& group : groups) {
     const bool is_stored = database_.integer(
-        "SELECT count(*) FROM names JOIN name_checks USING (serial) WHERE serial = ? AND name = ? AND checksum = ?",
-        group.serial, group.name, checksum_of(group.name)) > 0;
+                               "SELECT count(*) FROM names JOIN name_checks USING (serial) WHERE serial = ? "
+                               "AND name = ? AND checksum = ?",
+                               group.serial, group.name, checksum_of(group.name)) > 0;
     if (!is_stored) store_name(group.serial, group.name);
     database_.run("DELETE FROM deletions WHERE serial = ?", group.serial);
   }
@@ -145,14 +148,16 @@ std::int64_t UsageBook::name_count() {
 std::vector<NamedGroup> UsageBook::groups_after(Serial after, std::size_t limit) {
   std::vector<NamedGroup> groups;
   Rows rows = database_.query("SELECT * FROM names WHERE serial > ? ORDER BY serial LIMIT ?", after, limit);
-  while (rows.next()) groups.push_back({static_cast<Serial>(rows.integer(0)), checked_name(rows.integer(0), rows.bytes(1))});
+  while (rows.next())
+    groups.push_back({static_cast<Serial>(rows.integer(0)), checked_name(rows.integer(0), rows.bytes(1))});
   return groups;
 }
 
 std::vector<Serial> UsageBook::serials_named(const std::string& name) {
   std::vector<Serial> serials;
   Rows rows = database_.query(
-      "SELECT serial FROM names WHERE name = ? UNION SELECT serial FROM name_checks WHERE checksum = ? ORDER BY 1",
+      "SELECT serial FROM names WHERE name = ? UNION SELECT serial FROM name_checks WHERE checksum = ? ORDER "
+      "BY 1",
       name, checksum_of(name));
   while (rows.next()) {
     if (name_of(rows.integer(0)) == name) serials.push_back(rows.integer(0));
@@ -163,7 +168,8 @@ std::vector<Serial> UsageBook::serials_named(const std::string& name) {
 std::optional<std::string> UsageBook::name_of(Serial serial) {
   Rows rows = database_.query("SELECT name FROM names WHERE serial = ?", serial);
   if (rows.next()) return checked_name(serial, rows.bytes(0));
-  if (database_.integer("SELECT count(*) FROM name_checks WHERE serial = ?", serial) > 0) throw_name_damage(serial);
+  if (database_.integer("SELECT count(*) FROM name_checks WHERE serial = ?", serial) > 0)
+    throw_name_damage(serial);
   return std::nullopt;
 }
 

@@ -280,7 +280,8 @@ class AllocatorMonitor final : public Monitor {
       // A replica that has just started has heard from nobody yet.
       if (seen.at - started_ > 3s) hub->set_silent(silent_nodes(seen.fleet));
       // A leader that wakes from a pause may have been deposed.
-      if (seen.serving && seen.fleet.leader == seen.fleet.self && seen.at - seen_.at < 1s) hub->note_current(seen_.at);
+      if (seen.serving && seen.fleet.leader == seen.fleet.self && seen.at - seen_.at < 1s)
+        hub->note_current(seen_.at);
       hub->note_strandings(seen.at, seen.strandings);
       groups_.observe(seen.at, std::exchange(seen.view, std::nullopt), seen.serving, *hub);
     }

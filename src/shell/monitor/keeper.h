@@ -19,9 +19,9 @@
 
 namespace tidegate::monitor {
 
-// Keeps a Recorder or a Hub running on the node's telemetry file. A damaged file is set aside for an empty one.
-// While the file cannot be opened there is no Hub, and a Recorder runs in memory, so that the replicas can book
-// what the server forwards.
+// Keeps a Recorder or a Hub running on the node's telemetry file. A damaged file is set aside for an empty
+// one. While the file cannot be opened there is no Hub, and a Recorder runs in memory, so that the replicas
+// can book what the server forwards.
 template <typename Core>
 class Keeper {
  public:
@@ -71,7 +71,8 @@ class Keeper {
   static constexpr bool kMayRunInMemory = std::is_same_v<Core, telemetry::Recorder>;
 
   struct Running {
-    Running(const std::filesystem::path& path, NodeId self, Outbox& outbox, const telemetry::Complain& complain)
+    Running(const std::filesystem::path& path, NodeId self, Outbox& outbox,
+            const telemetry::Complain& complain)
         : database(path), core(self, database, outbox, random_seed(), complain) {}
 
     telemetry::Database database;

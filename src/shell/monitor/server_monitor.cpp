@@ -50,7 +50,9 @@ Harvest harvest_of(Instant now, ServerNode& node) {
 class ServerMonitor final : public Monitor {
  public:
   explicit ServerMonitor(MonitorHost<ServerNode> host)
-      : worker_(std::move(host)), alarm_(worker_.host()), keeper_(worker_.host().self, worker_.host().directory, worker_) {
+      : worker_(std::move(host)),
+        alarm_(worker_.host()),
+        keeper_(worker_.host().self, worker_.host().directory, worker_) {
     worker_.start([this](Instant now) { return turn(now); });
     alarm_.start([this](Instant now) { return sample_at_interval_end(now); }, "alarm");
   }
@@ -96,7 +98,8 @@ class ServerMonitor final : public Monitor {
     const Instant deadline = keeper_.tick(now);
     // What an earlier recorder of this process held is lost too.
     const bool reopened = std::exchange(openings_, keeper_.openings()) != keeper_.openings();
-    if (reopened && keeper_.core() != nullptr && last_sampled_.at != kLongAgo) keeper_.core()->note_lost_samples();
+    if (reopened && keeper_.core() != nullptr && last_sampled_.at != kLongAgo)
+      keeper_.core()->note_lost_samples();
     interval_end_ = keeper_.core() != nullptr ? keeper_.core()->interval_end() : kNever;
     if (exit_) return std::min(deadline, exit_once_booked(now));
     if (looking_ || finished_) return deadline;
@@ -131,7 +134,9 @@ class ServerMonitor final : public Monitor {
     if (end > now - kAlarmDelay) return std::min(end, now + 1s) + kAlarmDelay;
     alarm_rang_ = now;
     worker_.visit_node(
-        [this, end](Instant at, ServerNode& node) { return look_at(at, node, harvested_at_ < end - kAlarmDelay); },
+        [this, end](Instant at, ServerNode& node) {
+          return look_at(at, node, harvested_at_ < end - kAlarmDelay);
+        },
         [this](Instant, const Look& seen) {
           if (seen.harvest) record(seen);
         });
