@@ -8,6 +8,7 @@
 #include "lease/holder.h"
 #include "lease/loopback.h"
 #include "lease/override.h"
+#include "lease/peer_watch.h"
 #include "lease/proof_seeker.h"
 #include "lease/recovery.h"
 
@@ -24,6 +25,9 @@ class LeaseClient {
   // The configuration that the server enforces. Set a version's region before the version.
   void set_region(const Region& region);
   void set_version(Instant now, std::uint64_t version);
+
+  // Gives up the configuration, which was a lost region's, and revokes all that rested on it.
+  void start_over(Instant now);
 
   // Only passed on, to pace imports.
   void set_prepared_version(std::uint64_t version) {
@@ -84,6 +88,7 @@ class LeaseClient {
   lease::Loopback outbox_;
   lease::ServerContext context_;
   lease::Holder holder_;
+  lease::PeerWatch watch_;
   lease::Collector collector_;
   lease::ProofSeeker seeker_;
   lease::AttestationSeeker attestations_;

@@ -45,8 +45,13 @@ class Holder {
   void on_takeover(Instant now, NodeId from, const wire::Takeover& takeover);
   void on_reminder(Instant now, NodeId from, const wire::Reminder& reminder);
 
+  // A peer has had this stamp, which may be a replica's, for at least so long.
+  void on_passed_stamp(Instant now, std::uint64_t stamp, std::uint32_t held_us);
+
   // See LeaseClient::judge_clock().
   [[nodiscard]] bool judge_clock(Instant now, bool wall_clock_jumped);
+
+  void revoke(Instant now);
 
   // Whether it has revoked the LeaseTerms since the last call. Every instant that peers gave is void then.
   [[nodiscard]] bool take_revocation() { return std::exchange(revoked_, false); }
@@ -63,6 +68,8 @@ class Holder {
 
   // Whether or not they count its heartbeats.
   [[nodiscard]] bool hears_majority(Instant now) const;
+
+  [[nodiscard]] const Majority& majority() const { return majority_; }
 
   [[nodiscard]] std::uint64_t leases_won() const { return leases_won_; }
 
@@ -88,8 +95,8 @@ class Holder {
 
   [[nodiscard]] bool has_clock_stopped(Instant now, Instant sent, const Link& link,
                                        const wire::HeartbeatAnswer& answer) const;
+  void follow_majority();
   void ask_for_reminders(Instant now);
-  void revoke(Instant now);
   void beat_soon(Instant now);
   void judge_path(Instant now, Instant sent, bool counts, Link& link) const;
   void extend_lease(Instant now, std::size_t counter, Instant sent, const wire::HeartbeatAnswer& answer);
@@ -108,6 +115,7 @@ class Holder {
   std::vector<Link> links_;  // By seat.
   std::vector<Count> counts_;
   std::string address_;
+  Majority majority_;
 
   VersionGate bound_;  // This server has every change that was acknowledged by then.
   Instant current_until_ = kLongAgo;
