@@ -285,6 +285,19 @@ TEST_F(MissedGroupTest, NorDoesOneWhoseDiskHasNoRoomForThem) {
   expect_no_bill();
 }
 
+TEST_F(AbsenceTest, BooksWithAsManyNamesLearnEachOthers) {
+  region.run(40s);
+  for (std::uint16_t replica = 0; replica < 3; ++replica) {
+    const NamedGroup group{replica + 2U, std::to_string(replica)};
+    region.hub(replica).name_groups({&group, 1});
+    region.offer(kS1, passing(key_of(group.serial, Direction::kIngress), 1000));
+  }
+  region.run(15s);
+  for (std::uint16_t replica = 0; replica < 3; ++replica) {
+    for (const char* name : {"0", "1", "2"}) EXPECT_TRUE(region.usage(replica, {.name = name}).ok());
+  }
+}
+
 TEST_F(AbsenceTest, AGroupThatNoReplicaCanNameIsListedByItsSerial) {
   region.offer(kS1, passing(key_of(7, Direction::kIngress), 1000));
   region.run(30s);

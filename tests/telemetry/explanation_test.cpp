@@ -326,6 +326,43 @@ TEST_F(ExplainTest, TheRegionsDropsIncludeAFullSocketWhichStaysInSightForAWhile)
   EXPECT_EQ(region.busiest(0).servers.at(2).socket_dropped_packets, 2);
 }
 
+TEST_F(ExplainTest, TheRegionsDropsOverTheCapLeaveOutAStallsBacklog) {
+  region.offer(server_id(2), passing(kAcme, kCapBytes / 2));
+  run(3);
+  region.stop_traffic();
+  region.pause(server_id(2), true);
+  region.run(3s);
+  region.pause(server_id(2), false);
+  region.run(1ms);
+  region.offer(server_id(2), dropping(kCapBytes / 2, DropCause::kOverCap, kCapBytes * 3 / 2));
+  region.run(1s);
+  const Busiest busiest = region.busiest(0);
+  ASSERT_EQ(busiest.total.forwarded, kCapBytes / 2);
+  EXPECT_EQ(busiest.total.all_dropped(), busiest.dropped_below_cap);
+}
+
+TEST_F(ExplainTest, SaysWhoseFullSocketMakesItsTotalsAnEstimate) {
+  region.offer(server_id(2), dropping(kCapBytes, DropCause::kOverCap, kCapBytes));
+  region.set_condition(server_id(2), {.received_packets = 3, .socket_dropped_packets = 1});
+  const Explanation explanation = region.explain(0, 1, run(3));
+  ASSERT_EQ(explanation.directions[0].total.dropped_by(Cause::kFullSocket), 0);
+  EXPECT_THAT(explanation.blanks, testing::ElementsAre(Blank{server_id(2), Blank::Kind::kEstimated, 3}));
+}
+
+TEST_F(ExplainTest, RealDropsInTheSecondOfASwitchToShadowModeLeaveTheCapNoRoom) {
+  const Line before = dropping(kCapBytes / 2, DropCause::kOverCap, kCapBytes);
+  Line after = dropping(kCapBytes * 3 / 2, DropCause::kOverCap, kCapBytes);
+  after.offered = after.forwarded;
+  after.shadow = true;
+  EXPECT_EQ(sorted_and_merged({before, after}).at(0).all_dropped(), kCapBytes);
+
+  region.offer(server_id(0), before);
+  region.offer(server_id(1), after);
+  const Traffic total = region.explain(0, 1, run(3)).directions[0].total;
+  EXPECT_EQ(total.dropped_below_cap(), 0);
+  EXPECT_EQ(total.offered, total.forwarded + total.all_dropped());
+}
+
 TEST_F(ExplainTest, AnAddressesEarlierGroupComesFromTheReplicasThatSawItMoveInTime) {
   const auto packed = [](const char* text) { return pack_members(std::array{parse_prefix(text).value()}); };
   const auto move = [&](std::uint16_t replica, std::uint64_t version, Serial from, Serial to) {

@@ -44,9 +44,27 @@ TEST_F(StallTest, NorDoTheyIfTheirWallClocksStoodStillToo) {
   expect_servers_keep_time_for(30);
 }
 
+TEST_F(StallTest, ARegionThatIsCreatedAnewMovesPastItsServersRecords) {
+  region.run(20s);
+  stop_everything();
+  for (const NodeId replica : {kA0, kA1, kA2}) {
+    region.wipe(replica);
+    region.step_wall_clock(replica, -1h);
+    region.start(replica);
+  }
+  region.name({1, "acme"});
+  region.run(5s);
+  start_the_rest();
+  region.run(30s);
+  const std::uint64_t before = ingress(report()).total_bytes;
+  region.run(10s);
+  EXPECT_GE(ingress(report()).total_bytes, before + 36'000);
+  expect_exact_everywhere();
+}
+
 TEST_F(StallTest, OneClockThatLeapsAheadDoesNotTakeTheRegionsAlong) {
   region.run(20s + 500ms);
-  for (const NodeId node : {kS1, kA1}) {
+  for (const NodeId node : {kA1, kS1}) {
     region.step_monotonic_clock(node, 1h);
     expect_servers_keep_time_for(30);
   }

@@ -80,4 +80,33 @@ std::vector<Line> spread_backlogs(const wire::Answer::Detail& detail, std::vecto
   return lines;
 }
 
+std::vector<Line> without_backlogs(Second second, const std::vector<wire::Spell>& spells,
+                                   const std::function<std::vector<Line>(Second)>& read) {
+  std::vector<Line> lines = read(second);
+  wire::Answer::Detail detail;
+  detail.mutable_spells()->Add(spells.begin(), spells.end());
+  std::vector<Span> stalls = find_stalls(detail);
+  std::erase_if(stalls,
+                [&](Span stall) { return stall.from >= second || stall.until + kBacklogSeconds <= second; });
+  if (stalls.empty()) return lines;
+
+  std::map<std::pair<Key, Serial>, BySecond> histories;
+  for (const Line& line : lines) {
+    if (line.all_dropped() > 0) histories[{line.key, line.ceiling}][second] = line;
+  }
+  for (Second earlier = stalls.front().from; earlier < second; ++earlier) {
+    for (const Line& line : read(earlier)) {
+      if (const auto history = histories.find({line.key, line.ceiling}); history != histories.end())
+        history->second[earlier] = line;
+    }
+  }
+  for (Line& line : lines) {
+    const auto history = histories.find({line.key, line.ceiling});
+    if (history == histories.end()) continue;
+    for (const Span stall : stalls) spread(stall, direction_in(line.key), history->second);
+    line = history->second[second];
+  }
+  return lines;
+}
+
 }  // namespace tidegate::telemetry

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <vector>
 
 #include "telemetry/lines.h"
@@ -10,5 +11,9 @@ namespace tidegate::telemetry {
 // traffic. This moves what it dropped of it back to the seconds in which it was not reading, as dropped
 // without a lease. `lines` are one server's for one cap, keyed and sorted by second.
 [[nodiscard]] std::vector<Line> spread_backlogs(const wire::Answer::Detail& detail, std::vector<Line> lines);
+
+// The same for one second's lines, of all caps or all ceilings, which `read` gives. `spells` lead up to it.
+[[nodiscard]] std::vector<Line> without_backlogs(Second second, const std::vector<wire::Spell>& spells,
+                                                 const std::function<std::vector<Line>(Second)>& read);
 
 }  // namespace tidegate::telemetry

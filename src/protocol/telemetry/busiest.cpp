@@ -22,14 +22,6 @@ struct Sum {
 };
 using Sums = std::map<Key, Sum>;  // Key 0 is the sum of all.
 
-Line enforced(Line line) {
-  if (!line.shadow) return line;
-  line.dropped = {};
-  line.over_ceiling = 0;
-  line.shadow = false;
-  return line;
-}
-
 // Takes out the line of the packets between two groups, and counts those once.
 Line take_total(std::vector<Line>& lines) {
   Line twice;
@@ -38,7 +30,7 @@ Line take_total(std::vector<Line>& lines) {
   }
   std::erase_if(lines, [](const Line& line) { return serial_of(line.key) == 0; });
   Line total;
-  for (const Line& line : lines) total.add(enforced(line));
+  for (const Line& line : lines) total.add(line.enforced());
   const double wait = mean_wait_millis(total);
   // Threads go on counting while they are read.
   const auto deduct = [](std::uint64_t& from, std::uint64_t bytes) { from -= std::min(from, bytes); };
@@ -75,7 +67,7 @@ void thin_suspects(std::vector<Suspect>& suspects, double phase) {
 void name_suspects(const std::vector<Line>& lines, double phase, wire::Answer::Busiest& answer) {
   std::vector<Suspect> suspects;
   for (const Line& line : lines) {
-    const std::uint64_t bytes = suspect_bytes(enforced(line), socket_bytes_of(line, answer));
+    const std::uint64_t bytes = suspect_bytes(line.enforced(), socket_bytes_of(line, answer));
     if (bytes > 0) suspects.push_back({line.key, static_cast<double>(bytes)});
   }
   thin_suspects(suspects, phase);
@@ -101,7 +93,7 @@ Sums sums_of(const Answers& answers) {
   for (const auto& [server, heard] : answers) {
     for (const Line& line : unpack(heard.answer.busiest().lines()).value_or(std::vector<Line>{})) {
       Sum& sum = sums[line.key];
-      sum.line.add(line);
+      sum.line.merge(line);
       sum.socket_bytes += socket_bytes_of(line, heard.answer.busiest());
       ++sum.servers;
     }
@@ -130,9 +122,9 @@ double part_below_cap(const Sums& sums, const std::vector<Suspect>& suspects) {
   for (const Suspect& suspect : suspects) {
     const auto sum = sums.find(suspect.key);
     if (sum == sums.end()) continue;
-    const std::uint64_t labelled = suspect_bytes(enforced(sum->second.line), sum->second.socket_bytes);
+    const std::uint64_t labelled = suspect_bytes(sum->second.line.enforced(), sum->second.socket_bytes);
     if (labelled == 0) continue;
-    const Line line = enforced(with_ceilings_judged(sum->second));
+    const Line line = with_ceilings_judged(sum->second).enforced();
     examined += suspect.bytes;
     below += suspect.bytes * attribute(line, sum->second.socket_bytes, false).dropped_below_cap() / labelled;
   }

@@ -97,7 +97,7 @@ void add_ceilings(const wire::Answer::Detail& detail, Direction direction, Span 
   for (auto& [ceiling, history] : histories) {
     history = spread_backlogs(detail, std::move(history));
     for (const Line& line : lines_in(history, span))
-      timeline[second_of(line) - span.from].ceilings[ceiling].add(line);
+      timeline[second_of(line) - span.from].ceilings[ceiling].merge(line);
   }
 }
 
@@ -120,7 +120,7 @@ void add_server(std::uint16_t server, const wire::Answer::Detail& detail, Direct
                   .socket_dropped_packets = socket_dropped_packets};
   for (const Line& line : lines) {
     Evidence& evidence = timeline[second_of(line) - span.from];
-    evidence.sum.add(line);
+    evidence.sum.merge(line);
     if (line.other_group != 0) evidence.refusals[line.other_group] += line.refused_elsewhere;
     carrier.sum.add(line);
     carrier.peak_offered = std::max(carrier.peak_offered, line.offered + line.refused_elsewhere);
@@ -267,6 +267,24 @@ Second find_blanks(Span span, const std::vector<NodeId>& asked, const Answers& a
   return earliest;
 }
 
+// The bytes of a full socket may be counted as over the cap, where nothing else shows that they are a guess.
+void note_estimates(const Answers& answers, Explanation& explanation) {
+  std::set<std::uint16_t> servers;
+  for (const ExplainedDirection& direction : explanation.directions) {
+    for (const Carrier& carrier : direction.carriers) {
+      if (carrier.socket_dropped_packets > 0) servers.insert(carrier.server);
+    }
+  }
+  for (const std::uint16_t server : servers) {
+    const auto overflowed = [&](const wire::Spell& spell) {
+      return spell.socket_dropped_packets() > 0 && explanation.span.contains(spell.from());
+    };
+    const auto& spells = answers.at(server_id(server)).answer.detail().spells();
+    explanation.blanks.push_back(
+        {server_id(server), Blank::Kind::kEstimated, std::ranges::count_if(spells, overflowed)});
+  }
+}
+
 std::vector<Talker> talkers_in(const Answers& answers, Direction direction) {
   std::vector<Talker> talkers;
   for (const auto& [node, heard] : answers) {
@@ -288,7 +306,8 @@ std::string_view to_string(Cause cause) {
 }
 
 std::string_view to_string(Blank::Kind kind) {
-  constexpr std::array<std::string_view, 4> kNames = {"no_answer", "not_recorded", "removed", "averaged"};
+  constexpr std::array<std::string_view, 5> kNames = {"no_answer", "not_recorded", "removed", "averaged",
+                                                      "estimated"};
   return kNames[static_cast<std::size_t>(kind)];
 }
 
@@ -389,6 +408,7 @@ Explanation explain(Span span, const std::vector<NodeId>& asked, const Answers& 
     explained.talkers = rank(std::move(talkers), explained.total.forwarded);
     explained.other_groups = other_groups_in(timeline);
   }
+  note_estimates(answers, explanation);
   return explanation;
 }
 

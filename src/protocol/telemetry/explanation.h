@@ -103,7 +103,7 @@ struct ExplainedDirection {
 
 // A node whose part of the picture is absent or blurred.
 struct Blank {
-  enum class Kind : std::uint8_t { kNoAnswer, kNotRecorded, kRemoved, kAveraged };
+  enum class Kind : std::uint8_t { kNoAnswer, kNotRecorded, kRemoved, kAveraged, kEstimated };
 
   NodeId node;
   Kind kind = Kind::kNoAnswer;

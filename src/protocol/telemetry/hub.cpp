@@ -283,7 +283,9 @@ void Hub::check_not_behind(Instant now, const Answers& heard, std::function<void
     if (!all && newest.roster_version > known) return then(missed_servers());
     const bool unnamed =
         newest.newest_serial != 0 && name_of(newest.newest_serial) == stand_in_for(newest.newest_serial);
-    then(may_lack_names && unnamed ? missed_groups() : absl::OkStatus());
+    if (!may_lack_names || !unnamed) return then(absl::OkStatus());
+    reconciler_.want_names();
+    then(missed_groups());
   });
 }
 

@@ -54,13 +54,30 @@ void Line::add(const Line& other) {
   shadow = shadow || other.shadow;
 }
 
+void Line::merge(const Line& other) {
+  const Line& real = shadow ? other : *this;
+  if (shadow == other.shadow || std::reduce(real.dropped.begin(), real.dropped.end(), real.over_ceiling) == 0)
+    return add(other);
+  *this = enforced();
+  add(other.enforced());
+}
+
+Line Line::enforced() const {
+  if (!shadow) return *this;
+  Line line = *this;
+  line.dropped = {};
+  line.over_ceiling = 0;
+  line.shadow = false;
+  return line;
+}
+
 std::vector<Line> sorted_and_merged(std::vector<Line> lines) {
   const auto identity = [](const Line& line) { return std::pair(line.key, line.ceiling); };
   std::ranges::stable_sort(lines, {}, identity);
   std::size_t kept = 0;
   for (const Line& line : lines) {
     if (kept > 0 && identity(lines[kept - 1]) == identity(line)) {
-      lines[kept - 1].add(line);
+      lines[kept - 1].merge(line);
       lines[kept - 1].slice_ppm = line.slice_ppm;
     } else {
       lines[kept++] = line;

@@ -84,6 +84,12 @@ struct Line {
 
   // Adds the other's bytes and slice, and keeps the more generous setting.
   void add(const Line& other);
+
+  // Likewise, for a line of the same second. If shadow mode was switched in it, only real drops are kept.
+  void merge(const Line& other);
+
+  // Without what shadow mode only would have dropped.
+  [[nodiscard]] Line enforced() const;
 };
 
 // Sorts lines by key and ceiling, and sums those that have both in common. The last one's slice stands.

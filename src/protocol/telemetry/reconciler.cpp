@@ -25,14 +25,19 @@ void Reconciler::set_region(std::vector<NodeId> peers, wire::Roster roster) {
   std::erase_if(copied_, [this](NodeId peer) { return std::ranges::count(peers_, peer) == 0; });
 }
 
+Instant Reconciler::next_step() const {
+  const bool hurries = !in_round_ && (wants_names_ || book_.stand_ins_made() != stand_ins_seen_);
+  return hurries ? std::min(next_step_, round_began_ + kMissingPeerInterval) : next_step_;
+}
+
 Instant Reconciler::next_deadline() const {
-  return book_.has_damage() ? std::min(next_step_, next_discard_) : next_step_;
+  return book_.has_damage() ? std::min(next_step(), next_discard_) : next_step();
 }
 
 void Reconciler::tick(Instant now, Second second) {
   if (first_second_ == 0) first_second_ = second;
   if (book_.has_damage() && now >= next_discard_) discard_damage(now);
-  if (now < next_step_) return;
+  if (now < next_step()) return;
   next_step_ = now + kRoundInterval;  // Stands only if this step throws.
   if (!in_round_) begin_round(now, second);
 
@@ -61,9 +66,14 @@ void Reconciler::begin_round(Instant now, Second second) {
   for (const Second start : book_.spares().intervals()) digests_[start];
   if (!is_whole()) copied_.clear();
   const bool thorough = now >= next_thorough_round_;
+  // Two books can hold as many names, and not the same.
+  const bool names = wants_names_ || book_.stand_ins_made() != stand_ins_seen_;
+  wants_names_ = false;
+  stand_ins_seen_ = book_.stand_ins_made();
+  round_began_ = now;
   for (const NodeId peer : peers_) {
     Visit visit{.peer = peer, .inventory_from = thorough || !copied_.contains(peer) ? 0 : second - kRecent};
-    if (!copied_.contains(peer)) visit.names_after = 0;
+    if (names || !copied_.contains(peer)) visit.names_after = 0;
     visits_.push_back(visit);
   }
   if (thorough) next_thorough_round_ = now + kThoroughInterval;

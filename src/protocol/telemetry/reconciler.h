@@ -22,6 +22,9 @@ class Reconciler {
   void tick(Instant now, Second second);
   [[nodiscard]] Instant next_deadline() const;
 
+  // The next round comes soon, and copies the names.
+  void want_names() { wants_names_ = true; }
+
   // Whether the book is fit to bill from, and for an empty one to go by.
   [[nodiscard]] bool is_whole() const {
     return book_.is_whole() && !book_.has_damage() && rounds_to_mend_ == 0;
@@ -46,6 +49,7 @@ class Reconciler {
     bool unmerged = false;  // It has bytes that only it can give, in an interval that could not be adopted.
   };
 
+  [[nodiscard]] Instant next_step() const;
   void begin_round(Instant now, Second second);
   void end_visit(Instant now, const Visit& visit);
   [[nodiscard]] bool lacks_for_good(Second start, const Coverage& theirs);
@@ -70,6 +74,9 @@ class Reconciler {
   std::deque<Visit> visits_;  // What remains of this round. The first is under way.
   bool in_round_ = false;
   bool vouched_ = false;  // A whole book has been copied in this round.
+  bool wants_names_ = false;
+  std::uint64_t stand_ins_seen_ = 0;
+  Instant round_began_ = kLongAgo;
   int rounds_to_mend_ = 0;
   Second first_second_ = 0;
   Instant next_discard_ = kLongAgo;

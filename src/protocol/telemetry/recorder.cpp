@@ -4,6 +4,7 @@
 #include <functional>
 #include <utility>
 
+#include "telemetry/backlog.h"
 #include "telemetry/busiest.h"
 #include "telemetry/ceilings.h"
 #include "telemetry/roster_check.h"
@@ -314,10 +315,13 @@ wire::Answer Recorder::detail(const wire::Question::Detail& question) {
 
 wire::Answer Recorder::busiest(const wire::Question::Busiest& question) {
   const Second second = std::clamp<Second>(question.second(), 0, statements_.until());
-  return answer_busiest(question, log_.lines(second),
-                        question.keys().empty() ? std::vector<Line>{} : log_.ceilings(second),
-                        log_.spells({second + 1 - kOverflowMemory, second + 1}),
-                        std::uniform_real_distribution<double>()(random_));
+  const std::vector<wire::Spell> spells = log_.spells({second + 1 - kOverflowMemory, second + 1});
+  const auto lines = [this](Second one) { return log_.lines(one); };
+  const auto ceilings = [this](Second one) { return log_.ceilings(one); };
+  return answer_busiest(
+      question, without_backlogs(second, spells, lines),
+      question.keys().empty() ? std::vector<Line>{} : without_backlogs(second, spells, ceilings), spells,
+      std::uniform_real_distribution<double>()(random_));
 }
 
 }  // namespace tidegate::telemetry

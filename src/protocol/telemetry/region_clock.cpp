@@ -16,6 +16,7 @@ constexpr std::size_t kPeersAsked =
     3;  // In each round, by a server that the replicas have not told the time.
 constexpr std::size_t kServersAsked = 8;  // In each round, by a replica that has the time.
 constexpr int kRoundsToCatchUp = 3;
+constexpr Duration kMostRecordedAhead = 5s;  // Each quick restart takes a second in advance.
 
 // An offset from this node's monotonic clock.
 struct Reading {
@@ -54,7 +55,8 @@ Reading latest_vouched(std::vector<Reading> readings, const Reading& wall) {
 struct RegionClock::Round {
   std::vector<Reading> region;
   std::vector<Reading> wall;
-  std::vector<Reading> servers;  // Of the region's clock. A replica that has the time keeps these apart.
+  std::vector<Reading> servers;   // Of the region's clock. A replica that has the time keeps these apart.
+  std::vector<Reading> recorded;  // The ends of those servers' records that lie in the future.
   std::size_t replicas = 0;
   Second recorded_until = 0;
 };
@@ -120,7 +122,13 @@ RegionClock::Round RegionClock::tally(Instant asked, const Answers& answers) con
     const bool apart = self_.role == Role::kAllocator && is_set() && node.role == Role::kServer;
     if (time.region_micros() != 0)
       (apart ? round.servers : round.region).push_back({micros(time.region_micros()) - midway, error});
-    if (apart) continue;
+    if (apart) {
+      // Its disk may be from a lost region, whose clock was ahead. It files nothing until then.
+      const Reading recorded{std::chrono::seconds{time.recorded_until()} - midway,
+                             error + kMostRecordedAhead};
+      if (recorded.offset - recorded.error > *offset_) round.recorded.push_back({recorded.offset, error});
+      continue;
+    }
     round.wall.push_back({micros(time.wall_micros()) - midway, error});
     round.replicas += node.role == Role::kAllocator ? 1 : 0;
     round.recorded_until = std::max(round.recorded_until, time.recorded_until());
@@ -166,6 +174,8 @@ void RegionClock::steer_replica(const Round& round) {
   all.insert(all.end(), round.region.begin(), round.region.end());
   const Reading latest = latest_vouched(std::move(all), median(round.wall));
   if (latest.offset > agreed.offset && differs(agreed.offset, latest, kMostDisagreement)) agreed = latest;
+  if (!round.recorded.empty() && round.recorded.size() >= std::min<std::size_t>(servers_.size(), 2))
+    agreed = std::ranges::max(agreed, median_nearest(*offset_, round.recorded), {}, &Reading::offset);
   if (differs(*offset_, agreed, kMostDisagreement)) {
     offset_ = agreed.offset;
   } else if (const Reading wall = median_nearest(*offset_, round.wall); majority && differs(*offset_, wall)) {

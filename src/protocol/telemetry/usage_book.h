@@ -86,6 +86,7 @@ class UsageBook {
   [[nodiscard]] wire::Answer::Names names_after(Serial after, std::size_t limit);
   void adopt(const wire::Answer::Names& names, Second now);
   [[nodiscard]] std::int64_t name_count();
+  [[nodiscard]] std::uint64_t stand_ins_made() const { return stand_ins_made_; }
   [[nodiscard]] std::vector<NamedGroup> groups_after(Serial after, std::size_t limit);
   [[nodiscard]] std::vector<Serial> serials_named(const std::string& name);
   [[nodiscard]] std::optional<std::string> name_of(Serial serial);
@@ -127,6 +128,7 @@ class UsageBook {
   wire::Roster current_;                // The region had this roster until `current_until_`.
   Second current_until_ = 0;
   Second compared_at_ = 0;
+  std::uint64_t stand_ins_made_ = 0;
   bool whole_ = false;
 };
 

@@ -35,6 +35,7 @@ std::vector<NamedGroup> UsageBook::unchecked_names() {
 }
 
 void UsageBook::store_name(Serial serial, const std::string& name) {
+  if (name == stand_in_for(serial)) ++stand_ins_made_;
   database_.run("INSERT OR REPLACE INTO names VALUES (?, ?)", serial, name);
   database_.run("INSERT OR REPLACE INTO name_checks VALUES (?, ?)", serial, checksum_of(name));
 }
@@ -131,7 +132,7 @@ void UsageBook::adopt(const wire::Answer::Names& names, Second now) {
        ++row) {
     const bool expired = names.deleted_at(row) != 0 && names.deleted_at(row) < now - kBookRetention;
     const std::optional<std::string> held = name_of(names.serials(row));
-    if (expired || (held && held != stand_in_for(names.serials(row)))) continue;
+    if (expired || held == names.names(row) || (held && held != stand_in_for(names.serials(row)))) continue;
     store_name(names.serials(row), names.names(row));
     if (names.deleted_at(row) == 0) continue;
     database_.run("INSERT OR REPLACE INTO deletions VALUES (?, ?)", names.serials(row),
