@@ -13,7 +13,7 @@ And unlimited traffic that was stopped for want of a lease counted twice if its 
 **Tests.** `Backlog.*` and `CeilingRoomTest.*` in `telemetry_test`, `*NamesTheSenderWhoseCapDroppedTheRest*` and `Bills.ShowThatLossOnceBehindACeilingOnTheOtherDirection` in `node_test`, and with real packets `Blame.*` in `monitor_test`.
 
 **Cost.** An addition for each forwarded packet, and two stores for each dropped one between two groups. Up to 64 more lines a second for a cap with ceilings. Further ceilings are judged by each server alone, which is exact only if one server carries them.
-The other group's name is a sample: one for each server and second. The page's tiles, which show a single second, still count a stall's backlog in that second as over the cap.
+The other group's name is a sample: one for each server and second.
 
 Servers' metrics still label a ceiling's drops as each server saw them.
 
@@ -21,3 +21,11 @@ Servers' metrics still label a ceiling's drops as each server saw them.
 
 **Review.** The code was read for shadow groups, unlimited ends, ceilings at either end and sums that could wrap. One fault showed: asked to keep no ceilings, `thin_ceilings` kept some once there were two caps.
 A server that did not know the time held those beyond its limit on memory. `ThinCeilings.*` shows it. A drop that is the provider's fault at one end still reads `other_cap` at the other, and only the named group's explanation says so.
+
+**Found later.**
+
+| how it showed | cause | fix and test |
+| --- | --- | --- |
+| The page's tiles counted a stall's backlog as over the cap | They show one second, and only `explain` moved the backlog | Servers take it out of that second first. `ExplainTest.TheRegionsDropsOverTheCapLeaveOut*` |
+| 1.4% too many offered bytes after stalls of forwarding threads, in an answer that called itself complete ([finding 35](independent-check.md)) | The estimate for a full socket. In a rerun with 0.7% too many, the bytes that the servers had read matched the sender's. A server shares the losses of all its sockets among all its groups, and where the cap had no room they read as `over_cap` | The kernel does not say whose packets it lost, so the figure stays an estimate. The answer now says so, with the reason `estimated`. `ExplainTest.SaysWhoseFullSocket*` |
+| An independent tester switched shadow mode under a flood: "the cap had room for 1.25 MB" | That second's two lines were added, and the real drops then read as forwarded | Such a second keeps only its real drops. `ExplainTest.RealDropsInTheSecond*` |

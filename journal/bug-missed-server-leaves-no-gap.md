@@ -4,15 +4,21 @@
 
 **Cause.** A report counted only the servers in the replica's own book.
 
-**Fix.** Each usage call also asks the other replicas when each server came and went. If no majority answers, it asks the servers for the versions of their rosters, and answers 503 if one is newer than its own.
-It also does if it has never heard a server of its roster and cannot reach it.
-A replica that reaches no server shows a gap for each one that it knows.
+**Fix.** Each usage call also asks the other replicas when each server came and went. Unless all answer, it asks the servers for the versions of their rosters, and answers 503 if one is newer than any that it knows.
+Without a majority it also does if it has never heard a server of its roster and cannot reach it. A replica that reaches no server shows a gap for each one that it knows.
 
-**Tests.** `MissedServerTest.*` in `telemetry_test`. `FleetChangesTest` no longer leaves such replicas out: 10 of 900 seeds failed without the rule for a server never heard, and one still does (499).
+A book stores the newest roster up to which it knows every server (`telemetry/known_roster`). Each version adds or removes one server, so a later roster hides none if it differs by as many servers as versions.
+If it differs by fewer, one came and went. The replica then answers 503 until a book that knows has told it, or all the others answer.
 
-**Still open.** A replica misses both a server's addition and its removal, gets the newest roster, and loses the other replicas before it has compared books with one. Until one is back, its bill lacks that server with no gap
-(`MissedServerTest.KnownIssue*`). The comparison starts as soon as the replica's monitor runs, so the window is short. A fix would store the roster's version as of the last comparison, and was not built.
+**Tests.** `MissedServerTest.*` and `FleetChangesTest` in `telemetry_test`. 10 of 900 seeds of the latter failed without the rule for a server never heard.
 
-**Cost.** About 20 bytes for each server, from each replica, in each call. A call waits up to 700 ms for a replica that has just died, and up to 200 ms more without a majority.
+**Cost.** About 20 bytes for each server, from each replica, in each call. A call waits up to 700 ms for a replica that has just died, and up to 200 ms more while one is away.
 
-**Tried.** A gap in place of the 503 needs the time of the addition, which servers do not store.
+**Review.** The first fix had four holes, which are closed.
+
+| hole | now |
+| --- | --- |
+| A replica missed both the addition and the removal, and then lost the others | The known roster, above |
+| A majority counted as knowing, though one of it had an empty disk | Only all replicas together do |
+| The one book that had heard the server was away, and another was wiped. The gap began when the third first saw the name (2 of 900 harsh seeds) | A replica that was away dates a newcomer from its last comparison, until a statement says otherwise |
+| A replica with an old roster took the newcomer for removed. After the true removal its earlier date spread, and cut every book's gap short | A roster older than the known one removes nobody |

@@ -10,4 +10,7 @@
 
 **Cost.** A server that is stopped and then removed with `--powered-off` leaves a gap even if it never ran again. Removals that an earlier release booked keep their meaning.
 
+**Review.** The code was read for a drain that is lost, repeated or heard late, and 900 random runs mixed drains, removals and lost disks. One hole showed. The word of a drain outlived the server's return to the roster, so an unheard run after that left no gap at the second removal.
+A return now withdraws it (`ReusedNameTest.TheEarlierDrain*`).
+
 The same run before a return to an old disk is [old-disk-hides-unheard-run](bug-old-disk-hides-unheard-run.md).

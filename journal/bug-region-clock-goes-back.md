@@ -1,0 +1,17 @@
+# The region's clock went back, and servers recorded nothing
+
+**How it showed.** Two independent testers found it.
+
+- Most allocators' machines were paused for 30 s, and their monotonic clocks with them. Usage then lacked 23 s of traffic with no gap, and a server that crashed lost all of it under a gap of 1 s.
+- A region was created anew on wall clocks an hour behind the lost one's, with the servers' directories kept. It billed nothing, with no gap.
+
+**Cause.** Every node followed the allocators' median, backwards too. A server takes no sample until the clock has passed the end of its record.
+
+**Fix.** A clock can stand still but cannot gain, so the later readings are right. A replica also asks eight servers in each round. It moves forward to the latest reading that a second node or the wall clock bears out, and past the records of two servers, or of the only one.
+A server waits three rounds before it follows the replicas back. A step of its own wall clock makes a node ask at once.
+
+**Tests.** `StallTest.*` in `telemetry_test`.
+
+**Cost.** Sixteen more small messages for each replica every 5 s.
+
+**Left as it is.** One server of several whose record lies in the future does not move the region, since one wrong disk or clock must not. Start such a server on an empty directory before it joins.

@@ -1,0 +1,11 @@
+# A new machine under an old name put gaps into the past
+
+**How it showed.** Two independent testers drained and removed a server, and later added an empty machine under its name. All the time between became a gap, in closed intervals too. The bytes were right.
+
+**Cause.** An account has one beginning, and a server in the roster owes every second since.
+
+**Fix.** When a name returns, the leader books the time in which it saw the roster without it as idle, and the other books learn that within 30 s. A replica that was away cannot tell when the server came back, and books nothing.
+
+**Tests.** `ReusedNameTest.*` in `telemetry_test`.
+
+**Cost.** One write for each interval of the absence. The seconds from the addition to the new machine's start stay a gap, as it may have lost a disk in them.
