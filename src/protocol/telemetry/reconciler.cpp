@@ -12,6 +12,7 @@ constexpr Duration kRetryInterval = 500ms;
 constexpr Duration kMissingPeerInterval = 2s;
 constexpr Duration kMergePatience = 2 * kInterval * 1s;
 constexpr Second kBookingTime = 60;  // After an interval's end, every server in reach has been asked for it.
+constexpr Second kFoundingTime = 5;  // By then a new region's first book is whole.
 constexpr Duration kAnswerTimeout = 3s;
 constexpr Duration kPausePerByte = 1us;  // Copying takes 1 MB a second at most.
 constexpr int kNamesPerAnswer = 2048;
@@ -114,6 +115,7 @@ void Reconciler::end_round(Instant now, Second second) {
   const bool has_majority = copied_.size() >= (peers_.size() + 1) / 2;
   if (has_majority && (vouched_ || has_all)) {
     book_.note_compared(second);
+    if (!book_.is_whole() && !vouched_) book_.note_founding(roster_, first_second_ - kFoundingTime);
     if (!book_.is_whole()) book_.mark_whole();
   } else if (has_majority && !book_.is_whole()) {
     ask_whether_region_is_new(now);

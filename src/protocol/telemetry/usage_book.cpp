@@ -84,6 +84,22 @@ void UsageBook::mark_whole() {
   whole_ = true;
 }
 
+void UsageBook::note_founding(const wire::Roster& founders, Second second) {
+  founders_ = {founders.servers().begin(), founders.servers().end()};
+  founded_ = second;
+}
+
+void UsageBook::backdate_founders(Accounts& accounts) {
+  Second earliest = founded_;
+  for (const auto& [server, account] : accounts) {
+    if (account.until != 0) earliest = std::min(earliest, account.began);
+  }
+  if (earliest == founded_) return;
+  for (auto& [server, account] : accounts) {
+    if (founders_.contains(server)) account.began = earliest;
+  }
+}
+
 void UsageBook::set_roster(const wire::Roster& roster, Second now) {
   // If this replica has been away, a newcomer may have forwarded all that time. Its first statement will
   // tell.
@@ -174,6 +190,8 @@ bool UsageBook::book(std::uint16_t server, const wire::Statement& statement,
   const bool is_new = admit(accounts[server], coverage_of(start));
   note_sightings(server, statement, coverage_of(start), sightings);
   settle_sightings(sightings, accounts, coverage_of);
+  if (statement.from() < founded_ && founders_.erase(server) > 0) accounts[server].began = statement.from();
+  if (!founders_.empty()) backdate_founders(accounts);
 
   auto transaction = database_.begin();
   if (is_new && !statement.idle()) {

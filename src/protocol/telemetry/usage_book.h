@@ -37,6 +37,10 @@ class UsageBook {
   [[nodiscard]] bool is_whole() const { return whole_; }
   void mark_whole();
 
+  // No book was whole before this one. If servers bring records from before `second`, those are of a lost
+  // region, in which the founders that bring none may have forwarded too.
+  void note_founding(const wire::Roster& founders, Second second);
+
   [[nodiscard]] const Accounts& accounts() const { return accounts_; }
   [[nodiscard]] const Sightings& sightings() const { return sightings_; }
   [[nodiscard]] KnownRoster& known_roster() { return known_roster_; }
@@ -101,6 +105,7 @@ class UsageBook {
   [[nodiscard]] Second first_booked(std::uint16_t server);
   bool book(std::uint16_t server, const wire::Statement& statement,
             const std::function<bool(Account&, Coverage&)>& admit);
+  void backdate_founders(Accounts& accounts);
   void readmit(std::uint16_t server);
   void open_names();
   [[nodiscard]] std::vector<NamedGroup> unchecked_names();
@@ -129,6 +134,8 @@ class UsageBook {
   Second current_until_ = 0;
   Second compared_at_ = 0;
   std::uint64_t stand_ins_made_ = 0;
+  std::set<std::uint16_t> founders_;  // That have brought no record from before `founded_`.
+  Second founded_ = 0;
   bool whole_ = false;
 };
 

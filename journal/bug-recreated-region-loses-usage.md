@@ -1,0 +1,13 @@
+# A region that was created anew dropped its servers' usage from bills
+
+**How it showed.** An independent tester followed the steps for the loss of every allocator's disk, after which the servers hold two days of usage. Three cases were billed too little, with no gap.
+
+| case | cause | now |
+| --- | --- | --- |
+| A server had lost its disk too | Its account began with its new disk | If any server brings records from before the region, each first server that brings none is a gap from then (`LostRunTest.InARegionThatIsCreatedAnew*`) |
+| The group was newer than the backup | Its old serial had no name, and was in no list | It is [listed as `#SERIAL`](bug-lagging-replica-omits-groups.md) |
+| A client created the group again before the restore | A restore leaves a live group its serial if the backup's is another region's | The same: the old bytes are under `#SERIAL`, and the new group starts from zero |
+
+**Ruled out.** Always taking the backup's serial would detach a long-lived group from its usage when another region's backup is restored. The configuration cannot tell the two cases apart.
+
+**Cost.** A new machine among the first servers of such a region is a gap for the time before. A replica that restarts before such a server's first statement no longer marks it.
