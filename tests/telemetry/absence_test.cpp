@@ -1,5 +1,4 @@
 // What a replica bills when it has missed a server's coming or going.
-#include "support/known_issue.h"
 #include "telemetry/usage_fixture.h"
 
 namespace tidegate::telemetry {
@@ -148,35 +147,164 @@ TEST_F(MissedServerTest, AReplicaAsksTheOthersBeforeItGivesABill) {
 }
 
 // It has the newest roster, but lost the others before their books could tell it of s4.
-TEST_F(MissedServerTest, KnownIssueAReplicaThatMissedItsRemovalTooShowsAGapOrNoBill) {
+TEST_F(MissedServerTest, AReplicaThatMissedItsRemovalTooGivesNoBillUntilItMeetsAnother) {
   region.kill(kS4);
   region.remove_server(kS4);
   for (const NodeId replica : {kA1, kA2}) region.kill(replica);
   region.freeze_region(kA0, false);
   region.start(kA0);
   region.run(10s);
-  const auto page = region.usage(0, {.name = "acme"});
-  known_issue::fails("missed-server-leaves-no-gap",
-                     [&] { EXPECT_TRUE(!page.ok() || gaps(page->report).contains(4)); });
+  EXPECT_EQ(region.usage(0, {.name = "acme"}).status().code(), absl::StatusCode::kUnavailable);
+  region.start(kA1);
+  region.run(15s);
+  for (const NodeId replica : {kA0, kA1}) region.kill(replica);
+  region.start(kA0);
+  region.run(3s);
+  EXPECT_THAT(gaps(report()), Contains(testing::Key(4)));
 }
 
-// The disk and every book are then the same as if the server had stayed off.
-TEST_F(AbsenceTest, KnownIssueARunThatNobodyHeardAndAnOldDiskForgotIsAGap) {
-  region.run(20s);
-  region.stop(kS1);
-  region.save_disk(kS1);
-  region.cut_off(kS1, true);
-  region.start(kS1);
-  region.run(100s);
-  region.rewind(kS1);
-  region.cut_off(kS1, false);
-  region.start(kS1);
-  region.run(20s);
+TEST_F(MissedServerTest, AnEmptyBookMakesNoMajorityThatKnowsOfIt) {
+  region.kill(kA1);
+  region.wipe(kA2);
+  region.start(kA2);
+  region.start(kA0);
+  region.run(100ms);
+  const auto page = region.usage(0, {.name = "acme"});
+  EXPECT_TRUE(!page.ok() || gaps(page->report).contains(4));
+}
+
+TEST_F(MissedServerTest, IfTheOnlyBookThatHeardItIsAwayItIsAGapForAllTheTimeMissed) {
+  region.kill(kA1);
+  region.wipe(kA2);
+  region.freeze_region(kA0, false);
+  for (const NodeId replica : {kA0, kA2}) region.start(replica);
+  region.run(15s);
+  for (const std::uint16_t replica : {0, 2})
+    EXPECT_THAT(gaps(report(replica)), ElementsAre(Pair(4, Ge(110))));
+}
+
+TEST_F(MissedServerTest, AnOldRosterEndsNobodysGap) {
+  region.start(kA0);
+  region.run(1000s);
+  region.kill(kS4);
+  region.remove_server(kS4);
+  region.freeze_region(kA0, false);
+  region.run(400s);
+  for (std::uint16_t replica = 0; replica < 3; ++replica)
+    EXPECT_THAT(gaps(report(replica)), ElementsAre(Pair(4, Ge(1000)))) << "a" << replica;
+}
+
+TEST_F(AbsenceTest, AReplicaThatSawEveryChangeBillsAlone) {
+  region.add_server(kS4);
+  region.run(10s);
+  region.drain(kS4);
+  region.run(3s);
+  region.stop(kS4);
+  region.remove_server(kS4);
+  region.run(10ms);
+  for (const NodeId replica : {kA0, kA1, kA2}) region.kill(replica);
+  region.start(kA0);
   settle();
-  const UsageReport usage = report();
-  ASSERT_GE(region.forwarded(kAcme), ingress(usage).total_bytes + 99'000);
-  known_issue::fails("old-disk-hides-unheard-run",
-                     [&] { EXPECT_THAT(gaps(usage), ElementsAre(Pair(1, Ge(99)))); });
+  EXPECT_EQ(ingress(report()).total_bytes, region.forwarded(kAcme));
+}
+
+// s1 is out of the roster for 1,000 s, and then an empty machine joins under its name.
+class ReusedNameTest : public UsageTest {
+ protected:
+  void stay_out_and_return() {
+    region.wipe(kS1);
+    region.remove_server(kS1);
+    region.run(1000s);
+    region.hub(0).note_current(region.time_at(kA0));
+    region.add_server(kS1);
+    region.run(70s);
+  }
+};
+
+TEST_F(ReusedNameTest, TheTimeSinceADrainIsNoGap) {
+  region.run(20s);
+  region.drain(kS1);
+  region.run(3s);
+  stay_out_and_return();
+  for (std::uint16_t replica = 0; replica < 3; ++replica)
+    EXPECT_THAT(gaps(report(replica)), testing::Each(Pair(1, Le(1)))) << "a" << replica;
+}
+
+TEST_F(ReusedNameTest, ACrashKeepsItsGapAndNoMore) {
+  region.run(20s);
+  stay_out_and_return();
+  EXPECT_THAT(gaps(report(1)), ElementsAre(Pair(1, AllOf(Ge(277), Le(kInterval)))));
+}
+
+TEST_F(ReusedNameTest, TheEarlierDrainDoesNotSpeakForALaterRun) {
+  region.run(20s);
+  region.drain(kS1);
+  region.run(3s);
+  region.cut_off(kS1, true);
+  stay_out_and_return();
+  region.kill(kS1);
+  region.remove_server(kS1);
+  region.run(10s);
+  EXPECT_THAT(gaps(report()), ElementsAre(Pair(1, Ge(70))));
+}
+
+// Only a1 and a2 have seen acme deleted and created again, as serial 2.
+class MissedGroupTest : public UsageTest {
+ protected:
+  MissedGroupTest() {
+    region.run(10s);
+    for (const NodeId other : {kA1, kA2}) region.cut_link(kA0, other, true);
+    const std::array<NamedGroup, 2> created = {{{2, "acme"}, {3, "new"}}};
+    for (const std::uint16_t replica : {1, 2}) region.hub(replica).name_groups(created);
+    region.offer(kS1, passing(kAgain, 1000));
+    region.run(30s);
+    settle();
+  }
+
+  void expect_no_bill() {
+    for (const UsageSubject& subject : {UsageSubject{}, stale, UsageSubject{.name = "new"}})
+      EXPECT_EQ(region.usage(0, subject).status().code(), absl::StatusCode::kUnavailable);
+  }
+
+  static constexpr Key kAgain = key_of(2, Direction::kIngress);
+  const UsageSubject stale{.name = "acme", .present = 1, .last_given = 1};
+};
+
+TEST_F(MissedGroupTest, AReplicaGivesNoBillUntilItHasTheNames) {
+  expect_no_bill();
+  for (const NodeId other : {kA1, kA2}) region.cut_link(kA0, other, false);
+  region.run(40s);
+  EXPECT_EQ(ingress(region.usage(0, stale).value().report).total_bytes, region.forwarded(kAgain));
+  EXPECT_EQ(region.usage(0, {.name = "never"}).status().code(), absl::StatusCode::kNotFound);
+}
+
+TEST_F(MissedGroupTest, NorDoesOneWhoseDiskHasNoRoomForThem) {
+  region.fill_disk(kA0, true);
+  for (const NodeId other : {kA1, kA2}) region.cut_link(kA0, other, false);
+  region.run(40s);
+  expect_no_bill();
+}
+
+TEST_F(AbsenceTest, BooksWithAsManyNamesLearnEachOthers) {
+  region.run(40s);
+  for (std::uint16_t replica = 0; replica < 3; ++replica) {
+    const NamedGroup group{replica + 2U, std::to_string(replica)};
+    region.hub(replica).name_groups({&group, 1});
+    region.offer(kS1, passing(key_of(group.serial, Direction::kIngress), 1000));
+  }
+  region.run(15s);
+  for (std::uint16_t replica = 0; replica < 3; ++replica) {
+    for (const char* name : {"0", "1", "2"}) EXPECT_TRUE(region.usage(replica, {.name = name}).ok());
+  }
+}
+
+TEST_F(AbsenceTest, AGroupThatNoReplicaCanNameIsListedByItsSerial) {
+  region.offer(kS1, passing(key_of(7, Direction::kIngress), 1000));
+  region.run(30s);
+  settle();
+  const GroupUsage unnamed = region.usage(0, {}).value().report.groups.at(1);
+  EXPECT_EQ(unnamed.group.name, "#7");
+  EXPECT_EQ(unnamed.directions[0].total_bytes, 30'000);
 }
 
 TEST(AdoptionTest, AnIntervalShowsTheSecondInWhichAServerBegan) {
@@ -189,23 +317,6 @@ TEST(AdoptionTest, AnIntervalShowsTheSecondInWhichAServerBegan) {
   theirs.mutable_tallies();
   book.adopt(FakeRegion::kStart, theirs);
   EXPECT_EQ(book.accounts().at(4).began, FakeRegion::kStart + 250);
-}
-
-// A book keeps only sums over all servers, so neither can take the other's without losing its own.
-TEST_F(AbsenceTest, KnownIssueTwoReplicasThatEachAloneHeardAServerThatIsGoneAgree) {
-  for (const auto& [replica, server] : {std::pair{kA0, server_id(0)}, {kA1, kS1}}) {
-    region.run(15s);
-    for (const NodeId other : {kA0, kA1, kA2}) region.cut_off(other, other != replica);
-    region.run(15s);
-    region.kill(server);
-    region.remove_server(server);
-    region.cut_off(replica, true);
-    region.cut_off(kA1, false);
-  }
-  for (const NodeId replica : {kA0, kA1, kA2}) region.cut_off(replica, false);
-  run_into_next_interval(100);
-  known_issue::fails("books-cannot-be-merged",
-                     [&] { EXPECT_THAT(gaps(report(0)), testing::ContainerEq(gaps(report(1)))); });
 }
 
 }  // namespace

@@ -35,8 +35,10 @@ class FakeRegion {
   [[nodiscard]] Database& disk(NodeId id) { return *nodes_.at(id).disk; }
   void pause(NodeId id, bool paused) { nodes_.at(id).paused = paused; }
   void cut_off(NodeId id, bool cut) { nodes_.at(id).cut_off = cut; }
+  void cut_link(NodeId one, NodeId other, bool cut);
   void fill_disk(NodeId id, bool full);
   void step_wall_clock(NodeId id, Duration step) { nodes_.at(id).wall_error += step; }
+  void step_monotonic_clock(NodeId id, Duration step) { nodes_.at(id).origin += step; }
   void add_server(NodeId server);
   void remove_server(NodeId server);
   void add_replica(NodeId replica);
@@ -115,6 +117,7 @@ class FakeRegion {
   Instant now_{};
   Region region_;
   std::map<NodeId, Node> nodes_;
+  std::set<std::pair<NodeId, NodeId>> cut_links_;
   std::multimap<Instant, Delivery> in_flight_;
   std::map<Key, std::uint64_t> forwarded_;
   std::function<void(NodeId)> watch_;

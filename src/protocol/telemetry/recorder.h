@@ -38,6 +38,9 @@ class Recorder {
   [[nodiscard]] Instant next_sample() const;
   void record(Instant taken, Sample sample);
 
+  // A sample must be taken then, even if it cannot be recorded until later, and so at each interval's end.
+  [[nodiscard]] Instant interval_end() const;
+
   // Call it before the first sample if this process has taken earlier ones, which are lost.
   void note_lost_samples() { statements_.note_loss(); }
 
@@ -54,6 +57,9 @@ class Recorder {
   void resume(Instant now);
   void save(bool durably);
   void record_second(Sample sample);
+  [[nodiscard]] bool majority_has_booked(Second until) const;
+  void tell_peers();
+  void note_sighting(NodeId peer, Second second);
   void urge_replicas(Instant now, bool with_statements);
   [[nodiscard]] wire::Answer answer(Instant now, NodeId from, const wire::Question& question);
   [[nodiscard]] wire::Answer detail(const wire::Question::Detail& question);
@@ -69,6 +75,7 @@ class Recorder {
   StatementWriter statements_;
   std::minstd_rand random_;
   std::uint64_t roster_version_ = 0;
+  Serial newest_serial_ = 0;  // Of the groups that have had traffic.
   bool resumed_ = false;
   std::optional<bool> stopped_;  // As of the last sample.
   Instant unfiled_from_ = kNever;
@@ -83,6 +90,12 @@ class Recorder {
   Duration urging_gap_{};
   std::map<NodeId, std::pair<std::uint64_t, wire::Answer>> last_answers_;  // To each replica, with the call.
   std::map<NodeId, Second> booked_until_;  // By each replica, as of its last question.
+
+  // See telemetry/sightings.h.
+  Second running_since_ = 0;
+  std::vector<NodeId> peers_;
+  std::size_t peers_told_ = 0;
+  std::map<NodeId, Second> sighted_;  // The last start that each peer has told of.
 };
 
 }  // namespace tidegate::telemetry
