@@ -1,8 +1,10 @@
 #include "telemetry/recorder.h"
 
 #include <algorithm>
+#include <functional>
 #include <utility>
 
+#include "telemetry/backlog.h"
 #include "telemetry/busiest.h"
 #include "telemetry/ceilings.h"
 #include "telemetry/roster_check.h"
@@ -13,16 +15,21 @@ namespace {
 constexpr Duration kStartingTime = 50ms;  // No server has a lease and a table sooner.
 constexpr Duration kFirstUrgingGap = 200ms;
 constexpr Duration kLongestUrgingGap = 30s;
+constexpr std::size_t kPeersToldAtOnce = 16;
 constexpr std::size_t kMostUnfiledLines = 200'000;
 constexpr Second kCeilingLinesPerAnswer = 8192;  // In each direction.
 
-// Takes one of `parts` even parts out of `rest`, rounded up, so that the last part leaves nothing.
-Sample take_part(Sample& rest, std::uint64_t parts) {
-  const auto take = [parts](std::uint64_t& count) {
-    const std::uint64_t part = (count + parts - 1) / parts;
-    count -= part;
-    return part;
-  };
+// Takes one of `parts` even parts out of `count`, rounded up, so that the last part leaves nothing.
+std::uint64_t take_one_of(std::uint64_t parts, std::uint64_t& count) {
+  const std::uint64_t part = (count + parts - 1) / parts;
+  count -= part;
+  return part;
+}
+
+// The forwarded bytes are gone after `billed_parts`.
+Sample take_part(Sample& rest, std::uint64_t parts, std::uint64_t billed_parts) {
+  const auto take = std::bind_front(take_one_of, parts);
+  const auto take_billed = std::bind_front(take_one_of, billed_parts);
   Sample part{.condition = rest.condition};
   part.condition.received_packets = take(rest.condition.received_packets);
   part.condition.socket_dropped_packets = take(rest.condition.socket_dropped_packets);
@@ -30,14 +37,16 @@ Sample take_part(Sample& rest, std::uint64_t parts) {
     std::vector<Line> lines;
     for (Line& whole : wholes) {
       Line line = whole;
-      line.offered = take(whole.offered);
-      line.forwarded = take(whole.forwarded);
+      std::uint64_t refused = whole.offered - std::min(whole.offered, whole.forwarded);
+      line.forwarded = take_billed(whole.forwarded);
+      line.offered = std::min(whole.offered, line.forwarded + take(refused));
+      whole.offered -= line.offered;
       line.too_big = take(whole.too_big);
       line.unsent = take(whole.unsent);
       line.over_ceiling = take(whole.over_ceiling);
       line.refused_elsewhere = take(whole.refused_elsewhere);
-      line.marked = take(whole.marked);
-      line.waited_byte_millis = take(whole.waited_byte_millis);
+      line.marked = take_billed(whole.marked);
+      line.waited_byte_millis = take_billed(whole.waited_byte_millis);
       std::ranges::transform(whole.dropped, line.dropped.begin(), take);
       if (line.offered + line.forwarded + line.all_dropped() + line.refused_elsewhere > 0)
         lines.push_back(line);
@@ -89,9 +98,14 @@ void Recorder::set_region(const Region& region) {
   std::map<NodeId, Second> known;
   for (const ReplicaEntry& replica : region.replicas) known[replica.id] = booked_until_[replica.id];
   booked_until_ = std::move(known);
+  peers_.clear();
+  for (const RosterEntry& server : region.servers) {
+    if (server.id != self_) peers_.push_back(server.id);
+  }
 }
 
 void Recorder::receive(Instant now, NodeId from, const wire::TelemetryMessage& message) {
+  if (message.answer().has_running_since()) return note_sighting(from, message.answer().running_since());
   if (!message.has_question()) return gatherer_.receive(now, from, message);
   if (from.role != Role::kAllocator) {
     if (message.question().has_time()) send_answer(outbox_, from, message.call(), clock_.answer(now));
@@ -116,7 +130,11 @@ void Recorder::tick(Instant now) {
   clock_.tick(now);
   gatherer_.tick(now);
   if (!resumed_ && clock_.is_set()) resume(now);
-  if (now >= next_urging_) urge_replicas(now, false);
+  if (now < next_urging_) return;
+  const bool ignored =
+      urging_gap_ > Duration{} && !majority_has_booked(std::min(owed_until_, running_since_ + 1));
+  if (ignored) tell_peers();
+  urge_replicas(now, false);
 }
 
 Instant Recorder::next_deadline() const {
@@ -128,10 +146,29 @@ Instant Recorder::next_sample() const {
   return resumed_ ? clock_.start_of(statements_.until() + 1) : next_unfiled_;
 }
 
+Instant Recorder::interval_end() const {
+  return resumed_ ? clock_.start_of(interval_of(statements_.until()) + kInterval) : kNever;
+}
+
 bool Recorder::may_exit() const {
-  const auto has_booked = [this](const auto& replica) { return replica.second >= owed_until_; };
-  return booked_until_.empty() ||
-         (resumed_ && std::ranges::count_if(booked_until_, has_booked) > std::ssize(booked_until_) / 2);
+  return booked_until_.empty() || (resumed_ && majority_has_booked(owed_until_));
+}
+
+bool Recorder::majority_has_booked(Second until) const {
+  const auto has_booked = [until](const auto& replica) { return replica.second >= until; };
+  return std::ranges::count_if(booked_until_, has_booked) > std::ssize(booked_until_) / 2;
+}
+
+void Recorder::tell_peers() {
+  wire::Answer answer;
+  answer.set_running_since(running_since_);
+  for (std::size_t told = 0; told < std::min(kPeersToldAtOnce, peers_.size()); ++told)
+    send_answer(outbox_, peers_[(self_.index + peers_told_++) % peers_.size()], 0, answer);
+}
+
+void Recorder::note_sighting(NodeId peer, Second second) {
+  if (peer.role == Role::kServer && std::exchange(sighted_[peer], second) != second)
+    statements_.note_sighting(peer.index, second);
 }
 
 void Recorder::hold(Instant taken, Sample sample) {
@@ -153,9 +190,11 @@ void Recorder::hold(Instant taken, Sample sample) {
 void Recorder::resume(Instant now) {
   resumed_ = true;
   statements_.resume(std::max(clock_.second_at(std::min(unfiled_from_, now)), statements_.until()));
+  running_since_ = statements_.until();
   save(/*durably=*/false);
   for (Unfiled& held : std::exchange(unfiled_, {})) record(held.taken, std::move(held.sample));
-  owed_until_ = statements_.closed_until();
+  owed_until_ =
+      std::max<Second>(statements_.closed_until(), 1);  // An empty disk too wants to be asked at once.
   urging_gap_ = {};
   next_urging_ = now;
 }
@@ -164,6 +203,7 @@ void Recorder::record(Instant taken, Sample sample) {
   if (!resumed_) return hold(taken, std::move(sample));
   const Second now = clock_.second_at(taken);
   const Second interval = interval_of(statements_.until());
+  const bool sighted = statements_.has_sightings();
   if (now - statements_.until() > kDetailRetention) statements_.resume(now - 1);
 
   // After a stall nobody knows which second had the traffic, and giving it all to one would invent a peak.
@@ -171,12 +211,15 @@ void Recorder::record(Instant taken, Sample sample) {
   std::erase_if(sample.lines, [](const Line& line) { return serial_of(line.key) == 0; });  // Just deleted.
   if (sample.between_groups) sample.lines.push_back(*sample.between_groups);
   sample.lines = sorted_and_merged(std::move(sample.lines));
+  if (!sample.lines.empty()) newest_serial_ = std::max(newest_serial_, serial_of(sample.lines.back().key));
   sample.ceilings = sorted_and_merged(std::move(sample.ceilings));
   sample.talkers = condense(std::move(sample.talkers), random_);
   sample.condition.averaged = seconds > 1;
+  // A server that could not even be sampled at its interval's end has forwarded nothing since.
+  const Second billed_until = interval_of(statements_.until()) + kInterval;
   for (Second left = seconds; left > 0; --left) {
     if (sample.incomplete) statements_.doubt_next();
-    record_second(take_part(sample, left));
+    record_second(take_part(sample, left, std::clamp<Second>(billed_until - statements_.until(), 1, left)));
   }
 
   const bool starts_or_stops = std::exchange(stopped_, sample.stopping) != sample.stopping;
@@ -192,7 +235,7 @@ void Recorder::record(Instant taken, Sample sample) {
     urging_gap_ = {};
     urge_replicas(taken, sample.stopping);
   }
-  save(starts_or_stops || interval_of(statements_.until()) != interval);
+  save(starts_or_stops || sighted || interval_of(statements_.until()) != interval);
 }
 
 void Recorder::record_second(Sample sample) {
@@ -226,11 +269,16 @@ wire::Answer Recorder::answer(Instant now, NodeId from, const wire::Question& qu
   if (question.has_time()) return clock_.answer(now);
   if (question.has_detail()) return detail(question.detail());
   if (question.has_busiest()) return busiest(question.busiest());
-  if (question.has_inventory()) return roster_inventory(roster_version_);
+  if (question.has_inventory()) return server_inventory(roster_version_, newest_serial_);
   if (!question.has_statements()) return {};
   wire::Answer list = statements_.answer(question.statements());
   if (question.statements().preview()) return list;
   booked_until_[from] = question.statements().after();
+  // A stop on another disk has taken the present second, and no book would take it again.
+  if (resumed_ && !stopped_.has_value() && booked_until_[from] == statements_.until() + 1) {
+    running_since_ = booked_until_[from];
+    statements_.skip_to(running_since_);
+  }
   list.mutable_statements()->set_urgent(booked_until_[from] < owed_until_ &&
                                         !list.statements().statements().empty());
   return list;
@@ -267,10 +315,13 @@ wire::Answer Recorder::detail(const wire::Question::Detail& question) {
 
 wire::Answer Recorder::busiest(const wire::Question::Busiest& question) {
   const Second second = std::clamp<Second>(question.second(), 0, statements_.until());
-  return answer_busiest(question, log_.lines(second),
-                        question.keys().empty() ? std::vector<Line>{} : log_.ceilings(second),
-                        log_.spells({second + 1 - kOverflowMemory, second + 1}),
-                        std::uniform_real_distribution<double>()(random_));
+  const std::vector<wire::Spell> spells = log_.spells({second + 1 - kOverflowMemory, second + 1});
+  const auto lines = [this](Second one) { return log_.lines(one); };
+  const auto ceilings = [this](Second one) { return log_.ceilings(one); };
+  return answer_busiest(
+      question, without_backlogs(second, spells, lines),
+      question.keys().empty() ? std::vector<Line>{} : without_backlogs(second, spells, ceilings), spells,
+      std::uniform_real_distribution<double>()(random_));
 }
 
 }  // namespace tidegate::telemetry

@@ -11,10 +11,11 @@
 #include "absl/container/flat_hash_set.h"
 #include "telemetry/account.h"
 #include "telemetry/database.h"
+#include "telemetry/known_roster.h"
+#include "telemetry/sightings.h"
+#include "telemetry/spares.h"
 
 namespace tidegate::telemetry {
-
-inline constexpr Second kBookRetention = 100 * 86400;
 
 struct NamedGroup {
   Serial serial = 0;
@@ -22,6 +23,9 @@ struct NamedGroup {
 
   bool operator==(const NamedGroup&) const = default;
 };
+
+// What a group is called while its name is not known. No group can be given such a name.
+[[nodiscard]] std::string stand_in_for(Serial serial);
 
 // One replica's sums of all servers' statements, by interval. Each change is one transaction that covers the
 // sums, their coverage and the server's account. Throws StorageError, also for an interval that is damaged.
@@ -33,12 +37,26 @@ class UsageBook {
   [[nodiscard]] bool is_whole() const { return whole_; }
   void mark_whole();
 
+  // No book was whole before this one. If servers bring records from before `second`, those are of a lost
+  // region, in which the founders that bring none may have forwarded too.
+  void note_founding(const wire::Roster& founders, Second second);
+
   [[nodiscard]] const Accounts& accounts() const { return accounts_; }
+  [[nodiscard]] const Sightings& sightings() const { return sightings_; }
+  [[nodiscard]] KnownRoster& known_roster() { return known_roster_; }
+  [[nodiscard]] Spares& spares() { return spares_; }
 
   // Opens an account for each newcomer, and notes when the others went.
-  void set_roster(const std::set<std::uint16_t>& roster, Second now);
+  void set_roster(const wire::Roster& roster, Second now);
 
-  void adopt(const wire::Answer::Tenure& tenure);
+  // It has the tenures of a majority's books, as of now.
+  void note_compared(Second now) { compared_at_ = now; }
+
+  // A server that this roster lacks owes nothing up to now, should its name come back.
+  void note_current(const wire::Roster& roster, Second now);
+
+  // Learns when servers came and went.
+  void adopt_tenures(const wire::Answer::Inventory& theirs);
 
   // Adds a server's next statement. One that was added before changes nothing.
   void add(std::uint16_t server, const wire::Statement& statement);
@@ -50,8 +68,12 @@ class UsageBook {
   // Either way it learns what the other knows of idle and doubted seconds.
   void adopt(Second start, const wire::Answer::Interval& theirs);
 
-  // Intervals that failed their checksums. Once discarded they are gaps, until they are adopted again.
-  [[nodiscard]] bool has_damage() const { return !damaged_.empty(); }
+  // Adds another replica's spare statement, and returns whether that was new.
+  bool merge(const wire::Spare& spare);
+
+  // Intervals and names that failed their checksums. Once discarded the intervals are gaps, and the groups
+  // are called #SERIAL, until they are adopted again.
+  [[nodiscard]] bool has_damage() const { return !damaged_.empty() || !damaged_names_.empty(); }
   void discard_damage();
 
   [[nodiscard]] Coverage coverage(Second start);
@@ -68,6 +90,7 @@ class UsageBook {
   [[nodiscard]] wire::Answer::Names names_after(Serial after, std::size_t limit);
   void adopt(const wire::Answer::Names& names, Second now);
   [[nodiscard]] std::int64_t name_count();
+  [[nodiscard]] std::uint64_t stand_ins_made() const { return stand_ins_made_; }
   [[nodiscard]] std::vector<NamedGroup> groups_after(Serial after, std::size_t limit);
   [[nodiscard]] std::vector<Serial> serials_named(const std::string& name);
   [[nodiscard]] std::optional<std::string> name_of(Serial serial);
@@ -78,6 +101,19 @@ class UsageBook {
   void prune(Second now);
 
  private:
+  void open_accounts();
+  [[nodiscard]] Second first_booked(std::uint16_t server);
+  bool book(std::uint16_t server, const wire::Statement& statement,
+            const std::function<bool(Account&, Coverage&)>& admit);
+  void backdate_founders(Accounts& accounts);
+  void readmit(std::uint16_t server);
+  void open_names();
+  [[nodiscard]] std::vector<NamedGroup> unchecked_names();
+  void list_unnamed(const Tallies& tallies);
+  void store_name(Serial serial, const std::string& name);
+  [[nodiscard]] std::string checked_name(Serial serial, std::string name);
+  [[noreturn]] void throw_name_damage(Serial serial);
+  void discard_name(Serial serial);
   void erase(Span starts);
   [[noreturn]] void throw_damage(Second start);
   [[nodiscard]] bool lowers_a_sum(Second start, const Tallies& tallies);
@@ -87,8 +123,19 @@ class UsageBook {
   void store(std::uint16_t server, const Account& account);
 
   Database& database_;
-  Accounts accounts_;  // As committed.
+  KnownRoster known_roster_;
+  Spares spares_;
+  Accounts accounts_;    // As committed.
+  Sightings sightings_;  // Likewise.
   std::set<Second> damaged_;
+  std::set<Serial> damaged_names_;
+  absl::flat_hash_set<Serial> listed_;  // Saves looking each group up again until the next pruning.
+  wire::Roster current_;                // The region had this roster until `current_until_`.
+  Second current_until_ = 0;
+  Second compared_at_ = 0;
+  std::uint64_t stand_ins_made_ = 0;
+  std::set<std::uint16_t> founders_;  // That have brought no record from before `founded_`.
+  Second founded_ = 0;
   bool whole_ = false;
 };
 
