@@ -4,6 +4,7 @@
 #include <span>
 
 #include "telemetry/server_log.h"
+#include "telemetry/sightings.h"
 
 namespace tidegate::telemetry {
 
@@ -21,11 +22,18 @@ class StatementWriter {
   // stated to be idle, and the time since a crash is left as a gap.
   void resume(Second second);
 
+  // Leaves the time up to `second` unstated.
+  void skip_to(Second second);
+
   // Before resume(): this process has forwarded bytes that will not be added, so its start is a gap too.
   void note_loss() { crashed_ = true; }
 
   // The next second to be added lacks some of its bytes.
   void doubt_next();
+
+  // Another server has started in this second. The next statement says so, and is due at once.
+  void note_sighting(std::uint16_t server, Second second) { sightings_.emplace(server, second); }
+  [[nodiscard]] bool has_sightings() const { return !sightings_.empty(); }
 
   // The end of the last statement that is closed.
   [[nodiscard]] Second closed_until() const { return open_.from; }
@@ -53,11 +61,11 @@ class StatementWriter {
 
  private:
   [[nodiscard]] wire::Statement open_statement(KeyRange keys = {}) const;
-  void skip_to(Second second);
 
   ServerLog& log_;
   Span open_;
   Tallies tallies_;
+  Sightings sightings_;
   bool crashed_;  // The last process did.
   bool first_ = true;
   bool partial_ = false;
