@@ -60,8 +60,9 @@ class AccountStory : public testing::Test, public FleetView {
     }
   }
 
-  AskId ask(ServerIndex server, std::initializer_list<CapId> caps, std::uint32_t bytes = kPacket) {
-    Ask ask{.bytes = bytes};
+  AskId ask(ServerIndex server, std::initializer_list<CapId> caps, std::uint32_t bytes = kPacket,
+            bool after_stall = false) {
+    Ask ask{.bytes = bytes, .after_stall = after_stall};
     TokenServer::Pools pools;
     for (const CapId cap : caps) {
       ask.parts.push_back({cap, bytes});
@@ -205,7 +206,12 @@ TEST_F(AccountStory, OnlyHugeTrainsWithLongPausesGetTheLongHold) {
   EXPECT_TRUE(gets_long_hold(kSecond, 25ms));
 }
 
-// The workers of server 0 keep stalling while it answers, so its backlogs pass for huge trains.
+TEST_F(AccountStory, TheBacklogsOfAServerThatKnowsOfItsStallsGetNoLongHold) {
+  for (const Instant end = now + 3s; now < end; pass(60ms)) ask(0, {kFirst}, 80'000, /*after_stall=*/true);
+  EXPECT_FALSE(last_advice.fairness.huge_trains);
+}
+
+// The workers of server 0 keep stalling between their batches, so its backlogs pass for huge trains.
 TEST_F(AccountStory, KnownIssueASmoothPacketWaitsBehindAnotherServersBacklogs) {
   for (const Instant end = now + 3s; now < end; pass(60ms)) ask(0, {kFirst}, 80'000);
   const Instant asked_at = now;

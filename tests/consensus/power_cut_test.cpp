@@ -118,6 +118,25 @@ TEST_F(PowerCut, KnownIssueAFleetThatCrashesInTwoStepsNeedsTheLastServer) {
   EXPECT_TRUE(serves());
 }
 
+// The nodes that start have the same disks as above, so to serve there would be to lose this change.
+TEST_F(PowerCut, TheLastServerMayHaveWitnessedAChangeThatTheOthersLack) {
+  World& world = begin({.servers = 8});
+  for (int i = 0; i < 7; ++i) world.kill(s(i));
+  world.run_for(2s);
+  const DiskContents old_log = world.disk(first);
+  world.kill(a(second));
+  ASSERT_TRUE(writes(leader));
+  kill_everything();
+  world.disk(first) = old_log;
+  start_without_leader(7);
+  EXPECT_FALSE(serves());
+  world.start(s(7));
+  EXPECT_FALSE(serves());
+  world.start(a(leader));
+  ASSERT_TRUE(becomes_current(first, 5s));
+  EXPECT_EQ(world.machine(first).commands().size(), world.history().size());
+}
+
 TEST_F(PowerCut, ServersThatStayStoppedCeaseToBeWitnesses) {
   World& world = begin({.servers = 8});
   for (int i = 0; i < 7; ++i) world.stop_server(s(i));

@@ -191,6 +191,25 @@ TEST_F(GateTest, OnSlowDisksAChangeWaitsForTheWitnessesUntilTheyAreGone) {
   EXPECT_TRUE(world.succeeds(outcome));
 }
 
+// Or a rare change could come just when no entry says that it needs the witnesses.
+TEST_F(GateTest, DisksCountAsSlowUntilAWriteIsQuick) {
+  World& world = begin();
+  world.options().disk_time = 200ms;
+  ASSERT_TRUE(writes(leader, 3));
+  world.run_for(5s);
+  const Index idle = world.replica(leader).applied_index();
+  world.run_for(70s);
+  EXPECT_EQ(world.replica(leader).applied_index(), idle);
+
+  world.options().disk_time = 1ms;
+  ASSERT_TRUE(writes(leader));
+  world.run_for(1s);
+  kill_servers(0, 5);
+  const World::Outcome outcome = world.submit(leader);
+  world.run_for(100ms);
+  EXPECT_TRUE(outcome->has_value());
+}
+
 TEST_F(GateTest, ALoneReplicaAppliesWhatHalfOfTheWitnessesKnowOfAndNoLess) {
   for (const int knowing : {2, 3}) {
     World& world = begin();

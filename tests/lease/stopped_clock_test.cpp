@@ -253,6 +253,18 @@ TEST_F(StoppedClockWithLostAnswers, ALaterHeartbeatDoesNotExplainTheWallClock) {
                                   });
 }
 
+TEST_F(StoppedClock, ReplicasThatStartedAsItWokeDoNotExplainItsWallClock) {
+  isolate_s0();
+  fleet.pause_machine(kS0, 1s);
+  fleet.run(1s);
+  for (const NodeId replica : kReplicas) fleet.start(replica);
+  fleet.heal();
+  for (const std::uint16_t peer : {1, 2, 3}) fleet.cut(kS0, server_id(peer));
+  ASSERT_TRUE(fleet.judge_clock(kS0, true));
+  fleet.run_until([&] { return !fleet.judge_clock(kS0, false); });
+  EXPECT_EQ(until_s0_lets_go(), 0s);
+}
+
 TEST_F(StoppedClock, AWallClockThatWasOnlySetCostsNoLeaseThoughTheFirstQuestionsAreLost) {
   fleet.run(1s);
   isolate_s0();

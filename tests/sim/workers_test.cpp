@@ -66,15 +66,22 @@ TEST_P(NeverHolding, OrNotWorkersLeakNothingWhenTheirClockHasStoodStill) {
   story.expect_floor_owed_and_kept_to_the_end();
 }
 
-// A neighbour that is far over its own cap sends the group a few packets, which reach many workers.
+// A neighbour that is far over its own cap sends the group a few packets, which reach many workers. The
+// group's own flow then comes to another.
 TEST_P(NeverHolding, OrNotAGroupGetsItsFloorAfterANeighboursRefusedPackets) {
   Story story(7s);
-  story.plan.conditions.workers = {.count = 32, .never_hold = GetParam()};
+  story.plan.conditions.workers = {.count = 32, .never_hold = GetParam(), .row_is_one_flow = true};
   story.script.set_cap(story.group, mbps(10));
-  const Address neighbour = story.script.member(story.script.add_neighbour(mbps(10)), 0).base;
-  story.script.send(neighbour, kOutsider, {.end = 1s, .rate = mbps(100), .bytes = 64, .servers = {0}});
-  story.script.send(neighbour, story.script.member(story.group, 0).base,
-                    {.start = 500ms, .end = 1s, .rate = mbps(1), .bytes = 1000, .servers = {0}});
+  const Address neighbour = story.script.member(story.script.add_neighbour(mbps(1)), 0).base;
+  story.script.send(neighbour, kOutsider, {.end = 2s, .rate = mbps(10), .bytes = 64, .servers = {0}});
+  for (std::uint16_t bytes = 1500; bytes > 0; bytes -= 100) {
+    story.script.send(neighbour, story.script.member(story.group, 0).base,
+                      {.start = 2s - bytes * 1ms,
+                       .end = 2001ms - bytes * 1ms,
+                       .rate = mbps(0.008 * bytes),
+                       .bytes = bytes,
+                       .servers = {0}});
+  }
   story.script.offer(story.group,
                      {.start = 2s, .end = kForever, .rate = mbps(15), .bytes = 1500, .servers = {0}});
   story.expect_floor_owed_and_kept_to_the_end();

@@ -66,10 +66,10 @@ void ServerProcess::tick(Instant now) {
   send_batch(now);
 }
 
-// Each row of traffic is spread over all the workers, as many flows would be.
 void ServerProcess::offer(std::uint32_t record, const PacketHeader& header) {
-  if (state() != State::kDown)
-    threads_[(record * 0x9e37'79b1U >> 16U) % threads_.size()].core.offer(record, header);
+  const std::uint32_t flow =
+      world().conditions.workers.row_is_one_flow ? world().packets[record].row : record * 0x9e37'79b1U >> 16U;
+  if (state() != State::kDown) threads_[flow % threads_.size()].core.offer(record, header);
 }
 
 void ServerProcess::read_socket() {

@@ -173,9 +173,9 @@ void Simulation::play_traffic() {
     world_.events.run_until(packet.at);
     const scenario::Row& row = scenario.rows[packet.row];
     ServerProcess& server = fleet_.server(packet.server);
-    server.offer(static_cast<std::uint32_t>(world_.packets.size()),
-                 {row.source, row.destination, packet.bytes, row.ecn});
     world_.packets.push_back(record_of(packet));
+    server.offer(static_cast<std::uint32_t>(world_.packets.size() - 1),
+                 {row.source, row.destination, packet.bytes, row.ecn});
     if (schedule.done() || schedule.packet().at != packet.at || schedule.packet().server != packet.server) {
       server.read_socket();
     }

@@ -35,6 +35,8 @@ struct Workers {
   bool never_hold = false;
   Duration longest_send = 30us;  // Of a batch. Meanwhile the other threads go on.
   Duration longest_stall{};      // One batch in a thousand takes up to this long instead.
+  bool row_is_one_flow =
+      false;  // Otherwise each row of traffic is spread over all of them, as many flows are.
 };
 
 // How the machines and the network behave while nothing is broken. The defaults resemble loopback.

@@ -158,7 +158,8 @@ void Account::note_ask(Instant now, ServerIndex server, const Ask& ask, const As
   if (arrives) round_trip_ += (fleet_.servers[server].round_trip - round_trip_) / 8;
   // A stall also merges packets into a huge train. A long one shows, and a short one is rare.
   const ServerView& view = fleet_.servers[server];
-  const bool has_stalled = view.reach == Reach::kSilent || now < view.answered_again_at + tuning::kOverdue;
+  const bool has_stalled =
+      ask.after_stall || view.reach == Reach::kSilent || now < view.answered_again_at + tuning::kOverdue;
   train_bytes_ = (arrives || has_stalled ? 0 : train_bytes_) + ask.bytes;
   if (train_bytes_ > tuning::kHugeLump * bytes_per_second(kWholeCap, rate_) &&
       now > huge_at_.back() + tuning::kLumpGrowthTime) {

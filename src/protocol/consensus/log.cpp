@@ -198,7 +198,8 @@ void Log::on_written(Instant now, const absl::Status& status, const HardState& s
   if (status.ok()) {
     on_disk_ = state;
     durable_ = written_;
-    if (now - kSlowWrite > waiting_since_) slow_until_ = now + kCountsAsSlowFor;
+    last_write_was_slow_ = now - kSlowWrite > waiting_since_;
+    if (last_write_was_slow_) slow_until_ = now + kCountsAsSlowFor;
     waiting_since_ = kNever;
   } else {
     written_ = durable_;

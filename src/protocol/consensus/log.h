@@ -84,7 +84,7 @@ class Log {
 
   // Since when a write has waited to succeed, or kNever.
   [[nodiscard]] Instant waiting_since() const { return waiting_since_; }
-  [[nodiscard]] bool is_disk_slow(Instant now) const { return now < slow_until_; }
+  [[nodiscard]] bool is_disk_slow(Instant now) const { return last_write_was_slow_ || now < slow_until_; }
   [[nodiscard]] const absl::Status& disk_status() const { return disk_status_; }
 
  private:
@@ -117,6 +117,7 @@ class Log {
   Instant finished_at_ = kLongAgo;
   Instant waiting_since_ = kNever;
   Instant slow_until_ = kLongAgo;
+  bool last_write_was_slow_ = false;
   absl::Status disk_status_;
 };
 

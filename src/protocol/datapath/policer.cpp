@@ -87,6 +87,8 @@ Decision Policer::offer(Instant now, QueueKey key, const Path& path, const Packe
                 .unread = std::max(waited_, time_unread(now)),
                 .length = header.length,
                 .precedence = {.markable = header.markable && !key.ghosts},
+                .after_stall = now < std::max({backlog_until_, stall_ended_ + tuning::kBacklogTime,
+                                               workers_backlog_until_}),
                 .keys = {key_of(header.destination), key_of(header.source)}};
   for (const Gate* const gate : path) {
     if (has_old_advice(now, *gate)) gates_.advise(now, {.cap = gate->cap});

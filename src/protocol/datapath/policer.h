@@ -30,6 +30,9 @@ class Policer {
   void admit(Instant now, std::span<const PacketHeader> packets, std::span<const Charge> charges,
              std::span<Decision> decisions, Duration waited = {});
 
+  // A worker that has stalled may be reading its backlog until then.
+  void expect_backlog(Instant until) { workers_backlog_until_ = std::max(workers_backlog_until_, until); }
+
   // Appends the verdict for each held packet whose wait has ended. Due at next_deadline().
   void release(Instant now, std::vector<Decision>& decisions);
 
@@ -107,6 +110,7 @@ class Policer {
   Instant stall_ended_ = kLongAgo;
   Instant backlog_since_ = kLongAgo;  // The packets that came during a stall may be unread between these.
   Instant backlog_until_ = kLongAgo;
+  Instant workers_backlog_until_ = kLongAgo;
   std::uint64_t random_;
 };
 

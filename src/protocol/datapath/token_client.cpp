@@ -28,7 +28,11 @@ constexpr double kMostRunBytes = 1 << 28;
 
 [[nodiscard]] Ask describe(const Path& path, const Packet& first, std::uint32_t bytes, Duration age,
                            bool is_demand) {
-  Ask ask{.bytes = bytes, .precedence = first.precedence, .age = age, .in_train = first.in_train};
+  Ask ask{.bytes = bytes,
+          .precedence = first.precedence,
+          .after_stall = first.after_stall,
+          .age = age,
+          .in_train = first.in_train};
   for (std::size_t i = 0; i < path.size; ++i) {
     if (!has(first.unplaced, i)) continue;
     Gate& gate = path[i];

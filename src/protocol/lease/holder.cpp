@@ -101,6 +101,8 @@ void Holder::on_reminder(Instant now, NodeId from, const wire::Reminder& reminde
   if (!seat) return on_passed_stamp(now, reminder.echo(), reminder.held_us());
   const auto asked = context_.stamper.read(now, reminder.request());
   if (!asked || !stop_signs_.has_recent_echo(now, reminder)) return;
+  // One that has started since knows nothing of the time before.
+  if (doubted_at_ && links_[*seat].met >= *doubted_at_) return;
   links_[*seat].saw_no_stop = std::max(links_[*seat].saw_no_stop, *asked + 1us);  // Stamps round down.
   // One replica may have been paused with this server, on the same host.
   const Instant cleared = quorum_.latest([&](std::size_t other) { return links_[other].saw_no_stop; });

@@ -44,6 +44,7 @@ Worker::Worker(Instant now, Lanes& lanes, const AddressTable& addresses, const B
 
 void Worker::begin(Instant now) {
   if (std::exchange(in_batch_, true)) return;
+  began_ = now;
   table_revocations_ = lanes_.buckets().revocations();
   const Instant uncapped_until = bulletin_.uncapped_until.get();
   policer_.begin(now, now < uncapped_until);
@@ -316,6 +317,8 @@ void Worker::sent(Instant now) {
   if (!std::exchange(in_batch_, false)) return;
   policer_.purse().land(now);
   fates_.land();
+  if (const Duration took = now - began_; took > tuning::kTimerSlack)
+    counters_.backlog_until.set(now + std::min(took, tuning::kLongestBacklogTime));
   replies_sent_.store(replies_taken_, std::memory_order_release);
   used_credit_ = false;
   table_version_ = table_version();

@@ -111,6 +111,7 @@ class Worker {
     Published<std::uint64_t> out_of_service_packets;
     Published<std::uint64_t> unpoliced_packets;
     Published<Instant> last_packet{kLongAgo};
+    Published<Instant> backlog_until{kLongAgo};  // Of the last batch that stalled.
   };
 
   void begin(Instant now);
@@ -149,6 +150,7 @@ class Worker {
   // The batch in hand.
   bool in_batch_ = false;
   bool used_credit_ = false;
+  Instant began_;
   Instant trusts_table_until_ = kNever;  // To say which packets have no cap, if it does at all.
   std::uint64_t table_revocations_ = 0;  // As it began.
   std::uint32_t table_version_ = 0;      // As the last batch ended.

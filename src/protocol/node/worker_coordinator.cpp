@@ -57,6 +57,7 @@ void WorkerCoordinator::take_requests(Instant now, OnHold on_hold) {
 
 void WorkerCoordinator::take_requests(Instant now, std::uint32_t index, OnHold on_hold) {
   auto& waiting = workers_[index]->requests_;
+  policer_.expect_backlog(workers_[index]->counters_.backlog_until.get());
   const std::size_t most = threaded_ ? kMostRequestsAtOnce / workers_.size() : kMaxHeldPackets;
   for (std::size_t left = std::min(waiting.read_available(), most); left > 0; --left) {
     Worker::Request request;

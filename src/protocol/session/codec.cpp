@@ -62,6 +62,7 @@ void write(const MemberParts& parts, wire::MemberParts& out) {
   const std::uint32_t head = words.next();
   Ask ask{.bytes = words.next(),
           .precedence = {std::min(static_cast<Priority>(head & 3U), Priority::kLight), (head & 4U) != 0},
+          .after_stall = (head & 256U) != 0,
           .age = (head & 64U) != 0 ? std::min<Duration>(1ms * words.next(), kLongestSpan) : 0s,
           .in_train = (head & 8U) != 0};
   for (std::uint32_t i = 0; i <= (head >> 4U & 3U); ++i) {
@@ -158,7 +159,7 @@ Advice read(const wire::SliceAdvice& in) {
 void TokenCodec::write(const Ask& ask, Link& link) {
   Words& words = *link.batch(kWordBytes * (3 + 4 * ask.parts.size())).mutable_asks();
   words.Add(static_cast<std::uint32_t>(ask.precedence.priority) | (ask.precedence.markable ? 4U : 0U) |
-            (ask.in_train ? 8U : 0U) | (ask.age > 0s ? 64U : 0U) |
+            (ask.in_train ? 8U : 0U) | (ask.age > 0s ? 64U : 0U) | (ask.after_stall ? 256U : 0U) |
             static_cast<std::uint32_t>(ask.parts.size() - 1) << 4U);
   words.Add(ask.bytes);
   if (ask.age > 0s) words.Add(static_cast<std::uint32_t>(ask.age / 1ms));
