@@ -2,7 +2,6 @@
 #include <gtest/gtest.h>
 
 #include "sim/sharing_story.h"
-#include "support/known_issue.h"
 
 namespace tidegate::sim {
 namespace {
@@ -30,7 +29,7 @@ TEST(EvenLongPaths, GiveNoReasonToMoveTheOwner) {
 
 // The flow moves to another server four times a second. The auditor allows 2 s after each move, so this goes
 // by the mean.
-TEST(FloorKnownIssue, DemandThatHopsOnALongPath) {
+TEST(EvenLongPaths, CarryDemandThatHops) {
   Sharers region(8, 8s);
   const std::uint32_t group = region.script.add_group("acme", mbps(100));
   for (int hop = 0; hop < 24; ++hop) {
@@ -41,11 +40,10 @@ TEST(FloorKnownIssue, DemandThatHopsOnALongPath) {
   region.lengthen_paths(24);
   const audit::Totals totals = region.play().totals;
   const double of_the_cap = 1.5 * static_cast<double>(totals.received) / static_cast<double>(totals.sent);
-  known_issue::fails("hopping-demand", [&] { EXPECT_GE(of_the_cap, 0.9); });
+  EXPECT_GE(of_the_cap, 0.9);
 }
 
-TEST(FloorKnownIssue, SmallCapsOnLongAndLossyPaths) {
-  double least = 1;
+TEST(EvenLongPaths, KeepTheFloorOfSmallCapsThoughTheyAreLossy) {
   for (std::uint64_t seed = 1; seed <= 6; ++seed) {
     Sharers region(8, 20s, seed);
     const std::uint32_t sender = region.script.add_group("sender", mbps(10));
@@ -53,11 +51,25 @@ TEST(FloorKnownIssue, SmallCapsOnLongAndLossyPaths) {
     region.offer(region.script.add_group("receiver", mbps(10)), mbps(15), 1500, server_range(0, 8));
     region.send_last_row_from(sender);
     region.script.fault(1s, "degrade", "s0-7", "delay_ms=20 jitter_ms=4 loss=0.045");
-    const Outcome outcome = simulate(region.plan, {});
-    for (const Violation& violation : outcome.violations) EXPECT_EQ(violation.check, "floor");
-    least = std::min(least, outcome.report.floor.value().value);
+    SCOPED_TRACE(seed);
+    region.expect_floor_above(0.9);
   }
-  known_issue::fails("long-path-floor", [&] { EXPECT_GE(least, 0.9); });
+}
+
+// Each answer is late until the link has learnt the longer path. A server that flaps would lose its part.
+TEST(EvenLongPaths, MakeNoServerFlapWhenTheyGrowLong) {
+  for (std::uint64_t seed = 1; seed <= 12; ++seed) {
+    SCOPED_TRACE(seed);
+    Sharers region(4, 5s, seed);
+    const std::uint32_t group = region.script.add_group("acme", mbps(20));
+    for (std::uint16_t server = 0; server < 4; ++server) {
+      region.offer(group, mbps(15), 1500, {server});
+      region.send_last_row_to_new_member(group);
+      region.plan.owed.push_back({Prefix::single(region.last_row().destination), 0.8 * 2'500'000 / 4, 3s});
+    }
+    region.script.fault(1s, "degrade", "s0-3", "delay_ms=22 jitter_ms=2");
+    std::ignore = region.play();
+  }
 }
 
 }  // namespace

@@ -29,37 +29,16 @@ TEST(FloorKnownIssue, AnOwnerWhoseStallsAreNoticedLate) {
 }
 
 TEST(FloorKnownIssue, AQuietAddressThatStartsBesideAFlood) {
-  expect_known_miss("flood-hurts-quiet-address", random_plan(2475, Family::kShapes), {"owed"});
+  expect_known_miss("flood-hurts-quiet-address", random_plan(1131, Family::kShapes), {"owed"});
 }
 
-TEST(FloorKnownIssue, SomePulses) {
-  expect_known_miss("pulsed-flood", random_plan(61'001'186, Family::kShapes), {"floor", "owed"});
-}
-
-// The flow that they share is dense, and keeps too large a slice of one for most of a second.
-TEST(FloorKnownIssue, TwoFullCapsThatShareADenseFlow) {
-  expect_known_miss("two-full-caps", random_plan(229, Family::kShapes), {"floor"});
-}
-
-// The flow between them leaves its slices of each cap idle, and on such a path shares move slowly.
-TEST(FloorKnownIssue, TwoFullCapsOnALongPath) {
-  double least = 1;
-  for (std::uint64_t seed = 1; seed <= 6; ++seed) {
-    Sharers region(8, 6s, seed);
-    const std::uint32_t sender = region.script.add_group("sender", mbps(10));
-    const std::uint32_t receiver = region.script.add_group("receiver", mbps(20));
-    region.offer(receiver, mbps(42), 1500, {3, 4, 6});
-    region.send_last_row_from(sender);
-    region.offer(receiver, mbps(12), scenario::kImix, {0});
-    region.last_row().destination = region.last_row().source;
-    region.send_last_row_from(sender);
-    region.offer(receiver, mbps(27), scenario::kImix, {1, 6});
-    region.lengthen_paths(20);
-    const Outcome outcome = simulate(region.plan, {});
-    for (const Violation& violation : outcome.violations) EXPECT_EQ(violation.check, "floor");
-    least = std::min(least, outcome.report.floor.value().value);
-  }
-  known_issue::fails("long-path-floor", [&] { EXPECT_GE(least, 0.9); });
+TEST(FloorKnownIssue, JumboPacketsBetweenTwoFullCapsOnALongPath) {
+  Plan plan = random_plan(8'403'289, Family::kShapes);
+  scenario::Script(plan.scenario, "long")
+      .fault(0s, "degrade", scenario::server_names(server_range(0, plan.scenario.servers)), "delay_ms=19");
+  for (scenario::Row& row : plan.scenario.rows) row.start = 1s;
+  plan.heals = false;
+  expect_known_miss("long-path-floor", plan, {"floor"});
 }
 
 // Each train is 47% of a second's cap.

@@ -1,8 +1,14 @@
 // Steady demand that once missed its floor.
+#include "sim/random_plan.h"
 #include "sim/sharing_story.h"
 
 namespace tidegate::sim {
 namespace {
+
+void expect_no_miss_in_shape(std::uint64_t seed) {
+  for (const Violation& violation : simulate(random_plan(seed, Family::kShapes), {}).violations)
+    ADD_FAILURE() << seed << ": " << violation.detail;
+}
 
 // The advice that a slice is all must not outlive the slice, or its server hardly asks.
 TEST(Floor, ReturnsAfterTheLeaseOfADenseFlowsServerHasLapsed) {
@@ -104,6 +110,29 @@ TEST(FloorOfTwoFullCaps, HoldsThoughMostOfTheirSharedJumboPacketsAreRefusedByOne
   region.expect_floor_above(0.9);
 }
 
+// Its slice of one cap was too large for most of a second, or as it took the place of the pool.
+TEST(FloorOfTwoFullCaps, HoldsThoughTheyShareADenseFlow) {
+  for (const std::uint64_t seed : {229, 8'400'133}) expect_no_miss_in_shape(seed);
+}
+
+// The flow between them must not wait behind asks, or keep a slice that the other cap leaves idle.
+TEST(FloorOfTwoFullCaps, HoldsOnALongPath) {
+  for (std::uint64_t seed = 1; seed <= 6; ++seed) {
+    SCOPED_TRACE(seed);
+    Sharers region(8, 6s, seed);
+    const std::uint32_t sender = region.script.add_group("sender", mbps(10));
+    const std::uint32_t receiver = region.script.add_group("receiver", mbps(20));
+    region.offer(receiver, mbps(42), 1500, {3, 4, 6});
+    region.send_last_row_from(sender);
+    region.offer(receiver, mbps(12), scenario::kImix, {0});
+    region.last_row().destination = region.last_row().source;
+    region.send_last_row_from(sender);
+    region.offer(receiver, mbps(27), scenario::kImix, {1, 6});
+    region.lengthen_paths(20);
+    region.expect_floor_above(0.9);
+  }
+}
+
 struct Pulses {
   std::uint64_t offered_mbps;
   std::uint16_t bytes;
@@ -139,6 +168,14 @@ INSTANTIATE_TEST_SUITE_P(Floor, FloorBesidePulses,
                                          Pulses{4000, 9000, 10ms, 250ms, {0}, true},
                                          Pulses{4000, 1500, 10ms, 200ms, {0, 1, 2, 3}},
                                          Pulses{4000, 9000, 5ms, 70ms, {1}}));
+
+// Most of the smooth traffic is on the pulses' servers, which have no slices.
+TEST(FloorBesideWidePulses, HoldsForThinFlowsOnTheSameServers) { expect_no_miss_in_shape(61'001'186); }
+
+// They are huge trains for its cap, and must not wait as such at the receiver's.
+TEST(FloorBesidePulsesOfASmallGroup, HoldsNoPacketForLong) {
+  for (const std::uint64_t seed : {8'400'782, 8'401'298, 8'403'242, 8'403'362}) expect_no_miss_in_shape(seed);
+}
 
 // The pulses are too brief for their servers to report.
 TEST(FloorBesideBriefPulses, HoldsThoughOnlyTheirAsksShow) {

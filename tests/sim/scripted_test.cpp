@@ -2,7 +2,6 @@
 #include <gtest/gtest.h>
 
 #include "sim/story.h"
-#include "support/known_issue.h"
 
 namespace tidegate::sim {
 namespace {
@@ -133,8 +132,7 @@ struct ThinStory : Story {
   }
 };
 
-// The margin between bursts leaves a second without two long packets for some milliseconds.
-TEST(ScriptedThinShares, KnownIssueCarryMixedSizesInEverySecond) {
+TEST(ScriptedThinShares, CarryMixedSizesInEverySecond) {
   ThinStory story(0);
   const std::uint32_t mixed = story.script.add_group("mixed", mbps(10));
   story.spread(mixed, {.rate = mbps(12), .bytes = 1400});
@@ -146,10 +144,7 @@ TEST(ScriptedThinShares, KnownIssueCarryMixedSizesInEverySecond) {
       poorest.push_back(spell.poorest_second.value_or(0));
   }
   ASSERT_EQ(poorest.size(), 96);
-  std::ranges::sort(poorest);
-  EXPECT_GE(poorest[0], 0.88);
-  EXPECT_GE(poorest[1], 0.9);
-  known_issue::fails("thin-even-shares", [&] { EXPECT_GE(poorest[0], 0.9); });
+  EXPECT_GE(std::ranges::min(poorest), 0.9);
 }
 
 TEST(ScriptedThinShares, PassJumboPacketsUntilAReplicaRestarts) {

@@ -18,17 +18,13 @@ void Account::set_limits(const GroupLimits& limits) {
 void Account::report(Instant now, ServerIndex server, const Report& report) {
   const std::size_t place = claim(server);
   const double before = std::exchange(claims_[place].demand, report.demand).rate;
-  const double surge =
-      std::max(tuning::kSurgeRise * before, tuning::kSurgeLoad * bytes_per_second(kWholeCap, rate_));
   Holder& holder = holders_[place];
-  if (fairness_.full && report.demand.rate > surge) {
-    holder.surged_at = now;
+  if (holder.history.follow(now, {.before = before,
+                                  .after = report.demand,
+                                  .cap = bytes_per_second(kWholeCap, rate_),
+                                  .is_full = fairness_.full,
+                                  .round_trip = fleet_.servers[server].usual_round_trip}))
     surges_until_ = now + tuning::kSurgeProof;
-    holder.surges_until = std::max(holder.surges_until, surges_until_);
-  }
-  // It was a pulse, so more may follow, and their first asks will come before their reports.
-  if (now < holder.surged_at + tuning::kLongestPulse && tuning::kSurgeRise * report.demand.rate < before)
-    holder.surges_until = now + tuning::kPulseMemory;
   if (report.fairness == kStaleFairness) holder.told_version = kStaleFairness;
   touch();
 }
@@ -126,7 +122,7 @@ void Account::replan(Instant now, std::vector<Stranded>& stranded) {
   plan.fairness.huge_trains |= now < long_waits_until_;
   loaded_since_ = plan.is_loaded ? std::min(loaded_since_, now) : kNever;
   if (plan.fairness.full || fairness_.full) full_at_ = now;
-  churned_until_ = std::max(churned_until_, now - kWindow) + from_seconds(plan.churn / tuning::kChurn);
+  churn_.spend(now, plan.churn);
   carry_out(now, plan);
   advise(now, plan);
   if (defaults_stand_) retire_idle(now);
@@ -175,9 +171,9 @@ void Account::note_ask(Instant now, ServerIndex server, const Ask& ask, const As
   const std::ptrdiff_t place = place_of(server);
   if (place < 0 || !holders_[place].speaks_for_itself || (ask.age == 0s && part.demand < ask.bytes))
     unreported_at_ = now;
-  if (counts && (place < 0 || (!holders_[place].speaks_for_itself && now >= holders_[place].surges_until))) {
+  if (counts && (place < 0 || (!holders_[place].speaks_for_itself && !holders_[place].history.surges(now)))) {
     const std::uint32_t restarts = pooled_.restarts();
-    pooled_.add(due, weight_of(now, ask) * part.demand, part.fairness == kNoFairness ? 0 : part.key, arrives);
+    pooled_.add(due, weight_of(now, ask) * part.demand, part.key, arrives);
     if (pooled_.restarts() != restarts || now > planned_at_ + tuning::kLongestPlanGap) touch();
   }
   // One answer serves all the asks of a frame.
@@ -195,7 +191,7 @@ double Account::weight_of(Instant now, const Ask& ask) {
   if (std::ranges::none_of(ask.parts, is_joint)) return 1;
   // On a long path any pool idles, since a token costs it a round trip.
   const bool judged = pool_should_be_busy_ && round_trip_ < tuning::kOverdue;
-  return joint_.weigh(now, judged ? shaper_.rate() : 0, 0);
+  return joint_.weigh(now, judged ? shaper_.rate() : 0);
 }
 
 Fit Account::fit(Instant now, ServerIndex server, const Ask& ask) {
@@ -268,6 +264,7 @@ Plan Account::make_plan(Instant now, std::vector<Stranded>& stranded) {
   Share recoverable = 0;
   stranded_ = 0;
   const std::optional<double> steady_load = judge_steadiness(now);
+  judge_moves(now);
   for (std::size_t i = 0; i < claims_.size(); ++i) {
     const ServerIndex server = holders_[i].server;
     Claim& claim = claims_[i];
@@ -293,27 +290,25 @@ Plan Account::make_plan(Instant now, std::vector<Stranded>& stranded) {
                           .claims = claims_,
                           .cap = bytes_per_second(kWholeCap, rate_),
                           .is_full = fairness_.full});
-  const Plan plan = fleet_.planner(
-      {.cap = rate_,
-       .claims = claims_,
-       .pooled = pooled,
-       .asked = asked_.demand(),
-       .capacity = std::max(0, kLedgerLimit - stranded_),
-       .pool = ledger_.pool_share(),
-       .overdraft = ledger_.overdraft(),
-       .unclaimed = defaults_stand_ ? unclaimed : 0,
-       .least_slice = defaults_stand_ ? terms.default_slice : 0,
-       .largest_slice = vouched ? kLedgerLimit : terms.even,
-       .round_trip = round_trip_,
-       .churn = bridge_.is_long(now)
-                    ? 0
-                    : tuning::kChurn * to_seconds(std::min<Duration>(now - churned_until_, kWindow)),
-       .huge_trains = has_huge_trains(now),
-       .swamped = judge_pool(now),
-       .has_light = has_light(now),
-       .was_full_lately = was_full_lately(now),
-       .was_full = fairness_.full,
-       .may_be_full = was_full_lately(now) || now >= loaded_since_ + tuning::kFullProof});
+  const Plan plan =
+      fleet_.planner({.cap = rate_,
+                      .claims = claims_,
+                      .pooled = pooled,
+                      .asked = asked_.demand(),
+                      .capacity = std::max(0, kLedgerLimit - stranded_),
+                      .pool = ledger_.pool_share(),
+                      .overdraft = ledger_.overdraft(),
+                      .unclaimed = defaults_stand_ ? unclaimed : 0,
+                      .least_slice = defaults_stand_ ? terms.default_slice : 0,
+                      .largest_slice = vouched ? kLedgerLimit : terms.even,
+                      .round_trip = round_trip_,
+                      .churn = churn_.allowance(now, bridge_.is_long(now)),
+                      .huge_trains = has_huge_trains(now),
+                      .swamped = judge_pool(now),
+                      .has_light = has_light(now),
+                      .was_full_lately = was_full_lately(now),
+                      .was_full = fairness_.full,
+                      .may_be_full = was_full_lately(now) || now >= loaded_since_ + tuning::kFullProof});
   for (std::size_t i = 0; i < claims_.size() && recoverable > 0 && plan.load > tuning::kFullLoad; ++i) {
     const Share held = ledger_.charged(holders_[i].server);
     if (claims_[i].reach == Reach::kSilent && held > terms.alone)
@@ -329,7 +324,7 @@ std::optional<double> Account::judge_steadiness(Instant now) {
   double unsteady = 0;
   for (std::size_t i = 0; i < claims_.size(); ++i) {
     Claim& claim = claims_[i];
-    claim.surges = now < holders_[i].surges_until;
+    claim.surges = holders_[i].history.surges(now);
     claim.flaps = now < fleet_.servers[holders_[i].server].flaps_until;
     (claim.is_steady() ? steady : unsteady) += claim.demand.rate;
   }
@@ -339,6 +334,28 @@ std::optional<double> Account::judge_steadiness(Instant now) {
   }
   if (unsteady == 0 || steady == 0) return std::nullopt;
   return steady / std::max(1.0, bytes_per_second(kWholeCap, rate_));
+}
+
+// Demand that keeps moving on, before a slice has paid for its move, is better served by the pool.
+void Account::judge_moves(Instant now) {
+  double hopped = 0;
+  double staying = 0;
+  double trips = 0;
+  Duration stay{};
+  for (std::size_t i = 0; i < claims_.size(); ++i) {
+    const FlowHistory::Hop hop = holders_[i].history.hop(now);
+    hopped += hop.rate;
+    stay = std::max(stay, hop.stay);
+    staying += claims_[i].demand.rate;
+    trips += claims_[i].demand.rate * to_seconds(fleet_.servers[holders_[i].server].usual_round_trip);
+  }
+  churn_.follow(now, fairness_.full && offered_ > tuning::kFullLoad, was_full_lately(now),
+                from_seconds(trips / std::max(1.0, staying)));
+  const bool hops = was_full_lately(now) &&
+                    hopped > tuning::kHoppingPart * std::max(staying, bytes_per_second(kWholeCap, rate_));
+  for (std::size_t i = 0; i < claims_.size(); ++i)
+    claims_[i].may_hop =
+        hops && now < holders_[i].history.began_at() + stay && ledger_.granted(holders_[i].server) == 0;
 }
 
 // A flood looks like huge trains too, when its server reads a backlog. But only long pauses need a long

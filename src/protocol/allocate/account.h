@@ -2,7 +2,9 @@
 
 #include <vector>
 
+#include "allocate/churn_budget.h"
 #include "allocate/fleet_view.h"
+#include "allocate/flow_history.h"
 #include "allocate/hole_bridge.h"
 #include "allocate/leap_filter.h"
 #include "policy/joint_weight.h"
@@ -92,8 +94,7 @@ class Account {
     bool slice_is_all = false;
     bool speaks_for_itself = false;
     double pooled_rate = 0;  // What it last reported while it did not.
-    Instant surged_at = kLongAgo;
-    Instant surges_until = kLongAgo;
+    FlowHistory history;
   };
 
   [[nodiscard]] static Duration grain(const FleetView& fleet) {
@@ -104,6 +105,7 @@ class Account {
   void erase(std::size_t place);
   [[nodiscard]] Plan make_plan(Instant now, std::vector<Stranded>& stranded);
   [[nodiscard]] std::optional<double> judge_steadiness(Instant now);
+  void judge_moves(Instant now);
   void recall_defaults(Instant now);
   void follow_source(Instant now, Holder& holder, const Claim& claim);
   [[nodiscard]] double weight_of(Instant now, const Ask& ask);
@@ -134,6 +136,7 @@ class Account {
 
   Shaper shaper_;
   HoleBridge bridge_;
+  ChurnBudget churn_;
   DemandEstimator pooled_;
   DemandEstimator asked_;
   LeapFilter leaps_;
@@ -167,8 +170,7 @@ class Account {
   Instant planned_at_ = kLongAgo;
   Instant loaded_since_ = kNever;  // To about the cap.
   Instant full_at_ = kLongAgo;
-  Instant churned_until_ = kLongAgo;  // Past moves have used the allowance for churn up to then.
-  Instant busy_at_ = kLongAgo;        // Last seen too busy for the default slices.
+  Instant busy_at_ = kLongAgo;  // Last seen too busy for the default slices.
 };
 
 }  // namespace tidegate

@@ -20,6 +20,8 @@ void TokenServer::ask(Instant now, ServerIndex server, AskId id, const Ask& ask,
   Waiter waiter{
       .server = server, .key = {fleet_.servers[server].session, id}, .bytes = ask.bytes, .since = now};
   QueueKey key{};
+  // Such an ask leaves the last place free, and must not queue behind those that may wait for longer.
+  if (ask.holds_slice) key.back() = ~CapId{0};
   for (std::size_t i = 0; i < pools.size(); ++i) {
     key[i] = ask.parts[i].cap;
     pools[i]->note_ask(now, server, ask, ask.parts[i]);
@@ -31,9 +33,9 @@ void TokenServer::ask(Instant now, ServerIndex server, AskId id, const Ask& ask,
       return fleet_.send(now, server, Answer{.ask = id, .refuser = static_cast<std::uint8_t>(i)});
   }
   const auto queue = pools[0]->shaper().has_queue() ? queues_.find(key) : queues_.end();
-  // A pool with a short queue cannot make up for the time that its packets spend behind trains at another. So
-  // they wait no longer at any pool than their shortest queue allows, and the trains wait for them.
-  Duration shortest = kWindow;
+  // A slice, or a pool with a short queue, cannot make up for the time that its packets spend behind trains
+  // at another pool. So they wait no longer at any than their shortest queue allows, and the trains wait.
+  Duration shortest = ask.holds_slice ? tuning::kPoolQueue : kWindow;
   for (Account* const pool : pools) shortest = std::min(shortest, pool->shaper().limits().queue);
   std::array<Duration, kMostCaps> skipped{};
   Duration wait{};

@@ -15,8 +15,11 @@ constexpr Duration kHoleWidth = 3ms + kBurstMargin;
 
 [[nodiscard]] Instant hold_ends(const Path& path, const HeldPacket& packet) {
   // Only a pool knows whether the trains are still huge, and it says so before it answers.
-  const bool huge = packet.ask != 0 &&
-                    std::ranges::any_of(path, [](const Gate* gate) { return gate->fairness.huge_trains; });
+  // Another full cap could keep the packet waiting as well, and allows no such hold.
+  const auto is_huge = [](const Gate* gate) { return gate->fairness.huge_trains; };
+  const auto allows = [&](const Gate* gate) { return is_huge(gate) || !gate->fairness.full; };
+  const bool huge =
+      packet.ask != 0 && std::ranges::any_of(path, is_huge) && std::ranges::all_of(path, allows);
   return packet.arrived - packet.unread + (huge ? tuning::kLongestHugeHold : tuning::kLongestHold);
 }
 
@@ -139,10 +142,8 @@ Instant Policer::try_pay(Instant now, const Path& path, const Packet& packet, To
   const Duration waited = now - packet.arrived;
   for (std::size_t i = 0; i < path.size; ++i) {
     Gate& gate = path[i];
-    if (!has(packet.unplaced, i)) {
-      gate.shaper.send(now, packet.length);
-      gate.joint.count_sent(packet.length);
-    }
+    if (!has(packet.unplaced, i)) gate.shaper.send(now, packet.length);
+    gate.joint.count(packet.length);
     gate.forwarded_bytes += packet.length;
     if (packet.marked) gate.marked_bytes += packet.length;
     if (waited == 0s || is_shadow(&gate)) continue;
@@ -226,8 +227,11 @@ bool Policer::would_leave_hole(Instant now, const HeldPacket& packet) {
     const auto hole =
         static_cast<Area>(tuning::kLargestHole * static_cast<double>(area(meter.share(), kWindow)));
     const Area cost = price.of(packet.length);
-    // With little else to send, dropping it would leave a hole of its own.
-    if (cost <= hole || gate->held_bytes - packet.length < packet.length / 2) return false;
+    if (cost <= hole) return false;
+    // Dropping it must not leave a hole of its own, if the guard opens further before the next ones come.
+    const Duration refill =
+        from_seconds(tuning::kRefillLumps * gate->demand.lump() / std::max(1.0, gate->shaper.rate()));
+    if (meter.guard_allows(now + refill, price.of(gate->held_bytes) + hole)) return false;
     const Instant opens = meter.guard_opens(now, cost);
     if (opens == now || opens == kNever || !meter.guard_allows(opens + kHoleWidth, cost + hole)) return false;
     for (Ticket ticket = packet.next; ticket != kNoTicket; ticket = queues_[ticket].next) {
@@ -295,6 +299,7 @@ void Policer::drop(Ticket ticket, std::size_t refuser, bool for_room) {
   for (std::size_t i = 0; i < path.size; ++i) {
     if (!has(packet.unplaced, i)) path[i].shaper.withdraw(packet.length);
   }
+  path[refuser].joint.count(packet.length);
   count_drop(packet.queue->key, path, packet, path[refuser], for_room || packet.in_burst);
   finish(ticket, Verdict::kDrop);
 }

@@ -2,7 +2,7 @@
 
 #include "enforce/allowance.h"
 #include "packet/verdict.h"
-#include "policy/joint_weight.h"
+#include "policy/joint_limit.h"
 #include "policy/messages.h"
 #include "policy/pulse_filter.h"
 
@@ -45,8 +45,9 @@ struct Gate {
 
   DemandEstimator demand;
   PulseFilter pulse;
-  JointWeight joint;
+  JointLimit joint;
   Demand told;                   // What the owner last heard.
+  float told_error = 0;          // Of its rate.
   Instant wake_at = kNever;      // To look for silence.
   double unasked_demand = 0;     // Bytes dropped without an ask since the last one.
   MemberKey unasked_key = 0;     // Of the last of them.

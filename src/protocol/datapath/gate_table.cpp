@@ -17,7 +17,15 @@ constexpr std::int64_t kMostClosedAtOnce = 128;
 
 void filter_pulse(Instant now, Gate& gate) {
   const double slice = bytes_per_second(gate.allowance.slice(), gate.allowance.cap());
-  gate.pulse.follow(now, gate.demand, gate.told, gate.fairness.full && slice > 0 && gate.told.rate > slice);
+  gate.pulse.follow(now, gate.demand, gate.told, gate.fairness.full && gate.told.rate > slice);
+}
+
+// The further it is above the slice, the less a change matters.
+[[nodiscard]] bool has_new_limit(Instant now, const Gate& gate, double slice) {
+  const auto near = [&](double limit) { return limit > 0 ? std::min(limit, 2 * slice) : 2 * slice; };
+  const double told = near(gate.told.limit);
+  return std::abs(near(gate.joint.rate(now, gate.told.rate)) - told) >
+         std::max(gate.joint.tolerance() * told, (told - slice) / 2);
 }
 
 // Whether the owner would plan differently if it knew.
@@ -30,11 +38,15 @@ void filter_pulse(Instant now, Gate& gate) {
   const double doubt = tuning::kErrors * gate.demand.error();
   // The further the slice is from the demand, the less a change matters.
   // But a flow that pays two full caps passes only the lesser of its slices, so both must follow it.
-  const double slack =
-      gate.joint.is_in_use(gate.demand.last_arrival()) ? 0 : std::min(told, std::abs(slice - told)) / 3;
+  // And a first report that was too high can make a cap look full.
+  const bool was_rough = rate < told && 2 * gate.demand.error() < gate.told_error;
+  const double slack = was_rough || gate.joint.is_in_use(gate.demand.last_arrival())
+                           ? 0
+                           : std::min(told, std::abs(slice - told)) / 3;
   const double tolerance = std::max(tuning::kFinestChange * told, slack);
   if (std::abs(rate - told) > std::max(tolerance, doubt * rate)) return true;
   if (told == 0) return false;
+  if (has_new_limit(now, gate, slice)) return true;
   // The first trains are taken for smaller ones, and must not keep the slice that this got them.
   const double lumps = gate.demand.lump() / gate.told.lump;
   if (doubt > tuning::kMemberChange)
@@ -189,6 +201,8 @@ Report GateTable::report(Instant now, CapId cap) {
 
 Report GateTable::tell(Instant now, Gate& gate, bool has_demand) {
   gate.told = has_demand ? gate.demand.demand() : Demand{};
+  gate.told_error = static_cast<float>(gate.demand.error());
+  gate.told.limit = gate.joint.rate(now, gate.told.rate);
   // A deadline in the past would look like a stall.
   if (gate.told.rate > 0) silences_.wake(gate.cap, gate, std::max(now, gate.demand.silent_at()));
   return {gate.cap, gate.told, gate.fairness_version};

@@ -96,6 +96,7 @@ Decision Policer::offer(Instant now, QueueKey key, const Path& path, const Packe
   const Duration held_up = queue != nullptr && queue->unplaced > 0 ? answer_time_ : 0s;
 
   Gate* refuser = nullptr;
+  int refusers = 0;
   for (std::size_t i = 0; i < path.size; ++i) {
     Gate& gate = path[i];
     // A slice that overflows is no sign of congestion while its cap has room.
@@ -119,11 +120,17 @@ Decision Policer::offer(Instant now, QueueKey key, const Path& path, const Packe
                                   excess < (sparing ? tuning::kSparingTimesFair : tuning::kAskedTimesFair);
     const bool on_credit = !wanted && gate.ask_credit > 0;
     if (on_credit) gate.ask_credit -= packet.length;
-    const bool asks =
-        wanted || on_credit || now >= gate.asked_at + (sparing ? tuning::kAskAnyway : tuning::kThinAskGap);
-    if (!asks || !gates_.has_pool()) refuser = &gate;
+    const Duration probe_gap = !sparing ? tuning::kThinAskGap
+                               : gate.shaper.rate() > 0
+                                   ? std::max(tuning::kAskAnyway, tuning::kAnswersPerProbe * answer_time_)
+                                   : tuning::kAskAnyway;
+    const bool asks = wanted || on_credit || now >= gate.asked_at + probe_gap;
+    if (asks && gates_.has_pool()) continue;
+    refuser = &gate;
+    ++refusers;
   }
   if (refuser != nullptr) {
+    if (refusers == 1) refuser->joint.count(packet.length);
     if (gates_.has_pool()) count_unasked(path, packet);
     count_drop(key, path, packet, *refuser, false);
     return {Verdict::kDrop};
@@ -156,14 +163,8 @@ double Policer::classify(Instant now, const Path& path, Packet& packet) {
       passing = std::min(passing, other->fairness.passing(packet.key_at(*other)));
       is_joint |= other->fairness.full && direction_of(other->cap) != direction_of(gate.cap);
     }
-    if (is_joint) {
-      // A slice above the demand idles whatever the weight. What workers send on a lent one is not seen here.
-      const bool should_be_busy = gate.fairness.full && gate.fairness.is_thinning() && gate.has_own_slice &&
-                                  gate.demand.rate() > gate.shaper.rate() && !gate.allowance.is_lent();
-      // A thin slice is an arrival behind at many a check, and more if its packets queue behind slow tokens.
-      const double late = gate.demand.lump() * (answer_time_ > tuning::kOverdue ? 2 : 1);
-      passing *= gate.joint.weigh(now, should_be_busy ? gate.shaper.rate() : 0, late);
-    }
+    // What workers send on a lent slice is not seen here.
+    if (is_joint && !gate.allowance.is_lent()) passing = gate.joint.follow(now, passing, gate.demand.lump());
     packet.weights[i] = static_cast<float>(passing);
     gate.lane.packet_bytes += (static_cast<float>(packet.length) - gate.lane.packet_bytes) / 32;
     gates_.count_demand(now, gate, passing * packet.length, packet.key_at(gate));

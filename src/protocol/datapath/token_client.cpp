@@ -30,8 +30,11 @@ constexpr double kMostRunBytes = 1 << 28;
                            bool is_demand) {
   Ask ask{.bytes = bytes, .precedence = first.precedence, .age = age, .in_train = first.in_train};
   for (std::size_t i = 0; i < path.size; ++i) {
-    if (!has(first.unplaced, i)) continue;
     Gate& gate = path[i];
+    if (!has(first.unplaced, i)) {
+      ask.holds_slice |= gate.fairness.full;
+      continue;
+    }
     // Asks count for their own bytes. Those that were dropped unasked wait for an address with the same
     // chance, or a quiet one would be taken for a part of the flood beside it.
     if (!is_demand) gate.unasked_demand = 0;  // As old as the backlog, and would look like a flood.

@@ -40,6 +40,7 @@ struct Demand {
   double train = tuning::kFullPacket;  // The size of the large arrivals, if they are more than a few.
   double noise = 0;                    // The standard error of a settled estimate, over the rate.
   MemberParts members{};               // At least these parts of the rate are these addresses'.
+  double limit = 0;  // The rate that its packets' other caps let through: see JointLimit. 0 for none.
 
   [[nodiscard]] double arrivals() const { return rate / lump; }
 };

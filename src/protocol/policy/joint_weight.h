@@ -6,20 +6,18 @@
 
 namespace tidegate {
 
-// How far packets that also pay another group's full cap count as demand at one slice. That cap's advice says
-// only roughly how many it will pass, so they count for less while they leave the slice idle.
+// How far packets that also pay another group's full cap count as demand at a pool. That cap's advice says
+// only roughly how many it will pass, so they count for less while they leave the pool idle.
 class JointWeight {
  public:
   void count_sent(std::uint32_t bytes) { sent_ += bytes; }
 
-  // `rate` is the slice's, in bytes a second, or 0 if it need not be busy. `late` bytes count as sent.
-  [[nodiscard]] double weigh(Instant now, double rate, double late);
-
-  [[nodiscard]] bool is_in_use(Instant now) const { return now < since_ + 2 * tuning::kUseCheck; }
+  // `rate` is the pool's, in bytes a second, or 0 if it need not be busy.
+  [[nodiscard]] double weigh(Instant now, double rate);
 
  private:
   double weight_ = 1;
-  double sent_ = 0;           // On the slice...
+  double sent_ = 0;           // From the pool...
   Instant since_ = kLongAgo;  // ...since then.
 };
 

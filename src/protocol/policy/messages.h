@@ -53,9 +53,10 @@ struct Ask {
   absl::InlinedVector<Part, 2> parts;
   std::uint32_t bytes = 0;
   Precedence precedence;
-  Duration age{};         // Of a backlog; 0 if it was asked for at once.
-  bool in_train = false;  // It came with the packets of the ask before.
-  Instant due = kNever;   // At the owner, had nothing held it up on the way.
+  Duration age{};            // Of a backlog; 0 if it was asked for at once.
+  bool in_train = false;     // It came with the packets of the ask before.
+  bool holds_slice = false;  // Its packets keep a place at the slice of another full cap meanwhile.
+  Instant due = kNever;      // At the owner, had nothing held it up on the way.
 };
 
 struct Answer {

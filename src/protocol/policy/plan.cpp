@@ -12,9 +12,18 @@ namespace {
   return claim.is_steady() && claim.reach != Reach::kSilent && claim.reach != Reach::kFar;
 }
 
+// More than a server's control thread can ask for.
+[[nodiscard]] bool is_fast(const Claim& claim) {
+  return claim.demand.rate > tuning::kDensePackets * tuning::kFullPacket;
+}
+
+// What it could send, if this cap had room for all.
+[[nodiscard]] double usable(const Demand& demand) { return demand.limit > 0 ? demand.limit : demand.rate; }
+
 // Only a dense flow shows its end quickly enough to be given a slice of a cap without room.
 [[nodiscard]] bool is_dense(const Claim& claim, double cap) {
   if (claim.demand.rate == 0) return false;  // As most are, once the default slices have been recalled.
+  if (claim.may_hop && !is_fast(claim)) return false;
   // Trains need the pool's long queue, however dear its tokens are.
   const Duration round_trip = claim.demand.lump < tuning::kLumpy * cap ? claim.round_trip : 0s;
   const double cheapness =
@@ -61,6 +70,7 @@ class Division {
     favour_steady_flows(lendable);
     own_part_ = capacity_ / std::max(1.0, lendable);
     judge_load(lendable);
+    if (plan_.fairness.full) follow_limits();
     divide();
     if (plan_.fairness.full || plan_.load > tuning::kChurnLoad) limit_churn();
     double pool = lendable;
@@ -99,7 +109,34 @@ class Division {
     return claim.demand.rate * (far_part_ < 1 ? far_part_ : 1 + headroom_);
   }
 
+  // What another cap keeps a flow from using goes to those that want more, as far as they do.
+  void follow_limits() {
+    double blocked = 0;
+    double wanted = std::max(
+        0.0, tuning::kTakenPart * situation_.pooled.rate - plan_.fairness.passing(situation_.pooled));
+    for (const Claim& claim : situation_.claims) {
+      if (claim.reach != Reach::kNear || !claim.speaks_for_itself(cap_)) continue;
+      const double gap = lack(claim);
+      (gap < 0 ? blocked : wanted) += std::abs(gap);
+    }
+    given_ = std::min(1.0, wanted / std::max(1.0, blocked));
+    taken_ = given_ * blocked / std::max(1.0, wanted);
+  }
+
+  // How much more than its even part it could keep busy. Negative if it cannot use all of that.
+  [[nodiscard]] double lack(const Claim& claim) const {
+    const double part = even_part(claim);
+    const double most = tuning::kLimitRoom * claim.demand.limit;
+    if (most > 0 && most < part) return most - part;
+    return std::max(0.0, tuning::kTakenPart * usable(claim.demand) - part);
+  }
+
   [[nodiscard]] double fair_part(const Claim& claim) const {
+    const double gap = taken_ > 0 ? lack(claim) : 0;
+    return even_part(claim) + gap * (gap < 0 ? given_ : taken_);
+  }
+
+  [[nodiscard]] double even_part(const Claim& claim) const {
     return own_part_ * (claim.is_steady() ? steady_fairness_.passing(claim.demand)
                                           : unsteady_part_ * plan_.fairness.passing(claim.demand));
   }
@@ -110,8 +147,23 @@ class Division {
     plan_.is_loaded = plan_.load + doubt >= tuning::kFullLoad || situation_.swamped;
     const bool stays_full =
         plan_.load + tuning::kErrors * doubt > tuning::kNoLongerFull || situation_.swamped;
-    plan_.fairness.full = situation_.was_full ? stays_full : situation_.may_be_full && plan_.is_loaded;
+    plan_.fairness.full = situation_.was_full
+                              ? stays_full
+                              : situation_.may_be_full && plan_.is_loaded && !is_overstated(lendable);
     plan_.fairness.huge_trains = plan_.fairness.full && situation_.huge_trains;
+  }
+
+  // A flow's first report can be a third too high. Until a cap is full, what its slices cannot take is asked
+  // for, which bounds the demand.
+  [[nodiscard]] bool is_overstated(double lendable) const {
+    if (plan_.load > tuning::kRoughLoad || situation_.swamped || situation_.was_full_lately) return false;
+    double most = situation_.asked.rate;
+    for (const Claim& claim : situation_.claims) {
+      most += claim.reach == Reach::kFar
+                  ? claim.demand.rate
+                  : std::min(claim.demand.rate, bytes_per_second(claim.slice, situation_.cap));
+    }
+    return dense_ > 0 && most < tuning::kFullLoad * lendable;
   }
 
   void limit_pool(double share, double lendable) {
@@ -228,7 +280,8 @@ class Division {
       const bool uses_slice = claim.reach == Reach::kNear &&
                               (claim.demand.lump <= tuning::kLumpy * cap_ || is_dense(claim, cap_));
       const bool is_silent = claim.reach == Reach::kSilent;
-      moves.push_back({is_silent ? 0 : to_fraction(claim.slice), uses_slice ? claim.demand.rate / cap_ : 0,
+      moves.push_back({is_silent ? 0 : to_fraction(claim.slice),
+                       uses_slice ? std::min(claim.demand.rate, usable(claim.demand)) / cap_ : 0,
                        is_silent ? 0 : to_fraction(plan_.slices[i].share), to_seconds(claim.round_trip)});
       rest -= moves.back().planned;
     }
@@ -295,13 +348,11 @@ class Division {
   [[nodiscard]] Plan::Slice dense_slice(const Claim& claim) const {
     if (claim.reach == Reach::kFar) return {settle(claim, far_rate(claim), tuning::kFairnessChange)};
     const double fair = fair_part(claim);
-    const double overload = claim.demand.rate / std::max(1.0, fair) - 1;
+    const double overload = std::max(claim.demand.rate, claim.demand.limit) / std::max(1.0, fair) - 1;
     const double margin = std::clamp(tuning::kErrors * claim.demand.noise - overload, 0.0, 0.5);
     const bool is_tight =
         plan_.fairness.full || (plan_.load > tuning::kNoLongerFull && situation_.least_slice == 0);
-    // What overflows the slice of such a flow is more than a server's control thread can ask for.
-    const bool is_fast = claim.demand.rate > tuning::kDensePackets * tuning::kFullPacket;
-    const bool is_all = is_tight && (is_fast || margin < tuning::kFinestChange) &&
+    const bool is_all = is_tight && (is_fast(claim) || margin < tuning::kFinestChange) &&
                         thin_ < tuning::kFinestChange * capacity_ && situation_.overdraft == 0;
     if (is_all)
       return {settle(claim, fair * (is_spared(claim) ? spared_stretch_ : stretch_), tuning::kAllTolerance),
@@ -332,6 +383,8 @@ class Division {
   Fairness steady_fairness_;
   double unsteady_part_ = 1;  // Of their fair parts.
   double own_part_ = 1;       // Of what can be lent, that is no overdraft.
+  double given_ = 0;          // Of what flows cannot use,
+  double taken_ = 0;          // and of what others lack.
   double headroom_ = 0;
   double stretch_ = 1;
   double spared_stretch_ = 1;

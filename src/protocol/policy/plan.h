@@ -22,8 +22,9 @@ struct Claim {
   Share slice = 0;
   bool has_own_slice = false;  // Rather than the default one.
   Reach reach = Reach::kNear;
-  bool surges = false;  // Its demand has only just leapt, and may be a pulse.
-  bool flaps = false;   // The server keeps falling silent.
+  bool surges = false;   // Its demand has only just leapt, and may be a pulse.
+  bool flaps = false;    // The server keeps falling silent.
+  bool may_hop = false;  // It is young and has no slice, on a cap whose flows keep moving on.
   Duration round_trip{};
   double passing = 1;  // The part of its demand that the cap has lately had room for.
 

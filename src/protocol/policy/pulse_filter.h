@@ -6,11 +6,12 @@
 
 namespace tidegate {
 
-// Hides a pulse on top of a flow that fills its slice anyway. After one, the estimate would know nothing of
-// that flow for a while, and its report would cost it the slice.
+// Hides a pulse on top of a flow that fills its part anyway. After one, the estimate would know nothing of
+// that flow for a while, and its report would cost it that part.
 class PulseFilter {
  public:
-  // `told` is what the owner last heard. Only a slice that `is_overloaded` on a full cap can wait for news.
+  // `told` is what the owner last heard. News can wait only on a full cap, and if that `is_overloaded`
+  // for the slice, or there is none.
   void follow(Instant now, DemandEstimator& demand, const Demand& told, bool is_overloaded) {
     if (!is_holding(now)) {
       const bool rises = demand.rate() > tuning::kPulseRise * told.rate;

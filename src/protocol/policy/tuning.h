@@ -46,13 +46,16 @@ inline constexpr double kAskedTimesFair =
     2.5;  // No more packets than so many times the fair ones are asked for,
 inline constexpr double kSparingTimesFair = 1.4;  // or this where asks are dear or little needed,
 inline constexpr Duration kAskAnyway = 50ms;      // except this often, in case the figure is stale.
-inline constexpr Duration kThinAskGap = 5ms;      // Or this often without a slice: a thin flow is no flood.
-inline constexpr double kCreditGain = 2;  // Asks beyond those, for each excess packet that a pool takes,
+inline constexpr int kAnswersPerProbe =
+    10;  // A slice stands still behind such an ask, so it waits for so many too.
+inline constexpr Duration kThinAskGap = 5ms;  // This often without a slice: a thin flow is no flood.
+inline constexpr double kCreditGain = 2;      // Asks beyond those, for each excess packet that a pool takes,
 inline constexpr double kMostCreditPackets = 8;   // up to so many at once,
 inline constexpr Duration kLongestCredit = 10ms;  // or so much of the cap.
 inline constexpr Duration kAdviceLife = 1s;       // Of silence, after which the figure is forgotten.
 inline constexpr double kFullLoad = 0.97;         // Of the cap, offered...
 inline constexpr Duration kFullProof = 30ms;      // ...for longer than a move counts traffic twice.
+inline constexpr double kRoughLoad = 1.3;         // Below this, the asks must bear the reports out.
 inline constexpr int kMoveRoundTrips = 4;         // From the pool to a slice, until its server stops asking.
 inline constexpr Duration kFullMemory = 400ms;    // A cap that was full so lately may only have had a stall.
 inline constexpr double kNoLongerFull = 0.9;      // Of the cap, offered.
@@ -75,12 +78,16 @@ inline constexpr std::uint32_t kLightBytes = 6000;  // ...these bytes of each se
 
 // ---- Flows between two full caps
 
-inline constexpr Duration kUseCheck = 100ms;     // A slice's use is judged over this time.
-inline constexpr double kWellUsed = 0.95;        // Below this, such flows count for less,
+inline constexpr Duration kUseCheck = 100ms;            // What they pass is judged over this time,
+inline constexpr double kLimitArrivals = 30;            // or at a slice over so many arrivals,
+inline constexpr Duration kLongestLimitMemory = 300ms;  // up to this.
+inline constexpr double kLimitRoom = 1.03;              // Times that, for their slice.
+inline constexpr double kTakenPart = 0.8;        // Of its demand. No flow gets more of what they leave.
+inline constexpr double kWellUsed = 0.95;        // Of a pool. Below this, their asks count for less,
 inline constexpr double kIdleGain = 0.7;         // by this part of what lay idle,
 inline constexpr double kLeastWeight = 0.05;     // down to this.
 inline constexpr double kBusyRegain = 1.01;      // Otherwise they grow back so many times with each check,
-inline constexpr double kUnjudgedRegain = 1.05;  // or so many where there is no slice to judge.
+inline constexpr double kUnjudgedRegain = 1.05;  // or so many where the pool need not be busy.
 
 // ---- Slices
 
@@ -97,9 +104,14 @@ inline constexpr double kLeastPool = 0.0005;  // Of a cap whose slices are all t
 inline constexpr double kAllTolerance = 0.005;   // By which such a slice may miss its plan.
 inline constexpr double kSparedStretch = 1.015;  // Times the demand, for such a slice of a light address.
 inline constexpr double kChurn = 0.015;  // Of a full cap, that may lie idle while shares in use change hands.
-inline constexpr double kChurnLoad = 0.5;             // Of a cap with room, above which that holds too.
-inline constexpr double kQuietLoad = 0.15;            // Of the cap. Below it...
-inline constexpr Duration kQuietTime = 10s;           // ...for this long, the default slices return.
+inline constexpr Duration kSettlesAfter = 200ms;  // Any may move once a cap has been full for so long,
+inline constexpr Duration kSettledAfter = 650ms;  // until this. The floor is owed from 1 s.
+inline constexpr int kStayRoundTrips =
+    40;  // A flow that ends sooner loses more to a slice's move than to tokens.
+inline constexpr double kHoppingPart = 0.5;  // Of a cap's demand. Once so much has, young flows use the pool.
+inline constexpr double kChurnLoad = 0.5;    // Of a cap with room, above which that holds too.
+inline constexpr double kQuietLoad = 0.15;   // Of the cap. Below it...
+inline constexpr Duration kQuietTime = 10s;  // ...for this long, the default slices return.
 inline constexpr Duration kPlanTimePerServer = 20us;  // A cap is planned no more often than this allows...
 inline constexpr Duration kShortestPlanGap = 500us;   // ...or this...
 inline constexpr Duration kLongestPlanGap = 100ms;    // ...and at least this often while its pool is asked.
@@ -146,7 +158,8 @@ inline constexpr std::size_t kMostHeldBytes = std::size_t{30} << 20;  // On one 
 // ---- Shares without a pool
 
 inline constexpr Duration kOverloadMemory = 2s;  // A thin flow's measured rate dips for less than this.
-inline constexpr double kLargestHole = 0.095;    // Of a second, beyond one packet. Such a share owes 90%.
+inline constexpr double kRefillLumps = 1.5;  // What is dropped there is replaced within so many lumps' time.
+inline constexpr double kLargestHole = 0.095;  // Of a second, beyond one packet. Such a share owes 90%.
 
 // ---- Lanes, in which workers serve themselves
 

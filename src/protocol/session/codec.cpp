@@ -63,13 +63,13 @@ void write(const MemberParts& parts, wire::MemberParts& out) {
   Ask ask{.bytes = words.next(),
           .precedence = {std::min(static_cast<Priority>(head & 3U), Priority::kLight), (head & 4U) != 0},
           .age = (head & 64U) != 0 ? std::min<Duration>(1ms * words.next(), kLongestSpan) : 0s,
-          .in_train = (head & 8U) != 0};
+          .in_train = (head & 8U) != 0,
+          .holds_slice = (head & 128U) != 0};
   for (std::uint32_t i = 0; i <= (head >> 4U & 3U); ++i) {
     const std::uint32_t word = words.next();
     Ask::Part& part =
         ask.parts.emplace_back(Ask::Part{word >> 2U, (word & 1U) != 0 ? words.next() : ask.bytes});
-    if ((word & 2U) == 0) continue;
-    part.fairness = static_cast<FairnessVersion>(words.next());
+    if ((word & 2U) != 0) part.fairness = static_cast<FairnessVersion>(words.next());
     part.key = static_cast<MemberKey>(words.next());
   }
   return ask;
@@ -104,6 +104,7 @@ void write(const Report& report, wire::SliceReport& out) {
   out.set_rate(static_cast<float>(report.demand.rate));
   out.set_lump(static_cast<std::uint32_t>(report.demand.lump));
   out.set_noise_thousandths(static_cast<std::uint32_t>(std::min(1.0, report.demand.noise) * 1000));
+  out.set_limit(static_cast<float>(report.demand.limit));
   write(report.demand.members, *out.mutable_members());
 }
 
@@ -130,7 +131,8 @@ Report read(const wire::SliceReport& in) {
   constexpr float kHighestRate = 1e15F;
   return {in.cap(),
           {within(in.rate(), 0, kHighestRate), std::max<double>(1, in.lump()), std::max<double>(1, in.lump()),
-           std::min(1.0, in.noise_thousandths() / 1000.0), read(in.members())},
+           std::min(1.0, in.noise_thousandths() / 1000.0), read(in.members()),
+           within(in.limit(), 0, kHighestRate)},
           static_cast<FairnessVersion>(in.fairness())};
 }
 
@@ -158,7 +160,7 @@ Advice read(const wire::SliceAdvice& in) {
 void TokenCodec::write(const Ask& ask, Link& link) {
   Words& words = *link.batch(kWordBytes * (3 + 4 * ask.parts.size())).mutable_asks();
   words.Add(static_cast<std::uint32_t>(ask.precedence.priority) | (ask.precedence.markable ? 4U : 0U) |
-            (ask.in_train ? 8U : 0U) | (ask.age > 0s ? 64U : 0U) |
+            (ask.in_train ? 8U : 0U) | (ask.age > 0s ? 64U : 0U) | (ask.holds_slice ? 128U : 0U) |
             static_cast<std::uint32_t>(ask.parts.size() - 1) << 4U);
   words.Add(ask.bytes);
   if (ask.age > 0s) words.Add(static_cast<std::uint32_t>(ask.age / 1ms));
@@ -167,8 +169,7 @@ void TokenCodec::write(const Ask& ask, Link& link) {
     const bool has_fairness = part.fairness != kNoFairness;
     words.Add(part.cap << 2U | (has_demand ? 1U : 0U) | (has_fairness ? 2U : 0U));
     if (has_demand) words.Add(part.demand);
-    if (!has_fairness) continue;
-    words.Add(part.fairness);
+    if (has_fairness) words.Add(part.fairness);
     words.Add(part.key);
   }
 }

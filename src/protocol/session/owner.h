@@ -55,11 +55,20 @@ class Owner final : private FleetView {
     Instant void_through = kLongAgo;     // Sessions offered by then belong to a lease that is over.
     Instant short_lease_heard = kNever;  // When it last named one.
     Instant heard_at = kLongAgo;
-    Instant overdue_since = kNever;
+    bool was_overdue = false;
+    bool was_prompt = true;  // It has answered in time since it was last overdue.
+    Duration late_by{};      // The most of any one answer, since it has been overdue.
     Instant far_until = kLongAgo;
     Instant flaps_remembered_until = kLongAgo;  // Each silence moves it on.
     Instant shaky_until = kLongAgo;
     Instant wake_at = kNever;
+
+    // Also notes by how much.
+    bool is_overdue(Instant now) {
+      if (now < link->overdue_at()) return false;
+      late_by = std::max(late_by, now - link->overdue_at());
+      return true;
+    }
   };
 
   // ---- The roster and its leases (owner.cpp)

@@ -18,8 +18,11 @@ void Owner::receive(Instant now, NodeId from, const wire::SliceMessage& message)
   if ((!peer.link || session != peer.session) && !start_session(now, server, session)) return;
   peer.route = from;
   peer.heard_at = now;
+  const bool is_prompt = !peer.is_overdue(now);
+  const std::uint64_t acknowledged = peer.link->acknowledged();
   peer.link->receive(
       now, frame, [&](const wire::SliceBatch& batch, Instant due) { take_batch(now, server, batch, due); });
+  peer.was_prompt |= is_prompt && peer.link->acknowledged() > acknowledged;
   backlog_gauge_.count(now, peer.link->delay());
   judge_reach(now, server);
   timers_.wake(server, peer, peer.link->next_deadline());
@@ -49,7 +52,8 @@ bool Owner::start_session(Instant now, ServerIndex server, std::int64_t session)
   peer.link.emplace(std::min<Duration>(now - instant_at_micros(session), tuning::kOverdue), frame_gap);
   peer.tokens = {};
   peer.greeting.clear();
-  peer.overdue_since = kNever;
+  peer.was_overdue = false;
+  peer.late_by = {};
   peer.far_until = kLongAgo;
   servers[server].gone = false;
   servers[server].session = ++sessions_;
@@ -103,14 +107,17 @@ void Owner::judge_reach(Instant now, ServerIndex server) {
   Link& link = *peer.link;
   backlog = backlog_gauge_.peak(now);
   link.set_backlog(backlog);
-  const bool overdue = now >= link.overdue_at();
-  if (now > peer.overdue_since + tuning::kLongSilence || link.is_failing())
-    peer.shaky_until = now + tuning::kShakyTime;
-  if (!overdue && peer.overdue_since != kNever) {
+  const bool overdue = peer.is_overdue(now);
+  if (peer.late_by > tuning::kLongSilence || link.is_failing()) peer.shaky_until = now + tuning::kShakyTime;
+  if (!overdue && peer.was_overdue) {
     servers[server].answered_again_at = now;
-    count_silence(now, server, now - peer.overdue_since + tuning::kOverdue);
+    // A path that has grown longer makes every answer late until the link has learnt it. That is one silence
+    // at most, and no longer than any one frame has waited, less the round trip that a lost one costs.
+    if (std::exchange(peer.was_prompt, false))
+      count_silence(now, server, std::max<Duration>(0s, peer.late_by + tuning::kOverdue - link.round_trip()));
   }
-  peer.overdue_since = overdue ? std::min(peer.overdue_since, now) : kNever;
+  peer.was_overdue = overdue;
+  if (!overdue) peer.late_by = {};
 
   const bool serving = peer.live && is_open();
   if (link.round_trip() > tuning::kFarRoundTrip + backlog ||
