@@ -15,7 +15,18 @@ The simulator now judges seconds that are longer by `--sink-jitter-ms`. With 2 m
 
 **Tests.** `sim_test Jitter.*`.
 
-**Cost.** A saturated even share repeats its bursts up to 3 ms later in each second. With mixed sizes on 96 servers, one server has a second of 88.2% less a packet, where 90% is owed. The strict cap comes first, so `ScriptedThinShares.KnownIssueCarryMixedSizesInEverySecond` is now an expected failure.
+**Cost.** A saturated even share repeats its bursts up to 3 ms later in each second. 
+
+**A regression, mended.** With mixed sizes on 96 servers, one server then had a second of 88.2% less a packet, where 90% is owed. The new rule for dropping took two long packets in a row, and the guard opened for two before more had come.
+A packet is now dropped only if those that stay can fill what the guard frees in the time of one and a half arrivals. The margin is unchanged, and `ScriptedThinShares.CarryMixedSizesInEverySecond` passes again.
+
+One policer was fed eight mixes for 6,000 s each. These are the poor seconds of three, in windows of 1 s and of 1.011 s:
+
+| packets | `0f7d257` | with the margin | now |
+| --- | --- | --- | --- |
+| 1,400 and 200 bytes on 96 servers | 493; 0 | 144; 5 | 163; 0 |
+| 9,000, 1,500 and 64 on 24 | 4; 0 | 6; 0 | 6; 0 |
+| 4,000 and 200 on 48 | 4,258; 476 | 4,250; 568 | 4,367; 91 |
 
 | tried | result |
 | --- | --- |

@@ -17,3 +17,7 @@
 - What a flapping server had saved up counted as pooled demand, and took the healthy server's slice. Only its reports count now, unless nobody else has demand.
 
 The checks cost up to 17 round trips a second for each such server.
+
+**A healthy server flapped.** When its path grew by 40 ms, every answer was late until the link had learnt that, and on such a path one lost frame looked like a silence of 57 ms. The server then got 3% of a full cap for 3 s.
+A run of late answers is now one silence, as long as its slowest frame waited, less a round trip: `EvenLongPaths.MakeNoServerFlapWhenTheyGrowLong`. In 32 such runs, a server was starved in 6 and now is in none. With 2% loss it was in 25, and still is in 5, when a frame is lost while the link is learning.
+Letting the link jump to the longer path after two slow answers did not help.

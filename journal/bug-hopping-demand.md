@@ -1,9 +1,15 @@
-# hopping-demand: a flow that keeps moving gets half of its cap on a long path
+# hopping-demand: a flow that keeps moving got half of its cap on a long path
 
-**Open.** `FloorKnownIssue.DemandThatHopsOnALongPath` shows it.
+**How it showed.** One flow of 1.5 caps moves to another server every 250 ms, on control paths of 48 ms. It got 45% of the cap in the simulator, and 54% on real processes ([finding 30](independent-check.md)), as it did at 0f7d257.
 
-**How it shows.** One flow of 1.5 caps moves to another server every 250 ms, on control paths of 48 ms. It gets 45% of the cap in the simulator, and got 54% on real processes ([finding 30](independent-check.md)), as it did at 0f7d257.
+**Cause.** A share [changes hands](../docs/slices.md#a-move-step-by-step) in the time to notice and two round trips, and carries nothing meanwhile. A small cut that was still on its way added a third. That was 137 ms of each stay.
 
-**Cause, by reading.** A share [changes hands](../docs/slices.md#a-move-step-by-step) in the time to notice and two round trips, and carries nothing meanwhile. Here that is about half of each stay.
+**Fix.** A token costs the cap one round trip of each second, wherever the flow is. So once half of a full cap's demand has ended within 40 round trips of its start, flows that are younger than that get no slice (`FlowHistory`, `Account::judge_moves`).
 
-No fix was tried. Leaving such a cap in the pool would cost one round trip for each packet and no hand-over, but a dense flow's asks are what [swamps the owner](bug-asks-swamp-the-owner.md).
+**Test.** `EvenLongPaths.CarryDemandThatHops`. Sixteen seeds gave 45 to 46%, and now give 91% or more, with the first hop counted.
+
+**Cost.** Such a flow waits a round trip for each packet, and asks up to 7,000 times a second.
+
+**Not mended.** A flow of over 25,000 full packets a second is more than a control thread can ask for, so it keeps moving its slice.
+
+**Tried.** Counting any fourfold fall as an end took the first swings of a flow between two full caps for hops, and kept that cap in its pool. Now a flow that comes back is no hop.

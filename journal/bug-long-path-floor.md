@@ -16,13 +16,24 @@ A token costs the cap its round trip of each second, so a pool on such a path st
 
 **Cost.** On a long path, flows stay on the pool for longer: twice the asks for the on-and-off group. A cap with room loses the tokens that it lends to a server that has just died.
 
-**Still open.**
+**Tried.** Adding two round trips to the proof that a cap is full hardly helped a flow that changes server every second, and took a grid's misses from 8 to 17 of 96. Giving smooth traffic a queue in place of its burst mended the trains, and took a pair of groups down to 79%.
 
-- Two full caps that share a flow, and each have other traffic too, get as little as 79% in their first 3 s: 4 of 60 random cases, and `FloorKnownIssue.TwoFullCapsOnALongPath`. The shared flow leaves its slices idle while it waits for the other cap, and shares move slowly.
-- In a grid of 144 runs with one flow, 3 got 89%, all between two groups.
-- A flow of 80% of its cap that changes server every second loses up to 1.4%, where it lost up to 5.2%. Its first report is a fifth too high, and makes the cap full for 100 ms.
+## The second round
 
-**Tried.** Adding two round trips to the proof that a cap is full hardly helped that last case, and took the grid's misses from 8 to 17 of 96. Giving smooth traffic a queue in place of its burst mended the trains, and took a pair of groups down to 79%.
+Two full caps that shared a flow still got as little as 79%. With a round trip of 40 to 48 ms and 4.5% loss, small caps had seconds of 88 to 89%, where they had got 91% before the fixes above (finding 34 of the [independent check](independent-check.md)).
 
-**Also open.** With a round trip of 40 to 48 ms and 4.5% loss, small caps have single seconds of 88 to 89% (`FloorKnownIssue.SmallCapsOnLongAndLossyPaths`; finding 34 of the [independent check](independent-check.md)).
-The same plans gave 91% before the last fixes to the floor, so one of those may have caused it. No fix was tried.
+| cause | fix | test |
+| --- | --- | --- |
+| A server whose slice is all asked for one excess packet every 50 ms, in case its advice was stale. Its queue stood still behind each for 40 ms | It waits ten answers' time between those | `FloorOfTwoFullCaps.HoldsOnALongPath` |
+| The shared flow's slices followed each other slowly | [The limit](bug-two-full-caps.md#the-limit-in-place-of-the-weight) | the same |
+| When the path grew long, the cap left the pool in small steps, over 5 s. Meanwhile it paid the round trip, and the guard repeated the hole of the change, which the small slices could not queue through | For a while after a cap turns full, or its paths grow long, shares move at once (`ChurnBudget`) | `EvenLongPaths.KeepTheFloorOfSmallCapsThoughTheyAreLossy` |
+| Late answers on the longer path made a server [flap](bug-flapping-server.md) | They are one silence | `EvenLongPaths.MakeNoServerFlapWhenTheyGrowLong` |
+| A flow's first report can be a third too high, stood for up to 350 ms, and made a cap with room full. Moving shares at once then cost it packets | A rough report is corrected once the estimate is twice as good, and the asks must bear it out | `FloorOnALongPath.AGroupThatIsOnAndOff*` |
+
+[The figures](floor-costs.md#the-second-round) compare old and new.
+
+**Cost.** On a long path, a cap's first second under load loses two round trips of whatever moves. Stale advice is found out up to ten round trips later.
+
+**Tried.** Pacing the pool at its share less the round trip, a smaller burst, and moving one server at a time each changed the small caps' emptiest second by under a point. Letting flows with small slices use the pool's long queue took it to 78%.
+
+**Still open.** On paths of 10 to 40 ms, two full caps that share a flow miss the floor in about one random case of 25, where it was one of six. Most of those have jumbo packets, of which a slice passes under 100 a second: `FloorKnownIssue.JumboPacketsBetweenTwoFullCapsOnALongPath`.

@@ -18,5 +18,20 @@ With jumbo packets it used the pools instead, and held its place at one while it
 - Shared jumbo packets were planned a large pool, and the other cap's pool refused most of them. A dense flow could not fill the gaps. The owner now weighs such asks as a server weighs them at a slice, on paths under 20 ms (`FloorOfTwoFullCaps.HoldsThoughTheirSharedJumboPacketsLeaveOnePoolIdle`).
 - Each cap planned from reports that could be a third off, so one flow's two slices differed. Such a flow is now reported to within its noise.
 
-About 1 case in 100 still gets 85 to 90%, mostly in its second second: a dense shared flow's slice shrinks only once the weight has brought its demand under it (`FloorKnownIssue.TwoFullCapsThatShareADenseFlow`).
+About 1 case in 100 still got 71 to 90%: a dense shared flow's slice shrank only once the weight had brought its demand under it.
 Dropping the weight to that point at once gave 4 misses in 300, against 2. Judging only slices that are all gave 11 in 200, and judging only thinned addresses 12.
+
+## The limit, in place of the weight
+
+The weight worked through the demand, the owner's chances and the other cap's demand, and each step lagged. So it overshot, and the two caps' weights wore each other down.
+
+A server now measures what a cap's packets' other caps let through: all that it sends, and all that this cap alone refuses (`JointLimit`). That is the flow's rate where another cap is the bottleneck, and far more where this one is.
+The report carries it, and the plan cuts the slice to it in one step, as far as others can use the rest. Only pools still use `JointWeight`.
+
+Such a flow's swings with the other cap's advice no longer count as pulses, which had kept it from its part for 1.2 s.
+
+**Tests.** `FloorOfTwoFullCaps.HoldsThoughTheyShareADenseFlow`, and `HoldsOnALongPath`. [The figures](floor-costs.md#the-second-round) compare old and new.
+
+`HoldsThoughTheirSharedJumboPacketsLeaveOnePoolIdle` had been given another workload and eased from 93% to 90%. It has its first workload and 93% again, which 16 seeds passed before and after the limit. The other workload has a test of its own.
+
+**Tried.** Taking the slice's own use for the limit starved the flow: both slices start small, and each then limited the other. Scaling the demand down to the limit before sharing it out ignored what steady flows get beside a flapping server, and gave 62% once.
