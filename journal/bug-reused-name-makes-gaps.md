@@ -8,4 +8,4 @@
 
 **Tests.** `ReusedNameTest.*` in `telemetry_test`.
 
-**Cost.** One write for each interval of the absence. The seconds from the addition to the new machine's start stay a gap, as it may have lost a disk in them.
+**Cost.** One write for each interval of the absence. The seconds from the addition to the end of the new machine's first second stay a gap, as it may have lost a disk in them.
