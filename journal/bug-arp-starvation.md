@@ -17,3 +17,5 @@ A fixed limit for each group would have failed as soon as two or three of them f
 
 **Review.** `ArpLimiter.AFloodUnder*` failed in one run of 500, when the process's hash put a neighbour in the flood's bucket, and its bound had been eased for that. The limiter now takes the key of its hash, which the tests fix.
 They ask the exact rate again, and every packet of all ten neighbours, where nine were enough.
+
+**Review.** An independent tester found that each ceiling counted as a customer, so a flood from 50 hosts with ceilings left a neighbour 35 of its 200 requests. A ceiling's ARP is now its group's. The flooding hosts of `test_one_customers_arp_*` now have ceilings.

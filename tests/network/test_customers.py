@@ -111,6 +111,9 @@ class Customers(unittest.TestCase):
     def test_one_customers_arp_leaves_room_for_anothers(self) -> None:
         network = self.lay()
         network.tidegate("group set noisy --cap 10Mbps --members 100.65.0.0/24 --wait")
+        for host in range(60):  # They make no more customers of it.
+            network.tidegate(f"ceiling set noisy 100.65.0.{host} --cap 10Mbps")
+        network.tidegate("rollout --wait")
 
         def request(mac: int, address: str) -> bytes:
             source = bytes([2, 0, 0, 0, 0, mac])

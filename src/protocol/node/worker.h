@@ -49,6 +49,12 @@ class Worker {
   void admit(Instant now, std::span<const PacketHeader> packets, std::span<const Charge> charges,
              std::span<Decision> decisions);
 
+  // The group of a slot that classify() gave, which may be a ceiling's.
+  [[nodiscard]] GroupId customer_of(GroupId slot) const {
+    const GroupId parent = lanes_.terms(cap_id(slot, Direction::kIngress)).parent.get();
+    return parent == kNoGroup ? slot : parent;
+  }
+
   // Writes the held packets whose fate is now decided, as far as there is room, and returns how many.
   [[nodiscard]] std::size_t release(Instant now, std::span<Decision> released);
   [[nodiscard]] std::size_t held() const { return held_.size(); }

@@ -95,7 +95,8 @@ void DataPort::limit_arp(Instant now) {
   std::size_t kept = 0;
   for (std::size_t i = 0; i < groups_.size(); ++i) {
     ArpSender sender = reader_.arp_senders()[i];
-    sender.customer = groups_[i].source != kNoGroup ? groups_[i].source : groups_[i].destination;
+    sender.customer =
+        worker_.customer_of(groups_[i].source != kNoGroup ? groups_[i].source : groups_[i].destination);
     if (!arp_limiter_.admit(now, sender)) continue;
     arp.datagrams[kept] = arp.datagrams[i];
     arp.headers[kept++] = arp.headers[i];
