@@ -221,7 +221,8 @@ class FleetChange {
     }
     if (entry.is_object() && entry.at("last_heard_ms").is_null()) {
       fmt::print(stderr,
-                 "tidegate: {0} has not been heard from, and counts as dead. Start it, or take it out with "
+                 "tidegate: {0} has not been heard from, and counts as dead until it is. If it runs, it may "
+                 "still be loading its table. Otherwise start it, or take it out with "
                  "`tidegate fleet remove {0} --powered-off`.\n",
                  to_string(id));
     } else {
