@@ -11,5 +11,5 @@
 
 **Cost.** An orderly restart without witnesses needs one server that has not restarted too.
 
-**What is left.** A cold start that lacks the sponsor and any one witness still waits five minutes: that witness and the sponsor could be granting leases with a copy of the disk.
+**What is left.** A cold start that lacks the sponsor and any one witness still waits five minutes (`PartingTest.KnownIssue*`): that witness and the sponsor could be granting leases with a copy of the disk.
 Asking for three quarters would need a quarter to bear out each word, which an orderly restart with fewer survivors would then lack. Not parting in a shutdown is no way out: a replica cannot tell one from a restart while a zone is down for maintenance.

@@ -1,5 +1,6 @@
 // An orderly restart while a replica and most witnesses are gone.
 #include "consensus/fixture.h"
+#include "support/known_issue.h"
 
 namespace tidegate::consensus {
 namespace {
@@ -30,6 +31,16 @@ class PartingTest : public WorldTest {
     subject->read(replica);
     EXPECT_TRUE(subject->run_until([&] { return subject->replica(replica).can_stop(); }, 500ms));
     subject->kill(a(replica));
+  }
+
+  void start_cold_without_the_sponsor(int servers) {
+    World& world = begin_without_a_zone();
+    stop(first);
+    for (const int replica : {leader, second}) world.kill(a(replica));
+    for (int i = 0; i < 8; ++i) world.kill(s(i));
+    world.heal();
+    for (const int replica : {first, second}) world.start(a(replica));
+    for (int i = 0; i < servers; ++i) world.start(s(i));
   }
 
   bool continues(int replica) {
@@ -105,15 +116,15 @@ TEST_F(PartingTest, TheNextProcessSavesNothingBehindItsSponsorsBackWhileTheWordL
 }
 
 TEST_F(PartingTest, AColdStartWithEveryServerDoesNotWaitForTheSponsor) {
-  World& world = begin_without_a_zone();
-  stop(first);
-  for (const int replica : {leader, second}) world.kill(a(replica));
-  for (int i = 0; i < 8; ++i) world.kill(s(i));
-  world.heal();
-  for (const int replica : {first, second}) world.start(a(replica));
-  for (int i = 0; i < 8; ++i) world.start(s(i));
+  start_cold_without_the_sponsor(/*servers=*/8);
   EXPECT_TRUE(becomes_current(first, 2s));
   EXPECT_TRUE(writes(first));
+}
+
+TEST_F(PartingTest, KnownIssueAColdStartThatLacksTheSponsorAndOneServerWaits) {
+  start_cold_without_the_sponsor(/*servers=*/7);
+  known_issue::fails("cold-start-waits-for-sponsor", [&] { EXPECT_TRUE(becomes_current(first, 2s)); });
+  EXPECT_TRUE(becomes_current(first, 320s));
 }
 
 TEST_F(PartingTest, ACopyOfTheDiskIsNotBelievedOnceTheWordIsRevoked) {
