@@ -191,12 +191,6 @@ Decision Worker::hold(Instant now, const PacketHeader& header, const Charge& cha
   return {Verdict::kHold, ticket};
 }
 
-GroupId Worker::customer_of(GroupId slot) const {
-  const GroupId parent =
-      slot == kNoGroup ? slot : lanes_.terms(cap_id(slot, Direction::kIngress)).parent.get();
-  return parent == kNoGroup ? slot : parent;
-}
-
 bool Worker::must_defer(Instant now, const HeldLines::Line& line) const {
   return line.overflowed_at == now || !policer_.may_draw() ||
          !policer_.has_lanes({line.source, line.destination});

@@ -134,7 +134,6 @@ class Worker {
   [[nodiscard]] bool is_behind_line(Instant now, const Charge& charge);
   [[nodiscard]] Decision hold(Instant now, const PacketHeader& header, const Charge& charge,
                               Overflows overflowed);
-  [[nodiscard]] GroupId customer_of(GroupId slot) const;
   void defer(Instant now, Ticket ticket, Overflows overflowed);
   [[nodiscard]] bool must_defer(Instant now, const HeldLines::Line& line) const;
   [[nodiscard]] Decision take_reply(const Reply& reply);
