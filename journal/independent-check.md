@@ -627,3 +627,93 @@ three floors of 89%, two even shares of 86 and 88%, and two holds of 445 ms. `cl
 | 8c13863 | `large:340` | 10 | 100.2 | 81.5 | P21 (s), P5a (s) |
 
 The first reproductions were then run again, within a time limit that left one of the 90 commands without a verdict. 86 pass. `asks-swamp-the-owner` (the slow owner) and `recorded-seeds` (storms 9004999) still show, and `fence-chosen-twice` cannot set its scene.
+
+## The check of 0.3.0 on new seeds
+
+A model that wrote none of the product ran the unchanged program of `4214c7f`, with every node as its own process, on eight cores of a shared machine. The program's SHA-256 begins with `7bc3032860aa`.
+An outside checker recorded packets, admin calls, `/readyz`, usage and `explain`, and judged them against 53 numbered promises. P1 to P5 are the brief's five, judged without the manual's exceptions. A miss that the manual states still counts as broken.
+
+The checker's 43 runs sent 100 million packets and had 213,081 writes acknowledged. None lost a change or gave a stale read. Only a server that woke unreminded with all its clocks behind passed a strict cap.
+
+### New bugs
+
+| | promise | what | runs | control | at 0f7d257 |
+| --- | --- | --- | --- | --- | --- |
+| A | P5, P32 | After a shutdown zone by zone with SIGTERM, during writes, a cold start with every server and two of three allocators **forwards nothing for 316 s**. One allocator waits for the third, which saw it stop | 4 of 4; one was timed to its end | With SIGKILL for that allocator, 2 s | 2 s |
+| B | P48, P49 | A majority of allocators pauses with its monotonic clocks, and the region's clock goes back. After 30 s, usage lacked 23 s of traffic with no gap, and a server's crash then lost that under a gap of 1 s. After 60 s, **an interval was billed 119.8% of what passed**, and `explain` showed 605 Mbps on a cap of 10 | too low: 3 of 3; too high: 1 of 1 | With clocks that count on, 0.9 s under a gap of 2 s, and 100.0% | too low as well |
+| C | P48 | A replica that missed a group's creation, and cannot reach the others, leaves it out of `usage --csv`. It bills a group that was created again 0 bytes, with no gap | 5 of 5 | Exact without the fault | the same |
+| D | P48 | A server runs between two restarts on a disk that is read-only or out of inodes. Its gap then vanishes: 0.79 MB billed of 2.76 MB | 4 of 4 | Exact on a sound disk | the same |
+| E | P48 | A new machine under a drained server's name makes a gap of the 21 s for which that name was out of the roster. Bytes stay right | 2 of 2 | No gap on the old disk | a gap of 2 s |
+
+### Each promise
+
+"Known" means that the README's known issues list it. "Reproductions" are the scripts of the bugs that were found at 0f7d257.
+
+| | promise | result |
+| --- | --- | --- |
+| P1 | The strict cap | **Broke, known:** 101.5% when a server woke with all its clocks behind and its reminders lost. Otherwise 100.2% at most |
+| P2 | Loose mode | Held: the longest excess took 1.24 s |
+| P3, P9 | Cap ÷ N without a lease, then next to nothing | Held: 100.0% of cap ÷ N at most |
+| P4 | Changes are saved, bind in 2 s and stay | Held, but for the wake under P1 |
+| P5 | The floor, and safe shares | **Broke:** A, and the table below |
+| P6, P23, P34, P35 | Members, moves and imports | Held. A model of the API agreed with 5,567 calls. So did a replay of 630 accepted writes, imports and restores that raced under faults. That a moving address is never uncharged was seen only through P1 |
+| P7 | 96 servers, 30,000 groups, 1.5 million members | Held under light traffic on eight cores, with a floor of 94.6%, but for one hold under P21. A run on six cores was starved. **Not checked at peak** |
+| P8 | Idle groups cost no messages | Held: 82.4 kB a second with 300 groups, and 80.4 with 30,300 |
+| P10 | A lost server's share is reused | Held: 80% of the cap 0.14 s after a kill, and 95% after 0.74 s; 0.03 s after an orderly stop |
+| P11, P12 | Even shares without a majority | Held over whole outages, and through 72 restarts, pauses and cuts within them. **Single seconds broke, known:** down to 81% of cap ÷ N for trains, and one of 89.6% for another cap |
+| P13, P20 | Traffic without a cap, and shadow groups | **Broke, known:** 4,574 packets lost when a replica and three or more of eight servers were down at a restart. Otherwise held |
+| P14, P15 | Slow disks, elections and a lost owner | Held: a pooled cap was silent for 80 ms after a kill, and 9 ms after a stop. See P5 for an owner that is cut off again and again |
+| P16 | Stopped clocks | Held within the manual's bound. See B |
+| P17 | Wall clocks may jump | Caps, the floor and bills held. See P27 |
+| P18 | A loose overdraft is short and rare | Its own bounds were not checked. The fullest loose second was 117% |
+| P19 | Ceilings | Held, but for repeated faults under P5 |
+| P21 | Holds of 300 ms at most | **Broke:** 317 and 326 ms after the whole region was paused (known), 328 ms beside stalling threads (known), and 328 to 378 ms at 96 servers. The checker marked all but one of these, of 358 ms, as on a starved host. The second checker saw up to 349 ms, so marked too |
+| P22 | Datagrams are unchanged and in order | Held |
+| P24 | A full cap is fair | Held: offers of 90, 40 and 3 Mbps at a cap of 30 got 11.9, 14.6 and 3.1 |
+| P25 | Malformed datagrams, and ARP | Held for twelve kinds of datagram. ARP only through the reproductions |
+| P26 | Linux tunnels | Only through the reproductions, which passed |
+| P27 | `/readyz` | **Broke:** two headless servers each gave one 503 while their wall clocks were stepped by 10 ms twice a second. Also 503 in the restarts under P13 (known) |
+| P28, P29, P30 | Reads, refusals without a majority, and safe writes | Held. The slowest answer took 3.02 s |
+| P31 | Saved changes survive power cuts, and old or empty disks | Held. For power cuts, each node had an ext4 image that was shut down without a flush |
+| P32 | Service resumes as tabled | **Broke:** A. Otherwise held, also through 45 crashes and stops of two or more allocators, most during a change of the fleet |
+| P33 | Full, slow and corrupt disks | Held for full and slow disks. Corrupt, newer and foreign files were not checked |
+| P36, P37 | Backups, restores and rollouts | Held. Rollouts were not asked of a replica with a full disk |
+| P38, P39, P40 | Changes of the fleet | Held. One `fleet replace` exited with 4 after 30 s, as two replicas' books differed (known), and said so |
+| P41 | Limits | Only through the reproductions, which passed |
+| P42 | The upgrade from 0f7d257 | Held, with nodes killed, and during an outage |
+| P43, P44, P45 | Overrides, tokens and keys | Held for rotations under traffic, read tokens, and overrides that lapse. Unsigned and replayed orders were not checked |
+| P46, P47 | Exit codes and signals | Held for SIGTERM and SIGHUP. `init`, bad settings and most commands' exit codes were not checked |
+| P48 | Usage | **Broke:** B to E. Also, known: after every server lost its disk, 7.91 MB were missing under gaps that could hold 7.53 MB |
+| P49 | `explain` | **Broke:** B. Otherwise totals were within 1%, but for up to 1.7% too many offered bytes in two runs whose answers said that they had averaged. Causes only through the reproductions |
+| P50 | Monitoring | Not checked |
+| P51, P52 | The library, and the checking tools | Only through the reproductions; see below |
+| P53 | Builds, packages and examples | Not checked |
+
+Separate machines, clock drift, more than eight minutes of real uptime, and the three known issues about a missed server, an unheard run and an early server were not checked.
+
+### Where the floor was missed
+
+| when | got | state |
+| --- | --- | --- |
+| One server of eight is left | 12% | known |
+| A restart lacks a replica and three or five of eight servers | 0% | known |
+| The majority is gone, and so are over K servers | 0% of cap ÷ N | known |
+| Demand moves between servers every 0.25, 0.5 or 1 s, on paths of 48 ms | means of 52%, 73% and 86% | known for 0.25 s |
+| The same every 0.25 or 0.5 s, with 20 ms and 2% loss | means of 86% and 88% | as above |
+| The owner is cut off for 0.12 s in every 0.62 | a mean of 81% for 4.8 s | known |
+| The servers that carry a cap, or their threads, stall again and again | means of 73 to 86% for up to 8.2 s | two runs of two. The stalls take those servers' own time, so this may not be owed |
+
+### Runs
+
+| what | seeds | result |
+| --- | --- | --- |
+| 40 plans, on three cores each | 7000 to 7039 | 29 broke nothing. The other 11 are above: `storm`, `ghosts`, `waking`, `threads`, `walls`, `flapping`, `thin`, `clocks`, `clocks_threads`, `hopping` and `few` |
+| `threads` again, on four cores | 7051 | No long hold. The floor as above |
+| 96 servers, on six cores and then on eight | 7050, 7052 | The first was **starved**, with seconds down to 7%, and counts as no pass |
+| Falsified records | 7099, 7097, 7799 | The first record was **starved**, with holds of 309 ms, so that run failed. The others were sound, and the judge named all 19 |
+| The second checker, on four cores: `nodes`; `paths` | 7060; 7061 | **Invalid**, as starved. **Exit 1** for a second of 87%, beside 26 starved ones; on eight cores the same seed held, with 94% |
+| `outages`; `fleet`; random faults | 7062; 7063; 7064 | **Exit 1** for the seconds under P11. **Exit 1** for those too, and for one second of 89.7% of a demand under its cap, on busy cores. Both also had starved floors, down to 68%, and were not repeated. The random run held |
+| Quick faults with cuts in the kernel, on 1 to 5 allocators | 7101 to 7104, 7200 to 7202 | Nothing was lost, and no node crashed or stuck. 7201 ended on the `fleet replace` above. The script itself was wrong twice: 7101 and 7102 timed packets too loosely to judge P1, and 7200 offered less than the cap |
+| Racing imports; caps that swing between 1 Mbps and 100 Tbps; crashes during fleet changes; restarts in an outage | 7300; 7400 to 7402; 7500; 7600, 7601 | Held. The 170 swings had seconds of 96.0 to 100.1% |
+| 76 reproductions on real processes, on two shared cores | | 74 passed. `waiters-never-drain` showed once, and passed on four cores. `fence-chosen-twice` **could not run**: it found no leader where its scene needs one |
+| 14 simulated reproductions | | 11 passed. `asks-swamp-the-owner` shows in both (known): 79% for a bystander in one, and exit 1 with floors over 91% in the other, which was not traced. `recorded-seeds` shows in one: on `storms` 9004999, a headless server passed neither of its two packets in 1.1 s |
