@@ -10,6 +10,7 @@
 #include "datapath/lanes.h"
 #include "node/fates.h"
 #include "node/held_lines.h"
+#include "node/hold_quota.h"
 #include "node/talker_sampler.h"
 #include "packet/address_table.h"
 
@@ -49,6 +50,12 @@ class Worker {
   void admit(Instant now, std::span<const PacketHeader> packets, std::span<const Charge> charges,
              std::span<Decision> decisions);
 
+  // The group of a slot that classify() gave, which may be a ceiling's.
+  [[nodiscard]] GroupId customer_of(GroupId slot) const {
+    const GroupId parent = lanes_.terms(cap_id(slot, Direction::kIngress)).parent.get();
+    return parent == kNoGroup ? slot : parent;
+  }
+
   // Writes the held packets whose fate is now decided, as far as there is room, and returns how many.
   [[nodiscard]] std::size_t release(Instant now, std::span<Decision> released);
   [[nodiscard]] std::size_t held() const { return held_.size(); }
@@ -69,8 +76,9 @@ class Worker {
 
   void sent(Instant now);
 
-  // Whether no cap pays for such a packet, so that one which has passed may leave after the deadline too.
-  [[nodiscard]] bool is_uncapped(Instant now, const PacketHeader& header);
+  // Whether a packet that has passed may leave after that deadline too, as no cap pays for it. It waits for
+  // nothing.
+  [[nodiscard]] bool may_leave_late(Instant now, const PacketHeader& header, Heed heed);
 
   // These book packets that have passed in this batch, but will not leave. They are not billed.
   void count_unsent(const PacketHeader& header);
@@ -93,6 +101,7 @@ class Worker {
     Ticket ticket = 0;
     Overflows overflowed{};
     std::uint32_t table_version = 0;  // No later than that of `charge`.
+    Instant at;
   };
   struct Reply {
     Decision decision;
@@ -138,6 +147,7 @@ class Worker {
   Quiescence::Reader reader_;
   LanePolicer policer_;
   HeldLines held_;
+  HoldQuota quota_;
   std::unique_ptr<TalkerSampler> talkers_;
   Fates fates_;
 
