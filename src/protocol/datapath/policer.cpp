@@ -96,12 +96,8 @@ Decision Policer::offer(Instant now, QueueKey key, const Path& path, const Packe
   const Queue* const queue = path[0].held_bytes > 0 ? queues_.find(key) : nullptr;
   const Duration held_up = queue != nullptr && queue->unplaced > 0 ? answer_time_ : 0s;
 
-<<<<<<< HEAD
-  Gate* refuser = nullptr;
-  int refusers = 0;
-=======
   Gate* refuser = waited_ > tuning::kLongestHold ? &path[0] : nullptr;
->>>>>>> ffbedd1106148e938eea2ad45474e07da8a1e513
+  int refusers = 0;
   for (std::size_t i = 0; i < path.size; ++i) {
     Gate& gate = path[i];
     // A slice that overflows is no sign of congestion while its cap has room.
