@@ -15,4 +15,6 @@ that raced with a cut. It does not ask why the credit was left, so it holds for 
 
 **Not needed.** Reopening a lane that drops while it lies idle: a dropping lane's usual draws add up to an eighth of its bucket at most.
 
-**Review.** `IdleCredit.*` fails without the fix; the simulated story of a neighbour's refused packets does not. 120 new schedules with `never_hold`, half of them with stalls, passed no cap, but those judge no floor. 450 random histories of workers with `never_hold` left none stuck, where four were without the fix; `IdleCredit.NoHistoryKeepsAWorkerFromTheWholeSlice` plays 96.
+**Review.** `IdleCredit.*` fails without the fix; the simulated story of a neighbour's refused packets did not. 120 new schedules with `never_hold`, half of them with stalls, passed no cap, but those judge no floor. 450 random histories of workers with `never_hold` left none stuck, where four were without the fix; `IdleCredit.NoHistoryKeepsAWorkerFromTheWholeSlice` plays 96.
+
+**Review.** That story spread each row over all workers, so each used up its own credit, and the neighbour's cap refused none of its packets. With one worker for each flow and a thinner neighbour, `NeverHolding.OrNotAGroupGetsItsFloor*` gets 0% without the fix.

@@ -20,7 +20,12 @@ Now the timer of any flow that it has reported shows one too: `PoolStory.APauseI
 **Floods that passed for huge trains.** The second checker saw smooth traffic held for 374 to 518 ms, at 4.5 and 50 times its cap. A server reads such a flood in batches that are over 3% of a second's cap, so the owner allowed the hold of 1 s.
 Only long pauses need that. Now trains are huge only if the excess takes over 20 ms to bring one: `AccountStory.OnlyHugeTrainsWithLongPausesGetTheLongHold`. Both cases then held on real processes.
 
-**Still open.** A server whose workers stall again and again, while its control thread answers, sends backlogs that have the long pauses too. Smooth packets of the same cap on a healthy server then waited up to 762 ms:
-`AccountStory.KnownIssueASmoothPacketWaitsBehindAnotherServersBacklogs`. Only the kernel's times of arrival tell such a backlog from a train.
+**Backlogs that passed for huge trains.** Holds of 356 and 578 ms were seen on real processes just after every node had been frozen, and of 762 ms beside a server whose workers kept stalling.
+The simulator showed such holds once the region was paused four times in a row: up to 806 ms, in 29 of 480 runs, and in none of 480 with one pause. A backlog has the size and the long pause of a huge train, and three of those earn a cap the hold of 1 s.
+The owner left out the backlog of a server that it had seen fall silent. It sees nothing when it was paused too, or when only a worker stalled.
 
-Holds of 356 and 578 ms were also seen on real processes just after every node had been frozen. They were not traced, and no test shows them.
+The server does know. Its asks now say so, for as long after a stall as that lasted, and the owner counts no train from them. A stall shows in a late timer, or in a worker's batch that took over 10 ms. None of the 480 runs holds a packet too long now.
+Tests: `LongHolds.*`, `WorkersBacklog.*` and `AccountStory.TheBacklogsOfAServerThatKnows*`. It costs a byte in each such ask, and true huge trains are recognised later on a server that keeps stalling. The runs on real processes were not repeated.
+
+**Still open.** A worker that stalls between two batches, while its control thread runs, cannot tell that from a pause in its traffic: `AccountStory.KnownIssueASmoothPacketWaitsBehindAnotherServersBacklogs`. Only the kernel's times of arrival would.
+To hold no smooth packet for over 300 ms instead would drop all of them beside true huge trains, whose queue is longer.

@@ -21,3 +21,8 @@ To start on fewer would enforce a cap that had been cut. [`--trust-disk`](../doc
 
 **Review.** The three arguments hold. Servers that died long ago, or stopped in order, are no exception: whatever P was told before the outage, it cannot know that D has not come back on the other side of a partition.
 Two sets that may each forward on their own must share a server, so any rule that lets P do without D takes the floor from D. Removing D from the roster makes that trade, and is the only way to.
+
+**Review.** A second one checked the counts, which are tight: of 8 witnesses, 4 know of a change and 2 of those may have forgotten it, so a start must hear 7. The arguments leave two things open, and neither was built:
+
+- In the first case they allow P a tenth of the cap, and it gets far less. That tenth would have to be kept back from every full cap at all times, and is all the margin that the floor has.
+- In the second, servers that were stopped in order are known not to pledge, as long as no replica is out of reach to help one that restarts. K servers could then have the whole cap. That needs 95% of the roster stopped and not removed, and `fleet remove` has the same effect.

@@ -24,3 +24,11 @@ A replica now [polls while a server is ahead of it](bug-unannounced-commit.md).
 With syncs of 1.2 s, the second after the first one held 53% of the cap. With 450 ms, 1,200 seeds with clients writing all kept the floor from two seconds after the start.
 
 **Review.** No old disk passed a cap that was cut in [300 stories](bug-old-disk-attests.md) whose disks were too slow for a fence. Those stories still pass if the attestation ignores what the witnesses know, so they say nothing of that part.
+
+**Review.** A change that was written behind [the mark for slow disks](slow-disks.md) needs no election, so what is left is one without that mark. A second review found two ways to lack it:
+
+- The mark lapsed 30 s after the last slow write, and taking it away was itself a slow write, which brought it back. So an idle log on slow disks grew by two entries in every 35 s, and was unmarked in between. A disk now counts as slow until a write is quick: `GateTest.DisksCountAsSlowUntilAWriteIsQuick`.
+- The disks have only just become slow, as in the expected failure. The two replicas then see the same as if the disks had been quick until the crash, and all three had acknowledged the change. So they may not go by the old cap.
+  To go by the new one, they must make sure that it is never undone, even if one of them later returns on an old disk. That takes a synced write, and one of 1.2 s is already too late for the floor.
+
+That argument covers only the groups that the change touches. The others could have their leases at once, but a lease rests on a version of the whole configuration, and that was not changed.

@@ -14,3 +14,8 @@ A leap of a replica's stamps, after its own stop, does not count.
 
 **What is left.** Without a wall clock that saw the stop, the server sends until the first answer reaches it, which is [the cut-off wake](bug-cut-off-wake-leaks.md).
 With 30 to 110 ms of answers lost, the worst simulated second was 107.9% of a strict cap before the fix, and 107.6% after it.
+
+**Review.** A second one went through what else can hide a stop from a replica's stamps: answers out of order, a leap, a stop of over ten minutes, and a replica that restarts. The last was a hole.
+Replicas that started just as the server woke had seen no stop, said so, and explained its wall clock's jump. It then used its old lease for 240 ms more. Only a process that had answered before the jump counts now:
+`StoppedClock.ReplicasThatStartedAsItWokeDoNotExplainItsWallClock`. The price is a lease, if a wall clock is set while the majority needs a replica that has not yet answered.
+The case that was left is [closed](bug-cut-off-wake-leaks.md#peers-on-the-same-side) if a peer that is cut off too can reach the server.

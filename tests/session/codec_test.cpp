@@ -30,7 +30,8 @@ auto fields_of(const Ask& ask) {
   std::vector<std::tuple<CapId, std::uint32_t, int, int>> parts;
   parts.reserve(ask.parts.size());
   for (const Ask::Part& part : ask.parts) parts.emplace_back(part.cap, part.demand, part.fairness, part.key);
-  return std::tuple(parts, ask.bytes, ask.precedence.priority, ask.precedence.markable, ask.in_train);
+  return std::tuple(parts, ask.bytes, ask.precedence.priority, ask.precedence.markable, ask.in_train,
+                    ask.after_stall);
 }
 
 TEST_F(Codec, AsksArriveWholeAndAreNumberedInOrder) {
@@ -40,6 +41,7 @@ TEST_F(Codec, AsksArriveWholeAndAreNumberedInOrder) {
     ask.bytes = 1 + dice.below(1 << 28);
     ask.precedence = {static_cast<Priority>(dice.below(3)), dice.one_in(2)};
     ask.in_train = dice.one_in(2);
+    ask.after_stall = dice.one_in(2);
     for (std::uint32_t part = dice.below(kMostCaps) + 1; part > 0; --part) {
       const auto version = dice.pick<FairnessVersion>({kNoFairness, 1, kStaleFairness});
       ask.parts.push_back({dice.below(2 * kMaxGroups), dice.pick({0U, ask.bytes, 1U << 28U}), version,
