@@ -35,3 +35,5 @@ small detours were datagrams, which overtook the large appends, so those were re
 
 Snapshot chunks now take the detour too, and a detour goes by stream whenever the message in it would. Each pull then came twice, which doubled the bytes, so the sender ignores a repeated one.
 `PoorStreams.ALeaderOfFiveFeedsStarvedFollowers*` failed in three of its four cases before. A detour still only repeats messages.
+
+On real processes, with a firewall on the leader's streams to two followers, three snapshots missed and a third follower killed, a write succeeded after 5.7 s. Before the fix none had in 40 s. Each was run once.

@@ -16,6 +16,6 @@ The control thread probes by itself, since routers send nothing to a server that
 **Review.** Two twins were reproduced in namespaces. Behind a gateway that answered no ARP, the kernel took every datagram and sent none, and the server stayed ready. Behind its own firewall it stayed ready too.
 `daemon/hop_watch` now asks the kernel for the neighbour's state, on a thread of its own since that call can wait for a lock, and watches for a second of refused sends. An empty datagram confirms a firewall, and finds the end of either fault.
 A firewall may forbid that datagram and pass real ones. So that verdict only fails readiness, drops nothing, and lapses after 30 s.
-`test_a_server_whose_gateway_is_dead_*` and `test_a_server_whose_firewall_*` failed before. They cover IPv4. It costs a thread and two netlink calls for each next hop every 200 ms, and was not timed.
+`test_a_server_whose_gateway_is_dead_*` and `test_a_server_whose_firewall_*` failed before. They cover IPv4. An IPv6 neighbour or gateway, and an IPv6 gateway for IPv4, were each noticed in a run by hand. It costs a thread and two netlink calls for each next hop every 200 ms, and was not timed.
 
 **Not covered.** A loss beyond the first link, and one dead gateway of several. ICMP errors were not used: anybody can forge them, and one would withdraw a server.
