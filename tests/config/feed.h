@@ -37,9 +37,11 @@ class Feed : public testing::Test {
         ++port.feed.starts * 2,
         port,
         later,
-        later};
+        later,
+        [this](Instant) { take_update(*this); }};
     std::map<GroupId, GroupLimits> limits;
     std::size_t most_limits_at_once = 0;
+    std::function<void()> before_update = [] {};
   };
   struct Letter {
     NodeId from;
@@ -186,6 +188,7 @@ class Feed : public testing::Test {
   }
 
   static void take_update(Server& server) {
+    server.before_update();
     const auto changed = limits_in(server.client.take_update(), server.client);
     server.most_limits_at_once = std::max(server.most_limits_at_once, changed.size());
     for (const auto& [id, limits] : changed) server.limits[id] = limits;

@@ -15,6 +15,25 @@ TEST_F(Feed, AChangeArrivesAtOnceAndSilenceCostsNothing) {
   EXPECT_EQ(sent, before);
 }
 
+// Workers look addresses up at any time.
+TEST_F(Feed, ASlotHasItsLimitsBeforeAnAddressLeadsToIt) {
+  run(60ms);
+  Server& server = servers[0];
+  server.before_update = [&] {
+    for (const std::uint32_t address : {0x0a000001, 0x64400100}) {
+      const GroupId slot = server.client.addresses().find(Address::ipv4(address));
+      if (slot != kNoGroup) {
+        EXPECT_NE(server.limits[slot], GroupLimits{}) << address;
+      }
+    }
+  };
+  commit(batch({put("acme", "10.0.0.1")}));
+  run(10ms);
+  import(many_rows(70, 1000, 0x64400100));
+  run(1s);
+  expect_all_current();
+}
+
 TEST_F(Feed, AStreamOfChangesIsBatched) {
   run(60ms);
   for (int i = 0; i < 5000; ++i) {

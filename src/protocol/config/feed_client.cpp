@@ -44,12 +44,13 @@ struct FeedClient::Incoming {
 };
 
 FeedClient::FeedClient(NodeId self, const std::vector<NodeId>& seeds, std::uint64_t random, Outbox& outbox,
-                       Offload offload, Offload urgent)
+                       Offload offload, Offload urgent, std::function<void(Instant)> put_in_force)
     : self_(self),
       next_peer_(self.index),
       outbox_(outbox),
       offload_(std::move(offload)),
       urgent_(std::move(urgent)),
+      put_in_force_(std::move(put_in_force)),
       tables_(offload_, urgent_),
       lender_(tables_, random, outbox),
       log_(kDeltaBudgetBytes) {
@@ -128,7 +129,7 @@ void FeedClient::resume_if_built(Instant now) {
   if (unapplied_.empty()) tables_.grow_some();
   if (!resume_from_) return;
   if (!unapplied_.empty()) {
-    apply_some();
+    apply_some(now);
     if (unapplied_.empty()) advanced(now, *resume_from_);
   } else if (!download_->tables.busy() && !tables_.changing()) {
     resume(now, *std::exchange(resume_from_, std::nullopt));
@@ -136,13 +137,15 @@ void FeedClient::resume_if_built(Instant now) {
 }
 
 // Stops after a millisecond or two, or at a delta whose table is not ready.
-void FeedClient::apply_some() {
+void FeedClient::apply_some(Instant now) {
   for (std::size_t weight = 0; !unapplied_.empty() && weight < kLightWeight; unapplied_.pop_front()) {
     auto& [pieces, delta, parsed] = *unapplied_.front();
     if (!parsed) return;
     if (delta.version() != version() + 1) return unapplied_.clear();
     if (!tables_.prepare(delta, update_)) return;
     weight += delta.live().weight() + delta.live().groups_size();
+    tables_.open_slots(delta, update_);
+    put_in_force_(now);
     tables_.apply(std::move(delta), update_);
     log_.append(std::move(pieces));
   }

@@ -26,9 +26,9 @@ class FeedClient {
   // `seeds` are whom to ask until there is a Region: at least one replica, and peers for when none answers.
   // The first tick() starts the load. Tables that packets cannot see yet are built through `offload`,
   // or through `urgent` if changes wait for them.
-  // `random` must differ at each start.
+  // `random` must differ at each start. `put_in_force` must take_update() and set its limits.
   FeedClient(NodeId self, const std::vector<NodeId>& seeds, std::uint64_t random, Outbox& outbox,
-             Offload offload, Offload urgent);
+             Offload offload, Offload urgent, std::function<void(Instant)> put_in_force);
 
   // Also answers peers that ask for deltas or for the tables.
   void receive(Instant now, NodeId from, const wire::FeedMessage& message);
@@ -56,6 +56,7 @@ class FeedClient {
 
   [[nodiscard]] const Region& region() const { return tables_.region(); }
   [[nodiscard]] const AddressTable& addresses() const { return tables_.addresses(); }
+  [[nodiscard]] bool is_writing() const { return tables_.is_writing(); }
   [[nodiscard]] GroupLimits limits(GroupId id) const { return tables_.limits(id); }
 
   // Call it after each receive() and tick(), and put it in force before the next packet and before showing
@@ -82,7 +83,7 @@ class FeedClient {
   void look_for_lender();
   void start_download(ConfigVersion version, std::uint64_t edition = 0);
   void resume_if_built(Instant now);
-  void apply_some();
+  void apply_some(Instant now);
   void resume(Instant now, NodeId source);
   void ask(Instant now, NodeId source);
   void try_own_replica(NodeId source, wire::Envelope& request);
@@ -98,6 +99,7 @@ class FeedClient {
   Outbox& outbox_;
   Offload offload_;
   Offload urgent_;
+  std::function<void(Instant)> put_in_force_;
   ServerTables tables_;
   TableLender lender_;
   DeltaLog log_;

@@ -42,7 +42,11 @@ class ServerTables {
   // `update` in force before that. It may take the live edit out of `delta`.
   [[nodiscard]] bool prepare(wire::Delta& delta, ConfigUpdate& update);
 
-  // Once it is prepared. Adds what it changed to `update`.
+  // These two in turn, once it is prepared. They add what they change to `update`. Put that in force between
+  // them, as workers may look an address up as soon as it is written.
+  void open_slots(const wire::Delta& delta, ConfigUpdate& update) {
+    live_->open_slots(delta.live(), &update);
+  }
   void apply(wire::Delta delta, ConfigUpdate& update);
 
   // `next` must not be busy, nor this changing().
@@ -55,6 +59,9 @@ class ServerTables {
   [[nodiscard]] bool changing() const {
     return heavy_ != nullptr || growth_.has_value() || switch_.approaching() || switch_.closing();
   }
+
+  // Whether addresses may be changing group on another thread.
+  [[nodiscard]] bool is_writing() const { return heavy_begun_; }
 
   // Goes on with clearing the limits of groups that an import deleted. Call it every millisecond while
   // changing().

@@ -320,6 +320,8 @@ void Policer::count_drop(QueueKey key, const Path& path, const Packet& packet, G
   Gate* const strictest = *std::ranges::min_element(path, {}, chance);
   const bool is_excess = packet.precedence.priority == Priority::kExcess && gates_.has_pool();
   Gate& blamed = is_excess && chance(strictest) < chance(&refuser) ? *strictest : refuser;
+  // A cap that has been enforced or deleted since would count a ghost as a packet.
+  if (key.ghosts && !gates_.limits(group_of(blamed.cap)).shadow) return;
   blamed.dropped_bytes[static_cast<std::size_t>(gates_.drop_cause(blamed, for_room))] += packet.length;
   const CapId other_end = direction_of(blamed.cap) == Direction::kIngress
                               ? cap_id(key.source, Direction::kEgress)

@@ -241,12 +241,12 @@ void LanePolicer::stop_waiting(const Charge& charge) {
   for (const Stop& stop : route_of(charge)) notes_[stop.cap].other_demand -= charge.length;
 }
 
-void LanePolicer::drop(Instant now, const PacketHeader& header, const Charge& charge) {
+void LanePolicer::refuse(Instant now, const PacketHeader& header, const Charge& charge, Verdict verdict) {
   Route route = route_of(charge);
   std::ignore = classify(header, route);
   const bool full = meets_full_lane(charge);
   for (Stop& stop : route) stop.refuses = !full || stop.is(LaneTerms::kFull);
-  book(now, route, header.length, Verdict::kDrop);
+  book(now, route, header.length, verdict);
 }
 
 void LanePolicer::populate(CapId cap) {

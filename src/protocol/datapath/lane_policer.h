@@ -59,8 +59,11 @@ class LanePolicer {
   void start_waiting(Instant now, const PacketHeader& header, const Charge& charge);
   void stop_waiting(const Charge& charge);
 
-  // Books a packet that can be neither policed nor held.
-  void drop(Instant now, const PacketHeader& header, const Charge& charge);
+  // Books a packet that can be neither policed nor held. Only one that no cap is enforced on may pass.
+  void refuse(Instant now, const PacketHeader& header, const Charge& charge, Verdict verdict);
+  void drop(Instant now, const PacketHeader& header, const Charge& charge) {
+    refuse(now, header, charge, Verdict::kDrop);
+  }
 
   // ---- The control thread
 

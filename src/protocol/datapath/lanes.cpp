@@ -135,12 +135,16 @@ void Lanes::set_limits(Instant now, GroupId group, const GroupLimits& before) {
     LaneTerms& terms = terms_[cap];
     terms.cap_bytes.update(static_cast<float>(limits.cap(direction).bits_per_second) / 8);
     const std::uint8_t was = terms.flags.get();
-    const std::uint8_t flags = (was & ~(LaneTerms::kUncapped | LaneTerms::kShadow)) |
-                               (limits.cap(direction) == kUnlimited ? LaneTerms::kUncapped : 0) |
+    // A worker may just have found a packet in a slot that closes. One that refused nothing goes on so.
+    constexpr std::uint8_t kUnenforced = LaneTerms::kUncapped | LaneTerms::kShadow;
+    const bool lingers = limits == GroupLimits{} && (was & kUnenforced) != 0;
+    const std::uint8_t flags = (was & ~kUnenforced) |
+                               (lingers || limits.cap(direction) == kUnlimited ? LaneTerms::kUncapped : 0) |
                                (limits.shadow ? LaneTerms::kShadow : 0);
-    if (flags != was || limits.parent != terms.parent.get()) {
+    const GroupId parent = lingers ? terms.parent.get() : limits.parent;
+    if (flags != was || parent != terms.parent.get()) {
       terms.flags.set(flags);
-      terms.parent.set(limits.parent);
+      terms.parent.set(parent);
       buckets_.recall(cap);
     }
     if (Gate* const gate = gates_.find(cap)) {

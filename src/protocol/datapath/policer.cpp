@@ -52,11 +52,19 @@ Duration Policer::time_unread(Instant now) const {
 Decision Policer::admit(Instant now, const PacketHeader& header, const Charge& charge) {
   const QueueKey key{charge.source, charge.destination};
   const Decision decision = offer(now, key, path_of(now, key), header);
-  if (decision.verdict == Verdict::kDrop) return decision;
+  if (decision.verdict != Verdict::kDrop) offer_ghosts(now, header, charge);
+  return decision;
+}
+
+void Policer::measure(Instant now, const PacketHeader& header, const Charge& charge) {
+  admit(now, {}, {}, {});  // Catches up.
+  offer_ghosts(now, header, charge);
+}
+
+void Policer::offer_ghosts(Instant now, const PacketHeader& header, const Charge& charge) {
   for (const QueueKey ghosts :
        {QueueKey{charge.source, kNoGroup, true}, {kNoGroup, charge.destination, true}})
     std::ignore = offer(now, ghosts, path_of(now, ghosts), header);
-  return decision;
 }
 
 Path Policer::path_of(Instant now, QueueKey key) {

@@ -30,6 +30,9 @@ class Policer {
   void admit(Instant now, std::span<const PacketHeader> packets, std::span<const Charge> charges,
              std::span<Decision> decisions, Duration waited = {});
 
+  // For a packet that has left already: puts it to its shadow caps alone.
+  void measure(Instant now, const PacketHeader& header, const Charge& charge);
+
   // Appends the verdict for each held packet whose wait has ended. Due at next_deadline().
   void release(Instant now, std::vector<Decision>& decisions);
 
@@ -73,6 +76,7 @@ class Policer {
  private:
   // ---- Arrivals (policer.cpp)
   [[nodiscard]] Decision admit(Instant now, const PacketHeader& header, const Charge& charge);
+  void offer_ghosts(Instant now, const PacketHeader& header, const Charge& charge);
   [[nodiscard]] Path path_of(Instant now, QueueKey key);
   void keep_up(Instant now);
   [[nodiscard]] Duration time_unread(Instant now) const;

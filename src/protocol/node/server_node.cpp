@@ -15,7 +15,8 @@ class ServerNode::Parts {
  public:
   Parts(Instant now, const ServerOptions& options, Outbox& outbox)
       : id(options.id),
-        feed(options.id, options.seeds, options.seed, outbox, options.offload, options.offload_urgently),
+        feed(options.id, options.seeds, options.seed, outbox, options.offload, options.offload_urgently,
+             [this](Instant at) { apply_limits(at); }),
         witness(options.seed, options.disk, outbox),
         lease(now, options.id, options.seed, options.disk, outbox),
         policer(options.seed),
@@ -30,15 +31,21 @@ class ServerNode::Parts {
     post_bulletin(now);
   }
 
-  // The version goes last, because the lease client tells others that it is in force.
-  void apply_config(Instant now) {
+  void apply_limits(Instant now) {
+    if (feed.version() != applied_version || feed.is_writing()) coordinator.outdate_charges();
     const ConfigUpdate update = feed.take_update();
+    region_changed |= update.region_changed;
     update.apply(feed, [&](GroupId group, const GroupLimits& limits) {
       policer.gates().set_limits(now, group, limits);
     });
+  }
+
+  // The version goes last, because the lease client tells others that it is in force.
+  void apply_config(Instant now) {
+    apply_limits(now);
     if (feed.version() == applied_version) return;
     coordinator.follow_table(now);
-    if (update.region_changed || applied_version == 0) {
+    if (std::exchange(region_changed, false) || applied_version == 0) {
       ++region_changes;
       slices.set_region(now, feed.region());
       lease.set_region(feed.region());
@@ -127,6 +134,7 @@ class ServerNode::Parts {
 
   std::uint64_t applied_version = 0;
   std::uint64_t region_changes = 0;
+  bool region_changed = false;  // Since `applied_version`.
   LeaseTerms shared_terms;
   bool leaving = false;
   bool drained = false;

@@ -8,6 +8,8 @@ namespace {
 
 constexpr std::size_t kRun = 64;  // Packets whose waits for memory overlap.
 
+constexpr std::size_t kMostGhosts = kMaxHeldPackets / 2;
+
 // A release with little room still passes so many waiters on to the control thread.
 constexpr std::size_t kFewestWaitersServed = 256;
 
@@ -40,7 +42,8 @@ Worker::Worker(Instant now, Lanes& lanes, const AddressTable& addresses, const B
       policer_(lanes, seed),
       talkers_(sample_talkers ? std::make_unique<TalkerSampler>(now, seed) : nullptr),
       requests_(kMaxHeldPackets),
-      replies_(kMaxHeldPackets) {}
+      replies_(kMaxHeldPackets),
+      ghosts_(kMostGhosts) {}
 
 void Worker::begin(Instant now) {
   if (std::exchange(in_batch_, true)) return;
@@ -137,10 +140,20 @@ void Worker::police(Instant now, std::span<const PacketHeader> packets, std::spa
 inline Decision Worker::police_one(Instant now, const PacketHeader& header, const Charge& charge) {
   if (const std::optional<Verdict> verdict = decide_unknown(charge)) return {*verdict};
   if (held_.size() > 0 && is_behind_line(now, charge)) return hold(now, header, charge, {});
-  const LanePolicer::Ruling ruling = policer_.police(now, header, charge);
+  const LanePolicer::Ruling ruling = rule(now, header, charge);
   if (ruling.verdict == Verdict::kHold) return hold(now, header, charge, ruling.overflowed);
-  used_credit_ |= passes(ruling.verdict) && policer_.may_draw();
   return {ruling.verdict};
+}
+
+// A packet that no cap is enforced on is never held, as a held packet can be lost.
+inline LanePolicer::Ruling Worker::rule(Instant now, const PacketHeader& header, const Charge& charge) {
+  const LanePolicer::Ruling ruling = policer_.police(now, header, charge);
+  used_credit_ |= passes(ruling.verdict) && policer_.may_draw();
+  if (ruling.verdict != Verdict::kHold || !policer_.is_current() || policer_.is_enforced(charge))
+    return ruling;
+  if (!ghosts_.push({header, charge, ruling.overflowed}))
+    policer_.refuse(now, header, charge, Verdict::kForward);
+  return {Verdict::kForward};
 }
 
 // What was a shadow group or unlimited when the server last heard may be capped by now, so it is then
@@ -192,8 +205,9 @@ Decision Worker::hold(Instant now, const PacketHeader& header, const Charge& cha
 }
 
 bool Worker::must_defer(Instant now, const HeldLines::Line& line) const {
-  return line.overflowed_at == now || !policer_.may_draw() ||
-         !policer_.has_lanes({line.source, line.destination});
+  const Charge charge{line.source, line.destination};
+  return (line.overflowed_at == now || !policer_.may_draw() || !policer_.has_lanes(charge)) &&
+         policer_.is_enforced(charge);
 }
 
 void Worker::defer(Instant now, Ticket ticket, Overflows overflowed) {
@@ -213,7 +227,8 @@ std::size_t Worker::release(Instant now, std::span<Decision> released) {
   if (held_.size() == 0) return 0;
   begin(now);
   std::size_t count = 0;
-  for (Reply reply; count < released.size() && replies_.pop(reply);) released[count++] = take_reply(reply);
+  for (Reply reply; count < released.size() && replies_.pop(reply);)
+    released[count++] = take_reply(reply, /*is_prompt=*/false);
   steps_left_ = std::max(kFewestWaitersServed, released.size() - count);
   for (HeldLines::Line* const line : held_.with_waiters()) {
     if (steps_left_ == 0) break;
@@ -224,13 +239,24 @@ std::size_t Worker::release(Instant now, std::span<Decision> released) {
   return count;
 }
 
-Decision Worker::take_reply(const Reply& reply) {
+// Order is kept only within a line, so a packet whose address has changed group or ceiling must not leave.
+// Only a look-up can tell: later packets go by a changed table before its version says so.
+bool Worker::drop_if_regrouped(const PacketHeader& header, const Charge& charge) {
+  const Charge present = charge_of(header);
+  if (present.source == charge.source && present.destination == charge.destination) return false;
+  fates_.lose(charge, Fates::kUnsent);
+  return true;
+}
+
+Decision Worker::take_reply(const Reply& reply, bool is_prompt) {
   ++replies_taken_;
-  const HeldLines::Packet& packet = held_[reply.decision.ticket];
+  const HeldLines::Packet packet = held_[reply.decision.ticket];
   const Charge charge{packet.line->source, packet.line->destination, packet.header.length};
   --packet.line->deferred;
   held_.remove(reply.decision.ticket);
+  if (reply.is_unjudged) fates_.lose(charge, Fates::kUnsent);
   if (!passes(reply.decision.verdict)) return reply.decision;
+  if (!is_prompt && drop_if_regrouped(packet.header, charge)) return {Verdict::kDrop, reply.decision.ticket};
   fates_.pass(charge);
   if (deadline_ == kNever) revocations_ = reply.revocations;
   deadline_ = std::min(deadline_, reply.deadline);
@@ -240,7 +266,7 @@ Decision Worker::take_reply(const Reply& reply) {
 // For replies that all answer packets of the admission that wrote `decisions`.
 void Worker::take_prompt_replies(std::span<Decision> decisions) {
   replies_.consume_all([&](const Reply& reply) {
-    decisions[held_[reply.decision.ticket].place] = {take_reply(reply).verdict};
+    decisions[held_[reply.decision.ticket].place] = {take_reply(reply, /*is_prompt=*/true).verdict};
     if (talkers_) talkers_->release({&reply.decision, 1});
   });
 }
@@ -253,21 +279,18 @@ std::size_t Worker::serve_waiters(Instant now, HeldLines::Line& line, std::span<
     const Ticket ticket = line.first_waiting;
     const PacketHeader& header = held_[ticket].header;
     held_.stop_waiting(line);
-    const Charge charge = charge_of(header);
-    if (line.deferred == 0) policer_.stop_waiting({line.source, line.destination, header.length});
-    // Order is kept only within a line, so a packet whose address has changed group must not leave.
+    const Charge charge{line.source, line.destination, header.length};
+    if (line.deferred == 0) policer_.stop_waiting(charge);
     LanePolicer::Ruling ruling{Verdict::kDrop};
     if (line.abandoned) {
       policer_.drop(now, header, charge);
-    } else if (charge.source == line.source && charge.destination == line.destination &&
-               now < bulletin_.serves_until.get()) {
-      ruling = line.deferred > 0 ? LanePolicer::Ruling{Verdict::kHold} : policer_.police(now, header, charge);
+    } else if (now < bulletin_.serves_until.get() && !drop_if_regrouped(header, charge)) {
+      ruling = line.deferred > 0 ? LanePolicer::Ruling{Verdict::kHold} : rule(now, header, charge);
     }
     if (ruling.verdict == Verdict::kHold) {
       defer(now, ticket, ruling.overflowed);
       continue;
     }
-    used_credit_ |= passes(ruling.verdict) && policer_.may_draw();
     if (passes(ruling.verdict)) fates_.pass(charge);
     held_.remove(ticket);
     released[count++] = {ruling.verdict, ticket};

@@ -103,8 +103,15 @@ class Worker {
     std::uint32_t table_version = 0;  // No later than that of `charge`.
     Instant at;
   };
+  // A shadow packet that has left, and that its lanes could not judge.
+  struct Ghost {
+    PacketHeader header;
+    Charge charge;
+    Overflows overflowed{};
+  };
   struct Reply {
     Decision decision;
+    bool is_unjudged = false;  // It is dropped, and no cap has counted that.
     Instant deadline;
     std::uint64_t revocations = 0;  // A later one voids the deadline.
   };
@@ -130,13 +137,15 @@ class Worker {
   template <std::size_t kEnds>
   [[nodiscard]] std::uint64_t spend_credit(std::span<const Charge> charges);
   [[nodiscard]] Decision police_one(Instant now, const PacketHeader& header, const Charge& charge);
+  [[nodiscard]] LanePolicer::Ruling rule(Instant now, const PacketHeader& header, const Charge& charge);
   [[nodiscard]] std::optional<Verdict> decide_unknown(const Charge& charge);
   [[nodiscard]] bool is_behind_line(Instant now, const Charge& charge);
   [[nodiscard]] Decision hold(Instant now, const PacketHeader& header, const Charge& charge,
                               Overflows overflowed);
   void defer(Instant now, Ticket ticket, Overflows overflowed);
   [[nodiscard]] bool must_defer(Instant now, const HeldLines::Line& line) const;
-  [[nodiscard]] Decision take_reply(const Reply& reply);
+  [[nodiscard]] Decision take_reply(const Reply& reply, bool is_prompt);
+  [[nodiscard]] bool drop_if_regrouped(const PacketHeader& header, const Charge& charge);
   void take_prompt_replies(std::span<Decision> decisions);
   [[nodiscard]] std::size_t serve_waiters(Instant now, HeldLines::Line& line, std::span<Decision> released);
   [[nodiscard]] Charge charge_of(const PacketHeader& header);
@@ -166,6 +175,7 @@ class Worker {
   alignas(64) std::atomic<std::uint64_t> replies_sent_ = 0;  // Their packets have left, or been dropped.
   boost::lockfree::spsc_queue<Request> requests_;
   boost::lockfree::spsc_queue<Reply> replies_;
+  boost::lockfree::spsc_queue<Ghost> ghosts_;
 };
 
 }  // namespace tidegate

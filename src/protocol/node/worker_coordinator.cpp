@@ -48,7 +48,8 @@ void WorkerCoordinator::take_requests(Instant now, OnHold on_hold) {
   served_at_ = now;
   behind_ = false;
   std::size_t backlog = 0;
-  for (const auto& worker : workers_) backlog += worker->requests_.read_available();
+  for (const auto& worker : workers_)
+    backlog += worker->requests_.read_available() + worker->ghosts_.read_available();
   many_requests_ = backlog >= kManyRequests;
   for (std::uint32_t i = 0; i < workers_.size(); ++i) take_requests(now, i, on_hold);
   if (backlog > kPressingRequests && threaded_) lanes_.press(now);
@@ -61,16 +62,17 @@ void WorkerCoordinator::take_requests(Instant now, std::uint32_t index, OnHold o
   for (std::size_t left = std::min(waiting.read_available(), most); left > 0; --left) {
     Worker::Request request;
     waiting.pop(request);
-    for (const CapId cap : request.overflowed) {
-      if (cap != 0) lanes_.overflow(now, cap);
-    }
+    note_overflows(now, request.overflowed);
     // Order is kept only between the same groups, so a packet whose address has changed group must not leave.
     Charge charge = request.charge;
     if (request.table_version != bulletin_.table_version.load(std::memory_order_relaxed))
       addresses_.classify({&request.header, 1}, {&charge, 1});
+    if (charge.source != request.charge.source || charge.destination != request.charge.destination) {
+      answers_.push_back({{index, request.ticket}, Verdict::kDrop, /*is_unjudged=*/true});
+      continue;
+    }
     Decision decision;
-    if (charge.source == request.charge.source && charge.destination == request.charge.destination &&
-        serves(now))
+    if (serves(now))
       policer_.admit(now, {&request.header, 1}, {&charge, 1}, {&decision, 1}, now - request.at);
     if (decision.verdict != Verdict::kHold) {
       answers_.push_back({{index, request.ticket}, decision.verdict});
@@ -82,6 +84,22 @@ void WorkerCoordinator::take_requests(Instant now, std::uint32_t index, OnHold o
     on_hold(charge);
   }
   behind_ |= waiting.read_available() > most / 2;
+  take_ghosts(now, *workers_[index], most);
+}
+
+void WorkerCoordinator::take_ghosts(Instant now, Worker& worker, std::size_t most) {
+  Worker::Ghost ghost;
+  for (std::size_t left = most; left > 0 && worker.ghosts_.pop(ghost); --left) {
+    note_overflows(now, ghost.overflowed);
+    policer_.measure(now, ghost.header, ghost.charge);
+  }
+  behind_ |= worker.ghosts_.read_available() > most / 2;
+}
+
+void WorkerCoordinator::note_overflows(Instant now, const Worker::Overflows& overflowed) {
+  for (const CapId cap : overflowed) {
+    if (cap != 0) lanes_.overflow(now, cap);
+  }
 }
 
 void WorkerCoordinator::release(Instant now) {
@@ -103,7 +121,7 @@ void WorkerCoordinator::admit_here(Instant now, std::span<const PacketHeader> pa
     const bool may_overtake = worker.replies_.read_available() + worker.requests_.read_available() > 0;
     const std::size_t held = worker.held();
     worker.admit(now, packets.subspan(first, run.size()), run);
-    if (worker.held() == held) continue;
+    if (worker.held() == held && worker.ghosts_.read_available() == 0) continue;
     take_requests(now, on_hold);
     if (!may_overtake) worker.take_prompt_replies(run);
   }
@@ -144,9 +162,9 @@ void WorkerCoordinator::reply() {
   } else {
     for (const Answer& answer : answers_) ++replies_[answer.holder.worker];
   }
-  for (const auto& [holder, verdict] : answers_)
+  for (const auto& [holder, verdict, is_unjudged] : answers_)
     workers_[holder.worker]->replies_.push(
-        {{verdict, holder.ticket}, deadline, lanes_.buckets().revocations()});
+        {{verdict, holder.ticket}, is_unjudged, deadline, lanes_.buckets().revocations()});
   answers_.clear();
 }
 
@@ -188,8 +206,12 @@ void WorkerCoordinator::follow_limits(GroupId slot) {
   for (const auto& worker : workers_) worker->fates_.populate(cap_id(slot, Direction::kEgress));
 }
 
-void WorkerCoordinator::follow_table(Instant now) {
+void WorkerCoordinator::outdate_charges() {
   bulletin_.table_version = std::max(bulletin_.table_version + 1, 1U);
+}
+
+void WorkerCoordinator::follow_table(Instant now) {
+  outdate_charges();
   for (const Ticket ticket : held_.regrouped(addresses_)) policer_.evict(now, ticket);
 }
 

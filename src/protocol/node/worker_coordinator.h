@@ -51,8 +51,9 @@ class WorkerCoordinator {
   // Beside the Policer's own.
   [[nodiscard]] Instant next_deadline() const;
 
-  // Call it after the address table has changed.
+  // Call the first after the address table has changed, and the second while it changes.
   void follow_table(Instant now);
+  void outdate_charges();
 
   void collect_usage(std::vector<Usage>& usage);
   void collect_talks(std::vector<Talk>& talks);
@@ -67,6 +68,7 @@ class WorkerCoordinator {
   struct Answer {
     Holder holder;
     Verdict verdict = Verdict::kDrop;
+    bool is_unjudged = false;
   };
   struct InFlight {
     Policer::Departure departure;
@@ -75,6 +77,8 @@ class WorkerCoordinator {
   };
 
   void take_requests(Instant now, std::uint32_t index, OnHold on_hold);
+  void take_ghosts(Instant now, Worker& worker, std::size_t most);
+  void note_overflows(Instant now, const Worker::Overflows& overflowed);
   void reply();
   [[nodiscard]] bool serves(Instant now) const;
   void follow_limits(GroupId slot);

@@ -1,0 +1,131 @@
+// What becomes of a worker's packets when their address changes group or ceiling.
+#include <gmock/gmock.h>
+
+#include <numeric>
+
+#include "node/worker_rig.h"
+
+namespace tidegate {
+namespace {
+
+constexpr Rate kCap{80'000'000};
+constexpr Prefix kMember = Prefix::single(WorkerRig::member_of(1));
+constexpr std::uint32_t kLength = 1000;
+constexpr PacketHeader kPacket{WorkerRig::kOutside, WorkerRig::member_of(1), kLength};
+constexpr GroupLimits kShadow{.caps = {kCap, kCap}, .shadow = true, .serial = 1};
+constexpr GroupLimits kShadowCeiling{.caps = {kCap, kCap}, .shadow = true, .serial = 3, .parent = 1};
+
+// Far more than the slice has room for.
+constexpr std::size_t kBurst = 2'000;
+
+struct Books {
+  std::uint64_t offered = 0;
+  std::uint64_t forwarded = 0;
+  std::uint64_t dropped = 0;
+  std::uint64_t would_drop = 0;
+};
+
+Books books_of(WorkerRig& rig) {
+  std::vector<Usage> usage;
+  rig.coordinator.collect_usage(usage);
+  Books books;
+  for (const Usage& entry : usage) {
+    (entry.limits.shadow ? books.would_drop : books.dropped) +=
+        std::reduce(entry.dropped_bytes.begin(), entry.dropped_bytes.end());
+    if (entry.limits.parent != kNoGroup) continue;
+    books.offered += entry.offered_bytes;
+    books.forwarded += entry.forwarded_bytes;
+  }
+  return books;
+}
+
+// A heavy change is written by another thread, and the coordinator hears of it only at the end.
+TEST(Regrouping, NoHeldPacketFollowsThoseThatWentByTheNewGroup) {
+  for (const bool announced : {false, true}) {
+    WorkerRig rig(1, false, kCap);
+    rig.set_limits(2, {.caps = {kUnlimited, kUnlimited}, .serial = 2});
+    rig.offer(20ms, 1ms, 20, kLength);
+    rig.now += 5ms;
+    rig.control();
+    ASSERT_GT(rig.coordinator.worker(0).held(), 0);
+    rig.table.insert(kMember, 2);
+    if (announced) rig.coordinator.follow_table(rig.now);
+    rig.release_room = 0;
+    EXPECT_EQ(rig.batch(0, {kPacket}), kLength);
+    rig.release_room = kMaxHeldPackets;
+    rig.offer(1s, 1ms, 0, kLength);
+
+    EXPECT_EQ(rig.overtaken, 0) << announced;
+    const Books books = books_of(rig);
+    EXPECT_EQ(books.offered, 401 * kLength);
+    EXPECT_EQ(books.forwarded, rig.passed_bytes);
+  }
+}
+
+TEST(Regrouping, APacketThatIsDroppedOnItsWayToTheControlThreadIsCounted) {
+  WorkerRig rig(1, false, kCap);
+  rig.batch(0, std::vector(kBurst, kPacket));
+  rig.table.insert(kMember, 2);
+  rig.coordinator.follow_table(rig.now);
+  rig.offer(1s, 1ms, 0, kLength);
+  EXPECT_EQ(books_of(rig).offered, kBurst * kLength);
+}
+
+TEST(Regrouping, AShadowGroupLosesNothingAsACeilingComesAndGoes) {
+  WorkerRig rig(1, false, kCap);
+  rig.set_limits(1, kShadow);
+  rig.batch(0, std::vector(kBurst, kPacket));
+  rig.set_limits(3, kShadowCeiling);
+  rig.table.insert_ceiling(kMember, 3, 1);
+  rig.coordinator.follow_table(rig.now);
+  rig.offer(20ms, 1ms, 100, kLength);
+  rig.table.erase_ceiling(kMember);
+  rig.set_limits(3, {});
+  rig.coordinator.follow_table(rig.now);
+  rig.offer(1s, 1ms, 0, kLength);
+
+  EXPECT_EQ(rig.passed_bytes, 2 * kBurst * kLength);
+  EXPECT_EQ(rig.overtaken, 0);
+  const Books books = books_of(rig);
+  EXPECT_EQ(books.forwarded, rig.passed_bytes);
+  EXPECT_EQ(books.dropped, 0);
+  EXPECT_GT(books.would_drop, kBurst * kLength / 2);
+}
+
+TEST(Regrouping, AShadowGroupLosesNothingWhileTheControlThreadIsAway) {
+  WorkerRig rig(1, false, kCap);
+  rig.set_limits(1, kShadow);
+  const std::size_t count = 2 * std::size_t{kMaxHeldPackets};
+  EXPECT_EQ(rig.batch(0, std::vector(count, kPacket)), count * kLength);
+  rig.idle(1s);
+  EXPECT_GT(books_of(rig).would_drop, count * kLength / 100 * 99);
+}
+
+TEST(Regrouping, AFlowThatIsPutInShadowStopsWaiting) {
+  WorkerRig rig(1, false, kCap);
+  rig.offer(20ms, 1ms, 100, kLength);
+  rig.set_limits(1, kShadow);
+  rig.offer(20ms, 1ms, 100, kLength);
+  EXPECT_EQ(rig.coordinator.worker(0).held(), 0);
+  EXPECT_EQ(rig.overtaken, 0);
+}
+
+TEST(Regrouping, APacketThatWasLookedUpJustBeforeItsCeilingWentIsPolicedAsItWouldHaveBeen) {
+  const GroupLimits unlimited{.caps = {kUnlimited, kUnlimited}, .serial = 3, .parent = 1};
+  const GroupLimits enforced{.caps = {kCap, kCap}, .serial = 1};
+  for (const bool shadow : {true, false}) {
+    WorkerRig rig(1, true, kCap);
+    rig.set_limits(1, shadow ? kShadow : enforced);
+    rig.set_limits(3, shadow ? kShadowCeiling : unlimited);
+    rig.idle(100ms);
+    rig.set_limits(3, {});
+    const std::vector charges(kBurst, Charge{kNoGroup, 3, kLength});
+    std::vector<Decision> decisions(kBurst);
+    rig.coordinator.worker(0).admit(rig.now, std::vector(kBurst, kPacket), charges, decisions);
+    EXPECT_TRUE(passes(decisions.front().verdict));
+    EXPECT_EQ(passes(decisions.back().verdict), shadow);
+  }
+}
+
+}  // namespace
+}  // namespace tidegate
