@@ -2,6 +2,7 @@
 #include <atomic>
 #include <optional>
 
+#include "absl/cleanup/cleanup.h"
 #include "monitor/harvest.h"
 #include "monitor/keeper.h"
 #include "monitor/metrics.h"
@@ -54,7 +55,9 @@ class ServerMonitor final : public Monitor {
         alarm_(worker_.host()),
         keeper_(worker_.host().self, worker_.host().directory, worker_) {
     worker_.start([this](Instant now) { return turn(now); });
+    absl::Cleanup undo = [this] { worker_.stop(); };  // No destructor runs if the second thread cannot start.
     alarm_.start([this](Instant now) { return sample_at_interval_end(now); }, "alarm");
+    std::move(undo).Cancel();
   }
   ~ServerMonitor() override {
     alarm_.stop();
