@@ -156,7 +156,7 @@ void Account::note_ask(Instant now, ServerIndex server, const Ask& ask, const As
   const ServerView& view = fleet_.servers[server];
   const bool has_stalled =
       ask.after_stall || view.reach == Reach::kSilent || now < view.answered_again_at + tuning::kOverdue;
-  train_bytes_ = (arrives || has_stalled ? 0 : train_bytes_) + ask.bytes;
+  train_bytes_ = has_stalled ? 0 : (arrives ? 0 : train_bytes_) + ask.bytes;
   if (train_bytes_ > tuning::kHugeLump * bytes_per_second(kWholeCap, rate_) &&
       now > huge_at_.back() + tuning::kLumpGrowthTime) {
     std::ranges::rotate(huge_at_, huge_at_.begin() + 1);

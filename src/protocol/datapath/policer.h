@@ -33,6 +33,9 @@ class Policer {
   // A worker that has stalled may be reading its backlog until then.
   void expect_backlog(Instant until) { workers_backlog_until_ = std::max(workers_backlog_until_, until); }
 
+  // For a packet that has left already: puts it to its shadow caps alone.
+  void measure(Instant now, const PacketHeader& header, const Charge& charge);
+
   // Appends the verdict for each held packet whose wait has ended. Due at next_deadline().
   void release(Instant now, std::vector<Decision>& decisions);
 
@@ -76,6 +79,7 @@ class Policer {
  private:
   // ---- Arrivals (policer.cpp)
   [[nodiscard]] Decision admit(Instant now, const PacketHeader& header, const Charge& charge);
+  void offer_ghosts(Instant now, const PacketHeader& header, const Charge& charge);
   [[nodiscard]] Path path_of(Instant now, QueueKey key);
   void keep_up(Instant now);
   [[nodiscard]] Duration time_unread(Instant now) const;
