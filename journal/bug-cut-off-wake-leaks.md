@@ -42,6 +42,9 @@ Each row is 600 simulated wakes of a server that is cut off with one peer: on 4,
 
 **Cost.** None while a majority answers in time. In an outage each server sends 50 more messages a second, and 100 for the first 0.8 s. One that is cut off alone sends 25 a second to each peer. A heartbeat that a majority misses costs eight reminders and their answers.
 
+**Review.** An independent tester restarted the one peer as the stop began, and got 117 to 122%: a process without a table has no roster. It now reminds the peers of its region file from 0.3 s to 1 s after its start, and the backlog shows the stop
+(`ScriptedWake.APeerThatRestartsBehindThePartitionTellsItToo`). A server that wakes within 0.7 s of that start is still not told, as a shorter backlog may be the network's.
+
 **Tried.** Servers first checked in with the last peer to remind them. One reminder then took a server from its watcher, which reminded eight more, and that never settled: 421 messages a second for each of 1,000 servers, where 300 are allowed.
 
 ## Open: few peers reach it, and none of them can know that

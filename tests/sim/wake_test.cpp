@@ -95,6 +95,16 @@ TEST_P(ScriptedWake, APeerThatLostTheReplicasLongBeforeTellsItToo) {
   expect_no_leak();
 }
 
+// The peer has no table, and so no roster and no stamp of any node's.
+TEST_P(ScriptedWake, APeerThatRestartsBehindThePartitionTellsItToo) {
+  story.flood({0, 1});
+  story.script.fault(2s, "partition", "s0 s3");
+  story.script.fault(2s, "kill", "s3");
+  story.script.fault(2010ms, "start", "s3");
+  story.mishap(2s, kStoppedClock, "s0", 1s);
+  expect_no_leak();
+}
+
 // s1 watches no further than s2, which cannot reach s0.
 TEST_P(ScriptedWake, ACollectorTellsAServerThatNoOtherCanReach) {
   story.flood({0, 3});

@@ -22,6 +22,9 @@ class LeaseClient {
   LeaseClient(const LeaseClient&) = delete;
   LeaseClient& operator=(const LeaseClient&) = delete;
 
+  // The nodes that it knows of before it has a configuration.
+  void set_seeds(Instant now, const std::vector<NodeId>& seeds) { watch_.set_seeds(now, seeds); }
+
   // The configuration that the server enforces. Set a version's region before the version.
   void set_region(const Region& region);
   void set_version(Instant now, std::uint64_t version);

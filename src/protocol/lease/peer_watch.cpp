@@ -19,6 +19,11 @@ constexpr std::int64_t kMostWidenings = 8;
 // A second of any cap has room for a stop of this length.
 constexpr Duration kHarmlessLag = 8ms;
 
+// A replica or a peer that is awake has usually sent a table by then. Reminders without a stamp show a stop
+// only as a backlog, and these are twice as many as that takes.
+constexpr Duration kTimeForTable = 300ms;
+constexpr Duration kSeedsRemindedFor = 700ms;
+
 }  // namespace
 
 void PeerWatch::answer(Instant now, NodeId peer, const Majority& majority) {
@@ -39,6 +44,17 @@ void PeerWatch::on_reply(Instant now, NodeId peer, const wire::RollCallReply& re
     remind(now, peer, last);
 }
 
+void PeerWatch::set_seeds(Instant now, const std::vector<NodeId>& seeds) {
+  seeds_ = seeds;
+  std::erase_if(seeds_, [&](NodeId seed) { return seed.role != Role::kServer || seed == context_.self; });
+  seeds_from_ = now + kTimeForTable;
+}
+
+void PeerWatch::remind_seeds(Instant now) {
+  if (now < seeds_from_ || now >= seeds_from_ + kSeedsRemindedFor) return;
+  for (const NodeId peer : seeds_) remind(now, peer, {});
+}
+
 void PeerWatch::tick(Instant now, const Majority& majority) {
   if (now < majority.overdue_at) {
     began_ = kNever;
@@ -53,6 +69,7 @@ void PeerWatch::tick(Instant now, const Majority& majority) {
   const Duration gap = now < std::max(began_, passed_on_.at) + kQuickFor ? kReminderGap : kSlowGap;
   next_round_ = now + gap;
   const std::vector<NodeId>& servers = context_.roster.servers();
+  if (servers.empty()) return remind_seeds(now);
   const auto own = static_cast<std::size_t>(std::ranges::find(servers, context_.self) - servers.begin());
   if (own == servers.size()) return;
   peers_.resize(context_.roster.index_limit());

@@ -17,6 +17,9 @@ namespace tidegate::lease {
 // that follow it in the roster, up to the first that answers, and leaves the rest to that one. A side then
 // sends about one message a round for each server. One that answers gets roll calls instead of reminders,
 // which would hold up its workers.
+//
+// A process that gets no table has no roster either. For a while it reminds the peers of its region file, as
+// the one that could lend it a table may be asleep.
 class PeerWatch {
  public:
   explicit PeerWatch(ServerContext& context)
@@ -26,18 +29,24 @@ class PeerWatch {
   void answer(Instant now, NodeId peer, const Majority& majority);
   void on_reply(Instant now, NodeId peer, const wire::RollCallReply& reply);
 
+  void set_seeds(Instant now, const std::vector<NodeId>& seeds);
+
   void tick(Instant now, const Majority& majority);
   [[nodiscard]] Instant next_deadline(const Majority& majority) const {
     return std::max(next_round_, majority.overdue_at);
   }
 
  private:
+  void remind_seeds(Instant now);
   void remind(Instant now, NodeId peer, const Sighting& newest);
 
   ServerContext& context_;
   Sender reminders_;
   Sender calls_;
   Sender replies_;
+
+  std::vector<NodeId> seeds_;  // The servers among them.
+  Instant seeds_from_ = kNever;
 
   std::vector<Sighting> peers_;  // By server: its newest reply, as it arrived.
   Sighting passed_on_;           // The newest of a replica's stamps in any reply, as it first arrived.
