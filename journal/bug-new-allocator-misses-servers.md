@@ -13,3 +13,7 @@ and a change of allocators is refused if it would take such a server's majority.
 
 **Rejected.** Answering wherever a server speaks from: a second process under its name would get answers. Writing a move into the roster by itself: a stale file and a replaced server's old process would change the roster for good.
 So the newcomer still needs the right file.
+
+**Review.** Another tester replaced a region's only allocator with exit 0, and cut two servers off: the removal came before the newcomer's misses had lasted, and those servers had no majority left to take.
+The check now goes by each replica's last word, with 503 until a miss has lasted, and also refuses to remove a replica that such a server still reaches (`Slips.TheOnlyAllocatorThatAServerReachesStays`).
+The addition still cuts them off until the newcomer is mended or removed. Replacing an allocator that misses servers takes a removal and then an addition, as the refusal now says.

@@ -19,3 +19,6 @@ A firewall may forbid that datagram and pass real ones. So that verdict only fai
 `test_a_server_whose_gateway_is_dead_*` and `test_a_server_whose_firewall_*` failed before. They cover IPv4. An IPv6 neighbour or gateway, and an IPv6 gateway for IPv4, were each noticed in a run by hand. It costs a thread and two netlink calls for each next hop every 200 ms, and was not timed.
 
 **Not covered.** A loss beyond the first link, and one dead gateway of several. ICMP errors were not used: anybody can forge them, and one would withdraw a server.
+
+**Review.** An independent tester broke the watch on neighbours twice, each time stopping traffic that had passed before. With a rule that routes the tunnel's port another way, it judged by the wrong gateway. Behind a firewall that forbids the empty datagram, it never recovered.
+The kernel's tables now only raise a suspicion. The verdict needs the empty datagram itself to be waiting in the kernel, and ends when none is. `test_a_dead_gateway_that_datagrams_do_not_take_*` failed before. In those two setups a dead gateway goes unnoticed.

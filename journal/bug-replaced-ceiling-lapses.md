@@ -9,3 +9,5 @@
 **Test.** `GroupTable.AnotherThreadFindsAnAddressWhoseCeilingIsReplaced*`.
 
 **Cost.** While such an edit is written, packets of groups with ceilings take the slower look-up.
+
+**Review.** Another tester moved the address to a group that had never had a ceiling, whose packets skip the look-up of ceilings: 249 to 368%. An edit now turns that look-up on first, and the test moves the address each time.

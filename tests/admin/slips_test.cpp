@@ -90,6 +90,16 @@ TEST_F(Slips, NoChangeOfAllocatorsCutsAServerOffFromItsMajority) {
   EXPECT_TRUE(eventually([&] { return call("GET", "/v1/status").json["healthy"] == true; }));
 }
 
+// As when the only allocator is replaced by one that a server does not reach.
+TEST_F(Slips, TheOnlyAllocatorThatAServerReachesStays) {
+  exit_with(0, "tidegate fleet remove a2");
+  fault("partition", "s1", "a1");
+  ASSERT_TRUE(eventually(
+      [&] { return testing::Value(call("GET", "/v1/status").body, HasSubstr("out of touch with a1: s1")); }));
+  EXPECT_THAT(exit_with(1, "tidegate fleet remove a0"), HasSubstr("s1 would not reach a majority"));
+  exit_with(0, "tidegate fleet remove a1");
+}
+
 TEST_F(Slips, TheLastServerCannotBeDrained) {
   for (const char* server : {"s0", "s1"})
     EXPECT_EQ(call("DELETE", fmt::format("/v1/servers/{}", server)).status, 200);

@@ -36,6 +36,7 @@ TEST(GroupTable, AnotherThreadFindsAMovingMemberInOneOfItsGroups) {
   EXPECT_EQ(in_none, 0);
 }
 
+// Each time it also moves to a group that has never had a ceiling. Ceilings have the odd slots.
 TEST(GroupTable, AnotherThreadFindsAnAddressWhoseCeilingIsReplacedUnderOneOfThem) {
   std::vector<Prefix> members(1000);
   for (std::uint64_t n = 0; n < members.size(); ++n) members[n] = Prefix::single(Address::ipv6(1, 2 * n));
@@ -43,25 +44,26 @@ TEST(GroupTable, AnotherThreadFindsAnAddressWhoseCeilingIsReplacedUnderOneOfThem
   const auto put_under = [&](GroupId ceiling) {
     wire::TableEdit edit;
     append_member(*edit.mutable_removed_ceilings(), members.front());
-    edit.add_groups()->set_id(1);
+    edit.add_removed(to_gaps(pack_members(members)));
+    edit.add_groups()->set_id(ceiling - 1);
     edit.mutable_groups(0)->set_added_gaps(to_gaps(pack_members(members)));
     wire::GroupEdit& added = *edit.add_groups();
     added.set_id(ceiling);
-    added.set_parent(1);
+    added.set_parent(ceiling - 1);
     added.set_ingress_cap(10'000'000);
     added.set_added_gaps(to_gaps(pack_members({members.data(), 1})));
     table.edit(edit);
   };
-  put_under(2);
+  put_under(3);
   std::atomic<unsigned> looks = 0;
   std::atomic<unsigned> under_none = 0;
   const std::jthread worker([&](const std::stop_token& stop) {
     for (Quiescence::Reader reader(table.addresses().quiescence()); !stop.stop_requested(); ++looks) {
       reader.quiescent();
-      if (table.addresses().find(members.front().base) < 2) ++under_none;
+      if (table.addresses().find(members.front().base) % 2 == 0) ++under_none;
     }
   });
-  for (GroupId round = 0; round < 200 || looks < 1000; ++round) put_under(2 + round % 2);
+  for (GroupId round = 0; round < 200 || looks < 1000; ++round) put_under(5 + 2 * (round % 10'000));
   EXPECT_EQ(under_none, 0);
 }
 

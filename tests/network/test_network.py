@@ -205,6 +205,18 @@ class StockTunnels(unittest.TestCase):
                                          f"nft add rule ip wall out ip daddr {outer('border')} drop"],
                                      ("nft delete table ip wall", "s1"))
 
+    def test_a_dead_gateway_that_datagrams_do_not_take_stops_none(self):
+        rule = "ipproto udp dport 4789 table 100"
+        for thing, words in [("route", "default via 10.0.11.1 table 100"), ("rule", rule),
+                             ("route", f"{outer('border')} via 10.0.11.78")]:
+            run(f"ip {thing} add {words}", "s1")
+            self.addCleanup(run, f"ip {thing} del {words}", "s1")
+        with made_on("s1", lambda: socket.socket(type=socket.SOCK_DGRAM)) as other:
+            for _ in range(20):
+                other.sendto(b"", (outer("border"), 9))
+                time.sleep(0.2)
+                self.assertIsNotNone(health("s1", "/readyz"))
+
     def test_a_rolling_restart_loses_no_packet(self):
         run(f"ping -c 1 -w 30 {INNER['border'][0]}", "customer")
         with Flows() as flows:

@@ -2,13 +2,13 @@
 
 #include <algorithm>
 #include <nlohmann/json.hpp>
-#include <set>
 
 #include "admin/calls.h"
 #include "admin/routes.h"
 #include "base/excerpt.h"
 #include "base/status.h"
 #include "config/machine.h"
+#include "lease/reach.h"
 #include "net/endpoint.h"
 #include "node/allocator_node.h"
 
@@ -124,28 +124,26 @@ void fill(google::protobuf::RepeatedPtrField<wire::NodeSpec>& specs,
   }
 }
 
-// Leases need a majority too, and a newcomer may not reach a server that another replica misses.
-absl::Status check_reach(const FleetStatus& fleet, const std::vector<NodeId>& next) {
-  std::vector<NodeId> present;
-  std::set<NodeId> missed;
-  for (const FleetReplica& replica : fleet.replicas) {
-    present.push_back(replica.id);
-    missed.insert(replica.missed.begin(), replica.missed.end());
-  }
-  for (const NodeId server : missed) {
-    const auto has_majority_of = [&](const std::vector<NodeId>& list) {
-      const auto reaches = [&](const FleetReplica& replica) {
-        return replica.serving && std::ranges::count(list, replica.id) > 0 &&
-               std::ranges::count(replica.missed, server) == 0;
-      };
-      return 2 * std::ranges::count_if(fleet.replicas, reaches) > std::ssize(list);
+// Leases need a majority too. Nothing is known of what a newcomer reaches, but a lone replica has no other
+// way to grow.
+absl::Status check_reach(Instant now, const AllocatorNode& node, const std::vector<NodeId>& next) {
+  const std::vector<ReplicaEntry>& present = node.region().replicas;
+  if (present.size() == 1) return absl::OkStatus();
+  for (const RosterEntry& server : node.region().servers) {
+    const auto reaches = [&](NodeId replica) { return node.reach().reaches(now, replica, server.id); };
+    const std::ptrdiff_t before = std::ranges::count_if(present, reaches, &ReplicaEntry::id);
+    const std::ptrdiff_t after = std::ranges::count_if(next, reaches);
+    if (2 * after > std::ssize(next) || (2 * before <= std::ssize(present) && after >= before)) continue;
+    const std::string message = fmt::format(
+        "{0} would not reach a majority of the allocators. `tidegate status` names those that miss it: check "
+        "their "
+        "firewalls, and that their files give {0}'s address if it has moved, or remove them first",
+        to_string(server.id));
+    const auto has_missed_it = [&](const ReplicaEntry& replica) {
+      return std::ranges::count(node.reach().missed_by(now, replica.id), server.id) > 0;
     };
-    if (!has_majority_of(present) || has_majority_of(next)) continue;
-    return absl::AbortedError(
-        fmt::format("{0} would not reach a majority of the allocators. `tidegate status` names those that "
-                    "miss it: check their "
-                    "firewalls, and that their files give {0}'s address if it has moved",
-                    to_string(server)));
+    return std::ranges::any_of(present, has_missed_it) ? absl::AbortedError(message)
+                                                       : absl::UnavailableError(message);
   }
   return absl::OkStatus();
 }
@@ -161,7 +159,7 @@ absl::Status plan_replicas(Instant now, const AllocatorNode& node, NodeId id, co
   if (const absl::Status safe = node.check_replica_change(now, ids); !safe.ok()) {
     return absl::IsUnavailable(safe) ? safe : absl::AbortedError(safe.message());
   }
-  if (next != node.region().replicas) TIDEGATE_TRY(check_reach(node.status(now), ids));
+  if (next != node.region().replicas) TIDEGATE_TRY(check_reach(now, node, ids));
   if (next.size() < node.region().replicas.size()) TIDEGATE_TRY(may_leave(id, ids));
   fill(*change.mutable_replicas(), node.region().replicas);
   fill(*change.mutable_next_replicas(), next);

@@ -125,6 +125,10 @@ void GroupTable::write(const wire::TableEdit& edit) {
     const GroupId parent = limits_[slot].parent;
     parent == kNoGroup ? writer.write(member, slot) : addresses_.insert_ceiling(member, slot, parent);
   };
+  // An address that moves here keeps its old ceiling until it gets the new one.
+  for (const wire::GroupEdit& group : edit.groups()) {
+    if (has_valid_slots(group) && group.parent() != kNoGroup) addresses_.expect_ceilings(group.parent());
+  }
   for (const Prefix& member : removed_ceilings(edit)) addresses_.erase_ceiling(member);
   for_each_removed(edit, [&](const Prefix& member) { writer.write(member, kNoGroup); });
   for (const wire::GroupEdit& group : edit.groups()) {

@@ -33,14 +33,18 @@ void Reach::note(Instant now, NodeId replica, const std::string& unreached,
   const Report last = std::exchange(reports_[replica], {now, unreached});
   if (unreached.empty()) return;
   for (const NodeId server : servers) {
-    const auto reaches = [&](const auto& other) {
-      return now < other.second.at + kReportLife && !has(other.second.unreached, server);
-    };
-    if (!has(unreached, server) || std::ranges::none_of(reports_, reaches)) continue;
+    const auto is_reached_by = [&](const auto& other) { return reaches(now, other.first, server); };
+    if (!has(unreached, server) || std::ranges::none_of(reports_, is_reached_by)) continue;
     const auto known = last.missed_since.find(server);
     const bool goes_on = known != last.missed_since.end() && now < last.at + kReportLife;
     reports_[replica].missed_since[server] = goes_on ? known->second : now;
   }
+}
+
+bool Reach::reaches(Instant now, NodeId replica, NodeId server) const {
+  const auto report = reports_.find(replica);
+  return report != reports_.end() && now < report->second.at + kReportLife &&
+         !has(report->second.unreached, server);
 }
 
 std::vector<NodeId> Reach::missed_by(Instant now, NodeId replica) const {

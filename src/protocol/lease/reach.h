@@ -20,6 +20,9 @@ class Reach {
   // `servers` is the roster. Call it for this replica's own list too.
   void note(Instant now, NodeId replica, const std::string& unreached, const std::vector<NodeId>& servers);
 
+  // By its last word, which is recent.
+  [[nodiscard]] bool reaches(Instant now, NodeId replica, NodeId server) const;
+
   // Only those for which it has lasted. None for a replica that has fallen silent.
   [[nodiscard]] std::vector<NodeId> missed_by(Instant now, NodeId replica) const;
 

@@ -408,6 +408,8 @@ FleetStatus AllocatorNode::status(Instant now) const {
 
 const consensus::Replica& AllocatorNode::replica() const { return parts_->replica; }
 
+const lease::Reach& AllocatorNode::reach() const { return parts_->lease.reach(); }
+
 const OwnerLease& AllocatorNode::owner_lease() const { return parts_->lease.owner_lease(); }
 
 std::vector<std::string> AllocatorNode::take_news() {

@@ -253,7 +253,11 @@ void AddressTable::insert_ceiling(const Prefix& prefix, GroupId slot, GroupId pa
     prefix.base.family == Family::kIpv4 ? ceilings.ipv4.insert(prefix, slot)
                                         : ceilings.ipv6.insert(prefix, slot);
   });
-  std::uint64_t& bits = ceilings.parents[parent / 64];
+  expect_ceilings(parent);
+}
+
+void AddressTable::expect_ceilings(GroupId parent) {
+  std::uint64_t& bits = families_->make_ceilings().parents.at(parent / 64);
   publish(bits, bits | std::uint64_t{1} << parent % 64);
 }
 

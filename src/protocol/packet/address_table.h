@@ -62,6 +62,9 @@ class AddressTable {
   void insert_ceiling(const Prefix& prefix, GroupId slot, GroupId parent);
   void erase_ceiling(const Prefix& prefix);
 
+  // Has the group's packets take that look-up from now on. Inserting a ceiling does so too.
+  void expect_ceilings(GroupId parent);
+
   // Runs `updates`, which erases `leaving` and inserts others. Until it returns, an address of `leaving` that
   // has no new group is found in its old one, so one that moves is never in none.
   void regroup(std::vector<Prefix> leaving, absl::FunctionRef<void()> updates) {

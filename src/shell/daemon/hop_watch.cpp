@@ -58,11 +58,14 @@ bool HopWatch::is_forbidden(Instant now, Watched& watched) {
   return now < watched.forbidden_until;
 }
 
+// The kernel's tables only raise the suspicion, as rules may send datagrams another way than they show. The
+// proof is a knock that waits, which also keeps the kernel asking.
 void HopWatch::look_at_neighbour(Instant now, Watched& watched) {
-  const Neighbour neighbour = neighbour_on_the_way(watched.hop.source(), watched.hop.address());
-  if (neighbour == Neighbour::kGivenUpOn) watched.hop.knock();
+  const NextHop& hop = watched.hop;
+  const bool suspected = is_unresolved(hop.source(), hop.address());
+  if (suspected && !hop.knock_waits()) hop.knock();
   watched.unresolved_since =
-      neighbour == Neighbour::kUsable ? kNever : std::min(watched.unresolved_since, now);
+      suspected && hop.knock_waits() ? std::min(watched.unresolved_since, now) : kNever;
   watched.hop.signs().unanswered = now - kUnansweredAfter >= watched.unresolved_since;
   watched.looking = false;
 }

@@ -1,5 +1,8 @@
 #include "daemon/next_hop.h"
 
+#include <linux/sockios.h>
+#include <sys/ioctl.h>
+
 #include <cerrno>
 #include <cstdint>
 
@@ -24,11 +27,19 @@ absl::StatusOr<NextHop> NextHop::open(const Endpoint& listen, const Endpoint& ad
     enlarge_buffers(outlet, buffer_bytes);
     set_option(outlet, SOL_SOCKET, SO_RCVBUF, 0);  // Nobody reads it.
   }
+  hop.knocker_ = open_udp_sender(hop.source_);
+  if (!hop.knocker_) return errno_status("cannot open a socket for " + address.to_string());
+  set_option(hop.knocker_, SOL_SOCKET, SO_RCVBUF, 0);
   return hop;
 }
 
 bool NextHop::knock() const {
-  return sendto(outlets_[0].get(), "", 0, 0, address_.data(), address_.size()) == 0 || errno != EPERM;
+  return sendto(knocker_.get(), "", 0, 0, address_.data(), address_.size()) == 0 || errno != EPERM;
+}
+
+bool NextHop::knock_waits() const {
+  int bytes = 0;
+  return ioctl(knocker_.get(), SIOCOUTQ, &bytes) == 0 && bytes > 0;
 }
 
 // Connecting sends nothing. A probe that fails for want of descriptors or memory says nothing of the route.

@@ -44,10 +44,14 @@ class NextHop {
   // Sends an empty datagram, which no tunnel accepts. Returns false if a firewall of this machine forbids it.
   bool knock() const;  // NOLINT(modernize-use-nodiscard)
 
+  // Whether the kernel still holds one of those.
+  [[nodiscard]] bool knock_waits() const;
+
  private:
   Endpoint source_;
   Endpoint address_;
   std::vector<Fd> outlets_;
+  Fd knocker_;
   std::unique_ptr<Signs> signs_ = std::make_unique<Signs>();
 };
 

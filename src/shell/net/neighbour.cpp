@@ -68,7 +68,7 @@ std::optional<Record<Head>> ask(std::uint16_t type, const Record<Head>& question
 
 }  // namespace
 
-Neighbour neighbour_on_the_way(const Endpoint& source, const Endpoint& destination) {
+bool is_unresolved(const Endpoint& source, const Endpoint& destination) {
   const Address host = destination.host();
   const auto bits = static_cast<std::uint8_t>(address_bits(host.family));
   std::uint8_t family = host.family == Family::kIpv4 ? AF_INET : AF_INET6;
@@ -82,8 +82,7 @@ Neighbour neighbour_on_the_way(const Endpoint& source, const Endpoint& destinati
     question.attributes[RTA_SRC] = bytes_of_host(source.host());
   }
   const auto route = ask(RTM_GETROUTE, question);
-  if (!route || route->head.rtm_type != RTN_UNICAST || !route->attributes.contains(RTA_OIF))
-    return Neighbour::kUsable;
+  if (!route || route->head.rtm_type != RTN_UNICAST || !route->attributes.contains(RTA_OIF)) return false;
   if (route->attributes.contains(RTA_GATEWAY)) neighbour = route->attributes.at(RTA_GATEWAY);
   if (route->attributes.contains(RTA_VIA)) {  // A gateway of the other family.
     family = static_cast<std::uint8_t>(read_as<sa_family_t>(route->attributes.at(RTA_VIA)));
@@ -93,8 +92,7 @@ Neighbour neighbour_on_the_way(const Endpoint& source, const Endpoint& destinati
   const int interface = read_as<int>(route->attributes.at(RTA_OIF));
   const auto entry = ask(
       RTM_GETNEIGH, Record<ndmsg>{{.ndm_family = family, .ndm_ifindex = interface}, {{NDA_DST, neighbour}}});
-  if (entry && entry->head.ndm_state == NUD_INCOMPLETE) return Neighbour::kAskedFor;
-  return entry && entry->head.ndm_state == NUD_FAILED ? Neighbour::kGivenUpOn : Neighbour::kUsable;
+  return entry && (entry->head.ndm_state & (NUD_INCOMPLETE | NUD_FAILED)) != 0;
 }
 
 }  // namespace tidegate
