@@ -42,6 +42,9 @@
 - The brake alone mended the flood, but left full ceilings at 6 to 16%: reports, advice and repeats still swamped the owner.
 - Spacing plans by the backlog's peak made one stall of 50 ms cost 97 ms of a cap. They go by its mean.
 
+**Review.** `SwampedOwner.GetsOverTheRecordedFlood` gave the flooded cap 82.5% once its timing was redrawn. When its flows turned thin, `LeapFilter` took the demand that their reports handed to the pool for a leap, and hid it.
+The cap then looked hardly full, the flows looked dense again, and each plan undid the last. The filter now believes what is handed over (`LeapFilter.BelievesDemandThatTheReportsHandOver`), and that run passed.
+
 ## On real processes
 
 A rehearsal of one group with 350 full ceilings on 8 servers, on eight cores of a busy host, gave bystanders 74 to 83% at 0f7d257 and 66 to 84% with the brake. Traffic under its cap lost 12 to 25% on both.

@@ -286,6 +286,7 @@ Plan Account::make_plan(Instant now, std::vector<Stranded>& stranded) {
   const Demand pooled =
       leaps_.steady(now, {.pooled = pooled_demand(now),
                           .asked_at = std::max(pooled_.last_arrival(), handed_over_until_),
+                          .handed_over = now < handed_over_until_ ? handed_over_ : 0,
                           .has_long_queue = shaper_.wait(now, shaper_.rate()) > tuning::kOverdue,
                           .claims = claims_,
                           .cap = bytes_per_second(kWholeCap, rate_),
