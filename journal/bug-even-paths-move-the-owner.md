@@ -9,3 +9,5 @@
 **Test.** `EvenLongPaths.GiveNoReasonToMoveTheOwner`. Without the fix its three seeds move the owner 6, 5 and 5 times, with seconds of 81 to 89%. With it, five mixes of delay, jitter and work that had moved the owner move it no more, and keep the floor.
 
 **Cost.** None measured. The same edge now lies at 55 ms, beyond the paths that are promised for.
+
+**Review.** Simulated for 12 s each on 4 and 8 servers, with round trips of 30 to 48 ms, up to 4 ms of jitter each way, and 10 to 200 µs of work for each message and step: the owner moved in none of 104 mixes.
