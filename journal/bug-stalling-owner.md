@@ -4,15 +4,16 @@
 
 **Cause.** Each stall was shorter than the others' patience, and earned more of it. The servers' grades leave stalls out on purpose.
 
-**Fix.** Each replica adds up how late its own 20 ms timer fires, with a memory of 2 s (`lease/stall_meter.h`), and lowers its placement once that passes 5% of the time. The usual challenge then replaces it, by a replica that stalls less.
-Lateness under 10 ms is a busy loop's, and does not count. One stall counts for 40 ms at most. By arithmetic, full weight would let 120 ms once a second unseat each owner in turn, which `Succession.OwnersThatOftenStallAreGivenMoreTime` forbids.
+**Fix.** Each replica notes when it has not run for over 15 ms, though a timer was due after 5 (`lease/stall_meter.h`). It adds up the stalls that follow another within 950 ms, with a memory of 1 s, and lowers its placement once they pass 5% of the time.
+The usual challenge then replaces it, by a replica that stalls less. One stall counts for 55 ms at most, so it takes three. Rarer ones count for nothing, or 120 ms once a second would unseat each owner in turn, which `Succession.OwnersThatOftenStallAreGivenMoreTime` forbids.
 
-**Tests.** `Succession.AnOwnerThatKeepsStallingBrieflyIsReplacedForGood`; `Succession.StallsThatEveryReplicaSharesUnseatNobody`.
+**Tests.** `Succession.AnOwnerThatKeepsStallingBrieflyIsReplacedForGood`, `Succession.StallsThatEveryReplicaSharesUnseatNobody` and `StallingOwner.*`.
 
-**Cost.** One takeover, within 2 s for 60 ms in 300 and within 4 s for milder stalls. If the work itself makes each owner stall that much, owners change as they do for any other such cause, up to 32 s apart.
+**Cost.** One takeover. An idle allocator wakes every 5 ms. If the work itself makes each owner stall that much, owners change as they do for any other such cause, up to 32 s apart.
+Where every node stalls at random about once a second, for up to 30, 60 and 100 ms, 120 simulated seconds had 0, 2 and 12 takeovers, against none with the first version. A thin cap's mean moved by about 0.1 points, and its emptiest second went from 96, 86 and 82% to 96, 90 and 78%.
 
-**Review.** Its first test fails without the fix, and the first reproduction passes.
+**Review.** The first version measured the lateness of a 20 ms timer, with a memory of 2 s, and counted 40 ms of a stall at most. It had three faults, and all are mended:
 
-**Review.** A timer that was late behind slice messages counted too, so an overloaded owner was replaced for nothing: see [asks-swamp-the-owner](bug-asks-swamp-the-owner.md). That is mended.
-Still open: stalls of about 20 ms can fall into step with the timer, which is then never 10 ms late, and a thin cap stays at 86 to 90% (`FloorKnownIssue.AnOwnerWhoseStallsAreTooBriefToShow`). Nothing was tried.
-Of 100 random patterns, a third of them on the owner, 7 had a second of 82 to 89% that ended over 2 s after the first stall. The auditor allows that while the run of such seconds is under 2 s.
+- A timer that was late behind slice messages counted too, so an overloaded owner was replaced for nothing: see [asks-swamp-the-owner](bug-asks-swamp-the-owner.md).
+- Stalls of about 20 ms could fall into step with the timer, which was then never 10 ms late. A thin cap stayed at 86 to 90%.
+- An owner that stalled for 64 ms in every 389 was replaced only 2 s after its first stall. Of the first 200 seeds of that shape, 14 had a second of 79 to 88% later than that. None has now.

@@ -18,16 +18,6 @@ void expect_known_miss(std::string_view bug, const Plan& plan, const std::set<st
   });
 }
 
-// It stops for 22 ms in every 88, and each time its timer is under 10 ms late.
-TEST(FloorKnownIssue, AnOwnerWhoseStallsAreTooBriefToShow) {
-  expect_known_miss("stalling-owner", random_plan(61'000'186, Family::kShapes), {"floor", "owed"});
-}
-
-// It stops for 64 ms in every 389, and is replaced only 2 s after the first stall.
-TEST(FloorKnownIssue, AnOwnerWhoseStallsAreNoticedLate) {
-  expect_known_miss("stalling-owner", random_plan(262, Family::kShapes), {"owed"});
-}
-
 TEST(FloorKnownIssue, AQuietAddressThatStartsBesideAFlood) {
   expect_known_miss("flood-hurts-quiet-address", random_plan(1131, Family::kShapes), {"owed"});
 }
@@ -87,18 +77,6 @@ TEST(FloorKnownIssue, TrainsOnEvenShares) {
   for (const audit::UnleasedSpell& spell : region.play().unleased)
     poorest = std::min(poorest, spell.poorest_calm_second.value_or(1));
   known_issue::fails("thin-even-shares", [&] { EXPECT_GE(poorest, 0.9); });
-}
-
-// The auditor gives each new owner two more seconds, so this goes by the mean.
-TEST(FloorKnownIssue, OneOwnerAfterAnother) {
-  Sharers region(16, 8s);
-  region.offer(region.script.add_group("acme", mbps(10)), mbps(20), 4000, server_range(0, 16));
-  for (Duration at = 1s; at < 8s; at += 700ms) {
-    region.script.fault(at, "pause", "owner");
-    region.script.fault(at + 300ms, "resume", "all");
-  }
-  const double mean = region.play().watched.at(0).mean_rate;
-  known_issue::fails("owner-after-owner", [&] { EXPECT_GE(mean, 0.9); });
 }
 
 }  // namespace

@@ -9,8 +9,8 @@
 namespace tidegate::lease {
 namespace {
 
-// A deposed owner whose process speaks within this time had only stalled.
-constexpr Duration kLongestStall = 1s;
+// A longer stall unseats an owner anyway, and more patience would only keep the pools still for longer.
+[[nodiscard]] bool is_worth_waiting_out(Duration stall) { return stall < kMostPatience + kRollCallGap; }
 
 }  // namespace
 
@@ -20,7 +20,7 @@ void OwnerWatch::step(Instant now) {
   if (stall <= 2 * kRollCallGap) return;
   quiet_since_ = std::min(now, quiet_since_ + stall);
   called_at_ = std::min(now, called_at_ + stall);
-  note_gap(now, stall);
+  if (is_worth_waiting_out(stall)) note_gap(now, stall);
 }
 
 void OwnerWatch::set_ballot(Instant now, Ballot promised, bool open) {
@@ -28,7 +28,7 @@ void OwnerWatch::set_ballot(Instant now, Ballot promised, bool open) {
   if (owner() != owner_of(promised)) {
     const bool silent = in_office_ && now - quiet_since_ > 2 * kRollCallGap;
     deposed_ = silent ? stamp_ : std::nullopt;
-    deposed_at_ = now;
+    deposed_quiet_since_ = quiet_since_;
     placement_.reset();
   }
   // A ballot that it learns of while it starts is an old one, whose owner gets no fresh time.
@@ -54,7 +54,7 @@ void OwnerWatch::on_roll_call(Instant now, const wire::RollCall& call) {
 void OwnerWatch::on_presence(Instant now, const wire::Presence& presence) {
   if (!deposed_ || !Stamper::follows(presence.stamp(), *deposed_)) return;
   deposed_.reset();
-  if (now < deposed_at_ + kLongestStall) note_gap(now, patience(now));
+  if (is_worth_waiting_out(now - deposed_quiet_since_)) note_gap(now, patience(now));
 }
 
 std::optional<NodeId> OwnerWatch::owner() const {

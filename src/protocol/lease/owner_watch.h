@@ -58,7 +58,7 @@ class OwnerWatch {
 
   // The last stamp of an owner that was replaced for its silence, and may only have stalled.
   std::optional<std::uint64_t> deposed_;
-  Instant deposed_at_ = kLongAgo;
+  Instant deposed_quiet_since_ = kLongAgo;
 };
 
 }  // namespace tidegate::lease

@@ -28,6 +28,7 @@ LeaseService::LeaseService(Instant now, NodeId self, std::uint64_t seed, Outbox&
       watch_(now),
       election_(self, quorum_, watch_, stamper_, outbox_),
       next_presence_(now),
+      stalls_(now),
       next_placement_(now) {}
 
 void LeaseService::set_region(Instant now, const Region& region) {
@@ -139,10 +140,12 @@ void LeaseService::settle(Instant now) {
   watch_.set_ballot(now, grantor_.promised(), open_);
   open_ = now >= opens_at();
   grantor_.set_open(open_);
+  stalls_.note(now);
   if (now >= next_placement_) {
-    stalls_.note(now, std::exchange(next_placement_, now + lease::kRollCallGap));
-    placement_ =
-        being_removed_ || lag_.is_behind(now, version_) ? 0 : stalls_.discount(grantor_.sum_of_grades(now));
+    next_placement_ = now + lease::kRollCallGap;
+    placement_ = being_removed_ || lag_.is_behind(now, version_)
+                     ? 0
+                     : stalls_.discount(now, grantor_.sum_of_grades(now));
     has_stragglers_ = grantor_.has_stragglers(now);
   }
   proposer_.set_profile({version_, placement_, being_removed_ || leave_by_ != kNever});
@@ -231,8 +234,8 @@ void LeaseService::announce(Instant now) {
 }
 
 Instant LeaseService::next_deadline() const {
-  return std::min({next_presence_, next_placement_, election_.next_deadline(), grantor_.next_deadline(),
-                   proposer_.next_deadline(), open_ ? kNever : opens_at()});
+  return std::min({next_presence_, next_placement_, stalls_.next_deadline(), election_.next_deadline(),
+                   grantor_.next_deadline(), proposer_.next_deadline(), open_ ? kNever : opens_at()});
 }
 
 PeerRecord LeaseService::peer(NodeId replica) const {

@@ -62,7 +62,7 @@ class LeaseService {
   void set_restart_bound(Instant now, std::uint64_t version);
 
   void receive(Instant now, NodeId from, const wire::LeaseMessage& message);
-  void note_other_work(Instant now) { stalls_.note(now, next_placement_); }
+  void note_other_work(Instant now) { stalls_.note(now); }
   void tick(Instant now);
   [[nodiscard]] Instant next_deadline() const;
 

@@ -8,33 +8,48 @@
 
 namespace tidegate::lease {
 
-// How much of the last few seconds a replica has lost to stalls, as under a CPU quota. An owner's pools stand
-// still in each, though none may be long enough for the others to give up on it, or for the servers to see a
-// slow path.
+// How much of the last second or so a replica has lost to stalls that recur, as under a CPU quota. An owner's
+// pools stand still in each, though none may be long enough for the others to give up on it, or for the
+// servers to see a slow path.
 class StallMeter {
  public:
-  // The replica runs, and has a timer that is due at `due`. A timer that is late behind other work shows no
-  // stall: any owner would have that work.
-  void note(Instant now, Instant due) {
-    const Duration stall = now - std::max(due, noted_at_);
-    lost_ *= std::exp(-to_seconds(now - std::exchange(noted_at_, now)) / to_seconds(kMemory));
-    if (stall > kShortest) lost_ += to_seconds(std::min(stall, kLongest)) / to_seconds(kMemory);
+  explicit StallMeter(Instant now) : due_(now) {}
+
+  // Call it whenever the replica runs: a timer that is late behind other work shows no stall, since any owner
+  // would have that work.
+  void note(Instant now) {
+    const Duration stall = now - std::exchange(due_, now + kCheckGap);
+    if (stall <= kShortest) return;
+    const Duration since = now - std::exchange(stalled_at_, now);
+    lost_ *= fade(since);
+    if (since < kRecurrence) lost_ += to_seconds(std::min(stall, kLongest)) / to_seconds(kMemory);
   }
 
-  // It falls by a quarter at 5.8% of the time, and by half at 7.1%.
-  [[nodiscard]] Placement discount(Placement placement) const {
-    if (lost_ <= kHarmless) return placement;
-    return static_cast<Placement>(std::ceil(placement * std::pow(kHarmless / lost_, 2)));
+  [[nodiscard]] Instant next_deadline() const { return due_; }
+
+  // It falls by a quarter at 5.8% of the time, and by half at 7.1%. It stands until the next stall is
+  // overdue.
+  [[nodiscard]] Placement discount(Instant now, Placement placement) const {
+    const double lost = lost_ * fade(std::max<Duration>(0s, now - stalled_at_ - kRecurrence));
+    if (lost <= kHarmless) return placement;
+    return static_cast<Placement>(std::ceil(placement * std::pow(kHarmless / lost, 2)));
   }
 
  private:
-  static constexpr Duration kMemory = 2s;
-  static constexpr Duration kShortest = 10ms;  // Less is a busy loop's turn, which any owner would have.
-  static constexpr Duration kLongest = 40ms;   // So that a rare long one, which patience is for, adds little.
+  static constexpr Duration kCheckGap = 5ms;      // With a longer one, stalls could hide between the checks.
+  static constexpr Duration kShortest = 10ms;     // Less is a busy loop's turn, which any owner would have.
+  static constexpr Duration kLongest = 55ms;      // So that it takes three stalls to unseat an owner.
+  static constexpr Duration kRecurrence = 950ms;  // Rarer ones are what the others' patience is for.
+  static constexpr Duration kMemory = 1s;
   static constexpr double kHarmless = 0.05;
 
+  [[nodiscard]] static double fade(Duration span) {
+    return std::exp(-to_seconds(span) / to_seconds(kMemory));
+  }
+
   double lost_ = 0;
-  Instant noted_at_ = kLongAgo;
+  Instant due_;
+  Instant stalled_at_ = kLongAgo;  // When the last one ended.
 };
 
 }  // namespace tidegate::lease

@@ -1,0 +1,69 @@
+// A thin cap, which needs a token for each packet, under owners that stall.
+#include "sim/random_plan.h"
+#include "sim/sharing_story.h"
+#include "support/known_issue.h"
+
+namespace tidegate::sim {
+namespace {
+
+// It is owed every second from 2 s after the first stall.
+void expect_floor_with_an_owner_that_stalls(Duration stall, Duration period) {
+  Sharers region(8, 6s);
+  region.offer(region.script.add_group("acme", mbps(10)), mbps(20), 1250, server_range(0, 8));
+  region.plan.owed.push_back(
+      {.destination = Prefix::single(region.last_row().destination), .bytes = 0.9 * 10e6 / 8, .from = 3s});
+  // One of the three is the owner.
+  for (const char* const replica : {"a0", "a1", "a2"}) {
+    Plan plan = region.plan;
+    scenario::Script script(plan.scenario, "stalls");
+    for (Duration at = 1s; at + stall < 6s; at += period) {
+      script.fault(at, "pause", replica);
+      script.fault(at + stall, "resume", replica);
+    }
+    for (const Violation& violation : simulate(plan, {}).violations)
+      ADD_FAILURE() << replica << ": " << violation.detail;
+  }
+}
+
+TEST(StallingOwner, IsReplacedThoughItsStallsAreBrief) { expect_floor_with_an_owner_that_stalls(22ms, 88ms); }
+
+TEST(StallingOwner, IsReplacedInTimeThoughItsStallsAreFew) {
+  expect_floor_with_an_owner_that_stalls(64ms, 389ms);
+}
+
+TEST(StallingOwner, IsReplacedInTheSchedulesThatFirstShowedThose) {
+  for (const std::uint64_t seed : {61'000'186, 262}) {
+    for (const Violation& violation : simulate(random_plan(seed, Family::kShapes), {}).violations)
+      ADD_FAILURE() << seed << ": " << violation.detail;
+  }
+}
+
+void pause_each_owner(Sharers& region) {
+  region.offer(region.script.add_group("acme", mbps(10)), mbps(20), 4000, server_range(0, 16));
+  for (Duration at = 1s; at < 8s; at += 700ms) {
+    region.script.fault(at, "pause", "owner");
+    region.script.fault(at + 300ms, "resume", "all");
+  }
+}
+
+// The auditor gives each new owner two more seconds, so this goes by the mean.
+TEST(OneOwnerAfterAnother, CostsAThinCapATenthAtMost) {
+  Sharers region(16, 8s);
+  pause_each_owner(region);
+  EXPECT_GE(region.play().watched.at(0).mean_rate, 0.9);
+}
+
+TEST(FloorKnownIssue, TwoOwnersLostInOneSecond) {
+  Sharers region(16, 8s);
+  pause_each_owner(region);
+  region.plan.owed.push_back(
+      {.destination = Prefix::single(region.last_row().destination), .bytes = 0.9 * 10e6 / 8, .from = 3s});
+  const std::vector<Violation> violations = simulate(region.plan, {}).violations;
+  for (const Violation& violation : violations) EXPECT_EQ(violation.check, "owed") << violation.detail;
+  known_issue::fails("owner-after-owner", [&] {
+    for (const Violation& violation : violations) ADD_FAILURE() << violation.detail;
+  });
+}
+
+}  // namespace
+}  // namespace tidegate::sim
