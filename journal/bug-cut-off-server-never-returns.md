@@ -4,7 +4,9 @@
 
 **Cause.** It sent heartbeats only to the replicas of its own table, and nothing that its peers said carried a version.
 
-**Fix.** A peer's answer to its reminders gives the peer's version, so it fetches the missing changes from that peer, as headless servers do.
+**Fix.** A peer's answer to its reminders gives the peer's version and owner. If that owner is no replica of its own table, it fetches the missing changes from that peer, as headless servers do.
+
+**Tried.** At first it fetched from any peer that was ahead, so leased servers fed every cut-off one. The auditor holds that they pass nothing on, and failed `storms` 9137389. The fix was narrowed, and the auditor left as it is.
 
 **Test.** `ScriptedAbsence.*`. The tester's steps now end at 99% of the cap, in one run.
 

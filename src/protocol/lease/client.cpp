@@ -229,11 +229,14 @@ bool LeaseClient::is_last_resort(Instant now) const {
           now - lease::kPledgeLength >= std::max(recovery_.seeks_from(), recovery_.pledges_from()));
 }
 
-std::uint64_t version_in(const wire::LeaseMessage& message) {
+std::uint64_t LeaseClient::version_in(const wire::LeaseMessage& message) const {
   if (message.has_answer()) return message.answer().version();
   if (message.has_pledge()) return message.pledge().version();
   if (message.has_proof()) return message.proof().version();
-  if (message.has_roll_call_reply()) return message.roll_call_reply().version();
+  // A leased peer is spared, unless its owner shows that the replicas are not those of this server's table.
+  if (const Ballot ballot = message.roll_call_reply().promised();
+      ballot != 0 && !holder_.knows(owner_of(ballot)))
+    return message.roll_call_reply().version();
   return message.attestation().bound().version();
 }
 

@@ -71,6 +71,9 @@ class LeaseClient {
   [[nodiscard]] bool is_active() const { return context_.roster.is_active(context_.self); }
   [[nodiscard]] std::uint64_t leases_won() const { return holder_.leases_won(); }
 
+  // The configuration version that the sender of `message` holds, or 0 if it is not one to fetch from.
+  [[nodiscard]] std::uint64_t version_in(const wire::LeaseMessage& message) const;
+
  private:
   void dispatch(Instant now, NodeId from, const wire::LeaseMessage& message);
   void run_errands(Instant now, const wire::Errands& errands);
@@ -101,8 +104,5 @@ class LeaseClient {
   Instant override_until_ = kLongAgo;
   Instant proves_anew_by_ = kLongAgo;
 };
-
-// The configuration version that the sender of `message` holds, or 0 if the message does not say.
-[[nodiscard]] std::uint64_t version_in(const wire::LeaseMessage& message);
 
 }  // namespace tidegate

@@ -25,7 +25,8 @@ void PeerWatch::answer(Instant now, NodeId peer, const Majority& majority) {
   wire::RollCallReply& reply = *replies_.message().mutable_roll_call_reply();
   reply.set_stamp(context_.stamper.stamp(now));
   reply.set_echo(now < majority.overdue_at ? majority.newest.stamp : 0);
-  reply.set_version(context_.version);  // Every replica that the peer knows may have been replaced.
+  reply.set_promised(context_.terms.ballot);  // Every replica that the peer knows may have been replaced.
+  reply.set_version(context_.version);
   replies_.send(peer);
 }
 

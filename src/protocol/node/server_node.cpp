@@ -172,7 +172,7 @@ void ServerNode::receive(Instant now, NodeId from, const wire::Envelope& message
   switch (message.body_case()) {
     case wire::Envelope::kLease:
       parts.lease.receive(now, from, message.lease());
-      if (const auto version = version_in(message.lease()); version != 0)
+      if (const auto version = parts.lease.version_in(message.lease()); version != 0)
         parts.feed.heard_of(now, from, version);
       break;
     case wire::Envelope::kSlice:
