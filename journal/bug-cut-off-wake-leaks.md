@@ -44,6 +44,7 @@ Each row is 600 simulated wakes of a server that is cut off with one peer: on 4,
 
 **Review.** An independent tester restarted the one peer as the stop began, and got 117 to 122%: a process without a table has no roster. It now reminds the peers of its region file from 0.3 s to 1 s after its start, and the backlog shows the stop
 (`ScriptedWake.APeerThatRestartsBehindThePartitionTellsItToo`). A server that wakes within 0.7 s of that start is still not told, as a shorter backlog may be the network's.
+A peer that was paused too, on a running clock, first waited for a heartbeat to be missed: 101.9%. It now reminds as it wakes (`*APeerThatWakesJustBeforeIt*`), so the sleeper sends only for as long as it is awake before that peer.
 
 **Tried.** Servers first checked in with the last peer to remind them. One reminder then took a server from its watcher, which reminded eight more, and that never settled: 421 messages a second for each of 1,000 servers, where 300 are allowed.
 

@@ -105,6 +105,16 @@ TEST_P(ScriptedWake, APeerThatRestartsBehindThePartitionTellsItToo) {
   expect_no_leak();
 }
 
+TEST_P(ScriptedWake, APeerThatWakesJustBeforeItOnARunningClockTellsItToo) {
+  story.plan.conditions.delay = 50us;
+  story.flood({0, 1});
+  story.script.fault(2s, "partition", "s0 s3");
+  story.script.fault(2s, "pause", "s3");
+  story.script.fault(2999ms, "resume", "s3");
+  story.mishap(2s, kStoppedClock, "s0", 1s);
+  expect_no_leak();
+}
+
 // s1 watches no further than s2, which cannot reach s0.
 TEST_P(ScriptedWake, ACollectorTellsAServerThatNoOtherCanReach) {
   story.flood({0, 3});

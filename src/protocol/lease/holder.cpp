@@ -50,7 +50,7 @@ void Holder::on_answer(Instant now, NodeId from, const wire::HeartbeatAnswer& an
     link.heard = now;
     if (!Stamper::are_related(link.echo, answer.stamp())) link.met = now;
     link.echo = answer.stamp();
-    std::shift_right(link.answers.begin(), link.answers.end(), 1);
+    std::ranges::rotate(link.answers, link.answers.end() - 1);
     link.answers.front() = {answer.stamp(), *sent};
     majority_.newest = {answer.stamp(), now};
     follow_majority();
@@ -83,6 +83,8 @@ void Holder::follow_majority() {
   const auto unanswered = std::ranges::lower_bound(beats_, answered + 1us);  // Stamps round down.
   majority_.overdue_at =
       unanswered == beats_.end() ? kNever : *unanswered + majority_.round_trip + kReminderGap;
+  // After a pause of its own, a peer that shared it may be waking too.
+  if (heard != kLongAgo) majority_.overdue_at = std::min(majority_.overdue_at, heard + kLeaseLength);
 }
 
 bool Holder::has_clock_stopped(Instant now, Instant sent, const Link& link,
