@@ -1,5 +1,6 @@
 #include "net/timely_sender.h"
 
+#include <absl/base/config.h>
 #include <netinet/udp.h>
 #include <unistd.h>
 
@@ -11,7 +12,7 @@
 
 #include "net/clock.h"
 
-#ifdef __SANITIZE_ADDRESS__
+#ifdef ABSL_HAVE_ADDRESS_SANITIZER
 // The sanitizer reads a send's arguments only after the call, when cancel() may have spoilt them.
 extern "C" const char* __asan_default_options() { return "intercept_send=0"; }
 #endif
