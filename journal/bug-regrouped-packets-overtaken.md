@@ -8,6 +8,6 @@ With workers, any change had a smaller hole, an import's switch too: a verdict t
 **Fix.** A worker looks a held packet up again as it lets it go, and drops it if its group or ceiling has changed. It then counts as `not_sent`, as do those that were dropped uncounted on their way to the control thread.
 Cached look-ups are refreshed each millisecond while a heavy change is written, or a flow would lose all its held packets for that long. Both runs now have no packet out of order.
 
-**Tests.** `Regrouping.NoHeldPacketFollowsThoseThatWentByTheNewGroup` and `Regrouping.APacketThatIsDroppedOnItsWayToTheControlThreadIsCounted`.
+**Tests.** `Regrouping.NoHeldPacketFollowsThoseThatWentByTheNewGroup`, `Regrouping.APacketThatIsDroppedOnItsWayToTheControlThreadIsCounted` and `HeavyRegrouping.*`.
 
 **Cost.** One more look-up for each packet that was held, not timed. What the dropped packets had paid is not given back.

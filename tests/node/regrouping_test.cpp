@@ -3,6 +3,7 @@
 
 #include <numeric>
 
+#include "node/small_region.h"
 #include "node/worker_rig.h"
 
 namespace tidegate {
@@ -125,6 +126,34 @@ TEST(Regrouping, APacketThatWasLookedUpJustBeforeItsCeilingWentIsPolicedAsItWoul
     EXPECT_TRUE(passes(decisions.front().verdict));
     EXPECT_EQ(passes(decisions.back().verdict), shadow);
   }
+}
+
+using HeavyRegrouping = test::SmallRegion;
+
+// A data plane that went on by its cached look-ups would lose every packet that is held meanwhile.
+TEST_F(HeavyRegrouping, OutdatesCachedChargesWhileItIsWritten) {
+  found();
+  bool stalls = false;
+  std::vector<std::function<void()>> jobs;
+  const Offload offload = [&](const std::function<void()>& job) { stalls ? jobs.push_back(job) : job(); };
+  kill({servers[0]});
+  ServerNode& server = s(0).server.emplace(
+      now,
+      ServerOptions{.id = servers[0], .seeds = all, .seed = 7, .offload_urgently = offload, .disk = s(0)},
+      s(0));
+  run(2s);
+  stalls = true;
+  ASSERT_TRUE(save(test::put_scattered("acme", 20'000, 1)).ok());
+  run(100ms);
+  ASSERT_EQ(jobs.size(), 1);
+  std::exchange(jobs, {}).front()();  // It parses the change. The next job would write it.
+  run(10ms);
+  ASSERT_EQ(jobs.size(), 1);
+
+  const std::uint32_t version = server.worker(0).table_version();
+  run(2ms);
+  EXPECT_NE(server.worker(0).table_version(), version);
+  kill({servers[0]});
 }
 
 }  // namespace
