@@ -19,13 +19,19 @@ constexpr std::int64_t kMostWidenings = 8;
 // A second of any cap has room for a stop of this length.
 constexpr Duration kHarmlessLag = 8ms;
 
+// A replica or a peer that is awake has usually sent a table by then. Reminders without a stamp show a stop
+// only as a backlog, and these are twice as many as that takes.
+constexpr Duration kTimeForTable = 300ms;
+constexpr Duration kSeedsRemindedFor = 700ms;
+
 }  // namespace
 
 void PeerWatch::answer(Instant now, NodeId peer, const Majority& majority) {
   wire::RollCallReply& reply = *replies_.message().mutable_roll_call_reply();
   reply.set_stamp(context_.stamper.stamp(now));
   reply.set_echo(now < majority.overdue_at ? majority.newest.stamp : 0);
-  reply.set_version(context_.version);  // Every replica that the peer knows may have been replaced.
+  reply.set_promised(context_.terms.ballot);  // Every replica that the peer knows may have been replaced.
+  reply.set_version(context_.version);
   replies_.send(peer);
 }
 
@@ -37,6 +43,17 @@ void PeerWatch::on_reply(Instant now, NodeId peer, const wire::RollCallReply& re
   if (Stamper::follows(reply.stamp(), last.stamp) &&
       at_most(now - last.at) > Stamper::between(last.stamp, reply.stamp()) + kHarmlessLag)
     remind(now, peer, last);
+}
+
+void PeerWatch::set_seeds(Instant now, const std::vector<NodeId>& seeds) {
+  seeds_ = seeds;
+  std::erase_if(seeds_, [&](NodeId seed) { return seed.role != Role::kServer || seed == context_.self; });
+  seeds_from_ = now + kTimeForTable;
+}
+
+void PeerWatch::remind_seeds(Instant now) {
+  if (now < seeds_from_ || now >= seeds_from_ + kSeedsRemindedFor) return;
+  for (const NodeId peer : seeds_) remind(now, peer, {});
 }
 
 void PeerWatch::tick(Instant now, const Majority& majority) {
@@ -53,6 +70,7 @@ void PeerWatch::tick(Instant now, const Majority& majority) {
   const Duration gap = now < std::max(began_, passed_on_.at) + kQuickFor ? kReminderGap : kSlowGap;
   next_round_ = now + gap;
   const std::vector<NodeId>& servers = context_.roster.servers();
+  if (servers.empty()) return remind_seeds(now);
   const auto own = static_cast<std::size_t>(std::ranges::find(servers, context_.self) - servers.begin());
   if (own == servers.size()) return;
   peers_.resize(context_.roster.index_limit());

@@ -1,6 +1,7 @@
 // Asks, answers and receipts are lists of small numbers, with the lowest bits first here:
 //
-//   ask      priority:2 markable:1 in_train:1 parts-1:2 has_age:1, bytes, [age in ms], and for each part:
+//   ask      priority:2 markable:1 in_train:1 parts-1:2 has_age:1 holds_slice:1 after_stall:1, bytes,
+//            [age in ms], and for each part:
 //            has_demand:1 has_fairness:1 cap, [demand], [fairness version, member key]
 //   answer   fit:2 step, and then the refusing part, or the milliseconds of debt
 //   receipt  used:1 step
@@ -62,6 +63,7 @@ void write(const MemberParts& parts, wire::MemberParts& out) {
   const std::uint32_t head = words.next();
   Ask ask{.bytes = words.next(),
           .precedence = {std::min(static_cast<Priority>(head & 3U), Priority::kLight), (head & 4U) != 0},
+          .after_stall = (head & 256U) != 0,
           .age = (head & 64U) != 0 ? std::min<Duration>(1ms * words.next(), kLongestSpan) : 0s,
           .in_train = (head & 8U) != 0,
           .holds_slice = (head & 128U) != 0};
@@ -161,7 +163,7 @@ void TokenCodec::write(const Ask& ask, Link& link) {
   Words& words = *link.batch(kWordBytes * (3 + 4 * ask.parts.size())).mutable_asks();
   words.Add(static_cast<std::uint32_t>(ask.precedence.priority) | (ask.precedence.markable ? 4U : 0U) |
             (ask.in_train ? 8U : 0U) | (ask.age > 0s ? 64U : 0U) | (ask.holds_slice ? 128U : 0U) |
-            static_cast<std::uint32_t>(ask.parts.size() - 1) << 4U);
+            (ask.after_stall ? 256U : 0U) | static_cast<std::uint32_t>(ask.parts.size() - 1) << 4U);
   words.Add(ask.bytes);
   if (ask.age > 0s) words.Add(static_cast<std::uint32_t>(ask.age / 1ms));
   for (const Ask::Part& part : ask.parts) {
