@@ -6,6 +6,7 @@
 
 #include "lease/attestation_seeker.h"
 #include "lease/introductions.h"
+#include "lease/peer_watch.h"
 #include "lease/quorum.h"
 #include "lease/silence_prover.h"
 #include "lease/stamper.h"
@@ -22,6 +23,23 @@ Quorum quorum_of(const std::vector<std::uint16_t>& replicas, const std::vector<s
   for (const std::uint16_t index : replicas) region.replicas.push_back({allocator_id(index)});
   for (const std::uint16_t index : next) region.next_replicas.push_back({allocator_id(index)});
   return Quorum(region);
+}
+
+TEST(PeerWatch, AnOwnerUnderAKnownNameAtAnotherAddressIsUnknown) {
+  struct : Outbox {
+    void send(NodeId /*to*/, const wire::Envelope& message) override {
+      reply = message.lease().roll_call_reply();
+    }
+    wire::RollCallReply reply;
+  } outbox;
+  ServerContext context{.self = server_id(0), .stamper = {at(0s), 1}, .outbox = outbox};
+  context.terms.ballot = kMaxNodeIndex + 1;
+  PeerWatch watch(context);
+  watch.set_replicas({.replicas = {{allocator_id(1), "192.0.2.1:7400"}}});
+  watch.answer(at(1s), server_id(1), {});
+  EXPECT_FALSE(watch.has_unknown_owner(outbox.reply));
+  watch.set_replicas({.replicas = {{allocator_id(1), "192.0.2.2:7400"}}});
+  EXPECT_TRUE(watch.has_unknown_owner(outbox.reply));
 }
 
 TEST(AttestationSeeker, BelievesOnlyAReplicaThatStaysAVoter) {

@@ -21,6 +21,7 @@ void LeaseClient::set_region(const Region& region) {
   const bool same_roster = context_.roster.version() == region.roster_version && context_.version != 0;
   context_.roster = lease::Roster(region);
   holder_.set_region(region);
+  watch_.set_replicas(region);
   attestations_.set_region(region);
   if (!same_roster) forget_pledges();
 }
@@ -234,9 +235,7 @@ std::uint64_t LeaseClient::version_in(const wire::LeaseMessage& message) const {
   if (message.has_pledge()) return message.pledge().version();
   if (message.has_proof()) return message.proof().version();
   // A leased peer is spared, unless its owner shows that the replicas are not those of this server's table.
-  if (const Ballot ballot = message.roll_call_reply().promised();
-      ballot != 0 && !holder_.knows(owner_of(ballot)))
-    return message.roll_call_reply().version();
+  if (watch_.has_unknown_owner(message.roll_call_reply())) return message.roll_call_reply().version();
   return message.attestation().bound().version();
 }
 

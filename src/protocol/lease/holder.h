@@ -70,7 +70,6 @@ class Holder {
   [[nodiscard]] bool hears_majority(Instant now) const;
 
   [[nodiscard]] const Majority& majority() const { return majority_; }
-  [[nodiscard]] bool knows(NodeId replica) const { return quorum_.seat_of(replica).has_value(); }
 
   [[nodiscard]] std::uint64_t leases_won() const { return leases_won_; }
 

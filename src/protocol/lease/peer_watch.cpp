@@ -24,13 +24,35 @@ constexpr Duration kHarmlessLag = 8ms;
 constexpr Duration kTimeForTable = 300ms;
 constexpr Duration kSeedsRemindedFor = 700ms;
 
+// FNV-1a, which is the same in every process.
+std::uint32_t digest_of(const ReplicaEntry& replica) {
+  std::uint32_t digest = 2'166'136'261;
+  for (const unsigned char byte : to_string(replica.id) + ' ' + replica.address)
+    digest = (digest ^ byte) * 16'777'619;
+  return std::max(digest, 1U);
+}
+
 }  // namespace
+
+void PeerWatch::set_replicas(const Region& region) {
+  replicas_.clear();
+  for (const auto* list : {&region.replicas, &region.next_replicas}) {
+    for (const ReplicaEntry& replica : *list) replicas_[replica.id] = digest_of(replica);
+  }
+}
+
+bool PeerWatch::has_unknown_owner(const wire::RollCallReply& reply) const {
+  const auto is_owner = [&](const auto& replica) { return replica.second == reply.promised(); };
+  return reply.promised() != 0 && std::ranges::none_of(replicas_, is_owner);
+}
 
 void PeerWatch::answer(Instant now, NodeId peer, const Majority& majority) {
   wire::RollCallReply& reply = *replies_.message().mutable_roll_call_reply();
   reply.set_stamp(context_.stamper.stamp(now));
   reply.set_echo(now < majority.overdue_at ? majority.newest.stamp : 0);
-  reply.set_promised(context_.terms.ballot);  // Every replica that the peer knows may have been replaced.
+  // Every replica that the peer knows may have been replaced, even under the same name.
+  const auto owner = replicas_.find(owner_of(context_.terms.ballot));
+  reply.set_promised(context_.terms.ballot != 0 && owner != replicas_.end() ? owner->second : 0);
   reply.set_version(context_.version);
   replies_.send(peer);
 }

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cstddef>
 #include <cstdint>
+#include <map>
 #include <vector>
 
 #include "lease/sender.h"
@@ -24,6 +25,11 @@ class PeerWatch {
  public:
   explicit PeerWatch(ServerContext& context)
       : context_(context), reminders_(context.outbox), calls_(context.outbox), replies_(context.outbox) {}
+
+  void set_replicas(const Region& region);
+
+  // Whether the peer's owner is none of this server's replicas, at the address that it has for that one.
+  [[nodiscard]] bool has_unknown_owner(const wire::RollCallReply& reply) const;
 
   // To a peer's reminder or roll call.
   void answer(Instant now, NodeId peer, const Majority& majority);
@@ -47,6 +53,8 @@ class PeerWatch {
 
   std::vector<NodeId> seeds_;  // The servers among them.
   Instant seeds_from_ = kNever;
+
+  std::map<NodeId, std::uint32_t> replicas_;  // A digest of each one's name and address, never zero.
 
   std::vector<Sighting> peers_;  // By server: its newest reply, as it arrived.
   Sighting passed_on_;           // The newest of a replica's stamps in any reply, as it first arrived.
