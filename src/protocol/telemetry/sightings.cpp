@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/node_id.h"
+#include "telemetry/server_log.h"
 
 namespace tidegate::telemetry {
 namespace {
@@ -12,7 +13,8 @@ void doubt_run(std::uint16_t server, Second since, Account& account,
   const auto part_at = [&](Second second) { return coverage_of(interval_of(second)).part(server); };
   if (part_at(since).recorded[since % kInterval]) return;
   account.began = std::min(account.began, since);
-  Second second = since;
+  // A server states idle time only this far back, and a peer keeps its word as long.
+  Second second = std::max(since, account.until - 2 * kStatementRetention);
   for (; second < account.until; ++second) {
     const Coverage::Part part = part_at(second);
     if (part.recorded[second % kInterval]) break;
@@ -42,7 +44,7 @@ void settle_sightings(Sightings& sightings, Accounts& accounts,
     const auto& [server, second] = sighting;
     const auto account = accounts.find(server);
     if (account == accounts.end() || account->second.until <= second) return false;
-    doubt_run(server, std::max(second, account->second.until - kBookRetention), account->second, coverage_of);
+    doubt_run(server, second, account->second, coverage_of);
     return true;
   });
 }
