@@ -14,11 +14,12 @@ If it differs by fewer, one came and went. The replica then answers 503 until a 
 
 **Cost.** About 20 bytes for each server, from each replica, in each call. A call waits up to 700 ms for a replica that has just died, and up to 200 ms more while one is away.
 
-**Review.** The first fix had four holes, which are closed.
+**Review.** The first fix had five holes, which are closed.
 
 | hole | now |
 | --- | --- |
 | A replica missed both the addition and the removal, and then lost the others | The known roster, above |
 | A majority counted as knowing, though one of it had an empty disk | Only all replicas together do |
 | The one book that had heard the server was away, and another was wiped. The gap began when the third first saw the name (2 of 900 harsh seeds) | A replica that was away dates a newcomer from its last comparison, until a statement says otherwise |
+| A replica on a full disk could not store what the others told it, and billed without the server (an independent tester) | It answers 503 |
 | A replica with an old roster took the newcomer for removed. After the true removal its earlier date spread, and cut every book's gap short | A roster older than the known one removes nobody |

@@ -7,11 +7,12 @@
 
 **Cause.** Every node followed the allocators' median, backwards too. A server takes no sample until the clock has passed the end of its record.
 
-**Fix.** A clock can stand still but cannot gain, so the later readings are right. A replica also asks eight servers in each round. It moves forward to the latest reading that a second node or the wall clock bears out, and past the records of two servers, or of the only one.
+**Fix.** A clock can stand still but cannot gain, so the later readings are right. A replica also asks eight servers in each round. It moves forward to the latest reading that a second node or the wall clock bears out.
+It moves past a server's record if the wall clock bears that out, or if the server was in its roster when it started, under an hour ago. A server whose record stays ahead holds its samples for 20 s, and then drops that part of the record.
 A server waits three rounds before it follows the replicas back. A step of its own wall clock makes a node ask at once.
 
-**Tests.** `StallTest.*` in `telemetry_test`.
+**Tests.** `StallTest.*` and `FutureRecordTest.*` in `telemetry_test`.
 
 **Cost.** Sixteen more small messages for each replica every 5 s.
 
-**Left as it is.** One server of several whose record lies in the future does not move the region, since one wrong disk or clock must not. Start such a server on an empty directory before it joins.
+**Review.** The first fix moved the clock past the records of any two servers. An independent tester added two with disks from another region, and took a running region 40 days ahead. One such server alone was still billed nothing, with no gap. The rule above replaced it.

@@ -168,9 +168,17 @@ TEST_F(MissedServerTest, AnEmptyBookMakesNoMajorityThatKnowsOfIt) {
   region.wipe(kA2);
   region.start(kA2);
   region.start(kA0);
-  region.run(100ms);
-  const auto page = region.usage(0, {.name = "acme"});
-  EXPECT_TRUE(!page.ok() || gaps(page->report).contains(4));
+  region.run(1s);
+  EXPECT_THAT(region.usage(0, {.name = "acme"}).status().message(),
+              testing::HasSubstr("servers have joined"));
+}
+
+TEST_F(MissedServerTest, AReplicaWithNoRoomForItsAccountGivesNoBill) {
+  region.start(kA0);
+  region.fill_disk(kA0, true);
+  region.run(40s);
+  EXPECT_THAT(region.usage(0, {.name = "acme"}).status().message(),
+              testing::HasSubstr("servers have joined"));
 }
 
 TEST_F(MissedServerTest, IfTheOnlyBookThatHeardItIsAwayItIsAGapForAllTheTimeMissed) {

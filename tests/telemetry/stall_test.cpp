@@ -62,6 +62,40 @@ TEST_F(StallTest, ARegionThatIsCreatedAnewMovesPastItsServersRecords) {
   expect_exact_everywhere();
 }
 
+// Two servers last ran on a clock that was 40 days ahead.
+class FutureRecordTest : public StallTest {
+ protected:
+  FutureRecordTest() {
+    region.run(20s + 500ms);
+    for (const NodeId server : kStrangers) {
+      region.stop(server);
+      region.run(1s);
+      wire::Statement statement;
+      statement.set_from(FakeRegion::kStart + 40 * 86400);
+      statement.set_until(statement.from() + 1);
+      ServerLog(region.disk(server)).append(statement);
+    }
+  }
+
+  static constexpr std::array kStrangers = {server_id(2), server_id(3)};
+};
+
+TEST_F(FutureRecordTest, ARunningRegionKeepsItsTimeAndBillsThem) {
+  for (const NodeId server : kStrangers) region.start(server);
+  expect_servers_keep_time_for(40);
+  expect_exact_everywhere();
+}
+
+TEST_F(FutureRecordTest, OneThatComesLateToAColdStartMovesTheClockAsIfItHadBeenThere) {
+  for (const NodeId node : {server_id(0), kS1, kA0, kA1, kA2}) region.kill(node);
+  for (const NodeId node : {server_id(0), kS1, kA0, kA1, kA2}) region.start(node);
+  region.run(60s);
+  region.start(kStrangers[0]);
+  region.run(30s);
+  for (const NodeId node : {kS1, kA0, kA1, kA2})
+    EXPECT_GT(region.clock_of(node), FakeRegion::kStart + 40 * 86400);
+}
+
 TEST_F(StallTest, OneClockThatLeapsAheadDoesNotTakeTheRegionsAlong) {
   region.run(20s + 500ms);
   for (const NodeId node : {kA1, kS1}) {

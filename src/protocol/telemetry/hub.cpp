@@ -225,7 +225,7 @@ void Hub::usage(Instant now, const UsageSubject& subject, Span span, Done<UsageP
                 [=, this, done = std::move(done)](Instant at, const Answers& answers) mutable {
                   const bool reported = survive(complain_, [&] {
                     if (!chosen.ok() && lacks_names(answers)) chosen = missed_groups();
-                    learn_tenures(answers, query);
+                    if (!learn_tenures(answers, query)) chosen = missed_servers();
                     if (!query.groups.empty()) page.report = report_usage(book_, query, answers);
                   });
                   if (!reported) return done(storage_failure());
@@ -240,13 +240,17 @@ void Hub::usage(Instant now, const UsageSubject& subject, Span span, Done<UsageP
 }
 
 // This replica may have been away when a server joined, and its roster may still be from before.
-void Hub::learn_tenures(const Answers& answers, UsageQuery& query) {
+// Returns whether the book has an account for every server, which on a full disk it may not.
+bool Hub::learn_tenures(const Answers& answers, UsageQuery& query) {
+  bool knows_all = true;
   for (const auto& [node, heard] : answers) {
-    survive(complain_, [&] { book_.adopt_tenures(heard.answer.inventory()); });
+    const bool stored = survive(complain_, [&] { book_.adopt_tenures(heard.answer.inventory()); });
     for (const wire::Answer::Tenure& tenure : heard.answer.inventory().tenures()) {
+      if (!stored && !book_.accounts().contains(tenure.server())) knows_all = false;
       if (tenure.removed() == 0 && !tenure.stopped()) query.roster.insert(tenure.server());
     }
   }
+  return knows_all;
 }
 
 bool Hub::lacks_names(const Answers& heard) {

@@ -90,7 +90,7 @@ class Hub {
   [[nodiscard]] Second horizon_at(Instant now) const;
   [[nodiscard]] absl::Status choose_groups(const UsageSubject& subject, UsageQuery& query, UsagePage& page);
   [[nodiscard]] Inquiry ask_for_previews(const UsageQuery& query) const;
-  void learn_tenures(const Answers& answers, UsageQuery& query);
+  [[nodiscard]] bool learn_tenures(const Answers& answers, UsageQuery& query);
   [[nodiscard]] bool lacks_names(const Answers& heard);
   void check_not_behind(Instant now, const Answers& heard, std::function<void(absl::Status)> then);
   [[nodiscard]] std::string name_of(Serial serial);

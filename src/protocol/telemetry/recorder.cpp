@@ -15,6 +15,7 @@ namespace {
 constexpr Duration kStartingTime = 50ms;  // No server has a lease and a table sooner.
 constexpr Duration kFirstUrgingGap = 200ms;
 constexpr Duration kLongestUrgingGap = 30s;
+constexpr Duration kClockPatience = 20s;  // For the region's clock to move past a record that lies ahead.
 constexpr std::size_t kPeersToldAtOnce = 16;
 constexpr std::size_t kMostUnfiledLines = 200'000;
 constexpr Second kCeilingLinesPerAnswer = 8192;  // In each direction.
@@ -129,7 +130,8 @@ void Recorder::tick(Instant now) {
   }
   clock_.tick(now);
   gatherer_.tick(now);
-  if (!resumed_ && clock_.is_set()) resume(now);
+  if (clock_.is_set()) timed_at_ = std::min(timed_at_, now);
+  if (now >= resumes_at()) resume(now);
   if (now < next_urging_) return;
   const bool ignored =
       urging_gap_ > Duration{} && !majority_has_booked(std::min(owed_until_, running_since_ + 1));
@@ -138,8 +140,8 @@ void Recorder::tick(Instant now) {
 }
 
 Instant Recorder::next_deadline() const {
-  if (unfiled_from_ == kNever || (!resumed_ && clock_.is_set())) return kLongAgo;
-  return std::min({clock_.next_deadline(), gatherer_.next_deadline(), next_urging_});
+  if (unfiled_from_ == kNever || (timed_at_ == kNever && clock_.is_set())) return kLongAgo;
+  return std::min({clock_.next_deadline(), gatherer_.next_deadline(), next_urging_, resumes_at()});
 }
 
 Instant Recorder::next_sample() const {
@@ -187,8 +189,19 @@ void Recorder::hold(Instant taken, Sample sample) {
   }
 }
 
+Instant Recorder::resumes_at() const {
+  if (resumed_ || timed_at_ == kNever) return kNever;
+  return std::min(clock_.start_of(statements_.until() - kMostRecordedAhead), timed_at_ + kClockPatience);
+}
+
 void Recorder::resume(Instant now) {
   resumed_ = true;
+  // It could file nothing until the clock got there.
+  if (statements_.until() > clock_.second_at(now) + kMostRecordedAhead) {
+    complain_(StorageError("its records lie ahead of the region's clock, and that part is dropped"));
+    survive(complain_, [&] { statements_.forget_from(clock_.second_at(std::min(unfiled_from_, now))); });
+    clock_.set_recorded_until(statements_.until());
+  }
   statements_.resume(std::max(clock_.second_at(std::min(unfiled_from_, now)), statements_.until()));
   running_since_ = statements_.until();
   save(/*durably=*/false);
@@ -270,12 +283,12 @@ wire::Answer Recorder::answer(Instant now, NodeId from, const wire::Question& qu
   if (question.has_detail()) return detail(question.detail());
   if (question.has_busiest()) return busiest(question.busiest());
   if (question.has_inventory()) return server_inventory(roster_version_, newest_serial_);
-  if (!question.has_statements()) return {};
+  if (!question.has_statements() || !resumed_) return {};
   wire::Answer list = statements_.answer(question.statements());
   if (question.statements().preview()) return list;
   booked_until_[from] = question.statements().after();
   // A stop on another disk has taken the present second, and no book would take it again.
-  if (resumed_ && !stopped_.has_value() && booked_until_[from] == statements_.until() + 1) {
+  if (!stopped_.has_value() && booked_until_[from] == statements_.until() + 1) {
     running_since_ = booked_until_[from];
     statements_.skip_to(running_since_);
   }

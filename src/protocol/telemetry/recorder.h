@@ -54,6 +54,7 @@ class Recorder {
   };
 
   void hold(Instant taken, Sample sample);
+  [[nodiscard]] Instant resumes_at() const;
   void resume(Instant now);
   void save(bool durably);
   void record_second(Sample sample);
@@ -78,6 +79,7 @@ class Recorder {
   Serial newest_serial_ = 0;  // Of the groups that have had traffic.
   bool resumed_ = false;
   std::optional<bool> stopped_;  // As of the last sample.
+  Instant timed_at_ = kNever;    // When it got the region's time.
   Instant unfiled_from_ = kNever;
   Instant next_unfiled_ = kNever;
   std::deque<Unfiled> unfiled_;

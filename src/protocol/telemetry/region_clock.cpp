@@ -16,7 +16,7 @@ constexpr std::size_t kPeersAsked =
     3;  // In each round, by a server that the replicas have not told the time.
 constexpr std::size_t kServersAsked = 8;  // In each round, by a replica that has the time.
 constexpr int kRoundsToCatchUp = 3;
-constexpr Duration kMostRecordedAhead = 5s;  // Each quick restart takes a second in advance.
+constexpr Duration kLatecomersTime = 1h;
 
 // An offset from this node's monotonic clock.
 struct Reading {
@@ -55,8 +55,9 @@ Reading latest_vouched(std::vector<Reading> readings, const Reading& wall) {
 struct RegionClock::Round {
   std::vector<Reading> region;
   std::vector<Reading> wall;
-  std::vector<Reading> servers;   // Of the region's clock. A replica that has the time keeps these apart.
-  std::vector<Reading> recorded;  // The ends of those servers' records that lie in the future.
+  std::vector<Reading> servers;  // Of the region's clock. A replica that has the time keeps these apart.
+  std::map<NodeId, Duration>
+      recorded;  // The offsets that would put the clock at the ends of those servers' records.
   std::size_t replicas = 0;
   Second recorded_until = 0;
 };
@@ -66,6 +67,7 @@ void RegionClock::set_region(const Region& region) {
   servers_.clear();
   for (const ReplicaEntry& replica : region.replicas) replicas_.push_back(replica.id);
   for (const RosterEntry& server : region.servers) servers_.push_back(server.id);
+  std::erase_if(latecomers_, [this](NodeId server) { return std::ranges::count(servers_, server) == 0; });
   if (next_round_ == kNever && !replicas_.empty()) next_round_ = kLongAgo;
 }
 
@@ -88,6 +90,8 @@ void RegionClock::tick(Instant now) {
   if (self_.role == Role::kAllocator) servers = is_set() ? kServersAsked : servers_.size();
   for (std::size_t each = 0; each < std::min(servers, servers_.size()); ++each)
     inquiry.questions[servers_[(self_.index + rounds_ * servers + each) % servers_.size()]].mutable_time();
+  if (now >= latecomers_until_) latecomers_.clear();
+  for (const NodeId server : latecomers_) inquiry.questions[server].mutable_time();
   if (hurries) {
     inquiry.suffices = [](const wire::Answer& answer) { return answer.time().region_micros() != 0; };
   }
@@ -123,10 +127,7 @@ RegionClock::Round RegionClock::tally(Instant asked, const Answers& answers) con
     if (time.region_micros() != 0)
       (apart ? round.servers : round.region).push_back({micros(time.region_micros()) - midway, error});
     if (apart) {
-      // Its disk may be from a lost region, whose clock was ahead. It files nothing until then.
-      const Reading recorded{std::chrono::seconds{time.recorded_until()} - midway,
-                             error + kMostRecordedAhead};
-      if (recorded.offset - recorded.error > *offset_) round.recorded.push_back({recorded.offset, error});
+      round.recorded[node] = std::chrono::seconds{time.recorded_until()} - midway;
       continue;
     }
     round.wall.push_back({micros(time.wall_micros()) - midway, error});
@@ -139,6 +140,8 @@ RegionClock::Round RegionClock::tally(Instant asked, const Answers& answers) con
 void RegionClock::set(Instant now, Duration offset) {
   offset_ = offset;
   set_ = true;
+  if (self_.role == Role::kAllocator) latecomers_ = {servers_.begin(), servers_.end()};
+  latecomers_until_ = now + kLatecomersTime;
   if (recorded_until_ == 0) first_timed_ = second_at(now);
 }
 
@@ -174,8 +177,16 @@ void RegionClock::steer_replica(const Round& round) {
   all.insert(all.end(), round.region.begin(), round.region.end());
   const Reading latest = latest_vouched(std::move(all), median(round.wall));
   if (latest.offset > agreed.offset && differs(agreed.offset, latest, kMostDisagreement)) agreed = latest;
-  if (!round.recorded.empty() && round.recorded.size() >= std::min<std::size_t>(servers_.size(), 2))
-    agreed = std::ranges::max(agreed, median_nearest(*offset_, round.recorded), {}, &Reading::offset);
+  // A record counts as it would have at a cold start, or as far as the wall clock bears it out. Any other may
+  // be of a region with a wrong clock.
+  for (const auto& [server, recorded] : round.recorded) {
+    if (recorded <= agreed.offset + kMostRecordedAhead * 1s) {
+      if (recorded <= median(round.region).offset + kMostRecordedAhead * 1s) latecomers_.erase(server);
+    } else if (latecomers_.contains(server) ||
+               recorded <= median(round.wall).offset + kMostRecordedAhead * 1s) {
+      agreed = {recorded, {}};
+    }
+  }
   if (differs(*offset_, agreed, kMostDisagreement)) {
     offset_ = agreed.offset;
   } else if (const Reading wall = median_nearest(*offset_, round.wall); majority && differs(*offset_, wall)) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "base/region.h"
@@ -8,6 +9,9 @@
 #include "telemetry/lines.h"
 
 namespace tidegate::telemetry {
+
+// How far a server's record may reach past the clock. Each quick restart takes a second in advance.
+inline constexpr Second kMostRecordedAhead = 5;
 
 // The time of day by which a region files its traffic. No promise depends on it.
 //
@@ -61,6 +65,10 @@ class RegionClock {
   Second first_timed_ = 0;
   std::size_t rounds_ = 0;
   int rounds_ahead_ = 0;  // In a row, of a server that the replicas are far behind.
+  // Servers that a replica had when it got the time, and whose records it has not yet seen to lie behind
+  // that.
+  std::set<NodeId> latecomers_;
+  Instant latecomers_until_ = kLongAgo;
   Instant next_round_ = kNever;
 };
 

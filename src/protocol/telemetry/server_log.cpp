@@ -88,6 +88,16 @@ void ServerLog::mark_running(bool running) {
                         : "DELETE FROM marks WHERE name = 'running'");
 }
 
+void ServerLog::forget_from(Second second) {
+  auto transaction = database_.begin();
+  database_.run("DELETE FROM statements WHERE until > ?", second);
+  database_.run("DELETE FROM seconds WHERE second >= ?", second);
+  database_.run("DELETE FROM pages WHERE second >= ?", second);
+  database_.run("DELETE FROM talkers WHERE second >= ?", second);
+  database_.run("DELETE FROM ceilings WHERE second >= ?", second);
+  transaction.commit();
+}
+
 void ServerLog::prune(Second now) {
   database_.run("DELETE FROM statements WHERE until < ?", now - kStatementRetention);
   prune_detail(now - kDetailRetention);

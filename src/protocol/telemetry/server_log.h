@@ -43,6 +43,9 @@ class ServerLog {
   [[nodiscard]] bool is_marked_running();
   void mark_running(bool running);
 
+  // Drops all that reaches past the start of this second.
+  void forget_from(Second second);
+
   // Drops what is too old, and the oldest detail while the file is too large.
   void prune(Second now);
 

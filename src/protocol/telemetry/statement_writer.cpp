@@ -44,6 +44,14 @@ void StatementWriter::resume(Second second) {
   partial_ = crashed_;  // The last process may have run into this second.
 }
 
+void StatementWriter::forget_from(Second second) {
+  log_.forget_from(second);
+  std::erase_if(unsaved_, [second](const wire::Statement& statement) { return statement.until() > second; });
+  open_ = {second, second};
+  first_ = unsaved_.empty() && !log_.last_statement();
+  crashed_ = true;
+}
+
 void StatementWriter::doubt_next() {
   close(false);
   partial_ = true;

@@ -22,6 +22,9 @@ class StatementWriter {
   // stated to be idle, and the time since a crash is left as a gap.
   void resume(Second second);
 
+  // Before resume(): gives up the record from `second` on.
+  void forget_from(Second second);
+
   // Leaves the time up to `second` unstated.
   void skip_to(Second second);
 
