@@ -93,6 +93,22 @@ TEST_F(UsageTest, AFlippedBitInAnAccountsBeginningNeitherHidesNorInventsAGap) {
   }
 }
 
+TEST_F(UsageTest, AnAccountThatIsOpenedAnewDoesNotBeginWithItsServersLastDisk) {
+  region.run(100s);
+  region.wipe(kS1);
+  region.run(50s);
+  region.start(kS1);
+  region.run(20s);
+  const std::map<int, Second> before = gaps(report());
+  for (const NodeId replica : {kA0, kA1, kA2}) {
+    region.kill(replica);
+    region.disk(replica).define("UPDATE accounts SET began = began + 4096 WHERE server = 1");
+  }
+  start_the_rest();
+  region.run(10s);
+  EXPECT_EQ(gaps(report()), before);
+}
+
 TEST_F(UsageTest, ANameThatIsDamagedIsCopiedAgain) {
   region.run(100s);
   for (const char* damage : {"UPDATE names SET name = 'acmd'", "UPDATE names SET serial = 5",

@@ -66,7 +66,7 @@ void UsageBook::open_accounts() {
     if (sound) {
       accounts_[rows.integer(0)] = account;
     } else if (const Second began = first_booked(rows.integer(0)); began != 0) {
-      accounts_[rows.integer(0)] = {.began = began};
+      accounts_[rows.integer(0)] = {.began = began, .hearsay = {began + 1}};  // It is no newcomer.
     }
   }
 }
