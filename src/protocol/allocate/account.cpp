@@ -211,11 +211,11 @@ Fit Account::fit(Instant now, ServerIndex server, const Ask& ask) {
     return shaper_.wait(now, capacity) <= queue ? Fit::kRoom : Fit::kNoRoom;
   }
   // Its tokens may well be lost, so it gets only what the others leave.
-  const bool shaky = view.reach == Reach::kShaky;
+  const std::ptrdiff_t place = place_of(server);
+  const bool shaky = view.reach == Reach::kShaky || (place >= 0 && claims_[place].flaps);
   if (shaky && !shaper_.is_slack(now) && now < refused_at_ + tuning::kAskAnyway) return Fit::kNoRoom;
   // What such slices leave in the pool is for light addresses first. One packet of a flood fills a small
   // pool.
-  const std::ptrdiff_t place = place_of(server);
   if (place >= 0 && holders_[place].slice_is_all && ask.precedence.priority != Priority::kLight &&
       has_light(now) && (planned_pool_ < to_share(tuning::kSmallPool) || !shaper_.is_slack(now)))
     return Fit::kNoRoom;

@@ -42,6 +42,8 @@ void TokenServer::ask(Instant now, ServerIndex server, AskId id, const Ask& ask,
   for (std::size_t i = 0; i < pools.size(); ++i) {
     const Shaper& shaper = pools[i]->shaper();
     const Duration own = shaper.wait(now, shaper.rate());
+    // Trains would take each opening of the guard from a cap that has next to no queue.
+    waiter.goes_first[i] = shaper.limits().queue > shortest && shortest <= tuning::kPoolQueue;
     if (shaper.limits().queue > shortest) skipped[i] = std::max<Duration>(0s, own - shortest);
     wait = std::max(wait, own - skipped[i]);
   }
@@ -141,8 +143,8 @@ Instant TokenServer::serve(Instant now, const Pools& pools, const Waiter& waiter
 Instant TokenServer::try_lend(Instant now, const Pools& pools, const Waiter& waiter, std::size_t& slowest) {
   Instant turn = now;
   for (std::size_t i = 0; i < pools.size(); ++i) {
-    const Instant own =
-        pools[i]->shaper().turn(now, pools[i]->ledger().pool(), waiter.places[i], waiter.bytes);
+    const Instant own = pools[i]->shaper().turn(now, pools[i]->ledger().pool(), waiter.places[i],
+                                                waiter.bytes, waiter.goes_first[i]);
     if (own > turn) std::tie(turn, slowest) = std::pair(own, i);
   }
   if (turn > now) return turn;

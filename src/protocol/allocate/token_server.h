@@ -42,6 +42,7 @@ class TokenServer {
     Instant deadline = kLongAgo;
     std::array<Shaper::Place, kMostCaps> places{};
     std::array<bool, kMostCaps> postponed{};
+    std::array<bool, kMostCaps> goes_first{};
   };
   struct Queue {
     Pools pools;

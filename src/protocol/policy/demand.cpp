@@ -30,6 +30,7 @@ void DemandEstimator::add(Instant now, double bytes, MemberKey key, bool arrives
 
 void DemandEstimator::subtract(double rate) {
   rate_ = std::max(0.0, rate_ - rate);
+  keep_members(rate_ * seconds_);
   bytes_ = rate_ * seconds_;
   arrival_ = 0;
   rise_ = fall_ = {};
@@ -143,10 +144,15 @@ double DemandEstimator::lasting_scatter() const {
   return std::min(scatter_, (blocks_.squares + scatter_ * block) / (blocks_.weight + block));
 }
 
-void DemandEstimator::restart(Evidence evidence) {
-  const auto kept = static_cast<float>(std::min(1.0, evidence.bytes / std::max(1.0, bytes_)));
+// The addresses of bytes that no longer count must not outweigh those that come next.
+void DemandEstimator::keep_members(double bytes) {
+  const auto kept = static_cast<float>(std::min(1.0, bytes / std::max(1.0, bytes_)));
   for (MemberPart& member : members_) member.part *= kept;
   member_bytes_ *= kept;
+}
+
+void DemandEstimator::restart(Evidence evidence) {
+  keep_members(evidence.bytes);
   bytes_ = evidence.bytes;
   seconds_ = evidence.seconds;
   rate_ = bytes_ / std::max<double>(seconds_, grain_);

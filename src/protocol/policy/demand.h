@@ -108,6 +108,7 @@ class DemandEstimator {
   void close_arrival();
   void count_block(double bytes, double gap, double largest);
   [[nodiscard]] double lasting_scatter() const;
+  void keep_members(double bytes);
   void restart(Evidence evidence);
   void count_member(double bytes, MemberKey key);
   [[nodiscard]] double memory_seconds() const;

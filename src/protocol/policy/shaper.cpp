@@ -71,12 +71,17 @@ void Shaper::resume(Instant now, std::uint32_t bytes) {
   drained_at_ = now;
 }
 
-Instant Shaper::turn(Instant now, const Meter& meter, Place place, std::uint32_t bytes) const {
+Instant Shaper::turn(Instant now, const Meter& meter, Place place, std::uint32_t bytes,
+                     bool goes_first) const {
   const double ahead = burst(now, bytes);
   if (ahead < 0) return kNever;
   const Duration catching_up =
       time_for(ahead, rate_) + std::clamp(limits_.most_ahead - time_for(ahead, rate_),
                                           std::min(tuning::kPoolQueue, limits_.catch_up), limits_.catch_up);
+  if (goes_first) {
+    const Instant paced = sent_until_ - catching_up - tuning::kPriorityLead;
+    return paced > now ? paced : meter.guard_opens(now, price_.of(bytes));
+  }
   const Duration wait = std::max({time_for(place - drained(now) - ahead, rate_),
                                   sent_until_ - catching_up - now, spread_until_ - tuning::kPoolQueue - now});
   if (wait > 0s) return now + wait;

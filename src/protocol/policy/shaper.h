@@ -62,8 +62,10 @@ class Shaper {
   }
   void resume(Instant now, std::uint32_t bytes);
 
-  // When to try to pay for a packet that has joined; kNever if the share will not do as it is.
-  [[nodiscard]] Instant turn(Instant now, const Meter& meter, Place place, std::uint32_t bytes) const;
+  // When to try to pay for a packet that has joined; kNever if the share will not do as it is. One that
+  // `goes_first` passes the queue, and may run a little further ahead, so that the others wait for it.
+  [[nodiscard]] Instant turn(Instant now, const Meter& meter, Place place, std::uint32_t bytes,
+                             bool goes_first = false) const;
 
   void send(Instant now, std::uint32_t bytes);
 

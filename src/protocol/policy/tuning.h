@@ -141,6 +141,7 @@ inline constexpr Duration kLongestSliceQueue = 5ms;      // ...and at most this.
 inline constexpr Duration kPoolQueue = 2ms;              // For smooth traffic, on top of its round trip.
 inline constexpr double kFairLumps = 1.5;  // Kept for fair packets, or a quarter of a short queue if more.
 inline constexpr Duration kLightQueue = 15ms;    // More, for light addresses: few enough to delay nobody.
+inline constexpr Duration kPriorityLead = 15ms;  // Of a packet that passes trains: more than a run of theirs.
 inline constexpr Duration kLongestHold = 280ms;  // The promise is 300 ms; the rest is for late timers.
 inline constexpr Duration kTimerSlack = 10ms;    // A packet that is found this much later is not sent.
 inline constexpr Duration kLongestStall = 50ms;  // Of a server, that comes off the holds of the packets...
