@@ -21,3 +21,6 @@ In 600 simulated stories of thin traffic at 10 Mbps after one or two faults, 37 
 In a trace of eight more, three timeouts of 208 ms each came while the flow had no slice, just after the pool had refused 18 to 28 packets. None followed a drop by a slice's guard. Why the pool refused them was not traced, and no fix was tried.
 With a round trip of 20 ms, one download of six got 17, 7, 58 and 96 Mbps. Slow start overshot, the pool's queue fell from 280 to 58 ms as the cap turned full, and about 500 packets were refused within 60 ms.
 A sender that backs off is owed no floor. [What the fixes cost](floor-costs.md) has the other runs.
+
+**Tried for it.** Letting the pool's queue shrink only at half of real time, in five downloads of 4 s at a round trip of 20 ms, beside five without, on a busy host. After the first second, the poorest got 53 Mbps with it and 61 without.
+Those seconds followed losses of hundreds of packets, after which CUBIC's window took seconds to grow back. It was not kept.

@@ -17,4 +17,6 @@ On other servers, the flood's slice left the pool 0.2% of the cap or less, and t
 In 8 of 150 random cases that address lost over a tenth, and in the worst about three quarters. While a light address asks, flows with slices now leave a pool of under a quarter of the cap half of its burst, and 6 kB of each second.
 The new case of `QuietAddress` fails without that. A large quiet address can still take 3 s to get its whole part, as shares that are in use move slowly.
 
-**Still open.** In 5 of 480 seeds of `shapes`, the quiet address has a second with 77 to 89% of its packets, in four of them the one that ends 2 s after its start. `FloorKnownIssue.AQuietAddressThatStartsBesideAFlood` shows one.
+**A newcomer.** In 5 of 480 seeds of `shapes`, the quiet address had a second with 77 to 89% of its packets, mostly the one that ends 2 s after its start.
+The flood had used the pool before it got its slice. Its rate was then taken out of the pooled demand, but its address kept all its weight there, so the newcomer's asks passed for the flood's for over a second.
+An address's weight now goes with its bytes: `FloorOfAQuietAddress`. None of those 480 seeds misses now. Four of the five had stopped missing with earlier changes to the planner, so only 1131 was seen to fail without this one.

@@ -21,9 +21,24 @@ Now a packet that has outstayed a pool's queue, because another pool holds it up
 - A dense flow had 2 ms of queue at a pool for trains, and asked for little of its excess. It has 8 ms, and asks for all.
 - A ceiling's packets skipped the group's queue only while the group was busy.
 
-`AfterAHugeTrain/Holes` plays four of those seeds. **Still open:** 7 of 400 such schedules miss, down to 83%, six of them at a ceiling. `FloorKnownIssue.ACeilingBesideHugeTrains` gets 68%.
+`AfterAHugeTrain/Holes` plays four of those seeds. Then 7 of 400 such schedules still missed, down to 83%, six of them at a ceiling, and one scripted ceiling got 68%.
 
 **Tried.** Skipping the queue while the short pool still treated the packet as postponed mended the ceilings, but not jumbo packets between two full groups.
 
 **Review.** The ceiling's test fails without the shorter wait, and the first reproduction gets 99%. No test fails any longer without the rule that the verdict stands until the queue has been served.
 The `shapes` family found smooth traffic at 71 to 87% beside huge trains: see [burst-returns-as-a-hole](bug-burst-returns-as-a-hole.md), and `LeapFilter` in [pulsed-flood](bug-pulsed-flood.md).
+
+## A ceiling beside huge trains
+
+| cause | fix |
+| --- | --- |
+| An ask named its address only if its server had advice. Trains come to servers that have none, so they counted for the smooth address, which was thinned for them | Each ask names its address |
+| A packet that paid its ceiling by a slice asked only the group's pool, and waited there behind the trains | The ask says that it holds such a place, and skips the queue too |
+| A packet that skipped the queue still shared the pool's pace with the trains, and left room at the guard for a burst of them | It may run 15 ms further ahead, and needs only its own room |
+
+Of the scripted ceiling's first 20 seeds, 11 missed the floor with the first two fixes, and 2 do with the third, down to 85%. [The figures](floor-costs.md#the-second-round) have the random schedules.
+
+**Cost.** Three more bytes in an ask for a cap that is not full. Trains wait for all of a full ceiling's packets.
+
+**Still open** (`FloorKnownIssue.ACeilingBesideHugeTrains`). The first train after a lull is not yet known to be one, so the pool turns full with a short queue, and refuses all until that train has left. And two trains on one server can look like a dense flow for 3 ms, which cuts the pool while it is 300 ms in debt.
+Letting the queue shrink only at half of real time mended the first. It was not kept: it lengthens the wait of every cap that turns full, and ten lone CUBIC downloads were no better for it.

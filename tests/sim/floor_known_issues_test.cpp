@@ -28,8 +28,9 @@ TEST(FloorKnownIssue, AnOwnerWhoseStallsAreNoticedLate) {
   expect_known_miss("stalling-owner", random_plan(262, Family::kShapes), {"owed"});
 }
 
-TEST(FloorKnownIssue, AQuietAddressThatStartsBesideAFlood) {
-  expect_known_miss("flood-hurts-quiet-address", random_plan(1131, Family::kShapes), {"owed"});
+// It pauses for 410 ms in every 1,128, and counts as flapping only after the second.
+TEST(FloorKnownIssue, AServersSecondLongPause) {
+  expect_known_miss("flapping-server", random_plan(8'400'537, Family::kShapes), {"owed"});
 }
 
 TEST(FloorKnownIssue, JumboPacketsBetweenTwoFullCapsOnALongPath) {
@@ -51,6 +52,7 @@ TEST(FloorKnownIssue, HugeTrains) {
 // Smooth traffic fills a ceiling, and its group has room but for moments.
 TEST(FloorKnownIssue, ACeilingBesideHugeTrains) {
   double least = 1;
+  std::set<std::uint64_t> missed;
   for (std::uint64_t seed = 1; seed <= 20; ++seed) {
     Sharers region(24, 7s, seed);
     const std::uint32_t group = region.script.add_group("acme", mbps(21));
@@ -61,9 +63,13 @@ TEST(FloorKnownIssue, ACeilingBesideHugeTrains) {
         {Prefix::single(region.last_row().destination), {mbps(10), kUnlimited}}};
     for (const audit::Breach& breach : simulate(region.plan, {}).report.breaches) {
       EXPECT_EQ(breach.promise, audit::Promise::kFloor) << breach.detail;
-      if (!breach.huge_trains) least = std::min(least, breach.measured);
+      if (breach.huge_trains) continue;
+      least = std::min(least, breach.measured);
+      missed.insert(seed);
     }
   }
+  // Over half of them miss unless the ceiling's packets go first.
+  EXPECT_LE(missed.size(), 4);
   known_issue::fails("trains-starve-smooth-traffic", [&] { EXPECT_GE(least, 0.9); });
 }
 

@@ -54,6 +54,11 @@ INSTANTIATE_TEST_SUITE_P(EachOnItsOwnServer, FloorOfSeveralAddresses,
                                          std::vector<std::uint64_t>{20, 20, 23, 16, 44},
                                          std::vector<std::uint64_t>{12, 12, 12, 12, 12, 12, 12, 200}));
 
+// The flood used the pool before it had a slice, and the newcomer's asks must not be taken for its own.
+TEST(FloorOfAQuietAddress, HoldsFromItsSecondSecondBesideAFlood) {
+  for (const std::uint64_t seed : {1131, 2475, 2835, 3735, 4143}) expect_no_miss_in_shape(seed);
+}
+
 struct Flow {
   std::uint64_t offered_mbps;
   std::uint16_t bytes;
@@ -214,6 +219,11 @@ INSTANTIATE_TEST_SUITE_P(Floor, FloorBesideAFlappingServer,
                          testing::Values(Flaps{false, 150ms, 150ms}, Flaps{false, 300ms, 700ms},
                                          Flaps{true, 150ms, 150ms}, Flaps{true, 150ms, 50ms},
                                          Flaps{true, 45ms, 100ms}));
+
+// After each pause its backlog filled the pool's queue, and the next pause lost those tokens.
+TEST(FloorBesideAPausingServer, HoldsForThinFlowsInThePool) {
+  for (const std::uint64_t seed : {8'400'741, 8'401'389, 8'401'401}) expect_no_miss_in_shape(seed);
+}
 
 // Its first pause has lengthened its short lease, and it has nothing to answer meanwhile.
 TEST(FloorBesideAPausingServer, HoldsThoughNoPauseOutlastsALease) {

@@ -229,7 +229,7 @@ Fit Account::fit(Instant now, ServerIndex server, const Ask& ask) {
       (!shaper_.is_slack(now) || !ledger_.pool().guard_allows(now, cost(ask.bytes + tuning::kLightBytes))))
     return Fit::kNoRoom;
   const Fit fit = shaper_.fit(now, ledger_.pool(), ask.bytes, ask.precedence, queue);
-  if (fit == Fit::kNoRoom && view.reach == Reach::kNear) refused_at_ = now;
+  if (fit == Fit::kNoRoom && view.reach == Reach::kNear && !shaky) refused_at_ = now;
   return fit;
 }
 
@@ -328,8 +328,8 @@ std::optional<double> Account::judge_steadiness(Instant now) {
     claim.flaps = now < fleet_.servers[holders_[i].server].flaps_until;
     (claim.is_steady() ? steady : unsteady) += claim.demand.rate;
   }
-  // With nobody to protect, asks are the better measure of a server that flaps.
-  if (steady == 0) {
+  // With room, or nobody to protect, asks are the better measure of a server that flaps.
+  if (steady == 0 || !was_full_lately(now)) {
     for (Claim& claim : claims_) claim.flaps = false;
   }
   if (unsteady == 0 || steady == 0) return std::nullopt;
