@@ -154,8 +154,9 @@ void Account::note_ask(Instant now, ServerIndex server, const Ask& ask, const As
   if (arrives) round_trip_ += (fleet_.servers[server].round_trip - round_trip_) / 8;
   // A stall also merges packets into a huge train. A long one shows, and a short one is rare.
   const ServerView& view = fleet_.servers[server];
-  const bool has_stalled = view.reach == Reach::kSilent || now < view.answered_again_at + tuning::kOverdue;
-  train_bytes_ = (arrives || has_stalled ? 0 : train_bytes_) + ask.bytes;
+  const bool has_stalled =
+      ask.after_stall || view.reach == Reach::kSilent || now < view.answered_again_at + tuning::kOverdue;
+  train_bytes_ = has_stalled ? 0 : (arrives ? 0 : train_bytes_) + ask.bytes;
   if (train_bytes_ > tuning::kHugeLump * bytes_per_second(kWholeCap, rate_) &&
       now > huge_at_.back() + tuning::kLumpGrowthTime) {
     std::ranges::rotate(huge_at_, huge_at_.begin() + 1);
@@ -286,6 +287,7 @@ Plan Account::make_plan(Instant now, std::vector<Stranded>& stranded) {
   const Demand pooled =
       leaps_.steady(now, {.pooled = pooled_demand(now),
                           .asked_at = std::max(pooled_.last_arrival(), handed_over_until_),
+                          .handed_over = now < handed_over_until_ ? handed_over_ : 0,
                           .has_long_queue = shaper_.wait(now, shaper_.rate()) > tuning::kOverdue,
                           .claims = claims_,
                           .cap = bytes_per_second(kWholeCap, rate_),

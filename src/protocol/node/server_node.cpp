@@ -27,6 +27,7 @@ class ServerNode::Parts {
                      .sample_talkers = options.sample_talkers}),
         slices(options.id, policer, outbox, options.never_hold),
         threaded(options.workers > 0) {
+    lease.set_seeds(now, options.seeds);
     if (options.trial) lease.set_override(now, {OverrideMode::kTrial});
     post_bulletin(now);
   }
@@ -172,7 +173,7 @@ void ServerNode::receive(Instant now, NodeId from, const wire::Envelope& message
   switch (message.body_case()) {
     case wire::Envelope::kLease:
       parts.lease.receive(now, from, message.lease());
-      if (const auto version = version_in(message.lease()); version != 0)
+      if (const auto version = parts.lease.version_in(message.lease()); version != 0)
         parts.feed.heard_of(now, from, version);
       break;
     case wire::Envelope::kSlice:
