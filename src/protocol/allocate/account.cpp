@@ -212,11 +212,11 @@ Fit Account::fit(Instant now, ServerIndex server, const Ask& ask) {
     return shaper_.wait(now, capacity) <= queue ? Fit::kRoom : Fit::kNoRoom;
   }
   // Its tokens may well be lost, so it gets only what the others leave.
-  const bool shaky = view.reach == Reach::kShaky;
+  const std::ptrdiff_t place = place_of(server);
+  const bool shaky = view.reach == Reach::kShaky || (place >= 0 && claims_[place].flaps);
   if (shaky && !shaper_.is_slack(now) && now < refused_at_ + tuning::kAskAnyway) return Fit::kNoRoom;
   // What such slices leave in the pool is for light addresses first. One packet of a flood fills a small
   // pool.
-  const std::ptrdiff_t place = place_of(server);
   if (place >= 0 && holders_[place].slice_is_all && ask.precedence.priority != Priority::kLight &&
       has_light(now) && (planned_pool_ < to_share(tuning::kSmallPool) || !shaper_.is_slack(now)))
     return Fit::kNoRoom;
@@ -230,7 +230,7 @@ Fit Account::fit(Instant now, ServerIndex server, const Ask& ask) {
       (!shaper_.is_slack(now) || !ledger_.pool().guard_allows(now, cost(ask.bytes + tuning::kLightBytes))))
     return Fit::kNoRoom;
   const Fit fit = shaper_.fit(now, ledger_.pool(), ask.bytes, ask.precedence, queue);
-  if (fit == Fit::kNoRoom && view.reach == Reach::kNear) refused_at_ = now;
+  if (fit == Fit::kNoRoom && view.reach == Reach::kNear && !shaky) refused_at_ = now;
   return fit;
 }
 
@@ -330,8 +330,8 @@ std::optional<double> Account::judge_steadiness(Instant now) {
     claim.flaps = now < fleet_.servers[holders_[i].server].flaps_until;
     (claim.is_steady() ? steady : unsteady) += claim.demand.rate;
   }
-  // With nobody to protect, asks are the better measure of a server that flaps.
-  if (steady == 0) {
+  // With room, or nobody to protect, asks are the better measure of a server that flaps.
+  if (steady == 0 || !was_full_lately(now)) {
     for (Claim& claim : claims_) claim.flaps = false;
   }
   if (unsteady == 0 || steady == 0) return std::nullopt;
