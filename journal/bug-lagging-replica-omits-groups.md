@@ -15,4 +15,6 @@ If each replica was paused while a different group came and went, all three lack
 
 **Cost.** One look-up for each group after each comparison of books. A group that is not the newest is missing from the open interval until its first statement is booked.
 
+**Review.** An independent tester restarted the server, which then no longer knew the newest serial. The replica now also refuses if its own newest serial has no name, or if it could not store a peer's names.
+
 **Ruled out.** Refusing whenever a server has a newer version would refuse for a whole outage in which the last replica is one change of a cap behind.

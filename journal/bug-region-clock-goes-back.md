@@ -16,3 +16,6 @@ A server waits three rounds before it follows the replicas back. A step of its o
 **Cost.** Sixteen more small messages for each replica every 5 s.
 
 **Review.** The first fix moved the clock past the records of any two servers. An independent tester added two with disks from another region, and took a running region 40 days ahead. One such server alone was still billed nothing, with no gap. The rule above replaced it.
+
+The same tester paused a server in an outage. It stayed behind, and billed new traffic to an interval that had ended. Without a majority a server now asks three peers too, and moves forward by the replicas' rule. It also asks as soon as it has lost a lease.
+If its wall clock stood still as well, nothing tells it of the pause until then, so up to 5 s of its traffic can still be billed to the earlier interval. The later one shows a gap for that.

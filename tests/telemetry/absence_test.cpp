@@ -286,6 +286,22 @@ TEST_F(MissedGroupTest, AReplicaGivesNoBillUntilItHasTheNames) {
   EXPECT_EQ(region.usage(0, {.name = "never"}).status().code(), absl::StatusCode::kNotFound);
 }
 
+TEST_F(MissedGroupTest, NorWhenTheServersHaveForgottenTheGroup) {
+  region.stop(kS1);
+  region.start(kS1);
+  region.run(5s);
+  expect_no_bill();
+}
+
+TEST_F(AbsenceTest, AReplicaThatCannotStoreItsPeersNamesGivesNoBill) {
+  region.run(10s);
+  region.fill_disk(kA0, true);
+  const NamedGroup group{2, "new"};
+  region.hub(1).name_groups({&group, 1});
+  region.run(70s);
+  EXPECT_EQ(region.usage(0, {}).status().code(), absl::StatusCode::kUnavailable);
+}
+
 TEST_F(MissedGroupTest, NorDoesOneWhoseDiskHasNoRoomForThem) {
   region.fill_disk(kA0, true);
   for (const NodeId other : {kA1, kA2}) region.cut_link(kA0, other, false);

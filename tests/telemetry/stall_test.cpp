@@ -37,6 +37,17 @@ TEST_F(StallTest, PausedReplicasDoNotTurnTheRegionsClockBack) {
   EXPECT_THAT(gaps(report()), IsEmpty());
 }
 
+TEST_F(StallTest, APausedServerCatchesUpWithoutAMajorityAndWhatItFiledEarlyIsAGap) {
+  run_into_next_interval(-30);
+  for (const NodeId replica : {kA1, kA2}) region.kill(replica);
+  region.run(20s + 500ms);
+  freeze({kS1}, 20s);
+  region.step_wall_clock(kS1, -20s);
+  region.run(6s);
+  EXPECT_EQ(region.clock_of(kS1), region.now());
+  EXPECT_THAT(report().intervals.at(1).gaps, ElementsAre(Gap{1, 5}));
+}
+
 TEST_F(StallTest, NorDoTheyIfTheirWallClocksStoodStillToo) {
   region.run(20s + 500ms);
   freeze({kA0, kA1, kA2}, 30s);

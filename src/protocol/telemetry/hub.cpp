@@ -265,7 +265,11 @@ void Hub::check_not_behind(Instant now, const Answers& heard, std::function<void
   const bool all = answered == std::ssize(peers_);
   const bool majority = answered >= (std::ssize(peers_) + 1) / 2;
   bool may_lack_names = true;
-  survive(complain_, [&] { may_lack_names = !majority || lacks_names(heard); });
+  bool has_missed_names = true;
+  survive(complain_, [&] {
+    may_lack_names = !majority || lacks_names(heard);
+    has_missed_names = book_.has_missed_names();
+  });
   if (all && !may_lack_names) return then(absl::OkStatus());
   if (!all && !book_.known_roster().leads_to(roster_)) return then(missed_servers());
   for (const NodeId server : servers_) {
@@ -286,7 +290,8 @@ void Hub::check_not_behind(Instant now, const Answers& heard, std::function<void
     const ServersKnow newest = newest_in(answers);
     if (!all && newest.roster_version > known) return then(missed_servers());
     const bool unnamed =
-        newest.newest_serial != 0 && name_of(newest.newest_serial) == stand_in_for(newest.newest_serial);
+        has_missed_names ||
+        (newest.newest_serial != 0 && name_of(newest.newest_serial) == stand_in_for(newest.newest_serial));
     if (!may_lack_names || !unnamed) return then(absl::OkStatus());
     reconciler_.want_names();
     then(missed_groups());

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <functional>
+#include <tuple>
 #include <utility>
 
 #include "telemetry/backlog.h"
@@ -16,6 +17,7 @@ constexpr Duration kStartingTime = 50ms;  // No server has a lease and a table s
 constexpr Duration kFirstUrgingGap = 200ms;
 constexpr Duration kLongestUrgingGap = 30s;
 constexpr Duration kClockPatience = 20s;  // For the region's clock to move past a record that lies ahead.
+constexpr Second kMostMisfiled = 5;       // It asks for the time that often.
 constexpr std::size_t kPeersToldAtOnce = 16;
 constexpr std::size_t kMostUnfiledLines = 200'000;
 constexpr Second kCeilingLinesPerAnswer = 8192;  // In each direction.
@@ -196,6 +198,7 @@ Instant Recorder::resumes_at() const {
 
 void Recorder::resume(Instant now) {
   resumed_ = true;
+  std::ignore = clock_.take_leap();  // Nothing has been filed yet.
   // It could file nothing until the clock got there.
   if (statements_.until() > clock_.second_at(now) + kMostRecordedAhead) {
     complain_(StorageError("its records lie ahead of the region's clock, and that part is dropped"));
@@ -230,8 +233,12 @@ void Recorder::record(Instant taken, Sample sample) {
   sample.condition.averaged = seconds > 1;
   // A server that could not even be sampled at its interval's end has forwarded nothing since.
   const Second billed_until = interval_of(statements_.until()) + kInterval;
+  // One whose clock stood still has filed some traffic too early, before it found out.
+  const bool misfiled = clock_.take_leap() && now > billed_until;
+  if (sample.condition.lease_state == LeaseState::kGrace) clock_.hurry(taken);
   for (Second left = seconds; left > 0; --left) {
-    if (sample.incomplete) statements_.doubt_next();
+    if (sample.incomplete || (misfiled && left <= kMostMisfiled && statements_.until() >= billed_until))
+      statements_.doubt_next();
     record_second(take_part(sample, left, std::clamp<Second>(billed_until - statements_.until(), 1, left)));
   }
 

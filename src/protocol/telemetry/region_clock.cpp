@@ -55,11 +55,17 @@ Reading latest_vouched(std::vector<Reading> readings, const Reading& wall) {
 struct RegionClock::Round {
   std::vector<Reading> region;
   std::vector<Reading> wall;
-  std::vector<Reading> servers;  // Of the region's clock. A replica that has the time keeps these apart.
+  std::vector<Reading> servers;  // Of the region's clock. A node that has the time keeps these apart.
   std::map<NodeId, Duration>
       recorded;  // The offsets that would put the clock at the ends of those servers' records.
   std::size_t replicas = 0;
   Second recorded_until = 0;
+
+  [[nodiscard]] std::vector<Reading> all_readings() const {
+    std::vector<Reading> all = servers;
+    all.insert(all.end(), region.begin(), region.end());
+    return all;
+  }
 };
 
 void RegionClock::set_region(const Region& region) {
@@ -73,8 +79,7 @@ void RegionClock::set_region(const Region& region) {
 
 void RegionClock::set_wall_clock(Instant now, Duration since_epoch) {
   const Duration before = std::exchange(wall_offset_, since_epoch - now.time_since_epoch());
-  // It may be the monotonic clock that has stood still.
-  if (is_set() && wall_offset_ > before + kMostWallDisagreement) next_round_ = now;
+  if (wall_offset_ > before + kMostWallDisagreement) hurry(now);
 }
 
 void RegionClock::tick(Instant now) {
@@ -86,7 +91,7 @@ void RegionClock::tick(Instant now) {
   // A repeated question would spoil the round trip.
   Inquiry inquiry{.timeout = kRoundTimeout, .repeat_after = kRoundInterval};
   for (const NodeId replica : replicas_) inquiry.questions[replica].mutable_time();
-  std::size_t servers = hurries && rounds_ > 0 ? kPeersAsked : 0;
+  std::size_t servers = (hurries && rounds_ > 0) || lacks_majority_ ? kPeersAsked : 0;
   if (self_.role == Role::kAllocator) servers = is_set() ? kServersAsked : servers_.size();
   for (std::size_t each = 0; each < std::min(servers, servers_.size()); ++each)
     inquiry.questions[servers_[(self_.index + rounds_ * servers + each) % servers_.size()]].mutable_time();
@@ -123,7 +128,7 @@ RegionClock::Round RegionClock::tally(Instant asked, const Answers& answers) con
     const wire::Answer::Time& time = heard.answer.time();
     const Duration error = (heard.at - asked) / 2;
     const Duration midway = (asked + error).time_since_epoch();
-    const bool apart = self_.role == Role::kAllocator && is_set() && node.role == Role::kServer;
+    const bool apart = is_set() && node.role == Role::kServer;
     if (time.region_micros() != 0)
       (apart ? round.servers : round.region).push_back({micros(time.region_micros()) - midway, error});
     if (apart) {
@@ -146,14 +151,27 @@ void RegionClock::set(Instant now, Duration offset) {
 }
 
 void RegionClock::follow_replicas(Instant now, const Round& round) {
-  if (round.region.empty()) return;
+  if (!is_set()) {
+    if (!round.region.empty()) set(now, median(round.region).offset);
+    return;
+  }
+  const auto move_to = [this](Duration offset) {
+    leapt_ = leapt_ || offset > *offset_ + 1s;
+    offset_ = offset;
+  };
+  lacks_majority_ = round.region.size() <= replicas_.size() / 2;
+  if (lacks_majority_) {
+    std::vector<Reading> all = round.all_readings();
+    all.push_back({*offset_, {}});
+    const Reading latest = latest_vouched(std::move(all), {wall_offset_, {}});
+    if (latest.offset > *offset_ && differs(*offset_, latest, kMostDisagreement)) move_to(latest.offset);
+    return;
+  }
   const Reading agreed = median(round.region);
-  if (!is_set()) return set(now, agreed.offset);
-  if (round.region.size() <= replicas_.size() / 2) return;
   rounds_ahead_ =
       agreed.offset < *offset_ && differs(*offset_, agreed, kMostDisagreement) ? rounds_ahead_ + 1 : 0;
   if (rounds_ahead_ > 0 && rounds_ahead_ <= kRoundsToCatchUp) return;
-  if (differs(*offset_, agreed)) offset_ = agreed.offset;
+  if (differs(*offset_, agreed)) move_to(agreed.offset);
 }
 
 // One wrong wall clock cannot be the median of three, nor agree with a right one.
@@ -173,9 +191,7 @@ void RegionClock::start_replica(Instant now, const Round& round) {
 void RegionClock::steer_replica(const Round& round) {
   const bool majority = round.region.size() > replicas_.size() / 2;
   Reading agreed = majority ? median(round.region) : Reading{*offset_, {}};
-  std::vector<Reading> all = round.servers;
-  all.insert(all.end(), round.region.begin(), round.region.end());
-  const Reading latest = latest_vouched(std::move(all), median(round.wall));
+  const Reading latest = latest_vouched(round.all_readings(), median(round.wall));
   if (latest.offset > agreed.offset && differs(agreed.offset, latest, kMostDisagreement)) agreed = latest;
   // A record counts as it would have at a cold start, or as far as the wall clock bears it out. Any other may
   // be of a region with a wrong clock.

@@ -2,6 +2,7 @@
 
 #include <optional>
 #include <set>
+#include <utility>
 #include <vector>
 
 #include "base/region.h"
@@ -29,6 +30,14 @@ class RegionClock {
   void set_region(const Region& region);
   void set_wall_clock(Instant now, Duration since_epoch);
   void set_recorded_until(Second second) { recorded_until_ = second; }
+
+  // The monotonic clock may have stood still.
+  void hurry(Instant now) {
+    if (is_set()) next_round_ = now;
+  }
+
+  // Whether a server has found itself over a second behind since the last call.
+  [[nodiscard]] bool take_leap() { return std::exchange(leapt_, false); }
 
   void tick(Instant now);
   [[nodiscard]] Instant next_deadline() const { return next_round_; }
@@ -64,7 +73,9 @@ class RegionClock {
   bool set_ = false;
   Second first_timed_ = 0;
   std::size_t rounds_ = 0;
-  int rounds_ahead_ = 0;  // In a row, of a server that the replicas are far behind.
+  bool leapt_ = false;
+  bool lacks_majority_ = false;  // In a server's last round.
+  int rounds_ahead_ = 0;         // In a row, of a server that the replicas are far behind.
   // Servers that a replica had when it got the time, and whose records it has not yet seen to lie behind
   // that.
   std::set<NodeId> latecomers_;

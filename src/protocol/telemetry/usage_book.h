@@ -90,6 +90,8 @@ class UsageBook {
   [[nodiscard]] wire::Answer::Names names_after(Serial after, std::size_t limit);
   void adopt(const wire::Answer::Names& names, Second now);
   [[nodiscard]] std::int64_t name_count();
+  // Whether it has failed to store names, or has usage of a group that is newer than all that it can name.
+  [[nodiscard]] bool has_missed_names();
   [[nodiscard]] std::uint64_t stand_ins_made() const { return stand_ins_made_; }
   [[nodiscard]] std::vector<NamedGroup> groups_after(Serial after, std::size_t limit);
   [[nodiscard]] std::vector<Serial> serials_named(const std::string& name);
@@ -136,6 +138,7 @@ class UsageBook {
   std::uint64_t stand_ins_made_ = 0;
   std::set<std::uint16_t> founders_;  // That have brought no record from before `founded_`.
   Second founded_ = 0;
+  bool names_refused_ = false;
   bool whole_ = false;
 };
 

@@ -127,6 +127,7 @@ wire::Answer::Names UsageBook::names_after(Serial after, std::size_t limit) {
 
 // A name comes with its time of deletion, or the books would hand an expired one to and fro for good.
 void UsageBook::adopt(const wire::Answer::Names& names, Second now) {
+  names_refused_ = true;  // Stands only if this throws.
   auto transaction = database_.begin();
   for (int row = 0; row < std::min({names.serials_size(), names.names_size(), names.deleted_at_size()});
        ++row) {
@@ -139,6 +140,12 @@ void UsageBook::adopt(const wire::Answer::Names& names, Second now) {
                   names.deleted_at(row));
   }
   transaction.commit();
+  names_refused_ = false;
+}
+
+bool UsageBook::has_missed_names() {
+  const Serial newest = database_.integer("SELECT max(serial) FROM names");
+  return names_refused_ || name_of(newest) == stand_in_for(newest);
 }
 
 std::int64_t UsageBook::name_count() {
