@@ -12,15 +12,18 @@ constexpr std::size_t kFewestAsksPerTurn = 4;  // Runs of several kinds of packe
 
 constexpr double kMostRunBytes = 1 << 28;
 
+[[nodiscard]] bool is_lumpy(const Gate& gate) {
+  return gate.demand.lump() >= tuning::kLumpy * bytes_per_second(kWholeCap, gate.allowance.cap());
+}
+
 [[nodiscard]] double longest_run(const Path& path, bool is_behind) {
   const double part = is_behind ? tuning::kLongestBrakedRun : tuning::kLongestRun;
   double bytes = kMostRunBytes;
   for (const Gate* const gate : path) {
     const double cap = bytes_per_second(kWholeCap, gate->allowance.cap());
     // A pool that takes large trains has room for large runs.
-    const double lump = gate->demand.lump();
     const double of_train =
-        lump < tuning::kLumpy * cap ? 0 : std::min(lump, tuning::kHugeLump * cap) / tuning::kRunsPerTrain;
+        is_lumpy(*gate) ? std::min(gate->demand.lump(), tuning::kHugeLump * cap) / tuning::kRunsPerTrain : 0;
     bytes = std::min(bytes, std::max(part * cap, of_train));
   }
   return bytes;
@@ -36,7 +39,8 @@ constexpr double kMostRunBytes = 1 << 28;
   for (std::size_t i = 0; i < path.size; ++i) {
     Gate& gate = path[i];
     if (!has(first.unplaced, i)) {
-      ask.holds_slice |= gate.fairness.full;
+      // Trains gain nothing by passing each other, and would leave the pool in larger bursts.
+      ask.holds_slice |= gate.fairness.full && !is_lumpy(gate);
       continue;
     }
     // Asks count for their own bytes. Those that were dropped unasked wait for an address with the same

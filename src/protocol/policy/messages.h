@@ -56,7 +56,7 @@ struct Ask {
   bool after_stall = false;  // Its server has just stalled, so packets that came apart may be read together.
   Duration age{};            // Of a backlog; 0 if it was asked for at once.
   bool in_train = false;     // It came with the packets of the ask before.
-  bool holds_slice = false;  // Its packets keep a place at the slice of another full cap meanwhile.
+  bool holds_slice = false;  // Its packets keep a place at the slice of a full, smooth cap meanwhile.
   Instant due = kNever;      // At the owner, had nothing held it up on the way.
 };
 
