@@ -33,7 +33,7 @@ The `shapes` family found smooth traffic at 71 to 87% beside huge trains: see [b
 | cause | fix |
 | --- | --- |
 | An ask named its address only if its server had advice. Trains come to servers that have none, so they counted for the smooth address, which was thinned for them | Each ask names its address |
-| A packet that paid its ceiling by a slice asked only the group's pool, and waited there behind the trains | The ask says that it holds such a place, and skips the queue too |
+| A packet that paid its ceiling by a slice asked only the group's pool, and waited there behind the trains | The ask says that it holds such a place, and skips the queue too, unless that cap's traffic is trains as well |
 | A packet that skipped the queue still shared the pool's pace with the trains, and left room at the guard for a burst of them | It may run 15 ms further ahead, and needs only its own room |
 
 Of the scripted ceiling's first 20 seeds, 11 missed the floor with the first two fixes, and 2 do with the third, down to 85%. [The figures](floor-costs.md#the-second-round) have the random schedules.

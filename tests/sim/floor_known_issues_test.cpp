@@ -24,12 +24,18 @@ TEST(FloorKnownIssue, AServersSecondLongPause) {
 }
 
 TEST(FloorKnownIssue, JumboPacketsBetweenTwoFullCapsOnALongPath) {
-  Plan plan = random_plan(8'403'289, Family::kShapes);
-  scenario::Script(plan.scenario, "long")
-      .fault(0s, "degrade", scenario::server_names(server_range(0, plan.scenario.servers)), "delay_ms=19");
-  for (scenario::Row& row : plan.scenario.rows) row.start = 1s;
-  plan.heals = false;
-  expect_known_miss("long-path-floor", plan, {"floor"});
+  double least = 1;
+  for (const std::uint64_t seed : {8'400'409, 8'400'589, 8'403'289}) {
+    Plan plan = random_plan(seed, Family::kShapes);
+    scenario::Script(plan.scenario, "long")
+        .fault(0s, "degrade", scenario::server_names(server_range(0, plan.scenario.servers)), "delay_ms=19");
+    for (scenario::Row& row : plan.scenario.rows) row.start = 1s;
+    plan.heals = false;
+    const Outcome outcome = simulate(plan, {});
+    for (const Violation& violation : outcome.violations) EXPECT_EQ(violation.check, "floor");
+    least = std::min(least, outcome.report.floor.value().value);
+  }
+  known_issue::fails("long-path-floor", [&] { EXPECT_GE(least, 0.9); });
 }
 
 // Each train is 47% of a second's cap.

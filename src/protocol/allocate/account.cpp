@@ -213,7 +213,9 @@ Fit Account::fit(Instant now, ServerIndex server, const Ask& ask) {
   }
   // Its tokens may well be lost, so it gets only what the others leave.
   const std::ptrdiff_t place = place_of(server);
-  const bool shaky = view.reach == Reach::kShaky || (place >= 0 && claims_[place].flaps);
+  const bool flaps = place >= 0 && claims_[place].flaps;
+  const bool shaky = view.reach == Reach::kShaky || flaps;
+  if (flaps && pooled_.rate() > shaper_.rate()) queue = std::min(queue, tuning::kPoolQueue);
   if (shaky && !shaper_.is_slack(now) && now < refused_at_ + tuning::kAskAnyway) return Fit::kNoRoom;
   // What such slices leave in the pool is for light addresses first. One packet of a flood fills a small
   // pool.
