@@ -51,7 +51,7 @@ A peer that was paused too, on a running clock, first waited for a heartbeat to 
 ## Open: few peers reach it, and none of them can know that
 
 `ScriptedWakeKnownIssue.AServerThatOnlyOnePeerOfManyCanReachLeaksNothing`: 102.3%. Reach is not transitive here. The one peer also reaches a replica, or another server that it leaves the watch to, so all that it sees is normal.
-The server finds that peer by itself once it has missed a heartbeat, within about 180 ms on 96 servers, if the peer hears a majority.
+The server finds that peer by itself once it has missed a heartbeat, within about 180 ms on 96 servers, if the peer hears a majority: `StoppedClockAmongMany.*`. Sending its whole slice for that long could pass the cap by up to 18%.
 
 To be told sooner, a reminder must be waiting at the wake, over whichever one link is up. So every peer would have to remind every silent server every 20 ms: 4,750 messages a second for each, on 96 servers.
 That is possible, but a server is silent after one lost heartbeat or a stall of 20 ms, and its workers wait while a reminder is unread. It would turn an overloaded region's stalls into a flood, so it was not built.

@@ -214,6 +214,21 @@ TEST_F(StoppedClock, AReplicasOwnStopCostsNoServerItsLease) {
 
 // The stop outlasts a short lease, but not the echo. So the replicas take the first heartbeat after it, and
 // only their answers to that one would say that it was late.
+// The replicas' errands come to each peer only in its turn.
+TEST(StoppedClockAmongMany, AServerFindsTheOnePeerThatItCanReach) {
+  for (const std::uint16_t peer : {5, 35, 65, 95}) {
+    Fleet fleet({.servers = 96});
+    fleet.run(2s);
+    for (const NodeId replica : kReplicas) fleet.cut(kS0, replica);
+    for (std::uint16_t other = 1; other < 96; ++other) {
+      if (other != peer) fleet.cut(kS0, server_id(other));
+    }
+    fleet.pause_machine(kS0, 300ms);
+    fleet.run(300ms);
+    EXPECT_LT(fleet.run_until([&] { return fleet.lease_state(0) == LeaseState::kAlone; }), 180ms) << peer;
+  }
+}
+
 class StoppedClockWithLostAnswers : public StoppedClock {
  protected:
   static constexpr Duration kStop = kShortestLease + 20ms;

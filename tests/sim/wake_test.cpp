@@ -134,16 +134,6 @@ TEST_P(ScriptedWake, AHeadlessServerThatHasJustStartedLeaksNothing) {
   expect_no_leak();
 }
 
-double worst_second_with_one_peer_of_many_in_reach() {
-  Story story(5s);
-  story.plan.scenario.servers = 64;
-  story.plan.conditions.clocks_stop_out_of_reach = true;
-  story.flood({0, 1});
-  story.script.fault(2s, "partition", "s0", "a0-2 s1-59 s61-63");
-  story.mishap(2s, kStoppedClock, "s0", 900ms);
-  return simulate(story.plan, {}).report.worst_strict_window.value;
-}
-
 // Nothing reaches it, and it has no other clock. To it, this is a partition that began a moment ago.
 TEST(ScriptedWakeKnownIssue, AServerThatNobodyCanReachLeaksNothing) {
   Story story(8s);
@@ -159,13 +149,15 @@ TEST(ScriptedWakeKnownIssue, AServerThatNobodyCanReachLeaksNothing) {
 
 // No peer can know that it is the one, and the replicas' errands come to it only in its turn.
 TEST(ScriptedWakeKnownIssue, AServerThatOnlyOnePeerOfManyCanReachLeaksNothing) {
-  const double worst = worst_second_with_one_peer_of_many_in_reach();
+  Story story(5s);
+  story.plan.scenario.servers = 64;
+  story.plan.conditions.clocks_stop_out_of_reach = true;
+  story.flood({0, 1});
+  story.script.fault(2s, "partition", "s0", "a0-2 s1-59 s61-63");
+  story.mishap(2s, kStoppedClock, "s0", 900ms);
+  const double worst = simulate(story.plan, {}).report.worst_strict_window.value;
+  EXPECT_LE(worst, 1.01 + 0.16 / 2) << "more than its slice until it has found that peer";
   known_issue::fails("cut-off-wake-leaks", [&] { EXPECT_LE(worst, 1.01); });
-}
-
-// It has its next heartbeat to miss, and three rounds of reminders to send.
-TEST(ScriptedWakeBound, AServerThatOnlyOnePeerOfManyCanReachFindsThatPeer) {
-  EXPECT_LE(worst_second_with_one_peer_of_many_in_reach(), 1.01 + 0.16 / 2);
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, ScriptedWake, testing::Range<std::uint64_t>(1, 4));
