@@ -717,3 +717,15 @@ Separate machines, clock drift, more than eight minutes of real uptime, and the 
 | Racing imports; caps that swing between 1 Mbps and 100 Tbps; crashes during fleet changes; restarts in an outage | 7300; 7400 to 7402; 7500; 7600, 7601 | Held. The 170 swings had seconds of 96.0 to 100.1% |
 | 76 reproductions on real processes, on two shared cores | | 74 passed. `waiters-never-drain` showed once, and passed on four cores. `fence-chosen-twice` **could not run**: it found no leader where its scene needs one |
 | 14 simulated reproductions | | 11 passed. `asks-swamp-the-owner` shows in both (known): 79% for a bystander in one, and exit 1 with floors over 91% in the other, which was not traced. `recorded-seeds` shows in one: on `storms` 9004999, a headless server passed neither of its two packets in 1.1 s |
+
+### 92 minutes, on two cores of their own
+
+The earlier long run was repeated at `4214c7f`, with seed 6001: five servers, three allocators, five full caps and steady writes. After 88 minutes without a fault came the same twelve faults. No promise broke, in 30 million packets and 64,732 acknowledged writes.
+
+| | result |
+| --- | --- |
+| leases | None was lost in the 88 minutes |
+| P1, P2, P3 | 100.2% at most; no excess; 99.6% of cap ÷ N |
+| P4 | No write lost and no stale read |
+| P5 | The emptiest second held 96.1% without a fault, and 93.6% after one |
+| P11, P21, P48 | 97.2% of cap ÷ N at least; holds of 293 ms at most; no bill too high |
