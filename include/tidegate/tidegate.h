@@ -118,8 +118,16 @@ typedef struct tidegate_worker tidegate_worker;
 
 /* Zero the fields that you do not set. */
 typedef struct tidegate_options {
-  uint32_t workers; /* Up to TIDEGATE_MAX_WORKERS. With none, use the cycle above. */
-  bool never_hold;  /* No packet gets TIDEGATE_HOLD. A thin or lumpy flow may then get less than its cap. */
+  /* Up to TIDEGATE_MAX_WORKERS. With none, use the cycle above. Eight policed 213 to 244 million packets a
+   * second, and one 27 to 34 (journal/workers.md). None by default, as each needs a thread and a core of
+   * yours. Set it when one thread cannot keep up. */
+  uint32_t workers;
+
+  /* No packet gets TIDEGATE_HOLD, so you need no tickets, and no buffers for held packets. Off, as a thin or
+   * lumpy flow may then get less than its cap, and a full cap gets 98.4% at most. Turn it on only if your
+   * data plane cannot hold a packet. The gain was not measured. See journal/workers.md, and
+   * journal/bug-idle-credit-shuts-a-lane.md for its tests. */
+  bool never_hold;
 
   /* The data plane's clock, in nanoseconds, in place of the system's. Any thread may call it. It must agree
    * between cores, never go back, run within 500 ppm of true time, and count through a suspend. All servers

@@ -10,7 +10,9 @@ namespace tidegate::audit {
 
 struct AuditOptions {
   unsigned threads = 1;  // The report does not depend on it.
-  bool traces = false;   // Whether to trace each busy group for plots.
+  // Traces each busy group, for plots. Off, as no verdict needs it. Turn it on for a report that someone will
+  // read. Its cost was not measured, and no journal entry covers it.
+  bool traces = false;
 };
 
 // Computes every figure and checks every promise. Does no IO. Packets may come in any order, though those

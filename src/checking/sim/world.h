@@ -32,7 +32,7 @@ struct CodeTime {
 // A server's forwarding threads. With none, its control thread forwards.
 struct Workers {
   std::size_t count = 0;
-  bool never_hold = false;
+  bool never_hold = false;       // See tidegate_options.
   Duration longest_send = 30us;  // Of a batch. Meanwhile the other threads go on.
   Duration longest_stall{};      // One batch in a thousand takes up to this long instead.
 };
@@ -54,12 +54,17 @@ struct Conditions {
 
   // A server that wakes on a stopped clock and hears of it from nobody may break the strict promise. Unless
   // this is set, the clock of such a server has run through the pause after all.
+  // Off, so that this known issue hides no other breach. Turn it on to study such wakes, which no other
+  // schedule plays. The gain was not measured. See journal/bug-cut-off-wake-leaks.md.
   bool clocks_stop_out_of_reach = false;
 
   // May alter each message sent after the start of traffic, as a faulty node that holds the key would.
   std::function<void(std::string& message)> damage;
 
-  bool random_planner = false;  // Whether owners plan at random. Only the upper bounds are then promised.
+  // Owners plan at random, which shows that no plan can pass a cap. Off, as the floor under leases is then
+  // not judged. Turn it on after a change to the meters or the ledger. The gain was not measured. See
+  // journal/sharing-rules.md.
+  bool random_planner = false;
 
   // Packets could reach the next hop up to this much closer together than they left.
   Duration sink_jitter{};
@@ -68,7 +73,10 @@ struct Conditions {
   CodeTime allocator_code;
   CodeTime server_code;
 
-  bool meter_cpu = false;  // Whether to time each node's code, which slows the simulation.
+  // Times each node's code, for the CPU figures of a report. Off, as it slows the simulation, by an amount
+  // that was not measured. `sim run` turns it on, and so should whatever reads those figures. No journal
+  // entry covers it.
+  bool meter_cpu = false;
 };
 
 struct TraceOptions {

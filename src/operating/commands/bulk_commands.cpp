@@ -117,8 +117,14 @@ void run_load(const Load& load, http::Request request) {
 void add_import(CLI::App& app) {
   CLI::App& command =
       *app.add_subcommand("import", "Create and replace groups from a CSV file, all or nothing");
+  // --replace makes the region match the file in one step. Off, as a group that is missing from the file
+  // loses its caps. Use it when the file is the whole truth. The gain was not measured. See "Which groups
+  // come back" in journal/ceilings.md.
   const auto* replace =
       command.add_flag("--replace")->description("Also delete every group that the file does not name");
+  // Lets a large clear-out through. Off, as a file that was cut short looks the same. Use it once a dry run
+  // shows only the deletions that you mean. The gain was not measured. The review in
+  // journal/bug-dry-run-ignores-limits.md covers that dry run.
   const auto* allow = command.add_flag("--allow-mass-delete")
                           ->description("Let --replace delete more than a tenth of the groups");
   command.callback([replace, allow,
@@ -132,6 +138,8 @@ void add_import(CLI::App& app) {
 
 void add_restore(CLI::App& app) {
   CLI::App& command = *app.add_subcommand("restore", "Put every group back as it is in a backup");
+  // Lets the restore go ahead. Off, as it undoes acknowledged changes. Give it once a dry run has shown them.
+  // The gain was not measured. See "Imports and restores" in journal/spreading-changes.md.
   const auto* consent = command.add_flag("--discard-later-changes")
                             ->description("Agree to lose every change to groups since the backup");
   command.callback([consent, load = add_load_options(command, "What `tidegate backup` wrote")] {

@@ -257,6 +257,9 @@ void add_remove(CLI::App& fleet) {
   command.alias("drain");
   const auto arguments = std::make_shared<Arguments>();
   command.add_option("node", arguments->node, "Its name")->required();
+  // Removes a node that can no longer confirm its stop. Off, as a server that is only cut off may still
+  // forward, past the cap. Use it once the node's power or traffic is cut. The gain was not measured. See
+  // journal/bug-unheard-run-leaves-no-gap.md for what it does to bills.
   command.add_flag("--powered-off", arguments->powered_off,
                    "Vouch that a silent node is off and will not return");
   add_common_options(command, *arguments);
@@ -268,6 +271,8 @@ void add_cordon(CLI::App& fleet) {
       *fleet.add_subcommand("cordon", "Make a server fail its readiness check while it goes on forwarding");
   const auto arguments = std::make_shared<Arguments>();
   command.add_option("node", arguments->node, "Its name")->required();
+  // Tells a script when the server can stop without losing a packet. Off, as it blocks for --idle at least.
+  // Use it before a restart. The gain was not measured. See "Draining" in journal/ordinary-network.md.
   CLI::Option* wait = command.add_flag("--wait", arguments->wait, "Return once its traffic has left");
   command
       .add_option("--idle", arguments->idle_s, "That is, once no packet has come for this long (default 2)")

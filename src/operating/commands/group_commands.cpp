@@ -193,6 +193,9 @@ void add_set(CLI::App& parent) {
   command
       .add_flag("--no-members", settings->no_members, "Remove every member; the addresses become unlimited")
       ->excludes("--members", "--members-file");
+  // Makes the group exactly what the command says, whatever it was. Off, as members that are not named lose
+  // their cap. Use it in scripts that hold the whole definition. The gain was not measured, and no journal
+  // entry covers it.
   command.add_flag("--replace", settings->replace,
                    "Reset whatever is not named, members and ceilings included");
   const auto write = add_write_options(command);

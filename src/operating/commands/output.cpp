@@ -41,6 +41,9 @@ absl::Status write_out(const std::string& text) {
 
 std::shared_ptr<WaitOptions> add_wait_options(CLI::App& command) {
   auto options = std::make_shared<WaitOptions>();
+  // Tells the caller that the change binds everywhere, not just that it is saved. Off, as one silent server
+  // makes it time out. Use it when the next step depends on the change. On 96 servers a write took 100 to 122
+  // ms with it, and about 16 ms without (journal/past-figures.md).
   auto* wait = command.add_flag("--wait", options->wait, "Return once every server has applied it");
   command
       .add_option("--wait-timeout", options->timeout_s,

@@ -26,6 +26,9 @@ inline constexpr GroupId kNoGroup = 0;
 inline constexpr GroupId kMaxGroups = 1'000'000;
 
 enum class Direction : std::uint8_t { kIngress, kEgress };
+// A loose group borrows a silent server's share at once: it recovered from four dead servers in 12 ms, where
+// a strict one took 174 (simulated; journal/short-lease.md). Off, as it may then pass its cap for up to 3 s.
+// Turn it on for a customer whose traffic matters more than a brief excess.
 enum class Mode : std::uint8_t { kStrict, kLoose };
 
 [[nodiscard]] constexpr std::string_view to_string(Mode mode) {
@@ -46,7 +49,9 @@ using CapId = std::uint32_t;
 struct GroupLimits {
   std::array<Rate, 2> caps;  // By Direction. May be kUnlimited. Zero in an unused slot.
   Mode mode = Mode::kStrict;
-  bool shadow = false;        // Forward everything, and count what enforcing would drop.
+  // Forward everything, and count what enforcing would drop. That predicted the real loss to within 0.6% of
+  // it (journal/past-figures.md). Off, as the cap is not kept. Turn it on to try a cap before it binds.
+  bool shadow = false;
   std::uint64_t serial = 0;   // Tells this group from every other that has had or will have its slot.
   GroupId parent = kNoGroup;  // A ceiling's group, which is never itself a ceiling. kNoGroup for a group.
 

@@ -37,6 +37,8 @@ struct ReplicaOptions {
 
   // The operator's word that the replicas now running hold every acknowledged change, for when neither the
   // missing replicas nor the servers can say so. If it is wrong, changes are lost. Never a default.
+  // It gains a region that would otherwise wait for ever, so turn it on only once the missing disks are lost
+  // for good. The gain was not measured. See journal/old-disks.md.
   bool trust_disk = false;
   std::int64_t unix_ms = 0;  // The wall clock at the start, for leap().
 

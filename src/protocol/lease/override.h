@@ -9,6 +9,9 @@
 namespace tidegate {
 
 // What the operator lets a server do without proof. Heartbeats carry these values.
+// It gains traffic where servers would drop everything, as with no majority and too many servers dead. Off,
+// as it waives the caps. Turn it on in such an outage, if a leak costs less than the loss. The gain was not
+// measured. See "The override" in journal/outages.md.
 enum class OverrideMode : std::uint8_t {
   kNone = 0,
   kEvenShares = 1,  // Without a lease, it takes the even share of the table that it has.

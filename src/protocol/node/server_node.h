@@ -30,10 +30,12 @@ struct ServerOptions {
   Offload offload = run_at_once;           // For building the tables of imports and snapshots.
   Offload offload_urgently = run_at_once;  // For writing a heavy change.
   ServerDisk& disk;                        // Must outlive the node.
-  bool trial = false;                      // It never drops for want of a lease.
+  bool trial = false;                      // See RegionFile::trial.
+  // Lets `explain` name a group's top talkers, for 1.4 to 2.0 ns a packet (journal/top-talkers.md). Every
+  // real server turns it on. Off for the simulator and tests, where nothing reads the samples.
   bool sample_talkers = false;
   std::size_t workers = 0;  // On threads of their own. With none, the node's thread polices.
-  bool never_hold = false;
+  bool never_hold = false;  // See tidegate_options, for `workers` too.
 };
 
 // One forwarding server without its sockets. The daemon and the simulator drive it from one thread, with a

@@ -30,7 +30,9 @@ struct RegionFile {
     std::string health;
     std::string next_hop;
     std::string ingress_next_hop;  // Towards the customers. Empty if `next_hop` takes both directions.
-    std::uint32_t threads = 1;     // That forward packets.
+    // That forward packets. Eight forwarded 6.8 to 7.3 times as much as one (journal/cores.md, at 3ee6b12).
+    // One by default, as each needs a free core. Raise it when one core cannot keep up with the packets.
+    std::uint32_t threads = 1;
     std::uint32_t inner_mtu = kSafeInnerMtu;  // What offloaded TCP is cut to.
   };
 
@@ -39,8 +41,14 @@ struct RegionFile {
   std::filesystem::path token_file;
   std::filesystem::path tls_certificate_file;  // Empty for plain HTTP.
   std::filesystem::path tls_key_file;
+  // Serves the API beyond loopback with no certificate to issue or renew. Off, as tokens would cross the
+  // network in the clear. Turn it on only where the path is private or already encrypted. The gain was not
+  // measured, and no journal entry covers it.
   bool allow_plain_http = false;
-  bool trial = false;  // Servers never drop for want of a lease.
+  // Servers never drop for want of a lease, so a fault of the allocators costs no packet. Off, as a server
+  // without a lease then keeps no cap. Turn it on while a new region is tried on live traffic. The gain was
+  // not measured. It is a standing override, which journal/outages.md covers under "The override".
+  bool trial = false;
 
   // These matter only when the region is created.
   Rate min_cap;

@@ -11,8 +11,11 @@
 namespace tidegate::http {
 
 struct ConnectionOptions {
-  std::string ca_file;            // Trusted for https. If empty, the system's authorities are.
-  bool allow_plain_http = false;  // Beyond loopback, where it would expose the token.
+  std::string ca_file;  // Trusted for https. If empty, the system's authorities are.
+  // Reaches an API beyond loopback that has no certificate. Off, as it exposes the token. Turn it on only for
+  // a region that sets RegionFile::allow_plain_http. The gain was not measured, and no journal entry covers
+  // it.
+  bool allow_plain_http = false;
 };
 
 // A blocking HTTP/1.1 client of one server. It connects when needed, and keeps the connection.

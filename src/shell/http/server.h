@@ -38,7 +38,7 @@ struct ServerOptions {
   // refuses to do beyond loopback unless `allow_plain_http` is set.
   std::string tls_certificate_file;
   std::string tls_key_file;
-  bool allow_plain_http = false;
+  bool allow_plain_http = false;  // RegionFile::allow_plain_http says why it is off, and when to set it.
 
   Authenticator authenticate;  // Without one, only public routes can be called.
   int threads = 1;
