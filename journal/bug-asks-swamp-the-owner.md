@@ -73,3 +73,7 @@ The queue then stood at 30,000, and every customer's packets were dropped alike 
 | | loss | 17 to 23% | 16 to 34% |
 
 So the first case holds for bystanders where the servers have their cores. In all of these the owner uses a whole core.
+
+**A token that was about to run out** set the deadline of a worker's whole batch, so other customers' packets were dropped with it. A server with workers now gives up a token that has under 5 ms left (`CrowdedWorker.ATokenThatIsAboutToRunOutCostsNoOtherPacket`: without that, none of the quiet customer's 300 packets leaves).
+It was found while looking for the quiet bystander's loss beside 600 full groups, and is not its cause: that was 20 to 31% in six runs without the rule, 20 to 33% in three with it, and 25 to 34% with 10 ms.
+That loss is untraced. On a host that was short of CPU, most of it was for want of a ticket: many equal customers leave only a few free. A reserve for light ones was not tried.

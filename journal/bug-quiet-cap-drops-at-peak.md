@@ -22,6 +22,8 @@ Those packets were then overdue in turn, and the queue crawled at the slice's ra
 On real processes the fault is too rare to compare. Seeds 88201 and 88202 were each played twice more on 4214c7f and on the fix, alternately, on an idle machine of 32 cores, and neither commit showed it.
 So the two first failures are tied to this cause by the kind of flow and of loss, not by a trace. All four runs with the fix held. One of 4214c7f broke otherwise: five full caps had seconds of 87 to 89%, which was not traced.
 
+Seeds 88201 to 88203 then held on both 4214c7f and 5421076, which has later fixes too.
+
 **Cost.** None measured: the servers' CPU, the asks and the delays of those runs overlap.
 
 **Leads that were wrong.** The brake on asks plays no part: the test has none. The reports' stalls of 70 to 94 ms are servers' waits for a core, which 0f7d257 did not record. Its delay and recovery were no better.

@@ -1,6 +1,8 @@
 // Packets that need the control thread come faster than it can take them.
 #include <gtest/gtest.h>
 
+#include <functional>
+
 #include "node/worker_rig.h"
 
 namespace tidegate {
@@ -30,18 +32,19 @@ class CrowdedWorker : public testing::Test {
     const AskId before = asks_;
     while (tokens.has_asks()) std::ignore = tokens.ask(rig.now, 1s, 1000, [&](const Ask&) { ++asks_; });
     for (AskId ask = before + 1; ask <= asks_; ++ask)
-      rig.policer.take(rig.now, {.ask = ask, .fit = Fit::kRoom, .until = rig.now + 30ms});
+      rig.policer.take(rig.now, {.ask = ask, .fit = Fit::kRoom, .until = rig.now + life_of(ask)});
   }
 
   void batch(const std::vector<PacketHeader>& packets) {
     Worker& worker = rig.coordinator.worker(0);
     std::vector<Decision> decisions(worker.held());
     decisions.resize(worker.release(rig.now, decisions));
+    int quiet = 0;
     for (const Decision& decision : decisions) {
       const auto [at, is_quiet] = held_[decision.ticket];
       if (!passes(decision.verdict)) continue;
       longest_hold = std::max(longest_hold, rig.now - at);
-      quiet_passed += is_quiet ? 1 : 0;
+      quiet += is_quiet ? 1 : 0;
       if (is_quiet) last_quiet_hold = rig.now - at;
     }
     decisions.resize(packets.size());
@@ -50,13 +53,14 @@ class CrowdedWorker : public testing::Test {
       if (decisions[i].verdict == Verdict::kHold)
         held_[decisions[i].ticket] = {rig.now, packets[i].destination == WorkerRig::member_of(1)};
     }
+    if (rig.now < worker.send_deadline([](Instant) { return true; })) quiet_passed += quiet;
     worker.sent(rig.now);
   }
 
-  void flood(int rounds, Duration gap) {
+  void flood(int rounds, Duration gap, std::size_t per_round = kFloodPerRound) {
     for (int round = 0; round < rounds; ++round, rig.now += gap) {
       std::vector<PacketHeader> packets;
-      for (std::size_t i = 0; i < kFloodPerRound; ++i, next_ = (next_ + 1) % kOthers)
+      for (std::size_t i = 0; i < per_round; ++i, next_ = (next_ + 1) % kOthers)
         packets.push_back({WorkerRig::kOutside, WorkerRig::member_of(kFirstOther + next_), 576});
       packets.push_back({WorkerRig::kOutside, WorkerRig::member_of(1), 1500});
       batch(packets);
@@ -72,6 +76,7 @@ class CrowdedWorker : public testing::Test {
   }
 
   WorkerRig rig{1, /*never_holds=*/false, kCap};
+  std::function<Duration(AskId)> life_of = [](AskId) { return 30ms; };  // Of a token, as it arrives.
   int quiet_passed = 0;
   Duration last_quiet_hold{};
   Duration longest_hold{};
@@ -95,6 +100,15 @@ TEST_F(CrowdedWorker, ManyBusyCustomersLeaveTicketsForAQuietOne) {
   flood(300, 2ms);
   drain(2ms);
   EXPECT_GT(quiet_passed, 0.95 * 300);
+}
+
+// An owner that is behind answers late. The worker sends a millisecond after the control thread has decided.
+TEST_F(CrowdedWorker, ATokenThatIsAboutToRunOutCostsNoOtherPacket) {
+  add_others(kNoGroup);
+  life_of = [](AskId ask) { return ask % 50 == 0 ? 1500us : 30ms; };
+  flood(300, 1ms, 100);
+  drain(1ms);
+  EXPECT_EQ(quiet_passed, 300);
 }
 
 TEST_F(CrowdedWorker, TheWaitForTheControlThreadComesOffAPacketsHold) {

@@ -192,6 +192,10 @@ Instant Policer::serve_first(Instant now, Queue& queue) {
     return now;
   }
   TokenClient::OpenAsk* ask = tokens_.ask_of(packet);
+  if (ask != nullptr && ask->answered && now < ask->token.until && now + send_time_ >= ask->token.until) {
+    meets_full(queue.path) ? drop(ticket, slowest(now, queue.path, packet)) : tokens_.ask_again(packet);
+    return now;
+  }
   if (packet.unplaced != 0 && (ask == nullptr || !ask->answered || !gates_.has_pool())) {
     const bool overdue = now > packet.arrived + answer_time_ + tuning::kOverdue / 2;
     const bool raised =

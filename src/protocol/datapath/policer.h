@@ -76,6 +76,10 @@ class Policer {
   // How long an ask takes to be answered, unless it waits at its pool.
   void set_answer_time(Duration span) { answer_time_ = span; }
 
+  // How long a packet that has passed may take to leave. A token with less time left is not used: it would
+  // set the deadline of a whole batch, and all of that would be dropped.
+  void set_send_time(Duration span) { send_time_ = span; }
+
  private:
   // ---- Arrivals (policer.cpp)
   [[nodiscard]] Decision admit(Instant now, const PacketHeader& header, const Charge& charge);
@@ -109,6 +113,7 @@ class Policer {
   Timers<QueueKey> timers_;
   std::vector<Decision> released_;
   Duration answer_time_{};
+  Duration send_time_{};
   Duration waited_{};  // By the packets that are being admitted.
   Duration stall_{};   // The last one, as far as a timer showed it.
   Instant stall_ended_ = kLongAgo;

@@ -13,6 +13,9 @@ constexpr Duration kBusyPoll = 400us;
 constexpr Duration kIdlePoll = 1ms;
 constexpr Duration kIdleAfter = 1s;
 
+// From a verdict here to its packet's leaving: the rest of this round, a worker's nap, and its batch.
+constexpr Duration kHandOverTime = 5ms;
+
 constexpr std::size_t kRun = 64;
 constexpr std::size_t kMostRequestsAtOnce =
     512;  // A round must be short, or its packets look like one train.
@@ -37,6 +40,7 @@ WorkerCoordinator::WorkerCoordinator(Instant now, Policer& policer, const Addres
     usage_.add(workers_.back()->policer_.bystanders());
   }
   usage_.add(policer.bystanders());
+  if (threaded_) policer.set_send_time(kHandOverTime);
 }
 
 void WorkerCoordinator::catch_up(Instant now) {
