@@ -108,6 +108,28 @@ TEST_F(OtherHistory, ServersThatStartBeforeTheNewLeaderGiveUpALostTable) {
   EXPECT_THAT(a(0).allocator->problems(now), Contains(ContainsRegex("another region.*: s2$")));
 }
 
+TEST_F(OtherHistory, SoDoesOneThatStartsWhileEveryAllocatorIsDown) {
+  set_cap(100, 50);
+  kill(allocators);
+  kill({servers[0], servers[1]});
+  start({servers[0]});
+  run(2s);
+  for (const NodeId id : allocators) hosts.at(id).log = {};
+  start(allocators, {.bootstrap = bootstrap_of(small_region(), unix_ms())});
+  run(3s);
+  start({servers[1]});
+  run(3s);
+  set_cap(20);
+  run(10s);
+  expect_enforces(0, 20);
+  expect_enforces(1, 20);
+  EXPECT_THAT(a(0).allocator->problems(now), Contains(ContainsRegex("another region.*: s2$")));
+
+  start({servers[0]});
+  run(3s);
+  expect_enforces(0, 20);
+}
+
 TEST_F(OtherHistory, AServerThatBorrowedItsTableOutlastsAStaleLeadersWord) {
   set_cap(100);
   kill(allocators);

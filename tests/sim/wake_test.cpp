@@ -85,6 +85,16 @@ TEST_P(ScriptedWake, AServerThatWakesSoonAfterItWasCutOffWithAPeerLeaksNothing) 
   expect_no_leak();
 }
 
+// The peer's lease has only just ended when it wakes, so few reminders have come.
+TEST(ScriptedWakeOnAShortPath, AServerThatWakesJustAfterItsCutOffPeersLeaseEndsLeaksNothing) {
+  Story story(8s);
+  story.plan.conditions.clocks_stop_out_of_reach = true;
+  story.flood({0, 1});
+  story.script.fault(2s, "partition", "s0 s3");
+  story.mishap(2s, kStoppedClock, "s0", 700ms);
+  EXPECT_LE(simulate(story.plan, {}).report.worst_strict_window.value, 1.01);
+}
+
 // The peer's own stamps of the replicas are older than any that s0 remembers.
 TEST_P(ScriptedWake, APeerThatLostTheReplicasLongBeforeTellsItToo) {
   story.plan.scenario.servers = 24;

@@ -87,6 +87,19 @@ TEST_P(NeverHolding, OrNotAGroupGetsItsFloorAfterANeighboursRefusedPackets) {
   story.expect_floor_owed_and_kept_to_the_end();
 }
 
+TEST_P(NeverHolding, OrNotAGroupOfManyFlowsGetsItsFloorAfterANeighboursFlood) {
+  Story story(7s);
+  story.plan.conditions.workers = {.count = 32, .never_hold = GetParam()};
+  story.script.set_cap(story.group, mbps(10));
+  const Address neighbour = story.script.member(story.script.add_neighbour(mbps(10)), 0).base;
+  story.script.send(neighbour, kOutsider, {.end = 1s, .rate = mbps(100), .bytes = 64, .servers = {0}});
+  story.script.send(neighbour, story.script.member(story.group, 0).base,
+                    {.start = 500ms, .end = 1s, .rate = mbps(1), .bytes = 1000, .servers = {0}});
+  story.script.offer(story.group,
+                     {.start = 2s, .end = kForever, .rate = mbps(15), .bytes = 1500, .servers = {0}});
+  story.expect_floor_owed_and_kept_to_the_end();
+}
+
 INSTANTIATE_TEST_SUITE_P(Modes, NeverHolding, testing::Bool());
 
 }  // namespace

@@ -49,6 +49,21 @@ TEST_F(MergingTest, TwoReplicasThatEachAloneHeardAServerThatIsGoneAgree) {
   expect_the_union_everywhere();
 }
 
+TEST_F(MergingTest, SoTheyDoIfTheOtherReplicasWereCutOffFromEveryNode) {
+  for (const auto& [replica, server] : {std::pair{kA0, server_id(0)}, {kA1, kS1}}) {
+    region.run(15s);
+    for (const NodeId other : {kA0, kA1, kA2}) region.cut_off(other, other != replica);
+    region.run(15s);
+    region.kill(server);
+    region.remove_server(server);
+    region.cut_off(replica, true);
+    region.cut_off(kA1, false);
+  }
+  for (const NodeId replica : {kA0, kA1, kA2}) region.cut_off(replica, false);
+  run_into_next_interval(100);
+  EXPECT_THAT(gaps(report(0)), testing::ContainerEq(gaps(report(1))));
+}
+
 TEST_F(MergingTest, SoTheyDoWhileTheServersAreDeadAndInTheRoster) {
   part_replicas(true);
   lose_after_it_alone_heard(kA0, server_id(0));
