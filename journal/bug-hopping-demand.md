@@ -1,4 +1,4 @@
-# hopping-demand: a flow that keeps moving got half of its cap on a long path
+# hopping-demand: a flow that keeps moving got half of its cap on a long path (open in part)
 
 **How it showed.** One flow of 1.5 caps moves to another server every 250 ms, on control paths of 48 ms. It got 45% of the cap in the simulator, and 54% on real processes ([finding 30](independent-check.md)), as it did at 0f7d257.
 
@@ -10,6 +10,14 @@
 
 **Cost.** Such a flow waits a round trip for each packet, and asks up to 7,000 times a second.
 
-**Not mended.** A flow of over 25,000 full packets a second is more than a control thread can ask for, so it keeps moving its slice.
+**Not mended.** A flow of over 25,000 full packets a second is more than a control thread can ask for, so it keeps moving its slice: `FloorKnownIssue.DenseDemandThatHopsOnALongPath`.
 
 **Tried.** Counting any fourfold fall as an end took the first swings of a flow between two full caps for hops, and kept that cap in its pool. Now a flow that comes back is no hop.
+
+**Review.** The issue had left the README, though only thin flows are mended. These are simulated means, the lower of two seeds, for paths of 48 and of 20 ms:
+
+| cap | a move every 150 ms | 250 ms | 500 ms | 1 s |
+| --- | --- | --- | --- | --- |
+| 10 Mbps | 89.7%, 95% | 94%, 97% | 93%, 96% | 93%, 95% |
+| 100 Mbps | 93%, 96% | 92%, 96% | 92%, 96% | 93%, 95% |
+| 400 Mbps | 31%, 71% | 54%, 78% | 75%, 85% | 81%, 92% |

@@ -47,6 +47,29 @@ class PartingTest : public WorldTest {
     subject->start(a(replica));
     return subject->run_until([&] { return subject->replica(replica).continues_last_process(); }, 1s);
   }
+
+  void expect_no_copy_believed_after(const std::function<void()>& run_a_process) {
+    World& world = begin_without_a_zone();
+    std::vector<Message> words;
+    world.filter = [&](NodeId from, NodeId, const Message& message) {
+      if (from == a(first) && message.has_parting()) words.push_back(message);
+      return true;
+    };
+    stop(first);
+    const DiskContents copy = world.disk(first);
+    ASSERT_NO_FATAL_FAILURE(run_a_process());
+    ASSERT_TRUE(writes(first));
+
+    cut_off_the_zone();
+    for (const bool replayed : {false, true}) {
+      world.kill(a(first));
+      world.disk(first) = copy;
+      if (replayed) {
+        for (const Message& word : words) world.replica(leader).receive(world.now(), a(first), word);
+      }
+      EXPECT_FALSE(continues(first));
+    }
+  }
 };
 
 TEST_F(PartingTest, EachReplicaInTurnContinuesItsLastProcessAndStaysOutOfRaft) {
@@ -78,27 +101,19 @@ TEST_F(PartingTest, NotAfterACrashNorOnAnotherDiskNorMuchLater) {
 }
 
 TEST_F(PartingTest, ACopyOfTheDiskIsNotBelievedOnceAProcessHasRun) {
-  World& world = begin_without_a_zone();
-  std::vector<Message> words;
-  world.filter = [&](NodeId from, NodeId, const Message& message) {
-    if (from == a(first) && message.has_parting()) words.push_back(message);
-    return true;
-  };
-  stop(first);
-  const DiskContents copy = world.disk(first);
-  ASSERT_TRUE(continues(first));
-  world.heal();
-  ASSERT_TRUE(writes(first));
+  expect_no_copy_believed_after([&] {
+    ASSERT_TRUE(continues(first));
+    subject->heal();
+  });
+}
 
-  cut_off_the_zone();
-  for (const bool replayed : {false, true}) {
-    world.kill(a(first));
-    world.disk(first) = copy;
-    if (replayed) {
-      for (const Message& word : words) world.replica(leader).receive(world.now(), a(first), word);
-    }
-    EXPECT_FALSE(continues(first));
-  }
+// With the zone back, that process needs no word.
+TEST_F(PartingTest, NorOnceOneHasRunThatStartedAfterTheZoneCameBack) {
+  expect_no_copy_believed_after([&] {
+    subject->heal();
+    subject->start(a(first));
+    ASSERT_TRUE(subject->run_until([&] { return subject->replica(first).is_current(); }, 1s));
+  });
 }
 
 // Else a copy of its disk could go back to the sponsor and that witness, which have heard of none of that.
@@ -141,6 +156,28 @@ TEST_F(PartingTest, ACopyOfTheDiskIsNotBelievedOnceTheWordIsRevoked) {
   world.disk(first) = copy;
   cut_off_the_zone();
   EXPECT_FALSE(continues(first));
+}
+
+// The sponsor has heard nothing, so all depends on a witness that remembers the fence.
+TEST_F(PartingTest, NorByTheSponsorAloneOrWithWitnessesThatHaveRestarted) {
+  for (const bool restarted : {false, true}) {
+    World& world = begin_without_a_zone();
+    stop(first);
+    const DiskContents copy = world.disk(first);
+    world.heal();
+    world.isolate(a(leader));
+    world.start(a(first));
+    ASSERT_TRUE(writes(first));
+
+    world.kill(a(first));
+    world.disk(first) = copy;
+    for (const int server : {5, 6, 7}) {
+      world.kill(s(server));
+      if (restarted) world.start(s(server));
+    }
+    cut_off_the_zone();
+    EXPECT_FALSE(continues(first)) << "restarted: " << restarted;
+  }
 }
 
 TEST_F(PartingTest, LeavesNoWordIfTheWitnessesWillDoOrNoServerRuns) {

@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "sim/sharing_story.h"
+#include "support/known_issue.h"
 
 namespace tidegate::sim {
 namespace {
@@ -29,18 +30,25 @@ TEST(EvenLongPaths, GiveNoReasonToMoveTheOwner) {
 
 // The flow moves to another server four times a second. The auditor allows 2 s after each move, so this goes
 // by the mean.
-TEST(EvenLongPaths, CarryDemandThatHops) {
+double mean_of_demand_that_hops(std::uint64_t cap_mbps) {
   Sharers region(8, 8s);
-  const std::uint32_t group = region.script.add_group("acme", mbps(100));
+  const std::uint32_t group = region.script.add_group("acme", mbps(cap_mbps));
   for (int hop = 0; hop < 24; ++hop) {
-    region.offer(group, mbps(150), 1500, {static_cast<std::uint16_t>(hop % 8)});
+    region.offer(group, mbps(cap_mbps * 3 / 2), 1500, {static_cast<std::uint16_t>(hop % 8)});
     region.last_row().start = hop * 250ms;
     region.last_row().end = 2s + (hop + 1) * 250ms;
   }
   region.lengthen_paths(24);
   const audit::Totals totals = region.play().totals;
-  const double of_the_cap = 1.5 * static_cast<double>(totals.received) / static_cast<double>(totals.sent);
-  EXPECT_GE(of_the_cap, 0.9);
+  return 1.5 * static_cast<double>(totals.received) / static_cast<double>(totals.sent);
+}
+
+TEST(EvenLongPaths, CarryDemandThatHops) { EXPECT_GE(mean_of_demand_that_hops(100), 0.9); }
+
+// It has too many packets for the pool, so its slice must follow it.
+TEST(FloorKnownIssue, DenseDemandThatHopsOnALongPath) {
+  const double mean = mean_of_demand_that_hops(400);
+  known_issue::fails("hopping-demand", [&] { EXPECT_GE(mean, 0.9); });
 }
 
 TEST(EvenLongPaths, KeepTheFloorOfSmallCapsThoughTheyAreLossy) {

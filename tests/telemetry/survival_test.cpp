@@ -116,25 +116,43 @@ TEST_F(UsageTest, ReplicasThatGoAsSoonAsTheyMayTakeNoUsageWithThem) {
   }
 }
 
-TEST_F(UsageTest, AReplicaStaysWhileTheOthersCannotYetAdoptWhatOnlyItHeard) {
-  region.run(20s);
-  for (const NodeId replica : {kA1, kA2}) region.kill(replica);
-  region.run(20s);
-  region.stop(kS1);
-  region.remove_server(kS1);
-  region.run(1s);
-  region.kill(kA0);
-  region.disk(kA0).define("DELETE FROM spares");  // As if there had been too many.
-  for (const NodeId replica : {kA1, kA2}) region.start(replica);
-  region.run(60s);
-  region.cut_off(kS0, true);
-  region.start(kA0);
-  region.run(60s);
-  const auto may_go = [&] { return check_removal(region.hub(1).holdings(), kA0, {kA1, kA2}, false).ok(); };
+class LoneHearerTest : public UsageTest {
+ protected:
+  // Only a0 has heard the last 20 s of s1. It comes back behind the others, and s0 cannot fill it in.
+  void bring_it_back(bool with_spares) {
+    region.run(20s);
+    for (const NodeId replica : {kA1, kA2}) region.kill(replica);
+    region.run(20s);
+    region.stop(kS1);
+    region.remove_server(kS1);
+    region.run(1s);
+    region.kill(kA0);
+    if (!with_spares) region.disk(kA0).define("DELETE FROM spares");  // As if there had been too many.
+    for (const NodeId replica : {kA1, kA2}) region.start(replica);
+    region.run(60s);
+    region.cut_off(kS0, true);
+    region.start(kA0);
+    region.run(60s);
+  }
+
+  bool may_go() { return check_removal(region.hub(1).holdings(), kA0, {kA1, kA2}, false).ok(); }
+};
+
+TEST_F(LoneHearerTest, AReplicaStaysWhileTheOthersCannotYetAdoptWhatOnlyItHeard) {
+  bring_it_back(/*with_spares=*/false);
   EXPECT_FALSE(may_go());
   region.cut_off(kS0, false);
   for (int waited = 0; !may_go(); region.run(1s)) ASSERT_LT(++waited, kInterval);
   region.remove_replica(kA0);
+  settle();
+  EXPECT_EQ(ingress(report(1)).total_bytes, region.forwarded(kAcme));
+}
+
+TEST_F(LoneHearerTest, OneWhoseSparesTheyHaveTakenGoesWithoutLoss) {
+  bring_it_back(/*with_spares=*/true);
+  ASSERT_TRUE(may_go());
+  region.remove_replica(kA0);
+  region.cut_off(kS0, false);
   settle();
   EXPECT_EQ(ingress(report(1)).total_bytes, region.forwarded(kAcme));
 }
