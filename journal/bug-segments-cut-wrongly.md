@@ -12,3 +12,5 @@ The test of the guess became `SegmentsOfTheInnerMtuComeOutAsTheSenderMeant`, wit
 **Cost.** Until `inner_mtu` is set, offloaded TCP makes more packets, and its headers take 4.1% of the cap (52 bytes in 1,280), where they took 3.6% at 1,450 and 0.6% at 8,950. A lone unfinished segment of over 1,280 bytes becomes two.
 
 **Review.** Both reproductions pass. The tests fail when signed segments are cut, the one on kernel tunnels too, and when packets of up to 1,500 bytes stay whole.
+
+**Review.** An independent tester saw 2 of 131,070 finished TCP packets cut, since their checksums happened to look undone. A server cannot tell those from offloaded packets, and the pieces are sound, so [the manual](../docs/network.md) now states it.

@@ -11,4 +11,5 @@ A pause of 700 ms leaves 400 ms with nothing to send. A limiter cannot know wher
 
 `storms` 9004999 is the first case again: the share has room for its first packet 0.7 s after the grace, and the outage's scored part ends 0.2 s later.
 
-The [margin between bursts](bug-bursts-lack-a-margin.md) added a rare poor second for mixed sizes, which is mended.
+The [margin between bursts](bug-bursts-lack-a-margin.md) added a rare second of 88.2% for mixed sizes, which is mended on the seed that showed it.
+A review played 20 more seeds, and 10 have a second of 89.7%: `FloorKnownIssue.MixedSizesOnEvenShares`.

@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "sim/story.h"
+#include "support/known_issue.h"
 
 namespace tidegate::sim {
 namespace {
@@ -132,8 +133,9 @@ struct ThinStory : Story {
   }
 };
 
-TEST(ScriptedThinShares, CarryMixedSizesInEverySecond) {
-  ThinStory story(0);
+// Of the server that has the poorest.
+double poorest_second_of_mixed_sizes(std::uint64_t seed) {
+  ThinStory story(seed);
   const std::uint32_t mixed = story.script.add_group("mixed", mbps(10));
   story.spread(mixed, {.rate = mbps(12), .bytes = 1400});
   story.spread(mixed, {.rate = mbps(2), .bytes = 200, .pacing = scenario::Pacing::kPoisson});
@@ -143,8 +145,20 @@ TEST(ScriptedThinShares, CarryMixedSizesInEverySecond) {
     if (spell.place.group == "mixed" && spell.majority_lost)
       poorest.push_back(spell.poorest_second.value_or(0));
   }
-  ASSERT_EQ(poorest.size(), 96);
-  EXPECT_GE(std::ranges::min(poorest), 0.9);
+  EXPECT_EQ(poorest.size(), 96);
+  std::ranges::sort(poorest);
+  return poorest.at(0);
+}
+
+TEST(ScriptedThinShares, CarryMixedSizesInEverySecond) { EXPECT_GE(poorest_second_of_mixed_sizes(0), 0.9); }
+
+// About every second seed misses.
+TEST(FloorKnownIssue, MixedSizesOnEvenShares) {
+  double poorest = 1;
+  for (std::uint64_t seed = 1; seed <= 20 && poorest >= 0.9; ++seed)
+    poorest = poorest_second_of_mixed_sizes(seed);
+  EXPECT_GE(poorest, 0.88);
+  known_issue::fails("thin-even-shares", [&] { EXPECT_GE(poorest, 0.9); });
 }
 
 TEST(ScriptedThinShares, PassJumboPacketsUntilAReplicaRestarts) {
