@@ -23,3 +23,5 @@ If it differs by fewer, one came and went. The replica then answers 503 until a 
 | The one book that had heard the server was away, and another was wiped. The gap began when the third first saw the name (2 of 900 harsh seeds) | A replica that was away dates a newcomer from its last comparison, until a statement says otherwise |
 | A replica on a full disk could not store what the others told it, and billed without the server (an independent tester) | It answers 503 |
 | A replica with an old roster took the newcomer for removed. After the true removal its earlier date spread, and cut every book's gap short | A roster older than the known one removes nobody |
+
+The dating of a newcomer left a false gap for good in 1 of 600 further seeds (7000568): a book that was being copied took the guess for a statement's word. `AdoptionTest.AnIntervalOutranks*` shows it.

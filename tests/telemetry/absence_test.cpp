@@ -331,6 +331,21 @@ TEST_F(AbsenceTest, AGroupThatNoReplicaCanNameIsListedByItsSerial) {
   EXPECT_EQ(unnamed.directions[0].total_bytes, 30'000);
 }
 
+TEST(AdoptionTest, AnIntervalOutranksAGuessAtAServersBeginning) {
+  Database database(":memory:");
+  UsageBook book(database);
+  wire::Answer::Inventory guess;
+  *guess.add_tenures() = Account{.began = FakeRegion::kStart - 900}.tenure(4);
+  book.adopt_tenures(guess);
+  Coverage coverage;
+  ASSERT_TRUE(coverage.admit(4, {.span = {FakeRegion::kStart + 250, FakeRegion::kStart + kInterval}}));
+  wire::Answer::Interval theirs;
+  *theirs.mutable_coverage() = coverage.to_wire();
+  theirs.mutable_tallies();
+  book.adopt(FakeRegion::kStart, theirs);
+  EXPECT_EQ(book.accounts().at(4).began, FakeRegion::kStart + 250);
+}
+
 TEST(AdoptionTest, AnIntervalShowsTheSecondInWhichAServerBegan) {
   Database database(":memory:");
   UsageBook book(database);

@@ -136,12 +136,15 @@ TEST_F(LostRunTest, ARunThatOnlyItsPeersHeardAndThatIsNotLostLeavesNoGap) {
 TEST_F(LostRunTest, InARegionThatIsCreatedAnewAServerWithoutRecordsIsAGapBesideThoseWith) {
   region.run(100s);
   stop_everything();
+  // As after two days, when the statements that tell of its start have expired.
+  for (std::uint16_t server = 0; server < 4; ++server)
+    region.disk(server_id(server)).run("DELETE FROM statements WHERE until < ?", FakeRegion::kStart + 10);
   for (const NodeId node : {kA0, kA1, kA2, kS1}) region.wipe(node);
   start_the_rest();
   region.name({1, "acme"});
   region.run(40s);
   for (std::uint16_t replica = 0; replica < 3; ++replica)
-    EXPECT_THAT(gaps(report(replica)), ElementsAre(Pair(1, Ge(100)))) << "a" << replica;
+    EXPECT_THAT(gaps(report(replica)), ElementsAre(Pair(1, Ge(90)))) << "a" << replica;
 }
 
 // Every disk is then the same as if the server had stayed off. Such a server has no table of groups, so only

@@ -23,6 +23,7 @@ class MergingTest : public UsageTest {
 
   // Statements are 10 s long, and each lost disk takes at most one with it.
   void expect_the_union_everywhere() {
+    region.run(20s);
     part_replicas(false);
     run_into_next_interval(130);
     settle();

@@ -247,7 +247,9 @@ void UsageBook::adopt(Second start, const wire::Answer::Interval& theirs) {
     if (part.reached == 0) continue;
     Account& account = accounts[server];
     const Second first = start + part.first_second();
-    account.began = account.began == 0 ? first : std::min(account.began, first);
+    // Or the roster's guess would pass for a statement's word from here on.
+    const bool guessed = account.began == 0 || (!whole_ && account.last().until == 0);
+    account.began = guessed ? first : std::min(account.began, first);
     // A whole book may hold an earlier interval that it could not replace, and still needs statements for it.
     if (!whole_ && start + part.reached > account.until) {
       account.until = start + part.reached;
