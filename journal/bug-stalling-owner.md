@@ -1,4 +1,4 @@
-# stalling-owner: an owner that kept stalling briefly was never replaced
+# stalling-owner: an owner that kept stalling briefly was never replaced (open in part)
 
 **How it showed.** One allocator stopped for 60 ms in every 300, as under a CPU quota. Pooled caps got 78 to 86% for as long as that lasted.
 
@@ -17,3 +17,6 @@ Where every node stalls at random about once a second, for up to 30, 60 and 100 
 - A timer that was late behind slice messages counted too, so an overloaded owner was replaced for nothing: see [asks-swamp-the-owner](bug-asks-swamp-the-owner.md).
 - Stalls of about 20 ms could fall into step with the timer, which was then never 10 ms late. A thin cap stayed at 86 to 90%.
 - An owner that stalled for 64 ms in every 389 was replaced only 2 s after its first stall. Of the first 200 seeds of that shape, 14 had a second of 79 to 88% later than that. None has now.
+
+**Still open.** An independent tester paused one owner for 120 ms, which made the others patient, and its successor for 130 to 140 ms once a second. The meter leaves such rare stalls out, and patience waits them out, so a thin cap stays at 86 to 89% (`FloorKnownIssue.AnOwnerThatStallsOnceASecond`). The first version did no better.
+Nothing was tried. Counting them would go against `Succession.OwnersThatOftenStallAreGivenMoreTime`, unless a takeover that did not help were remembered.

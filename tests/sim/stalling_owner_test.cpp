@@ -65,5 +65,20 @@ TEST(FloorKnownIssue, TwoOwnersLostInOneSecond) {
   });
 }
 
+// The first stall unseats an owner, and makes the others patient enough to wait out each of the next one's.
+TEST(FloorKnownIssue, AnOwnerThatStallsOnceASecond) {
+  Sharers region(8, 10s);
+  region.offer(region.script.add_group("acme", mbps(10)), mbps(20), 1250, server_range(0, 8));
+  for (Duration at = 1s; at < 10s; at += 1s) {
+    region.script.fault(at, "pause", "owner");
+    region.script.fault(at + (at == 1s ? 120ms : 140ms), "resume", "all");
+  }
+  const std::vector<Violation> violations = simulate(region.plan, {}).violations;
+  for (const Violation& violation : violations) EXPECT_EQ(violation.check, "floor") << violation.detail;
+  known_issue::fails("stalling-owner", [&] {
+    for (const Violation& violation : violations) ADD_FAILURE() << violation.detail;
+  });
+}
+
 }  // namespace
 }  // namespace tidegate::sim
