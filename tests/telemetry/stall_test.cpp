@@ -1,4 +1,5 @@
 // Nodes that stand still, and their clocks with them.
+#include "support/known_issue.h"
 #include "telemetry/usage_fixture.h"
 
 namespace tidegate::telemetry {
@@ -48,7 +49,22 @@ TEST_F(StallTest, APausedServerCatchesUpWithoutAMajorityAndWhatItFiledEarlyIsAGa
   EXPECT_THAT(report().intervals.at(1).gaps, ElementsAre(Gap{1, 5}));
 }
 
-TEST_F(StallTest, NorDoTheyIfTheirWallClocksStoodStillToo) {
+// Nothing tells it of the pause until it next asks for the time.
+TEST_F(StallTest, KnownIssueAServerThatWakesWithEveryClockBehindBillsNothingToTheEarlierInterval) {
+  run_into_next_interval(-10);
+  region.run(500ms);  // It has just asked.
+  region.stop_traffic();
+  const std::uint64_t before = region.forwarded(kAcme);
+  freeze({kS1}, 20s);
+  region.step_wall_clock(kS1, -20s);
+  region.offer(kS1, passing(kAcme, 1000));
+  region.run(10s);
+  const UsageReport usage = report();
+  ASSERT_EQ(usage.intervals.size(), 2);
+  known_issue::fails("region-clock-goes-back", [&] { EXPECT_LE(ingress(usage).bytes[0], before + 1000); });
+}
+
+TEST_F(StallTest, NorDoPausedReplicasIfTheirWallClocksStoodStillToo) {
   region.run(20s + 500ms);
   freeze({kA0, kA1, kA2}, 30s);
   for (const NodeId replica : {kA0, kA1, kA2}) region.step_wall_clock(replica, -30s);
