@@ -28,7 +28,8 @@ The weight worked through the demand, the owner's chances and the other cap's de
 A server now measures what a cap's packets' other caps let through: all that it sends, and all that this cap alone refuses (`JointLimit`). That is the flow's rate where another cap is the bottleneck, and far more where this one is.
 The report carries it, and the plan cuts the slice to it in one step, as far as others can use the rest. Only pools still use `JointWeight`.
 
-Such a flow's swings with the other cap's advice no longer count as pulses, which had kept it from its part for 1.2 s.
+**A regression, undone.** Such a flow's swings with the other cap's advice can pass for pulses, which keeps it from its part for 1.2 s. So at first none of its rises counted as one, which took the misses on long paths from 18 to 15 of 300.
+An independent tester then put real pulses on it, and both caps got 78 to 86%. That was worse, and the exception is gone: `FloorOfTwoFullCaps.HoldsThoughTheirSharedFlowPulses`. Eight seeds of that story gave 81% at worst with it, and 94% without.
 
 **Tests.** `FloorOfTwoFullCaps.HoldsThoughTheyShareADenseFlow`, and `HoldsOnALongPath`. [The figures](floor-costs.md#the-second-round) compare old and new.
 

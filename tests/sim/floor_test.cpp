@@ -138,6 +138,32 @@ TEST(FloorOfTwoFullCaps, HoldsOnALongPath) {
   }
 }
 
+// The pulses outlast the time for which their server hides them. Each starts the auditor's 2 s afresh.
+TEST(FloorOfTwoFullCaps, HoldsThoughTheirSharedFlowPulses) {
+  Sharers region(4, 10s);
+  const std::uint32_t sender = region.script.add_group("sender", mbps(15));
+  const std::uint32_t receiver = region.script.add_group("receiver", mbps(15));
+  const scenario::Row steady{.end = kForever, .rate = mbps(20), .bytes = 1500};
+  const auto offer = [&](scenario::Row row, std::uint16_t server, std::uint32_t member = 0) {
+    row.servers = {server};
+    region.script.offer(receiver, std::move(row), member);
+  };
+  offer(steady, 1);
+  region.last_row().destination = region.last_row().source;
+  region.last_row().source = region.script.member(sender, 1).base;
+  offer(steady, 0, 1);
+  offer(steady, 3);
+  region.send_last_row_from(sender);
+  for (Duration at = 0s; at < 10s; at += 500ms) {
+    offer({.start = at, .end = at + 40ms, .rate = mbps(150), .bytes = 1500}, 3);
+    region.send_last_row_from(sender);
+  }
+  region.script.fault(1s, "degrade", "s0-3", "delay_ms=20");
+  const audit::Report report = region.play();
+  ASSERT_EQ(report.watched.size(), 2);
+  for (const audit::Watched& cap : report.watched) EXPECT_GT(cap.mean_rate, 0.95) << cap.group;
+}
+
 struct Pulses {
   std::uint64_t offered_mbps;
   std::uint16_t bytes;

@@ -20,7 +20,7 @@ void Account::report(Instant now, ServerIndex server, const Report& report) {
   const double before = std::exchange(claims_[place].demand, report.demand).rate;
   Holder& holder = holders_[place];
   if (holder.history.follow(now, {.before = before,
-                                  .after = report.demand,
+                                  .after = report.demand.rate,
                                   .cap = bytes_per_second(kWholeCap, rate_),
                                   .is_full = fairness_.full,
                                   .round_trip = fleet_.servers[server].usual_round_trip}))

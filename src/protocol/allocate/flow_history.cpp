@@ -5,7 +5,7 @@
 namespace tidegate {
 
 bool FlowHistory::follow(Instant now, const Change& change) {
-  const double rate = change.after.rate;
+  const double rate = change.after;
   const Duration stay = tuning::kStayRoundTrips * change.round_trip;
   if (change.before == 0 && rate > 0) {
     began_at_ = now;
@@ -16,8 +16,6 @@ bool FlowHistory::follow(Instant now, const Change& change) {
     hopped_at_ = now;
   }
 
-  // A flow that another full cap thins also leaps and falls with that cap's advice.
-  if (change.before > 0 && change.after.limit > 0) return false;
   // It was a pulse, so more may follow, and their first asks will come before their reports.
   if (now < surged_at_ + tuning::kLongestPulse && tuning::kSurgeRise * rate < change.before)
     surges_until_ = now + tuning::kPulseMemory;

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "policy/demand.h"
+#include "policy/tuning.h"
 
 namespace tidegate {
 
@@ -9,8 +9,8 @@ class FlowHistory {
  public:
   struct Change {
     double before = 0;
-    Demand after;
-    double cap = 0;  // Bytes a second.
+    double after = 0;
+    double cap = 0;  // All in bytes a second.
     bool is_full = false;
     Duration round_trip{};
   };
