@@ -218,21 +218,7 @@ Each now has a script.
 
 ## Fuzzing the parsers
 
-With the address and undefined-behaviour sanitizers, no target failed at 64d0aa9 (below), or in another 60 s each at 7c60619. The runs were short, and at the lowest priority.
-
-| target | seconds | inputs |
-| --- | --- | --- |
-| `vxlan` | 40 | 17,127,536 |
-| `frame` | 40 | 694,246 |
-| `words` | 40 | 260,452 |
-| `node_files` | 40 | 142,384 |
-| `api_body` | 40 | 142,224 |
-| `config_state` | 240 | 934,532 |
-| `groups_csv` | 240 | 63,094 |
-| `scenario_tables` | 240 | 52,989 |
-| `live_messages` | 240 | 1,971 |
-
-`live_messages` leaves consensus messages alone, as Raft assumes that its peers do not lie.
+The last runs are in [their own page](guards-checked.md). `live_messages` leaves consensus messages alone, as Raft assumes that its peers do not lie.
 
 ## What the two families draw
 
