@@ -1,4 +1,4 @@
-# pulsed-flood: pulses on one server held a smooth, full group at 41 to 81%
+# pulsed-flood: pulses on one server held a smooth, full group at 41 to 81% (open in part)
 
 **How it showed.** A 100 Mbps group was offered a smooth 120 Mbps on one server, and 4 to 6 Gbps for 5 or 10 ms at a time on another.
 
@@ -33,3 +33,5 @@ It now hides one wherever a full cap has more traffic than the slice can take: `
 
 **Long waits.** In 4 of 300 patterns, pulses from a small group waited 302 to 374 ms. They were huge trains for the sender's cap, which gave them the long hold, and then waited at the receiver's pool.
 A packet now gets the long hold only if each of its full caps has huge trains: `FloorBesidePulsesOfASmallGroup`.
+
+**Still open.** A review played 1,000 new patterns, and 6 had a second of 84 to 89.5%: `FloorKnownIssue.RarePatternsOfPulses`. They were not traced.

@@ -1,4 +1,4 @@
-# two-full-caps: traffic between two full groups left one at 70 to 89%
+# two-full-caps: traffic between two full groups left one at 70 to 89% (open in part)
 
 **How it showed.** One flow ran between two groups, and each was also over its cap with other traffic.
 
@@ -35,3 +35,5 @@ Such a flow's swings with the other cap's advice no longer count as pulses, whic
 `HoldsThoughTheirSharedJumboPacketsLeaveOnePoolIdle` had been given another workload and eased from 93% to 90%. It has its first workload and 93% again, which 16 seeds passed before and after the limit. The other workload has a test of its own.
 
 **Tried.** Taking the slice's own use for the limit starved the flow: both slices start small, and each then limited the other. Scaling the demand down to the limit before sharing it out ignored what steady flows get beside a flapping server, and gave 62% once.
+
+**Still open.** A review played 1,000 new cases on short paths, and 2 had a second of 88 to 89%: `FloorKnownIssue.RareTwoFullCapsOnAShortPath`. They were not traced.

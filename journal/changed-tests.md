@@ -9,9 +9,12 @@ Where a scene or a check had been replaced, it ran the old one on the new code.
 | --- | --- | --- | --- |
 | `EvenLongPaths.CarryDemandThatHops` | It became a plain test, and its issue left the README | At 400 Mbps the flow still gets [55%](bug-hopping-demand.md) | `FloorKnownIssue.DenseDemandThatHops*`, and a row |
 | `ScriptedThinShares.CarryMixedSizesInEverySecond` | It became a plain test on one seed | 10 of 20 other seeds have a second of 89.7% | `FloorKnownIssue.MixedSizesOnEvenShares` |
+| The seeds of pulses, and of two full caps | They became plain tests, and their issues left the README | 6 and 2 of 1,000 new seeds miss the floor | `FloorKnownIssue.Rare*`, and two rows |
 | The wake with one cut-off peer | Another fleet, path and stop | Passes, as do 96 pairs of a seed and a length of stop | `ScriptedWakeOnAShortPath.*` |
 | The server that starts before a new leader | One allocator stays up at first | Passes | `OtherHistory.SoDoesOneThatStarts*` |
 | Two books that each alone heard a server | Other links are cut | Passes | `MergingTest.SoTheyDoIfTheOtherReplicas*` |
+| `MergingTest.*` | The replicas stay apart for 20 s more | Each passes | `MergingTest.SoTheyDoIfTheyMeetAtOnce` |
+| `LostRunTest.InARegionThatIsCreatedAnew*` | The first statements expire, and 90 s of gap do for 100 | Passes | `LostRunTest.ThatGapIsWhole*` |
 | `NeverHolding.OrNotAGroupGetsItsFloor*` | Another workload | Passes | `NeverHolding.OrNotAGroupOfManyFlows*` |
 
 ## Rightly replaced
@@ -30,11 +33,11 @@ These old forms fail, because each asserts a step that a fix has made needless. 
 | --- | --- |
 | The auditor scores even shares under slighter overload; background threads' waits excuse no hold | Stricter |
 | The shapes owe a quiet address its floor 1 s sooner, and a thin cap its floor beside a stalling replica | Stricter |
-| `FloorKnownIssue` tests of pulses, two full caps, lossy paths, a stalling owner and one owner after another became plain tests | Same scenes, seeds and limits. 200 new seeds each of pulses, two full caps, a stalling replica and a quiet address, and 60 of the lossy paths, miss nothing |
+| `FloorKnownIssue` tests of lossy paths, a stalling owner and one owner after another became plain tests | Same scenes, seeds and limits. 1,000 new seeds of a stalling replica, 200 of a quiet address and 60 of the lossy paths miss nothing |
 | The expected failure for two full caps on a long path has another scene | The old scene is a plain test, and the README names what is left |
 | The missed server must get no bill; the unheard run's gap is still 99 s | Stricter; as strict |
 | `ArpLimiter.*` has a fixed key, and exact rates | Stricter. It passes with 100 other keys |
 | Simulated servers send late packets that have no cap; short detours keep their order; the fake roster is sorted | As strict: each follows the product |
 | `PausedLibrary.*`, the withdrawal of a server without a route, `LateSilenceAtLoad.*`, `FleetChangesTest`, `CrowdedWorker.*`, the jumbo packets between two pools | Stricter, or more cases |
 | `Slips.AReplacementOutlastsAnElection`, `Worker.TellsWhichPacketsNeedNoDeadline`, `Allowance.NoWindow*`, and helpers that gained a parameter | The same checks |
-| Five safety rules have another edit or another test | `scripts/remove-rules` catches each, and five more whose tests or code had changed |
+| Six safety rules have another edit or another test | `scripts/remove-rules` catches each, and five more whose tests or code had changed |

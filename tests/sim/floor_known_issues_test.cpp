@@ -23,6 +23,28 @@ TEST(FloorKnownIssue, AServersSecondLongPause) {
   expect_known_miss("flapping-server", random_plan(8'400'537, Family::kShapes), {"owed"});
 }
 
+// Only `check` may fail, and does in at least one of the seeds.
+void expect_rare_miss(std::string_view bug, const std::vector<std::uint64_t>& seeds, std::string_view check) {
+  std::vector<Violation> violations;
+  for (const std::uint64_t seed : seeds) {
+    for (const Violation& violation : simulate(random_plan(seed, Family::kShapes), {}).violations) {
+      EXPECT_EQ(violation.check, check) << seed << ": " << violation.detail;
+      violations.push_back(violation);
+    }
+  }
+  known_issue::fails(bug, [&] {
+    for (const Violation& violation : violations) ADD_FAILURE() << violation.detail;
+  });
+}
+
+TEST(FloorKnownIssue, RarePatternsOfPulses) {
+  expect_rare_miss("pulsed-flood", {92'406'398, 92'407'886, 92'409'542, 92'409'566}, "owed");
+}
+
+TEST(FloorKnownIssue, RareTwoFullCapsOnAShortPath) {
+  expect_rare_miss("two-full-caps", {92'402'797, 92'406'589}, "floor");
+}
+
 TEST(FloorKnownIssue, JumboPacketsBetweenTwoFullCapsOnALongPath) {
   double least = 1;
   for (const std::uint64_t seed : {8'400'409, 8'400'589, 8'403'289}) {

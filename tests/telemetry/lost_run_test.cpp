@@ -147,6 +147,17 @@ TEST_F(LostRunTest, InARegionThatIsCreatedAnewAServerWithoutRecordsIsAGapBesideT
     EXPECT_THAT(gaps(report(replica)), ElementsAre(Pair(1, Ge(90)))) << "a" << replica;
 }
 
+TEST_F(LostRunTest, ThatGapIsWholeWhileTheOthersStillHoldTheirFirstStatements) {
+  region.run(100s);
+  stop_everything();
+  for (const NodeId node : {kA0, kA1, kA2, kS1}) region.wipe(node);
+  start_the_rest();
+  region.name({1, "acme"});
+  region.run(40s);
+  for (std::uint16_t replica = 0; replica < 3; ++replica)
+    EXPECT_THAT(gaps(report(replica)), ElementsAre(Pair(1, Ge(100)))) << "a" << replica;
+}
+
 // Every disk is then the same as if the server had stayed off. Such a server has no table of groups, so only
 // `forward-all` or a trial lets it forward.
 TEST_F(LostRunTest, KnownIssueARunThatNoNodeHeardAndAnOldDiskForgotIsAGap) {

@@ -22,8 +22,8 @@ class MergingTest : public UsageTest {
   }
 
   // Statements are 10 s long, and each lost disk takes at most one with it.
-  void expect_the_union_everywhere() {
-    region.run(20s);
+  void expect_the_union_everywhere(Duration still_parted = 20s) {
+    region.run(still_parted);
     part_replicas(false);
     run_into_next_interval(130);
     settle();
@@ -48,6 +48,15 @@ TEST_F(MergingTest, TwoReplicasThatEachAloneHeardAServerThatIsGoneAgree) {
     region.remove_server(server);
   }
   expect_the_union_everywhere();
+}
+
+TEST_F(MergingTest, SoTheyDoIfTheyMeetAtOnce) {
+  part_replicas(true);
+  for (const auto& [replica, server] : {std::pair{kA0, server_id(0)}, {kA1, kS1}}) {
+    lose_after_it_alone_heard(replica, server);
+    region.remove_server(server);
+  }
+  expect_the_union_everywhere(0s);
 }
 
 TEST_F(MergingTest, SoTheyDoIfTheOtherReplicasWereCutOffFromEveryNode) {
