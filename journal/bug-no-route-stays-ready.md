@@ -22,3 +22,7 @@ A firewall may forbid that datagram and pass real ones. So that verdict only fai
 
 **Review.** An independent tester broke the watch on neighbours twice, each time stopping traffic that had passed before. With a rule that routes the tunnel's port another way, it judged by the wrong gateway. Behind a firewall that forbids the empty datagram, it never recovered.
 The kernel's tables now only raise a suspicion. The verdict needs the empty datagram itself to be waiting in the kernel, and ends when none is. `test_a_dead_gateway_that_datagrams_do_not_take_*` failed before. In those two setups a dead gateway goes unnoticed.
+
+**Review.** Another tester stopped sound traffic again with that rule and a queue on the data link: the kernel also holds a datagram that waits for the device, so each look found a fresh one waiting.
+The kernel now stamps each as it reaches the device's queue (`SOF_TIMESTAMPING_TX_SCHED`), and a stamp ends the suspicion. `test_a_dead_gateway_*_on_a_busy_link` failed before. Only veth devices were tried.
+Asking that one datagram still wait at the next look was rejected, because a flood pushes it out of the neighbour's queue.

@@ -217,6 +217,23 @@ class StockTunnels(unittest.TestCase):
                 time.sleep(0.2)
                 self.assertIsNotNone(health("s1", "/readyz"))
 
+    def test_a_dead_gateway_that_datagrams_do_not_take_stops_none_on_a_busy_link(self):
+        run("tc qdisc add dev eth0 root tbf rate 10mbit burst 10000 limit 1000000", "s1")
+        self.addCleanup(run, "tc qdisc del dev eth0 root", "s1")
+        done = threading.Event()
+
+        def keep_a_queue():
+            with made_on("s1", lambda: socket.socket(type=socket.SOCK_DGRAM)) as bulk:
+                bulk.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 20000)
+                while not done.is_set():
+                    bulk.sendto(bytes(1400), ("10.0.11.1", 9))
+
+        sender = threading.Thread(target=keep_a_queue)
+        sender.start()
+        self.addCleanup(sender.join)
+        self.addCleanup(done.set)
+        self.test_a_dead_gateway_that_datagrams_do_not_take_stops_none()
+
     def test_a_rolling_restart_loses_no_packet(self):
         run(f"ping -c 1 -w 30 {INNER['border'][0]}", "customer")
         with Flows() as flows:

@@ -59,13 +59,14 @@ bool HopWatch::is_forbidden(Instant now, Watched& watched) {
 }
 
 // The kernel's tables only raise the suspicion, as rules may send datagrams another way than they show. The
-// proof is a knock that waits, which also keeps the kernel asking.
+// proof is a knock that waits, and not in a device's queue. It also keeps the kernel asking.
 void HopWatch::look_at_neighbour(Instant now, Watched& watched) {
   const NextHop& hop = watched.hop;
   const bool suspected = is_unresolved(hop.source(), hop.address());
   if (suspected && !hop.knock_waits()) hop.knock();
+  const bool passed = hop.knock_has_passed();
   watched.unresolved_since =
-      suspected && hop.knock_waits() ? std::min(watched.unresolved_since, now) : kNever;
+      suspected && !passed && hop.knock_waits() ? std::min(watched.unresolved_since, now) : kNever;
   watched.hop.signs().unanswered = now - kUnansweredAfter >= watched.unresolved_since;
   watched.looking = false;
 }

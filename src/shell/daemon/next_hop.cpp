@@ -1,5 +1,6 @@
 #include "daemon/next_hop.h"
 
+#include <linux/net_tstamp.h>
 #include <linux/sockios.h>
 #include <sys/ioctl.h>
 
@@ -30,6 +31,8 @@ absl::StatusOr<NextHop> NextHop::open(const Endpoint& listen, const Endpoint& ad
   hop.knocker_ = open_udp_sender(hop.source_);
   if (!hop.knocker_) return errno_status("cannot open a socket for " + address.to_string());
   set_option(hop.knocker_, SOL_SOCKET, SO_RCVBUF, 0);
+  set_option(hop.knocker_, SOL_SOCKET, SO_TIMESTAMPING,
+             SOF_TIMESTAMPING_TX_SCHED | SOF_TIMESTAMPING_OPT_TSONLY);
   return hop;
 }
 
@@ -40,6 +43,13 @@ bool NextHop::knock() const {
 bool NextHop::knock_waits() const {
   int bytes = 0;
   return ioctl(knocker_.get(), SIOCOUTQ, &bytes) == 0 && bytes > 0;
+}
+
+bool NextHop::knock_has_passed() const {
+  bool passed = false;
+  msghdr stamp{};
+  while (recvmsg(knocker_.get(), &stamp, MSG_ERRQUEUE | MSG_DONTWAIT) >= 0) passed = true;
+  return passed;
 }
 
 // Connecting sends nothing. A probe that fails for want of descriptors or memory says nothing of the route.

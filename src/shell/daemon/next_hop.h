@@ -47,6 +47,10 @@ class NextHop {
   // Whether the kernel still holds one of those.
   [[nodiscard]] bool knock_waits() const;
 
+  // Whether one has reached a device's queue since the last call, which it does only once its neighbour is
+  // known.
+  [[nodiscard]] bool knock_has_passed() const;
+
  private:
   Endpoint source_;
   Endpoint address_;
