@@ -16,4 +16,4 @@ one connection was accepted for each turn of all the busy ones. A turn now takes
 
 **Review.** A flood that opened as many connections as a port has places, within one caller's handshake, displaced that caller, on HTTP and control ports alike. Now a host that holds over an eighth of a kind loses its own first (`net/crowd.h`).
 Always choosing the busiest host would let idle connections from many hosts push out a router that probes twice at once. `HttpPlaces.AFloodFromOtherHosts*` and `Greeting.AFloodFromAnotherHost*` fail without the rule.
-Each displacement now counts the hosts of up to 1,024 connections. A flood from eight or more hosts still looks like callers.
+Each displacement now counts the hosts of up to 1,024 connections. A flood from eight or more hosts still looks like callers, and can displace one: `HttpPlaces.KnownIssueAFloodFromEightHosts*` is the expected failure. The control port uses the same rule.

@@ -20,3 +20,4 @@ A capture showed that Linux cuts an overlay's packets before they enter a second
 It now goes on inside, and takes the innermost checksum that completes the tunnel's. `InnerTunnel.ATunnelsChecksumThatLooksUndone*` tries every port, at two depths.
 That test found a twin: a port or a MAC address could pass for an IPv6 header at one packet size. A header that no EtherType or protocol announces now counts only if no better one follows (`AMacAddressDoesNotPass*`).
 By the same chance a finished TCP packet over `inner_mtu` is cut. No field tells it from an offloaded one and the pieces are sound, so the manual now says so.
+`FinishedSegmentKnownIssue.*` is the expected failure: of 65,535 payloads that differ in one word, one is cut.

@@ -16,4 +16,4 @@ So the newcomer still needs the right file.
 
 **Review.** Another tester replaced a region's only allocator with exit 0, and cut two servers off: the removal came before the newcomer's misses had lasted, and those servers had no majority left to take.
 The check now goes by each replica's last word, with 503 until a miss has lasted, and also refuses to remove a replica that such a server still reaches (`Slips.TheOnlyAllocatorThatAServerReachesStays`).
-The addition still cuts them off until the newcomer is mended or removed. Replacing an allocator that misses servers takes a removal and then an addition, as the refusal now says.
+The addition still cuts them off until the newcomer is mended or removed: `Slips.KnownIssueALoneAllocators*` is the expected failure. Replacing an allocator that misses servers takes a removal and then an addition, as the refusal now says.

@@ -6,6 +6,7 @@
 #include "admin/live_region.h"
 #include "http/server.h"
 #include "net/socket.h"
+#include "support/known_issue.h"
 
 // Commands that would do harm, or cannot finish, say so.
 namespace tidegate {
@@ -98,6 +99,24 @@ TEST_F(Slips, TheOnlyAllocatorThatAServerReachesStays) {
       [&] { return testing::Value(call("GET", "/v1/status").body, HasSubstr("out of touch with a1: s1")); }));
   EXPECT_THAT(exit_with(1, "tidegate fleet remove a0"), HasSubstr("s1 would not reach a majority"));
   exit_with(0, "tidegate fleet remove a1");
+}
+
+// The first step of replacing it. The newcomer is needed for every lease before anyone knows what it reaches.
+TEST_F(Slips, KnownIssueALoneAllocatorsSuccessorCutsOffAServerThatItMisses) {
+  exit_with(0, "tidegate fleet remove a2");
+  exit_with(0, "tidegate fleet remove a1");
+  fault("wipe", "a1");
+  fault("partition", "s1", "a1");
+  const auto is_leased = [&] { return call("GET", "/v1/status").json["servers"][1]["lease"] == "leased"; };
+  ASSERT_TRUE(eventually(is_leased));
+  const Outcome added = run("tidegate fleet add a1 " + cluster->manifest().allocators[1].control);
+  known_issue::fails("new-allocator-misses-servers", [&] {
+    // A refusal would mend it.
+    if (added.exit_code != 0) return;
+    EXPECT_FALSE(eventually([&] { return !is_leased(); })) << "s1 lost its lease after: " << added.output;
+  });
+  fault("heal");
+  EXPECT_TRUE(eventually(is_leased));
 }
 
 TEST_F(Slips, TheLastServerCannotBeDrained) {

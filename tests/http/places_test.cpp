@@ -4,6 +4,7 @@
 
 #include "http/server_fixture.h"
 #include "support/few_descriptors.h"
+#include "support/known_issue.h"
 
 namespace tidegate::http {
 namespace {
@@ -84,6 +85,15 @@ TEST_F(HttpPlaces, AFloodFromOtherHostsDisplacesNoCallerWhoIsStillSending) {
   EXPECT_EQ(status_of_newcomer(), 200);
   EXPECT_TRUE(caller.send("en HTTP/1.1\r\n\r\n"));
   EXPECT_THAT(caller.read_some(), StartsWith("HTTP/1.1 200"));
+}
+
+TEST_F(HttpPlaces, KnownIssueAFloodFromEightHostsDisplacesACallerWhoIsStillSending) {
+  const RawClient& caller = hold("GET /op");
+  for (std::size_t i = 0; i < 10 * kPlaces; ++i)
+    held.emplace_back(*server, Endpoint::parse(fmt::format("127.0.0.{}:0", 2 + i % 8)).value());
+  ASSERT_EQ(status_of_newcomer(), 200);
+  known_issue::fails("idle-connections-lock-out",
+                     [&] { EXPECT_FALSE(caller.has_input()) << "the caller's connection was closed"; });
 }
 
 TEST_F(HttpPlaces, AStrangerGivesWayWhenDescriptorsRunOut) {

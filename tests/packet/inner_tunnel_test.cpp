@@ -4,6 +4,7 @@
 #include "packet/frames.h"
 #include "packet/unfinished.h"
 #include "packet/vxlan.h"
+#include "support/known_issue.h"
 
 namespace tidegate {
 namespace {
@@ -162,6 +163,25 @@ TEST(SignedSegment, IsNeverCut) {
   for (const char* option : {"01011312", "01011d12"})
     expect_finished(kIpv4.tcp(8000, HexStringToBytes(option) + "sixteen byte sum"));
   EXPECT_EQ(forwarded(kIpv4.tcp(8000, HexStringToBytes("0101080a") + "\x13\x1d times").unfinished), "cut");
+}
+
+// The payload's last word takes the right checksum through all its values.
+TEST(FinishedSegmentKnownIssue, OneWhoseChecksumLooksUndoneIsCut) {
+  constexpr std::size_t kChecksumAt = 20 + 16;
+  std::string packet = kIpv4.tcp(1410).finished;
+  ASSERT_GT(packet.size(), kSafeInnerMtu);
+  packet.replace(kChecksumAt, 2, 2, '\0').replace(packet.size() - 2, 2, 2, '\0');
+  const unsigned rest = slow_sum(kIpv4.pseudo(6, packet.size() - 20) + packet.substr(20));
+  int cut = 0;
+  for (unsigned word = 1; word < 65'536; ++word) {
+    packet.replace(packet.size() - 2, 2, big_endian(word, 2));
+    packet.replace(kChecksumAt, 2, big_endian(~slow_sum(big_endian(rest, 2) + big_endian(word, 2)), 2));
+    const std::string result = forwarded(packet);
+    ASSERT_TRUE(result == packet || result == "cut") << word;
+    cut += result == "cut" ? 1 : 0;
+  }
+  ASSERT_LE(cut, 1);
+  known_issue::fails("inner-tunnel-damaged", [&] { EXPECT_EQ(cut, 0); });
 }
 
 TEST(Solicitation, NamesTheAddressThatItAsksFor) {
