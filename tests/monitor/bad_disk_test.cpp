@@ -109,5 +109,24 @@ TEST_F(BadDisk, AServerWhoseDiskIsStuckBillsEachIntervalItsOwnBytes) {
   EXPECT_EQ(intervals.back()["ingress_bytes"], sunk_bytes - early) << intervals;
 }
 
+TEST_F(BadDisk, AServerThatIsStoppedWhileItsDiskIsStuckLosesNothing) {
+  let_seconds_end();
+  const pid_t thread = monitor_of(server_id(0));
+  if (ptrace(PTRACE_SEIZE, thread, nullptr, nullptr) != 0) GTEST_SKIP() << "ptrace is not allowed here";
+  ptrace(PTRACE_INTERRUPT, thread, nullptr, nullptr);
+  waitpid(thread, nullptr, __WALL);
+  send_for(1s);
+  std::jthread stopper([&] { fault({"stop", "s0"}); });
+  sleep_for(3s);  // For longer than the node waits for its monitor.
+  ptrace(PTRACE_DETACH, thread, nullptr, nullptr);
+  stopper.join();
+
+  fault({"start", "s0"});
+  ASSERT_TRUE(settles());
+  let_seconds_end();
+  ASSERT_GT(sunk_bytes, 0);
+  EXPECT_EQ(usage()["ingress"]["bytes"], sunk_bytes.load());
+}
+
 }  // namespace
 }  // namespace tidegate::monitor

@@ -1,4 +1,5 @@
 // What a replica bills when it has missed a server's coming or going.
+#include "support/known_issue.h"
 #include "telemetry/usage_fixture.h"
 
 namespace tidegate::telemetry {
@@ -236,6 +237,15 @@ TEST_F(ReusedNameTest, TheTimeSinceADrainIsNoGap) {
   stay_out_and_return();
   for (std::uint16_t replica = 0; replica < 3; ++replica)
     EXPECT_THAT(gaps(report(replica)), testing::Each(Pair(1, Le(1)))) << "a" << replica;
+}
+
+TEST_F(ReusedNameTest, KnownIssueANewMachineUnderADrainedNameLeavesNoGap) {
+  region.run(20s);
+  region.drain(kS1);
+  region.run(3s);
+  stay_out_and_return();
+  const std::map<int, Second> seconds = gaps(report());
+  known_issue::fails("reused-name-makes-gaps", [&] { EXPECT_THAT(seconds, testing::IsEmpty()); });
 }
 
 TEST_F(ReusedNameTest, ACrashKeepsItsGapAndNoMore) {

@@ -158,6 +158,27 @@ TEST_F(LostRunTest, ThatGapIsWholeWhileTheOthersStillHoldTheirFirstStatements) {
     EXPECT_THAT(gaps(report(replica)), ElementsAre(Pair(1, Ge(100)))) << "a" << replica;
 }
 
+// A client created the group again before the restore, or the backup lacked it. Either way it has a new
+// serial.
+TEST_F(LostRunTest, KnownIssueAGroupThatANewRegionCreatesAgainIsBilledInFullOrShowsAGap) {
+  region.run(100s);
+  settle();
+  stop_everything();
+  for (const NodeId node : {kA0, kA1, kA2}) region.wipe(node);
+  start_the_rest();
+  region.name({2, "acme"});
+  region.run(40s);
+  const UsageReport all = region.usage(0, {}).value().report;
+  ASSERT_EQ(ingress(all).total_bytes, region.forwarded(kAcme)) << "the old serial keeps its bytes";
+
+  const UsageReport usage = report();
+  Second missing = 0;
+  for (const auto& [server, seconds] : gaps(usage)) missing += seconds;
+  known_issue::fails("recreated-region-loses-usage", [&] {
+    EXPECT_GE(ingress(usage).total_bytes + 1000 * missing, region.forwarded(kAcme));
+  });
+}
+
 // Every disk is then the same as if the server had stayed off. Such a server has no table of groups, so only
 // `forward-all` or a trial lets it forward.
 TEST_F(LostRunTest, KnownIssueARunThatNoNodeHeardAndAnOldDiskForgotIsAGap) {

@@ -27,7 +27,7 @@ struct Look {
   Instant at;
   ServerStatus status;
   NodeCounters counters;
-  std::optional<Region> region;  // If it changed.
+  std::optional<Region> region;  // At least if it changed.
   std::uint64_t region_changes = 0;
   std::optional<Harvest> harvest;
 };
@@ -83,19 +83,27 @@ class ServerMonitor final : public Monitor {
          }});
   }
 
+  // The last sample does not wait for the monitor's thread: on a stuck disk, that comes back only after the
+  // node's has stopped.
   void finish(std::function<void()> done) override {
-    worker_.offer([this, done = std::move(done)](Instant) {
-      finished_ = true;
-      look(Collect::kForTheLastTime, [this, done](const Look& seen) {
-        record(seen, /*exiting=*/true);
-        exit_ = done;
-        exit_by_ = local_now() + kBookingPatience;
-      });
-    });
+    worker_.visit_node(
+        [this](Instant now, ServerNode& node) {
+          Look seen = look_at(now, node, /*collect=*/true);
+          seen.region = node.region();
+          harvested_at_ = kNever;
+          return seen;
+        },
+        [this, done = std::move(done)](Instant, Look seen) {
+          finished_ = true;
+          follow_region(seen);
+          record(seen, /*exiting=*/true);
+          exit_ = done;
+          exit_by_ = local_now() + kBookingPatience;
+        });
   }
 
  private:
-  enum class Collect : std::uint8_t { kNothing, kUnlessOneIsOnItsWay, kForTheLastTime };
+  enum class Collect : std::uint8_t { kNothing, kUnlessOneIsOnItsWay };
 
   Instant turn(Instant now) {
     const Instant deadline = keeper_.tick(now);
@@ -162,17 +170,19 @@ class ServerMonitor final : public Monitor {
   void look(Collect collect, std::function<void(const Look&)> use) {
     worker_.visit_node(
         [this, collect, known = region_changes_, recorded = recorded_](Instant now, ServerNode& node) {
-          const bool last = collect == Collect::kForTheLastTime;
-          Look seen = look_at(now, node, last || (collect != Collect::kNothing && harvests_ == recorded));
-          if (last) harvested_at_ = kNever;
+          Look seen = look_at(now, node, collect != Collect::kNothing && harvests_ == recorded);
           if (seen.region_changes != known) seen.region = node.region();
           return seen;
         },
         [this, use = std::move(use)](Instant, Look seen) {
-          region_changes_ = seen.region_changes;
-          if (seen.region) keeper_.set_region(*std::move(seen.region));
+          follow_region(seen);
           use(seen);
         });
+  }
+
+  void follow_region(Look& seen) {
+    const bool changed = std::exchange(region_changes_, seen.region_changes) != seen.region_changes;
+    if (changed && seen.region) keeper_.set_region(*std::move(seen.region));
   }
 
   void record(const Look& seen, bool exiting = false) {
