@@ -8,6 +8,8 @@
 | The group was newer than the backup | Its old serial had no name, and was in no list | It is [listed as `#SERIAL`](bug-lagging-replica-omits-groups.md) |
 | A client created the group again before the restore | A restore leaves a live group its serial if the backup's is another region's | The same: the old bytes are under `#SERIAL`, and the new group starts from zero |
 
+**Open.** In the last two cases `usage NAME` still shows none of the old bytes and no gap, as a second tester found. Statements carry serials alone, so the new region cannot tell whose the bytes are, unless a restore tells it. `LostRunTest.KnownIssueAGroupThatANewRegion*` is the expected failure. It covers the bill, not the restore.
+
 **Ruled out.** Always taking the backup's serial would detach a long-lived group from its usage when another region's backup is restored. The configuration cannot tell the two cases apart.
 
 **Cost.** A new machine among the first servers of such a region is a gap for the time before. A replica that restarts before such a server's first statement no longer marks it.

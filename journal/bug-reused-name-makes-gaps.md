@@ -9,3 +9,5 @@
 **Tests.** `ReusedNameTest.*` in `telemetry_test`.
 
 **Cost.** One write for each interval of the absence. The seconds from the addition to the end of the new machine's first second stay a gap, as it may have lost a disk in them.
+
+**Open.** That gap is false when no disk was lost. A first start on an empty disk looks the same as a second one within that second, and [trusting it hid real losses](bug-gap-counts-too-few.md). `ReusedNameTest.KnownIssue*` is the expected failure.
