@@ -1,0 +1,65 @@
+# Testers' attempts to break the fixes
+
+Models that wrote none of the product read each batch of changes, and tried to break it on the unchanged programs. What they found has its own `bug-*.md`, which says whether it was then fixed. Script names are the testers' own, and are not in the repository.
+
+## Replicas, the fleet, reminders and packets, at `2dae7c6`
+
+All on real processes and three cores. "Before" is the build without the fixes.
+
+| fix | tried | result |
+| --- | --- | --- |
+| Sponsors | The find's script; 22 orderly shutdowns in random order under writes, with three and five replicas, each followed by a cold start of a bare majority; two random fault schedules of 200 s | Held. The floor came within 2.0 s each time, and none of the acknowledged writes was lost |
+| Replacing allocators | 20 replacements after or during a kill, pause or restart of the leader or the leaver, some with `--powered-off` | All exited with 0, with the right members and an exact bill |
+| Reach of new allocators | Moved servers and a newcomer that misses them: two replacements in a row, one allocator, and replacing the newcomer | The second replacement is refused. **Replacing the only allocator still cuts servers off** (2 of 2), and replacing the one that misses servers is now refused (2 of 2) |
+| Relayed snapshots | Two empty replicas of five, the leader's TCP to them dropped, and a third killed | Writes resumed in 5.2 s. Before: not in 30 s. One run each |
+| Servers learn of new replicas | The find's script | Held: 99% of the cap |
+| A borrowed table | Three early servers; also with two threads, moved or renamed allocators, and a cordon in the lost table | Held in 3 of 3: the new caps bind, and the bill is exact |
+| Reminders between servers | Stops of 0.1 to 1 s beside one peer, with one and two threads, and beside a peer cut off earlier; an outage with jitter and a server paused again and again | At most 100.2% of the cap (before: 122.6%), and the others kept 99% of their even shares. **117 to 122% if the peer restarts behind the partition** (3 of 3); 102% if it is paused too (2 of 2) |
+| A dead next hop | A dead IPv4 and IPv6 gateway, lost carrier, a firewall; policy routing; a firewall that forbids only the empty datagram | The first four are noticed and recover. **The last two now drop all traffic on a sound path** (2 of 2 each) |
+| Rollouts and conditions | The finds' scripts; `If-Match` on ten write routes; six forms of `--shadow=`; all three disks full, then freed | Held. Restore was refused for another reason, so its `If-Match` is untested |
+| Ceilings in heavy edits | Widening, narrowing, and moving to another group, beside 150,000 new members | 108% and 109% within a group. **249 to 368% on a move to a group that has had no ceiling** (3 of 3; before: 411%) |
+| Checksums in tunnels | Three sweeps of 720,000 ports and sizes in a customer's kernel VXLAN, IPv4 inside | None lost. The sweep can miss the old bug, and the IPv6 change is untested |
+| Floods of connections | 108,000 connections from one host to an API port and a control port | 20 of 20 slow callers were served (before: 15), and no traffic was lost |
+| Long calls | Six imports whose replica was paused for 4 or 14 s; a 3.6 MB import and export over 1 Mbps with a deep queue, under BBR | All exited with 0, and each paused import was in force. CUBIC is untested |
+| Small slices | Jumps from a trickle to 30% and 150% of a cap, in mixed sizes; one thread, and two with 10 ms of control delay | No loss under the cap, and no reordering. At most 100.2% of the ceiling, and the longest hold was 188 ms |
+
+## Usage, recovery and workers, at `18b5bb0`
+
+All runs used unchanged programs as separate processes on four cores.
+
+| fix | tried | result |
+| --- | --- | --- |
+| merged books, gaps | 16 random runs of `books.py`: stops, cuts, outages, lost and old telemetry files, split replicas, drains and additions | No bill was too high, or too low beyond its gap, and the replicas agreed. One run kept a gap, from a server that 0f7d257 had started and stopped in an outage. |
+| upgrade under traffic | from 0f7d257 and the build before the fixes, by stop and by kill: 12 runs of `upgrade.py`, and 6 of those 16 | Groups, changes, booked bytes and names were kept, as were explain's old fields in the four runs that compared each. Four earlier runs moved the billed address by accident, so their totals were not judged. |
+| names of groups | the finds' scripts, groups that live 0.2 s, a damaged name, a server's restart | The scripts pass. **Broken:** after one orderly restart of the server, a lagging replica bills missed groups as nothing. |
+| a replica with a full disk | a server is added meanwhile | **Not fixed:** it answers 200,000 of 2,200,000 bytes with no gap, 4 of 4. |
+| a server's name used again | the finds' scripts; drain and add at once with an allocator down | Closed intervals stay whole, and usage answers. `reused_name.py` exits with 1 for a gap of 1 s, which usage.md allows. |
+| stuck disk | frozen across one and two intervals' ends, with a drain, with a stop | Exact, except with a stop: the server exits with 0 and 400,000 bytes are lost, with a gap, 2 of 2. usage.md says that neither event loses anything. |
+| unwritable disk | read-only, full, no inodes; mended while running; a whole run with no allocator | Each bill was exact or had a gap. |
+| the region's clock | paused allocators; a paused server | The allocators' case passes. **Broken, as before:** a paused server bills to an ended interval in an outage, or when its wall clock is corrected late. |
+| regions created anew | the finds' scripts; one server ahead; servers with old directories added to a running region | **New harm:** two such servers move the clock for good. **Still broken:** one server ahead is billed nothing, with no gap. |
+| serials after a region is created anew | `recreate_usage.py write`, `later` and `server` | `server` passes. In the others the bytes now show as `#SERIAL`, but `usage acme` shows 0 with no gap. In `write` the restore still does not give back the backup's serial. |
+| explain | a pause that overflows the socket; shadow mode switched four times | It names the estimate, and the bill is exact. The figures for drops were not checked against the packets. |
+| `--trust-disk` | the find's script; three recoveries, 32,668 attempted writes, kills, cuts and replacements; disks on which the build before aborts | No allocator exited, and no saved write was lost. The disks open. |
+| a server added under writes | eight additions each at 300,000 and 1.5 million members | All became ready. |
+| ARP shares | 50 and 400 ceilings | Both pass. At 400, the quiet customer got 200 of 200. |
+| workers' tickets | 300 full ceilings beside a quiet group, with and without pauses | It got 9,996 and 9,999 of 10,000, with exact bills. The build before got 10,000, so this load does not reach the bug. |
+| late batches | the example forwarder with pauses; the checker's `threads` and `clocks_threads` | The forwarder's fullest second was 100.68%, and its bills exact. The cap was passed only in the known case of waking cut off. `threads` missed the floor under many stalls of workers, 2 of 2, as did the build before; servers waited up to 2 s for a core. |
+| steps of the wall clock | an hour either way, and 10 ms ten times a second; one and three threads; leased and in an outage | Seconds of 95 to 100.2%, no failed readiness probe, and exact bills. A server that was cut off stayed unready. |
+
+## The floor, owners and order, at `5421076`
+
+All on real processes, on three or four cores. "Before" is the build without the fixes. Delays are those of `cluster fault degrade` on the servers. Figures are the lowest second, and of one run unless a count is given.
+
+| fix | tried | result |
+| --- | --- | --- |
+| The strict cap | Random delays, pauses, partitions and owner stalls with two threads; shadow switches and re-created groups with three; every floor run below | Held: at most 100.2% |
+| Shared flows | Steady flows between two full groups, at 0 to 20 ms; floods at one end that come and go | Steady: 90% or more. After a flood, 95% on short paths (before: 9%), but **75 to 88% at 20 ms** (2 of 2; before: 18%) |
+| Pulses | 30 ms pulses on one group, and on a flow between two full groups | One group: 89 to 99%. **Shared flow at 20 ms: 78 to 86%** (3 of 3; before: 91 to 95%) |
+| Hopping and long paths | Demand that moves every 0.15, 0.4 and 1.3 s, at 0 to 22 ms | At 22 ms: 85%, 93% and 93% (before: 32%, 58% and 83%). Moves every 0.15 s with no delay: just under 90% (before: 93%) |
+| Thin even shares | Six mixes of sizes and trains, on 8 servers without a majority | 91% or more (before: 93%) |
+| Stalling owners | One replica stalls for 16 to 300 ms, at periods of 0.15 to 1.3 s; all three stall | Mostly 93% or more; 89% when all stall for 50 ms in 800 (before: 90%). **86 to 89% for stalls once a second that follow an earlier one** (3 of 3; before: the same) |
+| Order across a move | The find's script with 50,000 members, on one and two threads | No packet was overtaken |
+| Shadow groups with threads | The find's script, with ceilings and moves; `explain` at five loads | None of 160,000 packets was lost. Drops were within 0.3 points of the ideal |
+| Servers learn of new replicas | The find's script; two servers cut off together; a single allocator; allocators that keep their names | The first three came back. **With the old names at new addresses it stays alone** (2 of 2; before: the same) |
+| TCP | `bench-tcp` with CUBIC, 4 servers and 100 Mbps, on each build in turn | One flow: 84 to 96 Mbps (before: 95 to 96; 5 runs), and 91 at 20 ms (before: 77 and 90). Eight: 94 to 96 (before: 93 to 96). **Beside a flood on another server: a median of 17% of the cap** (before: 34%; 9 runs) |
