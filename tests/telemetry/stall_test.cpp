@@ -64,11 +64,41 @@ TEST_F(StallTest, KnownIssueAServerThatWakesWithEveryClockBehindBillsNothingToTh
   known_issue::fails("region-clock-goes-back", [&] { EXPECT_LE(ingress(usage).bytes[0], before + 1000); });
 }
 
+// Its own clock crosses the interval's end before it finds out.
+TEST_F(StallTest, KnownIssueWhatAServerFilesEarlyAfterAPauseInTheLastSecondsIsAGap) {
+  run_into_next_interval(-3);
+  region.run(500ms);
+  region.stop_traffic();
+  const std::uint64_t before = region.forwarded(kAcme);
+  freeze({kS1}, 20s);
+  region.step_wall_clock(kS1, -20s);
+  region.offer(kS1, passing(kAcme, 1000));
+  region.run(10s);
+  const UsageReport usage = report();
+  ASSERT_GT(ingress(usage).bytes.at(0), before + 1000);
+  known_issue::fails("region-clock-goes-back", [&] { EXPECT_THAT(gaps(usage), testing::Not(IsEmpty())); });
+}
+
 TEST_F(StallTest, NorDoPausedReplicasIfTheirWallClocksStoodStillToo) {
   region.run(20s + 500ms);
   freeze({kA0, kA1, kA2}, 30s);
   for (const NodeId replica : {kA0, kA1, kA2}) region.step_wall_clock(replica, -30s);
   expect_servers_keep_time_for(30);
+}
+
+TEST_F(StallTest, AServerThatRestartsAheadOfTheRegionKeepsWhatIsBooked) {
+  region.run(20s + 500ms);
+  const std::vector<NodeId> others = {kA0, kA1, kA2, server_id(0), server_id(2), server_id(3)};
+  freeze(others, 70s);
+  for (const NodeId node : others) region.step_wall_clock(node, -70s);
+  region.run(3s);
+  region.stop(kS1);
+  region.run(1s);
+  region.start(kS1);
+  region.run(40s);
+  region.stop_traffic();
+  region.run(150s);
+  EXPECT_EQ(ingress(report()).total_bytes, region.forwarded(kAcme));
 }
 
 TEST_F(StallTest, ARegionThatIsCreatedAnewMovesPastItsServersRecords) {
@@ -111,6 +141,16 @@ TEST_F(FutureRecordTest, ARunningRegionKeepsItsTimeAndBillsThem) {
   for (const NodeId server : kStrangers) region.start(server);
   expect_servers_keep_time_for(40);
   expect_exact_everywhere();
+}
+
+TEST_F(FutureRecordTest, ARollingRestartOfTheReplicasIsNoColdStart) {
+  for (const NodeId replica : {kA0, kA1, kA2}) {
+    region.kill(replica);
+    region.start(replica);
+    region.run(2s);
+  }
+  region.start(kStrangers[0]);
+  expect_servers_keep_time_for(40);
 }
 
 TEST_F(FutureRecordTest, OneThatComesLateToAColdStartMovesTheClockAsIfItHadBeenThere) {

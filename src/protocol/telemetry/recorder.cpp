@@ -193,7 +193,11 @@ void Recorder::hold(Instant taken, Sample sample) {
 
 Instant Recorder::resumes_at() const {
   if (resumed_ || timed_at_ == kNever) return kNever;
-  return std::min(clock_.start_of(statements_.until() - kMostRecordedAhead), timed_at_ + kClockPatience);
+  const Instant caught_up = clock_.start_of(statements_.until() - kMostRecordedAhead);
+  // No book would take a second again, so it drops none until it knows that they are not booked.
+  if (!booked_at_start_ || *booked_at_start_ > clock_.second_at(timed_at_) + kMostRecordedAhead)
+    return caught_up;
+  return std::min(caught_up, timed_at_ + kClockPatience);
 }
 
 void Recorder::resume(Instant now) {
@@ -290,7 +294,12 @@ wire::Answer Recorder::answer(Instant now, NodeId from, const wire::Question& qu
   if (question.has_detail()) return detail(question.detail());
   if (question.has_busiest()) return busiest(question.busiest());
   if (question.has_inventory()) return server_inventory(roster_version_, newest_serial_);
-  if (!question.has_statements() || !resumed_) return {};
+  if (!question.has_statements()) return {};
+  if (!resumed_) {
+    if (!question.statements().preview())
+      booked_at_start_ = std::max<Second>(booked_at_start_.value_or(0), question.statements().after());
+    return {};
+  }
   wire::Answer list = statements_.answer(question.statements());
   if (question.statements().preview()) return list;
   booked_until_[from] = question.statements().after();

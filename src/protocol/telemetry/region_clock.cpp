@@ -59,6 +59,7 @@ struct RegionClock::Round {
   std::map<NodeId, Duration>
       recorded;  // The offsets that would put the clock at the ends of those servers' records.
   std::size_t replicas = 0;
+  std::size_t replicas_with_time = 0;  // Of the others.
   Second recorded_until = 0;
 
   [[nodiscard]] std::vector<Reading> all_readings() const {
@@ -137,6 +138,7 @@ RegionClock::Round RegionClock::tally(Instant asked, const Answers& answers) con
     }
     round.wall.push_back({micros(time.wall_micros()) - midway, error});
     round.replicas += node.role == Role::kAllocator ? 1 : 0;
+    round.replicas_with_time += node.role == Role::kAllocator && time.region_micros() != 0 ? 1 : 0;
     round.recorded_until = std::max(round.recorded_until, time.recorded_until());
   }
   return round;
@@ -176,7 +178,12 @@ void RegionClock::follow_replicas(Instant now, const Round& round) {
 
 // One wrong wall clock cannot be the median of three, nor agree with a right one.
 void RegionClock::start_replica(Instant now, const Round& round) {
-  if (!round.region.empty()) return set(now, median(round.region).offset);
+  if (!round.region.empty()) {
+    set(now, median(round.region).offset);
+    // After a cold start, the majority that had the time first watches for those.
+    if (round.replicas_with_time > replicas_.size() / 2) latecomers_.clear();
+    return;
+  }
   if (round.replicas <= replicas_.size() / 2) return;
   const Duration earliest = std::chrono::seconds{round.recorded_until} - now.time_since_epoch();
   const auto [low, high] = std::ranges::minmax(round.wall, {}, &Reading::offset);
