@@ -31,6 +31,8 @@ These cost a real flood up to 70 ms of its part. Huge trains get little of a cap
 Of 200 new patterns 2 still missed the floor, one with 81 to 90% throughout. There the smooth traffic was thin, and mostly on the pulses' servers. `PulseFilter` hid a pulse only where there was a slice, so each one wiped out those servers' estimates, and the cap looked a third full until they were back.
 It now hides one wherever a full cap has more traffic than the slice can take: `FloorBesideWidePulses`.
 
+At first that also put back the last pulse itself, on a server that had nothing else, and 4 of 450 new patterns missed for it. Without a slice, only demand under half of the cap is now put back, and none of those misses: `FloorBesideLongPulses`.
+
 **Long waits.** In 4 of 300 patterns, pulses from a small group waited 302 to 374 ms. They were huge trains for the sender's cap, which gave them the long hold, and then waited at the receiver's pool.
 A packet now gets the long hold only if each of its full caps has huge trains: `FloorBesidePulsesOfASmallGroup`.
 

@@ -203,6 +203,11 @@ INSTANTIATE_TEST_SUITE_P(Floor, FloorBesidePulses,
 // Most of the smooth traffic is on the pulses' servers, which have no slices.
 TEST(FloorBesideWidePulses, HoldsForThinFlowsOnTheSameServers) { expect_no_miss_in_shape(61'001'186); }
 
+// The server that has only the pulses must not go on reporting the last one.
+TEST(FloorBesideLongPulses, HoldsBetweenThem) {
+  for (const std::uint64_t seed : {9'841'250, 9'841'382}) expect_no_miss_in_shape(seed);
+}
+
 // They are huge trains for its cap, and must not wait as such at the receiver's.
 TEST(FloorBesidePulsesOfASmallGroup, HoldsNoPacketForLong) {
   for (const std::uint64_t seed : {8'400'782, 8'401'298, 8'403'242, 8'403'362}) expect_no_miss_in_shape(seed);

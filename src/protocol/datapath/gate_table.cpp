@@ -17,7 +17,10 @@ constexpr std::int64_t kMostClosedAtOnce = 128;
 
 void filter_pulse(Instant now, Gate& gate) {
   const double slice = bytes_per_second(gate.allowance.slice(), gate.allowance.cap());
-  gate.pulse.follow(now, gate.demand, gate.told, gate.fairness.full && gate.told.rate > slice);
+  // So much demand without a slice may be the last pulse itself, which must not be put back.
+  const double surge = tuning::kSurgeLoad * bytes_per_second(kWholeCap, gate.allowance.cap());
+  const bool is_steady = slice > 0 || gate.told.rate < surge;
+  gate.pulse.follow(now, gate.demand, gate.told, gate.fairness.full && is_steady && gate.told.rate > slice);
 }
 
 // The further it is above the slice, the less a change matters.
