@@ -36,4 +36,11 @@ At first that also put back the last pulse itself, on a server that had nothing 
 **Long waits.** In 4 of 300 patterns, pulses from a small group waited 302 to 374 ms. They were huge trains for the sender's cap, which gave them the long hold, and then waited at the receiver's pool.
 A packet now gets the long hold only if each of its full caps has huge trains: `FloorBesidePulsesOfASmallGroup`.
 
-**Still open.** A review played 1,000 new patterns, and 6 had a second of 84 to 89.5%: `FloorKnownIssue.RarePatternsOfPulses`. They were not traced.
+**Still open.** A review played 1,000 new patterns before that last change, and 6 had a second of 84 to 89.5%. The four that its test kept pass now. Of 1,000 more, 5 fail (`FloorKnownIssue.Rare*Pulses*`):
+
+| seeds of `shapes` | what happens | before the second round |
+| --- | --- | --- |
+| 10081958 | Pulses from a small group, on the smooth flow's own server, hold the cap at 20 to 45% for as long as they go on. By reading, they keep their places at the slice while they wait for their own cap | Failed too. It passed while any demand without a slice was put back |
+| 10096130 | Pulses from a small group, on many servers, hold it at about 80% | The same |
+| 10084082, 10085978 | A second of 80 and 85% | The first failed, and the second passed |
+| 10080638 | Twelve packets wait up to 371 ms | Failed too |

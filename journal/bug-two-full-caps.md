@@ -38,3 +38,10 @@ An independent tester then put real pulses on it, and both caps got 78 to 86%. T
 **Tried.** Taking the slice's own use for the limit starved the flow: both slices start small, and each then limited the other. Scaling the demand down to the limit before sharing it out ignored what steady flows get beside a flapping server, and gave 62% once.
 
 **Still open.** A review played 1,000 new cases on short paths, and 2 had a second of 88 to 89%: `FloorKnownIssue.RareTwoFullCapsOnAShortPath`. They were not traced.
+
+Three more cases are open:
+
+- **Pulses of 18 to 39 ms on the shared flow**, at 20 ms each way (`FloorKnownIssue.BriefPulsesOnAFlowBetweenTwoFullCaps`). In the simulator 11 of 66 runs have a second under 90%, against 8 before the limit. On real processes, two runs of the tester's case still gave 70 and 85%, and 87 and 80%, where they gave over 91% before.
+  So the regression is only partly undone. Without any limit 3 of the 66 miss, but the limit was kept, since the misses that it mends need no pulses. Not counting a pulse in the limit, and not following the limit of unsteady demand, left 12 and 9.
+- **Trains from full senders to a full receiver** (`FloorKnownIssue.TrainsOfFullSendersToAFullReceiver`). A sender has a second of 87 to 89% in 2 of 40 runs, and had in 2 of 16 before. By reading, the trains keep their places at its slice while the receiver's pool holds them up.
+- The tester also saw seconds of 75 to 88% at 20 ms each way, on a cap whose only demand is the shared flow, after a flood at it had ended. The build before had 67 and 90%. That was not traced, and has no test.

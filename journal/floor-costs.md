@@ -66,3 +66,50 @@ Seeds 88201 to 88203, alternately, on an idle machine of 32 cores, and all judge
 | control traffic, MB/s | 7.1, 7.4, 7.2 | 7.4, 7.8, 7.6 |
 | the servers' CPU, s | 279, 286, 301 | 291, 304, 311 |
 | the largest server, MB | 51, 52, 51 | 62, 62, 62 |
+
+## The second round
+
+"Before" is main as it was before that round's changes to the planner. "After" has them, but for the last two small ones to pulses. No seed had been played before, and both builds played the same.
+
+| schedules | runs | missed a floor before | after | mean of the emptiest seconds, % |
+| --- | --- | --- | --- | --- |
+| Two full caps, 10 to 40 ms apart from the owner and back | 200 | 35, down to 76% | 11, down to 84% | 93.0; 94.5 |
+| Two full caps on a short path | 150 | 0 | 0 | 97.7; 97.9 |
+| One flow on a path that turns long and lossy | 100 | 2, down to 75% | 2, down to 84% | 94.7; 96.0 |
+| Smooth traffic beside trains | 150 | 1, at 77% | 0 | |
+| Pulses, after [the last change](bug-pulsed-flood.md) | 300 | 1, and 4 held a packet too long | 0 | |
+| `shapes`, from 95000004 | 600 | 9 | 5 | 98.5; 98.6 |
+| `ceilings`, from 92000000 | 200 | 0 | 0 | 97.9; 98.0 |
+| `loads`, from 93000000 | 160 | 0 | 0 | 97.6; 97.6 |
+| `storms`, from 94000001 | 200 | 0 | 0 | 97.6; 97.6 |
+
+In the last three rows "before" is `4214c7f`. The difference in `shapes` includes other fixes, to owners that stall. No strict second held over 100.2%.
+
+The simulated peak workload, seeds 101 and 102, with the command above:
+
+| figure | `c3a6c84` | after |
+| --- | --- | --- |
+| shortfall, % | 0.115, 0.106 | 0.113, 0.105 |
+| delay of smooth caps, p99, ms | 8.1, 7.4 | 8.2, 7.2 |
+| bytes of slice messages, MB/s | 7.6, 7.1 | 7.9, 7.3 |
+
+### TCP
+
+On four servers and two busy cores, two alternate runs each of `scripts/bench-tcp --seconds 3 --algorithms cubic --only downloads`:
+
+| run | `0f7d257` | after |
+| --- | --- | --- |
+| 64 flows, round trips of 0 and 20 ms, Mbps | 95.8 to 96.2 | 95.3 to 96.4 |
+| 1 flow, 0 ms, Mbps | 96.3, 93.9 | 95.9, 93.6 |
+| 1 flow, 20 ms, Mbps | 84.6, 87.2 | 96.3, 83.2 |
+| 1 flow's added delay in those four runs, p50, ms | 16, 2, 1, 1 | 46, 6, 61, 0 |
+
+**Beside a flood on another server.** An independent tester found a flow's part of the cap halved: medians of 34% before and 17% after, lower in 8 of 9 pairs. That did not repeat:
+
+| runs, in % of the cap | `c3a6c84` | after |
+| --- | --- | --- |
+| The tester's command, seeds 11 to 14, alternately | 20, 55, 22, 19 | 13, 20, 23, 54 |
+| That case alone for 3 s, 22 and 17 runs on three sets of cores | median 18, from 4 to 55 | median 19, from 4 to 51 |
+
+Most runs of either build get about 18%, and some about 50%. Undoing the filter for pulses without a slice, the follow-up of rough reports, or the forgetting of addresses left both kinds, in five runs each. So nothing was undone.
+Both builds mostly miss the target of 40%, and why a run falls on one side was not traced.

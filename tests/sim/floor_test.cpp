@@ -1,6 +1,9 @@
 // Steady demand that once missed its floor.
+#include <numeric>
+
 #include "sim/random_plan.h"
 #include "sim/sharing_story.h"
+#include "support/known_issue.h"
 
 namespace tidegate::sim {
 namespace {
@@ -138,9 +141,9 @@ TEST(FloorOfTwoFullCaps, HoldsOnALongPath) {
   }
 }
 
-// The pulses outlast the time for which their server hides them. Each starts the auditor's 2 s afresh.
-TEST(FloorOfTwoFullCaps, HoldsThoughTheirSharedFlowPulses) {
-  Sharers region(4, 10s);
+// The emptiest second of either cap, from 4 s on. Each pulse starts the auditor's 2 s afresh.
+double floor_of_a_shared_flow_that_pulses(Duration length, std::uint64_t seed) {
+  Sharers region(4, 10s, seed);
   const std::uint32_t sender = region.script.add_group("sender", mbps(15));
   const std::uint32_t receiver = region.script.add_group("receiver", mbps(15));
   const scenario::Row steady{.end = kForever, .rate = mbps(20), .bytes = 1500};
@@ -155,13 +158,34 @@ TEST(FloorOfTwoFullCaps, HoldsThoughTheirSharedFlowPulses) {
   offer(steady, 3);
   region.send_last_row_from(sender);
   for (Duration at = 0s; at < 10s; at += 500ms) {
-    offer({.start = at, .end = at + 40ms, .rate = mbps(150), .bytes = 1500}, 3);
+    offer({.start = at, .end = at + length, .rate = mbps(150), .bytes = 1500}, 3);
     region.send_last_row_from(sender);
   }
   region.script.fault(1s, "degrade", "s0-3", "delay_ms=20");
-  const audit::Report report = region.play();
-  ASSERT_EQ(report.watched.size(), 2);
-  for (const audit::Watched& cap : report.watched) EXPECT_GT(cap.mean_rate, 0.95) << cap.group;
+  const Outcome outcome = simulate(region.plan, {.traces = true});
+  for (const Violation& violation : outcome.violations) EXPECT_EQ(violation.check, "floor");
+  EXPECT_EQ(outcome.report.traces.size(), 2);
+  double least = 1;
+  for (const audit::Trace& trace : outcome.report.traces) {
+    const std::ptrdiff_t steps = 1s / trace.step;
+    for (auto from = trace.forwarded.begin() + 4 * steps; from <= trace.forwarded.begin() + 9 * steps; ++from)
+      least = std::min(least, std::accumulate(from, from + steps, 0.0) / static_cast<double>(steps) / 15e6);
+  }
+  return least;
+}
+
+// The pulses outlast the time for which their server hides them.
+TEST(FloorOfTwoFullCaps, HoldsThoughTheirSharedFlowPulses) {
+  for (std::uint64_t seed = 1; seed <= 4; ++seed)
+    EXPECT_GT(floor_of_a_shared_flow_that_pulses(40ms, seed), 0.9) << seed;
+}
+
+// Their server hides only some of these.
+TEST(FloorKnownIssue, BriefPulsesOnAFlowBetweenTwoFullCaps) {
+  double least = 1;
+  for (std::uint64_t seed = 1; seed <= 66 && least >= 0.9; ++seed)
+    least = floor_of_a_shared_flow_that_pulses(18ms + seed % 22 * 1ms, seed);
+  known_issue::fails("two-full-caps", [&] { EXPECT_GE(least, 0.9); });
 }
 
 struct Pulses {
@@ -205,7 +229,8 @@ TEST(FloorBesideWidePulses, HoldsForThinFlowsOnTheSameServers) { expect_no_miss_
 
 // The server that has only the pulses must not go on reporting the last one.
 TEST(FloorBesideLongPulses, HoldsBetweenThem) {
-  for (const std::uint64_t seed : {9'841'250, 9'841'382}) expect_no_miss_in_shape(seed);
+  for (const std::uint64_t seed : {9'841'250, 9'841'382, 92'406'398, 92'407'886, 92'409'542, 92'409'566})
+    expect_no_miss_in_shape(seed);
 }
 
 // They are huge trains for its cap, and must not wait as such at the receiver's.
