@@ -40,7 +40,7 @@ A packet now gets the long hold only if each of its full caps has huge trains: `
 
 | seeds of `shapes` | what happens | before the second round |
 | --- | --- | --- |
-| 10081958 | Pulses from a small group, on the smooth flow's own server, hold the cap at 20 to 45% for as long as they go on. By reading, they keep their places at the slice while they wait for their own cap | Failed too. It passed while any demand without a slice was put back |
+| 10081958 | Pulses from a small group, on the smooth flow's own server, hold the cap at 20 to 45% for as long as they go on, and packets wait up to 446 ms. By reading, they keep their places at the slice while they wait for their own cap | Failed too. It passed while any demand without a slice was put back |
 | 10096130 | Pulses from a small group, on many servers, hold it at about 80% | The same |
 | 10084082, 10085978 | A second of 80 and 85% | The first failed, and the second passed |
 | 10080638 | Twelve packets wait up to 371 ms | Failed too |

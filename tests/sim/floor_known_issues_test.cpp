@@ -43,7 +43,7 @@ TEST(FloorKnownIssue, RarePatternsOfPulses) {
 
 // They share the smooth flow's server, and wait for their own small cap.
 TEST(FloorKnownIssue, RarePulsesFromASmallGroup) {
-  expect_known_miss("pulsed-flood", random_plan(10'081'958, Family::kShapes), {"floor", "owed"});
+  expect_known_miss("pulsed-flood", random_plan(10'081'958, Family::kShapes), {"floor", "owed", "wait"});
 }
 
 TEST(FloorKnownIssue, RarePulsesThatWaitTooLong) { expect_rare_miss("pulsed-flood", {10'080'638}, "wait"); }
