@@ -151,8 +151,8 @@ class FleetChange {
     return client_.call(request, kStepAttempt);
   }
 
-  void step(NodeId id, http::Request request, std::string_view goal) {
-    see_through(id, saved_step_.empty() ? or_fail(send(request)) : insist(std::move(request)), goal);
+  void step(NodeId id, const http::Request& request, std::string_view goal) {
+    see_through(id, saved_step_.empty() ? or_fail(send(request)) : insist(request), goal);
   }
 
   void see_through(NodeId id, const http::Response& saved, std::string_view goal) {
