@@ -31,7 +31,16 @@ These cost a real flood up to 70 ms of its part. Huge trains get little of a cap
 Of 200 new patterns 2 still missed the floor, one with 81 to 90% throughout. There the smooth traffic was thin, and mostly on the pulses' servers. `PulseFilter` hid a pulse only where there was a slice, so each one wiped out those servers' estimates, and the cap looked a third full until they were back.
 It now hides one wherever a full cap has more traffic than the slice can take: `FloorBesideWidePulses`.
 
+At first that also put back the last pulse itself, on a server that had nothing else, and 4 of 450 new patterns missed for it. Without a slice, only demand under half of the cap is now put back, and none of those misses: `FloorBesideLongPulses`.
+
 **Long waits.** In 4 of 300 patterns, pulses from a small group waited 302 to 374 ms. They were huge trains for the sender's cap, which gave them the long hold, and then waited at the receiver's pool.
 A packet now gets the long hold only if each of its full caps has huge trains: `FloorBesidePulsesOfASmallGroup`.
 
-**Still open.** A review played 1,000 new patterns, and 6 had a second of 84 to 89.5%: `FloorKnownIssue.RarePatternsOfPulses`. They were not traced.
+**Still open.** A review played 1,000 new patterns before that last change, and 6 had a second of 84 to 89.5%. The four that its test kept pass now. Of 1,000 more, 5 fail (`FloorKnownIssue.Rare*Pulses*`):
+
+| seeds of `shapes` | what happens | before the second round |
+| --- | --- | --- |
+| 10081958 | Pulses from a small group, on the smooth flow's own server, hold the cap at 20 to 45% for as long as they go on, and packets wait up to 446 ms. By reading, they keep their places at the slice while they wait for their own cap | Failed too. It passed while any demand without a slice was put back |
+| 10096130 | Pulses from a small group, on many servers, hold it at about 80% | The same |
+| 10084082, 10085978 | A second of 80 and 85% | The first failed, and the second passed |
+| 10080638 | Twelve packets wait up to 371 ms | Failed too |
