@@ -78,9 +78,9 @@ class Recorder {
   std::uint64_t roster_version_ = 0;
   Serial newest_serial_ = 0;  // Of the groups that have had traffic.
   bool resumed_ = false;
-  Second booked_at_start_ = 0;   // The furthest that any replica has booked, as heard before it resumed.
-  std::optional<bool> stopped_;  // As of the last sample.
-  Instant timed_at_ = kNever;    // When it got the region's time.
+  std::optional<Second> booked_at_start_;  // The furthest of the books that asked before it resumed.
+  std::optional<bool> stopped_;            // As of the last sample.
+  Instant timed_at_ = kNever;              // When it got the region's time.
   Instant unfiled_from_ = kNever;
   Instant next_unfiled_ = kNever;
   std::deque<Unfiled> unfiled_;
