@@ -1,6 +1,6 @@
 # A review of changed tests
 
-A model that wrote none of the changes read every removed or changed line of a test, a judge, a script and a safety rule since 4214c7f.
+A model that wrote none of the changes read every removed or changed line of a test, a judge, a script and a safety rule from 4214c7f to 4d0a4fa.
 Where a scene or a check had been replaced, it ran the old one on the new code.
 
 ## Looser, or claiming too much
@@ -15,6 +15,8 @@ Where a scene or a check had been replaced, it ran the old one on the new code.
 | Two books that each alone heard a server | Other links are cut | Passes | `MergingTest.SoTheyDoIfTheOtherReplicas*` |
 | `MergingTest.*` | The replicas stay apart for 20 s more | Each passes | `MergingTest.SoTheyDoIfTheyMeetAtOnce` |
 | `LostRunTest.InARegionThatIsCreatedAnew*` | The first statements expire, and 90 s of gap do for 100 | Passes | `LostRunTest.ThatGapIsWhole*` |
+| `FloorOfTwoFullCaps.HoldsThoughTheirSharedFlowPulses` | The emptiest second took the place of the mean, and a miss in the first 4 s was let pass | Passes | It checks both |
+| `FloorKnownIssue.RarePatternsOfPulses` | Other seeds, after a fix | The first four pass | They are a plain test |
 | `NeverHolding.OrNotAGroupGetsItsFloor*` | Another workload | Passes | `NeverHolding.OrNotAGroupOfManyFlows*` |
 
 ## Rightly replaced

@@ -141,8 +141,7 @@ TEST(FloorOfTwoFullCaps, HoldsOnALongPath) {
   }
 }
 
-// The emptiest second of either cap, from 4 s on. Each pulse starts the auditor's 2 s afresh.
-double floor_of_a_shared_flow_that_pulses(Duration length, std::uint64_t seed) {
+Plan shared_flow_that_pulses(Duration length, std::uint64_t seed) {
   Sharers region(4, 10s, seed);
   const std::uint32_t sender = region.script.add_group("sender", mbps(15));
   const std::uint32_t receiver = region.script.add_group("receiver", mbps(15));
@@ -162,7 +161,12 @@ double floor_of_a_shared_flow_that_pulses(Duration length, std::uint64_t seed) {
     region.send_last_row_from(sender);
   }
   region.script.fault(1s, "degrade", "s0-3", "delay_ms=20");
-  const Outcome outcome = simulate(region.plan, {.traces = true});
+  return region.plan;
+}
+
+// The emptiest second of either cap, from 4 s on. Each pulse starts the auditor's 2 s afresh.
+double floor_of_a_shared_flow_that_pulses(Duration length, std::uint64_t seed) {
+  const Outcome outcome = simulate(shared_flow_that_pulses(length, seed), {.traces = true});
   for (const Violation& violation : outcome.violations) EXPECT_EQ(violation.check, "floor");
   EXPECT_EQ(outcome.report.traces.size(), 2);
   double least = 1;
@@ -178,6 +182,10 @@ double floor_of_a_shared_flow_that_pulses(Duration length, std::uint64_t seed) {
 TEST(FloorOfTwoFullCaps, HoldsThoughTheirSharedFlowPulses) {
   for (std::uint64_t seed = 1; seed <= 4; ++seed)
     EXPECT_GT(floor_of_a_shared_flow_that_pulses(40ms, seed), 0.9) << seed;
+  const Outcome outcome = simulate(shared_flow_that_pulses(40ms, 1), {});
+  for (const Violation& violation : outcome.violations) ADD_FAILURE() << violation.detail;
+  ASSERT_EQ(outcome.report.watched.size(), 2);
+  for (const audit::Watched& cap : outcome.report.watched) EXPECT_GT(cap.mean_rate, 0.95) << cap.group;
 }
 
 // Their server hides only some of these.
