@@ -63,3 +63,20 @@ All on real processes, on three or four cores. "Before" is the build without the
 | Shadow groups with threads | The find's script, with ceilings and moves; `explain` at five loads | None of 160,000 packets was lost. Drops were within 0.3 points of the ideal |
 | Servers learn of new replicas | The find's script; two servers cut off together; a single allocator; allocators that keep their names | The first three came back. **With the old names at new addresses it stays alone** (2 of 2; before: the same) |
 | TCP | `bench-tcp` with CUBIC, 4 servers and 100 Mbps, on each build in turn | One flow: 84 to 96 Mbps (before: 95 to 96; 5 runs), and 91 at 20 ms (before: 77 and 90). Eight: 94 to 96 (before: 93 to 96). **Beside a flood on another server: a median of 17% of the cap** (before: 34%; 9 runs) |
+
+## The second fixes, at `f34b91a`
+
+One run each, unless a count is given. "Before" is `4214c7f`.
+
+| fix | tried | result |
+| --- | --- | --- |
+| Watch on next hops | Policy routing, a dead gateway over IPv4 and IPv6, lost carrier, firewalls, 16,000 packets a second, and a queue on the data link | With policy routing, a queue passes for a waiting knock and stops all traffic (2 of 2). If a firewall forbids the knock, traffic resumes, but the dead gateway goes unnoticed. The rest pass |
+| Guard on changes of allocators | Growing to five, replacing two dead ones, shrinking to one and growing to three, with a server dead; the earlier `single` and `remedy` | No plain step was refused. `single` now exits with 4, but still leaves 60% of the cap, and advises the removal that it refused. `remedy` is still refused, now with advice |
+| Reused allocator names | `learn.py names` | Passes |
+| Ceilings in heavy edits | A move with 150,000 members | Passes |
+| Reminders | A peer restarts during pauses of 1 and 3 s; ten starts of a server outside the roster and 15 quick restarts beside workers; the `waking` plan | No loss on the running server, and an exact bill. `waking` reached 101.4%, under the exception for lost reminders |
+| The region's clock | Both earlier scripts; future records after a rolling restart; a server ahead of a paused region; a cold start with a server cut off | The earlier scripts and the cold start pass. A rolling restart lets one server move the clock 40 days (2 of 2). A server that drops booked records then forwards unbilled (5 of 5). Both are new |
+| Paused servers' bills | `late` and `outage`; pauses just before an interval's end | The first two now leave a gap of 5 s, and the earlier interval stays too high, as documented. Pauses near the end leave no gap (4 of 4) |
+| Missed names and servers | `full_misses.py`; `names_after_restart.py full` and `away` | Pass |
+| Holds and tokens of workers | The `threads` plan; two full caps with two threads, three pairs | No breach of a cap or a hold. Many stalls of workers kept one cap under 90% for 7.7 s; earlier runs of that plan break the same rule. Pulses on a shared flow still give seconds of 82 to 87% at 20 ms, against 92 to 94% before (two pairs; the third was starved) |
+| The floor | The `flapping` plan; moving demand, three pairs | `flapping` passes. Moves every 150 ms get 4 to 6 points less with no added delay, and mostly much more at 12 and 22 ms. Trains were not tested apart |

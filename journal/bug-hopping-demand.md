@@ -21,3 +21,6 @@
 | 10 Mbps | 89.7%, 95% | 94%, 97% | 93%, 96% | 93%, 95% |
 | 100 Mbps | 93%, 96% | 92%, 96% | 92%, 96% | 93%, 95% |
 | 400 Mbps | 31%, 71% | 54%, 78% | 75%, 85% | 81%, 92% |
+
+**A cost, not traced.** An independent tester moved 30 Mbps round six servers every 150 ms, under a cap of 20 and with no added delay. The lowest second held 81, 83 and 89%, against 87, 88 and 93% at `4214c7f`. The host was busy in the first two pairs.
+Moves every 400 ms keep the floor in both builds. This case has no test of its own.
