@@ -13,3 +13,4 @@ Why was not traced. The guess from reading is that it cannot save the leader's t
 
 **No expected failure yet.** On `DiskFault`'s mock of a full disk the same steps left the replica at version 1 once, but the leases held or came back in all 10 runs of a finished test, with or without `write` failing too.
 They also came back in 18 of 18 runs in which a follower missed 1 or 600 changes and the leader was killed before it restarted.
+In one more such run it had the newest version within 0.4 s of its start, so those leases were sound.
