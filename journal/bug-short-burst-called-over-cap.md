@@ -1,6 +1,6 @@
 # `explain` calls a short burst under the cap `over_cap` (open)
 
-**How it showed.** `Explain.ABurstUnderTheCap` in `monitor_test` failed once on a loaded machine: of a burst of 750 kB under a cap of 10 Mbps, 576 kB were blamed on the customer. No second was offered over 60% of the cap.
+**How it showed.** The project's own test `Explain.ABurstUnderTheCap` in `monitor_test` failed once on a loaded machine: of a burst of 750 kB under a cap of 10 Mbps, 576 kB were blamed on the customer. No second was offered over 60% of the cap.
 Pacing that burst, as 30 lots of 20 packets, reproduces it. One run each:
 
 | pause between lots | dropped | of that, below the cap | cause |
