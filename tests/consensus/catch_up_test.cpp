@@ -57,6 +57,58 @@ TEST_F(CatchUpTest, WaitsForNoDiskAndDropsWhatWasNeverCommitted) {
   EXPECT_TRUE(has_everything(leader)) << world.describe();
 }
 
+// It cannot save the leader's term, so it may not tell the leader where its log ends.
+TEST_F(CatchUpTest, AReplicaThatCannotWriteCatchesUpUnderALeader) {
+  for (const std::size_t snapshot_after_bytes : {4'000, 100'000'000}) {
+    for (const auto fault : {World::DiskFault::kFull, World::DiskFault::kStuck}) {
+      World& world = begin({.snapshot_after_bytes = snapshot_after_bytes});
+      world.kill(a(leader));
+      ASSERT_TRUE(writes(first, 200));
+      // The next leader's appends begin beyond the end of its log.
+      restart_on(*world.leader(), world.disk(*world.leader()));
+      ASSERT_GE(world.settle(), 0);
+      world.set_disk_fault(leader, fault);
+      world.start(a(leader));
+      EXPECT_TRUE(has_everything(leader)) << world.describe();
+      EXPECT_TRUE(becomes_current(leader, 500ms));
+
+      // It has acknowledged none of that, and stores it all once it can.
+      world.kill(a(world.leader() == first ? second : first));
+      EXPECT_FALSE(writes(*world.leader()));
+      world.set_disk_fault(leader, World::DiskFault::kNone);
+      world.run_for(3s);
+      EXPECT_TRUE(writes(leader));
+      restart_on(leader, world.disk(leader));
+      EXPECT_TRUE(has_everything(leader)) << world.describe();
+    }
+  }
+}
+
+// A log that began after the snapshot on its disk could not be opened.
+TEST_F(CatchUpTest, TheLogOnDiskWaitsForAFetchedSnapshot) {
+  World& world = begin({.snapshot_after_bytes = 4'000});
+  world.kill(a(first));
+  ASSERT_TRUE(writes(leader, 200));
+  for (int i = 0; i < 10; ++i) {
+    restart_on(first, {});
+    const DiskContents& disk = world.disk(first);
+    const auto has_gap = [&] { return !disk.snapshot && !disk.entries.empty() && disk.first_index > 1; };
+    EXPECT_FALSE(world.run_until(has_gap, 1s));
+    EXPECT_TRUE(disk.snapshot);
+  }
+}
+
+TEST_F(CatchUpTest, ANewLeaderBlamesTheDisksAndNotTheServers) {
+  World& world = begin();
+  world.set_disk_fault(first, World::DiskFault::kFull);
+  world.replica(leader).retire(world.now());
+  ASSERT_TRUE(world.run_until([&] { return world.replica(second).is_leader(); }, 1s));
+  world.kill(a(leader));
+  world.run_for(2s);
+  EXPECT_THAT(world.replica(second).status().problem,
+              testing::HasSubstr("no majority of replicas has saved"));
+}
+
 TEST_F(CatchUpTest, JoinsNoEntriesToThoseThatARecoveryGaveUp) {
   World& world = begin({.snapshot_after_bytes = 20'000});
   const DiskContents old = world.disk(first);

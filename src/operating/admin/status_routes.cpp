@@ -96,7 +96,7 @@ std::vector<std::string> problems_of(const Overview& overview, const Json& alloc
     if (!names.empty()) problems.push_back(fmt::format("{}: {}", what, fmt::join(names, " ")));
   };
   if (overview.fleet.leader) {
-    name_those(allocators, "out of touch with the leader",
+    name_those(allocators, "out of touch with the leader, behind it, or unable to write",
                [](const Json& node) { return node["healthy"] == false; });
   }
   for (const FleetReplica& replica : overview.fleet.replicas) {

@@ -92,8 +92,9 @@ std::size_t Applier::apply_next_command() {
 }
 
 Instant Applier::snapshot_due_at() const {
-  if (busy_ || open_ || bytes_since_snapshot_ < snapshot_after_bytes_ || applied_ <= log_.snapshot().index)
-    return kNever;
+  if (busy_ || open_) return kNever;
+  if (log_.awaits_snapshot()) return retry_at_;
+  if (bytes_since_snapshot_ < snapshot_after_bytes_ || applied_ <= log_.snapshot().index) return kNever;
   const bool worth_it = bytes_since_snapshot_ >= snapshot_bytes_ / kStateToLogRatio;
   return std::max(retry_at_, worth_it ? kLongAgo : applied_at_ + kQuietAfter);
 }
@@ -113,23 +114,25 @@ void Applier::take_snapshot() {
   busy_ = true;
   export_state([this, header = log_.header_at(applied_), covered = bytes_since_snapshot_](
                    Instant, absl::StatusOr<std::string> sealed) {
-    save(make_blob(*std::move(sealed)), header, [this, covered] { bytes_since_snapshot_ -= covered; });
+    save(make_blob(*std::move(sealed)), header, covered);
   });
 }
 
-void Applier::save(Blob snapshot, const wire::SnapshotHeader& header, std::function<void()> then) {
+void Applier::save(Blob snapshot, const wire::SnapshotHeader& header, std::size_t covered_bytes) {
   const std::size_t size = snapshot->size();
   disk_.save_snapshot(std::move(snapshot),
-                      [this, size, header, then = std::move(then)](Instant now, const absl::Status& status) {
+                      [this, size, header, covered_bytes](Instant now, const absl::Status& status) {
                         busy_ = false;
                         save_status_ = status;
+                        log_.on_snapshot_saved(status);
                         if (!status.ok()) {
                           retry_at_ = now + kRetryAfter;
                           return;
                         }
                         snapshot_bytes_ = size;
-                        raft_.adopt_snapshot(now, header);
-                        then();
+                        bytes_since_snapshot_ -= covered_bytes;
+                        if (position_of(header.position()) != log_.snapshot())
+                          raft_.adopt_snapshot(now, header);
                       });
 }
 
@@ -146,10 +149,13 @@ void Applier::decode(Blob snapshot, bool from_disk) {
     TIDEGATE_ASSIGN(decoding->state, machine.decode(opened.state));
     return absl::OkStatus();
   };
-  disk_.offload(job, [this, decoding, from_disk](Instant, const absl::Status& status) {
+  disk_.offload(job, [this, decoding, from_disk](Instant now, const absl::Status& status) {
     const bool is_news = status.ok() && decoding->header.position().index() > log_.stable();
     if (is_news && !from_disk) {
-      save(decoding->bytes, decoding->header, [this, decoding] { restore(std::move(*decoding)); });
+      // Leases wait for it, and must not wait for a disk that may be full.
+      raft_.adopt_unsaved_snapshot(now, decoding->header);
+      save(decoding->bytes, decoding->header, 0);
+      restore(std::move(*decoding));
       return;
     }
     busy_ = false;

@@ -22,7 +22,7 @@ class Applier {
   void tick(Instant now);
   [[nodiscard]] Instant next_deadline() const;
 
-  // Saves a snapshot from another replica and jumps to it. Ignored unless can_install().
+  // Jumps to a snapshot from another replica, and then saves it. Ignored unless can_install().
   void install(Instant now, Blob snapshot);
   [[nodiscard]] bool can_install(Instant now) const { return !busy_ && !to_restore_ && now >= retry_at_; }
 
@@ -56,7 +56,7 @@ class Applier {
   [[nodiscard]] std::size_t apply_next_command();
   void take_snapshot();
   void decode(Blob snapshot, bool from_disk);
-  void save(Blob snapshot, const wire::SnapshotHeader& header, std::function<void()> then);
+  void save(Blob snapshot, const wire::SnapshotHeader& header, std::size_t covered_bytes);
   void restore(Decoding decoding);
   [[nodiscard]] bool can_apply() const;
   [[nodiscard]] Instant snapshot_due_at() const;

@@ -8,9 +8,9 @@
 
 namespace tidegate::consensus {
 
-// Lets a restarted replica fetch what it lacks while nobody leads. Stable entries are the same everywhere, so
-// any replica can supply them, and they may be applied before they are synced. An election takes several
-// writes in a row, for which leases would otherwise wait.
+// Lets a restarted replica fetch what it lacks while nobody leads, or while it cannot save the leader's term,
+// and so may not tell it where its log ends. Stable entries are the same everywhere, so any replica can
+// supply them, and they may be applied before they are synced. Leases would otherwise wait for a disk.
 class CatchUp {
  public:
   CatchUp(Log& log, RaftAdapter& raft, Link& link) : log_(log), raft_(raft), link_(link) {}

@@ -348,7 +348,7 @@ void Leadership::watch_detours(Instant now) {
 void Leadership::watch_appends(Instant now) {
   const Index first = std::max(raft_.commit_index(), log_.stable()) + 1;
   if (std::exchange(uncommitted_, first) != first || first > log_.last_index()) uncommitted_since_ = now;
-  if (now - kAppendArrivesWithin < uncommitted_since_) return;
+  if (!lacks_disks(now)) return;
 
   std::int64_t bytes = 0;
   for (Index index = first; index <= log_.last_index(); ++index) bytes += std::ssize(*log_.at(index).data);
@@ -462,9 +462,12 @@ bool Leadership::has_voters_of(const Region& region) const {
          std::ranges::equal(members_.voters(), wanted_voters(region));
 }
 
+bool Leadership::lacks_disks(Instant now) const { return now - kAppendArrivesWithin >= uncommitted_since_; }
+
+// They are asked only once an entry of this term is committed.
 bool Leadership::lacks_witnesses(Instant now) const {
-  return !trust_disk_ && now > started_at_ + kOutOfTouchAfter && !all_in_touch(now) &&
-         !panel_.has_quorum(now);
+  return !trust_disk_ && now > started_at_ + kOutOfTouchAfter && raft_.commit_index() >= first_own_index_ &&
+         !all_in_touch(now) && !panel_.has_quorum(now);
 }
 
 }  // namespace tidegate::consensus

@@ -58,6 +58,9 @@ class Leadership {
   // The voters are those that the region wants, for good.
   [[nodiscard]] bool has_voters_of(const Region& region) const;
 
+  // An entry has long waited for a majority to store it.
+  [[nodiscard]] bool lacks_disks(Instant now) const;
+
   // Committed entries cannot become stable, for want of both a replica and the witnesses.
   [[nodiscard]] bool lacks_witnesses(Instant now) const;
 

@@ -142,6 +142,17 @@ void Log::adopt_snapshot(const wire::SnapshotHeader& header) {
   rebase(header);
 }
 
+void Log::adopt_unsaved_snapshot(const wire::SnapshotHeader& header) {
+  adopt_snapshot(header);
+  awaits_snapshot_ = true;
+  require_sync();
+}
+
+void Log::on_snapshot_saved(const absl::Status& status) {
+  if (status.ok()) awaits_snapshot_ = false;
+  if (awaits_snapshot_) disk_status_ = status;
+}
+
 void Log::rebase(const wire::SnapshotHeader& header) {
   snapshot_ = position_of(header.position());
   if (snapshot_.index >= kFoundingIndex) region_ = stored_region_id(header.region());
@@ -158,7 +169,7 @@ void Log::rebase(const wire::SnapshotHeader& header) {
 bool Log::has_urgent_work() const { return must_clear_ || must_sync_ || written_ < last_index(); }
 
 Instant Log::next_deadline() const {
-  if (writing_) return kNever;
+  if (writing_ || awaits_snapshot_) return kNever;
   if (!disk_status_.ok()) return finished_at_ + kRetryAfter;
   if (has_urgent_work()) return kLongAgo;
   return state_.stable > on_disk_.stable ? finished_at_ + kSaveStableAfter : kNever;

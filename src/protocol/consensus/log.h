@@ -71,6 +71,12 @@ class Log {
   // stay, for followers that are only a little behind. Otherwise every entry goes.
   void adopt_snapshot(const wire::SnapshotHeader& header);
 
+  // The same for one that is not. Nothing is written, and so nothing synced, until it or a later one is
+  // saved.
+  void adopt_unsaved_snapshot(const wire::SnapshotHeader& header);
+  [[nodiscard]] bool awaits_snapshot() const { return awaits_snapshot_; }
+  void on_snapshot_saved(const absl::Status& status);
+
   // Starts a write, if one is due and none is in flight. A failed write is tried again for ever.
   void flush(Instant now);
   [[nodiscard]] Instant next_deadline() const;
@@ -110,6 +116,7 @@ class Log {
   HardState on_disk_;
   Index durable_ = 0;  // The disk agrees with memory up to here,
   Index written_ = 0;  // and up to here once the write in flight has succeeded.
+  bool awaits_snapshot_ = false;
   bool must_clear_ = false;
   bool must_sync_ = false;
   bool syncing_ = false;

@@ -308,6 +308,11 @@ void RaftAdapter::adopt_snapshot(Instant now, const wire::SnapshotHeader& header
   }
 }
 
+void RaftAdapter::adopt_unsaved_snapshot(Instant now, const wire::SnapshotHeader& header) {
+  log_.adopt_unsaved_snapshot(header);
+  if (raft_) restart(now);
+}
+
 void RaftAdapter::tick(Instant now) {
   if (!raft_) return;
   if (was_awaiting_sync_ && !log_.awaiting_sync()) {

@@ -88,8 +88,9 @@ class RaftAdapter {
   [[nodiscard]] Index commit_index() const { return raft_->commit_index(); }
   [[nodiscard]] Index match_index(NodeIndex replica) const { return raft_->match_index(replica); }
 
-  // Call in place of Log::adopt_snapshot().
+  // Call these in place of the Log's.
   void adopt_snapshot(Instant now, const wire::SnapshotHeader& header);
+  void adopt_unsaved_snapshot(Instant now, const wire::SnapshotHeader& header);
 
   // Tells the leader that this replica needs no snapshot at `index`.
   void acknowledge(NodeIndex leader, Index index);

@@ -379,6 +379,8 @@ std::string Replica::Core::problem() const {
     return "the disk has not finished a write for over a second";
   if (std::string gate = gate_.problem(); !gate.empty()) return gate;
   if (!leader()) return "no leader is in reach: a majority of replicas may be down or cut off";
+  if (leadership_ && leadership_->lacks_disks(now_))
+    return "changes wait, because no majority of replicas has saved them; check the others' disks and links";
   if (leadership_ && leadership_->lacks_witnesses(now_)) {
     return "changes wait, because a replica and more than half of the servers are out of reach";
   }

@@ -73,7 +73,7 @@ class Replica::Core {
   void serve_calls(Instant now);
   void become_current(Instant now);
   void note_failure();
-  [[nodiscard]] bool catches_up_alone() const { return !current_ && !leader(); }
+  [[nodiscard]] bool catches_up_alone() const { return !current_ && (!leader() || log_.awaiting_sync()); }
   [[nodiscard]] std::set<NodeIndex> healthy() const;
   [[nodiscard]] std::string problem() const;
   [[nodiscard]] std::string explain_delay() const;
