@@ -1,16 +1,25 @@
-# A replica that restarts behind on a full disk renews no leases
-
-**Open.**
+# A replica that restarted behind on a full disk renewed no leases
 
 **How it showed.** An independent tester saw it once. A review filled the leader's disk, a tmpfs, made 400 changes, and restarted that replica with the disk still full. When a second replica of three stopped,
-all five servers fell to even shares and a flow got 20% of its cap, in 3 runs of 3. Freeing space brought back the whole cap within 2 s. In a run without the refill after the stop, the replica caught up and the flow kept its cap.
+all five servers fell to even shares and a flow got 20% of its cap, in 3 runs of 3. `status` said that more than half of the servers were out of reach, though it heard them all.
 
-Asked at a sound replica, `status` lists the full one as out of touch with the leader and the servers as without a lease. In two runs it also said that more than half of the servers were out of reach, though it heard them all.
-Only the full replica's own `status` and log name the disk.
+**Cause.** A restarted replica renews leases only once it has every change that was acknowledged before its start, or it could undo a cap cut. It could not get them:
 
-**Cause.** A restarted replica renews leases only once it has every change that was acknowledged before its start (`LeaseService::has_caught_up`), or it could undo a cap cut. In the run that looked, it stayed at version 1.
-Why was not traced. The guess from reading is that it cannot save the leader's term, and so holds back the answer that would tell the leader where its log ends. No fix was tried.
+- It cannot save the leader's term, and no answer to an append may leave before that. So the leader never learns where its log ends. It catches up all the same if the leader's first guess happens to fit,
+  as when it was up to date at the election, and that is why a mock of a full disk seldom showed the bug.
+- It [fetched entries from a peer](bug-lagging-replica-waits.md) only while nobody led.
+- It saved a fetched snapshot before applying it.
 
-**No expected failure yet.** On `DiskFault`'s mock of a full disk the same steps left the replica at version 1 once, but the leases held or came back in all 10 runs of a finished test, with or without `write` failing too.
-They also came back in 18 of 18 runs in which a follower missed 1 or 600 changes and the leader was killed before it restarted.
-In one more such run it had the newest version within 0.4 s of its start, so those leases were sound.
+A new leader asks the witnesses only once it has committed an entry. One that could commit nothing took them all to be gone.
+
+**Fix.** A replica that is not yet current also fetches from a peer while its answers wait for its disk. It applies a fetched snapshot first, and writes nothing to its log until that snapshot, or a later one of its own, is saved.
+So it acknowledges nothing that it does not store, and its files stay as they were. A stuck disk had the same bug, and has the same fix.
+
+A leader now says that no majority has saved its changes. `status` no longer calls every unhealthy replica out of touch, but only the full replica's own `status` and log name the disk.
+
+**Tests.** `CatchUpTest.AReplicaThatCannotWrite*`, `*TheLogOnDiskWaits*` and `*ANewLeaderBlames*`; `ScriptedFullDisk.*`, which got a quarter of the cap in 2 of its 16 cases without the first part of the fix.
+The review's steps kept 99% of the cap in 4 runs of 4.
+
+**Cost.** A replica that is saving a fetched snapshot votes only after that write. If the snapshot does not fit, the replica counts as full, though a small write might still succeed.
+
+**Tried.** A replica that is current could go on fetching while its disk is full. Its log would then grow in memory without bound, and leases do not need it.

@@ -98,6 +98,18 @@ TEST_F(CatchUpTest, TheLogOnDiskWaitsForAFetchedSnapshot) {
   }
 }
 
+TEST_F(CatchUpTest, ASnapshotThatIsDamagedOrGoneIsWrittenAnewFromMemory) {
+  for (const Blob& damaged : {make_blob("damaged"), Blob{}}) {
+    World& world = begin({.snapshot_after_bytes = 4'000});
+    ASSERT_TRUE(writes(leader, 200));
+    world.run_for(1s);
+    world.disk(leader).snapshot = world.disk(second).snapshot = damaged;
+    restart_on(first, {});
+    EXPECT_TRUE(becomes_current(first, 1s));
+    EXPECT_EQ(world.replica(leader).status().problem, "");
+  }
+}
+
 TEST_F(CatchUpTest, ANewLeaderBlamesTheDisksAndNotTheServers) {
   World& world = begin();
   world.set_disk_fault(first, World::DiskFault::kFull);

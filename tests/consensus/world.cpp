@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "consensus/snapshot_format.h"
+
 namespace tidegate::consensus {
 
 // One machine: its process, if that runs, and its disk.
@@ -110,8 +112,11 @@ class World::Host final : public Outbox, public Disk, public ServerDisk {
   }
 
   void load_snapshot(Loaded done) override {
-    later(world_.now_ + world_.up_to(5ms),
-          [this, done = std::move(done)] { done(world_.now_, contents.snapshot); });
+    later(world_.now_ + world_.up_to(5ms), [this, done = std::move(done)] {
+      const absl::Status status =
+          contents.snapshot ? open_snapshot(*contents.snapshot).status() : absl::OkStatus();
+      status.ok() ? done(world_.now_, contents.snapshot) : done(world_.now_, status);
+    });
   }
 
   void offload(std::function<absl::Status()> job, Done done) override {

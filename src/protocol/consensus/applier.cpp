@@ -93,10 +93,17 @@ std::size_t Applier::apply_next_command() {
 
 Instant Applier::snapshot_due_at() const {
   if (busy_ || open_) return kNever;
-  if (log_.awaits_snapshot()) return retry_at_;
+  if (log_.awaits_snapshot() || must_replace_) return retry_at_;
   if (bytes_since_snapshot_ < snapshot_after_bytes_ || applied_ <= log_.snapshot().index) return kNever;
   const bool worth_it = bytes_since_snapshot_ >= snapshot_bytes_ / kStateToLogRatio;
   return std::max(retry_at_, worth_it ? kLongAgo : applied_at_ + kQuietAfter);
+}
+
+// A disk that reads nothing back is not kept busy with writing.
+void Applier::replace_snapshot(Instant now) {
+  if (now < replaced_at_ + kRetryAfter || applied_ == 0) return;
+  replaced_at_ = now;
+  must_replace_ = true;
 }
 
 void Applier::export_state(Replica::Result done) {
@@ -130,6 +137,7 @@ void Applier::save(Blob snapshot, const wire::SnapshotHeader& header, std::size_
                           return;
                         }
                         snapshot_bytes_ = size;
+                        must_replace_ = false;
                         bytes_since_snapshot_ -= covered_bytes;
                         if (position_of(header.position()) != log_.snapshot())
                           raft_.adopt_snapshot(now, header);

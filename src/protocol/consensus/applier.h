@@ -26,6 +26,9 @@ class Applier {
   void install(Instant now, Blob snapshot);
   [[nodiscard]] bool can_install(Instant now) const { return !busy_ && !to_restore_ && now >= retry_at_; }
 
+  // The one on disk cannot be read, so the present state takes its place.
+  void replace_snapshot(Instant now);
+
   // The present state, sealed.
   void export_state(Replica::Result done);
 
@@ -73,6 +76,8 @@ class Applier {
   Instant applied_at_ = kLongAgo;
   Blob to_restore_;    // From the disk, until the first tick.
   bool busy_ = false;  // With a snapshot. One at a time, so an older one never replaces a newer.
+  bool must_replace_ = false;
+  Instant replaced_at_ = kLongAgo;
   std::size_t snapshot_bytes_ = 0;
   std::size_t bytes_since_snapshot_ = 0;
   Instant retry_at_ = kLongAgo;

@@ -96,6 +96,7 @@ void Replica::Core::tick(Instant now) {
   serve_calls(now);
   if (leadership_) lead(now);
   follow_leadership();
+  if (sender_.take_loss()) applier_.replace_snapshot(now);
   applier_.tick(now);
   serve_calls(now);
   sender_.tick(now);

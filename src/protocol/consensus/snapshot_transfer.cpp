@@ -28,7 +28,8 @@ void SnapshotSender::on_pull(Instant now, NodeIndex from, const wire::SnapshotPu
   disk_.load_snapshot([this, from, pull](Instant loaded_at, absl::StatusOr<Blob> snapshot) {
     loading_ = false;
     status_ = snapshot.status();
-    if (!snapshot.ok() || *snapshot == nullptr) return;
+    lost_ = !snapshot.ok() || *snapshot == nullptr;
+    if (lost_) return;
     const bool resumes = pull.checksum() == snapshot_checksum(**snapshot);
     disk_.dispose(std::exchange(transfers_[from].snapshot, *std::move(snapshot)));
     send_window(loaded_at, from, resumes ? pull.offset() : 0);

@@ -3,6 +3,7 @@
 #include <map>
 #include <optional>
 #include <string>
+#include <utility>
 
 #include "consensus/disk.h"
 #include "consensus/link.h"
@@ -23,6 +24,9 @@ class SnapshotSender {
   // Why the snapshot could not be read the last time.
   [[nodiscard]] const absl::Status& status() const { return status_; }
 
+  // Whether it has been unreadable or missing since the last call.
+  [[nodiscard]] bool take_loss() { return std::exchange(lost_, false); }
+
  private:
   struct Transfer {
     Blob snapshot;
@@ -38,6 +42,7 @@ class SnapshotSender {
   std::map<NodeIndex, Transfer> transfers_;
   std::map<NodeIndex, std::uint64_t> last_pull_;  // Its serial.
   bool loading_ = false;
+  bool lost_ = false;
   absl::Status status_;
 };
 
