@@ -29,7 +29,6 @@ Two new messages. What is fetched must be synced before the replica's next vote,
 
 ## Not covered
 
-A snapshot is saved before it is applied, so that case waits for one write.
 The run at 20 IOPS on separate machines, with no write for 60 s, was not repeated, and its logs are lost.
 
 **Review.** The test fails without the fix, and is stricter than before. Catching up lets an empty disk pass its gate without a leader, which widened [an older hole](bug-old-disk-attests.md).
