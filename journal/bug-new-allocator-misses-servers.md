@@ -16,4 +16,7 @@ So the newcomer still needs the right file.
 
 **Review.** Another tester replaced a region's only allocator with exit 0, and cut two servers off: the removal came before the newcomer's misses had lasted, and those servers had no majority left to take.
 The check now goes by each replica's last word, with 503 until a miss has lasted, and also refuses to remove a replica that such a server still reaches (`Slips.TheOnlyAllocatorThatAServerReachesStays`).
-The addition still cuts them off until the newcomer is mended or removed: `Slips.KnownIssueALoneAllocators*` is the expected failure. Replacing an allocator that misses servers takes a removal and then an addition, as the refusal now says.
+
+**The addition.** With one allocator the newcomer is needed for every lease, and the check could not know beforehand what it reaches. But a joining replica already gets every server's heartbeats, and reports its misses.
+So the leader now gives it its vote only once no server would lose its majority by that, and additions are no longer checked beforehand. `fleet replace` of an allocator that misses servers therefore works too.
+`Slips.ANewcomerWaitsForItsVote*` failed before, and `Joining.*` has the cases. A second allocator gets its vote up to 0.5 s later. A server that is down at that time cannot be checked.

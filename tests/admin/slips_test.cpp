@@ -6,7 +6,6 @@
 #include "admin/live_region.h"
 #include "http/server.h"
 #include "net/socket.h"
-#include "support/known_issue.h"
 
 // Commands that would do harm, or cannot finish, say so.
 namespace tidegate {
@@ -80,13 +79,12 @@ TEST_F(Slips, AWriteThatCannotHonourAConditionIsRefused) {
   EXPECT_EQ(call("POST", "/v1/import", groups).status, 200);
 }
 
-// Else that server would be left with one replica of three, or two of four.
+// Else that server would be left with one replica of two.
 TEST_F(Slips, NoChangeOfAllocatorsCutsAServerOffFromItsMajority) {
   fault("partition", "s1", "a2");
   ASSERT_TRUE(eventually(
       [&] { return testing::Value(call("GET", "/v1/status").body, HasSubstr("out of touch with a2: s1")); }));
   EXPECT_THAT(exit_with(1, "tidegate fleet remove a1"), HasSubstr("s1 would not reach a majority"));
-  EXPECT_THAT(exit_with(1, "tidegate fleet add a3 127.0.0.1:1"), HasSubstr("s1 would not reach a majority"));
   exit_with(0, "tidegate fleet remove a2");
   EXPECT_TRUE(eventually([&] { return call("GET", "/v1/status").json["healthy"] == true; }));
 }
@@ -101,21 +99,24 @@ TEST_F(Slips, TheOnlyAllocatorThatAServerReachesStays) {
   exit_with(0, "tidegate fleet remove a1");
 }
 
-// The first step of replacing it. The newcomer is needed for every lease before anyone knows what it reaches.
-TEST_F(Slips, KnownIssueALoneAllocatorsSuccessorCutsOffAServerThatItMisses) {
+// The first step of replacing the only allocator. The newcomer will be needed for every lease.
+TEST_F(Slips, ANewcomerWaitsForItsVoteWhileItMissesAServerThatWouldNeedIt) {
   exit_with(0, "tidegate fleet remove a2");
   exit_with(0, "tidegate fleet remove a1");
   fault("wipe", "a1");
   fault("partition", "s1", "a1");
-  const auto is_leased = [&] { return call("GET", "/v1/status").json["servers"][1]["lease"] == "leased"; };
+  const auto status = [&] { return call("GET", "/v1/status"); };
+  const auto is_leased = [&] { return status().json["servers"][1]["lease"] == "leased"; };
   ASSERT_TRUE(eventually(is_leased));
-  const Outcome added = run("tidegate fleet add a1 " + cluster->manifest().allocators[1].control);
-  known_issue::fails("new-allocator-misses-servers", [&] {
-    // A refusal would mend it.
-    if (added.exit_code != 0) return;
-    EXPECT_FALSE(eventually([&] { return !is_leased(); })) << "s1 lost its lease after: " << added.output;
-  });
+  const std::string address = cluster->manifest().allocators[1].control;
+  EXPECT_THAT(exit_with(4, "tidegate fleet add a1 --wait-timeout 3 " + address),
+              HasSubstr("reach the servers"));
+  EXPECT_TRUE(
+      eventually([&] { return testing::Value(status().body, HasSubstr("out of touch with a1: s1")); }));
+  EXPECT_EQ(status().json["allocators"][1]["state"], "joining");
+  EXPECT_TRUE(eventually(is_leased));
   fault("heal");
+  EXPECT_TRUE(eventually([&] { return status().json["allocators"][1]["state"] == "active"; }));
   EXPECT_TRUE(eventually(is_leased));
 }
 

@@ -124,28 +124,19 @@ void fill(google::protobuf::RepeatedPtrField<wire::NodeSpec>& specs,
   }
 }
 
-// Leases need a majority too. Nothing is known of what a newcomer reaches, but a lone replica has no other
-// way to grow.
-absl::Status check_reach(Instant now, const AllocatorNode& node, const std::vector<NodeId>& next) {
-  const std::vector<ReplicaEntry>& present = node.region().replicas;
-  if (present.size() == 1) return absl::OkStatus();
-  for (const RosterEntry& server : node.region().servers) {
-    const auto reaches = [&](NodeId replica) { return node.reach().reaches(now, replica, server.id); };
-    const std::ptrdiff_t before = std::ranges::count_if(present, reaches, &ReplicaEntry::id);
-    const std::ptrdiff_t after = std::ranges::count_if(next, reaches);
-    if (2 * after > std::ssize(next) || (2 * before <= std::ssize(present) && after >= before)) continue;
-    const std::string message = fmt::format(
-        "{0} would not reach a majority of the allocators. `tidegate status` names those that miss it: check "
-        "their "
-        "firewalls, and that their files give {0}'s address if it has moved, or remove them first",
-        to_string(server.id));
-    const auto has_missed_it = [&](const ReplicaEntry& replica) {
-      return std::ranges::count(node.reach().missed_by(now, replica.id), server.id) > 0;
-    };
-    return std::ranges::any_of(present, has_missed_it) ? absl::AbortedError(message)
-                                                       : absl::UnavailableError(message);
-  }
-  return absl::OkStatus();
+// Leases need a majority too. An addition is not checked here: the newcomer waits for its vote instead.
+absl::Status check_reach(Instant now, const AllocatorNode& node, const std::vector<ReplicaEntry>& remaining) {
+  const std::optional<NodeId> server = node.reach().cut_off_by(now, node.region(), remaining);
+  if (!server) return absl::OkStatus();
+  const std::string message = fmt::format(
+      "{0} would not reach a majority of the allocators. `tidegate status` names those that miss it: check "
+      "their firewalls, and that their files give {0}'s address if it has moved, or remove them first",
+      to_string(*server));
+  const auto has_missed_it = [&](const ReplicaEntry& replica) {
+    return std::ranges::count(node.reach().missed_by(now, replica.id), *server) > 0;
+  };
+  return std::ranges::any_of(node.region().replicas, has_missed_it) ? absl::AbortedError(message)
+                                                                    : absl::UnavailableError(message);
 }
 
 // Whether a replica may go, given those that would remain.
@@ -159,8 +150,10 @@ absl::Status plan_replicas(Instant now, const AllocatorNode& node, NodeId id, co
   if (const absl::Status safe = node.check_replica_change(now, ids); !safe.ok()) {
     return absl::IsUnavailable(safe) ? safe : absl::AbortedError(safe.message());
   }
-  if (next != node.region().replicas) TIDEGATE_TRY(check_reach(now, node, ids));
-  if (next.size() < node.region().replicas.size()) TIDEGATE_TRY(may_leave(id, ids));
+  if (next.size() < node.region().replicas.size()) {
+    TIDEGATE_TRY(check_reach(now, node, next));
+    TIDEGATE_TRY(may_leave(id, ids));
+  }
   fill(*change.mutable_replicas(), node.region().replicas);
   fill(*change.mutable_next_replicas(), next);
   change.set_if_region_version(node.config().region_version());

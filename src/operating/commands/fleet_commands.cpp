@@ -110,7 +110,8 @@ class FleetChange {
       see_through(alive ? new_id : old_id, or_fail(std::move(saved)), alive ? kActive : kRemoved);
     } catch (const CLI::RuntimeError&) {
       if (saved_version_ != 0)
-        fmt::print(stderr, "tidegate: afterwards, finish with `tidegate fleet {}`.\n", left_to_do_);
+        fmt::print(stderr, "tidegate: once that is complete, finish with `tidegate fleet {}`.\n",
+                   left_to_do_);
       throw;
     }
     saved_step_ = alive ? to_string(new_id) + " was added" : to_string(old_id) + " was removed";
@@ -259,7 +260,11 @@ class FleetChange {
 
   static std::string advice(NodeId id, std::string_view goal) {
     if (id.role == Role::kAllocator && goal == kActive) {
-      return fmt::format("Start it, or call the change off with `tidegate fleet remove {}`.", to_string(id));
+      return fmt::format(
+          "It must run, and reach the servers that will need it: `tidegate status` names those that it "
+          "misses. "
+          "Or call the change off with `tidegate fleet remove {}`.",
+          to_string(id));
     }
     if (id.role == Role::kServer && goal == kRemoved)
       return "If its machine is off for good, repeat with --powered-off.";

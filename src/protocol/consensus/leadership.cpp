@@ -124,14 +124,14 @@ void Leadership::note_next_command_is_stable() {
   deadline_ = heartbeat_at_ = kLongAgo;
 }
 
-void Leadership::tick(Instant now, const Region& region, bool current) {
+void Leadership::tick(Instant now, const Region& region, bool current, bool may_promote) {
   refresh_followers(now);
   advance_stable(now);
   advance_evident(now);
   if (now < transferring_until_) {
     prompt_transferee(now);
   } else {
-    if (current && (draining_ || now >= reconfigure_at_)) reconfigure(now, region);
+    if (current && (draining_ || now >= reconfigure_at_)) reconfigure(now, region, may_promote);
     if (!draining_) append_commands(now);
   }
   watch_disk(now);
@@ -278,7 +278,7 @@ void Leadership::answer_reads() {
 
 // Each list changes one step at a time, and only from a stable one, since a step that is merely committed can
 // still be lost.
-void Leadership::reconfigure(Instant now, const Region& region) {
+void Leadership::reconfigure(Instant now, const Region& region, bool may_promote) {
   reconfigure_at_ = now + kReconfigureEvery;
   draining_ = false;
   const Index last = log_.last_index();
@@ -288,7 +288,10 @@ void Leadership::reconfigure(Instant now, const Region& region) {
 
   // No log can be drained while it requires witnesses that are gone.
   const bool drains = log_.acknowledgeable_without_witnesses(last) == last || panel_.has_quorum(now);
-  if (const auto members = next_members(members_, region, healthy(now), link_.self()); members && drains) {
+  std::set<NodeIndex> fit = healthy(now);
+  std::erase_if(fit,
+                [&](NodeIndex replica) { return !may_promote && !contains(members_.voters(), replica); });
+  if (const auto members = next_members(members_, region, fit, link_.self()); members && drains) {
     // So every committed entry is on a majority of the voters of both lists, as the gate assumes, and a voter
     // can find out that it is on its way out of the list before any change is saved without it.
     const auto has_all = [&](NodeIndex voter) { return stored_by(voter) == last; };

@@ -33,7 +33,7 @@ class Leadership {
   void note_snapshot_pull(Instant now, NodeIndex from, const wire::SnapshotPull& pull);
 
   // `region` is that of the applied state. Lists change only while that state is `current`.
-  void tick(Instant now, const Region& region, bool current);
+  void tick(Instant now, const Region& region, bool current, bool may_promote);
   [[nodiscard]] Instant next_deadline() const { return deadline_; }
 
   // The first command that is not known to be stable is, since some node has applied it. That is this log's
@@ -93,7 +93,7 @@ class Leadership {
   void advance_evident(Instant now);
   void answer_reads();
   void heartbeat(Instant now);
-  void reconfigure(Instant now, const Region& region);
+  void reconfigure(Instant now, const Region& region, bool may_promote);
   void watch_disk(Instant now);
   void watch_links(Instant now);
   void watch_detours(Instant now);

@@ -59,6 +59,8 @@ std::uint64_t Replica::introduced_changes() const { return core_->addresses().ch
 News& Replica::news() { return core_->news(); }
 
 void Replica::set_well_placed(bool well_placed) { core_->set_well_placed(well_placed); }
+
+void Replica::set_may_promote(bool may_promote) { core_->set_may_promote(may_promote); }
 void Replica::retire(Instant now) { core_->retire(now); }
 void Replica::part(Instant now, const std::set<std::uint32_t>& servers) { core_->part(now, servers); }
 bool Replica::continues_last_process() const { return core_->continues_last_process(); }

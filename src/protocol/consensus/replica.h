@@ -142,6 +142,9 @@ class Replica {
   // Whether this replica has quick paths to most servers. A leader that has not makes way for one that has.
   void set_well_placed(bool well_placed);
 
+  // While this is false and this replica leads, a newcomer follows the log but gets no vote.
+  void set_may_promote(bool may_promote);
+
   // A planned stop: hands leadership over and campaigns no more. Keep the replica running until
   // can_stop(), which comes within half a second.
   void retire(Instant now);

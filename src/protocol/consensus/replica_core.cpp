@@ -323,7 +323,7 @@ void Replica::Core::lead(Instant now) {
     }
   }
   if (!raft_.is_leader()) return;
-  leadership_->tick(now, region, current_);
+  leadership_->tick(now, region, current_, may_promote_);
   calls_.on_settled(leadership_->settled_for(link_.self()));
   if (current_ && !region.next_replicas.empty() && !finishing_replica_change_ &&
       leadership_->has_voters_of(region)) {

@@ -38,6 +38,7 @@ class Replica::Core {
 
   void backup(Instant now, Result done);
   [[nodiscard]] News& news() { return news_; }
+  void set_may_promote(bool may_promote) { may_promote_ = may_promote; }
   void set_well_placed(bool well_placed) {
     well_placed_ = well_placed;
     placed_well_since_making_way_ |= well_placed;
@@ -106,6 +107,7 @@ class Replica::Core {
   bool finishing_replica_change_ = false;
   Instant stop_by_ = kNever;
 
+  bool may_promote_ = true;
   bool well_placed_ = false;
   Instant made_way_at_ = kLongAgo;
   Term made_way_in_ = 0;

@@ -41,18 +41,39 @@ void Reach::note(Instant now, NodeId replica, const std::string& unreached,
   }
 }
 
-bool Reach::reaches(Instant now, NodeId replica, NodeId server) const {
+const Reach::Report* Reach::recent(Instant now, NodeId replica) const {
   const auto report = reports_.find(replica);
-  return report != reports_.end() && now < report->second.at + kReportLife &&
-         !has(report->second.unreached, server);
+  return report != reports_.end() && now < report->second.at + kReportLife ? &report->second : nullptr;
+}
+
+bool Reach::reaches(Instant now, NodeId replica, NodeId server) const {
+  const Report* report = recent(now, replica);
+  return report != nullptr && !has(report->unreached, server);
+}
+
+std::optional<NodeId> Reach::cut_off_by(Instant now, const Region& region,
+                                        const std::vector<ReplicaEntry>& next) const {
+  for (const RosterEntry& server : region.servers) {
+    const auto reaches_it = [&](const ReplicaEntry& replica) { return reaches(now, replica.id, server.id); };
+    const std::ptrdiff_t before = std::ranges::count_if(region.replicas, reaches_it);
+    const std::ptrdiff_t after = std::ranges::count_if(next, reaches_it);
+    if (2 * after <= std::ssize(next) && (2 * before > std::ssize(region.replicas) || after < before))
+      return server.id;
+  }
+  return std::nullopt;
+}
+
+bool Reach::allows_newcomer(Instant now, NodeId self, const Region& region) const {
+  return region.next_replicas.size() <= region.replicas.size() ||
+         (recent(now, self) != nullptr && !cut_off_by(now, region, region.next_replicas));
 }
 
 std::vector<NodeId> Reach::missed_by(Instant now, NodeId replica) const {
   std::vector<NodeId> servers;
-  const auto report = reports_.find(replica);
-  if (report == reports_.end() || now >= report->second.at + kReportLife) return servers;
-  for (const auto& [server, since] : report->second.missed_since) {
-    if (report->second.at >= since + kLastingAfter) servers.push_back(server);
+  const Report* report = recent(now, replica);
+  if (report == nullptr) return servers;
+  for (const auto& [server, since] : report->missed_since) {
+    if (report->at >= since + kLastingAfter) servers.push_back(server);
   }
   return servers;
 }

@@ -2,10 +2,12 @@
 
 #include <absl/container/btree_map.h>
 
+#include <optional>
 #include <string>
 #include <vector>
 
 #include "base/node_id.h"
+#include "base/region.h"
 #include "base/time.h"
 
 namespace tidegate::lease {
@@ -20,8 +22,14 @@ class Reach {
   // `servers` is the roster. Call it for this replica's own list too.
   void note(Instant now, NodeId replica, const std::string& unreached, const std::vector<NodeId>& servers);
 
-  // By its last word, which is recent.
-  [[nodiscard]] bool reaches(Instant now, NodeId replica, NodeId server) const;
+  // A server that would lose its majority, or be further from one, if `next` became the region's replicas.
+  // It goes by each one's last word, and one that has not spoken lately reaches nobody.
+  [[nodiscard]] std::optional<NodeId> cut_off_by(Instant now, const Region& region,
+                                                 const std::vector<ReplicaEntry>& next) const;
+
+  // Whether the replica that is joining may be counted in majorities. `self` must have spoken, or a server
+  // would seem to have nothing to lose.
+  [[nodiscard]] bool allows_newcomer(Instant now, NodeId self, const Region& region) const;
 
   // Only those for which it has lasted. None for a replica that has fallen silent.
   [[nodiscard]] std::vector<NodeId> missed_by(Instant now, NodeId replica) const;
@@ -32,6 +40,9 @@ class Reach {
     std::string unreached;
     absl::btree_map<NodeId, Instant> missed_since;
   };
+
+  [[nodiscard]] const Report* recent(Instant now, NodeId replica) const;
+  [[nodiscard]] bool reaches(Instant now, NodeId replica, NodeId server) const;
 
   absl::btree_map<NodeId, Report> reports_;
 };

@@ -97,6 +97,12 @@ class AllocatorNode::Parts {
     lease.set_region(now, region);
     if (!slices.set_region(now, region)) lease.resign(now);
     brief_roster_keeper(now);
+    share_reach(now);
+  }
+
+  // Leases need a majority too, so a newcomer waits for its vote until that would cost no server its own.
+  void share_reach(Instant now) {
+    replica.set_may_promote(lease.reach().allows_newcomer(now, id, config.region()));
   }
 
   void brief_roster_keeper(Instant now) {
@@ -131,6 +137,7 @@ class AllocatorNode::Parts {
     if (now < next_placement_check) return;
     next_placement_check = now + kPlacementCheckGap;
     replica.set_well_placed(lease.is_near_most_servers(now));
+    share_reach(now);
   }
 
   void save(Instant now, std::string command, Submitted done) {
