@@ -26,3 +26,7 @@ The kernel's tables now only raise a suspicion. The verdict needs the empty data
 **Review.** Another tester stopped sound traffic again with that rule and a queue on the data link: the kernel also holds a datagram that waits for the device, so each look found a fresh one waiting.
 The kernel now stamps each as it reaches the device's queue (`SOF_TIMESTAMPING_TX_SCHED`), and a stamp ends the suspicion. `test_a_dead_gateway_*_on_a_busy_link` failed before. Only veth devices were tried.
 Asking that one datagram still wait at the next look was rejected, because a flood pushes it out of the neighbour's queue.
+
+**Review.** A review stopped sound traffic a third way. A firewall rule that marks datagrams by their VNI sent the traffic over a live link, and the empty datagram to a dead gateway. A rule by DSCP or source port would do the same.
+No stand-in can prove where traffic goes, so the verdict now needs real datagrams to be waiting, with none having reached a device for 2 s. They are stamped only while the empty one is stuck.
+`test_a_dead_gateway_that_only_empty_datagrams_take_*` failed before. A server that gets no traffic now stays ready behind a dead gateway until some comes.

@@ -205,12 +205,15 @@ class StockTunnels(unittest.TestCase):
                                          f"nft add rule ip wall out ip daddr {outer('border')} drop"],
                                      ("nft delete table ip wall", "s1"))
 
-    def test_a_dead_gateway_that_datagrams_do_not_take_stops_none(self):
-        rule = "ipproto udp dport 4789 table 100"
-        for thing, words in [("route", "default via 10.0.11.1 table 100"), ("rule", rule),
+    def test_a_dead_gateway_that_datagrams_do_not_take_stops_none(self, rule="ipproto udp dport 4789"):
+        for thing, words in [("route", "default via 10.0.11.1 table 100"), ("rule", f"{rule} table 100"),
                              ("route", f"{outer('border')} via 10.0.11.78")]:
             run(f"ip {thing} add {words}", "s1")
             self.addCleanup(run, f"ip {thing} del {words}", "s1")
+        self.check_that_s1_stays_ready()
+
+    def check_that_s1_stays_ready(self):
+        """Meanwhile its kernel is kept asking for the gateway of its main table."""
         with made_on("s1", lambda: socket.socket(type=socket.SOCK_DGRAM)) as other:
             for _ in range(20):
                 other.sendto(b"", (outer("border"), 9))
@@ -233,6 +236,17 @@ class StockTunnels(unittest.TestCase):
         self.addCleanup(sender.join)
         self.addCleanup(done.set)
         self.test_a_dead_gateway_that_datagrams_do_not_take_stops_none()
+
+    def test_a_dead_gateway_that_only_empty_datagrams_take_stops_none(self):
+        self.addCleanup(run, "nft delete table ip marks", "s1")
+        for step in ["table ip marks", "chain ip marks out { type route hook output priority 0 ; }",
+                     "rule ip marks out udp dport 4789 @th,96,24 1 meta mark set 7"]:  # By the VNI.
+            run(f"nft add {step}", "s1")
+        self.test_a_dead_gateway_that_datagrams_do_not_take_stops_none(rule="fwmark 7")
+        run(f"ping -c 1 -w 30 {INNER['border'][0]}", "customer")
+        with Flows() as flows:
+            self.check_that_s1_stays_ready()
+        self.assertEqual(sorted(set(range(flows.sent)) - set(flows.arrived)), [])
 
     def test_a_rolling_restart_loses_no_packet(self):
         run(f"ping -c 1 -w 30 {INNER['border'][0]}", "customer")

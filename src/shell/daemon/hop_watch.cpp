@@ -58,16 +58,21 @@ bool HopWatch::is_forbidden(Instant now, Watched& watched) {
   return now < watched.forbidden_until;
 }
 
-// The kernel's tables only raise the suspicion, as rules may send datagrams another way than they show. The
-// proof is a knock that waits, and not in a device's queue. It also keeps the kernel asking.
+// The kernel's tables only raise the suspicion, as rules may send datagrams another way than they show. So
+// may a knock's. The proof is traffic that waits while none reaches a device. Traffic is dropped from then
+// on, so the knocks keep the kernel asking, and find the end.
 void HopWatch::look_at_neighbour(Instant now, Watched& watched) {
+  using enum NextHop::Sent;
   const NextHop& hop = watched.hop;
   const bool suspected = is_unresolved(hop.source(), hop.address());
-  if (suspected && !hop.knock_waits()) hop.knock();
-  const bool passed = hop.knock_has_passed();
-  watched.unresolved_since =
-      suspected && !passed && hop.knock_waits() ? std::min(watched.unresolved_since, now) : kNever;
-  watched.hop.signs().unanswered = now - kUnansweredAfter >= watched.unresolved_since;
+  if (suspected && !hop.holds(kKnocks)) hop.knock();
+  const bool knock_is_stuck = !hop.has_passed(kKnocks) && suspected && hop.holds(kKnocks);
+  if (std::exchange(watched.traced, knock_is_stuck) != knock_is_stuck) hop.trace_traffic(knock_is_stuck);
+  // In this order, what is only waiting for its device has left a stamp.
+  const bool lost = knock_is_stuck && (hop.signs().unanswered || hop.holds(kTraffic));
+  const bool all_is_stuck = knock_is_stuck && !hop.has_passed(kTraffic);
+  watched.unresolved_since = all_is_stuck ? std::min(watched.unresolved_since, now) : kNever;
+  hop.signs().unanswered = lost && now - kUnansweredAfter >= watched.unresolved_since;
   watched.looking = false;
 }
 

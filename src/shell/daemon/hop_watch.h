@@ -26,7 +26,8 @@ class HopWatch {
     Instant refused_since = kNever;  // Nothing has been taken since.
     Instant forbidden_until = kLongAgo;
 
-    std::atomic<bool> looking = false;  // The thread has the next one.
+    std::atomic<bool> looking = false;  // The thread has the next two.
+    bool traced = false;
     Instant unresolved_since = kNever;
   };
 

@@ -4,6 +4,7 @@
 #include <linux/sockios.h>
 #include <sys/ioctl.h>
 
+#include <algorithm>
 #include <cerrno>
 #include <cstdint>
 
@@ -11,6 +12,14 @@
 #include "net/socket.h"
 
 namespace tidegate {
+namespace {
+
+void trace(const Fd& socket, bool traced) {
+  set_option(socket, SOL_SOCKET, SO_TIMESTAMPING,
+             traced ? SOF_TIMESTAMPING_TX_SCHED | SOF_TIMESTAMPING_OPT_TSONLY : 0);
+}
+
+}  // namespace
 
 absl::StatusOr<NextHop> NextHop::open(const Endpoint& listen, const Endpoint& address, int buffer_bytes) {
   NextHop hop;
@@ -31,8 +40,7 @@ absl::StatusOr<NextHop> NextHop::open(const Endpoint& listen, const Endpoint& ad
   hop.knocker_ = open_udp_sender(hop.source_);
   if (!hop.knocker_) return errno_status("cannot open a socket for " + address.to_string());
   set_option(hop.knocker_, SOL_SOCKET, SO_RCVBUF, 0);
-  set_option(hop.knocker_, SOL_SOCKET, SO_TIMESTAMPING,
-             SOF_TIMESTAMPING_TX_SCHED | SOF_TIMESTAMPING_OPT_TSONLY);
+  trace(hop.knocker_, true);
   return hop;
 }
 
@@ -40,16 +48,30 @@ bool NextHop::knock() const {
   return sendto(knocker_.get(), "", 0, 0, address_.data(), address_.size()) == 0 || errno != EPERM;
 }
 
-bool NextHop::knock_waits() const {
-  int bytes = 0;
-  return ioctl(knocker_.get(), SIOCOUTQ, &bytes) == 0 && bytes > 0;
+std::span<const Fd> NextHop::sockets_of(Sent sent) const {
+  return sent == Sent::kKnocks ? std::span(&knocker_, 1) : std::span(outlets_);
 }
 
-bool NextHop::knock_has_passed() const {
+bool NextHop::holds(Sent sent) const {
+  return std::ranges::any_of(sockets_of(sent), [](const Fd& socket) {
+    int bytes = 0;
+    return ioctl(socket.get(), SIOCOUTQ, &bytes) == 0 && bytes > 0;
+  });
+}
+
+bool NextHop::has_passed(Sent sent) const {
+  constexpr int kMostStamps = 8;  // More than a socket has room for. Traffic may add them without end.
   bool passed = false;
-  msghdr stamp{};
-  while (recvmsg(knocker_.get(), &stamp, MSG_ERRQUEUE | MSG_DONTWAIT) >= 0) passed = true;
+  for (const Fd& socket : sockets_of(sent)) {
+    msghdr stamp{};
+    for (int i = 0; i < kMostStamps && recvmsg(socket.get(), &stamp, MSG_ERRQUEUE | MSG_DONTWAIT) >= 0; ++i)
+      passed = true;
+  }
   return passed;
+}
+
+void NextHop::trace_traffic(bool traced) const {
+  for (const Fd& outlet : outlets_) trace(outlet, traced);
 }
 
 // Connecting sends nothing. A probe that fails for want of descriptors or memory says nothing of the route.

@@ -2,8 +2,10 @@
 
 #include <atomic>
 #include <cstddef>
+#include <cstdint>
 #include <memory>
 #include <optional>
+#include <span>
 #include <vector>
 
 #include "absl/status/statusor.h"
@@ -44,14 +46,19 @@ class NextHop {
   // Sends an empty datagram, which no tunnel accepts. Returns false if a firewall of this machine forbids it.
   bool knock() const;  // NOLINT(modernize-use-nodiscard)
 
-  // Whether the kernel still holds one of those.
-  [[nodiscard]] bool knock_waits() const;
+  enum class Sent : std::uint8_t { kKnocks, kTraffic };
 
-  // Whether one has reached a device's queue since the last call, which it does only once its neighbour is
-  // known.
-  [[nodiscard]] bool knock_has_passed() const;
+  // Whether the kernel still holds any.
+  [[nodiscard]] bool holds(Sent sent) const;
+
+  // Whether any has reached a device's queue since the last call, which it does only once its neighbour is
+  // known. Traffic counts only if it was sent while traced.
+  [[nodiscard]] bool has_passed(Sent sent) const;
+  void trace_traffic(bool traced) const;
 
  private:
+  [[nodiscard]] std::span<const Fd> sockets_of(Sent sent) const;
+
   Endpoint source_;
   Endpoint address_;
   std::vector<Fd> outlets_;
