@@ -19,5 +19,8 @@ A capture showed that Linux cuts an overlay's packets before they enter a second
 **Review.** An independent tester found flows in a customer's VXLAN of which every datagram arrived damaged. A tunnel's checksum is constant for a flow and a size, and for one in 65,536 it equals the pseudo-header's sum, so the search stopped at the tunnel.
 It now goes on inside, and takes the innermost checksum that completes the tunnel's. `InnerTunnel.ATunnelsChecksumThatLooksUndone*` tries every port, at two depths.
 That test found a twin: a port or a MAC address could pass for an IPv6 header at one packet size. A header that no EtherType or protocol announces now counts only if no better one follows (`AMacAddressDoesNotPass*`).
-By the same chance a finished TCP packet over `inner_mtu` is cut. No field tells it from an offloaded one and the pieces are sound, so the manual now says so.
-`FinishedSegmentKnownIssue.*` is the expected failure: of 65,535 payloads that differ in one word, one is cut.
+
+**A finished packet was cut.** By the same chance one finished TCP packet in 65,536 over `inner_mtu` looked undone, and was cut into sound pieces. No byte tells it from an offloaded packet whose checksum comes out so.
+Leaving every such packet whole was rejected: the offloaded one would then be too long for a narrow inner path, and be lost. `packet/offload_memory` keeps a bit for each of 65,536 flow hashes, which says whether that flow was last seen offloaded.
+A packet whose checksum is right as it stands is cut only in such a flow, or if it would not fit the next hop. `FinishedSegment.*` has the cases, and the first failed before.
+It can still err if the flow shares its bit with a busy one of the other kind. It costs a hash for each long or unfinished packet, which was not timed.

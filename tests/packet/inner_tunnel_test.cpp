@@ -2,9 +2,8 @@
 #include <gtest/gtest.h>
 
 #include "packet/frames.h"
-#include "packet/unfinished.h"
+#include "packet/offload_memory.h"
 #include "packet/vxlan.h"
-#include "support/known_issue.h"
 
 namespace tidegate {
 namespace {
@@ -69,16 +68,21 @@ std::string datagram_of(const std::string& ip) {
 }
 
 // The IP packet as it goes on, or what is done instead.
-std::string forwarded(const std::string& ip) {
+std::string forwarded(const std::string& ip, OffloadMemory& memory) {
   std::string datagram = datagram_of(ip);
   PacketHeader header;
   if (parse_vxlan(bytes_of(datagram), header) != PacketFault::kNone) return "malformed";
-  if (const auto packet = UnfinishedPacket::find(bytes_of(datagram), header, 8972)) {
+  if (const auto packet = memory.find(bytes_of(datagram), header, 8972, kSafeInnerMtu)) {
     if (!packet->can_be_finished()) return "counted";
     if (packet->segments() > 1) return "cut";
     packet->finish();
   }
   return datagram.substr(kVxlanOverhead);
+}
+
+std::string forwarded(const std::string& ip) {
+  OffloadMemory memory;
+  return forwarded(ip, memory);
 }
 
 void expect_finished(const Both& packet) {
@@ -166,22 +170,51 @@ TEST(SignedSegment, IsNeverCut) {
 }
 
 // The payload's last word takes the right checksum through all its values.
-TEST(FinishedSegmentKnownIssue, OneWhoseChecksumLooksUndoneIsCut) {
+// Calls `each` with 65,535 finished packets that differ in one word, and so have every checksum.
+template <typename Each>
+void for_every_checksum(std::size_t payload, Each each) {
   constexpr std::size_t kChecksumAt = 20 + 16;
-  std::string packet = kIpv4.tcp(1410).finished;
-  ASSERT_GT(packet.size(), kSafeInnerMtu);
+  std::string packet = kIpv4.tcp(payload).finished;
   packet.replace(kChecksumAt, 2, 2, '\0').replace(packet.size() - 2, 2, 2, '\0');
   const unsigned rest = slow_sum(kIpv4.pseudo(6, packet.size() - 20) + packet.substr(20));
-  int cut = 0;
   for (unsigned word = 1; word < 65'536; ++word) {
     packet.replace(packet.size() - 2, 2, big_endian(word, 2));
     packet.replace(kChecksumAt, 2, big_endian(~slow_sum(big_endian(rest, 2) + big_endian(word, 2)), 2));
-    const std::string result = forwarded(packet);
-    ASSERT_TRUE(result == packet || result == "cut") << word;
-    cut += result == "cut" ? 1 : 0;
+    each(packet);
   }
-  ASSERT_LE(cut, 1);
-  known_issue::fails("inner-tunnel-damaged", [&] { EXPECT_EQ(cut, 0); });
+}
+
+// The one of them that is also what a sender would hand over unfinished.
+std::string ambiguous_packet(std::size_t payload) {
+  const std::string undone = kIpv4.tcp(payload).unfinished.substr(0, 40);
+  std::string found;
+  for_every_checksum(payload, [&](const std::string& packet) {
+    if (packet.starts_with(undone)) found = packet;
+  });
+  return found;
+}
+
+TEST(FinishedSegment, NoneIsCutWhateverItsChecksum) {
+  OffloadMemory memory;
+  int changed = 0;
+  for_every_checksum(
+      1410, [&](const std::string& packet) { changed += forwarded(packet, memory) != packet ? 1 : 0; });
+  EXPECT_EQ(changed, 0);
+}
+
+TEST(FinishedSegment, ItsLookalikeIsCutInAFlowThatIsOffloaded) {
+  const std::string packet = ambiguous_packet(1410);
+  OffloadMemory memory;
+  EXPECT_TRUE(forwarded(packet, memory) == packet);
+  forwarded(kIpv4.tcp(0).unfinished, memory);
+  EXPECT_EQ(forwarded(packet, memory), "cut");
+  forwarded(kIpv4.tcp(1410).finished, memory);
+  EXPECT_TRUE(forwarded(packet, memory) == packet);
+  EXPECT_EQ(forwarded(kIpv4.tcp(1410).unfinished, memory), "cut");
+}
+
+TEST(FinishedSegment, ItsLookalikeIsCutIfItCouldNotGoOnWhole) {
+  EXPECT_EQ(forwarded(ambiguous_packet(20'000)), "cut");
 }
 
 TEST(Solicitation, NamesTheAddressThatItAsksFor) {

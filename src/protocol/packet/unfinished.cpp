@@ -113,6 +113,11 @@ std::size_t UnfinishedPacket::segments() const {
   return (datagram_.size() - payload_offset() + segment_payload_ - 1) / segment_payload_;
 }
 
+bool UnfinishedPacket::may_be_finished() const {
+  const Bytes transport = datagram_.subspan(layer_.transport);
+  return ones_sum(transport, layer_.pseudo_header_sum(datagram_, transport.size())) == 0xffff;
+}
+
 void UnfinishedPacket::finish() const { set_checksum(datagram_); }
 
 void UnfinishedPacket::set_checksum(Writable datagram) const {

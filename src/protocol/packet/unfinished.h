@@ -16,7 +16,7 @@ inline constexpr std::size_t kLeastInnerMtu = 576;
 // A TCP or UDP packet whose sender left the checksum, and perhaps the cutting into segments, to a network
 // card that it never crossed. Linux does so on the same host and over virtual devices. A socket is told
 // nothing of it, but such a packet's checksum field holds the sum of its pseudo-header alone. If a finished
-// one's happens to, finishing it again changes nothing, though it may be cut, as no field tells them apart.
+// one's happens to, finishing it again changes nothing, but cutting it would: see OffloadMemory.
 //
 // In a tunnel of the customer's, only the innermost checksum is left, and the tunnel's own is already what it
 // must be after that. Linux cuts such packets before they enter a second tunnel.
@@ -38,6 +38,9 @@ class UnfinishedPacket {
 
   // How many datagrams it makes. If that is one, call finish(); otherwise write_segment() for each.
   [[nodiscard]] std::size_t segments() const;
+
+  // Whether its checksum is right as it stands, so that it may have come finished. It reads every byte.
+  [[nodiscard]] bool may_be_finished() const;
 
   // Completes the checksum in place.
   void finish() const;

@@ -109,7 +109,7 @@ Onward DataReader::onward_of(const Endpoint& sender, std::uint8_t traffic_class)
 }
 
 void DataReader::take_ip(const Datagram& datagram, PacketHeader header, std::size_t longest_datagram) {
-  const auto unfinished = UnfinishedPacket::find(datagram.bytes, header, longest_datagram, socket_.inner_mtu);
+  const auto unfinished = offloads_.find(datagram.bytes, header, longest_datagram, socket_.inner_mtu);
   if (!unfinished) return packets_.add(datagram, header);
   if (!unfinished->can_be_finished()) {
     ++tally_.unfinishable;

@@ -10,6 +10,7 @@
 #include "daemon/packet_counters.h"
 #include "net/datagram_batch.h"
 #include "packet/arp_limiter.h"
+#include "packet/offload_memory.h"
 
 namespace tidegate {
 
@@ -50,6 +51,7 @@ class DataReader {
   bool has_warned_ = false;
   std::size_t bytes_ = 0;                   // Of this read.
   std::bitset<NextHop::kOutlets> outlets_;  // Likewise.
+  OffloadMemory offloads_;
   PacketBatch packets_;
   PacketBatch arp_;
   std::vector<ArpSender> arp_senders_;
