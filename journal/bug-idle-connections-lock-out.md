@@ -16,4 +16,9 @@ one connection was accepted for each turn of all the busy ones. A turn now takes
 
 **Review.** A flood that opened as many connections as a port has places, within one caller's handshake, displaced that caller, on HTTP and control ports alike. Now a host that holds over an eighth of a kind loses its own first (`net/crowd.h`).
 Always choosing the busiest host would let idle connections from many hosts push out a router that probes twice at once. `HttpPlaces.AFloodFromOtherHosts*` and `Greeting.AFloodFromAnotherHost*` fail without the rule.
-Each displacement now counts the hosts of up to 1,024 connections. A flood from eight or more hosts still looks like callers, and can displace one: `HttpPlaces.KnownIssueAFloodFromEightHosts*` is the expected failure. The control port uses the same rule.
+Each displacement now counts the hosts of up to 1,024 connections. The control port uses the same rule.
+
+**Eight hosts.** A flood from eight hosts stayed within the eighth, and displaced a caller. Idle connections are old and a flood's are young, so the busiest host now also loses whenever the oldest connection is under 2 s old.
+`HttpPlaces.AFloodFromManyHosts*` and `Crowd.AYoungCaller*` failed before.
+
+**Left.** With a host for each place, or from the caller's own, a flood's connections differ from the caller's in nothing but age: `HttpPlaces.KnownIssue*`. Sparing every young connection would leave newcomers behind the flood in the listener's queue, which is the first lock-out again.

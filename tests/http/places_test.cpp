@@ -87,10 +87,24 @@ TEST_F(HttpPlaces, AFloodFromOtherHostsDisplacesNoCallerWhoIsStillSending) {
   EXPECT_THAT(caller.read_some(), StartsWith("HTTP/1.1 200"));
 }
 
-TEST_F(HttpPlaces, KnownIssueAFloodFromEightHostsDisplacesACallerWhoIsStillSending) {
+TEST_F(HttpPlaces, AFloodFromManyHostsDisplacesNoCallerInItsFirstSeconds) {
+  options.limits.connections = 32;
+  start();
+  const auto began = std::chrono::steady_clock::now();
+  const RawClient& caller = hold("GET /op");
+  for (std::size_t i = 0; i < 96; ++i)
+    held.emplace_back(*server, Endpoint::parse(fmt::format("127.0.0.{}:0", 2 + i % 24)).value());
+  ASSERT_EQ(status_of_newcomer(), 200);
+  if (std::chrono::steady_clock::now() >= began + 2s) GTEST_SKIP() << "the flood was too slow to tell";
+  EXPECT_TRUE(caller.send("en HTTP/1.1\r\n\r\n"));
+  EXPECT_THAT(caller.read_some(), StartsWith("HTTP/1.1 200"));
+}
+
+// Each place is then held by another host, and nothing tells the caller from the rest.
+TEST_F(HttpPlaces, KnownIssueAFloodFromAHostForEachPlaceDisplacesACaller) {
   const RawClient& caller = hold("GET /op");
   for (std::size_t i = 0; i < 10 * kPlaces; ++i)
-    held.emplace_back(*server, Endpoint::parse(fmt::format("127.0.0.{}:0", 2 + i % 8)).value());
+    held.emplace_back(*server, Endpoint::parse(fmt::format("127.0.0.{}:0", 2 + i % kPlaces)).value());
   ASSERT_EQ(status_of_newcomer(), 200);
   known_issue::fails("idle-connections-lock-out",
                      [&] { EXPECT_FALSE(caller.has_input()) << "the caller's connection was closed"; });

@@ -7,8 +7,11 @@
 namespace tidegate {
 namespace {
 
-std::ptrdiff_t place_of_leaver(const std::vector<Address>& hosts) {
-  return next_to_give_way(hosts, std::identity()) - hosts.begin();
+using namespace std::chrono_literals;
+
+std::ptrdiff_t place_of_leaver(const std::vector<Address>& hosts, std::chrono::seconds age = 2s) {
+  const auto visit_of = [&](const Address& host) { return Visit{host, Visit::Clock::now() - age}; };
+  return next_to_give_way(hosts, visit_of) - hosts.begin();
 }
 
 // Or connections that many hosts merely keep open would push out a caller who makes several at once.
@@ -18,6 +21,14 @@ TEST(Crowd, TheOldestGivesWayUntilOneHostHoldsOverAnEighth) {
   EXPECT_EQ(place_of_leaver(hosts), 0);
   hosts[55] = hosts[56];
   EXPECT_EQ(place_of_leaver(hosts), 55);
+}
+
+TEST(Crowd, AYoungCallerOutlastsAFloodFromFewerHostsThanPlaces) {
+  for (std::uint32_t flooders = 1; flooders < 63; ++flooders) {
+    std::vector<Address> hosts = {Address::ipv4(1000)};
+    for (std::uint32_t i = 0; i < 63; ++i) hosts.push_back(Address::ipv4(i % flooders));
+    EXPECT_EQ(place_of_leaver(hosts, 1s), 1) << flooders;
+  }
 }
 
 TEST(Crowd, AnIpv6NetworkIsOneHost) {

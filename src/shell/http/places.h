@@ -9,6 +9,7 @@
 #include <mutex>
 
 #include "base/address.h"
+#include "net/crowd.h"
 
 namespace tidegate::http {
 
@@ -54,7 +55,7 @@ class Places {
 
  private:
   struct Holder {
-    Address host;
+    Visit visit;
     std::function<void()> close;
   };
   using Holders = std::map<std::uint64_t, Holder>;  // Oldest first.
