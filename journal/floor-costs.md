@@ -93,6 +93,30 @@ The simulated peak workload, seeds 101 and 102, with the command above:
 | delay of smooth caps, p99, ms | 8.1, 7.4 | 8.2, 7.2 |
 | bytes of slice messages, MB/s | 7.6, 7.1 | 7.9, 7.3 |
 
+### On real processes
+
+    scripts/bench peak --seconds 20 --seed SEED
+    scripts/bench moves --only move --seed SEED
+    scripts/bench-limits --servers 96 --groups 30000 --only 'PUT|eplace'
+
+Seeds 92001 to 92003, which nobody had played, alternately on an idle machine of 32 cores. Each commit judged its own runs. The columns differ by all the fixes of that round, not only those to the floor.
+
+| figure | `4214c7f` | `f27e446` |
+| --- | --- | --- |
+| peak: verdict | held, held, **broke** (one floor of 84%, while the machine's own host kept its cores waiting five times as long as in the other runs) | held, held, held |
+| shortfall, % | 0.155, 0.153, 0.231 | 0.172, 0.169, 0.178 |
+| loss under the cap, % | 0.004, 0.003, 0.015 | 0.001, 0.003, 0.003 |
+| delay of smooth caps, p99, ms | 14, 15, 47 | 23, 34, 17 |
+| control traffic, MB/s | 7.9, 7.7, 7.2 | 8.3, 8.0, 7.6 |
+| the servers' CPU, s | 292, 290, 265 | 288, 291, 283 |
+| the largest server, MB | 62, 62, 64 | 63, 63, 64 |
+| move: verdict; the worst recovery, ms | all held; 2,045, 1,964, 2,230 | all held; 2,038, 18, 19 |
+| the largest `PUT`, or its replacement: a bystander's emptiest second, % | 96.5, 94.2, 97.5 | 97.9, 97.9, 93.2 |
+| 24 of them at once: the same | 96.2, 95.6, 95.2 | 94.1, **83.5**, 95.5 |
+| leases lost in all of these | 0 | 0 |
+
+So the round cost about 0.02 points of shortfall, 4 to 6% more control traffic, and probably some delay at peak. In the second of 83.5%, 96 servers on 32 cores were following three such writes at once. It was not traced.
+
 ### TCP
 
 On four servers and two busy cores, two alternate runs each of `scripts/bench-tcp --seconds 3 --algorithms cubic --only downloads`:
