@@ -326,6 +326,24 @@ TEST_F(TransportTest, DelaysAtBothEndsAddUp) {
   EXPECT_GE(arrivals[0].time - sent, 50ms);
 }
 
+// It would have crossed a slow path while the server was paused, and be waiting at the wake.
+TEST_F(TransportTest, AReminderIsDelayedBeforeItComesToItsSocket) {
+  faults->degrade(kRight, 30ms, 0ms, 0);
+  wire::Envelope reminder;
+  reminder.mutable_lease()->mutable_reminder()->set_echo(1);
+  right->set_address(kLeft, left->address());
+  const Instant sent = local_now();
+  right->send(kLeft, reminder);
+  while (!left->has_reminders()) {
+    ASSERT_LT(local_now(), sent + 20s);
+    right->deliver_waiting();
+    right->flush();
+  }
+  EXPECT_GE(local_now() - sent, 30ms);
+  left->read_reminders();
+  EXPECT_EQ(arrivals.size(), 1);
+}
+
 TEST(LinkFaults, LossesStack) {
   const auto faults = std::make_unique<LinkFaults>();
   faults->degrade(kLeft, 0ms, 0ms, 0.5);

@@ -66,6 +66,16 @@ TEST_P(ScriptedWake, AServerThatOnlyAPeerCanReachLeaksNothing) {
   expect_no_leak();
 }
 
+// No peer can know that it is the one, and the replicas' errands come to it only in its turn.
+TEST_P(ScriptedWake, AServerThatOnlyOnePeerOfManyCanReachLeaksNothing) {
+  story.plan.scenario.duration = 5s;
+  story.plan.scenario.servers = 64;
+  story.flood({0, 1});
+  story.script.fault(2s, "partition", "s0", "a0-2 s1-59 s61-63");
+  story.mishap(2s, kStoppedClock, "s0", GetParam() * 300ms);
+  expect_no_leak();
+}
+
 // The peer has no replica's reminders to pass on.
 TEST_P(ScriptedWake, AServerThatIsCutOffTogetherWithAPeerLeaksNothing) {
   story.plan.scenario.servers = 8;
@@ -115,6 +125,17 @@ TEST_P(ScriptedWake, APeerThatRestartsBehindThePartitionTellsItToo) {
   expect_no_leak();
 }
 
+// So few of its reminders have come that the network might have kept them.
+TEST_P(ScriptedWake, APeerThatRestartsJustBeforeItWakesTellsItToo) {
+  story.plan.conditions.workers.count = GetParam() - 1;
+  story.flood({0, 1});
+  story.script.fault(1s, "kill", "s3");
+  story.script.fault(2s, "partition", "s0 s3");
+  story.script.fault(3s - GetParam() * 120ms, "start", "s3");
+  story.mishap(2s, kStoppedClock, "s0", 1s);
+  expect_no_leak();
+}
+
 TEST_P(ScriptedWake, APeerThatWakesJustBeforeItOnARunningClockTellsItToo) {
   story.plan.conditions.delay = 50us;
   story.flood({0, 1});
@@ -154,19 +175,6 @@ TEST(ScriptedWakeKnownIssue, AServerThatNobodyCanReachLeaksNothing) {
   const double worst = simulate(story.plan, {}).report.worst_strict_window.value;
   EXPECT_LE(worst, 1.01 + 0.4 / 2 + 0.4 / 4)
       << "more than its slice for a lease, and its even share for a grace";
-  known_issue::fails("cut-off-wake-leaks", [&] { EXPECT_LE(worst, 1.01); });
-}
-
-// No peer can know that it is the one, and the replicas' errands come to it only in its turn.
-TEST(ScriptedWakeKnownIssue, AServerThatOnlyOnePeerOfManyCanReachLeaksNothing) {
-  Story story(5s);
-  story.plan.scenario.servers = 64;
-  story.plan.conditions.clocks_stop_out_of_reach = true;
-  story.flood({0, 1});
-  story.script.fault(2s, "partition", "s0", "a0-2 s1-59 s61-63");
-  story.mishap(2s, kStoppedClock, "s0", 900ms);
-  const double worst = simulate(story.plan, {}).report.worst_strict_window.value;
-  EXPECT_LE(worst, 1.01 + 0.16 / 2) << "more than its slice until it has found that peer";
   known_issue::fails("cut-off-wake-leaks", [&] { EXPECT_LE(worst, 1.01); });
 }
 

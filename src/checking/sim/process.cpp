@@ -111,10 +111,10 @@ void Process::resume() {
   backlog_messages_ = 0;
   std::vector<Step> backlog = std::exchange(backlog_, {});
   const std::optional<TrueTime> stopped_at = std::exchange(clock_stopped_at_, std::nullopt);
-  // A collector's other reminders show a stop only when there are many.
+  // Those of a collector or a starting peer, which have no echo, show a stop only when there are many.
   const bool is_told = std::ranges::any_of(reminders_, [](const Reminder& waiting) {
     const wire::Reminder& reminder = waiting.message.lease().reminder();
-    return reminder.echo() != 0 || reminder.held_us() != 0 || reminder.headless();
+    return reminder.echo() != 0 || waiting.from.role == Role::kAllocator || reminder.headless();
   });
   catching_up_ = stopped_at && (is_told || identity_.name.role == Role::kAllocator ||
                                 world_.conditions.clocks_stop_out_of_reach);

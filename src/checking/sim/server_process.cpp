@@ -53,10 +53,15 @@ void ServerProcess::crash() {
 }
 
 void ServerProcess::receive(Instant now, NodeId from, const wire::Envelope& message) {
-  node_->receive(now, from, message);
+  take_message(now, from, message);
   if (has_workers()) return;
   release(now);
   send_batch(now);
+}
+
+void ServerProcess::take_message(Instant now, NodeId from, const wire::Envelope& message) {
+  node_->receive(now, from, message);
+  if (node_->doubts_clock() && !std::exchange(in_doubt_, true)) follow_doubt();
 }
 
 void ServerProcess::tick(Instant now) {
@@ -178,8 +183,8 @@ void ServerProcess::send_batch(Instant now, std::size_t index) {
   // As in the daemon, reminders are read first, whatever else is still unread.
   const auto heed = [&](Instant /*until*/) {
     if (!catching_up()) return true;
-    for (const Reminder& reminder : reminders()) node_->receive(now, reminder.from, reminder.message);
-    return true;
+    for (const Reminder& reminder : reminders()) take_message(now, reminder.from, reminder.message);
+    return !in_doubt_;
   };
   Worker& worker = node_->worker(index);
   if (now >= worker.send_deadline(heed))

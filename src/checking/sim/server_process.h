@@ -76,6 +76,7 @@ class ServerProcess final : public Process {
 
   [[nodiscard]] bool freezes_with(const Core& core);
   void send_batch(Instant now, std::size_t index);
+  void take_message(Instant now, NodeId from, const wire::Envelope& message);
   void follow_doubt();
   void freeze();
   void trace_state(Instant now);

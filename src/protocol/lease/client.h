@@ -61,6 +61,9 @@ class LeaseClient {
   // While it is, send no packet, and call this again and again.
   [[nodiscard]] bool judge_clock(Instant now, bool wall_clock_jumped);
 
+  // Whether a peer's reminders have hinted at a pause since the last call. Judge that as such a jump.
+  [[nodiscard]] bool take_suspicion() { return holder_.take_suspicion(); }
+
   // `ready` is only passed on, for operators.
   void tick(Instant now, bool ready);
   [[nodiscard]] Instant next_deadline() const;

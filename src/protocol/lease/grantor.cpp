@@ -23,6 +23,9 @@ constexpr Duration kLongestCount = 2 * kLeaseLength;
 // Keeps a list of errands within one datagram.
 constexpr int kMostErrands = 24;
 
+// Bounds the lists that go to every server to 10,000 a second, however many servers lapse.
+constexpr Duration kPausePerErrands = 100us;
+
 Duration lateness(Instant now, const ServerRecord& record, std::uint64_t stamp) {
   const Duration sent_after = Stamper::between(record.stamp, stamp);
   return sent_after == 0s ? 0s : at_most(now - record.heard) - sent_after;
@@ -42,26 +45,53 @@ void Grantor::clock_stopped() {
 }
 
 void Grantor::tick(Instant now) {
-  if (now < next_reminder_) return;
-  next_reminder_ = now + kReminderGap;
-  const bool reminds_all = ++reminder_rounds_ % kRoundsPerLateReminder == 0;
+  if (now >= next_broadcast()) broadcast(now);
+  if (now >= next_reminder_) remind(now);
+}
+
+const wire::Reminder& Grantor::reminder_for(Instant now, const ServerRecord& record) {
   wire::Reminder& reminder = *reminders_.message().mutable_reminder();
   reminder.set_stamp(stamper_.stamp(now));
   reminder.set_vouched(vouches_.until() > now + kReminderMargin);
   reminder.set_spell(spell_);
+  reminder.set_echo(record.best_stamp);
+  reminder.set_held_us(to_wire(now - std::max(start_, record.best_stamp_heard)));
+  return reminder;
+}
+
+bool Grantor::add_errand(NodeId server, const wire::Reminder& reminder) {
   wire::Errands& errands = *errands_.message().mutable_errands();
+  errands.add_servers(server.index);
+  *errands.add_reminders() = reminder;
+  return errands.servers_size() == kMostErrands;
+}
+
+void Grantor::remind(Instant now) {
+  next_reminder_ = now + kReminderGap;
+  const bool reminds_all = ++reminder_rounds_ % kRoundsPerLateReminder == 0;
   for (const NodeId server : roster_.servers()) {
     const ServerRecord& record = records_[server.index];
     const Duration silence = now - std::max(start_, record.heard);
     if (silence < kRemindAfter || (silence > kLeaseLength && !reminds_all)) continue;
-    reminder.set_echo(record.best_stamp);
-    reminder.set_held_us(to_wire(now - std::max(start_, record.best_stamp_heard)));
+    if (add_errand(server, reminder_for(now, record))) send_errands(now, 1);
     reminders_.send(server);
-    errands.add_servers(server.index);
-    *errands.add_reminders() = reminder;
-    if (errands.servers_size() == kMostErrands) send_errands(now);
   }
-  if (errands.servers_size() > 0) send_errands(now);
+  send_errands(now, 1);
+}
+
+void Grantor::remind_through_all(Instant now, std::uint16_t server) {
+  if (std::ranges::count(lapsed_, server_id(server)) == 0) lapsed_.push_back(server_id(server));
+  broadcast_at_ = std::max(broadcast_at_, now);
+}
+
+void Grantor::broadcast(Instant now) {
+  for (bool full = false; !full && !lapsed_.empty(); lapsed_.pop_front()) {
+    const ServerRecord known = record(lapsed_.front());
+    if (now - known.heard < kRemindAfter) continue;
+    full = add_errand(lapsed_.front(), reminder_for(now, known));
+    broadcast_at_ = now + kPausePerErrands * std::ssize(roster_.servers());
+  }
+  send_errands(now, roster_.servers().size());
 }
 
 void Grantor::on_reminder_request(Instant now, NodeId from, const wire::ReminderRequest& request) {
@@ -77,16 +107,18 @@ void Grantor::on_reminder_request(Instant now, NodeId from, const wire::Reminder
 }
 
 // To each server in turn that it hears, as a silent one may be in reach of only a few.
-void Grantor::send_errands(Instant now) {
+void Grantor::send_errands(Instant now, std::size_t messengers) {
+  wire::Errands& errands = *errands_.message().mutable_errands();
+  if (errands.servers().empty()) return;
   const std::vector<NodeId>& servers = roster_.servers();
-  for (std::size_t tried = 0; tried < servers.size(); ++tried) {
+  for (std::size_t tried = 0; tried < servers.size() && messengers > 0; ++tried) {
     const NodeId server = servers[++messenger_ % servers.size()];
     if (now - records_[server.index].heard >= kRemindAfter) continue;
-    errands_.message().mutable_errands()->set_echo(records_[server.index].stamp);
+    errands.set_echo(records_[server.index].stamp);
     errands_.send(server);
-    break;
+    --messengers;
   }
-  errands_.message().mutable_errands()->Clear();
+  errands.Clear();
 }
 
 // Others may be given a headless server's share from now on, so it is told at once.

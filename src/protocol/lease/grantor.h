@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <deque>
 #include <optional>
 #include <vector>
 
@@ -73,7 +74,11 @@ class Grantor {
   void clock_stopped();
 
   void tick(Instant now);
-  [[nodiscard]] Instant next_deadline() const { return next_reminder_; }
+  [[nodiscard]] Instant next_deadline() const { return std::min(next_reminder_, next_broadcast()); }
+
+  // The server's slices are about to be reused, and only one peer may be in its reach. So every peer is to
+  // pass one reminder on, which then waits in its socket.
+  void remind_through_all(Instant now, std::uint16_t server);
 
   void on_heartbeat(Instant now, NodeId from, const wire::Heartbeat& heartbeat);
 
@@ -109,7 +114,13 @@ class Grantor {
   static void count(Instant now, ServerRecord& record, const wire::Heartbeat& heartbeat);
   static void uncount(Instant now, ServerRecord& record, const wire::Heartbeat& heartbeat);
   void add_vouch(Instant now, std::uint16_t server, Instant until);
-  void send_errands(Instant now);
+  [[nodiscard]] Instant next_broadcast() const { return lapsed_.empty() ? kNever : broadcast_at_; }
+  [[nodiscard]] const wire::Reminder& reminder_for(Instant now, const ServerRecord& record);
+  [[nodiscard]] bool add_errand(NodeId server,
+                                const wire::Reminder& reminder);  // Returns whether the list is full.
+  void remind(Instant now);
+  void broadcast(Instant now);
+  void send_errands(Instant now, std::size_t messengers);
   void notify_servers();
   void send_silences(Instant now, NodeId to, wire::RollCallReply& reply);
 
@@ -126,6 +137,8 @@ class Grantor {
   std::uint64_t reminder_rounds_ = 0;
   std::uint64_t spell_;        // See wire::Reminder.
   std::size_t messenger_ = 0;  // The place in the roster of the server that had the last errands.
+  std::deque<NodeId> lapsed_;  // To be reminded through all.
+  Instant broadcast_at_ = kLongAgo;
   bool open_ = false;
   std::uint64_t version_ = 0;
   std::uint64_t index_ = 0;

@@ -100,6 +100,7 @@ void Holder::on_reminder(Instant now, NodeId from, const wire::Reminder& reminde
   const auto seat = quorum_.seat_of(from);
   if (!seat && !context_.roster.contains(from)) return;
   if (stop_signs_.are_in(now, reminder, seat ? &links_[*seat] : nullptr)) return revoke(now);
+  suspects_stop_ |= !seat && stop_signs_.raises_doubt(now, reminder);
   if (!seat) return on_passed_stamp(now, reminder.echo(), reminder.held_us());
   const auto asked = context_.stamper.read(now, reminder.request());
   if (!asked || !stop_signs_.has_recent_echo(now, reminder)) return;

@@ -50,6 +50,7 @@ class Holder {
 
   // See LeaseClient::judge_clock().
   [[nodiscard]] bool judge_clock(Instant now, bool wall_clock_jumped);
+  [[nodiscard]] bool take_suspicion() { return std::exchange(suspects_stop_, false); }
 
   void revoke(Instant now);
 
@@ -126,6 +127,7 @@ class Holder {
   bool greeted_ = true;
   bool leaving_ = false;
   bool revoked_ = false;
+  bool suspects_stop_ = false;
   std::optional<Instant> doubted_at_;  // Its clock may have stood still before then.
   Instant next_question_ = kLongAgo;   // About that.
   Instant vouches_until_ = kLongAgo;

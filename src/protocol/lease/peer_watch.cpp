@@ -19,10 +19,8 @@ constexpr std::int64_t kMostWidenings = 8;
 // A second of any cap has room for a stop of this length.
 constexpr Duration kHarmlessLag = 8ms;
 
-// A replica or a peer that is awake has usually sent a table by then. Reminders without a stamp show a stop
-// only as a backlog, and these are twice as many as that takes.
-constexpr Duration kTimeForTable = 300ms;
-constexpr Duration kSeedsRemindedFor = 700ms;
+// A peer that is awake has usually lent a table by then, and one that is not has a backlog of reminders.
+constexpr Duration kSeedsRemindedFor = 1s;
 
 // FNV-1a, which is the same in every process.
 std::uint32_t digest_of(const ReplicaEntry& replica) {
@@ -70,21 +68,26 @@ void PeerWatch::on_reply(Instant now, NodeId peer, const wire::RollCallReply& re
 void PeerWatch::set_seeds(Instant now, const std::vector<NodeId>& seeds) {
   seeds_ = seeds;
   std::erase_if(seeds_, [&](NodeId seed) { return seed.role != Role::kServer || seed == context_.self; });
-  seeds_from_ = now + kTimeForTable;
+  started_ = now;
+  next_seeds_round_ = now + kReminderGap;
 }
 
 void PeerWatch::remind_seeds(Instant now) {
-  if (now < seeds_from_ || now >= seeds_from_ + kSeedsRemindedFor) return;
-  for (const NodeId peer : seeds_) remind(now, peer, {});
+  next_seeds_round_ = kNever;
+  if (!context_.roster.servers().empty() || now >= started_ + kSeedsRemindedFor) return;
+  next_seeds_round_ = now + kReminderGap;
+  spell_ = context_.stamper.stamp(started_);
+  for (const NodeId peer : seeds_) remind(now, peer, {.at = started_});
 }
 
 void PeerWatch::tick(Instant now, const Majority& majority) {
+  if (now >= next_seeds_round_) remind_seeds(now);
   if (now < majority.overdue_at) {
     began_ = kNever;
     unheard_ = 0;
     found_at_ = 0;
   }
-  if (now < next_deadline(majority)) return;
+  if (now < std::max(next_round_, majority.overdue_at)) return;
   if (began_ == kNever) {
     began_ = now;
     spell_ = context_.stamper.stamp(now);
@@ -92,7 +95,6 @@ void PeerWatch::tick(Instant now, const Majority& majority) {
   const Duration gap = now < std::max(began_, passed_on_.at) + kQuickFor ? kReminderGap : kSlowGap;
   next_round_ = now + gap;
   const std::vector<NodeId>& servers = context_.roster.servers();
-  if (servers.empty()) return remind_seeds(now);
   const auto own = static_cast<std::size_t>(std::ranges::find(servers, context_.self) - servers.begin());
   if (own == servers.size()) return;
   peers_.resize(context_.roster.index_limit());

@@ -39,7 +39,7 @@ class PeerWatch {
 
   void tick(Instant now, const Majority& majority);
   [[nodiscard]] Instant next_deadline(const Majority& majority) const {
-    return std::max(next_round_, majority.overdue_at);
+    return std::min(next_seeds_round_, std::max(next_round_, majority.overdue_at));
   }
 
  private:
@@ -52,7 +52,8 @@ class PeerWatch {
   Sender replies_;
 
   std::vector<NodeId> seeds_;  // The servers among them.
-  Instant seeds_from_ = kNever;
+  Instant started_;
+  Instant next_seeds_round_ = kNever;
 
   std::map<NodeId, std::uint32_t> replicas_;  // A digest of each one's name and address, never zero.
 

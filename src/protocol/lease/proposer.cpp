@@ -145,7 +145,9 @@ void Proposer::hear_silences(Instant now, std::size_t seat, Instant asked, const
 
 void Proposer::record(const Silence& silence, std::vector<Silence>& silences) {
   const auto place = std::ranges::lower_bound(silences, silence.server, {}, &Silence::server);
-  if (place == silences.end() || place->server != silence.server) {
+  const bool is_first = place == silences.end() || place->server != silence.server;
+  if (is_first || silence.lease_ended_by > place->proved_at) lapsed_.push_back(silence.server);
+  if (is_first) {
     silences.insert(place, silence);
   } else if (silence.proved_at > place->proved_at) {
     *place = silence;

@@ -53,6 +53,9 @@ class Proposer {
   [[nodiscard]] const OwnerLease& owner_lease() const { return owner_lease_; }
   [[nodiscard]] bool take_change() { return std::exchange(changed_, false); }
 
+  // The servers whose lease or short lease has been proved over since the last call.
+  [[nodiscard]] std::vector<std::uint16_t> take_lapsed() { return std::exchange(lapsed_, {}); }
+
  private:
   struct Link {
     Instant confirmed = kLongAgo;  // When the newest roll call that it confirmed was sent.
@@ -84,6 +87,7 @@ class Proposer {
   SilenceProver short_prover_{0s};
   OwnerLease owner_lease_;  // Its silences are sorted by server.
   bool changed_ = false;
+  std::vector<std::uint16_t> lapsed_;
 
   Instant last_call_ = kLongAgo;
   Instant next_call_ = kNever;

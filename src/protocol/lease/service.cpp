@@ -109,6 +109,7 @@ void LeaseService::dispatch(Instant now, NodeId from, const wire::LeaseMessage& 
     watch_.on_roll_call(now, message.roll_call());
   }
   if (message.has_roll_call_reply()) proposer_.on_reply(now, from, message.roll_call_reply());
+  for (const std::uint16_t server : proposer_.take_lapsed()) grantor_.remind_through_all(now, server);
   if (message.has_canvass() && open_ && grantor_.is_newest_roster(message.canvass().roster_version()))
     election_.on_canvass(now, from, message.canvass(), grantor_.promised());
   if (message.has_support()) election_.on_support(now, from, message.support());

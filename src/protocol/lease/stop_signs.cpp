@@ -17,6 +17,9 @@ constexpr Duration kOldestCopy = 2s;
 // The allowance for drift since an older one would hide a stop.
 constexpr Duration kOldestEcho = 1s;
 
+// No path for which the floor is owed delays one message by so much more than another.
+constexpr Duration kDoubtfulLead = kQuickRoundTrip;
+
 constexpr std::size_t kMostSpells = 4096;
 
 }  // namespace
@@ -73,6 +76,17 @@ bool StopSigns::are_in(Instant now, const wire::Reminder& reminder, const Contac
   // A process that has just started does not know which reminders its predecessor had.
   const bool suspect = backlog || ((contradicts || restarted) && now >= started_ + kOldestCopy);
   return suspect && !std::exchange(spell.heeded, true);
+}
+
+bool StopSigns::raises_doubt(Instant now, const wire::Reminder& reminder) {
+  const auto entry = spells_.find(reminder.spell());
+  if (reminder.echo() != 0 || reminder.held_us() == 0 || entry == spells_.end()) return false;
+  std::optional<Instant>& began = entry->second.began;
+  const Instant began_by = now - micros(reminder.held_us());
+  if (!began) began = began_by;
+  if (began_by + kDoubtfulLead >= *began) return false;
+  began = kLongAgo;
+  return true;
 }
 
 bool StopSigns::has_recent_echo(Instant now, const wire::Reminder& reminder) const {

@@ -4,6 +4,7 @@
 
 #include <array>
 #include <cstdint>
+#include <optional>
 
 #include "lease/server_context.h"
 #include "wire/lease.pb.h"
@@ -62,6 +63,10 @@ class StopSigns {
   // `contact` is null for a peer.
   [[nodiscard]] bool are_in(Instant now, const wire::Reminder& reminder, const Contact* contact);
 
+  // A peer that has just started can only tell its age. This is whether that has run ahead of the server's
+  // clock since its first reminder, which a late one explains too. Call it after are_in().
+  [[nodiscard]] bool raises_doubt(Instant now, const wire::Reminder& reminder);
+
   // If so, and it shows no stop, then there was none that its sender did not share.
   [[nodiscard]] bool has_recent_echo(Instant now, const wire::Reminder& reminder) const;
 
@@ -70,6 +75,8 @@ class StopSigns {
     std::uint64_t newest = 0;  // The stamp of its newest reminder.
     Instant due = kLongAgo;    // Its reminders so far take until then to send, if none was late.
     bool heeded = false;
+    std::optional<Instant>
+        began;  // At the latest, by its first reminder. kLongAgo once it has raised a doubt.
   };
 
   [[nodiscard]] bool ends_backlog(Instant now, Duration gap, Spell& spell) const;

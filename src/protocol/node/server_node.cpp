@@ -173,6 +173,7 @@ void ServerNode::receive(Instant now, NodeId from, const wire::Envelope& message
   switch (message.body_case()) {
     case wire::Envelope::kLease:
       parts.lease.receive(now, from, message.lease());
+      if (parts.lease.take_suspicion()) std::ignore = judge_clock(now, true);
       if (const auto version = parts.lease.version_in(message.lease()); version != 0)
         parts.feed.heard_of(now, from, version);
       break;
@@ -270,6 +271,8 @@ bool ServerNode::judge_clock(Instant now, bool wall_clock_jumped) {
   parts_->post_bulletin(now);
   return parts_->in_doubt;
 }
+
+bool ServerNode::doubts_clock() const { return parts_->in_doubt; }
 
 void ServerNode::leave(Instant now) {
   if (std::exchange(parts_->leaving, true)) return;

@@ -86,6 +86,9 @@ class ServerNode {
   // See LeaseClient::judge_clock(). Like a reminder, it may come in the middle of a batch.
   [[nodiscard]] bool judge_clock(Instant now, bool wall_clock_jumped);
 
+  // What that last returned. A reminder can raise the doubt too, so ask after each message.
+  [[nodiscard]] bool doubts_clock() const;
+
   // Begins a planned stop: the server stops forwarding and hands its slices back. Keep driving it until
   // has_left(), which comes within a lease's length whatever the network does.
   void leave(Instant now);

@@ -41,14 +41,16 @@ bool Reminders::sleep_until_read(Instant until) {
 
 bool Reminders::spin_until_read(Instant until, std::uint64_t& waited_for) {
   const std::optional<std::uint64_t> rings = bell_.rings();
+  const bool answered = rings && bell_.is_answered(*rings);
   const std::optional<std::uint64_t> cause = is_in_doubt() ? kDoubt : rings;
   const bool again = cause && std::exchange(waited_for, *cause) == *cause;
-  if (cause && *cause != kDoubt && bell_.is_answered(*cause)) return true;
+  if (answered && cause != kDoubt) return true;
   return wait(again ? kLongAgo : std::min(until, local_now() + kLongestSpin), rings, 0s);
 }
 
+// The doubt is looked at last, since reading a reminder may raise it.
 bool Reminders::wait(Instant until, std::optional<std::uint64_t> rings, Duration nap) {
-  while (is_in_doubt() || (rings ? !bell_.is_answered(*rings) : transport_.has_reminders())) {
+  while ((rings ? !bell_.is_answered(*rings) : transport_.has_reminders()) || is_in_doubt()) {
     if (!threaded_) {
       if (!rings) transport_.read_reminders();
       answer();

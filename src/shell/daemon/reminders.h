@@ -24,6 +24,11 @@ class Reminders {
   // On the node's thread, in every turn.
   void answer();
 
+  // After each message, while it still counts as unread.
+  void follow_node() {
+    if (node_.doubts_clock()) in_doubt_ = true;
+  }
+
   // Returns whether the wall clock's jump is still unexplained. Packets had better stay unread meanwhile.
   [[nodiscard]] bool nap_if_in_doubt() const;
 

@@ -91,6 +91,7 @@ void ServerHost::receive(Instant now, NodeId from, const wire::Envelope& message
   if (!node_->admits(now, from, message)) return;
   if (message.has_telemetry()) return monitor_->receive(from, message.telemetry());
   node_->receive(now, from, message);
+  reminders_->follow_node();
 }
 
 void ServerHost::serve(Instant latest) {

@@ -61,6 +61,13 @@ bool Frame::is_slice_message() const {
   return !payload.empty() && payload.front() >> 3 == wire::Envelope::kSliceFieldNumber;
 }
 
+// Its Envelope starts with the tag of a LeaseMessage, one byte of length, and the reminder's tag.
+bool Frame::is_reminder() const {
+  return payload.size() > 2 && payload[0] >> 3 == wire::Envelope::kLeaseFieldNumber &&
+         static_cast<unsigned char>(payload[1]) < 0x80 &&
+         payload[2] >> 3 == wire::LeaseMessage::kReminderFieldNumber;
+}
+
 std::string seal_frame(const Keyring& keys, NodeId sender, NodeId receiver, const wire::Envelope& message,
                        unsigned version, const wire::Envelope& stamp) {
   const std::size_t size = message.ByteSizeLong() + stamp.ByteSizeLong();
@@ -94,7 +101,7 @@ std::optional<Frame> open_frame(const Keyring& keys, NodeId receiver, std::strin
   return Frame{sender, version == kControlVersion ? payload : std::string_view(), version};
 }
 
-// A reminder's Envelope starts with the tag of a LeaseMessage, one byte of length, and the reminder's tag.
+// The filter does what Frame::is_reminder() does.
 bool set_reminders_apart(const Fd& socket) {
   const auto tag = [](unsigned field) { return field << 3U | 2U; };
   auto steps = std::to_array<sock_filter>({

@@ -38,6 +38,7 @@ struct Frame {
   unsigned version = kControlVersion;
 
   [[nodiscard]] bool is_slice_message() const;
+  [[nodiscard]] bool is_reminder() const;
 };
 
 // The receiver reads `message` and `stamp` as one Envelope, which spares a copy of the message.

@@ -73,6 +73,7 @@ Transport::Transport(EventLoop& loop, TransportOptions options, Receiver receive
                        [this](std::string_view bytes) { return take_frame(bytes, local_now()); }),
       slices_(kMostSliceFrames),
       delayed_(kMostDelayedFrames),
+      slow_reminders_(kMostDelayedFrames),
       random_(random_seed()) {
   loop_.watch(socket_, EventLoop::Lane::kUrgent, [this] { read_datagrams(socket_, incoming_); });
   if (reminders_) loop_.watch(reminders_, EventLoop::Lane::kUrgent, [this] { read_reminders(); });
@@ -83,7 +84,18 @@ Transport::~Transport() {
   if (reminders_) loop_.forget(reminders_);
 }
 
+// A reminder is meant to wait in the socket of a paused server, so its path's faults come before that.
 void Transport::send(NodeId to, const wire::Envelope& message) {
+  if (options_.faults == nullptr || !message.lease().has_reminder()) return transmit(to, message);
+  const std::optional<Duration> delay = options_.faults->cross(options_.self, to, random_);
+  if (delay == 0ns) {
+    transmit(to, message);
+  } else if (delay && !slow_reminders_.push(local_now() + *delay, {to, message.SerializeAsString()})) {
+    ++counters_.messages_shed;
+  }
+}
+
+void Transport::transmit(NodeId to, const wire::Envelope& message) {
   // Cuts are checked at both ends, so that nothing sent during one waits in a socket for the heal.
   if (is_cut(options_.self, to)) return;
   const std::optional<Routes::Route> route = routes_.find(to);
@@ -160,8 +172,10 @@ std::optional<NodeId> Transport::take_frame(std::string_view bytes, Instant now)
     ++counters_.messages_refused;
     return std::nullopt;
   }
-  const std::optional<Duration> delay =
-      options_.faults == nullptr ? 0ns : options_.faults->cross(frame->sender, options_.self, random_);
+  if (frame->is_reminder() && is_cut(frame->sender, options_.self)) return frame->sender;
+  const std::optional<Duration> delay = options_.faults == nullptr || frame->is_reminder()
+                                            ? 0ns
+                                            : options_.faults->cross(frame->sender, options_.self, random_);
   if (!delay || frame->payload.empty()) return frame->sender;
   if (*delay == 0ns) {
     arrive(*frame, now);
@@ -191,6 +205,10 @@ void Transport::deliver_waiting(Duration longest) {
 
 void Transport::deliver_for_a_turn() {
   const Instant start = local_now();
+  while (slow_reminders_.first_time() <= start) {
+    const FrameQueue::Entry due = slow_reminders_.pop();
+    if (wire::Envelope reminder; reminder.ParseFromString(due.payload)) transmit(due.sender, reminder);
+  }
   while (delayed_.first_time() <= start && local_now() < start + kTurnLength) {
     const FrameQueue::Entry due = delayed_.pop();
     if (!is_cut(due.sender, options_.self)) arrive(due.frame(), start);

@@ -81,7 +81,7 @@ class Transport final : public Outbox {
   // what is queued and reads the socket again. Call it after each round of the loop.
   void deliver_waiting(Duration longest = kTurnLength);
   [[nodiscard]] Instant next_deadline() const {
-    return std::min(slices_.first_time(), delayed_.first_time());
+    return std::min({slices_.first_time(), delayed_.first_time(), slow_reminders_.first_time()});
   }
 
   // A server's reminders have a socket of their own, so that any thread can see at little cost whether one
@@ -95,6 +95,7 @@ class Transport final : public Outbox {
   [[nodiscard]] Endpoint address() const { return Endpoint::of_socket(socket_.get()); }
 
  private:
+  void transmit(NodeId to, const wire::Envelope& message);
   void read_datagrams(const Fd& socket, DatagramBatch& batch);
   std::optional<NodeId> take_frame(std::string_view bytes, Instant now);
   void arrive(const Frame& frame, Instant now);
@@ -125,8 +126,9 @@ class Transport final : public Outbox {
   StreamSender stream_sender_;
   StreamListener stream_listener_;
 
-  FrameQueue slices_;   // By when each arrived.
-  FrameQueue delayed_;  // By when each is due. Only link faults put any here.
+  FrameQueue slices_;          // By when each arrived.
+  FrameQueue delayed_;         // By when each is due. Only link faults put any here.
+  FrameQueue slow_reminders_;  // Likewise, but on their way out. Each names its receiver.
   std::mt19937_64 random_;
 };
 
