@@ -21,3 +21,6 @@ Asking that a replica vouch for the downtime does not help. A replica can say on
 
 A server in the second history has no table of groups, so it forwards nothing unless the operator has waived the caps. It could not put its bytes down to any group either: on a disk that is kept, those seconds are a gap with no bytes.
 `LostRunTest.KnownIssue*` shows the case. The word of a peer can also be lost, with that peer's disk before a replica hears it, or with every book that heard it before the server is back.
+
+**Review.** The proof holds. The order for `forward-all` is given to the server directly and is not stored, so it tells the two histories apart no better.
+A server on trial could refuse to call any downtime idle. That was left out, as every planned restart of a trial would then be a lasting gap.

@@ -18,12 +18,15 @@ A server waits three rounds before it follows the replicas back. A step of its o
 **Review.** The first fix moved the clock past the records of any two servers. An independent tester added two with disks from another region, and took a running region 40 days ahead. One such server alone was still billed nothing, with no gap. The rule above replaced it.
 
 The same tester paused a server in an outage. It stayed behind, and billed new traffic to an interval that had ended. Without a majority a server now asks three peers too, and moves forward by the replicas' rule. It also asks as soon as it has lost a lease.
-If its wall clock stood still as well, nothing tells it of the pause until then, so up to 5 s of its traffic can still be billed to the earlier interval. The later one shows a gap for that.
 
 **Second review.** Another independent tester found two new bugs in that rule, and one old one.
 
 | what happened | cause | now |
 | --- | --- | --- |
 | All nodes but one server were paused for 70 s. That server then restarted, and 5,000,000 bytes were not billed | It dropped seconds that the replicas had booked, and no book takes a second twice | It drops nothing until a replica has asked for its statements, and nothing if one has booked past the clock. It waits for the clock instead (`StallTest.AServerThatRestartsAhead*`) |
-| After a rolling restart of the allocators, one server's records took the region 40 days ahead | Each restart counted as a cold start | A replica that finds a majority already holding the time waits for no latecomers (`FutureRecordTest.ARollingRestart*`). One that restarts without such a majority still does |
-| A server that was paused in an interval's last seconds billed to it with no gap in the next | Its own clock crosses the end before it learns of the leap | Open: `StallTest.KnownIssueWhatAServerFilesEarly*` |
+| After a rolling restart of the allocators, one server's records took the region 40 days ahead | Each restart counted as a cold start | A replica that takes the time from others waits only for the latecomers that they still wait for (`FutureRecordTest.*`). A first fix spared only one that found a majority with the time |
+| A server that was paused in an interval's last seconds billed to it with no gap in the next | Its own clock crosses the end before it learns of the leap | The gap counts from the last time that others confirmed its clock (`StallTest.WhatAServerFilesEarly*`) |
+
+**A server that wakes with every clock behind** billed up to 5 s to the earlier interval, until it next asked for the time. Its lease finds out within a round trip, so the lease now tells the recorder.
+The traffic so far is sampled there and then, and alone goes to the time before the pause. The server asks replicas and peers at once, and moves when two are ahead, without waiting for the dead (`WakingServerTest.*`).
+What it forwards before its lease finds out still goes to the earlier interval, as [nothing tells it of the pause](bug-cut-off-wake-leaks.md). So the later one keeps its gap.

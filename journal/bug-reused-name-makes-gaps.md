@@ -11,3 +11,6 @@
 **Cost.** One write for each interval of the absence. The seconds from the addition to the end of the new machine's first second stay a gap, as it may have lost a disk in them.
 
 **Open.** That gap is false when no disk was lost. A first start on an empty disk looks the same as a second one within that second, and [trusting it hid real losses](bug-gap-counts-too-few.md). `ReusedNameTest.KnownIssue*` is the expected failure.
+
+**Ruled out.** A book could trust the first statement after the addition, as it does a new name's. But a replica that was away for an earlier run on a lost disk would then book that run as idle, the others would learn that, and idle seconds cannot be taken back.
+That trades a false gap for a hidden loss.

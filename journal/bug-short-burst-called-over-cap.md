@@ -1,18 +1,22 @@
-# `explain` calls a short burst under the cap `over_cap` (open)
+# `explain` called a short burst under the cap `over_cap`
 
 **How it showed.** The project's own test `Explain.ABurstUnderTheCap` in `monitor_test` failed once on a loaded machine: of a burst of 750 kB under a cap of 10 Mbps, 576 kB were blamed on the customer. No second was offered over 60% of the cap.
-Pacing that burst, as 30 lots of 20 packets, reproduces it. One run each:
+Sending that burst as 30 lots of 20 packets, 3 to 10 ms apart, reproduced it.
 
-| pause between lots | dropped | of that, below the cap | cause |
-| --- | --- | --- | --- |
-| 1 ms | 409 kB | 409 kB | `burst` |
-| 3 ms | 380 kB | 30 kB | `over_cap` |
-| 6 ms | 248 kB | 0 | `over_cap` |
-| 10 ms | 64 kB | 0 | `over_cap` |
+**Cause.** A server labels every drop `over_cap` while it is told that the cap is full (`GateTable::drop_cause`), which a burst of a tenth of a second brings about. `attribute` moved drops to `over_cap` when the second had no room, but never away from it when it had.
 
-**Cause.** A server labels every drop `over_cap` while it is told that the cap is full (`GateTable::drop_cause`), which a burst of a tenth of a second brings about. `attribute` moves drops to `over_cap` when the second had no room, but never away from it when it had.
+**Fix.** Servers answer with two more seconds on either side of the window. `explain` relabels a second's `over_cap` and `over_ceiling` as `burst`, unless one of these holds (`telemetry/bursts`):
 
-**Ruled out.** Relabelling each second that was offered less than the cap would blame the provider for the first and last second of a real flood. Only the seconds on either side tell the two apart. The window's first and last second lack one of those, and the status page judges one second alone.
-A fix must bring them to both, and to ceilings. That was not attempted.
+| the label stands if | as that may be |
+| --- | --- |
+| this second or a neighbour was offered more than the cap | the start or the end of a flood |
+| this second and a neighbour, less what the seconds around them had, add up to more than the cap | a flood of a second that the two share |
+| one of the three passed 90% of the cap | a sender that backs off, and so fills the cap without offering more |
+| a server's seconds are missing, or it may have left that ceiling out | a flood of which only a part is seen |
 
-**Test.** `ExplainTest.KnownIssueALoneBurst*` in `telemetry_test` is the expected failure. `Explain.ABurstUnderTheCap` is unchanged, and can still fail when its sender is held up.
+**Ruled out.** Relabelling each second that was offered less than the cap would blame the provider for the first and last second of every flood.
+
+**Tests.** `BurstTest.*` in `telemetry_test`; four of them fail without the fix. `Explain.ABurstUnderTheCap` is unchanged. With its lots 0, 1, 2, 3, 6 and 10 ms apart it passed twice each, with no byte under `over_cap`; at 6 ms it failed without the fix.
+
+**Cost.** Four more seconds in each server's answer, and the replica sums the lines twice. The first second of a flood can read `burst` until the next has been recorded.
+Metrics and the status page's totals are of one server or one second, and keep the servers' labels.

@@ -2,7 +2,6 @@
 #include <gtest/gtest.h>
 
 #include "config/members.h"
-#include "support/known_issue.h"
 #include "telemetry/ceilings.h"
 #include "telemetry/fake_region.h"
 
@@ -165,17 +164,6 @@ TEST_F(ExplainTest, AnOverloadedGroupThatGetsTooLittleIsTheProvidersFault) {
   // The rest may have gone through a server that cannot say so.
   region.kill(server_id(1));
   EXPECT_EQ(region.explain(0, 1, span).directions[0].total.dropped_below_cap(), 0);
-}
-
-// The owner calls a cap full within a burst of a tenth of a second, and servers label their drops by that.
-TEST_F(ExplainTest, KnownIssueALoneBurstUnderTheCapIsNotOverIt) {
-  const Second from = run(2).from;
-  region.offer(server_id(0), dropping(kCapBytes * 3 / 10, DropCause::kOverCap, kCapBytes * 3 / 10));
-  run(1);
-  region.stop_traffic();
-  const Traffic total = region.explain(0, 1, {from, run(2).until}).directions[0].total;
-  ASSERT_EQ(total.offered, kCapBytes * 6 / 10);
-  known_issue::fails("short-burst-called-over-cap", [&] { EXPECT_EQ(total.dropped_by(Cause::kOverCap), 0); });
 }
 
 // Without leases, two servers each pass a quarter of a ceiling that is a tenth of the cap.

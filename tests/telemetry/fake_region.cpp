@@ -62,8 +62,7 @@ void FakeRegion::deliver(const Delivery& delivery) {
   node.recorder->receive(local(node), delivery.from, delivery.message);
 }
 
-void FakeRegion::sample(Node& node, bool stopping) {
-  if (node.recorder->next_sample() == kNever) return;
+Sample FakeRegion::take_sample(Node& node, bool stopping) {
   Sample sample{.talkers = node.talkers,
                 .condition = node.condition,
                 .stopping = stopping,
@@ -73,7 +72,16 @@ void FakeRegion::sample(Node& node, bool stopping) {
     sample.lines.push_back(line);
     forwarded_[key] += line.forwarded;
   }
-  node.recorder->record(local(node), std::move(sample));
+  return sample;
+}
+
+void FakeRegion::sample(Node& node, bool stopping) {
+  if (node.recorder->next_sample() != kNever) node.recorder->record(local(node), take_sample(node, stopping));
+}
+
+void FakeRegion::tell_of_pause(NodeId server) {
+  Node& node = nodes_.at(server);
+  node.recorder->note_pause(local(node), take_sample(node, false));
 }
 
 void FakeRegion::start(NodeId id) {
@@ -186,6 +194,13 @@ void FakeRegion::spread_region() {
 
 void FakeRegion::stop_traffic() {
   for (auto& [id, node] : nodes_) node.traffic.clear();
+}
+
+void FakeRegion::stop_traffic(NodeId server) {
+  Node& node = nodes_.at(server);
+  node.traffic.clear();
+  node.talkers.clear();
+  node.ceilings.clear();
 }
 
 Second FakeRegion::clock_of(NodeId id) {

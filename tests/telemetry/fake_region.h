@@ -34,6 +34,7 @@ class FakeRegion {
   void cut_power(NodeId id);  // It loses all that SQLite has not flushed, and is left down. Needs `on_files`.
   [[nodiscard]] Database& disk(NodeId id) { return *nodes_.at(id).disk; }
   void pause(NodeId id, bool paused) { nodes_.at(id).paused = paused; }
+  void tell_of_pause(NodeId server);  // As its lease does, with a sample of the traffic so far.
   void cut_off(NodeId id, bool cut) { nodes_.at(id).cut_off = cut; }
   void cut_link(NodeId one, NodeId other, bool cut);
   void fill_disk(NodeId id, bool full);
@@ -54,6 +55,7 @@ class FakeRegion {
   void set_condition(NodeId server, Condition condition) { nodes_.at(server).condition = condition; }
   void set_incomplete(NodeId server, bool incomplete) { nodes_.at(server).incomplete = incomplete; }
   void stop_traffic();
+  void stop_traffic(NodeId server);  // With its talkers and ceilings.
   [[nodiscard]] std::uint64_t forwarded(Key key) { return forwarded_[key]; }
 
   [[nodiscard]] bool is_up(NodeId id) const { return nodes_.at(id).hub || nodes_.at(id).recorder; }
@@ -104,6 +106,7 @@ class FakeRegion {
   [[nodiscard]] Instant next_event(const Node& node) const;
   void drive(Node& node);
   void deliver(const Delivery& delivery);
+  [[nodiscard]] Sample take_sample(Node& node, bool stopping);
   void sample(Node& node, bool stopping);
   void spread_region();
   void open_file(Node& node, std::optional<std::filesystem::path> original);

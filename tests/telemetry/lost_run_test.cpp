@@ -1,4 +1,5 @@
 // The gap that a server leaves when it loses the record of a run.
+#include "consensus/history.h"
 #include "support/known_issue.h"
 #include "telemetry/usage_fixture.h"
 
@@ -158,25 +159,42 @@ TEST_F(LostRunTest, ThatGapIsWholeWhileTheOthersStillHoldTheirFirstStatements) {
     EXPECT_THAT(gaps(report(replica)), ElementsAre(Pair(1, Ge(100)))) << "a" << replica;
 }
 
+class NewRegionTest : public LostRunTest {
+ protected:
+  NewRegionTest() {
+    region.offer(kS1, passing(key_of(2, Direction::kIngress), 10));
+    region.run(100s);
+    settle();
+    stop_everything();
+    for (const NodeId node : {kA0, kA1, kA2}) region.wipe(node);
+    start_the_rest();
+    region.name({2, "restored"});
+    region.name({kNewSerial, "acme"});
+    run_into_next_interval(10);
+  }
+
+  const Serial kNewSerial = consensus::leap(0, consensus::kSerialStretch, FakeRegion::kStart * 1000) + 1;
+};
+
 // A client created the group again before the restore, or the backup lacked it. Either way it has a new
 // serial.
-TEST_F(LostRunTest, KnownIssueAGroupThatANewRegionCreatesAgainIsBilledInFullOrShowsAGap) {
-  region.run(100s);
-  settle();
-  stop_everything();
-  for (const NodeId node : {kA0, kA1, kA2}) region.wipe(node);
-  start_the_rest();
-  region.name({2, "acme"});
-  region.run(40s);
-  const UsageReport all = region.usage(0, {}).value().report;
-  ASSERT_EQ(ingress(all).total_bytes, region.forwarded(kAcme)) << "the old serial keeps its bytes";
+TEST_F(NewRegionTest, AGroupThatIsCreatedAgainShowsAGapWhereBytesHaveNoName) {
+  for (std::uint16_t replica = 0; replica < 3; ++replica) {
+    const UsageReport all = region.usage(replica, {}).value().report;
+    ASSERT_EQ(ingress(all).total_bytes, region.forwarded(kAcme)) << "the old serial keeps its bytes";
+    for (const UsageReport& usage : {report(replica), all}) {
+      Second missing = 0;
+      for (const Gap& gap : usage.intervals.at(0).gaps) missing += gap.seconds;
+      EXPECT_GE(1000 * missing, region.forwarded(kAcme));
+      EXPECT_THAT(usage.intervals.at(1).gaps, IsEmpty());
+    }
+  }
+}
 
-  const UsageReport usage = report();
-  Second missing = 0;
-  for (const auto& [server, seconds] : gaps(usage)) missing += seconds;
-  known_issue::fails("recreated-region-loses-usage", [&] {
-    EXPECT_GE(ingress(usage).total_bytes + 1000 * missing, region.forwarded(kAcme));
-  });
+TEST_F(NewRegionTest, ARestoredGroupShowsNoneAndNeitherDoesANewOneOnceAllBytesHaveNames) {
+  EXPECT_THAT(gaps(region.usage(0, {.name = "restored"}).value().report), IsEmpty());
+  region.name({1, "globex"});
+  EXPECT_THAT(gaps(report()), IsEmpty());
 }
 
 // Every disk is then the same as if the server had stayed off. Such a server has no table of groups, so only

@@ -1,5 +1,4 @@
 // Nodes that stand still, and their clocks with them.
-#include "support/known_issue.h"
 #include "telemetry/usage_fixture.h"
 
 namespace tidegate::telemetry {
@@ -49,23 +48,55 @@ TEST_F(StallTest, APausedServerCatchesUpWithoutAMajorityAndWhatItFiledEarlyIsAGa
   EXPECT_THAT(report().intervals.at(1).gaps, ElementsAre(Gap{1, 5}));
 }
 
-// Nothing tells it of the pause until it next asks for the time.
-TEST_F(StallTest, KnownIssueAServerThatWakesWithEveryClockBehindBillsNothingToTheEarlierInterval) {
-  run_into_next_interval(-10);
-  region.run(500ms);  // It has just asked.
+class WakingServerTest : public StallTest, public testing::WithParamInterface<std::tuple<Second, bool>> {};
+
+TEST_P(WakingServerTest, WithEveryClockBehindBillsEachIntervalItsOwnBytes) {
+  const auto [seconds_left, outage] = GetParam();
+  run_into_next_interval(-seconds_left);
+  region.run(500ms);
+  if (outage) {
+    for (const NodeId replica : {kA1, kA2}) region.kill(replica);
+  }
   region.stop_traffic();
-  const std::uint64_t before = region.forwarded(kAcme);
   freeze({kS1}, 20s);
   region.step_wall_clock(kS1, -20s);
+  region.offer(kS1, passing(kAcme, 500));
+  region.tell_of_pause(kS1);
+  const std::uint64_t before = region.forwarded(kAcme);
   region.offer(kS1, passing(kAcme, 1000));
+  region.run(20ms);
+  EXPECT_EQ(region.clock_of(kS1), region.now());
   region.run(10s);
-  const UsageReport usage = report();
-  ASSERT_EQ(usage.intervals.size(), 2);
-  known_issue::fails("region-clock-goes-back", [&] { EXPECT_LE(ingress(usage).bytes[0], before + 1000); });
+  EXPECT_THAT(ingress(report()).bytes, ElementsAre(before, 10'000));
+}
+
+INSTANTIATE_TEST_SUITE_P(Pauses, WakingServerTest,
+                         testing::Combine(testing::Values(10, 3, 1), testing::Bool()));
+
+TEST_F(StallTest, APauseThatWasNoneLosesNothingAndLeavesNoGap) {
+  run_into_next_interval(-1);
+  for (int alarm = 0; alarm < 10; ++alarm) {
+    region.run(300ms);
+    region.tell_of_pause(kS1);
+  }
+  settle();
+  EXPECT_EQ(ingress(report()).total_bytes, region.forwarded(kAcme));
+  EXPECT_THAT(gaps(report()), IsEmpty());
+}
+
+TEST_F(StallTest, WhatAServerFilesEarlyWhileItIsCutOffIsAGap) {
+  run_into_next_interval(-100);
+  freeze({kS1}, 380s);
+  region.step_wall_clock(kS1, -380s);
+  region.cut_off(kS1, true);
+  region.run(40s);
+  region.cut_off(kS1, false);
+  region.run(10s);
+  EXPECT_THAT(report().intervals.at(1).gaps, ElementsAre(testing::Field(&Gap::seconds, testing::Ge(20))));
 }
 
 // Its own clock crosses the interval's end before it finds out.
-TEST_F(StallTest, KnownIssueWhatAServerFilesEarlyAfterAPauseInTheLastSecondsIsAGap) {
+TEST_F(StallTest, WhatAServerFilesEarlyAfterAPauseInTheLastSecondsIsAGap) {
   run_into_next_interval(-3);
   region.run(500ms);
   region.stop_traffic();
@@ -76,7 +107,7 @@ TEST_F(StallTest, KnownIssueWhatAServerFilesEarlyAfterAPauseInTheLastSecondsIsAG
   region.run(10s);
   const UsageReport usage = report();
   ASSERT_GT(ingress(usage).bytes.at(0), before + 1000);
-  known_issue::fails("region-clock-goes-back", [&] { EXPECT_THAT(gaps(usage), testing::Not(IsEmpty())); });
+  EXPECT_THAT(usage.intervals.at(1).gaps, testing::Not(IsEmpty()));
 }
 
 TEST_F(StallTest, NorDoPausedReplicasIfTheirWallClocksStoodStillToo) {
@@ -151,6 +182,30 @@ TEST_F(FutureRecordTest, ARollingRestartOfTheReplicasIsNoColdStart) {
   }
   region.start(kStrangers[0]);
   expect_servers_keep_time_for(40);
+}
+
+TEST_F(FutureRecordTest, NorIsARestartOfMostOrAllOfThemWhileServersRun) {
+  for (const std::vector<NodeId>& replicas : {std::vector{kA0, kA1}, {kA0, kA1, kA2}}) {
+    for (const NodeId replica : replicas) region.kill(replica);
+    for (const NodeId replica : replicas) region.start(replica);
+    region.run(2s);
+  }
+  region.start(kStrangers[0]);
+  expect_servers_keep_time_for(40);
+}
+
+TEST_F(FutureRecordTest, ReplicasThatRestartAfterAColdStartStillWaitForItsLatecomers) {
+  for (const NodeId node : {server_id(0), kS1, kA0, kA1, kA2}) region.kill(node);
+  for (const NodeId node : {server_id(0), kS1, kA0, kA1, kA2}) region.start(node);
+  for (const NodeId replica : {kA0, kA1, kA2}) {
+    region.run(20s);
+    region.kill(replica);
+    region.start(replica);
+  }
+  region.start(kStrangers[0]);
+  region.run(30s);
+  for (const NodeId node : {kS1, kA0, kA1, kA2})
+    EXPECT_GT(region.clock_of(node), FakeRegion::kStart + 40 * 86400);
 }
 
 TEST_F(FutureRecordTest, OneThatComesLateToAColdStartMovesTheClockAsIfItHadBeenThere) {

@@ -143,6 +143,7 @@ bool LeaseClient::judge_clock(Instant now, bool wall_clock_jumped) {
 
 void LeaseClient::follow_revocation() {
   if (!holder_.take_revocation()) return;
+  ++revocations_;
   forget_pledges();
   seeker_.ask_at_once();
   attestations_.forget();

@@ -73,6 +73,7 @@ class LeaseClient {
   [[nodiscard]] bool is_last_resort(Instant now) const;
   [[nodiscard]] bool is_active() const { return context_.roster.is_active(context_.self); }
   [[nodiscard]] std::uint64_t leases_won() const { return holder_.leases_won(); }
+  [[nodiscard]] std::uint64_t revocations() const { return revocations_; }
 
   // The configuration version that the sender of `message` holds, or 0 if it is not one to fetch from.
   [[nodiscard]] std::uint64_t version_in(const wire::LeaseMessage& message) const;
@@ -101,6 +102,7 @@ class LeaseClient {
   lease::Recovery recovery_;
   lease::Sender pledges_;
 
+  std::uint64_t revocations_ = 0;
   bool greeted_ = false;
   bool has_had_even_share_ = false;
   OverrideMode override_mode_ = OverrideMode::kNone;

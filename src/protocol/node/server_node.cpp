@@ -301,6 +301,7 @@ ServerStatus ServerNode::status(Instant now) const {
   status.counters.demand_entries = parts_->slices.stats().demand_entries;
   status.counters.token_requests = parts_->slices.stats().token_requests;
   status.counters.leases_won = won;
+  status.counters.revocations = parts_->lease.revocations();
   status.counters.leases_lost = won - (now < terms().lease_until ? 1 : 0);
   return status;
 }

@@ -19,6 +19,7 @@ struct ServerCounters {
   std::uint64_t out_of_service_packets = 0;  // Dropped before the first lease, or after stopping.
   std::uint64_t unpoliced_packets = 0;       // Forwarded without a look at any cap, by the operator's choice.
   std::uint64_t leases_won = 0;
+  std::uint64_t revocations = 0;  // Times that its clock may have stood still.
   std::uint64_t leases_lost = 0;
   std::uint64_t demand_entries = 0;
   std::uint64_t token_requests = 0;

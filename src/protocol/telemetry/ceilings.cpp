@@ -7,6 +7,8 @@
 namespace tidegate::telemetry {
 namespace {
 
+constexpr Second kLinesPerAnswer = 8192;  // In each direction.
+
 // Servers blame these on the provider.
 constexpr std::array kDoubtfulCauses = {DropCause::kNoLease, DropCause::kSliceLag, DropCause::kBurst};
 
@@ -15,6 +17,10 @@ std::pair<std::uint64_t, std::uint64_t> weight(const Line& line) {
 }
 
 }  // namespace
+
+std::size_t ceilings_in_answer(Span span) {
+  return std::min<std::size_t>(kLinesPerAnswer / std::max<Second>(span.length(), 1), kMostCeilingLines);
+}
 
 std::uint64_t blame_ceiling(const Line& ceiling, Line& group) {
   const Traffic judged = attribute(ceiling, 0, false);

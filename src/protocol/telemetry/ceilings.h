@@ -11,6 +11,9 @@ namespace tidegate::telemetry {
 // Of one cap, in one second of one server.
 inline constexpr std::size_t kMostCeilingLines = 64;
 
+// How many of those a server sends for each second, when it is asked about this span.
+[[nodiscard]] std::size_t ceilings_in_answer(Span span);
+
 // Makes `over_ceiling` of those of the group's drops that this ceiling had no room for. Returns their bytes.
 std::uint64_t blame_ceiling(const Line& ceiling, Line& group);
 

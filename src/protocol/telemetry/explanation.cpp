@@ -5,6 +5,7 @@
 #include <span>
 
 #include "telemetry/backlog.h"
+#include "telemetry/bursts.h"
 #include "telemetry/ceilings.h"
 #include "telemetry/server_log.h"
 
@@ -22,17 +23,14 @@ struct Evidence {
   std::uint64_t socket_bytes = 0;
   std::vector<std::uint16_t> stranded_on;
   std::map<Serial, Line> ceilings;
+  bool has_all_servers = true;
+  bool has_all_ceilings = true;
   std::map<Serial, std::uint64_t> refusals;  // By the other group.
 };
 using Timeline = std::vector<Evidence>;
 
 std::uint64_t minus(std::uint64_t from, std::uint64_t amount) { return from - std::min(from, amount); }
 std::uint64_t cap_bytes(const Line& line) { return line.cap.bits_per_second / 8; }
-
-// What enforcing lets through, in shadow mode too.
-std::uint64_t passed_bytes(const Line& line) {
-  return minus(line.forwarded, line.shadow ? line.all_dropped() - line.too_big - line.unsent : 0);
-}
 
 Second second_of(const Line& line) { return static_cast<Second>(line.key / 2); }
 
@@ -90,10 +88,15 @@ std::vector<Line> recorded_lines(const wire::Answer::Detail& detail, const std::
   return lines;
 }
 
-void add_ceilings(const wire::Answer::Detail& detail, Direction direction, Span span, Timeline& timeline) {
+void add_ceilings(const wire::Answer::Detail& detail, Direction direction, std::size_t most_lines, Span span,
+                  Timeline& timeline) {
   std::map<Serial, std::vector<Line>> histories;
-  for (const Line& line : recorded_lines(detail, detail.ceilings(), direction))
+  std::map<Second, std::size_t> lines;
+  for (const Line& line : recorded_lines(detail, detail.ceilings(), direction)) {
     histories[line.ceiling].push_back(line);
+    if (++lines[second_of(line)] == most_lines && span.contains(second_of(line)))
+      timeline[second_of(line) - span.from].has_all_ceilings = false;
+  }
   for (auto& [ceiling, history] : histories) {
     history = spread_backlogs(detail, std::move(history));
     for (const Line& line : lines_in(history, span))
@@ -147,14 +150,48 @@ std::uint64_t unused_under_overload(const Timeline& timeline, std::size_t index,
     if (each.sum.cap != sum.cap || minus(each.sum.offered, each.sum.over_ceiling) <= cap_bytes(sum)) return 0;
   }
   const double seen = complete ? 1 : std::min(1.0, sum.slice_ppm / 1e6);
-  const double unused = seen * cap_bytes(sum) - passed_bytes(sum);
+  const double unused = seen * cap_bytes(sum) - sum.passed();
   return unused > kSamplingError * cap_bytes(sum) ? static_cast<std::uint64_t>(unused) : 0;
 }
 
-// Corrects the drops of the group, and those of its ceilings among the `talkers`, by each ceiling's room.
-void judge_ceilings(Timeline& timeline, Direction direction, std::vector<Talker>& talkers) {
-  std::map<Serial, std::uint64_t> blamed;
+// Relabels what servers blamed on a cap or ceiling that no second reached, and returns each ceiling's part.
+// `around` reaches kSecondsAround further than `timeline` on either side.
+std::map<Serial, std::uint64_t> excuse_bursts(const Timeline& around, Timeline& timeline) {
   std::map<Serial, std::uint64_t> excused;
+  constexpr auto kOverCap = static_cast<std::size_t>(DropCause::kOverCap);
+  constexpr auto kBurst = static_cast<std::size_t>(DropCause::kBurst);
+  for (std::size_t index = 0; index < timeline.size(); ++index) {
+    Evidence& evidence = timeline[index];
+    const auto seconds = std::span(around).subspan(index, Surroundings{}.size());
+    if (!evidence.stranded_on.empty() || !std::ranges::all_of(seconds, &Evidence::has_all_servers)) continue;
+    Surroundings lines;
+    std::ranges::transform(seconds, lines.begin(), [](const Evidence& each) {
+      Line line = each.sum;
+      line.offered += each.socket_bytes;
+      return line;
+    });
+    if (stayed_under_cap(lines))
+      evidence.sum.dropped[kBurst] += std::exchange(evidence.sum.dropped[kOverCap], 0);
+
+    if (!std::ranges::all_of(seconds, &Evidence::has_all_ceilings)) continue;
+    for (auto& [ceiling, line] : evidence.ceilings) {
+      std::ranges::transform(seconds, lines.begin(), [ceiling](const Evidence& each) {
+        return each.ceilings.contains(ceiling) ? each.ceilings.at(ceiling) : Line{};
+      });
+      if (!stayed_under_cap(lines)) continue;
+      const std::uint64_t bytes = std::min(line.dropped[kOverCap], evidence.sum.over_ceiling);
+      evidence.sum.over_ceiling -= bytes;
+      evidence.sum.dropped[kBurst] += bytes;
+      excused[ceiling] += bytes;
+    }
+  }
+  return excused;
+}
+
+// Corrects the drops of the group, and those of its ceilings among the `talkers`, by each ceiling's room.
+void judge_ceilings(Timeline& timeline, Direction direction, std::map<Serial, std::uint64_t> excused,
+                    std::vector<Talker>& talkers) {
+  std::map<Serial, std::uint64_t> blamed;
   for (Evidence& evidence : timeline) {
     for (const auto& [ceiling, line] : evidence.ceilings) {
       blamed[ceiling] += blame_ceiling(line, evidence.sum);
@@ -237,8 +274,8 @@ void note_blanks(NodeId server, Span owed, const wire::Answer::Detail& detail, B
   }
   blanks.add(server, Blank::Kind::kNotRecorded, {reached, owed.until});
   for (const wire::Spell& spell : detail.spells()) {
-    if (spell.averaged())
-      blanks.add(server, Blank::Kind::kAveraged, {spell.from(), std::min(spell.until(), owed.until)});
+    const Span averaged{std::max(spell.from(), owed.from), std::min(spell.until(), owed.until)};
+    if (spell.averaged()) blanks.add(server, Blank::Kind::kAveraged, averaged);
   }
 }
 
@@ -294,6 +331,20 @@ std::vector<Talker> talkers_in(const Answers& answers, Direction direction) {
   }
   for (Talker& talker : talkers) talker.key = key_of(0, direction);  // All are of one group.
   return talkers;
+}
+
+Timeline timeline_of(Span span, const Answers& answers, Direction direction, std::size_t most_ceilings,
+                     std::vector<Carrier>& carriers) {
+  Timeline timeline(span.length());
+  for (const auto& [node, heard] : answers) {
+    if (node.role == Role::kServer) {
+      add_server(node.index, heard.answer.detail(), direction, span, timeline, carriers);
+      add_ceilings(heard.answer.detail(), direction, most_ceilings, span, timeline);
+    } else {
+      add_strandings(heard.answer.detail(), direction, span, timeline);
+    }
+  }
+  return timeline;
 }
 
 }  // namespace
@@ -358,7 +409,7 @@ Traffic attribute(const Line& sum, std::uint64_t socket_bytes, bool stranded) {
                                                  std::exchange(labelled.dropped_by(Cause::kOverCap), 0);
   }
 
-  std::uint64_t room = minus(cap_bytes(sum), passed_bytes(sum));
+  std::uint64_t room = minus(cap_bytes(sum), sum.passed());
   Traffic traffic{.offered = sum.offered + sum.refused_elsewhere + socket_bytes,
                   .forwarded = sum.forwarded,
                   .marked = sum.marked,
@@ -390,20 +441,22 @@ Explanation explain(Span span, const std::vector<NodeId>& asked, const Answers& 
 
   const bool complete = std::ranges::none_of(
       explanation.blanks, [](const Blank& blank) { return blank.node.role == Role::kServer; });
+  // The seconds after the span may be yet to come, and count for as much as is known of them.
+  const Span wide = with_seconds_around(explanation.span);
+  Blanks so_far;
+  find_blanks({wide.from, span.until}, asked, answers, accounts, so_far);
   for (const Direction direction : {Direction::kIngress, Direction::kEgress}) {
     ExplainedDirection& explained = explanation.directions[static_cast<std::size_t>(direction)];
-    Timeline timeline(explanation.span.length());
-    for (const auto& [node, heard] : answers) {
-      if (node.role == Role::kServer) {
-        add_server(node.index, heard.answer.detail(), direction, explanation.span, timeline,
-                   explained.carriers);
-        add_ceilings(heard.answer.detail(), direction, explanation.span, timeline);
-      } else {
-        add_strandings(heard.answer.detail(), direction, explanation.span, timeline);
-      }
+    Timeline timeline =
+        timeline_of(explanation.span, answers, direction, ceilings_in_answer(span), explained.carriers);
+    std::vector<Carrier> unused;
+    Timeline around = timeline_of(wide, answers, direction, ceilings_in_answer(span), unused);
+    for (const Span lacking : so_far.lacking) {
+      for (Second second = lacking.from; second < lacking.until; ++second)
+        around[second - wide.from].has_all_servers = false;
     }
     std::vector<Talker> talkers = talkers_in(answers, direction);
-    judge_ceilings(timeline, direction, talkers);
+    judge_ceilings(timeline, direction, excuse_bursts(around, timeline), talkers);
     conclude(timeline, complete, explained);
     explained.talkers = rank(std::move(talkers), explained.total.forwarded);
     explained.other_groups = other_groups_in(timeline);

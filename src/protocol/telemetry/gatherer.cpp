@@ -26,7 +26,8 @@ void Gatherer::receive(Instant now, NodeId from, const wire::TelemetryMessage& m
   if (found == calls_.end() || found->second.unanswered.questions.erase(from) == 0) return;
   found->second.answers[from] = {now, message.answer()};
   const Inquiry& rest = found->second.unanswered;
-  if (!awaits_somebody(rest) || (rest.suffices && rest.suffices(message.answer()))) finish(now, found->first);
+  if (!awaits_somebody(rest) || (rest.suffices && rest.suffices(found->second.answers)))
+    finish(now, found->first);
 }
 
 void Gatherer::tick(Instant now) {

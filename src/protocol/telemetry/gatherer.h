@@ -22,7 +22,7 @@ struct Inquiry {
   std::set<NodeId> optional;  // Asked, but not waited for, as they seem to be down.
   Duration timeout = 700ms;
   Duration repeat_after = 250ms;
-  std::function<bool(const wire::Answer&)> suffices;  // If given, such an answer ends the wait.
+  std::function<bool(const Answers&)> suffices;  // If given, such answers end the wait.
 };
 
 // Asks several nodes a question each, and hands over whatever answers come in time.

@@ -37,6 +37,10 @@ std::uint64_t Line::all_dropped() const {
   return std::reduce(dropped.begin(), dropped.end(), over_ceiling + too_big + unsent);
 }
 
+std::uint64_t Line::passed() const {
+  return forwarded - std::min(forwarded, shadow ? all_dropped() - too_big - unsent : 0);
+}
+
 void Line::add(const Line& other) {
   offered += other.offered;
   forwarded += other.forwarded;

@@ -81,6 +81,7 @@ struct Line {
 
   bool operator==(const Line&) const = default;
   [[nodiscard]] std::uint64_t all_dropped() const;
+  [[nodiscard]] std::uint64_t passed() const;  // What enforcing lets through, in shadow mode too.
 
   // Adds the other's bytes and slice, and keeps the more generous setting.
   void add(const Line& other);

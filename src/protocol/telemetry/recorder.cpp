@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "telemetry/backlog.h"
+#include "telemetry/bursts.h"
 #include "telemetry/busiest.h"
 #include "telemetry/ceilings.h"
 #include "telemetry/roster_check.h"
@@ -17,10 +18,8 @@ constexpr Duration kStartingTime = 50ms;  // No server has a lease and a table s
 constexpr Duration kFirstUrgingGap = 200ms;
 constexpr Duration kLongestUrgingGap = 30s;
 constexpr Duration kClockPatience = 20s;  // For the region's clock to move past a record that lies ahead.
-constexpr Second kMostMisfiled = 5;       // It asks for the time that often.
 constexpr std::size_t kPeersToldAtOnce = 16;
 constexpr std::size_t kMostUnfiledLines = 200'000;
-constexpr Second kCeilingLinesPerAnswer = 8192;  // In each direction.
 
 // Takes one of `parts` even parts out of `count`, rounded up, so that the last part leaves nothing.
 std::uint64_t take_one_of(std::uint64_t parts, std::uint64_t& count) {
@@ -66,6 +65,22 @@ Sample take_part(Sample& rest, std::uint64_t parts, std::uint64_t billed_parts) 
     part.talkers.push_back(talker);
   }
   return part;
+}
+
+void add_earlier(Sample& sample, const Sample& earlier) {
+  sample.lines.insert(sample.lines.begin(), earlier.lines.begin(), earlier.lines.end());
+  if (!sample.between_groups) {
+    sample.between_groups = earlier.between_groups;
+  } else if (earlier.between_groups) {
+    sample.between_groups->add(*earlier.between_groups);
+  }
+  sample.ceilings.insert(sample.ceilings.begin(), earlier.ceilings.begin(), earlier.ceilings.end());
+  sample.talkers.insert(sample.talkers.begin(), earlier.talkers.begin(), earlier.talkers.end());
+  sample.incomplete = sample.incomplete || earlier.incomplete;
+  if (sample.condition.lease_state == LeaseState::kLeased)
+    sample.condition.lease_state = earlier.condition.lease_state;
+  sample.condition.received_packets += earlier.condition.received_packets;
+  sample.condition.socket_dropped_packets += earlier.condition.socket_dropped_packets;
 }
 
 }  // namespace
@@ -134,6 +149,8 @@ void Recorder::tick(Instant now) {
   gatherer_.tick(now);
   if (clock_.is_set()) timed_at_ = std::min(timed_at_, now);
   if (now >= resumes_at()) resume(now);
+  if (before_pause_ && clock_.has_leapt() && now >= next_sample())
+    record(now, *std::exchange(before_pause_, std::nullopt));
   if (now < next_urging_) return;
   const bool ignored =
       urging_gap_ > Duration{} && !majority_has_booked(std::min(owed_until_, running_since_ + 1));
@@ -219,7 +236,14 @@ void Recorder::resume(Instant now) {
   next_urging_ = now;
 }
 
+void Recorder::note_pause(Instant now, Sample before) {
+  if (before_pause_) add_earlier(before, *before_pause_);
+  before_pause_ = std::move(before);
+  clock_.hurry(now);
+}
+
 void Recorder::record(Instant taken, Sample sample) {
+  if (before_pause_) add_earlier(sample, *std::exchange(before_pause_, std::nullopt));
   if (!resumed_) return hold(taken, std::move(sample));
   const Second now = clock_.second_at(taken);
   const Second interval = interval_of(statements_.until());
@@ -238,10 +262,11 @@ void Recorder::record(Instant taken, Sample sample) {
   // A server that could not even be sampled at its interval's end has forwarded nothing since.
   const Second billed_until = interval_of(statements_.until()) + kInterval;
   // One whose clock stood still has filed some traffic too early, before it found out.
-  const bool misfiled = clock_.take_leap() && now > billed_until;
+  const Second unchecked = clock_.take_leap();
+  const Second misfiled_after = interval_of(statements_.until() - unchecked) + kInterval;
   if (sample.condition.lease_state == LeaseState::kGrace) clock_.hurry(taken);
   for (Second left = seconds; left > 0; --left) {
-    if (sample.incomplete || (misfiled && left <= kMostMisfiled && statements_.until() >= billed_until))
+    if (sample.incomplete || (left <= unchecked && statements_.until() >= misfiled_after))
       statements_.doubt_next();
     record_second(take_part(sample, left, std::clamp<Second>(billed_until - statements_.until(), 1, left)));
   }
@@ -321,11 +346,11 @@ wire::Answer Recorder::detail(const wire::Question::Detail& question) {
   std::vector<Line> history;
   std::vector<Line> ceilings;
   std::vector<Talker> talkers;
-  for (wire::Spell& spell : log_.spells(span)) {
+  for (wire::Spell& spell : log_.spells(with_seconds_around(span))) {
     for (Second second = spell.from(); second < spell.until(); ++second) {
       std::vector<Line> lines = log_.lines(second, keys);
       std::vector<Line> inside = log_.ceilings(second, keys);
-      thin_ceilings(inside, kCeilingLinesPerAnswer / std::max<Second>(span.length(), 1), lines);
+      thin_ceilings(inside, ceilings_in_answer(span), lines);
       const auto by_second = [second](Line line) {
         line.key = key_of(second, direction_in(line.key));
         return line;

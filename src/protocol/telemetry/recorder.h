@@ -38,6 +38,10 @@ class Recorder {
   [[nodiscard]] Instant next_sample() const;
   void record(Instant taken, Sample sample);
 
+  // Its clock may have stood still, and `before` is the traffic until it found out. If the region's clock has
+  // moved on, that goes to the time before the pause, and all that follows to the time after it.
+  void note_pause(Instant now, Sample before);
+
   // A sample must be taken then, even if it cannot be recorded until later, and so at each interval's end.
   [[nodiscard]] Instant interval_end() const;
 
@@ -85,6 +89,7 @@ class Recorder {
   Instant next_unfiled_ = kNever;
   std::deque<Unfiled> unfiled_;
   std::size_t unfiled_lines_ = 0;
+  std::optional<Sample> before_pause_;
 
   // The replicas' next question may come too late for a server that is about to exit or leave the roster, and
   // they must know of a run before its disk can be lost. So it urges them until they have booked this far.

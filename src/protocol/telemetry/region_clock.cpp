@@ -15,6 +15,7 @@ constexpr Duration kMostWallDisagreement = 1s;
 constexpr std::size_t kPeersAsked =
     3;  // In each round, by a server that the replicas have not told the time.
 constexpr std::size_t kServersAsked = 8;  // In each round, by a replica that has the time.
+constexpr Duration kLeap = 1s;
 constexpr int kRoundsToCatchUp = 3;
 constexpr Duration kLatecomersTime = 1h;
 
@@ -59,7 +60,8 @@ struct RegionClock::Round {
   std::map<NodeId, Duration>
       recorded;  // The offsets that would put the clock at the ends of those servers' records.
   std::size_t replicas = 0;
-  std::size_t replicas_with_time = 0;  // Of the others.
+  std::set<NodeId> latecomers;  // That the others wait for.
+  Instant latecomers_until = kLongAgo;
   Second recorded_until = 0;
 
   [[nodiscard]] std::vector<Reading> all_readings() const {
@@ -92,14 +94,19 @@ void RegionClock::tick(Instant now) {
   // A repeated question would spoil the round trip.
   Inquiry inquiry{.timeout = kRoundTimeout, .repeat_after = kRoundInterval};
   for (const NodeId replica : replicas_) inquiry.questions[replica].mutable_time();
-  std::size_t servers = (hurries && rounds_ > 0) || lacks_majority_ ? kPeersAsked : 0;
+  std::size_t servers = (hurries && rounds_ > 0) || asks_peers_ ? kPeersAsked : 0;
   if (self_.role == Role::kAllocator) servers = is_set() ? kServersAsked : servers_.size();
   for (std::size_t each = 0; each < std::min(servers, servers_.size()); ++each)
     inquiry.questions[servers_[(self_.index + rounds_ * servers + each) % servers_.size()]].mutable_time();
   if (now >= latecomers_until_) latecomers_.clear();
   for (const NodeId server : latecomers_) inquiry.questions[server].mutable_time();
-  if (hurries) {
-    inquiry.suffices = [](const wire::Answer& answer) { return answer.time().region_micros() != 0; };
+  if (self_.role == Role::kServer) {
+    inquiry.suffices = [this, asked = now](const Answers& answers) {
+      const std::vector<Reading> readings = tally(asked, answers).all_readings();
+      if (!is_set()) return !readings.empty();
+      const auto is_ahead = [this](const Reading& reading) { return reading.offset > *offset_ + kLeap; };
+      return std::ranges::count_if(readings, is_ahead) >= 2;
+    };
   }
   ++rounds_;
   inquiry.questions.erase(self_);
@@ -138,7 +145,8 @@ RegionClock::Round RegionClock::tally(Instant asked, const Answers& answers) con
     }
     round.wall.push_back({micros(time.wall_micros()) - midway, error});
     round.replicas += node.role == Role::kAllocator ? 1 : 0;
-    round.replicas_with_time += node.role == Role::kAllocator && time.region_micros() != 0 ? 1 : 0;
+    for (const std::uint32_t server : time.latecomers()) round.latecomers.insert(server_id(server));
+    round.latecomers_until = std::max(round.latecomers_until, asked + micros(time.latecomers_micros()));
     round.recorded_until = std::max(round.recorded_until, time.recorded_until());
   }
   return round;
@@ -149,6 +157,7 @@ void RegionClock::set(Instant now, Duration offset) {
   set_ = true;
   if (self_.role == Role::kAllocator) latecomers_ = {servers_.begin(), servers_.end()};
   latecomers_until_ = now + kLatecomersTime;
+  checked_at_ = now;
   if (recorded_until_ == 0) first_timed_ = second_at(now);
 }
 
@@ -157,12 +166,14 @@ void RegionClock::follow_replicas(Instant now, const Round& round) {
     if (!round.region.empty()) set(now, median(round.region).offset);
     return;
   }
-  const auto move_to = [this](Duration offset) {
-    leapt_ = leapt_ || offset > *offset_ + 1s;
+  const Duration unchecked = std::max(now - checked_at_, kRoundInterval);
+  if (round.all_readings().size() >= std::min<std::size_t>(2, replicas_.size())) checked_at_ = now;
+  const auto move_to = [&](Duration offset) {
+    if (offset > *offset_ + kLeap) behind_for_ = std::max<Second>(behind_for_, unchecked / 1s);
     offset_ = offset;
   };
-  lacks_majority_ = round.region.size() <= replicas_.size() / 2;
-  if (lacks_majority_) {
+  asks_peers_ = round.region.size() <= replicas_.size() / 2;
+  if (asks_peers_) {
     std::vector<Reading> all = round.all_readings();
     all.push_back({*offset_, {}});
     const Reading latest = latest_vouched(std::move(all), {wall_offset_, {}});
@@ -180,8 +191,8 @@ void RegionClock::follow_replicas(Instant now, const Round& round) {
 void RegionClock::start_replica(Instant now, const Round& round) {
   if (!round.region.empty()) {
     set(now, median(round.region).offset);
-    // After a cold start, the majority that had the time first watches for those.
-    if (round.replicas_with_time > replicas_.size() / 2) latecomers_.clear();
+    std::erase_if(latecomers_, [&](NodeId server) { return !round.latecomers.contains(server); });
+    latecomers_until_ = std::min(latecomers_until_, round.latecomers_until);
     return;
   }
   if (round.replicas <= replicas_.size() / 2) return;
@@ -224,6 +235,8 @@ wire::Answer RegionClock::answer(Instant now) const {
   time.set_wall_micros(to_micros(now + wall_offset_));
   time.set_recorded_until(recorded_until_);
   time.set_first_timed(first_timed_);
+  for (const NodeId server : latecomers_) time.add_latecomers(server.index);
+  if (!latecomers_.empty()) time.set_latecomers_micros((latecomers_until_ - now) / 1us);
   return answer;
 }
 

@@ -34,10 +34,13 @@ class RegionClock {
   // The monotonic clock may have stood still.
   void hurry(Instant now) {
     if (is_set()) next_round_ = now;
+    asks_peers_ = true;
   }
 
-  // Whether a server has found itself over a second behind since the last call.
-  [[nodiscard]] bool take_leap() { return std::exchange(leapt_, false); }
+  // If a server has found itself over a second behind since the last call, for how many seconds it may have
+  // been. Otherwise 0.
+  [[nodiscard]] Second take_leap() { return std::exchange(behind_for_, 0); }
+  [[nodiscard]] bool has_leapt() const { return behind_for_ != 0; }
 
   void tick(Instant now);
   [[nodiscard]] Instant next_deadline() const { return next_round_; }
@@ -73,11 +76,12 @@ class RegionClock {
   bool set_ = false;
   Second first_timed_ = 0;
   std::size_t rounds_ = 0;
-  bool leapt_ = false;
-  bool lacks_majority_ = false;  // In a server's last round.
-  int rounds_ahead_ = 0;         // In a row, of a server that the replicas are far behind.
-  // Servers that a replica had when it got the time, and whose records it has not yet seen to lie behind
-  // that.
+  Second behind_for_ = 0;
+  Instant checked_at_;  // A server's last round that others with the time answered.
+  bool asks_peers_ = false;
+  int rounds_ahead_ = 0;  // In a row, of a server that the replicas are far behind.
+  // Servers that the region had at its cold start, and whose records this replica has not yet seen to lie
+  // behind the clock.
   std::set<NodeId> latecomers_;
   Instant latecomers_until_ = kLongAgo;
   Instant next_round_ = kNever;

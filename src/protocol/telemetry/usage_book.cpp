@@ -296,6 +296,11 @@ Coverage UsageBook::coverage(Second start) {
   return Coverage(*columns);
 }
 
+KeyRange UsageBook::page_of(Key key) {
+  const Key first = key - key % kKeysPerPage;
+  return {first, first + kKeysPerPage - 1};
+}
+
 // The checksums are kept apart, so that they also show a page that is missing or in another's place. Earlier
 // releases store none, and may have rewritten a page after a downgrade.
 Tallies UsageBook::tallies(Second start, KeyRange keys) {
@@ -377,7 +382,7 @@ void UsageBook::prune(Second now) {
 void UsageBook::add_tallies(Second start, const Tallies& more) {
   for (auto it = more.begin(); it != more.end();) {
     const Key page = it->first / kKeysPerPage;
-    const KeyRange keys{page * kKeysPerPage, (page + 1) * kKeysPerPage - 1};
+    const KeyRange keys = page_of(it->first);
     Tallies sums = tallies(start, keys);
     for (; it != more.end() && keys.contains(it->first); ++it) sums[it->first] += it->second;
     const std::string stored = seal(to_wire(sums).SerializeAsString());

@@ -78,6 +78,7 @@ class UsageBook {
 
   [[nodiscard]] Coverage coverage(Second start);
   [[nodiscard]] Tallies tallies(Second start, KeyRange keys = {});
+  [[nodiscard]] static KeyRange page_of(Key key);  // Reading these costs no more than reading one.
   [[nodiscard]] wire::Answer::Inventory inventory(Second from);
   [[nodiscard]] std::int64_t digest(Second start);
 
@@ -92,6 +93,8 @@ class UsageBook {
   [[nodiscard]] std::int64_t name_count();
   // Whether it has failed to store names, or has usage of a group that is newer than all that it can name.
   [[nodiscard]] bool has_missed_names();
+  // Each serial without a name, and a time by which its group was gone, or 0.
+  [[nodiscard]] std::map<Serial, Second> nameless();
   [[nodiscard]] std::uint64_t stand_ins_made() const { return stand_ins_made_; }
   [[nodiscard]] std::vector<NamedGroup> groups_after(Serial after, std::size_t limit);
   [[nodiscard]] std::vector<Serial> serials_named(const std::string& name);

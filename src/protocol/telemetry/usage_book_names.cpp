@@ -148,6 +148,14 @@ bool UsageBook::has_missed_names() {
   return names_refused_ || name_of(newest) == stand_in_for(newest);
 }
 
+std::map<Serial, Second> UsageBook::nameless() {
+  std::map<Serial, Second> gone_by;
+  Rows rows = database_.query(
+      "SELECT serial, second FROM names LEFT JOIN deletions USING (serial) WHERE name >= '#' AND name < '$'");
+  while (rows.next()) gone_by[rows.integer(0)] = rows.integer(1);
+  return gone_by;
+}
+
 std::int64_t UsageBook::name_count() {
   return database_.integer("SELECT count(*) FROM names") -
          database_.integer("SELECT count(*) FROM names WHERE name >= '#' AND name < '$'");

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <numeric>
 
+#include "consensus/history.h"
+
 namespace tidegate::telemetry {
 namespace {
 
@@ -59,6 +61,40 @@ IntervalState state_of(Second start, const Coverage& coverage, const Accounts& a
   return state;
 }
 
+// Bytes under a lost region's serials that no backup has named. Any group that was numbered in another
+// stretch may be the same customer's, created again.
+class Orphans {
+ public:
+  Orphans(UsageBook& book, const std::vector<NamedGroup>& groups) : book_(book) {
+    std::set<Serial> stretches;
+    for (const NamedGroup& group : groups) {
+      if (group.name != stand_in_for(group.serial))
+        stretches.insert(group.serial / consensus::kSerialStretch);
+    }
+    for (const auto& [serial, gone_by] : book.nameless()) {
+      if (stretches.size() == stretches.count(serial / consensus::kSerialStretch)) continue;
+      gone_by_[serial] = gone_by == 0 ? std::numeric_limits<Second>::max() : gone_by;
+    }
+  }
+
+  // Intervals must be asked for in order.
+  bool are_in(Second start) {
+    std::erase_if(gone_by_, [start](const auto& orphan) { return orphan.second < start; });
+    for (auto next = gone_by_.begin(); next != gone_by_.end();) {
+      const KeyRange page = UsageBook::page_of(key_of(next->first, Direction::kIngress));
+      for (const auto& [key, bytes] : book_.tallies(start, page)) {
+        if (gone_by_.contains(serial_of(key))) return true;
+      }
+      next = gone_by_.upper_bound(serial_of(page.last));
+    }
+    return false;
+  }
+
+ private:
+  UsageBook& book_;
+  std::map<Serial, Second> gone_by_;
+};
+
 void append_bytes(const Tallies& tallies, std::vector<GroupUsage>& groups) {
   auto next = tallies.begin();
   for (GroupUsage& usage : groups) {
@@ -86,16 +122,17 @@ UsageReport report_usage(UsageBook& book, const UsageQuery& query, const Answers
   const KeyRange keys = keys_of(query.groups.front().serial, query.groups.back().serial);
 
   const Span held = book.held(query.span, accounts, query.horizon);
+  Orphans orphans(book, query.groups);
 
   UsageReport report;
   for (const NamedGroup& group : query.groups) report.groups.push_back({.group = group});
   for (Second start = held.from; start < held.until; start += kInterval) {
     Tallies tallies = book.tallies(start, keys);
     const auto preview = previewed.find(start);
-    if (preview == previewed.end()) {
-      report.intervals.push_back(state_of(start, book.coverage(start), accounts, query));
-    } else {
-      report.intervals.push_back(state_of(start, preview->second.coverage, accounts, query));
+    Coverage coverage = preview == previewed.end() ? book.coverage(start) : preview->second.coverage;
+    if (orphans.are_in(start)) coverage = {};
+    report.intervals.push_back(state_of(start, coverage, accounts, query));
+    if (preview != previewed.end()) {
       for (const auto& [key, bytes] : preview->second.unbooked) tallies[key] += bytes;
     }
     append_bytes(tallies, report.groups);

@@ -106,7 +106,9 @@ Instant ServerHost::flush() {
     exit_at_ = now + kUsagePatience;
     monitor_->finish([this] { exit_at_ = kLongAgo; });
   }
+  const std::uint64_t revocations = status_.counters.revocations;
   status_ = node_->status(now);
+  if (status_.counters.revocations != revocations) monitor_->note_pause();
   if (status_.lease_state != lease_state_ || status_.ready != ready_) {
     spdlog::info("{}, {}", to_string(status_.lease_state), status_.ready ? "ready" : "not ready");
     lease_state_ = status_.lease_state;

@@ -60,6 +60,9 @@ class Monitor {
     return absl::OkStatus();
   }
 
+  // A server has just found that its clock may have stood still.
+  virtual void note_pause() {}
+
   // Closes a server's usage record in a planned stop, so that its absence is not marked as a gap. Call it
   // once the node has left, and keep the node's thread running until `done` is called there, or for a second.
   virtual void finish(std::function<void()> done) { done(); }  // NOLINT(performance-unnecessary-value-param)

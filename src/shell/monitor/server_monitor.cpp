@@ -83,6 +83,16 @@ class ServerMonitor final : public Monitor {
          }});
   }
 
+  void note_pause() override {
+    worker_.visit_node(
+        [this](Instant now, ServerNode& node) { return look_at(now, node, harvested_at_ != kNever); },
+        [this](Instant, const Look& seen) {
+          if (!seen.harvest) return;
+          telemetry::Sample sample = take_sample(seen, /*exiting=*/false);
+          if (keeper_.core() != nullptr) keeper_.core()->note_pause(seen.at, std::move(sample));
+        });
+  }
+
   // The last sample does not wait for the monitor's thread: on a stuck disk, that comes back only after the
   // node's has stopped.
   void finish(std::function<void()> done) override {
@@ -186,6 +196,11 @@ class ServerMonitor final : public Monitor {
   }
 
   void record(const Look& seen, bool exiting = false) {
+    telemetry::Sample sample = take_sample(seen, exiting);
+    if (telemetry::Recorder* recorder = keeper_.core()) recorder->record(seen.at, std::move(sample));
+  }
+
+  telemetry::Sample take_sample(const Look& seen, bool exiting) {
     ++recorded_;
     telemetry::Sample sample = sample_of(*seen.harvest);
     sample.condition = condition_since_last_sample(seen);
@@ -197,7 +212,7 @@ class ServerMonitor final : public Monitor {
         seen.status.counters.unpoliced_packets > last_sampled_.status.counters.unpoliced_packets;
     totals_.add_second(sample.lines);
     last_sampled_ = {.at = seen.at, .status = seen.status, .counters = seen.counters};
-    if (telemetry::Recorder* recorder = keeper_.core()) recorder->record(seen.at, std::move(sample));
+    return sample;
   }
 
   [[nodiscard]] telemetry::Condition condition_since_last_sample(const Look& seen) const {

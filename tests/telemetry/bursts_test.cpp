@@ -1,0 +1,114 @@
+#include <gmock/gmock.h>
+
+#include "telemetry/ceilings.h"
+#include "telemetry/fake_region.h"
+
+namespace tidegate::telemetry {
+namespace {
+
+constexpr Key kAcme = key_of(1, Direction::kIngress);
+constexpr std::uint64_t kPercent = 100'000;  // Of the cap.
+
+// The owner calls a cap full within a burst of a tenth of a second, and servers label their drops by that.
+class BurstTest : public testing::Test {
+ protected:
+  struct Percent {
+    std::uint64_t forwarded = 0;
+    std::uint64_t dropped = 0;
+  };
+
+  BurstTest() { region.run(500ms); }
+
+  static Line labelled_over_cap(Percent second) {
+    Line line = passing(kAcme, second.forwarded * kPercent);
+    line.dropped[static_cast<std::size_t>(DropCause::kOverCap)] = second.dropped * kPercent;
+    line.offered += line.all_dropped();
+    return line;
+  }
+
+  // With quiet seconds on either side.
+  Span play(const std::vector<Percent>& seconds, Serial ceiling = 0) {
+    region.run(3s);
+    const Second from = region.now();
+    for (const Percent second : seconds) {
+      Line line = labelled_over_cap(second);
+      if (ceiling != 0) {
+        line.ceiling = ceiling;
+        region.offer_ceiling(server_id(0), line);
+        region.offer(server_id(0), Talker{.key = kAcme, .ceiling = ceiling, .dropped = line.all_dropped()});
+        line = {.key = kAcme,
+                .offered = line.offered,
+                .forwarded = line.forwarded,
+                .cap = kUnlimited,
+                .over_ceiling = line.all_dropped()};
+      }
+      region.offer(server_id(0), line);
+      region.run(1s);
+      region.stop_traffic(server_id(0));
+    }
+    const Second until = region.now();
+    region.run(3s);
+    return {from, until};
+  }
+
+  ExplainedDirection ingress(Span span) { return region.explain(0, 1, span).directions[0]; }
+  std::uint64_t percent(Span span, Cause cause) { return ingress(span).total.dropped_by(cause) / kPercent; }
+
+  FakeRegion region{4, 3};
+};
+
+TEST_F(BurstTest, ALoneBurstUnderTheCapIsNotOverIt) {
+  EXPECT_EQ(percent(play({{30, 30}}), Cause::kBurst), 30);
+  EXPECT_EQ(percent(play({{15, 20}, {15, 10}}), Cause::kBurst), 30);
+}
+
+TEST_F(BurstTest, NorIsOneInTheNewestSecond) {
+  region.offer(server_id(0), labelled_over_cap({30, 30}));
+  region.run(1s);
+  EXPECT_EQ(percent({region.now() - 1, region.now()}, Cause::kBurst), 30);
+}
+
+TEST_F(BurstTest, NorAreBurstsInEverySecond) {
+  EXPECT_EQ(percent(play({{40, 40}, {40, 40}, {40, 40}, {40, 40}}), Cause::kBurst), 160);
+}
+
+TEST_F(BurstTest, TheFirstAndLastSecondsOfAFloodAreOverTheCapInAWindowOfTheirOwn) {
+  const Span flood = play({{30, 30}, {100, 100}, {30, 30}});
+  EXPECT_EQ(percent(flood, Cause::kOverCap), 160);
+  EXPECT_EQ(percent({flood.from, flood.from + 1}, Cause::kOverCap), 30);
+  EXPECT_EQ(percent({flood.until - 1, flood.until}, Cause::kOverCap), 30);
+  EXPECT_EQ(ingress({flood.from, flood.from + 1}).total.offered, 60 * kPercent);
+}
+
+TEST_F(BurstTest, AFloodThatTwoSecondsShareIsOverTheCap) {
+  EXPECT_EQ(percent(play({{50, 25}, {50, 25}}), Cause::kOverCap), 50);
+}
+
+TEST_F(BurstTest, SoIsASenderThatKeepsTheCapFullAndBacksOff) {
+  EXPECT_EQ(percent(play({{95, 2}, {85, 2}, {95, 2}, {95, 2}}), Cause::kOverCap), 8);
+}
+
+TEST_F(BurstTest, TheLabelStandsIfAServerThatMayHaveHadTheRestIsMissing) {
+  const Span burst = play({{30, 30}});
+  region.kill(server_id(1));
+  EXPECT_EQ(percent(burst, Cause::kOverCap), 30);
+}
+
+TEST_F(BurstTest, ACeilingIsJudgedLikeACap) {
+  const Span burst = play({{30, 30}}, /*ceiling=*/2);
+  EXPECT_EQ(percent(burst, Cause::kBurst), 30);
+  EXPECT_THAT(ingress(burst).talkers.ceilings, testing::IsEmpty());
+  EXPECT_EQ(percent(play({{30, 30}, {100, 100}, {30, 30}}, /*ceiling=*/2), Cause::kOverCeiling), 160);
+}
+
+TEST_F(BurstTest, ACeilingsLabelStandsIfAServerMayHaveLeftItOut) {
+  for (Serial ceiling = 2; ceiling <= 2 + kMostCeilingLines; ++ceiling) {
+    Line line = passing(kAcme, (50 + ceiling) * kPercent);
+    line.ceiling = ceiling;
+    region.offer_ceiling(server_id(1), line);
+  }
+  EXPECT_EQ(percent(play({{30, 30}}, /*ceiling=*/2), Cause::kOverCeiling), 30);
+}
+
+}  // namespace
+}  // namespace tidegate::telemetry
