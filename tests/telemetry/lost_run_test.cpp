@@ -173,7 +173,8 @@ class NewRegionTest : public LostRunTest {
     run_into_next_interval(10);
   }
 
-  const Serial kNewSerial = consensus::leap(0, consensus::kSerialStretch, FakeRegion::kStart * 1000) + 1;
+  static constexpr Serial kNewSerial =
+      consensus::leap(0, consensus::kSerialStretch, FakeRegion::kStart * 1000) + 1;
 };
 
 // A client created the group again before the restore, or the backup lacked it. Either way it has a new

@@ -33,7 +33,8 @@ class RegionClock {
 
   // The monotonic clock may have stood still.
   void hurry(Instant now) {
-    if (is_set()) next_round_ = now;
+    if (!is_set()) return;
+    next_round_ = now;
     asks_peers_ = true;
   }
 
