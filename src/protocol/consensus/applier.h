@@ -22,9 +22,12 @@ class Applier {
   void tick(Instant now);
   [[nodiscard]] Instant next_deadline() const;
 
-  // Saves a snapshot from another replica and jumps to it. Ignored unless can_install().
+  // Jumps to a snapshot from another replica, and then saves it. Ignored unless can_install().
   void install(Instant now, Blob snapshot);
   [[nodiscard]] bool can_install(Instant now) const { return !busy_ && !to_restore_ && now >= retry_at_; }
+
+  // The one on disk cannot be read, so the present state takes its place.
+  void replace_snapshot(Instant now);
 
   // The present state, sealed.
   void export_state(Replica::Result done);
@@ -56,7 +59,7 @@ class Applier {
   [[nodiscard]] std::size_t apply_next_command();
   void take_snapshot();
   void decode(Blob snapshot, bool from_disk);
-  void save(Blob snapshot, const wire::SnapshotHeader& header, std::function<void()> then);
+  void save(Blob snapshot, const wire::SnapshotHeader& header, std::size_t covered_bytes);
   void restore(Decoding decoding);
   [[nodiscard]] bool can_apply() const;
   [[nodiscard]] Instant snapshot_due_at() const;
@@ -73,6 +76,8 @@ class Applier {
   Instant applied_at_ = kLongAgo;
   Blob to_restore_;    // From the disk, until the first tick.
   bool busy_ = false;  // With a snapshot. One at a time, so an older one never replaces a newer.
+  bool must_replace_ = false;
+  Instant replaced_at_ = kLongAgo;
   std::size_t snapshot_bytes_ = 0;
   std::size_t bytes_since_snapshot_ = 0;
   Instant retry_at_ = kLongAgo;

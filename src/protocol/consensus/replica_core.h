@@ -38,6 +38,7 @@ class Replica::Core {
 
   void backup(Instant now, Result done);
   [[nodiscard]] News& news() { return news_; }
+  void set_may_promote(bool may_promote) { may_promote_ = may_promote; }
   void set_well_placed(bool well_placed) {
     well_placed_ = well_placed;
     placed_well_since_making_way_ |= well_placed;
@@ -73,7 +74,7 @@ class Replica::Core {
   void serve_calls(Instant now);
   void become_current(Instant now);
   void note_failure();
-  [[nodiscard]] bool catches_up_alone() const { return !current_ && !leader(); }
+  [[nodiscard]] bool catches_up_alone() const { return !current_ && (!leader() || log_.awaiting_sync()); }
   [[nodiscard]] std::set<NodeIndex> healthy() const;
   [[nodiscard]] std::string problem() const;
   [[nodiscard]] std::string explain_delay() const;
@@ -106,6 +107,7 @@ class Replica::Core {
   bool finishing_replica_change_ = false;
   Instant stop_by_ = kNever;
 
+  bool may_promote_ = true;
   bool well_placed_ = false;
   Instant made_way_at_ = kLongAgo;
   Term made_way_in_ = 0;
