@@ -36,7 +36,7 @@ class SmallRegion : public testing::Test {
       wire::Envelope stamped = message;
       visit([&](const auto& node) { node.stamp(stamped); });
       Host& peer = test.hosts.at(to);
-      if (peer.frozen) return;
+      if (peer.frozen || (test.filter && !test.filter(self, to, stamped))) return;
       peer.later([&peer, from = self, stamped] {
         peer.visit([&](auto& node) {
           if (node.admits(peer.test.now, from, stamped)) node.receive(peer.test.now, from, stamped);
@@ -162,6 +162,7 @@ class SmallRegion : public testing::Test {
   const std::vector<NodeId> all{allocators[0], allocators[1], allocators[2],
                                 servers[0],    servers[1],    servers[2]};
   std::size_t snapshot_after_bytes = consensus::ReplicaOptions{}.snapshot_after_bytes;
+  std::function<bool(NodeId from, NodeId to, const wire::Envelope&)> filter;  // False drops it.
   Instant now{1h};
   std::mt19937_64 random{1};
   std::map<NodeId, Host> hosts;

@@ -1,10 +1,11 @@
 #include "config/feed_client.h"
 
 #include <algorithm>
-#include <atomic>
 
 namespace tidegate {
 namespace {
+
+using Incoming = DeltaQueue::Incoming;
 
 // For headless peers, which are rarely more than a moment apart.
 constexpr std::size_t kDeltaBudgetBytes = std::size_t{1} << 20U;
@@ -31,17 +32,6 @@ constexpr int kTriesBeforePeers = 3;
 constexpr Duration kBuiltCheckGap = 1ms;
 
 }  // namespace
-
-struct FeedClient::Incoming {
-  DeltaPieces pieces;
-  wire::Delta delta;  // Empty if they are malformed.
-  std::atomic<bool> parsed = false;
-
-  void parse() {
-    if (!parse_delta(pieces, delta)) delta.Clear();
-    parsed = true;
-  }
-};
 
 FeedClient::FeedClient(NodeId self, const std::vector<NodeId>& seeds, std::uint64_t random, Outbox& outbox,
                        Offload offload, Offload urgent, std::function<void(Instant)> put_in_force)
@@ -76,13 +66,13 @@ void FeedClient::receive(Instant now, NodeId from, const wire::FeedMessage& mess
 
 // A peer that hears that the deltas are gone asks for the tables, so it hears that only if it can have them.
 void FeedClient::on_delta_request(Instant now, NodeId from, const wire::DeltaRequest& request) {
-  if (request.after() >= version()) return;
+  if (request.after() >= version() || is_provisional()) return;
   if (!log_.has_deltas_after(request.after()) && !lender_.is_free_for(now, from)) return;
   for (const wire::Envelope& message : log_.answer(request)) outbox_.send(from, message);
 }
 
 void FeedClient::tick(Instant now) {
-  lender_.tick(now, version());
+  lender_.tick(now, is_provisional() ? 0 : version());
   resume_if_built(now);
   if (resume_from_ || now < ask_again_) return;
   ++unanswered_;
@@ -117,6 +107,7 @@ void FeedClient::look_for_lender() {
 
 // Before its first table a server has no lease to keep and no packet to forward, so it builds that itself.
 void FeedClient::start_download(ConfigVersion version, std::uint64_t edition) {
+  unapplied_.clear();
   download_ = Download{.version = version,
                        .edition = edition,
                        .lender = download_ ? download_->lender : std::nullopt,
@@ -126,22 +117,33 @@ void FeedClient::start_download(ConfigVersion version, std::uint64_t edition) {
 void FeedClient::resume_if_built(Instant now) {
   check_built_at_ = now + kBuiltCheckGap;
   tables_.close_some(update_);
-  if (unapplied_.empty()) tables_.grow_some();
+  if (!unapplied_.is_due()) tables_.grow_some();
   if (!resume_from_) return;
-  if (!unapplied_.empty()) {
+  if (unapplied_.is_due()) {
     apply_some(now);
-    if (unapplied_.empty()) advanced(now, *resume_from_);
+    if (!unapplied_.is_due()) advanced(now, *resume_from_);
   } else if (!download_->tables.busy() && !tables_.changing()) {
     resume(now, *std::exchange(resume_from_, std::nullopt));
   }
 }
 
+void FeedClient::apply_or_gather(Instant now, NodeId source, ConfigVersion newest) {
+  download_.reset();
+  resume_from_.reset();
+  unapplied_.offer(now, fetched(), newest, now >= current_until_);
+  if (!unapplied_.is_due()) return advanced(now, source);
+  resume_from_ = source;
+  resume_if_built(now);
+}
+
 // Stops after a millisecond or two, or at a delta whose table is not ready.
 void FeedClient::apply_some(Instant now) {
-  for (std::size_t weight = 0; !unapplied_.empty() && weight < kLightWeight; unapplied_.pop_front()) {
-    auto& [pieces, delta, parsed] = *unapplied_.front();
-    if (!parsed) return;
+  for (std::size_t weight = 0; weight < kLightWeight; unapplied_.pop(version())) {
+    Incoming* const incoming = unapplied_.next();
+    if (incoming == nullptr) return;
+    auto& [pieces, delta, parsed] = *incoming;
     if (delta.version() != version() + 1) return unapplied_.clear();
+    if (is_provisional()) put_in_force_(now);
     if (!tables_.prepare(delta, update_)) return;
     weight += delta.live().weight() + delta.live().groups_size();
     tables_.open_slots(delta, update_);
@@ -163,7 +165,11 @@ void FeedClient::heard_of(Instant now, NodeId holder, ConfigVersion version) {
   if (version <= this->version()) return;
   ahead_[holder] = version;
   const bool peer = holder.role == Role::kServer;
-  if (ask_again_ == kNever) {
+  if (peer && version <= fetched()) {
+    unapplied_.settle_for(version - this->version());
+    resume_from_ = holder;
+    check_built_at_ = now;
+  } else if (ask_again_ == kNever) {
     ask_again_ = peer ? now : now + kDeltaPatience;
   } else if (peer && !download_ && !assembly_.begun()) {
     // Its pledge is of no use until this server has caught up, and the grace is short.
@@ -172,37 +178,36 @@ void FeedClient::heard_of(Instant now, NodeId holder, ConfigVersion version) {
 }
 
 void FeedClient::on_deltas(Instant now, NodeId from, const wire::DeltaBatch& batch) {
-  if (batch.after() > version() || !unapplied_.empty()) return;
+  const ConfigVersion before = fetched();
+  if (batch.after() > before || unapplied_.is_due()) return;
   if (batch.deltas().empty()) {
-    if (batch.after() == version() && batch.newest() > version()) on_deltas_gone(now, from);
+    if (batch.after() == before && batch.newest() > before) on_deltas_gone(now, from);
     return;
   }
   if (!loaded()) return;
-  for (auto i = version() - batch.after(); i < static_cast<std::size_t>(batch.deltas_size()); ++i) {
+  for (auto i = before - batch.after(); i < static_cast<std::size_t>(batch.deltas_size()); ++i) {
     const auto incoming = std::make_shared<Incoming>(DeltaPieces{batch.deltas(static_cast<int>(i))});
     incoming->parse();
-    if (incoming->delta.version() != version() + 1 + unapplied_.size()) break;
-    unapplied_.push_back(incoming);
+    if (incoming->delta.version() != fetched() + 1) break;
+    unapplied_.add(incoming);
   }
-  if (unapplied_.empty()) return;
+  if (fetched() == before) return;
   ahead_[from] = batch.newest();
-  download_.reset();
-  resume_from_ = from;
-  resume_if_built(now);
+  apply_or_gather(now, from, batch.newest());
 }
 
 void FeedClient::on_piece(Instant now, NodeId from, const wire::DeltaPiece& piece) {
-  if (!loaded() || piece.after() != version() || !unapplied_.empty() || !assembly_.add(piece)) return;
+  if (!loaded() || piece.after() != fetched() || unapplied_.is_due() || !assembly_.add(piece)) return;
   ahead_[from] = piece.newest();
   download_.reset();
   resume_from_.reset();
   unanswered_ = 0;
   ask_again_ = now + kChunkPatience;
   if (assembly_.whole()) {
-    unapplied_.push_back(std::make_shared<Incoming>(assembly_.take()));
-    urgent_([incoming = unapplied_.back()] { incoming->parse(); });
-    resume_from_ = from;
-    resume_if_built(now);
+    const auto incoming = std::make_shared<Incoming>(assembly_.take());
+    unapplied_.add(incoming);
+    urgent_([incoming] { incoming->parse(); });
+    apply_or_gather(now, from, piece.newest());
   } else if (assembly_.first_missing() >= asked_below_) {
     ask(now, from);
   }
@@ -282,7 +287,7 @@ void FeedClient::ask(Instant now, NodeId source) {
                  (begun ? kChunkPatience * std::min(unanswered_, kChunkRetries) + 2 * chunk_time_ : 0s);
   } else {
     wire::DeltaRequest& request = *envelope.mutable_feed()->mutable_delta_request();
-    request.set_after(version());
+    request.set_after(fetched());
     request.set_piece(assembly_.first_missing());
     asked_below_ = end_of_window(request.piece());
     const bool behind = !ahead_.empty() || download_ || assembly_.begun();

@@ -4,7 +4,6 @@
 
 #include <algorithm>
 #include <cstdint>
-#include <deque>
 #include <memory>
 #include <optional>
 #include <utility>
@@ -13,6 +12,7 @@
 #include "base/node_id.h"
 #include "base/time.h"
 #include "config/delta_log.h"
+#include "config/delta_queue.h"
 #include "config/server_tables.h"
 #include "config/table_lender.h"
 #include "wire/outbox.h"
@@ -37,6 +37,13 @@ class FeedClient {
 
   // Call it with every version that a replica or a peer server says that it has.
   void heard_of(Instant now, NodeId holder, ConfigVersion version);
+
+  // From then on the table may have lacked a change for long. See DeltaQueue.
+  void set_current_until(Instant until) { current_until_ = until; }
+
+  // While it is, no packet may go by the table, and version() must not be shown. `put_in_force` is called as
+  // that begins.
+  [[nodiscard]] bool is_provisional() const { return unapplied_.is_provisional(); }
 
   // Loads a snapshot of any version, as at the start. Returns false, and does nothing, while a change is
   // being applied.
@@ -73,8 +80,6 @@ class FeedClient {
     SnapshotLoad tables;
   };
 
-  struct Incoming;
-
   void on_piece(Instant now, NodeId from, const wire::DeltaPiece& piece);
   void on_deltas(Instant now, NodeId from, const wire::DeltaBatch& batch);
   void on_chunk(Instant now, NodeId from, const wire::TableChunk& chunk);
@@ -83,11 +88,13 @@ class FeedClient {
   void look_for_lender();
   void start_download(ConfigVersion version, std::uint64_t edition = 0);
   void resume_if_built(Instant now);
+  void apply_or_gather(Instant now, NodeId source, ConfigVersion newest);
   void apply_some(Instant now);
   void resume(Instant now, NodeId source);
   void ask(Instant now, NodeId source);
   void try_own_replica(NodeId source, wire::Envelope& request);
   void advanced(Instant now, NodeId source);
+  [[nodiscard]] ConfigVersion fetched() const { return version() + unapplied_.gathered(); }
   [[nodiscard]] bool sends_chunks(NodeId node) const;
   [[nodiscard]] std::vector<NodeId> replicas() const;
   [[nodiscard]] NodeId next_source() const;
@@ -105,9 +112,10 @@ class FeedClient {
   DeltaLog log_;
   ConfigUpdate update_;
 
-  std::deque<std::shared_ptr<Incoming>> unapplied_;  // The next deltas.
-  DeltaAssembly assembly_;                           // Of the one after version().
-  std::size_t asked_below_ = 0;                      // Of its pieces.
+  DeltaQueue unapplied_;
+  Instant current_until_ = kNever;
+  DeltaAssembly assembly_;       // Of the one after fetched().
+  std::size_t asked_below_ = 0;  // Of its pieces.
   std::optional<Download> download_;
   std::optional<NodeId> source_;                  // Whom it asked last.
   absl::btree_map<NodeId, ConfigVersion> ahead_;  // Who is known to hold a newer version.

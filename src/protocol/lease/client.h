@@ -70,6 +70,7 @@ class LeaseClient {
 
   [[nodiscard]] const LeaseTerms& terms() const { return context_.terms; }
   [[nodiscard]] LeaseState lease_state(Instant now) const;
+  [[nodiscard]] Instant current_until() const;
   [[nodiscard]] bool has_current_config(Instant now) const { return now < current_until(); }
 
   // It can forward only what has no cap, and no server that it knows of can do better.
@@ -91,7 +92,6 @@ class LeaseClient {
   void decline(NodeId collector, const wire::PledgeRequest& request);
   void settle(Instant now);
   [[nodiscard]] bool is_leaving() const;
-  [[nodiscard]] Instant current_until() const;
   [[nodiscard]] Instant seeks_from() const;
   [[nodiscard]] Instant attests_from() const;
 

@@ -33,6 +33,7 @@ class ServerNode::Parts {
   }
 
   void apply_limits(Instant now) {
+    if (feed.is_provisional()) coordinator.bulletin().serves_until.update(kLongAgo);
     if (feed.version() != applied_version || feed.is_writing()) coordinator.outdate_charges();
     const ConfigUpdate update = feed.take_update();
     region_changed |= update.region_changed;
@@ -44,7 +45,7 @@ class ServerNode::Parts {
   // The version goes last, because the lease client tells others that it is in force.
   void apply_config(Instant now) {
     apply_limits(now);
-    if (feed.version() == applied_version) return;
+    if (feed.version() == applied_version || feed.is_provisional()) return;
     coordinator.follow_table(now);
     if (std::exchange(region_changed, false) || applied_version == 0) {
       ++region_changes;
@@ -102,7 +103,7 @@ class ServerNode::Parts {
     if (unleased == LeaseState::kStopped) serves_until = terms.lease_until;
     if (unleased == LeaseState::kStarting) serves_until = std::max(terms.lease_until, terms.uncapped_until);
     Bulletin& bulletin = coordinator.bulletin();
-    bulletin.serves_until.update(serves_until);
+    bulletin.serves_until.update(feed.is_provisional() ? kLongAgo : serves_until);
     bulletin.uncapped_until.update(terms.uncapped_until);
     // In this order, so that a worker never takes the server to be open when neither LeaseTerms says so.
     if (terms.open_from != bulletin.open_from.load()) {
@@ -181,6 +182,7 @@ void ServerNode::receive(Instant now, NodeId from, const wire::Envelope& message
       if (from.role == Role::kAllocator) parts.slices.receive(now, message.slice());
       break;
     case wire::Envelope::kFeed:
+      parts.feed.set_current_until(std::max(parts.lease.current_until(), terms().lease_until));
       parts.feed.receive(now, from, message.feed());
       parts.apply_config(now);
       break;
