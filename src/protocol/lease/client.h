@@ -23,7 +23,9 @@ class LeaseClient {
   LeaseClient& operator=(const LeaseClient&) = delete;
 
   // The nodes that it knows of before it has a configuration.
-  void set_seeds(Instant now, const std::vector<NodeId>& seeds) { watch_.set_seeds(now, seeds); }
+  void set_seeds(Instant now, const std::vector<NodeId>& seeds, bool has_run_before) {
+    watch_.set_seeds(now, seeds, has_run_before);
+  }
 
   // The configuration that the server enforces. Set a version's region before the version.
   void set_region(const Region& region);

@@ -19,6 +19,10 @@ constexpr std::int64_t kMostWidenings = 8;
 // A second of any cap has room for a stop of this length.
 constexpr Duration kHarmlessLag = 8ms;
 
+// On its first start a process is seldom a sleeper's only peer, and may be one of a whole fleet that has no
+// table yet. So it first gives the replicas time to send one.
+constexpr Duration kTimeForFirstTable = 300ms;
+
 // A peer that is awake has usually lent a table by then, and one that is not has a backlog of reminders.
 constexpr Duration kSeedsRemindedFor = 1s;
 
@@ -65,11 +69,11 @@ void PeerWatch::on_reply(Instant now, NodeId peer, const wire::RollCallReply& re
     remind(now, peer, last);
 }
 
-void PeerWatch::set_seeds(Instant now, const std::vector<NodeId>& seeds) {
+void PeerWatch::set_seeds(Instant now, const std::vector<NodeId>& seeds, bool has_run_before) {
   seeds_ = seeds;
   std::erase_if(seeds_, [&](NodeId seed) { return seed.role != Role::kServer || seed == context_.self; });
   started_ = now;
-  next_seeds_round_ = now + kReminderGap;
+  next_seeds_round_ = now + (has_run_before ? kReminderGap : kTimeForFirstTable);
 }
 
 void PeerWatch::remind_seeds(Instant now) {

@@ -35,7 +35,7 @@ class PeerWatch {
   void answer(Instant now, NodeId peer, const Majority& majority);
   void on_reply(Instant now, NodeId peer, const wire::RollCallReply& reply);
 
-  void set_seeds(Instant now, const std::vector<NodeId>& seeds);
+  void set_seeds(Instant now, const std::vector<NodeId>& seeds, bool has_run_before);
 
   void tick(Instant now, const Majority& majority);
   [[nodiscard]] Instant next_deadline(const Majority& majority) const {
