@@ -27,7 +27,7 @@ class ServerNode::Parts {
                      .sample_talkers = options.sample_talkers}),
         slices(options.id, policer, outbox, options.never_hold),
         threaded(options.workers > 0) {
-    lease.set_seeds(now, options.seeds, witness.region() != kUnknownRegion);
+    lease.set_seeds(now, options.seeds, witness.region() != consensus::kUnknownRegion);
     if (options.trial) lease.set_override(now, {OverrideMode::kTrial});
     post_bulletin(now);
   }
