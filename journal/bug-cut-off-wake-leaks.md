@@ -43,18 +43,35 @@ Each row is 600 simulated wakes of a server that is cut off with one peer: on 4,
 **Cost.** None while a majority answers in time. In an outage each server sends 50 more messages a second, and 100 for the first 0.8 s. One that is cut off alone sends 25 a second to each peer. A heartbeat that a majority misses costs eight reminders and their answers.
 
 **Review.** An independent tester restarted the one peer as the stop began, and got 117 to 122%: a process without a table has no roster. It now reminds the peers of its region file from 0.3 s to 1 s after its start, and the backlog shows the stop
-(`ScriptedWake.APeerThatRestartsBehindThePartitionTellsItToo`). A server that wakes within 0.7 s of that start is still not told, as a shorter backlog may be the network's.
+(`ScriptedWake.APeerThatRestartsBehindThePartitionTellsItToo`).
 A peer that was paused too, on a running clock, first waited for a heartbeat to be missed: 101.9%. It now reminds as it wakes (`*APeerThatWakesJustBeforeIt*`), so the sleeper sends only for as long as it is awake before that peer.
 
 **Tried.** Servers first checked in with the last peer to remind them. One reminder then took a server from its watcher, which reminded eight more, and that never settled: 421 messages a second for each of 1,000 servers, where 300 are allowed.
 
-## Open: few peers reach it, and none of them can know that
+### A peer that has just restarted
 
-`ScriptedWakeKnownIssue.AServerThatOnlyOnePeerOfManyCanReachLeaksNothing`: 102.3%. Reach is not transitive here. The one peer also reaches a replica, or another server that it leaves the watch to, so all that it sees is normal.
-The server finds that peer by itself once it has missed a heartbeat, within about 180 ms on 96 servers, if the peer hears a majority: `StoppedClockAmongMany.*`. Sending its whole slice for that long could pass the cap by up to 18%.
+Its backlog was a sign only from 0.7 s after its start, since a false alarm costs a lease. A doubt costs only a round trip. So the peer now reminds from 20 ms after a restart, and tells its age.
+If that age runs 50 ms ahead of the server's clock, the server holds its traffic and asks the replicas, as for a jump of its wall clock: `ScriptedWake.APeerThatRestartsJustBeforeItWakesTellsItToo`, 118% before.
 
-To be told sooner, a reminder must be waiting at the wake, over whichever one link is up. So every peer would have to remind every silent server every 20 ms: 4,750 messages a second for each, on 96 servers.
-That is possible, but a server is silent after one lost heartbeat or a stall of 20 ms, and its workers wait while a reminder is unread. It would turn an overloaded region's stalls into a flood, so it was not built.
+Of 400 simulated wakes up to 1 s after such a start, 304 passed 101% before and 24 after. Those all came within 90 ms of it. Nobody was in reach during such a stop, and the peer knows nothing of it, so it is the open case below.
+A process on an empty disk still waits 300 ms before it reminds, as it may be one of a whole new fleet.
+
+### One peer of many
+
+Reach is not transitive here. The one peer also reaches a replica, so all that it sees is normal, and the replicas' errands come to it only in its turn. The server found it by itself within about 180 ms.
+It was thought that every peer would have to remind every silent server every 20 ms. But a reminder waits in the socket, and one from the moment of reuse shows every stop that matters.
+
+So when the owner proves a short lease or a lease over, it has every server that it hears pass one reminder on: `ScriptedWake.AServerThatOnlyOnePeerOfManyCanReachLeaksNothing`, 105.6% before.
+Of 400 simulated wakes on 12 to 96 servers, with up to 20 ms of delay, 61 passed 101% before, with up to 107.3%. None does now, and the worst second held 100.4%.
+
+**Cost.** About 4 N messages for each server that dies, and half as many for each short lease that lapses. The owner sends at most 10,000 lists a second. There is none for a server that it hears.
+
+If that one reminder is lost, or the link comes up only later, or the peer hears no owner either, the server must still find the peer by itself: `StoppedClockAmongMany.*`.
+
+### Injected delay
+
+A tester's wakes beside a peer with `degrade` held up to 102.1%. The injected delay began when the woken server read a reminder, where a real path's would have passed during the stop. It now comes before the reminder is sent:
+`TransportTest.AReminderIsDelayedBeforeItComesToItsSocket`. The same steps gave 101.7% before, and 100.2% in three runs after.
 
 ## Open: nothing reaches it, and all its clocks stood still
 
@@ -73,3 +90,6 @@ On 96 servers that is 1.2 ms each. A server would then stop whenever the allocat
 
 A T that halves with each death fits that sum, but is under a round trip of 50 ms from the second death on, for good: a dead server's T can be given out again only once it is heard, or the operator says that it is off.
 Crashes are far commoner than this, so it was not built.
+
+**Review.** A third reading found no gap. In history 3 the server may send less than in 1 only if it sees some difference, and it has none: its packets come at the same readings of its clock, as what arrived during the stop may have been lost.
+The floor cannot give way to the doubt either, since 2 owes it for ever. To meet even the bound for one stop, the owner would have to keep a tenth of the cap back for good after a death, which is all the margin that the floor has.
