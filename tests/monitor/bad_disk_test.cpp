@@ -1,7 +1,9 @@
 // The bills of a server whose disk is stuck, or cannot be written.
+#include <fcntl.h>
 #include <sys/ptrace.h>
 #include <sys/wait.h>
 
+#include <csignal>
 #include <fstream>
 
 #include "monitor/watched_cluster.h"
@@ -55,6 +57,13 @@ class BadDisk : public WatchedCluster {
       if (name == "monitor") return std::stoi(task.path().filename());
     }
     return 0;
+  }
+
+  // Whoever else opens the stopped server's file waits until this is closed.
+  std::optional<Fd> block_file_of(NodeId server) {
+    Fd file(open((layout.disk(server) / "telemetry.db").c_str(), O_RDWR | O_CLOEXEC));
+    fcntl(file.get(), F_SETSIG, SIGURG);  // Unlike SIGIO, that is ignored.
+    return fcntl(file.get(), F_SETLEASE, F_WRLCK) == 0 ? std::optional(std::move(file)) : std::nullopt;
   }
 
  private:
@@ -117,7 +126,7 @@ TEST_F(BadDisk, AServerThatIsStoppedWhileItsDiskIsStuckLosesNothing) {
   waitpid(thread, nullptr, __WALL);
   send_for(1s);
   std::jthread stopper([&] { fault({"stop", "s0"}); });
-  sleep_for(3s);  // For longer than the node waits for its monitor.
+  sleep_for(3s);
   ptrace(PTRACE_DETACH, thread, nullptr, nullptr);
   stopper.join();
 
@@ -126,6 +135,78 @@ TEST_F(BadDisk, AServerThatIsStoppedWhileItsDiskIsStuckLosesNothing) {
   let_seconds_end();
   ASSERT_GT(sunk_bytes, 0);
   EXPECT_EQ(usage()["ingress"]["bytes"], sunk_bytes.load());
+}
+
+TEST_F(BadDisk, NorDoesOneThatIsDrainedFirst) {
+  let_seconds_end();
+  const pid_t thread = monitor_of(server_id(0));
+  if (ptrace(PTRACE_SEIZE, thread, nullptr, nullptr) != 0) GTEST_SKIP() << "ptrace is not allowed here";
+  ptrace(PTRACE_INTERRUPT, thread, nullptr, nullptr);
+  waitpid(thread, nullptr, __WALL);
+  send_for(1s);
+  run({"fleet", "drain", "s0"});
+  std::jthread stopper([&] { fault({"stop", "s0"}); });
+  sleep_for(3s);
+  ptrace(PTRACE_DETACH, thread, nullptr, nullptr);
+  stopper.join();
+
+  ASSERT_GT(sunk_bytes, 0);
+  EXPECT_TRUE(wait_until(kPatience, [&] { return usage()["ingress"]["bytes"] == sunk_bytes.load(); }))
+      << usage();
+}
+
+TEST_F(BadDisk, AServerThatIsKilledBeforeItsFileOpensLeavesAGap) {
+  let_seconds_end();
+  fault({"stop", "s0"});
+  std::optional<Fd> block = block_file_of(server_id(0));
+  if (!block) GTEST_SKIP() << "this file system has no leases";
+  fault({"start", "s0"});
+  ASSERT_TRUE(settles());
+  send_for(1s);
+  fault({"kill", "s0"});
+  block.reset();
+  fault({"start", "s0"});
+  ASSERT_TRUE(settles());
+  let_seconds_end();
+  ASSERT_GT(sunk_bytes, 0);
+  EXPECT_GT(usage()["intervals_with_gaps"], 0);
+}
+
+TEST_F(BadDisk, AServerWhoseFileOpensLateFilesEachSecondItsOwnBytes) {
+  let_seconds_end();
+  fault({"stop", "s0"});
+  std::optional<Fd> block = block_file_of(server_id(0));
+  if (!block) GTEST_SKIP() << "this file system has no leases";
+  fault({"start", "s0"});
+  ASSERT_TRUE(settles());
+  send_for(2s);
+  sleep_for(6s);
+  block.reset();
+  ASSERT_GT(sunk_bytes, 0);
+  EXPECT_TRUE(wait_until(kPatience, [&] {
+    const json answer = usage();
+    return answer["ingress"]["bytes"] == sunk_bytes.load() && answer["intervals_with_gaps"] == 0;
+  })) << usage();
+  const json recent = get("/v1/explain/acme", {{"window", "4"}});
+  EXPECT_EQ(recent["ingress"]["forwarded"]["bytes"], 0) << recent;
+  EXPECT_EQ(get("/v1/explain/acme")["ingress"]["forwarded"]["bytes"], sunk_bytes.load());
+}
+
+TEST_F(BadDisk, AServerThatIsStoppedBeforeItsFileOpensLosesNothing) {
+  let_seconds_end();
+  fault({"stop", "s0"});
+  std::optional<Fd> block = block_file_of(server_id(0));
+  if (!block) GTEST_SKIP() << "this file system has no leases";
+  fault({"start", "s0"});
+  ASSERT_TRUE(settles());
+  send_for(1s);
+  std::jthread stopper([&] { fault({"stop", "s0"}); });
+  sleep_for(2s);
+  block.reset();
+  stopper.join();
+  ASSERT_GT(sunk_bytes, 0);
+  EXPECT_TRUE(wait_until(kPatience, [&] { return usage()["ingress"]["bytes"] == sunk_bytes.load(); }))
+      << usage();
 }
 
 }  // namespace

@@ -113,6 +113,8 @@ void Hub::receive(Instant now, NodeId from, const wire::TelemetryMessage& messag
       send_answer(outbox_, from, message.call(), answer(now, message.question()));
     } else if (message.call() != 0) {
       gatherer_.receive(now, from, message);
+    } else if (from.role == Role::kServer && message.answer().has_running_since()) {
+      if (clock_.is_set()) book_.note_running(from.index, clock_.second_at(now));
     } else if (from.role == Role::kServer && book_.is_whole()) {
       bookkeeper_.receive(now, from, message.answer());
     }

@@ -14,12 +14,7 @@
 namespace tidegate::telemetry {
 namespace {
 
-constexpr Duration kStartingTime = 50ms;  // No server has a lease and a table sooner.
-constexpr Duration kFirstUrgingGap = 200ms;
-constexpr Duration kLongestUrgingGap = 30s;
 constexpr Duration kClockPatience = 20s;  // For the region's clock to move past a record that lies ahead.
-constexpr std::size_t kPeersToldAtOnce = 16;
-constexpr std::size_t kMostUnfiledLines = 200'000;
 
 // Takes one of `parts` even parts out of `count`, rounded up, so that the last part leaves nothing.
 std::uint64_t take_one_of(std::uint64_t parts, std::uint64_t& count) {
@@ -67,22 +62,6 @@ Sample take_part(Sample& rest, std::uint64_t parts, std::uint64_t billed_parts) 
   return part;
 }
 
-void add_earlier(Sample& sample, const Sample& earlier) {
-  sample.lines.insert(sample.lines.begin(), earlier.lines.begin(), earlier.lines.end());
-  if (!sample.between_groups) {
-    sample.between_groups = earlier.between_groups;
-  } else if (earlier.between_groups) {
-    sample.between_groups->add(*earlier.between_groups);
-  }
-  sample.ceilings.insert(sample.ceilings.begin(), earlier.ceilings.begin(), earlier.ceilings.end());
-  sample.talkers.insert(sample.talkers.begin(), earlier.talkers.begin(), earlier.talkers.end());
-  sample.incomplete = sample.incomplete || earlier.incomplete;
-  if (sample.condition.lease_state == LeaseState::kLeased)
-    sample.condition.lease_state = earlier.condition.lease_state;
-  sample.condition.received_packets += earlier.condition.received_packets;
-  sample.condition.socket_dropped_packets += earlier.condition.socket_dropped_packets;
-}
-
 }  // namespace
 
 Recorder::Recorder(NodeId self, Database& database, Outbox& outbox, std::uint64_t seed, Complain complain)
@@ -94,6 +73,7 @@ Recorder::Recorder(NodeId self, Database& database, Outbox& outbox, std::uint64_
       clock_(self, gatherer_),
       log_(database),
       statements_(log_),
+      herald_(self, outbox),
       random_(seed) {
   clock_.set_recorded_until(statements_.until());
   save(/*durably=*/true);
@@ -116,14 +96,11 @@ void Recorder::set_region(const Region& region) {
   std::map<NodeId, Second> known;
   for (const ReplicaEntry& replica : region.replicas) known[replica.id] = booked_until_[replica.id];
   booked_until_ = std::move(known);
-  peers_.clear();
-  for (const RosterEntry& server : region.servers) {
-    if (server.id != self_) peers_.push_back(server.id);
-  }
+  herald_.set_region(region);
 }
 
 void Recorder::receive(Instant now, NodeId from, const wire::TelemetryMessage& message) {
-  if (message.answer().has_running_since()) return note_sighting(from, message.answer().running_since());
+  if (message.answer().has_running_since()) return note_sighting(now, from, message.answer().running_since());
   if (!message.has_question()) return gatherer_.receive(now, from, message);
   if (from.role != Role::kAllocator) {
     if (message.question().has_time()) send_answer(outbox_, from, message.call(), clock_.answer(now));
@@ -140,11 +117,7 @@ void Recorder::receive(Instant now, NodeId from, const wire::TelemetryMessage& m
 }
 
 void Recorder::tick(Instant now) {
-  if (unfiled_from_ == kNever) {
-    unfiled_from_ = now + kStartingTime;
-    // The region's seconds most likely start when the wall clock's do.
-    next_unfiled_ = clock_.next_wall_second(now + 1s);
-  }
+  if (!unfiled_) unfiled_.emplace(now, clock_.wall_time(now));
   clock_.tick(now);
   gatherer_.tick(now);
   if (clock_.is_set()) timed_at_ = std::min(timed_at_, now);
@@ -154,21 +127,23 @@ void Recorder::tick(Instant now) {
   if (now < next_urging_) return;
   const bool ignored =
       urging_gap_ > Duration{} && !majority_has_booked(std::min(owed_until_, running_since_ + 1));
-  if (ignored) tell_peers();
+  if (ignored) herald_.tell_peers(running_since_);
   urge_replicas(now, false);
 }
 
 Instant Recorder::next_deadline() const {
-  if (unfiled_from_ == kNever || (timed_at_ == kNever && clock_.is_set())) return kLongAgo;
+  if (!unfiled_ || (timed_at_ == kNever && clock_.is_set())) return kLongAgo;
   return std::min({clock_.next_deadline(), gatherer_.next_deadline(), next_urging_, resumes_at()});
 }
 
 Instant Recorder::next_sample() const {
-  return resumed_ ? clock_.start_of(statements_.until() + 1) : next_unfiled_;
+  if (resumed_) return clock_.start_of(statements_.until() + 1);
+  return unfiled_ ? unfiled_->next_sample() : kNever;
 }
 
-Instant Recorder::interval_end() const {
-  return resumed_ ? clock_.start_of(interval_of(statements_.until()) + kInterval) : kNever;
+Instant Recorder::interval_end(Instant now) const {
+  if (!clock_.is_set()) return kNever;
+  return clock_.start_of(interval_of(resumed_ ? statements_.until() : clock_.second_at(now)) + kInterval);
 }
 
 bool Recorder::may_exit() const {
@@ -180,32 +155,10 @@ bool Recorder::majority_has_booked(Second until) const {
   return std::ranges::count_if(booked_until_, has_booked) > std::ssize(booked_until_) / 2;
 }
 
-void Recorder::tell_peers() {
-  wire::Answer answer;
-  answer.set_running_since(running_since_);
-  for (std::size_t told = 0; told < std::min(kPeersToldAtOnce, peers_.size()); ++told)
-    send_answer(outbox_, peers_[(self_.index + peers_told_++) % peers_.size()], 0, answer);
-}
-
-void Recorder::note_sighting(NodeId peer, Second second) {
-  if (peer.role == Role::kServer && std::exchange(sighted_[peer], second) != second)
+void Recorder::note_sighting(Instant now, NodeId peer, Second second) {
+  if (second == kThisSecond && clock_.is_set()) second = clock_.second_at(now);
+  if (peer.role == Role::kServer && second != kThisSecond && std::exchange(sighted_[peer], second) != second)
     statements_.note_sighting(peer.index, second);
-}
-
-void Recorder::hold(Instant taken, Sample sample) {
-  if (unfiled_from_ == kNever) return note_lost_samples();
-  while (next_unfiled_ <= taken) next_unfiled_ += 1s;
-  sample.talkers = {};
-  sample.lines = sorted_and_merged(std::move(sample.lines));
-  thin_ceilings(sample.ceilings, 0, sample.lines);
-  sample.ceilings.shrink_to_fit();
-  unfiled_lines_ += sample.lines.size() + 1;
-  unfiled_.push_back({taken, std::move(sample)});
-  for (; unfiled_lines_ > kMostUnfiledLines; unfiled_.pop_front()) {
-    unfiled_lines_ -= unfiled_.front().sample.lines.size() + 1;
-    unfiled_from_ = unfiled_.front().taken;
-    note_lost_samples();
-  }
 }
 
 Instant Recorder::resumes_at() const {
@@ -220,16 +173,19 @@ Instant Recorder::resumes_at() const {
 void Recorder::resume(Instant now) {
   resumed_ = true;
   std::ignore = clock_.take_leap();  // Nothing has been filed yet.
+  if (unfiled_->has_lost_some()) note_lost_samples();
+  const Second from = clock_.second_at(std::min(unfiled_->from(), now));
   // It could file nothing until the clock got there.
   if (statements_.until() > clock_.second_at(now) + kMostRecordedAhead) {
     complain_(StorageError("its records lie ahead of the region's clock, and that part is dropped"));
-    survive(complain_, [&] { statements_.forget_from(clock_.second_at(std::min(unfiled_from_, now))); });
+    survive(complain_, [&] { statements_.forget_from(from); });
     clock_.set_recorded_until(statements_.until());
   }
-  statements_.resume(std::max(clock_.second_at(std::min(unfiled_from_, now)), statements_.until()));
+  statements_.resume(std::max(from, statements_.until()));
   running_since_ = statements_.until();
   save(/*durably=*/false);
-  for (Unfiled& held : std::exchange(unfiled_, {})) record(held.taken, std::move(held.sample));
+  // Each was taken as a second of the wall clock ended, which may be just before one of the region does.
+  for (Unfiled::Held& held : unfiled_->take()) record(held.taken + 500ms, std::move(held.sample));
   owed_until_ =
       std::max<Second>(statements_.closed_until(), 1);  // An empty disk too wants to be asked at once.
   urging_gap_ = {};
@@ -237,14 +193,14 @@ void Recorder::resume(Instant now) {
 }
 
 void Recorder::note_pause(Instant now, Sample before) {
-  if (before_pause_) add_earlier(before, *before_pause_);
+  if (before_pause_) before.add_earlier(*before_pause_);
   before_pause_ = std::move(before);
   clock_.hurry(now);
 }
 
 void Recorder::record(Instant taken, Sample sample) {
-  if (before_pause_) add_earlier(sample, *std::exchange(before_pause_, std::nullopt));
-  if (!resumed_) return hold(taken, std::move(sample));
+  if (before_pause_) sample.add_earlier(*std::exchange(before_pause_, std::nullopt));
+  if (!resumed_) return unfiled_ ? unfiled_->hold(taken, std::move(sample)) : note_lost_samples();
   const Second now = clock_.second_at(taken);
   const Second interval = interval_of(statements_.until());
   const bool sighted = statements_.has_sightings();
@@ -300,7 +256,7 @@ void Recorder::record_second(Sample sample) {
 }
 
 void Recorder::urge_replicas(Instant now, bool with_statements) {
-  urging_gap_ = std::clamp(2 * urging_gap_, kFirstUrgingGap, kLongestUrgingGap);
+  urging_gap_ = next_urging_gap(urging_gap_);
   next_urging_ = kNever;
   for (const auto& [replica, until] : booked_until_) {
     if (until >= owed_until_) continue;

@@ -1,25 +1,15 @@
 #pragma once
 
-#include <deque>
 #include <map>
 #include <optional>
 #include <vector>
 
+#include "telemetry/herald.h"
 #include "telemetry/region_clock.h"
 #include "telemetry/statement_writer.h"
+#include "telemetry/unfiled.h"
 
 namespace tidegate::telemetry {
-
-// A server's traffic since its last sample.
-struct Sample {
-  std::vector<Line> lines;      // In any order, and a key may repeat.
-  std::vector<Talker> talkers;  // Likewise.
-  Condition condition;
-  bool stopping = false;       // It has stopped forwarding, on purpose.
-  bool incomplete = false;     // It also forwarded bytes that it could not put down to any group.
-  std::vector<Line> ceilings;  // As `lines`, which include their traffic.
-  std::optional<Line> between_groups;
-};
 
 // A server's telemetry. It touches nothing but its database, and reads no clock.
 class Recorder {
@@ -43,28 +33,22 @@ class Recorder {
   void note_pause(Instant now, Sample before);
 
   // A sample must be taken then, even if it cannot be recorded until later, and so at each interval's end.
-  [[nodiscard]] Instant interval_end() const;
+  [[nodiscard]] Instant interval_end(Instant now) const;
 
-  // Call it before the first sample if this process has taken earlier ones, which are lost.
+  // Call one of these before the first sample, if this process has run for a while without this recorder.
+  void take_over(Unfiled samples) { unfiled_ = std::move(samples); }
   void note_lost_samples() { statements_.note_loss(); }
 
   // Whether there is no point in waiting after a planned stop: a majority has booked it, or it knows of none.
   [[nodiscard]] bool may_exit() const;
 
  private:
-  struct Unfiled {
-    Instant taken;
-    Sample sample;
-  };
-
-  void hold(Instant taken, Sample sample);
   [[nodiscard]] Instant resumes_at() const;
   void resume(Instant now);
   void save(bool durably);
   void record_second(Sample sample);
   [[nodiscard]] bool majority_has_booked(Second until) const;
-  void tell_peers();
-  void note_sighting(NodeId peer, Second second);
+  void note_sighting(Instant now, NodeId peer, Second second);
   void urge_replicas(Instant now, bool with_statements);
   [[nodiscard]] wire::Answer answer(Instant now, NodeId from, const wire::Question& question);
   [[nodiscard]] wire::Answer detail(const wire::Question::Detail& question);
@@ -78,6 +62,7 @@ class Recorder {
   RegionClock clock_;
   ServerLog log_;
   StatementWriter statements_;
+  Herald herald_;
   std::minstd_rand random_;
   std::uint64_t roster_version_ = 0;
   Serial newest_serial_ = 0;  // Of the groups that have had traffic.
@@ -85,10 +70,7 @@ class Recorder {
   std::optional<Second> booked_at_start_;  // The furthest of the books that asked before it resumed.
   std::optional<bool> stopped_;            // As of the last sample.
   Instant timed_at_ = kNever;              // When it got the region's time.
-  Instant unfiled_from_ = kNever;
-  Instant next_unfiled_ = kNever;
-  std::deque<Unfiled> unfiled_;
-  std::size_t unfiled_lines_ = 0;
+  std::optional<Unfiled> unfiled_;
   std::optional<Sample> before_pause_;
 
   // The replicas' next question may come too late for a server that is about to exit or leave the roster, and
@@ -101,8 +83,6 @@ class Recorder {
 
   // See telemetry/sightings.h.
   Second running_since_ = 0;
-  std::vector<NodeId> peers_;
-  std::size_t peers_told_ = 0;
   std::map<NodeId, Second> sighted_;  // The last start that each peer has told of.
 };
 

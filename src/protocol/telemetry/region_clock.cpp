@@ -240,11 +240,6 @@ wire::Answer RegionClock::answer(Instant now) const {
   return answer;
 }
 
-Instant RegionClock::next_wall_second(Instant time) const {
-  return Instant{std::chrono::floor<std::chrono::seconds>(time.time_since_epoch() + wall_offset_) + 1s -
-                 wall_offset_};
-}
-
 Second RegionClock::second_at(Instant time) const {
   return std::chrono::floor<std::chrono::seconds>(time.time_since_epoch() + *offset_).count();
 }

@@ -47,8 +47,7 @@ class RegionClock {
   [[nodiscard]] Instant next_deadline() const { return next_round_; }
   [[nodiscard]] wire::Answer answer(Instant now) const;
 
-  // The first start of a second on this node's wall clock after `time`.
-  [[nodiscard]] Instant next_wall_second(Instant time) const;
+  [[nodiscard]] Duration wall_time(Instant now) const { return now.time_since_epoch() + wall_offset_; }
 
   [[nodiscard]] bool is_set() const { return set_; }
 

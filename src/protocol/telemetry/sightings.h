@@ -8,6 +8,7 @@
 
 // A server on an old disk states that it has been off since that disk's last stop. Its peers know better:
 // a server whose start the replicas have not booked tells them of it, and they put that in their statements.
+// So does one whose disk is too slow to take the mark of its start.
 namespace tidegate::telemetry {
 
 // Seconds in which servers are known to have run.

@@ -218,6 +218,11 @@ bool UsageBook::book(std::uint16_t server, const wire::Statement& statement,
   return is_new;
 }
 
+void UsageBook::note_running(std::uint16_t server, Second second) {
+  sightings_.emplace(server, second);
+  database_.run("INSERT OR IGNORE INTO sightings VALUES (?, ?)", server, second);
+}
+
 void UsageBook::note_drained(std::uint16_t server) {
   if (!accounts_.contains(server)) return;
   Account account = accounts_.at(server);

@@ -61,6 +61,9 @@ class UsageBook {
   // Adds a server's next statement. One that was added before changes nothing.
   void add(std::uint16_t server, const wire::Statement& statement);
 
+  // See telemetry/sightings.h.
+  void note_running(std::uint16_t server, Second second);
+
   // The server has said that it forwards nothing after the statements that have been added.
   void note_drained(std::uint16_t server);
 

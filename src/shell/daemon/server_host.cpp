@@ -17,8 +17,6 @@ constexpr Duration kStuckAfter = 1s;
 // A node that is leaving has no deadline for the moment at which it has left.
 constexpr Duration kLeavingPoll = 1ms;
 
-constexpr Duration kUsagePatience = 1s;
-
 http::Response plain_answer(bool good, std::string_view text) {
   return {.status = good ? 200 : 503, .content_type = "text/plain", .body = std::string(text) + "\n"};
 }
@@ -102,10 +100,8 @@ Instant ServerHost::flush() {
   deadline_ = control_->flush(*node_);
   const Instant now = local_now();
   if (leaving_) deadline_ = std::min(deadline_, now + kLeavingPoll);
-  if (leaving_ && exit_at_ == kNever && node_->has_left(now)) {
-    exit_at_ = now + kUsagePatience;
-    monitor_->finish([this] { exit_at_ = kLongAgo; });
-  }
+  if (leaving_ && node_->has_left(now) && !std::exchange(finishing_, true))
+    monitor_->finish([this] { has_left_ = true; });
   const std::uint64_t revocations = status_.counters.revocations;
   status_ = node_->status(now);
   if (status_.counters.revocations != revocations) monitor_->note_pause();
@@ -125,7 +121,7 @@ void ServerHost::leave() {
   deadline_ = kLongAgo;
 }
 
-bool ServerHost::has_left() const { return leaving_ && local_now() >= exit_at_; }
+bool ServerHost::has_left() const { return has_left_; }
 
 Gauges ServerHost::gauges() const {
   Gauges gauges{.counters = control_->with_own_counters({}),

@@ -79,7 +79,8 @@ class ServerHost {
   ServerStatus status_;
   Instant deadline_ = kLongAgo;
   bool leaving_ = false;
-  Instant exit_at_ = kNever;  // Once the node has left: when its usage is handed in, or given up on.
+  bool finishing_ = false;  // The node has left, and its usage is being handed in.
+  bool has_left_ = false;
   std::unique_ptr<Monitor> monitor_;
 
   // For other threads.

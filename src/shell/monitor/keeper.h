@@ -4,10 +4,12 @@
 
 #include <chrono>
 #include <filesystem>
+#include <functional>
 #include <memory>
 #include <optional>
 #include <type_traits>
 #include <utility>
+#include <vector>
 
 #include "base/region.h"
 #include "monitor/metrics.h"
@@ -25,11 +27,16 @@ namespace tidegate::monitor {
 template <typename Core>
 class Keeper {
  public:
-  Keeper(NodeId self, const std::filesystem::path& directory, Outbox& outbox)
-      : self_(self), path_(directory / "telemetry.db"), outbox_(outbox) {}
+  // Runs `work` on any thread, and afterwards `then` on the keeper's.
+  using Offload = std::function<void(std::function<void()> work, std::function<void()> then)>;
+
+  // Opening the file waits for the disk, so it goes through `offload`.
+  Keeper(NodeId self, const std::filesystem::path& directory, Outbox& outbox, Offload offload = run_here)
+      : self_(self), path_(directory / "telemetry.db"), outbox_(outbox), offload_(std::move(offload)) {}
 
   [[nodiscard]] Core* core() { return running_ ? &running_->core : nullptr; }
   [[nodiscard]] std::uint64_t openings() const { return openings_; }
+  [[nodiscard]] bool is_opening() const { return opening_; }
 
   void set_region(Region region) {
     region_ = std::move(region);
@@ -38,25 +45,25 @@ class Keeper {
 
   // Returns when to call it again.
   Instant tick(Instant now) {
-    if (std::exchange(damaged_, false)) {
+    if (!opening_ && std::exchange(damaged_, false)) {
       if (on_file_) running_.reset();
       on_file_ = false;
       telemetry::Database::set_aside(path_);
       spdlog::warn("moved the damaged {} aside, and starting an empty one", path_.string());
       if (!std::exchange(replaced_, true)) next_attempt_ = now;
     }
-    if (!on_file_ && now >= next_attempt_) {
+    if (!on_file_ && !opening_ && now >= next_attempt_) {
       next_attempt_ = now + kRetryInterval;
-      on_file_ = open(path_);
-      if (damaged_) return now;
+      open_file();
     }
-    if (!running_ && kMayRunInMemory) open(":memory:");
+    if (!running_ && !opening_ && !damaged_ && kMayRunInMemory) adopt(open(":memory:"));
     if (running_) {
       core()->clock().set_wall_clock(local_now(), std::chrono::system_clock::now().time_since_epoch());
       core()->tick(local_now());
     }
-    if (damaged_) return now;
-    return std::min(running_ ? core()->next_deadline() : kNever, on_file_ ? kNever : next_attempt_);
+    if (damaged_ && !opening_) return now;
+    return std::min(running_ ? core()->next_deadline() : kNever,
+                    on_file_ || opening_ ? kNever : next_attempt_);
   }
 
   [[nodiscard]] OwnHealth health() {
@@ -79,15 +86,49 @@ class Keeper {
     Core core;
   };
 
-  bool open(const std::filesystem::path& path) {
-    const telemetry::Complain complain = [this](const telemetry::StorageError& error) { note(error); };
-    return telemetry::survive(complain, [&] {
-      running_ = std::make_unique<Running>(path, self_, outbox_, complain);
+  // A core that the keeper's thread has yet to take, and what went wrong meanwhile.
+  struct Opened {
+    std::unique_ptr<Running> running;
+    std::vector<telemetry::StorageError> errors;
+    std::shared_ptr<telemetry::Complain> complain = std::make_shared<telemetry::Complain>();
+  };
+
+  static void run_here(const std::function<void()>& work, const std::function<void()>& then) {
+    work();
+    then();
+  }
+
+  void open_file() {
+    opening_ = true;
+    const auto opened = std::make_shared<Opened>();
+    offload_([this, opened] { *opened = open(path_); },
+             [this, opened] {
+               opening_ = false;
+               on_file_ = adopt(std::move(*opened));
+             });
+  }
+
+  // On any thread.
+  [[nodiscard]] Opened open(const std::filesystem::path& path) const {
+    Opened opened;
+    *opened.complain = [&](const telemetry::StorageError& error) { opened.errors.push_back(error); };
+    const telemetry::Complain complain = [to = opened.complain](const auto& error) { (*to)(error); };
+    telemetry::survive(complain, [&] {
+      opened.running = std::make_unique<Running>(path, self_, outbox_, complain);
       // 64 MB. From then on it acts as on a full disk.
-      if (path != path_) running_->database.define("PRAGMA max_page_count = 16384");
-      ++openings_;
-      core()->set_region(region_);
+      if (path != path_) opened.running->database.define("PRAGMA max_page_count = 16384");
     });
+    return opened;
+  }
+
+  bool adopt(Opened opened) {
+    *opened.complain = [this](const telemetry::StorageError& error) { note(error); };
+    for (const telemetry::StorageError& error : opened.errors) note(error);
+    if (!opened.running) return false;
+    running_ = std::move(opened.running);
+    ++openings_;
+    core()->set_region(region_);
+    return true;
   }
 
   void note(const telemetry::StorageError& error) {
@@ -102,8 +143,10 @@ class Keeper {
   NodeId self_;
   std::filesystem::path path_;
   Outbox& outbox_;
+  Offload offload_;
   Region region_;
   std::unique_ptr<Running> running_;
+  bool opening_ = false;
   bool on_file_ = false;
   bool damaged_ = false;
   bool replaced_ = false;  // Only the first replacement is made at once.

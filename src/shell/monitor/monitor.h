@@ -64,7 +64,8 @@ class Monitor {
   virtual void note_pause() {}
 
   // Closes a server's usage record in a planned stop, so that its absence is not marked as a gap. Call it
-  // once the node has left, and keep the node's thread running until `done` is called there, or for a second.
+  // once the node has left, and keep the node's thread running until `done` is called there. That waits for
+  // the disk.
   virtual void finish(std::function<void()> done) { done(); }  // NOLINT(performance-unnecessary-value-param)
 };
 

@@ -53,7 +53,9 @@ class ServerMonitor final : public Monitor {
   explicit ServerMonitor(MonitorHost<ServerNode> host)
       : worker_(std::move(host)),
         alarm_(worker_.host()),
-        keeper_(worker_.host().self, worker_.host().directory, worker_) {
+        keeper_(worker_.host().self, worker_.host().directory, worker_,
+                std::bind_front(&ServerMonitor::offload, this)),
+        herald_(worker_.host().self, worker_) {
     worker_.start([this](Instant now) { return turn(now); });
     absl::Cleanup undo = [this] { worker_.stop(); };  // No destructor runs if the second thread cannot start.
     alarm_.start([this](Instant now) { return sample_at_interval_end(now); }, "alarm");
@@ -89,12 +91,12 @@ class ServerMonitor final : public Monitor {
         [this](Instant, const Look& seen) {
           if (!seen.harvest) return;
           telemetry::Sample sample = take_sample(seen, /*exiting=*/false);
+          if (unfiled_) return unfiled_->hold(seen.at, std::move(sample));
           if (keeper_.core() != nullptr) keeper_.core()->note_pause(seen.at, std::move(sample));
         });
   }
 
-  // The last sample does not wait for the monitor's thread: on a stuck disk, that comes back only after the
-  // node's has stopped.
+  // The last sample does not wait for the monitor's thread, which may be on a stuck disk.
   void finish(std::function<void()> done) override {
     worker_.visit_node(
         [this](Instant now, ServerNode& node) {
@@ -108,27 +110,44 @@ class ServerMonitor final : public Monitor {
           follow_region(seen);
           record(seen, /*exiting=*/true);
           exit_ = done;
-          exit_by_ = local_now() + kBookingPatience;
         });
   }
 
  private:
   enum class Collect : std::uint8_t { kNothing, kUnlessOneIsOnItsWay };
 
+  // The alarm has nothing to do unless the monitor's thread is on the file.
+  void offload(std::function<void()> work, std::function<void()> then) {
+    alarm_.post([this, work = std::move(work), then = std::move(then)](Instant) {
+      work();
+      worker_.post([then](Instant) { then(); });
+    });
+  }
+
+  // Before anything that may wait for the disk.
+  void follow_recorder(Instant now) {
+    telemetry::Recorder* recorder = keeper_.core();
+    if (std::exchange(openings_, keeper_.openings()) != keeper_.openings() && recorder != nullptr) {
+      // What an earlier recorder of this process held is lost.
+      unfiled_ ? recorder->take_over(*std::exchange(unfiled_, std::nullopt)) : recorder->note_lost_samples();
+    }
+    const Instant end = recorder != nullptr ? recorder->interval_end(now) : kNever;
+    if (interval_end_.exchange(end) > end) alarm_.post([](Instant) {});
+  }
+
   Instant turn(Instant now) {
-    const Instant deadline = keeper_.tick(now);
-    // What an earlier recorder of this process held is lost too.
-    const bool reopened = std::exchange(openings_, keeper_.openings()) != keeper_.openings();
-    if (reopened && keeper_.core() != nullptr && last_sampled_.at != kLongAgo)
-      keeper_.core()->note_lost_samples();
-    interval_end_ = keeper_.core() != nullptr ? keeper_.core()->interval_end() : kNever;
+    follow_recorder(now);
+    Instant deadline = keeper_.tick(now);
+    follow_recorder(now);
+    if (unfiled_ && !finished_) deadline = std::min(deadline, herald_.keep_telling(now));
     if (exit_) return std::min(deadline, exit_once_booked(now));
     if (looking_ || finished_) return deadline;
 
     // Without a recorder the totals must still be counted for /metrics.
     telemetry::Recorder* recorder = keeper_.core();
-    const Instant next_sample = recorder != nullptr ? recorder->next_sample() : last_sampled_.at + 1s;
-    const bool starting = recorder != nullptr && !recorder->clock().is_set();
+    Instant next_sample = unfiled_ ? unfiled_->next_sample() : last_sampled_.at + 1s;
+    if (recorder != nullptr) next_sample = recorder->next_sample();
+    const bool starting = recorder == nullptr || !recorder->clock().is_set();
     const Instant due = starting ? std::min(next_sample, last_look_ + kStartingLookInterval) : next_sample;
     if (now < due) return std::min(deadline, due);
 
@@ -142,6 +161,8 @@ class ServerMonitor final : public Monitor {
   }
 
   Instant exit_once_booked(Instant now) {
+    if (unfiled_ && keeper_.is_opening()) return kNever;
+    if (exit_by_ == kNever) exit_by_ = local_now() + kBookingPatience;
     if (now < exit_by_ && keeper_.core() != nullptr && !keeper_.core()->may_exit()) return exit_by_;
     worker_.host().post([done = std::exchange(exit_, nullptr)](Instant, ServerNode&) { done(); });
     return kNever;
@@ -192,11 +213,14 @@ class ServerMonitor final : public Monitor {
 
   void follow_region(Look& seen) {
     const bool changed = std::exchange(region_changes_, seen.region_changes) != seen.region_changes;
-    if (changed && seen.region) keeper_.set_region(*std::move(seen.region));
+    if (!changed || !seen.region) return;
+    herald_.set_region(*seen.region);
+    keeper_.set_region(*std::move(seen.region));
   }
 
   void record(const Look& seen, bool exiting = false) {
     telemetry::Sample sample = take_sample(seen, exiting);
+    if (unfiled_) return unfiled_->hold(seen.at, std::move(sample));
     if (telemetry::Recorder* recorder = keeper_.core()) recorder->record(seen.at, std::move(sample));
   }
 
@@ -227,6 +251,10 @@ class ServerMonitor final : public Monitor {
   Worker<ServerNode> worker_;
   Worker<ServerNode> alarm_;
   Keeper<telemetry::Recorder> keeper_;
+  // Until the first recorder is there, which on a slow disk is long after the server has begun to forward.
+  std::optional<telemetry::Unfiled> unfiled_{std::in_place, local_now(),
+                                             std::chrono::system_clock::now().time_since_epoch()};
+  telemetry::Herald herald_;
   ByteTotals totals_;
   Look last_sampled_{.at = kLongAgo};
   Instant last_look_ = kLongAgo;

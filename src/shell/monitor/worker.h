@@ -35,6 +35,15 @@ class Worker final : public Outbox {
     thread_.join();
   }
 
+  // From any thread.
+  void post(Task task) {
+    ++waiting_;
+    loop_.post([this, task = std::move(task)] {
+      --waiting_;
+      task(local_now());
+    });
+  }
+
   // For work from outside, from any thread. Refuses it while the thread is far behind, as on a stuck disk.
   bool offer(Task task) {
     if (waiting_ >= kMostWaiting) return false;
@@ -57,14 +66,6 @@ class Worker final : public Outbox {
 
  private:
   static constexpr int kMostWaiting = 8192;
-
-  void post(Task task) {
-    ++waiting_;
-    loop_.post([this, task = std::move(task)] {
-      --waiting_;
-      task(local_now());
-    });
-  }
 
   MonitorHost<Node> host_;
   EventLoop loop_;
