@@ -94,3 +94,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} cannot store usage, or its wall clock is far from the region's."
           runbook: docs/monitoring.md#tidegateusageatrisk
+
+      # Whatever `tidegate status` names, and so also some of the above.
+      - alert: TidegateRegionUnhealthy
+        expr: max by (region) (tidegate_status_problems) > 0
+        for: 1m
+        labels:
+          severity: warning
+        annotations:
+          summary: "`tidegate status` shows {{ $value }} problem(s)."
+          runbook: docs/monitoring.md#tidegateregionunhealthy

@@ -55,6 +55,17 @@ tests:
         exp_samples: [{labels: '{alertname="TidegateOverrideOn",mode="forward-all"}', value: 1}]
       - {expr: 'ALERTS{alertstate="firing"}', eval_time: 60s, exp_samples: []}
 
+  - name: a problem of status raises an alert if it lasts, on whichever replica shows it
+    interval: 5s
+    input_series:
+      - {series: 'tidegate_status_problems{instance="a0"}', values: 2x4 0x40}
+      - {series: 'tidegate_status_problems{instance="a1"}', values: 0x15 1x29}
+    promql_expr_test:
+      - {expr: 'count_over_time(ALERTS{alertstate="firing"}[2m])', eval_time: 2m, exp_samples: []}
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 3m
+        exp_samples: [{labels: '{alertname="TidegateRegionUnhealthy"}', value: 1}]
+
   - name: one server in every kind of trouble
     interval: 5s
     input_series:

@@ -26,6 +26,10 @@ class BadDisk : public WatchedCluster {
     return answer;
   }
 
+  bool status_names_disk_of_s0() {
+    return get("/v1/status").dump().find("at risk: s0\"") != std::string::npos;
+  }
+
   void send_for(Duration span) {
     const auto sender = flow(0, 2);
     sleep_for(span);
@@ -82,6 +86,37 @@ TEST_F(BadDisk, AServerThatCannotOpenItsFileIsBilledAndItsLostTimeStaysAGap) {
   ASSERT_TRUE(settles());
   let_seconds_end();
   EXPECT_GT(usage()["intervals_with_gaps"], 0);
+}
+
+TEST_F(BadDisk, AServerOnAnothersFileDoesNotBillItsTrafficAgain) {
+  let_seconds_end();
+  fault({"stop", "s1"});
+  let_seconds_end();
+  fault({"stop", "s0"});  // So that its next statement begins after the last of s1.
+  fault({"start", "s0"});
+  ASSERT_TRUE(wait_until(kPatience, [&] { return get("/v1/status")["servers"][0]["ready"] == true; }));
+  send_for(1s);
+  let_seconds_end();
+  fault({"stop", "s0"});
+  std::filesystem::copy_file(layout.disk(server_id(0)) / "telemetry.db",
+                             layout.disk(server_id(1)) / "telemetry.db",
+                             std::filesystem::copy_options::overwrite_existing);
+  fault({"start", "all"});
+  ASSERT_TRUE(settles());
+  let_seconds_end();
+  ASSERT_GT(sunk_bytes, 0);
+  EXPECT_EQ(usage()["ingress"]["bytes"], sunk_bytes.load());
+}
+
+TEST_F(BadDisk, StatusNamesAServerWhoseDiskIsStuck) {
+  const pid_t thread = monitor_of(server_id(0));
+  ASSERT_FALSE(status_names_disk_of_s0());
+  if (ptrace(PTRACE_SEIZE, thread, nullptr, nullptr) != 0) GTEST_SKIP() << "ptrace is not allowed here";
+  ptrace(PTRACE_INTERRUPT, thread, nullptr, nullptr);
+  waitpid(thread, nullptr, __WALL);
+  EXPECT_TRUE(wait_until(kPatience, [&] { return status_names_disk_of_s0(); }));
+  ptrace(PTRACE_DETACH, thread, nullptr, nullptr);
+  EXPECT_TRUE(wait_until(kPatience, [&] { return !status_names_disk_of_s0(); }));
 }
 
 TEST_F(BadDisk, AServerWhoseDiskIsStuckBillsEachIntervalItsOwnBytes) {

@@ -122,6 +122,7 @@ TEST_F(Prometheus, FiresEachAlertOnItsFault) {
   EXPECT_THAT(query(R"(ALERTS{alertstate="firing"})"), IsEmpty());
   lint(cluster->manifest().allocators[0].admin);
   lint(server(0).health);
+  EXPECT_TRUE(comes_true("count(tidegate_status_problems == 0) == 3"));
 
   // The allocators still hear s2, but it hears nobody.
   fault({"mute", "a0 a1 a2 s0 s1", "s2"});
@@ -130,6 +131,8 @@ TEST_F(Prometheus, FiresEachAlertOnItsFault) {
   EXPECT_TRUE(
       comes_true(R"(ALERTS{alertname="TidegateServerWithoutLease",alertstate="firing",server="s2"})"));
   EXPECT_THAT(query(R"(ALERTS{alertname="TidegateMajorityLost",alertstate="firing"})"), IsEmpty());
+
+  EXPECT_TRUE(comes_true(R"(ALERTS{alertname="TidegateRegionUnhealthy"})"));
 
   fault({"kill", "a1 a2"});
   EXPECT_TRUE(comes_true(R"(ALERTS{alertname="TidegateMajorityLost",alertstate="firing"})"));

@@ -39,6 +39,10 @@ struct AdminOptions {
   RemovalCheck check_removal = [](NodeId, const std::vector<NodeId>&, bool) { return absl::OkStatus(); };
 };
 
+// Copies what `status` goes by, on the node's thread. What it returns counts the problems, on any.
+[[nodiscard]] std::function<std::size_t()> look_for_problems(Instant now, const AllocatorNode& node,
+                                                             std::vector<std::string> host_problems);
+
 // One replica's HTTP API. Parsing and rendering happen on the service's threads, never on the node's.
 class AdminService {
  public:

@@ -28,6 +28,16 @@ struct Overview {
   std::vector<std::string> host_problems;
 };
 
+Overview overview_of(Instant now, const AllocatorNode& node, std::vector<std::string> host_problems) {
+  return {node.status(now),
+          node.replica().status(),
+          node.region(),
+          node.replica().introduced(),
+          node.config().group_count(),
+          node.config().member_count(),
+          std::move(host_problems)};
+}
+
 Json name_or_null(const std::optional<NodeId>& id) { return id ? Json(to_string(*id)) : Json(); }
 
 Json millis_or_null(const std::optional<Duration>& span) { return span ? Json(*span / 1ms) : Json(); }
@@ -114,6 +124,9 @@ std::vector<std::string> problems_of(const Overview& overview, const Json& alloc
   name_those(servers, "leased but not ready", [](const Json& node) {
     return node["state"] == "active" && node["lease"] == "leased" && node["ready"] == false;
   });
+  name_those(servers, "cannot write to their disks, so usage and changes are at risk", [&](const Json& node) {
+    return seen(overview.fleet, parse_node_id(node["id"].get<std::string>()).value_or(NodeId{})).disk_fails;
+  });
   for (const OverrideMode mode : {OverrideMode::kEvenShares, OverrideMode::kForwardAll}) {
     name_those(servers, fmt::format("caps may leak under the override {}", to_string(mode)),
                [name = std::string(to_string(mode))](const Json& node) { return node["override"] == name; });
@@ -144,14 +157,8 @@ Json describe(const Overview& overview) {
 absl::Status get_status(const HostProblems& host_problems, const NodeLink& link, const Request& /*request*/,
                         const Reply& reply) {
   link.peek([reply, host_problems](Instant now, AllocatorNode& node) {
-    Overview overview{node.status(now),
-                      node.replica().status(),
-                      node.region(),
-                      node.replica().introduced(),
-                      node.config().group_count(),
-                      node.config().member_count(),
-                      host_problems(now)};
-    reply(deferred_json([overview = std::move(overview)] { return describe(overview); }));
+    reply(deferred_json(
+        [overview = overview_of(now, node, host_problems(now))] { return describe(overview); }));
   });
   return absl::OkStatus();
 }
@@ -226,3 +233,14 @@ void add_status_routes(http::Router& router, const NodeLink& link, HostProblems 
 }
 
 }  // namespace tidegate::admin
+
+namespace tidegate {
+
+std::function<std::size_t()> look_for_problems(Instant now, const AllocatorNode& node,
+                                               std::vector<std::string> host_problems) {
+  return [overview = admin::overview_of(now, node, std::move(host_problems))] {
+    return admin::describe(overview)["problems"].size();
+  };
+}
+
+}  // namespace tidegate

@@ -383,7 +383,8 @@ std::string Replica::Core::problem() const {
   if (leadership_ && leadership_->lacks_disks(now_))
     return "changes wait, because no majority of replicas has saved them; check the others' disks and links";
   if (leadership_ && leadership_->lacks_witnesses(now_)) {
-    return "changes wait, because a replica and more than half of the servers are out of reach";
+    return "changes wait, because a replica and more than half of the servers are out of reach, or cannot "
+           "write to their disks";
   }
   return {};
 }

@@ -49,7 +49,7 @@ void Witness::receive(Instant now, NodeId from, const wire::ConsensusMessage& me
   waiting_[{from, ask ? std::optional(ask->asker()) : std::nullopt}] = ask;
   if (!writing_) return save(now);
   // A slow disk must not look like a dead server. A broken one must, so that the leader drops this witness.
-  if (now < synced_by_) testify(from, ask);
+  if (!is_disk_broken(now)) testify(from, ask);
 }
 
 void Witness::leave(const Region& region) {

@@ -31,6 +31,9 @@ class Witness {
 
   void receive(Instant now, NodeId from, const wire::ConsensusMessage& message);
 
+  // It answers nobody meanwhile.
+  [[nodiscard]] bool is_disk_broken(Instant now) const { return latest_ != synced_ && now >= synced_by_; }
+
   // A planned stop. It asks to stay on the list of witnesses for a while.
   void leave(const Region& region);
 

@@ -173,6 +173,7 @@ void Grantor::note(Instant now, Instant echoed, ServerRecord& record, const wire
   const bool known = heartbeat.lease_state() <= static_cast<std::uint32_t>(LeaseState::kStopped);
   record.lease_state = known ? static_cast<LeaseState>(heartbeat.lease_state()) : LeaseState::kStarting;
   record.idle = heartbeat.idle_ms() * 1ms;
+  record.disk_fails = heartbeat.disk_fails();
   record.ready = heartbeat.ready();
   record.vouched = heartbeat.vouched();
   record.outage_on_disk = heartbeat.outage_on_disk();

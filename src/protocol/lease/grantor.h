@@ -34,6 +34,7 @@ struct ServerRecord {
   std::uint32_t grade = 0;  // Of its path to this replica.
   LeaseState lease_state = LeaseState::kStarting;
   Duration idle{};
+  bool disk_fails = false;
   bool ready = false;
   bool vouched = false;
   bool outage_on_disk = false;

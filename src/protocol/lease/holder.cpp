@@ -321,6 +321,7 @@ void Holder::tick(Instant now, LeaseState lease_state, bool ready) {
   heartbeat.set_lease_state(static_cast<std::uint32_t>(lease_state));
   heartbeat.set_ready(ready);
   heartbeat.set_outage_on_disk(context_.outage_on_disk);
+  heartbeat.set_disk_fails(context_.disk_fails);
   heartbeat.set_override_mode(static_cast<std::uint32_t>(context_.override.mode));
   heartbeat.set_override_s(static_cast<std::uint32_t>(context_.override.left / 1s));
   heartbeat.set_idle_ms(std::min<Duration>(context_.idle, 24h) / 1ms);

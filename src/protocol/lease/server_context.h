@@ -21,6 +21,7 @@ struct ServerContext {
   std::uint32_t unprepared = 0;      // See wire::Heartbeat.
   Duration idle{};                   // Likewise.
   bool outage_on_disk = false;       // Likewise.
+  bool disk_fails = false;           // Likewise.
   Override override;                 // Likewise.
   std::uint64_t outage_version = 0;  // See wire::PledgeRequest.
   LeaseTerms terms;

@@ -402,7 +402,8 @@ FleetStatus AllocatorNode::status(Instant now) const {
                              .applied_version = record.version,
                              .prepared_version = record.prepared_version,
                              .override = fresh ? record.override : Override{},
-                             .idle = record.idle});
+                             .idle = record.idle,
+                             .disk_fails = fresh && record.disk_fails});
   }
   for (const NodeId replica : parts.lease.replicas()) {
     const PeerRecord peer =

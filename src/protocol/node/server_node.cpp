@@ -142,6 +142,7 @@ class ServerNode::Parts {
   bool in_doubt = false;  // Of its clock. No packet may leave, so a verdict would only waste what it spends.
   bool ready_before_doubt = false;
   bool can_send = true;
+  bool can_store = true;
   bool cordoned = false;
   Instant cordoned_at;
   ServerCounters counters;
@@ -199,6 +200,7 @@ void ServerNode::tick(Instant now) {
   if (parts.threaded && !parts.in_doubt) serve_workers(now);
   if (now >= parts.lease.next_deadline()) {
     parts.lease.set_prepared_version(parts.feed.prepared_version());
+    parts.lease.set_disk_fails(!parts.can_store || parts.witness.is_disk_broken(now));
     parts.lease.set_idle(
         parts.cordoned ? now - std::min(now, std::max(parts.cordoned_at, parts.coordinator.last_packet()))
                        : 0s);
@@ -255,6 +257,8 @@ bool ServerNode::ready(Instant now) const {
 }
 
 void ServerNode::set_can_send(bool can_send) { parts_->can_send = can_send; }
+
+void ServerNode::set_can_store(bool can_store) { parts_->can_store = can_store; }
 
 void ServerNode::set_override(Instant now, const Override& override) {
   parts_->lease.set_override(now, override);

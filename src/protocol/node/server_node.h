@@ -80,6 +80,9 @@ class ServerNode {
   // A server that cannot send to its next hop is not ready, whatever else holds.
   void set_can_send(bool can_send);
 
+  // Whether its usage reaches its disk. It only tells the replicas, for `status`.
+  void set_can_store(bool can_store);
+
   // The operator's switch. It lasts no longer than the process.
   void set_override(Instant now, const Override& override);
 

@@ -51,6 +51,7 @@ struct FleetServer {
   std::uint64_t prepared_version = 0;  // Lower while it is still building an import's table.
   Override override;
   Duration idle{};  // How long it has been cordoned with no packet arriving.
+  bool disk_fails = false;
 };
 
 // A replica, as one replica sees it.

@@ -47,6 +47,14 @@ Database::Database(const std::filesystem::path& path)
   }
 }
 
+void Database::claim_for(NodeId owner) {
+  const std::int64_t mark = owner.index + 1;
+  const std::int64_t found = integer("PRAGMA application_id");
+  if (found != 0 && found != mark) throw_damaged("it is another server's");
+  // A full disk must not keep the file from being read. The next start tries again.
+  if (found == 0) sqlite_.tryExec(fmt::format("PRAGMA application_id = {}", mark));
+}
+
 std::int64_t Database::used_bytes() {
   return (integer("PRAGMA page_count") - integer("PRAGMA freelist_count")) * integer("PRAGMA page_size");
 }

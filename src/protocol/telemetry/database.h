@@ -11,6 +11,7 @@
 #include <type_traits>
 
 #include "absl/container/flat_hash_map.h"
+#include "base/node_id.h"
 
 namespace tidegate::telemetry {
 
@@ -54,6 +55,9 @@ class Database {
   static void set_aside(const std::filesystem::path& path);
 
   explicit Database(const std::filesystem::path& path);
+
+  // Writes `owner` into a file that has none. Another's counts as damaged: its contents must not be used.
+  void claim_for(NodeId owner);
 
   void define(const char* schema) { sqlite_.exec(schema); }
   [[nodiscard]] SQLite::Transaction begin() { return SQLite::Transaction(sqlite_); }

@@ -70,6 +70,7 @@ class AllocatorDaemon {
   void turn(Instant latest);
   void review(Instant now);
   [[nodiscard]] NodeCounters counters();
+  [[nodiscard]] std::vector<std::string> problems(Instant now);
 
   NodeId self_;
   EventLoop loop_;
@@ -95,7 +96,8 @@ absl::Status AllocatorDaemon::start(const RegionFile& file, bool trust_disk) {
   TIDEGATE_TRY(open_node(file, trust_disk));
   monitor_ = Monitor::start(MonitorHost<AllocatorNode>{
       self_, file.directory_of(self_), std::bind_front(&AllocatorDaemon::post, this), &control_->transport(),
-      [this] { return counters(); }, api_urls(file)});
+      [this] { return counters(); }, api_urls(file),
+      [this](Instant now) { return look_for_problems(now, *node_, problems(now)); }});
   TIDEGATE_TRY(open_admin_port(file, entry));
   spdlog::info("started: control {}, API {}", entry.control, admin_->url());
   return absl::OkStatus();
@@ -129,11 +131,7 @@ absl::Status AllocatorDaemon::open_admin_port(const RegionFile& file, const Regi
                                 .allow_plain_http = file.allow_plain_http,
                                 .threads = 2},
                        .token_file = file.token_file};
-  options.host_problems = [this](Instant now) {
-    std::vector<std::string> problems = control_->problems(now, *node_);
-    std::ranges::move(monitor_->problems(), std::back_inserter(problems));
-    return problems;
-  };
+  options.host_problems = std::bind_front(&AllocatorDaemon::problems, this);
   options.check_removal = std::bind_front(&Monitor::check_removal, monitor_.get());
   http::Router router;
   monitor_->add_routes(router);
@@ -141,6 +139,12 @@ absl::Status AllocatorDaemon::open_admin_port(const RegionFile& file, const Regi
                   AdminService::start(std::move(options), std::bind_front(&AllocatorDaemon::post, this),
                                       std::move(router)));
   return absl::OkStatus();
+}
+
+std::vector<std::string> AllocatorDaemon::problems(Instant now) {
+  std::vector<std::string> lines = control_->problems(now, *node_);
+  std::ranges::move(monitor_->problems(), std::back_inserter(lines));
+  return lines;
 }
 
 absl::Status AllocatorDaemon::run() {

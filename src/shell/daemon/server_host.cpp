@@ -101,6 +101,7 @@ void ServerHost::serve(Instant latest) {
 Instant ServerHost::flush() {
   deadline_ = control_->flush(*node_);
   const Instant now = local_now();
+  node_->set_can_store(monitor_->can_store(now));
   if (leaving_) deadline_ = std::min(deadline_, now + kLeavingPoll);
   if (leaving_ && exit_at_ == kNever && node_->has_left(now)) {
     exit_at_ = now + kUsagePatience;

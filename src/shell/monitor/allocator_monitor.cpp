@@ -163,11 +163,15 @@ class AllocatorMonitor final : public Monitor {
 
   absl::Status metrics(Instant now, const http::Request& /*request*/, const http::Reply& reply) {
     TIDEGATE_TRY(check_node_is_running(now));
-    with_busiest(now, [this, reply](const telemetry::Busiest& busiest) {
-      reply(render_metrics(AllocatorMetrics{seen_.fleet, seen_.counters, seen_.groups, seen_.members,
-                                            rollouts_.delay(), rollouts_.times_late(), busiest,
-                                            keeper_.health()}));
-    });
+    worker_.visit_node(
+        [this](Instant at, AllocatorNode&) { return worker_.host().look_for_problems(at); },
+        [this, reply](Instant later, const std::function<std::size_t()>& count) {
+          with_busiest(later, [this, reply, problems = count()](const telemetry::Busiest& busiest) {
+            reply(render_metrics(AllocatorMetrics{seen_.fleet, seen_.counters, seen_.groups, seen_.members,
+                                                  rollouts_.delay(), rollouts_.times_late(), busiest,
+                                                  keeper_.health(), problems}));
+          });
+        });
     return absl::OkStatus();
   }
 

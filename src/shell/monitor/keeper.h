@@ -59,6 +59,8 @@ class Keeper {
     return std::min(running_ ? core()->next_deadline() : kNever, on_file_ ? kNever : next_attempt_);
   }
 
+  [[nodiscard]] bool can_write(Instant now) const { return on_file_ && now >= failed_at_ + kFailureLasts; }
+
   [[nodiscard]] OwnHealth health() {
     if (!running_ || !core()->clock().is_set()) return {errors_, std::nullopt};
     return {errors_, core()->clock().ahead_of_wall_clock()};
@@ -67,13 +69,20 @@ class Keeper {
  private:
   static constexpr Duration kRetryInterval = 10s;
   static constexpr Duration kLogInterval = 60s;
+  static constexpr Duration kFailureLasts = 3s;  // Longer than the time between two writes.
 
   static constexpr bool kMayRunInMemory = std::is_same_v<Core, telemetry::Recorder>;
 
   struct Running {
     Running(const std::filesystem::path& path, NodeId self, Outbox& outbox,
             const telemetry::Complain& complain)
-        : database(path), core(self, database, outbox, random_seed(), complain) {}
+        : database(path), core(self, claimed(self), outbox, random_seed(), complain) {}
+
+    // A server would hand in another's statements as its own, and they would be billed twice.
+    telemetry::Database& claimed(NodeId self) {
+      if (self.role == Role::kServer) database.claim_for(self);
+      return database;
+    }
 
     telemetry::Database database;
     Core core;
@@ -93,6 +102,7 @@ class Keeper {
   void note(const telemetry::StorageError& error) {
     ++errors_;
     damaged_ = damaged_ || telemetry::means_damage(error);
+    if (!damaged_) failed_at_ = local_now();
     if (local_now() < next_log_) return;
     next_log_ = local_now() + kLogInterval;
     spdlog::error("{}: {}; policing goes on, but explain and usage may have gaps", path_.string(),
@@ -111,6 +121,7 @@ class Keeper {
   std::uint64_t errors_ = 0;
   Instant next_attempt_ = kLongAgo;
   Instant next_log_ = kLongAgo;
+  Instant failed_at_ = kLongAgo;
 };
 
 }  // namespace tidegate::monitor

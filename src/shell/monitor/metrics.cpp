@@ -232,6 +232,8 @@ http::Response render_metrics(const AllocatorMetrics& metrics) {
   Exposition out;
   add_common(out, metrics.fleet.self, metrics.fleet.version, metrics.counters, metrics.health);
   add_fleet(out, metrics.fleet);
+  out.gauge("status_problems", "How many problems `tidegate status` shows on this replica.")
+      .add(metrics.problems);
   out.gauge("groups", "Groups in the configuration.").add(metrics.groups);
   out.gauge("members", "Addresses and prefixes in all groups.").add(metrics.members);
   out.counter("allocator_slice_entries_total", "Slice entries sent.").add(metrics.counters.slice_entries);

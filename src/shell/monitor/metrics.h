@@ -53,6 +53,7 @@ struct AllocatorMetrics {
   std::uint64_t late_rollouts = 0;
   telemetry::Busiest busiest;
   OwnHealth health;
+  std::size_t problems = 0;
 };
 
 [[nodiscard]] http::Response render_metrics(const ServerMetrics& metrics);

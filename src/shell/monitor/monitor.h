@@ -33,6 +33,9 @@ struct MonitorHost {
   std::function<NodeCounters()> counters;
 
   std::map<NodeId, std::string> api_urls;  // Of the allocators, for the status page's links.
+
+  // On an allocator. It looks on the node's thread, and what it returns counts the problems of `status`.
+  std::function<std::function<std::size_t()>(Instant now)> look_for_problems;
 };
 
 // Runs a node's telemetry on a thread of its own, so that neither its disk nor its queries can delay a lease.
@@ -59,6 +62,9 @@ class Monitor {
                                                    bool /*for_good*/) const {
     return absl::OkStatus();
   }
+
+  // On a server, from any thread: false while its usage cannot be written, or the disk is stuck.
+  [[nodiscard]] virtual bool can_store(Instant /*now*/) const { return true; }
 
   // A server has just found that its clock may have stood still.
   virtual void note_pause() {}

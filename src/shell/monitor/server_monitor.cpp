@@ -23,6 +23,9 @@ constexpr Duration kBookingPatience = 500ms;
 // Lets the monitor's own sample at an interval's end come first.
 constexpr Duration kAlarmDelay = 20ms;
 
+// Its thread takes a turn every second.
+constexpr Duration kStuckAfter = 10s;
+
 struct Look {
   Instant at;
   ServerStatus status;
@@ -83,6 +86,8 @@ class ServerMonitor final : public Monitor {
          }});
   }
 
+  [[nodiscard]] bool can_store(Instant now) const override { return now < can_store_until_.load(); }
+
   void note_pause() override {
     worker_.visit_node(
         [this](Instant now, ServerNode& node) { return look_at(now, node, harvested_at_ != kNever); },
@@ -117,6 +122,7 @@ class ServerMonitor final : public Monitor {
 
   Instant turn(Instant now) {
     const Instant deadline = keeper_.tick(now);
+    can_store_until_ = keeper_.can_write(now) ? local_now() + kStuckAfter : kLongAgo;
     // What an earlier recorder of this process held is lost too.
     const bool reopened = std::exchange(openings_, keeper_.openings()) != keeper_.openings();
     if (reopened && keeper_.core() != nullptr && last_sampled_.at != kLongAgo)
@@ -238,6 +244,7 @@ class ServerMonitor final : public Monitor {
   std::function<void()> exit_;
   Instant exit_by_ = kNever;
 
+  std::atomic<Instant> can_store_until_ = local_now() + kStuckAfter;
   std::atomic<Instant> interval_end_ = kNever;
   Instant alarm_rang_ = kLongAgo;  // On the alarm's thread.
 
