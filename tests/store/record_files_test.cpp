@@ -72,9 +72,26 @@ TEST_F(RecordFilesTest, ANumberOutlivesTheProcessWhateverBecomesOfItsDirectory) 
   EXPECT_EQ(start().recall(), 0);
 }
 
+// So a witness goes on when its disk is full.
+TEST_F(RecordFilesTest, OnlyTheFirstWriteMakesNewFiles) {
+  namespace fs = std::filesystem;
+  start();
+  ASSERT_TRUE(write("one", "first").ok());
+  const fs::path record = scratch.path() / "one.record";
+  std::error_code missing;
+  fs::create_hard_link(record, scratch.path() / "a");
+  fs::create_hard_link(scratch.path() / "one.record.new", scratch.path() / "b", missing);
+  for (const char* bytes : {"a longer second", "third", "4th", "and the longest fifth"}) {
+    ASSERT_TRUE(write("one", bytes).ok());
+    EXPECT_EQ(fs::hard_link_count(record), 2);
+    EXPECT_EQ(start().read("one"), bytes);
+  }
+}
+
 TEST_F(RecordFilesTest, AFailedWriteSaysSoAndKeepsTheRecord) {
   start();
   ASSERT_TRUE(write("one", "first").ok());
+  std::filesystem::remove(scratch.path() / "one.record.new");
   std::filesystem::create_directory(scratch.path() / "one.record.new");
   EXPECT_THAT(write("one", "second").ToString(), testing::HasSubstr("one.record"));
   EXPECT_EQ(start().read("one"), "first");

@@ -38,7 +38,9 @@ class RecordFiles final : public ServerDisk {
   void write(const std::string& name, std::string bytes, Done done) override {
     Writer& writer = writers_[name];
     boost::asio::post(writer.thread, [this, &writer, name, bytes = std::move(bytes), done = std::move(done)] {
-      const absl::Status status = write_snapshot(path_of(name), consensus::seal_snapshot({}, label_ + bytes));
+      absl::Status status = writer.is_synced ? absl::OkStatus() : sync_directory(directory_);
+      if (status.ok()) status = swap_in(path_of(name), consensus::seal_snapshot({}, label_ + bytes));
+      writer.is_synced = status.ok();
       if (std::exchange(writer.last_status, status) != status) {
         status.ok() ? spdlog::info("{} is saved again", path_of(name).string())
                     : spdlog::warn("{}", message_of(status));
@@ -55,6 +57,7 @@ class RecordFiles final : public ServerDisk {
  private:
   struct Writer {
     absl::Status last_status;
+    bool is_synced = false;  // Otherwise a loss of power may make the spare the record again.
     boost::asio::thread_pool thread{1};
   };
 

@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <cerrno>
+#include <cstdio>
 #include <fstream>
 
 #include "base/status.h"
@@ -20,8 +21,12 @@ namespace {
 constexpr std::size_t kSyncEveryBytes = std::size_t{4} << 20;
 
 absl::Status write_synced(const std::filesystem::path& path, std::string_view bytes) {
-  const Fd file(::open(path.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, S_IRUSR | S_IWUSR));
+  const Fd file(::open(path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, S_IRUSR | S_IWUSR));
   if (!file) return errno_status("cannot create " + path.string());
+  // An old file keeps its blocks. Only a longer one is cut.
+  if (struct stat old{}; ::fstat(file.get(), &old) != 0 ||
+                         (old.st_size > std::ssize(bytes) && ::ftruncate(file.get(), std::ssize(bytes)) != 0))
+    return errno_status("cannot write " + path.string());
   while (!bytes.empty()) {
     const ssize_t written = ::write(file.get(), bytes.data(), std::min(bytes.size(), kSyncEveryBytes));
     if (written < 0 && errno == EINTR) continue;
@@ -60,6 +65,18 @@ absl::Status write_snapshot(const std::filesystem::path& path, std::string_view 
   if (status.ok()) return sync_directory(path.parent_path());
   ::unlink(draft.c_str());
   return status;
+}
+
+absl::Status swap_in(const std::filesystem::path& path, std::string_view bytes) {
+  const std::filesystem::path spare = path.string() + ".new";
+  TIDEGATE_TRY(write_synced(spare, bytes));
+  if (::renameat2(AT_FDCWD, spare.c_str(), AT_FDCWD, path.c_str(), RENAME_EXCHANGE) != 0) {
+    // It is the first, or the file system cannot swap.
+    const bool is_first = errno == ENOENT;
+    if (::rename(spare.c_str(), path.c_str()) != 0) return errno_status("cannot replace " + path.string());
+    if (is_first) write_synced(spare, bytes).IgnoreError();
+  }
+  return sync_directory(path.parent_path());
 }
 
 absl::Status sync_directory(const std::filesystem::path& directory) {
