@@ -30,3 +30,10 @@ Asking that one datagram still wait at the next look was rejected, because a flo
 **Review.** A review stopped sound traffic a third way. A firewall rule that marks datagrams by their VNI sent the traffic over a live link, and the empty datagram to a dead gateway. A rule by DSCP or source port would do the same.
 No stand-in can prove where traffic goes, so the verdict now needs real datagrams to be waiting, with none having reached a device for 2 s. They are stamped only while the empty one is stuck.
 `test_a_dead_gateway_that_only_empty_datagrams_take_*` failed before. A server that gets no traffic now stays ready behind a dead gateway until some comes.
+
+**Review.** An independent tester found that a dead gateway went unnoticed where a rule or NAT led to it, as did a rule that led to no route. And a server on an anycast address never came back behind a router that checks sources:
+the kernel asked for the gateway in the name of that address, which the router no longer routed.
+The watch now asks no table and has no thread. Every 200 ms it looks whether the outlets hold datagrams, and if so traces them. If none reaches a device, each outlet sends an empty datagram, so that every path is tried, and one more goes from the link's own address.
+`test_a_dead_gateway_is_noticed_*`, `test_a_server_is_not_ready_where_*` and `test_a_server_comes_back_*` failed before. The tester's cases pass, and so does a route whose paths are all dead.
+A real network card always holds some datagrams, so a busy server traces its traffic for 0.2 s in every 2.2; that was not timed, and only veth devices were tried.
+If rules send the empty datagrams to a gateway that is dead for good, and the traffic's gateway also fails for 2 s, the server stays unready until the first answers or it is restarted.

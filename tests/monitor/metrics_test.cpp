@@ -29,6 +29,14 @@ TEST(MetricsTest, ShadowDropsAreNoDrops) {
               HasSubstr("tidegate_server_dropped_bytes_total{direction=\"egress\",cause=\"slice_lag\"} 0\n"));
 }
 
+TEST(MetricsTest, WhatIsTooBigForTheNextHopIsDroppedBelowItsCap) {
+  ServerMetrics metrics;
+  metrics.bytes.add_second(
+      sample_of({.usage = {{.cap = cap_id(1, Direction::kEgress), .too_big_bytes = 7}}}).lines);
+  EXPECT_THAT(render_metrics(metrics).body,
+              HasSubstr("tidegate_server_dropped_bytes_total{direction=\"egress\",cause=\"too_big\"} 7\n"));
+}
+
 TEST(MetricsTest, TheLongestWaitOutlastsAScrapeInterval) {
   ServerMetrics metrics;
   const Harvest harvest{

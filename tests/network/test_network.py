@@ -34,6 +34,19 @@ def udp_socket(host, port=0):
     return made
 
 
+def egress_of(group):
+    return json.loads(network.tidegate(f"explain {group} --json"))["egress"]
+
+
+def send_through_s1(last_byte, size=28):
+    """One packet from 100.64.9.LAST_BYTE."""
+    with made_on("s1", lambda: socket.socket(type=socket.SOCK_DGRAM)) as tunnel:
+        datagram = bytes.fromhex(f"0800000000000100 ffffffffffff 020000000001 0800 4500{size:04x} 00000000"
+                                 f"4011{0xa86f - size - last_byte:04x} 644009{last_byte:02x} 644000fe"
+                                 f"00090009 {size - 20:04x}0000") + bytes(size - 28)
+        tunnel.sendto(datagram, ("10.9.9.9", 4789))
+
+
 class Flows:
     """Numbered packets from the customer on 32 ports, for as long as this is entered."""
 
@@ -156,19 +169,11 @@ class StockTunnels(unittest.TestCase):
 
     def check_that_s1_withdraws(self, group, spoil, mend, unprompted=False):
         """While `spoil` keeps its datagrams from leaving, it is not ready and bills nothing."""
-        def egress():
-            return json.loads(network.tidegate(f"explain lost-{group} --json"))["egress"]
-
-        def send_from(last_byte):
-            with made_on("s1", lambda: socket.socket(type=socket.SOCK_DGRAM)) as tunnel:
-                datagram = bytes.fromhex("0800000000000100 ffffffffffff 020000000001 0800 4500001c 00000000"
-                                         f"4011{0xa853 - last_byte:04x} 644009{last_byte:02x} 644000fe"
-                                         "00090009 00080000")
-                tunnel.sendto(datagram, ("10.9.9.9", 4789))
+        egress = functools.partial(egress_of, f"lost-{group}")
 
         def has_withdrawn():
             if not unprompted:
-                send_from(100)  # In no group.
+                send_through_s1(100)  # In no group.
             return network.routed == ["s0", "s2"]
 
         network.tidegate(f"group set lost-{group} --cap 1Gbps --members 100.64.9.{group} --wait")
@@ -178,7 +183,7 @@ class StockTunnels(unittest.TestCase):
             eventually(has_withdrawn, patience_s=20)
             eventually(
                 lambda: '"healthy": false' in json.dumps(json.loads(network.tidegate("status --json"))))
-            send_from(group)
+            send_through_s1(group)
             eventually(lambda: egress()["dropped_bytes_by_cause"]["not_sent"] == 28)
             self.assertEqual(egress()["forwarded"]["bytes"], 0)
             self.assertEqual(egress()["dropped_below_cap"]["bytes"], 28)
@@ -198,6 +203,49 @@ class StockTunnels(unittest.TestCase):
         self.addCleanup(run, f"ip route del {route}", "s1")
         revive = ("ip address add 10.0.11.77/24 dev s1", None)
         self.check_that_s1_withdraws(2, [f"ip route add {route}"], revive)
+
+    def test_a_dead_gateway_is_noticed_where_a_rule_leads_to_it(self):
+        steps = ["route {} default via 10.0.11.76 table 101",
+                 f"rule {{}} to {outer('border')} fwmark 8 table 101"]
+        self.mark_tunnels(8)
+        for step in steps:
+            self.addCleanup(run, "ip " + step.format("del"), "s1")
+        self.addCleanup(run, "ip address del 10.0.11.76/24 dev s1")
+        self.check_that_s1_withdraws(4, ["ip " + step.format("add") for step in steps],
+                                     ("ip address add 10.0.11.76/24 dev s1", None))
+
+    def test_a_server_is_not_ready_where_a_rule_leads_to_no_route(self):
+        self.mark_tunnels(9)
+        rule = f"to {outer('border')} fwmark 9 blackhole"
+        self.check_that_s1_withdraws(5, [f"ip rule add {rule}"], (f"ip rule del {rule}", "s1"))
+
+    def test_a_server_comes_back_though_its_gateway_ignores_arp_from_the_anycast_address(self):
+        route = f"{outer('border')} via 10.0.11.75"
+        self.addCleanup(run, "nft delete table arp picky")
+        for step in ["table arp picky", "chain arp picky in { type filter hook input priority 0 ; }",
+                     "rule arp picky in arp saddr ip 10.9.9.9 arp daddr ip 10.0.11.75 drop"]:
+            run(f"nft add {step}")
+        self.addCleanup(run, "ip address del 10.0.11.75/24 dev s1")
+        self.addCleanup(run, f"ip route del {route}", "s1")
+        self.check_that_s1_withdraws(6, [f"ip route add {route}"],
+                                     ("ip address add 10.0.11.75/24 dev s1", None))
+
+    def test_known_issue_what_a_servers_own_queue_drops_is_billed(self):
+        network.tidegate("group set queued --cap 1Gbps --members 100.64.9.7 --wait")
+        run("tc qdisc add dev eth0 root tbf rate 1gbit burst 1200 limit 100000", "s1")  # Drops longer ones.
+        self.addCleanup(run, "tc qdisc del dev eth0 root", "s1")
+        send_through_s1(7, size=1400)
+        eventually(lambda: egress_of("queued")["offered"]["bytes"] == 1400)
+        self.assertNotIn("dropped 0,", run("tc -s qdisc show dev eth0", "s1"))
+        billed = egress_of("queued")["forwarded"]["bytes"]
+        self.assertEqual(billed, 1400, "Make this an ordinary test, and drop it from the README.")
+        print("Known issue own-queue-drops-are-billed shows: a dropped packet counts as forwarded")
+
+    def mark_tunnels(self, mark, match=""):
+        self.addCleanup(run, "nft delete table ip marks", "s1")
+        for step in ["table ip marks", "chain ip marks out { type route hook output priority 0 ; }",
+                     f"rule ip marks out udp dport 4789 {match} meta mark set {mark}"]:
+            run(f"nft add {step}", "s1")
 
     def test_a_server_whose_firewall_forbids_a_next_hop_is_not_ready(self):
         self.check_that_s1_withdraws(3, ["nft add table ip wall",
@@ -238,10 +286,7 @@ class StockTunnels(unittest.TestCase):
         self.test_a_dead_gateway_that_datagrams_do_not_take_stops_none()
 
     def test_a_dead_gateway_that_only_empty_datagrams_take_stops_none(self):
-        self.addCleanup(run, "nft delete table ip marks", "s1")
-        for step in ["table ip marks", "chain ip marks out { type route hook output priority 0 ; }",
-                     "rule ip marks out udp dport 4789 @th,96,24 1 meta mark set 7"]:  # By the VNI.
-            run(f"nft add {step}", "s1")
+        self.mark_tunnels(7, match="@th,96,24 1")  # By the VNI.
         self.test_a_dead_gateway_that_datagrams_do_not_take_stops_none(rule="fwmark 7")
         run(f"ping -c 1 -w 30 {INNER['border'][0]}", "customer")
         with Flows() as flows:

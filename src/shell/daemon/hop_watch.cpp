@@ -5,13 +5,14 @@
 #include <algorithm>
 #include <utility>
 
-#include "net/neighbour.h"
-
 namespace tidegate {
 namespace {
 
 // The kernel asks once a second, and one question may be lost.
 constexpr Duration kUnansweredAfter = 2s;
+
+// A busy device always holds some datagrams, and tracing them has a cost.
+constexpr Duration kTrustedFor = 2s;
 
 constexpr Duration kForbiddenAfter = 1s;
 
@@ -21,10 +22,7 @@ constexpr Duration kForbiddenFor = 30s;
 }  // namespace
 
 HopWatch::HopWatch(const std::vector<NextHop>& hops) {
-  for (const NextHop& hop : hops) {
-    hops_.emplace_back(hop);
-    if (!hop.address().is_loopback() && !thread_) thread_.emplace();
-  }
+  for (const NextHop& hop : hops) hops_.push_back({hop});
 }
 
 bool HopWatch::can_send(Instant now) {
@@ -33,15 +31,15 @@ bool HopWatch::can_send(Instant now) {
   std::string problem;
   for (Watched& watched : hops_) {
     const NextHop& hop = watched.hop;
-    if (thread_ && !watched.looking.exchange(true))
-      thread_->offload()([now, &watched] { look_at_neighbour(now, watched); });
+    hop.signs().unanswered = !hop.address().is_loopback() && is_stuck(now, watched);
     if (!hop.longest_datagram()) {
       problem = "there is no route to the next hop " + hop.address().to_string();
     } else if (hop.signs().unanswered) {
       problem =
           "nobody answers ARP or neighbour discovery on the way to the next hop " + hop.address().to_string();
     } else if (is_forbidden(now, watched)) {
-      problem = "a firewall of this machine forbids sending to the next hop " + hop.address().to_string();
+      problem = "a firewall or routing rule of this machine forbids sending to the next hop " +
+                hop.address().to_string();
     }
   }
   if (std::exchange(problem_, problem) != problem)
@@ -58,22 +56,22 @@ bool HopWatch::is_forbidden(Instant now, Watched& watched) {
   return now < watched.forbidden_until;
 }
 
-// The kernel's tables only raise the suspicion, as rules may send datagrams another way than they show. So
-// may a knock's. The proof is traffic that waits while none reaches a device. Traffic is dropped from then
-// on, so the knocks keep the kernel asking, and find the end.
-void HopWatch::look_at_neighbour(Instant now, Watched& watched) {
-  using enum NextHop::Sent;
+// It goes by the outlets alone, as rules may send their datagrams another way than any table or stand-in
+// shows. They are stuck if some wait, and none reaches a device. Traffic is dropped then, so knocks keep the
+// kernel asking, and find the end.
+bool HopWatch::is_stuck(Instant now, Watched& watched) {
   const NextHop& hop = watched.hop;
-  const bool suspected = is_unresolved(hop.source(), hop.address());
-  if (suspected && !hop.holds(kKnocks)) hop.knock();
-  const bool knock_is_stuck = !hop.has_passed(kKnocks) && suspected && hop.holds(kKnocks);
-  if (std::exchange(watched.traced, knock_is_stuck) != knock_is_stuck) hop.trace_traffic(knock_is_stuck);
-  // In this order, what is only waiting for its device has left a stamp.
-  const bool lost = knock_is_stuck && (hop.signs().unanswered || hop.holds(kTraffic));
-  const bool all_is_stuck = knock_is_stuck && !hop.has_passed(kTraffic);
-  watched.unresolved_since = all_is_stuck ? std::min(watched.unresolved_since, now) : kNever;
-  hop.signs().unanswered = lost && now - kUnansweredAfter >= watched.unresolved_since;
-  watched.looking = false;
+  if (now < watched.trusted_until) return false;
+  if (watched.knocking) hop.knock_on_every_path();
+  const bool traced = watched.stuck_since != kNever;
+  // In this order, one that only waits for its device has left a stamp.
+  const bool holds = hop.holds_datagrams();
+  const bool passed = holds && hop.has_passed() && traced;
+  const bool stuck = holds && !passed;
+  if (stuck != traced) hop.trace(stuck);
+  if (passed) watched.trusted_until = now + kTrustedFor;
+  watched.stuck_since = stuck ? std::min(watched.stuck_since, now) : kNever;
+  return std::exchange(watched.knocking, stuck && traced) && now - kUnansweredAfter >= watched.stuck_since;
 }
 
 }  // namespace tidegate

@@ -1,12 +1,8 @@
 #pragma once
 
-#include <atomic>
-#include <deque>
-#include <optional>
 #include <string>
 #include <vector>
 
-#include "daemon/background_thread.h"
 #include "daemon/next_hop.h"
 
 namespace tidegate {
@@ -26,18 +22,17 @@ class HopWatch {
     Instant refused_since = kNever;  // Nothing has been taken since.
     Instant forbidden_until = kLongAgo;
 
-    std::atomic<bool> looking = false;  // The thread has the next two.
-    bool traced = false;
-    Instant unresolved_since = kNever;
+    Instant stuck_since = kNever;  // The outlets are traced meanwhile.
+    bool knocking = false;
+    Instant trusted_until = kLongAgo;
   };
 
   [[nodiscard]] static bool is_forbidden(Instant now, Watched& watched);
-  static void look_at_neighbour(Instant now, Watched& watched);
+  [[nodiscard]] static bool is_stuck(Instant now, Watched& watched);
 
-  std::deque<Watched> hops_;
+  std::vector<Watched> hops_;
   Instant next_check_ = kLongAgo;
   std::string problem_;
-  std::optional<BackgroundThread> thread_;  // For the kernel's tables, whose lock may be held for long.
 };
 
 }  // namespace tidegate

@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <cerrno>
 #include <cstdint>
+#include <tuple>
 
 #include "base/status.h"
 #include "net/socket.h"
@@ -14,9 +15,14 @@
 namespace tidegate {
 namespace {
 
-void trace(const Fd& socket, bool traced) {
-  set_option(socket, SOL_SOCKET, SO_TIMESTAMPING,
-             traced ? SOF_TIMESTAMPING_TX_SCHED | SOF_TIMESTAMPING_OPT_TSONLY : 0);
+// There is none, or one of the types unreachable, prohibit and blackhole.
+bool means_no_route(int error) {
+  return error == ENETUNREACH || error == EHOSTUNREACH || error == EACCES || error == EINVAL;
+}
+
+bool holds_a_datagram(const Fd& socket) {
+  int bytes = 0;
+  return ioctl(socket.get(), SIOCOUTQ, &bytes) == 0 && bytes > 0;
 }
 
 }  // namespace
@@ -24,10 +30,10 @@ void trace(const Fd& socket, bool traced) {
 absl::StatusOr<NextHop> NextHop::open(const Endpoint& listen, const Endpoint& address, int buffer_bytes) {
   NextHop hop;
   hop.address_ = address;
-  hop.source_ = listen;
-  if (listen.family() != address.family() || (listen.is_loopback() && !address.is_loopback())) {
-    TIDEGATE_ASSIGN(hop.source_, Endpoint::parse(address.family() == AF_INET ? "0.0.0.0:0" : "[::]:0"));
-  }
+  TIDEGATE_ASSIGN(const Endpoint any, Endpoint::parse(address.family() == AF_INET ? "0.0.0.0:0" : "[::]:0"));
+  const bool reaches =
+      listen.family() == address.family() && (!listen.is_loopback() || address.is_loopback());
+  hop.source_ = reaches ? listen : any;
   while (hop.outlets_.size() < kOutlets) {
     const Fd& outlet = hop.outlets_.emplace_back(open_udp_sender(hop.source_));
     if (!outlet || !set_option(outlet, SOL_IP, IP_MTU_DISCOVER, IP_PMTUDISC_DO) ||
@@ -37,50 +43,51 @@ absl::StatusOr<NextHop> NextHop::open(const Endpoint& listen, const Endpoint& ad
     enlarge_buffers(outlet, buffer_bytes);
     set_option(outlet, SOL_SOCKET, SO_RCVBUF, 0);  // Nobody reads it.
   }
-  hop.knocker_ = open_udp_sender(hop.source_);
-  if (!hop.knocker_) return errno_status("cannot open a socket for " + address.to_string());
-  set_option(hop.knocker_, SOL_SOCKET, SO_RCVBUF, 0);
-  trace(hop.knocker_, true);
+  hop.unbound_ = open_udp_sender(any);
+  if (!hop.unbound_) return errno_status("cannot open a socket for " + address.to_string());
+  set_option(hop.unbound_, SOL_SOCKET, SO_RCVBUF, 0);
   return hop;
 }
 
-bool NextHop::knock() const {
-  return sendto(knocker_.get(), "", 0, 0, address_.data(), address_.size()) == 0 || errno != EPERM;
+bool NextHop::knock_from(const Fd& socket) const {
+  return sendto(socket.get(), "", 0, 0, address_.data(), address_.size()) == 0 ||
+         (errno != EPERM && !means_no_route(errno));
 }
 
-std::span<const Fd> NextHop::sockets_of(Sent sent) const {
-  return sent == Sent::kKnocks ? std::span(&knocker_, 1) : std::span(outlets_);
+bool NextHop::knock() const { return knock_from(outlets_.front()); }
+
+// The kernel asks for a neighbour in the name of the last datagram's source. A router may ignore an anycast
+// address to which it has no route.
+void NextHop::knock_on_every_path() const {
+  for (const Fd& outlet : outlets_) {
+    if (!holds_a_datagram(outlet)) std::ignore = knock_from(outlet);
+  }
+  if (!source_.is_wildcard()) std::ignore = knock_from(unbound_);
 }
 
-bool NextHop::holds(Sent sent) const {
-  return std::ranges::any_of(sockets_of(sent), [](const Fd& socket) {
-    int bytes = 0;
-    return ioctl(socket.get(), SIOCOUTQ, &bytes) == 0 && bytes > 0;
-  });
-}
+bool NextHop::holds_datagrams() const { return std::ranges::any_of(outlets_, holds_a_datagram); }
 
-bool NextHop::has_passed(Sent sent) const {
+bool NextHop::has_passed() const {
   constexpr int kMostStamps = 8;  // More than a socket has room for. Traffic may add them without end.
   bool passed = false;
-  for (const Fd& socket : sockets_of(sent)) {
+  for (const Fd& outlet : outlets_) {
     msghdr stamp{};
-    for (int i = 0; i < kMostStamps && recvmsg(socket.get(), &stamp, MSG_ERRQUEUE | MSG_DONTWAIT) >= 0; ++i)
+    for (int i = 0; i < kMostStamps && recvmsg(outlet.get(), &stamp, MSG_ERRQUEUE | MSG_DONTWAIT) >= 0; ++i)
       passed = true;
   }
   return passed;
 }
 
-void NextHop::trace_traffic(bool traced) const {
-  for (const Fd& outlet : outlets_) trace(outlet, traced);
+void NextHop::trace(bool traced) const {
+  const int flags = traced ? SOF_TIMESTAMPING_TX_SCHED | SOF_TIMESTAMPING_OPT_TSONLY : 0;
+  for (const Fd& outlet : outlets_) set_option(outlet, SOL_SOCKET, SO_TIMESTAMPING, flags);
 }
 
 // Connecting sends nothing. A probe that fails for want of descriptors or memory says nothing of the route.
 std::optional<std::size_t> NextHop::longest_datagram() const {
   const Fd probe = open_udp_sender(source_);
   if (connect(probe.get(), address_.data(), address_.size()) != 0) {
-    // No route, or one of the types unreachable, prohibit and blackhole.
-    if (errno == ENETUNREACH || errno == EHOSTUNREACH || errno == EACCES || errno == EINVAL)
-      return std::nullopt;
+    if (means_no_route(errno)) return std::nullopt;
     return UINT16_MAX;
   }
   const bool ipv4 = address_.family() == AF_INET;

@@ -2,10 +2,8 @@
 
 #include <atomic>
 #include <cstddef>
-#include <cstdint>
 #include <memory>
 #include <optional>
-#include <span>
 #include <vector>
 
 #include "absl/status/statusor.h"
@@ -34,7 +32,6 @@ class NextHop {
   [[nodiscard]] static absl::StatusOr<NextHop> open(const Endpoint& listen, const Endpoint& address,
                                                     int buffer_bytes);
 
-  [[nodiscard]] const Endpoint& source() const { return source_; }
   [[nodiscard]] Signs& signs() const { return *signs_; }
   [[nodiscard]] const Endpoint& address() const { return address_; }
   [[nodiscard]] const Fd& outlet(std::size_t index) const { return outlets_[index]; }
@@ -43,26 +40,27 @@ class NextHop {
   // one, as RFC 7348 forbids fragments. None if there is no route.
   [[nodiscard]] std::optional<std::size_t> longest_datagram() const;
 
-  // Sends an empty datagram, which no tunnel accepts. Returns false if a firewall of this machine forbids it.
-  bool knock() const;  // NOLINT(modernize-use-nodiscard)
+  // Sends an empty datagram, which no tunnel accepts. Returns false if a rule of this machine forbids it.
+  [[nodiscard]] bool knock() const;
 
-  enum class Sent : std::uint8_t { kKnocks, kTraffic };
+  // Sends one from each outlet that holds none, as each may have a path of its own.
+  void knock_on_every_path() const;
 
-  // Whether the kernel still holds any.
-  [[nodiscard]] bool holds(Sent sent) const;
+  // Whether the kernel still holds a datagram of any outlet.
+  [[nodiscard]] bool holds_datagrams() const;
 
-  // Whether any has reached a device's queue since the last call, which it does only once its neighbour is
-  // known. Traffic counts only if it was sent while traced.
-  [[nodiscard]] bool has_passed(Sent sent) const;
-  void trace_traffic(bool traced) const;
+  // Whether one that was sent while traced has reached a device's queue since the last call, which it does
+  // only once its neighbour is known.
+  [[nodiscard]] bool has_passed() const;
+  void trace(bool traced) const;
 
  private:
-  [[nodiscard]] std::span<const Fd> sockets_of(Sent sent) const;
+  [[nodiscard]] bool knock_from(const Fd& socket) const;
 
   Endpoint source_;
   Endpoint address_;
   std::vector<Fd> outlets_;
-  Fd knocker_;
+  Fd unbound_;  // It sends from the address of the link.
   std::unique_ptr<Signs> signs_ = std::make_unique<Signs>();
 };
 

@@ -96,6 +96,7 @@ void add_bytes(Exposition& out, const ByteTotals& bytes) {
       const std::string name(to_string(telemetry::cause_of(static_cast<DropCause>(cause))));
       out.add(bytes.dropped[direction][cause], {direction_label(direction), {"cause", name}});
     }
+    out.add(bytes.too_big[direction], {direction_label(direction), {"cause", "too_big"}});
     out.add(bytes.unsent[direction], {direction_label(direction), {"cause", "not_sent"}});
   }
   add_by_direction(
@@ -195,6 +196,7 @@ void ByteTotals::add_second(std::span<const telemetry::Line> lines) {
       (line.shadow ? shadow_dropped[direction] : dropped[direction][cause]) += line.dropped[cause];
     }
     (line.shadow ? shadow_dropped : over_ceiling)[direction] += line.over_ceiling;
+    too_big[direction] += line.too_big;
     unsent[direction] += line.unsent;
     marked[direction] += line.marked;
     waited_byte_seconds[direction] += line.waited_byte_millis / 1e3;

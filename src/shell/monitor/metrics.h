@@ -29,6 +29,7 @@ struct ByteTotals {
   std::array<std::array<std::uint64_t, kDropCauses>, 2> dropped{};
   std::array<std::uint64_t, 2> shadow_dropped{};
   std::array<std::uint64_t, 2> over_ceiling{};
+  std::array<std::uint64_t, 2> too_big{};
   std::array<std::uint64_t, 2> unsent{};
   std::array<std::uint64_t, 2> marked{};
   std::array<double, 2> waited_byte_seconds{};
