@@ -99,6 +99,7 @@ void ServerHost::serve(Instant latest) {
 Instant ServerHost::flush() {
   deadline_ = control_->flush(*node_);
   const Instant now = local_now();
+  node_->set_can_store(monitor_->can_store(now));
   if (leaving_) deadline_ = std::min(deadline_, now + kLeavingPoll);
   if (leaving_ && node_->has_left(now) && !std::exchange(finishing_, true))
     monitor_->finish([this] { has_left_ = true; });

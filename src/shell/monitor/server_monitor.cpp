@@ -23,6 +23,9 @@ constexpr Duration kBookingPatience = 500ms;
 // Lets the monitor's own sample at an interval's end come first.
 constexpr Duration kAlarmDelay = 20ms;
 
+// Its thread takes a turn every second.
+constexpr Duration kStuckAfter = 10s;
+
 struct Look {
   Instant at;
   ServerStatus status;
@@ -85,6 +88,8 @@ class ServerMonitor final : public Monitor {
          }});
   }
 
+  [[nodiscard]] bool can_store(Instant now) const override { return now < can_store_until_.load(); }
+
   void note_pause() override {
     worker_.visit_node(
         [this](Instant now, ServerNode& node) { return look_at(now, node, harvested_at_ != kNever); },
@@ -140,6 +145,7 @@ class ServerMonitor final : public Monitor {
     Instant deadline = keeper_.tick(now);
     follow_recorder(now);
     if (unfiled_ && !finished_) deadline = std::min(deadline, herald_.keep_telling(now));
+    if (!unfiled_) can_store_until_ = keeper_.can_write(now) ? local_now() + kStuckAfter : kLongAgo;
     if (exit_) return std::min(deadline, exit_once_booked(now));
     if (looking_ || finished_) return deadline;
 
@@ -266,6 +272,7 @@ class ServerMonitor final : public Monitor {
   std::function<void()> exit_;
   Instant exit_by_ = kNever;
 
+  std::atomic<Instant> can_store_until_ = local_now() + kStuckAfter;
   std::atomic<Instant> interval_end_ = kNever;
   Instant alarm_rang_ = kLongAgo;  // On the alarm's thread.
 
