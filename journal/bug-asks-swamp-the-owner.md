@@ -76,4 +76,32 @@ So the first case holds for bystanders where the servers have their cores. In al
 
 **A token that was about to run out** set the deadline of a worker's whole batch, so other customers' packets were dropped with it. A server with workers now gives up a token that has under 5 ms left (`CrowdedWorker.ATokenThatIsAboutToRunOutCostsNoOtherPacket`: without that, none of the quiet customer's 300 packets leaves).
 It was found while looking for the quiet bystander's loss beside 600 full groups, and is not its cause: that was 20 to 31% in six runs without the rule, 20 to 33% in three with it, and 25 to 34% with 10 ms.
-That loss is untraced. On a host that was short of CPU, most of it was for want of a ticket: many equal customers leave only a few free. A reserve for light ones was not tried.
+
+## Many equal customers
+
+**How it showed.** Beside 600 full groups on 8 servers, a flow at 30% of its cap lost 15 to 34% on real processes. In the simulator, with only the owner short of CPU, it lost nothing.
+
+**Cause.** The servers' control threads were behind. The quota turned away only a customer with an eighth of the held packets, and of 600 equal ones none has that.
+So the queue stood at the length of a hold, and the thread spent its time on packets that were then too old to send. Two more faults were found by reading, and each has a test:
+
+- Equal customers left only a few tickets free.
+- A policer that held 30,720 packets looked at them all to drop a quarter of one cap's, which among 600 caps is 13 packets. It then did so again.
+
+**Fix.** While the queue stands, `HoldQuota` lowers what any one customer may hold until it shrinks, which is max-min fair. The last tickets go to those who have few. Room is made among as many caps as hold a quarter of the memory.
+
+**Tests.** `CrowdedWorker.ManyBusyCustomersCostAQuietOneLittleTime` passed none of 200 packets before, and `PoolStory.RoomIsMadeRarelyAmongManyEqualQueues` made room 623 times, where ten are allowed.
+The quota now keeps a steady flood's holds too short for `CrowdedWorker.TheWaitForTheControlThread*`, so that test sends one burst.
+
+**Results.** `tidegate lab rehearse` with 300 full groups on 8 servers, confined to three cores so that the control threads fall behind. Three runs each, alternately; the lab calls all of them starved. The first case was not repeated on 32 cores.
+
+| figure, % | before | after |
+| --- | --- | --- |
+| the quiet flow's loss | 30, 19, 19 | 1.0, 7.1, 1.6 |
+| the shortfall of all | 51, 33, 31 | 8, 20, 19 |
+| a thin full cap's emptiest second | 20, 47, 42 | 89, 67, 85 |
+| a dense full cap's mean | 6, 43, 46 | 58, 34, 38 |
+
+**Cost.** Fairness goes by packets, so on a server that cannot keep up, the cap with the most packets at its control thread loses most, though it is no more at fault than the others.
+After a control thread has stalled for 100 ms with over 4,096 packets unread, the busiest customers lose some that might have been sent late.
+
+**Tried.** A level that fell by a sixth or an eighth at each step drained the queue faster, and cost a flow at 78% of the fair rate 5 to 8% of its packets meanwhile.

@@ -213,5 +213,27 @@ TEST_F(PoolStory, MemoryIsBoundedAndTheLongestQueuePays) {
   }
 }
 
+// Each time takes a look at every held packet, which would leave the control thread no time for the others.
+TEST_F(PoolStory, RoomIsMadeRarelyAmongManyEqualQueues) {
+  constexpr GroupId kBusy = 600;
+  for (GroupId group = 3; group < 3 + kBusy; ++group) {
+    add_group(group);
+    grant(in(group), 0);
+  }
+  int times = 0;
+  for (GroupId i = 0; i < 40'000; ++i) {
+    offer({.destination = 3 + i % kBusy, .length = 576});
+    if (i % 4000 == 0) offer({.destination = 2, .length = 576});
+    const std::size_t before = held.size();
+    pass(1ns);
+    times += held.size() < before ? 1 : 0;
+  }
+  EXPECT_GT(times, 0);
+  EXPECT_LE(times, 10);
+  EXPECT_EQ(
+      std::ranges::count_if(held, [](const auto& entry) { return entry.second.charge.destination == 2; }),
+      10);
+}
+
 }  // namespace
 }  // namespace tidegate

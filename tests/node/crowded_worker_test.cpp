@@ -102,6 +102,16 @@ TEST_F(CrowdedWorker, ManyBusyCustomersLeaveTicketsForAQuietOne) {
   EXPECT_GT(quiet_passed, 0.95 * 300);
 }
 
+// The queue would otherwise stand at over 280 ms, and nobody's packets would be read in time.
+TEST_F(CrowdedWorker, ManyBusyCustomersCostAQuietOneLittleTime) {
+  add_others(kNoGroup);
+  flood(200, 8ms);
+  const int before = quiet_passed;
+  flood(200, 8ms);
+  EXPECT_NEAR(quiet_passed - before, 200, 2);
+  EXPECT_LT(last_quiet_hold, 100ms);
+}
+
 // An owner that is behind answers late. The worker sends a millisecond after the control thread has decided.
 TEST_F(CrowdedWorker, ATokenThatIsAboutToRunOutCostsNoOtherPacket) {
   add_others(kNoGroup);
@@ -113,7 +123,7 @@ TEST_F(CrowdedWorker, ATokenThatIsAboutToRunOutCostsNoOtherPacket) {
 
 TEST_F(CrowdedWorker, TheWaitForTheControlThreadComesOffAPacketsHold) {
   add_others(kNoGroup);
-  flood(200, 8ms);
+  flood(1, 8ms, 30'000);  // The control thread takes 470 ms over them.
   drain(8ms);
   EXPECT_GT(longest_hold, 200ms);
   EXPECT_LE(longest_hold, 300ms);

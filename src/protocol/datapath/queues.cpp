@@ -1,12 +1,16 @@
 #include "datapath/queues.h"
 
 #include <algorithm>
+#include <set>
 
 namespace tidegate {
 namespace {
 
 // The rest are for what arrives before the caller has heard of the drops that make room.
 constexpr std::size_t kCrowdedTickets = kMaxHeldPackets - kMaxHeldPackets / 16;
+
+// Finding the surplus takes a look at every packet. Among many caps, one's would not be worth that.
+constexpr std::size_t kLeastCutBytes = tuning::kMostHeldBytes / 4;
 
 }  // namespace
 
@@ -81,13 +85,19 @@ std::vector<Ticket> Queues::surplus() {
     for (const Gate* const gate : packet.queue->path)
       room_taken[gate->cap] += std::max<std::size_t>(packet.length, kTicketBytes);
   }
-  const CapId longest =
-      std::ranges::max_element(room_taken, {}, [](const auto& cap) { return cap.second; })->first;
+  std::vector<std::pair<CapId, std::size_t>> caps(room_taken.begin(), room_taken.end());
+  std::ranges::stable_sort(caps, std::greater{}, [](const auto& cap) { return cap.second; });
+  std::set<CapId> longest;
+  std::size_t sum = 0;
+  for (const auto& [cap, room] : caps) {
+    longest.insert(cap);
+    if (sum += room; sum >= kLeastCutBytes) break;
+  }
+  const auto is_longest = [&](const Gate* gate) { return longest.contains(gate->cap); };
   std::vector<Ticket> tickets;
   for (Ticket ticket = 0; ticket < packets_.size(); ++ticket) {
     const Queue* const queue = packets_[ticket].queue;
-    if (queue != nullptr && std::ranges::count(queue->path, longest, &Gate::cap) > 0)
-      tickets.push_back(ticket);
+    if (queue != nullptr && std::ranges::any_of(queue->path, is_longest)) tickets.push_back(ticket);
   }
   std::ranges::stable_sort(tickets, std::greater{}, [&](Ticket ticket) { return packets_[ticket].arrived; });
   tickets.resize((tickets.size() + 3) / 4);

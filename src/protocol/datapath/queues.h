@@ -95,7 +95,7 @@ class Queues {
   // Whether so much is held that room should be made.
   [[nodiscard]] bool is_crowded() const;
 
-  // The newest quarter of the packets of the cap that has the most bytes here, newest first in each queue.
+  // The newest quarter of the packets of the caps that have the most bytes here, newest first in each queue.
   [[nodiscard]] std::vector<Ticket> surplus();
 
  private:

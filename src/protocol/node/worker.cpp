@@ -189,7 +189,7 @@ Decision Worker::hold(Instant now, const PacketHeader& header, const Charge& cha
   const bool is_flooding =
       own >= HoldQuota::of_tickets(held_.size()) ||
       ((line == nullptr || must_defer(now, *line)) &&
-       own > quota_.of_queue(now, held_.size(), kMaxHeldPackets - requests_.write_available()));
+       !quota_.has_place(now, own, held_.size(), kMaxHeldPackets - requests_.write_available()));
   // A full lane keeps no queue, and is busy with the one that it has inherited.
   if (is_flooding || (waits && policer_.meets_full_lane(charge))) {
     policer_.drop(now, header, charge);
