@@ -5,7 +5,7 @@
 **Cause.** Each stall was shorter than the others' patience, and earned more of it. The servers' grades leave stalls out on purpose.
 
 **Fix.** Each replica notes when it has not run for over 15 ms, though a timer was due after 5 (`lease/stall_meter.h`). It adds up the stalls that follow another within 950 ms, with a memory of 1 s, and lowers its placement once they pass 5% of the time.
-The usual challenge then replaces it, by a replica that stalls less. One stall counts for 55 ms at most, so it takes three. Rarer ones count for nothing, or 120 ms once a second would unseat each owner in turn, which `Succession.OwnersThatOftenStallAreGivenMoreTime` forbids.
+The usual challenge then replaces it, by a replica that stalls less. One stall counts for 55 ms at most, so it takes three. Rarer ones counted for nothing at first, or 120 ms once a second would unseat each owner in turn, which `Succession.OwnersThatOftenStallAreGivenMoreTime` forbids.
 
 **Tests.** `Succession.AnOwnerThatKeepsStallingBrieflyIsReplacedForGood`, `Succession.StallsThatEveryReplicaSharesUnseatNobody` and `StallingOwner.*`.
 
@@ -18,5 +18,8 @@ Where every node stalls at random about once a second, for up to 30, 60 and 100 
 - Stalls of about 20 ms could fall into step with the timer, which was then never 10 ms late. A thin cap stayed at 86 to 90%.
 - An owner that stalled for 64 ms in every 389 was replaced only 2 s after its first stall. Of the first 200 seeds of that shape, 14 had a second of 79 to 88% later than that. None has now.
 
-**Still open.** An independent tester paused one owner for 120 ms, which made the others patient, and its successor for 130 to 140 ms once a second. The meter leaves such rare stalls out, and patience waits them out, so a thin cap stays at 86 to 89% (`FloorKnownIssue.AnOwnerThatStallsOnceASecond`). The first version did no better.
-Nothing was tried. Counting them would go against `Succession.OwnersThatOftenStallAreGivenMoreTime`, unless a takeover that did not help were remembered.
+**Once a second.** An independent tester paused one owner for 120 ms, which made the others patient, and its successor for 130 to 140 ms once a second. The meter left such rare stalls out, and patience waited them out, so a thin cap stayed at 86 to 89%.
+Two stalls of over 80 ms within 2 s now lower a replica's placement too. Either would unseat the owner of a calm region. A replica that took office by a challenge leaves them out for five minutes: if it stalls as well, the stalls come with the office, and takeovers do not end them.
+The tests are `Succession.AnOwnerThatAloneStallsOnceASecondIsReplacedForGood` and `StallingOwner.IsReplacedThoughItStallsOnlyOnceASecond`. It costs one more takeover in five minutes where every owner stalls so.
+
+**Still open.** If each owner in turn stalls for 140 ms once a second, a thin cap stays at 85% (`FloorKnownIssue.AnOwnerThatStallsOnceASecond`). A takeover for each stall would leave it about 90%, as in [owner-after-owner](bug-owner-after-owner.md), and `Succession.OwnersThatOftenStallAreGivenMoreTime` forbids that.

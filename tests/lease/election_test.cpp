@@ -196,6 +196,28 @@ TEST_F(Succession, OwnersThatOftenStallAreGivenMoreTime) {
   expect_no_lease_lost();
 }
 
+// The first stall unseats an owner, and makes the others patient enough to wait out each of the next one's.
+TEST_F(Succession, AnOwnerThatAloneStallsOnceASecondIsReplacedForGood) {
+  for (const Duration period : {1000ms, 1100ms, 1600ms}) {
+    fleet.pause(owner_of(ballot()), 120ms);
+    fleet.run(3s);
+    const NodeId owner = owner_of(ballot());
+    const auto stall = [&](int times) {
+      for (int i = 0; i < times; ++i) {
+        fleet.pause(owner, 130ms);
+        fleet.run(period);
+      }
+    };
+    stall(2);
+    EXPECT_NE(owner_of(ballot()), owner) << period / 1ms;
+    const Ballot third = ballot();
+    stall(20);
+    EXPECT_EQ(ballot(), third);
+    fleet.run(300s);
+  }
+  expect_no_lease_lost();
+}
+
 // No stall outlasts the others' patience, but the pools stand still in each.
 TEST_F(Succession, AnOwnerThatKeepsStallingBrieflyIsReplacedForGood) {
   using Stalls = std::pair<Duration, Duration>;

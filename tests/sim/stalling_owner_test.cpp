@@ -66,6 +66,26 @@ TEST(FloorKnownIssue, TwoOwnersLostInOneSecond) {
 }
 
 // The first stall unseats an owner, and makes the others patient enough to wait out each of the next one's.
+TEST(StallingOwner, IsReplacedThoughItStallsOnlyOnceASecond) {
+  Sharers region(8, 10s);
+  region.offer(region.script.add_group("acme", mbps(10)), mbps(20), 1250, server_range(0, 8));
+  region.script.fault(1s, "pause", "owner");
+  region.script.fault(1120ms, "resume", "all");
+  region.plan.owed.push_back(
+      {.destination = Prefix::single(region.last_row().destination), .bytes = 0.9 * 10e6 / 8, .from = 5s});
+  for (const char* const replica : {"a0", "a1", "a2"}) {
+    Plan plan = region.plan;
+    scenario::Script script(plan.scenario, "stalls");
+    for (Duration at = 2s; at < 10s; at += 1s) {
+      script.fault(at, "pause", replica);
+      script.fault(at + 140ms, "resume", replica);
+    }
+    for (const Violation& violation : simulate(plan, {}).violations)
+      ADD_FAILURE() << replica << ": " << violation.detail;
+  }
+}
+
+// The stalls come with the office, so no takeover ends them.
 TEST(FloorKnownIssue, AnOwnerThatStallsOnceASecond) {
   Sharers region(8, 10s);
   region.offer(region.script.add_group("acme", mbps(10)), mbps(20), 1250, server_range(0, 8));

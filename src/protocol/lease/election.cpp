@@ -108,7 +108,7 @@ std::optional<Election::Win> Election::take_win(Instant now) {
     challenge_gap_.note(now, gap);
     next_challenge_ = now + gap;
   }
-  Win win{highest_, explain(now)};
+  Win win{highest_, explain(now), cause_ == Cause::kPlacement};
   supported_at_.clear();
   cause_ = Cause::kNone;
   deadline_ = kNever;

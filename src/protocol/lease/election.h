@@ -48,6 +48,7 @@ class Election {
   struct Win {
     Ballot highest = 0;
     std::string reason;
+    bool is_challenge = false;  // The office was not vacant.
   };
   [[nodiscard]] std::optional<Win> take_win(Instant now);
 

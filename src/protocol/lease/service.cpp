@@ -157,6 +157,7 @@ void LeaseService::settle(Instant now) {
   if (std::optional<lease::Election::Win> win = election_.take_win(now)) {
     proposer_.stand(now, std::max(win->highest, grantor_.promised()));
     stood_because_ = std::move(win->reason);
+    if (win->is_challenge) stalls_.note_challenge(now);
   }
   proposer_.tick(now);
   deliver_own();
