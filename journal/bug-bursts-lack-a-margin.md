@@ -18,9 +18,9 @@ The simulator now judges seconds that are longer by `--sink-jitter-ms`. With 2 m
 **Cost.** A saturated even share repeats its bursts up to 3 ms later in each second. 
 
 **A regression, partly mended.** With mixed sizes on 96 servers, one server then had a second of 88.2% less a packet, where 90% is owed. The new rule for dropping took two long packets in a row, and the guard opened for two before more had come.
-A packet is now dropped only if those that stay can fill what the guard frees in the time of one and a half arrivals. The margin is unchanged, and `ScriptedThinShares.CarryMixedSizesInEverySecond` passes again. [Half of other seeds](bug-thin-even-shares.md) have a second of 89.7%.
+A packet is now dropped only if those that stay can fill what the guard frees in the time of one and a half arrivals. The margin is unchanged, and `ScriptedThinShares.CarryMixedSizesInEverySecond` passes again. Half of other seeds then had a second of 89.7%, which [a later fix](bug-thin-even-shares.md#mixed-sizes) made one in ten.
 
-In 20 seeds of that story, the new rule made the misses shallower but more common: 4 had a poor second before, down to 86.7%, and 9 have now, each of 89.7%.
+In 20 seeds of that story, the new rule made the misses shallower but more common: 4 had a poor second before, down to 86.7%, and 9 had after it, each of 89.7%.
 
 One policer was fed eight mixes for 6,000 s each. These are the poor seconds of three, in windows of 1 s and of 1.011 s:
 

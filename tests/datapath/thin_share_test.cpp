@@ -82,6 +82,34 @@ class ThinShare : public PolicerStory {
   const Instant start = now;
 };
 
+// Two long packets that leave together are missed together a second later.
+TEST_F(ThinShare, OfLongAndShortPacketsRarelyHasAPoorSecond) {
+  constexpr Rate kCap{2'500'000};
+  add_group(1, kCap);
+  play({{{kNoGroup, 1, 1400}, 3, false}, {{kNoGroup, 1, 200}, 0.5}});
+  EXPECT_LE(poor_seconds(kCap, 1400), 20);
+}
+
+// The second checker's trains, each worth 576 ms of the share. The whole outage gets 98%.
+TEST_F(ThinShare, KnownIssueInTrainsHasNoPoorStretch) {
+  add_group(1);
+  for (int tick = 0; tick < 30'000; ++tick, pass(10ms)) {
+    gates.set_ladder(now, {.headless_until = now + 390ms, .even = kWholeCap / kServers});
+    for (int i = 0; i < (tick % 48 == 0 ? 20 : 0); ++i) offer({kNoGroup, 1, 1500});
+  }
+  const auto part_of_share = [&](Instant from, Duration span) {
+    const auto packets = std::ranges::count_if(
+        log, [&](const Packet& sent) { return sent.at >= from && sent.at < from + span; });
+    return (static_cast<double>(packets) / to_seconds(span) + 1) * 1500 /
+           bytes_per_second(kWholeCap / kServers, kTenMegabits);
+  };
+  EXPECT_GT(part_of_share(start, now - start), 0.95);
+  double least = 1;
+  for (Instant from = start + 3s; from + 3s < now; from += 30ms)
+    least = std::min(least, part_of_share(from, 2500ms));
+  known_issue::fails("thin-even-shares", [&] { EXPECT_GE(least, 0.9); });
+}
+
 TEST_F(ThinShare, KnownIssueOfJumboAndShortPacketsHasNoPoorSecond) {
   add_group(1);
   play({{{kNoGroup, 1, 9000}, 6, false}, {{kNoGroup, 1, 1500}, 9}, {{kNoGroup, 1, 64}, 0.5}});

@@ -152,10 +152,10 @@ double poorest_second_of_mixed_sizes(std::uint64_t seed) {
 
 TEST(ScriptedThinShares, CarryMixedSizesInEverySecond) { EXPECT_GE(poorest_second_of_mixed_sizes(0), 0.9); }
 
-// About every second seed misses.
+// About one seed in ten misses.
 TEST(FloorKnownIssue, MixedSizesOnEvenShares) {
   double poorest = 1;
-  for (std::uint64_t seed = 1; seed <= 20 && poorest >= 0.9; ++seed)
+  for (std::uint64_t seed = 1; seed <= 100 && poorest >= 0.9; ++seed)
     poorest = poorest_second_of_mixed_sizes(seed);
   EXPECT_GE(poorest, 0.88);
   known_issue::fails("thin-even-shares", [&] { EXPECT_GE(poorest, 0.9); });

@@ -287,8 +287,9 @@ void GateTable::retune(Instant now, Gate& gate) const {
   const double burst =
       gate.fairness.full && has_pool()
           ? std::min(lumps, std::max(2 * gate.demand.lump(), rate * 2 * to_seconds(tuning::kLongestCatchUp)))
-      : !has_pool() && now < gate.overloaded_at + tuning::kOverloadMemory ? gate.demand.lump()
-                                                                          : lumps;
+      : !has_pool() && now < gate.overloaded_at + tuning::kOverloadMemory
+          ? tuning::kPacedLumps * gate.demand.lump()
+          : lumps;
   gate.shaper.set_limits({burst + rate * to_seconds(tuning::kSliceBurst), queue, 0, 0,
                           tuning::kLongestCatchUp,
                           is_leased(state_) ? tuning::kLongestDebt : tuning::kLongestHeadlessDebt});

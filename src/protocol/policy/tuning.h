@@ -159,7 +159,8 @@ inline constexpr std::size_t kMostHeldBytes = std::size_t{30} << 20;  // On one 
 // ---- Shares without a pool
 
 inline constexpr Duration kOverloadMemory = 2s;  // A thin flow's measured rate dips for less than this.
-inline constexpr double kRefillLumps = 1.5;  // What is dropped there is replaced within so many lumps' time.
+inline constexpr double kPacedLumps = 0.85;  // Of burst. Two packets that leave together are missed together.
+inline constexpr double kRefillLumps = 2;    // What is dropped there is replaced within so many lumps' time.
 inline constexpr double kLargestHole = 0.095;  // Of a second, beyond one packet. Such a share owes 90%.
 
 // ---- Lanes, in which workers serve themselves
