@@ -38,6 +38,7 @@ class LeaseClient {
   }
 
   // Only passed on, for operators: how long a cordoned server has had no packet.
+  void set_disk_fails(bool fails) { context_.disk_fails = fails; }
   void set_idle(Duration idle) { context_.idle = idle; }
 
   // For a planned stop: the lease runs out within L.
@@ -73,6 +74,7 @@ class LeaseClient {
   [[nodiscard]] bool is_last_resort(Instant now) const;
   [[nodiscard]] bool is_active() const { return context_.roster.is_active(context_.self); }
   [[nodiscard]] std::uint64_t leases_won() const { return holder_.leases_won(); }
+  [[nodiscard]] std::uint64_t revocations() const { return revocations_; }
 
   // The configuration version that the sender of `message` holds, or 0 if it is not one to fetch from.
   [[nodiscard]] std::uint64_t version_in(const wire::LeaseMessage& message) const;
@@ -101,6 +103,7 @@ class LeaseClient {
   lease::Recovery recovery_;
   lease::Sender pledges_;
 
+  std::uint64_t revocations_ = 0;
   bool greeted_ = false;
   bool has_had_even_share_ = false;
   OverrideMode override_mode_ = OverrideMode::kNone;

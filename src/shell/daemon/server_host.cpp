@@ -101,12 +101,15 @@ void ServerHost::serve(Instant latest) {
 Instant ServerHost::flush() {
   deadline_ = control_->flush(*node_);
   const Instant now = local_now();
+  node_->set_can_store(monitor_->can_store(now));
   if (leaving_) deadline_ = std::min(deadline_, now + kLeavingPoll);
   if (leaving_ && exit_at_ == kNever && node_->has_left(now)) {
     exit_at_ = now + kUsagePatience;
     monitor_->finish([this] { exit_at_ = kLongAgo; });
   }
+  const std::uint64_t revocations = status_.counters.revocations;
   status_ = node_->status(now);
+  if (status_.counters.revocations != revocations) monitor_->note_pause();
   if (status_.lease_state != lease_state_ || status_.ready != ready_) {
     spdlog::info("{}, {}", to_string(status_.lease_state), status_.ready ? "ready" : "not ready");
     lease_state_ = status_.lease_state;

@@ -23,6 +23,9 @@ constexpr Duration kBookingPatience = 500ms;
 // Lets the monitor's own sample at an interval's end come first.
 constexpr Duration kAlarmDelay = 20ms;
 
+// Its thread takes a turn every second.
+constexpr Duration kStuckAfter = 10s;
+
 struct Look {
   Instant at;
   ServerStatus status;
@@ -83,6 +86,18 @@ class ServerMonitor final : public Monitor {
          }});
   }
 
+  [[nodiscard]] bool can_store(Instant now) const override { return now < can_store_until_.load(); }
+
+  void note_pause() override {
+    worker_.visit_node(
+        [this](Instant now, ServerNode& node) { return look_at(now, node, harvested_at_ != kNever); },
+        [this](Instant, const Look& seen) {
+          if (!seen.harvest) return;
+          telemetry::Sample sample = take_sample(seen, /*exiting=*/false);
+          if (keeper_.core() != nullptr) keeper_.core()->note_pause(seen.at, std::move(sample));
+        });
+  }
+
   // The last sample does not wait for the monitor's thread: on a stuck disk, that comes back only after the
   // node's has stopped.
   void finish(std::function<void()> done) override {
@@ -107,6 +122,7 @@ class ServerMonitor final : public Monitor {
 
   Instant turn(Instant now) {
     const Instant deadline = keeper_.tick(now);
+    can_store_until_ = keeper_.can_write(now) ? local_now() + kStuckAfter : kLongAgo;
     // What an earlier recorder of this process held is lost too.
     const bool reopened = std::exchange(openings_, keeper_.openings()) != keeper_.openings();
     if (reopened && keeper_.core() != nullptr && last_sampled_.at != kLongAgo)
@@ -186,6 +202,11 @@ class ServerMonitor final : public Monitor {
   }
 
   void record(const Look& seen, bool exiting = false) {
+    telemetry::Sample sample = take_sample(seen, exiting);
+    if (telemetry::Recorder* recorder = keeper_.core()) recorder->record(seen.at, std::move(sample));
+  }
+
+  telemetry::Sample take_sample(const Look& seen, bool exiting) {
     ++recorded_;
     telemetry::Sample sample = sample_of(*seen.harvest);
     sample.condition = condition_since_last_sample(seen);
@@ -197,7 +218,7 @@ class ServerMonitor final : public Monitor {
         seen.status.counters.unpoliced_packets > last_sampled_.status.counters.unpoliced_packets;
     totals_.add_second(sample.lines);
     last_sampled_ = {.at = seen.at, .status = seen.status, .counters = seen.counters};
-    if (telemetry::Recorder* recorder = keeper_.core()) recorder->record(seen.at, std::move(sample));
+    return sample;
   }
 
   [[nodiscard]] telemetry::Condition condition_since_last_sample(const Look& seen) const {
@@ -223,6 +244,7 @@ class ServerMonitor final : public Monitor {
   std::function<void()> exit_;
   Instant exit_by_ = kNever;
 
+  std::atomic<Instant> can_store_until_ = local_now() + kStuckAfter;
   std::atomic<Instant> interval_end_ = kNever;
   Instant alarm_rang_ = kLongAgo;  // On the alarm's thread.
 
