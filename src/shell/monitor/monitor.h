@@ -33,6 +33,9 @@ struct MonitorHost {
   std::function<NodeCounters()> counters;
 
   std::map<NodeId, std::string> api_urls;  // Of the allocators, for the status page's links.
+
+  // On an allocator. It looks on the node's thread, and what it returns counts the problems of `status`.
+  std::function<std::function<std::size_t()>(Instant now)> look_for_problems;
 };
 
 // Runs a node's telemetry on a thread of its own, so that neither its disk nor its queries can delay a lease.
@@ -60,11 +63,15 @@ class Monitor {
     return absl::OkStatus();
   }
 
+  // On a server, from any thread: false while its usage cannot be written, or the disk is stuck.
+  [[nodiscard]] virtual bool can_store(Instant /*now*/) const { return true; }
+
   // A server has just found that its clock may have stood still.
   virtual void note_pause() {}
 
   // Closes a server's usage record in a planned stop, so that its absence is not marked as a gap. Call it
-  // once the node has left, and keep the node's thread running until `done` is called there, or for a second.
+  // once the node has left, and keep the node's thread running until `done` is called there. That waits for
+  // the disk.
   virtual void finish(std::function<void()> done) { done(); }  // NOLINT(performance-unnecessary-value-param)
 };
 
