@@ -56,6 +56,8 @@ If that age runs 50 ms ahead of the server's clock, the server holds its traffic
 Of 400 simulated wakes up to 1 s after such a start, 304 passed 101% before and 24 after. Those all came within 90 ms of it. Nobody was in reach during such a stop, and the peer knows nothing of it, so it is the open case below.
 A process on an empty disk still waits 300 ms before it reminds, as it may be one of a whole new fleet.
 
+**Review.** In the first version, storm 784 held packets for 356 ms. A restarted replica's reminders, passed on over a path with jitter, read as a peer's age and raised doubts. They now lose that field on the way: `StoppedClock.ARestartedReplicasReminders*`.
+
 ### One peer of many
 
 Reach is not transitive here. The one peer also reaches a replica, so all that it sees is normal, and the replicas' errands come to it only in its turn. The server found it by itself within about 180 ms.

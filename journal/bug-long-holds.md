@@ -27,5 +27,13 @@ The owner left out the backlog of a server that it had seen fall silent. It sees
 The server does know. Its asks now say so, for as long after a stall as that lasted, and the owner counts no train from them. A stall shows in a late timer, or in a worker's batch that took over 10 ms. None of the 480 runs holds a packet too long now.
 Tests: `LongHolds.*`, `WorkersBacklog.*` and `AccountStory.TheBacklogsOfAServerThatKnows*`. It costs a byte in each such ask, and true huge trains are recognised later on a server that keeps stalling. The runs on real processes were not repeated.
 
-**Still open.** A worker that stalls between two batches, while its control thread runs, cannot tell that from a pause in its traffic: `AccountStory.KnownIssueASmoothPacketWaitsBehindAnotherServersBacklogs`. Only the kernel's times of arrival would.
-To hold no smooth packet for over 300 ms instead would drop all of them beside true huge trains, whose queue is longer.
+**Workers that stall between batches.** It was thought that only the kernel's times of arrival could tell that from a pause in the traffic. But a worker that holds a packet must run a batch every 200 us, so a longer gap is a stall.
+The daemon's workers now run one every 4 ms when they hold none too. A worker's stall, also one within a batch, used to come off no hold, and now does: `WorkersGaps.*`, with a wait of 332 ms before.
+
+Two more waits were left out. Only 50 ms of a stall came off the holds of the first packets after it, which is now 150 ms as for the later ones.
+And packets that stayed unread while [a jump of the wall clock](bug-wall-step-costs-a-lease.md) was judged got their whole hold afterwards: `WallStep.ItsWaitComesOffThePacketsHolds`.
+
+**Cost.** An idle forwarding thread wakes 250 times a second.
+
+**Still open.** A worker of the library that holds no packet may sleep, so its stall between two batches does not show: `AccountStory.KnownIssueASmoothPacketWaitsBehindAnotherServersBacklogs`. Only its data plane's times of arrival would tell.
+To hold no smooth packet for over 300 ms instead would drop all of them beside true huge trains, whose queue is longer. A stall of over 150 ms still adds the rest of its length to a wait, or its whole backlog would be dropped even under a cap with room.

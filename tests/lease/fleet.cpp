@@ -171,6 +171,8 @@ bool Fleet::judge_clock(NodeId server, bool wall_clock_jumped) {
   return in_doubt;
 }
 
+bool Fleet::take_suspicion(NodeId server) { return node(server).client->take_suspicion(); }
+
 void Fleet::set_override(NodeId server, const Override& override) {
   checks_waived_ = true;
   Node& told = node(server);

@@ -66,6 +66,7 @@ class Fleet {
   void set_version(NodeId id, std::uint64_t version);
   void set_greeted(NodeId server, bool greeted);
   bool judge_clock(NodeId server, bool wall_clock_jumped);
+  bool take_suspicion(NodeId server);
   void set_override(NodeId server, const Override& override);
 
   [[nodiscard]] const Region& region() const { return region_; }

@@ -290,6 +290,20 @@ TEST_F(StoppedClock, AWallClockThatWasOnlySetCostsNoLeaseThoughTheFirstQuestions
   EXPECT_EQ(terms().lease, lease);
 }
 
+// They have no stamp to echo, like those of a peer that has just started.
+TEST_F(StoppedClock, ARestartedReplicasRemindersRaiseNoDoubtWhenAPeerPassesThemOn) {
+  fleet.network.jitter = 100ms;
+  for (int round = 0; round < 5; ++round) {
+    for (const NodeId replica : kReplicas) {
+      fleet.cut(kS0, replica);
+      fleet.kill(replica);
+      fleet.start(replica);
+    }
+    fleet.run(2s);
+  }
+  EXPECT_FALSE(fleet.take_suspicion(kS0));
+}
+
 class HeadlessStoppedClock : public StoppedClock {
  protected:
   void expect_s0_to_know_on_waking(Duration pause, Duration heals_after,

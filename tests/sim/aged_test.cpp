@@ -124,9 +124,10 @@ TEST(Aged, ACutIsNotUndone73MinutesIntoAnOutage) {
   story.script.fault(start + 2s, "partition", "s2-7", "s0-1 a0-2");
   story.script.fault(start + 4s, "partition", "a2", "s0-1 a0-1");
   story.script.change(start + 5s, {.group = story.group, .caps = {mbps(10), mbps(10)}});
-  story.script.fault(start + 7s, "kill", "a0-1 s0-1");
-  story.script.fault(start + 7100ms, "start", "s0-1");
-  story.script.fault(start + 7100ms, "heal");
+  // The call tries a replica at random each second, and a2 can save nothing.
+  story.script.fault(start + 15s, "kill", "a0-1 s0-1");
+  story.script.fault(start + 15100ms, "start", "s0-1");
+  story.script.fault(start + 15100ms, "heal");
   story.flood(scenario::server_range(0, 8));
   const audit::Totals totals = simulate(story.plan, {}).report.totals;
   // What is held at the end leaves within 300 ms.

@@ -33,6 +33,22 @@ TEST_P(WallStep, CostsAnEvenShareOnlyTheTimeToProveItAnew) {
     EXPECT_GE(spell.poorest_calm_second.value_or(0), 0.9);
 }
 
+// On thin even shares, packets are held for nearly as long as they may be.
+TEST_P(WallStep, ItsWaitComesOffThePacketsHolds) {
+  story.plan.scenario.duration = 12s;
+  story.plan.scenario.servers = 24;
+  story.plan.conditions.delay = 24ms;
+  story.script.offer(story.script.add_group("thin", scenario::mbps(10)),
+                     {.end = kForever,
+                      .rate = scenario::mbps(40),
+                      .bytes = 9000,
+                      .pacing = scenario::Pacing::kPoisson,
+                      .servers = scenario::server_range(0, 24)});
+  story.script.fault(500ms, "kill", "a0-2");
+  for (Duration at = 3s; at < 11s; at += 1213ms) story.mishap(at, Mishap::Kind::kWallStep, "s0-23", 0s);
+  EXPECT_EQ(simulate(story.plan, {}).report.delays.overdue, 0);
+}
+
 INSTANTIATE_TEST_SUITE_P(Workers, WallStep, testing::Values(0, 4));
 
 }  // namespace

@@ -61,6 +61,7 @@ class Lanes {
   // Adds what the workers have counted to the gate's usage.
   void gather(Gate& gate);
 
+  [[nodiscard]] bool is_threaded() const { return options_.threaded; }
   [[nodiscard]] bool keeps_gates() const { return options_.threaded || options_.never_holds; }
 
  private:

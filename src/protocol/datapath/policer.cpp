@@ -32,21 +32,7 @@ void Policer::admit(Instant now, std::span<const PacketHeader> packets, std::spa
 void Policer::keep_up(Instant now) {
   gates_.keep_up(now);
   const Instant due = std::min(timers_.next(), gates_.next_deadline());
-  if (now <= due + tuning::kTimerSlack / 2) return;
-  const Duration stall = now - due;
-  stall_ = std::min(stall, tuning::kLongestStall);
-  stall_ended_ = now;
-  // The backlog makes timers late too, and is read faster than it came.
-  if (now < backlog_until_) return;
-  backlog_since_ = now;
-  backlog_until_ = now + std::min(stall, tuning::kLongestBacklogTime);
-}
-
-// For how long a packet that is read now may have lain in the socket: first through the stall, and then
-// behind those that did.
-Duration Policer::time_unread(Instant now) const {
-  return std::max(now < stall_ended_ + tuning::kBacklogTime ? stall_ : 0s,
-                  now < backlog_until_ ? std::min(now - backlog_since_, tuning::kLongestUnread) : 0s);
+  if (now > due) note_stall(now, now - due);
 }
 
 Decision Policer::admit(Instant now, const PacketHeader& header, const Charge& charge) {
@@ -92,11 +78,10 @@ void Policer::drop_diverted(Instant now) {
 Decision Policer::offer(Instant now, QueueKey key, const Path& path, const PacketHeader& header) {
   if (path.size == 0) return {Verdict::kForward};
   Packet packet{.arrived = now,
-                .unread = std::max(waited_, time_unread(now)),
+                .unread = std::max(waited_, stalls_.time_unread(now)),
                 .length = header.length,
                 .precedence = {.markable = header.markable && !key.ghosts},
-                .after_stall = now < std::max({backlog_until_, stall_ended_ + tuning::kBacklogTime,
-                                               workers_backlog_until_}),
+                .after_stall = now < std::max(stalls_.backlog_until(), workers_backlog_until_),
                 .keys = {key_of(header.destination), key_of(header.source)}};
   for (const Gate* const gate : path) {
     if (has_old_advice(now, *gate)) gates_.advise(now, {.cap = gate->cap});

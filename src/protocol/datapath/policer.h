@@ -5,6 +5,7 @@
 
 #include "datapath/bystanders.h"
 #include "datapath/gate_table.h"
+#include "datapath/stall_memory.h"
 #include "datapath/token_client.h"
 #include "packet/header.h"
 
@@ -29,6 +30,11 @@ class Policer {
   // call, which comes off their holds.
   void admit(Instant now, std::span<const PacketHeader> packets, std::span<const Charge> charges,
              std::span<Decision> decisions, Duration waited = {});
+
+  // No packet was read for so long, though no timer need be late.
+  void note_stall(Instant now, Duration stall) {
+    if (stall > tuning::kTimerSlack / 2) stalls_.note(now, stall);
+  }
 
   // A worker that has stalled may be reading its backlog until then.
   void expect_backlog(Instant until) { workers_backlog_until_ = std::max(workers_backlog_until_, until); }
@@ -86,7 +92,6 @@ class Policer {
   void offer_ghosts(Instant now, const PacketHeader& header, const Charge& charge);
   [[nodiscard]] Path path_of(Instant now, QueueKey key);
   void keep_up(Instant now);
-  [[nodiscard]] Duration time_unread(Instant now) const;
   void drop_diverted(Instant now);
   [[nodiscard]] Decision offer(Instant now, QueueKey key, const Path& path, const PacketHeader& header);
   [[nodiscard]] double classify(Instant now, const Path& path, Packet& packet);
@@ -114,11 +119,8 @@ class Policer {
   std::vector<Decision> released_;
   Duration answer_time_{};
   Duration send_time_{};
-  Duration waited_{};  // By the packets that are being admitted.
-  Duration stall_{};   // The last one, as far as a timer showed it.
-  Instant stall_ended_ = kLongAgo;
-  Instant backlog_since_ = kLongAgo;  // The packets that came during a stall may be unread between these.
-  Instant backlog_until_ = kLongAgo;
+  Duration waited_{};   // By the packets that are being admitted.
+  StallMemory stalls_;  // As far as timers have shown them.
   Instant workers_backlog_until_ = kLongAgo;
   std::uint64_t random_;
 };

@@ -128,7 +128,8 @@ void LeaseClient::run_errands(Instant now, const wire::Errands& errands) {
   lease::Sender sender(outbox_);
   for (int i = 0; i < std::min(errands.servers_size(), errands.reminders_size()); ++i) {
     if (errands.servers(i) >= context_.roster.index_limit()) continue;
-    *sender.message().mutable_reminder() = errands.reminders(i);
+    wire::Reminder& reminder = *sender.message().mutable_reminder() = errands.reminders(i);
+    if (reminder.echo() == 0) reminder.clear_held_us();  // The replica's age would pass for this server's.
     sender.send(server_id(static_cast<std::uint16_t>(errands.servers(i))));
   }
 }

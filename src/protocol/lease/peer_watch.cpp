@@ -37,6 +37,7 @@ std::uint32_t digest_of(const ReplicaEntry& replica) {
 }  // namespace
 
 void PeerWatch::set_replicas(const Region& region) {
+  next_seeds_round_ = kNever;  // It has a table.
   replicas_.clear();
   for (const auto* list : {&region.replicas, &region.next_replicas}) {
     for (const ReplicaEntry& replica : *list) replicas_[replica.id] = digest_of(replica);
@@ -78,7 +79,7 @@ void PeerWatch::set_seeds(Instant now, const std::vector<NodeId>& seeds, bool ha
 
 void PeerWatch::remind_seeds(Instant now) {
   next_seeds_round_ = kNever;
-  if (!context_.roster.servers().empty() || now >= started_ + kSeedsRemindedFor) return;
+  if (now >= started_ + kSeedsRemindedFor) return;
   next_seeds_round_ = now + kReminderGap;
   spell_ = context_.stamper.stamp(started_);
   for (const NodeId peer : seeds_) remind(now, peer, {.at = started_});

@@ -38,6 +38,7 @@ class HeldLines {
     Line* line = nullptr;
     Ticket next_waiting = kNone;
     std::uint32_t place = 0;  // In the batch that brought it.
+    Instant came_at;
   };
 
   HeldLines();

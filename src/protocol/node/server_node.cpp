@@ -142,6 +142,7 @@ class ServerNode::Parts {
   bool drained = false;
   bool in_doubt = false;  // Of its clock. No packet may leave, so a verdict would only waste what it spends.
   bool ready_before_doubt = false;
+  Instant doubt_began;
   bool can_send = true;
   bool can_store = true;
   bool cordoned = false;
@@ -271,8 +272,12 @@ void ServerNode::set_override(Instant now, const Override& override) {
 
 bool ServerNode::judge_clock(Instant now, bool wall_clock_jumped) {
   if (parts_->threaded) parts_->coordinator.land(now);
-  if (!parts_->in_doubt) parts_->ready_before_doubt = ready(now);
+  if (!parts_->in_doubt) {
+    parts_->ready_before_doubt = ready(now);
+    parts_->doubt_began = now;
+  }
   parts_->in_doubt = parts_->lease.judge_clock(now, wall_clock_jumped);
+  if (!parts_->in_doubt) parts_->policer.note_stall(now, now - parts_->doubt_began);
   parts_->share_lease_terms(now);
   parts_->post_bulletin(now);
   return parts_->in_doubt;

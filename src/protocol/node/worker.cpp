@@ -47,11 +47,18 @@ Worker::Worker(Instant now, Lanes& lanes, const AddressTable& addresses, const B
 
 void Worker::begin(Instant now) {
   if (std::exchange(in_batch_, true)) return;
-  began_ = now;
+  look_for_stall(now);
   table_revocations_ = lanes_.buckets().revocations();
   const Instant uncapped_until = bulletin_.uncapped_until.get();
   policer_.begin(now, now < uncapped_until);
   trusts_table_until_ = policer_.is_current() && !bulletin_.is_open(now) ? uncapped_until : kNever;
+}
+
+void Worker::look_for_stall(Instant now) {
+  const Instant last = std::exchange(seen_at_, now);
+  if (now - tuning::kTimerSlack <= last) return;
+  stalls_.note(now, now - last);
+  counters_.backlog_until.set(stalls_.backlog_until());
 }
 
 void Worker::admit(Instant now, std::span<const PacketHeader> packets, std::span<Decision> decisions) {
@@ -196,6 +203,7 @@ Decision Worker::hold(Instant now, const PacketHeader& header, const Charge& cha
     return {Verdict::kDrop};
   }
   const Ticket ticket = held_.add(header, charge, customers);
+  held_[ticket].came_at = now - stalls_.time_unread(now);
   if (waits) {
     held_.wait(ticket);
     policer_.start_waiting(now, header, charge);
@@ -221,7 +229,7 @@ void Worker::defer(Instant now, Ticket ticket, Overflows overflowed) {
                   ticket,
                   overflowed,
                   table_version_,
-                  now});
+                  packet.came_at});
 }
 
 std::size_t Worker::release(Instant now, std::span<Decision> released) {
@@ -331,11 +339,11 @@ bool Worker::may_leave_late(Instant now, const PacketHeader& header, Heed heed) 
 }
 
 void Worker::sent(Instant now) {
+  look_for_stall(now);
+  if (!always_polls_ && (held_.size() == 0 || !lanes_.is_threaded())) seen_at_ = kNever;
   if (!std::exchange(in_batch_, false)) return;
   policer_.purse().land(now);
   fates_.land();
-  if (const Duration took = now - began_; took > tuning::kTimerSlack)
-    counters_.backlog_until.set(now + std::min(took, tuning::kLongestBacklogTime));
   replies_sent_.store(replies_taken_, std::memory_order_release);
   used_credit_ = false;
   table_version_ = table_version();

@@ -8,6 +8,7 @@
 #include <span>
 
 #include "datapath/lanes.h"
+#include "datapath/stall_memory.h"
 #include "node/fates.h"
 #include "node/held_lines.h"
 #include "node/hold_quota.h"
@@ -90,6 +91,11 @@ class Worker {
   // Call it between batches before sleeping, or old address tables are not freed.
   void rest() { reader_.offline(); }
 
+  // A worker that holds packets must run batches often, so a longer gap shows a stall. This says that it does
+  // so even when it holds none, at least every kIdleBatchGap.
+  static constexpr Duration kIdleBatchGap = 4ms;
+  void promise_batches() { always_polls_ = true; }
+
  private:
   friend class WorkerCoordinator;
 
@@ -101,7 +107,7 @@ class Worker {
     Ticket ticket = 0;
     Overflows overflowed{};
     std::uint32_t table_version = 0;  // No later than that of `charge`.
-    Instant at;
+    Instant at;                       // When it may have come to the socket.
   };
   // A shadow packet that has left, and that its lanes could not judge.
   struct Ghost {
@@ -124,10 +130,11 @@ class Worker {
     Published<std::uint64_t> out_of_service_packets;
     Published<std::uint64_t> unpoliced_packets;
     Published<Instant> last_packet{kLongAgo};
-    Published<Instant> backlog_until{kLongAgo};  // Of the last batch that stalled.
+    Published<Instant> backlog_until{kLongAgo};  // See StallMemory.
   };
 
   void begin(Instant now);
+  void look_for_stall(Instant now);
   [[nodiscard]] Instant paid_until() const;
   [[nodiscard]] Instant table_deadline() const;
   void police(Instant now, std::span<const PacketHeader> packets, std::span<const Charge> charges,
@@ -161,10 +168,13 @@ class Worker {
   std::unique_ptr<TalkerSampler> talkers_;
   Fates fates_;
 
+  StallMemory stalls_;
+  bool always_polls_ = false;
+  Instant seen_at_ = kNever;  // When a batch last began or ended, unless it may have slept since.
+
   // The batch in hand.
   bool in_batch_ = false;
   bool used_credit_ = false;
-  Instant began_;
   Instant trusts_table_until_ = kNever;  // To say which packets have no cap, if it does at all.
   std::uint64_t table_revocations_ = 0;  // As it began.
   std::uint32_t table_version_ = 0;      // As the last batch ended.

@@ -144,12 +144,10 @@ inline constexpr Duration kLightQueue = 15ms;    // More, for light addresses: f
 inline constexpr Duration kPriorityLead = 15ms;  // Of a packet that passes trains: more than a run of theirs.
 inline constexpr Duration kLongestHold = 280ms;  // The promise is 300 ms; the rest is for late timers.
 inline constexpr Duration kTimerSlack = 10ms;    // A packet that is found this much later is not sent.
-inline constexpr Duration kLongestStall = 50ms;  // Of a server, that comes off the holds of the packets...
-inline constexpr Duration kBacklogTime = 2ms;    // ...which it reads within this time afterwards.
-inline constexpr Duration kLongestBacklogTime =
-    500ms;                                           // Those read this much later may have lain behind them,
-inline constexpr Duration kLongestUnread = 150ms;    // which comes off their holds, up to this.
-inline constexpr Duration kLongestHugeHold = 960ms;  // Likewise 1 s, for huge trains.
+inline constexpr Duration kBacklogTime = 2ms;    // A packet read so soon after a stall lay unread through it.
+inline constexpr Duration kLongestBacklogTime = 500ms;  // Later ones may have lain behind those.
+inline constexpr Duration kLongestUnread = 150ms;       // Either time comes off their holds, up to this.
+inline constexpr Duration kLongestHugeHold = 960ms;     // Likewise 1 s, for huge trains.
 inline constexpr double kHugeLump = 0.03;     // Of a second's cap. Trains over 2.5% are huge; estimates err.
 inline constexpr Duration kHugePause = 20ms;  // Unless the excess brings one as often as this.
 inline constexpr Duration kShortestRetry = 1ms;  // A waiting packet is looked at again after this...

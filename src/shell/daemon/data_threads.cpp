@@ -46,6 +46,8 @@ DataThreads::~DataThreads() {
 }
 
 void DataThreads::forward(const std::stop_token& stop, DataPort& port, const Fd& inlet) {
+  // Otherwise it could not tell its own stall from a pause in its traffic.
+  port.worker().promise_batches();
   while (!stop.stop_requested()) {
     const Instant now = local_now();
     const Instant read_at = port.next_read();
@@ -55,8 +57,8 @@ void DataThreads::forward(const std::stop_token& stop, DataPort& port, const Fd&
       port.worker().rest();
       std::array inputs = {pollfd{.fd = inlet.get(), .events = POLLIN},
                            pollfd{.fd = stopped_.get(), .events = POLLIN}};
-      const timespec timeout = to_timespec(kReleasePoll);
-      reads = ppoll(inputs.data(), inputs.size(), release_at == kNever ? nullptr : &timeout, nullptr) > 0;
+      const timespec timeout = to_timespec(release_at == kNever ? Worker::kIdleBatchGap : kReleasePoll);
+      reads = ppoll(inputs.data(), inputs.size(), &timeout, nullptr) > 0;
     } else if (const Instant due = std::min(read_at, release_at); due > now) {
       std::this_thread::sleep_for(due - now);
       if (reads) port.note_oversleep(local_now() - due);
