@@ -99,7 +99,6 @@ bool Excuses::is_excused(const ServerProcess& server) const {
 bool Excuses::is_excused(const AllocatorProcess& replica) const {
   if (!runs(replica) || replica.has_been_ready()) return false;
   const std::vector<AllocatorProcess*>& replicas = fleet_.allocators();
-  if (replica.disk.has_mishap()) return true;
   const auto can_help = [&](const AllocatorProcess* other) {
     return linked(replica, *other) && !other->disk.has_mishap();
   };
