@@ -93,6 +93,7 @@ TEST_F(UsageTest, ReplicasThatGoAsSoonAsTheyMayTakeNoUsageWithThem) {
       CREATE TEMP TABLE back AS WITH RECURSIVE n(s) AS (SELECT 300 UNION SELECT s + 300 FROM n LIMIT 2880) SELECT s FROM n;
       INSERT INTO intervals SELECT start - s, covered, coverage FROM intervals, back WHERE start = 1800000000;
       INSERT INTO sums SELECT start - s, page, tallies FROM sums, back WHERE start = 1800000000;
+      INSERT INTO sum_checks SELECT start - s, page, checksum FROM sum_checks, back WHERE start = 1800000000;
     )");
   }
   std::vector<NodeId> replicas = {kA0, kA1, kA2};

@@ -55,6 +55,11 @@ void Database::claim_for(NodeId owner) {
   if (found == 0) sqlite_.tryExec(fmt::format("PRAGMA application_id = {}", mark));
 }
 
+void Database::check_structure(const char* table) {
+  const std::string verdict = sqlite_.execAndGet(fmt::format("PRAGMA quick_check({})", table));
+  if (verdict != "ok") throw_damaged(verdict.c_str());
+}
+
 std::int64_t Database::used_bytes() {
   return (integer("PRAGMA page_count") - integer("PRAGMA freelist_count")) * integer("PRAGMA page_size");
 }

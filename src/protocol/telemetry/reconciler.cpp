@@ -14,7 +14,8 @@ constexpr Duration kMergePatience = 2 * kInterval * 1s;
 constexpr Second kBookingTime = 60;  // After an interval's end, every server in reach has been asked for it.
 constexpr Second kFoundingTime = 5;  // By then a new region's first book is whole.
 constexpr Duration kAnswerTimeout = 3s;
-constexpr Duration kPausePerByte = 1us;  // Copying takes 1 MB a second at most.
+constexpr Duration kPausePerByte = 1us;    // Copying takes 1 MB a second at most.
+constexpr Duration kSealInterval = 100ms;  // So 100 days take about an hour.
 constexpr int kNamesPerAnswer = 2048;
 
 }  // namespace
@@ -32,12 +33,18 @@ Instant Reconciler::next_step() const {
 }
 
 Instant Reconciler::next_deadline() const {
-  return book_.has_damage() ? std::min(next_step(), next_discard_) : next_step();
+  return std::min(
+      {next_step(), book_.has_damage() ? next_discard_ : kNever, book_.has_unsealed() ? next_seal_ : kNever});
 }
 
 void Reconciler::tick(Instant now, Second second) {
   if (first_second_ == 0) first_second_ = second;
   if (book_.has_damage() && now >= next_discard_) discard_damage(now);
+  if (book_.has_unsealed() && now >= next_seal_) {
+    next_seal_ = now + kRoundInterval;  // Stands only if this throws.
+    book_.seal_next();
+    next_seal_ = now + kSealInterval;
+  }
   if (now < next_step()) return;
   next_step_ = now + kRoundInterval;  // Stands only if this step throws.
   if (!in_round_) begin_round(now, second);

@@ -80,6 +80,7 @@ class Reconciler {
   int rounds_to_mend_ = 0;
   Second first_second_ = 0;
   Instant next_discard_ = kLongAgo;
+  Instant next_seal_ = kLongAgo;
   Instant next_step_ = kLongAgo;
   Instant next_thorough_round_ = kLongAgo;
 };

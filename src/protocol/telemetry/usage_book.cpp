@@ -40,6 +40,7 @@ UsageBook::UsageBook(Database& database) : database_(database), known_roster_(da
     CREATE TABLE IF NOT EXISTS sightings (server INTEGER, second INTEGER, PRIMARY KEY (server, second)) WITHOUT ROWID;
   )");
   whole_ = database_.integer("SELECT count(*) FROM marks WHERE name = 'whole'") > 0;
+  has_unsealed_ = database_.integer("SELECT count(*) FROM marks WHERE name = 'sealed'") == 0;
   for (Rows rows = database_.query("SELECT * FROM sightings WHERE second > 0"); rows.next();)
     sightings_.emplace(rows.integer(0), rows.integer(1));
   open_names();
@@ -326,7 +327,8 @@ Tallies UsageBook::tallies(Second start, KeyRange keys) {
     const std::string stored = rows.bytes(1);
     const auto check = expected.extract(rows.integer(0));
     const std::optional<wire::Tallies> page = unseal<wire::Tallies>(stored);
-    if (!page || (check && is_sealed(stored) && check.mapped() != checksum_of(stored))) throw_damage(start);
+    if (!page || (is_sealed(stored) && (!check || check.mapped() != checksum_of(stored))))
+      throw_damage(start);
     add_to(tallies, *page, keys);
   }
   if (!expected.empty()) throw_damage(start);

@@ -79,6 +79,10 @@ class UsageBook {
   [[nodiscard]] bool has_damage() const { return !damaged_.empty() || !damaged_names_.empty(); }
   void discard_damage();
 
+  // An earlier release's intervals have no checksums, until seal_next() has come to each.
+  [[nodiscard]] bool has_unsealed() const { return has_unsealed_; }
+  void seal_next();
+
   [[nodiscard]] Coverage coverage(Second start);
   [[nodiscard]] Tallies tallies(Second start, KeyRange keys = {});
   [[nodiscard]] static KeyRange page_of(Key key);  // Reading these costs no more than reading one.
@@ -120,8 +124,10 @@ class UsageBook {
   void list_unnamed(const Tallies& tallies);
   void store_name(Serial serial, const std::string& name);
   [[nodiscard]] std::string checked_name(Serial serial, std::string name);
+  [[nodiscard]] Serial bereft_of(const std::string& name);  // Whose checksum that has, and no name. Or 0.
   [[noreturn]] void throw_name_damage(Serial serial);
   void discard_name(Serial serial);
+  [[nodiscard]] bool has_seals(Second start);
   void erase(Span starts);
   [[noreturn]] void throw_damage(Second start);
   [[nodiscard]] bool lowers_a_sum(Second start, const Tallies& tallies);
@@ -144,6 +150,8 @@ class UsageBook {
   std::uint64_t stand_ins_made_ = 0;
   std::set<std::uint16_t> founders_;  // That have brought no record from before `founded_`.
   Second founded_ = 0;
+  Second sealed_until_ = 0;
+  bool has_unsealed_ = false;
   bool names_refused_ = false;
   bool whole_ = false;
 };

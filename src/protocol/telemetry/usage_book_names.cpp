@@ -20,9 +20,16 @@ void UsageBook::open_names() {
     CREATE TABLE IF NOT EXISTS name_checks (serial INTEGER PRIMARY KEY, checksum INTEGER);
     CREATE INDEX IF NOT EXISTS serials_by_check ON name_checks (checksum);
   )");
-  if (database_.integer("SELECT count(*) FROM name_checks") > 0) return;
+  // Rows that are out of order hide from look-ups, and would pass for an earlier release's.
+  for (const char* table : {"names", "name_checks"}) database_.check_structure(table);
   auto transaction = database_.begin();
-  for (const NamedGroup& group : unchecked_names()) store_name(group.serial, group.name);
+  for (const NamedGroup& group : unchecked_names()) {
+    if (const Serial bereft = bereft_of(group.name); bereft != 0) {
+      damaged_names_.insert(bereft);
+    } else {
+      store_name(group.serial, group.name);
+    }
+  }
   transaction.commit();
 }
 
@@ -59,11 +66,14 @@ std::string UsageBook::checked_name(Serial serial, std::string name) {
     if (rows.integer(0) != checksum_of(name)) throw_name_damage(serial);
     return name;
   }
-  const Serial bereft = database_.integer(
+  if (const Serial bereft = bereft_of(name); bereft != 0) throw_name_damage(bereft);
+  throw_damaged("a group's name has no checksum");
+}
+
+Serial UsageBook::bereft_of(const std::string& name) {
+  return database_.integer(
       "SELECT serial FROM name_checks LEFT JOIN names USING (serial) WHERE checksum = ? AND name IS NULL",
       checksum_of(name));
-  if (bereft != 0) throw_name_damage(bereft);
-  return name;
 }
 
 void UsageBook::throw_name_damage(Serial serial) {
