@@ -48,6 +48,14 @@ TEST(HarvestTest, ACeilingIsNeitherBilledNorListedButItsDropsAreItsGroups) {
               testing::HasSubstr("0.0.0.9 was offered more than its ceiling"));
 }
 
+TEST(HarvestTest, WhatAShadowGroupLosesWithoutALeaseIsNotBlamedOnTheNextHop) {
+  const telemetry::Line line{.offered = 1000, .shadow = true, .unsent = 1000};
+  telemetry::ExplainedDirection direction{.total = attribute(line, 0, false), .carriers = {{.sum = line}}};
+  EXPECT_THAT(summarise(direction, true, {}), testing::HasSubstr("s0 could not send them"));
+  direction.carriers[0].seconds_without_lease = 1;
+  EXPECT_THAT(summarise(direction, true, {}), testing::HasSubstr("s0 had no lease"));
+}
+
 TEST(HarvestTest, AShadowGroupIsBilledOnceForWhatItsCeilingWouldHaveDropped) {
   Harvest harvest = harvest_with_a_ceiling();
   harvest.groups[1].shadow = harvest.usage[0].limits.shadow = harvest.usage[1].limits.shadow = true;

@@ -52,6 +52,16 @@ TEST(AttributeTest, AFullSocketsBytesWereOfferedToo) {
   EXPECT_EQ(traffic.main_cause(), Cause::kFullSocket);
 }
 
+TEST(AttributeTest, AShadowGroupReallyLosesAFullSocketsBytesEvenOverItsCap) {
+  Line line = dropping(kCapBytes, DropCause::kOverCap, 1000);
+  line.shadow = true;
+  line.forwarded = line.offered;
+  const Traffic traffic = attribute(line, 300, false);
+  EXPECT_EQ(traffic.dropped_by(Cause::kFullSocket), 300);
+  EXPECT_EQ(traffic.dropped_by(Cause::kOverCap), 1000);
+  EXPECT_TRUE(hits_shadow(Cause::kFullSocket));
+}
+
 TEST(LinesTest, SurviveBeingPackedAndRefuseDamage) {
   std::mt19937_64 random(1);
   std::vector<Line> lines;
@@ -339,6 +349,16 @@ TEST_F(ExplainTest, TheRegionsDropsOverTheCapLeaveOutAStallsBacklog) {
   const Busiest busiest = region.busiest(0);
   ASSERT_EQ(busiest.total.forwarded, kCapBytes / 2);
   EXPECT_EQ(busiest.total.all_dropped(), busiest.dropped_below_cap);
+}
+
+TEST_F(ExplainTest, NamesAServerThatDroppedPacketsWhileOutOfService) {
+  run(2);
+  region.set_condition(server_id(0), {.lease_state = LeaseState::kStarting, .received_packets = 1000});
+  region.set_condition(server_id(1), {.lease_state = LeaseState::kStarting});
+  const Span span = run(6);
+  const Explanation explanation = region.explain(0, 1, span);
+  EXPECT_THAT(explanation.blanks, ElementsAre(Blank{server_id(0), Blank::Kind::kNotRecorded, 6}));
+  EXPECT_THAT(explanation.lacking, testing::Each(true));
 }
 
 TEST_F(ExplainTest, SaysWhoseFullSocketMakesItsTotalsAnEstimate) {

@@ -269,6 +269,7 @@ struct Blanks {
 void note_blanks(NodeId server, Span owed, const wire::Answer::Detail& detail, Blanks& blanks) {
   Second reached = owed.from;
   for (const wire::Spell& spell : detail.spells()) {
+    if (is_out_of_service(spell) && spell.received_packets() > 0) continue;
     blanks.add(server, Blank::Kind::kNotRecorded, {reached, std::min(spell.from(), owed.until)});
     reached = std::max(reached, spell.until());
   }
@@ -417,8 +418,11 @@ Traffic attribute(const Line& sum, std::uint64_t socket_bytes, bool stranded) {
                   .longest_wait_micros = sum.longest_wait_micros};
   for (const Cause cause :
        {Cause::kNoLease, Cause::kFullSocket, Cause::kStrandedShare, Cause::kSliceLag, Cause::kBurst}) {
-    traffic.dropped_by(cause) = std::min(room, labelled.dropped_by(cause));
-    room -= traffic.dropped_by(cause);
+    // No cap would have refused what a shadow group really lost.
+    const bool escapes_cap = sum.shadow && hits_shadow(cause);
+    traffic.dropped_by(cause) =
+        std::min(escapes_cap ? labelled.all_dropped() : room, labelled.dropped_by(cause));
+    room = minus(room, traffic.dropped_by(cause));
   }
   traffic.dropped_by(Cause::kOverCap) = labelled.all_dropped() - traffic.all_dropped();
   traffic.dropped_by(Cause::kOverCeiling) = sum.over_ceiling;

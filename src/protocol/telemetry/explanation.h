@@ -36,7 +36,8 @@ inline constexpr std::array kCauses = {
 
 // Whether a shadow group really loses such packets.
 [[nodiscard]] constexpr bool hits_shadow(Cause cause) {
-  return cause == Cause::kOtherCap || cause == Cause::kTooBig || cause == Cause::kNotSent;
+  return cause == Cause::kOtherCap || cause == Cause::kFullSocket || cause == Cause::kTooBig ||
+         cause == Cause::kNotSent;
 }
 
 [[nodiscard]] Cause cause_of(DropCause cause);

@@ -133,6 +133,11 @@ std::vector<Talker> ServerLog::talkers(Second second, KeyRange keys) {
                     keys, unpack_talkers);
 }
 
+bool is_out_of_service(const wire::Spell& spell) {
+  const auto state = static_cast<LeaseState>(spell.lease_state());
+  return state == LeaseState::kStarting || state == LeaseState::kStopped;
+}
+
 std::vector<wire::Spell> ServerLog::spells(Span span) {
   std::vector<wire::Spell> spells;
   Rows rows = database_.query("SELECT * FROM seconds WHERE second >= ? ORDER BY second", span.from);
@@ -147,7 +152,7 @@ std::vector<wire::Spell> ServerLog::spells(Span span) {
     if (spell.socket_dropped_packets() > 0 && (span.contains(spell.from()) || spell.averaged())) {
       backlog_until = spell.until() + kBacklogSeconds;
     }
-    if (spell.from() < backlog_until) spell.set_received_packets(rows.integer(3));
+    if (spell.from() < backlog_until || is_out_of_service(spell)) spell.set_received_packets(rows.integer(3));
     if (!spells.empty() && continues(spells.back(), spell)) {
       spells.back().set_until(spell.until());
     } else {

@@ -29,6 +29,9 @@ struct Condition {
   std::uint64_t socket_dropped_packets = 0;
 };
 
+// Such a server drops what it reads without asking whose it is.
+[[nodiscard]] bool is_out_of_service(const wire::Spell& spell);
+
 // What a server keeps on its own disk: each second's traffic, and its statements. Throws StorageError.
 class ServerLog {
  public:

@@ -144,7 +144,7 @@ Json direction_json(const telemetry::Explanation& explanation, const ExplainedGr
 
   const CeilingNames ceilings = names_of(direction.talkers.ceilings, group.present);
   std::string summary = summarise(direction, shadow, ceilings);
-  if (dropping(false) && dropping(true)) {
+  if (shadow_bytes > 0 && shadow_bytes < direction.total.all_dropped()) {
     summary +=
         " Shadow mode forwarded " + format_bytes(static_cast<double>(shadow_bytes)) + " of it all the same.";
   }

@@ -148,6 +148,7 @@ void add_packets(Exposition& out, const NodeCounters& counters, const ServerCoun
   out.add(counters.packets_no_route, {{"cause", "no_route"}});
   out.add(counters.arp_limited, {{"cause", "arp_limit"}});
   out.add(server.unknown_dropped_packets, {{"cause", "unknown_address"}});
+  out.add(server.out_of_service_packets, {{"cause", "out_of_service"}});
 }
 
 void add_fleet(Exposition& out, const FleetStatus& fleet) {

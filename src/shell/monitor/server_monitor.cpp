@@ -246,9 +246,14 @@ class ServerMonitor final : public Monitor {
   }
 
   [[nodiscard]] telemetry::Condition condition_since_last_sample(const Look& seen) const {
-    const bool lapsed = seen.status.counters.leases_lost != last_sampled_.status.counters.leases_lost;
-    return {.lease_state = lapsed && seen.status.lease_state == LeaseState::kLeased ? LeaseState::kGrace
-                                                                                    : seen.status.lease_state,
+    const ServerCounters& before = last_sampled_.status.counters;
+    LeaseState state = seen.status.lease_state;
+    if (state == LeaseState::kLeased && seen.status.counters.leases_lost != before.leases_lost)
+      state = LeaseState::kGrace;
+    if (state != LeaseState::kStopped &&
+        seen.status.counters.out_of_service_packets != before.out_of_service_packets)
+      state = LeaseState::kStarting;
+    return {.lease_state = state,
             .received_packets = seen.counters.packets_received - last_sampled_.counters.packets_received,
             .socket_dropped_packets =
                 seen.counters.packets_overflowed - last_sampled_.counters.packets_overflowed};

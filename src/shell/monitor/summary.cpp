@@ -43,6 +43,17 @@ std::string other_caps_reason(const std::vector<telemetry::NamedGroup>& groups) 
                      groups.size() > 1 ? " or of another group" : "");
 }
 
+// What a shadow group loses for want of a lease is counted with what was not sent.
+std::string not_sent_reason(const telemetry::ExplainedDirection& direction) {
+  const bool lacked_lease = std::ranges::any_of(direction.carriers, [](const Carrier& carrier) {
+    return carrier.sum.shadow && carrier.sum.unsent > 0 && carrier.seconds_without_lease > 0;
+  });
+  return fmt::format("{} {}",
+                     name_carriers(direction, [](const Carrier& carrier) { return carrier.sum.unsent > 0; }),
+                     lacked_lease ? "had no lease, and could not tell whether shadow mode was still on"
+                                  : "could not send them to the next hop");
+}
+
 std::string reason(Cause cause, const telemetry::ExplainedDirection& direction,
                    const CeilingNames& ceilings) {
   switch (cause) {
@@ -69,9 +80,7 @@ std::string reason(Cause cause, const telemetry::ExplainedDirection& direction,
           "packets were too big for the MTU from {} to the next hop",
           name_carriers(direction, [](const Carrier& carrier) { return carrier.sum.too_big > 0; }));
     case Cause::kNotSent:
-      return fmt::format(
-          "{} could not send them to the next hop",
-          name_carriers(direction, [](const Carrier& carrier) { return carrier.sum.unsent > 0; }));
+      return not_sent_reason(direction);
     case Cause::kFullSocket:
       break;
   }
