@@ -71,6 +71,17 @@ TEST_F(DemandStory, SilenceEndsADenseFlowSoonAndAThinOneLate) {
   EXPECT_NEAR(packets_per_second(), 20, 2);
 }
 
+// A report of no demand would cost the flow its slice.
+TEST_F(DemandStory, AFlowThatSlowsDownIsNotTakenForOneThatHasEnded) {
+  offer_evenly(3000, 100ms);
+  for (int i = 0; i < 100; ++i) {
+    estimator.update(now + 999us);
+    ASSERT_GT(packets_per_second(), 700) << i;
+    offer_evenly(1000, 1us);
+  }
+  EXPECT_NEAR(packets_per_second(), 1000, 100);
+}
+
 TEST_F(DemandStory, RandomArrivalsSeldomLookLikeAChangeAndStayWithinTheStatedError) {
   Dice dice(1);
   constexpr int kArrivals = 200'000;

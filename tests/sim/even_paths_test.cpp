@@ -45,6 +45,25 @@ double mean_of_demand_that_hops(std::uint64_t cap_mbps) {
 
 TEST(EvenLongPaths, CarryDemandThatHops) { EXPECT_GE(mean_of_demand_that_hops(100), 0.9); }
 
+// Each server's first report of it is far too low, and the correction must not be hidden as a pulse.
+TEST(EvenShortPaths, CarryDemandThatHopsOften) {
+  for (std::uint64_t seed = 1; seed <= 4; ++seed) {
+    SCOPED_TRACE(seed);
+    Sharers region(6, 6s, seed);
+    const std::uint32_t group = region.script.add_group("acme", mbps(20));
+    for (int hop = 0; hop < 40; ++hop) {
+      region.script.offer(group, {.start = hop * 150ms,
+                                  .end = (hop + 1) * 150ms,
+                                  .rate = mbps(30),
+                                  .bytes = 1500,
+                                  .servers = {static_cast<std::uint16_t>(hop % 6)}});
+    }
+    region.plan.conditions.delay = 650us;
+    region.plan.owed = {{region.script.member(group, 0), 0.95 * 2'500'000, 2s}};
+    std::ignore = region.play();
+  }
+}
+
 // It has too many packets for the pool, so its slice must follow it.
 TEST(FloorKnownIssue, DenseDemandThatHopsOnALongPath) {
   const double mean = mean_of_demand_that_hops(400);

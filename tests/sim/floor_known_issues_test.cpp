@@ -37,31 +37,8 @@ void expect_rare_miss(std::string_view bug, const std::vector<std::uint64_t>& se
   });
 }
 
-TEST(FloorKnownIssue, RarePatternsOfPulses) {
-  expect_rare_miss("pulsed-flood", {10'084'082, 10'085'978}, "owed");
-}
-
-// They share the smooth flow's server, and wait for their own small cap.
-TEST(FloorKnownIssue, RarePulsesFromASmallGroup) {
-  expect_known_miss("pulsed-flood", random_plan(10'081'958, Family::kShapes), {"floor", "owed", "wait"});
-}
-
-TEST(FloorKnownIssue, RarePulsesThatWaitTooLong) { expect_rare_miss("pulsed-flood", {10'080'638}, "wait"); }
-
 TEST(FloorKnownIssue, RareTwoFullCapsOnAShortPath) {
   expect_rare_miss("two-full-caps", {92'402'797, 92'406'589}, "floor");
-}
-
-// Two full senders' trains wait at their receiver's pool, and keep their places at the senders' slices.
-TEST(FloorKnownIssue, TrainsOfFullSendersToAFullReceiver) {
-  Plan plan = random_plan(212, Family::kLoads);
-  double least = 1;
-  for (plan.scenario.seed = 1; plan.scenario.seed <= 60 && least >= 0.9; ++plan.scenario.seed) {
-    const Outcome outcome = simulate(plan, {});
-    for (const Violation& violation : outcome.violations) EXPECT_EQ(violation.check, "floor");
-    least = outcome.report.floor.value().value;
-  }
-  known_issue::fails("two-full-caps", [&] { EXPECT_GE(least, 0.9); });
 }
 
 TEST(FloorKnownIssue, JumboPacketsBetweenTwoFullCapsOnALongPath) {

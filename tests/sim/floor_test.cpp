@@ -246,6 +246,18 @@ TEST(FloorBesidePulsesOfASmallGroup, HoldsNoPacketForLong) {
   for (const std::uint64_t seed : {8'400'782, 8'401'298, 8'403'242, 8'403'362}) expect_no_miss_in_shape(seed);
 }
 
+// They share the smooth flow's slice, and wait long for their own cap, which drops most of them.
+TEST(FloorBesidePulsesOfASmallGroup, HoldsThoughTheyWaitAtTheSameSlice) {
+  for (const std::uint64_t seed : {10'081'958, 10'080'638}) expect_no_miss_in_shape(seed);
+}
+
+// Two that follow each other closely are no flood that has lasted.
+TEST(FloorBesideFrequentPulses, Holds) {
+  for (const std::uint64_t seed : {10'096'130, 10'084'082}) expect_no_miss_in_shape(seed);
+}
+
+TEST(FloorBesideBriefPulses, HoldsThoughTheirReportsOutlastThem) { expect_no_miss_in_shape(10'085'978); }
+
 // The pulses are too brief for their servers to report.
 TEST(FloorBesideBriefPulses, HoldsThoughOnlyTheirAsksShow) {
   Sharers region(5, 6s);
@@ -400,6 +412,16 @@ TEST(FloorBesideTrains, HoldsForAGroupThatGetsSomeOfItsPacketsFromTheirs) {
     region.offer(receiver, mbps(20), 9000, server_range(0, 12));
     region.plan.conditions.timer_lateness = 1900us;
     region.expect_floor_above(0.92);
+  }
+}
+
+// Two full senders' trains wait at their receiver's pool, and must not keep the senders' slices idle.
+TEST(FloorBesideTrains, HoldsForFullSendersToAFullReceiver) {
+  Plan plan = random_plan(212, Family::kLoads);
+  for (plan.scenario.seed = 1; plan.scenario.seed <= 6; ++plan.scenario.seed) {
+    const Outcome outcome = simulate(plan, {});
+    for (const Violation& violation : outcome.violations) ADD_FAILURE() << violation.detail;
+    EXPECT_GT(outcome.report.floor.value().value, 0.95) << plan.scenario.seed;
   }
 }
 

@@ -17,13 +17,14 @@ void Account::set_limits(const GroupLimits& limits) {
 
 void Account::report(Instant now, ServerIndex server, const Report& report) {
   const std::size_t place = claim(server);
-  const double before = std::exchange(claims_[place].demand, report.demand).rate;
+  const Demand before = std::exchange(claims_[place].demand, report.demand);
   Holder& holder = holders_[place];
-  if (holder.history.follow(now, {.before = before,
+  if (holder.history.follow(now, {.before = before.rate,
                                   .after = report.demand.rate,
                                   .cap = bytes_per_second(kWholeCap, rate_),
                                   .is_full = fairness_.full,
-                                  .round_trip = fleet_.servers[server].usual_round_trip}))
+                                  .round_trip = fleet_.servers[server].usual_round_trip,
+                                  .arrivals = before.arrivals()}))
     surges_until_ = now + tuning::kSurgeProof;
   if (report.fairness == kStaleFairness) holder.told_version = kStaleFairness;
   touch();
@@ -393,7 +394,8 @@ void Account::follow_source(Instant now, Holder& holder, const Claim& claim) {
   if (speaks && pooled > 0) {
     pooled_.subtract(pooled);
     handed_over_ -= pooled;
-  } else if (!speaks && claim.reach != Reach::kSilent && claim.demand.rate > 0) {
+  } else if (!speaks && claim.reach != Reach::kSilent && claim.demand.rate > 0 &&
+             !holder.history.surges(now - tuning::kHandOver)) {  // A pulse's report can outlast it.
     handed_over_ = pooled_demand(now).rate + claim.demand.rate;
     handed_over_until_ = now + tuning::kHandOver;
   }

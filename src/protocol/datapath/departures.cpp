@@ -17,7 +17,9 @@ constexpr Duration kHoleWidth = 3ms + kBurstMargin;
   // Only a pool knows whether the trains are still huge, and it says so before it answers.
   // Another full cap could keep the packet waiting as well, and allows no such hold.
   const auto is_huge = [](const Gate* gate) { return gate->fairness.huge_trains; };
-  const auto allows = [&](const Gate* gate) { return is_huge(gate) || !gate->fairness.full; };
+  const auto allows = [&](const Gate* gate) {
+    return is_huge(gate) || (!gate->fairness.full && gate->full_at < packet.arrived);
+  };
   const bool huge =
       packet.ask != 0 && std::ranges::any_of(path, is_huge) && std::ranges::all_of(path, allows);
   return packet.arrived - packet.unread + (huge ? tuning::kLongestHugeHold : tuning::kLongestHold);
@@ -142,6 +144,7 @@ Instant Policer::try_pay(Instant now, const Path& path, const Packet& packet, To
   const Duration waited = now - packet.arrived;
   for (std::size_t i = 0; i < path.size; ++i) {
     Gate& gate = path[i];
+    if (has(packet.postponed & ~packet.unplaced, i)) gate.shaper.resume(now, packet.length);
     if (!has(packet.unplaced, i)) gate.shaper.send(now, packet.length);
     gate.joint.count(packet.length);
     gate.forwarded_bytes += packet.length;
@@ -170,10 +173,28 @@ void Policer::serve(Instant now, Queue& queue) {
       drop(queue.first, slowest(now, queue.path, packet));
       continue;
     }
+    postpone_overdue(now, queue);
     const Duration retry = std::max(tuning::kShortestRetry, (now - packet.arrived) / tuning::kRetriesPerAge);
     return wake(queue, std::min({next, in_the_way, now + retry, hold_ends(queue.path, packet)}));
   }
   queues_.close_if_empty(queue);
+}
+
+// Packets that a pool holds up may never leave. They must not keep others out of a slice meanwhile.
+void Policer::postpone_overdue(Instant now, Queue& queue) {
+  const HeldPacket& first = queues_[queue.first];
+  if (first.unplaced == 0 ||
+      now <= first.arrived + tuning::kOverdueAnswers * answer_time_ + tuning::kPoolQueue)
+    return;
+  for (std::size_t i = 0; i < queue.path.size; ++i) {
+    if (has(first.unplaced, i)) continue;
+    for (Ticket ticket = queue.last; ticket != kNoTicket; ticket = queues_[ticket].previous) {
+      HeldPacket& packet = queues_[ticket];
+      if (has(packet.postponed, i)) break;
+      packet.postponed |= 1U << i;
+      if (!has(packet.unplaced, i)) queue.path[i].shaper.postpone(packet.length);
+    }
+  }
 }
 
 // Returns `now` if the first packet has gone.
@@ -267,7 +288,7 @@ bool Policer::try_slices_instead(Instant now, HeldPacket& packet, bool overdue) 
     path[i].shaper.join(now, packet.length);
     packet.places[i] = 0;
   }
-  packet.unplaced = 0;
+  packet.postponed &= ~std::exchange(packet.unplaced, 0);
   --packet.queue->unplaced;
   return true;
 }
@@ -285,7 +306,7 @@ void Policer::leave_slow_slices(Instant now, Queue& queue) {
     for (Ticket ticket = queue.first; ticket != kNoTicket; ticket = queues_[ticket].next) {
       HeldPacket& packet = queues_[ticket];
       if (has(packet.unplaced, i)) continue;
-      gate.shaper.withdraw(packet.length);
+      gate.shaper.withdraw(packet.length, has(packet.postponed, i));
       if (packet.unplaced == 0) ++queue.unplaced;
       packet.unplaced |= 1U << i;
       tokens_.ask_again(packet);
@@ -301,7 +322,7 @@ void Policer::drop(Ticket ticket, std::size_t refuser, bool for_room) {
   const HeldPacket& packet = queues_[ticket];
   const Path& path = packet.queue->path;
   for (std::size_t i = 0; i < path.size; ++i) {
-    if (!has(packet.unplaced, i)) path[i].shaper.withdraw(packet.length);
+    if (!has(packet.unplaced, i)) path[i].shaper.withdraw(packet.length, has(packet.postponed, i));
   }
   path[refuser].joint.count(packet.length);
   count_drop(packet.queue->key, path, packet, path[refuser], for_room || packet.in_burst);

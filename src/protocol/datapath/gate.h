@@ -55,6 +55,7 @@ struct Gate {
   Instant raised_at = kLongAgo;  // When the slice last grew.
   Instant cut_at = kLongAgo;
   Instant overloaded_at = kLongAgo;  // When demand last passed the present share.
+  Instant full_at = kLongAgo;        // When advice that it is full was last replaced.
   Instant asked_at = kLongAgo;
   Instant tokens_paid_by = kLongAgo;
 

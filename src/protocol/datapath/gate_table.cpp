@@ -20,7 +20,9 @@ void filter_pulse(Instant now, Gate& gate) {
   // So much demand without a slice may be the last pulse itself, which must not be put back.
   const double surge = tuning::kSurgeLoad * bytes_per_second(kWholeCap, gate.allowance.cap());
   const bool is_steady = slice > 0 || gate.told.rate < surge;
-  gate.pulse.follow(now, gate.demand, gate.told, gate.fairness.full && is_steady && gate.told.rate > slice);
+  // A flow between two full caps fills its part, though it counts only as far as the other one passes it.
+  const bool is_overloaded = gate.told.rate > slice || gate.told.limit > 0;
+  gate.pulse.follow(now, gate.demand, gate.told, gate.fairness.full && is_steady, is_overloaded);
 }
 
 // The further it is above the slice, the less a change matters.
@@ -124,6 +126,7 @@ Instant GateTable::grant(Instant now, CapId cap, Share slice, Instant since, boo
 
 void GateTable::advise(Instant now, const Advice& advice) {
   Gate& gate = open(now, advice.cap);
+  if (gate.fairness.full) gate.full_at = now;
   gate.fairness = advice.fairness;
   gate.fairness_version = advice.version;
   // Advice can outlive its slice. Without one, only asks tell the owner of the demand.

@@ -232,7 +232,8 @@ void Lanes::review(Instant now, Gate& gate) {
   }
   Allowance& allowance = gate.allowance;
   allowance.widen(now);
-  if (gates_.has_pool() && !gate.slice_is_all) gate.lane.unsettled_at = now;
+  // A lane that opened and closed with each pulse would cost the slice its savings each time.
+  if (gates_.has_pool() && (!gate.slice_is_all || gate.pulse.is_holding(now))) gate.lane.unsettled_at = now;
   if (allowance.is_lent() && gate.lane.shallow) check_depth(now, gate);
   const bool shallow = wants_shallow(now, gate);
   const bool wanted = shallow || options_.never_holds || is_flood(gate) || has_room(now, gate);

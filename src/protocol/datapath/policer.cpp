@@ -206,6 +206,7 @@ Decision Policer::hold(Instant now, QueueKey key, const Path& path, const Packet
   queue.asker = parent != kNoGroup ? parent : slot;
   if (packet.unplaced != 0) tokens_.want(queue);
   if (queue.first == ticket) wake(queue, now + (packet.unplaced != 0 ? answer_time_ : 1ns));
+  postpone_overdue(now, queue);
   if (queues_.is_crowded()) {
     for (const Ticket surplus : queues_.surplus()) drop(surplus, 0, true);
   }

@@ -98,6 +98,7 @@ class Policer {
   [[nodiscard]] Instant serve_first(Instant now, Queue& queue);
   [[nodiscard]] bool try_slices_instead(Instant now, HeldPacket& packet, bool overdue);
   [[nodiscard]] bool would_leave_hole(Instant now, const HeldPacket& packet);
+  void postpone_overdue(Instant now, Queue& queue);
   void leave_slow_slices(Instant now, Queue& queue);
   void wake(Queue& queue, Instant at);
   void drop(Ticket ticket, std::size_t refuser, bool for_room = false);

@@ -72,9 +72,13 @@ class Shaper {
   // Gives back the time of a packet that was to be sent, and was not after all.
   void refund(std::uint32_t bytes);
 
-  void withdraw(std::uint32_t bytes) {
+  void withdraw(std::uint32_t bytes, bool was_postponed = false) {
     queued_ -= bytes;
-    drained_ += bytes;
+    if (was_postponed) {
+      postponed_ -= bytes;
+    } else {
+      drained_ += bytes;
+    }
   }
 
  private:

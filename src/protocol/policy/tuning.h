@@ -24,7 +24,9 @@ inline constexpr Duration kFloodProof =
     800us;                                // It is proved sooner by a flood that lasts longer than a train,
 inline constexpr double kFloodRise = 16;  // at so many times the rate.
 inline constexpr double kFallLumps = 7;   // Bytes behind it that prove it has gone: 1 in 16,000.
-inline constexpr double kLumpGrowth = 4;  // A lump grows at most so many times...
+inline constexpr double kSlowerLumps =
+    3;  // So many among them, and a last gap under so many, show it goes on.
+inline constexpr double kLumpGrowth = 4;           // A lump grows at most so many times...
 inline constexpr Duration kLumpGrowthTime = 25ms;  // ...in this time, so that one stall is not a train.
 inline constexpr double kFullPacket = 1500;        // Bytes. The lump until more is known.
 inline constexpr std::size_t kTopMembers = 4;      // Busy addresses that a cap tells apart.
@@ -66,6 +68,7 @@ inline constexpr Duration kSurgeProof =
 inline constexpr double kPulseRise =
     1.25;  // A server whose slice is overloaded keeps such a rise to itself...
 inline constexpr Duration kPulseHold = 40ms;      // ...for this long.
+inline constexpr Duration kPulseWatch = 250ms;    // It remembers the flow beneath any rise for this long.
 inline constexpr Duration kLongestPulse = 150ms;  // If a surge falls again within this time,
 inline constexpr Duration kPulseMemory = 1200ms;  // that server takes none for this long.
 inline constexpr Duration kLightMemory =
@@ -199,7 +202,8 @@ inline constexpr Duration kLongestDraw = 80us;  // ...and at least this much.
 
 inline constexpr double kLongestRun = 0.0002;  // Of a second's cap, in one ask. So asks follow the cap.
 inline constexpr double kRunsPerTrain = 4;     // Or so many for a lumpy train, if that is fewer.
-inline constexpr Duration kTokenLife = 30ms;   // Beyond a slow round trip. Only a lost token costs its life.
+inline constexpr int kOverdueAnswers = 4;  // A packet that waits so long for one gives up its time at slices.
+inline constexpr Duration kTokenLife = 30ms;  // Beyond a slow round trip. Only a lost token costs its life.
 inline constexpr Duration kFarRoundTrip = 70ms;       // A token costs the cap its round trip, of each second.
 inline constexpr Duration kFarSlowRoundTrip = 130ms;  // Or its frames wait for the slowest among them.
 inline constexpr Duration kFarTime = 300ms;           // A jittery path looks short now and then.
