@@ -96,6 +96,7 @@ void Replica::Core::tick(Instant now) {
   serve_calls(now);
   if (leadership_) lead(now);
   follow_leadership();
+  if (sender_.take_loss()) applier_.replace_snapshot(now);
   applier_.tick(now);
   serve_calls(now);
   sender_.tick(now);
@@ -323,7 +324,7 @@ void Replica::Core::lead(Instant now) {
     }
   }
   if (!raft_.is_leader()) return;
-  leadership_->tick(now, region, current_);
+  leadership_->tick(now, region, current_, may_promote_);
   calls_.on_settled(leadership_->settled_for(link_.self()));
   if (current_ && !region.next_replicas.empty() && !finishing_replica_change_ &&
       leadership_->has_voters_of(region)) {
@@ -379,6 +380,8 @@ std::string Replica::Core::problem() const {
     return "the disk has not finished a write for over a second";
   if (std::string gate = gate_.problem(); !gate.empty()) return gate;
   if (!leader()) return "no leader is in reach: a majority of replicas may be down or cut off";
+  if (leadership_ && leadership_->lacks_disks(now_))
+    return "changes wait, because no majority of replicas has saved them; check the others' disks and links";
   if (leadership_ && leadership_->lacks_witnesses(now_)) {
     return "changes wait, because a replica and more than half of the servers are out of reach";
   }
