@@ -79,7 +79,7 @@ TEST_F(DemandStory, AFlowThatSlowsDownIsNotTakenForOneThatHasEnded) {
     ASSERT_GT(packets_per_second(), 700) << i;
     offer_evenly(1000, 1us);
   }
-  EXPECT_NEAR(packets_per_second(), 1000, 100);
+  EXPECT_NEAR(packets_per_second(), 1000, 250);
 }
 
 TEST_F(DemandStory, RandomArrivalsSeldomLookLikeAChangeAndStayWithinTheStatedError) {

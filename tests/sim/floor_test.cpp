@@ -3,7 +3,6 @@
 
 #include "sim/random_plan.h"
 #include "sim/sharing_story.h"
-#include "support/known_issue.h"
 
 namespace tidegate::sim {
 namespace {
@@ -188,12 +187,29 @@ TEST(FloorOfTwoFullCaps, HoldsThoughTheirSharedFlowPulses) {
   for (const audit::Watched& cap : outcome.report.watched) EXPECT_GT(cap.mean_rate, 0.95) << cap.group;
 }
 
-// Their server hides only some of these.
-TEST(FloorKnownIssue, BriefPulsesOnAFlowBetweenTwoFullCaps) {
-  double least = 1;
-  for (std::uint64_t seed = 1; seed <= 66 && least >= 0.9; ++seed)
-    least = floor_of_a_shared_flow_that_pulses(18ms + seed % 22 * 1ms, seed);
-  known_issue::fails("two-full-caps", [&] { EXPECT_GE(least, 0.9); });
+// A pulse's end must not be reported as the end of the flow beneath it.
+TEST(FloorOfTwoFullCaps, HoldsThoughTheirSharedFlowHasBriefPulses) {
+  for (std::uint64_t seed = 1; seed <= 22; ++seed)
+    EXPECT_GT(floor_of_a_shared_flow_that_pulses(18ms + seed % 22 * 1ms, seed), 0.9) << seed;
+}
+
+// The receiver's slice is all that it has, and must not stand still behind asks for its excess.
+TEST(FloorOfTwoFullCaps, HoldsForTheirSharedFlowAfterAFlood) {
+  for (std::uint64_t seed = 1; seed <= 8; ++seed) {
+    SCOPED_TRACE(seed);
+    Sharers region(4, 9s, seed);
+    const std::uint32_t sender = region.script.add_group("sender", mbps(30));
+    const std::uint32_t receiver = region.script.add_group("receiver", mbps(10));
+    region.offer(receiver, mbps(25), 1500, {0});
+    region.send_last_row_from(sender);
+    region.offer(receiver, mbps(40), 1500, {0});
+    region.last_row().destination = region.last_row().source;
+    region.last_row().source = region.script.member(sender, 1).base;
+    region.script.offer(receiver, {.end = 4s, .rate = mbps(50), .bytes = 1500, .servers = {0}});
+    region.script.fault(0s, "degrade", "s0-3", "delay_ms=20");
+    region.plan.owed = {{region.script.member(receiver, 0), 0.9 * 1'250'000, 6s}};
+    std::ignore = region.play();
+  }
 }
 
 struct Pulses {

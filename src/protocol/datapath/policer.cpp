@@ -135,7 +135,9 @@ Decision Policer::offer(Instant now, QueueKey key, const Path& path, const Packe
                                : gate.shaper.rate() > 0
                                    ? std::max(tuning::kAskAnyway, tuning::kAnswersPerProbe * answer_time_)
                                    : tuning::kAskAnyway;
-    const bool asks = wanted || on_credit || now >= gate.asked_at + probe_gap;
+    // A slice that is all has next to no pool behind it, and could not catch up after a long wait for one.
+    const bool may_probe = !gate.slice_is_all || answer_time_ <= tuning::kLongestCatchUp / 2;
+    const bool asks = wanted || on_credit || (may_probe && now >= gate.asked_at + probe_gap);
     if (asks && gates_.has_pool()) continue;
     refuser = &gate;
     ++refusers;

@@ -38,11 +38,12 @@ constexpr double kMostRunBytes = 1 << 28;
           .in_train = first.in_train};
   for (std::size_t i = 0; i < path.size; ++i) {
     Gate& gate = path[i];
-    if (!has(first.unplaced, i)) {
-      // Trains gain nothing by passing each other, and would leave the pool in larger bursts.
-      ask.holds_slice |= gate.fairness.full && !is_lumpy(gate);
-      continue;
-    }
+    // A light flow's slice stands still behind its ask, too.
+    const bool holds_slice =
+        !has(first.unplaced, i) || (first.precedence.priority == Priority::kLight && gate.shaper.rate() > 0);
+    // Trains gain nothing by passing each other, and would leave the pool in larger bursts.
+    ask.holds_slice |= holds_slice && gate.fairness.full && !is_lumpy(gate);
+    if (!has(first.unplaced, i)) continue;
     // Asks count for their own bytes. Those that were dropped unasked wait for an address with the same
     // chance, or a quiet one would be taken for a part of the flood beside it.
     if (!is_demand) gate.unasked_demand = 0;  // As old as the backlog, and would look like a flood.

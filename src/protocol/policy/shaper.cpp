@@ -40,12 +40,11 @@ Fit Shaper::fit(Instant now, const Meter& meter, std::uint32_t bytes, Precedence
   // Or the last of the guard's room would always go to small packets.
   const auto needed =
       static_cast<std::uint64_t>(std::max<double>(bytes, std::min(limits_.lump, tuning::kFullPacket)));
-  // What is queued beyond the buffer waits for another cap, and needs no room at the guard yet.
-  const std::uint64_t due = std::min(queued_ - postponed_, static_cast<std::uint64_t>(buffer));
   const auto fits = [&](double kept, Duration more = {}) {
     return backlog + kept * reserve <= ahead + rate_ * to_seconds(queue + more) &&
-           meter.guard_allows(now + queue + more + held_up,
-                              price_.of(due + needed + static_cast<std::uint64_t>(kept * reserve)));
+           meter.guard_allows(
+               now + queue + more + held_up,
+               price_.of(queued_ - postponed_ + needed + static_cast<std::uint64_t>(kept * reserve)));
   };
   if (precedence.priority == Priority::kLight)
     return fits(0, tuning::kLightQueue) ? Fit::kRoom : Fit::kNoRoom;
