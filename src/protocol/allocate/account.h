@@ -61,7 +61,7 @@ class Account {
   [[nodiscard]] Instant next_plan(Instant now) const;
   [[nodiscard]] bool at_rest(Instant now) const;
 
-  // ---- The pool, for the token server (account_asks.cpp)
+  // ---- The pool, for the token server
 
   // Counts an ask as demand, and tells the server if its figure is stale.
   void note_ask(Instant now, ServerIndex server, const Ask& ask, const Ask::Part& part);
