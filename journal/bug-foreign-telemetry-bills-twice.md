@@ -10,3 +10,7 @@ An allocator's book holds the whole region's usage, and is as good on another, s
 **Test.** `BadDisk.AServerOnAnothersFile*`. Both of the tester's cases now bill exactly.
 
 **Rejected.** Exiting: a server also starts without another's records, and nothing in its telemetry may stop it from forwarding.
+
+**A twin.** Another tester drained s2 from one region and added it, with its directory and name, to a second. A customer there with the same serial was billed its 1,600,000 bytes.
+The region's id cannot tell: regions of 0.2.0 share one, and a region that is created anew is meant to get its servers' statements. So a drained server notes how far a majority has booked, and its next process drops that part of the file.
+`AbsenceTest.ADrainedServerBringsNoBytes*` failed before. If it comes back to the same region after a restart, `explain` lacks its earlier seconds. A server that leaves without a drain still needs an empty directory, as the manual says.

@@ -120,6 +120,14 @@ TEST_F(Slips, ANewcomerWaitsForItsVoteWhileItMissesAServerThatWouldNeedIt) {
   EXPECT_TRUE(eventually(is_leased));
 }
 
+TEST_F(Slips, ARegionWhoseServersAreAllCordonedIsNotHealthy) {
+  exit_with(0, "tidegate fleet cordon s0 && tidegate fleet cordon s1");
+  EXPECT_TRUE(eventually([&] { return call("GET", "/v1/status").json["healthy"] == true; }));
+  exit_with(0, "tidegate fleet cordon s2");
+  EXPECT_TRUE(eventually(
+      [&] { return testing::Value(call("GET", "/v1/status").body, HasSubstr("every server is cordoned")); }));
+}
+
 TEST_F(Slips, TheLastServerCannotBeDrained) {
   for (const char* server : {"s0", "s1"})
     EXPECT_EQ(call("DELETE", fmt::format("/v1/servers/{}", server)).status, 200);

@@ -70,6 +70,14 @@ TEST(ApiClient, NeverDeniesAChangeThatMayBeSaved) {
   }
 }
 
+TEST(ApiClient, ARefusalThatComesBeforeTheKeyDoesNotDenyAnEarlierAttempt) {
+  FakeReplica unsure(http::error_response(absl::DeadlineExceededError("it may be saved")));
+  FakeReplica strict(http::error_response(absl::PermissionDeniedError("the token may only read")));
+  ApiClient client =
+      ApiClient::create({.endpoints = {unsure.url(), strict.url()}, .patience = 500ms}).value();
+  EXPECT_EQ(client.delete_group("acme").status(), absl::UnavailableError("it may be saved"));
+}
+
 TEST(ApiClient, TakesAProxysFailureForAChangeThatMayBeSaved) {
   FakeReplica sure(http::error_response(absl::UnavailableError("it was not made")));
   for (const int status : {500, 502, 503, 504}) {

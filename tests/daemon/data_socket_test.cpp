@@ -23,6 +23,18 @@ TEST(DataSocket, TakesAZeroChecksumOverIpv6) {
   EXPECT_EQ(poll(&input, 1, 5000), 1);
 }
 
+// IPV6_DONTFRAG is checked only against the first route, which a firewall's mark may change.
+TEST(DataSocket, ForbidsFragmentsOnAnyIpv6Route) {
+  if (!bind_udp(*Endpoint::parse("[::1]:0")).ok()) GTEST_SKIP() << "this machine has no IPv6";
+  const std::vector<DataSocket> sockets = open("[::1]:0", "[::1]:9").value();
+  int mode = 0;
+  socklen_t size = sizeof mode;
+  ASSERT_EQ(
+      getsockopt(sockets[0].next_hops->front().outlet(0).get(), SOL_IPV6, IPV6_MTU_DISCOVER, &mode, &size),
+      0);
+  EXPECT_EQ(mode, IPV6_PMTUDISC_DO);
+}
+
 TEST(DataSocket, ThreadsShareAPortThatASecondServerCannotJoin) {
   RegionFile::Server entry{.data = "127.0.0.1:0", .next_hop = "127.0.0.1:9", .threads = 3};
   const std::vector<DataSocket> sockets = open_data_sockets(entry, PortUse::kExclusive).value();

@@ -73,10 +73,10 @@ TEST_F(RecordFilesTest, ANumberOutlivesTheProcessWhateverBecomesOfItsDirectory) 
 }
 
 // So a witness goes on when its disk is full.
-TEST_F(RecordFilesTest, OnlyTheFirstWriteMakesNewFiles) {
+TEST_F(RecordFilesTest, OnlyTheFirstTwoWritesMakeNewFiles) {
   namespace fs = std::filesystem;
   start();
-  ASSERT_TRUE(write("one", "first").ok());
+  ASSERT_TRUE(write("one", "first").ok() && write("one", "again").ok());
   const fs::path record = scratch.path() / "one.record";
   std::error_code missing;
   fs::create_hard_link(record, scratch.path() / "a");
@@ -91,7 +91,6 @@ TEST_F(RecordFilesTest, OnlyTheFirstWriteMakesNewFiles) {
 TEST_F(RecordFilesTest, AFailedWriteSaysSoAndKeepsTheRecord) {
   start();
   ASSERT_TRUE(write("one", "first").ok());
-  std::filesystem::remove(scratch.path() / "one.record.new");
   std::filesystem::create_directory(scratch.path() / "one.record.new");
   EXPECT_THAT(write("one", "second").ToString(), testing::HasSubstr("one.record"));
   EXPECT_EQ(start().read("one"), "first");

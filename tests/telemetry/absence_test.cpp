@@ -32,6 +32,27 @@ TEST_F(AbsenceTest, AServerThatWasDrainedMeanwhileLeavesNoGap) {
   EXPECT_THAT(gaps(report()), IsEmpty());
 }
 
+// Replicas on empty disks stand for another region's.
+TEST_F(AbsenceTest, ADrainedServerBringsNoBytesToItsNextRegion) {
+  constexpr Key kStranger = key_of(77, Direction::kIngress);
+  region.offer(kS1, passing(kStranger, 1000));
+  region.run(20s);
+  region.stop_traffic(kS1);
+  region.drain(kS1);
+  region.run(3s);
+  region.stop(kS1);
+  const auto is_billed = [&] {
+    const UsagePage page = region.usage(0, {}).value();
+    return std::ranges::any_of(page.report.groups,
+                               [](const GroupUsage& one) { return one.group.serial == 77; });
+  };
+  ASSERT_TRUE(is_billed());
+  for (const NodeId replica : {kA0, kA1, kA2}) region.wipe(replica);
+  for (const NodeId node : {kA0, kA1, kA2, kS1}) region.start(node);
+  region.run(70s);
+  EXPECT_FALSE(is_billed());
+}
+
 TEST_F(AbsenceTest, AStopSaysNothingOfTheRestOfItsInterval) {
   region.run(20s);
   region.stop(kS1);

@@ -97,6 +97,11 @@ std::vector<std::string> problems_of(const Overview& overview, const Json& alloc
         fmt::format("the region needs {} or more servers that are not leaving, and has {}; add one",
                     overview.region.tolerated_dead + 1, staying));
   }
+  const auto has_state = [&servers](std::string_view state) {
+    return std::ranges::any_of(servers, [&](const Json& server) { return server["state"] == state; });
+  };
+  if (has_state("cordoned") && !has_state("active"))
+    problems.emplace_back("every server is cordoned, so routers have none to send traffic to");
   const auto name_those = [&problems](const Json& nodes, std::string_view what, const auto& is_wrong) {
     std::vector<std::string> names;
     for (const Json& node : nodes) {

@@ -82,6 +82,8 @@ class Failures {
   // Each replica has its own certificate and tokens, so another may do, but waiting mends neither.
   [[nodiscard]] bool only_distrust() const { return weight_ == kDistrust; }
 
+  [[nodiscard]] bool may_be_saved() const { return weight_ >= kLostWrite; }
+
   [[nodiscard]] absl::Status summary() const {
     if (only_distrust()) return absl::UnauthenticatedError(message_);
     return absl::UnavailableError(message_ +
@@ -180,7 +182,10 @@ absl::StatusOr<http::Response> ApiClient::exchange(http::Request request,
     if (attempt) prefer_ready();
     auto response = attempt ? send_while_alive(request, *attempt)
                             : connections_[current_]->send(request, options_.attempt);
-    const std::optional<absl::Status> setback = setback_in(response);
+    std::optional<absl::Status> setback = setback_in(response);
+    // These come before a replica looks at the key, so they do not say what became of the earlier attempt.
+    if (!setback && failures.may_be_saved() && (!response.ok() || response->status == 403))
+      setback = absl::UnavailableError("");
     if (!setback) return response;
     failures.add(*setback, response.ok() && !is_proxys_failure(*response));
     // Waiting for one replica must not use up the time of those that have not been tried.

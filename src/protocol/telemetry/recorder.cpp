@@ -328,6 +328,8 @@ wire::Answer Recorder::answer(Instant now, NodeId from, const wire::Question& qu
   wire::Answer list = statements_.answer(question.statements());
   if (question.statements().preview()) return list;
   booked_until_[from] = question.statements().after();
+  const bool settled = statements_.has_left() && majority_has_booked(owed_until_);
+  survive(complain_, [&] { log_.mark_settled(settled ? owed_until_ : 0); });
   // A stop on another disk has taken the present second, and no book would take it again.
   if (!stopped_.has_value() && booked_until_[from] == statements_.until() + 1) {
     running_since_ = booked_until_[from];

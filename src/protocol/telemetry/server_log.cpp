@@ -60,7 +60,17 @@ ServerLog::ServerLog(Database& database) : database_(database) {
     CREATE TABLE IF NOT EXISTS ceilings (second INTEGER, last_key INTEGER, lines BLOB, PRIMARY KEY (second, last_key));
     CREATE TABLE IF NOT EXISTS statements (until INTEGER PRIMARY KEY, statement BLOB);
     CREATE TABLE IF NOT EXISTS marks (name TEXT PRIMARY KEY);
+    CREATE TABLE IF NOT EXISTS settled (until INTEGER PRIMARY KEY);
   )");
+  const Second settled = database_.integer("SELECT max(until) FROM settled");
+  if (settled == 0) return;
+  prune_detail(settled);
+  database_.run("DELETE FROM statements WHERE until <= ?", settled);
+}
+
+void ServerLog::mark_settled(Second until) {
+  until == 0 ? database_.run("DELETE FROM settled")
+             : database_.run("INSERT OR IGNORE INTO settled VALUES (?)", until);
 }
 
 void ServerLog::append(Second second, const Condition& condition, std::span<const Line> lines,

@@ -46,6 +46,10 @@ class ServerLog {
   // Drops all that reaches past the start of this second.
   void forget_from(Second second);
 
+  // The server has left its region, whose replicas have booked all up to this second. 0 takes that back.
+  // The next process drops that part, as it may serve another region, which would bill it again.
+  void mark_settled(Second until);
+
   // Drops what is too old, and the oldest detail while the file is too large.
   void prune(Second now);
 

@@ -58,6 +58,7 @@ class StatementWriter {
 
   // The server is leaving the roster, so once it has stopped it forwards nothing more.
   void set_leaving(bool leaving) { leaving_ = leaving; }
+  [[nodiscard]] bool has_left() const { return leaving_ && stopped_; }
 
   // The answer is `whole` if it reaches the end of all that the server will ever forward.
   [[nodiscard]] wire::Answer answer(const wire::Question::Statements& question);

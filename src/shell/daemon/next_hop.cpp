@@ -37,7 +37,9 @@ absl::StatusOr<NextHop> NextHop::open(const Endpoint& listen, const Endpoint& ad
   while (hop.outlets_.size() < kOutlets) {
     const Fd& outlet = hop.outlets_.emplace_back(open_udp_sender(hop.source_));
     if (!outlet || !set_option(outlet, SOL_IP, IP_MTU_DISCOVER, IP_PMTUDISC_DO) ||
-        (address.family() == AF_INET6 && !set_option(outlet, SOL_IPV6, IPV6_DONTFRAG, 1))) {
+        (address.family() == AF_INET6 &&
+         !(set_option(outlet, SOL_IPV6, IPV6_DONTFRAG, 1) &&
+           set_option(outlet, SOL_IPV6, IPV6_MTU_DISCOVER, IPV6_PMTUDISC_DO)))) {
       return errno_status("cannot open a socket for " + address.to_string());
     }
     enlarge_buffers(outlet, buffer_bytes);

@@ -70,11 +70,10 @@ absl::Status write_snapshot(const std::filesystem::path& path, std::string_view 
 absl::Status swap_in(const std::filesystem::path& path, std::string_view bytes) {
   const std::filesystem::path spare = path.string() + ".new";
   TIDEGATE_TRY(write_synced(spare, bytes));
-  if (::renameat2(AT_FDCWD, spare.c_str(), AT_FDCWD, path.c_str(), RENAME_EXCHANGE) != 0) {
-    // It is the first, or the file system cannot swap.
-    const bool is_first = errno == ENOENT;
-    if (::rename(spare.c_str(), path.c_str()) != 0) return errno_status("cannot replace " + path.string());
-    if (is_first) write_synced(spare, bytes).IgnoreError();
+  // A swap fails for the first, and on a file system that has none.
+  if (::renameat2(AT_FDCWD, spare.c_str(), AT_FDCWD, path.c_str(), RENAME_EXCHANGE) != 0 &&
+      ::rename(spare.c_str(), path.c_str()) != 0) {
+    return errno_status("cannot replace " + path.string());
   }
   return sync_directory(path.parent_path());
 }

@@ -14,8 +14,8 @@ namespace tidegate::store {
 // Replaces the file in one step that survives a loss of power. A failure leaves nothing behind.
 [[nodiscard]] absl::Status write_snapshot(const std::filesystem::path& path, std::string_view bytes);
 
-// The same for a small file, without needing free space after the first time: it swaps the file with a spare,
-// which it keeps and overwrites. So the last swap must be known to have been synced.
+// The same for a small file, without needing free space after the second time: it swaps the file with a
+// spare, which it keeps and overwrites. So the last swap must be known to have been synced.
 [[nodiscard]] absl::Status swap_in(const std::filesystem::path& path, std::string_view bytes);
 
 // Makes the names in a directory survive a loss of power.
