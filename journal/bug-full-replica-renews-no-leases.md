@@ -22,4 +22,6 @@ The review's steps kept 99% of the cap in 4 runs of 4.
 
 **Cost.** A replica that is saving a fetched snapshot votes only after that write. If the snapshot does not fit, the replica counts as full, though a small write might still succeed.
 
+**Review.** The first fix took no second snapshot while the first was being saved, which on a stuck disk is for good: `CatchUpTest.ASnapshotThatIsNeverSaved*`.
+
 **Tried.** A replica that is current could go on fetching while its disk is full. Its log would then grow in memory without bound, and leases do not need it.

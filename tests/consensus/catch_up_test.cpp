@@ -84,6 +84,29 @@ TEST_F(CatchUpTest, AReplicaThatCannotWriteCatchesUpUnderALeader) {
   }
 }
 
+TEST_F(CatchUpTest, ASnapshotThatIsNeverSavedDoesNotKeepTheNextOut) {
+  World& world = begin({.snapshot_after_bytes = 4'000});
+  world.kill(a(first));
+  ASSERT_TRUE(writes(leader, 200));
+  // It is left with the snapshot alone, and soon needs another.
+  world.filter = [&](NodeId, NodeId to, const Message& message) {
+    return to != a(first) ||
+           !(message.has_append() || message.catch_up_answer().has_append() || message.has_read_answer());
+  };
+  world.set_disk_fault(first, World::DiskFault::kStuck);
+  world.start(a(first));
+  ASSERT_TRUE(world.run_until([&] { return world.replica(first).applied_index() > 100; }, 1s));
+  ASSERT_TRUE(writes(leader, 300));
+  world.filter = nullptr;
+  EXPECT_TRUE(has_everything(first)) << world.describe();
+
+  world.set_disk_fault(first, World::DiskFault::kNone);
+  world.run_for(1s);
+  world.isolate(a(first));
+  restart_on(first, world.disk(first));
+  EXPECT_TRUE(has_everything(first)) << world.describe();
+}
+
 // A log that began after the snapshot on its disk could not be opened.
 TEST_F(CatchUpTest, TheLogOnDiskWaitsForAFetchedSnapshot) {
   World& world = begin({.snapshot_after_bytes = 4'000});

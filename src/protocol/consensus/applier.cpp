@@ -92,7 +92,7 @@ std::size_t Applier::apply_next_command() {
 }
 
 Instant Applier::snapshot_due_at() const {
-  if (busy_ || open_) return kNever;
+  if (busy_ || saving_ || open_) return kNever;
   if (log_.awaits_snapshot() || must_replace_) return retry_at_;
   if (bytes_since_snapshot_ < snapshot_after_bytes_ || applied_ <= log_.snapshot().index) return kNever;
   const bool worth_it = bytes_since_snapshot_ >= snapshot_bytes_ / kStateToLogRatio;
@@ -126,11 +126,16 @@ void Applier::take_snapshot() {
 }
 
 void Applier::save(Blob snapshot, const wire::SnapshotHeader& header, std::size_t covered_bytes) {
+  busy_ = false;
+  // Once the disk has finished that one, the present state is saved.
+  if (std::exchange(saving_, true)) return;
   const std::size_t size = snapshot->size();
   disk_.save_snapshot(std::move(snapshot),
                       [this, size, header, covered_bytes](Instant now, const absl::Status& status) {
-                        busy_ = false;
+                        saving_ = false;
                         save_status_ = status;
+                        const Index index = header.position().index();
+                        if (index < log_.snapshot().index) return;
                         log_.on_snapshot_saved(status);
                         if (!status.ok()) {
                           retry_at_ = now + kRetryAfter;
@@ -139,13 +144,12 @@ void Applier::save(Blob snapshot, const wire::SnapshotHeader& header, std::size_
                         snapshot_bytes_ = size;
                         must_replace_ = false;
                         bytes_since_snapshot_ -= covered_bytes;
-                        if (position_of(header.position()) != log_.snapshot())
-                          raft_.adopt_snapshot(now, header);
+                        if (index > log_.snapshot().index) raft_.adopt_snapshot(now, header);
                       });
 }
 
-void Applier::install(Instant now, Blob snapshot) {
-  can_install(now) ? decode(std::move(snapshot), false) : disk_.dispose(std::move(snapshot));
+void Applier::install(Blob snapshot) {
+  can_install() ? decode(std::move(snapshot), false) : disk_.dispose(std::move(snapshot));
 }
 
 void Applier::decode(Blob snapshot, bool from_disk) {

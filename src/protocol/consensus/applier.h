@@ -23,8 +23,8 @@ class Applier {
   [[nodiscard]] Instant next_deadline() const;
 
   // Jumps to a snapshot from another replica, and then saves it. Ignored unless can_install().
-  void install(Instant now, Blob snapshot);
-  [[nodiscard]] bool can_install(Instant now) const { return !busy_ && !to_restore_ && now >= retry_at_; }
+  void install(Blob snapshot);
+  [[nodiscard]] bool can_install() const { return !busy_ && !to_restore_; }
 
   // The one on disk cannot be read, so the present state takes its place.
   void replace_snapshot(Instant now);
@@ -74,8 +74,9 @@ class Applier {
   Index applied_ = 0;
   std::shared_ptr<OpenEntry> open_;
   Instant applied_at_ = kLongAgo;
-  Blob to_restore_;    // From the disk, until the first tick.
-  bool busy_ = false;  // With a snapshot. One at a time, so an older one never replaces a newer.
+  Blob to_restore_;      // From the disk, until the first tick.
+  bool busy_ = false;    // With taking or decoding a snapshot.
+  bool saving_ = false;  // One at a time, so an older one never replaces a newer.
   bool must_replace_ = false;
   Instant replaced_at_ = kLongAgo;
   std::size_t snapshot_bytes_ = 0;

@@ -226,7 +226,7 @@ void Replica::Core::receive_from_replica(Instant now, NodeIndex from, const Mess
       break;
     case Message::kSnapshotChunk:
       if (Blob snapshot = receiver_.on_chunk(now, from, message.snapshot_chunk()))
-        applier_.install(now, std::move(snapshot));
+        applier_.install(std::move(snapshot));
       break;
     case Message::kReadAnswer:
       calls_.on_read_answer(message.read_answer());
@@ -246,7 +246,7 @@ void Replica::Core::receive_from_replica(Instant now, NodeIndex from, const Mess
       break;
     case Message::kCatchUpAnswer:
       if (catches_up_alone() && catch_up_.on_answer(now, from, message.catch_up_answer()) &&
-          applier_.can_install(now))
+          applier_.can_install())
         receiver_.on_offer(now, from);
       break;
     case Message::kParting:
@@ -281,7 +281,7 @@ void Replica::Core::on_snapshot_offer(Instant now, NodeIndex from, const wire::S
   if (!raft_.hear_leader(now, from, offer.term())) return;
   if (log_.holds(position_of(offer.position()))) {
     raft_.acknowledge(from, offer.position().index());
-  } else if (applier_.can_install(now)) {
+  } else if (applier_.can_install()) {
     receiver_.on_offer(now, from);
   }
 }
