@@ -8,7 +8,7 @@
 namespace tidegate {
 
 // The clock of every server in this process, and how far it is ahead of the system's.
-inline std::atomic<std::int64_t> own_clock_lead_ns = 77'000'000'000;
+inline std::atomic<std::int64_t> own_clock_lead_ns = 8'000'000'000'000'000'000;  // Any epoch must do.
 inline std::int64_t own_clock() {
   return std::chrono::steady_clock::now().time_since_epoch() / 1ns + own_clock_lead_ns;
 }

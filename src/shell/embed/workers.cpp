@@ -87,7 +87,12 @@ size_t tidegate_worker_release(tidegate_worker* worker, int64_t now_ns, tidegate
 size_t tidegate_worker_held(const tidegate_worker* worker) { return worker->worker.held(); }
 
 int64_t tidegate_worker_deadline_ns(const tidegate_worker* worker) {
-  return (worker->deadline() - worker->origin).count();
+  const Instant deadline = worker->deadline();
+  std::int64_t reading = 0;
+  if (!__builtin_sub_overflow(deadline.time_since_epoch().count(), worker->origin.time_since_epoch().count(),
+                              &reading))
+    return reading;
+  return deadline > worker->origin ? INT64_MAX : INT64_MIN;
 }
 
 bool tidegate_worker_may_send(const tidegate_worker* worker) { return worker->deadline() != kLongAgo; }

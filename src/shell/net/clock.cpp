@@ -9,6 +9,9 @@ namespace {
 
 constinit std::atomic<ClockSource> clock_source = nullptr;
 
+// Of that source, which may count from any epoch and so read more than kNever.
+constinit std::atomic<Duration> first_reading = 0ns;
+
 Duration read(clockid_t clock) {
   timespec time{};
   clock_gettime(clock, &time);
@@ -28,16 +31,19 @@ Duration UnslewedClock::combine(Duration boot, Duration monotonic, Duration raw)
 Instant clock_origin() {
   constexpr std::uint64_t kOrigins = std::uint64_t{1} << 57;  // 4.5 years: 7 bytes of microseconds.
   static const Instant origin{Duration{random_seed() % kOrigins}};
-  return origin;
+  return origin - first_reading.load(std::memory_order_relaxed);
 }
 
 bool choose_clock_source(ClockSource source) {
-  static const ClockSource chosen = clock_source = source;
+  static const ClockSource chosen = [&] {
+    if (source != nullptr) first_reading = Duration{source()};
+    return clock_source = source;
+  }();
   return source == chosen;
 }
 
 Instant local_now() {
-  if (const ClockSource source = clock_source.load(std::memory_order_relaxed))
+  if (const ClockSource source = clock_source.load(std::memory_order_acquire))
     return clock_origin() + Duration{source()};
   constinit static UnslewedClock clock;
   const Duration boot = read(CLOCK_BOOTTIME);
