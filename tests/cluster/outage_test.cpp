@@ -164,6 +164,21 @@ TEST_F(Outage, AnOverrideNeedsTheClusterKeyAndAFreshChallenge) {
   EXPECT_EQ(override({"forward-all", "s0", "--for", "25h"}).exit_code, 2);
 }
 
+TEST_F(Outage, ACordonedServerOnTrialIsNotReadyBeforeItHasItsTable) {
+  ASSERT_EQ(run_tidegate({"fleet", "cordon", "s0", "--dir", layout.dir}).exit_code, 0);
+  json file = json::parse(std::ifstream(layout.region_file()));
+  file["trial"] = true;
+  std::ofstream(layout.region_file()) << file;
+  fault({"kill", "a0-2 s0-2"});
+  const Instant before_start = local_now();
+  fault({"start", "s0"});
+  ASSERT_TRUE(becomes(0, "starting", true));
+  EXPECT_GE(local_now() - before_start, 3s);
+
+  fault({"start", "a0-2 s1-2"});
+  EXPECT_TRUE(becomes(0, "leased", false));
+}
+
 TEST_F(Outage, ARegionOnTrialNeverDropsForWantOfALease) {
   json file = json::parse(std::ifstream(layout.region_file()));
   file["trial"] = true;

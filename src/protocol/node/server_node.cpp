@@ -10,6 +10,13 @@
 #include "session/agent.h"
 
 namespace tidegate {
+namespace {
+
+// Only the table says whether a server is cordoned or drained. One that can forward without it, as on trial,
+// waits this long for it before it calls itself ready.
+constexpr Duration kTablePatience = 3s;
+
+}  // namespace
 
 class ServerNode::Parts {
  public:
@@ -26,7 +33,8 @@ class ServerNode::Parts {
                      .seed = options.seed,
                      .sample_talkers = options.sample_talkers}),
         slices(options.id, policer, outbox, options.never_hold),
-        threaded(options.workers > 0) {
+        threaded(options.workers > 0),
+        started(now) {
     lease.set_seeds(now, options.seeds, witness.region() != consensus::kUnknownRegion);
     if (options.trial) lease.set_override(now, {OverrideMode::kTrial});
     post_bulletin(now);
@@ -133,6 +141,7 @@ class ServerNode::Parts {
   WorkerCoordinator coordinator;
   Agent slices;
   bool threaded;
+  Instant started;
 
   std::uint64_t applied_version = 0;
   std::uint64_t region_changes = 0;
@@ -255,7 +264,8 @@ bool ServerNode::ready(Instant now) const {
   if (parts.cordoned || !parts.can_send) return false;
   // Its packets are only waiting, and a time daemon may have stepped every other server's clock too.
   if (parts.in_doubt && !parts.leaving) return parts.ready_before_doubt;
-  if (!parts.forwards(now)) return false;
+  if (!parts.forwards(now) || (parts.applied_version == 0 && now < parts.started + kTablePatience))
+    return false;
   return terms().is_open(now) || parts.lease.is_last_resort(now) ||
          (parts.lease.is_active() && parts.slices.ready(now));
 }
