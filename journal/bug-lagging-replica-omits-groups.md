@@ -18,3 +18,6 @@ If each replica was paused while a different group came and went, all three lack
 **Review.** An independent tester restarted the server, which then no longer knew the newest serial. The replica now also refuses if its own newest serial has no name, or if it could not store a peer's names.
 
 **Ruled out.** Refusing whenever a server has a newer version would refuse for a whole outage in which the last replica is one change of a cap behind.
+
+**Review.** An independent tester paused a replica while a group came and went, and a newer one forwarded. For up to 5 s its list lacked that group, with no gap: a serial without a name was listed only once some of its bytes were booked.
+The list now takes such serials from the servers' previews too (`AbsenceTest.SoIsOneWhoseBytesAreNotBookedYet`).

@@ -16,3 +16,10 @@ A restored group's own bill shows none, and the gap closes if a restore names th
 
 **Cost.** A new machine among the first servers of such a region is a gap for the time before. A replica that restarts before such a server's first statement no longer marks it.
 A customer who is new to the new region shows the gap too, and so does the list of all groups.
+
+**Review.** An independent tester found two twins.
+
+| what happened | cause | now |
+| --- | --- | --- |
+| A server was drained shortly before the loss. Its 1,000,000 bytes were missing, with no gap | No node that was left knew of it | Servers state each departure from the roster. A new region makes such a server a gap up to then (`LostRunTest.SoIsAServerThatWasDrained*`). That needs one server that saw it leave |
+| After `--trust-disk`, a restore did not give back a serial that the recovery had given up, if the name existed | A serial that the state did not know was taken for another region's | The state keeps the region's first serial, and only lower ones can be another's (`Identity.ARestoreGivesBack*`) |

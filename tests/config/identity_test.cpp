@@ -84,9 +84,35 @@ TEST_F(Identity, AnOlderRegionsBackupLeavesAGroupThatExistsItsSerial) {
   machine = std::make_unique<ConfigMachine>();
   ASSERT_EQ(machine->execute(create).code(), 0);
   must(put("g1", ""));
+  restore_from(*machine, *machine);
   const std::uint64_t own = serials().at("g1");
   load(saved);
   EXPECT_EQ(serials(), (std::map<std::string, std::uint64_t>{{"g0", 1}, {"g1", own}}));
+}
+
+TEST_F(Identity, ARestoreGivesBackASerialThatARecoveryGaveUp) {
+  for (const bool created_again_after_it : {false, true}) {
+    wire::Command create = create_region_command(small_region());
+    create.set_unix_ms(1'800'000'000'000);
+    machine = std::make_unique<ConfigMachine>();
+    ASSERT_EQ(machine->execute(create).code(), 0);
+    if (!created_again_after_it) must(put("acme", ""));
+    ConfigMachine old_disk;
+    restore_from(*machine, old_disk);
+    if (!created_again_after_it) must(erase("acme"));
+    must(put("acme", ""));
+    const auto before = serials();
+    const std::vector<ImportRow> saved = backup();
+
+    restore_from(old_disk, *machine);
+    wire::Command fork = fork_command();
+    fork.set_unix_ms(1'800'000'100'000);
+    ASSERT_EQ(machine->execute(fork).code(), 0);
+    if (created_again_after_it) must(put("acme", ""));
+    ASSERT_NE(serials(), before);
+    load(saved);
+    EXPECT_EQ(serials(), before);
+  }
 }
 
 TEST_F(Identity, AnotherRegionsBackupTakesNoSerialThatIsSpokenFor) {

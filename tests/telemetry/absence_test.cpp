@@ -341,6 +341,21 @@ TEST_F(AbsenceTest, AGroupThatNoReplicaCanNameIsListedByItsSerial) {
   EXPECT_EQ(unnamed.directions[0].total_bytes, 30'000);
 }
 
+TEST_F(AbsenceTest, SoIsOneWhoseBytesAreNotBookedYet) {
+  region.name({9, "newer"});
+  run_into_next_interval(1);
+  for (const Serial serial : {7, 9, 11})
+    region.offer(kS1, passing(key_of(serial, Direction::kIngress), 1000));
+  region.run(2s);
+  settle();
+  const std::vector<GroupUsage> groups = region.usage(0, {}).value().report.groups;
+  ASSERT_EQ(groups.size(), 4);
+  for (const GroupUsage& usage : groups)
+    EXPECT_EQ(usage.directions[0].total_bytes,
+              region.forwarded(key_of(usage.group.serial, Direction::kIngress)));
+  EXPECT_EQ(groups[1].group.name, "#7");
+}
+
 TEST(AdoptionTest, AnIntervalOutranksAGuessAtAServersBeginning) {
   Database database(":memory:");
   UsageBook book(database);

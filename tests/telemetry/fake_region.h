@@ -29,6 +29,7 @@ class FakeRegion {
   void stop(NodeId server);
   void drain(NodeId server);  // It runs on, and forwards nothing.
   void wipe(NodeId id);       // And leaves it down.
+  void take_disk(NodeId id, FakeRegion& from) { nodes_.at(id).disk = std::move(from.nodes_.at(id).disk); }
   void save_disk(NodeId id);
   void rewind(NodeId id);     // To the disk that was saved, and leaves it down.
   void cut_power(NodeId id);  // It loses all that SQLite has not flushed, and is left down. Needs `on_files`.

@@ -159,6 +159,57 @@ TEST_F(LostRunTest, ThatGapIsWholeWhileTheOthersStillHoldTheirFirstStatements) {
     EXPECT_THAT(gaps(report(replica)), ElementsAre(Pair(1, Ge(100)))) << "a" << replica;
 }
 
+TEST_F(LostRunTest, SoIsAServerThatWasDrainedBeforeTheRegionWasLost) {
+  for (const bool returns : {false, true}) {
+    const NodeId server = server_id(returns ? 2 : 1);
+    region.run(100s);
+    region.drain(server);
+    region.run(3s);
+    region.remove_server(server);
+    region.stop(server);
+    region.run(2s);
+    if (returns) region.add_server(server);
+  }
+  run_into_next_interval(20);
+  for (const NodeId replica : {kA0, kA1, kA2}) region.wipe(replica);
+  for (const NodeId replica : {kA0, kA1, kA2}) region.start(replica);
+  region.name({1, "acme"});
+  region.run(40s);
+  for (std::uint16_t replica = 0; replica < 3; ++replica) {
+    EXPECT_THAT(gaps(report(replica)), ElementsAre(Pair(1, Ge(100)), Pair(2, Ge(200)))) << "a" << replica;
+    EXPECT_THAT(report(replica).intervals.at(1).gaps, IsEmpty());
+  }
+}
+
+// To a group with the serial of acme, once s1 has moved there with its disk.
+std::uint64_t billed_in_another_region(FakeRegion& region) {
+  region.kill(kS1);
+  region.remove_server(kS1);
+  FakeRegion other(1, 3);
+  other.name({1, "globex"});
+  other.run(200s);
+  other.add_server(kS1);
+  other.kill(kS1);
+  other.take_disk(kS1, region);
+  other.start(kS1);
+  other.run(40s);
+  return other.usage(0, {.name = "globex"}).value().report.groups.at(0).directions[0].total_bytes;
+}
+
+TEST_F(LostRunTest, ADrainedServerBringsNoBytesToAnotherRegion) {
+  region.run(100s);
+  region.drain(kS1);
+  region.run(1s + 100ms);
+  EXPECT_EQ(billed_in_another_region(region), 0);
+  expect_exact_everywhere();
+}
+
+TEST_F(LostRunTest, KnownIssueAServerThatWasNotDrainedBringsNoneEither) {
+  region.run(100s);
+  const std::uint64_t billed = billed_in_another_region(region);
+  known_issue::fails("moved-server-bills-stranger", [&] { EXPECT_EQ(billed, 0); });
+}
+
 class NewRegionTest : public LostRunTest {
  protected:
   NewRegionTest() {

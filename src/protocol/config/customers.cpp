@@ -146,6 +146,7 @@ wire::CustomersImage Customers::save() const {
   wire::CustomersImage image;
   image.set_last_slot(numbering_.slot);
   image.set_last_serial(numbering_.serial);
+  image.set_first_serial(first_serial_);
   *image.mutable_stage_failure() = stage_failure_;
   if (!stage_) return image;
   image.set_stage(stage_->id);
@@ -163,6 +164,7 @@ std::optional<Refusal> Customers::load(const wire::CustomersImage& image, Catalo
   live_ = std::move(live);
   numbering_.slot = image.last_slot();
   numbering_.serial = image.last_serial();
+  first_serial_ = image.first_serial();
   stage_failure_ = image.stage_failure();
   if (image.stage() != 0) {
     stage_ = Stage{

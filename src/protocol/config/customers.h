@@ -20,7 +20,14 @@ class Customers {
   [[nodiscard]] const Departures& departures() const { return departures_; }
   [[nodiscard]] std::uint64_t last_serial() const { return numbering_.serial; }
 
+  // The region has numbered its groups from here on. 0 if an earlier release created it.
+  [[nodiscard]] std::uint64_t first_serial() const { return first_serial_; }
+
   // See consensus/history.h.
+  void begin_serials(std::int64_t unix_ms) {
+    leap_serials(unix_ms);
+    first_serial_ = numbering_.serial;
+  }
   void leap_serials(std::int64_t unix_ms) {
     numbering_.serial = consensus::leap(numbering_.serial, consensus::kSerialStretch, unix_ms);
   }
@@ -53,6 +60,7 @@ class Customers {
   Catalog live_;
   std::optional<Stage> stage_;
   Numbering numbering_;
+  std::uint64_t first_serial_ = 0;
   Departures departures_;
   wire::CommandResult stage_failure_;  // Why a live change ended the last stage.
 };

@@ -30,9 +30,10 @@ void keep_identities(const ConfigView& current, std::vector<ImportRow>& rows) {
   for (ImportRow& row : rows) {
     const bool exists = live.contains(row.name);
     // A serial that this region has never given is another region's, and none of the group's usage is under
-    // it.
+    // it. One between its first and its last may have been given up in a recovery.
     const bool never_given = row.serial > current.last_serial ||
-                             (current.departures.oldest() == 0 && !name_of.contains(row.serial));
+                             (row.serial < current.first_serial && current.departures.oldest() == 0 &&
+                              !name_of.contains(row.serial));
     const bool foreign = exists ? never_given : row.serial > kHighestSerial;
     if (row.serial != 0 && (foreign || name_of.try_emplace(row.serial, row.name).first->second != row.name))
       row.serial = 0;

@@ -98,7 +98,7 @@ std::optional<Refusal> dispatch(const wire::Command& command, Plan plan, ConfigS
                                 Effects& effects) {
   switch (command.body_case()) {
     case wire::Command::kCreateRegion:
-      if (command.unix_ms() != 0 && state.version == 0) state.customers.leap_serials(command.unix_ms());
+      if (command.unix_ms() != 0 && state.version == 0) state.customers.begin_serials(command.unix_ms());
       return state.fleet.create(command.create_region(), effects);
     case wire::Command::kServer:
       return state.fleet.change(command.server(), effects);
@@ -381,7 +381,8 @@ ConfigView ConfigMachine::view() const {
           state_->customers.live().slots().share(),
           state_->customers.share_staged(),
           state_->customers.departures().share(),
-          state_->customers.last_serial()};
+          state_->customers.last_serial(),
+          state_->customers.first_serial()};
 }
 
 TablePlans ConfigMachine::table_plans() const {

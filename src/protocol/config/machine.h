@@ -32,6 +32,7 @@ struct ConfigView {
   GroupSlots staged;  // The groups that an import under way would leave.
   Departures departures;
   std::uint64_t last_serial = 0;
+  std::uint64_t first_serial = 0;
 };
 
 struct TablePlans {

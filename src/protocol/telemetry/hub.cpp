@@ -307,6 +307,8 @@ absl::Status Hub::choose_groups(const UsageSubject& subject, UsageQuery& query, 
     const std::int64_t limit = std::min(kUsageCells / intervals, kMostGroupsPerPage);
     query.groups = book_.groups_after(subject.after, limit);
     if (std::ssize(query.groups) == limit) page.next_after = query.groups.back().serial;
+    query.listed = {.first = key_of(subject.after + 1, Direction::kIngress)};
+    if (page.next_after) query.listed->last = key_of(*page.next_after, Direction::kEgress);
     return absl::OkStatus();
   }
 
@@ -327,7 +329,7 @@ absl::Status Hub::choose_groups(const UsageSubject& subject, UsageQuery& query, 
 }
 
 Inquiry Hub::ask_for_previews(const UsageQuery& query) const {
-  const KeyRange keys = keys_of(query.groups.front().serial, query.groups.back().serial);
+  const KeyRange keys = query.keys();
   Inquiry inquiry{.optional = silent_};
   for (const NodeId server : servers_) {
     const auto account = book_.accounts().find(server.index);

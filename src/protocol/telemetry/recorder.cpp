@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <functional>
+#include <ranges>
 #include <tuple>
 #include <utility>
 
@@ -96,6 +97,10 @@ void Recorder::set_region(const Region& region) {
   std::map<NodeId, Second> known;
   for (const ReplicaEntry& replica : region.replicas) known[replica.id] = booked_until_[replica.id];
   booked_until_ = std::move(known);
+  for (const NodeId peer : herald_.peers()) {
+    if (!region.servers.empty() && std::ranges::count(region.servers, peer, &RosterEntry::id) == 0)
+      statements_.note_departure(peer.index);
+  }
   herald_.set_region(region);
 }
 
@@ -284,6 +289,8 @@ wire::Answer Recorder::answer(Instant now, NodeId from, const wire::Question& qu
   wire::Answer list = statements_.answer(question.statements());
   if (question.statements().preview()) return list;
   booked_until_[from] = question.statements().after();
+  survive(complain_,
+          [&] { statements_.note_booked_by_all(std::ranges::min(booked_until_ | std::views::values)); });
   // A stop on another disk has taken the present second, and no book would take it again.
   if (!stopped_.has_value() && booked_until_[from] == statements_.until() + 1) {
     running_since_ = booked_until_[from];

@@ -98,8 +98,12 @@ void ServerLog::forget_from(Second second) {
   transaction.commit();
 }
 
+void ServerLog::drop_statements(Second until) {
+  database_.run("DELETE FROM statements WHERE until <= ?", until);
+}
+
 void ServerLog::prune(Second now) {
-  database_.run("DELETE FROM statements WHERE until < ?", now - kStatementRetention);
+  drop_statements(now - kStatementRetention - 1);
   prune_detail(now - kDetailRetention);
   while (database_.used_bytes() > kMaxLogBytes) {
     const Span held = seconds_from(0);

@@ -46,6 +46,8 @@ class ServerLog {
   // Drops all that reaches past the start of this second.
   void forget_from(Second second);
 
+  void drop_statements(Second until);  // Those that end by then.
+
   // Drops what is too old, and the oldest detail while the file is too large.
   void prune(Second now);
 

@@ -78,9 +78,11 @@ void StatementWriter::close(bool stopped) {
   unsaved_.back().set_stopped(stopped);
   // A drained server goes on stating its stop. Books can learn idle seconds from each other without the sums.
   unsaved_.back().set_idle(stopped_ && stopped && tallies_.empty() && !partial_);
+  if (!unsaved_.back().idle()) idle_from_ = open_.until;
   open_.from = open_.until;
   tallies_.clear();
   sightings_.clear();
+  departed_.clear();
   first_ = false;
   partial_ = false;
   stopped_ = stopped;
@@ -94,6 +96,17 @@ void StatementWriter::save() {
   }
   for (; !unsaved_.empty(); unsaved_.pop_front()) log_.append(unsaved_.front());
   log_.mark_running(!stopped_);
+}
+
+void StatementWriter::note_booked_by_all(Second until) {
+  if (!leaving_ || !stopped_ || idle_from_ == 0 || until < idle_from_) return;
+  // The next process needs a last statement.
+  if (closed_until() == idle_from_) {
+    add({});
+    close(/*stopped=*/true);
+  }
+  save();
+  log_.drop_statements(std::exchange(idle_from_, 0));
 }
 
 wire::Answer StatementWriter::answer(const wire::Question::Statements& question) {
@@ -137,6 +150,7 @@ wire::Statement StatementWriter::open_statement(KeyRange keys) const {
     sighting.set_server(server);
     sighting.set_second(second);
   }
+  statement.mutable_departed()->Add(departed_.begin(), departed_.end());
   return statement;
 }
 

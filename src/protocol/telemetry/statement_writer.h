@@ -36,7 +36,8 @@ class StatementWriter {
 
   // Another server has started in this second. The next statement says so, and is due at once.
   void note_sighting(std::uint16_t server, Second second) { sightings_.emplace(server, second); }
-  [[nodiscard]] bool has_sightings() const { return !sightings_.empty(); }
+  void note_departure(std::uint16_t server) { departed_.insert(server); }  // From the roster. Likewise.
+  [[nodiscard]] bool has_sightings() const { return !sightings_.empty() || !departed_.empty(); }
 
   // The end of the last statement that is closed.
   [[nodiscard]] Second closed_until() const { return open_.from; }
@@ -59,6 +60,10 @@ class StatementWriter {
   // The server is leaving the roster, so once it has stopped it forwards nothing more.
   void set_leaving(bool leaving) { leaving_ = leaving; }
 
+  // Every replica has booked this far. If that is all that a drained server forwarded, it gives those
+  // statements up: its machine may join another region, which would bill them to its own groups.
+  void note_booked_by_all(Second until);
+
   // The answer is `whole` if it reaches the end of all that the server will ever forward.
   [[nodiscard]] wire::Answer answer(const wire::Question::Statements& question);
 
@@ -69,7 +74,9 @@ class StatementWriter {
   Span open_;
   Tallies tallies_;
   Sightings sightings_;
-  bool crashed_;  // The last process did.
+  std::set<std::uint16_t> departed_;
+  Second idle_from_ = 0;  // Nothing has been forwarded since this stop. 0 if all before it is given up.
+  bool crashed_;          // The last process did.
   bool first_ = true;
   bool partial_ = false;
   bool stopped_ = false;

@@ -96,7 +96,7 @@ void UsageBook::backdate_founders(Accounts& accounts) {
   }
   if (earliest == founded_) return;
   for (auto& [server, account] : accounts) {
-    if (founders_.contains(server)) account.began = earliest;
+    if (founders_.contains(server) || departed_.contains(server)) account.began = earliest;
   }
 }
 
@@ -191,7 +191,12 @@ bool UsageBook::book(std::uint16_t server, const wire::Statement& statement,
   note_sightings(server, statement, coverage_of(start), sightings);
   settle_sightings(sightings, accounts, coverage_of);
   if (statement.from() < founded_ && founders_.erase(server) > 0) accounts[server].began = statement.from();
-  if (!founders_.empty()) backdate_founders(accounts);
+  for (const std::uint32_t leaver : statement.departed()) {
+    if (statement.from() >= founded_ || leaver >= kMaxNodeIndex) continue;
+    departed_.insert(leaver);
+    accounts.try_emplace(leaver, Account{.began = statement.from(), .removed = statement.until()});
+  }
+  if (!founders_.empty() || !departed_.empty()) backdate_founders(accounts);
 
   auto transaction = database_.begin();
   if (is_new && !statement.idle()) {

@@ -38,7 +38,7 @@ class UsageBook {
   void mark_whole();
 
   // No book was whole before this one. If servers bring records from before `second`, those are of a lost
-  // region, in which the founders that bring none may have forwarded too.
+  // region, in which the founders that bring none may have forwarded too, and so may servers that left it.
   void note_founding(const wire::Roster& founders, Second second);
 
   [[nodiscard]] const Accounts& accounts() const { return accounts_; }
@@ -143,6 +143,7 @@ class UsageBook {
   Second compared_at_ = 0;
   std::uint64_t stand_ins_made_ = 0;
   std::set<std::uint16_t> founders_;  // That have brought no record from before `founded_`.
+  std::set<std::uint16_t> departed_;  // That left the lost region, and took their records along.
   Second founded_ = 0;
   bool names_refused_ = false;
   bool whole_ = false;

@@ -95,6 +95,18 @@ class Orphans {
   std::map<Serial, Second> gone_by_;
 };
 
+// The book lists a group that this replica never saw only once it has booked some of its bytes.
+std::map<Serial, std::string> names_in(const UsageQuery& query, const std::map<Second, Interval>& previewed) {
+  std::map<Serial, std::string> names;
+  for (const NamedGroup& group : query.groups) names[group.serial] = group.name;
+  for (const auto& [start, interval] : previewed) {
+    for (const auto& [key, bytes] : interval.unbooked) {
+      if (!names.contains(serial_of(key))) names[serial_of(key)] = stand_in_for(serial_of(key));
+    }
+  }
+  return names;
+}
+
 void append_bytes(const Tallies& tallies, std::vector<GroupUsage>& groups) {
   auto next = tallies.begin();
   for (GroupUsage& usage : groups) {
@@ -119,13 +131,14 @@ void summarise(DirectionUsage& usage, std::ptrdiff_t ended_intervals) {
 UsageReport report_usage(UsageBook& book, const UsageQuery& query, const Answers& previews) {
   Accounts accounts = book.accounts();
   const std::map<Second, Interval> previewed = add_previews(book, previews, accounts);
-  const KeyRange keys = keys_of(query.groups.front().serial, query.groups.back().serial);
+  const KeyRange keys = query.keys();
 
   const Span held = book.held(query.span, accounts, query.horizon);
   Orphans orphans(book, query.groups);
 
   UsageReport report;
-  for (const NamedGroup& group : query.groups) report.groups.push_back({.group = group});
+  for (const auto& [serial, name] : names_in(query, previewed))
+    report.groups.push_back({.group = {serial, name}});
   for (Second start = held.from; start < held.until; start += kInterval) {
     Tallies tallies = book.tallies(start, keys);
     const auto preview = previewed.find(start);

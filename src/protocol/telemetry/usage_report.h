@@ -43,9 +43,14 @@ struct UsageReport {
 
 struct UsageQuery {
   std::vector<NamedGroup> groups;  // Sorted by serial, and not empty.
+  std::optional<KeyRange> listed;  // For a page of all groups: it also gets any others here that have bytes.
   Span span;                       // Both ends are the starts of intervals.
   Second horizon = 0;              // Every running server has recorded up to here.
   std::set<std::uint16_t> roster;
+
+  [[nodiscard]] KeyRange keys() const {
+    return listed.value_or(keys_of(groups.front().serial, groups.back().serial));
+  }
 };
 
 // The book's sums, and on top of them the servers' `previews` of statements that are not booked yet.
