@@ -10,3 +10,5 @@ An allocator's book holds the whole region's usage, and is as good on another, s
 **Test.** `BadDisk.AServerOnAnothersFile*`. Both of the tester's cases now bill exactly.
 
 **Rejected.** Exiting: a server also starts without another's records, and nothing in its telemetry may stop it from forwarding.
+
+**A twin.** [A server that moved to another region](bug-moved-server-bills-stranger.md).

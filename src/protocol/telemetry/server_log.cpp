@@ -60,7 +60,17 @@ ServerLog::ServerLog(Database& database) : database_(database) {
     CREATE TABLE IF NOT EXISTS ceilings (second INTEGER, last_key INTEGER, lines BLOB, PRIMARY KEY (second, last_key));
     CREATE TABLE IF NOT EXISTS statements (until INTEGER PRIMARY KEY, statement BLOB);
     CREATE TABLE IF NOT EXISTS marks (name TEXT PRIMARY KEY);
+    CREATE TABLE IF NOT EXISTS settled (until INTEGER PRIMARY KEY);
   )");
+  const Second settled = database_.integer("SELECT max(until) FROM settled");
+  if (settled == 0) return;
+  prune_detail(settled);
+  database_.run("DELETE FROM statements WHERE until <= ?", settled);
+}
+
+void ServerLog::mark_settled(Second until) {
+  until == 0 ? database_.run("DELETE FROM settled")
+             : database_.run("INSERT OR IGNORE INTO settled VALUES (?)", until);
 }
 
 void ServerLog::append(Second second, const Condition& condition, std::span<const Line> lines,
@@ -98,12 +108,8 @@ void ServerLog::forget_from(Second second) {
   transaction.commit();
 }
 
-void ServerLog::drop_statements(Second until) {
-  database_.run("DELETE FROM statements WHERE until <= ?", until);
-}
-
 void ServerLog::prune(Second now) {
-  drop_statements(now - kStatementRetention - 1);
+  database_.run("DELETE FROM statements WHERE until < ?", now - kStatementRetention);
   prune_detail(now - kDetailRetention);
   while (database_.used_bytes() > kMaxLogBytes) {
     const Span held = seconds_from(0);
@@ -137,6 +143,11 @@ std::vector<Talker> ServerLog::talkers(Second second, KeyRange keys) {
                     keys, unpack_talkers);
 }
 
+bool is_out_of_service(const wire::Spell& spell) {
+  const auto state = static_cast<LeaseState>(spell.lease_state());
+  return state == LeaseState::kStarting || state == LeaseState::kStopped;
+}
+
 std::vector<wire::Spell> ServerLog::spells(Span span) {
   std::vector<wire::Spell> spells;
   Rows rows = database_.query("SELECT * FROM seconds WHERE second >= ? ORDER BY second", span.from);
@@ -151,7 +162,7 @@ std::vector<wire::Spell> ServerLog::spells(Span span) {
     if (spell.socket_dropped_packets() > 0 && (span.contains(spell.from()) || spell.averaged())) {
       backlog_until = spell.until() + kBacklogSeconds;
     }
-    if (spell.from() < backlog_until) spell.set_received_packets(rows.integer(3));
+    if (spell.from() < backlog_until || is_out_of_service(spell)) spell.set_received_packets(rows.integer(3));
     if (!spells.empty() && continues(spells.back(), spell)) {
       spells.back().set_until(spell.until());
     } else {

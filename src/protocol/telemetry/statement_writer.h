@@ -59,10 +59,7 @@ class StatementWriter {
 
   // The server is leaving the roster, so once it has stopped it forwards nothing more.
   void set_leaving(bool leaving) { leaving_ = leaving; }
-
-  // Every replica has booked this far. If that is all that a drained server forwarded, it gives those
-  // statements up: its machine may join another region, which would bill them to its own groups.
-  void note_booked_by_all(Second until);
+  [[nodiscard]] bool has_left() const { return leaving_ && stopped_; }
 
   // The answer is `whole` if it reaches the end of all that the server will ever forward.
   [[nodiscard]] wire::Answer answer(const wire::Question::Statements& question);
@@ -75,7 +72,6 @@ class StatementWriter {
   Tallies tallies_;
   Sightings sightings_;
   std::set<std::uint16_t> departed_;
-  Second idle_from_ = 0;  // Nothing has been forwarded since this stop. 0 if all before it is given up.
   bool crashed_;          // The last process did.
   bool first_ = true;
   bool partial_ = false;
