@@ -20,3 +20,7 @@ The check now goes by each replica's last word, with 503 until a miss has lasted
 **The addition.** With one allocator the newcomer is needed for every lease, and the check could not know beforehand what it reaches. But a joining replica already gets every server's heartbeats, and reports its misses.
 So the leader now gives it its vote only once no server would lose its majority by that, and additions are no longer checked beforehand. `fleet replace` of an allocator that misses servers therefore works too.
 `Slips.ANewcomerWaitsForItsVote*` failed before, and `Joining.*` has the cases. A second allocator gets its vote up to 0.5 s later. A server that is down at that time cannot be checked.
+
+**Review.** With the newcomer held back, the lone allocator was restarted six times and paused three. After a pause of 1.7 s it had heard no server for a second, took them all for dead, and gave the vote.
+A doubt now lasts 5 s unless every server would have its majority (`Joining.ALeaderThatWakes*`), so beside a dead server a second allocator waits that long.
+Regions of one to five allocators also went through 54 random changes under writes and kills. None hung, and none of 6,774 acknowledged writes was lost.

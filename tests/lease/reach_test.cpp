@@ -19,7 +19,7 @@ class Joining : public testing::Test {
     reach.note(now, allocator_id(replica), Reach::to_bits(unreached), {server_id(0), server_id(1)});
   }
 
-  [[nodiscard]] bool may_vote() const { return reach.allows_newcomer(now, allocator_id(0), region); }
+  [[nodiscard]] bool may_vote() { return reach.allows_newcomer(now, allocator_id(0), region); }
 
   Instant now{1h};
   Region region;
@@ -50,6 +50,18 @@ TEST_F(Joining, ADeadServerHoldsNobodyUp) {
   begin(1);
   for (const std::uint16_t replica : {0, 1}) says(replica, {server_id(1)});
   EXPECT_TRUE(may_vote());
+}
+
+// It has then heard no server for a while, like the newcomer.
+TEST_F(Joining, ALeaderThatWakesDoesNotTakeItsServersForDeadAtOnce) {
+  begin(1);
+  says(0, {});
+  now += 1min;
+  EXPECT_FALSE(may_vote());
+  for (int second = 0; second <= 5; ++second, now += 1s) {
+    for (const std::uint16_t replica : {0, 1}) says(replica, {server_id(1)});
+    EXPECT_EQ(may_vote(), second == 5);
+  }
 }
 
 TEST_F(Joining, ALeaderThatHasJustStartedWaitsToKnowWhatItReaches) {

@@ -11,6 +11,8 @@ constexpr Duration kReportLife = 800ms;
 // Longer than replicas differ in noticing that a server has come or gone.
 constexpr Duration kLastingAfter = 1s;
 
+constexpr Duration kDoubtLasts = 5s;
+
 bool has(const std::string& bits, NodeId server) {
   const std::size_t byte = server.index / 8U;
   return byte < bits.size() && (static_cast<unsigned char>(bits[byte]) >> (server.index % 8U) & 1U) != 0;
@@ -51,21 +53,30 @@ bool Reach::reaches(Instant now, NodeId replica, NodeId server) const {
   return report != nullptr && !has(report->unreached, server);
 }
 
+std::ptrdiff_t Reach::count_reaching(Instant now, const std::vector<ReplicaEntry>& replicas,
+                                     NodeId server) const {
+  return std::ranges::count_if(replicas,
+                               [&](const ReplicaEntry& replica) { return reaches(now, replica.id, server); });
+}
+
 std::optional<NodeId> Reach::cut_off_by(Instant now, const Region& region,
                                         const std::vector<ReplicaEntry>& next) const {
   for (const RosterEntry& server : region.servers) {
-    const auto reaches_it = [&](const ReplicaEntry& replica) { return reaches(now, replica.id, server.id); };
-    const std::ptrdiff_t before = std::ranges::count_if(region.replicas, reaches_it);
-    const std::ptrdiff_t after = std::ranges::count_if(next, reaches_it);
+    const std::ptrdiff_t before = count_reaching(now, region.replicas, server.id);
+    const std::ptrdiff_t after = count_reaching(now, next, server.id);
     if (2 * after <= std::ssize(next) && (2 * before > std::ssize(region.replicas) || after < before))
       return server.id;
   }
   return std::nullopt;
 }
 
-bool Reach::allows_newcomer(Instant now, NodeId self, const Region& region) const {
-  return region.next_replicas.size() <= region.replicas.size() ||
-         (recent(now, self) != nullptr && !cut_off_by(now, region, region.next_replicas));
+bool Reach::allows_newcomer(Instant now, NodeId self, const Region& region) {
+  const std::vector<ReplicaEntry>& next = region.next_replicas;
+  if (next.size() <= region.replicas.size()) return true;
+  if (recent(now, self) == nullptr || cut_off_by(now, region, next)) doubted_until_ = now + kDoubtLasts;
+  return now >= doubted_until_ || std::ranges::all_of(region.servers, [&](const RosterEntry& server) {
+           return 2 * count_reaching(now, next, server.id) > std::ssize(next);
+         });
 }
 
 std::vector<NodeId> Reach::missed_by(Instant now, NodeId replica) const {

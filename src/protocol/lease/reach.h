@@ -27,9 +27,10 @@ class Reach {
   [[nodiscard]] std::optional<NodeId> cut_off_by(Instant now, const Region& region,
                                                  const std::vector<ReplicaEntry>& next) const;
 
-  // Whether the replica that is joining may be counted in majorities. `self` must have spoken, or a server
-  // would seem to have nothing to lose.
-  [[nodiscard]] bool allows_newcomer(Instant now, NodeId self, const Region& region) const;
+  // Whether the replica that is joining may be counted in majorities. Call it often. A server that has fallen
+  // silent seems to have nothing to lose, as all do when `self` has just started or woken. So a doubt lasts
+  // for a while, unless every server would have its majority.
+  [[nodiscard]] bool allows_newcomer(Instant now, NodeId self, const Region& region);
 
   // Only those for which it has lasted. None for a replica that has fallen silent.
   [[nodiscard]] std::vector<NodeId> missed_by(Instant now, NodeId replica) const;
@@ -43,8 +44,11 @@ class Reach {
 
   [[nodiscard]] const Report* recent(Instant now, NodeId replica) const;
   [[nodiscard]] bool reaches(Instant now, NodeId replica, NodeId server) const;
+  [[nodiscard]] std::ptrdiff_t count_reaching(Instant now, const std::vector<ReplicaEntry>& replicas,
+                                              NodeId server) const;
 
   absl::btree_map<NodeId, Report> reports_;
+  Instant doubted_until_ = kLongAgo;
 };
 
 }  // namespace tidegate::lease

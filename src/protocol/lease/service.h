@@ -79,6 +79,9 @@ class LeaseService {
   [[nodiscard]] lease::ServerRecord record(NodeId server) const { return grantor_.record(server); }
   [[nodiscard]] PeerRecord peer(NodeId replica) const;
   [[nodiscard]] const std::vector<NodeId>& replicas() const { return quorum_.members(); }
+  [[nodiscard]] bool allows_newcomer(Instant now, const Region& region) {
+    return reach_.allows_newcomer(now, self_, region);
+  }
   [[nodiscard]] const lease::Reach& reach() const { return reach_; }
   [[nodiscard]] const lease::Introductions& introductions() const { return introductions_; }
 

@@ -101,9 +101,7 @@ class AllocatorNode::Parts {
   }
 
   // Leases need a majority too, so a newcomer waits for its vote until that would cost no server its own.
-  void share_reach(Instant now) {
-    replica.set_may_promote(lease.reach().allows_newcomer(now, id, config.region()));
-  }
+  void share_reach(Instant now) { replica.set_may_promote(lease.allows_newcomer(now, config.region())); }
 
   void brief_roster_keeper(Instant now) {
     if (leader != id) return;
