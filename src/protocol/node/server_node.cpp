@@ -27,12 +27,13 @@ class ServerNode::Parts {
                      .sample_talkers = options.sample_talkers}),
         slices(options.id, policer, outbox, options.never_hold),
         threaded(options.workers > 0) {
-    lease.set_seeds(now, options.seeds);
+    lease.set_seeds(now, options.seeds, witness.region() != consensus::kUnknownRegion);
     if (options.trial) lease.set_override(now, {OverrideMode::kTrial});
     post_bulletin(now);
   }
 
   void apply_limits(Instant now) {
+    if (feed.is_provisional()) coordinator.bulletin().serves_until.update(kLongAgo);
     if (feed.version() != applied_version || feed.is_writing()) coordinator.outdate_charges();
     const ConfigUpdate update = feed.take_update();
     region_changed |= update.region_changed;
@@ -44,7 +45,7 @@ class ServerNode::Parts {
   // The version goes last, because the lease client tells others that it is in force.
   void apply_config(Instant now) {
     apply_limits(now);
-    if (feed.version() == applied_version) return;
+    if (feed.version() == applied_version || feed.is_provisional()) return;
     coordinator.follow_table(now);
     if (std::exchange(region_changed, false) || applied_version == 0) {
       ++region_changes;
@@ -102,7 +103,7 @@ class ServerNode::Parts {
     if (unleased == LeaseState::kStopped) serves_until = terms.lease_until;
     if (unleased == LeaseState::kStarting) serves_until = std::max(terms.lease_until, terms.uncapped_until);
     Bulletin& bulletin = coordinator.bulletin();
-    bulletin.serves_until.update(serves_until);
+    bulletin.serves_until.update(feed.is_provisional() ? kLongAgo : serves_until);
     bulletin.uncapped_until.update(terms.uncapped_until);
     // In this order, so that a worker never takes the server to be open when neither LeaseTerms says so.
     if (terms.open_from != bulletin.open_from.load()) {
@@ -141,6 +142,7 @@ class ServerNode::Parts {
   bool drained = false;
   bool in_doubt = false;  // Of its clock. No packet may leave, so a verdict would only waste what it spends.
   bool ready_before_doubt = false;
+  Instant doubt_began;
   bool can_send = true;
   bool can_store = true;
   bool cordoned = false;
@@ -174,6 +176,7 @@ void ServerNode::receive(Instant now, NodeId from, const wire::Envelope& message
   switch (message.body_case()) {
     case wire::Envelope::kLease:
       parts.lease.receive(now, from, message.lease());
+      if (parts.lease.take_suspicion()) std::ignore = judge_clock(now, true);
       if (const auto version = parts.lease.version_in(message.lease()); version != 0)
         parts.feed.heard_of(now, from, version);
       break;
@@ -181,6 +184,7 @@ void ServerNode::receive(Instant now, NodeId from, const wire::Envelope& message
       if (from.role == Role::kAllocator) parts.slices.receive(now, message.slice());
       break;
     case wire::Envelope::kFeed:
+      parts.feed.set_current_until(std::max(parts.lease.current_until(), terms().lease_until));
       parts.feed.receive(now, from, message.feed());
       parts.apply_config(now);
       break;
@@ -268,12 +272,18 @@ void ServerNode::set_override(Instant now, const Override& override) {
 
 bool ServerNode::judge_clock(Instant now, bool wall_clock_jumped) {
   if (parts_->threaded) parts_->coordinator.land(now);
-  if (!parts_->in_doubt) parts_->ready_before_doubt = ready(now);
+  if (!parts_->in_doubt) {
+    parts_->ready_before_doubt = ready(now);
+    parts_->doubt_began = now;
+  }
   parts_->in_doubt = parts_->lease.judge_clock(now, wall_clock_jumped);
+  if (!parts_->in_doubt) parts_->policer.note_stall(now, now - parts_->doubt_began);
   parts_->share_lease_terms(now);
   parts_->post_bulletin(now);
   return parts_->in_doubt;
 }
+
+bool ServerNode::doubts_clock() const { return parts_->in_doubt; }
 
 void ServerNode::leave(Instant now) {
   if (std::exchange(parts_->leaving, true)) return;
