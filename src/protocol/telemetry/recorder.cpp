@@ -96,6 +96,10 @@ void Recorder::set_region(const Region& region) {
   std::map<NodeId, Second> known;
   for (const ReplicaEntry& replica : region.replicas) known[replica.id] = booked_until_[replica.id];
   booked_until_ = std::move(known);
+  for (const NodeId peer : herald_.peers()) {
+    if (!region.servers.empty() && std::ranges::count(region.servers, peer, &RosterEntry::id) == 0)
+      statements_.note_departure(peer.index);
+  }
   herald_.set_region(region);
 }
 
