@@ -196,6 +196,7 @@ Duration Fleet::up_to(Duration limit) { return Duration{random_() % (limit.count
 
 void Fleet::transmit(NodeId from, NodeId to, const wire::LeaseMessage& message) {
   ++messages;
+  reminders += message.has_reminder() ? 1 : 0;
   largest_message = std::max(largest_message, message.ByteSizeLong());
   if (!nodes_.contains(to) || muted_.contains({from, to}) || chance(network.loss)) return;
   if (const double loss = std::max(node(from).loss, node(to).loss); loss > 0 && chance(loss)) return;

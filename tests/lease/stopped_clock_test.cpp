@@ -290,6 +290,25 @@ TEST_F(StoppedClock, AWallClockThatWasOnlySetCostsNoLeaseThoughTheFirstQuestions
   EXPECT_EQ(terms().lease, lease);
 }
 
+// Each would hold up a server's workers until it was read.
+TEST_F(StoppedClock, AReplicaThatRestartsRemindsNoServerThatIsAwake) {
+  const std::uint64_t before = fleet.reminders;
+  for (int round = 0; round < 10; ++round) {
+    fleet.kill(kReplicas[2]);
+    fleet.run(511ms);
+    fleet.start(kReplicas[2]);
+    fleet.run(1s);
+  }
+  EXPECT_EQ(fleet.reminders, before);
+}
+
+TEST_F(StoppedClock, NorDoesOneWhoseAnswersAreLost) {
+  const std::uint64_t before = fleet.reminders;
+  fleet.mute(kReplicas[2], kS0);
+  fleet.run(2s);
+  EXPECT_EQ(fleet.reminders, before);
+}
+
 // They have no stamp to echo, like those of a peer that has just started.
 TEST_F(StoppedClock, ARestartedReplicasRemindersRaiseNoDoubtWhenAPeerPassesThemOn) {
   fleet.network.jitter = 100ms;

@@ -72,7 +72,8 @@ void Grantor::remind(Instant now) {
   for (const NodeId server : roster_.servers()) {
     const ServerRecord& record = records_[server.index];
     const Duration silence = now - std::max(start_, record.heard);
-    if (silence < kRemindAfter || (silence > kLeaseLength && !reminds_all)) continue;
+    const bool is_awake = silence < kRemindAfter || now - record.awake < kRemindAfter;
+    if (is_awake || (silence > kLeaseLength && !reminds_all)) continue;
     if (add_errand(server, reminder_for(now, record))) send_errands(now, 1);
     reminders_.send(server);
   }
@@ -145,6 +146,9 @@ void Grantor::on_heartbeat(Instant now, NodeId from, const wire::Heartbeat& hear
   const bool counts = fresh && eligible && heartbeat.renew();
   const Duration late = lateness(now, record, heartbeat.stamp());
   if (fresh) note(now, *echoed, record, heartbeat);
+  // After this replica's pause or restart, a sound server needs one more heartbeat to be heard.
+  if (echoed) record.awake = std::max(record.awake, std::min(now, holds_until(*echoed, heartbeat.held_us())));
+  if (!echoed && heartbeat.echo() != 0 && record.awake == kLongAgo) record.awake = now;
   // Whatever time this replica's own clock has lost would hide as much of the server's.
   if ((fresh && record.stamp == heartbeat.stamp()) ||
       Stamper::between(record.best_stamp, heartbeat.stamp()) > now - record.best_stamp_heard) {

@@ -21,6 +21,7 @@ namespace tidegate::lease {
 // What a server said in its newest heartbeat.
 struct ServerRecord {
   Instant heard = kLongAgo;
+  Instant awake = kLongAgo;          // It still ran then, by any heartbeat, fresh or not.
   Instant near = kLongAgo;           // The newest stamp that came back over a quick path.
   Instant counted = kLongAgo;        // When the last heartbeat that counted arrived, unless it is waived.
   Instant short_until = kLongAgo;    // No heartbeat that it counted gives a short lease beyond this.
