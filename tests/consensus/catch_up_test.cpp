@@ -107,6 +107,21 @@ TEST_F(CatchUpTest, ASnapshotThatIsNeverSavedDoesNotKeepTheNextOut) {
   EXPECT_TRUE(has_everything(first)) << world.describe();
 }
 
+TEST_F(CatchUpTest, ADiskThatIsStuckOnAFetchedSnapshotIsNamed) {
+  World& world = begin({.snapshot_after_bytes = 4'000});
+  world.kill(a(first));
+  ASSERT_TRUE(writes(leader, 200));
+  world.filter = [&](NodeId, NodeId to, const Message& message) {
+    return to != a(first) || !message.has_snapshot_chunk();
+  };
+  world.start(a(first));
+  world.run_for(500ms);
+  world.set_disk_fault(first, World::DiskFault::kStuck);
+  world.filter = nullptr;
+  world.run_for(2s);
+  EXPECT_THAT(world.replica(first).status().problem, testing::HasSubstr("has not finished a write"));
+}
+
 // A log that began after the snapshot on its disk could not be opened.
 TEST_F(CatchUpTest, TheLogOnDiskWaitsForAFetchedSnapshot) {
   World& world = begin({.snapshot_after_bytes = 4'000});

@@ -165,6 +165,7 @@ void Applier::decode(Blob snapshot, bool from_disk) {
     const bool is_news = status.ok() && decoding->header.position().index() > log_.stable();
     if (is_news && !from_disk) {
       // Leases wait for it, and must not wait for a disk that may be full.
+      installed_at_ = std::min(now, holds_log_since());
       raft_.adopt_unsaved_snapshot(now, decoding->header);
       save(decoding->bytes, decoding->header, 0);
       restore(std::move(*decoding));

@@ -34,6 +34,9 @@ class Applier {
 
   [[nodiscard]] Index applied() const { return applied_; }
 
+  // Since when the log's writes have waited for a snapshot's, or kNever.
+  [[nodiscard]] Instant holds_log_since() const { return log_.awaits_snapshot() ? installed_at_ : kNever; }
+
   // A snapshot that cannot be saved is tried again. One that cannot be decoded is a failure.
   [[nodiscard]] const absl::Status& save_status() const { return save_status_; }
   [[nodiscard]] const absl::Status& failure() const { return failure_; }
@@ -79,6 +82,7 @@ class Applier {
   bool saving_ = false;  // One at a time, so an older one never replaces a newer.
   bool must_replace_ = false;
   Instant replaced_at_ = kLongAgo;
+  Instant installed_at_ = kNever;
   std::size_t snapshot_bytes_ = 0;
   std::size_t bytes_since_snapshot_ = 0;
   Instant retry_at_ = kLongAgo;

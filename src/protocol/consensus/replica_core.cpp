@@ -376,7 +376,7 @@ std::string Replica::Core::problem() const {
        {&failure_, &log_.disk_status(), &applier_.save_status(), &sender_.status()}) {
     if (!status->ok()) return std::string(status->message());
   }
-  if (now_ - kDiskIsSlowAfter > log_.waiting_since())
+  if (now_ - kDiskIsSlowAfter > std::min(log_.waiting_since(), applier_.holds_log_since()))
     return "the disk has not finished a write for over a second";
   if (std::string gate = gate_.problem(); !gate.empty()) return gate;
   if (!leader()) return "no leader is in reach: a majority of replicas may be down or cut off";
