@@ -75,8 +75,8 @@ class Account {
   [[nodiscard]] Shaper& shaper() { return shaper_; }
   [[nodiscard]] Ledger& ledger() { return ledger_; }
 
-  void send(Instant now, std::uint32_t bytes) {
-    shaper_.send(now, bytes);
+  void send(Instant now, std::uint32_t bytes, Duration late) {
+    shaper_.send(now, bytes, late);
     joint_.count_sent(bytes);
   }
 

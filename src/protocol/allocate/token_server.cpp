@@ -63,7 +63,7 @@ void TokenServer::ask(Instant now, ServerIndex server, AskId id, const Ask& ask,
   if (next == now) return;
   Queue& fresh = queues_[key] = {pools};
   fresh.waiters.push_back(waiter);
-  timers_.wake(key, fresh, next);
+  timers_.wake(key, fresh, fresh.due_at = next);
 }
 
 void TokenServer::take(Instant now, ServerIndex server, const Receipt& receipt, Instant used_by) {
@@ -92,12 +92,14 @@ Instant TokenServer::next_deadline() const {
 }
 
 void TokenServer::serve(Instant now, const QueueKey& key, Queue& queue) {
+  const Duration late = std::clamp<Duration>(now - queue.due_at, 0s, tuning::kLongestCatchUp);
   for (; !queue.waiters.empty(); queue.waiters.pop_front()) {
     std::size_t slowest = 0;
+    queue.waiters.front().late = late;
     const Instant next = serve(now, queue.pools, queue.waiters.front(), slowest);
     if (next == now) continue;
     if (queue.pools.size() > 1) postpone_overdue(now, queue, slowest);
-    return timers_.wake(key, queue, next);
+    return timers_.wake(key, queue, queue.due_at = next);
   }
   queues_.erase(key);
 }
@@ -165,7 +167,7 @@ Instant TokenServer::try_lend(Instant now, const Pools& pools, const Waiter& wai
     loan.reservations.push_back(*reservation);
     debt = std::max(debt, pool->ledger().pool().debt(now));
   }
-  for (Account* const pool : pools) pool->send(now, waiter.bytes);
+  for (Account* const pool : pools) pool->send(now, waiter.bytes, waiter.late);
   fleet_.send(now, waiter.server,
               Answer{.ask = waiter.key.second, .fit = waiter.fit, .until = until, .debt = debt});
   expiries_.push_back({until + round_trip + at_least(kRemindedWithin), waiter.key});

@@ -40,6 +40,7 @@ class TokenServer {
     std::uint32_t bytes = 0;
     Instant since;
     Instant deadline = kLongAgo;
+    Duration late{};  // By so much the owner came to its queue after it was due.
     std::array<Shaper::Place, kMostCaps> places{};
     std::array<bool, kMostCaps> postponed{};
     std::array<bool, kMostCaps> goes_first{};
@@ -48,6 +49,7 @@ class TokenServer {
     Pools pools;
     Ring<Waiter> waiters;
     Instant wake_at = kNever;
+    Instant due_at;  // Of the first waiter.
   };
   struct Loan {
     Pools pools;

@@ -90,12 +90,12 @@ Instant Shaper::turn(Instant now, const Meter& meter, Place place, std::uint32_t
   return meter.guard_opens(now, price_.of(bytes + static_cast<std::uint64_t>(earlier)));
 }
 
-void Shaper::send(Instant now, std::uint32_t bytes) {
+void Shaper::send(Instant now, std::uint32_t bytes, Duration late) {
   queued_ -= bytes;
   sent_until_ = std::max(sent_until_, now) + time_for(bytes, rate_ * (1 + tuning::kRepayment));
   lead_ = std::max(lead(now), std::min(limits_.burst, rate_ * to_seconds(sent_until_ - now)));
   lead_at_ = now;
-  if (limits_.spread > 0) spread_until_ = std::max(spread_until_, now) + time_for(bytes, limits_.spread);
+  if (limits_.spread > 0) spread_until_ = std::max(spread_until_, now - late) + time_for(bytes, limits_.spread);
 }
 
 void Shaper::refund(std::uint32_t bytes) {

@@ -67,7 +67,8 @@ class Shaper {
   [[nodiscard]] Instant turn(Instant now, const Meter& meter, Place place, std::uint32_t bytes,
                              bool goes_first = false) const;
 
-  void send(Instant now, std::uint32_t bytes);
+  // Its timer was so `late`, which those behind it may make up for.
+  void send(Instant now, std::uint32_t bytes, Duration late = {});
 
   // Gives back the time of a packet that was to be sent, and was not after all.
   void refund(std::uint32_t bytes);
