@@ -1,0 +1,69 @@
+// Nodes that get their cores late, as real processes do.
+#include <gmock/gmock.h>
+
+#include "sim/sharing_story.h"
+#include "support/known_issue.h"
+
+namespace tidegate::sim {
+namespace {
+
+// It reads for 10 ms at a time, and only then looks at its pools' queues.
+TEST(BusyOwner, MakesUpForItsLateTimers) {
+  Sharers region(96, 5s);
+  region.plan.conditions.allocator_code = {.step = 8us, .message = 40us, .slice_byte = 800ns};
+  region.offer(region.script.add_group("long", mbps(10)), mbps(15), 1250, server_range(0, 96));
+  region.offer(region.script.add_group("short", mbps(10)), mbps(15), 576, server_range(0, 96));
+  region.last_row().start = 600ms;
+  EXPECT_GT(simulate(region.plan, {}).report.watched.at(0).mean_rate, 0.94);
+}
+
+// Tokens alone cost this cap 5 points, and the owner's stalls come on top.
+TEST(FloorKnownIssue, BriefStallsOnALongPath) {
+  double least = 1;
+  for (std::uint64_t seed = 1; seed <= 20 && least >= 0.9; ++seed) {
+    Sharers region(8, 14s, seed);
+    region.plan.conditions.longest_stall = 40ms;
+    const std::uint32_t group = region.script.add_group("acme", mbps(30));
+    region.offer(group, mbps(30), 9000, server_range(2, 6));
+    region.offer(group, mbps(6), 576, server_range(2, 6));
+    region.send_last_row_to_new_member(group);
+    region.offer(group, mbps(9), 1500, server_range(0, 8));
+    region.send_last_row_to_new_member(group);
+    region.lengthen_paths(24);
+    const Outcome outcome = simulate(region.plan, {});
+    for (const Violation& violation : outcome.violations)
+      EXPECT_EQ(violation.check, "floor") << violation.detail;
+    least = outcome.report.watched.at(0).floor.value_or(1);
+  }
+  known_issue::fails("stalls-cost-the-floor", [&] { EXPECT_GE(least, 0.9); });
+}
+
+// Either server could fill the cap. Their control threads run throughout, so the owner sees no silence.
+TEST(FloorKnownIssue, WorkersThatKeepStalling) {
+  Sharers region(4, 10s);
+  region.plan.conditions.workers = {.count = 1, .longest_stall = 250ms};
+  region.offer(region.script.add_group("acme", mbps(200)), mbps(480), 9000, {0, 1});
+  const Outcome outcome = simulate(region.plan, {});
+  for (const Violation& violation : outcome.violations)
+    EXPECT_THAT(violation.check, testing::AnyOf("floor", "wait")) << violation.detail;
+  const double floor = outcome.report.watched.at(0).floor.value_or(1);
+  known_issue::fails("stalls-cost-the-floor", [&] { EXPECT_GE(floor, 0.9); });
+}
+
+// Its packets wait a round trip for the clock to be explained, and then another for their tokens.
+TEST(FloorKnownIssue, AWallStepUnderAPooledCapOnALongPath) {
+  Sharers region(6, 9s);
+  region.plan.conditions.workers.count = 2;
+  region.offer(region.script.add_group("acme", mbps(30)), mbps(45), 9000, server_range(0, 6));
+  region.lengthen_paths(20);
+  for (const Duration at : {5s, 7s})
+    region.plan.mishaps.push_back({Mishap::Kind::kWallStep, at, 0s, *scenario::parse_node_list("s0-5")});
+  const Outcome outcome = simulate(region.plan, {});
+  for (const Violation& violation : outcome.violations)
+    EXPECT_EQ(violation.check, "floor") << violation.detail;
+  const double floor = outcome.report.watched.at(0).floor.value_or(1);
+  known_issue::fails("wall-step-costs-a-lease", [&] { EXPECT_GE(floor, 0.9); });
+}
+
+}  // namespace
+}  // namespace tidegate::sim
