@@ -29,6 +29,9 @@ struct Condition {
   std::uint64_t socket_dropped_packets = 0;
 };
 
+// Such a server drops what it reads without asking whose it is.
+[[nodiscard]] bool is_out_of_service(const wire::Spell& spell);
+
 // What a server keeps on its own disk: each second's traffic, and its statements. Throws StorageError.
 class ServerLog {
  public:
@@ -45,6 +48,10 @@ class ServerLog {
 
   // Drops all that reaches past the start of this second.
   void forget_from(Second second);
+
+  // The server has left its region, whose replicas have booked all up to this second. 0 takes that back.
+  // The next process drops that part, as it may serve another region, which would bill it again.
+  void mark_settled(Second until);
 
   // Drops what is too old, and the oldest detail while the file is too large.
   void prune(Second now);
