@@ -35,12 +35,15 @@
 | 1,000 servers, slowdown 1: the shortfall of all | 79% | 43%, in one run each |
 
 **Still open.** An owner that is over four times too slow for 96 servers is saturated by frames and heartbeats alone (`FloorKnownIssue.AFloodOnAnOwnerWithAnEighthOfACore`). So is one with 1,000 servers at 4 Gbps.
+Most of the lasting loss in that test was [a pool that did not make up for late timers](bug-stalls-cost-the-floor.md). The bystander's mean is now about 92%, and its emptiest second about 81%.
+That second holds the flood's onset. The servers send for about 30 ms before the brake is tight, which is 400 ms of work for such an owner, with the repeats that its silence draws. In one seed of ten the owner fell behind again each second.
 
 **Tried.**
 
 - A ration for each group, by the session's round trip, left bystanders at 0 to 41%: that is measured only when a frame is acknowledged, which a swamped owner did not do for over a second.
 - The brake alone mended the flood, but left full ceilings at 6 to 16%: reports, advice and repeats still swamped the owner.
 - Spacing plans by the backlog's peak made one stall of 50 ms cost 97 ms of a cap. They go by its mean.
+- Spacing repeats by their age, up to 60 ms, and repeating one frame at a time where no loss has been seen, gave emptiest seconds of 85 to 88% in ten seeds, with no relapse. A brake that acts four times as soon gave 83 to 91%. Neither keeps the floor, and each changes what every short stall or lost frame costs, so neither was kept.
 
 **Review.** `SwampedOwner.GetsOverTheRecordedFlood` gave the flooded cap 82.5% once its timing was redrawn. When its flows turned thin, `LeapFilter` took the demand that their reports handed to the pool for a leap, and hid it.
 The cap then looked hardly full, the flows looked dense again, and each plan undid the last. The filter now believes what is handed over (`LeapFilter.BelievesDemandThatTheReportsHandOver`), and that run passed.

@@ -11,6 +11,6 @@ And each loss made the next one longer. A replica grew more patient whenever a d
 
 **Cost.** After a long stall, the first short one of 80 to 240 ms unseats an owner, as it does in a calm region.
 
-**Still open.** A second in which two owners are lost holds 83% (`FloorKnownIssue.TwoOwnersLostInOneSecond`): each takes 80 ms to notice. Owners that stall for just under 240 ms are still waited for.
+**Still open.** A second in which two owners are lost holds 83% (`FloorKnownIssue.TwoOwnersLostInOneSecond`): each takes 80 ms to notice, and a new owner cannot make that up, as it does not know what the last second holds. Two would have to be noticed and replaced within 50 ms each, which is one round trip of the longest path that is promised for. Owners that stall for just under 240 ms are still waited for.
 
 **Tried.** Giving the thin flows of a full cap slices, which need no owner. Under the same faults the five kinds got 65 to 94%, and with no fault at all two of them had seconds of 79 and 87%: a slice that carries a few packets a second idles between them.

@@ -7,7 +7,7 @@ The [independent check](independent-check.md#after-the-second-round-of-fixes) le
 | `mixed`, on paths of 48 ms | 89.7% | 90.4% there, and 85% with 4.5% loss | Tokens and stalls, below |
 | `walls`, on paths of 40 ms | 83.9% | 81.3% | [The step of the wall clock](bug-wall-step-costs-a-lease.md). Only the seconds of a step miss |
 | `threads` | means of 74 to 81% | 75 and 80% | Workers that stall, below |
-| `churn_threads`, an import on a path of 40 ms | 85% | 96.8% in the replay whose figure was read, and no miss there in the other. 32 more such episodes had 92% or more | Not found. A server waited 230 ms for a core in that second. One replay had 89.9% with no import, beside a wait of 334 ms |
+| `churn_threads`, an import on a path of 40 ms | 85% | No miss there in two replays. 32 more such episodes had 92% or more | Not found. A server waited 230 ms for a core in that second. One replay had 89.9% with no import, beside a wait of 334 ms |
 
 ## Tokens and stalls
 
@@ -33,4 +33,4 @@ A token counts against its pool from when it is lent until the owner can be sure
 ## Workers that stall
 
 Two servers could each fill a cap, and the workers of one or the other were stopped for about 60% of the time, for up to 450 ms at once. The trace shows half of the cap during most stalls, and less during some.
-The control thread runs on, so the server keeps its lease, and the owner sees no silence. When whole servers were paused in the same way, the plan held. Nothing was tried: `FloorKnownIssue.WorkersThatKeepStalling`.
+The control thread runs on, so the server keeps its lease, and the owner sees no silence. When whole servers were paused in the same way, the plan held. With only their control threads stopped, the first run missed for 3.1 s, and the replay did not. Nothing was tried: `FloorKnownIssue.WorkersThatKeepStalling`.

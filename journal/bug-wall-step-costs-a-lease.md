@@ -29,4 +29,6 @@ A headless server also failed `/readyz` until its new proof came, and a time dae
 
 **What is left.** With a round trip of 48 ms, caps of 10 and 40 Mbps had 93% or more, and one of 2 Mbps fell from 92.6% to 89.8%. The library drops what it admits during a round trip of over 2 ms: a longer wait would stop a polling thread for up to 150 ms.
 
+A cap that lives on its pool loses more, since its packets then wait a second round trip for their tokens. With jumbo packets on 40 ms paths, the independent check's `walls` plan had seconds of 80 to 84% in three runs, with holes of 110 to 130 ms in the one that was traced. The simulator gives 88%: `FloorKnownIssue.AWallStepUnderAPooledCapOnALongPath`.
+
 The review also found that a replica could [explain a jump that was a real stop](bug-short-stop-forgotten.md).

@@ -738,12 +738,12 @@ No change was lost, no read was stale, and no bill was too high, or too low with
 | promise | what broke |
 | --- | --- |
 | P1, P3 | [A server that woke with its clocks behind](bug-cut-off-wake-leaks.md): 101.6% of a cap in `waking`, and 113.6% in `clocks`, with 107.5% of cap ÷ N |
-| P5 | Two caps at 85% as an import met a path of 40 ms (`churn_threads`), 89.7% on paths of 48 ms (`mixed`), and 83.9% for jumbo packets on paths of 40 ms as wall clocks stepped (`walls`). None was traced |
+| P5 | Two caps at 85% as an import met a path of 40 ms (`churn_threads`), 89.7% on paths of 48 ms (`mixed`), and 83.9% for jumbo packets on paths of 40 ms as wall clocks stepped (`walls`). They were [traced later](bug-stalls-cost-the-floor.md), but for the first |
 | P5 | Seconds of 86 to 89% in `storm`, and means of 74 to 81% under repeated stalls in `threads`. Servers waited 0.6 to 1.4 s for a core |
 | P5, P13, P27 | [The quorums' limits](bug-quorum-limits.md), in `few`, `ghosts`, `thin` and `storm` |
 | P21 | Holds of up to 478 ms in `storm`, `threads` and `thin`, most of them on a starved host |
 
-- `tests/promises --whole --seed 9140` ran beside the 96 servers, starved, and **exited with 1**: even shares down to 78% in trains and 88% without, the mean of an outage down to 82% in trains, and one second of 88% of a demand under its cap. The run before these fixes had no miss of that mean, so it may be a cost of them.
+- `tests/promises --whole --seed 9140` ran beside the 96 servers, starved, and **exited with 1**: even shares down to 78% in trains and 88% without, the mean of an outage down to 82% in trains, and one second of 88% of a demand under its cap. The run before these fixes had no miss of that mean, but [it is no cost of them](bug-thin-even-shares.md#the-mean-of-an-outage-in-trains): stalls take both commits that low.
 - The first record for the falsified copies starved on two cores, with holds of 343 ms, and **failed**. On eight cores and a new seed the judge named every planted breach.
 - Of eight scripts for the first tester's finds, six passed, one showed [the gap of 1 s](bug-reused-name-makes-gaps.md), and one was cut off by a time limit.
 - `scripts/bench peak --seconds 20` on 32 idle cores kept every promise on seeds 88201 and 88202, which broke before, and on 91003. Shortfall was 0.14 to 0.19%, control traffic 7.5 to 8.1 MB/s, and the largest server 63 MB. Smooth traffic's delay, 15 to 16 ms at p99, misses its target of 10.

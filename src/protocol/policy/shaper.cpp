@@ -95,7 +95,8 @@ void Shaper::send(Instant now, std::uint32_t bytes, Duration late) {
   sent_until_ = std::max(sent_until_, now) + time_for(bytes, rate_ * (1 + tuning::kRepayment));
   lead_ = std::max(lead(now), std::min(limits_.burst, rate_ * to_seconds(sent_until_ - now)));
   lead_at_ = now;
-  if (limits_.spread > 0) spread_until_ = std::max(spread_until_, now - late) + time_for(bytes, limits_.spread);
+  if (limits_.spread > 0)
+    spread_until_ = std::max(spread_until_, now - late) + time_for(bytes, limits_.spread);
 }
 
 void Shaper::refund(std::uint32_t bytes) {
