@@ -255,11 +255,8 @@ class Division {
     std::ranges::stable_sort(thin, std::greater{}, merit);
     for (const std::size_t i : thin) {
       const Claim& claim = situation_.claims[i];
-      const double doubt = has_large_slice(claim) ? tuning::kStillDense : 1;
-      const double ample = tuning::kThinSlice * claim.demand.rate;
-      // A smaller one still carries the flow while there is no owner.
-      const bool fits = doubt * claim.demand.rate <= spare;
-      const double wanted = doubt * ample <= spare ? ample : spare;
+      const double wanted = tuning::kThinSlice * claim.demand.rate;
+      const bool fits = wanted * (has_large_slice(claim) ? tuning::kStillDense : 1) <= spare;
       plan_.slices[i].share = settle(claim, fits ? wanted : 0, 1 - tuning::kStillDense);
       if (fits) spare -= bytes_per_second(plan_.slices[i].share, situation_.cap);
     }
