@@ -23,7 +23,9 @@ class LeaseClient {
   LeaseClient& operator=(const LeaseClient&) = delete;
 
   // The nodes that it knows of before it has a configuration.
-  void set_seeds(Instant now, const std::vector<NodeId>& seeds) { watch_.set_seeds(now, seeds); }
+  void set_seeds(Instant now, const std::vector<NodeId>& seeds, bool has_run_before) {
+    watch_.set_seeds(now, seeds, has_run_before);
+  }
 
   // The configuration that the server enforces. Set a version's region before the version.
   void set_region(const Region& region);
@@ -62,12 +64,16 @@ class LeaseClient {
   // While it is, send no packet, and call this again and again.
   [[nodiscard]] bool judge_clock(Instant now, bool wall_clock_jumped);
 
+  // Whether a peer's reminders have hinted at a pause since the last call. Judge that as such a jump.
+  [[nodiscard]] bool take_suspicion() { return holder_.take_suspicion(); }
+
   // `ready` is only passed on, for operators.
   void tick(Instant now, bool ready);
   [[nodiscard]] Instant next_deadline() const;
 
   [[nodiscard]] const LeaseTerms& terms() const { return context_.terms; }
   [[nodiscard]] LeaseState lease_state(Instant now) const;
+  [[nodiscard]] Instant current_until() const;
   [[nodiscard]] bool has_current_config(Instant now) const { return now < current_until(); }
 
   // It can forward only what has no cap, and no server that it knows of can do better.
@@ -89,7 +95,6 @@ class LeaseClient {
   void decline(NodeId collector, const wire::PledgeRequest& request);
   void settle(Instant now);
   [[nodiscard]] bool is_leaving() const;
-  [[nodiscard]] Instant current_until() const;
   [[nodiscard]] Instant seeks_from() const;
   [[nodiscard]] Instant attests_from() const;
 

@@ -81,6 +81,7 @@ void StatementWriter::close(bool stopped) {
   open_.from = open_.until;
   tallies_.clear();
   sightings_.clear();
+  departed_.clear();
   first_ = false;
   partial_ = false;
   stopped_ = stopped;
@@ -137,6 +138,7 @@ wire::Statement StatementWriter::open_statement(KeyRange keys) const {
     sighting.set_server(server);
     sighting.set_second(second);
   }
+  statement.mutable_departed()->Add(departed_.begin(), departed_.end());
   return statement;
 }
 

@@ -36,7 +36,8 @@ class StatementWriter {
 
   // Another server has started in this second. The next statement says so, and is due at once.
   void note_sighting(std::uint16_t server, Second second) { sightings_.emplace(server, second); }
-  [[nodiscard]] bool has_sightings() const { return !sightings_.empty(); }
+  void note_departure(std::uint16_t server) { departed_.insert(server); }  // From the roster. Likewise.
+  [[nodiscard]] bool has_sightings() const { return !sightings_.empty() || !departed_.empty(); }
 
   // The end of the last statement that is closed.
   [[nodiscard]] Second closed_until() const { return open_.from; }
@@ -70,7 +71,8 @@ class StatementWriter {
   Span open_;
   Tallies tallies_;
   Sightings sightings_;
-  bool crashed_;  // The last process did.
+  std::set<std::uint16_t> departed_;
+  bool crashed_;          // The last process did.
   bool first_ = true;
   bool partial_ = false;
   bool stopped_ = false;
