@@ -105,6 +105,7 @@ The quota now keeps a steady flood's holds too short for `CrowdedWorker.TheWaitF
 | a dense full cap's mean | 6, 43, 46 | 58, 34, 38 |
 
 **Cost.** Fairness goes by packets, so on a server that cannot keep up, the cap with the most packets at its control thread loses most, though it is no more at fault than the others.
-After a control thread has stalled for 100 ms with over 4,096 packets unread, the busiest customers lose some that might have been sent late.
+
+**Review.** The first version took a control thread's stall of over 100 ms for an overload, and dropped packets that could have waited it out. The level now sinks only while that thread reads: `CrowdedWorker.AStallThatPacketsCanWaitOut*`. The figures above are from before that.
 
 **Tried.** A level that fell by a sixth or an eighth at each step drained the queue faster, and cost a flow at 78% of the fair rate 5 to 8% of its packets meanwhile.

@@ -43,6 +43,7 @@ class CrowdedWorker : public testing::Test {
     for (const Decision& decision : decisions) {
       const auto [at, is_quiet] = held_[decision.ticket];
       if (!passes(decision.verdict)) continue;
+      ++all_passed;
       longest_hold = std::max(longest_hold, rig.now - at);
       quiet += is_quiet ? 1 : 0;
       if (is_quiet) last_quiet_hold = rig.now - at;
@@ -64,7 +65,7 @@ class CrowdedWorker : public testing::Test {
         packets.push_back({WorkerRig::kOutside, WorkerRig::member_of(kFirstOther + next_), 576});
       packets.push_back({WorkerRig::kOutside, WorkerRig::member_of(1), 1500});
       batch(packets);
-      control();
+      if (!is_stalled) control();
     }
   }
 
@@ -77,7 +78,9 @@ class CrowdedWorker : public testing::Test {
 
   WorkerRig rig{1, /*never_holds=*/false, kCap};
   std::function<Duration(AskId)> life_of = [](AskId) { return 30ms; };  // Of a token, as it arrives.
+  bool is_stalled = false;                                              // The control thread.
   int quiet_passed = 0;
+  int all_passed = 0;
   Duration last_quiet_hold{};
   Duration longest_hold{};
 
@@ -110,6 +113,16 @@ TEST_F(CrowdedWorker, ManyBusyCustomersCostAQuietOneLittleTime) {
   flood(200, 8ms);
   EXPECT_NEAR(quiet_passed - before, 200, 2);
   EXPECT_LT(last_quiet_hold, 100ms);
+}
+
+TEST_F(CrowdedWorker, AStallThatPacketsCanWaitOutCostsManyCustomersNone) {
+  add_others(kNoGroup);
+  is_stalled = true;
+  flood(200, 1ms, 50);
+  is_stalled = false;
+  flood(100, 1ms, 50);
+  drain(1ms);
+  EXPECT_EQ(all_passed, 300 * 51);
 }
 
 // An owner that is behind answers late. The worker sends a millisecond after the control thread has decided.

@@ -23,6 +23,7 @@ class HoldQuota {
   // has yet to look at.
   [[nodiscard]] bool has_place(Instant now, std::size_t own, std::size_t held, std::size_t unread) {
     most_own_ = std::max(most_own_, own);
+    has_read_ |= unread < std::exchange(last_unread_, unread);
     if (unread < kShortQueue / 2) caught_up_at_ = now;
     const bool is_overloaded = now > caught_up_at_ + kPatience || now < overloaded_at_ + kMemory;
     if (now >= followed_at_ + kStepGap) follow(now, unread);
@@ -44,8 +45,7 @@ class HoldQuota {
   static constexpr Duration kMemory = 1s;  // A short queue is often empty, though the overload lasts.
 
   static constexpr std::size_t kLowestLevel = 4;
-  static constexpr Duration kStepGap =
-      10ms;  // A stall that packets can wait out ends before the level is low.
+  static constexpr Duration kStepGap = 10ms;
 
   // Of many equal customers none is heavy. So the level sinks for all, until the queue is short or shrinking.
   void follow(Instant now, std::size_t unread) {
@@ -53,15 +53,18 @@ class HoldQuota {
     const std::size_t before = std::exchange(unread_, unread);
     if (unread < kShortQueue * 3 / 2) {
       level_ = std::min<std::size_t>(kMaxHeldPackets, level_ + 1 + level_ / 16);
-    } else if (unread > 2 * kShortQueue && unread >= before) {
+    } else if (has_read_ && unread > 2 * kShortQueue && unread >= before) {
       level_ = std::max(kLowestLevel, std::min(level_, most_own_) * 15 / 16);
     }
     most_own_ = 0;
+    has_read_ = false;
   }
 
   std::size_t level_ = kMaxHeldPackets;  // What one customer may hold.
   std::size_t unread_ = 0;               // At the last step.
   std::size_t most_own_ = 0;             // Since then.
+  bool has_read_ = false;  // The control thread has, too. One that has only stalled may catch up in time.
+  std::size_t last_unread_ = 0;
   Instant followed_at_ = kLongAgo;
   Instant caught_up_at_ = kLongAgo;
   Instant overloaded_at_ = kLongAgo;
