@@ -108,4 +108,9 @@ The quota now keeps a steady flood's holds too short for `CrowdedWorker.TheWaitF
 
 **Review.** The first version took a control thread's stall of over 100 ms for an overload, and dropped packets that could have waited it out. The level now sinks only while that thread reads: `CrowdedWorker.AStallThatPacketsCanWaitOut*`. The figures above are from before that.
 
+Five more pairs of runs followed, on three cores that other work shared. The quiet flow lost 4, 20, 14, 16 and 26% before the fix, and 11, 8, 5, 3 and 20% with it.
+With one server overloaded and its control thread on a core of its own, it lost 0.1 to 2.3% before and 0.2 to 1.2% after, in four pairs.
+
+**Still open.** The quota aims at a queue of 3,000 to 4,000 packets. A control thread that gets a small part of a core takes most of a hold over that: `CrowdedWorker.KnownIssueAStarved*`. The rehearsals' remaining loss was not traced to this.
+
 **Tried.** A level that fell by a sixth or an eighth at each step drained the queue faster, and cost a flow at 78% of the fair rate 5 to 8% of its packets meanwhile.

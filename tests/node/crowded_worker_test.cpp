@@ -4,6 +4,7 @@
 #include <functional>
 
 #include "node/worker_rig.h"
+#include "support/known_issue.h"
 
 namespace tidegate {
 namespace {
@@ -113,6 +114,16 @@ TEST_F(CrowdedWorker, ManyBusyCustomersCostAQuietOneLittleTime) {
   flood(200, 8ms);
   EXPECT_NEAR(quiet_passed - before, 200, 2);
   EXPECT_LT(last_quiet_hold, 100ms);
+}
+
+// The quota shortens the queue to a number of packets, which this control thread takes too long over.
+TEST_F(CrowdedWorker, KnownIssueAStarvedControlThreadCostsAQuietCustomerNothing) {
+  add_others(kNoGroup);
+  life_of = [](AskId) { return 200ms; };
+  flood(100, 50ms);
+  const int before = quiet_passed;
+  flood(100, 50ms);
+  known_issue::fails("asks-swamp-the-owner", [&] { EXPECT_NEAR(quiet_passed - before, 100, 2); });
 }
 
 TEST_F(CrowdedWorker, AStallThatPacketsCanWaitOutCostsManyCustomersNone) {
