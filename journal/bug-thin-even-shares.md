@@ -9,7 +9,7 @@ Only a longer hold would fill it, and that breaks the bound on holds. [The safe 
 **Trains.** The same holds for trains that are large for the share, even if every second is offered more than it. A share that is never passed, and never short by over a tenth, must send in each stretch about what it sent a second earlier.
 A pause of 700 ms leaves 400 ms with nothing to send. A limiter cannot know where in the second that will fall, so it would have to send under a tenth in every 400 ms, which is a quarter of the share.
 
-`storms` 9004999 is the first case again: the share has room for its first packet 0.7 s after the grace, and the outage's scored part ends 0.2 s later.
+`storms` 9004999 is the first case again: the share has room for its first packet 0.7 s after the grace, and the outage's scored part ends 0.2 s later (`FloorKnownIssue.ABriefOutageOnThinEvenShares`).
 
 ## Mixed sizes
 

@@ -98,6 +98,11 @@ TEST(FloorKnownIssue, ThinEvenShares) {
   known_issue::fails("thin-even-shares", [&] { EXPECT_GE(poorest, 0.9); });
 }
 
+// A packet is worth 0.69 s of the even share, which the server has for 0.9 s.
+TEST(FloorKnownIssue, ABriefOutageOnThinEvenShares) {
+  expect_known_miss("thin-even-shares", random_plan(9'004'999, Family::kStorms), {"headless floor"});
+}
+
 // Each train is 2.4% of a second's cap, and 58% of a second's even share.
 TEST(FloorKnownIssue, TrainsOnEvenShares) {
   Sharers region(24, 12s);
