@@ -35,12 +35,15 @@
 | 1,000 servers, slowdown 1: the shortfall of all | 79% | 43%, in one run each |
 
 **Still open.** An owner that is over four times too slow for 96 servers is saturated by frames and heartbeats alone (`FloorKnownIssue.AFloodOnAnOwnerWithAnEighthOfACore`). So is one with 1,000 servers at 4 Gbps.
+Most of the lasting loss in that test was [a pool that did not make up for late timers](bug-stalls-cost-the-floor.md). The bystander's mean is now about 92%, and its emptiest second about 81%.
+That second holds the flood's onset. The servers send for about 30 ms before the brake is tight, which is 400 ms of work for such an owner, with the repeats that its silence draws. In one seed of ten the owner fell behind again each second.
 
 **Tried.**
 
 - A ration for each group, by the session's round trip, left bystanders at 0 to 41%: that is measured only when a frame is acknowledged, which a swamped owner did not do for over a second.
 - The brake alone mended the flood, but left full ceilings at 6 to 16%: reports, advice and repeats still swamped the owner.
 - Spacing plans by the backlog's peak made one stall of 50 ms cost 97 ms of a cap. They go by its mean.
+- Spacing repeats by their age, up to 60 ms, and repeating one frame at a time where no loss has been seen, gave emptiest seconds of 85 to 88% in ten seeds, with no relapse. A brake that acts four times as soon gave 83 to 91%. Neither keeps the floor, and each changes what every short stall or lost frame costs, so neither was kept.
 
 **Review.** `SwampedOwner.GetsOverTheRecordedFlood` gave the flooded cap 82.5% once its timing was redrawn. When its flows turned thin, `LeapFilter` took the demand that their reports handed to the pool for a leap, and hid it.
 The cap then looked hardly full, the flows looked dense again, and each plan undid the last. The filter now believes what is handed over (`LeapFilter.BelievesDemandThatTheReportsHandOver`), and that run passed.
@@ -102,6 +105,12 @@ The quota now keeps a steady flood's holds too short for `CrowdedWorker.TheWaitF
 | a dense full cap's mean | 6, 43, 46 | 58, 34, 38 |
 
 **Cost.** Fairness goes by packets, so on a server that cannot keep up, the cap with the most packets at its control thread loses most, though it is no more at fault than the others.
-After a control thread has stalled for 100 ms with over 4,096 packets unread, the busiest customers lose some that might have been sent late.
+
+**Review.** The first version took a control thread's stall of over 100 ms for an overload, and dropped packets that could have waited it out. The level now sinks only while that thread reads: `CrowdedWorker.AStallThatPacketsCanWaitOut*`. The figures above are from before that.
+
+Five more pairs of runs followed, on three cores that other work shared. The quiet flow lost 4, 20, 14, 16 and 26% before the fix, and 11, 8, 5, 3 and 20% with it.
+With one server overloaded and its control thread on a core of its own, it lost 0.1 to 2.3% before and 0.2 to 1.2% after, in four pairs.
+
+**Still open.** The quota aims at a queue of 3,000 to 4,000 packets. A control thread that gets a small part of a core takes most of a hold over that: `CrowdedWorker.KnownIssueAStarved*`. The rehearsals' remaining loss was not traced to this.
 
 **Tried.** A level that fell by a sixth or an eighth at each step drained the queue faster, and cost a flow at 78% of the fair rate 5 to 8% of its packets meanwhile.
