@@ -13,3 +13,6 @@
 
 **What is left.** A cold start that lacks the sponsor and any one witness still waits five minutes (`PartingTest.KnownIssue*`): that witness and the sponsor could be granting leases with a copy of the disk.
 Asking for three quarters would need a quarter to bear out each word, which an orderly restart with fewer survivors would then lack. Not parting in a shutdown is no way out: a replica cannot tell one from a restart while a zone is down for maintenance.
+
+**Review.** That argument holds for a witness that ran when the replica parted. One that had already stopped could be left out, if the replica saved with its word which servers it heard, and only those could bear the word out.
+That changes what is stored, narrows the case without closing it, and was not built.

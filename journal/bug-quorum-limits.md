@@ -26,3 +26,6 @@ Two sets that may each forward on their own must share a server, so any rule tha
 
 - In the first case they allow P a tenth of the cap, and it gets far less. That tenth would have to be kept back from every full cap at all times, and is all the margin that the floor has.
 - In the second, servers that were stopped in order are known not to pledge, as long as no replica is out of reach to help one that restarts. K servers could then have the whole cap. That needs 95% of the roster stopped and not removed, and `fleet remove` has the same effect.
+
+**Review.** A third looked for a way to shrink the roster by itself, once K + 1 servers have long been dead. Any way of counting P's pledges as enough must stop D's vouches from being enough.
+D then has no floor if it returns while P is out of reach, though a majority runs. That is rarer than the case that it mends, but it breaks a promise to improve on an upper bound.
