@@ -18,7 +18,7 @@ one connection was accepted for each turn of all the busy ones. A turn now takes
 Always choosing the busiest host would let idle connections from many hosts push out a router that probes twice at once. `HttpPlaces.AFloodFromOtherHosts*` and `Greeting.AFloodFromAnotherHost*` fail without the rule.
 Each displacement now counts the hosts of up to 1,024 connections. The control port uses the same rule.
 
-**Eight hosts.** A flood from eight hosts stayed within the eighth, and displaced a caller. Idle connections are old and a flood's are young, so the busiest host now also loses whenever the oldest connection is under 2 s old.
-`HttpPlaces.AFloodFromManyHosts*` and `Crowd.AYoungCaller*` failed before.
+**Eight hosts.** A flood from eight hosts stayed within the eighth, and displaced a caller. Of the oldest eighth, the connection whose host holds the most now goes. `HttpPlaces.AFloodFromManyHosts*` and `Crowd.ACallerOutlasts*` failed before.
+A first fix took from the busiest host whenever the oldest connection was under 2 s old. An independent tester showed that a slow flood from 70 hosts then failed half the checks of a router that makes two at once: `HttpPlaces.ASlowFlood*`.
 
 **Left.** With a host for each place, or from the caller's own, a flood's connections differ from the caller's in nothing but age: `HttpPlaces.KnownIssue*`. Sparing every young connection would leave newcomers behind the flood in the listener's queue, which is the first lock-out again.

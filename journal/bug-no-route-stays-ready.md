@@ -37,3 +37,5 @@ The watch now asks no table and has no thread. Every 200 ms it looks whether the
 `test_a_dead_gateway_is_noticed_*`, `test_a_server_is_not_ready_where_*` and `test_a_server_comes_back_*` failed before. The tester's cases pass, and so does a route whose paths are all dead.
 A real network card always holds some datagrams, so a busy server traces its traffic for 0.2 s in every 2.2; that was not timed, and only veth devices were tried.
 If rules send the empty datagrams to a gateway that is dead for good, and the traffic's gateway also fails for 2 s, the server stays unready until the first answers or it is restarted.
+
+**Review.** Another tester stopped a sound server on a busy link by sending three stray datagrams to each outlet. They filled the receive buffer, which the stamps need too. The outlets now drop all input, and where the kernel cannot do that or stamp, the watch gives no verdict. `DataSocket.StrayDatagrams*` failed before.

@@ -1,9 +1,12 @@
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 
+#include <fstream>
 #include <mutex>
 
 #include "admin/live_region.h"
+#include "cluster/program.h"
+#include "cluster/unused_address.h"
 #include "http/server.h"
 #include "net/socket.h"
 
@@ -126,6 +129,19 @@ TEST_F(Slips, ARegionWhoseServersAreAllCordonedIsNotHealthy) {
   exit_with(0, "tidegate fleet cordon s2");
   EXPECT_TRUE(eventually(
       [&] { return testing::Value(call("GET", "/v1/status").body, HasSubstr("every server is cordoned")); }));
+}
+
+TEST_F(Slips, StatusNamesAnotherReplicaThatStillTrustsItsDisk) {
+  json file = json::parse(std::ifstream(scratch / "cluster/region.json"));
+  const std::string control = unused_address();
+  file["allocators"].push_back({{"id", "a3"}, {"control", control}, {"admin", unused_address()}});
+  std::ofstream(scratch / "cluster/copy.json") << file;
+  const Program trusting(
+      {"allocator", "--config", scratch / "cluster/copy.json", "--id", "a3", "--trust-disk"});
+  exit_with(0, "tidegate fleet add a3 " + control);
+  EXPECT_TRUE(eventually([&] {
+    return testing::Value(call("GET", "/v1/status").body, HasSubstr("a3 still runs with --trust-disk"));
+  }));
 }
 
 TEST_F(Slips, TheLastServerCannotBeDrained) {

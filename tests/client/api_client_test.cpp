@@ -72,10 +72,15 @@ TEST(ApiClient, NeverDeniesAChangeThatMayBeSaved) {
 
 TEST(ApiClient, ARefusalThatComesBeforeTheKeyDoesNotDenyAnEarlierAttempt) {
   FakeReplica unsure(http::error_response(absl::DeadlineExceededError("it may be saved")));
-  FakeReplica strict(http::error_response(absl::PermissionDeniedError("the token may only read")));
-  ApiClient client =
-      ApiClient::create({.endpoints = {unsure.url(), strict.url()}, .patience = 500ms}).value();
-  EXPECT_EQ(client.delete_group("acme").status(), absl::UnavailableError("it may be saved"));
+  for (const http::Response& answer : {http::error_response(absl::PermissionDeniedError("it may only read")),
+                                       {.status = 404, .body = "<html>"},
+                                       {.body = "<html>"}}) {
+    FakeReplica other(answer);
+    ApiClient client =
+        ApiClient::create({.endpoints = {unsure.url(), other.url()}, .patience = 500ms}).value();
+    EXPECT_EQ(client.delete_group("acme").status(), absl::UnavailableError("it may be saved"))
+        << answer.status;
+  }
 }
 
 TEST(ApiClient, TakesAProxysFailureForAChangeThatMayBeSaved) {

@@ -35,6 +35,20 @@ TEST(DataSocket, ForbidsFragmentsOnAnyIpv6Route) {
   EXPECT_EQ(mode, IPV6_PMTUDISC_DO);
 }
 
+// Or the watch would never see that a datagram has left, and would stop the traffic.
+TEST(DataSocket, StrayDatagramsLeaveAnOutletRoomForItsStamps) {
+  const Fd far = bind_udp(Endpoint::loopback(0)).value();
+  const std::vector<DataSocket> sockets =
+      open("127.0.0.1:0", Endpoint::of_socket(far.get()).to_string()).value();
+  const NextHop& hop = sockets[0].next_hops->front();
+  ASSERT_TRUE(hop.knock());
+  const Endpoint outlet = Endpoint::of_socket(hop.outlet(0).get());
+  for (int i = 0; i < 10; ++i) ASSERT_EQ(sendto(far.get(), "x", 1, 0, outlet.data(), outlet.size()), 1);
+  EXPECT_FALSE(hop.has_passed());
+  ASSERT_TRUE(hop.trace(true) && hop.knock());
+  EXPECT_TRUE(hop.has_passed());
+}
+
 TEST(DataSocket, ThreadsShareAPortThatASecondServerCannotJoin) {
   RegionFile::Server entry{.data = "127.0.0.1:0", .next_hop = "127.0.0.1:9", .threads = 3};
   const std::vector<DataSocket> sockets = open_data_sockets(entry, PortUse::kExclusive).value();

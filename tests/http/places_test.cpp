@@ -87,17 +87,29 @@ TEST_F(HttpPlaces, AFloodFromOtherHostsDisplacesNoCallerWhoIsStillSending) {
   EXPECT_THAT(caller.read_some(), StartsWith("HTTP/1.1 200"));
 }
 
-TEST_F(HttpPlaces, AFloodFromManyHostsDisplacesNoCallerInItsFirstSeconds) {
+TEST_F(HttpPlaces, AFloodFromManyHostsDisplacesNoCaller) {
   options.limits.connections = 32;
   start();
-  const auto began = std::chrono::steady_clock::now();
   const RawClient& caller = hold("GET /op");
   for (std::size_t i = 0; i < 96; ++i)
     held.emplace_back(*server, Endpoint::parse(fmt::format("127.0.0.{}:0", 2 + i % 24)).value());
   ASSERT_EQ(status_of_newcomer(), 200);
-  if (std::chrono::steady_clock::now() >= began + 2s) GTEST_SKIP() << "the flood was too slow to tell";
   EXPECT_TRUE(caller.send("en HTTP/1.1\r\n\r\n"));
   EXPECT_THAT(caller.read_some(), StartsWith("HTTP/1.1 200"));
+}
+
+TEST_F(HttpPlaces, ASlowFloodFromManyHostsSparesACallerWithTwoConnections) {
+  options.limits.connections = 32;
+  start();
+  const auto flood = [&](int from, int count) {
+    for (int i = from; i < from + count; ++i)
+      held.emplace_back(*server, Endpoint::parse(fmt::format("127.0.0.{}:0", 2 + i)).value());
+  };
+  flood(0, 40);
+  const std::array callers = {&hold("GET /op"), &hold("GET /op")};
+  flood(40, 8);
+  ASSERT_EQ(status_of_newcomer(), 200);
+  for (const RawClient* caller : callers) EXPECT_FALSE(caller->has_input());
 }
 
 // Each place is then held by another host, and nothing tells the caller from the rest.

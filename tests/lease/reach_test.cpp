@@ -64,6 +64,17 @@ TEST_F(Joining, ALeaderThatWakesDoesNotTakeItsServersForDeadAtOnce) {
   }
 }
 
+TEST_F(Joining, AServerThatItWasSeenToMissIsWaitedForWhileItIsDown) {
+  begin(1);
+  for (int turn = 0; turn < 200; ++turn, now += 200ms) {
+    says(0, turn < 10 ? std::vector<NodeId>{} : std::vector{server_id(1)});
+    says(1, {server_id(1)});
+    ASSERT_FALSE(may_vote()) << turn;
+  }
+  region.servers.pop_back();
+  EXPECT_TRUE(may_vote());
+}
+
 TEST_F(Joining, ALeaderThatHasJustStartedWaitsToKnowWhatItReaches) {
   begin(1);
   says(1, {server_id(1)});

@@ -7,11 +7,8 @@
 namespace tidegate {
 namespace {
 
-using namespace std::chrono_literals;
-
-std::ptrdiff_t place_of_leaver(const std::vector<Address>& hosts, std::chrono::seconds age = 2s) {
-  const auto visit_of = [&](const Address& host) { return Visit{host, Visit::Clock::now() - age}; };
-  return next_to_give_way(hosts, visit_of) - hosts.begin();
+std::ptrdiff_t place_of_leaver(const std::vector<Address>& hosts) {
+  return next_to_give_way(hosts, std::identity()) - hosts.begin();
 }
 
 // Or connections that many hosts merely keep open would push out a caller who makes several at once.
@@ -23,11 +20,11 @@ TEST(Crowd, TheOldestGivesWayUntilOneHostHoldsOverAnEighth) {
   EXPECT_EQ(place_of_leaver(hosts), 55);
 }
 
-TEST(Crowd, AYoungCallerOutlastsAFloodFromFewerHostsThanPlaces) {
+TEST(Crowd, ACallerOutlastsAFloodFromFewerHostsThanPlaces) {
   for (std::uint32_t flooders = 1; flooders < 63; ++flooders) {
     std::vector<Address> hosts = {Address::ipv4(1000)};
     for (std::uint32_t i = 0; i < 63; ++i) hosts.push_back(Address::ipv4(i % flooders));
-    EXPECT_EQ(place_of_leaver(hosts, 1s), 1) << flooders;
+    EXPECT_EQ(place_of_leaver(hosts), 1) << flooders;
   }
 }
 

@@ -115,6 +115,7 @@ std::vector<std::string> problems_of(const Overview& overview, const Json& alloc
                [](const Json& node) { return node["healthy"] == false; });
   }
   for (const FleetReplica& replica : overview.fleet.replicas) {
+    if (replica.trusts_disk) problems.push_back(to_string(replica.id) + " still runs with --trust-disk");
     name_those(servers, "out of touch with " + to_string(replica.id), [&](const Json& node) {
       return std::ranges::count(replica.missed, parse_node_id(node["id"].get<std::string>())) > 0;
     });

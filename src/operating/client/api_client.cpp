@@ -56,6 +56,13 @@ bool is_proxys_failure(const http::Response& response) {
          !Json::parse(response.body, nullptr, false).contains("/error/code"_json_pointer);
 }
 
+// Whether a replica has looked at the idempotency key, so that the answer covers earlier attempts too.
+bool speaks_for_the_key(const absl::StatusOr<http::Response>& response) {
+  if (!response.ok() || response->status == 403 || response->status == 408) return false;
+  const Json body = Json::parse(response->body, nullptr, false);
+  return response->status < 300 ? body.is_object() : body.contains("/error/code"_json_pointer);
+}
+
 // Why an attempt is worth making again elsewhere. Nothing if it has its result.
 std::optional<absl::Status> setback_in(const absl::StatusOr<http::Response>& response) {
   if (!response.ok()) {
@@ -183,8 +190,7 @@ absl::StatusOr<http::Response> ApiClient::exchange(http::Request request,
     auto response = attempt ? send_while_alive(request, *attempt)
                             : connections_[current_]->send(request, options_.attempt);
     std::optional<absl::Status> setback = setback_in(response);
-    // These come before a replica looks at the key, so they do not say what became of the earlier attempt.
-    if (!setback && failures.may_be_saved() && (!response.ok() || response->status == 403))
+    if (!setback && failures.may_be_saved() && !speaks_for_the_key(response))
       setback = absl::UnavailableError("");
     if (!setback) return response;
     failures.add(*setback, response.ok() && !is_proxys_failure(*response));

@@ -72,11 +72,25 @@ std::optional<NodeId> Reach::cut_off_by(Instant now, const Region& region,
 
 bool Reach::allows_newcomer(Instant now, NodeId self, const Region& region) {
   const std::vector<ReplicaEntry>& next = region.next_replicas;
-  if (next.size() <= region.replicas.size()) return true;
+  if (next.size() <= region.replicas.size()) {
+    awaited_.clear();
+    return true;
+  }
   if (recent(now, self) == nullptr || cut_off_by(now, region, next)) doubted_until_ = now + kDoubtLasts;
-  return now >= doubted_until_ || std::ranges::all_of(region.servers, [&](const RosterEntry& server) {
-           return 2 * count_reaching(now, next, server.id) > std::ssize(next);
-         });
+  const auto has_majority = [&](const std::vector<ReplicaEntry>& replicas, NodeId server) {
+    return 2 * count_reaching(now, replicas, server) > std::ssize(replicas);
+  };
+  for (const ReplicaEntry& replica : next) {
+    if (std::ranges::count(region.replicas, replica) > 0) continue;
+    for (const NodeId server : missed_by(now, replica.id)) {
+      if (has_majority(region.replicas, server)) awaited_.insert(server);
+    }
+  }
+  return std::ranges::all_of(region.servers, [&](const RosterEntry& server) {
+    const bool is_sound = has_majority(next, server.id);
+    if (is_sound) awaited_.erase(server.id);
+    return is_sound || (now >= doubted_until_ && !awaited_.contains(server.id));
+  });
 }
 
 std::vector<NodeId> Reach::missed_by(Instant now, NodeId replica) const {

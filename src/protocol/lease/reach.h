@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
 
 #include <optional>
 #include <string>
@@ -29,7 +30,8 @@ class Reach {
 
   // Whether the replica that is joining may be counted in majorities. Call it often. A server that has fallen
   // silent seems to have nothing to lose, as all do when `self` has just started or woken. So a doubt lasts
-  // for a while, unless every server would have its majority.
+  // for a while, unless every server would have its majority. One that the newcomer was seen to miss is
+  // waited for.
   [[nodiscard]] bool allows_newcomer(Instant now, NodeId self, const Region& region);
 
   // Only those for which it has lasted. None for a replica that has fallen silent.
@@ -49,6 +51,7 @@ class Reach {
 
   absl::btree_map<NodeId, Report> reports_;
   Instant doubted_until_ = kLongAgo;
+  absl::btree_set<NodeId> awaited_;
 };
 
 }  // namespace tidegate::lease

@@ -115,7 +115,8 @@ void LeaseService::dispatch(Instant now, NodeId from, const wire::LeaseMessage& 
   if (message.has_support()) election_.on_support(now, from, message.support());
   if (message.has_presence()) {
     const wire::Presence& presence = message.presence();
-    peers_[from] = {now, presence.serving(), presence.version(), presence.placement()};
+    peers_[from] = {now, presence.serving(), presence.version(), presence.placement(),
+                    presence.trusts_disk()};
     lag_.shown(now, presence.version(), version_);
     if (presence.serving()) reach_.note(now, from, presence.unreached(), roster_.servers());
     watch_.on_presence(now, presence);
@@ -223,6 +224,7 @@ void LeaseService::announce(Instant now) {
   presence.set_serving(serving(now));
   presence.set_stamp(stamper_.stamp(now));
   presence.set_version(version_);
+  presence.set_trusts_disk(trusts_disk_);
   presence.set_placement(has_caught_up() && leave_by_ == kNever ? placement_ : 0);
   if (presence.serving()) {
     std::vector<NodeId> unreached = roster_.servers();

@@ -26,6 +26,7 @@ struct PeerRecord {
   bool serving = false;
   std::uint64_t version = 0;
   lease::Placement placement = 0;
+  bool trusts_disk = false;
 
   [[nodiscard]] bool is_serving(Instant now) const;
 };
@@ -47,6 +48,7 @@ class LeaseService {
   void leave(Instant now);
   [[nodiscard]] bool has_left() const { return proposer_.ballot() == 0; }
 
+  void set_trusts_disk(bool trusts) { trusts_disk_ = trusts; }  // Only to tell the others, for `status`.
   void set_version(std::uint64_t version);
   void announce_soon(Instant now) { next_presence_ = now; }  // Tells the other replicas its version.
 
@@ -110,6 +112,7 @@ class LeaseService {
   lease::ConfigLag lag_;
   lease::Introductions introductions_;
 
+  bool trusts_disk_ = false;
   bool current_ = false;
   std::optional<std::uint64_t> restart_bound_;
   bool open_ = false;

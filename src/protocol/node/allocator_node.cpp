@@ -54,7 +54,9 @@ class AllocatorNode::Parts {
         loss_guard(options.self, replica, config, outbox),
         started_unix_ms(options.unix_ms),
         must_fork(options.trust_disk),
-        next_fork(options.trust_disk ? now : kNever) {}
+        next_fork(options.trust_disk ? now : kNever) {
+    lease.set_trusts_disk(options.trust_disk);
+  }
 
   [[nodiscard]] AllocatorFilter::Standing standing() const { return {replica.region(), current && leader}; }
 
@@ -407,7 +409,8 @@ FleetStatus AllocatorNode::status(Instant now) const {
     const PeerRecord peer =
         replica == parts.id ? PeerRecord{now, serving(now), applied_version()} : parts.lease.peer(replica);
     fleet.replicas.push_back({replica, age(now, peer.heard), peer.is_serving(now), peer.version,
-                              parts.lease.reach().missed_by(now, replica)});
+                              parts.lease.reach().missed_by(now, replica),
+                              peer.trusts_disk && peer.is_serving(now)});
   }
   return fleet;
 }

@@ -61,6 +61,7 @@ struct FleetReplica {
   bool serving = false;  // It has caught up since its start, and renews leases.
   std::uint64_t applied_version = 0;
   std::vector<NodeId> missed;  // Servers that it is out of touch with, and another replica is not.
+  bool trusts_disk = false;    // False for this one, which has its own word for that.
 };
 
 struct FleetStatus {

@@ -68,7 +68,7 @@ bool HopWatch::is_stuck(Instant now, Watched& watched) {
   const bool holds = hop.holds_datagrams();
   const bool passed = holds && hop.has_passed() && traced;
   const bool stuck = holds && !passed;
-  if (stuck != traced) hop.trace(stuck);
+  if (stuck != traced && !hop.trace(stuck) && stuck) return false;
   if (passed) watched.trusted_until = now + kTrustedFor;
   watched.stuck_since = stuck ? std::min(watched.stuck_since, now) : kNever;
   return std::exchange(watched.knocking, stuck && traced) && now - kUnansweredAfter >= watched.stuck_since;

@@ -1,5 +1,6 @@
 #include "daemon/next_hop.h"
 
+#include <linux/filter.h>
 #include <linux/net_tstamp.h>
 #include <linux/sockios.h>
 #include <sys/ioctl.h>
@@ -18,6 +19,14 @@ namespace {
 // There is none, or one of the types unreachable, prohibit and blackhole.
 bool means_no_route(int error) {
   return error == ENETUNREACH || error == EHOSTUNREACH || error == EACCES || error == EINVAL;
+}
+
+// Nobody reads it, and stray datagrams would take the room of its stamps.
+bool refuse_input(const Fd& socket) {
+  sock_filter drop = BPF_STMT(BPF_RET | BPF_K, 0);
+  const sock_fprog program{1, &drop};
+  return set_option(socket, SOL_SOCKET, SO_RCVBUF, 0) &&
+         setsockopt(socket.get(), SOL_SOCKET, SO_ATTACH_FILTER, &program, sizeof program) == 0;
 }
 
 bool holds_a_datagram(const Fd& socket) {
@@ -43,11 +52,11 @@ absl::StatusOr<NextHop> NextHop::open(const Endpoint& listen, const Endpoint& ad
       return errno_status("cannot open a socket for " + address.to_string());
     }
     enlarge_buffers(outlet, buffer_bytes);
-    set_option(outlet, SOL_SOCKET, SO_RCVBUF, 0);  // Nobody reads it.
+    hop.can_trace_ &= refuse_input(outlet);
   }
   hop.unbound_ = open_udp_sender(any);
   if (!hop.unbound_) return errno_status("cannot open a socket for " + address.to_string());
-  set_option(hop.unbound_, SOL_SOCKET, SO_RCVBUF, 0);
+  refuse_input(hop.unbound_);
   return hop;
 }
 
@@ -80,9 +89,11 @@ bool NextHop::has_passed() const {
   return passed;
 }
 
-void NextHop::trace(bool traced) const {
+bool NextHop::trace(bool traced) const {
   const int flags = traced ? SOF_TIMESTAMPING_TX_SCHED | SOF_TIMESTAMPING_OPT_TSONLY : 0;
-  for (const Fd& outlet : outlets_) set_option(outlet, SOL_SOCKET, SO_TIMESTAMPING, flags);
+  return can_trace_ && std::ranges::all_of(outlets_, [&](const Fd& outlet) {
+           return set_option(outlet, SOL_SOCKET, SO_TIMESTAMPING, flags);
+         });
 }
 
 // Connecting sends nothing. A probe that fails for want of descriptors or memory says nothing of the route.

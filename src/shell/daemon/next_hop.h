@@ -52,7 +52,7 @@ class NextHop {
   // Whether one that was sent while traced has reached a device's queue since the last call, which it does
   // only once its neighbour is known.
   [[nodiscard]] bool has_passed() const;
-  void trace(bool traced) const;
+  [[nodiscard]] bool trace(bool traced) const;  // False if the kernel cannot.
 
  private:
   [[nodiscard]] bool knock_from(const Fd& socket) const;
@@ -60,6 +60,7 @@ class NextHop {
   Endpoint source_;
   Endpoint address_;
   std::vector<Fd> outlets_;
+  bool can_trace_ = true;
   Fd unbound_;  // It sends from the address of the link.
   std::unique_ptr<Signs> signs_ = std::make_unique<Signs>();
 };

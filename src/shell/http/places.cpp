@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "net/crowd.h"
+
 namespace tidegate::http {
 namespace {
 
@@ -30,7 +32,7 @@ std::unique_ptr<Places::Place> Places::take(const Address& host, std::function<v
   if (held - holders(Standing::kLeaving).size() >= count_ && !displace()) return nullptr;
   const std::uint64_t serial = next_serial_++;
   place = std::make_unique<Place>(*this, serial);
-  holders(Standing::kStranger).emplace(serial, Holder{{host}, std::move(close)});
+  holders(Standing::kStranger).emplace(serial, Holder{host, std::move(close)});
   return place;
 }
 
@@ -56,7 +58,7 @@ bool Places::displace() {
       holders(std::ranges::max({Standing::kStranger, Standing::kStrangerCall, Standing::kIdle}, {},
                                [this](Standing standing) { return holders(standing).size(); }));
   if (most.empty()) return false;
-  const auto leaver = next_to_give_way(most, [](const auto& holder) { return holder.second.visit; });
+  const auto leaver = next_to_give_way(most, [](const auto& holder) { return holder.second.host; });
   leaver->second.close();
   holders(Standing::kLeaving).insert(most.extract(leaver));
   return true;

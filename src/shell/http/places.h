@@ -9,7 +9,6 @@
 #include <mutex>
 
 #include "base/address.h"
-#include "net/crowd.h"
 
 namespace tidegate::http {
 
@@ -55,7 +54,7 @@ class Places {
 
  private:
   struct Holder {
-    Visit visit;
+    Address host;
     std::function<void()> close;
   };
   using Holders = std::map<std::uint64_t, Holder>;  // Oldest first.

@@ -3,9 +3,9 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <algorithm>
-#include <chrono>
 #include <cstddef>
 #include <functional>
+#include <iterator>
 
 #include "base/address.h"
 #include "net/endpoint.h"
@@ -19,31 +19,24 @@ namespace tidegate {
   return getpeername(socket, peer.data(), &size) == 0 ? peer.host() : Address{};
 }
 
-// Where a connection came from, and when.
-struct Visit {
-  using Clock = std::chrono::steady_clock;
-
-  Address host;
-  Clock::time_point at = Clock::now();
-};
-
-// Which of some connections, listed oldest first, gives way to a newcomer. The oldest may be a caller's who
-// is still in a handshake, if it is young or one host is flooding. Then the host that holds the most loses
-// its own oldest. An IPv6 host may use a whole /64. `connections` must not be empty.
-template <typename Range, typename VisitOf>
-[[nodiscard]] auto next_to_give_way(Range& connections, VisitOf visit_of) {
-  constexpr std::size_t kFewestHosts = 8;
-  constexpr std::chrono::seconds kYoungFor{2};
+// Which of some connections, listed oldest first, gives way to a newcomer. A fast flood would push any caller
+// out before its handshake is over, so it is the oldest of the host that holds the most. But only the oldest
+// eighth are at risk unless a host holds more than that, or connections that many hosts keep open would push
+// out a caller who makes two. An IPv6 host may use a whole /64. `connections` must not be empty.
+template <typename Range, typename HostOf>
+[[nodiscard]] auto next_to_give_way(Range& connections, HostOf host_of) {
+  constexpr std::size_t kParts = 8;
   const auto network_of = [&](const auto& connection) {
-    const Address host = std::invoke(visit_of, connection).host;
+    const Address host = std::invoke(host_of, connection);
     return host.family == Family::kIpv4 ? host : Address::ipv6(host.high, 0);
   };
   absl::flat_hash_map<Address, std::size_t> held;
   std::size_t most = 0;
   for (const auto& connection : connections) most = std::max(most, ++held[network_of(connection)]);
-  const bool is_old = Visit::Clock::now() >= std::invoke(visit_of, *std::begin(connections)).at + kYoungFor;
-  if (is_old && most * kFewestHosts <= std::size(connections)) return std::begin(connections);
-  return std::ranges::find_if(connections, [&](const auto& each) { return held[network_of(each)] == most; });
+  const std::size_t part = std::size(connections) / kParts;
+  const auto first = std::begin(connections);
+  const auto last = most > part ? std::end(connections) : std::next(first, static_cast<std::ptrdiff_t>(part));
+  return std::ranges::max_element(first, last, {}, [&](const auto& each) { return held[network_of(each)]; });
 }
 
 }  // namespace tidegate

@@ -8,6 +8,7 @@
 #include <cstring>
 
 #include "net/challenge.h"
+#include "net/crowd.h"
 #include "net/frame.h"
 
 namespace tidegate {
@@ -51,7 +52,7 @@ void StreamListener::accept_one() {
   }
   const Serial serial = next_serial_++;
   loop_.watch(socket, EventLoop::Lane::kBulk, [this, serial] { read(serial); });
-  streams_[serial].visit = {peer_of(socket.get())};
+  streams_[serial].host = peer_of(socket.get());
   streams_[serial].socket = std::move(socket);
   add_stranger(serial, std::nullopt);
   read(serial);
@@ -133,7 +134,7 @@ bool StreamListener::drop_a_stranger() {
 }
 
 void StreamListener::drop_one_of(const std::set<Serial>& strangers) {
-  drop(*next_to_give_way(strangers, [this](Serial serial) { return streams_.at(serial).visit; }));
+  drop(*next_to_give_way(strangers, [this](Serial serial) { return streams_.at(serial).host; }));
 }
 
 void StreamListener::drop(Serial serial) {

@@ -8,8 +8,8 @@
 #include <string>
 #include <string_view>
 
+#include "base/address.h"
 #include "base/node_id.h"
-#include "net/crowd.h"
 #include "net/event_loop.h"
 #include "net/keyring.h"
 
@@ -37,7 +37,7 @@ class StreamListener {
 
   struct Stream {
     Fd socket;
-    Visit visit;
+    Address host;
     std::optional<NodeId> sender;  // As its greeting says.
     std::string challenge;
     bool proven = false;
