@@ -11,5 +11,4 @@ An allocator's book holds the whole region's usage, and is as good on another, s
 
 **Rejected.** Exiting: a server also starts without another's records, and nothing in its telemetry may stop it from forwarding.
 
-**A twin** is [a server that moves to another region](bug-moved-server-bills-stranger.md). A second fix for it had a drained server's next process drop all that a majority had booked.
-It was undone: a server that came back to its own region lost its seconds for `explain` too.
+**A twin** is [a server that moves to another region](bug-moved-server-bills-stranger.md).

@@ -7,9 +7,14 @@ A filter at the device's egress hook does the same, and so does a link without c
 
 **Open.** `test_known_issue_what_a_servers_own_queue_drops_is_billed`. The manual says that such loss is billed.
 
-**Considered, and not built.** With `IP_RECVERR` such a send fails, but by a reading of how Linux sends, that trades a wrong bill for worse:
+**Tried.** `IP_RECVERR` on a plain UDP socket, with 2,000 datagrams at twice a shaper's rate. It was not built into the server:
 
-- `sendmmsg` hides the error of any message but the first, and with that option an ICMP error fails the next send too. A message that failed for an ICMP error must be repeated, or anybody could drop sound traffic.
-  One that failed in a device may have been cut into segments and partly sent, so to repeat it would send packets twice, past the cap.
-- Exact answers need one datagram for each system call, which gives up batching and segmentation offload.
-- A shaper that drops part of a message, or any packet from its head, still reports success.
+| case | reported as sent | arrived |
+| --- | --- | --- |
+| a queue that refuses newcomers (`tbf`) | 1,219 | 1,219 |
+| a queue that drops from its head (`pfifo_head_drop` under `tbf`) | 2,000 | 1,161 |
+| a sound datagram after an ICMP error for another | it fails | no |
+
+- So it mends only one kind of queue. `fq_codel`, a common default, also drops from its head; the kernel at hand lacked it.
+- Any ICMP error would cost sound traffic unless the send is repeated, and `sendmmsg` hides the error of every message but the first. By a reading of Linux, a message that failed in a device may have been cut into segments and partly sent, so repeating it could pass a cap.
+- Exact answers would need one datagram for each system call, which gives up batching and segmentation offload.

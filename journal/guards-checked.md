@@ -55,3 +55,8 @@ Three allocators and two servers ran on loopback, with `RLIMIT_DATA` at 1 GiB fo
 When those 128 bodies were then sent, 74 connections ended for want of memory and the allocator went on, though in one of two runs it lost the lead meanwhile. A server with only 1 GiB exited with `std::bad_alloc` on the frame of 128 MiB, which takes the cluster key.
 
 Two rows were not reached, and both need a token. Two cores drove only 65,000 calls a second of the 100,000, none refused. No way was found to keep a bulk call running for its hour. The override's body and the timers of 30 s and 120 s were tried earlier, and not again.
+
+## A later run under sanitizers
+
+At 18345ab, the C++ test programs ran under the same sanitizers: all but `sim`, `lab` and `rehearsal`, and without the Python tests. They found no fault in the product.
+`Crowd.TheOldestGivesWay*` depended on the order in which a compiler evaluates two operands, and was mended. `Embedding.TheInstalledExample*` failed to link, as above.

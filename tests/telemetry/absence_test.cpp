@@ -32,10 +32,9 @@ TEST_F(AbsenceTest, AServerThatWasDrainedMeanwhileLeavesNoGap) {
   EXPECT_THAT(gaps(report()), IsEmpty());
 }
 
-// Replicas on empty disks stand for another region's.
-TEST_F(AbsenceTest, ADrainedServerBringsNoBytesToItsNextRegion) {
-  constexpr Key kStranger = key_of(77, Direction::kIngress);
-  region.offer(kS1, passing(kStranger, 1000));
+TEST_F(AbsenceTest, ADrainedServerKeepsItsHistoryForItsOwnRegion) {
+  constexpr Key kOther = key_of(77, Direction::kIngress);
+  region.offer(kS1, passing(kOther, 1000));
   region.run(20s);
   region.stop_traffic(kS1);
   region.drain(kS1);
@@ -50,7 +49,7 @@ TEST_F(AbsenceTest, ADrainedServerBringsNoBytesToItsNextRegion) {
   for (const NodeId replica : {kA0, kA1, kA2}) region.wipe(replica);
   for (const NodeId node : {kA0, kA1, kA2, kS1}) region.start(node);
   region.run(70s);
-  EXPECT_FALSE(is_billed());
+  EXPECT_TRUE(is_billed());
 }
 
 TEST_F(AbsenceTest, AStopSaysNothingOfTheRestOfItsInterval) {

@@ -8,7 +8,8 @@ namespace tidegate::telemetry {
 
 FakeRegion::FakeRegion(std::uint16_t servers, std::uint16_t replicas, std::uint64_t seed, bool on_files)
     : on_files_(on_files), random_(seed) {
-  for (std::uint16_t index = 0; index < replicas; ++index) region_.replicas.push_back({allocator_id(index)});
+  for (std::uint16_t index = 0; index < replicas; ++index)
+    region_.replicas.push_back({allocator_id(index), std::to_string(seed) + ":" + std::to_string(index)});
   for (std::uint16_t index = 0; index < servers; ++index) region_.servers.push_back({server_id(index)});
   for (const ReplicaEntry& replica : region_.replicas) start(replica.id);
   for (const RosterEntry& server : region_.servers) start(server.id);
@@ -175,7 +176,7 @@ void FakeRegion::add_replica(NodeId replica) {
 }
 
 void FakeRegion::remove_replica(NodeId replica) {
-  std::erase(region_.replicas, ReplicaEntry{replica});
+  std::erase_if(region_.replicas, [&](const ReplicaEntry& entry) { return entry.id == replica; });
   kill(replica);
   spread_region();
 }

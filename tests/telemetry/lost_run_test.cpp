@@ -168,6 +168,7 @@ TEST_F(LostRunTest, SoIsAServerThatWasDrainedBeforeTheRegionWasLost) {
     region.remove_server(server);
     region.stop(server);
     region.run(2s);
+    if (returns) region.wipe(server);
     if (returns) region.add_server(server);
   }
   run_into_next_interval(20);
@@ -185,7 +186,7 @@ TEST_F(LostRunTest, SoIsAServerThatWasDrainedBeforeTheRegionWasLost) {
 std::uint64_t billed_in_another_region(FakeRegion& region) {
   region.kill(kS1);
   region.remove_server(kS1);
-  FakeRegion other(1, 3);
+  FakeRegion other(1, 3, /*seed=*/99);  // With other addresses.
   other.name({1, "globex"});
   other.run(200s);
   other.add_server(kS1);

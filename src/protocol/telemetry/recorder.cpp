@@ -75,6 +75,7 @@ Recorder::Recorder(NodeId self, Database& database, Outbox& outbox, std::uint64_
       statements_(log_),
       herald_(self, outbox),
       random_(seed) {
+  may_have_moved_ = log_.is_marked_settled();
   clock_.set_recorded_until(statements_.until());
   save(/*durably=*/true);
 }
@@ -93,6 +94,7 @@ void Recorder::set_region(const Region& region) {
   const auto own = std::ranges::find(region.servers, self_, &RosterEntry::id);
   statements_.set_leaving(own == region.servers.end() ? !region.servers.empty()
                                                       : own->state == ServerState::kLeaving);
+  vet_history(region, own != region.servers.end() && own->state != ServerState::kLeaving);
   std::map<NodeId, Second> known;
   for (const ReplicaEntry& replica : region.replicas) known[replica.id] = booked_until_[replica.id];
   booked_until_ = std::move(known);
@@ -101,6 +103,17 @@ void Recorder::set_region(const Region& region) {
       statements_.note_departure(peer.index);
   }
   herald_.set_region(region);
+}
+
+void Recorder::vet_history(const Region& region, bool serves) {
+  replica_addresses_.clear();
+  for (const ReplicaEntry& replica : region.replicas) replica_addresses_.push_back(replica.address);
+  if (replica_addresses_.empty()) return;
+  survive(complain_, [&] {
+    if (may_have_moved_) log_.drop_if_settled_elsewhere(replica_addresses_);
+    may_have_moved_ = false;
+    if (serves) log_.unmark_settled();
+  });
 }
 
 void Recorder::receive(Instant now, NodeId from, const wire::TelemetryMessage& message) {
@@ -268,7 +281,8 @@ void Recorder::urge_replicas(Instant now, bool with_statements) {
     wire::Question::Statements question;
     question.set_after(until);
     wire::Answer answer;
-    if (with_statements) survive(complain_, [&] { answer = statements_.answer(question); });
+    if (with_statements && !may_have_moved_)
+      survive(complain_, [&] { answer = statements_.answer(question); });
     answer.mutable_statements()->set_urgent(true);
     send_answer(outbox_, replica, 0, std::move(answer));
   }
@@ -285,11 +299,12 @@ wire::Answer Recorder::answer(Instant now, NodeId from, const wire::Question& qu
       booked_at_start_ = std::max<Second>(booked_at_start_.value_or(0), question.statements().after());
     return {};
   }
+  if (may_have_moved_) return {};
   wire::Answer list = statements_.answer(question.statements());
   if (question.statements().preview()) return list;
   booked_until_[from] = question.statements().after();
-  const bool settled = statements_.has_left() && majority_has_booked(owed_until_);
-  survive(complain_, [&] { log_.mark_settled(settled ? owed_until_ : 0); });
+  if (statements_.has_left() && majority_has_booked(owed_until_))
+    survive(complain_, [&] { log_.mark_settled(owed_until_, replica_addresses_); });
   // A stop on another disk has taken the present second, and no book would take it again.
   if (!stopped_.has_value() && booked_until_[from] == statements_.until() + 1) {
     running_since_ = booked_until_[from];

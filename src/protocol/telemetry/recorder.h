@@ -45,6 +45,7 @@ class Recorder {
  private:
   [[nodiscard]] Instant resumes_at() const;
   void resume(Instant now);
+  void vet_history(const Region& region, bool serves);
   void save(bool durably);
   void record_second(Sample sample);
   [[nodiscard]] bool majority_has_booked(Second until) const;
@@ -66,6 +67,8 @@ class Recorder {
   std::minstd_rand random_;
   std::uint64_t roster_version_ = 0;
   Serial newest_serial_ = 0;  // Of the groups that have had traffic.
+  std::vector<std::string> replica_addresses_;
+  bool may_have_moved_ = false;  // It was drained, and has yet to see which region it serves now.
   bool resumed_ = false;
   std::optional<Second> booked_at_start_;  // The furthest of the books that asked before it resumed.
   std::optional<bool> stopped_;            // As of the last sample.

@@ -60,17 +60,29 @@ ServerLog::ServerLog(Database& database) : database_(database) {
     CREATE TABLE IF NOT EXISTS ceilings (second INTEGER, last_key INTEGER, lines BLOB, PRIMARY KEY (second, last_key));
     CREATE TABLE IF NOT EXISTS statements (until INTEGER PRIMARY KEY, statement BLOB);
     CREATE TABLE IF NOT EXISTS marks (name TEXT PRIMARY KEY);
-    CREATE TABLE IF NOT EXISTS settled (until INTEGER PRIMARY KEY);
+    CREATE TABLE IF NOT EXISTS settled_with (replica TEXT, until INTEGER, PRIMARY KEY (replica, until));
   )");
-  const Second settled = database_.integer("SELECT max(until) FROM settled");
-  if (settled == 0) return;
-  prune_detail(settled);
-  database_.run("DELETE FROM statements WHERE until <= ?", settled);
 }
 
-void ServerLog::mark_settled(Second until) {
-  until == 0 ? database_.run("DELETE FROM settled")
-             : database_.run("INSERT OR IGNORE INTO settled VALUES (?)", until);
+void ServerLog::mark_settled(Second until, std::span<const std::string> replicas) {
+  for (const std::string& replica : replicas)
+    database_.run("INSERT OR IGNORE INTO settled_with VALUES (?, ?)", replica, until);
+}
+
+void ServerLog::unmark_settled() { database_.run("DELETE FROM settled_with WHERE until > 0"); }
+
+bool ServerLog::is_marked_settled() { return database_.integer("SELECT count(*) FROM settled_with") > 0; }
+
+// Ids cannot tell: the regions of 0.2.0 share one, and one that is created anew has another.
+void ServerLog::drop_if_settled_elsewhere(std::span<const std::string> replicas) {
+  const auto is_known = [this](const std::string& replica) {
+    return database_.integer("SELECT count(*) FROM settled_with WHERE replica = ?", replica) > 0;
+  };
+  const Second until = database_.integer("SELECT max(until) FROM settled_with");
+  if (until == 0 || std::ranges::any_of(replicas, is_known)) return;
+  prune_detail(until);
+  database_.run("DELETE FROM statements WHERE until <= ?", until);
+  unmark_settled();
 }
 
 void ServerLog::append(Second second, const Condition& condition, std::span<const Line> lines,

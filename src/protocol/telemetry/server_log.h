@@ -49,9 +49,13 @@ class ServerLog {
   // Drops all that reaches past the start of this second.
   void forget_from(Second second);
 
-  // The server has left its region, whose replicas have booked all up to this second. 0 takes that back.
-  // The next process drops that part, as it may serve another region, which would bill it again.
-  void mark_settled(Second until);
+  // The server has left its region, whose replicas, at these addresses, have booked all up to this second.
+  void mark_settled(Second until, std::span<const std::string> replicas);
+  void unmark_settled();
+  [[nodiscard]] bool is_marked_settled();
+
+  // Drops that part if these replicas are another region's, which would bill it to its own groups.
+  void drop_if_settled_elsewhere(std::span<const std::string> replicas);
 
   // Drops what is too old, and the oldest detail while the file is too large.
   void prune(Second now);
