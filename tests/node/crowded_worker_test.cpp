@@ -142,5 +142,13 @@ TEST_F(CrowdedWorker, TheWaitForTheControlThreadComesOffAPacketsHold) {
   EXPECT_LE(longest_hold, 300ms);
 }
 
+TEST_F(CrowdedWorker, NoPacketOfASteadyFloodWaitsTooLong) {
+  add_others(kNoGroup);
+  flood(200, 8ms);
+  drain(8ms);
+  EXPECT_GT(all_passed, 200);
+  EXPECT_LE(longest_hold, 300ms);
+}
+
 }  // namespace
 }  // namespace tidegate

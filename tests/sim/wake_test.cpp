@@ -105,6 +105,16 @@ TEST(ScriptedWakeOnAShortPath, AServerThatWakesJustAfterItsCutOffPeersLeaseEndsL
   EXPECT_LE(simulate(story.plan, {}).report.worst_strict_window.value, 1.01);
 }
 
+TEST(ScriptedWakeOnAShortPath, AServerThatOnlyOnePeerOfManyCanReachLeaksNothing) {
+  Story story(5s);
+  story.plan.scenario.servers = 64;
+  story.plan.conditions.clocks_stop_out_of_reach = true;
+  story.flood({0, 1});
+  story.script.fault(2s, "partition", "s0", "a0-2 s1-59 s61-63");
+  story.mishap(2s, kStoppedClock, "s0", 900ms);
+  EXPECT_LE(simulate(story.plan, {}).report.worst_strict_window.value, 1.01);
+}
+
 // The peer's own stamps of the replicas are older than any that s0 remembers.
 TEST_P(ScriptedWake, APeerThatLostTheReplicasLongBeforeTellsItToo) {
   story.plan.scenario.servers = 24;
