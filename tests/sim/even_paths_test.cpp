@@ -64,9 +64,11 @@ TEST(EvenShortPaths, CarryDemandThatHopsOften) {
   }
 }
 
+TEST(EvenLongPaths, CarryDenseDemandThatHops) { EXPECT_GE(mean_of_demand_that_hops(400), 0.9); }
+
 // It has too many packets for the pool, so its slice must follow it.
-TEST(FloorKnownIssue, DenseDemandThatHopsOnALongPath) {
-  const double mean = mean_of_demand_that_hops(400);
+TEST(FloorKnownIssue, DenserDemandThatHopsOnALongPath) {
+  const double mean = mean_of_demand_that_hops(1000);
   known_issue::fails("hopping-demand", [&] { EXPECT_GE(mean, 0.9); });
 }
 

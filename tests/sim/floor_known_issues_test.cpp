@@ -1,4 +1,5 @@
 // Floors that are still missed.
+#include <numeric>
 #include <set>
 
 #include "sim/random_plan.h"
@@ -54,6 +55,39 @@ TEST(FloorKnownIssue, JumboPacketsBetweenTwoFullCapsOnALongPath) {
     least = std::min(least, outcome.report.floor.value().value);
   }
   known_issue::fails("long-path-floor", [&] { EXPECT_GE(least, 0.9); });
+}
+
+// The flow has a thin slice of each cap on several servers, and both must have room at once.
+TEST(FloorKnownIssue, PulsesOnAThinFlowBetweenTwoFullCaps) {
+  double least = 1;
+  for (std::uint64_t seed = 1; seed <= 20 && least >= 0.9; ++seed) {
+    Sharers region(11, 7s, seed);
+    const std::uint32_t sender = region.script.add_group("sender", mbps(20));
+    const std::uint32_t receiver = region.script.add_group("receiver", mbps(34));
+    region.offer(receiver, mbps(38), 1250, {6, 10});
+    region.last_row().destination = region.last_row().source;
+    region.last_row().source = region.script.member(sender, 1).base;
+    region.script.offer(receiver, {.end = kForever, .rate = mbps(55), .servers = server_range(0, 11)}, 1);
+    region.offer(receiver, mbps(21), 1250, server_range(0, 10));
+    region.send_last_row_from(sender);
+    for (Duration at = 1s; at < 7s; at += 396ms) {
+      region.script.offer(
+          receiver,
+          {.start = at, .end = at + 33ms, .rate = mbps(340), .bytes = 1250, .servers = server_range(0, 10)});
+      region.send_last_row_from(sender);
+    }
+    region.script.fault(0s, "degrade", "s0-10", "delay_ms=19");
+    const Outcome outcome = simulate(region.plan, {.traces = true});
+    for (const Violation& violation : outcome.violations) EXPECT_EQ(violation.check, "floor");
+    for (const audit::Trace& trace : outcome.report.traces) {
+      const std::ptrdiff_t steps = 1s / trace.step;
+      for (auto from = trace.forwarded.begin() + 2 * steps; from <= trace.forwarded.begin() + 6 * steps;
+           ++from)
+        least = std::min(
+            least, std::accumulate(from, from + steps, 0.0) / static_cast<double>(steps) / trace.cap.front());
+    }
+  }
+  known_issue::fails("two-full-caps", [&] { EXPECT_GE(least, 0.9); });
 }
 
 // Each train is 47% of a second's cap.

@@ -4,6 +4,7 @@
 #include "sim/random_plan.h"
 #include "sim/sharing_story.h"
 #include "sim/simulation.h"
+#include "support/known_issue.h"
 
 namespace tidegate::sim {
 namespace {
@@ -27,20 +28,42 @@ INSTANTIATE_TEST_SUITE_P(AfterAHugeTrain, Holes,
                                          std::pair(Family::kShapes, 271), std::pair(Family::kShapes, 559)));
 
 // Backlogs leave in bursts as the paths heal.
+// The backlog of a time without an owner must not leave as a burst. The owner changes again a second later.
+TEST(HolesAfterAFault, LeaveRoomForAChangeOfOwner) {
+  for (const Violation& violation : simulate(random_plan(253, Family::kStorms), {}).violations)
+    ADD_FAILURE() << violation.detail;
+}
+
+Plan thin_traffic_after_a_fault(std::uint64_t seed) {
+  const std::uint16_t servers = seed % 2 == 0 ? 4 : 18;
+  Sharers region(servers, 6s, seed);
+  region.offer(region.script.add_group("acme", mbps(10)), mbps(seed % 4 < 2 ? 11 : 24),
+               servers == 4 ? 1500 : 9000, server_range(0, servers));
+  region.plan.conditions.delay = servers == 4 ? 10ms : 500us;
+  region.plan.conditions.timer_lateness = 2ms;
+  const std::string all = scenario::server_names(server_range(0, servers));
+  region.script.fault(1s, "degrade", all, "delay_ms=22 jitter_ms=69 loss=0.1");
+  region.script.fault(1300ms + 10ms * (1 + (seed - 1) % 40), "heal");
+  return region.plan;
+}
+
 TEST(HolesAfterAFault, CostNoFloorOfThinTraffic) {
   for (std::uint64_t seed = 1; seed <= 40; ++seed) {
-    SCOPED_TRACE(seed);
-    const std::uint16_t servers = seed % 2 == 0 ? 4 : 18;
-    Sharers region(servers, 6s, seed);
-    region.offer(region.script.add_group("acme", mbps(10)), mbps(seed % 4 < 2 ? 11 : 24),
-                 servers == 4 ? 1500 : 9000, server_range(0, servers));
-    region.plan.conditions.delay = servers == 4 ? 10ms : 500us;
-    region.plan.conditions.timer_lateness = 2ms;
-    const std::string all = scenario::server_names(server_range(0, servers));
-    region.script.fault(1s, "degrade", all, "delay_ms=22 jitter_ms=69 loss=0.1");
-    region.script.fault(1300ms + 10ms * seed, "heal");
-    region.expect_floor_above(0.9);
+    const Outcome outcome = simulate(thin_traffic_after_a_fault(seed), {});
+    for (const Violation& violation : outcome.violations) ADD_FAILURE() << seed << ": " << violation.detail;
+    EXPECT_GT(outcome.report.floor.value().value, 0.9) << seed;
   }
+}
+
+// Four flows of 230 random packets a second have slices of about their demand, which idle between packets.
+TEST(FloorKnownIssue, ThinSlicesOfACapThatIsOnlyJustFull) {
+  double least = 1;
+  for (std::uint64_t seed = 1232; seed < 4000 && least >= 0.9; seed += 4) {
+    const Outcome outcome = simulate(thin_traffic_after_a_fault(seed), {});
+    for (const Violation& violation : outcome.violations) EXPECT_EQ(violation.check, "floor");
+    least = outcome.report.floor.value().value;
+  }
+  known_issue::fails("long-path-floor", [&] { EXPECT_GE(least, 0.9); });
 }
 
 }  // namespace

@@ -361,8 +361,14 @@ void Account::carry_out(Instant now, const Plan& plan) {
         ledger_.granted(server) < plan.slices[i].share && ledger_.charged(server) == ledger_.granted(server);
   }
   shaper_.follow(now, ledger_.pool(), rate_);
-  shaper_.set_limits(plan.fairness.full ? bridge_.widen(now, ledger_.pool(), round_trip_, plan.pool)
-                                        : plan.pool);
+  Limits limits = plan.pool;
+  // A backlog is no demand, so its cap may only seem to have room. Its burst would return as a hole.
+  if (!plan.fairness.full && !has_huge_trains(now) && now < backlog_at_ + tuning::kLongestHold &&
+      shaper_.wait(now, shaper_.rate()) > 2 * tuning::kLongestBurst) {
+    limits.burst = std::min(limits.burst, shaper_.rate() * to_seconds(tuning::kLongestCatchUp));
+    limits.most_ahead = tuning::kLongestCatchUp;
+  }
+  shaper_.set_limits(plan.fairness.full ? bridge_.widen(now, ledger_.pool(), round_trip_, limits) : limits);
 }
 
 // Servers with slices are told of a change. The others hear of it when they next ask.

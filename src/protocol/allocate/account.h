@@ -147,6 +147,7 @@ class Account {
   double handed_over_ = 0;         // The demand of flows that have just lost their slices.
   Instant handed_over_until_ = kLongAgo;
   Instant surges_until_ = kLongAgo;  // Of any holder.
+  Instant backlog_at_ = kLongAgo;    // The last ask for one, on a cap with room.
   Instant light_asked_at_ = kLongAgo;
   Instant long_waits_until_ = kLongAgo;  // The queue for huge trains has been served by then.
   Instant swamped_since_ = kNever;

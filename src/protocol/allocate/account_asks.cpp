@@ -57,6 +57,7 @@ Fit Account::fit(Instant now, ServerIndex server, const Ask& ask) {
   // A backlog from a time without an owner says nothing of the load, and has waited for too long to be
   // dropped now.
   const bool is_backlog = ask.age > 0s && !was_full_lately(now);
+  if (is_backlog) backlog_at_ = now;
   Duration queue = is_backlog ? tuning::kLongestHold : shaper_.limits().queue;
   // The server must still be holding the packet when its token comes.
   const Duration hold = fairness_.huge_trains ? tuning::kLongestHugeHold : tuning::kLongestHold;

@@ -12,7 +12,7 @@ namespace {
   return claim.is_steady() && claim.reach != Reach::kSilent && claim.reach != Reach::kFar;
 }
 
-// More than a server's control thread can ask for.
+// Its workers can serve it without a queue.
 [[nodiscard]] bool is_fast(const Claim& claim) {
   return claim.demand.rate > tuning::kDensePackets * tuning::kFullPacket;
 }
@@ -23,7 +23,7 @@ namespace {
 // Only a dense flow shows its end quickly enough to be given a slice of a cap without room.
 [[nodiscard]] bool is_dense(const Claim& claim, double cap) {
   if (claim.demand.rate == 0) return false;  // As most are, once the default slices have been recalled.
-  if (claim.may_hop && !is_fast(claim)) return false;
+  if (claim.may_hop && claim.demand.rate < tuning::kCheapPackets * tuning::kFullPacket) return false;
   // Trains need the pool's long queue, however dear its tokens are.
   const Duration round_trip = claim.demand.lump < tuning::kLumpy * cap ? claim.round_trip : 0s;
   const double cheapness =
