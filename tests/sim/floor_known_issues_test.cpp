@@ -38,6 +38,9 @@ void expect_rare_miss(std::string_view bug, const std::vector<std::uint64_t>& se
   });
 }
 
+// Pulses of 3 ms in every 32, on the smooth flow's server and six others.
+TEST(FloorKnownIssue, RarePatternsOfPulses) { expect_rare_miss("pulsed-flood", {77'004'362}, "owed"); }
+
 TEST(FloorKnownIssue, RareTwoFullCapsOnAShortPath) {
   expect_rare_miss("two-full-caps", {92'402'797, 92'406'589}, "floor");
 }
