@@ -11,6 +11,7 @@ A second that holds a hole keeps its floor only if most of the burst is repeated
 | The bridge let the burst that it had just measured grow, from 92 to 146 ms in `storms` 259. An owner change then kept it from being repeated | Only a hole that is 300 ms old may be repeated. A pool runs ahead by 50 ms in all, not 70 | `HoleBridge.*`; that seed gets 91.4% |
 | A server ran out of memory for held packets, and the tokens that it gave back had used up the pool's time for spreading (`loads` 63000132) | A refund gives that time back too | `Holes` |
 | A new slice made its server drop the packets that waited in the bridge's queue | No share in use moves while that queue is long | none of its own |
+| The backlog of a time without an owner is no demand, so its cap seemed to have room and let 50 ms of it through at once. With a change of owner a second later, `storms` 253 got 89.6% | A pool that is over 100 ms behind with a backlog runs only 20 ms ahead | `HolesAfterAFault.LeaveRoomForAChangeOfOwner` |
 | A full cap kept a third of itself in thin slices, since their reports were stale and low | A full cap gives thin flows no slice | `PlanStory.AThinFlowGetsNoSliceWhileThePoolIsSwampedHoweverLowTheReports` |
 
 In 600 simulated stories of thin traffic at 10 Mbps after one or two faults, 37 had a second under 94% before the third, fifth and sixth fixes. After them 18 of 900 did, and the worst was 90.6%.

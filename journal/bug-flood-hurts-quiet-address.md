@@ -20,3 +20,6 @@ The new case of `QuietAddress` fails without that. A large quiet address can sti
 **A newcomer.** In 5 of 480 seeds of `shapes`, the quiet address had a second with 77 to 89% of its packets, mostly the one that ends 2 s after its start.
 The flood had used the pool before it got its slice. Its rate was then taken out of the pooled demand, but its address kept all its weight there, so the newcomer's asks passed for the flood's for over a second.
 An address's weight now goes with its bytes: `FloorOfAQuietAddress`. None of those 480 seeds misses now. Four of the five had stopped missing with earlier changes to the planner, so only 1131 was seen to fail without this one.
+
+**A slice beside a long queue.** The simulator found a quiet address with 85% of its packets, in `shapes` 3735. Its slice was a little under its demand, and the flood kept a queue of 30 ms at the pool, where a server with a slice may wait only 23.
+A light flow with a slice now passes that queue. `FloorOfAQuietAddress` failed without that. Of 600 new cases one still missed, as it did before: `shapes` 14067, with 25 packets a second on two servers. It was not traced, and after other changes none of the 600 misses.

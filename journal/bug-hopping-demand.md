@@ -10,8 +10,6 @@
 
 **Cost.** Such a flow waits a round trip for each packet, and asks up to 7,000 times a second.
 
-**Not mended.** A flow of over 25,000 full packets a second is more than a control thread can ask for, so it keeps moving its slice: `FloorKnownIssue.DenseDemandThatHopsOnALongPath`.
-
 **Tried.** Counting any fourfold fall as an end took the first swings of a flow between two full caps for hops, and kept that cap in its pool. Now a flow that comes back is no hop.
 
 **Review.** The issue had left the README, though only thin flows are mended. These are simulated means, the lower of two seeds, for paths of 48 and of 20 ms:
@@ -22,5 +20,20 @@
 | 100 Mbps | 93%, 96% | 92%, 96% | 92%, 96% | 93%, 95% |
 | 400 Mbps | 31%, 71% | 54%, 78% | 75%, 85% | 81%, 92% |
 
-**A cost, not traced.** An independent tester moved 30 Mbps round six servers every 150 ms, under a cap of 20 and with no added delay. The lowest second held 81, 83 and 89%, against 87, 88 and 93% at `4214c7f`. The host was busy in the first two pairs.
-Moves every 400 ms keep the floor in both builds. This case has no test of its own.
+## Short paths, and dense flows
+
+An independent tester moved 30 Mbps round six servers every 150 ms, under a cap of 20 and with no added delay. The lowest second held 81, 83 and 89%, against 87, 88 and 93% at `4214c7f`.
+
+| cause | fix | test |
+| --- | --- | --- |
+| A flow's first report is far too low. `PulseFilter` hid its correction for 40 ms, and put the low figure back when the flow had moved on | A flow has no pulses in its first 40 ms | `EvenShortPaths.CarryDemandThatHopsOften` |
+| What a move costs was counted in round trips alone. On a short path most of it is the time to notice the end | That counts too | none of its own. It raised the mean emptiest second of 300 random cases from 95.2 to 96.6% |
+| Flows of over 25,000 packets a second were kept out of the pool, though one ask covers a run of them | The bar is the 100,000 that a control thread carries | `EvenLongPaths.CarryMostOfDenseDemandThatHops` |
+
+Simulated, the tester's case had emptiest seconds of 91% on average, and now has 97.7%.
+On real processes, 450 Mbps moved four times a second under a cap of 300, on 40 ms paths. It fell short by 21 and 15% before, and by 6.7 and 7.6% after, in alternate runs.
+
+**Cost.** The control thread carries such a flow, and its packets waited up to 218 ms in those runs, against 137.
+
+**Still open.** On 48 ms paths a flow of 50,000 packets a second gets 89% with its first hops counted, and one of 125,000 gets 55% (`FloorKnownIssue.DenserDemandThatHopsOnALongPath`).
+Of 150 new random cases of thinner flows, 9 have a second of 80 to 90%, where it was 22. Those that were looked at move about every 0.1 s (`FloorKnownIssue.ThinDemandThatHopsEveryTenthOfASecond`).

@@ -2,11 +2,14 @@
 
 **How it shows.** Random trains of 47% of a second's cap, at 1.1 times the cap, get 57% in their emptiest second: `FloorKnownIssue.HugeTrains`.
 
-**Why no design keeps every promise.** About 2.3 such trains come each second, at random, so one pause in ten lasts over a second. A limiter can fill a pause only with packets that it holds, none for over 1 s, and the strict cap forbids making up for it afterwards.
+**What no design can fill.** About 2.3 such trains come each second, at random, so one pause in ten lasts over a second. A limiter can fill a pause only with packets that it holds, none for over 1 s, and the strict cap forbids making up for it afterwards.
 After a pause of 2 s, one second is empty whatever it does. [One central shaper](thin-slices.md#trains-that-nothing-carries) misses too.
 
 That argument does not cover the seconds that the auditor scores, which were each offered more than the cap. A central limiter could fill those, if it sent whatever the last second had room for at once, and held the rest for a full second.
-A leased one cannot: a burst must be paid for while its share is sure to be held, which is 400 ms at most.
+This design cannot: a burst must be paid for while its share is sure to be held, which is 400 ms at most.
+
+**Review.** That is no proof about all leased designs. One could pay for a burst from the idle second before it, if the share's next holder waited out a whole second.
+That would fit the floor's 2 s, but a lost holder's share would be out of use for over a second rather than 200 ms. It was not tried.
 
 **What was mended.** Misses that came from the owner's verdict flapping, and most of those of smooth traffic beside such trains: see [trains-starve-smooth-traffic](bug-trains-starve-smooth-traffic.md).
 

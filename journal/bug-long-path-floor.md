@@ -36,6 +36,8 @@ Two full caps that shared a flow still got as little as 79%. With a round trip o
 
 **Tried.** Pacing the pool at its share less the round trip, a smaller burst, and moving one server at a time each changed the small caps' emptiest second by under a point. Letting flows with small slices use the pool's long queue took it to 78%.
 
-**Still open.** On paths of 10 to 40 ms, two full caps that share a flow miss the floor in 11 of 200 new random cases, where it was 35. About half of those have jumbo packets, of which a slice passes under 100 a second: `FloorKnownIssue.JumboPacketsBetweenTwoFullCapsOnALongPath`.
+**Still open.** On paths of 10 to 40 ms, two full caps that share a flow miss the floor in 3 of 150 new random cases, now that a slice that is all [makes no probes](bug-two-full-caps.md#pulses-trains-and-floods-on-the-shared-flow). It was 35 of 200 at first. Many misses have jumbo packets, of which a slice passes under 100 a second: `FloorKnownIssue.JumboPacketsBetweenTwoFullCapsOnALongPath`.
 
 A path that grows by 24 to 40 ms under one full flow also left a second of 84 to 86% in 2 of 100 new cases, as many as before. They were not traced.
+
+Four thin flows at 1.1 times a cap of 10 Mbps, on 20 ms paths, get slices of about their demand, which idle between packets. After a fault, 1 of 300 runs of `HolesAfterAFault`'s story had a second of 88%: `FloorKnownIssue.ThinSlicesOfACapThatIsOnlyJustFull`.

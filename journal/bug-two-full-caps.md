@@ -39,9 +39,17 @@ An independent tester then put real pulses on it, and both caps got 78 to 86%. T
 
 **Still open.** A review played 1,000 new cases on short paths, and 2 had a second of 88 to 89%: `FloorKnownIssue.RareTwoFullCapsOnAShortPath`. They were not traced.
 
-Three more cases are open:
+## Pulses, trains and floods on the shared flow
 
-- **Pulses of 18 to 39 ms on the shared flow**, at 20 ms each way (`FloorKnownIssue.BriefPulsesOnAFlowBetweenTwoFullCaps`). In the simulator 11 of 66 runs have a second under 90%, against 8 before the limit. On real processes, two runs of the tester's case still gave 70 and 85%, and 87 and 80%, where they gave over 91% before.
-  So the regression is only partly undone. Without any limit 3 of the 66 miss, but the limit was kept, since the misses that it mends need no pulses. Not counting a pulse in the limit, and not following the limit of unsteady demand, left 12 and 9.
-- **Trains from full senders to a full receiver** (`FloorKnownIssue.TrainsOfFullSendersToAFullReceiver`). A sender has a second of 87 to 89% in 2 of 40 runs, and had in 2 of 16 before. By reading, the trains keep their places at its slice while the receiver's pool holds them up.
-- The tester also saw seconds of 75 to 88% at 20 ms each way, on a cap whose only demand is the shared flow, after a flood at it had ended. The build before had 67 and 90%. That was not traced, and has no test.
+| how it showed | cause | fix | test |
+| --- | --- | --- | --- |
+| Pulses of 18 to 39 ms, at 20 ms each way, left seconds of 70 to 87% | The flow's weighted demand is about its slice, so it did not count as overloaded, and its pulses were not filtered. Their end was reported as no demand, which cost it both slices | Such a flow counts as overloaded. The estimate from before a pulse is put back even if the owner has heard of it | `FloorOfTwoFullCaps.HoldsThoughTheirSharedFlowHasBriefPulses` |
+| After a flood, a cap whose only demand is the shared flow had seconds of 75 to 88% | Its slice was all, and stood still for a round trip behind each probe of the empty pool | It makes no probes on a path of over 10 ms | `FloorOfTwoFullCaps.HoldsForTheirSharedFlowAfterAFlood` |
+| Trains from full senders to a full receiver left a sender 87 to 89% | They kept their places at its slice while the receiver's pool held them up | [They give them up](bug-pulsed-flood.md#another-customers-pulses) | `FloorBesideTrains.HoldsForFullSendersToAFullReceiver` |
+
+[The figures](floor-costs.md#the-third-round) compare old and new.
+
+**Tried.** Counting a packet that only this slice refused by the part of its asks that the other pool grants left 7 misses of 250, against 8, and did not mend the rare cases above.
+
+**Still open.** With random pulses on the shared flow, 6 of 100 cases have a second of 78 to 90%, where it was 20: `FloorKnownIssue.PulsesOnAThinFlowBetweenTwoFullCaps`.
+In those that were traced the flow has thin slices on many servers. Its limits are noisy there, and each cap's slice swings with the other's.

@@ -137,3 +137,36 @@ On four servers and two busy cores, two alternate runs each of `scripts/bench-tc
 
 Most runs of either build get about 18%, and some about 50%. Undoing the filter for pulses without a slice, the follow-up of rough reports, or the forgetting of addresses left both kinds, in five runs each. So nothing was undone.
 Both builds mostly miss the target of 40%, and why a run falls on one side was not traced.
+
+## The third round
+
+"Before" is `f27e446`. Both builds played the same seeds, on which nothing was tuned. The figure is the emptiest second of each simulated run.
+
+| schedules | runs | under 90% before | after | mean, % |
+| --- | --- | --- | --- | --- |
+| Pulses of 2 to 200 ms from a small group, on paths of up to 36 ms | 200 | 13, down to 77% | 1, at 89.6% | 96.3; 97.8 |
+| Pulses of 18 to 39 ms on a flow between two full caps, 40 ms | 66 | 11, down to 75% | 0 | 93.1; 98.8 |
+| Random pulses on such a flow, up to 38 ms | 100 | 20, down to 79% | 6, down to 78% | 93.3; 95.1 |
+| Such a flow after a flood, 20 and 40 ms | 48 | 8, down to 84% | 0 | 92.9; 96.2 |
+| Two full caps, 10 to 38 ms | 150 | 4, down to 84% | 3, down to 88% | 94.8; 95.4 |
+| Demand that moves every 80 to 900 ms, caps of 10 to 150 Mbps | 150 | 22, down to 71% | 9, down to 80% | 93.2; 96.5 |
+| The same, 250 to 400 Mbps | 12 | 4, down to 34% | 0 | 83.0; 96.9 |
+
+### TCP
+
+    scripts/bench-tcp --seconds 3 --servers 4 --flows 1 64 --algorithms cubic --seed SEED
+
+Seeds 1 to 3, alternately, on four cores of a host so busy that the central shaper got as little as 60 Mbps. "After" lacks the changes for dense hops and for backlogs.
+
+| run | before | after |
+| --- | --- | --- |
+| 1 flow, 0 ms, Mbps | 96.1, 91.3, 93.0 | 90.6, 88.6, 83.5 |
+| 64 flows, 0 ms | 96.4, 96.1, 98.2 | 96.0, 95.7, 96.7 |
+| 1 flow, 20 ms | 48.8, 38.6, 93.3 | 57.4, 94.7, 63.7 |
+| 64 flows, 20 ms | 95.6, 92.0, 93.1 | 95.0, 94.9, 91.2 |
+| Beside a flood on the same server, % of the cap | 0, 2.4, 0.5 | 0.2, 9.6, 0.4 |
+| On another server | 26.9, 7.6, 11.9 | 7.8, 27.7, 4.3 |
+| On all servers | 23.8, 10.3, 43.4 | 13.6, 16.1, 38.1 |
+
+The first row was lower in each pair, so it was run twelve more times with all changes: 90.2 to 96.6 before, with a mean of 94.8, and 92.4 to 96.6 after, with 95.4.
+Its median added delay was 17 ms before and 22 after. Nothing was mended for a lone flow, or for one beside a flood.

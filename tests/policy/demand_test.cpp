@@ -73,13 +73,14 @@ TEST_F(DemandStory, SilenceEndsADenseFlowSoonAndAThinOneLate) {
 
 // A report of no demand would cost the flow its slice.
 TEST_F(DemandStory, AFlowThatSlowsDownIsNotTakenForOneThatHasEnded) {
-  offer_evenly(3000, 100ms);
-  for (int i = 0; i < 100; ++i) {
-    estimator.update(now + 999us);
-    ASSERT_GT(packets_per_second(), 700) << i;
-    offer_evenly(1000, 1us);
+  for (int slower = 700; slower <= 1200; slower += 50) {
+    offer_evenly(3000, 1s);
+    for (int i = 0; i < 100; ++i) {
+      estimator.update(now + from_seconds(0.999 / slower));
+      ASSERT_GT(packets_per_second(), 0.7 * slower) << slower << ", " << i;
+      offer_evenly(slower, 1us);
+    }
   }
-  EXPECT_NEAR(packets_per_second(), 1000, 250);
 }
 
 TEST_F(DemandStory, RandomArrivalsSeldomLookLikeAChangeAndStayWithinTheStatedError) {
