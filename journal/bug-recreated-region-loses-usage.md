@@ -9,13 +9,13 @@
 | A client created the group again before the restore | A restore leaves a live group its serial if the backup's is another region's | The same: the old bytes are under `#SERIAL`, and the new group starts from zero |
 
 **Second fix.** In the last two cases `usage NAME` still showed none of the old bytes and no gap, as a second tester found. Statements carry serials alone, so the new region cannot tell whose the bytes are.
-A serial does tell which [stretch](bug-serial-given-twice.md) it is from. An interval that holds bytes without a name is now a gap, for all its seconds, in any report with a group of another stretch.
-A restored group's own bill shows none, and the gap closes if a restore names the last such serial (`NewRegionTest.*` in `telemetry_test`). These replace the expected failure, whose new serial followed the old one, as none of a new region does.
+A serial does tell which [stretch](bug-serial-given-twice.md) it is from. An interval that holds nameless bytes of another stretch than the region's is now a gap, for all its seconds.
+At first a restored group was spared that, until a tester deleted and created one again after the backup. The gap closes if a restore names the last such serial (`NewRegionTest.*` in `telemetry_test`). These replace the expected failure, whose new serial followed the old one, as none of a new region does.
 
 **Ruled out.** Always taking the backup's serial would detach a long-lived group from its usage when another region's backup is restored. The configuration cannot tell the two cases apart. It would also lose the bytes between the creation and the restore, with no gap.
 
 **Cost.** A new machine among the first servers of such a region is a gap for the time before. A replica that restarts before such a server's first statement no longer marks it.
-A customer who is new to the new region shows the gap too, and so does the list of all groups.
+Every group shows the gap, also those whose bytes are whole.
 
 **Review.** An independent tester found two twins.
 

@@ -9,10 +9,12 @@ Sending that burst as 30 lots of 20 packets, 3 to 10 ms apart, reproduced it.
 
 | the label stands if | as that may be |
 | --- | --- |
-| this second or a neighbour was offered more than the cap | the start or the end of a flood |
-| this second and a neighbour, less what the seconds around them had, add up to more than the cap | a flood of a second that the two share |
-| one of the three passed 90% of the cap | a sender that backs off, and so fills the cap without offering more |
+| this second and a neighbour, less a load without drops on both sides of them, add up to more than the cap | a flood, or a sender that keeps the cap full and backs off |
 | a server's seconds are missing, or it may have left that ceiling out | a flood of which only a part is seen |
+
+**Review.** The first fix took any load on either side for steady. An independent tester sent 1.6 caps within 0.8 s, every 2 s and across the start of a second, and the provider was blamed for all drops. Only seconds without such drops count now.
+
+**Open.** Bursts of over half the cap in every second keep the label `over_cap`, as their sums are the same as that tester's floods'. Telling them apart needs counts for parts of a second. `BurstTest.KnownIssue*` is the expected failure.
 
 **Ruled out.** Relabelling each second that was offered less than the cap would blame the provider for the first and last second of every flood.
 

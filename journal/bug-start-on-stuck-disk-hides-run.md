@@ -16,5 +16,12 @@ Held samples end with the wall clock's seconds. One that ended just before a sec
 **Cost.** While the file does not open: up to 200,000 counts in memory, beyond which the oldest are a gap, and a message to 16 peers and each replica, at gaps that grow to 30 s.
 
 **Review.** Reruns of the first reproductions showed two false gaps of 2 to 4 s. The server told of its run in a second that its last process had stated as idle, and it went on telling after its own stop. It now does neither.
+An independent tester then found three more faults:
+
+| what happened | cause | now |
+| --- | --- | --- |
+| A start 0.9 s before an interval's end billed 0.8 s of traffic to that interval | The first sample spanned two seconds | It ends with the first. One whose second is taken already goes with the next (`HeldSamplesTest.*`) |
+| A wall clock 0.45 s off moved that much traffic across an interval's end, with no gap | Held samples followed the wall clock | It asks for the region's time meanwhile (`telemetry/vigil`, `VigilTest.*`). If no node has that, the bytes still move, and both seconds are a gap |
+| A drain left a false gap of 2 s | It told of its run in seconds that it later stated as idle | It is silent while it is drained |
 
 **Ruled out.** Running the recorder in memory meanwhile, as for a file that fails to open, would lose its unbooked seconds and the stated downtime at every start on a slow disk.

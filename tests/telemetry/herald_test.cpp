@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include "telemetry/vigil.h"
+
 namespace tidegate::telemetry {
 namespace {
 
@@ -48,6 +50,47 @@ TEST_F(HeraldTest, TellsSoonAfterALongWaitForTheRosterAndThenSeldom) {
   EXPECT_EQ(told.size(), 2);
   run_until(2h);
   EXPECT_LT(told.size(), 2 * 130);
+}
+
+class VigilTest : public testing::Test, public Outbox {
+ protected:
+  VigilTest() {
+    Region region;
+    region.replicas = {{allocator_id(0)}};
+    vigil.set_region(region);
+  }
+
+  void send(NodeId /*to*/, const wire::Envelope& message) override {
+    if (message.telemetry().question().has_time()) last_call = message.telemetry().call();
+    if (message.telemetry().answer().has_running_since()) ++times_told;
+  }
+
+  static constexpr Instant kStart{1h};
+  Vigil vigil{kStart, /*wall_time=*/100s, server_id(0), *this, /*seed=*/1};
+  std::uint64_t last_call = 0;
+  int times_told = 0;
+};
+
+TEST_F(VigilTest, SamplesByTheRegionsSecondsOnceItKnowsThem) {
+  vigil.tick(kStart);
+  EXPECT_EQ(vigil.next_sample(), kStart + 1s);
+  wire::TelemetryMessage message;
+  message.set_call(last_call);
+  message.mutable_answer()->mutable_time()->set_region_micros(100'450'000);
+  vigil.receive(kStart, allocator_id(0), message);
+  EXPECT_EQ(vigil.next_sample(), kStart + 550ms);
+  vigil.hold(kStart + 551ms, {});
+  EXPECT_EQ(vigil.next_sample(), kStart + 1550ms);
+}
+
+TEST_F(VigilTest, TellsOfNoRunWhileItIsStopped) {
+  vigil.tick(kStart);
+  vigil.hold(kStart + 1s, {.stopping = true});
+  vigil.tick(kStart + 1s);
+  EXPECT_EQ(times_told, 0);
+  vigil.hold(kStart + 2s, {});
+  vigil.tick(kStart + 2s);
+  EXPECT_EQ(times_told, 1);
 }
 
 }  // namespace

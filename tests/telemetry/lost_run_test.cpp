@@ -224,17 +224,21 @@ class NewRegionTest : public LostRunTest {
     run_into_next_interval(10);
   }
 
+  UsageReport usage_of(std::optional<std::string> name, std::uint16_t replica = 0) {
+    return region.usage(replica, {.name = std::move(name), .last_given = kNewSerial}).value().report;
+  }
+
   static constexpr Serial kNewSerial =
       consensus::leap(0, consensus::kSerialStretch, FakeRegion::kStart * 1000) + 1;
 };
 
-// A client created the group again before the restore, or the backup lacked it. Either way it has a new
-// serial.
+// acme has a new serial, as a client created it again before the restore, or the backup lacked it. A restored
+// group may have had a new one since the backup.
 TEST_F(NewRegionTest, AGroupThatIsCreatedAgainShowsAGapWhereBytesHaveNoName) {
   for (std::uint16_t replica = 0; replica < 3; ++replica) {
-    const UsageReport all = region.usage(replica, {}).value().report;
+    const UsageReport all = usage_of(std::nullopt, replica);
     ASSERT_EQ(ingress(all).total_bytes, region.forwarded(kAcme)) << "the old serial keeps its bytes";
-    for (const UsageReport& usage : {report(replica), all}) {
+    for (const UsageReport& usage : {usage_of("acme", replica), usage_of("restored", replica), all}) {
       Second missing = 0;
       for (const Gap& gap : usage.intervals.at(0).gaps) missing += gap.seconds;
       EXPECT_GE(1000 * missing, region.forwarded(kAcme));
@@ -243,10 +247,11 @@ TEST_F(NewRegionTest, AGroupThatIsCreatedAgainShowsAGapWhereBytesHaveNoName) {
   }
 }
 
-TEST_F(NewRegionTest, ARestoredGroupShowsNoneAndNeitherDoesANewOneOnceAllBytesHaveNames) {
-  EXPECT_THAT(gaps(region.usage(0, {.name = "restored"}).value().report), IsEmpty());
+TEST_F(NewRegionTest, TheGapClosesOnceAllBytesOfTheLostRegionHaveNames) {
+  region.offer(kS1, passing(key_of(kNewSerial + 1, Direction::kIngress), 10));  // It came and went unseen.
+  region.run(30s);
   region.name({1, "globex"});
-  EXPECT_THAT(gaps(report()), IsEmpty());
+  EXPECT_THAT(gaps(usage_of("acme")), IsEmpty());
 }
 
 // Every disk is then the same as if the server had stayed off. Such a server has no table of groups, so only

@@ -210,7 +210,8 @@ void Hub::usage(Instant now, const UsageSubject& subject, Span span, Done<UsageP
     return done(absl::UnavailableError("this replica is still copying usage from the others"));
   }
   UsageQuery query{.span = {interval_of(span.from), interval_of(span.until + kInterval - 1)},
-                   .horizon = horizon_at(now)};
+                   .horizon = horizon_at(now),
+                   .last_given = subject.last_given};
   for (const NodeId server : servers_) query.roster.insert(server.index);
   UsagePage page;
   absl::Status chosen = storage_failure();

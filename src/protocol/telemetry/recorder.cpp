@@ -14,6 +14,7 @@
 namespace tidegate::telemetry {
 namespace {
 
+constexpr Duration kMostSkew = 50ms;
 constexpr Duration kClockPatience = 20s;  // For the region's clock to move past a record that lies ahead.
 
 // Takes one of `parts` even parts out of `count`, rounded up, so that the last part leaves nothing.
@@ -126,8 +127,8 @@ void Recorder::tick(Instant now) {
   gatherer_.tick(now);
   if (clock_.is_set()) timed_at_ = std::min(timed_at_, now);
   if (now >= resumes_at()) resume(now);
-  if (before_pause_ && clock_.has_leapt() && now >= next_sample())
-    record(now, *std::exchange(before_pause_, std::nullopt));
+  if (carried_ && clock_.has_leapt() && now >= next_sample())
+    record(now, *std::exchange(carried_, std::nullopt));
   if (now < next_urging_) return;
   const bool ignored =
       urging_gap_ > Duration{} && !majority_has_booked(std::min(owed_until_, running_since_ + 1));
@@ -188,22 +189,36 @@ void Recorder::resume(Instant now) {
   statements_.resume(std::max(from, statements_.until()));
   running_since_ = statements_.until();
   save(/*durably=*/false);
-  // Each was taken as a second of the wall clock ended, which may be just before one of the region does.
-  for (Unfiled::Held& held : unfiled_->take()) record(held.taken + 500ms, std::move(held.sample));
+  for (Unfiled::Held& held : unfiled_->take()) file(held.taken, std::move(held.sample));
   owed_until_ =
       std::max<Second>(statements_.closed_until(), 1);  // An empty disk too wants to be asked at once.
   urging_gap_ = {};
   next_urging_ = now;
 }
 
+// It may have been taken as a second of the wall clock ended, and goes to the region's second that ended
+// nearest to that.
+void Recorder::file(Instant taken, Sample held) {
+  const Second until = clock_.second_at(taken + 500ms);
+  if (until <= statements_.until() && !held.stopping) return carry_over(std::move(held));
+  const bool skewed = std::chrono::abs(taken - clock_.start_of(until)) > kMostSkew;
+  held.incomplete =
+      held.incomplete || (skewed && !held.stopping && !held.lines.empty() && until % kInterval <= 1);
+  record(taken + 500ms, std::move(held));
+}
+
+void Recorder::carry_over(Sample sample) {
+  if (carried_) sample.add_earlier(*carried_);
+  carried_ = std::move(sample);
+}
+
 void Recorder::note_pause(Instant now, Sample before) {
-  if (before_pause_) before.add_earlier(*before_pause_);
-  before_pause_ = std::move(before);
+  carry_over(std::move(before));
   clock_.hurry(now);
 }
 
 void Recorder::record(Instant taken, Sample sample) {
-  if (before_pause_) sample.add_earlier(*std::exchange(before_pause_, std::nullopt));
+  if (carried_) sample.add_earlier(*std::exchange(carried_, std::nullopt));
   if (!resumed_) return unfiled_ ? unfiled_->hold(taken, std::move(sample)) : note_lost_samples();
   const Second now = clock_.second_at(taken);
   const Second interval = interval_of(statements_.until());

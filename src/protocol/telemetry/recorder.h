@@ -45,6 +45,8 @@ class Recorder {
  private:
   [[nodiscard]] Instant resumes_at() const;
   void resume(Instant now);
+  void file(Instant taken, Sample held);
+  void carry_over(Sample sample);
   void save(bool durably);
   void record_second(Sample sample);
   [[nodiscard]] bool majority_has_booked(Second until) const;
@@ -71,7 +73,7 @@ class Recorder {
   std::optional<bool> stopped_;            // As of the last sample.
   Instant timed_at_ = kNever;              // When it got the region's time.
   std::optional<Unfiled> unfiled_;
-  std::optional<Sample> before_pause_;
+  std::optional<Sample> carried_;  // Goes with the next sample, or alone if the clock leaps first.
 
   // The replicas' next question may come too late for a server that is about to exit or leave the roster, and
   // they must know of a run before its disk can be lost. So it urges them until they have booked this far.

@@ -28,7 +28,7 @@ void Sample::add_earlier(const Sample& earlier) {
 }
 
 Unfiled::Unfiled(Instant started, Duration wall_time)
-    : from_(started + kStartingTime), next_sample_(started - wall_time % 1s + 2s) {}
+    : from_(started + kStartingTime), next_sample_(started - wall_time % 1s + 1s) {}
 
 void Unfiled::hold(Instant taken, Sample sample) {
   while (next_sample_ <= taken) next_sample_ += 1s;

@@ -33,6 +33,7 @@ class Unfiled {
   Unfiled(Instant started, Duration wall_time);
 
   [[nodiscard]] Instant next_sample() const { return next_sample_; }
+  void set_next_sample(Instant time) { next_sample_ = time; }
   void hold(Instant taken, Sample sample);
 
   // The samples have all that was forwarded since then.

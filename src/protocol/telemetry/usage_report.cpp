@@ -61,18 +61,13 @@ IntervalState state_of(Second start, const Coverage& coverage, const Accounts& a
   return state;
 }
 
-// Bytes under a lost region's serials that no backup has named. Any group that was numbered in another
-// stretch may be the same customer's, created again.
+// Bytes under serials of a history that was lost, which no backup has named. They may be any group's, as it
+// may have been created again since the backup, or since the loss.
 class Orphans {
  public:
-  Orphans(UsageBook& book, const std::vector<NamedGroup>& groups) : book_(book) {
-    std::set<Serial> stretches;
-    for (const NamedGroup& group : groups) {
-      if (group.name != stand_in_for(group.serial))
-        stretches.insert(group.serial / consensus::kSerialStretch);
-    }
+  Orphans(UsageBook& book, Serial last_given) : book_(book) {
     for (const auto& [serial, gone_by] : book.nameless()) {
-      if (stretches.size() == stretches.count(serial / consensus::kSerialStretch)) continue;
+      if (serial / consensus::kSerialStretch == last_given / consensus::kSerialStretch) continue;
       gone_by_[serial] = gone_by == 0 ? std::numeric_limits<Second>::max() : gone_by;
     }
   }
@@ -134,7 +129,7 @@ UsageReport report_usage(UsageBook& book, const UsageQuery& query, const Answers
   const KeyRange keys = query.keys();
 
   const Span held = book.held(query.span, accounts, query.horizon);
-  Orphans orphans(book, query.groups);
+  Orphans orphans(book, query.last_given);
 
   UsageReport report;
   for (const auto& [serial, name] : names_in(query, previewed))

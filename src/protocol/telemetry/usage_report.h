@@ -47,6 +47,7 @@ struct UsageQuery {
   Span span;                       // Both ends are the starts of intervals.
   Second horizon = 0;              // Every running server has recorded up to here.
   std::set<std::uint16_t> roster;
+  Serial last_given = 0;
 
   [[nodiscard]] KeyRange keys() const {
     return listed.value_or(keys_of(groups.front().serial, groups.back().serial));

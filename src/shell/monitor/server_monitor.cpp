@@ -10,6 +10,7 @@
 #include "monitor/worker.h"
 #include "node/server_node.h"
 #include "telemetry/recorder.h"
+#include "telemetry/vigil.h"
 
 namespace tidegate::monitor {
 namespace {
@@ -58,7 +59,8 @@ class ServerMonitor final : public Monitor {
         alarm_(worker_.host()),
         keeper_(worker_.host().self, worker_.host().directory, worker_,
                 std::bind_front(&ServerMonitor::offload, this)),
-        herald_(worker_.host().self, worker_) {
+        vigil_(std::in_place, local_now(), std::chrono::system_clock::now().time_since_epoch(),
+               worker_.host().self, worker_, random_seed()) {
     worker_.start([this](Instant now) { return turn(now); });
     absl::Cleanup undo = [this] { worker_.stop(); };  // No destructor runs if the second thread cannot start.
     alarm_.start([this](Instant now) { return sample_at_interval_end(now); }, "alarm");
@@ -71,6 +73,7 @@ class ServerMonitor final : public Monitor {
 
   void receive(NodeId from, const wire::TelemetryMessage& message) override {
     worker_.offer([this, from, message](Instant now) {
+      if (vigil_) vigil_->receive(now, from, message);
       if (telemetry::Recorder* recorder = keeper_.core()) recorder->receive(now, from, message);
     });
   }
@@ -96,7 +99,7 @@ class ServerMonitor final : public Monitor {
         [this](Instant, const Look& seen) {
           if (!seen.harvest) return;
           telemetry::Sample sample = take_sample(seen, /*exiting=*/false);
-          if (unfiled_) return unfiled_->hold(seen.at, std::move(sample));
+          if (vigil_) return vigil_->hold(seen.at, std::move(sample));
           if (keeper_.core() != nullptr) keeper_.core()->note_pause(seen.at, std::move(sample));
         });
   }
@@ -134,7 +137,8 @@ class ServerMonitor final : public Monitor {
     telemetry::Recorder* recorder = keeper_.core();
     if (std::exchange(openings_, keeper_.openings()) != keeper_.openings() && recorder != nullptr) {
       // What an earlier recorder of this process held is lost.
-      unfiled_ ? recorder->take_over(*std::exchange(unfiled_, std::nullopt)) : recorder->note_lost_samples();
+      vigil_ ? recorder->take_over(vigil_->hand_over()) : recorder->note_lost_samples();
+      vigil_.reset();
     }
     const Instant end = recorder != nullptr ? recorder->interval_end(now) : kNever;
     if (interval_end_.exchange(end) > end) alarm_.post([](Instant) {});
@@ -144,14 +148,14 @@ class ServerMonitor final : public Monitor {
     follow_recorder(now);
     Instant deadline = keeper_.tick(now);
     follow_recorder(now);
-    if (unfiled_ && !finished_) deadline = std::min(deadline, herald_.keep_telling(now));
-    if (!unfiled_) can_store_until_ = keeper_.can_write(now) ? local_now() + kStuckAfter : kLongAgo;
+    if (vigil_) deadline = std::min(deadline, vigil_->tick(now));
+    if (!vigil_) can_store_until_ = keeper_.can_write(now) ? local_now() + kStuckAfter : kLongAgo;
     if (exit_) return std::min(deadline, exit_once_booked(now));
     if (looking_ || finished_) return deadline;
 
     // Without a recorder the totals must still be counted for /metrics.
     telemetry::Recorder* recorder = keeper_.core();
-    Instant next_sample = unfiled_ ? unfiled_->next_sample() : last_sampled_.at + 1s;
+    Instant next_sample = vigil_ ? vigil_->next_sample() : last_sampled_.at + 1s;
     if (recorder != nullptr) next_sample = recorder->next_sample();
     const bool starting = recorder == nullptr || !recorder->clock().is_set();
     const Instant due = starting ? std::min(next_sample, last_look_ + kStartingLookInterval) : next_sample;
@@ -167,7 +171,7 @@ class ServerMonitor final : public Monitor {
   }
 
   Instant exit_once_booked(Instant now) {
-    if (unfiled_ && keeper_.is_opening()) return kNever;
+    if (vigil_ && keeper_.is_opening()) return kNever;
     if (exit_by_ == kNever) exit_by_ = local_now() + kBookingPatience;
     if (now < exit_by_ && keeper_.core() != nullptr && !keeper_.core()->may_exit()) return exit_by_;
     worker_.host().post([done = std::exchange(exit_, nullptr)](Instant, ServerNode&) { done(); });
@@ -220,13 +224,13 @@ class ServerMonitor final : public Monitor {
   void follow_region(Look& seen) {
     const bool changed = std::exchange(region_changes_, seen.region_changes) != seen.region_changes;
     if (!changed || !seen.region) return;
-    herald_.set_region(*seen.region);
+    if (vigil_) vigil_->set_region(*seen.region);
     keeper_.set_region(*std::move(seen.region));
   }
 
   void record(const Look& seen, bool exiting = false) {
     telemetry::Sample sample = take_sample(seen, exiting);
-    if (unfiled_) return unfiled_->hold(seen.at, std::move(sample));
+    if (vigil_) return vigil_->hold(seen.at, std::move(sample));
     if (telemetry::Recorder* recorder = keeper_.core()) recorder->record(seen.at, std::move(sample));
   }
 
@@ -262,10 +266,7 @@ class ServerMonitor final : public Monitor {
   Worker<ServerNode> worker_;
   Worker<ServerNode> alarm_;
   Keeper<telemetry::Recorder> keeper_;
-  // Until the first recorder is there, which on a slow disk is long after the server has begun to forward.
-  std::optional<telemetry::Unfiled> unfiled_{std::in_place, local_now(),
-                                             std::chrono::system_clock::now().time_since_epoch()};
-  telemetry::Herald herald_;
+  std::optional<telemetry::Vigil> vigil_;
   ByteTotals totals_;
   Look last_sampled_{.at = kLongAgo};
   Instant last_look_ = kLongAgo;
