@@ -67,6 +67,11 @@ TEST(EvenShortPaths, CarryDemandThatHopsOften) {
 // Slices that follow it carry 55%. The mean includes the first hops, which still have them.
 TEST(EvenLongPaths, CarryMostOfDenseDemandThatHops) { EXPECT_GE(mean_of_demand_that_hops(400), 0.85); }
 
+TEST(FloorKnownIssue, DenseDemandThatHopsOnALongPath) {
+  const double mean = mean_of_demand_that_hops(400);
+  known_issue::fails("hopping-demand", [&] { EXPECT_GE(mean, 0.9); });
+}
+
 // Each stay is too short for its server to be sure of it, or for the owner to count it as a hop.
 TEST(FloorKnownIssue, ThinDemandThatHopsEveryTenthOfASecond) {
   int misses = 0;
