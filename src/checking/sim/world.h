@@ -4,6 +4,7 @@
 
 #include <cstdint>
 #include <functional>
+#include <set>
 #include <string>
 #include <string_view>
 #include <utility>
@@ -134,6 +135,9 @@ class World {
   std::uint64_t marked_packets = 0;
 
   SliceTraffic slice_traffic;
+
+  // Only its spell shows that a reminder which a peer passes on is a replica's.
+  std::set<std::uint64_t> errand_spells;
 
  private:
   TraceOptions trace_;
