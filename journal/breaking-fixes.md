@@ -80,3 +80,50 @@ One run each, unless a count is given. "Before" is `4214c7f`.
 | Missed names and servers | `full_misses.py`; `names_after_restart.py full` and `away` | Pass |
 | Holds and tokens of workers | The `threads` plan; two full caps with two threads, three pairs | No breach of a cap or a hold. Many stalls of workers kept one cap under 90% for 7.7 s; earlier runs of that plan break the same rule. Pulses on a shared flow still give seconds of 82 to 87% at 20 ms, against 92 to 94% before (two pairs; the third was starved) |
 | The floor | The `flapping` plan; moving demand, three pairs | `flapping` passes. Moves every 150 ms get 4 to 6 points less with no added delay, and mostly much more at 12 and 22 ms. Trains were not tested apart |
+
+## The third fixes, at `d7fee17`
+
+One run each, unless a count is given. "Before" is `f27e446`. Each bug's own file says what became of a find.
+
+### Bills and `explain`
+
+- **A start on a stuck disk.** A kill, a stop, an interval's end and a stuck newcomer all give exact bytes or a gap. A start in an interval's last second, or with a wall clock that is 0.45 s off, moves up to a second of bytes between intervals with no gap (2 of 2 each).
+- **A stop or drain on a stuck disk.** No byte is lost, also across an interval's end and without a majority. A server that also started on that disk and is drained leaves a false gap of 2 s (3 of 3).
+- **Another server's or region's telemetry.** A renamed directory is set aside, and a drained server brings nothing along, also after a kill, a restart, a dead replica or a stuck disk. It does if 0.2.0 drained it or its disk was full (2 of 2 each).
+  New harm: a drained server that restarts and returns to its own region has erased its history. A region that is then created anew loses those bytes (14 of 14), in 3 runs with no gap.
+- **Damaged books.** A flipped bit in a name's serial, in the index or in a sum from 0.2.0 is mended.
+- **Sealing.** 430 intervals of 300 groups from 0f7d257, from the build before, or from both stayed the same in every answer, through kills, full disks and a wiped replica (5 runs). All books ended sealed. A replica that started on a full disk gave 503 until it had room.
+- **Serials after a restore.** A group that is created before the restore now has a gap. One that had been deleted and created again is still billed wrongly with none, in a new region and after `--trust-disk` (2 of 2 each).
+- **The region's clock and paused servers.** The clock holds across a rolling restart, a server that restarts ahead is billed exactly, and five kinds of pause across an interval's end bill nothing to the earlier interval.
+- **`explain`.** Short bursts under the cap are `burst`, a starting server is named as missing, and a shadow group's real losses count as real. New harm: pulses of 1.6 times the cap that lie across the clock's seconds are blamed on the provider (2 of 2; also for a ceiling and a shadow group).
+- **`status` and alerts.** A server's stuck or full disk is named within 12 s, and cleared when it is mended. Prometheus alerts on that, on a cut-off replica, on full replicas, on servers that are not ready and on packets that are too big. It stays silent without a fault.
+
+### Replicas, the fleet and packets
+
+| fix | tried | result |
+| --- | --- | --- |
+| A restarted replica catches up in memory | Full and stuck disks, by entries and by snapshot, then a second replica's death | No write was acknowledged on one disk (3 of 3 got 503). **Broken** if the disk fills gradually: the replica never installs a snapshot, and renews no leases (4 of 4 with a thin or late link). A disk that is stuck from the start keeps it from starting |
+| The same, under random faults | Two runs of 150 s, with 1,593 writes | No stale read or passed cap. One run lost no write. The other could not be judged for that: telemetry filled the test's 40 MB disks, and a0 gave 503 |
+| A leader replaces an unreadable snapshot | A flipped bit, a cut file and a removed one, with a lagging or wiped follower | Held in all three, also through a death or a restart of all |
+| Records swap with a spare | An upgrade from 0f7d257, 80 kills under writes, garbage spares, full disks, and a cold start on them | Held in two runs: 7,765 writes, 3,030 on full disks. The last 300 of each read back, and no start lacked its record. Power cuts were not tried |
+| A newcomer waits for its vote | Restarts, pauses, cuts, calling it off and mending the firewall | **Broken** by a pause, a cut or servers' restart of 1.2 to 2 s (5 of 5). It held otherwise |
+| The watch on the next hop | Anycast, rules, marks, NAT, several paths, a busy link and stray datagrams | Six earlier cases pass; drops in its own queue are still billed, a known issue. **New harm:** strays to its source ports stop a sound server on a busy link (2 of 2) |
+| Checksums that look undone | Ten orders of packets, over IPv4 and IPv6 | Held. Such a packet is still cut if its flow has had a small one of the kind, and no large finished one since |
+| HTTP places | Floods from 20 to 200 hosts | A lone connection is safe. **New harm:** a caller with two at once loses one under a slow flood from 70 hosts |
+| Exit codes | A lost answer, then a proxy's own answer | 403 gives 3. 301, 400, 404, 408, 413 and 200 still give 1 for a write that was made |
+
+### The floor
+
+All on real processes, on two or three cores of a busy host, with the builds in turn. "Before" is the build without the fixes. Figures are the lowest second, and of one run unless a count is given.
+
+| fix | tried | result |
+| --- | --- | --- |
+| The strict cap | Random delays, pauses, partitions and owner stalls, on one and two threads; the floor runs below | Held: at most 100.2%. No hold past its bound, and no reordering |
+| Pulses on a shared flow | 30 ms pulses twice a second between two full groups, at 0, 5 and 20 ms (3 runs) | 94% or more up to 5 ms (before: 82%). At 20 ms, **83, 89 and 99%** (before: 87, 84 and 88%). Pulses on an idle server gave 86% at 5 ms and 85% at 20 ms in the busiest run (before: 90 and 81%), and 92% or more in the others |
+| Pulses beside a steady flow | 16 patterns of 20 to 300 ms, on one and two threads | 92% or more up to 6 ms. At 20 ms, 84 to 97% (before: 84 to 96%) |
+| Moving demand | Moves every 150 to 800 ms, with delay, loss and owner stalls; 100 such groups; the majority killed after a move | Moves every 150 ms get 99% (before: 88%), and 100 groups take 37% of the owner's core (before: 30%). **A flow that has just moved after a short visit stops for 0.57 s when the majority dies** (6 of 6; before: under 20 ms) |
+| Slices on long paths, and light addresses | Light addresses beside floods, at 0 to 22 ms and after stalls; shared flows under owner stalls | No difference that repeated. One run delayed light flows by 30 to 100 ms for 25 s; four more without added delay did not |
+| Thin even shares | 16 mixes of sizes and trains, on 8 servers without a majority | Fifteen got 91% or more (before: 90%). Random trains of six with jumbo packets got 65% (before: 63%), a known issue |
+| A crowded worker | 300 full groups; 200 on a control thread that is stopped for 27 ms in 30 | The first loses nothing in either build. In the second, flows under their caps lose 17 to 43% (before: 25 to 55%), and both builds recover |
+| Stalling owners | The find's script; all three replicas stall, apart and together; a stalling owner beside far spares | The script gives 99% (before: 86%). The rest give 89 to 90% (before: 81 to 90%), and the office does not flap |
+| TCP | `bench-tcp` with CUBIC, 4 servers and 100 Mbps | Downloads get 92 to 96 Mbps (before: 93 to 96). Beside a flood on another server, 51, **17** and 49% of the cap (before: 19, 20 and 20%). On the same server, 61, **34 and 31%** (before: 50, 33 and 24%) |

@@ -747,3 +747,107 @@ No change was lost, no read was stale, and no bill was too high, or too low with
 - The first record for the falsified copies starved on two cores, with holds of 343 ms, and **failed**. On eight cores and a new seed the judge named every planted breach.
 - Of eight scripts for the first tester's finds, six passed, one showed [the gap of 1 s](bug-reused-name-makes-gaps.md), and one was cut off by a time limit.
 - `scripts/bench peak --seconds 20` on 32 idle cores kept every promise on seeds 88201 and 88202, which broke before, and on 91003. Shortfall was 0.14 to 0.19%, control traffic 7.5 to 8.1 MB/s, and the largest server 63 MB. Smooth traffic's delay, 15 to 16 ms at p99, misses its target of 10.
+
+## The check of `f27e446`
+
+A model that wrote none of the product ran the unchanged program, each node its own process, on eight cores of a shared machine. A miss that the manual states still counts as broken.
+The outside checker's 45 runs sent 99.8 million packets and had 222,270 writes acknowledged. None lost a change or gave a stale read.
+
+### New bugs
+
+| | promise | what | runs |
+| --- | --- | --- | --- |
+| [A](bug-catch-up-replays-lifted-cap.md) | P1, P3, P4 | Servers on even shares enforce each old change as they catch up after a partition or pause. A cap that was lifted and put back meanwhile is passed: 103 to 312%, and 400% until the real repair if the link only blinks | 21 of 21; 18 control rounds held. Also at 0f7d257 |
+| [B](bug-start-on-stuck-disk-hides-run.md) | P48 | A server that starts on a slow or stuck disk forwards before it records. Bytes go to the next interval, or after a crash vanish, with no gap | 9 of 9. Also at 0f7d257 |
+| [C](bug-foreign-telemetry-bills-twice.md) | P48, P33 | A server on another server's directory bills that traffic twice | 2 of 2. Also at 0f7d257 |
+| [D](bug-rotten-snapshot-blocks-catch-up.md) | P33, P32, P5 | A flipped bit in a running leader's snapshot keeps a lagging replica out. One more death then stops writes and leaves cap ÷ N | 2 of 2 |
+| [E](bug-alerts-miss-failing-region.md) | P50 | No alert for two full replicas (all writes refused), a cut-off replica, or a server's stuck disk | 2 of 2 each |
+| [F](bug-full-servers-stop-changes.md) | P32, P33, P5 | With all servers' disks full, `status` is healthy, and one dead replica stops writes. A restart of another leaves cap ÷ N | 2 of 2 |
+
+### Each promise
+
+"Reproductions" are the first reproductions of the known bugs. "Walk" is `operator`, which types the manual's steps with the package: 110 of 110 as documented.
+
+| promise | result |
+| --- | --- |
+| P1 | **Broke: A.** 100.8% at most in the plans. The known leak of an unreminded wake did not show |
+| P2 | Held: 1.25 s at most |
+| P3 | **Broke: A.** Otherwise 100.0% of cap ÷ N at most |
+| P4 | Saved changes held. **Traffic showed an undone state: A** |
+| P5 | **Broke: D, F,** and the table below |
+| P6 | Held |
+| P7 | At 96 servers under light traffic, caps and changes held. One second of 88.9% and holds of 351 ms, both marked as on a starved host. Not checked at peak |
+| P8 | Held: 82.8 kB/s with 300 idle groups, 82.3 with 30,300 |
+| P9 | Held |
+| P10 | Held: 80% after 0.15 s and 95% after 0.75 s; 0.03 s after a stop |
+| P11 | Held over whole outages (98.7% at least). **Single seconds broke, known:** down to 83% |
+| P12 | Held (`outage.py`, `ghosts`) |
+| P13 | **Broke, known:** 4,573 packets in a cold start short of servers; one packet under wall-clock steps on 40 ms paths |
+| P14 | Held. A server with a `witness.record` does not start on a stuck disk, and logs nothing |
+| P15 | Held: 71 ms after a kill, 6 ms after a stop |
+| P16 | Held |
+| P17 | Caps and bills held. **The floor broke, known:** 87.9% and 83.7% on 40 ms paths, in two runs of two |
+| P18 | Held: ten excesses, each beside a silent server, 111.5% at most and 6.3 s apart. None with moving demand or dying owners. `overdraft.py` never provoked an excess, so the 2 s limit was not pressed |
+| P19 | Held |
+| P20 | Held, but for the cold start under P13 |
+| P21 | **Broke:** 487 ms beside stalling workers (known); 303, 308 and 351 ms elsewhere. All were marked as on a starved host |
+| P22 | Held |
+| P23 | Held, seen through P1 only |
+| P24 | Held: offers of 90, 40 and 3 Mbps at a cap of 30 got 13.8, 13.1 and 3.0 |
+| P25 | Held (`bounds`, reproductions) |
+| P26 | Only the reproductions, which passed |
+| P27 | **Broke, known:** 503 in the restarts under P13. Otherwise held |
+| P28 | Held, also with delayed, repeated and reordered control messages |
+| P29 | Held: 3.02 s at most |
+| P30 | Held: a model agreed with 2,641 calls |
+| P31 | Held through power cuts, and old, empty, cut and corrupt files on one replica |
+| P32 | **Broke: D, F,** and the known quorum limits |
+| P33 | **Broke: C, D, F.** Otherwise held |
+| P34 | Held (model, `racing.py`) |
+| P35 | Held (`racing.py`, walk) |
+| P36 | Held |
+| P37 | Held |
+| P38 | Held, also with drains and additions under delayed messages |
+| P39 | Held |
+| P40 | Held |
+| P41 | Held for the limits in the walk and the reproductions |
+| P42 | Held for one upgrade from 0f7d257, with nodes killed |
+| P43 | Held: unsigned, wrongly signed, repeated and late orders were refused |
+| P44 | Held |
+| P45 | Held for rotation under traffic |
+| P46 | Held |
+| P47 | Held (walk) |
+| P48 | **Broke: B, C.** Known: a false gap of 2 s under a reused name |
+| P49 | Forwarded totals were never too high. Offered bytes were up to 2.7% too high, which was not traced. Causes only through the reproductions |
+| P50 | **Broke: E, F.** The status page and the dashboard were not checked |
+| P51 | Only the reproductions and the manual's example, which passed |
+| P52 | The product's lab and second checker ran; false records were given to them only by the reproductions, which passed |
+| P53 | Held: `scripts/package` (with a warm compiler cache), the walk, the embedding example and `tidegate-demo`. Not on a clean Debian, nor with systemd or DPDK |
+
+### Where the floor was missed
+
+| when | got | state |
+| --- | --- | --- |
+| One server of eight is left; a restart lacks a replica and many servers; no majority and over K dead | 12%; 0%; 0% | known |
+| Storms of faults with restarted replicas | means of 19 to 60% for up to 6.1 s | excused by X21 and X22; not traced |
+| Repeated short stops, or stalling workers | means of 77 to 81% for up to 7.1 s | as in the earlier check; partly starved |
+| Trains on 44 ms paths with 4.5% loss (`mixed:12028`) | 86.7% | held when the seed was rerun |
+| A re-created group on slow paths (`recreate_threads:12017`) | 87.8% | held when rerun |
+| `extremes:12029` | 86.8%, starved | held when rerun |
+
+### Runs
+
+| what | seeds | result |
+| --- | --- | --- |
+| 39 plans, three cores each; 4 reruns; `large`; `clean` | 12000 to 12038; 12050; 12099 | 28 of the 39 broke nothing. The rest are above. The judge named every falsified record |
+| `disk_chaos.py`: slow, failing, full, old and corrupt disks with crashes and cuts | 12100 to 12104, 12110 to 12113, 12120 to 12122 | Held, with about 4,700 bills judged as they came |
+| `net_chaos.py`: messages delayed by up to 8 s, repeated, or lost by size or protocol | 12300, 12301, 12310, 12311, 12320 to 12322 | 12301 found A. The rest held. The kernel has no `prio` qdisc, so a relay made the delays |
+| `chaos.py`, `racing.py`, `outage.py`, `midchange.py` | 12600, 12601, 12400, 12500, 12501 | Held |
+| The second checker: `nodes`; `fleet`; random | 12061; 12062; 12060 | Held; exit 1 for the seconds under P11; the same, with 26 starved floors |
+| 76 reproductions on real processes | | 75 passed. `fence-chosen-twice` finds no leader for its scene; a copy that tries both candidates passed four rounds |
+| 14 simulated reproductions | | 10 passed. `asks-swamp-the-owner` (two) and `recorded-seeds` show as before. **`two-full-caps` now shows:** 86.5% on `storms` 9002946, which passes on `4214c7f` |
+
+### 92 minutes
+
+The long run was repeated on `f27e446`, with seed 6002, on two cores of its own: 88 minutes without a fault, then the same twelve faults. No promise broke, in 30 million packets and 66,223 acknowledged writes.
+The fullest strict second held 100.2%, the emptiest 94.3%, and the longest hold was 290 ms. No bill was too high.
