@@ -93,6 +93,19 @@ TEST(FloorKnownIssue, ThinDemandThatHopsEveryTenthOfASecond) {
   known_issue::fails("hopping-demand", [&] { EXPECT_EQ(misses, 0); });
 }
 
+// On a short path one visit must not leave the next flow on tokens, which end with the majority.
+TEST(EvenShortPaths, GiveAFlowThatHasJustMovedItsSlice) {
+  Sharers region(4, 2s);
+  const std::uint32_t group = region.script.add_group("acme", mbps(10));
+  region.script.offer(group, {.start = 1s, .end = 1300ms, .rate = mbps(13), .bytes = 1500, .servers = {0}});
+  region.script.offer(group,
+                      {.start = 1300ms, .end = kForever, .rate = mbps(13), .bytes = 1500, .servers = {1}});
+  region.script.fault(1500ms, "kill", "a0-2");
+  const Outcome outcome = simulate(region.plan, {.traces = true});
+  const audit::Trace& trace = outcome.report.traces.at(0);
+  EXPECT_GT(trace.forwarded.at(1700ms / trace.step), 2e6);  // The even share is 2.5 Mbps.
+}
+
 // It has too many packets for the pool, so its slice must follow it.
 TEST(FloorKnownIssue, DenserDemandThatHopsOnALongPath) {
   const double mean = mean_of_demand_that_hops(1000);

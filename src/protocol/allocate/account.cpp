@@ -17,14 +17,13 @@ void Account::set_limits(const GroupLimits& limits) {
 
 void Account::report(Instant now, ServerIndex server, const Report& report) {
   const std::size_t place = claim(server);
-  const Demand before = std::exchange(claims_[place].demand, report.demand);
+  const double before = std::exchange(claims_[place].demand, report.demand).rate;
   Holder& holder = holders_[place];
-  if (holder.history.follow(now, {.before = before.rate,
+  if (holder.history.follow(now, {.before = before,
                                   .after = report.demand.rate,
                                   .cap = bytes_per_second(kWholeCap, rate_),
                                   .is_full = fairness_.full,
-                                  .round_trip = fleet_.servers[server].usual_round_trip,
-                                  .arrivals = before.arrivals()}))
+                                  .round_trip = fleet_.servers[server].usual_round_trip}))
     surges_until_ = now + tuning::kSurgeProof;
   if (report.fairness == kStaleFairness) holder.told_version = kStaleFairness;
   touch();

@@ -6,10 +6,7 @@ namespace tidegate {
 
 bool FlowHistory::follow(Instant now, const Change& change) {
   const double rate = change.after;
-  // A slice also lies idle until its server is sure that the flow has ended.
-  const Duration notice =
-      from_seconds(2 * tuning::kFallLumps / std::max(tuning::kDenseArrivals, change.arrivals));
-  const Duration stay = tuning::kStayRoundTrips * (change.round_trip + notice);
+  const Duration stay = tuning::kStayRoundTrips * change.round_trip;
   if (change.before == 0 && rate > 0) {
     began_at_ = now;
     hop_ = {};

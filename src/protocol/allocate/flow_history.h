@@ -13,7 +13,6 @@ class FlowHistory {
     double cap = 0;  // All in bytes a second.
     bool is_full = false;
     Duration round_trip{};
-    double arrivals = 0;  // A second, before.
   };
 
   // Returns whether it is a surge.
