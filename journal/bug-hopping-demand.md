@@ -27,13 +27,15 @@ An independent tester moved 30 Mbps round six servers every 150 ms, under a cap 
 | cause | fix | test |
 | --- | --- | --- |
 | A flow's first report is far too low. `PulseFilter` hid its correction for 40 ms, and put the low figure back when the flow had moved on | A flow has no pulses in its first 40 ms | `EvenShortPaths.CarryDemandThatHopsOften` |
-| What a move costs was counted in round trips alone. On a short path most of it is the time to notice the end | That counts too | none of its own. It raised the mean emptiest second of 300 random cases from 95.2 to 96.6% |
 | Flows of over 25,000 packets a second were kept out of the pool, though one ask covers a run of them | The bar is the 100,000 that a control thread carries | `EvenLongPaths.CarryMostOfDenseDemandThatHops` |
 
-Simulated, the tester's case had emptiest seconds of 91% on average, and now has 97.7%.
+Simulated, the tester's case had emptiest seconds of 91% on average, and now has 97.3%.
 On real processes, 450 Mbps moved four times a second under a cap of 300, on 40 ms paths. It fell short by 21 and 15% before, and by 6.7 and 7.6% after, in alternate runs.
 
-**Cost.** The control thread carries such a flow, and its packets waited up to 218 ms in those runs, against 137.
+**Cost.** The control thread carries such a flow, and its packets waited up to 218 ms in those runs, against 137. Like any flow on tokens, it stops for a while if the majority dies.
+
+**Tried, and undone.** Adding the time to notice a flow's end to the cost of a move left 9 misses in the 150 cases below, against 16. But an independent tester found that one visit of 300 ms then kept the next flow on tokens on a short path.
+It stopped for 0.6 s when the majority died, against 18 ms: `EvenShortPaths.GiveAFlowThatHasJustMovedItsSlice`.
 
 **Still open.** On 48 ms paths a flow of 50,000 packets a second gets 89% with its first hops counted, and one of 125,000 gets 55% (`FloorKnownIssue.DenserDemandThatHopsOnALongPath`).
-Of 150 new random cases of thinner flows, 9 have a second of 80 to 90%, where it was 22. Those that were looked at move about every 0.1 s (`FloorKnownIssue.ThinDemandThatHopsEveryTenthOfASecond`).
+Of 150 new random cases of thinner flows, 16 have a second of 80 to 90%, where it was 22. Moves every 0.1 s on a long path show it (`FloorKnownIssue.ThinDemandThatHopsEveryTenthOfASecond`).

@@ -141,6 +141,7 @@ Both builds mostly miss the target of 40%, and why a run falls on one side was n
 ## The third round
 
 "Before" is `f27e446`. Both builds played the same seeds, on which nothing was tuned. The figure is the emptiest second of each simulated run.
+All but the last two rows, and the TCP runs, were measured before [one change to hops](bug-hopping-demand.md#short-paths-and-dense-flows) was undone.
 
 | schedules | runs | under 90% before | after | mean, % |
 | --- | --- | --- | --- | --- |
@@ -149,8 +150,8 @@ Both builds mostly miss the target of 40%, and why a run falls on one side was n
 | Random pulses on such a flow, up to 38 ms | 100 | 20, down to 79% | 6, down to 78% | 93.3; 95.1 |
 | Such a flow after a flood, 20 and 40 ms | 48 | 8, down to 84% | 0 | 92.9; 96.2 |
 | Two full caps, 10 to 38 ms | 150 | 4, down to 84% | 3, down to 88% | 94.8; 95.4 |
-| Demand that moves every 80 to 900 ms, caps of 10 to 150 Mbps | 150 | 22, down to 71% | 9, down to 80% | 93.2; 96.5 |
-| The same, 250 to 400 Mbps | 12 | 4, down to 34% | 0 | 83.0; 96.9 |
+| Demand that moves every 80 to 900 ms, caps of 10 to 150 Mbps | 150 | 22, down to 71% | 16, down to 80% | 93.2; 94.8 |
+| The same, 250 to 400 Mbps | 12 | 4, down to 34% | 0 | 83.0; 95.6 |
 
 ### TCP
 
