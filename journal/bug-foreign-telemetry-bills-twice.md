@@ -11,4 +11,4 @@ An allocator's book holds the whole region's usage, and is as good on another, s
 
 **Rejected.** Exiting: a server also starts without another's records, and nothing in its telemetry may stop it from forwarding.
 
-**A twin.** [A server that moved to another region](bug-moved-server-bills-stranger.md).
+**A twin** is [a server that moves to another region](bug-moved-server-bills-stranger.md).

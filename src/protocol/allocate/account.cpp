@@ -17,14 +17,13 @@ void Account::set_limits(const GroupLimits& limits) {
 
 void Account::report(Instant now, ServerIndex server, const Report& report) {
   const std::size_t place = claim(server);
-  const Demand before = std::exchange(claims_[place].demand, report.demand);
+  const double before = std::exchange(claims_[place].demand, report.demand).rate;
   Holder& holder = holders_[place];
-  if (holder.history.follow(now, {.before = before.rate,
+  if (holder.history.follow(now, {.before = before,
                                   .after = report.demand.rate,
                                   .cap = bytes_per_second(kWholeCap, rate_),
                                   .is_full = fairness_.full,
-                                  .round_trip = fleet_.servers[server].usual_round_trip,
-                                  .arrivals = before.arrivals()}))
+                                  .round_trip = fleet_.servers[server].usual_round_trip}))
     surges_until_ = now + tuning::kSurgeProof;
   if (report.fairness == kStaleFairness) holder.told_version = kStaleFairness;
   touch();
@@ -361,8 +360,14 @@ void Account::carry_out(Instant now, const Plan& plan) {
         ledger_.granted(server) < plan.slices[i].share && ledger_.charged(server) == ledger_.granted(server);
   }
   shaper_.follow(now, ledger_.pool(), rate_);
-  shaper_.set_limits(plan.fairness.full ? bridge_.widen(now, ledger_.pool(), round_trip_, plan.pool)
-                                        : plan.pool);
+  Limits limits = plan.pool;
+  // A backlog is no demand, so its cap may only seem to have room. Its burst would return as a hole.
+  if (!plan.fairness.full && !has_huge_trains(now) && now < backlog_at_ + tuning::kLongestHold &&
+      shaper_.wait(now, shaper_.rate()) > 2 * tuning::kLongestBurst) {
+    limits.burst = std::min(limits.burst, shaper_.rate() * to_seconds(tuning::kLongestCatchUp));
+    limits.most_ahead = tuning::kLongestCatchUp;
+  }
+  shaper_.set_limits(plan.fairness.full ? bridge_.widen(now, ledger_.pool(), round_trip_, limits) : limits);
 }
 
 // Servers with slices are told of a change. The others hear of it when they next ask.

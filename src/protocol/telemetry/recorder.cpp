@@ -14,6 +14,7 @@
 namespace tidegate::telemetry {
 namespace {
 
+constexpr Duration kMostSkew = 50ms;
 constexpr Duration kClockPatience = 20s;  // For the region's clock to move past a record that lies ahead.
 
 // Takes one of `parts` even parts out of `count`, rounded up, so that the last part leaves nothing.
@@ -75,6 +76,7 @@ Recorder::Recorder(NodeId self, Database& database, Outbox& outbox, std::uint64_
       statements_(log_),
       herald_(self, outbox),
       random_(seed) {
+  may_have_moved_ = log_.is_marked_settled();
   clock_.set_recorded_until(statements_.until());
   save(/*durably=*/true);
 }
@@ -93,6 +95,7 @@ void Recorder::set_region(const Region& region) {
   const auto own = std::ranges::find(region.servers, self_, &RosterEntry::id);
   statements_.set_leaving(own == region.servers.end() ? !region.servers.empty()
                                                       : own->state == ServerState::kLeaving);
+  vet_history(region, own != region.servers.end() && own->state != ServerState::kLeaving);
   std::map<NodeId, Second> known;
   for (const ReplicaEntry& replica : region.replicas) known[replica.id] = booked_until_[replica.id];
   booked_until_ = std::move(known);
@@ -101,6 +104,17 @@ void Recorder::set_region(const Region& region) {
       statements_.note_departure(peer.index);
   }
   herald_.set_region(region);
+}
+
+void Recorder::vet_history(const Region& region, bool serves) {
+  replica_addresses_.clear();
+  for (const ReplicaEntry& replica : region.replicas) replica_addresses_.push_back(replica.address);
+  if (replica_addresses_.empty()) return;
+  survive(complain_, [&] {
+    if (may_have_moved_) log_.drop_if_settled_elsewhere(replica_addresses_);
+    may_have_moved_ = false;
+    if (serves) log_.unmark_settled();
+  });
 }
 
 void Recorder::receive(Instant now, NodeId from, const wire::TelemetryMessage& message) {
@@ -126,8 +140,8 @@ void Recorder::tick(Instant now) {
   gatherer_.tick(now);
   if (clock_.is_set()) timed_at_ = std::min(timed_at_, now);
   if (now >= resumes_at()) resume(now);
-  if (before_pause_ && clock_.has_leapt() && now >= next_sample())
-    record(now, *std::exchange(before_pause_, std::nullopt));
+  if (carried_ && clock_.has_leapt() && now >= next_sample())
+    record(now, *std::exchange(carried_, std::nullopt));
   if (now < next_urging_) return;
   const bool ignored =
       urging_gap_ > Duration{} && !majority_has_booked(std::min(owed_until_, running_since_ + 1));
@@ -188,22 +202,36 @@ void Recorder::resume(Instant now) {
   statements_.resume(std::max(from, statements_.until()));
   running_since_ = statements_.until();
   save(/*durably=*/false);
-  // Each was taken as a second of the wall clock ended, which may be just before one of the region does.
-  for (Unfiled::Held& held : unfiled_->take()) record(held.taken + 500ms, std::move(held.sample));
+  for (Unfiled::Held& held : unfiled_->take()) file(held.taken, std::move(held.sample));
   owed_until_ =
       std::max<Second>(statements_.closed_until(), 1);  // An empty disk too wants to be asked at once.
   urging_gap_ = {};
   next_urging_ = now;
 }
 
+// It may have been taken as a second of the wall clock ended, and goes to the region's second that ended
+// nearest to that.
+void Recorder::file(Instant taken, Sample held) {
+  const Second until = clock_.second_at(taken + 500ms);
+  if (until <= statements_.until() && !held.stopping) return carry_over(std::move(held));
+  const bool skewed = std::chrono::abs(taken - clock_.start_of(until)) > kMostSkew;
+  held.incomplete =
+      held.incomplete || (skewed && !held.stopping && !held.lines.empty() && until % kInterval <= 1);
+  record(taken + 500ms, std::move(held));
+}
+
+void Recorder::carry_over(Sample sample) {
+  if (carried_) sample.add_earlier(*carried_);
+  carried_ = std::move(sample);
+}
+
 void Recorder::note_pause(Instant now, Sample before) {
-  if (before_pause_) before.add_earlier(*before_pause_);
-  before_pause_ = std::move(before);
+  carry_over(std::move(before));
   clock_.hurry(now);
 }
 
 void Recorder::record(Instant taken, Sample sample) {
-  if (before_pause_) sample.add_earlier(*std::exchange(before_pause_, std::nullopt));
+  if (carried_) sample.add_earlier(*std::exchange(carried_, std::nullopt));
   if (!resumed_) return unfiled_ ? unfiled_->hold(taken, std::move(sample)) : note_lost_samples();
   const Second now = clock_.second_at(taken);
   const Second interval = interval_of(statements_.until());
@@ -268,7 +296,8 @@ void Recorder::urge_replicas(Instant now, bool with_statements) {
     wire::Question::Statements question;
     question.set_after(until);
     wire::Answer answer;
-    if (with_statements) survive(complain_, [&] { answer = statements_.answer(question); });
+    if (with_statements && !may_have_moved_)
+      survive(complain_, [&] { answer = statements_.answer(question); });
     answer.mutable_statements()->set_urgent(true);
     send_answer(outbox_, replica, 0, std::move(answer));
   }
@@ -285,11 +314,12 @@ wire::Answer Recorder::answer(Instant now, NodeId from, const wire::Question& qu
       booked_at_start_ = std::max<Second>(booked_at_start_.value_or(0), question.statements().after());
     return {};
   }
+  if (may_have_moved_) return {};
   wire::Answer list = statements_.answer(question.statements());
   if (question.statements().preview()) return list;
   booked_until_[from] = question.statements().after();
-  const bool settled = statements_.has_left() && majority_has_booked(owed_until_);
-  survive(complain_, [&] { log_.mark_settled(settled ? owed_until_ : 0); });
+  if (statements_.has_left() && majority_has_booked(owed_until_))
+    survive(complain_, [&] { log_.mark_settled(owed_until_, replica_addresses_); });
   // A stop on another disk has taken the present second, and no book would take it again.
   if (!stopped_.has_value() && booked_until_[from] == statements_.until() + 1) {
     running_since_ = booked_until_[from];

@@ -45,6 +45,9 @@ class Recorder {
  private:
   [[nodiscard]] Instant resumes_at() const;
   void resume(Instant now);
+  void vet_history(const Region& region, bool serves);
+  void file(Instant taken, Sample held);
+  void carry_over(Sample sample);
   void save(bool durably);
   void record_second(Sample sample);
   [[nodiscard]] bool majority_has_booked(Second until) const;
@@ -66,12 +69,14 @@ class Recorder {
   std::minstd_rand random_;
   std::uint64_t roster_version_ = 0;
   Serial newest_serial_ = 0;  // Of the groups that have had traffic.
+  std::vector<std::string> replica_addresses_;
+  bool may_have_moved_ = false;  // It was drained, and has yet to see which region it serves now.
   bool resumed_ = false;
   std::optional<Second> booked_at_start_;  // The furthest of the books that asked before it resumed.
   std::optional<bool> stopped_;            // As of the last sample.
   Instant timed_at_ = kNever;              // When it got the region's time.
   std::optional<Unfiled> unfiled_;
-  std::optional<Sample> before_pause_;
+  std::optional<Sample> carried_;  // Goes with the next sample, or alone if the clock leaps first.
 
   // The replicas' next question may come too late for a server that is about to exit or leave the roster, and
   // they must know of a run before its disk can be lost. So it urges them until they have booked this far.
