@@ -10,22 +10,38 @@ namespace {
 constexpr std::uint64_t kCap = 100 * kMbps;
 constexpr std::uint64_t kRaised = 400 * kCap;
 
-// The parameter is the size of the changes between a raise and its undoing.
-class MissedChanges : public SmallRegion, public testing::WithParamInterface<std::size_t> {
+class UndoneRaise : public SmallRegion {
  protected:
   void SetUp() override {
     found();
-    ASSERT_TRUE(save(put("acme", "10.0.0.1", kCap)).ok());
+    set_cap(kCap);
     run(100ms);
     before = version_of(0);
+  }
+
+  void set_cap(std::uint64_t cap) { ASSERT_TRUE(save(put("acme", "10.0.0.1", cap)).ok()); }
+
+  void cut_servers_off() {
     let_through(0);
     run(2s);
-    ASSERT_TRUE(save(put("acme", "10.0.0.1", kRaised)).ok());
-    for (std::size_t i = 0; i < 60'000 / GetParam(); ++i)
-      ASSERT_TRUE(save(put_scattered(fmt::format("other{}", i), GetParam(), i + 1)).ok());
-    ASSERT_TRUE(save(put("acme", "10.0.0.1", kCap)).ok());
-    run(3s);
-    ASSERT_EQ(s(0).server->status(now).lease_state, LeaseState::kHeadless);
+  }
+
+  void write_others(std::size_t members) {
+    for (std::size_t i = 0; i < 60'000 / members; ++i)
+      ASSERT_TRUE(save(put_scattered(fmt::format("other{}", i), members, i + 1)).ok());
+  }
+
+  // Returns in how many steps s0 dropped a packet that has no cap.
+  int run_and_count_losses(Duration span) {
+    int losses = 0;
+    for (const Instant end = now + span; now < end; run(kStep))
+      losses += forwards(*s(0).server, 0x0b000001) ? 0 : 1;
+    return losses;
+  }
+
+  void expect_lease_and_newest_version() {
+    EXPECT_EQ(version_of(0), a(0).allocator->applied_version());
+    EXPECT_EQ(s(0).server->status(now).lease_state, LeaseState::kLeased);
   }
 
   // Between replicas and servers, everything passes until so many messages of the feed have reached servers.
@@ -40,8 +56,8 @@ class MissedChanges : public SmallRegion, public testing::WithParamInterface<std
 
   std::uint64_t version_of(int server) { return s(server).server->status(now).applied_version; }
 
-  bool forwards(ServerNode& server) {
-    const PacketHeader packet{Address::ipv4(0xc0000201), Address::ipv4(0x0a000001), 100};
+  bool forwards(ServerNode& server, std::uint32_t to = 0x0a000001) {
+    const PacketHeader packet{Address::ipv4(0xc0000201), Address::ipv4(to), 100};
     std::vector<Decision> released;
     server.release(now, released);
     Decision decision;
@@ -64,6 +80,67 @@ class MissedChanges : public SmallRegion, public testing::WithParamInterface<std
 
   std::uint64_t before = 0;
 };
+
+TEST_F(UndoneRaise, IsNotTakenFromReplicasThatRestartBeforeTheyKnowOfItsUndoing) {
+  cut_servers_off();
+  set_cap(kRaised);
+  run(1s);
+  set_cap(kCap);
+  kill(allocators);
+  run(3s);
+  filter = nullptr;
+  start(allocators);
+  EXPECT_EQ(run_and_count_leaks(2s), 0);
+  expect_lease_and_newest_version();
+}
+
+// As in the socket of a paused server.
+TEST_F(UndoneRaise, IsNotTakenFromAnAnswerThatWaited) {
+  std::optional<std::pair<NodeId, wire::Envelope>> answer;
+  filter = [&](NodeId from, NodeId to, const wire::Envelope& message) {
+    if (to == server_id(0) && message.feed().has_deltas() && !answer) answer = {from, message};
+    return from.role == to.role;
+  };
+  run(2s);
+  set_cap(kRaised);
+  run(100ms);
+  set_cap(kCap);
+  run(3s);
+  ASSERT_TRUE(answer);
+  s(0).server->receive(now, answer->first, answer->second);
+  EXPECT_EQ(run_and_count_leaks(200ms), 0);
+  filter = nullptr;
+  EXPECT_EQ(run_and_count_leaks(1s), 0);
+  expect_lease_and_newest_version();
+}
+
+TEST_F(UndoneRaise, ChangesThatUndoNothingCostNoPacket) {
+  cut_servers_off();
+  write_others(1000);
+  filter = [](NodeId, NodeId, const wire::Envelope& message) { return !message.feed().has_chunk(); };
+  EXPECT_EQ(run_and_count_losses(1s), 0);
+  expect_lease_and_newest_version();
+}
+
+// The parameter is the size of the changes between a raise and its undoing.
+class MissedChanges : public UndoneRaise, public testing::WithParamInterface<std::size_t> {
+ protected:
+  void SetUp() override {
+    UndoneRaise::SetUp();
+    cut_servers_off();
+    set_cap(kRaised);
+    write_others(GetParam());
+    set_cap(kCap);
+    run(3s);
+    ASSERT_EQ(s(0).server->status(now).lease_state, LeaseState::kHeadless);
+  }
+};
+
+TEST_P(MissedChanges, TrafficGoesOnWhileASnapshotTakesTheirPlace) {
+  filter = nullptr;
+  EXPECT_EQ(run_and_count_losses(1s), 0);
+  expect_lease_and_newest_version();
+}
 
 TEST_P(MissedChanges, NoPacketGoesByACapThatWasUndone) {
   filter = nullptr;

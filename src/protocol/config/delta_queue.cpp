@@ -1,16 +1,26 @@
 #include "config/delta_queue.h"
 
+#include <absl/container/flat_hash_set.h>
+
 #include <algorithm>
 #include <utility>
+
+#include "config/group.h"
 
 namespace tidegate {
 namespace {
 
-// A server that follows a stream of changes may never hold the very newest.
+// A server that follows a stream of changes may never hold the very newest, so a goal stays for a while.
 constexpr Duration kGoalLasts = 500ms;
+constexpr Duration kConfirmationLasts = 400ms;
 
-bool changes_live_table(const wire::Delta& delta) {
-  return delta.live().ByteSizeLong() > 0 || delta.has_region() || delta.stage_end() == wire::Delta::COMMIT;
+// A source's own word does after this long without a majority's. Replicas that restart have theirs by then.
+constexpr Duration kWaitForMajority = 1s;
+
+constexpr std::size_t kMostProvisionalWeight = 2 * kLightWeight;
+
+bool changes_every_group(const wire::Delta& delta) {
+  return delta.has_region() || delta.stage_end() == wire::Delta::COMMIT;
 }
 
 }  // namespace
@@ -20,40 +30,91 @@ void DeltaQueue::Incoming::parse() {
   parsed = true;
 }
 
-void DeltaQueue::offer(Instant now, ConfigVersion fetched, ConfigVersion newest, bool out_of_date) {
-  if (now >= goal_set_at_ + kGoalLasts) {
-    goal_ = newest;
-    goal_set_at_ = now;
+void DeltaQueue::offer(Instant now, bool is_all, Need need) {
+  // What was all for one kind of source says nothing of the other.
+  if (need != Need::kNone && std::exchange(run_.need, need) != need) {
+    run_.whole = 0;
+    run_.whole_at = kNever;
   }
-  must_look_ahead_ |= out_of_date;
-  due_ = !must_look_ahead_ || fetched >= std::min(goal_, newest);
+  if (!is_all) return;
+  run_.whole = run_.deltas.size();
+  run_.whole_at = std::min(run_.whole_at, now);
+}
+
+void DeltaQueue::confirm(ConfigVersion version, Instant as_of) {
+  if (as_of <= confirmed_as_of_) return;
+  confirmed_as_of_ = as_of;
+  if (as_of < goal_as_of_ + kGoalLasts) return;
+  goal_ = version;
+  goal_as_of_ = as_of;
+}
+
+bool DeltaQueue::review(Instant now, ConfigVersion applied) {
+  if (gathered() == 0) return false;
+  const bool reaches_goal = now < confirmed_as_of_ + kConfirmationLasts && applied + gathered() >= goal_;
+  if (run_.need == Need::kNone || reaches_goal) {
+    run_.due = true;
+  } else if (now >= next_review()) {
+    settle_for(run_.whole);
+  }
+  return run_.due;
+}
+
+Instant DeltaQueue::next_review() const {
+  if (run_.due || run_.whole == 0) return kNever;
+  if (run_.need == Need::kSource) return run_.whole_at;
+  return std::max(run_.whole_at + kWaitForMajority, confirmed_as_of_ + kConfirmationLasts);
 }
 
 void DeltaQueue::settle_for(std::size_t count) {
-  deltas_.resize(count);
-  due_ = true;
+  run_.deltas.resize(count);
+  run_.due = true;
+}
+
+// Nothing is undone unless a slot is edited twice, or members are added after some were removed.
+void DeltaQueue::look_ahead() {
+  absl::flat_hash_set<std::uint32_t> edited;
+  ConfigVersion first = 0;
+  bool removed = false;
+  bool all_changed = false;
+  bool undoes = false;
+  std::size_t weight = 0;
+  for (const auto& incoming : run_.deltas) {
+    const wire::Delta& delta = incoming->delta;
+    const wire::TableEdit& live = delta.live();
+    if (live.ByteSizeLong() == 0 && !changes_every_group(delta)) continue;
+    all_changed |= changes_every_group(delta);
+    undoes |= first != 0 && all_changed;
+    for (const wire::GroupEdit& group : live.groups())
+      undoes |= edited.contains(group.id()) || (removed && !group.added_gaps().empty());
+    for (const wire::GroupEdit& group : live.groups()) edited.insert(group.id());
+    removed |= live.removed_size() > 0 || !live.removed_ceilings().empty();
+    weight += delta.stage_end() == wire::Delta::COMMIT ? kMostProvisionalWeight
+                                                       : live.weight() + live.groups_size();
+    if (first == 0) first = delta.version();
+    run_.last_live = delta.version();
+  }
+  run_.first_live = undoes ? first : 0;
+  run_.is_heavy = undoes && weight > kMostProvisionalWeight;
 }
 
 DeltaQueue::Incoming* DeltaQueue::next() {
-  if (!due_ || !deltas_.front()->parsed) return nullptr;
-  if (must_look_ahead_) {
-    if (!std::ranges::all_of(deltas_, [](const auto& incoming) { return incoming->parsed.load(); }))
-      return nullptr;
-    must_look_ahead_ = false;
-    for (const auto& incoming : deltas_) {
-      if (!changes_live_table(incoming->delta)) continue;
-      last_live_ = incoming->delta.version();
-      if (first_live_ == 0) first_live_ = last_live_;
-    }
+  if (!run_.due || !run_.deltas.front()->parsed) return nullptr;
+  if (run_.need != Need::kNone) {
+    const auto is_parsed = [](const auto& incoming) { return incoming->parsed.load(); };
+    if (!std::ranges::all_of(run_.deltas, is_parsed)) return nullptr;
+    run_.need = Need::kNone;
+    look_ahead();
   }
-  provisional_ |= first_live_ < last_live_ && deltas_.front()->delta.version() == first_live_;
-  return deltas_.front().get();
+  run_.provisional |= run_.first_live != 0 && run_.deltas.front()->delta.version() == run_.first_live;
+  return run_.deltas.front().get();
 }
 
 void DeltaQueue::pop(ConfigVersion version) {
-  deltas_.pop_front();
-  provisional_ &= version < last_live_;
-  if (deltas_.empty()) clear();
+  run_.deltas.pop_front();
+  run_.is_heavy &= !run_.provisional;
+  run_.provisional &= version < run_.last_live;
+  if (run_.deltas.empty()) clear();
 }
 
 }  // namespace tidegate

@@ -73,6 +73,7 @@ void FeedClient::on_delta_request(Instant now, NodeId from, const wire::DeltaReq
 
 void FeedClient::tick(Instant now) {
   lender_.tick(now, is_provisional() ? 0 : version());
+  review_gathered(now);
   resume_if_built(now);
   if (resume_from_ || now < ask_again_) return;
   ++unanswered_;
@@ -82,13 +83,14 @@ void FeedClient::tick(Instant now) {
 }
 
 Instant FeedClient::next_deadline() const {
-  return std::min({lender_.next_deadline(), resume_from_ ? kNever : ask_again_,
+  return std::min({lender_.next_deadline(), unapplied_.next_review(), resume_from_ ? kNever : ask_again_,
                    resume_from_ || tables_.changing() ? check_built_at_ : kNever});
 }
 
 bool FeedClient::start_over() {
   if (resume_from_ || tables_.changing()) return false;
   log_.reset(0);
+  leap_to_ = 0;
   assembly_ = {};
   ahead_.clear();
   download_.reset();
@@ -120,6 +122,7 @@ void FeedClient::resume_if_built(Instant now) {
   if (!unapplied_.is_due()) tables_.grow_some();
   if (!resume_from_) return;
   if (unapplied_.is_due()) {
+    if (leap(now)) return;
     apply_some(now);
     if (!unapplied_.is_due()) advanced(now, *resume_from_);
   } else if (!download_->tables.busy() && !tables_.changing()) {
@@ -130,10 +133,41 @@ void FeedClient::resume_if_built(Instant now) {
 void FeedClient::apply_or_gather(Instant now, NodeId source, ConfigVersion newest) {
   download_.reset();
   resume_from_.reset();
-  unapplied_.offer(now, fetched(), newest, now >= current_until_);
-  if (!unapplied_.is_due()) return advanced(now, source);
+  // A replica may be behind, and its answer old. A peer's version it needs in any case, to count its pledge.
+  using enum DeltaQueue::Need;
+  const bool doubts_source = standing_.has_served && source.role == Role::kAllocator;
+  const bool is_current = now < standing_.current_until;
+  unapplied_.offer(now, fetched() >= newest, is_current ? kNone : doubts_source ? kMajority : kSource);
+  if (!unapplied_.review(now, version())) return advanced(now, source);
   resume_from_ = source;
   resume_if_built(now);
+}
+
+void FeedClient::confirm(Instant now, ConfigVersion version, Instant as_of) {
+  if (now < standing_.current_until) leap_to_ = 0;
+  unapplied_.confirm(version, as_of);
+  review_gathered(now);
+}
+
+void FeedClient::review_gathered(Instant now) {
+  if (!unapplied_.review(now, version())) return;
+  resume_from_ = source_;
+  check_built_at_ = now;
+}
+
+// A snapshot takes the table's place at once, so an even share goes on. It is tried once, as the changes that
+// are made meanwhile may be as many again.
+bool FeedClient::leap(Instant now) {
+  if (leap_to_ != 0 || now >= standing_.headless_until || resume_from_->role != Role::kAllocator ||
+      tables_.changing() || is_provisional() || unapplied_.next() == nullptr ||
+      !unapplied_.would_stop_for_long())
+    return false;
+  leap_to_ = unapplied_.last_version();
+  assembly_ = {};
+  unanswered_ = 0;
+  start_download(0);
+  ask(now, *std::exchange(resume_from_, std::nullopt));
+  return true;
 }
 
 // Stops after a millisecond or two, or at a delta whose table is not ready.
@@ -280,7 +314,7 @@ void FeedClient::ask(Instant now, NodeId source) {
     request.set_version(download_->version);
     request.set_edition(download_->edition);
     request.set_index(download_->next_index);
-    request.set_at_least(version() + 1);
+    request.set_at_least(std::max(version() + 1, source.role == Role::kAllocator ? leap_to_ : 0));
     chunk_asked_at_ = std::min(chunk_asked_at_, now);
     const bool begun = download_->next_index > 0;
     ask_again_ = now + kChunkPatience +

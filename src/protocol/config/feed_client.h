@@ -38,8 +38,16 @@ class FeedClient {
   // Call it with every version that a replica or a peer server says that it has.
   void heard_of(Instant now, NodeId holder, ConfigVersion version);
 
-  // From then on the table may have lacked a change for long. See DeltaQueue.
-  void set_current_until(Instant until) { current_until_ = until; }
+  // How the server stands, which says what it may go by while it catches up. See DeltaQueue.
+  struct Standing {
+    Instant current_until = kNever;  // From then on its table may have lacked a change for long.
+    bool has_served = false;         // It has had a lease or an even share.
+    Instant headless_until = kLongAgo;
+  };
+  void set_standing(const Standing& standing) { standing_ = standing; }
+
+  // No change that was acknowledged before `as_of` has a higher version.
+  void confirm(Instant now, ConfigVersion version, Instant as_of);
 
   // While it is, no packet may go by the table, and version() must not be shown. `put_in_force` is called as
   // that begins.
@@ -89,6 +97,8 @@ class FeedClient {
   void start_download(ConfigVersion version, std::uint64_t edition = 0);
   void resume_if_built(Instant now);
   void apply_or_gather(Instant now, NodeId source, ConfigVersion newest);
+  void review_gathered(Instant now);
+  [[nodiscard]] bool leap(Instant now);
   void apply_some(Instant now);
   void resume(Instant now, NodeId source);
   void ask(Instant now, NodeId source);
@@ -113,7 +123,9 @@ class FeedClient {
   ConfigUpdate update_;
 
   DeltaQueue unapplied_;
-  Instant current_until_ = kNever;
+  Standing standing_;
+  ConfigVersion leap_to_ =
+      0;  // The version that a snapshot is to bring in place of deltas, until it is current.
   DeltaAssembly assembly_;       // Of the one after fetched().
   std::size_t asked_below_ = 0;  // Of its pieces.
   std::optional<Download> download_;

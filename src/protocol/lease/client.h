@@ -74,6 +74,7 @@ class LeaseClient {
   [[nodiscard]] const LeaseTerms& terms() const { return context_.terms; }
   [[nodiscard]] LeaseState lease_state(Instant now) const;
   [[nodiscard]] Instant current_until() const;
+  [[nodiscard]] lease::VersionBound newest_version() const { return holder_.newest_version(); }
   [[nodiscard]] bool has_current_config(Instant now) const { return now < current_until(); }
 
   // It can forward only what has no cap, and no server that it knows of can do better.

@@ -4,7 +4,6 @@
 #include <utility>
 
 #include "lease/timing.h"
-#include "lease/version_bound.h"
 
 namespace tidegate::lease {
 namespace {
@@ -67,6 +66,8 @@ void Holder::on_answer(Instant now, NodeId from, const wire::HeartbeatAnswer& an
   if (answer.version() != 0) link.current.offer(answer.version(), *sent, context_.version);
   const VersionBound bound = VersionBound::read(*sent, answer.bound());
   bound_.offer(bound.version, bound.as_of, context_.version);
+  if (bound.as_of > owners_bound_.as_of) owners_bound_ = bound;
+  if (answer.version() != 0 && *sent > link.named.as_of) link.named = {answer.version(), *sent};
 
   LeaseTerms& terms = context_.terms;
   terms.ballot = std::max(terms.ballot, answer.ballot());
@@ -74,6 +75,14 @@ void Holder::on_answer(Instant now, NodeId from, const wire::HeartbeatAnswer& an
   if (answer.counted()) extend_lease(now, *seat, *sent, answer);
   update_renewal();
   choose_route(now);
+}
+
+VersionBound Holder::newest_version() const {
+  VersionBound newest{.as_of = quorum_.latest([&](std::size_t seat) { return links_[seat].named.as_of; })};
+  for (const Link& link : links_) {
+    if (link.named.as_of >= newest.as_of) newest.version = std::max(newest.version, link.named.version);
+  }
+  return owners_bound_.as_of > newest.as_of ? owners_bound_ : newest;
 }
 
 void Holder::follow_majority() {
@@ -144,6 +153,7 @@ void Holder::revoke(Instant now) {
   std::ranges::fill(links_, Link{});
   counts_.clear();
   bound_ = {};
+  owners_bound_ = {};
   owner_reached_ = lease_won_ = kLongAgo;
   adrift_since_ = kNever;
   revoked_ = true;

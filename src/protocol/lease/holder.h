@@ -17,6 +17,7 @@
 #include "lease/server_context.h"
 #include "lease/stop_signs.h"
 #include "lease/timing.h"
+#include "lease/version_bound.h"
 #include "lease/version_gate.h"
 
 namespace tidegate::lease {
@@ -67,6 +68,9 @@ class Holder {
   // Until then, the configuration in force lacks no change that was acknowledged over kMaxConfigLag ago.
   [[nodiscard]] Instant current_until() const { return current_until_; }
 
+  // By the latest word of a majority, or of the owner.
+  [[nodiscard]] VersionBound newest_version() const;
+
   // Whether or not they count its heartbeats.
   [[nodiscard]] bool hears_majority(Instant now) const;
 
@@ -85,6 +89,7 @@ class Holder {
     Instant relays_as_of = kLongAgo;
     Instant saw_no_stop = kLongAgo;  // Of this server's clock, before then.
     PathGrade path;
+    VersionBound named;  // Its own version, and when it was asked.
   };
 
   // One replica has counted the heartbeat that would make the lease last `until`.
@@ -119,6 +124,7 @@ class Holder {
   Majority majority_;
 
   VersionGate bound_;  // This server has every change that was acknowledged by then.
+  VersionBound owners_bound_;
   Instant current_until_ = kLongAgo;
   Instant renew_from_;
   Instant renew_until_ = kLongAgo;

@@ -65,6 +65,14 @@ class ServerNode::Parts {
     lease.set_version(now, applied_version);
   }
 
+  void brief_feed(Instant now) {
+    feed.set_standing({.current_until = std::max(lease.current_until(), lease.terms().lease_until),
+                       .has_served = lease.lease_state(now) != LeaseState::kStarting,
+                       .headless_until = lease.terms().headless_until});
+    const lease::VersionBound newest = lease.newest_version();
+    feed.confirm(now, newest.version, newest.as_of);
+  }
+
   // The old table stays in place until another is whole, but nothing is forwarded by it.
   void start_over(Instant now) {
     if (!feed.start_over()) return;
@@ -188,12 +196,13 @@ void ServerNode::receive(Instant now, NodeId from, const wire::Envelope& message
       if (parts.lease.take_suspicion()) std::ignore = judge_clock(now, true);
       if (const auto version = parts.lease.version_in(message.lease()); version != 0)
         parts.feed.heard_of(now, from, version);
+      if (message.lease().has_answer()) parts.brief_feed(now);
       break;
     case wire::Envelope::kSlice:
       if (from.role == Role::kAllocator) parts.slices.receive(now, message.slice());
       break;
     case wire::Envelope::kFeed:
-      parts.feed.set_current_until(std::max(parts.lease.current_until(), terms().lease_until));
+      parts.brief_feed(now);
       parts.feed.receive(now, from, message.feed());
       parts.apply_config(now);
       break;
