@@ -43,3 +43,40 @@ These old forms fail, because each asserts a step that a fix has made needless. 
 | `PausedLibrary.*`, the withdrawal of a server without a route, `LateSilenceAtLoad.*`, `FleetChangesTest`, `CrowdedWorker.*`, the jumbo packets between two pools | Stricter, or more cases |
 | `Slips.AReplacementOutlastsAnElection`, `Worker.TellsWhichPacketsNeedNoDeadline`, `Allowance.NoWindow*`, and helpers that gained a parameter | The same checks |
 | Six safety rules have another edit or another test | `scripts/remove-rules` catches each, and five more whose tests or code had changed |
+
+## The third round
+
+Another model that wrote none of the changes did the same for the changes since f27e446.
+
+### Looser, and restored
+
+| test | what had changed | the old form | now |
+| --- | --- | --- | --- |
+| `FloorKnownIssue.DenseDemandThatHopsOnALongPath` | It became a plain test with a limit of 85%, and the expected failure moved to 1 Gbps | Gets 89.5% | An expected failure again, beside both |
+| The simulator's choice of the sleepers whose clocks stand still | It lost those that get only a restarted replica's reminder, through a peer | No such sleeper is in the first 500 storms | They count again |
+| The wake beside one peer of many | A longer path and other stops, and two of its three cases pass on f27e446 | Passes, as do 29 other pairs of a seed and a length of stop | `ScriptedWakeOnAShortPath.*OnePeerOfMany*` |
+| `CrowdedWorker.TheWaitForTheControlThread*` | One burst in place of a steady flood | Keeps the limit. No packet waits over 144 ms now, so it no longer tests that wait | `CrowdedWorker.NoPacketOfASteadyFlood*` |
+| `DemandStory.AFlowThatSlowsDown*` | More rates, but no check of the last estimate | Passes | It checks both |
+
+### Rightly replaced
+
+| test | why |
+| --- | --- |
+| `Aged.ACutIsNotUndone73Minutes*` kills 8 s later | The old form fails. Aged one minute it fails in 3 of 12 seeds, just those in which the cut was not acknowledged. The new one fails without its fix |
+| `Slips.NoChangeOfAllocators*` expects no refusal of an addition | The newcomer now waits for its vote, which `Joining.AFourth*` and `Slips.ANewcomerWaits*` check |
+| `WorkersBacklog.IsNamed*` runs empty batches | A gap between batches is now a stall, which `WorkersGaps.*` checks |
+| `NewRegionTest.*` gives the new group a later stretch's serial | So does a new region. The gap must be as long, and on every replica |
+| `WakingServerTest.*` tells the recorder of the pause | The daemon does too, but **no test covers that call**. An independent tester's case on real processes billed exactly in 3 runs of 3 |
+| `BurstTest.NorAreBurstsInEverySecond` has smaller bursts | Its first scene is an expected failure with a row |
+
+### As strict, or stricter
+
+| change | verdict |
+| --- | --- |
+| Brief pulses between two full caps, and trains of full senders, are plain tests on 22 seeds of 66 and 6 of 60 | Both fail on f27e446. The other seeds pass, with 96% and 94.9% at worst |
+| The rare patterns of pulses are plain tests | The same seeds, and each test fails on f27e446. Of 1,200 new patterns 2 miss, so the issue keeps an expected failure and a row |
+| The lone burst, the finished TCP packet, the lone allocator's successor and the pause in an interval's last seconds are plain tests | The same scenes and checks, or more |
+| A replica's own disk excuses no late start; the consensus tests' disk checks its snapshot; the library's test clock has a far epoch | Stricter |
+| Simulated workers wait while the clock is in doubt | As strict: the daemon's do |
+| `FloorKnownIssue.MixedSizesOnEvenShares` searches more seeds; `HolesAfterAFault.*`, `HttpPlaces.KnownIssue*`, `UsageTest.ReplicasThatGo*` and the network tests' helpers | The same checks |
+| Four safety rules have another edit, and 13 are new | `scripts/remove-rules` catches each |

@@ -80,6 +80,7 @@ TEST_F(DemandStory, AFlowThatSlowsDownIsNotTakenForOneThatHasEnded) {
       ASSERT_GT(packets_per_second(), 0.7 * slower) << slower << ", " << i;
       offer_evenly(slower, 1us);
     }
+    EXPECT_NEAR(packets_per_second(), slower, 0.25 * slower);
   }
 }
 
