@@ -90,6 +90,10 @@ TEST_F(UndoneRaise, IsNotTakenFromReplicasThatRestartBeforeTheyKnowOfItsUndoing)
   run(3s);
   filter = nullptr;
   start(allocators);
+  run(10ms);
+  wire::Envelope request;  // TCP has kept it since the cut.
+  request.mutable_feed()->mutable_delta_request()->set_after(before);
+  a(0).allocator->receive(now, server_id(0), request);
   EXPECT_EQ(run_and_count_leaks(2s), 0);
   expect_lease_and_newest_version();
 }
